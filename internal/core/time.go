@@ -1,0 +1,56 @@
+package core
+
+import (
+	"math"
+	"time"
+)
+
+// Time is nanoseconds on some clock. Site time counts from the Unix epoch.
+type Time int64
+
+// Never is later than any real time.
+const Never Time = math.MaxInt64
+
+// The timing of a joint start. Promise 1 rests on two sums:
+// StartDeadline + MaxClockError + an arming round trip <= StartWindow, and
+// LeaseStep + KillGrace + StartWindow <= 30 s.
+const (
+	// ArmLead is how long before T a hold's nodes are named and armed.
+	ArmLead = 2 * time.Second
+	// StartDeadline is how long after T an agent may still start a piece.
+	StartDeadline = 4 * time.Second
+	// StartWindow is how long after T a hold lasts if nothing has started.
+	StartWindow = 5 * time.Second
+	// MaxClockError is how far apart two groups' clocks may be for a start.
+	MaxClockError = 500 * time.Millisecond
+	// LeaseStep is a piece's first lease, and the most that two leases differ by.
+	LeaseStep = 20 * time.Second
+	// KillGrace is the time between SIGTERM and SIGKILL.
+	KillGrace = 5 * time.Second
+	// TentativeLife is how long a hold lasts without a commit.
+	TentativeLife = 8 * time.Second
+	// LinkLease is how long committed holds outlive their parent-child session.
+	LinkLease = 25 * time.Second
+)
+
+// Add returns t + d.
+func (t Time) Add(d time.Duration) Time { return t + Time(d) }
+
+// Sub returns t - u.
+func (t Time) Sub(u Time) time.Duration { return time.Duration(t - u) }
+
+// Seconds returns t as the API gives it.
+func (t Time) Seconds() float64 { return time.Duration(t).Seconds() }
+
+// TimeOf converts a time from the API.
+func TimeOf(seconds float64) Time { return Time(DurationOf(seconds)) }
+
+// DurationOf converts a duration from the API, to the nearest microsecond.
+func DurationOf(seconds float64) time.Duration {
+	return time.Duration(math.Round(seconds*1e6)) * time.Microsecond
+}
+
+// HoldLength is how long a hold occupies its nodes, from ArmLead before T.
+func HoldLength(limit time.Duration) time.Duration {
+	return ArmLead + StartWindow + limit + KillGrace
+}
