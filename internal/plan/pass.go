@@ -1,0 +1,66 @@
+package plan
+
+import "slices"
+
+// A Pass is a timeline on which one job after another is planned. While room
+// only shrinks, a start that was ruled out for one job is ruled out for every
+// job that is no smaller and no shorter, so searches need not begin at now.
+// The zero Pass is ready for Reset.
+type Pass struct {
+	Timeline
+	hints []hints // one for each list of classes searched since Reset
+}
+
+// Reset makes p a copy of base from now on.
+func (p *Pass) Reset(base *Timeline, now int64) {
+	p.CopyFrom(base)
+	p.Trim(now)
+}
+
+// CopyFrom is Timeline.CopyFrom, and forgets what searches have proved.
+func (p *Pass) CopyFrom(src *Timeline) {
+	p.Timeline.CopyFrom(src)
+	p.forget()
+}
+
+// Release is Timeline.Release, and forgets what searches have proved.
+func (p *Pass) Release(from, until int64, take []int32) {
+	p.Timeline.Release(from, until, take)
+	p.forget()
+}
+
+// Resize is Timeline.Resize, and forgets what searches have proved.
+func (p *Pass) Resize(class int, delta int32) {
+	p.Timeline.Resize(class, delta)
+	p.forget()
+}
+
+func (p *Pass) forget() { p.hints = p.hints[:0] }
+
+// Find returns what Earliest would, beginning where earlier searches left off.
+func (p *Pass) Find(needs []Need, notBefore, notAfter, length int64) (start int64, ok bool) {
+	floor := p.starts[0]
+	var known *hints
+	for _, need := range needs {
+		known = p.hintsFor(need.Classes)
+		floor = max(floor, known.floor(need.Nodes, length))
+	}
+	start = p.search(needs, max(floor, notBefore), notAfter, length)
+	// A search that skipped ahead to notBefore proves nothing about the time before.
+	if len(needs) == 1 && notBefore <= floor && start > floor {
+		known.record(needs[0].Nodes, length, start)
+	}
+	return found(start, notAfter)
+}
+
+func (p *Pass) hintsFor(classes []int32) *hints {
+	for i := range p.hints {
+		if slices.Equal(p.hints[i].classes, classes) {
+			return &p.hints[i]
+		}
+	}
+	p.hints = slices.Grow(p.hints, 1)[:len(p.hints)+1]
+	fresh := &p.hints[len(p.hints)-1]
+	fresh.reset(classes)
+	return fresh
+}
