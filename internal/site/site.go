@@ -2,7 +2,14 @@
 // and where each process runs.
 package site
 
-import "time"
+import (
+	"time"
+
+	"tutti/internal/core"
+)
+
+// ParentName is what the parent is called wherever a cluster could be named.
+const ParentName = "parent"
 
 // A Site is a checked site file with its defaults filled in. It never changes.
 type Site struct {
@@ -12,6 +19,10 @@ type Site struct {
 	// Parent holds the parent's replicas.
 	Parent   []Replica
 	Clusters []*Cluster
+
+	accounts map[string]*Account
+	// homes holds the first account that lists each user.
+	homes map[string]string
 }
 
 // Policy holds the scheduling settings.
@@ -31,8 +42,10 @@ type Account struct {
 	// Parent is the account above, or empty at the top.
 	Parent string
 	Shares float64
-	// Users gives the members' shares. If it is empty, anyone may use the account.
+	// Users gives the members' shares.
 	Users map[string]float64
+	// Open lets anyone use the account, and not only its members.
+	Open bool
 }
 
 // A Replica is one process of a scheduler group.
@@ -81,3 +94,58 @@ type Agent struct {
 	// Nodes indexes Cluster.Nodes.
 	Nodes []int
 }
+
+// Cluster returns the cluster with a name, or nil.
+func (s *Site) Cluster(name string) *Cluster {
+	for _, c := range s.Clusters {
+		if c.Name == name {
+			return c
+		}
+	}
+	return nil
+}
+
+// ClusterNames returns the clusters' names, in the order of their groups.
+func (s *Site) ClusterNames() []string {
+	names := make([]string, len(s.Clusters))
+	for i, c := range s.Clusters {
+		names[i] = c.Name
+	}
+	return names
+}
+
+// Group returns the cluster with a group number, or nil.
+func (s *Site) Group(n int) *Cluster {
+	if n < 1 || n > len(s.Clusters) {
+		return nil
+	}
+	return s.Clusters[n-1]
+}
+
+// GroupName returns "parent" or a cluster's name, or "" if there is no such group.
+func (s *Site) GroupName(n int) string {
+	if c := s.Group(n); c != nil {
+		return c.Name
+	}
+	if n == core.ParentGroup {
+		return ParentName
+	}
+	return ""
+}
+
+// Replicas returns a group's replicas, or nil if there is no such group.
+func (s *Site) Replicas(group int) []Replica {
+	if c := s.Group(group); c != nil {
+		return c.Replicas
+	}
+	if group == core.ParentGroup {
+		return s.Parent
+	}
+	return nil
+}
+
+// Account returns the listed account with a name, or nil.
+func (s *Site) Account(name string) *Account { return s.accounts[name] }
+
+// HomeAccount returns the first account that lists a user, or "".
+func (s *Site) HomeAccount(user string) string { return s.homes[user] }

@@ -1,0 +1,114 @@
+// Package tomlfile reads TOML files that people write by hand, so that every
+// complaint about one names its file and line.
+//
+// Reading a value never fails by itself. The first mistake is kept for Err, and
+// a missing or bad value reads as zero.
+package tomlfile
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"tutti/internal/suggest"
+	"tutti/internal/units"
+)
+
+// MaxSize is the size of the largest file that is read.
+const MaxSize = 16 << 20
+
+type file struct {
+	name string
+	text []byte
+	err  error
+}
+
+// A Table is a set of keys in a file.
+type Table struct {
+	file *file
+	// path leads from the top, with an index after each array of tables.
+	path   []string
+	values map[string]any
+}
+
+// Read returns the contents of a file, and refuses one that is over limit bytes
+// without reading the rest.
+func Read(path string, limit int64) ([]byte, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	data, err := io.ReadAll(io.LimitReader(f, limit+1))
+	if int64(len(data)) > limit {
+		return nil, fmt.Errorf("%s is over the limit of %s", path, units.FormatSize(limit))
+	}
+	return data, err
+}
+
+// Parse returns a file's top table. Filename is only for messages.
+func Parse(filename string, data []byte) (Table, error) {
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	if err != nil {
+		return Table{}, fmt.Errorf("%s: %w", filename, err)
+	}
+	// A script inside the file must not inherit the file's line endings.
+	text = bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n"))
+	top := Table{file: &file{name: filename, text: text}}
+	if err := toml.Unmarshal(text, &top.values); err != nil {
+		where := filename
+		if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
+			line, _ := syntax.Position()
+			where = fmt.Sprintf("%s:%d", filename, line)
+		}
+		return Table{}, fmt.Errorf("%s: not valid TOML: %s", where, strings.TrimPrefix(err.Error(), "toml: "))
+	}
+	return top, nil
+}
+
+// Err returns the first mistake that was found anywhere in the file.
+func (t Table) Err() error { return t.file.err }
+
+// Fail records a mistake at a key's line, or at the table's if the key is absent.
+func (t Table) Fail(key, format string, args ...any) {
+	if t.file.err == nil {
+		line := lineOf(t.file.text, t.at(key))
+		t.file.err = fmt.Errorf("%s:%d: %s", t.file.name, line, fmt.Sprintf(format, args...))
+	}
+}
+
+func (t Table) at(steps ...string) []string { return slices.Concat(t.path, steps) }
+
+// Keys returns the table's keys, sorted.
+func (t Table) Keys() []string { return slices.Sorted(maps.Keys(t.values)) }
+
+// Has reports whether a key is present.
+func (t Table) Has(key string) bool { return t.values[key] != nil }
+
+// Allow refuses every key but the given ones.
+func (t Table) Allow(known ...string) {
+	for _, key := range t.Keys() {
+		if !slices.Contains(known, key) {
+			t.Fail(key, "unknown key %.80q%s", key, suggest.Hint(key, known))
+			return
+		}
+	}
+}
+
+// Require refuses a table that lacks any of the keys.
+func (t Table) Require(keys ...string) {
+	for _, key := range keys {
+		if !t.Has(key) {
+			t.Fail(key, "the key %q is missing", key)
+		}
+	}
+}
