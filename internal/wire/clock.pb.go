@@ -21,8 +21,129 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Trust says where the sender's site time came from.
+type Stamp_Trust int32
+
+const (
+	// Its own wall clock, and it is still asking others.
+	Stamp_TRUST_UNSPECIFIED Stamp_Trust = 0
+	// The wall clocks of the replicas that it could reach.
+	Stamp_TRUST_GUESSED Stamp_Trust = 1
+	// A majority of groups has agreed with it since it was guessed.
+	Stamp_TRUST_AGREED Stamp_Trust = 2
+)
+
+// Enum value maps for Stamp_Trust.
+var (
+	Stamp_Trust_name = map[int32]string{
+		0: "TRUST_UNSPECIFIED",
+		1: "TRUST_GUESSED",
+		2: "TRUST_AGREED",
+	}
+	Stamp_Trust_value = map[string]int32{
+		"TRUST_UNSPECIFIED": 0,
+		"TRUST_GUESSED":     1,
+		"TRUST_AGREED":      2,
+	}
+)
+
+func (x Stamp_Trust) Enum() *Stamp_Trust {
+	p := new(Stamp_Trust)
+	*p = x
+	return p
+}
+
+func (x Stamp_Trust) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Stamp_Trust) Descriptor() protoreflect.EnumDescriptor {
+	return file_tutti_wire_clock_proto_enumTypes[0].Descriptor()
+}
+
+func (Stamp_Trust) Type() protoreflect.EnumType {
+	return &file_tutti_wire_clock_proto_enumTypes[0]
+}
+
+func (x Stamp_Trust) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Stamp_Trust.Descriptor instead.
+func (Stamp_Trust) EnumDescriptor() ([]byte, []int) {
+	return file_tutti_wire_clock_proto_rawDescGZIP(), []int{0, 0}
+}
+
+// Basis says how much agreement lies behind a reference.
+type Reference_Basis int32
+
+const (
+	// None: the parent's own guess, so that work can go on.
+	Reference_BASIS_UNSPECIFIED Reference_Basis = 0
+	// Most groups, or most of those whose time has been agreed.
+	Reference_BASIS_LIKELY Reference_Basis = 1
+	// Most groups, counting only those whose time has been agreed.
+	Reference_BASIS_FIRM Reference_Basis = 2
+)
+
+// Enum value maps for Reference_Basis.
+var (
+	Reference_Basis_name = map[int32]string{
+		0: "BASIS_UNSPECIFIED",
+		1: "BASIS_LIKELY",
+		2: "BASIS_FIRM",
+	}
+	Reference_Basis_value = map[string]int32{
+		"BASIS_UNSPECIFIED": 0,
+		"BASIS_LIKELY":      1,
+		"BASIS_FIRM":        2,
+	}
+)
+
+func (x Reference_Basis) Enum() *Reference_Basis {
+	p := new(Reference_Basis)
+	*p = x
+	return p
+}
+
+func (x Reference_Basis) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Reference_Basis) Descriptor() protoreflect.EnumDescriptor {
+	return file_tutti_wire_clock_proto_enumTypes[1].Descriptor()
+}
+
+func (Reference_Basis) Type() protoreflect.EnumType {
+	return &file_tutti_wire_clock_proto_enumTypes[1]
+}
+
+func (x Reference_Basis) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Reference_Basis.Descriptor instead.
+func (Reference_Basis) EnumDescriptor() ([]byte, []int) {
+	return file_tutti_wire_clock_proto_rawDescGZIP(), []int{2, 0}
+}
+
+// Stamp is a reading of the sender's clocks. An agent's has only wall.
 type Stamp struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Wall  int64                  `protobuf:"varint,1,opt,name=wall,proto3" json:"wall,omitempty"`
+	Site  int64                  `protobuf:"varint,2,opt,name=site,proto3" json:"site,omitempty"`
+	Trust Stamp_Trust            `protobuf:"varint,3,opt,name=trust,proto3,enum=tutti.wire.Stamp_Trust" json:"trust,omitempty"`
+	// Leading says that the sender leads its group.
+	Leading bool `protobuf:"varint,4,opt,name=leading,proto3" json:"leading,omitempty"`
+	// Epoch changes whenever the sender restarts, steps or starts to lead.
+	Epoch uint64 `protobuf:"fixed64,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Question asks for a stamp in return, which repeats it as answers.
+	Question *Question `protobuf:"bytes,6,opt,name=question,proto3" json:"question,omitempty"`
+	Answers  *Question `protobuf:"bytes,7,opt,name=answers,proto3" json:"answers,omitempty"`
+	// Reference is set by the parent's leader, if it has found one.
+	Reference *Reference `protobuf:"bytes,8,opt,name=reference,proto3" json:"reference,omitempty"`
+	// GroupWall is the wall time that most of a leader's group agree on.
+	GroupWall     *int64 `protobuf:"varint,9,opt,name=group_wall,json=groupWall,proto3,oneof" json:"group_wall,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -57,13 +178,294 @@ func (*Stamp) Descriptor() ([]byte, []int) {
 	return file_tutti_wire_clock_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *Stamp) GetWall() int64 {
+	if x != nil {
+		return x.Wall
+	}
+	return 0
+}
+
+func (x *Stamp) GetSite() int64 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
+}
+
+func (x *Stamp) GetTrust() Stamp_Trust {
+	if x != nil {
+		return x.Trust
+	}
+	return Stamp_TRUST_UNSPECIFIED
+}
+
+func (x *Stamp) GetLeading() bool {
+	if x != nil {
+		return x.Leading
+	}
+	return false
+}
+
+func (x *Stamp) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Stamp) GetQuestion() *Question {
+	if x != nil {
+		return x.Question
+	}
+	return nil
+}
+
+func (x *Stamp) GetAnswers() *Question {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
+func (x *Stamp) GetReference() *Reference {
+	if x != nil {
+		return x.Reference
+	}
+	return nil
+}
+
+func (x *Stamp) GetGroupWall() int64 {
+	if x != nil && x.GroupWall != nil {
+		return *x.GroupWall
+	}
+	return 0
+}
+
+// Question lets the asker measure the round trip.
+type Question struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Boot          uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`
+	Mono          int64                  `protobuf:"varint,2,opt,name=mono,proto3" json:"mono,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Question) Reset() {
+	*x = Question{}
+	mi := &file_tutti_wire_clock_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Question) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Question) ProtoMessage() {}
+
+func (x *Question) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_clock_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Question.ProtoReflect.Descriptor instead.
+func (*Question) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_clock_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Question) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+func (x *Question) GetMono() int64 {
+	if x != nil {
+		return x.Mono
+	}
+	return 0
+}
+
+// Reference is the site time that groups should keep.
+type Reference struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ahead is the reference minus the sender's site time.
+	Ahead         int64           `protobuf:"varint,1,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	Basis         Reference_Basis `protobuf:"varint,2,opt,name=basis,proto3,enum=tutti.wire.Reference_Basis" json:"basis,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reference) Reset() {
+	*x = Reference{}
+	mi := &file_tutti_wire_clock_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reference) ProtoMessage() {}
+
+func (x *Reference) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_clock_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reference.ProtoReflect.Descriptor instead.
+func (*Reference) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_clock_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Reference) GetAhead() int64 {
+	if x != nil {
+		return x.Ahead
+	}
+	return 0
+}
+
+func (x *Reference) GetBasis() Reference_Basis {
+	if x != nil {
+		return x.Basis
+	}
+	return Reference_BASIS_UNSPECIFIED
+}
+
+// SavedClock is what a replica keeps on its own disk. Its times were read at
+// one moment.
+type SavedClock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Boot          uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`
+	Mono          int64                  `protobuf:"varint,2,opt,name=mono,proto3" json:"mono,omitempty"`
+	Wall          int64                  `protobuf:"varint,3,opt,name=wall,proto3" json:"wall,omitempty"`
+	Site          int64                  `protobuf:"varint,4,opt,name=site,proto3" json:"site,omitempty"`
+	Trust         Stamp_Trust            `protobuf:"varint,5,opt,name=trust,proto3,enum=tutti.wire.Stamp_Trust" json:"trust,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedClock) Reset() {
+	*x = SavedClock{}
+	mi := &file_tutti_wire_clock_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedClock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedClock) ProtoMessage() {}
+
+func (x *SavedClock) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_clock_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedClock.ProtoReflect.Descriptor instead.
+func (*SavedClock) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_clock_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SavedClock) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+func (x *SavedClock) GetMono() int64 {
+	if x != nil {
+		return x.Mono
+	}
+	return 0
+}
+
+func (x *SavedClock) GetWall() int64 {
+	if x != nil {
+		return x.Wall
+	}
+	return 0
+}
+
+func (x *SavedClock) GetSite() int64 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
+}
+
+func (x *SavedClock) GetTrust() Stamp_Trust {
+	if x != nil {
+		return x.Trust
+	}
+	return Stamp_TRUST_UNSPECIFIED
+}
+
 var File_tutti_wire_clock_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_clock_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/clock.proto\x12\n" +
-	"tutti.wire\"\a\n" +
-	"\x05StampB\x15Z\x13tutti/internal/wireb\x06proto3"
+	"tutti.wire\"\x9d\x03\n" +
+	"\x05Stamp\x12\x12\n" +
+	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\x03R\x04site\x12-\n" +
+	"\x05trust\x18\x03 \x01(\x0e2\x17.tutti.wire.Stamp.TrustR\x05trust\x12\x18\n" +
+	"\aleading\x18\x04 \x01(\bR\aleading\x12\x14\n" +
+	"\x05epoch\x18\x05 \x01(\x06R\x05epoch\x120\n" +
+	"\bquestion\x18\x06 \x01(\v2\x14.tutti.wire.QuestionR\bquestion\x12.\n" +
+	"\aanswers\x18\a \x01(\v2\x14.tutti.wire.QuestionR\aanswers\x123\n" +
+	"\treference\x18\b \x01(\v2\x15.tutti.wire.ReferenceR\treference\x12\"\n" +
+	"\n" +
+	"group_wall\x18\t \x01(\x03H\x00R\tgroupWall\x88\x01\x01\"C\n" +
+	"\x05Trust\x12\x15\n" +
+	"\x11TRUST_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rTRUST_GUESSED\x10\x01\x12\x10\n" +
+	"\fTRUST_AGREED\x10\x02B\r\n" +
+	"\v_group_wall\"2\n" +
+	"\bQuestion\x12\x12\n" +
+	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x12\n" +
+	"\x04mono\x18\x02 \x01(\x03R\x04mono\"\x96\x01\n" +
+	"\tReference\x12\x14\n" +
+	"\x05ahead\x18\x01 \x01(\x03R\x05ahead\x121\n" +
+	"\x05basis\x18\x02 \x01(\x0e2\x1b.tutti.wire.Reference.BasisR\x05basis\"@\n" +
+	"\x05Basis\x12\x15\n" +
+	"\x11BASIS_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fBASIS_LIKELY\x10\x01\x12\x0e\n" +
+	"\n" +
+	"BASIS_FIRM\x10\x02\"\x8b\x01\n" +
+	"\n" +
+	"SavedClock\x12\x12\n" +
+	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x12\n" +
+	"\x04mono\x18\x02 \x01(\x03R\x04mono\x12\x12\n" +
+	"\x04wall\x18\x03 \x01(\x03R\x04wall\x12\x12\n" +
+	"\x04site\x18\x04 \x01(\x03R\x04site\x12-\n" +
+	"\x05trust\x18\x05 \x01(\x0e2\x17.tutti.wire.Stamp.TrustR\x05trustB\x15Z\x13tutti/internal/wireb\x06proto3"
 
 var (
 	file_tutti_wire_clock_proto_rawDescOnce sync.Once
@@ -77,16 +479,28 @@ func file_tutti_wire_clock_proto_rawDescGZIP() []byte {
 	return file_tutti_wire_clock_proto_rawDescData
 }
 
-var file_tutti_wire_clock_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_tutti_wire_clock_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_tutti_wire_clock_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_tutti_wire_clock_proto_goTypes = []any{
-	(*Stamp)(nil), // 0: tutti.wire.Stamp
+	(Stamp_Trust)(0),     // 0: tutti.wire.Stamp.Trust
+	(Reference_Basis)(0), // 1: tutti.wire.Reference.Basis
+	(*Stamp)(nil),        // 2: tutti.wire.Stamp
+	(*Question)(nil),     // 3: tutti.wire.Question
+	(*Reference)(nil),    // 4: tutti.wire.Reference
+	(*SavedClock)(nil),   // 5: tutti.wire.SavedClock
 }
 var file_tutti_wire_clock_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	0, // 0: tutti.wire.Stamp.trust:type_name -> tutti.wire.Stamp.Trust
+	3, // 1: tutti.wire.Stamp.question:type_name -> tutti.wire.Question
+	3, // 2: tutti.wire.Stamp.answers:type_name -> tutti.wire.Question
+	4, // 3: tutti.wire.Stamp.reference:type_name -> tutti.wire.Reference
+	1, // 4: tutti.wire.Reference.basis:type_name -> tutti.wire.Reference.Basis
+	0, // 5: tutti.wire.SavedClock.trust:type_name -> tutti.wire.Stamp.Trust
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_clock_proto_init() }
@@ -94,18 +508,20 @@ func file_tutti_wire_clock_proto_init() {
 	if File_tutti_wire_clock_proto != nil {
 		return
 	}
+	file_tutti_wire_clock_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_clock_proto_rawDesc), len(file_tutti_wire_clock_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   1,
+			NumEnums:      2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_tutti_wire_clock_proto_goTypes,
 		DependencyIndexes: file_tutti_wire_clock_proto_depIdxs,
+		EnumInfos:         file_tutti_wire_clock_proto_enumTypes,
 		MessageInfos:      file_tutti_wire_clock_proto_msgTypes,
 	}.Build()
 	File_tutti_wire_clock_proto = out.File

@@ -21,9 +21,35 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Segment is one packet of a session, or of the handshake that opens one.
+//
+// Each end names a session by a random word that it uses once. A hello has only
+// the sender's word, and its answer has both. An end opens the session when it
+// sees its own unused word come back with a fresh echo.
 type Segment struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Messages      []*Message             `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Term is the sender's Raft term, or zero for an agent.
+	Term uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	From uint64 `protobuf:"fixed64,2,opt,name=from,proto3" json:"from,omitempty"`
+	To   uint64 `protobuf:"fixed64,3,opt,name=to,proto3" json:"to,omitempty"`
+	// Open says that the sender has opened this session.
+	Open bool `protobuf:"varint,4,opt,name=open,proto3" json:"open,omitempty"`
+	// Sent is the sender's monotonic time. Echo is the latest sent that it has
+	// received, and held is how long ago it did.
+	Sent int64 `protobuf:"varint,5,opt,name=sent,proto3" json:"sent,omitempty"`
+	Echo int64 `protobuf:"varint,6,opt,name=echo,proto3" json:"echo,omitempty"`
+	Held int64 `protobuf:"varint,7,opt,name=held,proto3" json:"held,omitempty"`
+	// Probe asks for an answer at once.
+	Probe bool `protobuf:"varint,8,opt,name=probe,proto3" json:"probe,omitempty"`
+	// Ack is the highest number up to which every segment has arrived.
+	Ack uint64 `protobuf:"varint,9,opt,name=ack,proto3" json:"ack,omitempty"`
+	// Number counts the segments that carry something, from 1.
+	Number   uint64     `protobuf:"varint,10,opt,name=number,proto3" json:"number,omitempty"`
+	Messages []*Message `protobuf:"bytes,11,rep,name=messages,proto3" json:"messages,omitempty"`
+	// Fragment is part of the encoding of one large message, which goes on in the
+	// next segment if more is set.
+	Fragment      []byte `protobuf:"bytes,12,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	More          bool   `protobuf:"varint,13,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -58,6 +84,76 @@ func (*Segment) Descriptor() ([]byte, []int) {
 	return file_tutti_wire_session_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *Segment) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Segment) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Segment) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *Segment) GetOpen() bool {
+	if x != nil {
+		return x.Open
+	}
+	return false
+}
+
+func (x *Segment) GetSent() int64 {
+	if x != nil {
+		return x.Sent
+	}
+	return 0
+}
+
+func (x *Segment) GetEcho() int64 {
+	if x != nil {
+		return x.Echo
+	}
+	return 0
+}
+
+func (x *Segment) GetHeld() int64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *Segment) GetProbe() bool {
+	if x != nil {
+		return x.Probe
+	}
+	return false
+}
+
+func (x *Segment) GetAck() uint64 {
+	if x != nil {
+		return x.Ack
+	}
+	return 0
+}
+
+func (x *Segment) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 func (x *Segment) GetMessages() []*Message {
 	if x != nil {
 		return x.Messages
@@ -65,14 +161,41 @@ func (x *Segment) GetMessages() []*Message {
 	return nil
 }
 
+func (x *Segment) GetFragment() []byte {
+	if x != nil {
+		return x.Fragment
+	}
+	return nil
+}
+
+func (x *Segment) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
 var File_tutti_wire_session_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_session_proto_rawDesc = "" +
 	"\n" +
 	"\x18tutti/wire/session.proto\x12\n" +
-	"tutti.wire\x1a\x18tutti/wire/message.proto\":\n" +
-	"\aSegment\x12/\n" +
-	"\bmessages\x18\x01 \x03(\v2\x13.tutti.wire.MessageR\bmessagesB\x15Z\x13tutti/internal/wireb\x06proto3"
+	"tutti.wire\x1a\x18tutti/wire/message.proto\"\xb2\x02\n" +
+	"\aSegment\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\x06R\x02to\x12\x12\n" +
+	"\x04open\x18\x04 \x01(\bR\x04open\x12\x12\n" +
+	"\x04sent\x18\x05 \x01(\x03R\x04sent\x12\x12\n" +
+	"\x04echo\x18\x06 \x01(\x03R\x04echo\x12\x12\n" +
+	"\x04held\x18\a \x01(\x03R\x04held\x12\x14\n" +
+	"\x05probe\x18\b \x01(\bR\x05probe\x12\x10\n" +
+	"\x03ack\x18\t \x01(\x04R\x03ack\x12\x16\n" +
+	"\x06number\x18\n" +
+	" \x01(\x04R\x06number\x12/\n" +
+	"\bmessages\x18\v \x03(\v2\x13.tutti.wire.MessageR\bmessages\x12\x1a\n" +
+	"\bfragment\x18\f \x01(\fR\bfragment\x12\x12\n" +
+	"\x04more\x18\r \x01(\bR\x04moreB\x15Z\x13tutti/internal/wireb\x06proto3"
 
 var (
 	file_tutti_wire_session_proto_rawDescOnce sync.Once
