@@ -29,6 +29,8 @@ type Scheduler struct {
 	Group int    `toml:"group"`
 	// Addresses[i] is the host:port of replica i+1.
 	Addresses []string `toml:"addresses"`
+	// Layout is a digest of the cluster's nodes, which stored jobs refer to.
+	Layout string `toml:"layout,omitempty"`
 }
 
 // Address returns a replica's host:port, or "" if the site has no such replica.

@@ -1,0 +1,26 @@
+// Package endpoint holds what a scheduler's API and its clients agree on beyond
+// the messages themselves.
+package endpoint
+
+// Headers of requests and responses.
+const (
+	// LeaderHeader, on an Unavailable answer, is the number of the replica to
+	// try next. It is absent if no leader is known.
+	LeaderHeader = "Tutti-Leader"
+	// LeaderAddressHeader is that replica's host:port.
+	LeaderAddressHeader = "Tutti-Leader-Address"
+	// ForwardHeader, set to ForwardNo, has a follower name the leader instead of
+	// relaying the request to it.
+	ForwardHeader = "Tutti-Forward"
+	ForwardNo     = "no"
+	// RetryHeader marks a ResourceExhausted answer as shed load: nothing was
+	// changed, and the same request may succeed later.
+	RetryHeader = "Retry-After"
+)
+
+// Limits on one request.
+const (
+	MaxRequestBytes = 16 << 20
+	// MaxBatch is the most jobs in a SubmitBatch.
+	MaxBatch = 10_000
+)

@@ -1,0 +1,203 @@
+// Package launch runs a whole site as processes on one machine, and lets
+// benchmarks and tests inflict faults on them.
+package launch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"tutti/internal/core"
+	"tutti/internal/folder"
+	"tutti/internal/pki"
+	"tutti/internal/site"
+	"tutti/internal/wire"
+	"tutti/internal/witness"
+)
+
+// Options says what to start, and how.
+type Options struct {
+	// Dir is the site's folder: new, empty, or one to resume.
+	Dir string
+	// SiteFile defaults to the folder's own, and for a new site to Harrowgate.
+	SiteFile string
+	// Binary is the tutti program. It defaults to the running one.
+	Binary string
+	// Attached processes die with the caller. Others run until [Down].
+	Attached bool
+	// Test implies Attached, and turns on fault hooks and witness files.
+	Test bool
+}
+
+// A Site is a running site. Its methods may be called from any goroutine.
+type Site struct {
+	// Config is the site file's contents.
+	Config *site.Site
+	Folder folder.Folder
+	// Admin is the creator's credential, whose file is Folder.Credential().
+	Admin *pki.Credential
+	// Authority issues further credentials.
+	Authority *pki.Authority
+	// Resumed reports that the folder already held the site.
+	Resumed bool
+
+	options   Options
+	processes map[core.Addr]*process
+	probes    *probes
+	// held is the folder's lock and the reservation of its ports.
+	held     []io.Closer
+	downOnce sync.Once
+}
+
+// Up starts those processes of a site that are not running, and returns once
+// every scheduler answers and every node is up. If it fails, it stops them again.
+func Up(ctx context.Context, options Options) (*Site, error) {
+	dir, dirErr := filepath.Abs(options.Dir)
+	self, selfErr := os.Executable()
+	if err := errors.Join(dirErr, selfErr); err != nil {
+		return nil, err
+	}
+	options.Binary = cmp.Or(options.Binary, self)
+	options.Attached = options.Attached || options.Test
+	s := &Site{Folder: folder.Folder(dir), options: options, processes: map[core.Addr]*process{}}
+	err := s.prepare()
+	if err == nil {
+		err = s.start(ctx)
+	}
+	if err != nil || !options.Attached {
+		s.release()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// prepare creates or reopens the folder, and finds which processes to start.
+func (s *Site) prepare() error {
+	config, text, err := s.Folder.ReadSite(s.options.SiteFile)
+	if err != nil {
+		return err
+	}
+	lock, err := s.Folder.Lock()
+	if err != nil {
+		return err
+	}
+	s.Config, s.Resumed, s.held = config, s.Folder.Created(), append(s.held, lock)
+	if !s.Resumed {
+		ports, err := s.Folder.Create(config, text)
+		if err != nil {
+			return err
+		}
+		s.held = append(s.held, ports)
+	}
+	if s.Authority, err = s.Folder.Authority(config); err != nil {
+		return err
+	}
+	if err := s.findStopped(text); err != nil {
+		return err
+	}
+	if s.Resumed {
+		if err := s.Folder.Refresh(s.Authority, text); err != nil {
+			return err
+		}
+	}
+	if s.Admin, err = pki.Load(s.Folder.Credential()); err != nil {
+		return err
+	}
+	s.probes = newProbes(s.Admin)
+	return nil
+}
+
+// findStopped refuses to join running processes unless that only fills their
+// gaps: all must have the same site file, and a test must own every one.
+func (s *Site) findStopped(text []byte) error {
+	addrs := folder.Addrs(s.Config)
+	for _, addr := range addrs {
+		p := newProcess(s, addr)
+		pid, err := p.folder.Holder()
+		if err != nil {
+			return err
+		}
+		if pid == 0 {
+			s.processes[addr] = p
+		}
+	}
+	if len(s.processes) == len(addrs) {
+		return nil
+	}
+	old, err := os.ReadFile(s.Folder.SiteFile())
+	if err == nil && (len(s.processes) == 0 || s.options.Attached || string(old) != string(text)) {
+		err = fmt.Errorf("%s is already in use: its site is running, and `tutti down` stops it", s.Folder)
+	}
+	return err
+}
+
+func (s *Site) start(ctx context.Context) error {
+	err := s.each(s.Addrs(), (*process).start)
+	if err == nil {
+		err = s.AwaitReady(ctx)
+	}
+	if err != nil {
+		return errors.Join(err, s.each(s.Addrs(), (*process).retire))
+	}
+	return nil
+}
+
+func (s *Site) release() {
+	for _, c := range s.held {
+		c.Close()
+	}
+	s.held = nil
+}
+
+// Addrs lists the processes that Up started.
+func (s *Site) Addrs() []core.Addr {
+	var addrs []core.Addr
+	for _, addr := range folder.Addrs(s.Config) {
+		if s.processes[addr] != nil {
+			addrs = append(addrs, addr)
+		}
+	}
+	return addrs
+}
+
+// each acts on some processes at the same time.
+func (s *Site) each(addrs []core.Addr, act func(*process) error) error {
+	errs := make([]error, len(addrs))
+	var wg sync.WaitGroup
+	for i, addr := range addrs {
+		if p := s.processes[addr]; p == nil {
+			errs[i] = fmt.Errorf("%+v is not a process that this launcher started", addr)
+		} else {
+			wg.Go(func() { errs[i] = p.locked(act) })
+		}
+	}
+	wg.Wait()
+	return errors.Join(errs...)
+}
+
+// IssueUser writes a new credential for a user, and returns its path.
+func (s *Site) IssueUser(user string, admin bool) (string, error) {
+	data, err := s.Authority.IssueUser(user, admin, pki.UserLife)
+	if err != nil {
+		return "", err
+	}
+	file, err := os.CreateTemp(string(s.Folder), "user-*.pem")
+	if err != nil {
+		return "", err
+	}
+	_, err = file.Write(data)
+	return file.Name(), errors.Join(err, file.Close())
+}
+
+// Witnesses returns all that a test site's processes have witnessed so far, in
+// no particular order. It works after Down too.
+func (s *Site) Witnesses() ([]*wire.Witness, error) { return witness.ReadAll(s.witnessDir()) }
+
+func (s *Site) witnessDir() string { return filepath.Join(string(s.Folder), "witness") }
