@@ -1,0 +1,108 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+)
+
+// One request carries this much of a batch, which keeps a retry cheap and lets
+// other users' calls in between.
+const (
+	chunkSpecs = 1000
+	chunkBytes = 4 << 20
+)
+
+// A Result holds a submitted job, or the error that Submit would have returned.
+type Result struct {
+	Job *tuttiv1.Summary
+	Err error
+}
+
+// SubmitBatch submits any number of jobs, and returns a result for each. Each
+// scheduler gets its jobs in order, while different schedulers work side by
+// side. Only a job that is put off by overload or failover can be overtaken.
+func (c *Client) SubmitBatch(ctx context.Context, specs []*tuttiv1.JobSpec) []Result {
+	results := make([]Result, len(specs))
+	queues := map[*scheduler][]entry{}
+	for i, spec := range specs {
+		s := c.forSpec(spec)
+		queues[s] = append(queues[s], entry{keyed(spec), &results[i]})
+	}
+	var all sync.WaitGroup
+	for s, queue := range queues {
+		all.Go(func() {
+			for len(queue) > 0 {
+				n := chunkLength(queue)
+				s.submitChunk(ctx, queue[:n])
+				queue = queue[n:]
+			}
+		})
+	}
+	all.Wait()
+	return results
+}
+
+type entry struct {
+	spec   *tuttiv1.JobSpec
+	result *Result
+}
+
+func chunkLength(queue []entry) int {
+	bytes := 0
+	for i, e := range queue {
+		if bytes += proto.Size(e.spec); i == chunkSpecs || i > 0 && bytes > chunkBytes {
+			return i
+		}
+	}
+	return len(queue)
+}
+
+func (s *scheduler) submitChunk(ctx context.Context, open []entry) {
+	err := s.repeat(ctx, writes, func(ctx context.Context, replica api) error {
+		request := &tuttiv1.SubmitBatchRequest{Specs: make([]*tuttiv1.JobSpec, len(open))}
+		for i, e := range open {
+			request.Specs[i] = e.spec
+		}
+		response, err := replica.SubmitBatch(ctx, request)
+		if err != nil {
+			return unlessMalformed(err, request)
+		}
+		if len(response.Results) != len(open) {
+			return errors.New("the answer does not match the batch")
+		}
+		open, err = s.settle(open, response.Results)
+		return err
+	})
+	for _, e := range open {
+		e.result.Err = withKey(err, e.spec.Key)
+	}
+}
+
+// settle records the final results, and returns the entries to send again with
+// the gravest of their errors.
+func (s *scheduler) settle(sent []entry, results []*tuttiv1.SubmitBatchResponse_Result) (open []entry, gravest error) {
+	for i, result := range results {
+		if result.Job != nil {
+			sent[i].result.Job = result.Job
+			continue
+		}
+		code := connect.CodeUnknown
+		_ = code.UnmarshalText([]byte(result.Code)) // a code from the future stays unknown
+		err := connect.NewError(code, result.Error).WithCause(errShed).WithRemote()
+		v := judge(err, &connect.Header{})
+		if v.answered {
+			sent[i].result.Err = withKey(s.lastWord(err, false), sent[i].spec.Key)
+			continue
+		}
+		if open = append(open, sent[i]); gravest == nil || !v.harmless {
+			gravest = err
+		}
+	}
+	return open, gravest
+}

@@ -1,0 +1,76 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/jobspec"
+)
+
+// Submit saves a job, and returns once it is on a majority of disks. One user's
+// submissions with one key make one job. If spec has no key, Submit sends a copy
+// with a random one, which an [Error] reports.
+func (c *Client) Submit(ctx context.Context, spec *tuttiv1.JobSpec) (*tuttiv1.Summary, error) {
+	spec = keyed(spec)
+	response, err := call(ctx, c.forSpec(spec), writes, api.Submit, &tuttiv1.SubmitRequest{Spec: spec})
+	return response.GetJob(), withKey(err, spec.Key)
+}
+
+func keyed(spec *tuttiv1.JobSpec) *tuttiv1.JobSpec {
+	if spec.GetKey() != "" {
+		return spec
+	}
+	keyed := &tuttiv1.JobSpec{Key: rand.Text()}
+	proto.Merge(keyed, spec)
+	return keyed
+}
+
+// Plan says when a job would start, and saves nothing.
+func (c *Client) Plan(ctx context.Context, spec *tuttiv1.JobSpec) (*tuttiv1.PlanResponse, error) {
+	return call(ctx, c.forSpec(spec), reads, api.Plan, &tuttiv1.PlanRequest{Spec: spec})
+}
+
+// Get describes one job, finished or not.
+func (c *Client) Get(ctx context.Context, id uint64) (*tuttiv1.Job, error) {
+	return c.get(ctx, &tuttiv1.GetRequest{Id: id})
+}
+
+// Peek is Get without the estimate of a queued job's start, so it needs no planning.
+func (c *Client) Peek(ctx context.Context, id uint64) (*tuttiv1.Job, error) {
+	return c.get(ctx, &tuttiv1.GetRequest{Id: id, SkipEstimates: true})
+}
+
+func (c *Client) get(ctx context.Context, request *tuttiv1.GetRequest) (*tuttiv1.Job, error) {
+	s, err := c.forJob(request.Id)
+	if err != nil {
+		return nil, err
+	}
+	response, err := call(ctx, s, reads, api.Get, request)
+	return response.GetJob(), err
+}
+
+// Cancel ends a job. Cancelling a finished job changes nothing.
+func (c *Client) Cancel(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
+	s, err := c.forJob(id)
+	if err != nil {
+		return nil, err
+	}
+	response, err := call(ctx, s, writes, api.Cancel, &tuttiv1.CancelRequest{Id: id})
+	return response.GetJob(), err
+}
+
+// Wait returns a job once it has finished, whether or not it succeeded. It rides
+// out failovers and partitions. If ctx ends first, the error is ErrUnavailable.
+func (c *Client) Wait(ctx context.Context, id uint64) (*tuttiv1.Job, error) {
+	for began := time.Now(); ; {
+		job, err := c.Peek(ctx, id)
+		if err != nil || jobspec.Finished(job.GetSummary().GetState()) {
+			return job, err
+		}
+		sleep(ctx, min(10*time.Millisecond+time.Since(began)/16, 2*time.Second))
+	}
+}

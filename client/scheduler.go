@@ -1,0 +1,135 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+	"golang.org/x/sync/singleflight"
+
+	"tutti/api/tuttiv1"
+	"tutti/api/tuttiv1/tuttiv1connect"
+	"tutti/internal/endpoint"
+	"tutti/internal/pki"
+)
+
+const (
+	// patience is how long a try runs before the other replicas are asked whether
+	// one of them leads. The try itself goes on, so a slow leader is not sent the
+	// same work twice.
+	patience = 200 * time.Millisecond
+	// probeGap is the time between two such questions to one replica.
+	probeGap = 50 * time.Millisecond
+	// deadAfter is how long a connection or a probe may go without a sign of life.
+	deadAfter = 5 * time.Second
+)
+
+type api = tuttiv1connect.SchedulerClient
+
+// A scheduler is one group of replicas, numbered from 0.
+type scheduler struct {
+	name      string
+	addresses []string
+	transport *http.Transport
+	replicas  []atomic.Pointer[api]
+	// leader is the replica that answered last.
+	leader atomic.Int32
+	probes singleflight.Group
+}
+
+func newScheduler(s pki.Scheduler, config *tls.Config) *scheduler {
+	return &scheduler{
+		name: s.Name, addresses: s.Addresses, replicas: make([]atomic.Pointer[api], len(s.Addresses)),
+		transport: &http.Transport{
+			DialContext:         (&net.Dialer{Timeout: deadAfter}).DialContext,
+			TLSClientConfig:     config,
+			TLSHandshakeTimeout: deadAfter,
+			ForceAttemptHTTP2:   true,
+			DisableCompression:  true,
+			// Without this, a burst of first calls would dial once each. HTTP/2 still
+			// adds a connection whenever the others are out of streams.
+			MaxConnsPerHost: 1,
+			HTTP2:           &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: deadAfter},
+		},
+	}
+}
+
+func (s *scheduler) close() { s.transport.CloseIdleConnections() }
+
+// replica builds its stub on first use, since a command calls only one or two.
+func (s *scheduler) replica(i int) api {
+	if stub := s.replicas[i].Load(); stub != nil {
+		return *stub
+	}
+	transport := connecthttp.NewTransport(&http.Client{Transport: s.transport}, "https://"+s.addresses[i], connecthttp.WithCompressors())
+	stub := tuttiv1connect.NewSchedulerClient(connect.NewClient(transport))
+	s.replicas[i].Store(&stub)
+	return stub
+}
+
+// direct returns a context for a call that a follower must not relay.
+func direct(ctx context.Context) (context.Context, *connect.CallInfo) {
+	ctx, info := connect.NewClientContext(ctx)
+	info.RequestHeader().Set(endpoint.ForwardHeader, endpoint.ForwardNo)
+	return ctx, info
+}
+
+// try sends one request to one replica. A paused or cut-off leader says nothing,
+// so the try is abandoned as soon as another replica proves that it leads.
+func (s *scheduler) try(ctx context.Context, replica int, send func(context.Context, api) error) verdict {
+	ctx, abandon := context.WithCancel(ctx)
+	defer abandon()
+	var successor atomic.Int32
+	watch := time.AfterFunc(patience, func() {
+		for other := range s.replicas {
+			if other != replica {
+				go func() {
+					if s.awaitLead(ctx, other) {
+						successor.Store(int32(other) + 1)
+						abandon()
+					}
+				}()
+			}
+		}
+	})
+	defer watch.Stop()
+	callCtx, info := direct(ctx)
+	v := judge(send(callCtx, s.replica(replica)), info.ResponseHeader())
+	if n := int(successor.Load()); n > 0 {
+		v.leader = n
+	}
+	return v
+}
+
+// awaitLead reports whether a replica came to lead before ctx ended. However
+// many calls are stalled, they share one probe of each replica.
+func (s *scheduler) awaitLead(ctx context.Context, replica int) bool {
+	probe := func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), deadAfter)
+		defer cancel()
+		ctx, _ = direct(ctx)
+		_, err := s.replica(replica).Status(ctx, &tuttiv1.StatusRequest{})
+		if err != nil {
+			time.Sleep(probeGap)
+			return nil, err
+		}
+		s.leader.Store(int32(replica))
+		return nil, nil
+	}
+	for {
+		select {
+		case <-ctx.Done():
+			return false
+		case result := <-s.probes.DoChan(strconv.Itoa(replica), probe):
+			if result.Err == nil {
+				return true
+			}
+		}
+	}
+}
