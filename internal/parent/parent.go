@@ -1,0 +1,167 @@
+// Package parent schedules coupled workflows. It agrees a start with the
+// clusters' children, lets the pieces start together, and ends them together.
+// All that it knows of a child comes over the link in link.proto.
+//
+// Messages and calls only note facts and wake the workflows that they concern.
+// Each woken workflow then takes whatever step its facts call for. So a new
+// leader needs no recovery logic of its own: the children's inventories restore
+// the facts, and the same steps follow.
+package parent
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/core"
+	"tutti/internal/due"
+	"tutti/internal/rows"
+	"tutti/internal/site"
+)
+
+// The parent's tables. Submissions sort before progress, which Load relies on.
+const (
+	counterTable    = 'c'
+	submissionTable = 's'
+	progressTable   = 'w'
+	keyTable        = 'K'
+	finishedTable   = 'W'
+)
+
+// Parent is the core.Scheduler for workflows.
+type Parent struct {
+	env  core.SchedulerEnv
+	site *site.Site
+	// links[i] leads to group i+1.
+	links  []*link
+	timers due.Queue[func()]
+
+	counter rows.ParentCounter
+	// live holds the unfinished workflows, and byUser the same ones by owner.
+	live   map[uint64]*workflow
+	byUser map[string]map[uint64]*workflow
+	counts map[tuttiv1.State]int32
+	// listing caches every live summary. Any change drops it.
+	listing []*tuttiv1.Summary
+
+	polls    map[uint64]*poll
+	lastPoll uint64
+
+	// settled is when a new leader stops expecting its sessions to open. Until
+	// then, queries that need a closed link are parked.
+	settled core.Time
+	parked  []*core.Call
+}
+
+var _ core.Scheduler = (*Parent)(nil)
+
+// New returns a parent with no workflows.
+func New(env core.SchedulerEnv, s *site.Site) *Parent {
+	p := &Parent{
+		env:    env,
+		site:   s,
+		live:   map[uint64]*workflow{},
+		byUser: map[string]map[uint64]*workflow{},
+		counts: map[tuttiv1.State]int32{},
+		polls:  map[uint64]*poll{},
+	}
+	for _, cluster := range s.Clusters {
+		l := &link{cluster: cluster, parts: map[uint64]*part{}, lastHold: &sentHold{}}
+		l.clockCheck.Value = func() { p.recheckClock(l) }
+		p.links = append(p.links, l)
+	}
+	return p
+}
+
+// Load restores one row.
+func (p *Parent) Load(key core.Key, value []byte) error {
+	switch key.Table() {
+	case counterTable:
+		return proto.Unmarshal(value, &p.counter)
+	case submissionTable:
+		return p.loadSubmission(value)
+	case progressTable:
+		return p.loadProgress(value)
+	}
+	return fmt.Errorf("the parent has no table %q", key.Table())
+}
+
+func (p *Parent) loadSubmission(value []byte) error {
+	submission := &rows.ParentSubmission{}
+	if err := proto.Unmarshal(value, submission); err != nil {
+		return err
+	}
+	for _, piece := range submission.Spec.Pieces {
+		if p.site.Cluster(piece.Cluster) == nil {
+			return fmt.Errorf("workflow %d needs cluster %q, which is not in the site file", submission.Job, piece.Cluster)
+		}
+	}
+	p.admit(submission)
+	return nil
+}
+
+func (p *Parent) loadProgress(value []byte) error {
+	row := &rows.ParentProgress{}
+	if err := proto.Unmarshal(value, row); err != nil {
+		return err
+	}
+	w := p.live[row.Job]
+	if w == nil {
+		return fmt.Errorf("workflow %d has progress but no submission", row.Job)
+	}
+	w.row, w.offered = row, row.Reserved
+	p.show(w, core.Time(row.ShownStart), row.Reason)
+	return nil
+}
+
+// Start begins a term, with every link closed.
+func (p *Parent) Start() {
+	now := p.env.Now()
+	p.settled = now.Add(openingTime)
+	p.timers.Set(&due.Timer[func()]{Value: p.unpark}, p.settled)
+	for _, l := range p.links {
+		p.markClosed(l)
+	}
+}
+
+// Advance runs what is due, and returns when more will be.
+func (p *Parent) Advance() core.Time {
+	for p.timers.Next() <= p.env.Now() {
+		p.timers.Pop()()
+	}
+	return p.timers.Next()
+}
+
+// wake has w take a step in this batch. Workflows step in the order of waking.
+func (p *Parent) wake(w *workflow) {
+	p.wakeAt(w, p.env.Now())
+}
+
+// wakeAt has w take a step no later than at. A needless step does no harm.
+func (p *Parent) wakeAt(w *workflow, at core.Time) {
+	p.timers.Set(&w.timer, min(at, w.timer.At()))
+}
+
+// reached reports whether at has come. If not, w is woken when it does.
+func (p *Parent) reached(w *workflow, at core.Time) bool {
+	if p.env.Now() >= at {
+		return true
+	}
+	p.wakeAt(w, at)
+	return false
+}
+
+func (p *Parent) step(w *workflow) {
+	switch w.row.Stage {
+	case rows.ParentProgress_STAGE_OPEN:
+		p.stepOpen(w)
+	case rows.ParentProgress_STAGE_COMMITTED:
+		p.stepCommitted(w)
+	case rows.ParentProgress_STAGE_GO, rows.ParentProgress_STAGE_STARTED:
+		p.stepRunning(w)
+	case rows.ParentProgress_STAGE_STOPPING:
+		p.stepStopping(w)
+	}
+	p.answerSubmitters(w)
+}

@@ -1,0 +1,130 @@
+package parent
+
+import (
+	"connectrpc.com/connect/v2"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/core"
+	"tutti/internal/jobspec"
+	"tutti/internal/rows"
+)
+
+// Serve takes a client's request.
+func (p *Parent) Serve(call *core.Call) {
+	var err error
+	switch request := call.Request.(type) {
+	case *tuttiv1.SubmitRequest:
+		err = p.submit(call, request.Spec)
+	case *tuttiv1.CancelRequest:
+		err = p.cancel(call, request.Id)
+	case *tuttiv1.PlanRequest:
+		err = p.plan(call, request.Spec)
+	case *tuttiv1.GetRequest:
+		err = p.get(call, request.Id, request.SkipEstimates)
+	case *tuttiv1.ListRequest:
+		err = p.list(call, request.User)
+	case *tuttiv1.StatusRequest:
+		p.env.Reply(call, p.status(), nil)
+	default:
+		err = connect.NewError(connect.CodeInvalidArgument, "the parent scheduler has only workflows; ask a cluster")
+	}
+	if err != nil {
+		p.env.Reply(call, nil, err)
+	}
+}
+
+func (p *Parent) submit(call *core.Call, spec *tuttiv1.JobSpec) error {
+	if err := jobspec.Check(p.site, core.ParentGroup, spec, call.User, call.Admin); err != nil {
+		return err
+	}
+	key, made := core.TextKey(keyTable, spec.User, spec.Key), &rows.ParentKey{}
+	if spec.Key == "" || !p.env.Get(key, made) {
+		made.Job = p.create(spec)
+		if spec.Key != "" {
+			p.env.Put(key, made)
+		}
+	}
+	w := p.live[made.Job]
+	if w == nil {
+		p.env.Reply(call, &tuttiv1.SubmitResponse{Job: p.finished(made.Job).GetSummary()}, nil)
+		return nil
+	}
+	if len(w.submitters) == 0 {
+		w.answerBy = p.env.Now().Add(answerPatience)
+	}
+	w.submitters = append(w.submitters, call)
+	// A retry may follow a change of leader, before the children have nudged.
+	w.eager = w.eager || !w.moving() && w.round == nil
+	p.wake(w)
+	return nil
+}
+
+func (p *Parent) create(spec *tuttiv1.JobSpec) uint64 {
+	p.counter.Last++
+	p.env.Put(core.NumberKey(counterTable), &p.counter)
+	id := core.JobID(core.ParentGroup, p.counter.Last)
+	submission := &rows.ParentSubmission{Job: id, Spec: spec, Submitted: int64(p.env.Now())}
+	p.env.Put(core.NumberKey(submissionTable, id), submission)
+	w := p.admit(submission)
+	w.row = &rows.ParentProgress{Job: id, Attempt: 1, Reserved: 1}
+	p.note(w, 0, "submitted")
+	p.announce(w, tuttiv1.State_STATE_WAITING, 0, "its clusters have not yet agreed a start")
+	return id
+}
+
+// answerSubmitters replies once the workflow is promised or is known to wait.
+func (p *Parent) answerSubmitters(w *workflow) {
+	if len(w.submitters) == 0 || p.undecided(w) {
+		return
+	}
+	summary := p.explained(w)
+	for _, call := range w.submitters {
+		p.env.Reply(call, &tuttiv1.SubmitResponse{Job: summary}, nil)
+	}
+	w.submitters = nil
+}
+
+// undecided reports whether a submitter should wait for more news. If so, w is
+// woken when patience runs out.
+func (p *Parent) undecided(w *workflow) bool {
+	switch {
+	case w.row.State != tuttiv1.State_STATE_WAITING:
+		return false
+	case closedLink(w.parts) != nil:
+		return !p.reached(w, p.settled)
+	}
+	busy := w.round != nil || w.moving() || w.eager && p.env.Now() >= w.pausedUntil
+	return busy && !p.reached(w, w.answerBy)
+}
+
+// obstacle names a fault that keeps a waiting workflow from an agreement.
+func (p *Parent) obstacle(w *workflow) string {
+	if w.row.State != tuttiv1.State_STATE_WAITING {
+		return ""
+	}
+	if l := closedLink(w.parts); l != nil {
+		return l.outOfReach()
+	}
+	if l := p.strayClock(w); l != nil {
+		return l.outOfStep()
+	}
+	return ""
+}
+
+// cancel is final at once. An attempt that has not had go never will, and one
+// that has gets no more lease, even where its release cannot be delivered.
+func (p *Parent) cancel(call *core.Call, id uint64) error {
+	job := p.lookUp(id)
+	if job == nil {
+		return jobspec.NotFound(id)
+	}
+	if err := jobspec.MayCancel(job.Summary.User, call.User, call.Admin); err != nil {
+		return err
+	}
+	if w := p.live[id]; w != nil {
+		p.finish(w, tuttiv1.State_STATE_CANCELLED, "cancelled by "+call.User, 0)
+		job.Summary = w.summary
+	}
+	p.env.Reply(call, &tuttiv1.CancelResponse{Job: job.Summary}, nil)
+	return nil
+}

@@ -1,0 +1,105 @@
+package parent
+
+import (
+	"cmp"
+	"fmt"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/core"
+	"tutti/internal/jobspec"
+	"tutti/internal/wire"
+)
+
+// A verdict blames one piece for the end of an attempt that had go.
+type verdict struct {
+	piece int
+	// run is nil if the piece ended before it was armed.
+	run     *wire.RunStatus
+	outcome wire.Outcome
+	// at is when the piece's partners could first have missed it.
+	at core.Time
+}
+
+// lost reports whether the piece was ended by the site and not by its own
+// doing, so that the workflow deserves another attempt.
+func (v verdict) lost() bool {
+	switch v.outcome {
+	case wire.Outcome_OUTCOME_NODE_FAILURE, wire.Outcome_OUTCOME_KILLED_ALONE, wire.Outcome_OUTCOME_NOT_STARTED:
+		return true
+	}
+	return false
+}
+
+// state returns the state that the verdict leads to.
+func (v verdict) state() tuttiv1.State {
+	if v.lost() {
+		return tuttiv1.State_STATE_WAITING
+	}
+	return jobspec.StateOf(v.outcome)
+}
+
+// judge returns the first bad end among the pieces, if one is known.
+//
+// It goes by when pieces ended and not by when the news came. A program that
+// fails because its partner was lost is then requeued with it, and one that
+// failed first is not rerun because its partner's lease ran out later.
+func (w *workflow) judge() (first verdict, bad bool) {
+	runs := w.runs()
+	for _, pt := range w.parts {
+		for _, piece := range pt.pieces {
+			v := w.verdictOn(piece, runs[piece], pt.ended())
+			if v.outcome == wire.Outcome_OUTCOME_UNSPECIFIED || v.outcome == wire.Outcome_OUTCOME_COMPLETED {
+				continue
+			}
+			if !bad || v.at < first.at {
+				first, bad = v, true
+			}
+		}
+	}
+	// The partners that we killed may have been gone before the culprit was.
+	if c := w.row.Culprit; bad && c != nil {
+		if v := w.verdictOn(int(c.Piece), runs[c.Piece], true); v.lost() == first.lost() {
+			return v, true
+		}
+	}
+	return first, bad
+}
+
+func (w *workflow) verdictOn(piece int, run *wire.RunStatus, partEnded bool) verdict {
+	v := verdict{piece: piece, run: run, outcome: run.GetOutcome(), at: cmp.Or(core.Time(run.GetEnded()), core.Never)}
+	if v.outcome == wire.Outcome_OUTCOME_UNSPECIFIED && partEnded {
+		v.outcome = wire.Outcome_OUTCOME_NOT_STARTED
+	}
+	switch v.outcome {
+	case wire.Outcome_OUTCOME_NODE_FAILURE:
+		// A node's loss is noticed only well after it happened.
+		v.at = 0
+	case wire.Outcome_OUTCOME_NOT_STARTED:
+		// Before this, it may be our own release that kept the piece from starting.
+		v.at = w.start().Add(core.StartWindow)
+	}
+	return v
+}
+
+// describe puts a verdict into words.
+func (w *workflow) describe(v verdict) string {
+	var what string
+	switch v.outcome {
+	case wire.Outcome_OUTCOME_FAILED:
+		what = fmt.Sprintf("failed with exit code %d", v.run.GetExitCode())
+	case wire.Outcome_OUTCOME_TIMEOUT:
+		what = "reached its time limit"
+	case wire.Outcome_OUTCOME_CANCELLED:
+		what = "was cancelled"
+	case wire.Outcome_OUTCOME_NODE_FAILURE:
+		what = "lost a node"
+	case wire.Outcome_OUTCOME_KILLED_ALONE:
+		what = "lost touch with its partners"
+	default:
+		what = "did not start"
+	}
+	if detail := v.run.GetDetail(); detail != "" {
+		what += " (" + detail + ")"
+	}
+	return fmt.Sprintf("piece %d on %s %s", v.piece, w.spec.Pieces[v.piece].Cluster, what)
+}
