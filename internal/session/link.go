@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"tutti/internal/core"
-	"tutti/internal/due"
+	"tutti/internal/timers"
 	"tutti/internal/wire"
 )
 
@@ -29,14 +29,16 @@ type link struct {
 	session  *Session
 	helloGap time.Duration
 
-	expiry, timer due.Timer[*link]
+	expiry, nextFlush timers.Timer
+	// These are end and flush, bound once so that setting a timer allocates nothing.
+	onExpiry, onFlush func()
 }
 
 func (l *link) deliver(from core.Addr, segment *wire.Segment, now core.Time) {
 	if segment.Term < l.term {
 		return
 	}
-	if l.session != nil && (segment.Term > l.term || l.expiry.At() <= now) {
+	if l.session != nil && (segment.Term > l.term || l.session.expiresAt() <= now) {
 		l.end()
 	}
 	l.term = segment.Term
@@ -58,7 +60,7 @@ func (l *link) open(from core.Addr, segment *wire.Segment, now core.Time) {
 		l.end()
 	}
 	l.addr = from
-	l.session = &Session{link: l, local: l.word, remote: segment.From, answerAt: now}
+	l.session = &Session{link: l, local: l.word, remote: segment.From, proof: core.Time(segment.Echo) - 1, answerAt: now}
 	l.word = l.table.newWord()
 	l.table.config.Handler.Connected(l.addr.Peer)
 	l.session.deliver(segment, now)
@@ -67,7 +69,7 @@ func (l *link) open(from core.Addr, segment *wire.Segment, now core.Time) {
 func (l *link) end() {
 	*l.session = Session{}
 	l.session = nil
-	l.table.expiries.Set(&l.expiry, core.Never)
+	l.table.expiries.Stop(&l.expiry)
 	l.greet()
 	l.table.config.Handler.Disconnected(l.addr.Peer)
 }
@@ -79,13 +81,20 @@ func (l *link) greet() {
 }
 
 // wake has the next Flush visit the link.
-func (l *link) wake() { l.table.timers.Set(&l.timer, 0) }
+func (l *link) wake() { l.table.flushes.Set(&l.nextFlush, 0, l.onFlush) }
 
-// flush sends what is due, and returns a later time at which more will be.
-func (l *link) flush(now core.Time) core.Time {
+// flush sends what is due.
+func (l *link) flush() {
+	now := l.table.now()
 	if l.session != nil {
-		return l.session.flush(now)
+		l.table.flushes.Set(&l.nextFlush, l.session.flush(now), l.onFlush)
+	} else {
+		l.table.flushes.Set(&l.nextFlush, l.hello(now), l.onFlush)
 	}
+}
+
+// hello greets every process that may be the peer, and returns when to repeat it.
+func (l *link) hello(now core.Time) core.Time {
 	config := &l.table.config
 	if l.addr.Agent != 0 {
 		l.send(l.addr, &wire.Segment{From: l.word}, now)

@@ -59,13 +59,13 @@ func (s *Session) deliver(segment *wire.Segment, now core.Time) {
 	if sent := core.Time(segment.Sent); sent >= s.echo {
 		s.echo, s.heardAt = sent, now
 	}
-	if echo := core.Time(segment.Echo); echo > s.proof || l.expiry.At() == core.Never {
+	if echo := core.Time(segment.Echo); echo > s.proof {
 		sample := max(now.Sub(echo)-time.Duration(segment.Held), 0)
 		s.roundTrip = max(sample, s.roundTrip-s.roundTrip/8)
 		s.proof, s.retries = echo, 0
 	}
 	s.out.acknowledge(segment.Ack, now)
-	l.table.expiries.Set(&l.expiry, min(s.proof.Add(Timeout), s.out.stuckAt()))
+	l.table.expiries.Set(&l.expiry, s.expiresAt(), l.onExpiry)
 	switch {
 	case segment.Probe:
 		s.answerAt = now
@@ -99,6 +99,8 @@ func (s *Session) flush(now core.Time) core.Time {
 	}
 	return max(now+1, min(s.answerAt, s.nextProbe(), s.out.retryAt(s.retry())))
 }
+
+func (s *Session) expiresAt() core.Time { return min(s.proof.Add(Timeout), s.out.stuckAt()) }
 
 // retry returns how long to wait for an answer.
 func (s *Session) retry() time.Duration {

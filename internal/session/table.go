@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"tutti/internal/core"
-	"tutti/internal/due"
 	"tutti/internal/site"
+	"tutti/internal/timers"
 	"tutti/internal/wire"
 )
 
@@ -44,9 +44,8 @@ type Config struct {
 type Table struct {
 	config Config
 	links  map[core.Peer]*link
-	// expiries holds the open sessions, and timers the links that will have
-	// something to send.
-	expiries, timers due.Queue[*link]
+	// expiries has a timer for each open session, and flushes one for each link.
+	expiries, flushes timers.Queue
 }
 
 // NewTable returns a table that announces itself to its peers at the first Flush.
@@ -71,7 +70,7 @@ func NewTable(config Config) *Table {
 
 func (t *Table) add(peer core.Peer) {
 	l := &link{table: t, addr: core.Addr{Peer: peer}, word: t.newWord()}
-	l.expiry.Value, l.timer.Value = l, l
+	l.onExpiry, l.onFlush = l.end, l.flush
 	t.links[peer] = l
 	l.greet()
 }
@@ -98,18 +97,11 @@ func (t *Table) Deliver(from core.Addr, segment *wire.Segment) {
 }
 
 // Expire ends the sessions whose time is up.
-func (t *Table) Expire() {
-	for now := t.now(); t.expiries.Next() <= now; {
-		t.expiries.Pop().end()
-	}
-}
+func (t *Table) Expire() { t.expiries.Run(t.now()) }
 
 // Flush sends whatever is due, and returns the World.Mono time at which the
 // table next needs Expire and Flush.
 func (t *Table) Flush() core.Time {
-	for now := t.now(); t.timers.Next() <= now; {
-		l := t.timers.Pop()
-		t.timers.Set(&l.timer, l.flush(now))
-	}
-	return min(t.timers.Next(), t.expiries.Next())
+	t.flushes.Run(t.now())
+	return min(t.flushes.Next(), t.expiries.Next())
 }
