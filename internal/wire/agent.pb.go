@@ -21,8 +21,73 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ShareState_Phase int32
+
+const (
+	// The nodes are set aside, and nothing starts without a StartShare.
+	ShareState_PHASE_UNSPECIFIED ShareState_Phase = 0
+	// The share will start by itself when its window opens.
+	ShareState_PHASE_WAITING ShareState_Phase = 1
+	ShareState_PHASE_RUNNING ShareState_Phase = 2
+	// Nothing of the share is left, and it will never start.
+	ShareState_PHASE_ENDED ShareState_Phase = 3
+)
+
+// Enum value maps for ShareState_Phase.
+var (
+	ShareState_Phase_name = map[int32]string{
+		0: "PHASE_UNSPECIFIED",
+		1: "PHASE_WAITING",
+		2: "PHASE_RUNNING",
+		3: "PHASE_ENDED",
+	}
+	ShareState_Phase_value = map[string]int32{
+		"PHASE_UNSPECIFIED": 0,
+		"PHASE_WAITING":     1,
+		"PHASE_RUNNING":     2,
+		"PHASE_ENDED":       3,
+	}
+)
+
+func (x ShareState_Phase) Enum() *ShareState_Phase {
+	p := new(ShareState_Phase)
+	*p = x
+	return p
+}
+
+func (x ShareState_Phase) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ShareState_Phase) Descriptor() protoreflect.EnumDescriptor {
+	return file_tutti_wire_agent_proto_enumTypes[0].Descriptor()
+}
+
+func (ShareState_Phase) Type() protoreflect.EnumType {
+	return &file_tutti_wire_agent_proto_enumTypes[0]
+}
+
+func (x ShareState_Phase) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ShareState_Phase.Descriptor instead.
+func (ShareState_Phase) EnumDescriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{11, 0}
+}
+
+// ToAgent is an order from the child. Repeating one changes nothing.
 type ToAgent struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Body:
+	//
+	//	*ToAgent_Arm
+	//	*ToAgent_Start
+	//	*ToAgent_Extend
+	//	*ToAgent_Kill
+	//	*ToAgent_Forget
+	//	*ToAgent_ReadClock
+	Body          isToAgent_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -57,15 +122,621 @@ func (*ToAgent) Descriptor() ([]byte, []int) {
 	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{0}
 }
 
-type FromAgent struct {
+func (x *ToAgent) GetBody() isToAgent_Body {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *ToAgent) GetArm() *ArmShare {
+	if x != nil {
+		if x, ok := x.Body.(*ToAgent_Arm); ok {
+			return x.Arm
+		}
+	}
+	return nil
+}
+
+func (x *ToAgent) GetStart() *StartShare {
+	if x != nil {
+		if x, ok := x.Body.(*ToAgent_Start); ok {
+			return x.Start
+		}
+	}
+	return nil
+}
+
+func (x *ToAgent) GetExtend() *ExtendShare {
+	if x != nil {
+		if x, ok := x.Body.(*ToAgent_Extend); ok {
+			return x.Extend
+		}
+	}
+	return nil
+}
+
+func (x *ToAgent) GetKill() *KillShare {
+	if x != nil {
+		if x, ok := x.Body.(*ToAgent_Kill); ok {
+			return x.Kill
+		}
+	}
+	return nil
+}
+
+func (x *ToAgent) GetForget() *ForgetShares {
+	if x != nil {
+		if x, ok := x.Body.(*ToAgent_Forget); ok {
+			return x.Forget
+		}
+	}
+	return nil
+}
+
+func (x *ToAgent) GetReadClock() *ReadClock {
+	if x != nil {
+		if x, ok := x.Body.(*ToAgent_ReadClock); ok {
+			return x.ReadClock
+		}
+	}
+	return nil
+}
+
+type isToAgent_Body interface {
+	isToAgent_Body()
+}
+
+type ToAgent_Arm struct {
+	Arm *ArmShare `protobuf:"bytes,1,opt,name=arm,proto3,oneof"`
+}
+
+type ToAgent_Start struct {
+	Start *StartShare `protobuf:"bytes,2,opt,name=start,proto3,oneof"`
+}
+
+type ToAgent_Extend struct {
+	Extend *ExtendShare `protobuf:"bytes,3,opt,name=extend,proto3,oneof"`
+}
+
+type ToAgent_Kill struct {
+	Kill *KillShare `protobuf:"bytes,4,opt,name=kill,proto3,oneof"`
+}
+
+type ToAgent_Forget struct {
+	Forget *ForgetShares `protobuf:"bytes,5,opt,name=forget,proto3,oneof"`
+}
+
+type ToAgent_ReadClock struct {
+	ReadClock *ReadClock `protobuf:"bytes,6,opt,name=read_clock,json=readClock,proto3,oneof"`
+}
+
+func (*ToAgent_Arm) isToAgent_Body() {}
+
+func (*ToAgent_Start) isToAgent_Body() {}
+
+func (*ToAgent_Extend) isToAgent_Body() {}
+
+func (*ToAgent_Kill) isToAgent_Body() {}
+
+func (*ToAgent_Forget) isToAgent_Body() {}
+
+func (*ToAgent_ReadClock) isToAgent_Body() {}
+
+// ArmShare sets empty nodes aside. The agent always answers with the share's state.
+type ArmShare struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Share uint64                 `protobuf:"fixed64,1,opt,name=share,proto3" json:"share,omitempty"`
+	Job   uint64                 `protobuf:"varint,2,opt,name=job,proto3" json:"job,omitempty"`
+	Nodes []int32                `protobuf:"varint,3,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	// Patience is how long the agent keeps the nodes without a StartShare.
+	Patience      int64 `protobuf:"varint,4,opt,name=patience,proto3" json:"patience,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArmShare) Reset() {
+	*x = ArmShare{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArmShare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArmShare) ProtoMessage() {}
+
+func (x *ArmShare) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArmShare.ProtoReflect.Descriptor instead.
+func (*ArmShare) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ArmShare) GetShare() uint64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+func (x *ArmShare) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *ArmShare) GetNodes() []int32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *ArmShare) GetPatience() int64 {
+	if x != nil {
+		return x.Patience
+	}
+	return 0
+}
+
+// Window is when a share may start.
+type Window struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Incarnation is the agent process whose clock was read. No other obeys.
+	Incarnation uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Opens is the run's start time on that clock, at the latest.
+	Opens         int64 `protobuf:"varint,2,opt,name=opens,proto3" json:"opens,omitempty"`
+	Closes        int64 `protobuf:"varint,3,opt,name=closes,proto3" json:"closes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Window) Reset() {
+	*x = Window{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Window) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Window) ProtoMessage() {}
+
+func (x *Window) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Window.ProtoReflect.Descriptor instead.
+func (*Window) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Window) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Window) GetOpens() int64 {
+	if x != nil {
+		return x.Opens
+	}
+	return 0
+}
+
+func (x *Window) GetCloses() int64 {
+	if x != nil {
+		return x.Closes
+	}
+	return 0
+}
+
+// StartShare starts a share, armed or not, within its window or never.
+type StartShare struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Share   uint64                 `protobuf:"fixed64,1,opt,name=share,proto3" json:"share,omitempty"`
+	Job     uint64                 `protobuf:"varint,2,opt,name=job,proto3" json:"job,omitempty"`
+	Attempt uint32                 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Nodes   []int32                `protobuf:"varint,4,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	Task    *Task                  `protobuf:"bytes,5,opt,name=task,proto3" json:"task,omitempty"`
+	Window  *Window                `protobuf:"bytes,6,opt,name=window,proto3" json:"window,omitempty"`
+	// Lease counts from window.opens. An ordinary job has none: it does not wait
+	// for the window to open, and runs to its limit.
+	Lease int64 `protobuf:"varint,7,opt,name=lease,proto3" json:"lease,omitempty"`
+	// Setting comes with a script.
+	Setting       *Setting `protobuf:"bytes,8,opt,name=setting,proto3" json:"setting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartShare) Reset() {
+	*x = StartShare{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartShare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartShare) ProtoMessage() {}
+
+func (x *StartShare) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartShare.ProtoReflect.Descriptor instead.
+func (*StartShare) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StartShare) GetShare() uint64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+func (x *StartShare) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *StartShare) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *StartShare) GetNodes() []int32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *StartShare) GetTask() *Task {
+	if x != nil {
+		return x.Task
+	}
+	return nil
+}
+
+func (x *StartShare) GetWindow() *Window {
+	if x != nil {
+		return x.Window
+	}
+	return nil
+}
+
+func (x *StartShare) GetLease() int64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *StartShare) GetSetting() *Setting {
+	if x != nil {
+		return x.Setting
+	}
+	return nil
+}
+
+// Setting is what a script is told about its run.
+type Setting struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cluster string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// Nodes is a host list of all the run's nodes.
+	Nodes string `protobuf:"bytes,2,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	// Start is site time.
+	Start         int64    `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
+	Meeting       *Meeting `protobuf:"bytes,4,opt,name=meeting,proto3" json:"meeting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Setting) Reset() {
+	*x = Setting{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Setting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Setting) ProtoMessage() {}
+
+func (x *Setting) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Setting.ProtoReflect.Descriptor instead.
+func (*Setting) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Setting) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+func (x *Setting) GetNodes() string {
+	if x != nil {
+		return x.Nodes
+	}
+	return ""
+}
+
+func (x *Setting) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *Setting) GetMeeting() *Meeting {
+	if x != nil {
+		return x.Meeting
+	}
+	return nil
+}
+
+// ExtendShare lengthens a lease that has not run out.
+type ExtendShare struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Share         uint64                 `protobuf:"fixed64,1,opt,name=share,proto3" json:"share,omitempty"`
+	Lease         int64                  `protobuf:"varint,2,opt,name=lease,proto3" json:"lease,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExtendShare) Reset() {
+	*x = ExtendShare{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtendShare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtendShare) ProtoMessage() {}
+
+func (x *ExtendShare) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtendShare.ProtoReflect.Descriptor instead.
+func (*ExtendShare) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ExtendShare) GetShare() uint64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+func (x *ExtendShare) GetLease() int64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+// KillShare ends a share. The agent reports its end, even if it never knew it.
+type KillShare struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Share uint64                 `protobuf:"fixed64,1,opt,name=share,proto3" json:"share,omitempty"`
+	// Outcome applies if the share has started.
+	Outcome       Outcome `protobuf:"varint,2,opt,name=outcome,proto3,enum=tutti.wire.Outcome" json:"outcome,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KillShare) Reset() {
+	*x = KillShare{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KillShare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KillShare) ProtoMessage() {}
+
+func (x *KillShare) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KillShare.ProtoReflect.Descriptor instead.
+func (*KillShare) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *KillShare) GetShare() uint64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+func (x *KillShare) GetOutcome() Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return Outcome_OUTCOME_UNSPECIFIED
+}
+
+// ForgetShares says that the child has saved these shares' ends.
+type ForgetShares struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shares        []uint64               `protobuf:"fixed64,1,rep,packed,name=shares,proto3" json:"shares,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForgetShares) Reset() {
+	*x = ForgetShares{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForgetShares) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForgetShares) ProtoMessage() {}
+
+func (x *ForgetShares) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForgetShares.ProtoReflect.Descriptor instead.
+func (*ForgetShares) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ForgetShares) GetShares() []uint64 {
+	if x != nil {
+		return x.Shares
+	}
+	return nil
+}
+
+// ReadClock asks for a FromAgent, even an empty one.
+type ReadClock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadClock) Reset() {
+	*x = ReadClock{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadClock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadClock) ProtoMessage() {}
+
+func (x *ReadClock) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadClock.ProtoReflect.Descriptor instead.
+func (*ReadClock) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{8}
+}
+
+// FromAgent tells what has changed on an agent.
+type FromAgent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Clock is read just before the message is sent.
+	Clock int64 `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
+	// Greeting makes this the inventory: every share, and every node that is down.
+	Greeting      *Greeting     `protobuf:"bytes,2,opt,name=greeting,proto3" json:"greeting,omitempty"`
+	Down          []int32       `protobuf:"varint,3,rep,packed,name=down,proto3" json:"down,omitempty"`
+	Up            []int32       `protobuf:"varint,4,rep,packed,name=up,proto3" json:"up,omitempty"`
+	Shares        []*ShareState `protobuf:"bytes,5,rep,name=shares,proto3" json:"shares,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FromAgent) Reset() {
 	*x = FromAgent{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[1]
+	mi := &file_tutti_wire_agent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -77,7 +748,7 @@ func (x *FromAgent) String() string {
 func (*FromAgent) ProtoMessage() {}
 
 func (x *FromAgent) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[1]
+	mi := &file_tutti_wire_agent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -90,7 +761,232 @@ func (x *FromAgent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromAgent.ProtoReflect.Descriptor instead.
 func (*FromAgent) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{1}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FromAgent) GetClock() int64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *FromAgent) GetGreeting() *Greeting {
+	if x != nil {
+		return x.Greeting
+	}
+	return nil
+}
+
+func (x *FromAgent) GetDown() []int32 {
+	if x != nil {
+		return x.Down
+	}
+	return nil
+}
+
+func (x *FromAgent) GetUp() []int32 {
+	if x != nil {
+		return x.Up
+	}
+	return nil
+}
+
+func (x *FromAgent) GetShares() []*ShareState {
+	if x != nil {
+		return x.Shares
+	}
+	return nil
+}
+
+// Greeting identifies an agent process.
+type Greeting struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Layout is a digest of the nodes that the agent's site file gives it.
+	Layout        uint64 `protobuf:"fixed64,2,opt,name=layout,proto3" json:"layout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Greeting) Reset() {
+	*x = Greeting{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Greeting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Greeting) ProtoMessage() {}
+
+func (x *Greeting) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
+func (*Greeting) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Greeting) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Greeting) GetLayout() uint64 {
+	if x != nil {
+		return x.Layout
+	}
+	return 0
+}
+
+// ShareState is the whole state of a share.
+type ShareState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Share uint64                 `protobuf:"fixed64,1,opt,name=share,proto3" json:"share,omitempty"`
+	Phase ShareState_Phase       `protobuf:"varint,2,opt,name=phase,proto3,enum=tutti.wire.ShareState_Phase" json:"phase,omitempty"`
+	// Job and nodes are given only in an inventory.
+	Job   uint64  `protobuf:"varint,3,opt,name=job,proto3" json:"job,omitempty"`
+	Nodes []int32 `protobuf:"varint,4,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	// Ran says that the share started, at the time given by started.
+	Ran     bool  `protobuf:"varint,5,opt,name=ran,proto3" json:"ran,omitempty"`
+	Started int64 `protobuf:"varint,6,opt,name=started,proto3" json:"started,omitempty"`
+	Ended   int64 `protobuf:"varint,7,opt,name=ended,proto3" json:"ended,omitempty"`
+	// Lease is the one that is being enforced.
+	Lease         int64   `protobuf:"varint,8,opt,name=lease,proto3" json:"lease,omitempty"`
+	Outcome       Outcome `protobuf:"varint,9,opt,name=outcome,proto3,enum=tutti.wire.Outcome" json:"outcome,omitempty"`
+	ExitCode      int32   `protobuf:"varint,10,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	Output        string  `protobuf:"bytes,11,opt,name=output,proto3" json:"output,omitempty"`
+	Detail        string  `protobuf:"bytes,12,opt,name=detail,proto3" json:"detail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShareState) Reset() {
+	*x = ShareState{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShareState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShareState) ProtoMessage() {}
+
+func (x *ShareState) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShareState.ProtoReflect.Descriptor instead.
+func (*ShareState) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ShareState) GetShare() uint64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+func (x *ShareState) GetPhase() ShareState_Phase {
+	if x != nil {
+		return x.Phase
+	}
+	return ShareState_PHASE_UNSPECIFIED
+}
+
+func (x *ShareState) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *ShareState) GetNodes() []int32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *ShareState) GetRan() bool {
+	if x != nil {
+		return x.Ran
+	}
+	return false
+}
+
+func (x *ShareState) GetStarted() int64 {
+	if x != nil {
+		return x.Started
+	}
+	return 0
+}
+
+func (x *ShareState) GetEnded() int64 {
+	if x != nil {
+		return x.Ended
+	}
+	return 0
+}
+
+func (x *ShareState) GetLease() int64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *ShareState) GetOutcome() Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return Outcome_OUTCOME_UNSPECIFIED
+}
+
+func (x *ShareState) GetExitCode() int32 {
+	if x != nil {
+		return x.ExitCode
+	}
+	return 0
+}
+
+func (x *ShareState) GetOutput() string {
+	if x != nil {
+		return x.Output
+	}
+	return ""
+}
+
+func (x *ShareState) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
 }
 
 var File_tutti_wire_agent_proto protoreflect.FileDescriptor
@@ -98,9 +994,78 @@ var File_tutti_wire_agent_proto protoreflect.FileDescriptor
 const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/agent.proto\x12\n" +
-	"tutti.wire\"\t\n" +
-	"\aToAgent\"\v\n" +
-	"\tFromAgentB\x15Z\x13tutti/internal/wireb\x06proto3"
+	"tutti.wire\x1a\x14tutti/wire/run.proto\"\xb7\x02\n" +
+	"\aToAgent\x12(\n" +
+	"\x03arm\x18\x01 \x01(\v2\x14.tutti.wire.ArmShareH\x00R\x03arm\x12.\n" +
+	"\x05start\x18\x02 \x01(\v2\x16.tutti.wire.StartShareH\x00R\x05start\x121\n" +
+	"\x06extend\x18\x03 \x01(\v2\x17.tutti.wire.ExtendShareH\x00R\x06extend\x12+\n" +
+	"\x04kill\x18\x04 \x01(\v2\x15.tutti.wire.KillShareH\x00R\x04kill\x122\n" +
+	"\x06forget\x18\x05 \x01(\v2\x18.tutti.wire.ForgetSharesH\x00R\x06forget\x126\n" +
+	"\n" +
+	"read_clock\x18\x06 \x01(\v2\x15.tutti.wire.ReadClockH\x00R\treadClockB\x06\n" +
+	"\x04body\"d\n" +
+	"\bArmShare\x12\x14\n" +
+	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x10\n" +
+	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x14\n" +
+	"\x05nodes\x18\x03 \x03(\x05R\x05nodes\x12\x1a\n" +
+	"\bpatience\x18\x04 \x01(\x03R\bpatience\"X\n" +
+	"\x06Window\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
+	"\x05opens\x18\x02 \x01(\x03R\x05opens\x12\x16\n" +
+	"\x06closes\x18\x03 \x01(\x03R\x06closes\"\xfb\x01\n" +
+	"\n" +
+	"StartShare\x12\x14\n" +
+	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x10\n" +
+	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x18\n" +
+	"\aattempt\x18\x03 \x01(\rR\aattempt\x12\x14\n" +
+	"\x05nodes\x18\x04 \x03(\x05R\x05nodes\x12$\n" +
+	"\x04task\x18\x05 \x01(\v2\x10.tutti.wire.TaskR\x04task\x12*\n" +
+	"\x06window\x18\x06 \x01(\v2\x12.tutti.wire.WindowR\x06window\x12\x14\n" +
+	"\x05lease\x18\a \x01(\x03R\x05lease\x12-\n" +
+	"\asetting\x18\b \x01(\v2\x13.tutti.wire.SettingR\asetting\"~\n" +
+	"\aSetting\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
+	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x14\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\x12-\n" +
+	"\ameeting\x18\x04 \x01(\v2\x13.tutti.wire.MeetingR\ameeting\"9\n" +
+	"\vExtendShare\x12\x14\n" +
+	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x14\n" +
+	"\x05lease\x18\x02 \x01(\x03R\x05lease\"P\n" +
+	"\tKillShare\x12\x14\n" +
+	"\x05share\x18\x01 \x01(\x06R\x05share\x12-\n" +
+	"\aoutcome\x18\x02 \x01(\x0e2\x13.tutti.wire.OutcomeR\aoutcome\"&\n" +
+	"\fForgetShares\x12\x16\n" +
+	"\x06shares\x18\x01 \x03(\x06R\x06shares\"\v\n" +
+	"\tReadClock\"\xa7\x01\n" +
+	"\tFromAgent\x12\x14\n" +
+	"\x05clock\x18\x01 \x01(\x03R\x05clock\x120\n" +
+	"\bgreeting\x18\x02 \x01(\v2\x14.tutti.wire.GreetingR\bgreeting\x12\x12\n" +
+	"\x04down\x18\x03 \x03(\x05R\x04down\x12\x0e\n" +
+	"\x02up\x18\x04 \x03(\x05R\x02up\x12.\n" +
+	"\x06shares\x18\x05 \x03(\v2\x16.tutti.wire.ShareStateR\x06shares\"D\n" +
+	"\bGreeting\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
+	"\x06layout\x18\x02 \x01(\x06R\x06layout\"\xa9\x03\n" +
+	"\n" +
+	"ShareState\x12\x14\n" +
+	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
+	"\x05phase\x18\x02 \x01(\x0e2\x1c.tutti.wire.ShareState.PhaseR\x05phase\x12\x10\n" +
+	"\x03job\x18\x03 \x01(\x04R\x03job\x12\x14\n" +
+	"\x05nodes\x18\x04 \x03(\x05R\x05nodes\x12\x10\n" +
+	"\x03ran\x18\x05 \x01(\bR\x03ran\x12\x18\n" +
+	"\astarted\x18\x06 \x01(\x03R\astarted\x12\x14\n" +
+	"\x05ended\x18\a \x01(\x03R\x05ended\x12\x14\n" +
+	"\x05lease\x18\b \x01(\x03R\x05lease\x12-\n" +
+	"\aoutcome\x18\t \x01(\x0e2\x13.tutti.wire.OutcomeR\aoutcome\x12\x1b\n" +
+	"\texit_code\x18\n" +
+	" \x01(\x05R\bexitCode\x12\x16\n" +
+	"\x06output\x18\v \x01(\tR\x06output\x12\x16\n" +
+	"\x06detail\x18\f \x01(\tR\x06detail\"U\n" +
+	"\x05Phase\x12\x15\n" +
+	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rPHASE_WAITING\x10\x01\x12\x11\n" +
+	"\rPHASE_RUNNING\x10\x02\x12\x0f\n" +
+	"\vPHASE_ENDED\x10\x03B\x15Z\x13tutti/internal/wireb\x06proto3"
 
 var (
 	file_tutti_wire_agent_proto_rawDescOnce sync.Once
@@ -114,17 +1079,47 @@ func file_tutti_wire_agent_proto_rawDescGZIP() []byte {
 	return file_tutti_wire_agent_proto_rawDescData
 }
 
-var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_tutti_wire_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_tutti_wire_agent_proto_goTypes = []any{
-	(*ToAgent)(nil),   // 0: tutti.wire.ToAgent
-	(*FromAgent)(nil), // 1: tutti.wire.FromAgent
+	(ShareState_Phase)(0), // 0: tutti.wire.ShareState.Phase
+	(*ToAgent)(nil),       // 1: tutti.wire.ToAgent
+	(*ArmShare)(nil),      // 2: tutti.wire.ArmShare
+	(*Window)(nil),        // 3: tutti.wire.Window
+	(*StartShare)(nil),    // 4: tutti.wire.StartShare
+	(*Setting)(nil),       // 5: tutti.wire.Setting
+	(*ExtendShare)(nil),   // 6: tutti.wire.ExtendShare
+	(*KillShare)(nil),     // 7: tutti.wire.KillShare
+	(*ForgetShares)(nil),  // 8: tutti.wire.ForgetShares
+	(*ReadClock)(nil),     // 9: tutti.wire.ReadClock
+	(*FromAgent)(nil),     // 10: tutti.wire.FromAgent
+	(*Greeting)(nil),      // 11: tutti.wire.Greeting
+	(*ShareState)(nil),    // 12: tutti.wire.ShareState
+	(*Task)(nil),          // 13: tutti.wire.Task
+	(*Meeting)(nil),       // 14: tutti.wire.Meeting
+	(Outcome)(0),          // 15: tutti.wire.Outcome
 }
 var file_tutti_wire_agent_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2,  // 0: tutti.wire.ToAgent.arm:type_name -> tutti.wire.ArmShare
+	4,  // 1: tutti.wire.ToAgent.start:type_name -> tutti.wire.StartShare
+	6,  // 2: tutti.wire.ToAgent.extend:type_name -> tutti.wire.ExtendShare
+	7,  // 3: tutti.wire.ToAgent.kill:type_name -> tutti.wire.KillShare
+	8,  // 4: tutti.wire.ToAgent.forget:type_name -> tutti.wire.ForgetShares
+	9,  // 5: tutti.wire.ToAgent.read_clock:type_name -> tutti.wire.ReadClock
+	13, // 6: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
+	3,  // 7: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
+	5,  // 8: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
+	14, // 9: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
+	15, // 10: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
+	11, // 11: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
+	12, // 12: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
+	0,  // 13: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
+	15, // 14: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_agent_proto_init() }
@@ -132,18 +1127,28 @@ func file_tutti_wire_agent_proto_init() {
 	if File_tutti_wire_agent_proto != nil {
 		return
 	}
+	file_tutti_wire_run_proto_init()
+	file_tutti_wire_agent_proto_msgTypes[0].OneofWrappers = []any{
+		(*ToAgent_Arm)(nil),
+		(*ToAgent_Start)(nil),
+		(*ToAgent_Extend)(nil),
+		(*ToAgent_Kill)(nil),
+		(*ToAgent_Forget)(nil),
+		(*ToAgent_ReadClock)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_agent_proto_rawDesc), len(file_tutti_wire_agent_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   2,
+			NumEnums:      1,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_tutti_wire_agent_proto_goTypes,
 		DependencyIndexes: file_tutti_wire_agent_proto_depIdxs,
+		EnumInfos:         file_tutti_wire_agent_proto_enumTypes,
 		MessageInfos:      file_tutti_wire_agent_proto_msgTypes,
 	}.Build()
 	File_tutti_wire_agent_proto = out.File

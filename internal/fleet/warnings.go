@@ -1,0 +1,59 @@
+package fleet
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Warnings says which nodes are out of use, and why. The caller must not change the slice.
+func (f *Fleet) Warnings() []string {
+	if f.warnings != nil {
+		return f.warnings
+	}
+	var failed, unheard, misplaced, unknown []int32
+	for i, n := range f.cluster.Nodes {
+		switch p := &f.agents[n.Agent-1]; {
+		case p.misplaced:
+			misplaced = append(misplaced, int32(i))
+		case p.state == silent:
+			unheard = append(unheard, int32(i))
+		case f.pool.nodes[i].down:
+			failed = append(failed, int32(i))
+		}
+	}
+	var jobs []uint64
+	for i := range f.agents {
+		for _, s := range f.agents[i].strays {
+			if s.going && f.agents[i].state == present {
+				unknown, jobs = append(unknown, s.nodes...), append(jobs, s.job)
+			}
+		}
+	}
+	slices.Sort(unknown)
+
+	f.warnings = []string{}
+	f.warn(failed, "down")
+	f.warn(unheard, "no word from the agent")
+	f.warn(misplaced, "the agent's site file lists other nodes than the scheduler's")
+	if len(jobs) > 0 {
+		f.warn(unknown, fmt.Sprintf("busy with jobs that this scheduler does not know, such as %d", slices.Min(jobs)))
+	}
+	f.warnings = slices.Clip(f.warnings)
+	return f.warnings
+}
+
+func (f *Fleet) warn(nodes []int32, why string) {
+	if len(nodes) == 0 {
+		return
+	}
+	const longest = 200
+	shown, list := len(nodes), f.hostList(nodes)
+	for len(list) > longest && shown > 1 {
+		shown /= 2
+		list = f.hostList(nodes[:shown])
+	}
+	if shown < len(nodes) {
+		list += fmt.Sprintf(" and %d more", len(nodes)-shown)
+	}
+	f.warnings = append(f.warnings, list+": "+why)
+}
