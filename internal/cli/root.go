@@ -11,6 +11,7 @@ import (
 
 func verbs() []*cobra.Command {
 	return []*cobra.Command{
+		newGenCommand(),
 		newVersionCommand(),
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 
 	"tutti/internal/hostlist"
 	"tutti/internal/site"
@@ -24,9 +23,8 @@ type checker struct {
 }
 
 func newChecker(s *site.Site) *checker {
-	c := &checker{nodes: map[string]bool{}}
+	c := &checker{clusters: s.ClusterNames(), nodes: map[string]bool{}}
 	for _, cluster := range s.Clusters {
-		c.clusters = append(c.clusters, cluster.Name)
 		for _, node := range cluster.Nodes {
 			c.nodes[node.Name] = true
 		}
@@ -108,8 +106,5 @@ func oneOf(key, value string, known []string) error {
 	if slices.Contains(known, value) {
 		return nil
 	}
-	if near := suggest.Near(value, known); near != "" {
-		return fmt.Errorf("unknown %s %q: did you mean %q?", key, value, near)
-	}
-	return fmt.Errorf("unknown %s %q: choose from %s", key, value, strings.Join(known, ", "))
+	return fmt.Errorf("unknown %s %q%s", key, value, suggest.Hint(value, known))
 }

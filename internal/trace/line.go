@@ -8,6 +8,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/core"
+	"tutti/internal/site"
 	"tutti/internal/units"
 )
 
@@ -46,7 +47,7 @@ const (
 )
 
 // Parent is the target that names the parent's group.
-const Parent = "parent"
+const Parent = site.ParentName
 
 // Faults and Whos list the values of a fault line's keys.
 var (
@@ -104,14 +105,8 @@ type Piece struct {
 // Size is bytes. A file gives it as text such as "512G", or as a number of bytes.
 type Size int64
 
-// MarshalJSON writes the size with a unit, if that is exact.
-func (s Size) MarshalJSON() ([]byte, error) {
-	text := units.FormatSize(int64(s))
-	if back, err := units.ParseSize(text); err == nil && back == int64(s) {
-		return json.Marshal(text)
-	}
-	return json.Marshal(int64(s))
-}
+// MarshalJSON writes the size with a unit.
+func (s Size) MarshalJSON() ([]byte, error) { return json.Marshal(units.FormatSize(int64(s))) }
 
 // UnmarshalJSON reads either form.
 func (s *Size) UnmarshalJSON(data []byte) error {
@@ -147,6 +142,9 @@ func (l *Line) kinds() (kind Kind, count int) {
 
 // Subject returns the id of the job that a cancel or status line is about.
 func (l *Line) Subject() string { return l.Cancel + l.Status }
+
+// NodeSeconds returns the work of one of a job line's pieces.
+func (l *Line) NodeSeconds(p Piece) float64 { return float64(p.Nodes) * min(*l.Runtime, l.Limit) }
 
 // Due returns the line's time on a clock on which the trace's zero is zero.
 func (l *Line) Due(zero core.Time) core.Time { return zero.Add(core.DurationOf(l.At)) }

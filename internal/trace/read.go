@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/agnivade/levenshtein"
+
 	"tutti/internal/jsonl"
 	"tutti/internal/site"
 	"tutti/internal/suggest"
@@ -120,9 +122,11 @@ func misspelt(object map[string]json.RawMessage, known []string) error {
 		if slices.Contains(known, strings.ToLower(key)) {
 			continue
 		}
-		// A key beside its near match is not a slip for it.
-		if near := suggest.Near(key, known); len(near) > 3 && object[near] == nil {
-			return fmt.Errorf("unknown key %q: did you mean %q?", key, near)
+		// A key beside its near match is not a slip for it, and short words are
+		// near each other by chance.
+		if near := suggest.Near(key, known); len(near) > 3 && object[near] == nil &&
+			levenshtein.ComputeDistance(strings.ToLower(key), near) <= 1+len(near)/7 {
+			return fmt.Errorf("unknown key %q%s", key, suggest.Hint(key, known))
 		}
 	}
 	return nil

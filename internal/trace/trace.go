@@ -97,3 +97,6 @@ func (t *Trace) Write(w io.Writer) error {
 	}
 	return buffered.Flush()
 }
+
+// WideNodes is the size from which a job counts as wide.
+const WideNodes = 256

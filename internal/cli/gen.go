@@ -1,0 +1,146 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"tutti/internal/gen"
+	"tutti/internal/jsonl"
+	"tutti/internal/site"
+	"tutti/internal/trace"
+	"tutti/internal/units"
+)
+
+func newGenCommand() *cobra.Command {
+	var sitePath, out, logPath string
+	config := gen.Defaults()
+	cmd := &cobra.Command{
+		Use:   "gen",
+		Short: "Write a seeded workload for sim or bench",
+		Long: "Write a seeded workload for sim or bench. By default it keeps every cluster saturated for a day.\n" +
+			"Counts and rates that are left out, or shown as -1, are scaled to the site.",
+		Example: "  tutti gen --duration 3d --seed 7 --out days.jsonl.gz\n" +
+			"  tutti gen --duration 2m --compress 60 --faults 4/m --out faults.jsonl\n" +
+			"  tutti gen --swf KTH-SP2.swf.gz --couple 0.1 --out kth.jsonl",
+		Args: cobra.NoArgs,
+	}
+	cmd.PersistentFlags().StringVar(&sitePath, "site", "", "the site `FILE` (default: Harrowgate)")
+	cmd.PersistentFlags().StringVarP(&out, "out", "o", "", "the `FILE` to write, compressed if it ends in .gz (default: standard output)")
+	cmd.Flags().Uint64Var(&config.Seed, "seed", config.Seed, "the same seed gives the same trace")
+	cmd.Flags().StringVar(&logPath, "swf", "", "convert this `FILE`, a log in the Standard Workload Format")
+	model, logFlags := workloadFlags(&config), addTraceFlags(cmd)
+	cmd.Flags().AddFlagSet(model)
+	build := func(s *site.Site) (*trace.Trace, error) {
+		if logPath == "" {
+			if err := logFlags.refuseLogFlags(); err != nil {
+				return nil, err
+			}
+			return gen.Generate(s, config)
+		}
+		var err error
+		model.VisitAll(func(f *pflag.Flag) {
+			if f.Changed {
+				err = fmt.Errorf("--%s does not apply to an SWF log", f.Name)
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+		return logFlags.loadLog(logPath, s)
+	}
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		s, err := siteOrHarrowgate(sitePath)
+		if err != nil {
+			return err
+		}
+		t, err := build(s)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintln(cmd.ErrOrStderr(), gen.Describe(s, t))
+		return writeOut(cmd, out, t.Write)
+	}
+	cmd.AddCommand(newGenSiteCommand(&sitePath, &out))
+	return cmd
+}
+
+func workloadFlags(c *gen.Config) *pflag.FlagSet {
+	f := pflag.NewFlagSet("workload", pflag.ContinueOnError)
+	f.Var((*traceLength)(&c.Duration), "duration", "how long the trace lasts")
+	f.Float64Var(&c.Compress, "compress", c.Compress, "make jobs this many times shorter, and the automatic rates as much higher")
+	f.Float64Var(&c.Load, "load", c.Load, "the work that arrives, as a share of each cluster's capacity")
+	f.IntVar(&c.Users, "users", c.Users, "how many users there are (1800 on Harrowgate)")
+	f.IntVar(&c.Accounts, "accounts", c.Accounts, "how many accounts the users are dealt into")
+	f.IntVar(&c.Backlog, "backlog", c.Backlog, "jobs queued before the clock starts (4 for each node)")
+	f.IntVar(&c.BacklogWorkflows, "backlog-workflows", c.BacklogWorkflows, "how many of those are workflows (1 in 40)")
+	f.Var(&c.Jobs, "jobs", "ordinary jobs, as in 13000/s; auto follows --load")
+	f.Var(&c.Workflows, "workflows", "workflows, as in 400/s; auto is 300/h on Harrowgate")
+	f.Var(&c.Queries, "queries", "status queries and listings; auto is 30/h on Harrowgate")
+	f.Var(&c.NodeFailures, "node-failures", "node failures; auto is one a year for each node")
+	f.IntVar(&c.Ensembles, "ensembles", c.Ensembles, "how many ensembles there are, each submitted in 2 s (2 a day on Harrowgate)")
+	f.IntVar(&c.EnsembleSize, "ensemble-size", c.EnsembleSize, "workflows in each ensemble")
+	f.IntVar(&c.Giant, "giant", c.Giant, "book one workflow of this many `NODES` for mid-run")
+	f.Float64Var(&c.Wide, "wide", c.Wide, "the share of workflows that take 512+64 or 256+32 nodes")
+	f.Float64Var(&c.Cancels, "cancels", c.Cancels, "the share of jobs that are cancelled")
+	f.Float64Var(&c.Begins, "begins", c.Begins, "the share of jobs with a begin time")
+	f.Float64Var(&c.Urgent, "urgent", c.Urgent, "the share of jobs with admin priority")
+	f.Var(&c.Faults, "faults", "random process faults, as in 4/m")
+	f.StringSliceVar(&c.FaultKinds, "fault-kinds", c.FaultKinds, "the faults to draw from")
+	f.StringVar(&c.KillLeader, "kill-leader", "", "kill the leader of this `SCHEDULER` (parent or a cluster) in mid-run")
+	return f
+}
+
+type traceLength time.Duration
+
+func (d *traceLength) Set(text string) error {
+	length, err := units.ParseDuration(text)
+	*d = traceLength(length)
+	return err
+}
+
+func (d *traceLength) String() string { return units.FormatDuration(time.Duration(*d)) }
+
+func (d *traceLength) Type() string { return "duration" }
+
+func newGenSiteCommand(sitePath, out *string) *cobra.Command {
+	var scale float64
+	var federation bool
+	cmd := &cobra.Command{
+		Use:   "site",
+		Short: "Write a larger or smaller copy of a site's clusters",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			s, err := siteOrHarrowgate(*sitePath)
+			if err != nil {
+				return err
+			}
+			if !(scale > 0 && scale <= 100) {
+				return errors.New("--scale must be above 0, and at most 100")
+			}
+			text := gen.ScaledSite(s, scale)
+			if federation {
+				text = gen.Federation(s)
+			}
+			return writeOut(cmd, *out, func(w io.Writer) error {
+				_, err := io.WriteString(w, text)
+				return err
+			})
+		},
+	}
+	cmd.Flags().Float64Var(&scale, "scale", 1, "multiply every cluster's nodes by this")
+	cmd.Flags().BoolVar(&federation, "federation", false, "40 clusters with 250,000 nodes, 100,000 in the largest")
+	cmd.MarkFlagsMutuallyExclusive("scale", "federation")
+	return cmd
+}
+
+func writeOut(cmd *cobra.Command, path string, write func(io.Writer) error) error {
+	if path == "" || path == "-" {
+		return write(cmd.OutOrStdout())
+	}
+	return jsonl.Create(path, write)
+}
