@@ -1,0 +1,136 @@
+// Package gateway serves the API of one replica. It authenticates requests, admits
+// them fairly, and hands them to the replica's loop as calls. Decoding, building
+// and encoding all happen on the requests' own goroutines.
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"net/http/httputil"
+	"net/http/pprof"
+	"sync/atomic"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+
+	"tutti/api/tuttiv1/tuttiv1connect"
+	"tutti/internal/admit"
+	"tutti/internal/endpoint"
+	"tutti/internal/pki"
+)
+
+const (
+	// memoryBudget bounds the requests in progress, each of which counts for its
+	// body and for requestOverhead.
+	memoryBudget    = 512 << 20
+	requestOverhead = 24 << 10
+)
+
+// A Gateway is an HTTP handler for connections that were made with the
+// ServerTLS of its credential.
+type Gateway struct {
+	credential *pki.Credential
+	lanes      lanes
+	budget     *admit.Budget
+	mux        *http.ServeMux
+	errors     *connecthttp.ErrorWriter
+	// relays[i] leads to replica i+1.
+	relays []*httputil.ReverseProxy
+	leader atomic.Int32
+}
+
+// New returns the gateway of the replica whose credential is given. It calls
+// wake, which must not block, whenever Take may have calls to give.
+func New(credential *pki.Credential, wake func()) *Gateway {
+	g := &Gateway{
+		credential: credential,
+		lanes:      newLanes(wake),
+		budget:     admit.NewBudget(memoryBudget),
+		mux:        http.NewServeMux(),
+		errors:     connecthttp.NewErrorWriter(),
+	}
+	g.relays = g.newRelays()
+	server := connect.NewServer()
+	tuttiv1connect.RegisterSchedulerHandler(server, service{g})
+	connecthttp.Mount(g.mux, server, connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(endpoint.MaxRequestBytes))
+	g.mux.Handle("/debug/pprof/", g.forAdmins(pprof.Index))
+	g.mux.Handle("/debug/pprof/profile", g.forAdmins(pprof.Profile))
+	g.mux.Handle("/debug/pprof/trace", g.forAdmins(pprof.Trace))
+	return g
+}
+
+// SetLeader tells the gateway which replica is thought to lead, or 0.
+func (g *Gateway) SetLeader(replica int) { g.leader.Store(int32(replica)) }
+
+// A visit is the state of one request.
+type visit struct {
+	caller pki.Identity
+	// sent, if set, is called once the response has been written.
+	sent func()
+}
+
+type visitKey struct{}
+
+func visitOf(ctx context.Context) *visit { return ctx.Value(visitKey{}).(*visit) }
+
+// ServeHTTP refuses what it can before it reads a request's body.
+func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	caller, relayed, err := g.authenticate(r)
+	if err != nil {
+		g.refuse(w, r, err)
+		return
+	}
+	size := r.ContentLength
+	if size > endpoint.MaxRequestBytes {
+		g.refuse(w, r, connect.Errorf(connect.CodeResourceExhausted,
+			"the request has %d bytes, and the limit is %d MiB", size, endpoint.MaxRequestBytes>>20))
+		return
+	} else if size < 0 {
+		size = endpoint.MaxRequestBytes
+	}
+	if !g.budget.Claim(caller.User, size+requestOverhead) {
+		w.Header().Set(endpoint.RetryHeader, retryAfter)
+		g.refuse(w, r, overloaded(caller.User))
+		return
+	}
+	defer g.budget.Return(caller.User, size+requestOverhead)
+
+	v := &visit{caller: caller}
+	r = r.WithContext(context.WithValue(r.Context(), visitKey{}, v))
+	if !relayed && g.relay(w, r) {
+		return
+	}
+	g.mux.ServeHTTP(w, r)
+	if v.sent != nil {
+		v.sent()
+	}
+}
+
+// authenticate returns the user behind a request, and whether another replica of
+// this group relayed it. No other process may use the API.
+func (g *Gateway) authenticate(r *http.Request) (caller pki.Identity, relayed bool, err error) {
+	id, err := pki.Peer(r.TLS)
+	if err == nil && id.IsUser() {
+		return id, false, nil
+	}
+	if err == nil && id.Addr.Peer == g.credential.Addr.Peer {
+		if caller = relayedCaller(r.Header); caller.IsUser() {
+			return caller, true, nil
+		}
+	}
+	return caller, false, connect.NewError(connect.CodePermissionDenied, "the API takes only a user's credential")
+}
+
+func (g *Gateway) forAdmins(handler http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if !visitOf(r.Context()).caller.Admin {
+			g.refuse(w, r, connect.NewError(connect.CodePermissionDenied, "only an admin may profile a replica"))
+			return
+		}
+		handler(w, r)
+	}
+}
+
+func (g *Gateway) refuse(w http.ResponseWriter, r *http.Request, err error) {
+	_ = g.errors.Write(w, r, err) // It fails only if the client has gone.
+}

@@ -1,0 +1,68 @@
+package gateway
+
+import (
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"tutti/internal/admit"
+	"tutti/internal/core"
+	"tutti/internal/endpoint"
+)
+
+const (
+	// patience is how long a request may wait its turn before it is shed.
+	patience = 2 * time.Second
+	// retryAfter is in seconds.
+	retryAfter = "1"
+	// sendAllowance is how long a large response keeps its place while it is being
+	// built and sent, so that a client which reads slowly holds up nobody.
+	sendAllowance = 250 * time.Millisecond
+)
+
+// A lane admits one kind of request, so that no kind can crowd out another.
+type lane struct {
+	*admit.Queue
+	// perBatch bounds the calls that the loop takes between two looks at its peers.
+	perBatch int
+	// large marks responses whose cost lies in building and encoding them. Their
+	// calls count as running until they have been sent.
+	large bool
+}
+
+type lanes struct {
+	// changes are submissions and cancellations.
+	changes lane
+	// lookups concern one job, or have an answer of fixed size.
+	lookups lane
+	// reports are plans, standings and listings of one user's jobs.
+	reports lane
+	// listings are of the whole queue.
+	listings lane
+}
+
+func newLanes(wake func()) lanes {
+	queue := func(running, perUser, floor, waiting int) *admit.Queue {
+		return admit.New(admit.Limits{Running: running, PerUser: perUser, Floor: floor, Waiting: waiting, Patience: patience}, wake)
+	}
+	return lanes{
+		changes:  lane{Queue: queue(4096, 1024, 8, 4*endpoint.MaxBatch), perBatch: 256},
+		lookups:  lane{Queue: queue(4096, 1024, 8, 8192), perBatch: 128},
+		reports:  lane{Queue: queue(128, 16, 2, 4096), perBatch: 16, large: true},
+		listings: lane{Queue: queue(2, 1, 0, 256), perBatch: 1, large: true},
+	}
+}
+
+// Take appends one batch of admitted calls to calls. Each must get its Done.
+func (g *Gateway) Take(calls []*core.Call) []*core.Call {
+	for _, l := range [...]*lane{&g.lanes.lookups, &g.lanes.changes, &g.lanes.reports, &g.lanes.listings} {
+		calls = l.Take(calls, l.perBatch)
+	}
+	return calls
+}
+
+func overloaded(user string) error {
+	return connect.Errorf(connect.CodeResourceExhausted,
+		"the scheduler is overloaded, and is turning away its busiest users' requests: "+
+			"this one, for %s, changed nothing, so try it again later", user)
+}

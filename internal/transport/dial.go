@@ -1,0 +1,121 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"time"
+)
+
+const (
+	// redialEvery is the mean time between attempts to reach a peer.
+	redialEvery = 50 * time.Millisecond
+	// redialPerAgent stretches that in a cluster of thousands of agents, so that
+	// a replica which is down sees at most 10,000 attempts a second.
+	redialPerAgent = 100 * time.Microsecond
+	// connectTimeout is below the kernel's first repeat of an unanswered SYN.
+	connectTimeout = 900 * time.Millisecond
+	// handshakeTimeout allows for a replica that every agent dials at once.
+	handshakeTimeout = 10 * time.Second
+	// refusedPause follows a failed handshake, which seldom mends by itself.
+	refusedPause = 4 * redialEvery
+)
+
+// welcome is the byte with which a replica accepts a peer. TLS 1.3 alone does
+// not tell a client whether its certificate will do.
+const welcome = 1
+
+func (t *Transport) keepDialling(l *link) {
+	address := t.Credential.Address(l.peer)
+	complaints := map[bool]bool{}
+	// complain logs one failure to connect, and one to shake hands, for each outage.
+	complain := func(connected bool, err error) {
+		if !complaints[connected] && t.ctx.Err() == nil {
+			complaints[connected] = true
+			t.Log.Warn("cannot reach a peer", "peer", l.name, "address", address, "error", err)
+		}
+	}
+	for {
+		raw := t.connect(address, func(err error) { complain(false, err) })
+		if raw == nil {
+			return
+		}
+		pause := t.redialPause()
+		if conn, err := t.handshake(l, raw); err != nil {
+			raw.Close()
+			complain(true, err)
+			pause += refusedPause
+		} else {
+			clear(complaints)
+			t.serve(l, conn)
+		}
+		select {
+		case <-t.ctx.Done():
+		case <-time.After(pause):
+		}
+	}
+}
+
+func (t *Transport) redialPause() time.Duration {
+	mean := redialEvery
+	if t.self.Agent != 0 {
+		mean = max(mean, time.Duration(len(t.Site.Group(t.self.Group).Agents))*redialPerAgent)
+	}
+	return mean/2 + rand.N(mean)
+}
+
+// connect returns a TCP connection, or nil once the transport is closed. Its
+// attempts overlap, so that one whose packets were lost does not delay the next.
+func (t *Transport) connect(address string, failed func(error)) net.Conn {
+	ctx, cancel := context.WithCancel(t.ctx)
+	defer cancel()
+	type result struct {
+		conn net.Conn
+		err  error
+	}
+	results := make(chan result)
+	attempt := func() {
+		conn, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", address)
+		select {
+		case results <- result{conn, err}:
+		case <-ctx.Done():
+			if err == nil {
+				conn.Close()
+			}
+		}
+	}
+	next := time.NewTimer(0)
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-next.C:
+			go attempt()
+			next.Reset(t.redialPause())
+		case r := <-results:
+			if r.err == nil {
+				return r.conn
+			}
+			failed(r.err)
+		}
+	}
+}
+
+func (t *Transport) handshake(l *link, raw net.Conn) (*tls.Conn, error) {
+	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { raw.Close() })()
+	if err := detectDeath(raw.(*net.TCPConn)); err != nil {
+		return nil, err
+	}
+	config := t.Credential.ReplicaTLS(l.peer)
+	config.NextProtos = []string{Protocol}
+	conn := tls.Client(raw, config)
+	if _, err := io.ReadFull(conn, make([]byte, 1)); err != nil {
+		return nil, fmt.Errorf("it did not accept this process: %w", err)
+	}
+	return conn, nil
+}
