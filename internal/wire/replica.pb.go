@@ -21,8 +21,25 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// ReplicaMessage passes between the replicas of one scheduler.
 type ReplicaMessage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Body:
+	//
+	//	*ReplicaMessage_Raft
+	//	*ReplicaMessage_Probe
+	//	*ReplicaMessage_Report
+	//	*ReplicaMessage_Fetch
+	//	*ReplicaMessage_Chunk
+	//	*ReplicaMessage_Resigned
+	Body isReplicaMessage_Body `protobuf_oneof:"body"`
+	// Least comes with a vote, which counts only for a candidate whose log
+	// reaches that far.
+	Least *LogPosition `protobuf:"bytes,7,opt,name=least,proto3" json:"least,omitempty"`
+	// Full is set while the sender's disk is nearly full.
+	Full bool `protobuf:"varint,8,opt,name=full,proto3" json:"full,omitempty"`
+	// Stall is how long a leader expects to be too busy to send, in nanoseconds.
+	Stall         int64 `protobuf:"varint,9,opt,name=stall,proto3" json:"stall,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -57,13 +74,520 @@ func (*ReplicaMessage) Descriptor() ([]byte, []int) {
 	return file_tutti_wire_replica_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *ReplicaMessage) GetBody() isReplicaMessage_Body {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *ReplicaMessage) GetRaft() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicaMessage_Raft); ok {
+			return x.Raft
+		}
+	}
+	return nil
+}
+
+func (x *ReplicaMessage) GetProbe() *RecoveryProbe {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicaMessage_Probe); ok {
+			return x.Probe
+		}
+	}
+	return nil
+}
+
+func (x *ReplicaMessage) GetReport() *RecoveryReport {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicaMessage_Report); ok {
+			return x.Report
+		}
+	}
+	return nil
+}
+
+func (x *ReplicaMessage) GetFetch() *SnapshotFetch {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicaMessage_Fetch); ok {
+			return x.Fetch
+		}
+	}
+	return nil
+}
+
+func (x *ReplicaMessage) GetChunk() *SnapshotChunk {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicaMessage_Chunk); ok {
+			return x.Chunk
+		}
+	}
+	return nil
+}
+
+func (x *ReplicaMessage) GetResigned() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicaMessage_Resigned); ok {
+			return x.Resigned
+		}
+	}
+	return 0
+}
+
+func (x *ReplicaMessage) GetLeast() *LogPosition {
+	if x != nil {
+		return x.Least
+	}
+	return nil
+}
+
+func (x *ReplicaMessage) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
+}
+
+func (x *ReplicaMessage) GetStall() int64 {
+	if x != nil {
+		return x.Stall
+	}
+	return 0
+}
+
+type isReplicaMessage_Body interface {
+	isReplicaMessage_Body()
+}
+
+type ReplicaMessage_Raft struct {
+	// Raft is an encoded raftpb.Message.
+	Raft []byte `protobuf:"bytes,1,opt,name=raft,proto3,oneof"`
+}
+
+type ReplicaMessage_Probe struct {
+	Probe *RecoveryProbe `protobuf:"bytes,2,opt,name=probe,proto3,oneof"`
+}
+
+type ReplicaMessage_Report struct {
+	Report *RecoveryReport `protobuf:"bytes,3,opt,name=report,proto3,oneof"`
+}
+
+type ReplicaMessage_Fetch struct {
+	Fetch *SnapshotFetch `protobuf:"bytes,4,opt,name=fetch,proto3,oneof"`
+}
+
+type ReplicaMessage_Chunk struct {
+	Chunk *SnapshotChunk `protobuf:"bytes,5,opt,name=chunk,proto3,oneof"`
+}
+
+type ReplicaMessage_Resigned struct {
+	// Resigned is the term in which the sender has stopped leading.
+	Resigned uint64 `protobuf:"varint,6,opt,name=resigned,proto3,oneof"`
+}
+
+func (*ReplicaMessage_Raft) isReplicaMessage_Body() {}
+
+func (*ReplicaMessage_Probe) isReplicaMessage_Body() {}
+
+func (*ReplicaMessage_Report) isReplicaMessage_Body() {}
+
+func (*ReplicaMessage_Fetch) isReplicaMessage_Body() {}
+
+func (*ReplicaMessage_Chunk) isReplicaMessage_Body() {}
+
+func (*ReplicaMessage_Resigned) isReplicaMessage_Body() {}
+
+// LogPosition names a log entry. Positions are ordered by term, then index.
+type LogPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogPosition) Reset() {
+	*x = LogPosition{}
+	mi := &file_tutti_wire_replica_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogPosition) ProtoMessage() {}
+
+func (x *LogPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_replica_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
+func (*LogPosition) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_replica_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LogPosition) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LogPosition) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+// RecoveryProbe comes from a replica that has restarted and not yet caught up.
+type RecoveryProbe struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Nonce is new at each start, so that an old report cannot pass for a fresh one.
+	Nonce         uint64 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryProbe) Reset() {
+	*x = RecoveryProbe{}
+	mi := &file_tutti_wire_replica_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryProbe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryProbe) ProtoMessage() {}
+
+func (x *RecoveryProbe) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_replica_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryProbe.ProtoReflect.Descriptor instead.
+func (*RecoveryProbe) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_replica_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RecoveryProbe) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+// RecoveryReport answers a probe.
+type RecoveryReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nonce         uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Last          *LogPosition           `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
+	Leading       bool                   `protobuf:"varint,4,opt,name=leading,proto3" json:"leading,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryReport) Reset() {
+	*x = RecoveryReport{}
+	mi := &file_tutti_wire_replica_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryReport) ProtoMessage() {}
+
+func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_replica_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryReport.ProtoReflect.Descriptor instead.
+func (*RecoveryReport) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_replica_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RecoveryReport) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *RecoveryReport) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *RecoveryReport) GetLast() *LogPosition {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *RecoveryReport) GetLeading() bool {
+	if x != nil {
+		return x.Leading
+	}
+	return false
+}
+
+// SnapshotFetch asks for the rows after a key, as they were at a log index.
+type SnapshotFetch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	After         []byte                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotFetch) Reset() {
+	*x = SnapshotFetch{}
+	mi := &file_tutti_wire_replica_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotFetch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotFetch) ProtoMessage() {}
+
+func (x *SnapshotFetch) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_replica_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotFetch.ProtoReflect.Descriptor instead.
+func (*SnapshotFetch) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_replica_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SnapshotFetch) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *SnapshotFetch) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+// SnapshotChunk answers a fetch, whose fields it repeats.
+type SnapshotChunk struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	After         []byte                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	Rows          []*RowChange           `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
+	Last          bool                   `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotChunk) Reset() {
+	*x = SnapshotChunk{}
+	mi := &file_tutti_wire_replica_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotChunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotChunk) ProtoMessage() {}
+
+func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_replica_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
+func (*SnapshotChunk) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_replica_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SnapshotChunk) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *SnapshotChunk) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *SnapshotChunk) GetRows() []*RowChange {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *SnapshotChunk) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
+}
+
+// RowChange saves or removes one row.
+type RowChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Remove        bool                   `protobuf:"varint,3,opt,name=remove,proto3" json:"remove,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RowChange) Reset() {
+	*x = RowChange{}
+	mi := &file_tutti_wire_replica_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RowChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RowChange) ProtoMessage() {}
+
+func (x *RowChange) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_replica_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RowChange.ProtoReflect.Descriptor instead.
+func (*RowChange) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_replica_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RowChange) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *RowChange) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *RowChange) GetRemove() bool {
+	if x != nil {
+		return x.Remove
+	}
+	return false
+}
+
 var File_tutti_wire_replica_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x18tutti/wire/replica.proto\x12\n" +
-	"tutti.wire\"\x10\n" +
-	"\x0eReplicaMessageB\x15Z\x13tutti/internal/wireb\x06proto3"
+	"tutti.wire\"\xf4\x02\n" +
+	"\x0eReplicaMessage\x12\x14\n" +
+	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x121\n" +
+	"\x05probe\x18\x02 \x01(\v2\x19.tutti.wire.RecoveryProbeH\x00R\x05probe\x124\n" +
+	"\x06report\x18\x03 \x01(\v2\x1a.tutti.wire.RecoveryReportH\x00R\x06report\x121\n" +
+	"\x05fetch\x18\x04 \x01(\v2\x19.tutti.wire.SnapshotFetchH\x00R\x05fetch\x121\n" +
+	"\x05chunk\x18\x05 \x01(\v2\x19.tutti.wire.SnapshotChunkH\x00R\x05chunk\x12\x1c\n" +
+	"\bresigned\x18\x06 \x01(\x04H\x00R\bresigned\x12-\n" +
+	"\x05least\x18\a \x01(\v2\x17.tutti.wire.LogPositionR\x05least\x12\x12\n" +
+	"\x04full\x18\b \x01(\bR\x04full\x12\x14\n" +
+	"\x05stall\x18\t \x01(\x03R\x05stallB\x06\n" +
+	"\x04body\"7\n" +
+	"\vLogPosition\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"%\n" +
+	"\rRecoveryProbe\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\"\x81\x01\n" +
+	"\x0eRecoveryReport\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12+\n" +
+	"\x04last\x18\x03 \x01(\v2\x17.tutti.wire.LogPositionR\x04last\x12\x18\n" +
+	"\aleading\x18\x04 \x01(\bR\aleading\";\n" +
+	"\rSnapshotFetch\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\fR\x05after\"z\n" +
+	"\rSnapshotChunk\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\fR\x05after\x12)\n" +
+	"\x04rows\x18\x03 \x03(\v2\x15.tutti.wire.RowChangeR\x04rows\x12\x12\n" +
+	"\x04last\x18\x04 \x01(\bR\x04last\"K\n" +
+	"\tRowChange\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
+	"\x06remove\x18\x03 \x01(\bR\x06removeB\x15Z\x13tutti/internal/wireb\x06proto3"
 
 var (
 	file_tutti_wire_replica_proto_rawDescOnce sync.Once
@@ -77,16 +601,29 @@ func file_tutti_wire_replica_proto_rawDescGZIP() []byte {
 	return file_tutti_wire_replica_proto_rawDescData
 }
 
-var file_tutti_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_tutti_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_tutti_wire_replica_proto_goTypes = []any{
 	(*ReplicaMessage)(nil), // 0: tutti.wire.ReplicaMessage
+	(*LogPosition)(nil),    // 1: tutti.wire.LogPosition
+	(*RecoveryProbe)(nil),  // 2: tutti.wire.RecoveryProbe
+	(*RecoveryReport)(nil), // 3: tutti.wire.RecoveryReport
+	(*SnapshotFetch)(nil),  // 4: tutti.wire.SnapshotFetch
+	(*SnapshotChunk)(nil),  // 5: tutti.wire.SnapshotChunk
+	(*RowChange)(nil),      // 6: tutti.wire.RowChange
 }
 var file_tutti_wire_replica_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: tutti.wire.ReplicaMessage.probe:type_name -> tutti.wire.RecoveryProbe
+	3, // 1: tutti.wire.ReplicaMessage.report:type_name -> tutti.wire.RecoveryReport
+	4, // 2: tutti.wire.ReplicaMessage.fetch:type_name -> tutti.wire.SnapshotFetch
+	5, // 3: tutti.wire.ReplicaMessage.chunk:type_name -> tutti.wire.SnapshotChunk
+	1, // 4: tutti.wire.ReplicaMessage.least:type_name -> tutti.wire.LogPosition
+	1, // 5: tutti.wire.RecoveryReport.last:type_name -> tutti.wire.LogPosition
+	6, // 6: tutti.wire.SnapshotChunk.rows:type_name -> tutti.wire.RowChange
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_replica_proto_init() }
@@ -94,13 +631,21 @@ func file_tutti_wire_replica_proto_init() {
 	if File_tutti_wire_replica_proto != nil {
 		return
 	}
+	file_tutti_wire_replica_proto_msgTypes[0].OneofWrappers = []any{
+		(*ReplicaMessage_Raft)(nil),
+		(*ReplicaMessage_Probe)(nil),
+		(*ReplicaMessage_Report)(nil),
+		(*ReplicaMessage_Fetch)(nil),
+		(*ReplicaMessage_Chunk)(nil),
+		(*ReplicaMessage_Resigned)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_replica_proto_rawDesc), len(file_tutti_wire_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,190 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/core"
+	"tutti/internal/replica/store"
+	"tutti/internal/session"
+	"tutti/internal/wire"
+)
+
+const (
+	// Calls wait while more than maxBacklog bytes are uncommitted. Sessions, which
+	// start and end jobs, go on until there is four times as much.
+	maxBacklog = 8 << 20
+	// A batch takes at most batchCalls calls, or about batchBytes of them.
+	batchCalls = 512
+	batchBytes = 1 << 20
+	// sliceBytes is how much a new leader loads between heartbeats.
+	sliceBytes = 1 << 20
+	// startPerRow is a generous guess at how long Start and the first Advance
+	// take, which cannot be sliced.
+	startPerRow = 10 * time.Microsecond
+)
+
+// beforeLive sorts after every archived row, and before every live one.
+const beforeLive core.Key = "`"
+
+// A host runs the scheduler for one term, and is its core.SchedulerEnv.
+type host struct {
+	replica   *Replica
+	term      uint64
+	scheduler core.Scheduler
+	closed    bool
+
+	// view is set while the rows load, and loaded once they have.
+	view   *store.View
+	loaded bool
+	rows   int
+	// sessions is nil until the scheduler has started.
+	sessions *session.Table
+
+	writes  writes
+	outputs outputs
+}
+
+func newHost(r *Replica) *host {
+	h := &host{replica: r, term: r.node.Reign(), writes: newWrites(), outputs: newOutputs()}
+	h.scheduler = r.config.NewScheduler(h)
+	r.node.SaveRows()
+	return h
+}
+
+// advance ends a batch, and returns when the next is due.
+func (h *host) advance() core.Time {
+	r := h.replica
+	if h.sessions != nil {
+		return h.runBatch()
+	}
+	if h.view == nil && r.store.SavedApplied() == r.store.Applied() {
+		h.view = r.store.View()
+		h.load([]byte(beforeLive))
+	}
+	if !h.loaded {
+		return core.Never
+	}
+	r.node.ExpectStall(time.Duration(h.rows) * startPerRow)
+	defer r.node.ExpectStall(0)
+	h.scheduler.Start()
+	h.sessions = session.NewTable(session.Config{
+		Site: r.config.Site, Addr: r.config.Addr, Term: h.term, World: r.config.World, Handler: h.scheduler,
+	})
+	r.config.Log.Info("serving", "term", h.term, "rows", h.rows)
+	return h.runBatch()
+}
+
+// load gives the scheduler the rows that follow a key. Each slice is read while
+// the one before is loaded.
+func (h *host) load(after []byte) {
+	var slice []*wire.RowChange
+	var last bool
+	var err error
+	h.Background(func() { slice, last, err = h.view.Read(after, sliceBytes) }, func() {
+		if err != nil {
+			return
+		}
+		if last {
+			h.view.Close()
+		} else {
+			h.load(slice[len(slice)-1].Key)
+		}
+		for _, row := range slice {
+			if err := h.scheduler.Load(core.Key(row.Key), row.Value); err != nil {
+				h.replica.store.Fail(fmt.Errorf("row %q: %w", row.Key, err))
+				return
+			}
+		}
+		h.rows += len(slice)
+		h.loaded = last
+	})
+}
+
+func (h *host) deliver(from core.Addr, segment *wire.Segment) {
+	if node := h.replica.node; node.Reign() == h.term && node.Backlog() < 4*maxBacklog {
+		h.sessions.Deliver(from, segment)
+	}
+}
+
+func (h *host) runBatch() core.Time {
+	r := h.replica
+	// What has just committed must not wait for the scheduler's next pass.
+	if h.release() {
+		h.sessions.Flush()
+	}
+	h.admit()
+	h.sessions.Expire()
+	due := h.scheduler.Advance()
+	if r.store.Err() != nil {
+		return core.Never
+	}
+	h.seal()
+	h.release()
+	if due != core.Never {
+		due = r.clock.Mono(due)
+	}
+	if len(r.waiting) > 0 && r.node.Backlog() < maxBacklog {
+		due = r.config.World.Mono()
+	}
+	return min(due, h.sessions.Flush())
+}
+
+// admit gives the scheduler a batch of the waiting calls.
+func (h *host) admit() {
+	r := h.replica
+	if len(r.waiting) == 0 || r.node.Backlog() >= maxBacklog {
+		return
+	}
+	full := r.node.OutOfSpace()
+	for calls, bytes := 0, 0; len(r.waiting) > 0 && calls < batchCalls && bytes < batchBytes; calls++ {
+		call := r.waiting[0]
+		r.waiting[0], r.waiting = nil, r.waiting[1:]
+		if _, submits := call.Request.(*tuttiv1.SubmitRequest); submits && full {
+			call.Done(nil, connect.NewError(connect.CodeResourceExhausted, fmt.Sprintf(
+				"the disk of %s's scheduler is nearly full, so it takes no new jobs until an admin frees space", h.groupName())))
+			continue
+		}
+		bytes += proto.Size(call.Request)
+		h.outputs.open(call)
+		h.scheduler.Serve(call)
+	}
+}
+
+func (h *host) groupName() string {
+	return h.replica.config.Site.GroupName(h.replica.config.Addr.Group)
+}
+
+// close returns the calls that have had no answer.
+func (h *host) close() []*core.Call {
+	h.closed = true
+	if h.view != nil {
+		h.view.Close()
+	}
+	return h.outputs.unanswered()
+}
+
+// Now implements core.Env.
+func (h *host) Now() core.Time { return h.replica.clock.Now() }
+
+// Random implements core.Env.
+func (h *host) Random() uint64 { return h.replica.config.World.Random() }
+
+// InStep implements core.SchedulerEnv.
+func (h *host) InStep(group int) bool { return h.replica.clock.InStep(group) }
+
+// Faultless implements core.SchedulerEnv.
+func (h *host) Faultless() bool { return false }
+
+// Background implements core.SchedulerEnv.
+func (h *host) Background(work, done func()) {
+	h.replica.config.World.Background(work, func() {
+		if !h.closed {
+			done()
+		}
+	})
+}

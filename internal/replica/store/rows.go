@@ -1,0 +1,69 @@
+package store
+
+import (
+	"math"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/core"
+	"tutti/internal/wire"
+)
+
+// Applied returns the index of the last entry given to Apply.
+func (s *Store) Applied() uint64 { return s.state.Applied.GetIndex() }
+
+// SavedApplied returns the index of the last entry that Get reflects.
+func (s *Store) SavedApplied() uint64 { return s.saved.Applied.GetIndex() }
+
+// Apply makes the changes of a committed batch, which ends at the given entry.
+func (s *Store) Apply(at *wire.LogPosition, changes []*wire.RowChange) {
+	s.change(s.state.Shelf, changes)
+	s.state.Applied = at
+}
+
+// Get reads a row from disk, and reports whether there is one. A failure sets Err.
+func (s *Store) Get(key core.Key, row proto.Message) bool {
+	found, err := readMessage(s.db, rowKey(nil, s.saved.Shelf, []byte(key)), row)
+	s.Fail(err)
+	return found
+}
+
+// Stage saves rows of a snapshot, where nothing reads them until Install.
+func (s *Store) Stage(changes []*wire.RowChange) {
+	s.change(s.state.Shelf^1, changes)
+	s.urgent = true
+}
+
+// Unstage drops all staged rows.
+func (s *Store) Unstage() {
+	spare := s.state.Shelf ^ 1
+	s.Fail(s.pending.DeleteRange(rowKey(nil, spare, nil), rowKey(nil, spare+1, nil), nil))
+}
+
+// Install replaces the rows with the staged ones, and the log with an empty one
+// that ends at their position. It takes effect in one write, however many rows
+// there are.
+func (s *Store) Install(at *wire.LogPosition) {
+	s.state.Shelf ^= 1
+	s.Unstage()
+	s.dropEntries(0, math.MaxUint64)
+	s.recent = recentEntries{}
+	s.state.Applied, s.state.Dropped, s.state.Last = at, at, at
+	s.state.DroppedOffset, s.urgent = s.state.LastOffset, true
+}
+
+func (s *Store) change(shelf uint32, changes []*wire.RowChange) {
+	var key []byte
+	for _, change := range changes {
+		key = rowKey(key[:0], shelf, change.Key)
+		if change.Remove {
+			s.Fail(s.pending.Delete(key, nil))
+		} else {
+			s.Fail(s.pending.Set(key, change.Value, nil))
+		}
+	}
+}
+
+func rowKey(buffer []byte, shelf uint32, key []byte) []byte {
+	return append(append(buffer, firstShelf+byte(shelf)), key...)
+}

@@ -1,0 +1,81 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tutti/internal/rows"
+	"tutti/internal/wire"
+)
+
+// rowOverhead makes many small rows count for the time that they take.
+const rowOverhead = 128
+
+// A View is the rows on disk at one moment.
+type View struct {
+	store *Store
+	state *rows.ReplicaState
+
+	mu sync.Mutex
+	// snapshot is nil once the view is closed.
+	snapshot *pebble.Snapshot
+}
+
+// View returns the rows as they are on disk now. It must be closed. A failure
+// sets Err.
+func (s *Store) View() *View {
+	v := &View{store: s, snapshot: s.db.NewSnapshot()}
+	var err error
+	v.state, err = readState(v.snapshot)
+	s.Fail(err)
+	s.views[v] = true
+	return v
+}
+
+// Index returns the last entry that the view reflects.
+func (v *View) Index() uint64 { return v.state.Applied.GetIndex() }
+
+// Snapshot describes the view to Raft.
+func (v *View) Snapshot() *raftpb.Snapshot { return v.store.snapshotAt(v.state.Applied) }
+
+// Read returns about maxBytes of the rows whose keys follow after, in order, and
+// whether they are the last. It may run on any goroutine.
+func (v *View) Read(after []byte, maxBytes int) (found []*wire.RowChange, last bool, err error) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.snapshot == nil {
+		return nil, false, errClosed
+	}
+	err = v.store.use(func() error {
+		iter, err := v.snapshot.NewIter(&pebble.IterOptions{
+			LowerBound: append(rowKey(nil, v.state.Shelf, after), 0),
+			UpperBound: rowKey(nil, v.state.Shelf+1, nil),
+		})
+		if err != nil {
+			return err
+		}
+		for iter.First(); iter.Valid() && maxBytes > 0; iter.Next() {
+			row := &wire.RowChange{Key: slices.Clone(iter.Key()[1:]), Value: slices.Clone(iter.Value())}
+			found = append(found, row)
+			maxBytes -= len(row.Key) + len(row.Value) + rowOverhead
+		}
+		last = !iter.Valid()
+		return errors.Join(iter.Error(), iter.Close())
+	})
+	return found, last, err
+}
+
+// Close releases the view, on the store's goroutine.
+func (v *View) Close() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.snapshot != nil {
+		v.store.Fail(v.snapshot.Close())
+		v.snapshot = nil
+		delete(v.store.views, v)
+	}
+}
