@@ -1,0 +1,150 @@
+package child
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/core"
+	"tutti/internal/fairshare"
+	"tutti/internal/plan"
+	"tutti/internal/timers"
+)
+
+// An entry is what a pass sees of an ordinary job or a workflow's part.
+// Forecasts read its request on other goroutines, so that never changes.
+type entry struct {
+	fairshare.Item[*entry]
+	request
+	// Exactly one of these is set.
+	job  *job
+	part *part
+
+	// shape is set while the entry would start, or nudge, if it fitted now.
+	shape *shape
+	begin timers.Timer
+}
+
+// A request is nodes for a length of time.
+type request struct {
+	length    int64
+	notBefore int64
+	needs     []plan.Need
+	nodes     int32
+}
+
+func (c *Child) requestFor(pieces []*tuttiv1.Piece, notBefore core.Time, length int64) request {
+	r := request{length: length, notBefore: int64(notBefore), needs: make([]plan.Need, len(pieces))}
+	for i, piece := range pieces {
+		r.needs[i] = plan.Need{Nodes: piece.Nodes, Classes: c.cluster.Matching(piece)}
+		r.nodes += piece.Nodes
+	}
+	return r
+}
+
+// possible reports whether enough nodes are up for the request ever to start.
+func (r *request) possible(capacity []int32) bool {
+	_, ok := plan.Assign(r.needs, capacity)
+	return ok
+}
+
+func (c *Child) enqueue(e *entry) {
+	e.Value = e
+	e.Enqueue()
+	c.version++
+	c.offer(e)
+}
+
+func (c *Child) dequeue(e *entry) {
+	e.Dequeue()
+	c.retract(e)
+	c.replan()
+}
+
+// offer makes a queued entry a candidate to start, from its begin time on.
+func (c *Child) offer(e *entry) {
+	now, begin := c.env.Now(), core.Time(e.notBefore)
+	if begin <= now {
+		c.shapes.add(e)
+		return
+	}
+	if turn := begin.Add(-c.site.Policy.Horizon); e.part != nil && turn > now {
+		begin = turn
+	}
+	c.timers.Set(&e.begin, begin, func() {
+		c.offer(e)
+		c.replan()
+	})
+}
+
+// retract undoes offer.
+func (c *Child) retract(e *entry) {
+	c.timers.Stop(&e.begin)
+	c.shapes.remove(e)
+}
+
+// A shapeIndex sums up the candidates in the queue, so that a pass can tell
+// without visiting them that none of them fits now.
+type shapeIndex struct {
+	byKey map[string]*shape
+	list  []*shape
+	key   []byte
+}
+
+// A shape is the candidates that have the same needs.
+type shape struct {
+	key   string
+	needs []plan.Need
+	nodes int32
+	// lengths is sorted, and counts says how many candidates have each.
+	lengths []int64
+	counts  []int32
+}
+
+func (x *shapeIndex) add(e *entry) {
+	if e.shape != nil {
+		return
+	}
+	x.key = x.key[:0]
+	for _, need := range e.needs {
+		x.key = binary.AppendUvarint(x.key, uint64(need.Nodes))
+		for _, class := range need.Classes {
+			x.key = binary.AppendUvarint(x.key, uint64(class)+1)
+		}
+		x.key = append(x.key, 0)
+	}
+	s := x.byKey[string(x.key)]
+	if s == nil {
+		s = &shape{key: string(x.key), needs: e.needs, nodes: e.nodes}
+		x.byKey[s.key], x.list = s, append(x.list, s)
+	}
+	i, found := slices.BinarySearch(s.lengths, e.length)
+	if !found {
+		s.lengths, s.counts = slices.Insert(s.lengths, i, e.length), slices.Insert(s.counts, i, 0)
+	}
+	s.counts[i]++
+	e.shape = s
+}
+
+func (x *shapeIndex) remove(e *entry) {
+	s := e.shape
+	if s == nil {
+		return
+	}
+	i, _ := slices.BinarySearch(s.lengths, e.length)
+	if s.counts[i]--; s.counts[i] == 0 {
+		s.lengths, s.counts = slices.Delete(s.lengths, i, i+1), slices.Delete(s.counts, i, i+1)
+	}
+	e.shape = nil
+}
+
+// prune drops empty shapes. A pass keeps a position in the list, so this waits
+// until the start of the next one.
+func (x *shapeIndex) prune() {
+	x.list = slices.DeleteFunc(x.list, func(s *shape) bool {
+		if len(s.lengths) == 0 {
+			delete(x.byKey, s.key)
+		}
+		return len(s.lengths) == 0
+	})
+}

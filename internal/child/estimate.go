@@ -1,0 +1,107 @@
+package child
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"time"
+
+	"tutti/internal/core"
+)
+
+// maxRough is how many entries that are newer than the forecast get a rough
+// estimate in one answer. Beyond it, the answer waits for a new forecast.
+const maxRough = 64
+
+// An outlook gives estimates and reasons, on any goroutine.
+type outlook struct {
+	now      core.Time
+	forecast *forecast
+	rough    map[uint64]estimate
+}
+
+type estimate struct {
+	start  core.Time
+	reason string
+}
+
+// withEstimates calls use with an outlook for queued entries: at once if there is
+// a recent forecast, and otherwise in a later batch.
+func (c *Child) withEstimates(entries []*entry, use func(outlook)) {
+	o := outlook{now: c.env.Now(), forecast: c.usableForecast(), rough: map[uint64]estimate{}}
+	for _, e := range entries {
+		// Only a new entry, or a requeued one, can be missing from a forecast.
+		if o.forecast != nil && e.Submitted < o.forecast.at && e.job != nil && e.job.row.Attempt == 1 {
+			continue
+		}
+		if o.forecast == nil || len(o.rough) == maxRough {
+			c.forecaster.waiting = append(c.forecaster.waiting, func(f *forecast) { use(outlook{now: f.at, forecast: f}) })
+			return
+		}
+		if _, ok := o.forecast.slots[e.ID]; !ok {
+			start, reason := c.roughEstimate(e)
+			o.rough[e.ID] = estimate{start, reason}
+		}
+	}
+	use(o)
+}
+
+// estimateExactly plans, in the background, as far as an entry that is queued
+// only for the moment.
+func (c *Child) estimateExactly(e *entry, use func(start core.Time, reason string)) {
+	o, planTo := outlook{now: c.env.Now(), forecast: c.newForecast()}, c.snapshot()
+	c.env.Background(func() { o.forecast.slots = planTo(e) }, func() { use(o.of(e)) })
+}
+
+// of returns an entry's estimated start, or zero, and why it waits.
+func (o outlook) of(e *entry) (core.Time, string) {
+	if rough, ok := o.rough[e.ID]; ok {
+		return rough.start, rough.reason
+	}
+	if o.forecast == nil {
+		return 0, "queued"
+	}
+	s, ok := o.forecast.slots[e.ID]
+	start := max(o.now, core.Time(s.start))
+	switch {
+	case !ok:
+		return o.now, "starting"
+	case s.start == noRoom && e.possible(o.forecast.capacity):
+		return 0, "over a century of work ranks ahead of it"
+	case s.start == noRoom:
+		return 0, nodesDownReason(e)
+	case s.start == e.notBefore:
+		return start, beginReason
+	case e.part != nil && start == o.now:
+		return start, "its turn has come"
+	case s.ahead == 0:
+		return start, "first in line, and waiting for nodes to come free"
+	case s.ahead == 1:
+		return start, "1 job ranks ahead of it"
+	}
+	return start, strconv.Itoa(int(s.ahead)) + " jobs rank ahead of it"
+}
+
+const beginReason = "its begin time has not come"
+
+func nodesDownReason(e *entry) string {
+	return fmt.Sprintf("too many nodes are down to find %d", e.nodes)
+}
+
+// roughEstimate takes the cluster to work through everything that ranks ahead of
+// a queued entry with no node idle. It costs microseconds however long the queue.
+func (c *Child) roughEstimate(e *entry) (core.Time, string) {
+	if !e.possible(c.capacity) {
+		return 0, nodesDownReason(e)
+	}
+	now, ahead := c.env.Now(), e.WorkAhead()
+	wait := (ahead + c.occupancy.workLeft(now)) / float64(total(c.capacity))
+	start := now.Add(core.DurationOf(min(wait, planningLimit.Seconds())))
+	switch {
+	case core.Time(e.notBefore) > min(start, now.Add(c.site.Policy.Horizon)):
+		return max(start, core.Time(e.notBefore)), beginReason
+	case ahead == 0:
+		return start, "waiting for nodes to come free"
+	}
+	return start, fmt.Sprintf("about %.0f node-hours of work rank ahead of it", math.Ceil(ahead/time.Hour.Seconds()))
+}

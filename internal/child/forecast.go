@@ -1,0 +1,142 @@
+package child
+
+import (
+	"slices"
+	"time"
+
+	"tutti/internal/core"
+	"tutti/internal/fairshare"
+	"tutti/internal/plan"
+	"tutti/internal/timers"
+)
+
+const (
+	// A queue of up to smallQueue entries is cheap to plan, so its estimates are
+	// never stale. A longer one is planned at most once in refreshEvery, and for
+	// at most a fifth of the time, while anyone has asked within interestFor.
+	smallQueue   = 1000
+	refreshEvery = 500 * time.Millisecond
+	interestFor  = 30 * time.Second
+)
+
+// A forecast is a plan of the whole queue. It is made in the background, and
+// never changes afterwards.
+type forecast struct {
+	at      core.Time
+	version uint64
+	// capacity is the nodes of each class that were up.
+	capacity []int32
+	slots    map[uint64]slot
+}
+
+// A slot is an entry's reserved start, or noRoom, and its place in the queue.
+type slot struct {
+	start int64
+	ahead int32
+}
+
+// A forecaster keeps a recent forecast for as long as clients want estimates.
+type forecaster struct {
+	latest  *forecast
+	period  time.Duration
+	running bool
+	asked   core.Time
+	// waiting wants a forecast that begins after now.
+	waiting []func(*forecast)
+	timer   timers.Timer
+}
+
+// usableForecast returns the latest forecast, if it is recent enough to show.
+func (c *Child) usableForecast() *forecast {
+	f, now := &c.forecaster, c.env.Now()
+	f.asked = now
+	if f.latest == nil || f.latest.version == c.version {
+		return f.latest
+	}
+	if len(f.latest.slots) > smallQueue && now.Sub(f.latest.at) <= 2*f.period {
+		return f.latest
+	}
+	return nil
+}
+
+func (c *Child) newForecast() *forecast {
+	return &forecast{at: c.env.Now(), version: c.version, capacity: slices.Clone(c.capacity)}
+}
+
+func (c *Child) refreshForecast(now core.Time) {
+	f := &c.forecaster
+	if f.running {
+		return
+	}
+	if len(f.waiting) == 0 {
+		if f.latest == nil || f.latest.version == c.version || len(f.latest.slots) <= smallQueue || now.Sub(f.asked) > interestFor {
+			return
+		}
+		if due := f.latest.at.Add(f.period); now < due {
+			c.timers.Set(&f.timer, due, func() {})
+			return
+		}
+	}
+	next, waiting, planAll := c.newForecast(), f.waiting, c.snapshot()
+	f.running, f.waiting = true, nil
+	c.env.Background(func() { next.slots = planAll(nil) }, func() {
+		f.latest, f.running = next, false
+		f.period = max(refreshEvery, 5*c.env.Now().Sub(now))
+		for _, use := range waiting {
+			use(next)
+		}
+	})
+}
+
+// snapshot copies the plan's inputs. The function that it returns may run on any
+// goroutine, and plans as far as the entry stop, or to the end.
+func (c *Child) snapshot() func(stop *entry) map[uint64]slot {
+	now, size := int64(c.env.Now()), len(c.jobs)+len(c.parts)
+	last := now + int64(planningLimit)
+	line, walk := &plan.Pass{}, &fairshare.Walk[*entry]{}
+	line.Reset(c.base, now)
+	for _, s := range c.softSpans(nil) {
+		s.reserve(&line.Timeline)
+	}
+	walk.Reset(c.tree)
+	walk.Detach()
+	reserving := make(map[*part]bool, len(c.parts))
+	for _, pt := range c.parts {
+		reserving[pt] = pt.reserves()
+	}
+	return func(stop *entry) map[uint64]slot {
+		if stop != nil {
+			size = 1
+		}
+		slots := make(map[uint64]slot, size)
+		var ahead int32
+		for item := walk.Next(); item != nil; item = walk.Next() {
+			e, s := item.Value, slot{noRoom, ahead}
+			if e.part == nil || reserving[e.part] {
+				s.start = reserveEarliest(line, &e.request, now, last)
+				ahead++
+			} else if at, ok := line.Find(e.needs, max(now, e.notBefore), last, e.length); ok {
+				s.start = at
+			}
+			if stop == nil || e == stop {
+				slots[e.ID] = s
+			}
+			if e == stop {
+				break
+			}
+		}
+		return slots
+	}
+}
+
+// reserveEarliest reserves r's earliest start up to last, and returns it or noRoom.
+func reserveEarliest(line *plan.Pass, r *request, now, last int64) int64 {
+	at, ok := line.Find(r.needs, max(now, r.notBefore), last, r.length)
+	if !ok {
+		return noRoom
+	}
+	var buffer [8]int32
+	take, _ := line.Take(r.needs, at, r.length, buffer[:0])
+	line.Reserve(at, at+r.length, take)
+	return at
+}

@@ -1,0 +1,185 @@
+package child
+
+import (
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/core"
+	"tutti/internal/fairshare"
+	"tutti/internal/fleet"
+	"tutti/internal/jobspec"
+	"tutti/internal/rows"
+	"tutti/internal/wire"
+)
+
+// maxHistory bounds the events that a job keeps, however often it is requeued.
+const maxHistory = 32
+
+// A job is an ordinary job that is queued, or that still has nodes. It is
+// queued exactly when row.Until is zero.
+type job struct {
+	entry
+	row *rows.ChildJob
+	// spec is row.Spec, which never changes, for readers on other goroutines.
+	spec *tuttiv1.JobSpec
+}
+
+func (j *job) runID() fleet.RunID { return fleet.RunID{Job: j.ID, Attempt: j.row.Attempt} }
+
+func (j *job) limit() time.Duration { return core.DurationOf(j.spec.Limit) }
+
+func (c *Child) newJob(row *rows.ChildJob) *job {
+	spec := row.Spec
+	j := &job{row: row, spec: spec}
+	j.job, j.Value = j, &j.entry
+	j.request = c.requestFor(spec.Pieces, core.TimeOf(spec.Begin), int64(j.limit()+core.KillGrace))
+	j.ID, j.Priority, j.Submitted = row.Id, spec.Priority, core.Time(row.Submitted)
+	j.Cost, j.Owner = fairshare.Cost(j.nodes, j.limit()), c.tree.Member(spec.Account, spec.User)
+	return j
+}
+
+func (c *Child) addJob(row *rows.ChildJob) *job {
+	j := c.newJob(row)
+	c.jobs[j.ID] = j
+	if c.byUser[j.spec.User] == nil {
+		c.byUser[j.spec.User] = map[uint64]*job{}
+	}
+	c.byUser[j.spec.User][j.ID] = j
+	return j
+}
+
+// submitJob saves and queues a checked spec.
+func (c *Child) submitJob(spec *tuttiv1.JobSpec) *rows.ChildJob {
+	now := c.env.Now()
+	c.state.Jobs++
+	c.saveState()
+	row := &rows.ChildJob{
+		Id: core.JobID(c.cluster.Group, c.state.Jobs), Spec: spec,
+		Submitted: int64(now), State: tuttiv1.State_STATE_PENDING, Attempt: 1,
+	}
+	if script := spec.Pieces[0].Script; script != nil {
+		c.env.Put(core.NumberKey(tableScripts, row.Id), script)
+		row.Spec, row.HasScript = proto.CloneOf(spec), true
+		row.Spec.Pieces[0].Script = nil
+	}
+	j := c.addJob(row)
+	c.saveJob(j)
+	c.enqueue(&j.entry)
+	// A job that cannot start now only takes room away, unless it displaces a hold.
+	if j.Priority != 0 {
+		c.forecaster.latest = nil
+		c.replan()
+	} else if c.base.Fits(j.needs, int64(now), j.length) {
+		c.replan()
+	}
+	return row
+}
+
+func (c *Child) saveJob(j *job) { c.env.Put(core.NumberKey(tableJobs, j.ID), j.row) }
+
+func (c *Child) script(row *rows.ChildJob) *tuttiv1.Script {
+	script := &tuttiv1.Script{}
+	if row.HasScript && c.env.Get(core.NumberKey(tableScripts, row.Id), script) {
+		return script
+	}
+	return nil
+}
+
+// launch gives nodes to a job that a pass has started.
+func (c *Child) launch(j *job, take []int32, now core.Time) {
+	task := jobspec.Task(j.spec, 0)
+	task.Script = c.script(j.row)
+	run, err := c.fleet.Launch(j.runID(), task, take)
+	if err != nil {
+		c.offer(&j.entry)
+		return
+	}
+	j.Dequeue()
+	j.row.Until = int64(now) + j.length
+	c.saveJob(j)
+	c.followJob(j, run)
+}
+
+func (c *Child) followJob(j *job, run *fleet.Run) {
+	o := &occupant{run: run, owner: j.Owner, nodes: j.nodes, changed: func() { c.jobChanged(j, run.Status) }}
+	c.occupy(o, j.limit(), core.Time(j.row.Until))
+}
+
+func (c *Child) jobChanged(j *job, status *wire.RunStatus) {
+	row := j.row
+	if status.Started != 0 && row.State == tuttiv1.State_STATE_PENDING {
+		row.State, row.Run, row.Reason = tuttiv1.State_STATE_RUNNING, status, ""
+		c.saveJob(j)
+	}
+	if status.Ended == 0 {
+		return
+	}
+	c.fleet.Forget(j.runID())
+	lost := status.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE || status.Outcome == wire.Outcome_OUTCOME_NOT_STARTED
+	switch {
+	case row.State == tuttiv1.State_STATE_CANCELLED:
+	case lost:
+		c.requeue(j, status)
+		return
+	default:
+		row.State, row.Ended, row.Reason = jobspec.StateOf(status.Outcome), status.Ended, status.Detail
+	}
+	row.Run = status
+	c.archive(j)
+}
+
+func (c *Child) requeue(j *job, status *wire.RunStatus) {
+	row := j.row
+	text := fmt.Sprintf("requeued: attempt %d lost a node", row.Attempt)
+	if status.Outcome == wire.Outcome_OUTCOME_NOT_STARTED {
+		text = fmt.Sprintf("requeued: attempt %d could not be started", row.Attempt)
+	}
+	if status.Detail != "" {
+		text += " (" + status.Detail + ")"
+	}
+	if status.Started != 0 {
+		row.History = append(row.History, startEvent(status))
+	}
+	row.History = append(row.History, &tuttiv1.Event{At: c.env.Now().Seconds(), Text: text})
+	row.History = row.History[max(0, len(row.History)-maxHistory):]
+	row.State, row.Until, row.Run = tuttiv1.State_STATE_PENDING, 0, nil
+	row.Attempt++
+	c.saveJob(j)
+	c.enqueue(&j.entry)
+}
+
+// cancelJob is final at once, though the nodes may take a moment to come free.
+func (c *Child) cancelJob(j *job, by string) {
+	if j.row.State == tuttiv1.State_STATE_CANCELLED {
+		return
+	}
+	j.row.State, j.row.Ended, j.row.Reason = tuttiv1.State_STATE_CANCELLED, int64(c.env.Now()), "cancelled by "+by
+	if j.row.Until != 0 {
+		c.saveJob(j)
+		c.fleet.Kill(j.runID(), wire.Outcome_OUTCOME_CANCELLED)
+		return
+	}
+	c.dequeue(&j.entry)
+	c.archive(j)
+}
+
+func (c *Child) archive(j *job) {
+	c.env.Delete(core.NumberKey(tableJobs, j.ID))
+	c.env.Put(core.NumberKey(tableArchive, j.ID), j.row)
+	delete(c.jobs, j.ID)
+	delete(c.byUser[j.spec.User], j.ID)
+}
+
+// findJob returns a job's row, whether or not it has finished, or nil.
+func (c *Child) findJob(id uint64) *rows.ChildJob {
+	if j := c.jobs[id]; j != nil {
+		return j.row
+	}
+	if row := (&rows.ChildJob{}); c.env.Get(core.NumberKey(tableArchive, id), row) {
+		return row
+	}
+	return nil
+}

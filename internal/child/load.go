@@ -1,0 +1,91 @@
+package child
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/core"
+	"tutti/internal/fairshare"
+	"tutti/internal/fleet"
+	"tutti/internal/rows"
+)
+
+// The child's tables. Package fleet has its own.
+const (
+	tableState   = 'c'
+	tableHolds   = 'h'
+	tableJobs    = 'j'
+	tableUsage   = 'u'
+	tableArchive = 'J'
+	tableKeys    = 'K'
+	tableScripts = 'S'
+)
+
+// loadedRows keeps the rows that make sense only once the fleet has started.
+type loadedRows struct {
+	launched []*job
+	holds    []*rows.ChildHold
+	usage    []*rows.ChildUsage
+}
+
+// Load implements core.Scheduler.
+func (c *Child) Load(key core.Key, value []byte) error {
+	if fleet.Owns(key) {
+		return c.fleet.Load(key, value)
+	}
+	switch key.Table() {
+	case tableState:
+		return proto.Unmarshal(value, c.state)
+	case tableHolds:
+		row := &rows.ChildHold{}
+		c.loaded.holds = append(c.loaded.holds, row)
+		return proto.Unmarshal(value, row)
+	case tableUsage:
+		row := &rows.ChildUsage{}
+		c.loaded.usage = append(c.loaded.usage, row)
+		return proto.Unmarshal(value, row)
+	case tableJobs:
+		row := &rows.ChildJob{}
+		if err := proto.Unmarshal(value, row); err != nil {
+			return err
+		}
+		if j := c.addJob(row); row.Until == 0 {
+			c.enqueue(&j.entry)
+		} else {
+			c.loaded.launched = append(c.loaded.launched, j)
+		}
+		return nil
+	}
+	return fmt.Errorf("unknown table %q", key.Table())
+}
+
+// Start implements core.Scheduler.
+func (c *Child) Start() {
+	now := c.env.Now()
+	c.fleet.Start()
+	c.tree.Decay(now)
+	for _, row := range c.loaded.usage {
+		c.tree.Restore(c.tree.Member(row.Account, row.User), row.NodeSeconds, core.Time(row.At))
+	}
+	for _, j := range c.loaded.launched {
+		c.followJob(j, c.fleet.Run(j.runID()))
+	}
+	for _, row := range c.loaded.holds {
+		c.restoreHold(row)
+	}
+	c.loaded = loadedRows{}
+	if c.state.LinkLost != 0 {
+		now = core.Time(c.state.LinkLost)
+	}
+	c.parentLost(now)
+	c.replan()
+}
+
+func (c *Child) saveState() { c.env.Put(core.NumberKey(tableState), c.state) }
+
+func (c *Child) saveUsage(member *fairshare.Node[*entry]) {
+	past, at := c.tree.Past(member)
+	c.env.Put(core.TextKey(tableUsage, member.Account, member.User),
+		&rows.ChildUsage{Account: member.Account, User: member.User, NodeSeconds: past, At: int64(at)})
+}

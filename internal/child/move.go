@@ -1,0 +1,79 @@
+package child
+
+import (
+	"time"
+
+	"tutti/internal/core"
+)
+
+// The policy for moving a hold earlier.
+const (
+	// A pass looks for holds to move this many times as deep as the front.
+	moveDepth = 4
+	// A move is worth a nudge if it gains leastGain and 1/gainShare of the wait.
+	leastGain = 5 * time.Second
+	gainShare = 10
+	// While its partners cannot follow, a hold keeps room free only a step ahead
+	// of itself: leastStep or 1/stepShare of the wait. That lets two busy clusters
+	// pull T in by turns, and bounds what either leaves idle for the other.
+	leastStep = time.Minute
+	stepShare = 4
+)
+
+// movable reports whether the hold's start may still come earlier.
+func (h *hold) movable(now core.Time) bool {
+	return h.row.Committed != nil && h.row.Tentative == nil && !h.row.Part.FixedStart &&
+		h.committed().from-int64(now) > int64(leastGain)
+}
+
+// visitHeld gives a hold first claim, at its rank, on room that has come free.
+func (p *pass) visitHeld(pt *part) {
+	p.ahead += float64(pt.Cost)
+	h := pt.hold
+	movable := h.movable(core.Time(p.now))
+	if movable {
+		p.movers--
+	}
+	if pt.state == pinned || !movable && pt.state != asked {
+		return
+	}
+	held := h.committed()
+	wait := held.from - p.now
+	first, last := max(p.now, pt.notBefore), held.from
+	if pt.state == ripe || pt.state == resting {
+		first = max(first, held.from-max(int64(leastStep), wait/stepShare))
+	}
+	if p.wall < held.from {
+		last = p.lastStart(&pt.request)
+	}
+
+	line := &p.line.Timeline
+	held.release(line)
+	var more []span
+	at, ok := line.Earliest(pt.needs, first, last, pt.length)
+	if ok && movable && at < held.from {
+		p.take, _ = line.Take(pt.needs, at, pt.length, p.take[:0])
+		more = span{pt.ID, at, at + pt.length, p.take}.beyond(held)
+	} else {
+		at = held.from
+	}
+	switch {
+	case pt.state == asked:
+		p.quoteAndPin(pt, at, max(at, last))
+		pt.pin = more
+	case pt.state == watching && held.from-at >= max(int64(leastGain), wait/gainShare):
+		p.nudge(pt)
+	}
+	held.reserve(line)
+
+	for _, s := range more {
+		s.reserve(line)
+		p.extra, p.stale = append(p.extra, s), true
+	}
+}
+
+func (c *Child) restAfterFailedMove(pt *part) {
+	wait := time.Duration(pt.hold.committed().from - int64(c.env.Now()))
+	c.become(pt, resting)
+	c.becomeAfter(pt, max(leastGain, wait/(2*gainShare)), watching)
+}

@@ -1,0 +1,122 @@
+package child
+
+import (
+	"time"
+
+	"tutti/internal/core"
+	"tutti/internal/fairshare"
+	"tutti/internal/fleet"
+	"tutti/internal/timers"
+)
+
+// occupancy is the plan's account of the nodes that the fleet has given out.
+type occupancy struct {
+	runs map[fleet.RunID]*occupant
+	busy []int32
+	// endSum adds up, over busy nodes, the second at which each comes free.
+	endSum int64
+}
+
+// An occupant is a run, as the plan and fair-share count it.
+type occupant struct {
+	run   *fleet.Run
+	owner *fairshare.Node[*entry]
+	nodes int32
+	cost  int64
+	// changed is told of every change to the run.
+	changed func()
+
+	// take is what base has reserved until the given time.
+	take    []int32
+	until   core.Time
+	overdue timers.Timer
+}
+
+type listener struct{ *Child }
+
+// RunChanged implements fleet.Listener.
+func (l listener) RunChanged(run *fleet.Run) {
+	o := l.occupancy.runs[run.ID]
+	if o == nil {
+		return
+	}
+	if run.Status.GetEnded() != 0 {
+		l.vacate(o)
+	} else if total(run.Take) != total(o.take) {
+		l.reserve(o, o.until)
+	}
+	o.changed()
+}
+
+// occupy counts a run in the plan until the given time, and in full against its
+// owner.
+func (c *Child) occupy(o *occupant, limit time.Duration, until core.Time) {
+	o.cost = fairshare.Cost(o.nodes, limit)
+	o.owner.Book(o.cost)
+	c.occupancy.runs[o.run.ID] = o
+	c.reserve(o, until)
+}
+
+// reserve replaces the run's span in base with its present nodes.
+func (c *Child) reserve(o *occupant, until core.Time) {
+	if o.take != nil {
+		c.unreserve(o)
+	}
+	o.take, o.until = append(o.take[:0], o.run.Take...), until
+	c.base.Reserve(0, int64(until), o.take)
+	c.occupancy.count(o, 1)
+	c.version++
+	c.watchOverdue(o, until, time.Second)
+}
+
+// watchOverdue keeps a run in the plan if it outstays its span, as one on a
+// silent agent does. The longer it stays, the longer it is expected to.
+func (c *Child) watchOverdue(o *occupant, at core.Time, extra time.Duration) {
+	c.timers.Set(&o.overdue, at, func() {
+		until := c.env.Now().Add(extra)
+		c.reserve(o, until)
+		c.watchOverdue(o, until, min(2*extra, time.Hour))
+	})
+}
+
+func (c *Child) unreserve(o *occupant) {
+	c.base.Release(0, int64(o.until), o.take)
+	c.occupancy.count(o, -1)
+	c.replan()
+}
+
+// vacate removes an ended run, and charges its owner for what it really used.
+func (c *Child) vacate(o *occupant) {
+	c.unreserve(o)
+	c.timers.Stop(&o.overdue)
+	delete(c.occupancy.runs, o.run.ID)
+	o.owner.Book(-o.cost)
+	if status := o.run.Status; status.Started != 0 && status.Ended > status.Started {
+		used := float64(o.nodes) * time.Duration(status.Ended-status.Started).Seconds()
+		o.owner.Spend(min(used, float64(o.cost)))
+		c.saveUsage(o.owner)
+	}
+}
+
+func (y *occupancy) count(o *occupant, sign int32) {
+	for class, n := range o.take {
+		y.busy[class] += sign * n
+		y.endSum += int64(sign*n) * (int64(o.until) / int64(time.Second))
+	}
+}
+
+// workLeft returns the node-seconds that runs may still use.
+func (y *occupancy) workLeft(now core.Time) float64 {
+	return max(0, float64(y.endSum)-float64(total(y.busy))*now.Seconds())
+}
+
+// countCapacity brings base up to date with nodes that have failed or returned.
+func (c *Child) countCapacity() {
+	for class, free := range c.fleet.Free() {
+		if delta := free + c.occupancy.busy[class] - c.capacity[class]; delta != 0 {
+			c.capacity[class] += delta
+			c.base.Resize(class, delta)
+			c.replan()
+		}
+	}
+}

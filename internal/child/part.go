@@ -1,0 +1,160 @@
+package child
+
+import (
+	"slices"
+	"time"
+
+	"tutti/internal/core"
+	"tutti/internal/fairshare"
+	"tutti/internal/plan"
+	"tutti/internal/timers"
+	"tutti/internal/wire"
+)
+
+// A partState says what the parent has heard of a part, and so whether the part
+// keeps nodes free. A part that reserved nodes while its partners were not ready
+// would strand them.
+type partState int
+
+const (
+	// watching keeps a reserved start, and nudges when asking is worthwhile.
+	watching partState = iota
+	// offered has just nudged, and keeps its start for the parent to ask about.
+	offered
+	// asked awaits a quote.
+	asked
+	// pinned has been quoted, and keeps the quoted start for the Hold.
+	pinned
+	// ripe waits for its partners, and keeps nothing free.
+	ripe
+	// resting is like ripe, but goes back to watching after a while.
+	resting
+)
+
+const (
+	// keepFor is how long an offered or pinned part waits for the parent.
+	keepFor = time.Second
+	// apartRest is how long a part rests when the quotes had no start in common.
+	apartRest = 30 * time.Second
+)
+
+// A part is a workflow's place in this cluster's queue. It keeps that place with
+// its hold, at the head of its owner's jobs, until the hold is armed.
+type part struct {
+	entry
+	spec  *wire.Part
+	hold  *hold
+	state partState
+	timer timers.Timer
+	// session is the parent's session that last mentioned the part.
+	session uint64
+
+	ask *wire.Ask
+	// firm stops ordinary jobs from starting while the part is pinned.
+	firm bool
+	pin  []span
+	// view is the plan at the part's rank when it was quoted, if the part has a
+	// choice of classes.
+	view *plan.Timeline
+}
+
+func (c *Child) newPart(spec *wire.Part) *part {
+	limit := time.Duration(spec.Limit)
+	pt := &part{spec: spec}
+	pt.part, pt.Value = pt, &pt.entry
+	pt.request = c.requestFor(spec.Pieces, core.Time(spec.Begin).Add(-core.ArmLead), int64(core.HoldLength(limit)))
+	pt.ID, pt.Priority, pt.Submitted = spec.Job, spec.Priority, core.Time(spec.Submitted)
+	pt.Cost, pt.Owner = fairshare.Cost(pt.nodes, limit), c.tree.Member(spec.Account, spec.User)
+	return pt
+}
+
+// partFor returns a workflow's part, and queues it if it is new.
+func (c *Child) partFor(spec *wire.Part) *part {
+	pt := c.parts[spec.Job]
+	if pt == nil {
+		pt = c.newPart(spec)
+		c.parts[pt.ID] = pt
+		c.enqueue(&pt.entry)
+	}
+	pt.session = c.link.session
+	return pt
+}
+
+func (c *Child) removePart(pt *part) {
+	c.become(pt, ripe)
+	c.dequeue(&pt.entry)
+	delete(c.parts, pt.ID)
+}
+
+// become changes a part's state, and drops whatever the old state kept.
+func (c *Child) become(pt *part, state partState) {
+	c.timers.Stop(&pt.timer)
+	c.retract(&pt.entry)
+	if pt.state == pinned {
+		c.pinned = slices.DeleteFunc(c.pinned, func(other *part) bool { return other == pt })
+		pt.pin, pt.view, pt.firm = nil, nil, false
+	}
+	pt.state = state
+	switch state {
+	case watching:
+		if pt.hold == nil {
+			c.offer(&pt.entry)
+		}
+	case pinned:
+		c.pinned = append(c.pinned, pt)
+		fallthrough
+	case offered:
+		c.becomeAfter(pt, keepFor, ripe)
+	}
+}
+
+func (c *Child) becomeAfter(pt *part, d time.Duration, state partState) {
+	c.after(&pt.timer, d, func() {
+		c.become(pt, state)
+		c.replan()
+	})
+}
+
+// setHold attaches a hold to a part, or detaches it, which changes its rank.
+func (c *Child) setHold(pt *part, h *hold) {
+	pt.Dequeue()
+	pt.hold, pt.Held = h, h != nil
+	pt.Enqueue()
+	c.become(pt, offered)
+}
+
+func (c *Child) nudge(pt *part) {
+	nudge := &wire.Nudge{Job: pt.ID}
+	if pt.hold != nil {
+		nudge.Revision = pt.hold.row.Committed.Revision
+	}
+	c.send(&wire.ToParent{Body: &wire.ToParent_Nudge{Nudge: nudge}})
+	c.become(pt, offered)
+}
+
+func (c *Child) watch(spec *wire.Part) {
+	c.become(c.partFor(spec), watching)
+	c.replan()
+}
+
+func (c *Child) withdraw(job uint64) {
+	if pt := c.parts[job]; pt != nil && pt.hold == nil {
+		c.removePart(pt)
+	}
+}
+
+func (c *Child) decline(m *wire.Decline) {
+	pt := c.parts[m.Job]
+	switch {
+	case pt == nil:
+		return
+	case pt.hold != nil:
+		c.restAfterFailedMove(pt)
+	case m.Apart:
+		c.become(pt, resting)
+		c.becomeAfter(pt, apartRest, watching)
+	case pt.state == pinned:
+		c.become(pt, ripe)
+	}
+	c.replan()
+}

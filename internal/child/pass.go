@@ -1,0 +1,228 @@
+package child
+
+import (
+	"slices"
+	"time"
+
+	"tutti/internal/core"
+	"tutti/internal/fairshare"
+	"tutti/internal/plan"
+)
+
+// What a pass notes for an entry that it gives no reserved start.
+const (
+	noRoom     = -1 // too few nodes are up, or it is past the planning limit
+	beyondWall = -2 // it starts after the wall
+	unplanned  = -3 // a part that keeps no reserved start
+)
+
+// planningLimit is how far ahead a start may be reserved. It keeps times from
+// overflowing, however long the queue.
+const planningLimit = 100 * 365 * 24 * time.Hour
+
+// A pass gives entries, in rank order, the earliest start that fits, and starts
+// the ordinary jobs whose start is now. It starts exactly what planning the whole
+// queue would, but does far less:
+//
+//  1. Beyond the front of the queue, it stops once no candidate fits now and no
+//     quote is open. Room only shrinks, so none ever would.
+//  2. A wall is an instant at which no node is free. Nothing can run across it, so
+//     an entry that does not fit wholly before it cannot affect what starts now,
+//     and is skipped.
+type pass struct {
+	*Child
+	now  int64
+	line plan.Pass
+	walk fairshare.Walk[*entry]
+
+	// The front of the queue is the first frontWork node-seconds, and ahead is
+	// the work that has been planned. turnBy is the horizon.
+	ahead, frontWork float64
+	turnBy           int64
+	// movers counts the holds that could move and have not been visited.
+	movers int
+
+	// wall is the first wall found at or after wallFrom, or plan.Never.
+	wall, wallFrom int64
+	// No shape before shapes.list[probe] fits now.
+	probe int
+	// placed is the last reservation, if review has not seen it. open is what the
+	// last review found.
+	placed      span
+	stale, open bool
+
+	starts []start
+	// trail has a start, or a note, for each entry visited. extra has the spans
+	// that are neither in base nor an entry's reserved start.
+	trail []int64
+	extra []span
+	take  []int32
+}
+
+type start struct {
+	job  *job
+	take []int32
+}
+
+func (p *pass) run(now core.Time) {
+	p.reset(now)
+	for p.wanted() {
+		item := p.walk.Next()
+		if item == nil {
+			break
+		}
+		if e := item.Value; e.job != nil {
+			p.trail = append(p.trail, p.visitJob(e.job))
+		} else {
+			p.trail = append(p.trail, p.visitPart(e.part))
+		}
+	}
+	frozen := slices.ContainsFunc(p.pinned, func(pt *part) bool { return pt.firm })
+	if len(p.starts) > 0 && !frozen {
+		p.sample()
+	}
+	for _, s := range p.starts {
+		if frozen {
+			p.offer(&s.job.entry)
+		} else {
+			p.launch(s.job, s.take, now)
+		}
+	}
+	p.dropAnsweredAsks()
+}
+
+func (p *pass) reset(now core.Time) {
+	horizon := p.site.Policy.Horizon
+	p.now, p.turnBy = int64(now), int64(now.Add(horizon))
+	p.ahead, p.frontWork = 0, horizon.Seconds()*float64(total(p.capacity))
+	p.wall, p.wallFrom, p.probe, p.stale = plan.Never, plan.Never, 0, true
+	p.starts, p.trail, p.extra = p.starts[:0], p.trail[:0], p.softSpans(p.extra[:0])
+	p.shapes.prune()
+	p.line.Reset(p.base, p.now)
+	for _, s := range p.extra {
+		s.reserve(&p.line.Timeline)
+	}
+	p.movers = 0
+	for _, h := range p.booked {
+		if h.movable(now) {
+			p.movers++
+		}
+	}
+	p.walk.Reset(p.tree)
+}
+
+func (p *pass) inFront() bool { return p.ahead < p.frontWork }
+
+// wanted reports whether visiting more entries could change anything.
+func (p *pass) wanted() bool {
+	if p.inFront() || p.movers > 0 && p.ahead < moveDepth*p.frontWork {
+		return true
+	}
+	if p.stale {
+		p.stale = false
+		p.review()
+	}
+	return p.open
+}
+
+// review takes stock after a reservation or an answer.
+func (p *pass) review() {
+	exactTo, asking := p.reviewAsks()
+	if p.open = asking || p.anyFitsNow(); !p.open {
+		return
+	}
+	from, until := max(exactTo, p.placed.from), min(p.wall, p.placed.until)
+	if exactTo < p.wallFrom {
+		p.wallFrom, from, until = exactTo, exactTo, p.wall
+	}
+	if from < until {
+		p.wall = min(p.wall, p.line.Wall(from, until, 1))
+	}
+}
+
+func (p *pass) anyFitsNow() bool {
+	var free int32
+	p.take = p.line.Free(p.now, p.now+1, p.take[:0])
+	for _, n := range p.take {
+		free += max(0, n)
+	}
+	for ; free > 0 && p.probe < len(p.shapes.list); p.probe++ {
+		s := p.shapes.list[p.probe]
+		if s.nodes <= free && len(s.lengths) > 0 && p.line.Fits(s.needs, p.now, s.lengths[0]) {
+			return true
+		}
+	}
+	return false
+}
+
+// lastStart is the latest start of r that the pass knows to be exact.
+func (p *pass) lastStart(r *request) int64 {
+	if p.wall == plan.Never {
+		return p.now + int64(planningLimit)
+	}
+	return p.wall - r.length
+}
+
+// find returns r's earliest start, or a note.
+func (p *pass) find(r *request) int64 {
+	first, last := max(p.now, r.notBefore), p.lastStart(r)
+	if first <= last {
+		if at, ok := p.line.Find(r.needs, first, last, r.length); ok {
+			return at
+		}
+	}
+	if p.wall == plan.Never {
+		return noRoom
+	}
+	return beyondWall
+}
+
+// place reserves the start that find gave. The span's take is good until the
+// pass next plans anything.
+func (p *pass) place(e *entry, at int64) span {
+	if at != noRoom && e.notBefore <= p.turnBy {
+		p.ahead += float64(e.Cost)
+	}
+	if at < 0 {
+		return span{}
+	}
+	p.take, _ = p.line.Take(e.needs, at, e.length, p.take[:0])
+	p.placed, p.stale = span{e.ID, at, at + e.length, p.take}, true
+	p.placed.reserve(&p.line.Timeline)
+	return p.placed
+}
+
+func (p *pass) visitJob(j *job) int64 {
+	at := p.find(&j.request)
+	if s := p.place(&j.entry, at); at == p.now {
+		p.retract(&j.entry)
+		p.starts = append(p.starts, start{j, slices.Clone(s.take)})
+	}
+	return at
+}
+
+// visitPart plans a waiting part as if it were an ordinary job, so that nodes
+// drain for a wide one, up to the moment at which its turn comes.
+func (p *pass) visitPart(pt *part) int64 {
+	switch {
+	case pt.hold != nil:
+		p.visitHeld(pt)
+	case pt.state == asked:
+		return p.answer(pt)
+	case pt.state == pinned:
+		p.ahead += float64(pt.Cost)
+	case pt.state == watching || pt.state == offered:
+		at := p.find(&pt.request)
+		if pt.state == watching && p.turnHasCome(pt, at) {
+			p.nudge(pt)
+		}
+		p.place(&pt.entry, at)
+		return at
+	}
+	return unplanned
+}
+
+// turnHasCome says whether a part with the given earliest start may be booked.
+func (p *pass) turnHasCome(pt *part, at int64) bool {
+	return at >= 0 && pt.notBefore <= p.turnBy && (at <= p.turnBy || p.inFront())
+}

@@ -1,0 +1,162 @@
+package child
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/core"
+	"tutti/internal/jobspec"
+	"tutti/internal/rows"
+)
+
+// Serve implements core.Scheduler.
+func (c *Child) Serve(call *core.Call) {
+	var err error
+	switch request := call.Request.(type) {
+	case *tuttiv1.SubmitRequest:
+		err = c.serveSubmit(call, request.Spec)
+	case *tuttiv1.PlanRequest:
+		err = c.servePlan(call, request.Spec)
+	case *tuttiv1.GetRequest:
+		err = c.serveGet(call, request)
+	case *tuttiv1.CancelRequest:
+		err = c.serveCancel(call, request.Id)
+	case *tuttiv1.ListRequest:
+		c.serveList(call, request)
+	case *tuttiv1.StatusRequest:
+		c.env.Reply(call, c.status(), nil)
+	case *tuttiv1.ShareRequest:
+		standings := slices.DeleteFunc(c.tree.Standings(), func(s *tuttiv1.Standing) bool {
+			return request.User != "" && s.User != request.User
+		})
+		c.env.Reply(call, &tuttiv1.ShareResponse{Standings: standings}, nil)
+	default:
+		err = connect.Errorf(connect.CodeUnimplemented, "a cluster does not answer %T", request)
+	}
+	if err != nil {
+		c.env.Reply(call, nil, err)
+	}
+}
+
+func (c *Child) serveSubmit(call *core.Call, spec *tuttiv1.JobSpec) error {
+	if err := jobspec.Check(c.site, c.cluster.Group, spec, call.User, call.Admin); err != nil {
+		return err
+	}
+	var row *rows.ChildJob
+	key, earlier := core.TextKey(tableKeys, spec.User, spec.Key), &rows.ChildKey{}
+	if spec.Key != "" && c.env.Get(key, earlier) {
+		row = c.findJob(earlier.Job)
+	} else if row = c.submitJob(spec); spec.Key != "" {
+		c.env.Put(key, &rows.ChildKey{Job: row.Id})
+	}
+	c.env.Reply(call, &tuttiv1.SubmitResponse{Job: viewOf(row, nil).summary(outlook{})}, nil)
+	return nil
+}
+
+func (c *Child) servePlan(call *core.Call, spec *tuttiv1.JobSpec) error {
+	if err := jobspec.Check(c.site, c.cluster.Group, spec, call.User, call.Admin); err != nil {
+		return err
+	}
+	if !c.fleet.Settled() {
+		return connect.Errorf(connect.CodeUnavailable, "%s is still hearing from its nodes", c.cluster.Name)
+	}
+	j := c.newJob(&rows.ChildJob{Id: math.MaxUint64, Spec: spec, Submitted: int64(c.env.Now())})
+	j.Enqueue()
+	c.estimateExactly(&j.entry, func(start core.Time, reason string) {
+		if start == j.Submitted {
+			reason = "there is room now"
+		}
+		c.env.Reply(call, &tuttiv1.PlanResponse{Start: start.Seconds(), Reason: reason}, nil)
+	})
+	j.Dequeue()
+	return nil
+}
+
+// describe answers with the jobs as they are now, once their estimates are known.
+func (c *Child) describe(call *core.Call, views []view, skipEstimates bool, build func(outlook) proto.Message) {
+	var queued []*entry
+	for _, v := range views {
+		if v.queued != nil && !skipEstimates {
+			queued = append(queued, v.queued)
+		}
+	}
+	reply := func(o outlook) { c.env.ReplyLater(call, func() proto.Message { return build(o) }) }
+	if len(queued) == 0 {
+		reply(outlook{})
+	} else {
+		c.withEstimates(queued, reply)
+	}
+}
+
+func (c *Child) serveGet(call *core.Call, request *tuttiv1.GetRequest) error {
+	row := c.findJob(request.Id)
+	if row == nil {
+		return jobspec.NotFound(request.Id)
+	}
+	v, job := viewOf(row, c.jobs[row.Id]), c.details(row, call)
+	c.describe(call, []view{v}, request.SkipEstimates, func(o outlook) proto.Message {
+		job.Summary = v.summary(o)
+		return &tuttiv1.GetResponse{Job: job}
+	})
+	return nil
+}
+
+func (c *Child) serveList(call *core.Call, request *tuttiv1.ListRequest) {
+	jobs := c.jobs
+	if request.User != "" {
+		jobs = c.byUser[request.User]
+	}
+	views := make([]view, 0, len(jobs))
+	for _, j := range jobs {
+		if !jobspec.Finished(j.row.State) {
+			views = append(views, viewOf(j.row, j))
+		}
+	}
+	c.describe(call, views, request.SkipEstimates, func(o outlook) proto.Message {
+		slices.SortFunc(views, func(a, b view) int { return cmp.Compare(a.id, b.id) })
+		summaries := make([]*tuttiv1.Summary, len(views))
+		for i, v := range views {
+			summaries[i] = v.summary(o)
+		}
+		return &tuttiv1.ListResponse{Jobs: summaries}
+	})
+}
+
+func (c *Child) serveCancel(call *core.Call, id uint64) error {
+	row := c.findJob(id)
+	if row == nil {
+		return jobspec.NotFound(id)
+	}
+	if err := jobspec.MayCancel(row.Spec.User, call.User, call.Admin); err != nil {
+		return err
+	}
+	if j := c.jobs[id]; j != nil {
+		c.cancelJob(j, call.User)
+	}
+	c.env.Reply(call, &tuttiv1.CancelResponse{Job: viewOf(row, nil).summary(outlook{})}, nil)
+	return nil
+}
+
+func (c *Child) status() *tuttiv1.StatusResponse {
+	status := &tuttiv1.StatusResponse{
+		Name: c.cluster.Name, Now: c.env.Now().Seconds(), Warnings: c.fleet.Warnings(),
+		Queued:  int32(c.tree.Len() - len(c.booked)),
+		Running: int32(len(c.occupancy.runs)),
+		Held:    int32(len(c.booked)),
+	}
+	for i, down := range c.fleet.Down() {
+		class := c.cluster.Classes[i]
+		status.Classes = append(status.Classes, &tuttiv1.NodeClass{
+			Description: class.String(), Nodes: int32(class.Count), Busy: c.occupancy.busy[i], Down: down,
+		})
+	}
+	if !c.link.up {
+		status.Warnings = append(status.Warnings, "the parent is out of reach, so no workflow can start here")
+	}
+	return status
+}

@@ -1,0 +1,62 @@
+package child
+
+import (
+	"slices"
+
+	"tutti/internal/core"
+	"tutti/internal/plan"
+)
+
+// A span is nodes of each class, taken for a job over [from, until).
+type span struct {
+	job         uint64
+	from, until int64
+	take        []int32
+}
+
+func (s span) reserve(t *plan.Timeline) { t.Reserve(s.from, s.until, s.take) }
+
+func (s span) release(t *plan.Timeline) { t.Release(s.from, s.until, s.take) }
+
+// beyond returns what s needs on top of a later span of the same length, so that
+// a workflow that is moving can start in either.
+func (s span) beyond(later span) []span {
+	spans := []span{{s.job, s.from, min(s.until, later.from), slices.Clone(s.take)}}
+	if s.until > later.from {
+		more := make([]int32, len(s.take))
+		for class := range more {
+			more[class] = max(0, s.take[class]-later.take[class])
+		}
+		spans = append(spans, span{s.job, later.from, s.until, more})
+	}
+	return slices.DeleteFunc(spans, func(s span) bool { return s.from >= s.until || total(s.take) == 0 })
+}
+
+// A hold of at least spareFrom nodes keeps one more idle at its start for each
+// spareEach, so that a failed node can be replaced.
+const (
+	spareFrom = 8
+	spareEach = 256
+)
+
+// softSpans appends what every plan leaves free on top of base: the starts that
+// were just quoted, and spare nodes for holds. No hold is refused for their sake.
+func (c *Child) softSpans(spans []span) []span {
+	for _, pt := range c.pinned {
+		spans = append(spans, pt.pin...)
+	}
+	for _, h := range slices.Concat(c.booked, c.armed) {
+		spans = append(spans, h.spare...)
+	}
+	return spans
+}
+
+func spareFor(held span) []span {
+	nodes := total(held.take)
+	if nodes < spareFrom {
+		return nil
+	}
+	take := make([]int32, len(held.take))
+	take[slices.Index(held.take, slices.Max(held.take))] = 1 + nodes/spareEach
+	return []span{{held.job, held.from, held.from + int64(core.ArmLead+core.StartWindow), take}}
+}
