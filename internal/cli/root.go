@@ -12,6 +12,7 @@ import (
 func verbs() []*cobra.Command {
 	return []*cobra.Command{
 		newGenCommand(),
+		newAuditCommand(),
 		newVersionCommand(),
 	}
 }

@@ -119,7 +119,7 @@ func (tr *trial) change() {
 	case 3, 4:
 		take, _ := tr.oneClass(tr.random.Int32N(4))
 		from := max(0, tr.time()-tr.horizon/10)
-		tr.reserve(reservation{from, endOf(from, tr.length()), take})
+		tr.reserve(reservation{from, End(from, tr.length()), take})
 	default:
 		tr.release()
 	}
@@ -153,7 +153,7 @@ func (tr *trial) ask() {
 	needs, same := tr.needs()
 	at, length := tr.time(), tr.length()
 	free := tr.want.Free(at, length)
-	tr.equal("Free", tr.pass.Free(at, endOf(at, length), nil), free)
+	tr.equal("Free", tr.pass.Free(at, End(at, length), nil), free)
 	tr.equal("Fits", tr.pass.Fits(needs, at, length), reference.Spare(same, free) >= 0)
 	_, ok := tr.pass.Take(needs, at, length, nil)
 	tr.equal("Take's verdict", ok, reference.Spare(same, free) >= 0)

@@ -66,7 +66,7 @@ func (t *Timeline) Fits(needs []Need, at, length int64) bool {
 	if !d.fits(free) {
 		return false
 	}
-	_, clash := t.lastClash(&d, first, t.seek(first, endOf(at, length)-1), free)
+	_, clash := t.lastClash(&d, first, t.seek(first, End(at, length)-1), free)
 	return !clash
 }
 
@@ -77,7 +77,7 @@ func (t *Timeline) Take(needs []Need, at, length int64, out []int32) ([]int32, b
 	out = t.counts(out)
 	clear(out)
 	if len(needs) == 1 {
-		first, last := t.span(at, endOf(at, length))
+		first, last := t.span(at, End(at, length))
 		want := needs[0].Nodes
 		for _, c := range needs[0].Classes {
 			if want > 0 {
@@ -87,7 +87,7 @@ func (t *Timeline) Take(needs []Need, at, length int64, out []int32) ([]int32, b
 		}
 		return out, want == 0
 	}
-	takes, ok := Assign(needs, t.Free(at, endOf(at, length), nil))
+	takes, ok := Assign(needs, t.Free(at, End(at, length), nil))
 	for _, take := range takes {
 		for c, n := range take {
 			out[c] += n

@@ -26,14 +26,14 @@ func (t *Timeline) Room(needs []Need, notBefore, notAfter, length int64) []Step 
 	}
 	head, enters := t.locate(start), start // the next step to enter the window, and its time
 	for start <= notAfter && start != Never {
-		for end := endOf(start, length); enters < end; {
+		for end := End(start, length); enters < end; {
 			after, ends := t.next(head)
 			for i, c := range d.classes {
 				windows[i].push(t.count(head, int(c)), ends)
 			}
 			head, enters = after, ends
 		}
-		change := endOf(notAfter, 1)
+		change := End(notAfter, 1)
 		if enters != Never {
 			change = min(change, enters-length+1)
 		}

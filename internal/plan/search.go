@@ -35,7 +35,7 @@ func (t *Timeline) search(needs []Need, notBefore, notAfter, length int64) int64
 		if start = max(start, opens); start > notAfter || start == Never {
 			break
 		}
-		clash, ok := t.lastClash(&d, at, t.seek(at, endOf(start, length)-1), free)
+		clash, ok := t.lastClash(&d, at, t.seek(at, End(start, length)-1), free)
 		if !ok {
 			break
 		}

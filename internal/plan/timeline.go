@@ -147,8 +147,9 @@ func (t *Timeline) addToClass(first, end cursor, class int, delta int32) {
 	}
 }
 
-// endOf returns the end of an interval of at least one instant, or Never.
-func endOf(start, length int64) int64 {
+// End returns the end of an interval of at least one instant, or Never if the
+// sum overflows, as it can behind a few hundred year-long jobs.
+func End(start, length int64) int64 {
 	if end := start + max(length, 1); end > start {
 		return end
 	}

@@ -1,0 +1,163 @@
+package plan
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+type job struct {
+	needs  []Need
+	length int64
+}
+
+// A problem is a nearly full cluster and a queue to plan on it, in order.
+type problem struct {
+	base  *Timeline
+	queue []job
+}
+
+// newProblem draws jobs as a large cluster sees them: a third want one node, a
+// few want a third of the cluster, and limits run from ten minutes to a day. On
+// two classes, a fifth of the jobs can use only the smaller.
+func newProblem(jobs int, capacity ...int32) problem {
+	random := rand.New(rand.NewPCG(7, 7))
+	all := []int32{0, 1}[:len(capacity)]
+	draw := func() job {
+		need := Need{int32(min(2048, math.Pow(1-random.Float64(), -1/0.62))), all}
+		if need.Nodes > 16 {
+			need.Nodes = 16 + (need.Nodes-16)/3*(1+2*int32(random.IntN(2)))
+		}
+		if len(capacity) > 1 && random.IntN(5) == 0 && need.Nodes <= capacity[1] {
+			need.Classes = all[1:]
+		}
+		minutes := int64(10 * math.Pow(144, random.Float64()))
+		return job{[]Need{need}, minutes * int64(time.Minute)}
+	}
+	p := problem{base: NewTimeline(capacity)}
+	p.base.Trim(0)
+	for range 300 {
+		j := draw()
+		left := (1 + random.Int64N(j.length/1e9)) * 1e9
+		if take, ok := p.base.Take(j.needs, 0, left, nil); ok {
+			p.base.Reserve(0, left, take)
+		}
+	}
+	for range jobs {
+		p.queue = append(p.queue, draw())
+	}
+	return p
+}
+
+// plan appends each job's start to starts.
+func (p problem) plan(pass *Pass, starts []int64) []int64 {
+	var take []int32
+	pass.Reset(p.base, 0)
+	for _, j := range p.queue {
+		start, _ := pass.Find(j.needs, 0, Never, j.length)
+		take, _ = pass.Take(j.needs, start, j.length, take)
+		pass.Reserve(start, start+j.length, take)
+		starts = append(starts, start)
+	}
+	return starts
+}
+
+// scan plans a problem of one class in two sorted arrays, searching from the
+// start for every job. It is the yardstick for the benchmarks.
+func (p problem) scan(starts []int64) []int64 {
+	var times []int64
+	var free []int32
+	for at, when := (cursor{}), int64(0); when != Never; at, when = p.base.next(at) {
+		times, free = append(times, when), append(free, p.base.count(at, 0))
+	}
+	for _, j := range p.queue {
+		nodes, first, end := j.needs[0].Nodes, 0, 0
+		for ; end < len(free); end++ {
+			if free[end] < nodes {
+				if end > first && times[end] >= times[first]+j.length {
+					break
+				}
+				first = end + 1
+			} else if times[end] >= times[first]+j.length {
+				break
+			}
+		}
+		if until := times[first] + j.length; end == len(times) || times[end] != until {
+			times, free = slices.Insert(times, end, until), slices.Insert(free, end, free[end-1])
+		}
+		for i := first; i < end; i++ {
+			free[i] -= nodes
+		}
+		starts = append(starts, times[first])
+	}
+	return starts
+}
+
+func TestLongQueueAgreesWithArrayScan(t *testing.T) {
+	p := newProblem(10000, 6000)
+	if !slices.Equal(p.plan(&Pass{}, nil), p.scan(nil)) {
+		t.Error("the starts differ")
+	}
+}
+
+func TestPassDoesNotAllocate(t *testing.T) {
+	p, pass := newProblem(300, 4500, 1500), &Pass{}
+	starts := p.plan(pass, nil)
+	if n := testing.AllocsPerRun(10, func() { p.plan(pass, starts[:0]) }); n > 1 {
+		t.Errorf("a pass made %v allocations, want only the caller's take", n)
+	}
+}
+
+func benchmarkPlan(b *testing.B, capacity ...int32) {
+	for _, jobs := range []int{300, 24000, 240000} {
+		b.Run(fmt.Sprint(jobs), func(b *testing.B) {
+			p, pass, starts := newProblem(jobs, capacity...), &Pass{}, make([]int64, 0, jobs)
+			for b.Loop() {
+				p.plan(pass, starts)
+			}
+			b.ReportMetric(float64(pass.Steps()), "steps")
+		})
+	}
+}
+
+func BenchmarkFullPlan(b *testing.B)   { benchmarkPlan(b, 6000) }
+func BenchmarkTwoClasses(b *testing.B) { benchmarkPlan(b, 4500, 1500) }
+
+func BenchmarkArrayScan(b *testing.B) {
+	for _, jobs := range []int{24000, 240000} {
+		b.Run(fmt.Sprint(jobs), func(b *testing.B) {
+			p := newProblem(jobs, 6000)
+			for b.Loop() {
+				p.scan(nil)
+			}
+		})
+	}
+}
+
+// planned returns a timeline on which a queue has been planned.
+func planned(jobs int) *Timeline {
+	var pass Pass
+	newProblem(jobs, 6000).plan(&pass, nil)
+	return &pass.Timeline
+}
+
+func BenchmarkReset(b *testing.B) {
+	for _, jobs := range []int{1500, 30000} {
+		base, pass := planned(jobs), &Pass{}
+		b.Run(fmt.Sprint(base.Steps(), "steps"), func(b *testing.B) {
+			for b.Loop() {
+				pass.Reset(base, 1)
+			}
+		})
+	}
+}
+
+func BenchmarkRoom(b *testing.B) {
+	t := planned(24000)
+	for b.Loop() {
+		t.Room([]Need{{512, []int32{0}}}, 0, Never, int64(2*time.Hour))
+	}
+}
