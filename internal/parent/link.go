@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"tutti/internal/core"
-	"tutti/internal/due"
 	"tutti/internal/rows"
 	"tutti/internal/site"
+	"tutti/internal/timers"
 	"tutti/internal/wire"
 )
 
@@ -26,7 +26,7 @@ type link struct {
 	lastHold *sentHold
 	// stalled holds the jobs that wait for this child's clock to be in step.
 	stalled    map[uint64]bool
-	clockCheck due.Timer[func()]
+	clockCheck timers.Timer
 }
 
 func (p *Parent) link(group int) *link { return p.links[group-1] }
@@ -128,9 +128,9 @@ func (p *Parent) reconcilePart(w *workflow, pt *part, report *wire.Report) {
 		report = &wire.Report{Phase: wire.Phase_PHASE_ENDED}
 	}
 	pt.partState = partState{report: report, tentative: report.GetTentative()}
-	switch {
-	case pt.tentative == 0:
-	case pt.tentative == w.row.Revision:
+	switch pt.tentative {
+	case 0:
+	case w.row.Revision:
 		// The leader that decided may have died before anyone heard of it.
 		p.witnessPromise(w)
 		p.sendCommit(w, pt)
@@ -175,15 +175,19 @@ func (p *Parent) linkInStep(w *workflow, l *link) bool {
 	}
 	if l.stalled == nil {
 		l.stalled = map[uint64]bool{}
-		p.timers.Set(&l.clockCheck, p.env.Now().Add(clockPeriod))
+		p.recheckClockSoon(l)
 	}
 	l.stalled[w.id] = true
 	return false
 }
 
+func (p *Parent) recheckClockSoon(l *link) {
+	p.timers.Set(&l.clockCheck, p.env.Now().Add(clockPeriod), func() { p.recheckClock(l) })
+}
+
 func (p *Parent) recheckClock(l *link) {
 	if l.open && !p.env.InStep(l.cluster.Group) {
-		p.timers.Set(&l.clockCheck, p.env.Now().Add(clockPeriod))
+		p.recheckClockSoon(l)
 		return
 	}
 	for _, id := range slices.Sorted(maps.Keys(l.stalled)) {

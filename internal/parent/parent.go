@@ -15,9 +15,9 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/core"
-	"tutti/internal/due"
 	"tutti/internal/rows"
 	"tutti/internal/site"
+	"tutti/internal/timers"
 )
 
 // The parent's tables. Submissions sort before progress, which Load relies on.
@@ -35,7 +35,7 @@ type Parent struct {
 	site *site.Site
 	// links[i] leads to group i+1.
 	links  []*link
-	timers due.Queue[func()]
+	timers timers.Queue
 
 	counter rows.ParentCounter
 	// live holds the unfinished workflows, and byUser the same ones by owner.
@@ -67,9 +67,7 @@ func New(env core.SchedulerEnv, s *site.Site) *Parent {
 		polls:  map[uint64]*poll{},
 	}
 	for _, cluster := range s.Clusters {
-		l := &link{cluster: cluster, parts: map[uint64]*part{}, lastHold: &sentHold{}}
-		l.clockCheck.Value = func() { p.recheckClock(l) }
-		p.links = append(p.links, l)
+		p.links = append(p.links, &link{cluster: cluster, parts: map[uint64]*part{}, lastHold: &sentHold{}})
 	}
 	return p
 }
@@ -119,7 +117,7 @@ func (p *Parent) loadProgress(value []byte) error {
 func (p *Parent) Start() {
 	now := p.env.Now()
 	p.settled = now.Add(openingTime)
-	p.timers.Set(&due.Timer[func()]{Value: p.unpark}, p.settled)
+	p.timers.Set(&timers.Timer{}, p.settled, p.unpark)
 	for _, l := range p.links {
 		p.markClosed(l)
 	}
@@ -127,9 +125,7 @@ func (p *Parent) Start() {
 
 // Advance runs what is due, and returns when more will be.
 func (p *Parent) Advance() core.Time {
-	for p.timers.Next() <= p.env.Now() {
-		p.timers.Pop()()
-	}
+	p.timers.Run(p.env.Now())
 	return p.timers.Next()
 }
 
@@ -140,7 +136,10 @@ func (p *Parent) wake(w *workflow) {
 
 // wakeAt has w take a step no later than at. A needless step does no harm.
 func (p *Parent) wakeAt(w *workflow, at core.Time) {
-	p.timers.Set(&w.timer, min(at, w.timer.At()))
+	if !w.timer.Pending() || at < w.due {
+		w.due = at
+		p.timers.Set(&w.timer, at, func() { p.step(w) })
+	}
 }
 
 // reached reports whether at has come. If not, w is woken when it does.

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"tutti/internal/core"
-	"tutti/internal/due"
+	"tutti/internal/timers"
 	"tutti/internal/wire"
 )
 
@@ -56,16 +56,17 @@ func (p *Parent) quoted(l *link, quote *wire.Quote) {
 // It calls done once: when all have answered, or at the deadline.
 func (p *Parent) probe(parts []*part, deadline core.Time, done func(*poll)) {
 	var pl *poll
-	finish := &due.Timer[func()]{Value: func() {
+	var timer timers.Timer
+	finish := func() {
 		p.closePoll(pl)
 		done(pl)
-	}}
+	}
 	pl = p.openPoll(parts, &wire.Ask{Dry: true, Precise: true}, func(*bid) {
 		if pl.silent() == nil {
-			p.timers.Set(finish, p.env.Now())
+			p.timers.Set(&timer, p.env.Now(), finish)
 		}
 	})
-	p.timers.Set(finish, deadline)
+	p.timers.Set(&timer, deadline, finish)
 }
 
 // silent returns a part that has not answered, or nil.

@@ -9,9 +9,9 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/core"
-	"tutti/internal/due"
 	"tutti/internal/jobspec"
 	"tutti/internal/rows"
+	"tutti/internal/timers"
 	"tutti/internal/wire"
 )
 
@@ -25,7 +25,9 @@ type workflow struct {
 	row *rows.ParentProgress
 	// summary is replaced and never changed, so other goroutines may read it.
 	summary *tuttiv1.Summary
-	timer   due.Timer[func()]
+	// timer, if it is pending, fires the next step at due.
+	timer timers.Timer
+	due   core.Time
 
 	// round is the round of quotes and holds in progress, or nil.
 	round *round
@@ -103,7 +105,6 @@ func (p *Parent) splitParts(id uint64, spec *tuttiv1.JobSpec, submitted core.Tim
 func (p *Parent) admit(s *rows.ParentSubmission) *workflow {
 	w := &workflow{id: s.Job, spec: s.Spec, submitted: core.Time(s.Submitted)}
 	w.parts = p.splitParts(w.id, w.spec, w.submitted)
-	w.timer.Value = func() { p.step(w) }
 	p.live[w.id] = w
 	if p.byUser[w.spec.User] == nil {
 		p.byUser[w.spec.User] = map[uint64]*workflow{}
@@ -117,7 +118,7 @@ func (p *Parent) admit(s *rows.ParentSubmission) *workflow {
 
 // evict undoes admit and show.
 func (p *Parent) evict(w *workflow) {
-	p.timers.Set(&w.timer, core.Never)
+	p.timers.Stop(&w.timer)
 	p.counts[w.summary.State]--
 	p.listing = nil
 	delete(p.live, w.id)
