@@ -3,36 +3,116 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"tutti/internal/suggest"
+	"tutti/internal/term"
 )
 
 func verbs() []*cobra.Command {
 	return []*cobra.Command{
+		newSubmitCommand(),
+		newPlanCommand(),
+		newQueueCommand(),
+		newShowCommand(),
+		newCancelCommand(),
+		newWaitCommand(),
+		newClustersCommand(),
+		newShareCommand(),
 		newGenCommand(),
+		newSimCommand(),
 		newAuditCommand(),
 		newVersionCommand(),
 	}
 }
 
-// Main runs the command that args name, and returns its exit code.
-func Main(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
+// The headings under which the help lists verbs.
+const (
+	jobsGroup  = "jobs"
+	otherGroup = "other"
+)
+
+func init() { cobra.EnableCommandSorting = false }
+
+func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
-		Use:           "tutti",
-		Short:         "Tutti starts one workflow on several clusters at the same moment",
+		Use:  "tutti",
+		Long: "Tutti starts one workflow on several clusters at the same moment.\n\n" + exitCodeHelp,
+		Example: `  tutti demo
+  tutti up
+  tutti submit --piece basalt:512 --piece corvid:64,gpus=4 --limit 2h
+  tutti queue --me`,
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	root.AddCommand(verbs()...)
+	root.AddGroup(
+		&cobra.Group{ID: jobsGroup, Title: "Working with jobs:"},
+		&cobra.Group{ID: otherGroup, Title: "Running and testing a site:"},
+	)
+	for _, verb := range verbs() {
+		if verb.GroupID == "" && verb.Name() != "version" {
+			verb.GroupID = otherGroup
+		}
+		root.AddCommand(verb)
+	}
+	root.SetFlagErrorFunc(hintAtFlag)
+	return root
+}
+
+// hintAtFlag adds the near match to the error for an unknown flag.
+func hintAtFlag(cmd *cobra.Command, err error) error {
+	if unknown, ok := errors.AsType[*pflag.NotExistError](err); ok {
+		var known []string
+		cmd.Flags().VisitAll(func(flag *pflag.Flag) { known = append(known, flag.Name) })
+		if near := suggest.Near(unknown.GetSpecifiedName(), known); near != "" {
+			return fmt.Errorf("%w; did you mean --%s?", err, near) //nolint:revive,staticcheck // it is a question
+		}
+	}
+	return err
+}
+
+// markFailures gives a code to every error that a verb itself returns, which
+// leaves only cobra's complaints about the arguments without one.
+func markFailures(cmd *cobra.Command) {
+	if run := cmd.RunE; run != nil {
+		cmd.RunE = func(cmd *cobra.Command, args []string) error {
+			if err := run(cmd, args); err != nil {
+				return exitError{err, exitCodeOf(err)}
+			}
+			return nil
+		}
+	}
+	for _, sub := range cmd.Commands() {
+		markFailures(sub)
+	}
+}
+
+// Main runs the command that args name, and returns its exit code.
+func Main(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	root := newRootCommand()
+	markFailures(root)
 	root.SetArgs(args)
 	root.SetIn(stdin)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
-	if err := root.ExecuteContext(context.Background()); err != nil {
-		fmt.Fprintln(stderr, "tutti:", err)
-		return 1
+	cmd, err := root.ExecuteContextC(context.Background())
+	if err == nil {
+		return 0
 	}
-	return 0
+	prefix := "tutti: "
+	for line := range strings.SplitSeq(strings.TrimSpace(err.Error()), "\n") {
+		fmt.Fprintln(stderr, prefix+term.Escape(strings.ReplaceAll(line, "\t", "  ")))
+		prefix = "       "
+	}
+	if failure, ok := errors.AsType[exitError](err); ok {
+		return failure.code
+	}
+	fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", cmd.CommandPath())
+	return exitBadInput
 }

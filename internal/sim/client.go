@@ -1,0 +1,116 @@
+package sim
+
+import (
+	"errors"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/core"
+	"tutti/internal/record"
+	"tutti/internal/timers"
+)
+
+const (
+	// clientPatience is how long a client keeps trying.
+	clientPatience = 30 * time.Second
+	// hedgeAfter is how long it waits for one replica before it also tries the next.
+	hedgeAfter = 500 * time.Millisecond
+	// The pause after a replica has turned it away doubles between these.
+	leastPause = 10 * time.Millisecond
+	mostPause  = 250 * time.Millisecond
+)
+
+// A request is a client's search for a leader that will answer.
+type request struct {
+	*full
+	group   int
+	user    string
+	message proto.Message
+	// done is nil once it has been called.
+	done     func(proto.Message, error)
+	deadline core.Time
+	next     timers.Timer
+	// target is the replica that was tried last.
+	target int
+	pause  time.Duration
+	// doubts counts the tries that may have had an effect.
+	doubts int
+	// failure is the latest reason that there is no answer.
+	failure error
+}
+
+func (f *full) call(group int, user string, message proto.Message, done func(proto.Message, error)) {
+	r := &request{
+		full: f, group: group, user: user, message: message, done: done,
+		deadline: f.now.Add(clientPatience), pause: leastPause, failure: errors.New("no replica answered"),
+	}
+	r.try(f.hints[group])
+}
+
+func (r *request) try(target int) {
+	if r.now >= r.deadline {
+		r.finish(nil, connect.NewError(connect.CodeUnavailable, r.failure.Error()))
+		return
+	}
+	r.target = target
+	r.doubts++
+	r.retry(r.following(), hedgeAfter)
+	p := r.replicas[r.group][target-1]
+	reply := func(response proto.Message, err error) {
+		r.carry(p, nil, func() { r.answer(target, response, err) })
+	}
+	r.carry(nil, p, func() {
+		l := p.life
+		if l == nil {
+			reply(nil, errRefused)
+			return
+		}
+		l.post(func() { l.replica.Serve(r.newCall(r.user, proto.Clone(r.message), reply)) })
+	})
+}
+
+var errRefused = errors.New("connection refused")
+
+func (r *request) following() int { return r.target%len(r.replicas[r.group]) + 1 }
+
+func (r *request) retry(target int, after time.Duration) {
+	r.events.Set(&r.next, r.now.Add(after), func() { r.try(target) })
+}
+
+func (r *request) answer(from int, response proto.Message, err error) {
+	if r.done == nil {
+		return
+	}
+	code := connect.CodeOf(err)
+	switch {
+	case err == nil || record.IsRefusal(err) && code != connect.CodeResourceExhausted:
+		r.hints[r.group] = from
+		r.finish(response, err)
+		return
+	case code == connect.CodeResourceExhausted || errors.Is(err, errRefused):
+		// A refusal for want of room is final only if no earlier try can have succeeded.
+		if r.doubts--; r.doubts == 0 && code == connect.CodeResourceExhausted {
+			r.finish(nil, err)
+			return
+		}
+	}
+	r.failure = err
+	if from != r.target {
+		return
+	}
+	target := r.following()
+	if elsewhere, ok := errors.AsType[*core.NotLeaderError](err); ok && elsewhere.Leader != 0 {
+		target = elsewhere.Leader
+	}
+	r.retry(target, r.pause)
+	r.pause = min(2*r.pause, mostPause)
+}
+
+func (r *request) finish(response proto.Message, err error) {
+	done := r.done
+	r.done = nil
+	r.events.Stop(&r.next)
+	done(response, err)
+}
