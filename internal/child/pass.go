@@ -36,7 +36,7 @@ type pass struct {
 	walk fairshare.Walk[*entry]
 
 	// The front of the queue is the first frontWork node-seconds, and ahead is
-	// the work that has been planned. turnBy is the horizon.
+	// the work that has been planned and still waits. turnBy is the horizon.
 	ahead, frontWork float64
 	turnBy           int64
 	// movers counts the holds that could move and have not been visited.
@@ -180,7 +180,7 @@ func (p *pass) find(r *request) int64 {
 // place reserves the start that find gave. The span's take is good until the
 // pass next plans anything.
 func (p *pass) place(e *entry, at int64) span {
-	if at != noRoom && e.notBefore <= p.turnBy {
+	if starts := at == p.now && e.job != nil; !starts && at != noRoom && e.notBefore <= p.turnBy {
 		p.ahead += float64(e.Cost)
 	}
 	if at < 0 {

@@ -1,0 +1,85 @@
+package child
+
+import (
+	"testing"
+
+	"tutti/api/tuttiv1"
+)
+
+func TestBackfillDelaysNoHigherJob(t *testing.T) {
+	r := newRig(t)
+	r.submit(spec("u", 12, 100, 100))
+	wide := r.submit(spec("u", 16, 100, 100))
+	long := r.submit(spec("u", 4, 101, 50))
+	short := r.submit(spec("u", 4, 90, 90))
+	r.want(wide, "pending", 105)
+	r.want(long, "pending", 210)
+	r.want(short, "running", 0)
+	r.until(300)
+	r.want(wide, "completed", 100)
+	r.want(long, "completed", 200)
+}
+
+func TestAnOvertakenJobShowsItsNewEstimate(t *testing.T) {
+	r := newRig(t)
+	r.submit(spec("busy", 16, 100, 100))
+	overtaken := r.submit(spec("busy", 16, 100, 100))
+	r.want(overtaken, "pending", 105)
+	r.want(r.submit(spec("new", 16, 50, 50)), "pending", 105)
+	r.want(overtaken, "pending", 160)
+	planned := call[*tuttiv1.PlanResponse](r, &tuttiv1.PlanRequest{Spec: spec("busy", 1, 10, 10)})
+	if planned.Start != zero.Seconds()+265 || r.tree.Len() != 2 {
+		t.Errorf("plan = %v, with %d queued", planned, r.tree.Len())
+	}
+}
+
+func TestANewLeaderCarriesOn(t *testing.T) {
+	r := newRig(t)
+	keyed := spec("busy", 16, 100, 40)
+	keyed.Key = "once"
+	first := r.submit(keyed)
+	r.until(50)
+	running := r.submit(spec("other", 16, 100, 10))
+	second, fresh := r.submit(spec("busy", 16, 100, 100)), r.submit(spec("fresh", 16, 100, 100))
+
+	r.agent.Disconnected(parent)
+	r.lead(r.site)
+	if again := r.submit(keyed); again != first {
+		t.Errorf("a retry made job %d beside %d", again, first)
+	}
+	r.want(running, "running", 50)
+	r.until(70)
+	r.want(fresh, "running", 60)
+	r.want(second, "pending", 165)
+}
+
+func TestAJobThatLosesANodeIsRequeued(t *testing.T) {
+	r := newRig(t)
+	id := r.submit(spec("u", 16, 100, 100))
+	r.until(10)
+	r.agent.SetDown([]string{"a03"}, true)
+	r.until(20)
+	if job := call[*tuttiv1.GetResponse](r, &tuttiv1.GetRequest{Id: id}).Job; job.Attempt != 2 || job.Summary.Reason != "too many nodes are down to find 16" {
+		t.Errorf("job = %v", job)
+	}
+	r.agent.SetDown([]string{"a03"}, false)
+	r.until(200)
+	r.want(id, "completed", 20)
+}
+
+func TestCancelFreesTheNodesAndTheRows(t *testing.T) {
+	r := newRig(t)
+	running, queued := r.submit(spec("u", 16, 100, 100)), r.submit(spec("u", 16, 100, 100))
+	next := r.submit(spec("u", 16, 100, 200))
+	r.until(10)
+	call[*tuttiv1.CancelResponse](r, &tuttiv1.CancelRequest{Id: queued})
+	call[*tuttiv1.CancelResponse](r, &tuttiv1.CancelRequest{Id: running})
+	r.until(200)
+	r.want(running, "cancelled", 0)
+	r.want(next, "timeout", 10)
+	for key := range r.host.Rows {
+		if key.Table() == tableJobs {
+			t.Errorf("row %q is still live", key)
+		}
+	}
+}
