@@ -16,9 +16,12 @@ import (
 
 // The starts that an entry has in place of a time.
 const (
-	tooFewNodes = -1
-	skipped     = -2
+	noStart = -1 // too few nodes are up, or the start is over a century away
+	skipped = -2 // the pass held that the entry could not affect what starts now
 )
+
+// century is how far ahead a pass must plan.
+const century = int64(100 * 365 * 24 * time.Hour)
 
 // checkPasses returns how many entries the sampled passes hold. It reports only
 // the first error in each, since the rest would follow from it.
@@ -158,7 +161,7 @@ func replan(pass *wire.Pass) error {
 		plan.Reserve(span.From, span.Until, span.Take)
 	}
 	since := func(start int64) string {
-		if start == tooFewNodes {
+		if start == noStart {
 			return "never"
 		}
 		return "now + " + time.Duration(start-pass.Now).String()
@@ -174,8 +177,8 @@ func replan(pass *wire.Pass) error {
 		}
 		e, needs := entries[0], needsOf(entries[0])
 		start := plan.Earliest(needs, max(pass.Now, e.NotBefore), e.Length)
-		if start == reference.Never {
-			start = tooFewNodes
+		if start == reference.Never || e.Start == noStart && start-pass.Now > century {
+			start = noStart
 		} else {
 			plan.Reserve(start, start+min(e.Length, reference.Never-max(start, 0)), reference.Take(needs, plan.Free(start, e.Length)))
 		}
