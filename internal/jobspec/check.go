@@ -77,7 +77,7 @@ func checkForm(s *site.Site, spec *tuttiv1.JobSpec) error {
 	err := cmp.Or(
 		checkText("the name", spec.Name, MaxName),
 		checkText("the key", spec.Key, MaxKey),
-		checkWord("the user", spec.User),
+		CheckUser(spec.User),
 		checkWord("the account", spec.Account),
 		checkNumbers(spec, s.Policy.MaxLimit),
 	)
@@ -182,6 +182,10 @@ func checkText(what, text string, limit int) error {
 func IsControl(c rune) bool {
 	return unicode.IsControl(c) || c > unicode.MaxLatin1 && unicode.In(c, unicode.Bidi_Control, unicode.Zl, unicode.Zp)
 }
+
+// CheckUser refuses a name that cannot own a job. An empty name passes, because
+// in a spec it means the caller.
+func CheckUser(name string) error { return checkWord("the user", name) }
 
 func checkWord(what, word string) error {
 	if err := checkText(what, word, MaxName); err != nil {

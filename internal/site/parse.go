@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tutti/internal/core"
+	"tutti/internal/textfile"
 	"tutti/internal/tomlfile"
 	"tutti/internal/units"
 )
@@ -39,7 +40,7 @@ func Harrowgate() *Site {
 
 // Load reads and checks a site file.
 func Load(path string) (*Site, error) {
-	data, err := tomlfile.Read(path, tomlfile.MaxSize)
+	data, err := textfile.Load(path, tomlfile.MaxSize)
 	if err != nil {
 		return nil, err
 	}

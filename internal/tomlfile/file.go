@@ -6,21 +6,16 @@
 package tomlfile
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"tutti/internal/suggest"
-	"tutti/internal/units"
+	"tutti/internal/textfile"
 )
 
 // MaxSize is the size of the largest file that is read.
@@ -40,29 +35,12 @@ type Table struct {
 	values map[string]any
 }
 
-// Read returns the contents of a file, and refuses one that is over limit bytes
-// without reading the rest.
-func Read(path string, limit int64) ([]byte, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	data, err := io.ReadAll(io.LimitReader(f, limit+1))
-	if int64(len(data)) > limit {
-		return nil, fmt.Errorf("%s is over the limit of %s", path, units.FormatSize(limit))
-	}
-	return data, err
-}
-
 // Parse returns a file's top table. Filename is only for messages.
 func Parse(filename string, data []byte) (Table, error) {
-	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	text, err := textfile.Clean(data)
 	if err != nil {
 		return Table{}, fmt.Errorf("%s: %w", filename, err)
 	}
-	// A script inside the file must not inherit the file's line endings.
-	text = bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n"))
 	top := Table{file: &file{name: filename, text: text}}
 	if err := toml.Unmarshal(text, &top.values); err != nil {
 		where := filename

@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tutti/api/tuttiv1"
+	"tutti/client"
+	"tutti/internal/term"
+)
+
+func newClustersCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "clusters",
+		Short: "Show each scheduler, its nodes, and what is wrong",
+		Long: `Show the parent and each cluster: its leading replica, its jobs, and its nodes by
+kind. Warnings name replicas that are down, lost links and wrong clocks. If a
+scheduler does not answer, the others are still shown, and the exit code is 5.`,
+		Example: `  tutti clusters
+  tutti clusters --json | jq '.[].warnings[]'`,
+		Args: cobra.NoArgs,
+	}
+	// An operator looks here during an outage, so it waits for just one failover.
+	return asUserVerb(cmd, 3*time.Second, func(ctx context.Context, v *userVerb, _ []string) error {
+		ctx, cancel := v.timed(ctx)
+		defer cancel()
+		reports := v.Clusters(ctx)
+		var errs []error
+		for _, report := range reports {
+			errs = append(errs, report.Err)
+		}
+		if v.json {
+			return errors.Join(append(errs, v.printJSON(eachAsJSON(reports, reportAsJSON)))...)
+		}
+		errs = append(errs, clustersTable(reports).Print(v.stdout))
+		for _, report := range reports {
+			for _, warning := range report.Status.GetWarnings() {
+				fmt.Fprintf(v.stdout, "Warning from %s: %s\n", report.Name, term.Escape(warning))
+			}
+		}
+		return errors.Join(errs...)
+	})
+}
+
+func clustersTable(reports []client.Report) *term.Table {
+	table := term.NewTable(9, 0)
+	table.Add("NAME", "LEADER", "QUEUED", "HELD", "RUNNING", "NODES", "BUSY", "DOWN", "EACH NODE")
+	for _, report := range reports {
+		row := []string{report.Name, "?", "?", "?", "?"}
+		if s := report.Status; s != nil {
+			row = []string{report.Name, fmt.Sprint(s.Leader), fmt.Sprint(s.Queued), fmt.Sprint(s.Held), fmt.Sprint(s.Running)}
+		}
+		if len(report.Status.GetClasses()) == 0 {
+			table.Add(append(row, "", "", "", "")...)
+		}
+		for _, class := range report.Status.GetClasses() {
+			table.Add(append(row, fmt.Sprint(class.Nodes), fmt.Sprint(class.Busy), fmt.Sprint(class.Down), class.Description)...)
+			clear(row)
+		}
+	}
+	return table
+}
+
+type classJSON struct {
+	Description string `json:"description"`
+	Nodes       int32  `json:"nodes"`
+	Busy        int32  `json:"busy"`
+	Down        int32  `json:"down"`
+}
+
+// reportAsJSON gives no counts for a scheduler that did not answer.
+func reportAsJSON(report client.Report) map[string]any {
+	if report.Err != nil {
+		return map[string]any{"name": report.Name, "error": report.Err.Error(), "warnings": []string{}}
+	}
+	s := report.Status
+	return map[string]any{
+		"name": report.Name, "now": s.Now, "leader": s.Leader, "term": s.Term,
+		"queued": s.Queued, "held": s.Held, "running": s.Running, "warnings": append([]string{}, s.Warnings...),
+		"classes": eachAsJSON(s.Classes, func(c *tuttiv1.NodeClass) classJSON {
+			return classJSON{c.Description, c.Nodes, c.Busy, c.Down}
+		}),
+	}
+}

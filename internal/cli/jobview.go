@@ -1,0 +1,139 @@
+package cli
+
+import (
+	"fmt"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/core"
+	"tutti/internal/jobspec"
+	"tutti/internal/term"
+	"tutti/internal/units"
+)
+
+// What a start time is worth.
+const (
+	startEstimate = "estimate"
+	startPromise  = "promise"
+	startActual   = "actual"
+)
+
+func startKind(job *tuttiv1.Summary) string {
+	switch {
+	case job.Start == 0:
+		return ""
+	case job.State == tuttiv1.State_STATE_PENDING || job.State == tuttiv1.State_STATE_WAITING:
+		return startEstimate
+	case job.State == tuttiv1.State_STATE_PROMISED:
+		return startPromise
+	}
+	return startActual
+}
+
+// showStart marks an estimate with "~" and drops its seconds, and marks a
+// promise with "T=".
+func showStart(kind string, start float64) string {
+	switch kind {
+	case startEstimate:
+		return "~" + showTime(start)[:len("2006-01-02 15:04")]
+	case startPromise:
+		return "T=" + showTime(start)
+	case startActual:
+		return showTime(start)
+	}
+	return "-"
+}
+
+func showTime(seconds float64) string {
+	return time.Unix(0, int64(core.TimeOf(seconds))).Format(time.DateTime)
+}
+
+func showDuration(seconds float64) string { return units.FormatDuration(core.DurationOf(seconds)) }
+
+// showFromNow says how far off a start is, on this machine's clock.
+func showFromNow(start float64) string {
+	d := time.Until(time.Unix(0, int64(core.TimeOf(start)))).Round(time.Second)
+	if d <= 0 {
+		return "now"
+	}
+	if d > time.Hour {
+		d = d.Round(time.Minute)
+	}
+	return "in " + units.FormatDuration(d)
+}
+
+// describeStart says in words what a start time is worth.
+func describeStart(kind string, start float64) string {
+	switch kind {
+	case startEstimate:
+		return fmt.Sprintf("%s (%s), an estimate", showStart(kind, start), showFromNow(start))
+	case startPromise:
+		return fmt.Sprintf("%s (%s), promised by every cluster", showStart(kind, start), showFromNow(start))
+	}
+	return showStart(kind, start)
+}
+
+// describeJob is one line about a job's state.
+func describeJob(job *tuttiv1.Summary) string {
+	line := fmt.Sprintf("Job %d: %s", job.Id, jobspec.Word(job.State))
+	if kind := startKind(job); kind == startEstimate || kind == startPromise {
+		line += ", start " + describeStart(kind, job.Start)
+	}
+	if job.Reason != "" {
+		line += ": " + term.Escape(job.Reason)
+	}
+	return line
+}
+
+// summaryJSON is a job as --json lists it. Unlike the API's JSON, it has numbers
+// for ids, plain words for states, and says what its start is worth.
+type summaryJSON struct {
+	ID        uint64  `json:"id"`
+	Name      string  `json:"name"`
+	User      string  `json:"user"`
+	State     string  `json:"state"`
+	Where     string  `json:"where"`
+	Limit     float64 `json:"limit"`
+	Submitted float64 `json:"submitted"`
+	Start     float64 `json:"start,omitempty"`
+	StartIs   string  `json:"start_is,omitempty"`
+	Reason    string  `json:"reason,omitempty"`
+}
+
+func summaryAsJSON(job *tuttiv1.Summary) summaryJSON {
+	return summaryJSON{
+		job.Id, job.Name, job.User, jobspec.Word(job.State), job.Where,
+		job.Limit, job.Submitted, job.Start, startKind(job), job.Reason,
+	}
+}
+
+type jobJSON struct {
+	summaryJSON
+	Attempt  uint32              `json:"attempt"`
+	Ended    float64             `json:"ended,omitempty"`
+	ExitCode *int32              `json:"exit_code,omitempty"`
+	Spec     *tuttiv1.JobSpec    `json:"spec"`
+	Runs     []*tuttiv1.PieceRun `json:"runs,omitempty"`
+	History  []*tuttiv1.Event    `json:"history,omitempty"`
+}
+
+func jobAsJSON(job *tuttiv1.Job) jobJSON {
+	return jobJSON{summaryAsJSON(job.Summary), job.Attempt, job.Ended, exitOfJob(job), job.Spec, job.Runs, job.History}
+}
+
+// exitOfJob is nil unless the job ended by itself.
+func exitOfJob(job *tuttiv1.Job) *int32 {
+	if state := job.Summary.State; state == tuttiv1.State_STATE_COMPLETED || state == tuttiv1.State_STATE_FAILED {
+		return &job.ExitCode
+	}
+	return nil
+}
+
+// eachAsJSON never returns nil, so that an empty list prints as [].
+func eachAsJSON[In, Out any](items []In, convert func(In) Out) []Out {
+	converted := make([]Out, len(items))
+	for i, item := range items {
+		converted[i] = convert(item)
+	}
+	return converted
+}

@@ -1,0 +1,111 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/jobspec"
+	"tutti/internal/site"
+	"tutti/internal/term"
+	"tutti/internal/units"
+)
+
+func newShowCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "show ID",
+		Short: "Describe one job: its state, why it waits, and its history",
+		Long: `Describe one job, finished or not. With --json, its owner and admins also get its
+scripts and their environments.`,
+		Example: `  tutti show 17000
+  tutti show 17000 --json | jq -r .state`,
+	}
+	return asUserVerb(cmd, usualTimeout, func(ctx context.Context, v *userVerb, args []string) error {
+		ids, err := parseJobIDs(args)
+		if err != nil {
+			return err
+		}
+		if len(ids) > 1 {
+			return badInput(errors.New("give one job id"))
+		}
+		ctx, cancel := v.timed(ctx)
+		defer cancel()
+		job, err := v.Get(ctx, ids[0])
+		if err != nil {
+			return err
+		}
+		if v.json {
+			return v.printJSON(jobAsJSON(job))
+		}
+		sheet := jobSheet{term.NewTable(2, 0)}
+		sheet.addFacts(job)
+		sheet.addPieces(job)
+		sheet.addHistory(job.History)
+		return sheet.Print(v.stdout)
+	})
+}
+
+// A jobSheet is a table of labels and values.
+type jobSheet struct{ *term.Table }
+
+func (s jobSheet) addIf(present bool, label, value string) {
+	if present {
+		s.Add(label, value)
+	}
+}
+
+func (s jobSheet) addFacts(job *tuttiv1.Job) {
+	summary, spec := job.Summary, job.Spec
+	s.Add("Job", strconv.FormatUint(summary.Id, 10))
+	s.addIf(summary.Name != "", "Name", summary.Name)
+	s.Add("User", summary.User)
+	s.addIf(spec.GetAccount() != "", "Account", spec.GetAccount())
+	s.addIf(spec.GetPriority() != 0, "Priority", fmt.Sprint(spec.GetPriority()))
+	s.Add("State", jobspec.Word(summary.State))
+	s.addIf(summary.Reason != "", "Reason", summary.Reason)
+	s.addIf(job.Attempt > 1, "Attempt", fmt.Sprint(job.Attempt))
+	s.Add("Limit", showDuration(summary.Limit))
+	s.Add("Submitted", showTime(summary.Submitted))
+	s.addIf(spec.GetBegin() != 0, "Not before", showTime(spec.GetBegin()))
+	s.addIf(summary.Start != 0, "Start", describeStart(startKind(summary), summary.Start))
+	s.addIf(spec.GetFixedStart(), "Fixed start", "yes")
+	s.addIf(job.Ended != 0, "Ended", showTime(job.Ended))
+	s.addIf(exitOfJob(job) != nil, "Exit code", fmt.Sprint(job.ExitCode))
+}
+
+func (s jobSheet) addPieces(job *tuttiv1.Job) {
+	for i, piece := range job.GetSpec().GetPieces() {
+		what := units.Count(int(piece.Nodes), "node") + " of " + piece.Cluster
+		if need := site.Need(piece).String(); need != "" {
+			what += ", with at least " + need
+		}
+		s.Add("", "")
+		s.Add(fmt.Sprint("Piece ", i), what)
+		s.addIf(piece.Script.GetDir() != "", "  Folder", piece.Script.GetDir())
+		if i < len(job.Runs) {
+			run := job.Runs[i]
+			s.addIf(run.Nodes != "", "  Nodes", run.Nodes)
+			s.addIf(run.Started != 0, "  Started", showTime(run.Started))
+			s.addIf(run.Ended != 0, "  Ended", showTime(run.Ended))
+			s.addIf(run.ExitCode != 0, "  Exit code", fmt.Sprint(run.ExitCode))
+			s.addIf(run.Output != "", "  Output", run.Output)
+		}
+	}
+}
+
+func (s jobSheet) addHistory(events []*tuttiv1.Event) {
+	s.addIf(len(events) > 0, "", "")
+	label := "History"
+	for _, event := range events {
+		text := showTime(event.At) + "  " + event.Text
+		if event.Start != 0 {
+			text += ": " + showStart(startPromise, event.Start)
+		}
+		s.Add(label, text)
+		label = ""
+	}
+}

@@ -1,0 +1,205 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/spf13/pflag"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/jobfile"
+	"tutti/internal/units"
+)
+
+// specFlags are the flags of submit and plan, which describe a job.
+type specFlags struct {
+	set *pflag.FlagSet
+	// job holds the settings that override a workflow file's.
+	job tuttiv1.JobSpec
+	// piece is the only piece of an ordinary job.
+	piece                   tuttiv1.Piece
+	runtime                 float64
+	pieces, env             []string
+	command, output, folder string
+	cleanEnv                bool
+}
+
+// pieceFlags describe the only piece, so they do not go with several.
+var pieceFlags = []string{"cluster", "nodes", "cpus", "memory", "gpus", "gpu-type", "storage", "feature"}
+
+func addSpecFlags(set *pflag.FlagSet) *specFlags {
+	f := &specFlags{set: set}
+	count := func(n *int32) pflag.Value { return typedFlag[int32]{n, jobfile.ParseCount, nil} }
+	size := func(n *int64) pflag.Value { return typedFlag[int64]{n, units.ParseSize, nil} }
+	seconds := func(text string) (float64, error) {
+		d, err := units.ParseDuration(text)
+		return d.Seconds(), err
+	}
+	f.piece.Nodes = 1
+	set.VarP(typedFlag[float64]{&f.job.Limit, seconds, nil}, "limit", "t", "the time limit, a `duration` such as 90m, 2h30m, 7d or 1-12:00:00")
+	set.StringVarP(&f.piece.Cluster, "cluster", "M", "", "the `cluster` of an ordinary job")
+	set.VarP(count(&f.piece.Nodes), "nodes", "N", "the `count` of whole nodes (default 1)")
+	set.Var(count(&f.piece.Cpus), "cpus", "the least `count` of CPUs on each node")
+	set.Var(size(&f.piece.Memory), "memory", "the least memory on each node, a `size` such as 512G")
+	set.Var(count(&f.piece.Gpus), "gpus", "the least `count` of GPUs on each node")
+	set.StringVar(&f.piece.GpuType, "gpu-type", "", "the `type` of those GPUs")
+	set.Var(size(&f.piece.Storage), "storage", "the least local storage on each node, a `size`")
+	set.StringSliceVar(&f.piece.Features, "feature", nil, "a `feature` that each node must have; may be repeated")
+	set.StringArrayVar(&f.pieces, "piece", nil, "one `piece` of a workflow, as corvid:64[,gpus=4][,script=FILE]...; repeat it")
+	set.StringVar(&f.command, "command", "", "shell `commands` to run, in place of a script")
+	set.StringVarP(&f.job.Name, "name", "J", "", "the job's `name` (default: that of its file)")
+	set.StringVarP(&f.output, "output", "o", "", "the `file` for the script's output")
+	set.StringVarP(&f.folder, "chdir", "D", "", "the `folder` to run in (default: the current one)")
+	set.StringArrayVar(&f.env, "env", nil, "set `NAME=value` for the script; may be repeated")
+	set.BoolVar(&f.cleanEnv, "clean-env", false, "do not pass your own environment to the script")
+	set.Var(typedFlag[float64]{&f.job.Begin, jobfile.ParseBegin, nil}, "begin", "start no earlier than this `time`: +2h, 18:30 or \"2027-03-01 18:30\"")
+	set.BoolVar(&f.job.FixedStart, "fixed-start", false, "never move a workflow's promised start earlier")
+	set.StringVarP(&f.job.Account, "account", "A", "", "the `account` to charge")
+	set.StringVar(&f.job.Key, "key", "", "your submissions with the same `key` make one job")
+	set.StringVar(&f.job.User, "user", "", "submit as this `user` (admins only)")
+	set.Int32Var(&f.job.Priority, "priority", 0, "jobs with a higher `number` go first (admins only)")
+	set.Var(typedFlag[float64]{&f.runtime, seconds, nil}, "runtime", "without a script, occupy the nodes for this `duration` (default: the limit)")
+	set.Var(count(&f.job.ExitCode), "exit-code", "without a script, end with this `code`")
+	return f
+}
+
+// spec builds the job from the flags and the file that args may name.
+func (f *specFlags) spec(v *userVerb, args []string) (*tuttiv1.JobSpec, error) {
+	if len(args) > 1 {
+		return nil, fmt.Errorf("give one script or workflow file, not %d words; to pass arguments, use --command", len(args))
+	}
+	file := strings.Join(args, "")
+	workflow := strings.EqualFold(filepath.Ext(file), ".toml")
+	spec, err := f.shape(v, file, workflow)
+	if err != nil {
+		return nil, err
+	}
+	if !workflow {
+		if err := f.addScript(v, spec, file); err != nil {
+			return nil, err
+		}
+	}
+	if file != "" && file != "-" {
+		spec.Name = cmp.Or(spec.Name, strings.TrimSuffix(filepath.Base(file), ".toml"))
+	}
+	f.override(spec)
+	if spec.Limit == 0 {
+		return nil, errors.New("the job needs a time limit, such as --limit 2h")
+	}
+	return spec, f.placeScripts(v, spec)
+}
+
+// shape returns a spec with its pieces.
+func (f *specFlags) shape(v *userVerb, file string, workflow bool) (*tuttiv1.JobSpec, error) {
+	if workflow {
+		if err := f.forbid("a workflow file", append(pieceFlags, "piece", "command")...); err != nil {
+			return nil, err
+		}
+		return jobfile.Load(file)
+	}
+	spec := &tuttiv1.JobSpec{}
+	for _, text := range f.pieces {
+		piece, err := jobfile.ParsePiece(text)
+		if err != nil {
+			return nil, fmt.Errorf("--piece %.80s: %w", text, err)
+		}
+		spec.Pieces = append(spec.Pieces, piece)
+	}
+	if len(spec.Pieces) > 0 {
+		return spec, f.forbid("--piece", pieceFlags...)
+	}
+	if clusters := v.ClusterNames(); f.piece.Cluster == "" {
+		if len(clusters) > 1 {
+			return nil, fmt.Errorf("choose a cluster with --cluster: %s", strings.Join(clusters, ", "))
+		}
+		f.piece.Cluster = clusters[0]
+	}
+	spec.Pieces = append(spec.Pieces, &f.piece)
+	return spec, nil
+}
+
+func (f *specFlags) forbid(with string, names ...string) error {
+	if i := slices.IndexFunc(names, f.set.Changed); i >= 0 {
+		return fmt.Errorf("--%s does not go with %s", names[i], with)
+	}
+	return nil
+}
+
+// override applies the flags that were given, even those given as zero.
+func (f *specFlags) override(spec *tuttiv1.JobSpec) {
+	message := spec.ProtoReflect()
+	f.set.Visit(func(flag *pflag.Flag) {
+		if field := message.Descriptor().Fields().ByTextName(strings.ReplaceAll(flag.Name, "-", "_")); field != nil {
+			message.Clear(field)
+		}
+	})
+	if f.set.Changed("runtime") {
+		spec.Runtime = &f.runtime
+	}
+	proto.Merge(spec, &f.job)
+}
+
+// addScript gives the script or the command to every piece without its own.
+func (f *specFlags) addScript(v *userVerb, spec *tuttiv1.JobSpec, file string) (err error) {
+	var text string
+	switch {
+	case file == "" && !f.set.Changed("command"):
+		return nil
+	case file == "":
+		text = jobfile.Command(f.command)
+	case f.set.Changed("command"):
+		return errors.New("--command does not go with a script; quote a command of several words")
+	case file == "-":
+		text, err = jobfile.ReadScript("the script", v.stdin)
+	default:
+		text, err = jobfile.LoadScript(file)
+	}
+	if strings.Contains(text, "\n#SBATCH") {
+		fmt.Fprintln(v.stderr, "tutti: note: #SBATCH lines have no effect; only the flags count")
+	}
+	for _, piece := range spec.Pieces {
+		piece.Script = cmp.Or(piece.Script, &tuttiv1.Script{Text: text})
+	}
+	return err
+}
+
+// placeScripts gives each script its folder, output file and environment.
+func (f *specFlags) placeScripts(v *userVerb, spec *tuttiv1.JobSpec) error {
+	scripted := func(piece *tuttiv1.Piece) bool { return piece.Script != nil }
+	if !slices.ContainsFunc(spec.Pieces, scripted) {
+		return f.forbid("a job that has no script", "output", "chdir", "env")
+	}
+	if !slices.ContainsFunc(spec.Pieces, func(piece *tuttiv1.Piece) bool { return !scripted(piece) }) {
+		if err := f.forbid("a script", "runtime", "exit-code"); err != nil {
+			return err
+		}
+	}
+	folder, err := filepath.Abs(f.folder)
+	if err != nil {
+		return err
+	}
+	// An admin's environment, with its secrets, must not reach another user.
+	var inherited []string
+	if !f.cleanEnv && cmp.Or(spec.User, v.User()) == v.User() {
+		inherited = slices.DeleteFunc(os.Environ(), func(entry string) bool {
+			return strings.IndexByte(entry, '=') < 1 || !utf8.ValidString(entry)
+		})
+	}
+	for _, piece := range spec.Pieces {
+		if script := piece.Script; script != nil {
+			if script.Dir == "" || f.folder != "" {
+				script.Dir = folder
+			}
+			script.Output = cmp.Or(f.output, script.Output)
+			script.Env = slices.Concat(inherited, script.Env, f.env)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,78 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"tutti/api/tuttiv1"
+	"tutti/client"
+)
+
+func newSubmitCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "submit [flags] [SCRIPT | WORKFLOW.toml | -]",
+		Short: "Submit a job or a workflow",
+		Long: `Submit a job, and print its id once it is safely stored.
+
+A job with one piece is an ordinary job. With several pieces it is a workflow,
+and they all start at the same moment, or none does. A start shown as "T=" is a
+promise: it may still move earlier, unless you give --fixed-start. A start shown
+as "~" is an estimate.
+
+The script runs on its piece's first node, in the current folder, with your
+environment. A job without a script only occupies its nodes.`,
+		Example: `  tutti submit --cluster basalt --nodes 8 --limit 2h job.sh
+  tutti submit -M corvid --gpus 4 -t 30m --command 'python train.py' --wait
+  tutti submit --piece basalt:512,script=air.sh --piece corvid:64,gpus=4,script=sea.sh -t 6h
+  tutti submit climate.toml --begin 18:00 --fixed-start
+  id=$(tutti submit --quiet climate.toml)`,
+	}
+	flags := addSpecFlags(cmd.Flags())
+	wait := cmd.Flags().BoolP("wait", "W", false, "wait for the job to finish, and exit as 'tutti wait' does")
+	quiet := cmd.Flags().BoolP("quiet", "q", false, "print only the job's id")
+	return asUserVerb(cmd, usualTimeout, func(ctx context.Context, v *userVerb, args []string) error {
+		spec, err := flags.spec(v, args)
+		if err != nil {
+			return badInput(err)
+		}
+		job, err := v.submit(ctx, spec)
+		switch {
+		case err != nil:
+			return err
+		case v.json && !*wait:
+			return v.printJSON(summaryAsJSON(job))
+		case v.json:
+			// Standard output is kept for the one JSON value.
+			fmt.Fprintln(v.stderr, describeJob(job))
+		case *quiet:
+			_, err = fmt.Fprintln(v.stdout, job.Id)
+		default:
+			_, err = fmt.Fprintln(v.stdout, describeJob(job))
+		}
+		if err != nil || !*wait {
+			return err
+		}
+		finished, err := v.Wait(ctx, job.Id)
+		switch {
+		case err != nil:
+		case v.json:
+			err = v.printJSON(jobAsJSON(finished))
+		case !*quiet:
+			err = v.printSuccess(finished)
+		}
+		return errors.Join(err, failureOfJob(finished))
+	})
+}
+
+func (v *userVerb) submit(ctx context.Context, spec *tuttiv1.JobSpec) (*tuttiv1.Summary, error) {
+	ctx, cancel := v.timed(ctx)
+	defer cancel()
+	job, err := v.Submit(ctx, spec)
+	if failure, ok := errors.AsType[*client.Error](err); ok && failure.Is(client.ErrUnknown) {
+		err = fmt.Errorf("%w\nTo be sure of exactly one job, repeat the command with --key %s", err, failure.Key)
+	}
+	return job, err
+}

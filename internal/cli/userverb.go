@@ -1,0 +1,148 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"tutti/client"
+	"tutti/internal/jobspec"
+	"tutti/internal/pki"
+	"tutti/internal/units"
+)
+
+// usualTimeout outlasts a failover several times over.
+const usualTimeout = 10 * time.Second
+
+// A userVerb is the state that every verb which calls a site has in common.
+type userVerb struct {
+	*client.Client
+	dir, credential string
+	timeout         time.Duration
+	json            bool
+	stdin           io.Reader
+	stdout, stderr  io.Writer
+}
+
+// asUserVerb gives cmd the common flags, and has it call run with an open client.
+func asUserVerb(cmd *cobra.Command, timeout time.Duration, run func(context.Context, *userVerb, []string) error) *cobra.Command {
+	v := &userVerb{timeout: timeout}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.BoolVar(&v.json, "json", false, "print JSON")
+	flags.Var(typedFlag[time.Duration]{&v.timeout, units.ParseDuration, units.FormatDuration}, "timeout",
+		"give up after this `duration`; 0 means never")
+	flags.StringVar(&v.dir, "dir", "", "the site's `folder` (default $TUTTI_DIR, or ~/.tutti)")
+	flags.StringVar(&v.credential, "credential", "", "your credential's `file` (default $TUTTI_CREDENTIAL, or the one in the site's folder)")
+	cmd.GroupID = jobsGroup
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		v.stdin, v.stdout, v.stderr = cmd.InOrStdin(), cmd.OutOrStdout(), cmd.ErrOrStderr()
+		path, err := pki.CredentialPath(v.credential, v.dir)
+		if err != nil {
+			return err
+		}
+		if v.Client, err = client.Open(path); errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("there is no credential at %s: start a site with `tutti up`, or give --dir or --credential", path)
+		} else if err != nil {
+			return err
+		}
+		defer v.Close()
+		return run(cmd.Context(), v, args)
+	}
+	return cmd
+}
+
+// timed applies --timeout.
+func (v *userVerb) timed(ctx context.Context) (context.Context, context.CancelFunc) {
+	if v.timeout == 0 {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeoutCause(ctx, v.timeout, fmt.Errorf("gave up after %s", units.FormatDuration(v.timeout)))
+}
+
+// printJSON also escapes the control characters that JSON allows.
+func (v *userVerb) printJSON(value any) error {
+	text, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	var safe []byte
+	for i := bytes.IndexFunc(text, jobspec.IsControl); i >= 0; i = bytes.IndexFunc(text, jobspec.IsControl) {
+		c := bytes.Runes(text[i:min(i+4, len(text))])[0]
+		safe, text = fmt.Appendf(safe, `%s\u%04x`, text[:i], c), text[i+len(string(c)):]
+	}
+	_, err = fmt.Fprintf(v.stdout, "%s%s\n", safe, text)
+	return err
+}
+
+// A typedFlag is a flag with its own syntax. Format may be nil if the default is zero.
+type typedFlag[T comparable] struct {
+	value  *T
+	parse  func(string) (T, error)
+	format func(T) string
+}
+
+func (f typedFlag[T]) Type() string { return "value" }
+
+func (f typedFlag[T]) Set(text string) (err error) {
+	*f.value, err = f.parse(text)
+	return err
+}
+
+func (f typedFlag[T]) String() string {
+	var zero T
+	if f.format == nil || *f.value == zero {
+		return ""
+	}
+	return f.format(*f.value)
+}
+
+// parseJobIDs reads ids that are separated by spaces or commas.
+func parseJobIDs(args []string) ([]uint64, error) {
+	var ids []uint64
+	for _, word := range strings.Fields(strings.ReplaceAll(strings.Join(args, " "), ",", " ")) {
+		id, err := strconv.ParseUint(word, 10, 64)
+		if err != nil {
+			return nil, badInput(fmt.Errorf("%.40q is not a job id, which is a number", word))
+		}
+		ids = append(ids, id)
+	}
+	if len(ids) == 0 {
+		return nil, badInput(errors.New("give a job id"))
+	}
+	return ids, nil
+}
+
+// forEachJob calls do for several jobs at once. It returns the results of the
+// calls that succeeded, in order, and the errors of the rest.
+func forEachJob[T any](ids []uint64, do func(uint64) (T, error)) ([]T, error) {
+	results, errs := make([]T, len(ids)), make([]error, len(ids))
+	var all errgroup.Group
+	all.SetLimit(64)
+	for i, id := range ids {
+		all.Go(func() error {
+			if results[i], errs[i] = do(id); errs[i] != nil && len(ids) > 1 {
+				errs[i] = fmt.Errorf("job %d: %w", id, errs[i])
+			}
+			return nil
+		})
+	}
+	_ = all.Wait() // the errors are in errs
+	done := results[:0]
+	for i, result := range results {
+		if errs[i] == nil {
+			done = append(done, result)
+		}
+	}
+	return done, errors.Join(errs...)
+}

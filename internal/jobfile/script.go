@@ -1,0 +1,49 @@
+package jobfile
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"unicode/utf8"
+
+	"tutti/internal/jobspec"
+	"tutti/internal/textfile"
+)
+
+// LoadScript is [ReadScript] for a file.
+func LoadScript(path string) (string, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return "", err
+	}
+	defer f.Close()
+	return ReadScript(path, f)
+}
+
+// ReadScript returns a script's text. Name is for messages.
+func ReadScript(name string, r io.Reader) (string, error) {
+	text, err := textfile.Read(name, r, jobspec.MaxScript)
+	if err == nil {
+		text, err = textfile.Clean(text)
+	}
+	switch {
+	case err != nil:
+		return "", err
+	case bytes.IndexByte(text, 0) >= 0:
+		return "", fmt.Errorf("%s is not a text file; to run a program, name it in a script or a command", name)
+	case !utf8.Valid(text):
+		return "", fmt.Errorf("%s is not UTF-8; save it in that encoding", name)
+	}
+	return string(text), nil
+}
+
+// Command returns a script that runs shell commands. Text that names its own
+// interpreter, or that is blank, stays as it is.
+func Command(text string) string {
+	if strings.HasPrefix(text, "#!") || strings.TrimSpace(text) == "" {
+		return text
+	}
+	return "#!/bin/sh\n" + text + "\n"
+}
