@@ -27,8 +27,10 @@ func verbs() []*cobra.Command {
 		newShareCommand(),
 		newGenCommand(),
 		newSimCommand(),
+		newExploreCommand(),
 		newAuditCommand(),
 		newVersionCommand(),
+		newWatchdogCommand(),
 	}
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"tutti/internal/core"
@@ -102,9 +103,10 @@ func (f *full) setDown(peer core.Peer, nodes []string, down bool) {
 	}
 }
 
-// copyDisks keeps the disks that a rollback returns to.
-func (f *full) copyDisks() {
-	f.each(func(p *process) {
+// CopyDisks keeps the disks as they are now, for a rollback to return to. Start
+// calls it at the trace's zero.
+func (s *Sim) CopyDisks() {
+	s.full.each(func(p *process) {
 		if p.disk != nil {
 			p.disk.copy()
 		}
@@ -123,6 +125,14 @@ func (f *full) close() {
 // draw returns a duration in [least, most].
 func (s *Sim) draw(least, most time.Duration) time.Duration {
 	return least + time.Duration(s.random.Int64N(int64(most-least)+1))
+}
+
+// Whole reports whether each of a group's replicas is up and holds all that it
+// ever acknowledged, so that the group can afford a bad disk.
+func (s *Sim) Whole(group int) bool {
+	return !slices.ContainsFunc(s.full.replicas[group], func(p *process) bool {
+		return p.life == nil || !p.life.replica.Recovered()
+	})
 }
 
 // Leader returns the replica that serves a group, if any does.

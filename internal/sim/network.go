@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"tutti/internal/core"
 	"tutti/internal/wire"
 )
 
@@ -25,6 +24,8 @@ type Weather struct {
 	Delay time.Duration
 	// Jitter is the most that any envelope is held up for.
 	Jitter time.Duration
+	// Only, if it is set, limits the loss to what carries that step.
+	Only Step
 }
 
 // A cut loses what crosses the edge of a set of processes.
@@ -52,13 +53,25 @@ func (f *full) blocked(from, to *process) bool {
 
 func (f *full) chance(p float64) bool { return p > 0 && f.random.Float64() < p }
 
-// lost reports whether something sent now never arrives.
-func (f *full) lost(from, to *process) bool {
-	return f.blocked(from, to) || slices.ContainsFunc(f.weather, func(w *Weather) bool { return f.chance(w.Loss) })
+// lost reports whether something sent now never arrives. It shows watchers the
+// messages in it.
+func (f *full) lost(from, to *process, seen ...Sighting) bool {
+	lost := false
+	for _, sighting := range seen {
+		lost = f.show(sighting) || lost
+	}
+	return lost || f.blocked(from, to) || slices.ContainsFunc(f.weather, func(w *Weather) bool {
+		exposed := w.Only == "" || slices.ContainsFunc(seen, func(s Sighting) bool { return s.Step == w.Only })
+		return exposed && f.chance(w.Loss)
+	})
 }
 
 func (f *full) send(from, to *process, envelope *wire.Envelope) {
-	if f.sight(from.addr, to.addr, envelope) || f.lost(from, to) {
+	seen := make([]Sighting, 0, 4)
+	for _, msg := range envelope.GetSegment().GetMessages() {
+		seen = append(seen, Sighting{From: from.addr, To: to.addr, Step: stepOf(msg), Message: msg})
+	}
+	if f.lost(from, to, seen...) {
 		return
 	}
 	var original *wire.Envelope
@@ -99,22 +112,11 @@ func (f *full) send(from, to *process, envelope *wire.Envelope) {
 
 // carry takes a request or an answer between a client, which is nil, and a process.
 func (f *full) carry(from, to *process, arrive func()) {
-	if !f.lost(from, to) && !f.sightReply(from) {
+	var seen []Sighting
+	if from != nil {
+		seen = append(seen, Sighting{From: from.addr, Step: Reply})
+	}
+	if !f.lost(from, to, seen...) {
 		f.delay(f.draw(leastLatency, mostLatency), arrive)
 	}
-}
-
-// sightReply shows watchers an answer on its way to a client.
-func (f *full) sightReply(from *process) (lose bool) {
-	return from != nil && f.show(Sighting{From: from.addr, Step: Reply})
-}
-
-// sight shows watchers the messages in an envelope.
-func (f *full) sight(from, to core.Addr, envelope *wire.Envelope) (lose bool) {
-	if len(f.watchers) > 0 {
-		for _, msg := range envelope.GetSegment().GetMessages() {
-			lose = f.show(Sighting{From: from, To: to, Step: stepOf(msg), Message: msg}) || lose
-		}
-	}
-	return lose
 }

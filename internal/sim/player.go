@@ -19,19 +19,26 @@ const (
 	admin = "admin"
 	// answerWait bounds the wait for an answer, and is longer than any client's.
 	answerWait = 2 * time.Minute
+
+	backlogSingly = 2000
+	backlogBatch  = 100
 )
 
 // Start submits the backlog, which takes no time, and schedules the other lines.
 func (s *Sim) Start() {
 	backlog, timed := s.trace.Split()
 	s.instant = true
-	for _, line := range backlog {
+	for i, line := range backlog {
 		s.at(s.now, func() { s.Send(line) })
-		s.run(s.now+1, nil)
+		// The first lines, which may start at once, are taken one at a time. Later
+		// ordinary jobs share a batch, which spares a planning pass for each.
+		if i < backlogSingly || i%backlogBatch == 0 || i+1 == len(backlog) || len(line.Pieces) != 1 || len(backlog[i+1].Pieces) != 1 {
+			s.run(s.now+1, nil)
+		}
 	}
 	s.instant = false
 	if s.full != nil {
-		s.full.copyDisks()
+		s.CopyDisks()
 	}
 	s.schedule(timed)
 }
@@ -157,6 +164,9 @@ func (s *Sim) newCall(user string, request proto.Message, done func(proto.Messag
 
 // Number returns the job number of a line's id, or 0 if no answer has given it.
 func (s *Sim) Number(id string) uint64 { return s.builder.Number(id) }
+
+// Unanswered counts the requests that clients are still waiting on.
+func (s *Sim) Unanswered() int { return s.open }
 
 // Ask puts a request to a group as an admin, and runs the site until the answer
 // comes. It must not be called from an event. The record does not show it.

@@ -1,0 +1,111 @@
+// Package explore hunts for broken promises. Each seed draws a small busy site,
+// a workload and a mix of faults, and plays them in the full simulator. It then
+// heals everything, demands that all work finishes and nothing leaks, and
+// audits the record.
+package explore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"tutti/internal/audit"
+	"tutti/internal/record"
+	"tutti/internal/sim"
+	"tutti/internal/site"
+	"tutti/internal/trace"
+)
+
+// A Result is what came of one seed.
+type Result struct {
+	Seed uint64
+	// Err is nil if the seed passed.
+	Err error
+	// Record and Audit are nil if the run could not finish.
+	Record *record.Record
+	Audit  *audit.Report
+	// Aimed counts the faults that struck at each step of the protocol.
+	Aimed map[sim.Step]int
+}
+
+// A run is one seed as it is played.
+type run struct {
+	dice
+	site  *site.Site
+	trace *trace.Trace
+	sim   *sim.Sim
+	aimed map[sim.Step]int
+	// kinds are the kinds of fault that this seed uses.
+	kinds []string
+	// keepsAppointments is set if the faults are too slight to excuse a missed start.
+	keepsAppointments bool
+}
+
+// Run plays one seed. Log may be nil, and changes nothing.
+func Run(seed uint64, log io.Writer) Result {
+	r := &run{dice: dice{rand.New(rand.NewPCG(seed, 1))}, aimed: map[sim.Step]int{}}
+	result := Result{Seed: seed, Aimed: r.aimed}
+	if result.Record, result.Err = r.play(seed, log); result.Record != nil {
+		result.Audit = audit.Check(result.Record)
+		result.Err = errors.Join(result.Audit.Err(), result.Err, r.checkAppointments(result.Audit))
+	}
+	return result
+}
+
+func (r *run) play(seed uint64, log io.Writer) (*record.Record, error) {
+	text := r.drawSite()
+	var err error
+	if r.site, err = site.Parse("site.toml", []byte(text)); err != nil {
+		return nil, err
+	}
+	r.trace = r.drawTrace()
+	if log != nil {
+		fmt.Fprintln(log, text)
+		if err := r.trace.Write(log); err != nil {
+			return nil, err
+		}
+	}
+	options := sim.Options{Seed: seed, Full: true, CheckEnvelopes: r.chance(0.05), Log: log}
+	if r.sim, err = sim.New(r.site, r.trace, options); err != nil {
+		return nil, err
+	}
+	defer r.sim.Close()
+	idleRows := r.liveRows()
+	r.planFaults()
+	r.sim.Start()
+	r.sim.RunUntil(r.trace.Stop)
+	r.sim.Heal()
+	stuck := r.drain(idleRows)
+	played, err := r.sim.Finish()
+	if err != nil {
+		return nil, err
+	}
+	if stuck != nil {
+		return played, stuck
+	}
+	return played, r.checkEnds(played)
+}
+
+// Many plays count seeds from first, on several goroutines, until ctx ends. It
+// calls report for each result, one call at a time.
+func Many(ctx context.Context, first, count uint64, workers int, report func(Result)) {
+	var mu sync.Mutex
+	var runs errgroup.Group
+	runs.SetLimit(workers)
+	for i := uint64(0); i < count && ctx.Err() == nil; i++ {
+		runs.Go(func() error {
+			result := Run(first+i, nil)
+			mu.Lock()
+			defer mu.Unlock()
+			report(result)
+			return nil
+		})
+	}
+	// No run returns an error.
+	_ = runs.Wait()
+}
