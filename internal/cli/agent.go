@@ -1,0 +1,21 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"tutti/internal/daemon"
+	"tutti/internal/folder"
+)
+
+func newAgentCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "agent CLUSTER NUMBER",
+		Short: "Run one node agent of a cluster",
+		Long: `Agent starts and watches the jobs of some nodes, until SIGTERM. Their scripts outlive
+it. It needs site.toml and the process's folder from "tutti init", and logs to that
+folder. It opens no port.`,
+		Example: "  tutti agent basalt 2 --dir /var/lib/tutti",
+	}
+	runAsRole(cmd, folder.Agents, new(daemon.Config))
+	return cmd
+}

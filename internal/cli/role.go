@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"slices"
+	"strconv"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"tutti/internal/core"
+	"tutti/internal/daemon"
+	"tutti/internal/site"
+	"tutti/internal/suggest"
+)
+
+// A role lists the processes of one kind in a group.
+type role func(s *site.Site, group int) []core.Addr
+
+// runAsRole makes cmd run the process that its two arguments name, in the foreground.
+func runAsRole(cmd *cobra.Command, members role, config *daemon.Config) {
+	flags := addFolderFlags(cmd, "the folder's own")
+	cmd.Flags().StringVar(&config.WitnessDir, "witness", "", "record every promise, hold and run in this `folder`, for a benchmark")
+	hooks := cmd.Flags().Bool("test-hooks", false, "take faults to inject from standard input")
+	cmd.Flag("test-hooks").Hidden = true
+	cmd.Args = cobra.ExactArgs(2)
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		if config.Folder, config.Site, _, err = flags.read(); err != nil {
+			return err
+		}
+		if config.Addr, err = findMember(config.Site, cmd.Name(), members, args[0], args[1]); err != nil {
+			return badInput(err)
+		}
+		if *hooks {
+			config.Hooks = struct {
+				io.Reader
+				io.Writer
+			}{cmd.InOrStdin(), cmd.OutOrStdout()}
+		}
+		daemon.Tune(config.Addr)
+		ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
+		defer stop()
+		return daemon.Run(ctx, *config)
+	}
+}
+
+func findMember(s *site.Site, kind string, members role, name, number string) (core.Addr, error) {
+	names := append([]string{site.ParentName}, s.ClusterNames()...)
+	group := slices.Index(names, name)
+	if group < 0 {
+		return core.Addr{}, fmt.Errorf("%s has no scheduler %q%s", s.Name, name, suggest.Hint(name, names))
+	}
+	addrs := members(s, group)
+	n, err := strconv.Atoi(number)
+	if err != nil || n < 1 || n > len(addrs) {
+		return core.Addr{}, fmt.Errorf("%s has no %s %q: it has %d, numbered from 1", name, kind, number, len(addrs))
+	}
+	return addrs[n-1], nil
+}

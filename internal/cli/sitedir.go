@@ -1,0 +1,42 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"tutti/internal/folder"
+	"tutti/internal/pki"
+	"tutti/internal/site"
+)
+
+// folderFlags says where a site's folder and site file are.
+type folderFlags struct{ dir, siteFile string }
+
+func addDirFlag(cmd *cobra.Command) *folderFlags {
+	f := new(folderFlags)
+	cmd.Flags().StringVar(&f.dir, "dir", "", "the site's `folder` (default $TUTTI_DIR, or ~/.tutti)")
+	return f
+}
+
+func addFolderFlags(cmd *cobra.Command, siteDefault string) *folderFlags {
+	f := addDirFlag(cmd)
+	cmd.Flags().StringVar(&f.siteFile, "site", "", "the site `file` (default: "+siteDefault+")")
+	return f
+}
+
+func (f *folderFlags) folder() (folder.Folder, error) {
+	dir, err := pki.Dir(f.dir)
+	return folder.Folder(dir), err
+}
+
+// read returns the folder, the site, and the text of its file.
+func (f *folderFlags) read() (folder.Folder, *site.Site, []byte, error) {
+	dir, err := f.folder()
+	if err != nil {
+		return "", nil, nil, err
+	}
+	s, text, err := dir.ReadSite(f.siteFile)
+	if err != nil {
+		return "", nil, nil, badInput(err)
+	}
+	return dir, s, text, nil
+}

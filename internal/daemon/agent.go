@@ -1,0 +1,48 @@
+package daemon
+
+import (
+	"context"
+	"slices"
+
+	"tutti/internal/agent"
+	"tutti/internal/core"
+	"tutti/internal/session"
+	"tutti/internal/watchdog"
+)
+
+func (d *daemon) runAgent(ctx context.Context) error {
+	w := d.newWorld()
+	scripts, err := watchdog.Open(d.home.Data(), w.Background)
+	if err != nil {
+		return err
+	}
+	defer scripts.Close()
+	var machine *agent.Agent
+	process := session.NewAgentHost(w, d.Site, d.Addr.Group, d.Addr.Agent, func(env core.Env) core.Machine {
+		machine = agent.New(env, d.Site.Group(d.Addr.Group), d.Addr.Agent, scripts)
+		return machine
+	})
+	if d.hooks != nil {
+		down := d.hooks.faults().Down
+		machine.SetDown(down, true)
+		go func() {
+			d.stop(d.hooks.follow(func(f *Faults) {
+				mended := without(down, f.Down)
+				down = f.Down
+				w.post(func() {
+					machine.SetDown(mended, false)
+					machine.SetDown(f.Down, true)
+				})
+			}))
+		}()
+	}
+	return w.drive(ctx, process)
+}
+
+func without(names, unwanted []string) []string {
+	drop := make(map[string]bool, len(unwanted))
+	for _, name := range unwanted {
+		drop[name] = true
+	}
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return drop[name] })
+}
