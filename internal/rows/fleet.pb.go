@@ -354,6 +354,140 @@ func (x *FleetSilence) GetAgent() int32 {
 	return 0
 }
 
+// WatchdogCharge is the file that tells a watchdog what to run.
+type WatchdogCharge struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Order   *wire.StartShare       `protobuf:"bytes,2,opt,name=order,proto3" json:"order,omitempty"`
+	// Boot identifies the boot to whose clock the times belong.
+	Boot string `protobuf:"bytes,3,opt,name=boot,proto3" json:"boot,omitempty"`
+	// Scratch is a folder for the owner's copy of the script. Its name is unique,
+	// and marks the script's processes.
+	Scratch       string `protobuf:"bytes,4,opt,name=scratch,proto3" json:"scratch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchdogCharge) Reset() {
+	*x = WatchdogCharge{}
+	mi := &file_tutti_rows_fleet_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchdogCharge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchdogCharge) ProtoMessage() {}
+
+func (x *WatchdogCharge) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_fleet_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchdogCharge.ProtoReflect.Descriptor instead.
+func (*WatchdogCharge) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *WatchdogCharge) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *WatchdogCharge) GetOrder() *wire.StartShare {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
+func (x *WatchdogCharge) GetBoot() string {
+	if x != nil {
+		return x.Boot
+	}
+	return ""
+}
+
+func (x *WatchdogCharge) GetScratch() string {
+	if x != nil {
+		return x.Scratch
+	}
+	return ""
+}
+
+// WatchdogAccount is the file in which a watchdog says how its script is doing.
+type WatchdogAccount struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	State *wire.ShareState       `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	// Pid and its start, in clock ticks, identify the watchdog and its session.
+	Pid           int32  `protobuf:"varint,2,opt,name=pid,proto3" json:"pid,omitempty"`
+	PidStart      uint64 `protobuf:"varint,3,opt,name=pid_start,json=pidStart,proto3" json:"pid_start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchdogAccount) Reset() {
+	*x = WatchdogAccount{}
+	mi := &file_tutti_rows_fleet_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchdogAccount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchdogAccount) ProtoMessage() {}
+
+func (x *WatchdogAccount) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_fleet_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchdogAccount.ProtoReflect.Descriptor instead.
+func (*WatchdogAccount) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *WatchdogAccount) GetState() *wire.ShareState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *WatchdogAccount) GetPid() int32 {
+	if x != nil {
+		return x.Pid
+	}
+	return 0
+}
+
+func (x *WatchdogAccount) GetPidStart() uint64 {
+	if x != nil {
+		return x.PidStart
+	}
+	return 0
+}
+
 var File_tutti_rows_fleet_proto protoreflect.FileDescriptor
 
 const file_tutti_rows_fleet_proto_rawDesc = "" +
@@ -388,7 +522,16 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x04lead\x18\x06 \x01(\bR\x04lead\x12*\n" +
 	"\x06window\x18\a \x01(\v2\x12.tutti.wire.WindowR\x06window\"$\n" +
 	"\fFleetSilence\x12\x14\n" +
-	"\x05agent\x18\x01 \x01(\x05R\x05agentB\x15Z\x13tutti/internal/rowsb\x06proto3"
+	"\x05agent\x18\x01 \x01(\x05R\x05agent\"\x86\x01\n" +
+	"\x0eWatchdogCharge\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12,\n" +
+	"\x05order\x18\x02 \x01(\v2\x16.tutti.wire.StartShareR\x05order\x12\x12\n" +
+	"\x04boot\x18\x03 \x01(\tR\x04boot\x12\x18\n" +
+	"\ascratch\x18\x04 \x01(\tR\ascratch\"n\n" +
+	"\x0fWatchdogAccount\x12,\n" +
+	"\x05state\x18\x01 \x01(\v2\x16.tutti.wire.ShareStateR\x05state\x12\x10\n" +
+	"\x03pid\x18\x02 \x01(\x05R\x03pid\x12\x1b\n" +
+	"\tpid_start\x18\x03 \x01(\x04R\bpidStartB\x15Z\x13tutti/internal/rowsb\x06proto3"
 
 var (
 	file_tutti_rows_fleet_proto_rawDescOnce sync.Once
@@ -402,29 +545,35 @@ func file_tutti_rows_fleet_proto_rawDescGZIP() []byte {
 	return file_tutti_rows_fleet_proto_rawDescData
 }
 
-var file_tutti_rows_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_tutti_rows_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_tutti_rows_fleet_proto_goTypes = []any{
-	(*FleetRun)(nil),       // 0: tutti.rows.FleetRun
-	(*FleetScript)(nil),    // 1: tutti.rows.FleetScript
-	(*FleetShare)(nil),     // 2: tutti.rows.FleetShare
-	(*FleetSilence)(nil),   // 3: tutti.rows.FleetSilence
-	(*wire.Task)(nil),      // 4: tutti.wire.Task
-	(*wire.Meeting)(nil),   // 5: tutti.wire.Meeting
-	(*wire.RunStatus)(nil), // 6: tutti.wire.RunStatus
-	(*tuttiv1.Script)(nil), // 7: tutti.v1.Script
-	(*wire.Window)(nil),    // 8: tutti.wire.Window
+	(*FleetRun)(nil),        // 0: tutti.rows.FleetRun
+	(*FleetScript)(nil),     // 1: tutti.rows.FleetScript
+	(*FleetShare)(nil),      // 2: tutti.rows.FleetShare
+	(*FleetSilence)(nil),    // 3: tutti.rows.FleetSilence
+	(*WatchdogCharge)(nil),  // 4: tutti.rows.WatchdogCharge
+	(*WatchdogAccount)(nil), // 5: tutti.rows.WatchdogAccount
+	(*wire.Task)(nil),       // 6: tutti.wire.Task
+	(*wire.Meeting)(nil),    // 7: tutti.wire.Meeting
+	(*wire.RunStatus)(nil),  // 8: tutti.wire.RunStatus
+	(*tuttiv1.Script)(nil),  // 9: tutti.v1.Script
+	(*wire.Window)(nil),     // 10: tutti.wire.Window
+	(*wire.StartShare)(nil), // 11: tutti.wire.StartShare
+	(*wire.ShareState)(nil), // 12: tutti.wire.ShareState
 }
 var file_tutti_rows_fleet_proto_depIdxs = []int32{
-	4, // 0: tutti.rows.FleetRun.task:type_name -> tutti.wire.Task
-	5, // 1: tutti.rows.FleetRun.meeting:type_name -> tutti.wire.Meeting
-	6, // 2: tutti.rows.FleetRun.status:type_name -> tutti.wire.RunStatus
-	7, // 3: tutti.rows.FleetScript.script:type_name -> tutti.v1.Script
-	8, // 4: tutti.rows.FleetShare.window:type_name -> tutti.wire.Window
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6,  // 0: tutti.rows.FleetRun.task:type_name -> tutti.wire.Task
+	7,  // 1: tutti.rows.FleetRun.meeting:type_name -> tutti.wire.Meeting
+	8,  // 2: tutti.rows.FleetRun.status:type_name -> tutti.wire.RunStatus
+	9,  // 3: tutti.rows.FleetScript.script:type_name -> tutti.v1.Script
+	10, // 4: tutti.rows.FleetShare.window:type_name -> tutti.wire.Window
+	11, // 5: tutti.rows.WatchdogCharge.order:type_name -> tutti.wire.StartShare
+	12, // 6: tutti.rows.WatchdogAccount.state:type_name -> tutti.wire.ShareState
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_fleet_proto_init() }
@@ -438,7 +587,7 @@ func file_tutti_rows_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_fleet_proto_rawDesc), len(file_tutti_rows_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,146 @@
+package watchdog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"os/user"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/agent"
+	"tutti/internal/core"
+	"tutti/internal/rows"
+	"tutti/internal/wire"
+)
+
+var errTooLate = errors.New(agent.TooLate)
+
+// launch turns this process into the script, and returns only if it cannot. It
+// is a process of its own so that it has nothing but the owner's rights when it
+// opens the owner's paths, and so that a hung file system cannot hold up the
+// watchdog. It tells the watchdog how it went on a pipe that exec closes.
+func launch(charge *rows.WatchdogCharge) error {
+	err := becomeScript(charge)
+	word := failure(err.Error())
+	if errors.Is(err, errTooLate) {
+		word.Outcome = wire.Outcome_OUTCOME_NOT_STARTED
+	}
+	return cmp.Or(tell(word), err)
+}
+
+// tell adds fields to what the watchdog will read.
+func tell(word *wire.ShareState) error {
+	data, err := proto.Marshal(word)
+	if err == nil {
+		_, err = syscall.Write(inherited, data)
+	}
+	return err
+}
+
+func becomeScript(charge *rows.WatchdogCharge) error {
+	order := charge.Order
+	owner, err := becomeOwner(order.Task.User)
+	if err != nil {
+		return err
+	}
+	syscall.Umask(0o022)
+	dir := cmp.Or(order.Task.Script.Dir, owner.HomeDir)
+	if err := os.Chdir(dir); err != nil {
+		return fmt.Errorf("cannot enter the working folder: %w", err)
+	}
+	if err := redirect(order, dir); err != nil {
+		return fmt.Errorf("cannot open the output file: %w", err)
+	}
+	text := clean(order.Task.Script.Text)
+	file := filepath.Join(charge.Scratch, "script")
+	if err := os.Mkdir(charge.Scratch, 0o700); err != nil {
+		return fmt.Errorf("cannot save the script: %w", err)
+	}
+	if err := os.WriteFile(file, []byte(text), 0o700); err != nil {
+		return fmt.Errorf("cannot save the script: %w", err)
+	}
+	if err := dieWithWatchdog(); err != nil {
+		return err
+	}
+	now := Now()
+	if now > core.Time(order.Window.Closes) {
+		return errTooLate
+	}
+	if err := tell(&wire.ShareState{Started: int64(now)}); err != nil {
+		return err
+	}
+	argv := append(interpreter(text), file)
+	err = syscall.Exec(argv[0], argv, environment(charge, owner, dir))
+	return fmt.Errorf("cannot run the script with %.200q: %w", argv[0], err)
+}
+
+func becomeOwner(name string) (*user.User, error) {
+	owner, err := user.Lookup(name)
+	if errors.As(err, new(user.UnknownUserError)) {
+		return nil, fmt.Errorf("the node has no account named %q to run the script", name)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if owner.Uid == strconv.Itoa(os.Geteuid()) {
+		return owner, nil
+	}
+	if os.Geteuid() != 0 {
+		return nil, fmt.Errorf("the node's agent does not run as root, so it cannot run a script as %q", name)
+	}
+	groups, err := owner.GroupIds()
+	if err != nil {
+		return nil, fmt.Errorf("cannot list the groups of %q: %w", name, err)
+	}
+	var ids []int
+	for _, text := range append([]string{owner.Uid, owner.Gid}, groups...) {
+		id, err := strconv.Atoi(text)
+		if err != nil {
+			return nil, fmt.Errorf("the account %q has a bad id: %w", name, err)
+		}
+		ids = append(ids, id)
+	}
+	if err := cmp.Or(syscall.Setgroups(ids[2:]), syscall.Setgid(ids[1]), syscall.Setuid(ids[0])); err != nil {
+		return nil, fmt.Errorf("cannot become %q: %w", name, err)
+	}
+	return owner, nil
+}
+
+// redirect points standard output and error at the output file. Only an ordinary
+// job's first attempt empties it, because other pieces or attempts may share it.
+func redirect(order *wire.StartShare, dir string) error {
+	name, flags := fmt.Sprintf("tutti-%d.out", order.Job), os.O_WRONLY|os.O_CREATE|os.O_APPEND
+	if order.Lease != 0 {
+		name = fmt.Sprintf("tutti-%d-%d.out", order.Job, order.Task.Piece)
+	} else if order.Attempt <= 1 {
+		flags |= os.O_TRUNC
+	}
+	if name = cmp.Or(order.Task.Script.Output, name); !filepath.IsAbs(name) {
+		name = filepath.Join(dir, name)
+	}
+	file, err := os.OpenFile(name, flags|syscall.O_NOCTTY, 0o666)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	fd := int(file.Fd())
+	return cmp.Or(unix.Dup2(fd, 1), unix.Dup2(fd, 2), tell(&wire.ShareState{Output: strings.ToValidUTF8(name, "?")}))
+}
+
+// dieWithWatchdog must follow the change of user, which would undo it.
+func dieWithWatchdog() error {
+	if err := unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(syscall.SIGKILL), 0, 0, 0); err != nil {
+		return os.NewSyscallError("prctl", err)
+	}
+	if watchdog, err := unix.Getsid(0); err != nil || watchdog != os.Getppid() {
+		return errors.New("the script's watchdog is gone")
+	}
+	return nil
+}
