@@ -60,7 +60,7 @@ func newGenCommand() *cobra.Command {
 		}
 		t, err := build(s)
 		if err != nil {
-			return err
+			return badInput(err)
 		}
 		fmt.Fprintln(cmd.ErrOrStderr(), gen.Describe(s, t))
 		return writeOut(cmd, out, t.Write)
@@ -120,7 +120,7 @@ func newGenSiteCommand(sitePath, out *string) *cobra.Command {
 				return err
 			}
 			if !(scale > 0 && scale <= 100) {
-				return errors.New("--scale must be above 0, and at most 100")
+				return badInput(errors.New("--scale must be above 0, and at most 100"))
 			}
 			text := gen.ScaledSite(s, scale)
 			if federation {

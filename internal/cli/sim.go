@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"runtime/pprof"
 	"time"
 
@@ -80,12 +79,7 @@ func (f *simFlags) run(cmd *cobra.Command, traces *traceFlags) error {
 	if err != nil {
 		return err
 	}
-	if uncoupled != nil {
-		if err := uncoupled.Save(filepath.Join(f.out, "uncoupled.jsonl")); err != nil {
-			return err
-		}
-	}
-	return played.Save(filepath.Join(f.out, record.File))
+	return finishRun(cmd, f.out, played, uncoupled)
 }
 
 // play plays the trace, and beside it the same trace uncoupled, if that is wanted.

@@ -37,12 +37,13 @@ func (f *traceFlags) load(path string, s *site.Site) (*trace.Trace, error) {
 	if err := f.refuseLogFlags(); err != nil {
 		return nil, err
 	}
-	return trace.Load(path, s)
+	t, err := trace.Load(path, s)
+	return t, badInput(err)
 }
 
 func (f *traceFlags) refuseLogFlags() error {
 	if slices.ContainsFunc([]string{"cluster", "procs-per-node", "couple", "one-user", "first"}, f.cmd.Flags().Changed) {
-		return errors.New("--cluster, --procs-per-node, --couple, --one-user and --first apply only to an SWF log")
+		return badInput(errors.New("--cluster, --procs-per-node, --couple, --one-user and --first apply only to an SWF log"))
 	}
 	return nil
 }
@@ -54,7 +55,7 @@ func (f *traceFlags) loadLog(path string, s *site.Site) (*trace.Trace, error) {
 	if err == nil {
 		fmt.Fprintln(f.cmd.ErrOrStderr(), notes)
 	}
-	return t, err
+	return t, badInput(err)
 }
 
 // siteOrHarrowgate loads a site file, or gives the built-in site if there is no path.
@@ -62,5 +63,6 @@ func siteOrHarrowgate(path string) (*site.Site, error) {
 	if path == "" {
 		return site.Harrowgate(), nil
 	}
-	return site.Load(path)
+	s, err := site.Load(path)
+	return s, badInput(err)
 }

@@ -3,6 +3,7 @@ package gen
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -156,17 +157,24 @@ func (g *generator) addOrdinary(otherLines float64) error {
 	}
 	for _, p := range g.pools {
 		budget := g.Load*float64(p.nodes)*g.stop - coupled[p.name]
+		cost := func(l *trace.Line) float64 { return l.NodeSeconds(l.Pieces[0]) }
 		// One huge job must not be all that a short trace gets.
-		cost := func(l *trace.Line) float64 { return min(l.NodeSeconds(l.Pieces[0]), budget/50) }
+		most := max(budget/10, 3600/g.Compress)
 		if g.Jobs != Auto {
 			budget, cost = float64(g.Jobs)*g.stop*float64(p.nodes)/nodes, func(*trace.Line) float64 { return 1 }
+			most = math.Inf(1)
 		}
 		for first, spent := len(g.jobs), 0.0; spent < budget; {
-			batch := len(g.jobs)
+			batch, price := len(g.jobs), 0.0
 			g.addBatch(p, g.between(0, g.stop), g.pick(g.arriving), MaxLines)
 			for _, l := range g.jobs[batch:] {
-				spent += cost(l)
+				price += cost(l)
 			}
+			if price > most {
+				g.jobs = g.jobs[:batch]
+				continue
+			}
+			spent += price
 			drawn := float64(len(g.jobs) - first)
 			if all := drawn * budget / spent * nodes / float64(p.nodes); drawn > sample && g.Jobs == Auto && otherLines+all > MaxLines {
 				return tooLong(otherLines + all)

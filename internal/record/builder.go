@@ -2,7 +2,6 @@ package record
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"strconv"
 	"sync"
@@ -63,19 +62,6 @@ func (b *Builder) AgentKilled(agent core.Peer, at core.Time) {
 	b.kills[agent] = append(b.kills[agent], at)
 }
 
-// Unnamed returns the witnessed job numbers that no reply has matched to a line.
-func (b *Builder) Unnamed() []uint64 {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	unnamed := map[uint64]bool{}
-	for _, w := range b.witnesses {
-		if w.Job != 0 && b.numbered[w.Job] == nil {
-			unnamed[w.Job] = true
-		}
-	}
-	return slices.Sorted(maps.Keys(unnamed))
-}
-
 // Finish returns the record of a run whose trace had the given zero and stopped
 // at stop. Witnesses after closed are left out: they saw the site shut down.
 func (b *Builder) Finish(zero, stop, closed core.Time) *Record {
@@ -84,26 +70,43 @@ func (b *Builder) Finish(zero, stop, closed core.Time) *Record {
 	f := &finisher{Builder: b, zero: zero, closed: closed}
 	r := &Record{Site: f.describeSite(), Stop: &Stop{At: f.seconds(stop), Closed: f.seconds(closed)}}
 	f.addClients(r)
+	f.addWitnesses(r)
+	return r
+}
 
+// Complete adds the builder's witnesses and faults to a record that holds only
+// what its clients saw, as when the site ran on other machines.
+func (b *Builder) Complete(r *Record) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, s := range r.Submits {
+		b.name(&job{observation: observation{line: &trace.Line{ID: s.ID}}}, s.Job)
+	}
+	zero := core.Time(r.Site.Zero)
+	f := &finisher{Builder: b, zero: zero, closed: zero.Add(core.DurationOf(r.Stop.Closed))}
+	f.addWitnesses(r)
+}
+
+func (f *finisher) addWitnesses(r *Record) {
 	// The order of arrival breaks ties, and is repeatable in a simulation.
-	slices.SortStableFunc(b.witnesses, func(x, y *wire.Witness) int { return cmp.Compare(x.At, y.At) })
-	seen := b.witnesses
-	for len(seen) > 0 && core.Time(seen[len(seen)-1].At) > closed {
+	slices.SortStableFunc(f.witnesses, func(x, y *wire.Witness) int { return cmp.Compare(x.At, y.At) })
+	seen := f.witnesses
+	for len(seen) > 0 && core.Time(seen[len(seen)-1].At) > f.closed {
 		seen = seen[:len(seen)-1]
 	}
 	r.Promises, r.Passes = f.promises(seen), f.passes(seen)
 	shares := f.shares(seen)
 	r.Holds, r.Runs = f.holds(seen, shares), f.runs(shares)
 
-	slices.SortStableFunc(b.faults, func(x, y fault) int { return cmp.Compare(x.from, y.from) })
-	for _, done := range b.faults {
+	r.Faults = nil
+	slices.SortStableFunc(f.faults, func(x, y fault) int { return cmp.Compare(x.from, y.from) })
+	for _, done := range f.faults {
 		l := done.line
 		r.Faults = append(r.Faults, Fault{
 			At: f.seconds(done.from), For: done.until.Sub(done.from).Seconds(),
 			Fault: l.Fault, Target: l.Target, Who: l.Who, NodeDown: l.NodeDown, By: l.By,
 		})
 	}
-	return r
 }
 
 // A finisher is a builder that knows the trace's zero.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/core"
 )
 
 // An Asker puts questions to a healed site, as an admin, and waits for the answers.
@@ -36,13 +37,37 @@ func (b *Builder) ReadFinals(ask Asker) error {
 		}
 		note(jobs)
 	}
-	rest := b.Unnamed()
-	b.mu.Lock()
-	rest = slices.AppendSeq(rest, maps.Keys(b.numbered))
-	b.mu.Unlock()
-	rest = slices.DeleteFunc(rest, func(number uint64) bool { return read[number] })
-	slices.Sort(rest)
-	jobs, err := ask.Get(slices.Compact(rest))
+	jobs, err := ask.Get(slices.DeleteFunc(b.numbers(), func(number uint64) bool { return read[number] }))
 	note(jobs)
 	return err
+}
+
+// numbers returns every job number that may have been given out. A group gives
+// them in sequence, so a job whose reply was lost has one of the gaps, or one of
+// the next few.
+func (b *Builder) numbers() []uint64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	numbers := slices.Collect(maps.Keys(b.numbered))
+	for _, w := range b.witnesses {
+		if w.Job != 0 && b.numbered[w.Job] == nil {
+			numbers = append(numbers, w.Job)
+		}
+	}
+	last, lost := map[int]uint64{}, map[int]uint64{}
+	for _, number := range numbers {
+		last[core.GroupOf(number)] = max(last[core.GroupOf(number)], number/core.MaxGroups)
+	}
+	for _, j := range b.submitted {
+		if j.number == 0 && !IsRefusal(j.Err) {
+			lost[j.line.Group(b.site)]++
+		}
+	}
+	for group, count := range lost {
+		for n := range last[group] + count {
+			numbers = append(numbers, core.JobID(group, n+1))
+		}
+	}
+	slices.Sort(numbers)
+	return slices.Compact(numbers)
 }
