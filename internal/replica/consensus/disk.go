@@ -18,7 +18,9 @@ const spaceInterval = 250 * time.Millisecond
 // whatever gathers meanwhile goes in the next.
 type disk struct {
 	writing bool
-	began   core.Time
+	// began is when the latest write began, and took how long the last one took.
+	began core.Time
+	took  time.Duration
 	// waiting holds messages that may go once the changes before them are saved.
 	waiting []*raftpb.Message
 	full    bool
@@ -103,7 +105,7 @@ func (n *Node) write() {
 			return
 		}
 		write.Finish()
-		n.disk.writing = false
+		n.disk.writing, n.disk.took = false, n.now().Sub(n.disk.began)
 		n.release(waiting)
 		n.releaseAcks()
 	})

@@ -16,7 +16,7 @@ const (
 	// election between machines 40 ms apart, so votes are seldom split.
 	stagger = 150 * time.Millisecond
 	// ballot is how long a campaign waits for votes. It doubles with each that
-	// fails, so that slow disks can still elect a leader.
+	// fails, so that a voter with a slow disk is heard in the end.
 	ballot = 200 * time.Millisecond
 )
 
@@ -41,9 +41,11 @@ func (n *Node) loseLeader() {
 	n.election.doubts, n.election.due = 0, n.now().Add(n.turn())
 }
 
-// awaitResult gives time to an election in which this replica has voted.
+// awaitResult gives time to an election in which this replica has voted. The
+// other voters' disks are probably as slow as its own.
 func (n *Node) awaitResult() {
-	n.election.due = max(n.election.due, n.now().Add(ballot<<min(n.election.failures, 4)+n.turn()))
+	wait := ballot<<min(n.election.failures, 5) + 2*n.disk.took + n.turn()
+	n.election.due = max(n.election.due, n.now().Add(wait))
 }
 
 // turn returns how long this replica lets others campaign first. The last

@@ -78,10 +78,10 @@ func (f *fuse) Rename(from, to string) error {
 }
 
 func (f *fuse) Remove(name string) error {
-	if f.err() != nil {
-		return nil
+	if f.err() == nil {
+		return f.FS.Remove(name)
 	}
-	return f.FS.Remove(name)
+	return nil
 }
 
 func (f *fuse) Infof(string, ...any)  {}
