@@ -14,6 +14,8 @@ import (
 	"tutti/internal/units"
 )
 
+var jobKeys = []string{"name", "limit", "begin", "fixed_start", "account", "user", "priority", "key", "runtime", "exit_code", "piece"}
+
 // Load reads a workflow file. Its scripts and folders are relative to the file.
 // A script without a folder of its own is left without one.
 func Load(path string) (*tuttiv1.JobSpec, error) {
@@ -29,7 +31,7 @@ func Load(path string) (*tuttiv1.JobSpec, error) {
 	if err != nil {
 		return nil, err
 	}
-	top.Allow("name", "limit", "begin", "fixed_start", "account", "user", "priority", "key", "runtime", "exit_code", "piece")
+	top.Allow(jobKeys...)
 	spec := &tuttiv1.JobSpec{
 		Name: top.Word("name"), Key: top.Word("key"), User: top.Word("user"), Account: top.Word("account"),
 		Priority: int32(top.Int("priority", math.MinInt32, math.MaxInt32)),
@@ -58,6 +60,11 @@ func ParseBegin(text string) (float64, error) {
 }
 
 func readPiece(t tomlfile.Table, base string) *tuttiv1.Piece {
+	for _, key := range jobKeys {
+		if t.Has(key) {
+			t.Fail(key, "%s belongs above the first [[piece]], because it applies to the whole job", key)
+		}
+	}
 	t.Allow("cluster", "nodes", "cpus", "memory", "gpus", "gpu_type", "storage", "features",
 		"script", "command", "dir", "output", "env")
 	t.Require("cluster", "nodes")
