@@ -75,13 +75,15 @@ func (p problem) scan(starts []int64) []int64 {
 	}
 	for _, j := range p.queue {
 		nodes, first, end := j.needs[0].Nodes, 0, 0
-		for ; end < len(free); end++ {
-			if free[end] < nodes {
-				if end > first && times[end] >= times[first]+j.length {
-					break
-				}
-				first = end + 1
-			} else if times[end] >= times[first]+j.length {
+		for {
+			for first = end; free[first] < nodes; {
+				first++
+			}
+			until := times[first] + j.length
+			for end = first; end < len(free) && free[end] >= nodes && times[end] < until; {
+				end++
+			}
+			if end == len(free) || times[end] >= until {
 				break
 			}
 		}

@@ -259,3 +259,19 @@ func TestAssignAgreesWithReference(t *testing.T) {
 		}
 	}
 }
+
+func TestTimesSaturate(t *testing.T) {
+	var pass Pass
+	pass.Reset(NewTimeline([]int32{1}), 0)
+	needs, length := []Need{{1, []int32{0}}}, int64(Never/2+1)
+	for _, want := range []int64{0, length, Never} {
+		start, ok := pass.Find(needs, 0, Never, length)
+		if start != want || ok != (want != Never) {
+			t.Fatalf("Find = %d, %v, want %d", start, ok, want)
+		}
+		pass.Reserve(start, End(start, length), []int32{1})
+	}
+	if room := pass.Room(needs, 0, Never, length); !slices.Equal(room, []Step{{0, 0}}) {
+		t.Errorf("Room = %v, want none", room)
+	}
+}

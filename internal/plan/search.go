@@ -47,6 +47,9 @@ func (t *Timeline) search(needs []Need, notBefore, notAfter, length int64) int64
 // firstOpening returns the first step, from at on, in which d fits, and its time.
 // It may instead give up with a time after notAfter, having ruled out all before.
 func (t *Timeline) firstOpening(d *demand, at cursor, notAfter int64, free []int32) (cursor, int64) {
+	if p, ok := d.pair(); ok {
+		return p.firstOpening(t, at, notAfter)
+	}
 	for b, lo := at.block, at.step; b < len(t.blocks); b, lo = b+1, 0 {
 		if t.starts[b] > notAfter {
 			return at, t.starts[b]
@@ -74,6 +77,9 @@ func (t *Timeline) firstOpening(d *demand, at cursor, notAfter int64, free []int
 // lastClash returns the latest step, from first to last, such that d does not
 // fit throughout the steps from it to last.
 func (t *Timeline) lastClash(d *demand, first, last cursor, free []int32) (cursor, bool) {
+	if p, ok := d.pair(); ok {
+		return p.lastClash(t, first, last)
+	}
 	var buffer [fewClasses]int32
 	trial := t.counts(buffer[:])
 	for _, c := range d.classes {
