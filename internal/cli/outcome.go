@@ -13,15 +13,13 @@ import (
 
 // finishRun saves, audits and prints a simulation. Uncoupled may be nil.
 func finishRun(cmd *cobra.Command, dir string, rec, uncoupled *record.Record) error {
-	if err := rec.Save(filepath.Join(dir, record.File)); err != nil {
-		return err
-	}
-	return publish(cmd, dir, report.Summarize(rec, uncoupled))
+	return publish(cmd, dir, rec, report.Summarize(rec, uncoupled))
 }
 
-// publish saves and prints a summary, and returns an error if its audit failed.
-func publish(cmd *cobra.Command, dir string, summary *report.Summary) error {
-	if err := errors.Join(summary.Save(dir), summary.Print(cmd.OutOrStdout())); err != nil {
+// publish saves a record and its summary, prints the summary, and returns an
+// error if the audit failed.
+func publish(cmd *cobra.Command, dir string, rec *record.Record, summary *report.Summary) error {
+	if err := errors.Join(rec.Save(filepath.Join(dir, record.File)), summary.Save(dir), summary.Print(cmd.OutOrStdout())); err != nil {
 		return err
 	}
 	fmt.Fprintf(cmd.OutOrStdout(), "\nWrote %s, %s and %s in %s.\n", record.File, report.SummaryFile, report.PageFile, dir)

@@ -33,6 +33,7 @@ func verbs() []*cobra.Command {
 		newCredentialCommand(),
 		newGenCommand(),
 		newSimCommand(),
+		newBenchCommand(),
 		newExploreCommand(),
 		newAuditCommand(),
 		newVersionCommand(),

@@ -18,12 +18,13 @@ const MaxSeconds = 1e9
 // A checker refuses lines that cannot be played. A job that is well formed but
 // asks for too much is played, so that the record shows its refusal.
 type checker struct {
+	site     *site.Site
 	clusters []string
 	nodes    map[string]bool
 }
 
 func newChecker(s *site.Site) *checker {
-	c := &checker{clusters: s.ClusterNames(), nodes: map[string]bool{}}
+	c := &checker{site: s, clusters: s.ClusterNames(), nodes: map[string]bool{}}
 	for _, cluster := range s.Clusters {
 		for _, node := range cluster.Nodes {
 			c.nodes[node.Name] = true
@@ -55,7 +56,7 @@ func (c *checker) line(l *Line) error {
 	case kind == KindNodeDown:
 		return c.nodeDown(l)
 	case kind == KindFault:
-		return c.fault(l)
+		return CheckFault(l, c.site)
 	}
 	return nil
 }
@@ -92,13 +93,14 @@ func (c *checker) nodeDown(l *Line) error {
 	return err
 }
 
-func (c *checker) fault(l *Line) error {
+// CheckFault refuses a fault line whose kind, target or victims are unknown.
+func CheckFault(l *Line, s *site.Site) error {
 	if l.Target == Parent && l.Who == OneAgent {
 		return errors.New("the parent has no agents")
 	}
 	return errors.Join(
 		oneOf("fault", l.Fault, Faults),
-		oneOf("target", l.Target, append([]string{Parent}, c.clusters...)),
+		oneOf("target", l.Target, append([]string{Parent}, s.ClusterNames()...)),
 		oneOf("who", l.Who, Whos))
 }
 

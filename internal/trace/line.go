@@ -37,6 +37,9 @@ const (
 	Skew     = "skew"
 )
 
+// Kills reports whether a fault ends the processes that it strikes.
+func Kills(fault string) bool { return fault == Kill || fault == Wipe || fault == Rollback }
+
 // The processes of its target that a fault strikes.
 const (
 	Leader       = "leader"

@@ -1,0 +1,120 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"golang.org/x/sync/errgroup"
+
+	"tutti/api/tuttiv1"
+	"tutti/client"
+	"tutti/internal/record"
+	"tutti/internal/trace"
+)
+
+// How long the client goes on trying.
+const (
+	changeWait = time.Minute
+	queryWait  = 10 * time.Second
+)
+
+// send starts a request, and does not wait for it.
+func (p *player) send(ctx context.Context, l *trace.Line) {
+	zero := p.zero
+	p.open.Add(1)
+	p.requests.Go(func() {
+		defer p.open.Add(-1)
+		switch l.Kind() {
+		case trace.KindJob:
+			job, e := exchange(ctx, changeWait, l.Spec(zero), p.client().Submit)
+			p.submitted(l, e, job)
+		case trace.KindQueue:
+			jobs, e := exchange(ctx, queryWait, client.Filter{User: l.Queue}, p.client().List)
+			p.builder.Listed(l, e, len(jobs))
+		case trace.KindCancel:
+			_, e := exchangeAbout(ctx, p, l, changeWait, p.client().Cancel)
+			p.builder.Cancelled(l, e)
+		case trace.KindStatus:
+			job, e := exchangeAbout(ctx, p, l, queryWait, p.client().Get)
+			p.builder.Queried(l, e, job.GetSummary())
+		}
+	})
+}
+
+func (p *player) submitted(l *trace.Line, e record.Exchange, job *tuttiv1.Summary) {
+	p.builder.Submitted(l, e, job)
+	if answered := p.answered[l.ID]; answered != nil {
+		close(answered)
+	}
+}
+
+func exchange[Q, R any](ctx context.Context, wait time.Duration, request Q, call func(context.Context, Q) (R, error)) (R, record.Exchange) {
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	sent := now()
+	response, err := call(ctx, request)
+	return response, record.Exchange{Sent: sent, Replied: now(), Err: coded(err)}
+}
+
+// exchangeAbout waits for the job's submission to be answered, which gives its number.
+func exchangeAbout[R any](ctx context.Context, p *player, l *trace.Line, wait time.Duration,
+	call func(context.Context, uint64) (R, error),
+) (none R, _ record.Exchange) {
+	select {
+	case <-p.answered[l.Subject()]:
+	case <-ctx.Done():
+	}
+	number := p.builder.Number(l.Subject())
+	if number == 0 {
+		err := connect.NewError(connect.CodeFailedPrecondition, "not sent: the submission gave no job number")
+		return none, record.Exchange{Sent: now(), Replied: now(), Err: err}
+	}
+	return exchange(ctx, wait, number, call)
+}
+
+// coded turns a client's error into one that the record takes for a refusal
+// exactly when the client says that nothing changed.
+func coded(err error) error {
+	failure, ok := errors.AsType[*client.Error](err)
+	switch {
+	case !ok:
+		return err
+	case failure.Is(client.ErrUnknown):
+		return connect.NewError(connect.CodeUnknown, err.Error())
+	}
+	if refusal := connect.NewError(failure.Code, err.Error()); record.IsRefusal(refusal) {
+		return refusal
+	}
+	return connect.NewError(connect.CodeFailedPrecondition, err.Error())
+}
+
+// asker is the record.Asker of a live site.
+type asker struct {
+	ctx context.Context
+	*player
+}
+
+func (a asker) List(group int) ([]*tuttiv1.Summary, error) {
+	filter := client.Filter{Schedulers: []string{a.site.GroupName(group)}, SkipEstimates: true}
+	jobs, e := exchange(a.ctx, changeWait, filter, a.client().List)
+	return jobs, e.Err
+}
+
+func (a asker) Get(numbers []uint64) ([]*tuttiv1.Summary, error) {
+	const together = 64
+	jobs := make([]*tuttiv1.Summary, len(numbers))
+	calls, ctx := errgroup.WithContext(a.ctx)
+	calls.SetLimit(together)
+	for i, number := range numbers {
+		calls.Go(func() error {
+			job, e := exchange(ctx, changeWait, number, a.client().Peek)
+			if jobs[i] = job.GetSummary(); e.Err != nil && connect.CodeOf(e.Err) != connect.CodeNotFound {
+				return e.Err
+			}
+			return nil
+		})
+	}
+	return jobs, calls.Wait()
+}
