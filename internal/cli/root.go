@@ -38,6 +38,7 @@ func verbs() []*cobra.Command {
 		newAuditCommand(),
 		newVersionCommand(),
 		newWatchdogCommand(),
+		newClimateCommand(),
 	}
 }
 
