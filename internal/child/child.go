@@ -32,6 +32,7 @@ type Child struct {
 	// The queue: ordinary jobs, and parts of workflows that are not yet armed.
 	tree   *fairshare.Tree[*entry]
 	shapes shapeIndex
+	sieve  sieve
 	jobs   map[uint64]*job
 	byUser map[string]map[uint64]*job
 	parts  map[uint64]*part
@@ -76,6 +77,7 @@ func New(env core.SchedulerEnv, s *site.Site, group int) *Child {
 		state:    &rows.ChildState{},
 		tree:     fairshare.NewTree[*entry](s.Accounts, s.Policy.HalfLife),
 		shapes:   shapeIndex{byKey: map[string]*shape{}},
+		sieve:    sieve{byClasses: map[string]int32{}},
 		jobs:     map[uint64]*job{},
 		byUser:   map[string]map[uint64]*job{},
 		parts:    map[uint64]*part{},

@@ -31,6 +31,7 @@ type request struct {
 	notBefore int64
 	needs     []plan.Need
 	nodes     int32
+	kind      int32
 }
 
 func (c *Child) requestFor(pieces []*tuttiv1.Piece, notBefore core.Time, length int64) request {
@@ -39,6 +40,7 @@ func (c *Child) requestFor(pieces []*tuttiv1.Piece, notBefore core.Time, length 
 		r.needs[i] = plan.Need{Nodes: piece.Nodes, Classes: c.cluster.Matching(piece)}
 		r.nodes += piece.Nodes
 	}
+	r.kind = c.sieve.kindOf(r.needs)
 	return r
 }
 
@@ -49,7 +51,7 @@ func (r *request) possible(capacity []int32) bool {
 }
 
 func (c *Child) enqueue(e *entry) {
-	e.Value = e
+	e.Length, e.Kind = e.length, e.kind
 	e.Enqueue()
 	c.version++
 	c.offer(e)
@@ -107,11 +109,7 @@ func (x *shapeIndex) add(e *entry) {
 	}
 	x.key = x.key[:0]
 	for _, need := range e.needs {
-		x.key = binary.AppendUvarint(x.key, uint64(need.Nodes))
-		for _, class := range need.Classes {
-			x.key = binary.AppendUvarint(x.key, uint64(class)+1)
-		}
-		x.key = append(x.key, 0)
+		x.key = appendClasses(binary.AppendUvarint(x.key, uint64(need.Nodes)), need.Classes)
 	}
 	s := x.byKey[string(x.key)]
 	if s == nil {
@@ -124,6 +122,13 @@ func (x *shapeIndex) add(e *entry) {
 	}
 	s.counts[i]++
 	e.shape = s
+}
+
+func appendClasses(key []byte, classes []int32) []byte {
+	for _, class := range classes {
+		key = binary.AppendUvarint(key, uint64(class)+1)
+	}
+	return append(key, 0)
 }
 
 func (x *shapeIndex) remove(e *entry) {

@@ -67,5 +67,5 @@ func (c *Child) stillFits(held span, now core.Time) bool {
 // reserves reports whether the entry keeps a reserved start.
 func (e *entry) reserves() bool {
 	pt := e.part
-	return pt == nil || pt.hold == nil && (pt.state == watching || pt.state == offered || pt.state == asked && !pt.ask.Dry)
+	return pt == nil || pt.hold == nil && (pt.state == watching || pt.state == deferred || pt.state == offered || pt.state == asked && !pt.ask.Dry)
 }

@@ -25,6 +25,9 @@ const (
 	asked
 	// pinned has been quoted, and keeps the quoted start for the Hold.
 	pinned
+	// deferred has just been put off. It keeps a reserved start, but does not nudge
+	// yet, which bounds how often a workflow is asked about.
+	deferred
 	// ripe waits for its partners, and keeps nothing free.
 	ripe
 	// resting is like ripe, but goes back to watching after a while.
@@ -83,6 +86,7 @@ func (c *Child) partFor(spec *wire.Part) *part {
 func (c *Child) removePart(pt *part) {
 	c.become(pt, ripe)
 	c.dequeue(&pt.entry)
+	c.asks, pt.ask = slices.DeleteFunc(c.asks, func(other *part) bool { return other == pt }), nil
 	delete(c.parts, pt.ID)
 }
 
@@ -95,6 +99,14 @@ func (c *Child) become(pt *part, state partState) {
 		pt.pin, pt.view, pt.firm = nil, nil, false
 	}
 	pt.state = state
+	switch {
+	case pt.hold != nil || state == asked || state == pinned:
+		pt.SetKind(kindVisited)
+	case state == ripe || state == resting:
+		pt.SetKind(kindIdle)
+	default:
+		pt.SetKind(pt.kind)
+	}
 	switch state {
 	case watching:
 		if pt.hold == nil {
@@ -105,6 +117,8 @@ func (c *Child) become(pt *part, state partState) {
 		fallthrough
 	case offered:
 		c.becomeAfter(pt, keepFor, ripe)
+	case deferred:
+		c.becomeAfter(pt, keepFor, watching)
 	}
 }
 

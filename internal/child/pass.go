@@ -1,6 +1,7 @@
 package child
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -38,7 +39,11 @@ type pass struct {
 	// The front of the queue is the first frontWork node-seconds, and ahead is
 	// the work that has been planned and still waits. turnBy is the horizon.
 	ahead, frontWork float64
-	turnBy           int64
+	// undecided is how much of ahead belongs to parts that the parent is deciding
+	// on, and oldest is the lowest of their ids.
+	undecided float64
+	oldest    uint64
+	turnBy    int64
 	// movers counts the holds that could move and have not been visited.
 	movers int
 
@@ -54,9 +59,14 @@ type pass struct {
 	starts []start
 	// trail has a start, or a note, for each entry visited. extra has the spans
 	// that are neither in base nor an entry's reserved start.
-	trail []int64
+	trail []visit
 	extra []span
 	take  []int32
+}
+
+type visit struct {
+	entry *entry
+	at    int64
 }
 
 type start struct {
@@ -72,9 +82,13 @@ func (p *pass) run(now core.Time) {
 			break
 		}
 		if e := item.Value; e.job != nil {
-			p.trail = append(p.trail, p.visitJob(e.job))
+			p.trail = append(p.trail, visit{e, p.visitJob(e.job)})
 		} else {
-			p.trail = append(p.trail, p.visitPart(e.part))
+			before := p.ahead
+			p.trail = append(p.trail, visit{e, p.visitPart(e.part)})
+			if pt := e.part; pt.hold == nil && (pt.state == offered || pt.state == pinned) {
+				p.undecided, p.oldest = p.undecided+p.ahead-before, min(p.oldest, pt.ID)
+			}
 		}
 	}
 	frozen := slices.ContainsFunc(p.pinned, func(pt *part) bool { return pt.firm })
@@ -95,6 +109,7 @@ func (p *pass) reset(now core.Time) {
 	horizon := p.site.Policy.Horizon
 	p.now, p.turnBy = int64(now), int64(now.Add(horizon))
 	p.ahead, p.frontWork = 0, horizon.Seconds()*float64(total(p.capacity))
+	p.undecided, p.oldest = 0, math.MaxUint64
 	p.wall, p.wallFrom, p.probe, p.stale = plan.Never, plan.Never, 0, true
 	p.starts, p.trail, p.extra = p.starts[:0], p.trail[:0], p.softSpans(p.extra[:0])
 	p.shapes.prune()
@@ -109,13 +124,24 @@ func (p *pass) reset(now core.Time) {
 		}
 	}
 	p.walk.Reset(p.tree)
+	p.walk.Keep(p.sieve.reset())
 }
 
-func (p *pass) inFront() bool { return p.ahead < p.frontWork }
+// inFront reports whether a part that came next would be in the front of the queue.
+//
+// Two workflows that rank in opposite order on two clusters could keep each other
+// out of the front for ever, by being asked about together. So a part that is
+// asked about overlooks undecided parts if it is older than all of them.
+func (p *pass) inFront(pt *part) bool {
+	if pt.state == asked && pt.ID < p.oldest {
+		return p.ahead-p.undecided < p.frontWork
+	}
+	return p.ahead < p.frontWork
+}
 
 // wanted reports whether visiting more entries could change anything.
 func (p *pass) wanted() bool {
-	if p.inFront() || p.movers > 0 && p.ahead < moveDepth*p.frontWork {
+	if p.ahead < p.frontWork || p.movers > 0 && p.ahead < moveDepth*p.frontWork {
 		return true
 	}
 	if p.stale {
@@ -135,8 +161,12 @@ func (p *pass) review() {
 	if exactTo < p.wallFrom {
 		p.wallFrom, from, until = exactTo, exactTo, p.wall
 	}
-	if from < until {
-		p.wall = min(p.wall, p.line.Wall(from, until, 1))
+	if from >= until {
+		return
+	}
+	if wall := p.line.Wall(from, until, 1); wall < p.wall {
+		p.wall = wall
+		p.sieve.wallIn(wall - p.now)
 	}
 }
 
@@ -174,6 +204,9 @@ func (p *pass) find(r *request) int64 {
 	if p.wall == plan.Never {
 		return noRoom
 	}
+	if first == p.now {
+		p.sieve.missed(r)
+	}
 	return beyondWall
 }
 
@@ -210,8 +243,8 @@ func (p *pass) visitPart(pt *part) int64 {
 	case pt.state == asked:
 		return p.answer(pt)
 	case pt.state == pinned:
-		p.ahead += float64(pt.Cost)
-	case pt.state == watching || pt.state == offered:
+		p.ahead, p.stale = p.ahead+float64(pt.Cost), true
+	case pt.reserves():
 		at := p.find(&pt.request)
 		if pt.state == watching && p.turnHasCome(pt, at) {
 			p.nudge(pt)
@@ -224,5 +257,5 @@ func (p *pass) visitPart(pt *part) int64 {
 
 // turnHasCome says whether a part with the given earliest start may be booked.
 func (p *pass) turnHasCome(pt *part, at int64) bool {
-	return at >= 0 && pt.notBefore <= p.turnBy && (at <= p.turnBy || p.inFront())
+	return at >= 0 && pt.notBefore <= p.turnBy && (at <= p.turnBy || p.inFront(pt))
 }

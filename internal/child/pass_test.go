@@ -59,9 +59,9 @@ func TestALazyPassStartsWhatAFullPlanWould(t *testing.T) {
 			if !slices.Equal(got, want) {
 				t.Fatalf("seed %d, step %d: started %v, want %v", seed, step, got, want)
 			}
-			if i := slices.Index(r.pass.trail, beyondWall); i >= 0 {
+			if i := slices.IndexFunc(r.pass.trail, func(v visit) bool { return v.at == beyondWall }); i >= 0 {
 				skipped++
-				if slices.Contains(r.pass.trail[i:], r.pass.now) {
+				if slices.ContainsFunc(r.pass.trail[i:], func(v visit) bool { return v.at == r.pass.now }) {
 					backfilled++
 				}
 			}

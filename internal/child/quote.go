@@ -52,6 +52,8 @@ func (p *pass) reviewAsks() (exactTo int64, asking bool) {
 		case pt.state != asked:
 		case pt.hold != nil:
 			exactTo, asking = max(exactTo, pt.hold.committed().from), true
+		case p.inFront(pt):
+			return plan.Never, true
 		case asking && exactTo >= p.turnBy:
 			// One open ask keeps the pass going, so the others can wait.
 		case p.startsWithinHorizon(pt):
@@ -138,7 +140,7 @@ func (p *pass) putOff(pt *part, at int64) {
 	}
 	q.Estimate, q.Reason = int64(start), reason
 	if !pt.ask.Dry {
-		p.become(pt, watching)
+		p.become(pt, deferred)
 		p.sendQuote(q)
 		return
 	}

@@ -36,8 +36,13 @@ func (p *pass) sample() {
 	}
 
 	p.walk.Reset(p.tree)
-	for _, at := range p.trail {
-		e := p.walk.Next().Value
+	for trail := p.trail; len(trail) > 0; {
+		e, at := p.walk.Next().Value, int64(beyondWall)
+		if e == trail[0].entry {
+			at, trail = trail[0].at, trail[1:]
+		} else if !e.reserves() {
+			at = unplanned
+		}
 		if at == unplanned {
 			continue
 		}

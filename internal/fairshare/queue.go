@@ -4,17 +4,22 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 
 	"tutti/internal/core"
 )
 
-// An Item is something that waits for nodes. Its fields must not change while
-// it is queued.
+// An Item is something that waits for nodes. A queue keeps copies side by side,
+// so that a walk follows no pointers. The fields must not change while the item
+// is queued, except through SetKind.
 type Item[T any] struct {
 	ID        uint64
-	Priority  int32
 	Submitted core.Time
 	Cost      int64
+	// Length and Kind let a walk skip the item: see Walk.Keep.
+	Length   int64
+	Kind     int32
+	Priority int32
 	// Held puts the item before its owner's others of the same priority, so that
 	// they all count its cost.
 	Held  bool
@@ -37,14 +42,24 @@ func compareOwn[T any](a, b *Item[T]) int {
 	return cmp.Compare(a.ID, b.ID)
 }
 
+// search returns where the item is, or belongs, in its owner's queue.
+func (item *Item[T]) search() int {
+	items := item.Owner.items
+	return sort.Search(len(items), func(i int) bool { return compareOwn(&items[i], item) >= 0 })
+}
+
+// SetKind changes the kind of a queued item. It is safe during a walk.
+func (item *Item[T]) SetKind(kind int32) {
+	item.Kind, item.Owner.items[item.search()].Kind = kind, kind
+}
+
 // Enqueue adds the item to its owner's queue.
 func (item *Item[T]) Enqueue() {
 	member := item.Owner
-	at, _ := slices.BinarySearchFunc(member.items, item, compareOwn)
 	for n := member; n.parent != nil && n.idle(); n = n.parent {
 		defer n.activate() // after the loop has read each ancestor's old state
 	}
-	member.items = slices.Insert(member.items, at, item)
+	member.items = slices.Insert(member.items, item.search(), *item)
 	member.addQueued(item.Cost)
 	member.priorities[item.Priority]++
 }
@@ -52,11 +67,11 @@ func (item *Item[T]) Enqueue() {
 // Dequeue removes a queued item.
 func (item *Item[T]) Dequeue() {
 	member := item.Owner
-	switch at, found := slices.BinarySearchFunc(member.items, item, compareOwn); {
-	case !found:
+	switch at := item.search(); {
+	case member.items[at].ID != item.ID:
 		panic("fairshare: the item is not queued")
 	case at == 0: // the usual case, which need not move the rest
-		member.items[0] = nil
+		member.items[0] = Item[T]{}
 		member.items = member.items[1:]
 	default:
 		member.items = slices.Delete(member.items, at, at+1)
@@ -107,7 +122,7 @@ func (item *Item[T]) WorkAhead() float64 {
 	own := member.queued
 	for _, later := range slices.Backward(member.items) {
 		own -= later.Cost
-		if later == item {
+		if later.ID == item.ID {
 			break
 		}
 	}

@@ -46,7 +46,7 @@ type Node[T any] struct {
 
 	// A member has items, in its own order. An account has the nodes below it
 	// that have any. slot is the node's index among its parent's.
-	items  []*Item[T]
+	items  []Item[T]
 	active []*Node[T]
 	slot   int
 	// priorities counts the whole tree's items. Every node has the same map.

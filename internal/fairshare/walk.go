@@ -16,6 +16,7 @@ type Walk[T any] struct {
 	cursors []cursor[T]
 	keys    []key
 	started bool
+	longest []int64
 }
 
 // A cursor is a node's state in a walk. A member has items left, and an account
@@ -24,7 +25,7 @@ type cursor[T any] struct {
 	node         *Node[T]
 	usage        float64
 	shares       float64
-	items        []*Item[T]
+	items        []Item[T]
 	first, count int32
 }
 
@@ -51,7 +52,7 @@ func (a *key) before(b *key) bool {
 
 // Reset starts a walk of t, reusing the walk's memory.
 func (w *Walk[T]) Reset(t *Tree[T]) {
-	w.cursors, w.keys, w.started = w.cursors[:0], w.keys[:0], false
+	w.cursors, w.keys, w.started, w.longest = w.cursors[:0], w.keys[:0], false, nil
 	w.open(&t.root)
 }
 
@@ -79,37 +80,65 @@ func (w *Walk[T]) keyOf(index int32) key {
 		k.standing, k.cursor = c.usage/c.shares, index
 		return k
 	}
-	item := c.items[0]
+	item := &c.items[0]
 	return key{c.usage / c.shares, item.Submitted, item.ID, item.Priority, index}
 }
 
 // Detach copies the queues, so that the tree may change while the walk goes on,
-// on any goroutine. The items are shared.
+// on any goroutine.
 func (w *Walk[T]) Detach() {
 	for i := range w.cursors {
 		w.cursors[i].items = slices.Clone(w.cursors[i].items)
 	}
 }
 
+// Keep makes the walk skip each item that is longer than longest[item.Kind]. A
+// skipped item still counts against its owner, so the others keep their order.
+// The caller may lower the limits as the walk goes on.
+func (w *Walk[T]) Keep(longest []int64) { w.longest = longest }
+
+func (w *Walk[T]) skips(item *Item[T]) bool {
+	return w.longest != nil && item.Length > w.longest[item.Kind]
+}
+
 // Next returns the next item, or nil after the last.
 func (w *Walk[T]) Next() *Item[T] {
-	c := &w.cursors[0]
-	if w.started && c.count > 0 {
-		w.advance(c)
+	root := &w.cursors[0]
+	for ; root.count > 0; w.started = true {
+		if w.started {
+			w.advance(root, true)
+		}
+		if root.count > 0 && !w.skips(w.head(root)) {
+			w.started = true
+			return w.head(root)
+		}
 	}
-	w.started = true
-	if c.count == 0 {
-		return nil
-	}
+	return nil
+}
+
+func (w *Walk[T]) head(c *cursor[T]) *Item[T] {
 	for c.count > 0 {
 		c = &w.cursors[w.keys[c.first].cursor]
 	}
-	return c.items[0]
+	return &c.items[0]
+}
+
+// skip moves a node at the top of the tree past the items that the walk skips.
+// Further down, that would charge the accounts above before their time.
+func (w *Walk[T]) skip(c *cursor[T]) {
+	for c.count > 0 && w.skips(w.head(c)) {
+		w.advance(c, false)
+	}
+	n, usage := 0, c.usage
+	for ; n < len(c.items) && w.skips(&c.items[n]); n++ {
+		usage += float64(c.items[n].Cost)
+	}
+	c.items, c.usage = c.items[n:], usage
 }
 
 // advance charges the first item below c to every node on its path, and moves
 // past it.
-func (w *Walk[T]) advance(c *cursor[T]) (cost float64) {
+func (w *Walk[T]) advance(c *cursor[T], isRoot bool) (cost float64) {
 	if c.count == 0 {
 		cost, c.items = float64(c.items[0].Cost), c.items[1:]
 		c.usage += cost
@@ -117,7 +146,10 @@ func (w *Walk[T]) advance(c *cursor[T]) (cost float64) {
 	}
 	heap := w.keys[c.first : c.first+c.count]
 	top := &w.cursors[heap[0].cursor]
-	cost = w.advance(top)
+	cost = w.advance(top, false)
+	if isRoot {
+		w.skip(top)
+	}
 	c.usage += cost
 	if top.count == 0 && len(top.items) == 0 {
 		c.count--

@@ -20,9 +20,10 @@ var accounts = []site.Account{
 	{Name: "teaching", Shares: 1},
 }
 
-func order(t *Tree[struct{}]) (ids []uint64) {
+func order(t *Tree[struct{}], longest ...int64) (ids []uint64) {
 	var w Walk[struct{}]
 	w.Reset(t)
+	w.Keep(longest)
 	for it := w.Next(); it != nil; it = w.Next() {
 		ids = append(ids, it.ID)
 	}
@@ -71,7 +72,7 @@ func TestWalkMatchesASearchOfTheWholeTree(t *testing.T) {
 		for id := range uint64(60) {
 			owner := tree.Member([]string{"", "climate", "fusion", "teaching", "science"}[r.IntN(5)], string(rune('a'+r.IntN(3))))
 			owner.Spend(float64(r.IntN(2) * r.IntN(50)))
-			it := &item{ID: id, Priority: int32(r.IntN(8) / 7), Submitted: core.Time(r.IntN(20)), Cost: r.Int64N(40), Held: r.IntN(9) == 0, Owner: owner}
+			it := &item{ID: id, Priority: int32(r.IntN(8) / 7), Submitted: core.Time(r.IntN(20)), Cost: r.Int64N(40), Length: int64(id % 3), Held: r.IntN(9) == 0, Owner: owner}
 			it.Enqueue()
 			items = append(items, it)
 			if i := r.IntN(2 * len(items)); i < len(items) {
@@ -82,8 +83,13 @@ func TestWalkMatchesASearchOfTheWholeTree(t *testing.T) {
 		if tree.Len() != len(items) {
 			t.Fatalf("seed %d: Len = %d, want %d", seed, tree.Len(), len(items))
 		}
-		if got, want := order(tree), slowOrder(tree, items); !slices.Equal(got, want) {
+		want := slowOrder(tree, items)
+		if got := order(tree); !slices.Equal(got, want) {
 			t.Fatalf("seed %d:\n got %v\nwant %v", seed, got, want)
+		}
+		want = slices.DeleteFunc(want, func(id uint64) bool { return id%3 != 0 })
+		if got := order(tree, 0); !slices.Equal(got, want) {
+			t.Fatalf("seed %d, skipping:\n got %v\nwant %v", seed, got, want)
 		}
 	}
 }
