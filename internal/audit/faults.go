@@ -19,6 +19,8 @@ const (
 	cut
 	// silent means that a group and some of its agents could not hear each other.
 	silent
+	// failover marks an outage that ends by an election, with nothing to recover.
+	failover
 	// nodeLost is the instant at which nodes failed, and nodesOut their time away.
 	nodeLost
 	nodesOut
@@ -85,7 +87,7 @@ func processOutage(all []record.Fault, i int) outage {
 	case f.Who == trace.AllReplicas || f.Who == trace.Leader && !alone(all, i) || f.Who == trace.Follower && !alone(all, i):
 		o.harm = down | cut
 	case f.Who == trace.Leader:
-		o.until, o.harm = f.At+min(f.For, lag), down|cut
+		o.until, o.harm = f.At+min(f.For, lag), down|cut|failover
 	case f.Who == trace.Follower:
 		o.harm = 0
 	}
