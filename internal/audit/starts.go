@@ -39,15 +39,12 @@ func (h *history) checkStarts(v *Verdict) {
 }
 
 // checkShown checks that the start which a client was promised had been agreed.
-// The answer to a retry may come later, and show when the workflow did start.
 func checkShown(v *Verdict, j *job) {
 	if j.submit == nil || j.submit.Answer != record.Promised || j.submit.Start == nil {
 		return
 	}
 	shown := *j.submit.Start
-	if !slices.ContainsFunc(j.promises, func(p *record.Promise) bool {
-		return math.Abs(p.Start-shown) <= 1 || math.Abs(p.Start-shown) <= window && p.Start <= j.submit.Replied
-	}) {
+	if !slices.ContainsFunc(j.promises, func(p *record.Promise) bool { return math.Abs(p.Start-shown) <= 1 }) {
 		v.blame(j, "was promised a start at %v that the parent never committed", moment(shown))
 	}
 }

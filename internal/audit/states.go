@@ -53,7 +53,8 @@ func endedBy(until float64, outcomes ...string) func(*attempt) bool {
 }
 
 // notRunning allows for a scheduler that has ordered a start, or has not yet
-// heard of an end.
+// heard of an end. A scheduler that is down or cut off has no such excuse while
+// that lasts: it, or the parent above it, must refuse to answer.
 func (h *history) notRunning(j *job, from, until float64) string {
 	if until+lag > h.closed && (len(j.attempts) == 0 || !j.attempts[len(j.attempts)-1].completed()) {
 		return ""
@@ -68,40 +69,38 @@ func (h *history) notRunning(j *job, from, until float64) string {
 		}
 		why = fmt.Sprint("it had ended at ", moment(a.lastEnd))
 	}
-	if h.newsDelayed(j, from, until) {
+	groups := j.groups()
+	if h.faults.during(from-cleanUp, until+lag, silent|nodeLost, groups) {
 		return ""
+	}
+	for _, o := range h.faults {
+		failing := from-lag <= o.from && o.from <= until+lag
+		recovering := o.until <= until && from <= o.until+cleanUp && o.harm&failover == 0
+		if (recovering || failing) && o.does(down|cut, groups) {
+			return ""
+		}
 	}
 	return why
 }
 
-// notWaiting allows for a scheduler that has not yet heard of a start, or that
-// gave the start up.
+// notWaiting says why a job cannot have been waiting to start. An ordinary job
+// is marked as running before it starts, and a workflow once the parent hears.
 func (h *history) notWaiting(j *job, from, until float64) string {
 	for _, a := range j.attempts {
+		known := a.lastStart + blur
+		if j.workflow {
+			if a.short || a.has(record.KilledAlone) {
+				continue
+			}
+			known = h.faults.deadline(a.lastStart, lag, down|cut|silent, j.groups())
+		}
 		switch {
-		case from <= a.lastStart+lag || a.short || a.has(record.KilledAlone):
-		case h.newsDelayed(j, from, until):
-			return ""
-		case until < a.firstEnd-record.MergeWithin.Seconds() || a.firstEnd == never:
+		case from <= known:
+		case until < a.firstEnd-record.MergeWithin.Seconds() || min(until, h.closed) == h.closed && a.firstEnd == never:
 			return fmt.Sprint("it had been running since ", moment(a.firstStart))
 		case a.completed() && !h.resultLost(j, a):
 			return fmt.Sprint("it had started at ", moment(a.firstStart), ", and completed")
 		}
 	}
 	return ""
-}
-
-// newsDelayed reports whether a scheduler that answered in [from, until] might
-// not know what the job's agents had done. One that is down or cut off has no
-// such excuse while that lasts: it, or the parent above it, must refuse to answer.
-func (h *history) newsDelayed(j *job, from, until float64) bool {
-	groups := j.groups()
-	if h.faults.during(from-cleanUp, until+lag, silent|nodeLost, groups) {
-		return true
-	}
-	return slices.ContainsFunc(h.faults, func(o outage) bool {
-		failing := from-lag <= o.from && o.from <= until+lag
-		recovering := o.until <= until && from <= o.until+cleanUp && o.harm&failover == 0
-		return (failing || recovering) && o.does(down|cut, groups)
-	})
 }
