@@ -56,8 +56,9 @@ type Clock struct {
 	heard         bool
 	askAt, saveAt core.Time
 	askGap        time.Duration
-	// since is when the clock started, or last started to lead.
-	since core.Time
+	startedAt     core.Time
+	// untiedAt is when the parent's leader last heard a majority, or no other group.
+	untiedAt core.Time
 	// wrongAgents holds the agents whose latest stamp was off.
 	wrongAgents map[int]agentError
 }
@@ -66,7 +67,7 @@ type Clock struct {
 func New(config Config) *Clock {
 	world := config.World
 	now := world.Mono()
-	c := &Clock{Config: config, since: now, sources: newSources(config), wrongAgents: map[int]agentError{}}
+	c := &Clock{Config: config, startedAt: now, sources: newSources(config), wrongAgents: map[int]agentError{}}
 	c.offset.set(world.Wall().Sub(now))
 	if saved := new(wire.SavedClock); config.Saved != nil && proto.Unmarshal(config.Saved, saved) == nil {
 		c.floor = core.Time(saved.Site)
@@ -104,10 +105,7 @@ func (c *Clock) SetLeader(replica int) {
 	if replica == c.leader {
 		return
 	}
-	c.leader, c.stepped = replica, false
-	if c.leading() {
-		c.since = c.World.Mono()
-	}
+	c.leader, c.stepped, c.untiedAt = replica, false, c.World.Mono()
 	c.changed()
 }
 

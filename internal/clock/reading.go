@@ -30,9 +30,9 @@ type source struct {
 type reading struct {
 	stamp *wire.Stamp
 	// heardAt is when the stamp came.
-	heardAt    core.Time
-	site, wall time.Duration
-	// site was right to within halfTrip at measuredAt.
+	heardAt          core.Time
+	mono, site, wall time.Duration
+	// They were right to within halfTrip at measuredAt.
 	halfTrip   time.Duration
 	measuredAt core.Time
 }
@@ -94,15 +94,24 @@ func (c *Clock) Observe(from core.Addr, stamp *wire.Stamp) {
 	if q := stamp.Answers; q != nil && q.Boot == c.World.Boot() {
 		c.read(s, stamp, core.Time(q.Mono), now)
 	}
-	if stamp.Question != nil {
-		answer := c.stamp(now)
-		answer.Answers = stamp.Question
-		// The asker has news. Only an opening question is returned, so this ends.
-		if r := s.fresh(now); stamp.Answers == nil && (r == nil || r.stamp.Epoch != stamp.Epoch) {
-			answer.Question = c.question(now)
-		}
-		c.World.Send(from, &wire.Envelope{Stamp: answer})
+	if stamp.Asks {
+		c.answer(s, stamp, now)
 	}
+}
+
+func (c *Clock) answer(asker *source, question *wire.Stamp, now core.Time) {
+	answer := c.stamp(now)
+	answer.Answers = question.Sent
+	r := asker.fresh(now)
+	// If the asker has news, ask back. Only an opening question is returned, so this ends.
+	answer.Asks = question.Answers == nil && (r == nil || r.stamp.Epoch != question.Epoch)
+	known := r != nil && r.stamp.Sent.GetBoot() == question.Sent.GetBoot()
+	if known && c.Addr.Group == core.ParentGroup && asker.addr.Group != core.ParentGroup && c.leading() && c.Ready() {
+		if ref, ok := c.findReference(now); ok {
+			answer.Reference = &wire.Reference{Offset: int64(ref.offset - r.mono), Basis: ref.basis}
+		}
+	}
+	c.World.Send(asker.addr, &wire.Envelope{Stamp: answer})
 }
 
 func (c *Clock) read(s *source, stamp *wire.Stamp, asked, now core.Time) {
@@ -113,13 +122,14 @@ func (c *Clock) read(s *source, stamp *wire.Stamp, asked, now core.Time) {
 	}
 	middle := asked.Add(trip / 2)
 	r := &reading{
-		stamp: stamp, heardAt: now, site: core.Time(stamp.Site).Sub(middle),
+		stamp: stamp, heardAt: now, mono: core.Time(stamp.Sent.GetMono()).Sub(middle),
 		halfTrip: trip / 2, measuredAt: now,
 	}
 	// A slow exchange says less than an earlier quick one that it agrees with.
-	if old != nil && old.doubt(now) < r.halfTrip && (old.site-r.site).Abs() <= r.halfTrip {
-		r.site, r.halfTrip, r.measuredAt = old.site, old.halfTrip, old.measuredAt
+	if old != nil && old.doubt(now) < r.halfTrip && (old.mono-r.mono).Abs() <= r.halfTrip {
+		r.mono, r.halfTrip, r.measuredAt = old.mono, old.halfTrip, old.measuredAt
 	}
+	r.site = r.mono + time.Duration(stamp.Site-stamp.Sent.GetMono())
 	r.wall = r.site + time.Duration(stamp.Wall-stamp.Site)
 	s.reading, c.heard = r, true
 }
@@ -127,7 +137,7 @@ func (c *Clock) read(s *source, stamp *wire.Stamp, asked, now core.Time) {
 // askAround questions the replicas that this one's role depends on.
 func (c *Clock) askAround(now core.Time) {
 	stamp := c.stamp(now)
-	stamp.Question = c.question(now)
+	stamp.Asks = true
 	envelope := &wire.Envelope{Stamp: stamp}
 	missing := !c.Ready()
 	for group, sources := range c.sources {
@@ -155,26 +165,17 @@ func (c *Clock) askAround(now core.Time) {
 	c.askGap = min(2*c.askGap, askGap)
 }
 
-func (c *Clock) question(now core.Time) *wire.Question {
-	return &wire.Question{Boot: c.World.Boot(), Mono: int64(now)}
-}
-
 func (c *Clock) stamp(now core.Time) *wire.Stamp {
-	own := c.offset.at(now)
 	stamp := &wire.Stamp{
-		Wall: int64(c.World.Wall()), Site: int64(now.Add(own)),
+		Sent: &wire.Moment{Boot: c.World.Boot(), Mono: int64(now)},
+		Wall: int64(c.World.Wall()), Site: int64(now.Add(c.offset.at(now))),
 		Trust: c.trust, Leading: c.leading(), Epoch: c.epoch,
 	}
-	if !c.leading() || !c.Ready() {
-		return stamp
-	}
-	if c.Addr.Group != core.ParentGroup {
+	if c.leading() {
 		if wall, ok := c.groupWall(now); ok {
 			groupWall := int64(now.Add(wall))
 			stamp.GroupWall = &groupWall
 		}
-	} else if ref, ok := c.findReference(now); ok {
-		stamp.Reference = &wire.Reference{Ahead: int64(ref.offset - own), Basis: ref.basis}
 	}
 	return stamp
 }

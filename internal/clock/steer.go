@@ -16,8 +16,8 @@ const (
 	// lost is the distance from a firm reference at which even an agreed clock steps.
 	lost = 5 * time.Second
 	// lean is how far the reference may be from the majority, toward wall time.
-	// It moves site time by about this much for each askGap.
-	lean = 700 * time.Microsecond
+	// Site time moves by up to this much in two rounds of questions.
+	lean = 1500 * time.Microsecond
 	// bootWait is how long a clock waits for more answers before it guesses.
 	bootWait = 300 * time.Millisecond
 	// tieWait is how long the parent waits for a majority before it offers its guess.
@@ -102,7 +102,7 @@ func (c *Clock) guess(now core.Time) {
 	if 2*len(mates) <= size {
 		return
 	}
-	if waited := c.since.Add(bootWait); silent > 0 && now < waited {
+	if waited := c.startedAt.Add(bootWait); silent > 0 && now < waited {
 		c.askAt = min(c.askAt, waited)
 		return
 	}
@@ -118,7 +118,7 @@ func (c *Clock) reference(now core.Time) (reference, bool) {
 	if r == nil || r.stamp.Reference == nil {
 		return reference{}, false
 	}
-	return reference{r.site + time.Duration(r.stamp.Reference.Ahead), r.doubt(now), r.stamp.Reference.Basis}, true
+	return reference{time.Duration(r.stamp.Reference.Offset), r.doubt(now), r.stamp.Reference.Basis}, true
 }
 
 // findReference polls the groups, on the parent's leader. A time that has been
@@ -155,8 +155,11 @@ func (c *Clock) findReference(now core.Time) (reference, bool) {
 			ref.offset, ok = majority(all, groups)
 		}
 	}
+	if ok || len(all) == 1 {
+		c.untiedAt = now
+	}
 	if !ok {
-		return reference{offset: own}, now.Sub(c.since) >= tieWait
+		return reference{offset: own}, now.Sub(c.untiedAt) >= tieWait
 	}
 	if wall, ok := majority(walls, groups); ok {
 		ref.offset += min(max(wall-ref.offset, -lean), lean)

@@ -52,7 +52,7 @@ func Run(seed uint64, log io.Writer) Result {
 	result := Result{Seed: seed, Aimed: r.aimed}
 	if result.Record, result.Err = r.play(seed, log); result.Record != nil {
 		result.Audit = audit.Check(result.Record)
-		result.Err = errors.Join(result.Audit.Err(), result.Err, r.checkAppointments(result.Audit))
+		result.Err = errors.Join(result.Audit.Err(), result.Err, r.checkAppointments(*result.Record))
 	}
 	return result
 }
@@ -71,6 +71,9 @@ func (r *run) play(seed uint64, log io.Writer) (*record.Record, error) {
 		}
 	}
 	options := sim.Options{Seed: seed, Full: true, CheckEnvelopes: r.chance(0.05), Log: log}
+	if seed%2 == 0 {
+		options.LogBytes = 2 << 10
+	}
 	if r.sim, err = sim.New(r.site, r.trace, options); err != nil {
 		return nil, err
 	}

@@ -127,9 +127,14 @@ func ownEnd(job *trace.Line) string {
 	return record.Completed
 }
 
-func (r *run) checkAppointments(report *audit.Report) error {
-	if a := report.Appointments; r.keepsAppointments && a.Broken > a.ByPriority {
-		return fmt.Errorf("losing one scheduler process cost a start: %s", strings.Join(a.Examples, "; "))
+// checkAppointments audits the record as if it had no faults to excuse a missed start.
+func (r *run) checkAppointments(played record.Record) error {
+	if !r.keepsAppointments {
+		return nil
+	}
+	played.Faults = nil
+	if a := audit.Check(&played).Appointments; a.Unexplained > 0 {
+		return fmt.Errorf("losing one scheduler process cost a start: %s", a.Examples[0])
 	}
 	return nil
 }

@@ -3,6 +3,8 @@ package sim
 import (
 	"fmt"
 	"log/slog"
+	"regexp"
+	"strconv"
 	"strings"
 
 	"tutti/internal/core"
@@ -11,7 +13,33 @@ import (
 
 func (s *Sim) logf(format string, args ...any) {
 	if s.options.Log != nil {
-		fmt.Fprintf(s.options.Log, "%11.6f %s\n", s.Now(), fmt.Sprintf(format, args...))
+		text := siteTimes.ReplaceAllStringFunc(fmt.Sprintf(format, args...), s.shortTime)
+		fmt.Fprintf(s.options.Log, "%11.6f %s\n", s.Now(), strings.Join(strings.Fields(text), " "))
+	}
+}
+
+// siteTimes matches times near the epoch, in nanoseconds or as the API gives them.
+var siteTimes = regexp.MustCompile(`:(1(?:80|799)\d{15,16}|1\.(?:8|799)\d*e\+09)\b`)
+
+// shortTime rewrites a match of siteTimes as seconds from the trace's zero.
+func (s *Sim) shortTime(match string) string {
+	t, err := strconv.ParseFloat(match[1:], 64)
+	if err != nil {
+		return match
+	}
+	if !strings.Contains(match, "e") {
+		t /= 1e9
+	}
+	return fmt.Sprintf(":@%.4f", t-s.zero.Seconds())
+}
+
+func (s *Sim) logWitness(w *wire.Witness) {
+	if s.options.Log == nil || w.Kind == wire.Witness_KIND_PASS {
+		return
+	}
+	if text := w.String(); !s.logged[text] {
+		s.logged[text] = true
+		s.logf("witness %s", text)
 	}
 }
 
@@ -35,8 +63,8 @@ func (s *Sim) name(addr core.Addr) string {
 }
 
 // operatorLog returns a replica's logger, or nil if no one reads it.
-func (s *Sim) operatorLog(addr core.Addr) *slog.Logger {
-	if s.options.Log == nil {
+func (l *life) operatorLog() *slog.Logger {
+	if l.sim.options.Log == nil {
 		return nil
 	}
 	dropTime := func(_ []string, a slog.Attr) slog.Attr {
@@ -45,15 +73,14 @@ func (s *Sim) operatorLog(addr core.Addr) *slog.Logger {
 		}
 		return a
 	}
-	return slog.New(slog.NewTextHandler(logWriter{s, addr}, &slog.HandlerOptions{ReplaceAttr: dropTime}))
+	return slog.New(slog.NewTextHandler(logWriter{l}, &slog.HandlerOptions{ReplaceAttr: dropTime}))
 }
 
-type logWriter struct {
-	sim  *Sim
-	addr core.Addr
-}
+type logWriter struct{ *life }
 
 func (w logWriter) Write(line []byte) (int, error) {
-	w.sim.logf("%s: %s", w.sim.name(w.addr), strings.TrimSpace(string(line)))
+	if w.alive() {
+		w.sim.logf("%s: %s", w.actor.name, strings.TrimSpace(string(line)))
+	}
 	return len(line), nil
 }

@@ -61,7 +61,7 @@ func (p *process) reboot() {
 }
 
 func (p *process) config() replica.Config {
-	return replica.Config{Site: p.sim.site, Addr: p.addr, FS: p.disk.mount(), Dir: "data", Log: p.sim.operatorLog(p.addr)}
+	return replica.Config{Site: p.sim.site, Addr: p.addr, FS: p.disk.mount(), Dir: "data", LogBytes: p.sim.options.LogBytes}
 }
 
 // install starts the process for the first time.
@@ -84,7 +84,7 @@ func (p *process) start() {
 		}
 	} else {
 		config := p.config()
-		config.World, config.NewScheduler = l, l.newScheduler
+		config.World, config.NewScheduler, config.Log = l, l.newScheduler, l.operatorLog()
 		var err error
 		if l.replica, err = replica.Open(config); err != nil {
 			p.life = nil

@@ -36,6 +36,8 @@ type Options struct {
 	Full bool
 	// CheckEnvelopes fails the run if a process changes an envelope that it has sent.
 	CheckEnvelopes bool
+	// LogBytes is replica.Config.LogBytes. A few KiB makes followers fetch snapshots.
+	LogBytes uint64
 	// Log receives a line for each fault, request, message and witness.
 	Log io.Writer
 	// Progress is told the share of the trace that Play has played.
@@ -74,6 +76,8 @@ type Sim struct {
 	stopped  bool
 	outages  outages
 	watchers []func(Sighting) bool
+	// logged holds the witnesses that the log has shown. Each replica repeats them.
+	logged map[string]bool
 }
 
 // Play plays a whole trace, and returns its record.
@@ -96,7 +100,7 @@ func Play(s *site.Site, t *trace.Trace, options Options) (*record.Record, error)
 func New(s *site.Site, t *trace.Trace, options Options) (*Sim, error) {
 	sim := &Sim{
 		site: s, trace: t, options: options, random: rand.New(rand.NewPCG(options.Seed, 0)),
-		builder: record.NewBuilder(s), unanswered: map[string][]*trace.Line{},
+		builder: record.NewBuilder(s), unanswered: map[string][]*trace.Line{}, logged: map[string]bool{},
 	}
 	sim.now, sim.zero = epoch, epoch.Add(time.Second)
 	if options.Full || t.Has(trace.KindFault) {
@@ -148,8 +152,6 @@ func (s *Sim) newScheduler(env core.SchedulerEnv, group int) core.Scheduler {
 }
 
 func (s *Sim) witness(w *wire.Witness) {
-	if s.options.Log != nil && w.Kind != wire.Witness_KIND_PASS {
-		s.logf("witness %v", w)
-	}
+	s.logWitness(w)
 	s.builder.Witness(w)
 }

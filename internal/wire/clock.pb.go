@@ -136,11 +136,12 @@ type Stamp struct {
 	// Leading says that the sender leads its group.
 	Leading bool `protobuf:"varint,4,opt,name=leading,proto3" json:"leading,omitempty"`
 	// Epoch changes whenever the sender restarts, steps or starts to lead.
-	Epoch uint64 `protobuf:"fixed64,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// Question asks for a stamp in return, which repeats it as answers.
-	Question *Question `protobuf:"bytes,6,opt,name=question,proto3" json:"question,omitempty"`
-	Answers  *Question `protobuf:"bytes,7,opt,name=answers,proto3" json:"answers,omitempty"`
-	// Reference is set by the parent's leader, if it has found one.
+	Epoch uint64  `protobuf:"fixed64,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Sent  *Moment `protobuf:"bytes,6,opt,name=sent,proto3" json:"sent,omitempty"`
+	// Asks requests a stamp in return, whose answers repeats this one's sent.
+	Asks    bool    `protobuf:"varint,10,opt,name=asks,proto3" json:"asks,omitempty"`
+	Answers *Moment `protobuf:"bytes,7,opt,name=answers,proto3" json:"answers,omitempty"`
+	// Reference is set in an answer from the parent's leader, if it has found one.
 	Reference *Reference `protobuf:"bytes,8,opt,name=reference,proto3" json:"reference,omitempty"`
 	// GroupWall is the wall time that most of a leader's group agree on.
 	GroupWall     *int64 `protobuf:"varint,9,opt,name=group_wall,json=groupWall,proto3,oneof" json:"group_wall,omitempty"`
@@ -213,14 +214,21 @@ func (x *Stamp) GetEpoch() uint64 {
 	return 0
 }
 
-func (x *Stamp) GetQuestion() *Question {
+func (x *Stamp) GetSent() *Moment {
 	if x != nil {
-		return x.Question
+		return x.Sent
 	}
 	return nil
 }
 
-func (x *Stamp) GetAnswers() *Question {
+func (x *Stamp) GetAsks() bool {
+	if x != nil {
+		return x.Asks
+	}
+	return false
+}
+
+func (x *Stamp) GetAnswers() *Moment {
 	if x != nil {
 		return x.Answers
 	}
@@ -241,8 +249,8 @@ func (x *Stamp) GetGroupWall() int64 {
 	return 0
 }
 
-// Question lets the asker measure the round trip.
-type Question struct {
+// Moment is a time on one machine's monotonic clock.
+type Moment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Boot          uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`
 	Mono          int64                  `protobuf:"varint,2,opt,name=mono,proto3" json:"mono,omitempty"`
@@ -250,20 +258,20 @@ type Question struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Question) Reset() {
-	*x = Question{}
+func (x *Moment) Reset() {
+	*x = Moment{}
 	mi := &file_tutti_wire_clock_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Question) String() string {
+func (x *Moment) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Question) ProtoMessage() {}
+func (*Moment) ProtoMessage() {}
 
-func (x *Question) ProtoReflect() protoreflect.Message {
+func (x *Moment) ProtoReflect() protoreflect.Message {
 	mi := &file_tutti_wire_clock_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -275,19 +283,19 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Question.ProtoReflect.Descriptor instead.
-func (*Question) Descriptor() ([]byte, []int) {
+// Deprecated: Use Moment.ProtoReflect.Descriptor instead.
+func (*Moment) Descriptor() ([]byte, []int) {
 	return file_tutti_wire_clock_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Question) GetBoot() uint64 {
+func (x *Moment) GetBoot() uint64 {
 	if x != nil {
 		return x.Boot
 	}
 	return 0
 }
 
-func (x *Question) GetMono() int64 {
+func (x *Moment) GetMono() int64 {
 	if x != nil {
 		return x.Mono
 	}
@@ -297,8 +305,9 @@ func (x *Question) GetMono() int64 {
 // Reference is the site time that groups should keep.
 type Reference struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Ahead is the reference minus the sender's site time.
-	Ahead         int64           `protobuf:"varint,1,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	// Offset is the reference minus the asker's monotonic time. Put so, it does
+	// not depend on how fast the parent's own clock runs.
+	Offset        int64           `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
 	Basis         Reference_Basis `protobuf:"varint,2,opt,name=basis,proto3,enum=tutti.wire.Reference_Basis" json:"basis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -334,9 +343,9 @@ func (*Reference) Descriptor() ([]byte, []int) {
 	return file_tutti_wire_clock_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Reference) GetAhead() int64 {
+func (x *Reference) GetOffset() int64 {
 	if x != nil {
-		return x.Ahead
+		return x.Offset
 	}
 	return 0
 }
@@ -431,15 +440,17 @@ var File_tutti_wire_clock_proto protoreflect.FileDescriptor
 const file_tutti_wire_clock_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/clock.proto\x12\n" +
-	"tutti.wire\"\x9d\x03\n" +
+	"tutti.wire\"\xa5\x03\n" +
 	"\x05Stamp\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\x03R\x04site\x12-\n" +
 	"\x05trust\x18\x03 \x01(\x0e2\x17.tutti.wire.Stamp.TrustR\x05trust\x12\x18\n" +
 	"\aleading\x18\x04 \x01(\bR\aleading\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\x06R\x05epoch\x120\n" +
-	"\bquestion\x18\x06 \x01(\v2\x14.tutti.wire.QuestionR\bquestion\x12.\n" +
-	"\aanswers\x18\a \x01(\v2\x14.tutti.wire.QuestionR\aanswers\x123\n" +
+	"\x05epoch\x18\x05 \x01(\x06R\x05epoch\x12&\n" +
+	"\x04sent\x18\x06 \x01(\v2\x12.tutti.wire.MomentR\x04sent\x12\x12\n" +
+	"\x04asks\x18\n" +
+	" \x01(\bR\x04asks\x12,\n" +
+	"\aanswers\x18\a \x01(\v2\x12.tutti.wire.MomentR\aanswers\x123\n" +
 	"\treference\x18\b \x01(\v2\x15.tutti.wire.ReferenceR\treference\x12\"\n" +
 	"\n" +
 	"group_wall\x18\t \x01(\x03H\x00R\tgroupWall\x88\x01\x01\"C\n" +
@@ -447,12 +458,12 @@ const file_tutti_wire_clock_proto_rawDesc = "" +
 	"\x11TRUST_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rTRUST_GUESSED\x10\x01\x12\x10\n" +
 	"\fTRUST_AGREED\x10\x02B\r\n" +
-	"\v_group_wall\"2\n" +
-	"\bQuestion\x12\x12\n" +
+	"\v_group_wall\"0\n" +
+	"\x06Moment\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x12\n" +
-	"\x04mono\x18\x02 \x01(\x03R\x04mono\"\x96\x01\n" +
-	"\tReference\x12\x14\n" +
-	"\x05ahead\x18\x01 \x01(\x03R\x05ahead\x121\n" +
+	"\x04mono\x18\x02 \x01(\x03R\x04mono\"\x98\x01\n" +
+	"\tReference\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x03R\x06offset\x121\n" +
 	"\x05basis\x18\x02 \x01(\x0e2\x1b.tutti.wire.Reference.BasisR\x05basis\"@\n" +
 	"\x05Basis\x12\x15\n" +
 	"\x11BASIS_UNSPECIFIED\x10\x00\x12\x10\n" +
@@ -485,14 +496,14 @@ var file_tutti_wire_clock_proto_goTypes = []any{
 	(Stamp_Trust)(0),     // 0: tutti.wire.Stamp.Trust
 	(Reference_Basis)(0), // 1: tutti.wire.Reference.Basis
 	(*Stamp)(nil),        // 2: tutti.wire.Stamp
-	(*Question)(nil),     // 3: tutti.wire.Question
+	(*Moment)(nil),       // 3: tutti.wire.Moment
 	(*Reference)(nil),    // 4: tutti.wire.Reference
 	(*SavedClock)(nil),   // 5: tutti.wire.SavedClock
 }
 var file_tutti_wire_clock_proto_depIdxs = []int32{
 	0, // 0: tutti.wire.Stamp.trust:type_name -> tutti.wire.Stamp.Trust
-	3, // 1: tutti.wire.Stamp.question:type_name -> tutti.wire.Question
-	3, // 2: tutti.wire.Stamp.answers:type_name -> tutti.wire.Question
+	3, // 1: tutti.wire.Stamp.sent:type_name -> tutti.wire.Moment
+	3, // 2: tutti.wire.Stamp.answers:type_name -> tutti.wire.Moment
 	4, // 3: tutti.wire.Stamp.reference:type_name -> tutti.wire.Reference
 	1, // 4: tutti.wire.Reference.basis:type_name -> tutti.wire.Reference.Basis
 	0, // 5: tutti.wire.SavedClock.trust:type_name -> tutti.wire.Stamp.Trust
