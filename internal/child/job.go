@@ -98,7 +98,9 @@ func (c *Child) launch(j *job, take []int32, now core.Time) {
 		return
 	}
 	j.Dequeue()
-	j.row.Until = int64(now) + j.length
+	// From here on it may be running, whether or not its agents can say so.
+	j.row.State, j.row.Until = tuttiv1.State_STATE_RUNNING, int64(now)+j.length
+	j.row.Run = &wire.RunStatus{Nodes: run.Status.GetNodes(), Started: int64(now)}
 	c.saveJob(j)
 	c.followJob(j, run)
 }
@@ -110,11 +112,11 @@ func (c *Child) followJob(j *job, run *fleet.Run) {
 
 func (c *Child) jobChanged(j *job, status *wire.RunStatus) {
 	row := j.row
-	if status.Started != 0 && row.State == tuttiv1.State_STATE_PENDING {
-		row.State, row.Run, row.Reason = tuttiv1.State_STATE_RUNNING, status, ""
-		c.saveJob(j)
-	}
 	if status.Ended == 0 {
+		if status.Output != row.Run.Output {
+			row.Run = &wire.RunStatus{Nodes: status.Nodes, Started: row.Run.Started, Output: status.Output}
+			c.saveJob(j)
+		}
 		return
 	}
 	c.fleet.Forget(j.runID())

@@ -52,6 +52,10 @@ type part struct {
 	// session is the parent's session that last mentioned the part.
 	session uint64
 
+	// apart is set once quotes have had no start in common. A gap within the
+	// horizon has then proved too little, and is no longer worth a nudge.
+	apart bool
+
 	ask *wire.Ask
 	// firm stops ordinary jobs from starting while the part is pinned.
 	firm bool
@@ -165,6 +169,7 @@ func (c *Child) decline(m *wire.Decline) {
 	case pt.hold != nil:
 		c.restAfterFailedMove(pt)
 	case m.Apart:
+		pt.apart = true
 		c.become(pt, resting)
 		c.becomeAfter(pt, apartRest, watching)
 	case pt.state == pinned:

@@ -246,7 +246,7 @@ func (p *pass) visitPart(pt *part) int64 {
 		p.ahead, p.stale = p.ahead+float64(pt.Cost), true
 	case pt.reserves():
 		at := p.find(&pt.request)
-		if pt.state == watching && p.turnHasCome(pt, at) {
+		if pt.state == watching && p.turnHasCome(pt, at) && (!pt.apart || at == p.now || p.inFront(pt)) {
 			p.nudge(pt)
 		}
 		p.place(&pt.entry, at)

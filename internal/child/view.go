@@ -29,8 +29,6 @@ func viewOf(row *rows.ChildJob, j *job) view {
 	}
 	switch {
 	case row.State != tuttiv1.State_STATE_PENDING:
-	case row.Until != 0:
-		v.reason = "starting"
 	case j != nil:
 		v.queued = &j.entry
 	default:
