@@ -143,9 +143,12 @@ func (f *Fleet) swapStalled(r *Run, stalled []*share) {
 }
 
 // swapEnded replaces a retired share that never started, if there is time and room.
-func (f *Fleet) swapEnded(s *share) bool {
+// A window that has closed by its agent's clock shows that there is no time,
+// whatever this leader's clock says.
+func (f *Fleet) swapEnded(s *share, end *wire.ShareState) bool {
 	r := s.run
-	if !r.leased() || f.env.Now() >= r.deadline() || !f.pool.covers(f.classes(s)) {
+	closed := s.row.Window != nil && end.Ended >= s.row.Window.Closes
+	if !r.leased() || closed || f.env.Now() >= r.deadline() || !f.pool.covers(f.classes(s)) {
 		return false
 	}
 	f.replace(s)

@@ -53,6 +53,10 @@ func (f *Fleet) startTime(s *share, started core.Time) core.Time {
 func (f *Fleet) judge(s *share, end *wire.ShareState) {
 	r := s.run
 	script := r.row.Scripted && s.row.Lead
+	if end.Ran && r.Status.Started == 0 && !r.row.Ran {
+		r.row.Ran = true
+		f.save(r)
+	}
 	if end.ExitCode != r.Status.ExitCode && (script || !r.decided()) {
 		f.revise(r).ExitCode = end.ExitCode
 	}
@@ -61,7 +65,7 @@ func (f *Fleet) judge(s *share, end *wire.ShareState) {
 		if end.Ran {
 			f.admitStart(r)
 		}
-	case end.Outcome == wire.Outcome_OUTCOME_NOT_STARTED && f.swapEnded(s):
+	case end.Outcome == wire.Outcome_OUTCOME_NOT_STARTED && f.swapEnded(s, end):
 	case end.Outcome == wire.Outcome_OUTCOME_COMPLETED && !script && len(r.shares) > 0:
 		// A run without a script completes only if all of its shares do.
 	case end.Outcome == wire.Outcome_OUTCOME_TIMEOUT && r.row.Scripted && !script:
@@ -80,7 +84,7 @@ func (f *Fleet) judge(s *share, end *wire.ShareState) {
 func (f *Fleet) decide(r *Run, outcome wire.Outcome, detail string) {
 	status := f.revise(r)
 	status.Outcome, status.Detail, r.Ready = outcome, detail, r.Going
-	if r.lastStart != 0 || status.Started != 0 {
+	if r.lastStart != 0 || r.row.Ran || status.Started != 0 {
 		f.admitStart(r)
 	}
 	for _, s := range r.shares {

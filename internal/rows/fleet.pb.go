@@ -40,8 +40,10 @@ type FleetRun struct {
 	// Lease_bound is at least any lease that was sent. An ordinary job has none.
 	LeaseBound int64 `protobuf:"varint,8,opt,name=lease_bound,json=leaseBound,proto3" json:"lease_bound,omitempty"`
 	// Status may understate the lease.
-	Status        *wire.RunStatus `protobuf:"bytes,9,opt,name=status,proto3" json:"status,omitempty"`
-	Scripted      bool            `protobuf:"varint,10,opt,name=scripted,proto3" json:"scripted,omitempty"`
+	Status   *wire.RunStatus `protobuf:"bytes,9,opt,name=status,proto3" json:"status,omitempty"`
+	Scripted bool            `protobuf:"varint,10,opt,name=scripted,proto3" json:"scripted,omitempty"`
+	// Ran says that a share ran and ended before the run as a whole had started.
+	Ran           bool `protobuf:"varint,11,opt,name=ran,proto3" json:"ran,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,6 +144,13 @@ func (x *FleetRun) GetStatus() *wire.RunStatus {
 func (x *FleetRun) GetScripted() bool {
 	if x != nil {
 		return x.Scripted
+	}
+	return false
+}
+
+func (x *FleetRun) GetRan() bool {
+	if x != nil {
+		return x.Ran
 	}
 	return false
 }
@@ -493,7 +502,7 @@ var File_tutti_rows_fleet_proto protoreflect.FileDescriptor
 const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/fleet.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\"\xb9\x02\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\"\xcb\x02\n" +
 	"\bFleetRun\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
@@ -506,7 +515,8 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"leaseBound\x12-\n" +
 	"\x06status\x18\t \x01(\v2\x15.tutti.wire.RunStatusR\x06status\x12\x1a\n" +
 	"\bscripted\x18\n" +
-	" \x01(\bR\bscripted\"y\n" +
+	" \x01(\bR\bscripted\x12\x10\n" +
+	"\x03ran\x18\v \x01(\bR\x03ran\"y\n" +
 	"\vFleetScript\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +

@@ -81,7 +81,8 @@ func (r *rig) open() {
 func (r *rig) await(met func(*wire.ShareState) bool) *wire.ShareState {
 	r.Helper()
 	for timeout := time.After(patience); ; {
-		for _, r.state = range r.scripts.News() {
+		if news := r.scripts.News(); len(news) > 0 {
+			r.state = news[len(news)-1]
 		}
 		if met(r.state) {
 			return r.state

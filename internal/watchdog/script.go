@@ -21,8 +21,8 @@ const firstPort, ports = 20000, 12000
 // space before the #! line.
 func clean(text string) string {
 	text = strings.ReplaceAll(strings.TrimPrefix(text, "\ufeff"), "\r\n", "\n")
-	if trimmed := strings.TrimSpace(text); strings.HasPrefix(trimmed, "#!") {
-		return text[strings.Index(text, "#!"):]
+	if trimmed := strings.TrimLeft(text, " \t\n"); strings.HasPrefix(trimmed, "#!") {
+		return trimmed
 	}
 	return text
 }
