@@ -166,6 +166,33 @@ func TestALeaderWithAStuckDiskResigns(t *testing.T) {
 	g.checkNothingLost()
 }
 
+func TestALeaderWithASlowDiskResigns(t *testing.T) {
+	g := running(t, 3)
+	old := g.leader()
+	old.diskDelay = 400 * time.Millisecond
+	for range 6 {
+		g.wait(g.ledger.submit(old, 0))
+	}
+	g.settle(time.Second)
+	began := g.now
+	if g.submit(10); g.now.Sub(began) > 100*time.Millisecond {
+		t.Errorf("ten commits took %s", g.now.Sub(began))
+	}
+}
+
+func TestADeposedLeaderAnswersNoRead(t *testing.T) {
+	g := running(t, 3)
+	old := g.leader()
+	g.isolate(old)
+	old.pause(3 * time.Second)
+	read := g.ledger.call(old, &tuttiv1.StatusRequest{})
+	g.await(2*time.Second, "another leader", func() bool { return g.machines[old.number%3+1].replica.Serving() })
+	g.must(g.ledger.submit(g.machines[old.number%3+1], 0))
+	if g.wait(read).err == nil {
+		t.Errorf("the old leader answered %v", read.response)
+	}
+}
+
 func TestALongLoadKeepsTheLead(t *testing.T) {
 	g := running(t, 3)
 	g.must(g.ledger.call(g.leader(), &tuttiv1.SubmitRequest{Spec: &tuttiv1.JobSpec{Key: "wide", Priority: 400_000}}))

@@ -39,7 +39,9 @@ type ReplicaMessage struct {
 	// Full is set while the sender's disk is nearly full.
 	Full bool `protobuf:"varint,8,opt,name=full,proto3" json:"full,omitempty"`
 	// Stall is how long a leader expects to be too busy to send, in nanoseconds.
-	Stall         int64 `protobuf:"varint,9,opt,name=stall,proto3" json:"stall,omitempty"`
+	Stall int64 `protobuf:"varint,9,opt,name=stall,proto3" json:"stall,omitempty"`
+	// WriteTime is how long the sender's disk takes at the moment, in nanoseconds.
+	WriteTime     int64 `protobuf:"varint,10,opt,name=write_time,json=writeTime,proto3" json:"write_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +154,13 @@ func (x *ReplicaMessage) GetFull() bool {
 func (x *ReplicaMessage) GetStall() int64 {
 	if x != nil {
 		return x.Stall
+	}
+	return 0
+}
+
+func (x *ReplicaMessage) GetWriteTime() int64 {
+	if x != nil {
+		return x.WriteTime
 	}
 	return 0
 }
@@ -554,7 +563,7 @@ var File_tutti_wire_replica_proto protoreflect.FileDescriptor
 const file_tutti_wire_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x18tutti/wire/replica.proto\x12\n" +
-	"tutti.wire\"\xf4\x02\n" +
+	"tutti.wire\"\x93\x03\n" +
 	"\x0eReplicaMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x121\n" +
 	"\x05probe\x18\x02 \x01(\v2\x19.tutti.wire.RecoveryProbeH\x00R\x05probe\x124\n" +
@@ -564,7 +573,10 @@ const file_tutti_wire_replica_proto_rawDesc = "" +
 	"\bresigned\x18\x06 \x01(\x04H\x00R\bresigned\x12-\n" +
 	"\x05least\x18\a \x01(\v2\x17.tutti.wire.LogPositionR\x05least\x12\x12\n" +
 	"\x04full\x18\b \x01(\bR\x04full\x12\x14\n" +
-	"\x05stall\x18\t \x01(\x03R\x05stallB\x06\n" +
+	"\x05stall\x18\t \x01(\x03R\x05stall\x12\x1d\n" +
+	"\n" +
+	"write_time\x18\n" +
+	" \x01(\x03R\twriteTimeB\x06\n" +
 	"\x04body\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +

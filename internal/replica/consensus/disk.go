@@ -111,6 +111,14 @@ func (n *Node) write() {
 	})
 }
 
+// writeTime returns how long the last write took, or the current one if longer.
+func (n *Node) writeTime() time.Duration {
+	if n.disk.writing {
+		return max(n.disk.took, n.now().Sub(n.disk.began))
+	}
+	return n.disk.took
+}
+
 func (n *Node) release(messages []*raftpb.Message) {
 	for _, m := range messages {
 		if m.GetTo() == n.id {

@@ -69,6 +69,7 @@ type peer struct {
 	// heard is when its last message came, and probed its last recovery probe.
 	heard, probed core.Time
 	full          bool
+	writeTime     time.Duration
 	// upload is the snapshot that it is being sent, if any.
 	upload *upload
 }
@@ -133,7 +134,7 @@ func (n *Node) Deliver(from int, msg *wire.ReplicaMessage) {
 	if p == nil {
 		return
 	}
-	p.heard, p.full = n.now(), msg.Full
+	p.heard, p.full, p.writeTime = n.now(), msg.Full, time.Duration(msg.WriteTime)
 	switch body := msg.Body.(type) {
 	case *wire.ReplicaMessage_Probe:
 		n.answerProbe(p, body.Probe)
@@ -202,7 +203,7 @@ func (n *Node) send(to uint64, msg *wire.ReplicaMessage) {
 	if n.store.Err() != nil {
 		return
 	}
-	msg.Full = n.disk.full
+	msg.Full, msg.WriteTime = n.disk.full, int64(n.writeTime())
 	if n.reign != nil {
 		msg.Stall = int64(n.reign.stall)
 	}

@@ -16,8 +16,12 @@ import (
 const (
 	// silence is how long a replica goes unheard before it counts as down.
 	silence = 2 * time.Second
-	// stuckWrite is how long a leader waits for its disk before it resigns.
-	stuckWrite = 5 * time.Second
+	// Every commit waits for the leader's disk. So a leader resigns once it has
+	// spent slowBeats on writes that take slowMargin more than slowFactor times
+	// as long as those of a majority.
+	slowBeats  = 20
+	slowFactor = 4
+	slowMargin = 50 * time.Millisecond
 )
 
 // A reign is one term as leader.
@@ -33,6 +37,7 @@ type reign struct {
 	// earlyAcks are for entries that the leader's own disk does not have yet.
 	earlyAcks []*raftpb.Message
 	stall     time.Duration
+	slowBeats int
 }
 
 // Leads reports whether this replica has won the current term.
@@ -114,12 +119,16 @@ func (n *Node) lead() {
 		return
 	}
 	n.reign.nextBeat = n.now().Add(beat)
-	able := n.roomyPeers() >= n.majority()
+	if !n.replaceable((n.writeTime() - slowMargin) / slowFactor) {
+		n.reign.slowBeats = 0
+	} else if n.disk.writing {
+		n.reign.slowBeats++
+	}
 	switch {
-	case able && n.disk.full:
+	case n.disk.full && n.replaceable(n.writeTime()+slowMargin):
 		n.Resign("its disk is nearly full")
-	case able && n.disk.writing && n.now().Sub(n.disk.began) > stuckWrite:
-		n.Resign("its disk is stuck")
+	case n.reign.slowBeats >= slowBeats:
+		n.Resign("its disk is far slower than the others'")
 	default:
 		n.tendUploads()
 		n.raft.Tick()
@@ -175,14 +184,16 @@ func (n *Node) progress(id uint64) (found tracker.Progress) {
 
 func (n *Node) up(p *peer) bool { return n.now().Sub(p.heard) < silence }
 
-// roomyPeers counts the other replicas that are up, recovered and not full.
-func (n *Node) roomyPeers() (count int) {
+// replaceable reports whether the other replicas include a majority that are up
+// and recovered, with disks that have room and write within the given time.
+func (n *Node) replaceable(within time.Duration) bool {
+	count := 0
 	for _, p := range n.peers {
-		if n.up(p) && !p.full && !n.recovering(p) {
+		if n.up(p) && !n.recovering(p) && !p.full && p.writeTime < within {
 			count++
 		}
 	}
-	return count
+	return count >= n.majority()
 }
 
 func (n *Node) recovering(p *peer) bool { return n.now().Sub(p.probed) < 5*probeInterval }
