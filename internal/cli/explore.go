@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -77,6 +78,8 @@ func (f *exploreFlags) sweep(cmd *cobra.Command) error {
 	defer restore()
 	ctx, enough := context.WithCancel(interrupted)
 	defer enough()
+	// Seeds make much garbage and keep little, so collecting less often saves a quarter.
+	defer debug.SetGCPercent(debug.SetGCPercent(600))
 	out, began := cmd.OutOrStdout(), time.Now()
 	progress := showProgress(cmd.ErrOrStderr(), "the seeds")
 	var total exploreTally

@@ -1,0 +1,54 @@
+package explore
+
+import (
+	"bytes"
+	"io"
+	"runtime"
+	"testing"
+
+	"tutti/internal/sim"
+)
+
+func TestFixedSeedsKeepEveryPromise(t *testing.T) {
+	aimed, faults := map[sim.Step]int{}, map[string]int{}
+	Many(t.Context(), 1, 120, runtime.GOMAXPROCS(0), func(result Result) {
+		if result.Err != nil {
+			t.Errorf("tutti explore --seed %d: %v", result.Seed, result.Err)
+			return
+		}
+		for step, n := range result.Aimed {
+			aimed[step] += n
+		}
+		for _, fault := range result.Record.Faults {
+			faults[fault.Fault]++
+		}
+	})
+	for _, step := range sim.Steps {
+		if aimed[step] == 0 {
+			t.Errorf("no fault struck at %q", step)
+		}
+	}
+	for _, kind := range allKinds {
+		if faults[kind] == 0 && kind != nodeFailure && kind != blackout {
+			t.Errorf("no seed had a fault of kind %q", kind)
+		}
+	}
+}
+
+func TestSeedRepeatsExactlyWithOrWithoutALog(t *testing.T) {
+	for seed := range uint64(8) {
+		var records [2]bytes.Buffer
+		for i, log := range []io.Writer{nil, io.Discard} {
+			result := Run(seed, log)
+			if result.Record == nil {
+				t.Fatal(result.Err)
+			}
+			if err := result.Record.Write(&records[i]); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if records[0].String() != records[1].String() {
+			t.Errorf("seed %d gave two records", seed)
+		}
+	}
+}
