@@ -1,0 +1,81 @@
+package e2e
+
+import (
+	"errors"
+	"net"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"tutti/api/tuttiv1"
+	"tutti/client"
+)
+
+func (s *site) as(user string) *client.Client { return s.open(must(s.IssueUser(user, false))(s)) }
+
+func (s *site) denied(what string, err error) {
+	s.Helper()
+	if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code != connect.CodePermissionDenied {
+		s.Errorf("%s: got %v, want a denial", what, err)
+	}
+}
+
+func TestUsersAreKeptApart(t *testing.T) {
+	s := newSite(t)
+	ann, bob := s.as("ann"), s.as("bob")
+	for _, scripts := range [][]string{{"echo secret"}, {"echo secret", "true"}} {
+		spec := s.spec(1, time.Hour, scripts...)
+		spec.Begin, spec.Pieces[0].Script.Env = float64(time.Now().Add(time.Hour).Unix()), []string{"TOKEN=secret"}
+		id := must(ann.Submit(s.ctx, spec))(t).Id
+
+		_, err := bob.Cancel(s.ctx, id)
+		s.denied("cancelling another's job", err)
+		for _, reader := range []*client.Client{ann, s.client, bob} {
+			job := must(reader.Get(s.ctx, id))(t)
+			if seen := strings.Contains(job.String(), "secret"); seen != (reader != bob) || job.Summary.State == tuttiv1.State_STATE_CANCELLED {
+				t.Errorf("%s sees %v", reader.User(), job)
+			}
+		}
+		must(s.client.Cancel(s.ctx, id))(t)
+
+		spec.User = "ann"
+		_, err = bob.Submit(s.ctx, spec)
+		s.denied("submitting as another", err)
+		spec.User, spec.Priority = "", 1
+		_, err = bob.Submit(s.ctx, spec)
+		s.denied("setting a priority", err)
+	}
+	if jobs := must(bob.List(s.ctx, client.Filter{}))(t); len(jobs) > 0 {
+		t.Errorf("refused submissions left %v", jobs)
+	}
+}
+
+func TestAScriptRunsAsItsOwnerOrNotAtAll(t *testing.T) {
+	s := newSite(t)
+	run := func(user, script string, want tuttiv1.State) {
+		spec := s.spec(1, time.Minute, script, script)
+		for _, piece := range spec.Pieces {
+			piece.Script.Dir, piece.Script.Output = "/", os.DevNull
+		}
+		s.finish(must(s.as(user).Submit(s.ctx, spec))(t).Id, want)
+	}
+	run("no-such-account", "true", tuttiv1.State_STATE_FAILED)
+	if os.Geteuid() == 0 {
+		run("nobody", `[ "$(id -un)" = nobody ]`, tuttiv1.State_STATE_COMPLETED)
+	} else {
+		run("nobody", "true", tuttiv1.State_STATE_FAILED)
+	}
+}
+
+func TestSchedulersListenOnLoopbackOnly(t *testing.T) {
+	for _, scheduler := range newSite(t).Admin.Schedulers {
+		for _, address := range scheduler.Addresses {
+			if host, _, _ := net.SplitHostPort(address); !net.ParseIP(host).IsLoopback() {
+				t.Errorf("%s listens on %s", scheduler.Name, address)
+			}
+		}
+	}
+}
