@@ -72,7 +72,7 @@ func Run(ctx context.Context, t *trace.Trace, o Options) (_ *Result, err error) 
 		return nil, errors.Join(err, s.Crashes())
 	}
 	result := &Result{Processes: roles(s)}
-	if faults.struck.Load() > 0 {
+	if t.Has(trace.KindFault) {
 		wait, cancel := context.WithTimeout(ctx, recoveryWait)
 		defer cancel()
 		if err := s.AwaitReady(wait); err != nil {

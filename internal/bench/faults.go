@@ -4,9 +4,10 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync/atomic"
 
 	"tutti/internal/core"
 	"tutti/internal/folder"
@@ -21,8 +22,6 @@ type injector struct {
 	site     *launch.Site
 	builder  *record.Builder
 	progress io.Writer
-	// struck counts process faults, and so picks a different victim each time.
-	struck atomic.Int32
 }
 
 // prepare copies the disks that a rollback will restore.
@@ -78,7 +77,9 @@ func (f *injector) failNodes(_ context.Context, l *trace.Line) (core.Time, launc
 
 // strike gives no Undo if the run ended before the group had a leader to choose by.
 func (f *injector) strike(ctx context.Context, l *trace.Line) (core.Time, launch.Undo, error) {
-	victims, err := f.site.Select(ctx, l.Group(f.site.Config), l.Who, int(f.struck.Add(1)))
+	// The line's time picks the follower or agent, so a trace repeats its victims.
+	pick := rand.New(rand.NewPCG(math.Float64bits(l.At), 0)).Int32()
+	victims, err := f.site.Select(ctx, l.Group(f.site.Config), l.Who, int(pick))
 	if ctx.Err() != nil {
 		return 0, nil, nil //nolint:nilerr // the run is over, so the fault is not due
 	} else if err != nil {

@@ -108,7 +108,7 @@ func (d *traceLength) String() string { return units.FormatDuration(time.Duratio
 func (d *traceLength) Type() string { return "duration" }
 
 func newGenSiteCommand(sitePath, out *string) *cobra.Command {
-	var scale float64
+	var scale, compress float64
 	var federation bool
 	cmd := &cobra.Command{
 		Use:   "site",
@@ -119,12 +119,15 @@ func newGenSiteCommand(sitePath, out *string) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if !(scale > 0 && scale <= 100) {
-				return badInput(errors.New("--scale must be above 0, and at most 100"))
+			if !(scale > 0 && scale <= 100 && compress >= 1) {
+				return badInput(errors.New("--scale must be above 0 and at most 100, and --compress at least 1"))
 			}
 			text := gen.ScaledSite(s, scale)
 			if federation {
 				text = gen.Federation(s)
+			}
+			if compress > 1 {
+				text += gen.CompressedPolicy(s, compress)
 			}
 			return writeOut(cmd, *out, func(w io.Writer) error {
 				_, err := io.WriteString(w, text)
@@ -133,6 +136,7 @@ func newGenSiteCommand(sitePath, out *string) *cobra.Command {
 		},
 	}
 	cmd.Flags().Float64Var(&scale, "scale", 1, "multiply every cluster's nodes by this")
+	cmd.Flags().Float64Var(&compress, "compress", 1, "shorten the horizon and the half-life to suit a trace with this --compress")
 	cmd.Flags().BoolVar(&federation, "federation", false, "40 clusters with 250,000 nodes, 100,000 in the largest")
 	cmd.MarkFlagsMutuallyExclusive("scale", "federation")
 	return cmd

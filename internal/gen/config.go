@@ -111,6 +111,8 @@ func (c *Config) check(s *site.Site) error {
 		return errors.New("a count cannot be negative")
 	case c.BacklogWorkflows > c.Backlog:
 		return errors.New("the backlog cannot hold more workflows than jobs")
+	case len(s.Clusters) < 2 && (c.Workflows > 0 || c.BacklogWorkflows+c.Ensembles+c.Giant > 0):
+		return errors.New("workflows need a site with two clusters or more")
 	case c.Faults > 0 && len(c.FaultKinds) == 0:
 		return errors.New("faults need at least one kind")
 	}

@@ -72,13 +72,13 @@ func (g *generator) ordinary(p *pool) shape {
 	return shape{[]trace.Piece{g.piece(p, 0.75, 4096)}, g.seconds(jobLimits)}
 }
 
-// partner draws a cluster that is not among the pieces, or any if none is left.
+// partner draws a cluster that is not among the pieces, and a wanted one if it can.
 func (g *generator) partner(pieces []trace.Piece, wanted func(*pool) bool) *pool {
 	return g.pools[g.pick(weigh(len(g.pools), func(i int) float64 {
 		p := g.pools[i]
 		switch {
 		case slices.ContainsFunc(pieces, func(taken trace.Piece) bool { return taken.Cluster == p.name }):
-			return 1e-12
+			return 0
 		case !wanted(p):
 			return 1e-6
 		}

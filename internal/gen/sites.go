@@ -5,6 +5,7 @@ import (
 	"math"
 	"strconv"
 	"strings"
+	"time"
 
 	"tutti/internal/site"
 	"tutti/internal/units"
@@ -38,6 +39,15 @@ func Federation(s *site.Site) string {
 		writeCluster(&out, fmt.Sprintf("%s-%c%c", model.Name, 'a'+i/26, 'a'+i%26), model, size)
 	}
 	return out.String()
+}
+
+// CompressedPolicy returns the end of a site file that suits a compressed trace:
+// the horizon and the half-life of s, as much shorter as the jobs are.
+func CompressedPolicy(s *site.Site, compress float64) string {
+	shorten := func(d time.Duration) string {
+		return units.FormatDuration(max(time.Second, time.Duration(float64(d)/compress)))
+	}
+	return fmt.Sprintf("\n[policy]\nhorizon = %q\nhalf_life = %q\n", shorten(s.Policy.Horizon), shorten(s.Policy.HalfLife))
 }
 
 // writeCluster divides nodes among the model's classes in the model's proportions.

@@ -1,0 +1,56 @@
+package jsonl
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+func number(text []byte) (int, error) { return strconv.Atoi(string(text)) }
+
+func TestDecodeKeepsOrderAcrossBatches(t *testing.T) {
+	const lines = 2*batchLines + 7
+	path := filepath.Join(t.TempDir(), "n.gz")
+	err := Create(path, func(w io.Writer) error {
+		for i := range lines {
+			fmt.Fprintf(w, " %d\r\n\r\n", i)
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	next := 0
+	err = Decode(path, number, func(line, item int) error {
+		if item != next || line != 2*next+1 {
+			return fmt.Errorf("got %d, want %d", item, next)
+		}
+		next++
+		return nil
+	})
+	if err != nil || next != lines {
+		t.Fatalf("read %d of %d lines: %v", next, lines, err)
+	}
+
+	whole, _ := os.ReadFile(path)
+	if err := os.WriteFile(path, whole[:len(whole)/2], 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if err := Decode(path, number, func(int, int) error { return nil }); err == nil || !strings.Contains(err.Error(), "unexpected EOF") {
+		t.Errorf("a torn file gave %v", err)
+	}
+}
+
+func TestDecodeNamesTheFirstBadLine(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "n")
+	if err := os.WriteFile(path, []byte("\ufeff1\n\nx\ny\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if err := Decode(path, number, func(int, int) error { return nil }); err == nil || !strings.HasPrefix(err.Error(), path+":3: ") {
+		t.Errorf("got %v", err)
+	}
+}
