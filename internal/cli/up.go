@@ -37,6 +37,9 @@ started again.`,
 		if err != nil {
 			return err
 		}
+		if s.Warning != nil {
+			fmt.Fprintln(cmd.ErrOrStderr(), "tutti: warning:", s.Warning)
+		}
 		return describeUp(cmd.OutOrStdout(), s)
 	}
 	return cmd

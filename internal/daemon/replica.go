@@ -46,7 +46,7 @@ func (d *daemon) runReplica(ctx context.Context) error {
 	for opened && ctx.Err() == nil {
 		d.log.Error("the replica has failed, and will start again", "error", err)
 		pause, cancel := context.WithTimeout(ctx, reopenPause)
-		api.SetLeader(d.Addr.Replica)
+		api.SetState(d.Addr.Replica, false)
 		_ = d.newWorld().drive(pause, &failedReplica{api: api, name: d.home.Name(), cause: err})
 		cancel()
 		_, err = d.liveOnce(ctx, api, false)
@@ -118,7 +118,7 @@ func (s *servingReplica) Advance() (core.Time, error) {
 	}
 	clear(s.calls)
 	due, err := s.Replica.Advance()
-	s.api.SetLeader(s.Leader())
+	s.api.SetState(s.Leader(), s.Recovered())
 	return due, err
 }
 

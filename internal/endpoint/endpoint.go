@@ -18,6 +18,10 @@ const (
 	RetryHeader = "Retry-After"
 )
 
+// ReadyPath answers a GET with 200 once the replica that is asked has caught up
+// since it started, and so counts toward a majority.
+const ReadyPath = "/ready"
+
 // Limits on one request.
 const (
 	MaxRequestBytes = 16 << 20

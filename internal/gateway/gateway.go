@@ -5,6 +5,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/http/httputil"
 	"net/http/pprof"
@@ -35,8 +36,9 @@ type Gateway struct {
 	mux        *http.ServeMux
 	errors     *connecthttp.ErrorWriter
 	// relays[i] leads to replica i+1.
-	relays []*httputil.ReverseProxy
-	leader atomic.Int32
+	relays    []*httputil.ReverseProxy
+	leader    atomic.Int32
+	recovered atomic.Bool
 }
 
 // New returns the gateway of the replica whose credential is given. It calls
@@ -53,14 +55,27 @@ func New(credential *pki.Credential, wake func()) *Gateway {
 	server := connect.NewServer()
 	tuttiv1connect.RegisterSchedulerHandler(server, service{g})
 	connecthttp.Mount(g.mux, server, connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(endpoint.MaxRequestBytes))
+	g.mux.HandleFunc("GET "+endpoint.ReadyPath, g.serveReady)
 	g.mux.Handle("/debug/pprof/", g.forAdmins(pprof.Index))
 	g.mux.Handle("/debug/pprof/profile", g.forAdmins(pprof.Profile))
 	g.mux.Handle("/debug/pprof/trace", g.forAdmins(pprof.Trace))
 	return g
 }
 
-// SetLeader tells the gateway which replica is thought to lead, or 0.
-func (g *Gateway) SetLeader(replica int) { g.leader.Store(int32(replica)) }
+// SetState tells the gateway which replica is thought to lead, or 0, and whether
+// its own has caught up.
+func (g *Gateway) SetState(leader int, recovered bool) {
+	g.leader.Store(int32(leader))
+	g.recovered.Store(recovered)
+}
+
+func (g *Gateway) serveReady(w http.ResponseWriter, _ *http.Request) {
+	if g.recovered.Load() {
+		fmt.Fprintln(w, "ready")
+	} else {
+		http.Error(w, "not caught up with the other replicas", http.StatusServiceUnavailable)
+	}
+}
 
 // A visit is the state of one request.
 type visit struct {

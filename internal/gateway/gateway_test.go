@@ -52,7 +52,7 @@ func newGroup(t *testing.T, serve func(*core.Call)) *group {
 			default:
 			}
 		})
-		api.SetLeader(1)
+		api.SetState(1, true)
 		go loop(t.Context(), api, wake, serve)
 		servers[i].Config.Handler, servers[i].TLS, servers[i].EnableHTTP2 = api, credential.ServerTLS(), true
 		servers[i].StartTLS()

@@ -17,6 +17,7 @@ import (
 	"tutti/api/tuttiv1/tuttiv1connect"
 	"tutti/internal/core"
 	"tutti/internal/endpoint"
+	"tutti/internal/folder"
 	"tutti/internal/pki"
 )
 
@@ -24,6 +25,8 @@ const (
 	probeInterval = 20 * time.Millisecond
 	// readyTimeout allows for a large site on a crowded machine.
 	readyTimeout = 90 * time.Second
+	// settleTimeout is how long Up waits for warnings to pass.
+	settleTimeout = 5 * time.Second
 )
 
 // probes asks each replica of a group for its status, so that replicas which
@@ -101,9 +104,31 @@ func (s *Site) Leader(ctx context.Context, group int) (core.Addr, error) {
 	return core.Addr{Peer: core.Peer{Group: group}, Replica: leader}, nil
 }
 
-// AwaitReady waits until every scheduler answers, with all its nodes up and
-// nothing to warn of. It gives up at once if a process has crashed.
+// AwaitReady waits until every replica has caught up, and every scheduler answers
+// with all its nodes up and nothing to warn of. It gives up at once if a process
+// has crashed.
 func (s *Site) AwaitReady(ctx context.Context) error {
+	return s.awaitAll(ctx, func(status *tuttiv1.StatusResponse) error {
+		if len(status.Warnings) > 0 {
+			return errors.New(strings.Join(status.Warnings, "; "))
+		}
+		return nodesUp(status)
+	})
+}
+
+// awaitStart is AwaitReady for a real site, which must come up even if something
+// that a warning describes is to last.
+func (s *Site) awaitStart(ctx context.Context) error {
+	if err := s.awaitAll(ctx, nodesUp); err != nil {
+		return err
+	}
+	settling, cancel := context.WithTimeout(ctx, settleTimeout)
+	defer cancel()
+	s.Warning = s.AwaitReady(settling)
+	return cmp.Or(ctx.Err(), s.Crashes())
+}
+
+func (s *Site) awaitAll(ctx context.Context, check func(*tuttiv1.StatusResponse) error) error {
 	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
 	go func() {
@@ -116,8 +141,12 @@ func (s *Site) AwaitReady(ctx context.Context) error {
 	var wg sync.WaitGroup
 	for group := range errs {
 		wg.Go(func() {
-			if _, err := s.probes.await(ctx, group, healthy); err != nil {
-				errs[group] = fmt.Errorf("%s is not ready: %w", s.Config.GroupName(group), err)
+			err := s.awaitMembers(ctx, group)
+			if err == nil {
+				_, err = s.probes.await(ctx, group, check)
+			}
+			if err != nil {
+				errs[group] = fmt.Errorf("%s: %w", s.Config.GroupName(group), err)
 			}
 		})
 	}
@@ -125,14 +154,42 @@ func (s *Site) AwaitReady(ctx context.Context) error {
 	return cmp.Or(s.Crashes(), errors.Join(errs...))
 }
 
-func healthy(status *tuttiv1.StatusResponse) error {
+// awaitMembers asks each of a group's processes itself, because a leader takes a
+// moment to notice that one has gone, and may miss a quick restart altogether.
+func (s *Site) awaitMembers(ctx context.Context, group int) error {
+	for _, addr := range append(folder.Replicas(s.Config, group), folder.Agents(s.Config, group)...) {
+		for !s.ready(ctx, addr) {
+			if ctx.Err() != nil {
+				return fmt.Errorf("%s is not ready: see %s", folder.Name(s.Config, addr), s.Folder.Process(s.Config, addr).Log())
+			}
+			time.Sleep(probeInterval)
+		}
+	}
+	return nil
+}
+
+func (s *Site) ready(ctx context.Context, addr core.Addr) bool {
+	if addr.Agent != 0 {
+		pid, _ := s.Folder.Process(s.Config, addr).Holder() // An error leaves it 0.
+		return pid != 0
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+s.Admin.Address(addr)+endpoint.ReadyPath, nil)
+	if err != nil {
+		return false
+	}
+	response, err := s.probes.transports[addr.Group].RoundTrip(request)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	return response.StatusCode == http.StatusOK
+}
+
+func nodesUp(status *tuttiv1.StatusResponse) error {
 	for _, class := range status.Classes {
 		if class.Down > 0 {
 			return fmt.Errorf("%d nodes with %s are down", class.Down, class.Description)
 		}
-	}
-	if len(status.Warnings) > 0 {
-		return errors.New(strings.Join(status.Warnings, "; "))
 	}
 	return nil
 }

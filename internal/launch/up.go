@@ -45,6 +45,8 @@ type Site struct {
 	Authority *pki.Authority
 	// Resumed reports that the folder already held the site.
 	Resumed bool
+	// Warning is what the schedulers still warned of when Up returned, or nil.
+	Warning error
 
 	options   Options
 	processes map[core.Addr]*process
@@ -139,12 +141,16 @@ func (s *Site) findStopped(text []byte) error {
 }
 
 func (s *Site) start(ctx context.Context) error {
+	await := s.awaitStart
+	if s.options.Test {
+		await = s.AwaitReady
+	}
 	err := s.each(s.Addrs(), (*process).start)
 	if err == nil {
-		err = s.AwaitReady(ctx)
+		err = await(ctx)
 	}
 	if err != nil {
-		return errors.Join(err, s.each(s.Addrs(), (*process).retire))
+		return errors.Join(fmt.Errorf("the site did not start: %w", err), s.each(s.Addrs(), (*process).retire))
 	}
 	return nil
 }

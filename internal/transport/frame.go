@@ -50,6 +50,7 @@ func (t *Transport) write(ctx context.Context, c *connection, out io.Writer) err
 		if err := t.writeBatch(out, batch); err != nil {
 			return err
 		}
+		c.unwritten.Add(-int32(len(batch)))
 		clear(batch)
 	}
 }

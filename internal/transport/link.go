@@ -20,6 +20,8 @@ const (
 	maxQueued = 4096
 	// deadAfter is how long a peer's kernel may leave data or a probe unanswered.
 	deadAfter = 3 * time.Second
+	// lingerFor bounds how long Close waits for envelopes to be written.
+	lingerFor = 100 * time.Millisecond
 )
 
 var errReplaced = errors.New("the peer has connected again")
@@ -32,11 +34,18 @@ type link struct {
 	current atomic.Pointer[connection]
 }
 
+func (l *link) sending() bool {
+	c := l.current.Load()
+	return c != nil && c.unwritten.Load() > 0
+}
+
 // A connection queues envelopes for the goroutine that writes them.
 type connection struct {
 	end context.CancelCauseFunc
 	// wake is signalled when queue stops being empty.
 	wake chan struct{}
+	// unwritten counts the envelopes that are queued or being written.
+	unwritten atomic.Int32
 
 	mu    sync.Mutex
 	queue []*wire.Envelope
@@ -45,9 +54,10 @@ type connection struct {
 func (c *connection) send(envelope *wire.Envelope) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.queue) >= maxQueued {
+	if c.unwritten.Load() >= maxQueued {
 		return
 	}
+	c.unwritten.Add(1)
 	if c.queue = append(c.queue, envelope); len(c.queue) == 1 {
 		select {
 		case c.wake <- struct{}{}:

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"time"
 
 	"tutti/internal/core"
 	"tutti/internal/folder"
@@ -107,8 +108,15 @@ func (t *Transport) Accept(conn *tls.Conn) {
 	t.serve(l, conn)
 }
 
-// Close ends every connection. Calls to Deliver that have begun must return.
+// Close ends every connection. It gives what is queued a moment to leave, so
+// that a leader which is stopping can hand over.
 func (t *Transport) Close() {
+	deadline := time.Now().Add(lingerFor)
+	for _, l := range t.links {
+		for l.sending() && time.Now().Before(deadline) {
+			time.Sleep(time.Millisecond)
+		}
+	}
 	t.cancel()
 	t.dialers.Wait()
 }

@@ -224,6 +224,18 @@ func TestPeerThatReturnsHearsNothingOld(t *testing.T) {
 	}
 }
 
+func TestCloseSendsWhatIsQueued(t *testing.T) {
+	n := newNetwork(t, twoClusters)
+	a, _ := n.start(replica(1, 1))
+	b, inbox := n.start(replica(1, 2))
+	awaitLink(a, b)
+	a.Send(b.self, holding([]byte("farewell")))
+	a.Close()
+	if got := <-inbox; string(got.data) != "farewell" {
+		t.Errorf("got %q", got.data)
+	}
+}
+
 func TestStuckPeerBlocksNobody(t *testing.T) {
 	n := newNetwork(t, twoClusters)
 	a, _ := n.start(replica(1, 1))
