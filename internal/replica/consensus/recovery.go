@@ -36,6 +36,9 @@ type recovery struct {
 }
 
 func (n *Node) newRecovery() *recovery {
+	if n.config.TrustDisk {
+		n.config.Log.Warn("trusting this disk, as told: leave out --trust-disk at the next start, or an old disk could lose jobs")
+	}
 	return &recovery{
 		nonce:         n.world.Random(),
 		reports:       make([]*wire.RecoveryReport, n.config.Replicas+1),

@@ -20,8 +20,8 @@ func (s *Store) claim(identity *rows.ReplicaIdentity) error {
 	want, have := proto.CloneOf(identity), &rows.ReplicaIdentity{}
 	want.Format = Format
 	found, err := readMessage(s.db, []byte{identityKey}, have)
-	if err != nil {
-		return fmt.Errorf("cannot read the data in %s: %w", s.dir, err)
+	if s.Fail(err); s.Err() != nil {
+		return s.Err()
 	}
 	if found {
 		if problem := mismatch(have, want); problem != "" {
@@ -29,7 +29,7 @@ func (s *Store) claim(identity *rows.ReplicaIdentity) error {
 		}
 	}
 	if proto.Equal(have, want) {
-		return s.Err()
+		return nil
 	}
 	batch := s.db.NewBatch()
 	s.setMessage(batch, identityKey, want)

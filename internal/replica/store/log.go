@@ -72,12 +72,13 @@ func (s *Store) Append(entries []*raftpb.Entry) {
 // LogBytes returns the size of the log.
 func (s *Store) LogBytes() uint64 { return s.state.LastOffset - s.state.DroppedOffset }
 
-// Compact drops the oldest quarter of the log, but no entry after upTo, nor any
-// that the rows on disk do not reflect.
-func (s *Store) Compact(upTo uint64) {
+// Compact drops the oldest quarter of the log, unless that has an entry after
+// limit, or one that the rows on disk do not reflect. It never drops less,
+// because many small range deletions slow Pebble's reads.
+func (s *Store) Compact(limit uint64) {
 	dropped := s.state.Dropped.GetIndex()
-	upTo = min(upTo, s.SavedApplied(), dropped+(s.state.Last.GetIndex()-dropped+3)/4)
-	if upTo <= dropped {
+	upTo := dropped + (s.state.Last.GetIndex()-dropped+3)/4
+	if upTo == dropped || upTo > min(limit, s.SavedApplied()) {
 		return
 	}
 	last := s.entry(upTo)

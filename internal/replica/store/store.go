@@ -82,8 +82,9 @@ func Open(fs vfs.FS, dir string, identity *rows.ReplicaIdentity) (*Store, error)
 	if err := s.claim(identity); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
-	if s.state, err = readState(db); err != nil {
-		return nil, errors.Join(err, s.Close())
+	s.state, err = readState(db)
+	if s.Fail(err); s.Err() != nil {
+		return nil, errors.Join(s.Err(), s.Close())
 	}
 	s.saved = proto.CloneOf(s.state)
 	return s, nil
@@ -93,8 +94,9 @@ func (s *Store) options() *pebble.Options {
 	options := &pebble.Options{
 		FS:                 s.fs,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
-		CacheSize:          8 << 20,
-		MemTableSize:       8 << 20,
+		// Pebble takes its memtables, usually two, out of the cache.
+		CacheSize:    32 << 20,
+		MemTableSize: 8 << 20,
 		// Bursts outrun one flush, and a stalled write is a stalled commit.
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       64,

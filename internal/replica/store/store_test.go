@@ -103,6 +103,21 @@ func TestTheLogSurvivesTruncationCompactionAndACrash(t *testing.T) {
 	}
 }
 
+func TestCompactionKeepsWhatTheRowsLack(t *testing.T) {
+	s := open(t, vfs.NewMem())
+	for index := range uint64(8) {
+		add(s, 1, index+1, nil)
+	}
+	s.Apply(&wire.LogPosition{Term: 1, Index: 8}, nil)
+	s.Compact(8)
+	unsaved, _ := s.FirstIndex()
+	mustSave(t, s)
+	s.Compact(8)
+	if saved, _ := s.FirstIndex(); unsaved != 1 || saved != 3 {
+		t.Errorf("the log starts at %d before the rows are saved, and at %d after", unsaved, saved)
+	}
+}
+
 func TestASnapshotTakesEffectWholeOrNotAtAll(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	s := open(t, fs)
