@@ -109,7 +109,7 @@ func (h *hold) anyRun(test func(*wire.RunStatus) bool) bool {
 
 // noteNodes witnesses the armed nodes, and again if the fleet replaces one.
 func (c *Child) noteNodes(h *hold) {
-	if !c.env.Witnessing() || h.row.Going {
+	if !c.env.Witnessing() {
 		return
 	}
 	lists := make([]string, len(h.runs))
