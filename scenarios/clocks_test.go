@@ -1,0 +1,59 @@
+package scenarios
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"tutti/internal/sim"
+	"tutti/internal/trace"
+)
+
+// victims are the clocks that go wrong.
+var victims = []struct{ target, who string }{
+	{parent, trace.Leader}, {parent, trace.AllReplicas}, {"a", trace.Leader}, {"a", trace.WholeCluster}, {"a", trace.OneAgent},
+}
+
+func TestWrongWallClockIsNamedAndCostsNoStart(t *testing.T) {
+	for _, victim := range victims {
+		for _, by := range []float64{2, -2, 10, -10, 5 * minute, -5 * minute} {
+			// The workflow is committed at 5, so the later step falls between commit and T.
+			for _, at := range []float64{0, 10} {
+				t.Run(fmt.Sprint(victim, " off by ", by, " from ", at), func(t *testing.T) {
+					s := replicated(t)
+					skew := fault(trace.Skew, victim.target, victim.who, hour)
+					skew.By = by
+					s.send(at, skew)
+					s.RunUntil(5)
+					s.book(20, 5, 8)
+					s.RunUntil(18)
+					warnings := s.status(victim.target).Warnings
+					if !slices.ContainsFunc(warnings, func(w string) bool { return strings.Contains(w, "clock of "+victim.target) }) {
+						t.Errorf("no warning names the clock: %q", warnings)
+					}
+					r := s.finish(30)
+					r.wantUndisturbed("w")
+					r.wantStart("w", 19.5, 20.5)
+					r.wantAppointmentsKept()
+				})
+			}
+		}
+	}
+}
+
+func TestDriftingClockCostsNoStart(t *testing.T) {
+	for i, victim := range victims {
+		t.Run(fmt.Sprint(victim), func(t *testing.T) {
+			s := replicated(t)
+			drift := fault(sim.Drift, victim.target, victim.who, hour)
+			drift.By = []float64{500, -500}[i%2] // parts in a million: the most that NTP corrects
+			s.send(0, drift)
+			s.book(10*minute, 30, 8)
+			r := s.finish(11 * minute)
+			r.wantUndisturbed("w")
+			r.wantStart("w", 10*minute-0.5, 10*minute+0.5)
+			r.wantAppointmentsKept()
+		})
+	}
+}
