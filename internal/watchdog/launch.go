@@ -81,6 +81,10 @@ func becomeScript(charge *rows.WatchdogCharge) error {
 	return fmt.Errorf("cannot run the script with %.200q: %w", argv[0], err)
 }
 
+func removeScratch(charge *rows.WatchdogCharge) {
+	_ = os.RemoveAll(charge.Scratch) // It is the owner's, who may have made it impossible to remove.
+}
+
 func becomeOwner(name string) (*user.User, error) {
 	owner, err := user.Lookup(name)
 	if errors.As(err, new(user.UnknownUserError)) {

@@ -145,10 +145,10 @@ func (w *ward) conclude() {
 	state := account.State
 	if state.Phase != wire.ShareState_PHASE_ENDED {
 		killOrphans(w.charge, account)
+		removeScratch(w.charge)
 		state.Phase, state.Ended = wire.ShareState_PHASE_ENDED, int64(Now())
 		state.Outcome, state.Detail = wire.Outcome_OUTCOME_NODE_FAILURE, "the script's watchdog was killed, or its machine restarted"
 		_ = w.folder.write(accountFile, account, false) // If it is lost, the next agent concludes the same.
 	}
-	_ = os.RemoveAll(w.charge.Scratch) // It is the owner's, who may have made it impossible to remove.
 	w.scripts.post(state)
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"io/fs"
 	"os"
 	"os/signal"
 	"runtime"
@@ -50,11 +49,16 @@ func Main(args []string) error {
 	if len(args) > 1 && args[1] == launchWord {
 		return launch(charge)
 	}
-	w := &watchdog{folder: f, order: charge.Order, events: make(chan func())}
+	w := &watchdog{
+		folder: f, order: charge.Order, events: make(chan func()),
+		scribe: &scribe{folder: f, accounts: make(chan *rows.WatchdogAccount, 1), done: make(chan struct{})},
+	}
 	if err := w.prepare(); err != nil {
 		return err
 	}
 	w.run()
+	removeScratch(charge)
+	<-w.scribe.done
 	return nil
 }
 
@@ -62,6 +66,7 @@ func Main(args []string) error {
 // process that the script makes, so the script has ended when it has no children.
 type watchdog struct {
 	folder  folder
+	scribe  *scribe
 	order   *wire.StartShare
 	account *rows.WatchdogAccount
 	state   *wire.ShareState // account.State
@@ -103,32 +108,31 @@ func (w *watchdog) prepare() error {
 	}()
 	w.state = &wire.ShareState{Share: w.order.Share, Phase: wire.ShareState_PHASE_WAITING, Lease: w.order.Lease}
 	w.account = &rows.WatchdogAccount{State: w.state, Pid: int32(stat.PID), PidStart: stat.Starttime}
-	return w.publish()
+	// Nothing starts until the agent could find what is left of it.
+	return w.scribe.save(w.account)
 }
 
 func (w *watchdog) run() {
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP)
+	abandoned := make(chan struct{}, 1)
+	go w.scribe.run(func() { nudge(abandoned) })
 	for due := w.step(); w.state.Phase != wire.ShareState_PHASE_ENDED; due = w.step() {
 		select {
 		case event := <-w.events:
 			event()
+		case <-abandoned:
+			w.stop(wire.Outcome_OUTCOME_NODE_FAILURE, Now(), "")
 		case <-signals:
 			w.stop(wire.Outcome_OUTCOME_NODE_FAILURE, Now(), "the script's watchdog was told to stop")
 		case <-time.After(min(due.Sub(Now()), longestNap)):
 		}
 	}
-	// Without this record a finished job would run again, so a full disk is waited out.
-	for w.publish() != nil && !w.abandoned() {
-		time.Sleep(longestNap)
-	}
+	w.scribe.publish(w.account)
 }
 
 // step does what is due, and returns when there is next anything to do.
 func (w *watchdog) step() core.Time {
-	if w.abandoned() {
-		w.stop(wire.Outcome_OUTCOME_NODE_FAILURE, Now(), "")
-	}
 	switch now := Now(); {
 	case w.state.Phase == wire.ShareState_PHASE_ENDED:
 	case w.spawned && w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED:
@@ -148,13 +152,6 @@ func (w *watchdog) step() core.Time {
 		w.spawn()
 	}
 	return 0
-}
-
-// abandoned reports whether the folder is gone. No agent then knows of the
-// script, so its node would be given to another.
-func (w *watchdog) abandoned() bool {
-	_, err := os.Stat(w.folder.path(chargeFile))
-	return errors.Is(err, fs.ErrNotExist)
 }
 
 // enforce stops the script if its lease or limit has run out, and returns when that is.
@@ -177,7 +174,7 @@ func (w *watchdog) grant(next wish) {
 	w.enforce() // A lease that has run out stays so.
 	if next.Lease > w.state.Lease && w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED {
 		w.state.Lease = next.Lease
-		_ = w.publish() // A lease that is not acknowledged only ends the workflow sooner.
+		w.scribe.publish(w.account)
 	}
 }
 
@@ -194,12 +191,6 @@ func (w *watchdog) finish() {
 	if !w.state.Ran && w.verdict != wire.Outcome_OUTCOME_FAILED {
 		w.state.Outcome, w.state.ExitCode = wire.Outcome_OUTCOME_NOT_STARTED, 0
 	}
-}
-
-func (w *watchdog) publish() error {
-	err := w.folder.write(accountFile, w.account, w.state.Phase == wire.ShareState_PHASE_ENDED)
-	_, _ = syscall.Write(inherited, []byte{0}) // A full pipe is a bell that is already ringing.
-	return err
 }
 
 // spawn starts the launcher, which turns into the script.
@@ -249,7 +240,7 @@ func (w *watchdog) launched(word *wire.ShareState) {
 		return
 	}
 	w.state.Phase, w.state.Ran, w.state.Started = wire.ShareState_PHASE_RUNNING, true, word.Started
-	_ = w.publish() // The next account repeats it.
+	w.scribe.publish(w.account)
 }
 
 func (w *watchdog) exited(status syscall.WaitStatus) {
