@@ -109,15 +109,18 @@ func TestPieceNeverStartsShortOrWithoutGo(t *testing.T) {
 }
 
 func TestNewLeaderReplaysTheWindowOnItsOwnWrongClock(t *testing.T) {
-	w := newWorld(t, newCluster(1, 2, 1))
-	w.arm(oneHour, 2)
-	w.pass(100 * time.Millisecond)
-	w.letGo()
-	w.failOver()
-	w.hosts[0].ahead += 7 * time.Second // as if site time had stood still
-	w.connectAll()
-	w.pass(10 * time.Second)
-	w.wantEnded(job1, wire.Outcome_OUTCOME_NOT_STARTED)
+	// The window has closed after both gaps. After the second, the arming has lapsed too.
+	for _, gap := range []time.Duration{6200 * time.Millisecond, 7 * time.Second} {
+		w := newWorld(t, newCluster(1, 2, 1))
+		w.arm(oneHour, 2)
+		w.pass(100 * time.Millisecond)
+		w.letGo()
+		w.failOver()
+		w.hosts[0].ahead += gap // as if site time had stood still
+		w.connectAll()
+		w.pass(10 * time.Second)
+		w.wantEnded(job1, wire.Outcome_OUTCOME_NOT_STARTED)
+	}
 }
 
 func TestNewLeaderOpensNoWindowUntilItsClockIsInStep(t *testing.T) {
