@@ -37,6 +37,9 @@ type Options struct {
 	// Keep leaves the site's folder behind.
 	Keep     bool
 	Progress io.Writer
+	// Alongside, if set, starts at the trace's zero. The run stops early when it
+	// returns, and fails if it does.
+	Alongside func(ctx context.Context, g *Guest) error
 }
 
 // A Result is what a benchmark saw.
@@ -67,12 +70,12 @@ func Run(ctx context.Context, t *trace.Trace, o Options) (_ *Result, err error) 
 		return nil, err
 	}
 	defer p.close()
-	faults := &injector{site: s, builder: p.builder, progress: o.Progress}
-	if err := p.play(ctx, t, faults); err != nil {
+	p.faults, p.alongside = &injector{site: s, builder: p.builder, progress: o.Progress}, o.Alongside
+	if err := p.play(ctx, t); err != nil {
 		return nil, errors.Join(err, s.Crashes())
 	}
 	result := &Result{Processes: roles(s)}
-	if t.Has(trace.KindFault) {
+	if p.struck.Load() {
 		wait, cancel := context.WithTimeout(ctx, recoveryWait)
 		defer cancel()
 		if err := s.AwaitReady(wait); err != nil {

@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -30,6 +29,10 @@ type player struct {
 	progress io.Writer
 	clients  []*client.Client
 	turn     atomic.Uint32
+	// faults may be nil if the trace has none.
+	faults    *injector
+	struck    atomic.Bool
+	alongside func(context.Context, *Guest) error
 
 	// zero is 0 until the backlog has fixed it.
 	zero, stopped core.Time
@@ -61,8 +64,8 @@ func (p *player) close() {
 }
 
 // play returns once the trace has stopped, its faults have healed, and every
-// request has ended. Faults may be nil if the trace has none.
-func (p *player) play(ctx context.Context, t *trace.Trace, faults *injector) error {
+// request has ended.
+func (p *player) play(ctx context.Context, t *trace.Trace) error {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	for _, l := range t.Lines {
@@ -72,37 +75,55 @@ func (p *player) play(ctx context.Context, t *trace.Trace, faults *injector) err
 	}
 	backlog, timed := t.Split()
 	p.loadBacklog(ctx, backlog)
-	if err := faults.prepare(ctx, timed); err != nil {
+	if err := p.faults.prepare(ctx, timed); err != nil {
 		abort(err)
 	}
 	if p.zero == 0 {
 		p.zero = now()
 	}
 
-	playing, heal := context.WithCancel(ctx)
+	playing, stop := context.WithCancel(ctx)
+	defer stop()
 	var background sync.WaitGroup
-	background.Go(func() { p.showProgress(playing, t.Stop) })
-	for _, l := range timed {
-		if !sleepUntil(ctx, l.Due(p.zero)) {
-			break
-		}
-		if kind := l.Kind(); kind != trace.KindFault && kind != trace.KindNodeDown {
-			p.send(ctx, l)
-			continue
-		}
+	start := func(work func() error) {
 		background.Go(func() {
-			if err := faults.inject(playing, l); err != nil {
+			if err := work(); err != nil {
 				abort(err)
 			}
 		})
 	}
-	p.stopped = p.zero.Add(core.DurationOf(t.Stop))
-	sleepUntil(ctx, p.stopped)
-	heal()
+	inject := func(l *trace.Line) {
+		if l.Kind() == trace.KindFault {
+			p.struck.Store(true)
+		}
+		start(func() error { return p.faults.inject(playing, l) })
+	}
+	if p.alongside == nil {
+		background.Go(func() { p.showProgress(playing, t.Stop) })
+	} else if sleepUntil(playing, p.zero) {
+		start(func() error {
+			defer stop()
+			return p.alongside(playing, &Guest{p, inject})
+		})
+	}
+	for _, l := range timed {
+		if !sleepUntil(playing, l.Due(p.zero)) {
+			break
+		}
+		if kind := l.Kind(); kind == trace.KindFault || kind == trace.KindNodeDown {
+			inject(l)
+		} else {
+			p.send(ctx, l)
+		}
+	}
+	if p.stopped = p.zero.Add(core.DurationOf(t.Stop)); !sleepUntil(playing, p.stopped) {
+		p.stopped = now()
+	}
+	stop()
 	background.Wait()
 	p.requests.Wait()
 	if err := context.Cause(ctx); err != nil {
-		return errors.Join(errors.New("the benchmark was cut short"), err)
+		return fmt.Errorf("the run was cut short: %w", err)
 	}
 	return nil
 }

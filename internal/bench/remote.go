@@ -30,7 +30,7 @@ func PlayOn(ctx context.Context, s *site.Site, t *trace.Trace, credential string
 	if err := p.checkSite(ctx); err != nil {
 		return nil, err
 	}
-	if err := p.play(ctx, t, nil); err != nil {
+	if err := p.play(ctx, t); err != nil {
 		return nil, err
 	}
 	if err := p.builder.ReadFinals(asker{ctx, p}); err != nil {

@@ -2,6 +2,7 @@ package record
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strconv"
 	"sync"
@@ -96,7 +97,9 @@ func (f *finisher) addWitnesses(r *Record) {
 	}
 	r.Promises, r.Passes = f.promises(seen), f.passes(seen)
 	shares := f.shares(seen)
-	r.Holds, r.Runs = f.holds(seen, shares), f.runs(shares)
+	r.Holds = f.holds(seen, shares)
+	r.Runs = f.runs(shares, r.Holds)
+	traceToPromises(r)
 
 	r.Faults = nil
 	slices.SortStableFunc(f.faults, func(x, y fault) int { return cmp.Compare(x.from, y.from) })
@@ -116,7 +119,12 @@ type finisher struct {
 }
 
 // seconds divides once, so that the result prints in few digits.
-func (f *finisher) seconds(t core.Time) float64 { return float64(t-f.zero) / 1e9 }
+func (f *finisher) seconds(t core.Time) float64 {
+	if t == core.Never {
+		return math.Inf(1)
+	}
+	return float64(t-f.zero) / 1e9
+}
 
 // id returns a job's id in the trace. A job that no line accounts for keeps its
 // number, so that the audit still sees what it did.

@@ -119,6 +119,30 @@ func TestSharesThatDifferStayApart(t *testing.T) {
 		"id:w,attempt:1,cluster:basalt,nodes:basalt0002,start:60,end:null,outcome:running,piece:0,count:1")
 }
 
+func TestMergingInventsNoOverlap(t *testing.T) {
+	r := newRig()
+	r.share(1, 10, 20, wire.Outcome_OUTCOME_NODE_FAILURE)
+	r.share(2, 10, 20.5, wire.Outcome_OUTCOME_CANCELLED)
+	for kind, seconds := range map[wire.Witness_Kind]float64{wire.Witness_KIND_RUN_STARTED: 10, wire.Witness_KIND_RUN_ENDED: 20.5} {
+		r.see(kind, seconds, &wire.Witness{Group: basalt, Agent: 2, Nodes: "basalt0003", Outcome: wire.Outcome_OUTCOME_CANCELLED})
+	}
+	r.Witness(&wire.Witness{Kind: wire.Witness_KIND_HOLD_ARMED, At: int64(at(20.25)), Group: basalt, Job: 2000, Nodes: "basalt0001"})
+	expect(t, r.finish(), "run",
+		"id:w,attempt:1,cluster:basalt,nodes:basalt0001,start:10,end:20,outcome:node_failure,piece:0,count:1",
+		"id:w,attempt:1,cluster:basalt,nodes:basalt[0002-0003],start:10,end:20.5,outcome:cancelled,piece:0,count:2")
+}
+
+func TestRetryThatFindsItsWorkflowRunning(t *testing.T) {
+	for shown, want := range map[float64]float64{12: 10, 16: 16} {
+		r := rig{NewBuilder(site.Harrowgate())}
+		r.Submitted(workflow, Exchange{Replied: at(20)}, &tuttiv1.Summary{Id: number, State: tuttiv1.State_STATE_RUNNING, Start: at(shown).Seconds()})
+		r.see(wire.Witness_KIND_PROMISE, 2, &wire.Witness{Start: int64(at(10))})
+		if s := r.finish().Submits[0]; s.Answer != Promised || *s.Start != want || *s.Started != shown {
+			t.Errorf("shown %v, recorded %v", shown, *s.Start)
+		}
+	}
+}
+
 // finished is a site that knows these jobs, all of them over.
 type finished map[uint64]string
 

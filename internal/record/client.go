@@ -186,10 +186,29 @@ func (f *finisher) submit(j *job) Submit {
 		s.Answer, s.Estimate = Queued, shown
 	case j.state == tuttiv1.State_STATE_WAITING || shown == nil:
 		s.Answer, s.Estimate = Waiting, shown
-	default:
+	case j.state == tuttiv1.State_STATE_PROMISED:
 		s.Answer, s.Start = Promised, shown
+	default:
+		s.Answer, s.Start, s.Started = Promised, shown, shown
 	}
 	return s
+}
+
+// traceToPromises handles a retry that found its workflow already started, and
+// so was shown a start instead of T. A start that kept no promise stays as it
+// was shown, for the audit to find.
+func traceToPromises(r *Record) {
+	started := map[string]*Submit{}
+	for i, s := range r.Submits {
+		if s.Started != nil {
+			started[s.ID] = &r.Submits[i]
+		}
+	}
+	for _, p := range r.Promises {
+		if s := started[p.ID]; s != nil && p.At <= s.Replied && math.Abs(*s.Started-p.Start) <= core.StartWindow.Seconds() {
+			s.Start = &p.Start
+		}
+	}
 }
 
 func (f *finisher) query(o observation) Query {

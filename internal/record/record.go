@@ -85,7 +85,10 @@ type Submit struct {
 	Sent *float64 `json:"sent,omitempty"`
 	// Estimate is the time shown with any other answer.
 	Estimate *float64 `json:"estimate,omitempty"`
-	Error    string   `json:"error,omitempty"`
+	// Started is the time shown for a workflow that had started by the time of the
+	// answer. Start is then the promise that this start kept.
+	Started *float64 `json:"started,omitempty"`
+	Error   string   `json:"error,omitempty"`
 	// Job is the scheduler's number for the job, as passes give it.
 	Job      uint64        `json:"job,omitempty"`
 	User     string        `json:"user,omitempty"`
@@ -158,7 +161,7 @@ type Hold struct {
 }
 
 // Run is a piece on its nodes. A piece has several lines if its agents' shares
-// started or ended more than MergeWithin apart.
+// started or ended more than MergeWithin apart, or if one's nodes were reused meanwhile.
 type Run struct {
 	ID      string  `json:"id"`
 	Attempt uint32  `json:"attempt"`

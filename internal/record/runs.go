@@ -2,6 +2,7 @@ package record
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ type share struct {
 	// end is Never while it runs.
 	start, end core.Time
 	outcome    string
+	// Nothing else has its nodes from freeFrom to freeUntil, in the record's seconds.
+	freeFrom, freeUntil float64
 }
 
 // outcomes lists each word before those that it explains: when one agent loses a
@@ -34,19 +37,21 @@ var outcomeWords = map[wire.Outcome]string{
 }
 
 // shares pairs agents' starts with their ends, in order of start. A start that
-// follows an end, or that names other nodes, is a second run and not a repeat.
+// follows an end is a second run, and not a repeat. An agent that took over a
+// failed node's place has two shares of one piece.
 func (f *finisher) shares(seen []*wire.Witness) (shares []*share) {
 	type slot struct {
 		part
 		piece, agent int32
+		nodes        string
 	}
 	latest := map[slot]*share{}
 	for _, w := range seen {
-		key, at := slot{part{w.Job, w.Attempt, w.Group}, w.Piece, w.Agent}, core.Time(w.At)
+		key, at := slot{part{w.Job, w.Attempt, w.Group}, w.Piece, w.Agent, w.Nodes}, core.Time(w.At)
 		switch w.Kind {
 		case wire.Witness_KIND_RUN_STARTED:
-			if s := latest[key]; s == nil || s.end < at || s.nodes != w.Nodes {
-				latest[key] = &share{key.part, w.Piece, w.Agent, w.Nodes, at, core.Never, Running}
+			if s := latest[key]; s == nil || s.end < at {
+				latest[key] = &share{key.part, w.Piece, w.Agent, w.Nodes, at, core.Never, Running, math.Inf(-1), math.Inf(1)}
 				shares = append(shares, latest[key])
 			}
 		case wire.Witness_KIND_RUN_ENDED:
@@ -65,8 +70,42 @@ func (f *finisher) shares(seen []*wire.Witness) (shares []*share) {
 	return shares
 }
 
+// bound finds when each share's nodes were last and next used, by a run or an armed hold.
+func (f *finisher) bound(shares []*share, holds []Hold) {
+	type use struct {
+		*share
+		from, until float64
+	}
+	var uses []*use
+	for _, h := range holds {
+		if h.Armed != nil {
+			uses = append(uses, &use{&share{nodes: h.Nodes}, *h.Armed, *cmp.Or(h.Released, new(math.Inf(1)))})
+		}
+	}
+	for _, s := range shares {
+		uses = append(uses, &use{s, f.seconds(s.start), f.seconds(s.end)})
+	}
+	slices.SortStableFunc(uses, func(x, y *use) int { return cmp.Compare(x.from, y.from) })
+	last := map[string]*use{}
+	for _, u := range uses {
+		for _, node := range expand(u.nodes) {
+			if before := last[node]; before != nil {
+				before.freeUntil, u.freeFrom = min(before.freeUntil, u.from), max(u.freeFrom, before.until)
+			}
+			last[node] = u
+		}
+	}
+}
+
+// expand takes a witness's list, which Compress wrote and so is well formed.
+func expand(list string) []string {
+	nodes, _ := hostlist.Expand(list)
+	return nodes
+}
+
 // runs merges the shares of each piece that started and ended together.
-func (f *finisher) runs(shares []*share) (lines []Run) {
+func (f *finisher) runs(shares []*share, holds []Hold) (lines []Run) {
+	f.bound(shares, holds)
 	type piece struct {
 		part
 		index int32
@@ -75,7 +114,7 @@ func (f *finisher) runs(shares []*share) (lines []Run) {
 	byPiece := map[piece][]int{}
 	for _, s := range shares {
 		key := piece{s.part, s.piece}
-		at := slices.IndexFunc(byPiece[key], func(i int) bool { return together(merged[i], s) })
+		at := slices.IndexFunc(byPiece[key], func(i int) bool { return f.together(merged[i], s) })
 		if at < 0 {
 			byPiece[key] = append(byPiece[key], len(merged))
 			merged = append(merged, []*share{s})
@@ -89,10 +128,16 @@ func (f *finisher) runs(shares []*share) (lines []Run) {
 	return lines
 }
 
-func together(group []*share, s *share) bool {
+// together reports whether s can join a line without hiding a gap between
+// shares, or stretching any of them over another use of its nodes.
+func (f *finisher) together(group []*share, s *share) bool {
 	first := group[0]
-	return s.start.Sub(first.start) <= MergeWithin && s.end.Sub(first.end).Abs() <= MergeWithin &&
-		!slices.ContainsFunc(group, func(other *share) bool { return other.agent == s.agent })
+	if s.start.Sub(first.start) > MergeWithin || s.end.Sub(first.end).Abs() > MergeWithin || f.seconds(first.start) < s.freeFrom {
+		return false
+	}
+	return !slices.ContainsFunc(group, func(other *share) bool {
+		return f.seconds(other.end) > s.freeUntil || f.seconds(s.end) > other.freeUntil
+	})
 }
 
 func (f *finisher) run(group []*share) Run {
@@ -111,9 +156,7 @@ func (f *finisher) run(group []*share) Run {
 	var names []string
 	for _, s := range group {
 		end, outcome = max(end, s.end), min(outcome, slices.Index(outcomes, s.outcome))
-		// Agents write their lists with Compress, so they always expand.
-		nodes, _ := hostlist.Expand(s.nodes)
-		names = append(names, nodes...)
+		names = append(names, expand(s.nodes)...)
 	}
 	if r.Count, r.Outcome = len(names), outcomes[outcome]; len(group) > 1 {
 		slices.Sort(names)

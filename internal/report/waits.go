@@ -12,7 +12,9 @@ import (
 type Wait struct {
 	// Kind is "workflows" or "ordinary".
 	Kind string `json:"kind"`
-	// Size is "all", or a range of the nodes in all pieces together.
+	// Size is "all", a range of the nodes in all pieces together, or "new" for
+	// jobs due after zero. A backlog that never starts waits equally long in any
+	// run, and so pulls the other rows' ratios toward 1.
 	Size      string `json:"size"`
 	Unstarted int    `json:"unstarted"`
 	Wait      Spread `json:"wait"`
@@ -27,12 +29,20 @@ func (w *Wait) compare(uncoupled Spread) {
 	w.Uncoupled, w.MeanRatio, w.P95Ratio = &uncoupled, share(w.Wait.Mean, uncoupled.Mean), share(w.Wait.P95, uncoupled.P95)
 }
 
-type sizeRange struct{ least, most int }
+type sizeRange struct {
+	least, most int
+	onlyNew     bool
+}
 
-var sizes = []sizeRange{{1, math.MaxInt}, {1, 3}, {4, 31}, {32, trace.WideNodes - 1}, {trace.WideNodes, math.MaxInt}}
+var sizes = []sizeRange{
+	{1, math.MaxInt, false}, {1, 3, false}, {4, 31, false}, {32, trace.WideNodes - 1, false},
+	{trace.WideNodes, math.MaxInt, false}, {1, math.MaxInt, true},
+}
 
 func (s sizeRange) String() string {
 	switch {
+	case s.onlyNew:
+		return "new"
 	case s.most < math.MaxInt:
 		return fmt.Sprintf("%d-%d", s.least, s.most)
 	case s.least > 1:
@@ -49,7 +59,7 @@ func (r *run) waits() (rows []Wait) {
 			var waits []float64
 			for _, j := range r.jobs {
 				if j.coupled() != (kind == "workflows") || j.nodes < size.least || j.nodes > size.most ||
-					j.eligible() >= min(r.stop, j.cancelled) {
+					size.onlyNew && j.Due < 0 || j.eligible() >= min(r.stop, j.cancelled) {
 					continue
 				}
 				if waits = append(waits, max(0, r.waitEnd(j)-j.eligible())); r.waitEnd(j) == r.stop {
