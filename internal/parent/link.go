@@ -20,6 +20,9 @@ type link struct {
 	// open lasts from a session's inventory to its end, which was at closedAt.
 	open     bool
 	closedAt core.Time
+	// expected is until when clients wait for the closed link to open, because
+	// this leader or the child's is new.
+	expected core.Time
 	// parts holds the live workflows' parts on this cluster, by job.
 	parts map[uint64]*part
 	// lastHold ends the chain of holds sent to this child.
@@ -37,8 +40,13 @@ func (p *Parent) send(l *link, msg *wire.ToChild) {
 	}
 }
 
-// Connected does nothing: a link opens with the child's inventory.
-func (p *Parent) Connected(core.Peer) {}
+// Connected expects the child's inventory, which will open the link.
+func (p *Parent) Connected(peer core.Peer) { p.expect(p.link(peer.Group)) }
+
+func (p *Parent) expect(l *link) {
+	l.expected = p.env.Now().Add(openingTime)
+	p.timers.Set(&timers.Timer{}, l.expected, p.unpark)
+}
 
 // Disconnected closes a link.
 func (p *Parent) Disconnected(peer core.Peer) {
@@ -100,7 +108,7 @@ func (p *Parent) reported(l *link, report *wire.Report) {
 
 // reconcile opens a link, and brings the child into line with what is decided.
 func (p *Parent) reconcile(l *link, inventory *wire.Inventory) {
-	l.open = true
+	l.open, l.expected = true, 0
 	current := map[uint64]*wire.Report{}
 	for _, report := range inventory.Reports {
 		switch w, _ := p.find(l, report.Job); {

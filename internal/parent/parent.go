@@ -48,10 +48,8 @@ type Parent struct {
 	polls    map[uint64]*poll
 	lastPoll uint64
 
-	// settled is when a new leader stops expecting its sessions to open. Until
-	// then, queries that need a closed link are parked.
-	settled core.Time
-	parked  []*core.Call
+	// parked holds the queries that wait for a link that is expected to open.
+	parked []*core.Call
 }
 
 var _ core.Scheduler = (*Parent)(nil)
@@ -115,11 +113,9 @@ func (p *Parent) loadProgress(value []byte) error {
 
 // Start begins a term, with every link closed.
 func (p *Parent) Start() {
-	now := p.env.Now()
-	p.settled = now.Add(openingTime)
-	p.timers.Set(&timers.Timer{}, p.settled, p.unpark)
 	for _, l := range p.links {
 		p.markClosed(l)
+		p.expect(l)
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 
 // None of these numbers bears on safety.
 const (
-	// openingTime is how long a new leader's clients wait for its sessions.
+	// openingTime is how long clients wait for a link after a change of leader.
 	openingTime = time.Second
 	// answerPatience is how long a submission or query waits for the children,
 	// before it is answered with what is known.

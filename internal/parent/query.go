@@ -14,10 +14,10 @@ import (
 	"tutti/internal/wire"
 )
 
-// unreachable turns away a query that needs a closed link. A new leader parks
-// the call instead, and serves it again when a link opens.
+// unreachable turns away a query that needs a closed link. If the link is
+// expected to open, the call is parked instead, and served again later.
 func (p *Parent) unreachable(call *core.Call, l *link) error {
-	if p.env.Now() < p.settled {
+	if p.env.Now() < l.expected {
 		p.parked = append(p.parked, call)
 		return nil
 	}

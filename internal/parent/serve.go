@@ -87,11 +87,11 @@ func (p *Parent) answerSubmitters(w *workflow) {
 // undecided reports whether a submitter should wait for more news. If so, w is
 // woken when patience runs out.
 func (p *Parent) undecided(w *workflow) bool {
-	switch {
-	case w.row.State != tuttiv1.State_STATE_WAITING:
+	if w.row.State != tuttiv1.State_STATE_WAITING {
 		return false
-	case closedLink(w.parts) != nil:
-		return !p.reached(w, p.settled)
+	}
+	if l := closedLink(w.parts); l != nil {
+		return !p.reached(w, min(l.expected, w.answerBy))
 	}
 	busy := w.round != nil || w.moving() || w.eager && p.env.Now() >= w.pausedUntil
 	return busy && !p.reached(w, w.answerBy)

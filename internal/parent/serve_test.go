@@ -89,6 +89,20 @@ func TestNewLeaderGivesItsSessionsAMoment(t *testing.T) {
 	wantError(t, plan, connect.CodeUnavailable, "cluster c")
 }
 
+func TestASubmissionRidesOutAChangeOfTheChildsLeader(t *testing.T) {
+	r := newRig(t)
+	answer := r.submit(spec("a", "b"))
+	r.until(1)
+	r.Disconnected(core.Peer{Group: b})
+	r.Connected(core.Peer{Group: b})
+	r.until(1.1)
+	r.open(b)
+	r.expect("a ask, b ask, a decline, b watch, a ask, b ask")
+	if answer.Done {
+		t.Errorf("answered %v, just before the link opened", answer.Response)
+	}
+}
+
 func TestGetRefreshesTheEstimateOnceForAllWhoAsk(t *testing.T) {
 	r := waiting(t, spec("a", "b"))
 	answers := []*coretest.Answer{r.call("ann", &tuttiv1.GetRequest{Id: first}), r.call("bob", &tuttiv1.GetRequest{Id: first})}
