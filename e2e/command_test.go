@@ -84,3 +84,15 @@ func TestBadInputIsNamedAndChangesNothing(t *testing.T) {
 	}
 	sh.shows(sh.run(0, "queue", "--json"), `^\[\]\s*$`)
 }
+
+// The demo keeps a whole Harrowgate busy, so it does not run beside the others.
+func TestDemoRunsFromAnEmptyFolderAndCleansUp(t *testing.T) {
+	sh := newShell(t)
+	sh.shows(sh.run(0, "demo"), `40000 jobs`, `promised: T = `, `kill parent-replica`,
+		`512 nodes of basalt at .*T[+-][0-4]\.`, `64 nodes of corvid at .*T[+-][0-4]\.`, `ocean: year 3`, `promise 1 .* kept`)
+	for _, dir := range []string{sh.home, sh.temp} {
+		if left := must(os.ReadDir(dir))(t); len(left) > 0 {
+			t.Errorf("the demo left %v", left)
+		}
+	}
+}

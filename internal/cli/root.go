@@ -25,6 +25,7 @@ func verbs() []*cobra.Command {
 		newWaitCommand(),
 		newClustersCommand(),
 		newShareCommand(),
+		newDemoCommand(),
 		newUpCommand(),
 		newDownCommand(),
 		newInitCommand(),

@@ -1,0 +1,27 @@
+package cli
+
+import (
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"tutti/internal/demo"
+)
+
+func newDemoCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "demo",
+		Short: "See a coupled workflow start on a busy site, with no set-up",
+		Long: `Demo starts Harrowgate in a temporary folder, fills its queues, runs the climate
+example on two clusters, and kills the parent's leader on the way. It then audits
+the run and cleans up. It fails if a promise was broken.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+			defer stop()
+			return demo.Run(ctx, cmd.OutOrStdout())
+		},
+	}
+}
