@@ -38,7 +38,7 @@ type Process interface {
 // World is a process's view of its machine.
 type World interface {
 	// Mono is a clock that never steps, and that runs while the process is
-	// paused or down. It restarts when Boot changes.
+	// paused or down. It restarts when Boot changes. Background work may read it.
 	Mono() Time
 	// Boot identifies the machine's current boot.
 	Boot() uint64

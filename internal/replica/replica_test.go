@@ -120,6 +120,16 @@ func TestNoNeedlessElection(t *testing.T) {
 				m.diskDelay = 3 * time.Second
 			}
 		},
+		"the leader is busy": func(g *group) {
+			for leader, end := g.leader(), g.now.Add(10*time.Second); g.now < end; {
+				for range 2 {
+					g.ledger.submit(leader, 0)
+					g.run(100 * time.Microsecond)
+				}
+				leader.pause(300 * time.Millisecond)
+				g.run(300 * time.Millisecond)
+			}
+		},
 		"a follower restarts":   func(g *group) { g.followers()[0].crash(); g.startAll() },
 		"a follower is wiped":   func(g *group) { g.followers()[0].restartOn(vfs.NewCrashableMem()) },
 		"a follower is cut off": func(g *group) { g.isolate(g.followers()[0]); g.run(5 * time.Second); clear(g.cut) },

@@ -302,11 +302,14 @@ func (p *process) Witnessing() bool { return true }
 
 func (p *process) Witness(w *wire.Witness) { p.machine.group.ledger.witness(w) }
 
+// Background goes on during a pause, as it does while the process is busy.
 func (p *process) Background(work, done func()) {
 	half := p.machine.diskDelay / 2
-	p.after(half, func() {
-		work()
-		p.after(half, done)
+	p.machine.group.after(half, func() {
+		if p.machine.process == p {
+			work()
+			p.after(half, done)
+		}
 	})
 }
 

@@ -18,9 +18,10 @@ const spaceInterval = 250 * time.Millisecond
 // whatever gathers meanwhile goes in the next.
 type disk struct {
 	writing bool
-	// began is when the latest write began, and took how long the last one took.
-	began core.Time
-	took  time.Duration
+	began   core.Time
+	// took is the last write's time on the disk, and cost adds the time that this
+	// goroutine, if it was busy, needed to hear of it.
+	took, cost time.Duration
 	// waiting holds messages that may go once the changes before them are saved.
 	waiting []*raftpb.Message
 	full    bool
@@ -100,12 +101,15 @@ func (n *Node) write() {
 	write := n.store.TakeWrite()
 	n.disk.writing, n.disk.began = true, n.now()
 	var err error
-	n.world.Background(func() { err = write.Commit() }, func() {
+	var ended core.Time
+	n.world.Background(func() {
+		err, ended = write.Commit(), n.now()
+	}, func() {
 		if err != nil {
 			return
 		}
 		write.Finish()
-		n.disk.writing, n.disk.took = false, n.now().Sub(n.disk.began)
+		n.disk.writing, n.disk.took, n.disk.cost = false, ended.Sub(n.disk.began), n.now().Sub(n.disk.began)
 		n.release(waiting)
 		n.releaseAcks()
 	})

@@ -42,9 +42,9 @@ func (n *Node) loseLeader() {
 }
 
 // awaitResult gives time to an election in which this replica has voted. The
-// other voters' disks are probably as slow as its own.
+// other voters are probably as slow as it is, and may have a write under way.
 func (n *Node) awaitResult() {
-	wait := ballot<<min(n.election.failures, 5) + 2*n.disk.took + n.turn()
+	wait := ballot<<min(n.election.failures, 5) + 2*n.disk.cost + n.turn()
 	n.election.due = max(n.election.due, n.now().Add(wait))
 }
 
