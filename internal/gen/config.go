@@ -19,7 +19,7 @@ import (
 // MaxLines bounds a trace, which is built in memory.
 const MaxLines = 20_000_000
 
-// Auto, as a count or a rate, asks for a value that suits the site.
+// Auto is a count or a rate that asks for a value that suits the site.
 const Auto = -1
 
 // Config describes a workload. Start from [Defaults].
@@ -135,10 +135,10 @@ func (r *Rate) Set(text string) error {
 }
 
 func (r *Rate) String() string {
-	switch {
-	case *r == Auto:
+	switch *r {
+	case Auto:
 		return "auto"
-	case *r == 0:
+	case 0:
 		return "0"
 	}
 	return fmt.Sprintf("%g/s", float64(*r))

@@ -114,6 +114,11 @@ func (g *generator) addSingle(s shape, at float64, user int) {
 // addBatch appends at most room ordinary jobs that a user submits together.
 func (g *generator) addBatch(p *pool, at float64, user, room int) {
 	s := g.ordinary(p)
+	// Backfill has already taken most of the small, short jobs out of a real
+	// queue. A backlog that still had them would shrink by a quarter in a day.
+	for at < 0 && s.pieces[0].Nodes < 8 && s.limit <= 2*3600 && g.chance(0.9) {
+		s = g.ordinary(p)
+	}
 	g.addSingle(s, at, user)
 	for range min(g.repeats(s), room) - 1 {
 		g.add(s, at, user)

@@ -113,8 +113,9 @@ func (r *run) ensembles() (found []ensemble) {
 		if len(s.Pieces) < 2 || s.Due < 0 {
 			continue
 		}
-		own := append(dues[s.User], s.Due)
-		if dues[s.User] = own; len(own) < ensembleSize || s.Due-own[len(own)-ensembleSize] > ensembleSeconds {
+		dues[s.User] = append(dues[s.User], s.Due)
+		own := dues[s.User]
+		if len(own) < ensembleSize || s.Due-own[len(own)-ensembleSize] > ensembleSeconds {
 			continue
 		}
 		from := own[len(own)-ensembleSize]
