@@ -30,6 +30,8 @@ const (
 // That matters when a leader reports entries that it then loses in a crash.
 type recovery struct {
 	nonce uint64
+	// term is the one in which this replica joined.
+	term uint64
 	// reports is indexed by replica number.
 	reports                  []*wire.RecoveryReport
 	nextProbe, nextComplaint core.Time
@@ -92,13 +94,14 @@ func (n *Node) recover() core.Time {
 	return r.nextProbe
 }
 
+// caughtUp reports whether the disk again has all that another's recovery could need.
 func (n *Node) caughtUp() bool {
 	for _, report := range n.recovery.reports {
 		if before(n.store.SavedLast(), report.GetLast()) {
 			return false
 		}
 	}
-	return n.store.SavedLast().GetIndex() > 0
+	return n.store.SavedLast().GetIndex() > 0 && n.store.SavedTerm() >= n.recovery.term
 }
 
 func (n *Node) unreported() (ids []uint64) {
@@ -126,6 +129,7 @@ func (n *Node) join() {
 		vote = n.id
 	}
 	n.store.SetVote(term, vote)
+	n.recovery.term = term
 	n.startRaft()
 	if leader != 0 {
 		n.hearLeader(leader, 0)

@@ -38,6 +38,9 @@ func (s *Store) SavedLast() *wire.LogPosition { return s.saved.Last }
 // Vote returns the replica's term, and whom it voted for in that term.
 func (s *Store) Vote() (term, vote uint64) { return s.state.Term, s.state.Vote }
 
+// SavedTerm returns the term on disk.
+func (s *Store) SavedTerm() uint64 { return s.saved.Term }
+
 // SetVote changes what Vote returns.
 func (s *Store) SetVote(term, vote uint64) {
 	if term != s.state.Term || vote != s.state.Vote {
