@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	asking  = wire.Stamp_TRUST_UNSPECIFIED
-	guessed = wire.Stamp_TRUST_GUESSED
-	agreed  = wire.Stamp_TRUST_AGREED
+	asking  = wire.Pedigree_TRUST_UNSPECIFIED
+	guessed = wire.Pedigree_TRUST_GUESSED
+	agreed  = wire.Pedigree_TRUST_AGREED
 )
 
 const (
@@ -42,8 +42,9 @@ type Config struct {
 type Clock struct {
 	Config
 	offset offset
-	trust  wire.Stamp_Trust
-	epoch  uint64
+	// pedigree is replaced, never changed, because stamps point to it.
+	pedigree *wire.Pedigree
+	epoch    uint64
 	// floor is the latest time saved before this run, below which it never guesses.
 	floor   core.Time
 	stepped bool
@@ -74,7 +75,7 @@ func New(config Config) *Clock {
 		if saved.Boot == world.Boot() {
 			c.offset.set(time.Duration(saved.Site - saved.Mono))
 			if now.Sub(core.Time(saved.Mono)) < savedLife {
-				c.trust = saved.Trust
+				c.pedigree = saved.Pedigree
 			}
 		} else {
 			c.offset.set(max(world.Wall()+core.Time(saved.Site-saved.Wall), c.floor).Sub(now))
@@ -126,7 +127,7 @@ func (c *Clock) Advance() core.Time {
 
 // Ready reports whether a scheduler may start. After a machine boots, it is
 // false until the clock has heard from most of its group.
-func (c *Clock) Ready() bool { return c.trust != asking }
+func (c *Clock) Ready() bool { return c.pedigree.GetTrust() != asking }
 
 // Stepped reports, once, that site time has jumped while this replica led,
 // because most groups showed it to be wrong. The scheduler must be discarded.
@@ -147,7 +148,7 @@ func (c *Clock) Checkpoint() []byte {
 	// A message of numbers always encodes.
 	data, _ := proto.Marshal(&wire.SavedClock{
 		Boot: c.World.Boot(), Mono: int64(now), Wall: int64(c.World.Wall()),
-		Site: int64(now.Add(c.offset.at(now))), Trust: c.trust,
+		Site: int64(now.Add(c.offset.at(now))), Pedigree: c.pedigree,
 	})
 	return data
 }

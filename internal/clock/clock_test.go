@@ -121,6 +121,38 @@ func TestTwoGroupsThatDisagreeSettleOnOneTime(t *testing.T) {
 	s.expectError(0, 5*time.Millisecond)
 }
 
+func TestLateMajorityOverturnsATie(t *testing.T) {
+	s := newSite(t, 2)
+	s.each(func(m *machine) { m.skew = -wrongBy }, 0)
+	s.start(0, 1)
+	s.run(absentWait / 2)
+	if s.inStep(1) {
+		t.Error("a tie was settled without waiting for the third group")
+	}
+	s.run(absentWait)
+	if !s.inStep(1) {
+		t.Error("a tie was never settled")
+	}
+	s.start(2)
+	s.run(3 * time.Second)
+	s.expectError(0, 5*time.Millisecond)
+}
+
+func TestStepOutlivesTheLeaderThatMadeIt(t *testing.T) {
+	s := newSite(t, 1)
+	s.each(func(m *machine) { m.skew = wrongBy }, 1)
+	s.start()
+	for range 100_000 {
+		if s.run(100 * time.Microsecond); s.steps() > 0 {
+			break
+		}
+	}
+	s.elect(1, 2)
+	s.cut[1] = true
+	s.run(2 * time.Second)
+	s.expectError(0, 5*time.Millisecond)
+}
+
 func TestTimeCarriesOnAcrossRestartsAndReboots(t *testing.T) {
 	reboot := (*machine).reboot
 	cases := map[string]func(s *testSite){

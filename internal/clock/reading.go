@@ -37,6 +37,8 @@ type reading struct {
 	measuredAt core.Time
 }
 
+func (r *reading) trust() wire.Pedigree_Trust { return r.stamp.Pedigree.GetTrust() }
+
 // doubt bounds the error of r.site.
 func (r *reading) doubt(now core.Time) time.Duration {
 	return r.halfTrip + now.Sub(r.measuredAt)/time.Duration(parting)
@@ -70,7 +72,7 @@ func (c *Clock) leaderOf(group int, now core.Time) *reading {
 	var latest *reading
 	for _, s := range c.sources[group] {
 		r := s.fresh(now)
-		if r != nil && r.stamp.Leading && r.stamp.Trust != asking && (latest == nil || r.heardAt > latest.heardAt) {
+		if r != nil && r.stamp.Leading && r.trust() != asking && (latest == nil || r.heardAt > latest.heardAt) {
 			latest = r
 		}
 	}
@@ -169,7 +171,7 @@ func (c *Clock) stamp(now core.Time) *wire.Stamp {
 	stamp := &wire.Stamp{
 		Sent: &wire.Moment{Boot: c.World.Boot(), Mono: int64(now)},
 		Wall: int64(c.World.Wall()), Site: int64(now.Add(c.offset.at(now))),
-		Trust: c.trust, Leading: c.leading(), Epoch: c.epoch,
+		Pedigree: c.pedigree, Leading: c.leading(), Epoch: c.epoch,
 	}
 	if c.leading() {
 		if wall, ok := c.groupWall(now); ok {

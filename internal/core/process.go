@@ -60,6 +60,8 @@ type World interface {
 type NotLeaderError struct {
 	// Leader is the replica to try next, or 0 if none is known.
 	Leader int
+	// Unseen is set if no scheduler saw the call, so that it changed nothing.
+	Unseen bool
 }
 
 func (e *NotLeaderError) Error() string {

@@ -83,25 +83,25 @@ func (r *request) answer(from int, response proto.Message, err error) {
 	if r.done == nil {
 		return
 	}
-	code := connect.CodeOf(err)
+	elsewhere, notLeader := errors.AsType[*core.NotLeaderError](err)
 	switch {
-	case err == nil || record.IsRefusal(err) && code != connect.CodeResourceExhausted:
+	case connect.CodeOf(err) == connect.CodeResourceExhausted && r.doubts > 1:
+		// Other refusals would have met every try. A lack of room may be new.
+		r.finish(nil, connect.NewError(connect.CodeUnavailable, err.Error()))
+		return
+	case err == nil || record.IsRefusal(err):
 		r.hints[r.group] = from
 		r.finish(response, err)
 		return
-	case code == connect.CodeResourceExhausted || errors.Is(err, errRefused):
-		// A refusal for want of room is final only if no earlier try can have succeeded.
-		if r.doubts--; r.doubts == 0 && code == connect.CodeResourceExhausted {
-			r.finish(nil, err)
-			return
-		}
+	case notLeader && elsewhere.Unseen || errors.Is(err, errRefused):
+		r.doubts--
 	}
 	r.failure = err
 	if from != r.target {
 		return
 	}
 	target := r.following()
-	if elsewhere, ok := errors.AsType[*core.NotLeaderError](err); ok && elsewhere.Leader != 0 {
+	if notLeader && elsewhere.Leader != 0 {
 		target = elsewhere.Leader
 	}
 	r.retry(target, r.pause)

@@ -21,64 +21,63 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Trust says where the sender's site time came from.
-type Stamp_Trust int32
+type Pedigree_Trust int32
 
 const (
-	// Its own wall clock, and it is still asking others.
-	Stamp_TRUST_UNSPECIFIED Stamp_Trust = 0
-	// The wall clocks of the replicas that it could reach.
-	Stamp_TRUST_GUESSED Stamp_Trust = 1
-	// A majority of groups has agreed with it since it was guessed.
-	Stamp_TRUST_AGREED Stamp_Trust = 2
+	// The replica's own wall clock. It is still asking others.
+	Pedigree_TRUST_UNSPECIFIED Pedigree_Trust = 0
+	// The wall clocks of its group.
+	Pedigree_TRUST_GUESSED Pedigree_Trust = 1
+	// A majority of groups.
+	Pedigree_TRUST_AGREED Pedigree_Trust = 2
 )
 
-// Enum value maps for Stamp_Trust.
+// Enum value maps for Pedigree_Trust.
 var (
-	Stamp_Trust_name = map[int32]string{
+	Pedigree_Trust_name = map[int32]string{
 		0: "TRUST_UNSPECIFIED",
 		1: "TRUST_GUESSED",
 		2: "TRUST_AGREED",
 	}
-	Stamp_Trust_value = map[string]int32{
+	Pedigree_Trust_value = map[string]int32{
 		"TRUST_UNSPECIFIED": 0,
 		"TRUST_GUESSED":     1,
 		"TRUST_AGREED":      2,
 	}
 )
 
-func (x Stamp_Trust) Enum() *Stamp_Trust {
-	p := new(Stamp_Trust)
+func (x Pedigree_Trust) Enum() *Pedigree_Trust {
+	p := new(Pedigree_Trust)
 	*p = x
 	return p
 }
 
-func (x Stamp_Trust) String() string {
+func (x Pedigree_Trust) String() string {
 	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
 }
 
-func (Stamp_Trust) Descriptor() protoreflect.EnumDescriptor {
+func (Pedigree_Trust) Descriptor() protoreflect.EnumDescriptor {
 	return file_tutti_wire_clock_proto_enumTypes[0].Descriptor()
 }
 
-func (Stamp_Trust) Type() protoreflect.EnumType {
+func (Pedigree_Trust) Type() protoreflect.EnumType {
 	return &file_tutti_wire_clock_proto_enumTypes[0]
 }
 
-func (x Stamp_Trust) Number() protoreflect.EnumNumber {
+func (x Pedigree_Trust) Number() protoreflect.EnumNumber {
 	return protoreflect.EnumNumber(x)
 }
 
-// Deprecated: Use Stamp_Trust.Descriptor instead.
-func (Stamp_Trust) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_wire_clock_proto_rawDescGZIP(), []int{0, 0}
+// Deprecated: Use Pedigree_Trust.Descriptor instead.
+func (Pedigree_Trust) EnumDescriptor() ([]byte, []int) {
+	return file_tutti_wire_clock_proto_rawDescGZIP(), []int{1, 0}
 }
 
 // Basis says how much agreement lies behind a reference.
 type Reference_Basis int32
 
 const (
-	// None: the parent's own guess, so that work can go on.
+	// No majority: the commonest guess, so that work can go on.
 	Reference_BASIS_UNSPECIFIED Reference_Basis = 0
 	// Most groups, or most of those whose time has been agreed.
 	Reference_BASIS_LIKELY Reference_Basis = 1
@@ -124,27 +123,27 @@ func (x Reference_Basis) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reference_Basis.Descriptor instead.
 func (Reference_Basis) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_wire_clock_proto_rawDescGZIP(), []int{2, 0}
+	return file_tutti_wire_clock_proto_rawDescGZIP(), []int{3, 0}
 }
 
 // Stamp is a reading of the sender's clocks. An agent's has only wall.
 type Stamp struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Wall  int64                  `protobuf:"varint,1,opt,name=wall,proto3" json:"wall,omitempty"`
-	Site  int64                  `protobuf:"varint,2,opt,name=site,proto3" json:"site,omitempty"`
-	Trust Stamp_Trust            `protobuf:"varint,3,opt,name=trust,proto3,enum=tutti.wire.Stamp_Trust" json:"trust,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Wall     int64                  `protobuf:"varint,1,opt,name=wall,proto3" json:"wall,omitempty"`
+	Site     int64                  `protobuf:"varint,2,opt,name=site,proto3" json:"site,omitempty"`
+	Pedigree *Pedigree              `protobuf:"bytes,3,opt,name=pedigree,proto3" json:"pedigree,omitempty"`
 	// Leading says that the sender leads its group.
 	Leading bool `protobuf:"varint,4,opt,name=leading,proto3" json:"leading,omitempty"`
-	// Epoch changes whenever the sender restarts, steps or starts to lead.
+	// Epoch changes whenever the sender restarts, steps or sees a new leader.
 	Epoch uint64  `protobuf:"fixed64,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Sent  *Moment `protobuf:"bytes,6,opt,name=sent,proto3" json:"sent,omitempty"`
 	// Asks requests a stamp in return, whose answers repeats this one's sent.
-	Asks    bool    `protobuf:"varint,10,opt,name=asks,proto3" json:"asks,omitempty"`
-	Answers *Moment `protobuf:"bytes,7,opt,name=answers,proto3" json:"answers,omitempty"`
+	Asks    bool    `protobuf:"varint,7,opt,name=asks,proto3" json:"asks,omitempty"`
+	Answers *Moment `protobuf:"bytes,8,opt,name=answers,proto3" json:"answers,omitempty"`
 	// Reference is set in an answer from the parent's leader, if it has found one.
-	Reference *Reference `protobuf:"bytes,8,opt,name=reference,proto3" json:"reference,omitempty"`
+	Reference *Reference `protobuf:"bytes,9,opt,name=reference,proto3" json:"reference,omitempty"`
 	// GroupWall is the wall time that most of a leader's group agree on.
-	GroupWall     *int64 `protobuf:"varint,9,opt,name=group_wall,json=groupWall,proto3,oneof" json:"group_wall,omitempty"`
+	GroupWall     *int64 `protobuf:"varint,10,opt,name=group_wall,json=groupWall,proto3,oneof" json:"group_wall,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -193,11 +192,11 @@ func (x *Stamp) GetSite() int64 {
 	return 0
 }
 
-func (x *Stamp) GetTrust() Stamp_Trust {
+func (x *Stamp) GetPedigree() *Pedigree {
 	if x != nil {
-		return x.Trust
+		return x.Pedigree
 	}
-	return Stamp_TRUST_UNSPECIFIED
+	return nil
 }
 
 func (x *Stamp) GetLeading() bool {
@@ -249,6 +248,70 @@ func (x *Stamp) GetGroupWall() int64 {
 	return 0
 }
 
+// Pedigree says where a site time came from. Within a group, higher trust wins,
+// and then more steps.
+type Pedigree struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Trust Pedigree_Trust         `protobuf:"varint,1,opt,name=trust,proto3,enum=tutti.wire.Pedigree_Trust" json:"trust,omitempty"`
+	// Steps counts the jumps that leaders have made, and moved is their sum. A
+	// group votes with its own guess, even while it keeps another's.
+	Steps         uint64 `protobuf:"varint,2,opt,name=steps,proto3" json:"steps,omitempty"`
+	Moved         int64  `protobuf:"varint,3,opt,name=moved,proto3" json:"moved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pedigree) Reset() {
+	*x = Pedigree{}
+	mi := &file_tutti_wire_clock_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pedigree) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pedigree) ProtoMessage() {}
+
+func (x *Pedigree) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_clock_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pedigree.ProtoReflect.Descriptor instead.
+func (*Pedigree) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_clock_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Pedigree) GetTrust() Pedigree_Trust {
+	if x != nil {
+		return x.Trust
+	}
+	return Pedigree_TRUST_UNSPECIFIED
+}
+
+func (x *Pedigree) GetSteps() uint64 {
+	if x != nil {
+		return x.Steps
+	}
+	return 0
+}
+
+func (x *Pedigree) GetMoved() int64 {
+	if x != nil {
+		return x.Moved
+	}
+	return 0
+}
+
 // Moment is a time on one machine's monotonic clock.
 type Moment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -260,7 +323,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_tutti_wire_clock_proto_msgTypes[1]
+	mi := &file_tutti_wire_clock_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -272,7 +335,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_clock_proto_msgTypes[1]
+	mi := &file_tutti_wire_clock_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -285,7 +348,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_clock_proto_rawDescGZIP(), []int{1}
+	return file_tutti_wire_clock_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Moment) GetBoot() uint64 {
@@ -315,7 +378,7 @@ type Reference struct {
 
 func (x *Reference) Reset() {
 	*x = Reference{}
-	mi := &file_tutti_wire_clock_proto_msgTypes[2]
+	mi := &file_tutti_wire_clock_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +390,7 @@ func (x *Reference) String() string {
 func (*Reference) ProtoMessage() {}
 
 func (x *Reference) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_clock_proto_msgTypes[2]
+	mi := &file_tutti_wire_clock_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +403,7 @@ func (x *Reference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reference.ProtoReflect.Descriptor instead.
 func (*Reference) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_clock_proto_rawDescGZIP(), []int{2}
+	return file_tutti_wire_clock_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Reference) GetOffset() int64 {
@@ -365,14 +428,14 @@ type SavedClock struct {
 	Mono          int64                  `protobuf:"varint,2,opt,name=mono,proto3" json:"mono,omitempty"`
 	Wall          int64                  `protobuf:"varint,3,opt,name=wall,proto3" json:"wall,omitempty"`
 	Site          int64                  `protobuf:"varint,4,opt,name=site,proto3" json:"site,omitempty"`
-	Trust         Stamp_Trust            `protobuf:"varint,5,opt,name=trust,proto3,enum=tutti.wire.Stamp_Trust" json:"trust,omitempty"`
+	Pedigree      *Pedigree              `protobuf:"bytes,5,opt,name=pedigree,proto3" json:"pedigree,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SavedClock) Reset() {
 	*x = SavedClock{}
-	mi := &file_tutti_wire_clock_proto_msgTypes[3]
+	mi := &file_tutti_wire_clock_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +447,7 @@ func (x *SavedClock) String() string {
 func (*SavedClock) ProtoMessage() {}
 
 func (x *SavedClock) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_clock_proto_msgTypes[3]
+	mi := &file_tutti_wire_clock_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +460,7 @@ func (x *SavedClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedClock.ProtoReflect.Descriptor instead.
 func (*SavedClock) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_clock_proto_rawDescGZIP(), []int{3}
+	return file_tutti_wire_clock_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SavedClock) GetBoot() uint64 {
@@ -428,11 +491,11 @@ func (x *SavedClock) GetSite() int64 {
 	return 0
 }
 
-func (x *SavedClock) GetTrust() Stamp_Trust {
+func (x *SavedClock) GetPedigree() *Pedigree {
 	if x != nil {
-		return x.Trust
+		return x.Pedigree
 	}
-	return Stamp_TRUST_UNSPECIFIED
+	return nil
 }
 
 var File_tutti_wire_clock_proto protoreflect.FileDescriptor
@@ -440,25 +503,29 @@ var File_tutti_wire_clock_proto protoreflect.FileDescriptor
 const file_tutti_wire_clock_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/clock.proto\x12\n" +
-	"tutti.wire\"\xa5\x03\n" +
+	"tutti.wire\"\xe3\x02\n" +
 	"\x05Stamp\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x12\n" +
-	"\x04site\x18\x02 \x01(\x03R\x04site\x12-\n" +
-	"\x05trust\x18\x03 \x01(\x0e2\x17.tutti.wire.Stamp.TrustR\x05trust\x12\x18\n" +
+	"\x04site\x18\x02 \x01(\x03R\x04site\x120\n" +
+	"\bpedigree\x18\x03 \x01(\v2\x14.tutti.wire.PedigreeR\bpedigree\x12\x18\n" +
 	"\aleading\x18\x04 \x01(\bR\aleading\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x06R\x05epoch\x12&\n" +
 	"\x04sent\x18\x06 \x01(\v2\x12.tutti.wire.MomentR\x04sent\x12\x12\n" +
-	"\x04asks\x18\n" +
-	" \x01(\bR\x04asks\x12,\n" +
-	"\aanswers\x18\a \x01(\v2\x12.tutti.wire.MomentR\aanswers\x123\n" +
-	"\treference\x18\b \x01(\v2\x15.tutti.wire.ReferenceR\treference\x12\"\n" +
+	"\x04asks\x18\a \x01(\bR\x04asks\x12,\n" +
+	"\aanswers\x18\b \x01(\v2\x12.tutti.wire.MomentR\aanswers\x123\n" +
+	"\treference\x18\t \x01(\v2\x15.tutti.wire.ReferenceR\treference\x12\"\n" +
 	"\n" +
-	"group_wall\x18\t \x01(\x03H\x00R\tgroupWall\x88\x01\x01\"C\n" +
+	"group_wall\x18\n" +
+	" \x01(\x03H\x00R\tgroupWall\x88\x01\x01B\r\n" +
+	"\v_group_wall\"\xad\x01\n" +
+	"\bPedigree\x120\n" +
+	"\x05trust\x18\x01 \x01(\x0e2\x1a.tutti.wire.Pedigree.TrustR\x05trust\x12\x14\n" +
+	"\x05steps\x18\x02 \x01(\x04R\x05steps\x12\x14\n" +
+	"\x05moved\x18\x03 \x01(\x03R\x05moved\"C\n" +
 	"\x05Trust\x12\x15\n" +
 	"\x11TRUST_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rTRUST_GUESSED\x10\x01\x12\x10\n" +
-	"\fTRUST_AGREED\x10\x02B\r\n" +
-	"\v_group_wall\"0\n" +
+	"\fTRUST_AGREED\x10\x02\"0\n" +
 	"\x06Moment\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x12\n" +
 	"\x04mono\x18\x02 \x01(\x03R\x04mono\"\x98\x01\n" +
@@ -469,14 +536,14 @@ const file_tutti_wire_clock_proto_rawDesc = "" +
 	"\x11BASIS_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fBASIS_LIKELY\x10\x01\x12\x0e\n" +
 	"\n" +
-	"BASIS_FIRM\x10\x02\"\x8b\x01\n" +
+	"BASIS_FIRM\x10\x02\"\x8e\x01\n" +
 	"\n" +
 	"SavedClock\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x12\n" +
 	"\x04mono\x18\x02 \x01(\x03R\x04mono\x12\x12\n" +
 	"\x04wall\x18\x03 \x01(\x03R\x04wall\x12\x12\n" +
-	"\x04site\x18\x04 \x01(\x03R\x04site\x12-\n" +
-	"\x05trust\x18\x05 \x01(\x0e2\x17.tutti.wire.Stamp.TrustR\x05trustB\x15Z\x13tutti/internal/wireb\x06proto3"
+	"\x04site\x18\x04 \x01(\x03R\x04site\x120\n" +
+	"\bpedigree\x18\x05 \x01(\v2\x14.tutti.wire.PedigreeR\bpedigreeB\x15Z\x13tutti/internal/wireb\x06proto3"
 
 var (
 	file_tutti_wire_clock_proto_rawDescOnce sync.Once
@@ -491,27 +558,29 @@ func file_tutti_wire_clock_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_clock_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tutti_wire_clock_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_tutti_wire_clock_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_tutti_wire_clock_proto_goTypes = []any{
-	(Stamp_Trust)(0),     // 0: tutti.wire.Stamp.Trust
+	(Pedigree_Trust)(0),  // 0: tutti.wire.Pedigree.Trust
 	(Reference_Basis)(0), // 1: tutti.wire.Reference.Basis
 	(*Stamp)(nil),        // 2: tutti.wire.Stamp
-	(*Moment)(nil),       // 3: tutti.wire.Moment
-	(*Reference)(nil),    // 4: tutti.wire.Reference
-	(*SavedClock)(nil),   // 5: tutti.wire.SavedClock
+	(*Pedigree)(nil),     // 3: tutti.wire.Pedigree
+	(*Moment)(nil),       // 4: tutti.wire.Moment
+	(*Reference)(nil),    // 5: tutti.wire.Reference
+	(*SavedClock)(nil),   // 6: tutti.wire.SavedClock
 }
 var file_tutti_wire_clock_proto_depIdxs = []int32{
-	0, // 0: tutti.wire.Stamp.trust:type_name -> tutti.wire.Stamp.Trust
-	3, // 1: tutti.wire.Stamp.sent:type_name -> tutti.wire.Moment
-	3, // 2: tutti.wire.Stamp.answers:type_name -> tutti.wire.Moment
-	4, // 3: tutti.wire.Stamp.reference:type_name -> tutti.wire.Reference
-	1, // 4: tutti.wire.Reference.basis:type_name -> tutti.wire.Reference.Basis
-	0, // 5: tutti.wire.SavedClock.trust:type_name -> tutti.wire.Stamp.Trust
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	3, // 0: tutti.wire.Stamp.pedigree:type_name -> tutti.wire.Pedigree
+	4, // 1: tutti.wire.Stamp.sent:type_name -> tutti.wire.Moment
+	4, // 2: tutti.wire.Stamp.answers:type_name -> tutti.wire.Moment
+	5, // 3: tutti.wire.Stamp.reference:type_name -> tutti.wire.Reference
+	0, // 4: tutti.wire.Pedigree.trust:type_name -> tutti.wire.Pedigree.Trust
+	1, // 5: tutti.wire.Reference.basis:type_name -> tutti.wire.Reference.Basis
+	3, // 6: tutti.wire.SavedClock.pedigree:type_name -> tutti.wire.Pedigree
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_clock_proto_init() }
@@ -526,7 +595,7 @@ func file_tutti_wire_clock_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_clock_proto_rawDesc), len(file_tutti_wire_clock_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,118 @@
+package clock
+
+import (
+	"slices"
+	"time"
+
+	"tutti/internal/core"
+	"tutti/internal/wire"
+)
+
+const (
+	// agreement is how close two clocks must be to vote together.
+	agreement = core.MaxClockError / 2
+	// lean is how far the reference may be from the majority, toward wall time.
+	// Site time moves by up to this much in two rounds of questions.
+	lean = 1500 * time.Microsecond
+	// Without a majority, the commonest vote wins after tieWait, or after
+	// absentWait if some group has not voted. Until then, workflows wait.
+	tieWait    = 5 * time.Second
+	absentWait = 2 * time.Minute
+)
+
+// A ballot holds the groups' votes, as offsets from the monotonic clock.
+type ballot struct {
+	// all holds one for each group that was heard, and agreed those whose time has been.
+	all, agreed, walls []time.Duration
+}
+
+func (b *ballot) add(site time.Duration, pedigree *wire.Pedigree) {
+	if pedigree.Trust == agreed {
+		b.all, b.agreed = append(b.all, site), append(b.agreed, site)
+	} else {
+		b.all = append(b.all, site-time.Duration(pedigree.Moved))
+	}
+}
+
+func (c *Clock) poll(now core.Time) (b ballot) {
+	b.add(c.offset.at(now), c.pedigree)
+	if wall, ok := c.groupWall(now); ok {
+		b.walls = append(b.walls, wall)
+	}
+	for _, cluster := range c.Site.Clusters {
+		if r := c.leaderOf(cluster.Group, now); r != nil {
+			b.add(r.site, r.stamp.Pedigree)
+			if wall := r.stamp.GroupWall; wall != nil {
+				b.walls = append(b.walls, r.site+time.Duration(*wall-r.stamp.Site))
+			}
+		}
+	}
+	return b
+}
+
+// findReference counts the votes, on the parent's leader. A time that has been
+// agreed outvotes any number of guesses.
+func (c *Clock) findReference(now core.Time) (reference, bool) {
+	b, groups := c.poll(now), len(c.sources)
+	ref := reference{basis: wire.Reference_BASIS_FIRM}
+	var ok bool
+	if ref.offset, ok = majority(b.agreed, groups); !ok {
+		ref.basis = wire.Reference_BASIS_LIKELY
+		if ref.offset, ok = majority(b.agreed, len(b.agreed)); !ok {
+			ref.offset, ok = majority(b.all, groups)
+		}
+	}
+	if ok || len(b.all) == 1 {
+		c.untiedAt = now
+	}
+	if !ok {
+		tied := now.Sub(c.untiedAt)
+		return reference{offset: median(largest(b.all))}, tied >= absentWait || tied >= tieWait && len(b.all) == groups
+	}
+	if wall, ok := majority(b.walls, groups); ok {
+		ref.offset += min(max(wall-ref.offset, -lean), lean)
+	}
+	return ref, true
+}
+
+// groupWall returns the wall time that most of the group's replicas agree on.
+func (c *Clock) groupWall(now core.Time) (time.Duration, bool) {
+	walls := []time.Duration{c.World.Wall().Sub(c.World.Mono())}
+	sources := c.sources[c.Addr.Group]
+	for _, s := range sources {
+		if r := s.fresh(now); r != nil {
+			walls = append(walls, r.wall)
+		}
+	}
+	return majority(walls, len(sources))
+}
+
+// majority returns the median of the votes that agree with each other, if they
+// are more than half of the voters.
+func majority(votes []time.Duration, voters int) (time.Duration, bool) {
+	if most := largest(votes); 2*len(most) > voters {
+		return median(most), true
+	}
+	return 0, false
+}
+
+// largest returns the most votes that agree with each other. Like median, it
+// sorts them, and settles a tie for the earlier, so that a fast clock gains nothing.
+func largest(votes []time.Duration) (most []time.Duration) {
+	slices.Sort(votes)
+	end := 0
+	for first, vote := range votes {
+		for end < len(votes) && votes[end]-vote <= agreement {
+			end++
+		}
+		if end-first > len(most) {
+			most = votes[first:end]
+		}
+	}
+	return most
+}
+
+func median(votes []time.Duration) time.Duration {
+	slices.Sort(votes)
+	return votes[(len(votes)-1)/2]
+}
