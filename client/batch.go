@@ -94,14 +94,14 @@ func (s *scheduler) settle(sent []entry, results []*tuttiv1.SubmitBatchResponse_
 		}
 		code := connect.CodeUnknown
 		_ = code.UnmarshalText([]byte(result.Code)) // a code from the future stays unknown
-		err := connect.NewError(code, result.Error).WithCause(errShed).WithRemote()
-		v := judge(err, &connect.Header{})
+		err := connect.NewError(code, result.Error)
+		v := judge(stated{err}, &connect.CallInfo{})
 		if v.answered {
 			sent[i].result.Err = withKey(s.lastWord(err, false), sent[i].spec.Key)
 			continue
 		}
 		if open = append(open, sent[i]); gravest == nil || !v.harmless {
-			gravest = err
+			gravest = stated{err}
 		}
 	}
 	return open, gravest

@@ -3,83 +3,13 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"math/rand/v2"
-	"net"
-	"strconv"
 	"time"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
-
-	"tutti/internal/endpoint"
 )
-
-// A verdict is what came of one try.
-type verdict struct {
-	err *connect.Error
-	// answered is set if the scheduler gave its last word.
-	answered bool
-	// harmless is set if the try surely changed nothing.
-	harmless bool
-	// distrust is set if one end refused the other's certificate.
-	distrust bool
-	// pause is how long an overloaded leader asks to be left alone.
-	pause time.Duration
-	// leader is the replica to try next, counting from 1, or 0 if none is known.
-	leader int
-}
-
-// errShed marks the part of a batch that an overloaded leader turned away.
-var errShed = errors.New("shed")
-
-func judge(err error, header *connect.Header) verdict {
-	if err == nil {
-		return verdict{answered: true}
-	}
-	failure, ok := errors.AsType[*connect.Error](err)
-	if !ok {
-		failure = connect.NewError(connect.CodeUnavailable, err.Error())
-	}
-	v := verdict{err: failure}
-	if !failure.IsRemote() {
-		op, _ := errors.AsType[*net.OpError](err)
-		_, stranger := errors.AsType[*tls.CertificateVerificationError](err)
-		v.distrust = stranger || op != nil && op.Op == "remote error"
-		v.harmless = stranger || op != nil && op.Op == "dial"
-		return v
-	}
-	switch failure.Code() {
-	case connect.CodeUnavailable, connect.CodeUnknown, connect.CodeInternal, connect.CodeAborted,
-		connect.CodeCanceled, connect.CodeDeadlineExceeded:
-		v.leader, _ = strconv.Atoi(header.Get(endpoint.LeaderHeader))
-	case connect.CodeResourceExhausted:
-		v.harmless = true
-		if after := header.Get(endpoint.RetryHeader); after != "" || errors.Is(err, errShed) {
-			seconds, _ := strconv.Atoi(after)
-			v.pause = max(time.Duration(seconds)*time.Second, 100*time.Millisecond)
-		}
-		v.answered = v.pause == 0
-	default:
-		v.answered, v.harmless = true, true
-	}
-	return v
-}
-
-// weight ranks failed tries by how much they tell a user: a scheduler's own
-// words, then a follower's, then the network's.
-func (v verdict) weight() int {
-	switch {
-	case v.err == nil:
-		return 0
-	case v.err.Code() == connect.CodeCanceled || v.err.Code() == connect.CodeDeadlineExceeded:
-		return 1
-	case !v.err.IsRemote() || v.leader > 0:
-		return 2
-	}
-	return 3
-}
 
 // An effect says whether a request can change anything.
 type effect bool
@@ -105,7 +35,7 @@ func call[Request proto.Message, Response any](ctx context.Context, s *scheduler
 func unlessMalformed(err error, request proto.Message) error {
 	if errors.Is(err, proto.Error) {
 		if _, cause := proto.Marshal(request); cause != nil {
-			return connect.NewError(connect.CodeInvalidArgument, "the request holds text that is not UTF-8").WithRemote()
+			return stated{connect.NewError(connect.CodeInvalidArgument, "the request holds text that is not UTF-8")}
 		}
 	}
 	return err
@@ -163,7 +93,7 @@ func (s *scheduler) gaveUp(ctx context.Context, telling verdict, uncertain bool)
 	if uncertain {
 		err.Kind = ErrUnknown
 	}
-	if telling.weight() > 1 {
+	if telling.weight() > 0 {
 		err.Code, err.Message = telling.err.Code(), telling.err.Message()
 	}
 	err.Message = cmp.Or(err.Message, context.Cause(ctx).Error())

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -99,8 +100,11 @@ func (s *scheduler) try(ctx context.Context, replica int, send func(context.Cont
 		}
 	})
 	defer watch.Stop()
-	callCtx, info := direct(ctx)
-	v := judge(send(callCtx, s.replica(replica)), info.ResponseHeader())
+	var connected atomic.Bool
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }}
+	callCtx, info := direct(httptrace.WithClientTrace(ctx, trace))
+	v := judge(send(callCtx, s.replica(replica)), info)
+	v.harmless = v.harmless || !connected.Load()
 	if n := int(successor.Load()); n > 0 {
 		v.leader = n
 	}

@@ -1,0 +1,310 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/client"
+	"tutti/internal/apitest"
+	"tutti/internal/core"
+	"tutti/internal/endpoint"
+	"tutti/internal/pki"
+)
+
+func open(t *testing.T, credential string) *client.Client {
+	t.Helper()
+	c, err := client.Open(credential)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.Close)
+	return c
+}
+
+// bounded returns a context that ends only if the test is stuck.
+func bounded(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func start(t *testing.T, answer func(apitest.Call) (proto.Message, error)) (context.Context, *client.Client) {
+	t.Helper()
+	return bounded(t), open(t, apitest.Start(t, answer).Credential)
+}
+
+func on(clusters ...string) *tuttiv1.JobSpec {
+	spec := &tuttiv1.JobSpec{Limit: 1}
+	for _, cluster := range clusters {
+		spec.Pieces = append(spec.Pieces, &tuttiv1.Piece{Cluster: cluster, Nodes: 1})
+	}
+	return spec
+}
+
+func follow(call apitest.Call, leader int) (proto.Message, error) {
+	call.Header.Set(endpoint.LeaderHeader, strconv.Itoa(leader))
+	return nil, connect.NewError(connect.CodeUnavailable, "not the leader")
+}
+
+func accept(call apitest.Call) (proto.Message, error) {
+	if _, probe := call.Request.(*tuttiv1.StatusRequest); probe {
+		return &tuttiv1.StatusResponse{}, nil
+	}
+	return &tuttiv1.SubmitResponse{Job: &tuttiv1.Summary{Id: core.JobID(call.Group, 1)}}, nil
+}
+
+func submission(call apitest.Call) *tuttiv1.JobSpec {
+	request, _ := call.Request.(*tuttiv1.SubmitRequest)
+	return request.GetSpec()
+}
+
+func TestRoutesAndRemembersTheLeader(t *testing.T) {
+	var misses atomic.Int32
+	ctx, c := start(t, func(call apitest.Call) (proto.Message, error) {
+		if call.Replica == 3 {
+			return accept(call)
+		}
+		if submission(call) != nil {
+			misses.Add(1)
+		}
+		return follow(call, 3)
+	})
+	for range 3 {
+		for want, spec := range map[uint64]*tuttiv1.JobSpec{1000: on("basalt", "basalt"), 1001: on("basalt"), 1002: on("corvid")} {
+			if job, err := c.Submit(ctx, spec); err != nil || job.Id != want || spec.Key != "" {
+				t.Errorf("%v gave %v, %v; want id %d", spec, job, err, want)
+			}
+		}
+	}
+	if misses.Load() > 3 {
+		t.Errorf("%d submissions went to followers, want at most one for each scheduler", misses.Load())
+	}
+}
+
+func TestRetriesKeepTheirKey(t *testing.T) {
+	keys := make(chan string, 100)
+	ctx, c := start(t, func(call apitest.Call) (proto.Message, error) {
+		if submission(call) == nil {
+			return follow(call, 0)
+		}
+		if keys <- submission(call).Key; len(keys) < 5 {
+			return nil, connect.NewError(connect.CodeUnavailable, "lost the lead")
+		}
+		return accept(call)
+	})
+	if _, err := c.Submit(ctx, on("basalt")); err != nil {
+		t.Fatal(err)
+	}
+	for first := <-keys; len(keys) > 0; {
+		if key := <-keys; key != first || key == "" {
+			t.Errorf("the key changed from %q to %q", first, key)
+		}
+	}
+}
+
+func TestThousandsOfCallsLeaveASilentLeader(t *testing.T) {
+	const calls = 2000
+	var stalled atomic.Int32
+	ctx, c := start(t, func(call apitest.Call) (proto.Message, error) {
+		switch {
+		case call.Replica == 1:
+			stalled.Add(1)
+			<-call.Done()
+			return nil, call.Err()
+		case call.Replica == 3 && stalled.Load() >= calls:
+			return accept(call)
+		}
+		return follow(call, 1)
+	})
+	var all sync.WaitGroup
+	for range calls {
+		all.Go(func() {
+			if _, err := c.Submit(ctx, on("basalt")); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	all.Wait()
+}
+
+func TestASlowLeaderIsAskedOnce(t *testing.T) {
+	var submissions, probes atomic.Int32
+	probed := make(chan struct{})
+	ctx, c := start(t, func(call apitest.Call) (proto.Message, error) {
+		if submission(call) != nil {
+			submissions.Add(1)
+			<-probed
+			return accept(call)
+		}
+		if probes.Add(1) == 6 {
+			close(probed)
+		}
+		return follow(call, 1)
+	})
+	if _, err := c.Submit(ctx, on("basalt")); err != nil || submissions.Load() != 1 {
+		t.Errorf("%d submissions, %v", submissions.Load(), err)
+	}
+}
+
+func TestRefusalsAreFinal(t *testing.T) {
+	ctx, c := start(t, func(apitest.Call) (proto.Message, error) {
+		return nil, connect.NewError(connect.CodePermissionDenied, "no")
+	})
+	_, denied := c.Submit(ctx, on("basalt"))
+	_, noGroup := c.Get(ctx, 1007)
+	_, noCluster := c.List(ctx, client.Filter{Schedulers: []string{"baslat"}})
+	_, garbled := c.Submit(ctx, &tuttiv1.JobSpec{Name: "\xff"})
+	for want, err := range map[string]error{"no": denied, "no job 1007": noGroup, `mean "basalt"`: noCluster, "UTF-8": garbled} {
+		if !errors.Is(err, client.ErrRefused) || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want a refusal with %q", err, want)
+		}
+	}
+}
+
+func TestALostAnswerIsUnknownOnlyForAChange(t *testing.T) {
+	arrived := make(chan struct{})
+	ctx, c := start(t, func(call apitest.Call) (proto.Message, error) {
+		if _, probe := call.Request.(*tuttiv1.StatusRequest); !probe {
+			arrived <- struct{}{}
+		}
+		<-call.Done()
+		return nil, call.Err()
+	})
+	untilArrival := func() context.Context {
+		ctx, cancel := context.WithCancel(ctx)
+		go func() { <-arrived; cancel() }()
+		return ctx
+	}
+	_, err := c.Submit(untilArrival(), on("basalt"))
+	if failure, _ := errors.AsType[*client.Error](err); !errors.Is(err, client.ErrUnknown) || failure.Key == "" {
+		t.Errorf("Submit gave %#v", err)
+	}
+	if _, err := c.Get(untilArrival(), 1001); !errors.Is(err, client.ErrUnavailable) || !errors.Is(err, context.Canceled) {
+		t.Errorf("Get gave %#v", err)
+	}
+}
+
+func TestAClosedPortChangesNothing(t *testing.T) {
+	site := apitest.Start(t, accept)
+	for _, server := range site.Servers {
+		server.Close()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	if _, err := open(t, site.Credential).Submit(ctx, on("basalt")); !errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("a submission that never left gave %v", err)
+	}
+}
+
+func TestOverloadIsWaitedOut(t *testing.T) {
+	var tries atomic.Int32
+	ctx, c := start(t, func(call apitest.Call) (proto.Message, error) {
+		if call.Replica != 1 {
+			return follow(call, 1)
+		}
+		if tries.Add(1) < 3 {
+			call.Header.Set(endpoint.RetryHeader, "0")
+			return nil, connect.NewError(connect.CodeResourceExhausted, "busy")
+		}
+		return accept(call)
+	})
+	if _, err := c.Submit(ctx, on("basalt")); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAListingIsWholeOrNamesTheCluster(t *testing.T) {
+	site := apitest.Start(t, func(call apitest.Call) (proto.Message, error) {
+		return &tuttiv1.ListResponse{Jobs: []*tuttiv1.Summary{{Id: core.JobID(call.Group, 1)}}}, nil
+	})
+	for addr, server := range site.Servers {
+		if addr.Replica == 1 {
+			server.Close()
+		}
+	}
+	c := open(t, site.Credential)
+	if jobs, err := c.List(bounded(t), client.Filter{}); err != nil || len(jobs) != 3 {
+		t.Fatalf("with a replica of each down, got %v, %v", jobs, err)
+	}
+	ctx, c := start(t, func(call apitest.Call) (proto.Message, error) {
+		if call.Group == 2 {
+			return nil, connect.NewError(connect.CodeUnavailable, "no quorum")
+		}
+		return &tuttiv1.ListResponse{Jobs: []*tuttiv1.Summary{{}}}, nil
+	})
+	ctx, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
+	defer cancel()
+	// Only corvid can be to blame, however slow this machine is.
+	if _, err := c.List(ctx, client.Filter{Schedulers: []string{"corvid"}}); err == nil || !strings.HasPrefix(err.Error(), "corvid is unavailable") {
+		t.Errorf("got %v", err)
+	}
+	ctx, cancel = context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	if jobs, err := c.List(ctx, client.Filter{}); jobs != nil || !errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("got a partial listing: %v, %v", jobs, err)
+	}
+}
+
+func TestAnotherSitesCredentialIsRefused(t *testing.T) {
+	stranger, err := pki.NewAuthority(apitest.Start(t, accept).Directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, err = open(t, apitest.Issue(t, stranger)).Submit(bounded(t), on("basalt"))
+	if !errors.Is(err, client.ErrRefused) || !strings.Contains(err.Error(), "credential is not valid") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestBatchKeepsOrderAndRetriesOnlyWhatIsOpen(t *testing.T) {
+	var mu sync.Mutex
+	taken, putOff := map[int][]int{}, map[int]bool{}
+	ctx, c := start(t, func(call apitest.Call) (proto.Message, error) {
+		request, ok := call.Request.(*tuttiv1.SubmitBatchRequest)
+		if !ok {
+			return follow(call, 1)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		response := &tuttiv1.SubmitBatchResponse{}
+		for _, spec := range request.Specs {
+			n, _ := strconv.Atoi(spec.Name)
+			result := &tuttiv1.SubmitBatchResponse_Result{}
+			switch {
+			case n == 7:
+				result.Code, result.Error = "invalid_argument", "bad"
+			case n >= 1990 && n < 2000 && !putOff[n]:
+				putOff[n], result.Code = true, []string{"unavailable", "resource_exhausted"}[n%2]
+			default:
+				taken[call.Group], result.Job = append(taken[call.Group], n), &tuttiv1.Summary{Name: spec.Name}
+			}
+			response.Results = append(response.Results, result)
+		}
+		return response, nil
+	})
+	specs := make([]*tuttiv1.JobSpec, 4500)
+	for i := range specs {
+		specs[i] = on([]string{"basalt", "corvid"}[i%2])
+		specs[i].Name = fmt.Sprint(i)
+	}
+	for i, result := range c.SubmitBatch(ctx, specs) {
+		if i == 7 && !errors.Is(result.Err, client.ErrRefused) || i != 7 && (result.Err != nil || result.Job.Name != specs[i].Name) {
+			t.Errorf("job %d gave %v", i, result)
+		}
+	}
+	if !slices.IsSorted(taken[1]) || !slices.IsSorted(taken[2]) || len(taken[1])+len(taken[2]) != len(specs)-1 {
+		t.Errorf("the clusters took %d and %d jobs, perhaps out of order", len(taken[1]), len(taken[2]))
+	}
+}
