@@ -47,3 +47,9 @@ either. The watchdog is a subreaper instead: it has no children exactly when the
 script has no processes. That fails only if the watchdog itself is killed. The kernel
 then kills the script, and the agent kills the owner's processes that are still in the
 session or carry a mark in their environment. A process that sheds both is missed.
+
+## Under load
+
+400 half-second scripts ran on one agent with 16 nodes, which was killed with SIGKILL
+and restarted 12 times while they did. Each script ran exactly once, as attempt 1,
+every job completed, and no record or process was left behind.
