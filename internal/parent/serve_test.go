@@ -186,3 +186,17 @@ func TestHistoryIsBounded(t *testing.T) {
 		t.Errorf("history = %v", h)
 	}
 }
+
+// BenchmarkFailover loads 25,000 waiting workflows and opens their links.
+func BenchmarkFailover(bench *testing.B) {
+	r := newRig(bench)
+	r.cut(a)
+	for range 25_000 {
+		r.submit(spec("a", "b"))
+	}
+	for bench.Loop() {
+		r.failOver()
+		r.open(a)
+		r.open(b)
+	}
+}
