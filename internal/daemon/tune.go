@@ -3,6 +3,7 @@ package daemon
 import (
 	"os"
 	"runtime"
+	"runtime/debug"
 
 	"tutti/internal/core"
 )
@@ -22,6 +23,8 @@ func Tune(addr core.Addr) {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(threads, runtime.GOMAXPROCS(0)))
 	}
+	// Reading the file of a large site leaves more garbage than an agent will ever need.
+	debug.FreeOSMemory()
 	if os.Getenv("GOGC") == "" {
 		heapFloor = make([]byte, floor)
 	}

@@ -27,4 +27,6 @@ const (
 	MaxRequestBytes = 16 << 20
 	// MaxBatch is the most jobs in a SubmitBatch.
 	MaxBatch = 10_000
+	// MaxMessages is the most jobs, pieces and scripts, taken together.
+	MaxMessages = 200_000
 )

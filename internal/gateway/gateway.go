@@ -10,6 +10,7 @@ import (
 	"net/http/httputil"
 	"net/http/pprof"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
@@ -54,7 +55,8 @@ func New(credential *pki.Credential, wake func()) *Gateway {
 	g.relays = g.newRelays()
 	server := connect.NewServer()
 	tuttiv1connect.RegisterSchedulerHandler(server, service{g})
-	connecthttp.Mount(g.mux, server, connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(endpoint.MaxRequestBytes))
+	connecthttp.Mount(g.mux, server,
+		connecthttp.WithCodecs(newCodecs()...), connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(endpoint.MaxRequestBytes))
 	g.mux.HandleFunc("GET "+endpoint.ReadyPath, g.serveReady)
 	g.mux.Handle("/debug/pprof/", g.forAdmins(pprof.Index))
 	g.mux.Handle("/debug/pprof/profile", g.forAdmins(pprof.Profile))
@@ -126,6 +128,10 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (g *Gateway) authenticate(r *http.Request) (caller pki.Identity, relayed bool, err error) {
 	id, err := pki.Peer(r.TLS)
 	if err == nil && id.IsUser() {
+		// The handshake's check does not last as long as a connection may.
+		if time.Now().After(r.TLS.PeerCertificates[0].NotAfter) {
+			return id, false, connect.NewError(connect.CodeUnauthenticated, "the credential has expired: ask an admin for a new one")
+		}
 		return id, false, nil
 	}
 	if err == nil && id.Addr.Peer == g.credential.Addr.Peer {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -193,6 +194,7 @@ func TestRequestsPastALimitAreRefusedForGood(t *testing.T) {
 	for limit, specs := range map[string][]*tuttiv1.JobSpec{
 		"16 MiB": {{Name: strings.Repeat("x", endpoint.MaxRequestBytes)}},
 		"10000":  make([]*tuttiv1.JobSpec, endpoint.MaxBatch+1),
+		"200000": {{Pieces: make([]*tuttiv1.Piece, endpoint.MaxMessages)}},
 	} {
 		ctx, info := connect.NewClientContext(t.Context())
 		_, err := client.SubmitBatch(ctx, &tuttiv1.SubmitBatchRequest{Specs: specs})
@@ -200,6 +202,42 @@ func TestRequestsPastALimitAreRefusedForGood(t *testing.T) {
 		if !ok || !strings.Contains(refusal.Message(), limit) || info.ResponseHeader().Get(endpoint.RetryHeader) != "" {
 			t.Errorf("past %s, got %v", limit, err)
 		}
+	}
+}
+
+func TestJSONAsPeopleTypeIt(t *testing.T) {
+	g := newGroup(t, func(call *core.Call) {
+		reply(call, &tuttiv1.SubmitResponse{Job: &tuttiv1.Summary{Name: "got " + call.Request.(*tuttiv1.SubmitRequest).GetSpec().GetKey()}})
+	})
+	client, url := g.http(g.user("alice", false), 2)
+	for _, c := range [][2]string{
+		{"", `"got "`},
+		{"\ufeff{\"spec\": {\"key\": \"k\"}}\r\n", `"got k"`},
+		{`{"spec":{"key":"k","name":"\"` + strings.Repeat("{", 2*endpoint.MaxMessages) + `"}}`, `"got k"`},
+		{`{"spec":{"priorty":1}}`, `unknown field \"priorty\"`},
+		{`{"spec":{"pieces":[` + strings.Repeat("{},", endpoint.MaxMessages) + `{}]}}`, "the limit is 200000"},
+	} {
+		response, err := client.Post(url+tuttiv1connect.SchedulerSubmitProcedure, "application/json", strings.NewReader(c[0]))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := string(must(io.ReadAll(response.Body))); !strings.Contains(got, c[1]) {
+			t.Errorf("%.40q got %s", c[0], got)
+		}
+		response.Body.Close()
+	}
+}
+
+func TestCredentialExpiresOnAnOpenConnection(t *testing.T) {
+	request := httptest.NewRequest(http.MethodGet, "https://replica"+endpoint.ReadyPath, nil)
+	g := newGroup(t, tellCaller)
+	expired := must(pki.Parse(must(g.authority.IssueUser("alice", false, -time.Second)))).ClientTLS(0).Certificates[0].Leaf
+	request.TLS.PeerCertificates = append(request.TLS.PeerCertificates, expired)
+	request.TLS.VerifiedChains = append(request.TLS.VerifiedChains, request.TLS.PeerCertificates)
+	response := httptest.NewRecorder()
+	gateway.New(g.process(core.Addr{Replica: 1}), func() {}).ServeHTTP(response, request)
+	if response.Code != http.StatusUnauthorized {
+		t.Errorf("got %d %s", response.Code, response.Body)
 	}
 }
 

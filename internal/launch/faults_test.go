@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"tutti/api/tuttiv1"
 	"tutti/client"
 	"tutti/internal/core"
@@ -111,6 +113,33 @@ func TestUsageAndOverlappingKills(t *testing.T) {
 	if !alive(usage().PID) {
 		t.Error("it did not return")
 	}
+}
+
+// TestReplicaOutlivesADiskThatFailsWrites forbids the only replica of the parent
+// to grow any file, and then lets it again.
+func TestReplicaOutlivesADiskThatFailsWrites(t *testing.T) {
+	t.Parallel()
+	r := up(t, launch.Options{Dir: t.TempDir(), SiteFile: siteFile(t, smallSite), Attached: true})
+	workflow := job("a", 1)
+	workflow.Pieces = append(workflow.Pieces, workflow.Pieces[0])
+	saved := r.submit(workflow)
+	pid := r.Usage()[slices.Index(r.Addrs(), core.Addr{Replica: 1})].PID
+	var limit unix.Rlimit
+	check(t, unix.Prlimit(pid, unix.RLIMIT_FSIZE, nil, &limit))
+	check(t, unix.Prlimit(pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Max: limit.Max}, nil))
+	r.eventually("a submission is told the cause", func() bool {
+		brief, cancel := context.WithTimeout(r.ctx, time.Second)
+		defer cancel()
+		_, err := r.api.Submit(brief, workflow)
+		if err == nil {
+			t.Fatal("a workflow was taken without a disk")
+		}
+		return strings.Contains(err.Error(), "parent-replica-1 is out of service") && strings.Contains(err.Error(), "file too large")
+	})
+	check(t, unix.Prlimit(pid, unix.RLIMIT_FSIZE, &limit, nil))
+	r.submit(workflow)
+	must(r.api.Get(r.ctx, saved))
+	check(t, r.Crashes())
 }
 
 func TestCrashIsReported(t *testing.T) {
