@@ -9,8 +9,9 @@ import (
 	"tutti/internal/record"
 )
 
-// An ensemble is at least ensembleSize of one user's workflows in ensembleSeconds.
-const ensembleSize, ensembleSeconds = 500, 2.5
+// An ensemble lasts while one user submits ensembleSize workflows in every
+// ensembleSeconds. The window is short, so that it barely outlasts the burst.
+const ensembleSize, ensembleSeconds = 100, 0.4
 
 // Latency covers what was due after zero. Each request counts from when it was
 // due, and as infinite if it was refused or not answered.
