@@ -138,7 +138,7 @@ func (f *finisher) id(number uint64) string {
 func (f *finisher) cluster(group int32) string { return f.site.GroupName(int(group)) }
 
 func (f *finisher) describeSite() *Site {
-	s := &Site{Name: f.site.Name, Zero: int64(f.zero)}
+	s := &Site{Name: f.site.Name, Zero: int64(f.zero), HalfLife: f.site.Policy.HalfLife.Seconds()}
 	s.Uncoupled = slices.ContainsFunc(f.submitted, func(j *job) bool { return j.line.Whole != nil })
 	for _, c := range f.site.Clusters {
 		names := make([]string, len(c.Nodes))

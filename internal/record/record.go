@@ -59,6 +59,8 @@ type Site struct {
 	Clusters []Cluster `json:"clusters"`
 	// Zero is the trace's zero, in nanoseconds since the Unix epoch.
 	Zero int64 `json:"zero_ns"`
+	// HalfLife is that of fair-share usage.
+	HalfLife float64 `json:"half_life,omitempty"`
 	// Uncoupled is set if workflows' pieces were played as ordinary jobs.
 	Uncoupled bool `json:"uncoupled,omitempty"`
 }
