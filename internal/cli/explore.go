@@ -47,7 +47,7 @@ func newExploreCommand() *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive("seed", "first")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if f.seeds < 1 || f.workers < 1 || f.failures < 1 {
-			return errors.New("--seeds, --workers and --max-failures must be at least 1")
+			return badInput(errors.New("--seeds, --workers and --max-failures must be at least 1"))
 		}
 		stop, err := startProfile(f.profile)
 		if err != nil {

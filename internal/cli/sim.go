@@ -54,18 +54,18 @@ func newSimCommand() *cobra.Command {
 
 func (f *simFlags) run(cmd *cobra.Command, traces *traceFlags) error {
 	if f.trace == "" || f.out == "" {
-		return errors.New("sim needs --trace FILE and --out DIR")
+		return badInput(errors.New("sim needs --trace FILE and --out DIR"))
 	}
 	s, err := siteOrHarrowgate(f.site)
 	if err != nil {
-		return err
+		return badInput(err)
 	}
 	t, err := traces.load(f.trace, s)
 	if err != nil {
-		return err
+		return badInput(err)
 	}
 	if err := os.MkdirAll(f.out, 0o777); err != nil {
-		return err
+		return badInput(err)
 	}
 	if f.uncoupled {
 		t = t.Uncoupled()

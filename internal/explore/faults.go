@@ -14,7 +14,7 @@ const (
 
 var allKinds = []string{
 	trace.Kill, trace.Pause, trace.Isolate, trace.Wipe, trace.Rollback, trace.Skew,
-	sim.PowerCut, sim.Deaf, sim.Mute, sim.Unlink, sim.CrowdedDisk, sim.FullDisk, sim.SlowDisk, sim.Drift,
+	sim.PowerCut, sim.ShutDown, sim.Deaf, sim.Mute, sim.Unlink, sim.CrowdedDisk, sim.FullDisk, sim.SlowDisk, sim.Drift,
 	sim.BadWeather, nodeFailure, blackout,
 }
 
@@ -97,7 +97,7 @@ func (r *run) loseOneScheduler(seen sim.Sighting) {
 	if victim.Agent != 0 {
 		victim = r.sim.Pick(victim.Group, trace.Leader)[0]
 	}
-	kind := pick(r.dice, trace.Kill, trace.Pause, trace.Isolate, trace.Wipe, trace.Rollback, sim.PowerCut)
+	kind := pick(r.dice, trace.Kill, trace.Pause, trace.Isolate, trace.Wipe, trace.Rollback, sim.PowerCut, sim.ShutDown)
 	r.strikeOne(&trace.Line{Fault: kind, For: r.duration()}, victim)
 }
 

@@ -30,16 +30,18 @@ func (r *run) drain(idleRows [][]core.Key) error {
 			deadline += core.HoldLength(core.DurationOf(line.Limit)).Seconds()
 		}
 	}
-	for {
+	// If the simulation fails, Finish says why.
+	for r.sim.Err() == nil {
 		r.sim.RunUntil(r.sim.Now() + lookGap)
 		err := r.checkIdle(idleRows)
-		if err == nil || r.sim.Err() != nil {
-			return nil
+		if err == nil {
+			break
 		}
 		if r.sim.Now() > deadline {
 			return fmt.Errorf("no progress: %.0f s after every fault healed, %w", r.sim.Now()-r.trace.Stop, err)
 		}
 	}
+	return nil
 }
 
 func (r *run) checkIdle(idleRows [][]core.Key) error {

@@ -36,7 +36,7 @@ type packet struct {
 
 // A network joins ends in virtual time.
 type network struct {
-	t      *testing.T
+	t      testing.TB
 	site   *site.Site
 	random *rand.Rand
 	now    core.Time
@@ -47,8 +47,8 @@ type network struct {
 	sent  []packet
 }
 
-func newNetwork(t *testing.T, seed uint64) *network {
-	s, err := site.Parse("test.toml", []byte(testSite))
+func newNetwork(t testing.TB, siteFile string, seed uint64) *network {
+	s, err := site.Parse("test.toml", []byte(siteFile))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -194,7 +194,7 @@ func read(msg *wire.Message) (stream, n uint64) {
 
 // pair returns a child's leader and an agent, with a session between them.
 func pair(t *testing.T) (n *network, child, agent *end) {
-	n = newNetwork(t, 1)
+	n = newNetwork(t, testSite, 1)
 	child, agent = n.start(replica(childPeer, 1), 5), n.start(core.Addr{Peer: agentPeer}, 0)
 	n.run(10 * time.Millisecond)
 	if !child.open[agentPeer] || !agent.open[childPeer] {

@@ -8,12 +8,14 @@ import (
 	"tutti/internal/wire"
 )
 
-// The gap between hellos doubles from the first to the last. An agent's is
-// longer because there may be thousands, and a new leader greets them anyway.
+// The gap between hellos doubles from the first to the last. It goes on to the
+// slow gap where there may be thousands: on an agent, which a new leader greets
+// anyway, and on a leader with very many agents.
 const (
-	firstHelloGap     = 25 * time.Millisecond
-	lastHelloGap      = 200 * time.Millisecond
-	lastAgentHelloGap = time.Second
+	firstHelloGap = 25 * time.Millisecond
+	lastHelloGap  = 200 * time.Millisecond
+	slowHelloGap  = time.Second
+	manyLinks     = 200
 )
 
 // A link is what a table knows of one peer, across sessions.
@@ -104,8 +106,8 @@ func (l *link) hello(now core.Time) core.Time {
 		}
 	}
 	gap, last := l.helloGap, lastHelloGap
-	if config.Addr.Agent != 0 {
-		last = lastAgentHelloGap
+	if config.Addr.Agent != 0 || l.addr.Agent != 0 && len(l.table.links) > manyLinks {
+		last = slowHelloGap
 	}
 	l.helloGap = min(2*gap, last)
 	return now.Add(gap)

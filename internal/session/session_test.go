@@ -47,7 +47,7 @@ func (k *talker) talk() {
 
 func TestStreamsAreOrderedAndExactlyOnceWhateverTheNetworkDoes(t *testing.T) {
 	for seed := range uint64(200) {
-		n := newNetwork(t, seed)
+		n := newNetwork(t, testSite, seed)
 		loss := n.random.Float64() / 2
 		n.route = func(packet) (delays []time.Duration) {
 			for n.random.Float64() > loss && len(delays) < 2 {
@@ -253,7 +253,7 @@ func (w *witnessWorld) Truth() core.Time           { return 1000 }
 func (w *witnessWorld) Witness(seen *wire.Witness) { w.seen = seen }
 
 func TestAgentHostStampsWitnesses(t *testing.T) {
-	n := newNetwork(t, 1)
+	n := newNetwork(t, testSite, 1)
 	world := &witnessWorld{end: &end{net: n}}
 	NewAgentHost(world, n.site, 1, 2, func(env core.Env) core.Machine {
 		env.Witness(&wire.Witness{At: -10})

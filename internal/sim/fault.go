@@ -12,6 +12,8 @@ import (
 const (
 	// PowerCut is a kill after which the machine boots again, with a new monotonic clock.
 	PowerCut = "power_cut"
+	// ShutDown is a kill with warning, as by SIGTERM.
+	ShutDown = "shut_down"
 	// Deaf loses what is sent to the processes, and Mute what they send.
 	Deaf = "deaf"
 	Mute = "mute"
@@ -146,6 +148,8 @@ func (p *process) suffer(line *trace.Line) (undo func()) {
 		return p.disk.suffer(line.Fault, by)
 	case trace.Kill, PowerCut, trace.Wipe, trace.Rollback:
 		p.kill()
+	case ShutDown:
+		p.shutDown()
 	default:
 		panic("sim: unknown fault " + line.Fault)
 	}

@@ -16,9 +16,9 @@ const maxRounds = 1_000_000
 // A loop is virtual time. At each instant it fires the events that are due, and
 // then advances every actor that they touched.
 type loop struct {
-	now     core.Time
-	events  timers.Queue
-	touched []*actor
+	now            core.Time
+	events         timers.Queue
+	touched, spare []*actor
 	// instant makes every delay zero.
 	instant bool
 	rounds  int
@@ -72,7 +72,9 @@ func (l *loop) run(until core.Time, done func() bool) bool {
 		}
 	}()
 	for l.err == nil {
-		l.advanceTouched()
+		for len(l.touched) > 0 && l.err == nil {
+			l.advanceTouched()
+		}
 		if done != nil && done() {
 			return true
 		}
@@ -90,8 +92,11 @@ func (l *loop) run(until core.Time, done func() bool) bool {
 }
 
 func (l *loop) advanceTouched() {
-	for i := 0; i < len(l.touched); i++ {
-		a := l.touched[i]
+	// An actor may touch others, which then wait for the next round.
+	touched := l.touched
+	l.touched = l.spare[:0]
+	l.spare = touched
+	for _, a := range touched {
 		a.touched = false
 		if l.rounds++; l.rounds > maxRounds {
 			l.fail("%s keeps working while no time passes", a.name)
@@ -103,5 +108,4 @@ func (l *loop) advanceTouched() {
 			l.events.Set(&a.alarm, due, a.wake)
 		}
 	}
-	l.touched = l.touched[:0]
 }

@@ -111,6 +111,14 @@ func (p *process) kill() {
 	}
 }
 
+// shutDown lets a replica that can run hand over its lead, and then kills it.
+func (p *process) shutDown() {
+	if p.life != nil && p.pauses == 0 {
+		p.life.close()
+	}
+	p.kill()
+}
+
 func (p *process) revive() {
 	if p.downs--; p.downs == 0 {
 		p.sim.logf("%s starts", p.actor.name)
@@ -161,7 +169,7 @@ func (l *life) close() {
 	}
 }
 
-func (l *life) alive() bool { return l.process.life == l }
+func (l *life) alive() bool { return l.life == l }
 
 // post runs event as part of a batch, once the process can, or never if it ends first.
 func (l *life) post(event func()) {
