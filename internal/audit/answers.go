@@ -2,8 +2,10 @@ package audit
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"sort"
+	"sync"
 
 	"tutti/internal/record"
 )
@@ -11,36 +13,49 @@ import (
 // checkAnswers checks promise 5: a query may be refused or delayed, but its
 // answer is never wrong.
 func (h *history) checkAnswers(v *Verdict) {
-	answers := 0
-	for _, j := range h.jobs {
-		if len(j.answers) == 0 && len(j.cancels) == 0 || j.uncoupled {
-			continue
-		}
-		answers += len(j.answers)
-		for _, q := range j.answers {
-			if q.Replied > h.closed {
-				continue // the agents' record has ended
+	var shards sync.WaitGroup
+	verdicts := make([]Verdict, runtime.GOMAXPROCS(0))
+	for i := range verdicts {
+		shards.Go(func() {
+			for _, j := range h.jobs[i*len(h.jobs)/len(verdicts) : (i+1)*len(h.jobs)/len(verdicts)] {
+				h.checkJobAnswers(&verdicts[i], j)
 			}
-			if why := h.contradiction(j, q.State, or(q.Sent, q.Due), q.Replied); why != "" {
-				v.blame(j, "was shown as %q at %v, but %s", q.State, moment(q.Replied), why)
-			}
-		}
-		if j.submit == nil {
-			continue // promise 3's check reports it
-		}
-		if calls := h.calls(j); !h.linearizable(j, calls) {
-			v.blame(j, "got answers that fit no single order: %v", calls)
-		}
+		})
 	}
-	listings := h.checkListings(v)
-	refused := 0
+	shards.Wait()
+	for _, shard := range verdicts {
+		v.Checked, v.Violations = v.Checked+shard.Checked, v.Violations+shard.Violations
+		v.Examples = append(v.Examples, shard.Examples[:min(len(shard.Examples), maxExamples-len(v.Examples))]...)
+	}
+	listings, refused := h.checkListings(v), 0
 	for _, q := range h.Queries {
 		if q.Answer != record.OK {
 			refused++
 		}
 	}
-	v.Checked = answers + listings
-	v.Detail = fmt.Sprintf("%d status answers, %d listings, %d queries refused", answers, listings, refused)
+	v.Detail = fmt.Sprintf("%d status answers, %d listings, %d queries refused", v.Checked, listings, refused)
+	v.Checked += listings
+}
+
+func (h *history) checkJobAnswers(v *Verdict, j *job) {
+	if len(j.answers) == 0 && len(j.cancels) == 0 || j.uncoupled {
+		return
+	}
+	v.Checked += len(j.answers)
+	for _, q := range j.answers {
+		if q.Replied > h.closed {
+			continue // the agents' record has ended
+		}
+		if why := h.contradiction(j, q.State, or(q.Sent, q.Due), q.Replied); why != "" {
+			v.blame(j, "was shown as %q at %v, but %s", q.State, moment(q.Replied), why)
+		}
+	}
+	if j.submit == nil {
+		return // promise 3's check reports it
+	}
+	if calls := h.calls(j); !h.linearizable(j, calls) {
+		v.blame(j, "got answers that fit no single order: %v", calls)
+	}
 }
 
 // A tally holds, for one user's jobs, the times that bound a listing of them.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 
@@ -27,7 +28,10 @@ func newAuditCommand() *cobra.Command {
 			}
 			r, err := record.Load(path)
 			if err != nil {
-				return err
+				return badInput(err)
+			}
+			if len(r.Submits)+len(r.Runs)+len(r.Holds) == 0 {
+				return badInput(fmt.Errorf("%s has no submit, run or hold lines, so there is nothing to audit", path))
 			}
 			report := audit.Check(r)
 			if !asJSON {

@@ -67,24 +67,25 @@ func (p *Plan) Free(start, length int64) []int32 {
 func (p *Plan) Earliest(needs []Need, notBefore, length int64) int64 {
 	limits := limitsOf(needs)
 	least := make([]int32, len(p.rows[0].free))
+candidates:
 	for first := p.rowAt(notBefore); first < len(p.rows); first++ {
+		if spare(limits, p.rows[first].free) < 0 {
+			continue
+		}
 		start := max(notBefore, p.rows[first].from)
 		copy(least, p.rows[first].free)
-		i := first
-		for ; i < len(p.rows) && max(p.rows[i].from, start)-start < length; i++ {
+		for i := first + 1; i < len(p.rows) && p.rows[i].from-start < length; i++ {
 			for class, n := range p.rows[i].free {
 				least[class] = min(least[class], n)
 			}
 			if spare(limits, least) < 0 {
-				break
+				if spare(limits, p.rows[i].free) < 0 {
+					first = i // no window can hold this row
+				}
+				continue candidates
 			}
 		}
-		if i == len(p.rows) || max(p.rows[i].from, start)-start >= length {
-			return start
-		}
-		if spare(limits, p.rows[i].free) < 0 {
-			first = i // no window can hold this row
-		}
+		return start
 	}
 	return Never
 }
