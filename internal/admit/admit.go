@@ -81,7 +81,10 @@ func (q *Queue) Add(r *Request) {
 	r.arrived = time.Now()
 	l.requests = append(l.requests, r)
 	q.count(r.User, len(r.Calls), 0)
-	for q.waiting > q.limits.Waiting && q.shedBusiest(l) {
+	for q.waiting > q.limits.Waiting {
+		if !q.shedBusiest(l) {
+			break
+		}
 	}
 	q.wake()
 }

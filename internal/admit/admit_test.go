@@ -26,13 +26,12 @@ func newRig(limits Limits) *rig {
 	return r
 }
 
-func (r *rig) add(ctx context.Context, user string, size int) []*core.Call {
+func (r *rig) add(ctx context.Context, user string, size int) {
 	calls := make([]*core.Call, size)
 	for i := range calls {
 		calls[i] = &core.Call{User: user}
 	}
 	r.Add(&Request{Context: ctx, User: user, Calls: calls, Shed: func() { r.shed = append(r.shed, user) }})
-	return calls
 }
 
 func (r *rig) expect(t *testing.T, limit int, want string) {

@@ -10,7 +10,7 @@ import (
 
 // heapFloor is never touched, so it takes no memory. The collector counts it as
 // live, and so does not run hundreds of times a second while the heap is small.
-var heapFloor []byte
+var heapFloor []byte //nolint:unused // It only has to exist.
 
 // Tune fits the Go runtime to a process that may share its machine with hundreds
 // of others, whose idle threads would spin against each other. It leaves alone

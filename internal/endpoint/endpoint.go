@@ -9,6 +9,9 @@ const (
 	LeaderHeader = "Tutti-Leader"
 	// LeaderAddressHeader is that replica's host:port.
 	LeaderAddressHeader = "Tutti-Leader-Address"
+	// UnseenHeader, set to "yes" on such an answer, says that no scheduler saw any
+	// part of the request, which therefore changed nothing.
+	UnseenHeader = "Tutti-Unseen"
 	// ForwardHeader, set to ForwardNo, has a follower name the leader instead of
 	// relaying the request to it.
 	ForwardHeader = "Tutti-Forward"

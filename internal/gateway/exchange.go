@@ -22,8 +22,6 @@ type answer struct {
 	err   error
 }
 
-var errShed = errors.New("shed")
-
 // exchange has the replica serve requests in order, and returns an answer for each.
 // It fails as a whole if they were shed, or if this replica could not serve them.
 //
@@ -37,17 +35,11 @@ func (g *Gateway) exchange(ctx context.Context, l *lane, owner string, requests 
 	var (
 		answers = make([]answer, len(requests))
 		calls   = make([]*core.Call, len(requests))
-		// finished is given the first failure of the whole, or nil after the last answer.
-		finished = make(chan error, 1)
+		// served is given true after the last answer, or false if there will be none.
+		served   = make(chan bool, 1)
 		answered atomic.Int32
 		sent     func()
 	)
-	finish := func(err error) {
-		select {
-		case finished <- err:
-		default:
-		}
-	}
 	release := func() { l.Release(user) }
 	for i, request := range requests {
 		done := func(build func() proto.Message, err error) {
@@ -57,24 +49,24 @@ func (g *Gateway) exchange(ctx context.Context, l *lane, owner string, requests 
 			} else {
 				release()
 			}
-			if unserved(err) {
-				finish(err)
-			} else if int(answered.Add(1)) == len(answers) {
-				finish(nil)
+			if int(answered.Add(1)) == len(answers) {
+				served <- true
 			}
 		}
 		calls[i] = &core.Call{User: v.caller.User, Admin: v.caller.Admin, Request: request, Done: done}
 	}
-	l.Add(&admit.Request{Context: ctx, User: user, Calls: calls, Shed: func() { finish(errShed) }})
+	l.Add(&admit.Request{Context: ctx, User: user, Calls: calls, Shed: func() { served <- false }})
 	select {
 	case <-ctx.Done():
 		return nil, ctx.Err()
-	case err := <-finished:
-		v.sent = sent
-		if err != nil {
-			return nil, g.explain(ctx, user, err)
+	case ok := <-served:
+		info, _ := connect.CallInfoForServerContext(ctx)
+		if !ok {
+			info.ResponseHeader().Set(endpoint.RetryHeader, retryAfter)
+			return nil, overloaded(user)
 		}
-		return answers, nil
+		v.sent = sent
+		return answers, g.unserved(answers, info.ResponseHeader())
 	}
 }
 
@@ -88,30 +80,28 @@ func releaseSoon(release func()) func() {
 	}
 }
 
-// unserved reports whether err is about the replica, and not about one request.
-func unserved(err error) bool {
-	if err == nil {
-		return false
+// unserved returns the last failure that is about the replica and not about one
+// call, if there is one, and sets the headers that tell a client what to do.
+func (g *Gateway) unserved(answers []answer, header *connect.Header) (err error) {
+	var last *core.NotLeaderError
+	unseen := true
+	for _, a := range answers {
+		notLeader, ok := errors.AsType[*core.NotLeaderError](a.err)
+		if unseen = unseen && ok && notLeader.Unseen; ok {
+			last = notLeader
+		} else if a.err != nil && connect.CodeOf(a.err) == connect.CodeUnavailable {
+			err = a.err
+		}
 	}
-	_, notLeader := errors.AsType[*core.NotLeaderError](err)
-	return notLeader || connect.CodeOf(err) == connect.CodeUnavailable
-}
-
-// explain puts a failure in the API's terms, with headers that tell what to do.
-func (g *Gateway) explain(ctx context.Context, user string, err error) error {
-	info, _ := connect.CallInfoForServerContext(ctx)
-	if errors.Is(err, errShed) {
-		info.ResponseHeader().Set(endpoint.RetryHeader, retryAfter)
-		return overloaded(user)
-	}
-	notLeader, ok := errors.AsType[*core.NotLeaderError](err)
-	if !ok {
+	if last == nil {
 		return err
 	}
-	if notLeader.Leader != 0 {
-		leader := core.Addr{Peer: g.credential.Addr.Peer, Replica: notLeader.Leader}
-		info.ResponseHeader().Set(endpoint.LeaderHeader, strconv.Itoa(leader.Replica))
-		info.ResponseHeader().Set(endpoint.LeaderAddressHeader, g.credential.Address(leader))
+	if unseen {
+		header.Set(endpoint.UnseenHeader, "yes")
 	}
-	return connect.NewError(connect.CodeUnavailable, err.Error())
+	if last.Leader != 0 {
+		header.Set(endpoint.LeaderHeader, strconv.Itoa(last.Leader))
+		header.Set(endpoint.LeaderAddressHeader, g.credential.Address(core.Addr{Peer: g.credential.Addr.Peer, Replica: last.Leader}))
+	}
+	return connect.NewError(connect.CodeUnavailable, last.Error())
 }

@@ -44,7 +44,7 @@ func newGroup(t *testing.T, serve func(*core.Call)) *group {
 		{Addresses: []string{servers[0].Listener.Addr().String(), servers[1].Listener.Addr().String()}},
 		{Group: 1, Addresses: []string{"127.0.0.1:1"}},
 	}}))}
-	follow := func(call *core.Call) { call.Done(nil, &core.NotLeaderError{Leader: 1}) }
+	follow := func(call *core.Call) { call.Done(nil, &core.NotLeaderError{Leader: 1, Unseen: true}) }
 	for i, serve := range []func(*core.Call){serve, follow} {
 		credential, wake := g.process(core.Addr{Replica: i + 1}), make(chan struct{}, 1)
 		api := gateway.New(credential, func() {
@@ -154,8 +154,25 @@ func TestFollowerNamesTheLeaderWhenAsked(t *testing.T) {
 	_, err := g.client(alice, 2).SubmitBatch(ctx, &tuttiv1.SubmitBatchRequest{Specs: make([]*tuttiv1.JobSpec, 500)})
 	header := info.ResponseHeader()
 	if connect.CodeOf(err) != connect.CodeUnavailable || header.Get(endpoint.LeaderHeader) != "1" ||
+		header.Get(endpoint.UnseenHeader) != "yes" ||
 		header.Get(endpoint.LeaderAddressHeader) != alice.Schedulers[0].Addresses[0] {
 		t.Errorf("got %v, with %v", err, header)
+	}
+}
+
+func TestBatchThatWasPartlySeenIsNotCalledHarmless(t *testing.T) {
+	calls := 0
+	g := newGroup(t, func(call *core.Call) {
+		if calls++; calls == 2 {
+			reply(call, &tuttiv1.SubmitResponse{})
+		} else {
+			call.Done(nil, &core.NotLeaderError{Unseen: true})
+		}
+	})
+	ctx, info := connect.NewClientContext(t.Context())
+	_, err := g.client(g.user("alice", false), 1).SubmitBatch(ctx, &tuttiv1.SubmitBatchRequest{Specs: make([]*tuttiv1.JobSpec, 3)})
+	if connect.CodeOf(err) != connect.CodeUnavailable || info.ResponseHeader().Get(endpoint.UnseenHeader) != "" {
+		t.Errorf("got %v, with %v", err, info.ResponseHeader())
 	}
 }
 

@@ -77,10 +77,13 @@ func (s service) SubmitBatch(ctx context.Context, r *tuttiv1.SubmitBatchRequest)
 		}
 	}
 	answers, err := s.exchange(ctx, &s.lanes.changes, owner, requests...)
+	if err != nil {
+		return nil, err
+	}
 	for _, a := range answers {
 		response.Results = append(response.Results, result(a))
 	}
-	return response, err
+	return response, nil
 }
 
 func result(a answer) *tuttiv1.SubmitBatchResponse_Result {

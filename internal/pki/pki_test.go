@@ -110,7 +110,7 @@ func TestCredentialSurvivesAnEditor(t *testing.T) {
 	for name, damaged := range map[string][]byte{
 		"empty":        nil,
 		"no key":       data[:bytes.LastIndex(data, []byte("-----BEGIN"))],
-		"no directory": data[bytes.Index(data, []byte("-----BEGIN")):],
+		"no directory": bytes.ReplaceAll(data, []byte("[[scheduler]]"), []byte("[[other]]")),
 		"authority":    must(must(pki.NewAuthority(directory)).Encode()),
 	} {
 		if _, err := pki.Parse(damaged); err == nil {
