@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"tutti/api/tuttiv1"
@@ -68,7 +69,7 @@ func describeStart(kind string, start float64) string {
 	case startEstimate:
 		return fmt.Sprintf("%s (%s), an estimate", showStart(kind, start), showFromNow(start))
 	case startPromise:
-		return fmt.Sprintf("%s (%s), promised by every cluster", showStart(kind, start), showFromNow(start))
+		return fmt.Sprintf("%s (%s), agreed by every cluster", showStart(kind, start), showFromNow(start))
 	}
 	return showStart(kind, start)
 }
@@ -76,11 +77,14 @@ func describeStart(kind string, start float64) string {
 // describeJob is one line about a job's state.
 func describeJob(job *tuttiv1.Summary) string {
 	line := fmt.Sprintf("Job %d: %s", job.Id, jobspec.Word(job.State))
+	if rest, repeats := strings.CutPrefix(job.Reason, jobspec.Word(job.State)); repeats && jobspec.Finished(job.State) {
+		return line + term.Escape(rest)
+	}
 	if kind := startKind(job); kind == startEstimate || kind == startPromise {
 		line += ", start " + describeStart(kind, job.Start)
 	}
 	if job.Reason != "" {
-		line += ": " + term.Escape(job.Reason)
+		line += "; " + term.Escape(job.Reason)
 	}
 	return line
 }

@@ -44,7 +44,7 @@ the answer is always an estimate.`,
 			text = "Would start " + describeStart(startEstimate, answer.Start)
 		}
 		if answer.Reason != "" {
-			text += ": " + term.Escape(answer.Reason)
+			text += "; " + term.Escape(answer.Reason)
 		}
 		if workflow := len(spec.Pieces) > 1; workflow && answer.Promisable {
 			text += "\nSubmitted now, it would be promised a start."

@@ -153,7 +153,7 @@ func (f *specFlags) addScript(v *userVerb, spec *tuttiv1.JobSpec, file string) (
 	case file == "" && !f.set.Changed("command"):
 		return nil
 	case file == "":
-		text = jobfile.Command(f.command)
+		text = f.command
 	case f.set.Changed("command"):
 		return errors.New("--command does not go with a script; quote a command of several words")
 	case file == "-":

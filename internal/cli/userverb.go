@@ -131,7 +131,7 @@ func forEachJob[T any](ids []uint64, do func(uint64) (T, error)) ([]T, error) {
 	all.SetLimit(64)
 	for i, id := range ids {
 		all.Go(func() error {
-			if results[i], errs[i] = do(id); errs[i] != nil && len(ids) > 1 {
+			if results[i], errs[i] = do(id); errs[i] != nil && exitCodeOf(errs[i]) != exitNoSuchJob {
 				errs[i] = fmt.Errorf("job %d: %w", id, errs[i])
 			}
 			return nil

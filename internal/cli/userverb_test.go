@@ -37,6 +37,9 @@ func useScriptedSite(t *testing.T) chan *tuttiv1.JobSpec {
 		switch request := call.Request.(type) {
 		case *tuttiv1.SubmitRequest:
 			specs <- request.Spec
+			if spec := request.Spec; spec.Key == "k" {
+				return &tuttiv1.SubmitResponse{Job: &tuttiv1.Summary{Id: 1001, Name: spec.Name, Limit: spec.Limit, Where: jobspec.Where(spec)}}, nil
+			}
 			if request.Spec.Name == "fail" {
 				return &tuttiv1.SubmitResponse{Job: jobs[4]}, nil
 			}
@@ -75,10 +78,11 @@ func TestUserVerbs(t *testing.T) {
 		code int
 		want string
 	}{
-		{"submit -M basalt -t 1h", 0, "Job 1001: pending, start ~2020-03-01 12:32 (now), an estimate: behind 3 jobs\n"},
+		{"submit -M basalt -t 1h", 0, "Job 1001: pending, start ~2020-03-01 12:32 (now), an estimate; behind 3 jobs\n"},
 		{"submit --piece basalt:1 --piece corvid:1 -t 1h", 0, "Job 1000: promised, start T=2020-03-01 12:31:45"},
 		{"submit -M basalt -t 1h --json", 0, `"start_is":"estimate"`},
-		{"submit -M basalt -t 1h -J fail --wait", 10, "job 3001 failed with exit code 7"},
+		{"submit -M basalt -t 1h -J fail --wait", 10, "Job 3001: failed; exit code 7"},
+		{"submit -M basalt -N 2 -t 1h --key used", 2, "belongs to job 1001, which is a different job"},
 		{"submit -M basalt", 2, "needs a time limit"},
 		{"submit -t 1h", 2, "--cluster: basalt, corvid"},
 		{"submit -M basalt -t 90", 2, "needs a unit"},
@@ -97,8 +101,8 @@ func TestUserVerbs(t *testing.T) {
 		{"show x", 2, "not a job id"},
 		{"cancel 1001", 3, "belongs to bob"},
 		{"wait 2001", 0, "Job 2001: completed"},
-		{"wait 2001,4001 5001", 11, "job 5001 was cancelled"},
-		{"wait 5001", 12, "was cancelled"},
+		{"wait 2001,4001 5001", 11, "Job 5001: cancelled"},
+		{"wait 5001", 12, "Job 5001: cancelled"},
 		{"wait 1002 --timeout 50ms", 5, "gave up after 0.05s"},
 		{"clusters --timeout 50ms", 5, "corvid is unavailable"},
 		{"share --me -M corvid", 0, "corvid   0     ann   -        25%    2.0"},
@@ -138,7 +142,7 @@ func TestFlagsOverrideAWorkflowFile(t *testing.T) {
 		t.Fatal(output)
 	}
 	want := &tuttiv1.JobSpec{Key: "k", Name: "climate", Account: "physics", Limit: 7200, Pieces: []*tuttiv1.Piece{
-		{Cluster: "basalt", Nodes: 2, Script: &tuttiv1.Script{Text: "#!/bin/sh\nair\n", Dir: dir, Env: []string{"A=1", "B=2"}}},
+		{Cluster: "basalt", Nodes: 2, Script: &tuttiv1.Script{Text: "air", Dir: dir, Env: []string{"A=1", "B=2"}}},
 	}}
 	if got := <-specs; !proto.Equal(got, want) {
 		t.Errorf("got  %v\nwant %v", got, want)

@@ -59,20 +59,14 @@ func (v *userVerb) printSuccess(job *tuttiv1.Job) (err error) {
 
 // failureOfJob returns an error if a job ended in any way but completion.
 func failureOfJob(job *tuttiv1.Job) error {
-	var code int
-	var what string
 	switch job.GetSummary().GetState() {
 	case tuttiv1.State_STATE_FAILED:
-		code, what = exitJobFailed, fmt.Sprint("failed with exit code ", job.ExitCode)
+		return exitError{fmt.Errorf("%s; exit code %d", describeJob(job.Summary), job.ExitCode), exitJobFailed}
 	case tuttiv1.State_STATE_TIMEOUT:
-		code, what = exitJobTimeout, "reached its time limit"
+		return exitError{fmt.Errorf("%s; the limit was %s", describeJob(job.Summary), showDuration(job.Summary.Limit)), exitJobTimeout}
 	case tuttiv1.State_STATE_CANCELLED:
-		code, what = exitJobCancelled, "was cancelled"
+		return exitError{errors.New(describeJob(job.Summary)), exitJobCancelled}
 	default:
 		return nil
 	}
-	if job.Summary.Reason != "" {
-		what += " (" + job.Summary.Reason + ")"
-	}
-	return exitError{fmt.Errorf("job %d %s", job.Summary.Id, what), code}
 }

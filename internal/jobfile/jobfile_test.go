@@ -55,7 +55,7 @@ env = { B = " 2", A = "1" }
 	want := &tuttiv1.JobSpec{Name: "climate", Limit: 9000, Begin: 1803859200, FixedStart: true, Runtime: new(0.0), Pieces: []*tuttiv1.Piece{
 		{Cluster: "basalt", Nodes: 512, Script: &tuttiv1.Script{Text: "#!/bin/sh\nair\n", Dir: filepath.Join(filepath.Dir(path), "run")}},
 		{Cluster: "corvid", Nodes: 64, Gpus: 4, Memory: 1 << 30, Features: []string{"nvlink"},
-			Script: &tuttiv1.Script{Text: "#!/bin/sh\nsea\n\n", Env: []string{"A=1", "B= 2"}}},
+			Script: &tuttiv1.Script{Text: "sea\n", Env: []string{"A=1", "B= 2"}}},
 	}}
 	if got, err := Load(path); err != nil || !proto.Equal(got, want) {
 		t.Errorf("got  %v, %v\nwant %v", got, err, want)

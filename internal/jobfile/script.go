@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strings"
 	"unicode/utf8"
 
 	"tutti/internal/jobspec"
@@ -37,13 +36,4 @@ func ReadScript(name string, r io.Reader) (string, error) {
 		return "", fmt.Errorf("%s is not UTF-8; save it in that encoding", name)
 	}
 	return string(text), nil
-}
-
-// Command returns a script that runs shell commands. Text that names its own
-// interpreter, or that is blank, stays as it is.
-func Command(text string) string {
-	if strings.HasPrefix(text, "#!") || strings.TrimSpace(text) == "" {
-		return text
-	}
-	return "#!/bin/sh\n" + text + "\n"
 }

@@ -88,7 +88,7 @@ func readScript(t tomlfile.Table, base string) *tuttiv1.Script {
 	case t.Has("script") && t.Has("command"):
 		t.Fail("command", "a piece has a script or a command, not both")
 	case t.Has("command"):
-		script.Text = Command(t.Text("command"))
+		script.Text = t.Text("command")
 	case t.Has("script") && t.Err() == nil:
 		var err error
 		if script.Text, err = LoadScript(resolve("script")); err != nil {
