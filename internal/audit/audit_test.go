@@ -112,6 +112,16 @@ var orderFlaws = []flaw{
 	{"queued jobs cost nothing", "not counted", true, func(d draft) { d.entry(4).Standing[0] = 410 }},
 	{"wrong size", "asked for", true, func(d draft) { d.entry(2).Job = d.submit("last").Job }},
 	{"unknown class", "malformed", true, func(d draft) { d.entry(2).Needs[0].Classes = []int32{2} }},
+	{"running job not counted", "is ranked by", true, func(d draft) { d.Passes[1].Plan.Entries[1].Standing[0] = 100 }},
+	{"usage invented", "is ranked by", true, func(d draft) { d.Passes[1].Plan.Entries[0].Standing[0] = 100 }},
+	{"past usage forgotten", "is ranked by", true, func(d draft) {
+		d.Passes[1].At, d.Passes[1].Plan.Entries[1].Standing[0] = 500, 1
+	}},
+	{"urgent job left out", "left out", true, func(d draft) {
+		d.addJob("urgent", "dan", 20, record.Pending, trace.Piece{Cluster: "a", Nodes: 3})
+		d.submit("urgent").Priority = 1
+	}},
+	{"earlier job left out", "left out", true, func(d draft) { d.Cancels[0].Due, d.Cancels[0].Replied = 40, 41 }},
 	{"overtakes own job", "earlier job", true, func(d draft) { d.run("one", "a").Start = 300 }},
 	{"overtakes higher priority", "higher priority", true, func(d draft) {
 		d.addJob("urgent", "dan", 20, record.Pending, trace.Piece{Cluster: "a", Nodes: 2})
@@ -192,8 +202,8 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 		"slow answer": func(d draft) {
 			d.Queries = append(d.Queries, record.Query{ID: "two", Due: 40, Replied: 500, Answer: record.OK, State: record.Pending})
 		},
-		"shorter job backfills": func(d draft) { d.unstart("one", "a"); d.submit("two").Limit = 50 },
-		"later begin":           func(d draft) { d.unstart("one", "a"); d.submit("one").Begin = new(2000.0) },
+		"shorter job backfills": func(d draft) { d.unstart("one", "a"); d.submit("two").Limit, d.Passes = 50, nil },
+		"later begin":           func(d draft) { d.unstart("one", "a"); d.submit("one").Begin, d.Passes = new(2000.0), nil },
 	} {
 		d := good()
 		change(d)
@@ -232,7 +242,7 @@ func TestAppointments(t *testing.T) {
 			d.final("w").State = record.Cancelled
 			d.Cancels = append(d.Cancels, record.Cancel{ID: "w", Due: 99, Replied: 99.1, Answer: record.OK})
 		}, Appointments{}, true},
-		"outranked": {func(d draft) { miss(d); d.submit("last").Priority = 1 }, Appointments{Broken: 1, ByPriority: 1}, true},
+		"outranked": {func(d draft) { miss(d); d.submit("last").Priority, d.Passes = 1, nil }, Appointments{Broken: 1, ByPriority: 1}, true},
 		"node lost": {
 			func(d draft) { miss(d); d.Faults = []record.Fault{{At: 90, NodeDown: "b[1-7]", For: 60}} },
 			Appointments{Broken: 1, ByNodeFailure: 1}, true,

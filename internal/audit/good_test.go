@@ -19,7 +19,7 @@ type draft struct{ *record.Record }
 // and runs on a and b until 180.
 func good() draft {
 	d := draft{&record.Record{
-		Site: &record.Site{Clusters: []record.Cluster{{Name: "a", Nodes: 8, Names: "a[1-8]"}, {Name: "b", Nodes: 8, Names: "b[1-8]"}}},
+		Site: &record.Site{HalfLife: 86400, Clusters: []record.Cluster{{Name: "a", Names: "a[1-8]"}, {Name: "b", Names: "b[1-8]"}}},
 		Stop: &record.Stop{At: 1000, Closed: 1001},
 	}}
 	d.addJob("one", "ann", 0, record.Completed, trace.Piece{Cluster: "a", Nodes: 2})
@@ -55,32 +55,45 @@ func good() draft {
 	d.ask("w", 70, record.Promised)
 	d.ask("w", 150, record.Running)
 	d.Queries = append(d.Queries, record.Query{User: "ann", Due: 30, Replied: 30.1, Answer: record.OK, Listed: new(2)})
-	d.Passes = []record.Pass{{Cluster: "a", At: 7, Plan: goodPass()}}
+	d.Passes = []record.Pass{{Cluster: "a", At: 7, Plan: goodPass()}, {Cluster: "a", At: 30, Plan: queuePass()}}
 	return d
 }
 
 // goodPass has 4 of 8 nodes busy until 100. A wide job waits for them, a short
 // one backfills, and a long one that would fit now must wait behind the wide one.
 func goodPass() *wire.Pass {
-	entry := func(job uint64, owner []string, standing []float64, nodes int32, length, start int64) *wire.Pass_Entry {
-		return &wire.Pass_Entry{
-			Job: job, Owner: owner, Standing: standing, Submitted: int64(job), Length: length * second,
-			Needs: []*wire.Pass_Need{{Nodes: nodes, Classes: []int32{0, 1}}}, Start: start * second, Started: start == 0,
-		}
-	}
 	pass := &wire.Pass{
 		Capacity: []int32{5, 3},
 		Spans:    []*wire.Pass_Span{{Until: 100 * second, Take: []int32{4, 0}}},
 		Entries: []*wire.Pass_Entry{
 			entry(100, []string{"lab", "ann"}, []float64{0, 0}, 8, 50, 100),
-			entry(101, []string{"bob"}, []float64{10}, 2, 200, 150),
+			entry(101, []string{"ops", "bob"}, []float64{10, 10}, 2, 200, 150),
 			entry(102, []string{"lab", "cat"}, []float64{400, 5}, 2, 100, 0),
-			entry(103, []string{"bob"}, []float64{410}, 9, 10, 1),
-			entry(104, []string{"bob"}, []float64{500}, 2, 101, 1),
+			entry(103, []string{"ops", "bob"}, []float64{410, 410}, 9, 10, 1),
+			entry(104, []string{"ops", "bob"}, []float64{500, 500}, 2, 101, 1),
 		},
 	}
 	pass.Entries[3].Start, pass.Entries[4].Start = noStart, skipped
 	return pass
+}
+
+// queuePass plans the record's own queue while "one" runs: "last", and then "two".
+func queuePass() *wire.Pass {
+	return &wire.Pass{
+		Capacity: []int32{5, 3},
+		Spans:    []*wire.Pass_Span{{Until: 75 * second, Take: []int32{2, 0}}},
+		Entries: []*wire.Pass_Entry{
+			entry(5, []string{"bob"}, []float64{0}, 8, 105, 75),
+			entry(2, []string{"ann"}, []float64{200}, 2, 105, 180),
+		},
+	}
+}
+
+func entry(job uint64, owner []string, standing []float64, nodes int32, length, start int64) *wire.Pass_Entry {
+	return &wire.Pass_Entry{
+		Job: job, Owner: owner, Standing: standing, Submitted: int64(job), Length: length * second,
+		Needs: []*wire.Pass_Need{{Nodes: nodes, Classes: []int32{0, 1}}}, Start: start * second, Started: start == 0,
+	}
 }
 
 func (d draft) addJob(id, user string, at float64, final string, pieces ...trace.Piece) {

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"tutti/internal/record"
 	"tutti/internal/wire"
 )
 
@@ -19,28 +19,30 @@ func (h *history) checkPasses(v *Verdict) (entries int) {
 	if len(h.Passes) == 0 {
 		return 0
 	}
-	numbered := make(map[uint64]*job, len(h.jobs))
-	for _, j := range h.jobs {
-		if j.described() && !j.uncoupled {
-			numbered[j.submit.Job] = j
-		}
-	}
-	errs := make([]error, len(h.Passes))
+	samples := slices.Clone(h.Passes)
+	slices.SortStableFunc(samples, func(a, b record.Pass) int { return cmp.Compare(a.At, b.At) })
+	seen, replanned := make([]error, len(samples)), make([]error, len(samples))
+	rolls := map[string]*roll{}
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
-	for i, sample := range h.Passes {
+	for i, sample := range samples {
 		entries += len(sample.Plan.GetEntries())
+		if seen[i] = wellFormed(sample.Plan); seen[i] != nil {
+			continue
+		}
 		workers.Go(func() error {
-			if errs[i] = wellFormed(sample.Plan); errs[i] == nil {
-				errs[i] = cmp.Or(asSubmitted(sample.Plan, numbered), inRankOrder(sample.Plan.Entries), replan(sample.Plan))
-			}
+			replanned[i] = cmp.Or(inRankOrder(sample.Plan.Entries), replan(sample.Plan))
 			return nil
 		})
+		if rolls[sample.Cluster] == nil {
+			rolls[sample.Cluster] = h.newRoll(sample.Cluster)
+		}
+		seen[i] = rolls[sample.Cluster].check(&sample)
 	}
-	_ = workers.Wait() // the errors are in errs
-	for i, err := range errs {
-		if err != nil {
-			v.violate("in the pass of %q at %v, %v", h.Passes[i].Cluster, moment(h.Passes[i].At), err)
+	_ = workers.Wait() // the errors are in replanned
+	for i, sample := range samples {
+		if err := cmp.Or(replanned[i], seen[i]); err != nil {
+			v.violate("in the pass of %q at %v, %v", sample.Cluster, moment(sample.At), err)
 		}
 	}
 	return entries
@@ -63,23 +65,6 @@ func wellFormed(pass *wire.Pass) error {
 		if e.GetLength() < 1 || len(e.Needs) == 0 || slices.ContainsFunc(e.Needs, badNeed) ||
 			len(e.Owner) == 0 || len(e.Standing) != len(e.Owner) {
 			return fmt.Errorf("the entry of job %d is malformed", e.GetJob())
-		}
-	}
-	return nil
-}
-
-// asSubmitted checks the pass's account of each job against its client's.
-func asSubmitted(pass *wire.Pass, numbered map[uint64]*job) error {
-	for _, e := range pass.Entries {
-		j := numbered[e.Job]
-		switch {
-		case j == nil:
-		case e.Priority != j.submit.Priority:
-			return fmt.Errorf("job %d has priority %d, but was submitted with %d", e.Job, e.Priority, j.submit.Priority)
-		case time.Duration(e.Length).Seconds() < j.submit.Limit:
-			return fmt.Errorf("job %d is planned for less than its limit", e.Job)
-		case !j.workflow && e.Needs[0].Nodes != j.submit.Pieces[0].Nodes:
-			return fmt.Errorf("job %d is planned on %d nodes, but asked for %d", e.Job, e.Needs[0].Nodes, j.submit.Pieces[0].Nodes)
 		}
 	}
 	return nil
