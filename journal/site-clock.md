@@ -1,0 +1,55 @@
+# Site time
+
+## The problem
+
+Every group must read the same T to within half a second, a scheduler's time must never go back, and a wall clock that is minutes
+wrong must change nothing. Yet T is shown to people, so site time should also be wall time when the clocks are sound.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Take the latest time that anyone has shown | One fast clock ratchets the site for ever. Not tried |
+| Children follow the parent | One wrong parent moves everyone. Not tried |
+| Translate times on each link | Every time in every message needs converting, and users see different Ts on different clusters. Not tried |
+| The parent's leader counts a vote of groups, and all slew to the result | Chosen |
+
+Site time is the monotonic clock plus an offset. The reference is the median of a majority of groups, moved by at most 1.5 ms
+toward the wall time of a majority. Leaders slew at 1,000 ppm, or at 1% when over 50 ms from a firm majority. A group that is cut off
+does not slew at all. Followers copy their leader, since nothing reads their time.
+
+Slewing cannot mend five minutes: at 1% it takes eight hours. So each time carries its pedigree. One that came from wall clocks after
+a boot is a guess, and steps to the reference. One that a majority has agreed outvotes any number of guesses. A leader that steps
+resigns, so no scheduler sees a jump.
+
+The clock sends its own envelopes, once a second, instead of stamping all traffic. That keeps it apart from Raft and sessions, and
+lets a replica that has just booted ask before it is allowed to do anything else.
+
+## What failed
+
+**A fast parent dragged the site, although it was outvoted.** The parent first sent the reference as "my time plus this much". Its
+readings of the children were up to a second old, and it aged them on its own fast clock. With that clock 5,000 ppm fast, both
+children were 1.08 s ahead after 20 minutes. The reference is now an offset from the asking child's own monotonic clock, and the
+same test ends within 5 ms.
+
+**The tie-break fired too early.** It counted its five seconds from when the parent began to lead. A parent with a wrong clock that had
+been cut off for a minute offered its guess as soon as it heard one child. It now counts from the start of the disagreement.
+
+**A guess became the truth.** In explorer seed 3443 (since redrawn), a whole site lost power, and the parent came back with a wrong clock.
+Two of four groups were right, which is no majority, so both stepped to the parent's guess, and the three then made a majority.
+Now the commonest guess wins a tie, a group goes on voting with its own guess after it has stepped, and the parent waits two
+minutes for groups that have not voted. A late majority overturns the tie.
+
+**A step died with its leader.** In that seed one group stepped three times in 0.13 s, because each leader resigned before its
+followers had copied it. The pedigree now counts steps, and the higher count wins inside a group.
+
+## Numbers
+
+From the package's tests, with groups drifting by +300, -300, +100 and 0 ppm for 30 minutes, site time stays within 2 ms of true time
+at a 0.5 ms round trip, and within 10 ms at 50 ms. These are the tests' bounds, not measured maxima.
+
+## Limits
+
+If the whole site boots at once and no majority of groups has a right wall clock, nothing can tell which is right. Groups still agree
+with each other, so joint starts hold, but the times shown are off. `tutti clusters` then names every wall clock, and the error shrinks
+by under 0.1%.
