@@ -43,6 +43,10 @@ minutes for groups that have not voted. A late majority overturns the tie.
 **A step died with its leader.** In that seed one group stepped three times in 0.13 s, because each leader resigned before its
 followers had copied it. The pedigree now counts steps, and the higher count wins inside a group.
 
+**The saved offset misled.** After a boot, a group guesses wall time plus the error that its wall clock last had. In seed 7499 (since redrawn)
+a clock was wrong, was mended, and lost power before the next checkpoint. Every wall clock was then right, yet the site settled 2 s behind. A
+reboot that mends a clock is the common case, so when the guesses have no majority, a majority of wall clocks now decides.
+
 ## Numbers
 
 From the package's tests, with groups drifting by +300, -300, +100 and 0 ppm for 30 minutes, site time stays within 2 ms of true time

@@ -171,6 +171,11 @@ func TestTimeCarriesOnAcrossRestartsAndReboots(t *testing.T) {
 				group[0].skew = wrongBy
 			}
 		},
+		"the site reboots, which mends its clocks": func(s *testSite) {
+			s.each(func(m *machine) { m.skew = []time.Duration{-wrongBy, wrongBy, -time.Hour}[m.addr.Group] })
+			s.run(2 * checkpointGap)
+			s.each(func(m *machine) { m.reboot(); m.skew = 0 })
+		},
 		"the site reboots with clocks that were already wrong": func(s *testSite) {
 			s.each(func(m *machine) { m.skew = time.Duration(m.addr.Group+1) * wrongBy })
 			s.run(2 * checkpointGap)

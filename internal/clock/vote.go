@@ -62,6 +62,11 @@ func (c *Clock) findReference(now core.Time) (reference, bool) {
 			ref.offset, ok = majority(b.all, groups)
 		}
 	}
+	wall, wallsAgree := majority(b.walls, groups)
+	if !ok && wallsAgree && len(b.agreed) == 0 && now.Add(wall) >= c.floor {
+		// A guess allows for the error that its wall clock had, which may have been mended.
+		ref.offset, ok = wall, true
+	}
 	if ok || len(b.all) == 1 {
 		c.untiedAt = now
 	}
@@ -69,7 +74,7 @@ func (c *Clock) findReference(now core.Time) (reference, bool) {
 		tied := now.Sub(c.untiedAt)
 		return reference{offset: median(largest(b.all))}, tied >= absentWait || tied >= tieWait && len(b.all) == groups
 	}
-	if wall, ok := majority(b.walls, groups); ok {
+	if wallsAgree {
 		ref.offset += min(max(wall-ref.offset, -lean), lean)
 	}
 	return ref, true
