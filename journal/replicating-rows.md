@@ -41,10 +41,16 @@ On real processes with 26,000 live rows, a killed leader's successor was elected
 three killed, the group was serving 0.4 s after they started. In virtual time with 40 ms round trips, the slowest of 500
 failovers took 1.3 s.
 
+With 239,000 live rows, on a machine with a load of 44, the new leader took 1.6 s to load them, so a failover took 2.5 s and
+missed the 2 s goal. Waiting less for every leader would cause needless elections. But a killed process closes its connections,
+so a follower that sees this waits 0.25 s, not 0.9 s. A lost machine still costs the whole wait.
+
 ## Wrong guesses
 
 **An 8 MiB block cache is enough for Bloom filters.** Checking a submission's key took 30 of the leader's 41 µs for each job,
-much of it in file reads. Pebble takes its memtables out of the cache, which left none. At 32 MiB the check takes 14 µs.
+much of it in file reads. Pebble takes its memtables out of the cache, which left none. At 32 MiB the check took 14 µs. Pebble's
+`Get` also skips the last level's filters. One iterator that uses them, kept between writes, cut the check from 13 to 7 µs
+(two runs each of 400,000 jobs). The table is from before that.
 
 **Doubling the wait for votes copes with slow disks.** With one-second syncs, two survivors elected no one in 15 s: each
 campaign timed out before the other's vote was saved. A candidate now also waits twice as long as its own last write took.

@@ -84,11 +84,19 @@ func (r *Replica) Deliver(from core.Addr, envelope *wire.Envelope) {
 	}
 }
 
+// HungUp says, as part of a batch, that a connection to another process has
+// closed. It is only a hint, which speeds up the replacement of a killed leader.
+func (r *Replica) HungUp(with core.Addr) {
+	if with.Peer == r.config.Addr.Peer {
+		r.node.Suspect(with.Replica)
+	}
+}
+
 // Serve takes a client's call, as part of a batch.
 func (r *Replica) Serve(call *core.Call) {
 	switch {
 	case r.closed:
-		call.Done(nil, &core.NotLeaderError{})
+		call.Done(nil, &core.NotLeaderError{Unseen: true})
 	case len(r.waiting) >= maxWaiting:
 		call.Done(nil, connect.NewError(connect.CodeResourceExhausted, "the scheduler is too far behind: try again shortly"))
 	default:
@@ -130,15 +138,17 @@ func (r *Replica) Advance() (core.Time, error) {
 
 // dismiss discards the scheduler, if there is one, and turns away every call.
 func (r *Replica) dismiss(leader int) {
-	if r.host != nil {
-		r.waiting = append(r.host.close(), r.waiting...)
-		r.host = nil
-	}
 	if leader == r.config.Addr.Replica {
 		leader = 0
 	}
+	if r.host != nil {
+		for _, call := range r.host.close() {
+			call.Done(nil, &core.NotLeaderError{Leader: leader})
+		}
+		r.host = nil
+	}
 	for _, call := range r.waiting {
-		call.Done(nil, &core.NotLeaderError{Leader: leader})
+		call.Done(nil, &core.NotLeaderError{Leader: leader, Unseen: true})
 	}
 	r.waiting = nil
 }

@@ -56,7 +56,7 @@ func TestNothingLeavesALeaderWithoutAMajority(t *testing.T) {
 		g.isolate(m)
 	}
 	for _, a := range []*answer{g.ledger.call(leader, &tuttiv1.StatusRequest{}), g.ledger.submit(leader, 0)} {
-		if _, ok := errors.AsType[*core.NotLeaderError](g.wait(a).err); !ok {
+		if refusal, ok := errors.AsType[*core.NotLeaderError](g.wait(a).err); !ok || refusal.Unseen {
 			t.Errorf("the call ended with %v", a.err)
 		}
 	}
@@ -68,7 +68,7 @@ func TestNothingLeavesALeaderWithoutAMajority(t *testing.T) {
 func TestAFollowerNamesTheLeader(t *testing.T) {
 	g := running(t, 3)
 	refusal, _ := errors.AsType[*core.NotLeaderError](g.wait(g.ledger.submit(g.followers()[0], 0)).err)
-	if refusal == nil || refusal.Leader != g.leader().number || int(g.status().Leader) != refusal.Leader {
+	if refusal == nil || !refusal.Unseen || refusal.Leader != g.leader().number || int(g.status().Leader) != refusal.Leader {
 		t.Errorf("got %v, and replica %d leads", refusal, g.leader().number)
 	}
 }
@@ -94,6 +94,23 @@ func TestFailover(t *testing.T) {
 		}
 	}
 	t.Log("slowest:", slowest)
+}
+
+func (g *group) hangUp(from *machine) {
+	for _, m := range g.followers() {
+		if p := m.process; p != nil {
+			p.batch(func() { p.replica.HungUp(addrOf(from.number)) })
+		}
+	}
+}
+
+func TestAClosedConnectionSpeedsFailover(t *testing.T) {
+	g := running(t, 3)
+	old := g.leader()
+	old.crash()
+	g.run(time.Millisecond)
+	g.hangUp(old)
+	g.settle(500 * time.Millisecond)
 }
 
 func TestCloseHandsOverAtOnce(t *testing.T) {
@@ -130,6 +147,7 @@ func TestNoNeedlessElection(t *testing.T) {
 				g.run(300 * time.Millisecond)
 			}
 		},
+		"connections close":     func(g *group) { g.hangUp(g.leader()) },
 		"a follower restarts":   func(g *group) { g.followers()[0].crash(); g.startAll() },
 		"a follower is wiped":   func(g *group) { g.followers()[0].restartOn(vfs.NewCrashableMem()) },
 		"a follower is cut off": func(g *group) { g.isolate(g.followers()[0]); g.run(5 * time.Second); clear(g.cut) },

@@ -35,6 +35,14 @@ func (n *Node) hearLeader(leader uint64, stall time.Duration) {
 	n.election = election{due: n.now().Add(doubt + stall), doubts: 2, lastLeader: leader}
 }
 
+// Suspect shortens the wait for a replica, if it is the leader. One that is alive
+// still has time to connect again and send a heartbeat.
+func (n *Node) Suspect(replica int) {
+	if e := &n.election; e.doubts > 0 && n.Leader() == replica {
+		e.doubts, e.due = 1, min(e.due, n.now().Add(5*beat/2))
+	}
+}
+
 // loseLeader frees this replica to vote, and has it campaign in its turn.
 func (n *Node) loseLeader() {
 	n.store.Fail(n.raft.ForgetLeader())

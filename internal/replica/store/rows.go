@@ -3,6 +3,7 @@ package store
 import (
 	"math"
 
+	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/core"
@@ -23,9 +24,28 @@ func (s *Store) Apply(at *wire.LogPosition, changes []*wire.RowChange) {
 
 // Get reads a row from disk, and reports whether there is one. A failure sets Err.
 func (s *Store) Get(key core.Key, row proto.Message) bool {
-	found, err := readMessage(s.db, rowKey(nil, s.saved.Shelf, []byte(key)), row)
-	s.Fail(err)
+	if s.finder == nil {
+		// Most reads are for a new submission's key, which is not there. Pebble's own
+		// Get skips the Bloom filters of the last level, and reopens each table.
+		var err error
+		if s.finder, err = s.db.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
+			s.Fail(err)
+			return false
+		}
+	}
+	found := s.finder.SeekPrefixGE(rowKey(nil, s.saved.Shelf, []byte(key)))
+	if found {
+		s.Fail(proto.Unmarshal(s.finder.Value(), row))
+	}
+	s.Fail(s.finder.Error())
 	return found
+}
+
+func (s *Store) closeFinder() {
+	if s.finder != nil {
+		s.Fail(s.finder.Close())
+		s.finder = nil
+	}
 }
 
 // Stage saves rows of a snapshot, where nothing reads them until Install.

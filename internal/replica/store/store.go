@@ -53,6 +53,8 @@ type Store struct {
 	urgent bool
 	recent recentEntries
 	views  map[*View]bool
+	// finder serves Get until the next write finishes.
+	finder *pebble.Iterator
 }
 
 // Init creates the folder of one replica of a new group. All such folders start
@@ -105,7 +107,6 @@ func (s *Store) options() *pebble.Options {
 			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = s.fs.trip(info.Details) },
 		},
 	}
-	// Most reads are for a submission's key, which is not there.
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	return options
 }
@@ -137,6 +138,7 @@ func (s *Store) Err() error {
 
 // Close waits for reads and writes that have begun, and makes later ones fail.
 func (s *Store) Close() error {
+	s.closeFinder()
 	for view := range s.views {
 		view.Close()
 	}

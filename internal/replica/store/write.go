@@ -41,6 +41,7 @@ func (w *Write) Commit() error { return w.store.commit(w.batch) }
 func (w *Write) Finish() {
 	w.store.saved = w.state
 	w.store.recent.trim()
+	w.store.closeFinder()
 }
 
 func (s *Store) commit(batch *pebble.Batch) error {
