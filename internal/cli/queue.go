@@ -1,15 +1,18 @@
 package cli
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"math"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
@@ -61,11 +64,11 @@ answer. So a job that is not listed has finished.`,
 		jobs = slices.DeleteFunc(jobs, func(job *tuttiv1.Summary) bool {
 			return len(states) > 0 && !slices.Contains(states, job.State) || !usesAnyOf(job, *clusters)
 		})
-		slices.SortFunc(jobs, compareStarts)
+		sortByStart(jobs)
 		if v.json {
-			return v.printJSON(eachAsJSON(jobs, summaryAsJSON))
+			return printQueueJSON(v.stdout, jobs)
 		}
-		return queueTable(jobs).Print(v.stdout)
+		return printQueue(v.stdout, jobs)
 	})
 }
 
@@ -90,20 +93,73 @@ func usesAnyOf(job *tuttiv1.Summary, clusters []string) bool {
 	})
 }
 
-// compareStarts puts jobs without a start last.
-func compareStarts(a, b *tuttiv1.Summary) int {
-	if a.Start == b.Start {
-		return cmp.Compare(a.Id, b.Id)
+// sortByStart puts jobs without a start last. Sorting copies of the keys is
+// much faster than following a pointer for each comparison.
+func sortByStart(jobs []*tuttiv1.Summary) {
+	type entry struct {
+		start float64
+		id    uint64
+		job   *tuttiv1.Summary
 	}
-	return cmp.Compare(cmp.Or(a.Start, math.MaxFloat64), cmp.Or(b.Start, math.MaxFloat64))
+	entries := make([]entry, len(jobs))
+	for i, job := range jobs {
+		entries[i] = entry{cmp.Or(job.Start, math.MaxFloat64), job.Id, job}
+	}
+	slices.SortFunc(entries, func(a, b entry) int {
+		if a.start == b.start {
+			return cmp.Compare(a.id, b.id)
+		}
+		return cmp.Compare(a.start, b.start)
+	})
+	for i, e := range entries {
+		jobs[i] = e.job
+	}
 }
 
-func queueTable(jobs []*tuttiv1.Summary) *term.Table {
-	table := term.NewTable(8, len(jobs)+1)
-	table.Add("ID", "NAME", "USER", "STATE", "WHERE", "LIMIT", "START", "REASON")
-	for _, job := range jobs {
-		table.Add(strconv.FormatUint(job.Id, 10), cmp.Or(job.Name, "-"), job.User, jobspec.Word(job.State),
-			job.Where, showDuration(job.Limit), showStart(startKind(job), job.Start), job.Reason)
+// renderChunks renders a long listing on several cores, and keeps its order.
+func renderChunks[T any](jobs []*tuttiv1.Summary, render func([]*tuttiv1.Summary) (T, error)) ([]T, error) {
+	chunks := slices.Collect(slices.Chunk(jobs, 2000))
+	rendered := make([]T, len(chunks))
+	var all errgroup.Group
+	for i, chunk := range chunks {
+		all.Go(func() (err error) {
+			rendered[i], err = render(chunk)
+			return err
+		})
 	}
-	return table
+	return rendered, all.Wait()
+}
+
+func printQueue(w io.Writer, jobs []*tuttiv1.Summary) error {
+	const columns = 8
+	head := term.NewTable(columns, 1)
+	head.Add("ID", "NAME", "USER", "STATE", "WHERE", "LIMIT", "START", "REASON")
+	tables, err := renderChunks(jobs, func(jobs []*tuttiv1.Summary) (*term.Table, error) {
+		table := term.NewTable(columns, len(jobs))
+		for _, job := range jobs {
+			table.Add(strconv.FormatUint(job.Id, 10), cmp.Or(job.Name, "-"), job.User, jobspec.Word(job.State),
+				job.Where, showDuration(job.Limit), showStart(startKind(job), job.Start), job.Reason)
+		}
+		return table, nil
+	})
+	return cmp.Or(err, head.Print(w, tables...))
+}
+
+func printQueueJSON(w io.Writer, jobs []*tuttiv1.Summary) error {
+	arrays, err := renderChunks(jobs, func(jobs []*tuttiv1.Summary) ([]byte, error) {
+		return term.JSON(eachAsJSON(jobs, summaryAsJSON))
+	})
+	if err != nil {
+		return err
+	}
+	out := bufio.NewWriter(w)
+	out.WriteByte('[')
+	for i, array := range arrays {
+		if i > 0 {
+			out.WriteByte(',')
+		}
+		out.Write(array[1 : len(array)-1])
+	}
+	out.WriteString("]\n")
+	return out.Flush()
 }

@@ -1,9 +1,7 @@
 package cli
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -16,8 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tutti/client"
-	"tutti/internal/jobspec"
 	"tutti/internal/pki"
+	"tutti/internal/term"
 	"tutti/internal/units"
 )
 
@@ -70,18 +68,11 @@ func (v *userVerb) timed(ctx context.Context) (context.Context, context.CancelFu
 	return context.WithTimeoutCause(ctx, v.timeout, fmt.Errorf("gave up after %s", units.FormatDuration(v.timeout)))
 }
 
-// printJSON also escapes the control characters that JSON allows.
 func (v *userVerb) printJSON(value any) error {
-	text, err := json.Marshal(value)
-	if err != nil {
-		return err
+	text, err := term.JSON(value)
+	if err == nil {
+		_, err = v.stdout.Write(append(text, '\n'))
 	}
-	var safe []byte
-	for i := bytes.IndexFunc(text, jobspec.IsControl); i >= 0; i = bytes.IndexFunc(text, jobspec.IsControl) {
-		c := bytes.Runes(text[i:min(i+4, len(text))])[0]
-		safe, text = fmt.Appendf(safe, `%s\u%04x`, text[:i], c), text[i+len(string(c)):]
-	}
-	_, err = fmt.Fprintf(v.stdout, "%s%s\n", safe, text)
 	return err
 }
 

@@ -1,6 +1,7 @@
 package term
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -24,11 +25,12 @@ func TestTable(t *testing.T) {
 	table.Add("ID", "NAME", "NOTE")
 	table.Add("1000", "größe", "")
 	table.Add("", "a\n", "last")
+	table.Add(strings.Repeat("x", 50), "", "long")
 	var got strings.Builder
 	if err := table.Print(&got); err != nil {
 		t.Fatal(err)
 	}
-	if want := "ID    NAME   NOTE\n1000  größe\n      a\\n    last\n"; got.String() != want {
+	if want := fmt.Sprintf("%-42sNAME   NOTE\n%-42sgröße\n%42sa\\n    last\n%-59slong\n", "ID", "1000", "", strings.Repeat("x", 50)); got.String() != want {
 		t.Errorf("got\n%swant\n%s", &got, want)
 	}
 }

@@ -1,0 +1,65 @@
+package term
+
+import (
+	"bufio"
+	"io"
+	"slices"
+	"unicode/utf8"
+)
+
+// A Table lines up escaped cells in columns. Unlike text/tabwriter, it lets the
+// parts of a long listing be filled side by side.
+type Table struct {
+	widths []int
+	cells  []string
+}
+
+// maxWidth keeps one long cell from widening every row.
+const maxWidth = 40
+
+// NewTable returns a table with room for a number of rows.
+func NewTable(columns, rows int) *Table {
+	return &Table{widths: make([]int, columns), cells: make([]string, 0, columns*rows)}
+}
+
+// Add appends a row, which must have a cell for each column.
+func (t *Table) Add(cells ...string) {
+	for i := range t.widths {
+		cell := Escape(cells[i])
+		t.cells = append(t.cells, cell)
+		if len(cell) > t.widths[i] {
+			t.widths[i] = max(t.widths[i], min(utf8.RuneCountInString(cell), maxWidth))
+		}
+	}
+}
+
+// Print writes the table's rows and then those of more, all in the same columns.
+func (t *Table) Print(w io.Writer, more ...*Table) error {
+	widths := slices.Clone(t.widths)
+	for _, other := range more {
+		for i, width := range other.widths {
+			widths[i] = max(widths[i], width)
+		}
+	}
+	out := bufio.NewWriterSize(w, 64<<10)
+	for _, table := range append([]*Table{t}, more...) {
+		for row := range slices.Chunk(table.cells, len(widths)) {
+			out.Write(appendRow(out.AvailableBuffer(), row, widths))
+		}
+	}
+	return out.Flush()
+}
+
+// appendRow leaves no spaces at the end of the line.
+func appendRow(line []byte, row []string, widths []int) []byte {
+	const spaces = "                                          " // maxWidth, and a gap of two
+	end := len(line)
+	for i, cell := range row {
+		if cell != "" {
+			line = append(line, cell...)
+			end = len(line)
+		}
+		line = append(line, spaces[:max(widths[i]-utf8.RuneCountInString(cell), 0)+2]...)
+	}
+	return append(line[:end], '\n')
+}
