@@ -47,6 +47,10 @@ followers had copied it. The pedigree now counts steps, and the higher count win
 a clock was wrong, was mended, and lost power before the next checkpoint. Every wall clock was then right, yet the site settled 2 s behind. A
 reboot that mends a clock is the common case, so when the guesses have no majority, a majority of wall clocks now decides.
 
+**"The earlier guess wins a tie" chose the wrong one.** It is meant to stop a fast clock. In seed 7729 (since redrawn), with one cluster, the wrong
+clock was five minutes slow, and won. But such a clock gives itself away, by reading earlier than the time saved before the boot. A guess that
+has hit that floor now counts only if all have.
+
 ## Numbers
 
 From the package's tests, with groups drifting by +300, -300, +100 and 0 ppm for 30 minutes, site time stays within 2 ms of true time

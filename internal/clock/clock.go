@@ -78,7 +78,9 @@ func New(config Config) *Clock {
 				c.pedigree = saved.Pedigree
 			}
 		} else {
-			c.offset.set(max(world.Wall()+core.Time(saved.Site-saved.Wall), c.floor).Sub(now))
+			guess := world.Wall() + core.Time(saved.Site-saved.Wall)
+			c.offset.set(max(guess, c.floor).Sub(now))
+			c.pedigree = &wire.Pedigree{Floored: guess < c.floor}
 		}
 	}
 	c.changed()

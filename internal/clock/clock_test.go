@@ -121,6 +121,20 @@ func TestTwoGroupsThatDisagreeSettleOnOneTime(t *testing.T) {
 	s.expectError(0, 5*time.Millisecond)
 }
 
+func TestOneWrongClockLosesATieAfterABlackout(t *testing.T) {
+	for group := range 2 {
+		for _, skew := range []time.Duration{wrongBy, -wrongBy} {
+			s := settled(t, 1)
+			s.each((*machine).reboot)
+			s.each(func(m *machine) { m.skew = skew }, group)
+			s.run(time.Minute)
+			s.start()
+			s.run(tieWait + 3*time.Second)
+			s.expectError(0, 5*time.Millisecond)
+		}
+	}
+}
+
 func TestLateMajorityOverturnsATie(t *testing.T) {
 	s := newSite(t, 2)
 	s.each(func(m *machine) { m.skew = -wrongBy }, 0)

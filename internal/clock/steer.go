@@ -78,17 +78,18 @@ func (c *Clock) adopt(to time.Duration, pedigree *wire.Pedigree, now core.Time) 
 
 // guess finds a time for a group in which no one remembers it.
 func (c *Clock) guess(now core.Time) {
-	var mates, others []time.Duration
+	var mates guesses
+	var others []time.Duration
 	silent := 0
 	for group, sources := range c.sources {
 		for _, s := range sources {
 			switch r := s.fresh(now); {
 			case s.addr == c.Addr:
-				mates = append(mates, c.offset.at(now))
+				mates.add(c.offset.at(now), c.pedigree)
 			case r == nil:
 				silent++
 			case group == c.Addr.Group:
-				mates = append(mates, r.site)
+				mates.add(r.site, r.stamp.Pedigree)
 			case r.trust() == agreed:
 				others = append(others, r.site)
 			}
@@ -99,14 +100,15 @@ func (c *Clock) guess(now core.Time) {
 		return
 	}
 	size := len(c.sources[c.Addr.Group])
-	if 2*len(mates) <= size {
+	if 2*mates.count() <= size {
 		return
 	}
 	if waited := c.startedAt.Add(bootWait); silent > 0 && now < waited {
 		c.askAt = min(c.askAt, waited)
 		return
 	}
-	c.adopt(max(median(mates), c.floor.Sub(now)), &wire.Pedigree{Trust: guessed}, now)
+	pedigree := &wire.Pedigree{Trust: guessed, Floored: len(mates.sound) == 0}
+	c.adopt(max(median(mates.best()), c.floor.Sub(now)), pedigree, now)
 }
 
 // reference returns the time that this leader should keep.

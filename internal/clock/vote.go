@@ -20,18 +20,40 @@ const (
 	absentWait = 2 * time.Minute
 )
 
+// guesses holds votes, with those that are known to be wrong set apart.
+type guesses struct{ sound, floored []time.Duration }
+
+func (g *guesses) add(vote time.Duration, pedigree *wire.Pedigree) {
+	if pedigree.GetFloored() && pedigree.Trust != agreed {
+		g.floored = append(g.floored, vote)
+	} else {
+		g.sound = append(g.sound, vote)
+	}
+}
+
+func (g *guesses) count() int { return len(g.sound) + len(g.floored) }
+
+func (g *guesses) best() []time.Duration {
+	if len(g.sound) > 0 {
+		return g.sound
+	}
+	return g.floored
+}
+
 // A ballot holds the groups' votes, as offsets from the monotonic clock.
 type ballot struct {
 	// all holds one for each group that was heard, and agreed those whose time has been.
-	all, agreed, walls []time.Duration
+	all           guesses
+	agreed, walls []time.Duration
 }
 
 func (b *ballot) add(site time.Duration, pedigree *wire.Pedigree) {
 	if pedigree.Trust == agreed {
-		b.all, b.agreed = append(b.all, site), append(b.agreed, site)
+		b.agreed = append(b.agreed, site)
 	} else {
-		b.all = append(b.all, site-time.Duration(pedigree.Moved))
+		site -= time.Duration(pedigree.Moved)
 	}
+	b.all.add(site, pedigree)
 }
 
 func (c *Clock) poll(now core.Time) (b ballot) {
@@ -59,7 +81,7 @@ func (c *Clock) findReference(now core.Time) (reference, bool) {
 	if ref.offset, ok = majority(b.agreed, groups); !ok {
 		ref.basis = wire.Reference_BASIS_LIKELY
 		if ref.offset, ok = majority(b.agreed, len(b.agreed)); !ok {
-			ref.offset, ok = majority(b.all, groups)
+			ref.offset, ok = majority(b.all.best(), groups)
 		}
 	}
 	wall, wallsAgree := majority(b.walls, groups)
@@ -67,12 +89,12 @@ func (c *Clock) findReference(now core.Time) (reference, bool) {
 		// A guess allows for the error that its wall clock had, which may have been mended.
 		ref.offset, ok = wall, true
 	}
-	if ok || len(b.all) == 1 {
+	if ok || b.all.count() == 1 {
 		c.untiedAt = now
 	}
 	if !ok {
 		tied := now.Sub(c.untiedAt)
-		return reference{offset: median(largest(b.all))}, tied >= absentWait || tied >= tieWait && len(b.all) == groups
+		return reference{offset: median(largest(b.all.best()))}, tied >= absentWait || tied >= tieWait && b.all.count() == groups
 	}
 	if wallsAgree {
 		ref.offset += min(max(wall-ref.offset, -lean), lean)

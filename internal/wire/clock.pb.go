@@ -255,8 +255,11 @@ type Pedigree struct {
 	Trust Pedigree_Trust         `protobuf:"varint,1,opt,name=trust,proto3,enum=tutti.wire.Pedigree_Trust" json:"trust,omitempty"`
 	// Steps counts the jumps that leaders have made, and moved is their sum. A
 	// group votes with its own guess, even while it keeps another's.
-	Steps         uint64 `protobuf:"varint,2,opt,name=steps,proto3" json:"steps,omitempty"`
-	Moved         int64  `protobuf:"varint,3,opt,name=moved,proto3" json:"moved,omitempty"`
+	Steps uint64 `protobuf:"varint,2,opt,name=steps,proto3" json:"steps,omitempty"`
+	Moved int64  `protobuf:"varint,3,opt,name=moved,proto3" json:"moved,omitempty"`
+	// Floored marks a guess that is only the last saved time, because the wall
+	// clock said something earlier and so is surely wrong.
+	Floored       bool `protobuf:"varint,4,opt,name=floored,proto3" json:"floored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,6 +313,13 @@ func (x *Pedigree) GetMoved() int64 {
 		return x.Moved
 	}
 	return 0
+}
+
+func (x *Pedigree) GetFloored() bool {
+	if x != nil {
+		return x.Floored
+	}
+	return false
 }
 
 // Moment is a time on one machine's monotonic clock.
@@ -517,11 +527,12 @@ const file_tutti_wire_clock_proto_rawDesc = "" +
 	"\n" +
 	"group_wall\x18\n" +
 	" \x01(\x03H\x00R\tgroupWall\x88\x01\x01B\r\n" +
-	"\v_group_wall\"\xad\x01\n" +
+	"\v_group_wall\"\xc7\x01\n" +
 	"\bPedigree\x120\n" +
 	"\x05trust\x18\x01 \x01(\x0e2\x1a.tutti.wire.Pedigree.TrustR\x05trust\x12\x14\n" +
 	"\x05steps\x18\x02 \x01(\x04R\x05steps\x12\x14\n" +
-	"\x05moved\x18\x03 \x01(\x03R\x05moved\"C\n" +
+	"\x05moved\x18\x03 \x01(\x03R\x05moved\x12\x18\n" +
+	"\afloored\x18\x04 \x01(\bR\afloored\"C\n" +
 	"\x05Trust\x12\x15\n" +
 	"\x11TRUST_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rTRUST_GUESSED\x10\x01\x12\x10\n" +
