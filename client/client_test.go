@@ -257,6 +257,30 @@ func TestAListingIsWholeOrNamesTheCluster(t *testing.T) {
 	}
 }
 
+func TestAListingMayBeLarge(t *testing.T) {
+	listing := &tuttiv1.ListResponse{Jobs: slices.Repeat([]*tuttiv1.Summary{{Name: strings.Repeat("x", 200)}}, 100_000)}
+	ctx, c := start(t, func(apitest.Call) (proto.Message, error) { return listing, nil })
+	if jobs, err := c.List(ctx, client.Filter{Schedulers: []string{"basalt"}}); len(jobs) != len(listing.Jobs) {
+		t.Errorf("got %d jobs, %v", len(jobs), err)
+	}
+}
+
+func TestAFullDiskIsARefusalUnlessAnEarlierTryIsInDoubt(t *testing.T) {
+	for unseen, want := range map[string]error{"yes": client.ErrRefused, "": client.ErrUnknown} {
+		var redirected atomic.Bool
+		ctx, c := start(t, func(call apitest.Call) (proto.Message, error) {
+			if submission(call) != nil && redirected.Swap(true) {
+				return nil, connect.NewError(connect.CodeResourceExhausted, "the disks are full")
+			}
+			call.Header.Set(endpoint.UnseenHeader, unseen)
+			return follow(call, 2)
+		})
+		if _, err := c.Submit(ctx, on("basalt")); !errors.Is(err, want) || !strings.Contains(err.Error(), "disks are full") {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+}
+
 func TestAnotherSitesCredentialIsRefused(t *testing.T) {
 	stranger, err := pki.NewAuthority(apitest.Start(t, accept).Directory)
 	if err != nil {

@@ -68,7 +68,8 @@ func (s *scheduler) replica(i int) api {
 	if stub := s.replicas[i].Load(); stub != nil {
 		return *stub
 	}
-	transport := connecthttp.NewTransport(&http.Client{Transport: s.transport}, "https://"+s.addresses[i], connecthttp.WithCompressors())
+	transport := connecthttp.NewTransport(&http.Client{Transport: s.transport}, "https://"+s.addresses[i],
+		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(0)) // a listing is as long as the queue
 	stub := tuttiv1connect.NewSchedulerClient(connect.NewClient(transport))
 	s.replicas[i].Store(&stub)
 	return stub

@@ -60,6 +60,7 @@ func judge(err error, info *connect.CallInfo) verdict {
 	case connect.CodeUnavailable, connect.CodeUnknown, connect.CodeInternal, connect.CodeAborted,
 		connect.CodeCanceled, connect.CodeDeadlineExceeded:
 		v.leader, _ = strconv.Atoi(info.ResponseHeader().Get(endpoint.LeaderHeader))
+		v.harmless = info.ResponseHeader().Get(endpoint.UnseenHeader) != ""
 	case connect.CodeResourceExhausted:
 		v.harmless = true
 		if after := info.ResponseHeader().Get(endpoint.RetryHeader); after != "" || inBatch {
