@@ -16,6 +16,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/core"
 	"tutti/internal/site"
+	"tutti/internal/term"
 	"tutti/internal/units"
 )
 
@@ -171,16 +172,10 @@ func checkText(what, text string, limit int) error {
 	if err := checkSize(what, len(text), limit); err != nil {
 		return err
 	}
-	if !utf8.ValidString(text) || strings.ContainsFunc(text, IsControl) {
+	if !utf8.ValidString(text) || strings.ContainsFunc(text, term.IsControl) {
 		return fmt.Errorf("%s %.80q contains a control character", what, text)
 	}
 	return nil
-}
-
-// IsControl reports whether a character moves the cursor, breaks the line or
-// changes the direction of the text after it.
-func IsControl(c rune) bool {
-	return unicode.IsControl(c) || c > unicode.MaxLatin1 && unicode.In(c, unicode.Bidi_Control, unicode.Zl, unicode.Zp)
 }
 
 // CheckUser refuses a name that cannot own a job. An empty name passes, because

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"tutti/internal/hostlist"
+	"tutti/internal/term"
 	"tutti/internal/tomlfile"
 )
 
@@ -21,6 +22,17 @@ func validHost(host string) bool {
 		return !ip.IsUnspecified()
 	}
 	return plain(host, hostlist.MaxName)
+}
+
+// readTitle reads the site's name. It is only ever shown, so it may be any text
+// that is safe on a terminal and above the PEM blocks of a credential.
+func readTitle(t tomlfile.Table) string {
+	const limit = 256
+	title := t.Word("name")
+	if title == "" || len(title) > limit || term.Escape(title) != title || strings.Contains(title, "-----") {
+		t.Fail("name", "the site's name must be 1 to %d bytes of plain text", limit)
+	}
+	return title
 }
 
 // readName reads a key that holds a name, if it is present.

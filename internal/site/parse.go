@@ -20,7 +20,7 @@ const (
 	MaxNodes    = 1_000_000
 	// MaxClasses bounds the kinds of node in one cluster.
 	MaxClasses = 256
-	// MaxName bounds the names of sites, clusters, accounts, users and features.
+	// MaxName bounds the names of clusters, accounts, users and features.
 	MaxName = 63
 )
 
@@ -68,7 +68,7 @@ func Parse(filename string, data []byte) (*Site, error) {
 	r := reader{map[string]bool{}, map[string]bool{}, map[string]nodePlace{}}
 	top.Allow("name", "policy", "parent", "account", "cluster")
 	top.Require("name")
-	s := &Site{Name: readName(top, "name"), Policy: readPolicy(top.Table("policy"))}
+	s := &Site{Name: readTitle(top), Policy: readPolicy(top.Table("policy"))}
 	parent := top.Table("parent")
 	parent.Allow("replicas")
 	s.Parent = r.replicas(parent)

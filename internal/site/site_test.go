@@ -12,7 +12,7 @@ import (
 )
 
 // small has its cluster on line 2 and ends on line 7.
-const small = `name = "s"
+const small = `name = "Zürich HPC"
 [[cluster]]
 name = "a"
 [[cluster.nodes]]
@@ -124,7 +124,10 @@ users = ["ann", "cy"]
 }
 
 func TestFilesAsEditorsSaveThem(t *testing.T) {
-	utf16 := "\xff\xfe" + strings.Join(strings.Split(small, ""), "\x00") + "\x00"
+	utf16 := "\xff\xfe"
+	for _, c := range small {
+		utf16 += string([]byte{byte(c), 0})
+	}
 	for _, text := range []string{"\ufeff" + small, strings.ReplaceAll(small, "\n", " \r\n\r\n"), utf16, strings.Replace(small, `"a"`, `" a "`, 1)} {
 		if !reflect.DeepEqual(mustParse(t, text), mustParse(t, small)) {
 			t.Errorf("%q gives another site", text)
@@ -139,6 +142,9 @@ func TestMistakesNameTheirLine(t *testing.T) {
 		{"", `1: the key "name" is missing`},
 		{"name = 's'", "1: a site needs from 1 to 999"},
 		{swap("8", ""), "6: not valid TOML"},
+		{swap("cpus = ", "cpus =\u00a0"), `6: not valid TOML: unexpected '\u00a0' (U+00A0)`},
+		{swap(`"16G"`, "“16G”"), "7: not valid TOML: unexpected '“'"},
+		{swap("HPC", `\u001b[2J`), "1: the site's name must be"},
 		{small + "cpus = 9", "8: not valid TOML"},
 		{swap("cpus", "cpu"), `6: unknown key "cpu"; did you mean "cpus"?`},
 		{swap("cpus = 8\n", ""), `4: the key "cpus" is missing`},

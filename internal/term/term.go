@@ -6,10 +6,15 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"unicode"
 	"unicode/utf8"
-
-	"tutti/internal/jobspec"
 )
+
+// IsControl reports whether a character moves the cursor, breaks the line or
+// changes the direction of the text after it.
+func IsControl(c rune) bool {
+	return unicode.IsControl(c) || c > unicode.MaxLatin1 && unicode.In(c, unicode.Bidi_Control, unicode.Zl, unicode.Zp)
+}
 
 // Escape writes control characters and stray bytes as Go would, such as \x1b.
 func Escape(text string) string {
@@ -19,7 +24,7 @@ func Escape(text string) string {
 	var escaped strings.Builder
 	for text != "" {
 		c, size := utf8.DecodeRuneInString(text)
-		if c == utf8.RuneError || jobspec.IsControl(c) {
+		if c == utf8.RuneError || IsControl(c) {
 			escaped.WriteString(strings.Trim(strconv.QuoteToASCII(text[:size]), `"`))
 		} else {
 			escaped.WriteString(text[:size])
@@ -46,7 +51,7 @@ func JSON(value any) ([]byte, error) {
 	}
 	safe := make([]byte, 0, len(text))
 	for _, c := range string(text) {
-		if jobspec.IsControl(c) {
+		if IsControl(c) {
 			safe = fmt.Appendf(safe, `\u%04x`, c)
 		} else {
 			safe = utf8.AppendRune(safe, c)

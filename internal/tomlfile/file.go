@@ -6,11 +6,13 @@
 package tomlfile
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -43,14 +45,24 @@ func Parse(filename string, data []byte) (Table, error) {
 	}
 	top := Table{file: &file{name: filename, text: text}}
 	if err := toml.Unmarshal(text, &top.values); err != nil {
-		where := filename
-		if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
-			line, _ := syntax.Position()
-			where = fmt.Sprintf("%s:%d", filename, line)
-		}
-		return Table{}, fmt.Errorf("%s: not valid TOML: %s", where, strings.TrimPrefix(err.Error(), "toml: "))
+		return Table{}, top.file.explain(err)
 	}
 	return top, nil
+}
+
+func (f *file) explain(err error) error {
+	where, what := f.name, strings.TrimPrefix(err.Error(), "toml: ")
+	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, column := syntax.Position()
+		where = fmt.Sprintf("%s:%d", f.name, line)
+		// Text pasted from a web page brings these, and the decoder names only their first byte.
+		if lines := bytes.SplitN(f.text, []byte("\n"), line+1); line <= len(lines) && column <= len(lines[line-1]) {
+			if c, size := utf8.DecodeRune(lines[line-1][column-1:]); size > 1 {
+				what = fmt.Sprintf("unexpected %q (%[1]U); retype it as a plain space, quote or letter", c)
+			}
+		}
+	}
+	return fmt.Errorf("%s: not valid TOML: %s", where, what)
 }
 
 // Err returns the first mistake that was found anywhere in the file.
