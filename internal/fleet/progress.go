@@ -53,6 +53,7 @@ func (f *Fleet) startTime(s *share, started core.Time) core.Time {
 func (f *Fleet) judge(s *share, end *wire.ShareState) {
 	r := s.run
 	script := r.row.Scripted && s.row.Lead
+	ranOut := end.Outcome == wire.Outcome_OUTCOME_COMPLETED || end.Outcome == wire.Outcome_OUTCOME_TIMEOUT
 	if end.Ran && r.Status.Started == 0 && !r.row.Ran {
 		r.row.Ran = true
 		f.save(r)
@@ -66,8 +67,8 @@ func (f *Fleet) judge(s *share, end *wire.ShareState) {
 			f.admitStart(r)
 		}
 	case end.Outcome == wire.Outcome_OUTCOME_NOT_STARTED && f.swapEnded(s, end):
-	case end.Outcome == wire.Outcome_OUTCOME_COMPLETED && !script && len(r.shares) > 0:
-		// A run without a script completes only if all of its shares do.
+	case ranOut && !script && len(r.shares) > 0:
+		// A run without a script completes, or times out, only if all of its shares do.
 	case end.Outcome == wire.Outcome_OUTCOME_TIMEOUT && r.row.Scripted && !script:
 		// Only the script's own agent knows whether it finished in time.
 	default:
