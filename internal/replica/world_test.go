@@ -117,6 +117,8 @@ func newGroup(t *testing.T, seed uint64, replicas int) *group {
 		if t.Failed() {
 			t.Log(g.log.String())
 		}
+		// The testing package keeps this function until the last seed has run.
+		*g = group{}
 	})
 	agent := &process{machine: g.machines[0]}
 	g.machines[0].process = agent
