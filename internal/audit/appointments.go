@@ -54,7 +54,7 @@ func (h *history) cause(count *Appointments, j *job, p *record.Promise) *int {
 	switch {
 	case h.faults.during(p.At-cleanUp, due, struck, groups):
 		return &count.ByFault
-	case h.faults.during(p.At, due, nodesOut, groups):
+	case h.faults.during(p.At-lag, due, nodeLost, groups):
 		return &count.ByNodeFailure
 	case !j.described():
 		return &count.Unjudged
@@ -63,10 +63,19 @@ func (h *history) cause(count *Appointments, j *job, p *record.Promise) *int {
 		if s := other.submit; s == nil || s.Priority <= j.submit.Priority || or(s.Sent, s.Due) > due {
 			continue
 		}
-		done := len(other.attempts) > 0 && other.attempts[0].completed() && other.attempts[0].lastEnd < p.At-lag
-		if !done && slices.ContainsFunc(other.wants(), func(s share) bool { return slices.Contains(groups, s.cluster) }) {
+		if other.waitedAfter(p.At-lag) && slices.ContainsFunc(other.wants(), func(s share) bool { return slices.Contains(groups, s.cluster) }) {
 			return &count.ByPriority
 		}
 	}
 	return &count.Unexplained
+}
+
+// waitedAfter reports whether the job may have been in a queue after the given time.
+func (j *job) waitedAfter(when float64) bool {
+	if n := len(j.attempts); n > 0 {
+		if last := j.attempts[n-1]; last.firstStart < when && !last.has(record.NodeFailure, record.KilledAlone) {
+			return false
+		}
+	}
+	return j.cancelled() >= when
 }

@@ -247,6 +247,14 @@ func TestAppointments(t *testing.T) {
 			func(d draft) { miss(d); d.Faults = []record.Fault{{At: 90, NodeDown: "b[1-7]", For: 60}} },
 			Appointments{Broken: 1, ByNodeFailure: 1}, true,
 		},
+		"outranked by a job that was already running": {func(d draft) {
+			miss(d)
+			d.submit("one").Priority, d.Passes = 1, nil
+		}, Appointments{Broken: 1, Unexplained: 1}, false},
+		"node lost before the promise": {
+			func(d draft) { miss(d); d.Faults = []record.Fault{{At: 30, NodeDown: "b[1-7]", For: 600}} },
+			Appointments{Broken: 1, Unexplained: 1}, false,
+		},
 		"node lost afterwards": {
 			func(d draft) { miss(d); d.Faults = []record.Fault{{At: 200, NodeDown: "b[1-7]", For: 60}} },
 			Appointments{Broken: 1, Unexplained: 1}, false,

@@ -21,9 +21,8 @@ const (
 	silent
 	// failover marks an outage that ends by an election, with nothing to recover.
 	failover
-	// nodeLost is the instant at which nodes failed, and nodesOut their time away.
+	// nodeLost is the instant at which nodes failed.
 	nodeLost
-	nodesOut
 	// struck is any process fault, even one that a group should ride out.
 	struck
 )
@@ -50,7 +49,7 @@ func newFaults(r *record.Record) (all faults) {
 			names[k] = homes[name]
 		}
 		for _, cluster := range slices.Compact(names) {
-			all = append(all, outage{f.At, f.At, cluster, nodeLost}, outage{f.At, f.At + f.For, cluster, nodesOut})
+			all = append(all, outage{f.At, f.At, cluster, nodeLost})
 		}
 	}
 	slices.SortStableFunc(all, func(a, b outage) int { return cmp.Compare(a.from, b.from) })
