@@ -2,6 +2,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,7 +47,8 @@ type Options struct {
 type Result struct {
 	Record    *record.Record
 	Processes []report.Role
-	// Trouble names processes that crashed, and a site that did not recover.
+	// Trouble names processes that crashed, and a site that did not recover or
+	// give its final states.
 	Trouble error
 }
 
@@ -60,7 +62,7 @@ func Run(ctx context.Context, t *trace.Trace, o Options) (_ *Result, err error) 
 	defer func() { err = errors.Join(err, tidy(dir, o)) }()
 	s, err := launch.Up(ctx, launch.Options{Dir: dir, SiteFile: o.SiteFile, Binary: o.Binary, Test: true})
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(cutShort(ctx), err)
 	}
 	defer func() { err = errors.Join(err, s.Down()) }()
 	fmt.Fprintf(o.Progress, "Started %d processes in %s.\n", len(s.Addrs()), dir)
@@ -82,8 +84,9 @@ func Run(ctx context.Context, t *trace.Trace, o Options) (_ *Result, err error) 
 			result.Trouble = fmt.Errorf("after every fault had healed: %w", err)
 		}
 	}
-	if err := p.builder.ReadFinals(asker{ctx, p}); err != nil {
-		return nil, errors.Join(err, result.Trouble, s.Crashes())
+	unread := p.builder.ReadFinals(asker{ctx, p})
+	if err := cutShort(ctx); err != nil {
+		return nil, err
 	}
 	closed := now()
 	time.Sleep(witnessWait)
@@ -94,9 +97,21 @@ func Run(ctx context.Context, t *trace.Trace, o Options) (_ *Result, err error) 
 	for _, w := range witnesses {
 		p.builder.Witness(w)
 	}
-	result.Trouble = errors.Join(result.Trouble, s.Crashes())
+	result.Trouble = errors.Join(result.Trouble, unread, s.Crashes())
 	result.Record = p.builder.Finish(p.zero, p.stopped, closed)
+	if unread != nil {
+		// The rest is still evidence, but a job that was not asked after is not missing.
+		result.Record.Finals = nil
+	}
 	return result, nil
+}
+
+// cutShort says why ctx ended, or returns nil.
+func cutShort(ctx context.Context) error {
+	if err := context.Cause(ctx); err != nil {
+		return fmt.Errorf("the run was cut short: %w", err)
+	}
+	return nil
 }
 
 func now() core.Time { return core.Time(time.Now().UnixNano()) }

@@ -80,6 +80,8 @@ func (p *player) play(ctx context.Context, t *trace.Trace) error {
 	}
 	if p.zero == 0 {
 		p.zero = now()
+	} else {
+		fmt.Fprintf(p.progress, "The backlog has begin times, so zero was fixed in advance. It is %+.1f s from now.\n", p.zero.Sub(now()).Seconds())
 	}
 
 	playing, stop := context.WithCancel(ctx)
@@ -122,10 +124,7 @@ func (p *player) play(ctx context.Context, t *trace.Trace) error {
 	stop()
 	background.Wait()
 	p.requests.Wait()
-	if err := context.Cause(ctx); err != nil {
-		return fmt.Errorf("the run was cut short: %w", err)
-	}
-	return nil
+	return cutShort(ctx)
 }
 
 func (p *player) showProgress(ctx context.Context, stop float64) {

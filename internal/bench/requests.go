@@ -98,8 +98,9 @@ type asker struct {
 
 func (a asker) List(group int) ([]*tuttiv1.Summary, error) {
 	filter := client.Filter{Schedulers: []string{a.site.GroupName(group)}, SkipEstimates: true}
-	jobs, e := exchange(a.ctx, changeWait, filter, a.client().List)
-	return jobs, e.Err
+	ctx, cancel := context.WithTimeout(a.ctx, changeWait)
+	defer cancel()
+	return a.client().List(ctx, filter)
 }
 
 func (a asker) Get(numbers []uint64) ([]*tuttiv1.Summary, error) {

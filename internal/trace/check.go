@@ -98,10 +98,14 @@ func CheckFault(l *Line, s *site.Site) error {
 	if l.Target == Parent && l.Who == OneAgent {
 		return errors.New("the parent has no agents")
 	}
-	return errors.Join(
+	err := errors.Join(
 		oneOf("fault", l.Fault, Faults),
 		oneOf("target", l.Target, append([]string{Parent}, s.ClusterNames()...)),
 		oneOf("who", l.Who, Whos))
+	if err == nil && l.Who == Follower && len(s.Replicas(l.Group(s))) < 2 {
+		return fmt.Errorf("%s has one replica, and so no follower", l.Target)
+	}
+	return err
 }
 
 func oneOf(key, value string, known []string) error {

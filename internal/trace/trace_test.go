@@ -82,6 +82,16 @@ func TestBadTracesNameTheLineAndCause(t *testing.T) {
 	}
 }
 
+func TestFollowerNeedsASecondReplica(t *testing.T) {
+	s, err := site.Parse("s.toml", []byte(site.HarrowgateTOML+"\n[parent]\nreplicas = 1\n"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := CheckFault(&Line{Fault: Kill, Target: Parent, Who: Follower}, s); err == nil || !strings.Contains(err.Error(), "no follower") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestSpecCountsBeginFromZero(t *testing.T) {
 	tr, err := load(t, full)
 	if err != nil {
