@@ -22,7 +22,7 @@ const (
 
 // movable reports whether the hold's start may still come earlier.
 func (h *hold) movable(now core.Time) bool {
-	return h.row.Committed != nil && h.row.Tentative == nil && !h.row.Part.FixedStart &&
+	return !core.NeverMove && h.row.Committed != nil && h.row.Tentative == nil && !h.row.Part.FixedStart &&
 		h.committed().from-int64(now) > int64(leastGain)
 }
 
@@ -40,7 +40,10 @@ func (p *pass) visitHeld(pt *part) {
 	held := h.committed()
 	wait := held.from - p.now
 	first, last := max(p.now, pt.notBefore), held.from
-	if pt.state == ripe || pt.state == resting {
+	if (pt.state == ripe || pt.state == resting) && core.NoStep {
+		return
+	}
+	if (pt.state == ripe || pt.state == resting) && !core.WholeStep {
 		first = max(first, held.from-max(int64(leastStep), wait/stepShare))
 	}
 	if p.wall < held.from {
@@ -66,6 +69,9 @@ func (p *pass) visitHeld(pt *part) {
 	}
 	held.reserve(line)
 
+	if core.BackfillFirst && pt.state != pinned {
+		return
+	}
 	for _, s := range more {
 		s.reserve(line)
 		p.extra, p.stale = append(p.extra, s), true

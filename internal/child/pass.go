@@ -133,6 +133,9 @@ func (p *pass) reset(now core.Time) {
 // out of the front for ever, by being asked about together. So a part that is
 // asked about overlooks undecided parts if it is older than all of them.
 func (p *pass) inFront(pt *part) bool {
+	if core.AtOnce && pt.state == asked {
+		return true
+	}
 	if pt.state == asked && pt.ID < p.oldest {
 		return p.ahead-p.undecided < p.frontWork
 	}
@@ -248,6 +251,9 @@ func (p *pass) visitPart(pt *part) int64 {
 		at := p.find(&pt.request)
 		if pt.state == watching && p.turnHasCome(pt, at) && (!pt.apart || at == p.now || p.inFront(pt)) {
 			p.nudge(pt)
+		}
+		if (core.NoShadow || core.WideShadow && pt.nodes*64 < total(p.capacity)) && pt.state != offered {
+			return unplanned
 		}
 		p.place(&pt.entry, at)
 		return at
