@@ -21,6 +21,9 @@ import (
 	"tutti/internal/trace"
 )
 
+// overtime is how many seconds a fault may go on for after the trace has ended.
+const overtime = 40
+
 // A Result is what came of one seed.
 type Result struct {
 	Seed uint64
@@ -40,6 +43,12 @@ type run struct {
 	trace *trace.Trace
 	sim   *sim.Sim
 	aimed map[sim.Step]int
+	// extra holds the jobs that were submitted beside the trace's.
+	extra []*trace.Line
+	// healedAt is when the last fault ended.
+	healedAt float64
+	// longJobs is the share of jobs that need their leases extended.
+	longJobs float64
 	// kinds are the kinds of fault that this seed uses.
 	kinds []string
 	// keepsAppointments is set if the faults are too slight to excuse a missed start.
@@ -82,7 +91,9 @@ func (r *run) play(seed uint64, log io.Writer) (*record.Record, error) {
 	r.planFaults()
 	r.sim.Start()
 	r.sim.RunUntil(r.trace.Stop)
+	r.sim.RunUntil(min(r.sim.FaultsEnd(), r.trace.Stop+overtime))
 	r.sim.Heal()
+	r.healedAt = r.sim.Now()
 	stuck := r.drain(idleRows)
 	played, err := r.sim.Finish()
 	if err != nil {

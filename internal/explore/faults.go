@@ -1,6 +1,8 @@
 package explore
 
 import (
+	"fmt"
+
 	"tutti/internal/core"
 	"tutti/internal/sim"
 	"tutti/internal/trace"
@@ -14,9 +16,15 @@ const (
 
 var allKinds = []string{
 	trace.Kill, trace.Pause, trace.Isolate, trace.Wipe, trace.Rollback, trace.Skew,
-	sim.PowerCut, sim.ShutDown, sim.Deaf, sim.Mute, sim.Unlink, sim.CrowdedDisk, sim.FullDisk, sim.SlowDisk, sim.Drift,
+	sim.PowerCut, sim.ShutDown, sim.Deaf, sim.Mute, sim.Unlink, sim.Shun, sim.CrowdedDisk, sim.FullDisk, sim.SlowDisk, sim.Drift,
 	sim.BadWeather, nodeFailure, blackout,
 }
+
+// The start gate is where a long silence does most harm.
+var (
+	gateSteps = []sim.Step{sim.Ready, sim.Go, sim.AgentGo, sim.Started, sim.Lease, sim.AgentLease}
+	silences  = []string{trace.Pause, trace.Isolate, trace.Kill, sim.Unlink}
+)
 
 // planFaults picks how rough this seed is, and lays its faults in wait.
 func (r *run) planFaults() {
@@ -25,7 +33,7 @@ func (r *run) planFaults() {
 		r.keepsAppointments = true
 	case roughness < 0.15:
 		r.keepsAppointments = true
-		r.aim(r.loseOneScheduler)
+		r.aim(sim.Steps, r.loseOneScheduler)
 	default:
 		// A few kinds at a time go deeper than a little of everything.
 		for range pick(r.dice, 1, 2, 3, 5, 10) {
@@ -35,7 +43,12 @@ func (r *run) planFaults() {
 			r.sim.At(r.seconds(0, r.trace.Stop), func() { r.strike(r.anyProcess()) })
 		}
 		for range r.between(1, 5) {
-			r.aim(func(seen sim.Sighting) { r.strike(r.party(seen)) })
+			r.aim(sim.Steps, func(seen sim.Sighting) { r.strike(r.party(seen)) })
+		}
+		if r.chance(0.3) {
+			r.aim(gateSteps, func(seen sim.Sighting) {
+				r.strikeAround(&trace.Line{Fault: pick(r.dice, silences...), For: r.seconds(5, 60)}, r.party(seen))
+			})
 		}
 		if r.chance(0.5) {
 			r.sim.At(r.seconds(0, r.trace.Stop), r.sim.CopyDisks)
@@ -46,9 +59,9 @@ func (r *run) planFaults() {
 	}
 }
 
-// aim calls strike at, or just after, some message that marks a step.
-func (r *run) aim(strike func(sim.Sighting)) {
-	step := pick(r.dice, sim.Steps...)
+// aim calls strike at, or just after, some message that marks one of the steps.
+func (r *run) aim(steps []sim.Step, strike func(sim.Sighting)) {
+	step := pick(r.dice, steps...)
 	lag := pick(r.dice, 0, 0, 0, r.scale(0.001, 0.01), r.scale(0.01, 2.5))
 	from := pick(r.dice, 0, r.seconds(0, r.trace.Stop/2))
 	r.sim.At(from, func() {
@@ -131,6 +144,11 @@ func (r *run) strike(victim core.Addr) {
 	case sim.SlowDisk:
 		line.By = r.scale(0.01, 2)
 	}
+	r.strikeAround(line, victim)
+}
+
+// strikeAround strikes a process, or all of its group.
+func (r *run) strikeAround(line *trace.Line, victim core.Addr) {
 	if who := pick(r.dice, "", "", "", trace.AllReplicas, trace.WholeCluster); who != "" {
 		line.Target, line.Who = r.site.GroupName(victim.Group), who
 		r.sim.Inject(line)
@@ -147,6 +165,27 @@ func (r *run) strikeOne(line *trace.Line, victim core.Addr) {
 		line.Who = trace.Leader
 	}
 	r.sim.Strike(line, victim)
+	if line.Who == trace.Leader && r.chance(0.5) {
+		r.pester(victim.Group)
+	}
+}
+
+// pester submits a job while a group changes leader, and polls it.
+func (r *run) pester(group int) {
+	now := r.sim.Now()
+	job := r.drawJob(fmt.Sprint("p", len(r.extra)+1), now)
+	for job.Group(r.site) != group {
+		job = r.drawJob(job.ID, now)
+	}
+	job.At, job.Begin = now+r.seconds(0, 1), nil
+	lines := []*trace.Line{job}
+	for range 6 {
+		lines = append(lines, &trace.Line{At: job.At + r.seconds(0.001, 2), Status: job.ID})
+	}
+	r.extra = append(r.extra, job)
+	for _, line := range lines {
+		r.sim.At(line.At, func() { r.sim.Send(line) })
+	}
 }
 
 func (r *run) drawWeather() sim.Weather {

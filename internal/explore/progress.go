@@ -25,7 +25,7 @@ const (
 // time for the jobs to run one after another.
 func (r *run) drain(idleRows [][]core.Key) error {
 	deadline := r.sim.Now() + recoveryTime
-	for _, line := range r.trace.Lines {
+	for _, line := range slices.Concat(r.trace.Lines, r.extra) {
 		if line.Kind() == trace.KindJob {
 			deadline += core.HoldLength(core.DurationOf(line.Limit)).Seconds()
 		}
@@ -38,7 +38,7 @@ func (r *run) drain(idleRows [][]core.Key) error {
 			break
 		}
 		if r.sim.Now() > deadline {
-			return fmt.Errorf("no progress: %.0f s after every fault healed, %w", r.sim.Now()-r.trace.Stop, err)
+			return fmt.Errorf("no progress: %.0f s after every fault healed, %w", r.sim.Now()-r.healedAt, err)
 		}
 	}
 	return nil
@@ -94,7 +94,7 @@ func (r *run) checkEnds(played *record.Record) error {
 		}
 	}
 	allowed := map[string][]string{}
-	for _, line := range r.trace.Lines {
+	for _, line := range slices.Concat(r.trace.Lines, r.extra) {
 		switch line.Kind() {
 		case trace.KindJob:
 			allowed[line.ID] = append(allowed[line.ID], ownEnd(line))

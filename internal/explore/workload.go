@@ -37,6 +37,7 @@ func (r *run) drawTrace() *trace.Trace {
 			t.Lines = append(t.Lines, line)
 		}
 	}
+	r.longJobs = pick(r.dice, 0, 0.05, 0.3)
 	cancels, priorities := pick(r.dice, 0, 0.1, 0.3), pick(r.dice, 0, 0, 0.2)
 	for i := range r.between(6, 16) {
 		job := r.drawJob(fmt.Sprint("j", i+1), t.Stop)
@@ -64,10 +65,10 @@ func (r *run) drawJob(id string, stop float64) *trace.Line {
 	}
 	runtime := job.Limit * pick(r.dice, r.scale(0.01, 1), r.seconds(0.1, 1), r.seconds(0.5, 1.2))
 	switch {
-	case r.chance(0.08):
-		// It outlives its first lease.
-		job.Limit = r.seconds(30, 60)
-		runtime = r.seconds(21, 35)
+	case r.chance(r.longJobs):
+		// It outlives its first lease, and perhaps its second.
+		job.Limit = r.seconds(50, 90)
+		runtime = r.seconds(21, 60)
 	case r.chance(0.25):
 		// It ends far ahead of its limit, so that holds behind it move.
 		job.Limit = r.seconds(25, 90)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -22,11 +23,16 @@ const (
 	mostPause  = 250 * time.Millisecond
 )
 
+// clientOf names one user's client for one group.
+type clientOf struct {
+	user  string
+	group int
+}
+
 // A request is a client's search for a leader that will answer.
 type request struct {
 	*full
-	group   int
-	user    string
+	clientOf
 	message proto.Message
 	// done is nil once it has been called.
 	done     func(proto.Message, error)
@@ -43,10 +49,10 @@ type request struct {
 
 func (f *full) call(group int, user string, message proto.Message, done func(proto.Message, error)) {
 	r := &request{
-		full: f, group: group, user: user, message: message, done: done,
+		full: f, clientOf: clientOf{user, group}, message: message, done: done,
 		deadline: f.now.Add(clientPatience), pause: leastPause, failure: errors.New("no replica answered"),
 	}
-	r.try(f.hints[group])
+	r.try(cmp.Or(f.hints[r.clientOf], f.firstLeaders[group]))
 }
 
 func (r *request) try(target int) {
@@ -90,7 +96,7 @@ func (r *request) answer(from int, response proto.Message, err error) {
 		r.finish(nil, connect.NewError(connect.CodeUnavailable, err.Error()))
 		return
 	case err == nil || record.IsRefusal(err):
-		r.hints[r.group] = from
+		r.hints[r.clientOf] = from
 		r.finish(response, err)
 		return
 	case notLeader && elsewhere.Unseen || errors.Is(err, errRefused):

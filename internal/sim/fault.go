@@ -19,6 +19,8 @@ const (
 	Mute = "mute"
 	// Unlink cuts replicas off from other groups, but not from clients or agents.
 	Unlink = "unlink"
+	// Shun is an isolation that clients still get through.
+	Shun = "shun"
 	// CrowdedDisk has a disk report that it has no room. On a FullDisk, writes fail too.
 	CrowdedDisk = "crowded_disk"
 	FullDisk    = "full_disk"
@@ -110,7 +112,8 @@ var cutOf = map[string]cut{
 	trace.Isolate: {in: true, out: true},
 	Deaf:          {in: true},
 	Mute:          {out: true},
-	Unlink:        {in: true, out: true, linkOnly: true},
+	Unlink:        {in: true, out: true, linkOnly: true, sparesClients: true},
+	Shun:          {in: true, out: true, sparesClients: true},
 }
 
 // Storm gives the whole network bad weather for some seconds.
@@ -196,6 +199,15 @@ func (s *Sim) end(f *fault) {
 		undo()
 		s.builder.Fault(f.line, f.from, s.now)
 	}
+}
+
+// FaultsEnd returns when the faults that have begun will all have ended.
+func (s *Sim) FaultsEnd() float64 {
+	end := s.Now()
+	for _, f := range s.faults {
+		end = max(end, f.from.Sub(s.zero).Seconds()+f.line.For)
+	}
+	return end
 }
 
 // Heal ends every fault, and lets no other begin.

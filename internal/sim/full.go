@@ -15,10 +15,12 @@ type full struct {
 	*Sim
 	// replicas and agents are by group, and then by number - 1.
 	replicas, agents [][]*process
-	// hints holds the replica of each group that clients try first.
-	hints   []int
-	cuts    []*cut
-	weather []*Weather
+	// hints holds the replica that each user tries first, and firstLeaders the
+	// one for a user who has not yet asked the group anything.
+	hints        map[clientOf]int
+	firstLeaders []int
+	cuts         []*cut
+	weather      []*Weather
 	// arrivals holds when the last envelope on each path arrives.
 	arrivals map[[2]*process]core.Time
 }
@@ -27,10 +29,10 @@ func newFull(sim *Sim) *full {
 	groups := len(sim.site.Clusters) + 1
 	f := &full{
 		Sim: sim, replicas: make([][]*process, groups), agents: make([][]*process, groups),
-		hints: make([]int, groups), arrivals: map[[2]*process]core.Time{},
+		hints: map[clientOf]int{}, firstLeaders: make([]int, groups),
+		arrivals: map[[2]*process]core.Time{},
 	}
 	for group := range groups {
-		f.hints[group] = 1
 		for i := range sim.site.Replicas(group) {
 			f.replicas[group] = append(f.replicas[group], f.newProcess(core.Addr{Peer: core.Peer{Group: group}, Replica: i + 1}))
 		}
@@ -61,9 +63,9 @@ func (f *full) warmUp() {
 	}
 	f.zero = epoch.Add(f.now.Sub(epoch).Truncate(time.Second) + 2*time.Second)
 	// A redirect would take time, and the backlog must take none.
-	for group := range f.hints {
+	for group := range f.firstLeaders {
 		if p := f.leader(group); p != nil {
-			f.hints[group] = p.addr.Replica
+			f.firstLeaders[group] = p.addr.Replica
 		}
 	}
 }

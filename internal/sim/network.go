@@ -35,12 +35,14 @@ type cut struct {
 	in, out bool
 	// linkOnly spares all but the traffic between the replicas of different groups.
 	linkOnly bool
+	// sparesClients lets clients through.
+	sparesClients bool
 }
 
 // blocked reports whether a cut lies between two processes. Nil is a client.
 func (f *full) blocked(from, to *process) bool {
 	for _, c := range f.cuts {
-		if c.linkOnly && (from == nil || to == nil || from.addr.Group == to.addr.Group) {
+		if client := from == nil || to == nil; client && c.sparesClients || !client && c.linkOnly && from.addr.Group == to.addr.Group {
 			continue
 		}
 		leaves, enters := slices.Contains(c.inside, from), slices.Contains(c.inside, to)

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// admin is the user who plays the trace.
-	admin = "admin"
+	// Cancels and status queries come from two users, who may reach different replicas.
+	admin   = "admin"
+	watcher = "watcher"
 	// answerWait bounds the wait for an answer, and is longer than any client's.
 	answerWait = 2 * time.Minute
 
@@ -103,7 +104,7 @@ func (s *Sim) askAbout(line *trace.Line) {
 		})
 	default:
 		request := &tuttiv1.GetRequest{Id: number, SkipEstimates: true}
-		exchange(s, group, admin, request, func(r *tuttiv1.GetResponse, e record.Exchange) {
+		exchange(s, group, watcher, request, func(r *tuttiv1.GetResponse, e record.Exchange) {
 			s.builder.Queried(line, e, r.GetJob().GetSummary())
 		})
 	}

@@ -1,0 +1,80 @@
+//go:build planted
+
+package explore
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// A bug is one edit to a file under internal.
+type bug struct{ name, file, sound, broken string }
+
+var bugs = []bug{
+	{"no fsync", "replica/store/write.go", "batch.Commit(pebble.Sync)", "batch.Commit(pebble.NoSync)"},
+	{"answers before the commit", "replica/outputs.go", "replies.seal(h.writes.index, ticket)", "replies.seal(0, ticket)"},
+	{"orders before the commit", "replica/outputs.go", "sends.seal(h.writes.index, 0)", "sends.seal(0, 0)"},
+	{"stale read", "replica/outputs.go", "ticket = h.replica.node.Confirm()", "ticket = 0"},
+	{"old disk is trusted", "replica/consensus/recovery.go", "if before(least, report.GetLast()) {", "if false {"},
+	{"go without a deadline", "agent/share.go", "case now > core.Time(s.order.Window.Closes):", "case false:"},
+	{"lease never ends", "agent/terms.go", "if order.Lease != 0 && core.Time(lease) < limit-opens {", "if false {"},
+	{"whole lease at once", "parent/lease.go", "if p.env.Faultless() {", "if true {"},
+	{"go before all are ready", "parent/gate.go", "if w.every((*part).ready) &&", "if slices.ContainsFunc(w.parts, (*part).ready) &&"},
+	{"requeue beside a live attempt", "parent/end.go", "if !w.every((*part).ended) {", "if !slices.ContainsFunc(w.parts, (*part).ended) {"},
+	{"backfill ignores reservations", "child/pass.go", "p.placed.reserve(&p.line.Timeline)", "if at == p.now {\np.placed.reserve(&p.line.Timeline)\n}"},
+	{"priority is reversed", "fairshare/queue.go", "cmp.Compare(b.Priority, a.Priority)", "cmp.Compare(a.Priority, b.Priority)"},
+	{"holds outlive their link", "child/link.go", "since.Add(core.LinkLease)", "since.Add(100*core.LinkLease)"},
+	{"site time is the wall clock", "clock/clock.go", "return now.Add(c.offset.at(now))", "return now - now + c.World.Wall()"},
+	{"sessions deliver out of order", "session/stream.go", "if segment.Number > in.received+1 {", "if false {"},
+}
+
+// TestPlantedBugsAreCaught builds the program with each bug in turn, and has its
+// explorer find a seed that fails there and passes here.
+func TestPlantedBugsAreCaught(t *testing.T) {
+	for _, b := range bugs {
+		t.Run(b.name, func(t *testing.T) {
+			// It exits non-zero when it finds the bug, and the output tells either way.
+			out, _ := exec.Command(b.build(t), "explore", "--seeds", "10000", "--max-failures", "1").Output()
+			var seed uint64
+			if _, err := fmt.Sscanf(string(out), "FAIL tutti explore --seed %d", &seed); err != nil {
+				t.Fatalf("not caught:\n%s", out)
+			}
+			if err := Run(seed, nil).Err; err != nil {
+				t.Fatalf("seed %d fails without the bug too: %v", seed, err)
+			}
+			verdict, _, _ := strings.Cut(string(out), "\n")
+			t.Log(verdict)
+		})
+	}
+}
+
+func (b bug) build(t *testing.T) (program string) {
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	path, err := filepath.Abs(filepath.Join("..", b.file))
+	check(err)
+	source, err := os.ReadFile(path)
+	check(err)
+	if n := strings.Count(string(source), b.sound); n != 1 {
+		t.Fatalf("%s has %q %d times: plant the bug afresh", b.file, b.sound, n)
+	}
+	dir := t.TempDir()
+	broken, overlay, program := filepath.Join(dir, "broken.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "tutti")
+	check(os.WriteFile(broken, []byte(strings.Replace(string(source), b.sound, b.broken, 1)), 0o600))
+	replacement, err := json.Marshal(map[string]map[string]string{"Replace": {path: broken}})
+	check(err)
+	check(os.WriteFile(overlay, replacement, 0o600))
+	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", program, "tutti/cmd/tutti").CombinedOutput(); err != nil {
+		t.Fatalf("%v:\n%s", err, out)
+	}
+	return program
+}
