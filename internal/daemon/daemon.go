@@ -110,7 +110,9 @@ func (d *daemon) run(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	d.network = transport.New(transport.Config{Site: d.Site, Credential: d.credential, Deliver: d.inbox.deliver, Log: d.log})
+	d.network = transport.New(transport.Config{
+		Site: d.Site, Credential: d.credential, Deliver: d.inbox.deliver, HungUp: d.inbox.hungUp, Log: d.log,
+	})
 	defer d.network.Close()
 	defer d.inbox.close()
 	if d.Addr.Agent != 0 {

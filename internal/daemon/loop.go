@@ -17,6 +17,7 @@ const (
 	slowBatch = 250 * time.Millisecond
 )
 
+// A delivery without an envelope says that its sender's connection has ended.
 type delivery struct {
 	from     core.Addr
 	envelope *wire.Envelope
@@ -51,6 +52,8 @@ func (in *inbox) deliver(from core.Addr, envelope *wire.Envelope) {
 	}
 }
 
+func (in *inbox) hungUp(peer core.Addr) { in.deliver(peer, nil) }
+
 func (in *inbox) wake() {
 	select {
 	case in.calls <- struct{}{}:
@@ -65,9 +68,14 @@ func (in *inbox) close() { close(in.closed) }
 // one to fill. It returns when ctx ends or the process fails.
 func (w *world) drive(ctx context.Context, process core.Process) error {
 	defer close(w.over)
+	listener, listens := process.(interface{ HungUp(core.Addr) })
 	deliver := func(d delivery) {
-		if !w.hooks.faults().cutsOff(d.from) {
+		switch {
+		case w.hooks.faults().cutsOff(d.from):
+		case d.envelope != nil:
 			process.Deliver(d.from, d.envelope)
+		case listens:
+			listener.HungUp(d.from)
 		}
 	}
 	run := func(task func()) { task() }

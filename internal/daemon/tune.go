@@ -16,7 +16,7 @@ var heapFloor []byte //nolint:unused // It only has to exist.
 // of others, whose idle threads would spin against each other. It leaves alone
 // what GOMAXPROCS and GOGC set.
 func Tune(addr core.Addr) {
-	threads, floor := 8, 24<<20
+	threads, floor := 8, 8<<20
 	if addr.Agent != 0 {
 		threads, floor = 2, 4<<20
 	}

@@ -13,6 +13,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/client"
 	"tutti/internal/cli"
+	"tutti/internal/folder"
 	"tutti/internal/launch"
 )
 
@@ -25,6 +26,8 @@ func TestMain(m *testing.M) {
 		must(launch.Up(context.Background(), launch.Options{Dir: os.Args[2], SiteFile: os.Args[3], Test: true}))
 		fmt.Println("up")
 		bufio.NewScanner(os.Stdin).Scan()
+	case os.Args[1] == "agents":
+		hostAgents(folder.Folder(os.Args[2]), os.Args[3])
 	default:
 		os.Exit(cli.Main(os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
 	}

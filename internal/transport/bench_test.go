@@ -40,6 +40,17 @@ func BenchmarkEcho(b *testing.B) {
 	}
 }
 
+// BenchmarkReturn times how long a replica that comes back waits to be dialled.
+func BenchmarkReturn(b *testing.B) {
+	n := newNetwork(b, twoClusters)
+	dialler := n.echo(replica(1, 2))
+	for b.Loop() {
+		returned := n.echo(replica(1, 1))
+		awaitLink(dialler, returned)
+		returned.Close()
+	}
+}
+
 // BenchmarkAgents times one envelope to each of 6,000 agents and back. Its memory
 // figure covers both ends of a connection.
 func BenchmarkAgents(b *testing.B) {

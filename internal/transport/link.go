@@ -24,8 +24,6 @@ const (
 	lingerFor = 100 * time.Millisecond
 )
 
-var errReplaced = errors.New("the peer has connected again")
-
 // A link is the way to one peer.
 type link struct {
 	peer core.Addr
@@ -73,13 +71,13 @@ func (t *Transport) serve(l *link, conn *tls.Conn) {
 	context.AfterFunc(ctx, func() { conn.NetConn().Close() })
 	c := &connection{end: end, wake: make(chan struct{}, 1)}
 	if old := l.current.Swap(c); old != nil {
-		old.end(errReplaced)
+		old.end(nil)
 	}
 	t.Log.Info("connected", "peer", l.name)
 	go func() { end(t.write(ctx, c, conn)) }()
 	end(t.read(l, conn))
-	l.current.CompareAndSwap(c, nil)
-	if t.ctx.Err() == nil {
+	if l.current.CompareAndSwap(c, nil) && t.ctx.Err() == nil {
+		t.HungUp(l.peer)
 		t.Log.Warn("disconnected", "peer", l.name, "error", context.Cause(ctx))
 	}
 }

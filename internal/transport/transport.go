@@ -34,7 +34,10 @@ type Config struct {
 	// Deliver is called on one goroutine for each peer. While it blocks, that
 	// peer's connection is not read.
 	Deliver func(from core.Addr, envelope *wire.Envelope)
-	Log     *slog.Logger
+	// HungUp follows a peer's last Deliver when its connection ends, unless another
+	// has replaced it or the transport is closing.
+	HungUp func(peer core.Addr)
+	Log    *slog.Logger
 }
 
 // A Transport is safe for use by several goroutines.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -46,6 +47,8 @@ type network struct {
 	site      *site.Site
 	authority *pki.Authority
 	running   map[core.Addr]*atomic.Pointer[Transport]
+	// hungUp has a key for each process and the peer that it was told had gone.
+	hungUp sync.Map
 }
 
 func newNetwork(tb testing.TB, text string) *network {
@@ -87,7 +90,10 @@ func (n *network) credential(addr core.Addr) *pki.Credential {
 }
 
 func (n *network) startWith(addr core.Addr, deliver func(core.Addr, *wire.Envelope)) *Transport {
-	t := New(Config{Site: n.site, Credential: n.credential(addr), Deliver: deliver, Log: slog.New(slog.DiscardHandler)})
+	t := New(Config{
+		Site: n.site, Credential: n.credential(addr), Deliver: deliver, Log: slog.New(slog.DiscardHandler),
+		HungUp: func(peer core.Addr) { n.hungUp.Store([2]core.Addr{addr, peer}, true) },
+	})
 	n.tb.Cleanup(t.Close)
 	if addr.Replica != 0 {
 		n.running[addr].Store(t)
@@ -212,8 +218,8 @@ func TestPeerThatReturnsHearsNothingOld(t *testing.T) {
 	awaitLink(a, b)
 	n.running[b.self].Store(nil)
 	b.Close()
-	for a.links[b.self].current.Load() != nil {
-		time.Sleep(time.Millisecond)
+	for told := false; !told; time.Sleep(time.Millisecond) {
+		_, told = n.hungUp.Load([2]core.Addr{a.self, b.self})
 	}
 	a.Send(b.self, holding([]byte("old")))
 	b, inbox := n.start(b.self)
