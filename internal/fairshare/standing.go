@@ -20,11 +20,13 @@ func (t *Tree[T]) Standings() []*tuttiv1.Standing {
 			continue
 		}
 		r := row{Standing: &tuttiv1.Standing{Account: member.Account, User: member.User, Share: 1, Usage: member.usage()}}
-		for _, item := range member.items {
-			if item.Held {
-				r.Usage += float64(item.Cost)
-			} else {
-				r.Queued++
+		for _, k := range member.queue.blocks {
+			for _, item := range k.items {
+				if item.Held {
+					r.Usage += float64(item.Cost)
+				} else {
+					r.Queued++
+				}
 			}
 		}
 		r.levels = []float64{r.Usage / member.shares}

@@ -23,7 +23,13 @@ type Tree[T any] struct {
 	nodes     []*Node[T]
 	halfLife  time.Duration
 	decayedAt core.Time
+	// priorities counts the items, and era the walks that have been detached.
+	priorities map[int32]int
+	era        uint64
 }
+
+// noSlot is the slot of a node with no items below it.
+const noSlot = -1
 
 // A Node is an account, or a member: one user under one account. A user who
 // names no account is a member at the top of the tree.
@@ -33,6 +39,7 @@ type Node[T any] struct {
 	// User is empty for an account.
 	User string
 
+	tree   *Tree[T]
 	parent *Node[T]
 	shares float64
 	// childShares sums the shares of the nodes directly below.
@@ -46,21 +53,19 @@ type Node[T any] struct {
 
 	// A member has items, in its own order. An account has the nodes below it
 	// that have any. slot is the node's index among its parent's.
-	items  []Item[T]
-	active []*Node[T]
+	queue  queue[T]
+	active contenders[T]
 	slot   int
-	// priorities counts the whole tree's items. Every node has the same map.
-	priorities map[int32]int
 }
 
 // NewTree returns an empty tree.
 func NewTree[T any](accounts []site.Account, halfLife time.Duration) *Tree[T] {
 	t := &Tree[T]{
-		root:     Node[T]{priorities: map[int32]int{}},
-		accounts: map[string]*Node[T]{},
-		members:  map[[2]string]*Node[T]{},
-		config:   map[string]site.Account{},
-		halfLife: halfLife,
+		priorities: map[int32]int{},
+		accounts:   map[string]*Node[T]{},
+		members:    map[[2]string]*Node[T]{},
+		config:     map[string]site.Account{},
+		halfLife:   halfLife,
 	}
 	for _, account := range accounts {
 		t.config[account.Name] = account
@@ -96,7 +101,7 @@ func (t *Tree[T]) grow(parent *Node[T], account, user string, shares float64) *N
 	if shares == 0 {
 		shares = 1
 	}
-	node := &Node[T]{Account: account, User: user, parent: parent, shares: shares, priorities: parent.priorities}
+	node := &Node[T]{Account: account, User: user, tree: t, parent: parent, shares: shares, slot: noSlot}
 	parent.childShares += shares
 	t.nodes = append(t.nodes, node)
 	return node
@@ -111,6 +116,7 @@ func (t *Tree[T]) Decay(now core.Time) {
 	for _, node := range t.nodes {
 		node.past *= factor
 	}
+	t.root.rerankBelow()
 	t.decayedAt = now
 }
 
@@ -129,16 +135,18 @@ func (t *Tree[T]) Restore(member *Node[T], past float64, at core.Time) {
 // Book counts a running job's whole cost against a member. A negative cost
 // gives it back.
 func (n *Node[T]) Book(cost int64) {
-	for ; n != nil; n = n.parent {
-		n.booked += cost
+	for above := n; above != nil; above = above.parent {
+		above.booked += cost
 	}
+	n.rerank()
 }
 
 // Spend adds node-seconds that were really used.
 func (n *Node[T]) Spend(used float64) {
-	for ; n != nil; n = n.parent {
-		n.past += used
+	for above := n; above != nil; above = above.parent {
+		above.past += used
 	}
+	n.rerank()
 }
 
 func (n *Node[T]) usage() float64 { return n.past + float64(n.booked) }

@@ -1,94 +1,101 @@
 package fairshare
 
-import (
-	"slices"
-
-	"tutti/internal/core"
-)
+import "slices"
 
 // A Walk yields a tree's items in rank order, at a cost that depends on how
 // far it goes. Each item counts against its owner once it has been yielded, so
-// owners interleave. The tree's queues must not change during a walk, unless the
-// walk is detached.
+// owners interleave. The tree must not change during a walk, unless the walk is
+// detached.
 //
-// Every account is a heap of the nodes below it, keyed by their next items.
+// Every account that the walk has reached has a heap of the nodes below it. That
+// begins with only the top of the account's contenders, and takes in the two
+// below a contender when it comes first. None that is left out can rank higher.
 type Walk[T any] struct {
+	tree *Tree[T]
+	// These two have room for the whole tree, so they never move.
 	cursors []cursor[T]
 	keys    []key
 	started bool
 	longest []int64
 }
 
-// A cursor is a node's state in a walk. A member has items left, and an account
-// has the heap keys[first:first+count].
+// A cursor is a node's state in a walk. A member has items left, and then more
+// blocks. An account has a heap, whose first key has a cursor.
 type cursor[T any] struct {
-	node         *Node[T]
-	usage        float64
-	shares       float64
-	items        []Item[T]
-	first, count int32
+	node   *Node[T]
+	usage  float64
+	shares float64
+	items  []Item[T]
+	blocks []block[T]
+	heap   []key
 }
 
-// A key is the rank of a cursor's next item.
+// A key is the rank of a node's next item. Its cursor is an index, or else the
+// complement of the node's slot, if the walk has not reached it.
 type key struct {
-	standing  float64
-	submitted core.Time
-	id        uint64
-	priority  int32
-	cursor    int32
-}
-
-func (a *key) before(b *key) bool {
-	switch {
-	case a.priority != b.priority:
-		return a.priority > b.priority
-	case a.standing != b.standing:
-		return a.standing < b.standing
-	case a.submitted != b.submitted:
-		return a.submitted < b.submitted
-	}
-	return a.id < b.id
+	rank
+	cursor int32
 }
 
 // Reset starts a walk of t, reusing the walk's memory.
 func (w *Walk[T]) Reset(t *Tree[T]) {
-	w.cursors, w.keys, w.started, w.longest = w.cursors[:0], w.keys[:0], false, nil
-	w.open(&t.root)
+	clear(w.cursors)
+	w.cursors, w.keys = slices.Grow(w.cursors[:0], 1+len(t.nodes)), slices.Grow(w.keys[:0], len(t.nodes))
+	w.tree, w.started, w.longest = t, false, nil
+	w.open(&t.root, false)
 }
 
-func (w *Walk[T]) open(n *Node[T]) int32 {
-	index, first, count := int32(len(w.cursors)), len(w.keys), len(n.active)
-	w.cursors = append(w.cursors, cursor[T]{n, n.usage(), n.shares, n.items, int32(first), int32(count)})
-	if count == 0 {
-		return index
-	}
-	w.keys = slices.Grow(w.keys, count)[:first+count]
-	for i, child := range n.active {
-		k := w.keyOf(w.open(child))
-		w.keys[first+i] = k
-	}
-	for i := count/2 - 1; i >= 0; i-- {
-		siftDown(w.keys[first:first+count], i)
-	}
-	return index
-}
-
-func (w *Walk[T]) keyOf(index int32) key {
-	c := &w.cursors[index]
-	if c.count > 0 {
-		k := w.keys[c.first]
-		k.standing, k.cursor = c.usage/c.shares, index
-		return k
-	}
-	item := &c.items[0]
-	return key{c.usage / c.shares, item.Submitted, item.ID, item.Priority, index}
-}
-
-// Detach copies the queues, so that the tree may change while the walk goes on,
-// on any goroutine.
+// Detach follows Reset. The tree may then change while the walk goes on, on any
+// goroutine. Such a walk must not be given limits to Keep.
 func (w *Walk[T]) Detach() {
-	for i := range w.cursors {
-		w.cursors[i].items = slices.Clone(w.cursors[i].items)
+	w.cursors, w.keys = w.cursors[:0], w.keys[:0]
+	w.open(&w.tree.root, true)
+	w.tree.era++
+}
+
+// open returns a new cursor for n. If whole is set, it opens everything below.
+func (w *Walk[T]) open(n *Node[T], whole bool) int32 {
+	index, first := len(w.cursors), len(w.keys)
+	w.cursors = append(w.cursors, cursor[T]{node: n, usage: n.usage(), shares: n.shares, blocks: n.queue.blocks})
+	c := &w.cursors[index]
+	w.keys = w.keys[:first+len(n.active)]
+	c.heap = w.keys[first:first]
+	switch {
+	case len(n.active) == 0:
+		c.nextBlock()
+	case whole:
+		for _, below := range n.active {
+			c.heap = append(c.heap, key{below.rank, w.open(below.node, true)})
+		}
+	default:
+		c.admit(0)
+		w.reach(c)
+	}
+	return int32(index)
+}
+
+// admit adds one of an account's contenders to its heap.
+func (c *cursor[T]) admit(slot int) {
+	if slot < len(c.node.active) {
+		c.heap = append(c.heap, key{c.node.active[slot].rank, ^int32(slot)})
+		siftUp(c.heap, len(c.heap)-1)
+	}
+}
+
+// reach gives a cursor to the first key in an account's heap, if it has none.
+func (w *Walk[T]) reach(c *cursor[T]) {
+	if len(c.heap) > 0 && c.heap[0].cursor < 0 {
+		slot := int(^c.heap[0].cursor)
+		c.heap[0].cursor = w.open(c.node.active[slot].node, false)
+		c.admit(2*slot + 1)
+		c.admit(2*slot + 2)
+	}
+}
+
+// nextBlock refills a member's items once they have run out.
+func (c *cursor[T]) nextBlock() {
+	if len(c.items) == 0 && len(c.blocks) > 0 {
+		c.items, c.blocks = c.blocks[0].items, c.blocks[1:]
 	}
 }
 
@@ -104,11 +111,11 @@ func (w *Walk[T]) skips(item *Item[T]) bool {
 // Next returns the next item, or nil after the last.
 func (w *Walk[T]) Next() *Item[T] {
 	root := &w.cursors[0]
-	for ; root.count > 0; w.started = true {
+	for ; len(root.heap) > 0; w.started = true {
 		if w.started {
 			w.advance(root, true)
 		}
-		if root.count > 0 && !w.skips(w.head(root)) {
+		if len(root.heap) > 0 && !w.skips(w.head(root)) {
 			w.started = true
 			return w.head(root)
 		}
@@ -117,8 +124,8 @@ func (w *Walk[T]) Next() *Item[T] {
 }
 
 func (w *Walk[T]) head(c *cursor[T]) *Item[T] {
-	for c.count > 0 {
-		c = &w.cursors[w.keys[c.first].cursor]
+	for len(c.heap) > 0 {
+		c = &w.cursors[c.heap[0].cursor]
 	}
 	return &c.items[0]
 }
@@ -126,46 +133,55 @@ func (w *Walk[T]) head(c *cursor[T]) *Item[T] {
 // skip moves a node at the top of the tree past the items that the walk skips.
 // Further down, that would charge the accounts above before their time.
 func (w *Walk[T]) skip(c *cursor[T]) {
-	for c.count > 0 && w.skips(w.head(c)) {
+	for len(c.heap) > 0 && w.skips(w.head(c)) {
 		w.advance(c, false)
 	}
-	n, usage := 0, c.usage
-	for ; n < len(c.items) && w.skips(&c.items[n]); n++ {
-		usage += float64(c.items[n].Cost)
+	for len(c.items) > 0 && w.skips(&c.items[0]) {
+		n, usage := 0, c.usage
+		for ; n < len(c.items) && w.skips(&c.items[n]); n++ {
+			usage += float64(c.items[n].Cost)
+		}
+		c.items, c.usage = c.items[n:], usage
+		c.nextBlock()
 	}
-	c.items, c.usage = c.items[n:], usage
 }
 
 // advance charges the first item below c to every node on its path, and moves
 // past it.
 func (w *Walk[T]) advance(c *cursor[T], isRoot bool) (cost float64) {
-	if c.count == 0 {
+	if len(c.heap) == 0 {
 		cost, c.items = float64(c.items[0].Cost), c.items[1:]
 		c.usage += cost
+		c.nextBlock()
 		return cost
 	}
-	heap := w.keys[c.first : c.first+c.count]
-	top := &w.cursors[heap[0].cursor]
+	first := &c.heap[0]
+	top := &w.cursors[first.cursor]
 	cost = w.advance(top, false)
 	if isRoot {
 		w.skip(top)
 	}
 	c.usage += cost
-	if top.count == 0 && len(top.items) == 0 {
-		c.count--
-		heap[0], heap = heap[c.count], heap[:c.count]
-	} else {
-		heap[0] = w.keyOf(heap[0].cursor)
+	switch standing := top.usage / top.shares; {
+	case len(top.heap) > 0:
+		first.rank = top.heap[0].rank
+		first.standing = standing
+	case len(top.items) > 0:
+		first.rank = top.items[0].rankAt(standing)
+	default:
+		last := len(c.heap) - 1
+		*first, c.heap = c.heap[last], c.heap[:last]
 	}
-	siftDown(heap, 0)
+	siftDown(c.heap, 0)
+	w.reach(c)
 	return cost
 }
 
 // Standings returns, for the item that Next last returned, its owner's path from
 // the top of the tree and the usage for each share at each step of it.
 func (w *Walk[T]) Standings() (path []string, standings []float64) {
-	for c := &w.cursors[0]; c.count > 0; {
-		k := w.keys[c.first]
+	for c := &w.cursors[0]; len(c.heap) > 0; {
+		k := c.heap[0]
 		c = &w.cursors[k.cursor]
 		name := c.node.User
 		if name == "" {
@@ -176,16 +192,22 @@ func (w *Walk[T]) Standings() (path []string, standings []float64) {
 	return path, standings
 }
 
+func siftUp(heap []key, i int) {
+	for parent := (i - 1) / 2; i > 0 && heap[i].before(&heap[parent].rank); i, parent = parent, (parent-1)/2 {
+		heap[i], heap[parent] = heap[parent], heap[i]
+	}
+}
+
 func siftDown(heap []key, i int) {
 	for {
 		child := 2*i + 1
 		if child >= len(heap) {
 			return
 		}
-		if child+1 < len(heap) && heap[child+1].before(&heap[child]) {
+		if child+1 < len(heap) && heap[child+1].before(&heap[child].rank) {
 			child++
 		}
-		if !heap[child].before(&heap[i]) {
+		if !heap[child].before(&heap[i].rank) {
 			return
 		}
 		heap[i], heap[child] = heap[child], heap[i]

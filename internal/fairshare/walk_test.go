@@ -20,10 +20,14 @@ var accounts = []site.Account{
 	{Name: "teaching", Shares: 1},
 }
 
-func order(t *Tree[struct{}], longest ...int64) (ids []uint64) {
+func order(t *Tree[struct{}], longest ...int64) []uint64 {
 	var w Walk[struct{}]
 	w.Reset(t)
 	w.Keep(longest)
+	return drain(&w)
+}
+
+func drain(w *Walk[struct{}]) (ids []uint64) {
 	for it := w.Next(); it != nil; it = w.Next() {
 		ids = append(ids, it.ID)
 	}
@@ -35,7 +39,7 @@ func slowOrder(t *Tree[struct{}], items []*item) (ids []uint64) {
 	charged := map[*Node[struct{}]]float64{}
 	var best func(n *Node[struct{}]) *item
 	best = func(n *Node[struct{}]) (first *item) {
-		var firstKey key
+		var firstKey rank
 		for _, it := range items {
 			if it.Owner == n && (first == nil || compareOwn(it, first) < 0) {
 				first = it
@@ -46,7 +50,7 @@ func slowOrder(t *Tree[struct{}], items []*item) (ids []uint64) {
 				continue
 			}
 			if it := best(below); it != nil {
-				k := key{(below.usage() + charged[below]) / below.shares, it.Submitted, it.ID, it.Priority, 0}
+				k := it.rankAt((below.usage() + charged[below]) / below.shares)
 				if first == nil || k.before(&firstKey) {
 					first, firstKey = it, k
 				}
@@ -74,6 +78,10 @@ func TestWalkMatchesASearchOfTheWholeTree(t *testing.T) {
 			owner.Spend(float64(r.IntN(2) * r.IntN(50)))
 			it := &item{ID: id, Priority: int32(r.IntN(8) / 7), Submitted: core.Time(r.IntN(20)), Cost: r.Int64N(40), Length: int64(id % 3), Held: r.IntN(9) == 0, Owner: owner}
 			it.Enqueue()
+			if id%20 == 19 {
+				owner.Book(r.Int64N(50))
+				tree.Decay(core.Time(id * uint64(time.Minute)))
+			}
 			items = append(items, it)
 			if i := r.IntN(2 * len(items)); i < len(items) {
 				items[i].Dequeue()
@@ -91,6 +99,54 @@ func TestWalkMatchesASearchOfTheWholeTree(t *testing.T) {
 		if got := order(tree, 0); !slices.Equal(got, want) {
 			t.Fatalf("seed %d, skipping:\n got %v\nwant %v", seed, got, want)
 		}
+	}
+}
+
+func TestLongQueuesKeepTheirOrderAndDetachedWalksTheirs(t *testing.T) {
+	r, tree := rand.New(rand.NewPCG(1, 0)), NewTree[struct{}](accounts, time.Hour)
+	owners := []*Node[struct{}]{tree.Member("", "a"), tree.Member("climate", "a"), tree.Member("fusion", "b")}
+	var items []*item
+	var id uint64
+	for round := range 8 {
+		want := slowOrder(tree, slices.Clone(items))
+		var detached Walk[struct{}]
+		detached.Reset(tree)
+		detached.Detach()
+		for range 3 * blockItems {
+			id++
+			it := &item{ID: id, Submitted: core.Time(r.IntN(1 + round%2*1000)), Cost: r.Int64N(40), Length: int64(id % 50), Owner: owners[r.IntN(3)]}
+			it.Enqueue()
+			items = append(items, it)
+			if i := r.IntN(4 * len(items)); i < len(items) {
+				items[i].Dequeue()
+				items = slices.Delete(items, i, i+1)
+			}
+		}
+		if got := drain(&detached); !slices.Equal(got, want) {
+			t.Fatalf("round %d: a detached walk saw later changes", round)
+		}
+		short := slices.DeleteFunc(order(tree), func(id uint64) bool { return id%50 != 0 })
+		if got := order(tree, 0); !slices.Equal(got, short) {
+			t.Fatalf("round %d, skipping:\n got %v\nwant %v", round, got, short)
+		}
+	}
+	if len(owners[0].queue.blocks) < 4 {
+		t.Error("the queues were too short to test their blocks")
+	}
+	for i, it := range items {
+		var want int64
+		for _, other := range items[i:] {
+			if other.Owner == it.Owner && compareOwn(other, it) < 0 {
+				want += other.Cost
+			}
+		}
+		if got := it.Owner.queue.costBefore(it); got != want {
+			t.Fatalf("%d of its owner's work is before item %d, want %d", got, it.ID, want)
+		}
+		it.Dequeue()
+	}
+	if left := order(tree); len(left) > 0 {
+		t.Errorf("%v are still queued", left)
 	}
 }
 

@@ -1,0 +1,111 @@
+package fairshare
+
+import (
+	"slices"
+	"sort"
+)
+
+// blockItems is the most items in a block. One user may have 100,000 jobs, and
+// each change moves only those of one block.
+const blockItems = 128
+
+// A queue is one member's items, in order.
+//
+// Detached walks share its memory. Each starts a new era of the tree, and a list
+// or block from an earlier era is copied before it is changed.
+type queue[T any] struct {
+	blocks []block[T]
+	era    uint64
+}
+
+// A block is never empty.
+type block[T any] struct {
+	items []Item[T]
+	cost  int64
+	era   uint64
+}
+
+func (q *queue[T]) empty() bool { return len(q.blocks) == 0 }
+
+// search returns where an item is, or belongs, in a queue that is not empty.
+func (q *queue[T]) search(item *Item[T]) (b, i int) {
+	b = len(q.blocks) - 1
+	// A new submission goes last.
+	if items := q.blocks[b].items; compareOwn(&items[len(items)-1], item) < 0 {
+		return b, len(items)
+	}
+	b = sort.Search(b, func(b int) bool { return compareOwn(&q.blocks[b+1].items[0], item) > 0 })
+	items := q.blocks[b].items
+	return b, sort.Search(len(items), func(i int) bool { return compareOwn(&items[i], item) >= 0 })
+}
+
+// find is search for an item that must be there.
+func (q *queue[T]) find(item *Item[T]) (b, i int) {
+	if b, i = q.search(item); i == len(q.blocks[b].items) || q.blocks[b].items[i].ID != item.ID {
+		panic("fairshare: the item is not queued")
+	}
+	return b, i
+}
+
+// own returns a block that no detached walk can see.
+func (q *queue[T]) own(b int, era uint64) *block[T] {
+	if q.era != era {
+		q.blocks, q.era = slices.Clone(q.blocks), era
+	}
+	k := &q.blocks[b]
+	if k.era != era {
+		k.items, k.era = slices.Clone(k.items), era
+	}
+	return k
+}
+
+// insert adds an item, and reports whether it is the first.
+func (q *queue[T]) insert(item *Item[T], era uint64) (first bool) {
+	if q.empty() {
+		q.blocks, q.era = []block[T]{{[]Item[T]{*item}, item.Cost, era}}, era
+		return true
+	}
+	b, i := q.search(item)
+	k := q.own(b, era)
+	if i == blockItems {
+		// Leaving the block full packs a queue that grows at its end.
+		q.blocks = slices.Insert(q.blocks, b+1, block[T]{append(make([]Item[T], 0, blockItems), *item), item.Cost, era})
+		return false
+	}
+	k.items, k.cost = slices.Insert(k.items, i, *item), k.cost+item.Cost
+	if len(k.items) > blockItems {
+		later := slices.Clone(k.items[blockItems/2:])
+		clear(k.items[blockItems/2:])
+		cost := costOf(later)
+		k.items, k.cost = k.items[:blockItems/2], k.cost-cost
+		q.blocks = slices.Insert(q.blocks, b+1, block[T]{later, cost, era})
+	}
+	return b == 0 && i == 0
+}
+
+// remove takes out an item, and reports whether it was the first.
+func (q *queue[T]) remove(item *Item[T], era uint64) (first bool) {
+	b, i := q.find(item)
+	k := q.own(b, era)
+	if k.items, k.cost = slices.Delete(k.items, i, i+1), k.cost-item.Cost; len(k.items) == 0 {
+		q.blocks = slices.Delete(q.blocks, b, b+1)
+	}
+	return b == 0 && i == 0
+}
+
+// costBefore sums the items that come before a queued one.
+func (q *queue[T]) costBefore(item *Item[T]) int64 {
+	b, i := q.find(item)
+	cost := costOf(q.blocks[b].items[:i])
+	for _, k := range q.blocks[:b] {
+		cost += k.cost
+	}
+	return cost
+}
+
+func costOf[T any](items []Item[T]) (cost int64) {
+	for i := range items {
+		cost += items[i].Cost
+	}
+	return cost
+}
