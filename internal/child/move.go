@@ -13,20 +13,17 @@ const (
 	// A move is worth a nudge if it gains leastGain and 1/gainShare of the wait.
 	leastGain = 5 * time.Second
 	gainShare = 10
-	// While its partners cannot follow, a hold keeps room free only a step ahead
-	// of itself: leastStep or 1/stepShare of the wait. That lets two busy clusters
-	// pull T in by turns, and bounds what either leaves idle for the other.
-	leastStep = time.Minute
-	stepShare = 4
 )
 
 // movable reports whether the hold's start may still come earlier.
 func (h *hold) movable(now core.Time) bool {
-	return !core.NeverMove && h.row.Committed != nil && h.row.Tentative == nil && !h.row.Part.FixedStart &&
+	return h.row.Committed != nil && h.row.Tentative == nil && !h.row.Part.FixedStart &&
 		h.committed().from-int64(now) > int64(leastGain)
 }
 
-// visitHeld gives a hold first claim, at its rank, on room that has come free.
+// visitHeld gives a hold first claim, at its rank, on room that has come free. Once
+// it has nudged in vain it claims none: the room would stand idle until its
+// partners could follow.
 func (p *pass) visitHeld(pt *part) {
 	p.ahead += float64(pt.Cost)
 	h := pt.hold
@@ -34,18 +31,12 @@ func (p *pass) visitHeld(pt *part) {
 	if movable {
 		p.movers--
 	}
-	if pt.state == pinned || !movable && pt.state != asked {
+	if claims := movable && (pt.state == watching || pt.state == offered); !claims && pt.state != asked {
 		return
 	}
 	held := h.committed()
 	wait := held.from - p.now
 	first, last := max(p.now, pt.notBefore), held.from
-	if (pt.state == ripe || pt.state == resting) && core.NoStep {
-		return
-	}
-	if (pt.state == ripe || pt.state == resting) && !core.WholeStep {
-		first = max(first, held.from-max(int64(leastStep), wait/stepShare))
-	}
 	if p.wall < held.from {
 		last = p.lastStart(&pt.request)
 	}
@@ -69,9 +60,6 @@ func (p *pass) visitHeld(pt *part) {
 	}
 	held.reserve(line)
 
-	if core.BackfillFirst && pt.state != pinned {
-		return
-	}
 	for _, s := range more {
 		s.reserve(line)
 		p.extra, p.stale = append(p.extra, s), true

@@ -93,6 +93,7 @@ func (c *Child) vacate(o *occupant) {
 	o.owner.Book(-o.cost)
 	if status := o.run.Status; status.Started != 0 && status.Ended > status.Started {
 		used := float64(o.nodes) * time.Duration(status.Ended-status.Started).Seconds()
+		c.tree.Decay(c.env.Now()) // or the time before now would decay this too
 		o.owner.Spend(min(used, float64(o.cost)))
 		c.saveUsage(o.owner)
 	}

@@ -42,7 +42,7 @@ func (c *Child) yieldToPriority(now core.Time) {
 			}
 			lifted = lifted[1:]
 		}
-		if item != nil && item.Value.reserves() {
+		if item != nil && item.Value.displaces() {
 			reserveEarliest(line, &item.Value.request, int64(now), last)
 		}
 	}
@@ -64,8 +64,9 @@ func (c *Child) stillFits(held span, now core.Time) bool {
 	return true
 }
 
-// reserves reports whether the entry keeps a reserved start.
-func (e *entry) reserves() bool {
+// displaces reports whether the entry is ready to take nodes from a lower hold. A
+// part that is still waiting for its partners is not.
+func (e *entry) displaces() bool {
 	pt := e.part
-	return pt == nil || pt.hold == nil && (pt.state == watching || pt.state == deferred || pt.state == offered || pt.state == asked && !pt.ask.Dry)
+	return pt == nil || pt.hold == nil && pt.state == asked && !pt.ask.Dry
 }

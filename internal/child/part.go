@@ -17,7 +17,7 @@ import (
 type partState int
 
 const (
-	// watching keeps a reserved start, and nudges when asking is worthwhile.
+	// watching nudges when asking is worthwhile.
 	watching partState = iota
 	// offered has just nudged, and keeps its start for the parent to ask about.
 	offered
@@ -25,8 +25,8 @@ const (
 	asked
 	// pinned has been quoted, and keeps the quoted start for the Hold.
 	pinned
-	// deferred has just been put off. It keeps a reserved start, but does not nudge
-	// yet, which bounds how often a workflow is asked about.
+	// deferred has just been put off. It is like watching but does not nudge yet,
+	// which bounds how often a workflow is asked about.
 	deferred
 	// ripe waits for its partners, and keeps nothing free.
 	ripe
@@ -39,6 +39,8 @@ const (
 	keepFor = time.Second
 	// apartRest is how long a part rests when the quotes had no start in common.
 	apartRest = 30 * time.Second
+	// A part is wide if it needs 1/wideShare of the nodes that can serve it.
+	wideShare = 64
 )
 
 // A part is a workflow's place in this cluster's queue. It keeps that place with
@@ -46,6 +48,7 @@ const (
 type part struct {
 	entry
 	spec  *wire.Part
+	wide  bool
 	hold  *hold
 	state partState
 	timer timers.Timer
@@ -72,8 +75,27 @@ func (c *Child) newPart(spec *wire.Part) *part {
 	pt.request = c.requestFor(spec.Pieces, core.Time(spec.Begin).Add(-core.ArmLead), int64(core.HoldLength(limit)))
 	pt.ID, pt.Priority, pt.Submitted = spec.Job, spec.Priority, core.Time(spec.Submitted)
 	pt.Cost, pt.Owner = fairshare.Cost(pt.nodes, limit), c.tree.Member(spec.Account, spec.User)
+	var share float64
+	for _, need := range pt.needs {
+		eligible := 0
+		for _, class := range need.Classes {
+			eligible += c.cluster.Classes[class].Count
+		}
+		share += float64(need.Nodes) / float64(eligible)
+	}
+	pt.wide = share*wideShare >= 1
 	return pt
 }
+
+// inLine reports whether the part is waiting for this cluster, and not for others.
+func (pt *part) inLine() bool {
+	return pt.hold == nil && (pt.state == watching || pt.state == deferred || pt.state == offered)
+}
+
+// reserves reports whether a waiting part keeps a reserved start. A wide one does,
+// so that nodes drain for it as they would for an ordinary job. A narrow one needs
+// no draining, and would only keep gaps from workflows whose partners are ready.
+func (pt *part) reserves() bool { return pt.inLine() && (pt.wide || pt.state == offered) }
 
 // partFor returns a workflow's part, and queues it if it is new.
 func (c *Child) partFor(spec *wire.Part) *part {

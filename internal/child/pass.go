@@ -37,13 +37,14 @@ type pass struct {
 	walk fairshare.Walk[*entry]
 
 	// The front of the queue is the first frontWork node-seconds, and ahead is
-	// the work that has been planned and still waits. turnBy is the horizon.
+	// the work that has been planned and still waits.
 	ahead, frontWork float64
 	// undecided is how much of ahead belongs to parts that the parent is deciding
 	// on, and oldest is the lowest of their ids.
 	undecided float64
 	oldest    uint64
-	turnBy    int64
+	// turnBy is the horizon, and beginBy the last begin time that can be promised.
+	turnBy, beginBy int64
 	// movers counts the holds that could move and have not been visited.
 	movers int
 
@@ -108,6 +109,7 @@ func (p *pass) run(now core.Time) {
 func (p *pass) reset(now core.Time) {
 	horizon := p.site.Policy.Horizon
 	p.now, p.turnBy = int64(now), int64(now.Add(horizon))
+	p.beginBy = int64(now.Add(p.beginHorizon()))
 	p.ahead, p.frontWork = 0, horizon.Seconds()*float64(total(p.capacity))
 	p.undecided, p.oldest = 0, math.MaxUint64
 	p.wall, p.wallFrom, p.probe, p.stale = plan.Never, plan.Never, 0, true
@@ -133,9 +135,6 @@ func (p *pass) reset(now core.Time) {
 // out of the front for ever, by being asked about together. So a part that is
 // asked about overlooks undecided parts if it is older than all of them.
 func (p *pass) inFront(pt *part) bool {
-	if core.AtOnce && pt.state == asked {
-		return true
-	}
 	if pt.state == asked && pt.ID < p.oldest {
 		return p.ahead-p.undecided < p.frontWork
 	}
@@ -216,7 +215,7 @@ func (p *pass) find(r *request) int64 {
 // place reserves the start that find gave. The span's take is good until the
 // pass next plans anything.
 func (p *pass) place(e *entry, at int64) span {
-	if starts := at == p.now && e.job != nil; !starts && at != noRoom && e.notBefore <= p.turnBy {
+	if starts := at == p.now && e.job != nil; !starts && at != noRoom && e.notBefore <= p.beginBy {
 		p.ahead += float64(e.Cost)
 	}
 	if at < 0 {
@@ -237,8 +236,8 @@ func (p *pass) visitJob(j *job) int64 {
 	return at
 }
 
-// visitPart plans a waiting part as if it were an ordinary job, so that nodes
-// drain for a wide one, up to the moment at which its turn comes.
+// visitPart finds where a waiting part would start as an ordinary job, and so
+// whether its turn has come.
 func (p *pass) visitPart(pt *part) int64 {
 	switch {
 	case pt.hold != nil:
@@ -247,21 +246,29 @@ func (p *pass) visitPart(pt *part) int64 {
 		return p.answer(pt)
 	case pt.state == pinned:
 		p.ahead, p.stale = p.ahead+float64(pt.Cost), true
-	case pt.reserves():
+	case pt.inLine():
 		at := p.find(&pt.request)
 		if pt.state == watching && p.turnHasCome(pt, at) && (!pt.apart || at == p.now || p.inFront(pt)) {
 			p.nudge(pt)
 		}
-		if (core.NoShadow || core.WideShadow && pt.nodes*64 < total(p.capacity)) && pt.state != offered {
-			return unplanned
-		}
-		p.place(&pt.entry, at)
-		return at
+		return p.placePart(pt, at)
 	}
 	return unplanned
 }
 
+func (p *pass) placePart(pt *part, at int64) int64 {
+	if !pt.reserves() {
+		return unplanned
+	}
+	p.place(&pt.entry, at)
+	return at
+}
+
+// beginHorizon is how far ahead a workflow at the front may ask to begin. It is
+// longer than the horizon, because such a workflow is asking for notice.
+func (c *Child) beginHorizon() time.Duration { return 3 * c.site.Policy.Horizon }
+
 // turnHasCome says whether a part with the given earliest start may be booked.
 func (p *pass) turnHasCome(pt *part, at int64) bool {
-	return at >= 0 && pt.notBefore <= p.turnBy && (at <= p.turnBy || p.inFront(pt))
+	return at >= 0 && pt.notBefore <= p.beginBy && (at <= p.turnBy || p.inFront(pt))
 }

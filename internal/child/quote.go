@@ -73,11 +73,10 @@ func (p *pass) startsWithinHorizon(pt *part) bool {
 // answer quotes a waiting part that the pass has reached.
 func (p *pass) answer(pt *part) int64 {
 	at := p.find(&pt.request)
-	dry := pt.ask.Dry
 	switch {
 	case !p.turnHasCome(pt, at):
 		p.putOff(pt, at)
-	case dry:
+	case pt.ask.Dry:
 		p.sendQuote(p.quoteFor(pt, at, p.lastStart(&pt.request)))
 		p.become(pt, ripe)
 	default:
@@ -88,11 +87,7 @@ func (p *pass) answer(pt *part) int64 {
 		return at
 	}
 	p.stale = true
-	if dry {
-		return unplanned
-	}
-	p.place(&pt.entry, at)
-	return at
+	return p.placePart(pt, at)
 }
 
 // startOf converts the start of a hold's span to the earliest T that it covers.

@@ -40,7 +40,7 @@ func (p *pass) sample() {
 		e, at := p.walk.Next().Value, int64(beyondWall)
 		if e == trail[0].entry {
 			at, trail = trail[0].at, trail[1:]
-		} else if !e.reserves() {
+		} else if e.part != nil && !e.part.reserves() {
 			at = unplanned
 		}
 		if at == unplanned {

@@ -66,9 +66,6 @@ func (p *Parent) weighQuotes(w *workflow, r *round) {
 	if !w.moving() && !o.firm {
 		p.announce(w, tuttiv1.State_STATE_WAITING, o.start, o.reason)
 	}
-	if core.Naive && o.firm && !w.moving() {
-		w.rounds += naiveRetries(r.bids, now)
-	}
 	if o.firm && (!w.moving() || worthMoving(now, w.start(), o.start)) {
 		p.sendHolds(w, r, o.start)
 		return

@@ -97,7 +97,7 @@ func readPolicy(t tomlfile.Table) Policy {
 	}
 	const year = 365 * units.Day
 	return Policy{
-		Horizon:  read("horizon", 15*time.Minute, 10*year),
+		Horizon:  read("horizon", 5*time.Minute, 10*year),
 		HalfLife: read("half_life", 7*units.Day, 10*year),
 		MaxLimit: read("max_limit", year, 10*year),
 	}

@@ -43,7 +43,7 @@ func TestHarrowgate(t *testing.T) {
 	if want := []string{"basalt 6000 3 3", "corvid 1200 2 3", "fenwick 2000 2 3", "tern 800 2 3"}; !slices.Equal(got, want) {
 		t.Errorf("clusters are %q, want %q", got, want)
 	}
-	if s.Policy.Horizon != 15*time.Minute || s.Policy.HalfLife != 7*24*time.Hour {
+	if s.Policy.Horizon != 5*time.Minute || s.Policy.HalfLife != 7*24*time.Hour {
 		t.Errorf("the policy is %+v", s.Policy)
 	}
 	corvid := s.Cluster("corvid")
