@@ -199,6 +199,9 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 			d.Cancels[0].Answer = record.Unknown
 			d.ask("gone", 30, record.Pending)
 		},
+		"backlog sent long before it is due": func(d draft) {
+			d.submit("one").Sent, d.submit("one").Due = new(0.0), 40
+		},
 		"slow answer": func(d draft) {
 			d.Queries = append(d.Queries, record.Query{ID: "two", Due: 40, Replied: 500, Answer: record.OK, State: record.Pending})
 		},

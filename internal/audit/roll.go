@@ -37,9 +37,12 @@ func (h *history) newRoll(cluster string) *roll {
 			}
 		}
 	}
-	slices.SortStableFunc(r.coming, func(a, b *job) int { return cmp.Compare(a.submit.Due, b.submit.Due) })
+	slices.SortStableFunc(r.coming, func(a, b *job) int { return cmp.Compare(a.sent(), b.sent()) })
 	return r
 }
+
+// sent returns when the submission left its client. A backlog is sent long before it is due.
+func (j *job) sent() float64 { return or(j.submit.Sent, j.submit.Due) }
 
 func (j *job) nodesOn(cluster string) (nodes float64) {
 	for _, piece := range j.submit.Pieces {
@@ -61,7 +64,7 @@ func (r *roll) advance(now float64) {
 	for user, u := range r.past {
 		r.past[user] = usage{u.least * factor, u.most}
 	}
-	for r.now = now; len(r.coming) > 0 && r.coming[0].submit.Due <= now+lag; r.coming = r.coming[1:] {
+	for r.now = now; len(r.coming) > 0 && r.coming[0].sent() <= now+lag; r.coming = r.coming[1:] {
 		r.live = append(r.live, r.coming[0])
 	}
 	r.live = slices.DeleteFunc(r.live, func(j *job) bool {
