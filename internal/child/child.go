@@ -34,7 +34,7 @@ type Child struct {
 	shapes shapeIndex
 	sieve  sieve
 	jobs   map[uint64]*job
-	byUser map[string]map[uint64]*job
+	byUser map[string][]*job
 	parts  map[uint64]*part
 
 	// base has running jobs and holds laid down. Every pass starts from it.
@@ -64,7 +64,10 @@ type Child struct {
 	forecaster forecaster
 }
 
-var _ core.Scheduler = (*Child)(nil)
+var (
+	_ core.Scheduler = (*Child)(nil)
+	_ core.Decoder   = (*Child)(nil)
+)
 
 // New returns the scheduler of a site's group, ready for Load.
 func New(env core.SchedulerEnv, s *site.Site, group int) *Child {
@@ -79,7 +82,7 @@ func New(env core.SchedulerEnv, s *site.Site, group int) *Child {
 		shapes:   shapeIndex{byKey: map[string]*shape{}},
 		sieve:    sieve{byClasses: map[string]int32{}},
 		jobs:     map[uint64]*job{},
-		byUser:   map[string]map[uint64]*job{},
+		byUser:   map[string][]*job{},
 		parts:    map[uint64]*part{},
 		base:     plan.NewTimeline(capacity),
 		capacity: capacity,

@@ -8,6 +8,7 @@ import (
 	"tutti/internal/core"
 	"tutti/internal/fairshare"
 	"tutti/internal/plan"
+	"tutti/internal/site"
 	"tutti/internal/timers"
 )
 
@@ -35,12 +36,18 @@ type request struct {
 }
 
 func (c *Child) requestFor(pieces []*tuttiv1.Piece, notBefore core.Time, length int64) request {
+	r := newRequest(c.cluster, pieces, notBefore, length)
+	r.kind = c.sieve.kindOf(r.needs)
+	return r
+}
+
+// newRequest leaves out the kind, so that any goroutine may call it.
+func newRequest(cluster *site.Cluster, pieces []*tuttiv1.Piece, notBefore core.Time, length int64) request {
 	r := request{length: length, notBefore: int64(notBefore), needs: make([]plan.Need, len(pieces))}
 	for i, piece := range pieces {
-		r.needs[i] = plan.Need{Nodes: piece.Nodes, Classes: c.cluster.Matching(piece)}
+		r.needs[i] = plan.Need{Nodes: piece.Nodes, Classes: cluster.Matching(piece)}
 		r.nodes += piece.Nodes
 	}
-	r.kind = c.sieve.kindOf(r.needs)
 	return r
 }
 
@@ -65,12 +72,13 @@ func (c *Child) dequeue(e *entry) {
 
 // offer makes a queued entry a candidate to start, from its begin time on.
 func (c *Child) offer(e *entry) {
-	now, begin := c.env.Now(), core.Time(e.notBefore)
-	if begin <= now {
+	// Most entries have no begin time, and reading the clock is a system call.
+	begin := core.Time(e.notBefore)
+	if begin <= 0 || begin <= c.env.Now() {
 		c.shapes.add(e)
 		return
 	}
-	if turn := begin.Add(-c.site.Policy.Horizon); e.part != nil && turn > now {
+	if turn := begin.Add(-c.beginHorizon()); e.part != nil && turn > c.env.Now() {
 		begin = turn
 	}
 	c.timers.Set(&e.begin, begin, func() {

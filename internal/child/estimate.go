@@ -34,14 +34,16 @@ func (c *Child) withEstimates(entries []*entry, use func(outlook)) {
 		if o.forecast != nil && e.Submitted < o.forecast.at && e.job != nil && e.job.row.Attempt == 1 {
 			continue
 		}
-		if o.forecast == nil || len(o.rough) == maxRough {
+		if o.forecast.has(e) {
+			continue
+		}
+		// A rough estimate takes no account of admin priority.
+		if o.forecast == nil || len(o.rough) == maxRough || e.Priority != 0 {
 			c.forecaster.waiting = append(c.forecaster.waiting, func(f *forecast) { use(outlook{now: f.at, forecast: f}) })
 			return
 		}
-		if _, ok := o.forecast.slots[e.ID]; !ok {
-			start, reason := c.roughEstimate(e)
-			o.rough[e.ID] = estimate{start, reason}
-		}
+		start, reason := c.roughEstimate(e)
+		o.rough[e.ID] = estimate{start, reason}
 	}
 	use(o)
 }

@@ -29,6 +29,13 @@ type forecast struct {
 	slots    map[uint64]slot
 }
 
+func (f *forecast) has(e *entry) (ok bool) {
+	if f != nil {
+		_, ok = f.slots[e.ID]
+	}
+	return ok
+}
+
 // A slot is an entry's reserved start, or noRoom, and its place in the queue.
 type slot struct {
 	start int64
@@ -102,7 +109,7 @@ func (c *Child) snapshot() func(stop *entry) map[uint64]slot {
 	walk.Detach()
 	reserving := make(map[*part]bool, len(c.parts))
 	for _, pt := range c.parts {
-		reserving[pt] = pt.reserves()
+		reserving[pt] = pt.inLine()
 	}
 	return func(stop *entry) map[uint64]slot {
 		if stop != nil {

@@ -12,6 +12,7 @@ import (
 	"tutti/internal/fleet"
 	"tutti/internal/jobspec"
 	"tutti/internal/rows"
+	"tutti/internal/site"
 	"tutti/internal/wire"
 )
 
@@ -25,30 +26,42 @@ type job struct {
 	row *rows.ChildJob
 	// spec is row.Spec, which never changes, for readers on other goroutines.
 	spec *tuttiv1.JobSpec
+	// index is the job's place in its user's list.
+	index int
 }
 
 func (j *job) runID() fleet.RunID { return fleet.RunID{Job: j.ID, Attempt: j.row.Attempt} }
 
 func (j *job) limit() time.Duration { return core.DurationOf(j.spec.Limit) }
 
-func (c *Child) newJob(row *rows.ChildJob) *job {
+// newJob may be called on any goroutine. The job needs locate before it is queued.
+func newJob(cluster *site.Cluster, row *rows.ChildJob) *job {
 	spec := row.Spec
 	j := &job{row: row, spec: spec}
 	j.job, j.Value = j, &j.entry
-	j.request = c.requestFor(spec.Pieces, core.TimeOf(spec.Begin), int64(j.limit()+core.KillGrace))
+	j.request = newRequest(cluster, spec.Pieces, core.TimeOf(spec.Begin), int64(j.limit()+core.KillGrace))
 	j.ID, j.Priority, j.Submitted = row.Id, spec.Priority, core.Time(row.Submitted)
-	j.Cost, j.Owner = fairshare.Cost(j.nodes, j.limit()), c.tree.Member(spec.Account, spec.User)
+	j.Cost = fairshare.Cost(j.nodes, j.limit())
 	return j
 }
 
-func (c *Child) addJob(row *rows.ChildJob) *job {
-	j := c.newJob(row)
-	c.jobs[j.ID] = j
-	if c.byUser[j.spec.User] == nil {
-		c.byUser[j.spec.User] = map[uint64]*job{}
-	}
-	c.byUser[j.spec.User][j.ID] = j
-	return j
+// locate finds a new job's kind and owner.
+func (c *Child) locate(j *job) {
+	j.kind, j.Owner = c.sieve.kindOf(j.needs), c.tree.Member(j.spec.Account, j.spec.User)
+}
+
+func (c *Child) addJob(j *job) {
+	c.locate(j)
+	own := c.byUser[j.spec.User]
+	c.jobs[j.ID], j.index, c.byUser[j.spec.User] = j, len(own), append(own, j)
+}
+
+func (c *Child) removeJob(j *job) {
+	own := c.byUser[j.spec.User]
+	last := len(own) - 1
+	own[j.index], own[last].index = own[last], j.index
+	own[last], c.byUser[j.spec.User] = nil, own[:last]
+	delete(c.jobs, j.ID)
 }
 
 // submitJob saves and queues a checked spec.
@@ -65,14 +78,12 @@ func (c *Child) submitJob(spec *tuttiv1.JobSpec) *rows.ChildJob {
 		row.Spec, row.HasScript = proto.CloneOf(spec), true
 		row.Spec.Pieces[0].Script = nil
 	}
-	j := c.addJob(row)
+	j := newJob(c.cluster, row)
+	c.addJob(j)
 	c.saveJob(j)
 	c.enqueue(&j.entry)
 	// A job that cannot start now only takes room away, unless it displaces a hold.
-	if j.Priority != 0 {
-		c.forecaster.latest = nil
-		c.replan()
-	} else if c.base.Fits(j.needs, int64(now), j.length) {
+	if j.Priority != 0 || c.base.Fits(j.needs, int64(now), j.length) {
 		c.replan()
 	}
 	return row
@@ -171,8 +182,7 @@ func (c *Child) cancelJob(j *job, by string) {
 func (c *Child) archive(j *job) {
 	c.env.Delete(core.NumberKey(tableJobs, j.ID))
 	c.env.Put(core.NumberKey(tableArchive, j.ID), j.row)
-	delete(c.jobs, j.ID)
-	delete(c.byUser[j.spec.User], j.ID)
+	c.removeJob(j)
 }
 
 // findJob returns a job's row, whether or not it has finished, or nil.

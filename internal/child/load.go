@@ -30,7 +30,29 @@ type loadedRows struct {
 }
 
 // Load implements core.Scheduler.
-func (c *Child) Load(key core.Key, value []byte) error {
+func (c *Child) Load(key core.Key, value []byte) error { return c.Decode(key, value)() }
+
+// Decode implements core.Decoder. Nearly all of a large child's rows are jobs.
+func (c *Child) Decode(key core.Key, value []byte) func() error {
+	if key.Table() != tableJobs {
+		return func() error { return c.loadRow(key, value) }
+	}
+	row := &rows.ChildJob{}
+	if err := proto.Unmarshal(value, row); err != nil {
+		return func() error { return err }
+	}
+	j := newJob(c.cluster, row)
+	return func() error {
+		if c.addJob(j); row.Until == 0 {
+			c.enqueue(&j.entry)
+		} else {
+			c.loaded.launched = append(c.loaded.launched, j)
+		}
+		return nil
+	}
+}
+
+func (c *Child) loadRow(key core.Key, value []byte) error {
 	if fleet.Owns(key) {
 		return c.fleet.Load(key, value)
 	}
@@ -45,17 +67,6 @@ func (c *Child) Load(key core.Key, value []byte) error {
 		row := &rows.ChildUsage{}
 		c.loaded.usage = append(c.loaded.usage, row)
 		return proto.Unmarshal(value, row)
-	case tableJobs:
-		row := &rows.ChildJob{}
-		if err := proto.Unmarshal(value, row); err != nil {
-			return err
-		}
-		if j := c.addJob(row); row.Until == 0 {
-			c.enqueue(&j.entry)
-		} else {
-			c.loaded.launched = append(c.loaded.launched, j)
-		}
-		return nil
 	}
 	return fmt.Errorf("unknown table %q", key.Table())
 }

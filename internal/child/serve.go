@@ -2,6 +2,7 @@ package child
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -65,7 +66,8 @@ func (c *Child) servePlan(call *core.Call, spec *tuttiv1.JobSpec) error {
 	if !c.fleet.Settled() {
 		return connect.Errorf(connect.CodeUnavailable, "%s is still hearing from its nodes", c.cluster.Name)
 	}
-	j := c.newJob(&rows.ChildJob{Id: math.MaxUint64, Spec: spec, Submitted: int64(c.env.Now())})
+	j := newJob(c.cluster, &rows.ChildJob{Id: math.MaxUint64, Spec: spec, Submitted: int64(c.env.Now())})
+	c.locate(j)
 	j.Enqueue()
 	c.estimateExactly(&j.entry, func(start core.Time, reason string) {
 		if start == j.Submitted {
@@ -107,9 +109,9 @@ func (c *Child) serveGet(call *core.Call, request *tuttiv1.GetRequest) error {
 }
 
 func (c *Child) serveList(call *core.Call, request *tuttiv1.ListRequest) {
-	jobs := c.jobs
-	if request.User != "" {
-		jobs = c.byUser[request.User]
+	jobs := c.byUser[request.User]
+	if request.User == "" {
+		jobs = slices.Concat(slices.Collect(maps.Values(c.byUser))...)
 	}
 	views := make([]view, 0, len(jobs))
 	for _, j := range jobs {

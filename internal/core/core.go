@@ -62,6 +62,14 @@ type Scheduler interface {
 	Serve(call *Call)
 }
 
+// A Decoder is a Scheduler that may have too many rows to load on one goroutine
+// within a failover.
+type Decoder interface {
+	// Decode does the part of Load that needs none of the scheduler's state, on any
+	// goroutine and in any order. It returns the rest, which takes Load's place.
+	Decode(key Key, value []byte) (load func() error)
+}
+
 // SchedulerEnv is a scheduler's view of the world.
 type SchedulerEnv interface {
 	Env

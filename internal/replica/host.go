@@ -21,15 +21,10 @@ const (
 	// A batch takes at most batchCalls calls, or about batchBytes of them.
 	batchCalls = 512
 	batchBytes = 1 << 20
-	// sliceBytes is how much a new leader loads between heartbeats.
-	sliceBytes = 1 << 20
 	// startPerRow is a generous guess at how long Start and the first Advance
 	// take, which cannot be sliced.
 	startPerRow = 10 * time.Microsecond
 )
-
-// beforeLive sorts after every archived row, and before every live one.
-const beforeLive core.Key = "`"
 
 // A host runs the scheduler for one term, and is its core.SchedulerEnv.
 type host struct {
@@ -42,6 +37,8 @@ type host struct {
 	view   *store.View
 	loaded bool
 	rows   int
+	// slices have been read, and are not yet loaded.
+	slices []*slice
 	// sessions is nil until the scheduler has started.
 	sessions *session.Table
 
@@ -64,7 +61,7 @@ func (h *host) advance() core.Time {
 	}
 	if h.view == nil && r.store.SavedApplied() == r.store.Applied() {
 		h.view = r.store.View()
-		h.load([]byte(beforeLive))
+		h.read([]byte(beforeLive))
 	}
 	if !h.loaded {
 		return core.Never
@@ -77,32 +74,6 @@ func (h *host) advance() core.Time {
 	})
 	r.config.Log.Info("serving", "term", h.term, "rows", h.rows)
 	return h.runBatch()
-}
-
-// load gives the scheduler the rows that follow a key. Each slice is read while
-// the one before is loaded.
-func (h *host) load(after []byte) {
-	var slice []*wire.RowChange
-	var last bool
-	var err error
-	h.Background(func() { slice, last, err = h.view.Read(after, sliceBytes) }, func() {
-		if err != nil {
-			return
-		}
-		if last {
-			h.view.Close()
-		} else {
-			h.load(slice[len(slice)-1].Key)
-		}
-		for _, row := range slice {
-			if err := h.scheduler.Load(core.Key(row.Key), row.Value); err != nil {
-				h.replica.store.Fail(fmt.Errorf("row %q: %w", row.Key, err))
-				return
-			}
-		}
-		h.rows += len(slice)
-		h.loaded = last
-	})
 }
 
 func (h *host) deliver(from core.Addr, segment *wire.Segment) {
