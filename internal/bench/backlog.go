@@ -17,8 +17,10 @@ const (
 	// disorder bounds how far a workflow may pass an ordinary job, or the
 	// reverse: by one part in this many of the lines before them.
 	disorder = 16
-	// slowestLoad is the least rate, in jobs a second, that a site is expected to take.
-	slowestLoad = 4000
+	// A site is expected to load a backlog in loadSlack, plus a second for each
+	// slowestLoad jobs.
+	loadSlack   = 8 * time.Second
+	slowestLoad = 12_500
 	// batchWait is how long one batch may take.
 	batchWait = 2 * time.Minute
 )
@@ -30,7 +32,7 @@ func (p *player) loadBacklog(ctx context.Context, lines []*trace.Line) {
 		batch := nextBatch(lines, done)
 		// A begin time counts from zero, which must then be chosen in advance.
 		if p.zero == 0 && slices.ContainsFunc(batch, func(l *trace.Line) bool { return l.Begin != nil }) {
-			p.zero = now().Add(2*time.Second + time.Duration(len(lines)-done)*time.Second/slowestLoad)
+			p.zero = now().Add(loadSlack + time.Duration(len(lines)-done)*time.Second/slowestLoad)
 		}
 		if batch[0].Kind() == trace.KindJob {
 			p.submitBatch(ctx, batch)
