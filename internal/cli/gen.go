@@ -77,6 +77,7 @@ func workloadFlags(c *gen.Config) *pflag.FlagSet {
 	f.IntVar(&c.Users, "users", c.Users, "how many users there are (1800 on Harrowgate)")
 	f.IntVar(&c.Accounts, "accounts", c.Accounts, "how many accounts the users are dealt into")
 	f.IntVar(&c.Backlog, "backlog", c.Backlog, "jobs queued before the clock starts (4 for each node)")
+	f.IntVar(&c.BacklogUsers, "backlog-users", c.BacklogUsers, "how many of the users own the backlog (all)")
 	f.IntVar(&c.BacklogWorkflows, "backlog-workflows", c.BacklogWorkflows, "how many of those are workflows (1 in 40)")
 	f.Var(&c.Jobs, "jobs", "ordinary jobs, as in 13000/s; auto follows --load")
 	f.Var(&c.Workflows, "workflows", "workflows, as in 400/s; auto is 300/h on Harrowgate")

@@ -37,7 +37,9 @@ type Config struct {
 	// Backlog counts the jobs before the trace's zero. BacklogWorkflows of them
 	// are workflows.
 	Backlog, BacklogWorkflows int
-	Ensembles, EnsembleSize   int
+	// BacklogUsers is how many of the users own the backlog.
+	BacklogUsers            int
+	Ensembles, EnsembleSize int
 	// Giant is the size of one extra workflow that is booked for mid-run.
 	Giant int
 
@@ -54,7 +56,7 @@ type Config struct {
 func Defaults() Config {
 	return Config{
 		Seed: 1, Duration: 24 * time.Hour, Compress: 1, Load: 1,
-		Users: Auto, Backlog: Auto, BacklogWorkflows: Auto, Ensembles: Auto, EnsembleSize: 1000,
+		Users: Auto, Backlog: Auto, BacklogWorkflows: Auto, BacklogUsers: Auto, Ensembles: Auto, EnsembleSize: 1000,
 		Jobs: Auto, Workflows: Auto, Queries: Auto, NodeFailures: Auto,
 		Wide: 0.005, Cancels: 0.03, Begins: 0.02, Urgent: 0.002, FaultKinds: trace.Faults,
 	}
@@ -70,6 +72,7 @@ func (c *Config) resolve(s *site.Site) {
 	coupled := float64(min(len(s.Clusters)-1, 1))
 	setAuto(&c.Users, max(8, min(int(nodes*0.18), 20_000)))
 	setAuto(&c.Backlog, int(nodes*4))
+	setAuto(&c.BacklogUsers, c.Users)
 	setAuto(&c.BacklogWorkflows, int(coupled)*c.Backlog/40)
 	setAuto(&c.Ensembles, int(math.Round(coupled*nodes/10_000*c.Duration.Seconds()*c.Compress*2/day)))
 	setAuto(&c.Workflows, Rate(coupled*nodes*0.03/hour*c.Compress))
@@ -107,6 +110,8 @@ func (c *Config) check(s *site.Site) error {
 		return errors.New("the load must be from 0 to 100")
 	case c.Users < 1 || c.Users > 1_000_000:
 		return errors.New("there must be from 1 to 1000000 users")
+	case c.BacklogUsers < 1 || c.BacklogUsers > c.Users:
+		return fmt.Errorf("the backlog must belong to from 1 to %d users", c.Users)
 	case min(c.Accounts, c.Backlog, c.BacklogWorkflows, c.Ensembles, c.EnsembleSize, c.Giant) < 0:
 		return errors.New("a count cannot be negative")
 	case c.BacklogWorkflows > c.Backlog:

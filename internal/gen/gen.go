@@ -73,7 +73,7 @@ func newGenerator(s *site.Site, c Config) *generator {
 		}
 		return float64(g.pools[i].nodes)
 	})
-	g.arriving, g.queued, g.couplers = zipf(c.Users, 1.1), zipf(c.Users, 1.5), g.Perm(c.Users)
+	g.arriving, g.queued, g.couplers = zipf(c.Users, 1.1), zipf(c.BacklogUsers, 1.5), g.Perm(c.Users)
 	for i := range c.Users {
 		g.users = append(g.users, "u"+strconv.Itoa(i+1))
 	}
