@@ -96,6 +96,25 @@ func TestABadDiskWaitsIfTheOnlyCopyReportsAndDies(t *testing.T) {
 	})
 }
 
+// A restarted replica does not know who led last, so it may take the same turn as
+// another. An empty third replica cannot break the tie.
+func TestASplitVoteIsNotRepeated(t *testing.T) {
+	for seed := range uint64(20) {
+		g := newGroup(t, seed, 3)
+		g.startAll()
+		g.settle(time.Second).crash()
+		old := g.settle(2 * time.Second)
+		g.startAll()
+		g.settle(time.Second)
+		g.delay, g.jitter = 20*time.Millisecond, 20*time.Millisecond
+		old.crash()
+		g.machines[3].restartOn(vfs.NewCrashableMem())
+		old.start()
+		g.await(2*time.Second, "a leader", func() bool { return g.leader() != nil })
+		g.powerCut()
+	}
+}
+
 func TestAnIdleLeaderRefillsABadDisk(t *testing.T) {
 	for _, wipe := range []bool{false, true} {
 		g := running(t, 3)

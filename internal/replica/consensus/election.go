@@ -52,8 +52,14 @@ func (n *Node) loseLeader() {
 // awaitResult gives time to an election in which this replica has voted. The
 // other voters are probably as slow as it is, and may have a write under way.
 func (n *Node) awaitResult() {
-	wait := ballot<<min(n.election.failures, 5) + 2*n.disk.cost + n.turn()
-	n.election.due = max(n.election.due, n.now().Add(wait))
+	// Replicas that disagree about the last leader can share a turn, and split the
+	// vote. Next time they go by number, and after that by chance too.
+	n.election.lastLeader = 0
+	backoff := ballot<<min(n.election.failures, 4) - ballot
+	wait := ballot + backoff + n.upTo(backoff) + 2*n.disk.cost + n.turn()
+	if due := n.now().Add(wait); n.election.doubts == 0 || due > n.election.due {
+		n.election.due = due
+	}
 }
 
 // turn returns how long this replica lets others campaign first. The last
@@ -68,8 +74,12 @@ func (n *Node) turn() time.Duration {
 		place += size
 	}
 	// The pause lets the others' timers run out too, or they would not vote.
-	pause := stagger/8 + time.Duration(n.world.Random()%uint64(stagger/8))
+	pause := stagger/8 + n.upTo(stagger/8)
 	return time.Duration(place)*stagger + pause
+}
+
+func (n *Node) upTo(most time.Duration) time.Duration {
+	return time.Duration(n.world.Random() % uint64(most+1))
 }
 
 func (n *Node) elect() {
