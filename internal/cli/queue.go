@@ -1,12 +1,13 @@
 package cli
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"math"
+	"net"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -55,6 +56,8 @@ answer. So a job that is not listed has finished.`,
 		if len(*clusters) > 0 {
 			filter.Schedulers = append(slices.Clone(*clusters), site.ParentName)
 		}
+		// Nearly all that a listing allocates is needed until the command ends.
+		defer debug.SetGCPercent(debug.SetGCPercent(-1))
 		ctx, cancel := v.timed(ctx)
 		defer cancel()
 		jobs, err := v.List(ctx, filter)
@@ -152,14 +155,14 @@ func printQueueJSON(w io.Writer, jobs []*tuttiv1.Summary) error {
 	if err != nil {
 		return err
 	}
-	out := bufio.NewWriter(w)
-	out.WriteByte('[')
+	pieces := net.Buffers{[]byte("[")}
 	for i, array := range arrays {
 		if i > 0 {
-			out.WriteByte(',')
+			pieces = append(pieces, []byte(","))
 		}
-		out.Write(array[1 : len(array)-1])
+		pieces = append(pieces, array[1:len(array)-1])
 	}
-	out.WriteString("]\n")
-	return out.Flush()
+	pieces = append(pieces, []byte("]\n"))
+	_, err = pieces.WriteTo(w)
+	return err
 }

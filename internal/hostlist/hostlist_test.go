@@ -15,7 +15,7 @@ func TestExpand(t *testing.T) {
 		"n[08-11]":             "n08 n09 n10 n11",
 		"n[8-11]":              "n8 n9 n10 n11",
 		"n[1,3-4],login":       "n1 n3 n4 login",
-		" n[ 1 - 2, 5 ] , m, ": "n1 n2 n5 m",
+		"n[ 1 - 2, 5 ] , m, ,": "n1 n2 n5 m",
 		"r[1-2]n[1-2]-ib":      "r1n1-ib r1n2-ib r2n1-ib r2n2-ib",
 		"n[0]":                 "n0",
 	} {

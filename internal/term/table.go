@@ -1,9 +1,10 @@
 package term
 
 import (
-	"bufio"
 	"io"
+	"net"
 	"slices"
+	"sync"
 	"unicode/utf8"
 )
 
@@ -41,13 +42,27 @@ func (t *Table) Print(w io.Writer, more ...*Table) error {
 			widths[i] = max(widths[i], width)
 		}
 	}
-	out := bufio.NewWriterSize(w, 64<<10)
-	for _, table := range append([]*Table{t}, more...) {
-		for row := range slices.Chunk(table.cells, len(widths)) {
-			out.Write(appendRow(out.AvailableBuffer(), row, widths))
-		}
+	tables := append([]*Table{t}, more...)
+	texts := make(net.Buffers, len(tables))
+	var all sync.WaitGroup
+	for i, table := range tables {
+		all.Go(func() { texts[i] = table.render(widths) })
 	}
-	return out.Flush()
+	all.Wait()
+	_, err := texts.WriteTo(w)
+	return err
+}
+
+func (t *Table) render(widths []int) []byte {
+	width := 0
+	for _, w := range widths {
+		width += w + 2
+	}
+	text := make([]byte, 0, width*len(t.cells)/len(widths))
+	for row := range slices.Chunk(t.cells, len(widths)) {
+		text = appendRow(text, row, widths)
+	}
+	return text
 }
 
 // appendRow leaves no spaces at the end of the line.
