@@ -3,6 +3,7 @@ package child
 import (
 	"encoding/binary"
 	"slices"
+	"sort"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/core"
@@ -97,8 +98,10 @@ func (c *Child) retract(e *entry) {
 // without visiting them that none of them fits now.
 type shapeIndex struct {
 	byKey map[string]*shape
-	list  []*shape
-	key   []byte
+	// list is in order of size. emptied is set if it may hold an empty shape.
+	list    []*shape
+	emptied bool
+	key     []byte
 }
 
 // A shape is the candidates that have the same needs.
@@ -122,7 +125,8 @@ func (x *shapeIndex) add(e *entry) {
 	s := x.byKey[string(x.key)]
 	if s == nil {
 		s = &shape{key: string(x.key), needs: e.needs, nodes: e.nodes}
-		x.byKey[s.key], x.list = s, append(x.list, s)
+		at := sort.Search(len(x.list), func(i int) bool { return x.list[i].nodes > s.nodes })
+		x.byKey[s.key], x.list = s, slices.Insert(x.list, at, s)
 	}
 	i, found := slices.BinarySearch(s.lengths, e.length)
 	if !found {
@@ -148,12 +152,16 @@ func (x *shapeIndex) remove(e *entry) {
 	if s.counts[i]--; s.counts[i] == 0 {
 		s.lengths, s.counts = slices.Delete(s.lengths, i, i+1), slices.Delete(s.counts, i, i+1)
 	}
-	e.shape = nil
+	e.shape, x.emptied = nil, x.emptied || len(s.lengths) == 0
 }
 
 // prune drops empty shapes. A pass keeps a position in the list, so this waits
 // until the start of the next one.
 func (x *shapeIndex) prune() {
+	if !x.emptied {
+		return
+	}
+	x.emptied = false
 	x.list = slices.DeleteFunc(x.list, func(s *shape) bool {
 		if len(s.lengths) == 0 {
 			delete(x.byKey, s.key)

@@ -9,9 +9,13 @@ import (
 	"tutti/internal/core"
 )
 
-// maxRough is how many entries that are newer than the forecast get a rough
-// estimate in one answer. Beyond it, the answer waits for a new forecast.
-const maxRough = 64
+const (
+	// maxRough is how many entries that no forecast has get a rough estimate in one
+	// answer. Beyond it, the answer waits for a new forecast.
+	maxRough = 64
+	// Planning more than longQueue jobs takes too long for a small answer to wait.
+	longQueue = 50_000
+)
 
 // An outlook gives estimates and reasons, on any goroutine.
 type outlook struct {
@@ -25,8 +29,8 @@ type estimate struct {
 	reason string
 }
 
-// withEstimates calls use with an outlook for queued entries: at once if there is
-// a recent forecast, and otherwise in a later batch.
+// withEstimates calls use with an outlook for queued entries: at once if a recent
+// forecast or a few rough estimates will do, and otherwise in a later batch.
 func (c *Child) withEstimates(entries []*entry, use func(outlook)) {
 	o := outlook{now: c.env.Now(), forecast: c.usableForecast(), rough: map[uint64]estimate{}}
 	for _, e := range entries {
@@ -38,12 +42,15 @@ func (c *Child) withEstimates(entries []*entry, use func(outlook)) {
 			continue
 		}
 		// A rough estimate takes no account of admin priority.
-		if o.forecast == nil || len(o.rough) == maxRough || e.Priority != 0 {
+		if o.forecast == nil && len(c.jobs) <= longQueue || len(o.rough) == maxRough || e.Priority != 0 {
 			c.forecaster.waiting = append(c.forecaster.waiting, func(f *forecast) { use(outlook{now: f.at, forecast: f}) })
 			return
 		}
 		start, reason := c.roughEstimate(e)
 		o.rough[e.ID] = estimate{start, reason}
+	}
+	if f := &c.forecaster; o.forecast == nil && !f.running && len(f.waiting) == 0 {
+		f.waiting = append(f.waiting, func(*forecast) {})
 	}
 	use(o)
 }

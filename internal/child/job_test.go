@@ -1,6 +1,7 @@
 package child
 
 import (
+	"strings"
 	"testing"
 
 	"tutti/api/tuttiv1"
@@ -82,4 +83,22 @@ func TestCancelFreesTheNodesAndTheRows(t *testing.T) {
 			t.Errorf("row %q is still live", key)
 		}
 	}
+}
+
+func TestALongQueueAnswersBeforeItIsPlanned(t *testing.T) {
+	r := newRig(t)
+	r.submit(spec("busy", 16, 100, 100))
+	var last uint64
+	for range longQueue {
+		last = r.submitJob(spec("busy", 16, 100, 100)).Id
+	}
+	first := call[*tuttiv1.GetResponse](r, &tuttiv1.GetRequest{Id: last}).Job.Summary
+	if !strings.HasPrefix(first.Reason, "about ") || first.Start < zero.Seconds()+100*longQueue {
+		t.Errorf("before a forecast: %v", first)
+	}
+	r.want(last, "pending", 105*longQueue)
+
+	urgent := spec("busy", 16, 100, 100)
+	urgent.Priority = 1
+	r.want(r.submit(urgent), "pending", 105)
 }

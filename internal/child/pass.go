@@ -178,9 +178,8 @@ func (p *pass) anyFitsNow() bool {
 	for _, n := range p.take {
 		free += max(0, n)
 	}
-	for ; free > 0 && p.probe < len(p.shapes.list); p.probe++ {
-		s := p.shapes.list[p.probe]
-		if s.nodes <= free && len(s.lengths) > 0 && p.line.Fits(s.needs, p.now, s.lengths[0]) {
+	for list := p.shapes.list; p.probe < len(list) && list[p.probe].nodes <= free; p.probe++ {
+		if s := list[p.probe]; len(s.lengths) > 0 && p.line.Fits(s.needs, p.now, s.lengths[0]) {
 			return true
 		}
 	}
