@@ -73,10 +73,12 @@ func Run(ctx context.Context, t *trace.Trace, o Options) (_ *Result, err error) 
 	}
 	defer p.close()
 	p.faults, p.alongside = &injector{site: s, builder: p.builder, progress: o.Progress}, o.Alongside
+	var atZero reading
+	p.atZero = func() { atZero = measure(s) }
 	if err := p.play(ctx, t); err != nil {
 		return nil, errors.Join(err, s.Crashes())
 	}
-	result := &Result{Processes: roles(s)}
+	result := &Result{Processes: roles(s.Config, atZero, measure(s))}
 	if p.struck.Load() {
 		wait, cancel := context.WithTimeout(ctx, recoveryWait)
 		defer cancel()

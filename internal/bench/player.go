@@ -33,6 +33,8 @@ type player struct {
 	faults    *injector
 	struck    atomic.Bool
 	alongside func(context.Context, *Guest) error
+	// atZero, if set, is called when the clock starts.
+	atZero func()
 
 	// zero is 0 until the backlog has fixed it.
 	zero, stopped core.Time
@@ -99,6 +101,9 @@ func (p *player) play(ctx context.Context, t *trace.Trace) error {
 			p.struck.Store(true)
 		}
 		start(func() error { return p.faults.inject(playing, l) })
+	}
+	if p.atZero != nil && sleepUntil(playing, p.zero) {
+		background.Go(p.atZero)
 	}
 	if p.alongside == nil {
 		background.Go(func() { p.showProgress(playing, t.Stop) })

@@ -7,32 +7,47 @@ import (
 
 	"tutti/internal/launch"
 	"tutti/internal/report"
+	"tutti/internal/site"
 )
 
+// A reading is what every process had used at one moment.
+type reading struct {
+	at     time.Time
+	site   []launch.Usage
+	driver launch.Usage
+}
+
+func measure(s *launch.Site) reading {
+	r := reading{at: time.Now(), site: s.Usage()}
+	var own syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &own) == nil {
+		r.driver = launch.Usage{CPU: time.Duration(own.Utime.Nano() + own.Stime.Nano()), PeakMemory: own.Maxrss << 10}
+	}
+	return r
+}
+
 // roles sums what each group's replicas, the agents and the driver have used.
-func roles(s *launch.Site) (all []report.Role) {
-	add := func(name string, cpu time.Duration, peak int64) {
+func roles(s *site.Site, atZero, atStop reading) (all []report.Role) {
+	add := func(name string, before, after launch.Usage) {
 		i := slices.IndexFunc(all, func(r report.Role) bool { return r.Name == name })
 		if i < 0 {
 			i, all = len(all), append(all, report.Role{Name: name})
 		}
-		r, used := &all[i], report.Seconds(cpu.Seconds())
-		r.Processes, r.CPU, r.BusiestCPU, r.PeakMemory = r.Processes+1, r.CPU+used, max(r.BusiestCPU, used), max(r.PeakMemory, peak)
+		r, used := &all[i], report.Seconds(after.CPU.Seconds())
+		r.Processes, r.CPU, r.BusiestCPU = r.Processes+1, r.CPU+used, max(r.BusiestCPU, used)
+		cores := float64(after.CPU-before.CPU) / float64(max(1, atStop.at.Sub(atZero.at)))
+		r.Cores, r.BusiestCores, r.PeakMemory = r.Cores+cores, max(r.BusiestCores, cores), max(r.PeakMemory, after.PeakMemory)
 	}
-	usage := s.Usage()
-	for _, u := range usage {
+	for i, u := range atStop.site {
 		if u.Addr.Agent == 0 {
-			add(s.Config.GroupName(u.Addr.Group)+" replica", u.CPU, u.PeakMemory)
+			add(s.GroupName(u.Addr.Group)+" replica", atZero.site[i], u)
 		}
 	}
-	for _, u := range usage {
+	for i, u := range atStop.site {
 		if u.Addr.Agent != 0 {
-			add("agent", u.CPU, u.PeakMemory)
+			add("agent", atZero.site[i], u)
 		}
 	}
-	var own syscall.Rusage
-	if syscall.Getrusage(syscall.RUSAGE_SELF, &own) == nil {
-		add("driver", time.Duration(own.Utime.Nano()+own.Stime.Nano()), own.Maxrss<<10)
-	}
+	add("driver", atZero.driver, atStop.driver)
 	return all
 }

@@ -7,6 +7,7 @@ import (
 	"tutti/internal/core"
 	"tutti/internal/hostlist"
 	"tutti/internal/record"
+	"tutti/internal/trace"
 )
 
 // An ensemble lasts while one user submits ensembleSize workflows in every
@@ -20,9 +21,11 @@ type Latency struct {
 	Workflows Spread `json:"workflows"`
 	Promised  Spread `json:"promised"`
 	Waiting   Spread `json:"waiting"`
-	// Beside is other users' workflows while an ensemble was being submitted.
+	// Beside is other users' workflows while an ensemble was being submitted, and
+	// Avoiding is those of them that share no cluster with it.
 	Ensemble Spread `json:"ensemble"`
 	Beside   Spread `json:"beside_ensemble"`
+	Avoiding Spread `json:"avoiding_ensemble"`
 	Ordinary Spread `json:"ordinary"`
 	Cancel   Spread `json:"cancel"`
 	Status   Spread `json:"status"`
@@ -79,6 +82,9 @@ func (r *run) latency() Latency {
 			add(&l.Ensemble, s.Due, value)
 		} else if slices.ContainsFunc(ensembles, during) {
 			add(&l.Beside, s.Due, value)
+			if !slices.ContainsFunc(ensembles, func(e ensemble) bool { return during(e) && meet(e.pieces, s.Pieces) }) {
+				add(&l.Avoiding, s.Due, value)
+			}
 		}
 	}
 	for _, c := range r.Cancels {
@@ -106,6 +112,14 @@ type adder func(s *Spread, at, value float64)
 type ensemble struct {
 	user        string
 	from, until float64
+	pieces      []trace.Piece
+}
+
+// meet reports whether two workflows share a cluster.
+func meet(a, b []trace.Piece) bool {
+	return slices.ContainsFunc(a, func(x trace.Piece) bool {
+		return slices.ContainsFunc(b, func(y trace.Piece) bool { return x.Cluster == y.Cluster })
+	})
 }
 
 func (r *run) ensembles() (found []ensemble) {
@@ -123,7 +137,7 @@ func (r *run) ensembles() (found []ensemble) {
 		if i, ok := open[s.User]; ok && found[i].until >= from {
 			found[i].until = s.Due
 		} else {
-			open[s.User], found = len(found), append(found, ensemble{s.User, from, s.Due})
+			open[s.User], found = len(found), append(found, ensemble{s.User, from, s.Due, s.Pieces})
 		}
 	}
 	return found

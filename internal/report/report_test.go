@@ -85,13 +85,16 @@ func TestEnsembleLatencyIsApart(t *testing.T) {
 	r := example()
 	for i := range 1000 {
 		s := submit("e", 50+float64(i)/500, 53, record.Waiting, "a", "b")
+		if i%500 == 50 {
+			s = submit("e", s.Due, 53, record.Waiting, "c", "d")
+		}
 		if s.User = "many"; i%100 == 50 {
 			s.User = "other"
 		}
 		r.Submits = append(r.Submits, s)
 	}
-	if l := Summarize(r, nil).Latency; l.Ensemble.Count != 990 || l.Beside.Count != 10 {
-		t.Errorf("got %+v and %+v", l.Ensemble, l.Beside)
+	if l := Summarize(r, nil).Latency; l.Ensemble.Count != 990 || l.Beside.Count != 10 || l.Avoiding.Count != 2 {
+		t.Errorf("got %+v, %+v and %+v", l.Ensemble, l.Beside, l.Avoiding)
 	}
 }
 

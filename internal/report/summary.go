@@ -44,6 +44,9 @@ type Role struct {
 	// BusiestCPU and PeakMemory, in bytes, are the most of any one process.
 	BusiestCPU Seconds `json:"busiest_cpu"`
 	PeakMemory int64   `json:"peak_memory"`
+	// Cores is the mean use of CPU from zero on, and so leaves out the backlog.
+	Cores        float64 `json:"cores"`
+	BusiestCores float64 `json:"busiest_cores"`
 }
 
 // Summarize audits and measures a run. It takes records from a [record.Builder]. Uncoupled is the same trace

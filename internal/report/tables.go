@@ -78,6 +78,7 @@ func (s *Summary) tables() []*table {
 		all = append(all, spreadTable("Latency, from when each request was due", []namedSpread{
 			{"workflow: any answer", l.Workflows}, {"workflow: promised", l.Promised}, {"workflow: waiting", l.Waiting},
 			{"workflow: in an ensemble", l.Ensemble}, {"workflow: beside an ensemble", l.Beside},
+			{"workflow: beside, on other clusters", l.Avoiding},
 			{"ordinary job", l.Ordinary}, {"cancel", l.Cancel}, {"status of a job", l.Status}, {"a user's jobs", l.Listing},
 			{"driver's own lag", l.Lag},
 		}), spreadTable("Starts", []namedSpread{
@@ -141,10 +142,10 @@ func spreadTable(title string, rows []namedSpread) *table {
 
 func (s *Summary) processTable() *table {
 	t := &table{Title: "Processes"}
-	t.add("role", "count", "CPU of all", "CPU of the busiest", "peak memory of one")
+	t.add("role", "count", "CPU of all", "CPU of the busiest", "peak memory of one", "cores after zero", "by the busiest")
 	for _, r := range s.Processes {
 		t.add(r.Name, r.Processes, fmt.Sprintf("%.1f s", float64(r.CPU)), fmt.Sprintf("%.1f s", float64(r.BusiestCPU)),
-			fmt.Sprintf("%d MiB", r.PeakMemory>>20))
+			fmt.Sprintf("%d MiB", r.PeakMemory>>20), fmt.Sprintf("%.3f", r.Cores), fmt.Sprintf("%.3f", r.BusiestCores))
 	}
 	return t
 }
