@@ -2,9 +2,11 @@ package scenarios
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/core"
 	"tutti/internal/hostlist"
 	"tutti/internal/sim"
 	"tutti/internal/trace"
@@ -121,4 +123,22 @@ func (s *stage) idleNode(cluster string, nodes int) string {
 			return name
 		}
 	}
+}
+
+func TestHoldIsReleasedThoughItsAgentsAreCutOffAtGo(t *testing.T) {
+	const start = 10
+	s := replicated(t)
+	s.book(start, minute, 8)
+	s.On(sim.AgentGo, func(seen sim.Sighting) {
+		cluster := groups[seen.To.Group]
+		agents := slices.DeleteFunc(s.Pick(seen.To.Group, trace.WholeCluster), func(a core.Addr) bool { return a.Agent == 0 })
+		s.Strike(fault(trace.Isolate, cluster, trace.OneAgent, minute), agents...)
+	})
+	r := s.finish(5 * minute)
+	for _, hold := range r.Holds {
+		if hold.Attempt == 1 && (hold.Released == nil || *hold.Released > start+6) {
+			t.Errorf("a hold on %s outlived its start window", hold.Cluster)
+		}
+	}
+	r.wantCompleted("w")
 }

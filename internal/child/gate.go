@@ -77,6 +77,12 @@ func (c *Child) followPiece(h *hold, run *fleet.Run) {
 	h.runs = append(h.runs, run)
 	if !h.row.Released && len(h.runs) == 1 {
 		c.armed, h.spare = append(c.armed, h), spareFor(h.committed())
+		// Agents that fall silent after go report neither a start nor an end.
+		c.timers.Set(&h.lapse, core.Time(h.row.Committed.Start).Add(core.StartWindow), func() {
+			if h.row.Going {
+				c.markReleased(h, "its start window closed")
+			}
+		})
 	}
 	if run.Status.GetEnded() == 0 {
 		o := &occupant{run: run, owner: c.tree.Member(spec.Account, spec.User), nodes: nodes, changed: func() { c.holdChanged(h) }}
@@ -125,6 +131,7 @@ func (c *Child) noteNodes(h *hold) {
 func (c *Child) markReleased(h *hold, why string) {
 	if !h.row.Released {
 		h.row.Released = true
+		c.timers.Stop(&h.lapse)
 		c.armed = without(c.armed, h)
 		c.replan()
 		c.witnessRelease(h, h.row.Committed, why)
