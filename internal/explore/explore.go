@@ -47,12 +47,12 @@ type run struct {
 	extra []*trace.Line
 	// healedAt is when the last fault ended.
 	healedAt float64
-	// longJobs is the share of jobs that need their leases extended.
-	longJobs float64
+	// longJobs is the share of jobs that need their leases extended, and laterJobs
+	// the share that ask for a later start.
+	longJobs, laterJobs float64
 	// kinds are the kinds of fault that this seed uses.
-	kinds []string
-	// keepsAppointments is set if the faults are too slight to excuse a missed start.
-	keepsAppointments bool
+	kinds     []string
+	roughness float64
 }
 
 // Run plays one seed. Log may be nil, and changes nothing.
@@ -67,6 +67,7 @@ func Run(seed uint64, log io.Writer) Result {
 }
 
 func (r *run) play(seed uint64, log io.Writer) (*record.Record, error) {
+	r.roughness = r.Float64()
 	text := r.drawSite()
 	var err error
 	if r.site, err = site.Parse("site.toml", []byte(text)); err != nil {

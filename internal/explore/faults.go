@@ -23,17 +23,29 @@ var allKinds = []string{
 // The start gate is where a long silence does most harm.
 var (
 	gateSteps = []sim.Step{sim.Ready, sim.Go, sim.AgentGo, sim.Started, sim.Lease, sim.AgentLease}
-	silences  = []string{trace.Pause, trace.Isolate, trace.Kill, sim.Unlink}
+	silences  = []string{trace.Pause, trace.Pause, trace.Isolate, trace.Kill, sim.Unlink}
 )
 
-// planFaults picks how rough this seed is, and lays its faults in wait.
+// A seed's roughness is in [0, 1). These are the upper ends of the milder sorts.
+const (
+	calm    = 0.03
+	oneLoss = 0.15
+	// A siege of the gate has long workflows with starts ahead, and only silences.
+	gateSiege = 0.3
+)
+
+func (r *run) besiegesGate() bool { return oneLoss <= r.roughness && r.roughness < gateSiege }
+
+// planFaults lays the seed's faults in wait.
 func (r *run) planFaults() {
-	switch roughness := r.Float64(); {
-	case roughness < 0.03:
-		r.keepsAppointments = true
-	case roughness < 0.15:
-		r.keepsAppointments = true
+	switch {
+	case r.roughness < calm:
+	case r.roughness < oneLoss:
 		r.aim(sim.Steps, r.loseOneScheduler)
+	case r.besiegesGate():
+		for range r.between(1, 4) {
+			r.aim(gateSteps, r.silence)
+		}
 	default:
 		// A few kinds at a time go deeper than a little of everything.
 		for range pick(r.dice, 1, 2, 3, 5, 10) {
@@ -46,9 +58,7 @@ func (r *run) planFaults() {
 			r.aim(sim.Steps, func(seen sim.Sighting) { r.strike(r.party(seen)) })
 		}
 		if r.chance(0.3) {
-			r.aim(gateSteps, func(seen sim.Sighting) {
-				r.strikeAround(&trace.Line{Fault: pick(r.dice, silences...), For: r.seconds(5, 60)}, r.party(seen))
-			})
+			r.aim(gateSteps, r.silence)
 		}
 		if r.chance(0.5) {
 			r.sim.At(r.seconds(0, r.trace.Stop), r.sim.CopyDisks)
@@ -62,7 +72,7 @@ func (r *run) planFaults() {
 // aim calls strike at, or just after, some message that marks one of the steps.
 func (r *run) aim(steps []sim.Step, strike func(sim.Sighting)) {
 	step := pick(r.dice, steps...)
-	lag := pick(r.dice, 0, 0, 0, r.scale(0.001, 0.01), r.scale(0.01, 2.5))
+	lag := pick(r.dice, 0, 0, r.scale(0.001, 0.01), r.scale(0.01, 2.5))
 	from := pick(r.dice, 0, r.seconds(0, r.trace.Stop/2))
 	r.sim.At(from, func() {
 		r.sim.On(step, func(seen sim.Sighting) {
@@ -112,6 +122,12 @@ func (r *run) loseOneScheduler(seen sim.Sighting) {
 	}
 	kind := pick(r.dice, trace.Kill, trace.Pause, trace.Isolate, trace.Wipe, trace.Rollback, sim.PowerCut, sim.ShutDown)
 	r.strikeOne(&trace.Line{Fault: kind, For: r.duration()}, victim)
+}
+
+// silence stops the receiver of a message, or its sender, for longer than a deadline or lease.
+func (r *run) silence(seen sim.Sighting) {
+	line := &trace.Line{Fault: pick(r.dice, silences...), For: pick(r.dice, r.seconds(5, 30), r.seconds(30, 70))}
+	r.strikeAround(line, pick(r.dice, seen.To, seen.To, seen.From))
 }
 
 // strike begins one of the seed's kinds of fault, on or around a process.

@@ -131,7 +131,7 @@ func ownEnd(job *trace.Line) string {
 
 // checkAppointments audits the record as if it had no faults to excuse a missed start.
 func (r *run) checkAppointments(played record.Record) error {
-	if !r.keepsAppointments {
+	if r.roughness >= oneLoss {
 		return nil
 	}
 	played.Faults = nil

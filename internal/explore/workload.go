@@ -37,9 +37,13 @@ func (r *run) drawTrace() *trace.Trace {
 			t.Lines = append(t.Lines, line)
 		}
 	}
-	r.longJobs = pick(r.dice, 0, 0.05, 0.3)
+	jobs := r.between(6, 16)
+	r.longJobs, r.laterJobs = pick(r.dice, 0, 0.05, 0.2), 0.1
+	if r.besiegesGate() {
+		jobs, r.longJobs, r.laterJobs = r.between(3, 6), 0.8, 0.5
+	}
 	cancels, priorities := pick(r.dice, 0, 0.1, 0.3), pick(r.dice, 0, 0, 0.2)
-	for i := range r.between(6, 16) {
+	for i := range jobs {
 		job := r.drawJob(fmt.Sprint("j", i+1), t.Stop)
 		if r.chance(priorities) {
 			job.Priority = int32(r.between(1, 2))
@@ -67,8 +71,8 @@ func (r *run) drawJob(id string, stop float64) *trace.Line {
 	switch {
 	case r.chance(r.longJobs):
 		// It outlives its first lease, and perhaps its second.
-		job.Limit = r.seconds(50, 90)
-		runtime = r.seconds(21, 60)
+		job.Limit = r.seconds(60, 90)
+		runtime = r.seconds(21, 70)
 	case r.chance(0.25):
 		// It ends far ahead of its limit, so that holds behind it move.
 		job.Limit = r.seconds(25, 90)
@@ -77,7 +81,7 @@ func (r *run) drawJob(id string, stop float64) *trace.Line {
 	if r.chance(0.1) {
 		job.Exit = 1
 	}
-	if r.chance(0.1) {
+	if r.chance(r.laterJobs) {
 		job.Begin = new(max(job.At, 0) + r.seconds(1, 15))
 	}
 	pieces := pick(r.dice, 1, 1, 1, 2, 2, 2, 2, 3)
