@@ -81,6 +81,16 @@ func TestFigures(t *testing.T) {
 	}
 }
 
+func TestAFailoverCountsOnlyWhatNeededThatScheduler(t *testing.T) {
+	r := example()
+	r.Faults = []record.Fault{{At: 50, Fault: trace.Kill, Target: "a", Who: trace.Leader}, {At: 50, Fault: trace.Pause, Target: trace.Parent, Who: trace.Leader}}
+	r.Submits = append(r.Submits, submit("x", 49.5, 51, record.Queued, "a"), submit("y", 50, 55, record.Queued, "b"),
+		submit("z", 50, 51, record.Waiting, "a", "b"), submit("later", 60, 69, record.Queued, "a"))
+	if f := Summarize(r, nil).Failovers; f[0].Submissions != 2 || f[0].Slowest != 1.5 || f[1].Submissions != 1 || f[1].Slowest != 1 {
+		t.Errorf("got %+v", f)
+	}
+}
+
 func TestEnsembleLatencyIsApart(t *testing.T) {
 	r := example()
 	for i := range 1000 {

@@ -86,7 +86,7 @@ func (s *Summary) tables() []*table {
 			{"end on its nodes to next start", l.Handover}, {"any end to next start", l.Reaction},
 		}))
 	}
-	all = append(all, s.processTable())
+	all = append(all, s.failoverTable(), s.processTable())
 	return slices.DeleteFunc(all, func(t *table) bool { return len(t.Rows) < 2 })
 }
 
