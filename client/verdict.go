@@ -75,12 +75,12 @@ func judge(err error, info *connect.CallInfo) verdict {
 }
 
 // weight ranks failed tries by how much they tell a user: a scheduler's own
-// words most, and a try that this client broke off not at all.
+// words most, and a redirect or a try that this client broke off not at all.
 func (v verdict) weight() int {
 	switch {
-	case v.err == nil || v.err.Code() == connect.CodeCanceled || v.err.Code() == connect.CodeDeadlineExceeded:
+	case v.err == nil || v.leader > 0 || v.err.Code() == connect.CodeCanceled || v.err.Code() == connect.CodeDeadlineExceeded:
 		return 0
-	case !v.heard || v.leader > 0:
+	case !v.heard:
 		return 1
 	}
 	return 2
