@@ -33,8 +33,7 @@ type Child struct {
 	tree   *fairshare.Tree[*entry]
 	shapes shapeIndex
 	sieve  sieve
-	jobs   map[uint64]*job
-	byUser map[string][]*job
+	jobs   jobIndex
 	parts  map[uint64]*part
 
 	// base has running jobs and holds laid down. Every pass starts from it.
@@ -81,8 +80,7 @@ func New(env core.SchedulerEnv, s *site.Site, group int) *Child {
 		tree:     fairshare.NewTree[*entry](s.Accounts, s.Policy.HalfLife),
 		shapes:   shapeIndex{byKey: map[string]*shape{}},
 		sieve:    sieve{byClasses: map[string]int32{}},
-		jobs:     map[uint64]*job{},
-		byUser:   map[string][]*job{},
+		jobs:     newJobIndex(),
 		parts:    map[uint64]*part{},
 		base:     plan.NewTimeline(capacity),
 		capacity: capacity,

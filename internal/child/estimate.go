@@ -42,7 +42,7 @@ func (c *Child) withEstimates(entries []*entry, use func(outlook)) {
 			continue
 		}
 		// A rough estimate takes no account of admin priority.
-		if o.forecast == nil && len(c.jobs) <= longQueue || len(o.rough) == maxRough || e.Priority != 0 {
+		if o.forecast == nil && c.jobs.count <= longQueue || len(o.rough) == maxRough || e.Priority != 0 {
 			c.forecaster.waiting = append(c.forecaster.waiting, func(f *forecast) { use(outlook{now: f.at, forecast: f}) })
 			return
 		}

@@ -98,7 +98,7 @@ func (c *Child) refreshForecast(now core.Time) {
 // snapshot copies the plan's inputs. The function that it returns may run on any
 // goroutine, and plans as far as the entry stop, or to the end.
 func (c *Child) snapshot() func(stop *entry) map[uint64]slot {
-	now, size := int64(c.env.Now()), len(c.jobs)+len(c.parts)
+	now, size := int64(c.env.Now()), c.jobs.count+len(c.parts)
 	last := now + int64(planningLimit)
 	line, walk := &plan.Pass{}, &fairshare.Walk[*entry]{}
 	line.Reset(c.base, now)

@@ -52,16 +52,7 @@ func (c *Child) locate(j *job) {
 
 func (c *Child) addJob(j *job) {
 	c.locate(j)
-	own := c.byUser[j.spec.User]
-	c.jobs[j.ID], j.index, c.byUser[j.spec.User] = j, len(own), append(own, j)
-}
-
-func (c *Child) removeJob(j *job) {
-	own := c.byUser[j.spec.User]
-	last := len(own) - 1
-	own[j.index], own[last].index = own[last], j.index
-	own[last], c.byUser[j.spec.User] = nil, own[:last]
-	delete(c.jobs, j.ID)
+	c.jobs.add(j)
 }
 
 // submitJob saves and queues a checked spec.
@@ -182,12 +173,12 @@ func (c *Child) cancelJob(j *job, by string) {
 func (c *Child) archive(j *job) {
 	c.env.Delete(core.NumberKey(tableJobs, j.ID))
 	c.env.Put(core.NumberKey(tableArchive, j.ID), j.row)
-	c.removeJob(j)
+	c.jobs.remove(j)
 }
 
 // findJob returns a job's row, whether or not it has finished, or nil.
 func (c *Child) findJob(id uint64) *rows.ChildJob {
-	if j := c.jobs[id]; j != nil {
+	if j := c.jobs.get(id); j != nil {
 		return j.row
 	}
 	if row := (&rows.ChildJob{}); c.env.Get(core.NumberKey(tableArchive, id), row) {

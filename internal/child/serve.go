@@ -2,7 +2,6 @@ package child
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 
@@ -100,7 +99,7 @@ func (c *Child) serveGet(call *core.Call, request *tuttiv1.GetRequest) error {
 	if row == nil {
 		return jobspec.NotFound(request.Id)
 	}
-	v, job := viewOf(row, c.jobs[row.Id]), c.details(row, call)
+	v, job := viewOf(row, c.jobs.get(row.Id)), c.details(row, call)
 	c.describe(call, []view{v}, request.SkipEstimates, func(o outlook) proto.Message {
 		job.Summary = v.summary(o)
 		return &tuttiv1.GetResponse{Job: job}
@@ -109,10 +108,7 @@ func (c *Child) serveGet(call *core.Call, request *tuttiv1.GetRequest) error {
 }
 
 func (c *Child) serveList(call *core.Call, request *tuttiv1.ListRequest) {
-	jobs := c.byUser[request.User]
-	if request.User == "" {
-		jobs = slices.Concat(slices.Collect(maps.Values(c.byUser))...)
-	}
+	jobs := c.jobs.of(request.User)
 	views := make([]view, 0, len(jobs))
 	for _, j := range jobs {
 		if !jobspec.Finished(j.row.State) {
@@ -137,7 +133,7 @@ func (c *Child) serveCancel(call *core.Call, id uint64) error {
 	if err := jobspec.MayCancel(row.Spec.User, call.User, call.Admin); err != nil {
 		return err
 	}
-	if j := c.jobs[id]; j != nil {
+	if j := c.jobs.get(id); j != nil {
 		c.cancelJob(j, call.User)
 	}
 	c.env.Reply(call, &tuttiv1.CancelResponse{Job: viewOf(row, nil).summary(outlook{})}, nil)

@@ -58,8 +58,14 @@ func (v *View) Read(after []byte, maxBytes int) (found []*wire.RowChange, last b
 		if err != nil {
 			return err
 		}
+		// The rows share one buffer, which saves two allocations for each.
+		buffer := make([]byte, 0, maxBytes/2)
+		keep := func(b []byte) []byte {
+			buffer = append(buffer, b...)
+			return slices.Clip(buffer[len(buffer)-len(b):])
+		}
 		for iter.First(); iter.Valid() && maxBytes > 0; iter.Next() {
-			row := &wire.RowChange{Key: slices.Clone(iter.Key()[1:]), Value: slices.Clone(iter.Value())}
+			row := &wire.RowChange{Key: keep(iter.Key()[1:]), Value: keep(iter.Value())}
 			found = append(found, row)
 			maxBytes -= len(row.Key) + len(row.Value) + rowOverhead
 		}
