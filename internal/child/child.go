@@ -12,7 +12,6 @@ import (
 	"tutti/internal/core"
 	"tutti/internal/fairshare"
 	"tutti/internal/fleet"
-	"tutti/internal/plan"
 	"tutti/internal/rows"
 	"tutti/internal/site"
 	"tutti/internal/timers"
@@ -36,8 +35,7 @@ type Child struct {
 	jobs   jobIndex
 	parts  map[uint64]*part
 
-	// base has running jobs and holds laid down. Every pass starts from it.
-	base      *plan.Timeline
+	layers
 	capacity  []int32
 	occupancy occupancy
 	holds     map[attemptID]*hold
@@ -58,7 +56,9 @@ type Child struct {
 	// change that could alter an estimate.
 	dirty      bool
 	version    uint64
+	nextPass   core.Time
 	pass       pass
+	yielding   yielding
 	sampler    sampler
 	forecaster forecaster
 }
@@ -82,7 +82,7 @@ func New(env core.SchedulerEnv, s *site.Site, group int) *Child {
 		sieve:    sieve{byClasses: map[string]int32{}},
 		jobs:     newJobIndex(),
 		parts:    map[uint64]*part{},
-		base:     plan.NewTimeline(capacity),
+		layers:   newLayers(capacity),
 		capacity: capacity,
 		occupancy: occupancy{
 			runs: map[fleet.RunID]*occupant{},
@@ -126,7 +126,9 @@ func (c *Child) Receive(peer core.Peer, msg *wire.Message) {
 func (c *Child) Advance() core.Time {
 	now := c.env.Now()
 	c.fleet.Advance()
-	c.base.Trim(int64(now))
+	for _, layer := range c.everyLayer() {
+		layer.Trim(int64(now))
+	}
 	c.tree.Decay(now)
 	c.timers.Run(now)
 	c.countCapacity()
@@ -134,22 +136,34 @@ func (c *Child) Advance() core.Time {
 	// Until the agents have reported in, the cluster looks smaller than it is,
 	// and a pass would let narrow jobs overtake wide ones.
 	if c.fleet.Settled() {
-		if c.dirty {
-			c.yieldToPriority(now)
-			c.dirty = false
-			c.pass.run(now)
-		}
+		c.planIfDue(now)
 		c.refreshForecast(now)
 	}
 	next := c.fleet.Advance()
 	c.sendReports()
 	if c.dirty && c.fleet.Settled() {
-		return now
+		next = min(next, max(now, c.nextPass))
 	}
 	return min(next, c.timers.Next())
 }
 
-// replan asks for a pass at the end of this batch.
+// planIfDue runs a pass if one is called for. A long pass is followed by a rest,
+// or each step of every agreement would queue behind another. Asks do not wait
+// for the rest to end: they get a pass that goes only as far as they need.
+func (c *Child) planIfDue(now core.Time) {
+	brief := now < c.nextPass
+	if !c.dirty || brief && len(c.asks) == 0 {
+		return
+	}
+	c.yieldToPriority(now)
+	c.dirty = brief
+	c.pass.run(now, brief)
+	if !brief {
+		c.nextPass = now.Add(c.pass.rest())
+	}
+}
+
+// replan asks for a pass, at the end of this batch or of the present rest.
 func (c *Child) replan() {
 	c.dirty = true
 	c.version++

@@ -101,10 +101,7 @@ func (c *Child) snapshot() func(stop *entry) map[uint64]slot {
 	now, size := int64(c.env.Now()), c.jobs.count+len(c.parts)
 	last := now + int64(planningLimit)
 	line, walk := &plan.Pass{}, &fairshare.Walk[*entry]{}
-	line.Reset(c.base, now)
-	for _, s := range c.softSpans(nil) {
-		s.reserve(&line.Timeline)
-	}
+	c.beginPlan(line, now, nil)
 	walk.Reset(c.tree)
 	walk.Detach()
 	reserving := make(map[*part]bool, len(c.parts))
@@ -117,10 +114,12 @@ func (c *Child) snapshot() func(stop *entry) map[uint64]slot {
 		}
 		slots := make(map[uint64]slot, size)
 		var ahead int32
+		var take []int32
 		for item := walk.Next(); item != nil; item = walk.Next() {
 			e, s := item.Value, slot{noRoom, ahead}
 			if e.part == nil || reserving[e.part] {
-				s.start = reserveEarliest(line, &e.request, now, last)
+				placed := reserveEarliest(line, &e.request, now, last, take)
+				s.start, take = placed.from, placed.take
 				ahead++
 			} else if at, ok := line.Find(e.needs, max(now, e.notBefore), last, e.length); ok {
 				s.start = at
@@ -136,14 +135,15 @@ func (c *Child) snapshot() func(stop *entry) map[uint64]slot {
 	}
 }
 
-// reserveEarliest reserves r's earliest start up to last, and returns it or noRoom.
-func reserveEarliest(line *plan.Pass, r *request, now, last int64) int64 {
+// reserveEarliest reserves r's earliest start up to last. If there is none, the
+// span is from noRoom and takes nothing. It reuses take's memory.
+func reserveEarliest(line *plan.Pass, r *request, now, last int64, take []int32) span {
 	at, ok := line.Find(r.needs, max(now, r.notBefore), last, r.length)
 	if !ok {
-		return noRoom
+		return span{from: noRoom, take: take[:0]}
 	}
-	var buffer [8]int32
-	take, _ := line.Take(r.needs, at, r.length, buffer[:0])
-	line.Reserve(at, at+r.length, take)
-	return at
+	s := span{from: at, until: at + r.length}
+	s.take, _ = line.Take(r.needs, at, r.length, take)
+	s.reserve(&line.Timeline)
+	return s
 }

@@ -76,7 +76,8 @@ func (c *Child) followPiece(h *hold, run *fleet.Run) {
 	nodes := spec.Pieces[len(h.runs)].Nodes
 	h.runs = append(h.runs, run)
 	if !h.row.Released && len(h.runs) == 1 {
-		c.armed, h.spare = append(c.armed, h), spareFor(h.committed())
+		c.armed = append(c.armed, h)
+		c.setSpare(h, spareFor(h.committed()))
 		// Agents that fall silent after go report neither a start nor an end.
 		c.timers.Set(&h.lapse, core.Time(h.row.Committed.Start).Add(core.StartWindow), func() {
 			if h.row.Going {
@@ -133,6 +134,7 @@ func (c *Child) markReleased(h *hold, why string) {
 		h.row.Released = true
 		c.timers.Stop(&h.lapse)
 		c.armed = without(c.armed, h)
+		c.setSpare(h, nil)
 		c.replan()
 		c.witnessRelease(h, h.row.Committed, why)
 		c.witnessRelease(h, h.row.Tentative, why)

@@ -1,6 +1,7 @@
 package child
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -31,6 +32,8 @@ type hold struct {
 	part         *part
 	spans, spare []span
 	lapse, arm   timers.Timer
+	// movesUntil is the time from which the start can no longer come earlier.
+	movesUntil int64
 
 	runs []*fleet.Run
 	// nodes is the host list that was last witnessed.
@@ -73,34 +76,36 @@ func (c *Child) restoreHold(row *rows.ChildHold) {
 func (c *Child) lay(h *hold) {
 	c.lift(h)
 	committed, tentative := h.row.Committed, h.row.Tentative
+	var spans []span
 	if committed != nil {
 		held := h.committed()
-		h.spans, h.spare = []span{held}, spareFor(held)
+		spans = []span{held}
+		c.setSpare(h, spareFor(held))
+		if tentative == nil && !h.row.Part.FixedStart {
+			h.movesUntil = held.from - int64(leastGain)
+		}
 		c.timers.Set(&h.arm, core.Time(held.from), func() { c.arming = append(c.arming, h) })
 		c.become(h.part, watching)
 	}
 	if tentative != nil {
 		if s := h.spanOf(tentative); committed == nil {
-			h.spans = []span{s}
+			spans = []span{s}
 		} else {
-			h.spans = append(h.spans, s.beyond(h.committed())...)
+			spans = append(spans, s.beyond(h.committed())...)
 		}
 		c.timers.Set(&h.lapse, core.Time(tentative.Placed).Add(core.TentativeLife), func() {
 			c.dropTentative(h, "it lapsed")
 			c.report(h)
 		})
 	}
-	for _, s := range h.spans {
-		s.reserve(c.base)
-	}
+	c.setSpans(h, spans)
 }
 
 // lift undoes lay.
 func (c *Child) lift(h *hold) {
-	for _, s := range h.spans {
-		s.release(c.base)
-	}
-	h.spans, h.spare = nil, nil
+	c.setSpans(h, nil)
+	c.setSpare(h, nil)
+	h.movesUntil = math.MinInt64
 	c.timers.Stop(&h.arm)
 	c.timers.Stop(&h.lapse)
 	c.arming = without(c.arming, h)

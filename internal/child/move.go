@@ -1,10 +1,6 @@
 package child
 
-import (
-	"time"
-
-	"tutti/internal/core"
-)
+import "time"
 
 // The policy for moving a hold earlier.
 const (
@@ -16,10 +12,7 @@ const (
 )
 
 // movable reports whether the hold's start may still come earlier.
-func (h *hold) movable(now core.Time) bool {
-	return h.row.Committed != nil && h.row.Tentative == nil && !h.row.Part.FixedStart &&
-		h.committed().from-int64(now) > int64(leastGain)
-}
+func (h *hold) movable(now int64) bool { return now < h.movesUntil }
 
 // visitHeld gives a hold first claim, at its rank, on room that has come free. Once
 // it has nudged in vain it claims none: the room would stand idle until its
@@ -27,18 +20,21 @@ func (h *hold) movable(now core.Time) bool {
 func (p *pass) visitHeld(pt *part) {
 	p.ahead += float64(pt.Cost)
 	h := pt.hold
-	movable := h.movable(core.Time(p.now))
+	movable := h.movable(p.now)
 	if movable {
 		p.movers--
 	}
 	if claims := movable && (pt.state == watching || pt.state == offered); !claims && pt.state != asked {
 		return
 	}
-	held := h.committed()
+	held := h.spans[0]
 	wait := held.from - p.now
 	first, last := max(p.now, pt.notBefore), held.from
 	if p.wall < held.from {
 		last = p.lastStart(&pt.request)
+	}
+	if pt.state != asked && !p.mayFitEarlier(&pt.request, first, last, held.from) {
+		return
 	}
 
 	line := &p.line.Timeline
@@ -64,6 +60,19 @@ func (p *pass) visitHeld(pt *part) {
 		s.reserve(line)
 		p.extra, p.stale = append(p.extra, s), true
 	}
+}
+
+// mayFitEarlier rules out most moves without lifting the hold. An earlier span
+// either ends by the time that the hold begins, or runs through the instant before.
+func (p *pass) mayFitEarlier(r *request, first, last, held int64) bool {
+	if first > last {
+		return false
+	}
+	if last+r.length > held && p.line.Fits(r.needs, held-1, 1) {
+		return true
+	}
+	_, ok := p.line.Find(r.needs, first, min(last, held-r.length), r.length)
+	return ok
 }
 
 func (c *Child) restAfterFailedMove(pt *part) {

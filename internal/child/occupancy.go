@@ -63,7 +63,9 @@ func (c *Child) reserve(o *occupant, until core.Time) {
 		c.unreserve(o)
 	}
 	o.take, o.until = append(o.take[:0], o.run.Take...), until
-	c.base.Reserve(0, int64(until), o.take)
+	for _, layer := range c.everyLayer() {
+		layer.Reserve(0, int64(until), o.take)
+	}
 	c.occupancy.count(o, 1)
 	c.version++
 	c.watchOverdue(o, until, time.Second)
@@ -80,7 +82,9 @@ func (c *Child) watchOverdue(o *occupant, at core.Time, extra time.Duration) {
 }
 
 func (c *Child) unreserve(o *occupant) {
-	c.base.Release(0, int64(o.until), o.take)
+	for _, layer := range c.everyLayer() {
+		layer.Release(0, int64(o.until), o.take)
+	}
 	c.occupancy.count(o, -1)
 	c.replan()
 }
@@ -116,7 +120,9 @@ func (c *Child) countCapacity() {
 	for class, free := range c.fleet.Free() {
 		if delta := free + c.occupancy.busy[class] - c.capacity[class]; delta != 0 {
 			c.capacity[class] += delta
-			c.base.Resize(class, delta)
+			for _, layer := range c.everyLayer() {
+				layer.Resize(class, delta)
+			}
 			c.replan()
 		}
 	}

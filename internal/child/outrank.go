@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tutti/internal/core"
+	"tutti/internal/plan"
 	"tutti/internal/wire"
 )
 
@@ -15,40 +16,88 @@ func (c *Child) yieldToPriority(now core.Time) {
 	if len(c.booked) == 0 {
 		return
 	}
-	lowest := slices.MinFunc(c.booked, func(a, b *hold) int { return cmp.Compare(a.part.Priority, b.part.Priority) })
-	if c.tree.TopPriority() <= lowest.part.Priority {
+	lowest := slices.MinFunc(c.booked, func(a, b *hold) int { return cmp.Compare(a.part.Priority, b.part.Priority) }).part.Priority
+	if c.tree.TopPriority() <= lowest {
 		return
 	}
-	lifted := slices.DeleteFunc(slices.Clone(c.booked), func(h *hold) bool { return h.row.Tentative != nil })
-	slices.SortFunc(lifted, func(a, b *hold) int {
-		return cmp.Or(cmp.Compare(b.part.Priority, a.part.Priority), cmp.Compare(a.committed().from, b.committed().from))
-	})
-	line, walk := &c.pass.line, &c.pass.walk
-	line.Reset(c.base, int64(now))
-	var last int64
-	for _, h := range lifted {
-		h.committed().release(&line.Timeline)
-		last = max(last, h.committed().until)
-	}
+	line, walk, y := &c.pass.line, &c.pass.walk, &c.yielding
+	line.Reset(c.running, int64(now))
+	y.squeezed.CopyFrom(c.base)
+	upper, last := y.sortOut(c.booked, lowest, &line.Timeline)
 
 	var losers []*hold
-	walk.Reset(c.tree)
-	for item := walk.Next(); len(lifted) > 0; item = walk.Next() {
-		for len(lifted) > 0 && (item == nil || item.Priority <= lifted[0].part.Priority) {
-			if h := lifted[0]; c.stillFits(h.committed(), now) {
-				h.committed().reserve(&line.Timeline)
-			} else {
-				losers = append(losers, h)
-			}
-			lifted = lifted[1:]
-		}
-		if item != nil && item.Value.displaces() {
-			reserveEarliest(line, &item.Value.request, int64(now), last)
+	keep := func(h *hold) {
+		if c.stillFits(h.committed(), now) {
+			h.committed().reserve(&line.Timeline)
+		} else {
+			losers = append(losers, h)
 		}
 	}
+	clashes := false
+	walk.Reset(c.tree)
+	for item := walk.Next(); item != nil && item.Priority > lowest; item = walk.Next() {
+		for ; len(upper) > 0 && item.Priority <= upper[0].part.Priority; upper = upper[1:] {
+			keep(upper[0])
+		}
+		if item.Value.displaces() {
+			clashes = y.squeeze(reserveEarliest(line, &item.Value.request, int64(now), last, nil)) || clashes
+		}
+	}
+	// Nearly all holds have the lowest priority, and nearly always nothing touches them.
+	if clashes {
+		slices.SortFunc(y.lowest, byClaim)
+		for _, h := range y.lowest {
+			keep(h)
+		}
+	}
+	clear(y.lowest)
 	for _, h := range losers {
 		c.release(h, wire.Outcome_OUTCOME_NOT_STARTED, "a job with a higher admin priority took its nodes")
 	}
+}
+
+// yielding is memory that yieldToPriority reuses.
+type yielding struct {
+	// lowest lists the holds of the lowest priority that could yield.
+	lowest []*hold
+	// squeezed is base with the higher entries laid on top, whether or not they fit.
+	squeezed plan.Timeline
+}
+
+// sortOut lays on line the holds that are being decided, which cannot yield. It
+// returns the others above the lowest priority, in order, and when the last of all ends.
+func (y *yielding) sortOut(booked []*hold, lowest int32, line *plan.Timeline) (upper []*hold, last int64) {
+	y.lowest = y.lowest[:0]
+	for _, h := range booked {
+		switch {
+		case h.row.Tentative != nil:
+			swap(line, nil, h.spans)
+			continue
+		case h.part.Priority > lowest:
+			upper = append(upper, h)
+		default:
+			y.lowest = append(y.lowest, h)
+		}
+		last = max(last, h.spans[0].until)
+	}
+	slices.SortFunc(upper, byClaim)
+	return upper, last
+}
+
+func byClaim(a, b *hold) int {
+	return cmp.Or(cmp.Compare(b.part.Priority, a.part.Priority), cmp.Compare(a.spans[0].from, b.spans[0].from))
+}
+
+// squeeze lays s down, and reports whether that takes nodes that are not there.
+func (y *yielding) squeeze(s span) bool {
+	s.reserve(&y.squeezed)
+	free := y.squeezed.Free(s.from, s.until, nil)
+	for class, n := range s.take {
+		if n > 0 && free[class] < 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // stillFits reports whether a hold has the room that it has in base. One that is

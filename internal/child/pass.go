@@ -21,6 +21,14 @@ const (
 // overflowing, however long the queue.
 const planningLimit = 100 * 365 * 24 * time.Hour
 
+// A pass rests for restPerEntry, some ten times its cost, for each entry that it
+// visits beyond shortPass.
+const (
+	shortPass    = 200
+	restPerEntry = 10 * time.Microsecond
+	longestRest  = 30 * time.Millisecond
+)
+
 // A pass gives entries, in rank order, the earliest start that fits, and starts
 // the ordinary jobs whose start is now. It starts exactly what planning the whole
 // queue would, but does far less:
@@ -47,6 +55,9 @@ type pass struct {
 	turnBy, beginBy int64
 	// movers counts the holds that could move and have not been visited.
 	movers int
+	brief  bool
+	// No ask before asks[answered] is open.
+	answered int
 
 	// wall is the first wall found at or after wallFrom, or plan.Never.
 	wall, wallFrom int64
@@ -59,7 +70,7 @@ type pass struct {
 
 	starts []start
 	// trail has a start, or a note, for each entry visited. extra has the spans
-	// that are neither in base nor an entry's reserved start.
+	// that are neither in padded nor an entry's reserved start.
 	trail []visit
 	extra []span
 	take  []int32
@@ -75,8 +86,9 @@ type start struct {
 	take []int32
 }
 
-func (p *pass) run(now core.Time) {
-	p.reset(now)
+// run makes a pass. A brief one stops as soon as every ask has its answer.
+func (p *pass) run(now core.Time, brief bool) {
+	p.reset(now, brief)
 	for p.wanted() {
 		item := p.walk.Next()
 		if item == nil {
@@ -106,27 +118,29 @@ func (p *pass) run(now core.Time) {
 	p.dropAnsweredAsks()
 }
 
-func (p *pass) reset(now core.Time) {
+func (p *pass) reset(now core.Time, brief bool) {
 	horizon := p.site.Policy.Horizon
 	p.now, p.turnBy = int64(now), int64(now.Add(horizon))
 	p.beginBy = int64(now.Add(p.beginHorizon()))
 	p.ahead, p.frontWork = 0, horizon.Seconds()*float64(total(p.capacity))
 	p.undecided, p.oldest = 0, math.MaxUint64
 	p.wall, p.wallFrom, p.probe, p.stale = plan.Never, plan.Never, 0, true
-	p.starts, p.trail, p.extra = p.starts[:0], p.trail[:0], p.softSpans(p.extra[:0])
+	p.starts, p.trail, p.extra = p.starts[:0], p.trail[:0], p.beginPlan(&p.line, p.now, p.extra[:0])
 	p.shapes.prune()
-	p.line.Reset(p.base, p.now)
-	for _, s := range p.extra {
-		s.reserve(&p.line.Timeline)
-	}
-	p.movers = 0
-	for _, h := range p.booked {
-		if h.movable(now) {
+	p.brief, p.answered, p.movers = brief, 0, 0
+	for i := 0; !brief && i < len(p.booked); i++ {
+		if p.booked[i].movable(p.now) {
 			p.movers++
 		}
 	}
 	p.walk.Reset(p.tree)
 	p.walk.Keep(p.sieve.reset())
+}
+
+// rest returns how long to leave the loop to other work after this pass. It goes
+// by entries and not by the clock, so that a simulation repeats.
+func (p *pass) rest() time.Duration {
+	return min(time.Duration(max(0, len(p.trail)-shortPass))*restPerEntry, longestRest)
 }
 
 // inFront reports whether a part that came next would be in the front of the queue.
@@ -143,6 +157,12 @@ func (p *pass) inFront(pt *part) bool {
 
 // wanted reports whether visiting more entries could change anything.
 func (p *pass) wanted() bool {
+	for p.answered < len(p.asks) && p.asks[p.answered].state != asked {
+		p.answered++
+	}
+	if p.brief && p.answered == len(p.asks) {
+		return false
+	}
 	if p.ahead < p.frontWork || p.movers > 0 && p.ahead < moveDepth*p.frontWork {
 		return true
 	}

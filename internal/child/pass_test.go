@@ -51,7 +51,7 @@ func TestALazyPassStartsWhatAFullPlanWould(t *testing.T) {
 				coretest.Call(r.Child, "admin", &tuttiv1.SubmitRequest{Spec: s})
 			}
 			want := r.fullPlanStarts()
-			r.pass.run(r.host.Time)
+			r.pass.run(r.host.Time, false)
 			var got []uint64
 			for _, s := range r.pass.starts {
 				got = append(got, s.job.ID)

@@ -22,6 +22,9 @@ func (p *pass) sample() {
 	}
 	sample := &wire.Pass{Now: p.now, Capacity: slices.Clone(p.capacity)}
 	spans := slices.Clone(p.extra)
+	for _, h := range slices.Concat(p.booked, p.armed) {
+		spans = append(spans, h.spare...)
+	}
 	for _, o := range slices.SortedFunc(maps.Values(p.occupancy.runs), func(a, b *occupant) int {
 		x, y := a.run.ID, b.run.ID
 		return cmp.Or(cmp.Compare(x.Job, y.Job), cmp.Compare(x.Attempt, y.Attempt), cmp.Compare(x.Piece, y.Piece))

@@ -39,18 +39,6 @@ const (
 	spareEach = 256
 )
 
-// softSpans appends what every plan leaves free on top of base: the starts that
-// were just quoted, and spare nodes for holds. No hold is refused for their sake.
-func (c *Child) softSpans(spans []span) []span {
-	for _, pt := range c.pinned {
-		spans = append(spans, pt.pin...)
-	}
-	for _, h := range slices.Concat(c.booked, c.armed) {
-		spans = append(spans, h.spare...)
-	}
-	return spans
-}
-
 func spareFor(held span) []span {
 	nodes := total(held.take)
 	if nodes < spareFrom {
