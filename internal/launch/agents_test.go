@@ -88,7 +88,9 @@ func BenchmarkFailoverAtT(b *testing.B) {
 			must(r.Leader(r.ctx, 1))
 			b.ReportMetric(time.Since(killed).Seconds(), "failover-s")
 			r.eventually("the workflow runs", func() bool {
-				return must(r.api.Get(r.ctx, promise.Id)).Summary.State == tuttiv1.State_STATE_RUNNING
+				job, err := r.api.Get(r.ctx, promise.Id)
+				check(b, err)
+				return job.Summary.State == tuttiv1.State_STATE_RUNNING
 			})
 			var starts []int64
 			for _, w := range must(r.Witnesses()) {

@@ -106,8 +106,10 @@ func (p *process) start() error {
 
 func (l *life) run(started chan<- error) {
 	// The kernel sends Pdeathsig when the starting thread ends, so that thread is
-	// kept for as long as the process lives.
+	// kept for as long as the process lives. It is then unlocked, or Go would end
+	// it, and with it any process that other code had started from it.
 	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	defer close(l.ended)
 	defer l.hooks.close()
 	err := l.cmd.Start()

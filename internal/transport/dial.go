@@ -13,11 +13,11 @@ import (
 const (
 	// redialEvery is the mean time between attempts to reach a peer.
 	redialEvery = 50 * time.Millisecond
-	// redialPerAgent stretches that in a cluster of thousands of agents, so that
-	// a replica which is down sees at most 10,000 attempts a second.
-	redialPerAgent = 100 * time.Microsecond
-	// connectTimeout is below the kernel's first repeat of an unanswered SYN.
-	connectTimeout = 900 * time.Millisecond
+	// redialPerAgent stretches that in a large cluster, so that a replica which
+	// returns has at most 2,500 handshakes a second to do.
+	redialPerAgent = 400 * time.Microsecond
+	// connectTimeout lets the kernel repeat an unanswered SYN once, after a second.
+	connectTimeout = 2 * time.Second
 	// handshakeTimeout allows for a replica that every agent dials at once.
 	handshakeTimeout = 10 * time.Second
 	// refusedPause follows a failed handshake, which seldom mends by itself.
@@ -51,6 +51,7 @@ func (t *Transport) keepDialling(l *link) {
 		} else {
 			clear(complaints)
 			t.serve(l, conn)
+			pause = min(pause, redialEvery)
 		}
 		select {
 		case <-t.ctx.Done():
@@ -67,8 +68,11 @@ func (t *Transport) redialPause() time.Duration {
 	return mean/2 + rand.N(mean)
 }
 
-// connect returns a TCP connection, or nil once the transport is closed. Its
-// attempts overlap, so that one whose packets were lost does not delay the next.
+// connect returns a TCP connection, or nil once the transport is closed.
+//
+// A replica's attempts overlap, so that one whose packets were lost does not delay
+// the next. An agent's do not: among thousands, attempts are slow because there
+// are too many, and more would make them slower.
 func (t *Transport) connect(address string, failed func(error)) net.Conn {
 	ctx, cancel := context.WithCancel(t.ctx)
 	defer cancel()
@@ -87,19 +91,24 @@ func (t *Transport) connect(address string, failed func(error)) net.Conn {
 			}
 		}
 	}
-	next := time.NewTimer(0)
+	next, overlap := time.NewTimer(0), t.self.Agent == 0
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-next.C:
 			go attempt()
-			next.Reset(t.redialPause())
+			if overlap {
+				next.Reset(t.redialPause())
+			}
 		case r := <-results:
 			if r.err == nil {
 				return r.conn
 			}
 			failed(r.err)
+			if !overlap {
+				next.Reset(t.redialPause())
+			}
 		}
 	}
 }

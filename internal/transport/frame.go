@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -34,28 +33,8 @@ func giveBack(buffer *[]byte) {
 	}
 }
 
-// write encodes whatever has been queued since its last turn into as few writes
-// as it can, until the connection ends.
-func (t *Transport) write(ctx context.Context, c *connection, out io.Writer) error {
-	var batch []*wire.Envelope
-	for {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-c.wake:
-		}
-		c.mu.Lock()
-		batch, c.queue = c.queue, batch[:0]
-		c.mu.Unlock()
-		if err := t.writeBatch(out, batch); err != nil {
-			return err
-		}
-		c.unwritten.Add(-int32(len(batch)))
-		clear(batch)
-	}
-}
-
-func (t *Transport) writeBatch(out io.Writer, batch []*wire.Envelope) error {
+// write sends a batch in as few writes as it can.
+func (t *Transport) write(out io.Writer, batch []*wire.Envelope) error {
 	buffer := buffers.Get().(*[]byte)
 	defer giveBack(buffer)
 	*buffer = (*buffer)[:0]

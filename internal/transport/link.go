@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -28,55 +27,72 @@ const (
 type link struct {
 	peer core.Addr
 	name string
-	// current is nil while the peer is out of reach.
-	current atomic.Pointer[connection]
+	pool pool
+
+	mu sync.Mutex
+	// conn is nil while the peer is out of reach, and queue is then empty.
+	conn *connection
+	// A writer swaps queue for spare, which is its own until it has finished.
+	queue, spare []*wire.Envelope
+	// busy means that the link is in its pool, or that a writer has it.
+	busy bool
+}
+
+type connection struct {
+	*tls.Conn
+	end context.CancelCauseFunc
+}
+
+func (l *link) send(envelope *wire.Envelope) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.conn == nil || len(l.queue) >= maxQueued {
+		return
+	}
+	l.queue = append(l.queue, envelope)
+	if !l.busy {
+		l.busy = true
+		l.pool <- l
+	}
 }
 
 func (l *link) sending() bool {
-	c := l.current.Load()
-	return c != nil && c.unwritten.Load() > 0
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.busy
 }
 
-// A connection queues envelopes for the goroutine that writes them.
-type connection struct {
-	end context.CancelCauseFunc
-	// wake is signalled when queue stops being empty.
-	wake chan struct{}
-	// unwritten counts the envelopes that are queued or being written.
-	unwritten atomic.Int32
-
-	mu    sync.Mutex
-	queue []*wire.Envelope
-}
-
-func (c *connection) send(envelope *wire.Envelope) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.unwritten.Load() >= maxQueued {
-		return
+// attach ends the link's connection, if it has one, in favour of c.
+func (l *link) attach(c *connection) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.conn != nil {
+		l.conn.end(nil)
 	}
-	c.unwritten.Add(1)
-	if c.queue = append(c.queue, envelope); len(c.queue) == 1 {
-		select {
-		case c.wake <- struct{}{}:
-		default:
-		}
-	}
+	l.conn = c
 }
 
-// serve makes conn the link's connection, and returns when it has ended.
+// detach reports whether c was still the link's connection.
+func (l *link) detach(c *connection) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.conn != c {
+		return false
+	}
+	l.conn, l.queue = nil, nil
+	return true
+}
+
+// serve makes conn the link's connection, and reads it until it ends.
 func (t *Transport) serve(l *link, conn *tls.Conn) {
 	ctx, end := context.WithCancelCause(t.ctx)
 	// Closing the socket itself spares a farewell to a peer that may be stuck.
 	context.AfterFunc(ctx, func() { conn.NetConn().Close() })
-	c := &connection{end: end, wake: make(chan struct{}, 1)}
-	if old := l.current.Swap(c); old != nil {
-		old.end(nil)
-	}
+	c := &connection{conn, end}
+	l.attach(c)
 	t.Log.Info("connected", "peer", l.name)
-	go func() { end(t.write(ctx, c, conn)) }()
 	end(t.read(l, conn))
-	if l.current.CompareAndSwap(c, nil) && t.ctx.Err() == nil {
+	if l.detach(c) && t.ctx.Err() == nil {
 		t.HungUp(l.peer)
 		t.Log.Warn("disconnected", "peer", l.name, "error", context.Cause(ctx))
 	}

@@ -55,11 +55,20 @@ type Transport struct {
 func New(config Config) *Transport {
 	t := &Transport{Config: config, self: config.Credential.Addr, links: map[core.Addr]*link{}}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	var replicas, agents []*link
 	for _, peer := range folder.Addrs(config.Site) {
-		if dials(t.self, peer) || dials(peer, t.self) {
-			t.links[peer] = &link{peer: peer, name: folder.Name(config.Site, peer)}
+		if !dials(t.self, peer) && !dials(peer, t.self) {
+			continue
+		}
+		l := &link{peer: peer, name: folder.Name(config.Site, peer)}
+		if t.links[peer] = l; peer.Agent == 0 {
+			replicas = append(replicas, l)
+		} else {
+			agents = append(agents, l)
 		}
 	}
+	t.startPool(replicas)
+	t.startPool(agents)
 	for peer, l := range t.links {
 		if dials(t.self, peer) {
 			t.dialers.Go(func() { t.keepDialling(l) })
@@ -85,9 +94,7 @@ func dials(from, to core.Addr) bool {
 // Send queues an envelope, or drops it. It never blocks.
 func (t *Transport) Send(to core.Addr, envelope *wire.Envelope) {
 	if l := t.links[to]; l != nil {
-		if c := l.current.Load(); c != nil {
-			c.send(envelope)
-		}
+		l.send(envelope)
 	}
 }
 

@@ -122,8 +122,18 @@ func holding(data []byte) *wire.Envelope {
 	return e
 }
 
+func (l *link) state() (connected bool, queued int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.conn != nil, len(l.queue)
+}
+
 func awaitLink(a, b *Transport) {
-	for a.links[b.self].current.Load() == nil || b.links[a.self].current.Load() == nil {
+	for {
+		there, _ := a.links[b.self].state()
+		if back, _ := b.links[a.self].state(); there && back {
+			return
+		}
 		time.Sleep(time.Millisecond)
 	}
 }
@@ -242,22 +252,22 @@ func TestCloseSendsWhatIsQueued(t *testing.T) {
 	}
 }
 
-func TestStuckPeerBlocksNobody(t *testing.T) {
+// TestStuckPeersBlockNobody has more stuck peers than a pool has writers.
+func TestStuckPeersBlockNobody(t *testing.T) {
 	n := newNetwork(t, twoClusters)
-	a, _ := n.start(replica(1, 1))
-	stuck := n.startWith(replica(1, 2), func(core.Addr, *wire.Envelope) { <-t.Context().Done() })
-	other, inbox := n.start(replica(1, 3))
-	awaitLink(a, stuck)
+	a, _ := n.start(replica(0, 1))
+	e := holding(make([]byte, 64<<10))
+	for _, addr := range append(folder.Replicas(n.site, 1), folder.Replicas(n.site, 2)...) {
+		awaitLink(a, n.startWith(addr, func(core.Addr, *wire.Envelope) { <-t.Context().Done() }))
+		for range 10 * maxQueued {
+			a.Send(addr, e)
+		}
+		if _, queued := a.links[addr].state(); queued > maxQueued {
+			t.Errorf("%d envelopes are queued", queued)
+		}
+	}
+	other, inbox := n.start(replica(0, 2))
 	awaitLink(a, other)
-	c, e := a.links[stuck.self].current.Load(), holding(make([]byte, 64<<10))
-	for range 10 * maxQueued {
-		a.Send(stuck.self, e)
-	}
-	c.mu.Lock()
-	if len(c.queue) > maxQueued {
-		t.Errorf("%d envelopes are queued", len(c.queue))
-	}
-	c.mu.Unlock()
 	a.Send(other.self, holding([]byte("hello")))
 	if got := <-inbox; string(got.data) != "hello" {
 		t.Errorf("got %q", got.data)
