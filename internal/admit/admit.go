@@ -176,6 +176,26 @@ func (q *Queue) Release(user string) {
 	}
 }
 
+// Hold stands for Release when a call has been answered but its response has yet
+// to be sent, which the result then says. The call keeps counting against its
+// user. After allowance it stops counting against everyone, so that a client which
+// reads slowly holds up nobody else.
+func (q *Queue) Hold(user string, allowance time.Duration) (sent func()) {
+	excuse := func(n int) {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.running -= n
+		q.wake()
+	}
+	timer := time.AfterFunc(allowance, func() { excuse(1) })
+	return func() {
+		if !timer.Stop() {
+			excuse(-1)
+		}
+		q.Release(user)
+	}
+}
+
 func (q *Queue) count(user string, waiting, running int) {
 	l := q.lines[user]
 	l.waiting, l.running = l.waiting+waiting, l.running+running

@@ -74,6 +74,24 @@ func TestSlowCallsDoNotShutOthersOut(t *testing.T) {
 	r.expect(t, 100, "c")
 }
 
+func TestSlowReaderHoldsUpOnlyItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(Limits{Running: 1, PerUser: 1, Waiting: 100})
+		r.add(t.Context(), "a", 9)
+		r.expect(t, 100, "a")
+		sent := r.Hold("a", time.Second)
+		r.add(t.Context(), "b", 1)
+		r.expect(t, 100, "")
+		time.Sleep(2 * time.Second)
+		r.expect(t, 100, "b")
+		r.Hold("b", time.Second)()
+		r.expect(t, 100, "")
+		sent()
+		r.add(t.Context(), "b", 1)
+		r.expect(t, 100, "a")
+	})
+}
+
 func TestBusiestUserIsShedFirst(t *testing.T) {
 	r := newRig(Limits{Running: 100, PerUser: 100, Waiting: 6})
 	for _, user := range "aaaaabcda" {

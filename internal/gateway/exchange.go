@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"strconv"
-	"sync"
 	"sync/atomic"
-	"time"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
@@ -38,16 +36,14 @@ func (g *Gateway) exchange(ctx context.Context, l *lane, owner string, requests 
 		// served is given true after the last answer, or false if there will be none.
 		served   = make(chan bool, 1)
 		answered atomic.Int32
-		sent     func()
 	)
-	release := func() { l.Release(user) }
 	for i, request := range requests {
 		done := func(build func() proto.Message, err error) {
 			answers[i] = answer{build, err}
 			if l.large {
-				sent = releaseSoon(release)
+				context.AfterFunc(v.over, l.Hold(user, sendAllowance))
 			} else {
-				release()
+				l.Release(user)
 			}
 			if int(answered.Add(1)) == len(answers) {
 				served <- true
@@ -65,18 +61,7 @@ func (g *Gateway) exchange(ctx context.Context, l *lane, owner string, requests 
 			info.ResponseHeader().Set(endpoint.RetryHeader, retryAfter)
 			return nil, overloaded(user)
 		}
-		v.sent = sent
 		return answers, g.unserved(answers, info.ResponseHeader())
-	}
-}
-
-// releaseSoon calls release once: when the result is called, or after sendAllowance.
-func releaseSoon(release func()) func() {
-	once := sync.OnceFunc(release)
-	timer := time.AfterFunc(sendAllowance, once)
-	return func() {
-		timer.Stop()
-		once()
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/http/pprof"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,8 +35,10 @@ type Gateway struct {
 	credential *pki.Credential
 	lanes      lanes
 	budget     *admit.Budget
-	mux        *http.ServeMux
-	errors     *connecthttp.ErrorWriter
+	// longListings has a key for each user whose last listing had over longListing jobs.
+	longListings sync.Map
+	mux          *http.ServeMux
+	errors       *connecthttp.ErrorWriter
 	// relays[i] leads to replica i+1.
 	relays    []*httputil.ReverseProxy
 	leader    atomic.Int32
@@ -82,8 +85,8 @@ func (g *Gateway) serveReady(w http.ResponseWriter, _ *http.Request) {
 // A visit is the state of one request.
 type visit struct {
 	caller pki.Identity
-	// sent, if set, is called once the response has been written.
-	sent func()
+	// over ends once the response has been written, or will never be.
+	over context.Context
 }
 
 type visitKey struct{}
@@ -112,14 +115,12 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	defer g.budget.Return(caller.User, size+requestOverhead)
 
-	v := &visit{caller: caller}
+	over, end := context.WithCancel(context.Background())
+	defer end()
+	v := &visit{caller: caller, over: over}
 	r = r.WithContext(context.WithValue(r.Context(), visitKey{}, v))
-	if !relayed && g.relay(w, r) {
-		return
-	}
-	g.mux.ServeHTTP(w, r)
-	if v.sent != nil {
-		v.sent()
+	if relayed || !g.relay(w, r) {
+		g.mux.ServeHTTP(w, r)
 	}
 }
 

@@ -261,6 +261,11 @@ func TestCredentialExpiresOnAnOpenConnection(t *testing.T) {
 // TestListingStormIsShed leaves one user's first listing unanswered while the
 // same user asks for hundreds more.
 func TestListingStormIsShed(t *testing.T) {
+	t.Run("the whole queue", func(t *testing.T) { listingStorm(t, "") })
+	t.Run("a user with many jobs", func(t *testing.T) { listingStorm(t, "storm") })
+}
+
+func listingStorm(t *testing.T, owner string) {
 	stuck := make(chan *core.Call, 1000)
 	g := newGroup(t, func(call *core.Call) {
 		if _, ok := call.Request.(*tuttiv1.ListRequest); !ok {
@@ -268,10 +273,11 @@ func TestListingStormIsShed(t *testing.T) {
 		} else if call.User == "storm" {
 			stuck <- call
 		} else {
-			reply(call, &tuttiv1.ListResponse{})
+			reply(call, &tuttiv1.ListResponse{Jobs: make([]*tuttiv1.Summary, 5000)})
 		}
 	})
 	storm, calm := g.client(g.user("storm", false), 1), g.client(g.user("calm", false), 1)
+	must(calm.List(t.Context(), &tuttiv1.ListRequest{User: owner}))
 	stormCtx, stop := context.WithCancel(t.Context())
 	var wg sync.WaitGroup
 	defer wg.Wait()
@@ -280,7 +286,7 @@ func TestListingStormIsShed(t *testing.T) {
 	for range cap(refusals) {
 		wg.Go(func() {
 			ctx, info := connect.NewClientContext(stormCtx)
-			_, err := storm.List(ctx, &tuttiv1.ListRequest{})
+			_, err := storm.List(ctx, &tuttiv1.ListRequest{User: owner})
 			refusals <- fmt.Sprint(connect.CodeOf(err), " ", info.ResponseHeader().Get(endpoint.RetryHeader))
 		})
 	}

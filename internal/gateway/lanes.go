@@ -15,8 +15,9 @@ const (
 	patience = 2 * time.Second
 	// retryAfter is in seconds.
 	retryAfter = "1"
-	// sendAllowance is how long a large response keeps its place while it is being
-	// built and sent, so that a client which reads slowly holds up nobody.
+	// longListing is the most jobs of one user that count as a report.
+	longListing = 2000
+	// sendAllowance is how long one user's large response may keep others' waiting.
 	sendAllowance = 250 * time.Millisecond
 )
 
@@ -37,7 +38,7 @@ type lanes struct {
 	lookups lane
 	// reports are plans, standings and listings of one user's jobs.
 	reports lane
-	// listings are of the whole queue.
+	// listings are of the whole queue, or of a user with very many jobs.
 	listings lane
 }
 

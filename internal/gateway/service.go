@@ -52,10 +52,16 @@ func (s service) Share(ctx context.Context, r *tuttiv1.ShareRequest) (*tuttiv1.S
 
 func (s service) List(ctx context.Context, r *tuttiv1.ListRequest) (*tuttiv1.ListResponse, error) {
 	l := &s.lanes.reports
-	if r.User == "" {
+	if _, long := s.longListings.Load(r.User); long || r.User == "" {
 		l = &s.lanes.listings
 	}
-	return one[*tuttiv1.ListResponse](ctx, s.Gateway, l, r.User, r)
+	response, err := one[*tuttiv1.ListResponse](ctx, s.Gateway, l, r.User, r)
+	if len(response.GetJobs()) > longListing {
+		s.longListings.Store(r.User, nil)
+	} else if err == nil {
+		s.longListings.Delete(r.User)
+	}
+	return response, err
 }
 
 func (s service) SubmitBatch(ctx context.Context, r *tuttiv1.SubmitBatchRequest) (*tuttiv1.SubmitBatchResponse, error) {
