@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/coretest"
 )
 
 func TestBackfillDelaysNoHigherJob(t *testing.T) {
@@ -47,6 +48,11 @@ func TestANewLeaderCarriesOn(t *testing.T) {
 	r.lead(r.site)
 	if again := r.submit(keyed); again != first {
 		t.Errorf("a retry made job %d beside %d", again, first)
+	}
+	other := spec("busy", 2, 100, 40)
+	other.Key = "once"
+	if answer := coretest.Call(r.Child, "admin", &tuttiv1.SubmitRequest{Spec: other}); answer.Err == nil {
+		t.Errorf("a different job with a used key got %v", answer.Response)
 	}
 	r.want(running, "running", 50)
 	r.until(70)

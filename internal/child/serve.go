@@ -47,14 +47,11 @@ func (c *Child) serveSubmit(call *core.Call, spec *tuttiv1.JobSpec) error {
 	if err := jobspec.Check(c.site, c.cluster.Group, spec, call.User, call.Admin); err != nil {
 		return err
 	}
-	var row *rows.ChildJob
-	key, earlier := core.TextKey(tableKeys, spec.User, spec.Key), &rows.ChildKey{}
-	if spec.Key != "" && c.env.Get(key, earlier) {
-		row = c.findJob(earlier.Job)
-	} else if row = c.submitJob(spec); spec.Key != "" {
-		c.env.Put(key, &rows.ChildKey{Job: row.Id})
+	id, err := jobspec.Once(c.env, tableKeys, spec, func(spec *tuttiv1.JobSpec) uint64 { return c.submitJob(spec).Id })
+	if err != nil {
+		return err
 	}
-	c.env.Reply(call, &tuttiv1.SubmitResponse{Job: viewOf(row, nil).summary(outlook{})}, nil)
+	c.env.Reply(call, &tuttiv1.SubmitResponse{Job: viewOf(c.findJob(id), nil).summary(outlook{})}, nil)
 	return nil
 }
 

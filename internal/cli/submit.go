@@ -9,7 +9,6 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
-	"tutti/internal/jobspec"
 )
 
 func newSubmitCommand() *cobra.Command {
@@ -74,11 +73,6 @@ func (v *userVerb) submit(ctx context.Context, spec *tuttiv1.JobSpec) (*tuttiv1.
 	job, err := v.Submit(ctx, spec)
 	if failure, ok := errors.AsType[*client.Error](err); ok && failure.Is(client.ErrUnknown) {
 		err = fmt.Errorf("%w\nTo be sure of exactly one job, repeat the command with --key %s", err, failure.Key)
-	}
-	// The scheduler answers a known key with its job, whatever else the spec says.
-	if err == nil && spec.Key != "" &&
-		(job.Name != spec.Name || job.Where != jobspec.Where(spec) || showDuration(job.Limit) != showDuration(spec.Limit)) {
-		err = badInput(fmt.Errorf("the key %q belongs to job %d, which is a different job; nothing was submitted", spec.Key, job.Id))
 	}
 	return job, err
 }

@@ -40,6 +40,9 @@ func useScriptedSite(t *testing.T) chan *tuttiv1.JobSpec {
 			if spec := request.Spec; spec.Key == "k" {
 				return &tuttiv1.SubmitResponse{Job: &tuttiv1.Summary{Id: 1001, Name: spec.Name, Limit: spec.Limit, Where: jobspec.Where(spec)}}, nil
 			}
+			if request.Spec.Key == "used" {
+				return nil, connect.NewError(connect.CodeInvalidArgument, "the key belongs to job 1001, which is a different job")
+			}
 			if request.Spec.Name == "fail" {
 				return &tuttiv1.SubmitResponse{Job: jobs[4]}, nil
 			}

@@ -37,16 +37,13 @@ func (p *Parent) submit(call *core.Call, spec *tuttiv1.JobSpec) error {
 	if err := jobspec.Check(p.site, core.ParentGroup, spec, call.User, call.Admin); err != nil {
 		return err
 	}
-	key, made := core.TextKey(keyTable, spec.User, spec.Key), &rows.ParentKey{}
-	if spec.Key == "" || !p.env.Get(key, made) {
-		made.Job = p.create(spec)
-		if spec.Key != "" {
-			p.env.Put(key, made)
-		}
+	id, err := jobspec.Once(p.env, keyTable, spec, p.create)
+	if err != nil {
+		return err
 	}
-	w := p.live[made.Job]
+	w := p.live[id]
 	if w == nil {
-		p.env.Reply(call, &tuttiv1.SubmitResponse{Job: p.finished(made.Job).GetSummary()}, nil)
+		p.env.Reply(call, &tuttiv1.SubmitResponse{Job: p.finished(id).GetSummary()}, nil)
 		return nil
 	}
 	if len(w.submitters) == 0 {

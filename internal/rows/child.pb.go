@@ -205,51 +205,6 @@ func (x *ChildJob) GetHistory() []*tuttiv1.Event {
 	return nil
 }
 
-// ChildKey maps a user's key to the job that it made.
-type ChildKey struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ChildKey) Reset() {
-	*x = ChildKey{}
-	mi := &file_tutti_rows_child_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ChildKey) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ChildKey) ProtoMessage() {}
-
-func (x *ChildKey) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ChildKey.ProtoReflect.Descriptor instead.
-func (*ChildKey) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *ChildKey) GetJob() uint64 {
-	if x != nil {
-		return x.Job
-	}
-	return 0
-}
-
 // ChildUsage is one user's past usage under one account.
 type ChildUsage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -263,7 +218,7 @@ type ChildUsage struct {
 
 func (x *ChildUsage) Reset() {
 	*x = ChildUsage{}
-	mi := &file_tutti_rows_child_proto_msgTypes[3]
+	mi := &file_tutti_rows_child_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -275,7 +230,7 @@ func (x *ChildUsage) String() string {
 func (*ChildUsage) ProtoMessage() {}
 
 func (x *ChildUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[3]
+	mi := &file_tutti_rows_child_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -288,7 +243,7 @@ func (x *ChildUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildUsage.ProtoReflect.Descriptor instead.
 func (*ChildUsage) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{3}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ChildUsage) GetAccount() string {
@@ -340,7 +295,7 @@ type ChildHold struct {
 
 func (x *ChildHold) Reset() {
 	*x = ChildHold{}
-	mi := &file_tutti_rows_child_proto_msgTypes[4]
+	mi := &file_tutti_rows_child_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -352,7 +307,7 @@ func (x *ChildHold) String() string {
 func (*ChildHold) ProtoMessage() {}
 
 func (x *ChildHold) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[4]
+	mi := &file_tutti_rows_child_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -365,7 +320,7 @@ func (x *ChildHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildHold.ProtoReflect.Descriptor instead.
 func (*ChildHold) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{4}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ChildHold) GetPart() *wire.Part {
@@ -451,7 +406,7 @@ type ChildHold_Booking struct {
 
 func (x *ChildHold_Booking) Reset() {
 	*x = ChildHold_Booking{}
-	mi := &file_tutti_rows_child_proto_msgTypes[5]
+	mi := &file_tutti_rows_child_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +418,7 @@ func (x *ChildHold_Booking) String() string {
 func (*ChildHold_Booking) ProtoMessage() {}
 
 func (x *ChildHold_Booking) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[5]
+	mi := &file_tutti_rows_child_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +431,7 @@ func (x *ChildHold_Booking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildHold_Booking.ProtoReflect.Descriptor instead.
 func (*ChildHold_Booking) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{4, 0}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{3, 0}
 }
 
 func (x *ChildHold_Booking) GetRevision() uint32 {
@@ -530,9 +485,7 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\x05ended\x18\t \x01(\x03R\x05ended\x12\x16\n" +
 	"\x06reason\x18\n" +
 	" \x01(\tR\x06reason\x12)\n" +
-	"\ahistory\x18\v \x03(\v2\x0f.tutti.v1.EventR\ahistory\"\x1c\n" +
-	"\bChildKey\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\x04R\x03job\"m\n" +
+	"\ahistory\x18\v \x03(\v2\x0f.tutti.v1.EventR\ahistory\"m\n" +
 	"\n" +
 	"ChildUsage\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x12\n" +
@@ -569,30 +522,29 @@ func file_tutti_rows_child_proto_rawDescGZIP() []byte {
 	return file_tutti_rows_child_proto_rawDescData
 }
 
-var file_tutti_rows_child_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_tutti_rows_child_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_tutti_rows_child_proto_goTypes = []any{
 	(*ChildState)(nil),        // 0: tutti.rows.ChildState
 	(*ChildJob)(nil),          // 1: tutti.rows.ChildJob
-	(*ChildKey)(nil),          // 2: tutti.rows.ChildKey
-	(*ChildUsage)(nil),        // 3: tutti.rows.ChildUsage
-	(*ChildHold)(nil),         // 4: tutti.rows.ChildHold
-	(*ChildHold_Booking)(nil), // 5: tutti.rows.ChildHold.Booking
-	(*tuttiv1.JobSpec)(nil),   // 6: tutti.v1.JobSpec
-	(tuttiv1.State)(0),        // 7: tutti.v1.State
-	(*wire.RunStatus)(nil),    // 8: tutti.wire.RunStatus
-	(*tuttiv1.Event)(nil),     // 9: tutti.v1.Event
-	(*wire.Part)(nil),         // 10: tutti.wire.Part
-	(*wire.Task)(nil),         // 11: tutti.wire.Task
+	(*ChildUsage)(nil),        // 2: tutti.rows.ChildUsage
+	(*ChildHold)(nil),         // 3: tutti.rows.ChildHold
+	(*ChildHold_Booking)(nil), // 4: tutti.rows.ChildHold.Booking
+	(*tuttiv1.JobSpec)(nil),   // 5: tutti.v1.JobSpec
+	(tuttiv1.State)(0),        // 6: tutti.v1.State
+	(*wire.RunStatus)(nil),    // 7: tutti.wire.RunStatus
+	(*tuttiv1.Event)(nil),     // 8: tutti.v1.Event
+	(*wire.Part)(nil),         // 9: tutti.wire.Part
+	(*wire.Task)(nil),         // 10: tutti.wire.Task
 }
 var file_tutti_rows_child_proto_depIdxs = []int32{
-	6,  // 0: tutti.rows.ChildJob.spec:type_name -> tutti.v1.JobSpec
-	7,  // 1: tutti.rows.ChildJob.state:type_name -> tutti.v1.State
-	8,  // 2: tutti.rows.ChildJob.run:type_name -> tutti.wire.RunStatus
-	9,  // 3: tutti.rows.ChildJob.history:type_name -> tutti.v1.Event
-	10, // 4: tutti.rows.ChildHold.part:type_name -> tutti.wire.Part
-	11, // 5: tutti.rows.ChildHold.tasks:type_name -> tutti.wire.Task
-	5,  // 6: tutti.rows.ChildHold.committed:type_name -> tutti.rows.ChildHold.Booking
-	5,  // 7: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Booking
+	5,  // 0: tutti.rows.ChildJob.spec:type_name -> tutti.v1.JobSpec
+	6,  // 1: tutti.rows.ChildJob.state:type_name -> tutti.v1.State
+	7,  // 2: tutti.rows.ChildJob.run:type_name -> tutti.wire.RunStatus
+	8,  // 3: tutti.rows.ChildJob.history:type_name -> tutti.v1.Event
+	9,  // 4: tutti.rows.ChildHold.part:type_name -> tutti.wire.Part
+	10, // 5: tutti.rows.ChildHold.tasks:type_name -> tutti.wire.Task
+	4,  // 6: tutti.rows.ChildHold.committed:type_name -> tutti.rows.ChildHold.Booking
+	4,  // 7: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Booking
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -611,7 +563,7 @@ func file_tutti_rows_child_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_child_proto_rawDesc), len(file_tutti_rows_child_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -80,7 +80,7 @@ func (x ParentProgress_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ParentProgress_Stage.Descriptor instead.
 func (ParentProgress_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{3, 0}
+	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{2, 0}
 }
 
 // ParentCounter numbers workflows.
@@ -128,51 +128,6 @@ func (x *ParentCounter) GetLast() uint64 {
 	return 0
 }
 
-// ParentKey gives the workflow that a client key made.
-type ParentKey struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ParentKey) Reset() {
-	*x = ParentKey{}
-	mi := &file_tutti_rows_parent_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ParentKey) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ParentKey) ProtoMessage() {}
-
-func (x *ParentKey) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_parent_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ParentKey.ProtoReflect.Descriptor instead.
-func (*ParentKey) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *ParentKey) GetJob() uint64 {
-	if x != nil {
-		return x.Job
-	}
-	return 0
-}
-
 // ParentSubmission is the part of an unfinished workflow that never changes.
 type ParentSubmission struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -185,7 +140,7 @@ type ParentSubmission struct {
 
 func (x *ParentSubmission) Reset() {
 	*x = ParentSubmission{}
-	mi := &file_tutti_rows_parent_proto_msgTypes[2]
+	mi := &file_tutti_rows_parent_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -197,7 +152,7 @@ func (x *ParentSubmission) String() string {
 func (*ParentSubmission) ProtoMessage() {}
 
 func (x *ParentSubmission) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_parent_proto_msgTypes[2]
+	mi := &file_tutti_rows_parent_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -210,7 +165,7 @@ func (x *ParentSubmission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentSubmission.ProtoReflect.Descriptor instead.
 func (*ParentSubmission) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{2}
+	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ParentSubmission) GetJob() uint64 {
@@ -265,7 +220,7 @@ type ParentProgress struct {
 
 func (x *ParentProgress) Reset() {
 	*x = ParentProgress{}
-	mi := &file_tutti_rows_parent_proto_msgTypes[3]
+	mi := &file_tutti_rows_parent_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -277,7 +232,7 @@ func (x *ParentProgress) String() string {
 func (*ParentProgress) ProtoMessage() {}
 
 func (x *ParentProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_parent_proto_msgTypes[3]
+	mi := &file_tutti_rows_parent_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -290,7 +245,7 @@ func (x *ParentProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentProgress.ProtoReflect.Descriptor instead.
 func (*ParentProgress) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{3}
+	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ParentProgress) GetJob() uint64 {
@@ -411,7 +366,7 @@ type ParentProgress_Culprit struct {
 
 func (x *ParentProgress_Culprit) Reset() {
 	*x = ParentProgress_Culprit{}
-	mi := &file_tutti_rows_parent_proto_msgTypes[4]
+	mi := &file_tutti_rows_parent_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +378,7 @@ func (x *ParentProgress_Culprit) String() string {
 func (*ParentProgress_Culprit) ProtoMessage() {}
 
 func (x *ParentProgress_Culprit) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_parent_proto_msgTypes[4]
+	mi := &file_tutti_rows_parent_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +391,7 @@ func (x *ParentProgress_Culprit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentProgress_Culprit.ProtoReflect.Descriptor instead.
 func (*ParentProgress_Culprit) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{3, 0}
+	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{2, 0}
 }
 
 func (x *ParentProgress_Culprit) GetPiece() int32 {
@@ -460,9 +415,7 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\x17tutti/rows/parent.proto\x12\n" +
 	"tutti.rows\x1a\x12tutti/v1/api.proto\"#\n" +
 	"\rParentCounter\x12\x12\n" +
-	"\x04last\x18\x01 \x01(\x04R\x04last\"\x1d\n" +
-	"\tParentKey\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\x04R\x03job\"i\n" +
+	"\x04last\x18\x01 \x01(\x04R\x04last\"i\n" +
 	"\x10ParentSubmission\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1c\n" +
@@ -511,25 +464,24 @@ func file_tutti_rows_parent_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_rows_parent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_rows_parent_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_tutti_rows_parent_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_tutti_rows_parent_proto_goTypes = []any{
 	(ParentProgress_Stage)(0),      // 0: tutti.rows.ParentProgress.Stage
 	(*ParentCounter)(nil),          // 1: tutti.rows.ParentCounter
-	(*ParentKey)(nil),              // 2: tutti.rows.ParentKey
-	(*ParentSubmission)(nil),       // 3: tutti.rows.ParentSubmission
-	(*ParentProgress)(nil),         // 4: tutti.rows.ParentProgress
-	(*ParentProgress_Culprit)(nil), // 5: tutti.rows.ParentProgress.Culprit
-	(*tuttiv1.JobSpec)(nil),        // 6: tutti.v1.JobSpec
-	(tuttiv1.State)(0),             // 7: tutti.v1.State
-	(*tuttiv1.Event)(nil),          // 8: tutti.v1.Event
+	(*ParentSubmission)(nil),       // 2: tutti.rows.ParentSubmission
+	(*ParentProgress)(nil),         // 3: tutti.rows.ParentProgress
+	(*ParentProgress_Culprit)(nil), // 4: tutti.rows.ParentProgress.Culprit
+	(*tuttiv1.JobSpec)(nil),        // 5: tutti.v1.JobSpec
+	(tuttiv1.State)(0),             // 6: tutti.v1.State
+	(*tuttiv1.Event)(nil),          // 7: tutti.v1.Event
 }
 var file_tutti_rows_parent_proto_depIdxs = []int32{
-	6, // 0: tutti.rows.ParentSubmission.spec:type_name -> tutti.v1.JobSpec
+	5, // 0: tutti.rows.ParentSubmission.spec:type_name -> tutti.v1.JobSpec
 	0, // 1: tutti.rows.ParentProgress.stage:type_name -> tutti.rows.ParentProgress.Stage
-	5, // 2: tutti.rows.ParentProgress.culprit:type_name -> tutti.rows.ParentProgress.Culprit
-	7, // 3: tutti.rows.ParentProgress.state:type_name -> tutti.v1.State
-	8, // 4: tutti.rows.ParentProgress.history:type_name -> tutti.v1.Event
-	7, // 5: tutti.rows.ParentProgress.Culprit.state:type_name -> tutti.v1.State
+	4, // 2: tutti.rows.ParentProgress.culprit:type_name -> tutti.rows.ParentProgress.Culprit
+	6, // 3: tutti.rows.ParentProgress.state:type_name -> tutti.v1.State
+	7, // 4: tutti.rows.ParentProgress.history:type_name -> tutti.v1.Event
+	6, // 5: tutti.rows.ParentProgress.Culprit.state:type_name -> tutti.v1.State
 	6, // [6:6] is the sub-list for method output_type
 	6, // [6:6] is the sub-list for method input_type
 	6, // [6:6] is the sub-list for extension type_name
@@ -548,7 +500,7 @@ func file_tutti_rows_parent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_parent_proto_rawDesc), len(file_tutti_rows_parent_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

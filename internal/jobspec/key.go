@@ -1,0 +1,41 @@
+package jobspec
+
+import (
+	"fmt"
+	"hash/fnv"
+
+	"connectrpc.com/connect/v2"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/core"
+	"tutti/internal/rows"
+)
+
+// Once returns the job that a checked spec's key has made, and calls create if
+// there is none. Keys are kept in the given archive table.
+func Once(env core.SchedulerEnv, table byte, spec *tuttiv1.JobSpec, create func(*tuttiv1.JobSpec) uint64) (uint64, error) {
+	if spec.Key == "" {
+		return create(spec), nil
+	}
+	key, used, sum := core.TextKey(table, spec.User, spec.Key), &rows.UsedKey{}, digest(spec)
+	if !env.Get(key, used) {
+		used.Job, used.Digest = create(spec), sum
+		env.Put(key, used)
+	}
+	if used.Digest != sum {
+		return 0, connect.Errorf(connect.CodeInvalidArgument,
+			"the key %q belongs to job %d, which is a different job; nothing was submitted", spec.Key, used.Job)
+	}
+	return used.Job, nil
+}
+
+// digest leaves out what a repeated command may change without meaning to: the
+// environment, and a begin time that was given as an offset.
+func digest(spec *tuttiv1.JobSpec) uint64 {
+	h := fnv.New64a()
+	fmt.Fprint(h, spec.Name, "\x00", spec.Limit, "\x00", Where(spec))
+	for _, piece := range spec.Pieces {
+		fmt.Fprint(h, "\x00", piece.Script.GetText())
+	}
+	return h.Sum64()
+}
