@@ -55,11 +55,11 @@ func TestAHeldWorkflowGetsFreedRoomBeforeLowerJobs(t *testing.T) {
 		t.Fatalf("heard %v", r.heard)
 	}
 	r.book(p, 2, 100.1)
-	r.wantPhase(1000, wire.Phase_PHASE_READY)
+	r.wantPhase(wire.Phase_PHASE_READY)
 	r.tell(&wire.ToChild{Body: &wire.ToChild_Go{Go: &wire.Go{Job: 1000, Attempt: 1, Revision: 2, Meeting: &wire.Meeting{}}}})
 	r.tell(&wire.ToChild{Body: &wire.ToChild_Extend{Extend: &wire.Extend{Job: 1000, Attempt: 1, Lease: int64(time.Hour)}}})
 	r.until(200)
-	r.wantPhase(1000, wire.Phase_PHASE_ENDED)
+	r.wantPhase(wire.Phase_PHASE_ENDED)
 	r.want(lower, "running", 160.1)
 }
 
@@ -72,12 +72,12 @@ func TestAHoldYieldsOnlyToAdminPriority(t *testing.T) {
 	}
 	r.tell(&wire.ToChild{Body: &wire.ToChild_Withdraw{Withdraw: &wire.Withdraw{Job: 2000}}})
 	r.want(r.submit(spec("new", 16, 100, 100)), "pending", 177)
-	r.wantPhase(1000, wire.Phase_PHASE_COMMITTED)
+	r.wantPhase(wire.Phase_PHASE_COMMITTED)
 
 	urgent := spec("w", 1, 100, 100)
 	urgent.Priority = 1
 	r.want(r.submit(urgent), "pending", 105)
-	r.wantPhase(1000, wire.Phase_PHASE_ENDED)
+	r.wantPhase(wire.Phase_PHASE_ENDED)
 }
 
 func TestAbandonedHoldsLapse(t *testing.T) {
@@ -103,5 +103,20 @@ func TestASpareNodeIsKeptForAWideHold(t *testing.T) {
 	r.until(90)
 	r.agent.SetDown([]string{"a12"}, true)
 	r.until(106)
-	r.wantPhase(1000, wire.Phase_PHASE_READY)
+	r.wantPhase(wire.Phase_PHASE_READY)
+}
+
+func TestAHoldIsNotGivenUpIfThatHelpsNobody(t *testing.T) {
+	r := newRig(t)
+	r.submit(spec("u", 12, 100, 100))
+	r.submit(spec("u", 4, 9000, 9000))
+	r.book(r.partOf(2000, "w", 8, time.Hour), 1, 107)
+	r.book(r.partOf(3000, "w", 4, time.Hour), 1, 212)
+	// It would just fit between the two, but for the first one's spare node.
+	urgent := spec("u", 4, 100, 100)
+	urgent.Priority = 1
+	id := r.submit(urgent)
+	r.book(r.partOf(1000, "w", 4, time.Minute), 1, 120)
+	r.wantPhase(wire.Phase_PHASE_COMMITTED)
+	r.want(id, "pending", 3717)
 }

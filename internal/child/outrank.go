@@ -23,7 +23,7 @@ func (c *Child) yieldToPriority(now core.Time) {
 	line, walk, y := &c.pass.line, &c.pass.walk, &c.yielding
 	line.Reset(c.running, int64(now))
 	y.squeezed.CopyFrom(c.base)
-	upper, last := y.sortOut(c.booked, lowest, &line.Timeline)
+	upper, last := y.sortOut(c.booked, lowest)
 
 	var losers []*hold
 	keep := func(h *hold) {
@@ -51,9 +51,31 @@ func (c *Child) yieldToPriority(now core.Time) {
 		}
 	}
 	clear(y.lowest)
+	// Other holds' spare nodes may keep the higher entries out anyway. The losers
+	// would then be given the same room again, and lose it again, without end.
+	if len(losers) == 0 || slices.Equal(c.startsAbove(lowest, now, nil), c.startsAbove(lowest, now, losers)) {
+		return
+	}
 	for _, h := range losers {
 		c.release(h, wire.Outcome_OUTCOME_NOT_STARTED, "a job with a higher admin priority took its nodes")
 	}
+}
+
+// startsAbove returns the reserved starts of the entries above a priority, as they
+// would be without some holds.
+func (c *Child) startsAbove(priority int32, now core.Time, gone []*hold) (starts []int64) {
+	line, walk := &c.pass.line, &c.pass.walk
+	line.Reset(c.padded, int64(now))
+	for _, h := range gone {
+		swap(&line.Timeline, slices.Concat(h.spans, h.spare), nil)
+	}
+	walk.Reset(c.tree)
+	for item := walk.Next(); item != nil && item.Priority > priority; item = walk.Next() {
+		if item.Value.displaces() {
+			starts = append(starts, reserveEarliest(line, &item.Value.request, int64(now), int64(now.Add(planningLimit)), nil).from)
+		}
+	}
+	return starts
 }
 
 // yielding is memory that yieldToPriority reuses.
@@ -64,14 +86,13 @@ type yielding struct {
 	squeezed plan.Timeline
 }
 
-// sortOut lays on line the holds that are being decided, which cannot yield. It
-// returns the others above the lowest priority, in order, and when the last of all ends.
-func (y *yielding) sortOut(booked []*hold, lowest int32, line *plan.Timeline) (upper []*hold, last int64) {
+// sortOut returns the holds above the lowest priority, in order, and when the last
+// of all ends. It leaves out those that are being decided, until they have been.
+func (y *yielding) sortOut(booked []*hold, lowest int32) (upper []*hold, last int64) {
 	y.lowest = y.lowest[:0]
 	for _, h := range booked {
 		switch {
 		case h.row.Tentative != nil:
-			swap(line, nil, h.spans)
 			continue
 		case h.part.Priority > lowest:
 			upper = append(upper, h)

@@ -167,9 +167,9 @@ func (r *rig) nudged() bool {
 	return false
 }
 
-func (r *rig) wantPhase(job uint64, phase wire.Phase) {
+func (r *rig) wantPhase(phase wire.Phase) {
 	r.Helper()
-	if got := r.holds[attemptID{job, 1}].describe(); got.Phase != phase {
+	if got := r.holds[attemptID{1000, 1}].describe(); got.Phase != phase {
 		r.Fatalf("report = %v, want %v", got, phase)
 	}
 }
