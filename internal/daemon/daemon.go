@@ -16,6 +16,7 @@ import (
 	"tutti/internal/pki"
 	"tutti/internal/site"
 	"tutti/internal/transport"
+	"tutti/internal/watchdog"
 	"tutti/internal/witness"
 )
 
@@ -45,6 +46,8 @@ type daemon struct {
 	network    *transport.Transport
 	witnesses  *witness.Writer
 	hooks      *hooks
+	// bootTime turns monotonic time into the true time of witnesses.
+	bootTime core.Time
 	// stop ends the process with an error.
 	stop context.CancelCauseFunc
 }
@@ -101,6 +104,9 @@ func (d *daemon) run(ctx context.Context) (err error) {
 			return err
 		}
 		defer d.witnesses.Close()
+		if d.bootTime, err = witness.BootTime(d.WitnessDir, d.boot, watchdog.Now, wallNow); err != nil {
+			return err
+		}
 	}
 	d.inbox = newInbox()
 	if d.Hooks != nil {

@@ -37,9 +37,11 @@ func (w *world) Mono() core.Time { return watchdog.Now() }
 
 func (w *world) Boot() uint64 { return w.boot }
 
-func (w *world) Wall() core.Time { return w.Truth().Add(w.hooks.faults().Skew) }
+func (w *world) Wall() core.Time { return wallNow().Add(w.hooks.faults().Skew) }
 
-func (w *world) Truth() core.Time { return core.Time(time.Now().UnixNano()) }
+func (w *world) Truth() core.Time { return w.bootTime + w.Mono() }
+
+func wallNow() core.Time { return core.Time(time.Now().UnixNano()) }
 
 func (w *world) Send(to core.Addr, envelope *wire.Envelope) {
 	if !w.hooks.faults().cutsOff(to) {
