@@ -66,6 +66,7 @@ func TestAFloodOfWorkflowsDoesNotShutOutNewcomers(t *testing.T) {
 func TestBookingAndCancellingGainsNothing(t *testing.T) {
 	t.Parallel()
 	var waits [2]float64
+	var ordinary float64
 	const seeds = 4
 	for i := range uint64(2 * seeds) {
 		w := newWorkload(i/2, 48*hour)
@@ -79,6 +80,13 @@ func TestBookingAndCancellingGainsNothing(t *testing.T) {
 			w.add(at, "sly", hour, hour/2, on("a", 32))
 		}
 		waits[i%2] += w.play(t, false).meanWait("sly") / seeds
+		if i%2 == 1 {
+			ordinary += w.play(t, true).meanWait("sly") / seeds
+		}
+	}
+	// Any wide job drains nodes while it is queued, so that is the fair comparison.
+	if t.Logf("%.1f min with ordinary jobs as the decoys", ordinary/minute); waits[1] < ordinary-2*minute {
+		t.Error("a cancelled booking gained more than a cancelled job")
 	}
 	t.Logf("%.1f min with cancelled bookings, and %.1f min without", waits[1]/minute, waits[0]/minute)
 	if waits[1] < min(0.8*waits[0], waits[0]-10*minute) {

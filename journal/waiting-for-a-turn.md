@@ -91,4 +91,5 @@ gap. Coupled, they need gaps at the same moment. Crediting a part for a gap that
 by putting it ahead of higher jobs later, which breaks promise 4.
 
 Booking and cancelling is not charged, and it does drain nodes. In `fairness/`, a user who cancelled a 64-node booking at the
-moment of each submission waited 4.4 minutes, and 11.3 without the trick.
+moment of each submission waited 6.0 minutes, and 9.7 without the trick. That looked like a loophole until we ran the
+control: with an ordinary job as the decoy the wait was 4.5 minutes. It is a property of reserved starts, and not of coupling.
