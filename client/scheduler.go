@@ -6,13 +6,11 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
-	"strconv"
 	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
-	"golang.org/x/sync/singleflight"
 
 	"tutti/api/tuttiv1"
 	"tutti/api/tuttiv1/tuttiv1connect"
@@ -40,13 +38,14 @@ type scheduler struct {
 	transport *http.Transport
 	replicas  []atomic.Pointer[api]
 	// leader is the replica that answered last.
-	leader atomic.Int32
-	probes singleflight.Group
+	leader   atomic.Int32
+	lookouts []lookout
 }
 
 func newScheduler(s pki.Scheduler, config *tls.Config) *scheduler {
 	return &scheduler{
 		name: s.Name, addresses: s.Addresses, replicas: make([]atomic.Pointer[api], len(s.Addresses)),
+		lookouts: make([]lookout, len(s.Addresses)),
 		transport: &http.Transport{
 			DialContext:         (&net.Dialer{Timeout: deadAfter}).DialContext,
 			TLSClientConfig:     config,
@@ -91,12 +90,10 @@ func (s *scheduler) try(ctx context.Context, replica int, send func(context.Cont
 	watch := time.AfterFunc(patience, func() {
 		for other := range s.replicas {
 			if other != replica {
-				go func() {
-					if s.awaitLead(ctx, other) {
-						successor.Store(int32(other) + 1)
-						abandon()
-					}
-				}()
+				context.AfterFunc(ctx, s.lookouts[other].watch(func() bool { return s.leads(other) }, func() {
+					successor.Store(int32(other) + 1)
+					abandon()
+				}))
 			}
 		}
 	})
@@ -112,29 +109,14 @@ func (s *scheduler) try(ctx context.Context, replica int, send func(context.Cont
 	return v
 }
 
-// awaitLead reports whether a replica came to lead before ctx ended. However
-// many calls are stalled, they share one probe of each replica.
-func (s *scheduler) awaitLead(ctx context.Context, replica int) bool {
-	probe := func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.Background(), deadAfter)
-		defer cancel()
-		ctx, _ = direct(ctx)
-		_, err := s.replica(replica).Status(ctx, &tuttiv1.StatusRequest{})
-		if err != nil {
-			time.Sleep(probeGap)
-			return nil, err
-		}
-		s.leader.Store(int32(replica))
-		return nil, nil
+// leads asks a replica whether it does.
+func (s *scheduler) leads(replica int) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), deadAfter)
+	defer cancel()
+	ctx, _ = direct(ctx)
+	if _, err := s.replica(replica).Status(ctx, &tuttiv1.StatusRequest{}); err != nil {
+		return false
 	}
-	for {
-		select {
-		case <-ctx.Done():
-			return false
-		case result := <-s.probes.DoChan(strconv.Itoa(replica), probe):
-			if result.Err == nil {
-				return true
-			}
-		}
-	}
+	s.leader.Store(int32(replica))
+	return true
 }
