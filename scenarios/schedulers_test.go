@@ -180,3 +180,16 @@ func TestPolledJobNeverVanishes(t *testing.T) {
 		t.Errorf("only %d of %d queries were answered", answered, len(r.Queries))
 	}
 }
+
+func TestChildThatHearsNoOneDoesNotRerunACompletedWorkflow(t *testing.T) {
+	const start = 10
+	s := replicated(t)
+	// Its first lease covers its runtime, but not its limit.
+	w := job("w", "ann", 5, on("a", 8), on("b", 8))
+	w.Limit, w.Begin = minute, new(float64(start))
+	s.send(0, w)
+	s.send(start-1, fault(trace.Isolate, "a", trace.AllReplicas, 2*minute))
+	r := s.finish(4 * minute)
+	r.wantStart("w", start-0.5, start+0.1)
+	r.wantUndisturbed("w")
+}

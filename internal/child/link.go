@@ -32,6 +32,7 @@ func (c *Child) send(m *wire.ToParent) {
 
 func (c *Child) parentConnected() {
 	c.link.up = true
+	c.fleet.SetLinked(true)
 	c.link.session++
 	c.state.LinkLost = 0
 	c.saveState()
@@ -51,6 +52,7 @@ func (c *Child) parentConnected() {
 // parentLost starts the countdown of the lease that committed holds live on.
 func (c *Child) parentLost(since core.Time) {
 	c.link.up = false
+	c.fleet.SetLinked(false)
 	c.state.LinkLost = int64(since)
 	c.saveState()
 	for _, pt := range c.asks {

@@ -47,6 +47,12 @@ type Fleet struct {
 	shares map[uint64]*share
 	taken  []int32 // the sum of every run's Take
 
+	// inReach counts the agents that are present, and unlinked is set while the
+	// parent is out of reach. The fleet was last alone at aloneAt.
+	unlinked bool
+	inReach  int
+	aloneAt  core.Time
+
 	lastShare uint64
 	awaited   int // agents that have neither reported nor been given up on
 	loaded    []*Run

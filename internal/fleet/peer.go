@@ -98,6 +98,13 @@ func (f *Fleet) markDown(p *peer, nodes []int32, down bool) {
 }
 
 func (f *Fleet) setPresence(p *peer, state presence) {
+	f.noteAlone()
+	if p.state == present {
+		f.inReach--
+	}
+	if state == present {
+		f.inReach++
+	}
 	if p.state == awaited {
 		f.awaited--
 	}

@@ -58,12 +58,32 @@ func (f *Fleet) reviewSilent(s *share) core.Time {
 		if outcome == wire.Outcome_OUTCOME_NODE_FAILURE {
 			until = max(until, dead.Add(patience))
 		}
-		if now < until {
+		if until = max(until, f.trustSilenceAt(dead)); now < until {
 			return until
 		}
 	}
 	f.lose(s, outcome, "the agent of "+f.hostList(s.row.Nodes)+" fell silent")
 	return core.Never
+}
+
+// SetLinked tells the fleet whether its scheduler is in touch with the parent.
+func (f *Fleet) SetLinked(linked bool) {
+	f.noteAlone()
+	f.unlinked = !linked
+}
+
+func (f *Fleet) noteAlone() {
+	if f.unlinked && f.inReach == 0 {
+		f.aloneAt = f.env.Now()
+	}
+}
+
+// trustSilenceAt returns when silence says something about one agent. A scheduler
+// that hears no one is probably the one that is cut off, and the run may have
+// completed. Waiting costs nothing then, since there is no one to tell.
+func (f *Fleet) trustSilenceAt(dead core.Time) core.Time {
+	f.noteAlone()
+	return min(f.aloneAt.Add(leasePatience), dead.Add(limitPatience))
 }
 
 // surelyDead returns when every agent will have ended the run by itself, how
