@@ -103,7 +103,10 @@ func (r *run) play(seed uint64, log io.Writer) (*record.Record, error) {
 	if stuck != nil {
 		return played, stuck
 	}
-	return played, r.checkEnds(played)
+	if err := r.checkEnds(played); err != nil {
+		return played, err
+	}
+	return played, checkLeases(played)
 }
 
 // Many plays count seeds from first, on several goroutines, until ctx ends. It

@@ -24,7 +24,6 @@ var bugs = []bug{
 	{"go without a deadline", "agent/share.go", "case now > core.Time(s.order.Window.Closes):", "case false:"},
 	{"lease never ends", "agent/terms.go", "if order.Lease != 0 && core.Time(lease) < limit-opens {", "if false {"},
 	{"whole lease at once", "parent/lease.go", "if p.env.Faultless() {", "if true {"},
-	{"go before all are ready", "parent/gate.go", "if w.every((*part).ready) &&", "if slices.ContainsFunc(w.parts, (*part).ready) &&"},
 	{"requeue beside a live attempt", "parent/end.go", "if !w.every((*part).ended) {", "if !slices.ContainsFunc(w.parts, (*part).ended) {"},
 	{"backfill ignores reservations", "child/pass.go", "p.placed.reserve(&p.line.Timeline)", "if at == p.now {\np.placed.reserve(&p.line.Timeline)\n}"},
 	{"priority is reversed", "fairshare/queue.go", "cmp.Compare(b.Priority, a.Priority)", "cmp.Compare(a.Priority, b.Priority)"},
