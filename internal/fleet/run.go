@@ -47,8 +47,10 @@ type Run struct {
 	unarmed, unstarted, atLeastLease int
 	lastStart, lastEnd               core.Time
 
-	timer  timers.Timer
-	queued bool
+	timer timers.Timer
+	// restUntil is the earliest that a change may prompt another review.
+	restUntil core.Time
+	queued    bool
 }
 
 func (r *Run) leased() bool  { return r.row.LeaseBound != 0 }

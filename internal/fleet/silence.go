@@ -16,7 +16,15 @@ const (
 	limitPatience = 15 * time.Minute
 )
 
-func (f *Fleet) reviewSoon(r *Run) { f.reviewAt(r, f.env.Now()) }
+// A review looks at every share, and every agent that comes or goes asks for one.
+// So a run on more than manyShares agents rests between reviews, for about ten
+// times as long as one takes.
+const (
+	manyShares   = 64
+	restPerShare = 10 * time.Microsecond
+)
+
+func (f *Fleet) reviewSoon(r *Run) { f.reviewAt(r, max(f.env.Now(), r.restUntil)) }
 
 func (f *Fleet) reviewAt(r *Run, at core.Time) {
 	f.timers.Set(&r.timer, at, func() { f.review(r) })
@@ -25,6 +33,9 @@ func (f *Fleet) reviewAt(r *Run, at core.Time) {
 // review does whatever the passing of time means for a run. A run whose agents
 // are all present has no timer once it is going.
 func (f *Fleet) review(r *Run) {
+	if len(r.shares) > manyShares {
+		r.restUntil = f.env.Now().Add(time.Duration(len(r.shares)) * restPerShare)
+	}
 	next := f.reviewArming(r)
 	for _, s := range slices.Clone(r.shares) {
 		if s.agent.state == silent {
