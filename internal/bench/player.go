@@ -22,7 +22,8 @@ const (
 	progressGap = 10 * time.Second
 )
 
-// A player sends each line at its time, whether or not earlier ones were answered.
+// A player sends each line at its time, whether or not earlier ones were answered, up
+// to a bound for each user.
 type player struct {
 	site     *site.Site
 	builder  *record.Builder
@@ -41,12 +42,16 @@ type player struct {
 	// answered has a channel for each job that another line is about. It is
 	// closed once the submission has its answer.
 	answered map[string]chan struct{}
+	windows  map[windowKey]chan struct{}
 	requests sync.WaitGroup
 	open     atomic.Int64
 }
 
 func newPlayer(s *site.Site, credential string, progress io.Writer) (*player, error) {
-	p := &player{site: s, builder: record.NewBuilder(s), progress: progress, answered: map[string]chan struct{}{}}
+	p := &player{
+		site: s, builder: record.NewBuilder(s), progress: progress,
+		answered: map[string]chan struct{}{}, windows: map[windowKey]chan struct{}{},
+	}
 	for range connections {
 		c, err := client.Open(credential)
 		if err != nil {

@@ -20,18 +20,48 @@ const (
 	queryWait  = 10 * time.Second
 )
 
+// All users share the driver's connections and memory, as real ones do not. So each
+// may have only this many submissions and listings in flight, and the rest wait.
+const (
+	userSubmissions = 1024
+	userListings    = 16
+)
+
+type windowKey struct{ submitter, listed string }
+
+// windowOf returns what bounds a line's user, or nil.
+func (p *player) windowOf(l *trace.Line) chan struct{} {
+	key, size := windowKey{submitter: l.User}, userSubmissions
+	switch l.Kind() {
+	case trace.KindJob:
+	case trace.KindQueue:
+		key, size = windowKey{listed: l.Queue}, userListings
+	default:
+		return nil
+	}
+	if p.windows[key] == nil {
+		p.windows[key] = make(chan struct{}, size)
+	}
+	return p.windows[key]
+}
+
 // send starts a request, and does not wait for it.
 func (p *player) send(ctx context.Context, l *trace.Line) {
 	zero := p.zero
+	window, begun := p.windowOf(l), time.Now()
 	p.open.Add(1)
 	p.requests.Go(func() {
 		defer p.open.Add(-1)
+		if window != nil {
+			window <- struct{}{}
+			defer func() { <-window }()
+		}
 		switch l.Kind() {
 		case trace.KindJob:
-			job, e := exchange(ctx, changeWait, l.Spec(zero), p.client().Submit)
+			job, e := exchange(ctx, changeWait-time.Since(begun), l.Spec(zero), p.client().Submit)
 			p.submitted(l, e, job)
 		case trace.KindQueue:
-			jobs, e := exchange(ctx, queryWait, client.Filter{User: l.Queue}, p.client().List)
+			jobs, e := exchange(ctx, queryWait-time.Since(begun), client.Filter{User: l.Queue}, p.client().List)
 			p.builder.Listed(l, e, len(jobs))
 		case trace.KindCancel:
 			_, e := exchangeAbout(ctx, p, l, changeWait, p.client().Cancel)
