@@ -25,8 +25,8 @@ const planningLimit = 100 * 365 * 24 * time.Hour
 // visits beyond shortPass.
 const (
 	shortPass    = 200
-	restPerEntry = 10 * time.Microsecond
-	longestRest  = 30 * time.Millisecond
+	restPerEntry = 20 * time.Microsecond
+	longestRest  = 40 * time.Millisecond
 )
 
 // A pass gives entries, in rank order, the earliest start that fits, and starts
