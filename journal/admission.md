@@ -37,9 +37,11 @@ goes on starting the process.
 
 ## What we got wrong
 
-- We limited listings by their kind, and took one user's to be small. A storm of listings for a user with 40,000 jobs ran
-  16 at a time, and took the leader to 2 GB. A listing now counts as long if that user's last one was.
+- We limited listings by their kind, and took one user's to be small. A storm of listings for a user with 40,000 jobs could
+  run 16 at a time, and the leader reached 2 GB. A listing now counts as long if that user's last one was.
 - A large response gave up its place after 250 ms, so that a slow reader could not block others. When everything was
   slow, that let in more without bound. It now gives up only the shared place, and keeps its user's.
+- Hundreds of one user's listings could wait, in order. A caller who gave up after a second then got about 10 of 7,000,
+  because each was served as it expired. Four may wait now, and the rest are refused at once.
 - A limit of 16 MiB looked like a limit on memory. But an empty piece is two bytes to send and over a hundred to hold.
   Messages are now counted before a request is decoded.

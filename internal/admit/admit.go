@@ -22,6 +22,9 @@ type Limits struct {
 	Floor int
 	// Waiting bounds the calls that have not been taken.
 	Waiting int
+	// Line, if set, bounds one user's waiting requests. Where each takes long, a long
+	// line would be served just as its callers gave up.
+	Line int
 	// Patience is how long a request may wait for its first call to be taken.
 	Patience time.Duration
 }
@@ -74,6 +77,10 @@ func (q *Queue) Add(r *Request) {
 	if l == nil {
 		l = &line{}
 		q.lines[r.User] = l
+	}
+	if q.limits.Line > 0 && len(l.requests) >= q.limits.Line {
+		r.Shed()
+		return
 	}
 	if !l.inTurn {
 		l.inTurn, q.turns = true, append(q.turns, l)

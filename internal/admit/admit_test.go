@@ -103,6 +103,17 @@ func TestBusiestUserIsShedFirst(t *testing.T) {
 	r.expect(t, 100, "abcdaa")
 }
 
+func TestLongLineIsShedAtOnce(t *testing.T) {
+	r := newRig(Limits{Running: 100, PerUser: 100, Waiting: 100, Line: 2})
+	for _, user := range "aaab" {
+		r.add(t.Context(), string(user), 1)
+	}
+	if !slices.Equal(r.shed, []string{"a"}) {
+		t.Errorf("shed %v", r.shed)
+	}
+	r.expect(t, 100, "aba")
+}
+
 func TestBegunRequestIsNeverShed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(Limits{Running: 100, PerUser: 100, Waiting: 5})

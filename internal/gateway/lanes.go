@@ -43,14 +43,15 @@ type lanes struct {
 }
 
 func newLanes(wake func()) lanes {
-	queue := func(running, perUser, floor, waiting int) *admit.Queue {
-		return admit.New(admit.Limits{Running: running, PerUser: perUser, Floor: floor, Waiting: waiting, Patience: patience}, wake)
+	queue := func(limits admit.Limits) *admit.Queue {
+		limits.Patience = patience
+		return admit.New(limits, wake)
 	}
 	return lanes{
-		changes:  lane{Queue: queue(4096, 1024, 8, 4*endpoint.MaxBatch), perBatch: 256},
-		lookups:  lane{Queue: queue(4096, 1024, 8, 8192), perBatch: 128},
-		reports:  lane{Queue: queue(128, 16, 2, 4096), perBatch: 16, large: true},
-		listings: lane{Queue: queue(2, 1, 0, 256), perBatch: 1, large: true},
+		changes:  lane{Queue: queue(admit.Limits{Running: 4096, PerUser: 1024, Floor: 8, Waiting: 4 * endpoint.MaxBatch}), perBatch: 256},
+		lookups:  lane{Queue: queue(admit.Limits{Running: 4096, PerUser: 1024, Floor: 8, Waiting: 8192}), perBatch: 128},
+		reports:  lane{Queue: queue(admit.Limits{Running: 128, PerUser: 16, Floor: 2, Waiting: 4096}), perBatch: 16, large: true},
+		listings: lane{Queue: queue(admit.Limits{Running: 2, PerUser: 1, Waiting: 256, Line: 4}), perBatch: 1, large: true},
 	}
 }
 
