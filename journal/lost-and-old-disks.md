@@ -56,7 +56,7 @@ and a wiped one after 0.9 s. A follower's recovery caused no election.
 ## How we checked
 
 A counter runs on groups of 1, 3 and 5 for 40 virtual seconds of loss, late copies, cuts, pauses, crashes, power cuts, slow and
-failing disks, wipes and restores. It found no violation in 3,000 seeds. That said less than it seemed to. We planted 13 bugs, one
+failing disks, wipes and restores. It found no violation in its first 3,000 seeds. That said less than it seemed to. We planted 13 bugs, one
 at a time, and ran the suite of that time, with its 40 seeds:
 
 | Planted bug | Caught by |
@@ -67,3 +67,6 @@ at a time, and ran the suite of that time, with its 40 seeds:
 | term not adopted; nonce ignored; vote request not held; early acknowledgements; unfinished batch kept; no ReadIndex | **nothing** |
 
 The six that survived each need several rare events in order. Each now has a scripted test, which fails with the bug planted.
+
+Later runs found one stalled election, described in [replicating-rows.md](replicating-rows.md). After its fix, seeds 20,000 to 22,999 passed:
+`go test ./internal/replica -run RandomFaults -first-seed 20000 -seeds 3000`.
