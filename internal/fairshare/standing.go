@@ -2,42 +2,45 @@ package fairshare
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"tutti/api/tuttiv1"
 )
 
-// Standings describes every member, in the order in which their next jobs would
-// rank. Members whose usage puts them level have the same rank.
+// Standings describes every member that the site file lists or that has jobs or
+// usage, in the order in which their next jobs would rank. The shares divide the
+// cluster among those members. Members whose usage puts them level have the same rank.
 func (t *Tree[T]) Standings() []*tuttiv1.Standing {
 	type row struct {
 		*tuttiv1.Standing
 		levels []float64
 	}
-	var rows []row
-	for _, member := range t.nodes {
-		if member.User == "" {
-			continue
+	members := t.claimants()
+	held, sharesBelow := map[*Node[T]]float64{}, map[*Node[T]]float64{}
+	rows := make([]row, len(members))
+	for i, member := range members {
+		cost, waiting := member.queue.sumUp()
+		rows[i].Standing = &tuttiv1.Standing{
+			Account: member.Account, User: member.User, Share: 1, Usage: member.usage() + cost, Queued: waiting,
 		}
-		r := row{Standing: &tuttiv1.Standing{Account: member.Account, User: member.User, Share: 1, Usage: member.usage()}}
-		for _, k := range member.queue.blocks {
-			for _, item := range k.items {
-				if item.Held {
-					r.Usage += float64(item.Cost)
-				} else {
-					r.Queued++
-				}
-			}
-		}
-		r.levels = []float64{r.Usage / member.shares}
 		for n := member; n.parent != nil; n = n.parent {
-			r.Share *= n.shares / n.parent.childShares
-			if n != member {
-				r.levels = append(r.levels, n.usage()/n.shares)
+			if _, counted := held[n]; !counted {
+				sharesBelow[n.parent] += n.shares
+			}
+			held[n] += cost
+		}
+	}
+	for i, member := range members {
+		r := &rows[i]
+		for n := member; n.parent != nil; n = n.parent {
+			r.Share *= n.shares / sharesBelow[n.parent]
+			// Without trailing zeros, members at different depths can be level.
+			if level := (n.usage() + held[n]) / n.shares; level > 0 {
+				r.levels = append(r.levels, level)
 			}
 		}
 		slices.Reverse(r.levels)
-		rows = append(rows, r)
 	}
 	slices.SortFunc(rows, func(a, b row) int {
 		return cmp.Or(slices.Compare(a.levels, b.levels), cmp.Compare(a.Account, b.Account), cmp.Compare(a.User, b.User))
@@ -51,4 +54,35 @@ func (t *Tree[T]) Standings() []*tuttiv1.Standing {
 		standings[i] = r.Standing
 	}
 	return standings
+}
+
+// claimants returns the members that have a standing. One that has only asked for
+// a plan has none, and a new leader would not know of it.
+func (t *Tree[T]) claimants() (members []*Node[T]) {
+	for _, account := range slices.Sorted(maps.Keys(t.config)) {
+		for _, user := range slices.Sorted(maps.Keys(t.config[account].Users)) {
+			t.Member(account, user)
+		}
+	}
+	for _, n := range t.nodes {
+		_, listed := t.config[n.Account].Users[n.User]
+		if n.User != "" && (listed || n.usage() > 0 || !n.queue.empty()) {
+			members = append(members, n)
+		}
+	}
+	return members
+}
+
+// sumUp returns the cost of the held items, and how many others there are.
+func (q *queue[T]) sumUp() (held float64, waiting int32) {
+	for _, k := range q.blocks {
+		for i := range k.items {
+			if k.items[i].Held {
+				held += float64(k.items[i].Cost)
+			} else {
+				waiting++
+			}
+		}
+	}
+	return held, waiting
 }

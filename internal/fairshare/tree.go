@@ -42,8 +42,6 @@ type Node[T any] struct {
 	tree   *Tree[T]
 	parent *Node[T]
 	shares float64
-	// childShares sums the shares of the nodes directly below.
-	childShares float64
 
 	// Usage is in node-seconds, and includes everything below the node. Past
 	// usage decays. Booked usage is that of running jobs, in full.
@@ -102,7 +100,6 @@ func (t *Tree[T]) grow(parent *Node[T], account, user string, shares float64) *N
 		shares = 1
 	}
 	node := &Node[T]{Account: account, User: user, tree: t, parent: parent, shares: shares, slot: noSlot}
-	parent.childShares += shares
 	t.nodes = append(t.nodes, node)
 	return node
 }
