@@ -58,8 +58,15 @@ func (c *Child) withEstimates(entries []*entry, use func(outlook)) {
 // estimateExactly plans, in the background, as far as an entry that is queued
 // only for the moment.
 func (c *Child) estimateExactly(e *entry, use func(start core.Time, reason string)) {
-	o, planTo := outlook{now: c.env.Now(), forecast: c.newForecast()}, c.snapshot()
-	c.env.Background(func() { o.forecast.slots = planTo(e) }, func() { use(o.of(e)) })
+	now := c.env.Now()
+	o, planTo := outlook{now: now, forecast: c.newForecast(now)}, c.snapshot(int64(now))
+	c.env.Background(func() { o.forecast.slots = planTo(e) }, func() {
+		start, reason := o.of(e)
+		if start == now && e.job != nil {
+			reason = "there is room now"
+		}
+		use(start, reason)
+	})
 }
 
 // of returns an entry's estimated start, or zero, and why it waits.

@@ -66,8 +66,8 @@ func (c *Child) usableForecast() *forecast {
 	return nil
 }
 
-func (c *Child) newForecast() *forecast {
-	return &forecast{at: c.env.Now(), version: c.version, capacity: slices.Clone(c.capacity)}
+func (c *Child) newForecast(now core.Time) *forecast {
+	return &forecast{at: now, version: c.version, capacity: slices.Clone(c.capacity)}
 }
 
 func (c *Child) refreshForecast(now core.Time) {
@@ -84,7 +84,7 @@ func (c *Child) refreshForecast(now core.Time) {
 			return
 		}
 	}
-	next, waiting, planAll := c.newForecast(), f.waiting, c.snapshot()
+	next, waiting, planAll := c.newForecast(now), f.waiting, c.snapshot(int64(now))
 	f.running, f.waiting = true, nil
 	c.env.Background(func() { next.slots = planAll(nil) }, func() {
 		f.latest, f.running = next, false
@@ -97,9 +97,8 @@ func (c *Child) refreshForecast(now core.Time) {
 
 // snapshot copies the plan's inputs. The function that it returns may run on any
 // goroutine, and plans as far as the entry stop, or to the end.
-func (c *Child) snapshot() func(stop *entry) map[uint64]slot {
-	now, size := int64(c.env.Now()), c.jobs.count+len(c.parts)
-	last := now + int64(planningLimit)
+func (c *Child) snapshot(now int64) func(stop *entry) map[uint64]slot {
+	size, last := c.jobs.count+len(c.parts), now+int64(planningLimit)
 	line, walk := &plan.Pass{}, &fairshare.Walk[*entry]{}
 	c.beginPlan(line, now, nil)
 	walk.Reset(c.tree)

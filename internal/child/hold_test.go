@@ -120,3 +120,16 @@ func TestAHoldIsNotGivenUpIfThatHelpsNobody(t *testing.T) {
 	r.wantPhase(wire.Phase_PHASE_COMMITTED)
 	r.want(id, "pending", 3717)
 }
+
+func TestAHoldsOwnSpareDoesNotStopItMoving(t *testing.T) {
+	r := newRig(t)
+	r.submit(spec("u", 16, 1000, 100))
+	p := r.partOf(1000, "w", 16, time.Hour)
+	r.book(p, 1, 1007)
+	r.until(100.1)
+	if !r.nudged() || r.quote(p).From[0] != at(100.1) {
+		t.Fatalf("the cluster is idle, and the parent heard %v", r.heard)
+	}
+	r.book(p, 2, 100.1)
+	r.wantPhase(wire.Phase_PHASE_READY)
+}

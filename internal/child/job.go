@@ -122,14 +122,13 @@ func (c *Child) jobChanged(j *job, status *wire.RunStatus) {
 		return
 	}
 	c.fleet.Forget(j.runID())
-	lost := status.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE || status.Outcome == wire.Outcome_OUTCOME_NOT_STARTED
-	switch {
+	switch state := jobspec.StateOf(status.Outcome); {
 	case row.State == tuttiv1.State_STATE_CANCELLED:
-	case lost:
+	case state == tuttiv1.State_STATE_PENDING:
 		c.requeue(j, status)
 		return
 	default:
-		row.State, row.Ended, row.Reason = jobspec.StateOf(status.Outcome), status.Ended, status.Detail
+		row.State, row.Ended, row.Reason = state, status.Ended, status.Detail
 	}
 	row.Run = status
 	c.archive(j)

@@ -5,7 +5,9 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/core"
 	"tutti/internal/coretest"
+	"tutti/internal/wire"
 )
 
 func TestBackfillDelaysNoHigherJob(t *testing.T) {
@@ -107,4 +109,37 @@ func TestALongQueueAnswersBeforeItIsPlanned(t *testing.T) {
 	urgent := spec("busy", 16, 100, 100)
 	urgent.Priority = 1
 	r.want(r.submit(urgent), "pending", 105)
+}
+
+// A tickingEnv's clock moves between any two readings, as a real one does.
+type tickingEnv struct{ *coretest.Env }
+
+func (e tickingEnv) Now() core.Time {
+	e.Time++
+	return e.Time
+}
+
+func TestAPlanOnAnIdleClusterSaysThatThereIsRoom(t *testing.T) {
+	r := newRig(t)
+	r.env = tickingEnv{r.host}
+	if planned := call[*tuttiv1.PlanResponse](r, &tuttiv1.PlanRequest{Spec: spec("u", 2, 10, 10)}); planned.Reason != "there is room now" {
+		t.Errorf("plan = %v", planned)
+	}
+}
+
+func TestARunningJobNamesItsSilentNodes(t *testing.T) {
+	r := newRig(t)
+	id := r.submit(spec("u", 3, 100, 100))
+	r.Disconnected(agentPeer)
+	want := func(reason string) {
+		t.Helper()
+		shown := call[*tuttiv1.GetResponse](r, &tuttiv1.GetRequest{Id: id}).Job.Summary
+		listed := call[*tuttiv1.ListResponse](r, &tuttiv1.ListRequest{}).Jobs[0]
+		if shown.State != tuttiv1.State_STATE_RUNNING || shown.Reason != reason || listed.Reason != reason {
+			t.Errorf("shown as %v, and listed as %v", shown, listed)
+		}
+	}
+	want("no word from the agent of a[01-03]")
+	r.fleet.Kill(r.jobs.get(id).runID(), wire.Outcome_OUTCOME_COMPLETED)
+	want("it has ended, but there is no word from the agent of a[01-03]")
 }

@@ -37,8 +37,10 @@ func (p *pass) visitHeld(pt *part) {
 		return
 	}
 
+	// The hold's spare nodes would move with it, so they are not in its way either.
 	line := &p.line.Timeline
 	held.release(line)
+	swap(line, h.spare, nil)
 	var more []span
 	at, ok := line.Earliest(pt.needs, first, last, pt.length)
 	if ok && movable && at < held.from {
@@ -55,6 +57,7 @@ func (p *pass) visitHeld(pt *part) {
 		p.nudge(pt)
 	}
 	held.reserve(line)
+	swap(line, nil, h.spare)
 
 	for _, s := range more {
 		s.reserve(line)

@@ -51,7 +51,7 @@ func (c *Child) serveSubmit(call *core.Call, spec *tuttiv1.JobSpec) error {
 	if err != nil {
 		return err
 	}
-	c.env.Reply(call, &tuttiv1.SubmitResponse{Job: viewOf(c.findJob(id), nil).summary(outlook{})}, nil)
+	c.env.Reply(call, &tuttiv1.SubmitResponse{Job: c.viewOf(c.findJob(id), nil).summary(outlook{})}, nil)
 	return nil
 }
 
@@ -66,9 +66,6 @@ func (c *Child) servePlan(call *core.Call, spec *tuttiv1.JobSpec) error {
 	c.locate(j)
 	j.Enqueue()
 	c.estimateExactly(&j.entry, func(start core.Time, reason string) {
-		if start == j.Submitted {
-			reason = "there is room now"
-		}
 		c.env.Reply(call, &tuttiv1.PlanResponse{Start: start.Seconds(), Reason: reason}, nil)
 	})
 	j.Dequeue()
@@ -96,7 +93,7 @@ func (c *Child) serveGet(call *core.Call, request *tuttiv1.GetRequest) error {
 	if row == nil {
 		return jobspec.NotFound(request.Id)
 	}
-	v, job := viewOf(row, c.jobs.get(row.Id)), c.details(row, call)
+	v, job := c.viewOf(row, c.jobs.get(row.Id)), c.details(row, call)
 	c.describe(call, []view{v}, request.SkipEstimates, func(o outlook) proto.Message {
 		job.Summary = v.summary(o)
 		return &tuttiv1.GetResponse{Job: job}
@@ -109,7 +106,7 @@ func (c *Child) serveList(call *core.Call, request *tuttiv1.ListRequest) {
 	views := make([]view, 0, len(jobs))
 	for _, j := range jobs {
 		if !jobspec.Finished(j.row.State) {
-			views = append(views, viewOf(j.row, j))
+			views = append(views, c.viewOf(j.row, j))
 		}
 	}
 	c.describe(call, views, request.SkipEstimates, func(o outlook) proto.Message {
@@ -133,7 +130,7 @@ func (c *Child) serveCancel(call *core.Call, id uint64) error {
 	if j := c.jobs.get(id); j != nil {
 		c.cancelJob(j, call.User)
 	}
-	c.env.Reply(call, &tuttiv1.CancelResponse{Job: viewOf(row, nil).summary(outlook{})}, nil)
+	c.env.Reply(call, &tuttiv1.CancelResponse{Job: c.viewOf(row, nil).summary(outlook{})}, nil)
 	return nil
 }
 

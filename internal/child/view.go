@@ -21,13 +21,16 @@ type view struct {
 	state     tuttiv1.State
 }
 
-// viewOf describes a row. With its job, the view can give an estimate.
-func viewOf(row *rows.ChildJob, j *job) view {
+// viewOf describes a row. With its job, the view can give an estimate, or say
+// what keeps the job from ending.
+func (c *Child) viewOf(row *rows.ChildJob, j *job) view {
 	v := view{
 		id: row.Id, spec: row.Spec, state: row.State, reason: row.Reason,
 		submitted: core.Time(row.Submitted), started: core.Time(row.Run.GetStarted()),
 	}
 	switch {
+	case row.State == tuttiv1.State_STATE_RUNNING && j != nil:
+		v.reason = c.fleet.Warning(j.runID())
 	case row.State != tuttiv1.State_STATE_PENDING:
 	case j != nil:
 		v.queued = &j.entry
