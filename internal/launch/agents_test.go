@@ -81,6 +81,9 @@ func BenchmarkFailoverAtT(b *testing.B) {
 			spec.Pieces, spec.FixedStart = append(spec.Pieces, spec.Pieces[0]), true
 			spec.Begin = float64(time.Now().Unix() + 5)
 			promise := must(r.api.Submit(r.ctx, spec))
+			if promise.State != tuttiv1.State_STATE_PROMISED {
+				b.Fatalf("no start was promised: %v", promise)
+			}
 			start := time.Unix(0, int64(core.TimeOf(promise.Start)))
 			time.Sleep(time.Until(start) - lead)
 			must(r.Kill(leader))
