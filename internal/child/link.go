@@ -26,8 +26,10 @@ type link struct {
 	timer   timers.Timer
 }
 
-func (c *Child) send(m *wire.ToParent) {
-	c.env.Send(parent, &wire.Message{Body: &wire.Message_ToParent{ToParent: m}})
+func (c *Child) send(m *wire.ToParent) { c.env.Send(parent, toParent(m)) }
+
+func toParent(m *wire.ToParent) *wire.Message {
+	return &wire.Message{Body: &wire.Message_ToParent{ToParent: m}}
 }
 
 func (c *Child) parentConnected() {

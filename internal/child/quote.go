@@ -38,8 +38,9 @@ func (c *Child) ask(m *wire.Ask) {
 	c.replan()
 }
 
+// sendQuote need not wait for the disk, because a hold is checked again when it comes.
 func (c *Child) sendQuote(q *wire.Quote) {
-	c.send(&wire.ToParent{Body: &wire.ToParent_Quote{Quote: q}})
+	c.env.Advise(parent, toParent(&wire.ToParent{Body: &wire.ToParent_Quote{Quote: q}}))
 }
 
 // reviewAsks answers the asks whose turn cannot have come, since the pass is past

@@ -81,6 +81,9 @@ type SchedulerEnv interface {
 	// Get reads an archived row into row, and reports whether there is one. It
 	// sees every earlier Put.
 	Get(key Key, row proto.Message) bool
+	// Advise is Send for a message that binds nobody. It waits for no disk, so it
+	// may overtake earlier messages, and rest on a state that a crash will undo.
+	Advise(peer Peer, msg *wire.Message)
 	// Reply answers a call, once. Errors are Connect errors with a code.
 	Reply(call *Call, response proto.Message, err error)
 	// ReplyLater is Reply for a large response. The host calls build on any

@@ -103,6 +103,9 @@ func (e *Env) Now() core.Time { return e.Time }
 // Send implements core.Env.
 func (e *Env) Send(peer core.Peer, msg *wire.Message) { e.Sent = append(e.Sent, Sent{peer, msg}) }
 
+// Advise implements core.SchedulerEnv.
+func (e *Env) Advise(peer core.Peer, msg *wire.Message) { e.Send(peer, msg) }
+
 // Witnessing implements core.Env.
 func (e *Env) Witnessing() bool { return true }
 

@@ -85,6 +85,13 @@ func (h *host) Send(peer core.Peer, msg *wire.Message) {
 	}
 }
 
+// Advise implements core.SchedulerEnv.
+func (h *host) Advise(peer core.Peer, msg *wire.Message) {
+	if h.sessions != nil {
+		h.sessions.Session(peer).Send(msg)
+	}
+}
+
 // Reply implements core.SchedulerEnv.
 func (h *host) Reply(call *core.Call, response proto.Message, err error) {
 	if status, ok := response.(*tuttiv1.StatusResponse); ok && err == nil && h.replica.node.Reign() == h.term {

@@ -730,7 +730,8 @@ func (x *Ask) GetPrecise() bool {
 //
 // If the turn has come, the child keeps the earliest start free until the
 // parent sends Hold or Decline, or a second has passed, and does not nudge.
-// Otherwise it nudges when the turn comes.
+// Otherwise it nudges when the turn comes. A quote binds nobody, and may
+// overtake the child's other messages.
 type Quote struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
