@@ -75,22 +75,29 @@ func (f *finisher) bound(shares []*share, holds []Hold) {
 	type use struct {
 		*share
 		from, until float64
+		hold        bool
 	}
 	var uses []*use
 	for _, h := range holds {
 		if h.Armed != nil {
-			uses = append(uses, &use{&share{nodes: h.Nodes}, *h.Armed, *cmp.Or(h.Released, new(math.Inf(1)))})
+			uses = append(uses, &use{&share{nodes: h.Nodes}, *h.Armed, *cmp.Or(h.Released, new(math.Inf(1))), true})
 		}
 	}
 	for _, s := range shares {
-		uses = append(uses, &use{s, f.seconds(s.start), f.seconds(s.end)})
+		uses = append(uses, &use{s, f.seconds(s.start), f.seconds(s.end), false})
 	}
 	slices.SortStableFunc(uses, func(x, y *use) int { return cmp.Compare(x.from, y.from) })
 	last := map[string]*use{}
 	for _, u := range uses {
 		for _, node := range expand(u.nodes) {
 			if before := last[node]; before != nil {
-				before.freeUntil, u.freeFrom = min(before.freeUntil, u.from), max(u.freeFrom, before.until)
+				until, from := u.from, before.until
+				if !before.hold && !u.hold {
+					// Both lines may stretch, so each gets half of the gap.
+					until = (until + from) / 2
+					from = until
+				}
+				before.freeUntil, u.freeFrom = min(before.freeUntil, until), max(u.freeFrom, from)
 			}
 			last[node] = u
 		}
