@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/user"
 	"slices"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -22,6 +23,19 @@ func processes() []procfs.ProcStat {
 		}
 	}
 	return stats
+}
+
+// anyWatchdog reports whether this user has a watchdog whose folder passes a test.
+func anyWatchdog(test func(folder) bool) bool {
+	all, _ := procfs.AllProcs() // Open has just read from /proc.
+	return slices.ContainsFunc(all, func(p procfs.Proc) bool {
+		args, _ := p.CmdLine() // One that has ended has none.
+		if len(args) != 3 || args[1] != "watchdog" || !test(folder(args[2])) {
+			return false
+		}
+		status, err := p.NewStatus()
+		return err == nil && status.UIDs[0] == strconv.Itoa(os.Getuid())
+	})
 }
 
 // sealDescriptors keeps whatever this process inherited from reaching a script.

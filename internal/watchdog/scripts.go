@@ -63,7 +63,16 @@ func Open(dir string, background func(work, done func())) (*Scripts, error) {
 			return nil, errors.Join(err, s.Close())
 		}
 	}
+	// After a lost or old disk, a script may still be running that nothing here
+	// records. Its watchdog is stopping it, and until then the node is not empty.
+	for anyWatchdog(func(f folder) bool { return filepath.Dir(string(f)) == dir && !s.guards(f) }) {
+		time.Sleep(killRetry)
+	}
 	return s, nil
+}
+
+func (s *Scripts) guards(f folder) bool {
+	return slices.ContainsFunc(s.adopted, func(order *wire.StartShare) bool { return s.wards[order.Share].folder == f })
 }
 
 func (s *Scripts) adopt(f folder) error {

@@ -181,3 +181,13 @@ func TestStopAll(t *testing.T) {
 	r.open()
 	r.awaitEnd(wire.Outcome_OUTCOME_NODE_FAILURE)
 }
+
+func TestAnAgentWithAnEmptyDiskWaitsForItsOldScripts(t *testing.T) {
+	r := newRig(t, "trap '' TERM; echo $$ > pids; sleep 600")
+	r.scripts.Start(r.order)
+	pids := r.pids(1)
+	r.scripts.Close()
+	r.eventually("the disk is wiped", func() bool { return os.RemoveAll(r.dir) == nil })
+	r.open()
+	r.wantGone(pids)
+}
