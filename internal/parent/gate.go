@@ -133,5 +133,8 @@ func notStarted(run *wire.RunStatus) bool { return run.GetStarted() == 0 }
 func (p *Parent) markStarted(w *workflow, runs []*wire.RunStatus) {
 	first := slices.MinFunc(runs, func(a, b *wire.RunStatus) int { return cmp.Compare(a.Started, b.Started) })
 	p.note(w, 0, "started on every cluster")
+	// The news may have been long on its way.
+	history := w.row.History
+	history[len(history)-1].At = max(core.Time(first.Started).Seconds(), history[len(history)-2].At)
 	p.announce(w, tuttiv1.State_STATE_RUNNING, core.Time(first.Started), "")
 }

@@ -146,6 +146,8 @@ func (p *Parent) reconcilePart(w *workflow, pt *part, report *wire.Report) {
 		p.sendAbort(w, pt, pt.tentative)
 	}
 	if open {
+		// Without an estimate, its first round may have been cut short.
+		w.eager = w.eager || w.row.ShownStart == 0
 		p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Watch{Watch: &wire.Watch{Part: pt.wire}}})
 	}
 }

@@ -74,9 +74,18 @@ func (p *Parent) answerSubmitters(w *workflow) {
 	if len(w.submitters) == 0 || p.undecided(w) {
 		return
 	}
-	summary := p.explained(w)
+	summary, l := p.explained(w), closedLink(w.parts)
+	// A retry is a query too. Only a cluster knows whether a piece has started or ended.
+	unsure := l != nil && summary.State != tuttiv1.State_STATE_WAITING && !jobspec.Finished(summary.State)
+	if unsure && !p.reached(w, min(l.expected, w.answerBy)) {
+		return
+	}
 	for _, call := range w.submitters {
-		p.env.Reply(call, &tuttiv1.SubmitResponse{Job: summary}, nil)
+		if unsure {
+			p.env.Reply(call, nil, connect.Errorf(connect.CodeUnavailable, "it is saved as job %d, but %s", w.id, l.outOfReach()))
+		} else {
+			p.env.Reply(call, &tuttiv1.SubmitResponse{Job: summary}, nil)
+		}
 	}
 	w.submitters = nil
 }

@@ -200,3 +200,16 @@ func BenchmarkFailover(bench *testing.B) {
 		r.open(b)
 	}
 }
+
+func TestARetryIsRefusedWhileAClusterThatMayHaveStartedIsOutOfReach(t *testing.T) {
+	r := newRig(t)
+	s := spec("a", "b")
+	s.Key = "k"
+	r.decided(s)
+	r.report(a, phase(wire.Phase_PHASE_COMMITTED))
+	r.report(b, phase(wire.Phase_PHASE_COMMITTED))
+	r.cut(b)
+	if answer := r.submit(s); connect.CodeOf(answer.Err) != connect.CodeUnavailable {
+		t.Errorf("answer = %v, %v", answer.Response, answer.Err)
+	}
+}
