@@ -50,6 +50,10 @@ func Open(dir string, background func(work, done func())) (*Scripts, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
+	// Watchdogs are known by their folders' paths, so there must be one spelling.
+	if dir, err = filepath.EvalSymlinks(dir); err != nil {
+		return nil, err
+	}
 	entries, err := os.ReadDir(dir)
 	if err != nil {
 		return nil, err
