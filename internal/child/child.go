@@ -65,6 +65,7 @@ type Child struct {
 
 var (
 	_ core.Scheduler = (*Child)(nil)
+	_ core.Follower  = (*Child)(nil)
 	_ core.Decoder   = (*Child)(nil)
 )
 
@@ -76,6 +77,7 @@ func New(env core.SchedulerEnv, s *site.Site, group int) *Child {
 		env:      env,
 		site:     s,
 		cluster:  cluster,
+		loaded:   loadedRows{launched: map[uint64]*job{}},
 		state:    &rows.ChildState{},
 		tree:     fairshare.NewTree[*entry](s.Accounts, s.Policy.HalfLife),
 		shapes:   shapeIndex{byKey: map[string]*shape{}},

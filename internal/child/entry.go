@@ -73,9 +73,9 @@ func (c *Child) dequeue(e *entry) {
 
 // offer makes a queued entry a candidate to start, from its begin time on.
 func (c *Child) offer(e *entry) {
-	// Most entries have no begin time, and reading the clock is a system call.
+	// Most entries have no begin time, and a child that has not started has no clock.
 	begin := core.Time(e.notBefore)
-	if begin <= 0 || begin <= c.env.Now() {
+	if begin <= 0 || c.loaded.started && begin <= c.env.Now() {
 		c.shapes.add(e)
 		return
 	}

@@ -2,6 +2,8 @@ package child
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -24,9 +26,11 @@ const (
 
 // loadedRows keeps the rows that make sense only once the fleet has started.
 type loadedRows struct {
-	launched []*job
+	launched map[uint64]*job
 	holds    []*rows.ChildHold
 	usage    []*rows.ChildUsage
+	// started is set once there will be no more.
+	started bool
 }
 
 // Load implements core.Scheduler.
@@ -46,9 +50,23 @@ func (c *Child) Decode(key core.Key, value []byte) func() error {
 		if c.addJob(j); row.Until == 0 {
 			c.enqueue(&j.entry)
 		} else {
-			c.loaded.launched = append(c.loaded.launched, j)
+			c.loaded.launched[j.ID] = j
 		}
 		return nil
+	}
+}
+
+// Follows implements core.Follower.
+func (c *Child) Follows(table byte) bool { return table == tableJobs }
+
+// Unload implements core.Follower.
+func (c *Child) Unload(key core.Key) {
+	if j := c.jobs.get(key.Number()); j != nil {
+		if j.row.Until == 0 {
+			c.dequeue(&j.entry)
+		}
+		delete(c.loaded.launched, j.ID)
+		c.jobs.remove(j)
 	}
 }
 
@@ -79,13 +97,14 @@ func (c *Child) Start() {
 	for _, row := range c.loaded.usage {
 		c.tree.Restore(c.tree.Member(row.Account, row.User), row.NodeSeconds, core.Time(row.At))
 	}
-	for _, j := range c.loaded.launched {
+	for _, id := range slices.Sorted(maps.Keys(c.loaded.launched)) {
+		j := c.loaded.launched[id]
 		c.followJob(j, c.fleet.Run(j.runID()))
 	}
 	for _, row := range c.loaded.holds {
 		c.restoreHold(row)
 	}
-	c.loaded = loadedRows{}
+	c.loaded = loadedRows{started: true}
 	if c.state.LinkLost != 0 {
 		now = core.Time(c.state.LinkLost)
 	}

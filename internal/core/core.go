@@ -45,7 +45,7 @@ type Env interface {
 	Random() uint64
 }
 
-// A Scheduler is the machine of a parent or child. It exists only on the leader
+// A Scheduler is the machine of a parent or child. It runs only on the leader
 // of its group, and is discarded when that replica stops leading.
 //
 // It changes its rows as it goes. Its host holds back every message, reply and
@@ -62,8 +62,19 @@ type Scheduler interface {
 	Serve(call *Call)
 }
 
+// A Follower is a Scheduler with tables that are too large to load within a
+// failover. A replica that might come to lead loads those tables in advance, and
+// then repeats each committed change to them, in order: Unload, and Load unless
+// the row was removed. The other tables come after them, just before Start. Until
+// Start, the scheduler must not use its SchedulerEnv.
+type Follower interface {
+	Follows(table byte) bool
+	// Unload forgets a row, if it was loaded.
+	Unload(key Key)
+}
+
 // A Decoder is a Scheduler that may have too many rows to load on one goroutine
-// within a failover.
+// after a restart.
 type Decoder interface {
 	// Decode does the part of Load that needs none of the scheduler's state, on any
 	// goroutine and in any order. It returns the rest, which takes Load's place.

@@ -28,6 +28,9 @@ func TextKey(table byte, words ...string) Key {
 // Table returns the key's table.
 func (k Key) Table() byte { return k[0] }
 
+// Number returns the first of the numbers that NumberKey was given.
+func (k Key) Number() uint64 { return binary.BigEndian.Uint64([]byte(k[1:])) }
+
 // Live reports whether a new leader loads the row.
 func (k Key) Live() bool { return k[0] >= 'a' }
 

@@ -52,7 +52,10 @@ type Parent struct {
 	parked []*core.Call
 }
 
-var _ core.Scheduler = (*Parent)(nil)
+var (
+	_ core.Scheduler = (*Parent)(nil)
+	_ core.Follower  = (*Parent)(nil)
+)
 
 // New returns a parent with no workflows.
 func New(env core.SchedulerEnv, s *site.Site) *Parent {
@@ -81,6 +84,17 @@ func (p *Parent) Load(key core.Key, value []byte) error {
 		return p.loadProgress(value)
 	}
 	return fmt.Errorf("the parent has no table %q", key.Table())
+}
+
+// Follows implements core.Follower.
+func (p *Parent) Follows(table byte) bool { return table == submissionTable || table == progressTable }
+
+// Unload implements core.Follower. Progress is replaced whole by the next Load, or
+// else goes with its submission.
+func (p *Parent) Unload(key core.Key) {
+	if w := p.live[key.Number()]; w != nil && key.Table() == submissionTable {
+		p.evict(w)
+	}
 }
 
 func (p *Parent) loadSubmission(value []byte) error {

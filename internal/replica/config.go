@@ -19,7 +19,7 @@ type Config struct {
 	// FS and Dir hold the replica's data, and nothing else may be kept in Dir.
 	FS  vfs.FS
 	Dir string
-	// NewScheduler is called each time that this replica becomes the leader.
+	// NewScheduler is called for each term that this replica might lead, before it does.
 	NewScheduler func(core.SchedulerEnv) core.Scheduler
 	// Log receives what an operator needs to know. Nil discards it.
 	Log *slog.Logger

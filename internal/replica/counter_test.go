@@ -44,6 +44,13 @@ func (c *counter) Load(key core.Key, value []byte) error {
 	return err
 }
 
+// Follows makes Start compare a table that is followed with one that is not.
+func (c *counter) Follows(table byte) bool { return table == 'j' }
+
+func (c *counter) Unload(key core.Key) {
+	c.live = slices.DeleteFunc(c.live, func(other core.Key) bool { return other == key })
+}
+
 func (c *counter) Start() {
 	var want []core.Key
 	for id := max(c.count, window) - window + 1; id <= c.count; id++ {

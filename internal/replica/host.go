@@ -9,7 +9,6 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/core"
-	"tutti/internal/replica/store"
 	"tutti/internal/session"
 	"tutti/internal/wire"
 )
@@ -26,19 +25,14 @@ const (
 	startPerRow = 10 * time.Microsecond
 )
 
-// A host runs the scheduler for one term, and is its core.SchedulerEnv.
+// A host stands by with a scheduler, runs it for one term, and is its core.SchedulerEnv.
 type host struct {
 	replica   *Replica
 	term      uint64
 	scheduler core.Scheduler
 	closed    bool
 
-	// view is set while the rows load, and loaded once they have.
-	view   *store.View
-	loaded bool
-	rows   int
-	// slices have been read, and are not yet loaded.
-	slices []*slice
+	standby
 	// sessions is nil until the scheduler has started.
 	sessions *session.Table
 
@@ -47,9 +41,8 @@ type host struct {
 }
 
 func newHost(r *Replica) *host {
-	h := &host{replica: r, term: r.node.Reign(), writes: newWrites(), outputs: newOutputs()}
+	h := &host{replica: r, standby: standby{since: r.store.Applied()}, writes: newWrites(), outputs: newOutputs()}
 	h.scheduler = r.config.NewScheduler(h)
-	r.node.SaveRows()
 	return h
 }
 
@@ -59,20 +52,16 @@ func (h *host) advance() core.Time {
 	if h.sessions != nil {
 		return h.runBatch()
 	}
-	if h.view == nil && r.store.SavedApplied() == r.store.Applied() {
-		h.view = r.store.View()
-		h.read([]byte(beforeLive))
-	}
-	if !h.loaded {
+	if !h.catchUp() {
 		return core.Never
 	}
-	r.node.ExpectStall(time.Duration(h.rows) * startPerRow)
+	r.node.ExpectStall(time.Duration(h.rest.rows) * startPerRow)
 	defer r.node.ExpectStall(0)
 	h.scheduler.Start()
 	h.sessions = session.NewTable(session.Config{
 		Site: r.config.Site, Addr: r.config.Addr, Term: h.term, World: r.config.World, Handler: h.scheduler,
 	})
-	r.config.Log.Info("serving", "term", h.term, "rows", h.rows)
+	r.config.Log.Info("serving", "term", h.term, "rows", h.rest.rows)
 	return h.runBatch()
 }
 
@@ -133,9 +122,8 @@ func (h *host) groupName() string {
 // close returns the calls that have had no answer.
 func (h *host) close() []*core.Call {
 	h.closed = true
-	if h.view != nil {
-		h.view.Close()
-	}
+	h.followed.close()
+	h.rest.close()
 	return h.outputs.unanswered()
 }
 

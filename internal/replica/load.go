@@ -4,70 +4,120 @@ import (
 	"fmt"
 
 	"tutti/internal/core"
+	"tutti/internal/replica/store"
 	"tutti/internal/wire"
 )
 
-// sliceBytes is how much a new leader loads between heartbeats.
-const sliceBytes = 1 << 20
+const (
+	// sliceBytes is how much is read at a time.
+	sliceBytes = 1 << 20
+	// maxSlices bounds the slices on their way, and so what one batch may load.
+	maxSlices = 8
+)
 
-// beforeLive sorts after every archived row, and before every live one.
-const beforeLive core.Key = "`"
+// A loading gives a scheduler some tables of a view. One slice of rows is read
+// while those before it are decoded side by side, and loaded in order.
+type loading struct {
+	host *host
+	view *store.View
+	// unread holds the ranges of keys that are left.
+	unread  []keyRange
+	reading bool
+	slices  []*slice
+	rows    int
+}
 
-// A slice is a run of live rows on its way from the disk to a new scheduler. One
-// slice is read while those before it are decoded side by side, and loaded in order.
+type keyRange struct{ from, before []byte }
+
 type slice struct {
 	rows []*wire.RowChange
-	last bool
 	// loads has a step for each row, once the slice is decoded.
 	loads   []func() error
 	decoded bool
 }
 
-// read starts the rows that follow a key on their way.
-func (h *host) read(after []byte) {
-	s := &slice{}
-	var err error
-	h.Background(func() { s.rows, s.last, err = h.view.Read(after, sliceBytes) }, func() {
-		if err != nil {
-			return
+// load starts on the live tables that the scheduler follows, or on the others.
+func (h *host) load(followed bool) *loading {
+	l := &loading{host: h, view: h.replica.store.View()}
+	for table := byte('a'); table <= 'z'; table++ {
+		switch last := len(l.unread) - 1; {
+		case h.follows(table) != followed:
+		case last >= 0 && l.unread[last].before[0] == table:
+			l.unread[last].before[0]++
+		default:
+			l.unread = append(l.unread, keyRange{[]byte{table}, []byte{table + 1}})
 		}
-		if s.last {
-			h.view.Close()
-		} else {
-			h.read(s.rows[len(s.rows)-1].Key)
-		}
-		h.slices = append(h.slices, s)
-		h.Background(func() { s.decode(h.scheduler) }, func() {
-			s.decoded = true
-			h.load()
-		})
-	})
+	}
+	l.read()
+	return l
 }
 
-func (s *slice) decode(scheduler core.Scheduler) {
-	s.loads = make([]func() error, len(s.rows))
-	for i, row := range s.rows {
-		if decoder, ok := scheduler.(core.Decoder); ok {
-			s.loads[i] = decoder.Decode(core.Key(row.Key), row.Value)
-		} else {
-			s.loads[i] = func() error { return scheduler.Load(core.Key(row.Key), row.Value) }
-		}
+func (l *loading) done() bool { return l != nil && len(l.unread)+len(l.slices) == 0 }
+
+func (l *loading) close() {
+	if l != nil {
+		l.view.Close()
 	}
 }
 
-// load gives the scheduler the slices whose turn has come.
-func (h *host) load() {
-	for len(h.slices) > 0 && h.slices[0].decoded {
-		s := h.slices[0]
-		for i, load := range s.loads {
-			if err := load(); err != nil {
-				h.replica.store.Fail(fmt.Errorf("row %q: %w", s.rows[i].Key, err))
-				s.decoded = false
-				return
-			}
+// read starts the next slice on its way, if it can.
+func (l *loading) read() {
+	if len(l.unread) == 0 {
+		l.close()
+	}
+	if len(l.unread) == 0 || l.reading || len(l.slices) == maxSlices {
+		return
+	}
+	l.reading = true
+	s, keys := &slice{}, l.unread[0]
+	var last bool
+	var err error
+	l.host.Background(func() { s.rows, last, err = l.view.ReadRange(keys.from, keys.before, sliceBytes) }, func() {
+		if err != nil {
+			return
 		}
-		h.slices[0], h.slices = nil, h.slices[1:]
-		h.rows += len(s.rows)
-		h.loaded = s.last
+		if last {
+			l.unread = l.unread[1:]
+		} else {
+			l.unread[0].from = store.After(s.rows[len(s.rows)-1].Key)
+		}
+		l.reading, l.slices = false, append(l.slices, s)
+		l.host.Background(func() {
+			for _, row := range s.rows {
+				s.loads = append(s.loads, l.host.decode(row))
+			}
+		}, func() {
+			s.decoded = true
+			l.deliver()
+		})
+		l.read()
+	})
+}
+
+// deliver gives the scheduler the slices whose turn has come.
+func (l *loading) deliver() {
+	for len(l.slices) > 0 && l.slices[0].decoded {
+		s := l.slices[0]
+		for i, load := range s.loads {
+			l.host.loadRow(s.rows[i], load)
+		}
+		l.slices[0], l.slices = nil, l.slices[1:]
+		l.rows += len(s.rows)
+	}
+	l.read()
+}
+
+// decode may be called on any goroutine.
+func (h *host) decode(row *wire.RowChange) (load func() error) {
+	if decoder, ok := h.scheduler.(core.Decoder); ok {
+		return decoder.Decode(core.Key(row.Key), row.Value)
+	}
+	return func() error { return h.scheduler.Load(core.Key(row.Key), row.Value) }
+}
+
+// loadRow leaves a failure in the store, which stops the replica after this batch.
+func (h *host) loadRow(row *wire.RowChange, load func() error) {
+	if err := load(); err != nil {
+		h.replica.store.Fail(fmt.Errorf("row %q: %w", row.Key, err))
 	}
 }

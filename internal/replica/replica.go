@@ -2,7 +2,7 @@
 //
 // Only the leader runs the scheduler. The rows that it changes in each batch are
 // replicated, and what it says is held back until they are committed. Followers
-// only store rows, and a new leader loads them.
+// store rows, and keep the largest tables loaded in a scheduler that has not started.
 package replica
 
 import (
@@ -29,8 +29,8 @@ type Replica struct {
 	store  *store.Store
 	node   *consensus.Node
 	clock  *clock.Clock
-	// host is nil unless this replica leads.
-	host *host
+	// A replica has a host if it leads, and otherwise a standby.
+	host, standby *host
 	// waiting holds the calls that the scheduler has not seen, oldest first.
 	waiting []*core.Call
 	closed  bool
@@ -49,7 +49,7 @@ func Open(config Config) (*Replica, error) {
 		return nil, errors.Join(fmt.Errorf("%s is empty, and there is no other replica to fill it: "+
 			"restore it, or create the site again", config.Dir), data.Close())
 	}
-	return &Replica{
+	r := &Replica{
 		config: config,
 		store:  data,
 		clock:  clock.New(clock.Config{Site: config.Site, Addr: config.Addr, World: config.World, Saved: data.Clock()}),
@@ -57,7 +57,9 @@ func Open(config Config) (*Replica, error) {
 			Addr: config.Addr, Replicas: int(identity.Replicas), World: config.World, Store: data,
 			Log: config.Log, TrustDisk: config.TrustDisk, LogBytes: cmp.Or(config.LogBytes, defaultLogBytes),
 		}),
-	}, nil
+	}
+	data.Watch(watcher{r})
+	return r, nil
 }
 
 // Leader returns the replica that is thought to lead, or 0.
@@ -121,8 +123,8 @@ func (r *Replica) Advance() (core.Time, error) {
 	if r.host != nil && r.host.term != r.node.Reign() {
 		r.dismiss(r.node.Leader())
 	}
-	if r.host == nil && r.node.Reign() != 0 && r.clock.Ready() {
-		r.host = newHost(r)
+	if r.host == nil {
+		r.standBy()
 	}
 	if r.host != nil {
 		due = min(due, r.host.advance())
@@ -134,6 +136,22 @@ func (r *Replica) Advance() (core.Time, error) {
 		return core.Never, err
 	}
 	return due, nil
+}
+
+// standBy keeps a scheduler ready, and makes it the leader's once this replica reigns.
+func (r *Replica) standBy() {
+	if r.standby == nil {
+		r.standby = newHost(r)
+		if r.store.SavedApplied() < r.store.Applied() {
+			r.node.SaveRows()
+		}
+	}
+	r.standby.follow()
+	if term := r.node.Reign(); term != 0 && r.clock.Ready() {
+		r.host, r.standby = r.standby, nil
+		r.host.term = term
+		r.node.SaveRows()
+	}
 }
 
 // dismiss discards the scheduler, if there is one, and turns away every call.
@@ -162,5 +180,6 @@ func (r *Replica) Close() error {
 	r.closed = true
 	r.node.Resign("it is stopping")
 	r.dismiss(0)
+	r.dropStandby()
 	return r.store.Close()
 }

@@ -25,7 +25,7 @@ func (l *life) newAgent(env core.Env) core.Machine {
 }
 
 func (l *life) newScheduler(env core.SchedulerEnv) core.Scheduler {
-	l.ledAt, l.rows = l.sim.now, map[core.Key]bool{}
+	l.rows = map[core.Key]bool{}
 	scheduler := l.sim.newScheduler(&observedEnv{SchedulerEnv: env, life: l}, l.addr.Group)
 	return observedScheduler{loggedMachine{scheduler, l}, scheduler}
 }
@@ -67,7 +67,20 @@ func (s observedScheduler) Load(key core.Key, value []byte) error {
 	return s.scheduler.Load(key, value)
 }
 
+func (s observedScheduler) Follows(table byte) bool {
+	follower, ok := s.scheduler.(core.Follower)
+	return ok && follower.Follows(table)
+}
+
+func (s observedScheduler) Unload(key core.Key) {
+	if follower, ok := s.scheduler.(core.Follower); ok {
+		delete(s.life.rows, key)
+		follower.Unload(key)
+	}
+}
+
 func (s observedScheduler) Start() {
+	s.life.ledAt = s.life.sim.now
 	s.life.sim.logf("%s starts its scheduler", s.life.actor.name)
 	s.scheduler.Start()
 }

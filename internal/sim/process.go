@@ -41,7 +41,7 @@ type life struct {
 	agent   *agent.Agent
 	// backlog holds what has arrived during a pause.
 	backlog []func()
-	// ledAt is when its latest scheduler was made, and rows are that one's live rows.
+	// ledAt is when its latest scheduler started, and rows are the newest one's live rows.
 	ledAt core.Time
 	rows  map[core.Key]bool
 }

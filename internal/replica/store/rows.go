@@ -20,7 +20,20 @@ func (s *Store) SavedApplied() uint64 { return s.saved.Applied.GetIndex() }
 func (s *Store) Apply(at *wire.LogPosition, changes []*wire.RowChange) {
 	s.change(s.state.Shelf, changes)
 	s.state.Applied = at
+	if s.watcher != nil {
+		s.watcher.Applied(at.Index, changes)
+	}
 }
+
+// A Watcher hears of changes to the rows, on the store's goroutine.
+type Watcher interface {
+	// Applied follows Apply, and Replaced follows Install.
+	Applied(index uint64, changes []*wire.RowChange)
+	Replaced()
+}
+
+// Watch sets the store's one watcher.
+func (s *Store) Watch(w Watcher) { s.watcher = w }
 
 // Get reads a row from disk, and reports whether there is one. A failure sets Err.
 func (s *Store) Get(key core.Key, row proto.Message) bool {
@@ -70,6 +83,9 @@ func (s *Store) Install(at *wire.LogPosition) {
 	s.recent = recentEntries{}
 	s.state.Applied, s.state.Dropped, s.state.Last = at, at, at
 	s.state.DroppedOffset, s.urgent = s.state.LastOffset, true
+	if s.watcher != nil {
+		s.watcher.Replaced()
+	}
 }
 
 func (s *Store) change(shelf uint32, changes []*wire.RowChange) {

@@ -50,9 +50,10 @@ type Store struct {
 	state, saved *rows.ReplicaState
 	pending      *pebble.Batch
 	// urgent is set when pending or state holds something that Raft waits for.
-	urgent bool
-	recent recentEntries
-	views  map[*View]bool
+	urgent  bool
+	recent  recentEntries
+	views   map[*View]bool
+	watcher Watcher
 	// finder serves Get until the next write finishes.
 	finder *pebble.Iterator
 }

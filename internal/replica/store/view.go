@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"sync"
 
@@ -45,6 +46,15 @@ func (v *View) Snapshot() *raftpb.Snapshot { return v.store.snapshotAt(v.state.A
 // Read returns about maxBytes of the rows whose keys follow after, in order, and
 // whether they are the last. It may run on any goroutine.
 func (v *View) Read(after []byte, maxBytes int) (found []*wire.RowChange, last bool, err error) {
+	// Every table is a letter.
+	return v.ReadRange(After(after), []byte{math.MaxUint8}, maxBytes)
+}
+
+// After returns the first key that follows another.
+func After(key []byte) []byte { return append(slices.Clip(key), 0) }
+
+// ReadRange is Read for the keys in [from, before).
+func (v *View) ReadRange(from, before []byte, maxBytes int) (found []*wire.RowChange, last bool, err error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.snapshot == nil {
@@ -52,8 +62,8 @@ func (v *View) Read(after []byte, maxBytes int) (found []*wire.RowChange, last b
 	}
 	err = v.store.use(func() error {
 		iter, err := v.snapshot.NewIter(&pebble.IterOptions{
-			LowerBound: append(rowKey(nil, v.state.Shelf, after), 0),
-			UpperBound: rowKey(nil, v.state.Shelf+1, nil),
+			LowerBound: rowKey(nil, v.state.Shelf, from),
+			UpperBound: rowKey(nil, v.state.Shelf, before),
 		})
 		if err != nil {
 			return err
