@@ -143,3 +143,36 @@ func TestARunningJobNamesItsSilentNodes(t *testing.T) {
 	r.fleet.Kill(r.jobs.get(id).runID(), wire.Outcome_OUTCOME_COMPLETED)
 	want("it has ended, but there is no word from the agent of a[01-03]")
 }
+
+// orderUnheard submits a job whose start order never reaches the agent, and asks about it.
+func (r *rig) orderUnheard() (uint64, *coretest.Answer) {
+	r.Helper()
+	submitted := coretest.Call(r.Child, "admin", &tuttiv1.SubmitRequest{Spec: spec("u", 1, 100, 100)})
+	r.host.Settle(r.Child)
+	r.host.Drain()
+	id := submitted.Response.(*tuttiv1.SubmitResponse).Job.Id
+	asked := coretest.Call(r.Child, "admin", &tuttiv1.GetRequest{Id: id})
+	if r.host.Settle(r.Child); asked.Done {
+		r.Fatalf("before the agent had heard of it, the job was %v", asked.Response)
+	}
+	return id, asked
+}
+
+func TestAJobThatNeverRunsIsNotShownRunning(t *testing.T) {
+	r := newRig(t)
+	id, asked := r.orderUnheard()
+	call[*tuttiv1.CancelResponse](r, &tuttiv1.CancelRequest{Id: id})
+	r.until(launchPatience.Seconds())
+	if got, _ := asked.Response.(*tuttiv1.GetResponse); got.GetJob().GetSummary().GetState() != tuttiv1.State_STATE_CANCELLED {
+		t.Errorf("got %v, %v", got, asked.Err)
+	}
+}
+
+func TestAnUnconfirmedStartDelaysAnAnswerOnlyBriefly(t *testing.T) {
+	r := newRig(t)
+	_, asked := r.orderUnheard()
+	r.until(launchPatience.Seconds())
+	if got, _ := asked.Response.(*tuttiv1.GetResponse); got.GetJob().GetSummary().GetState() != tuttiv1.State_STATE_RUNNING {
+		t.Errorf("got %v, %v", got, asked.Err)
+	}
+}

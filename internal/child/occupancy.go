@@ -25,6 +25,7 @@ type occupant struct {
 	cost  int64
 	// changed is told of every change to the run.
 	changed func()
+	askers  askers
 
 	// take is what base has reserved until the given time.
 	take    []int32
@@ -46,6 +47,7 @@ func (l listener) RunChanged(run *fleet.Run) {
 		l.reserve(o, o.until)
 	}
 	o.changed()
+	l.noteLaunch(o)
 }
 
 // occupy counts a run in the plan until the given time, and in full against its

@@ -23,7 +23,7 @@ func (c *Child) Serve(call *core.Call) {
 	case *tuttiv1.PlanRequest:
 		err = c.servePlan(call, request.Spec)
 	case *tuttiv1.GetRequest:
-		err = c.serveGet(call, request)
+		c.afterLaunch(c.jobs.get(request.Id), func() { c.serveGet(call, request) })
 	case *tuttiv1.CancelRequest:
 		err = c.serveCancel(call, request.Id)
 	case *tuttiv1.ListRequest:
@@ -88,17 +88,17 @@ func (c *Child) describe(call *core.Call, views []view, skipEstimates bool, buil
 	}
 }
 
-func (c *Child) serveGet(call *core.Call, request *tuttiv1.GetRequest) error {
+func (c *Child) serveGet(call *core.Call, request *tuttiv1.GetRequest) {
 	row := c.findJob(request.Id)
 	if row == nil {
-		return jobspec.NotFound(request.Id)
+		c.env.Reply(call, nil, jobspec.NotFound(request.Id))
+		return
 	}
 	v, job := c.viewOf(row, c.jobs.get(row.Id)), c.details(row, call)
 	c.describe(call, []view{v}, request.SkipEstimates, func(o outlook) proto.Message {
 		job.Summary = v.summary(o)
 		return &tuttiv1.GetResponse{Job: job}
 	})
-	return nil
 }
 
 func (c *Child) serveList(call *core.Call, request *tuttiv1.ListRequest) {
