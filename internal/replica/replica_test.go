@@ -295,3 +295,15 @@ func TestAFailedWriteStopsTheReplicaAndLosesNothing(t *testing.T) {
 	g.settle(time.Second)
 	g.checkNothingLost()
 }
+
+func TestADeafLeaderIsReplacedInTime(t *testing.T) {
+	for tenths := range 10 {
+		g := running(t, 3)
+		g.run(time.Duration(tenths) * time.Second / 10)
+		old := g.leader()
+		for _, m := range g.followers() {
+			g.cut[[2]int{m.number, old.number}] = true
+		}
+		g.await(1800*time.Millisecond, "another leader", func() bool { return g.leader() != nil && g.leader() != old })
+	}
+}

@@ -38,6 +38,8 @@ type reign struct {
 	earlyAcks []*raftpb.Message
 	stall     time.Duration
 	slowBeats int
+	// lonelyBeats counts the latest beats in which no majority was heard.
+	lonelyBeats int
 }
 
 // Leads reports whether this replica has won the current term.
@@ -118,6 +120,9 @@ func (n *Node) lead() {
 	if n.now() < n.reign.nextBeat {
 		return
 	}
+	if n.reign.lonelyBeats++; n.heardMajority(n.reign.nextBeat.Add(-beat)) {
+		n.reign.lonelyBeats = 0
+	}
 	n.reign.nextBeat = n.now().Add(beat)
 	if !n.replaceable((n.writeTime() - slowMargin) / slowFactor) {
 		n.reign.slowBeats = 0
@@ -125,6 +130,9 @@ func (n *Node) lead() {
 		n.reign.slowBeats++
 	}
 	switch {
+	case n.reign.lonelyBeats >= quorumBeats:
+		// The library would take up to twice as long, and not tell followers that still hear it.
+		n.Resign("it cannot hear a majority")
 	case n.disk.full && n.replaceable(n.writeTime()+slowMargin):
 		n.Resign("its disk is nearly full")
 	case n.reign.slowBeats >= slowBeats:
@@ -133,6 +141,16 @@ func (n *Node) lead() {
 		n.tendUploads()
 		n.raft.Tick()
 	}
+}
+
+func (n *Node) heardMajority(since core.Time) bool {
+	count := 1
+	for _, p := range n.peers {
+		if p.heard >= since {
+			count++
+		}
+	}
+	return count >= n.majority()
 }
 
 // admitAck reports whether Raft may have a follower's answer to an append now.
