@@ -102,8 +102,9 @@ func (p *Parent) finish(w *workflow, state tuttiv1.State, reason string, exitCod
 	if w.offered > 0 {
 		p.leaveAttempt(w, outcomeFor(state))
 	}
-	if w.row.Stage == rows.ParentProgress_STAGE_OPEN {
-		for _, pt := range w.parts {
+	for _, pt := range w.parts {
+		// A child that had lost its hold queues the part again if it is asked about a move.
+		if !w.moving() || pt.ended() && w.row.Stage == rows.ParentProgress_STAGE_COMMITTED {
 			p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Withdraw{Withdraw: &wire.Withdraw{Job: w.id}}})
 		}
 	}

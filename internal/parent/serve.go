@@ -1,6 +1,8 @@
 package parent
 
 import (
+	"fmt"
+
 	"connectrpc.com/connect/v2"
 
 	"tutti/api/tuttiv1"
@@ -103,8 +105,15 @@ func (p *Parent) undecided(w *workflow) bool {
 	return busy && !p.reached(w, w.answerBy)
 }
 
-// obstacle names a fault that keeps a waiting workflow from an agreement.
+// obstacle names a fault that keeps a workflow from an agreement, or from finishing.
 func (p *Parent) obstacle(w *workflow) string {
+	if w.row.Stage == rows.ParentProgress_STAGE_STARTED {
+		for piece, run := range w.runs() {
+			if run.GetOutcome() != 0 && run.GetEnded() == 0 {
+				return fmt.Sprintf("piece %d has ended, but %s has not heard from all of its nodes", piece, w.spec.Pieces[piece].Cluster)
+			}
+		}
+	}
 	if w.row.State != tuttiv1.State_STATE_WAITING {
 		return ""
 	}

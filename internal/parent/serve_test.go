@@ -213,3 +213,24 @@ func TestARetryIsRefusedWhileAClusterThatMayHaveStartedIsOutOfReach(t *testing.T
 		t.Errorf("answer = %v, %v", answer.Response, answer.Err)
 	}
 }
+
+func TestCancelWithdrawsAPartThatAnAskBroughtBack(t *testing.T) {
+	r := promised(t)
+	r.nudge(a, 1)
+	r.nudge(b, 1)
+	r.expect("a ask, b ask")
+	// b had given up its hold, so the ask queues the part again.
+	ended := &wire.ToParent{Body: &wire.ToParent_Report{Report: phase(wire.Phase_PHASE_ENDED)}}
+	r.Receive(core.Peer{Group: b}, &wire.Message{Body: &wire.Message_ToParent{ToParent: ended}})
+	r.call("admin", &tuttiv1.CancelRequest{Id: first})
+	r.expect("a decline, b decline, a release 1 cancelled, b forget 1, b withdraw")
+}
+
+func TestAWorkflowSaysWhichEndedPieceItWaitsFor(t *testing.T) {
+	r := started(t)
+	r.report(a, over(a, wire.Outcome_OUTCOME_COMPLETED, 101))
+	lingering := running(b, core.LeaseStep)
+	lingering.Pieces[0].Outcome = wire.Outcome_OUTCOME_COMPLETED
+	r.report(b, lingering)
+	r.wantState(tuttiv1.State_STATE_RUNNING, "piece 1 has ended, but b has not heard from all of its nodes")
+}
