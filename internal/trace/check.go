@@ -56,7 +56,19 @@ func (c *checker) line(l *Line) error {
 	case kind == KindNodeDown:
 		return c.nodeDown(l)
 	case kind == KindFault:
-		return CheckFault(l, c.site)
+		return c.fault(l)
+	}
+	return nil
+}
+
+// fault also refuses what a group cannot come back from, since the run would never end.
+func (c *checker) fault(l *Line) error {
+	if err := CheckFault(l, c.site); err != nil {
+		return err
+	}
+	alone := l.Who == Leader && len(c.site.Replicas(l.Group(c.site))) == 1
+	if l.Fault == Wipe && (alone || l.Who == AllReplicas || l.Who == WholeCluster) {
+		return fmt.Errorf("it wipes every disk of %s, which would then stay down until an operator stepped in", l.Target)
 	}
 	return nil
 }

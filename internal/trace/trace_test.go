@@ -72,6 +72,7 @@ func TestBadTracesNameTheLineAndCause(t *testing.T) {
 		`:6: the site has no node "tern801"`:                      edit("001-004", "800-801"),
 		`:6: a failure or fault needs a "for"`:                    edit(`,"for":5`, ""),
 		`:7: the parent has no agents`:                            edit("leader", "agent"),
+		`:7: it wipes every disk of parent`:                       strings.NewReplacer("skew", "wipe", "leader", "all").Replace(full),
 		`:7: unknown fault "skue"`:                                edit("skew", "skue"),
 		`:8: 1799000000 s is too long: times count from the trac`: edit(`"at":90`, `"at":1799000000`),
 		`the trace has no stop line`:                              job,
