@@ -118,7 +118,7 @@ func Main(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	}
 	prefix := "tutti: "
 	for line := range strings.SplitSeq(strings.TrimSpace(err.Error()), "\n") {
-		fmt.Fprintln(stderr, prefix+term.Escape(strings.ReplaceAll(line, "\t", "  ")))
+		fmt.Fprintln(stderr, strings.TrimRight(prefix+term.Escape(strings.ReplaceAll(line, "\t", "  ")), " "))
 		prefix = "       "
 	}
 	if failure, ok := errors.AsType[exitError](err); ok {
