@@ -25,7 +25,7 @@ var bugs = []bug{
 	{"lease never ends", "agent/terms.go", "if order.Lease != 0 && core.Time(lease) < limit-opens {", "if false {"},
 	{"whole lease at once", "parent/lease.go", "if p.env.Faultless() {", "if true {"},
 	{"requeue beside a live attempt", "parent/end.go", "if !w.every((*part).ended) {", "if !slices.ContainsFunc(w.parts, (*part).ended) {"},
-	{"backfill ignores reservations", "child/pass.go", "p.placed.reserve(&p.line.Timeline)", "if at == p.now {\np.placed.reserve(&p.line.Timeline)\n}"},
+	{"backfill ignores reservations", "child/visit.go", "p.placed.reserve(&p.line.Timeline)", "if at == p.now {\np.placed.reserve(&p.line.Timeline)\n}"},
 	{"priority is reversed", "fairshare/queue.go", "cmp.Compare(b.Priority, a.Priority)", "cmp.Compare(a.Priority, b.Priority)"},
 	{"holds outlive their link", "child/link.go", "since.Add(core.LinkLease)", "since.Add(100*core.LinkLease)"},
 	{"site time is the wall clock", "clock/clock.go", "return now.Add(c.offset.at(now))", "return now - now + c.World.Wall()"},
