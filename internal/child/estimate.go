@@ -71,6 +71,15 @@ func (c *Child) estimateExactly(e *entry, use func(start core.Time, reason strin
 
 // of returns an entry's estimated start, or zero, and why it waits.
 func (o outlook) of(e *entry) (core.Time, string) {
+	start, reason := o.spanOf(e)
+	if e.part != nil && start != 0 {
+		start = core.Time(e.part.startFor(int64(start), int64(o.now)))
+	}
+	return start, reason
+}
+
+// spanOf is like of, but gives the time from which the entry would take nodes.
+func (o outlook) spanOf(e *entry) (core.Time, string) {
 	if rough, ok := o.rough[e.ID]; ok {
 		return rough.start, rough.reason
 	}

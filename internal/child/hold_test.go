@@ -133,3 +133,14 @@ func TestAHoldsOwnSpareDoesNotStopItMoving(t *testing.T) {
 	r.book(p, 2, 100.1)
 	r.wantPhase(wire.Phase_PHASE_READY)
 }
+
+func TestAPartsEstimateIsNotBeforeItsBegin(t *testing.T) {
+	r := newRig(t)
+	p := r.partOf(1000, "w", 4, time.Minute)
+	p.Begin = at(9000)
+	r.quote(p)
+	shown := r.tell(&wire.ToChild{Body: &wire.ToChild_Ask{Ask: &wire.Ask{Part: p, Dry: true, Precise: true}}})[0].GetQuote()
+	if shown.Estimate != p.Begin {
+		t.Errorf("quote = %v, want an estimate of %d", shown, p.Begin)
+	}
+}

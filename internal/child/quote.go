@@ -91,10 +91,10 @@ func (p *pass) answer(pt *part) int64 {
 	return p.placePart(pt, at)
 }
 
-// startOf converts the start of a hold's span to the earliest T that it covers.
+// startFor converts the start of a hold's span to the earliest T that it covers.
 // Nodes that are free now need no lead.
-func (p *pass) startOf(pt *part, at int64) int64 {
-	if at > p.now {
+func (pt *part) startFor(at, now int64) int64 {
+	if at > now {
 		at += int64(core.ArmLead)
 	}
 	return max(at, pt.spec.Begin)
@@ -105,10 +105,10 @@ func (p *pass) quoteFor(pt *part, at, last int64) *wire.Quote {
 	p.quotes++
 	q := &wire.Quote{
 		Id: pt.ask.Id, Job: pt.spec.Job, Turn: true, Serial: p.quotes,
-		Estimate: p.startOf(pt, at), KeptUntil: at + int64(core.ArmLead),
+		Estimate: pt.startFor(at, p.now), KeptUntil: at + int64(core.ArmLead),
 	}
 	for _, step := range p.line.Room(pt.needs, at, last, pt.length) {
-		q.From, q.Room = append(q.From, p.startOf(pt, step.From)), append(q.Room, step.Room)
+		q.From, q.Room = append(q.From, pt.startFor(step.From, p.now)), append(q.Room, step.Room)
 	}
 	return q
 }
@@ -130,9 +130,9 @@ func (p *pass) putOff(pt *part, at int64) {
 	start, reason := p.roughEstimate(&pt.entry)
 	switch {
 	case at >= 0:
-		start = core.Time(p.startOf(pt, at))
+		start = core.Time(pt.startFor(at, p.now))
 	case start != 0:
-		start = max(start, core.Time(p.turnBy))
+		start = max(start, core.Time(p.turnBy), core.Time(pt.spec.Begin))
 	}
 	q.Estimate, q.Reason = int64(start), reason
 	if !pt.ask.Dry {
