@@ -32,7 +32,11 @@ Cancelling a finished job changes nothing.`,
 			return errors.Join(err, v.printJSON(eachAsJSON(jobs, summaryAsJSON)))
 		}
 		for _, job := range jobs {
-			fmt.Fprintln(v.stdout, describeJob(job))
+			line := describeJob(job)
+			if job.State != tuttiv1.State_STATE_CANCELLED {
+				line += " (it had already finished)"
+			}
+			fmt.Fprintln(v.stdout, line)
 		}
 		return err
 	})

@@ -59,7 +59,7 @@ environment. A job without a script only occupies its nodes.`,
 		switch {
 		case err != nil:
 		case v.json:
-			err = v.printJSON(jobAsJSON(finished))
+			err = v.printJSON(finishedAsJSON(finished))
 		case !*quiet:
 			err = v.printSuccess(finished)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -37,7 +38,7 @@ Interrupting the wait leaves the jobs alone.`,
 		})
 		errs := []error{err}
 		if v.json {
-			errs = append(errs, v.printJSON(eachAsJSON(jobs, jobAsJSON)))
+			errs = append(errs, v.printJSON(eachAsJSON(jobs, finishedAsJSON)))
 		}
 		for _, job := range jobs {
 			if !v.json {
@@ -47,6 +48,16 @@ Interrupting the wait leaves the jobs alone.`,
 		}
 		return errors.Join(errs...)
 	})
+}
+
+// finishedAsJSON drops the job's environments, since a wait's output often goes to a log.
+func finishedAsJSON(job *tuttiv1.Job) jobJSON {
+	for _, piece := range job.GetSpec().GetPieces() {
+		if piece.Script != nil {
+			piece.Script.Env = nil
+		}
+	}
+	return jobAsJSON(job)
 }
 
 // printSuccess reports a completed job. Any other end is reported as an error.
@@ -61,7 +72,11 @@ func (v *userVerb) printSuccess(job *tuttiv1.Job) (err error) {
 func failureOfJob(job *tuttiv1.Job) error {
 	switch job.GetSummary().GetState() {
 	case tuttiv1.State_STATE_FAILED:
-		return exitError{fmt.Errorf("%s; exit code %d", describeJob(job.Summary), job.ExitCode), exitJobFailed}
+		line, code := describeJob(job.Summary), fmt.Sprint("exit code ", job.ExitCode)
+		if !strings.Contains(line, code) {
+			line += "; " + code
+		}
+		return exitError{errors.New(line), exitJobFailed}
 	case tuttiv1.State_STATE_TIMEOUT:
 		return exitError{fmt.Errorf("%s; the limit was %s", describeJob(job.Summary), showDuration(job.Summary.Limit)), exitJobTimeout}
 	case tuttiv1.State_STATE_CANCELLED:
