@@ -91,7 +91,7 @@ func (c *Child) describe(call *core.Call, views []view, skipEstimates bool, buil
 func (c *Child) serveGet(call *core.Call, request *tuttiv1.GetRequest) {
 	row := c.findJob(request.Id)
 	if row == nil {
-		c.env.Reply(call, nil, jobspec.NotFound(request.Id))
+		c.env.Reply(call, nil, jobspec.NotFound(c.site, c.cluster.Group, request.Id))
 		return
 	}
 	v, job := c.viewOf(row, c.jobs.get(row.Id)), c.details(row, call)
@@ -122,7 +122,7 @@ func (c *Child) serveList(call *core.Call, request *tuttiv1.ListRequest) {
 func (c *Child) serveCancel(call *core.Call, id uint64) error {
 	row := c.findJob(id)
 	if row == nil {
-		return jobspec.NotFound(id)
+		return jobspec.NotFound(c.site, c.cluster.Group, id)
 	}
 	if err := jobspec.MayCancel(row.Spec.User, call.User, call.Admin); err != nil {
 		return err

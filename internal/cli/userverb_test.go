@@ -54,9 +54,10 @@ func useScriptedSite(t *testing.T) chan *tuttiv1.JobSpec {
 		case *tuttiv1.GetRequest:
 			i := slices.IndexFunc(jobs, func(job *tuttiv1.Summary) bool { return job.Id == request.Id })
 			if i < 0 {
-				return nil, jobspec.NotFound(request.Id)
+				return nil, connect.Errorf(connect.CodeNotFound, "there is no job %d", request.Id)
 			}
-			return &tuttiv1.GetResponse{Job: &tuttiv1.Job{Summary: jobs[i], ExitCode: 7, History: []*tuttiv1.Event{{Text: "submitted"}}}}, nil
+			spec := &tuttiv1.JobSpec{Pieces: []*tuttiv1.Piece{{Script: &tuttiv1.Script{Text: "run", Env: []string{"TOKEN=secret"}}}}}
+			return &tuttiv1.GetResponse{Job: &tuttiv1.Job{Summary: jobs[i], Spec: spec, ExitCode: 7, History: []*tuttiv1.Event{{Text: "submitted"}}}}, nil
 		case *tuttiv1.CancelRequest:
 			return nil, jobspec.MayCancel("bob", "ann", false)
 		case *tuttiv1.ShareRequest:
@@ -100,6 +101,9 @@ func TestUserVerbs(t *testing.T) {
 		{"queue -M baslat", 2, `did you mean "basalt"?`},
 		{"show 1001", 0, "Reason     behind 3 jobs\n"},
 		{"show 3001 --json", 0, `"exit_code":7`},
+		{"show 3001 --json", 0, `"script":{"text":"run","env":["TOKEN=secret"]}`},
+		{"wait 2001 --json", 0, `"script":{"text":"run"}`},
+		{"submit -M basalt -t 1h -J fail --wait --json", 10, `"script":{"text":"run"}`},
 		{"show 9001", 4, "there is no job 9001"},
 		{"show x", 2, "not a job id"},
 		{"cancel 1001", 3, "belongs to bob"},

@@ -12,6 +12,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/core"
+	"tutti/internal/site"
 	"tutti/internal/wire"
 )
 
@@ -105,7 +106,11 @@ func PieceRun(status *wire.RunStatus) *tuttiv1.PieceRun {
 	}
 }
 
-// NotFound returns the error for an id that was never given out.
-func NotFound(id uint64) error {
+// NotFound returns the error for an id that a group never gave out. It cannot
+// speak for another group's ids.
+func NotFound(s *site.Site, group int, id uint64) error {
+	if owner := core.GroupOf(id); owner != group && s.GroupName(owner) != "" {
+		return connect.Errorf(connect.CodeInvalidArgument, "ask the scheduler %q about job %d, not %q", s.GroupName(owner), id, s.GroupName(group))
+	}
 	return connect.Errorf(connect.CodeNotFound, "there is no job %d", id)
 }

@@ -9,6 +9,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/core"
 	"tutti/internal/rows"
+	"tutti/internal/site"
 )
 
 // Once returns the job that a checked spec's key has made, and calls create if
@@ -35,7 +36,7 @@ func digest(spec *tuttiv1.JobSpec) uint64 {
 	h := fnv.New64a()
 	fmt.Fprint(h, spec.Name, "\x00", spec.Limit, "\x00", Where(spec))
 	for _, piece := range spec.Pieces {
-		fmt.Fprint(h, "\x00", piece.Script.GetText())
+		fmt.Fprint(h, "\x00", piece.Script.GetText(), "\x00", site.Need(piece).String())
 	}
 	return h.Sum64()
 }

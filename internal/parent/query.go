@@ -64,7 +64,7 @@ func (p *Parent) get(call *core.Call, id uint64, skipEstimate bool) error {
 	}
 	job := p.lookUp(id)
 	if job == nil {
-		return jobspec.NotFound(id)
+		return jobspec.NotFound(p.site, core.ParentGroup, id)
 	}
 	job.Spec = jobspec.ShownTo(job.Spec, call.User, call.Admin)
 	if w != nil {

@@ -131,7 +131,7 @@ func (p *Parent) obstacle(w *workflow) string {
 func (p *Parent) cancel(call *core.Call, id uint64) error {
 	job := p.lookUp(id)
 	if job == nil {
-		return jobspec.NotFound(id)
+		return jobspec.NotFound(p.site, core.ParentGroup, id)
 	}
 	if err := jobspec.MayCancel(job.Summary.User, call.User, call.Admin); err != nil {
 		return err

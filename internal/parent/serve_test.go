@@ -234,3 +234,18 @@ func TestAWorkflowSaysWhichEndedPieceItWaitsFor(t *testing.T) {
 	r.report(b, lingering)
 	r.wantState(tuttiv1.State_STATE_RUNNING, "piece 1 has ended, but b has not heard from all of its nodes")
 }
+
+func TestAJobOfAnotherSchedulerIsNotCalledMissing(t *testing.T) {
+	r := newRig(t)
+	wantError(t, r.call("admin", &tuttiv1.GetRequest{Id: 1001}), connect.CodeInvalidArgument, `the scheduler "a"`)
+	wantError(t, r.call("admin", &tuttiv1.CancelRequest{Id: 1001}), connect.CodeInvalidArgument, `the scheduler "a"`)
+	wantError(t, r.call("admin", &tuttiv1.GetRequest{Id: 1999}), connect.CodeNotFound, "no job 1999")
+}
+
+func TestAKeyIsRefusedForOtherKindsOfNode(t *testing.T) {
+	r := newRig(t)
+	plain, choosy := spec("a", "b"), spec("a", "b")
+	plain.Key, choosy.Key, choosy.Pieces[1].Cpus = "k", "k", 1
+	r.submit(plain)
+	wantError(t, r.submit(choosy), connect.CodeInvalidArgument, "a different job")
+}
