@@ -45,7 +45,7 @@ func (p *pass) visitHeld(pt *part) {
 	at, ok := line.Earliest(pt.needs, first, last, pt.length)
 	if ok && movable && at < held.from {
 		p.take, _ = line.Take(pt.needs, at, pt.length, p.take[:0])
-		more = span{pt.ID, at, at + pt.length, p.take}.beyond(held)
+		more = span{pt.ID, at, at + pt.length, p.take}.beyond(append([]span{held}, h.spare...)...)
 	} else {
 		at = held.from
 	}

@@ -18,18 +18,25 @@ func (s span) reserve(t *plan.Timeline) { t.Reserve(s.from, s.until, s.take) }
 
 func (s span) release(t *plan.Timeline) { t.Release(s.from, s.until, s.take) }
 
-// beyond returns what s needs on top of a later span of the same length, so that
-// a workflow that is moving can start in either.
-func (s span) beyond(later span) []span {
-	spans := []span{{s.job, s.from, min(s.until, later.from), slices.Clone(s.take)}}
-	if s.until > later.from {
-		more := make([]int32, len(s.take))
-		for class := range more {
-			more[class] = max(0, s.take[class]-later.take[class])
+// beyond returns what s needs on top of spans that are its owner's already, so that
+// a workflow that is moving can start in either place.
+func (s span) beyond(own ...span) []span {
+	spans := []span{s}
+	for _, o := range own {
+		var rest []span
+		for _, s := range spans {
+			more := make([]int32, len(s.take))
+			for class := range more {
+				more[class] = max(0, s.take[class]-o.take[class])
+			}
+			rest = append(rest,
+				span{s.job, s.from, min(s.until, o.from), slices.Clone(s.take)},
+				span{s.job, max(s.from, o.from), min(s.until, o.until), more},
+				span{s.job, max(s.from, o.until), s.until, slices.Clone(s.take)})
 		}
-		spans = append(spans, span{s.job, later.from, s.until, more})
+		spans = slices.DeleteFunc(rest, func(s span) bool { return s.from >= s.until || total(s.take) == 0 })
 	}
-	return slices.DeleteFunc(spans, func(s span) bool { return s.from >= s.until || total(s.take) == 0 })
+	return spans
 }
 
 // A hold of at least spareFrom nodes keeps one more idle at its start for each
