@@ -144,3 +144,22 @@ func TestAPartsEstimateIsNotBeforeItsBegin(t *testing.T) {
 		t.Errorf("quote = %v, want an estimate of %d", shown, p.Begin)
 	}
 }
+
+func TestAMoveDoesNotClaimItsSpareTwice(t *testing.T) {
+	r := newRig(t)
+	r.submit(spec("u", 16, 1000, 100))
+	for job, nodes := range map[uint64]int32{2000: 3, 3000: 1} {
+		other := r.partOf(job, "x", nodes, time.Hour)
+		other.FixedStart = true
+		r.book(other, 1, 1007)
+	}
+	// It holds 8 plain nodes. Once a ninth is free, that is its spare, and a move takes it.
+	p := r.partOf(1000, "w", 12, time.Hour)
+	r.book(p, 1, 1007)
+	r.tell(&wire.ToChild{Body: &wire.ToChild_Release{Release: &wire.Release{Job: 3000, Attempt: 1}}})
+	r.until(100.1)
+	r.quote(p)
+	if free := r.pass.line.Free(at(100.1), at(9000), nil); slices.Min(free) < 0 {
+		t.Errorf("the plan leaves %v nodes free", free)
+	}
+}
