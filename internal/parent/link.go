@@ -123,7 +123,8 @@ func (p *Parent) reconcile(l *link, inventory *wire.Inventory) {
 	for _, id := range slices.Sorted(maps.Keys(l.parts)) {
 		w, pt := p.find(l, id)
 		p.reconcilePart(w, pt, current[id])
-		p.wake(w)
+		// The news may be old, and calls are answered from now on, so the step cannot wait.
+		p.step(w)
 	}
 	p.unpark()
 }

@@ -249,3 +249,19 @@ func TestAKeyIsRefusedForOtherKindsOfNode(t *testing.T) {
 	r.submit(plain)
 	wantError(t, r.submit(choosy), connect.CodeInvalidArgument, "a different job")
 }
+
+func TestNoAnswerLagsBehindAnInventory(t *testing.T) {
+	r := started(t)
+	r.report(a, over(a, wire.Outcome_OUTCOME_COMPLETED, 101))
+	r.cut(b)
+	r.Connected(core.Peer{Group: b})
+	parked := r.call("admin", &tuttiv1.GetRequest{Id: first})
+	inventory := &wire.Inventory{Reports: []*wire.Report{over(b, wire.Outcome_OUTCOME_COMPLETED, 101)}}
+	r.Receive(core.Peer{Group: b}, &wire.Message{Body: &wire.Message_ToParent{
+		ToParent: &wire.ToParent{Body: &wire.ToParent_Inventory{Inventory: inventory}},
+	}})
+	sameBatch := r.call("admin", &tuttiv1.GetRequest{Id: first})
+	for _, answer := range []*coretest.Answer{parked, sameBatch} {
+		r.wantSummary(response[*tuttiv1.GetResponse](t, answer).Job.Summary, tuttiv1.State_STATE_COMPLETED, "")
+	}
+}

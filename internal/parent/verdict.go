@@ -22,13 +22,7 @@ type verdict struct {
 
 // lost reports whether the piece was ended by the site and not by its own
 // doing, so that the workflow deserves another attempt.
-func (v verdict) lost() bool {
-	switch v.outcome {
-	case wire.Outcome_OUTCOME_NODE_FAILURE, wire.Outcome_OUTCOME_KILLED_ALONE, wire.Outcome_OUTCOME_NOT_STARTED:
-		return true
-	}
-	return false
-}
+func (v verdict) lost() bool { return jobspec.StateOf(v.outcome) == tuttiv1.State_STATE_PENDING }
 
 // state returns the state that the verdict leads to.
 func (v verdict) state() tuttiv1.State {
