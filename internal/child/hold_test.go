@@ -163,3 +163,14 @@ func TestAMoveDoesNotClaimItsSpareTwice(t *testing.T) {
 		t.Errorf("the plan leaves %v nodes free", free)
 	}
 }
+
+func TestAHoldBehindALargeOneMovesOnAnIdleCluster(t *testing.T) {
+	r := newRig(t)
+	r.submit(spec("u", 16, 1000, 100))
+	r.book(r.partOf(2000, "b", 4, time.Hour), 1, 1007)
+	r.book(r.partOf(1000, "a", 16, 10*time.Hour), 1, 4619)
+	r.until(500)
+	if !r.nudged() {
+		t.Fatal("the cluster has been idle for 400 s, and neither hold has nudged")
+	}
+}

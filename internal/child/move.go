@@ -4,11 +4,14 @@ import "time"
 
 // The policy for moving a hold earlier.
 const (
-	// A pass looks for holds to move this many times as deep as the front.
+	// A pass looks for holds to move this many times as deep as the front. It goes
+	// deeper only for one that could start now.
 	moveDepth = 4
 	// A move is worth a nudge if it gains leastGain and 1/gainShare of the wait.
 	leastGain = 5 * time.Second
 	gainShare = 10
+	// longestMoveRest bounds how long a hold waits to nudge again after a failed move.
+	longestMoveRest = time.Minute
 )
 
 // movable reports whether the hold's start may still come earlier.
@@ -65,6 +68,18 @@ func (p *pass) visitHeld(pt *part) {
 	}
 }
 
+// anyHoldFitsNow reports whether a hold that has yet to nudge has room to start now.
+func (p *pass) anyHoldFitsNow() bool {
+	for ; p.movers > 0 && p.holdProbe < len(p.booked); p.holdProbe++ {
+		h := p.booked[p.holdProbe]
+		if pt := h.part; h.movable(p.now) && pt.state == watching && pt.notBefore <= p.now &&
+			p.line.Fits(pt.needs, p.now, min(pt.length, h.spans[0].from-p.now)) {
+			return true
+		}
+	}
+	return false
+}
+
 // mayFitEarlier rules out most moves without lifting the hold. An earlier span
 // either ends by the time that the hold begins, or runs through the instant before.
 func (p *pass) mayFitEarlier(r *request, first, last, held int64) bool {
@@ -81,5 +96,5 @@ func (p *pass) mayFitEarlier(r *request, first, last, held int64) bool {
 func (c *Child) restAfterFailedMove(pt *part) {
 	wait := time.Duration(pt.hold.committed().from - int64(c.env.Now()))
 	c.become(pt, resting)
-	c.becomeAfter(pt, max(leastGain, wait/(2*gainShare)), watching)
+	c.becomeAfter(pt, min(max(leastGain, wait/(2*gainShare)), longestMoveRest), watching)
 }

@@ -52,6 +52,8 @@ type pass struct {
 	wall, wallFrom int64
 	// No shape before shapes.list[probe] fits now.
 	probe int
+	// Nor does any hold before booked[holdProbe].
+	holdProbe int
 	// placed is the last reservation, if review has not seen it. open is what the
 	// last review found.
 	placed      span
@@ -115,6 +117,7 @@ func (p *pass) reset(now core.Time, brief bool) {
 	p.undecided, p.oldest = 0, math.MaxUint64
 	p.wall, p.wallFrom, p.probe, p.stale = plan.Never, plan.Never, 0, true
 	p.starts, p.trail, p.extra = p.starts[:0], p.trail[:0], p.beginPlan(&p.line, p.now, p.extra[:0])
+	p.holdProbe = 0
 	p.shapes.prune()
 	p.brief, p.answered, p.movers = brief, 0, 0
 	for i := 0; !brief && i < len(p.booked); i++ {
@@ -165,7 +168,7 @@ func (p *pass) wanted() bool {
 // review takes stock after a reservation or an answer.
 func (p *pass) review() {
 	exactTo, asking := p.reviewAsks()
-	if p.open = asking || p.anyFitsNow(); !p.open {
+	if p.open = asking || p.anyFitsNow() || p.anyHoldFitsNow(); !p.open {
 		return
 	}
 	from, until := max(exactTo, p.placed.from), min(p.wall, p.placed.until)
