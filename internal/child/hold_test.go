@@ -174,3 +174,12 @@ func TestAHoldBehindALargeOneMovesOnAnIdleCluster(t *testing.T) {
 		t.Fatal("the cluster has been idle for 400 s, and neither hold has nudged")
 	}
 }
+
+func TestAnArmedHoldEndsWithTheLinksLease(t *testing.T) {
+	r := newRig(t)
+	r.book(r.partOf(1000, "w", 16, time.Hour), 1, 26)
+	next := r.submit(spec("u", 16, 100, 100))
+	r.Disconnected(parent)
+	r.until(31)
+	r.want(next, "running", 25)
+}

@@ -62,8 +62,10 @@ func (c *Child) parentLost(since core.Time) {
 	}
 	c.dropAnsweredAsks()
 	c.timers.Set(&c.link.timer, since.Add(core.LinkLease), func() {
-		for _, h := range slices.Clone(c.booked) {
-			c.release(h, wire.Outcome_OUTCOME_NOT_STARTED, "the cluster lost touch with the parent")
+		for _, h := range slices.Concat(c.booked, c.armed) {
+			if !h.row.Going {
+				c.release(h, wire.Outcome_OUTCOME_NOT_STARTED, "the cluster lost touch with the parent")
+			}
 		}
 		c.dropPartsBefore(c.link.session + 1)
 	})
