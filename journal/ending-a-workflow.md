@@ -24,13 +24,17 @@ left, which a requeue has to wait for anyway. It then blames the piece that ende
 | --- | --- |
 | failed, timed out, lease ran out | when the piece ended |
 | node failure | before everything, because it is noticed late |
-| not started | at the end of the start window, so that a failure at launch comes first |
+| not started | before everything, because its partners ran alone |
 
-A test gives seven pairs of reports to the parent in both orders, with a change of leader between them.
+A test gives eight pairs of reports to the parent in both orders, with a change of leader between them.
 
 The price is that `failed` appears only when the partners are gone, up to the 5 s kill grace later. Until then the reason
-says "stopping". One case is still judged against the user: a program that gives up on its partner within 5 s of the
-start, when that partner never started, counts as a failure.
+says "stopping".
+
+At first, "not started" counted from the end of the start window, so that a failure at launch came before it. That judged
+one case against the user: a program that gave up on a partner that never started. Explorer seed 1019124 then showed a piece
+failing half a second into its partner's failover, which cost the partner its start. Now the parent releases nobody for a
+failure until every piece has started or the window has closed. So "not started" is never its own doing, and can come first.
 
 A cancel is the exception. It is final at once, and the workflow leaves memory even if a cluster is out of reach. The
 parent needs no list of owed releases, because it releases every attempt in an inventory that it does not know.

@@ -117,7 +117,7 @@ func (p *Parent) stepRunning(w *workflow) {
 		p.markStarted(w, runs)
 	}
 	switch v, bad := w.judge(); {
-	case bad:
+	case bad && (v.lost() || !slices.ContainsFunc(runs, mayYetStart) || p.reached(w, w.start().Add(core.StartWindow))):
 		p.stop(w, v)
 	case w.every((*part).ended):
 		p.finish(w, tuttiv1.State_STATE_COMPLETED, "", 0)
@@ -129,6 +129,10 @@ func (p *Parent) stepRunning(w *workflow) {
 }
 
 func notStarted(run *wire.RunStatus) bool { return run.GetStarted() == 0 }
+
+// mayYetStart marks a piece that a failed partner must wait for. If it never
+// starts, the partner ran alone, and its failure proves nothing.
+func mayYetStart(run *wire.RunStatus) bool { return notStarted(run) && run.GetOutcome() == 0 }
 
 func (p *Parent) markStarted(w *workflow, runs []*wire.RunStatus) {
 	first := slices.MinFunc(runs, func(a, b *wire.RunStatus) int { return cmp.Compare(a.Started, b.Started) })

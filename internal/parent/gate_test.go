@@ -167,6 +167,14 @@ func TestRequeueWaitsUntilTheAttemptIsDeadEverywhere(t *testing.T) {
 	r.wantState(tuttiv1.State_STATE_WAITING, "piece 0 on a lost a node")
 }
 
+func TestAPieceThatFailsAtOnceWaitsForItsPartnerToStart(t *testing.T) {
+	r := going(t)
+	r.report(a, over(a, wire.Outcome_OUTCOME_FAILED, 100.1))
+	r.expect("")
+	r.report(b, running(b, core.LeaseStep))
+	r.expect("b release 1 failed")
+}
+
 func TestVerdictDoesNotDependOnWhichReportComesFirst(t *testing.T) {
 	failed := over(a, wire.Outcome_OUTCOME_FAILED, 110)
 	for name, test := range map[string]struct {
@@ -178,7 +186,10 @@ func TestVerdictDoesNotDependOnWhichReportComesFirst(t *testing.T) {
 		"failed as the partner lost a node":        {failed, over(b, wire.Outcome_OUTCOME_NODE_FAILURE, 115), tuttiv1.State_STATE_WAITING},
 		"failed for want of a partner":             {failed, phase(wire.Phase_PHASE_ENDED), tuttiv1.State_STATE_WAITING},
 		"failed at launch": {
-			over(a, wire.Outcome_OUTCOME_FAILED, 100.1), over(b, wire.Outcome_OUTCOME_NOT_STARTED, 100), tuttiv1.State_STATE_FAILED,
+			over(a, wire.Outcome_OUTCOME_FAILED, 100.1), over(b, wire.Outcome_OUTCOME_FAILED, 101), tuttiv1.State_STATE_FAILED,
+		},
+		"failed at once, and the partner never started": {
+			over(a, wire.Outcome_OUTCOME_FAILED, 100.1), over(b, wire.Outcome_OUTCOME_NOT_STARTED, 104), tuttiv1.State_STATE_WAITING,
 		},
 		"completed alone": {
 			over(a, wire.Outcome_OUTCOME_COMPLETED, 101), over(b, wire.Outcome_OUTCOME_NOT_STARTED, 104), tuttiv1.State_STATE_WAITING,

@@ -64,13 +64,9 @@ func (w *workflow) verdictOn(piece int, run *wire.RunStatus, partEnded bool) ver
 	if v.outcome == wire.Outcome_OUTCOME_UNSPECIFIED && partEnded {
 		v.outcome = wire.Outcome_OUTCOME_NOT_STARTED
 	}
-	switch v.outcome {
-	case wire.Outcome_OUTCOME_NODE_FAILURE:
-		// A node's loss is noticed only well after it happened.
+	// Both of these are noticed only well after the partners could have felt them.
+	if v.outcome == wire.Outcome_OUTCOME_NODE_FAILURE || v.outcome == wire.Outcome_OUTCOME_NOT_STARTED {
 		v.at = 0
-	case wire.Outcome_OUTCOME_NOT_STARTED:
-		// Before this, it may be our own release that kept the piece from starting.
-		v.at = w.start().Add(core.StartWindow)
 	}
 	return v
 }
