@@ -97,6 +97,9 @@ type SchedulerEnv interface {
 	Advise(peer Peer, msg *wire.Message)
 	// Reply answers a call, once. Errors are Connect errors with a code.
 	Reply(call *Call, response proto.Message, err error)
+	// ReplyAtOnce is Reply with no wait for the disk. The response must rest only on
+	// changes that were made after the call came, and are known to be saved.
+	ReplyAtOnce(call *Call, response proto.Message)
 	// ReplyLater is Reply for a large response. The host calls build on any
 	// goroutine, so it may read only data that never changes.
 	ReplyLater(call *Call, build func() proto.Message)

@@ -142,6 +142,9 @@ func (e *Env) Reply(call *core.Call, response proto.Message, err error) {
 	call.Done(func() proto.Message { return response }, err)
 }
 
+// ReplyAtOnce implements core.SchedulerEnv.
+func (e *Env) ReplyAtOnce(call *core.Call, response proto.Message) { e.Reply(call, response, nil) }
+
 // ReplyLater implements core.SchedulerEnv.
 func (e *Env) ReplyLater(call *core.Call, build func() proto.Message) { call.Done(build, nil) }
 

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"connectrpc.com/connect/v2"
+
 	"tutti/api/tuttiv1"
 	"tutti/internal/wire"
 )
@@ -253,4 +255,18 @@ func BenchmarkEnsemble(bench *testing.B) {
 			r.quote(b, (n+1)*first, room(0, 100))
 		}
 	}
+}
+
+// The leader may have answered "promised" and died before it saved that.
+func TestANewLeaderNeverShowsADecidedWorkflowAsWaiting(t *testing.T) {
+	r, s := newRig(t), spec("a", "b")
+	s.Key = "once"
+	r.decided(s)
+	r.failOver()
+	early := r.submit(s)
+	r.until(2)
+	wantError(t, early, connect.CodeUnavailable, "it is saved as job")
+	r.open(a, &wire.Report{Job: first, Attempt: 1, Revision: 1, Phase: wire.Phase_PHASE_COMMITTED})
+	r.open(b, &wire.Report{Job: first, Attempt: 1, Revision: 1, Phase: wire.Phase_PHASE_COMMITTED})
+	r.wantState(tuttiv1.State_STATE_PROMISED, "")
 }

@@ -66,6 +66,7 @@ func (p *Parent) create(spec *tuttiv1.JobSpec) uint64 {
 	p.env.Put(core.NumberKey(submissionTable, id), submission)
 	w := p.admit(submission)
 	w.row = &rows.ParentProgress{Job: id, Attempt: 1, Reserved: 1}
+	w.unanswered = true
 	p.note(w, 0, "submitted")
 	p.announce(w, tuttiv1.State_STATE_WAITING, 0, "its clusters have not yet agreed a start")
 	return id
@@ -78,18 +79,25 @@ func (p *Parent) answerSubmitters(w *workflow) {
 	}
 	summary, l := p.explained(w), closedLink(w.parts)
 	// A retry is a query too. Only a cluster knows whether a piece has started or ended.
-	unsure := l != nil && summary.State != tuttiv1.State_STATE_WAITING && !jobspec.Finished(summary.State)
+	// An earlier leader may have told of a promise that it did not live to save.
+	begun := summary.State != tuttiv1.State_STATE_WAITING || w.moving() && !w.unanswered
+	unsure := l != nil && begun && !jobspec.Finished(summary.State)
 	if unsure && !p.reached(w, min(l.expected, w.answerBy)) {
 		return
 	}
-	for _, call := range w.submitters {
-		if unsure {
+	for i, call := range w.submitters {
+		switch {
+		case unsure:
 			p.env.Reply(call, nil, connect.Errorf(connect.CodeUnavailable, "it is saved as job %d, but %s", w.id, l.outOfReach()))
-		} else {
+		case i == 0 && w.unanswered && summary.State == tuttiv1.State_STATE_PROMISED:
+			// The children have acknowledged a decision, so it is saved. A new leader
+			// would find the same promise in their inventories.
+			p.env.ReplyAtOnce(call, &tuttiv1.SubmitResponse{Job: summary})
+		default:
 			p.env.Reply(call, &tuttiv1.SubmitResponse{Job: summary}, nil)
 		}
 	}
-	w.submitters = nil
+	w.submitters, w.unanswered = nil, false
 }
 
 // undecided reports whether a submitter should wait for more news. If so, w is

@@ -46,6 +46,8 @@ type workflow struct {
 	// submitters wait to hear the outcome of a submission, until answerBy.
 	submitters []*core.Call
 	answerBy   core.Time
+	// unanswered is set while the first of them is the call that made the workflow.
+	unanswered bool
 	// askers wait for a fresh estimate.
 	askers []*core.Call
 }

@@ -71,6 +71,13 @@ func (o *outputs) open(call *core.Call) {
 	o.calls[call] = o.arrivals
 }
 
+func (o *outputs) give(answer reply) {
+	if _, open := o.calls[answer.call]; open {
+		delete(o.calls, answer.call)
+		answer.call.Done(answer.build, answer.err)
+	}
+}
+
 func (o *outputs) unanswered() []*core.Call {
 	return slices.SortedFunc(maps.Keys(o.calls), func(a, b *core.Call) int { return cmp.Compare(o.calls[a], o.calls[b]) })
 }
@@ -105,6 +112,11 @@ func (h *host) Reply(call *core.Call, response proto.Message, err error) {
 	h.outputs.replies.open = append(h.outputs.replies.open, answer)
 }
 
+// ReplyAtOnce implements core.SchedulerEnv.
+func (h *host) ReplyAtOnce(call *core.Call, response proto.Message) {
+	h.outputs.give(reply{call: call, build: func() proto.Message { return response }})
+}
+
 // ReplyLater implements core.SchedulerEnv.
 func (h *host) ReplyLater(call *core.Call, build func() proto.Message) {
 	h.outputs.replies.open = append(h.outputs.replies.open, reply{call: call, build: build})
@@ -128,11 +140,6 @@ func (h *host) release() bool {
 	if r.store.Err() != nil {
 		return false
 	}
-	h.outputs.replies.release(r.store.Applied(), r.node.Confirmed(), func(answer reply) {
-		if _, open := h.outputs.calls[answer.call]; open {
-			delete(h.outputs.calls, answer.call)
-			answer.call.Done(answer.build, answer.err)
-		}
-	})
+	h.outputs.replies.release(r.store.Applied(), r.node.Confirmed(), h.outputs.give)
 	return h.outputs.sends.release(r.store.Applied(), 0, func(s send) { s.session.Send(s.msg) })
 }
