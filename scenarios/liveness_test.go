@@ -163,3 +163,17 @@ func TestFullDiskGivesAClearRefusal(t *testing.T) {
 		t.Errorf("want a refusal that names the disk, got %q: %s", during.Answer, during.Error)
 	}
 }
+
+func TestLeaderThatLosesItsLinksHandsOver(t *testing.T) {
+	for _, target := range []string{parent, "a"} {
+		t.Run(target, func(t *testing.T) {
+			s := replicated(t)
+			s.book(minute, 10, 8)
+			s.send(20, fault(sim.Unlink, target, trace.Leader, 2*minute))
+			s.send(25, job("new", "ann", 2, on("a", 4), on("b", 4)))
+			r := s.finish(3 * minute)
+			r.wantStart("new", 25, 26)
+			r.wantStart("w", minute-0.5, minute+0.5)
+		})
+	}
+}

@@ -307,3 +307,15 @@ func TestADeafLeaderIsReplacedInTime(t *testing.T) {
 		g.await(1800*time.Millisecond, "another leader", func() bool { return g.leader() != nil && g.leader() != old })
 	}
 }
+
+func TestALeaderResignsOverTensOfMilliseconds(t *testing.T) {
+	g := running(t, 3)
+	old := g.leader()
+	old.diskDelay = 80 * time.Millisecond // half of which is on the disk
+	for range 100 {
+		g.wait(g.ledger.submit(old, 0))
+	}
+	if g.settle(time.Second) == old {
+		t.Error("the replica with the slow disk leads")
+	}
+}

@@ -41,7 +41,9 @@ type ReplicaMessage struct {
 	// Stall is how long a leader expects to be too busy to send, in nanoseconds.
 	Stall int64 `protobuf:"varint,9,opt,name=stall,proto3" json:"stall,omitempty"`
 	// WriteTime is how long the sender's disk takes at the moment, in nanoseconds.
-	WriteTime     int64 `protobuf:"varint,10,opt,name=write_time,json=writeTime,proto3" json:"write_time,omitempty"`
+	WriteTime int64 `protobuf:"varint,10,opt,name=write_time,json=writeTime,proto3" json:"write_time,omitempty"`
+	// Callers are the other groups that keep asking a follower for a session.
+	Callers       []uint32 `protobuf:"varint,11,rep,packed,name=callers,proto3" json:"callers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +165,13 @@ func (x *ReplicaMessage) GetWriteTime() int64 {
 		return x.WriteTime
 	}
 	return 0
+}
+
+func (x *ReplicaMessage) GetCallers() []uint32 {
+	if x != nil {
+		return x.Callers
+	}
+	return nil
 }
 
 type isReplicaMessage_Body interface {
@@ -563,7 +572,7 @@ var File_tutti_wire_replica_proto protoreflect.FileDescriptor
 const file_tutti_wire_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x18tutti/wire/replica.proto\x12\n" +
-	"tutti.wire\"\x93\x03\n" +
+	"tutti.wire\"\xad\x03\n" +
 	"\x0eReplicaMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x121\n" +
 	"\x05probe\x18\x02 \x01(\v2\x19.tutti.wire.RecoveryProbeH\x00R\x05probe\x124\n" +
@@ -576,7 +585,8 @@ const file_tutti_wire_replica_proto_rawDesc = "" +
 	"\x05stall\x18\t \x01(\x03R\x05stall\x12\x1d\n" +
 	"\n" +
 	"write_time\x18\n" +
-	" \x01(\x03R\twriteTimeB\x06\n" +
+	" \x01(\x03R\twriteTime\x12\x18\n" +
+	"\acallers\x18\v \x03(\rR\acallersB\x06\n" +
 	"\x04body\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +

@@ -61,6 +61,8 @@ type Node struct {
 	reign *reign
 	// fragments is the start of a batch whose last entry is not yet applied.
 	fragments []byte
+	// calls is indexed by group.
+	calls []call
 }
 
 // A peer is what a node knows of another replica.
@@ -70,6 +72,7 @@ type peer struct {
 	heard, probed core.Time
 	full          bool
 	writeTime     time.Duration
+	callers       []uint32
 	// upload is the snapshot that it is being sent, if any.
 	upload *upload
 }
@@ -135,6 +138,7 @@ func (n *Node) Deliver(from int, msg *wire.ReplicaMessage) {
 		return
 	}
 	p.heard, p.full, p.writeTime = n.now(), msg.Full, time.Duration(msg.WriteTime)
+	p.callers = msg.Callers
 	switch body := msg.Body.(type) {
 	case *wire.ReplicaMessage_Probe:
 		n.answerProbe(p, body.Probe)
@@ -206,6 +210,8 @@ func (n *Node) send(to uint64, msg *wire.ReplicaMessage) {
 	msg.Full, msg.WriteTime = n.disk.full, int64(n.writeTime())
 	if n.reign != nil {
 		msg.Stall = int64(n.reign.stall)
+	} else {
+		msg.Callers = n.callers()
 	}
 	n.world.Send(core.Addr{Peer: n.config.Addr.Peer, Replica: int(to)}, &wire.Envelope{Body: &wire.Envelope_Replica{Replica: msg}})
 }

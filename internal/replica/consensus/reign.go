@@ -21,7 +21,9 @@ const (
 	// as long as those of a majority.
 	slowBeats  = 20
 	slowFactor = 4
-	slowMargin = 50 * time.Millisecond
+	slowMargin = 15 * time.Millisecond
+	// fullMargin is how much slower the others may be, and still relieve a full disk.
+	fullMargin = 50 * time.Millisecond
 )
 
 // A reign is one term as leader.
@@ -133,10 +135,12 @@ func (n *Node) lead() {
 	case n.reign.lonelyBeats >= quorumBeats:
 		// The library would take up to twice as long, and not tell followers that still hear it.
 		n.Resign("it cannot hear a majority")
-	case n.disk.full && n.replaceable(n.writeTime()+slowMargin):
+	case n.disk.full && n.replaceable(n.writeTime()+fullMargin):
 		n.Resign("its disk is nearly full")
 	case n.reign.slowBeats >= slowBeats:
 		n.Resign("its disk is far slower than the others'")
+	case n.stranded():
+		n.Resign("only the other replicas can hear another scheduler")
 	default:
 		n.tendUploads()
 		n.raft.Tick()
