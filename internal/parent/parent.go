@@ -42,6 +42,8 @@ type Parent struct {
 	live   map[uint64]*workflow
 	byUser map[string]map[uint64]*workflow
 	counts map[tuttiv1.State]int32
+	// starting has the workflows that were starting at their last step.
+	starting map[uint64]bool
 	// listing caches every live summary. Any change drops it.
 	listing []*tuttiv1.Summary
 
@@ -60,12 +62,13 @@ var (
 // New returns a parent with no workflows.
 func New(env core.SchedulerEnv, s *site.Site) *Parent {
 	p := &Parent{
-		env:    env,
-		site:   s,
-		live:   map[uint64]*workflow{},
-		byUser: map[string]map[uint64]*workflow{},
-		counts: map[tuttiv1.State]int32{},
-		polls:  map[uint64]*poll{},
+		env:      env,
+		site:     s,
+		live:     map[uint64]*workflow{},
+		byUser:   map[string]map[uint64]*workflow{},
+		counts:   map[tuttiv1.State]int32{},
+		starting: map[uint64]bool{},
+		polls:    map[uint64]*poll{},
 	}
 	for _, cluster := range s.Clusters {
 		p.links = append(p.links, &link{cluster: cluster, parts: map[uint64]*part{}, lastHold: &sentHold{}})
@@ -171,6 +174,11 @@ func (p *Parent) step(w *workflow) {
 		p.stepRunning(w)
 	case rows.ParentProgress_STAGE_STOPPING:
 		p.stepStopping(w)
+	}
+	if w.starting() {
+		p.starting[w.id] = true
+	} else {
+		delete(p.starting, w.id)
 	}
 	p.answerSubmitters(w)
 }

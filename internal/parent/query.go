@@ -2,6 +2,7 @@ package parent
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"connectrpc.com/connect/v2"
@@ -22,6 +23,20 @@ func (p *Parent) unreachable(call *core.Call, l *link) error {
 		return nil
 	}
 	return connect.NewError(connect.CodeUnavailable, l.outOfReach())
+}
+
+// starting reports whether w has had go, and is not known to have started.
+func (w *workflow) starting() bool {
+	return w.row.State == tuttiv1.State_STATE_PROMISED && w.row.Stage >= rows.ParentProgress_STAGE_GO
+}
+
+// startUnheard reports whether w has started or never will, with no word of which.
+func (p *Parent) startUnheard(w *workflow) bool {
+	return w.starting() && p.env.Now() > w.start().Add(core.StartDeadline)
+}
+
+func unheardError(id uint64) error {
+	return connect.Errorf(connect.CodeUnavailable, "job %d was due to start, and some of its nodes have not said whether it did", id)
 }
 
 func (p *Parent) unpark() {
@@ -56,6 +71,9 @@ func (p *Parent) get(call *core.Call, id uint64, skipEstimate bool) error {
 	if w != nil {
 		if l := closedLink(w.parts); l != nil {
 			return p.unreachable(call, l)
+		}
+		if p.startUnheard(w) {
+			return unheardError(w.id)
 		}
 		if !skipEstimate && w.row.Stage == rows.ParentProgress_STAGE_OPEN {
 			p.getWithEstimate(call, w)
@@ -141,6 +159,11 @@ func (p *Parent) list(call *core.Call, user string) error {
 	for _, l := range p.links {
 		if !l.open && l.needed(matching) {
 			return p.unreachable(call, l)
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(p.starting)) {
+		if w := matching[id]; w != nil && p.startUnheard(w) {
+			return unheardError(id)
 		}
 	}
 	summaries := p.listing

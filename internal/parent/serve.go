@@ -89,6 +89,8 @@ func (p *Parent) answerSubmitters(w *workflow) {
 		switch {
 		case unsure:
 			p.env.Reply(call, nil, connect.Errorf(connect.CodeUnavailable, "it is saved as job %d, but %s", w.id, l.outOfReach()))
+		case p.startUnheard(w):
+			p.env.Reply(call, nil, unheardError(w.id))
 		case i == 0 && w.unanswered && summary.State == tuttiv1.State_STATE_PROMISED:
 			// The children have acknowledged a decision, so it is saved. A new leader
 			// would find the same promise in their inventories.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/core"
@@ -264,4 +265,17 @@ func TestNoAnswerLagsBehindAnInventory(t *testing.T) {
 	for _, answer := range []*coretest.Answer{parked, sameBatch} {
 		r.wantSummary(response[*tuttiv1.GetResponse](t, answer).Job.Summary, tuttiv1.State_STATE_COMPLETED, "")
 	}
+}
+
+func TestAStartThatNobodyHasConfirmedIsNotShownAsPromised(t *testing.T) {
+	r := going(t)
+	r.report(a, running(a, core.LeaseStep))
+	r.until(104.1)
+	for _, request := range []proto.Message{&tuttiv1.GetRequest{Id: first}, &tuttiv1.ListRequest{}} {
+		if answer := r.call("admin", request); connect.CodeOf(answer.Err) != connect.CodeUnavailable {
+			t.Errorf("%T: %v, %v", request, answer.Response, answer.Err)
+		}
+	}
+	r.report(b, running(b, core.LeaseStep))
+	r.wantState(tuttiv1.State_STATE_RUNNING, "")
 }

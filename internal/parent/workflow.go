@@ -124,6 +124,7 @@ func (p *Parent) evict(w *workflow) {
 	p.counts[w.summary.State]--
 	p.listing = nil
 	delete(p.live, w.id)
+	delete(p.starting, w.id)
 	delete(p.byUser[w.spec.User], w.id)
 	if len(p.byUser[w.spec.User]) == 0 {
 		delete(p.byUser, w.spec.User)
