@@ -88,6 +88,16 @@ func (c *Child) followPiece(h *hold, run *fleet.Run) {
 	if run.Status.GetEnded() == 0 {
 		o := &occupant{run: run, owner: c.tree.Member(spec.Account, spec.User), nodes: nodes, changed: func() { c.holdChanged(h) }}
 		c.occupy(o, time.Duration(spec.Limit), core.Time(h.committed().until))
+		c.refundUnstarted(h, run)
+	}
+}
+
+// refundUnstarted stops counting a piece that will never start. The workflow may be
+// back in the queue before the agents have confirmed that, and would count twice.
+func (c *Child) refundUnstarted(h *hold, run *fleet.Run) {
+	if o := c.occupancy.runs[run.ID]; o != nil && h.row.Released && !h.row.Going {
+		o.owner.Book(-o.cost)
+		o.cost = 0
 	}
 }
 
@@ -133,6 +143,7 @@ func (c *Child) markReleased(h *hold, why string) {
 	if !h.row.Released {
 		h.row.Released = true
 		c.timers.Stop(&h.lapse)
+		c.timers.Stop(&h.doubt)
 		c.armed = without(c.armed, h)
 		c.setSpare(h, nil)
 		c.replan()
@@ -153,6 +164,7 @@ func (c *Child) release(h *hold, outcome wire.Outcome, reason string) {
 	}
 	for _, run := range h.runs {
 		c.fleet.Kill(run.ID, outcome)
+		c.refundUnstarted(h, run)
 	}
 	c.saveHold(h)
 	c.holdChanged(h)

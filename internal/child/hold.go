@@ -32,6 +32,9 @@ type hold struct {
 	part         *part
 	spans, spare []span
 	lapse, arm   timers.Timer
+	// doubt fires at doubtUntil, if that is set.
+	doubt      timers.Timer
+	doubtUntil core.Time
 	// movesUntil is the time from which the start can no longer come earlier.
 	movesUntil int64
 
@@ -233,6 +236,7 @@ func (c *Child) dropTentative(h *hold, why string) {
 func (c *Child) saveHold(h *hold) { c.env.Put(h.key(), h.row) }
 
 func (c *Child) deleteHold(h *hold) {
+	c.timers.Stop(&h.doubt)
 	delete(c.holds, h.id)
 	c.env.Delete(h.key())
 }

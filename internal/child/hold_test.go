@@ -183,3 +183,17 @@ func TestAnArmedHoldEndsWithTheLinksLease(t *testing.T) {
 	r.until(31)
 	r.want(next, "running", 25)
 }
+
+func TestADoubtOutlastsTheParent(t *testing.T) {
+	for until, phase := range map[int64]wire.Phase{0: wire.Phase_PHASE_COMMITTED, at(25): wire.Phase_PHASE_ENDED} {
+		r := newRig(t)
+		r.book(r.partOf(1000, "w", 16, time.Hour), 1, 600)
+		for _, until := range []int64{at(25), until} {
+			r.tell(&wire.ToChild{Body: &wire.ToChild_Doubt{Doubt: &wire.Doubt{Job: 1000, Attempt: 1, Until: until}}})
+		}
+		r.until(20)
+		r.Disconnected(parent)
+		r.until(26)
+		r.wantPhase(phase)
+	}
+}

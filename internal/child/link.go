@@ -71,6 +71,22 @@ func (c *Child) parentLost(since core.Time) {
 	})
 }
 
+func (c *Child) doubt(m *wire.Doubt) {
+	h := c.holds[attemptID{m.Job, m.Attempt}]
+	if h == nil || h.row.Released {
+		return
+	}
+	if h.doubtUntil = core.Time(m.Until); m.Until == 0 {
+		c.timers.Stop(&h.doubt)
+		return
+	}
+	c.timers.Set(&h.doubt, h.doubtUntil, func() {
+		if !h.row.Going {
+			c.release(h, wire.Outcome_OUTCOME_NOT_STARTED, "a partner's cluster was out of reach for too long")
+		}
+	})
+}
+
 // dropPartsBefore forgets the waiting parts that only older sessions mentioned.
 func (c *Child) dropPartsBefore(session uint64) {
 	for _, job := range slices.Sorted(maps.Keys(c.parts)) {
@@ -98,6 +114,8 @@ func (c *Child) fromParent(m *wire.ToChild) {
 		c.commit(body.Commit)
 	case *wire.ToChild_Abort:
 		c.abort(body.Abort)
+	case *wire.ToChild_Doubt:
+		c.doubt(body.Doubt)
 	case *wire.ToChild_Go:
 		c.goAhead(body.Go)
 	case *wire.ToChild_Extend:
@@ -145,7 +163,7 @@ func (c *Child) sendReport(r *wire.Report) {
 func (h *hold) describe() *wire.Report {
 	row := h.row
 	r := &wire.Report{
-		Job: h.id.job, Attempt: h.id.attempt, Reason: row.Reason,
+		Job: h.id.job, Attempt: h.id.attempt, Reason: row.Reason, Doubt: int64(h.doubtUntil),
 		Revision: row.Committed.GetRevision(), Tentative: row.Tentative.GetRevision(),
 	}
 	switch {

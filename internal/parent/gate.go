@@ -18,6 +18,7 @@ func (p *Parent) stepCommitted(w *workflow) {
 		p.giveUp(w, trouble)
 		return
 	}
+	p.shareDoubt(w)
 	if w.row.Acknowledged != w.row.Revision {
 		if !w.every(func(pt *part) bool { return pt.report.GetRevision() == w.row.Revision }) {
 			return
@@ -31,6 +32,30 @@ func (p *Parent) stepCommitted(w *workflow) {
 	p.dropRound(w)
 	if w.every((*part).ready) && p.inStep(w) {
 		p.openGate(w)
+	}
+}
+
+// shareDoubt passes on when the holds are due to be given up for a cluster that is
+// out of reach. Otherwise losing the parent as well would start their lease afresh.
+func (p *Parent) shareDoubt(w *workflow) {
+	until := core.Never
+	for _, pt := range w.parts {
+		if l := pt.link; !l.open {
+			if !p.reached(w, l.expected) {
+				return
+			}
+			until = min(until, l.closedAt.Add(core.LinkLease))
+		}
+	}
+	if until == core.Never {
+		until = 0
+	}
+	for _, pt := range w.parts {
+		if pt.link.open && (pt.doubt == 0) != (until == 0) {
+			pt.doubt = until
+			doubt := &wire.Doubt{Job: w.id, Attempt: w.row.Attempt, Until: int64(until)}
+			p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Doubt{Doubt: doubt}})
+		}
 	}
 }
 

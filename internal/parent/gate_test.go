@@ -40,18 +40,26 @@ func TestMissingHoldBeginsANewAttempt(t *testing.T) {
 	r := promised(t)
 	r.cut(b)
 	r.open(b)
-	r.expect("a release 1 killed_alone, b forget 1, a ask, b ask")
+	r.expect("a doubt, a release 1 killed_alone, b forget 1, a ask, b ask")
 	r.wantState(tuttiv1.State_STATE_WAITING, "b: the hold was lost")
-	if part := r.sent[2].Message.GetToChild().GetAsk().Part; part.Submitted != at(0) {
+	if part := r.sent[3].Message.GetToChild().GetAsk().Part; part.Submitted != at(0) {
 		t.Errorf("the workflow lost its place: %v", part)
 	}
 	r.report(a, phase(wire.Phase_PHASE_ENDED))
 	r.expect("a forget 1")
 }
 
+func TestADoubtEndsWhenThePartnerReturns(t *testing.T) {
+	r := promised(t)
+	r.cut(b)
+	r.open(b, phase(wire.Phase_PHASE_COMMITTED))
+	r.expect("a doubt, a doubt over")
+}
+
 func TestPartnersAreReleasedAfterTheLinkLease(t *testing.T) {
 	r := promised(t)
 	r.cut(b)
+	r.expect("a doubt")
 	r.until(core.LinkLease.Seconds() - 0.001)
 	r.expect("")
 	r.until(core.LinkLease.Seconds())

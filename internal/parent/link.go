@@ -136,7 +136,7 @@ func (p *Parent) reconcilePart(w *workflow, pt *part, report *wire.Report) {
 	if report == nil && !open {
 		report = &wire.Report{Phase: wire.Phase_PHASE_ENDED}
 	}
-	pt.partState = partState{report: report, tentative: report.GetTentative()}
+	pt.partState = partState{report: report, tentative: report.GetTentative(), doubt: core.Time(report.GetDoubt())}
 	switch pt.tentative {
 	case 0:
 	case w.row.Revision:

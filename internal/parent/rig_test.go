@@ -206,6 +206,8 @@ func line(msg *wire.ToChild) string {
 		return fmt.Sprintf("release %d %s", m.Release.Attempt, strings.ToLower(strings.TrimPrefix(m.Release.Outcome.String(), "OUTCOME_")))
 	case *wire.ToChild_Forget:
 		return fmt.Sprintf("forget %d", m.Forget.Attempt)
+	case *wire.ToChild_Doubt:
+		return "doubt" + flag(m.Doubt.Until == 0, "over")
 	case *wire.ToChild_Watch:
 		return "watch"
 	}

@@ -72,6 +72,8 @@ type partState struct {
 	// What this session has carried, and so need not be repeated.
 	sentGo, sentRelease bool
 	sentLease           time.Duration
+	// doubt is when the child will drop its hold for a partner's sake, or zero.
+	doubt core.Time
 }
 
 // splitParts groups a workflow's pieces by cluster.

@@ -98,6 +98,7 @@ type ToChild struct {
 	//	*ToChild_Release
 	//	*ToChild_Forget
 	//	*ToChild_Withdraw
+	//	*ToChild_Doubt
 	Body          isToChild_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -239,6 +240,15 @@ func (x *ToChild) GetWithdraw() *Withdraw {
 	return nil
 }
 
+func (x *ToChild) GetDoubt() *Doubt {
+	if x != nil {
+		if x, ok := x.Body.(*ToChild_Doubt); ok {
+			return x.Doubt
+		}
+	}
+	return nil
+}
+
 type isToChild_Body interface {
 	isToChild_Body()
 }
@@ -287,6 +297,10 @@ type ToChild_Withdraw struct {
 	Withdraw *Withdraw `protobuf:"bytes,11,opt,name=withdraw,proto3,oneof"`
 }
 
+type ToChild_Doubt struct {
+	Doubt *Doubt `protobuf:"bytes,12,opt,name=doubt,proto3,oneof"`
+}
+
 func (*ToChild_Watch) isToChild_Body() {}
 
 func (*ToChild_Ask) isToChild_Body() {}
@@ -308,6 +322,8 @@ func (*ToChild_Release) isToChild_Body() {}
 func (*ToChild_Forget) isToChild_Body() {}
 
 func (*ToChild_Withdraw) isToChild_Body() {}
+
+func (*ToChild_Doubt) isToChild_Body() {}
 
 // ToParent is a message from a child.
 type ToParent struct {
@@ -1234,6 +1250,69 @@ func (x *Abort) GetRevision() uint32 {
 	return 0
 }
 
+// Doubt says that a partner's cluster is out of the parent's reach, and may have
+// dropped its hold. Unless go or another Doubt comes first, the child drops its own
+// at until, even if it has by then lost the parent too. Zero ends the doubt.
+type Doubt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Attempt       uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Until         int64                  `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Doubt) Reset() {
+	*x = Doubt{}
+	mi := &file_tutti_wire_link_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Doubt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Doubt) ProtoMessage() {}
+
+func (x *Doubt) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
+func (*Doubt) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Doubt) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Doubt) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Doubt) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
 // Go lets an armed attempt start at its T. Repeating it changes nothing.
 type Go struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1247,7 +1326,7 @@ type Go struct {
 
 func (x *Go) Reset() {
 	*x = Go{}
-	mi := &file_tutti_wire_link_proto_msgTypes[13]
+	mi := &file_tutti_wire_link_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1338,7 @@ func (x *Go) String() string {
 func (*Go) ProtoMessage() {}
 
 func (x *Go) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[13]
+	mi := &file_tutti_wire_link_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1351,7 @@ func (x *Go) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Go.ProtoReflect.Descriptor instead.
 func (*Go) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{13}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Go) GetJob() uint64 {
@@ -1316,7 +1395,7 @@ type Extend struct {
 
 func (x *Extend) Reset() {
 	*x = Extend{}
-	mi := &file_tutti_wire_link_proto_msgTypes[14]
+	mi := &file_tutti_wire_link_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1407,7 @@ func (x *Extend) String() string {
 func (*Extend) ProtoMessage() {}
 
 func (x *Extend) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[14]
+	mi := &file_tutti_wire_link_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1420,7 @@ func (x *Extend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extend.ProtoReflect.Descriptor instead.
 func (*Extend) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{14}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Extend) GetJob() uint64 {
@@ -1379,7 +1458,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_tutti_wire_link_proto_msgTypes[15]
+	mi := &file_tutti_wire_link_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1470,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[15]
+	mi := &file_tutti_wire_link_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1483,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{15}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Release) GetJob() uint64 {
@@ -1439,7 +1518,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_tutti_wire_link_proto_msgTypes[16]
+	mi := &file_tutti_wire_link_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1530,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[16]
+	mi := &file_tutti_wire_link_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1543,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{16}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Forget) GetJob() uint64 {
@@ -1491,7 +1570,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_tutti_wire_link_proto_msgTypes[17]
+	mi := &file_tutti_wire_link_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1582,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[17]
+	mi := &file_tutti_wire_link_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1595,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{17}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Inventory) GetReports() []*Report {
@@ -1542,14 +1621,16 @@ type Report struct {
 	// ended before it was armed.
 	Pieces []*RunStatus `protobuf:"bytes,6,rep,name=pieces,proto3" json:"pieces,omitempty"`
 	// Reason says why the child gave the attempt up, if it did.
-	Reason        string `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Doubt is the until of a Doubt that stands.
+	Doubt         int64 `protobuf:"varint,8,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tutti_wire_link_proto_msgTypes[18]
+	mi := &file_tutti_wire_link_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1642,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[18]
+	mi := &file_tutti_wire_link_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1655,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{18}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Report) GetJob() uint64 {
@@ -1626,12 +1707,19 @@ func (x *Report) GetReason() string {
 	return ""
 }
 
+func (x *Report) GetDoubt() int64 {
+	if x != nil {
+		return x.Doubt
+	}
+	return 0
+}
+
 var File_tutti_wire_link_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"\x15tutti/wire/link.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x14tutti/wire/run.proto\"\xf6\x03\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x14tutti/wire/run.proto\"\xa1\x04\n" +
 	"\aToChild\x12)\n" +
 	"\x05watch\x18\x01 \x01(\v2\x11.tutti.wire.WatchH\x00R\x05watch\x12#\n" +
 	"\x03ask\x18\x02 \x01(\v2\x0f.tutti.wire.AskH\x00R\x03ask\x12/\n" +
@@ -1644,7 +1732,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\arelease\x18\t \x01(\v2\x13.tutti.wire.ReleaseH\x00R\arelease\x12,\n" +
 	"\x06forget\x18\n" +
 	" \x01(\v2\x12.tutti.wire.ForgetH\x00R\x06forget\x122\n" +
-	"\bwithdraw\x18\v \x01(\v2\x14.tutti.wire.WithdrawH\x00R\bwithdrawB\x06\n" +
+	"\bwithdraw\x18\v \x01(\v2\x14.tutti.wire.WithdrawH\x00R\bwithdraw\x12)\n" +
+	"\x05doubt\x18\f \x01(\v2\x11.tutti.wire.DoubtH\x00R\x05doubtB\x06\n" +
 	"\x04body\"\xf5\x01\n" +
 	"\bToParent\x125\n" +
 	"\tinventory\x18\x01 \x01(\v2\x15.tutti.wire.InventoryH\x00R\tinventory\x12)\n" +
@@ -1709,7 +1798,11 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x05Abort\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\rR\brevision\"{\n" +
+	"\brevision\x18\x03 \x01(\rR\brevision\"I\n" +
+	"\x05Doubt\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\"{\n" +
 	"\x02Go\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1a\n" +
@@ -1727,7 +1820,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\"9\n" +
 	"\tInventory\x12,\n" +
-	"\areports\x18\x01 \x03(\v2\x12.tutti.wire.ReportR\areports\"\xde\x01\n" +
+	"\areports\x18\x01 \x03(\v2\x12.tutti.wire.ReportR\areports\"\xf4\x01\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12'\n" +
@@ -1735,7 +1828,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\brevision\x18\x04 \x01(\rR\brevision\x12\x1c\n" +
 	"\ttentative\x18\x05 \x01(\rR\ttentative\x12-\n" +
 	"\x06pieces\x18\x06 \x03(\v2\x15.tutti.wire.RunStatusR\x06pieces\x12\x16\n" +
-	"\x06reason\x18\a \x01(\tR\x06reason*f\n" +
+	"\x06reason\x18\a \x01(\tR\x06reason\x12\x14\n" +
+	"\x05doubt\x18\b \x01(\x03R\x05doubt*f\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fPHASE_COMMITTED\x10\x01\x12\x0f\n" +
@@ -1756,7 +1850,7 @@ func file_tutti_wire_link_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_tutti_wire_link_proto_goTypes = []any{
 	(Phase)(0),            // 0: tutti.wire.Phase
 	(*ToChild)(nil),       // 1: tutti.wire.ToChild
@@ -1772,17 +1866,18 @@ var file_tutti_wire_link_proto_goTypes = []any{
 	(*Held)(nil),          // 11: tutti.wire.Held
 	(*Commit)(nil),        // 12: tutti.wire.Commit
 	(*Abort)(nil),         // 13: tutti.wire.Abort
-	(*Go)(nil),            // 14: tutti.wire.Go
-	(*Extend)(nil),        // 15: tutti.wire.Extend
-	(*Release)(nil),       // 16: tutti.wire.Release
-	(*Forget)(nil),        // 17: tutti.wire.Forget
-	(*Inventory)(nil),     // 18: tutti.wire.Inventory
-	(*Report)(nil),        // 19: tutti.wire.Report
-	(*tuttiv1.Piece)(nil), // 20: tutti.v1.Piece
-	(*Task)(nil),          // 21: tutti.wire.Task
-	(*Meeting)(nil),       // 22: tutti.wire.Meeting
-	(Outcome)(0),          // 23: tutti.wire.Outcome
-	(*RunStatus)(nil),     // 24: tutti.wire.RunStatus
+	(*Doubt)(nil),         // 14: tutti.wire.Doubt
+	(*Go)(nil),            // 15: tutti.wire.Go
+	(*Extend)(nil),        // 16: tutti.wire.Extend
+	(*Release)(nil),       // 17: tutti.wire.Release
+	(*Forget)(nil),        // 18: tutti.wire.Forget
+	(*Inventory)(nil),     // 19: tutti.wire.Inventory
+	(*Report)(nil),        // 20: tutti.wire.Report
+	(*tuttiv1.Piece)(nil), // 21: tutti.v1.Piece
+	(*Task)(nil),          // 22: tutti.wire.Task
+	(*Meeting)(nil),       // 23: tutti.wire.Meeting
+	(Outcome)(0),          // 24: tutti.wire.Outcome
+	(*RunStatus)(nil),     // 25: tutti.wire.RunStatus
 }
 var file_tutti_wire_link_proto_depIdxs = []int32{
 	4,  // 0: tutti.wire.ToChild.watch:type_name -> tutti.wire.Watch
@@ -1791,31 +1886,32 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	10, // 3: tutti.wire.ToChild.hold:type_name -> tutti.wire.Hold
 	12, // 4: tutti.wire.ToChild.commit:type_name -> tutti.wire.Commit
 	13, // 5: tutti.wire.ToChild.abort:type_name -> tutti.wire.Abort
-	14, // 6: tutti.wire.ToChild.go:type_name -> tutti.wire.Go
-	15, // 7: tutti.wire.ToChild.extend:type_name -> tutti.wire.Extend
-	16, // 8: tutti.wire.ToChild.release:type_name -> tutti.wire.Release
-	17, // 9: tutti.wire.ToChild.forget:type_name -> tutti.wire.Forget
+	15, // 6: tutti.wire.ToChild.go:type_name -> tutti.wire.Go
+	16, // 7: tutti.wire.ToChild.extend:type_name -> tutti.wire.Extend
+	17, // 8: tutti.wire.ToChild.release:type_name -> tutti.wire.Release
+	18, // 9: tutti.wire.ToChild.forget:type_name -> tutti.wire.Forget
 	5,  // 10: tutti.wire.ToChild.withdraw:type_name -> tutti.wire.Withdraw
-	18, // 11: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
-	7,  // 12: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
-	9,  // 13: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
-	11, // 14: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
-	19, // 15: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
-	20, // 16: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
-	3,  // 17: tutti.wire.Watch.part:type_name -> tutti.wire.Part
-	3,  // 18: tutti.wire.Ask.part:type_name -> tutti.wire.Part
-	3,  // 19: tutti.wire.Hold.part:type_name -> tutti.wire.Part
-	21, // 20: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
-	22, // 21: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
-	23, // 22: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
-	19, // 23: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
-	0,  // 24: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
-	24, // 25: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	14, // 11: tutti.wire.ToChild.doubt:type_name -> tutti.wire.Doubt
+	19, // 12: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
+	7,  // 13: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
+	9,  // 14: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
+	11, // 15: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
+	20, // 16: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
+	21, // 17: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
+	3,  // 18: tutti.wire.Watch.part:type_name -> tutti.wire.Part
+	3,  // 19: tutti.wire.Ask.part:type_name -> tutti.wire.Part
+	3,  // 20: tutti.wire.Hold.part:type_name -> tutti.wire.Part
+	22, // 21: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
+	23, // 22: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
+	24, // 23: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
+	20, // 24: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
+	0,  // 25: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
+	25, // 26: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_link_proto_init() }
@@ -1836,6 +1932,7 @@ func file_tutti_wire_link_proto_init() {
 		(*ToChild_Release)(nil),
 		(*ToChild_Forget)(nil),
 		(*ToChild_Withdraw)(nil),
+		(*ToChild_Doubt)(nil),
 	}
 	file_tutti_wire_link_proto_msgTypes[1].OneofWrappers = []any{
 		(*ToParent_Inventory)(nil),
@@ -1850,7 +1947,7 @@ func file_tutti_wire_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_link_proto_rawDesc), len(file_tutti_wire_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
