@@ -18,6 +18,9 @@ Site time is the monotonic clock plus an offset. The reference is the median of 
 toward the wall time of a majority. Leaders slew at 1,000 ppm, or at 1% when over 50 ms from a firm majority. A group that is cut off
 does not slew at all. Followers copy their leader, since nothing reads their time.
 
+At 1,000 ppm, a site that had rebooted with its wall clocks 2 s wrong was still 1.4 s out ten minutes after they were mended
+(explorer seed 3020571). So if every group's wall clock agrees for a minute that site time is out by under 5 s, it slews at 1%.
+
 Slewing cannot mend five minutes: at 1% it takes eight hours. So each time carries its pedigree. One that came from wall clocks after
 a boot is a guess, and steps to the reference. One that a majority has agreed outvotes any number of guesses. A leader that steps
 resigns, so no scheduler sees a jump.

@@ -60,6 +60,8 @@ type Clock struct {
 	startedAt     core.Time
 	// untiedAt is when the parent's leader last heard a majority, or no other group.
 	untiedAt core.Time
+	// wallsDoubtedAt is when the wall clocks last did not all call site time wrong.
+	wallsDoubtedAt core.Time
 	// wrongAgents holds the agents whose latest stamp was off.
 	wrongAgents map[int]agentError
 }
@@ -108,7 +110,7 @@ func (c *Clock) SetLeader(replica int) {
 	if replica == c.leader {
 		return
 	}
-	c.leader, c.stepped, c.untiedAt = replica, false, c.World.Mono()
+	c.leader, c.stepped, c.untiedAt, c.wallsDoubtedAt = replica, false, c.World.Mono(), c.World.Mono()
 	c.changed()
 }
 

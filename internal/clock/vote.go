@@ -18,6 +18,9 @@ const (
 	// absentWait if some group has not voted. Until then, workflows wait.
 	tieWait    = 5 * time.Second
 	absentWait = 2 * time.Minute
+	// Once every group's wall clock has said for unanimousWait that site time is a
+	// few seconds out, the reference leans far enough to be followed briskly.
+	unanimousWait = time.Minute
 )
 
 // guesses holds votes, with those that are known to be wrong set apart.
@@ -96,8 +99,15 @@ func (c *Clock) findReference(now core.Time) (reference, bool) {
 		tied := now.Sub(c.untiedAt)
 		return reference{offset: median(largest(b.all.best()))}, tied >= absentWait || tied >= tieWait && b.all.count() == groups
 	}
+	if len(largest(b.walls)) < groups || (wall-ref.offset).Abs() < agreement {
+		c.wallsDoubtedAt = now
+	}
 	if wallsAgree {
-		ref.offset += min(max(wall-ref.offset, -lean), lean)
+		most := lean
+		if now.Sub(c.wallsDoubtedAt) >= unanimousWait && (wall-ref.offset).Abs() <= lost {
+			most = 2 * far
+		}
+		ref.offset += min(max(wall-ref.offset, -most), most)
 	}
 	return ref, true
 }
