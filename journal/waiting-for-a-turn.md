@@ -81,7 +81,9 @@ All three showed as counts that were too high, and none broke a promise.
 2. An ensemble had a gap now on one cluster and a gap in 15 minutes on another. Each member's turn had come, they never met,
    and all 1,000 were asked about every 30 s. After one such miss, a part nudges only from the front, or if it fits now.
 3. One workflow was promised a start and lost it 542 times in a row. The check for admin priority planned without spare nodes,
-   and saw a priority job where the real plan had room. A hold now yields only if some higher job then starts sooner.
+   and saw a priority job where the real plan had room. The first fix made a hold yield only if
+   some higher job then started sooner. Two of the next five seeds still lost over 200 promises: a hold's own spare delayed the
+   job, and the hold moved into the room that this opened. Spares now give way to a higher priority first.
 
 ## What is left
 

@@ -106,19 +106,20 @@ func TestASpareNodeIsKeptForAWideHold(t *testing.T) {
 	r.wantPhase(wire.Phase_PHASE_READY)
 }
 
-func TestAHoldIsNotGivenUpIfThatHelpsNobody(t *testing.T) {
+func TestASpareNodeGivesWayToAdminPriority(t *testing.T) {
 	r := newRig(t)
 	r.submit(spec("u", 12, 100, 100))
 	r.submit(spec("u", 4, 9000, 9000))
 	r.book(r.partOf(2000, "w", 8, time.Hour), 1, 107)
 	r.book(r.partOf(3000, "w", 4, time.Hour), 1, 212)
-	// It would just fit between the two, but for the first one's spare node.
+	// It just fits between the two, but for the first one's spare node.
 	urgent := spec("u", 4, 100, 100)
 	urgent.Priority = 1
 	id := r.submit(urgent)
-	r.book(r.partOf(1000, "w", 4, time.Minute), 1, 120)
-	r.wantPhase(wire.Phase_PHASE_COMMITTED)
-	r.want(id, "pending", 3717)
+	r.want(id, "pending", 105)
+	if q := r.quote(r.partOf(1000, "w", 4, time.Minute)); q.Estimate < at(3717) || len(r.booked) != 2 {
+		t.Errorf("quote = %v, beside %d holds", q, len(r.booked))
+	}
 }
 
 func TestAHoldsOwnSpareDoesNotStopItMoving(t *testing.T) {

@@ -20,6 +20,7 @@ func (c *Child) yieldToPriority(now core.Time) {
 	if c.tree.TopPriority() <= lowest {
 		return
 	}
+	c.dropSparesInTheWay(lowest, now)
 	line, walk, y := &c.pass.line, &c.pass.walk, &c.yielding
 	line.Reset(c.running, int64(now))
 	y.squeezed.CopyFrom(c.base)
@@ -51,9 +52,8 @@ func (c *Child) yieldToPriority(now core.Time) {
 		}
 	}
 	clear(y.lowest)
-	// Other holds' spare nodes may keep the higher entries out anyway. The losers
-	// would then be given the same room again, and lose it again, without end.
-	if len(losers) == 0 || slices.Equal(c.startsAbove(lowest, now, nil), c.startsAbove(lowest, now, losers)) {
+	// The higher entries may merely have chosen other classes.
+	if len(losers) == 0 || slices.Equal(c.startsAbove(lowest, now, c.base, nil), c.startsAbove(lowest, now, c.base, losers)) {
 		return
 	}
 	for _, h := range losers {
@@ -61,13 +61,27 @@ func (c *Child) yieldToPriority(now core.Time) {
 	}
 }
 
+// dropSparesInTheWay gives up lower holds' spare nodes if they delay a higher
+// entry. Otherwise a hold could be offered the room that the entry wants, lose it,
+// and be offered it again, without end.
+func (c *Child) dropSparesInTheWay(lowest int32, now core.Time) {
+	if slices.Equal(c.startsAbove(lowest, now, c.padded, nil), c.startsAbove(lowest, now, c.base, nil)) {
+		return
+	}
+	for _, h := range c.booked {
+		if h.part.Priority < c.tree.TopPriority() {
+			c.setSpare(h, nil)
+		}
+	}
+}
+
 // startsAbove returns the reserved starts of the entries above a priority, as they
-// would be without some holds.
-func (c *Child) startsAbove(priority int32, now core.Time, gone []*hold) (starts []int64) {
+// would be on a layer without some holds.
+func (c *Child) startsAbove(priority int32, now core.Time, layer *plan.Timeline, gone []*hold) (starts []int64) {
 	line, walk := &c.pass.line, &c.pass.walk
-	line.Reset(c.padded, int64(now))
+	line.Reset(layer, int64(now))
 	for _, h := range gone {
-		swap(&line.Timeline, slices.Concat(h.spans, h.spare), nil)
+		swap(&line.Timeline, h.spans, nil)
 	}
 	walk.Reset(c.tree)
 	for item := walk.Next(); item != nil && item.Priority > priority; item = walk.Next() {
