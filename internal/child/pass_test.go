@@ -10,6 +10,7 @@ import (
 	"tutti/internal/coretest"
 	"tutti/internal/fairshare"
 	"tutti/internal/plan/reference"
+	"tutti/internal/wire"
 )
 
 // fullPlanStarts plans the whole queue with the reference planner, and returns
@@ -71,4 +72,27 @@ func TestALazyPassStartsWhatAFullPlanWould(t *testing.T) {
 	if skipped < 50 || backfilled < 50 {
 		t.Errorf("only %d passes skipped an entry, and %d then started one", skipped, backfilled)
 	}
+}
+
+func TestALongPassRestsButNoAskWaitsForThat(t *testing.T) {
+	r := newRig(t)
+	r.site.Policy.Horizon = 24 * time.Hour
+	running := r.submit(spec("u", 16, 100, 100))
+	for range 2 * shortPass {
+		r.submit(spec("u", 16, 100, 100))
+	}
+	r.until(1)
+	r.replan()
+	r.settle()
+	whole, restEnds := len(r.pass.trail), r.nextPass
+	if rest := restEnds.Sub(r.host.Time); rest <= 0 || rest > longestRest {
+		t.Fatalf("after %d entries it rests for %v", whole, rest)
+	}
+	if q := r.quote(r.partOf(1000, "w", 16, time.Minute)); !q.Turn || len(r.pass.trail) >= whole/2 {
+		t.Errorf("quote = %v, after a pass of %d entries", q, len(r.pass.trail))
+	}
+	r.tell(&wire.ToChild{Body: &wire.ToChild_Withdraw{Withdraw: &wire.Withdraw{Job: 1000}}})
+	call[*tuttiv1.CancelResponse](r, &tuttiv1.CancelRequest{Id: running})
+	r.until(1 + longestRest.Seconds())
+	r.want(running+1000, "running", restEnds.Sub(zero).Seconds())
 }
