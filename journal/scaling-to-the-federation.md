@@ -34,7 +34,7 @@ now keeps that heap as jobs come and go, and a walk opens only the users that it
 | jobs indexed by pages of ids, and rows read into one buffer | 1.4 and 2.1 s | 1.8 s, and 3.8 s after a pause | quiet |
 | followers keep the queue loaded | 0.09 s | 0.5 s | crowded |
 
-The last two columns of the first three rows are the wrong guess. We thought that a quiet machine would halve the crowded
+The middle two rows were a wrong guess. We thought that a quiet machine would halve the crowded
 figures, and spent two steps on making the load faster. But a machine that runs the whole federation is not quiet: the site
 uses 18 of its cores. And a paused leader takes 0.9 s to be missed, so the load had to be well under a second. What could
 not run side by side, putting each job in its maps and queues, took 0.8 s alone.
@@ -48,11 +48,16 @@ So the load had to go, not shrink. Three ways were considered:
   change as an `Unload` and a `Load`. That is the code that a restart uses, plus about ten lines in each scheduler to undo it.
   Runs, holds and usage, some 11,000 rows, are still loaded after the election.
 
-The price is that a follower has the queue in memory, and decodes each job that changes. The parent follows its workflows
+On three new seeds, quiet, a kill then cost 0.49 to 0.59 s. A pause cost 1.06, 1.10 and 3.06 s. In the last, the new leader was
+serving after about 1.2 s, and the host withheld 260 core-seconds during the run. Four more pauses on a crowded machine all cost
+under 1.1 s, so we did not find where that time went.
+
+The price is that a follower has the queue in memory, and decodes each job that changes. At Harrowgate's size, side by side, that
+moved no latency and added up to 3 MB to the largest replica. The parent follows its workflows
 too, because its 0.5 s of loading had put a pause at 1.995 s. Decoding side by side stays, for a group that restarts whole.
 
 The replica's fault tests follow one table and load another, and check at every start that the two agree. The explorer runs
-the real schedulers this way.
+the real schedulers this way, and passed 5,000 seeds.
 
 ## 3. Queries waited for a plan of everything
 
@@ -75,4 +80,9 @@ has yet seen still waits, which was 2.1 s at worst.
 
 - The site's CPU is spread thinly. A fifth of the queries list one user's jobs, and each of those asks all 41 schedulers.
   That and the forecasts that it keeps alive are most of a small child's 0.12 to 0.17 cores.
+- A workflow that is promised at once needs several trips to the large child, and misses 100 ms at p99.
+- A burst of 10,000 workflows in 2 s slowed those that avoided its clusters, to a p99 of 87 ms in one run and 327 ms in another.
+  We have not told the parent's loop from the machine's cores as the cause.
+- A pass that must look deep for a job to fill a gap spends its time on cache misses, opening users who have nothing short
+  enough. With 200 accounts, passes took two thirds of a core. A shortest limit kept for each user should cut that, and is untried.
 - Listing all 400,000 jobs stalls the leader for about 0.3 s.
