@@ -91,3 +91,19 @@ connections and its collector. With at most 1,024 submissions in flight for each
 Two of the first repeated runs failed promise 4. We suspected the shortcuts above, but the cause was a later change that let a
 hold move through its own spare node. A move into another class then claimed that node twice. It showed only with hundreds of
 holds on a cluster of two classes, which no test had.
+
+## Where it ended
+
+On a quiet machine, with three seeds that we had not used, p99 in ms:
+
+| load | `baseline` | now |
+| --- | --- | --- |
+| 60 a second, promised | 111 to 139 | 18 to 23 |
+| 400 a second, half promised | 198 to 261 | 33 to 38 |
+| 400 a second, nearly all waiting | 7.6 to 12 | 8.1 to 11 |
+
+The last row did not move: where there are few holds, there was nothing to gain. `baseline` also promised about a third more of the
+same workflows, so it carried more holds. The rule for a part's reserved start had changed in between, and we did not separate the two effects.
+
+An earlier set, on a contended host, gave 37 to 308 ms for the first row. We spent a round of runs looking for a regression in it, and
+found none. The first row has little margin. The next step would be to make a long pass yield to Raft's acknowledgements.
