@@ -1,0 +1,71 @@
+# Separate machines
+
+## The problem
+
+On one machine every process shares a kernel, a disk and a wall clock, and an `isolate` fault cuts a process off from
+everyone at once. The plan was Harrowgate with each replica on its own machine, and then the federation.
+
+## What ran
+
+For over an hour no machines could be had. Five came at the end, with time for one run of 250 s: three machines with one replica
+of every group, one for agents and one for the client. It had power loss of one machine and of all three, partitions both ways and
+one way, a pause, wall clocks 300 s fast and 400 s slow, and a destroyed machine. The audit passed the first time.
+[performance.md](../docs/performance.md#on-separate-machines) has the figures.
+
+That run says less than it might. Its faults struck all five groups and came under 30 s apart, so the audit excused delays
+generously. Power loss dropped unsynced writes and we gave each restart a new boot id, but the monotonic clock ran on. A
+partition between the parent and a child could not be made in that layout.
+
+Everything else ran on one machine, with a TCP relay on loopback between each pair of processes. It adds delay, or holds one
+direction's bytes until the heal. It does not lose packets, so the kernel's detection of dead connections plays no part. The
+main test was 13 cuts in 330 s at a 40 ms round trip, with 40,000 jobs queued. It ran three times, with the same trace and cuts.
+
+| run | audit | deaf leader | leader that keeps only its followers |
+| --- | --- | --- | --- |
+| first | promise 5 broken | no answer for 2.2 s | no answer for the whole 12 s |
+| after the first two fixes below | passed | 1.5 s | the whole 12 s |
+| after the third | passed | 1.1 s, straight after a stall of the machine | 5.4 s |
+
+## What broke
+
+**A job was shown as running, and never ran.** An overloaded leader committed a launch and lost the lead. Its successor answered
+`running`, and took a cancel before the agent had heard of the job. The audit could have excused this, since a job counts as
+running once its start is ordered. But it would then excuse a wrong `running` before any cancel. Showing `pending` had already
+proved wrong when an agent is mute. So a question about one job now waits up to 1 s for the agents' word. Listings do not wait.
+The later runs need not have met the race; a unit test forces it.
+
+**A deaf leader kept its followers.** Raft's quorum check takes one to two periods and tells nobody, so the followers then
+waited 0.9 s more. The leader now counts beats without a majority, and resigns aloud after 13.
+
+**A leader that lost only its way out stayed leader.** Raft was content, and every workflow on that cluster waited for the heal.
+Resigning whenever the link is down would move the lead needlessly through every real outage. But a scheduler without a session
+already greets every replica of the other group. Followers now report whom they hear, and the leader resigns if a majority have
+heard a group for 3 s and it has not. A reign lasts at least 10 s, in case no replica hears everyone. A leader that loses only
+its agents or users still stays.
+
+**A disk 40 ms slow was not slow enough.** The margin for handing over was 50 ms. With 40 ms syncs on the parent's leader,
+`waiting` went from p50 10 ms to 142 ms for as long as that lasted. With a margin of 15 ms it hands over after 2 s, and the
+run's p50 is 10.5 ms.
+
+**The audit failed a sound run.** It counted a backlog job from its nominal due time of -1 s, so a backlog that loaded for over
+6 s broke promise 4. It now counts from when the job was sent.
+
+## A true clock
+
+Witnesses were stamped by the wall clock, so setting that wrong would have spoiled the record. Correcting the files afterwards
+is ambiguous when a clock steps back. Now the first process of a boot saves wall time less monotonic time in the witness folder,
+and every stamp is monotonic time plus that. The five machines began up to 58 ms apart, where the audit allows 1 ms. We
+stepped them together before the run, and slewed them from UDP exchanges during it. The measured error was 0.2 ms at p99.
+
+## Wrong guesses
+
+- A slow disk seemed to cost the federation nothing. Our sleep was never reached: Pebble's `errorfs` does not wrap a recycled
+  log file. With a wrapper that does, the slowest answer at 40 ms was 1.0 s.
+- Starts given up "near a fault" at peak load looked like the cost of failover. Those that we traced had lost their nodes to
+  admin priority. The audit names a fault first.
+- A 3.3 s gap after a failover looked like a bug. A second site on the same machine stalled in the same seconds.
+
+## Open
+
+When the paused machine woke, Basalt answered nothing for 2.3 s, with no election, and replicas logged batches of up to
+2.1 s. We did not find why.
