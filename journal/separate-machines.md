@@ -67,5 +67,5 @@ stepped them together before the run, and slewed them from UDP exchanges during 
 
 ## Open
 
-When the paused machine woke, Basalt answered nothing for 2.3 s, with no election, and replicas logged batches of up to
-2.1 s. We did not find why.
+When the paused machine woke, Basalt answered nothing for 2.3 s, with no election. Four processes on the leaders' machine
+logged slow batches then, of up to 2.1 s, so that 2-core machine may have stalled as a whole. We did not find why.
