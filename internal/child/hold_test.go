@@ -198,3 +198,14 @@ func TestADoubtOutlastsTheParent(t *testing.T) {
 		r.wantPhase(phase)
 	}
 }
+
+func TestAHoldIsNotGivenUpIfThatHelpsNobody(t *testing.T) {
+	r := newRig(t)
+	r.submit(spec("u", 16, 100, 100))
+	r.book(r.partOf(1000, "w", 12, time.Hour), 1, 107)
+	// It would choose the held class, but starts as soon on the other.
+	urgent := spec("u", 3, 100, 100)
+	urgent.Priority = 1
+	r.want(r.submit(urgent), "pending", 105)
+	r.wantPhase(wire.Phase_PHASE_COMMITTED)
+}
