@@ -1,0 +1,33 @@
+# What only tens of thousands of seeds found
+
+## The problem
+
+A few thousand explorer seeds passed after every change, and the model checker found nothing. Runs of 30,000, 60,000 and 50,000
+seeds then failed 2, 6 and 3. Each failure needed two or three faults in the right order. For each, we had to decide whether the
+system or the check was wrong. No check was changed.
+
+| seed | what happened | the choice |
+| --- | --- | --- |
+| 1006154 | A hold was armed just before its link's lease ran out, and so lasted 31.5 s. | The lease now ends armed holds too. |
+| 1019124 | A piece failed during its partner's failover, and the partner was released unstarted. | See `ending-a-workflow.md`. |
+| 3005822 | For 2 ms a disarmed piece counted against its owner, and so did its requeued part. | It is refunded when it is released. |
+| 3006148 and three more | One cluster was cut off and dropped its hold. Then the parent was lost, and the other hold's 25 s began afresh. | `Doubt`, below. |
+| 3020571 | Site time took too long to mend. | See `site-clock.md`. |
+
+**Doubt.** The hold could outlive its partner's by up to 52 s. Halving the link's lease would have kept the sum under 30 s, but
+every cut of 13 s would then cost all its promises. Instead the parent tells the other holds when it will give up on the missing
+cluster, and they keep that deadline without it. This is the idea of the pieces' leases again: a deadline has to be passed on, and
+not restarted at each hop.
+
+**A wrong guess.** For 1019124 and 3020571, the first thought was that the check was too strict: a failed piece needs no partner,
+and a true warning is no failure. In the first, the system really did fail a workflow for running alone.
+
+## Still failing
+
+Seeds 5028311, 5040619 and 5049346, at b49cc22. In each, the whole site loses power and boots with the wall clocks of half or more
+of its groups seconds out. In the first two, no group's clock is right. The pieces start together, at T on the site's clock, but
+5 and 10 s from T on the true one. In the third, site time is put right during a job, whose owner is charged 40 node-seconds too
+little.
+
+Converting T to the true clock in the record would pass the first two, but it would hide that users were shown a wrong time. So
+they stay as failures, and `docs/promises.md` states the limit. The third can be fixed by charging from the agent's monotonic clock.
