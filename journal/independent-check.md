@@ -36,7 +36,7 @@ overlapping faults, and Harrowgate with 40,000 jobs queued. As a control, rollin
 | Promise 4 | Reserved starts were too early. Tutti's own audit caught this, on this check's trace. | A change made during the check counted a moving hold's spare nodes twice. |
 | Storm | `tutti bench` took 20.9 GB, and other users waited 6.6 s. | The driver had no bound on listings in flight. From separate processes they waited 0.16 s. |
 
-All five were fixed. The last run, at commit 863fcce and a load average of up to 95, gave:
+All five were fixed. The first check's last run, at commit 863fcce and a load average of up to 95, gave:
 
 | Promise | Checks | Failed |
 | --- | --- | --- |
@@ -53,6 +53,46 @@ it could say so. All three scripts ran, but the workflow was listed as `promised
 said that a job is `running` from when its start is ordered.
 
 Once, on an early build, a workflow that had run for two minutes outlived ten minutes with no scheduler, and completed.
+
+## The repeat, after the last fixes
+
+A second model, which wrote none of Tutti's code or of the first check, ran the same drivers and rules unchanged. It made two runs,
+at load averages of up to 59 on 32 cores. **Both passed.** The two commits differ only in documents.
+
+| Promise | Checks at 2ab7571, seed 1 | Checks at 8e55516, seed 2 | Failed |
+| --- | --- | --- | --- |
+| 1 | 18,314 | 17,132 | 0 |
+| 2 | 250,254 | 251,866 | 0 |
+| 3 | 545,920 | 544,843 | 0 |
+| 4 | 14,207 | 14,533 | 0 |
+| 5 | 573,694 | 562,855 | 0 |
+| Appointments | 77,557 | 77,114 | 0 |
+| The manual | 60,322 | 59,152 | 0 |
+
+**The open case was provoked directly,** since random faults rarely hit it. One cluster's replicas were killed 0.4 s before T, and
+its agent as soon as both scripts ran. Then the replicas came back. `show`, `queue` and a repeated `submit` were polled.
+
+| Commit | The agent | Answers | `promised` over 5 s after T | What was seen |
+| --- | --- | --- | --- | --- |
+| 863fcce | back after 12 s | 417 | 114 | `promised` until it was back |
+| 2ab7571 | back after 12 s | 306 | 0 | refused from 4 s after T, then `running` |
+| 2ab7571 | stays away | 744 | 0 | refused from 4 s; both scripts dead at 20 s; `waiting` from 26 s |
+
+The price is that one such workflow makes the whole of `tutti queue` refuse, here for 22 s. For the first 4 s it is still shown as
+`promised` while its scripts run. The manual denied that, and now says it.
+
+**Tests changed since 863fcce were read.** The audit and the explorer did not change, nor any fault test's limit, timing or seed.
+
+- One check was lost. The test that a hold is not given up when that helps nobody was rewritten for the new rule on spare nodes.
+  With that guard deleted, the child's tests, the scenarios, the fairness tests and the explorer's tests all still passed. A new
+  test fails without it, and is in 67f73dc.
+- "Failed at launch" now expects a requeue if the partner never started. The rule changed, and the old input is still tested.
+- The transcripts that gained `doubt` are still compared exactly.
+- The two new tests of a leader's handover fail when their fixes are taken out. One allows 0.5 s around T, as older tests do,
+  and without the fix it misses by 80 s.
+
+Sentences on failed pieces, clock steps, handover and the model's limits were also corrected. The black-box runs do not aim at a
+leader that alone loses a link, or at a partner lost just before the parent. Those fixes rest on Tutti's own tests.
 
 ## Wrong guesses, and limits
 
