@@ -31,3 +31,11 @@ little.
 
 Converting T to the true clock in the record would pass the first two, but it would hide that users were shown a wrong time. So
 they stay as failures, and `docs/promises.md` states the limit. The third can be fixed by charging from the agent's monotonic clock.
+
+A further 100,000 seeds on the same code had no failure.
+
+## The hours on real processes
+
+The first hour, at 9290239, broke promise 4 in one of 868 sampled passes: a moving hold had claimed its own spare node twice. The
+independent check had found that bug meanwhile, and d82aade fixes it. The second hour, at 1ff3549, passed. In each, one replica
+peaked at 360 to 420 MB where the others stayed under 150 MB. We have not looked for the cause.
