@@ -20,7 +20,8 @@ func (c *Child) yieldToPriority(now core.Time) {
 	if c.tree.TopPriority() <= lowest {
 		return
 	}
-	c.dropSparesInTheWay(lowest, now)
+	starts := c.startsAbove(lowest, now, c.base, nil)
+	c.dropSparesInTheWay(lowest, now, starts)
 	line, walk, y := &c.pass.line, &c.pass.walk, &c.yielding
 	line.Reset(c.running, int64(now))
 	y.squeezed.CopyFrom(c.base)
@@ -53,7 +54,7 @@ func (c *Child) yieldToPriority(now core.Time) {
 	}
 	clear(y.lowest)
 	// The higher entries may merely have chosen other classes.
-	if len(losers) == 0 || slices.Equal(c.startsAbove(lowest, now, c.base, nil), c.startsAbove(lowest, now, c.base, losers)) {
+	if len(losers) == 0 || slices.Equal(starts, c.startsAbove(lowest, now, c.base, losers)) {
 		return
 	}
 	for _, h := range losers {
@@ -64,8 +65,8 @@ func (c *Child) yieldToPriority(now core.Time) {
 // dropSparesInTheWay gives up lower holds' spare nodes if they delay a higher
 // entry. Otherwise a hold could be offered the room that the entry wants, lose it,
 // and be offered it again, without end.
-func (c *Child) dropSparesInTheWay(lowest int32, now core.Time) {
-	if slices.Equal(c.startsAbove(lowest, now, c.padded, nil), c.startsAbove(lowest, now, c.base, nil)) {
+func (c *Child) dropSparesInTheWay(lowest int32, now core.Time, withoutSpares []int64) {
+	if slices.Equal(c.startsAbove(lowest, now, c.padded, nil), withoutSpares) {
 		return
 	}
 	for _, h := range c.booked {
