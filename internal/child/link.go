@@ -63,9 +63,7 @@ func (c *Child) parentLost(since core.Time) {
 	c.dropAnsweredAsks()
 	c.timers.Set(&c.link.timer, since.Add(core.LinkLease), func() {
 		for _, h := range slices.Concat(c.booked, c.armed) {
-			if !h.row.Going {
-				c.release(h, wire.Outcome_OUTCOME_NOT_STARTED, "the cluster lost touch with the parent")
-			}
+			c.expire(h, "the cluster lost touch with the parent")
 		}
 		c.dropPartsBefore(c.link.session + 1)
 	})
@@ -80,11 +78,14 @@ func (c *Child) doubt(m *wire.Doubt) {
 		c.timers.Stop(&h.doubt)
 		return
 	}
-	c.timers.Set(&h.doubt, h.doubtUntil, func() {
-		if !h.row.Going {
-			c.release(h, wire.Outcome_OUTCOME_NOT_STARTED, "a partner's cluster was out of reach for too long")
-		}
-	})
+	c.timers.Set(&h.doubt, h.doubtUntil, func() { c.expire(h, "a partner's cluster was out of reach for too long") })
+}
+
+// expire gives a hold up for want of news. Once it has had go, its leases see to that.
+func (c *Child) expire(h *hold, reason string) {
+	if !h.row.Going {
+		c.release(h, wire.Outcome_OUTCOME_NOT_STARTED, reason)
+	}
 }
 
 // dropPartsBefore forgets the waiting parts that only older sessions mentioned.
