@@ -95,6 +95,135 @@ func (State) EnumDescriptor() ([]byte, []int) {
 	return file_tutti_v1_api_proto_rawDescGZIP(), []int{0}
 }
 
+// Cause is why a job has not started, for programs.
+type Cause int32
+
+const (
+	Cause_CAUSE_UNSPECIFIED Cause = 0
+	// Jobs of higher rank come first.
+	Cause_CAUSE_PRIORITY Cause = 1
+	// Nodes are busy.
+	Cause_CAUSE_RESOURCES  Cause = 2
+	Cause_CAUSE_BEGIN      Cause = 3
+	Cause_CAUSE_DEPENDENCY Cause = 4
+	// Its owner holds it.
+	Cause_CAUSE_HELD          Cause = 5
+	Cause_CAUSE_HELD_BY_ADMIN Cause = 6
+	// Its array has as many tasks under way as it may.
+	Cause_CAUSE_THROTTLE Cause = 7
+	// Too many nodes are down or drained, or a cluster is out of reach.
+	Cause_CAUSE_UNAVAILABLE Cause = 8
+)
+
+// Enum value maps for Cause.
+var (
+	Cause_name = map[int32]string{
+		0: "CAUSE_UNSPECIFIED",
+		1: "CAUSE_PRIORITY",
+		2: "CAUSE_RESOURCES",
+		3: "CAUSE_BEGIN",
+		4: "CAUSE_DEPENDENCY",
+		5: "CAUSE_HELD",
+		6: "CAUSE_HELD_BY_ADMIN",
+		7: "CAUSE_THROTTLE",
+		8: "CAUSE_UNAVAILABLE",
+	}
+	Cause_value = map[string]int32{
+		"CAUSE_UNSPECIFIED":   0,
+		"CAUSE_PRIORITY":      1,
+		"CAUSE_RESOURCES":     2,
+		"CAUSE_BEGIN":         3,
+		"CAUSE_DEPENDENCY":    4,
+		"CAUSE_HELD":          5,
+		"CAUSE_HELD_BY_ADMIN": 6,
+		"CAUSE_THROTTLE":      7,
+		"CAUSE_UNAVAILABLE":   8,
+	}
+)
+
+func (x Cause) Enum() *Cause {
+	p := new(Cause)
+	*p = x
+	return p
+}
+
+func (x Cause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Cause) Descriptor() protoreflect.EnumDescriptor {
+	return file_tutti_v1_api_proto_enumTypes[1].Descriptor()
+}
+
+func (Cause) Type() protoreflect.EnumType {
+	return &file_tutti_v1_api_proto_enumTypes[1]
+}
+
+func (x Cause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Cause.Descriptor instead.
+func (Cause) EnumDescriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{1}
+}
+
+// Kind says which ends meet the dependency.
+type Dependency_Kind int32
+
+const (
+	Dependency_KIND_UNSPECIFIED Dependency_Kind = 0
+	// The job completed.
+	Dependency_KIND_AFTER_OK Dependency_Kind = 1
+	// It ended in any way.
+	Dependency_KIND_AFTER_ANY Dependency_Kind = 2
+	// It ended in any way but completing.
+	Dependency_KIND_AFTER_NOT_OK Dependency_Kind = 3
+)
+
+// Enum value maps for Dependency_Kind.
+var (
+	Dependency_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_AFTER_OK",
+		2: "KIND_AFTER_ANY",
+		3: "KIND_AFTER_NOT_OK",
+	}
+	Dependency_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED":  0,
+		"KIND_AFTER_OK":     1,
+		"KIND_AFTER_ANY":    2,
+		"KIND_AFTER_NOT_OK": 3,
+	}
+)
+
+func (x Dependency_Kind) Enum() *Dependency_Kind {
+	p := new(Dependency_Kind)
+	*p = x
+	return p
+}
+
+func (x Dependency_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Dependency_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_tutti_v1_api_proto_enumTypes[2].Descriptor()
+}
+
+func (Dependency_Kind) Type() protoreflect.EnumType {
+	return &file_tutti_v1_api_proto_enumTypes[2]
+}
+
+func (x Dependency_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Dependency_Kind.Descriptor instead.
+func (Dependency_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{2, 0}
+}
+
 // JobSpec asks for nodes. With one piece it is an ordinary job, and with more
 // it is a coupled workflow.
 type JobSpec struct {
@@ -117,7 +246,17 @@ type JobSpec struct {
 	// unset, they complete at the limit. Planning never reads it.
 	Runtime *float64 `protobuf:"fixed64,10,opt,name=runtime,proto3,oneof" json:"runtime,omitempty"`
 	// ExitCode is what pieces without a script exit with.
-	ExitCode      int32 `protobuf:"varint,11,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	ExitCode int32 `protobuf:"varint,11,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	// Array makes one job, called a task, for each index.
+	Array *Array `protobuf:"bytes,12,opt,name=array,proto3" json:"array,omitempty"`
+	// The job waits until all of these are met, and is cancelled if one never can be.
+	After []*Dependency `protobuf:"bytes,13,rep,name=after,proto3" json:"after,omitempty"`
+	// Held keeps the job from starting until it is released.
+	Held bool `protobuf:"varint,14,opt,name=held,proto3" json:"held,omitempty"`
+	// Comment is the owner's own note.
+	Comment string `protobuf:"bytes,15,opt,name=comment,proto3" json:"comment,omitempty"`
+	// NoRequeue makes a job fail where it would otherwise be run a second time.
+	NoRequeue     bool `protobuf:"varint,16,opt,name=no_requeue,json=noRequeue,proto3" json:"no_requeue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,6 +368,150 @@ func (x *JobSpec) GetExitCode() int32 {
 	return 0
 }
 
+func (x *JobSpec) GetArray() *Array {
+	if x != nil {
+		return x.Array
+	}
+	return nil
+}
+
+func (x *JobSpec) GetAfter() []*Dependency {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *JobSpec) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
+func (x *JobSpec) GetComment() string {
+	if x != nil {
+		return x.Comment
+	}
+	return ""
+}
+
+func (x *JobSpec) GetNoRequeue() bool {
+	if x != nil {
+		return x.NoRequeue
+	}
+	return false
+}
+
+// Array is a set of like jobs. It has an id of its own, which stands for all of
+// its tasks, and each task has an id too.
+type Array struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Indices are numbers and ranges with optional steps, as "0-99:2,150".
+	Indices string `protobuf:"bytes,1,opt,name=indices,proto3" json:"indices,omitempty"`
+	// Throttle is the most tasks that may run at once. Zero means no limit.
+	Throttle      int32 `protobuf:"varint,2,opt,name=throttle,proto3" json:"throttle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Array) Reset() {
+	*x = Array{}
+	mi := &file_tutti_v1_api_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Array) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Array) ProtoMessage() {}
+
+func (x *Array) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Array.ProtoReflect.Descriptor instead.
+func (*Array) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Array) GetIndices() string {
+	if x != nil {
+		return x.Indices
+	}
+	return ""
+}
+
+func (x *Array) GetThrottle() int32 {
+	if x != nil {
+		return x.Throttle
+	}
+	return 0
+}
+
+// Dependency waits for the end of a job, workflow or array, on any scheduler.
+type Dependency struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          Dependency_Kind        `protobuf:"varint,1,opt,name=kind,proto3,enum=tutti.v1.Dependency_Kind" json:"kind,omitempty"`
+	Job           uint64                 `protobuf:"varint,2,opt,name=job,proto3" json:"job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dependency) Reset() {
+	*x = Dependency{}
+	mi := &file_tutti_v1_api_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dependency) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dependency) ProtoMessage() {}
+
+func (x *Dependency) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dependency.ProtoReflect.Descriptor instead.
+func (*Dependency) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Dependency) GetKind() Dependency_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Dependency_KIND_UNSPECIFIED
+}
+
+func (x *Dependency) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
 // Piece is whole nodes on one cluster. Each amount is a least value per node.
 type Piece struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -250,7 +533,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_tutti_v1_api_proto_msgTypes[1]
+	mi := &file_tutti_v1_api_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -262,7 +545,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[1]
+	mi := &file_tutti_v1_api_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -275,7 +558,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{1}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Piece) GetCluster() string {
@@ -348,15 +631,24 @@ type Script struct {
 	// Env holds NAME=value entries.
 	Env []string `protobuf:"bytes,2,rep,name=env,proto3" json:"env,omitempty"`
 	Dir string   `protobuf:"bytes,3,opt,name=dir,proto3" json:"dir,omitempty"`
-	// Output is the file for standard output and error.
-	Output        string `protobuf:"bytes,4,opt,name=output,proto3" json:"output,omitempty"`
+	// Output is the file for standard output, and for standard error by default.
+	Output string `protobuf:"bytes,4,opt,name=output,proto3" json:"output,omitempty"`
+	// Error is a separate file for standard error.
+	Error string `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	// Input is a file for standard input.
+	Input string   `protobuf:"bytes,6,opt,name=input,proto3" json:"input,omitempty"`
+	Args  []string `protobuf:"bytes,7,rep,name=args,proto3" json:"args,omitempty"`
+	// Patterns makes %j and the like in those files' names stand for the job's details.
+	Patterns bool `protobuf:"varint,8,opt,name=patterns,proto3" json:"patterns,omitempty"`
+	// Append keeps what the output files already hold.
+	Append        bool `protobuf:"varint,9,opt,name=append,proto3" json:"append,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Script) Reset() {
 	*x = Script{}
-	mi := &file_tutti_v1_api_proto_msgTypes[2]
+	mi := &file_tutti_v1_api_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +660,7 @@ func (x *Script) String() string {
 func (*Script) ProtoMessage() {}
 
 func (x *Script) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[2]
+	mi := &file_tutti_v1_api_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +673,7 @@ func (x *Script) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Script.ProtoReflect.Descriptor instead.
 func (*Script) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{2}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Script) GetText() string {
@@ -412,6 +704,41 @@ func (x *Script) GetOutput() string {
 	return ""
 }
 
+func (x *Script) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *Script) GetInput() string {
+	if x != nil {
+		return x.Input
+	}
+	return ""
+}
+
+func (x *Script) GetArgs() []string {
+	if x != nil {
+		return x.Args
+	}
+	return nil
+}
+
+func (x *Script) GetPatterns() bool {
+	if x != nil {
+		return x.Patterns
+	}
+	return false
+}
+
+func (x *Script) GetAppend() bool {
+	if x != nil {
+		return x.Append
+	}
+	return false
+}
+
 // Summary is one line of a listing.
 type Summary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -427,14 +754,27 @@ type Summary struct {
 	// it is promised, and a fact afterwards.
 	Start float64 `protobuf:"fixed64,8,opt,name=start,proto3" json:"start,omitempty"`
 	// Reason says why the job has not started, or why it ended.
-	Reason        string `protobuf:"bytes,9,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason   string  `protobuf:"bytes,9,opt,name=reason,proto3" json:"reason,omitempty"`
+	Cause    Cause   `protobuf:"varint,10,opt,name=cause,proto3,enum=tutti.v1.Cause" json:"cause,omitempty"`
+	Account  string  `protobuf:"bytes,11,opt,name=account,proto3" json:"account,omitempty"`
+	Priority int32   `protobuf:"varint,12,opt,name=priority,proto3" json:"priority,omitempty"`
+	Ended    float64 `protobuf:"fixed64,13,opt,name=ended,proto3" json:"ended,omitempty"`
+	ExitCode int32   `protobuf:"varint,14,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	// Nodes has a host list for each piece, once its nodes are named.
+	Nodes []string `protobuf:"bytes,15,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// ArrayId is the id of a task's array, and array_index its index there.
+	ArrayId    uint64 `protobuf:"varint,16,opt,name=array_id,json=arrayId,proto3" json:"array_id,omitempty"`
+	ArrayIndex uint32 `protobuf:"varint,17,opt,name=array_index,json=arrayIndex,proto3" json:"array_index,omitempty"`
+	// NodeSeconds is what a finished job used, over all its attempts.
+	NodeSeconds   float64 `protobuf:"fixed64,18,opt,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
+	Comment       string  `protobuf:"bytes,19,opt,name=comment,proto3" json:"comment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_tutti_v1_api_proto_msgTypes[3]
+	mi := &file_tutti_v1_api_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -446,7 +786,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[3]
+	mi := &file_tutti_v1_api_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -459,7 +799,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{3}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Summary) GetId() uint64 {
@@ -525,6 +865,76 @@ func (x *Summary) GetReason() string {
 	return ""
 }
 
+func (x *Summary) GetCause() Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return Cause_CAUSE_UNSPECIFIED
+}
+
+func (x *Summary) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *Summary) GetPriority() int32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
+func (x *Summary) GetEnded() float64 {
+	if x != nil {
+		return x.Ended
+	}
+	return 0
+}
+
+func (x *Summary) GetExitCode() int32 {
+	if x != nil {
+		return x.ExitCode
+	}
+	return 0
+}
+
+func (x *Summary) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Summary) GetArrayId() uint64 {
+	if x != nil {
+		return x.ArrayId
+	}
+	return 0
+}
+
+func (x *Summary) GetArrayIndex() uint32 {
+	if x != nil {
+		return x.ArrayIndex
+	}
+	return 0
+}
+
+func (x *Summary) GetNodeSeconds() float64 {
+	if x != nil {
+		return x.NodeSeconds
+	}
+	return 0
+}
+
+func (x *Summary) GetComment() string {
+	if x != nil {
+		return x.Comment
+	}
+	return ""
+}
+
 // Job is everything known about one job.
 type Job struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -543,7 +953,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_tutti_v1_api_proto_msgTypes[4]
+	mi := &file_tutti_v1_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +965,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[4]
+	mi := &file_tutti_v1_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +978,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{4}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Job) GetSummary() *Summary {
@@ -635,7 +1045,7 @@ type PieceRun struct {
 
 func (x *PieceRun) Reset() {
 	*x = PieceRun{}
-	mi := &file_tutti_v1_api_proto_msgTypes[5]
+	mi := &file_tutti_v1_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +1057,7 @@ func (x *PieceRun) String() string {
 func (*PieceRun) ProtoMessage() {}
 
 func (x *PieceRun) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[5]
+	mi := &file_tutti_v1_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +1070,7 @@ func (x *PieceRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceRun.ProtoReflect.Descriptor instead.
 func (*PieceRun) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{5}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PieceRun) GetNodes() string {
@@ -711,7 +1121,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_tutti_v1_api_proto_msgTypes[6]
+	mi := &file_tutti_v1_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +1133,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[6]
+	mi := &file_tutti_v1_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +1146,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{6}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Event) GetAt() float64 {
@@ -769,7 +1179,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[7]
+	mi := &file_tutti_v1_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +1191,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[7]
+	mi := &file_tutti_v1_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +1204,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{7}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SubmitRequest) GetSpec() *JobSpec {
@@ -813,7 +1223,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[8]
+	mi := &file_tutti_v1_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +1235,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[8]
+	mi := &file_tutti_v1_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +1248,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{8}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SubmitResponse) GetJob() *Summary {
@@ -857,7 +1267,7 @@ type SubmitBatchRequest struct {
 
 func (x *SubmitBatchRequest) Reset() {
 	*x = SubmitBatchRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[9]
+	mi := &file_tutti_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +1279,7 @@ func (x *SubmitBatchRequest) String() string {
 func (*SubmitBatchRequest) ProtoMessage() {}
 
 func (x *SubmitBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[9]
+	mi := &file_tutti_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +1292,7 @@ func (x *SubmitBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchRequest.ProtoReflect.Descriptor instead.
 func (*SubmitBatchRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SubmitBatchRequest) GetSpecs() []*JobSpec {
@@ -901,7 +1311,7 @@ type SubmitBatchResponse struct {
 
 func (x *SubmitBatchResponse) Reset() {
 	*x = SubmitBatchResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[10]
+	mi := &file_tutti_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +1323,7 @@ func (x *SubmitBatchResponse) String() string {
 func (*SubmitBatchResponse) ProtoMessage() {}
 
 func (x *SubmitBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[10]
+	mi := &file_tutti_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +1336,7 @@ func (x *SubmitBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchResponse.ProtoReflect.Descriptor instead.
 func (*SubmitBatchResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SubmitBatchResponse) GetResults() []*SubmitBatchResponse_Result {
@@ -945,7 +1355,7 @@ type PlanRequest struct {
 
 func (x *PlanRequest) Reset() {
 	*x = PlanRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[11]
+	mi := &file_tutti_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1367,7 @@ func (x *PlanRequest) String() string {
 func (*PlanRequest) ProtoMessage() {}
 
 func (x *PlanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[11]
+	mi := &file_tutti_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1380,7 @@ func (x *PlanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRequest.ProtoReflect.Descriptor instead.
 func (*PlanRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PlanRequest) GetSpec() *JobSpec {
@@ -992,7 +1402,7 @@ type PlanResponse struct {
 
 func (x *PlanResponse) Reset() {
 	*x = PlanResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[12]
+	mi := &file_tutti_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1414,7 @@ func (x *PlanResponse) String() string {
 func (*PlanResponse) ProtoMessage() {}
 
 func (x *PlanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[12]
+	mi := &file_tutti_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1427,7 @@ func (x *PlanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanResponse.ProtoReflect.Descriptor instead.
 func (*PlanResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PlanResponse) GetStart() float64 {
@@ -1052,7 +1462,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[13]
+	mi := &file_tutti_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1474,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[13]
+	mi := &file_tutti_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1487,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetRequest) GetId() uint64 {
@@ -1103,7 +1513,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[14]
+	mi := &file_tutti_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1525,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[14]
+	mi := &file_tutti_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1538,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetResponse) GetJob() *Job {
@@ -1143,13 +1553,16 @@ type ListRequest struct {
 	// User keeps one owner's jobs. Empty means everyone's.
 	User          string `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
 	SkipEstimates bool   `protobuf:"varint,2,opt,name=skip_estimates,json=skipEstimates,proto3" json:"skip_estimates,omitempty"`
+	// Ids keeps these jobs, and the tasks of these arrays, whether or not they have
+	// finished. An id that was never given out is left out.
+	Ids           []uint64 `protobuf:"varint,3,rep,packed,name=ids,proto3" json:"ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[15]
+	mi := &file_tutti_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1574,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[15]
+	mi := &file_tutti_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1587,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListRequest) GetUser() string {
@@ -1191,6 +1604,13 @@ func (x *ListRequest) GetSkipEstimates() bool {
 	return false
 }
 
+func (x *ListRequest) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
 type ListResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Jobs          []*Summary             `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
@@ -1200,7 +1620,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[16]
+	mi := &file_tutti_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1632,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[16]
+	mi := &file_tutti_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1645,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListResponse) GetJobs() []*Summary {
@@ -1244,7 +1664,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[17]
+	mi := &file_tutti_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1676,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[17]
+	mi := &file_tutti_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1689,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CancelRequest) GetId() uint64 {
@@ -1288,7 +1708,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[18]
+	mi := &file_tutti_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1720,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[18]
+	mi := &file_tutti_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,12 +1733,709 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CancelResponse) GetJob() *Summary {
 	if x != nil {
 		return x.Job
+	}
+	return nil
+}
+
+// UpdateRequest changes the fields that are set, for a job or every task of an array.
+type UpdateRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Held  *bool                  `protobuf:"varint,2,opt,name=held,proto3,oneof" json:"held,omitempty"`
+	// Only an admin may set the priority.
+	Priority      *int32 `protobuf:"varint,3,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateRequest) Reset() {
+	*x = UpdateRequest{}
+	mi := &file_tutti_v1_api_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateRequest) ProtoMessage() {}
+
+func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
+func (*UpdateRequest) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *UpdateRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *UpdateRequest) GetHeld() bool {
+	if x != nil && x.Held != nil {
+		return *x.Held
+	}
+	return false
+}
+
+func (x *UpdateRequest) GetPriority() int32 {
+	if x != nil && x.Priority != nil {
+		return *x.Priority
+	}
+	return 0
+}
+
+type UpdateResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           *Summary               `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateResponse) Reset() {
+	*x = UpdateResponse{}
+	mi := &file_tutti_v1_api_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateResponse) ProtoMessage() {}
+
+func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateResponse.ProtoReflect.Descriptor instead.
+func (*UpdateResponse) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *UpdateResponse) GetJob() *Summary {
+	if x != nil {
+		return x.Job
+	}
+	return nil
+}
+
+// HistoryRequest keeps the jobs that match every field that is set.
+type HistoryRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	User    string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	Account string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	Name    string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	// Since keeps jobs that ended at that time or later.
+	Since float64 `protobuf:"fixed64,4,opt,name=since,proto3" json:"since,omitempty"`
+	// Page is the last answer's next_page.
+	Page          []byte `protobuf:"bytes,5,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryRequest) Reset() {
+	*x = HistoryRequest{}
+	mi := &file_tutti_v1_api_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryRequest) ProtoMessage() {}
+
+func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
+func (*HistoryRequest) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *HistoryRequest) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *HistoryRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *HistoryRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *HistoryRequest) GetSince() float64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *HistoryRequest) GetPage() []byte {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+type HistoryResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Jobs  []*Summary             `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	// NextPage is empty on the last page. Any page may have no jobs.
+	NextPage      []byte `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryResponse) Reset() {
+	*x = HistoryResponse{}
+	mi := &file_tutti_v1_api_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryResponse) ProtoMessage() {}
+
+func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
+func (*HistoryResponse) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *HistoryResponse) GetJobs() []*Summary {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+func (x *HistoryResponse) GetNextPage() []byte {
+	if x != nil {
+		return x.NextPage
+	}
+	return nil
+}
+
+type NodesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodesRequest) Reset() {
+	*x = NodesRequest{}
+	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodesRequest) ProtoMessage() {}
+
+func (x *NodesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
+func (*NodesRequest) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{25}
+}
+
+type NodesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Sets cover each node once.
+	Sets          []*NodeSet `protobuf:"bytes,1,rep,name=sets,proto3" json:"sets,omitempty"`
+	Windows       []*Window  `protobuf:"bytes,2,rep,name=windows,proto3" json:"windows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodesResponse) Reset() {
+	*x = NodesResponse{}
+	mi := &file_tutti_v1_api_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodesResponse) ProtoMessage() {}
+
+func (x *NodesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
+func (*NodesResponse) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *NodesResponse) GetSets() []*NodeSet {
+	if x != nil {
+		return x.Sets
+	}
+	return nil
+}
+
+func (x *NodesResponse) GetWindows() []*Window {
+	if x != nil {
+		return x.Windows
+	}
+	return nil
+}
+
+// NodeSet is nodes with the same attributes and state.
+type NodeSet struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Names is a host list.
+	Names string `protobuf:"bytes,1,opt,name=names,proto3" json:"names,omitempty"`
+	Count int32  `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	// Attributes has one node's amounts, type and features.
+	Attributes *Piece `protobuf:"bytes,3,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	Busy       bool   `protobuf:"varint,4,opt,name=busy,proto3" json:"busy,omitempty"`
+	Down       bool   `protobuf:"varint,5,opt,name=down,proto3" json:"down,omitempty"`
+	// Drained nodes take no new job. A busy one finishes the job that it has.
+	Drained       bool   `protobuf:"varint,6,opt,name=drained,proto3" json:"drained,omitempty"`
+	Reason        string `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeSet) Reset() {
+	*x = NodeSet{}
+	mi := &file_tutti_v1_api_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeSet) ProtoMessage() {}
+
+func (x *NodeSet) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeSet.ProtoReflect.Descriptor instead.
+func (*NodeSet) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *NodeSet) GetNames() string {
+	if x != nil {
+		return x.Names
+	}
+	return ""
+}
+
+func (x *NodeSet) GetCount() int32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *NodeSet) GetAttributes() *Piece {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+func (x *NodeSet) GetBusy() bool {
+	if x != nil {
+		return x.Busy
+	}
+	return false
+}
+
+func (x *NodeSet) GetDown() bool {
+	if x != nil {
+		return x.Down
+	}
+	return false
+}
+
+func (x *NodeSet) GetDrained() bool {
+	if x != nil {
+		return x.Drained
+	}
+	return false
+}
+
+func (x *NodeSet) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+type DrainRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Nodes is a host list.
+	Nodes         string `protobuf:"bytes,1,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	Reason        string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Resume        bool   `protobuf:"varint,3,opt,name=resume,proto3" json:"resume,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainRequest) Reset() {
+	*x = DrainRequest{}
+	mi := &file_tutti_v1_api_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainRequest) ProtoMessage() {}
+
+func (x *DrainRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
+func (*DrainRequest) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *DrainRequest) GetNodes() string {
+	if x != nil {
+		return x.Nodes
+	}
+	return ""
+}
+
+func (x *DrainRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *DrainRequest) GetResume() bool {
+	if x != nil {
+		return x.Resume
+	}
+	return false
+}
+
+type DrainResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainResponse) Reset() {
+	*x = DrainResponse{}
+	mi := &file_tutti_v1_api_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainResponse) ProtoMessage() {}
+
+func (x *DrainResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
+func (*DrainResponse) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{29}
+}
+
+// Window is a time in which no job may use some nodes.
+type Window struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Name is unique on its cluster, so that booking it again changes nothing.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Nodes is a host list. Empty means the whole cluster.
+	Nodes         string  `protobuf:"bytes,2,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	From          float64 `protobuf:"fixed64,3,opt,name=from,proto3" json:"from,omitempty"`
+	Until         float64 `protobuf:"fixed64,4,opt,name=until,proto3" json:"until,omitempty"`
+	Reason        string  `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Window) Reset() {
+	*x = Window{}
+	mi := &file_tutti_v1_api_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Window) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Window) ProtoMessage() {}
+
+func (x *Window) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Window.ProtoReflect.Descriptor instead.
+func (*Window) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Window) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Window) GetNodes() string {
+	if x != nil {
+		return x.Nodes
+	}
+	return ""
+}
+
+func (x *Window) GetFrom() float64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Window) GetUntil() float64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *Window) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+type MaintainRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Window *Window                `protobuf:"bytes,1,opt,name=window,proto3" json:"window,omitempty"`
+	// Remove drops the window of that name.
+	Remove        bool `protobuf:"varint,2,opt,name=remove,proto3" json:"remove,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MaintainRequest) Reset() {
+	*x = MaintainRequest{}
+	mi := &file_tutti_v1_api_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MaintainRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MaintainRequest) ProtoMessage() {}
+
+func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MaintainRequest.ProtoReflect.Descriptor instead.
+func (*MaintainRequest) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *MaintainRequest) GetWindow() *Window {
+	if x != nil {
+		return x.Window
+	}
+	return nil
+}
+
+func (x *MaintainRequest) GetRemove() bool {
+	if x != nil {
+		return x.Remove
+	}
+	return false
+}
+
+type MaintainResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Overlapping lists the running jobs whose limits reach into the window.
+	Overlapping   []uint64 `protobuf:"varint,1,rep,packed,name=overlapping,proto3" json:"overlapping,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MaintainResponse) Reset() {
+	*x = MaintainResponse{}
+	mi := &file_tutti_v1_api_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MaintainResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MaintainResponse) ProtoMessage() {}
+
+func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MaintainResponse.ProtoReflect.Descriptor instead.
+func (*MaintainResponse) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *MaintainResponse) GetOverlapping() []uint64 {
+	if x != nil {
+		return x.Overlapping
 	}
 	return nil
 }
@@ -1331,7 +2448,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[19]
+	mi := &file_tutti_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +2460,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[19]
+	mi := &file_tutti_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +2473,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 type StatusResponse struct {
@@ -1378,7 +2495,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[20]
+	mi := &file_tutti_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +2507,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[20]
+	mi := &file_tutti_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +2520,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StatusResponse) GetName() string {
@@ -1482,7 +2599,7 @@ type NodeClass struct {
 
 func (x *NodeClass) Reset() {
 	*x = NodeClass{}
-	mi := &file_tutti_v1_api_proto_msgTypes[21]
+	mi := &file_tutti_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +2611,7 @@ func (x *NodeClass) String() string {
 func (*NodeClass) ProtoMessage() {}
 
 func (x *NodeClass) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[21]
+	mi := &file_tutti_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +2624,7 @@ func (x *NodeClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeClass.ProtoReflect.Descriptor instead.
 func (*NodeClass) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *NodeClass) GetDescription() string {
@@ -1547,7 +2664,7 @@ type ShareRequest struct {
 
 func (x *ShareRequest) Reset() {
 	*x = ShareRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[22]
+	mi := &file_tutti_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +2676,7 @@ func (x *ShareRequest) String() string {
 func (*ShareRequest) ProtoMessage() {}
 
 func (x *ShareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[22]
+	mi := &file_tutti_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +2689,7 @@ func (x *ShareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRequest.ProtoReflect.Descriptor instead.
 func (*ShareRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ShareRequest) GetUser() string {
@@ -1591,7 +2708,7 @@ type ShareResponse struct {
 
 func (x *ShareResponse) Reset() {
 	*x = ShareResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[23]
+	mi := &file_tutti_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +2720,7 @@ func (x *ShareResponse) String() string {
 func (*ShareResponse) ProtoMessage() {}
 
 func (x *ShareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[23]
+	mi := &file_tutti_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +2733,7 @@ func (x *ShareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareResponse.ProtoReflect.Descriptor instead.
 func (*ShareResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ShareResponse) GetStandings() []*Standing {
@@ -1643,7 +2760,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tutti_v1_api_proto_msgTypes[24]
+	mi := &file_tutti_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +2772,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[24]
+	mi := &file_tutti_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +2785,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Standing) GetAccount() string {
@@ -1725,7 +2842,7 @@ type SubmitBatchResponse_Result struct {
 
 func (x *SubmitBatchResponse_Result) Reset() {
 	*x = SubmitBatchResponse_Result{}
-	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	mi := &file_tutti_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +2854,7 @@ func (x *SubmitBatchResponse_Result) String() string {
 func (*SubmitBatchResponse_Result) ProtoMessage() {}
 
 func (x *SubmitBatchResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	mi := &file_tutti_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +2867,7 @@ func (x *SubmitBatchResponse_Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchResponse_Result.ProtoReflect.Descriptor instead.
 func (*SubmitBatchResponse_Result) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{10, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *SubmitBatchResponse_Result) GetJob() *Summary {
@@ -1778,7 +2895,7 @@ var File_tutti_v1_api_proto protoreflect.FileDescriptor
 
 const file_tutti_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x12tutti/v1/api.proto\x12\btutti.v1\"\xb7\x02\n" +
+	"\x12tutti/v1/api.proto\x12\btutti.v1\"\xd7\x03\n" +
 	"\aJobSpec\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1792,9 +2909,27 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x06pieces\x18\t \x03(\v2\x0f.tutti.v1.PieceR\x06pieces\x12\x1d\n" +
 	"\aruntime\x18\n" +
 	" \x01(\x01H\x00R\aruntime\x88\x01\x01\x12\x1b\n" +
-	"\texit_code\x18\v \x01(\x05R\bexitCodeB\n" +
+	"\texit_code\x18\v \x01(\x05R\bexitCode\x12%\n" +
+	"\x05array\x18\f \x01(\v2\x0f.tutti.v1.ArrayR\x05array\x12*\n" +
+	"\x05after\x18\r \x03(\v2\x14.tutti.v1.DependencyR\x05after\x12\x12\n" +
+	"\x04held\x18\x0e \x01(\bR\x04held\x12\x18\n" +
+	"\acomment\x18\x0f \x01(\tR\acomment\x12\x1d\n" +
 	"\n" +
-	"\b_runtime\"\xf2\x01\n" +
+	"no_requeue\x18\x10 \x01(\bR\tnoRequeueB\n" +
+	"\n" +
+	"\b_runtime\"=\n" +
+	"\x05Array\x12\x18\n" +
+	"\aindices\x18\x01 \x01(\tR\aindices\x12\x1a\n" +
+	"\bthrottle\x18\x02 \x01(\x05R\bthrottle\"\xa9\x01\n" +
+	"\n" +
+	"Dependency\x12-\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x19.tutti.v1.Dependency.KindR\x04kind\x12\x10\n" +
+	"\x03job\x18\x02 \x01(\x04R\x03job\"Z\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rKIND_AFTER_OK\x10\x01\x12\x12\n" +
+	"\x0eKIND_AFTER_ANY\x10\x02\x12\x15\n" +
+	"\x11KIND_AFTER_NOT_OK\x10\x03\"\xf2\x01\n" +
 	"\x05Piece\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\x12\x12\n" +
@@ -1804,12 +2939,17 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\bgpu_type\x18\x06 \x01(\tR\agpuType\x12\x18\n" +
 	"\astorage\x18\a \x01(\x03R\astorage\x12\x1a\n" +
 	"\bfeatures\x18\b \x03(\tR\bfeatures\x12(\n" +
-	"\x06script\x18\t \x01(\v2\x10.tutti.v1.ScriptR\x06script\"X\n" +
+	"\x06script\x18\t \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\xcc\x01\n" +
 	"\x06Script\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x10\n" +
 	"\x03env\x18\x02 \x03(\tR\x03env\x12\x10\n" +
 	"\x03dir\x18\x03 \x01(\tR\x03dir\x12\x16\n" +
-	"\x06output\x18\x04 \x01(\tR\x06output\"\xe0\x01\n" +
+	"\x06output\x18\x04 \x01(\tR\x06output\x12\x14\n" +
+	"\x05error\x18\x05 \x01(\tR\x05error\x12\x14\n" +
+	"\x05input\x18\x06 \x01(\tR\x05input\x12\x12\n" +
+	"\x04args\x18\a \x03(\tR\x04args\x12\x1a\n" +
+	"\bpatterns\x18\b \x01(\bR\bpatterns\x12\x16\n" +
+	"\x06append\x18\t \x01(\bR\x06append\"\xff\x03\n" +
 	"\aSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1819,7 +2959,19 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x05limit\x18\x06 \x01(\x01R\x05limit\x12\x1c\n" +
 	"\tsubmitted\x18\a \x01(\x01R\tsubmitted\x12\x14\n" +
 	"\x05start\x18\b \x01(\x01R\x05start\x12\x16\n" +
-	"\x06reason\x18\t \x01(\tR\x06reason\"\xf9\x01\n" +
+	"\x06reason\x18\t \x01(\tR\x06reason\x12%\n" +
+	"\x05cause\x18\n" +
+	" \x01(\x0e2\x0f.tutti.v1.CauseR\x05cause\x12\x18\n" +
+	"\aaccount\x18\v \x01(\tR\aaccount\x12\x1a\n" +
+	"\bpriority\x18\f \x01(\x05R\bpriority\x12\x14\n" +
+	"\x05ended\x18\r \x01(\x01R\x05ended\x12\x1b\n" +
+	"\texit_code\x18\x0e \x01(\x05R\bexitCode\x12\x14\n" +
+	"\x05nodes\x18\x0f \x03(\tR\x05nodes\x12\x19\n" +
+	"\barray_id\x18\x10 \x01(\x04R\aarrayId\x12\x1f\n" +
+	"\varray_index\x18\x11 \x01(\rR\n" +
+	"arrayIndex\x12!\n" +
+	"\fnode_seconds\x18\x12 \x01(\x01R\vnodeSeconds\x12\x18\n" +
+	"\acomment\x18\x13 \x01(\tR\acomment\"\xf9\x01\n" +
 	"\x03Job\x12+\n" +
 	"\asummary\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\asummary\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x18\n" +
@@ -1863,16 +3015,64 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x0eskip_estimates\x18\x02 \x01(\bR\rskipEstimates\".\n" +
 	"\vGetResponse\x12\x1f\n" +
-	"\x03job\x18\x01 \x01(\v2\r.tutti.v1.JobR\x03job\"H\n" +
+	"\x03job\x18\x01 \x01(\v2\r.tutti.v1.JobR\x03job\"Z\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12%\n" +
-	"\x0eskip_estimates\x18\x02 \x01(\bR\rskipEstimates\"5\n" +
+	"\x0eskip_estimates\x18\x02 \x01(\bR\rskipEstimates\x12\x10\n" +
+	"\x03ids\x18\x03 \x03(\x04R\x03ids\"5\n" +
 	"\fListResponse\x12%\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x11.tutti.v1.SummaryR\x04jobs\"\x1f\n" +
 	"\rCancelRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"5\n" +
 	"\x0eCancelResponse\x12#\n" +
-	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"\x0f\n" +
+	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"o\n" +
+	"\rUpdateRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
+	"\x04held\x18\x02 \x01(\bH\x00R\x04held\x88\x01\x01\x12\x1f\n" +
+	"\bpriority\x18\x03 \x01(\x05H\x01R\bpriority\x88\x01\x01B\a\n" +
+	"\x05_heldB\v\n" +
+	"\t_priority\"5\n" +
+	"\x0eUpdateResponse\x12#\n" +
+	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"|\n" +
+	"\x0eHistoryRequest\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x14\n" +
+	"\x05since\x18\x04 \x01(\x01R\x05since\x12\x12\n" +
+	"\x04page\x18\x05 \x01(\fR\x04page\"U\n" +
+	"\x0fHistoryResponse\x12%\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x11.tutti.v1.SummaryR\x04jobs\x12\x1b\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\x0e\n" +
+	"\fNodesRequest\"b\n" +
+	"\rNodesResponse\x12%\n" +
+	"\x04sets\x18\x01 \x03(\v2\x11.tutti.v1.NodeSetR\x04sets\x12*\n" +
+	"\awindows\x18\x02 \x03(\v2\x10.tutti.v1.WindowR\awindows\"\xc0\x01\n" +
+	"\aNodeSet\x12\x14\n" +
+	"\x05names\x18\x01 \x01(\tR\x05names\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x05R\x05count\x12/\n" +
+	"\n" +
+	"attributes\x18\x03 \x01(\v2\x0f.tutti.v1.PieceR\n" +
+	"attributes\x12\x12\n" +
+	"\x04busy\x18\x04 \x01(\bR\x04busy\x12\x12\n" +
+	"\x04down\x18\x05 \x01(\bR\x04down\x12\x18\n" +
+	"\adrained\x18\x06 \x01(\bR\adrained\x12\x16\n" +
+	"\x06reason\x18\a \x01(\tR\x06reason\"T\n" +
+	"\fDrainRequest\x12\x14\n" +
+	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +
+	"\x06resume\x18\x03 \x01(\bR\x06resume\"\x0f\n" +
+	"\rDrainResponse\"t\n" +
+	"\x06Window\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\x01R\x04from\x12\x14\n" +
+	"\x05until\x18\x04 \x01(\x01R\x05until\x12\x16\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\"S\n" +
+	"\x0fMaintainRequest\x12(\n" +
+	"\x06window\x18\x01 \x01(\v2\x10.tutti.v1.WindowR\x06window\x12\x16\n" +
+	"\x06remove\x18\x02 \x01(\bR\x06remove\"4\n" +
+	"\x10MaintainResponse\x12 \n" +
+	"\voverlapping\x18\x01 \x03(\x04R\voverlapping\"\x0f\n" +
 	"\rStatusRequest\"\xf3\x01\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
@@ -1909,7 +3109,18 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x0fSTATE_COMPLETED\x10\x05\x12\x10\n" +
 	"\fSTATE_FAILED\x10\x06\x12\x11\n" +
 	"\rSTATE_TIMEOUT\x10\a\x12\x13\n" +
-	"\x0fSTATE_CANCELLED\x10\b2\xea\x03\n" +
+	"\x0fSTATE_CANCELLED\x10\b*\xc2\x01\n" +
+	"\x05Cause\x12\x15\n" +
+	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eCAUSE_PRIORITY\x10\x01\x12\x13\n" +
+	"\x0fCAUSE_RESOURCES\x10\x02\x12\x0f\n" +
+	"\vCAUSE_BEGIN\x10\x03\x12\x14\n" +
+	"\x10CAUSE_DEPENDENCY\x10\x04\x12\x0e\n" +
+	"\n" +
+	"CAUSE_HELD\x10\x05\x12\x17\n" +
+	"\x13CAUSE_HELD_BY_ADMIN\x10\x06\x12\x12\n" +
+	"\x0eCAUSE_THROTTLE\x10\a\x12\x15\n" +
+	"\x11CAUSE_UNAVAILABLE\x10\b2\x9e\x06\n" +
 	"\tScheduler\x12;\n" +
 	"\x06Submit\x12\x17.tutti.v1.SubmitRequest\x1a\x18.tutti.v1.SubmitResponse\x12J\n" +
 	"\vSubmitBatch\x12\x1c.tutti.v1.SubmitBatchRequest\x1a\x1d.tutti.v1.SubmitBatchResponse\x125\n" +
@@ -1918,7 +3129,12 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04List\x12\x15.tutti.v1.ListRequest\x1a\x16.tutti.v1.ListResponse\x12;\n" +
 	"\x06Cancel\x12\x17.tutti.v1.CancelRequest\x1a\x18.tutti.v1.CancelResponse\x12;\n" +
 	"\x06Status\x12\x17.tutti.v1.StatusRequest\x1a\x18.tutti.v1.StatusResponse\x128\n" +
-	"\x05Share\x12\x16.tutti.v1.ShareRequest\x1a\x17.tutti.v1.ShareResponseB\x13Z\x11tutti/api/tuttiv1b\x06proto3"
+	"\x05Share\x12\x16.tutti.v1.ShareRequest\x1a\x17.tutti.v1.ShareResponse\x12;\n" +
+	"\x06Update\x12\x17.tutti.v1.UpdateRequest\x1a\x18.tutti.v1.UpdateResponse\x12>\n" +
+	"\aHistory\x12\x18.tutti.v1.HistoryRequest\x1a\x19.tutti.v1.HistoryResponse\x128\n" +
+	"\x05Nodes\x12\x16.tutti.v1.NodesRequest\x1a\x17.tutti.v1.NodesResponse\x128\n" +
+	"\x05Drain\x12\x16.tutti.v1.DrainRequest\x1a\x17.tutti.v1.DrainResponse\x12A\n" +
+	"\bMaintain\x12\x19.tutti.v1.MaintainRequest\x1a\x1a.tutti.v1.MaintainResponseB\x13Z\x11tutti/api/tuttiv1b\x06proto3"
 
 var (
 	file_tutti_v1_api_proto_rawDescOnce sync.Once
@@ -1932,77 +3148,113 @@ func file_tutti_v1_api_proto_rawDescGZIP() []byte {
 	return file_tutti_v1_api_proto_rawDescData
 }
 
-var file_tutti_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_tutti_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_tutti_v1_api_proto_goTypes = []any{
 	(State)(0),                         // 0: tutti.v1.State
-	(*JobSpec)(nil),                    // 1: tutti.v1.JobSpec
-	(*Piece)(nil),                      // 2: tutti.v1.Piece
-	(*Script)(nil),                     // 3: tutti.v1.Script
-	(*Summary)(nil),                    // 4: tutti.v1.Summary
-	(*Job)(nil),                        // 5: tutti.v1.Job
-	(*PieceRun)(nil),                   // 6: tutti.v1.PieceRun
-	(*Event)(nil),                      // 7: tutti.v1.Event
-	(*SubmitRequest)(nil),              // 8: tutti.v1.SubmitRequest
-	(*SubmitResponse)(nil),             // 9: tutti.v1.SubmitResponse
-	(*SubmitBatchRequest)(nil),         // 10: tutti.v1.SubmitBatchRequest
-	(*SubmitBatchResponse)(nil),        // 11: tutti.v1.SubmitBatchResponse
-	(*PlanRequest)(nil),                // 12: tutti.v1.PlanRequest
-	(*PlanResponse)(nil),               // 13: tutti.v1.PlanResponse
-	(*GetRequest)(nil),                 // 14: tutti.v1.GetRequest
-	(*GetResponse)(nil),                // 15: tutti.v1.GetResponse
-	(*ListRequest)(nil),                // 16: tutti.v1.ListRequest
-	(*ListResponse)(nil),               // 17: tutti.v1.ListResponse
-	(*CancelRequest)(nil),              // 18: tutti.v1.CancelRequest
-	(*CancelResponse)(nil),             // 19: tutti.v1.CancelResponse
-	(*StatusRequest)(nil),              // 20: tutti.v1.StatusRequest
-	(*StatusResponse)(nil),             // 21: tutti.v1.StatusResponse
-	(*NodeClass)(nil),                  // 22: tutti.v1.NodeClass
-	(*ShareRequest)(nil),               // 23: tutti.v1.ShareRequest
-	(*ShareResponse)(nil),              // 24: tutti.v1.ShareResponse
-	(*Standing)(nil),                   // 25: tutti.v1.Standing
-	(*SubmitBatchResponse_Result)(nil), // 26: tutti.v1.SubmitBatchResponse.Result
+	(Cause)(0),                         // 1: tutti.v1.Cause
+	(Dependency_Kind)(0),               // 2: tutti.v1.Dependency.Kind
+	(*JobSpec)(nil),                    // 3: tutti.v1.JobSpec
+	(*Array)(nil),                      // 4: tutti.v1.Array
+	(*Dependency)(nil),                 // 5: tutti.v1.Dependency
+	(*Piece)(nil),                      // 6: tutti.v1.Piece
+	(*Script)(nil),                     // 7: tutti.v1.Script
+	(*Summary)(nil),                    // 8: tutti.v1.Summary
+	(*Job)(nil),                        // 9: tutti.v1.Job
+	(*PieceRun)(nil),                   // 10: tutti.v1.PieceRun
+	(*Event)(nil),                      // 11: tutti.v1.Event
+	(*SubmitRequest)(nil),              // 12: tutti.v1.SubmitRequest
+	(*SubmitResponse)(nil),             // 13: tutti.v1.SubmitResponse
+	(*SubmitBatchRequest)(nil),         // 14: tutti.v1.SubmitBatchRequest
+	(*SubmitBatchResponse)(nil),        // 15: tutti.v1.SubmitBatchResponse
+	(*PlanRequest)(nil),                // 16: tutti.v1.PlanRequest
+	(*PlanResponse)(nil),               // 17: tutti.v1.PlanResponse
+	(*GetRequest)(nil),                 // 18: tutti.v1.GetRequest
+	(*GetResponse)(nil),                // 19: tutti.v1.GetResponse
+	(*ListRequest)(nil),                // 20: tutti.v1.ListRequest
+	(*ListResponse)(nil),               // 21: tutti.v1.ListResponse
+	(*CancelRequest)(nil),              // 22: tutti.v1.CancelRequest
+	(*CancelResponse)(nil),             // 23: tutti.v1.CancelResponse
+	(*UpdateRequest)(nil),              // 24: tutti.v1.UpdateRequest
+	(*UpdateResponse)(nil),             // 25: tutti.v1.UpdateResponse
+	(*HistoryRequest)(nil),             // 26: tutti.v1.HistoryRequest
+	(*HistoryResponse)(nil),            // 27: tutti.v1.HistoryResponse
+	(*NodesRequest)(nil),               // 28: tutti.v1.NodesRequest
+	(*NodesResponse)(nil),              // 29: tutti.v1.NodesResponse
+	(*NodeSet)(nil),                    // 30: tutti.v1.NodeSet
+	(*DrainRequest)(nil),               // 31: tutti.v1.DrainRequest
+	(*DrainResponse)(nil),              // 32: tutti.v1.DrainResponse
+	(*Window)(nil),                     // 33: tutti.v1.Window
+	(*MaintainRequest)(nil),            // 34: tutti.v1.MaintainRequest
+	(*MaintainResponse)(nil),           // 35: tutti.v1.MaintainResponse
+	(*StatusRequest)(nil),              // 36: tutti.v1.StatusRequest
+	(*StatusResponse)(nil),             // 37: tutti.v1.StatusResponse
+	(*NodeClass)(nil),                  // 38: tutti.v1.NodeClass
+	(*ShareRequest)(nil),               // 39: tutti.v1.ShareRequest
+	(*ShareResponse)(nil),              // 40: tutti.v1.ShareResponse
+	(*Standing)(nil),                   // 41: tutti.v1.Standing
+	(*SubmitBatchResponse_Result)(nil), // 42: tutti.v1.SubmitBatchResponse.Result
 }
 var file_tutti_v1_api_proto_depIdxs = []int32{
-	2,  // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
-	3,  // 1: tutti.v1.Piece.script:type_name -> tutti.v1.Script
-	0,  // 2: tutti.v1.Summary.state:type_name -> tutti.v1.State
-	4,  // 3: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
-	1,  // 4: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
-	6,  // 5: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
-	7,  // 6: tutti.v1.Job.history:type_name -> tutti.v1.Event
-	1,  // 7: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
-	4,  // 8: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
-	1,  // 9: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
-	26, // 10: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
-	1,  // 11: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
-	5,  // 12: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
-	4,  // 13: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
-	4,  // 14: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
-	22, // 15: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
-	25, // 16: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
-	4,  // 17: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
-	8,  // 18: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
-	10, // 19: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
-	12, // 20: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
-	14, // 21: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
-	16, // 22: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
-	18, // 23: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
-	20, // 24: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
-	23, // 25: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
-	9,  // 26: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
-	11, // 27: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
-	13, // 28: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
-	15, // 29: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
-	17, // 30: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
-	19, // 31: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
-	21, // 32: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
-	24, // 33: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
-	26, // [26:34] is the sub-list for method output_type
-	18, // [18:26] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	6,  // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
+	4,  // 1: tutti.v1.JobSpec.array:type_name -> tutti.v1.Array
+	5,  // 2: tutti.v1.JobSpec.after:type_name -> tutti.v1.Dependency
+	2,  // 3: tutti.v1.Dependency.kind:type_name -> tutti.v1.Dependency.Kind
+	7,  // 4: tutti.v1.Piece.script:type_name -> tutti.v1.Script
+	0,  // 5: tutti.v1.Summary.state:type_name -> tutti.v1.State
+	1,  // 6: tutti.v1.Summary.cause:type_name -> tutti.v1.Cause
+	8,  // 7: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
+	3,  // 8: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
+	10, // 9: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
+	11, // 10: tutti.v1.Job.history:type_name -> tutti.v1.Event
+	3,  // 11: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
+	8,  // 12: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
+	3,  // 13: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
+	42, // 14: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
+	3,  // 15: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
+	9,  // 16: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
+	8,  // 17: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
+	8,  // 18: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
+	8,  // 19: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
+	8,  // 20: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
+	30, // 21: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
+	33, // 22: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
+	6,  // 23: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
+	33, // 24: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
+	38, // 25: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
+	41, // 26: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
+	8,  // 27: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
+	12, // 28: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
+	14, // 29: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
+	16, // 30: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
+	18, // 31: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
+	20, // 32: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
+	22, // 33: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
+	36, // 34: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
+	39, // 35: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
+	24, // 36: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
+	26, // 37: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
+	28, // 38: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
+	31, // 39: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
+	34, // 40: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
+	13, // 41: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
+	15, // 42: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
+	17, // 43: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
+	19, // 44: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
+	21, // 45: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
+	23, // 46: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
+	37, // 47: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
+	40, // 48: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
+	25, // 49: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
+	27, // 50: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
+	29, // 51: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
+	32, // 52: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
+	35, // 53: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
+	41, // [41:54] is the sub-list for method output_type
+	28, // [28:41] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_tutti_v1_api_proto_init() }
@@ -2011,13 +3263,14 @@ func file_tutti_v1_api_proto_init() {
 		return
 	}
 	file_tutti_v1_api_proto_msgTypes[0].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_v1_api_proto_rawDesc), len(file_tutti_v1_api_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   26,
+			NumEnums:      3,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -78,7 +78,9 @@ func handler(group, replica int, answer func(Call) (proto.Message, error)) http.
 	requests := map[string]proto.Message{
 		"Submit": &tuttiv1.SubmitRequest{}, "SubmitBatch": &tuttiv1.SubmitBatchRequest{}, "Plan": &tuttiv1.PlanRequest{},
 		"Get": &tuttiv1.GetRequest{}, "List": &tuttiv1.ListRequest{}, "Cancel": &tuttiv1.CancelRequest{},
-		"Status": &tuttiv1.StatusRequest{}, "Share": &tuttiv1.ShareRequest{},
+		"Status": &tuttiv1.StatusRequest{}, "Share": &tuttiv1.ShareRequest{}, "Update": &tuttiv1.UpdateRequest{},
+		"History": &tuttiv1.HistoryRequest{}, "Nodes": &tuttiv1.NodesRequest{}, "Drain": &tuttiv1.DrainRequest{},
+		"Maintain": &tuttiv1.MaintainRequest{},
 	}
 	server := connect.NewServer()
 	for method, empty := range requests {

@@ -34,6 +34,18 @@ func (s service) Cancel(ctx context.Context, r *tuttiv1.CancelRequest) (*tuttiv1
 	return one[*tuttiv1.CancelResponse](ctx, s.Gateway, &s.lanes.changes, "", r)
 }
 
+func (s service) Update(ctx context.Context, r *tuttiv1.UpdateRequest) (*tuttiv1.UpdateResponse, error) {
+	return one[*tuttiv1.UpdateResponse](ctx, s.Gateway, &s.lanes.changes, "", r)
+}
+
+func (s service) Drain(ctx context.Context, r *tuttiv1.DrainRequest) (*tuttiv1.DrainResponse, error) {
+	return one[*tuttiv1.DrainResponse](ctx, s.Gateway, &s.lanes.changes, "", r)
+}
+
+func (s service) Maintain(ctx context.Context, r *tuttiv1.MaintainRequest) (*tuttiv1.MaintainResponse, error) {
+	return one[*tuttiv1.MaintainResponse](ctx, s.Gateway, &s.lanes.changes, "", r)
+}
+
 func (s service) Get(ctx context.Context, r *tuttiv1.GetRequest) (*tuttiv1.GetResponse, error) {
 	return one[*tuttiv1.GetResponse](ctx, s.Gateway, &s.lanes.lookups, "", r)
 }
@@ -48,6 +60,14 @@ func (s service) Plan(ctx context.Context, r *tuttiv1.PlanRequest) (*tuttiv1.Pla
 
 func (s service) Share(ctx context.Context, r *tuttiv1.ShareRequest) (*tuttiv1.ShareResponse, error) {
 	return one[*tuttiv1.ShareResponse](ctx, s.Gateway, &s.lanes.reports, r.User, r)
+}
+
+func (s service) History(ctx context.Context, r *tuttiv1.HistoryRequest) (*tuttiv1.HistoryResponse, error) {
+	return one[*tuttiv1.HistoryResponse](ctx, s.Gateway, &s.lanes.reports, r.User, r)
+}
+
+func (s service) Nodes(ctx context.Context, r *tuttiv1.NodesRequest) (*tuttiv1.NodesResponse, error) {
+	return one[*tuttiv1.NodesResponse](ctx, s.Gateway, &s.lanes.reports, "", r)
 }
 
 func (s service) List(ctx context.Context, r *tuttiv1.ListRequest) (*tuttiv1.ListResponse, error) {

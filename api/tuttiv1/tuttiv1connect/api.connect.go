@@ -42,6 +42,16 @@ const (
 	SchedulerStatusProcedure = "/tutti.v1.Scheduler/Status"
 	// SchedulerShareProcedure is the procedure name of the Scheduler's Share RPC.
 	SchedulerShareProcedure = "/tutti.v1.Scheduler/Share"
+	// SchedulerUpdateProcedure is the procedure name of the Scheduler's Update RPC.
+	SchedulerUpdateProcedure = "/tutti.v1.Scheduler/Update"
+	// SchedulerHistoryProcedure is the procedure name of the Scheduler's History RPC.
+	SchedulerHistoryProcedure = "/tutti.v1.Scheduler/History"
+	// SchedulerNodesProcedure is the procedure name of the Scheduler's Nodes RPC.
+	SchedulerNodesProcedure = "/tutti.v1.Scheduler/Nodes"
+	// SchedulerDrainProcedure is the procedure name of the Scheduler's Drain RPC.
+	SchedulerDrainProcedure = "/tutti.v1.Scheduler/Drain"
+	// SchedulerMaintainProcedure is the procedure name of the Scheduler's Maintain RPC.
+	SchedulerMaintainProcedure = "/tutti.v1.Scheduler/Maintain"
 )
 
 var (
@@ -101,6 +111,41 @@ var (
 			Procedure:  SchedulerShareProcedure,
 		}
 	})
+	schedulerUpdateSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tuttiv1.File_tutti_v1_api_proto.Services().ByName("Scheduler").Methods().ByName("Update"),
+			Procedure:  SchedulerUpdateProcedure,
+		}
+	})
+	schedulerHistorySpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tuttiv1.File_tutti_v1_api_proto.Services().ByName("Scheduler").Methods().ByName("History"),
+			Procedure:  SchedulerHistoryProcedure,
+		}
+	})
+	schedulerNodesSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tuttiv1.File_tutti_v1_api_proto.Services().ByName("Scheduler").Methods().ByName("Nodes"),
+			Procedure:  SchedulerNodesProcedure,
+		}
+	})
+	schedulerDrainSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tuttiv1.File_tutti_v1_api_proto.Services().ByName("Scheduler").Methods().ByName("Drain"),
+			Procedure:  SchedulerDrainProcedure,
+		}
+	})
+	schedulerMaintainSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tuttiv1.File_tutti_v1_api_proto.Services().ByName("Scheduler").Methods().ByName("Maintain"),
+			Procedure:  SchedulerMaintainProcedure,
+		}
+	})
 )
 
 // SchedulerClient is a client for the tutti.v1.Scheduler service.
@@ -121,6 +166,16 @@ type SchedulerClient interface {
 	Status(context.Context, *tuttiv1.StatusRequest) (*tuttiv1.StatusResponse, error)
 	// Share gives fair-share standings on one cluster.
 	Share(context.Context, *tuttiv1.ShareRequest) (*tuttiv1.ShareResponse, error)
+	// Update holds or releases a job that has not started, or sets its priority.
+	Update(context.Context, *tuttiv1.UpdateRequest) (*tuttiv1.UpdateResponse, error)
+	// History gives a page of this scheduler's finished jobs, in order of their ends.
+	History(context.Context, *tuttiv1.HistoryRequest) (*tuttiv1.HistoryResponse, error)
+	// Nodes describes a cluster's nodes and its maintenance windows.
+	Nodes(context.Context, *tuttiv1.NodesRequest) (*tuttiv1.NodesResponse, error)
+	// Drain stops giving nodes to jobs, or resumes. It is for admins.
+	Drain(context.Context, *tuttiv1.DrainRequest) (*tuttiv1.DrainResponse, error)
+	// Maintain books or removes a maintenance window. It is for admins.
+	Maintain(context.Context, *tuttiv1.MaintainRequest) (*tuttiv1.MaintainResponse, error)
 }
 
 // NewSchedulerClient constructs a client for the tutti.v1.Scheduler service. Multiple service
@@ -147,6 +202,16 @@ type SchedulerHandler interface {
 	Status(context.Context, *tuttiv1.StatusRequest) (*tuttiv1.StatusResponse, error)
 	// Share gives fair-share standings on one cluster.
 	Share(context.Context, *tuttiv1.ShareRequest) (*tuttiv1.ShareResponse, error)
+	// Update holds or releases a job that has not started, or sets its priority.
+	Update(context.Context, *tuttiv1.UpdateRequest) (*tuttiv1.UpdateResponse, error)
+	// History gives a page of this scheduler's finished jobs, in order of their ends.
+	History(context.Context, *tuttiv1.HistoryRequest) (*tuttiv1.HistoryResponse, error)
+	// Nodes describes a cluster's nodes and its maintenance windows.
+	Nodes(context.Context, *tuttiv1.NodesRequest) (*tuttiv1.NodesResponse, error)
+	// Drain stops giving nodes to jobs, or resumes. It is for admins.
+	Drain(context.Context, *tuttiv1.DrainRequest) (*tuttiv1.DrainResponse, error)
+	// Maintain books or removes a maintenance window. It is for admins.
+	Maintain(context.Context, *tuttiv1.MaintainRequest) (*tuttiv1.MaintainResponse, error)
 }
 
 // RegisterSchedulerHandler registers svc as the tutti.v1.Scheduler implementation on server.
@@ -161,6 +226,11 @@ func RegisterSchedulerHandler(server *connect.Server, svc SchedulerHandler) {
 		connect.Method{Spec: schedulerCancelSpec(), Handler: adapter.cancel},
 		connect.Method{Spec: schedulerStatusSpec(), Handler: adapter.status},
 		connect.Method{Spec: schedulerShareSpec(), Handler: adapter.share},
+		connect.Method{Spec: schedulerUpdateSpec(), Handler: adapter.update},
+		connect.Method{Spec: schedulerHistorySpec(), Handler: adapter.history},
+		connect.Method{Spec: schedulerNodesSpec(), Handler: adapter.nodes},
+		connect.Method{Spec: schedulerDrainSpec(), Handler: adapter.drain},
+		connect.Method{Spec: schedulerMaintainSpec(), Handler: adapter.maintain},
 	)
 }
 
@@ -197,6 +267,26 @@ func (UnimplementedSchedulerHandler) Status(context.Context, *tuttiv1.StatusRequ
 
 func (UnimplementedSchedulerHandler) Share(context.Context, *tuttiv1.ShareRequest) (*tuttiv1.ShareResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "tutti.v1.Scheduler.Share is not implemented")
+}
+
+func (UnimplementedSchedulerHandler) Update(context.Context, *tuttiv1.UpdateRequest) (*tuttiv1.UpdateResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tutti.v1.Scheduler.Update is not implemented")
+}
+
+func (UnimplementedSchedulerHandler) History(context.Context, *tuttiv1.HistoryRequest) (*tuttiv1.HistoryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tutti.v1.Scheduler.History is not implemented")
+}
+
+func (UnimplementedSchedulerHandler) Nodes(context.Context, *tuttiv1.NodesRequest) (*tuttiv1.NodesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tutti.v1.Scheduler.Nodes is not implemented")
+}
+
+func (UnimplementedSchedulerHandler) Drain(context.Context, *tuttiv1.DrainRequest) (*tuttiv1.DrainResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tutti.v1.Scheduler.Drain is not implemented")
+}
+
+func (UnimplementedSchedulerHandler) Maintain(context.Context, *tuttiv1.MaintainRequest) (*tuttiv1.MaintainResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tutti.v1.Scheduler.Maintain is not implemented")
 }
 
 type schedulerClient struct {
@@ -262,6 +352,46 @@ func (c *schedulerClient) Status(ctx context.Context, req *tuttiv1.StatusRequest
 func (c *schedulerClient) Share(ctx context.Context, req *tuttiv1.ShareRequest) (*tuttiv1.ShareResponse, error) {
 	var res tuttiv1.ShareResponse
 	if err := c.client.CallUnary(ctx, schedulerShareSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *schedulerClient) Update(ctx context.Context, req *tuttiv1.UpdateRequest) (*tuttiv1.UpdateResponse, error) {
+	var res tuttiv1.UpdateResponse
+	if err := c.client.CallUnary(ctx, schedulerUpdateSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *schedulerClient) History(ctx context.Context, req *tuttiv1.HistoryRequest) (*tuttiv1.HistoryResponse, error) {
+	var res tuttiv1.HistoryResponse
+	if err := c.client.CallUnary(ctx, schedulerHistorySpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *schedulerClient) Nodes(ctx context.Context, req *tuttiv1.NodesRequest) (*tuttiv1.NodesResponse, error) {
+	var res tuttiv1.NodesResponse
+	if err := c.client.CallUnary(ctx, schedulerNodesSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *schedulerClient) Drain(ctx context.Context, req *tuttiv1.DrainRequest) (*tuttiv1.DrainResponse, error) {
+	var res tuttiv1.DrainResponse
+	if err := c.client.CallUnary(ctx, schedulerDrainSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *schedulerClient) Maintain(ctx context.Context, req *tuttiv1.MaintainRequest) (*tuttiv1.MaintainResponse, error) {
+	var res tuttiv1.MaintainResponse
+	if err := c.client.CallUnary(ctx, schedulerMaintainSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -359,6 +489,66 @@ func (h schedulerHandler) share(ctx context.Context, _ connect.Spec, stream conn
 		return err
 	}
 	res, err := h.svc.Share(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h schedulerHandler) update(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tuttiv1.UpdateRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Update(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h schedulerHandler) history(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tuttiv1.HistoryRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.History(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h schedulerHandler) nodes(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tuttiv1.NodesRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Nodes(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h schedulerHandler) drain(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tuttiv1.DrainRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Drain(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h schedulerHandler) maintain(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tuttiv1.MaintainRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Maintain(ctx, &req)
 	if err != nil {
 		return err
 	}
