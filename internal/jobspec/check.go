@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -26,6 +27,7 @@ const (
 	MaxFeatures = 32
 	MaxName     = 256
 	MaxKey      = 256
+	MaxComment  = 1024
 	MaxPath     = 4096
 	MaxScript   = 1 << 20
 	// MaxEnv bounds the sum of one piece's NAME=value entries.
@@ -80,7 +82,9 @@ func checkForm(s *site.Site, spec *tuttiv1.JobSpec) error {
 		checkText("the key", spec.Key, MaxKey),
 		CheckUser(spec.User),
 		checkWord("the account", spec.Account),
+		checkText("the comment", spec.Comment, MaxComment),
 		checkNumbers(spec, s.Policy.MaxLimit),
+		checkAfter(spec.After),
 	)
 	if err != nil {
 		return err
@@ -90,7 +94,7 @@ func checkForm(s *site.Site, spec *tuttiv1.JobSpec) error {
 			return inPiece(spec.Pieces, i, err)
 		}
 	}
-	return checkSize("the job", proto.Size(spec), MaxSize)
+	return cmp.Or(checkSize("the job", proto.Size(spec), MaxSize), checkArray(spec))
 }
 
 // inPiece says which piece an error is about, if there is a choice.
@@ -145,6 +149,9 @@ func checkScript(script *tuttiv1.Script) error {
 	if script.Dir != "" && !path.IsAbs(script.Dir) {
 		return fmt.Errorf("the working folder %.80q is not an absolute path", script.Dir)
 	}
+	if slices.ContainsFunc(script.Args, func(arg string) bool { return strings.ContainsRune(arg, 0) }) {
+		return errors.New("one of the script's arguments contains a NUL byte")
+	}
 	size := 0
 	for _, entry := range script.Env {
 		if strings.IndexByte(entry, '=') < 1 || strings.ContainsRune(entry, 0) {
@@ -157,6 +164,8 @@ func checkScript(script *tuttiv1.Script) error {
 		checkSize("the environment", size, MaxEnv),
 		checkText("the working folder", script.Dir, MaxPath),
 		checkText("the output file", script.Output, MaxPath),
+		checkText("the error file", script.Error, MaxPath),
+		checkText("the input file", script.Input, MaxPath),
 	)
 }
 

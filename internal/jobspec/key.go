@@ -38,5 +38,9 @@ func digest(spec *tuttiv1.JobSpec) uint64 {
 	for _, piece := range spec.Pieces {
 		fmt.Fprint(h, "\x00", piece.Script.GetText(), "\x00", site.Need(piece).String())
 	}
+	// Keys that are already stored have digests of plain jobs, which must stay the same.
+	if spec.Array != nil || len(spec.After) > 0 {
+		fmt.Fprint(h, "\x00", spec.Array.GetIndices(), "\x00", FormatAfter(spec.After...))
+	}
 	return h.Sum64()
 }

@@ -1,0 +1,83 @@
+package jobspec
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tutti/api/tuttiv1"
+)
+
+// MaxAfter is the most dependencies that a job may have.
+const MaxAfter = 1000
+
+// kindWords is indexed by kind.
+var kindWords = []string{"", "afterok", "afterany", "afternotok"}
+
+// ParseAfter reads dependencies that must all be met, as "afterok:1:2,afterany:3".
+// An id with no kind means afterok.
+func ParseAfter(text string) ([]*tuttiv1.Dependency, error) {
+	return ParseAfterWith(text, ParseID)
+}
+
+// ParseAfterWith is ParseAfter with another way to turn a word into an id.
+func ParseAfterWith(text string, id func(string) (uint64, error)) ([]*tuttiv1.Dependency, error) {
+	if strings.Contains(text, "?") {
+		return nil, fmt.Errorf("%.80q asks for any one of several dependencies, and a job can only wait for all", text)
+	}
+	var after []*tuttiv1.Dependency
+	for item := range strings.SplitSeq(text, ",") {
+		kind, ids := tuttiv1.Dependency_KIND_AFTER_OK, item
+		if word, rest, ok := strings.Cut(item, ":"); ok {
+			kind, ids = tuttiv1.Dependency_Kind(slices.Index(kindWords, strings.ToLower(strings.TrimSpace(word)))), rest
+			if kind <= 0 {
+				return nil, fmt.Errorf("the dependency %.40q is not afterok, afterany or afternotok", word)
+			}
+		}
+		for word := range strings.SplitSeq(ids, ":") {
+			job, err := id(strings.TrimSpace(word))
+			if err != nil {
+				return nil, err
+			}
+			after = append(after, &tuttiv1.Dependency{Kind: kind, Job: job})
+		}
+	}
+	return after, checkAfter(after)
+}
+
+// ParseID reads a job's id.
+func ParseID(word string) (uint64, error) {
+	id, err := strconv.ParseUint(word, 10, 64)
+	if err != nil {
+		return 0, fmt.Errorf("%.40q is not a job id, which is a number", word)
+	}
+	return id, nil
+}
+
+// FormatAfter is the inverse of ParseAfter, for checked dependencies.
+func FormatAfter(after ...*tuttiv1.Dependency) string {
+	items := make([]string, len(after))
+	for i, d := range after {
+		items[i] = kindWords[d.Kind] + ":" + strconv.FormatUint(d.Job, 10)
+	}
+	return strings.Join(items, ",")
+}
+
+// Meets reports whether an end in the given state meets a dependency.
+func Meets(state tuttiv1.State, kind tuttiv1.Dependency_Kind) bool {
+	return kind == tuttiv1.Dependency_KIND_AFTER_ANY ||
+		(kind == tuttiv1.Dependency_KIND_AFTER_OK) == (state == tuttiv1.State_STATE_COMPLETED)
+}
+
+func checkAfter(after []*tuttiv1.Dependency) error {
+	if len(after) > MaxAfter {
+		return fmt.Errorf("the job has %d dependencies, over the limit of %d; an array counts as one", len(after), MaxAfter)
+	}
+	for _, d := range after {
+		if d.GetKind() <= 0 || int(d.Kind) >= len(kindWords) {
+			return fmt.Errorf("the dependency on job %d needs a kind: after ok, after any or after not ok", d.GetJob())
+		}
+	}
+	return nil
+}
