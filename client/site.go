@@ -70,6 +70,15 @@ func (c *Client) Clusters(ctx context.Context) []Report {
 	return reports
 }
 
+// Status asks one cluster, or the parent, how it is.
+func (c *Client) Status(ctx context.Context, name string) (*tuttiv1.StatusResponse, error) {
+	s, err := c.named(name)
+	if err != nil {
+		return nil, err
+	}
+	return call(ctx, s, reads, api.Status, &tuttiv1.StatusRequest{})
+}
+
 // Share returns the fair-share standings on one cluster, of one user or, if user
 // is empty, of everyone.
 func (c *Client) Share(ctx context.Context, cluster, user string) ([]*tuttiv1.Standing, error) {

@@ -2488,7 +2488,9 @@ type StatusResponse struct {
 	Held    int32        `protobuf:"varint,7,opt,name=held,proto3" json:"held,omitempty"`
 	Classes []*NodeClass `protobuf:"bytes,8,rep,name=classes,proto3" json:"classes,omitempty"`
 	// Warnings name replicas that are down, wrong clocks and lost links.
-	Warnings      []string `protobuf:"bytes,9,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Warnings []string `protobuf:"bytes,9,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// MaxLimit is the longest time limit that a cluster takes.
+	MaxLimit      float64 `protobuf:"fixed64,20,opt,name=max_limit,json=maxLimit,proto3" json:"max_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2586,13 +2588,22 @@ func (x *StatusResponse) GetWarnings() []string {
 	return nil
 }
 
+func (x *StatusResponse) GetMaxLimit() float64 {
+	if x != nil {
+		return x.MaxLimit
+	}
+	return 0
+}
+
 // NodeClass counts the nodes that have the same attributes.
 type NodeClass struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Description   string                 `protobuf:"bytes,1,opt,name=description,proto3" json:"description,omitempty"`
-	Nodes         int32                  `protobuf:"varint,2,opt,name=nodes,proto3" json:"nodes,omitempty"`
-	Busy          int32                  `protobuf:"varint,3,opt,name=busy,proto3" json:"busy,omitempty"`
-	Down          int32                  `protobuf:"varint,4,opt,name=down,proto3" json:"down,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Description string                 `protobuf:"bytes,1,opt,name=description,proto3" json:"description,omitempty"`
+	Nodes       int32                  `protobuf:"varint,2,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	Busy        int32                  `protobuf:"varint,3,opt,name=busy,proto3" json:"busy,omitempty"`
+	Down        int32                  `protobuf:"varint,4,opt,name=down,proto3" json:"down,omitempty"`
+	// Attributes has one node's amounts, type and features.
+	Attributes    *Piece `protobuf:"bytes,5,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2653,6 +2664,13 @@ func (x *NodeClass) GetDown() int32 {
 		return x.Down
 	}
 	return 0
+}
+
+func (x *NodeClass) GetAttributes() *Piece {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
 }
 
 type ShareRequest struct {
@@ -3073,7 +3091,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x06remove\x18\x02 \x01(\bR\x06remove\"4\n" +
 	"\x10MaintainResponse\x12 \n" +
 	"\voverlapping\x18\x01 \x03(\x04R\voverlapping\"\x0f\n" +
-	"\rStatusRequest\"\xf3\x01\n" +
+	"\rStatusRequest\"\x90\x02\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x01R\x03now\x12\x16\n" +
@@ -3083,12 +3101,16 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\arunning\x18\x06 \x01(\x05R\arunning\x12\x12\n" +
 	"\x04held\x18\a \x01(\x05R\x04held\x12-\n" +
 	"\aclasses\x18\b \x03(\v2\x13.tutti.v1.NodeClassR\aclasses\x12\x1a\n" +
-	"\bwarnings\x18\t \x03(\tR\bwarnings\"k\n" +
+	"\bwarnings\x18\t \x03(\tR\bwarnings\x12\x1b\n" +
+	"\tmax_limit\x18\x14 \x01(\x01R\bmaxLimit\"\x9c\x01\n" +
 	"\tNodeClass\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\x12\x12\n" +
 	"\x04busy\x18\x03 \x01(\x05R\x04busy\x12\x12\n" +
-	"\x04down\x18\x04 \x01(\x05R\x04down\"\"\n" +
+	"\x04down\x18\x04 \x01(\x05R\x04down\x12/\n" +
+	"\n" +
+	"attributes\x18\x05 \x01(\v2\x0f.tutti.v1.PieceR\n" +
+	"attributes\"\"\n" +
 	"\fShareRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\"A\n" +
 	"\rShareResponse\x120\n" +
@@ -3222,39 +3244,40 @@ var file_tutti_v1_api_proto_depIdxs = []int32{
 	6,  // 23: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
 	33, // 24: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
 	38, // 25: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
-	41, // 26: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
-	8,  // 27: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
-	12, // 28: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
-	14, // 29: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
-	16, // 30: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
-	18, // 31: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
-	20, // 32: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
-	22, // 33: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
-	36, // 34: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
-	39, // 35: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
-	24, // 36: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
-	26, // 37: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
-	28, // 38: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
-	31, // 39: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
-	34, // 40: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
-	13, // 41: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
-	15, // 42: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
-	17, // 43: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
-	19, // 44: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
-	21, // 45: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
-	23, // 46: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
-	37, // 47: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
-	40, // 48: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
-	25, // 49: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
-	27, // 50: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
-	29, // 51: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
-	32, // 52: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
-	35, // 53: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
-	41, // [41:54] is the sub-list for method output_type
-	28, // [28:41] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	6,  // 26: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
+	41, // 27: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
+	8,  // 28: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
+	12, // 29: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
+	14, // 30: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
+	16, // 31: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
+	18, // 32: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
+	20, // 33: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
+	22, // 34: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
+	36, // 35: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
+	39, // 36: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
+	24, // 37: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
+	26, // 38: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
+	28, // 39: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
+	31, // 40: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
+	34, // 41: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
+	13, // 42: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
+	15, // 43: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
+	17, // 44: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
+	19, // 45: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
+	21, // 46: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
+	23, // 47: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
+	37, // 48: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
+	40, // 49: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
+	25, // 50: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
+	27, // 51: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
+	29, // 52: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
+	32, // 53: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
+	35, // 54: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
+	42, // [42:55] is the sub-list for method output_type
+	29, // [29:42] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_tutti_v1_api_proto_init() }

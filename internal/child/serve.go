@@ -137,14 +137,16 @@ func (c *Child) serveCancel(call *core.Call, id uint64) error {
 func (c *Child) status() *tuttiv1.StatusResponse {
 	status := &tuttiv1.StatusResponse{
 		Name: c.cluster.Name, Now: c.env.Now().Seconds(), Warnings: c.fleet.Warnings(),
-		Queued:  int32(c.tree.Len() - len(c.booked)),
-		Running: int32(len(c.occupancy.runs)),
-		Held:    int32(len(c.booked)),
+		Queued:   int32(c.tree.Len() - len(c.booked)),
+		Running:  int32(len(c.occupancy.runs)),
+		Held:     int32(len(c.booked)),
+		MaxLimit: c.site.Policy.MaxLimit.Seconds(),
 	}
 	for i, down := range c.fleet.Down() {
 		class := c.cluster.Classes[i]
 		status.Classes = append(status.Classes, &tuttiv1.NodeClass{
 			Description: class.String(), Nodes: int32(class.Count), Busy: c.occupancy.busy[i], Down: down,
+			Attributes: class.Attributes(),
 		})
 	}
 	if !c.link.up {

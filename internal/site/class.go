@@ -30,6 +30,13 @@ func Need(piece *tuttiv1.Piece) Class {
 	}
 }
 
+// Attributes describes one of c's nodes as the API does. It is the inverse of [Need].
+func (c *Class) Attributes() *tuttiv1.Piece {
+	return &tuttiv1.Piece{
+		Cpus: int32(c.CPUs), Memory: c.Memory, Gpus: int32(c.GPUs), GpuType: c.GPUType, Storage: c.Storage, Features: c.Features,
+	}
+}
+
 // Meets reports whether c's nodes have everything that need has.
 func (c *Class) Meets(need *Class) bool {
 	for _, feature := range need.Features {
