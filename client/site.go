@@ -2,50 +2,13 @@ package client
 
 import (
 	"context"
-	"slices"
 	"sync"
 
 	"connectrpc.com/connect/v2"
-	"golang.org/x/sync/errgroup"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/core"
 )
-
-// A Filter narrows a listing. Its zero value keeps everything.
-type Filter struct {
-	// User keeps one owner's jobs.
-	User string
-	// Schedulers keeps the jobs of these clusters, and workflows if it holds "parent".
-	Schedulers []string
-	// SkipEstimates spares the planning that queued jobs' starts need.
-	SkipEstimates bool
-}
-
-// List returns the unfinished jobs: workflows, and then each cluster's. The
-// listing is whole, or it fails with an error that names the missing scheduler.
-func (c *Client) List(ctx context.Context, filter Filter) ([]*tuttiv1.Summary, error) {
-	for _, name := range filter.Schedulers {
-		if _, err := c.named(name); err != nil {
-			return nil, err
-		}
-	}
-	lists := make([][]*tuttiv1.Summary, len(c.schedulers))
-	all, ctx := errgroup.WithContext(ctx)
-	for i, s := range c.schedulers {
-		if len(filter.Schedulers) == 0 || slices.Contains(filter.Schedulers, s.name) {
-			all.Go(func() error {
-				response, err := call(ctx, s, reads, api.List, &tuttiv1.ListRequest{User: filter.User, SkipEstimates: filter.SkipEstimates})
-				lists[i] = response.GetJobs()
-				return err
-			})
-		}
-	}
-	if err := all.Wait(); err != nil {
-		return nil, err
-	}
-	return slices.Concat(lists...), nil
-}
 
 // A Report holds one scheduler's status, or the reason why there is none.
 type Report struct {

@@ -1554,7 +1554,7 @@ type ListRequest struct {
 	User          string `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
 	SkipEstimates bool   `protobuf:"varint,2,opt,name=skip_estimates,json=skipEstimates,proto3" json:"skip_estimates,omitempty"`
 	// Ids keeps these jobs, and the tasks of these arrays, whether or not they have
-	// finished. An id that was never given out is left out.
+	// finished. An id that was never given out is left out. The limit is 1,000.
 	Ids           []uint64 `protobuf:"varint,3,rep,packed,name=ids,proto3" json:"ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -100,17 +100,21 @@ func (o outlook) spanOf(e *entry) (core.Time, string) {
 	case e.part != nil && start == o.now:
 		return start, "its turn has come"
 	case s.ahead == 0:
-		return start, "first in line, and waiting for nodes to come free"
+		return start, "first in line, and " + nodesBusy
 	case s.ahead == 1:
 		return start, "1 job ranks ahead of it"
 	}
 	return start, strconv.Itoa(int(s.ahead)) + " jobs rank ahead of it"
 }
 
-const beginReason = "its begin time has not come"
+const (
+	beginReason = "its begin time has not come"
+	nodesBusy   = "waiting for nodes to come free"
+	nodesDown   = "too many nodes are down"
+)
 
 func nodesDownReason(e *entry) string {
-	return fmt.Sprintf("too many nodes are down to find %d", e.nodes)
+	return fmt.Sprintf("%s to find %d", nodesDown, e.nodes)
 }
 
 // roughEstimate takes the cluster to work through everything that ranks ahead of
@@ -126,7 +130,7 @@ func (c *Child) roughEstimate(e *entry) (core.Time, string) {
 	case core.Time(e.notBefore) > min(start, now.Add(c.site.Policy.Horizon)):
 		return max(start, core.Time(e.notBefore)), beginReason
 	case ahead == 0:
-		return start, "waiting for nodes to come free"
+		return start, nodesBusy
 	}
 	return start, fmt.Sprintf("about %.0f node-hours of work rank ahead of it", math.Ceil(ahead/time.Hour.Seconds()))
 }

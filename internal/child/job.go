@@ -150,6 +150,7 @@ func (c *Child) requeue(j *job, status *wire.RunStatus) {
 	row.History = row.History[max(0, len(row.History)-maxHistory):]
 	row.State, row.Until, row.Run = tuttiv1.State_STATE_PENDING, 0, nil
 	row.Attempt++
+	row.NodeSeconds += jobspec.Used(j.nodes, status)
 	c.saveJob(j)
 	c.enqueue(&j.entry)
 }
@@ -161,7 +162,9 @@ func (c *Child) cancelJob(j *job, by string) {
 	}
 	j.row.State, j.row.Ended, j.row.Reason = tuttiv1.State_STATE_CANCELLED, int64(c.env.Now()), "cancelled by "+by
 	if j.row.Until != 0 {
+		// It has left the listing, so the history must have it already.
 		c.saveJob(j)
+		archive.Put(c.env, j.ID, j.row)
 		c.fleet.Kill(j.runID(), wire.Outcome_OUTCOME_CANCELLED)
 		return
 	}
@@ -171,7 +174,7 @@ func (c *Child) cancelJob(j *job, by string) {
 
 func (c *Child) archive(j *job) {
 	c.env.Delete(core.NumberKey(tableJobs, j.ID))
-	c.env.Put(core.NumberKey(tableArchive, j.ID), j.row)
+	archive.Put(c.env, j.ID, j.row)
 	c.jobs.remove(j)
 }
 

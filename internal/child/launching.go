@@ -4,11 +4,12 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/core"
 	"tutti/internal/timers"
 )
 
-// launchPatience is how long a question about a job waits for its agents to
-// confirm a start that has been ordered.
+// launchPatience is how long after a start is ordered questions about the job wait
+// for its agents to confirm it.
 const launchPatience = time.Second
 
 // askers are the questions that wait to hear how a launch went.
@@ -22,19 +23,28 @@ type askers struct {
 // before its agents hear, so neither "pending" nor "running" is safe until they
 // report. The job may be nil.
 func (c *Child) afterLaunch(j *job, answer func()) {
-	if j == nil || j.row.State != tuttiv1.State_STATE_RUNNING {
-		answer()
-		return
-	}
-	o := c.occupancy.runs[j.runID()]
-	if o == nil || o.launched() {
+	o := c.launching(j)
+	if o == nil {
 		answer()
 		return
 	}
 	if o.askers.answers = append(o.askers.answers, answer); len(o.askers.answers) == 1 {
-		c.after(&o.askers.timer, launchPatience, o.askers.release)
+		c.timers.Set(&o.askers.timer, patienceEnds(j), o.askers.release)
 	}
 }
+
+// launching returns the run of a job whose launch is worth waiting for, or nil.
+func (c *Child) launching(j *job) *occupant {
+	if j == nil || j.row.State != tuttiv1.State_STATE_RUNNING || c.env.Now() >= patienceEnds(j) {
+		return nil
+	}
+	if o := c.occupancy.runs[j.runID()]; !o.launched() {
+		return o
+	}
+	return nil
+}
+
+func patienceEnds(j *job) core.Time { return core.Time(j.row.Run.Started).Add(launchPatience) }
 
 // launched reports whether the run has started on every node, or never will.
 func (o *occupant) launched() bool {

@@ -1,7 +1,6 @@
 package child
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -28,6 +27,8 @@ func (c *Child) Serve(call *core.Call) {
 		err = c.serveCancel(call, request.Id)
 	case *tuttiv1.ListRequest:
 		c.serveList(call, request)
+	case *tuttiv1.HistoryRequest:
+		err = archive.Serve(c.env, call, request)
 	case *tuttiv1.StatusRequest:
 		c.env.Reply(call, c.status(), nil)
 	case *tuttiv1.ShareRequest:
@@ -82,7 +83,7 @@ func (c *Child) describe(call *core.Call, views []view, skipEstimates bool, buil
 	}
 	reply := func(o outlook) { c.env.ReplyLater(call, func() proto.Message { return build(o) }) }
 	if len(queued) == 0 {
-		reply(outlook{})
+		reply(outlook{now: c.env.Now()})
 	} else {
 		c.withEstimates(queued, reply)
 	}
@@ -98,24 +99,6 @@ func (c *Child) serveGet(call *core.Call, request *tuttiv1.GetRequest) {
 	c.describe(call, []view{v}, request.SkipEstimates, func(o outlook) proto.Message {
 		job.Summary = v.summary(o)
 		return &tuttiv1.GetResponse{Job: job}
-	})
-}
-
-func (c *Child) serveList(call *core.Call, request *tuttiv1.ListRequest) {
-	jobs := c.jobs.of(request.User)
-	views := make([]view, 0, len(jobs))
-	for _, j := range jobs {
-		if !jobspec.Finished(j.row.State) {
-			views = append(views, c.viewOf(j.row, j))
-		}
-	}
-	c.describe(call, views, request.SkipEstimates, func(o outlook) proto.Message {
-		slices.SortFunc(views, func(a, b view) int { return cmp.Compare(a.id, b.id) })
-		summaries := make([]*tuttiv1.Summary, len(views))
-		for i, v := range views {
-			summaries[i] = v.summary(o)
-		}
-		return &tuttiv1.ListResponse{Jobs: summaries}
 	})
 }
 

@@ -1,36 +1,56 @@
 package child
 
 import (
+	"strings"
+
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/core"
+	"tutti/internal/history"
 	"tutti/internal/jobspec"
 	"tutti/internal/rows"
 	"tutti/internal/wire"
 )
+
+var archive = history.Table{Name: tableArchive, Summarize: func(value []byte) (*tuttiv1.Summary, error) {
+	row := &rows.ChildJob{}
+	if err := proto.Unmarshal(value, row); err != nil {
+		return nil, err
+	}
+	return viewOfRow(row).summary(outlook{}), nil
+}}
 
 // A view is a job at one moment, which any goroutine may turn into a summary.
 type view struct {
 	id        uint64
 	spec      *tuttiv1.JobSpec
 	queued    *entry
+	run       *wire.RunStatus
 	submitted core.Time
-	started   core.Time
-	reason    string
-	state     tuttiv1.State
+	ended     core.Time
+	// used is the node-seconds of earlier attempts.
+	used   float64
+	reason string
+	state  tuttiv1.State
+}
+
+func viewOfRow(row *rows.ChildJob) view {
+	return view{
+		id: row.Id, spec: row.Spec, state: row.State, reason: row.Reason, run: row.Run,
+		submitted: core.Time(row.Submitted), ended: core.Time(row.Ended), used: row.NodeSeconds,
+	}
 }
 
 // viewOf describes a row. With its job, the view can give an estimate, or say
 // what keeps the job from ending.
 func (c *Child) viewOf(row *rows.ChildJob, j *job) view {
-	v := view{
-		id: row.Id, spec: row.Spec, state: row.State, reason: row.Reason,
-		submitted: core.Time(row.Submitted), started: core.Time(row.Run.GetStarted()),
-	}
+	v := viewOfRow(row)
 	switch {
 	case row.State == tuttiv1.State_STATE_RUNNING && j != nil:
-		v.reason = c.fleet.Warning(j.runID())
+		if v.reason = c.fleet.Warning(j.runID()); v.reason == "" && !c.occupancy.runs[j.runID()].launched() {
+			v.reason = "its start is ordered, and its nodes have not yet confirmed it"
+		}
 	case row.State != tuttiv1.State_STATE_PENDING:
 	case j != nil:
 		v.queued = &j.entry
@@ -41,14 +61,32 @@ func (c *Child) viewOf(row *rows.ChildJob, j *job) view {
 }
 
 func (v view) summary(o outlook) *tuttiv1.Summary {
-	start, reason := v.started, v.reason
+	s := jobspec.Summarize(v.id, v.spec, v.submitted.Seconds())
+	s.State, s.Reason, s.Ended = v.state, v.reason, v.ended.Seconds()
+	if v.run != nil {
+		s.Start, s.ExitCode, s.Nodes = core.Time(v.run.Started).Seconds(), v.run.ExitCode, []string{v.run.Nodes}
+	}
+	if jobspec.Finished(v.state) {
+		s.NodeSeconds = v.used + jobspec.Used(v.spec.Pieces[0].Nodes, v.run)
+	}
 	if v.queued != nil {
-		start, reason = o.of(v.queued)
+		start, reason := o.of(v.queued)
+		s.Start, s.Reason, s.Cause = start.Seconds(), reason, o.causeOf(v.queued, start, reason)
 	}
-	return &tuttiv1.Summary{
-		Id: v.id, Name: v.spec.Name, User: v.spec.User, State: v.state, Where: jobspec.Where(v.spec),
-		Limit: v.spec.Limit, Submitted: v.submitted.Seconds(), Start: start.Seconds(), Reason: reason,
+	return s
+}
+
+// causeOf classifies what of has said about an entry.
+func (o outlook) causeOf(e *entry, start core.Time, reason string) tuttiv1.Cause {
+	switch {
+	case core.Time(e.notBefore) > o.now:
+		return tuttiv1.Cause_CAUSE_BEGIN
+	case start == 0 && strings.HasPrefix(reason, nodesDown):
+		return tuttiv1.Cause_CAUSE_UNAVAILABLE
+	case strings.HasSuffix(reason, nodesBusy):
+		return tuttiv1.Cause_CAUSE_RESOURCES
 	}
+	return tuttiv1.Cause_CAUSE_PRIORITY
 }
 
 // details describes a job to a caller, but for its summary.

@@ -103,6 +103,9 @@ type SchedulerEnv interface {
 	// ReplyLater is Reply for a large response. The host calls build on any
 	// goroutine, so it may read only data that never changes.
 	ReplyLater(call *Call, build func() proto.Message)
+	// ReplyFromArchive is Reply with what read makes of the archives, once they hold
+	// every earlier Put. The host calls read on any goroutine.
+	ReplyFromArchive(call *Call, read func(Archive) (proto.Message, error))
 	// Background runs work on any goroutine, and then done as part of a batch.
 	Background(work, done func())
 	// InStep reports whether a connected group's site time is known to be

@@ -148,6 +148,16 @@ func (e *Env) ReplyAtOnce(call *core.Call, response proto.Message) { e.Reply(cal
 // ReplyLater implements core.SchedulerEnv.
 func (e *Env) ReplyLater(call *core.Call, build func() proto.Message) { call.Done(build, nil) }
 
+// ReplyFromArchive implements core.SchedulerEnv.
+func (e *Env) ReplyFromArchive(call *core.Call, read func(core.Archive) (proto.Message, error)) {
+	archive := core.Encoded{}
+	for key, row := range e.Rows {
+		archive[key], _ = proto.Marshal(row)
+	}
+	response, err := read(archive)
+	e.Reply(call, response, err)
+}
+
 // Background implements core.SchedulerEnv. Settle calls done.
 func (e *Env) Background(work, done func()) {
 	work()

@@ -33,3 +33,6 @@ const (
 	// MaxMessages is the most jobs, pieces and scripts, taken together.
 	MaxMessages = 200_000
 )
+
+// MaxListedIDs is the most ids that one List call may name.
+const MaxListedIDs = 1000

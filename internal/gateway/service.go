@@ -71,6 +71,11 @@ func (s service) Nodes(ctx context.Context, r *tuttiv1.NodesRequest) (*tuttiv1.N
 }
 
 func (s service) List(ctx context.Context, r *tuttiv1.ListRequest) (*tuttiv1.ListResponse, error) {
+	if len(r.Ids) > endpoint.MaxListedIDs {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "the request has %d ids, and the limit is %d", len(r.Ids), endpoint.MaxListedIDs)
+	} else if len(r.Ids) > 0 {
+		return one[*tuttiv1.ListResponse](ctx, s.Gateway, &s.lanes.reports, r.User, r)
+	}
 	l := &s.lanes.reports
 	if _, long := s.longListings.Load(r.User); long || r.User == "" {
 		l = &s.lanes.listings

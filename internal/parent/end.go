@@ -3,6 +3,8 @@ package parent
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"tutti/api/tuttiv1"
 	"tutti/internal/core"
 	"tutti/internal/jobspec"
@@ -35,7 +37,7 @@ func (p *Parent) leaveAttempt(w *workflow, outcome wire.Outcome) {
 
 // restart begins the next attempt. The workflow keeps its place in every queue.
 func (p *Parent) restart(w *workflow, why string) {
-	w.row = &rows.ParentProgress{Job: w.id, Attempt: w.row.Attempt + 1, Reserved: 1, History: w.row.History}
+	w.row = &rows.ParentProgress{Job: w.id, Attempt: w.row.Attempt + 1, Reserved: 1, History: w.row.History, NodeSeconds: w.used()}
 	w.offered, w.rounds, w.eager = 0, 0, true
 	// The pause keeps a child that ends every attempt from causing a busy loop.
 	w.pausedUntil, w.lastRestart = w.lastRestart.Add(retryPause), p.env.Now()
@@ -120,20 +122,13 @@ func (p *Parent) finish(w *workflow, state tuttiv1.State, reason string, exitCod
 	p.announce(w, state, start, reason)
 	job := w.job()
 	job.Ended, job.ExitCode = p.env.Now().Seconds(), exitCode
-	p.env.Put(core.NumberKey(finishedTable, w.id), job)
+	job.Summary = proto.CloneOf(job.Summary)
+	job.Summary.NodeSeconds = w.row.NodeSeconds
+	archive.Put(p.env, w.id, job)
 	p.env.Delete(core.NumberKey(submissionTable, w.id))
 	p.env.Delete(core.NumberKey(progressTable, w.id))
 	p.evict(w)
 	p.answerSubmitters(w)
-}
-
-// finished returns a workflow from the archive, or nil.
-func (p *Parent) finished(id uint64) *tuttiv1.Job {
-	job := &tuttiv1.Job{}
-	if !p.env.Get(core.NumberKey(finishedTable, id), job) {
-		return nil
-	}
-	return job
 }
 
 // pastOutcome returns the outcome with which to release an attempt that is not
@@ -149,11 +144,11 @@ func (p *Parent) pastOutcome(report *wire.Report) wire.Outcome {
 // cancelled workflow is archived before its pieces end, so their ends are added.
 func (p *Parent) closeAttempt(l *link, report *wire.Report) {
 	if len(report.Pieces) > 0 {
-		if job := p.finished(report.Job); job.GetAttempt() == report.Attempt && len(job.GetRuns()) > 0 {
+		if job := p.stored(report.Job); job.GetAttempt() == report.Attempt && len(job.GetRuns()) > 0 {
 			for _, run := range report.Pieces {
 				job.Runs[run.Piece] = jobspec.PieceRun(run)
 			}
-			p.env.Put(core.NumberKey(finishedTable, report.Job), job)
+			archive.Put(p.env, report.Job, job)
 		}
 	}
 	p.sendForget(l, report.Job, report.Attempt)

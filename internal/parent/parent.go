@@ -10,6 +10,7 @@ package parent
 
 import (
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -174,6 +175,10 @@ func (p *Parent) step(w *workflow) {
 		p.stepRunning(w)
 	case rows.ParentProgress_STAGE_STOPPING:
 		p.stepStopping(w)
+	}
+	// A new leader learns the nodes of a running workflow from the children's reports.
+	if slices.Contains(w.summary.Nodes, "") && p.live[w.id] == w {
+		p.show(w, core.Time(w.row.ShownStart), w.summary.Reason)
 	}
 	if w.starting() {
 		p.starting[w.id] = true

@@ -2,7 +2,6 @@ package parent
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"connectrpc.com/connect/v2"
@@ -138,6 +137,9 @@ func (p *Parent) explained(w *workflow) *tuttiv1.Summary {
 	if obstacle := p.obstacle(w); obstacle != "" {
 		summary = proto.CloneOf(summary)
 		summary.Reason = obstacle
+		if summary.State == tuttiv1.State_STATE_WAITING {
+			summary.Cause = tuttiv1.Cause_CAUSE_UNAVAILABLE
+		}
 	}
 	return summary
 }
@@ -149,53 +151,6 @@ func current(summary *tuttiv1.Summary, now core.Time) *tuttiv1.Summary {
 		summary.Start = now.Seconds()
 	}
 	return summary
-}
-
-func (p *Parent) list(call *core.Call, user string) error {
-	matching := p.live
-	if user != "" {
-		matching = p.byUser[user]
-	}
-	for _, l := range p.links {
-		if !l.open && l.needed(matching) {
-			return p.unreachable(call, l)
-		}
-	}
-	for _, id := range slices.Sorted(maps.Keys(p.starting)) {
-		if w := matching[id]; w != nil && p.startUnheard(w) {
-			return unheardError(id)
-		}
-	}
-	summaries := p.listing
-	if user != "" || summaries == nil {
-		summaries = make([]*tuttiv1.Summary, 0, len(matching))
-		for _, w := range matching {
-			summaries = append(summaries, w.summary)
-		}
-	}
-	if user == "" {
-		p.listing = summaries
-	}
-	now := p.env.Now()
-	p.env.ReplyLater(call, func() proto.Message {
-		jobs := make([]*tuttiv1.Summary, len(summaries))
-		for i, summary := range summaries {
-			jobs[i] = current(summary, now)
-		}
-		slices.SortFunc(jobs, func(a, b *tuttiv1.Summary) int { return cmp.Compare(a.Id, b.Id) })
-		return &tuttiv1.ListResponse{Jobs: jobs}
-	})
-	return nil
-}
-
-// needed reports whether any of the workflows has a part on l.
-func (l *link) needed(workflows map[uint64]*workflow) bool {
-	for id := range workflows {
-		if l.parts[id] != nil {
-			return true
-		}
-	}
-	return false
 }
 
 func (p *Parent) status() *tuttiv1.StatusResponse {

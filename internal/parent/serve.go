@@ -24,7 +24,9 @@ func (p *Parent) Serve(call *core.Call) {
 	case *tuttiv1.GetRequest:
 		err = p.get(call, request.Id, request.SkipEstimates)
 	case *tuttiv1.ListRequest:
-		err = p.list(call, request.User)
+		err = p.list(call, request)
+	case *tuttiv1.HistoryRequest:
+		err = archive.Serve(p.env, call, request)
 	case *tuttiv1.StatusRequest:
 		p.env.Reply(call, p.status(), nil)
 	default:
@@ -148,7 +150,7 @@ func (p *Parent) cancel(call *core.Call, id uint64) error {
 	}
 	if w := p.live[id]; w != nil {
 		p.finish(w, tuttiv1.State_STATE_CANCELLED, "cancelled by "+call.User, 0)
-		job.Summary = w.summary
+		job = p.finished(id)
 	}
 	p.env.Reply(call, &tuttiv1.CancelResponse{Job: job.Summary}, nil)
 	return nil

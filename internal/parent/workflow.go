@@ -154,17 +154,22 @@ func (p *Parent) show(w *workflow, start core.Time, reason string) {
 	}
 	p.counts[w.row.State]++
 	p.listing = nil
-	w.summary = &tuttiv1.Summary{
-		Id:        w.id,
-		Name:      w.spec.Name,
-		User:      w.spec.User,
-		State:     w.row.State,
-		Where:     jobspec.Where(w.spec),
-		Limit:     w.spec.Limit,
-		Submitted: w.submitted.Seconds(),
-		Start:     start.Seconds(),
-		Reason:    reason,
+	s := jobspec.Summarize(w.id, w.spec, w.submitted.Seconds())
+	s.State, s.Start, s.Reason = w.row.State, start.Seconds(), reason
+	switch {
+	case s.State == tuttiv1.State_STATE_RUNNING:
+		for _, run := range w.runs() {
+			s.Nodes = append(s.Nodes, run.GetNodes())
+		}
+	case jobspec.Finished(s.State):
+	case w.spec.Begin > s.Submitted && start <= core.TimeOf(w.spec.Begin):
+		s.Cause = tuttiv1.Cause_CAUSE_BEGIN
+	case s.State == tuttiv1.State_STATE_PROMISED:
+		s.Cause = tuttiv1.Cause_CAUSE_RESOURCES
+	default:
+		s.Cause = tuttiv1.Cause_CAUSE_PRIORITY
 	}
+	w.summary = s
 }
 
 // note adds to the history. The oldest event after the submission makes way.

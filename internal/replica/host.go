@@ -36,8 +36,9 @@ type host struct {
 	// sessions is nil until the scheduler has started.
 	sessions *session.Table
 
-	writes  writes
-	outputs outputs
+	writes   writes
+	outputs  outputs
+	browsers heldQueue[browser]
 }
 
 func newHost(r *Replica) *host {
@@ -85,6 +86,7 @@ func (h *host) runBatch() core.Time {
 	}
 	h.seal()
 	h.release()
+	h.browse()
 	if due != core.Never {
 		due = r.clock.Mono(due)
 	}

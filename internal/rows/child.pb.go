@@ -93,7 +93,9 @@ type ChildJob struct {
 	Ended  int64           `protobuf:"varint,9,opt,name=ended,proto3" json:"ended,omitempty"`
 	Reason string          `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
 	// History leaves out the submission.
-	History       []*tuttiv1.Event `protobuf:"bytes,11,rep,name=history,proto3" json:"history,omitempty"`
+	History []*tuttiv1.Event `protobuf:"bytes,11,rep,name=history,proto3" json:"history,omitempty"`
+	// NodeSeconds is what earlier attempts used.
+	NodeSeconds   float64 `protobuf:"fixed64,30,opt,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,6 +205,13 @@ func (x *ChildJob) GetHistory() []*tuttiv1.Event {
 		return x.History
 	}
 	return nil
+}
+
+func (x *ChildJob) GetNodeSeconds() float64 {
+	if x != nil {
+		return x.NodeSeconds
+	}
+	return 0
 }
 
 // ChildUsage is one user's past usage under one account.
@@ -471,7 +480,7 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\n" +
 	"ChildState\x12\x12\n" +
 	"\x04jobs\x18\x01 \x01(\x04R\x04jobs\x12\x1b\n" +
-	"\tlink_lost\x18\x02 \x01(\x03R\blinkLost\"\xd7\x02\n" +
+	"\tlink_lost\x18\x02 \x01(\x03R\blinkLost\"\xfa\x02\n" +
 	"\bChildJob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1d\n" +
@@ -485,7 +494,8 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\x05ended\x18\t \x01(\x03R\x05ended\x12\x16\n" +
 	"\x06reason\x18\n" +
 	" \x01(\tR\x06reason\x12)\n" +
-	"\ahistory\x18\v \x03(\v2\x0f.tutti.v1.EventR\ahistory\"m\n" +
+	"\ahistory\x18\v \x03(\v2\x0f.tutti.v1.EventR\ahistory\x12!\n" +
+	"\fnode_seconds\x18\x1e \x01(\x01R\vnodeSeconds\"m\n" +
 	"\n" +
 	"ChildUsage\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x12\n" +

@@ -210,10 +210,12 @@ type ParentProgress struct {
 	Rendezvous string                  `protobuf:"bytes,10,opt,name=rendezvous,proto3" json:"rendezvous,omitempty"`
 	Culprit    *ParentProgress_Culprit `protobuf:"bytes,11,opt,name=culprit,proto3" json:"culprit,omitempty"`
 	// State, shown_start and reason are what clients are told.
-	State         tuttiv1.State    `protobuf:"varint,12,opt,name=state,proto3,enum=tutti.v1.State" json:"state,omitempty"`
-	ShownStart    int64            `protobuf:"varint,13,opt,name=shown_start,json=shownStart,proto3" json:"shown_start,omitempty"`
-	Reason        string           `protobuf:"bytes,14,opt,name=reason,proto3" json:"reason,omitempty"`
-	History       []*tuttiv1.Event `protobuf:"bytes,15,rep,name=history,proto3" json:"history,omitempty"`
+	State      tuttiv1.State    `protobuf:"varint,12,opt,name=state,proto3,enum=tutti.v1.State" json:"state,omitempty"`
+	ShownStart int64            `protobuf:"varint,13,opt,name=shown_start,json=shownStart,proto3" json:"shown_start,omitempty"`
+	Reason     string           `protobuf:"bytes,14,opt,name=reason,proto3" json:"reason,omitempty"`
+	History    []*tuttiv1.Event `protobuf:"bytes,15,rep,name=history,proto3" json:"history,omitempty"`
+	// NodeSeconds is what earlier attempts used.
+	NodeSeconds   float64 `protobuf:"fixed64,30,opt,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +355,13 @@ func (x *ParentProgress) GetHistory() []*tuttiv1.Event {
 	return nil
 }
 
+func (x *ParentProgress) GetNodeSeconds() float64 {
+	if x != nil {
+		return x.NodeSeconds
+	}
+	return 0
+}
+
 // Culprit is the piece whose end stopped the attempt.
 type ParentProgress_Culprit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -419,7 +428,7 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\x10ParentSubmission\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1c\n" +
-	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\"\xa8\x05\n" +
+	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\"\xcb\x05\n" +
 	"\x0eParentProgress\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x126\n" +
@@ -439,7 +448,8 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\vshown_start\x18\r \x01(\x03R\n" +
 	"shownStart\x12\x16\n" +
 	"\x06reason\x18\x0e \x01(\tR\x06reason\x12)\n" +
-	"\ahistory\x18\x0f \x03(\v2\x0f.tutti.v1.EventR\ahistory\x1aF\n" +
+	"\ahistory\x18\x0f \x03(\v2\x0f.tutti.v1.EventR\ahistory\x12!\n" +
+	"\fnode_seconds\x18\x1e \x01(\x01R\vnodeSeconds\x1aF\n" +
 	"\aCulprit\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12%\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x0f.tutti.v1.StateR\x05state\"a\n" +

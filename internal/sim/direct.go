@@ -38,14 +38,14 @@ type host struct {
 	// No scheduler is ever loaded, so only archived rows are kept. They are
 	// encoded when the batch ends.
 	changed map[core.Key]proto.Message
-	archive map[core.Key][]byte
+	archive core.Encoded
 }
 
 func newDirect(sim *Sim) *direct {
 	d := &direct{sim: sim}
 	for group := range len(sim.site.Clusters) + 1 {
 		h := d.newHost(core.Peer{Group: group})
-		h.changed, h.archive = map[core.Key]proto.Message{}, map[core.Key][]byte{}
+		h.changed, h.archive = map[core.Key]proto.Message{}, core.Encoded{}
 		d.hosts = append(d.hosts, []*host{h})
 	}
 	sim.at(sim.now, d.start)
@@ -111,13 +111,17 @@ func (d *direct) deliver(post *[]letter) {
 
 func (h *host) endBatch() core.Time {
 	due := h.machine.Advance()
+	h.save()
+	return due
+}
+
+func (h *host) save() {
 	if len(h.changed) > 0 {
 		for key, row := range h.changed {
 			h.archive[key] = h.encode(row)
 		}
 		h.changed = map[core.Key]proto.Message{}
 	}
-	return due
 }
 
 func (h *host) encode(row proto.Message) []byte {
@@ -171,6 +175,14 @@ func (h *host) Reply(call *core.Call, response proto.Message, err error) {
 func (h *host) ReplyAtOnce(call *core.Call, response proto.Message) { h.Reply(call, response, nil) }
 
 func (h *host) ReplyLater(call *core.Call, build func() proto.Message) { call.Done(build, nil) }
+
+func (h *host) ReplyFromArchive(call *core.Call, read func(core.Archive) (proto.Message, error)) {
+	h.sim.delay(0, func() {
+		h.save()
+		response, err := read(h.archive)
+		h.Reply(call, response, err)
+	})
+}
 
 func (h *host) Background(work, done func()) {
 	h.sim.delay(0, func() {

@@ -168,7 +168,7 @@ type SchedulerClient interface {
 	Share(context.Context, *tuttiv1.ShareRequest) (*tuttiv1.ShareResponse, error)
 	// Update holds or releases a job that has not started, or sets its priority.
 	Update(context.Context, *tuttiv1.UpdateRequest) (*tuttiv1.UpdateResponse, error)
-	// History gives a page of this scheduler's finished jobs, in order of their ends.
+	// History gives a page of this scheduler's finished jobs, in order of their ids.
 	History(context.Context, *tuttiv1.HistoryRequest) (*tuttiv1.HistoryResponse, error)
 	// Nodes describes a cluster's nodes and its maintenance windows.
 	Nodes(context.Context, *tuttiv1.NodesRequest) (*tuttiv1.NodesResponse, error)
@@ -204,7 +204,7 @@ type SchedulerHandler interface {
 	Share(context.Context, *tuttiv1.ShareRequest) (*tuttiv1.ShareResponse, error)
 	// Update holds or releases a job that has not started, or sets its priority.
 	Update(context.Context, *tuttiv1.UpdateRequest) (*tuttiv1.UpdateResponse, error)
-	// History gives a page of this scheduler's finished jobs, in order of their ends.
+	// History gives a page of this scheduler's finished jobs, in order of their ids.
 	History(context.Context, *tuttiv1.HistoryRequest) (*tuttiv1.HistoryResponse, error)
 	// Nodes describes a cluster's nodes and its maintenance windows.
 	Nodes(context.Context, *tuttiv1.NodesRequest) (*tuttiv1.NodesResponse, error)

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tutti/internal/core"
 	"tutti/internal/rows"
 	"tutti/internal/wire"
 )
@@ -55,34 +56,43 @@ func After(key []byte) []byte { return append(slices.Clip(key), 0) }
 
 // ReadRange is Read for the keys in [from, before).
 func (v *View) ReadRange(from, before []byte, maxBytes int) (found []*wire.RowChange, last bool, err error) {
+	// The rows share one buffer, which saves two allocations for each.
+	buffer := make([]byte, 0, maxBytes/2)
+	keep := func(b []byte) []byte {
+		buffer = append(buffer, b...)
+		return slices.Clip(buffer[len(buffer)-len(b):])
+	}
+	last = true
+	err = v.Scan(core.Key(from), core.Key(before), func(key, value []byte) bool {
+		if last = maxBytes > 0; last {
+			found = append(found, &wire.RowChange{Key: keep(key), Value: keep(value)})
+			maxBytes -= len(key) + len(value) + rowOverhead
+		}
+		return last
+	})
+	return found, last, err
+}
+
+// Scan implements core.Archive.
+func (v *View) Scan(from, before core.Key, visit func(key, value []byte) bool) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.snapshot == nil {
-		return nil, false, errClosed
+		return errClosed
 	}
-	err = v.store.use(func() error {
+	return v.store.use(func() error {
 		iter, err := v.snapshot.NewIter(&pebble.IterOptions{
-			LowerBound: rowKey(nil, v.state.Shelf, from),
-			UpperBound: rowKey(nil, v.state.Shelf, before),
+			LowerBound: rowKey(nil, v.state.Shelf, []byte(from)),
+			UpperBound: rowKey(nil, v.state.Shelf, []byte(before)),
 		})
 		if err != nil {
 			return err
 		}
-		// The rows share one buffer, which saves two allocations for each.
-		buffer := make([]byte, 0, maxBytes/2)
-		keep := func(b []byte) []byte {
-			buffer = append(buffer, b...)
-			return slices.Clip(buffer[len(buffer)-len(b):])
+		for iter.First(); iter.Valid() && visit(iter.Key()[1:], iter.Value()); {
+			iter.Next()
 		}
-		for iter.First(); iter.Valid() && maxBytes > 0; iter.Next() {
-			row := &wire.RowChange{Key: keep(iter.Key()[1:]), Value: keep(iter.Value())}
-			found = append(found, row)
-			maxBytes -= len(row.Key) + len(row.Value) + rowOverhead
-		}
-		last = !iter.Valid()
 		return errors.Join(iter.Error(), iter.Close())
 	})
-	return found, last, err
 }
 
 // Close releases the view, on the store's goroutine.

@@ -1,0 +1,133 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/core"
+	"tutti/internal/endpoint"
+	"tutti/internal/history"
+)
+
+// A Filter narrows a listing. Its zero value keeps everything.
+type Filter struct {
+	// User keeps one owner's jobs.
+	User string
+	// Schedulers keeps the jobs of these clusters, and workflows if it holds "parent".
+	Schedulers []string
+	// SkipEstimates spares the planning that queued jobs' starts need.
+	SkipEstimates bool
+	// IDs keeps these jobs, and the tasks of these arrays, even if they have finished.
+	// Only their schedulers are asked. An id that was never given out is left out.
+	IDs []uint64
+}
+
+// List returns the unfinished jobs: workflows, and then each cluster's. The
+// listing is whole, or it fails with an error that names the missing scheduler.
+func (c *Client) List(ctx context.Context, filter Filter) ([]*tuttiv1.Summary, error) {
+	return c.gather(ctx, filter.Schedulers, func(ctx context.Context, group int, s *scheduler) ([]*tuttiv1.Summary, error) {
+		if len(filter.IDs) == 0 {
+			return s.list(ctx, filter, nil)
+		}
+		var jobs []*tuttiv1.Summary
+		own := slices.DeleteFunc(slices.Clone(filter.IDs), func(id uint64) bool { return core.GroupOf(id) != group })
+		for ids := range slices.Chunk(own, endpoint.MaxListedIDs) {
+			some, err := s.list(ctx, filter, ids)
+			if err != nil {
+				return nil, err
+			}
+			jobs = append(jobs, some...)
+		}
+		return distinct(jobs), nil
+	})
+}
+
+// A Search picks jobs by the fields that are set.
+type Search struct {
+	User, Account, Name string
+	// Since leaves out jobs that ended before it, in seconds since the Unix epoch.
+	Since float64
+	// Schedulers is as in a [Filter].
+	Schedulers []string
+}
+
+func (s Search) request() *tuttiv1.HistoryRequest {
+	return &tuttiv1.HistoryRequest{User: s.User, Account: s.Account, Name: s.Name, Since: s.Since}
+}
+
+// History returns finished jobs, in the order of List. It too is whole, or it fails.
+func (c *Client) History(ctx context.Context, search Search) ([]*tuttiv1.Summary, error) {
+	return c.gather(ctx, search.Schedulers, func(ctx context.Context, _ int, s *scheduler) ([]*tuttiv1.Summary, error) {
+		return s.history(ctx, search)
+	})
+}
+
+// Jobs returns both finished and unfinished jobs, without estimates. A job that
+// ends meanwhile is there once.
+func (c *Client) Jobs(ctx context.Context, search Search) ([]*tuttiv1.Summary, error) {
+	wanted := search.request()
+	return c.gather(ctx, search.Schedulers, func(ctx context.Context, _ int, s *scheduler) ([]*tuttiv1.Summary, error) {
+		// Jobs move only from the queue to the history, so this order misses none.
+		live, err := s.list(ctx, Filter{User: search.User, SkipEstimates: true}, nil)
+		if err != nil {
+			return nil, err
+		}
+		live = slices.DeleteFunc(live, func(job *tuttiv1.Summary) bool { return !history.Matches(wanted, job) })
+		finished, err := s.history(ctx, search)
+		return distinct(append(finished, live...)), err
+	})
+}
+
+// distinct sorts jobs by id, and keeps the first of each.
+func distinct(jobs []*tuttiv1.Summary) []*tuttiv1.Summary {
+	slices.SortStableFunc(jobs, func(a, b *tuttiv1.Summary) int { return cmp.Compare(a.Id, b.Id) })
+	return slices.CompactFunc(jobs, func(a, b *tuttiv1.Summary) bool { return a.Id == b.Id })
+}
+
+// gather asks the named schedulers, or all of them, at once.
+func (c *Client) gather(ctx context.Context, names []string,
+	ask func(ctx context.Context, group int, s *scheduler) ([]*tuttiv1.Summary, error),
+) ([]*tuttiv1.Summary, error) {
+	for _, name := range names {
+		if _, err := c.named(name); err != nil {
+			return nil, err
+		}
+	}
+	lists := make([][]*tuttiv1.Summary, len(c.schedulers))
+	all, ctx := errgroup.WithContext(ctx)
+	for group, s := range c.schedulers {
+		if len(names) == 0 || slices.Contains(names, s.name) {
+			all.Go(func() (err error) {
+				lists[group], err = ask(ctx, group, s)
+				return err
+			})
+		}
+	}
+	if err := all.Wait(); err != nil {
+		return nil, err
+	}
+	return slices.Concat(lists...), nil
+}
+
+func (s *scheduler) list(ctx context.Context, filter Filter, ids []uint64) ([]*tuttiv1.Summary, error) {
+	response, err := call(ctx, s, reads, api.List, &tuttiv1.ListRequest{User: filter.User, SkipEstimates: filter.SkipEstimates, Ids: ids})
+	return response.GetJobs(), err
+}
+
+func (s *scheduler) history(ctx context.Context, search Search) (jobs []*tuttiv1.Summary, err error) {
+	for request := search.request(); ; {
+		page, err := call(ctx, s, reads, api.History, request)
+		if err != nil {
+			return nil, err
+		}
+		if jobs = append(jobs, page.Jobs...); len(page.NextPage) == 0 {
+			return jobs, nil
+		}
+		request = search.request()
+		request.Page = page.NextPage
+	}
+}

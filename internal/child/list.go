@@ -1,0 +1,69 @@
+package child
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/core"
+	"tutti/internal/jobspec"
+)
+
+func (c *Child) serveList(call *core.Call, request *tuttiv1.ListRequest) {
+	jobs, views := c.listed(request)
+	// Each job is shown as it was at some moment of the call, so only those whose
+	// launch is under way need be looked at again.
+	waiting := 1
+	answer := func() {
+		if waiting--; waiting == 0 {
+			c.describe(call, views, request.SkipEstimates, func(o outlook) proto.Message { return listing(views, o) })
+		}
+	}
+	for _, j := range jobs {
+		switch {
+		case len(request.Ids) == 0 && jobspec.Finished(j.row.State):
+		case c.launching(j) == nil:
+			views = append(views, c.viewOf(j.row, j))
+		default:
+			waiting++
+			c.afterLaunch(j, func() {
+				if len(request.Ids) > 0 || !jobspec.Finished(j.row.State) {
+					views = append(views, c.viewOf(j.row, j))
+				}
+				answer()
+			})
+		}
+	}
+	answer()
+}
+
+// listed returns the live jobs that a request names, and views of the archived ones.
+func (c *Child) listed(request *tuttiv1.ListRequest) (jobs []*job, archived []view) {
+	if len(request.Ids) == 0 {
+		jobs = c.jobs.of(request.User)
+		return jobs, make([]view, 0, len(jobs))
+	}
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(request.Ids))) {
+		row := c.findJob(id)
+		if row == nil || request.User != "" && request.User != row.Spec.User {
+			continue
+		}
+		if j := c.jobs.get(id); j != nil {
+			jobs = append(jobs, j)
+		} else {
+			archived = append(archived, viewOfRow(row))
+		}
+	}
+	return jobs, archived
+}
+
+func listing(views []view, o outlook) *tuttiv1.ListResponse {
+	slices.SortFunc(views, func(a, b view) int { return cmp.Compare(a.id, b.id) })
+	summaries := make([]*tuttiv1.Summary, len(views))
+	for i := range views {
+		summaries[i] = views[i].summary(o)
+	}
+	return &tuttiv1.ListResponse{Jobs: summaries}
+}

@@ -1,0 +1,43 @@
+package jobspec
+
+import (
+	"strconv"
+	"strings"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/wire"
+)
+
+// Summarize returns the part of a job's summary that its spec gives.
+func Summarize(id uint64, spec *tuttiv1.JobSpec, submitted float64) *tuttiv1.Summary {
+	return &tuttiv1.Summary{
+		Id: id, Name: spec.Name, User: spec.User, Account: spec.Account, Priority: spec.Priority,
+		Comment: spec.Comment, Where: Where(spec), Limit: spec.Limit, Submitted: submitted,
+	}
+}
+
+// A Size is one piece of a summary's Where.
+type Size struct {
+	Cluster string
+	Nodes   int
+}
+
+// Sizes is the inverse of Where.
+func Sizes(where string) []Size {
+	var sizes []Size
+	for piece := range strings.SplitSeq(where, "+") {
+		cluster, count, _ := strings.Cut(piece, ":")
+		nodes, _ := strconv.Atoi(count)
+		sizes = append(sizes, Size{cluster, nodes})
+	}
+	return sizes
+}
+
+// Used returns the node-seconds that a run took, or zero if it has not ended.
+func Used(nodes int32, run *wire.RunStatus) float64 {
+	if run.GetStarted() == 0 {
+		return 0
+	}
+	return float64(nodes) * time.Duration(max(0, run.Ended-run.Started)).Seconds()
+}
