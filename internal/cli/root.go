@@ -25,6 +25,8 @@ func verbs() []*cobra.Command {
 		newWaitCommand(),
 		newClustersCommand(),
 		newShareCommand(),
+		newHistoryCommand(),
+		newUsageCommand(),
 		newDemoCommand(),
 		newUpCommand(),
 		newDownCommand(),

@@ -1,0 +1,62 @@
+package e2e
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/client"
+	"tutti/internal/trace"
+)
+
+func TestEveryJobIsInTheQueueOrTheHistory(t *testing.T) {
+	s := newSite(t)
+	// SIGTERM does not end this one, so it still has its node when it is cancelled.
+	lingering := s.submit(s.spec(1, time.Hour, stubborn)).Id
+	s.read("pid")
+	want := []uint64{lingering}
+	for i := range 30 {
+		spec := s.spec(2, time.Hour, []string{"sleep 0.05", "sleep 0.05"}[:1+i%2]...)
+		want = append(want, s.submit(spec).Id)
+	}
+	slices.Sort(want)
+	must(s.client.Cancel(s.ctx, lingering))(t)
+	s.kill(ash, trace.Leader)
+
+	var jobs []*tuttiv1.Summary
+	s.eventually("all jobs to finish", func() bool {
+		jobs = must(s.client.Jobs(s.ctx, client.Search{}))(t)
+		byID := must(s.client.List(s.ctx, client.Filter{IDs: append([]uint64{999_001}, want...)}))(t)
+		for _, listing := range [][]*tuttiv1.Summary{jobs, byID} {
+			var got []uint64
+			for _, job := range listing {
+				got = append(got, job.Id)
+			}
+			if slices.Sort(got); !slices.Equal(got, want) {
+				t.Fatalf("submitted %v, but found %v", want, got)
+			}
+		}
+		return !slices.ContainsFunc(jobs, func(job *tuttiv1.Summary) bool { return job.Ended == 0 })
+	})
+	for _, summary := range jobs {
+		if job := must(s.client.Get(s.ctx, summary.Id))(t); job.Attempt == 1 && job.Summary.Id != lingering {
+			var used float64
+			for _, run := range job.Runs {
+				used += 2 * (run.Ended - run.Started)
+			}
+			if used < 0.1 || math.Abs(summary.NodeSeconds-used) > 0.001 {
+				t.Errorf("the history has %v node-seconds for %v", summary.NodeSeconds, job)
+			}
+		}
+	}
+	later := client.Search{Since: float64(time.Now().Add(time.Hour).Unix())}
+	if jobs := must(s.client.History(s.ctx, later))(t); len(jobs) > 0 {
+		t.Errorf("these have ended in the future: %v", jobs)
+	}
+
+	sh := newShell(t)
+	sh.shows(sh.run(0, "history", "--me", "--dir", string(s.Folder)), `completed +ash:2\+birch:2`, `cancelled +ash:1`)
+	sh.shows(sh.run(0, "usage", "--by", "user", "--dir", string(s.Folder)), s.client.User()+` +31 `)
+}

@@ -1,0 +1,112 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tutti/api/tuttiv1"
+	"tutti/client"
+	"tutti/internal/core"
+	"tutti/internal/jobspec"
+	"tutti/internal/term"
+	"tutti/internal/units"
+)
+
+// historyTimeout allows for reading millions of jobs.
+const historyTimeout = 2 * time.Minute
+
+// historyFlags pick finished jobs.
+type historyFlags struct {
+	search       client.Search
+	mine         bool
+	since, until string
+}
+
+func addHistoryFlags(cmd *cobra.Command, since string) *historyFlags {
+	h, flags := &historyFlags{}, cmd.Flags()
+	flags.StringVarP(&h.search.User, "user", "u", "", "only the jobs of this `user`")
+	flags.BoolVar(&h.mine, "me", false, "only your own jobs")
+	flags.StringVarP(&h.search.Account, "account", "A", "", "only the jobs of this `account`")
+	flags.StringVar(&h.search.Name, "name", "", "only the jobs with this `name`")
+	flags.StringVar(&h.since, "since", since, "only jobs that ended at this `time` or later: 7d (ago), 09:00 or 2027-03-01")
+	flags.StringVar(&h.until, "until", "", "only jobs that ended before this `time`")
+	cmd.MarkFlagsMutuallyExclusive("user", "me")
+	return h
+}
+
+func (h *historyFlags) jobs(ctx context.Context, v *userVerb) ([]*tuttiv1.Summary, error) {
+	now, until := time.Now(), core.Never.Seconds()
+	since, err := units.ParsePast(h.since, now)
+	if err != nil {
+		return nil, badInput(fmt.Errorf("--since: %w", err))
+	}
+	if h.until != "" {
+		end, err := units.ParsePast(h.until, now)
+		if err != nil {
+			return nil, badInput(fmt.Errorf("--until: %w", err))
+		} else if !end.After(since) {
+			return nil, badInput(errors.New("--until is not after --since, which is " + since.Format(time.DateTime)))
+		}
+		until = float64(end.UnixMilli()) / 1000
+	}
+	if h.search.Since = float64(since.UnixMilli()) / 1000; h.mine {
+		h.search.User = v.User()
+	}
+	ctx, cancel := v.timed(ctx)
+	defer cancel()
+	jobs, err := v.History(ctx, h.search)
+	return slices.DeleteFunc(jobs, func(job *tuttiv1.Summary) bool { return job.Ended >= until }), err
+}
+
+type pastJSON struct {
+	summaryJSON
+	Account   string   `json:"account,omitempty"`
+	Ended     float64  `json:"ended"`
+	ExitCode  *int32   `json:"exit_code,omitempty"`
+	Nodes     []string `json:"nodes,omitempty"`
+	NodeHours float64  `json:"node_hours"`
+}
+
+func pastAsJSON(job *tuttiv1.Summary) pastJSON {
+	exit := exitOfJob(&tuttiv1.Job{Summary: job, ExitCode: job.ExitCode})
+	return pastJSON{summaryAsJSON(job), job.Account, job.Ended, exit, job.Nodes, job.NodeSeconds / 3600}
+}
+
+func newHistoryCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "history",
+		Short: "List finished jobs",
+		Long: `List finished jobs, in the order of their ends. NODE-HOURS covers all of a job's
+pieces and attempts. The list is whole, or the command fails.`,
+		Example: `  tutti history --me
+  tutti history --account physics --since 2027-03-01 --until 2027-04-01`,
+		Args: cobra.NoArgs,
+	}
+	wanted := addHistoryFlags(cmd, "1d")
+	return asUserVerb(cmd, historyTimeout, func(ctx context.Context, v *userVerb, _ []string) error {
+		jobs, err := wanted.jobs(ctx, v)
+		if err != nil {
+			return err
+		}
+		slices.SortStableFunc(jobs, func(a, b *tuttiv1.Summary) int { return cmp.Compare(a.Ended, b.Ended) })
+		if v.json {
+			return v.printJSON(eachAsJSON(jobs, pastAsJSON))
+		}
+		table := term.NewTable(9, len(jobs)+1)
+		table.Add("ID", "NAME", "USER", "ACCOUNT", "STATE", "WHERE", "START", "END", "NODE-HOURS")
+		for _, job := range jobs {
+			table.Add(strconv.FormatUint(job.Id, 10), cmp.Or(job.Name, "-"), job.User, cmp.Or(job.Account, "-"), jobspec.Word(job.State),
+				job.Where, showStart(startKind(job), job.Start), showTime(job.Ended), showHours(job.NodeSeconds/3600))
+		}
+		return table.Print(v.stdout)
+	})
+}
+
+func showHours(hours float64) string { return strconv.FormatFloat(hours, 'f', 2, 64) }

@@ -1,0 +1,23 @@
+package units
+
+import (
+	"fmt"
+	"strings"
+	"time"
+)
+
+// ParsePast reads a time that has passed: a duration such as "7d", meaning that
+// long ago, "18:30" (the last time that the clock showed it), or a date as for ParseTime.
+func ParsePast(text string, now time.Time) (time.Time, error) {
+	s := strings.TrimSpace(text)
+	if t, err := ParseTime(s, now); err == nil {
+		if timeOfDay := strings.Contains(s, ":") && !strings.ContainsAny(s, "-+"); timeOfDay && t.After(now) {
+			t = t.AddDate(0, 0, -1)
+		}
+		return t, nil
+	}
+	if ago, err := ParseDuration(strings.TrimPrefix(s, "-")); err == nil {
+		return now.Add(-ago), nil
+	}
+	return time.Time{}, fmt.Errorf(`%.40q is not a time such as 7d (ago), 09:00 or "2027-03-01 18:30"`, text)
+}
