@@ -641,7 +641,10 @@ type Script struct {
 	// Patterns makes %j and the like in those files' names stand for the job's details.
 	Patterns bool `protobuf:"varint,8,opt,name=patterns,proto3" json:"patterns,omitempty"`
 	// Append keeps what the output files already hold.
-	Append        bool `protobuf:"varint,9,opt,name=append,proto3" json:"append,omitempty"`
+	Append bool `protobuf:"varint,9,opt,name=append,proto3" json:"append,omitempty"`
+	// Hetjob, set on every piece of a workflow, runs the script of piece 0 alone. The
+	// other pieces keep their nodes for its `srun --het-group`, and end when it does.
+	Hetjob        bool `protobuf:"varint,10,opt,name=hetjob,proto3" json:"hetjob,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -735,6 +738,13 @@ func (x *Script) GetPatterns() bool {
 func (x *Script) GetAppend() bool {
 	if x != nil {
 		return x.Append
+	}
+	return false
+}
+
+func (x *Script) GetHetjob() bool {
+	if x != nil {
+		return x.Hetjob
 	}
 	return false
 }
@@ -2957,7 +2967,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\bgpu_type\x18\x06 \x01(\tR\agpuType\x12\x18\n" +
 	"\astorage\x18\a \x01(\x03R\astorage\x12\x1a\n" +
 	"\bfeatures\x18\b \x03(\tR\bfeatures\x12(\n" +
-	"\x06script\x18\t \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\xcc\x01\n" +
+	"\x06script\x18\t \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\xe4\x01\n" +
 	"\x06Script\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x10\n" +
 	"\x03env\x18\x02 \x03(\tR\x03env\x12\x10\n" +
@@ -2967,7 +2977,9 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x05input\x18\x06 \x01(\tR\x05input\x12\x12\n" +
 	"\x04args\x18\a \x03(\tR\x04args\x12\x1a\n" +
 	"\bpatterns\x18\b \x01(\bR\bpatterns\x12\x16\n" +
-	"\x06append\x18\t \x01(\bR\x06append\"\xff\x03\n" +
+	"\x06append\x18\t \x01(\bR\x06append\x12\x16\n" +
+	"\x06hetjob\x18\n" +
+	" \x01(\bR\x06hetjob\"\xff\x03\n" +
 	"\aSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +

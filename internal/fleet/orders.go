@@ -20,9 +20,8 @@ func (f *Fleet) sendStart(s *share) {
 		Share: s.row.Id, Job: r.ID.Job, Attempt: r.ID.Attempt, Nodes: s.row.Nodes,
 		Task: r.row.Task, Window: s.row.Window, Lease: r.wanted,
 	}
-	if task := r.row.Task; s.row.Lead && r.script != nil {
-		order.Task = &wire.Task{Piece: task.Piece, User: task.User, Limit: task.Limit, Script: r.script}
-		order.Setting = &wire.Setting{Cluster: f.cluster.Name, Nodes: r.Status.Nodes, Start: r.row.Start, Meeting: r.row.Meeting}
+	if r.script != nil {
+		f.addScript(order, s)
 	}
 	f.send(s.agent, &wire.ToAgent{Body: &wire.ToAgent_Start{Start: order}})
 }

@@ -163,7 +163,8 @@ func (f *Fleet) create(id RunID, task *wire.Task, take []int32, start core.Time)
 	}
 	if r.script != nil {
 		// The other nodes are kept for the script for as long as it may run.
-		r.row.Task = &wire.Task{Piece: task.Piece, User: task.User, Limit: task.Limit, Runtime: math.MaxInt64}
+		r.row.Task = proto.CloneOf(task)
+		r.row.Task.Script, r.row.Task.Runtime, r.row.Task.ExitCode = nil, math.MaxInt64, 0
 		r.row.Scripted = true
 		f.env.Put(id.key(scriptTable), &rows.FleetScript{Job: id.Job, Attempt: id.Attempt, Piece: id.Piece, Script: r.script})
 	}

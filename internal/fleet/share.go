@@ -128,16 +128,32 @@ func (f *Fleet) classes(s *share) []int32 {
 
 // name writes the run's nodes, with the lead first, into its new status.
 func (f *Fleet) name(r *Run, status *wire.RunStatus) {
+	if lead := r.lead(); lead != nil {
+		status.Lead = f.cluster.Agents[lead.agent.number-1].Host
+	}
+	status.Nodes = f.hostList(r.nodes())
+}
+
+// lead returns the share with the run's first node, or nil once it has ended.
+func (r *Run) lead() *share {
+	if i := slices.IndexFunc(r.shares, func(s *share) bool { return s.row.Lead }); i >= 0 {
+		return r.shares[i]
+	}
+	return nil
+}
+
+// nodes lists the nodes of the run's shares, with the lead's first.
+func (r *Run) nodes() []int32 {
 	var lead, others []int32
 	for _, s := range r.shares {
 		if s.row.Lead {
-			lead, status.Lead = s.row.Nodes, f.cluster.Agents[s.agent.number-1].Host
+			lead = s.row.Nodes
 		} else {
 			others = append(others, s.row.Nodes...)
 		}
 	}
 	slices.Sort(others)
-	status.Nodes = f.hostList(slices.Concat(lead, others))
+	return slices.Concat(lead, others)
 }
 
 func (f *Fleet) hostList(nodes []int32) string {

@@ -23,10 +23,17 @@ func Task(spec *tuttiv1.JobSpec, piece int) *wire.Task {
 	if spec.Runtime != nil {
 		runtime = core.DurationOf(*spec.Runtime)
 	}
-	return &wire.Task{
+	task := &wire.Task{
 		Piece: int32(piece), User: spec.User, Limit: int64(limit),
 		Script: spec.Pieces[piece].Script, Runtime: int64(runtime), ExitCode: spec.ExitCode,
+		Name: spec.Name, Account: spec.Account, Array: spec.Array,
 	}
+	if task.Script != nil && len(spec.Pieces) > 1 {
+		for _, p := range spec.Pieces {
+			task.Sizes = append(task.Sizes, p.Nodes)
+		}
+	}
+	return task
 }
 
 // Where names the pieces' clusters and sizes, as "basalt:512+corvid:64".

@@ -7,8 +7,8 @@ import (
 	"os"
 	"os/user"
 	"path/filepath"
+	"slices"
 	"strconv"
-	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -56,7 +56,7 @@ func becomeScript(charge *rows.WatchdogCharge) error {
 		return fmt.Errorf("cannot enter the working folder: %w", err)
 	}
 	if err := redirect(order, dir); err != nil {
-		return fmt.Errorf("cannot open the output file: %w", err)
+		return err
 	}
 	text := clean(order.Task.Script.Text)
 	file := filepath.Join(charge.Scratch, "script")
@@ -76,7 +76,7 @@ func becomeScript(charge *rows.WatchdogCharge) error {
 	if err := tell(&wire.ShareState{Started: int64(now)}); err != nil {
 		return err
 	}
-	argv := append(interpreter(text), file)
+	argv := slices.Concat(interpreter(text), []string{file}, order.Task.Script.Args)
 	err = syscall.Exec(argv[0], argv, environment(charge, owner, dir))
 	return fmt.Errorf("cannot run the script with %.200q: %w", argv[0], err)
 }
@@ -115,27 +115,6 @@ func becomeOwner(name string) (*user.User, error) {
 		return nil, fmt.Errorf("cannot become %q: %w", name, err)
 	}
 	return owner, nil
-}
-
-// redirect points standard output and error at the output file. Only an ordinary
-// job's first attempt empties it, because other pieces or attempts may share it.
-func redirect(order *wire.StartShare, dir string) error {
-	name, flags := fmt.Sprintf("tutti-%d.out", order.Job), os.O_WRONLY|os.O_CREATE|os.O_APPEND
-	if order.Lease != 0 {
-		name = fmt.Sprintf("tutti-%d-%d.out", order.Job, order.Task.Piece)
-	} else if order.Attempt <= 1 {
-		flags |= os.O_TRUNC
-	}
-	if name = cmp.Or(order.Task.Script.Output, name); !filepath.IsAbs(name) {
-		name = filepath.Join(dir, name)
-	}
-	file, err := os.OpenFile(name, flags|syscall.O_NOCTTY, 0o666)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	fd := int(file.Fd())
-	return cmp.Or(unix.Dup2(fd, 1), unix.Dup2(fd, 2), tell(&wire.ShareState{Output: strings.ToValidUTF8(name, "?")}))
 }
 
 // dieWithWatchdog must follow the change of user, which would undo it.

@@ -22,7 +22,7 @@ func TestEnvironment(t *testing.T) {
 		t.Errorf("the output is in %s, want %s", end.Output, want)
 	}
 	got := slices.DeleteFunc(strings.Split(r.file("tutti-1001-1.out"), "\n"), func(entry string) bool {
-		return entry == "" || strings.HasPrefix(entry, "TUTTI_RUN=")
+		return entry == "" || strings.HasPrefix(entry, "TUTTI_RUN=") || strings.HasPrefix(entry, "SLURM")
 	})
 	me := r.order.Task.User
 	want := []string{
@@ -65,11 +65,31 @@ func TestOnlyAFirstAttemptEmptiesTheOutput(t *testing.T) {
 	}
 }
 
+func TestFilesAndArguments(t *testing.T) {
+	r := newRig(t, `cat; printf '[%s]' "$@"; echo "$SLURM_JOB_ID $((SLURM_TASK_PID - $$))" >&2`)
+	script := r.order.Task.Script
+	r.order.Task.Name, script.Args = "../x", []string{"a b", "", "$HOME"}
+	script.Input, script.Output, script.Error = "in%j", "%x.out", "logs/%N/%6j.err"
+	script.Patterns, script.Append = true, true
+	for name, text := range map[string]string{"in1001": "read ", ".._x.out": "kept "} {
+		if err := os.WriteFile(filepath.Join(r.work, name), []byte(text), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	end := r.run(wire.Outcome_OUTCOME_COMPLETED)
+	out, errs := r.file(".._x.out"), r.file("logs/b1/001001.err")
+	if out != "kept read [a b][][$HOME]" || errs != "1001 0\n" || end.Output != filepath.Join(r.work, ".._x.out") {
+		t.Errorf("the output in %s is %q, and the errors are %q", end.Output, out, errs)
+	}
+}
+
 func TestLaunchFailuresNameTheirCause(t *testing.T) {
 	for want, spoil := range map[string]func(*wire.Task){
 		`no account named "no-such-user"`: func(task *wire.Task) { task.User = "no-such-user" },
 		"cannot enter the working folder": func(task *wire.Task) { task.Script.Dir += "/missing" },
 		"cannot open the output file":     func(task *wire.Task) { task.Script.Output = "missing/out" },
+		"cannot open the error file":      func(task *wire.Task) { task.Script.Error = "missing/err" },
+		"cannot open the input file":      func(task *wire.Task) { task.Script.Input = "missing" },
 		`with "/no/such/shell"`:           func(task *wire.Task) { task.Script.Text = "#!/no/such/shell\n" },
 	} {
 		t.Run(want, func(t *testing.T) {

@@ -1,21 +1,15 @@
 package watchdog
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
-	"maps"
+	"os"
 	"os/user"
 	"path/filepath"
-	"slices"
 	"strings"
-	"time"
 
+	"tutti/internal/jobenv"
 	"tutti/internal/rows"
 )
-
-// TUTTI_PORT lies below the ports that Linux hands to outgoing connections.
-const firstPort, ports = 20000, 12000
 
 // clean undoes what editors add: a byte order mark, CRLF line ends, and blank
 // space before the #! line.
@@ -46,33 +40,9 @@ func mark(charge *rows.WatchdogCharge) string {
 	return "TUTTI_RUN=" + filepath.Base(charge.Scratch)
 }
 
-// environment lays the job's entries over the owner's defaults, and Tutti's own
-// over both, so a job submitted from within another inherits nothing of its run.
+// environment returns what the script's own process starts with.
 func environment(charge *rows.WatchdogCharge, owner *user.User, dir string) []string {
-	order, setting := charge.Order, charge.Order.Setting
-	rendezvous := setting.GetMeeting().GetRendezvous()
-	digest := sha256.Sum256([]byte(rendezvous))
-	defaults := []string{
-		"HOME=" + owner.HomeDir, "USER=" + owner.Username, "LOGNAME=" + owner.Username,
-		"PATH=/usr/local/bin:/usr/bin:/bin",
-	}
-	own := []string{
-		"PWD=" + dir,
-		fmt.Sprint("TUTTI_JOB_ID=", order.Job),
-		fmt.Sprint("TUTTI_ATTEMPT=", order.Attempt),
-		fmt.Sprint("TUTTI_PIECE=", order.Task.Piece),
-		"TUTTI_CLUSTER=" + setting.GetCluster(),
-		fmt.Sprintf("TUTTI_START=%.3f", time.Duration(setting.GetStart()).Seconds()),
-		"TUTTI_NODES=" + setting.GetNodes(),
-		"TUTTI_LEADS=" + strings.Join(setting.GetMeeting().GetLeads(), ","),
-		"TUTTI_RENDEZVOUS=" + rendezvous,
-		fmt.Sprint("TUTTI_PORT=", firstPort+binary.BigEndian.Uint32(digest[:])%ports),
-		mark(charge),
-	}
-	byName := map[string]string{}
-	for _, entry := range slices.Concat(defaults, order.Task.Script.Env, own) {
-		name, _, _ := strings.Cut(entry, "=")
-		byName[name] = entry
-	}
-	return slices.Sorted(maps.Values(byName))
+	return jobenv.Merge(jobenv.OfScript(charge.Order, owner), []string{
+		"PWD=" + dir, fmt.Sprint("SLURM_TASK_PID=", os.Getpid()), mark(charge),
+	})
 }

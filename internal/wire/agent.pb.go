@@ -467,8 +467,10 @@ type Setting struct {
 	// Nodes is a host list of all the run's nodes.
 	Nodes string `protobuf:"bytes,2,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	// Start is site time.
-	Start         int64    `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
-	Meeting       *Meeting `protobuf:"bytes,4,opt,name=meeting,proto3" json:"meeting,omitempty"`
+	Start   int64    `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
+	Meeting *Meeting `protobuf:"bytes,4,opt,name=meeting,proto3" json:"meeting,omitempty"`
+	// Cpus has the count of each node, in the order of nodes.
+	Cpus          []int32 `protobuf:"varint,5,rep,packed,name=cpus,proto3" json:"cpus,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -527,6 +529,13 @@ func (x *Setting) GetStart() int64 {
 func (x *Setting) GetMeeting() *Meeting {
 	if x != nil {
 		return x.Meeting
+	}
+	return nil
+}
+
+func (x *Setting) GetCpus() []int32 {
+	if x != nil {
+		return x.Cpus
 	}
 	return nil
 }
@@ -1022,12 +1031,13 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x04task\x18\x05 \x01(\v2\x10.tutti.wire.TaskR\x04task\x12*\n" +
 	"\x06window\x18\x06 \x01(\v2\x12.tutti.wire.WindowR\x06window\x12\x14\n" +
 	"\x05lease\x18\a \x01(\x03R\x05lease\x12-\n" +
-	"\asetting\x18\b \x01(\v2\x13.tutti.wire.SettingR\asetting\"~\n" +
+	"\asetting\x18\b \x01(\v2\x13.tutti.wire.SettingR\asetting\"\x92\x01\n" +
 	"\aSetting\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x03R\x05start\x12-\n" +
-	"\ameeting\x18\x04 \x01(\v2\x13.tutti.wire.MeetingR\ameeting\"9\n" +
+	"\ameeting\x18\x04 \x01(\v2\x13.tutti.wire.MeetingR\ameeting\x12\x12\n" +
+	"\x04cpus\x18\x05 \x03(\x05R\x04cpus\"9\n" +
 	"\vExtendShare\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x03R\x05lease\"P\n" +

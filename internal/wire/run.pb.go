@@ -99,8 +99,17 @@ type Task struct {
 	Script *tuttiv1.Script `protobuf:"bytes,4,opt,name=script,proto3" json:"script,omitempty"`
 	// Without a script, the piece exits with exit_code after runtime, or times
 	// out if runtime is above the limit.
-	Runtime       int64 `protobuf:"varint,5,opt,name=runtime,proto3" json:"runtime,omitempty"`
-	ExitCode      int32 `protobuf:"varint,6,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	Runtime  int64 `protobuf:"varint,5,opt,name=runtime,proto3" json:"runtime,omitempty"`
+	ExitCode int32 `protobuf:"varint,6,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	// The rest is what a script is told about its job.
+	Name    string `protobuf:"bytes,7,opt,name=name,proto3" json:"name,omitempty"`
+	Account string `protobuf:"bytes,8,opt,name=account,proto3" json:"account,omitempty"`
+	// ArrayId is zero unless the job is a task of an array.
+	ArrayId    uint64         `protobuf:"varint,9,opt,name=array_id,json=arrayId,proto3" json:"array_id,omitempty"`
+	ArrayIndex uint32         `protobuf:"varint,10,opt,name=array_index,json=arrayIndex,proto3" json:"array_index,omitempty"`
+	Array      *tuttiv1.Array `protobuf:"bytes,11,opt,name=array,proto3" json:"array,omitempty"`
+	// Sizes has the number of nodes of each piece of a workflow.
+	Sizes         []int32 `protobuf:"varint,12,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +184,48 @@ func (x *Task) GetExitCode() int32 {
 		return x.ExitCode
 	}
 	return 0
+}
+
+func (x *Task) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Task) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *Task) GetArrayId() uint64 {
+	if x != nil {
+		return x.ArrayId
+	}
+	return 0
+}
+
+func (x *Task) GetArrayIndex() uint32 {
+	if x != nil {
+		return x.ArrayIndex
+	}
+	return 0
+}
+
+func (x *Task) GetArray() *tuttiv1.Array {
+	if x != nil {
+		return x.Array
+	}
+	return nil
+}
+
+func (x *Task) GetSizes() []int32 {
+	if x != nil {
+		return x.Sizes
+	}
+	return nil
 }
 
 // Meeting tells a workflow's pieces how to find each other.
@@ -361,14 +412,22 @@ var File_tutti_wire_run_proto protoreflect.FileDescriptor
 const file_tutti_wire_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14tutti/wire/run.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xa7\x01\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xce\x02\n" +
 	"\x04Task\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\x03R\x05limit\x12(\n" +
 	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\x12\x18\n" +
 	"\aruntime\x18\x05 \x01(\x03R\aruntime\x12\x1b\n" +
-	"\texit_code\x18\x06 \x01(\x05R\bexitCode\"?\n" +
+	"\texit_code\x18\x06 \x01(\x05R\bexitCode\x12\x12\n" +
+	"\x04name\x18\a \x01(\tR\x04name\x12\x18\n" +
+	"\aaccount\x18\b \x01(\tR\aaccount\x12\x19\n" +
+	"\barray_id\x18\t \x01(\x04R\aarrayId\x12\x1f\n" +
+	"\varray_index\x18\n" +
+	" \x01(\rR\n" +
+	"arrayIndex\x12%\n" +
+	"\x05array\x18\v \x01(\v2\x0f.tutti.v1.ArrayR\x05array\x12\x14\n" +
+	"\x05sizes\x18\f \x03(\x05R\x05sizes\"?\n" +
 	"\aMeeting\x12\x14\n" +
 	"\x05leads\x18\x01 \x03(\tR\x05leads\x12\x1e\n" +
 	"\n" +
@@ -416,15 +475,17 @@ var file_tutti_wire_run_proto_goTypes = []any{
 	(*Meeting)(nil),        // 2: tutti.wire.Meeting
 	(*RunStatus)(nil),      // 3: tutti.wire.RunStatus
 	(*tuttiv1.Script)(nil), // 4: tutti.v1.Script
+	(*tuttiv1.Array)(nil),  // 5: tutti.v1.Array
 }
 var file_tutti_wire_run_proto_depIdxs = []int32{
 	4, // 0: tutti.wire.Task.script:type_name -> tutti.v1.Script
-	0, // 1: tutti.wire.RunStatus.outcome:type_name -> tutti.wire.Outcome
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	5, // 1: tutti.wire.Task.array:type_name -> tutti.v1.Array
+	0, // 2: tutti.wire.RunStatus.outcome:type_name -> tutti.wire.Outcome
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_run_proto_init() }

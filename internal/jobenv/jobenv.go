@@ -1,0 +1,79 @@
+// Package jobenv says what a job's processes are told: their environment, in
+// Tutti's words and in Slurm's, and the names of their files.
+package jobenv
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"os/user"
+	"slices"
+	"strings"
+	"time"
+
+	"tutti/internal/hostlist"
+	"tutti/internal/wire"
+)
+
+// TUTTI_PORT lies below the ports that Linux hands to outgoing connections.
+const firstPort, ports = 20000, 12000
+
+// OfScript lays the job's entries over the owner's defaults, and those of the run
+// over both, so a job submitted from within another inherits nothing of its run.
+func OfScript(order *wire.StartShare, owner *user.User) []string {
+	task, setting := order.Task, order.Setting
+	rendezvous := setting.GetMeeting().GetRendezvous()
+	digest := sha256.Sum256([]byte(rendezvous))
+	defaults := []string{
+		"HOME=" + owner.HomeDir, "USER=" + owner.Username, "LOGNAME=" + owner.Username,
+		"PATH=/usr/local/bin:/usr/bin:/bin", "SLURM_JOB_PARTITION=" + setting.GetCluster(),
+	}
+	own := []string{
+		fmt.Sprint("TUTTI_JOB_ID=", order.Job),
+		fmt.Sprint("TUTTI_ATTEMPT=", order.Attempt),
+		fmt.Sprint("TUTTI_PIECE=", task.Piece),
+		"TUTTI_CLUSTER=" + setting.GetCluster(),
+		fmt.Sprintf("TUTTI_START=%.3f", time.Duration(setting.GetStart()).Seconds()),
+		"TUTTI_NODES=" + setting.GetNodes(),
+		"TUTTI_LEADS=" + strings.Join(setting.GetMeeting().GetLeads(), ","),
+		"TUTTI_RENDEZVOUS=" + rendezvous,
+		fmt.Sprint("TUTTI_PORT=", firstPort+binary.BigEndian.Uint32(digest[:])%ports),
+	}
+	given := slices.DeleteFunc(slices.Clone(task.Script.Env), describesAnotherRun)
+	return Merge(defaults, given, own, ofJob(order, owner), ofNodes(order, given), ofArray(task))
+}
+
+// describesAnotherRun matches the entries that only some runs have.
+func describesAnotherRun(entry string) bool {
+	return slices.ContainsFunc([]string{
+		"TUTTI_ARRAY_ID=", "TUTTI_ARRAY_INDEX=", "TUTTI_NODE=", "TUTTI_RANK=", "TUTTI_TASKS=",
+		"SLURM_ARRAY_", "SLURM_STEP", "SLURM_HET_SIZE=", "SLURM_RESTART_COUNT=", "SLURM_JOB_ACCOUNT=",
+	}, func(prefix string) bool { return strings.HasPrefix(entry, prefix) })
+}
+
+// Merge joins lists of NAME=value entries, in which later ones win.
+func Merge(lists ...[]string) []string {
+	byName := map[string]string{}
+	for _, entry := range slices.Concat(lists...) {
+		name, _, _ := strings.Cut(entry, "=")
+		byName[name] = entry
+	}
+	return slices.Sorted(maps.Values(byName))
+}
+
+// Value returns the last value that a list of entries gives to a name.
+func Value(env []string, name string) string {
+	for _, entry := range slices.Backward(env) {
+		if value, ok := strings.CutPrefix(entry, name+"="); ok {
+			return value
+		}
+	}
+	return ""
+}
+
+// NodeNames expands a host list that a scheduler wrote.
+func NodeNames(list string) []string {
+	names, _ := hostlist.Expand(list) // Compress writes only what Expand reads.
+	return names
+}
