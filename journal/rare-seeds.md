@@ -30,7 +30,8 @@ of its groups seconds out. In the first two, no group's clock is right. The piec
 little.
 
 Converting T to the true clock in the record would pass the first two, but it would hide that users were shown a wrong time. So
-they stay as failures, and `docs/promises.md` states the limit. The third can be fixed by charging from the agent's monotonic clock.
+they stay as failures, and `docs/promises.md` states the limit. The third was then fixed: a run is charged for
+what it lasted on its agents' monotonic clocks.
 
 A further 100,000 seeds on the same code had no failure.
 

@@ -6,6 +6,7 @@ import (
 	"tutti/internal/core"
 	"tutti/internal/fairshare"
 	"tutti/internal/fleet"
+	"tutti/internal/jobspec"
 	"tutti/internal/timers"
 )
 
@@ -97,8 +98,7 @@ func (c *Child) vacate(o *occupant) {
 	c.timers.Stop(&o.overdue)
 	delete(c.occupancy.runs, o.run.ID)
 	o.owner.Book(-o.cost)
-	if status := o.run.Status; status.Started != 0 && status.Ended > status.Started {
-		used := float64(o.nodes) * time.Duration(status.Ended-status.Started).Seconds()
+	if used := jobspec.Used(o.nodes, o.run.Status); used > 0 {
 		c.tree.Decay(c.env.Now()) // or the time before now would decay this too
 		o.owner.Spend(min(used, float64(o.cost)))
 		c.saveUsage(o.owner)

@@ -34,6 +34,9 @@ func (f *Fleet) hear(s *share, state *wire.ShareState) {
 		f.heardArmed(s)
 	case wire.ShareState_PHASE_ENDED:
 		r.lastEnd = max(r.lastEnd, f.siteTime(s.agent, core.Time(state.Ended)))
+		if state.Ran {
+			r.longest = max(r.longest, state.Ended-state.Started)
+		}
 		f.retire(s)
 		f.judge(s, state)
 	}
@@ -131,6 +134,7 @@ func (f *Fleet) progress(r *Run) {
 	if len(r.shares) == 0 && r.Status.Ended == 0 {
 		status := f.revise(r)
 		status.Ended = max(int64(cmp.Or(r.lastEnd, f.env.Now())), status.Started)
+		status.Lasted = r.longest
 		f.timers.Stop(&r.timer)
 		if r.script != nil {
 			r.script = nil

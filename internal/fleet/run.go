@@ -46,6 +46,8 @@ type Run struct {
 	// Counts of shares, so that one share's news costs the same in any run.
 	unarmed, unstarted, atLeastLease int
 	lastStart, lastEnd               core.Time
+	// longest is the most that an ended share ran for, in nanoseconds.
+	longest int64
 
 	timer timers.Timer
 	// restUntil is the earliest that a change may prompt another review.

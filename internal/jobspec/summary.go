@@ -1,6 +1,7 @@
 package jobspec
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 	"time"
@@ -39,5 +40,5 @@ func Used(nodes int32, run *wire.RunStatus) float64 {
 	if run.GetStarted() == 0 {
 		return 0
 	}
-	return float64(nodes) * time.Duration(max(0, run.Ended-run.Started)).Seconds()
+	return float64(nodes) * time.Duration(cmp.Or(run.Lasted, max(0, run.Ended-run.Started))).Seconds()
 }
