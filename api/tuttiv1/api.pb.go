@@ -2091,8 +2091,10 @@ type NodeSet struct {
 	Busy       bool   `protobuf:"varint,4,opt,name=busy,proto3" json:"busy,omitempty"`
 	Down       bool   `protobuf:"varint,5,opt,name=down,proto3" json:"down,omitempty"`
 	// Drained nodes take no new job. A busy one finishes the job that it has.
-	Drained       bool   `protobuf:"varint,6,opt,name=drained,proto3" json:"drained,omitempty"`
-	Reason        string `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	Drained bool   `protobuf:"varint,6,opt,name=drained,proto3" json:"drained,omitempty"`
+	Reason  string `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Window names a maintenance window that the nodes are in now.
+	Window        string `protobuf:"bytes,8,opt,name=window,proto3" json:"window,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2172,6 +2174,13 @@ func (x *NodeSet) GetDrained() bool {
 func (x *NodeSet) GetReason() string {
 	if x != nil {
 		return x.Reason
+	}
+	return ""
+}
+
+func (x *NodeSet) GetWindow() string {
+	if x != nil {
+		return x.Window
 	}
 	return ""
 }
@@ -3076,7 +3085,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\fNodesRequest\"b\n" +
 	"\rNodesResponse\x12%\n" +
 	"\x04sets\x18\x01 \x03(\v2\x11.tutti.v1.NodeSetR\x04sets\x12*\n" +
-	"\awindows\x18\x02 \x03(\v2\x10.tutti.v1.WindowR\awindows\"\xc0\x01\n" +
+	"\awindows\x18\x02 \x03(\v2\x10.tutti.v1.WindowR\awindows\"\xd8\x01\n" +
 	"\aNodeSet\x12\x14\n" +
 	"\x05names\x18\x01 \x01(\tR\x05names\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x05R\x05count\x12/\n" +
@@ -3086,7 +3095,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04busy\x18\x04 \x01(\bR\x04busy\x12\x12\n" +
 	"\x04down\x18\x05 \x01(\bR\x04down\x12\x18\n" +
 	"\adrained\x18\x06 \x01(\bR\adrained\x12\x16\n" +
-	"\x06reason\x18\a \x01(\tR\x06reason\"T\n" +
+	"\x06reason\x18\a \x01(\tR\x06reason\x12\x16\n" +
+	"\x06window\x18\b \x01(\tR\x06window\"T\n" +
 	"\fDrainRequest\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +

@@ -36,6 +36,7 @@ type Child struct {
 	parts  map[uint64]*part
 
 	layers
+	upkeep
 	capacity  []int32
 	occupancy occupancy
 	holds     map[attemptID]*hold
@@ -84,7 +85,8 @@ func New(env core.SchedulerEnv, s *site.Site, group int) *Child {
 		sieve:    sieve{byClasses: map[string]int32{}},
 		jobs:     newJobIndex(),
 		parts:    map[uint64]*part{},
-		layers:   newLayers(capacity),
+		layers:   newLayers(capacity, nil),
+		upkeep:   upkeep{calendar: &calendar{count: len(capacity)}},
 		capacity: capacity,
 		occupancy: occupancy{
 			runs: map[fleet.RunID]*occupant{},

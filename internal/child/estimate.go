@@ -120,7 +120,7 @@ func nodesDownReason(e *entry) string {
 // roughEstimate takes the cluster to work through everything that ranks ahead of
 // a queued entry with no node idle. It costs microseconds however long the queue.
 func (c *Child) roughEstimate(e *entry) (core.Time, string) {
-	if !e.possible(c.capacity) {
+	if !e.possible(c.lots.ByClass(c.capacity)) {
 		return 0, nodesDownReason(e)
 	}
 	now, ahead := c.env.Now(), e.WorkAhead()

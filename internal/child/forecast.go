@@ -67,7 +67,7 @@ func (c *Child) usableForecast() *forecast {
 }
 
 func (c *Child) newForecast(now core.Time) *forecast {
-	return &forecast{at: now, version: c.version, capacity: slices.Clone(c.capacity)}
+	return &forecast{at: now, version: c.version, capacity: slices.Clone(c.lots.ByClass(c.capacity))}
 }
 
 func (c *Child) refreshForecast(now core.Time) {

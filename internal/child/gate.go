@@ -41,7 +41,7 @@ func (c *Child) nodesToArm(h *hold, now core.Time) [][]int32 {
 	if h.row.Tentative != nil {
 		return nil
 	}
-	held, needs := h.committed(), h.part.needs
+	held, needs := h.committed(), c.lots.Needs(h.part.needs)
 	if takes, ok := plan.Assign(needs, lesser(slices.Clone(held.take), c.fleet.Free())); ok {
 		return takes
 	}

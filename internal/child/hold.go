@@ -51,6 +51,11 @@ func (h *hold) spanOf(b *booking) span {
 
 func (h *hold) committed() span { return h.spanOf(h.row.Committed) }
 
+// bookings returns those that there are, with the committed one first.
+func (h *hold) bookings() []*booking {
+	return slices.DeleteFunc([]*booking{h.row.Committed, h.row.Tentative}, func(b *booking) bool { return b == nil })
+}
+
 func (h *hold) key() core.Key { return core.NumberKey(tableHolds, h.id.job, uint64(h.id.attempt)) }
 
 func (c *Child) addHold(row *rows.ChildHold) *hold {
@@ -78,12 +83,10 @@ func (c *Child) restoreHold(row *rows.ChildHold) {
 // lay makes base, the timers and the part's state agree with the hold's bookings.
 func (c *Child) lay(h *hold) {
 	c.lift(h)
+	c.laySpans(h)
 	committed, tentative := h.row.Committed, h.row.Tentative
-	var spans []span
 	if committed != nil {
 		held := h.committed()
-		spans = []span{held}
-		c.setSpare(h, spareFor(held))
 		if tentative == nil && !h.row.Part.FixedStart {
 			h.movesUntil = held.from - int64(leastGain)
 		}
@@ -91,15 +94,21 @@ func (c *Child) lay(h *hold) {
 		c.become(h.part, watching)
 	}
 	if tentative != nil {
-		if s := h.spanOf(tentative); committed == nil {
-			spans = []span{s}
-		} else {
-			spans = append(spans, s.beyond(h.committed())...)
-		}
 		c.timers.Set(&h.lapse, core.Time(tentative.Placed).Add(core.TentativeLife), func() {
 			c.dropTentative(h, "it lapsed")
 			c.report(h)
 		})
+	}
+}
+
+func (c *Child) laySpans(h *hold) {
+	bookings := h.bookings()
+	spans := []span{h.spanOf(bookings[0])}
+	if h.row.Committed != nil {
+		c.setSpare(h, spareFor(spans[0]))
+	}
+	for _, move := range bookings[1:] {
+		spans = append(spans, h.spanOf(move).beyond(spans[0])...)
 	}
 	c.setSpans(h, spans)
 }
@@ -167,13 +176,13 @@ func (c *Child) chooseNodes(pt *part, from int64) []int32 {
 		held.release(c.base)
 		defer held.reserve(c.base)
 	}
-	free := c.base.Free(from, until, nil)
+	needs, free := c.lots.Needs(pt.needs), c.base.Free(from, until, nil)
 	if pt.view != nil {
-		if take := takeFrom(pt.needs, lesser(pt.view.Free(from, until, nil), free)); take != nil {
+		if take := takeFrom(needs, lesser(pt.view.Free(from, until, nil), free)); take != nil {
 			return take
 		}
 	}
-	return takeFrom(pt.needs, free)
+	return takeFrom(needs, free)
 }
 
 // takeFrom returns the nodes of each class that needs would take together, or nil.

@@ -5,7 +5,7 @@ import "tutti/internal/plan"
 // layers are the timelines that plans start from. Each is the one before with
 // more laid down, and is kept up to date so that no pass has to lay it again.
 type layers struct {
-	// running has the runs.
+	// running has the runs and the maintenance windows.
 	running *plan.Timeline
 	// base also has the holds. It is what is really taken.
 	base *plan.Timeline
@@ -13,8 +13,9 @@ type layers struct {
 	padded *plan.Timeline
 }
 
-func newLayers(capacity []int32) layers {
-	return layers{plan.NewTimeline(capacity), plan.NewTimeline(capacity), plan.NewTimeline(capacity)}
+func newLayers(capacity []int32, lots plan.Lots) layers {
+	layer := func() *plan.Timeline { return plan.NewDividedTimeline(capacity, lots) }
+	return layers{layer(), layer(), layer()}
 }
 
 func (l layers) everyLayer() [3]*plan.Timeline {

@@ -19,6 +19,7 @@ const (
 	tableHolds   = 'h'
 	tableJobs    = 'j'
 	tableUsage   = 'u'
+	tableWindows = 'w'
 	tableArchive = 'J'
 	tableKeys    = 'K'
 	tableScripts = 'S'
@@ -29,6 +30,7 @@ type loadedRows struct {
 	launched map[uint64]*job
 	holds    []*rows.ChildHold
 	usage    []*rows.ChildUsage
+	windows  []window
 	// started is set once there will be no more.
 	started bool
 }
@@ -81,6 +83,8 @@ func (c *Child) loadRow(key core.Key, value []byte) error {
 		row := &rows.ChildHold{}
 		c.loaded.holds = append(c.loaded.holds, row)
 		return proto.Unmarshal(value, row)
+	case tableWindows:
+		return c.loadWindow(value)
 	case tableUsage:
 		row := &rows.ChildUsage{}
 		c.loaded.usage = append(c.loaded.usage, row)
@@ -93,6 +97,9 @@ func (c *Child) loadRow(key core.Key, value []byte) error {
 func (c *Child) Start() {
 	now := c.env.Now()
 	c.fleet.Start()
+	if len(c.loaded.windows) > 0 {
+		c.adopt(newCalendar(c.cluster, c.loaded.windows))
+	}
 	c.tree.Decay(now)
 	for _, row := range c.loaded.usage {
 		c.tree.Restore(c.tree.Member(row.Account, row.User), row.NodeSeconds, core.Time(row.At))

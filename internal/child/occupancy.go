@@ -1,6 +1,9 @@
 package child
 
 import (
+	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"tutti/internal/core"
@@ -110,6 +113,13 @@ func (y *occupancy) count(o *occupant, sign int32) {
 		y.busy[class] += sign * n
 		y.endSum += int64(sign*n) * (int64(o.until) / int64(time.Second))
 	}
+}
+
+func (y *occupancy) inOrder() []*occupant {
+	return slices.SortedFunc(maps.Values(y.runs), func(a, b *occupant) int {
+		x, y := a.run.ID, b.run.ID
+		return cmp.Or(cmp.Compare(x.Job, y.Job), cmp.Compare(x.Attempt, y.Attempt), cmp.Compare(x.Piece, y.Piece))
+	})
 }
 
 // workLeft returns the node-seconds that runs may still use.

@@ -117,7 +117,7 @@ func (p *pass) quoteAndPin(pt *part, at, last int64) {
 	p.sendQuote(p.quoteFor(pt, at, last))
 	p.become(pt, pinned)
 	pt.firm, p.stale = pt.ask.Firm, true
-	if slices.ContainsFunc(pt.needs, func(n plan.Need) bool { return len(n.Classes) > 1 }) {
+	if slices.ContainsFunc(p.lots.Needs(pt.needs), func(n plan.Need) bool { return len(n.Classes) > 1 }) {
 		pt.view = &plan.Timeline{}
 		pt.view.CopyFrom(&p.line.Timeline)
 	}

@@ -2,7 +2,6 @@ package child
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -21,14 +20,11 @@ func (p *pass) sample() {
 		return
 	}
 	sample := &wire.Pass{Now: p.now, Capacity: slices.Clone(p.capacity)}
-	spans := slices.Clone(p.extra)
+	spans := slices.Concat(p.extra, p.closed)
 	for _, h := range slices.Concat(p.booked, p.armed) {
 		spans = append(spans, h.spare...)
 	}
-	for _, o := range slices.SortedFunc(maps.Values(p.occupancy.runs), func(a, b *occupant) int {
-		x, y := a.run.ID, b.run.ID
-		return cmp.Or(cmp.Compare(x.Job, y.Job), cmp.Compare(x.Attempt, y.Attempt), cmp.Compare(x.Piece, y.Piece))
-	}) {
+	for _, o := range p.occupancy.inOrder() {
 		spans = append(spans, span{o.run.ID.Job, p.now, int64(o.until), slices.Clone(o.take)})
 	}
 	for _, h := range p.booked {
@@ -54,7 +50,7 @@ func (p *pass) sample() {
 			Start: at, Started: at == p.now && e.job != nil, Part: e.part != nil,
 		}
 		out.Owner, out.Standing = p.walk.Standings()
-		for _, need := range e.needs {
+		for _, need := range p.lots.Needs(e.needs) {
 			out.Needs = append(out.Needs, &wire.Pass_Need{Nodes: need.Nodes, Classes: need.Classes})
 		}
 		sample.Entries = append(sample.Entries, out)

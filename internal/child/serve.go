@@ -31,6 +31,12 @@ func (c *Child) Serve(call *core.Call) {
 		err = archive.Serve(c.env, call, request)
 	case *tuttiv1.StatusRequest:
 		c.env.Reply(call, c.status(), nil)
+	case *tuttiv1.NodesRequest:
+		err = c.serveNodes(call)
+	case *tuttiv1.DrainRequest:
+		err = c.serveDrain(call, request)
+	case *tuttiv1.MaintainRequest:
+		err = c.serveMaintain(call, request)
 	case *tuttiv1.ShareRequest:
 		standings := slices.DeleteFunc(c.tree.Standings(), func(s *tuttiv1.Standing) bool {
 			return request.User != "" && s.User != request.User
@@ -60,8 +66,8 @@ func (c *Child) servePlan(call *core.Call, spec *tuttiv1.JobSpec) error {
 	if err := jobspec.Check(c.site, c.cluster.Group, spec, call.User, call.Admin); err != nil {
 		return err
 	}
-	if !c.fleet.Settled() {
-		return connect.Errorf(connect.CodeUnavailable, "%s is still hearing from its nodes", c.cluster.Name)
+	if err := c.heardFromNodes(); err != nil {
+		return err
 	}
 	j := newJob(c.cluster, &rows.ChildJob{Id: math.MaxUint64, Spec: spec, Submitted: int64(c.env.Now())})
 	c.locate(j)
@@ -128,7 +134,7 @@ func (c *Child) status() *tuttiv1.StatusResponse {
 	for i, down := range c.fleet.Down() {
 		class := c.cluster.Classes[i]
 		status.Classes = append(status.Classes, &tuttiv1.NodeClass{
-			Description: class.String(), Nodes: int32(class.Count), Busy: c.occupancy.busy[i], Down: down,
+			Description: class.String(), Nodes: int32(class.Count), Busy: c.fleet.Busy()[i], Down: down,
 			Attributes: class.Attributes(),
 		})
 	}

@@ -127,7 +127,7 @@ func (f *Fleet) swapStalled(r *Run, stalled []*share) {
 	}
 	swapped := false
 	for _, s := range stalled {
-		if f.pool.covers(f.classes(s)) {
+		if f.pool.covers(f.byLot(s)) {
 			f.disown(s.agent, s.row.Id, s.row.Job, s.row.Nodes, false)
 			f.retire(s)
 			f.replace(s)
@@ -148,7 +148,7 @@ func (f *Fleet) swapStalled(r *Run, stalled []*share) {
 func (f *Fleet) swapEnded(s *share, end *wire.ShareState) bool {
 	r := s.run
 	closed := s.row.Window != nil && end.Ended >= s.row.Window.Closes
-	if !r.leased() || closed || f.env.Now() >= r.deadline() || !f.pool.covers(f.classes(s)) {
+	if !r.leased() || closed || f.env.Now() >= r.deadline() || !f.pool.covers(f.byLot(s)) {
 		return false
 	}
 	f.replace(s)
@@ -158,7 +158,7 @@ func (f *Fleet) swapEnded(s *share, end *wire.ShareState) bool {
 }
 
 func (f *Fleet) replace(old *share) {
-	for _, s := range f.place(old.run, f.classes(old), old.agent.number, old.row.Lead) {
+	for _, s := range f.place(old.run, f.byLot(old), old.agent.number, old.row.Lead) {
 		f.sendArm(s)
 	}
 }

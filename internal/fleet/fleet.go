@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tutti/internal/core"
+	"tutti/internal/plan"
 	"tutti/internal/site"
 	"tutti/internal/timers"
 	"tutti/internal/wire"
@@ -27,13 +28,13 @@ const (
 // A Listener hears of changes to runs.
 type Listener interface {
 	// RunChanged says that Ready, Going, Status or Take has changed. It is called
-	// only at the end of Receive, Disconnected and Advance, and may call Launch,
+	// only at the end of Receive, Disconnected, Drain and Advance, and may call Launch,
 	// Arm, Go, Extend, Kill and Forget.
 	RunChanged(r *Run)
 }
 
-// A Fleet is the nodes, agents and runs of one cluster. For each class, the
-// count of nodes is Free, plus Down, plus the Take of every run.
+// A Fleet is the nodes, agents and runs of one cluster. It counts free nodes by
+// lot, and a lot is a whole class until Divide says otherwise.
 //
 // Any method may set a timer or queue a change, so Advance must be called last.
 type Fleet struct {
@@ -42,10 +43,12 @@ type Fleet struct {
 	listener Listener
 
 	pool   *pool
-	agents []peer // by number, less one
+	lots   plan.Lots
+	named  map[string]int32 // nil until it is needed
+	agents []peer           // by number, less one
 	runs   map[RunID]*Run
 	shares map[uint64]*share
-	taken  []int32 // the sum of every run's Take
+	taken  []int32 // by class, the nodes of the shares that are counted
 
 	// inReach counts the agents that are present, and unlinked is set while the
 	// parent is out of reach. The fleet was last alone at aloneAt.
@@ -65,9 +68,13 @@ type Fleet struct {
 
 // New returns a fleet with no runs and no agent connected.
 func New(env core.SchedulerEnv, cluster *site.Cluster, l Listener) *Fleet {
+	classOf := make([]int32, len(cluster.Nodes))
+	for i, n := range cluster.Nodes {
+		classOf[i] = int32(n.Class)
+	}
 	f := &Fleet{
 		env: env, cluster: cluster, listener: l,
-		pool:    newPool(cluster),
+		pool:    newPool(cluster, classOf, len(cluster.Classes)),
 		agents:  make([]peer, len(cluster.Agents)),
 		runs:    map[RunID]*Run{},
 		shares:  map[uint64]*share{},
@@ -108,16 +115,19 @@ func (f *Fleet) Advance() core.Time {
 // reported to this leader, or has had long enough. Until then Free is too low.
 func (f *Fleet) Settled() bool { return f.awaited == 0 }
 
-// Free returns, for each class, the nodes that can be given to a run now. The
+// Free returns, for each lot, the nodes that can be given to a run now. The
 // slice is the fleet's own, and changes as the fleet does.
 func (f *Fleet) Free() []int32 { return f.pool.free }
 
-// Down returns, for each class, the nodes that are neither free nor part of a
-// run's Take: failed, on a silent agent, or not yet known to be empty.
+// Busy returns, for each class, the nodes that runs have. The slice is the fleet's own.
+func (f *Fleet) Busy() []int32 { return f.taken }
+
+// Down returns, for each class, the nodes that are neither free nor busy: failed,
+// drained, on a silent agent, or not yet known to be empty.
 func (f *Fleet) Down() []int32 {
-	down := make([]int32, len(f.taken))
+	down, free := make([]int32, len(f.taken)), f.lots.ByClass(f.pool.free)
 	for c, class := range f.cluster.Classes {
-		down[c] = int32(class.Count) - f.pool.free[c] - f.taken[c]
+		down[c] = int32(class.Count) - free[c] - f.taken[c]
 	}
 	return down
 }

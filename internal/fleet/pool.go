@@ -11,24 +11,31 @@ import (
 type pool struct {
 	nodes []node
 	bins  [][]*bin // by agent number, less one
-	// shelves[class][k] lists the open bins whose free count has k bits.
+	// shelves[lot][k] lists the open bins whose free count has k bits.
 	shelves [][32][]*bin
-	free    []int32 // by class, in open bins
+	free    []int32 // by lot, in open bins
 }
 
 type node struct {
 	bin  *bin
 	slot int // its index in bin.nodes
+	use
+}
+
+// use is what keeps a node from being free.
+type use struct {
 	// share is the share that the ledger gives it to.
 	share *share
 	down  bool
 	// stray is set while its agent has it in a share that the ledger lacks.
 	stray bool
+	// drained is why an admin has taken it out of service, or empty.
+	drained string
 }
 
-// A bin is one agent's nodes of one class.
+// A bin is one agent's nodes of one lot.
 type bin struct {
-	class int
+	lot   int
 	nodes []int32
 	empty []uint64 // a bit for each of nodes
 	count int32    // of set bits
@@ -36,17 +43,17 @@ type bin struct {
 	place int      // its index on its shelf
 }
 
-func newPool(cluster *site.Cluster) *pool {
+func newPool(cluster *site.Cluster, lotOf []int32, lots int) *pool {
 	p := &pool{
 		nodes:   make([]node, len(cluster.Nodes)),
 		bins:    make([][]*bin, len(cluster.Agents)),
-		shelves: make([][32][]*bin, len(cluster.Classes)),
-		free:    make([]int32, len(cluster.Classes)),
+		shelves: make([][32][]*bin, lots),
+		free:    make([]int32, lots),
 	}
 	for i, n := range cluster.Nodes {
-		b := p.binOf(n.Agent, n.Class)
+		b := p.binOf(n.Agent, int(lotOf[i]))
 		if b == nil {
-			b = &bin{class: n.Class}
+			b = &bin{lot: int(lotOf[i])}
 			p.bins[n.Agent-1] = append(p.bins[n.Agent-1], b)
 		}
 		if len(b.nodes)%64 == 0 {
@@ -58,9 +65,9 @@ func newPool(cluster *site.Cluster) *pool {
 	return p
 }
 
-func (p *pool) binOf(agent, class int) *bin {
+func (p *pool) binOf(agent, lot int) *bin {
 	for _, b := range p.bins[agent-1] {
-		if b.class == class {
+		if b.lot == lot {
 			return b
 		}
 	}
@@ -80,7 +87,7 @@ func (p *pool) setOpen(agent int, open bool) {
 func (p *pool) update(i int32) {
 	n := &p.nodes[i]
 	b, bit := n.bin, uint64(1)<<(n.slot%64)
-	empty := n.share == nil && !n.down && !n.stray
+	empty := n.share == nil && !n.down && !n.stray && n.drained == ""
 	if empty == (b.empty[n.slot/64]&bit != 0) {
 		return
 	}
@@ -94,13 +101,13 @@ func (p *pool) update(i int32) {
 	p.shelve(b)
 }
 
-func (p *pool) shelf(b *bin) *[]*bin { return &p.shelves[b.class][bits.Len32(uint32(b.count))] }
+func (p *pool) shelf(b *bin) *[]*bin { return &p.shelves[b.lot][bits.Len32(uint32(b.count))] }
 
 func (p *pool) shelve(b *bin) {
 	if b.open {
 		shelf := p.shelf(b)
 		b.place, *shelf = len(*shelf), append(*shelf, b)
-		p.free[b.class] += b.count
+		p.free[b.lot] += b.count
 	}
 }
 
@@ -110,14 +117,14 @@ func (p *pool) unshelve(b *bin) {
 		last := (*shelf)[len(*shelf)-1]
 		(*shelf)[b.place], last.place = last, b.place
 		*shelf = (*shelf)[:len(*shelf)-1]
-		p.free[b.class] -= b.count
+		p.free[b.lot] -= b.count
 	}
 }
 
-// covers reports whether enough nodes of each class are free.
+// covers reports whether enough nodes of each lot are free.
 func (p *pool) covers(take []int32) bool {
-	for class, n := range take {
-		if n > p.free[class] {
+	for lot, n := range take {
+		if n > p.free[lot] {
 			return false
 		}
 	}
@@ -128,15 +135,15 @@ func (p *pool) covers(take []int32) bool {
 // gives each to a share. It turns first to the preferred agent, unless that is 0.
 func (p *pool) pick(take []int32, preferred int) []int32 {
 	var picked []int32
-	for class, n := range take {
+	for lot, n := range take {
 		goal := len(picked) + int(n)
 		if preferred != 0 {
-			if b := p.binOf(preferred, class); b != nil && b.open {
+			if b := p.binOf(preferred, lot); b != nil && b.open {
 				picked = p.drain(b, picked, goal)
 			}
 		}
 		for len(picked) < goal {
-			picked = p.drain(p.bestBin(class, goal-len(picked)), picked, goal)
+			picked = p.drain(p.bestBin(lot, goal-len(picked)), picked, goal)
 		}
 	}
 	return picked
@@ -144,9 +151,9 @@ func (p *pool) pick(take []int32, preferred int) []int32 {
 
 // bestBin returns about the smallest bin that holds n nodes, which leaves whole
 // agents for wide runs, or else about the largest.
-func (p *pool) bestBin(class, n int) *bin {
+func (p *pool) bestBin(lot, n int) *bin {
 	var largest *bin
-	for _, shelf := range p.shelves[class][1:] {
+	for _, shelf := range p.shelves[lot][1:] {
 		if len(shelf) > 0 {
 			if largest = shelf[len(shelf)-1]; int(largest.count) >= n {
 				break

@@ -15,10 +15,11 @@ const (
 	scriptTable  = 'n'
 	shareTable   = 'o'
 	silenceTable = 'p'
+	drainTable   = 'q'
 )
 
 // Owns reports whether a row is the fleet's.
-func Owns(key core.Key) bool { return runTable <= key.Table() && key.Table() <= silenceTable }
+func Owns(key core.Key) bool { return runTable <= key.Table() && key.Table() <= drainTable }
 
 func (id RunID) key(table byte) core.Key {
 	return core.NumberKey(table, id.Job, uint64(id.Attempt)<<32|uint64(uint32(id.Piece)))
@@ -43,6 +44,8 @@ func (f *Fleet) Load(key core.Key, value []byte) error {
 		return load(value, &rows.FleetScript{}, f.loadScript)
 	case shareTable:
 		return load(value, &rows.FleetShare{}, f.loadShare)
+	case drainTable:
+		return load(value, &rows.FleetDrain{}, f.loadDrain)
 	default:
 		return load(value, &rows.FleetSilence{}, f.loadSilence)
 	}

@@ -25,8 +25,8 @@ type RunID struct {
 // A Run is a piece on named nodes. Callers only read it.
 type Run struct {
 	ID RunID
-	// Take counts the nodes of each class that the run occupies, and shrinks as
-	// they are freed or written off. It is replaced, never changed.
+	// Take counts the nodes of each lot that the run occupies, and shrinks as
+	// they are freed, drained or written off. It is replaced, never changed.
 	Take []int32
 	// Ready says that every agent has armed. Until Going it may be lost again, as
 	// it is under a new leader until the agents have reported.
@@ -154,10 +154,10 @@ func (f *Fleet) create(id RunID, task *wire.Task, take []int32, start core.Time)
 	switch {
 	case f.runs[id] != nil:
 		return nil, fmt.Errorf("job %d, attempt %d, piece %d already has a run", id.Job, id.Attempt, id.Piece)
-	case len(take) != len(f.taken) || slices.Min(take) < 0 || slices.Max(take) == 0:
-		return nil, fmt.Errorf("%v is not a count of nodes for each of %d classes", take, len(f.taken))
+	case len(take) != len(f.pool.free) || slices.Min(take) < 0 || slices.Max(take) == 0:
+		return nil, fmt.Errorf("%v is not a count of nodes for each of %d lots", take, len(f.pool.free))
 	case !f.pool.covers(take):
-		return nil, fmt.Errorf("job %d needs %v nodes by class, and only %v are free", id.Job, take, f.pool.free)
+		return nil, fmt.Errorf("job %d needs %v nodes by lot, and only %v are free", id.Job, take, f.pool.free)
 	}
 	r := &Run{
 		ID: id, Take: make([]int32, len(take)), Status: &wire.RunStatus{Piece: id.Piece}, script: task.Script,

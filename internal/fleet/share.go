@@ -103,9 +103,10 @@ func (f *Fleet) count(s *share, counted bool) {
 	}
 	take := slices.Clone(s.run.Take)
 	for _, n := range s.row.Nodes {
-		class := f.cluster.Nodes[n].Class
-		take[class] += step
-		f.taken[class] += step
+		f.taken[f.cluster.Nodes[n].Class] += step
+		if node := &f.pool.nodes[n]; node.drained == "" {
+			take[node.bin.lot] += step
+		}
 	}
 	s.run.Take = take
 }
@@ -117,11 +118,11 @@ func (f *Fleet) uncount(s *share) {
 	}
 }
 
-// classes counts a share's nodes by class.
-func (f *Fleet) classes(s *share) []int32 {
-	take := make([]int32, len(f.taken))
+// byLot counts a share's nodes.
+func (f *Fleet) byLot(s *share) []int32 {
+	take := make([]int32, len(f.pool.free))
 	for _, n := range s.row.Nodes {
-		take[f.cluster.Nodes[n].Class]++
+		take[f.pool.nodes[n].bin.lot]++
 	}
 	return take
 }

@@ -58,7 +58,7 @@ func (t *Timeline) part(b int, first, last cursor) (lo, hi int) {
 // Fits reports whether the needs can be met from at for length.
 func (t *Timeline) Fits(needs []Need, at, length int64) bool {
 	var buffer [fewClasses]int32
-	d, free := newDemand(needs, t.classes), t.counts(buffer[:])
+	d, free := newDemand(t.lots.Needs(needs), t.classes), t.counts(buffer[:])
 	first := t.locate(at)
 	for _, c := range d.classes {
 		free[c] = t.count(first, int(c))
@@ -74,7 +74,7 @@ func (t *Timeline) Fits(needs []Need, at, length int64) bool {
 // length, as Assign splits them, or false if they do not fit. It reserves
 // nothing, and reuses out's memory.
 func (t *Timeline) Take(needs []Need, at, length int64, out []int32) ([]int32, bool) {
-	out = t.counts(out)
+	needs, out = t.lots.Needs(needs), t.counts(out)
 	clear(out)
 	if len(needs) == 1 {
 		first, last := t.span(at, End(at, length))

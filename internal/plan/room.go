@@ -14,7 +14,7 @@ type Step struct {
 // without breaking the fit. Spare nodes are rounded down to a power of two, to
 // keep the steps few. The first step is at notBefore or the trimmed start.
 func (t *Timeline) Room(needs []Need, notBefore, notAfter, length int64) []Step {
-	d, free := newDemand(needs, t.classes), t.counts(nil)
+	d, free := newDemand(t.lots.Needs(needs), t.classes), t.counts(nil)
 	windows := make([]window, len(d.classes))
 	length = max(length, 1)
 	start := max(notBefore, t.starts[0])

@@ -23,7 +23,7 @@ func found(start, notAfter int64) (int64, bool) {
 // holds them all. So one clash near the end rules out a whole length of starts.
 func (t *Timeline) search(needs []Need, notBefore, notAfter, length int64) int64 {
 	var buffer [fewClasses]int32
-	d, free := newDemand(needs, t.classes), t.counts(buffer[:])
+	d, free := newDemand(t.lots.Needs(needs), t.classes), t.counts(buffer[:])
 	start := max(notBefore, t.starts[0])
 	if start > notAfter {
 		return start

@@ -23,7 +23,8 @@ const Never = math.MaxInt64
 //  2. Neighbouring steps differ in some class.
 //  3. starts and bounds describe the block at the same position exactly.
 type Timeline struct {
-	classes int
+	classes int // how many counts a step has
+	lots    Lots
 	blocks  []*block
 	starts  []int64  // each block's first time
 	bounds  []bound  // by block, then class
@@ -47,6 +48,7 @@ func (t *Timeline) CopyFrom(src *Timeline) {
 	if t.classes != src.classes {
 		*t = Timeline{classes: src.classes}
 	}
+	t.lots = src.lots
 	for len(t.blocks) < len(src.blocks) {
 		t.blocks = append(t.blocks, t.newBlock())
 	}

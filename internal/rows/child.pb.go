@@ -402,7 +402,8 @@ func (x *ChildHold) GetReason() string {
 	return ""
 }
 
-// Booking is nodes of each class, held for a start.
+// Booking is nodes of each lot, held for a start. A lot is a class, unless a
+// maintenance window divides that.
 type ChildHold_Booking struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Revision      uint32                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`

@@ -363,6 +363,60 @@ func (x *FleetSilence) GetAgent() int32 {
 	return 0
 }
 
+// FleetDrain is the nodes that are drained for one reason.
+type FleetDrain struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Nodes is a host list.
+	Nodes         string `protobuf:"bytes,1,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	Reason        string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FleetDrain) Reset() {
+	*x = FleetDrain{}
+	mi := &file_tutti_rows_fleet_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FleetDrain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FleetDrain) ProtoMessage() {}
+
+func (x *FleetDrain) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_fleet_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FleetDrain.ProtoReflect.Descriptor instead.
+func (*FleetDrain) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FleetDrain) GetNodes() string {
+	if x != nil {
+		return x.Nodes
+	}
+	return ""
+}
+
+func (x *FleetDrain) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 // WatchdogCharge is the file that tells a watchdog what to run.
 type WatchdogCharge struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -379,7 +433,7 @@ type WatchdogCharge struct {
 
 func (x *WatchdogCharge) Reset() {
 	*x = WatchdogCharge{}
-	mi := &file_tutti_rows_fleet_proto_msgTypes[4]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +445,7 @@ func (x *WatchdogCharge) String() string {
 func (*WatchdogCharge) ProtoMessage() {}
 
 func (x *WatchdogCharge) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_fleet_proto_msgTypes[4]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +458,7 @@ func (x *WatchdogCharge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchdogCharge.ProtoReflect.Descriptor instead.
 func (*WatchdogCharge) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{4}
+	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WatchdogCharge) GetVersion() uint32 {
@@ -448,7 +502,7 @@ type WatchdogAccount struct {
 
 func (x *WatchdogAccount) Reset() {
 	*x = WatchdogAccount{}
-	mi := &file_tutti_rows_fleet_proto_msgTypes[5]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +514,7 @@ func (x *WatchdogAccount) String() string {
 func (*WatchdogAccount) ProtoMessage() {}
 
 func (x *WatchdogAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_fleet_proto_msgTypes[5]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +527,7 @@ func (x *WatchdogAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchdogAccount.ProtoReflect.Descriptor instead.
 func (*WatchdogAccount) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{5}
+	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WatchdogAccount) GetState() *wire.ShareState {
@@ -532,7 +586,11 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x04lead\x18\x06 \x01(\bR\x04lead\x12*\n" +
 	"\x06window\x18\a \x01(\v2\x12.tutti.wire.WindowR\x06window\"$\n" +
 	"\fFleetSilence\x12\x14\n" +
-	"\x05agent\x18\x01 \x01(\x05R\x05agent\"\x86\x01\n" +
+	"\x05agent\x18\x01 \x01(\x05R\x05agent\":\n" +
+	"\n" +
+	"FleetDrain\x12\x14\n" +
+	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x86\x01\n" +
 	"\x0eWatchdogCharge\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12,\n" +
 	"\x05order\x18\x02 \x01(\v2\x16.tutti.wire.StartShareR\x05order\x12\x12\n" +
@@ -555,30 +613,31 @@ func file_tutti_rows_fleet_proto_rawDescGZIP() []byte {
 	return file_tutti_rows_fleet_proto_rawDescData
 }
 
-var file_tutti_rows_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_tutti_rows_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_tutti_rows_fleet_proto_goTypes = []any{
 	(*FleetRun)(nil),        // 0: tutti.rows.FleetRun
 	(*FleetScript)(nil),     // 1: tutti.rows.FleetScript
 	(*FleetShare)(nil),      // 2: tutti.rows.FleetShare
 	(*FleetSilence)(nil),    // 3: tutti.rows.FleetSilence
-	(*WatchdogCharge)(nil),  // 4: tutti.rows.WatchdogCharge
-	(*WatchdogAccount)(nil), // 5: tutti.rows.WatchdogAccount
-	(*wire.Task)(nil),       // 6: tutti.wire.Task
-	(*wire.Meeting)(nil),    // 7: tutti.wire.Meeting
-	(*wire.RunStatus)(nil),  // 8: tutti.wire.RunStatus
-	(*tuttiv1.Script)(nil),  // 9: tutti.v1.Script
-	(*wire.Window)(nil),     // 10: tutti.wire.Window
-	(*wire.StartShare)(nil), // 11: tutti.wire.StartShare
-	(*wire.ShareState)(nil), // 12: tutti.wire.ShareState
+	(*FleetDrain)(nil),      // 4: tutti.rows.FleetDrain
+	(*WatchdogCharge)(nil),  // 5: tutti.rows.WatchdogCharge
+	(*WatchdogAccount)(nil), // 6: tutti.rows.WatchdogAccount
+	(*wire.Task)(nil),       // 7: tutti.wire.Task
+	(*wire.Meeting)(nil),    // 8: tutti.wire.Meeting
+	(*wire.RunStatus)(nil),  // 9: tutti.wire.RunStatus
+	(*tuttiv1.Script)(nil),  // 10: tutti.v1.Script
+	(*wire.Window)(nil),     // 11: tutti.wire.Window
+	(*wire.StartShare)(nil), // 12: tutti.wire.StartShare
+	(*wire.ShareState)(nil), // 13: tutti.wire.ShareState
 }
 var file_tutti_rows_fleet_proto_depIdxs = []int32{
-	6,  // 0: tutti.rows.FleetRun.task:type_name -> tutti.wire.Task
-	7,  // 1: tutti.rows.FleetRun.meeting:type_name -> tutti.wire.Meeting
-	8,  // 2: tutti.rows.FleetRun.status:type_name -> tutti.wire.RunStatus
-	9,  // 3: tutti.rows.FleetScript.script:type_name -> tutti.v1.Script
-	10, // 4: tutti.rows.FleetShare.window:type_name -> tutti.wire.Window
-	11, // 5: tutti.rows.WatchdogCharge.order:type_name -> tutti.wire.StartShare
-	12, // 6: tutti.rows.WatchdogAccount.state:type_name -> tutti.wire.ShareState
+	7,  // 0: tutti.rows.FleetRun.task:type_name -> tutti.wire.Task
+	8,  // 1: tutti.rows.FleetRun.meeting:type_name -> tutti.wire.Meeting
+	9,  // 2: tutti.rows.FleetRun.status:type_name -> tutti.wire.RunStatus
+	10, // 3: tutti.rows.FleetScript.script:type_name -> tutti.v1.Script
+	11, // 4: tutti.rows.FleetShare.window:type_name -> tutti.wire.Window
+	12, // 5: tutti.rows.WatchdogCharge.order:type_name -> tutti.wire.StartShare
+	13, // 6: tutti.rows.WatchdogAccount.state:type_name -> tutti.wire.ShareState
 	7,  // [7:7] is the sub-list for method output_type
 	7,  // [7:7] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
@@ -597,7 +656,7 @@ func file_tutti_rows_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_fleet_proto_rawDesc), len(file_tutti_rows_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,162 @@
+package child
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/core"
+	"tutti/internal/fleet"
+	"tutti/internal/hostlist"
+	"tutti/internal/jobspec"
+	"tutti/internal/site"
+)
+
+// heardFromNodes refuses a question whose answer would show nodes as down only
+// because this leader is new.
+func (c *Child) heardFromNodes() error {
+	if !c.fleet.Settled() {
+		return connect.Errorf(connect.CodeUnavailable, "%s is still hearing from its nodes", c.cluster.Name)
+	}
+	return nil
+}
+
+func (c *Child) serveNodes(call *core.Call) error {
+	if err := c.heardFromNodes(); err != nil {
+		return err
+	}
+	states := make([]fleet.NodeState, len(c.cluster.Nodes))
+	for i := range states {
+		states[i] = c.fleet.State(i)
+	}
+	cluster, windows, now := c.cluster, c.windows, c.env.Now()
+	c.env.ReplyLater(call, func() proto.Message { return describeNodes(cluster, states, windows, now) })
+	return nil
+}
+
+func describeNodes(cluster *site.Cluster, states []fleet.NodeState, windows []window, now core.Time) *tuttiv1.NodesResponse {
+	response, closedBy := &tuttiv1.NodesResponse{}, make([]string, len(states))
+	for _, w := range windows {
+		if response.Windows = append(response.Windows, w.Window); w.From <= now.Seconds() {
+			for _, node := range w.nodes {
+				closedBy[node] = w.Name
+			}
+		}
+	}
+	type likeness struct {
+		fleet.NodeState
+		class  int
+		window string
+	}
+	var sets []likeness
+	names := map[likeness][]string{}
+	for i, node := range cluster.Nodes {
+		set := likeness{states[i], node.Class, closedBy[i]}
+		if names[set] == nil {
+			sets = append(sets, set)
+		}
+		names[set] = append(names[set], node.Name)
+	}
+	for _, set := range sets {
+		class := cluster.Classes[set.class]
+		response.Sets = append(response.Sets, &tuttiv1.NodeSet{
+			Names: hostlist.Compress(names[set]), Count: int32(len(names[set])),
+			Attributes: &tuttiv1.Piece{
+				Cluster: cluster.Name, Cpus: int32(class.CPUs), Memory: class.Memory, Gpus: int32(class.GPUs),
+				GpuType: class.GPUType, Storage: class.Storage, Features: class.Features,
+			},
+			Busy: set.Busy, Down: set.Down, Drained: set.Drained != "", Reason: set.Drained, Window: set.window,
+		})
+	}
+	return response
+}
+
+// asAdmin answers a call with the result of a change that only an admin may make.
+// The change's errors are the caller's mistakes.
+func (c *Child) asAdmin(call *core.Call, change func() (proto.Message, error)) error {
+	if !call.Admin {
+		return connect.NewError(connect.CodePermissionDenied, "only an admin may drain nodes or book maintenance")
+	}
+	response, err := change()
+	if err == nil {
+		c.env.Reply(call, response, nil)
+	} else if _, coded := errors.AsType[*connect.Error](err); !coded {
+		err = connect.NewError(connect.CodeInvalidArgument, err.Error())
+	}
+	return err
+}
+
+func (c *Child) serveDrain(call *core.Call, request *tuttiv1.DrainRequest) error {
+	return c.asAdmin(call, func() (proto.Message, error) {
+		if err := jobspec.CheckDrain(request); err != nil {
+			return nil, err
+		}
+		nodes, err := c.fleet.Find(request.Nodes)
+		switch {
+		case err != nil:
+			return nil, err
+		case request.Resume:
+			c.fleet.Drain(nodes, "")
+		default:
+			c.fleet.Drain(nodes, cmp.Or(request.Reason, "drained by "+call.User))
+			c.countCapacity()
+			c.rebook(nil, "the nodes that it needed were drained")
+		}
+		return &tuttiv1.DrainResponse{}, nil
+	})
+}
+
+func (c *Child) serveMaintain(call *core.Call, request *tuttiv1.MaintainRequest) error {
+	return c.asAdmin(call, func() (proto.Message, error) {
+		if request.Remove {
+			c.dropWindow(request.Window.GetName())
+			return &tuttiv1.MaintainResponse{}, nil
+		}
+		if err := jobspec.CheckWindow(request.Window); err != nil {
+			return nil, err
+		}
+		w, err := c.newWindow(request.Window)
+		if err == nil {
+			err = c.bookWindow(w)
+		}
+		return &tuttiv1.MaintainResponse{Overlapping: c.overlapping(w)}, err
+	})
+}
+
+func (c *Child) bookWindow(w window) error {
+	switch i := c.windowNamed(w.Name); {
+	case i >= 0 && proto.Equal(c.windows[i].Window, w.Window):
+		return nil
+	case i >= 0:
+		return connect.Errorf(connect.CodeAlreadyExists, "%s has another window named %q: remove it, or choose a new name", c.cluster.Name, w.Name)
+	case w.until() <= int64(c.env.Now()):
+		return errors.New("the window has already ended")
+	case len(c.windows) == maxWindows:
+		return connect.Errorf(connect.CodeFailedPrecondition, "%s has %d windows, which is the limit", c.cluster.Name, maxWindows)
+	}
+	cal := newCalendar(c.cluster, append(slices.Clone(c.windows), w))
+	if limit := len(c.cluster.Classes) + maxSplits; cal.count > limit {
+		return connect.Errorf(connect.CodeFailedPrecondition,
+			"the windows of %s would cut its nodes into %d sets, and the limit is %d: book fewer that partly overlap", c.cluster.Name, cal.count, limit)
+	}
+	c.env.Put(w.key(), w.Window)
+	c.rebook(c.adopt(cal), fmt.Sprintf("the maintenance window %q took its nodes", w.Name))
+	return nil
+}
+
+// overlapping returns the jobs that have a window's nodes and may keep them into it.
+// An armed workflow counts as running: its partners may already have been told to go.
+func (c *Child) overlapping(w window) (jobs []uint64) {
+	for _, node := range w.nodes {
+		if run := c.fleet.RunOn(node); run != nil && run.Status.GetOutcome() == 0 && int64(c.occupancy.runs[run.ID].until) > w.from() {
+			jobs = append(jobs, run.ID.Job)
+		}
+	}
+	slices.Sort(jobs)
+	return slices.Compact(jobs)
+}
