@@ -12,6 +12,7 @@ import (
 	"tutti/internal/core"
 	"tutti/internal/fairshare"
 	"tutti/internal/fleet"
+	"tutti/internal/lobby"
 	"tutti/internal/rows"
 	"tutti/internal/site"
 	"tutti/internal/timers"
@@ -34,6 +35,8 @@ type Child struct {
 	sieve  sieve
 	jobs   jobIndex
 	parts  map[uint64]*part
+	// lobby has the jobs that may not join the queue yet.
+	lobby *lobby.Lobby
 
 	layers
 	upkeep
@@ -78,7 +81,7 @@ func New(env core.SchedulerEnv, s *site.Site, group int) *Child {
 		env:      env,
 		site:     s,
 		cluster:  cluster,
-		loaded:   loadedRows{launched: map[uint64]*job{}},
+		loaded:   loadedRows{launched: map[uint64]*job{}, dependents: map[uint64]bool{}},
 		state:    &rows.ChildState{},
 		tree:     fairshare.NewTree[*entry](s.Accounts, s.Policy.HalfLife),
 		shapes:   shapeIndex{byKey: map[string]*shape{}},
@@ -95,6 +98,7 @@ func New(env core.SchedulerEnv, s *site.Site, group int) *Child {
 		holds: map[attemptID]*hold{},
 	}
 	c.fleet = fleet.New(env, cluster, listener{c})
+	c.lobby = lobby.New(env, &c.timers, s, group, host{c})
 	c.pass.Child = c
 	return c
 }

@@ -34,8 +34,8 @@ type estimate struct {
 func (c *Child) withEstimates(entries []*entry, use func(outlook)) {
 	o := outlook{now: c.env.Now(), forecast: c.usableForecast(), rough: map[uint64]estimate{}}
 	for _, e := range entries {
-		// Only a new entry, or a requeued one, can be missing from a forecast.
-		if o.forecast != nil && e.Submitted < o.forecast.at && e.job != nil && e.job.row.Attempt == 1 {
+		// Only a new entry, a requeued one or one from the lobby can be missing from a forecast.
+		if o.forecast != nil && e.Submitted < o.forecast.at && e.job != nil && e.job.row.Attempt == 1 && e.job.row.Ticket == nil {
 			continue
 		}
 		if o.forecast.has(e) {

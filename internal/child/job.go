@@ -1,6 +1,7 @@
 package child
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"tutti/internal/fairshare"
 	"tutti/internal/fleet"
 	"tutti/internal/jobspec"
+	"tutti/internal/lobby"
 	"tutti/internal/rows"
 	"tutti/internal/site"
 	"tutti/internal/wire"
@@ -19,16 +21,17 @@ import (
 // maxHistory bounds the events that a job keeps, however often it is requeued.
 const maxHistory = 32
 
-// A job is an ordinary job that is queued, or that still has nodes. It is
-// queued exactly when row.Until is zero.
+// A job is an ordinary job that is in the lobby or the queue, or that still has nodes.
 type job struct {
 	entry
 	row *rows.ChildJob
-	// spec is row.Spec, which never changes, for readers on other goroutines.
+	// spec is row.Spec, which is replaced and never changed, for readers on other goroutines.
 	spec *tuttiv1.JobSpec
 	// index is the job's place in its user's list.
 	index int
 }
+
+func (j *job) queued() bool { return j.row.Until == 0 && lobby.Open(j.row.Ticket) }
 
 func (j *job) runID() fleet.RunID { return fleet.RunID{Job: j.ID, Attempt: j.row.Attempt} }
 
@@ -55,13 +58,11 @@ func (c *Child) addJob(j *job) {
 	c.jobs.add(j)
 }
 
-// submitJob saves and queues a checked spec.
-func (c *Child) submitJob(spec *tuttiv1.JobSpec) *rows.ChildJob {
+// submitJob saves a checked spec, and queues it if the ticket is open.
+func (c *Child) submitJob(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket) {
 	now := c.env.Now()
-	c.state.Jobs++
-	c.saveState()
 	row := &rows.ChildJob{
-		Id: core.JobID(c.cluster.Group, c.state.Jobs), Spec: spec,
+		Id: id, Spec: spec, Ticket: ticket,
 		Submitted: int64(now), State: tuttiv1.State_STATE_PENDING, Attempt: 1,
 	}
 	if script := spec.Pieces[0].Script; script != nil {
@@ -71,13 +72,14 @@ func (c *Child) submitJob(spec *tuttiv1.JobSpec) *rows.ChildJob {
 	}
 	j := newJob(c.cluster, row)
 	c.addJob(j)
-	c.saveJob(j)
+	if c.saveJob(j); !j.queued() {
+		return
+	}
 	c.enqueue(&j.entry)
 	// A job that cannot start now only takes room away, unless it displaces a hold.
 	if j.Priority != 0 || c.base.Fits(j.needs, int64(now), j.length) {
 		c.replan()
 	}
-	return row
 }
 
 func (c *Child) saveJob(j *job) { c.env.Put(core.NumberKey(tableJobs, j.ID), j.row) }
@@ -92,8 +94,8 @@ func (c *Child) script(row *rows.ChildJob) *tuttiv1.Script {
 
 // launch gives nodes to a job that a pass has started.
 func (c *Child) launch(j *job, take []int32, now core.Time) {
-	task := jobspec.Task(j.spec, 0)
-	task.Script = c.script(j.row)
+	task := c.lobby.Task(j.spec, j.row.Ticket, 0)
+	task.Script = cmp.Or(task.Script, c.script(j.row))
 	run, err := c.fleet.Launch(j.runID(), task, take)
 	if err != nil {
 		c.offer(&j.entry)
@@ -124,6 +126,8 @@ func (c *Child) jobChanged(j *job, status *wire.RunStatus) {
 	c.fleet.Forget(j.runID())
 	switch state := jobspec.StateOf(status.Outcome); {
 	case row.State == tuttiv1.State_STATE_CANCELLED:
+	case state == tuttiv1.State_STATE_PENDING && j.spec.NoRequeue && status.Outcome != wire.Outcome_OUTCOME_NOT_STARTED:
+		row.State, row.Ended, row.Reason = tuttiv1.State_STATE_FAILED, status.Ended, lossOf(row.Attempt, status)+jobspec.NotRequeued
 	case state == tuttiv1.State_STATE_PENDING:
 		c.requeue(j, status)
 		return
@@ -134,20 +138,30 @@ func (c *Child) jobChanged(j *job, status *wire.RunStatus) {
 	c.archive(j)
 }
 
-func (c *Child) requeue(j *job, status *wire.RunStatus) {
-	row := j.row
-	text := fmt.Sprintf("requeued: attempt %d lost a node", row.Attempt)
+// lossOf says how an attempt was ended by the site.
+func lossOf(attempt uint32, status *wire.RunStatus) string {
+	text := fmt.Sprintf("attempt %d lost a node", attempt)
 	if status.Outcome == wire.Outcome_OUTCOME_NOT_STARTED {
-		text = fmt.Sprintf("requeued: attempt %d could not be started", row.Attempt)
+		text = fmt.Sprintf("attempt %d could not be started", attempt)
 	}
 	if status.Detail != "" {
 		text += " (" + status.Detail + ")"
 	}
+	return text
+}
+
+// note adds to a job's history. The caller saves the job.
+func (c *Child) note(j *job, text string) {
+	history := append(j.row.History, &tuttiv1.Event{At: c.env.Now().Seconds(), Text: text})
+	j.row.History = history[max(0, len(history)-maxHistory):]
+}
+
+func (c *Child) requeue(j *job, status *wire.RunStatus) {
+	row := j.row
 	if status.Started != 0 {
 		row.History = append(row.History, startEvent(status))
 	}
-	row.History = append(row.History, &tuttiv1.Event{At: c.env.Now().Seconds(), Text: text})
-	row.History = row.History[max(0, len(row.History)-maxHistory):]
+	c.note(j, "requeued: "+lossOf(row.Attempt, status))
 	row.State, row.Until, row.Run = tuttiv1.State_STATE_PENDING, 0, nil
 	row.Attempt++
 	row.NodeSeconds += jobspec.Used(j.nodes, status)
@@ -156,11 +170,11 @@ func (c *Child) requeue(j *job, status *wire.RunStatus) {
 }
 
 // cancelJob is final at once, though the nodes may take a moment to come free.
-func (c *Child) cancelJob(j *job, by string) {
+func (c *Child) cancelJob(j *job, reason string) {
 	if j.row.State == tuttiv1.State_STATE_CANCELLED {
 		return
 	}
-	j.row.State, j.row.Ended, j.row.Reason = tuttiv1.State_STATE_CANCELLED, int64(c.env.Now()), "cancelled by "+by
+	j.row.State, j.row.Ended, j.row.Reason = tuttiv1.State_STATE_CANCELLED, int64(c.env.Now()), reason
 	if j.row.Until != 0 {
 		// It has left the listing, so the history must have it already.
 		c.saveJob(j)
@@ -168,7 +182,9 @@ func (c *Child) cancelJob(j *job, by string) {
 		c.fleet.Kill(j.runID(), wire.Outcome_OUTCOME_CANCELLED)
 		return
 	}
-	c.dequeue(&j.entry)
+	if j.queued() {
+		c.dequeue(&j.entry)
+	}
 	c.archive(j)
 }
 
@@ -176,6 +192,7 @@ func (c *Child) archive(j *job) {
 	c.env.Delete(core.NumberKey(tableJobs, j.ID))
 	archive.Put(c.env, j.ID, j.row)
 	c.jobs.remove(j)
+	c.lobby.Ended(j.ID, j.forLobby())
 }
 
 // findJob returns a job's row, whether or not it has finished, or nil.

@@ -43,6 +43,7 @@ func (c *Child) parentConnected() {
 		inventory.Reports = append(inventory.Reports, h.describe())
 	}
 	c.send(&wire.ToParent{Body: &wire.ToParent_Inventory{Inventory: inventory}})
+	c.lobby.Connected(core.ParentGroup)
 	// Nudges may have been lost with the last session.
 	for _, h := range c.booked {
 		c.become(h.part, watching)
@@ -103,6 +104,10 @@ func (c *Child) fromParent(m *wire.ToChild) {
 		c.watch(body.Watch.Part)
 	case *wire.ToChild_Withdraw:
 		c.withdraw(body.Withdraw.Job)
+	case *wire.ToChild_Rank:
+		c.rank(body.Rank)
+	case *wire.ToChild_Word:
+		c.lobby.Receive(core.ParentGroup, body.Word)
 	case *wire.ToChild_Ask:
 		c.ask(body.Ask)
 	case *wire.ToChild_Decline:

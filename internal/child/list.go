@@ -45,7 +45,7 @@ func (c *Child) listed(request *tuttiv1.ListRequest) (jobs []*job, archived []vi
 		jobs = c.jobs.of(request.User)
 		return jobs, make([]view, 0, len(jobs))
 	}
-	for _, id := range slices.Compact(slices.Sorted(slices.Values(request.Ids))) {
+	for _, id := range c.lobby.Expand(request.Ids) {
 		row := c.findJob(id)
 		if row == nil || request.User != "" && request.User != row.Spec.User {
 			continue

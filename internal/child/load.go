@@ -10,10 +10,11 @@ import (
 	"tutti/internal/core"
 	"tutti/internal/fairshare"
 	"tutti/internal/fleet"
+	"tutti/internal/lobby"
 	"tutti/internal/rows"
 )
 
-// The child's tables. Package fleet has its own.
+// The child's tables. Packages fleet and lobby have their own.
 const (
 	tableState   = 'c'
 	tableHolds   = 'h'
@@ -27,10 +28,11 @@ const (
 
 // loadedRows keeps the rows that make sense only once the fleet has started.
 type loadedRows struct {
-	launched map[uint64]*job
-	holds    []*rows.ChildHold
-	usage    []*rows.ChildUsage
-	windows  []window
+	launched   map[uint64]*job
+	dependents map[uint64]bool
+	holds      []*rows.ChildHold
+	usage      []*rows.ChildUsage
+	windows    []window
 	// started is set once there will be no more.
 	started bool
 }
@@ -49,10 +51,13 @@ func (c *Child) Decode(key core.Key, value []byte) func() error {
 	}
 	j := newJob(c.cluster, row)
 	return func() error {
-		if c.addJob(j); row.Until == 0 {
+		switch c.addJob(j); {
+		case j.queued():
 			c.enqueue(&j.entry)
-		} else {
+		case row.Until != 0:
 			c.loaded.launched[j.ID] = j
+		case len(row.Ticket.After) > 0:
+			c.loaded.dependents[j.ID] = true
 		}
 		return nil
 	}
@@ -64,10 +69,11 @@ func (c *Child) Follows(table byte) bool { return table == tableJobs }
 // Unload implements core.Follower.
 func (c *Child) Unload(key core.Key) {
 	if j := c.jobs.get(key.Number()); j != nil {
-		if j.row.Until == 0 {
+		if j.queued() {
 			c.dequeue(&j.entry)
 		}
 		delete(c.loaded.launched, j.ID)
+		delete(c.loaded.dependents, j.ID)
 		c.jobs.remove(j)
 	}
 }
@@ -75,6 +81,9 @@ func (c *Child) Unload(key core.Key) {
 func (c *Child) loadRow(key core.Key, value []byte) error {
 	if fleet.Owns(key) {
 		return c.fleet.Load(key, value)
+	}
+	if lobby.Owns(key) {
+		return c.lobby.Load(key, value)
 	}
 	switch key.Table() {
 	case tableState:
@@ -111,6 +120,7 @@ func (c *Child) Start() {
 	for _, row := range c.loaded.holds {
 		c.restoreHold(row)
 	}
+	c.lobby.Start(slices.Sorted(maps.Keys(c.loaded.dependents)))
 	c.loaded = loadedRows{started: true}
 	if c.state.LinkLost != 0 {
 		now = core.Time(c.state.LinkLost)

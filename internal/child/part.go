@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"tutti/internal/core"
 	"tutti/internal/fairshare"
 	"tutti/internal/plan"
@@ -175,6 +177,23 @@ func (c *Child) nudge(pt *part) {
 func (c *Child) watch(spec *wire.Part) {
 	c.become(c.partFor(spec), watching)
 	c.replan()
+}
+
+func (c *Child) rank(m *wire.Rank) {
+	pt := c.parts[m.Job]
+	if pt == nil || pt.Priority == m.Priority {
+		return
+	}
+	pt.Dequeue()
+	pt.Priority = m.Priority
+	pt.Enqueue()
+	c.replan()
+	if h := pt.hold; h != nil {
+		h.row.Part = proto.CloneOf(h.row.Part)
+		h.row.Part.Priority = m.Priority
+		c.saveHold(h)
+		c.lay(h)
+	}
 }
 
 func (c *Child) withdraw(job uint64) {

@@ -25,6 +25,10 @@ func (c *Child) Serve(call *core.Call) {
 		c.afterLaunch(c.jobs.get(request.Id), func() { c.serveGet(call, request) })
 	case *tuttiv1.CancelRequest:
 		err = c.serveCancel(call, request.Id)
+	case *tuttiv1.UpdateRequest:
+		if err = c.lobby.Update(call, request); err == nil {
+			c.env.Reply(call, &tuttiv1.UpdateResponse{Job: c.summaryOf(request.Id)}, nil)
+		}
 	case *tuttiv1.ListRequest:
 		c.serveList(call, request)
 	case *tuttiv1.HistoryRequest:
@@ -54,12 +58,23 @@ func (c *Child) serveSubmit(call *core.Call, spec *tuttiv1.JobSpec) error {
 	if err := jobspec.Check(c.site, c.cluster.Group, spec, call.User, call.Admin); err != nil {
 		return err
 	}
-	id, err := jobspec.Once(c.env, tableKeys, spec, func(spec *tuttiv1.JobSpec) uint64 { return c.submitJob(spec).Id })
+	if !c.lobby.Vet(call, spec) {
+		return nil
+	}
+	id, err := jobspec.Once(c.env, tableKeys, spec, c.lobby.Create)
 	if err != nil {
 		return err
 	}
-	c.env.Reply(call, &tuttiv1.SubmitResponse{Job: c.viewOf(c.findJob(id), nil).summary(outlook{})}, nil)
+	c.env.Reply(call, &tuttiv1.SubmitResponse{Job: c.summaryOf(id)}, nil)
 	return nil
+}
+
+// summaryOf describes a job or an array that exists, with no estimate.
+func (c *Child) summaryOf(id uint64) *tuttiv1.Summary {
+	if row := c.findJob(id); row != nil {
+		return c.viewOf(row, nil).summary(outlook{})
+	}
+	return c.lobby.Describe(id).Summary
 }
 
 func (c *Child) servePlan(call *core.Call, spec *tuttiv1.JobSpec) error {
@@ -98,7 +113,9 @@ func (c *Child) describe(call *core.Call, views []view, skipEstimates bool, buil
 func (c *Child) serveGet(call *core.Call, request *tuttiv1.GetRequest) {
 	row := c.findJob(request.Id)
 	if row == nil {
-		c.env.Reply(call, nil, jobspec.NotFound(c.site, c.cluster.Group, request.Id))
+		if err := c.lobby.Get(call, request.Id); err != nil {
+			c.env.Reply(call, nil, err)
+		}
 		return
 	}
 	v, job := c.viewOf(row, c.jobs.get(row.Id)), c.details(row, call)
@@ -111,13 +128,13 @@ func (c *Child) serveGet(call *core.Call, request *tuttiv1.GetRequest) {
 func (c *Child) serveCancel(call *core.Call, id uint64) error {
 	row := c.findJob(id)
 	if row == nil {
-		return jobspec.NotFound(c.site, c.cluster.Group, id)
+		return c.lobby.Cancel(call, id)
 	}
 	if err := jobspec.MayCancel(row.Spec.User, call.User, call.Admin); err != nil {
 		return err
 	}
 	if j := c.jobs.get(id); j != nil {
-		c.cancelJob(j, call.User)
+		c.cancelJob(j, "cancelled by "+call.User)
 	}
 	c.env.Reply(call, &tuttiv1.CancelResponse{Job: c.viewOf(row, nil).summary(outlook{})}, nil)
 	return nil

@@ -9,6 +9,7 @@ import (
 	"tutti/internal/core"
 	"tutti/internal/history"
 	"tutti/internal/jobspec"
+	"tutti/internal/lobby"
 	"tutti/internal/rows"
 	"tutti/internal/wire"
 )
@@ -27,6 +28,7 @@ type view struct {
 	spec      *tuttiv1.JobSpec
 	queued    *entry
 	run       *wire.RunStatus
+	ticket    *rows.Ticket
 	submitted core.Time
 	ended     core.Time
 	// used is the node-seconds of earlier attempts.
@@ -37,7 +39,7 @@ type view struct {
 
 func viewOfRow(row *rows.ChildJob) view {
 	return view{
-		id: row.Id, spec: row.Spec, state: row.State, reason: row.Reason, run: row.Run,
+		id: row.Id, spec: row.Spec, state: row.State, reason: row.Reason, run: row.Run, ticket: row.Ticket,
 		submitted: core.Time(row.Submitted), ended: core.Time(row.Ended), used: row.NodeSeconds,
 	}
 }
@@ -51,7 +53,7 @@ func (c *Child) viewOf(row *rows.ChildJob, j *job) view {
 		if v.reason = c.fleet.Warning(j.runID()); v.reason == "" && !c.occupancy.runs[j.runID()].launched() {
 			v.reason = "its start is ordered, and its nodes have not yet confirmed it"
 		}
-	case row.State != tuttiv1.State_STATE_PENDING:
+	case row.State != tuttiv1.State_STATE_PENDING, !lobby.Open(row.Ticket):
 	case j != nil:
 		v.queued = &j.entry
 	default:
@@ -73,6 +75,7 @@ func (v view) summary(o outlook) *tuttiv1.Summary {
 		start, reason := o.of(v.queued)
 		s.Start, s.Reason, s.Cause = start.Seconds(), reason, o.causeOf(v.queued, start, reason)
 	}
+	lobby.Explain(s, v.ticket)
 	return s
 }
 
@@ -91,7 +94,7 @@ func (o outlook) causeOf(e *entry, start core.Time, reason string) tuttiv1.Cause
 
 // details describes a job to a caller, but for its summary.
 func (c *Child) details(row *rows.ChildJob, call *core.Call) *tuttiv1.Job {
-	spec := row.Spec
+	spec := c.lobby.WithScripts(row.Spec, row.Ticket.GetArray())
 	if script := c.script(row); script != nil {
 		spec = proto.CloneOf(spec)
 		spec.Pieces[0].Script = script

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
@@ -74,9 +75,19 @@ func describeStart(kind string, start float64) string {
 	return showStart(kind, start)
 }
 
+func isTask(job *tuttiv1.Summary) bool { return job.ArrayId != 0 && job.ArrayId != job.Id }
+
+// jobName is a job's id, or for a task its array's id and its index.
+func jobName(job *tuttiv1.Summary) string {
+	if isTask(job) {
+		return strconv.FormatUint(job.ArrayId, 10) + "_" + strconv.FormatUint(uint64(job.ArrayIndex), 10)
+	}
+	return strconv.FormatUint(job.Id, 10)
+}
+
 // describeJob is one line about a job's state.
 func describeJob(job *tuttiv1.Summary) string {
-	line := fmt.Sprintf("Job %d: %s", job.Id, jobspec.Word(job.State))
+	line := fmt.Sprintf("Job %s: %s", jobName(job), jobspec.Word(job.State))
 	if rest, repeats := strings.CutPrefix(job.Reason, jobspec.Word(job.State)); repeats && jobspec.Finished(job.State) {
 		return line + term.Escape(rest)
 	}
@@ -92,22 +103,31 @@ func describeJob(job *tuttiv1.Summary) string {
 // summaryJSON is a job as --json lists it. Unlike the API's JSON, it has numbers
 // for ids, plain words for states, and says what its start is worth.
 type summaryJSON struct {
-	ID        uint64  `json:"id"`
-	Name      string  `json:"name"`
-	User      string  `json:"user"`
-	State     string  `json:"state"`
-	Where     string  `json:"where"`
-	Limit     float64 `json:"limit"`
-	Submitted float64 `json:"submitted"`
-	Start     float64 `json:"start,omitempty"`
-	StartIs   string  `json:"start_is,omitempty"`
-	Reason    string  `json:"reason,omitempty"`
+	ID         uint64  `json:"id"`
+	Name       string  `json:"name"`
+	User       string  `json:"user"`
+	State      string  `json:"state"`
+	Where      string  `json:"where"`
+	Limit      float64 `json:"limit"`
+	Submitted  float64 `json:"submitted"`
+	Start      float64 `json:"start,omitempty"`
+	StartIs    string  `json:"start_is,omitempty"`
+	Reason     string  `json:"reason,omitempty"`
+	Priority   int32   `json:"priority,omitempty"`
+	Comment    string  `json:"comment,omitempty"`
+	ArrayID    uint64  `json:"array_id,omitempty"`
+	ArrayIndex *uint32 `json:"array_index,omitempty"`
 }
 
 func summaryAsJSON(job *tuttiv1.Summary) summaryJSON {
+	var index *uint32
+	if isTask(job) {
+		index = &job.ArrayIndex
+	}
 	return summaryJSON{
 		job.Id, job.Name, job.User, jobspec.Word(job.State), job.Where,
 		job.Limit, job.Submitted, job.Start, startKind(job), job.Reason,
+		job.Priority, job.Comment, job.ArrayId, index,
 	}
 }
 

@@ -25,15 +25,15 @@ scripts and their environments.`,
   tutti show 17000 --json | jq -r .state`,
 	}
 	return asUserVerb(cmd, usualTimeout, func(ctx context.Context, v *userVerb, args []string) error {
-		ids, err := parseJobIDs(args)
+		ctx, cancel := v.timed(ctx)
+		defer cancel()
+		ids, err := v.jobIDs(ctx, args)
 		if err != nil {
 			return err
 		}
 		if len(ids) > 1 {
 			return badInput(errors.New("give one job id"))
 		}
-		ctx, cancel := v.timed(ctx)
-		defer cancel()
 		job, err := v.Get(ctx, ids[0])
 		if err != nil {
 			return err
@@ -62,15 +62,20 @@ func (s jobSheet) addFacts(job *tuttiv1.Job) {
 	summary, spec := job.Summary, job.Spec
 	s.Add("Job", strconv.FormatUint(summary.Id, 10))
 	s.addIf(summary.Name != "", "Name", summary.Name)
+	s.addIf(spec.GetArray() != nil, "Array", jobspec.FormatArray(spec.GetArray()))
+	s.addIf(isTask(summary), "Task", jobName(summary))
+	s.addIf(summary.Comment != "", "Comment", summary.Comment)
 	s.Add("User", summary.User)
 	s.addIf(spec.GetAccount() != "", "Account", spec.GetAccount())
-	s.addIf(spec.GetPriority() != 0, "Priority", fmt.Sprint(spec.GetPriority()))
+	s.addIf(summary.Priority != 0, "Priority", fmt.Sprint(summary.Priority))
 	s.Add("State", jobspec.Word(summary.State))
 	s.addIf(summary.Reason != "", "Reason", summary.Reason)
 	s.addIf(job.Attempt > 1, "Attempt", fmt.Sprint(job.Attempt))
 	s.Add("Limit", showDuration(summary.Limit))
 	s.Add("Submitted", showTime(summary.Submitted))
 	s.addIf(spec.GetBegin() != 0, "Not before", showTime(spec.GetBegin()))
+	s.addIf(len(spec.GetAfter()) > 0, "After", jobspec.FormatAfter(spec.GetAfter()...))
+	s.addIf(spec.GetNoRequeue(), "Requeue", "no")
 	s.addIf(summary.Start != 0, "Start", describeStart(startKind(summary), summary.Start))
 	s.addIf(spec.GetFixedStart(), "Fixed start", "yes")
 	s.addIf(job.Ended != 0, "Ended", showTime(job.Ended))

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -15,6 +16,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/jobfile"
+	"tutti/internal/jobspec"
 	"tutti/internal/units"
 )
 
@@ -26,7 +28,7 @@ type specFlags struct {
 	// piece is the only piece of an ordinary job.
 	piece                   tuttiv1.Piece
 	runtime                 float64
-	pieces, env             []string
+	pieces, env, after      []string
 	command, output, folder string
 	cleanEnv                bool
 }
@@ -61,6 +63,11 @@ func addSpecFlags(set *pflag.FlagSet) *specFlags {
 	set.BoolVar(&f.cleanEnv, "clean-env", false, "do not pass your own environment to the script")
 	set.Var(typedFlag[float64]{&f.job.Begin, jobfile.ParseBegin, nil}, "begin", "start no earlier than this `time`: +2h, 18:30 or \"2027-03-01 18:30\"")
 	set.BoolVar(&f.job.FixedStart, "fixed-start", false, "never move a workflow's promised start earlier")
+	set.VarP(typedFlag[*tuttiv1.Array]{&f.job.Array, jobspec.ParseArray, nil}, "array", "a", "make a task for each of these `indices`, as 1-99:2; add %4 to run 4 at a time")
+	set.StringArrayVar(&f.after, "after", nil, "wait for `jobs` to end: ID or afterok:ID, afterany:ID, afternotok:ID; may be repeated")
+	set.BoolVar(&f.job.Held, "hold", false, "do not start until 'tutti release'")
+	set.BoolVar(&f.job.NoRequeue, "no-requeue", false, "fail, and do not run again, if a node is lost")
+	set.StringVar(&f.job.Comment, "comment", "", "your own `note` on the job")
 	set.StringVarP(&f.job.Account, "account", "A", "", "the `account` to charge")
 	set.StringVar(&f.job.Key, "key", "", "your submissions with the same `key` make one job")
 	set.StringVar(&f.job.User, "user", "", "submit as this `user` (admins only)")
@@ -88,6 +95,9 @@ func (f *specFlags) spec(v *userVerb, args []string) (*tuttiv1.JobSpec, error) {
 	}
 	if file != "" && file != "-" {
 		spec.Name = cmp.Or(spec.Name, strings.TrimSuffix(filepath.Base(file), ".toml"))
+	}
+	if err := f.readAfter(v); err != nil {
+		return nil, err
 	}
 	f.override(spec)
 	if spec.Limit == 0 {
@@ -132,6 +142,22 @@ func (f *specFlags) forbid(with string, names ...string) error {
 	return nil
 }
 
+// readAfter asks the site only about tasks that are named by their index.
+func (f *specFlags) readAfter(v *userVerb) (err error) {
+	if len(f.after) == 0 {
+		return nil
+	}
+	f.job.After, err = jobspec.ParseAfterWith(strings.Join(f.after, ","), func(word string) (uint64, error) {
+		if v.Client == nil {
+			return jobspec.ParseID(word)
+		}
+		ctx, cancel := v.timed(context.Background())
+		defer cancel()
+		return v.Resolve(ctx, word)
+	})
+	return err
+}
+
 // override applies the flags that were given, even those given as zero.
 func (f *specFlags) override(spec *tuttiv1.JobSpec) {
 	message := spec.ProtoReflect()
@@ -140,6 +166,7 @@ func (f *specFlags) override(spec *tuttiv1.JobSpec) {
 			message.Clear(field)
 		}
 	})
+	spec.Held = spec.Held && !f.set.Changed("hold")
 	if f.set.Changed("runtime") {
 		spec.Runtime = &f.runtime
 	}
@@ -198,6 +225,8 @@ func (f *specFlags) placeScripts(v *userVerb, spec *tuttiv1.JobSpec) error {
 				script.Dir = folder
 			}
 			script.Output = cmp.Or(f.output, script.Output)
+			// Otherwise every task would write to the same file.
+			script.Patterns = script.Patterns || spec.Array != nil
 			script.Env = slices.Concat(inherited, script.Env, f.env)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"strconv"
 	"strings"
 	"time"
 
@@ -98,13 +97,13 @@ func (f typedFlag[T]) String() string {
 	return f.format(*f.value)
 }
 
-// parseJobIDs reads ids that are separated by spaces or commas.
-func parseJobIDs(args []string) ([]uint64, error) {
+// jobIDs reads ids, or tasks such as 17001_4, that are separated by spaces or commas.
+func (v *userVerb) jobIDs(ctx context.Context, args []string) ([]uint64, error) {
 	var ids []uint64
 	for _, word := range strings.Fields(strings.ReplaceAll(strings.Join(args, " "), ",", " ")) {
-		id, err := strconv.ParseUint(word, 10, 64)
+		id, err := v.Resolve(ctx, word)
 		if err != nil {
-			return nil, badInput(fmt.Errorf("%.40q is not a job id, which is a number", word))
+			return nil, err
 		}
 		ids = append(ids, id)
 	}

@@ -23,12 +23,12 @@ Interrupting the wait leaves the jobs alone.`,
   tutti wait 17000 18001 --timeout 2h`,
 	}
 	return asUserVerb(cmd, 0, func(ctx context.Context, v *userVerb, args []string) error {
-		ids, err := parseJobIDs(args)
+		ctx, cancel := v.timed(ctx)
+		defer cancel()
+		ids, err := v.jobIDs(ctx, args)
 		if err != nil {
 			return err
 		}
-		ctx, cancel := v.timed(ctx)
-		defer cancel()
 		jobs, err := forEachJob(ids, func(id uint64) (*tuttiv1.Job, error) {
 			job, err := v.Wait(ctx, id)
 			if errors.Is(err, context.DeadlineExceeded) {

@@ -9,12 +9,16 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/jobspec"
 	"tutti/internal/textfile"
 	"tutti/internal/tomlfile"
 	"tutti/internal/units"
 )
 
-var jobKeys = []string{"name", "limit", "begin", "fixed_start", "account", "user", "priority", "key", "runtime", "exit_code", "piece"}
+var jobKeys = []string{
+	"name", "limit", "begin", "fixed_start", "account", "user", "priority", "key", "runtime", "exit_code",
+	"array", "after", "hold", "comment", "no_requeue", "piece",
+}
 
 // Load reads a workflow file. Its scripts and folders are relative to the file.
 // A script without a folder of its own is left without one.
@@ -37,6 +41,8 @@ func Load(path string) (*tuttiv1.JobSpec, error) {
 		Priority: int32(top.Int("priority", math.MinInt32, math.MaxInt32)),
 		Limit:    top.Duration("limit").Seconds(), Begin: tomlfile.Parsed(top, "begin", ParseBegin),
 		FixedStart: top.Bool("fixed_start"), ExitCode: int32(top.Int("exit_code", 0, 255)),
+		Array: tomlfile.Parsed(top, "array", jobspec.ParseArray), After: tomlfile.Parsed(top, "after", jobspec.ParseAfter),
+		Held: top.Bool("hold"), Comment: top.Word("comment"), NoRequeue: top.Bool("no_requeue"),
 	}
 	if top.Has("runtime") {
 		spec.Runtime = new(top.Duration("runtime").Seconds())

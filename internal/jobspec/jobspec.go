@@ -81,6 +81,9 @@ func StateOf(outcome wire.Outcome) tuttiv1.State {
 	}
 }
 
+// NotRequeued ends the reason of a job that has failed because of JobSpec.NoRequeue.
+const NotRequeued = ", and it may not be requeued"
+
 // Finished reports whether a job in this state will never change again.
 func Finished(state tuttiv1.State) bool { return state >= tuttiv1.State_STATE_COMPLETED }
 

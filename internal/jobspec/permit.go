@@ -10,10 +10,24 @@ import (
 
 // MayCancel refuses anyone but a job's owner and admins.
 func MayCancel(owner, user string, admin bool) error {
+	return mayChange("cancel", owner, user, admin)
+}
+
+// MayUpdate is like MayCancel, and leaves priorities to admins.
+func MayUpdate(owner, user string, admin bool, request *tuttiv1.UpdateRequest) error {
+	if request.Priority != nil && !admin {
+		return denied(onlyAdmins)
+	}
+	return mayChange("hold or release", owner, user, admin)
+}
+
+const onlyAdmins = "only an admin may set a priority"
+
+func mayChange(verb, owner, user string, admin bool) error {
 	if admin || owner == user {
 		return nil
 	}
-	return denied("the job belongs to %s, and only its owner or an admin may cancel it", owner)
+	return denied("the job belongs to %s, and only its owner or an admin may %s it", owner, verb)
 }
 
 // permit checks what a user who is not an admin asks for.
@@ -22,7 +36,7 @@ func permit(s *site.Site, spec *tuttiv1.JobSpec, user string) error {
 		return denied("only an admin may submit as another user; you are %s", user)
 	}
 	if spec.Priority != 0 {
-		return denied("only an admin may set a priority")
+		return denied(onlyAdmins)
 	}
 	if spec.Account == "" {
 		return nil

@@ -37,7 +37,10 @@ func (p *Parent) leaveAttempt(w *workflow, outcome wire.Outcome) {
 
 // restart begins the next attempt. The workflow keeps its place in every queue.
 func (p *Parent) restart(w *workflow, why string) {
-	w.row = &rows.ParentProgress{Job: w.id, Attempt: w.row.Attempt + 1, Reserved: 1, History: w.row.History, NodeSeconds: w.used()}
+	w.row = &rows.ParentProgress{
+		Job: w.id, Attempt: w.row.Attempt + 1, Reserved: 1,
+		History: w.row.History, NodeSeconds: w.used(), Ticket: w.row.Ticket, Priority: w.row.Priority,
+	}
 	w.offered, w.rounds, w.eager = 0, 0, true
 	// The pause keeps a child that ends every attempt from causing a busy loop.
 	w.pausedUntil, w.lastRestart = w.lastRestart.Add(retryPause), p.env.Now()
@@ -74,6 +77,8 @@ func (p *Parent) stepStopping(w *workflow) {
 	switch v, bad := w.judge(); {
 	case !bad:
 		p.finish(w, tuttiv1.State_STATE_COMPLETED, "", 0)
+	case v.lost() && w.spec.NoRequeue && slices.ContainsFunc(w.runs(), mayHaveRun):
+		p.finish(w, tuttiv1.State_STATE_FAILED, w.describe(v)+jobspec.NotRequeued, v.run.GetExitCode())
 	case v.lost():
 		why := w.describe(v)
 		p.note(w, 0, "requeued: %s", why)
@@ -82,6 +87,10 @@ func (p *Parent) stepStopping(w *workflow) {
 	default:
 		p.finish(w, v.state(), w.describe(v), v.run.GetExitCode())
 	}
+}
+
+func mayHaveRun(run *wire.RunStatus) bool {
+	return run != nil && run.Outcome != wire.Outcome_OUTCOME_NOT_STARTED
 }
 
 // outcomeFor returns the outcome for pieces that are killed on a workflow's way
@@ -107,7 +116,7 @@ func (p *Parent) finish(w *workflow, state tuttiv1.State, reason string, exitCod
 	for _, pt := range w.parts {
 		// A child that had lost its hold queues the part again if it is asked about a move.
 		if !w.moving() || pt.ended() && w.row.Stage == rows.ParentProgress_STAGE_COMMITTED {
-			p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Withdraw{Withdraw: &wire.Withdraw{Job: w.id}}})
+			p.sendWithdraw(w, pt)
 		}
 	}
 	var start core.Time
@@ -128,6 +137,7 @@ func (p *Parent) finish(w *workflow, state tuttiv1.State, reason string, exitCod
 	p.env.Delete(core.NumberKey(submissionTable, w.id))
 	p.env.Delete(core.NumberKey(progressTable, w.id))
 	p.evict(w)
+	p.leaveLobby(w, exitCode)
 	p.answerSubmitters(w)
 }
 
@@ -152,4 +162,5 @@ func (p *Parent) closeAttempt(l *link, report *wire.Report) {
 		}
 	}
 	p.sendForget(l, report.Job, report.Attempt)
+	p.gone(l, report.Job, report.Attempt)
 }

@@ -81,6 +81,8 @@ func (p *Parent) Receive(peer core.Peer, msg *wire.Message) {
 		p.held(l, body.Held)
 	case *wire.ToParent_Report:
 		p.reported(l, body.Report)
+	case *wire.ToParent_Word:
+		p.lobby.Receive(peer.Group, body.Word)
 	}
 }
 
@@ -126,6 +128,8 @@ func (p *Parent) reconcile(l *link, inventory *wire.Inventory) {
 		// The news may be old, and calls are answered from now on, so the step cannot wait.
 		p.step(w)
 	}
+	p.reconcileDying(l, inventory)
+	p.lobby.Connected(l.cluster.Group)
 	p.unpark()
 }
 
@@ -146,7 +150,10 @@ func (p *Parent) reconcilePart(w *workflow, pt *part, report *wire.Report) {
 	default:
 		p.sendAbort(w, pt, pt.tentative)
 	}
-	if open {
+	if w.row.Priority != nil {
+		p.sendRank(w, pt)
+	}
+	if open && w.open() {
 		// Without an estimate, its first round may have been cut short.
 		w.eager = w.eager || w.row.ShownStart == 0
 		p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Watch{Watch: &wire.Watch{Part: pt.wire}}})

@@ -58,7 +58,7 @@ func (p *Parent) listed(request *tuttiv1.ListRequest) (live map[uint64]*workflow
 	}
 	live = map[uint64]*workflow{}
 	owned := func(user string) bool { return request.User == "" || request.User == user }
-	for _, id := range slices.Compact(slices.Sorted(slices.Values(request.Ids))) {
+	for _, id := range p.lobby.Expand(request.Ids) {
 		if w := p.live[id]; w != nil {
 			if owned(w.spec.User) {
 				live[id] = w

@@ -6,6 +6,14 @@ func (p *Parent) sendDecline(w *workflow, pt *part, apart bool) {
 	p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Decline{Decline: &wire.Decline{Job: w.id, Apart: apart}}})
 }
 
+func (p *Parent) sendWithdraw(w *workflow, pt *part) {
+	p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Withdraw{Withdraw: &wire.Withdraw{Job: w.id}}})
+}
+
+func (p *Parent) sendRank(w *workflow, pt *part) {
+	p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Rank{Rank: &wire.Rank{Job: w.id, Priority: w.spec.Priority}}})
+}
+
 func (p *Parent) sendCommit(w *workflow, pt *part) {
 	commit := &wire.Commit{Job: w.id, Attempt: w.row.Attempt, Revision: w.row.Revision}
 	p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Commit{Commit: commit}})

@@ -5,7 +5,6 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/core"
-	"tutti/internal/jobspec"
 	"tutti/internal/rows"
 	"tutti/internal/wire"
 )
@@ -43,7 +42,7 @@ func (p *Parent) negotiate(w *workflow) {
 		p.weighQuotes(w, r)
 	}
 	wanted := w.eager || w.every(func(pt *part) bool { return pt.nudged })
-	if w.round == nil && wanted && p.reached(w, w.pausedUntil) && p.inStep(w) {
+	if w.round == nil && wanted && w.open() && p.reached(w, w.pausedUntil) && p.inStep(w) {
 		p.beginRound(w)
 	}
 }
@@ -88,7 +87,7 @@ func (p *Parent) sendHolds(w *workflow, r *round, start core.Time) {
 		hold := &wire.Hold{Part: pt.wire, Attempt: w.row.Attempt, Revision: r.revision, Start: int64(start)}
 		if !w.moving() {
 			for _, piece := range pt.pieces {
-				hold.Tasks = append(hold.Tasks, jobspec.Task(w.spec, piece))
+				hold.Tasks = append(hold.Tasks, p.lobby.Task(w.spec, w.row.Ticket, piece))
 			}
 		}
 		r.holds = append(r.holds, recordHold(&r.bids[i], start))

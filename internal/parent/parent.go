@@ -16,14 +16,17 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/core"
+	"tutti/internal/lobby"
 	"tutti/internal/rows"
 	"tutti/internal/site"
 	"tutti/internal/timers"
 )
 
-// The parent's tables. Submissions sort before progress, which Load relies on.
+// The parent's tables, beside the lobby's. Submissions sort before progress, which
+// Load relies on.
 const (
 	counterTable    = 'c'
+	dyingTable      = 'd'
 	submissionTable = 's'
 	progressTable   = 'w'
 	keyTable        = 'K'
@@ -43,6 +46,10 @@ type Parent struct {
 	live   map[uint64]*workflow
 	byUser map[string]map[uint64]*workflow
 	counts map[tuttiv1.State]int32
+	// dying has the cancelled workflows that may still be running somewhere.
+	dying map[uint64]*rows.ParentDying
+	// lobby says which workflows may compete for nodes.
+	lobby *lobby.Lobby
 	// starting has the workflows that were starting at their last step.
 	starting map[uint64]bool
 	// listing caches every live summary. Any change drops it.
@@ -68,9 +75,11 @@ func New(env core.SchedulerEnv, s *site.Site) *Parent {
 		live:     map[uint64]*workflow{},
 		byUser:   map[string]map[uint64]*workflow{},
 		counts:   map[tuttiv1.State]int32{},
+		dying:    map[uint64]*rows.ParentDying{},
 		starting: map[uint64]bool{},
 		polls:    map[uint64]*poll{},
 	}
+	p.lobby = lobby.New(env, &p.timers, s, core.ParentGroup, host{p})
 	for _, cluster := range s.Clusters {
 		p.links = append(p.links, &link{cluster: cluster, parts: map[uint64]*part{}, lastHold: &sentHold{}})
 	}
@@ -79,7 +88,13 @@ func New(env core.SchedulerEnv, s *site.Site) *Parent {
 
 // Load restores one row.
 func (p *Parent) Load(key core.Key, value []byte) error {
+	if lobby.Owns(key) {
+		return p.lobby.Load(key, value)
+	}
 	switch key.Table() {
+	case dyingTable:
+		p.dying[key.Number()] = &rows.ParentDying{}
+		return proto.Unmarshal(value, p.dying[key.Number()])
 	case counterTable:
 		return proto.Unmarshal(value, &p.counter)
 	case submissionTable:
@@ -125,6 +140,7 @@ func (p *Parent) loadProgress(value []byte) error {
 		return fmt.Errorf("workflow %d has progress but no submission", row.Job)
 	}
 	w.row, w.offered = row, row.Reserved
+	w.applyPriority()
 	p.show(w, core.Time(row.ShownStart), row.Reason)
 	return nil
 }
@@ -135,6 +151,14 @@ func (p *Parent) Start() {
 		p.markClosed(l)
 		p.expect(l)
 	}
+	var dependents []uint64
+	for id, w := range p.live {
+		if len(w.row.Ticket.GetAfter()) > 0 {
+			dependents = append(dependents, id)
+		}
+	}
+	slices.Sort(dependents)
+	p.lobby.Start(dependents)
 }
 
 // Advance runs what is due, and returns when more will be.

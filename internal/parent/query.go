@@ -38,6 +38,22 @@ func unheardError(id uint64) error {
 	return connect.Errorf(connect.CodeUnavailable, "job %d was due to start, and some of its nodes have not said whether it did", id)
 }
 
+// whenSure calls answer, unless the workflow or one of the array's tasks may have
+// started or ended without the parent knowing.
+func (p *Parent) whenSure(call *core.Call, id uint64, answer func() error) error {
+	for _, id := range p.lobby.Expand([]uint64{id}) {
+		if w := p.live[id]; w != nil && w.moving() {
+			if l := closedLink(w.parts); l != nil {
+				return p.unreachable(call, l)
+			}
+			if p.startUnheard(w) {
+				return unheardError(id)
+			}
+		}
+	}
+	return answer()
+}
+
 func (p *Parent) unpark() {
 	parked := p.parked
 	p.parked = nil
@@ -74,16 +90,16 @@ func (p *Parent) get(call *core.Call, id uint64, skipEstimate bool) error {
 		if p.startUnheard(w) {
 			return unheardError(w.id)
 		}
-		if !skipEstimate && w.row.Stage == rows.ParentProgress_STAGE_OPEN {
+		if !skipEstimate && w.row.Stage == rows.ParentProgress_STAGE_OPEN && w.open() {
 			p.getWithEstimate(call, w)
 			return nil
 		}
 	}
 	job := p.lookUp(id)
 	if job == nil {
-		return jobspec.NotFound(p.site, core.ParentGroup, id)
+		return p.whenSure(call, id, func() error { return p.lobby.Get(call, id) })
 	}
-	job.Spec = jobspec.ShownTo(job.Spec, call.User, call.Admin)
+	job.Spec = jobspec.ShownTo(p.lobby.WithScripts(job.Spec, job.Summary.ArrayId), call.User, call.Admin)
 	if w != nil {
 		job.Summary = p.explained(w)
 	}

@@ -19,6 +19,8 @@ func (p *Parent) Serve(call *core.Call) {
 		err = p.submit(call, request.Spec)
 	case *tuttiv1.CancelRequest:
 		err = p.cancel(call, request.Id)
+	case *tuttiv1.UpdateRequest:
+		err = p.update(call, request)
 	case *tuttiv1.PlanRequest:
 		err = p.plan(call, request.Spec)
 	case *tuttiv1.GetRequest:
@@ -41,14 +43,19 @@ func (p *Parent) submit(call *core.Call, spec *tuttiv1.JobSpec) error {
 	if err := jobspec.Check(p.site, core.ParentGroup, spec, call.User, call.Admin); err != nil {
 		return err
 	}
-	id, err := jobspec.Once(p.env, keyTable, spec, p.create)
+	if !p.lobby.Vet(call, spec) {
+		return nil
+	}
+	id, err := jobspec.Once(p.env, keyTable, spec, p.lobby.Create)
 	if err != nil {
 		return err
 	}
 	w := p.live[id]
 	if w == nil {
-		p.env.Reply(call, &tuttiv1.SubmitResponse{Job: p.finished(id).GetSummary()}, nil)
-		return nil
+		return p.whenSure(call, id, func() error {
+			p.env.Reply(call, &tuttiv1.SubmitResponse{Job: p.summaryOf(id)}, nil)
+			return nil
+		})
 	}
 	if len(w.submitters) == 0 {
 		w.answerBy = p.env.Now().Add(answerPatience)
@@ -60,18 +67,26 @@ func (p *Parent) submit(call *core.Call, spec *tuttiv1.JobSpec) error {
 	return nil
 }
 
-func (p *Parent) create(spec *tuttiv1.JobSpec) uint64 {
-	p.counter.Last++
-	p.env.Put(core.NumberKey(counterTable), &p.counter)
-	id := core.JobID(core.ParentGroup, p.counter.Last)
-	submission := &rows.ParentSubmission{Job: id, Spec: spec, Submitted: int64(p.env.Now())}
-	p.env.Put(core.NumberKey(submissionTable, id), submission)
-	w := p.admit(submission)
-	w.row = &rows.ParentProgress{Job: id, Attempt: 1, Reserved: 1}
-	w.unanswered = true
-	p.note(w, 0, "submitted")
-	p.announce(w, tuttiv1.State_STATE_WAITING, 0, "its clusters have not yet agreed a start")
-	return id
+// update answers once it is sure of the state that it shows. Repeating it changes nothing.
+func (p *Parent) update(call *core.Call, request *tuttiv1.UpdateRequest) error {
+	if err := p.lobby.Update(call, request); err != nil {
+		return err
+	}
+	return p.whenSure(call, request.Id, func() error {
+		p.env.Reply(call, &tuttiv1.UpdateResponse{Job: p.summaryOf(request.Id)}, nil)
+		return nil
+	})
+}
+
+// summaryOf describes a workflow or an array that exists.
+func (p *Parent) summaryOf(id uint64) *tuttiv1.Summary {
+	if w := p.live[id]; w != nil {
+		return p.explained(w)
+	}
+	if job := p.finished(id); job != nil {
+		return job.Summary
+	}
+	return p.lobby.Describe(id).Summary
 }
 
 // answerSubmitters replies once the workflow is promised or is known to wait.
@@ -107,7 +122,7 @@ func (p *Parent) answerSubmitters(w *workflow) {
 // undecided reports whether a submitter should wait for more news. If so, w is
 // woken when patience runs out.
 func (p *Parent) undecided(w *workflow) bool {
-	if w.row.State != tuttiv1.State_STATE_WAITING {
+	if w.row.State != tuttiv1.State_STATE_WAITING || !w.open() {
 		return false
 	}
 	if l := closedLink(w.parts); l != nil {
@@ -126,7 +141,7 @@ func (p *Parent) obstacle(w *workflow) string {
 			}
 		}
 	}
-	if w.row.State != tuttiv1.State_STATE_WAITING {
+	if w.row.State != tuttiv1.State_STATE_WAITING || !w.open() {
 		return ""
 	}
 	if l := closedLink(w.parts); l != nil {
@@ -143,7 +158,7 @@ func (p *Parent) obstacle(w *workflow) string {
 func (p *Parent) cancel(call *core.Call, id uint64) error {
 	job := p.lookUp(id)
 	if job == nil {
-		return jobspec.NotFound(p.site, core.ParentGroup, id)
+		return p.lobby.Cancel(call, id)
 	}
 	if err := jobspec.MayCancel(job.Summary.User, call.User, call.Admin); err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/core"
 	"tutti/internal/jobspec"
+	"tutti/internal/lobby"
 	"tutti/internal/rows"
 	"tutti/internal/timers"
 	"tutti/internal/wire"
@@ -169,6 +170,7 @@ func (p *Parent) show(w *workflow, start core.Time, reason string) {
 	default:
 		s.Cause = tuttiv1.Cause_CAUSE_PRIORITY
 	}
+	lobby.Explain(s, w.row.Ticket)
 	w.summary = s
 }
 

@@ -94,6 +94,7 @@ type ChildJob struct {
 	Reason string          `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
 	// History leaves out the submission.
 	History []*tuttiv1.Event `protobuf:"bytes,11,rep,name=history,proto3" json:"history,omitempty"`
+	Ticket  *Ticket          `protobuf:"bytes,20,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// NodeSeconds is what earlier attempts used.
 	NodeSeconds   float64 `protobuf:"fixed64,30,opt,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -203,6 +204,13 @@ func (x *ChildJob) GetReason() string {
 func (x *ChildJob) GetHistory() []*tuttiv1.Event {
 	if x != nil {
 		return x.History
+	}
+	return nil
+}
+
+func (x *ChildJob) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
 	}
 	return nil
 }
@@ -477,11 +485,11 @@ var File_tutti_rows_child_proto protoreflect.FileDescriptor
 const file_tutti_rows_child_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/child.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"=\n" +
+	"tutti.rows\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"=\n" +
 	"\n" +
 	"ChildState\x12\x12\n" +
 	"\x04jobs\x18\x01 \x01(\x04R\x04jobs\x12\x1b\n" +
-	"\tlink_lost\x18\x02 \x01(\x03R\blinkLost\"\xfa\x02\n" +
+	"\tlink_lost\x18\x02 \x01(\x03R\blinkLost\"\xa6\x03\n" +
 	"\bChildJob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1d\n" +
@@ -495,7 +503,8 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\x05ended\x18\t \x01(\x03R\x05ended\x12\x16\n" +
 	"\x06reason\x18\n" +
 	" \x01(\tR\x06reason\x12)\n" +
-	"\ahistory\x18\v \x03(\v2\x0f.tutti.v1.EventR\ahistory\x12!\n" +
+	"\ahistory\x18\v \x03(\v2\x0f.tutti.v1.EventR\ahistory\x12*\n" +
+	"\x06ticket\x18\x14 \x01(\v2\x12.tutti.rows.TicketR\x06ticket\x12!\n" +
 	"\fnode_seconds\x18\x1e \x01(\x01R\vnodeSeconds\"m\n" +
 	"\n" +
 	"ChildUsage\x12\x18\n" +
@@ -544,23 +553,25 @@ var file_tutti_rows_child_proto_goTypes = []any{
 	(tuttiv1.State)(0),        // 6: tutti.v1.State
 	(*wire.RunStatus)(nil),    // 7: tutti.wire.RunStatus
 	(*tuttiv1.Event)(nil),     // 8: tutti.v1.Event
-	(*wire.Part)(nil),         // 9: tutti.wire.Part
-	(*wire.Task)(nil),         // 10: tutti.wire.Task
+	(*Ticket)(nil),            // 9: tutti.rows.Ticket
+	(*wire.Part)(nil),         // 10: tutti.wire.Part
+	(*wire.Task)(nil),         // 11: tutti.wire.Task
 }
 var file_tutti_rows_child_proto_depIdxs = []int32{
 	5,  // 0: tutti.rows.ChildJob.spec:type_name -> tutti.v1.JobSpec
 	6,  // 1: tutti.rows.ChildJob.state:type_name -> tutti.v1.State
 	7,  // 2: tutti.rows.ChildJob.run:type_name -> tutti.wire.RunStatus
 	8,  // 3: tutti.rows.ChildJob.history:type_name -> tutti.v1.Event
-	9,  // 4: tutti.rows.ChildHold.part:type_name -> tutti.wire.Part
-	10, // 5: tutti.rows.ChildHold.tasks:type_name -> tutti.wire.Task
-	4,  // 6: tutti.rows.ChildHold.committed:type_name -> tutti.rows.ChildHold.Booking
-	4,  // 7: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Booking
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	9,  // 4: tutti.rows.ChildJob.ticket:type_name -> tutti.rows.Ticket
+	10, // 5: tutti.rows.ChildHold.part:type_name -> tutti.wire.Part
+	11, // 6: tutti.rows.ChildHold.tasks:type_name -> tutti.wire.Task
+	4,  // 7: tutti.rows.ChildHold.committed:type_name -> tutti.rows.ChildHold.Booking
+	4,  // 8: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Booking
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_child_proto_init() }
@@ -568,6 +579,7 @@ func file_tutti_rows_child_proto_init() {
 	if File_tutti_rows_child_proto != nil {
 		return
 	}
+	file_tutti_rows_lobby_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -214,6 +214,9 @@ type ParentProgress struct {
 	ShownStart int64            `protobuf:"varint,13,opt,name=shown_start,json=shownStart,proto3" json:"shown_start,omitempty"`
 	Reason     string           `protobuf:"bytes,14,opt,name=reason,proto3" json:"reason,omitempty"`
 	History    []*tuttiv1.Event `protobuf:"bytes,15,rep,name=history,proto3" json:"history,omitempty"`
+	Ticket     *Ticket          `protobuf:"bytes,20,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// Priority replaces the submission's, if an admin has set it since.
+	Priority *int32 `protobuf:"varint,21,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
 	// NodeSeconds is what earlier attempts used.
 	NodeSeconds   float64 `protobuf:"fixed64,30,opt,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -355,9 +358,117 @@ func (x *ParentProgress) GetHistory() []*tuttiv1.Event {
 	return nil
 }
 
+func (x *ParentProgress) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
+func (x *ParentProgress) GetPriority() int32 {
+	if x != nil && x.Priority != nil {
+		return *x.Priority
+	}
+	return 0
+}
+
 func (x *ParentProgress) GetNodeSeconds() float64 {
 	if x != nil {
 		return x.NodeSeconds
+	}
+	return 0
+}
+
+// ParentDying is a cancelled workflow whose pieces may still be running.
+type ParentDying struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Job     uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Attempt uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// Groups are the children that have yet to report the attempt's end.
+	Groups        []int32 `protobuf:"varint,3,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	User          string  `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`
+	Ticket        *Ticket `protobuf:"bytes,5,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Started       int64   `protobuf:"varint,6,opt,name=started,proto3" json:"started,omitempty"`
+	Ended         int64   `protobuf:"varint,7,opt,name=ended,proto3" json:"ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ParentDying) Reset() {
+	*x = ParentDying{}
+	mi := &file_tutti_rows_parent_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ParentDying) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ParentDying) ProtoMessage() {}
+
+func (x *ParentDying) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_parent_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ParentDying.ProtoReflect.Descriptor instead.
+func (*ParentDying) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ParentDying) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *ParentDying) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *ParentDying) GetGroups() []int32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *ParentDying) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *ParentDying) GetTicket() *Ticket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
+func (x *ParentDying) GetStarted() int64 {
+	if x != nil {
+		return x.Started
+	}
+	return 0
+}
+
+func (x *ParentDying) GetEnded() int64 {
+	if x != nil {
+		return x.Ended
 	}
 	return 0
 }
@@ -375,7 +486,7 @@ type ParentProgress_Culprit struct {
 
 func (x *ParentProgress_Culprit) Reset() {
 	*x = ParentProgress_Culprit{}
-	mi := &file_tutti_rows_parent_proto_msgTypes[3]
+	mi := &file_tutti_rows_parent_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +498,7 @@ func (x *ParentProgress_Culprit) String() string {
 func (*ParentProgress_Culprit) ProtoMessage() {}
 
 func (x *ParentProgress_Culprit) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_parent_proto_msgTypes[3]
+	mi := &file_tutti_rows_parent_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -422,13 +533,13 @@ var File_tutti_rows_parent_proto protoreflect.FileDescriptor
 const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\n" +
 	"\x17tutti/rows/parent.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\"#\n" +
+	"tutti.rows\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\"#\n" +
 	"\rParentCounter\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\"i\n" +
 	"\x10ParentSubmission\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1c\n" +
-	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\"\xcb\x05\n" +
+	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\"\xa5\x06\n" +
 	"\x0eParentProgress\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x126\n" +
@@ -448,7 +559,9 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\vshown_start\x18\r \x01(\x03R\n" +
 	"shownStart\x12\x16\n" +
 	"\x06reason\x18\x0e \x01(\tR\x06reason\x12)\n" +
-	"\ahistory\x18\x0f \x03(\v2\x0f.tutti.v1.EventR\ahistory\x12!\n" +
+	"\ahistory\x18\x0f \x03(\v2\x0f.tutti.v1.EventR\ahistory\x12*\n" +
+	"\x06ticket\x18\x14 \x01(\v2\x12.tutti.rows.TicketR\x06ticket\x12\x1f\n" +
+	"\bpriority\x18\x15 \x01(\x05H\x00R\bpriority\x88\x01\x01\x12!\n" +
 	"\fnode_seconds\x18\x1e \x01(\x01R\vnodeSeconds\x1aF\n" +
 	"\aCulprit\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12%\n" +
@@ -459,7 +572,16 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\x0fSTAGE_COMMITTED\x10\x01\x12\f\n" +
 	"\bSTAGE_GO\x10\x02\x12\x11\n" +
 	"\rSTAGE_STARTED\x10\x03\x12\x12\n" +
-	"\x0eSTAGE_STOPPING\x10\x04B\x15Z\x13tutti/internal/rowsb\x06proto3"
+	"\x0eSTAGE_STOPPING\x10\x04B\v\n" +
+	"\t_priority\"\xc1\x01\n" +
+	"\vParentDying\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x16\n" +
+	"\x06groups\x18\x03 \x03(\x05R\x06groups\x12\x12\n" +
+	"\x04user\x18\x04 \x01(\tR\x04user\x12*\n" +
+	"\x06ticket\x18\x05 \x01(\v2\x12.tutti.rows.TicketR\x06ticket\x12\x18\n" +
+	"\astarted\x18\x06 \x01(\x03R\astarted\x12\x14\n" +
+	"\x05ended\x18\a \x01(\x03R\x05endedB\x15Z\x13tutti/internal/rowsb\x06proto3"
 
 var (
 	file_tutti_rows_parent_proto_rawDescOnce sync.Once
@@ -474,29 +596,33 @@ func file_tutti_rows_parent_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_rows_parent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_rows_parent_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_tutti_rows_parent_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_tutti_rows_parent_proto_goTypes = []any{
 	(ParentProgress_Stage)(0),      // 0: tutti.rows.ParentProgress.Stage
 	(*ParentCounter)(nil),          // 1: tutti.rows.ParentCounter
 	(*ParentSubmission)(nil),       // 2: tutti.rows.ParentSubmission
 	(*ParentProgress)(nil),         // 3: tutti.rows.ParentProgress
-	(*ParentProgress_Culprit)(nil), // 4: tutti.rows.ParentProgress.Culprit
-	(*tuttiv1.JobSpec)(nil),        // 5: tutti.v1.JobSpec
-	(tuttiv1.State)(0),             // 6: tutti.v1.State
-	(*tuttiv1.Event)(nil),          // 7: tutti.v1.Event
+	(*ParentDying)(nil),            // 4: tutti.rows.ParentDying
+	(*ParentProgress_Culprit)(nil), // 5: tutti.rows.ParentProgress.Culprit
+	(*tuttiv1.JobSpec)(nil),        // 6: tutti.v1.JobSpec
+	(tuttiv1.State)(0),             // 7: tutti.v1.State
+	(*tuttiv1.Event)(nil),          // 8: tutti.v1.Event
+	(*Ticket)(nil),                 // 9: tutti.rows.Ticket
 }
 var file_tutti_rows_parent_proto_depIdxs = []int32{
-	5, // 0: tutti.rows.ParentSubmission.spec:type_name -> tutti.v1.JobSpec
+	6, // 0: tutti.rows.ParentSubmission.spec:type_name -> tutti.v1.JobSpec
 	0, // 1: tutti.rows.ParentProgress.stage:type_name -> tutti.rows.ParentProgress.Stage
-	4, // 2: tutti.rows.ParentProgress.culprit:type_name -> tutti.rows.ParentProgress.Culprit
-	6, // 3: tutti.rows.ParentProgress.state:type_name -> tutti.v1.State
-	7, // 4: tutti.rows.ParentProgress.history:type_name -> tutti.v1.Event
-	6, // 5: tutti.rows.ParentProgress.Culprit.state:type_name -> tutti.v1.State
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 2: tutti.rows.ParentProgress.culprit:type_name -> tutti.rows.ParentProgress.Culprit
+	7, // 3: tutti.rows.ParentProgress.state:type_name -> tutti.v1.State
+	8, // 4: tutti.rows.ParentProgress.history:type_name -> tutti.v1.Event
+	9, // 5: tutti.rows.ParentProgress.ticket:type_name -> tutti.rows.Ticket
+	9, // 6: tutti.rows.ParentDying.ticket:type_name -> tutti.rows.Ticket
+	7, // 7: tutti.rows.ParentProgress.Culprit.state:type_name -> tutti.v1.State
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_parent_proto_init() }
@@ -504,13 +630,15 @@ func file_tutti_rows_parent_proto_init() {
 	if File_tutti_rows_parent_proto != nil {
 		return
 	}
+	file_tutti_rows_lobby_proto_init()
+	file_tutti_rows_parent_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_parent_proto_rawDesc), len(file_tutti_rows_parent_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -99,6 +99,8 @@ type ToChild struct {
 	//	*ToChild_Forget
 	//	*ToChild_Withdraw
 	//	*ToChild_Doubt
+	//	*ToChild_Rank
+	//	*ToChild_Word
 	Body          isToChild_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -249,6 +251,24 @@ func (x *ToChild) GetDoubt() *Doubt {
 	return nil
 }
 
+func (x *ToChild) GetRank() *Rank {
+	if x != nil {
+		if x, ok := x.Body.(*ToChild_Rank); ok {
+			return x.Rank
+		}
+	}
+	return nil
+}
+
+func (x *ToChild) GetWord() *Word {
+	if x != nil {
+		if x, ok := x.Body.(*ToChild_Word); ok {
+			return x.Word
+		}
+	}
+	return nil
+}
+
 type isToChild_Body interface {
 	isToChild_Body()
 }
@@ -301,6 +321,14 @@ type ToChild_Doubt struct {
 	Doubt *Doubt `protobuf:"bytes,12,opt,name=doubt,proto3,oneof"`
 }
 
+type ToChild_Rank struct {
+	Rank *Rank `protobuf:"bytes,13,opt,name=rank,proto3,oneof"`
+}
+
+type ToChild_Word struct {
+	Word *Word `protobuf:"bytes,14,opt,name=word,proto3,oneof"`
+}
+
 func (*ToChild_Watch) isToChild_Body() {}
 
 func (*ToChild_Ask) isToChild_Body() {}
@@ -325,6 +353,10 @@ func (*ToChild_Withdraw) isToChild_Body() {}
 
 func (*ToChild_Doubt) isToChild_Body() {}
 
+func (*ToChild_Rank) isToChild_Body() {}
+
+func (*ToChild_Word) isToChild_Body() {}
+
 // ToParent is a message from a child.
 type ToParent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -335,6 +367,7 @@ type ToParent struct {
 	//	*ToParent_Nudge
 	//	*ToParent_Held
 	//	*ToParent_Report
+	//	*ToParent_Word
 	Body          isToParent_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -422,6 +455,15 @@ func (x *ToParent) GetReport() *Report {
 	return nil
 }
 
+func (x *ToParent) GetWord() *Word {
+	if x != nil {
+		if x, ok := x.Body.(*ToParent_Word); ok {
+			return x.Word
+		}
+	}
+	return nil
+}
+
 type isToParent_Body interface {
 	isToParent_Body()
 }
@@ -446,6 +488,10 @@ type ToParent_Report struct {
 	Report *Report `protobuf:"bytes,5,opt,name=report,proto3,oneof"`
 }
 
+type ToParent_Word struct {
+	Word *Word `protobuf:"bytes,6,opt,name=word,proto3,oneof"`
+}
+
 func (*ToParent_Inventory) isToParent_Body() {}
 
 func (*ToParent_Quote) isToParent_Body() {}
@@ -455,6 +501,8 @@ func (*ToParent_Nudge) isToParent_Body() {}
 func (*ToParent_Held) isToParent_Body() {}
 
 func (*ToParent_Report) isToParent_Body() {}
+
+func (*ToParent_Word) isToParent_Body() {}
 
 // Part is a workflow's pieces on one cluster, which are booked together.
 type Part struct {
@@ -658,6 +706,124 @@ func (x *Withdraw) GetJob() uint64 {
 	return 0
 }
 
+// Rank gives a part that the child queues or holds a new priority. It is repeated
+// in each session.
+type Rank struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Priority      int32                  `protobuf:"varint,2,opt,name=priority,proto3" json:"priority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rank) Reset() {
+	*x = Rank{}
+	mi := &file_tutti_wire_link_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rank) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rank) ProtoMessage() {}
+
+func (x *Rank) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rank.ProtoReflect.Descriptor instead.
+func (*Rank) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Rank) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Rank) GetPriority() int32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
+// Word is what schedulers tell each other about jobs that others depend on. It
+// goes either way, and the parent passes it on between children.
+type Word struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Awaits asks for each job's End, now or when it comes. Each side repeats what
+	// it still awaits in every session.
+	Awaits        []uint64    `protobuf:"varint,1,rep,packed,name=awaits,proto3" json:"awaits,omitempty"`
+	End           *Word_End   `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	Probe         *Word_Probe `protobuf:"bytes,3,opt,name=probe,proto3" json:"probe,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Word) Reset() {
+	*x = Word{}
+	mi := &file_tutti_wire_link_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Word) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Word) ProtoMessage() {}
+
+func (x *Word) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Word.ProtoReflect.Descriptor instead.
+func (*Word) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Word) GetAwaits() []uint64 {
+	if x != nil {
+		return x.Awaits
+	}
+	return nil
+}
+
+func (x *Word) GetEnd() *Word_End {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *Word) GetProbe() *Word_Probe {
+	if x != nil {
+		return x.Probe
+	}
+	return nil
+}
+
 // Ask requests a Quote, and watches the part if it is new. For a part with a
 // committed hold, it asks where the hold could move, and the hold's own nodes
 // count as room.
@@ -679,7 +845,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_tutti_wire_link_proto_msgTypes[5]
+	mi := &file_tutti_wire_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +857,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[5]
+	mi := &file_tutti_wire_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +870,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{5}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Ask) GetId() uint64 {
@@ -775,7 +941,7 @@ type Quote struct {
 
 func (x *Quote) Reset() {
 	*x = Quote{}
-	mi := &file_tutti_wire_link_proto_msgTypes[6]
+	mi := &file_tutti_wire_link_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +953,7 @@ func (x *Quote) String() string {
 func (*Quote) ProtoMessage() {}
 
 func (x *Quote) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[6]
+	mi := &file_tutti_wire_link_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +966,7 @@ func (x *Quote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quote.ProtoReflect.Descriptor instead.
 func (*Quote) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{6}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Quote) GetId() uint64 {
@@ -879,7 +1045,7 @@ type Decline struct {
 
 func (x *Decline) Reset() {
 	*x = Decline{}
-	mi := &file_tutti_wire_link_proto_msgTypes[7]
+	mi := &file_tutti_wire_link_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +1057,7 @@ func (x *Decline) String() string {
 func (*Decline) ProtoMessage() {}
 
 func (x *Decline) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[7]
+	mi := &file_tutti_wire_link_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +1070,7 @@ func (x *Decline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decline.ProtoReflect.Descriptor instead.
 func (*Decline) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{7}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Decline) GetJob() uint64 {
@@ -937,7 +1103,7 @@ type Nudge struct {
 
 func (x *Nudge) Reset() {
 	*x = Nudge{}
-	mi := &file_tutti_wire_link_proto_msgTypes[8]
+	mi := &file_tutti_wire_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1115,7 @@ func (x *Nudge) String() string {
 func (*Nudge) ProtoMessage() {}
 
 func (x *Nudge) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[8]
+	mi := &file_tutti_wire_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1128,7 @@ func (x *Nudge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Nudge.ProtoReflect.Descriptor instead.
 func (*Nudge) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{8}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Nudge) GetJob() uint64 {
@@ -997,7 +1163,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_tutti_wire_link_proto_msgTypes[9]
+	mi := &file_tutti_wire_link_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1175,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[9]
+	mi := &file_tutti_wire_link_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1188,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{9}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Hold) GetPart() *Part {
@@ -1072,7 +1238,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_tutti_wire_link_proto_msgTypes[10]
+	mi := &file_tutti_wire_link_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1250,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[10]
+	mi := &file_tutti_wire_link_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1263,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{10}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Held) GetJob() uint64 {
@@ -1140,7 +1306,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_tutti_wire_link_proto_msgTypes[11]
+	mi := &file_tutti_wire_link_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1318,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[11]
+	mi := &file_tutti_wire_link_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1331,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{11}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Commit) GetJob() uint64 {
@@ -1201,7 +1367,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_tutti_wire_link_proto_msgTypes[12]
+	mi := &file_tutti_wire_link_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1379,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[12]
+	mi := &file_tutti_wire_link_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1392,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{12}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Abort) GetJob() uint64 {
@@ -1264,7 +1430,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_tutti_wire_link_proto_msgTypes[13]
+	mi := &file_tutti_wire_link_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1442,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[13]
+	mi := &file_tutti_wire_link_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1455,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{13}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Doubt) GetJob() uint64 {
@@ -1326,7 +1492,7 @@ type Go struct {
 
 func (x *Go) Reset() {
 	*x = Go{}
-	mi := &file_tutti_wire_link_proto_msgTypes[14]
+	mi := &file_tutti_wire_link_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1504,7 @@ func (x *Go) String() string {
 func (*Go) ProtoMessage() {}
 
 func (x *Go) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[14]
+	mi := &file_tutti_wire_link_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1517,7 @@ func (x *Go) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Go.ProtoReflect.Descriptor instead.
 func (*Go) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{14}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Go) GetJob() uint64 {
@@ -1395,7 +1561,7 @@ type Extend struct {
 
 func (x *Extend) Reset() {
 	*x = Extend{}
-	mi := &file_tutti_wire_link_proto_msgTypes[15]
+	mi := &file_tutti_wire_link_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1573,7 @@ func (x *Extend) String() string {
 func (*Extend) ProtoMessage() {}
 
 func (x *Extend) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[15]
+	mi := &file_tutti_wire_link_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1586,7 @@ func (x *Extend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extend.ProtoReflect.Descriptor instead.
 func (*Extend) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{15}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Extend) GetJob() uint64 {
@@ -1458,7 +1624,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_tutti_wire_link_proto_msgTypes[16]
+	mi := &file_tutti_wire_link_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1636,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[16]
+	mi := &file_tutti_wire_link_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1649,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{16}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Release) GetJob() uint64 {
@@ -1518,7 +1684,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_tutti_wire_link_proto_msgTypes[17]
+	mi := &file_tutti_wire_link_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1696,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[17]
+	mi := &file_tutti_wire_link_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1709,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{17}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Forget) GetJob() uint64 {
@@ -1570,7 +1736,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_tutti_wire_link_proto_msgTypes[18]
+	mi := &file_tutti_wire_link_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1748,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[18]
+	mi := &file_tutti_wire_link_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1761,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{18}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Inventory) GetReports() []*Report {
@@ -1630,7 +1796,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tutti_wire_link_proto_msgTypes[19]
+	mi := &file_tutti_wire_link_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1808,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[19]
+	mi := &file_tutti_wire_link_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1821,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{19}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Report) GetJob() uint64 {
@@ -1714,12 +1880,144 @@ func (x *Report) GetDoubt() int64 {
 	return 0
 }
 
+// End says that nothing of a job or array runs, or ever will. Its state is
+// unspecified if the id was never given out.
+type Word_End struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	State         tuttiv1.State          `protobuf:"varint,2,opt,name=state,proto3,enum=tutti.v1.State" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Word_End) Reset() {
+	*x = Word_End{}
+	mi := &file_tutti_wire_link_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Word_End) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Word_End) ProtoMessage() {}
+
+func (x *Word_End) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Word_End.ProtoReflect.Descriptor instead.
+func (*Word_End) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{6, 0}
+}
+
+func (x *Word_End) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Word_End) GetState() tuttiv1.State {
+	if x != nil {
+		return x.State
+	}
+	return tuttiv1.State(0)
+}
+
+// Probe asks a job's scheduler whether the id has been given out, and comes
+// back to the group that it is from with the last one that has.
+type Word_Probe struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          int32                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Token         uint64                 `protobuf:"fixed64,2,opt,name=token,proto3" json:"token,omitempty"`
+	Job           uint64                 `protobuf:"varint,3,opt,name=job,proto3" json:"job,omitempty"`
+	Answered      bool                   `protobuf:"varint,4,opt,name=answered,proto3" json:"answered,omitempty"`
+	Last          uint64                 `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Word_Probe) Reset() {
+	*x = Word_Probe{}
+	mi := &file_tutti_wire_link_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Word_Probe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Word_Probe) ProtoMessage() {}
+
+func (x *Word_Probe) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Word_Probe.ProtoReflect.Descriptor instead.
+func (*Word_Probe) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{6, 1}
+}
+
+func (x *Word_Probe) GetFrom() int32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Word_Probe) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *Word_Probe) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Word_Probe) GetAnswered() bool {
+	if x != nil {
+		return x.Answered
+	}
+	return false
+}
+
+func (x *Word_Probe) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 var File_tutti_wire_link_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"\x15tutti/wire/link.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x14tutti/wire/run.proto\"\xa1\x04\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x14tutti/wire/run.proto\"\xf1\x04\n" +
 	"\aToChild\x12)\n" +
 	"\x05watch\x18\x01 \x01(\v2\x11.tutti.wire.WatchH\x00R\x05watch\x12#\n" +
 	"\x03ask\x18\x02 \x01(\v2\x0f.tutti.wire.AskH\x00R\x03ask\x12/\n" +
@@ -1733,14 +2031,17 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x06forget\x18\n" +
 	" \x01(\v2\x12.tutti.wire.ForgetH\x00R\x06forget\x122\n" +
 	"\bwithdraw\x18\v \x01(\v2\x14.tutti.wire.WithdrawH\x00R\bwithdraw\x12)\n" +
-	"\x05doubt\x18\f \x01(\v2\x11.tutti.wire.DoubtH\x00R\x05doubtB\x06\n" +
-	"\x04body\"\xf5\x01\n" +
+	"\x05doubt\x18\f \x01(\v2\x11.tutti.wire.DoubtH\x00R\x05doubt\x12&\n" +
+	"\x04rank\x18\r \x01(\v2\x10.tutti.wire.RankH\x00R\x04rank\x12&\n" +
+	"\x04word\x18\x0e \x01(\v2\x10.tutti.wire.WordH\x00R\x04wordB\x06\n" +
+	"\x04body\"\x9d\x02\n" +
 	"\bToParent\x125\n" +
 	"\tinventory\x18\x01 \x01(\v2\x15.tutti.wire.InventoryH\x00R\tinventory\x12)\n" +
 	"\x05quote\x18\x02 \x01(\v2\x11.tutti.wire.QuoteH\x00R\x05quote\x12)\n" +
 	"\x05nudge\x18\x03 \x01(\v2\x11.tutti.wire.NudgeH\x00R\x05nudge\x12&\n" +
 	"\x04held\x18\x04 \x01(\v2\x10.tutti.wire.HeldH\x00R\x04held\x12,\n" +
-	"\x06report\x18\x05 \x01(\v2\x12.tutti.wire.ReportH\x00R\x06reportB\x06\n" +
+	"\x06report\x18\x05 \x01(\v2\x12.tutti.wire.ReportH\x00R\x06report\x12&\n" +
+	"\x04word\x18\x06 \x01(\v2\x10.tutti.wire.WordH\x00R\x04wordB\x06\n" +
 	"\x04body\"\xf6\x01\n" +
 	"\x04Part\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
@@ -1756,7 +2057,23 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x05Watch\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\"\x1c\n" +
 	"\bWithdraw\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\x04R\x03job\"{\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\"4\n" +
+	"\x04Rank\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1a\n" +
+	"\bpriority\x18\x02 \x01(\x05R\bpriority\"\xa9\x02\n" +
+	"\x04Word\x12\x16\n" +
+	"\x06awaits\x18\x01 \x03(\x04R\x06awaits\x12&\n" +
+	"\x03end\x18\x02 \x01(\v2\x14.tutti.wire.Word.EndR\x03end\x12,\n" +
+	"\x05probe\x18\x03 \x01(\v2\x16.tutti.wire.Word.ProbeR\x05probe\x1a>\n" +
+	"\x03End\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12%\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x1as\n" +
+	"\x05Probe\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x05R\x04from\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x10\n" +
+	"\x03job\x18\x03 \x01(\x04R\x03job\x12\x1a\n" +
+	"\banswered\x18\x04 \x01(\bR\banswered\x12\x12\n" +
+	"\x04last\x18\x05 \x01(\x04R\x04last\"{\n" +
 	"\x03Ask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x04part\x18\x02 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x12\n" +
@@ -1850,7 +2167,7 @@ func file_tutti_wire_link_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_tutti_wire_link_proto_goTypes = []any{
 	(Phase)(0),            // 0: tutti.wire.Phase
 	(*ToChild)(nil),       // 1: tutti.wire.ToChild
@@ -1858,60 +2175,71 @@ var file_tutti_wire_link_proto_goTypes = []any{
 	(*Part)(nil),          // 3: tutti.wire.Part
 	(*Watch)(nil),         // 4: tutti.wire.Watch
 	(*Withdraw)(nil),      // 5: tutti.wire.Withdraw
-	(*Ask)(nil),           // 6: tutti.wire.Ask
-	(*Quote)(nil),         // 7: tutti.wire.Quote
-	(*Decline)(nil),       // 8: tutti.wire.Decline
-	(*Nudge)(nil),         // 9: tutti.wire.Nudge
-	(*Hold)(nil),          // 10: tutti.wire.Hold
-	(*Held)(nil),          // 11: tutti.wire.Held
-	(*Commit)(nil),        // 12: tutti.wire.Commit
-	(*Abort)(nil),         // 13: tutti.wire.Abort
-	(*Doubt)(nil),         // 14: tutti.wire.Doubt
-	(*Go)(nil),            // 15: tutti.wire.Go
-	(*Extend)(nil),        // 16: tutti.wire.Extend
-	(*Release)(nil),       // 17: tutti.wire.Release
-	(*Forget)(nil),        // 18: tutti.wire.Forget
-	(*Inventory)(nil),     // 19: tutti.wire.Inventory
-	(*Report)(nil),        // 20: tutti.wire.Report
-	(*tuttiv1.Piece)(nil), // 21: tutti.v1.Piece
-	(*Task)(nil),          // 22: tutti.wire.Task
-	(*Meeting)(nil),       // 23: tutti.wire.Meeting
-	(Outcome)(0),          // 24: tutti.wire.Outcome
-	(*RunStatus)(nil),     // 25: tutti.wire.RunStatus
+	(*Rank)(nil),          // 6: tutti.wire.Rank
+	(*Word)(nil),          // 7: tutti.wire.Word
+	(*Ask)(nil),           // 8: tutti.wire.Ask
+	(*Quote)(nil),         // 9: tutti.wire.Quote
+	(*Decline)(nil),       // 10: tutti.wire.Decline
+	(*Nudge)(nil),         // 11: tutti.wire.Nudge
+	(*Hold)(nil),          // 12: tutti.wire.Hold
+	(*Held)(nil),          // 13: tutti.wire.Held
+	(*Commit)(nil),        // 14: tutti.wire.Commit
+	(*Abort)(nil),         // 15: tutti.wire.Abort
+	(*Doubt)(nil),         // 16: tutti.wire.Doubt
+	(*Go)(nil),            // 17: tutti.wire.Go
+	(*Extend)(nil),        // 18: tutti.wire.Extend
+	(*Release)(nil),       // 19: tutti.wire.Release
+	(*Forget)(nil),        // 20: tutti.wire.Forget
+	(*Inventory)(nil),     // 21: tutti.wire.Inventory
+	(*Report)(nil),        // 22: tutti.wire.Report
+	(*Word_End)(nil),      // 23: tutti.wire.Word.End
+	(*Word_Probe)(nil),    // 24: tutti.wire.Word.Probe
+	(*tuttiv1.Piece)(nil), // 25: tutti.v1.Piece
+	(*Task)(nil),          // 26: tutti.wire.Task
+	(*Meeting)(nil),       // 27: tutti.wire.Meeting
+	(Outcome)(0),          // 28: tutti.wire.Outcome
+	(*RunStatus)(nil),     // 29: tutti.wire.RunStatus
+	(tuttiv1.State)(0),    // 30: tutti.v1.State
 }
 var file_tutti_wire_link_proto_depIdxs = []int32{
 	4,  // 0: tutti.wire.ToChild.watch:type_name -> tutti.wire.Watch
-	6,  // 1: tutti.wire.ToChild.ask:type_name -> tutti.wire.Ask
-	8,  // 2: tutti.wire.ToChild.decline:type_name -> tutti.wire.Decline
-	10, // 3: tutti.wire.ToChild.hold:type_name -> tutti.wire.Hold
-	12, // 4: tutti.wire.ToChild.commit:type_name -> tutti.wire.Commit
-	13, // 5: tutti.wire.ToChild.abort:type_name -> tutti.wire.Abort
-	15, // 6: tutti.wire.ToChild.go:type_name -> tutti.wire.Go
-	16, // 7: tutti.wire.ToChild.extend:type_name -> tutti.wire.Extend
-	17, // 8: tutti.wire.ToChild.release:type_name -> tutti.wire.Release
-	18, // 9: tutti.wire.ToChild.forget:type_name -> tutti.wire.Forget
+	8,  // 1: tutti.wire.ToChild.ask:type_name -> tutti.wire.Ask
+	10, // 2: tutti.wire.ToChild.decline:type_name -> tutti.wire.Decline
+	12, // 3: tutti.wire.ToChild.hold:type_name -> tutti.wire.Hold
+	14, // 4: tutti.wire.ToChild.commit:type_name -> tutti.wire.Commit
+	15, // 5: tutti.wire.ToChild.abort:type_name -> tutti.wire.Abort
+	17, // 6: tutti.wire.ToChild.go:type_name -> tutti.wire.Go
+	18, // 7: tutti.wire.ToChild.extend:type_name -> tutti.wire.Extend
+	19, // 8: tutti.wire.ToChild.release:type_name -> tutti.wire.Release
+	20, // 9: tutti.wire.ToChild.forget:type_name -> tutti.wire.Forget
 	5,  // 10: tutti.wire.ToChild.withdraw:type_name -> tutti.wire.Withdraw
-	14, // 11: tutti.wire.ToChild.doubt:type_name -> tutti.wire.Doubt
-	19, // 12: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
-	7,  // 13: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
-	9,  // 14: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
-	11, // 15: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
-	20, // 16: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
-	21, // 17: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
-	3,  // 18: tutti.wire.Watch.part:type_name -> tutti.wire.Part
-	3,  // 19: tutti.wire.Ask.part:type_name -> tutti.wire.Part
-	3,  // 20: tutti.wire.Hold.part:type_name -> tutti.wire.Part
-	22, // 21: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
-	23, // 22: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
-	24, // 23: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
-	20, // 24: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
-	0,  // 25: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
-	25, // 26: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	16, // 11: tutti.wire.ToChild.doubt:type_name -> tutti.wire.Doubt
+	6,  // 12: tutti.wire.ToChild.rank:type_name -> tutti.wire.Rank
+	7,  // 13: tutti.wire.ToChild.word:type_name -> tutti.wire.Word
+	21, // 14: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
+	9,  // 15: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
+	11, // 16: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
+	13, // 17: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
+	22, // 18: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
+	7,  // 19: tutti.wire.ToParent.word:type_name -> tutti.wire.Word
+	25, // 20: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
+	3,  // 21: tutti.wire.Watch.part:type_name -> tutti.wire.Part
+	23, // 22: tutti.wire.Word.end:type_name -> tutti.wire.Word.End
+	24, // 23: tutti.wire.Word.probe:type_name -> tutti.wire.Word.Probe
+	3,  // 24: tutti.wire.Ask.part:type_name -> tutti.wire.Part
+	3,  // 25: tutti.wire.Hold.part:type_name -> tutti.wire.Part
+	26, // 26: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
+	27, // 27: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
+	28, // 28: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
+	22, // 29: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
+	0,  // 30: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
+	29, // 31: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
+	30, // 32: tutti.wire.Word.End.state:type_name -> tutti.v1.State
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_link_proto_init() }
@@ -1933,6 +2261,8 @@ func file_tutti_wire_link_proto_init() {
 		(*ToChild_Forget)(nil),
 		(*ToChild_Withdraw)(nil),
 		(*ToChild_Doubt)(nil),
+		(*ToChild_Rank)(nil),
+		(*ToChild_Word)(nil),
 	}
 	file_tutti_wire_link_proto_msgTypes[1].OneofWrappers = []any{
 		(*ToParent_Inventory)(nil),
@@ -1940,6 +2270,7 @@ func file_tutti_wire_link_proto_init() {
 		(*ToParent_Nudge)(nil),
 		(*ToParent_Held)(nil),
 		(*ToParent_Report)(nil),
+		(*ToParent_Word)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1947,7 +2278,7 @@ func file_tutti_wire_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_link_proto_rawDesc), len(file_tutti_wire_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

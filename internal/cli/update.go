@@ -1,0 +1,84 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"tutti/api/tuttiv1"
+)
+
+func newHoldCommand() *cobra.Command {
+	return asHoldVerb(true, &cobra.Command{
+		Use:   "hold ID...",
+		Short: "Keep jobs from starting",
+		Long: `Keep jobs from starting until they are released. A promised workflow gives up its
+start. Holding an array holds the tasks that have not started. If an admin holds
+someone else's job, only an admin can release it.`,
+		Example: `  tutti hold 17000 18001_4`,
+	})
+}
+
+func newReleaseCommand() *cobra.Command {
+	return asHoldVerb(false, &cobra.Command{
+		Use:   "release ID...",
+		Short: "Let held jobs start",
+		Long: `Let held jobs start. They go back to their places in the queue. Releasing a job
+that is not held changes nothing.`,
+		Example: `  tutti release 17000 18001`,
+	})
+}
+
+func asHoldVerb(held bool, cmd *cobra.Command) *cobra.Command {
+	return asUserVerb(cmd, usualTimeout, func(ctx context.Context, v *userVerb, args []string) error {
+		return v.changeJobs(ctx, args, describeJob, func(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
+			return v.Update(ctx, &tuttiv1.UpdateRequest{Id: id, Held: &held})
+		})
+	})
+}
+
+func newPriorityCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "priority --to NUMBER ID...",
+		Short: "Set jobs' priority (admins only)",
+		Long: `Set the priority of jobs, workflows or arrays. Higher numbers go first, whatever
+the owners' fair-share, and the usual priority is 0. Nothing that runs is stopped.`,
+		Example: `  tutti priority --to 10 17000
+  tutti priority --to -1 18001 19002`,
+	}
+	priority := cmd.Flags().Int32("to", 0, "the new priority, a `number`")
+	return asUserVerb(cmd, usualTimeout, func(ctx context.Context, v *userVerb, args []string) error {
+		if !cmd.Flags().Changed("to") {
+			return badInput(errors.New("give the new priority, as in: tutti priority --to 10 17000"))
+		}
+		describe := func(job *tuttiv1.Summary) string {
+			return describeJob(job) + "; priority " + strconv.Itoa(int(job.Priority))
+		}
+		return v.changeJobs(ctx, args, describe, func(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
+			return v.Update(ctx, &tuttiv1.UpdateRequest{Id: id, Priority: priority})
+		})
+	})
+}
+
+// changeJobs makes a change to each job that args name, and prints how they then stand.
+func (v *userVerb) changeJobs(ctx context.Context, args []string, describe func(*tuttiv1.Summary) string,
+	change func(context.Context, uint64) (*tuttiv1.Summary, error),
+) error {
+	ctx, cancel := v.timed(ctx)
+	defer cancel()
+	ids, err := v.jobIDs(ctx, args)
+	if err != nil {
+		return err
+	}
+	jobs, err := forEachJob(ids, func(id uint64) (*tuttiv1.Summary, error) { return change(ctx, id) })
+	if v.json {
+		return errors.Join(err, v.printJSON(eachAsJSON(jobs, summaryAsJSON)))
+	}
+	for _, job := range jobs {
+		fmt.Fprintln(v.stdout, describe(job))
+	}
+	return err
+}

@@ -1,0 +1,124 @@
+package parent
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/core"
+	"tutti/internal/lobby"
+	"tutti/internal/rows"
+	"tutti/internal/wire"
+)
+
+// host is the parent as a lobby.Host.
+type host struct{ *Parent }
+
+func (p host) NewID() uint64 {
+	p.counter.Last++
+	p.env.Put(core.NumberKey(counterTable), &p.counter)
+	return p.LastID()
+}
+
+func (p host) LastID() uint64 { return core.JobID(core.ParentGroup, p.counter.Last) }
+
+func (p host) Create(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket) {
+	submission := &rows.ParentSubmission{Job: id, Spec: spec, Submitted: int64(p.env.Now())}
+	p.env.Put(core.NumberKey(submissionTable, id), submission)
+	w := p.admit(submission)
+	w.row = &rows.ParentProgress{Job: id, Attempt: 1, Reserved: 1, Ticket: ticket}
+	w.unanswered = ticket.GetArray() == 0
+	p.note(w, 0, "submitted")
+	p.seek(w)
+}
+
+// seek has a waiting workflow ask for a start, once its ticket allows that.
+func (p *Parent) seek(w *workflow) {
+	p.announce(w, tuttiv1.State_STATE_WAITING, 0, "its clusters have not yet agreed a start")
+	if w.eager = true; w.open() {
+		p.wake(w)
+	}
+}
+
+// open reports whether w may compete for nodes. If not, no child queues its parts.
+func (w *workflow) open() bool { return lobby.Open(w.row.Ticket) }
+
+func (p host) Live(id uint64) (lobby.Job, bool) {
+	if w := p.live[id]; w != nil {
+		return w.forLobby(), true
+	}
+	if d := p.dying[id]; d != nil {
+		return dyingForLobby(d), true
+	}
+	return lobby.Job{}, false
+}
+
+func (w *workflow) forLobby() lobby.Job {
+	job := lobby.Job{
+		User: w.spec.User, Priority: w.spec.Priority, Ticket: w.row.Ticket, State: w.row.State,
+		Begun: w.row.Stage >= rows.ParentProgress_STAGE_GO,
+	}
+	if job.State >= tuttiv1.State_STATE_RUNNING {
+		job.Started = core.Time(w.row.ShownStart)
+	}
+	return job
+}
+
+func (p host) Archived(id uint64) *tuttiv1.Summary { return p.finished(id).GetSummary() }
+
+// SetTicket closes only the ticket of a workflow that has not had go, so giving up
+// its holds is safe.
+func (p host) SetTicket(id uint64, ticket *rows.Ticket) {
+	w := p.live[id]
+	leaves := w.open() && !lobby.Open(ticket)
+	w.row.Ticket = ticket
+	if leaves {
+		if p.dropRound(w); w.moving() {
+			p.giveUp(w, "it was held")
+		}
+		for _, pt := range w.parts {
+			p.sendWithdraw(w, pt)
+		}
+	}
+	p.seek(w)
+}
+
+func (p host) SetPriority(id uint64, priority int32) {
+	w := p.live[id]
+	w.row.Priority = &priority
+	p.save(w)
+	w.applyPriority()
+	p.show(w, core.TimeOf(w.summary.Start), w.summary.Reason)
+	// Quotes at the old rank must not turn into holds.
+	p.dropRound(w)
+	for _, pt := range w.parts {
+		p.sendRank(w, pt)
+	}
+	w.eager = w.eager || !w.moving()
+	p.wake(w)
+}
+
+// applyPriority replaces the spec and the parts' messages, which others may still read.
+func (w *workflow) applyPriority() {
+	if w.row.Priority == nil || *w.row.Priority == w.spec.Priority {
+		return
+	}
+	w.spec = proto.CloneOf(w.spec)
+	w.spec.Priority = *w.row.Priority
+	for _, pt := range w.parts {
+		pt.wire = proto.CloneOf(pt.wire)
+		pt.wire.Priority = w.spec.Priority
+	}
+}
+
+func (p host) Note(id uint64, text string) { p.note(p.live[id], 0, "%s", text) }
+
+func (p host) Cancel(id uint64, reason string) {
+	p.finish(p.live[id], tuttiv1.State_STATE_CANCELLED, reason, 0)
+}
+
+func (p host) Tell(group int, word *wire.Word) {
+	// While a cluster is being added, a child may know of it before the parent does.
+	if group <= len(p.links) {
+		p.send(p.link(group), &wire.ToChild{Body: &wire.ToChild_Word{Word: word}})
+	}
+}
