@@ -47,7 +47,7 @@ type life struct {
 }
 
 func newProcess(s *Site, addr core.Addr) *process {
-	return &process{site: s, addr: addr, folder: s.Folder.Process(s.Config, addr)}
+	return &process{site: s, addr: addr, folder: s.Folder.Process(s.Config, addr), hooked: hookedFaults{{Skew: s.options.WallOffset}}}
 }
 
 func (p *process) locked(act func(*process) error) error {

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"tutti/internal/core"
 	"tutti/internal/folder"
@@ -32,6 +33,9 @@ type Options struct {
 	Attached bool
 	// Test implies Attached, and turns on fault hooks and witness files.
 	Test bool
+	// WallOffset is added to every wall clock of a test, from its start. Site time
+	// may disagree with them, so Up does not wait for warnings to pass.
+	WallOffset time.Duration
 }
 
 // A Site is a running site. Its methods may be called from any goroutine.
@@ -142,7 +146,7 @@ func (s *Site) findStopped(text []byte) error {
 
 func (s *Site) start(ctx context.Context) error {
 	await := s.awaitStart
-	if s.options.Test {
+	if s.options.Test && s.options.WallOffset == 0 {
 		await = s.AwaitReady
 	}
 	err := s.each(s.Addrs(), (*process).start)

@@ -77,6 +77,20 @@ func TestANewerFormatIsRefused(t *testing.T) {
 	}
 }
 
+func TestOpeningRaisesTheFormat(t *testing.T) {
+	fs := vfs.NewMem()
+	s := open(t, fs)
+	s.setMessage(s.pending, identityKey, &rows.ReplicaIdentity{Format: 1, Site: "test", Replica: 1, Replicas: 3})
+	mustSave(t, s)
+	if err := s.Close(); err != nil {
+		t.Fatal(err)
+	}
+	stored := &rows.ReplicaIdentity{}
+	if _, err := readMessage(open(t, fs).db, []byte{identityKey}, stored); err != nil || stored.Format != Format {
+		t.Errorf("got %v, %v", stored, err)
+	}
+}
+
 func TestTheLogSurvivesTruncationCompactionAndACrash(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	s := open(t, fs)

@@ -1,0 +1,121 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"syscall"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/folder"
+)
+
+// siteText lists ash's classes against their order of scarcity, so that a version
+// which numbered them another way would misplace a hold.
+const siteText = `name = "stored"
+
+[policy]
+horizon = "3650d"
+half_life = "3650d"
+
+[[account]]
+name = "physics"
+users = ["ann", "cy"]
+
+[[cluster]]
+name = "ash"
+[[cluster.nodes]]
+names = "gpu[1-2]"
+cpus = 8
+memory = "64G"
+gpus = 2
+[[cluster.nodes]]
+names = "ash[1-6]"
+cpus = 4
+memory = "8G"
+
+[[cluster]]
+name = "birch"
+replicas = 1
+[[cluster.nodes]]
+names = "birch[1-4]"
+cpus = 4
+memory = "8G"
+`
+
+// pastUser has only finished jobs, so that only decay changes the usage.
+const pastUser = "cy"
+
+const (
+	day = 24 * 60 * 60
+	// distant is a begin time in 2099, beyond the horizon.
+	distant = 4_080_000_000
+)
+
+type spec = tuttiv1.JobSpec
+
+func pieces(clusters ...string) (all []*tuttiv1.Piece) {
+	for _, cluster := range clusters {
+		all = append(all, &tuttiv1.Piece{Cluster: cluster, Nodes: 1})
+	}
+	return all
+}
+
+func scripted(clusters ...string) []*tuttiv1.Piece {
+	all := pieces(clusters...)
+	for _, piece := range all {
+		piece.Script = &tuttiv1.Script{Text: "#!/bin/sh\necho 'größe' $RUN\n", Env: []string{"RUN=7"}, Dir: "/", Output: "/dev/null"}
+	}
+	return all
+}
+
+// play leaves a job in every state. Those that are running have a priority, so
+// that they get their nodes back when the site resumes.
+func (s *stage) play() {
+	brief, gpus := new(0.5), []*tuttiv1.Piece{{Cluster: "ash", Nodes: 2, Gpus: 1}}
+	for _, clusters := range [][]string{{"ash"}, {"ash", "birch"}} {
+		s.submit("completed", &spec{User: pastUser, Limit: 60, Runtime: brief, Pieces: pieces(clusters...)})
+		s.submit("failed", &spec{User: pastUser, Limit: 60, Runtime: brief, ExitCode: 3, Pieces: pieces(clusters...)})
+		s.submit("timeout", &spec{User: pastUser, Limit: 1, Runtime: new(9.0), Pieces: pieces(clusters...)})
+	}
+	s.submit("failed", &spec{User: "no-such-account", Limit: 60, Pieces: scripted("birch")})
+	s.cancel(s.submit("pending", &spec{User: "bob", Limit: 60, Begin: distant, Pieces: scripted("ash")}))
+	s.cancel(s.submit("waiting", &spec{User: "bob", Limit: 60, Begin: distant, Pieces: scripted("ash", "birch")}))
+	s.cancel(s.submit("running", &spec{User: "bob", Limit: day, Pieces: pieces("birch")}))
+
+	requeued := s.submit("running", &spec{User: "ann", Priority: 2, Limit: 100 * day, Pieces: gpus})
+	s.signal(syscall.SIGKILL, func(p folder.Process) bool { return p.Name() == "ash-agent-1" })
+	time.Sleep(time.Second)
+	s.run("up")
+	s.await(requeued, "running", 2)
+
+	s.submit("running", &spec{User: "bob", Priority: 1, Limit: 100 * day, Pieces: pieces("birch")})
+	s.submit("running", &spec{User: "ann", Priority: 1, Limit: 100 * day, Pieces: pieces("ash", "birch")})
+	s.submit("pending", &spec{User: "bob", Limit: day, Pieces: gpus})
+	s.submit("pending", &spec{User: "ann", Account: "physics", Limit: 60, Begin: distant, Pieces: scripted("birch")})
+	s.submit("waiting", &spec{User: "ann", Limit: 60, Begin: distant, Pieces: scripted("ash", "birch")})
+	s.submit("promised", &spec{
+		User: "ann", Limit: day, Begin: float64(time.Now().Unix() + 1000*day), FixedStart: true,
+		Pieces: append(scripted("birch"), gpus...),
+	})
+}
+
+// submit returns once the job is in the given state.
+func (s *stage) submit(state string, job *spec) uint64 {
+	job.Name, job.Key = fmt.Sprint("job ", len(s.jobs)), fmt.Sprint("key-", len(s.jobs))
+	id := must(s.client.Submit(s.ctx, job)).Id
+	s.jobs = append(s.jobs, id)
+	s.await(id, state, 0)
+	return id
+}
+
+func (s *stage) cancel(id uint64) { must(s.client.Cancel(s.ctx, id)) }
+
+func (s *stage) await(id uint64, state string, attempt uint32) {
+	for ; ; time.Sleep(20 * time.Millisecond) {
+		job := must(s.client.Peek(s.ctx, id))
+		if job.Summary.State.String() == "STATE_"+strings.ToUpper(state) && job.Attempt >= attempt {
+			return
+		}
+	}
+}

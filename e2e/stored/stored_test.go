@@ -1,0 +1,170 @@
+package main
+
+import (
+	"archive/zip"
+	"context"
+	"encoding/json"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/client"
+	"tutti/internal/cli"
+	"tutti/internal/core"
+	"tutti/internal/folder"
+	"tutti/internal/jobspec"
+	"tutti/internal/launch"
+)
+
+// TestMain makes the test binary double as tutti.
+func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-test.") {
+		os.Exit(cli.Main(os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
+	}
+	os.Exit(m.Run())
+}
+
+func TestEveryFixtureOpensWhole(t *testing.T) {
+	fixtures := must(filepath.Glob("testdata/*.zip"))
+	if len(fixtures) == 0 {
+		t.Fatal("there are no fixtures")
+	}
+	for _, path := range fixtures {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+			defer cancel()
+			said, c := resume(ctx, t, path)
+			var jobs []*tuttiv1.Job
+			for _, text := range said.Jobs {
+				job := &tuttiv1.Job{}
+				check(protojson.Unmarshal(text, job))
+				jobs = append(jobs, job)
+				checkJob(ctx, t, c, job)
+			}
+			checkListings(ctx, t, c, jobs)
+			for cluster, want := range said.Usage {
+				if got := must(c.Share(ctx, cluster, pastUser)); len(got) != 1 || math.Abs(got[0].Usage/want-1) > 0.05 {
+					t.Errorf("usage on %s was %v, and is now %v", cluster, want, got)
+				}
+			}
+			checkNewIDs(ctx, t, c, jobs)
+		})
+	}
+}
+
+// resume starts a fixture's data under fresh credentials and ports, with the wall
+// clocks set back to when it was written.
+func resume(ctx context.Context, t *testing.T, path string) (said record, _ *client.Client) {
+	archive := must(zip.OpenReader(path))
+	defer archive.Close()
+	check(json.Unmarshal(must(fs.ReadFile(archive, recordFile)), &said))
+	dir := folder.Folder(t.TempDir())
+	check(os.WriteFile(dir.SiteFile(), must(fs.ReadFile(archive, "site.toml")), 0o600))
+	config, text, err := dir.ReadSite("")
+	check(err)
+	defer must(dir.Create(config, text)).Close()
+	for _, p := range must(dir.Processes()) {
+		if !p.IsAgent() {
+			check(os.RemoveAll(p.Data()))
+			check(os.CopyFS(p.Data(), must(fs.Sub(archive, "processes/"+p.Name()+"/data"))))
+		}
+	}
+	s := must(launch.Up(ctx, launch.Options{Dir: string(dir), Test: true, WallOffset: time.Until(said.Written)}))
+	t.Cleanup(func() {
+		crashes := s.Crashes()
+		check(s.Down())
+		check(crashes)
+	})
+	c := must(client.Open(dir.Credential()))
+	t.Cleanup(c.Close)
+	return said, c
+}
+
+// checkJob compares a job with its record. One that was running lost its agents
+// in the power cut, and so must be running again as its next attempt.
+func checkJob(ctx context.Context, t *testing.T, c *client.Client, stored *tuttiv1.Job) {
+	want := proto.CloneOf(stored)
+	switch summary := want.Summary; summary.State {
+	case tuttiv1.State_STATE_RUNNING:
+		want.Attempt, want.Runs, summary.Start, summary.Nodes = want.Attempt+1, nil, 0, nil
+		// The time of a start is known better once the run has ended.
+		want.History = want.History[:len(want.History)-1]
+	case tuttiv1.State_STATE_PENDING, tuttiv1.State_STATE_WAITING:
+		summary.Start, summary.Reason, summary.Cause = 0, "", 0
+	}
+	got := must(c.Peek(ctx, want.Summary.Id))
+	for got.Attempt <= want.Attempt && want.Attempt > stored.Attempt && !holds(got, want) && ctx.Err() == nil {
+		time.Sleep(50 * time.Millisecond)
+		got = must(c.Peek(ctx, want.Summary.Id))
+	}
+	if !holds(got, want) {
+		t.Errorf("want %v\ngot %v", want, got)
+	}
+	if want.Summary.ArrayId == 0 {
+		if again := must(c.Submit(ctx, want.Spec)); again.Id != want.Summary.Id {
+			t.Errorf("the key of job %d made job %d", want.Summary.Id, again.Id)
+		}
+	}
+}
+
+func checkListings(ctx context.Context, t *testing.T, c *client.Client, jobs []*tuttiv1.Job) {
+	listings := map[bool][]*tuttiv1.Summary{false: must(c.List(ctx, client.Filter{})), true: must(c.History(ctx, client.Search{}))}
+	for _, job := range jobs {
+		finished := jobspec.Finished(job.Summary.State)
+		if !slices.ContainsFunc(listings[finished], func(s *tuttiv1.Summary) bool {
+			return s.Id == job.Summary.Id && (!finished || holds(s, job.Summary))
+		}) {
+			t.Errorf("%v is not in %v", job.Summary, listings[finished])
+		}
+	}
+	if n := len(listings[false]) + len(listings[true]); n != len(jobs) {
+		t.Errorf("the queue and the history have %d jobs, want %d", n, len(jobs))
+	}
+}
+
+func checkNewIDs(ctx context.Context, t *testing.T, c *client.Client, jobs []*tuttiv1.Job) {
+	for _, clusters := range [][]string{{"ash"}, {"birch"}, {"ash", "birch"}} {
+		id := must(c.Submit(ctx, &spec{Limit: 60, Begin: distant, Pieces: pieces(clusters...)})).Id
+		for _, job := range jobs {
+			if old := job.Summary.Id; core.GroupOf(old) == core.GroupOf(id) && old >= id {
+				t.Errorf("job %d came after job %d", id, old)
+			}
+		}
+	}
+}
+
+// holds reports whether got has all that want has. A later version may add fields,
+// and a list may have grown at its end.
+func holds(got, want proto.Message) bool {
+	var g, w any
+	check(json.Unmarshal(must(protojson.Marshal(got)), &g))
+	check(json.Unmarshal(must(protojson.Marshal(want)), &w))
+	return holdsValue(g, w)
+}
+
+func holdsValue(got, want any) bool {
+	switch want := want.(type) {
+	case map[string]any:
+		fields, _ := got.(map[string]any)
+		for name, value := range want {
+			if !holdsValue(fields[name], value) {
+				return false
+			}
+		}
+		return true
+	case []any:
+		items, _ := got.([]any)
+		return len(items) >= len(want) && slices.EqualFunc(items[:len(want)], want, holdsValue)
+	}
+	return got == want
+}
