@@ -69,14 +69,27 @@ func (c *Child) addHold(row *rows.ChildHold) *hold {
 	return h
 }
 
-func (c *Child) restoreHold(row *rows.ChildHold) {
-	h := c.addHold(row)
-	if h.part != nil {
-		c.lay(h)
-	} else if row.Armed {
-		for _, task := range row.Tasks {
-			c.followPiece(h, c.fleet.Run(h.runID(task)))
+// restoreHolds takes up saved holds. If nodes have been added since, there may be
+// more lots than a hold counts, and its counts may have come to mean other lots.
+func (c *Child) restoreHolds(saved []*rows.ChildHold) {
+	grown := false
+	for _, row := range saved {
+		h := c.addHold(row)
+		for _, b := range h.bookings() {
+			if more := len(c.capacity) - len(b.Take); more > 0 {
+				b.Take, grown = append(b.Take, make([]int32, more)...), true
+			}
 		}
+		if h.part != nil {
+			c.lay(h)
+		} else if row.Armed {
+			for _, task := range row.Tasks {
+				c.followPiece(h, c.fleet.Run(h.runID(task)))
+			}
+		}
+	}
+	if grown && c.lots != nil {
+		c.rebook(nil, "nodes were added, and its own could not be kept")
 	}
 }
 

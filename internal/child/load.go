@@ -117,9 +117,7 @@ func (c *Child) Start() {
 		j := c.loaded.launched[id]
 		c.followJob(j, c.fleet.Run(j.runID()))
 	}
-	for _, row := range c.loaded.holds {
-		c.restoreHold(row)
-	}
+	c.restoreHolds(c.loaded.holds)
 	c.lobby.Start(slices.Sorted(maps.Keys(c.loaded.dependents)))
 	c.loaded = loadedRows{started: true}
 	if c.state.LinkLost != 0 {

@@ -63,14 +63,10 @@ func describeNodes(cluster *site.Cluster, states []fleet.NodeState, windows []wi
 		names[set] = append(names[set], node.Name)
 	}
 	for _, set := range sets {
-		class := cluster.Classes[set.class]
 		response.Sets = append(response.Sets, &tuttiv1.NodeSet{
 			Names: hostlist.Compress(names[set]), Count: int32(len(names[set])),
-			Attributes: &tuttiv1.Piece{
-				Cluster: cluster.Name, Cpus: int32(class.CPUs), Memory: class.Memory, Gpus: int32(class.GPUs),
-				GpuType: class.GPUType, Storage: class.Storage, Features: class.Features,
-			},
-			Busy: set.Busy, Down: set.Down, Drained: set.Drained != "", Reason: set.Drained, Window: set.window,
+			Attributes: cluster.Classes[set.class].Attributes(),
+			Busy:       set.Busy, Down: set.Down, Drained: set.Drained != "", Reason: set.Drained, Window: set.window,
 		})
 	}
 	return response

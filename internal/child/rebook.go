@@ -54,9 +54,10 @@ func (c *Child) refit(h *hold, down []int32, needs func(*booking) []plan.Need) b
 			for lot, n := range down {
 				free[lot] += n
 			}
-			if take = takeFrom(needs(b), free); take == nil {
-				return false
-			}
+			take = takeFrom(needs(b), free)
+		}
+		if take == nil || takeFrom(c.lots.Needs(h.part.needs), take) == nil {
+			return false
 		}
 		takes = append(takes, take)
 	}
