@@ -88,7 +88,7 @@ func (o outlook) spanOf(e *entry) (core.Time, string) {
 	}
 	s, ok := o.forecast.slots[e.ID]
 	start := max(o.now, core.Time(s.start))
-	switch {
+	switch closed := o.forecast.calendar.reasonToWaitUntil(s.start); {
 	case !ok:
 		return o.now, "starting"
 	case s.start == noRoom && e.possible(o.forecast.capacity):
@@ -99,6 +99,8 @@ func (o outlook) spanOf(e *entry) (core.Time, string) {
 		return start, beginReason
 	case e.part != nil && start == o.now:
 		return start, "its turn has come"
+	case closed != "":
+		return start, closed
 	case s.ahead == 0:
 		return start, "first in line, and " + nodesBusy
 	case s.ahead == 1:
@@ -126,7 +128,16 @@ func (c *Child) roughEstimate(e *entry) (core.Time, string) {
 	now, ahead := c.env.Now(), e.WorkAhead()
 	wait := (ahead + c.occupancy.workLeft(now)) / float64(total(c.capacity))
 	start := now.Add(core.DurationOf(min(wait, planningLimit.Seconds())))
+	closed := ""
+	if len(c.windows) > 0 {
+		// Starts that are over a century away stay as they are.
+		if at, ok := c.running.Earliest(e.needs, max(int64(start), e.notBefore), int64(now.Add(planningLimit)), e.length); ok && at > e.notBefore {
+			start, closed = core.Time(at), c.reasonToWaitUntil(at)
+		}
+	}
 	switch {
+	case closed != "":
+		return start, closed
 	case core.Time(e.notBefore) > min(start, now.Add(c.site.Policy.Horizon)):
 		return max(start, core.Time(e.notBefore)), beginReason
 	case ahead == 0:

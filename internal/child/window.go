@@ -203,3 +203,13 @@ func (c *Child) dropWindow(name string) {
 func (cal *calendar) windowNamed(name string) int {
 	return slices.IndexFunc(cal.windows, func(w window) bool { return w.Name == name })
 }
+
+// reasonToWaitUntil explains a start at the end of a window, and is empty for any other.
+func (cal *calendar) reasonToWaitUntil(start int64) string {
+	for i, closed := range cal.closed {
+		if closed.until == start {
+			return "maintenance " + cal.windows[i].Name + ": " + nodesBusy
+		}
+	}
+	return ""
+}

@@ -78,6 +78,15 @@ func TestShortJobsUseAWindowsNodesUntilItOpens(t *testing.T) {
 	late, fits := r.submit(spec("u", 4, 100, 100)), r.submit(spec("u", 4, 80, 80))
 	r.want(late, "pending", 2000)
 	r.want(fits, "pending", 905)
+	const reason = "maintenance rack: waiting for nodes to come free"
+	if got := call[*tuttiv1.GetResponse](r, &tuttiv1.GetRequest{Id: late}).Job.Summary.Reason; got != reason {
+		t.Errorf("the reason is %q", got)
+	}
+	r.submit(spec("v", 4, 5000, 5000))
+	if start, got := r.roughEstimate(&r.jobs.of("v")[0].entry); int64(start) < at(2000) {
+		t.Errorf("the rough estimate is %v: %s", start.Sub(zero), got)
+	}
+	call[*tuttiv1.CancelResponse](r, &tuttiv1.CancelRequest{Id: r.jobs.of("v")[0].ID})
 	r.until(1500)
 	r.lead(r.site)
 	r.wantNodes("a[01-04,09-12] busy", "a[05-08] rack", "a[13-16] busy")
