@@ -11,7 +11,8 @@ import (
 )
 
 func newDemoCommand() *cobra.Command {
-	return &cobra.Command{
+	var stay bool
+	cmd := &cobra.Command{
 		Use:   "demo",
 		Short: "See a coupled workflow start on a busy site, with no set-up",
 		Long: `Demo starts Harrowgate in a temporary folder, fills its queues, runs the climate
@@ -21,7 +22,13 @@ the run and cleans up. It fails if a promise was broken.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 			defer stop()
-			return demo.Run(ctx, cmd.OutOrStdout())
+			options := demo.Options{Out: cmd.OutOrStdout()}
+			if stay {
+				options.Stay = cmd.InOrStdin()
+			}
+			return demo.Run(ctx, options)
 		},
 	}
+	cmd.Flags().BoolVar(&stay, "web", false, "open the live page, and keep the site running until you press Enter")
+	return cmd
 }

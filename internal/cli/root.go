@@ -29,6 +29,7 @@ func verbs() []*cobra.Command {
 		newClustersCommand(),
 		newNodesCommand(),
 		newShareCommand(),
+		newWebCommand(),
 		newHistoryCommand(),
 		newUsageCommand(),
 		newDemoCommand(),

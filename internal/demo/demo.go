@@ -22,14 +22,28 @@ import (
 const (
 	// longest is how long the site plays, if the workflow does not end before.
 	longest = 65 * time.Second
+	// longestStay is how long it plays for someone who wants to watch.
+	longestStay = 5 * time.Minute
 	// compression makes the other users' jobs this many times shorter than life.
 	compression = 300
 	users       = 40
 )
 
-// Run plays the demo and tells its story to out. It returns an error if a
+// Options says how the demo meets its user.
+type Options struct {
+	Out io.Writer
+	// Stay, if set, keeps the site running after the story, until a line or the
+	// end of this input, or for at most five minutes. It also opens the live page.
+	Stay io.Reader
+}
+
+// Run plays the demo and tells its story. It returns an error if a
 // promise was broken, or if the example did not run to its end.
-func Run(ctx context.Context, out io.Writer) (err error) {
+func Run(ctx context.Context, o Options) (err error) {
+	out, lasts := o.Out, longest
+	if o.Stay != nil {
+		lasts = longestStay
+	}
 	dir, err := os.MkdirTemp("", "tutti-demo-")
 	if err != nil {
 		return err
@@ -40,7 +54,7 @@ func Run(ctx context.Context, out io.Writer) (err error) {
 		return err
 	}
 	harrowgate := site.Harrowgate()
-	load, err := workload(harrowgate)
+	load, err := workload(harrowgate, lasts)
 	if err != nil {
 		return err
 	}
@@ -49,8 +63,8 @@ func Run(ctx context.Context, out io.Writer) (err error) {
 		len(harrowgate.Clusters))
 	fmt.Fprintf(out, "Its queues get %d jobs from %d uneven users, all %d times shorter than life.\n", len(backlog), users, compression)
 
-	s := &story{out: out, file: file}
-	result, err := bench.Run(ctx, load, bench.Options{Out: dir, Progress: out, Alongside: s.play})
+	s := &story{out: out, file: file, stay: o.Stay}
+	result, err := bench.Run(ctx, load, bench.Options{Out: dir, Progress: out, Alongside: s.host})
 	if err != nil {
 		return err
 	}
@@ -62,9 +76,9 @@ func Run(ctx context.Context, out io.Writer) (err error) {
 
 // workload returns what everyone else does meanwhile. It has few workflows: the
 // site's horizon is not compressed, so they would all be promised at once.
-func workload(s *site.Site) (*trace.Trace, error) {
+func workload(s *site.Site, lasts time.Duration) (*trace.Trace, error) {
 	c := gen.Defaults()
-	c.Duration, c.Compress, c.Users = longest, compression, users
+	c.Duration, c.Compress, c.Users = lasts, compression, users
 	c.BacklogWorkflows, c.Ensembles, c.Workflows, c.Wide = 0, 0, 1, 0
 	c.Queries, c.NodeFailures, c.Urgent, c.Begins = 20, 0, 0, 0
 	return gen.Generate(s, c)

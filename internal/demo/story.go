@@ -28,6 +28,8 @@ const (
 // A story is one researcher's visit to the busy site.
 type story struct {
 	out io.Writer
+	// stay is Options.Stay.
+	stay io.Reader
 	// file is the workflow file. The pieces run in its folder.
 	file string
 	// start is the last T that was told, and told the last event's time.

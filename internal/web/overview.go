@@ -1,0 +1,99 @@
+package web
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/client"
+	"tutti/internal/site"
+)
+
+const (
+	// statusTimeout outlasts a failover. A scheduler that misses it is marked.
+	statusTimeout  = 3 * time.Second
+	listingTimeout = 10 * time.Second
+	// linger is how long an overview waits for calls in progress. One scheduler's
+	// silence must not hold up news of the others.
+	linger = 300 * time.Millisecond
+)
+
+// A scheduler is all that the page is told of the parent or of one cluster.
+type scheduler struct {
+	name    string
+	health  source[health]
+	listing source[[]byte]
+	upkeep  source[upkeep]
+}
+
+type health struct {
+	*tuttiv1.StatusResponse
+	// Offset is site time minus this machine's, give or take half of RoundTrip.
+	Offset    float64 `json:"offset"`
+	RoundTrip float64 `json:"round_trip"`
+}
+
+func schedulersOf(c *client.Client) (schedulers []*scheduler) {
+	for _, name := range append([]string{site.ParentName}, c.ClusterNames()...) {
+		s := &scheduler{name: name}
+		s.health.timeout, s.listing.timeout, s.upkeep.timeout = statusTimeout, listingTimeout, statusTimeout
+		s.health.call = func(ctx context.Context) (health, time.Duration, error) { return fetchHealth(ctx, c, name) }
+		s.listing.call = func(ctx context.Context) ([]byte, time.Duration, error) { return fetchListing(ctx, c, name) }
+		s.upkeep.call = func(ctx context.Context) (upkeep, time.Duration, error) { return fetchUpkeep(ctx, c, name) }
+		schedulers = append(schedulers, s)
+	}
+	return schedulers
+}
+
+func fetchHealth(ctx context.Context, c *client.Client, name string) (health, time.Duration, error) {
+	sent := time.Now()
+	status, err := c.Status(ctx, name)
+	took := time.Since(sent)
+	midway := float64(sent.Add(took/2).UnixMicro()) / 1e6
+	return health{status, status.GetNow() - midway, took.Seconds()}, shortestRest, err
+}
+
+type schedulerJSON struct {
+	Name    string    `json:"name"`
+	Health  health    `json:"health"`
+	Heard   freshness `json:"heard"`
+	Listing freshness `json:"listing"`
+	Upkeep  upkeep    `json:"upkeep"`
+}
+
+// serveOverview is the page's heartbeat, and all that makes the sources refresh.
+func (s *Server) serveOverview(w http.ResponseWriter, _ *http.Request) {
+	var calls []<-chan struct{}
+	for _, each := range s.schedulers {
+		calls = append(calls, each.health.refresh(s.ctx), each.listing.refresh(s.ctx))
+		if each.name != site.ParentName {
+			calls = append(calls, each.upkeep.refresh(s.ctx))
+		}
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, linger)
+	defer cancel()
+	for _, done := range calls {
+		if done != nil {
+			select {
+			case <-done:
+			case <-ctx.Done():
+			}
+		}
+	}
+	schedulers := make([]schedulerJSON, len(s.schedulers))
+	for i, each := range s.schedulers {
+		told := &schedulers[i]
+		told.Name = each.name
+		told.Health, told.Heard = each.health.read()
+		_, told.Listing = each.listing.read()
+		told.Upkeep, _ = each.upkeep.read() // it fails when the status does
+	}
+	reply(w, map[string]any{"user": s.client.User(), "now": float64(time.Now().UnixMicro()) / 1e6, "schedulers": schedulers})
+}
+
+func reply(w http.ResponseWriter, value any) {
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(value) // it fails only if the browser has gone
+}

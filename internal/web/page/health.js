@@ -1,0 +1,63 @@
+// The schedulers' health, and the alerts that say what on the page is old.
+
+import { byId, el, fill } from "./dom.js";
+import * as format from "./format.js";
+import { site } from "./site.js";
+
+/** @typedef {import("./site.js").Scheduler} Scheduler */
+
+/** @param {import("./site.js").Health} health */
+function clockOf({ offset, round_trip }) {
+  const [unit, scale] = Math.abs(offset) < 1 && round_trip < 1 ? ["ms", 1000] : ["s", 1];
+  const amount = Math.round(offset * scale);
+  return `${amount < 0 ? "−" : "+"}${format.number(Math.abs(amount))} ± ${Math.ceil((round_trip / 2) * scale)} ${unit}`;
+}
+
+/** @param {Scheduler} scheduler */
+function rowsOf(scheduler) {
+  const { name, health, heard } = scheduler.told;
+  /** @param {string} className @param {string} text @param {number} colSpan */
+  const wide = (className, text, colSpan) => Object.assign(el("td", className, text), { colSpan });
+  if (!scheduler.heard) {
+    const since = scheduler.heardAt ? `, last heard at ${format.time(scheduler.heardAt + site.offset)}` : "";
+    const failed = heard.error && !site.lost;
+    return [el("tr", "", el("th", `dot ${failed ? "down" : "stale"}`, name), wide(failed ? "bad" : "", (failed ? "unreachable" : "unknown") + since, 3))];
+  }
+  const warnings = health.warnings ?? [];
+  const cells = [`replica ${health.leader}`, `${health.term}`, clockOf(health)];
+  return [
+    el("tr", "", el("th", `dot ${warnings.length ? "ailing" : "well"}`, name), ...cells.map((text) => el("td", "", text))),
+    ...warnings.map((text) => el("tr", "note", wide("warn", text, 4))),
+  ];
+}
+
+function alerts() {
+  if (site.lost) return ["This page is not live: tutti web does not answer. If it has stopped, run it again and open its new address."];
+  return site.schedulers.filter((each) => each.fault).map((each) =>
+    `${each === site.schedulers[0] ? "Workflows are" : `Jobs on ${each.told.name} are`} not current: ${each.fault}`);
+}
+
+function totals() {
+  if (!site.schedulers.length || !site.schedulers.every((each) => each.heard)) return [];
+  /** @param {(each: Scheduler) => number | undefined} of */
+  const sum = (of) => site.schedulers.reduce((total, each) => total + (of(each) ?? 0), 0);
+  const parent = site.schedulers[0].told.health;
+  return [
+    [format.number(sum((each) => each.total("busy"))), `of ${format.count(sum((each) => each.total("nodes")), "node")} busy`],
+    [format.number(parent.running ?? 0), "workflows running"],
+    [format.number(parent.held ?? 0), "promised"],
+    [format.number(parent.queued ?? 0), "waiting"],
+  ].map(([figure, words]) => el("span", "", el("b", "", figure), ` ${words}`));
+}
+
+export function renderHealth() {
+  fill(byId("schedulers"), ...site.schedulers.flatMap(rowsOf));
+  fill(byId("alerts"), ...alerts().map((text) => el("p", "", text)));
+  fill(byId("totals"), ...totals());
+  const current = site.schedulers.filter((each) => each.current).length;
+  const [mark, words] = site.lost ? ["down", "Not live"]
+    : current && current === site.schedulers.length ? ["well", "Live"]
+    : site.schedulers.some((each) => each.fault) ? ["down", current ? "Partly live" : "Not live"] : ["stale", "Updating"];
+  fill(byId("pulse"), el("span", "", site.user), el("span", `dot ${mark}`, words));
+  document.title = mark === "down" ? `Tutti (${words.toLowerCase()})` : "Tutti";
+}

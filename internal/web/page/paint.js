@@ -1,0 +1,188 @@
+// Draws the lanes on a canvas. Its colours come from the style sheet.
+
+import * as format from "./format.js";
+import { site } from "./site.js";
+
+/**
+ * @typedef {import("./lanes.js").Lane} Lane
+ * @typedef {import("./lanes.js").Box} Box
+ * @typedef {import("./site.js").Job} Job
+ * @typedef {{x: number, y: number, w: number, h: number}} Rect
+ * @typedef {{lanes: Lane[], from: number, span: number, chosen: number, matches: (job: Job) => boolean}} Scene
+ */
+
+const AXIS = 24;
+const GAP = 14;
+/** A workflow's piece is drawn at least this tall, however few its nodes. */
+const LEAST = 2;
+const STEPS = [1, 5, 10, 30, 60, 120, 300, 600, 1800, 3600, 7200, 21600, 43200, 86400, 172800, 604800, 2419200];
+
+/** One frame. It also answers what is where. */
+export class Frame {
+  /** @param {HTMLCanvasElement} canvas @param {Scene} scene */
+  constructor(canvas, scene) {
+    this.scene = scene;
+    this.width = canvas.clientWidth;
+    this.height = canvas.clientHeight;
+    this.pitch = (this.height - AXIS) / scene.lanes.length;
+    canvas.width = Math.round(this.width * devicePixelRatio);
+    canvas.height = Math.round(this.height * devicePixelRatio);
+    this.pen = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
+    this.pen.scale(devicePixelRatio, devicePixelRatio);
+    this.pen.font = `11px ${getComputedStyle(canvas).fontFamily}`;
+    this.pen.textBaseline = "middle";
+    /** @type {Record<string, string>} */
+    this.colours = {};
+    for (const name of ["running", "pending", "coupled", "promised", "maintenance", "stale", "lane", "card", "line", "ink", "soft", "bad"]) {
+      canvas.style.color = `var(--${name})`;
+      this.colours[name] = getComputedStyle(canvas).color;
+    }
+  }
+
+  /** @param {number} at */
+  x(at) {
+    return ((at - this.scene.from) / this.scene.span) * this.width;
+  }
+
+  /** @param {number} lane @param {Box} box @returns {Rect} */
+  rect(lane, box) {
+    const scale = (this.pitch - GAP) / this.scene.lanes[lane].nodes;
+    const x = Math.max(this.x(box.from), -2);
+    const y = AXIS + (lane + 1) * this.pitch - GAP - box.high * scale;
+    return { x, y, w: Math.min(this.x(box.until), this.width + 2) - x, h: Math.max((box.high - box.low) * scale, box.span.whole ? LEAST : 0) };
+  }
+
+  /** Finds the box at a point, or within a pixel of it. @param {number} x @param {number} y */
+  boxAt(x, y) {
+    const lane = Math.floor((y - AXIS + GAP / 2) / this.pitch);
+    const near = (this.scene.lanes[lane]?.boxes ?? []).map((box) => ({ box, r: this.rect(lane, box) }))
+      .filter(({ r }) => x >= r.x - 1 && x <= r.x + r.w + 1 && y >= r.y - 1 && y <= r.y + r.h + 1);
+    return (near.findLast(({ box }) => box.span.whole) ?? near.find(({ r }) => y >= r.y && y <= r.y + r.h) ?? near[0])?.box;
+  }
+
+  paint() {
+    const { pen, colours } = this;
+    this.scene.lanes.forEach((lane, i) => this.paintLane(lane, i));
+    this.paintAxis();
+    this.paintJoins();
+    const now = Math.round(this.x(site.now()));
+    pen.fillStyle = colours.ink;
+    pen.fillRect(now, AXIS - 4, 1, this.height - AXIS - GAP + 8);
+    pen.textAlign = "center";
+    pen.fillText("now", now, AXIS / 2 - 1);
+    this.scene.lanes.forEach((lane, i) => lane.cluster.current || this.paintNotice(lane, i));
+  }
+
+  paintAxis() {
+    const { pen, colours, scene } = this;
+    const step = STEPS.find((each) => (each / scene.span) * this.width >= 80) ?? STEPS[STEPS.length - 1];
+    const zone = new Date(scene.from * 1000).getTimezoneOffset() * 60;
+    pen.textAlign = "center";
+    for (let at = Math.ceil((scene.from - zone) / step) * step + zone; at < scene.from + scene.span; at += step) {
+      const x = Math.round(this.x(at));
+      pen.fillStyle = colours.soft;
+      pen.fillRect(x, AXIS - 4, 1, 4);
+      if (Math.abs(x - this.x(site.now())) < 44 || x < 24 || x > this.width - 24) continue;
+      pen.fillText((at - zone) % 86400 ? format.clock(at, step < 60) : format.day(at), x, AXIS / 2 - 1);
+    }
+  }
+
+  /** @param {Lane} lane @param {number} i */
+  paintLane(lane, i) {
+    const { pen, colours, scene } = this;
+    pen.save();
+    pen.beginPath();
+    pen.roundRect(0, AXIS + i * this.pitch, this.width, this.pitch - GAP, 4);
+    pen.fillStyle = colours.lane;
+    pen.fill();
+    pen.clip();
+    const [current, workflowsCurrent] = [lane.cluster.current, site.schedulers[0].current];
+    const chosen = [];
+    for (const whole of [false, true]) {
+      for (const box of lane.boxes) {
+        if (box.span.whole !== whole) continue;
+        const r = this.rect(i, box);
+        if (r.w <= 0) continue;
+        const { job, kind } = box.span.of;
+        pen.globalAlpha = job && !scene.matches(job) ? 0.16 : 1;
+        this.paintBox(box, r, current && (!whole || !job || workflowsCurrent) ? kind : "stale");
+        if (job?.id === scene.chosen) chosen.push(r);
+      }
+    }
+    pen.globalAlpha = 1;
+    pen.strokeStyle = colours.ink;
+    pen.lineWidth = 1.5;
+    for (const r of chosen) pen.strokeRect(r.x, r.y, r.w, r.h);
+    pen.restore();
+  }
+
+  /** @param {Box} box @param {Rect} r @param {string} kind */
+  paintBox(box, r, kind) {
+    const { pen, colours } = this;
+    const seam = r.h > 2.5 ? 0.75 : 0;
+    pen.fillStyle = colours[kind];
+    pen.fillRect(r.x, r.y, r.w > 3 ? r.w - 0.75 : r.w, r.h - seam);
+    if (kind === "promised") {
+      pen.strokeStyle = colours.coupled;
+      pen.strokeRect(r.x + 0.5, r.y + 0.5, Math.max(r.w - 1.5, 0), r.h - 1 - seam);
+    }
+    if (r.h < 12 || r.w < 44) return;
+    pen.save();
+    pen.beginPath();
+    pen.rect(r.x, r.y, r.w - 4, r.h);
+    pen.clip();
+    pen.fillStyle = kind === "running" || kind === "coupled" ? colours.card : colours.ink;
+    pen.fillText(box.span.of.label, Math.max(r.x, 0) + 7, r.y + r.h / 2);
+    pen.restore();
+  }
+
+  /** Joins each workflow's pieces at T. Those that have started are fainter, unless chosen. */
+  paintJoins() {
+    const { pen, colours, scene } = this;
+    /** @type {Map<Job, Map<number, Rect>>} */
+    const pieces = new Map();
+    scene.lanes.forEach((lane, i) => {
+      for (const box of lane.boxes) {
+        const { job } = box.span.of;
+        if (!job || !box.span.whole || box.from < scene.from) continue;
+        const [its, r] = [pieces.get(job) ?? new Map(), this.rect(i, box)];
+        if (r.h > (its.get(i)?.h ?? 0)) pieces.set(job, its.set(i, r));
+      }
+    });
+    for (const [job, its] of pieces) {
+      const [x, ys] = [this.x(job.start), [...its.values()].map((r) => r.y + r.h / 2)];
+      const chosen = job.id === scene.chosen;
+      const bold = chosen || (job.state === "promised" && scene.matches(job));
+      pen.globalAlpha = bold ? 1 : scene.matches(job) ? 0.45 : 0.08;
+      pen.fillStyle = !job.from.current ? colours.stale : chosen ? colours.ink : colours.coupled;
+      pen.strokeStyle = colours.card;
+      pen.fillRect(x - (bold ? 0.75 : 0.4), ys[0], bold ? 1.5 : 0.8, ys[ys.length - 1] - ys[0]);
+      for (const y of ys) {
+        pen.beginPath();
+        pen.arc(x, y, bold ? 4 : 2, 0, 2 * Math.PI);
+        pen.fill();
+        if (bold) pen.stroke();
+      }
+      if (chosen) {
+        pen.textAlign = "left";
+        pen.fillText(`T = ${format.time(job.start)}`, x + 6, AXIS + ([...its.keys()][0] + 1) * this.pitch - GAP / 2 + 0.5);
+      }
+    }
+    pen.globalAlpha = 1;
+  }
+
+  /** @param {Lane} lane @param {number} i */
+  paintNotice({ cluster }, i) {
+    const { pen, colours } = this;
+    const what = site.lost ? "Not live" : cluster.fault ? "Unreachable" : "Waiting for an answer";
+    const text = cluster.listed.at ? `${what}. This is how it was at ${format.time(cluster.listed.at + site.offset)}.` : what;
+    const y = AXIS + i * this.pitch + (this.pitch - GAP) / 2;
+    const w = pen.measureText(text).width + 24;
+    pen.fillStyle = site.lost || cluster.fault ? colours.bad : colours.soft;
+    pen.beginPath();
+    pen.roundRect((this.width - w) / 2, y - 12, w, 24, 12);
+    pen.fill();
+    pen.fillStyle = colours.card;
+    pen.fillText(text, this.width / 2, y);
+  }
+}

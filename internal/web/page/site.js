@@ -1,0 +1,130 @@
+// What the page knows of the site, and how far it can be trusted. The types
+// mirror those in overview.go and jobs.go.
+
+/**
+ * @typedef {{id: number, name: string, user: string, account: string, state: string, where: string,
+ *   limit: number, submitted: number, start: number, reason: string}} Row
+ * @typedef {Row & {from: Scheduler, text?: string}} Job
+ * @typedef {{version: number, age: number, life: number, error: string}} Freshness
+ * @typedef {{nodes?: number, busy?: number, down?: number}} NodeClass
+ * @typedef {{offset: number, round_trip: number, leader?: number, term?: number, queued?: number,
+ *   running?: number, held?: number, classes?: NodeClass[], warnings?: string[]}} Health
+ * @typedef {{name: string, count: number, from: number, until: number, reason: string}} Maintenance
+ * @typedef {{drained: number, windows: Maintenance[] | null}} Upkeep
+ * @typedef {{name: string, health: Health, heard: Freshness, listing: Freshness, upkeep: Upkeep}} Told
+ */
+
+const PERIOD_MS = 1000;
+const TIMEOUT_MS = 5000;
+
+const seconds = () => Date.now() / 1000;
+
+/** A refusal by `tutti web`, as opposed to its silence. */
+export class Refusal extends Error {}
+
+/** @param {string} path @param {number} timeout */
+export async function get(path, timeout = TIMEOUT_MS) {
+  const response = await fetch(path, { signal: AbortSignal.timeout(timeout) });
+  if (!response.ok) throw new Refusal((await response.text()).trim());
+  return response.json();
+}
+
+/** The parent, or one cluster. */
+export class Scheduler {
+  /** @type {Job[]} */
+  jobs = [];
+  /** The listing that jobs came from, and when it was asked for, on this browser's clock. */
+  listed = { version: 0, at: 0 };
+  loading = false;
+  heardAt = 0;
+
+  /** @param {Told} told */
+  constructor(told) {
+    this.told = told;
+  }
+
+  /** Adds up one count over the node classes. @param {keyof NodeClass} key */
+  total(key) {
+    return (this.told.health.classes ?? []).reduce((sum, each) => sum + (each[key] ?? 0), 0);
+  }
+
+  /** Whether its status is current. */
+  get heard() {
+    const { heard } = this.told;
+    return !site.lost && !heard.error && seconds() - this.heardAt < heard.life;
+  }
+
+  /** Whether its jobs are current. Age alone ends that, so no failure has to be noticed. */
+  get current() {
+    const { listing } = this.told;
+    return this.heard && !listing.error && seconds() - this.listed.at < listing.life;
+  }
+
+  /** Why it is not current, or "" if an answer is only awaited. */
+  get fault() {
+    return this.told.heard.error || this.told.listing.error;
+  }
+}
+
+export const site = {
+  user: "",
+  /** The parent comes first. @type {Scheduler[]} */
+  schedulers: [],
+  /** Whether `tutti web` failed to answer last time. */
+  lost: false,
+  /** Site time minus this browser's. */
+  offset: 0,
+  /** Counts changes to any scheduler's jobs. */
+  version: 0,
+  now: () => seconds() + site.offset,
+};
+
+/** @param {Scheduler} scheduler @param {number} asked @param {() => void} changed */
+async function load(scheduler, asked, changed) {
+  const { name, listing } = scheduler.told;
+  if (scheduler.loading || listing.version === scheduler.listed.version) return;
+  scheduler.loading = true;
+  try {
+    /** @type {Job[]} */
+    const jobs = await get(`jobs/${encodeURIComponent(name)}`, 60_000);
+    for (const job of jobs) job.from = scheduler;
+    scheduler.jobs = jobs;
+    scheduler.listed = { version: listing.version, at: asked - listing.age };
+    site.version++;
+  } catch {
+    // The next poll tries again, and meanwhile the old listing ages.
+  }
+  scheduler.loading = false;
+  changed();
+}
+
+/** @param {() => void} changed */
+async function poll(changed) {
+  const asked = seconds();
+  /** @type {{user: string, now: number, schedulers: Told[]} | null} */
+  const overview = await get("overview").catch(() => null);
+  site.lost = !overview;
+  if (!overview) return;
+  site.user = overview.user;
+  overview.schedulers.forEach((told, i) => {
+    const scheduler = (site.schedulers[i] ??= new Scheduler(told));
+    scheduler.told = told;
+    scheduler.heardAt = told.heard.version ? asked - told.heard.age : 0;
+    load(scheduler, asked, changed);
+  });
+  const witness = site.schedulers.find((each) => each.heard);
+  site.offset = overview.now + (witness?.told.health.offset ?? 0) - seconds();
+}
+
+/** Keeps the site up to date for as long as the page can be seen. @param {() => void} changed */
+export async function follow(changed) {
+  for (;;) {
+    if (document.hidden) {
+      await new Promise((wake) => document.addEventListener("visibilitychange", wake, { once: true }));
+      continue;
+    }
+    await poll(changed);
+    changed();
+    await new Promise((wake) => setTimeout(wake, PERIOD_MS));
+  }
+}

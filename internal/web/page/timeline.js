@@ -1,0 +1,125 @@
+// The plan: which stretch of time it shows, and how it answers mouse and keys.
+
+import { byId, el, fill } from "./dom.js";
+import * as format from "./format.js";
+import { lanesUntil } from "./lanes.js";
+import { Frame } from "./paint.js";
+import { site } from "./site.js";
+import { choose, matches, redraw, view } from "./view.js";
+
+const SPANS = [120, 600, 3600, 21600, 86400, 259200, 604800];
+/** The share of the width that lies before now. */
+const PAST = 0.1;
+
+const canvas = /** @type {HTMLCanvasElement} */ (byId("timeline"));
+const tip = byId("tip");
+/** Seconds shown, or 0 until there are jobs to go by. */
+let span = 0;
+/** How far the view has been moved from now, which it keeps pace with. */
+let shift = 0;
+/** @type {Frame | undefined} */
+let frame;
+/** Pixels dragged since the button went down. */
+let dragged = 0;
+
+const shown = () => span || 3600;
+
+/** @param {number} newSpan @param {number} newShift */
+function show(newSpan, newShift) {
+  span = Math.min(Math.max(newSpan, 20), 60 * 86400);
+  shift = Math.max(newShift, -span / 2);
+  redraw();
+}
+
+/** Zooms around a point, given as a share of the width. @param {number} factor @param {number} around */
+function zoom(factor, around) {
+  const old = shown();
+  show(old * factor, shift);
+  show(span, shift + (old - span) * (around - PAST));
+}
+
+/** Picks a span in which most running jobs end. */
+function fittingSpan() {
+  if (site.schedulers.some((each) => !each.listed.at && !each.fault)) return 0;
+  const limits = site.schedulers.flatMap((each) => each.jobs.filter((job) => job.state === "running").map((job) => job.limit));
+  const usual = limits.sort((a, b) => a - b)[Math.floor(limits.length * 0.6)];
+  return usual ? (SPANS.find((each) => each > usual) ?? SPANS[SPANS.length - 1]) : 0;
+}
+
+/** Brings a job's start into view. @param {import("./site.js").Job} job */
+export function reveal(job) {
+  const ahead = Math.max(0, job.start - site.now());
+  if (span && (ahead < shift - span * PAST || ahead > shift + span * 0.8)) show(span, Math.max(0, ahead - span * 0.3));
+}
+
+/** @param {import("./site.js").Scheduler} cluster */
+function laneName(cluster) {
+  const { name, health, upkeep } = cluster.told;
+  const [nodes, down] = [cluster.total("nodes"), cluster.total("down")];
+  const lines = [`${format.number(cluster.total("busy"))} of ${format.number(nodes)} busy`, `${format.number(health.queued ?? 0)} queued`];
+  const out = [down && `${format.number(down)} down`, upkeep.drained && `${format.number(upkeep.drained)} drained`].filter(Boolean);
+  if (!cluster.heard) return el("li", "", el("b", "", name), el("span", "bad", cluster.fault && !site.lost ? "unreachable" : "unknown"));
+  return el("li", "", el("b", "", name), ...lines.map((line) => el("span", "", line)), el("span", "warn", out.join(", ")));
+}
+
+export function renderTimeline() {
+  span ||= fittingSpan();
+  const from = site.now() + shift - shown() * PAST;
+  fill(byId("lane-names"), ...site.schedulers.slice(1).map(laneName));
+  [...byId("spans").children].forEach((button, i) => button.setAttribute("aria-pressed", `${SPANS[i] === shown() && !shift}`));
+  frame = new Frame(canvas, { lanes: lanesUntil(from + shown()), from, span: shown(), chosen: view.chosen, matches });
+  frame.paint();
+}
+
+/** @param {PointerEvent} event */
+function hover(event) {
+  const box = frame?.boxAt(event.offsetX, event.offsetY);
+  tip.hidden = !box;
+  canvas.classList.toggle("pointing", Boolean(box?.span.of.job));
+  if (!box) return;
+  const { of: { job, label }, from, until, nodes } = box.span;
+  const lines = job
+    ? [`${job.id} · ${job.user} · ${job.from.current ? "" : "was "}${job.state}`, `${job.where} · ${format.start(job)} for ${format.duration(job.limit)}`, job.reason]
+    : [`Maintenance of ${format.count(nodes, "node")}`, `${format.time(from)} to ${format.time(until)}`];
+  fill(tip, el("b", "", label), ...lines.map((line) => el("div", "", line)));
+  tip.style.left = `${Math.min(event.clientX + 14, innerWidth - tip.offsetWidth - 8)}px`;
+  tip.style.top = `${event.clientY + 14}px`;
+}
+
+for (const each of SPANS) {
+  const button = el("button", "", format.duration(each));
+  button.onclick = () => show(each, 0);
+  byId("spans").append(button);
+}
+canvas.onpointerdown = (event) => {
+  dragged = 0;
+  canvas.setPointerCapture(event.pointerId);
+};
+canvas.onpointermove = (event) => {
+  if (!event.buttons) return hover(event);
+  dragged += Math.abs(event.movementX);
+  tip.hidden = true;
+  if (dragged > 3) show(shown(), shift - (event.movementX / canvas.clientWidth) * shown());
+};
+canvas.onpointerleave = () => (tip.hidden = true);
+canvas.onclick = (event) => dragged > 3 || choose(frame?.boxAt(event.offsetX, event.offsetY)?.span.of.job?.id ?? 0);
+canvas.onwheel = (event) => {
+  if (!event.ctrlKey) return;
+  event.preventDefault();
+  zoom(Math.exp(event.deltaY / 300), event.offsetX / canvas.clientWidth);
+};
+canvas.onkeydown = (event) => {
+  /** @type {Record<string, (() => void) | undefined>} */
+  const actions = {
+    ArrowLeft: () => show(shown(), shift - shown() / 8),
+    ArrowRight: () => show(shown(), shift + shown() / 8),
+    "+": () => zoom(1 / 1.5, PAST),
+    "=": () => zoom(1 / 1.5, PAST),
+    "-": () => zoom(1.5, PAST),
+    0: () => show(shown(), 0),
+  };
+  const action = actions[event.key];
+  if (!action || event.ctrlKey || event.metaKey || event.altKey) return;
+  event.preventDefault();
+  action();
+};
