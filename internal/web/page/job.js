@@ -22,7 +22,8 @@ let call = { id: 0, at: 0, over: true };
 
 /** @param {number} id */
 async function ask(id) {
-  const mine = (call = { id, at: Date.now(), over: false });
+  call = { id, at: Date.now(), over: false };
+  const mine = call;
   const answer = await get(`job/${id}`).then(
     (job) => ({ job, error: "" }),
     (error) => ({ job: null, error: error instanceof Refusal ? error.message : "tutti web does not answer" }),

@@ -14,8 +14,11 @@ import { site } from "./site.js";
 const AXIS = 24;
 const GAP = 14;
 /** A workflow's piece is drawn at least this tall, however few its nodes. */
-const LEAST = 2;
+const LEAST = 3;
 const STEPS = [1, 5, 10, 30, 60, 120, 300, 600, 1800, 3600, 7200, 21600, 43200, 86400, 172800, 604800, 2419200];
+
+/** Rounds to the screen's pixels, which keeps thin boxes from blurring into each other. @param {number} at */
+const snap = (at) => Math.round(at * devicePixelRatio) / devicePixelRatio;
 
 /** One frame. It also answers what is where. */
 export class Frame {
@@ -34,8 +37,10 @@ export class Frame {
     /** @type {Record<string, string>} */
     this.colours = {};
     for (const name of ["running", "pending", "coupled", "promised", "maintenance", "stale", "lane", "card", "line", "ink", "soft", "bad"]) {
-      canvas.style.color = `var(--${name})`;
-      this.colours[name] = getComputedStyle(canvas).color;
+      for (const shade of ["", 0, 1, 2, 3]) {
+        canvas.style.color = `color-mix(in srgb, var(--${name}), var(--card) ${Number(shade) * 9}%)`;
+        this.colours[name + shade] = getComputedStyle(canvas).color;
+      }
     }
   }
 
@@ -47,9 +52,11 @@ export class Frame {
   /** @param {number} lane @param {Box} box @returns {Rect} */
   rect(lane, box) {
     const scale = (this.pitch - GAP) / this.scene.lanes[lane].nodes;
-    const x = Math.max(this.x(box.from), -2);
-    const y = AXIS + (lane + 1) * this.pitch - GAP - box.high * scale;
-    return { x, y, w: Math.min(this.x(box.until), this.width + 2) - x, h: Math.max((box.high - box.low) * scale, box.span.whole ? LEAST : 0) };
+    const floor = AXIS + (lane + 1) * this.pitch - GAP;
+    const [x, y] = [Math.max(snap(this.x(box.from)), -2), snap(floor - box.high * scale)];
+    const [w, h] = [Math.min(snap(this.x(box.until)), this.width + 2) - x, snap(floor - box.low * scale) - y];
+    const least = box.span.whole ? LEAST : 1;
+    return { x, y: Math.min(y, snap(floor) - least), w: w < 0 ? w : Math.max(w, 1), h: Math.max(h, least) };
   }
 
   /** Finds the box at a point, or within a pixel of it. @param {number} x @param {number} y */
@@ -92,24 +99,23 @@ export class Frame {
     const { pen, colours, scene } = this;
     pen.save();
     pen.beginPath();
-    pen.roundRect(0, AXIS + i * this.pitch, this.width, this.pitch - GAP, 4);
+    pen.rect(0, snap(AXIS + i * this.pitch), this.width, snap(AXIS + (i + 1) * this.pitch - GAP) - snap(AXIS + i * this.pitch));
     pen.fillStyle = colours.lane;
     pen.fill();
     pen.clip();
-    const [current, workflowsCurrent] = [lane.cluster.current, site.schedulers[0].current];
+    const { current } = lane.cluster;
+    /** Boxes overlap by a pixel, so the ones that matter most are drawn last. @type {[Box, Rect, string][][]} */
+    const layers = [[], [], []];
     const chosen = [];
-    for (const whole of [false, true]) {
-      for (const box of lane.boxes) {
-        if (box.span.whole !== whole) continue;
-        const r = this.rect(i, box);
-        if (r.w <= 0) continue;
-        const { job, kind } = box.span.of;
-        pen.globalAlpha = job && !scene.matches(job) ? 0.16 : 1;
-        this.paintBox(box, r, current && (!whole || !job || workflowsCurrent) ? kind : "stale");
-        if (job?.id === scene.chosen) chosen.push(r);
-      }
+    for (const box of lane.boxes) {
+      const r = this.rect(i, box);
+      if (r.w <= 0) continue;
+      const { job, kind } = box.span.of;
+      if (job?.id === scene.chosen) chosen.push(r);
+      if (job && !scene.matches(job)) layers[0].push([box, r, "line"]);
+      else layers[box.span.whole ? 2 : 1].push([box, r, current && (!job || job.from.current) ? kind : "stale"]);
     }
-    pen.globalAlpha = 1;
+    for (const layer of layers) for (const [box, r, kind] of layer) this.paintBox(box, r, kind);
     pen.strokeStyle = colours.ink;
     pen.lineWidth = 1.5;
     for (const r of chosen) pen.strokeRect(r.x, r.y, r.w, r.h);
@@ -119,14 +125,15 @@ export class Frame {
   /** @param {Box} box @param {Rect} r @param {string} kind */
   paintBox(box, r, kind) {
     const { pen, colours } = this;
-    const seam = r.h > 2.5 ? 0.75 : 0;
-    pen.fillStyle = colours[kind];
-    pen.fillRect(r.x, r.y, r.w > 3 ? r.w - 0.75 : r.w, r.h - seam);
+    // Neighbours differ a little in shade, since most are too thin for a border.
+    const shade = box.span.whole ? 0 : Math.imul(box.span.of.job?.id ?? 0, 0x9e3779b1) >>> 30;
+    pen.fillStyle = colours[kind + shade];
+    pen.fillRect(r.x, r.y, r.w, r.h);
     if (kind === "promised") {
       pen.strokeStyle = colours.coupled;
-      pen.strokeRect(r.x + 0.5, r.y + 0.5, Math.max(r.w - 1.5, 0), r.h - 1 - seam);
+      pen.strokeRect(r.x + 0.5, r.y + 0.5, r.w - 1, r.h - 1);
     }
-    if (r.h < 12 || r.w < 44) return;
+    if (kind === "line" || r.h < 12 || r.w < 44) return;
     pen.save();
     pen.beginPath();
     pen.rect(r.x, r.y, r.w - 4, r.h);

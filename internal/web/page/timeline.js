@@ -38,12 +38,12 @@ function zoom(factor, around) {
   show(span, shift + (old - span) * (around - PAST));
 }
 
-/** Picks a span in which most running jobs end. */
+/** Picks a span as long as the usual running job's limit. */
 function fittingSpan() {
   if (site.schedulers.some((each) => !each.listed.at && !each.fault)) return 0;
   const limits = site.schedulers.flatMap((each) => each.jobs.filter((job) => job.state === "running").map((job) => job.limit));
-  const usual = limits.sort((a, b) => a - b)[Math.floor(limits.length * 0.6)];
-  return usual ? (SPANS.find((each) => each > usual) ?? SPANS[SPANS.length - 1]) : 0;
+  const usual = limits.sort((a, b) => a - b)[Math.floor(limits.length / 2)];
+  return usual ? (SPANS.find((each) => each >= usual) ?? SPANS[SPANS.length - 1]) : 0;
 }
 
 /** Brings a job's start into view. @param {import("./site.js").Job} job */
