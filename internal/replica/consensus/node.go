@@ -73,6 +73,8 @@ type peer struct {
 	full          bool
 	writeTime     time.Duration
 	callers       []uint32
+	// nextPulse is when its answer to a heartbeat may next draw an append.
+	nextPulse core.Time
 	// upload is the snapshot that it is being sent, if any.
 	upload *upload
 }
@@ -179,6 +181,10 @@ func (n *Node) receive(m *raftpb.Message, wrapper *wire.ReplicaMessage) {
 		}
 	case raftpb.MsgAppResp:
 		if n.reign != nil && m.GetTerm() == n.reign.term && !n.admitAck(m) {
+			return
+		}
+	case raftpb.MsgHeartbeatResp:
+		if n.reign != nil && !n.admitPulse(n.peer(m.GetFrom())) {
 			return
 		}
 	case raftpb.MsgSnap:

@@ -179,3 +179,21 @@ func TestANewTermDiscardsAnUnfinishedBatch(t *testing.T) {
 		}
 	}
 }
+
+func TestAFollowerThatWakesIsSentItsBacklogOnce(t *testing.T) {
+	s := newScript(t)
+	s.campaign()
+	s.sync()
+	s.say(2, raftpb.MsgVoteResp, 2, &raftpb.Message{})
+	for beats := range 2 {
+		s.sent = nil
+		for range 1000 {
+			s.say(3, raftpb.MsgHeartbeatResp, 2, &raftpb.Message{})
+		}
+		appends := slices.DeleteFunc(s.sent, func(m *raftpb.Message) bool { return m.GetType() != raftpb.MsgApp })
+		if len(appends) != 1 {
+			t.Errorf("after %d beats, 1,000 answers drew %d appends", beats, len(appends))
+		}
+		s.now = s.now.Add(beat)
+	}
+}

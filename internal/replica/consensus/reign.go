@@ -173,6 +173,21 @@ func (n *Node) admitAck(m *raftpb.Message) bool {
 	return true
 }
 
+// admitPulse reports whether Raft may have a follower's answer to a heartbeat.
+// Until the library knows where a follower's log ends, it meets each answer with
+// the same full append. One that wakes from a pause answers thousands at once,
+// since every read sends a heartbeat, and reading the log for each would take seconds.
+func (n *Node) admitPulse(p *peer) bool {
+	if n.progress(p.id).State != tracker.StateProbe {
+		return true
+	}
+	if n.now() < p.nextPulse {
+		return false
+	}
+	p.nextPulse = n.now().Add(beat / 2)
+	return true
+}
+
 func (n *Node) releaseAcks() {
 	if n.reign == nil {
 		return
