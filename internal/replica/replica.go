@@ -81,12 +81,11 @@ func (r *Replica) Deliver(from core.Addr, envelope *wire.Envelope) {
 	if msg := envelope.GetReplica(); msg != nil && from.Peer == r.config.Addr.Peer {
 		r.node.Deliver(from.Replica, msg)
 	}
-	segment := envelope.GetSegment()
-	if segment != nil && from.Group != r.config.Addr.Group {
+	if segment := envelope.GetSegment(); segment != nil {
 		r.node.HearGroup(from.Group)
-	}
-	if segment != nil && r.Serving() {
-		r.host.deliver(from, segment)
+		if r.Serving() {
+			r.host.deliver(from, segment)
+		}
 	}
 }
 

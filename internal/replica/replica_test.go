@@ -147,6 +147,11 @@ func TestNoNeedlessElection(t *testing.T) {
 				g.run(300 * time.Millisecond)
 			}
 		},
+		"the agent is cut off": func(g *group) { g.isolate(g.machines[0]); g.run(time.Minute); clear(g.cut) },
+		"only one follower hears the agent": func(g *group) {
+			g.cut[[2]int{0, g.leader().number}], g.cut[[2]int{0, g.followers()[0].number}] = true, true
+			g.run(time.Minute)
+		},
 		"connections close":     func(g *group) { g.hangUp(g.leader()) },
 		"a follower restarts":   func(g *group) { g.followers()[0].crash(); g.startAll() },
 		"a follower is wiped":   func(g *group) { g.followers()[0].restartOn(vfs.NewCrashableMem()) },
@@ -305,6 +310,19 @@ func TestADeafLeaderIsReplacedInTime(t *testing.T) {
 			g.cut[[2]int{m.number, old.number}] = true
 		}
 		g.await(1800*time.Millisecond, "another leader", func() bool { return g.leader() != nil && g.leader() != old })
+	}
+}
+
+func TestALeaderThatLosesItsAgentsHandsOver(t *testing.T) {
+	g := running(t, 3)
+	g.run(10 * time.Second)
+	old, heard := g.leader(), g.ledger.heard
+	g.cut[[2]int{0, old.number}], g.cut[[2]int{old.number, 0}] = true, true
+	g.await(7*time.Second, "another leader", func() bool { return g.leader() != nil && g.leader() != old })
+	g.run(time.Second)
+	g.submit(1)
+	if g.run(time.Second); g.ledger.heard == heard {
+		t.Error("the agent has heard of no job since the cut")
 	}
 }
 

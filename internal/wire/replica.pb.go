@@ -42,7 +42,7 @@ type ReplicaMessage struct {
 	Stall int64 `protobuf:"varint,9,opt,name=stall,proto3" json:"stall,omitempty"`
 	// WriteTime is how long the sender's disk takes at the moment, in nanoseconds.
 	WriteTime int64 `protobuf:"varint,10,opt,name=write_time,json=writeTime,proto3" json:"write_time,omitempty"`
-	// Callers are the other groups that keep asking a follower for a session.
+	// Callers are the groups whose replicas or agents keep asking a follower for a session.
 	Callers       []uint32 `protobuf:"varint,11,rep,packed,name=callers,proto3" json:"callers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -8,21 +8,22 @@ import (
 )
 
 // Another group calls every replica of this one while it has no session with
-// the leader. If only the followers hear it, the leader's own way out is at
-// fault, and a new leader mends the link.
+// the leader, and so does an agent. If only the followers hear it, the leader's
+// own way out is at fault, and a new leader mends the link. A cluster's agents
+// count as one caller, under its own number, so no single node can move the lead.
 const (
 	// callTime is how long followers must have heard a group, and the leader not.
 	callTime = 3 * time.Second
-	// callGap is the longest pause within one call.
-	callGap = time.Second
+	// callGap is the longest pause within one call. An agent calls once a second.
+	callGap = 1500 * time.Millisecond
 	// leastReign bounds how often the lead moves if no replica hears every group.
 	leastReign = 10 * time.Second
 )
 
-// A call is an unbroken run of segments from another group.
+// A call is an unbroken run of segments from one group.
 type call struct{ began, last core.Time }
 
-// HearGroup says that a session's segment has come from a replica of another group.
+// HearGroup says that a session's segment has come from a replica or agent of a group.
 func (n *Node) HearGroup(group int) {
 	if group >= len(n.calls) {
 		n.calls = append(n.calls, make([]call, group+1-len(n.calls))...)

@@ -140,7 +140,7 @@ func (n *Node) lead() {
 	case n.reign.slowBeats >= slowBeats:
 		n.Resign("its disk is far slower than the others'")
 	case n.stranded():
-		n.Resign("only the other replicas can hear another scheduler")
+		n.Resign("only the other replicas can hear its agents or another scheduler")
 	default:
 		n.tendUploads()
 		n.raft.Tick()
