@@ -11,6 +11,9 @@ import (
 	"tutti/internal/jobspec"
 )
 
+// listSlice is how many jobs a listing looks at in one batch: a few milliseconds' work.
+const listSlice = 8192
+
 func (c *Child) serveList(call *core.Call, request *tuttiv1.ListRequest) {
 	jobs, views := c.listed(request)
 	// Each job is shown as it was at some moment of the call, so only those whose
@@ -21,7 +24,7 @@ func (c *Child) serveList(call *core.Call, request *tuttiv1.ListRequest) {
 			c.describe(call, views, request.SkipEstimates, func(o outlook) proto.Message { return listing(views, o) })
 		}
 	}
-	for _, j := range jobs {
+	c.inSlices(jobs, answer, func(j *job) {
 		switch {
 		case len(request.Ids) == 0 && jobspec.Finished(j.row.State):
 		case c.launching(j) == nil:
@@ -35,8 +38,28 @@ func (c *Child) serveList(call *core.Call, request *tuttiv1.ListRequest) {
 				answer()
 			})
 		}
+	})
+}
+
+// inSlices visits jobs, and then calls done. Other work goes on between slices.
+func (c *Child) inSlices(jobs []*job, done func(), visit func(*job)) {
+	if len(jobs) > listSlice {
+		// The index reorders its lists as jobs end.
+		jobs = slices.Clone(jobs)
 	}
-	answer()
+	var next func()
+	next = func() {
+		count := min(len(jobs), listSlice)
+		for _, j := range jobs[:count] {
+			visit(j)
+		}
+		if jobs = jobs[count:]; len(jobs) > 0 {
+			c.env.Background(func() {}, next)
+		} else {
+			done()
+		}
+	}
+	next()
 }
 
 // listed returns the live jobs that a request names, and views of the archived ones.
