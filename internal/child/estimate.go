@@ -122,6 +122,10 @@ func nodesDownReason(e *entry) string {
 // roughEstimate takes the cluster to work through everything that ranks ahead of
 // a queued entry with no node idle. It costs microseconds however long the queue.
 func (c *Child) roughEstimate(e *entry) (core.Time, string) {
+	// A listing may ask some batches after it saw the entry in the queue.
+	if !e.Queued() {
+		return 0, "queued"
+	}
 	if !e.possible(c.lots.ByClass(c.capacity)) {
 		return 0, nodesDownReason(e)
 	}

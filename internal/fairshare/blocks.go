@@ -39,9 +39,14 @@ func (q *queue[T]) search(item *Item[T]) (b, i int) {
 	return b, sort.Search(len(items), func(i int) bool { return compareOwn(&items[i], item) >= 0 })
 }
 
+// holds reports whether search has found the item itself.
+func (q *queue[T]) holds(item *Item[T], b, i int) bool {
+	return i < len(q.blocks[b].items) && q.blocks[b].items[i].ID == item.ID
+}
+
 // find is search for an item that must be there.
 func (q *queue[T]) find(item *Item[T]) (b, i int) {
-	if b, i = q.search(item); i == len(q.blocks[b].items) || q.blocks[b].items[i].ID != item.ID {
+	if b, i = q.search(item); !q.holds(item, b, i) {
 		panic("fairshare: the item is not queued")
 	}
 	return b, i

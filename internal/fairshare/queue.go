@@ -70,6 +70,16 @@ func (item *Item[T]) Dequeue() {
 	}
 }
 
+// Queued reports whether the item is in its owner's queue.
+func (item *Item[T]) Queued() bool {
+	q := &item.Owner.queue
+	if q.empty() {
+		return false
+	}
+	b, i := q.search(item)
+	return q.holds(item, b, i)
+}
+
 // TopPriority returns the highest priority of any item, or math.MinInt32.
 func (t *Tree[T]) TopPriority() int32 {
 	top := int32(math.MinInt32)
