@@ -98,11 +98,7 @@ func (h *history) tallies() map[string]*tally {
 			t = &tally{}
 			tallies[j.submit.User] = t
 		}
-		mayEnd := j.cancelSent()
-		for _, a := range j.attempts {
-			mayEnd = min(mayEnd, a.firstEnd-record.MergeWithin.Seconds())
-		}
-		t.acknowledged, t.mayEnd = append(t.acknowledged, j.submit.Replied), append(t.mayEnd, mayEnd)
+		t.acknowledged, t.mayEnd = append(t.acknowledged, j.submit.Replied), append(t.mayEnd, j.mayEnd())
 	}
 	for _, t := range tallies {
 		slices.Sort(t.acknowledged)

@@ -37,6 +37,7 @@ func (h *history) countAppointments() Appointments {
 				}
 			case a != nil && j.together(a):
 				count.Kept++
+			case j.holdSent(p.At-blur) < p.Start+window:
 			case next != nil:
 				broken(j, p, fmt.Sprint("which was given up for ", moment(next.Start)))
 			case p.Start+window < min(h.closed, j.cancelSent()):
@@ -59,8 +60,9 @@ func (h *history) cause(count *Appointments, j *job, p *record.Promise) *int {
 	case !j.described():
 		return &count.Unjudged
 	}
+	lowest := slices.Min(j.priorities(-never, due))
 	for _, other := range h.jobs {
-		if s := other.submit; s == nil || s.Priority <= j.submit.Priority || or(s.Sent, s.Due) > due {
+		if other.submit == nil || other.sent() > due || slices.Max(other.priorities(-never, due)) <= lowest {
 			continue
 		}
 		if other.waitedAfter(p.At-lag) && slices.ContainsFunc(other.wants(), func(s share) bool { return slices.Contains(groups, s.cluster) }) {

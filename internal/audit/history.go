@@ -11,8 +11,10 @@ import (
 // A history is a record arranged by job. The checks only read it.
 type history struct {
 	*record.Record
-	jobs   []*job
-	byID   map[string]*job
+	jobs []*job
+	byID map[string]*job
+	// arrays has each array's tasks.
+	arrays map[string][]*job
 	faults faults
 	// closed is when witnessing ended. Nothing is known of later times.
 	closed float64
@@ -25,11 +27,15 @@ type job struct {
 	submits int
 	final   string
 	cancels []*record.Cancel
-	answers []*record.Query // status queries that were answered
+	updates []*record.Update // that may have taken effect
+	answers []*record.Query  // status queries that were answered
 	holds   []*record.Hold
 	// promises are in order of commit, and attempts in order of number.
 	promises []*record.Promise
 	attempts []*attempt
+
+	// mayFail is when a fault could first have failed a job that is not to be requeued, or never.
+	mayFail float64
 
 	workflow bool
 	// uncoupled is set on a workflow whose pieces were played as separate jobs.
@@ -56,6 +62,12 @@ func newHistory(r *record.Record) *history {
 		if c := &r.Cancels[i]; c.Answer != record.Refused {
 			j := h.job(c.ID)
 			j.cancels = append(j.cancels, c)
+		}
+	}
+	for i := range r.Updates {
+		if u := &r.Updates[i]; u.Answer != record.Refused {
+			j := h.job(u.ID)
+			j.updates = append(j.updates, u)
 		}
 	}
 	for i := range r.Queries {
@@ -85,7 +97,9 @@ func newHistory(r *record.Record) *history {
 	}
 	for _, j := range h.jobs {
 		j.arrange(r.Site != nil && r.Site.Uncoupled)
+		j.mayFail = h.firstLoss(j)
 	}
+	h.linkGates()
 	return h
 }
 

@@ -30,8 +30,12 @@ func (h *history) checkOrder(v *Verdict) {
 			alike = alike[n:]
 		}
 	}
-	v.Checked = entries + starts
+	gated := h.checkGates(v)
+	v.Checked = entries + starts + gated
 	v.Detail = fmt.Sprintf("%d starts, %d jobs in %d recomputed passes", starts, entries, len(h.Passes))
+	if gated > 0 {
+		v.Detail += fmt.Sprintf(", %d jobs that were held, dependent or throttled", gated)
+	}
 }
 
 // A waiter is an ordinary job up to its first start.
@@ -45,7 +49,7 @@ type waiter struct {
 func (h *history) shapes(v *Verdict) (shapes [][]*waiter) {
 	index := map[string]int{}
 	for _, j := range h.jobs {
-		if !j.acknowledged() || j.workflow || j.uncoupled {
+		if !j.acknowledged() || j.workflow || j.uncoupled || len(j.priorities(-never, never)) > 1 {
 			continue
 		}
 		if !j.described() || j.submit.Job == 0 {
@@ -56,7 +60,10 @@ func (h *history) shapes(v *Verdict) (shapes [][]*waiter) {
 		if len(j.attempts) > 0 {
 			w.start = j.attempts[0].firstStart
 		}
-		w.left = min(w.start, j.cancelSent(), h.closed)
+		if j.gated() { // it may be passed, but may not pass others
+			w.ready = never
+		}
+		w.left = min(w.start, j.cancelSent(), j.mayFail, h.closed)
 		shape := fmt.Sprint(w.Pieces[0])
 		if _, ok := index[shape]; !ok {
 			index[shape], shapes = len(shapes), append(shapes, nil)

@@ -159,14 +159,27 @@ func (r *roll) checkStandings(pass *wire.Pass) error {
 	return nil
 }
 
+// heard returns the time before which the cluster has surely heard of changes to a job.
+func (r *roll) heard(j *job) float64 {
+	switch {
+	case !j.workflow:
+		return r.now - blur
+	case len(j.updates) > 0 && r.faults.during(r.now-cleanUp-lag, r.now, struck, j.groups()):
+		return -never
+	}
+	return r.now - lag
+}
+
 // checkEntries checks the pass's account of each job against its client's.
 func (r *roll) checkEntries(pass *wire.Pass) error {
 	for _, e := range pass.Entries {
 		j := r.numbered[e.Job]
 		switch {
 		case j == nil:
-		case e.Priority != j.submit.Priority:
-			return fmt.Errorf("job %d has priority %d, but was submitted with %d", e.Job, e.Priority, j.submit.Priority)
+		case !slices.Contains(j.priorities(r.heard(j), r.now+blur), e.Priority):
+			return fmt.Errorf("job %d has priority %d, but was given %d", e.Job, e.Priority, j.priorities(r.now, r.now))
+		case j.surelyHeld(r.now, false) && j.surelyHeld(r.heard(j), false):
+			return fmt.Errorf("job %d is planned, although it is held", e.Job)
 		case time.Duration(e.Length).Seconds() < j.submit.Limit:
 			return fmt.Errorf("job %d is planned for less than its limit", e.Job)
 		case !j.workflow && e.Needs[0].Nodes != j.submit.Pieces[0].Nodes:
@@ -196,10 +209,10 @@ func (r *roll) checkQueue(pass *wire.Pass) error {
 	lowest := pass.Entries[len(pass.Entries)-1].Priority
 	for _, j := range r.live {
 		s := j.submit
-		if j.workflow || j.uncoupled || !j.acknowledged() || s.Replied > r.now-blur || planned[s.Job] {
+		if j.workflow || j.uncoupled || !j.acknowledged() || j.gated() || s.Replied > r.now-blur || planned[s.Job] {
 			continue
 		}
-		left := min(j.cancelSent(), r.closed)
+		left := min(j.cancelSent(), j.mayFail, r.closed)
 		if len(j.attempts) > 0 {
 			left = min(left, j.attempts[0].firstStart)
 		}

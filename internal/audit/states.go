@@ -17,6 +17,9 @@ func (h *history) contradiction(j *job, state string, from, until float64) strin
 			return a.completed() && a.lastEnd <= until+blur || a.lastEnd == never && until == never
 		})
 	case record.Failed:
+		if j.mayFail < until {
+			return ""
+		}
 		return unless("no run had failed", j.attempts, endedBy(until, record.Failed, record.NodeFailure, record.KilledAlone))
 	case record.Timeout:
 		return unless("no run had reached its limit", j.attempts, endedBy(until, record.Timeout))

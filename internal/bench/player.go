@@ -76,7 +76,7 @@ func (p *player) play(ctx context.Context, t *trace.Trace) error {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	for _, l := range t.Lines {
-		if id := l.Subject(); id != "" {
+		for _, id := range l.Needs() {
 			p.answered[id] = make(chan struct{})
 		}
 	}

@@ -52,20 +52,30 @@ func (p *player) send(ctx context.Context, l *trace.Line) {
 	p.open.Add(1)
 	p.requests.Go(func() {
 		defer p.open.Add(-1)
+		p.awaitNumbers(ctx, l)
 		if window != nil {
 			window <- struct{}{}
 			defer func() { <-window }()
 		}
 		switch l.Kind() {
 		case trace.KindJob:
-			job, e := exchange(ctx, changeWait-time.Since(begun), l.Spec(zero), p.client().Submit)
-			p.submitted(l, e, job)
+			if spec := l.Submission(zero, p.builder.Number); spec == nil {
+				p.submitted(l, record.NotSent(now()), nil)
+			} else {
+				job, e := exchange(ctx, changeWait-time.Since(begun), spec, p.client().Submit)
+				p.submitted(l, e, job)
+			}
 		case trace.KindQueue:
 			jobs, e := exchange(ctx, queryWait-time.Since(begun), client.Filter{User: l.Queue}, p.client().List)
 			p.builder.Listed(l, e, len(jobs))
 		case trace.KindCancel:
 			_, e := exchangeAbout(ctx, p, l, changeWait, p.client().Cancel)
-			p.builder.Cancelled(l, e)
+			p.builder.Changed(l, e)
+		case trace.KindUpdate:
+			_, e := exchangeAbout(ctx, p, l, changeWait, func(ctx context.Context, number uint64) (*tuttiv1.Summary, error) {
+				return p.client().Update(ctx, l.Change(number))
+			})
+			p.builder.Changed(l, e)
 		case trace.KindStatus:
 			job, e := exchangeAbout(ctx, p, l, queryWait, p.client().Get)
 			p.builder.Queried(l, e, job.GetSummary())
@@ -88,18 +98,22 @@ func exchange[Q, R any](ctx context.Context, wait time.Duration, request Q, call
 	return response, record.Exchange{Sent: sent, Replied: now(), Err: coded(err)}
 }
 
-// exchangeAbout waits for the job's submission to be answered, which gives its number.
+// awaitNumbers waits for the answers to the submissions that a line names.
+func (p *player) awaitNumbers(ctx context.Context, l *trace.Line) {
+	for _, id := range l.Needs() {
+		select {
+		case <-p.answered[id]:
+		case <-ctx.Done():
+		}
+	}
+}
+
 func exchangeAbout[R any](ctx context.Context, p *player, l *trace.Line, wait time.Duration,
 	call func(context.Context, uint64) (R, error),
 ) (none R, _ record.Exchange) {
-	select {
-	case <-p.answered[l.Subject()]:
-	case <-ctx.Done():
-	}
-	number := p.builder.Number(l.Subject())
+	number := l.Number(p.builder.Number)
 	if number == 0 {
-		err := connect.NewError(connect.CodeFailedPrecondition, "not sent: the submission gave no job number")
-		return none, record.Exchange{Sent: now(), Replied: now(), Err: err}
+		return none, record.NotSent(now())
 	}
 	return exchange(ctx, wait, number, call)
 }

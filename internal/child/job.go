@@ -111,6 +111,7 @@ func (c *Child) launch(j *job, take []int32, now core.Time) {
 
 func (c *Child) followJob(j *job, run *fleet.Run) {
 	o := &occupant{run: run, owner: j.Owner, nodes: j.nodes, changed: func() { c.jobChanged(j, run.Status) }}
+	c.occupancy.jobs++
 	c.occupy(o, j.limit(), core.Time(j.row.Until))
 }
 
@@ -123,6 +124,7 @@ func (c *Child) jobChanged(j *job, status *wire.RunStatus) {
 		}
 		return
 	}
+	c.occupancy.jobs--
 	c.fleet.Forget(j.runID())
 	switch state := jobspec.StateOf(status.Outcome); {
 	case row.State == tuttiv1.State_STATE_CANCELLED:

@@ -16,6 +16,8 @@ import (
 // occupancy is the plan's account of the nodes that the fleet has given out.
 type occupancy struct {
 	runs map[fleet.RunID]*occupant
+	// jobs counts the runs that are ordinary jobs.
+	jobs int
 	busy []int32
 	// endSum adds up, over busy nodes, the second at which each comes free.
 	endSum int64

@@ -143,7 +143,7 @@ func (c *Child) serveCancel(call *core.Call, id uint64) error {
 func (c *Child) status() *tuttiv1.StatusResponse {
 	status := &tuttiv1.StatusResponse{
 		Name: c.cluster.Name, Now: c.env.Now().Seconds(), Warnings: c.fleet.Warnings(),
-		Queued:   int32(c.tree.Len() - len(c.booked)),
+		Queued:   int32(c.jobs.count - c.occupancy.jobs + len(c.parts) - len(c.booked)),
 		Running:  int32(len(c.occupancy.runs)),
 		Held:     int32(len(c.booked)),
 		MaxLimit: c.site.Policy.MaxLimit.Seconds(),

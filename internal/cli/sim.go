@@ -67,7 +67,9 @@ func (f *simFlags) run(cmd *cobra.Command, traces *traceFlags) error {
 	if err := os.MkdirAll(f.out, 0o777); err != nil {
 		return badInput(err)
 	}
-	if f.uncoupled {
+	if f.uncoupled && t.Gated() {
+		return badInput(errors.New("--uncoupled does not go with a trace that has arrays, dependencies, holds or updates"))
+	} else if f.uncoupled {
 		t = t.Uncoupled()
 	}
 	stop, err := startProfile(f.profile)
@@ -85,7 +87,7 @@ func (f *simFlags) run(cmd *cobra.Command, traces *traceFlags) error {
 // play plays the trace, and beside it the same trace uncoupled, if that is wanted.
 func (f *simFlags) play(cmd *cobra.Command, s *site.Site, t *trace.Trace) (played, uncoupled *record.Record, _ error) {
 	var runs errgroup.Group
-	if t.Coupled() && !f.noCompare {
+	if t.Coupled() && !f.noCompare && !t.Gated() {
 		runs.Go(func() (err error) {
 			if uncoupled, err = sim.Play(s, t.Uncoupled(), f.options); err != nil {
 				return fmt.Errorf("in the uncoupled run: %w", err)

@@ -73,7 +73,9 @@ func (r *run) play(seed uint64, log io.Writer) (*record.Record, error) {
 	if r.site, err = site.Parse("site.toml", []byte(text)); err != nil {
 		return nil, err
 	}
-	r.trace = r.drawTrace()
+	if r.trace = r.drawTrace(); seed&gatedSeeds != 0 {
+		addGates(r.trace, dice{rand.New(rand.NewPCG(seed, 2))})
+	}
 	if log != nil {
 		fmt.Fprintln(log, text)
 		if err := r.trace.Write(log); err != nil {

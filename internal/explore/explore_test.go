@@ -35,8 +35,26 @@ func TestFixedSeedsKeepEveryPromise(t *testing.T) {
 	}
 }
 
+func TestFixedSeedsWithGatesKeepEveryPromise(t *testing.T) {
+	var tasks, dependents, updates int
+	Many(t.Context(), gatedSeeds, 60, runtime.GOMAXPROCS(0), func(result Result) {
+		if result.Err != nil {
+			t.Errorf("tutti explore --seed %d: %v", result.Seed, result.Err)
+			return
+		}
+		for _, submit := range result.Record.Submits {
+			tasks, dependents = tasks+min(1, len(submit.Array)), dependents+len(submit.After())
+		}
+		updates += len(result.Record.Updates)
+	})
+	if min(tasks, dependents, updates) < 50 {
+		t.Errorf("the seeds had only %d tasks, %d dependencies and %d updates", tasks, dependents, updates)
+	}
+}
+
 func TestSeedRepeatsExactlyWithOrWithoutALog(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range uint64(12) {
+		seed += seed / 8 * gatedSeeds
 		var records [2]bytes.Buffer
 		for i, log := range []io.Writer{nil, io.Discard} {
 			result := Run(seed, log)

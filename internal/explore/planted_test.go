@@ -29,6 +29,11 @@ var bugs = []bug{
 	{"priority is reversed", "fairshare/queue.go", "cmp.Compare(b.Priority, a.Priority)", "cmp.Compare(a.Priority, b.Priority)"},
 	{"holds outlive their link", "child/link.go", "since.Add(core.LinkLease)", "since.Add(100*core.LinkLease)"},
 	{"site time is the wall clock", "clock/clock.go", "return now.Add(c.offset.at(now))", "return now - now + c.World.Wall()"},
+	{"a new leader forgets the throttle", "lobby/lobby.go", "if job.Ticket.Outside == 0 {", "if job.Ticket.Outside < 0 {"},
+	{"dependents do not wait for the dying", "parent/dying.go", "if groups == nil {", "if true {"},
+	{"a new session awaits nothing", "lobby/watch.go", "if len(awaits) > 0 {", "if false {"},
+	{"a held workflow negotiates", "parent/negotiate.go", "wanted && w.open() &&", "wanted &&"},
+	{"clusters keep the old priority", "child/part.go", "pt == nil || pt.Priority == m.Priority", "true"},
 	{"sessions deliver out of order", "session/stream.go", "if segment.Number > in.received+1 {", "if false {"},
 }
 

@@ -1,6 +1,7 @@
 package explore
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -27,11 +28,14 @@ func (r *run) drain(idleRows [][]core.Key) error {
 	deadline := r.sim.Now() + recoveryTime
 	for _, line := range slices.Concat(r.trace.Lines, r.extra) {
 		if line.Kind() == trace.KindJob {
-			deadline += core.HoldLength(core.DurationOf(line.Limit)).Seconds()
+			deadline += float64(max(1, line.Tasks)) * core.HoldLength(core.DurationOf(line.Limit)).Seconds()
 		}
 	}
 	// If the simulation fails, Finish says why.
 	for r.sim.Err() == nil {
+		if r.trace.Gated() {
+			r.releaseHeld()
+		}
 		r.sim.RunUntil(r.sim.Now() + lookGap)
 		err := r.checkIdle(idleRows)
 		if err == nil {
@@ -95,20 +99,29 @@ func (r *run) checkEnds(played *record.Record) error {
 	}
 	allowed := map[string][]string{}
 	for _, line := range slices.Concat(r.trace.Lines, r.extra) {
-		switch line.Kind() {
-		case trace.KindJob:
-			allowed[line.ID] = append(allowed[line.ID], ownEnd(line))
-		case trace.KindCancel:
-			allowed[line.Cancel] = append(allowed[line.Cancel], record.Cancelled)
+		if line.Kind() == trace.KindJob {
+			allowed[line.ID] = []string{ownEnd(line)}
 		}
 	}
 	for _, submit := range played.Submits {
+		allowed[submit.ID] = slices.Clone(allowed[cmp.Or(submit.Array, submit.ID)])
+		// The audit judges whether a dependency, or a lost node, gave cause for these.
+		if len(submit.After()) > 0 {
+			allowed[submit.ID] = append(allowed[submit.ID], record.Cancelled)
+		}
+		if submit.NoRequeue {
+			allowed[submit.ID] = append(allowed[submit.ID], record.Failed)
+		}
 		if submit.Answer == record.Unknown || submit.Answer == record.Refused {
 			allowed[submit.ID] = append(allowed[submit.ID], record.Missing)
 		}
-		if submit.Answer == record.Refused && !slices.Contains(r.kinds, sim.CrowdedDisk) && !slices.Contains(r.kinds, sim.FullDisk) {
+		sent := !strings.Contains(submit.Error, "not sent")
+		if submit.Answer == record.Refused && sent && !slices.Contains(r.kinds, sim.CrowdedDisk) && !slices.Contains(r.kinds, sim.FullDisk) {
 			return fmt.Errorf("%s was refused: %s", submit.ID, submit.Error)
 		}
+	}
+	for _, cancel := range played.Cancels {
+		allowed[cancel.ID] = append(allowed[cancel.ID], record.Cancelled)
 	}
 	for _, final := range played.Finals {
 		if !slices.Contains(allowed[final.ID], final.State) {

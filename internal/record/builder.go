@@ -25,7 +25,8 @@ type Builder struct {
 	numbered map[uint64]*job
 	// submitted holds the jobs in the order in which they were answered.
 	submitted []*job
-	cancels   []observation
+	// changes holds the cancels and updates.
+	changes   []observation
 	queries   []observation
 	faults    []fault
 	kills     map[core.Peer][]core.Time

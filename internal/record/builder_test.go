@@ -186,7 +186,7 @@ func TestUncoupledPiecesFoldIntoTheirWorkflow(t *testing.T) {
 	lines := (&trace.Trace{Lines: []*trace.Line{workflow, {At: 5, Cancel: "w"}}}).Uncoupled().Lines
 	for i, state := range []tuttiv1.State{tuttiv1.State_STATE_COMPLETED, tuttiv1.State_STATE_RUNNING} {
 		r.Submitted(lines[i], Exchange{}, &tuttiv1.Summary{Id: core.JobID(i+1, 1)})
-		r.Cancelled(lines[2+i], Exchange{Sent: at(5), Replied: at(6)})
+		r.Changed(lines[2+i], Exchange{Sent: at(5), Replied: at(6)})
 		r.Final(lines[i].ID, state)
 	}
 	r.Witness(&wire.Witness{Kind: wire.Witness_KIND_RUN_STARTED, At: int64(at(3)), Group: corvid, Job: core.JobID(corvid, 1), Nodes: "corvid0001"})

@@ -9,6 +9,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/core"
+	"tutti/internal/jobspec"
 	"tutti/internal/trace"
 )
 
@@ -16,6 +17,11 @@ import (
 type Exchange struct {
 	Sent, Replied core.Time
 	Err           error
+}
+
+// NotSent stands for a request that names a job whose submission gave no number.
+func NotSent(now core.Time) Exchange {
+	return Exchange{Sent: now, Replied: now, Err: connect.NewError(connect.CodeFailedPrecondition, "not sent: the submission gave no job number")}
 }
 
 type observation struct {
@@ -31,6 +37,9 @@ type job struct {
 	observation
 	number uint64
 	final  string
+	// An array has tasks, and a task has its array's id.
+	tasks []*job
+	array string
 }
 
 // Submitted notes the answer to a job line. Reply is nil if there was an error.
@@ -39,7 +48,11 @@ func (b *Builder) Submitted(line *trace.Line, e Exchange, reply *tuttiv1.Summary
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.jobs[line.ID] = j
-	b.submitted = append(b.submitted, j)
+	if line.Tasks > 0 {
+		b.addTasks(j)
+	} else {
+		b.submitted = append(b.submitted, j)
+	}
 	b.name(j, reply.GetId())
 }
 
@@ -54,6 +67,9 @@ func (b *Builder) Name(id string, number uint64) {
 func (b *Builder) name(j *job, number uint64) {
 	if j != nil && number != 0 {
 		j.number, b.numbered[number] = cmp.Or(j.number, number), j
+		for place, task := range j.tasks {
+			b.name(task, jobspec.TaskID(number, place))
+		}
 	}
 }
 
@@ -67,11 +83,11 @@ func (b *Builder) Number(id string) uint64 {
 	return 0
 }
 
-// Cancelled notes the answer to a cancel line.
-func (b *Builder) Cancelled(line *trace.Line, e Exchange) {
+// Changed notes the answer to a cancel or update line.
+func (b *Builder) Changed(line *trace.Line, e Exchange) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.cancels = append(b.cancels, observation{line: line, Exchange: e})
+	b.changes = append(b.changes, observation{line: line, Exchange: e})
 }
 
 // Queried notes the answer to a status line. Reply is nil if there was an error.
@@ -133,7 +149,7 @@ func whole(l *trace.Line) *trace.Line { return cmp.Or(l.Whole, l) }
 func (f *finisher) addClients(r *Record) {
 	byDue := func(x, y observation) int { return cmp.Compare(x.line.At, y.line.At) }
 	slices.SortStableFunc(f.submitted, func(x, y *job) int { return byDue(x.observation, y.observation) })
-	slices.SortStableFunc(f.cancels, byDue)
+	slices.SortStableFunc(f.changes, byDue)
 	slices.SortStableFunc(f.queries, byDue)
 
 	// An uncoupled workflow shows its first piece's answers, and the state of
@@ -152,18 +168,28 @@ func (f *finisher) addClients(r *Record) {
 			r.Finals = append(r.Finals, Final{ID: id, State: progress[states[id]]})
 		}
 	}
-	for _, o := range f.cancels {
+	for _, o := range f.changes {
 		if o.line.Part == 0 {
-			c := Cancel{ID: o.line.Cancel, Due: o.line.At, Sent: new(f.seconds(o.Sent)), Replied: f.seconds(o.Replied)}
-			if o.line.Whole != nil {
-				c.ID = o.line.Whole.ID
-			}
-			c.Answer, c.Error = o.answer()
-			r.Cancels = append(r.Cancels, c)
+			f.addChange(r, o)
 		}
 	}
 	for _, o := range f.queries {
 		r.Queries = append(r.Queries, f.query(o))
+	}
+}
+
+func (f *finisher) addChange(r *Record, o observation) {
+	l, sent, replied := o.line, f.seconds(o.Sent), f.seconds(o.Replied)
+	answer, cause := o.answer()
+	for _, id := range f.subjects(l) {
+		if l.Kind() == trace.KindCancel {
+			r.Cancels = append(r.Cancels, Cancel{ID: id, Due: l.At, Sent: &sent, Replied: replied, Answer: answer, Error: cause})
+			continue
+		}
+		r.Updates = append(r.Updates, Update{
+			ID: id, Due: l.At, Sent: sent, Replied: replied, Answer: answer, Error: cause,
+			Held: l.Held, Priority: l.Change(0).Priority, WholeArray: l.Task == nil && id != l.Update,
+		})
 	}
 }
 
@@ -172,6 +198,7 @@ func (f *finisher) submit(j *job) Submit {
 	s := Submit{
 		ID: l.ID, Due: l.At, Sent: new(f.seconds(j.Sent)), Replied: f.seconds(j.Replied), Job: j.number,
 		User: l.User, Account: l.Account, Priority: l.Priority, Begin: l.Begin, Limit: l.Limit, Pieces: l.Pieces,
+		NoRequeue: l.NoRequeue, Array: j.array, Gates: l.Gates,
 	}
 	if s.Answer, s.Error = j.answer(); s.Answer != OK {
 		return s
@@ -213,7 +240,10 @@ func traceToPromises(r *Record) {
 
 func (f *finisher) query(o observation) Query {
 	l := o.line
-	q := Query{ID: l.Status, User: l.Queue, Due: l.At, Sent: new(f.seconds(o.Sent)), Replied: f.seconds(o.Replied), Answer: OK}
+	q := Query{User: l.Queue, Due: l.At, Sent: new(f.seconds(o.Sent)), Replied: f.seconds(o.Replied), Answer: OK}
+	if l.Status != "" {
+		q.ID = f.subjects(l)[0]
+	}
 	switch {
 	case o.Err != nil && (l.Status == "" || connect.CodeOf(o.Err) != connect.CodeNotFound):
 		q.Answer, q.Error = Refused, o.Err.Error()

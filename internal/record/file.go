@@ -20,6 +20,7 @@ func (r *Record) Write(w io.Writer) error {
 		writeLines(out, "site", listOf(r.Site)),
 		writeLines(out, "submit", r.Submits),
 		writeLines(out, "cancel", r.Cancels),
+		writeLines(out, "update", r.Updates),
 		writeLines(out, "query", r.Queries),
 		writeLines(out, "promise", r.Promises),
 		writeLines(out, "hold", r.Holds),
@@ -77,6 +78,8 @@ func (r *Record) decoder(kind string) decoder {
 		return appendTo(&r.Submits)
 	case "cancel":
 		return appendTo(&r.Cancels)
+	case "update":
+		return appendTo(&r.Updates)
 	case "query":
 		return appendTo(&r.Queries)
 	case "promise":

@@ -1,12 +1,14 @@
 package record
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/core"
+	"tutti/internal/trace"
 )
 
 // An Asker puts questions to a healed site, as an admin, and waits for the answers.
@@ -23,10 +25,14 @@ func (b *Builder) ReadFinals(ask Asker) error {
 	read := map[uint64]bool{}
 	note := func(jobs []*tuttiv1.Summary) {
 		for _, j := range jobs {
-			if j != nil {
-				read[j.Id] = true
-				b.Name(j.Name, j.Id)
+			if j == nil {
+				continue
+			}
+			read[j.Id] = true
+			if b.Name(j.Name, cmp.Or(j.ArrayId, j.Id)); j.ArrayId == 0 {
 				b.Final(j.Name, j.State)
+			} else if j.ArrayId != j.Id {
+				b.Final(trace.TaskName(j.Name, int(j.ArrayIndex)), j.State)
 			}
 		}
 	}
@@ -60,7 +66,8 @@ func (b *Builder) numbers() []uint64 {
 	}
 	for _, j := range b.submitted {
 		if j.number == 0 && !IsRefusal(j.Err) {
-			lost[j.line.Group(b.site)]++
+			// An array takes a number beside those of its tasks.
+			lost[j.line.Group(b.site)] += 1 + uint64(min(1, len(j.array)))
 		}
 	}
 	for group, count := range lost {

@@ -42,6 +42,7 @@ type Record struct {
 	Site     *Site
 	Submits  []Submit
 	Cancels  []Cancel
+	Updates  []Update
 	Queries  []Query
 	Promises []Promise
 	Holds    []Hold
@@ -92,13 +93,31 @@ type Submit struct {
 	Started *float64 `json:"started,omitempty"`
 	Error   string   `json:"error,omitempty"`
 	// Job is the scheduler's number for the job, as passes give it.
-	Job      uint64        `json:"job,omitempty"`
-	User     string        `json:"user,omitempty"`
-	Account  string        `json:"account,omitempty"`
-	Priority int32         `json:"priority,omitempty"`
-	Begin    *float64      `json:"begin,omitempty"`
-	Limit    float64       `json:"limit,omitempty"`
-	Pieces   []trace.Piece `json:"pieces,omitempty"`
+	Job       uint64        `json:"job,omitempty"`
+	User      string        `json:"user,omitempty"`
+	Account   string        `json:"account,omitempty"`
+	Priority  int32         `json:"priority,omitempty"`
+	Begin     *float64      `json:"begin,omitempty"`
+	Limit     float64       `json:"limit,omitempty"`
+	Pieces    []trace.Piece `json:"pieces,omitempty"`
+	NoRequeue bool          `json:"no_requeue,omitempty"`
+	// Array is the id of a task's array, which has no line of its own.
+	Array string `json:"array,omitempty"`
+	trace.Gates
+}
+
+// Update is a hold, a release or a change of priority, and its answer.
+type Update struct {
+	ID       string  `json:"id"`
+	Due      float64 `json:"due"`
+	Sent     float64 `json:"sent"`
+	Replied  float64 `json:"replied"`
+	Answer   string  `json:"answer"`
+	Held     *bool   `json:"held,omitempty"`
+	Priority *int32  `json:"priority,omitempty"`
+	// WholeArray is set if the request named the task's array.
+	WholeArray bool   `json:"whole_array,omitempty"`
+	Error      string `json:"error,omitempty"`
 }
 
 // Cancel is a cancel and its answer.

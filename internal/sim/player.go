@@ -58,13 +58,10 @@ func (s *Sim) schedule(lines []*trace.Line) {
 func (s *Sim) Send(line *trace.Line) {
 	switch line.Kind() {
 	case trace.KindJob:
-		s.submit(line)
-	case trace.KindCancel, trace.KindStatus:
-		if waiting, ok := s.unanswered[line.Subject()]; ok {
-			s.unanswered[line.Subject()] = append(waiting, line)
-		} else {
-			s.askAbout(line)
-		}
+		s.unanswered[line.ID] = nil
+		s.sendWhenNumbered(line)
+	case trace.KindCancel, trace.KindStatus, trace.KindUpdate:
+		s.sendWhenNumbered(line)
 	case trace.KindQueue:
 		s.list(line)
 	case trace.KindNodeDown, trace.KindFault:
@@ -72,36 +69,52 @@ func (s *Sim) Send(line *trace.Line) {
 	}
 }
 
+// sendWhenNumbered waits for the answers to the submissions that a line names.
+func (s *Sim) sendWhenNumbered(line *trace.Line) {
+	for _, id := range line.Needs() {
+		if waiting, ok := s.unanswered[id]; ok {
+			s.unanswered[id] = append(waiting, line)
+			return
+		}
+	}
+	if line.Kind() == trace.KindJob {
+		s.submit(line)
+	} else {
+		s.askAbout(line)
+	}
+}
+
 func (s *Sim) submit(line *trace.Line) {
-	s.unanswered[line.ID] = nil
-	request := &tuttiv1.SubmitRequest{Spec: line.Spec(s.zero)}
-	exchange(s, line.Group(s.site), line.User, request, func(r *tuttiv1.SubmitResponse, e record.Exchange) {
+	answered := func(r *tuttiv1.SubmitResponse, e record.Exchange) {
 		s.builder.Submitted(line, e, r.GetJob())
 		waiting := s.unanswered[line.ID]
 		delete(s.unanswered, line.ID)
 		for _, other := range waiting {
-			s.askAbout(other)
+			s.sendWhenNumbered(other)
 		}
-	})
+	}
+	if spec := line.Submission(s.zero, s.builder.Number); spec != nil {
+		exchange(s, line.Group(s.site), line.User, &tuttiv1.SubmitRequest{Spec: spec}, answered)
+	} else {
+		answered(nil, record.NotSent(s.now))
+	}
 }
 
-// askAbout plays a cancel or status line.
+// askAbout plays a cancel, status or update line.
 func (s *Sim) askAbout(line *trace.Line) {
-	number := s.builder.Number(line.Subject())
+	number := line.Number(s.builder.Number)
 	group := core.GroupOf(number)
-	unknown := record.Exchange{Sent: s.now, Replied: s.now}
-	if number == 0 {
-		unknown.Err = connect.NewError(connect.CodeUnavailable, "the job's number is not known")
-	}
-	switch cancel := line.Kind() == trace.KindCancel; {
-	case cancel && number == 0:
-		s.builder.Cancelled(line, unknown)
+	switch kind := line.Kind(); {
+	case number == 0 && kind == trace.KindStatus:
+		s.builder.Queried(line, record.NotSent(s.now), nil)
 	case number == 0:
-		s.builder.Queried(line, unknown, nil)
-	case cancel:
+		s.builder.Changed(line, record.NotSent(s.now))
+	case kind == trace.KindCancel:
 		exchange(s, group, admin, &tuttiv1.CancelRequest{Id: number}, func(_ *tuttiv1.CancelResponse, e record.Exchange) {
-			s.builder.Cancelled(line, e)
+			s.builder.Changed(line, e)
 		})
+	case kind == trace.KindUpdate:
+		exchange(s, group, admin, line.Change(number), func(_ *tuttiv1.UpdateResponse, e record.Exchange) { s.builder.Changed(line, e) })
 	default:
 		request := &tuttiv1.GetRequest{Id: number, SkipEstimates: true}
 		exchange(s, group, watcher, request, func(r *tuttiv1.GetResponse, e record.Exchange) {
@@ -165,6 +178,9 @@ func (s *Sim) newCall(user string, request proto.Message, done func(proto.Messag
 
 // Number returns the job number of a line's id, or 0 if no answer has given it.
 func (s *Sim) Number(id string) uint64 { return s.builder.Number(id) }
+
+// Name tells the record the number of a job whose submission had no answer.
+func (s *Sim) Name(id string, number uint64) { s.builder.Name(id, number) }
 
 // Unanswered counts the requests that clients are still waiting on.
 func (s *Sim) Unanswered() int { return s.open }

@@ -36,7 +36,7 @@ func newChecker(s *site.Site) *checker {
 func (c *checker) line(l *Line) error {
 	kind, count := l.kinds()
 	if count != 1 {
-		return errors.New("a line needs exactly one of the keys pieces, cancel, status, queue, node_down, fault and stop")
+		return errors.New("a line needs exactly one of the keys pieces, cancel, status, queue, update, node_down, fault and stop")
 	}
 	if math.IsNaN(l.At) {
 		return errors.New(`the line has no "at"`)

@@ -22,6 +22,7 @@ const (
 	KindCancel
 	KindStatus
 	KindQueue
+	KindUpdate
 	KindNodeDown
 	KindFault
 	KindStop
@@ -73,10 +74,15 @@ type Line struct {
 	// FixedStart keeps a workflow's promised start from moving earlier.
 	FixedStart bool    `json:"fixed_start,omitempty"`
 	Pieces     []Piece `json:"pieces,omitempty"`
+	NoRequeue  bool    `json:"no_requeue,omitempty"`
+	Gates
 
 	Cancel string `json:"cancel,omitempty"`
 	Status string `json:"status,omitempty"`
 	Queue  string `json:"queue,omitempty"`
+	Update string `json:"update,omitempty"`
+	// Task narrows a cancel, status or update to one task of an array.
+	Task *int `json:"task,omitempty"`
 
 	NodeDown string  `json:"node_down,omitempty"`
 	Fault    string  `json:"fault,omitempty"`
@@ -134,7 +140,7 @@ func (l *Line) Kind() Kind {
 func (l *Line) kinds() (kind Kind, count int) {
 	for k, has := range [...]bool{
 		KindJob: l.Pieces != nil, KindCancel: l.Cancel != "", KindStatus: l.Status != "", KindQueue: l.Queue != "",
-		KindNodeDown: l.NodeDown != "", KindFault: l.Fault != "", KindStop: l.Stop,
+		KindUpdate: l.Update != "", KindNodeDown: l.NodeDown != "", KindFault: l.Fault != "", KindStop: l.Stop,
 	} {
 		if has {
 			kind, count = Kind(k), count+1
@@ -143,11 +149,13 @@ func (l *Line) kinds() (kind Kind, count int) {
 	return kind, count
 }
 
-// Subject returns the id of the job that a cancel or status line is about.
-func (l *Line) Subject() string { return l.Cancel + l.Status }
+// Subject returns the id of the job that a cancel, status or update line is about.
+func (l *Line) Subject() string { return l.Cancel + l.Status + l.Update }
 
 // NodeSeconds returns the work of one of a job line's pieces.
-func (l *Line) NodeSeconds(p Piece) float64 { return float64(p.Nodes) * min(*l.Runtime, l.Limit) }
+func (l *Line) NodeSeconds(p Piece) float64 {
+	return float64(max(1, l.Tasks)) * float64(p.Nodes) * min(*l.Runtime, l.Limit)
+}
 
 // Due returns the line's time on a clock on which the trace's zero is zero.
 func (l *Line) Due(zero core.Time) core.Time { return zero.Add(core.DurationOf(l.At)) }
@@ -158,6 +166,10 @@ func (l *Line) Spec(zero core.Time) *tuttiv1.JobSpec {
 	spec := &tuttiv1.JobSpec{
 		Key: l.ID, Name: l.ID, User: l.User, Account: l.Account, Priority: l.Priority,
 		Limit: l.Limit, Runtime: l.Runtime, ExitCode: l.Exit, FixedStart: l.FixedStart,
+		Held: l.StartsHeld(), NoRequeue: l.NoRequeue,
+	}
+	if l.Tasks > 0 {
+		spec.Array = &tuttiv1.Array{Indices: fmt.Sprint("0-", l.Tasks-1), Throttle: l.Throttle}
 	}
 	if l.Begin != nil {
 		spec.Begin = zero.Seconds() + *l.Begin

@@ -26,7 +26,7 @@ var errStopped = errors.New("stopped")
 func Load(path string, s *site.Site) (*Trace, error) {
 	t := &Trace{}
 	check := newChecker(s)
-	jobs := map[string]int{}
+	jobs, numberOf := map[string]*Line{}, map[string]int{}
 	var mentions []int
 	var numbers []int
 	err := jsonl.Decode(path, decode, func(number int, l *Line) error {
@@ -41,11 +41,14 @@ func Load(path string, s *site.Site) (*Trace, error) {
 			t.Stop = l.At
 			return errStopped
 		case KindJob:
-			if first, taken := jobs[l.ID]; taken {
+			if first, taken := numberOf[l.ID]; taken {
 				return fmt.Errorf("the id %q is already used on line %d", l.ID, first)
 			}
-			jobs[l.ID] = number
-		case KindCancel, KindStatus:
+			if err := checkGates(l, jobs); err != nil {
+				return err
+			}
+			jobs[l.ID], numberOf[l.ID] = l, number
+		case KindCancel, KindStatus, KindUpdate:
 			mentions, numbers = append(mentions, len(t.Lines)), append(numbers, number)
 		}
 		t.Lines = append(t.Lines, l)
@@ -57,8 +60,8 @@ func Load(path string, s *site.Site) (*Trace, error) {
 		return nil, err
 	}
 	for i, index := range mentions {
-		if id := t.Lines[index].Subject(); jobs[id] == 0 {
-			return nil, fmt.Errorf("%s:%d: no job before the stop line has the id %q", path, numbers[i], id)
+		if err := checkSubject(t.Lines[index], jobs[t.Lines[index].Subject()]); err != nil {
+			return nil, fmt.Errorf("%s:%d: %w", path, numbers[i], err)
 		}
 	}
 	return t, nil
@@ -95,7 +98,7 @@ func explain(err error) error {
 			return errors.New("each line must be one JSON object")
 		}
 		wanted := map[reflect.Kind]string{
-			reflect.Float64: "a number", reflect.Int32: "a whole number", reflect.String: "a string",
+			reflect.Float64: "a number", reflect.Int32: "a whole number", reflect.Int: "a whole number", reflect.String: "a string",
 			reflect.Bool: "true or false", reflect.Slice: "a list", reflect.Struct: "an object",
 		}
 		return fmt.Errorf("%q must be %s, not %.40s", wrong.Field, wanted[wrong.Type.Kind()], wrong.Value)
@@ -106,11 +109,11 @@ func explain(err error) error {
 	return err
 }
 
-var lineKeys, pieceKeys = keysOf[Line](), keysOf[Piece]()
+var lineKeys, pieceKeys = append(keysOf[Line](), keysOf[Gates]()...), keysOf[Piece]()
 
 func keysOf[T any]() (keys []string) {
 	for field := range reflect.TypeFor[T]().Fields() {
-		if key, _, _ := strings.Cut(field.Tag.Get("json"), ","); key != "-" {
+		if key, _, _ := strings.Cut(field.Tag.Get("json"), ","); key != "-" && key != "" {
 			keys = append(keys, key)
 		}
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // A Trace is a checked workload. Its lines are sorted by time, job ids are
-// unique, and every cancel or status line names one of its jobs.
+// unique, and every cancel, status or update line names one of its jobs.
 type Trace struct {
 	// Lines leaves out the stop line.
 	Lines []*Line
@@ -38,7 +38,8 @@ func (t *Trace) Coupled() bool {
 }
 
 // Uncoupled returns the trace with each workflow's pieces as ordinary jobs. A
-// workflow's cancel goes to every piece, and its status queries are dropped.
+// workflow's cancel goes to every piece, and its status queries are dropped. The
+// trace must not be [Trace.Gated].
 func (t *Trace) Uncoupled() *Trace {
 	workflows := map[string]*Line{}
 	for _, l := range t.Lines {
