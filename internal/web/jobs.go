@@ -48,11 +48,22 @@ func rowOf(job *tuttiv1.Summary) row {
 	}
 }
 
-// fetchListing returns gzipped JSON, since the browser is often at the far end of SSH.
-func fetchListing(ctx context.Context, c *client.Client, name string) ([]byte, time.Duration, error) {
+// A listing is all that is drawn of one scheduler.
+type listing struct {
+	// packed is the rows as gzipped JSON, since the browser is often at the far end of SSH.
+	packed []byte
+	upkeep upkeep
+}
+
+func fetchListing(ctx context.Context, c *client.Client, name string) (l listing, rest time.Duration, err error) {
+	if name != site.ParentName {
+		if l.upkeep, err = fetchUpkeep(ctx, c, name); err != nil {
+			return l, 0, err
+		}
+	}
 	jobs, err := c.List(ctx, client.Filter{Schedulers: []string{name}})
 	if err != nil {
-		return nil, 0, err
+		return l, 0, err
 	}
 	rows := make([]row, len(jobs))
 	for i, job := range jobs {
@@ -61,21 +72,22 @@ func fetchListing(ctx context.Context, c *client.Client, name string) ([]byte, t
 	var packed bytes.Buffer
 	packer, _ := gzip.NewWriterLevel(&packed, gzip.BestSpeed) // the level is valid
 	err = errors.Join(json.NewEncoder(packer).Encode(rows), packer.Close())
-	return packed.Bytes(), shortestRest + time.Duration(len(jobs))*restPerJob, err
+	l.packed = packed.Bytes()
+	return l, shortestRest + time.Duration(len(jobs))*restPerJob, err
 }
 
 func (s *Server) serveListing(w http.ResponseWriter, r *http.Request) {
-	var packed []byte
+	var l listing
 	if i := slices.IndexFunc(s.schedulers, func(each *scheduler) bool { return each.name == r.PathValue("scheduler") }); i >= 0 {
-		packed, _ = s.schedulers[i].listing.read()
+		l, _ = s.schedulers[i].listing.read()
 	}
-	if packed == nil {
+	if l.packed == nil {
 		http.NotFound(w, r)
 		return
 	}
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Content-Encoding", "gzip")
-	_, _ = w.Write(packed) // it fails only if the browser has gone
+	_, _ = w.Write(l.packed) // it fails only if the browser has gone
 }
 
 // A detail is a job as the page describes it. Scripts and their environments

@@ -24,8 +24,7 @@ const (
 type scheduler struct {
 	name    string
 	health  source[health]
-	listing source[[]byte]
-	upkeep  source[upkeep]
+	listing source[listing]
 }
 
 type health struct {
@@ -38,10 +37,9 @@ type health struct {
 func schedulersOf(c *client.Client) (schedulers []*scheduler) {
 	for _, name := range append([]string{site.ParentName}, c.ClusterNames()...) {
 		s := &scheduler{name: name}
-		s.health.timeout, s.listing.timeout, s.upkeep.timeout = statusTimeout, listingTimeout, statusTimeout
+		s.health.timeout, s.listing.timeout = statusTimeout, listingTimeout
 		s.health.call = func(ctx context.Context) (health, time.Duration, error) { return fetchHealth(ctx, c, name) }
-		s.listing.call = func(ctx context.Context) ([]byte, time.Duration, error) { return fetchListing(ctx, c, name) }
-		s.upkeep.call = func(ctx context.Context) (upkeep, time.Duration, error) { return fetchUpkeep(ctx, c, name) }
+		s.listing.call = func(ctx context.Context) (listing, time.Duration, error) { return fetchListing(ctx, c, name) }
 		schedulers = append(schedulers, s)
 	}
 	return schedulers
@@ -68,9 +66,6 @@ func (s *Server) serveOverview(w http.ResponseWriter, _ *http.Request) {
 	var calls []<-chan struct{}
 	for _, each := range s.schedulers {
 		calls = append(calls, each.health.refresh(s.ctx), each.listing.refresh(s.ctx))
-		if each.name != site.ParentName {
-			calls = append(calls, each.upkeep.refresh(s.ctx))
-		}
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, linger)
 	defer cancel()
@@ -84,11 +79,9 @@ func (s *Server) serveOverview(w http.ResponseWriter, _ *http.Request) {
 	}
 	schedulers := make([]schedulerJSON, len(s.schedulers))
 	for i, each := range s.schedulers {
-		told := &schedulers[i]
-		told.Name = each.name
-		told.Health, told.Heard = each.health.read()
-		_, told.Listing = each.listing.read()
-		told.Upkeep, _ = each.upkeep.read() // it fails when the status does
+		status, heard := each.health.read()
+		jobs, listed := each.listing.read()
+		schedulers[i] = schedulerJSON{each.name, status, heard, listed, jobs.upkeep}
 	}
 	reply(w, map[string]any{"user": s.client.User(), "now": float64(time.Now().UnixMicro()) / 1e6, "schedulers": schedulers})
 }

@@ -2,15 +2,11 @@ package web
 
 import (
 	"context"
-	"time"
 
 	"tutti/client"
 	"tutti/internal/hostlist"
 	"tutti/internal/term"
 )
-
-// upkeepRest is long because the call walks every node, and its answer seldom changes.
-const upkeepRest = 5 * time.Second
 
 // upkeep is what operators have taken out of use on a cluster.
 type upkeep struct {
@@ -26,10 +22,10 @@ type window struct {
 	Reason string  `json:"reason"`
 }
 
-func fetchUpkeep(ctx context.Context, c *client.Client, cluster string) (u upkeep, _ time.Duration, _ error) {
+func fetchUpkeep(ctx context.Context, c *client.Client, cluster string) (u upkeep, _ error) {
 	nodes, err := c.Nodes(ctx, cluster)
 	if err != nil {
-		return u, 0, err
+		return u, err
 	}
 	all := 0
 	for _, set := range nodes.Sets {
@@ -43,11 +39,11 @@ func fetchUpkeep(ctx context.Context, c *client.Client, cluster string) (u upkee
 		if w.Nodes != "" {
 			names, err := hostlist.Expand(w.Nodes)
 			if err != nil {
-				return u, 0, err
+				return u, err
 			}
 			count = len(names)
 		}
 		u.Windows = append(u.Windows, window{term.Escape(w.Name), count, w.From, w.Until, term.Escape(w.Reason)})
 	}
-	return u, upkeepRest, nil
+	return u, nil
 }

@@ -139,7 +139,7 @@ export class Frame {
     pen.rect(r.x, r.y, r.w - 4, r.h);
     pen.clip();
     pen.fillStyle = kind === "running" || kind === "coupled" ? colours.card : colours.ink;
-    pen.fillText(box.span.of.label, Math.max(r.x, 0) + 7, r.y + r.h / 2);
+    pen.fillText(box.span.of.label, Math.max(r.x, Math.min(this.x(site.now()), r.x + r.w - 80), 0) + 7, r.y + r.h / 2);
     pen.restore();
   }
 

@@ -9,7 +9,7 @@ import { choose, matches, redraw, view } from "./view.js";
 
 const SPANS = [120, 600, 3600, 21600, 86400, 259200, 604800];
 /** The share of the width that lies before now. */
-const PAST = 0.1;
+const PAST = 0.06;
 
 const canvas = /** @type {HTMLCanvasElement} */ (byId("timeline"));
 const tip = byId("tip");
