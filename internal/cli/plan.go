@@ -6,12 +6,13 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/term"
 )
 
 func newPlanCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "plan [flags] [SCRIPT | WORKFLOW.toml | -]",
+		Use:   "plan [flags] [SCRIPT [ARGUMENT...] | WORKFLOW.toml | -]",
 		Short: "Say when a job would start, without submitting it",
 		Long: `Ask the scheduler when a job would start if it were submitted now. It takes the
 same job as submit, and checks it in the same way. Nothing is saved or held, so
@@ -22,36 +23,40 @@ the answer is always an estimate.`,
 	}
 	flags := addSpecFlags(cmd.Flags())
 	return asUserVerb(cmd, usualTimeout, func(ctx context.Context, v *userVerb, args []string) error {
-		spec, err := flags.spec(v, args)
-		if err != nil {
-			return badInput(err)
-		}
-		ctx, cancel := v.timed(ctx)
-		defer cancel()
-		answer, err := v.Plan(ctx, spec)
+		spec, err := flags.spec(ctx, v, args)
 		if err != nil {
 			return err
 		}
-		if v.json {
-			return v.printJSON(struct {
-				Start      float64 `json:"start,omitempty"`
-				Promisable bool    `json:"promisable"`
-				Reason     string  `json:"reason,omitempty"`
-			}{answer.Start, answer.Promisable, answer.Reason})
-		}
-		text := "No start can be estimated"
-		if answer.Start != 0 {
-			text = "Would start " + describeStart(startEstimate, answer.Start)
-		}
-		if answer.Reason != "" {
-			text += "; " + term.Escape(answer.Reason)
-		}
-		if workflow := len(spec.Pieces) > 1; workflow && answer.Promisable {
-			text += "\nSubmitted now, it would be promised a start."
-		} else if workflow {
-			text += "\nSubmitted now, it would wait for a promise."
-		}
-		_, err = fmt.Fprintln(v.stdout, text)
-		return err
+		return v.printPlan(ctx, spec)
 	})
+}
+
+func (v *userVerb) printPlan(ctx context.Context, spec *tuttiv1.JobSpec) error {
+	ctx, cancel := v.timed(ctx)
+	defer cancel()
+	answer, err := v.Plan(ctx, spec)
+	if err != nil {
+		return err
+	}
+	if v.json {
+		return v.printJSON(struct {
+			Start      float64 `json:"start,omitempty"`
+			Promisable bool    `json:"promisable"`
+			Reason     string  `json:"reason,omitempty"`
+		}{answer.Start, answer.Promisable, answer.Reason})
+	}
+	text := "No start can be estimated"
+	if answer.Start != 0 {
+		text = "Would start " + describeStart(startEstimate, answer.Start)
+	}
+	if answer.Reason != "" {
+		text += "; " + term.Escape(answer.Reason)
+	}
+	if workflow := len(spec.Pieces) > 1; workflow && answer.Promisable {
+		text += "\nSubmitted now, it would be promised a start."
+	} else if workflow {
+		text += "\nSubmitted now, it would wait for a promise."
+	}
+	_, err = fmt.Fprintln(v.stdout, text)
+	return err
 }

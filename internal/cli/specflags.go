@@ -9,14 +9,15 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/spf13/pflag"
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
+	"tutti/client"
 	"tutti/internal/jobfile"
 	"tutti/internal/jobspec"
+	"tutti/internal/sbatch"
 	"tutti/internal/units"
 )
 
@@ -31,6 +32,8 @@ type specFlags struct {
 	pieces, env, after      []string
 	command, output, folder string
 	cleanEnv                bool
+	// slurm is what the script's #SBATCH lines came to, if it has any.
+	slurm sbatch.Job
 }
 
 // pieceFlags describe the only piece, so they do not go with several.
@@ -77,62 +80,87 @@ func addSpecFlags(set *pflag.FlagSet) *specFlags {
 	return f
 }
 
-// spec builds the job from the flags and the file that args may name.
-func (f *specFlags) spec(v *userVerb, args []string) (*tuttiv1.JobSpec, error) {
-	if len(args) > 1 {
-		return nil, fmt.Errorf("give one script or workflow file, not %d words; to pass arguments, use --command", len(args))
+// spec builds the job from the flags, and from the file and arguments in args.
+func (f *specFlags) spec(ctx context.Context, v *userVerb, args []string) (*tuttiv1.JobSpec, error) {
+	ctx, cancel := v.timed(ctx)
+	defer cancel()
+	return f.specFor(v, sbatch.Live(ctx, v.Client), args)
+}
+
+// specFor is spec for any site. It does not need v to have a client.
+func (f *specFlags) specFor(v *userVerb, s sbatch.Site, args []string) (spec *tuttiv1.JobSpec, err error) {
+	switch {
+	case len(args) == 0:
+		spec, err = f.fromFlags(s, f.command, f.set.Changed("command"))
+	case strings.EqualFold(filepath.Ext(args[0]), ".toml"):
+		spec, err = f.fromWorkflow(args)
+	default:
+		spec, err = f.fromScript(v, s, args)
 	}
-	file := strings.Join(args, "")
-	workflow := strings.EqualFold(filepath.Ext(file), ".toml")
-	spec, err := f.shape(v, file, workflow)
+	if err == nil && len(f.after) > 0 {
+		f.job.After, err = jobspec.ParseAfterWith(strings.Join(f.after, ","), s.Resolve)
+	}
+	if err == nil {
+		f.override(spec)
+		err = f.placeScripts(v, spec)
+	}
+	if _, remote := errors.AsType[*client.Error](err); remote {
+		return nil, err
+	} else if err == nil && spec.Limit == 0 {
+		err = errors.New("the job needs a time limit, such as --limit 2h")
+	}
+	return spec, badInput(err)
+}
+
+func (f *specFlags) fromWorkflow(args []string) (*tuttiv1.JobSpec, error) {
+	if len(args) > 1 {
+		return nil, fmt.Errorf("a workflow file takes no arguments, such as %.40q", args[1])
+	}
+	if err := f.forbid("a workflow file", append(pieceFlags, "piece", "command")...); err != nil {
+		return nil, err
+	}
+	spec, err := jobfile.Load(args[0])
+	if err == nil {
+		spec.Name = cmp.Or(spec.Name, strings.TrimSuffix(filepath.Base(args[0]), ".toml"))
+	}
+	return spec, err
+}
+
+// fromFlags returns a job with the pieces that the flags describe. If scripted,
+// those without a script of their own run text.
+func (f *specFlags) fromFlags(s sbatch.Site, text string, scripted bool, args ...string) (*tuttiv1.JobSpec, error) {
+	pieces, err := f.givenPieces()
 	if err != nil {
 		return nil, err
 	}
-	if !workflow {
-		if err := f.addScript(v, spec, file); err != nil {
-			return nil, err
+	if len(pieces) == 0 {
+		if f.piece.Cluster == "" && len(s.Clusters) > 1 {
+			return nil, fmt.Errorf("choose a cluster with --cluster: %s", strings.Join(s.Clusters, ", "))
+		}
+		f.piece.Cluster = cmp.Or(f.piece.Cluster, s.Clusters[0])
+		pieces = append(pieces, &f.piece)
+	}
+	for _, piece := range pieces {
+		if scripted && piece.Script == nil {
+			piece.Script = &tuttiv1.Script{Text: text, Args: args}
 		}
 	}
-	if file != "" && file != "-" {
-		spec.Name = cmp.Or(spec.Name, strings.TrimSuffix(filepath.Base(file), ".toml"))
-	}
-	if err := f.readAfter(v); err != nil {
-		return nil, err
-	}
-	f.override(spec)
-	if spec.Limit == 0 {
-		return nil, errors.New("the job needs a time limit, such as --limit 2h")
-	}
-	return spec, f.placeScripts(v, spec)
+	return &tuttiv1.JobSpec{Pieces: pieces}, nil
 }
 
-// shape returns a spec with its pieces.
-func (f *specFlags) shape(v *userVerb, file string, workflow bool) (*tuttiv1.JobSpec, error) {
-	if workflow {
-		if err := f.forbid("a workflow file", append(pieceFlags, "piece", "command")...); err != nil {
-			return nil, err
-		}
-		return jobfile.Load(file)
-	}
-	spec := &tuttiv1.JobSpec{}
+// givenPieces returns those of --piece.
+func (f *specFlags) givenPieces() (pieces []*tuttiv1.Piece, err error) {
 	for _, text := range f.pieces {
 		piece, err := jobfile.ParsePiece(text)
 		if err != nil {
 			return nil, fmt.Errorf("--piece %.80s: %w", text, err)
 		}
-		spec.Pieces = append(spec.Pieces, piece)
+		pieces = append(pieces, piece)
 	}
-	if len(spec.Pieces) > 0 {
-		return spec, f.forbid("--piece", pieceFlags...)
+	if len(pieces) > 0 {
+		err = f.forbid("--piece", pieceFlags...)
 	}
-	if clusters := v.ClusterNames(); f.piece.Cluster == "" {
-		if len(clusters) > 1 {
-			return nil, fmt.Errorf("choose a cluster with --cluster: %s", strings.Join(clusters, ", "))
-		}
-		f.piece.Cluster = clusters[0]
-	}
-	spec.Pieces = append(spec.Pieces, &f.piece)
-	return spec, nil
+	return pieces, err
 }
 
 func (f *specFlags) forbid(with string, names ...string) error {
@@ -140,22 +168,6 @@ func (f *specFlags) forbid(with string, names ...string) error {
 		return fmt.Errorf("--%s does not go with %s", names[i], with)
 	}
 	return nil
-}
-
-// readAfter asks the site only about tasks that are named by their index.
-func (f *specFlags) readAfter(v *userVerb) (err error) {
-	if len(f.after) == 0 {
-		return nil
-	}
-	f.job.After, err = jobspec.ParseAfterWith(strings.Join(f.after, ","), func(word string) (uint64, error) {
-		if v.Client == nil {
-			return jobspec.ParseID(word)
-		}
-		ctx, cancel := v.timed(context.Background())
-		defer cancel()
-		return v.Resolve(ctx, word)
-	})
-	return err
 }
 
 // override applies the flags that were given, even those given as zero.
@@ -173,30 +185,6 @@ func (f *specFlags) override(spec *tuttiv1.JobSpec) {
 	proto.Merge(spec, &f.job)
 }
 
-// addScript gives the script or the command to every piece without its own.
-func (f *specFlags) addScript(v *userVerb, spec *tuttiv1.JobSpec, file string) (err error) {
-	var text string
-	switch {
-	case file == "" && !f.set.Changed("command"):
-		return nil
-	case file == "":
-		text = f.command
-	case f.set.Changed("command"):
-		return errors.New("--command does not go with a script; quote a command of several words")
-	case file == "-":
-		text, err = jobfile.ReadScript("the script", v.stdin)
-	default:
-		text, err = jobfile.LoadScript(file)
-	}
-	if strings.Contains(text, "\n#SBATCH") {
-		fmt.Fprintln(v.stderr, "tutti: note: #SBATCH lines have no effect; only the flags count")
-	}
-	for _, piece := range spec.Pieces {
-		piece.Script = cmp.Or(piece.Script, &tuttiv1.Script{Text: text})
-	}
-	return err
-}
-
 // placeScripts gives each script its folder, output file and environment.
 func (f *specFlags) placeScripts(v *userVerb, spec *tuttiv1.JobSpec) error {
 	scripted := func(piece *tuttiv1.Piece) bool { return piece.Script != nil }
@@ -212,23 +200,33 @@ func (f *specFlags) placeScripts(v *userVerb, spec *tuttiv1.JobSpec) error {
 	if err != nil {
 		return err
 	}
-	// An admin's environment, with its secrets, must not reach another user.
-	var inherited []string
-	if !f.cleanEnv && cmp.Or(spec.User, v.User()) == v.User() {
-		inherited = slices.DeleteFunc(os.Environ(), func(entry string) bool {
-			return strings.IndexByte(entry, '=') < 1 || !utf8.ValidString(entry)
-		})
-	}
+	inherited := f.inherited(v, spec.User)
 	for _, piece := range spec.Pieces {
 		if script := piece.Script; script != nil {
+			// Only a script whose directives were read has patterns yet, and its --export has been applied.
+			if !script.Patterns && !script.Hetjob {
+				script.Env = slices.Concat(inherited, script.Env)
+				if sbatch.HasDirectives(script.Text) {
+					v.warn("the #SBATCH lines of a command, or of one piece's own script, are not read")
+				}
+			}
 			if script.Dir == "" || f.folder != "" {
 				script.Dir = folder
 			}
 			script.Output = cmp.Or(f.output, script.Output)
 			// Otherwise every task would write to the same file.
 			script.Patterns = script.Patterns || spec.Array != nil
-			script.Env = slices.Concat(inherited, script.Env, f.env)
+			script.Env = append(script.Env, f.env...)
 		}
 	}
 	return nil
+}
+
+// inherited returns the variables that a job of some owner gets from this command.
+func (f *specFlags) inherited(v *userVerb, owner string) []string {
+	// An admin's environment, with its secrets, must not reach another user.
+	if f.cleanEnv || v.Client != nil && cmp.Or(owner, v.User()) != v.User() {
+		return nil
+	}
+	return sbatch.Inheritable(os.Environ())
 }

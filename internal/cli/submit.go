@@ -13,7 +13,7 @@ import (
 
 func newSubmitCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "submit [flags] [SCRIPT | WORKFLOW.toml | -]",
+		Use:   "submit [flags] [SCRIPT [ARGUMENT...] | WORKFLOW.toml | -]",
 		Short: "Submit a job or a workflow",
 		Long: `Submit a job, and print its id once it is safely stored.
 
@@ -23,48 +23,64 @@ promise: it may still move earlier, unless you give --fixed-start. A start shown
 as "~" is an estimate.
 
 The script runs on its piece's first node, in the current folder, with your
-environment. A job without a script only occupies its nodes.`,
+environment. A job without a script only occupies its nodes.
+
+A script's #SBATCH lines mean what they do to Slurm, and flags override them.
+--check shows how a job is read. With --site, it needs no server or credential.`,
 		Example: `  tutti submit --cluster basalt --nodes 8 --limit 2h job.sh
   tutti submit -M corvid --gpus 4 -t 30m --command 'python train.py' --wait
   tutti submit --piece basalt:512,script=air.sh --piece corvid:64,gpus=4,script=sea.sh -t 6h
   tutti submit climate.toml --begin 18:00 --fixed-start
+  tutti submit --check --site site.toml --json job.sh
   id=$(tutti submit --quiet climate.toml)`,
 	}
 	flags := addSpecFlags(cmd.Flags())
 	wait := cmd.Flags().BoolP("wait", "W", false, "wait for the job to finish, and exit as 'tutti wait' does")
 	quiet := cmd.Flags().BoolP("quiet", "q", false, "print only the job's id")
-	return asUserVerb(cmd, usualTimeout, func(ctx context.Context, v *userVerb, args []string) error {
-		spec, err := flags.spec(v, args)
-		if err != nil {
-			return badInput(err)
-		}
-		job, err := v.submit(ctx, spec)
-		switch {
+	check := cmd.Flags().Bool("check", false, "print the job as it is understood, and submit nothing")
+	asUserVerb(cmd, usualTimeout, func(ctx context.Context, v *userVerb, args []string) error {
+		spec, err := flags.spec(ctx, v, args)
+		switch slurm := &flags.slurm; {
 		case err != nil:
 			return err
-		case v.json && !*wait:
-			return v.printJSON(summaryAsJSON(job))
-		case v.json:
-			// Standard output is kept for the one JSON value.
-			fmt.Fprintln(v.stderr, describeJob(job))
-		case *quiet:
-			_, err = fmt.Fprintln(v.stdout, job.Id)
+		case *check:
+			return v.checkOnline(ctx, spec)
+		case slurm.TestOnly:
+			return v.printPlan(ctx, spec)
 		default:
-			_, err = fmt.Fprintln(v.stdout, describeJob(job))
+			return v.submitAndPrint(ctx, spec, *wait || slurm.Wait, *quiet || slurm.Quiet || slurm.Parsable)
 		}
-		if err != nil || !*wait {
-			return err
-		}
-		finished, err := v.Wait(ctx, job.Id)
-		switch {
-		case err != nil:
-		case v.json:
-			err = v.printJSON(finishedAsJSON(finished))
-		case !*quiet:
-			err = v.printSuccess(finished)
-		}
-		return errors.Join(err, failureOfJob(finished))
 	})
+	return withOfflineCheck(cmd, flags, check)
+}
+
+func (v *userVerb) submitAndPrint(ctx context.Context, spec *tuttiv1.JobSpec, wait, quiet bool) error {
+	job, err := v.submit(ctx, spec)
+	switch {
+	case err != nil:
+		return err
+	case v.json && !wait:
+		return v.printJSON(summaryAsJSON(job))
+	case v.json:
+		// Standard output is kept for the one JSON value.
+		fmt.Fprintln(v.stderr, describeJob(job))
+	case quiet:
+		_, err = fmt.Fprintln(v.stdout, job.Id)
+	default:
+		_, err = fmt.Fprintln(v.stdout, describeJob(job))
+	}
+	if err != nil || !wait {
+		return err
+	}
+	finished, err := v.Wait(ctx, job.Id)
+	switch {
+	case err != nil:
+	case v.json:
+		err = v.printJSON(finishedAsJSON(finished))
+	case !quiet:
+		err = v.printSuccess(finished)
+	}
+	return errors.Join(err, failureOfJob(finished))
 }
 
 func (v *userVerb) submit(ctx context.Context, spec *tuttiv1.JobSpec) (*tuttiv1.Summary, error) {

@@ -23,19 +23,22 @@ func describesJob(name string) bool {
 	return name == "SLURMD_NODENAME" || ok && slices.ContainsFunc(jobPrefixes, func(prefix string) bool { return strings.HasPrefix(rest, prefix) })
 }
 
+// Inheritable returns the entries of an environment that a new job may be given.
+func Inheritable(env []string) []string {
+	return slices.DeleteFunc(slices.Clone(env), func(entry string) bool {
+		name, _, ok := strings.Cut(entry, "=")
+		return !ok || name == "" || !utf8.ValidString(entry) || describesJob(name)
+	})
+}
+
 // exported returns the variables that --export passes on, and those that describe
 // the submission. Later entries override earlier ones.
 func (r *reader) exported(export setting) []string {
-	inherited := func(keep func(name string) bool) []string {
-		return slices.DeleteFunc(slices.Clone(r.Env), func(entry string) bool {
-			name, _, ok := strings.Cut(entry, "=")
-			return !ok || name == "" || !utf8.ValidString(entry) || describesJob(name) || !keep(name)
-		})
-	}
 	items := splitExport(cmp.Or(export.value, "ALL"))
 	all := slices.ContainsFunc(items, func(item string) bool { return strings.EqualFold(item, "ALL") })
-	env := inherited(func(name string) bool {
-		return all || strings.HasPrefix(name, "SLURM_") || slices.Contains(items, name)
+	env := slices.DeleteFunc(Inheritable(r.Env), func(entry string) bool {
+		name, _, _ := strings.Cut(entry, "=")
+		return !all && !strings.HasPrefix(name, "SLURM_") && !slices.Contains(items, name)
 	})
 	for _, item := range items {
 		if item[0] == '=' {

@@ -22,7 +22,7 @@ type Request struct {
 	Args []string
 	// Stdin holds the script if Args has none.
 	Stdin io.Reader
-	// Name is the file from which Stdin was read, if any.
+	// Name is set if the call is not sbatch's but Tutti's, and names what Stdin reads.
 	Name string
 	Env  []string
 	// Dir is the current folder, as an absolute path.

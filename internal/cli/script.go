@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/jobfile"
+	"tutti/internal/sbatch"
+	"tutti/internal/term"
+)
+
+// fromScript returns the job for a script and its arguments.
+func (f *specFlags) fromScript(v *userVerb, s sbatch.Site, args []string) (*tuttiv1.JobSpec, error) {
+	if f.set.Changed("command") {
+		return nil, errors.New("--command does not go with a script; quote a command of several words")
+	}
+	var text, name string
+	var err error
+	if args[0] == "-" {
+		text, err = jobfile.ReadScript("the script", v.stdin)
+	} else {
+		name = args[0]
+		text, err = jobfile.LoadScript(name)
+	}
+	if err != nil {
+		return nil, err
+	}
+	request := sbatch.Request{Args: slices.Concat(f.asSbatch(), []string{"-"}, args[1:]), Stdin: strings.NewReader(text), Name: cmp.Or(name, "stdin"), Site: s}
+	if sbatch.HasDirectives(text) {
+		request.Env = f.inherited(v, f.job.User)
+		job, err := f.readSbatch(v, request)
+		if err != nil {
+			return nil, err
+		}
+		f.slurm = *job
+		job.Spec.Pieces[0].GpuType = cmp.Or(f.piece.GpuType, job.Spec.Pieces[0].GpuType)
+		return job.Spec, nil
+	}
+	// A script without directives gets only Slurm's defaults, for what the flags leave out.
+	var limit float64
+	if !f.set.Changed("limit") || len(f.pieces) == 0 && f.piece.Cluster == "" && len(s.Clusters) > 1 {
+		job, err := f.readSbatch(v, request)
+		if err != nil {
+			return nil, err
+		}
+		limit, f.piece.Cluster = job.Spec.Limit, job.Spec.Pieces[0].Cluster
+	}
+	spec, err := f.fromFlags(s, text, true, args[1:]...)
+	if err == nil && name != "" {
+		spec.Name = filepath.Base(name)
+	}
+	if err == nil {
+		spec.Limit = limit
+	}
+	return spec, err
+}
+
+func (f *specFlags) readSbatch(v *userVerb, request sbatch.Request) (job *sbatch.Job, err error) {
+	if request.Dir, err = os.Getwd(); err != nil {
+		return nil, err
+	}
+	if request.Pieces, err = f.givenPieces(); err != nil {
+		return nil, err
+	}
+	request.Now = time.Now()
+	if job, err = sbatch.Read(request); err != nil {
+		return nil, err
+	}
+	for _, warning := range job.Warnings {
+		v.warn(warning)
+	}
+	return job, nil
+}
+
+// asSbatch spells the given flags as sbatch's options, if they bear on how the
+// directives are read. The rest are laid over the result.
+func (f *specFlags) asSbatch() (args []string) {
+	p := &f.piece
+	for _, each := range []struct {
+		flag, option string
+		value        any
+	}{
+		{"cluster", "clusters", p.Cluster}, {"nodes", "nodes", p.Nodes}, {"cpus", "mincpus", p.Cpus},
+		{"memory", "mem", fmt.Sprint(p.Memory, "B")}, {"storage", "tmp", fmt.Sprint(p.Storage, "B")},
+		{"gpus", "gpus-per-node", strings.TrimPrefix(fmt.Sprint(p.GpuType, ":", p.Gpus), ":")},
+		{"feature", "constraint", strings.Join(p.Features, "&")},
+		{"limit", "time", fmt.Sprintf("%.3fs", f.job.Limit)}, {"account", "account", f.job.Account},
+		{"array", "array", f.job.Array.GetIndices()}, {"after", "dependency", ""},
+	} {
+		if f.set.Changed(each.flag) {
+			args = append(args, fmt.Sprint("--", each.option, "=", each.value))
+		}
+	}
+	return args
+}
+
+func (v *userVerb) warn(text string) { fmt.Fprintln(v.stderr, "tutti: warning:", term.Escape(text)) }
