@@ -59,6 +59,8 @@ func (h *history) cause(count *Appointments, j *job, p *record.Promise) *int {
 		return &count.ByNodeFailure
 	case !j.described():
 		return &count.Unjudged
+	case len(j.priorities(p.At-lag, due)) > 1:
+		return &count.ByPriority
 	}
 	lowest := slices.Min(j.priorities(-never, due))
 	for _, other := range h.jobs {

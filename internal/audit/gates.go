@@ -66,11 +66,17 @@ func (j *job) satisfied(id string, before []*job) bool {
 // take a start that it has ordered to have happened.
 func (h *history) firstLoss(j *job) float64 {
 	first := never
-	if j.submit != nil && j.submit.NoRequeue {
-		for _, o := range h.faults {
-			if o.does(silent|nodeLost, j.groups()) && o.until+cleanUp > j.sent() {
-				first = min(first, o.from)
-			}
+	if j.submit == nil || !j.submit.NoRequeue {
+		return first
+	}
+	for _, o := range h.faults {
+		if o.does(silent|nodeLost, j.groups()) && o.until+cleanUp > j.sent() {
+			first = min(first, o.from)
+		}
+	}
+	for _, a := range j.attempts {
+		if a.short && j.workflow { // a partial start is a loss, however its pieces end
+			first = min(first, a.lastEnd-record.MergeWithin.Seconds())
 		}
 	}
 	return first

@@ -82,7 +82,10 @@ func (c *Child) submitJob(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket)
 	}
 }
 
-func (c *Child) saveJob(j *job) { c.env.Put(core.NumberKey(tableJobs, j.ID), j.row) }
+func (c *Child) saveJob(j *job) {
+	c.env.Put(core.NumberKey(tableJobs, j.ID), j.row)
+	c.lobby.Changed(j.row.Ticket)
+}
 
 func (c *Child) script(row *rows.ChildJob) *tuttiv1.Script {
 	script := &tuttiv1.Script{}

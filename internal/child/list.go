@@ -15,7 +15,12 @@ import (
 const listSlice = 8192
 
 func (c *Child) serveList(call *core.Call, request *tuttiv1.ListRequest) {
-	jobs, views := c.listed(request)
+	ids, err := c.lobby.Expand(request.Ids)
+	if err != nil {
+		c.env.Reply(call, nil, err)
+		return
+	}
+	jobs, views := c.listed(request, ids)
 	// Each job is shown as it was at some moment of the call, so only those whose
 	// launch is under way need be looked at again.
 	waiting := 1
@@ -63,12 +68,12 @@ func (c *Child) inSlices(jobs []*job, done func(), visit func(*job)) {
 }
 
 // listed returns the live jobs that a request names, and views of the archived ones.
-func (c *Child) listed(request *tuttiv1.ListRequest) (jobs []*job, archived []view) {
+func (c *Child) listed(request *tuttiv1.ListRequest, ids []uint64) (jobs []*job, archived []view) {
 	if len(request.Ids) == 0 {
 		jobs = c.jobs.of(request.User)
 		return jobs, make([]view, 0, len(jobs))
 	}
-	for _, id := range c.lobby.Expand(request.Ids) {
+	for _, id := range ids {
 		row := c.findJob(id)
 		if row == nil || request.User != "" && request.User != row.Spec.User {
 			continue

@@ -23,6 +23,10 @@ type array struct {
 	// No task before the place next could be let in.
 	next   int
 	refill timers.Timer
+	// described spares a walk of the tasks for each question. Any change drops it.
+	described *tuttiv1.Job
+	// underway is one of the tasks that it found promised or running, or zero.
+	underway uint64
 }
 
 // createArray gives the array the ticket's dependencies, and each task its hold.
@@ -43,7 +47,21 @@ func (l *Lobby) createArray(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticke
 	}
 }
 
-func (l *Lobby) save(a *array) { l.env.Put(core.NumberKey(arrayTable, a.row.Id), a.row) }
+func (l *Lobby) save(a *array) {
+	a.described = nil
+	l.env.Put(core.NumberKey(arrayTable, a.row.Id), a.row)
+}
+
+// Changed is called with a job's ticket, which may be nil, whenever what
+// [Host.Live] says of the job changes.
+func (l *Lobby) Changed(t *rows.Ticket) {
+	if t == nil {
+		return
+	}
+	if a := l.arrays[t.Array]; a != nil {
+		a.described = nil
+	}
+}
 
 func (a *array) full() bool { return a.row.Throttle > 0 && a.inside >= a.row.Throttle }
 

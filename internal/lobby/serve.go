@@ -3,6 +3,7 @@ package lobby
 import (
 	"slices"
 
+	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
@@ -10,17 +11,40 @@ import (
 	"tutti/internal/jobspec"
 )
 
-// Describe returns an array as a job, or nil for any other id. It is running from
-// the first start of a task until the last has finished.
+// maxExpanded bounds the tasks in a listing by id, which reads finished ones from disk.
+const maxExpanded = 2 * jobspec.MaxTasks
+
+// Describe returns an array as a job, which the caller must not change, or nil for
+// any other id. It is running from the first start of a task until the last has finished.
 func (l *Lobby) Describe(id uint64) *tuttiv1.Job {
 	a := l.find(id)
 	if a == nil {
 		return nil
 	}
+	if a.described == nil {
+		a.described = l.describe(a)
+	}
+	return a.described
+}
+
+// Underway returns one of an array's tasks that is promised or running, or zero.
+func (l *Lobby) Underway(id uint64) uint64 {
+	if a := l.arrays[id]; a != nil && l.Describe(id) != nil {
+		return a.underway
+	}
+	return 0
+}
+
+func (l *Lobby) describe(a *array) *tuttiv1.Job {
+	id := a.row.Id
 	spec, tally := l.specOf(a), proto.CloneOf(a.row.Over)
 	s := jobspec.Summarize(id, spec, core.Time(a.row.Submitted).Seconds())
 	var next *Job
-	for _, job := range l.liveTasks(a) {
+	a.underway = 0
+	for task, job := range l.liveTasks(a) {
+		if job.State == tuttiv1.State_STATE_PROMISED || job.State == tuttiv1.State_STATE_RUNNING {
+			a.underway = task
+		}
 		// The task that is nearest to starting speaks for the rest.
 		if add(tally, job); !jobspec.Finished(job.State) && (next == nil || Open(job.Ticket) && !Open(next.Ticket)) {
 			next = new(job)
@@ -53,8 +77,11 @@ func (l *Lobby) Get(call *core.Call, id uint64) error {
 	if job == nil {
 		return jobspec.NotFound(l.site, l.group, id)
 	}
-	job.Spec = jobspec.ShownTo(job.Spec, call.User, call.Admin)
-	l.env.Reply(call, &tuttiv1.GetResponse{Job: job}, nil)
+	l.env.ReplyLater(call, func() proto.Message {
+		shown := proto.CloneOf(job)
+		shown.Spec = jobspec.ShownTo(shown.Spec, call.User, call.Admin)
+		return &tuttiv1.GetResponse{Job: shown}
+	})
 	return nil
 }
 
@@ -73,8 +100,9 @@ func (l *Lobby) Cancel(call *core.Call, id uint64) error {
 }
 
 // Expand returns ids in order and once each, with each array's tasks in its place.
-func (l *Lobby) Expand(ids []uint64) []uint64 {
+func (l *Lobby) Expand(ids []uint64) ([]uint64, error) {
 	var jobs []uint64
+	tasks := 0
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
 		var a *array
 		if _, live := l.host.Live(id); !live {
@@ -84,10 +112,13 @@ func (l *Lobby) Expand(ids []uint64) []uint64 {
 			jobs = append(jobs, id)
 			continue
 		}
+		if tasks += int(a.row.Tasks); tasks > maxExpanded {
+			return nil, connect.Errorf(connect.CodeInvalidArgument, "these arrays have over %d tasks in all: ask about fewer at a time", maxExpanded)
+		}
 		for place := range int(a.row.Tasks) {
 			jobs = append(jobs, jobspec.TaskID(id, place))
 		}
 	}
 	slices.Sort(jobs)
-	return slices.Compact(jobs)
+	return slices.Compact(jobs), nil
 }

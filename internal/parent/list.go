@@ -12,7 +12,11 @@ import (
 )
 
 func (p *Parent) list(call *core.Call, request *tuttiv1.ListRequest) error {
-	matching, summaries := p.listed(request)
+	ids, err := p.lobby.Expand(request.Ids)
+	if err != nil {
+		return err
+	}
+	matching, summaries := p.listed(request, ids)
 	for _, l := range p.links {
 		if !l.open && l.needed(matching) {
 			return p.unreachable(call, l)
@@ -48,7 +52,7 @@ func (p *Parent) list(call *core.Call, request *tuttiv1.ListRequest) error {
 }
 
 // listed returns the live workflows that a request names, and the finished ones.
-func (p *Parent) listed(request *tuttiv1.ListRequest) (live map[uint64]*workflow, finished []*tuttiv1.Summary) {
+func (p *Parent) listed(request *tuttiv1.ListRequest, ids []uint64) (live map[uint64]*workflow, finished []*tuttiv1.Summary) {
 	switch {
 	case len(request.Ids) > 0:
 	case request.User != "":
@@ -58,7 +62,7 @@ func (p *Parent) listed(request *tuttiv1.ListRequest) (live map[uint64]*workflow
 	}
 	live = map[uint64]*workflow{}
 	owned := func(user string) bool { return request.User == "" || request.User == user }
-	for _, id := range p.lobby.Expand(request.Ids) {
+	for _, id := range ids {
 		if w := p.live[id]; w != nil {
 			if owned(w.spec.User) {
 				live[id] = w

@@ -1,8 +1,6 @@
 package parent
 
 import (
-	"google.golang.org/protobuf/proto"
-
 	"tutti/api/tuttiv1"
 	"tutti/internal/core"
 	"tutti/internal/lobby"
@@ -80,34 +78,6 @@ func (p host) SetTicket(id uint64, ticket *rows.Ticket) {
 		}
 	}
 	p.seek(w)
-}
-
-func (p host) SetPriority(id uint64, priority int32) {
-	w := p.live[id]
-	w.row.Priority = &priority
-	p.save(w)
-	w.applyPriority()
-	p.show(w, core.TimeOf(w.summary.Start), w.summary.Reason)
-	// Quotes at the old rank must not turn into holds.
-	p.dropRound(w)
-	for _, pt := range w.parts {
-		p.sendRank(w, pt)
-	}
-	w.eager = w.eager || !w.moving()
-	p.wake(w)
-}
-
-// applyPriority replaces the spec and the parts' messages, which others may still read.
-func (w *workflow) applyPriority() {
-	if w.row.Priority == nil || *w.row.Priority == w.spec.Priority {
-		return
-	}
-	w.spec = proto.CloneOf(w.spec)
-	w.spec.Priority = *w.row.Priority
-	for _, pt := range w.parts {
-		pt.wire = proto.CloneOf(pt.wire)
-		pt.wire.Priority = w.spec.Priority
-	}
 }
 
 func (p host) Note(id uint64, text string) { p.note(p.live[id], 0, "%s", text) }

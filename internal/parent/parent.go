@@ -50,6 +50,8 @@ type Parent struct {
 	dying map[uint64]*rows.ParentDying
 	// lobby says which workflows may compete for nodes.
 	lobby *lobby.Lobby
+	// raised has the promised workflows whose priority the present call has raised.
+	raised []*workflow
 	// starting has the workflows that were starting at their last step.
 	starting map[uint64]bool
 	// listing caches every live summary. Any change drops it.

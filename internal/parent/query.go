@@ -2,6 +2,7 @@ package parent
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"connectrpc.com/connect/v2"
@@ -41,14 +42,14 @@ func unheardError(id uint64) error {
 // whenSure calls answer, unless the workflow or one of the array's tasks may have
 // started or ended without the parent knowing.
 func (p *Parent) whenSure(call *core.Call, id uint64, answer func() error) error {
-	for _, id := range p.lobby.Expand([]uint64{id}) {
-		if w := p.live[id]; w != nil && w.moving() {
-			if l := closedLink(w.parts); l != nil {
-				return p.unreachable(call, l)
-			}
-			if p.startUnheard(w) {
-				return unheardError(id)
-			}
+	if w := p.live[cmp.Or(p.lobby.Underway(id), id)]; w != nil && w.moving() {
+		if l := closedLink(w.parts); l != nil {
+			return p.unreachable(call, l)
+		}
+	}
+	for _, starting := range slices.Sorted(maps.Keys(p.starting)) {
+		if w := p.live[starting]; (starting == id || id != 0 && w.summary.ArrayId == id) && p.startUnheard(w) {
+			return unheardError(starting)
 		}
 	}
 	return answer()

@@ -72,6 +72,7 @@ func (p *Parent) update(call *core.Call, request *tuttiv1.UpdateRequest) error {
 	if err := p.lobby.Update(call, request); err != nil {
 		return err
 	}
+	p.passLowerHolds()
 	return p.whenSure(call, request.Id, func() error {
 		p.env.Reply(call, &tuttiv1.UpdateResponse{Job: p.summaryOf(request.Id)}, nil)
 		return nil

@@ -171,6 +171,7 @@ func (p *Parent) show(w *workflow, start core.Time, reason string) {
 		s.Cause = tuttiv1.Cause_CAUSE_PRIORITY
 	}
 	lobby.Explain(s, w.row.Ticket)
+	p.lobby.Changed(w.row.Ticket)
 	w.summary = s
 }
 

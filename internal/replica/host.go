@@ -17,9 +17,11 @@ const (
 	// Calls wait while more than maxBacklog bytes are uncommitted. Sessions, which
 	// start and end jobs, go on until there is four times as much.
 	maxBacklog = 8 << 20
-	// A batch takes at most batchCalls calls, or about batchBytes of them.
+	// A batch takes at most batchCalls calls, or about batchBytes of them. It takes no
+	// more once it has changed batchRows rows, as one call about an array can.
 	batchCalls = 512
 	batchBytes = 1 << 20
+	batchRows  = 8192
 	// startPerRow is a generous guess at how long Start and the first Advance
 	// take, which cannot be sliced.
 	startPerRow = 10 * time.Microsecond
@@ -103,7 +105,7 @@ func (h *host) admit() {
 		return
 	}
 	full := r.node.OutOfSpace()
-	for calls, bytes := 0, 0; len(r.waiting) > 0 && calls < batchCalls && bytes < batchBytes; calls++ {
+	for calls, bytes := 0, 0; len(r.waiting) > 0 && calls < batchCalls && bytes < batchBytes && len(h.writes.batch) < batchRows; calls++ {
 		call := r.waiting[0]
 		r.waiting[0], r.waiting = nil, r.waiting[1:]
 		if _, submits := call.Request.(*tuttiv1.SubmitRequest); submits && full {

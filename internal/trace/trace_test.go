@@ -75,6 +75,9 @@ func TestBadTracesNameTheLineAndCause(t *testing.T) {
 		`:7: it wipes every disk of parent`:                       strings.NewReplacer("skew", "wipe", "leader", "all").Replace(full),
 		`:7: unknown fault "skue"`:                                edit("skew", "skue"),
 		`:8: 1799000000 s is too long: times count from the trac`: edit(`"at":90`, `"at":1799000000`),
+		`:1: it depends on "w1", which is no earlier job's id`:    edit(`"runtime":0,`, `"runtime":0,"afterok":["w1"],`),
+		`:3: "w1" has no task 0`:                                  edit(`"status":"w1"`, `"status":"w1","task":0`),
+		`:1: unknown key "throtle"`:                               edit(`"runtime":0,`, `"runtime":0,"throtle":1,`),
 		`the trace has no stop line`:                              job,
 	} {
 		if _, err := load(t, text); err == nil || !strings.Contains(err.Error(), want) {
