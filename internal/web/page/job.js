@@ -67,7 +67,7 @@ function describe(job) {
 export function renderJob() {
   const id = view.chosen;
   byId("job").hidden = !id;
-  if (!id) return;
+  if (!id || document.hidden) return;
   // Holding an arrow key down must not send a call for every row.
   const rested = Date.now() - call.at;
   if (call.id === id ? call.over && rested >= PERIOD_MS : call.over || rested >= 500) ask(id);
