@@ -53,6 +53,8 @@ type Search struct {
 	Since float64
 	// Schedulers is as in a [Filter].
 	Schedulers []string
+	// Estimates has Jobs give queued jobs' expected starts, and exact reasons.
+	Estimates bool
 }
 
 func (s Search) request() *tuttiv1.HistoryRequest {
@@ -66,13 +68,13 @@ func (c *Client) History(ctx context.Context, search Search) ([]*tuttiv1.Summary
 	})
 }
 
-// Jobs returns both finished and unfinished jobs, without estimates. A job that
-// ends meanwhile is there once.
+// Jobs returns both finished and unfinished jobs. A job that ends meanwhile
+// is there once.
 func (c *Client) Jobs(ctx context.Context, search Search) ([]*tuttiv1.Summary, error) {
 	wanted := search.request()
 	return c.gather(ctx, search.Schedulers, func(ctx context.Context, _ int, s *scheduler) ([]*tuttiv1.Summary, error) {
 		// Jobs move only from the queue to the history, so this order misses none.
-		live, err := s.list(ctx, Filter{User: search.User, SkipEstimates: true}, nil)
+		live, err := s.list(ctx, Filter{User: search.User, SkipEstimates: !search.Estimates}, nil)
 		if err != nil {
 			return nil, err
 		}

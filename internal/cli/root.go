@@ -39,6 +39,7 @@ func verbs() []*cobra.Command {
 		newReplicaCommand(),
 		newAgentCommand(),
 		newCredentialCommand(),
+		newSlurmLinksCommand(),
 		newDrainCommand(),
 		newResumeCommand(),
 		newMaintenanceCommand(),

@@ -1,0 +1,97 @@
+package slurm
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tutti/api/tuttiv1"
+)
+
+// An association is a user's place under an account on a cluster.
+type association struct {
+	*tuttiv1.Standing
+	cluster string
+}
+
+func (c *command) sshare(ctx context.Context) error {
+	var s selection
+	var style ruledStyle
+	s.declare(c.flags)
+	c.flags.VarP(&s.accounts, "accounts", "A", "only these accounts")
+	everyone := c.flags.BoolP("all", "a", false, "every user")
+	style.declare(c.flags)
+	c.alreadySo("Users,U")
+	if err := c.parse(""); err != nil {
+		return err
+	}
+	s.mine = s.mine || len(s.users) == 0 && !*everyone
+	return c.printAssociations(ctx, &s, style, "Cluster,Account%-20,User,NormShares,RawUsage")
+}
+
+func (c *command) sacctmgr(ctx context.Context) error {
+	const uses = "{list | show} {user [NAME] | associations} [user=...] [account=...] [cluster=...] [format=...]"
+	var s selection
+	var style ruledStyle
+	style.declare(c.flags)
+	c.alreadySo("associations,s")
+	if err := c.parse(uses); err != nil {
+		return err
+	}
+	verb := strings.ToLower(c.flags.Arg(0))
+	entity := expanded(strings.ToLower(c.flags.Arg(1)), []string{"users", "associations"})
+	if verb != "list" && verb != "show" || entity != "users" && entity != "associations" {
+		return errors.New("this sacctmgr is Tutti's, and knows only: " + uses)
+	}
+	conditions := map[string]*list{"user": &s.users, "name": &s.users, "account": &s.accounts, "cluster": &s.named, "format": &style.format}
+	for _, word := range c.flags.Args()[2:] {
+		key, value, paired := strings.Cut(word, "=")
+		key = strings.TrimSuffix(strings.ToLower(key), "s")
+		if !paired && (key == "where" || key == "withassoc") {
+			continue
+		} else if !paired && entity == "users" {
+			key, value = "user", word
+		}
+		if conditions[key] == nil || conditions[key].Set(value) != nil {
+			return fmt.Errorf("Unknown condition: %.80s", word) //nolint:staticcheck // Slurm's words
+		}
+	}
+	return c.printAssociations(ctx, &s, style, "Cluster,Account,User")
+}
+
+func (c *command) printAssociations(ctx context.Context, s *selection, style ruledStyle, usual string) error {
+	l, err := fields[association]{
+		word("Cluster", "Cluster", 0, func(a *association) string { return a.cluster }).wide(10),
+		word("Account", "Account", free, func(a *association) string { return a.Account }).wide(10),
+		word("User", "User", free, func(a *association) string { return a.User }).wide(10),
+		word("NormShares", "NormShares", 0, func(a *association) string { return fmt.Sprintf("%.6f", a.Share) }).wide(11),
+		count("RawUsage", "RawUsage", 0, func(a *association) int { return int(a.Usage) }).wide(11),
+		fixed[association]("Partition", "Partition", "").wide(10), fixed[association]("QOS", "QOS", "").wide(20),
+	}.ruled(style, usual)
+	if err != nil {
+		return err
+	}
+	return c.connected(ctx, func(ctx context.Context) error {
+		if err := s.settle(c); err != nil {
+			return err
+		}
+		lists := make([][]*association, len(s.clusters))
+		err := each(ctx, s.clusters, func(ctx context.Context, i int, cluster string) error {
+			standings, err := c.Share(ctx, cluster, only(s.users))
+			for _, standing := range standings {
+				if s.users.admits(standing.User) && s.accounts.admits(standing.Account) {
+					lists[i] = append(lists[i], &association{standing, cluster})
+				}
+			}
+			slices.SortFunc(lists[i], func(a, b *association) int {
+				return cmp.Or(cmp.Compare(a.Account, b.Account), cmp.Compare(a.User, b.User))
+			})
+			return err
+		})
+		l.print(c, slices.Concat(lists...))
+		return err
+	})
+}

@@ -1,0 +1,158 @@
+package slurm
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"tutti/internal/suggest"
+)
+
+func newFlags(name string) *pflag.FlagSet {
+	flags := pflag.NewFlagSet(name, pflag.ContinueOnError)
+	flags.SortFlags = false
+	flags.SetOutput(io.Discard)
+	return flags
+}
+
+// parse reads the options that have been declared. As in Slurm, a long option
+// may be cut short: Parsl writes --job for --jobs.
+func (c *command) parse(operands string) error {
+	help := c.flags.Bool("help", false, "print this list")
+	showVersion := c.flags.BoolP("version", "V", false, "print the version of Slurm whose formats these are")
+	var names []string
+	c.flags.VisitAll(func(flag *pflag.Flag) { names = append(names, flag.Name) })
+	c.flags.SetNormalizeFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
+		return pflag.NormalizedName(expanded(name, names))
+	})
+	switch err := c.flags.Parse(c.args); {
+	case *help || errors.Is(err, pflag.ErrHelp):
+		c.printf("Usage: %s [OPTIONS] %s\nThis %[1]s is Tutti's. It refuses the options that are not listed.\n\n%[3]s", c.name, operands, c.flags.FlagUsages())
+	case err != nil:
+		return c.misuse(err, 1)
+	case *showVersion:
+		c.printVersion()
+	case operands == "" && c.flags.NArg() > 0:
+		return c.misuse(fmt.Errorf("unexpected argument %.40q", c.flags.Arg(0)), 1)
+	default:
+		return nil
+	}
+	return errAnswered
+}
+
+func (c *command) printVersion() { c.printf("slurm-tutti %s\n", version) }
+
+func (c *command) misuse(err error, code int) error {
+	cause := err.Error()
+	if unknown, ok := errors.AsType[*pflag.NotExistError](err); ok {
+		cause = fmt.Sprintf("unrecognized option '--%s'", unknown.GetSpecifiedName())
+		if unknown.GetSpecifiedShortnames() != "" {
+			cause = fmt.Sprintf("invalid option -- '%s'", unknown.GetSpecifiedName())
+		}
+	}
+	return exit{code, []string{c.name + ": " + cause, fmt.Sprintf(`Try "%s --help" for more information`, c.name)}}
+}
+
+// expanded returns the one name that begins with word, or else word.
+func expanded(word string, names []string) string {
+	longer := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasPrefix(name, word) })
+	if len(longer) == 1 {
+		return longer[0]
+	}
+	return word
+}
+
+// alreadySo declares options, each as "name" or "name,n", that ask for what is always the case.
+func (c *command) alreadySo(options ...string) {
+	for _, option := range options {
+		name, letter, _ := strings.Cut(option, ",")
+		c.flags.BoolP(name, letter, false, "accepted; it makes no difference here")
+	}
+}
+
+// A list is an option's words, which commas separate.
+type list []string
+
+func (l *list) Type() string   { return "list" }
+func (l *list) String() string { return strings.Join(*l, ",") }
+
+// Set refuses an empty list, so that an unset shell variable does not pick every job.
+func (l *list) Set(text string) error {
+	words := splitList(text)
+	if len(words) == 0 {
+		return errors.New("it is empty")
+	}
+	*l = append(*l, words...)
+	return nil
+}
+
+// admits reports whether word passes the list as a filter.
+func (l *list) admits(word string) bool { return len(*l) == 0 || slices.Contains(*l, word) }
+
+// splitList splits at the commas that are outside brackets, and drops empty words.
+func splitList(text string) (words []string) {
+	depth, start := 0, 0
+	for i, c := range []byte(text + ",") {
+		switch {
+		case c == '[':
+			depth++
+		case c == ']':
+			depth--
+		case c == ',' && depth <= 0 || i == len(text):
+			if word := strings.TrimSpace(text[start:i]); word != "" {
+				words = append(words, word)
+			}
+			start = i + 1
+		}
+	}
+	return words
+}
+
+// A scope is the clusters that -M and -p leave. Each cluster is one partition.
+type scope struct {
+	named, partitions list
+	// clusters is set by settle, in the site's order.
+	clusters []string
+}
+
+func (s *scope) declareClusters(flags *pflag.FlagSet) {
+	flags.VarP(&s.named, "clusters", "M", "only these clusters, or all")
+}
+
+func (s *scope) settle(known []string) error {
+	if len(s.named) == 0 {
+		s.named = splitList(os.Getenv("SLURM_CLUSTERS"))
+	}
+	if slices.Equal(s.named, list{"all"}) {
+		s.named = known
+	}
+	for _, name := range slices.Concat(s.named, s.partitions) {
+		if !slices.Contains(known, name) {
+			return fmt.Errorf("no cluster or partition is named %.80q%s", name, suggest.Hint(name, known))
+		}
+	}
+	s.clusters = slices.DeleteFunc(slices.Clone(known), func(name string) bool { return !s.named.admits(name) || !s.partitions.admits(name) })
+	return nil
+}
+
+// sections prints a table for each cluster that -M names, or else one for all.
+func sections[T any](c *command, s *scope, l *layout[T], rows []*T, clusterOf func(*T) string) {
+	if len(s.named) == 0 {
+		l.print(c, rows)
+		return
+	}
+	for i, cluster := range s.clusters {
+		if !l.headless && i > 0 {
+			c.printf("\n")
+		}
+		if !l.headless {
+			c.printf("CLUSTER: %s\n", cluster)
+		}
+		l.print(c, slices.DeleteFunc(slices.Clone(rows), func(r *T) bool { return clusterOf(r) != cluster }))
+	}
+}

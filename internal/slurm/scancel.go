@@ -1,0 +1,119 @@
+package slurm
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"tutti/client"
+)
+
+func (c *command) scancel(ctx context.Context) error {
+	var s selection
+	s.declare(c.flags)
+	c.flags.VarP(&s.stateWords, "state", "t", "only jobs in this state")
+	c.flags.VarP(&s.partitions, "partition", "p", "only these partitions, which are clusters")
+	c.flags.VarP(&s.names, "name", "n", "only jobs with these names")
+	c.flags.Var(&s.names, "jobname", "the same as --name")
+	c.flags.VarP(&s.accounts, "account", "A", "only these accounts")
+	c.flags.VarP(&s.nodeLists, "nodelist", "w", "only jobs on these nodes")
+	signal := c.flags.StringP("signal", "s", "KILL", "only KILL, which cancels")
+	verbose := c.flags.BoolP("verbose", "v", false, "name each job")
+	c.alreadySo("quiet,Q", "full,f", "batch,b")
+	if err := c.parse("[JOB...]"); err != nil {
+		return err
+	}
+	if !slices.Contains([]string{"KILL", "SIGKILL", "9"}, strings.ToUpper(*signal)) {
+		return fmt.Errorf("the signal %.20q cannot be sent: Tutti can only cancel a job", *signal)
+	}
+	for _, arg := range c.flags.Args() {
+		if err := s.jobs.Set(strings.Join(strings.Fields(arg), ",")); err != nil {
+			return fmt.Errorf("Invalid job id: %w", err) //nolint:staticcheck // Slurm's words
+		}
+	}
+	if len(s.jobs) == 0 && !s.narrowed() {
+		return errors.New("No job identification provided") //nolint:staticcheck // Slurm's words
+	}
+	var batches [][]uint64
+	err := c.connected(ctx, func(ctx context.Context) (err error) {
+		s.mine = s.mine || len(s.jobs) == 0 && len(s.users) == 0 && !c.Admin()
+		batches, err = c.targets(ctx, &s)
+		return err
+	})
+	return cmp.Or(err, apply(ctx, batches, func(ctx context.Context, id uint64) error {
+		if *verbose {
+			fmt.Fprintf(c.stderr, "scancel: Terminating job %d\n", id)
+		}
+		// Slurm too is content if the job is not there.
+		if _, err := c.Cancel(ctx, id); err != nil && !notFound(err) {
+			return fmt.Errorf("Kill job error on job id %d: %w", id, err) //nolint:staticcheck // Slurm's words
+		}
+		return nil
+	}))
+}
+
+func notFound(err error) bool {
+	failure, ok := errors.AsType[*client.Error](err)
+	return ok && failure.Is(client.ErrRefused) && failure.Code == connect.CodeNotFound
+}
+
+// narrowed reports whether there is a filter, besides ids and -M.
+func (s *selection) narrowed() bool {
+	return s.mine || len(slices.Concat(s.users, s.names, s.accounts, s.stateWords, s.nodeLists, s.partitions)) > 0
+}
+
+// targets returns the ids to act on. Queued jobs come in a batch before the running
+// ones, so that none of them starts on the nodes that those free.
+func (c *command) targets(ctx context.Context, s *selection) ([][]uint64, error) {
+	if err := s.settle(c); err != nil {
+		return nil, err
+	}
+	if !s.narrowed() && !strings.ContainsAny(s.jobs.String(), "_+") {
+		return [][]uint64{s.ids()}, nil
+	}
+	jobs, err := s.fetch(ctx, c, reach{})
+	if err != nil {
+		return nil, err
+	}
+	rows := s.rows(c, jobs, func(r *row) bool { return !r.finished() && (len(s.states) == 0 || slices.Contains(s.states, r.state())) })
+	pieces := map[uint64]int{}
+	for _, r := range rows {
+		pieces[r.Id]++
+	}
+	var queued, started []uint64
+	// Later jobs go first, since they may be waiting for the end of earlier ones.
+	for _, r := range slices.Backward(rows) {
+		switch {
+		case pieces[r.Id] < r.pieces:
+			return nil, fmt.Errorf("%s is only a piece of the workflow %d, whose pieces stay together; nothing was changed", r.label(), r.Id)
+		case r.piece > 0:
+		case r.state() == pending:
+			queued = append(queued, r.Id)
+		default:
+			started = append(started, r.Id)
+		}
+	}
+	return [][]uint64{queued, started}, nil
+}
+
+// apply calls do for every id, batch after batch, and returns all the errors.
+func apply(ctx context.Context, batches [][]uint64, do func(context.Context, uint64) error) error {
+	ctx, cancel := timed(ctx, patience+time.Duration(len(slices.Concat(batches...)))*time.Millisecond)
+	defer cancel()
+	var all []error
+	for _, ids := range batches {
+		errs := make([]error, len(ids))
+		_ = each(ctx, ids, func(ctx context.Context, i int, id uint64) error {
+			errs[i] = do(ctx, id)
+			return nil
+		})
+		all = append(all, errs...)
+	}
+	return errors.Join(all...)
+}
