@@ -70,7 +70,7 @@ func (r *reader) spec(whole part, parts []part, name string) *tuttiv1.JobSpec {
 				spec.After = append(spec.After, after)
 			}
 		}
-		begin := value(r, p, "begin", func(text string) (time.Time, error) { return parseBegin(text, r.Now) })
+		begin := value(r, p, "begin", func(text string) (time.Time, error) { return ParseTime(text, r.Now) })
 		spec.Begin = max(spec.Begin, float64(begin.UnixMilli())/1000)
 	}
 	return spec

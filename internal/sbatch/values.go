@@ -189,8 +189,8 @@ func (r *reader) parseAfter(text string) ([]*tuttiv1.Dependency, error) {
 	return jobspec.ParseAfterWith(strings.Join(items, ","), r.Site.Resolve)
 }
 
-// parseBegin reads Tutti's times and Slurm's.
-func parseBegin(text string, now time.Time) (time.Time, error) {
+// ParseTime reads Tutti's times and Slurm's.
+func ParseTime(text string, now time.Time) (time.Time, error) {
 	lower := strings.ToLower(text)
 	if seconds, ok := strings.CutPrefix(lower, "now+"); ok && isWhole(seconds) {
 		lower += "s"

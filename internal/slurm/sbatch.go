@@ -30,6 +30,9 @@ func (c *command) sbatch(ctx context.Context) error {
 	closed := c.open()
 	if closed == nil {
 		request.Site = sbatch.Live(asking, c.Client)
+	} else {
+		// The help needs no site.
+		request.Site.Resolve = func(string) (uint64, error) { return 0, closed }
 	}
 	job, err := sbatch.Read(request)
 	switch {
