@@ -13,10 +13,14 @@ import (
 	"tutti/client"
 	"tutti/internal/cli"
 	"tutti/internal/launch"
+	"tutti/internal/slurm"
 )
 
 // TestMain makes the test binary double as tutti.
 func TestMain(m *testing.M) {
+	if name := filepath.Base(os.Args[0]); slurm.Answers(name) {
+		os.Exit(slurm.Main(name, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
+	}
 	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-test.") {
 		os.Exit(cli.Main(os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
 	}

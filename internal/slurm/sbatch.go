@@ -47,17 +47,19 @@ func (c *command) sbatch(ctx context.Context) error {
 	case err != nil:
 		return err
 	}
+	// PSI/J reads both streams as one, and takes the last word for the id.
+	for _, warning := range job.Warnings {
+		c.say("warning", warning)
+	}
 	if job.TestOnly {
-		c.warn(job)
 		return c.testOnly(asking, job.Spec)
 	}
 	submitted, err := c.submitOnce(asking, job.Spec)
-	if err == nil {
-		c.announce(job, submitted)
-		err = c.flush()
+	if err != nil {
+		return err
 	}
-	c.warn(job)
-	if err != nil || !job.Wait {
+	c.announce(job, submitted)
+	if err := c.flush(); err != nil || !job.Wait {
 		return err
 	}
 	return c.await(ctx, submitted.Id)
@@ -73,13 +75,6 @@ func (u untimed) Read(buffer []byte) (int, error) {
 	u.clock.Stop()
 	defer u.clock.Reset(patience)
 	return u.Reader.Read(buffer)
-}
-
-// warn is called after the id is printed, for tools that read both streams as one.
-func (c *command) warn(job *sbatch.Job) {
-	for _, warning := range job.Warnings {
-		c.say("warning", warning)
-	}
 }
 
 func (c *command) announce(job *sbatch.Job, submitted *tuttiv1.Summary) {

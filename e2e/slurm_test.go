@@ -1,0 +1,83 @@
+package e2e
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tutti/api/tuttiv1"
+	"tutti/client"
+	"tutti/internal/slurm"
+	"tutti/internal/trace"
+)
+
+func (s *site) slurmEnv(path string) []string {
+	return []string{"PATH=" + path + ":/usr/bin:/bin", "HOME=" + s.work, "TUTTI_CREDENTIAL=" + s.Folder.Credential()}
+}
+
+// slurmShell returns a way to run a command line that has Slurm's commands.
+func (s *site) slurmShell() func(line string) (stdout string, code int) {
+	links := s.TempDir()
+	check(s, slurm.Link(links, must(os.Executable())(s)))
+	check(s, os.WriteFile(filepath.Join(s.work, "job.sh"), []byte("#!/bin/sh\n#SBATCH -t 10 -J script\nsleep 600\n"), 0o600))
+	return func(line string) (string, int) {
+		shell := exec.CommandContext(s.ctx, "/bin/sh", "-c", line)
+		shell.Dir, shell.Env, shell.Stderr = s.work, s.slurmEnv(links), s.Output()
+		output, err := shell.Output()
+		if _, exited := errors.AsType[*exec.ExitError](err); !exited {
+			check(s, err)
+		}
+		return string(output), shell.ProcessState.ExitCode()
+	}
+}
+
+func TestSlurmsCommandsFollowJobsToTheirEnds(t *testing.T) {
+	s := newSite(t)
+	run := s.slurmShell()
+	for _, step := range []struct {
+		line, want string
+		code       int
+	}{
+		{"sbatch -W -p ash -t 1 --wrap 'exit 3'", "Submitted batch job 1001\n", 3},
+		{"sbatch --parsable -M ash -N4 <job.sh", "2001;ash\n", 0},
+		{"until [ $(squeue -h -j 2001 -o %t) = R ]; do sleep 0.1; done; squeue -h -o '%j %l %R %C'", "script 10:00 ash[1-4] 16\n", 0},
+		{"sbatch -Q -p ash -a 1-5%2 job.sh && sbatch -p ash : -p birch job.sh", "Submitted batch job 1000\n", 0},
+		{"scancel 3001_4 && scontrol hold 3001_5 1000 && squeue -h -t PD -o '%i %P'", "1000+0 ash\n3001_[1-3%2] ash\n3001_5 ash\n1000+1 birch\n", 0},
+		{"scontrol release 3001_5 && squeue -h -j 3001 -o %i", "3001_[1-3,5%2]\n", 0},
+		{"scancel 1000+1", "", 1},
+		{"sinfo -h -o '%P %t %N %F'", "ash* alloc ash[1-4] 4/0/0/4\nbirch idle birch[1-4] 0/4/0/4\n", 0},
+		{"scontrol show job 2001 | grep -o 'JobState=[A-Z]*'", "JobState=RUNNING\n", 0},
+		{"scancel --me -t PD && squeue -h -o %i", "2001\n", 0},
+		{"scancel -n script && scancel 2001 999999 && squeue -h -j 2001", "", 0},
+		{"squeue -h -t all -j 1001,2001,3001_4 -o '%i %t' -S i", "1001 F\n2001 CA\n3001_4 CA\n", 0},
+		{"sacct -XnP --name wrap -o JobID,State,ExitCode,NodeList", "1001|FAILED|3:0|ash1\n", 0},
+		{"sacct -XnP -s CA -S now-1hour -o JobID,AllocNodes | head -n 2", "2001|4\n3001_1|0\n", 0},
+		{"squeue -j 999999", "", 1},
+	} {
+		if got, code := run(step.line); got != step.want || code != step.code {
+			t.Fatalf("%s\nprinted %q and exited %d, want %q and %d", step.line, got, code, step.want, step.code)
+		}
+	}
+}
+
+func TestSlurmsListingsFailWhileAClusterIsLost(t *testing.T) {
+	s := newSite(t)
+	run := s.slurmShell()
+	run("sbatch -p ash job.sh; sbatch -p birch job.sh")
+	s.await(1001, "a start", inState(tuttiv1.State_STATE_RUNNING))
+	restart := s.kill(birch, trace.AllReplicas)
+	lines := []string{"squeue", "squeue -t all --me", "squeue -j 1001,1002", "sacct -X", "sacct -j 1001,1002", "sinfo", "scancel 1002", "sbatch -p birch job.sh"}
+	if got, _ := run("(" + strings.Join(lines, "; echo $?) & (") + "; echo $?) & wait"); got != strings.Repeat("1\n", len(lines)) {
+		t.Errorf("the commands and their exit codes gave %q", got)
+	}
+	if got, code := run("sacct -nP -j 1001 -o State"); got != "RUNNING\n" || code != 0 {
+		t.Errorf("a job on the other cluster gave %q and %d", got, code)
+	}
+	check(t, restart())
+	if jobs := must(s.client.List(s.ctx, client.Filter{}))(t); len(jobs) != 2 {
+		t.Errorf("jobs = %v", jobs)
+	}
+}
