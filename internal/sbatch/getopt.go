@@ -91,7 +91,7 @@ func (s *scanner) long(at, word string) {
 	o, err := longOption(name)
 	switch {
 	case err != nil:
-		s.fail(at, "%v", err)
+		s.fail(at, "%w", err)
 		return
 	case o.takes == nothing && attached:
 		s.fail(at, "--%s takes no value", o.name)
@@ -115,7 +115,7 @@ func (s *scanner) short(at, letters string) {
 	for letters != "" && s.err == nil {
 		o := findOption(func(o *option) bool { return o.short == letters[0] && o.short != 0 })
 		if o == nil {
-			s.fail(at, "sbatch has no option -%.1s", letters)
+			s.fail(at, "%w -%.1s", ErrNoOption, letters)
 			return
 		}
 		value := ""

@@ -1,6 +1,7 @@
 package sbatch
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 
@@ -200,8 +201,11 @@ func longOption(name string) (*option, error) {
 	if near := suggest.Near(name, all); near != "" {
 		hint = "; did you mean --" + near + "?"
 	}
-	return nil, fmt.Errorf("sbatch has no option --%.40s%s", name, hint)
+	return nil, fmt.Errorf("%w --%.40s%s", ErrNoOption, name, hint)
 }
+
+// ErrNoOption is wrapped by the error for an option that Slurm does not have either.
+var ErrNoOption = errors.New("sbatch has no option")
 
 // Usage lists the options that are honoured, ignored with a warning, and refused.
 func Usage() string {

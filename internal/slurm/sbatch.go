@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"os/signal"
 	"strings"
@@ -45,7 +46,7 @@ func (c *command) sbatch(ctx context.Context) error {
 	case closed != nil:
 		return closed
 	case err != nil:
-		return err
+		return c.unreadable(err)
 	}
 	// PSI/J reads both streams as one, and takes the last word for the id.
 	for _, warning := range job.Warnings {
@@ -63,6 +64,16 @@ func (c *command) sbatch(ctx context.Context) error {
 		return err
 	}
 	return c.await(ctx, submitted.Id)
+}
+
+// unreadable gives a bad request Slurm's exit code.
+func (c *command) unreadable(err error) error {
+	if file, ok := errors.AsType[*fs.PathError](err); ok {
+		return fmt.Errorf("Unable to open file %s: %w", file.Path, file.Err) //nolint:staticcheck // Slurm's words
+	} else if errors.Is(err, sbatch.ErrNoOption) {
+		return c.misuse(fmt.Errorf("unrecognized option: %w", err), 255)
+	}
+	return err
 }
 
 // untimed starts the clock again after each read, since someone may be typing the script.
