@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -80,16 +81,19 @@ func (s *scheduler) submitChunk(ctx context.Context, open []entry) {
 		return err
 	})
 	for _, e := range open {
-		e.result.Err = withKey(err, e.spec.Key)
+		if e.result.Err == nil || !errors.Is(err, ErrRefused) {
+			e.result.Err = withKey(err, e.spec.Key)
+		}
 	}
 }
 
 // settle records the final results, and returns the entries to send again with
-// the gravest of their errors.
+// the gravest of their errors. A full quota is final only if no earlier try is in
+// doubt, so such an entry is returned too, with its own refusal already recorded.
 func (s *scheduler) settle(sent []entry, results []*tuttiv1.SubmitBatchResponse_Result) (open []entry, gravest error) {
+	var full error
 	for i, result := range results {
-		if result.Job != nil {
-			sent[i].result.Job = result.Job
+		if *sent[i].result = (Result{Job: result.Job}); result.Job != nil {
 			continue
 		}
 		code := connect.CodeUnknown
@@ -98,11 +102,14 @@ func (s *scheduler) settle(sent []entry, results []*tuttiv1.SubmitBatchResponse_
 		v := judge(stated{err}, &connect.CallInfo{})
 		if v.answered {
 			sent[i].result.Err = withKey(s.lastWord(err, false), sent[i].spec.Key)
+			if code == connect.CodeFailedPrecondition {
+				open, full = append(open, sent[i]), stated{err}
+			}
 			continue
 		}
 		if open = append(open, sent[i]); gravest == nil || !v.harmless {
 			gravest = stated{err}
 		}
 	}
-	return open, gravest
+	return open, cmp.Or(gravest, full)
 }

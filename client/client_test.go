@@ -332,3 +332,19 @@ func TestBatchKeepsOrderAndRetriesOnlyWhatIsOpen(t *testing.T) {
 		t.Errorf("the clusters took %d and %d jobs, perhaps out of order", len(taken[1]), len(taken[2]))
 	}
 }
+
+func TestAFullQuotaInABatchIsFinalUnlessAnEarlierTryIsInDoubt(t *testing.T) {
+	for unseen, want := range map[string]error{"yes": client.ErrRefused, "": client.ErrUnknown} {
+		var redirected atomic.Bool
+		ctx, c := start(t, func(call apitest.Call) (proto.Message, error) {
+			if _, batch := call.Request.(*tuttiv1.SubmitBatchRequest); batch && redirected.Swap(true) {
+				return &tuttiv1.SubmitBatchResponse{Results: []*tuttiv1.SubmitBatchResponse_Result{{Code: "failed_precondition", Error: "limit"}}}, nil
+			}
+			call.Header.Set(endpoint.UnseenHeader, unseen)
+			return follow(call, 2)
+		})
+		if err := c.SubmitBatch(ctx, []*tuttiv1.JobSpec{on("basalt")})[0].Err; !errors.Is(err, want) || ctx.Err() != nil {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+}

@@ -81,8 +81,8 @@ func (s *scheduler) lastWord(answer *connect.Error, uncertain bool) error {
 		return nil
 	}
 	err := &Error{Kind: ErrRefused, Code: answer.Code(), Message: answer.Message(), Scheduler: s.name}
-	// Other refusals would have met every try. A lack of room may be new.
-	if uncertain && err.Code == connect.CodeResourceExhausted {
+	// Other refusals would have met every try. A lack of room, or of quota, may be new.
+	if uncertain && (err.Code == connect.CodeResourceExhausted || err.Code == connect.CodeFailedPrecondition) {
 		err.Kind = ErrUnknown
 	}
 	return err

@@ -2622,7 +2622,9 @@ type NodeClass struct {
 	Busy        int32                  `protobuf:"varint,3,opt,name=busy,proto3" json:"busy,omitempty"`
 	Down        int32                  `protobuf:"varint,4,opt,name=down,proto3" json:"down,omitempty"`
 	// Attributes has one node's amounts, type and features.
-	Attributes    *Piece `protobuf:"bytes,5,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	Attributes *Piece `protobuf:"bytes,5,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	// Drained counts the drained nodes that are not busy. They do not count as down.
+	Drained       int32 `protobuf:"varint,6,opt,name=drained,proto3" json:"drained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2690,6 +2692,13 @@ func (x *NodeClass) GetAttributes() *Piece {
 		return x.Attributes
 	}
 	return nil
+}
+
+func (x *NodeClass) GetDrained() int32 {
+	if x != nil {
+		return x.Drained
+	}
+	return 0
 }
 
 type ShareRequest struct {
@@ -3124,7 +3133,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04held\x18\a \x01(\x05R\x04held\x12-\n" +
 	"\aclasses\x18\b \x03(\v2\x13.tutti.v1.NodeClassR\aclasses\x12\x1a\n" +
 	"\bwarnings\x18\t \x03(\tR\bwarnings\x12\x1b\n" +
-	"\tmax_limit\x18\x14 \x01(\x01R\bmaxLimit\"\x9c\x01\n" +
+	"\tmax_limit\x18\x14 \x01(\x01R\bmaxLimit\"\xb6\x01\n" +
 	"\tNodeClass\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\x12\x12\n" +
@@ -3132,7 +3141,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04down\x18\x04 \x01(\x05R\x04down\x12/\n" +
 	"\n" +
 	"attributes\x18\x05 \x01(\v2\x0f.tutti.v1.PieceR\n" +
-	"attributes\"\"\n" +
+	"attributes\x12\x18\n" +
+	"\adrained\x18\x06 \x01(\x05R\adrained\"\"\n" +
 	"\fShareRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\"A\n" +
 	"\rShareResponse\x120\n" +

@@ -94,7 +94,7 @@ func (o outlook) spanOf(e *entry) (core.Time, string) {
 	case s.start == noRoom && e.possible(o.forecast.capacity):
 		return 0, "over a century of work ranks ahead of it"
 	case s.start == noRoom:
-		return 0, nodesDownReason(e)
+		return 0, nodesDownReason(e, o.forecast.drained)
 	case s.start == e.notBefore:
 		return start, beginReason
 	case e.part != nil && start == o.now:
@@ -115,7 +115,10 @@ const (
 	nodesDown   = "too many nodes are down"
 )
 
-func nodesDownReason(e *entry) string {
+func nodesDownReason(e *entry, drained bool) string {
+	if drained {
+		return fmt.Sprintf("%s or drained to find %d", nodesDown, e.nodes)
+	}
 	return fmt.Sprintf("%s to find %d", nodesDown, e.nodes)
 }
 
@@ -127,7 +130,7 @@ func (c *Child) roughEstimate(e *entry) (core.Time, string) {
 		return 0, "queued"
 	}
 	if !e.possible(c.lots.ByClass(c.capacity)) {
-		return 0, nodesDownReason(e)
+		return 0, nodesDownReason(e, c.fleet.AnyDrained())
 	}
 	now, ahead := c.env.Now(), e.WorkAhead()
 	wait := (ahead + c.occupancy.workLeft(now)) / float64(total(c.capacity))

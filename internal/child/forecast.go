@@ -26,6 +26,7 @@ type forecast struct {
 	version uint64
 	// capacity is the nodes of each class that were up.
 	capacity []int32
+	drained  bool
 	calendar *calendar
 	slots    map[uint64]slot
 }
@@ -68,7 +69,9 @@ func (c *Child) usableForecast() *forecast {
 }
 
 func (c *Child) newForecast(now core.Time) *forecast {
-	return &forecast{at: now, version: c.version, capacity: slices.Clone(c.lots.ByClass(c.capacity)), calendar: c.calendar}
+	return &forecast{
+		at: now, version: c.version, capacity: slices.Clone(c.lots.ByClass(c.capacity)), drained: c.fleet.AnyDrained(), calendar: c.calendar,
+	}
 }
 
 func (c *Child) refreshForecast(now core.Time) {

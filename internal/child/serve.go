@@ -61,7 +61,8 @@ func (c *Child) serveSubmit(call *core.Call, spec *tuttiv1.JobSpec) error {
 	if !c.lobby.Vet(call, spec) {
 		return nil
 	}
-	id, err := jobspec.Once(c.env, tableKeys, spec, c.lobby.Create)
+	full := jobspec.OverQuota(c.site, c.cluster.Group, spec, len(c.jobs.of(spec.User)))
+	id, err := jobspec.Once(c.env, tableKeys, spec, full, c.lobby.Create)
 	if err != nil {
 		return err
 	}
@@ -148,10 +149,11 @@ func (c *Child) status() *tuttiv1.StatusResponse {
 		Held:     int32(len(c.booked)),
 		MaxLimit: c.site.Policy.MaxLimit.Seconds(),
 	}
+	drained := c.fleet.Drained()
 	for i, down := range c.fleet.Down() {
 		class := c.cluster.Classes[i]
 		status.Classes = append(status.Classes, &tuttiv1.NodeClass{
-			Description: class.String(), Nodes: int32(class.Count), Busy: c.fleet.Busy()[i], Down: down,
+			Description: class.String(), Nodes: int32(class.Count), Busy: c.fleet.Busy()[i], Down: down, Drained: drained[i],
 			Attributes: class.Attributes(),
 		})
 	}

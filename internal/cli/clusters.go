@@ -11,6 +11,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/client"
 	"tutti/internal/term"
+	"tutti/internal/units"
 )
 
 func newClustersCommand() *cobra.Command {
@@ -38,6 +39,13 @@ scheduler does not answer, the others are still shown, and the exit code is 5.`,
 		}
 		errs = append(errs, clustersTable(reports).Print(v.stdout))
 		for _, report := range reports {
+			drained := 0
+			for _, class := range report.Status.GetClasses() {
+				drained += int(class.Drained)
+			}
+			if drained > 0 {
+				fmt.Fprintf(v.stdout, "%s has %s: see `tutti nodes`.\n", report.Name, units.Count(drained, "drained node"))
+			}
 			for _, warning := range report.Status.GetWarnings() {
 				fmt.Fprintf(v.stdout, "Warning from %s: %s\n", report.Name, term.Escape(warning))
 			}
@@ -70,6 +78,7 @@ type classJSON struct {
 	Nodes       int32  `json:"nodes"`
 	Busy        int32  `json:"busy"`
 	Down        int32  `json:"down"`
+	Drained     int32  `json:"drained"`
 }
 
 // reportAsJSON gives no counts for a scheduler that did not answer.
@@ -82,7 +91,7 @@ func reportAsJSON(report client.Report) map[string]any {
 		"name": report.Name, "now": s.Now, "leader": s.Leader, "term": s.Term,
 		"queued": s.Queued, "held": s.Held, "running": s.Running, "warnings": append([]string{}, s.Warnings...),
 		"classes": eachAsJSON(s.Classes, func(c *tuttiv1.NodeClass) classJSON {
-			return classJSON{c.Description, c.Nodes, c.Busy, c.Down}
+			return classJSON{c.Description, c.Nodes, c.Busy, c.Down, c.Drained}
 		}),
 	}
 }

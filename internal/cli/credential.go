@@ -17,8 +17,8 @@ import (
 )
 
 type credentialFlags struct {
-	out, valid     string
-	admin, process bool
+	out, valid              string
+	admin, monitor, process bool
 }
 
 func newCredentialCommand() *cobra.Command {
@@ -38,8 +38,9 @@ Run it where the site was created, because it needs that folder's authority.pem.
 	cmd.Flags().StringVarP(&flags.out, "out", "o", "", "the new `file` (default NAME.pem)")
 	cmd.Flags().StringVar(&flags.valid, "valid", units.FormatDuration(pki.UserLife), "the `duration` for which a user's credential works")
 	cmd.Flags().BoolVar(&flags.admin, "admin", false, "let the user set priorities, and act for other users")
+	cmd.Flags().BoolVar(&flags.monitor, "monitor", false, "let the holder read health and metrics, and nothing else")
 	cmd.Flags().BoolVar(&flags.process, "process", false, "NAME is a replica or agent, on a machine that is being replaced")
-	cmd.MarkFlagsMutuallyExclusive("process", "admin")
+	cmd.MarkFlagsMutuallyExclusive("process", "admin", "monitor")
 	cmd.MarkFlagsMutuallyExclusive("process", "valid")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		dir, s, _, err := where.read()
@@ -86,6 +87,9 @@ func (f credentialFlags) issue(authority *pki.Authority, s *site.Site, name stri
 	}
 	if err := jobspec.CheckUser(name); err != nil {
 		return nil, err
+	}
+	if f.monitor {
+		return authority.IssueMonitor(name, life)
 	}
 	return authority.IssueUser(name, f.admin, life)
 }

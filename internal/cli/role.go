@@ -24,6 +24,8 @@ type role func(s *site.Site, group int) []core.Addr
 func runAsRole(cmd *cobra.Command, members role, config *daemon.Config) {
 	flags := addFolderFlags(cmd, "the folder's own")
 	cmd.Flags().StringVar(&config.WitnessDir, "witness", "", "record every promise, hold and run in this `folder`, for a benchmark")
+	cmd.Flags().BoolVar(&config.LogStderr, "log-stderr", false, "log to standard error, and not to the process's folder")
+	cmd.Flags().BoolVar(&config.LogJSON, "log-json", false, "log JSON objects, and not key=value lines")
 	hooks := cmd.Flags().Bool("test-hooks", false, "take faults to inject from standard input")
 	cmd.Flag("test-hooks").Hidden = true
 	cmd.Args = cobra.ExactArgs(2)

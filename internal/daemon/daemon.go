@@ -29,6 +29,8 @@ type Config struct {
 	Listen string
 	// TrustDisk is replica.Config's.
 	TrustDisk bool
+	// LogStderr and LogJSON choose other than key=value lines in the process's folder.
+	LogStderr, LogJSON bool
 	// WitnessDir, if set, is where the process records what it sees and does.
 	WitnessDir string
 	// Hooks, if set, is where a test sends [Faults]. The process stops when it ends.
@@ -46,6 +48,7 @@ type daemon struct {
 	network    *transport.Transport
 	witnesses  *witness.Writer
 	hooks      *hooks
+	monitor    *monitor // nil on an agent
 	// bootTime turns monotonic time into the true time of witnesses.
 	bootTime core.Time
 	// stop ends the process with an error.
@@ -63,13 +66,19 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer lock.Close()
-	logFile, err := d.home.OpenLog()
-	if err != nil {
-		return err
+	logFile := os.Stderr
+	if !d.LogStderr {
+		if logFile, err = d.home.OpenLog(); err != nil {
+			return err
+		}
+		defer logFile.Close()
 	}
-	defer logFile.Close()
-	d.log = slog.New(slog.NewTextHandler(logFile, nil))
-	d.log.Info("starting", "process", d.home.Name(), "pid", os.Getpid(), "threads", runtime.GOMAXPROCS(0))
+	var handler slog.Handler = slog.NewTextHandler(logFile, nil)
+	if d.LogJSON {
+		handler = slog.NewJSONHandler(logFile, nil)
+	}
+	d.log = slog.New(handler).With("process", d.home.Name())
+	d.log.Info("starting", "pid", os.Getpid(), "threads", runtime.GOMAXPROCS(0))
 
 	running, stop := context.WithCancelCause(ctx)
 	d.stop = stop

@@ -32,7 +32,8 @@ func (d *daemon) runReplica(ctx context.Context) error {
 		return err
 	}
 	d.log.Info("listening", "address", listener.Addr())
-	api := gateway.New(d.credential, d.inbox.wake)
+	api := gateway.New(d.credential, &d.Site.Policy, d.log, d.inbox.wake)
+	d.monitor = d.newMonitor(api)
 	server := d.newServer(api)
 	defer server.Close()
 	go func() { d.stop(server.ServeTLS(listener, "", "")) }()
@@ -47,7 +48,7 @@ func (d *daemon) runReplica(ctx context.Context) error {
 		d.log.Error("the replica has failed, and will start again", "error", err)
 		pause, cancel := context.WithTimeout(ctx, reopenPause)
 		api.SetState(d.Addr.Replica, false)
-		_ = d.newWorld().drive(pause, &failedReplica{api: api, name: d.home.Name(), cause: err})
+		_ = d.newWorld().drive(pause, &failedReplica{api: api, monitor: d.monitor, name: d.home.Name(), cause: err})
 		cancel()
 		_, err = d.liveOnce(ctx, api, false)
 	}
@@ -93,13 +94,15 @@ func (d *daemon) liveOnce(ctx context.Context, api *gateway.Gateway, trustDisk b
 	if err != nil {
 		return false, fmt.Errorf("cannot open %s: %w", d.home.Data(), err)
 	}
-	err = w.drive(ctx, &servingReplica{Replica: r, api: api})
+	err = w.drive(ctx, &servingReplica{Replica: r, api: api, monitor: d.monitor})
 	return true, errors.Join(err, r.Close())
 }
 
 func (d *daemon) newScheduler(env core.SchedulerEnv) core.Scheduler {
 	if d.Addr.Group == core.ParentGroup {
-		return parent.New(env, d.Site)
+		p := parent.New(env, d.Site)
+		p.Observe(d.monitor.starts)
+		return p
 	}
 	return child.New(env, d.Site, d.Addr.Group)
 }
@@ -107,8 +110,9 @@ func (d *daemon) newScheduler(env core.SchedulerEnv) core.Scheduler {
 // A servingReplica ends each batch with clients' calls, after the peers' envelopes.
 type servingReplica struct {
 	*replica.Replica
-	api   *gateway.Gateway
-	calls []*core.Call
+	api     *gateway.Gateway
+	monitor *monitor
+	calls   []*core.Call
 }
 
 func (s *servingReplica) Advance() (core.Time, error) {
@@ -119,14 +123,16 @@ func (s *servingReplica) Advance() (core.Time, error) {
 	clear(s.calls)
 	due, err := s.Replica.Advance()
 	s.api.SetState(s.Leader(), s.Recovered())
+	s.monitor.answer(s.Replica, err)
 	return due, err
 }
 
 // A failedReplica hears nothing, and refuses every call with the cause.
 type failedReplica struct {
-	api   *gateway.Gateway
-	name  string
-	cause error
+	api     *gateway.Gateway
+	monitor *monitor
+	name    string
+	cause   error
 }
 
 func (f *failedReplica) Deliver(core.Addr, *wire.Envelope) {}
@@ -135,5 +141,6 @@ func (f *failedReplica) Advance() (core.Time, error) {
 	for _, call := range f.api.Take(nil) {
 		call.Done(nil, connect.Errorf(connect.CodeUnavailable, "%s is out of service: %v", f.name, f.cause))
 	}
+	f.monitor.answer(nil, f.cause)
 	return core.Never, nil
 }

@@ -25,6 +25,13 @@ const (
 // since it started, and so counts toward a majority.
 const ReadyPath = "/ready"
 
+// HealthPath answers a GET with 200 while the replica that is asked can do its part,
+// and MetricsPath with its figures for Prometheus.
+const (
+	HealthPath  = "/health"
+	MetricsPath = "/metrics"
+)
+
 // Limits on one request.
 const (
 	MaxRequestBytes = 16 << 20

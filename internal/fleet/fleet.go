@@ -42,13 +42,14 @@ type Fleet struct {
 	cluster  *site.Cluster
 	listener Listener
 
-	pool   *pool
-	lots   plan.Lots
-	named  map[string]int32 // nil until it is needed
-	agents []peer           // by number, less one
-	runs   map[RunID]*Run
-	shares map[uint64]*share
-	taken  []int32 // by class, the nodes of the shares that are counted
+	pool    *pool
+	lots    plan.Lots
+	drained []int32          // the nodes that are
+	named   map[string]int32 // nil until it is needed
+	agents  []peer           // by number, less one
+	runs    map[RunID]*Run
+	shares  map[uint64]*share
+	taken   []int32 // by class, the nodes of the shares that are counted
 
 	// inReach counts the agents that are present, and unlinked is set while the
 	// parent is out of reach. The fleet was last alone at aloneAt.
@@ -122,12 +123,12 @@ func (f *Fleet) Free() []int32 { return f.pool.free }
 // Busy returns, for each class, the nodes that runs have. The slice is the fleet's own.
 func (f *Fleet) Busy() []int32 { return f.taken }
 
-// Down returns, for each class, the nodes that are neither free nor busy: failed,
-// drained, on a silent agent, or not yet known to be empty.
+// Down returns, for each class, the nodes that are not free, busy or Drained: failed,
+// on a silent agent, or not yet known to be empty.
 func (f *Fleet) Down() []int32 {
-	down, free := make([]int32, len(f.taken)), f.lots.ByClass(f.pool.free)
+	down, free := f.Drained(), f.lots.ByClass(f.pool.free)
 	for c, class := range f.cluster.Classes {
-		down[c] = int32(class.Count) - free[c] - f.taken[c]
+		down[c] = int32(class.Count) - free[c] - f.taken[c] - down[c]
 	}
 	return down
 }

@@ -45,9 +45,10 @@ func (f *Fleet) Drain(nodes []int32, reason string) {
 	}
 	delete(changed, "")
 	f.setDrained(nodes, reason)
-	for i, n := range f.pool.nodes {
-		if list, ok := changed[n.drained]; ok {
-			changed[n.drained] = append(list, int32(i))
+	slices.Sort(f.drained)
+	for _, i := range f.drained {
+		if list, ok := changed[f.pool.nodes[i].drained]; ok {
+			changed[f.pool.nodes[i].drained] = append(list, i)
 		}
 	}
 	for _, reason := range slices.Sorted(maps.Keys(changed)) {
@@ -75,13 +76,30 @@ func (f *Fleet) setDrained(nodes []int32, reason string) {
 		}
 	}
 	for _, i := range nodes {
+		if f.pool.nodes[i].drained == "" {
+			f.drained = append(f.drained, i)
+		}
 		f.pool.nodes[i].drained = reason
 		f.pool.update(i)
 	}
 	for _, s := range counted {
 		f.count(s, true)
 	}
-	f.warnings = nil
+	f.drained = slices.DeleteFunc(f.drained, func(i int32) bool { return f.pool.nodes[i].drained == "" })
+}
+
+// AnyDrained reports whether any node is drained.
+func (f *Fleet) AnyDrained() bool { return len(f.drained) > 0 }
+
+// Drained returns, for each class, the drained nodes that are not busy.
+func (f *Fleet) Drained() []int32 {
+	counts := make([]int32, len(f.taken))
+	for _, i := range f.drained {
+		if s := f.pool.nodes[i].share; s == nil || !s.counted {
+			counts[f.cluster.Nodes[i].Class]++
+		}
+	}
+	return counts
 }
 
 // Divide puts each node in one of count lots. Free, every Take, and the counts

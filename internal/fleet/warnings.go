@@ -10,11 +10,8 @@ func (f *Fleet) Warnings() []string {
 	if f.warnings != nil {
 		return f.warnings
 	}
-	var failed, unheard, misplaced, unknown, drained []int32
+	var failed, unheard, misplaced, unknown []int32
 	for i, n := range f.cluster.Nodes {
-		if f.pool.nodes[i].drained != "" {
-			drained = append(drained, int32(i))
-		}
 		switch p := &f.agents[n.Agent-1]; {
 		case p.misplaced:
 			misplaced = append(misplaced, int32(i))
@@ -36,7 +33,6 @@ func (f *Fleet) Warnings() []string {
 
 	f.warnings = []string{}
 	f.warn(failed, "down")
-	f.warn(drained, "drained")
 	f.warn(unheard, "no word from the agent")
 	f.warn(misplaced, "the agent's site file lists other nodes than the scheduler's")
 	if len(jobs) > 0 {

@@ -59,7 +59,11 @@ func (g *Gateway) exchange(ctx context.Context, l *lane, owner string, requests 
 		info, _ := connect.CallInfoForServerContext(ctx)
 		if !ok {
 			info.ResponseHeader().Set(endpoint.RetryHeader, retryAfter)
+			g.metrics.refusals.WithLabelValues(byOverload).Inc()
 			return nil, overloaded(user)
+		}
+		for _, a := range answers {
+			g.metrics.countFailure(a.err)
 		}
 		return answers, g.unserved(answers, info.ResponseHeader())
 	}

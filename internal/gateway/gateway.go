@@ -6,6 +6,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/httputil"
 	"net/http/pprof"
@@ -20,6 +21,7 @@ import (
 	"tutti/internal/admit"
 	"tutti/internal/endpoint"
 	"tutti/internal/pki"
+	"tutti/internal/site"
 )
 
 const (
@@ -33,8 +35,14 @@ const (
 // ServerTLS of its credential.
 type Gateway struct {
 	credential *pki.Credential
+	policy     *site.Policy
+	log        *slog.Logger
 	lanes      lanes
-	budget     *admit.Budget
+	rates      admit.Rates
+	metrics    metrics
+	// monitored holds the paths that a monitor may ask for.
+	monitored map[string]bool
+	budget    *admit.Budget
 	// longListings has a key for each user whose last listing had over longListing jobs.
 	longListings sync.Map
 	mux          *http.ServeMux
@@ -47,9 +55,13 @@ type Gateway struct {
 
 // New returns the gateway of the replica whose credential is given. It calls
 // wake, which must not block, whenever Take may have calls to give.
-func New(credential *pki.Credential, wake func()) *Gateway {
+func New(credential *pki.Credential, policy *site.Policy, log *slog.Logger, wake func()) *Gateway {
 	g := &Gateway{
 		credential: credential,
+		policy:     policy,
+		log:        log,
+		metrics:    newMetrics(),
+		monitored:  map[string]bool{},
 		lanes:      newLanes(wake),
 		budget:     admit.NewBudget(memoryBudget),
 		mux:        http.NewServeMux(),
@@ -60,7 +72,7 @@ func New(credential *pki.Credential, wake func()) *Gateway {
 	tuttiv1connect.RegisterSchedulerHandler(server, service{g})
 	connecthttp.Mount(g.mux, server,
 		connecthttp.WithCodecs(newCodecs()...), connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(endpoint.MaxRequestBytes))
-	g.mux.HandleFunc("GET "+endpoint.ReadyPath, g.serveReady)
+	g.Monitor(endpoint.ReadyPath, http.HandlerFunc(g.serveReady))
 	g.mux.Handle("/debug/pprof/", g.forAdmins(pprof.Index))
 	g.mux.Handle("/debug/pprof/profile", g.forAdmins(pprof.Profile))
 	g.mux.Handle("/debug/pprof/trace", g.forAdmins(pprof.Trace))
@@ -100,6 +112,18 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		g.refuse(w, r, err)
 		return
 	}
+	if caller.Monitor && !g.monitored[r.URL.Path] {
+		g.refuse(w, r, connect.NewError(connect.CodePermissionDenied, "a monitor's credential can only read health and metrics"))
+		return
+	}
+	// A follower only passes calls on, and the leader counts them.
+	if latency := g.metrics.byPath[r.URL.Path]; latency != nil && int(g.leader.Load()) == g.credential.Addr.Replica {
+		if limit := g.policy.MaxRate(caller.User, caller.Admin); limit > 0 && !g.rates.Allow(caller.User, limit) {
+			g.putOff(w, r, byRate, tooFast(caller.User, limit))
+			return
+		}
+		defer func(began time.Time) { latency.Observe(time.Since(began).Seconds()) }(time.Now())
+	}
 	size := r.ContentLength
 	if size > endpoint.MaxRequestBytes {
 		g.refuse(w, r, connect.Errorf(connect.CodeResourceExhausted,
@@ -109,8 +133,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		size = endpoint.MaxRequestBytes
 	}
 	if !g.budget.Claim(caller.User, size+requestOverhead) {
-		w.Header().Set(endpoint.RetryHeader, retryAfter)
-		g.refuse(w, r, overloaded(caller.User))
+		g.putOff(w, r, byOverload, overloaded(caller.User))
 		return
 	}
 	defer g.budget.Return(caller.User, size+requestOverhead)
@@ -154,5 +177,13 @@ func (g *Gateway) forAdmins(handler http.HandlerFunc) http.HandlerFunc {
 }
 
 func (g *Gateway) refuse(w http.ResponseWriter, r *http.Request, err error) {
+	g.metrics.countFailure(err)
 	_ = g.errors.Write(w, r, err) // It fails only if the client has gone.
+}
+
+// putOff is refuse for a request that may succeed later.
+func (g *Gateway) putOff(w http.ResponseWriter, r *http.Request, reason string, err error) {
+	g.metrics.refusals.WithLabelValues(reason).Inc()
+	w.Header().Set(endpoint.RetryHeader, retryAfter)
+	_ = g.errors.Write(w, r, err)
 }

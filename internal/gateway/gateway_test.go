@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -22,6 +23,7 @@ import (
 	"tutti/internal/endpoint"
 	"tutti/internal/gateway"
 	"tutti/internal/pki"
+	"tutti/internal/site"
 )
 
 func must[T any](value T, err error) T {
@@ -30,6 +32,11 @@ func must[T any](value T, err error) T {
 	}
 	return value
 }
+
+var (
+	quiet  = slog.New(slog.DiscardHandler)
+	policy = must(site.Parse("site.toml", []byte(site.HarrowgateTOML+"[policy.users]\nslow = { max_rate = 2 }"))).Policy
+)
 
 // A group is the two gateways of a parent, whose replica 1 leads.
 type group struct {
@@ -47,7 +54,7 @@ func newGroup(t *testing.T, serve func(*core.Call)) *group {
 	follow := func(call *core.Call) { call.Done(nil, &core.NotLeaderError{Leader: 1, Unseen: true}) }
 	for i, serve := range []func(*core.Call){serve, follow} {
 		credential, wake := g.process(core.Addr{Replica: i + 1}), make(chan struct{}, 1)
-		api := gateway.New(credential, func() {
+		api := gateway.New(credential, &policy, quiet, func() {
 			select {
 			case wake <- struct{}{}:
 			default:
@@ -252,7 +259,7 @@ func TestCredentialExpiresOnAnOpenConnection(t *testing.T) {
 	request.TLS.PeerCertificates = append(request.TLS.PeerCertificates, expired)
 	request.TLS.VerifiedChains = append(request.TLS.VerifiedChains, request.TLS.PeerCertificates)
 	response := httptest.NewRecorder()
-	gateway.New(g.process(core.Addr{Replica: 1}), func() {}).ServeHTTP(response, request)
+	gateway.New(g.process(core.Addr{Replica: 1}), &policy, quiet, func() {}).ServeHTTP(response, request)
 	if response.Code != http.StatusUnauthorized {
 		t.Errorf("got %d %s", response.Code, response.Body)
 	}
@@ -301,5 +308,24 @@ func listingStorm(t *testing.T, owner string) {
 	}
 	if len(stuck) != 1 {
 		t.Errorf("%d of one user's listings ran at once", len(stuck))
+	}
+}
+
+func TestARateLimitPutsOffOnlyItsUser(t *testing.T) {
+	g := newGroup(t, tellCaller)
+	slow, other := g.client(g.user("slow", true), 2), g.client(g.user("other", false), 2)
+	for served := 0; ; served++ {
+		ctx, info := connect.NewClientContext(t.Context())
+		_, err := slow.Status(ctx, &tuttiv1.StatusRequest{})
+		if err == nil {
+			continue
+		}
+		if served < 2 || !strings.Contains(err.Error(), "limit of 2 requests a second") || info.ResponseHeader().Get(endpoint.RetryHeader) == "" {
+			t.Fatalf("after %d requests: %v", served, err)
+		}
+		break
+	}
+	if _, err := other.Status(t.Context(), &tuttiv1.StatusRequest{}); err != nil {
+		t.Error(err)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"tutti/internal/admit"
 	"tutti/internal/core"
 	"tutti/internal/endpoint"
+	"tutti/internal/units"
 )
 
 const (
@@ -67,4 +68,10 @@ func overloaded(user string) error {
 	return connect.Errorf(connect.CodeResourceExhausted,
 		"the scheduler is overloaded, and is turning away its busiest users' requests: "+
 			"this one, for %s, changed nothing, so try it again later", user)
+}
+
+func tooFast(user string, limit int) error {
+	return connect.Errorf(connect.CodeResourceExhausted,
+		"%s is over the limit of %s a second (max_rate): this one changed nothing, so try it again later",
+		user, units.Count(limit, "request"))
 }

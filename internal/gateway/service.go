@@ -26,6 +26,15 @@ func one[Response proto.Message](ctx context.Context, g *Gateway, l *lane, owner
 	return answers[0].build().(Response), nil
 }
 
+// logged is one for a change that only admins may make. It logs who made it.
+func logged[Response proto.Message](ctx context.Context, g *Gateway, what string, request proto.Message, details ...any) (Response, error) {
+	response, err := one[Response](ctx, g, &g.lanes.changes, "", request)
+	if err == nil {
+		g.log.Info(what, append([]any{"by", visitOf(ctx).caller.User}, details...)...)
+	}
+	return response, err
+}
+
 func (s service) Submit(ctx context.Context, r *tuttiv1.SubmitRequest) (*tuttiv1.SubmitResponse, error) {
 	return one[*tuttiv1.SubmitResponse](ctx, s.Gateway, &s.lanes.changes, r.GetSpec().GetUser(), r)
 }
@@ -35,15 +44,20 @@ func (s service) Cancel(ctx context.Context, r *tuttiv1.CancelRequest) (*tuttiv1
 }
 
 func (s service) Update(ctx context.Context, r *tuttiv1.UpdateRequest) (*tuttiv1.UpdateResponse, error) {
+	if r.Priority != nil {
+		return logged[*tuttiv1.UpdateResponse](ctx, s.Gateway, "priority", r, "job", r.Id, "priority", r.GetPriority())
+	}
 	return one[*tuttiv1.UpdateResponse](ctx, s.Gateway, &s.lanes.changes, "", r)
 }
 
 func (s service) Drain(ctx context.Context, r *tuttiv1.DrainRequest) (*tuttiv1.DrainResponse, error) {
-	return one[*tuttiv1.DrainResponse](ctx, s.Gateway, &s.lanes.changes, "", r)
+	return logged[*tuttiv1.DrainResponse](ctx, s.Gateway, "drain", r, "nodes", r.Nodes, "resume", r.Resume, "reason", r.Reason)
 }
 
 func (s service) Maintain(ctx context.Context, r *tuttiv1.MaintainRequest) (*tuttiv1.MaintainResponse, error) {
-	return one[*tuttiv1.MaintainResponse](ctx, s.Gateway, &s.lanes.changes, "", r)
+	w := r.GetWindow()
+	return logged[*tuttiv1.MaintainResponse](ctx, s.Gateway, "maintenance", r,
+		"name", w.GetName(), "remove", r.Remove, "nodes", w.GetNodes(), "from", int64(w.GetFrom()), "until", int64(w.GetUntil()), "reason", w.GetReason())
 }
 
 func (s service) Get(ctx context.Context, r *tuttiv1.GetRequest) (*tuttiv1.GetResponse, error) {

@@ -13,17 +13,21 @@ import (
 )
 
 // Once returns the job that a checked spec's key has made, and calls create if
-// there is none. Keys are kept in the given archive table.
-func Once(env core.SchedulerEnv, table byte, spec *tuttiv1.JobSpec, create func(*tuttiv1.JobSpec) uint64) (uint64, error) {
-	if spec.Key == "" {
+// there is none, unless a new job would meet a refusal. Keys are kept in the given archive table.
+func Once(env core.SchedulerEnv, table byte, spec *tuttiv1.JobSpec, refusal error, create func(*tuttiv1.JobSpec) uint64) (uint64, error) {
+	key, used := core.TextKey(table, spec.User, spec.Key), &rows.UsedKey{}
+	switch {
+	case spec.Key != "" && env.Get(key, used):
+	case refusal != nil:
+		return 0, refusal
+	case spec.Key == "":
 		return create(spec), nil
-	}
-	key, used, sum := core.TextKey(table, spec.User, spec.Key), &rows.UsedKey{}, digest(spec)
-	if !env.Get(key, used) {
-		used.Job, used.Digest = create(spec), sum
+	default:
+		used.Digest, used.Job = digest(spec), create(spec)
 		env.Put(key, used)
+		return used.Job, nil
 	}
-	if used.Digest != sum {
+	if used.Digest != digest(spec) {
 		return 0, connect.Errorf(connect.CodeInvalidArgument,
 			"the key %q belongs to job %d, which is a different job; nothing was submitted", spec.Key, used.Job)
 	}

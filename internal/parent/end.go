@@ -18,6 +18,9 @@ func (p *Parent) giveUp(w *workflow, why string) {
 	p.dropRound(w)
 	if w.moving() {
 		p.note(w, 0, "gave up the start: %s", why)
+		if p.observer != nil {
+			p.observer.GaveUp()
+		}
 	}
 	p.leaveAttempt(w, wire.Outcome_OUTCOME_KILLED_ALONE)
 	p.restart(w, why)

@@ -160,7 +160,12 @@ func notStarted(run *wire.RunStatus) bool { return run.GetStarted() == 0 }
 func mayYetStart(run *wire.RunStatus) bool { return notStarted(run) && run.GetOutcome() == 0 }
 
 func (p *Parent) markStarted(w *workflow, runs []*wire.RunStatus) {
-	first := slices.MinFunc(runs, func(a, b *wire.RunStatus) int { return cmp.Compare(a.Started, b.Started) })
+	byStart := func(a, b *wire.RunStatus) int { return cmp.Compare(a.Started, b.Started) }
+	first := slices.MinFunc(runs, byStart)
+	if p.observer != nil {
+		last := core.Time(slices.MaxFunc(runs, byStart).Started)
+		p.observer.Started(last.Sub(core.Time(first.Started)), last.Sub(w.start()))
+	}
 	p.note(w, 0, "started on every cluster")
 	// The news may have been long on its way.
 	history := w.row.History

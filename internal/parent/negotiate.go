@@ -140,6 +140,9 @@ func (p *Parent) commit(w *workflow, r *round) {
 	w.row.Reserved = r.revision + 1
 	p.save(w)
 	p.witnessPromise(w)
+	if p.observer != nil {
+		p.observer.Agreed(int(w.rounds))
+	}
 	w.round, w.rounds = nil, 0
 	for _, pt := range w.parts {
 		pt.nudged = false

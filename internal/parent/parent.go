@@ -41,7 +41,9 @@ type Parent struct {
 	links  []*link
 	timers timers.Queue
 
-	counter rows.ParentCounter
+	counter  rows.ParentCounter
+	observer Observer // or nil
+
 	// live holds the unfinished workflows, and byUser the same ones by owner.
 	live   map[uint64]*workflow
 	byUser map[string]map[uint64]*workflow

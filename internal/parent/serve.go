@@ -46,7 +46,8 @@ func (p *Parent) submit(call *core.Call, spec *tuttiv1.JobSpec) error {
 	if !p.lobby.Vet(call, spec) {
 		return nil
 	}
-	id, err := jobspec.Once(p.env, keyTable, spec, p.lobby.Create)
+	full := jobspec.OverQuota(p.site, core.ParentGroup, spec, len(p.byUser[spec.User]))
+	id, err := jobspec.Once(p.env, keyTable, spec, full, p.lobby.Create)
 	if err != nil {
 		return err
 	}

@@ -74,6 +74,14 @@ func (a *Authority) IssueUser(user string, admin bool, life time.Duration) ([]by
 	return a.issue(template(Identity{User: user, Admin: admin}, time.Now().Add(life)))
 }
 
+// IssueMonitor returns the file of a new credential that can only read health and metrics.
+func (a *Authority) IssueMonitor(name string, life time.Duration) ([]byte, error) {
+	if name == "" {
+		return nil, errNoIdentity
+	}
+	return a.issue(template(Identity{User: name, Monitor: true}, time.Now().Add(life)))
+}
+
 // IssueProcess returns the file of a new credential for a replica or an agent.
 func (a *Authority) IssueProcess(addr core.Addr) ([]byte, error) {
 	t := template(Identity{Addr: addr}, never)

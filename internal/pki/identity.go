@@ -19,6 +19,8 @@ import (
 type Identity struct {
 	User  string
 	Admin bool
+	// Monitor marks a user who may only read health and metrics.
+	Monitor bool
 	// Addr is meaningful only for a process.
 	Addr core.Addr
 }
@@ -31,6 +33,7 @@ func (id Identity) IsUser() bool { return id.User != "" }
 const (
 	roleUser    = "user"
 	roleAdmin   = "admin"
+	roleMonitor = "monitor"
 	roleProcess = "process"
 
 	processFormat = "group %d agent %d replica %d"
@@ -41,6 +44,8 @@ func (id Identity) subject() pkix.Name {
 	switch {
 	case !id.IsUser():
 		role, name = roleProcess, fmt.Sprintf(processFormat, id.Addr.Group, id.Addr.Agent, id.Addr.Replica)
+	case id.Monitor:
+		role = roleMonitor
 	case id.Admin:
 		role = roleAdmin
 	}
@@ -54,8 +59,8 @@ func identityOf(subject pkix.Name) (Identity, error) {
 		return Identity{}, errNoIdentity
 	}
 	switch role := subject.OrganizationalUnit[0]; role {
-	case roleUser, roleAdmin:
-		return Identity{User: subject.CommonName, Admin: role == roleAdmin}, nil
+	case roleUser, roleAdmin, roleMonitor:
+		return Identity{User: subject.CommonName, Admin: role == roleAdmin, Monitor: role == roleMonitor}, nil
 	case roleProcess:
 		var a core.Addr
 		if _, err := fmt.Sscanf(subject.CommonName, processFormat, &a.Group, &a.Agent, &a.Replica); err == nil {

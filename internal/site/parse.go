@@ -87,7 +87,7 @@ func Parse(filename string, data []byte) (*Site, error) {
 }
 
 func readPolicy(t tomlfile.Table) Policy {
-	t.Allow("horizon", "half_life", "max_limit")
+	t.Allow("horizon", "half_life", "max_limit", "max_jobs", "max_rate", "users")
 	read := func(key string, usual, most time.Duration) time.Duration {
 		d := t.Duration(key)
 		if t.Has(key) && (d < time.Second || d > most) {
@@ -100,6 +100,8 @@ func readPolicy(t tomlfile.Table) Policy {
 		Horizon:  read("horizon", 5*time.Minute, 10*year),
 		HalfLife: read("half_life", 7*units.Day, 10*year),
 		MaxLimit: read("max_limit", year, 10*year),
+		maxJobs:  readLimit(t, "max_jobs", 0, defaultMaxJobs),
+		maxRate:  readLimit(t, "max_rate", 1, defaultMaxRate),
 	}
 }
 

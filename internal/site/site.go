@@ -33,6 +33,8 @@ type Policy struct {
 	HalfLife time.Duration
 	// MaxLimit is the longest time limit that a job may ask for.
 	MaxLimit time.Duration
+
+	maxJobs, maxRate limit
 }
 
 // An Account is a branch of the fair-share tree. Accounts and users that the

@@ -164,6 +164,8 @@ func TestMistakesNameTheirLine(t *testing.T) {
 		{small + "[polcy]\nhorizon = '1m'", `8: unknown key "polcy"; did you mean "policy"?`},
 		{small + "[policy]\nhorizon = 15", "9: horizon: the duration \"15\" needs a unit"},
 		{small + "[policy]\nhalf_life = '0'", "9: half_life must be from 1s"},
+		{small + "[policy]\nmax_rate = 0", "9: max_rate must be from 1"},
+		{small + "[policy.users]\nann = { max_job = 1 }", `9: unknown key "max_job"; did you mean "max_jobs"?`},
 		{inCluster("replicas = 2"), "4: a scheduler has 1, 3 or 5"},
 		{inCluster("replicas = ['0.0.0.0:1']"), "4: \"0.0.0.0:1\" is not an address"},
 		{inCluster("replicas = ['h:1']") + "[parent]\nreplicas = ['H:1']", "4: two replicas have the address"},
