@@ -31,8 +31,9 @@ type Result struct {
 func (c *Client) SubmitBatch(ctx context.Context, specs []*tuttiv1.JobSpec) []Result {
 	results := make([]Result, len(specs))
 	queues := map[*scheduler][]entry{}
+	route := c.route(ctx)
 	for i, spec := range specs {
-		s := c.forSpec(spec)
+		s := route(spec)
 		queues[s] = append(queues[s], entry{keyed(spec), &results[i]})
 	}
 	var all sync.WaitGroup

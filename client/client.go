@@ -7,6 +7,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"time"
 
@@ -20,9 +21,7 @@ import (
 
 // A Client acts for the holder of one credential.
 type Client struct {
-	credential *pki.Credential
-	// schedulers is indexed by group, so the parent comes first.
-	schedulers []*scheduler
+	directory
 }
 
 // Open reads a credential's file, which also says where the site is. An empty
@@ -40,16 +39,14 @@ func Open(path string) (*Client, error) {
 	if time.Now().After(credential.Expires) {
 		return nil, fmt.Errorf("the credential %s expired on %s", path, credential.Expires.Format(time.DateOnly))
 	}
-	c := &Client{credential: credential}
-	for _, s := range credential.Schedulers {
-		c.schedulers = append(c.schedulers, newScheduler(s, credential.ClientTLS(s.Group)))
-	}
+	c := &Client{directory{credential: credential}}
+	c.extend(credential.Schedulers)
 	return c, nil
 }
 
 // Close releases the client's connections. Calls must have returned.
 func (c *Client) Close() {
-	for _, s := range c.schedulers {
+	for _, s := range c.schedulers() {
 		s.close()
 	}
 }
@@ -60,38 +57,65 @@ func (c *Client) User() string { return c.credential.User }
 // Admin reports whether the credential is an admin's.
 func (c *Client) Admin() bool { return c.credential.Admin }
 
-// ClusterNames returns the site's clusters.
-func (c *Client) ClusterNames() []string { return c.names()[1:] }
-
-func (c *Client) names() []string {
-	names := make([]string, len(c.schedulers))
-	for i, s := range c.schedulers {
-		names[i] = s.name
+// ClusterNames returns the clusters that the client knows of, without a call: its
+// credential's, and any newer ones that it has come across.
+func (c *Client) ClusterNames() []string {
+	var names []string
+	for _, s := range c.schedulers()[1:] {
+		names = append(names, s.name)
 	}
 	return names
 }
 
-func (c *Client) named(name string) (*scheduler, error) {
-	for _, s := range c.schedulers {
-		if s.name == name {
-			return s, nil
+// AllClusters is ClusterNames after asking the site whether it has gained any. If
+// no scheduler answers, it returns when ctx ends, with those that it knows of.
+func (c *Client) AllClusters(ctx context.Context) []string {
+	_ = c.refresh(ctx) // Whatever the caller asks of them next will fail, and say why.
+	return c.ClusterNames()
+}
+
+// named does not wait out an outage, since an unknown name is nearly always a slip.
+func (c *Client) named(ctx context.Context, name string) (*scheduler, error) {
+	wanted := func(s *scheduler) bool { return s.name == name }
+	if s := c.first(wanted); s != nil {
+		return s, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, deadAfter/2)
+	defer cancel()
+	doubt := ""
+	if c.refresh(ctx) != nil {
+		doubt = " (the site could not be asked whether it is new)"
+	}
+	if s := c.first(wanted); s != nil {
+		return s, nil
+	}
+	return nil, refusal(connect.CodeInvalidArgument, "unknown cluster %.80q%s%s", name, doubt, suggest.Hint(name, c.ClusterNames()))
+}
+
+// route returns a function that gives the scheduler for each of some jobs. It leaves
+// it to the parent to say what is wrong with an unknown cluster.
+func (c *Client) route(ctx context.Context) func(*tuttiv1.JobSpec) *scheduler {
+	byName := map[string]*scheduler{}
+	return func(spec *tuttiv1.JobSpec) *scheduler {
+		parent, pieces := c.schedulers()[core.ParentGroup], spec.GetPieces()
+		if len(pieces) != 1 {
+			return parent
 		}
+		name := pieces[0].GetCluster()
+		if byName[name] == nil {
+			cluster, _ := c.named(ctx, name)
+			byName[name] = cmp.Or(cluster, parent)
+		}
+		return byName[name]
 	}
-	return nil, refusal(connect.CodeInvalidArgument, "unknown cluster %.80q%s", name, suggest.Hint(name, c.ClusterNames()))
 }
 
-// forSpec leaves it to the parent to say what is wrong with an unknown cluster.
-func (c *Client) forSpec(spec *tuttiv1.JobSpec) *scheduler {
-	var cluster *scheduler
-	if pieces := spec.GetPieces(); len(pieces) == 1 {
-		cluster, _ = c.named(pieces[0].GetCluster())
+func (c *Client) forJob(ctx context.Context, id uint64) (*scheduler, error) {
+	if err := c.reach(ctx, id); err != nil {
+		return nil, err
 	}
-	return cmp.Or(cluster, c.schedulers[core.ParentGroup])
-}
-
-func (c *Client) forJob(id uint64) (*scheduler, error) {
-	if group := core.GroupOf(id); group < len(c.schedulers) {
-		return c.schedulers[group], nil
+	if group := core.GroupOf(id); group < len(c.schedulers()) {
+		return c.schedulers()[group], nil
 	}
 	return nil, refusal(connect.CodeNotFound, "there is no job %d", id)
 }

@@ -16,7 +16,7 @@ import (
 // with a random one, which an [Error] reports.
 func (c *Client) Submit(ctx context.Context, spec *tuttiv1.JobSpec) (*tuttiv1.Summary, error) {
 	spec = keyed(spec)
-	response, err := call(ctx, c.forSpec(spec), writes, api.Submit, &tuttiv1.SubmitRequest{Spec: spec})
+	response, err := call(ctx, c.route(ctx)(spec), writes, api.Submit, &tuttiv1.SubmitRequest{Spec: spec})
 	return response.GetJob(), withKey(err, spec.Key)
 }
 
@@ -31,7 +31,7 @@ func keyed(spec *tuttiv1.JobSpec) *tuttiv1.JobSpec {
 
 // Plan says when a job would start, and saves nothing.
 func (c *Client) Plan(ctx context.Context, spec *tuttiv1.JobSpec) (*tuttiv1.PlanResponse, error) {
-	return call(ctx, c.forSpec(spec), reads, api.Plan, &tuttiv1.PlanRequest{Spec: spec})
+	return call(ctx, c.route(ctx)(spec), reads, api.Plan, &tuttiv1.PlanRequest{Spec: spec})
 }
 
 // Get describes one job, finished or not.
@@ -45,7 +45,7 @@ func (c *Client) Peek(ctx context.Context, id uint64) (*tuttiv1.Job, error) {
 }
 
 func (c *Client) get(ctx context.Context, request *tuttiv1.GetRequest) (*tuttiv1.Job, error) {
-	s, err := c.forJob(request.Id)
+	s, err := c.forJob(ctx, request.Id)
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +55,7 @@ func (c *Client) get(ctx context.Context, request *tuttiv1.GetRequest) (*tuttiv1
 
 // Cancel ends a job. Cancelling a finished job changes nothing.
 func (c *Client) Cancel(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
-	s, err := c.forJob(id)
+	s, err := c.forJob(ctx, id)
 	if err != nil {
 		return nil, err
 	}

@@ -29,12 +29,15 @@ type Filter struct {
 // List returns the unfinished jobs: workflows, and then each cluster's. The
 // listing is whole, or it fails with an error that names the missing scheduler.
 func (c *Client) List(ctx context.Context, filter Filter) ([]*tuttiv1.Summary, error) {
-	return c.gather(ctx, filter.Schedulers, func(ctx context.Context, group int, s *scheduler) ([]*tuttiv1.Summary, error) {
+	if err := c.reach(ctx, filter.IDs...); err != nil {
+		return nil, err
+	}
+	return c.gather(ctx, filter.Schedulers, func(ctx context.Context, s *scheduler) ([]*tuttiv1.Summary, error) {
 		if len(filter.IDs) == 0 {
 			return s.list(ctx, filter, nil)
 		}
 		var jobs []*tuttiv1.Summary
-		own := slices.DeleteFunc(slices.Clone(filter.IDs), func(id uint64) bool { return core.GroupOf(id) != group })
+		own := slices.DeleteFunc(slices.Clone(filter.IDs), func(id uint64) bool { return core.GroupOf(id) != s.group })
 		for ids := range slices.Chunk(own, endpoint.MaxListedIDs) {
 			some, err := s.list(ctx, filter, ids)
 			if err != nil {
@@ -63,7 +66,7 @@ func (s Search) request() *tuttiv1.HistoryRequest {
 
 // History returns finished jobs, in the order of List. It too is whole, or it fails.
 func (c *Client) History(ctx context.Context, search Search) ([]*tuttiv1.Summary, error) {
-	return c.gather(ctx, search.Schedulers, func(ctx context.Context, _ int, s *scheduler) ([]*tuttiv1.Summary, error) {
+	return c.gather(ctx, search.Schedulers, func(ctx context.Context, s *scheduler) ([]*tuttiv1.Summary, error) {
 		return s.history(ctx, search)
 	})
 }
@@ -72,7 +75,7 @@ func (c *Client) History(ctx context.Context, search Search) ([]*tuttiv1.Summary
 // is there once.
 func (c *Client) Jobs(ctx context.Context, search Search) ([]*tuttiv1.Summary, error) {
 	wanted := search.request()
-	return c.gather(ctx, search.Schedulers, func(ctx context.Context, _ int, s *scheduler) ([]*tuttiv1.Summary, error) {
+	return c.gather(ctx, search.Schedulers, func(ctx context.Context, s *scheduler) ([]*tuttiv1.Summary, error) {
 		// Jobs move only from the queue to the history, so this order misses none.
 		live, err := s.list(ctx, Filter{User: search.User, SkipEstimates: !search.Estimates}, nil)
 		if err != nil {
@@ -92,24 +95,28 @@ func distinct(jobs []*tuttiv1.Summary) []*tuttiv1.Summary {
 
 // gather asks the named schedulers, or all of them, at once.
 func (c *Client) gather(ctx context.Context, names []string,
-	ask func(ctx context.Context, group int, s *scheduler) ([]*tuttiv1.Summary, error),
+	ask func(ctx context.Context, s *scheduler) ([]*tuttiv1.Summary, error),
 ) ([]*tuttiv1.Summary, error) {
 	for _, name := range names {
-		if _, err := c.named(name); err != nil {
+		if _, err := c.named(ctx, name); err != nil {
 			return nil, err
 		}
 	}
-	lists := make([][]*tuttiv1.Summary, len(c.schedulers))
-	all, ctx := errgroup.WithContext(ctx)
-	for group, s := range c.schedulers {
-		if len(names) == 0 || slices.Contains(names, s.name) {
-			all.Go(func() (err error) {
-				lists[group], err = ask(ctx, group, s)
-				return err
-			})
+	var lists [][]*tuttiv1.Summary
+	err := c.visit(ctx, func(schedulers []*scheduler) error {
+		lists = append(lists, make([][]*tuttiv1.Summary, len(schedulers))...)
+		all, ctx := errgroup.WithContext(ctx)
+		for _, s := range schedulers {
+			if len(names) == 0 || slices.Contains(names, s.name) {
+				all.Go(func() (err error) {
+					lists[s.group], err = ask(ctx, s)
+					return err
+				})
+			}
 		}
-	}
-	if err := all.Wait(); err != nil {
+		return all.Wait()
+	})
+	if err != nil {
 		return nil, err
 	}
 	return slices.Concat(lists...), nil

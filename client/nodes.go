@@ -11,7 +11,7 @@ import (
 
 // Nodes describes a cluster's nodes and its maintenance windows.
 func (c *Client) Nodes(ctx context.Context, cluster string) (*tuttiv1.NodesResponse, error) {
-	s, err := c.withNodes(cluster)
+	s, err := c.withNodes(ctx, cluster)
 	if err != nil {
 		return nil, err
 	}
@@ -20,7 +20,7 @@ func (c *Client) Nodes(ctx context.Context, cluster string) (*tuttiv1.NodesRespo
 
 // Drain stops giving some of a cluster's nodes to jobs, or resumes. It is for admins.
 func (c *Client) Drain(ctx context.Context, cluster string, request *tuttiv1.DrainRequest) error {
-	s, err := c.withNodes(cluster)
+	s, err := c.withNodes(ctx, cluster)
 	if err == nil {
 		_, err = call(ctx, s, writes, api.Drain, request)
 	}
@@ -30,7 +30,7 @@ func (c *Client) Drain(ctx context.Context, cluster string, request *tuttiv1.Dra
 // Maintain books or removes a maintenance window, and is for admins. It returns the
 // running jobs whose limits reach into the window. They are left running.
 func (c *Client) Maintain(ctx context.Context, cluster string, request *tuttiv1.MaintainRequest) ([]uint64, error) {
-	s, err := c.withNodes(cluster)
+	s, err := c.withNodes(ctx, cluster)
 	if err != nil {
 		return nil, err
 	}
@@ -38,9 +38,9 @@ func (c *Client) Maintain(ctx context.Context, cluster string, request *tuttiv1.
 	return response.GetOverlapping(), err
 }
 
-func (c *Client) withNodes(cluster string) (*scheduler, error) {
-	s, err := c.named(cluster)
-	if s == c.schedulers[core.ParentGroup] {
+func (c *Client) withNodes(ctx context.Context, cluster string) (*scheduler, error) {
+	s, err := c.named(ctx, cluster)
+	if err == nil && s.group == core.ParentGroup {
 		return nil, refusal(connect.CodeInvalidArgument, "the parent has no nodes")
 	}
 	return s, err

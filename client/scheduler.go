@@ -34,6 +34,8 @@ type api = tuttiv1connect.SchedulerClient
 // A scheduler is one group of replicas, numbered from 0.
 type scheduler struct {
 	name      string
+	group     int
+	directory *directory
 	addresses []string
 	transport *http.Transport
 	replicas  []atomic.Pointer[api]
@@ -42,9 +44,10 @@ type scheduler struct {
 	lookouts []lookout
 }
 
-func newScheduler(s pki.Scheduler, config *tls.Config) *scheduler {
+func newScheduler(s pki.Scheduler, config *tls.Config, d *directory) *scheduler {
 	return &scheduler{
-		name: s.Name, addresses: s.Addresses, replicas: make([]atomic.Pointer[api], len(s.Addresses)),
+		name: s.Name, group: s.Group, directory: d,
+		addresses: s.Addresses, replicas: make([]atomic.Pointer[api], len(s.Addresses)),
 		lookouts: make([]lookout, len(s.Addresses)),
 		transport: &http.Transport{
 			DialContext:         (&net.Dialer{Timeout: deadAfter}).DialContext,
@@ -102,6 +105,7 @@ func (s *scheduler) try(ctx context.Context, replica int, send func(context.Cont
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }}
 	callCtx, info := direct(httptrace.WithClientTrace(ctx, trace))
 	v := judge(send(callCtx, s.replica(replica)), info)
+	s.directory.hear(s, replica, info.ResponseHeader())
 	v.harmless = v.harmless || !connected.Load()
 	if n := int(successor.Load()); n > 0 {
 		v.leader = n

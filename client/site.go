@@ -20,22 +20,36 @@ type Report struct {
 
 // Clusters asks the parent and every cluster how they are. If one does not
 // answer, it returns when ctx ends, with the answers of the rest.
-func (c *Client) Clusters(ctx context.Context) []Report {
-	reports := make([]Report, len(c.schedulers))
+func (c *Client) Clusters(ctx context.Context) (reports []Report) {
+	var mu sync.Mutex
+	// A new cluster is asked as soon as it is heard of, while others may still be silent.
 	var all sync.WaitGroup
-	for i, s := range c.schedulers {
-		all.Go(func() {
-			status, err := call(ctx, s, reads, api.Status, &tuttiv1.StatusRequest{})
-			reports[i] = Report{s.name, status, err}
-		})
+	var askRest func()
+	askRest = func() {
+		mu.Lock()
+		defer mu.Unlock()
+		for _, s := range c.schedulers()[len(reports):] {
+			reports = append(reports, Report{})
+			all.Go(func() {
+				status, err := call(ctx, s, reads, api.Status, &tuttiv1.StatusRequest{})
+				if err == nil {
+					err = c.catchUp(ctx)
+					askRest()
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				reports[s.group] = Report{s.name, status, err}
+			})
+		}
 	}
+	askRest()
 	all.Wait()
 	return reports
 }
 
 // Status asks one cluster, or the parent, how it is.
 func (c *Client) Status(ctx context.Context, name string) (*tuttiv1.StatusResponse, error) {
-	s, err := c.named(name)
+	s, err := c.named(ctx, name)
 	if err != nil {
 		return nil, err
 	}
@@ -45,11 +59,11 @@ func (c *Client) Status(ctx context.Context, name string) (*tuttiv1.StatusRespon
 // Share returns the fair-share standings on one cluster, of one user or, if user
 // is empty, of everyone.
 func (c *Client) Share(ctx context.Context, cluster, user string) ([]*tuttiv1.Standing, error) {
-	s, err := c.named(cluster)
+	s, err := c.named(ctx, cluster)
 	if err != nil {
 		return nil, err
 	}
-	if s == c.schedulers[core.ParentGroup] {
+	if s.group == core.ParentGroup {
 		return nil, refusal(connect.CodeInvalidArgument, "fair-share is kept by each cluster, not by the parent")
 	}
 	response, err := call(ctx, s, reads, api.Share, &tuttiv1.ShareRequest{User: user})

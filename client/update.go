@@ -15,7 +15,7 @@ import (
 // Update holds or releases a job that has not started, or sets its priority. With
 // an array's id, it does so for every task.
 func (c *Client) Update(ctx context.Context, request *tuttiv1.UpdateRequest) (*tuttiv1.Summary, error) {
-	s, err := c.forJob(request.GetId())
+	s, err := c.forJob(ctx, request.GetId())
 	if err != nil {
 		return nil, err
 	}

@@ -149,11 +149,11 @@ func (c *Child) status() *tuttiv1.StatusResponse {
 		Held:     int32(len(c.booked)),
 		MaxLimit: c.site.Policy.MaxLimit.Seconds(),
 	}
-	drained := c.fleet.Drained()
-	for i, down := range c.fleet.Down() {
+	down, drained := c.fleet.Down(), c.fleet.Drained()
+	for _, i := range c.cluster.Preference {
 		class := c.cluster.Classes[i]
 		status.Classes = append(status.Classes, &tuttiv1.NodeClass{
-			Description: class.String(), Nodes: int32(class.Count), Busy: c.fleet.Busy()[i], Down: down, Drained: drained[i],
+			Description: class.String(), Nodes: int32(class.Count), Busy: c.fleet.Busy()[i], Down: down[i], Drained: drained[i],
 			Attributes: class.Attributes(),
 		})
 	}

@@ -43,7 +43,7 @@ Run it where the site was created, because it needs that folder's authority.pem.
 	cmd.MarkFlagsMutuallyExclusive("process", "admin", "monitor")
 	cmd.MarkFlagsMutuallyExclusive("process", "valid")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		dir, s, _, err := where.read()
+		dir, s, err := where.readNumbered()
 		if err != nil {
 			return err
 		}

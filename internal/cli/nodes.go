@@ -106,7 +106,7 @@ func (v *userVerb) takeCensuses(ctx context.Context, clusters []string) <-chan c
 // everyCensus returns the answers of some clusters or, if none is named, of all.
 func (v *userVerb) everyCensus(ctx context.Context, clusters []string) (censuses []census, err error) {
 	if len(clusters) == 0 {
-		clusters = v.ClusterNames()
+		clusters = v.AllClusters(ctx)
 	}
 	answers := v.takeCensuses(ctx, clusters)
 	for range clusters {
@@ -137,8 +137,9 @@ func (v *userVerb) locate(ctx context.Context, lists []string) ([]nodeList, erro
 	defer cancel()
 	var found []nodeList
 	var known []string
-	answers := v.takeCensuses(ctx, v.ClusterNames())
-	for range v.ClusterNames() {
+	clusters := v.AllClusters(ctx)
+	answers := v.takeCensuses(ctx, clusters)
+	for range clusters {
 		c := <-answers
 		var all []string
 		for _, set := range c.GetSets() {

@@ -30,7 +30,7 @@ func runAsRole(cmd *cobra.Command, members role, config *daemon.Config) {
 	cmd.Flag("test-hooks").Hidden = true
 	cmd.Args = cobra.ExactArgs(2)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		if config.Folder, config.Site, _, err = flags.read(); err != nil {
+		if config.Folder, config.Site, err = flags.readNumbered(); err != nil {
 			return err
 		}
 		if config.Addr, err = findMember(config.Site, cmd.Name(), members, args[0], args[1]); err != nil {

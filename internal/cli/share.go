@@ -40,11 +40,11 @@ half-life, plus running jobs and holds at their full limits.`,
 		if *mine {
 			*user = v.User()
 		}
-		if len(*clusters) == 0 {
-			*clusters = v.ClusterNames()
-		}
 		ctx, cancel := v.timed(ctx)
 		defer cancel()
+		if len(*clusters) == 0 {
+			*clusters = v.AllClusters(ctx)
+		}
 		rows := []standingJSON{}
 		for _, cluster := range *clusters {
 			standings, err := v.Share(ctx, cluster, *user)

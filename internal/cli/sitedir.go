@@ -40,3 +40,12 @@ func (f *folderFlags) read() (folder.Folder, *site.Site, []byte, error) {
 	}
 	return dir, s, text, nil
 }
+
+// readNumbered returns the folder, and its site with the numbers that are in force.
+func (f *folderFlags) readNumbered() (folder.Folder, *site.Site, error) {
+	dir, s, _, err := f.read()
+	if err != nil {
+		return "", nil, err
+	}
+	return dir, s, dir.Number(s)
+}

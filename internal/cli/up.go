@@ -27,22 +27,29 @@ started again.`,
 	}
 	flags := addFolderFlags(cmd, "the folder's own, or Harrowgate for a new folder")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		dir, _, _, err := flags.read()
+		s, err := flags.launch(cmd, launch.Options{})
 		if err != nil {
 			return err
-		}
-		ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
-		defer stop()
-		s, err := launch.Up(ctx, launch.Options{Dir: string(dir), SiteFile: flags.siteFile})
-		if err != nil {
-			return err
-		}
-		if s.Warning != nil {
-			fmt.Fprintln(cmd.ErrOrStderr(), "tutti: warning:", s.Warning)
 		}
 		return describeUp(cmd.OutOrStdout(), s)
 	}
 	return cmd
+}
+
+// launch brings up the site that the flags name.
+func (f *folderFlags) launch(cmd *cobra.Command, options launch.Options) (*launch.Site, error) {
+	dir, _, _, err := f.read()
+	if err != nil {
+		return nil, err
+	}
+	ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	options.Dir, options.SiteFile = string(dir), f.siteFile
+	s, err := launch.Up(ctx, options)
+	if err == nil && s.Warning != nil {
+		fmt.Fprintln(cmd.ErrOrStderr(), "tutti: warning:", s.Warning)
+	}
+	return s, err
 }
 
 func describeUp(out io.Writer, s *launch.Site) error {

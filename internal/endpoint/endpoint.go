@@ -19,6 +19,9 @@ const (
 	// RetryHeader marks a ResourceExhausted answer as shed load: nothing was
 	// changed, and the same request may succeed later.
 	RetryHeader = "Retry-After"
+	// ClustersHeader, on every answer, is how many clusters the site has. A client
+	// that knows of fewer finds the rest at DirectoryPath.
+	ClustersHeader = "Tutti-Clusters"
 )
 
 // ReadyPath answers a GET with 200 once the replica that is asked has caught up
@@ -31,6 +34,9 @@ const (
 	HealthPath  = "/health"
 	MetricsPath = "/metrics"
 )
+
+// DirectoryPath answers a GET with every scheduler's name and addresses, in JSON.
+const DirectoryPath = "/directory"
 
 // Limits on one request.
 const (

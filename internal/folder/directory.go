@@ -2,7 +2,6 @@ package folder
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"fmt"
 	"slices"
 
@@ -27,53 +26,52 @@ func newDirectory(s *site.Site, spare []string) pki.Directory {
 	return d
 }
 
-// layout digests what a cluster's stored rows refer to by position.
 func layout(s *site.Site, group int) string {
 	if group == core.ParentGroup {
 		return ""
 	}
-	hash := sha256.New()
-	cluster := s.Group(group)
-	for _, c := range cluster.Classes {
-		fmt.Fprintln(hash, c.CPUs, c.Memory, c.GPUs, c.GPUType, c.Storage, c.Features)
-	}
-	for _, n := range cluster.Nodes {
-		fmt.Fprintln(hash, n.Name, n.Class, n.Agent)
-	}
-	return fmt.Sprintf("%x", hash.Sum(nil)[:8])
+	return s.Group(group).Layout()
 }
 
-// Reconcile returns the directory that a site was created with, updated with the
-// addresses in its present site file. It refuses a site file under which stored
-// jobs would mean something else.
-func Reconcile(created pki.Directory, s *site.Site) (pki.Directory, error) {
-	refuse := func(format string, args ...any) (pki.Directory, error) {
-		return pki.Directory{}, fmt.Errorf("the site file does not match the site that was created: %s. "+
-			"Only policy, accounts and addresses may change; a different site needs a new folder",
-			fmt.Sprintf(format, args...))
-	}
-	if s.Name != created.Site {
-		return refuse("its name was %q and is now %q", created.Site, s.Name)
-	}
-	if was := len(created.Schedulers) - 1; was != len(s.Clusters) {
-		return refuse("it had %d clusters and now has %d", was, len(s.Clusters))
-	}
+func mismatch(format string, args ...any) error {
+	return fmt.Errorf("the site file does not match the site: %s. Policy, accounts and addresses may change, "+
+		"and nodes and clusters may be added; a different site needs a new folder", fmt.Sprintf(format, args...))
+}
+
+// Reconcile brings the directory in a credential up to date with a numbered site. It
+// refuses a site that is not the credential's, or grown from it.
+func Reconcile(issued pki.Directory, s *site.Site) (pki.Directory, error) {
 	d := pki.Directory{Site: s.Name}
-	for group, scheduler := range created.Schedulers {
-		replicas := s.Replicas(group)
-		switch {
-		case scheduler.Name != s.GroupName(group):
-			return refuse("cluster %d was %s and is now %s", group, scheduler.Name, s.GroupName(group))
-		case len(scheduler.Addresses) != len(replicas):
-			return refuse("%s had %d replicas and now has %d", scheduler.Name, len(scheduler.Addresses), len(replicas))
-		case scheduler.Layout != layout(s, group):
-			return refuse("the nodes or agents of %s have changed", scheduler.Name)
+	if s.Name != issued.Site {
+		return d, mismatch("its name was %q and is now %q", issued.Site, s.Name)
+	}
+	if was := len(issued.Schedulers) - 1; was > len(s.Clusters) {
+		return d, mismatch("it had %d clusters and now has %d", was, len(s.Clusters))
+	}
+	for group := range len(s.Clusters) + 1 {
+		replicas, cluster := s.Replicas(group), s.Group(group)
+		now := pki.Scheduler{Name: s.GroupName(group), Group: group, Addresses: make([]string, len(replicas))}
+		if cluster != nil {
+			now.Layout = cluster.Layouts[len(cluster.Layouts)-1]
 		}
-		scheduler.Addresses = slices.Clone(scheduler.Addresses)
+		if group >= len(issued.Schedulers) && !cluster.Added {
+			return d, fmt.Errorf("the site has no cluster %s: %s", now.Name, growHint)
+		} else if group < len(issued.Schedulers) {
+			switch was := issued.Schedulers[group]; {
+			case was.Name != now.Name:
+				return d, mismatch("cluster %d was %s and is now %s", group, was.Name, now.Name)
+			case len(was.Addresses) != len(replicas):
+				return d, mismatch("%s had %d replicas and now has %d", was.Name, len(was.Addresses), len(replicas))
+			case cluster != nil && !slices.Contains(cluster.Layouts, was.Layout):
+				return d, fmt.Errorf("the nodes or agents of %s have changed, and roster.toml is missing or old: "+
+					"put back the files as they were; %s", was.Name, growHint)
+			}
+			copy(now.Addresses, issued.Schedulers[group].Addresses)
+		}
 		for i, r := range replicas {
-			scheduler.Addresses[i] = cmp.Or(r.Address, scheduler.Addresses[i])
+			now.Addresses[i] = cmp.Or(r.Address, now.Addresses[i])
 		}
-		d.Schedulers = append(d.Schedulers, scheduler)
+		d.Schedulers = append(d.Schedulers, now)
 	}
 	return d, nil
 }

@@ -1,12 +1,13 @@
 // Package folder lays out a site's files, and makes them when a site is created.
 //
 //	site.toml                     the site file
+//	roster.toml                   the numbers of its nodes, classes and agents
 //	authority.pem                 the key that issues credentials
 //	credential.pem                the creator's credential, an admin's
 //	processes/basalt-replica-1/   one folder for each process:
 //	    credential.pem, log, lock, data/
 //
-// A machine that runs one process needs only site.toml and that process's folder.
+// A machine that runs one process needs only site.toml, roster.toml and that process's folder.
 package folder
 
 import (

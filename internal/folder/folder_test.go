@@ -12,6 +12,9 @@ import (
 func parse(t *testing.T, text string) *site.Site {
 	t.Helper()
 	s, err := site.Parse("test", []byte(text))
+	if err == nil {
+		err = s.Follow(s.Roster())
+	}
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -53,7 +56,7 @@ func TestSitesStartingAtOnceGetDifferentPorts(t *testing.T) {
 	)
 	for range 60 {
 		wg.Go(func() {
-			addresses, reserved, err := reservePorts(site.Harrowgate())
+			addresses, reserved, err := reservePorts(site.Harrowgate(), 0)
 			t.Cleanup(func() { reserved.Close() })
 			if err != nil || len(addresses) < 15 {
 				t.Errorf("got %v, %v", addresses, err)

@@ -30,10 +30,11 @@ func (r reservation) Close() error {
 	return nil
 }
 
-// reservePorts finds a loopback address for each replica that has none.
-func reservePorts(s *site.Site) ([]string, reservation, error) {
+// reservePorts finds a loopback address for each replica that has none, in the
+// groups from first on.
+func reservePorts(s *site.Site, first int) ([]string, reservation, error) {
 	needed := 0
-	for group := range len(s.Clusters) + 1 {
+	for group := first; group <= len(s.Clusters); group++ {
 		for _, r := range s.Replicas(group) {
 			if r.Address == "" {
 				needed++

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/http/pprof"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -73,6 +74,7 @@ func New(credential *pki.Credential, policy *site.Policy, log *slog.Logger, wake
 	connecthttp.Mount(g.mux, server,
 		connecthttp.WithCodecs(newCodecs()...), connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(endpoint.MaxRequestBytes))
 	g.Monitor(endpoint.ReadyPath, http.HandlerFunc(g.serveReady))
+	g.mux.HandleFunc("GET "+endpoint.DirectoryPath, g.serveDirectory)
 	g.mux.Handle("/debug/pprof/", g.forAdmins(pprof.Index))
 	g.mux.Handle("/debug/pprof/profile", g.forAdmins(pprof.Profile))
 	g.mux.Handle("/debug/pprof/trace", g.forAdmins(pprof.Trace))
@@ -143,6 +145,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	v := &visit{caller: caller, over: over}
 	r = r.WithContext(context.WithValue(r.Context(), visitKey{}, v))
 	if relayed || !g.relay(w, r) {
+		w.Header().Set(endpoint.ClustersHeader, strconv.Itoa(len(g.credential.Schedulers)-1))
 		g.mux.ServeHTTP(w, r)
 	}
 }

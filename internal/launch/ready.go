@@ -128,36 +128,50 @@ func (s *Site) awaitStart(ctx context.Context) error {
 	return cmp.Or(ctx.Err(), s.Crashes())
 }
 
-func (s *Site) awaitAll(ctx context.Context, check func(*tuttiv1.StatusResponse) error) error {
+// whileSound runs await until readyTimeout has passed or a process has crashed.
+func (s *Site) whileSound(ctx context.Context, await func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
-	defer cancel()
-	go func() {
-		for ctx.Err() == nil && s.Crashes() == nil {
-			time.Sleep(5 * probeInterval)
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		for s.Crashes() == nil {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(5 * probeInterval):
+			}
 		}
 		cancel()
-	}()
-	errs := make([]error, len(s.Admin.Schedulers))
-	var wg sync.WaitGroup
-	for group := range errs {
-		wg.Go(func() {
-			err := s.awaitMembers(ctx, group)
-			if err == nil {
-				_, err = s.probes.await(ctx, group, check)
-			}
-			if err != nil {
-				errs[group] = fmt.Errorf("%s: %w", s.Config.GroupName(group), err)
-			}
-		})
-	}
-	wg.Wait()
-	return cmp.Or(s.Crashes(), errors.Join(errs...))
+	})
+	err := await(ctx)
+	cancel()
+	watcher.Wait()
+	return cmp.Or(s.Crashes(), err)
 }
 
-// awaitMembers asks each of a group's processes itself, because a leader takes a
+func (s *Site) awaitAll(ctx context.Context, check func(*tuttiv1.StatusResponse) error) error {
+	return s.whileSound(ctx, func(ctx context.Context) error {
+		errs := make([]error, len(s.Admin.Schedulers))
+		var wg sync.WaitGroup
+		for group := range errs {
+			wg.Go(func() {
+				err := s.awaitMembers(ctx, append(folder.Replicas(s.Config, group), folder.Agents(s.Config, group)...))
+				if err == nil {
+					_, err = s.probes.await(ctx, group, check)
+				}
+				if err != nil {
+					errs[group] = fmt.Errorf("%s: %w", s.Config.GroupName(group), err)
+				}
+			})
+		}
+		wg.Wait()
+		return errors.Join(errs...)
+	})
+}
+
+// awaitMembers asks each process itself, because a leader takes a
 // moment to notice that one has gone, and may miss a quick restart altogether.
-func (s *Site) awaitMembers(ctx context.Context, group int) error {
-	for _, addr := range append(folder.Replicas(s.Config, group), folder.Agents(s.Config, group)...) {
+func (s *Site) awaitMembers(ctx context.Context, members []core.Addr) error {
+	for _, addr := range members {
 		for !s.ready(ctx, addr) {
 			if ctx.Err() != nil {
 				return fmt.Errorf("%s is not ready: see %s", folder.Name(s.Config, addr), s.Folder.Process(s.Config, addr).Log())

@@ -36,6 +36,9 @@ type Options struct {
 	// WallOffset is added to every wall clock of a test, from its start. Site time
 	// may disagree with them, so Up does not wait for warnings to pass.
 	WallOffset time.Duration
+	// Restart, if set, has the replicas that are running restarted one at a time. It
+	// is told of each once that is back.
+	Restart func(name string)
 }
 
 // A Site is a running site. Its methods may be called from any goroutine.
@@ -61,7 +64,8 @@ type Site struct {
 }
 
 // Up starts those processes of a site that are not running, and returns once
-// every scheduler answers and every node is up. If it fails, it stops them again.
+// every scheduler answers and every node is up. If it fails, it stops them again,
+// unless this is a restart.
 func Up(ctx context.Context, options Options) (*Site, error) {
 	dir, dirErr := filepath.Abs(options.Dir)
 	self, selfErr := os.Executable()
@@ -71,7 +75,7 @@ func Up(ctx context.Context, options Options) (*Site, error) {
 	options.Binary = cmp.Or(options.Binary, self)
 	options.Attached = options.Attached || options.Test
 	s := &Site{Folder: folder.Folder(dir), options: options, processes: map[core.Addr]*process{}}
-	err := s.prepare()
+	err := s.prepare(ctx)
 	if err == nil {
 		err = s.start(ctx)
 	}
@@ -85,33 +89,26 @@ func Up(ctx context.Context, options Options) (*Site, error) {
 }
 
 // prepare creates or reopens the folder, and finds which processes to start.
-func (s *Site) prepare() error {
+func (s *Site) prepare(ctx context.Context) error {
 	config, text, err := s.Folder.ReadSite(s.options.SiteFile)
 	if err != nil {
 		return err
+	}
+	if s.options.Restart != nil && !s.Folder.Created() {
+		return fmt.Errorf("there is no site's authority in %s: restart is for a site that `tutti up` started", s.Folder)
 	}
 	lock, err := s.Folder.Lock()
 	if err != nil {
 		return err
 	}
 	s.Config, s.Resumed, s.held = config, s.Folder.Created(), append(s.held, lock)
-	if !s.Resumed {
-		ports, err := s.Folder.Create(config, text)
-		if err != nil {
-			return err
-		}
-		s.held = append(s.held, ports)
-	}
-	if s.Authority, err = s.Folder.Authority(config); err != nil {
-		return err
-	}
-	if err := s.findStopped(text); err != nil {
-		return err
-	}
 	if s.Resumed {
-		if err := s.Folder.Refresh(s.Authority, text); err != nil {
-			return err
-		}
+		err = s.reopen(ctx, text)
+	} else {
+		err = s.create(text)
+	}
+	if err != nil {
+		return err
 	}
 	if s.Admin, err = pki.Load(s.Folder.Credential()); err != nil {
 		return err
@@ -120,11 +117,40 @@ func (s *Site) prepare() error {
 	return nil
 }
 
-// findStopped refuses to join running processes unless that only fills their
-// gaps: all must have the same site file, and a test must own every one.
-func (s *Site) findStopped(text []byte) error {
-	addrs := folder.Addrs(s.Config)
-	for _, addr := range addrs {
+func (s *Site) create(text []byte) error {
+	ports, err := s.Folder.Create(s.Config, text)
+	if err != nil {
+		return err
+	}
+	s.held = append(s.held, ports)
+	if s.Authority, err = s.Folder.Authority(s.Config); err != nil {
+		return err
+	}
+	return s.findStopped()
+}
+
+func (s *Site) reopen(ctx context.Context, text []byte) error {
+	revision, err := s.Folder.Revise(s.Config, text)
+	if err != nil {
+		return err
+	}
+	s.Authority, s.held = revision.Authority, append(s.held, revision)
+	if err := s.findStopped(); err != nil {
+		return err
+	}
+	if s.options.Restart != nil {
+		err = s.checkRollable(ctx)
+	} else {
+		err = s.checkJoinable(text, len(revision.Added) > 0)
+	}
+	if err != nil {
+		return err
+	}
+	return revision.Save()
+}
+
+func (s *Site) findStopped() error {
+	for _, addr := range folder.Addrs(s.Config) {
 		p := newProcess(s, addr)
 		pid, err := p.folder.Holder()
 		if err != nil {
@@ -134,12 +160,18 @@ func (s *Site) findStopped(text []byte) error {
 			s.processes[addr] = p
 		}
 	}
-	if len(s.processes) == len(addrs) {
+	return nil
+}
+
+// checkJoinable refuses to join running processes unless that only fills their
+// gaps: all must have the same site file, and a test must own every one.
+func (s *Site) checkJoinable(text []byte, grown bool) error {
+	if len(s.processes) == len(folder.Addrs(s.Config)) {
 		return nil
 	}
 	old, err := os.ReadFile(s.Folder.SiteFile())
-	if err == nil && (len(s.processes) == 0 || s.options.Attached || string(old) != string(text)) {
-		err = fmt.Errorf("%s is already in use: its site is running, and `tutti down` stops it", s.Folder)
+	if err == nil && (len(s.processes) == 0 || s.options.Attached || string(old) != string(text) || grown) {
+		err = fmt.Errorf("%s is already in use: its site is running. `tutti restart` applies a new site file, and `tutti down` stops it", s.Folder)
 	}
 	return err
 }
@@ -150,6 +182,15 @@ func (s *Site) start(ctx context.Context) error {
 		await = s.AwaitReady
 	}
 	err := s.each(s.Addrs(), (*process).start)
+	if err == nil && s.options.Restart != nil {
+		if err = s.roll(ctx); err == nil {
+			err = await(ctx)
+		}
+		if err != nil {
+			return fmt.Errorf("the restart has stopped short, and can be run again: %w", err)
+		}
+		return nil
+	}
 	if err == nil {
 		err = await(ctx)
 	}

@@ -17,20 +17,20 @@ import (
 // A Directory says where a site's schedulers listen.
 type Directory struct {
 	// Site is the site's name.
-	Site string `toml:"site"`
+	Site string `toml:"site" json:"site"`
 	// Schedulers[g] is group g, so the parent comes first.
-	Schedulers []Scheduler `toml:"scheduler"`
+	Schedulers []Scheduler `toml:"scheduler" json:"schedulers"`
 }
 
 // A Scheduler is one group of replicas.
 type Scheduler struct {
 	// Name is "parent" or a cluster's name.
-	Name  string `toml:"name"`
-	Group int    `toml:"group"`
+	Name  string `toml:"name" json:"name"`
+	Group int    `toml:"group" json:"group"`
 	// Addresses[i] is the host:port of replica i+1.
-	Addresses []string `toml:"addresses"`
+	Addresses []string `toml:"addresses" json:"addresses"`
 	// Layout is a digest of the cluster's nodes, which stored jobs refer to.
-	Layout string `toml:"layout,omitempty"`
+	Layout string `toml:"layout,omitempty" json:"-"`
 }
 
 // Address returns a replica's host:port, or "" if the site has no such replica.

@@ -37,6 +37,8 @@ type host struct {
 	standby
 	// sessions is nil until the scheduler has started.
 	sessions *session.Table
+	// enrolled is set once the rows record this leader's layouts.
+	enrolled bool
 
 	writes   writes
 	outputs  outputs
@@ -80,6 +82,7 @@ func (h *host) runBatch() core.Time {
 	if h.release() {
 		h.sessions.Flush()
 	}
+	h.enrol()
 	h.admit()
 	h.sessions.Expire()
 	due := h.scheduler.Advance()
@@ -111,6 +114,9 @@ func (h *host) admit() {
 		if _, submits := call.Request.(*tuttiv1.SubmitRequest); submits && full {
 			call.Done(nil, connect.NewError(connect.CodeResourceExhausted, fmt.Sprintf(
 				"the disk of %s's scheduler is nearly full, so it takes no new jobs until an admin frees space", h.groupName())))
+			continue
+		} else if submits && !h.enrolled {
+			call.Done(nil, connect.Errorf(connect.CodeUnavailable, "%s is new, and takes no jobs until the parent has been restarted with it", h.groupName()))
 			continue
 		}
 		bytes += proto.Size(call.Request)

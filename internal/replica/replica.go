@@ -34,6 +34,8 @@ type Replica struct {
 	// waiting holds the calls that the scheduler has not seen, oldest first.
 	waiting []*core.Call
 	closed  bool
+	// outdated is set for good once the rows are known to be from a larger site.
+	outdated bool
 }
 
 // Open starts a replica. If its folder is empty or missing, it waits for the
@@ -57,6 +59,9 @@ func Open(config Config) (*Replica, error) {
 			Addr: config.Addr, Replicas: int(identity.Replicas), World: config.World, Store: data,
 			Log: config.Log, TrustDisk: config.TrustDisk, LogBytes: cmp.Or(config.LogBytes, defaultLogBytes),
 		}),
+	}
+	if r.readLayouts(); r.outdated {
+		return nil, errors.Join(errOutdated, data.Close())
 	}
 	data.Watch(watcher{r})
 	return r, nil
@@ -126,7 +131,9 @@ func (r *Replica) Advance() (core.Time, error) {
 	if r.host != nil && r.host.term != r.node.Reign() {
 		r.dismiss(r.node.Leader())
 	}
-	if r.host == nil {
+	if r.outdated {
+		r.standAside()
+	} else if r.host == nil {
 		r.standBy()
 	}
 	if r.host != nil {

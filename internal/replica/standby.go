@@ -29,9 +29,11 @@ func (h *host) follows(table byte) bool {
 // follow reports whether the followed tables are as the store has applied them.
 func (h *host) follow() bool {
 	if h.followed == nil && h.replica.store.SavedApplied() >= h.since {
-		h.followed = h.load(true)
+		if h.replica.readLayouts(); !h.replica.outdated {
+			h.followed = h.load(true)
+		}
 	}
-	if !h.followed.done() {
+	if h.replica.outdated || !h.followed.done() {
 		return false
 	}
 	for _, batch := range h.applied {
@@ -69,6 +71,7 @@ func (h *host) catchUp() bool {
 type watcher struct{ *Replica }
 
 func (w watcher) Applied(index uint64, changes []*wire.RowChange) {
+	w.watchLayouts(changes)
 	if h := w.standby; h != nil {
 		h.applied = append(h.applied, appliedBatch{index, changes})
 	}

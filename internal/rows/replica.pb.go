@@ -277,6 +277,52 @@ func (x *ReplicaBatch) GetWitnesses() []*wire.Witness {
 	return nil
 }
 
+// ReplicaLayouts says how far the site had grown when the rows were last changed.
+type ReplicaLayouts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Layouts has a digest of each cluster's nodes.
+	Layouts       []string `protobuf:"bytes,1,rep,name=layouts,proto3" json:"layouts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaLayouts) Reset() {
+	*x = ReplicaLayouts{}
+	mi := &file_tutti_rows_replica_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaLayouts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaLayouts) ProtoMessage() {}
+
+func (x *ReplicaLayouts) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_replica_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaLayouts.ProtoReflect.Descriptor instead.
+func (*ReplicaLayouts) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_replica_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReplicaLayouts) GetLayouts() []string {
+	if x != nil {
+		return x.Layouts
+	}
+	return nil
+}
+
 var File_tutti_rows_replica_proto protoreflect.FileDescriptor
 
 const file_tutti_rows_replica_proto_rawDesc = "" +
@@ -303,7 +349,9 @@ const file_tutti_rows_replica_proto_rawDesc = "" +
 	"\x05clock\x18\t \x01(\fR\x05clock\"r\n" +
 	"\fReplicaBatch\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.tutti.wire.RowChangeR\achanges\x121\n" +
-	"\twitnesses\x18\x02 \x03(\v2\x13.tutti.wire.WitnessR\twitnessesB\x15Z\x13tutti/internal/rowsb\x06proto3"
+	"\twitnesses\x18\x02 \x03(\v2\x13.tutti.wire.WitnessR\twitnesses\"*\n" +
+	"\x0eReplicaLayouts\x12\x18\n" +
+	"\alayouts\x18\x01 \x03(\tR\alayoutsB\x15Z\x13tutti/internal/rowsb\x06proto3"
 
 var (
 	file_tutti_rows_replica_proto_rawDescOnce sync.Once
@@ -317,21 +365,22 @@ func file_tutti_rows_replica_proto_rawDescGZIP() []byte {
 	return file_tutti_rows_replica_proto_rawDescData
 }
 
-var file_tutti_rows_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_tutti_rows_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_tutti_rows_replica_proto_goTypes = []any{
 	(*ReplicaIdentity)(nil),  // 0: tutti.rows.ReplicaIdentity
 	(*ReplicaState)(nil),     // 1: tutti.rows.ReplicaState
 	(*ReplicaBatch)(nil),     // 2: tutti.rows.ReplicaBatch
-	(*wire.LogPosition)(nil), // 3: tutti.wire.LogPosition
-	(*wire.RowChange)(nil),   // 4: tutti.wire.RowChange
-	(*wire.Witness)(nil),     // 5: tutti.wire.Witness
+	(*ReplicaLayouts)(nil),   // 3: tutti.rows.ReplicaLayouts
+	(*wire.LogPosition)(nil), // 4: tutti.wire.LogPosition
+	(*wire.RowChange)(nil),   // 5: tutti.wire.RowChange
+	(*wire.Witness)(nil),     // 6: tutti.wire.Witness
 }
 var file_tutti_rows_replica_proto_depIdxs = []int32{
-	3, // 0: tutti.rows.ReplicaState.applied:type_name -> tutti.wire.LogPosition
-	3, // 1: tutti.rows.ReplicaState.dropped:type_name -> tutti.wire.LogPosition
-	3, // 2: tutti.rows.ReplicaState.last:type_name -> tutti.wire.LogPosition
-	4, // 3: tutti.rows.ReplicaBatch.changes:type_name -> tutti.wire.RowChange
-	5, // 4: tutti.rows.ReplicaBatch.witnesses:type_name -> tutti.wire.Witness
+	4, // 0: tutti.rows.ReplicaState.applied:type_name -> tutti.wire.LogPosition
+	4, // 1: tutti.rows.ReplicaState.dropped:type_name -> tutti.wire.LogPosition
+	4, // 2: tutti.rows.ReplicaState.last:type_name -> tutti.wire.LogPosition
+	5, // 3: tutti.rows.ReplicaBatch.changes:type_name -> tutti.wire.RowChange
+	6, // 4: tutti.rows.ReplicaBatch.witnesses:type_name -> tutti.wire.Witness
 	5, // [5:5] is the sub-list for method output_type
 	5, // [5:5] is the sub-list for method input_type
 	5, // [5:5] is the sub-list for extension type_name
@@ -350,7 +399,7 @@ func file_tutti_rows_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_replica_proto_rawDesc), len(file_tutti_rows_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

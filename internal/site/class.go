@@ -14,7 +14,7 @@ import (
 func (c *Cluster) Matching(piece *tuttiv1.Piece) []int32 {
 	need := Need(piece)
 	var classes []int32
-	for i := range c.Classes {
+	for _, i := range c.Preference {
 		if c.Classes[i].Meets(&need) {
 			classes = append(classes, int32(i))
 		}
@@ -85,6 +85,12 @@ func (c *Cluster) orderClasses() {
 	slices.SortStableFunc(order, func(a, b int) int {
 		return cmp.Or(min(c.Classes[a].GPUs, 1)-min(c.Classes[b].GPUs, 1), standIns[b]-standIns[a])
 	})
+	c.renumberClasses(order)
+	c.Preference = inOrder(nil, len(order))
+}
+
+// renumberClasses puts the classes in the given order, and returns each one's new number.
+func (c *Cluster) renumberClasses(order []int) []int {
 	classes, moved := make([]Class, len(order)), make([]int, len(order))
 	for to, from := range order {
 		classes[to], moved[from] = c.Classes[from], to
@@ -93,4 +99,5 @@ func (c *Cluster) orderClasses() {
 	for i := range c.Nodes {
 		c.Nodes[i].Class = moved[c.Nodes[i].Class]
 	}
+	return moved
 }

@@ -2,6 +2,7 @@ package site
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -109,20 +110,49 @@ func readHosts(t tomlfile.Table, key string) []string {
 	return names
 }
 
+// A division says how the site file gives nodes to agents.
+type division struct {
+	listed bool
+	// size and host are nodes_per_agent, or zero, and agent_host.
+	size int
+	host string
+}
+
 // blockAgents gives each agent a run of consecutive nodes. By default there are
 // at least two, so that losing one agent does not lose the cluster.
 func (c *Cluster) blockAgents(t tomlfile.Table) {
-	agents := max(2, (len(c.Nodes)+blockNodes-1)/blockNodes)
-	size := cmp.Or(t.Int("nodes_per_agent", 1, MaxNodes), (len(c.Nodes)+agents-1)/agents)
-	for i := range c.Nodes {
-		if i%size == 0 {
-			c.Agents = append(c.Agents, Agent{Host: readHost(t, "agent_host", c.Nodes[i].Name)})
+	c.division = division{size: t.Int("nodes_per_agent", 1, MaxNodes), host: readHost(t, "agent_host")}
+	c.divide(0, cmp.Or(c.division.size, evenly(len(c.Nodes), 2)))
+	if err := c.nameHosts(); err != nil {
+		t.Fail("agent_host", "%v", err)
+	}
+}
+
+// evenly returns the size of block that divides nodes among at least so many agents.
+func evenly(nodes, agents int) int {
+	agents = max(agents, (nodes+blockNodes-1)/blockNodes)
+	return (nodes + agents - 1) / agents
+}
+
+// divide gives the nodes from first on to new agents.
+func (c *Cluster) divide(first, size int) {
+	for i := first; i < len(c.Nodes); i++ {
+		if (i-first)%size == 0 {
+			c.Agents = append(c.Agents, Agent{})
 		}
 		c.giveToLastAgent(i)
 	}
 }
 
+func (c *Cluster) nameHosts() (err error) {
+	for i := 0; i < len(c.Agents) && err == nil; i++ {
+		c.Agents[i].Host, err = hostOf(c.division.host, c.Nodes[c.Agents[i].Nodes[0]].Name)
+	}
+	return err
+}
+
 func (r *reader) listedAgents(t tomlfile.Table, c *Cluster) {
+	c.division.listed = true
 	for _, key := range []string{"nodes_per_agent", "agent_host"} {
 		if t.Has(key) {
 			t.Fail(key, "%s cannot be used together with [[cluster.agent]] tables", key)
@@ -135,7 +165,11 @@ func (r *reader) listedAgents(t tomlfile.Table, c *Cluster) {
 		if t.Err() != nil {
 			return
 		}
-		c.Agents = append(c.Agents, Agent{Host: readHost(agent, "host", names[0])})
+		host, err := hostOf(readHost(agent, "host"), names[0])
+		if err != nil {
+			agent.Fail("host", "%v", err)
+		}
+		c.Agents = append(c.Agents, Agent{Host: host})
 		for _, name := range names {
 			switch place := r.nodes[name]; {
 			case place.cluster != c:
@@ -159,14 +193,18 @@ func (c *Cluster) giveToLastAgent(node int) {
 	c.Nodes[node].Agent = len(c.Agents)
 }
 
-// readHost reads an agent's host, in which "{node}" stands for its first node.
-func readHost(t tomlfile.Table, key, firstNode string) string {
+func readHost(t tomlfile.Table, key string) string {
 	if !t.Has(key) {
 		return loopback
 	}
-	host := strings.ReplaceAll(t.Word(key), "{node}", firstNode)
+	return t.Word(key)
+}
+
+// hostOf returns an agent's host. In the pattern, "{node}" stands for its first node.
+func hostOf(pattern, firstNode string) (string, error) {
+	host := strings.ReplaceAll(pattern, "{node}", firstNode)
 	if !validHost(host) {
-		t.Fail(key, "%.80q is not a host name or an IP address that others can dial", host)
+		return "", fmt.Errorf("%.80q is not a host name or an IP address that others can dial", host)
 	}
-	return host
+	return host, nil
 }

@@ -11,7 +11,8 @@ import (
 // ParentName is what the parent is called wherever a cluster could be named.
 const ParentName = "parent"
 
-// A Site is a checked site file with its defaults filled in. It never changes.
+// A Site is a checked site file with its defaults filled in. It never changes once
+// it is in use.
 type Site struct {
 	Name     string
 	Policy   Policy
@@ -62,11 +63,18 @@ type Cluster struct {
 	// Group is the cluster's position in the site file, from 1.
 	Group    int
 	Replicas []Replica
-	// Classes are in the order in which jobs take them: least scarce first.
-	Classes []Class
-	Nodes   []Node
+	Classes  []Class
+	// Preference indexes Classes in the order in which jobs take them: least scarce first.
+	Preference []int
+	Nodes      []Node
 	// Agents[i] is agent number i+1.
 	Agents []Agent
+	// Layouts holds the Layout after each growth, oldest first, and Added says that the
+	// site was created without the cluster. [Site.Follow] sets them.
+	Layouts []string
+	Added   bool
+
+	division division
 }
 
 // A Class is the nodes of a cluster that have equal attributes.

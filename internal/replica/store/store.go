@@ -9,6 +9,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -66,7 +67,7 @@ func Init(fs vfs.FS, dir string, identity *rows.ReplicaIdentity) error {
 		return err
 	}
 	if !s.Empty() {
-		return errors.Join(fmt.Errorf("%s already holds a replica's data", dir), s.Close())
+		return errors.Join(fmt.Errorf("%s already holds a replica's data: %w", dir, os.ErrExist), s.Close())
 	}
 	s.SetVote(1, 0)
 	s.Install(&wire.LogPosition{Term: 1, Index: 1})

@@ -1,0 +1,159 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/core"
+	"tutti/internal/endpoint"
+	"tutti/internal/pki"
+)
+
+// parentsLead is how long the parent alone is asked which clusters there are. It is
+// the first to know of a new one, but a cluster can answer while it is down.
+const parentsLead = 500 * time.Millisecond
+
+// A directory is the schedulers that a client knows: its credential's, and those that
+// the site has gained since. Every answer says how many there are.
+type directory struct {
+	credential *pki.Credential
+	// known is indexed by group, so the parent comes first. It is replaced, under mu,
+	// only by a longer one.
+	known atomic.Pointer[[]*scheduler]
+	mu    sync.Mutex
+	// news is the latest replica to have told of more clusters than were known.
+	news atomic.Pointer[news]
+}
+
+type news struct {
+	clusters int
+	from     *scheduler
+	replica  int
+}
+
+func (d *directory) schedulers() []*scheduler { return *d.known.Load() }
+
+func (d *directory) extend(listed []pki.Scheduler) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	var known []*scheduler
+	if old := d.known.Load(); old != nil {
+		known = slices.Clip(*old)
+	}
+	for group := len(known); group < len(listed); group++ {
+		known = append(known, newScheduler(listed[group], d.credential.ClientTLS(group), d))
+	}
+	d.known.Store(&known)
+}
+
+// hear notes the header of an answer.
+func (d *directory) hear(from *scheduler, replica int, header *connect.Header) {
+	if clusters, _ := strconv.Atoi(header.Get(endpoint.ClustersHeader)); clusters >= len(d.schedulers()) {
+		d.news.Store(&news{clusters, from, replica})
+	}
+}
+
+// catchUp fetches the clusters that answers have told of, if there are any.
+func (d *directory) catchUp(ctx context.Context) error {
+	n := d.news.Load()
+	if n == nil || n.clusters < len(d.schedulers()) {
+		return nil
+	}
+	return n.from.repeatFrom(ctx, n.replica, func(ctx context.Context, address string) error {
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+endpoint.DirectoryPath, nil)
+		if err != nil {
+			return err
+		}
+		response, err := n.from.transport.RoundTrip(request)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		var listed pki.Directory
+		if err := json.NewDecoder(response.Body).Decode(&listed); err != nil || len(listed.Schedulers) <= n.clusters {
+			return errors.Join(fmt.Errorf("%s did not list them", address), err)
+		}
+		d.extend(listed.Schedulers)
+		return nil
+	})
+}
+
+// repeatFrom tries each replica in turn, from the first, until one does or ctx ends.
+func (s *scheduler) repeatFrom(ctx context.Context, first int, fetch func(ctx context.Context, address string) error) error {
+	for replica := first; ; replica = (replica + 1) % len(s.addresses) {
+		try, cancel := context.WithTimeout(ctx, deadAfter)
+		err := fetch(try, s.addresses[replica])
+		if cancel(); err == nil {
+			return nil
+		}
+		if sleep(ctx, probeGap); ctx.Err() != nil {
+			return &Error{
+				Kind: ErrUnavailable, Code: connect.CodeUnavailable, Scheduler: s.name, cause: ctx.Err(),
+				Message: "the site has clusters that are newer than the credential: " + err.Error(),
+			}
+		}
+	}
+}
+
+// refresh asks the site whether it has gained clusters.
+func (d *directory) refresh(ctx context.Context) error {
+	asking, cancel := context.WithCancel(ctx)
+	defer cancel()
+	known := d.schedulers()
+	answers := make(chan error, len(known))
+	for group, s := range known {
+		go func() {
+			if group != core.ParentGroup {
+				sleep(asking, parentsLead)
+			}
+			_, err := call(asking, s, reads, api.Status, &tuttiv1.StatusRequest{})
+			answers <- err
+		}()
+	}
+	if err := <-answers; errors.Is(err, ErrUnavailable) {
+		return err
+	}
+	return d.catchUp(ctx)
+}
+
+// reach learns of the schedulers that own some jobs, if the site has them.
+func (d *directory) reach(ctx context.Context, ids ...uint64) error {
+	if slices.ContainsFunc(ids, func(id uint64) bool { return core.GroupOf(id) >= len(d.schedulers()) }) {
+		return d.refresh(ctx)
+	}
+	return nil
+}
+
+// first returns the first known scheduler that is wanted, or nil.
+func (d *directory) first(wanted func(*scheduler) bool) *scheduler {
+	if group := slices.IndexFunc(d.schedulers(), wanted); group >= 0 {
+		return d.schedulers()[group]
+	}
+	return nil
+}
+
+// visit gives ask all the schedulers, and then any that their answers have told of.
+func (d *directory) visit(ctx context.Context, ask func([]*scheduler) error) error {
+	for asked := 0; asked < len(d.schedulers()); {
+		rest := d.schedulers()[asked:]
+		if err := ask(rest); err != nil {
+			return err
+		}
+		if err := d.catchUp(ctx); err != nil {
+			return err
+		}
+		asked += len(rest)
+	}
+	return nil
+}

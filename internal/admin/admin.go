@@ -1,0 +1,72 @@
+// Package admin makes the requests that are for one replica, and not for whichever
+// leads its scheduler.
+package admin
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+
+	"tutti/internal/core"
+	"tutti/internal/pki"
+)
+
+// maxRefusal bounds how much of a refusal is read.
+const maxRefusal = 1 << 10
+
+// A Caller calls with one credential. It keeps no connection between requests.
+type Caller struct{ *pki.Credential }
+
+// For returns a caller with an admin's credential that exists only in memory. Its
+// name is new, so that it cannot have been revoked.
+func For(authority *pki.Authority) (Caller, error) {
+	data, err := authority.IssueUser("authority-"+rand.Text(), true, pki.UserLife)
+	if err != nil {
+		return Caller{}, err
+	}
+	credential, err := pki.Parse(data)
+	return Caller{credential}, err
+}
+
+// Do returns the body of a replica's answer, which the caller closes. The request
+// is a POST if it has a body. An error names the replica.
+func (c Caller) Do(ctx context.Context, replica core.Addr, path string, body []byte) (io.ReadCloser, error) {
+	answer, err := c.do(ctx, replica, path, body)
+	if failure, ok := errors.AsType[*url.Error](err); ok {
+		err = failure.Err
+	}
+	if err != nil {
+		return nil, fmt.Errorf("replica %d of %s, at %s: %w", replica.Replica, c.Schedulers[replica.Group].Name, c.Address(replica), err)
+	}
+	return answer, nil
+}
+
+func (c Caller) do(ctx context.Context, replica core.Addr, path string, body []byte) (io.ReadCloser, error) {
+	method := http.MethodGet
+	if body != nil {
+		method = http.MethodPost
+	}
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+c.Address(replica)+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	response, err := (&http.Transport{TLSClientConfig: c.ReplicaTLS(replica), DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
+	}
+	defer response.Body.Close()
+	var refusal struct{ Message string }
+	if json.NewDecoder(io.LimitReader(response.Body, maxRefusal)).Decode(&refusal) != nil {
+		refusal.Message = response.Status
+	}
+	return nil, errors.New(refusal.Message)
+}

@@ -1,0 +1,86 @@
+package launch
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"tutti/internal/admin"
+	"tutti/internal/core"
+	"tutti/internal/endpoint"
+	"tutti/internal/folder"
+)
+
+// answerTimeout is how long a running replica has to show that it is there.
+const answerTimeout = 10 * time.Second
+
+// checkRollable refuses, before anything has changed, a restart that would take a
+// scheduler out of service.
+func (s *Site) checkRollable(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	caller, err := admin.For(s.Authority)
+	if err != nil {
+		return err
+	}
+	running := 0
+	for _, addr := range folder.Addrs(s.Config) {
+		if addr.Replica == 0 || s.processes[addr] != nil {
+			continue
+		}
+		running++
+		// A replica that cannot talk to this version does not have this path either.
+		answer, err := caller.Do(ctx, addr, endpoint.DirectoryPath, nil)
+		if err != nil {
+			return fmt.Errorf("nothing was restarted, because of %w\n"+
+				"A new address, or an upgrade from format 1, needs `tutti down` and `tutti up`", err)
+		}
+		answer.Close()
+	}
+	if running == 0 {
+		return fmt.Errorf("no replica is running in %s: `tutti up` starts the site", s.Folder)
+	}
+	return nil
+}
+
+// roll restarts the replicas that were already running, one scheduler after another.
+// The parent goes first, so that it knows of a new cluster as soon as can be.
+func (s *Site) roll(ctx context.Context) error {
+	for group := range len(s.Config.Clusters) + 1 {
+		left := slices.DeleteFunc(folder.Replicas(s.Config, group), func(a core.Addr) bool { return s.processes[a] != nil })
+		for len(left) > 0 {
+			leader, err := s.awaitWhole(ctx, group)
+			if err != nil {
+				return err
+			}
+			// The leader goes last, so that its scheduler changes hands only once.
+			next := max(0, slices.IndexFunc(left, func(a core.Addr) bool { return a != leader }))
+			p := newProcess(s, left[next])
+			if _, err := stopHolder(p.folder); err != nil {
+				return err
+			}
+			s.processes[p.addr], left = p, slices.Delete(left, next, next+1)
+			if err := p.locked((*process).start); err != nil {
+				return err
+			}
+			if _, err := s.awaitWhole(ctx, group); err != nil {
+				return err
+			}
+			s.options.Restart(p.folder.Name())
+		}
+	}
+	return nil
+}
+
+// awaitWhole returns a group's leader, once the group could lose any one replica.
+func (s *Site) awaitWhole(ctx context.Context, group int) (leader core.Addr, err error) {
+	err = s.whileSound(ctx, func(ctx context.Context) error {
+		if err := s.awaitMembers(ctx, folder.Replicas(s.Config, group)); err != nil {
+			return err
+		}
+		leader, err = s.Leader(ctx, group)
+		return err
+	})
+	return leader, err
+}
