@@ -116,6 +116,10 @@ func (a *Agent) Receive(_ core.Peer, msg *wire.Message) {
 		a.kill(order.Kill)
 	case *wire.ToAgent_Forget:
 		a.forget(order.Forget)
+	case *wire.ToAgent_Roster:
+		if s := a.shares[order.Roster.Share]; s != nil && s.scripted {
+			a.scripts.Introduce(order.Roster)
+		}
 	case *wire.ToAgent_ReadClock:
 		a.clockWanted = true
 	}

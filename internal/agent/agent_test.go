@@ -197,6 +197,7 @@ func (w *watchdogs) Adopt() []*wire.StartShare { return w.adopted }
 func (w *watchdogs) Start(*wire.StartShare)    { w.calls = append(w.calls, "start") }
 func (w *watchdogs) Extend(*wire.ExtendShare)  { w.calls = append(w.calls, "extend") }
 func (w *watchdogs) Kill(*wire.KillShare)      { w.calls = append(w.calls, "kill") }
+func (w *watchdogs) Introduce(*wire.Roster)    { w.calls = append(w.calls, "introduce") }
 func (w *watchdogs) Forget(uint64)             { w.calls = append(w.calls, "forget") }
 
 func (w *watchdogs) News() (news []*wire.ShareState) {

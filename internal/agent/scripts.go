@@ -16,6 +16,8 @@ type Scripts interface {
 	Start(order *wire.StartShare)
 	Extend(order *wire.ExtendShare)
 	Kill(order *wire.KillShare)
+	// Introduce tells a script where its other nodes take commands.
+	Introduce(roster *wire.Roster)
 	// Forget drops what is kept of a script that has ended.
 	Forget(share uint64)
 	// News returns the states that scripts have reached since the last call, and
@@ -48,7 +50,7 @@ func (a *Agent) hear(news *wire.ShareState) {
 	if s == nil || s.state.Phase == wire.ShareState_PHASE_ENDED {
 		return
 	}
-	s.state.Lease, s.state.Output = news.Lease, news.Output
+	s.state.Lease, s.state.Output, s.state.Door = news.Lease, news.Output, news.Door
 	if news.Ran && !s.state.Ran {
 		a.begin(s, core.Time(news.Started))
 	}

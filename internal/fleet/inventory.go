@@ -69,6 +69,9 @@ func (f *Fleet) resume(s *share, phase wire.ShareState_Phase) {
 		f.sendKill(s.agent, s.row.Id, r.killedAs())
 	case phase != wire.ShareState_PHASE_UNSPECIFIED:
 		f.sendLease(s)
+		if s.row.Lead {
+			f.sendRoster(r)
+		}
 	case s.row.Window == nil:
 		f.sendArm(s)
 	case r.Going:

@@ -26,6 +26,9 @@ func (f *Fleet) hear(s *share, state *wire.ShareState) {
 		}
 		s.lease = state.Lease
 	}
+	if r.script != nil && state.Phase == wire.ShareState_PHASE_RUNNING {
+		f.hearDoor(s, state.Door)
+	}
 	if state.Output != "" && state.Output != r.Status.Output {
 		f.revise(r).Output = state.Output
 	}

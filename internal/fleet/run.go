@@ -45,6 +45,7 @@ type Run struct {
 
 	// Counts of shares, so that one share's news costs the same in any run.
 	unarmed, unstarted, atLeastLease int
+	doors                            int
 	lastStart, lastEnd               core.Time
 	// longest is the most that an ended share ran for, in nanoseconds.
 	longest int64

@@ -22,6 +22,8 @@ type share struct {
 	started bool
 	lease   int64 // as acknowledged
 	counted bool  // whether its nodes are in run.Take
+	// door is set once a share of a run with a script is known to be running.
+	door *wire.Door
 
 	asked core.Time // when the unanswered order to arm was sent, or zero
 	tries int

@@ -23,8 +23,6 @@ const firstPort, ports = 20000, 12000
 // over both, so a job submitted from within another inherits nothing of its run.
 func OfScript(order *wire.StartShare, owner *user.User) []string {
 	task, setting := order.Task, order.Setting
-	rendezvous := setting.GetMeeting().GetRendezvous()
-	digest := sha256.Sum256([]byte(rendezvous))
 	defaults := []string{
 		"HOME=" + owner.HomeDir, "USER=" + owner.Username, "LOGNAME=" + owner.Username,
 		"PATH=/usr/local/bin:/usr/bin:/bin", "SLURM_JOB_PARTITION=" + setting.GetCluster(),
@@ -37,11 +35,27 @@ func OfScript(order *wire.StartShare, owner *user.User) []string {
 		fmt.Sprintf("TUTTI_START=%.3f", time.Duration(setting.GetStart()).Seconds()),
 		"TUTTI_NODES=" + setting.GetNodes(),
 		"TUTTI_LEADS=" + strings.Join(setting.GetMeeting().GetLeads(), ","),
-		"TUTTI_RENDEZVOUS=" + rendezvous,
-		fmt.Sprint("TUTTI_PORT=", firstPort+binary.BigEndian.Uint32(digest[:])%ports),
+		"TUTTI_RENDEZVOUS=" + rendezvous(order),
+		fmt.Sprint("TUTTI_PORT=", Port(order)),
 	}
 	given := slices.DeleteFunc(slices.Clone(task.Script.Env), describesAnotherRun)
 	return Merge(defaults, given, own, ofJob(order, owner), ofNodes(order, given), ofArray(task))
+}
+
+// rendezvous returns the word that programs may show to a stranger. In a hetjob
+// the scheduler's word opens the other pieces' doors, so they get a digest of it.
+func rendezvous(order *wire.StartShare) string {
+	word := order.Setting.GetMeeting().GetRendezvous()
+	if order.Task.Script.GetHetjob() {
+		return fmt.Sprintf("%.16x", sha256.Sum256([]byte(word)))
+	}
+	return word
+}
+
+// Port returns the run's TUTTI_PORT.
+func Port(order *wire.StartShare) int {
+	digest := sha256.Sum256([]byte(rendezvous(order)))
+	return firstPort + int(binary.BigEndian.Uint32(digest[:])%ports)
 }
 
 // describesAnotherRun matches the entries that only some runs have.

@@ -77,7 +77,6 @@ func ofArray(task *wire.Task) []string {
 	if err != nil {
 		return env
 	}
-	slices.Sort(indices)
 	step := uint32(1)
 	if len(indices) > 1 {
 		step = indices[1] - indices[0]

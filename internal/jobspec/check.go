@@ -32,6 +32,8 @@ const (
 	MaxScript   = 1 << 20
 	// MaxEnv bounds the sum of one piece's NAME=value entries.
 	MaxEnv = 256 << 10
+	// MaxArgs bounds one script's arguments, with a byte to end each. Linux takes none longer.
+	MaxArgs = 128 << 10
 	// MaxSize bounds the whole encoded spec.
 	MaxSize = 2 << 20
 	// MinLimit is the shortest time limit.
@@ -92,6 +94,9 @@ func checkForm(s *site.Site, spec *tuttiv1.JobSpec) error {
 	for i, piece := range spec.Pieces {
 		if err := checkPiece(piece); err != nil {
 			return inPiece(spec.Pieces, i, err)
+		}
+		if piece.Script.GetHetjob() != spec.Pieces[0].Script.GetHetjob() {
+			return errors.New("hetjob must be set on the script of every piece, or of none")
 		}
 	}
 	return cmp.Or(checkSize("the job", proto.Size(spec), MaxSize), checkArray(spec))
@@ -161,6 +166,7 @@ func checkScript(script *tuttiv1.Script) error {
 	}
 	return cmp.Or(
 		checkSize("the script", len(script.Text), MaxScript),
+		checkSize("the list of arguments", len(strings.Join(script.Args, " "))+1, MaxArgs),
 		checkSize("the environment", size, MaxEnv),
 		checkText("the working folder", script.Dir, MaxPath),
 		checkText("the output file", script.Output, MaxPath),

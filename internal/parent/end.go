@@ -66,12 +66,7 @@ func (p *Parent) stop(w *workflow, v verdict) {
 // facts in, and only then may another attempt run.
 func (p *Parent) stepStopping(w *workflow) {
 	if !w.every((*part).ended) {
-		for _, pt := range w.parts {
-			if pt.link.open && !pt.ended() && !pt.sentRelease {
-				pt.sentRelease = true
-				p.sendRelease(pt.link, w.id, w.row.Attempt, outcomeFor(w.row.Culprit.State))
-			}
-		}
+		p.releaseParts(w, outcomeFor(w.row.Culprit.State))
 		return
 	}
 	if runs := w.runs(); w.row.State == tuttiv1.State_STATE_PROMISED && !slices.ContainsFunc(runs, notStarted) {
@@ -94,6 +89,16 @@ func (p *Parent) stepStopping(w *workflow) {
 
 func mayHaveRun(run *wire.RunStatus) bool {
 	return run != nil && run.Outcome != wire.Outcome_OUTCOME_NOT_STARTED
+}
+
+// releaseParts ends what is left of an attempt, once for each session.
+func (p *Parent) releaseParts(w *workflow, outcome wire.Outcome) {
+	for _, pt := range w.parts {
+		if pt.link.open && !pt.ended() && !pt.sentRelease {
+			pt.sentRelease = true
+			p.sendRelease(pt.link, w.id, w.row.Attempt, outcome)
+		}
+	}
 }
 
 // outcomeFor returns the outcome for pieces that are killed on a workflow's way

@@ -23,6 +23,8 @@ const (
 	chargeFile = "charge"
 	// accountFile is replaced by the watchdog at each change.
 	accountFile = "account"
+	// rosterFile is written by the agent, once the script's other shares have started.
+	rosterFile = "roster"
 	// wishesPipe is a FIFO that carries wishes to the watchdog.
 	wishesPipe = "wishes"
 	// bellPipe is a FIFO that only the watchdog writes. A byte says that the

@@ -5,10 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/user"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -22,14 +20,21 @@ import (
 
 var errTooLate = errors.New(agent.TooLate)
 
-// launch turns this process into the script, and returns only if it cannot. It
+// launch turns this process into the script, or into what stands by for it. It
 // is a process of its own so that it has nothing but the owner's rights when it
 // opens the owner's paths, and so that a hung file system cannot hold up the
 // watchdog. It tells the watchdog how it went on a pipe that exec closes.
 func launch(charge *rows.WatchdogCharge) error {
-	err := becomeScript(charge)
+	become := becomeScript
+	if standsBy(charge.Order) {
+		become = standBy
+	}
+	err := become(charge)
+	if err == nil {
+		return nil
+	}
 	word := failure(err.Error())
-	if errors.Is(err, errTooLate) {
+	if errors.Is(err, errTooLate) || errors.Is(err, syscall.EADDRINUSE) {
 		word.Outcome = wire.Outcome_OUTCOME_NOT_STARTED
 	}
 	return cmp.Or(tell(word), err)
@@ -66,14 +71,7 @@ func becomeScript(charge *rows.WatchdogCharge) error {
 	if err := os.WriteFile(file, []byte(text), 0o700); err != nil {
 		return fmt.Errorf("cannot save the script: %w", err)
 	}
-	if err := dieWithWatchdog(); err != nil {
-		return err
-	}
-	now := Now()
-	if now > core.Time(order.Window.Closes) {
-		return errTooLate
-	}
-	if err := tell(&wire.ShareState{Started: int64(now)}); err != nil {
+	if err := begin(order); err != nil {
 		return err
 	}
 	argv := slices.Concat(interpreter(text), []string{file}, order.Task.Script.Args)
@@ -81,40 +79,20 @@ func becomeScript(charge *rows.WatchdogCharge) error {
 	return fmt.Errorf("cannot run the script with %.200q: %w", argv[0], err)
 }
 
-func removeScratch(charge *rows.WatchdogCharge) {
-	_ = os.RemoveAll(charge.Scratch) // It is the owner's, who may have made it impossible to remove.
+// begin is the last step before anything of the owner's can run.
+func begin(order *wire.StartShare) error {
+	if err := dieWithWatchdog(); err != nil {
+		return err
+	}
+	now := Now()
+	if now > core.Time(order.Window.Closes) {
+		return errTooLate
+	}
+	return tell(&wire.ShareState{Started: int64(now)})
 }
 
-func becomeOwner(name string) (*user.User, error) {
-	owner, err := user.Lookup(name)
-	if errors.As(err, new(user.UnknownUserError)) {
-		return nil, fmt.Errorf("the node has no account named %q to run the script", name)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if owner.Uid == strconv.Itoa(os.Geteuid()) {
-		return owner, nil
-	}
-	if os.Geteuid() != 0 {
-		return nil, fmt.Errorf("the node's agent does not run as root, so it cannot run a script as %q", name)
-	}
-	groups, err := owner.GroupIds()
-	if err != nil {
-		return nil, fmt.Errorf("cannot list the groups of %q: %w", name, err)
-	}
-	var ids []int
-	for _, text := range append([]string{owner.Uid, owner.Gid}, groups...) {
-		id, err := strconv.Atoi(text)
-		if err != nil {
-			return nil, fmt.Errorf("the account %q has a bad id: %w", name, err)
-		}
-		ids = append(ids, id)
-	}
-	if err := cmp.Or(syscall.Setgroups(ids[2:]), syscall.Setgid(ids[1]), syscall.Setuid(ids[0])); err != nil {
-		return nil, fmt.Errorf("cannot become %q: %w", name, err)
-	}
-	return owner, nil
+func removeScratch(charge *rows.WatchdogCharge) {
+	_ = os.RemoveAll(charge.Scratch) // It is the owner's, who may have made it impossible to remove.
 }
 
 // dieWithWatchdog must follow the change of user, which would undo it.

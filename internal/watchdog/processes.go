@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"tutti/internal/rows"
 )
@@ -53,6 +54,35 @@ func sealDescriptors() error {
 	return err
 }
 
+// becomeSubreaper keeps this process above all that its children make.
+func becomeSubreaper() error {
+	return os.NewSyscallError("prctl", unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0))
+}
+
+// exitCode is what a shell would say of a process's end.
+func exitCode(status syscall.WaitStatus) int32 {
+	if status.Signaled() {
+		return 128 + int32(status.Signal())
+	}
+	return int32(status.ExitStatus())
+}
+
+// isDescendant reports whether a process is below this one.
+func isDescendant(pid int) bool {
+	for pid > 1 && pid != os.Getpid() {
+		p, err := procfs.NewProc(pid)
+		if err != nil {
+			return false
+		}
+		stat, err := p.Stat()
+		if err != nil {
+			return false
+		}
+		pid = stat.PPID
+	}
+	return pid > 1
+}
+
 // signalDescendants signals every process below this one, parents first.
 func signalDescendants(sig syscall.Signal) {
 	children := map[int][]int{}
@@ -70,7 +100,7 @@ func signalDescendants(sig syscall.Signal) {
 // once nothing is. With their subreaper gone, its processes are those of its
 // owner that are still in the watchdog's session, or that carry its mark.
 func killOrphans(charge *rows.WatchdogCharge, account *rows.WatchdogAccount) {
-	owner, err := user.Lookup(charge.Order.Task.GetUser())
+	owner, err := findOwner(charge.Order.Task.GetUser())
 	if err != nil {
 		return // Nothing can have run.
 	}

@@ -9,6 +9,7 @@ import (
 
 	"tutti/internal/jobenv"
 	"tutti/internal/rows"
+	"tutti/internal/step"
 )
 
 // clean undoes what editors add: a byte order mark, CRLF line ends, and blank
@@ -37,7 +38,7 @@ func interpreter(text string) []string {
 
 // mark is the entry in a script's environment by which its processes can be found.
 func mark(charge *rows.WatchdogCharge) string {
-	return "TUTTI_RUN=" + filepath.Base(charge.Scratch)
+	return step.MarkName + "=" + filepath.Base(charge.Scratch)
 }
 
 // environment returns what the script's own process starts with.

@@ -128,6 +128,11 @@ func (s *Scripts) Kill(order *wire.KillShare) {
 	s.wards[order.Share].ask(wish{Kill: order.Outcome})
 }
 
+// Introduce leaves a roster for the script's watchdog.
+func (s *Scripts) Introduce(roster *wire.Roster) {
+	go s.wards[roster.Share].leave(roster)
+}
+
 // Forget removes the record of a script that has ended.
 func (s *Scripts) Forget(share uint64) {
 	f := s.wards[share].folder

@@ -4,12 +4,13 @@ import (
 	"cmp"
 	"encoding/binary"
 	"os"
-	"os/exec"
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"tutti/internal/rows"
+	"tutti/internal/step"
 	"tutti/internal/wire"
 )
 
@@ -19,27 +20,25 @@ type ward struct {
 	folder  folder
 	charge  *rows.WatchdogCharge
 
+	leaving sync.Once
+	ended   chan struct{} // closed once the watchdog is gone
+
 	mu     sync.Mutex
 	wish   wish
 	wished chan struct{} // holds a token when wish has changed
 }
 
 func (s *Scripts) newWard(f folder, charge *rows.WatchdogCharge) *ward {
-	w := &ward{scripts: s, folder: f, charge: charge, wished: make(chan struct{}, 1)}
+	w := &ward{scripts: s, folder: f, charge: charge, wished: make(chan struct{}, 1), ended: make(chan struct{})}
 	s.wards[charge.Order.Share] = w
 	return w
-}
-
-// self returns a command that runs this program's watchdog verb, with no
-// environment. It works even if the program's file has been replaced.
-func self(args ...string) *exec.Cmd {
-	return &exec.Cmd{Path: "/proc/self/exe", Args: append([]string{os.Args[0], "watchdog"}, args...), Env: []string{}, Dir: "/"}
 }
 
 func (w *ward) start() {
 	if err := w.spawn(); err != nil {
 		state := failure("the agent could not start a watchdog: " + err.Error())
 		state.Share, state.Phase, state.Ended = w.charge.Order.Share, wire.ShareState_PHASE_ENDED, int64(Now())
+		close(w.ended)
 		w.scripts.post(state)
 		return
 	}
@@ -62,7 +61,7 @@ func (w *ward) spawn() error {
 		return err
 	}
 	defer bell.Close()
-	cmd := self(string(w.folder))
+	cmd := step.Self("watchdog", string(w.folder))
 	cmd.ExtraFiles, cmd.SysProcAttr = []*os.File{bell}, &syscall.SysProcAttr{Setsid: true}
 	if err := cmd.Start(); err != nil {
 		return err
@@ -76,6 +75,19 @@ func (w *ward) ask(more wish) {
 	w.wish = wish{Lease: max(w.wish.Lease, more.Lease), Kill: cmp.Or(w.wish.Kill, more.Kill)}
 	w.mu.Unlock()
 	nudge(w.wished)
+}
+
+// leave writes the roster, which never changes. It waits out a full disk.
+func (w *ward) leave(roster *wire.Roster) {
+	w.leaving.Do(func() {
+		for w.folder.write(rosterFile, roster, false) != nil {
+			select {
+			case <-w.ended:
+				return
+			case <-time.After(killRetry):
+			}
+		}
+	})
 }
 
 // follow passes wishes down and news up, until the watchdog is gone or the
@@ -93,8 +105,6 @@ func (w *ward) follow() {
 	}
 	defer wishes.Close()
 
-	gone := make(chan struct{})
-	defer close(gone)
 	go func() {
 		defer bell.Close()
 		for {
@@ -104,7 +114,7 @@ func (w *ward) follow() {
 				latest := w.wish
 				w.mu.Unlock()
 				_ = binary.Write(wishes, binary.NativeEndian, latest) // It fails only once the watchdog is gone.
-			case <-gone:
+			case <-w.ended:
 				return
 			case <-w.scripts.closed:
 				return
@@ -138,6 +148,7 @@ func (w *ward) read() *rows.WatchdogAccount {
 
 // conclude posts the end of a script whose watchdog is gone.
 func (w *ward) conclude() {
+	close(w.ended)
 	if w.scripts.isClosed() {
 		return
 	}

@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
-	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/agent"
 	"tutti/internal/core"
 	"tutti/internal/rows"
+	"tutti/internal/step"
 	"tutti/internal/wire"
 )
 
@@ -36,14 +36,17 @@ func Main(args []string) error {
 	if len(args) == 0 {
 		return errors.New("only an agent starts a watchdog")
 	}
-	f := folder(args[0])
-	charge, err := f.charge()
-	if err != nil {
-		return err
-	}
 	// The kernel ties a child to the thread, not the process, that it is to die with.
 	runtime.LockOSThread()
 	if err := sealDescriptors(); err != nil {
+		return err
+	}
+	if args[0] == step.ShepherdWord {
+		return tend()
+	}
+	f := folder(args[0])
+	charge, err := f.charge()
+	if err != nil {
 		return err
 	}
 	if len(args) > 1 && args[1] == launchWord {
@@ -53,7 +56,7 @@ func Main(args []string) error {
 		folder: f, order: charge.Order, events: make(chan func()),
 		scribe: &scribe{folder: f, accounts: make(chan *rows.WatchdogAccount, 1), done: make(chan struct{})},
 	}
-	if err := w.prepare(); err != nil {
+	if err := w.prepare(charge); err != nil {
 		return err
 	}
 	w.run()
@@ -67,6 +70,7 @@ func Main(args []string) error {
 type watchdog struct {
 	folder  folder
 	scribe  *scribe
+	desk    io.Closer
 	order   *wire.StartShare
 	account *rows.WatchdogAccount
 	state   *wire.ShareState // account.State
@@ -78,9 +82,12 @@ type watchdog struct {
 	killAt  core.Time
 }
 
-func (w *watchdog) prepare() error {
-	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
-		return os.NewSyscallError("prctl", err)
+func (w *watchdog) prepare(charge *rows.WatchdogCharge) (err error) {
+	if err := becomeSubreaper(); err != nil {
+		return err
+	}
+	if w.desk, err = openDesk(w.folder, charge); err != nil {
+		return err
 	}
 	if err := syscall.SetNonblock(inherited, true); err != nil {
 		return os.NewSyscallError("fcntl", err)
@@ -182,6 +189,7 @@ func (w *watchdog) grant(next wish) {
 func (w *watchdog) stop(verdict wire.Outcome, at core.Time, detail string) {
 	if w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED {
 		w.verdict, w.killAt, w.state.Detail = verdict, at.Add(core.KillGrace), detail
+		w.desk.Close() // This comes first, so that a task that we end is never thought to have ended by itself.
 		signalDescendants(syscall.SIGTERM)
 	}
 }
@@ -195,7 +203,7 @@ func (w *watchdog) finish() {
 
 // spawn starts the launcher, which turns into the script.
 func (w *watchdog) spawn() {
-	cmd := self(string(w.folder), launchWord)
+	cmd := step.Self("watchdog", string(w.folder), launchWord)
 	said, say, err := os.Pipe()
 	if err == nil {
 		defer say.Close()
@@ -233,7 +241,7 @@ func (w *watchdog) reap(script int, said io.Reader) {
 }
 
 func (w *watchdog) launched(word *wire.ShareState) {
-	w.state.Output = word.Output
+	w.state.Output, w.state.Door = word.Output, word.Door
 	if word.Outcome != wire.Outcome_OUTCOME_UNSPECIFIED {
 		w.state.ExitCode = word.ExitCode
 		w.stop(word.Outcome, Now(), word.Detail)
@@ -247,8 +255,10 @@ func (w *watchdog) exited(status syscall.WaitStatus) {
 	if !w.state.Ran {
 		return
 	}
-	if w.state.ExitCode = int32(status.ExitStatus()); status.Signaled() {
-		w.state.ExitCode = 128 + int32(status.Signal())
+	if standsBy(w.order) {
+		w.stop(wire.Outcome_OUTCOME_NODE_FAILURE, Now(), "the process that ran the script's commands on one of its nodes was killed")
+		return
 	}
+	w.state.ExitCode = exitCode(status)
 	w.stop(agent.Verdict(w.state.ExitCode), Now(), "")
 }

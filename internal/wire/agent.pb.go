@@ -73,7 +73,7 @@ func (x ShareState_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ShareState_Phase.Descriptor instead.
 func (ShareState_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{11, 0}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // ToAgent is an order from the child. Repeating one changes nothing.
@@ -87,6 +87,7 @@ type ToAgent struct {
 	//	*ToAgent_Kill
 	//	*ToAgent_Forget
 	//	*ToAgent_ReadClock
+	//	*ToAgent_Roster
 	Body          isToAgent_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -183,6 +184,15 @@ func (x *ToAgent) GetReadClock() *ReadClock {
 	return nil
 }
 
+func (x *ToAgent) GetRoster() *Roster {
+	if x != nil {
+		if x, ok := x.Body.(*ToAgent_Roster); ok {
+			return x.Roster
+		}
+	}
+	return nil
+}
+
 type isToAgent_Body interface {
 	isToAgent_Body()
 }
@@ -211,6 +221,10 @@ type ToAgent_ReadClock struct {
 	ReadClock *ReadClock `protobuf:"bytes,6,opt,name=read_clock,json=readClock,proto3,oneof"`
 }
 
+type ToAgent_Roster struct {
+	Roster *Roster `protobuf:"bytes,7,opt,name=roster,proto3,oneof"`
+}
+
 func (*ToAgent_Arm) isToAgent_Body() {}
 
 func (*ToAgent_Start) isToAgent_Body() {}
@@ -222,6 +236,8 @@ func (*ToAgent_Kill) isToAgent_Body() {}
 func (*ToAgent_Forget) isToAgent_Body() {}
 
 func (*ToAgent_ReadClock) isToAgent_Body() {}
+
+func (*ToAgent_Roster) isToAgent_Body() {}
 
 // ArmShare sets empty nodes aside. The agent always answers with the share's state.
 type ArmShare struct {
@@ -368,7 +384,8 @@ type StartShare struct {
 	// Lease counts from window.opens. An ordinary job has none: it does not wait
 	// for the window to open, and runs to its limit.
 	Lease int64 `protobuf:"varint,7,opt,name=lease,proto3" json:"lease,omitempty"`
-	// Setting comes with a script.
+	// Setting comes with every share of a run that has a script. A share whose task
+	// lacks the script stands by, to run the script's commands on its nodes.
 	Setting       *Setting `protobuf:"bytes,8,opt,name=setting,proto3" json:"setting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -470,7 +487,9 @@ type Setting struct {
 	Start   int64    `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
 	Meeting *Meeting `protobuf:"bytes,4,opt,name=meeting,proto3" json:"meeting,omitempty"`
 	// Cpus has the count of each node, in the order of nodes.
-	Cpus          []int32 `protobuf:"varint,5,rep,packed,name=cpus,proto3" json:"cpus,omitempty"`
+	Cpus []int32 `protobuf:"varint,5,rep,packed,name=cpus,proto3" json:"cpus,omitempty"`
+	// Host is where other programs reach the share's agent.
+	Host          string `protobuf:"bytes,6,opt,name=host,proto3" json:"host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -540,6 +559,156 @@ func (x *Setting) GetCpus() []int32 {
 	return nil
 }
 
+func (x *Setting) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+// Door is where a share that stands by takes commands.
+type Door struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// Key is a secret that the share made up.
+	Key string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// Trouble says why there is no address.
+	Trouble       string `protobuf:"bytes,3,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Door) Reset() {
+	*x = Door{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Door) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Door) ProtoMessage() {}
+
+func (x *Door) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Door.ProtoReflect.Descriptor instead.
+func (*Door) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Door) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Door) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Door) GetTrouble() string {
+	if x != nil {
+		return x.Trouble
+	}
+	return ""
+}
+
+// Roster tells the share with the script about the others, once all have started.
+type Roster struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Share uint64                 `protobuf:"fixed64,1,opt,name=share,proto3" json:"share,omitempty"`
+	// Nodes is a host list, with the script's nodes first.
+	Nodes string `protobuf:"bytes,2,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	// Cpus and door have an entry for each node. Door is a position in doors.
+	Cpus []int32 `protobuf:"varint,3,rep,packed,name=cpus,proto3" json:"cpus,omitempty"`
+	Door []int32 `protobuf:"varint,4,rep,packed,name=door,proto3" json:"door,omitempty"`
+	// The first of the doors is empty, and stands for the script's own share.
+	Doors         []*Door `protobuf:"bytes,5,rep,name=doors,proto3" json:"doors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Roster) Reset() {
+	*x = Roster{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Roster) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Roster) ProtoMessage() {}
+
+func (x *Roster) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Roster.ProtoReflect.Descriptor instead.
+func (*Roster) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Roster) GetShare() uint64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+func (x *Roster) GetNodes() string {
+	if x != nil {
+		return x.Nodes
+	}
+	return ""
+}
+
+func (x *Roster) GetCpus() []int32 {
+	if x != nil {
+		return x.Cpus
+	}
+	return nil
+}
+
+func (x *Roster) GetDoor() []int32 {
+	if x != nil {
+		return x.Door
+	}
+	return nil
+}
+
+func (x *Roster) GetDoors() []*Door {
+	if x != nil {
+		return x.Doors
+	}
+	return nil
+}
+
 // ExtendShare lengthens a lease that has not run out.
 type ExtendShare struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -551,7 +720,7 @@ type ExtendShare struct {
 
 func (x *ExtendShare) Reset() {
 	*x = ExtendShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[5]
+	mi := &file_tutti_wire_agent_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +732,7 @@ func (x *ExtendShare) String() string {
 func (*ExtendShare) ProtoMessage() {}
 
 func (x *ExtendShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[5]
+	mi := &file_tutti_wire_agent_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +745,7 @@ func (x *ExtendShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendShare.ProtoReflect.Descriptor instead.
 func (*ExtendShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{5}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ExtendShare) GetShare() uint64 {
@@ -605,7 +774,7 @@ type KillShare struct {
 
 func (x *KillShare) Reset() {
 	*x = KillShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[6]
+	mi := &file_tutti_wire_agent_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +786,7 @@ func (x *KillShare) String() string {
 func (*KillShare) ProtoMessage() {}
 
 func (x *KillShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[6]
+	mi := &file_tutti_wire_agent_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +799,7 @@ func (x *KillShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KillShare.ProtoReflect.Descriptor instead.
 func (*KillShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{6}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *KillShare) GetShare() uint64 {
@@ -657,7 +826,7 @@ type ForgetShares struct {
 
 func (x *ForgetShares) Reset() {
 	*x = ForgetShares{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[7]
+	mi := &file_tutti_wire_agent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +838,7 @@ func (x *ForgetShares) String() string {
 func (*ForgetShares) ProtoMessage() {}
 
 func (x *ForgetShares) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[7]
+	mi := &file_tutti_wire_agent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +851,7 @@ func (x *ForgetShares) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetShares.ProtoReflect.Descriptor instead.
 func (*ForgetShares) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{7}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ForgetShares) GetShares() []uint64 {
@@ -701,7 +870,7 @@ type ReadClock struct {
 
 func (x *ReadClock) Reset() {
 	*x = ReadClock{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[8]
+	mi := &file_tutti_wire_agent_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +882,7 @@ func (x *ReadClock) String() string {
 func (*ReadClock) ProtoMessage() {}
 
 func (x *ReadClock) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[8]
+	mi := &file_tutti_wire_agent_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +895,7 @@ func (x *ReadClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadClock.ProtoReflect.Descriptor instead.
 func (*ReadClock) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{8}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{10}
 }
 
 // FromAgent tells what has changed on an agent.
@@ -745,7 +914,7 @@ type FromAgent struct {
 
 func (x *FromAgent) Reset() {
 	*x = FromAgent{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[9]
+	mi := &file_tutti_wire_agent_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +926,7 @@ func (x *FromAgent) String() string {
 func (*FromAgent) ProtoMessage() {}
 
 func (x *FromAgent) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[9]
+	mi := &file_tutti_wire_agent_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +939,7 @@ func (x *FromAgent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromAgent.ProtoReflect.Descriptor instead.
 func (*FromAgent) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{9}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FromAgent) GetClock() int64 {
@@ -820,7 +989,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[10]
+	mi := &file_tutti_wire_agent_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +1001,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[10]
+	mi := &file_tutti_wire_agent_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +1014,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{10}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Greeting) GetIncarnation() uint64 {
@@ -880,13 +1049,14 @@ type ShareState struct {
 	ExitCode      int32   `protobuf:"varint,10,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
 	Output        string  `protobuf:"bytes,11,opt,name=output,proto3" json:"output,omitempty"`
 	Detail        string  `protobuf:"bytes,12,opt,name=detail,proto3" json:"detail,omitempty"`
+	Door          *Door   `protobuf:"bytes,13,opt,name=door,proto3" json:"door,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShareState) Reset() {
 	*x = ShareState{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[11]
+	mi := &file_tutti_wire_agent_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +1068,7 @@ func (x *ShareState) String() string {
 func (*ShareState) ProtoMessage() {}
 
 func (x *ShareState) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[11]
+	mi := &file_tutti_wire_agent_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +1081,7 @@ func (x *ShareState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareState.ProtoReflect.Descriptor instead.
 func (*ShareState) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{11}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShareState) GetShare() uint64 {
@@ -998,12 +1168,19 @@ func (x *ShareState) GetDetail() string {
 	return ""
 }
 
+func (x *ShareState) GetDoor() *Door {
+	if x != nil {
+		return x.Door
+	}
+	return nil
+}
+
 var File_tutti_wire_agent_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/agent.proto\x12\n" +
-	"tutti.wire\x1a\x14tutti/wire/run.proto\"\xb7\x02\n" +
+	"tutti.wire\x1a\x14tutti/wire/run.proto\"\xe5\x02\n" +
 	"\aToAgent\x12(\n" +
 	"\x03arm\x18\x01 \x01(\v2\x14.tutti.wire.ArmShareH\x00R\x03arm\x12.\n" +
 	"\x05start\x18\x02 \x01(\v2\x16.tutti.wire.StartShareH\x00R\x05start\x121\n" +
@@ -1011,7 +1188,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x04kill\x18\x04 \x01(\v2\x15.tutti.wire.KillShareH\x00R\x04kill\x122\n" +
 	"\x06forget\x18\x05 \x01(\v2\x18.tutti.wire.ForgetSharesH\x00R\x06forget\x126\n" +
 	"\n" +
-	"read_clock\x18\x06 \x01(\v2\x15.tutti.wire.ReadClockH\x00R\treadClockB\x06\n" +
+	"read_clock\x18\x06 \x01(\v2\x15.tutti.wire.ReadClockH\x00R\treadClock\x12,\n" +
+	"\x06roster\x18\a \x01(\v2\x12.tutti.wire.RosterH\x00R\x06rosterB\x06\n" +
 	"\x04body\"d\n" +
 	"\bArmShare\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x10\n" +
@@ -1031,13 +1209,24 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x04task\x18\x05 \x01(\v2\x10.tutti.wire.TaskR\x04task\x12*\n" +
 	"\x06window\x18\x06 \x01(\v2\x12.tutti.wire.WindowR\x06window\x12\x14\n" +
 	"\x05lease\x18\a \x01(\x03R\x05lease\x12-\n" +
-	"\asetting\x18\b \x01(\v2\x13.tutti.wire.SettingR\asetting\"\x92\x01\n" +
+	"\asetting\x18\b \x01(\v2\x13.tutti.wire.SettingR\asetting\"\xa6\x01\n" +
 	"\aSetting\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x03R\x05start\x12-\n" +
 	"\ameeting\x18\x04 \x01(\v2\x13.tutti.wire.MeetingR\ameeting\x12\x12\n" +
-	"\x04cpus\x18\x05 \x03(\x05R\x04cpus\"9\n" +
+	"\x04cpus\x18\x05 \x03(\x05R\x04cpus\x12\x12\n" +
+	"\x04host\x18\x06 \x01(\tR\x04host\"L\n" +
+	"\x04Door\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
+	"\atrouble\x18\x03 \x01(\tR\atrouble\"\x84\x01\n" +
+	"\x06Roster\x12\x14\n" +
+	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x14\n" +
+	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
+	"\x04cpus\x18\x03 \x03(\x05R\x04cpus\x12\x12\n" +
+	"\x04door\x18\x04 \x03(\x05R\x04door\x12&\n" +
+	"\x05doors\x18\x05 \x03(\v2\x10.tutti.wire.DoorR\x05doors\"9\n" +
 	"\vExtendShare\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x03R\x05lease\"P\n" +
@@ -1055,7 +1244,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x06shares\x18\x05 \x03(\v2\x16.tutti.wire.ShareStateR\x06shares\"D\n" +
 	"\bGreeting\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
-	"\x06layout\x18\x02 \x01(\x06R\x06layout\"\xa9\x03\n" +
+	"\x06layout\x18\x02 \x01(\x06R\x06layout\"\xcf\x03\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -1070,7 +1259,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\texit_code\x18\n" +
 	" \x01(\x05R\bexitCode\x12\x16\n" +
 	"\x06output\x18\v \x01(\tR\x06output\x12\x16\n" +
-	"\x06detail\x18\f \x01(\tR\x06detail\"U\n" +
+	"\x06detail\x18\f \x01(\tR\x06detail\x12$\n" +
+	"\x04door\x18\r \x01(\v2\x10.tutti.wire.DoorR\x04door\"U\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPHASE_WAITING\x10\x01\x12\x11\n" +
@@ -1090,7 +1280,7 @@ func file_tutti_wire_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_tutti_wire_agent_proto_goTypes = []any{
 	(ShareState_Phase)(0), // 0: tutti.wire.ShareState.Phase
 	(*ToAgent)(nil),       // 1: tutti.wire.ToAgent
@@ -1098,38 +1288,43 @@ var file_tutti_wire_agent_proto_goTypes = []any{
 	(*Window)(nil),        // 3: tutti.wire.Window
 	(*StartShare)(nil),    // 4: tutti.wire.StartShare
 	(*Setting)(nil),       // 5: tutti.wire.Setting
-	(*ExtendShare)(nil),   // 6: tutti.wire.ExtendShare
-	(*KillShare)(nil),     // 7: tutti.wire.KillShare
-	(*ForgetShares)(nil),  // 8: tutti.wire.ForgetShares
-	(*ReadClock)(nil),     // 9: tutti.wire.ReadClock
-	(*FromAgent)(nil),     // 10: tutti.wire.FromAgent
-	(*Greeting)(nil),      // 11: tutti.wire.Greeting
-	(*ShareState)(nil),    // 12: tutti.wire.ShareState
-	(*Task)(nil),          // 13: tutti.wire.Task
-	(*Meeting)(nil),       // 14: tutti.wire.Meeting
-	(Outcome)(0),          // 15: tutti.wire.Outcome
+	(*Door)(nil),          // 6: tutti.wire.Door
+	(*Roster)(nil),        // 7: tutti.wire.Roster
+	(*ExtendShare)(nil),   // 8: tutti.wire.ExtendShare
+	(*KillShare)(nil),     // 9: tutti.wire.KillShare
+	(*ForgetShares)(nil),  // 10: tutti.wire.ForgetShares
+	(*ReadClock)(nil),     // 11: tutti.wire.ReadClock
+	(*FromAgent)(nil),     // 12: tutti.wire.FromAgent
+	(*Greeting)(nil),      // 13: tutti.wire.Greeting
+	(*ShareState)(nil),    // 14: tutti.wire.ShareState
+	(*Task)(nil),          // 15: tutti.wire.Task
+	(*Meeting)(nil),       // 16: tutti.wire.Meeting
+	(Outcome)(0),          // 17: tutti.wire.Outcome
 }
 var file_tutti_wire_agent_proto_depIdxs = []int32{
 	2,  // 0: tutti.wire.ToAgent.arm:type_name -> tutti.wire.ArmShare
 	4,  // 1: tutti.wire.ToAgent.start:type_name -> tutti.wire.StartShare
-	6,  // 2: tutti.wire.ToAgent.extend:type_name -> tutti.wire.ExtendShare
-	7,  // 3: tutti.wire.ToAgent.kill:type_name -> tutti.wire.KillShare
-	8,  // 4: tutti.wire.ToAgent.forget:type_name -> tutti.wire.ForgetShares
-	9,  // 5: tutti.wire.ToAgent.read_clock:type_name -> tutti.wire.ReadClock
-	13, // 6: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
-	3,  // 7: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
-	5,  // 8: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
-	14, // 9: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
-	15, // 10: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
-	11, // 11: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
-	12, // 12: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
-	0,  // 13: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
-	15, // 14: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	8,  // 2: tutti.wire.ToAgent.extend:type_name -> tutti.wire.ExtendShare
+	9,  // 3: tutti.wire.ToAgent.kill:type_name -> tutti.wire.KillShare
+	10, // 4: tutti.wire.ToAgent.forget:type_name -> tutti.wire.ForgetShares
+	11, // 5: tutti.wire.ToAgent.read_clock:type_name -> tutti.wire.ReadClock
+	7,  // 6: tutti.wire.ToAgent.roster:type_name -> tutti.wire.Roster
+	15, // 7: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
+	3,  // 8: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
+	5,  // 9: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
+	16, // 10: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
+	6,  // 11: tutti.wire.Roster.doors:type_name -> tutti.wire.Door
+	17, // 12: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
+	13, // 13: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
+	14, // 14: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
+	0,  // 15: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
+	17, // 16: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
+	6,  // 17: tutti.wire.ShareState.door:type_name -> tutti.wire.Door
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_agent_proto_init() }
@@ -1145,6 +1340,7 @@ func file_tutti_wire_agent_proto_init() {
 		(*ToAgent_Kill)(nil),
 		(*ToAgent_Forget)(nil),
 		(*ToAgent_ReadClock)(nil),
+		(*ToAgent_Roster)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1152,7 +1348,7 @@ func file_tutti_wire_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_agent_proto_rawDesc), len(file_tutti_wire_agent_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

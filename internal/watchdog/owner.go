@@ -1,0 +1,55 @@
+package watchdog
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/user"
+	"strconv"
+	"strings"
+	"syscall"
+)
+
+// findOwner looks an account up. A static program can read only /etc/passwd and
+// /etc/group, so what a site keeps in a directory service is left to getent and id.
+func findOwner(name string) (*user.User, error) {
+	if owner, err := user.Lookup(name); err == nil {
+		return owner, nil
+	}
+	entry, _ := exec.Command("/usr/bin/getent", "passwd", "--", name).Output() // It prints nothing if it fails.
+	// The name is checked because getent takes a number for a user's id.
+	if fields := strings.Split(string(entry), ":"); len(fields) == 7 && fields[0] == name {
+		return &user.User{Username: name, Uid: fields[2], Gid: fields[3], HomeDir: fields[5]}, nil
+	}
+	return nil, fmt.Errorf("the node has no account named %q to run the script", name)
+}
+
+func becomeOwner(name string) (*user.User, error) {
+	owner, err := findOwner(name)
+	if err != nil {
+		return nil, err
+	}
+	if owner.Uid == strconv.Itoa(os.Geteuid()) {
+		return owner, nil
+	}
+	if os.Geteuid() != 0 {
+		return nil, fmt.Errorf("the node's agent does not run as root, so it cannot run a script as %q", name)
+	}
+	groups, err := exec.Command("/usr/bin/id", "-G", "--", name).Output()
+	if err != nil {
+		return nil, fmt.Errorf("cannot list the groups of %q: %w", name, err)
+	}
+	var ids []int
+	for _, text := range append([]string{owner.Uid, owner.Gid}, strings.Fields(string(groups))...) {
+		id, err := strconv.Atoi(text)
+		if err != nil {
+			return nil, fmt.Errorf("the account %q has a bad id: %w", name, err)
+		}
+		ids = append(ids, id)
+	}
+	if err := cmp.Or(syscall.Setgroups(ids[2:]), syscall.Setgid(ids[1]), syscall.Setuid(ids[0])); err != nil {
+		return nil, fmt.Errorf("cannot become %q: %w", name, err)
+	}
+	return owner, nil
+}
