@@ -1044,11 +1044,13 @@ func (x *Job) GetHistory() []*Event {
 type PieceRun struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Nodes is a host list.
-	Nodes         string  `protobuf:"bytes,1,opt,name=nodes,proto3" json:"nodes,omitempty"`
-	Started       float64 `protobuf:"fixed64,2,opt,name=started,proto3" json:"started,omitempty"`
-	Ended         float64 `protobuf:"fixed64,3,opt,name=ended,proto3" json:"ended,omitempty"`
-	ExitCode      int32   `protobuf:"varint,4,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
-	Output        string  `protobuf:"bytes,5,opt,name=output,proto3" json:"output,omitempty"`
+	Nodes    string  `protobuf:"bytes,1,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	Started  float64 `protobuf:"fixed64,2,opt,name=started,proto3" json:"started,omitempty"`
+	Ended    float64 `protobuf:"fixed64,3,opt,name=ended,proto3" json:"ended,omitempty"`
+	ExitCode int32   `protobuf:"varint,4,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	Output   string  `protobuf:"bytes,5,opt,name=output,proto3" json:"output,omitempty"`
+	// Error names the file for standard error, if it has its own.
+	Error         string `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1114,6 +1116,13 @@ func (x *PieceRun) GetExitCode() int32 {
 func (x *PieceRun) GetOutput() string {
 	if x != nil {
 		return x.Output
+	}
+	return ""
+}
+
+func (x *PieceRun) GetError() string {
+	if x != nil {
+		return x.Error
 	}
 	return ""
 }
@@ -3027,13 +3036,14 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x05ended\x18\x04 \x01(\x01R\x05ended\x12\x1b\n" +
 	"\texit_code\x18\x05 \x01(\x05R\bexitCode\x12&\n" +
 	"\x04runs\x18\x06 \x03(\v2\x12.tutti.v1.PieceRunR\x04runs\x12)\n" +
-	"\ahistory\x18\a \x03(\v2\x0f.tutti.v1.EventR\ahistory\"\x85\x01\n" +
+	"\ahistory\x18\a \x03(\v2\x0f.tutti.v1.EventR\ahistory\"\x9b\x01\n" +
 	"\bPieceRun\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\x01R\astarted\x12\x14\n" +
 	"\x05ended\x18\x03 \x01(\x01R\x05ended\x12\x1b\n" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12\x16\n" +
-	"\x06output\x18\x05 \x01(\tR\x06output\"A\n" +
+	"\x06output\x18\x05 \x01(\tR\x06output\x12\x14\n" +
+	"\x05error\x18\x06 \x01(\tR\x05error\"A\n" +
 	"\x05Event\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x01R\x02at\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x14\n" +

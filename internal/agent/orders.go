@@ -25,7 +25,7 @@ func (a *Agent) start(order *wire.StartShare) {
 		return
 	}
 	s.order, s.state.Phase = order, wire.ShareState_PHASE_WAITING
-	if order.Setting != nil && a.scripts != nil {
+	if (order.Task.GetScript() != nil || order.Setting != nil) && a.scripts != nil {
 		s.scripted = true
 		a.timers.Stop(&s.timer)
 		a.scripts.Start(order)

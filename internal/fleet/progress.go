@@ -30,7 +30,8 @@ func (f *Fleet) hear(s *share, state *wire.ShareState) {
 		f.hearDoor(s, state.Door)
 	}
 	if state.Output != "" && state.Output != r.Status.Output {
-		f.revise(r).Output = state.Output
+		status := f.revise(r)
+		status.Output, status.Error = state.Output, state.Error
 	}
 	switch state.Phase {
 	case wire.ShareState_PHASE_UNSPECIFIED:

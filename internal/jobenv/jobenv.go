@@ -76,11 +76,11 @@ func Merge(lists ...[]string) []string {
 	return slices.Sorted(maps.Values(byName))
 }
 
-// Value returns the last value that a list of entries gives to a name.
-func Value(env []string, name string) string {
+// value returns the last value that a list of entries gives to a name.
+func value(env []string, name string) string {
 	for _, entry := range slices.Backward(env) {
-		if value, ok := strings.CutPrefix(entry, name+"="); ok {
-			return value
+		if rest, ok := strings.CutPrefix(entry, name+"="); ok {
+			return rest
 		}
 	}
 	return ""

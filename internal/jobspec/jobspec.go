@@ -111,7 +111,7 @@ func StateNamed(word string) (tuttiv1.State, bool) {
 // status gives an empty run.
 func PieceRun(status *wire.RunStatus) *tuttiv1.PieceRun {
 	return &tuttiv1.PieceRun{
-		Nodes: status.GetNodes(), ExitCode: status.GetExitCode(), Output: status.GetOutput(),
+		Nodes: status.GetNodes(), ExitCode: status.GetExitCode(), Output: status.GetOutput(), Error: status.GetError(),
 		Started: core.Time(status.GetStarted()).Seconds(), Ended: core.Time(status.GetEnded()).Seconds(),
 	}
 }

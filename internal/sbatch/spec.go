@@ -82,7 +82,7 @@ func (r *reader) limit(parts []part, cluster string) time.Duration {
 	var limit time.Duration
 	var top setting
 	for _, p := range parts {
-		s, own := p["time"], value(r, p, "time", parseLimit)
+		s, own := p["time"], value(r, p, "time", ParseLimit)
 		if s.source > top.source {
 			limit, top = own, s
 		} else if s.source == top.source && own != limit {

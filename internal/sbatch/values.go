@@ -22,9 +22,9 @@ const (
 
 func isWhole(text string) bool { return text != "" && strings.Trim(text, "0123456789") == "" }
 
-// parseLimit reads Slurm's forms, which it rounds up to minutes as Slurm does,
+// ParseLimit reads Slurm's forms, which it rounds up to minutes as Slurm does,
 // and durations with units.
-func parseLimit(text string) (time.Duration, error) {
+func ParseLimit(text string) (time.Duration, error) {
 	lower := strings.ToLower(text)
 	if slices.Contains([]string{"unlimited", "infinite", "-1"}, lower) {
 		return unlimited, nil

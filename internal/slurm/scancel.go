@@ -81,7 +81,9 @@ func (c *command) targets(ctx context.Context, s *selection) ([][]uint64, error)
 	if err != nil {
 		return nil, err
 	}
-	rows := s.rows(c, jobs, func(r *row) bool { return !r.finished() && (len(s.states) == 0 || slices.Contains(s.states, r.state())) })
+	rows := s.rows(c, jobs, func(r *row) bool {
+		return !r.finished() && (len(s.states) == 0 || slices.Contains(s.states, r.state()))
+	})
 	pieces := map[uint64]int{}
 	for _, r := range rows {
 		pieces[r.Id]++

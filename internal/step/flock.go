@@ -33,8 +33,8 @@ type flock struct {
 
 func newFlock(door *wire.Door, name string, r *Request, env []string) *flock {
 	launch := &wire.Launch{
-		Args: joinWords(r.Args), Env: joinWords(env), Dir: []byte(r.Dir), Unbuffered: r.Unbuffered,
-		Umask: int32(syscall.Umask(0o077)), Limits: map[int32]uint64{},
+		Args: joinWords(r.Args), Env: joinWords(env), Path: []byte(r.Path), Dir: []byte(r.Dir),
+		Unbuffered: r.Unbuffered, Umask: int32(syscall.Umask(0o077)), Limits: map[int32]uint64{},
 	}
 	syscall.Umask(int(launch.Umask))
 	for _, resource := range []int{unix.RLIMIT_STACK, unix.RLIMIT_CORE, unix.RLIMIT_MEMLOCK} {

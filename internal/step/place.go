@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"tutti/internal/hostlist"
 	"tutti/internal/jobenv"
@@ -102,6 +103,10 @@ func (j *Job) place(s *Shape) ([]*task, int, error) {
 	}
 	grant := &wire.Grant{}
 	j.link.Send(claim)
+	hint := time.AfterFunc(time.Minute, func() {
+		j.Warn("still waiting for CPUs that the job's other steps have; --overlap would share them")
+	})
+	defer hint.Stop()
 	if err := j.link.Receive(grant); err != nil {
 		return nil, 0, fmt.Errorf("the job ended before the step's turn came: %w", err)
 	}

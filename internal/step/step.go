@@ -24,7 +24,8 @@ const NotStarted = 127
 // A Request describes a step. What is zero is left to the defaults.
 type Request struct {
 	Args, Env []string
-	Dir       string
+	// Path is where to look for the program.
+	Path, Dir string
 	Shape
 	// Input is "all", "none", a rank or a file. Output and Error are patterns or "none".
 	Input, Output, Error      string

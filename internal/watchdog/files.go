@@ -39,8 +39,12 @@ func redirect(order *wire.StartShare, dir string) error {
 		return err
 	}
 	if script.Error != "" {
-		if err := attach(jobenv.OpenOutput(path(script.Error), keep, script.Patterns))(syscall.Stderr); err != nil {
+		name := path(script.Error)
+		if err := attach(jobenv.OpenOutput(name, keep, script.Patterns))(syscall.Stderr); err != nil {
 			return fmt.Errorf("cannot open the error file: %w", err)
+		}
+		if err := tell(&wire.ShareState{Error: strings.ToValidUTF8(name, "?")}); err != nil {
+			return err
 		}
 	}
 	if script.Input != "" {

@@ -11,7 +11,6 @@ import (
 	"strings"
 	"syscall"
 
-	"tutti/internal/jobenv"
 	"tutti/internal/step"
 	"tutti/internal/wire"
 )
@@ -62,7 +61,7 @@ func command(launch *wire.Launch) (path string, args, env []string, err error) {
 		return "", nil, nil, errors.New("there is no command")
 	}
 	env = append(env, step.MarkName+"="+os.Getenv(step.MarkName))
-	if err := os.Setenv("PATH", jobenv.Value(env, "PATH")+":."); err != nil {
+	if err := os.Setenv("PATH", string(launch.Path)+":."); err != nil {
 		return "", nil, nil, err
 	}
 	if path, err = exec.LookPath(args[0]); errors.Is(err, exec.ErrDot) {

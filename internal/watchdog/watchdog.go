@@ -241,7 +241,7 @@ func (w *watchdog) reap(script int, said io.Reader) {
 }
 
 func (w *watchdog) launched(word *wire.ShareState) {
-	w.state.Output, w.state.Door = word.Output, word.Door
+	w.state.Output, w.state.Error, w.state.Door = word.Output, word.Error, word.Door
 	if word.Outcome != wire.Outcome_OUTCOME_UNSPECIFIED {
 		w.state.ExitCode = word.ExitCode
 		w.stop(word.Outcome, Now(), word.Detail)

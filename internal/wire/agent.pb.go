@@ -1044,12 +1044,14 @@ type ShareState struct {
 	Started int64 `protobuf:"varint,6,opt,name=started,proto3" json:"started,omitempty"`
 	Ended   int64 `protobuf:"varint,7,opt,name=ended,proto3" json:"ended,omitempty"`
 	// Lease is the one that is being enforced.
-	Lease         int64   `protobuf:"varint,8,opt,name=lease,proto3" json:"lease,omitempty"`
-	Outcome       Outcome `protobuf:"varint,9,opt,name=outcome,proto3,enum=tutti.wire.Outcome" json:"outcome,omitempty"`
-	ExitCode      int32   `protobuf:"varint,10,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
-	Output        string  `protobuf:"bytes,11,opt,name=output,proto3" json:"output,omitempty"`
-	Detail        string  `protobuf:"bytes,12,opt,name=detail,proto3" json:"detail,omitempty"`
-	Door          *Door   `protobuf:"bytes,13,opt,name=door,proto3" json:"door,omitempty"`
+	Lease    int64   `protobuf:"varint,8,opt,name=lease,proto3" json:"lease,omitempty"`
+	Outcome  Outcome `protobuf:"varint,9,opt,name=outcome,proto3,enum=tutti.wire.Outcome" json:"outcome,omitempty"`
+	ExitCode int32   `protobuf:"varint,10,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	Output   string  `protobuf:"bytes,11,opt,name=output,proto3" json:"output,omitempty"`
+	Detail   string  `protobuf:"bytes,12,opt,name=detail,proto3" json:"detail,omitempty"`
+	Door     *Door   `protobuf:"bytes,13,opt,name=door,proto3" json:"door,omitempty"`
+	// Error names the file for standard error, if it has its own.
+	Error         string `protobuf:"bytes,14,opt,name=error,proto3" json:"error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1175,6 +1177,13 @@ func (x *ShareState) GetDoor() *Door {
 	return nil
 }
 
+func (x *ShareState) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
 var File_tutti_wire_agent_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_agent_proto_rawDesc = "" +
@@ -1244,7 +1253,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x06shares\x18\x05 \x03(\v2\x16.tutti.wire.ShareStateR\x06shares\"D\n" +
 	"\bGreeting\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
-	"\x06layout\x18\x02 \x01(\x06R\x06layout\"\xcf\x03\n" +
+	"\x06layout\x18\x02 \x01(\x06R\x06layout\"\xe5\x03\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -1260,7 +1269,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	" \x01(\x05R\bexitCode\x12\x16\n" +
 	"\x06output\x18\v \x01(\tR\x06output\x12\x16\n" +
 	"\x06detail\x18\f \x01(\tR\x06detail\x12$\n" +
-	"\x04door\x18\r \x01(\v2\x10.tutti.wire.DoorR\x04door\"U\n" +
+	"\x04door\x18\r \x01(\v2\x10.tutti.wire.DoorR\x04door\x12\x14\n" +
+	"\x05error\x18\x0e \x01(\tR\x05error\"U\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPHASE_WAITING\x10\x01\x12\x11\n" +

@@ -303,6 +303,7 @@ type RunStatus struct {
 	Output string `protobuf:"bytes,9,opt,name=output,proto3" json:"output,omitempty"`
 	// Detail explains a failure to launch or a lost node.
 	Detail string `protobuf:"bytes,10,opt,name=detail,proto3" json:"detail,omitempty"`
+	Error  string `protobuf:"bytes,11,opt,name=error,proto3" json:"error,omitempty"`
 	// Lasted is the longest that a share ran, on its agent's monotonic clock. It is set
 	// with ended, if any agent said. Site time may have been put right meanwhile.
 	Lasted        int64 `protobuf:"varint,30,opt,name=lasted,proto3" json:"lasted,omitempty"`
@@ -410,6 +411,13 @@ func (x *RunStatus) GetDetail() string {
 	return ""
 }
 
+func (x *RunStatus) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
 func (x *RunStatus) GetLasted() int64 {
 	if x != nil {
 		return x.Lasted
@@ -442,7 +450,7 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x05leads\x18\x01 \x03(\tR\x05leads\x12\x1e\n" +
 	"\n" +
 	"rendezvous\x18\x02 \x01(\tR\n" +
-	"rendezvous\"\xa5\x02\n" +
+	"rendezvous\"\xbb\x02\n" +
 	"\tRunStatus\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
@@ -454,7 +462,8 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x05ended\x18\b \x01(\x03R\x05ended\x12\x16\n" +
 	"\x06output\x18\t \x01(\tR\x06output\x12\x16\n" +
 	"\x06detail\x18\n" +
-	" \x01(\tR\x06detail\x12\x16\n" +
+	" \x01(\tR\x06detail\x12\x14\n" +
+	"\x05error\x18\v \x01(\tR\x05error\x12\x16\n" +
 	"\x06lasted\x18\x1e \x01(\x03R\x06lasted*\xc6\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +

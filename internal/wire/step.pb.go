@@ -333,7 +333,9 @@ type Launch struct {
 	Limits     map[int32]uint64 `protobuf:"bytes,6,rep,name=limits,proto3" json:"limits,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Unbuffered bool             `protobuf:"varint,7,opt,name=unbuffered,proto3" json:"unbuffered,omitempty"`
 	// Relay makes args those of an srun, which sees the shepherd's own piece.
-	Relay         bool `protobuf:"varint,8,opt,name=relay,proto3" json:"relay,omitempty"`
+	Relay bool `protobuf:"varint,8,opt,name=relay,proto3" json:"relay,omitempty"`
+	// Path is the caller's PATH, which env may leave out.
+	Path          []byte `protobuf:"bytes,9,opt,name=path,proto3" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -422,6 +424,13 @@ func (x *Launch) GetRelay() bool {
 		return x.Relay
 	}
 	return false
+}
+
+func (x *Launch) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
 }
 
 // FromTasks comes from a shepherd.
@@ -667,7 +676,7 @@ const file_tutti_wire_step_proto_rawDesc = "" +
 	"\x05input\x18\x02 \x01(\fH\x00R\x05input\x12\x18\n" +
 	"\x06signal\x18\x03 \x01(\x05H\x00R\x06signal\x12\x14\n" +
 	"\x04stop\x18\x04 \x01(\bH\x00R\x04stopB\x06\n" +
-	"\x04body\"\x81\x03\n" +
+	"\x04body\"\x95\x03\n" +
 	"\x06Launch\x12/\n" +
 	"\x05tasks\x18\x01 \x03(\v2\x19.tutti.wire.Launch.MemberR\x05tasks\x12\x12\n" +
 	"\x04args\x18\x02 \x01(\fR\x04args\x12\x10\n" +
@@ -678,7 +687,8 @@ const file_tutti_wire_step_proto_rawDesc = "" +
 	"\n" +
 	"unbuffered\x18\a \x01(\bR\n" +
 	"unbuffered\x12\x14\n" +
-	"\x05relay\x18\b \x01(\bR\x05relay\x1aO\n" +
+	"\x05relay\x18\b \x01(\bR\x05relay\x12\x12\n" +
+	"\x04path\x18\t \x01(\fR\x04path\x1aO\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\x05R\x04rank\x12\x10\n" +
 	"\x03env\x18\x02 \x03(\tR\x03env\x12\x1f\n" +
