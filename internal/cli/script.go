@@ -40,7 +40,9 @@ func (f *specFlags) fromScript(v *userVerb, s sbatch.Site, args []string) (*tutt
 			return nil, err
 		}
 		f.slurm = *job
-		job.Spec.Pieces[0].GpuType = cmp.Or(f.piece.GpuType, job.Spec.Pieces[0].GpuType)
+		for _, piece := range job.Spec.Pieces {
+			piece.GpuType = cmp.Or(f.piece.GpuType, piece.GpuType)
+		}
 		return job.Spec, nil
 	}
 	// A script without directives gets only Slurm's defaults, for what the flags leave out.

@@ -20,8 +20,8 @@ func checkFit(s *site.Site, pieces []*tuttiv1.Piece) error {
 		if c == nil {
 			return inPiece(pieces, i, fmt.Errorf("unknown cluster %.80q%s", piece.Cluster, suggest.Hint(piece.Cluster, s.ClusterNames())))
 		}
-		if need := site.Need(piece); countMeeting(c, &need) < int(piece.Nodes) {
-			return inPiece(pieces, i, shortfall(c, need, int(piece.Nodes)))
+		if err := Fits(c, piece); err != nil {
+			return inPiece(pieces, i, err)
 		}
 	}
 	for i, piece := range pieces {
@@ -31,6 +31,15 @@ func checkFit(s *site.Site, pieces []*tuttiv1.Piece) error {
 				return err
 			}
 		}
+	}
+	return nil
+}
+
+// Fits refuses a piece that could not run even on an idle cluster. Of the cluster,
+// it reads only the name and the classes.
+func Fits(c *site.Cluster, piece *tuttiv1.Piece) error {
+	if need := site.Need(piece); countMeeting(c, &need) < int(piece.Nodes) {
+		return shortfall(c, need, int(piece.Nodes))
 	}
 	return nil
 }
@@ -50,13 +59,14 @@ func shortfall(c *site.Cluster, need site.Class, nodes int) error {
 	if err := beyondEveryNode(c, need); err != nil {
 		return err
 	}
-	if nodes > len(c.Nodes) {
-		return fmt.Errorf("it asks for %d nodes, and %s has %d: %d too few", nodes, c.Name, len(c.Nodes), nodes-len(c.Nodes))
+	all := countMeeting(c, &site.Class{})
+	if nodes > all {
+		return fmt.Errorf("it asks for %d nodes, and %s has %d: %d too few", nodes, c.Name, all, nodes-all)
 	}
 	// Only the constraints that rule out some node are to blame.
 	var blamed []string
 	for _, one := range constraints(need) {
-		if count := countMeeting(c, &one); count < len(c.Nodes) {
+		if count := countMeeting(c, &one); count < all {
 			blamed = append(blamed, fmt.Sprintf("%d with %s", count, one))
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"strings"
+
+	"tutti/internal/units"
 )
 
 // An ask is what one part wants, in Slurm's terms. Zero means "not given".
@@ -115,7 +117,7 @@ func (r *reader) tieTasksToGPUs(p part, a *ask) {
 	case a.gpusPerNode > 0:
 		a.tasksPerNode = times(a.gpusPerNode, perGPU)
 	default:
-		r.reject(p["ntasks-per-gpu"], "it needs --ntasks or a number of GPUs")
+		a.gpusPerNode = 1
 	}
 	if a.gpusPerTask > 0 {
 		a.tasks = cmp.Or(a.tasks, ceil(a.gpus, a.gpusPerTask))
@@ -139,16 +141,22 @@ func (r *reader) bound(p part, a *ask) {
 	if a.gpus > 0 && a.gpus < a.least {
 		r.reject(p["nodes"], "the job's %d GPUs cannot be spread over so many nodes; use --gpus-per-node", a.gpus)
 	}
+	if total := cmp.Or(a.tasks, a.gpus); total > 0 {
+		a.most = min(a.most, total)
+	}
+	// A total and an amount for each node settle it between them, and so does having no total.
 	settled := a.tasks == 0 && a.gpus == 0
-	for _, each := range []struct{ total, perNode int64 }{{a.tasks, a.tasksPerNode}, {a.gpus, a.gpusPerNode}} {
-		if each.total == 0 {
+	for _, each := range []struct {
+		total, perNode int64
+		noun           string
+		setting
+	}{{a.tasks, a.tasksPerNode, "task", p["ntasks-per-node"]}, {a.gpus, a.gpusPerNode, "GPU", p.first("gres", "gpus-per-node", "gpus-per-socket")}} {
+		if each.total == 0 || each.perNode == 0 {
 			continue
 		}
-		if each.perNode > 0 {
-			a.least, settled = a.allowedFrom(max(a.least, ceil(each.total, each.perNode))), true
-		}
-		if a.most = min(a.most, each.total); a.least > a.most {
-			r.fail(p.first("nodes", "ntasks", "gpus").at, "the options allow at most %d nodes, which is too few for the tasks and GPUs at so many a node", a.most)
+		need := ceil(each.total, each.perNode)
+		if a.least, settled = a.allowedFrom(max(a.least, need)), true; a.least > a.most {
+			r.reject(each.setting, "%s would need %d nodes, which --nodes or --ntasks does not allow", units.Count(int(each.total), each.noun), need)
 		}
 	}
 	if settled {

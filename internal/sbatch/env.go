@@ -34,39 +34,50 @@ func Inheritable(env []string) []string {
 // exported returns the variables that --export passes on, and those that describe
 // the submission. Later entries override earlier ones.
 func (r *reader) exported(export setting) []string {
+	inherited := Inheritable(r.Env)
+	starting := func(prefix string) []string {
+		return slices.DeleteFunc(slices.Clone(inherited), func(entry string) bool { return !strings.HasPrefix(entry, prefix) })
+	}
+	var env []string
 	items := splitExport(cmp.Or(export.value, "ALL"))
-	all := slices.ContainsFunc(items, func(item string) bool { return strings.EqualFold(item, "ALL") })
-	env := slices.DeleteFunc(Inheritable(r.Env), func(entry string) bool {
-		name, _, _ := strings.Cut(entry, "=")
-		return !all && !strings.HasPrefix(name, "SLURM_") && !slices.Contains(items, name)
-	})
+	isAll := func(item string) bool { return strings.EqualFold(item, "ALL") }
+	if !slices.ContainsFunc(items, isAll) {
+		env = starting("SLURM_")
+	}
 	for _, item := range items {
-		if item[0] == '=' {
+		switch {
+		case isAll(item):
+			env, inherited = append(env, inherited...), nil
+		case item[0] == '=':
 			r.reject(export, "%.40q has no name", item)
-		} else if strings.Contains(item, "=") {
+		case strings.Contains(item, "="):
 			env = append(env, item)
+		default:
+			env = append(env, starting(item+"=")...)
 		}
 	}
 	host, _ := os.Hostname() // without one, the variable is empty
 	return append(env, "SLURM_SUBMIT_DIR="+r.Dir, "SLURM_SUBMIT_HOST="+host)
 }
 
-// splitExport cuts at commas, but for those within quotes, which it drops.
-func splitExport(text string) []string {
+// splitExport cuts at commas, but for those within quotes. Like Slurm, it keeps the quotes.
+func splitExport(text string) (items []string) {
 	var quote rune
-	return strings.FieldsFunc(strings.Map(func(c rune) rune {
+	start := 0
+	for i, c := range text + "," {
 		switch {
-		case quote == 0 && c == ',':
-			return 0
+		case c == ',' && (quote == 0 || i == len(text)):
+			if item := strings.TrimLeft(text[start:i], " "); item != "" {
+				items = append(items, item)
+			}
+			start = i + 1
 		case quote == 0 && (c == '"' || c == '\''):
 			quote = c
-			return -1
 		case c == quote:
 			quote = 0
-			return -1
 		}
-		return c
-	}, text), func(c rune) bool { return c == 0 })
+	}
+	return items
 }
 
 // variables describes one part. Like Slurm, it leaves out what was not asked for.

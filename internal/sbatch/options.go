@@ -119,7 +119,7 @@ var options = []option{
 	{name: "ntasks-per-core", takes: amount, ignored: noBinding},
 	{name: "ntasks-per-gpu", takes: amount},
 	{name: "ntasks-per-node", takes: amount},
-	{name: "ntasks-per-socket", takes: amount, ignored: noBinding},
+	{name: "ntasks-per-socket", takes: amount, ignored: "a site does not describe sockets; use --ntasks-per-node"},
 	{name: "ntasks-per-tres", takes: amount, means: "ntasks-per-gpu"},
 	{name: "oom-kill-step", takes: optional, ignored: "Tutti does not limit a job's memory"},
 	{name: "open-mode", takes: amount, variable: "SBATCH_OPEN_MODE"},

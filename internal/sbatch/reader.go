@@ -45,9 +45,11 @@ func (r *reader) fail(at, format string, args ...any) {
 	}
 }
 
-// reject fails because of one setting.
+// reject fails because of one setting, which may be a zero one.
 func (r *reader) reject(s setting, format string, args ...any) {
-	if r.err == nil {
+	if s.option == nil {
+		r.fail("", format, args...)
+	} else {
 		r.fail(s.at, "%s: %w", s, fmt.Errorf(format, args...))
 	}
 }

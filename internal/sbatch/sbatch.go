@@ -134,11 +134,12 @@ func (r *reader) parts(name, script string, given []part) []part {
 		if i > 0 {
 			p = parts[i-1].heirlooms()
 		}
-		for _, layer := range [][]part{directives[min(i, len(directives)):], {environment}, given[min(i, len(given)):]} {
-			if len(layer) > 0 {
-				maps.Copy(p, layer[0])
-			}
+		if i < len(directives) {
+			maps.Copy(p, directives[i])
 		}
+		maps.Copy(p, environment)
+		// As in Slurm, the command line's last part goes on to cover the rest.
+		maps.Copy(p, given[min(i, len(given)-1)])
 		r.vet(p)
 		parts[i] = p
 	}
@@ -155,9 +156,11 @@ func (r *reader) parts(name, script string, given []part) []part {
 // heirlooms returns what the next part of a hetjob inherits about its nodes.
 func (p part) heirlooms() part {
 	next := part{}
-	if s, ok := p["clusters"]; ok {
-		s.source = fromEarlierPart
-		next[s.name] = s
+	for _, name := range []string{"clusters", "mem"} {
+		if s, ok := p[name]; ok {
+			s.source = fromEarlierPart
+			next[name] = s
+		}
 	}
 	return next
 }

@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/jobspec"
 	"tutti/internal/site"
 )
 
@@ -57,11 +58,11 @@ func (a *ask) on(n int64) *tuttiv1.Piece {
 
 // fit packs the ask onto the least scarce class that can take it, and returns the
 // piece and that class. If there is none, the piece is the nearest miss.
-func (a *ask) fit(classes []site.Class) (*tuttiv1.Piece, *site.Class) {
+func (a *ask) fit(cluster *site.Cluster) (*tuttiv1.Piece, *site.Class) {
 	var best, miss *tuttiv1.Piece
 	var bestClass *site.Class
-	for i := range classes {
-		class := &classes[i]
+	for i := range cluster.Classes {
+		class := &cluster.Classes[i]
 		n := a.allowedFrom(a.least + int64(sort.Search(int(a.most-a.least+1), func(more int) bool {
 			need := site.Need(a.on(a.least + int64(more)))
 			return class.Meets(&need)
@@ -70,7 +71,7 @@ func (a *ask) fit(classes []site.Class) (*tuttiv1.Piece, *site.Class) {
 			continue
 		}
 		switch piece := a.on(n); {
-		case suited(classes, piece) < n:
+		case jobspec.Fits(cluster, piece) != nil:
 			miss = piece
 		// With no tasks to spread, the script is likely one process, and needs its GPUs beside it.
 		case best == nil, a.tasks == 0 && n == 1 && best.Nodes > 1:
@@ -83,15 +84,4 @@ func (a *ask) fit(classes []site.Class) (*tuttiv1.Piece, *site.Class) {
 		return miss, nil
 	}
 	return best, bestClass
-}
-
-// suited counts the nodes that meet a piece.
-func suited(classes []site.Class, piece *tuttiv1.Piece) (count int64) {
-	need := site.Need(piece)
-	for _, class := range classes {
-		if class.Meets(&need) {
-			count += int64(class.Count)
-		}
-	}
-	return count
 }

@@ -2,7 +2,6 @@ package sbatch
 
 import (
 	"context"
-	"fmt"
 	"strings"
 	"time"
 
@@ -19,50 +18,57 @@ type Site struct {
 	// Describe is called at most once for a cluster. It is not called for a job
 	// that fixes its cluster, its nodes and its time limit.
 	Describe func(cluster string) (Cluster, error)
+	// Free is set if Describe costs nothing, so that every job may as well be checked against it.
+	Free bool
 	// Resolve reads the name of a job or of an array's task, such as 123 or 123_4.
 	Resolve func(name string) (uint64, error)
 }
 
-// A Cluster is what reading a script needs to know of one.
+// A Cluster is what reading a script needs to know of one: its name, its classes
+// with the least scarce first, and the longest time limit that it takes.
 type Cluster struct {
-	// Classes are in order of scarcity, the least scarce first.
-	Classes  []site.Class
+	*site.Cluster
 	MaxLimit time.Duration
 }
 
 // FromFile returns the site that a site file describes.
 func FromFile(s *site.Site) Site {
-	return Site{s.ClusterNames(), func(name string) (Cluster, error) {
-		return Cluster{s.Cluster(name).Classes, s.Policy.MaxLimit}, nil
-	}, func(name string) (uint64, error) {
+	return Site{
+		Clusters: s.ClusterNames(), Free: true,
+		Describe: func(name string) (Cluster, error) { return Cluster{s.Cluster(name), s.Policy.MaxLimit}, nil },
 		// Only a scheduler knows a task's id, so its array stands in for it.
-		array, _, _ := strings.Cut(name, "_")
-		return jobspec.ParseID(array)
-	}}
+		Resolve: func(name string) (uint64, error) {
+			array, _, _ := strings.Cut(name, "_")
+			return jobspec.ParseID(array)
+		},
+	}
 }
 
 // Live returns the site that a client calls.
 func Live(ctx context.Context, c *client.Client) Site {
-	return Site{c.ClusterNames(), func(name string) (Cluster, error) {
-		status, err := c.Status(ctx, name)
-		if err != nil {
-			return Cluster{}, fmt.Errorf("asking %s about its nodes: %w", name, err)
-		}
-		cluster := Cluster{MaxLimit: core.DurationOf(status.MaxLimit)}
-		for _, nodes := range status.Classes {
-			class := site.Need(nodes.Attributes)
-			class.Count = int(nodes.Nodes)
-			cluster.Classes = append(cluster.Classes, class)
-		}
-		return cluster, nil
-	}, func(name string) (uint64, error) { return c.Resolve(ctx, name) }}
+	return Site{
+		Clusters: c.ClusterNames(),
+		Describe: func(name string) (Cluster, error) {
+			status, err := c.Status(ctx, name)
+			cluster := Cluster{&site.Cluster{Name: name}, core.DurationOf(status.GetMaxLimit())}
+			for _, nodes := range status.GetClasses() {
+				class := site.Need(nodes.Attributes)
+				class.Count = int(nodes.Nodes)
+				cluster.Classes = append(cluster.Classes, class)
+			}
+			return cluster, err
+		},
+		Resolve: func(name string) (uint64, error) { return c.Resolve(ctx, name) },
+	}
 }
 
+// describe returns an empty cluster after an error.
 func (r *reader) describe(name string) Cluster {
-	cluster, known := r.described[name]
-	if !known && r.err == nil {
-		cluster, r.err = r.Site.Describe(name)
-		r.described[name] = cluster
+	if _, known := r.described[name]; !known && r.err == nil {
+		r.described[name], r.err = r.Site.Describe(name)
 	}
-	return cluster
+	if r.err != nil {
+		return Cluster{Cluster: &site.Cluster{}}
+	}
+	return r.described[name]
 }

@@ -31,7 +31,6 @@ func (r *reader) whole(parts []part) part {
 		for _, s := range p.inOrder() {
 			first, repeated := whole[s.name]
 			switch {
-			case i > 0 && first.source > s.source:
 			case i > 0 && slices.Contains(scriptOptions, s.name):
 				if s.value != first.value {
 					r.warn(s.at, "%s is ignored, because a hetjob takes it from its first part", s)
@@ -76,18 +75,17 @@ func (r *reader) spec(whole part, parts []part, name string) *tuttiv1.JobSpec {
 	return spec
 }
 
-// limit returns the longest of the parts' limits. One on the command line hides
-// those in the script.
+// limit returns the longest of the parts' limits.
 func (r *reader) limit(parts []part, cluster string) time.Duration {
 	var limit time.Duration
 	var top setting
 	for _, p := range parts {
-		s, own := p["time"], value(r, p, "time", ParseLimit)
-		if s.source > top.source {
-			limit, top = own, s
-		} else if s.source == top.source && own != limit {
-			limit = max(limit, own)
-			r.warn(s.at, "the parts differ in --time, and all of them get the longest")
+		own := value(r, p, "time", ParseLimit)
+		if own != 0 && limit != 0 && own != limit {
+			r.warn(p["time"].at, "the parts differ in --time, and all of them get the longest")
+		}
+		if own > limit {
+			limit, top = own, p["time"]
 		}
 	}
 	switch limit {
