@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"unicode/utf8"
 
 	"tutti/internal/jobspec"
@@ -33,7 +34,8 @@ func ReadScript(name string, r io.Reader) (string, error) {
 	case bytes.IndexByte(text, 0) >= 0:
 		return "", fmt.Errorf("%s is not a text file; to run a program, name it in a script or a command", name)
 	case !utf8.Valid(text):
-		return "", fmt.Errorf("%s is not UTF-8; save it in that encoding", name)
+		line := 1 + slices.IndexFunc(bytes.Split(text, []byte("\n")), func(line []byte) bool { return !utf8.Valid(line) })
+		return "", fmt.Errorf("%s is not UTF-8, on line %d; save it in that encoding", name, line)
 	}
 	return string(text), nil
 }

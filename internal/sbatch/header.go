@@ -16,6 +16,14 @@ type word struct {
 	at string
 }
 
+func wordsOf(args []string) []word {
+	words := make([]word, len(args))
+	for i, arg := range args {
+		words[i].text = arg
+	}
+	return words
+}
+
 // HasDirectives reports whether a script has a line that is, or seems meant to
 // be, a directive.
 func HasDirectives(script string) bool {

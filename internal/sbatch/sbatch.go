@@ -50,11 +50,7 @@ type Job struct {
 // else is the fault of the request, and starts with the line to blame.
 func Read(request Request) (*Job, error) {
 	r := &reader{Request: request, described: map[string]Cluster{}}
-	words := make([]word, len(r.Args))
-	for i, arg := range r.Args {
-		words[i].text = arg
-	}
-	given, rest := r.scan(words, fromCommandLine)
+	given, rest := r.scan(wordsOf(r.Args), fromCommandLine)
 	if first := given[0]; r.err == nil && (first.has("help") || first.has("version")) {
 		return &Job{Help: first.has("help"), Version: first.has("version")}, nil
 	}

@@ -33,8 +33,13 @@ func Read(name string, r io.Reader, limit int64) ([]byte, error) {
 	return data, err
 }
 
-// Clean honours and drops a byte order mark, and turns CRLF into LF.
+// Clean honours and drops a byte order mark, and turns CRLF into LF. A bare CR
+// ends a line only in a text that has no LF.
 func Clean(data []byte) ([]byte, error) {
 	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
-	return bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), err
+	end := "\r\n"
+	if !bytes.Contains(text, []byte("\n")) {
+		end = "\r"
+	}
+	return bytes.ReplaceAll(text, []byte(end), []byte("\n")), err
 }
