@@ -45,10 +45,13 @@ func Scan(path string, each func(number int, text []byte) error) error {
 	lines.Buffer(make([]byte, 1<<20), MaxLine)
 	number := 0
 	for lines.Scan() {
-		number++
-		if text := bytes.TrimSpace(lines.Bytes()); len(text) > 0 {
-			if err := each(number, text); err != nil {
-				return err
+		// Some spreadsheets end lines with a bare CR.
+		for line := range bytes.SplitSeq(bytes.TrimRight(lines.Bytes(), "\r"), []byte("\r")) {
+			number++
+			if text := bytes.TrimSpace(line); len(text) > 0 {
+				if err := each(number, text); err != nil {
+					return err
+				}
 			}
 		}
 	}
