@@ -113,7 +113,7 @@ func (l *layout[T]) prepare(rows []*T) {
 			c.reserved = strings.ReplaceAll(separators, " ", "")
 		}
 		if c.fitted {
-			c.width = len(c.header)
+			c.width = max(len(c.header), len("PARTITION"))
 			for _, r := range rows {
 				c.width = max(c.width, utf8.RuneCountInString(c.value(r)))
 			}

@@ -78,9 +78,9 @@ func usualNodeFormat(long, summary, apart, reasons bool) (format, sort string) {
 	case summary:
 		return "%#P %.5a %.10l %.16F %N", "P"
 	case apart && long:
-		return "%#N %.6D %#P %.11T %4c %.8z %.6m %.8d %.6w %.8f %20E", "P"
+		return "%#N %.6D %.#P %.11T %4c %.8z %.6m %.8d %.6w %.8f %20E", "P"
 	case apart:
-		return "%#N %.6D %#P %6t", "P"
+		return "%#N %.6D %.#P %6t", "P"
 	case reasons && long:
 		return "%20E %12U %19H %6t %N", "P"
 	case reasons:
