@@ -24,6 +24,8 @@ type Filter struct {
 	// IDs keeps these jobs, and the tasks of these arrays, even if they have finished.
 	// Only their schedulers are asked. An id that was never given out is left out.
 	IDs []uint64
+	// Pieces sets the Piece of each ordinary job.
+	Pieces bool
 }
 
 // List returns the unfinished jobs: workflows, and then each cluster's. The
@@ -58,6 +60,8 @@ type Search struct {
 	Schedulers []string
 	// Estimates has Jobs give queued jobs' expected starts, and exact reasons.
 	Estimates bool
+	// Pieces has Jobs set the Piece of each unfinished ordinary job.
+	Pieces bool
 }
 
 func (s Search) request() *tuttiv1.HistoryRequest {
@@ -77,7 +81,7 @@ func (c *Client) Jobs(ctx context.Context, search Search) ([]*tuttiv1.Summary, e
 	wanted := search.request()
 	return c.gather(ctx, search.Schedulers, func(ctx context.Context, s *scheduler) ([]*tuttiv1.Summary, error) {
 		// Jobs move only from the queue to the history, so this order misses none.
-		live, err := s.list(ctx, Filter{User: search.User, SkipEstimates: !search.Estimates}, nil)
+		live, err := s.list(ctx, Filter{User: search.User, SkipEstimates: !search.Estimates, Pieces: search.Pieces}, nil)
 		if err != nil {
 			return nil, err
 		}
@@ -123,7 +127,7 @@ func (c *Client) gather(ctx context.Context, names []string,
 }
 
 func (s *scheduler) list(ctx context.Context, filter Filter, ids []uint64) ([]*tuttiv1.Summary, error) {
-	response, err := call(ctx, s, reads, api.List, &tuttiv1.ListRequest{User: filter.User, SkipEstimates: filter.SkipEstimates, Ids: ids})
+	response, err := call(ctx, s, reads, api.List, &tuttiv1.ListRequest{User: filter.User, SkipEstimates: filter.SkipEstimates, Ids: ids, Pieces: filter.Pieces})
 	return response.GetJobs(), err
 }
 

@@ -5,8 +5,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
@@ -42,12 +44,13 @@ func TestSlurmsCommandsFollowJobsToTheirEnds(t *testing.T) {
 		code       int
 	}{
 		{"sbatch -W -p ash -t 1 --wrap 'exit 3'", "Submitted batch job 1001\n", 3},
-		{"sbatch --parsable -M ash -N4 <job.sh", "2001;ash\n", 0},
+		{"sbatch --parsable -M ash -N4 --mem 1G <job.sh", "2001;ash\n", 0},
 		{"until [ $(squeue -h -j 2001 -o %t) = R ]; do sleep 0.1; done; squeue -h -o '%j %l %R %C'", "script 10:00 ash[1-4] 16\n", 0},
 		{"sbatch -Q -p ash -a 1-5%2 job.sh && sbatch -p ash : -p birch job.sh", "Submitted batch job 1000\n", 0},
 		{"scancel 3001_4 && scontrol hold 3001_5 1000 && squeue -h -t PD -o '%i %P'", "1000+0 ash\n3001_[1-3%2] ash\n3001_5 ash\n1000+1 birch\n", 0},
 		{"scontrol release 3001_5 && squeue -h -j 3001 -o %i", "3001_[1-3,5%2]\n", 0},
 		{"scancel 1000+1", "", 1},
+		{"squeue -h -j 2001,3001_1 -o '%i %m %Z' | sed \"s|$HOME|~|\"", "3001_1 0 ~\n2001 1G ~\n", 0},
 		{"sinfo -h -o '%P %t %N %F'", "ash* alloc ash[1-4] 4/0/0/4\nbirch idle birch[1-4] 0/4/0/4\n", 0},
 		{"scontrol show job 2001 | grep -o 'JobState=[A-Z]*'", "JobState=RUNNING\n", 0},
 		{"scancel --me -t PD && squeue -h -o %i", "2001\n", 0},
@@ -78,6 +81,17 @@ func TestSlurmsListingsFailWhileAClusterIsLost(t *testing.T) {
 	}
 	check(t, restart())
 	if jobs := must(s.client.List(s.ctx, client.Filter{}))(t); len(jobs) != 2 {
+		t.Errorf("jobs = %v", jobs)
+	}
+}
+
+func TestAListingsPiecesHaveNoScripts(t *testing.T) {
+	s := newSite(t)
+	array := s.spec(2, time.Minute, "secret")
+	array.Array = &tuttiv1.Array{Indices: "1-2"}
+	ids := []uint64{s.submit(s.spec(2, time.Minute, "secret")).Id, s.submit(array).Id}
+	jobs := must(s.client.List(s.ctx, client.Filter{IDs: ids, Pieces: true}))(t)
+	if len(jobs) != 3 || slices.ContainsFunc(jobs, func(job *tuttiv1.Summary) bool { return job.Piece.GetNodes() != 2 || job.Piece.Script != nil }) {
 		t.Errorf("jobs = %v", jobs)
 	}
 }

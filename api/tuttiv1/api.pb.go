@@ -776,8 +776,10 @@ type Summary struct {
 	ArrayId    uint64 `protobuf:"varint,16,opt,name=array_id,json=arrayId,proto3" json:"array_id,omitempty"`
 	ArrayIndex uint32 `protobuf:"varint,17,opt,name=array_index,json=arrayIndex,proto3" json:"array_index,omitempty"`
 	// NodeSeconds is what a finished job used, over all its attempts.
-	NodeSeconds   float64 `protobuf:"fixed64,18,opt,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
-	Comment       string  `protobuf:"bytes,19,opt,name=comment,proto3" json:"comment,omitempty"`
+	NodeSeconds float64 `protobuf:"fixed64,18,opt,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
+	Comment     string  `protobuf:"bytes,19,opt,name=comment,proto3" json:"comment,omitempty"`
+	// Piece is what an ordinary job asks for, less its script, if a listing wants it.
+	Piece         *Piece `protobuf:"bytes,30,opt,name=piece,proto3" json:"piece,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -943,6 +945,13 @@ func (x *Summary) GetComment() string {
 		return x.Comment
 	}
 	return ""
+}
+
+func (x *Summary) GetPiece() *Piece {
+	if x != nil {
+		return x.Piece
+	}
+	return nil
 }
 
 // Job is everything known about one job.
@@ -1574,7 +1583,9 @@ type ListRequest struct {
 	SkipEstimates bool   `protobuf:"varint,2,opt,name=skip_estimates,json=skipEstimates,proto3" json:"skip_estimates,omitempty"`
 	// Ids keeps these jobs, and the tasks of these arrays, whether or not they have
 	// finished. An id that was never given out is left out. The limit is 1,000.
-	Ids           []uint64 `protobuf:"varint,3,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	Ids []uint64 `protobuf:"varint,3,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	// Pieces sets each ordinary job's piece.
+	Pieces        bool `protobuf:"varint,10,opt,name=pieces,proto3" json:"pieces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1628,6 +1639,13 @@ func (x *ListRequest) GetIds() []uint64 {
 		return x.Ids
 	}
 	return nil
+}
+
+func (x *ListRequest) GetPieces() bool {
+	if x != nil {
+		return x.Pieces
+	}
+	return false
 }
 
 type ListResponse struct {
@@ -3006,7 +3024,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\bpatterns\x18\b \x01(\bR\bpatterns\x12\x16\n" +
 	"\x06append\x18\t \x01(\bR\x06append\x12\x16\n" +
 	"\x06hetjob\x18\n" +
-	" \x01(\bR\x06hetjob\"\xff\x03\n" +
+	" \x01(\bR\x06hetjob\"\xa6\x04\n" +
 	"\aSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -3028,7 +3046,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\varray_index\x18\x11 \x01(\rR\n" +
 	"arrayIndex\x12!\n" +
 	"\fnode_seconds\x18\x12 \x01(\x01R\vnodeSeconds\x12\x18\n" +
-	"\acomment\x18\x13 \x01(\tR\acomment\"\xf9\x01\n" +
+	"\acomment\x18\x13 \x01(\tR\acomment\x12%\n" +
+	"\x05piece\x18\x1e \x01(\v2\x0f.tutti.v1.PieceR\x05piece\"\xf9\x01\n" +
 	"\x03Job\x12+\n" +
 	"\asummary\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\asummary\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x18\n" +
@@ -3073,11 +3092,13 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x0eskip_estimates\x18\x02 \x01(\bR\rskipEstimates\".\n" +
 	"\vGetResponse\x12\x1f\n" +
-	"\x03job\x18\x01 \x01(\v2\r.tutti.v1.JobR\x03job\"Z\n" +
+	"\x03job\x18\x01 \x01(\v2\r.tutti.v1.JobR\x03job\"r\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12%\n" +
 	"\x0eskip_estimates\x18\x02 \x01(\bR\rskipEstimates\x12\x10\n" +
-	"\x03ids\x18\x03 \x03(\x04R\x03ids\"5\n" +
+	"\x03ids\x18\x03 \x03(\x04R\x03ids\x12\x16\n" +
+	"\x06pieces\x18\n" +
+	" \x01(\bR\x06pieces\"5\n" +
 	"\fListResponse\x12%\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x11.tutti.v1.SummaryR\x04jobs\"\x1f\n" +
 	"\rCancelRequest\x12\x0e\n" +
@@ -3267,59 +3288,60 @@ var file_tutti_v1_api_proto_depIdxs = []int32{
 	7,  // 4: tutti.v1.Piece.script:type_name -> tutti.v1.Script
 	0,  // 5: tutti.v1.Summary.state:type_name -> tutti.v1.State
 	1,  // 6: tutti.v1.Summary.cause:type_name -> tutti.v1.Cause
-	8,  // 7: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
-	3,  // 8: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
-	10, // 9: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
-	11, // 10: tutti.v1.Job.history:type_name -> tutti.v1.Event
-	3,  // 11: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
-	8,  // 12: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
-	3,  // 13: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
-	42, // 14: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
-	3,  // 15: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
-	9,  // 16: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
-	8,  // 17: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
-	8,  // 18: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
-	8,  // 19: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
-	8,  // 20: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
-	30, // 21: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
-	33, // 22: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
-	6,  // 23: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
-	33, // 24: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
-	38, // 25: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
-	6,  // 26: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
-	41, // 27: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
-	8,  // 28: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
-	12, // 29: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
-	14, // 30: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
-	16, // 31: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
-	18, // 32: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
-	20, // 33: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
-	22, // 34: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
-	36, // 35: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
-	39, // 36: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
-	24, // 37: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
-	26, // 38: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
-	28, // 39: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
-	31, // 40: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
-	34, // 41: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
-	13, // 42: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
-	15, // 43: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
-	17, // 44: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
-	19, // 45: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
-	21, // 46: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
-	23, // 47: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
-	37, // 48: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
-	40, // 49: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
-	25, // 50: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
-	27, // 51: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
-	29, // 52: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
-	32, // 53: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
-	35, // 54: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
-	42, // [42:55] is the sub-list for method output_type
-	29, // [29:42] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	6,  // 7: tutti.v1.Summary.piece:type_name -> tutti.v1.Piece
+	8,  // 8: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
+	3,  // 9: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
+	10, // 10: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
+	11, // 11: tutti.v1.Job.history:type_name -> tutti.v1.Event
+	3,  // 12: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
+	8,  // 13: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
+	3,  // 14: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
+	42, // 15: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
+	3,  // 16: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
+	9,  // 17: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
+	8,  // 18: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
+	8,  // 19: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
+	8,  // 20: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
+	8,  // 21: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
+	30, // 22: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
+	33, // 23: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
+	6,  // 24: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
+	33, // 25: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
+	38, // 26: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
+	6,  // 27: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
+	41, // 28: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
+	8,  // 29: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
+	12, // 30: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
+	14, // 31: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
+	16, // 32: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
+	18, // 33: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
+	20, // 34: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
+	22, // 35: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
+	36, // 36: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
+	39, // 37: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
+	24, // 38: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
+	26, // 39: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
+	28, // 40: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
+	31, // 41: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
+	34, // 42: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
+	13, // 43: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
+	15, // 44: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
+	17, // 45: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
+	19, // 46: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
+	21, // 47: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
+	23, // 48: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
+	37, // 49: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
+	40, // 50: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
+	25, // 51: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
+	27, // 52: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
+	29, // 53: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
+	32, // 54: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
+	35, // 55: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
+	43, // [43:56] is the sub-list for method output_type
+	30, // [30:43] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_tutti_v1_api_proto_init() }

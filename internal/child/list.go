@@ -26,7 +26,7 @@ func (c *Child) serveList(call *core.Call, request *tuttiv1.ListRequest) {
 	waiting := 1
 	answer := func() {
 		if waiting--; waiting == 0 {
-			c.describe(call, views, request.SkipEstimates, func(o outlook) proto.Message { return listing(views, o) })
+			c.describe(call, views, request.SkipEstimates, func(o outlook) proto.Message { return listing(views, o, request.Pieces) })
 		}
 	}
 	c.inSlices(jobs, answer, func(j *job) {
@@ -87,11 +87,15 @@ func (c *Child) listed(request *tuttiv1.ListRequest, ids []uint64) (jobs []*job,
 	return jobs, archived
 }
 
-func listing(views []view, o outlook) *tuttiv1.ListResponse {
+func listing(views []view, o outlook, pieces bool) *tuttiv1.ListResponse {
 	slices.SortFunc(views, func(a, b view) int { return cmp.Compare(a.id, b.id) })
 	summaries := make([]*tuttiv1.Summary, len(views))
 	for i := range views {
 		summaries[i] = views[i].summary(o)
+		if pieces {
+			// Scripts, which are private, are stored apart from a row's spec.
+			summaries[i].Piece = views[i].spec.Pieces[0]
+		}
 	}
 	return &tuttiv1.ListResponse{Jobs: summaries}
 }

@@ -21,7 +21,8 @@ func TestScancelEndsOnlyWhatIsNamed(t *testing.T) {
 		"7000+0 7000+1":               {7000},
 		"-n much-too-long":            nil,
 		"-u bob":                      {10001},
-		"-n job.sh":                   {2001, 4001, 5001, 6001, 7000, 7001, 8001},
+		"-n job.sh":                   {2001, 3001, 7000},
+		"-u ann -t PD":                {2001, 4001, 5001, 6001, 7000, 7001, 8001},
 		"--me -t running":             nil,
 		"-u ann 2001 10001":           {2001},
 	} {

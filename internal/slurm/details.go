@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/hostlist"
 )
 
@@ -24,8 +25,7 @@ func each[T any](ctx context.Context, items []T, do func(context.Context, int, T
 
 // complete fetches what the rows' fields need beyond the listing.
 func (c *command) complete(ctx context.Context, rows []*row, needs trait) error {
-	// A folded row shows its array's throttle.
-	lacking := slices.DeleteFunc(slices.Clone(rows), func(r *row) bool { return needs&needsSpec == 0 && len(r.tasks) < 2 })
+	lacking := slices.DeleteFunc(slices.Clone(rows), func(r *row) bool { return !c.lacks(r, needs) })
 	err := each(ctx, lacking, func(ctx context.Context, _ int, r *row) (err error) {
 		r.job, err = c.Peek(ctx, r.number())
 		if script := r.script(); script != nil {
@@ -38,6 +38,14 @@ func (c *command) complete(ctx context.Context, rows []*row, needs trait) error 
 		return err
 	}
 	return c.countCPUs(ctx, rows)
+}
+
+// lacks reports whether a row takes a call of its own. A folded one shows its array's throttle.
+func (c *command) lacks(r *row, needs trait) bool {
+	return needs&needsJob != 0 || len(r.tasks) > 1 ||
+		needs&needsPiece != 0 && r.Piece == nil ||
+		needs&needsScript != 0 && (c.Admin() || r.User == c.User()) ||
+		needs&needsAfter != 0 && r.Cause == tuttiv1.Cause_CAUSE_DEPENDENCY
 }
 
 // countCPUs counts those of a job's nodes, which it has whole. Until they are

@@ -23,7 +23,7 @@ type field[T any] struct {
 	order func(*T) float64
 }
 
-type trait uint8
+type trait uint16
 
 const (
 	// whole values overflow their column, since a part would be another value.
@@ -32,10 +32,15 @@ const (
 	free
 	// summed values describe a group of nodes, and do not split one.
 	summed
+	// single values differ from node to node.
+	single
 	// The rest say what must be fetched besides a listing.
 	needsEstimate
 	needsCPUs
-	needsSpec
+	needsPiece
+	needsScript
+	needsAfter
+	needsJob
 )
 
 func word[T any](keys, header string, traits trait, text func(*T) string) field[T] {

@@ -83,25 +83,31 @@ func (g *group) tally(amount func(node) int) (allocated, idle, other, total int)
 	return allocated, idle, total - allocated - idle, total
 }
 
-// grouped puts the nodes that have the same key on one line.
-func grouped(nodes []node, key func(*group) string) (groups []*group) {
+// grouped puts the nodes that have the same key on one line. Unless the key has
+// names in it, it is the same for a whole set.
+func grouped(nodes []node, named bool, key func(*group) string) (groups []*group) {
 	byKey := map[string]*group{}
-	for _, n := range nodes {
-		alone := &group{node: n}
-		k := key(alone)
-		if byKey[k] == nil {
-			byKey[k], groups = alone, append(groups, alone)
+	var last *group
+	for i, n := range nodes {
+		if named || i == 0 || n.NodeSet != nodes[i-1].NodeSet {
+			alone := &group{node: n}
+			k := key(alone)
+			if byKey[k] == nil {
+				byKey[k], groups = alone, append(groups, alone)
+			}
+			last = byKey[k]
 		}
-		byKey[k].members = append(byKey[k].members, n)
+		last.members = append(last.members, n)
 	}
 	return groups
 }
 
-// maxLimit returns the longest time limit that the site allows.
-func (c *command) maxLimit(ctx context.Context, clusters []string) (float64, error) {
-	if len(clusters) == 0 {
-		return 0, nil
+// partitions returns the clusters' nodes, and the longest time limit that the site allows.
+func (c *command) partitions(ctx context.Context, clusters []string) ([]node, float64, error) {
+	nodes, err := c.nodes(ctx, clusters)
+	if err != nil || len(clusters) == 0 {
+		return nil, 0, err
 	}
 	status, err := c.Status(ctx, clusters[0])
-	return status.GetMaxLimit(), err
+	return nodes, status.GetMaxLimit(), err
 }

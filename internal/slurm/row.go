@@ -199,7 +199,7 @@ func (r *row) request() *tuttiv1.Piece {
 	if pieces := r.job.GetSpec().GetPieces(); r.piece < len(pieces) {
 		return pieces[r.piece]
 	}
-	return nil
+	return r.Piece
 }
 
 func (r *row) script() *tuttiv1.Script { return r.request().GetScript() }

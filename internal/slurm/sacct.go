@@ -66,7 +66,7 @@ func (c *command) sacct(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		jobs, err := s.fetch(ctx, c, reach{estimates: l.traits()&needsEstimate != 0, finished: true, since: p.from})
+		jobs, err := s.fetch(ctx, c, reach{needs: l.traits(), finished: true, since: p.from})
 		if err != nil {
 			return err
 		}
@@ -174,13 +174,13 @@ func accountingFields(unit string) fields[row] {
 		count("AllocNodes", "", 0, func(r *row) int { return allocated(r, r.size) }),
 		count("AllocCPUS", "", needsCPUs, func(r *row) int { return allocated(r, r.cpus) }),
 		count("NCPUS", "", needsCPUs, func(r *row) int { return allocated(r, r.cpus) }),
-		count("ReqCPUS", "", needsSpec, func(r *row) int { return r.size * max(int(r.request().GetCpus()), 1) }).wide(8),
-		word("ReqMem", "", needsSpec|whole, func(r *row) string { return memory(r.request().GetMemory()*int64(r.size), unit) }),
-		word("ReqTRES", "", needsSpec|needsCPUs, func(r *row) string { return r.resources(unit) }),
-		word("AllocTRES", "", needsSpec|needsCPUs, func(r *row) string { return r.resources(unit)[:allocated(r, len(r.resources(unit)))] }),
-		word("WorkDir", "", needsSpec|free, func(r *row) string { return r.script().GetDir() }).wide(20),
-		word("StdOut", "", needsSpec|free, (*row).outputFile).wide(20),
-		word("StdErr", "", needsSpec|free, (*row).errorFile).wide(20),
+		count("ReqCPUS", "", needsPiece, func(r *row) int { return r.size * max(int(r.request().GetCpus()), 1) }).wide(8),
+		word("ReqMem", "", needsPiece|whole, func(r *row) string { return memory(r.request().GetMemory()*int64(r.size), unit) }),
+		word("ReqTRES", "", needsPiece|needsCPUs, func(r *row) string { return r.resources(unit) }),
+		word("AllocTRES", "", needsPiece|needsCPUs, func(r *row) string { return r.resources(unit)[:allocated(r, len(r.resources(unit)))] }),
+		word("WorkDir", "", needsScript|free, func(r *row) string { return r.script().GetDir() }).wide(20),
+		word("StdOut", "", needsScript|free, (*row).outputFile).wide(20),
+		word("StdErr", "", needsScript|free, (*row).errorFile).wide(20),
 		measure("Submit", "", 0, func(r *row) float64 { return r.Submitted }, moment).wide(19),
 		measure("Start", "", 0, (*row).started, moment).wide(19),
 		measure("End", "", 0, func(r *row) float64 { return r.Ended }, moment).wide(19),

@@ -23,10 +23,8 @@ func (c *command) sbatch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	asking, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	clock := time.AfterFunc(patience, func() { cancel(gaveUp(patience)) })
-	defer clock.Stop()
+	asking, clock, stop := timed(ctx)
+	defer stop()
 	request := sbatch.Request{Args: c.args, Stdin: untimed{c.stdin, clock}, Env: os.Environ(), Dir: dir, Now: c.now}
 	closed := c.open()
 	if closed == nil {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -88,31 +87,38 @@ func (c *command) targets(ctx context.Context, s *selection) ([][]uint64, error)
 	for _, r := range rows {
 		pieces[r.Id]++
 	}
-	var queued, started []uint64
+	var queued, arrays, started []uint64
+	// Tasks differ only in index, state and nodes. Without those filters, one call does for an array.
+	wholeArrays := len(s.jobs)+len(s.states)+len(s.hosts) == 0
 	// Later jobs go first, since they may be waiting for the end of earlier ones.
 	for _, r := range slices.Backward(rows) {
 		switch {
 		case pieces[r.Id] < r.pieces:
 			return nil, fmt.Errorf("%s is only a piece of the workflow %d, whose pieces stay together; nothing was changed", r.label(), r.Id)
 		case r.piece > 0:
+		case r.ArrayId != 0 && wholeArrays:
+			arrays = append(arrays, r.ArrayId)
 		case r.state() == pending:
 			queued = append(queued, r.Id)
 		default:
 			started = append(started, r.Id)
 		}
 	}
-	return [][]uint64{queued, started}, nil
+	return [][]uint64{queued, slices.Compact(arrays), started}, nil
 }
 
-// apply calls do for every id, batch after batch, and returns all the errors.
+// apply calls do for every id, batch after batch, and returns all the errors. It
+// goes on for as long as calls succeed.
 func apply(ctx context.Context, batches [][]uint64, do func(context.Context, uint64) error) error {
-	ctx, cancel := timed(ctx, patience+time.Duration(len(slices.Concat(batches...)))*time.Millisecond)
-	defer cancel()
+	ctx, clock, stop := timed(ctx)
+	defer stop()
 	var all []error
 	for _, ids := range batches {
 		errs := make([]error, len(ids))
 		_ = each(ctx, ids, func(ctx context.Context, i int, id uint64) error {
-			errs[i] = do(ctx, id)
+			if errs[i] = do(ctx, id); errs[i] == nil {
+				clock.Reset(patience)
+			}
 			return nil
 		})
 		all = append(all, errs...)

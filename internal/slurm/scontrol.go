@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -59,7 +60,7 @@ func (c *command) setHeld(ctx context.Context, s *selection, held bool) error {
 	}
 	var batches [][]uint64
 	err := c.connected(ctx, func(ctx context.Context) (err error) {
-		if batches, err = c.targets(ctx, s); err == nil && len(batches[0])+len(batches[len(batches)-1]) == 0 {
+		if batches, err = c.targets(ctx, s); err == nil && len(slices.Concat(batches...)) == 0 {
 			return errNoSuchJob
 		}
 		return err
@@ -83,7 +84,7 @@ func (c *command) record(oneLine bool, lines ...string) {
 }
 
 func (c *command) showJobs(ctx context.Context, s *selection, oneLine bool) error {
-	rows, err := c.queue(ctx, s, needsSpec|needsCPUs|needsEstimate, true)
+	rows, err := c.queue(ctx, s, needsJob|needsCPUs|needsEstimate, true)
 	switch {
 	case err != nil:
 		return err
@@ -143,12 +144,8 @@ func (c *command) showPartitions(ctx context.Context, s *scope, oneLine bool) er
 	if err := s.settle(c.ClusterNames()); err != nil {
 		return err
 	}
-	limit, err := c.maxLimit(ctx, s.clusters)
-	if err != nil {
-		return err
-	}
-	nodes, err := c.nodes(ctx, s.clusters)
-	for _, g := range grouped(nodes, func(g *group) string { return g.cluster }) {
+	nodes, limit, err := c.partitions(ctx, s.clusters)
+	for _, g := range grouped(nodes, false, func(g *group) string { return g.cluster }) {
 		isDefault := "NO"
 		if g.cluster == c.ClusterNames()[0] {
 			isDefault = "YES"

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"os/user"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -167,7 +168,7 @@ func (s *selection) admits(r *row) bool {
 // A reach says how much to ask the schedulers for. Jobs that are named by id come
 // whether or not they have finished.
 type reach struct {
-	estimates bool
+	needs trait
 	// finished adds the jobs that ended at since or later.
 	finished bool
 	since    float64
@@ -175,7 +176,12 @@ type reach struct {
 
 // fetch returns jobs among which are all the selected ones, each scheduler's in order of id.
 func (s *selection) fetch(ctx context.Context, c *command, how reach) ([]*tuttiv1.Summary, error) {
-	filter := client.Filter{User: only(s.users), Schedulers: append(slices.Clone(s.clusters), site.ParentName), SkipEstimates: !how.estimates}
+	// Nearly all that a listing allocates is needed until the command ends.
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	filter := client.Filter{
+		User: only(s.users), Schedulers: append(slices.Clone(s.clusters), site.ParentName),
+		SkipEstimates: how.needs&needsEstimate == 0, Pieces: how.needs&needsPiece != 0,
+	}
 	if len(s.references) > 0 {
 		// An id that matches no filter must not be taken for one that was never given out.
 		filter.User = ""
@@ -184,7 +190,8 @@ func (s *selection) fetch(ctx context.Context, c *command, how reach) ([]*tuttiv
 		return c.List(ctx, filter)
 	}
 	return c.Jobs(ctx, client.Search{
-		User: filter.User, Account: only(s.accounts), Name: only(s.names), Since: how.since, Schedulers: filter.Schedulers, Estimates: how.estimates,
+		User: filter.User, Account: only(s.accounts), Name: only(s.names), Since: how.since, Schedulers: filter.Schedulers,
+		Estimates: !filter.SkipEstimates, Pieces: filter.Pieces,
 	})
 }
 

@@ -37,7 +37,7 @@ func (c *command) sinfo(ctx context.Context) error {
 		if err := s.settle(c.ClusterNames()); err != nil {
 			return err
 		}
-		limit, err := c.maxLimit(ctx, s.clusters)
+		nodes, limit, err := c.partitions(ctx, s.clusters)
 		if err != nil {
 			return err
 		}
@@ -51,11 +51,8 @@ func (c *command) sinfo(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		nodes, err := c.nodes(ctx, s.clusters)
-		if err != nil {
-			return err
-		}
-		groups := grouped(slices.DeleteFunc(nodes, func(n node) bool { return !wanted(n) }), func(g *group) (key string) {
+		nodes = slices.DeleteFunc(nodes, func(n node) bool { return !wanted(n) })
+		groups := grouped(nodes, *apart || l.traits()&single != 0, func(g *group) (key string) {
 			if *apart {
 				return g.cluster + "\n" + g.name
 			} else if len(s.named) > 0 {
@@ -138,7 +135,7 @@ func nodeFields(clusters []string, limit float64) fields[group] {
 		word("T StateLong", "STATE", 0, func(g *group) string { return nodeStates[g.rank()].long }).by(byState),
 		word("E Reason", "REASON", 0, (*group).reason),
 		word("N NodeList", "NODELIST", summed, (*group).hosts),
-		word("n NodeHost", "HOSTNAMES", 0, func(g *group) string { return g.name }),
+		word("n NodeHost", "HOSTNAMES", single, func(g *group) string { return g.name }),
 		count("D Nodes", "NODES", summed, func(g *group) int { return len(g.members) }),
 		word("A NodeAI", "NODES(A/I)", summed|whole, tally("%[1]d/%[2]d", one)),
 		word("F NodeAIOT", "NODES(A/I/O/T)", summed|whole, tally("%d/%d/%d/%d", one)),

@@ -107,18 +107,22 @@ func (c *command) open() (err error) {
 	return err
 }
 
-func timed(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
-	return context.WithTimeoutCause(ctx, limit, gaveUp(limit))
+// timed ends a context when patience runs out. Resetting the clock puts that off.
+func timed(ctx context.Context) (_ context.Context, clock *time.Timer, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	clock = time.AfterFunc(patience, func() { cancel(fmt.Errorf("gave up after %v", patience)) })
+	return ctx, clock, func() {
+		clock.Stop()
+		cancel(nil)
+	}
 }
-
-func gaveUp(limit time.Duration) error { return fmt.Errorf("gave up after %.0fs", limit.Seconds()) }
 
 // connected calls ask with an open client, and as much time as tools allow.
 func (c *command) connected(ctx context.Context, ask func(context.Context) error) error {
 	if err := c.open(); err != nil {
 		return err
 	}
-	ctx, cancel := timed(ctx, patience)
-	defer cancel()
+	ctx, _, stop := timed(ctx)
+	defer stop()
 	return ask(ctx)
 }

@@ -6,7 +6,6 @@ import (
 	"math"
 	"os"
 	"os/user"
-	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -74,12 +73,8 @@ func (c *command) queue(ctx context.Context, s *selection, needs trait, fold boo
 	if err := s.settle(c); err != nil {
 		return nil, err
 	}
-	if needs&needsSpec == 0 {
-		// Nearly all that a plain listing allocates is needed until the command ends.
-		defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	}
 	since := float64(c.now.Add(-minJobAge).Unix())
-	jobs, err := s.fetch(ctx, c, reach{estimates: needs&needsEstimate != 0, finished: s.wantsFinished(), since: since})
+	jobs, err := s.fetch(ctx, c, reach{needs: needs, finished: s.wantsFinished(), since: since})
 	if err != nil {
 		return nil, err
 	}
@@ -131,17 +126,17 @@ func queueFields(exact bool) fields[row] {
 		measure("S StartTime", "START_TIME", needsEstimate, func(r *row) float64 { return r.Start }, moment).
 			by(func(r *row) float64 { return cmp.Or(r.Start, math.MaxFloat64) }),
 
-		word("E Dependency", "DEPENDENCY", needsSpec, (*row).dependencies),
-		word("Z WorkDir", "WORK_DIR", needsSpec|free, func(r *row) string { return cmp.Or(r.script().GetDir(), null) }),
-		word("StdOut", "STDOUT", needsSpec|free, func(r *row) string { return cmp.Or(r.outputFile(), null) }),
-		word("StdErr", "STDERR", needsSpec|free, func(r *row) string { return cmp.Or(r.errorFile(), null) }),
-		word("f Feature", "FEATURES", needsSpec|free, func(r *row) string { return cmp.Or(strings.Join(r.request().GetFeatures(), "&"), null) }),
-		word("b tres-per-node Gres", "TRES_PER_NODE", needsSpec, (*row).gpus),
-		word("tres-alloc tres", "TRES_ALLOC", needsSpec|needsCPUs, func(r *row) string { return r.resources(unit) }),
-		count("c MinCpus", "MIN_CPUS", needsSpec, func(r *row) int { return max(int(r.request().GetCpus()), 1) }),
-		word("m MinMemory", "MIN_MEMORY", needsSpec|whole, func(r *row) string { return memory(r.request().GetMemory(), unit) }).
+		word("E Dependency", "DEPENDENCY", needsAfter, (*row).dependencies),
+		word("Z WorkDir", "WORK_DIR", needsScript|free, func(r *row) string { return cmp.Or(r.script().GetDir(), null) }),
+		word("StdOut", "STDOUT", needsScript|free, func(r *row) string { return cmp.Or(r.outputFile(), null) }),
+		word("StdErr", "STDERR", needsScript|free, func(r *row) string { return cmp.Or(r.errorFile(), null) }),
+		word("f Feature", "FEATURES", needsPiece|free, func(r *row) string { return cmp.Or(strings.Join(r.request().GetFeatures(), "&"), null) }),
+		word("b tres-per-node Gres", "TRES_PER_NODE", needsPiece, (*row).gpus),
+		word("tres-alloc tres", "TRES_ALLOC", needsPiece|needsCPUs, func(r *row) string { return r.resources(unit) }),
+		count("c MinCpus", "MIN_CPUS", needsPiece, func(r *row) int { return max(int(r.request().GetCpus()), 1) }),
+		word("m MinMemory", "MIN_MEMORY", needsPiece|whole, func(r *row) string { return memory(r.request().GetMemory(), unit) }).
 			by(func(r *row) float64 { return float64(r.request().GetMemory()) }),
-		word("d MinTmpDisk", "MIN_TMP_DISK", needsSpec|whole, func(r *row) string { return memory(r.request().GetStorage(), unit) }),
+		word("d MinTmpDisk", "MIN_TMP_DISK", needsPiece|whole, func(r *row) string { return memory(r.request().GetStorage(), unit) }),
 	}, unsetQueueFields()...)
 }
 
