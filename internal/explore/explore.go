@@ -74,7 +74,7 @@ func (r *run) play(seed uint64, log io.Writer) (*record.Record, error) {
 		return nil, err
 	}
 	if r.trace = r.drawTrace(); seed&gatedSeeds != 0 {
-		addGates(r.trace, dice{rand.New(rand.NewPCG(seed, 2))})
+		r.addGates(dice{rand.New(rand.NewPCG(seed, 2))})
 	}
 	if log != nil {
 		fmt.Fprintln(log, text)

@@ -14,7 +14,8 @@ import (
 const gatedSeeds = 128
 
 // addGates has dice of its own, so the rest of the seed is as it would be without it.
-func addGates(t *trace.Trace, d dice) {
+func (r *run) addGates(d dice) {
+	t := r.trace
 	arrays, dependents, holds := pick(d, 0, 0.2, 0.4), pick(d, 0, 0.3, 0.7), pick(d, 0, 0.2, 0.5)
 	priorities, once := pick(d, 0, 0.2, 0.5), pick(d, 0, 0, 0.3)
 	var earlier []*trace.Line
@@ -45,6 +46,9 @@ func addGates(t *trace.Trace, d dice) {
 			t.Lines = append(t.Lines, &trace.Line{At: max(job.At, 0) + d.scale(0.001, 25), Update: job.ID, Priority: int32(d.between(-1, 2))})
 		}
 	}
+	if r.roughness >= oneLoss && d.chance(0.2) {
+		t.Lines = slices.Concat(r.drawSlowDeath(d), t.Lines)
+	}
 	t.Lines = slices.DeleteFunc(t.Lines, func(line *trace.Line) bool { return line.At >= t.Stop })
 	slices.SortStableFunc(t.Lines, func(a, b *trace.Line) int { return cmp.Compare(a.At, b.At) })
 	for _, line := range t.Lines {
@@ -53,6 +57,27 @@ func addGates(t *trace.Trace, d dice) {
 			line.Task = new(d.IntN(earlier[i].Tasks))
 		}
 	}
+}
+
+// drawSlowDeath cancels a job that starts first, while some of it is out of reach and
+// another waits for it. Chance alone almost never brings the three together.
+func (r *run) drawSlowDeath(d dice) []*trace.Line {
+	oneNode := func() trace.Piece { return trace.Piece{Cluster: pick(d, r.site.ClusterNames()...), Nodes: 1} }
+	doomed := &trace.Line{At: -1, ID: "doomed", User: users[0], Limit: 60, Runtime: new(40.0), Pieces: []trace.Piece{oneNode()}}
+	if d.chance(0.7) {
+		doomed.Pieces = append(doomed.Pieces, oneNode())
+	}
+	heir := &trace.Line{ID: "heir", User: users[1], Priority: 2, Limit: 2, Runtime: new(1.0), Pieces: []trace.Piece{oneNode()}}
+	heir.AfterAny = []string{doomed.ID}
+	cut := &trace.Line{
+		At: d.seconds(1, 10), Fault: trace.Isolate, For: d.seconds(2, 30),
+		Target: doomed.Pieces[0].Cluster, Who: pick(d, trace.OneAgent, trace.WholeCluster),
+	}
+	cancel := &trace.Line{At: cut.At + d.scale(0.001, 3), Cancel: doomed.ID}
+	if d.chance(0.4) {
+		doomed.Tasks, doomed.Throttle, cancel.Task = 2, 1, new(0)
+	}
+	return []*trace.Line{doomed, heir, cut, cancel}
 }
 
 // releaseHeld releases what a healed site still holds, so that everything can finish.
