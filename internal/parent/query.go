@@ -39,12 +39,12 @@ func unheardError(id uint64) error {
 	return connect.Errorf(connect.CodeUnavailable, "job %d was due to start, and some of its nodes have not said whether it did", id)
 }
 
-// whenSure calls answer, unless the workflow or one of the array's tasks may have
+// doubt returns an error if the workflow, or one of the array's tasks, may have
 // started or ended without the parent knowing.
-func (p *Parent) whenSure(call *core.Call, id uint64, answer func() error) error {
+func (p *Parent) doubt(id uint64) error {
 	if w := p.live[cmp.Or(p.lobby.Underway(id), id)]; w != nil && w.moving() {
 		if l := closedLink(w.parts); l != nil {
-			return p.unreachable(call, l)
+			return connect.NewError(connect.CodeUnavailable, l.outOfReach())
 		}
 	}
 	for _, starting := range slices.Sorted(maps.Keys(p.starting)) {
@@ -52,7 +52,7 @@ func (p *Parent) whenSure(call *core.Call, id uint64, answer func() error) error
 			return unheardError(starting)
 		}
 	}
-	return answer()
+	return nil
 }
 
 func (p *Parent) unpark() {
@@ -98,7 +98,10 @@ func (p *Parent) get(call *core.Call, id uint64, skipEstimate bool) error {
 	}
 	job := p.lookUp(id)
 	if job == nil {
-		return p.whenSure(call, id, func() error { return p.lobby.Get(call, id) })
+		if err := p.doubt(id); err != nil {
+			return err
+		}
+		return p.lobby.Get(call, id)
 	}
 	job.Spec = jobspec.ShownTo(p.lobby.WithScripts(job.Spec, job.Summary.ArrayId), call.User, call.Admin)
 	if w != nil {

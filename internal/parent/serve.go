@@ -53,10 +53,10 @@ func (p *Parent) submit(call *core.Call, spec *tuttiv1.JobSpec) error {
 	}
 	w := p.live[id]
 	if w == nil {
-		return p.whenSure(call, id, func() error {
+		if err = p.doubt(id); err == nil {
 			p.env.Reply(call, &tuttiv1.SubmitResponse{Job: p.summaryOf(id)}, nil)
-			return nil
-		})
+		}
+		return err
 	}
 	if len(w.submitters) == 0 {
 		w.answerBy = p.env.Now().Add(answerPatience)
@@ -68,16 +68,18 @@ func (p *Parent) submit(call *core.Call, spec *tuttiv1.JobSpec) error {
 	return nil
 }
 
-// update answers once it is sure of the state that it shows. Repeating it changes nothing.
+// update is never parked like a query: served again, it could be refused after it
+// had taken effect. The client repeats it instead, and knows that it may have.
 func (p *Parent) update(call *core.Call, request *tuttiv1.UpdateRequest) error {
 	if err := p.lobby.Update(call, request); err != nil {
 		return err
 	}
 	p.passLowerHolds()
-	return p.whenSure(call, request.Id, func() error {
+	err := p.doubt(request.Id)
+	if err == nil {
 		p.env.Reply(call, &tuttiv1.UpdateResponse{Job: p.summaryOf(request.Id)}, nil)
-		return nil
-	})
+	}
+	return err
 }
 
 // summaryOf describes a workflow or an array that exists.

@@ -90,9 +90,9 @@ func (r *request) answer(from int, response proto.Message, err error) {
 		return
 	}
 	elsewhere, notLeader := errors.AsType[*core.NotLeaderError](err)
-	switch {
-	case connect.CodeOf(err) == connect.CodeResourceExhausted && r.doubts > 1:
-		// Other refusals would have met every try. A lack of room may be new.
+	switch code := connect.CodeOf(err); {
+	case (code == connect.CodeResourceExhausted || code == connect.CodeFailedPrecondition) && r.doubts > 1:
+		// Other refusals would have met every try. A lack of room, or a job's start, may be new.
 		r.finish(nil, connect.NewError(connect.CodeUnavailable, err.Error()))
 		return
 	case err == nil || record.IsRefusal(err):
