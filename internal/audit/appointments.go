@@ -57,6 +57,8 @@ func (h *history) cause(count *Appointments, j *job, p *record.Promise) *int {
 		return &count.ByFault
 	case h.faults.during(p.At-lag, due, nodeLost, groups):
 		return &count.ByNodeFailure
+	case h.tookNodes(p.At-lag, due, groups):
+		return &count.ByUpkeep
 	case !j.described():
 		return &count.Unjudged
 	case len(j.priorities(p.At-lag, due)) > 1:

@@ -68,6 +68,13 @@ var nodeFlaws = []flaw{
 	{"two armed holds", "held by", false, func(d draft) {
 		d.Holds = append(d.Holds, record.Hold{ID: "v", Cluster: "b", Armed: new(97.0), Nodes: "b[2-3]", Released: new(99.0)})
 	}},
+	{"start on a drained node", "was drained", false, func(d draft) { d.keepUp(30, trace.Upkeep{Drain: "a2"}, 0) }},
+	{"start on a node that is still drained", "was drained", false, func(d draft) {
+		d.keepUp(30, trace.Upkeep{Drain: "a[1-2]"}, 0)
+		d.keepUp(40, trace.Upkeep{Resume: "a1"}, 0)
+	}},
+	{"start into a window", "could run into", false, func(d draft) { d.keepUp(80, trace.Upkeep{Maintenance: "b2"}, 170) }},
+	{"overlap is not reported", "not reported", false, func(d draft) { d.keepUp(110, trace.Upkeep{Maintenance: "b2"}, 170) }},
 	{"one job twice on a node", `node "a1"`, false, func(d draft) { d.addRun("one", 1, "a[1-2]", 1, 2, record.Completed) }},
 	{"duplicate start", "more nodes", true, func(d draft) { d.addRun("one", 1, "a[7-8]", 1, 2, record.Completed) }},
 	{"completes twice", "ran again", false, func(d draft) { d.addRun("one", 2, "a[1-2]", 300, 350, record.Completed) }},
@@ -175,6 +182,11 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 	for name, change := range map[string]func(d draft){
 		"nothing amiss":      func(draft) {},
 		"only required keys": draft.strip,
+		"a resume, and a window that is over": func(d draft) {
+			d.keepUp(30, trace.Upkeep{Drain: "a2"}, 0)
+			d.keepUp(40, trace.Upkeep{Resume: "a2"}, 0)
+			d.keepUp(80, trace.Upkeep{Maintenance: "b2"}, 89)
+		},
 		"any order of lines": func(d draft) { slices.Reverse(d.Runs); slices.Reverse(d.Promises); slices.Reverse(d.Queries) },
 		"lone piece killed in time": func(d draft) {
 			startAlone(d, 125)

@@ -118,6 +118,11 @@ func (d draft) fault(at float64, fault, target, who string, length float64) {
 	d.Faults = append(d.Faults, record.Fault{At: at, Fault: fault, Target: target, Who: who, For: length})
 }
 
+// keepUp gives a window ten seconds.
+func (d draft) keepUp(at float64, what trace.Upkeep, begin float64) {
+	d.Upkeep = append(d.Upkeep, record.Upkeep{Upkeep: what, Sent: at, Replied: at + 0.1, Answer: record.OK, Begin: &begin, For: 10})
+}
+
 func (d draft) submit(id string) *record.Submit {
 	return &d.Submits[slices.IndexFunc(d.Submits, func(s record.Submit) bool { return s.ID == id })]
 }

@@ -26,7 +26,7 @@ func (u *use) String() string {
 }
 
 // checkNodes checks promise 2: no node is held or run by two jobs at once. Nor
-// does one job run twice over.
+// does one job run twice over, or on nodes that an admin has taken away.
 func (h *history) checkNodes(v *Verdict) {
 	uses := make([]use, 0, len(h.Runs))
 	for i := range h.Runs {
@@ -45,6 +45,7 @@ func (h *history) checkNodes(v *Verdict) {
 	for i := range uses {
 		sweep.add(v, &uses[i])
 	}
+	h.checkUpkeep(v)
 	for _, j := range h.jobs {
 		if !j.uncoupled {
 			h.checkRunsOnce(v, j)

@@ -37,6 +37,7 @@ type Appointments struct {
 	// Each broken one is counted once below, by its likeliest cause.
 	ByFault       int `json:"by_fault"`
 	ByNodeFailure int `json:"by_node_failure"`
+	ByUpkeep      int `json:"by_upkeep"`
 	ByPriority    int `json:"by_priority"`
 	// Unjudged ones may be due to priority, which the record does not give.
 	Unjudged    int `json:"unjudged"`
@@ -94,8 +95,8 @@ func (r *Report) String() string {
 	a := &r.Appointments
 	fmt.Fprintf(&b, "appointments: %d kept, %d broken", a.Kept, a.Broken)
 	if a.Broken > 0 {
-		fmt.Fprintf(&b, " (%d near a fault, %d by node failure, %d by priority, %d not judged, %d unexplained)",
-			a.ByFault, a.ByNodeFailure, a.ByPriority, a.Unjudged, a.Unexplained)
+		fmt.Fprintf(&b, " (%d near a fault, %d by node failure, %d by a drain or window, %d by priority, %d not judged, %d unexplained)",
+			a.ByFault, a.ByNodeFailure, a.ByUpkeep, a.ByPriority, a.Unjudged, a.Unexplained)
 	}
 	b.WriteByte('\n')
 	list("", a.Examples[:min(a.Unexplained, len(a.Examples))])

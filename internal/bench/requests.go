@@ -10,6 +10,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
+	"tutti/internal/core"
 	"tutti/internal/record"
 	"tutti/internal/trace"
 )
@@ -76,11 +77,22 @@ func (p *player) send(ctx context.Context, l *trace.Line) {
 				return p.client().Update(ctx, l.Change(number))
 			})
 			p.builder.Changed(l, e)
+		case trace.KindUpkeep:
+			overlapping, e := exchange(ctx, changeWait, l, func(ctx context.Context, l *trace.Line) ([]uint64, error) { return p.keepUp(ctx, l, zero) })
+			p.builder.KeptUp(l, e, overlapping)
 		case trace.KindStatus:
 			job, e := exchangeAbout(ctx, p, l, queryWait, p.client().Get)
 			p.builder.Queried(l, e, job.GetSummary())
 		}
 	})
+}
+
+func (p *player) keepUp(ctx context.Context, l *trace.Line, zero core.Time) ([]uint64, error) {
+	cluster, request := p.site.GroupName(l.Group(p.site)), l.UpkeepRequest(zero)
+	if drain, ok := request.(*tuttiv1.DrainRequest); ok {
+		return nil, p.client().Drain(ctx, cluster, drain)
+	}
+	return p.client().Maintain(ctx, cluster, request.(*tuttiv1.MaintainRequest))
 }
 
 func (p *player) submitted(l *trace.Line, e record.Exchange, job *tuttiv1.Summary) {

@@ -47,6 +47,9 @@ type run struct {
 	extra []*trace.Line
 	// healedAt is when the last fault ended.
 	healedAt float64
+	// keptUp is set if there are drains and windows, the last of which ends at windowsEnd.
+	keptUp     bool
+	windowsEnd float64
 	// longJobs is the share of jobs that need their leases extended, and laterJobs
 	// the share that ask for a later start.
 	longJobs, laterJobs float64
@@ -92,6 +95,9 @@ func (r *run) play(seed uint64, log io.Writer) (*record.Record, error) {
 	defer r.sim.Close()
 	idleRows := r.liveRows()
 	r.planFaults()
+	if r.keptUp = seed&upkeepSeeds != 0; r.keptUp {
+		r.planUpkeep(dice{rand.New(rand.NewPCG(seed, 3))})
+	}
 	r.sim.Start()
 	r.sim.RunUntil(r.trace.Stop)
 	r.sim.RunUntil(min(r.sim.FaultsEnd(), r.trace.Stop+overtime))

@@ -52,6 +52,23 @@ func TestFixedSeedsWithGatesKeepEveryPromise(t *testing.T) {
 	}
 }
 
+func TestFixedSeedsWithUpkeepKeepEveryPromise(t *testing.T) {
+	var changes, overlaps, broken int
+	Many(t.Context(), upkeepSeeds+gatedSeeds-30, 60, runtime.GOMAXPROCS(0), func(result Result) {
+		if result.Err != nil {
+			t.Errorf("tutti explore --seed %d: %v", result.Seed, result.Err)
+			return
+		}
+		for _, u := range result.Record.Upkeep {
+			changes, overlaps = changes+1, overlaps+len(u.Overlapping)
+		}
+		broken += result.Audit.Appointments.Broken
+	})
+	if min(changes, overlaps, broken) < 10 {
+		t.Errorf("the seeds had only %d changes, %d overlapping jobs and %d broken promises", changes, overlaps, broken)
+	}
+}
+
 func TestSeedRepeatsExactlyWithOrWithoutALog(t *testing.T) {
 	for seed := range uint64(12) {
 		seed += seed / 8 * gatedSeeds

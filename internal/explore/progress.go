@@ -25,7 +25,7 @@ const (
 // drain runs a healed site until it is as idle as it was at the start. It allows
 // time for the jobs to run one after another.
 func (r *run) drain(idleRows [][]core.Key) error {
-	deadline := r.sim.Now() + recoveryTime
+	deadline := max(r.sim.Now(), r.windowsEnd) + recoveryTime
 	for _, line := range slices.Concat(r.trace.Lines, r.extra) {
 		if line.Kind() == trace.KindJob {
 			deadline += float64(max(1, line.Tasks)) * core.HoldLength(core.DurationOf(line.Limit)).Seconds()
@@ -35,6 +35,9 @@ func (r *run) drain(idleRows [][]core.Key) error {
 	for r.sim.Err() == nil {
 		if r.trace.Gated() {
 			r.releaseHeld()
+		}
+		if r.keptUp {
+			r.resumeDrained()
 		}
 		r.sim.RunUntil(r.sim.Now() + lookGap)
 		err := r.checkIdle(idleRows)

@@ -27,6 +27,7 @@ type Builder struct {
 	submitted []*job
 	// changes holds the cancels and updates.
 	changes   []observation
+	upkeep    []upkeep
 	queries   []observation
 	faults    []fault
 	kills     map[core.Peer][]core.Time
@@ -72,6 +73,7 @@ func (b *Builder) Finish(zero, stop, closed core.Time) *Record {
 	f := &finisher{Builder: b, zero: zero, closed: closed}
 	r := &Record{Site: f.describeSite(), Stop: &Stop{At: f.seconds(stop), Closed: f.seconds(closed)}}
 	f.addClients(r)
+	f.addUpkeep(r)
 	f.addWitnesses(r)
 	return r
 }

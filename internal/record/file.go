@@ -21,6 +21,7 @@ func (r *Record) Write(w io.Writer) error {
 		writeLines(out, "submit", r.Submits),
 		writeLines(out, "cancel", r.Cancels),
 		writeLines(out, "update", r.Updates),
+		writeLines(out, "upkeep", r.Upkeep),
 		writeLines(out, "query", r.Queries),
 		writeLines(out, "promise", r.Promises),
 		writeLines(out, "hold", r.Holds),
@@ -80,6 +81,8 @@ func (r *Record) decoder(kind string) decoder {
 		return appendTo(&r.Cancels)
 	case "update":
 		return appendTo(&r.Updates)
+	case "upkeep":
+		return appendTo(&r.Upkeep)
 	case "query":
 		return appendTo(&r.Queries)
 	case "promise":

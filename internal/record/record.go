@@ -43,6 +43,7 @@ type Record struct {
 	Submits  []Submit
 	Cancels  []Cancel
 	Updates  []Update
+	Upkeep   []Upkeep
 	Queries  []Query
 	Promises []Promise
 	Holds    []Hold

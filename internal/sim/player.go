@@ -64,6 +64,11 @@ func (s *Sim) Send(line *trace.Line) {
 		s.sendWhenNumbered(line)
 	case trace.KindQueue:
 		s.list(line)
+	case trace.KindUpkeep:
+		exchange(s, line.Group(s.site), admin, line.UpkeepRequest(s.zero), func(r proto.Message, e record.Exchange) {
+			booked, _ := r.(*tuttiv1.MaintainResponse)
+			s.builder.KeptUp(line, e, booked.GetOverlapping())
+		})
 	case trace.KindNodeDown, trace.KindFault:
 		s.Inject(line)
 	}

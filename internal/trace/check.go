@@ -36,7 +36,7 @@ func newChecker(s *site.Site) *checker {
 func (c *checker) line(l *Line) error {
 	kind, count := l.kinds()
 	if count != 1 {
-		return errors.New("a line needs exactly one of the keys pieces, cancel, status, queue, update, node_down, fault and stop")
+		return errors.New("a line needs exactly one of the keys pieces, cancel, status, queue, update, drain, resume, maintenance, node_down, fault and stop")
 	}
 	if math.IsNaN(l.At) {
 		return errors.New(`the line has no "at"`)
@@ -49,6 +49,8 @@ func (c *checker) line(l *Line) error {
 	switch {
 	case kind == KindJob:
 		return c.job(l)
+	case kind == KindUpkeep:
+		return c.upkeep(l)
 	case kind >= KindNodeDown && l.At < 0:
 		return errors.New(`a failure, fault or stop needs an "at" of 0 or more`)
 	case (kind == KindNodeDown || kind == KindFault) && l.For <= 0:

@@ -23,6 +23,7 @@ const (
 	KindStatus
 	KindQueue
 	KindUpdate
+	KindUpkeep
 	KindNodeDown
 	KindFault
 	KindStop
@@ -84,6 +85,8 @@ type Line struct {
 	// Task narrows a cancel, status or update to one task of an array.
 	Task *int `json:"task,omitempty"`
 
+	Upkeep
+
 	NodeDown string  `json:"node_down,omitempty"`
 	Fault    string  `json:"fault,omitempty"`
 	Target   string  `json:"target,omitempty"`
@@ -140,7 +143,7 @@ func (l *Line) Kind() Kind {
 func (l *Line) kinds() (kind Kind, count int) {
 	for k, has := range [...]bool{
 		KindJob: l.Pieces != nil, KindCancel: l.Cancel != "", KindStatus: l.Status != "", KindQueue: l.Queue != "",
-		KindUpdate: l.Update != "", KindNodeDown: l.NodeDown != "", KindFault: l.Fault != "", KindStop: l.Stop,
+		KindUpdate: l.Update != "", KindUpkeep: l.Hosts() != "", KindNodeDown: l.NodeDown != "", KindFault: l.Fault != "", KindStop: l.Stop,
 	} {
 		if has {
 			kind, count = Kind(k), count+1

@@ -75,12 +75,15 @@ func (t *Trace) Uncoupled() *Trace {
 	return out
 }
 
-// Group returns the group that takes a job line, or that a fault line strikes.
+// Group returns the group that takes a job or upkeep line, or that a fault line strikes.
 // The trace must have been checked against the site.
 func (l *Line) Group(s *site.Site) int {
 	switch {
 	case len(l.Pieces) == 1:
 		return s.Cluster(l.Pieces[0].Cluster).Group
+	case l.Hosts() != "":
+		cluster, _ := home(s, l.Hosts())
+		return cluster.Group
 	case len(l.Pieces) > 1 || l.Target == Parent:
 		return core.ParentGroup
 	}

@@ -78,6 +78,8 @@ func TestBadTracesNameTheLineAndCause(t *testing.T) {
 		`:1: it depends on "w1", which is no earlier job's id`:    edit(`"runtime":0,`, `"runtime":0,"afterok":["w1"],`),
 		`:3: "w1" has no task 0`:                                  edit(`"status":"w1"`, `"status":"w1","task":0`),
 		`:1: unknown key "throtle"`:                               edit(`"runtime":0,`, `"runtime":0,"throtle":1,`),
+		`:3: no one cluster has the nodes "nowhere"`:              edit(`"status":"w1"`, `"drain":"nowhere"`),
+		`:3: maintenance needs an "id"`:                           edit(`"status":"w1"`, `"maintenance":"basalt0001"`),
 		`the trace has no stop line`:                              job,
 	} {
 		if _, err := load(t, text); err == nil || !strings.Contains(err.Error(), want) {
