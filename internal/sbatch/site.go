@@ -2,6 +2,7 @@ package sbatch
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -22,6 +23,8 @@ type Site struct {
 	Free bool
 	// Resolve reads the name of a job or of an array's task, such as 123 or 123_4.
 	Resolve func(name string) (uint64, error)
+	// Recount, if set, gives Clusters afresh. It is called for a name that they lack.
+	Recount func() []string
 }
 
 // A Cluster is what reading a script needs to know of one: its name, its classes
@@ -59,6 +62,14 @@ func Live(ctx context.Context, c *client.Client) Site {
 			return cluster, err
 		},
 		Resolve: func(name string) (uint64, error) { return c.Resolve(ctx, name) },
+		Recount: func() []string { return c.AllClusters(ctx) },
+	}
+}
+
+// lookFor makes sure that any of some names that is a cluster is among the site's.
+func (r *reader) lookFor(names ...string) {
+	if r.Site.Recount != nil && slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(r.Site.Clusters, name) }) {
+		r.Site.Clusters, r.Site.Recount = r.Site.Recount(), nil
 	}
 }
 

@@ -107,7 +107,7 @@ func (r *reader) addPieces(spec *tuttiv1.JobSpec, whole part, parts []part, scri
 		script.Env = exported
 		r.warn("", "--piece replaces what the script says about clusters, nodes, tasks, memory and GPUs")
 		for _, piece := range spec.Pieces {
-			if !slices.Contains(r.Site.Clusters, piece.Cluster) {
+			if r.lookFor(piece.Cluster); !slices.Contains(r.Site.Clusters, piece.Cluster) {
 				r.fail("", "unknown cluster %.40q", piece.Cluster)
 			}
 			piece.Script = cmp.Or(piece.Script, proto.CloneOf(script))

@@ -34,15 +34,19 @@ type health struct {
 	RoundTrip float64 `json:"round_trip"`
 }
 
-func schedulersOf(c *client.Client) (schedulers []*scheduler) {
-	for _, name := range append([]string{site.ParentName}, c.ClusterNames()...) {
-		s := &scheduler{name: name}
-		s.health.timeout, s.listing.timeout = statusTimeout, listingTimeout
-		s.health.call = func(ctx context.Context) (health, time.Duration, error) { return fetchHealth(ctx, c, name) }
-		s.listing.call = func(ctx context.Context) (listing, time.Duration, error) { return fetchListing(ctx, c, name) }
-		schedulers = append(schedulers, s)
+// schedulers returns the parent and the clusters, which a site may gain at any time.
+func (s *Server) schedulers() []*scheduler {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := s.client
+	for _, name := range append([]string{site.ParentName}, c.ClusterNames()...)[len(s.known):] {
+		each := &scheduler{name: name}
+		each.health.timeout, each.listing.timeout = statusTimeout, listingTimeout
+		each.health.call = func(ctx context.Context) (health, time.Duration, error) { return fetchHealth(ctx, c, name) }
+		each.listing.call = func(ctx context.Context) (listing, time.Duration, error) { return fetchListing(ctx, c, name) }
+		s.known = append(s.known, each)
 	}
-	return schedulers
+	return s.known
 }
 
 func fetchHealth(ctx context.Context, c *client.Client, name string) (health, time.Duration, error) {
@@ -64,7 +68,8 @@ type schedulerJSON struct {
 // serveOverview is the page's heartbeat, and all that makes the sources refresh.
 func (s *Server) serveOverview(w http.ResponseWriter, _ *http.Request) {
 	var calls []<-chan struct{}
-	for _, each := range s.schedulers {
+	known := s.schedulers()
+	for _, each := range known {
 		calls = append(calls, each.health.refresh(s.ctx), each.listing.refresh(s.ctx))
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, linger)
@@ -77,8 +82,8 @@ func (s *Server) serveOverview(w http.ResponseWriter, _ *http.Request) {
 			}
 		}
 	}
-	schedulers := make([]schedulerJSON, len(s.schedulers))
-	for i, each := range s.schedulers {
+	schedulers := make([]schedulerJSON, len(known))
+	for i, each := range known {
 		status, heard := each.health.read()
 		jobs, listed := each.listing.read()
 		schedulers[i] = schedulerJSON{each.name, status, heard, listed, jobs.upkeep}

@@ -13,6 +13,7 @@ import (
 	"path"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"tutti/client"
@@ -32,10 +33,11 @@ type Server struct {
 	// URL is the page's address. Whoever knows it can see what the credential can.
 	URL string
 
-	client     *client.Client
-	schedulers []*scheduler
-	token      string
-	http       *http.Server
+	client *client.Client
+	mu     sync.Mutex
+	known  []*scheduler
+	token  string
+	http   *http.Server
 	// ctx outlives any one request, since calls to the site are shared.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -49,7 +51,7 @@ func Start(c *client.Client, port uint16) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{client: c, schedulers: schedulersOf(c), token: rand.Text()}
+	s := &Server{client: c, token: rand.Text()}
 	s.URL = "http://" + listener.Addr().String() + "/" + s.token + "/"
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	mux := http.NewServeMux()

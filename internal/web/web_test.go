@@ -84,6 +84,8 @@ func TestNothingIsServedWithoutTheToken(t *testing.T) {
 			t.Errorf("/%s gave %d: %s", path, status, body)
 		}
 	}
+	// With the token, an id of an unknown cluster has the site asked whether it has grown.
+	s = serve(t, func(apitest.Call) {})
 	for path, want := range map[string]int{"": 200, "main.js": 200, "web.go": 404, "jobs/nowhere": 404, "job/x": 400, "job/1999": 404} {
 		if status, _ := get(t, s.URL+path); status != want {
 			t.Errorf("%q gave %d, want %d", path, status, want)
