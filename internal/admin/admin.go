@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 
 	"tutti/internal/core"
 	"tutti/internal/pki"
@@ -38,13 +37,14 @@ func For(authority *pki.Authority) (Caller, error) {
 // is a POST if it has a body. An error names the replica.
 func (c Caller) Do(ctx context.Context, replica core.Addr, path string, body []byte) (io.ReadCloser, error) {
 	answer, err := c.do(ctx, replica, path, body)
-	if failure, ok := errors.AsType[*url.Error](err); ok {
-		err = failure.Err
+	return answer, c.blame(replica, err)
+}
+
+func (c Caller) blame(replica core.Addr, err error) error {
+	if err == nil {
+		return nil
 	}
-	if err != nil {
-		return nil, fmt.Errorf("replica %d of %s, at %s: %w", replica.Replica, c.Schedulers[replica.Group].Name, c.Address(replica), err)
-	}
-	return answer, nil
+	return fmt.Errorf("%s-replica-%d at %s: %w", c.Schedulers[replica.Group].Name, replica.Replica, c.Address(replica), err)
 }
 
 func (c Caller) do(ctx context.Context, replica core.Addr, path string, body []byte) (io.ReadCloser, error) {

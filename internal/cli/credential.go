@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tutti/internal/core"
 	"tutti/internal/folder"
 	"tutti/internal/jobspec"
 	"tutti/internal/pki"
@@ -70,13 +71,11 @@ Run it where the site was created, because it needs that folder's authority.pem.
 
 func (f credentialFlags) issue(authority *pki.Authority, s *site.Site, name string) ([]byte, error) {
 	if f.process {
-		var names []string
-		for _, addr := range folder.Addrs(s) {
-			if names = append(names, folder.Name(s, addr)); names[len(names)-1] == name {
-				return authority.IssueProcess(addr)
-			}
+		addr, err := findProcess(s, name)
+		if err != nil {
+			return nil, err
 		}
-		return nil, fmt.Errorf("%s has no process %q%s", s.Name, name, suggest.Hint(name, names))
+		return authority.IssueProcess(addr)
 	}
 	life, err := units.ParseDuration(f.valid)
 	if err == nil && life <= 0 {
@@ -92,4 +91,14 @@ func (f credentialFlags) issue(authority *pki.Authority, s *site.Site, name stri
 		return authority.IssueMonitor(name, life)
 	}
 	return authority.IssueUser(name, f.admin, life)
+}
+
+func findProcess(s *site.Site, name string) (core.Addr, error) {
+	var names []string
+	for _, addr := range folder.Addrs(s) {
+		if names = append(names, folder.Name(s, addr)); names[len(names)-1] == name {
+			return addr, nil
+		}
+	}
+	return core.Addr{}, fmt.Errorf("%s has no process %q%s", s.Name, name, suggest.Hint(name, names))
 }

@@ -25,7 +25,7 @@ On one machine, "tutti restart --site FILE" does all of this and the steps too.`
 		if err != nil {
 			return err
 		}
-		lock, err := dir.Lock()
+		lock, err := dir.LockCreated()
 		if err != nil {
 			return err
 		}

@@ -44,6 +44,7 @@ func verbs() []*cobra.Command {
 		newReplicaCommand(),
 		newAgentCommand(),
 		newCredentialCommand(),
+		newRevokeCommand(),
 		newSlurmLinksCommand(),
 		newDrainCommand(),
 		newResumeCommand(),

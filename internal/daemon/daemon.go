@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
+	"sync"
 
 	"tutti/internal/core"
 	"tutti/internal/folder"
@@ -53,6 +54,8 @@ type daemon struct {
 	bootTime core.Time
 	// stop ends the process with an error.
 	stop context.CancelCauseFunc
+	// saving is held while revocations are saved.
+	saving sync.Mutex
 }
 
 // Run runs the process until ctx ends or it fails.
@@ -98,10 +101,13 @@ func (d *daemon) loadCredential() (err error) {
 	if d.credential.Directory, err = folder.Reconcile(d.credential.Directory, d.Site); err != nil {
 		return err
 	}
-	if d.credential.Identity != (pki.Identity{Addr: d.Addr}) {
+	if d.credential.IsUser() || d.credential.Addr != d.Addr {
 		return fmt.Errorf("%s is not the credential of %s", d.home.Credential(), d.home.Name())
 	}
-	return nil
+	if err := d.home.ReadRevoked(d.Folder, d.credential.Revoked); err != nil {
+		return err
+	}
+	return d.checkOwnCredential()
 }
 
 func (d *daemon) run(ctx context.Context) (err error) {
@@ -126,7 +132,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 		}
 	}
 	d.network = transport.New(transport.Config{
-		Site: d.Site, Credential: d.credential, Deliver: d.inbox.deliver, HungUp: d.inbox.hungUp, Log: d.log,
+		Site: d.Site, Credential: d.credential, Deliver: d.inbox.deliver, HungUp: d.inbox.hungUp, Learned: d.learned, Log: d.log,
 	})
 	defer d.network.Close()
 	defer d.inbox.close()

@@ -16,6 +16,7 @@ import (
 
 	"tutti/internal/child"
 	"tutti/internal/core"
+	"tutti/internal/endpoint"
 	"tutti/internal/gateway"
 	"tutti/internal/parent"
 	"tutti/internal/replica"
@@ -34,6 +35,7 @@ func (d *daemon) runReplica(ctx context.Context) error {
 	d.log.Info("listening", "address", listener.Addr())
 	api := gateway.New(d.credential, &d.Site.Policy, d.log, d.inbox.wake)
 	d.monitor = d.newMonitor(api)
+	api.Admin("POST "+endpoint.RevocationsPath, d.serveRevocations)
 	server := d.newServer(api)
 	defer server.Close()
 	go func() { d.stop(server.ServeTLS(listener, "", "")) }()

@@ -38,6 +38,13 @@ const (
 // DirectoryPath answers a GET with every scheduler's name and addresses, in JSON.
 const DirectoryPath = "/directory"
 
+// Paths for admins. A POST to RevocationsPath exchanges lists of revocations, and a GET
+// of BackupPath gives a leader's rows.
+const (
+	RevocationsPath = "/revocations"
+	BackupPath      = "/backup"
+)
+
 // Limits on one request.
 const (
 	MaxRequestBytes = 16 << 20

@@ -145,14 +145,18 @@ func (f Folder) renewCreator(authority *pki.Authority) error {
 // numbered site.
 func (f Folder) Authority(s *site.Site) (*pki.Authority, error) {
 	if !f.Created() {
-		return nil, fmt.Errorf("there is no site's authority in %s: `tutti up` or `tutti init` creates one", f)
+		return nil, f.noAuthority()
 	}
 	authority, err := pki.LoadAuthority(f.authority())
 	if err != nil {
 		return nil, err
 	}
 	authority.Directory, err = Reconcile(authority.Directory, s)
-	return authority, err
+	return authority, errors.Join(err, readRevoked(string(f), authority.Revoked))
+}
+
+func (f Folder) noAuthority() error {
+	return fmt.Errorf("there is no site's authority in %s: `tutti up` or `tutti init` creates one", f)
 }
 
 // WritePrivate durably replaces a file with one that only its owner can read.

@@ -3,9 +3,10 @@
 //	site.toml                     the site file
 //	roster.toml                   the numbers of its nodes, classes and agents
 //	authority.pem                 the key that issues credentials
+//	revoked.json                  the credentials that it has revoked
 //	credential.pem                the creator's credential, an admin's
 //	processes/basalt-replica-1/   one folder for each process:
-//	    credential.pem, log, lock, data/
+//	    credential.pem, revoked.json, log, lock, data/
 //
 // A machine that runs one process needs only site.toml, roster.toml and that process's folder.
 package folder

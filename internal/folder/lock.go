@@ -38,6 +38,14 @@ func (f Folder) Lock() (io.Closer, error) {
 	return lock, err
 }
 
+// LockCreated is Lock for a command that needs the site to be there already.
+func (f Folder) LockCreated() (io.Closer, error) {
+	if !f.Created() {
+		return nil, f.noAuthority()
+	}
+	return f.Lock()
+}
+
 // Lock marks the folder as the calling process's until the result is closed.
 //
 // It is a POSIX record lock, whose holder the kernel will name. Unlike a pid

@@ -4,6 +4,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -154,6 +155,13 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // this group relayed it. No other process may use the API.
 func (g *Gateway) authenticate(r *http.Request) (caller pki.Identity, relayed bool, err error) {
 	id, err := pki.Peer(r.TLS)
+	if err == nil && !id.IsUser() && id.Addr.Peer == g.credential.Addr.Peer {
+		caller = relayedCaller(r.Header)
+	}
+	// A follower that relays a call may not have heard what this replica has.
+	if err := cmp.Or(g.credential.Revoked.Check(id), g.credential.Revoked.Check(caller)); err != nil {
+		return id, false, connect.NewError(connect.CodeUnauthenticated, err.Error())
+	}
 	if err == nil && id.IsUser() {
 		// The handshake's check does not last as long as a connection may.
 		if time.Now().After(r.TLS.PeerCertificates[0].NotAfter) {
@@ -161,22 +169,10 @@ func (g *Gateway) authenticate(r *http.Request) (caller pki.Identity, relayed bo
 		}
 		return id, false, nil
 	}
-	if err == nil && id.Addr.Peer == g.credential.Addr.Peer {
-		if caller = relayedCaller(r.Header); caller.IsUser() {
-			return caller, true, nil
-		}
+	if caller.IsUser() {
+		return caller, true, nil
 	}
 	return caller, false, connect.NewError(connect.CodePermissionDenied, "the API takes only a user's credential")
-}
-
-func (g *Gateway) forAdmins(handler http.HandlerFunc) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		if !visitOf(r.Context()).caller.Admin {
-			g.refuse(w, r, connect.NewError(connect.CodePermissionDenied, "only an admin may profile a replica"))
-			return
-		}
-		handler(w, r)
-	}
 }
 
 func (g *Gateway) refuse(w http.ResponseWriter, r *http.Request, err error) {

@@ -18,8 +18,9 @@ import (
 
 // A follower vouches for the caller in these headers.
 const (
-	userHeader  = "Tutti-User"
-	adminHeader = "Tutti-Admin"
+	userHeader       = "Tutti-User"
+	adminHeader      = "Tutti-Admin"
+	generationHeader = "Tutti-Generation"
 )
 
 const (
@@ -49,6 +50,7 @@ func (g *Gateway) newRelays() []*httputil.ReverseProxy {
 				caller := visitOf(r.In.Context()).caller
 				r.Out.Header.Set(userHeader, url.QueryEscape(caller.User))
 				r.Out.Header.Set(adminHeader, strconv.FormatBool(caller.Admin))
+				r.Out.Header.Set(generationHeader, strconv.FormatUint(caller.Generation, 10))
 			},
 			ErrorHandler: func(w http.ResponseWriter, r *http.Request, err error) {
 				g.refuse(w, r, connect.Errorf(connect.CodeUnavailable, "the leader at %s did not answer: %v", address, err))
@@ -60,7 +62,8 @@ func (g *Gateway) newRelays() []*httputil.ReverseProxy {
 
 func relayedCaller(header http.Header) pki.Identity {
 	user, _ := url.QueryUnescape(header.Get(userHeader)) // An error leaves no user.
-	return pki.Identity{User: user, Admin: header.Get(adminHeader) == "true"}
+	generation, _ := strconv.ParseUint(header.Get(generationHeader), 10, 64)
+	return pki.Identity{User: user, Admin: header.Get(adminHeader) == "true", Generation: generation}
 }
 
 // relay passes a call to the leader, if that is another replica, so that a client

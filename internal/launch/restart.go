@@ -1,45 +1,31 @@
 package launch
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"tutti/internal/admin"
 	"tutti/internal/core"
-	"tutti/internal/endpoint"
 	"tutti/internal/folder"
 )
-
-// answerTimeout is how long a running replica has to show that it is there.
-const answerTimeout = 10 * time.Second
 
 // checkRollable refuses, before anything has changed, a restart that would take a
 // scheduler out of service.
 func (s *Site) checkRollable(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
-	defer cancel()
 	caller, err := admin.For(s.Authority)
 	if err != nil {
 		return err
 	}
-	running := 0
-	for _, addr := range folder.Addrs(s.Config) {
-		if addr.Replica == 0 || s.processes[addr] != nil {
-			continue
-		}
-		running++
-		// A replica that cannot talk to this version does not have this path either.
-		answer, err := caller.Do(ctx, addr, endpoint.DirectoryPath, nil)
-		if err != nil {
-			return fmt.Errorf("nothing was restarted, because of %w\n"+
-				"A new address, or an upgrade from format 1, needs `tutti down` and `tutti up`", err)
-		}
-		answer.Close()
-	}
-	if running == 0 {
+	running := slices.DeleteFunc(caller.Replicas(), func(a core.Addr) bool { return s.processes[a] != nil })
+	if len(running) == 0 {
 		return fmt.Errorf("no replica is running in %s: `tutti up` starts the site", s.Folder)
+	}
+	// A replica that cannot talk to this version does not know the probe either.
+	if err := cmp.Or(caller.Probe(ctx, running)...); err != nil {
+		return fmt.Errorf("nothing was restarted, because of %w\n"+
+			"A new address, or an upgrade from format 1, needs `tutti down` and `tutti up`", err)
 	}
 	return nil
 }

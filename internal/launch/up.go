@@ -94,10 +94,11 @@ func (s *Site) prepare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if s.options.Restart != nil && !s.Folder.Created() {
-		return fmt.Errorf("there is no site's authority in %s: restart is for a site that `tutti up` started", s.Folder)
+	take := s.Folder.Lock
+	if s.options.Restart != nil {
+		take = s.Folder.LockCreated
 	}
-	lock, err := s.Folder.Lock()
+	lock, err := take()
 	if err != nil {
 		return err
 	}
@@ -135,6 +136,10 @@ func (s *Site) reopen(ctx context.Context, text []byte) error {
 		return err
 	}
 	s.Authority, s.held = revision.Authority, append(s.held, revision)
+	stop := func(p folder.Process) error { _, err := stopHolder(p); return err }
+	if err := s.Folder.RenewRevoked(s.Config, s.Authority, stop); err != nil {
+		return err
+	}
 	if err := s.findStopped(); err != nil {
 		return err
 	}

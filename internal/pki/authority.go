@@ -31,7 +31,9 @@ var (
 // An Authority issues a site's credentials. Each carries its Directory.
 type Authority struct {
 	Directory
-	pair tls.Certificate
+	// Revoked gives the generation of each new credential.
+	Revoked *Revocations
+	pair    tls.Certificate
 }
 
 // NewAuthority makes the authority of a new site.
@@ -47,7 +49,7 @@ func NewAuthority(d Directory) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Authority{Directory: d, pair: pair}, nil
+	return &Authority{Directory: d, Revoked: newRevocations(pair.Leaf), pair: pair}, nil
 }
 
 // LoadAuthority reads a file that holds the result of [Authority.Encode].
@@ -60,7 +62,7 @@ func LoadAuthority(path string) (*Authority, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s is damaged: %w", path, err)
 	}
-	return &Authority{Directory: d, pair: pair}, nil
+	return &Authority{Directory: d, Revoked: newRevocations(pair.Leaf), pair: pair}, nil
 }
 
 // Encode returns the authority's file. Whoever reads it can pass for anyone.
@@ -71,7 +73,7 @@ func (a *Authority) IssueUser(user string, admin bool, life time.Duration) ([]by
 	if user == "" {
 		return nil, errNoIdentity
 	}
-	return a.issue(template(Identity{User: user, Admin: admin}, time.Now().Add(life)))
+	return a.issue(a.template(Identity{User: user, Admin: admin}, time.Now().Add(life)))
 }
 
 // IssueMonitor returns the file of a new credential that can only read health and metrics.
@@ -79,12 +81,12 @@ func (a *Authority) IssueMonitor(name string, life time.Duration) ([]byte, error
 	if name == "" {
 		return nil, errNoIdentity
 	}
-	return a.issue(template(Identity{User: name, Monitor: true}, time.Now().Add(life)))
+	return a.issue(a.template(Identity{User: name, Monitor: true}, time.Now().Add(life)))
 }
 
 // IssueProcess returns the file of a new credential for a replica or an agent.
 func (a *Authority) IssueProcess(addr core.Addr) ([]byte, error) {
-	t := template(Identity{Addr: addr}, never)
+	t := a.template(Identity{Addr: addr}, never)
 	if addr.Replica == 0 {
 		return a.issue(t)
 	}
@@ -103,7 +105,8 @@ func (a *Authority) IssueProcess(addr core.Addr) ([]byte, error) {
 	return a.issue(t)
 }
 
-func template(id Identity, expires time.Time) *x509.Certificate {
+func (a *Authority) template(id Identity, expires time.Time) *x509.Certificate {
+	id.Generation = a.Revoked.generation(id.holder())
 	return &x509.Certificate{
 		Subject:               id.subject(),
 		NotAfter:              expires,

@@ -55,6 +55,8 @@ type Credential struct {
 	Directory
 	// Expires is when the site stops accepting the credential.
 	Expires time.Time
+	// Revoked is what its holder has heard of revocations. It starts empty.
+	Revoked *Revocations
 
 	pair  tls.Certificate
 	roots *x509.CertPool
@@ -86,7 +88,7 @@ func Parse(data []byte) (*Credential, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Credential{Directory: directory, Expires: pair.Leaf.NotAfter, pair: pair, roots: x509.NewCertPool()}
+	c := &Credential{Directory: directory, Expires: pair.Leaf.NotAfter, Revoked: newRevocations(authority), pair: pair, roots: x509.NewCertPool()}
 	c.roots.AddCert(authority)
 	c.pair.Certificate = pair.Certificate[:1]
 	if c.Identity, err = identityOf(pair.Leaf.Subject); err != nil {

@@ -7,10 +7,12 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509/pkix"
 	"errors"
 	"fmt"
+	"strconv"
 
 	"tutti/internal/core"
 )
@@ -23,13 +25,15 @@ type Identity struct {
 	Monitor bool
 	// Addr is meaningful only for a process.
 	Addr core.Addr
+	// Generation counts how often the holder had been revoked when it was issued.
+	Generation uint64
 }
 
 // IsUser reports whether the identity is a user's.
 func (id Identity) IsUser() bool { return id.User != "" }
 
 // A certificate's role is its subject's organizational unit, and the name within
-// that role is its common name.
+// that role is its common name. The generation is its subject's serial number.
 const (
 	roleUser    = "user"
 	roleAdmin   = "admin"
@@ -49,7 +53,7 @@ func (id Identity) subject() pkix.Name {
 	case id.Admin:
 		role = roleAdmin
 	}
-	return pkix.Name{OrganizationalUnit: []string{role}, CommonName: name}
+	return pkix.Name{OrganizationalUnit: []string{role}, CommonName: name, SerialNumber: strconv.FormatUint(id.Generation, 10)}
 }
 
 var errNoIdentity = errors.New("the certificate names no user or process")
@@ -58,13 +62,15 @@ func identityOf(subject pkix.Name) (Identity, error) {
 	if len(subject.OrganizationalUnit) != 1 || subject.CommonName == "" {
 		return Identity{}, errNoIdentity
 	}
+	// Without one, it is of the first generation.
+	generation, _ := strconv.ParseUint(cmp.Or(subject.SerialNumber, "0"), 10, 64)
 	switch role := subject.OrganizationalUnit[0]; role {
 	case roleUser, roleAdmin, roleMonitor:
-		return Identity{User: subject.CommonName, Admin: role == roleAdmin, Monitor: role == roleMonitor}, nil
+		return Identity{User: subject.CommonName, Admin: role == roleAdmin, Monitor: role == roleMonitor, Generation: generation}, nil
 	case roleProcess:
 		var a core.Addr
 		if _, err := fmt.Sscanf(subject.CommonName, processFormat, &a.Group, &a.Agent, &a.Replica); err == nil {
-			return Identity{Addr: a}, nil
+			return Identity{Addr: a, Generation: generation}, nil
 		}
 	}
 	return Identity{}, errNoIdentity

@@ -126,5 +126,6 @@ func (t *Transport) handshake(l *link, raw net.Conn) (*tls.Conn, error) {
 	if _, err := io.ReadFull(conn, make([]byte, 1)); err != nil {
 		return nil, fmt.Errorf("it did not accept this process: %w", err)
 	}
-	return conn, nil
+	_, err := t.identify(conn)
+	return conn, err
 }

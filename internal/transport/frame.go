@@ -83,7 +83,9 @@ func (t *Transport) read(l *link, in io.Reader) error {
 		if err != nil {
 			return err
 		}
-		t.Deliver(l.peer, envelope)
+		if err := t.deliver(l.peer, envelope); err != nil {
+			return err
+		}
 	}
 }
 

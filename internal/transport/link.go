@@ -46,9 +46,12 @@ type connection struct {
 func (l *link) send(envelope *wire.Envelope) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.conn == nil || len(l.queue) >= maxQueued {
-		return
+	if l.conn != nil && len(l.queue) < maxQueued {
+		l.enqueue(envelope)
 	}
+}
+
+func (l *link) enqueue(envelope *wire.Envelope) {
 	l.queue = append(l.queue, envelope)
 	if !l.busy {
 		l.busy = true
@@ -62,14 +65,20 @@ func (l *link) sending() bool {
 	return l.busy
 }
 
-// attach ends the link's connection, if it has one, in favour of c.
-func (l *link) attach(c *connection) {
+// attach ends the link's connection, if it has one, in favour of c. The lock keeps
+// a revocation from slipping between what it checks and sends, and Spread.
+func (t *Transport) attach(l *link, c *connection) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if _, err := t.identify(c.Conn); err != nil {
+		return err
+	}
 	if l.conn != nil {
 		l.conn.end(nil)
 	}
-	l.conn = c
+	l.conn, l.queue = c, nil
+	l.tell(t.Credential.Revoked.All())
+	return nil
 }
 
 // detach reports whether c was still the link's connection.
@@ -89,7 +98,10 @@ func (t *Transport) serve(l *link, conn *tls.Conn) {
 	// Closing the socket itself spares a farewell to a peer that may be stuck.
 	context.AfterFunc(ctx, func() { conn.NetConn().Close() })
 	c := &connection{conn, end}
-	l.attach(c)
+	if err := t.attach(l, c); err != nil {
+		end(err)
+		return
+	}
 	t.Log.Info("connected", "peer", l.name)
 	end(t.read(l, conn))
 	if l.detach(c) && t.ctx.Err() == nil {

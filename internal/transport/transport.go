@@ -37,7 +37,9 @@ type Config struct {
 	// HungUp follows a peer's last Deliver when its connection ends, unless another
 	// has replaced it or the transport is closing.
 	HungUp func(peer core.Addr)
-	Log    *slog.Logger
+	// Learned is called, on any goroutine, when Credential.Revoked has grown.
+	Learned func()
+	Log     *slog.Logger
 }
 
 // A Transport is safe for use by several goroutines.
@@ -100,8 +102,7 @@ func (t *Transport) Send(to core.Addr, envelope *wire.Envelope) {
 
 // Accept serves a connection that has negotiated Protocol, until it ends.
 func (t *Transport) Accept(conn *tls.Conn) {
-	state := conn.ConnectionState()
-	id, err := pki.Peer(&state)
+	id, err := t.identify(conn)
 	l := t.links[id.Addr]
 	if err == nil && (id.IsUser() || l == nil || !dials(id.Addr, t.self)) {
 		err = errors.New("its credential is not that of a process which dials this one")

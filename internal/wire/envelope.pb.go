@@ -30,6 +30,7 @@ type Envelope struct {
 	//
 	//	*Envelope_Replica
 	//	*Envelope_Segment
+	//	*Envelope_Revocations
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -97,6 +98,15 @@ func (x *Envelope) GetSegment() *Segment {
 	return nil
 }
 
+func (x *Envelope) GetRevocations() *Revocations {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_Revocations); ok {
+			return x.Revocations
+		}
+	}
+	return nil
+}
+
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -111,20 +121,28 @@ type Envelope_Segment struct {
 	Segment *Segment `protobuf:"bytes,3,opt,name=segment,proto3,oneof"`
 }
 
+type Envelope_Revocations struct {
+	// Revocations are for the transport itself.
+	Revocations *Revocations `protobuf:"bytes,4,opt,name=revocations,proto3,oneof"`
+}
+
 func (*Envelope_Replica) isEnvelope_Body() {}
 
 func (*Envelope_Segment) isEnvelope_Body() {}
+
+func (*Envelope_Revocations) isEnvelope_Body() {}
 
 var File_tutti_wire_envelope_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x19tutti/wire/envelope.proto\x12\n" +
-	"tutti.wire\x1a\x16tutti/wire/clock.proto\x1a\x18tutti/wire/replica.proto\x1a\x18tutti/wire/session.proto\"\xa4\x01\n" +
+	"tutti.wire\x1a\x16tutti/wire/clock.proto\x1a\x18tutti/wire/replica.proto\x1a\x1btutti/wire/revocation.proto\x1a\x18tutti/wire/session.proto\"\xe1\x01\n" +
 	"\bEnvelope\x12'\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x11.tutti.wire.StampR\x05stamp\x126\n" +
 	"\areplica\x18\x02 \x01(\v2\x1a.tutti.wire.ReplicaMessageH\x00R\areplica\x12/\n" +
-	"\asegment\x18\x03 \x01(\v2\x13.tutti.wire.SegmentH\x00R\asegmentB\x06\n" +
+	"\asegment\x18\x03 \x01(\v2\x13.tutti.wire.SegmentH\x00R\asegment\x12;\n" +
+	"\vrevocations\x18\x04 \x01(\v2\x17.tutti.wire.RevocationsH\x00R\vrevocationsB\x06\n" +
 	"\x04bodyB\x15Z\x13tutti/internal/wireb\x06proto3"
 
 var (
@@ -145,16 +163,18 @@ var file_tutti_wire_envelope_proto_goTypes = []any{
 	(*Stamp)(nil),          // 1: tutti.wire.Stamp
 	(*ReplicaMessage)(nil), // 2: tutti.wire.ReplicaMessage
 	(*Segment)(nil),        // 3: tutti.wire.Segment
+	(*Revocations)(nil),    // 4: tutti.wire.Revocations
 }
 var file_tutti_wire_envelope_proto_depIdxs = []int32{
 	1, // 0: tutti.wire.Envelope.stamp:type_name -> tutti.wire.Stamp
 	2, // 1: tutti.wire.Envelope.replica:type_name -> tutti.wire.ReplicaMessage
 	3, // 2: tutti.wire.Envelope.segment:type_name -> tutti.wire.Segment
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 3: tutti.wire.Envelope.revocations:type_name -> tutti.wire.Revocations
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_envelope_proto_init() }
@@ -164,10 +184,12 @@ func file_tutti_wire_envelope_proto_init() {
 	}
 	file_tutti_wire_clock_proto_init()
 	file_tutti_wire_replica_proto_init()
+	file_tutti_wire_revocation_proto_init()
 	file_tutti_wire_session_proto_init()
 	file_tutti_wire_envelope_proto_msgTypes[0].OneofWrappers = []any{
 		(*Envelope_Replica)(nil),
 		(*Envelope_Segment)(nil),
+		(*Envelope_Revocations)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

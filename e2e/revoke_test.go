@@ -1,0 +1,91 @@
+package e2e
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"tutti/api/tuttiv1"
+	"tutti/client"
+	"tutti/internal/admin"
+	"tutti/internal/pki"
+)
+
+// refusedEverywhere checks that each replica by itself turns a credential away.
+func (s *site) refusedEverywhere(path string) {
+	s.Helper()
+	caller := admin.Caller{Credential: must(pki.Load(path))(s)}
+	caller.Directory = must(pki.Load(s.Folder.Credential()))(s).Directory
+	for i, err := range caller.Probe(s.ctx, caller.Replicas()) {
+		if err == nil || !strings.Contains(err.Error(), "has been revoked") {
+			s.Errorf("%+v answered %v", caller.Replicas()[i], err)
+		}
+	}
+}
+
+func TestARevocationHoldsOnOpenConnectionsAndThroughEveryChange(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	sh.run(0, "credential", "ann")
+	sh.run(0, "credential", "ops", "--admin")
+	annFile, opsFile := filepath.Join(sh.home, "ann.pem"), filepath.Join(sh.home, "ops.pem")
+	ann := s.open(annFile)
+	job := s.await(must(ann.Submit(s.ctx, simulated(1, time.Hour, "ash")))(t).Id, "a start", inState(tuttiv1.State_STATE_RUNNING))
+	must(ann.List(s.ctx, client.Filter{}))(t)
+
+	s.terminate("birch-replica-2")
+	said := sh.run(1, "revoke", "ann", "ops.pem")
+	sh.shows(said, "of the user ann", "of the user ops", "not confirmed", "birch-replica-2")
+	if strings.Count(said, "-replica-") != 1 {
+		t.Errorf("more than one replica is in doubt:\n%s", said)
+	}
+	for _, report := range ann.Clusters(s.ctx) {
+		if refusal, ok := errors.AsType[*client.Error](report.Err); !ok || refusal.Code != connect.CodeUnauthenticated {
+			t.Errorf("on an open connection, %s answered %v", report.Name, report.Err)
+		}
+	}
+
+	// From here on, only the replicas know: as on machines that lack the authority.
+	check(t, os.Remove(filepath.Join(string(s.Folder), "revoked.json")))
+	s.terminate("ash-replica-1")
+	check(t, os.RemoveAll(s.process("ash-replica-1").Data()))
+	check(t, os.Remove(filepath.Join(string(s.process("ash-replica-1")), "revoked.json")))
+	sh.run(0, "restart", "--site", writeFile(t, "new.toml", smallSite+elm))
+	s.refusedEverywhere(annFile)
+	s.stillRunning(job)
+	sh.run(0, "down")
+	sh.run(0, "up")
+	s.refusedEverywhere(annFile)
+	s.refusedEverywhere(opsFile)
+
+	sh.shows(sh.run(0, "revoke"), "Every replica has confirmed")
+	sh.run(0, "credential", "ann", "--out", "again.pem")
+	sh.shows(sh.run(0, "cancel", "1001", "--credential", "again.pem"), "1001")
+	sh.run(0, "revoke", "ann", s.client.User())
+	s.refusedEverywhere(filepath.Join(sh.home, "again.pem"))
+	sh.run(0, "queue")
+	sh.shows(sh.run(2, "revoke", "--process", "ash-agnet-1"), `did you mean "ash-agent-1"`)
+	sh.shows(sh.run(2, "revoke", "nobody.pem"), "cannot read")
+}
+
+func TestARevokedProcessIsCutOffUntilItHasANewCredential(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	job := s.running(simulated(1, time.Hour, "birch"))
+	leader := "ash-replica-" + string(rune('0'+must(s.client.Status(s.ctx, "ash"))(t).Leader))
+	stolen := must(os.ReadFile(s.process(leader).Credential()))(t)
+	sh.run(0, "revoke", "--process", leader, "ash-agent-2")
+	s.eventually("the revoked replica to stop", func() bool { return s.pids()[leader] == 0 })
+	s.eventually("the revoked agent's nodes to be down", func() bool { return must(s.client.Status(s.ctx, "ash"))(t).Classes[0].Down == 2 })
+	s.logs("ash-agent-2", "did not accept this process")
+	s.finish(s.submit(simulated(2, 0, "ash")).Id, tuttiv1.State_STATE_COMPLETED)
+	sh.shows(sh.run(1, "replica", "ash", leader[len(leader)-1:]), "has been revoked")
+
+	sh.shows(sh.run(0, "up"), "started 2 processes")
+	s.finish(s.submit(simulated(4, 0, "ash")).Id, tuttiv1.State_STATE_COMPLETED)
+	s.refusedEverywhere(writeFile(t, "stolen.pem", string(stolen)))
+	s.stillRunning(job)
+}

@@ -1,0 +1,71 @@
+package admin
+
+import (
+	"context"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"tutti/internal/core"
+	"tutti/internal/endpoint"
+	"tutti/internal/pki"
+)
+
+// patience is how long each replica has to answer a brief request.
+const patience = 10 * time.Second
+
+// Replicas lists every replica of the site.
+func (c Caller) Replicas() (all []core.Addr) {
+	for group, scheduler := range c.Schedulers {
+		for i := range scheduler.Addresses {
+			all = append(all, core.Addr{Peer: core.Peer{Group: group}, Replica: i + 1})
+		}
+	}
+	return all
+}
+
+// Each makes one brief request of some replicas at once, and returns their errors
+// in the same order. It gives take each answer, on any goroutine.
+func (c Caller) Each(ctx context.Context, replicas []core.Addr, path string, body []byte, take func([]byte) error) []error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	errs := make([]error, len(replicas))
+	var all sync.WaitGroup
+	for i, replica := range replicas {
+		all.Go(func() {
+			answer, err := c.Do(ctx, replica, path, body)
+			if errs[i] = err; err != nil {
+				return
+			}
+			defer answer.Close()
+			text, err := io.ReadAll(answer)
+			if err == nil {
+				err = take(text)
+			}
+			errs[i] = c.blame(replica, err)
+		})
+	}
+	all.Wait()
+	return errs
+}
+
+// Probe returns, for each of some replicas, why it does not answer, or nil.
+func (c Caller) Probe(ctx context.Context, replicas []core.Addr) []error {
+	return c.Each(ctx, replicas, endpoint.DirectoryPath, nil, func([]byte) error { return nil })
+}
+
+// Exchange gives every replica the list, and adds what they know to it. It returns
+// the failures of those that have not confirmed, save for any that are to be left out.
+func (c Caller) Exchange(ctx context.Context, list *pki.Revocations, but ...core.Addr) (unheard []error) {
+	replicas := c.Replicas()
+	for i, err := range c.Each(ctx, replicas, endpoint.RevocationsPath, list.Encode(), func(answer []byte) error {
+		_, err := list.MergeEncoded(answer)
+		return err
+	}) {
+		if err != nil && !slices.Contains(but, replicas[i]) {
+			unheard = append(unheard, err)
+		}
+	}
+	return unheard
+}

@@ -1,0 +1,110 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tutti/internal/admin"
+	"tutti/internal/core"
+	"tutti/internal/folder"
+	"tutti/internal/jobspec"
+	"tutti/internal/pki"
+	"tutti/internal/site"
+)
+
+func newRevokeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "revoke [NAME...]",
+		Short: "Revoke the credentials of a user or a process",
+		Long: `Revoke ends every credential that has been issued so far to a user, an admin or a
+process, on open connections too. NAME may also be the file of one of them. Jobs stay
+as they are, and "tutti credential" can issue a new credential in the same name.
+
+It succeeds only if every replica confirms. Without a name, it asks them all again.
+Run it where the site was created, because it needs that folder's authority.pem.`,
+		Example: "  tutti revoke alice\n  tutti revoke --process basalt-agent-2\n  tutti revoke",
+	}
+	flags := addDirFlag(cmd)
+	process := cmd.Flags().Bool("process", false, "each NAME must be a replica or an agent")
+	cmd.RunE = func(cmd *cobra.Command, names []string) error {
+		dir, s, err := flags.readNumbered()
+		if err != nil {
+			return err
+		}
+		lock, err := dir.LockCreated()
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
+		authority, err := dir.Authority(s)
+		if err != nil {
+			return err
+		}
+		holders := make([]pki.Identity, len(names))
+		for i, name := range names {
+			if holders[i], err = findHolder(s, authority, name, *process); err != nil {
+				return badInput(err)
+			}
+		}
+		return revoke(cmd, dir, s, authority, holders)
+	}
+	return cmd
+}
+
+// findHolder never takes a file or a process for a user, which would revoke nothing.
+func findHolder(s *site.Site, authority *pki.Authority, name string, process bool) (pki.Identity, error) {
+	if addr, err := findProcess(s, name); err == nil || process {
+		return pki.Identity{Addr: addr}, err
+	}
+	if !strings.HasSuffix(name, ".pem") && !strings.Contains(name, "/") {
+		return pki.Identity{User: name}, jobspec.CheckUser(name)
+	}
+	credential, err := pki.Load(name)
+	if err != nil {
+		return pki.Identity{}, err
+	}
+	if credential.Revoked.Fingerprint() != authority.Revoked.Fingerprint() {
+		err = fmt.Errorf("%s is a credential of another site", name)
+	}
+	return credential.Identity, err
+}
+
+func revoke(cmd *cobra.Command, dir folder.Folder, s *site.Site, authority *pki.Authority, holders []pki.Identity) error {
+	caller, err := admin.For(authority)
+	if err != nil {
+		return err
+	}
+	// The folder's list may be an old copy, whose next generation is already in use.
+	unheard := caller.Exchange(cmd.Context(), authority.Revoked)
+	var ousted []core.Addr
+	for _, holder := range holders {
+		if err := authority.Revoke(holder); err != nil {
+			return err
+		}
+		ousted = append(ousted, holder.Addr)
+	}
+	if err := dir.SaveRevoked(authority); err != nil {
+		return err
+	}
+	out := cmd.OutOrStdout()
+	for _, holder := range holders {
+		if holder.IsUser() {
+			fmt.Fprintf(out, "Revoked every credential of the user %s.\n", holder.User)
+		} else {
+			fmt.Fprintf(out, "Revoked every credential of %[1]s. It is out of service until `tutti up` or "+
+				"`tutti credential --process %[1]s` gives it a new one.\n", folder.Name(s, holder.Addr))
+		}
+	}
+	if len(holders) > 0 {
+		unheard = caller.Exchange(cmd.Context(), authority.Revoked, ousted...)
+	}
+	if len(unheard) > 0 {
+		return fmt.Errorf("these replicas have not confirmed, and may still accept what is revoked:\n%w\n"+
+			"Each will hear from the others when it reaches them. Run `tutti revoke` without a name to check", errors.Join(unheard...))
+	}
+	fmt.Fprintln(out, "Every replica has confirmed.")
+	return nil
+}

@@ -1,0 +1,50 @@
+package daemon
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"connectrpc.com/connect/v2"
+)
+
+func (d *daemon) checkOwnCredential() error {
+	if d.credential.Revoked.Check(d.credential.Identity) != nil {
+		return fmt.Errorf("%s has been revoked: `tutti credential --process %s` issues a new one", d.home.Credential(), d.home.Name())
+	}
+	return nil
+}
+
+func (d *daemon) saveRevoked() error {
+	// The last to write must be the last to have read.
+	d.saving.Lock()
+	defer d.saving.Unlock()
+	return d.home.SaveRevoked(d.credential.Revoked)
+}
+
+// learned follows news of a revocation, which is already in force.
+func (d *daemon) learned() {
+	d.log.Info("heard of a revocation")
+	if err := d.saveRevoked(); err != nil {
+		d.log.Error("cannot save the revocations, so peers must repeat them after a restart", "error", err)
+	}
+	if err := d.checkOwnCredential(); err != nil {
+		d.stop(err)
+	}
+}
+
+// serveRevocations takes some revocations, and answers with all that are on its disk.
+func (d *daemon) serveRevocations(w http.ResponseWriter, r *http.Request) error {
+	text, err := io.ReadAll(r.Body)
+	if err != nil {
+		return err
+	}
+	news, err := d.credential.Revoked.MergeEncoded(text)
+	d.network.Spread(news)
+	if err := errors.Join(err, d.saveRevoked()); err != nil {
+		return connect.NewError(connect.CodeFailedPrecondition, err.Error())
+	}
+	_, err = w.Write(d.credential.Revoked.Encode())
+	return err
+}
