@@ -113,7 +113,7 @@ func (h *history) checkGates(v *Verdict) (checked int) {
 		checked++
 		h.checkPredecessors(v, j)
 		for _, a := range j.attempts {
-			if j.surelyHeld(a.firstStart, a.number == 1) {
+			if j.surelyHeld(a.firstStart, a.firstStart, a.number == 1) {
 				v.blame(j, "started at %v, while it was held", moment(a.firstStart))
 			}
 		}
@@ -158,16 +158,16 @@ func (h *history) checkThrottle(v *Verdict, j *job) {
 	}
 }
 
-// surelyHeld reports whether a hold was in force at a moment. Holding a whole array
-// passes over the tasks whose start is decided, so it tells only of first attempts.
-func (j *job) surelyHeld(at float64, firstAttempt bool) bool {
+// surelyHeld reports whether a hold was in force throughout [from, until]. Holding a whole
+// array passes over the tasks whose start is decided, so it tells only of first attempts.
+func (j *job) surelyHeld(from, until float64, firstAttempt bool) bool {
 	stood := func(sent float64) bool {
 		return !slices.ContainsFunc(j.updates, func(u *record.Update) bool {
-			return u.Held != nil && !*u.Held && u.Sent < at && (u.Answer == record.Unknown || u.Replied >= sent)
+			return u.Held != nil && !*u.Held && u.Sent < until && (u.Answer == record.Unknown || u.Replied >= sent)
 		})
 	}
 	return j.submit.StartsHeld() && stood(-never) || slices.ContainsFunc(j.updates, func(u *record.Update) bool {
-		begun := u.Replied+blur < at && (!u.WholeArray || firstAttempt && u.Replied+tooLate < at)
+		begun := u.Replied+blur < from && (!u.WholeArray || firstAttempt && u.Replied+tooLate < from)
 		return u.Held != nil && *u.Held && u.Answer == record.OK && begun && stood(u.Sent)
 	})
 }

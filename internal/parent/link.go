@@ -153,7 +153,10 @@ func (p *Parent) reconcilePart(w *workflow, pt *part, report *wire.Report) {
 	if w.row.Priority != nil {
 		p.sendRank(w, pt)
 	}
-	if open && w.open() {
+	if !w.open() {
+		// It may have been held while the link was closed.
+		p.sendWithdraw(w, pt)
+	} else if open {
 		// Without an estimate, its first round may have been cut short.
 		w.eager = w.eager || w.row.ShownStart == 0
 		p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Watch{Watch: &wire.Watch{Part: pt.wire}}})
