@@ -1,0 +1,77 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/cli"
+	"tutti/internal/trace"
+)
+
+// output runs `tutti output`, which writes to the files "out" and "err", and returns its exit code.
+func (s *site) output(args ...any) <-chan int {
+	words := []string{"output", "--credential", s.Folder.Credential(), "--timeout", "2m"}
+	for _, arg := range args {
+		words = append(words, fmt.Sprint(arg))
+	}
+	out, errs := must(os.Create(filepath.Join(s.work, "out")))(s), must(os.Create(filepath.Join(s.work, "err")))(s)
+	code := make(chan int, 1)
+	go func() {
+		defer out.Close()
+		defer errs.Close()
+		code <- cli.Main(words, nil, out, errs)
+	}()
+	return code
+}
+
+func TestFollowingRidesOutAnOutageAndARequeue(t *testing.T) {
+	s := newSite(t)
+	spec := s.spec(4, time.Hour, `echo start $TUTTI_ATTEMPT; until [ -e more ]; do sleep 0.1; done; echo more
+		[ $TUTTI_ATTEMPT = 1 ] && sleep 600; echo oops >&2; printf end; exit 3`)
+	spec.Begin, spec.Pieces[0].Script.Error = float64(time.Now().Unix()+2), "errors"
+	code := s.output("-f", s.submit(spec).Id)
+	s.read("out")
+	restart := s.kill(ash, trace.AllReplicas)
+	s.touch("more")
+	s.tasks("out", 3)
+	check(t, restart())
+	check(t, must(s.FailNodes("ash4"))(t)())
+	got, out := <-code, string(must(os.ReadFile(filepath.Join(s.work, "out")))(t))
+	if errs := s.read("err"); got != 0 || out != "start 1\nmore\nstart 2\nmore\nend" || !strings.Contains(errs, "requeued") || !strings.Contains(errs, "oops") {
+		t.Errorf("it exited with %d, and printed %q and %q", got, out, errs)
+	}
+}
+
+func TestOutputOfWorkflowsAndArrays(t *testing.T) {
+	s := newSite(t)
+	want := func(code int, file, text string, args ...any) {
+		t.Helper()
+		got := <-s.output(args...)
+		lines := slices.Sorted(strings.SplitSeq(s.read(file), "\n"))
+		if got != code || !strings.Contains(strings.Join(lines, "|"), text) || code == 0 && strings.Join(lines, "|") != text {
+			t.Errorf("output %v exited with %d and printed %q, want %d and %q", args, got, lines, code, text)
+		}
+	}
+	workflow := s.submit(s.spec(1, time.Minute, "echo air", "printf sea; sleep 0.3; printf ' ice'")).Id
+	want(0, "out", "tutti-1000-0.out: air|tutti-1000-1.out: sea ice", "-f", workflow)
+	want(0, "out", "air", "--only-piece", 0, workflow)
+	want(2, "err", "from 0 to 1", "--only-piece", 2, workflow)
+	check(t, os.Remove(filepath.Join(s.work, "tutti-1000-0.out")))
+	want(1, "err", "tutti-1000-0.out is not on this machine", workflow)
+	want(4, "err", "no job 99001", 99001)
+
+	spec := s.spec(1, time.Minute, "echo $TUTTI_ARRAY_INDEX of $SLURM_ARRAY_TASK_COUNT")
+	spec.Array, spec.Held = &tuttiv1.Array{Indices: "2-6:2", Throttle: 1}, true
+	spec.Pieces[0].Script.Output, spec.Pieces[0].Script.Patterns = "%A_%2a", true
+	array := s.submit(spec).Id
+	want(1, "err", "no output yet", array)
+	must(s.client.Update(s.ctx, &tuttiv1.UpdateRequest{Id: array, Held: new(false)}))(t)
+	want(0, "out", "1001_02: 2 of 3|1001_04: 4 of 3|1001_06: 6 of 3", "-f", array)
+	want(0, "out", "4 of 3", fmt.Sprint(array, "_4"))
+}

@@ -1,0 +1,171 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/core"
+	"tutti/internal/folder"
+	"tutti/internal/launch"
+	"tutti/internal/trace"
+)
+
+// stubbornTasks leave their process ids in a file, and only SIGKILL can end them.
+const stubbornTasks = `srun sh -c "trap '' TERM; echo \$\$ >>pids; exec sleep 600"`
+
+// noneLeft is a script that fails if any of those is alive.
+const noneLeft = `for pid in $(cat pids); do ! grep -qs sleep /proc/$pid/cmdline || exit 1; done`
+
+type pids []string
+
+// tasks waits until a file has n process ids.
+func (s *site) tasks(name string, n int) (list pids) {
+	s.Helper()
+	s.eventually("the tasks to start", func() bool {
+		list = strings.Fields(s.read(name))
+		return len(list) >= n
+	})
+	return list
+}
+
+func (list pids) alive() bool {
+	return slices.ContainsFunc(list, func(pid string) bool {
+		line, _ := os.ReadFile("/proc/" + pid + "/cmdline")
+		return len(line) > 0
+	})
+}
+
+func (s *site) deathOf(list pids) time.Time {
+	s.Helper()
+	return s.eventually("the tasks to be killed", func() bool { return !list.alive() })
+}
+
+// otherAgent is the one of ash that has no script when a job takes the whole cluster.
+func (s *site) otherAgent() core.Addr { return folder.Agents(s.Config, ash)[1] }
+
+func TestEachTaskRunsOnceWhateverFails(t *testing.T) {
+	s := newSite(t)
+	id := s.submit(s.stepSpec(time.Hour, `i=0; until [ -e end ]; do
+		srun -n8 sh -c 'echo $SLURM_STEP_ID.$SLURM_PROCID | tee -a ran' >>heard || exit; i=$((i + 1)); echo $i >>steps; done`)).Id
+	progress := func() { s.tasks("steps", len(s.tasks("steps", 1))+2) }
+	// The first leader dies as the shares start, and before or after it has told the script of them.
+	check(t, s.kill(ash, trace.Leader)())
+	progress()
+	agents := folder.Agents(s.Config, ash)
+	for _, fault := range []func(...core.Addr) (launch.Undo, error){s.Kill, s.Pause, s.Isolate} {
+		for _, victims := range [][]core.Addr{agents[:1], agents[1:], must(s.Select(s.ctx, ash, trace.WholeCluster, 0))(t)} {
+			undo := must(fault(victims...))(t)
+			progress()
+			check(t, undo())
+			check(t, s.AwaitReady(s.ctx))
+		}
+	}
+	s.touch("end")
+	job := s.finish(id, tuttiv1.State_STATE_COMPLETED)
+	var want []string
+	for task := range 8 * len(s.tasks("steps", 1)) {
+		want = append(want, fmt.Sprint(task/8, ".", task%8))
+	}
+	slices.Sort(want)
+	for _, name := range []string{"ran", "heard"} {
+		if got := slices.Sorted(strings.FieldsSeq(s.read(name))); !slices.Equal(got, want) {
+			t.Errorf("in attempt %d, %s has %d tasks, want %d:\n%s", job.Attempt, name, len(got), len(want), s.outputOf(job))
+		}
+	}
+}
+
+func TestNodesAreNotReusedUntilTasksAreGone(t *testing.T) {
+	s := newSite(t)
+	for script, state := range map[string]tuttiv1.State{
+		stubbornTasks: tuttiv1.State_STATE_CANCELLED,
+		stubbornTasks + " & until [ -e end ]; do sleep 0.1; done": tuttiv1.State_STATE_COMPLETED,
+	} {
+		s.work = t.TempDir()
+		id := s.submit(s.stepSpec(time.Hour, script)).Id
+		s.tasks("pids", 4)
+		next := s.submit(s.spec(4, time.Minute, noneLeft)).Id
+		restart := must(s.Kill(s.otherAgent()))(t)
+		if s.touch("end"); state == tuttiv1.State_STATE_CANCELLED {
+			must(s.client.Cancel(s.ctx, id))(t)
+		}
+		check(t, restart())
+		s.finish(id, state)
+		s.finish(next, tuttiv1.State_STATE_COMPLETED)
+	}
+}
+
+func TestTasksDieWithTheirCaller(t *testing.T) {
+	s := newSite(t)
+	id := s.submit(s.stepSpec(time.Hour, stubbornTasks+" & echo $! >caller; until [ -e end ]; do sleep 0.1; done")).Id
+	tasks := s.tasks("pids", 4)
+	resume := must(s.Pause(folder.Agents(s.Config, ash)...))(t)
+	check(t, syscall.Kill(must(strconv.Atoi(s.read("caller")))(t), syscall.SIGKILL))
+	s.within("the death of the tasks", time.Now(), s.deathOf(tasks), toldLimit)
+	check(t, resume())
+	s.touch("end")
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+}
+
+// The script and its srun are stopped, so that only the other agent's watchdog can end its tasks.
+func TestTasksDieAtTheLimitWithTheirAgentPaused(t *testing.T) {
+	s := newSite(t)
+	const limit = 10 * time.Second
+	id := s.submit(s.stepSpec(limit, stubbornTasks+" & echo $! $PPID >above; wait")).Id
+	tasks, began := s.tasks("pids", 4), time.Now()
+	tasks = slices.DeleteFunc(tasks, func(pid string) bool {
+		env := string(must(os.ReadFile("/proc/" + pid + "/environ"))(t))
+		return strings.Contains(env, "TUTTI_NODE=ash1") || strings.Contains(env, "TUTTI_NODE=ash2")
+	})
+	resume := must(s.Pause(s.otherAgent()))(t)
+	above := s.tasks("above", 2)
+	for _, pid := range above {
+		check(t, syscall.Kill(must(strconv.Atoi(pid))(t), syscall.SIGSTOP))
+	}
+	died := s.deathOf(tasks)
+	check(t, syscall.Kill(must(strconv.Atoi(above[1]))(t), syscall.SIGCONT))
+	s.within("the death of the tasks", began, died, limit+toldLimit)
+	check(t, resume())
+	s.finish(id, tuttiv1.State_STATE_TIMEOUT)
+}
+
+func TestTasksOfALonePieceDieWithItsLease(t *testing.T) {
+	s := newSite(t)
+	promise := s.promise(s.stepSpec(10*time.Minute, "[ $TUTTI_ATTEMPT = 1 ] || { "+noneLeft+"; exit; }; "+stubbornTasks, "true"), 4*time.Second)
+	s.await(promise.Id, "go", armed)
+	restart := s.kill(birch, trace.WholeCluster)
+	tasks := s.tasks("pids", 4)
+	resume := must(s.Pause(folder.Agents(s.Config, ash)...))(t)
+	s.within("the death of the lone tasks", timeOf(promise.Start), s.deathOf(tasks), aloneLimit)
+	check(t, resume())
+	check(t, restart())
+	s.finish(promise.Id, tuttiv1.State_STATE_COMPLETED)
+}
+
+// A task that is stopped may exit with 0, and its agent may be slow to tell of the
+// failure. The script must not go on as if the task's work were done.
+func TestAJobThatLosesATasksNodeIsRequeued(t *testing.T) {
+	s := newSite(t)
+	for _, sig := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
+		s.work = t.TempDir()
+		id := s.submit(s.stepSpec(time.Hour, `[ $TUTTI_ATTEMPT = 1 ] || exit 0
+			srun -w ash4 sh -c 'trap "exit 0" TERM; echo $$ $(cut -d" " -f6 /proc/$$/stat) >pids; sleep 600 & wait'; touch wrong`)).Id
+		task := s.tasks("pids", 2)
+		resume := must(s.Pause(s.otherAgent()))(t)
+		watchdog := must(strconv.Atoi(task[1]))(t) // It leads the task's session.
+		check(t, syscall.Kill(watchdog, sig))
+		s.deathOf(task)
+		time.Sleep(time.Second)
+		check(t, resume())
+		job := s.finish(id, tuttiv1.State_STATE_COMPLETED)
+		if _, err := os.Stat(s.work + "/wrong"); err == nil || job.Attempt != 2 {
+			t.Errorf("after %v the script went on, or was not run again: %v", sig, job)
+		}
+	}
+}

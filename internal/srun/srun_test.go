@@ -1,0 +1,80 @@
+package srun
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestWhatIsLeftOpenComesFromTheJob(t *testing.T) {
+	total := []string{"SLURM_JOB_NUM_NODES=4", "SLURM_NTASKS=8", "SLURM_CPUS_PER_TASK=3"}
+	each := append(slices.Clone(total), "SLURM_NTASKS_PER_NODE=2")
+	for _, c := range []struct {
+		line                 string
+		env                  []string
+		tasks, perNode, cpus int
+	}{
+		{"x", nil, 0, 0, 0},
+		{"x", total, 8, 0, 3},
+		{"-N1 x", total, 8, 0, 3},
+		{"-N1 x", each, 0, 2, 3},
+		{"--tasks-per-node=1 -c 5 x", total, 0, 1, 5},
+		{"-n 4 x", each, 4, 2, 3},
+		{"-n 12 x -n 1", each, 12, 0, 3},
+	} {
+		w, err := parse(strings.Fields(c.line))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if w.inherit(c.env); w.Tasks != c.tasks || w.PerNode != c.perNode || w.CPUsPerTask != c.cpus {
+			t.Errorf("%q with %q gives %+v", c.line, c.env, w.Shape)
+		}
+	}
+}
+
+func TestNoOptionIsSilentlyMisread(t *testing.T) {
+	for line, want := range map[string]string{
+		"--exclusive --mpi=none --cpu_bind=none --mem=0 -J name -vv -K0 x": "[] <nil>",
+		"--cpu-bind=cores x": "--cpu-bind is ignored",
+		"--gres gpu:1 x":     "sees all of its node's GPUs",
+		"--mpi=pmix x":       "no PMI",
+		"--pty bash":         "--pty cannot be honoured",
+		"-m plane=4 x":       "block or cyclic",
+		"--frobnicate x":     "unknown flag",
+		"-n 0 x":             "from 1",
+		"-n 99999999999 x":   "from 1",
+		"-N 3-2 x":           "not a number of nodes",
+		"-w a[1- x":          "--nodelist",
+		"-t soon x":          "--time",
+		"-n 2":               "give a command",
+	} {
+		var warnings []string
+		w, err := parse(strings.Fields(line))
+		if err == nil {
+			warnings = w.warnings
+		}
+		if got := fmt.Sprintf("%v %v", warnings, err); !strings.Contains(got, want) {
+			t.Errorf("%q gives %s, want %s", line, got, want)
+		}
+	}
+	if w, err := parse(strings.Fields("-t 24:00 -K1 x -K1")); err != nil || w.Limit != 24*time.Minute || !w.KillOnBadExit || w.Args[1] != "-K1" {
+		t.Errorf("got %+v, %v", w, err)
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add("-N 2-3 -n4 --export=A,B=1 -K1 -w a[1-2] -t 5 --het-group=0-1 -- x y")
+	f.Fuzz(func(t *testing.T, line string) {
+		args := strings.Split(line, " ")
+		w, err := parse(args)
+		if err != nil {
+			return
+		}
+		if len(w.Args) == 0 || w.Args[len(w.Args)-1] != args[len(args)-1] || min(w.Tasks, w.MinNodes, w.Relative, w.MaxNodes-w.MinNodes) < 0 {
+			t.Errorf("%q gives %+v", line, w.Request)
+		}
+		_, _ = partsOf([]*words{w}, 0)
+	})
+}
