@@ -91,7 +91,7 @@ func (f *specFlags) asSbatch() (args []string) {
 	}{
 		{"cluster", "clusters", p.Cluster}, {"nodes", "nodes", p.Nodes}, {"cpus", "mincpus", p.Cpus},
 		{"memory", "mem", fmt.Sprint(p.Memory, "B")}, {"storage", "tmp", fmt.Sprint(p.Storage, "B")},
-		{"gpus", "gpus-per-node", strings.TrimPrefix(fmt.Sprint(p.GpuType, ":", p.Gpus), ":")},
+		{"gpus", "gpus-per-node", strings.TrimPrefix(fmt.Sprint(p.GpuType, ":", p.Gpus), ":")}, {"gpus", "gpus", 0},
 		{"feature", "constraint", strings.Join(p.Features, "&")},
 		{"limit", "time", fmt.Sprintf("%.3fs", f.job.Limit)}, {"account", "account", f.job.Account},
 		{"array", "array", f.job.Array.GetIndices()}, {"after", "dependency", ""},

@@ -38,6 +38,7 @@ func TestCheckNeedsNoServer(t *testing.T) {
 		{"--json job.sh -J mine -t 90s -M tern -N 5 --gpus 0 --memory 2G", 0, `{"name":"mine","limit":90,"pieces":[{"cluster":"tern","nodes":5,"cpus":26,"memory":"2G"}]`, ""},
 		{"--json job.sh --piece tern:1 --piece basalt:2", 0, `"limit":1440,"pieces":[{"cluster":"tern","nodes":1},{"cluster":"basalt","nodes":2}]`, "--piece replaces"},
 		{"--json het.sh", 0, `{"name":"het.sh","limit":7200,"pieces":[{"cluster":"basalt","nodes":512},{"cluster":"corvid","nodes":64,"gpus":4}]`, ""},
+		{"--json het.sh -M corvid -N 2 --gpus 1", 0, `[{"cluster":"corvid","nodes":2,"gpus":1},{"cluster":"corvid","nodes":2,"gpus":1}]`, ""},
 		{"--json plain.sh", 0, `{"name":"plain.sh","limit":86400,"pieces":[{"cluster":"basalt","nodes":1}]`, "no time limit is given"},
 		{"-t 1h --piece tern:1,script=job.sh", 0, "1 node of tern", "are not read"},
 		{"job.sh", 0, "3 nodes of corvid, with at least 43 CPUs, 43G memory, 2 a100 GPUs", ""},

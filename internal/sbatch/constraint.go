@@ -8,7 +8,7 @@ import (
 	"tutti/internal/jobspec"
 )
 
-// maxChoices bounds the ways in which a constraint can be met.
+// maxChoices bounds the ways in which a constraint can be met, and the names in a list.
 const maxChoices = 64
 
 var errConstraint = errors.New("give features joined by & or |, with at most one level of brackets; counts such as *2 are not supported")

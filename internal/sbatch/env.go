@@ -101,7 +101,7 @@ func (a *ask) variables(p part, piece *tuttiv1.Piece) []string {
 		}
 	}
 	for _, name := range []string{"gpus", "gpus-per-node", "gpus-per-socket", "gpus-per-task", "ntasks-per-gpu"} {
-		if p.has(name) {
+		if p.has(name) && p[name].value != "0" {
 			env = append(env, "SLURM_"+strings.ToUpper(strings.ReplaceAll(name, "-", "_"))+"="+p[name].value)
 		}
 	}

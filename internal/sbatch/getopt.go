@@ -144,6 +144,8 @@ func (s *scanner) detachedValue(at string, o *option) string {
 	w := s.next()
 	if w.at != at {
 		s.warn(at, "--%s has no value on its line, so it takes %.40q from the next directive, as in Slurm", o.name, w.text)
+	} else if strings.HasPrefix(w.text, "--") {
+		s.warn(at, "--%s takes %.40q as its value, as in Slurm", o.name, w.text)
 	}
 	if w.text == "=" && s.strayFollows(at) {
 		w = s.next()

@@ -24,6 +24,12 @@ type choice struct {
 // clusters returns those that a part may use, and its partitions if they name none.
 func (r *reader) clusters(p part) (clusters, partitions []string) {
 	given, partition := p["clusters"], p["partition"]
+	for _, s := range []setting{given, partition} {
+		if len(list(s.value)) > maxChoices {
+			r.reject(s, "it has more than %d names", maxChoices)
+			return nil, nil
+		}
+	}
 	r.lookFor(append(list(given.value), list(partition.value)...)...)
 	if clusters = list(given.value); len(clusters) == 0 || given.value == "all" {
 		clusters = r.Site.Clusters

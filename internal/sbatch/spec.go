@@ -146,9 +146,12 @@ func (r *reader) direct(script *tuttiv1.Script, whole part, array bool) {
 	script.Dir, script.Patterns = r.absolute(whole["chdir"].value), true
 	script.Output, script.Error, script.Input = cmp.Or(file("output"), output), file("error"), file("input")
 	script.Append = value(r, whole, "open-mode", func(mode string) (bool, error) {
-		if mode = strings.ToLower(mode); mode == "" || !strings.HasPrefix("append", mode) && !strings.HasPrefix("truncate", mode) {
-			return false, errors.New("give append or truncate")
+		switch strings.ToLower(mode) {
+		case "a", "append":
+			return true, nil
+		case "t", "trunc", "truncate":
+			return false, nil
 		}
-		return mode[0] == 'a', nil
+		return false, errors.New("give append or truncate")
 	})
 }
