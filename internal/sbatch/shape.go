@@ -73,8 +73,7 @@ func (a *ask) fit(cluster *site.Cluster) (*tuttiv1.Piece, *site.Class) {
 		switch piece := a.on(n); {
 		case jobspec.Fits(cluster, piece) != nil:
 			miss = piece
-		// With no tasks to spread, the script is likely one process, and needs its GPUs beside it.
-		case best == nil, a.tasks == 0 && n == 1 && best.Nodes > 1:
+		case best == nil, n < int64(best.Nodes):
 			best, bestClass = piece, class
 		}
 	}
