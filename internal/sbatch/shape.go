@@ -73,7 +73,8 @@ func (a *ask) fit(cluster *site.Cluster) (*tuttiv1.Piece, *site.Class) {
 		switch piece := a.on(n); {
 		case jobspec.Fits(cluster, piece) != nil:
 			miss = piece
-		case best == nil, n < int64(best.Nodes):
+		// With no tasks to spread, the script is likely one process, and needs its GPUs beside it.
+		case best == nil, a.tasks == 0 && n == 1 && best.Nodes > 1:
 			best, bestClass = piece, class
 		}
 	}
