@@ -12,13 +12,16 @@ import (
 // live, and so does not run hundreds of times a second while the heap is small.
 var heapFloor []byte //nolint:unused // It only has to exist.
 
+// heapGrowth is the garbage, as a percentage of the live heap, that starts a collection.
+const heapGrowth = 40
+
 // Tune fits the Go runtime to a process that may share its machine with hundreds
 // of others, whose idle threads would spin against each other. It leaves alone
 // what GOMAXPROCS and GOGC set.
 func Tune(addr core.Addr) {
-	threads, floor := 8, 8<<20
+	threads, floor := 8, 24<<20
 	if addr.Agent != 0 {
-		threads, floor = 2, 4<<20
+		threads, floor = 2, 8<<20
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(threads, runtime.GOMAXPROCS(0)))
@@ -27,5 +30,6 @@ func Tune(addr core.Addr) {
 	debug.FreeOSMemory()
 	if os.Getenv("GOGC") == "" {
 		heapFloor = make([]byte, floor)
+		debug.SetGCPercent(heapGrowth)
 	}
 }

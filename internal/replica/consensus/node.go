@@ -106,7 +106,7 @@ func (n *Node) startRaft() {
 		AsyncStorageWrites: true,
 		MaxSizePerMsg:      messageBytes,
 		MaxInflightMsgs:    4096,
-		MaxInflightBytes:   16 * messageBytes,
+		MaxInflightBytes:   4 * messageBytes, // a follower that catches up holds many times this, decoded
 		Logger:             &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	})
 	n.store.Fail(err)
