@@ -136,7 +136,7 @@ func (s *Server) serveJob(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "that is not a job id", http.StatusBadRequest)
 		return
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), statusTimeout)
+	ctx, cancel := context.WithTimeoutCause(r.Context(), statusTimeout, errSilent)
 	defer cancel()
 	switch job, err := s.client.Get(ctx, id); {
 	case errors.Is(err, client.ErrRefused):

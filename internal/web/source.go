@@ -2,12 +2,15 @@ package web
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 )
 
 // shortestRest is the least time between two calls of one kind to one scheduler.
 const shortestRest = 2 * time.Second
+
+var errSilent = errors.New("it did not answer in time")
 
 // A source keeps the last answer to one call, for every tab. It repeats the call
 // only when someone wants the answer, the last call is over, and it has rested.
@@ -52,7 +55,7 @@ func (s *source[T]) refresh(ctx context.Context) <-chan struct{} {
 }
 
 func (s *source[T]) ask(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, s.timeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, s.timeout, errSilent)
 	defer cancel()
 	asked := time.Now()
 	value, rest, err := s.call(ctx)

@@ -58,6 +58,7 @@ export function renderHealth() {
   const [mark, words] = site.lost ? ["down", "Not live"]
     : current && current === site.schedulers.length ? ["well", "Live"]
     : site.schedulers.some((each) => each.fault) ? ["down", current ? "Partly live" : "Not live"] : ["stale", "Updating"];
-  fill(byId("pulse"), el("span", "", site.user), el("span", `dot ${mark}`, words));
+  const warnings = site.schedulers.flatMap((each) => (each.heard && each.told.health.warnings) || []).length;
+  fill(byId("pulse"), el("span", "warn", warnings ? format.count(warnings, "warning") : ""), el("span", "", site.user), el("span", `dot ${mark}`, words));
   document.title = mark === "down" ? `Tutti (${words.toLowerCase()})` : "Tutti";
 }
