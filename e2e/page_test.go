@@ -57,6 +57,14 @@ func TestPageShowsThePlanAndUsersText(t *testing.T) {
 	p.search("999001" + kb.Enter)
 	p.awaitText("#job-body", "there is no job 999001")
 
+	sweep := plain("sweep", 4, "ash")
+	sweep.Array = &tuttiv1.Array{Indices: "5-7"}
+	task := fmt.Sprint(s.submit(sweep).Id, "_6")
+	p.search(task)
+	p.awaitText("#count", "1 of 6 jobs")
+	p.do(chromedp.KeyEvent(kb.Enter))
+	p.awaitText("#job-title", task)
+
 	if fault := eval[string](p, string(must(os.ReadFile("testdata/packing.js"))(t))); fault != "" {
 		t.Error(fault)
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math"
 	"net/http"
 	"slices"
@@ -25,6 +26,7 @@ const restPerJob = time.Second / 8000
 // A row is a job as the page lists and draws it.
 type row struct {
 	ID        uint64  `json:"id"`
+	Task      string  `json:"task,omitempty"`
 	Name      string  `json:"name"`
 	User      string  `json:"user"`
 	Account   string  `json:"account"`
@@ -38,12 +40,12 @@ type row struct {
 
 // rowOf escapes characters that would reorder or hide the text around them.
 func rowOf(job *tuttiv1.Summary) row {
-	name := term.Escape(job.Name)
+	task := ""
 	if job.ArrayId != 0 && job.ArrayId != job.Id {
-		name += "[" + strconv.Itoa(int(job.ArrayIndex)) + "]"
+		task = fmt.Sprintf("%d_%d", job.ArrayId, job.ArrayIndex)
 	}
 	return row{
-		job.Id, name, term.Escape(job.User), term.Escape(job.Account), jobspec.Word(job.State), job.Where,
+		job.Id, task, term.Escape(job.Name), term.Escape(job.User), term.Escape(job.Account), jobspec.Word(job.State), job.Where,
 		job.Limit, math.Floor(job.Submitted), math.Floor(job.Start*1000) / 1000, term.Escape(job.Reason),
 	}
 }

@@ -71,7 +71,7 @@ export function renderJob() {
   // Holding an arrow key down must not send a call for every row.
   const rested = Date.now() - call.at;
   if (call.id === id ? call.over && rested >= PERIOD_MS : call.over || rested >= 500) ask(id);
-  fill(byId("job-title"), `Job ${id}`);
+  fill(byId("job-title"), `Job ${(last.id === id && last.job?.task) || id}`);
   if (last.id !== id) fill(byId("job-body"), el("p", "", "Asking…"));
   else fill(byId("job-body"), ...(last.job ? describe(last.job) : [el("p", "bad", last.error)]));
 }

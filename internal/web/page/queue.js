@@ -13,7 +13,7 @@ const ROW = 28;
 
 /** @type {{title: string, key: (job: Job) => number | string, show?: (job: Job) => Node | string}[]} */
 const columns = [
-  { title: "ID", key: (job) => job.id },
+  { title: "ID", key: (job) => job.id, show: (job) => job.task ?? `${job.id}` },
   { title: "Name", key: (job) => job.name },
   { title: "User", key: (job) => job.user },
   { title: "State", key: (job) => job.state, show: (job) => badge(job, job.from.current) },

@@ -2,7 +2,7 @@
 // mirror those in overview.go and jobs.go.
 
 /**
- * @typedef {{id: number, name: string, user: string, account: string, state: string, where: string,
+ * @typedef {{id: number, task?: string, name: string, user: string, account: string, state: string, where: string,
  *   limit: number, submitted: number, start: number, reason: string}} Row
  * @typedef {Row & {from: Scheduler, text?: string}} Job
  * @typedef {{version: number, age: number, life: number, error: string}} Freshness

@@ -79,7 +79,7 @@ function hover(event) {
   if (!box) return;
   const { of: { job, label }, from, until, nodes } = box.span;
   const lines = job
-    ? [`${job.id} · ${job.user} · ${job.from.current ? "" : "was "}${job.state}`, `${job.where} · ${format.start(job)} for ${format.duration(job.limit)}`, job.reason]
+    ? [`${job.task ?? job.id} · ${job.user} · ${job.from.current ? "" : "was "}${job.state}`, `${job.where} · ${format.start(job)} for ${format.duration(job.limit)}`, job.reason]
     : [`Maintenance of ${format.count(nodes, "node")}`, `${format.time(from)} to ${format.time(until)}`];
   fill(tip, el("b", "", label), ...lines.map((line) => el("div", "", line)));
   tip.style.left = `${Math.min(event.clientX + 14, innerWidth - tip.offsetWidth - 8)}px`;

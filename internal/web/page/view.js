@@ -39,6 +39,6 @@ export function choose(id) {
 export function matches(job) {
   if ((view.mine && job.user !== site.user) || (view.workflows && job.from !== site.schedulers[0])) return false;
   if (!view.words.length) return true;
-  const text = (job.text ??= [job.id, job.name, job.user, job.account, job.state, job.where, job.reason].join(" ").toLowerCase());
+  const text = (job.text ??= [job.id, job.task, job.name, job.user, job.account, job.state, job.where, job.reason].join(" ").toLowerCase());
   return view.words.every((word) => text.includes(word));
 }
