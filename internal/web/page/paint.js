@@ -7,7 +7,7 @@ import { site } from "./site.js";
  * @typedef {import("./lanes.js").Lane} Lane
  * @typedef {import("./lanes.js").Box} Box
  * @typedef {import("./site.js").Job} Job
- * @typedef {{x: number, y: number, w: number, h: number}} Rect
+ * @typedef {{x: number, y: number, w: number, h: number, sliver: boolean}} Rect
  * @typedef {{lanes: Lane[], from: number, span: number, chosen: number, matches: (job: Job) => boolean}} Scene
  */
 
@@ -15,10 +15,14 @@ const AXIS = 24;
 const GAP = 14;
 /** A workflow's piece is drawn at least this tall, however few its nodes. */
 const LEAST = 3;
+/** Boxes under a pixel are drawn up to this many in a lane. Among more, their neighbours cover for them. */
+const SLIVERS = 500;
 const STEPS = [1, 5, 10, 30, 60, 120, 300, 600, 1800, 3600, 7200, 21600, 43200, 86400, 172800, 604800, 2419200];
 
+let ratio = 1;
+
 /** Rounds to the screen's pixels, which keeps thin boxes from blurring into each other. @param {number} at */
-const snap = (at) => Math.round(at * devicePixelRatio) / devicePixelRatio;
+const snap = (at) => Math.round(at * ratio) / ratio;
 
 /** One frame. It also answers what is where. */
 export class Frame {
@@ -28,10 +32,11 @@ export class Frame {
     this.width = canvas.clientWidth;
     this.height = canvas.clientHeight;
     this.pitch = (this.height - AXIS) / scene.lanes.length;
-    canvas.width = Math.round(this.width * devicePixelRatio);
-    canvas.height = Math.round(this.height * devicePixelRatio);
+    ratio = devicePixelRatio;
+    canvas.width = Math.round(this.width * ratio);
+    canvas.height = Math.round(this.height * ratio);
     this.pen = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
-    this.pen.scale(devicePixelRatio, devicePixelRatio);
+    this.pen.scale(ratio, ratio);
     this.pen.font = `11px ${getComputedStyle(canvas).fontFamily}`;
     this.pen.textBaseline = "middle";
     /** @type {Record<string, string>} */
@@ -53,17 +58,22 @@ export class Frame {
   rect(lane, box) {
     const scale = (this.pitch - GAP) / this.scene.lanes[lane].nodes;
     const floor = AXIS + (lane + 1) * this.pitch - GAP;
-    const [x, y] = [Math.max(snap(this.x(box.from)), -2), snap(floor - box.high * scale)];
-    const [w, h] = [Math.min(snap(this.x(box.until)), this.width + 2) - x, snap(floor - box.low * scale) - y];
+    const x = Math.max(snap(this.x(box.from)), -2);
+    const y = snap(floor - box.high * scale);
+    const w = Math.min(snap(this.x(box.until)), this.width + 2) - x;
+    const h = snap(floor - box.low * scale) - y;
     const least = box.span.whole ? LEAST : 1;
-    return { x, y: Math.min(y, snap(floor) - least), w: w < 0 ? w : Math.max(w, 1), h: Math.max(h, least) };
+    return { x, y: Math.min(y, snap(floor) - least), w: Math.max(w, 1), h: Math.max(h, least), sliver: !box.span.whole && !(w && h) };
   }
 
   /** Finds the box at a point, or within a pixel of it. @param {number} x @param {number} y */
   boxAt(x, y) {
     const lane = Math.floor((y - AXIS + GAP / 2) / this.pitch);
-    const near = (this.scene.lanes[lane]?.boxes ?? []).map((box) => ({ box, r: this.rect(lane, box) }))
-      .filter(({ r }) => x >= r.x - 1 && x <= r.x + r.w + 1 && y >= r.y - 1 && y <= r.y + r.h + 1);
+    const pixel = this.scene.span / this.width;
+    const at = this.scene.from + x * pixel;
+    const near = (this.scene.lanes[lane]?.boxes ?? []).filter((box) => box.from - pixel <= at && at <= box.until + pixel)
+      .map((box) => ({ box, r: this.rect(lane, box) }))
+      .filter(({ r }) => y >= r.y - 1 && y <= r.y + r.h + 1);
     return (near.findLast(({ box }) => box.span.whole) ?? near.find(({ r }) => y >= r.y && y <= r.y + r.h) ?? near[0])?.box;
   }
 
@@ -107,11 +117,14 @@ export class Frame {
     /** Boxes overlap by a pixel, so the ones that matter most are drawn last. @type {[Box, Rect, string][][]} */
     const layers = [[], [], []];
     const chosen = [];
+    let slivers = 0;
     for (const box of lane.boxes) {
+      if (box.until < scene.from || box.from > scene.from + scene.span) continue;
       const r = this.rect(i, box);
-      if (r.w <= 0) continue;
       const { job, kind } = box.span.of;
       if (job?.id === scene.chosen) chosen.push(r);
+      if (r.sliver && (slivers >= SLIVERS || (job && !scene.matches(job)))) continue;
+      if (r.sliver) slivers++;
       if (job && !scene.matches(job)) layers[0].push([box, r, "line"]);
       else layers[box.span.whole ? 2 : 1].push([box, r, current && (!job || job.from.current) ? kind : "stale"]);
     }
@@ -160,7 +173,7 @@ export class Frame {
       const [x, ys] = [this.x(job.start), [...its.values()].map((r) => r.y + r.h / 2)];
       const chosen = job.id === scene.chosen;
       const bold = chosen || (job.state === "promised" && scene.matches(job));
-      pen.globalAlpha = bold ? 1 : scene.matches(job) ? 0.45 : 0.08;
+      pen.globalAlpha = bold ? 1 : scene.matches(job) ? 0.3 : 0.06;
       pen.fillStyle = !job.from.current ? colours.stale : chosen ? colours.ink : colours.coupled;
       pen.strokeStyle = colours.card;
       pen.fillRect(x - (bold ? 0.75 : 0.4), ys[0], bold ? 1.5 : 0.8, ys[ys.length - 1] - ys[0]);
