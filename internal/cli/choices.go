@@ -25,9 +25,17 @@ func fromEach(schedulers []string, ask func(scheduler string) []string) []string
 	return slices.Concat(choices...)
 }
 
+// clusterNames gives the credential's clusters, and any newer ones that the site
+// tells of quickly.
+func clusterNames(ctx context.Context, c *client.Client) []string {
+	ctx, cancel := context.WithTimeout(ctx, completionTimeout/5)
+	defer cancel()
+	return c.AllClusters(ctx)
+}
+
 // ownJobs offers the user's unfinished jobs, with one choice for a whole array.
 func ownJobs(ctx context.Context, c *client.Client) []string {
-	return fromEach(append([]string{site.ParentName}, c.ClusterNames()...), func(name string) (choices []string) {
+	return fromEach(append([]string{site.ParentName}, clusterNames(ctx, c)...), func(name string) (choices []string) {
 		jobs, _ := c.List(ctx, client.Filter{User: c.User(), Schedulers: []string{name}, SkipEstimates: true})
 		arrays := map[uint64]bool{}
 		for _, job := range jobs {
@@ -44,15 +52,15 @@ func ownJobs(ctx context.Context, c *client.Client) []string {
 	})
 }
 
-func pieceStarts(_ context.Context, c *client.Client) (choices []string) {
-	for _, name := range c.ClusterNames() {
+func pieceStarts(ctx context.Context, c *client.Client) (choices []string) {
+	for _, name := range clusterNames(ctx, c) {
 		choices = append(choices, name+":")
 	}
 	return choices
 }
 
 func nodeNames(ctx context.Context, c *client.Client) []string {
-	return fromEach(c.ClusterNames(), func(cluster string) (choices []string) {
+	return fromEach(clusterNames(ctx, c), func(cluster string) (choices []string) {
 		nodes, _ := c.Nodes(ctx, cluster)
 		for _, set := range nodes.GetSets() {
 			names, _ := hostlist.Expand(set.Names)
@@ -63,7 +71,7 @@ func nodeNames(ctx context.Context, c *client.Client) []string {
 }
 
 func windowNames(ctx context.Context, c *client.Client) []string {
-	names := fromEach(c.ClusterNames(), func(cluster string) (choices []string) {
+	names := fromEach(clusterNames(ctx, c), func(cluster string) (choices []string) {
 		nodes, _ := c.Nodes(ctx, cluster)
 		for _, window := range nodes.GetWindows() {
 			choices = append(choices, term.Escape(window.Name))

@@ -56,7 +56,7 @@ func flagCompletion(flag *pflag.Flag, callsSite bool) cobra.CompletionFunc {
 	switch {
 	case !callsSite:
 	case flag.Name == "cluster":
-		return fromSite(func(_ context.Context, c *client.Client) []string { return c.ClusterNames() })
+		return fromSite(clusterNames)
 	case flag.Name == "piece":
 		return completePiece
 	case flag.Name == "after":

@@ -13,6 +13,9 @@ import (
 
 func TestCompletion(t *testing.T) {
 	site := apitest.Start(t, func(call apitest.Call) (proto.Message, error) {
+		if _, ok := call.Request.(*tuttiv1.StatusRequest); ok && call.Group != 2 {
+			return &tuttiv1.StatusResponse{}, nil
+		}
 		request, isList := call.Request.(*tuttiv1.ListRequest)
 		switch {
 		case !isList && call.Group == 1:
@@ -22,7 +25,7 @@ func TestCompletion(t *testing.T) {
 		case request.User != "ann" || !request.SkipEstimates:
 			t.Errorf("completion asked for a costly listing: %v", request)
 		case call.Group == 2:
-			<-call.Done() // corvid hangs, and must not cost the other choices
+			<-t.Context().Done() // corvid hangs, and must not cost the other choices
 		}
 		return &tuttiv1.ListResponse{Jobs: []*tuttiv1.Summary{
 			{Id: 1001, State: tuttiv1.State_STATE_RUNNING, Where: "basalt:1", Name: "a\nb\x1b"},

@@ -132,7 +132,7 @@ func TestASilentClusterIsMarkedAlone(t *testing.T) {
 	var silent atomic.Bool
 	s := serve(t, func(call apitest.Call) {
 		if call.Group == 2 && silent.Load() {
-			<-call.Done()
+			<-t.Context().Done()
 		}
 	})
 	await(t, s, func(all []schedulerJSON) bool { return all[2].Heard.Version > 0 })
