@@ -62,17 +62,17 @@ func (s *site) running(spec *tuttiv1.JobSpec) *tuttiv1.Job {
 
 // flood submits short jobs from several clients, until the function that it returns
 // is called. That gives the jobs that were acknowledged.
-func (s *site) flood(clusters ...string) (stop func() []uint64) {
+func (s *site) flood(places ...[]string) (stop func() []uint64) {
 	var (
 		all  sync.WaitGroup
 		mu   sync.Mutex
 		ids  []uint64
 		over = make(chan struct{})
 	)
-	for i := range 4 * len(clusters) {
+	for i := range 4 * len(places) {
 		all.Go(func() {
 			for {
-				job, err := s.client.Submit(s.ctx, simulated(1, 50*time.Millisecond, clusters[i%len(clusters)]))
+				job, err := s.client.Submit(s.ctx, simulated(1, 50*time.Millisecond, places[i%len(places)]...))
 				if err != nil {
 					s.Errorf("a submission failed: %v", err)
 					return
@@ -120,7 +120,7 @@ func TestARollingRestartUnderLoadMissesNoStart(t *testing.T) {
 	for i := range starts {
 		promises = append(promises, s.promise(simulated(1, time.Second, "ash", "birch"), time.Until(first.Add(time.Duration(i)*gap))))
 	}
-	before, stop := s.pids(), s.flood("ash", "birch")
+	before, stop := s.pids(), s.flood([]string{"ash"}, []string{"birch"})
 	time.Sleep(time.Until(first))
 	rounds := 0
 	for last := timeOf(promises[starts-1].Start); rounds == 0 || time.Now().Before(last); rounds++ {

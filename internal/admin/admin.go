@@ -19,6 +19,9 @@ import (
 // maxRefusal bounds how much of a refusal is read.
 const maxRefusal = 1 << 10
 
+// ErrDenied marks a refusal of the caller's credential.
+var ErrDenied = errors.New("denied")
+
 // A Caller calls with one credential. It keeps no connection between requests.
 type Caller struct{ *pki.Credential }
 
@@ -67,6 +70,9 @@ func (c Caller) do(ctx context.Context, replica core.Addr, path string, body []b
 	var refusal struct{ Message string }
 	if json.NewDecoder(io.LimitReader(response.Body, maxRefusal)).Decode(&refusal) != nil {
 		refusal.Message = response.Status
+	}
+	if response.StatusCode == http.StatusUnauthorized || response.StatusCode == http.StatusForbidden {
+		return nil, fmt.Errorf("%w: %s", ErrDenied, refusal.Message)
 	}
 	return nil, errors.New(refusal.Message)
 }

@@ -150,7 +150,8 @@ func (c *Child) status() *tuttiv1.StatusResponse {
 		MaxLimit: c.site.Policy.MaxLimit.Seconds(),
 	}
 	down, drained := c.fleet.Down(), c.fleet.Drained()
-	for _, i := range c.cluster.Preference {
+	for rank := range c.cluster.Classes {
+		i := c.cluster.ByScarcity(rank)
 		class := c.cluster.Classes[i]
 		status.Classes = append(status.Classes, &tuttiv1.NodeClass{
 			Description: class.String(), Nodes: int32(class.Count), Busy: c.fleet.Busy()[i], Down: down[i], Drained: drained[i],

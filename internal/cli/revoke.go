@@ -3,12 +3,12 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"tutti/internal/admin"
-	"tutti/internal/core"
 	"tutti/internal/folder"
 	"tutti/internal/jobspec"
 	"tutti/internal/pki"
@@ -78,13 +78,12 @@ func revoke(cmd *cobra.Command, dir folder.Folder, s *site.Site, authority *pki.
 		return err
 	}
 	// The folder's list may be an old copy, whose next generation is already in use.
-	unheard := caller.Exchange(cmd.Context(), authority.Revoked)
-	var ousted []core.Addr
+	replicas := caller.Replicas()
+	failures := caller.Exchange(cmd.Context(), authority.Revoked, replicas)
 	for _, holder := range holders {
 		if err := authority.Revoke(holder); err != nil {
 			return err
 		}
-		ousted = append(ousted, holder.Addr)
 	}
 	if err := dir.SaveRevoked(authority); err != nil {
 		return err
@@ -99,11 +98,17 @@ func revoke(cmd *cobra.Command, dir folder.Folder, s *site.Site, authority *pki.
 		}
 	}
 	if len(holders) > 0 {
-		unheard = caller.Exchange(cmd.Context(), authority.Revoked, ousted...)
+		failures = caller.Exchange(cmd.Context(), authority.Revoked, replicas)
 	}
-	if len(unheard) > 0 {
+	for _, holder := range holders {
+		// A replica stops when it hears that it is revoked, and need not answer.
+		if i := slices.Index(replicas, holder.Addr); i >= 0 {
+			failures[i] = nil
+		}
+	}
+	if unheard := errors.Join(failures...); unheard != nil {
 		return fmt.Errorf("these replicas have not confirmed, and may still accept what is revoked:\n%w\n"+
-			"Each will hear from the others when it reaches them. Run `tutti revoke` without a name to check", errors.Join(unheard...))
+			"Each will hear from the others when it reaches them. Run `tutti revoke` without a name to check", unheard)
 	}
 	fmt.Fprintln(out, "Every replica has confirmed.")
 	return nil

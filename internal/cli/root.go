@@ -45,6 +45,8 @@ func verbs() []*cobra.Command {
 		newAgentCommand(),
 		newCredentialCommand(),
 		newRevokeCommand(),
+		newBackupCommand(),
+		newRestoreCommand(),
 		newSlurmLinksCommand(),
 		newDrainCommand(),
 		newResumeCommand(),

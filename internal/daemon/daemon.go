@@ -11,6 +11,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"tutti/internal/core"
 	"tutti/internal/folder"
@@ -56,6 +57,8 @@ type daemon struct {
 	stop context.CancelCauseFunc
 	// saving is held while revocations are saved.
 	saving sync.Mutex
+	// life is a replica's latest.
+	life atomic.Pointer[life]
 }
 
 // Run runs the process until ctx ends or it fails.

@@ -36,6 +36,7 @@ func (d *daemon) runReplica(ctx context.Context) error {
 	api := gateway.New(d.credential, &d.Site.Policy, d.log, d.inbox.wake)
 	d.monitor = d.newMonitor(api)
 	api.Admin("POST "+endpoint.RevocationsPath, d.serveRevocations)
+	api.Admin("GET "+endpoint.BackupPath, d.serveBackup)
 	server := d.newServer(api)
 	defer server.Close()
 	go func() { d.stop(server.ServeTLS(listener, "", "")) }()
@@ -96,6 +97,7 @@ func (d *daemon) liveOnce(ctx context.Context, api *gateway.Gateway, trustDisk b
 	if err != nil {
 		return false, fmt.Errorf("cannot open %s: %w", d.home.Data(), err)
 	}
+	d.life.Store(&life{w, r})
 	err = w.drive(ctx, &servingReplica{Replica: r, api: api, monitor: d.monitor})
 	return true, errors.Join(err, r.Close())
 }

@@ -107,3 +107,16 @@ func (f *Fleet) loadSilence(row *rows.FleetSilence) error {
 	}
 	return nil
 }
+
+// JobOf returns the job that one of the fleet's rows is about, or 0.
+func JobOf(key core.Key, value []byte) (uint64, error) {
+	switch key.Table() {
+	case runTable, scriptTable:
+		return key.Number(), nil
+	case shareTable:
+		row := &rows.FleetShare{}
+		err := proto.Unmarshal(value, row)
+		return row.Job, err
+	}
+	return 0, nil
+}

@@ -89,7 +89,7 @@ func createProcesses(dir string, s *site.Site, authority *pki.Authority, addrs [
 	group.SetLimit(16)
 	for _, addr := range addrs {
 		group.Go(func() error {
-			p := Process(filepath.Join(dir, Name(s, addr)))
+			p := processIn(dir, s, addr)
 			if err := os.MkdirAll(string(p), 0o700); err != nil {
 				return err
 			}
@@ -98,13 +98,14 @@ func createProcesses(dir string, s *site.Site, authority *pki.Authority, addrs [
 					return err
 				}
 			}
-			return p.issue(authority, addr)
+			return p.Issue(authority, addr)
 		})
 	}
 	return errors.Join(group.Wait(), syncDir(dir))
 }
 
-func (p Process) issue(authority *pki.Authority, addr core.Addr) error {
+// Issue puts a new credential in the process's folder.
+func (p Process) Issue(authority *pki.Authority, addr core.Addr) error {
 	credential, err := authority.IssueProcess(addr)
 	if err != nil {
 		return err
@@ -161,14 +162,21 @@ func (f Folder) noAuthority() error {
 
 // WritePrivate durably replaces a file with one that only its owner can read.
 func WritePrivate(path string, data []byte) error {
+	return FillPrivate(path, func(w io.Writer) error {
+		_, err := w.Write(data)
+		return err
+	})
+}
+
+// FillPrivate is WritePrivate for what fill writes.
+func FillPrivate(path string, fill func(io.Writer) error) error {
 	dir := filepath.Dir(path)
 	file, err := os.CreateTemp(dir, "."+filepath.Base(path))
 	if err != nil {
 		return err
 	}
 	defer os.Remove(file.Name())
-	_, err = file.Write(data)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(fill(file), file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	if err := os.Rename(file.Name(), path); err != nil {

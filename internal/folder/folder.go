@@ -46,15 +46,20 @@ func (f Folder) Created() bool {
 }
 
 // Process returns the folder of one process.
-func (f Folder) Process(s *site.Site, a core.Addr) Process {
-	return Process(filepath.Join(f.processes(), Name(s, a)))
+func (f Folder) Process(s *site.Site, a core.Addr) Process { return processIn(f.processes(), s, a) }
+
+func processIn(dir string, s *site.Site, a core.Addr) Process {
+	return Process(filepath.Join(dir, Name(s, a)))
 }
+
+// ErrNoSite is returned for a folder that has no processes.
+var ErrNoSite = errors.New("there is no site")
 
 // Processes lists the processes' folders that are there.
 func (f Folder) Processes() ([]Process, error) {
 	entries, err := os.ReadDir(f.processes())
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("there is no site in %s", f)
+		return nil, fmt.Errorf("%w in %s", ErrNoSite, f)
 	}
 	var all []Process
 	for _, entry := range entries {

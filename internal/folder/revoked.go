@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 
 	"tutti/internal/pki"
-	"tutti/internal/site"
 )
 
 // The authority keeps its revocations in the site's folder, and each process those
@@ -57,21 +56,5 @@ func revoked(path string, authority *pki.Authority) bool {
 	return err == nil && authority.Revoked.Check(credential.Identity) != nil
 }
 
-// RenewRevoked gives a new credential to each process in the folder whose own has
-// been revoked, once stop has seen to it that the process is not running.
-func (f Folder) RenewRevoked(s *site.Site, authority *pki.Authority, stop func(Process) error) error {
-	if len(authority.Revoked.All()) == 0 {
-		return nil
-	}
-	for _, addr := range Addrs(s) {
-		if p := f.Process(s, addr); revoked(p.Credential(), authority) {
-			if err := stop(p); err != nil {
-				return err
-			}
-			if err := p.issue(authority, addr); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
+// Revoked reports whether the credential in the process's folder has been revoked.
+func (p Process) Revoked(authority *pki.Authority) bool { return revoked(p.Credential(), authority) }

@@ -42,6 +42,7 @@ var (
 type group struct {
 	t         *testing.T
 	authority *pki.Authority
+	replicas  []*pki.Credential
 }
 
 // newGroup has the leader's loop call serve. The follower names the leader.
@@ -61,6 +62,7 @@ func newGroup(t *testing.T, serve func(*core.Call)) *group {
 			}
 		})
 		api.SetState(1, true)
+		g.replicas = append(g.replicas, credential)
 		go loop(t.Context(), api, wake, serve)
 		servers[i].Config.Handler, servers[i].TLS, servers[i].EnableHTTP2 = api, credential.ServerTLS(), true
 		servers[i].StartTLS()
@@ -327,5 +329,20 @@ func TestARateLimitPutsOffOnlyItsUser(t *testing.T) {
 	}
 	if _, err := other.Status(t.Context(), &tuttiv1.StatusRequest{}); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestTheLeaderRefusesWhatAFollowerHasNotHeardIsRevoked(t *testing.T) {
+	g := newGroup(t, func(call *core.Call) { call.Done(func() proto.Message { return &tuttiv1.StatusResponse{} }, nil) })
+	old := g.user("alice", false)
+	if err := g.authority.Revoke(old.Identity); err != nil {
+		t.Fatal(err)
+	}
+	must(g.replicas[0].Revoked.Merge(g.authority.Revoked.All()))
+	if _, err := g.client(old, 2).Status(t.Context(), &tuttiv1.StatusRequest{}); connect.CodeOf(err) != connect.CodeUnauthenticated {
+		t.Errorf("the old credential got %v", err)
+	}
+	if _, err := g.client(g.user("alice", false), 2).Status(t.Context(), &tuttiv1.StatusRequest{}); err != nil {
+		t.Errorf("a new credential got %v", err)
 	}
 }

@@ -1,14 +1,19 @@
 package launch
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
 
+	"tutti/internal/admin"
 	"tutti/internal/folder"
+	"tutti/internal/pki"
 	"tutti/internal/watchdog"
 )
 
@@ -56,6 +61,30 @@ func Down(f folder.Folder) (int, error) {
 	}
 	wg.Wait()
 	return stopped, err
+}
+
+// EnsureStopped refuses a site that has a process in this folder, or a replica that
+// answers from anywhere. It ends any scripts that have outlived the folder's agents.
+func EnsureStopped(ctx context.Context, f folder.Folder, authority *pki.Authority) error {
+	caller, err := admin.For(authority)
+	if err != nil {
+		return err
+	}
+	replicas := caller.Replicas()
+	if i := slices.Index(caller.Probe(ctx, replicas), nil); i >= 0 {
+		return fmt.Errorf("the site is running, at %s: stop all of it first, with `tutti down`", caller.Address(replicas[i]))
+	}
+	processes, err := f.Processes()
+	if errors.Is(err, folder.ErrNoSite) {
+		return nil
+	}
+	for _, p := range processes {
+		if pid, err := p.Holder(); pid != 0 || err != nil {
+			return cmp.Or(err, fmt.Errorf("%s is running: stop all of the site first, with `tutti down`", p.Name()))
+		}
+	}
+	_, err = Down(f)
+	return err
 }
 
 // stopHolder stops the process that has locked p, and reports whether one had.

@@ -74,6 +74,17 @@ func (p *process) command() *exec.Cmd {
 	return cmd
 }
 
+// renew replaces a revoked credential, and stops whatever is still using it.
+func (p *process) renew() error {
+	if !p.folder.Revoked(p.site.Authority) {
+		return nil
+	}
+	if _, err := stopHolder(p.folder); err != nil {
+		return err
+	}
+	return p.folder.Issue(p.site.Authority, p.addr)
+}
+
 func (p *process) start() error {
 	if p.life != nil || p.retired {
 		return nil

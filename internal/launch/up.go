@@ -136,10 +136,6 @@ func (s *Site) reopen(ctx context.Context, text []byte) error {
 		return err
 	}
 	s.Authority, s.held = revision.Authority, append(s.held, revision)
-	stop := func(p folder.Process) error { _, err := stopHolder(p); return err }
-	if err := s.Folder.RenewRevoked(s.Config, s.Authority, stop); err != nil {
-		return err
-	}
 	if err := s.findStopped(); err != nil {
 		return err
 	}
@@ -148,12 +144,16 @@ func (s *Site) reopen(ctx context.Context, text []byte) error {
 	} else {
 		err = s.checkJoinable(text, len(revision.Added) > 0)
 	}
+	if err == nil {
+		err = revision.Save()
+	}
 	if err != nil {
 		return err
 	}
-	return revision.Save()
+	return s.each(s.Addrs(), (*process).renew)
 }
 
+// findStopped counts a process whose credential is revoked as stopped.
 func (s *Site) findStopped() error {
 	for _, addr := range folder.Addrs(s.Config) {
 		p := newProcess(s, addr)
@@ -161,7 +161,7 @@ func (s *Site) findStopped() error {
 		if err != nil {
 			return err
 		}
-		if pid == 0 {
+		if pid == 0 || p.folder.Revoked(s.Authority) {
 			s.processes[addr] = p
 		}
 	}

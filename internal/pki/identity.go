@@ -25,7 +25,7 @@ type Identity struct {
 	Monitor bool
 	// Addr is meaningful only for a process.
 	Addr core.Addr
-	// Generation counts how often the holder had been revoked when it was issued.
+	// Generation is that of the holder's latest revocation when the credential was issued.
 	Generation uint64
 }
 

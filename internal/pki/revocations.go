@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -37,7 +38,7 @@ func signed(r *wire.Revocation) []byte {
 }
 
 // Revocations is the highest generation that is known for each holder. It only
-// grows, so copies can be merged in any order, and none needs a clock or a leader.
+// grows, so copies can be merged in any order, and no process needs a clock or a leader.
 // Its methods may be called from any goroutine.
 type Revocations struct {
 	authority *x509.Certificate
@@ -110,7 +111,8 @@ func (r *Revocations) MergeEncoded(text []byte) ([]*wire.Revocation, error) {
 func (a *Authority) Revoke(id Identity) (err error) {
 	r := &wire.Revocation{
 		User: id.User, Group: int32(id.Addr.Group), Agent: int32(id.Addr.Agent), Replica: int32(id.Addr.Replica),
-		Generation: max(id.Generation, a.Revoked.generation(id.holder())) + 1,
+		// The time is only a floor, which lifts it above those that a lost list had.
+		Generation: max(id.Generation, a.Revoked.generation(id.holder()), uint64(max(0, time.Now().Unix()))) + 1,
 	}
 	digest := sha256.Sum256(signed(r))
 	if r.Signature, err = ecdsa.SignASN1(rand.Reader, a.pair.PrivateKey.(*ecdsa.PrivateKey), digest[:]); err == nil {

@@ -51,3 +51,8 @@ func (c Config) identity() *rows.ReplicaIdentity {
 // Addr, FS and Dir, and refuses a folder that holds data. It is never for a
 // replica that has lost its disk, which Open takes as it is.
 func Init(config Config) error { return store.Init(config.FS, config.Dir, config.identity()) }
+
+// Restore is Init for a group whose replicas all start with the rows that fill saves.
+func Restore(config Config, fill store.Filler) error {
+	return store.InitWith(config.FS, config.Dir, config.identity(), fill)
+}

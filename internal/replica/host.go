@@ -121,7 +121,7 @@ func (h *host) admit() {
 		}
 		bytes += proto.Size(call.Request)
 		h.outputs.open(call)
-		h.scheduler.Serve(call)
+		h.serve(call)
 	}
 }
 

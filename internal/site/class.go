@@ -14,12 +14,21 @@ import (
 func (c *Cluster) Matching(piece *tuttiv1.Piece) []int32 {
 	need := Need(piece)
 	var classes []int32
-	for _, i := range c.Preference {
-		if c.Classes[i].Meets(&need) {
+	for rank := range c.Classes {
+		if i := c.ByScarcity(rank); c.Classes[i].Meets(&need) {
 			classes = append(classes, int32(i))
 		}
 	}
 	return classes
+}
+
+// ByScarcity returns the index of the class that has a given rank, counting from 0 for
+// the least scarce, which jobs take first.
+func (c *Cluster) ByScarcity(rank int) int {
+	if c.scarcity == nil {
+		return rank
+	}
+	return c.scarcity[rank]
 }
 
 // Need returns the least node that a piece accepts.
@@ -86,7 +95,6 @@ func (c *Cluster) orderClasses() {
 		return cmp.Or(min(c.Classes[a].GPUs, 1)-min(c.Classes[b].GPUs, 1), standIns[b]-standIns[a])
 	})
 	c.renumberClasses(order)
-	c.Preference = inOrder(nil, len(order))
 }
 
 // renumberClasses puts the classes in the given order, and returns each one's new number.

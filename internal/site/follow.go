@@ -139,7 +139,7 @@ func (c *Cluster) followClasses(was ClusterRoster) error {
 		return errDamagedRoster
 	}
 	// The file had them in order of scarcity, so their new numbers are in that order too.
-	c.Preference = c.renumberClasses(order)
+	c.scarcity = c.renumberClasses(order)
 	return nil
 }
 

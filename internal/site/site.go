@@ -63,10 +63,9 @@ type Cluster struct {
 	// Group is the cluster's position in the site file, from 1.
 	Group    int
 	Replicas []Replica
-	Classes  []Class
-	// Preference indexes Classes in the order in which jobs take them: least scarce first.
-	Preference []int
-	Nodes      []Node
+	// Classes are least scarce first, until the cluster grows: see ByScarcity.
+	Classes []Class
+	Nodes   []Node
 	// Agents[i] is agent number i+1.
 	Agents []Agent
 	// Layouts holds the Layout after each growth, oldest first, and Added says that the
@@ -75,6 +74,8 @@ type Cluster struct {
 	Added   bool
 
 	division division
+	// scarcity indexes Classes, least scarce first, or is nil if they are in that order.
+	scarcity []int
 }
 
 // A Class is the nodes of a cluster that have equal attributes.

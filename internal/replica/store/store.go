@@ -62,12 +62,26 @@ type Store struct {
 // Init creates the folder of one replica of a new group. All such folders start
 // from the same first entry, which tells them from a lost disk.
 func Init(fs vfs.FS, dir string, identity *rows.ReplicaIdentity) error {
+	return InitWith(fs, dir, identity, func(func([]*wire.RowChange) error) error { return nil })
+}
+
+// A Filler saves a group's first rows, some at a time.
+type Filler func(save func([]*wire.RowChange) error) error
+
+// InitWith is Init for a first entry that has rows.
+func InitWith(fs vfs.FS, dir string, identity *rows.ReplicaIdentity, fill Filler) error {
 	s, err := Open(fs, dir, identity)
 	if err != nil {
 		return err
 	}
 	if !s.Empty() {
 		return errors.Join(fmt.Errorf("%s already holds a replica's data: %w", dir, os.ErrExist), s.Close())
+	}
+	if err := fill(func(changes []*wire.RowChange) error {
+		s.Stage(changes)
+		return s.TakeWrite().Commit()
+	}); err != nil {
+		return errors.Join(err, s.Close())
 	}
 	s.SetVote(1, 0)
 	s.Install(&wire.LogPosition{Term: 1, Index: 1})

@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"io"
-	"slices"
 	"sync"
 	"time"
 
@@ -55,17 +54,10 @@ func (c Caller) Probe(ctx context.Context, replicas []core.Addr) []error {
 	return c.Each(ctx, replicas, endpoint.DirectoryPath, nil, func([]byte) error { return nil })
 }
 
-// Exchange gives every replica the list, and adds what they know to it. It returns
-// the failures of those that have not confirmed, save for any that are to be left out.
-func (c Caller) Exchange(ctx context.Context, list *pki.Revocations, but ...core.Addr) (unheard []error) {
-	replicas := c.Replicas()
-	for i, err := range c.Each(ctx, replicas, endpoint.RevocationsPath, list.Encode(), func(answer []byte) error {
+// Exchange is Each for giving replicas a list, and adding what they know to it.
+func (c Caller) Exchange(ctx context.Context, list *pki.Revocations, replicas []core.Addr) []error {
+	return c.Each(ctx, replicas, endpoint.RevocationsPath, list.Encode(), func(answer []byte) error {
 		_, err := list.MergeEncoded(answer)
 		return err
-	}) {
-		if err != nil && !slices.Contains(but, replicas[i]) {
-			unheard = append(unheard, err)
-		}
-	}
-	return unheard
+	})
 }

@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"tutti/internal/admin"
+	"tutti/internal/backup"
+	"tutti/internal/folder"
+	"tutti/internal/pki"
+	"tutti/internal/units"
+)
+
+func newBackupCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "backup FILE",
+		Short: "Copy a running site's jobs into a file",
+		Long: `Backup writes the queue, history, scripts and usage of every scheduler to a new file,
+while the site goes on working. It holds every job that was acknowledged before the
+command began, or else no file is written. It holds users' environments, but no key.
+
+The folder needs site.toml, roster.toml and an admin's credential.pem.`,
+		Args: cobra.ExactArgs(1),
+	}
+	flags := addDirFlag(cmd)
+	credentialFile := cmd.Flags().String("credential", "", "an admin's credential `file` (default: the folder's own)")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if _, err := os.Lstat(args[0]); err == nil {
+			return badInput(fmt.Errorf("%s already exists", args[0]))
+		}
+		dir, s, text, err := flags.read()
+		if err != nil {
+			return err
+		}
+		path, err := pki.CredentialPath(*credentialFile, string(dir))
+		if err != nil {
+			return err
+		}
+		credential, err := pki.Load(path)
+		if err == nil {
+			err = dir.Number(s)
+		}
+		if err == nil {
+			credential.Directory, err = folder.Reconcile(credential.Directory, s)
+		}
+		if err != nil {
+			return err
+		}
+		rows, err := backup.Take(cmd.Context(), admin.Caller{Credential: credential}, s, text, args[0])
+		if err == nil {
+			fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s, with %s of %s.\n", args[0], units.Count(rows, "row"), s.Name)
+		}
+		return err
+	}
+	return cmd
+}

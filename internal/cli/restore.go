@@ -1,0 +1,113 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tutti/internal/backup"
+	"tutti/internal/folder"
+	"tutti/internal/launch"
+)
+
+func newRestoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore FILE",
+		Short: "Take a stopped site back to a backup",
+		Long: `Restore gives every replica the jobs that were in a backup. What happened since is
+forgotten: jobs that were unfinished then run again, and new jobs get ids that are far
+above any that was given out. Stop the whole site first.
+
+In the site's own folder, users keep their credentials, and the old data is moved
+aside. In an empty folder, it makes a new site, which needs new credentials.`,
+		Args: cobra.ExactArgs(1),
+	}
+	flags := addDirFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		b, err := backup.Open(args[0])
+		if err != nil {
+			return badInput(err)
+		}
+		defer b.Close()
+		dir, err := flags.folder()
+		if err != nil {
+			return err
+		}
+		lock, err := dir.Lock()
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
+		restore := restoreAsNew
+		if dir.Created() {
+			restore = restoreInPlace
+		}
+		note, err := restore(cmd.Context(), dir, b)
+		if err == nil {
+			fmt.Fprintf(cmd.OutOrStdout(), "Restored %s to how it was at %s, %v ago.\n"+
+				"Later jobs are gone, and those that were unfinished will run again. Each scheduler skips %d job numbers.\n%s"+
+				"`tutti up` starts the site. On separate machines, first replace every replica's folder with its new one.\n",
+				dir, b.Begun.Format(time.RFC3339), time.Since(b.Begun).Round(time.Second), b.Skipped(), note)
+		}
+		return err
+	}
+	return cmd
+}
+
+// restoreAsNew takes the site from the backup. A site file in the folder replaces the
+// backup's, so that the new site can have other addresses.
+func restoreAsNew(_ context.Context, dir folder.Folder, b *backup.Backup) (note string, err error) {
+	for i := range b.Roster.Clusters {
+		b.Roster.Clusters[i].Addresses = nil
+	}
+	if text, err := os.ReadFile(dir.SiteFile()); err == nil {
+		b.SiteFile = string(text)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return "", err
+	}
+	s, text, err := b.Site()
+	if err != nil {
+		return "", fmt.Errorf("%s does not suit the backup: %w", dir.SiteFile(), err)
+	}
+	for _, c := range s.Clusters {
+		c.Added = false
+	}
+	ports, err := dir.CreateFrom(s, text, b.Seed)
+	if err != nil {
+		return "", err
+	}
+	return "This is a new site: every user needs a new credential.\n", ports.Close()
+}
+
+// restoreInPlace keeps the folder's site file, or takes the backup's if it has none.
+func restoreInPlace(ctx context.Context, dir folder.Folder, b *backup.Backup) (note string, err error) {
+	s, text, err := dir.ReadSite("")
+	if errors.Is(err, fs.ErrNotExist) {
+		s, text, err = b.Site()
+	} else if err == nil {
+		err = dir.Number(s)
+	}
+	if err != nil {
+		return "", err
+	}
+	authority, err := dir.Authority(s)
+	if err != nil {
+		return "", err
+	}
+	if err := b.Admit(s, authority); err != nil {
+		return "", badInput(err)
+	}
+	if err := launch.EnsureStopped(ctx, dir, authority); err != nil {
+		return "", err
+	}
+	aside, err := dir.Refound(s, text, authority, b.Seed)
+	if aside != "" {
+		note = fmt.Sprintf("The old data and logs are in %s.\n", aside)
+	}
+	return note, err
+}
