@@ -1,12 +1,15 @@
 package e2e
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -56,7 +59,7 @@ func TestSlurmsCommandsFollowJobsToTheirEnds(t *testing.T) {
 		{"scancel --me -t PD && squeue -h -o %i", "2001\n", 0},
 		{"scancel -n script && scancel 2001 999999 && squeue -h -j 2001", "", 0},
 		{"squeue -h -t all -j 1001,2001,3001_4 -o '%i %t' -S i", "1001 F\n2001 CA\n3001_4 CA\n", 0},
-		{"sacct -XnP --name wrap -o JobID,State,ExitCode,NodeList", "1001|FAILED|3:0|ash1\n", 0},
+		{"sacct -XnP -S now-1hour --name wrap -o JobID,State,ExitCode,NodeList", "1001|FAILED|3:0|ash1\n", 0},
 		{"sacct -XnP -s CA -S now-1hour -o JobID,AllocNodes | head -n 2", "2001|4\n3001_1|0\n", 0},
 		{"squeue -j 999999", "", 1},
 	} {
@@ -93,5 +96,39 @@ func TestAListingsPiecesHaveNoScripts(t *testing.T) {
 	jobs := must(s.client.List(s.ctx, client.Filter{IDs: ids, Pieces: true}))(t)
 	if len(jobs) != 3 || slices.ContainsFunc(jobs, func(job *tuttiv1.Summary) bool { return job.Piece.GetNodes() != 2 || job.Piece.Script != nil }) {
 		t.Errorf("jobs = %v", jobs)
+	}
+}
+
+// Each client submits jobs that end at once, and so cross from the queue to the
+// history while it lists them.
+func TestNoJobLooksAbsentOrDoubledWhileLeadersDie(t *testing.T) {
+	s := newSite(t)
+	run := s.slurmShell()
+	killing, stop := context.WithCancel(s.ctx)
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	defer stop()
+	for i, listing := range []string{"squeue -h -t all -o %A -n", "sacct -XnP -S now-1hour -o JobIDRaw --name", "squeue -h -t all -o %i --me -n", "sacct -nP -S yesterday -o JobID --name"} {
+		clients.Go(func() {
+			var acknowledged []string
+			for killing.Err() == nil || len(acknowledged) == 0 {
+				id, code := run(fmt.Sprintf("sbatch --parsable -t 1 -p %s -J c%d --wrap true", s.Config.Clusters[i%2].Name, i))
+				acknowledged = append(acknowledged, strings.TrimSpace(id))
+				listed, listCode := run(fmt.Sprintf("%s c%d", listing, i))
+				slices.Sort(acknowledged)
+				if code != 0 || listCode != 0 || !slices.Equal(slices.Sorted(strings.FieldsSeq(listed)), acknowledged) {
+					t.Errorf("with exit codes %d and %d, %s gave %q after %v", code, listCode, listing, listed, acknowledged)
+					return
+				}
+			}
+			t.Logf("%s: %d jobs", listing, len(acknowledged))
+		})
+	}
+	for _, group := range []int{ash, birch, parent, ash} {
+		time.Sleep(300 * time.Millisecond)
+		restart := s.kill(group, trace.Leader)
+		time.Sleep(time.Second)
+		check(t, restart())
+		check(t, s.AwaitReady(s.ctx))
 	}
 }
