@@ -75,7 +75,7 @@ func (c *command) printAssociations(ctx context.Context, s *selection, style rul
 		return err
 	}
 	return c.connected(ctx, func(ctx context.Context) error {
-		if err := s.settle(c); err != nil {
+		if err := cmp.Or(s.settle(ctx, c), s.scope.settle(ctx, c)); err != nil {
 			return err
 		}
 		lists := make([][]*association, len(s.clusters))

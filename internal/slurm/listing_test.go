@@ -45,7 +45,7 @@ func TestSqueuePicksAndSortsJobs(t *testing.T) {
 		"-j 5001":                "3001_2",
 		"-r -j 3001 -S -i":       "3001_5 3001_4 3001_3 3001_2 3001_1",
 		"-u me -t pd -p corvid":  "7000+1",
-		"-u bob,cy -p gpu":       "10001",
+		"--users bob,cy -p gpu":  "10001",
 		"--name much-too-long":   "10001",
 		"-t all -w n0002":        "1001",
 		"-t all -p basalt -S D":  "10001 1001 7000+0 2001 3001_[1-5%2]",

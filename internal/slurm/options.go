@@ -4,13 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"strings"
 
 	"github.com/spf13/pflag"
-
-	"tutti/internal/suggest"
 )
 
 func newFlags(name string) *pflag.FlagSet {
@@ -58,8 +55,11 @@ func (c *command) misuse(err error, code int) error {
 	return exit{code, []string{c.name + ": " + cause, fmt.Sprintf(`Try "%s --help" for more information`, c.name)}}
 }
 
-// expanded returns the one name that begins with word, or else word.
+// expanded returns the one name that begins with word or is its singular, or else word.
 func expanded(word string, names []string) string {
+	if singular := strings.TrimSuffix(word, "s"); slices.Contains(names, singular) {
+		return singular
+	}
 	longer := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasPrefix(name, word) })
 	if len(longer) == 1 {
 		return longer[0]
@@ -111,48 +111,4 @@ func splitList(text string) (words []string) {
 		}
 	}
 	return words
-}
-
-// A scope is the clusters that -M and -p leave. Each cluster is one partition.
-type scope struct {
-	named, partitions list
-	// clusters is set by settle, in the site's order.
-	clusters []string
-}
-
-func (s *scope) declareClusters(flags *pflag.FlagSet) {
-	flags.VarP(&s.named, "clusters", "M", "only these clusters, or all")
-}
-
-func (s *scope) settle(known []string) error {
-	if len(s.named) == 0 {
-		s.named = splitList(os.Getenv("SLURM_CLUSTERS"))
-	}
-	if slices.Equal(s.named, list{"all"}) {
-		s.named = known
-	}
-	for _, name := range slices.Concat(s.named, s.partitions) {
-		if !slices.Contains(known, name) {
-			return fmt.Errorf("no cluster or partition is named %.80q%s", name, suggest.Hint(name, known))
-		}
-	}
-	s.clusters = slices.DeleteFunc(slices.Clone(known), func(name string) bool { return !s.named.admits(name) || !s.partitions.admits(name) })
-	return nil
-}
-
-// sections prints a table for each cluster that -M names, or else one for all.
-func sections[T any](c *command, s *scope, l *layout[T], rows []*T, clusterOf func(*T) string) {
-	if len(s.named) == 0 {
-		l.print(c, rows)
-		return
-	}
-	for i, cluster := range s.clusters {
-		if !l.headless && i > 0 {
-			c.printf("\n")
-		}
-		if !l.headless {
-			c.printf("CLUSTER: %s\n", cluster)
-		}
-		l.print(c, slices.DeleteFunc(slices.Clone(rows), func(r *T) bool { return clusterOf(r) != cluster }))
-	}
 }

@@ -116,8 +116,10 @@ func (r *row) indices() string {
 
 // ranges writes sorted indices as "1-3,7" or, if they are evenly spaced, as "0-20:2".
 func ranges(indices []uint32) string {
-	run := func(indices []uint32, step uint32) (n int) {
-		for n = 1; n < len(indices) && indices[n]-indices[n-1] == step; n++ {
+	run := func(indices []uint32, step uint32) int {
+		n := 1
+		for n < len(indices) && indices[n]-indices[n-1] == step {
+			n++
 		}
 		return n
 	}

@@ -58,8 +58,8 @@ func (c *command) sacct(ctx context.Context) error {
 	}
 	return c.connected(ctx, func(ctx context.Context) error {
 		s.mine = s.mine || len(s.users) == 0 && len(s.jobs) == 0 && !*everyone && !c.Admin()
-		s.widen(c)
-		if err := s.settle(c); err != nil {
+		s.widen(ctx, c)
+		if err := s.settle(ctx, c); err != nil {
 			return err
 		}
 		p, err := periodOf(&s, *from, *until, c.now)

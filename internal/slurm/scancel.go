@@ -70,7 +70,7 @@ func (s *selection) narrowed() bool {
 // targets returns the ids to act on. Queued jobs come in a batch before the running
 // ones, so that none of them starts on the nodes that those free.
 func (c *command) targets(ctx context.Context, s *selection) ([][]uint64, error) {
-	if err := s.settle(c); err != nil {
+	if err := s.settle(ctx, c); err != nil {
 		return nil, err
 	}
 	if !s.narrowed() && !strings.ContainsAny(s.jobs.String(), "_+") {

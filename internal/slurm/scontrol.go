@@ -47,7 +47,7 @@ func (c *command) scontrol(ctx context.Context) error {
 		s.partitions = operands
 		return c.connected(ctx, func(ctx context.Context) error { return c.showPartitions(ctx, &s.scope, *oneLine) })
 	case "show config":
-		return c.connected(ctx, func(context.Context) error { return c.showConfig(&s.scope) })
+		return c.connected(ctx, func(ctx context.Context) error { return c.showConfig(ctx, &s.scope) })
 	case "show hostnames", "show hostlist":
 		return c.showHosts(cmp.Or(strings.Join(operands, ","), os.Getenv("SLURM_JOB_NODELIST")), verb == "show hostlist")
 	}
@@ -141,7 +141,7 @@ func (r *row) record() []string {
 }
 
 func (c *command) showPartitions(ctx context.Context, s *scope, oneLine bool) error {
-	if err := s.settle(c.ClusterNames()); err != nil {
+	if err := s.settle(ctx, c); err != nil {
 		return err
 	}
 	nodes, limit, err := c.partitions(ctx, s.clusters)
@@ -165,8 +165,8 @@ func (c *command) showPartitions(ctx context.Context, s *scope, oneLine bool) er
 	return err
 }
 
-func (c *command) showConfig(s *scope) error {
-	if err := s.settle(c.ClusterNames()); err != nil {
+func (c *command) showConfig(ctx context.Context, s *scope) error {
+	if err := s.settle(ctx, c); err != nil {
 		return err
 	}
 	c.printf("Configuration data as of %s\n", moments("")(float64(c.now.Unix())))

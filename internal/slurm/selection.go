@@ -3,20 +3,15 @@ package slurm
 import (
 	"context"
 	"fmt"
-	"maps"
 	"os/user"
-	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/spf13/pflag"
 
-	"tutti/api/tuttiv1"
-	"tutti/client"
 	"tutti/internal/hostlist"
 	"tutti/internal/jobspec"
-	"tutti/internal/site"
 )
 
 // A selection is the options with which a command picks jobs.
@@ -45,7 +40,7 @@ func (s *selection) declare(flags *pflag.FlagSet) {
 	flags.BoolVar(&s.mine, "me", false, "only your own jobs")
 }
 
-func (s *selection) settle(c *command) (err error) {
+func (s *selection) settle(ctx context.Context, c *command) (err error) {
 	if s.mine || slices.ContainsFunc(s.users, c.alsoMeansCaller) {
 		s.users = append(s.users, c.User())
 	}
@@ -64,14 +59,21 @@ func (s *selection) settle(c *command) (err error) {
 	if s.hosts, err = hostSet(s.nodeLists); err != nil {
 		return err
 	}
-	return s.scope.settle(c.ClusterNames())
+	if s.everywhere() {
+		// A listing finds the site's clusters by itself, and with ids needs only theirs.
+		return nil
+	}
+	return s.scope.settle(ctx, c)
 }
 
 // widen drops a filter of partitions that names anything but clusters. Sbatch
 // takes names such as "batch" and "gpu", and a tool that lists its partition
 // must find its jobs.
-func (s *selection) widen(c *command) {
-	if i := slices.IndexFunc(s.partitions, func(name string) bool { return !slices.Contains(c.ClusterNames(), name) }); i >= 0 {
+func (s *selection) widen(ctx context.Context, c *command) {
+	unknown := func(name string) bool {
+		return !slices.Contains(c.ClusterNames(), name) && !slices.Contains(c.AllClusters(ctx), name)
+	}
+	if i := slices.IndexFunc(s.partitions, unknown); i >= 0 {
 		c.say("warning", fmt.Sprintf("the partition %.80q is no cluster, so jobs of every partition are shown", s.partitions[i]))
 		s.partitions = nil
 	}
@@ -151,7 +153,7 @@ func hostSet(lists list) (map[string]bool, error) {
 
 // admits applies every filter but that of states, which commands read in different ways.
 func (s *selection) admits(r *row) bool {
-	if !slices.Contains(s.clusters, r.cluster) || !s.users.admits(r.User) || !s.names.admits(r.Name) || !s.accounts.admits(r.Account) {
+	if !s.scope.admits(r.cluster) || !s.users.admits(r.User) || !s.names.admits(r.Name) || !s.accounts.admits(r.Account) {
 		return false
 	}
 	if s.hosts != nil {
@@ -163,58 +165,4 @@ func (s *selection) admits(r *row) bool {
 	covers := func(ref reference) bool { return ref.covers(r) }
 	return len(s.references) == 0 || slices.ContainsFunc(s.references[r.Id], covers) ||
 		r.ArrayId != 0 && slices.ContainsFunc(s.references[r.ArrayId], covers)
-}
-
-// A reach says how much to ask the schedulers for. Jobs that are named by id come
-// whether or not they have finished.
-type reach struct {
-	needs trait
-	// finished adds the jobs that ended at since or later.
-	finished bool
-	since    float64
-}
-
-// fetch returns jobs among which are all the selected ones, each scheduler's in order of id.
-func (s *selection) fetch(ctx context.Context, c *command, how reach) ([]*tuttiv1.Summary, error) {
-	// Nearly all that a listing allocates is needed until the command ends.
-	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	filter := client.Filter{
-		User: only(s.users), Schedulers: append(slices.Clone(s.clusters), site.ParentName),
-		SkipEstimates: how.needs&needsEstimate == 0, Pieces: how.needs&needsPiece != 0,
-	}
-	if len(s.references) > 0 {
-		// An id that matches no filter must not be taken for one that was never given out.
-		filter.User = ""
-	}
-	if filter.IDs = s.ids(); len(filter.IDs) > 0 || !how.finished {
-		return c.List(ctx, filter)
-	}
-	return c.Jobs(ctx, client.Search{
-		User: filter.User, Account: only(s.accounts), Name: only(s.names), Since: how.since, Schedulers: filter.Schedulers,
-		Estimates: !filter.SkipEstimates, Pieces: filter.Pieces,
-	})
-}
-
-func (s *selection) ids() []uint64 { return slices.Sorted(maps.Keys(s.references)) }
-
-func only(words list) string {
-	if len(words) != 1 {
-		return ""
-	}
-	return words[0]
-}
-
-// rows returns a row for each selected piece for which keep is true.
-func (s *selection) rows(c *command, jobs []*tuttiv1.Summary, keep func(*row) bool) []*row {
-	rows, store := make([]*row, 0, len(jobs)), make([]row, 0, len(jobs))
-	for _, job := range jobs {
-		sizes := jobspec.Sizes(job.Where)
-		for i, size := range sizes {
-			store = append(store, row{Summary: job, cluster: size.Cluster, size: size.Nodes, piece: i, pieces: len(sizes), now: float64(c.now.Unix())})
-			if r := &store[len(store)-1]; s.admits(r) && keep(r) {
-				rows = append(rows, r)
-			}
-		}
-	}
-	return rows
 }

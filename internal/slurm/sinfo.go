@@ -34,7 +34,7 @@ func (c *command) sinfo(ctx context.Context) error {
 		return err
 	}
 	return c.connected(ctx, func(ctx context.Context) error {
-		if err := s.settle(c.ClusterNames()); err != nil {
+		if err := s.settle(ctx, c); err != nil {
 			return err
 		}
 		nodes, limit, err := c.partitions(ctx, s.clusters)

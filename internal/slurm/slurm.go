@@ -124,7 +124,5 @@ func (c *command) connected(ctx context.Context, ask func(context.Context) error
 	}
 	ctx, _, stop := timed(ctx)
 	defer stop()
-	// Selections name their clusters, and would leave out any that the credential lacks.
-	c.AllClusters(ctx)
 	return ask(ctx)
 }

@@ -69,8 +69,8 @@ func (c *command) squeue(ctx context.Context) error {
 
 // queue returns the selected rows, with all that their fields need.
 func (c *command) queue(ctx context.Context, s *selection, needs trait, fold bool) ([]*row, error) {
-	s.widen(c)
-	if err := s.settle(c); err != nil {
+	s.widen(ctx, c)
+	if err := s.settle(ctx, c); err != nil {
 		return nil, err
 	}
 	since := float64(c.now.Add(-minJobAge).Unix())
