@@ -42,6 +42,12 @@ func TestPageShowsThePlanAndUsersText(t *testing.T) {
 	s.eventually("both holds, their join and the window", func() bool {
 		return p.shows("promised", 0, 0.45) && p.shows("promised", 0.55, 1) && p.shows("coupled", 0.4, 0.45) && p.shows("maintenance", 0.55, 1)
 	})
+	at := eval[[2]float64](p, `{ const r = timeline.getBoundingClientRect(); [r.x + r.width / 2, r.y + 40] }`)
+	p.do(chromedp.MouseEvent("mouseMoved", at[0], at[1]), chromedp.MouseClickXY(at[0], at[1]))
+	p.awaitText("#tip", hostile)
+	p.awaitText("#job-title", fmt.Sprint(workflow.Id))
+	p.do(chromedp.Click(`[aria-rowindex="2"]`))
+	p.awaitText("#job h3", "first")
 	p.search("onerror" + kb.Enter)
 	p.awaitText("#count", "1 of 3 jobs")
 	p.awaitText("#job-title", fmt.Sprint(workflow.Id))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"syscall"
 )
 
 // Open shows the page in the browser, if there is a desktop. Every user of a
@@ -24,6 +25,7 @@ func (s *Server) Open() error {
 		return err
 	}
 	opener := exec.Command("xdg-open", file.Name())
+	opener.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // or Ctrl-C would close the browser too
 	if err := opener.Start(); err != nil {
 		return fmt.Errorf("could not open a browser: %w", err)
 	}

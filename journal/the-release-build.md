@@ -1,0 +1,18 @@
+# A static binary and a package
+
+`packaging/release` is `go build` and `dpkg-deb`, and no packaging tool was tried. Two builds of one commit, one of them from
+a fresh clone with an empty build cache, gave the same bytes: a 29 MB binary and an 11 MB package. The Arm build was made, but not run.
+
+**Static has a cost.** Without cgo, Go reads accounts only from `/etc/passwd`, and a centre keeps its users in a directory
+service. The agent would have found no owner for any script. This was seen by reading, since the demo runs as a local
+account. The watchdog now asks `getent` and `id`.
+
+**A unit's instance is the process's folder.** `tutti-replica@basalt-replica-1` repeats a word, but lets `StateDirectory`
+hand exactly that folder to the account `tutti`. `/var/lib/tutti` stays root's, so that a replica cannot alter the files of
+an agent on the same machine, which runs as root.
+
+**An upgrade restarts nothing,** because a fleet-wide upgrade would restart all of a scheduler's replicas at once.
+
+The package was installed with `dpkg -i`, ran the demo as `nobody`, and was purged. The deployment page's site was run on
+loopback from the units' own command lines, with replicas as `tutti`. No machine with a running systemd was at hand, so the
+units have passed `systemd-analyze verify`, but their sandbox has never been run.
