@@ -173,6 +173,7 @@ func TestReplicasWithAnOlderSiteFileKeepRowsButDoNotLead(t *testing.T) {
 	fresh.start()
 	for _, m := range stale {
 		s.terminate("ash-replica-" + m.args[2])
+		sh.shows(sh.run(1, append(m.args, "--dir", m.dir)...), "grown beyond this replica's site file")
 		m.copyFiles("site.toml")
 		sh.shows(sh.run(1, append(m.args, "--dir", m.dir)...), "not in .*roster.toml")
 		m.copyFiles("roster.toml")

@@ -39,7 +39,12 @@ func (d *daemon) runReplica(ctx context.Context) error {
 	api.Admin("GET "+endpoint.BackupPath, d.serveBackup)
 	server := d.newServer(api)
 	defer server.Close()
-	go func() { d.stop(server.ServeTLS(listener, "", "")) }()
+	go func() {
+		// Closing it on the way out must not hide why the replica is stopping.
+		if err := server.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
+			d.stop(err)
+		}
+	}()
 	if d.hooks != nil {
 		go func() { d.stop(d.hooks.follow(func(*Faults) {})) }()
 	}
