@@ -4,7 +4,9 @@
 //
 //	go run ./e2e/stored PROGRAM e2e/stored/testdata/NAME.zip
 //
-// A fixture holds no credentials, ports or scripts that were running.
+// The program must serve all that this tool asks of it, so an older fixture is written
+// again only by the tool as it was in that fixture's commit. A fixture holds no
+// credentials, ports or scripts that were running.
 package main
 
 import (
@@ -17,11 +19,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"tutti/api/tuttiv1"
 	"tutti/client"
 	"tutti/internal/folder"
 )
@@ -37,6 +41,8 @@ type record struct {
 	Jobs []json.RawMessage
 	// Usage is the node-seconds of pastUser, by cluster.
 	Usage map[string]float64
+	// Upkeep holds the result of upkeepOf, by cluster.
+	Upkeep map[string]json.RawMessage
 }
 
 // A stage is a site that the program under test is running.
@@ -100,7 +106,7 @@ func (s *stage) signal(signal syscall.Signal, wanted func(folder.Process) bool) 
 }
 
 func (s *stage) record() record {
-	said := record{Written: time.Now().UTC(), Usage: map[string]float64{}}
+	said := record{Written: time.Now().UTC(), Usage: map[string]float64{}, Upkeep: map[string]json.RawMessage{}}
 	for _, id := range s.jobs {
 		said.Jobs = append(said.Jobs, must(protojson.Marshal(must(s.client.Peek(s.ctx, id)))))
 	}
@@ -108,8 +114,16 @@ func (s *stage) record() record {
 		for _, standing := range must(s.client.Share(s.ctx, cluster, pastUser)) {
 			said.Usage[cluster] += standing.Usage
 		}
+		said.Upkeep[cluster] = must(protojson.Marshal(upkeepOf(s.ctx, s.client, cluster)))
 	}
 	return said
+}
+
+// upkeepOf returns a cluster's windows and drained nodes.
+func upkeepOf(ctx context.Context, c *client.Client, cluster string) *tuttiv1.NodesResponse {
+	nodes := must(c.Nodes(ctx, cluster))
+	nodes.Sets = slices.DeleteFunc(nodes.Sets, func(set *tuttiv1.NodeSet) bool { return !set.Drained })
+	return nodes
 }
 
 // pack gathers the fixture's files in a new folder, and writes its archive.
@@ -119,7 +133,9 @@ func (s *stage) pack(said record, gathered, path string) {
 			check(os.CopyFS(filepath.Join(gathered, "processes", p.Name(), "data"), os.DirFS(p.Data())))
 		}
 	}
-	check(os.WriteFile(folder.Folder(gathered).SiteFile(), []byte(siteText), 0o600))
+	for _, file := range []string{s.dir.SiteFile(), s.dir.RosterFile()} {
+		check(os.WriteFile(filepath.Join(gathered, filepath.Base(file)), must(os.ReadFile(file)), 0o600))
+	}
 	check(os.WriteFile(filepath.Join(gathered, recordFile), must(json.Marshal(said)), 0o600))
 	file := must(os.Create(path))
 	archive := zip.NewWriter(file)

@@ -2,12 +2,14 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"syscall"
 	"time"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/folder"
+	"tutti/internal/jobspec"
 )
 
 // siteText lists ash's classes against their order of scarcity, so that a version
@@ -98,6 +100,45 @@ func (s *stage) play() {
 		User: "ann", Limit: day, Begin: float64(time.Now().Unix() + 1000*day), FixedStart: true,
 		Pieces: append(scripted("birch"), gpus...),
 	})
+	s.playGates(requeued)
+	s.playUpkeep()
+}
+
+// playGates leaves arrays, and jobs that are held or wait for one that is running.
+func (s *stage) playGates(running uint64) {
+	after := []*tuttiv1.Dependency{{Kind: tuttiv1.Dependency_KIND_AFTER_OK, Job: running}}
+	for i, clusters := range [][]string{{"birch"}, {"ash", "birch"}} {
+		state := []string{"pending", "waiting"}[i]
+		s.submit(state, &spec{User: "bob", Limit: 60, After: after, NoRequeue: true, Pieces: pieces(clusters...)})
+		held := s.submit(state, &spec{User: "bob", Limit: 60, Held: true, Comment: "later", Pieces: scripted(clusters...)})
+		must(s.client.Update(s.ctx, &tuttiv1.UpdateRequest{Id: held, Priority: new(int32(-3))}))
+		tasks := s.submitArray(state, &spec{User: "ann", Limit: 60, Begin: distant, Pieces: scripted(clusters...)})
+		s.cancel(tasks[0])
+		s.submitArray("completed", &spec{User: pastUser, Limit: 60, Runtime: new(0.1), Pieces: pieces(clusters...)})
+	}
+}
+
+func (s *stage) submitArray(state string, job *spec) (tasks []uint64) {
+	job.Array = &tuttiv1.Array{Indices: "2,5,8", Throttle: 1}
+	array := must(s.client.Submit(s.ctx, job)).Id
+	for place := range 3 {
+		tasks = append(tasks, jobspec.TaskID(array, place))
+		s.await(tasks[place], state, 0)
+	}
+	s.jobs = append(s.jobs, tasks...)
+	return tasks
+}
+
+// playUpkeep adds a class that comes first in the file, and drains and books nodes.
+func (s *stage) playUpkeep() {
+	const first = `names = "gpu[1-2]"`
+	grown := strings.Replace(siteText, first, "names = \"tiny[1-2]\"\ncpus = 1\nmemory = \"1G\"\n[[cluster.nodes]]\n"+first, 1)
+	check(os.WriteFile(s.dir.SiteFile(), []byte(grown), 0o600))
+	s.run("restart")
+	check(s.client.Drain(s.ctx, "ash", &tuttiv1.DrainRequest{Nodes: "tiny2", Reason: "a noisy fan"}))
+	must(s.client.Maintain(s.ctx, "ash", &tuttiv1.MaintainRequest{
+		Window: &tuttiv1.Window{Name: "cooling", Nodes: "ash[5-6]", From: distant, Until: distant + day},
+	}))
 }
 
 // submit returns once the job is in the given state.

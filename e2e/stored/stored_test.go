@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"context"
 	"encoding/json"
+	"errors"
 	"io/fs"
 	"math"
 	"os"
@@ -23,6 +24,7 @@ import (
 	"tutti/internal/folder"
 	"tutti/internal/jobspec"
 	"tutti/internal/launch"
+	"tutti/internal/replica"
 )
 
 // TestMain makes the test binary double as tutti.
@@ -57,6 +59,13 @@ func TestEveryFixtureOpensWhole(t *testing.T) {
 					t.Errorf("usage on %s was %v, and is now %v", cluster, want, got)
 				}
 			}
+			for cluster, text := range said.Upkeep {
+				want := &tuttiv1.NodesResponse{}
+				check(protojson.Unmarshal(text, want))
+				if got := upkeepOf(ctx, c, cluster); !holds(got, want) {
+					t.Errorf("%s had %v, and now has %v", cluster, want, got)
+				}
+			}
 			checkNewIDs(ctx, t, c, jobs)
 		})
 	}
@@ -69,16 +78,10 @@ func resume(ctx context.Context, t *testing.T, path string) (said record, _ *cli
 	defer archive.Close()
 	check(json.Unmarshal(must(fs.ReadFile(archive, recordFile)), &said))
 	dir := folder.Folder(t.TempDir())
-	check(os.WriteFile(dir.SiteFile(), must(fs.ReadFile(archive, "site.toml")), 0o600))
+	check(os.CopyFS(string(dir), archive))
 	config, text, err := dir.ReadSite("")
-	check(err)
-	defer must(dir.Create(config, text)).Close()
-	for _, p := range must(dir.Processes()) {
-		if !p.IsAgent() {
-			check(os.RemoveAll(p.Data()))
-			check(os.CopyFS(p.Data(), must(fs.Sub(archive, "processes/"+p.Name()+"/data"))))
-		}
-	}
+	check(errors.Join(err, dir.Number(config)))
+	defer must(dir.CreateFrom(config, text, func(replica.Config) error { return nil })).Close()
 	s := must(launch.Up(ctx, launch.Options{Dir: string(dir), Test: true, WallOffset: time.Until(said.Written)}))
 	t.Cleanup(func() {
 		crashes := s.Crashes()

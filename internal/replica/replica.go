@@ -49,7 +49,7 @@ func Open(config Config) (*Replica, error) {
 	}
 	if data.Empty() && identity.Replicas == 1 {
 		return nil, errors.Join(fmt.Errorf("%s is empty, and there is no other replica to fill it: "+
-			"restore it, or create the site again", config.Dir), data.Close())
+			"restore a backup, or create the site again", config.Dir), data.Close())
 	}
 	r := &Replica{
 		config: config,

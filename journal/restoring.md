@@ -1,0 +1,40 @@
+# Restoring a backup
+
+## The problem
+
+A site is several Raft groups and some agents, and a restore takes them back in time. Copying their folders back is wrong in
+three ways: the groups were not copied at one moment, the id counters go back, and a replica that was missed has the better
+log. The options below were weighed by reading the code. Only the chosen ones were built.
+
+## Workflows
+
+A cluster's copy may have a hold that the parent's copy never decided. The protocol never expects that, since the parent
+saves before it speaks: a later offer at that time or after is refused, because the part already has a hold. One cut across
+all the groups would need them to pause together. But the parent already copes with a cluster that has lost a hold or a
+piece. So a restore drops the clusters' side of every workflow, and each is agreed afresh. Promises are lost, but the site
+has been down, and they would have lapsed in 25 s.
+
+## Job ids
+
+| Option | Against it |
+| --- | --- |
+| Read the counter from what is left | Nothing may be left |
+| Skip a fixed number | Restoring one backup twice gives the same ids twice |
+| Ask the operator for the last id | They cannot know, and a guess fails in silence |
+| Skip in proportion to the backup's age | Long ids, and a wall clock matters |
+
+We chose the last. Arrays give out ids fastest: 10,101 took 63 ms at best, with the command's start, which is 160,000 a
+second. The allowance is 250,000 a second for the whole time, and a million more. That keeps ids below 2^53, where JavaScript
+can hold them, until restored backups' ages add up to about 13 months.
+
+## Replicas that were missed
+
+One replica with its old folder would win its group's election, and undo the restore for that scheduler alone. So a restore
+revokes the replicas' credentials. That raised a worse danger: a rehearsal in another folder, with the same authority and
+addresses, would dial the live site and revoke it. Hence a backup holds no key, an empty folder gets a new authority, and a
+restore in place is refused while any replica answers.
+
+## Figures
+
+On Harrowgate with 40,400 jobs, all tasks of arrays, a backup took 82 to 132 ms and 0.5 MB, and a restore 307 to 373 ms. The
+load average was 35 to 45 on 32 cores.
