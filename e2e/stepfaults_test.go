@@ -169,3 +169,33 @@ func TestAJobThatLosesATasksNodeIsRequeued(t *testing.T) {
 		}
 	}
 }
+
+func TestAScriptKnowsOfANodeThatWasSwappedAfterGo(t *testing.T) {
+	s := newSite(t)
+	spec := s.stepSpec(time.Hour, `echo $TUTTI_NODES; srun printenv TUTTI_NODE | sort | xargs`, "true")
+	spec.Pieces[0].Nodes = 3
+	promise := s.promise(spec, 4*time.Second)
+	if nodes := s.await(promise.Id, "go", armed).Runs[0].Nodes; nodes != "ash[1-3]" {
+		t.Fatalf("the piece has %s", nodes)
+	}
+	time.Sleep(time.Until(timeOf(promise.Start)) - 1500*time.Millisecond)
+	must(s.FailNodes("ash3"))(t)
+	if got, want := s.outputOf(s.finish(promise.Id, tuttiv1.State_STATE_COMPLETED)), "ash[1-2,4]\nash1 ash2 ash4"; got != want {
+		t.Errorf("the script printed %q, want %q", got, want)
+	}
+}
+
+// The script's agent hears of the other's door from a leader that did not start the job.
+func TestAStepWaitsForNodesThatStartAcrossAFailover(t *testing.T) {
+	s := newSite(t)
+	promise := s.promise(s.stepSpec(time.Hour, `echo >up; srun printenv TUTTI_NODE | sort | xargs`, "true"), 4*time.Second)
+	s.await(promise.Id, "go", armed)
+	time.Sleep(time.Until(timeOf(promise.Start)) - time.Second)
+	restart := s.kill(ash, trace.AllReplicas)
+	s.read("up")
+	check(t, restart())
+	job := s.finish(promise.Id, tuttiv1.State_STATE_COMPLETED)
+	if got := s.outputOf(job); got != "ash1 ash2 ash3 ash4" || job.Attempt != 1 {
+		t.Errorf("attempt %d printed %q", job.Attempt, got)
+	}
+}

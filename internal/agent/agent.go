@@ -117,7 +117,7 @@ func (a *Agent) Receive(_ core.Peer, msg *wire.Message) {
 	case *wire.ToAgent_Forget:
 		a.forget(order.Forget)
 	case *wire.ToAgent_Roster:
-		if s := a.shares[order.Roster.Share]; s != nil && s.scripted {
+		if s := a.shares[order.Roster.Share]; s != nil && s.scripted && s.state.Phase != wire.ShareState_PHASE_ENDED {
 			a.scripts.Introduce(order.Roster)
 		}
 	case *wire.ToAgent_ReadClock:

@@ -168,4 +168,5 @@ func (f *Fleet) rename(r *Run) {
 	if leadMoved(r) {
 		f.decide(r, wire.Outcome_OUTCOME_NOT_STARTED, lostLead)
 	}
+	f.sendRoster(r)
 }

@@ -29,28 +29,31 @@ func (f *Fleet) addScript(order *wire.StartShare, s *share) {
 func (f *Fleet) hearDoor(s *share, door *wire.Door) {
 	if s.door == nil {
 		s.door = cmp.Or(door, &wire.Door{Trouble: "its agent runs no commands for this job"})
-		s.run.doors++
-		f.sendRoster(s.run)
+		if s.run.doors++; s.run.doors >= len(s.run.shares) {
+			f.sendRoster(s.run)
+		}
 	}
 }
 
-// sendRoster tells the script of its other shares, once they are all running.
-// None can be swapped after that.
+// sendRoster tells the script of its nodes as they now are. It adds their doors once
+// all are running, after which none can be swapped.
 func (f *Fleet) sendRoster(r *Run) {
-	if len(r.shares) < 2 || r.doors < len(r.shares) || r.decided() ||
-		slices.ContainsFunc(r.shares, func(s *share) bool { return s.door == nil }) {
+	if r.script == nil || !r.Going || r.decided() || len(r.shares) < 2 {
 		return
 	}
 	lead, nodes := r.lead(), r.nodes()
-	roster := &wire.Roster{Share: lead.row.Id, Nodes: f.hostList(nodes), Cpus: f.cpus(nodes), Doors: []*wire.Door{{}}}
-	places := map[*share]int32{lead: 0}
-	for _, s := range r.shares {
-		if s != lead {
-			places[s], roster.Doors = int32(len(roster.Doors)), append(roster.Doors, s.door)
+	roster := &wire.Roster{Share: lead.row.Id, Nodes: f.hostList(nodes), Cpus: f.cpus(nodes)}
+	if !slices.ContainsFunc(r.shares, func(s *share) bool { return s.door == nil }) {
+		places := map[*share]int32{lead: 0}
+		roster.Doors = []*wire.Door{{}}
+		for _, s := range r.shares {
+			if s != lead {
+				places[s], roster.Doors = int32(len(roster.Doors)), append(roster.Doors, s.door)
+			}
 		}
-	}
-	for _, n := range nodes {
-		roster.Door = append(roster.Door, places[f.pool.nodes[n].share])
+		for _, n := range nodes {
+			roster.Door = append(roster.Door, places[f.pool.nodes[n].share])
+		}
 	}
 	f.send(lead.agent, &wire.ToAgent{Body: &wire.ToAgent_Roster{Roster: roster}})
 }

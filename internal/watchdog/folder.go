@@ -25,6 +25,8 @@ const (
 	accountFile = "account"
 	// rosterFile is written by the agent, once the script's other shares have started.
 	rosterFile = "roster"
+	// swapFile is written by the agent if some of the script's other nodes have been replaced.
+	swapFile = "swap"
 	// wishesPipe is a FIFO that carries wishes to the watchdog.
 	wishesPipe = "wishes"
 	// bellPipe is a FIFO that only the watchdog writes. A byte says that the

@@ -130,7 +130,7 @@ func (s *Scripts) Kill(order *wire.KillShare) {
 
 // Introduce leaves a roster for the script's watchdog.
 func (s *Scripts) Introduce(roster *wire.Roster) {
-	go s.wards[roster.Share].leave(roster)
+	s.wards[roster.Share].leave(roster)
 }
 
 // Forget removes the record of a script that has ended.

@@ -20,7 +20,7 @@ type ward struct {
 	folder  folder
 	charge  *rows.WatchdogCharge
 
-	leaving sync.Once
+	leaving chan struct{} // closed once the latest roster is written
 	ended   chan struct{} // closed once the watchdog is gone
 
 	mu     sync.Mutex
@@ -77,17 +77,28 @@ func (w *ward) ask(more wish) {
 	nudge(w.wished)
 }
 
-// leave writes the roster, which never changes. It waits out a full disk.
+// leave writes a roster, once the one before it is written. It waits for the folder
+// to be made, and for a full disk to clear.
 func (w *ward) leave(roster *wire.Roster) {
-	w.leaving.Do(func() {
-		for w.folder.write(rosterFile, roster, false) != nil {
+	name := rosterFile
+	if len(roster.Doors) == 0 {
+		name = swapFile
+	}
+	before, done := w.leaving, make(chan struct{})
+	w.leaving = done
+	go func() {
+		defer close(done)
+		if before != nil {
+			<-before
+		}
+		for w.folder.write(name, roster, false) != nil {
 			select {
 			case <-w.ended:
 				return
 			case <-time.After(killRetry):
 			}
 		}
-	})
+	}()
 }
 
 // follow passes wishes down and news up, until the watchdog is gone or the

@@ -50,6 +50,9 @@ func Main(args []string) error {
 		return err
 	}
 	if len(args) > 1 && args[1] == launchWord {
+		if swapped, setting := (&wire.Roster{}), charge.Order.Setting; f.read(swapFile, swapped) == nil {
+			setting.Nodes, setting.Cpus = swapped.Nodes, swapped.Cpus
+		}
 		return launch(charge)
 	}
 	w := &watchdog{

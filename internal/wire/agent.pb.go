@@ -630,6 +630,7 @@ func (x *Door) GetTrouble() string {
 }
 
 // Roster tells the share with the script about the others, once all have started.
+// One without doors only corrects the setting's nodes, after a swap.
 type Roster struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Share uint64                 `protobuf:"fixed64,1,opt,name=share,proto3" json:"share,omitempty"`
