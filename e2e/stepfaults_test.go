@@ -199,3 +199,34 @@ func TestAStepWaitsForNodesThatStartAcrossAFailover(t *testing.T) {
 		t.Errorf("attempt %d printed %q", job.Attempt, got)
 	}
 }
+
+// Each job leaves tasks behind that hold a lock on their node until they are killed.
+func TestNoNodeHasTwoJobsTasksUnderLoadAndFaults(t *testing.T) {
+	s := newSite(t)
+	const jobs = 60
+	var ids []uint64
+	spec := s.stepSpec(time.Hour, `id=$TUTTI_JOB_ID.$TUTTI_ATTEMPT; export id; touch $id
+		srun sh -c 'exec 9>$TUTTI_NODE; flock -n 9 || touch clash; trap "sleep 0.1; exit" TERM; echo $TUTTI_RANK >>$id; sleep 600 & wait' &
+		until [ $(wc -l <$id) -ge $SLURM_NNODES ]; do sleep 0.02; done`)
+	for i := range jobs {
+		spec.Pieces[0].Nodes = int32(2 + i%3)
+		ids = append(ids, s.submit(spec).Id)
+	}
+	faults := []func(...core.Addr) (launch.Undo, error){s.Kill, s.Pause, s.Isolate}
+	for i, id := range ids {
+		if i%4 == 0 {
+			who := []string{"agent", "agent", trace.Leader, trace.WholeCluster}[i/4%4]
+			undo := must(faults[i/4%3](must(s.Select(s.ctx, ash, who, i/4))(t)...))(t)
+			time.Sleep(time.Duration(i%7) * 100 * time.Millisecond)
+			check(t, undo())
+		}
+		job := s.finish(id, tuttiv1.State_STATE_COMPLETED)
+		ranks := slices.Sorted(strings.FieldsSeq(s.read(fmt.Sprint(id, ".", job.Attempt))))
+		if want := []string{"0", "1", "2", "3"}[:2+i%3]; !slices.Equal(ranks, want) {
+			t.Errorf("job %d ran the tasks %v, want %v", id, ranks, want)
+		}
+	}
+	if _, err := os.Stat(s.work + "/clash"); err == nil {
+		t.Error("a task found another job's on its node")
+	}
+}
