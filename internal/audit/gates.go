@@ -2,7 +2,9 @@ package audit
 
 import (
 	"cmp"
+	"maps"
 	"slices"
+	"sort"
 
 	"tutti/internal/record"
 )
@@ -117,9 +119,9 @@ func (h *history) checkGates(v *Verdict) (checked int) {
 				v.blame(j, "started at %v, while it was held", moment(a.firstStart))
 			}
 		}
-		if j.submit.Throttle > 0 {
-			h.checkThrottle(v, j)
-		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(h.arrays)) {
+		checkThrottle(v, id, h.arrays[id])
 	}
 	return checked
 }
@@ -142,18 +144,19 @@ func (h *history) checkPredecessors(v *Verdict, j *job) {
 	}
 }
 
-func (h *history) checkThrottle(v *Verdict, j *job) {
-	for _, a := range j.attempts {
-		running := int32(1)
-		for _, task := range h.arrays[j.submit.Array] {
-			if task != j && slices.ContainsFunc(task.attempts, func(other *attempt) bool {
-				return other.firstStart <= a.firstStart && other.lastEnd > a.firstStart+blur
-			}) {
-				running++
-			}
+func checkThrottle(v *Verdict, array string, tasks []*job) {
+	var starts, ends []float64
+	for _, task := range tasks {
+		for _, a := range task.attempts {
+			starts, ends = append(starts, a.firstStart+blur), append(ends, a.lastEnd)
 		}
-		if running > j.submit.Throttle {
-			v.blame(j, "made %d tasks run at %v, over its array's throttle of %d", running, moment(a.firstStart), j.submit.Throttle)
+	}
+	slices.Sort(starts)
+	slices.Sort(ends)
+	throttle := int(tasks[0].submit.Throttle)
+	for i, start := range starts {
+		if running := i + 1 - sort.SearchFloat64s(ends, start); throttle > 0 && running > throttle {
+			v.violate("%q had %d tasks running at %v, over its throttle of %d", array, running, moment(start), throttle)
 		}
 	}
 }

@@ -50,7 +50,7 @@ func TestGatesAreAudited(t *testing.T) {
 		"let down":             {"", func(d draft) { d.submit("last").AfterOK = []string{"gone"}; d.setFinal("last", record.Cancelled) }},
 		"cancelled for naught": {"nobody cancelled it", func(d draft) { d.submit("last").AfterOK = []string{"one"}; d.setFinal("last", record.Cancelled) }},
 		"within throttle":      {"", func(d draft) { d.array(1, "one", "two") }},
-		"over throttle":        {"over its array's throttle", func(d draft) { d.array(1, "one", "stopped") }},
+		"over throttle":        {"over its throttle", func(d draft) { d.array(1, "one", "stopped") }},
 		"never released":       {"while it was held", func(d draft) { d.submit("w").Held = new(true) }},
 		"released":             {"", func(d draft) { d.update("two", 35, hold); d.update("two", 45, release) }},
 		"held again":           {"while it was held", func(d draft) { d.update("two", 35, release); d.update("two", 45, hold) }},
