@@ -59,6 +59,7 @@ type Parent struct {
 	// listing caches every live summary. Any change drops it.
 	listing []*tuttiv1.Summary
 
+	pacer    pacer
 	polls    map[uint64]*poll
 	lastPoll uint64
 
@@ -212,6 +213,9 @@ func (p *Parent) step(w *workflow) {
 		p.starting[w.id] = true
 	} else {
 		delete(p.starting, w.id)
+	}
+	if w.round == nil {
+		p.sought(w)
 	}
 	p.answerSubmitters(w)
 }

@@ -23,8 +23,9 @@ func (p host) SetPriority(id uint64, priority int32) {
 	for _, pt := range w.parts {
 		p.sendRank(w, pt)
 	}
-	w.eager = w.eager || !w.moving()
-	p.wake(w)
+	if p.wake(w); !w.moving() {
+		p.askSoon(w)
+	}
 }
 
 func (w *workflow) committed() bool { return w.row.Stage == rows.ParentProgress_STAGE_COMMITTED }

@@ -40,6 +40,8 @@ type workflow struct {
 	// before pausedUntil.
 	eager       bool
 	pausedUntil core.Time
+	// seeking is set while the workflow has one of the pacer's turns.
+	seeking bool
 	// lastRestart is when the previous attempt ended.
 	lastRestart core.Time
 	nextExtend  core.Time
@@ -128,6 +130,7 @@ func (p *Parent) evict(w *workflow) {
 	p.listing = nil
 	delete(p.live, w.id)
 	delete(p.starting, w.id)
+	p.sought(w)
 	delete(p.byUser[w.spec.User], w.id)
 	if len(p.byUser[w.spec.User]) == 0 {
 		delete(p.byUser, w.spec.User)
