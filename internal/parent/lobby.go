@@ -32,8 +32,8 @@ func (p host) Create(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket) {
 // seek has a waiting workflow ask for a start, once its ticket allows that.
 func (p *Parent) seek(w *workflow) {
 	p.announce(w, tuttiv1.State_STATE_WAITING, 0, "its clusters have not yet agreed a start")
-	if w.open() {
-		p.askSoon(w)
+	if w.eager = true; w.open() {
+		p.wake(w)
 	}
 }
 
@@ -77,7 +77,9 @@ func (p host) SetTicket(id uint64, ticket *rows.Ticket) {
 			p.sendWithdraw(w, pt)
 		}
 	}
-	p.seek(w)
+	if p.seek(w); leaves {
+		p.endTurn(w)
+	}
 }
 
 func (p host) Note(id uint64, text string) { p.note(p.live[id], 0, "%s", text) }

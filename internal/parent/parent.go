@@ -215,7 +215,7 @@ func (p *Parent) step(w *workflow) {
 		delete(p.starting, w.id)
 	}
 	if w.round == nil {
-		p.sought(w)
+		p.endTurn(w)
 	}
 	p.answerSubmitters(w)
 }

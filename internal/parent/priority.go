@@ -23,9 +23,8 @@ func (p host) SetPriority(id uint64, priority int32) {
 	for _, pt := range w.parts {
 		p.sendRank(w, pt)
 	}
-	if p.wake(w); !w.moving() {
-		p.askSoon(w)
-	}
+	w.eager = w.eager || !w.moving()
+	p.wake(w)
 }
 
 func (w *workflow) committed() bool { return w.row.Stage == rows.ParentProgress_STAGE_COMMITTED }

@@ -39,9 +39,8 @@ type workflow struct {
 	// eager is set if the next round need not wait for nudges. No round begins
 	// before pausedUntil.
 	eager       bool
+	turn        turn
 	pausedUntil core.Time
-	// seeking is set while the workflow has one of the pacer's turns.
-	seeking bool
 	// lastRestart is when the previous attempt ended.
 	lastRestart core.Time
 	nextExtend  core.Time
@@ -130,7 +129,7 @@ func (p *Parent) evict(w *workflow) {
 	p.listing = nil
 	delete(p.live, w.id)
 	delete(p.starting, w.id)
-	p.sought(w)
+	p.endTurn(w)
 	delete(p.byUser[w.spec.User], w.id)
 	if len(p.byUser[w.spec.User]) == 0 {
 		delete(p.byUser, w.spec.User)
