@@ -7,8 +7,8 @@ import (
 	"tutti/internal/record"
 )
 
-func (d draft) update(id string, at float64, u record.Update) {
-	u.ID, u.Due, u.Sent, u.Replied, u.Answer = id, at, at, at+0.1, record.OK
+func (d draft) updateTwo(at float64, u record.Update) {
+	u.ID, u.Due, u.Sent, u.Replied, u.Answer = "two", at, at, at+0.1, record.OK
 	d.Updates = append(d.Updates, u)
 }
 
@@ -52,10 +52,10 @@ func TestGatesAreAudited(t *testing.T) {
 		"within throttle":      {"", func(d draft) { d.array(1, "one", "two") }},
 		"over throttle":        {"over its throttle", func(d draft) { d.array(1, "one", "stopped") }},
 		"never released":       {"while it was held", func(d draft) { d.submit("w").Held = new(true) }},
-		"released":             {"", func(d draft) { d.update("two", 35, hold); d.update("two", 45, release) }},
-		"held again":           {"while it was held", func(d draft) { d.update("two", 35, release); d.update("two", 45, hold) }},
-		"held in the plan":     {"although it is held", func(d draft) { d.update("two", 25, hold); d.update("two", 45, release) }},
-		"old priority":         {"has priority 0", func(d draft) { d.update("two", 25, record.Update{Priority: new(int32(-1))}) }},
+		"released":             {"", func(d draft) { d.updateTwo(35, hold); d.updateTwo(45, release) }},
+		"held again":           {"while it was held", func(d draft) { d.updateTwo(35, release); d.updateTwo(45, hold) }},
+		"held in the plan":     {"although it is held", func(d draft) { d.updateTwo(25, hold); d.updateTwo(45, release) }},
+		"old priority":         {"has priority 0", func(d draft) { d.updateTwo(25, record.Update{Priority: new(int32(-1))}) }},
 		"fails alone":          {"no run had failed", failAlone},
 		"not requeued, alone":  {"", func(d draft) { failAlone(d); d.submit("w").NoRequeue = true }},
 		"not requeued, whole":  {"no run had failed", func(d draft) { d.setFinal("w", record.Failed); d.submit("w").NoRequeue = true }},

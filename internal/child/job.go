@@ -157,8 +157,9 @@ func lossOf(attempt uint32, status *wire.RunStatus) string {
 
 // note adds to a job's history. The caller saves the job.
 func (c *Child) note(j *job, text string) {
-	history := append(j.row.History, &tuttiv1.Event{At: c.env.Now().Seconds(), Text: text})
-	j.row.History = history[max(0, len(history)-maxHistory):]
+	row := j.row
+	row.History = append(row.History, &tuttiv1.Event{At: c.env.Now().Seconds(), Text: text})
+	row.History = row.History[max(0, len(row.History)-maxHistory):]
 }
 
 func (c *Child) requeue(j *job, status *wire.RunStatus) {

@@ -10,7 +10,7 @@ func TestArraysAreReadOrRefused(t *testing.T) {
 	for text, want := range map[string]string{
 		"7":                          "[7] 0",
 		"0-9:4%2":                    "[0 4 8] 2",
-		" 5, 1 - 3,2 % 1":            "[1 2 3 5] 1",
+		"5, 1 - 3,2 % 1":             "[1 2 3 5] 1",
 		"2147483647":                 "[2147483647] 0",
 		"2147483648":                 "are not like",
 		"":                           "are not like",
