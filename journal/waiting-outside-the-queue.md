@@ -56,7 +56,7 @@ Each row below is one run of `tutti bench` on Harrowgate, on a machine with a lo
 | --- | --- | --- | --- |
 | 20,000 separate submissions | 29 / 1,098 ms | 5,773 | |
 | an array, not paced | 724 / 1,653 ms | 90, so none of the ensemble | |
-| 256 tasks in their first round at once (PACED1) | 10 / 80 ms | 10,246 | 1,290 |
+| 256 tasks in their first round at once (ed7586c) | 10 / 80 ms | 10,246 | 1,290 |
 | 256 tasks in any round at once | 10 / 34 ms | 9,387 | 9,866 |
 
 Pacing first rounds was not enough, since a new leader begins the rest together. The last variant is the one in use.
