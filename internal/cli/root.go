@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -15,51 +16,54 @@ import (
 	"tutti/internal/term"
 )
 
-func verbs() []*cobra.Command {
-	return []*cobra.Command{
-		newSubmitCommand(),
-		newPlanCommand(),
-		newQueueCommand(),
-		newShowCommand(),
-		newCancelCommand(),
-		newHoldCommand(),
-		newReleaseCommand(),
-		newPriorityCommand(),
-		newWaitCommand(),
-		newOutputCommand(),
-		newRunCommand(),
-		newSrunCommand(),
-		newClustersCommand(),
-		newNodesCommand(),
-		newShareCommand(),
-		newWebCommand(),
-		newHistoryCommand(),
-		newUsageCommand(),
-		newDemoCommand(),
-		newUpCommand(),
-		newDownCommand(),
-		newRestartCommand(),
-		newInitCommand(),
-		newGrowCommand(),
-		newReplicaCommand(),
-		newAgentCommand(),
-		newCredentialCommand(),
-		newRevokeCommand(),
-		newBackupCommand(),
-		newRestoreCommand(),
-		newSlurmLinksCommand(),
-		newDrainCommand(),
-		newResumeCommand(),
-		newMaintenanceCommand(),
-		newGenCommand(),
-		newSimCommand(),
-		newBenchCommand(),
-		newExploreCommand(),
-		newAuditCommand(),
-		newVersionCommand(),
-		newWatchdogCommand(),
-		newClimateCommand(),
-	}
+type verb struct {
+	name  string
+	build func() *cobra.Command
+}
+
+var verbs = []verb{
+	{"submit", newSubmitCommand},
+	{"plan", newPlanCommand},
+	{"queue", newQueueCommand},
+	{"show", newShowCommand},
+	{"cancel", newCancelCommand},
+	{"hold", newHoldCommand},
+	{"release", newReleaseCommand},
+	{"priority", newPriorityCommand},
+	{"wait", newWaitCommand},
+	{"output", newOutputCommand},
+	{"run", newRunCommand},
+	{"srun", newSrunCommand},
+	{"clusters", newClustersCommand},
+	{"nodes", newNodesCommand},
+	{"share", newShareCommand},
+	{"web", newWebCommand},
+	{"history", newHistoryCommand},
+	{"usage", newUsageCommand},
+	{"demo", newDemoCommand},
+	{"up", newUpCommand},
+	{"down", newDownCommand},
+	{"restart", newRestartCommand},
+	{"init", newInitCommand},
+	{"grow", newGrowCommand},
+	{"replica", newReplicaCommand},
+	{"agent", newAgentCommand},
+	{"credential", newCredentialCommand},
+	{"revoke", newRevokeCommand},
+	{"backup", newBackupCommand},
+	{"restore", newRestoreCommand},
+	{"slurm-links", newSlurmLinksCommand},
+	{"drain", newDrainCommand},
+	{"resume", newResumeCommand},
+	{"maintenance", newMaintenanceCommand},
+	{"gen", newGenCommand},
+	{"sim", newSimCommand},
+	{"bench", newBenchCommand},
+	{"explore", newExploreCommand},
+	{"audit", newAuditCommand},
+	{"version", newVersionCommand},
+	{"watchdog", newWatchdogCommand},
+	{"climate", newClimateCommand},
 }
 
 // The headings under which the help lists verbs.
@@ -70,7 +74,9 @@ const (
 
 func init() { cobra.EnableCommandSorting = false }
 
-func newRootCommand() *cobra.Command {
+// newRootCommand builds only the verb that args name, if they name one, since
+// building them all takes a good part of a short command's time.
+func newRootCommand(args []string) *cobra.Command {
 	root := &cobra.Command{
 		Use:  "tutti",
 		Long: "Tutti starts one workflow on several clusters at the same moment.\n\n" + exitCodeHelp,
@@ -85,7 +91,12 @@ func newRootCommand() *cobra.Command {
 		&cobra.Group{ID: jobsGroup, Title: "Working with jobs:"},
 		&cobra.Group{ID: otherGroup, Title: "Running and testing a site:"},
 	)
-	for _, verb := range verbs() {
+	wanted := verbs
+	if i := slices.IndexFunc(verbs, func(v verb) bool { return len(args) > 0 && v.name == args[0] }); i >= 0 {
+		wanted = verbs[i : i+1]
+	}
+	for _, v := range wanted {
+		verb := v.build()
 		if verb.GroupID == "" && verb.Name() != "version" {
 			verb.GroupID = otherGroup
 		}
@@ -125,7 +136,7 @@ func markFailures(cmd *cobra.Command) {
 
 // Main runs the command that args name, and returns its exit code.
 func Main(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	root := newRootCommand()
+	root := newRootCommand(args)
 	markFailures(root)
 	if len(args) > 0 && strings.HasPrefix(args[0], cobra.ShellCompRequestCmd) {
 		addCompletions(root)

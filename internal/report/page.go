@@ -25,8 +25,6 @@ const (
 //go:embed page.html
 var pageText string
 
-var pageTemplate = template.Must(template.New("page").Parse(pageText))
-
 // The size of a chart's plot, which page.html also gives.
 const plotWidth, plotHeight = 400, 100
 
@@ -54,7 +52,7 @@ func (s *Summary) Save(dir string) error {
 }
 
 func (s *Summary) writePage(w io.Writer) error {
-	return pageTemplate.Execute(w, map[string]any{
+	return template.Must(template.New("page").Parse(pageText)).Execute(w, map[string]any{
 		"Summary": s, "Half": s.Duration / 2, "Facts": s.facts(), "Charts": s.charts(), "Bars": s.bars(), "Tables": s.tables(),
 	})
 }
