@@ -41,12 +41,22 @@ func TestABackupOfABusySiteIsRestored(t *testing.T) {
 	held := simulated(1, 0, "birch")
 	held.Held, held.Key = true, "held"
 	heldID := s.submit(held).Id
+	var once []uint64
+	for _, clusters := range [][]string{{"birch"}, {"ash", "birch"}} {
+		spec := simulated(1, time.Hour, clusters...)
+		spec.NoRequeue = true
+		once = append(once, s.running(spec).Summary.Id)
+	}
+	array := simulated(1, 0, "birch")
+	array.Array = &tuttiv1.Array{Indices: "1-5", Throttle: 2}
+	array.After = []*tuttiv1.Dependency{{Kind: tuttiv1.Dependency_KIND_AFTER_OK, Job: coupled.Summary.Id}}
+	s.submit(array)
 
 	// Workflows are at every stage while the schedulers are copied.
 	stop := s.flood([]string{"ash"}, []string{"birch"}, []string{"ash", "birch"})
 	time.Sleep(500 * time.Millisecond)
 	before := must(s.client.Jobs(s.ctx, client.Search{}))(t)
-	s.terminate("ash-replica-" + string(rune('0'+must(s.client.Status(s.ctx, "ash"))(t).Leader)))
+	s.terminate(s.leader("ash"))
 	sh.run(0, "backup", "site.zip")
 	ids := s.fresh(stop())
 	lost := ids[len(ids)-3:]
@@ -76,9 +86,12 @@ func TestABackupOfABusySiteIsRestored(t *testing.T) {
 	s.touch("done")
 	var rest []uint64
 	for _, job := range before {
-		if slices.Contains([]uint64{single.Summary.Id, promised.Id, heldID}, job.Id) {
+		switch {
+		case slices.Contains([]uint64{single.Summary.Id, promised.Id, heldID}, job.Id):
 			must(s.client.Cancel(s.ctx, job.Id))(t)
-		} else {
+		case slices.Contains(once, job.Id):
+			s.finish(job.Id, tuttiv1.State_STATE_FAILED)
+		default:
 			rest = append(rest, job.Id)
 		}
 	}

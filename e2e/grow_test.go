@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -14,6 +15,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
+	"tutti/internal/hostlist"
 )
 
 const elm = `
@@ -182,4 +184,57 @@ func TestReplicasWithAnOlderSiteFileKeepRowsButDoNotLead(t *testing.T) {
 	s.terminate("ash-replica-3")
 	s.stillRunning(old)
 	s.stillRunning(added)
+}
+
+func TestAClusterThatIsBehindTheParentLetsItsWorkflowsWait(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	before := s.pids()
+	sh.run(0, "grow", "--site", writeFile(t, "new.toml", strings.Replace(grownSite, "cpus = 1\n", "cpus = 1\ngpus = 1\n", 1)))
+	for _, number := range []string{"1", "2", "3"} {
+		s.moveOut("parent", number).start()
+	}
+	var ids []uint64
+	for _, pieces := range [][]*tuttiv1.Piece{
+		{{Cluster: "ash", Nodes: 1, Gpus: 1}, {Cluster: "birch", Nodes: 1}},
+		{{Cluster: "ash", Nodes: 9}, {Cluster: "birch", Nodes: 1}},
+		{{Cluster: "ash", Nodes: 1, Gpus: 1}, {Cluster: "ash", Nodes: 1}},
+		{{Cluster: "ash", Nodes: 1}, {Cluster: "elm", Nodes: 1}},
+	} {
+		spec := &tuttiv1.JobSpec{Limit: 1, Runtime: new(0.0), Pieces: pieces}
+		brief, cancel := context.WithTimeout(s.ctx, time.Second)
+		if plan, _ := s.client.Plan(brief, spec); plan.GetPromisable() {
+			t.Errorf("%v could be promised", spec)
+		}
+		cancel()
+		ids = append(ids, s.submit(spec).Id)
+	}
+	s.finish(s.submit(simulated(4, 0, "ash")).Id, tuttiv1.State_STATE_COMPLETED)
+	// The last cannot be asked about, since elm has not been started.
+	for _, id := range ids[:3] {
+		if job := must(s.client.Get(s.ctx, id))(t); job.Summary.State != tuttiv1.State_STATE_WAITING {
+			t.Errorf("got %v", job)
+		}
+	}
+	for name, pid := range s.pids() {
+		if strings.HasPrefix(name, "ash") && pid != before[name] {
+			t.Fatalf("%s has stopped:\n%s", name, must(os.ReadFile(s.process(name).Log()))(t))
+		}
+	}
+	sh.run(0, "restart")
+	s.allComplete(ids)
+}
+
+func TestAPromiseAndAWindowOutlastANewClass(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	now := float64(time.Now().Unix())
+	must(s.client.Maintain(s.ctx, "ash", &tuttiv1.MaintainRequest{
+		Window: &tuttiv1.Window{Name: "fans", Nodes: "ash[1-2]", From: now + 3600, Until: now + 7200},
+	}))(t)
+	promise := s.promise(withCPUs(s.spec(4, time.Minute, clockIn, clockIn)), 8*time.Second)
+	sh.run(0, "restart", "--site", writeFile(t, "new.toml", grownSite))
+	s.startedAtT(promise)
+	if job := s.running(simulated(7, 2*time.Hour, "ash")); slices.ContainsFunc(
+		must(hostlist.Expand(job.Runs[0].Nodes))(t), func(node string) bool { return node == "ash1" || node == "ash2" }) {
+		t.Errorf("a job that overlaps the window is on %s", job.Runs[0].Nodes)
+	}
 }

@@ -37,6 +37,11 @@ func (s *site) process(name string) folder.Process {
 	return folder.Process(filepath.Join(string(s.Folder), "processes", name))
 }
 
+// leader names the process that leads a scheduler.
+func (s *site) leader(scheduler string) string {
+	return fmt.Sprint(scheduler, "-replica-", must(s.client.Status(s.ctx, scheduler))(s).Leader)
+}
+
 // pids gives the id of each process by name, or 0 if it is not running.
 func (s *site) pids() map[string]int {
 	pids := map[string]int{}

@@ -75,7 +75,7 @@ func TestARevocationHoldsOnOpenConnectionsAndThroughEveryChange(t *testing.T) {
 func TestARevokedProcessIsCutOffUntilItHasANewCredential(t *testing.T) {
 	sh, s := newOperatedSite(t, smallSite)
 	job := s.running(simulated(1, time.Hour, "birch"))
-	leader := "ash-replica-" + string(rune('0'+must(s.client.Status(s.ctx, "ash"))(t).Leader))
+	leader := s.leader("ash")
 	stolen := must(os.ReadFile(s.process(leader).Credential()))(t)
 	sh.run(0, "revoke", "--process", leader, "ash-agent-2")
 	s.eventually("the revoked replica to stop", func() bool { return s.pids()[leader] == 0 })

@@ -46,6 +46,9 @@ start every 100 ms and 4,497 short jobs beside them, six restarts of all nine re
 latest start was 1 ms from its time. That is on one machine, where a handover is far shorter than the 2 s for which nodes
 are armed. Harrowgate's 15 replicas took 2.7 to 3.4 s with 40,000 jobs queued, at a load average of 35 to 45 on 32 cores.
 
+Reading the transport showed a gap that this test is too small to meet. In a cluster of thousands of agents, they take
+seconds to dial a replica that has returned, and being ready does not wait for them. A leader's restart now waits that long.
+
 ## Upgrading from format 1
 
 A replica of the first version would skip the fields that it does not know, and so start held jobs and ignore dependencies

@@ -14,6 +14,9 @@ all the groups would need them to pause together. But the parent already copes w
 piece. So a restore drops the clusters' side of every workflow, and each is agreed afresh. Promises are lost, but the site
 has been down, and they would have lapsed in 25 s.
 
+That was not quite enough. The parent read a forgotten piece as one that had not started, and so ran a workflow with
+`no_requeue` a second time. The test found it once it had such a workflow. A forgotten piece now counts as maybe having run.
+
 ## Job ids
 
 | Option | Against it |

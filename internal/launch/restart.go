@@ -5,10 +5,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"tutti/internal/admin"
 	"tutti/internal/core"
 	"tutti/internal/folder"
+	"tutti/internal/transport"
 )
 
 // checkRollable refuses, before anything has changed, a restart that would take a
@@ -42,6 +44,10 @@ func (s *Site) roll(ctx context.Context) error {
 			}
 			// The leader goes last, so that its scheduler changes hands only once.
 			next := max(0, slices.IndexFunc(left, func(a core.Addr) bool { return a != leader }))
+			if cluster := s.Config.Group(group); cluster != nil && left[next] == leader {
+				// A successor that the agents had not yet found could not arm their nodes.
+				time.Sleep(transport.AgentsReturn(cluster))
+			}
 			p := newProcess(s, left[next])
 			if _, err := stopHolder(p.folder); err != nil {
 				return err

@@ -87,8 +87,9 @@ func (p *Parent) stepStopping(w *workflow) {
 	}
 }
 
+// mayHaveRun is true of a piece that its cluster has forgotten, as after a restore.
 func mayHaveRun(run *wire.RunStatus) bool {
-	return run != nil && run.Outcome != wire.Outcome_OUTCOME_NOT_STARTED
+	return run.GetOutcome() != wire.Outcome_OUTCOME_NOT_STARTED
 }
 
 // releaseParts ends what is left of an attempt, once for each session.

@@ -13,7 +13,7 @@ import (
 // A verdict blames one piece for the end of an attempt that had go.
 type verdict struct {
 	piece int
-	// run is nil if the piece ended before it was armed.
+	// run is nil if the piece's cluster has no record of it.
 	run     *wire.RunStatus
 	outcome wire.Outcome
 	// at is when the piece's partners could first have missed it.
@@ -86,7 +86,9 @@ func (w *workflow) describe(v verdict) string {
 	case wire.Outcome_OUTCOME_KILLED_ALONE:
 		what = "lost touch with its partners"
 	default:
-		what = "did not start"
+		if what = "did not start"; v.run == nil {
+			what = "is no longer known there"
+		}
 	}
 	if detail := v.run.GetDetail(); detail != "" {
 		what += " (" + detail + ")"

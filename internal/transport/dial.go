@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"time"
+
+	"tutti/internal/site"
 )
 
 const (
@@ -63,10 +65,17 @@ func (t *Transport) keepDialling(l *link) {
 func (t *Transport) redialPause() time.Duration {
 	mean := redialEvery
 	if t.self.Agent != 0 {
-		mean = max(mean, time.Duration(len(t.Site.Group(t.self.Group).Agents))*redialPerAgent)
+		mean = agentsRedial(t.Site.Group(t.self.Group))
 	}
 	return mean/2 + rand.N(mean)
 }
+
+func agentsRedial(c *site.Cluster) time.Duration {
+	return max(redialEvery, time.Duration(len(c.Agents))*redialPerAgent)
+}
+
+// AgentsReturn is how long a cluster's agents take to find a replica that has restarted.
+func AgentsReturn(c *site.Cluster) time.Duration { return 2 * agentsRedial(c) }
 
 // connect returns a TCP connection, or nil once the transport is closed.
 //
