@@ -48,7 +48,8 @@ func TestAFullQuotaIsAQuickRefusalThatLosesNothing(t *testing.T) {
 	}
 	results := c.SubmitBatch(t.Context(), []*tuttiv1.JobSpec{of("wide"), of("wide"), of(""), of("other")})
 	for i, limit := range []string{"", "limit of 5", "limit of 3", ""} {
-		if err := results[i].Err; (err == nil) != (limit == "") || err != nil && !(errors.Is(err, client.ErrRefused) && strings.Contains(err.Error(), limit)) {
+		err := results[i].Err
+		if refused := errors.Is(err, client.ErrRefused) && strings.Contains(err.Error(), limit); limit == "" && err != nil || limit != "" && !refused {
 			t.Errorf("job %d of the batch: %v, want %q", i, err, limit)
 		}
 	}
@@ -62,7 +63,8 @@ func get(t *testing.T, credential *pki.Credential, group int, path string) strin
 	defer transport.CloseIdleConnections()
 	var all strings.Builder
 	for _, address := range credential.Schedulers[group].Addresses {
-		response := must((&http.Client{Transport: transport}).Get("https://" + address + path))(t)
+		response, err := (&http.Client{Transport: transport}).Get("https://" + address + path)
+		check(t, err)
 		all.WriteString(response.Status + "\n")
 		must(io.Copy(&all, response.Body))(t)
 		check(t, response.Body.Close())

@@ -91,6 +91,8 @@ func (o outlook) spanOf(e *entry) (core.Time, string) {
 	switch closed := o.forecast.calendar.reasonToWaitUntil(s.start); {
 	case !ok:
 		return o.now, "starting"
+	case s.start == noRoom && o.forecast.calendar.doubtful:
+		return 0, doubtReason
 	case s.start == noRoom && e.possible(o.forecast.capacity):
 		return 0, "over a century of work ranks ahead of it"
 	case s.start == noRoom:

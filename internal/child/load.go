@@ -107,7 +107,7 @@ func (c *Child) Start() {
 	now := c.env.Now()
 	c.fleet.Start()
 	if len(c.loaded.windows) > 0 {
-		c.adopt(newCalendar(c.cluster, c.loaded.windows))
+		c.adopt(c.calendarOf(c.loaded.windows))
 	}
 	c.tree.Decay(now)
 	for _, row := range c.loaded.usage {

@@ -33,7 +33,7 @@ func (c *Child) Measure(gauge core.Gauge) {
 		gauge("nodes", nodes[state], state)
 	}
 	gauge("idle_held_nodes", float64(c.idleForHolds(now)))
-	gauge.Flag("in_maintenance", slices.ContainsFunc(c.closed, func(s span) bool { return s.from <= now }))
+	gauge.Flag("in_maintenance", slices.ContainsFunc(c.closed, func(s span) bool { return s.from <= now && now < s.until }))
 }
 
 // idleForHolds counts the nodes that are idle now, and that a hold will need before

@@ -42,7 +42,7 @@ func (c *Child) serveNodes(call *core.Call) error {
 func describeNodes(cluster *site.Cluster, states []fleet.NodeState, windows []window, now core.Time) *tuttiv1.NodesResponse {
 	response, closedBy := &tuttiv1.NodesResponse{}, make([]string, len(states))
 	for _, w := range windows {
-		if response.Windows = append(response.Windows, w.Window); w.From <= now.Seconds() {
+		if response.Windows = append(response.Windows, w.Window); w.From <= now.Seconds() && int64(now) < w.until() {
 			for _, node := range w.nodes {
 				closedBy[node] = w.Name
 			}
@@ -110,7 +110,7 @@ func (c *Child) serveDrain(call *core.Call, request *tuttiv1.DrainRequest) error
 func (c *Child) serveMaintain(call *core.Call, request *tuttiv1.MaintainRequest) error {
 	return c.asAdmin(call, func() (proto.Message, error) {
 		if request.Remove {
-			c.dropWindow(request.Window.GetName())
+			c.dropWindows(func(w window) bool { return w.Name == request.Window.GetName() })
 			return &tuttiv1.MaintainResponse{}, nil
 		}
 		if err := jobspec.CheckWindow(request.Window); err != nil {
@@ -135,7 +135,7 @@ func (c *Child) bookWindow(w window) error {
 	case len(c.windows) == maxWindows:
 		return connect.Errorf(connect.CodeFailedPrecondition, "%s has %d windows, which is the limit", c.cluster.Name, maxWindows)
 	}
-	cal := newCalendar(c.cluster, append(slices.Clone(c.windows), w))
+	cal := c.calendarOf(append(slices.Clone(c.windows), w))
 	if limit := len(c.cluster.Classes) + maxSplits; cal.count > limit {
 		return connect.Errorf(connect.CodeFailedPrecondition,
 			"the windows of %s would cut its nodes into %d sets, and the limit is %d: book fewer that partly overlap", c.cluster.Name, cal.count, limit)

@@ -155,6 +155,30 @@ func TestAHoldThatLosesItsNodesIsReleasedAtOnce(t *testing.T) {
 	}
 }
 
+func TestAGuessedClockNeitherOpensAWindowsNodesNorEndsIt(t *testing.T) {
+	r := newRig(t)
+	r.maintain("rack", "a[01-08]", 100, 200)
+	r.host.Guessed, r.host.OutOfStep = true, map[int]bool{core.ParentGroup: true}
+	r.host.Time, r.agentHost.Time = core.Time(at(300)), core.Time(at(300))
+	r.lead(r.site)
+	narrow, wide := r.submit(spec("u", 8, 1, 1)), r.submit(spec("u", 16, 1, 1))
+	r.until(310)
+	r.wantOn(narrow, "a[09-16]")
+	if got := call[*tuttiv1.GetResponse](r, &tuttiv1.GetRequest{Id: wide}).Job.Summary.Reason; got != doubtReason {
+		t.Errorf("the reason is %q", got)
+	}
+	r.host.OutOfStep = nil
+	r.until(320)
+	r.want(wide, "completed", 310.25)
+	if len(r.windows) != 1 {
+		t.Error("the window was dropped on a guess")
+	}
+	r.host.Guessed = false
+	if r.until(321); len(r.windows) != 0 {
+		t.Error("the window outlived the guess")
+	}
+}
+
 func TestBadUpkeepIsRefused(t *testing.T) {
 	r := newRig(t)
 	r.maintain("taken", "", 100, 200)

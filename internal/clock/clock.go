@@ -133,6 +133,9 @@ func (c *Clock) Advance() core.Time {
 // false until the clock has heard from most of its group.
 func (c *Clock) Ready() bool { return c.pedigree.GetTrust() != asking }
 
+// Guessing reports whether site time has yet to be agreed with the other groups.
+func (c *Clock) Guessing() bool { return c.pedigree.GetTrust() != agreed }
+
 // Stepped reports, once, that site time has jumped while this replica led,
 // because most groups showed it to be wrong. The scheduler must be discarded.
 func (c *Clock) Stepped() bool {

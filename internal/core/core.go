@@ -111,6 +111,9 @@ type SchedulerEnv interface {
 	// InStep reports whether a connected group's site time is known to be
 	// within MaxClockError of this one's.
 	InStep(group int) bool
+	// Guessing reports that site time here rests on this group's wall clocks, as it
+	// does after all its machines have booted, and may yet jump either way.
+	Guessing() bool
 	// Faultless reports that this is a simulation in which no process, link or
 	// clock can fail, so that leases may be granted whole.
 	Faultless() bool

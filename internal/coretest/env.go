@@ -26,6 +26,8 @@ type Env struct {
 	Witnesses []*wire.Witness
 	Rows      map[core.Key]proto.Message
 	OutOfStep map[int]bool
+	// Guessed is what Guessing returns.
+	Guessed bool
 
 	random uint64
 	done   []func()
@@ -166,6 +168,9 @@ func (e *Env) Background(work, done func()) {
 
 // InStep implements core.SchedulerEnv.
 func (e *Env) InStep(group int) bool { return !e.OutOfStep[group] }
+
+// Guessing implements core.SchedulerEnv.
+func (e *Env) Guessing() bool { return e.Guessed }
 
 // Faultless implements core.SchedulerEnv.
 func (e *Env) Faultless() bool { return false }

@@ -29,7 +29,7 @@ var bugs = []bug{
 	{"priority is reversed", "fairshare/queue.go", "cmp.Compare(b.Priority, a.Priority)", "cmp.Compare(a.Priority, b.Priority)"},
 	{"holds outlive their link", "child/link.go", "since.Add(core.LinkLease)", "since.Add(100*core.LinkLease)"},
 	{"drained nodes are given out", "fleet/pool.go", ` && n.drained == ""`, ""},
-	{"a window's nodes are counted with the rest", "child/window.go", "marks[node].in |= bit(i)", "marks[node].in |= 0 * bit(i)"},
+	{"a window's nodes are counted with the rest", "child/calendar.go", "marks[node].in |= bit(i)", "marks[node].in |= 0 * bit(i)"},
 	{"a new leader forgets the windows", "child/window.go", "c.loaded.windows = append(c.loaded.windows, w)", "w.Until = w.From\nc.loaded.windows = append(c.loaded.windows, w)"},
 	{"holds ignore a new window", "child/rebook.go", "free[lot] += n", "free[lot] += n + 100"},
 	{"site time is the wall clock", "clock/clock.go", "return now.Add(c.offset.at(now))", "return now - now + c.World.Wall()"},

@@ -146,6 +146,9 @@ func (h *host) Random() uint64 { return h.replica.config.World.Random() }
 // InStep implements core.SchedulerEnv.
 func (h *host) InStep(group int) bool { return h.replica.clock.InStep(group) }
 
+// Guessing implements core.SchedulerEnv.
+func (h *host) Guessing() bool { return h.replica.clock.Guessing() }
+
 // Faultless implements core.SchedulerEnv.
 func (h *host) Faultless() bool { return false }
 

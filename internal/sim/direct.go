@@ -196,6 +196,7 @@ func (h *host) Now() core.Time   { return h.sim.now }
 func (h *host) Random() uint64   { return h.sim.random.Uint64() }
 func (h *host) Witnessing() bool { return true }
 func (h *host) InStep(int) bool  { return true }
+func (h *host) Guessing() bool   { return false }
 func (h *host) Faultless() bool  { return true }
 
 func (h *host) Advise(peer core.Peer, msg *wire.Message) { h.Send(peer, msg) }
