@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"os/signal"
@@ -51,10 +52,12 @@ func standBy(charge *rows.WatchdogCharge) error {
 	}
 	context.AfterFunc(ctx, func() { listener.Close() })
 	var callers sync.WaitGroup
-	for unknown := make(chan struct{}, strangers); ctx.Err() == nil; {
+	for unknown := make(chan struct{}, strangers); ; {
 		conn, err := listener.Accept()
-		if err != nil {
-			time.Sleep(killRetry) // It is closed, or out of descriptors.
+		if errors.Is(err, net.ErrClosed) {
+			break
+		} else if err != nil {
+			time.Sleep(killRetry) // It is out of descriptors.
 			continue
 		}
 		unknown <- struct{}{}

@@ -79,7 +79,7 @@ type watchdog struct {
 	state   *wire.ShareState // account.State
 	events  chan func()
 
-	spawned bool
+	child *os.Process
 	// verdict is how the script ends, once that is settled, and killAt when SIGKILL follows.
 	verdict wire.Outcome
 	killAt  core.Time
@@ -145,11 +145,11 @@ func (w *watchdog) run() {
 func (w *watchdog) step() core.Time {
 	switch now := Now(); {
 	case w.state.Phase == wire.ShareState_PHASE_ENDED:
-	case w.spawned && w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED:
+	case w.child != nil && w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED:
 		return w.enforce()
-	case w.spawned && now < w.killAt:
+	case w.child != nil && now < w.killAt:
 		return w.killAt
-	case w.spawned:
+	case w.child != nil:
 		signalDescendants(syscall.SIGKILL)
 		return now.Add(killRetry)
 	case w.verdict != wire.Outcome_OUTCOME_UNSPECIFIED:
@@ -193,7 +193,11 @@ func (w *watchdog) stop(verdict wire.Outcome, at core.Time, detail string) {
 	if w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED {
 		w.verdict, w.killAt, w.state.Detail = verdict, at.Add(core.KillGrace), detail
 		w.desk.Close() // This comes first, so that a task that we end is never thought to have ended by itself.
-		signalDescendants(syscall.SIGTERM)
+		if w.child != nil && standsBy(w.order) {
+			_ = w.child.Signal(syscall.SIGTERM) // It may have just ended.
+		}
+		// Looking through every process is slow, and there is seldom one left to wait for.
+		go signalDescendants(syscall.SIGTERM)
 	}
 }
 
@@ -218,7 +222,7 @@ func (w *watchdog) spawn() {
 		w.launched(failure("the watchdog could not start the script: " + err.Error()))
 		return
 	}
-	w.spawned = true
+	w.child = cmd.Process
 	go w.reap(cmd.Process.Pid, said)
 }
 
