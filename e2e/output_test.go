@@ -32,11 +32,12 @@ func (s *site) output(args ...any) <-chan int {
 
 func TestFollowingRidesOutAnOutageAndARequeue(t *testing.T) {
 	s := newSite(t)
-	spec := s.spec(4, time.Hour, `echo start $TUTTI_ATTEMPT; until [ -e more ]; do sleep 0.1; done; echo more
+	spec := s.spec(4, time.Hour, `echo start $TUTTI_ATTEMPT; echo early >&2; until [ -e more ]; do sleep 0.1; done; echo more
 		[ $TUTTI_ATTEMPT = 1 ] && sleep 600; echo oops >&2; printf end; exit 3`)
 	spec.Begin, spec.Pieces[0].Script.Error = float64(time.Now().Unix()+2), "errors"
 	code := s.output("-f", s.submit(spec).Id)
 	s.read("out")
+	s.read("err")
 	restart := s.kill(ash, trace.AllReplicas)
 	s.touch("more")
 	s.tasks("out", 3)

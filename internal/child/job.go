@@ -122,7 +122,7 @@ func (c *Child) jobChanged(j *job, status *wire.RunStatus) {
 	row := j.row
 	if status.Ended == 0 {
 		if status.Output != row.Run.Output {
-			row.Run = &wire.RunStatus{Nodes: status.Nodes, Started: row.Run.Started, Output: status.Output}
+			row.Run = &wire.RunStatus{Nodes: status.Nodes, Started: row.Run.Started, Output: status.Output, Error: status.Error}
 			c.saveJob(j)
 		}
 		return

@@ -1,0 +1,76 @@
+# Running a command on every node
+
+## The problem
+
+Most batch scripts say `srun ./program`, and a script ran on its first node only. Tasks on the
+other nodes must die with the job while their agent is paused, keep their node until they are
+gone, run at most once through a failover, and send back output of any size without touching
+Raft or a heartbeat. The options were weighed on paper. Only the chosen one was built.
+
+## How a command reaches a node
+
+| option | against it |
+| --- | --- |
+| through the scheduler, output and all | Output shares sessions with starts and leases. Each step needs a saved record to run only once, and stalls with the leader. |
+| the scheduler starts each step, and tasks dial the caller | The same record. A share would have many watchdogs, and be handed from a timer to them in mid-run. |
+| a port on each agent | A root process reads from the network, and a paused agent starts nothing. |
+| ports derived from the run's secret | It needs no scheduler, but probes ports that may be a stranger's, and misses a swapped node. |
+| a watchdog on every share from the start, above a listener with the owner's rights (chosen) | Two processes on each further agent, even for a script that runs no step. |
+
+The chosen way adds nothing to the safety argument. A watchdog already enforces the window, lease
+and limit without its agent, and says "empty" only when it has no children. Tasks are its
+descendants. The scheduler passes the listeners' addresses to the script once, and saves
+nothing: a new leader hears them in the inventories. "At most once" is one TCP connection
+that is never retried after the launch is sent.
+
+Each listener makes up its own key. The run's `TUTTI_RENDEZVOUS` would have saved a field, but
+programs are told to show that word to whoever answers.
+
+## Who is to blame for a dead task
+
+When a node fails, or reaches the limit a moment before the script's node, its tasks die first.
+If `srun` then returned, the script would fail, or go on if the task had caught SIGTERM and
+exited with 0. That verdict could beat the node's failure to the scheduler, by any margin if the
+node's agent is paused. So exit codes count only with a last word from the shepherd, and without
+one the caller waits to be stopped.
+
+The shepherd cannot go by its own SIGTERM, which Go may deliver after the task's exit. The
+watchdog closes its socket before it signals anything, and the shepherd tries that socket after
+its last task has gone.
+
+## Taking turns
+
+Always starting at the first node would be less code. But a loop of `srun -n1 ... &` counts on
+steps spreading out and waiting. The script's watchdog keeps a count of CPUs for each node, which
+a step holds for as long as its connection is open, so a killed caller needs no clearing up.
+
+## Hetjobs
+
+The first plan ran the script in every piece, with `srun --het-group` doing nothing in the wrong
+ones. That repeats every `mv` and `rm`, and lets the line after an `srun` run before it. So the
+script runs once, and the other pieces run the listener. To end them, a connection held from
+piece 0 would have to guess whether silence is an end or a partition. The parent knows, and
+releases them as completed.
+
+## What went wrong
+
+- **A short job took twice as long.** `submit --wait` of `true` on three agents went from 110 ms to
+  203 ms (medians of 30, load 68 on 32 cores). Stopping a share read every process in `/proc` before
+  it could notice that none was left, and that was now paid twice in a row. The search now runs beside
+  the wait: 72 to 80 ms against the release's 97 to 110, and on one node 68 against 100 to 104 (load 57).
+- **A node list could name a dead node.** A node that fails between go and T is swapped, but the
+  script's order had already been sent. That was harmless until `mpirun` read the list. The fleet
+  now sends a correction, which the launcher reads as it starts.
+- **Open MPI's daemons exited with 213** in a test network that had only loopback, which they will
+  not use. With a second interface, 8 ranks on 4 nodes reduced correctly, as they did with MPICH.
+
+## Checks
+
+Four bugs were planted, and each failed its test: the last word sent regardless, a caller that does
+not wait, a watchdog that answers any process, and no correction after a swap.
+
+Three sites each ran 400 jobs of 2 to 4 nodes, whose tasks lock their node and outlive their script,
+through 100 kills, pauses and cuts of agents, leaders and whole clusters. No task found its node
+locked, and each job's last attempt ran each rank once. A first try ran into the harness's 3 minutes:
+a job takes 0.63 s, of which 0.5 s is the caller's wait before it passes on a SIGTERM, so that tasks
+do not get two. With the time that 400 need, all three passed in 265 s. The kept test has 60 jobs.
