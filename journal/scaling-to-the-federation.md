@@ -50,7 +50,8 @@ So the load had to go, not shrink. Three ways were considered:
 
 On three new seeds, quiet, a kill then cost 0.49 to 0.59 s. A pause cost 1.06, 1.10 and 3.06 s. In the last, the new leader was
 serving after about 1.2 s, and the host withheld 260 core-seconds during the run. Four more pauses on a crowded machine all cost
-under 1.1 s, so we did not find where that time went.
+under 1.1 s. We later found that [a replica that wakes can stall its new leader](separate-machines.md#what-broke), and its
+waking falls inside the time that this figure covers. That may be the cause, but one more run each way showed no difference: 1.02 and 1.01 s.
 
 The price is that a follower has the queue in memory, and decodes each job that changes. At Harrowgate's size, side by side, that
 moved no latency and added up to 3 MB to the largest replica. The parent follows its workflows
@@ -68,6 +69,32 @@ With over 50,000 jobs queued, a small answer now takes the rough estimate at onc
 makes only its own queries wait. Status p99 fell to 53 to 85 ms, quiet. A listing of more than 64 jobs that no forecast
 has yet seen still waits, which was 2.1 s at worst.
 
+## 4. A listing held up the leader
+
+Listing 400,000 jobs took one batch of 150 to 230 ms in a test of the child alone, nearly all of it cache misses on the jobs'
+rows. A listing already showed each job as it was at some moment of the call, because it waits for launches. So it now looks at
+8,192 jobs in a batch, and lets other work in between. The longest batch is 6 to 17 ms, or 31 to 48 ms with estimates, which
+still take one pass over the entries. The listing's own work takes up to 0.1 s longer.
+
+Asking what could change between two slices found a crash that was already there. A listing that waits for a launch asks
+afterwards for rough estimates, and if a new job had left the queue meanwhile, the leader panicked. No fault run had met it,
+since it needs over 1,000 jobs queued and a job newer than the forecast that leaves in those milliseconds.
+
+## 5. The burst, and what we blamed
+
+A burst of 10,000 workflows in 2 s slowed those that avoided its clusters, to a median of 114 ms. We suspected the parent's one
+loop, and expected to have to split it. But that load's listings alone keep most of the machine busy. So we kept the federation,
+its queue and the burst, and cut the queries to 10 a second. Ordinary jobs on other clusters are the control: they share the
+driver and the cores, and not the parent.
+
+| one run, p50 and p99 | during the burst | at other times |
+| --- | --- | --- |
+| the burst itself | 9 and 33 ms | |
+| workflows that avoid its clusters (61 and 315) | 7 and 29 ms | 4 and 11 ms |
+| ordinary jobs on other clusters | 4 and 8 ms | |
+
+So the parent's loop costs them a few milliseconds, and the rest was a want of cores. There is still one parent group.
+
 ## Faults in the tools
 
 - The driver fixed the trace's zero in advance when a backlog job had a begin time, and allowed 250 s for a million jobs.
@@ -80,9 +107,8 @@ has yet seen still waits, which was 2.1 s at worst.
 
 - The site's CPU is spread thinly. A fifth of the queries list one user's jobs, and each of those asks all 41 schedulers.
   That and the forecasts that it keeps alive are most of a small child's 0.12 to 0.17 cores.
-- A workflow that is promised at once needs several trips to the large child, and misses 100 ms at p99.
-- A burst of 10,000 workflows in 2 s slowed those that avoided its clusters, to a p99 of 87 ms in one run and 327 ms in another.
-  We have not told the parent's loop from the machine's cores as the cause.
+- A promise makes several trips through the large child's loop, and each may wait for a pass. There, the longer passes take 8 to
+  24 ms. In three runs with status queries but no listings, all 15 promises that took over 35 ms needed that child, and the medians
+  were 16 to 21 ms. A pass that yields to messages would help, and is untried.
 - A pass that must look deep for a job to fill a gap spends its time on cache misses, opening users who have nothing short
   enough. With 200 accounts, passes took two thirds of a core. A shortest limit kept for each user should cut that, and is untried.
-- Listing all 400,000 jobs stalls the leader for about 0.3 s.

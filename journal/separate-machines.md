@@ -40,8 +40,21 @@ waited 0.9 s more. The leader now counts beats without a majority, and resigns a
 **A leader that lost only its way out stayed leader.** Raft was content, and every workflow on that cluster waited for the heal.
 Resigning whenever the link is down would move the lead needlessly through every real outage. But a scheduler without a session
 already greets every replica of the other group. Followers now report whom they hear, and the leader resigns if a majority have
-heard a group for 3 s and it has not. A reign lasts at least 10 s, in case no replica hears everyone. A leader that loses only
-its agents or users still stays.
+heard a group for 3 s and it has not. A reign lasts at least 10 s, in case no replica hears everyone.
+
+**A leader that lost only its agents stayed too.** Agents also greet every replica, so they now count as one more caller. They
+count together: were each its own caller, one node with a bad route could move the lead every 10 s. The price is that a leader
+which loses only some of its agents stays. An agent calls once a second, which was also the longest gap within one call, so
+that gap is now 1.5 s. With a stopped relay between the agents and the leader, the old code had started nothing after 19 s. The
+new handed over after 5.1 s.
+
+**A replica that woke from a pause stalled its new leader.** On the five machines, Basalt answered nothing for 2.3 s, with no
+election. Four leaders on one 2-core machine logged slow batches at that moment, so we first blamed the machine. But they all
+began as the *other* machine woke, and Basalt's was longest. Every read sends a heartbeat, and hundreds had queued in the paused
+replica's socket. A new leader does not know where that replica's log ends, and until it does, Raft meets each answer with the
+same append of up to 512 KiB, read from the log and encoded again. On one fast machine, a 6 s pause at 500 queries a second gave
+a batch of 316 ms. The leader now takes one such answer in 50 ms from a follower that it is still probing, and the same trace
+logged no slow batch. A read may wait a beat longer if that follower is its only majority, but then so does every write.
 
 **A disk 40 ms slow was not slow enough.** The margin for handing over was 50 ms. With 40 ms syncs on the parent's leader,
 `waiting` went from p50 10 ms to 142 ms for as long as that lasted. With a margin of 15 ms it hands over after 2 s, and the
@@ -64,8 +77,3 @@ stepped them together before the run, and slewed them from UDP exchanges during 
 - Starts given up "near a fault" at peak load looked like the cost of failover. Those that we traced had lost their nodes to
   admin priority. The audit names a fault first.
 - A 3.3 s gap after a failover looked like a bug. A second site on the same machine stalled in the same seconds.
-
-## Open
-
-When the paused machine woke, Basalt answered nothing for 2.3 s, with no election. Four processes on the leaders' machine
-logged slow batches then, of up to 2.1 s, so that 2-core machine may have stalled as a whole. We did not find why.
