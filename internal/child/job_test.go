@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect/v2"
+
 	"tutti/api/tuttiv1"
 	"tutti/internal/core"
 	"tutti/internal/coretest"
@@ -168,11 +170,18 @@ func TestAJobThatNeverRunsIsNotShownRunning(t *testing.T) {
 	}
 }
 
-func TestAnUnconfirmedStartDelaysAnAnswerOnlyBriefly(t *testing.T) {
+func TestAnUnconfirmedStartIsSoonRefusedAndListedAsSuch(t *testing.T) {
 	r := newRig(t)
 	_, asked := r.orderUnheard()
+	listed := coretest.Call(r.Child, "admin", &tuttiv1.ListRequest{})
+	if r.host.Settle(r.Child); listed.Done {
+		t.Fatalf("before the agent had heard of it, the listing was %v", listed.Response)
+	}
 	r.until(launchPatience.Seconds())
-	if got, _ := asked.Response.(*tuttiv1.GetResponse); got.GetJob().GetSummary().GetState() != tuttiv1.State_STATE_RUNNING {
-		t.Errorf("got %v, %v", got, asked.Err)
+	if connect.CodeOf(asked.Err) != connect.CodeUnavailable {
+		t.Errorf("got %v, %v", asked.Response, asked.Err)
+	}
+	if got, _ := listed.Response.(*tuttiv1.ListResponse); len(got.GetJobs()) != 1 || !strings.Contains(got.Jobs[0].Reason, "not yet confirmed") {
+		t.Errorf("listed %v, %v", got, listed.Err)
 	}
 }

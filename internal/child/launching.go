@@ -18,30 +18,22 @@ type askers struct {
 	timer   timers.Timer
 }
 
-// afterLaunch runs answer once the job's state is worth telling. A job that has
-// been ordered to start may be running already, or may be cancelled or requeued
-// before its agents hear, so neither "pending" nor "running" is safe until they
-// report. The job may be nil.
+// unconfirmed reports whether a job, which may be nil, has been ordered to start and
+// its agents have not said whether it did. It may be running already, or may be
+// cancelled or requeued before they hear, so neither "pending" nor "running" is safe.
+func (c *Child) unconfirmed(j *job) bool {
+	return j != nil && j.row.State == tuttiv1.State_STATE_RUNNING && !c.occupancy.runs[j.runID()].launched()
+}
+
+// launching reports whether an unconfirmed start is still worth waiting for.
+func (c *Child) launching(j *job) bool { return c.unconfirmed(j) && c.env.Now() < patienceEnds(j) }
+
+// afterLaunch runs answer once this launch of the job is no longer worth waiting for.
 func (c *Child) afterLaunch(j *job, answer func()) {
-	o := c.launching(j)
-	if o == nil {
-		answer()
-		return
-	}
+	o := c.occupancy.runs[j.runID()]
 	if o.askers.answers = append(o.askers.answers, answer); len(o.askers.answers) == 1 {
 		c.timers.Set(&o.askers.timer, patienceEnds(j), o.askers.release)
 	}
-}
-
-// launching returns the run of a job whose launch is worth waiting for, or nil.
-func (c *Child) launching(j *job) *occupant {
-	if j == nil || j.row.State != tuttiv1.State_STATE_RUNNING || c.env.Now() >= patienceEnds(j) {
-		return nil
-	}
-	if o := c.occupancy.runs[j.runID()]; !o.launched() {
-		return o
-	}
-	return nil
 }
 
 func patienceEnds(j *job) core.Time { return core.Time(j.row.Run.Started).Add(launchPatience) }

@@ -32,7 +32,7 @@ func (c *Child) serveList(call *core.Call, request *tuttiv1.ListRequest) {
 	c.inSlices(jobs, answer, func(j *job) {
 		switch {
 		case len(request.Ids) == 0 && jobspec.Finished(j.row.State):
-		case c.launching(j) == nil:
+		case !c.launching(j):
 			views = append(views, c.viewOf(j.row, j))
 		default:
 			waiting++

@@ -22,7 +22,7 @@ func (c *Child) Serve(call *core.Call) {
 	case *tuttiv1.PlanRequest:
 		err = c.servePlan(call, request.Spec)
 	case *tuttiv1.GetRequest:
-		c.afterLaunch(c.jobs.get(request.Id), func() { c.serveGet(call, request) })
+		c.serveGet(call, request)
 	case *tuttiv1.CancelRequest:
 		err = c.serveCancel(call, request.Id)
 	case *tuttiv1.UpdateRequest:
@@ -119,7 +119,15 @@ func (c *Child) serveGet(call *core.Call, request *tuttiv1.GetRequest) {
 		}
 		return
 	}
-	v, job := c.viewOf(row, c.jobs.get(row.Id)), c.details(row, call)
+	j := c.jobs.get(row.Id)
+	if c.launching(j) {
+		c.afterLaunch(j, func() { c.serveGet(call, request) })
+		return
+	} else if c.unconfirmed(j) {
+		c.env.Reply(call, nil, connect.Errorf(connect.CodeUnavailable, "job %d may or may not be running: %s", j.ID, c.viewOf(row, j).reason))
+		return
+	}
+	v, job := c.viewOf(row, j), c.details(row, call)
 	c.describe(call, []view{v}, request.SkipEstimates, func(o outlook) proto.Message {
 		job.Summary = v.summary(o)
 		return &tuttiv1.GetResponse{Job: job}

@@ -50,7 +50,7 @@ func (c *Child) viewOf(row *rows.ChildJob, j *job) view {
 	v := viewOfRow(row)
 	switch {
 	case row.State == tuttiv1.State_STATE_RUNNING && j != nil:
-		if v.reason = c.fleet.Warning(j.runID()); v.reason == "" && !c.occupancy.runs[j.runID()].launched() {
+		if v.reason = c.fleet.Warning(j.runID()); v.reason == "" && c.unconfirmed(j) {
 			v.reason = "its start is ordered, and its nodes have not yet confirmed it"
 		}
 	case row.State != tuttiv1.State_STATE_PENDING, !lobby.Open(row.Ticket):
