@@ -10,7 +10,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/core"
 	"tutti/internal/endpoint"
-	"tutti/internal/history"
+	"tutti/internal/jobspec"
 )
 
 // A Filter narrows a listing. Its zero value keeps everything.
@@ -85,7 +85,7 @@ func (c *Client) Jobs(ctx context.Context, search Search) ([]*tuttiv1.Summary, e
 		if err != nil {
 			return nil, err
 		}
-		live = slices.DeleteFunc(live, func(job *tuttiv1.Summary) bool { return !history.Matches(wanted, job) })
+		live = slices.DeleteFunc(live, func(job *tuttiv1.Summary) bool { return !jobspec.Matches(wanted, job) })
 		finished, err := s.history(ctx, search)
 		return distinct(append(finished, live...)), err
 	})

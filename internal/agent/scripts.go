@@ -35,7 +35,7 @@ func (a *Agent) adopt() {
 	}
 	// An ended script's nodes may since have gone to another, so ends come first.
 	a.catchUp()
-	for _, s := range a.shares {
+	for _, s := range a.shares { //nolint:gocritic // live shares have no node in common
 		for _, i := range s.nodes {
 			if n := a.nodes[i]; n != nil && s.state.Phase != wire.ShareState_PHASE_ENDED {
 				n.share = s

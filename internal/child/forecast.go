@@ -108,7 +108,7 @@ func (c *Child) snapshot(now int64) func(stop *entry) map[uint64]slot {
 	walk.Reset(c.tree)
 	walk.Detach()
 	reserving := make(map[*part]bool, len(c.parts))
-	for _, pt := range c.parts {
+	for _, pt := range c.parts { //nolint:gocritic // it fills a map
 		reserving[pt] = pt.inLine()
 	}
 	return func(stop *entry) map[uint64]slot {

@@ -41,7 +41,7 @@ func (x *jobIndex) of(user string) []*job {
 		return nil
 	}
 	all := make([]*job, 0, x.count)
-	for _, own := range x.byUser {
+	for _, own := range x.byUser { //nolint:gocritic // callers sort or count
 		all = append(all, *own...)
 	}
 	return all

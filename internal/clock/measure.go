@@ -19,7 +19,7 @@ func (c *Clock) Measure(gauge core.Gauge) {
 		}
 	}
 	wrong := 0
-	for _, e := range c.wrongAgents {
+	for _, e := range c.wrongAgents { //nolint:gocritic // a count
 		if now.Sub(e.at) <= readingLife {
 			wrong++
 		}

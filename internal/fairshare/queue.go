@@ -83,7 +83,7 @@ func (item *Item[T]) Queued() bool {
 // TopPriority returns the highest priority of any item, or math.MinInt32.
 func (t *Tree[T]) TopPriority() int32 {
 	top := int32(math.MinInt32)
-	for priority := range t.priorities {
+	for priority := range t.priorities { //nolint:gocritic // a maximum
 		top = max(top, priority)
 	}
 	return top
@@ -114,7 +114,7 @@ func (item *Item[T]) WorkAhead() float64 {
 
 // Len returns the number of queued items.
 func (t *Tree[T]) Len() (n int) {
-	for _, count := range t.priorities {
+	for _, count := range t.priorities { //nolint:gocritic // a sum
 		n += count
 	}
 	return n

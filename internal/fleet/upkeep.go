@@ -115,7 +115,7 @@ func (f *Fleet) Divide(lotOf []int32, count int, lots plan.Lots) {
 		f.pool.setOpen(i+1, f.agents[i].state == present)
 	}
 	clear(f.taken)
-	for _, r := range f.runs {
+	for _, r := range f.runs { //nolint:gocritic // sums
 		r.Take = make([]int32, count)
 		for _, s := range r.shares {
 			if s.counted {

@@ -23,7 +23,7 @@ func (f *Fleet) Warnings() []string {
 	}
 	var jobs []uint64
 	for i := range f.agents {
-		for _, s := range f.agents[i].strays {
+		for _, s := range f.agents[i].strays { //nolint:gocritic // sorted below
 			if s.going && f.agents[i].state == present {
 				unknown, jobs = append(unknown, s.nodes...), append(jobs, s.job)
 			}

@@ -15,6 +15,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/core"
+	"tutti/internal/jobspec"
 	"tutti/internal/rows"
 )
 
@@ -112,15 +113,8 @@ func (s *search) visit(key, value []byte) bool {
 		}
 	}
 	var job *tuttiv1.Summary
-	if job, s.err = s.Summarize(value); s.err == nil && job.Ended >= s.request.Since && Matches(s.request, job) {
+	if job, s.err = s.Summarize(value); s.err == nil && job.Ended >= s.request.Since && jobspec.Matches(s.request, job) {
 		s.page.Jobs = append(s.page.Jobs, job)
 	}
 	return s.err == nil
-}
-
-// Matches reports whether a job has the owner, account and name that a request asks for.
-func Matches(request *tuttiv1.HistoryRequest, job *tuttiv1.Summary) bool {
-	return (request.User == "" || request.User == job.User) &&
-		(request.Account == "" || request.Account == job.Account) &&
-		(request.Name == "" || request.Name == job.Name)
 }

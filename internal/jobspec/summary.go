@@ -42,3 +42,10 @@ func Used(nodes int32, run *wire.RunStatus) float64 {
 	}
 	return float64(nodes) * time.Duration(cmp.Or(run.Lasted, max(0, run.Ended-run.Started))).Seconds()
 }
+
+// Matches reports whether a job has the owner, account and name that a request asks for.
+func Matches(request *tuttiv1.HistoryRequest, job *tuttiv1.Summary) bool {
+	return (request.User == "" || request.User == job.User) &&
+		(request.Account == "" || request.Account == job.Account) &&
+		(request.Name == "" || request.Name == job.Name)
+}

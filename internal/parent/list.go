@@ -32,7 +32,7 @@ func (p *Parent) list(call *core.Call, request *tuttiv1.ListRequest) error {
 		summaries = p.listing
 	} else {
 		summaries = slices.Grow(summaries, len(matching))
-		for _, w := range matching {
+		for _, w := range matching { //nolint:gocritic // sorted below
 			summaries = append(summaries, w.summary)
 		}
 	}
@@ -76,7 +76,7 @@ func (p *Parent) listed(request *tuttiv1.ListRequest, ids []uint64) (live map[ui
 
 // needed reports whether any of the workflows has a part on l.
 func (l *link) needed(workflows map[uint64]*workflow) bool {
-	for id := range workflows {
+	for id := range workflows { //nolint:gocritic // any will do
 		if l.parts[id] != nil {
 			return true
 		}

@@ -157,7 +157,7 @@ func (p *Parent) Start() {
 		p.expect(l)
 	}
 	var dependents []uint64
-	for id, w := range p.live {
+	for id, w := range p.live { //nolint:gocritic // sorted below
 		if len(w.row.Ticket.GetAfter()) > 0 {
 			dependents = append(dependents, id)
 		}

@@ -51,7 +51,7 @@ func (p *Parent) passLowerHolds() {
 		return
 	}
 	first := core.Never
-	for _, w := range p.live {
+	for _, w := range p.live { //nolint:gocritic // a minimum
 		shares := func(pt *part) bool { return pt.link.parts[raised[0].id] != nil }
 		if w.committed() && w.spec.Priority < raised[0].spec.Priority && slices.ContainsFunc(w.parts, shares) {
 			first = min(first, w.start())

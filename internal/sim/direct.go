@@ -117,7 +117,7 @@ func (h *host) endBatch() core.Time {
 
 func (h *host) save() {
 	if len(h.changed) > 0 {
-		for key, row := range h.changed {
+		for key, row := range h.changed { //nolint:gocritic // it fills a map
 			h.archive[key] = h.encode(row)
 		}
 		h.changed = map[core.Key]proto.Message{}

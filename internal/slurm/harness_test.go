@@ -13,7 +13,6 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/apitest"
 	"tutti/internal/core"
-	"tutti/internal/history"
 	"tutti/internal/jobspec"
 	"tutti/internal/pki"
 )
@@ -65,7 +64,7 @@ func (r *rig) answer(call apitest.Call) (proto.Message, error) {
 		})}, nil
 	case *tuttiv1.HistoryRequest:
 		return &tuttiv1.HistoryResponse{Jobs: r.matching(call, func(job *tuttiv1.Summary) bool {
-			return job.Ended != 0 && job.Ended >= request.Since && history.Matches(request, job)
+			return job.Ended != 0 && job.Ended >= request.Since && jobspec.Matches(request, job)
 		})}, nil
 	case *tuttiv1.GetRequest:
 		piece := &tuttiv1.Piece{Memory: 2 << 30, Gpus: 4, Script: &tuttiv1.Script{Dir: "/home/ann"}}

@@ -9,7 +9,7 @@ package store
 import (
 	"errors"
 	"fmt"
-	"os"
+	iofs "io/fs"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -75,7 +75,7 @@ func InitWith(fs vfs.FS, dir string, identity *rows.ReplicaIdentity, fill Filler
 		return err
 	}
 	if !s.Empty() {
-		return errors.Join(fmt.Errorf("%s already holds a replica's data: %w", dir, os.ErrExist), s.Close())
+		return errors.Join(fmt.Errorf("%s already holds a replica's data: %w", dir, iofs.ErrExist), s.Close())
 	}
 	if err := fill(func(changes []*wire.RowChange) error {
 		s.Stage(changes)
@@ -155,7 +155,7 @@ func (s *Store) Err() error {
 // Close waits for reads and writes that have begun, and makes later ones fail.
 func (s *Store) Close() error {
 	s.closeFinder()
-	for view := range s.views {
+	for view := range s.views { //nolint:gocritic // all are closed
 		view.Close()
 	}
 	s.open.Lock()
