@@ -13,6 +13,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/core"
 	"tutti/internal/coretest"
+	"tutti/internal/site"
 	"tutti/internal/wire"
 )
 
@@ -205,4 +206,22 @@ func TestBadUpkeepIsRefused(t *testing.T) {
 		t.Errorf("one window too many: %v", err)
 	}
 	r.wantNodes("a[01-12]", "a[13-16]")
+}
+
+// The new nodes are a lot of their own, which takes the number that the hold's had.
+func TestAHoldOutlivesNodesBeingAddedBesideAWindow(t *testing.T) {
+	r := newRig(t)
+	r.maintain("rack", "a[01-12]", 1000, 2000)
+	r.book(r.partOf(1000, "w", 4, time.Hour), 1, 100)
+	grown, err := site.Parse("rig.toml", []byte(rigSite+"[[cluster.nodes]]\nnames = 'a[17-18]'\ncpus = 8\nmemory = '8G'\n"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.lead(grown)
+	if take := r.booked[0].row.Committed.Take; !slices.Equal(take, []int32{0, 2, 2}) && !slices.Equal(take, []int32{0, 0, 4}) {
+		t.Errorf("the hold takes %v", take)
+	}
+	r.until(99)
+	r.wantPhase(wire.Phase_PHASE_READY)
+	r.wantNodes("a[01-12]", "a[13-16] busy", "a[17-18]")
 }
