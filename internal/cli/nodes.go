@@ -51,7 +51,7 @@ the others are still shown, and the exit code is 5.`,
 		for _, c := range censuses {
 			for _, s := range c.GetSets() {
 				rows = append(rows, nodeSetJSON{
-					c.cluster, stateOfNodes(s), s.Count, s.Names, site.Need(s.Attributes).String(), s.Busy, s.Down, s.Drained, s.Reason, s.Window,
+					c.cluster, site.StateOf(s).String(), s.Count, s.Names, site.Need(s.Attributes).String(), s.Busy, s.Down, s.Drained, s.Reason, s.Window,
 				})
 			}
 		}
@@ -65,23 +65,6 @@ the others are still shown, and the exit code is 5.`,
 		}
 		return errors.Join(err, table.Print(v.stdout))
 	})
-}
-
-// stateOfNodes gives the one word that an operator most needs.
-func stateOfNodes(s *tuttiv1.NodeSet) string {
-	switch {
-	case s.Drained && s.Busy:
-		return "draining"
-	case s.Drained:
-		return "drained"
-	case s.Window != "" && !s.Busy:
-		return "maintenance"
-	case s.Down:
-		return "down"
-	case s.Busy:
-		return "busy"
-	}
-	return "idle"
 }
 
 // A census is one cluster's answer about its nodes.

@@ -26,6 +26,8 @@ func init() { time.Local = time.UTC }
 type rig struct {
 	*testing.T
 	jobs []*tuttiv1.Summary
+	// nodes gives each cluster's.
+	nodes func(group int) []*tuttiv1.NodeSet
 	// refuse, if it is set, may fail a call.
 	refuse func(apitest.Call) error
 
@@ -35,7 +37,7 @@ type rig struct {
 }
 
 func newRig(t *testing.T, jobs ...*tuttiv1.Summary) *rig {
-	r := &rig{T: t, jobs: jobs}
+	r := &rig{T: t, jobs: jobs, nodes: nodeSets}
 	t.Setenv(pki.CredentialEnv, apitest.Start(t, r.answer).Credential)
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	return r
@@ -79,7 +81,7 @@ func (r *rig) answer(call apitest.Call) (proto.Message, error) {
 	case *tuttiv1.ShareRequest:
 		return &tuttiv1.ShareResponse{Standings: []*tuttiv1.Standing{{Account: "lab", User: "ann"}, {Account: "other", User: "bob"}}}, nil
 	case *tuttiv1.NodesRequest:
-		return &tuttiv1.NodesResponse{Sets: nodeSets(call.Group)}, nil
+		return &tuttiv1.NodesResponse{Sets: r.nodes(call.Group)}, nil
 	}
 	return nil, connect.NewError(connect.CodeUnimplemented, "not scripted")
 }

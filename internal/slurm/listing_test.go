@@ -127,6 +127,15 @@ func TestNodesAndAccountsHaveSlurmsFormats(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsOutOfServiceStaysSoWhenItIsSwitchedOff(t *testing.T) {
+	r := newRig(t)
+	r.nodes = func(int) []*tuttiv1.NodeSet {
+		return []*tuttiv1.NodeSet{{Names: "n1", Down: true}, {Names: "n2", Down: true, Drained: true}, {Names: "n3", Down: true, Window: "w"}}
+	}
+	r.prints("sinfo -h -p basalt -o %N|%T", "n1|down", "n2|drained", "n3|maint")
+	r.prints("sinfo -h -p basalt -t drain -o %N", "n2")
+}
+
 func TestUsersTextForgesNoLineOrColumn(t *testing.T) {
 	job := queued(1001, "basalt:1", 0)
 	job.Name, job.Comment = "a CD\u00a0b|c\n2001\x1f", "x JobState=COMPLETED"

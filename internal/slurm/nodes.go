@@ -8,6 +8,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/hostlist"
+	"tutti/internal/site"
 )
 
 // A node is one of a set with the same attributes and state.
@@ -48,13 +49,12 @@ func (n node) cpus() int { return int(n.Attributes.GetCpus()) }
 
 // nodeStates are in the order of a listing.
 var nodeStates = [...]state{
-	{"down", "down"}, {"draining", "drng"}, {"drained", "drain"}, {"allocated", "alloc"}, {"maint", "maint"}, {"idle", "idle"},
+	site.Down: {"down", "down"}, site.Draining: {"draining", "drng"}, site.Drained: {"drained", "drain"},
+	site.Busy: {"allocated", "alloc"}, site.InMaintenance: {"maint", "maint"}, site.Idle: {"idle", "idle"},
 }
 
 // rank is the place of the node's state in nodeStates.
-func (n node) rank() int {
-	return slices.Index([]bool{n.Down, n.Drained && n.Busy, n.Drained, n.Busy, n.Window != "", true}, true)
-}
+func (n node) rank() int { return int(site.StateOf(n.NodeSet)) }
 
 // A group is the nodes on one line. They agree in every field shown, but for the summed ones.
 type group struct {
