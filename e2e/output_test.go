@@ -49,6 +49,17 @@ func TestFollowingRidesOutAnOutageAndARequeue(t *testing.T) {
 	}
 }
 
+func TestFollowingShowsACancelledJobsLastWords(t *testing.T) {
+	s := newSite(t)
+	id := s.submit(s.spec(1, time.Hour, `trap 'sleep 1; echo saved; exit' TERM; echo working; sleep 600 & wait`)).Id
+	code := s.output("-f", id)
+	s.read("out")
+	must(s.client.Cancel(s.ctx, id))(t)
+	if got, out := <-code, s.read("out"); got != 0 || out != "working\nsaved" {
+		t.Errorf("it exited with %d, and printed %q", got, out)
+	}
+}
+
 func TestOutputOfWorkflowsAndArrays(t *testing.T) {
 	s := newSite(t)
 	want := func(code int, file, text string, args ...any) {

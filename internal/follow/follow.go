@@ -7,10 +7,12 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
+	"tutti/internal/core"
 	"tutti/internal/jobspec"
 )
 
@@ -102,11 +104,20 @@ func askOnce(ctx context.Context, c *client.Client, r Request, known map[uint64]
 			return news{err: err}
 		}
 		round.jobs = append(round.jobs, job)
-		if summary.State != tuttiv1.State_STATE_RUNNING || started(job) {
+		if dying(job) {
+			round.last = round.last && !r.Follow
+		} else if summary.State != tuttiv1.State_STATE_RUNNING || started(job) {
 			known[summary.Id] = stage
 		}
 	}
 	return round
+}
+
+// dying reports whether a cancelled job's script may still be writing its last words.
+func dying(job *tuttiv1.Job) bool {
+	return job.Summary.State == tuttiv1.State_STATE_CANCELLED &&
+		time.Since(time.Unix(int64(job.Ended), 0)).Abs() < 2*core.KillGrace &&
+		slices.ContainsFunc(job.Runs, func(run *tuttiv1.PieceRun) bool { return run.Nodes != "" && run.Ended == 0 })
 }
 
 // started reports whether every script of a running job has opened its files.

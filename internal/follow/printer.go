@@ -60,20 +60,20 @@ func (p *printer) learn(job *tuttiv1.Job) error {
 	for i, run := range job.Runs {
 		if run.Output != "" && (p.Piece < 0 || p.Piece == i) {
 			p.attempts[summary.Id] = job.Attempt
-			p.add(run.Output, p.Stdout, summary)
-			p.add(cmp.Or(run.Error, run.Output), p.Stderr, summary)
+			p.add(run.Output, p.Stdout, job)
+			p.add(cmp.Or(run.Error, run.Output), p.Stderr, job)
 		}
 	}
 	return nil
 }
 
-func (p *printer) add(path string, to io.Writer, job *tuttiv1.Summary) {
-	f := p.byPath[path]
+func (p *printer) add(path string, to io.Writer, whole *tuttiv1.Job) {
+	job, f := whole.Summary, p.byPath[path]
 	if f == nil {
 		f = &file{path: path, to: to, foreign: job.User != p.me, writers: map[uint64]bool{}}
 		p.byPath[path], p.files = f, append(p.files, f)
 	}
-	if f.settled, f.writers[job.Id] = false, true; jobspec.Finished(job.State) {
+	if f.settled, f.writers[job.Id] = false, true; jobspec.Finished(job.State) && !dying(whole) {
 		delete(f.writers, job.Id)
 	}
 }

@@ -70,6 +70,8 @@ func TestBadInputIsNamed(t *testing.T) {
 		"the environment has":               job(scripted(&tuttiv1.Script{Text: "x", Env: []string{"A=" + big}})),
 		"is not NAME=value":                 job(scripted(&tuttiv1.Script{Text: "x", Env: []string{"=a"}})),
 		"not an absolute path":              job(scripted(&tuttiv1.Script{Text: "x", Dir: "here"})),
+		"the list of arguments has":         job(scripted(&tuttiv1.Script{Text: "x", Args: []string{big[:MaxArgs]}})),
+		"every piece, or of none":           job(scripted(&tuttiv1.Script{Text: "x", Hetjob: true}), scripted(&tuttiv1.Script{Text: "x"})),
 		"the job has":                       job(slices.Repeat([]*piece{scripted(&tuttiv1.Script{Text: big})}, 2)...),
 		`"baslat"; did you mean "basalt"?`:  job(&piece{Cluster: "baslat", Nodes: 1}),
 		`"nvm"; did you mean "nvme"?`:       job(&piece{Cluster: "tern", Nodes: 1, Features: []string{"nvm"}}),
