@@ -28,6 +28,7 @@ import (
 	"tutti/internal/replica/store"
 	"tutti/internal/rows"
 	"tutti/internal/site"
+	"tutti/internal/textfile"
 	"tutti/internal/wire"
 )
 
@@ -58,6 +59,10 @@ func rowsName(group int) string { return fmt.Sprintf("rows/%d", group) }
 // Take backs up a numbered site, whose file has the given text, and returns how many
 // rows it copied. The file appears only once it is whole and on disk.
 func Take(ctx context.Context, caller admin.Caller, s *site.Site, text []byte, path string) (count int, err error) {
+	// The manifest can hold only UTF-8, and an editor may have saved the file otherwise.
+	if text, err = textfile.Clean(text); err != nil {
+		return 0, err
+	}
 	m := manifest{
 		Format: store.Format, Authority: caller.Revoked.Fingerprint(), Begun: time.Now(), SiteFile: string(text), Roster: s.Roster(),
 	}

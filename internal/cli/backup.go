@@ -30,7 +30,11 @@ The folder needs site.toml, roster.toml and an admin's credential.pem.`,
 		if _, err := os.Lstat(args[0]); err == nil {
 			return badInput(fmt.Errorf("%s already exists", args[0]))
 		}
-		dir, s, text, err := flags.read()
+		dir, err := flags.folder()
+		if err != nil {
+			return err
+		}
+		s, text, err := dir.ReadSite(dir.SiteFile())
 		if err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tutti/client"
+	"tutti/internal/folder"
 )
 
 // The exit codes, which docs/commands.md and the root's help list.
@@ -47,6 +48,9 @@ func badInput(err error) error {
 func exitCodeOf(err error) int {
 	if marked, ok := errors.AsType[exitError](err); ok {
 		return marked.code
+	}
+	if _, ok := errors.AsType[folder.SiteFileError](err); ok {
+		return exitBadInput
 	}
 	failure, ok := errors.AsType[*client.Error](err)
 	switch {

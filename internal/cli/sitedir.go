@@ -35,10 +35,7 @@ func (f *folderFlags) read() (folder.Folder, *site.Site, []byte, error) {
 		return "", nil, nil, err
 	}
 	s, text, err := dir.ReadSite(f.siteFile)
-	if err != nil {
-		return "", nil, nil, badInput(err)
-	}
-	return dir, s, text, nil
+	return dir, s, text, err
 }
 
 // readNumbered returns the folder, and its site with the numbers that are in force.

@@ -38,7 +38,7 @@ started again.`,
 
 // launch brings up the site that the flags name.
 func (f *folderFlags) launch(cmd *cobra.Command, options launch.Options) (*launch.Site, error) {
-	dir, _, _, err := f.read()
+	dir, err := f.folder()
 	if err != nil {
 		return nil, err
 	}

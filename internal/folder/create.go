@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -16,23 +17,36 @@ import (
 	"tutti/internal/pki"
 	"tutti/internal/replica"
 	"tutti/internal/site"
+	"tutti/internal/textfile"
+	"tutti/internal/tomlfile"
 )
 
+// A SiteFileError says why a site file cannot be used.
+type SiteFileError struct{ error }
+
+// Unwrap returns the cause.
+func (e SiteFileError) Unwrap() error { return e.error }
+
 // ReadSite returns a checked site and its text: from file if it is set, else
-// from the folder's own site file, else, for a new site, Harrowgate.
-func (f Folder) ReadSite(file string) (*site.Site, []byte, error) {
-	if file == "" {
-		file = f.SiteFile()
-		if _, err := os.Stat(file); errors.Is(err, fs.ErrNotExist) && !f.Created() {
-			return site.Harrowgate(), []byte(site.HarrowgateTOML), nil
-		}
+// from the folder's own site file, else, for a new site, Harrowgate. The file is
+// read only once, since it may be a pipe.
+func (f Folder) ReadSite(file string) (s *site.Site, text []byte, err error) {
+	if file == "" && !exists(f.SiteFile()) && !exists(f.processes()) && !f.Created() {
+		return site.Harrowgate(), []byte(site.HarrowgateTOML), nil
 	}
-	s, err := site.Load(file)
+	file = cmp.Or(file, f.SiteFile())
+	if text, err = textfile.Load(file, tomlfile.MaxSize); err == nil {
+		s, err = site.Parse(file, text)
+	}
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, SiteFileError{err}
 	}
-	text, err := os.ReadFile(file)
-	return s, text, err
+	return s, text, nil
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // A Seed writes the first state of a replica. The config has only Site, Addr, FS and Dir.
