@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"strconv"
 	"strings"
 	"time"
 
@@ -75,19 +74,9 @@ func describeStart(kind string, start float64) string {
 	return showStart(kind, start)
 }
 
-func isTask(job *tuttiv1.Summary) bool { return job.ArrayId != 0 && job.ArrayId != job.Id }
-
-// jobName is a job's id, or for a task its array's id and its index.
-func jobName(job *tuttiv1.Summary) string {
-	if isTask(job) {
-		return strconv.FormatUint(job.ArrayId, 10) + "_" + strconv.FormatUint(uint64(job.ArrayIndex), 10)
-	}
-	return strconv.FormatUint(job.Id, 10)
-}
-
 // describeJob is one line about a job's state.
 func describeJob(job *tuttiv1.Summary) string {
-	line := fmt.Sprintf("Job %s: %s", jobName(job), jobspec.Word(job.State))
+	line := fmt.Sprintf("Job %s: %s", jobspec.Label(job), jobspec.Word(job.State))
 	if rest, repeats := strings.CutPrefix(job.Reason, jobspec.Word(job.State)); repeats && jobspec.Finished(job.State) {
 		return line + term.Escape(rest)
 	}
@@ -121,7 +110,7 @@ type summaryJSON struct {
 
 func summaryAsJSON(job *tuttiv1.Summary) summaryJSON {
 	var index *uint32
-	if isTask(job) {
+	if jobspec.IsTask(job) {
 		index = &job.ArrayIndex
 	}
 	return summaryJSON{

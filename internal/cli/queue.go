@@ -139,7 +139,7 @@ func printQueue(w io.Writer, jobs []*tuttiv1.Summary) error {
 	tables, err := renderChunks(jobs, func(jobs []*tuttiv1.Summary) (*term.Table, error) {
 		table := term.NewTable(columns, len(jobs))
 		for _, job := range jobs {
-			table.Add(jobName(job), cmp.Or(job.Name, "-"), job.User, jobspec.Word(job.State),
+			table.Add(jobspec.Label(job), cmp.Or(job.Name, "-"), job.User, jobspec.Word(job.State),
 				job.Where, showDuration(job.Limit), showStart(startKind(job), job.Start), job.Reason)
 		}
 		return table, nil

@@ -63,7 +63,7 @@ func (s jobSheet) addFacts(job *tuttiv1.Job) {
 	s.Add("Job", strconv.FormatUint(summary.Id, 10))
 	s.addIf(summary.Name != "", "Name", summary.Name)
 	s.addIf(spec.GetArray() != nil, "Array", jobspec.FormatArray(spec.GetArray()))
-	s.addIf(isTask(summary), "Task", jobName(summary))
+	s.addIf(jobspec.IsTask(summary), "Task", jobspec.Label(summary))
 	s.addIf(summary.Comment != "", "Comment", summary.Comment)
 	s.Add("User", summary.User)
 	s.addIf(spec.GetAccount() != "", "Account", spec.GetAccount())
@@ -98,6 +98,7 @@ func (s jobSheet) addPieces(job *tuttiv1.Job) {
 			s.addIf(run.Ended != 0, "  Ended", showTime(run.Ended))
 			s.addIf(run.ExitCode != 0, "  Exit code", fmt.Sprint(run.ExitCode))
 			s.addIf(run.Output != "", "  Output", run.Output)
+			s.addIf(run.Error != "", "  Errors", run.Error)
 		}
 	}
 }

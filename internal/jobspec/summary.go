@@ -18,6 +18,17 @@ func Summarize(id uint64, spec *tuttiv1.JobSpec, submitted float64) *tuttiv1.Sum
 	}
 }
 
+// IsTask reports whether a job is one of an array's.
+func IsTask(job *tuttiv1.Summary) bool { return job.ArrayId != 0 && job.ArrayId != job.Id }
+
+// Label is a job's id, or for a task its array's id and its index, as 17001_4.
+func Label(job *tuttiv1.Summary) string {
+	if IsTask(job) {
+		return strconv.FormatUint(job.ArrayId, 10) + "_" + strconv.FormatUint(uint64(job.ArrayIndex), 10)
+	}
+	return strconv.FormatUint(job.Id, 10)
+}
+
 // A Size is one piece of a summary's Where.
 type Size struct {
 	Cluster string

@@ -58,7 +58,9 @@ func measure[T any](keys, header string, traits trait, value func(*T) float64, s
 }
 
 func count[T any](keys, header string, traits trait, value func(*T) int) field[T] {
-	return measure(keys, header, traits|whole, func(r *T) float64 { return float64(value(r)) }, integer)
+	// An id may have more digits than a float holds.
+	text := func(r *T) string { return strconv.Itoa(value(r)) }
+	return word(keys, header, traits|whole, text).by(func(r *T) float64 { return float64(value(r)) })
 }
 
 func integer(n float64) string { return strconv.FormatInt(int64(n), 10) }

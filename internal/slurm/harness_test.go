@@ -28,6 +28,8 @@ type rig struct {
 	jobs []*tuttiv1.Summary
 	// nodes gives each cluster's.
 	nodes func(group int) []*tuttiv1.NodeSet
+	// runs are those of any job.
+	runs []*tuttiv1.PieceRun
 	// refuse, if it is set, may fail a call.
 	refuse func(apitest.Call) error
 
@@ -70,7 +72,7 @@ func (r *rig) answer(call apitest.Call) (proto.Message, error) {
 		})}, nil
 	case *tuttiv1.GetRequest:
 		piece := &tuttiv1.Piece{Memory: 2 << 30, Gpus: 4, Script: &tuttiv1.Script{Dir: "/home/ann"}}
-		return &tuttiv1.GetResponse{Job: &tuttiv1.Job{Spec: &tuttiv1.JobSpec{Array: &tuttiv1.Array{Throttle: 2}, Pieces: []*tuttiv1.Piece{piece}}}}, nil
+		return &tuttiv1.GetResponse{Job: &tuttiv1.Job{Runs: r.runs, Spec: &tuttiv1.JobSpec{Array: &tuttiv1.Array{Throttle: 2}, Pieces: []*tuttiv1.Piece{piece}}}}, nil
 	case *tuttiv1.CancelRequest:
 		r.cancelled = append(r.cancelled, request.Id)
 		return &tuttiv1.CancelResponse{}, nil

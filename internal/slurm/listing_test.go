@@ -232,3 +232,14 @@ func FuzzFormats(f *testing.F) {
 		}
 	})
 }
+
+func TestAStartedJobsFilesAreNamedWithoutPatterns(t *testing.T) {
+	r := newRig(t, ended(1001, tuttiv1.State_STATE_COMPLETED, noon))
+	r.runs = []*tuttiv1.PieceRun{{Output: "/home/ann/1001.out", Error: "/home/ann/1001.err"}}
+	r.prints("sacct -nP -j 1001 -o StdOut,StdErr", "/home/ann/1001.out|/home/ann/1001.err")
+}
+
+// Restores make ids this long.
+func TestIDsPastAFloatsPrecisionAreExact(t *testing.T) {
+	newRig(t, queued(9_007_199_254_741_001, "basalt:1", 0)).prints("squeue -h -o %A", "9007199254741001")
+}

@@ -206,15 +206,22 @@ func (r *row) request() *tuttiv1.Piece {
 
 func (r *row) script() *tuttiv1.Script { return r.request().GetScript() }
 
-// outputFile is a pattern until the job has started.
-func (r *row) outputFile() string {
-	if runs := r.job.GetRuns(); r.piece < len(runs) && runs[r.piece].Output != "" {
-		return runs[r.piece].Output
+func (r *row) run() *tuttiv1.PieceRun {
+	if runs := r.job.GetRuns(); r.piece < len(runs) {
+		return runs[r.piece]
 	}
-	return r.script().GetOutput()
+	return nil
 }
 
-func (r *row) errorFile() string { return cmp.Or(r.script().GetError(), r.outputFile()) }
+// outputFile and errorFile are patterns until the job has started.
+func (r *row) outputFile() string { return cmp.Or(r.run().GetOutput(), r.script().GetOutput()) }
+
+func (r *row) errorFile() string {
+	if run := r.run(); run.GetOutput() != "" {
+		return cmp.Or(run.Error, run.Output)
+	}
+	return cmp.Or(r.script().GetError(), r.outputFile())
+}
 
 func (r *row) dependencies() string {
 	if r.Cause != tuttiv1.Cause_CAUSE_DEPENDENCY {

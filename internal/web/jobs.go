@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"math"
 	"net/http"
 	"slices"
@@ -41,8 +40,8 @@ type row struct {
 // rowOf escapes characters that would reorder or hide the text around them.
 func rowOf(job *tuttiv1.Summary) row {
 	task := ""
-	if job.ArrayId != 0 && job.ArrayId != job.Id {
-		task = fmt.Sprintf("%d_%d", job.ArrayId, job.ArrayIndex)
+	if jobspec.IsTask(job) {
+		task = jobspec.Label(job)
 	}
 	return row{
 		job.Id, task, term.Escape(job.Name), term.Escape(job.User), term.Escape(job.Account), jobspec.Word(job.State), job.Where,
