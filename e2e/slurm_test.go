@@ -132,3 +132,24 @@ func TestNoJobLooksAbsentOrDoubledWhileLeadersDie(t *testing.T) {
 		check(t, s.AwaitReady(s.ctx))
 	}
 }
+
+func TestSlurmsCommandsFindAClusterThatIsNewerThanTheCredential(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	sh.run(0, "credential", "ann")
+	sh.run(0, "restart", "--site", writeFile(t, "new.toml", smallSite+elm+"gpus = 1\n[[account]]\nname = \"lab\"\nusers = [\"ann\"]\n"))
+	run := s.slurmShell()
+	for _, step := range [][2]string{
+		{"sbatch --parsable --gres gpu:1 -H job.sh", "1003\n"},
+		{"squeue -h -o %i", "1003\n"},
+		{"squeue -h -p elm -o %i", "1003\n"},
+		{"squeue -h -M all -o %i", "1003\n"},
+		{"SLURM_CLUSTERS=, squeue -h -o %i", "1003\n"},
+		{"sinfo -h -o %R", "ash\nbirch\nelm\n"},
+		{"sacctmgr -nP list user ann format=cluster", "ash\nbirch\nelm\n"},
+	} {
+		if got, code := run("export TUTTI_CREDENTIAL=" + filepath.Join(sh.home, "ann.pem") + "; " + step[0]); got != step[1] || code != 0 {
+			t.Errorf("%s exited %d and printed %q, want %q", step[0], code, got, step[1])
+		}
+	}
+	sh.shows(sh.run(0, "drain", "elm1,ash1"), "elm1 on elm", "ash1 on ash")
+}

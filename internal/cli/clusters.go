@@ -89,7 +89,7 @@ func reportAsJSON(report client.Report) map[string]any {
 	s := report.Status
 	return map[string]any{
 		"name": report.Name, "now": s.Now, "leader": s.Leader, "term": s.Term,
-		"queued": s.Queued, "held": s.Held, "running": s.Running, "warnings": append([]string{}, s.Warnings...),
+		"queued": s.Queued, "held": s.Held, "running": s.Running, "warnings": orEmpty(s.Warnings),
 		"classes": eachAsJSON(s.Classes, func(c *tuttiv1.NodeClass) classJSON {
 			return classJSON{c.Description, c.Nodes, c.Busy, c.Down, c.Drained}
 		}),

@@ -142,6 +142,9 @@ func exitOfJob(job *tuttiv1.Job) *int32 {
 	return nil
 }
 
+// orEmpty makes a list print as [] and never as null.
+func orEmpty[T any](items []T) []T { return append([]T{}, items...) }
+
 // eachAsJSON never returns nil, so that an empty list prints as [].
 func eachAsJSON[In, Out any](items []In, convert func(In) Out) []Out {
 	converted := make([]Out, len(items))

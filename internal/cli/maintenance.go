@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tutti/api/tuttiv1"
+	"tutti/client"
 	"tutti/internal/core"
 	"tutti/internal/jobfile"
 	"tutti/internal/term"
@@ -82,7 +83,7 @@ func newListWindowsCommand() *cobra.Command {
 	return asAdminVerb(cmd, func(ctx context.Context, v *userVerb, _ []string) error {
 		windows, err := v.windows(ctx, *clusters, "")
 		if v.json {
-			return errors.Join(err, v.printJSON(windows))
+			return errors.Join(err, v.printJSON(orEmpty(windows)))
 		}
 		table := term.NewTable(6, len(windows)+1)
 		table.Add("NAME", "CLUSTER", "FROM", "UNTIL", "REASON", "NODES")
@@ -110,16 +111,15 @@ func newRemoveWindowCommand() *cobra.Command {
 
 // windows returns the windows that have a name or, if that is empty, all of them.
 func (v *userVerb) windows(ctx context.Context, clusters []string, name string) ([]windowJSON, error) {
-	censuses, err := v.everyCensus(ctx, clusters)
-	windows := []windowJSON{}
-	for _, c := range censuses {
-		for _, w := range c.GetWindows() {
+	return client.Each(ctx, v.Client, clusters, func(ctx context.Context, cluster string) (windows []windowJSON, _ error) {
+		nodes, err := v.Nodes(ctx, cluster)
+		for _, w := range nodes.GetWindows() {
 			if name == "" || name == w.Name {
-				windows = append(windows, windowJSON{w.Name, nodeList{c.cluster, w.Nodes}, w.From, w.Until, w.Reason, nil})
+				windows = append(windows, windowJSON{w.Name, nodeList{cluster, w.Nodes}, w.From, w.Until, w.Reason, nil})
 			}
 		}
-	}
-	return windows, err
+		return windows, err
+	})
 }
 
 // maintain books or removes windows until one fails, and prints those that it did.

@@ -7,6 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tutti/api/tuttiv1"
+	"tutti/client"
 	"tutti/internal/term"
 )
 
@@ -42,21 +44,17 @@ half-life, plus running jobs and holds at their full limits.`,
 		}
 		ctx, cancel := v.timed(ctx)
 		defer cancel()
-		if len(*clusters) == 0 {
-			*clusters = v.AllClusters(ctx)
-		}
-		rows := []standingJSON{}
-		for _, cluster := range *clusters {
+		rows, err := client.Each(ctx, v.Client, *clusters, func(ctx context.Context, cluster string) ([]standingJSON, error) {
 			standings, err := v.Share(ctx, cluster, *user)
-			if err != nil {
-				return err
-			}
-			for _, s := range standings {
-				rows = append(rows, standingJSON{cluster, s.Rank, s.User, s.Account, s.Share, s.Usage, s.Queued})
-			}
+			return eachAsJSON(standings, func(s *tuttiv1.Standing) standingJSON {
+				return standingJSON{cluster, s.Rank, s.User, s.Account, s.Share, s.Usage, s.Queued}
+			}), err
+		})
+		if err != nil {
+			return err
 		}
 		if v.json {
-			return v.printJSON(rows)
+			return v.printJSON(orEmpty(rows))
 		}
 		table := term.NewTable(7, len(rows)+1)
 		table.Add("CLUSTER", "RANK", "USER", "ACCOUNT", "SHARE", "NODE-HOURS", "QUEUED")

@@ -34,6 +34,10 @@ func (r *reader) place(p part, a ask) *tuttiv1.Piece {
 		piece.Cluster = clusters[0]
 	} else {
 		piece = r.choose(p, r.choices(a, clusters, partitions, p.has("clusters")), constraints)
+		if r.err != nil && !p.has("clusters") && r.recount() {
+			r.err = nil
+			return r.place(p, a)
+		}
 	}
 	if len(clusters) > 1 && !p.has("clusters") && !p.has("partition") {
 		r.warn("", "no cluster is named, so the job goes to %s, the first that suits it; choose one with -M", piece.Cluster)

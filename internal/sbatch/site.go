@@ -23,7 +23,8 @@ type Site struct {
 	Free bool
 	// Resolve reads the name of a job or of an array's task, such as 123 or 123_4.
 	Resolve func(name string) (uint64, error)
-	// Recount, if set, gives Clusters afresh. It is called for a name that they lack.
+	// Recount, if set, gives Clusters afresh. It is called at most once, for a name that
+	// they lack or a job that suits none of them.
 	Recount func() []string
 }
 
@@ -68,9 +69,18 @@ func Live(ctx context.Context, c *client.Client) Site {
 
 // lookFor makes sure that any of some names that is a cluster is among the site's.
 func (r *reader) lookFor(names ...string) {
-	if r.Site.Recount != nil && slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(r.Site.Clusters, name) }) {
+	if slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(r.Site.Clusters, name) }) {
+		r.recount()
+	}
+}
+
+// recount reports whether the site turns out to have more clusters.
+func (r *reader) recount() bool {
+	known := len(r.Site.Clusters)
+	if r.Site.Recount != nil {
 		r.Site.Clusters, r.Site.Recount = r.Site.Recount(), nil
 	}
+	return len(r.Site.Clusters) > known
 }
 
 // describe returns an empty cluster after an error.

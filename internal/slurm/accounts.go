@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"tutti/api/tuttiv1"
+	"tutti/client"
 )
 
 // An association is a user's place under an account on a cluster.
@@ -75,23 +76,22 @@ func (c *command) printAssociations(ctx context.Context, s *selection, style rul
 		return err
 	}
 	return c.connected(ctx, func(ctx context.Context) error {
-		if err := cmp.Or(s.settle(ctx, c), s.scope.settle(ctx, c)); err != nil {
+		if err := s.settle(ctx, c); err != nil {
 			return err
 		}
-		lists := make([][]*association, len(s.clusters))
-		err := each(ctx, s.clusters, func(ctx context.Context, i int, cluster string) error {
+		all, err := client.Each(ctx, c.Client, s.clusters, func(ctx context.Context, cluster string) (kept []*association, _ error) {
 			standings, err := c.Share(ctx, cluster, only(s.users))
 			for _, standing := range standings {
 				if s.users.admits(standing.User) && s.accounts.admits(standing.Account) {
-					lists[i] = append(lists[i], &association{standing, cluster})
+					kept = append(kept, &association{standing, cluster})
 				}
 			}
-			slices.SortFunc(lists[i], func(a, b *association) int {
+			slices.SortFunc(kept, func(a, b *association) int {
 				return cmp.Or(cmp.Compare(a.Account, b.Account), cmp.Compare(a.User, b.User))
 			})
-			return err
+			return kept, err
 		})
-		l.print(c, slices.Concat(lists...))
+		l.print(c, all)
 		return err
 	})
 }

@@ -34,7 +34,7 @@ func (c *command) complete(ctx context.Context, rows []*row, needs trait) error 
 		}
 		return err
 	})
-	if err != nil || needs&needsCPUs == 0 {
+	if err != nil || needs&needsCPUs == 0 || len(rows) == 0 {
 		return err
 	}
 	return c.countCPUs(ctx, rows)

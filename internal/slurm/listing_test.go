@@ -9,6 +9,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/apitest"
+	"tutti/internal/core"
 )
 
 func TestSqueueHasSlurmsFormats(t *testing.T) {
@@ -242,4 +243,18 @@ func TestAStartedJobsFilesAreNamedWithoutPatterns(t *testing.T) {
 // Restores make ids this long.
 func TestIDsPastAFloatsPrecisionAreExact(t *testing.T) {
 	newRig(t, queued(9_007_199_254_741_001, "basalt:1", 0)).prints("squeue -h -o %A", "9007199254741001")
+}
+
+func TestKnownClustersCostNoCallOfTheirOwn(t *testing.T) {
+	r := newRig(t, mixedQueue()...)
+	r.refuse = func(call apitest.Call) error {
+		if _, status := call.Request.(*tuttiv1.StatusRequest); status && call.Group == core.ParentGroup {
+			t.Error("the parent was asked for its status")
+		}
+		return nil
+	}
+	r.prints("squeue -h -p corvid -o %i", "7000+1")
+	r.prints("sinfo -h -M corvid -o %N", "g[9-10]")
+	r.prints("sinfo -h -M corvid -p basalt")
+	r.prints("scancel -M basalt 2001")
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"tutti/api/tuttiv1"
+	"tutti/client"
 	"tutti/internal/hostlist"
 	"tutti/internal/site"
 )
@@ -17,24 +18,22 @@ type node struct {
 	name, cluster string
 }
 
-// nodes returns the nodes of each cluster in turn, in order of name.
+// nodes returns the nodes of each cluster in turn, in order of name. No clusters means all.
 func (c *command) nodes(ctx context.Context, clusters []string) ([]node, error) {
-	lists := make([][]node, len(clusters))
-	err := each(ctx, clusters, func(ctx context.Context, i int, cluster string) error {
+	return client.Each(ctx, c.Client, clusters, func(ctx context.Context, cluster string) (nodes []node, _ error) {
 		answer, err := c.Nodes(ctx, cluster)
 		for _, set := range answer.GetSets() {
 			names, err := hostlist.Expand(set.Names)
 			if err != nil {
-				return err
+				return nil, err
 			}
 			for _, name := range names {
-				lists[i] = append(lists[i], node{set, name, cluster})
+				nodes = append(nodes, node{set, name, cluster})
 			}
 		}
-		slices.SortFunc(lists[i], func(a, b node) int { return compareNames(a.name, b.name) })
-		return err
+		slices.SortFunc(nodes, func(a, b node) int { return compareNames(a.name, b.name) })
+		return nodes, err
 	})
-	return slices.Concat(lists...), err
 }
 
 // compareNames puts n9 before n10.
@@ -102,12 +101,15 @@ func grouped(nodes []node, named bool, key func(*group) string) (groups []*group
 	return groups
 }
 
-// partitions returns the clusters' nodes, and the longest time limit that the site allows.
-func (c *command) partitions(ctx context.Context, clusters []string) ([]node, float64, error) {
-	nodes, err := c.nodes(ctx, clusters)
-	if err != nil || len(clusters) == 0 {
+// partitions returns the nodes in a scope, and the longest time limit that the site allows.
+func (c *command) partitions(ctx context.Context, s *scope) ([]node, float64, error) {
+	if err := s.settle(ctx, c); err != nil || !s.everywhere() && len(s.clusters) == 0 {
 		return nil, 0, err
 	}
-	status, err := c.Status(ctx, clusters[0])
+	nodes, err := c.nodes(ctx, s.clusters)
+	if err != nil || len(nodes) == 0 {
+		return nil, 0, err
+	}
+	status, err := c.Status(ctx, nodes[0].cluster)
 	return nodes, status.GetMaxLimit(), err
 }

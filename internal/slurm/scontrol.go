@@ -141,10 +141,7 @@ func (r *row) record() []string {
 }
 
 func (c *command) showPartitions(ctx context.Context, s *scope, oneLine bool) error {
-	if err := s.settle(ctx, c); err != nil {
-		return err
-	}
-	nodes, limit, err := c.partitions(ctx, s.clusters)
+	nodes, limit, err := c.partitions(ctx, s)
 	for _, g := range grouped(nodes, false, func(g *group) string { return g.cluster }) {
 		isDefault := "NO"
 		if g.cluster == c.ClusterNames()[0] {
@@ -171,7 +168,7 @@ func (c *command) showConfig(ctx context.Context, s *scope) error {
 	}
 	c.printf("Configuration data as of %s\n", moments("")(float64(c.now.Unix())))
 	setting := func(name string, value any) { c.printf("%-23s = %v\n", name, value) }
-	setting("ClusterName", s.clusters[0])
+	setting("ClusterName", append(s.clusters, c.ClusterNames()...)[0])
 	setting("MaxArraySize", jobspec.MaxTasks)
 	setting("MinJobAge", fmt.Sprint(minJobAge.Seconds(), " sec"))
 	setting("SchedulerType", "sched/backfill")

@@ -16,7 +16,7 @@ const clustersVariable = "SLURM_CLUSTERS"
 // A scope is the clusters that -M and -p leave. Each cluster is one partition.
 type scope struct {
 	named, partitions list
-	// clusters is set by settle, in the site's order.
+	// clusters is set by settle, in the site's order, unless the scope is everywhere.
 	clusters []string
 }
 
@@ -24,20 +24,24 @@ func (s *scope) declareClusters(flags *pflag.FlagSet) {
 	flags.VarP(&s.named, "clusters", "M", "only these clusters, or all")
 }
 
-// everywhere reports whether nothing narrows the scope.
-func (s *scope) everywhere() bool {
-	return len(s.named)+len(s.partitions) == 0 && os.Getenv(clustersVariable) == ""
-}
+// everywhere reports whether nothing narrows a settled scope.
+func (s *scope) everywhere() bool { return len(s.named)+len(s.partitions) == 0 }
 
 func (s *scope) admits(cluster string) bool {
 	return s.named.admits(cluster) && s.partitions.admits(cluster)
 }
 
-// settle asks the site for its clusters, which may be newer than the credential.
+// settle asks the site for its clusters only if the credential does not explain a name.
 func (s *scope) settle(ctx context.Context, c *command) error {
-	known := c.AllClusters(ctx)
 	if len(s.named) == 0 {
 		s.named = splitList(os.Getenv(clustersVariable))
+	}
+	if s.everywhere() {
+		return nil
+	}
+	known := c.ClusterNames()
+	if slices.ContainsFunc(slices.Concat(s.named, s.partitions), func(name string) bool { return !slices.Contains(known, name) }) {
+		known = c.AllClusters(ctx)
 	}
 	if slices.Equal(s.named, list{"all"}) {
 		s.named = known

@@ -59,10 +59,6 @@ func (s *selection) settle(ctx context.Context, c *command) (err error) {
 	if s.hosts, err = hostSet(s.nodeLists); err != nil {
 		return err
 	}
-	if s.everywhere() {
-		// A listing finds the site's clusters by itself, and with ids needs only theirs.
-		return nil
-	}
 	return s.scope.settle(ctx, c)
 }
 

@@ -34,10 +34,7 @@ func (c *command) sinfo(ctx context.Context) error {
 		return err
 	}
 	return c.connected(ctx, func(ctx context.Context) error {
-		if err := s.settle(ctx, c); err != nil {
-			return err
-		}
-		nodes, limit, err := c.partitions(ctx, s.clusters)
+		nodes, limit, err := c.partitions(ctx, &s)
 		if err != nil {
 			return err
 		}
