@@ -25,6 +25,7 @@ type counter struct {
 	env    core.SchedulerEnv
 	t      testing.TB
 	loaded func()
+	served func()
 	count  uint64
 	live   []core.Key
 }
@@ -62,6 +63,7 @@ func (c *counter) Start() {
 }
 
 func (c *counter) Serve(call *core.Call) {
+	c.served()
 	submit, ok := call.Request.(*tuttiv1.SubmitRequest)
 	if !ok {
 		c.env.Reply(call, &tuttiv1.StatusResponse{Queued: int32(c.count)}, nil)

@@ -18,10 +18,12 @@ const (
 	// start and end jobs, go on until there is four times as much.
 	maxBacklog = 8 << 20
 	// A batch takes at most batchCalls calls, or about batchBytes of them. It takes no
-	// more once it has changed batchRows rows, as one call about an array can.
+	// more once it has changed batchRows rows, or spent batchTime, as one call about an
+	// array can. Until it ends, the followers hear nothing.
 	batchCalls = 512
 	batchBytes = 1 << 20
 	batchRows  = 8192
+	batchTime  = 20 * time.Millisecond
 	// startPerRow is a generous guess at how long Start and the first Advance
 	// take, which cannot be sliced.
 	startPerRow = 10 * time.Microsecond
@@ -107,8 +109,11 @@ func (h *host) admit() {
 	if len(r.waiting) == 0 || r.node.Backlog() >= maxBacklog {
 		return
 	}
-	full := r.node.OutOfSpace()
-	for calls, bytes := 0, 0; len(r.waiting) > 0 && calls < batchCalls && bytes < batchBytes && len(h.writes.batch) < batchRows; calls++ {
+	full, until := r.node.OutOfSpace(), r.config.World.Mono().Add(batchTime)
+	for calls, bytes := 0, 0; len(r.waiting) > 0; calls++ {
+		if calls == batchCalls || bytes >= batchBytes || len(h.writes.batch) >= batchRows || calls > 0 && r.config.World.Mono() >= until {
+			return
+		}
 		call := r.waiting[0]
 		r.waiting[0], r.waiting = nil, r.waiting[1:]
 		if _, submits := call.Request.(*tuttiv1.SubmitRequest); submits && full {

@@ -248,6 +248,21 @@ func TestALongLoadKeepsTheLead(t *testing.T) {
 	}
 }
 
+func TestManySlowCallsKeepTheLead(t *testing.T) {
+	g := running(t, 3)
+	term := g.status().Term
+	g.serveCost = 50 * time.Millisecond
+	var answers []*answer
+	for range 40 {
+		answers = append(answers, g.ledger.call(g.leader(), &tuttiv1.StatusRequest{}))
+	}
+	for _, a := range answers {
+		if got := g.must(a).(*tuttiv1.StatusResponse).Term; got != term {
+			t.Fatalf("the term went from %d to %d", term, got)
+		}
+	}
+}
+
 func TestStatusNamesAReplicaThatIsDown(t *testing.T) {
 	g := running(t, 3)
 	g.run(3 * time.Second)

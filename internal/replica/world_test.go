@@ -68,8 +68,8 @@ type group struct {
 	// loss is the chance that an envelope is lost, and stray that it comes again much later.
 	loss, stray float64
 	cut         map[[2]int]bool
-	// loadCost is the time that the scheduler takes to load one row.
-	loadCost time.Duration
+	// The scheduler takes loadCost to load one row, and serveCost to serve one call.
+	loadCost, serveCost time.Duration
 }
 
 // A machine outlives the processes that run on it.
@@ -89,6 +89,9 @@ type machine struct {
 
 // A process is one run of a replica or agent, and its core.World.
 type process struct {
+	// busyUntil is what its clock shows in a batch that has taken time.
+	busyUntil core.Time
+
 	machine *machine
 	core    core.Process
 	replica *replica.Replica
@@ -234,7 +237,7 @@ func (m *machine) start() {
 	p, config := &process{machine: m}, m.config()
 	config.World = p
 	config.NewScheduler = func(env core.SchedulerEnv) core.Scheduler {
-		return &counter{env: env, t: m.group.t, loaded: func() { m.pause(m.group.loadCost) }}
+		return &counter{env: env, t: m.group.t, loaded: func() { m.pause(m.group.loadCost) }, served: p.spend}
 	}
 	if p.replica, m.failure = replica.Open(config); m.failure != nil {
 		if !m.broken.Load() {
@@ -275,6 +278,15 @@ func (p *process) batch(f func()) {
 	g.events.Set(&p.timer, g.now.Add(g.upTo(20*time.Microsecond)), p.advance)
 }
 
+// spend takes the time of one call.
+func (p *process) spend() {
+	if m := p.machine; m.group.serveCost > 0 {
+		m.pause(m.group.serveCost)
+		// As in a real loop, what came meanwhile goes before the next batch.
+		p.busyUntil = m.pausedUntil + 1
+	}
+}
+
 func (p *process) advance() {
 	m, g := p.machine, p.machine.group
 	if m.process != p {
@@ -295,7 +307,7 @@ func (p *process) advance() {
 	}
 }
 
-func (p *process) Mono() core.Time  { return p.machine.group.now }
+func (p *process) Mono() core.Time  { return max(p.machine.group.now, p.busyUntil) }
 func (p *process) Boot() uint64     { return 1 }
 func (p *process) Wall() core.Time  { return epoch + p.Mono() }
 func (p *process) Truth() core.Time { return p.Wall() }
