@@ -148,7 +148,7 @@ func (p *Parent) stepRunning(w *workflow) {
 		p.finish(w, tuttiv1.State_STATE_COMPLETED, "", 0)
 	case w.row.Stage == rows.ParentProgress_STAGE_GO:
 		p.sendGo(w)
-	case w.spec.Pieces[0].Script.GetHetjob() && runs[0].GetOutcome() == wire.Outcome_OUTCOME_COMPLETED:
+	case runs[0].GetOutcome() == wire.Outcome_OUTCOME_COMPLETED && p.task(w, 0).Script.GetHetjob():
 		// The other pieces only stood by for that script.
 		p.releaseParts(w, wire.Outcome_OUTCOME_COMPLETED)
 	default:

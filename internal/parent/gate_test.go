@@ -9,6 +9,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/core"
+	"tutti/internal/jobspec"
 	"tutti/internal/wire"
 )
 
@@ -218,5 +219,36 @@ func TestVerdictDoesNotDependOnWhichReportComesFirst(t *testing.T) {
 				r.wantState(test.want, "")
 			}
 		})
+	}
+}
+
+func TestTheOtherPiecesOfAHetjobEndWithItsScript(t *testing.T) {
+	for id, array := range map[uint64]*tuttiv1.Array{first: nil, jobspec.TaskID(first, 0): {Indices: "7"}} {
+		r, s := newRig(t), spec("a", "b")
+		for _, piece := range s.Pieces {
+			piece.Script = &tuttiv1.Script{Text: "true", Hetjob: true}
+		}
+		s.Array = array
+		r.submit(s)
+		r.expect("a ask, b ask")
+		report := func(group int, report *wire.Report) {
+			report.Job = id
+			r.report(group, report)
+		}
+		for _, step := range []func(group int){
+			func(group int) { r.quote(group, id, room(100, 10)) },
+			func(group int) {
+				r.hear(group, &wire.ToParent{Body: &wire.ToParent_Held{Held: &wire.Held{Job: id, Attempt: 1, Revision: 1, Ok: true}}})
+			},
+			func(group int) { report(group, phase(wire.Phase_PHASE_COMMITTED)) },
+			func(group int) { r.until(98); report(group, ready(group)) },
+			func(group int) { r.until(100); report(group, running(group, core.LeaseStep)) },
+		} {
+			step(a)
+			step(b)
+		}
+		r.env.Drain()
+		report(a, over(a, wire.Outcome_OUTCOME_COMPLETED, 100))
+		r.expect("b release 1 completed")
 	}
 }

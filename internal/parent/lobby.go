@@ -40,6 +40,11 @@ func (p *Parent) seek(w *workflow) {
 // open reports whether w may compete for nodes. If not, no child queues its parts.
 func (w *workflow) open() bool { return lobby.Open(w.row.Ticket) }
 
+// task returns what a piece does. The spec of an array's task has no scripts of its own.
+func (p *Parent) task(w *workflow, piece int) *wire.Task {
+	return p.lobby.Task(w.spec, w.row.Ticket, piece)
+}
+
 func (p host) Live(id uint64) (lobby.Job, bool) {
 	if w := p.live[id]; w != nil {
 		return w.forLobby(), true

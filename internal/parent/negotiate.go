@@ -87,7 +87,7 @@ func (p *Parent) sendHolds(w *workflow, r *round, start core.Time) {
 		hold := &wire.Hold{Part: pt.wire, Attempt: w.row.Attempt, Revision: r.revision, Start: int64(start)}
 		if !w.moving() {
 			for _, piece := range pt.pieces {
-				hold.Tasks = append(hold.Tasks, p.lobby.Task(w.spec, w.row.Ticket, piece))
+				hold.Tasks = append(hold.Tasks, p.task(w, piece))
 			}
 		}
 		r.holds = append(r.holds, recordHold(&r.bids[i], start))
