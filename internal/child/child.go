@@ -62,6 +62,7 @@ type Child struct {
 	version    uint64
 	nextPass   core.Time
 	pass       pass
+	dispatcher dispatcher
 	yielding   yielding
 	sampler    sampler
 	forecaster forecaster

@@ -1,7 +1,6 @@
 package child
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -95,17 +94,10 @@ func (c *Child) script(row *rows.ChildJob) *tuttiv1.Script {
 	return nil
 }
 
-// launch gives nodes to a job that a pass has started.
-func (c *Child) launch(j *job, take []int32, now core.Time) {
-	task := c.lobby.Task(j.spec, j.row.Ticket, 0)
-	task.Script = cmp.Or(task.Script, c.script(j.row))
-	run, err := c.fleet.Launch(j.runID(), task, take)
-	if err != nil {
-		c.offer(&j.entry)
-		return
-	}
+// markRunning follows a launch. From here on the job may be running, whether or not
+// its agents can say so.
+func (c *Child) markRunning(j *job, run *fleet.Run, now core.Time) {
 	j.Dequeue()
-	// From here on it may be running, whether or not its agents can say so.
 	j.row.State, j.row.Until = tuttiv1.State_STATE_RUNNING, int64(now)+j.length
 	j.row.Run = &wire.RunStatus{Nodes: run.Status.GetNodes(), Started: int64(now)}
 	c.saveJob(j)

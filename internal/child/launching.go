@@ -5,6 +5,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/core"
+	"tutti/internal/fleet"
 	"tutti/internal/timers"
 )
 
@@ -22,7 +23,7 @@ type askers struct {
 // its agents have not said whether it did. It may be running already, or may be
 // cancelled or requeued before they hear, so neither "pending" nor "running" is safe.
 func (c *Child) unconfirmed(j *job) bool {
-	return j != nil && j.row.State == tuttiv1.State_STATE_RUNNING && !c.occupancy.runs[j.runID()].launched()
+	return j != nil && j.row.State == tuttiv1.State_STATE_RUNNING && !launched(c.occupancy.runs[j.runID()].run)
 }
 
 // launching reports whether an unconfirmed start is still worth waiting for.
@@ -39,13 +40,11 @@ func (c *Child) afterLaunch(j *job, answer func()) {
 func patienceEnds(j *job) core.Time { return core.Time(j.row.Run.Started).Add(launchPatience) }
 
 // launched reports whether the run has started on every node, or never will.
-func (o *occupant) launched() bool {
-	return o.run.Status.GetStarted() != 0 || o.run.Status.GetEnded() != 0
-}
+func launched(run *fleet.Run) bool { return run.Status.GetStarted() != 0 || run.Status.GetEnded() != 0 }
 
 // noteLaunch has waiting questions answered, once the fleet has finished its step.
 func (c *Child) noteLaunch(o *occupant) {
-	if len(o.askers.answers) > 0 && o.launched() {
+	if len(o.askers.answers) > 0 && launched(o.run) {
 		c.after(&o.askers.timer, 0, o.askers.release)
 	}
 }

@@ -95,18 +95,27 @@ func (p *pass) run(now core.Time, brief bool) {
 			}
 		}
 	}
-	frozen := slices.ContainsFunc(p.pinned, func(pt *part) bool { return pt.firm })
-	if len(p.starts) > 0 && !frozen {
-		p.sample()
-	}
-	for _, s := range p.starts {
-		if frozen {
-			p.offer(&s.job.entry)
-		} else {
-			p.launch(s.job, s.take, now)
-		}
+	if len(p.starts) > 0 {
+		p.carryOut(now)
 	}
 	p.dropAnsweredAsks()
+}
+
+// carryOut launches the starts. Any that must wait are candidates again.
+func (p *pass) carryOut(now core.Time) {
+	var ready []launch
+	if frozen := slices.ContainsFunc(p.pinned, func(pt *part) bool { return pt.firm }); !frozen {
+		ready = p.prepare(p.starts, now)
+	}
+	if len(ready) == len(p.starts) {
+		p.sample()
+	}
+	for _, l := range ready {
+		p.launch(l, now)
+	}
+	for _, s := range p.starts[len(ready):] {
+		p.offer(&s.job.entry)
+	}
 }
 
 func (p *pass) reset(now core.Time, brief bool) {

@@ -1,6 +1,7 @@
 package jobspec
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -21,6 +22,9 @@ const (
 	maxIndicesText = 256 << 10
 	// maxTaskBytes bounds the tasks' specs together, which are saved in one write.
 	maxTaskBytes = 8 << 20
+	// maxEnsembleBytes bounds the scripts of an ensemble's tasks that are under way. Each
+	// hold has a copy, and all may be armed at the same moment.
+	maxEnsembleBytes = 64 << 20
 )
 
 // ParseArray reads indices with an optional throttle, as "0-99:2,150%10".
@@ -119,5 +123,20 @@ func checkArray(spec *tuttiv1.JobSpec) error {
 	if err != nil {
 		return err
 	}
+	underway := min(len(indices), cmp.Or(int(spec.Array.Throttle), MaxTasks))
+	if each := scriptBytes(spec); len(spec.Pieces) > 1 && underway*each > maxEnsembleBytes {
+		return fmt.Errorf("each task has %d bytes of scripts and environment, so at most %d may be under way at once: "+
+			"give the array a throttle, as in %%%[2]d", each, maxEnsembleBytes/each)
+	}
 	return checkSize("the array, with a name, comment and pieces for each task,", len(indices)*proto.Size(TaskSpec(spec)), maxTaskBytes)
+}
+
+// scriptBytes is the size of what the pieces that have scripts are sent.
+func scriptBytes(spec *tuttiv1.JobSpec) (bytes int) {
+	for i, piece := range spec.Pieces {
+		if piece.Script != nil {
+			bytes += proto.Size(Task(spec, i))
+		}
+	}
+	return bytes
 }

@@ -1,9 +1,12 @@
 package jobspec
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"testing"
+
+	"tutti/api/tuttiv1"
 )
 
 func TestArraysAreReadOrRefused(t *testing.T) {
@@ -57,5 +60,24 @@ func TestDependenciesAreReadOrRefused(t *testing.T) {
 		if !strings.Contains(got, want) {
 			t.Errorf("%.40q gave %.80s, want %s", text, got, want)
 		}
+	}
+}
+
+func TestAnEnsembleWithLargeScriptsNeedsAThrottle(t *testing.T) {
+	script := &tuttiv1.Script{Text: strings.Repeat("#", MaxScript/2)}
+	check := func(pieces int, throttle int32) error {
+		s := &spec{Array: &tuttiv1.Array{Indices: "1-1000", Throttle: throttle}}
+		for range pieces {
+			s.Pieces = append(s.Pieces, scripted(script))
+		}
+		return checkArray(s)
+	}
+	for _, throttle := range []int32{0, 64} {
+		if err := check(2, throttle); !strings.HasSuffix(fmt.Sprint(err), "as in %63") {
+			t.Errorf("a throttle of %d gave %v", throttle, err)
+		}
+	}
+	if err := cmp.Or(check(2, 63), check(1, 0)); err != nil {
+		t.Error(err)
 	}
 }

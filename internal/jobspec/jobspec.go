@@ -26,7 +26,11 @@ func Task(spec *tuttiv1.JobSpec, piece int) *wire.Task {
 	task := &wire.Task{
 		Piece: int32(piece), User: spec.User, Limit: int64(limit),
 		Script: spec.Pieces[piece].Script, Runtime: int64(runtime), ExitCode: spec.ExitCode,
-		Name: spec.Name, Account: spec.Account, Array: spec.Array,
+		Name: spec.Name, Account: spec.Account,
+	}
+	if task.Script != nil {
+		// The indices may be long, and only a script's environment shows them.
+		task.Array = spec.Array
 	}
 	if task.Script != nil && len(spec.Pieces) > 1 {
 		for _, p := range spec.Pieces {
