@@ -54,8 +54,18 @@ func TestTheExampleRunsAndIsRememberedAfterARestart(t *testing.T) {
 	sh.run(0, "submit", "--wait", writeFile(t, "climate.toml", string(examples.Climate)))
 	sh.shows(string(must(os.ReadFile(filepath.Join(sh.home, "tutti-1000-1.out")))(t)), "ocean: year 3")
 	sh.run(0, "down")
+	sh.shows(sh.run(5, "queue", "--timeout", "100ms"), "`tutti up` starts the site")
 	sh.run(0, "up")
 	sh.shows(sh.run(0, "show", "1000"), "completed", "promised", `basalt\[`, `corvid\[`)
+}
+
+func TestHistoryFindsAnArraysFailedTasks(t *testing.T) {
+	t.Parallel()
+	sh := newShell(t)
+	sh.up("--site", writeFile(t, "site.toml", smallSite))
+	sh.run(10, "submit", "-W", "-M", "ash", "-t", "1m", "--array", "0-2", "--command", "[ $TUTTI_ARRAY_INDEX != 1 ]")
+	sh.run(10, "submit", "-W", "-M", "birch", "-t", "1m", "--command", "false")
+	sh.shows(sh.run(0, "history", "--state", "failed", "-M", "ash"), `^ID .*\n1001_1 .* failed .*\n$`)
 }
 
 func TestBadInputIsNamedAndChangesNothing(t *testing.T) {

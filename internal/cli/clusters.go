@@ -56,7 +56,7 @@ scheduler does not answer, the others are still shown, and the exit code is 5.`,
 
 func clustersTable(reports []client.Report) *term.Table {
 	table := term.NewTable(9, 0)
-	table.Add("NAME", "LEADER", "QUEUED", "HELD", "RUNNING", "NODES", "BUSY", "DOWN", "EACH NODE")
+	table.Add("NAME", "LEADER", "QUEUED", "PROMISED", "RUNNING", "NODES", "BUSY", "DOWN", "EACH NODE")
 	for _, report := range reports {
 		row := []string{report.Name, "?", "?", "?", "?"}
 		if s := report.Status; s != nil {

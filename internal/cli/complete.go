@@ -62,10 +62,10 @@ func flagCompletion(flag *pflag.Flag, callsSite bool) cobra.CompletionFunc {
 	case flag.Name == "after":
 		return fromSite(ownJobs)
 	case flag.Name == "state":
-		return func(_ *cobra.Command, _ []string, typed string) ([]string, cobra.ShellCompDirective) {
+		return func(cmd *cobra.Command, _ []string, typed string) ([]string, cobra.ShellCompDirective) {
 			return narrow(slices.DeleteFunc(jobspec.StateWords(), func(word string) bool {
 				state, _ := jobspec.StateNamed(word)
-				return jobspec.Finished(state)
+				return jobspec.Finished(state) != (cmd.Name() == "history")
 			}), nil, typed), cobra.ShellCompDirectiveNoFileComp
 		}
 	}

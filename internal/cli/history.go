@@ -85,16 +85,22 @@ func newHistoryCommand() *cobra.Command {
 		Short: "List finished jobs",
 		Long: `List finished jobs, in the order of their ends. NODE-HOURS covers all of a job's
 pieces and attempts. The list is whole, or the command fails.`,
-		Example: `  tutti history --me
+		Example: `  tutti history --me --state failed,timeout
   tutti history --account physics --since 2027-03-01 --until 2027-04-01`,
 		Args: cobra.NoArgs,
 	}
 	wanted := addHistoryFlags(cmd, "1d")
+	kept := addSieve(cmd, true)
 	return asUserVerb(cmd, historyTimeout, func(ctx context.Context, v *userVerb, _ []string) error {
+		if err := kept.parse(); err != nil {
+			return err
+		}
+		wanted.search.Schedulers = kept.schedulers()
 		jobs, err := wanted.jobs(ctx, v)
 		if err != nil {
 			return err
 		}
+		jobs = slices.DeleteFunc(jobs, kept.drops)
 		slices.SortStableFunc(jobs, func(a, b *tuttiv1.Summary) int { return cmp.Compare(a.Ended, b.Ended) })
 		if v.json {
 			return v.printJSON(eachAsJSON(jobs, pastAsJSON))
@@ -102,7 +108,7 @@ pieces and attempts. The list is whole, or the command fails.`,
 		table := term.NewTable(9, len(jobs)+1)
 		table.Add("ID", "NAME", "USER", "ACCOUNT", "STATE", "WHERE", "START", "END", "NODE-HOURS")
 		for _, job := range jobs {
-			table.Add(strconv.FormatUint(job.Id, 10), cmp.Or(job.Name, "-"), job.User, cmp.Or(job.Account, "-"), jobspec.Word(job.State),
+			table.Add(jobspec.Label(job), cmp.Or(job.Name, "-"), job.User, cmp.Or(job.Account, "-"), jobspec.Word(job.State),
 				job.Where, showStart(startKind(job), job.Start), showTime(job.Ended), showHours(job.NodeSeconds/3600))
 		}
 		return table.Print(v.stdout)

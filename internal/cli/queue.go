@@ -3,13 +3,11 @@ package cli
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"io"
 	"math"
 	"net"
 	"runtime/debug"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -17,8 +15,6 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/client"
 	"tutti/internal/jobspec"
-	"tutti/internal/site"
-	"tutti/internal/suggest"
 	"tutti/internal/term"
 )
 
@@ -40,21 +36,17 @@ answer. So a job that is not listed has finished.`,
 	flags := cmd.Flags()
 	flags.StringVarP(&filter.User, "user", "u", "", "only the jobs of this `user`")
 	mine := flags.Bool("me", false, "only your own jobs")
-	clusters := flags.StringSliceP("cluster", "M", nil, "only jobs with a piece on these `clusters`; \"parent\" means all workflows")
-	words := flags.StringSlice("state", nil, "only these `states`: pending, waiting, promised, running")
+	kept := addSieve(cmd, false)
 	flags.BoolVar(&filter.SkipEstimates, "no-estimates", false, "leave estimates out, which spares the scheduler")
 	cmd.MarkFlagsMutuallyExclusive("user", "me")
 	return asUserVerb(cmd, usualTimeout, func(ctx context.Context, v *userVerb, _ []string) error {
-		states, err := parseQueueStates(*words)
-		if err != nil {
-			return badInput(err)
+		if err := kept.parse(); err != nil {
+			return err
 		}
 		if *mine {
 			filter.User = v.User()
 		}
-		if len(*clusters) > 0 {
-			filter.Schedulers = append(slices.Clone(*clusters), site.ParentName)
-		}
+		filter.Schedulers = kept.schedulers()
 		// Nearly all that a listing allocates is needed until the command ends.
 		defer debug.SetGCPercent(debug.SetGCPercent(-1))
 		ctx, cancel := v.timed(ctx)
@@ -63,35 +55,12 @@ answer. So a job that is not listed has finished.`,
 		if err != nil {
 			return err
 		}
-		jobs = slices.DeleteFunc(jobs, func(job *tuttiv1.Summary) bool {
-			return len(states) > 0 && !slices.Contains(states, job.State) || !usesAnyOf(job, *clusters)
-		})
+		jobs = slices.DeleteFunc(jobs, kept.drops)
 		sortByStart(jobs)
 		if v.json {
 			return printQueueJSON(v.stdout, jobs)
 		}
 		return printQueue(v.stdout, jobs)
-	})
-}
-
-func parseQueueStates(words []string) ([]tuttiv1.State, error) {
-	var states []tuttiv1.State
-	for _, word := range words {
-		state, ok := jobspec.StateNamed(strings.TrimSpace(word))
-		if !ok {
-			return nil, fmt.Errorf("unknown state %.40q%s", word, suggest.Hint(word, jobspec.StateWords()))
-		}
-		if jobspec.Finished(state) {
-			return nil, fmt.Errorf("a job leaves the queue in the state %q; use `tutti show ID`", word)
-		}
-		states = append(states, state)
-	}
-	return states, nil
-}
-
-func usesAnyOf(job *tuttiv1.Summary, clusters []string) bool {
-	return len(clusters) == 0 || slices.ContainsFunc(clusters, func(name string) bool {
-		return name == site.ParentName && strings.Contains(job.Where, "+") || strings.Contains("+"+job.Where, "+"+name+":")
 	})
 }
 

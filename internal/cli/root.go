@@ -10,9 +10,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
-	"tutti/internal/suggest"
 	"tutti/internal/term"
 )
 
@@ -86,6 +84,8 @@ func newRootCommand(args []string) *cobra.Command {
   tutti queue --me`,
 		SilenceErrors: true,
 		SilenceUsage:  true,
+		// Cobra's would offer "up" for "ls".
+		DisableSuggestions: true,
 	}
 	root.AddGroup(
 		&cobra.Group{ID: jobsGroup, Title: "Working with jobs:"},
@@ -106,18 +106,6 @@ func newRootCommand(args []string) *cobra.Command {
 	return root
 }
 
-// hintAtFlag adds the near match to the error for an unknown flag.
-func hintAtFlag(cmd *cobra.Command, err error) error {
-	if unknown, ok := errors.AsType[*pflag.NotExistError](err); ok {
-		var known []string
-		cmd.Flags().VisitAll(func(flag *pflag.Flag) { known = append(known, flag.Name) })
-		if near := suggest.Near(unknown.GetSpecifiedName(), known); near != "" {
-			return fmt.Errorf("%w; did you mean --%s?", err, near) //nolint:revive,staticcheck // it is a question
-		}
-	}
-	return err
-}
-
 // markFailures gives a code to every error that a verb itself returns, which
 // leaves only cobra's complaints about the arguments without one.
 func markFailures(cmd *cobra.Command) {
@@ -136,6 +124,9 @@ func markFailures(cmd *cobra.Command) {
 
 // Main runs the command that args name, and returns its exit code.
 func Main(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	if len(args) > 0 && args[0] == "--version" {
+		args = append([]string{"version"}, args[1:]...)
+	}
 	root := newRootCommand(args)
 	markFailures(root)
 	if len(args) > 0 && strings.HasPrefix(args[0], cobra.ShellCompRequestCmd) {
@@ -148,6 +139,9 @@ func Main(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	cmd, err := root.ExecuteContextC(context.Background())
 	if err == nil {
 		return 0
+	}
+	if cmd == root && len(args) > 0 && !strings.HasPrefix(args[0], "-") {
+		err = fmt.Errorf("%w%s", err, hintAtVerb(root, args[0]))
 	}
 	prefix := "tutti: "
 	for line := range strings.SplitSeq(strings.TrimSpace(err.Error()), "\n") {

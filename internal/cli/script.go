@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -28,6 +29,9 @@ func (f *specFlags) fromScript(v *userVerb, s sbatch.Site, args []string) (*tutt
 	} else {
 		name = args[0]
 		text, err = jobfile.LoadScript(name)
+	}
+	if errors.Is(err, fs.ErrNotExist) && filepath.Ext(name) == "" {
+		return nil, fmt.Errorf("%w; to run a program and not a script, use --command %.80q", err, strings.Join(args, " "))
 	}
 	if err != nil {
 		return nil, err

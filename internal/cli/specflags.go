@@ -92,7 +92,7 @@ func (f *specFlags) specFor(v *userVerb, s sbatch.Site, args []string) (spec *tu
 	switch {
 	case len(args) == 0:
 		spec, err = f.fromFlags(s, f.command, f.set.Changed("command"))
-	case strings.EqualFold(filepath.Ext(args[0]), ".toml"):
+	case isWorkflowFile(args[0]):
 		spec, err = f.fromWorkflow(args)
 	default:
 		spec, err = f.fromScript(v, s, args)
@@ -111,6 +111,8 @@ func (f *specFlags) specFor(v *userVerb, s sbatch.Site, args []string) (spec *tu
 	}
 	return spec, badInput(err)
 }
+
+func isWorkflowFile(path string) bool { return strings.EqualFold(filepath.Ext(path), ".toml") }
 
 func (f *specFlags) fromWorkflow(args []string) (*tuttiv1.JobSpec, error) {
 	if len(args) > 1 {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tutti/client"
+	"tutti/internal/folder"
 	"tutti/internal/pki"
 	"tutti/internal/term"
 	"tutti/internal/units"
@@ -54,7 +56,11 @@ func asUserVerb(cmd *cobra.Command, timeout time.Duration, run func(context.Cont
 			return err
 		}
 		defer v.Close()
-		return run(cmd.Context(), v, args)
+		err = run(cmd.Context(), v, args)
+		if home := folder.Folder(filepath.Dir(path)); errors.Is(err, client.ErrUnavailable) && home.Stopped() {
+			err = fmt.Errorf("%w\nNothing is running in %s: `tutti up` starts the site", err, home)
+		}
+		return err
 	}
 	return cmd
 }

@@ -115,6 +115,15 @@ func TestUserVerbs(t *testing.T) {
 		{"share --me -M corvid", 0, "corvid   0     ann   -        25%    2.0"},
 		{"queue --dir " + t.TempDir(), 1, "there is no credential"},
 		{"qeue", 2, "queue"},
+		{"ls", 2, `did you mean "queue"?`},
+		{"--version", 0, "built with go"},
+		{"submit -M basalt --time 1h", 2, "did you mean --limit?"},
+		{"submit -p basalt", 2, "did you mean --cluster?"},
+		{"queue --wrap", 2, "unknown flag: --wrap\n"},
+		{"submit job.sh --epochs 3", 2, "meant for job.sh, put -- before"},
+		{"submit -M basalt -t 1h python3 train.py", 2, `use --command "python3 train.py"`},
+		{"queue --state failed", 2, "`tutti history`"},
+		{"history --state running", 2, "`tutti queue`"},
 	} {
 		if output, code := runUserVerb(test.line); code != test.code || !strings.Contains(output, test.want) {
 			t.Errorf("tutti %s: exit %d, want %d and %q in\n%s", test.line, code, test.code, test.want, output)

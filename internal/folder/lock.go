@@ -46,6 +46,20 @@ func (f Folder) LockCreated() (io.Closer, error) {
 	return f.Lock()
 }
 
+// Stopped reports whether processes have run in the folder, and none does now. So it
+// is false where `tutti init` has only prepared them for other machines.
+func (f Folder) Stopped() (ran bool) {
+	processes, _ := f.Processes() // Without them, none has run.
+	for _, p := range processes {
+		if pid, err := p.Holder(); pid != 0 || err != nil {
+			return false
+		}
+		_, err := os.Stat(p.Log())
+		ran = ran || err == nil
+	}
+	return ran
+}
+
 // Lock marks the folder as the calling process's until the result is closed.
 //
 // It is a POSIX record lock, whose holder the kernel will name. Unlike a pid

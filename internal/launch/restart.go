@@ -22,7 +22,7 @@ func (s *Site) checkRollable(ctx context.Context) error {
 	}
 	running := slices.DeleteFunc(caller.Replicas(), func(a core.Addr) bool { return s.processes[a] != nil })
 	if len(running) == 0 {
-		return fmt.Errorf("no replica is running in %s: `tutti up` starts the site", s.Folder)
+		return fmt.Errorf("no replica is running in %s: `tutti up` starts a site on one machine, and on separate ones each replica is restarted where it runs", s.Folder)
 	}
 	// A replica that cannot talk to this version does not know the probe either.
 	if err := cmp.Or(caller.Probe(ctx, running)...); err != nil {

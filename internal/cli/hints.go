@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"tutti/internal/suggest"
+)
+
+// verbElsewhere gives Tutti's verb for the words that other tools use.
+var verbElsewhere = map[string]string{
+	"status": "show", "info": "show", "ls": "queue", "list": "queue", "jobs": "queue", "ps": "queue",
+	"log": "output", "logs": "output", "tail": "output", "kill": "cancel", "rm": "cancel", "delete": "cancel",
+	"start": "up", "stop": "down", "undrain": "resume",
+	"sbatch": "submit", "squeue": "queue", "scancel": "cancel", "sacct": "history", "sinfo": "nodes",
+}
+
+// flagInSlurm gives Tutti's flag for the options of Slurm that are spelt otherwise.
+var flagInSlurm = map[string]string{
+	"time": "limit", "partition": "cluster", "p": "cluster", "mem": "memory", "tmp": "storage", "gres": "gpus",
+	"gpus-per-node": "gpus", "cpus-per-task": "cpus", "c": "cpus", "constraint": "feature", "C": "feature",
+	"dependency": "after", "d": "after", "wrap": "command", "job-name": "name", "export": "env", "parsable": "quiet",
+	"starttime": "since", "endtime": "until",
+}
+
+// hintAtVerb returns the end of the error for an unknown verb.
+func hintAtVerb(root *cobra.Command, word string) string {
+	if verb := verbElsewhere[word]; verb != "" {
+		return suggest.Hint(verb, []string{verb})
+	}
+	var known []string
+	for _, cmd := range root.Commands() {
+		if !cmd.Hidden {
+			known = append(known, cmd.Name())
+		}
+	}
+	return suggest.Hint(word, known)
+}
+
+// hintAtFlag adds what was probably meant to the error for an unknown flag.
+func hintAtFlag(cmd *cobra.Command, err error) error {
+	unknown, ok := errors.AsType[*pflag.NotExistError](err)
+	if !ok {
+		return err
+	}
+	flags := cmd.Flags()
+	meant := flagInSlurm[unknown.GetSpecifiedName()]
+	if flags.Lookup(meant) == nil {
+		var known []string
+		flags.VisitAll(func(flag *pflag.Flag) { known = append(known, flag.Name) })
+		meant = suggest.Near(unknown.GetSpecifiedName(), known)
+	}
+	if meant != "" {
+		err = fmt.Errorf("%w; did you mean --%s?", err, meant) //nolint:revive,staticcheck // it is a question
+	}
+	if flags.Lookup("command") != nil && flags.NArg() > 0 && !isWorkflowFile(flags.Arg(0)) {
+		err = fmt.Errorf("%w\nIf it is meant for %s, put -- before that script's arguments", err, flags.Arg(0))
+	}
+	return err
+}

@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/jobspec"
+	"tutti/internal/site"
+	"tutti/internal/suggest"
+)
+
+// A sieve narrows a listing, of finished jobs or of unfinished ones, by cluster and state.
+type sieve struct {
+	finished        bool
+	clusters, words []string
+	states          []tuttiv1.State
+}
+
+func addSieve(cmd *cobra.Command, finished bool) *sieve {
+	s, choices := &sieve{finished: finished}, "pending, waiting, promised, running"
+	if finished {
+		choices = "completed, failed, timeout, cancelled"
+	}
+	cmd.Flags().StringSliceVarP(&s.clusters, "cluster", "M", nil, "only jobs with a piece on these `clusters`; \"parent\" means all workflows")
+	cmd.Flags().StringSliceVar(&s.words, "state", nil, "only these `states`: "+choices)
+	return s
+}
+
+func (s *sieve) parse() error {
+	for _, word := range s.words {
+		switch state, ok := jobspec.StateNamed(strings.TrimSpace(word)); {
+		case !ok:
+			return badInput(fmt.Errorf("unknown state %.40q%s", word, suggest.Hint(word, jobspec.StateWords())))
+		case jobspec.Finished(state) == s.finished:
+			s.states = append(s.states, state)
+		case s.finished:
+			return badInput(fmt.Errorf("a job in the state %q has not finished; use `tutti queue`", word))
+		default:
+			return badInput(fmt.Errorf("a job leaves the queue in the state %q; use `tutti history`", word))
+		}
+	}
+	return nil
+}
+
+// schedulers returns those that must be asked, or nil for all.
+func (s *sieve) schedulers() []string {
+	if len(s.clusters) == 0 {
+		return nil
+	}
+	return append(slices.Clone(s.clusters), site.ParentName)
+}
+
+func (s *sieve) drops(job *tuttiv1.Summary) bool {
+	uses := func(name string) bool {
+		return name == site.ParentName && strings.Contains(job.Where, "+") || strings.Contains("+"+job.Where, "+"+name+":")
+	}
+	return len(s.states) > 0 && !slices.Contains(s.states, job.State) || len(s.clusters) > 0 && !slices.ContainsFunc(s.clusters, uses)
+}
