@@ -46,7 +46,7 @@ func TestSlurmsCommandsFollowJobsToTheirEnds(t *testing.T) {
 		line, want string
 		code       int
 	}{
-		{"sbatch -W -p ash -t 1 --wrap 'exit 3'", "Submitted batch job 1001\n", 3},
+		{"sbatch -W -p ash -t 1 --wrap 'printf $SLURMD_NODENAME >node; exit 3'", "Submitted batch job 1001\n", 3},
 		{"sbatch --parsable -M ash -N4 --mem 1G <job.sh", "2001;ash\n", 0},
 		{"until [ $(squeue -h -j 2001 -o %t) = R ]; do sleep 0.1; done; squeue -h -o '%j %l %R %C'", "script 10:00 ash[1-4] 16\n", 0},
 		{"sbatch -Q -p ash -a 1-5%2 job.sh && sbatch -p ash : -p birch job.sh", "Submitted batch job 1000\n", 0},
@@ -59,7 +59,7 @@ func TestSlurmsCommandsFollowJobsToTheirEnds(t *testing.T) {
 		{"scancel --me -t PD && squeue -h -o %i", "2001\n", 0},
 		{"scancel -n script && scancel 2001 999999 && squeue -h -j 2001", "", 0},
 		{"squeue -h -t all -j 1001,2001,3001_4 -o '%i %t' -S i", "1001 F\n2001 CA\n3001_4 CA\n", 0},
-		{"sacct -XnP -S now-1hour --name wrap -o JobID,State,ExitCode,NodeList", "1001|FAILED|3:0|ash1\n", 0},
+		{"sacct -XnP -S now-1hour --name wrap -o JobID,State,ExitCode,NodeList | sed s/$(cat node)/ITS_NODE/", "1001|FAILED|3:0|ITS_NODE\n", 0},
 		{"sacct -XnP -s CA -S now-1hour -o JobID,AllocNodes | head -n 2", "2001|4\n3001_1|0\n", 0},
 		{"squeue -j 999999", "", 1},
 	} {
