@@ -70,6 +70,8 @@ func TestARevocationHoldsOnOpenConnectionsAndThroughEveryChange(t *testing.T) {
 	sh.run(0, "queue")
 	sh.shows(sh.run(2, "revoke", "--process", "ash-agnet-1"), `did you mean "ash-agent-1"`)
 	sh.shows(sh.run(2, "revoke", "nobody.pem"), "cannot read")
+	sh.shows(sh.run(2, "revoke", ""), "empty")
+	sh.run(0, "queue")
 }
 
 func TestARevokedProcessIsCutOffUntilItHasANewCredential(t *testing.T) {

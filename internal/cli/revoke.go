@@ -56,6 +56,9 @@ Run it where the site was created, because it needs that folder's authority.pem.
 
 // findHolder never takes a file or a process for a user, which would revoke nothing.
 func findHolder(s *site.Site, authority *pki.Authority, name string, process bool) (pki.Identity, error) {
+	if name == "" {
+		return pki.Identity{}, errors.New("a name is empty")
+	}
 	if addr, err := findProcess(s, name); err == nil || process {
 		return pki.Identity{Addr: addr}, err
 	}

@@ -4,8 +4,8 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -154,25 +154,25 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // authenticate returns the user behind a request, and whether another replica of
 // this group relayed it. No other process may use the API.
 func (g *Gateway) authenticate(r *http.Request) (caller pki.Identity, relayed bool, err error) {
-	id, err := pki.Peer(r.TLS)
-	if err == nil && !id.IsUser() && id.Addr.Peer == g.credential.Addr.Peer {
+	caller, err = pki.Peer(r.TLS)
+	if err == nil {
+		err = g.credential.Revoked.Check(caller)
+	}
+	if relayed = err == nil && !caller.IsUser() && caller.Addr.Peer == g.credential.Addr.Peer; relayed {
+		// A follower that relays a call may not have heard what this replica has.
 		caller = relayedCaller(r.Header)
+		err = g.credential.Revoked.Check(caller)
 	}
-	// A follower that relays a call may not have heard what this replica has.
-	if err := cmp.Or(g.credential.Revoked.Check(id), g.credential.Revoked.Check(caller)); err != nil {
-		return id, false, connect.NewError(connect.CodeUnauthenticated, err.Error())
+	switch {
+	case errors.Is(err, pki.ErrRevoked):
+		return caller, false, connect.NewError(connect.CodeUnauthenticated, err.Error())
+	case !caller.IsUser():
+		return caller, false, connect.NewError(connect.CodePermissionDenied, "the API takes only a user's credential")
+	// The handshake's check does not last as long as a connection may.
+	case time.Now().After(r.TLS.PeerCertificates[0].NotAfter):
+		return caller, false, connect.NewError(connect.CodeUnauthenticated, "the credential has expired: ask an admin for a new one")
 	}
-	if err == nil && id.IsUser() {
-		// The handshake's check does not last as long as a connection may.
-		if time.Now().After(r.TLS.PeerCertificates[0].NotAfter) {
-			return id, false, connect.NewError(connect.CodeUnauthenticated, "the credential has expired: ask an admin for a new one")
-		}
-		return id, false, nil
-	}
-	if caller.IsUser() {
-		return caller, true, nil
-	}
-	return caller, false, connect.NewError(connect.CodePermissionDenied, "the API takes only a user's credential")
+	return caller, relayed, nil
 }
 
 func (g *Gateway) refuse(w http.ResponseWriter, r *http.Request, err error) {

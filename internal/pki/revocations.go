@@ -109,6 +109,9 @@ func (r *Revocations) MergeEncoded(text []byte) ([]*wire.Revocation, error) {
 
 // Revoke ends every credential that has been issued to a user or a process so far.
 func (a *Authority) Revoke(id Identity) (err error) {
+	if id.holder() == (holder{}) {
+		return errNoIdentity
+	}
 	r := &wire.Revocation{
 		User: id.User, Group: int32(id.Addr.Group), Agent: int32(id.Addr.Agent), Replica: int32(id.Addr.Replica),
 		// The time is only a floor, which lifts it above those that a lost list had.

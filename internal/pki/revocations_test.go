@@ -38,3 +38,10 @@ func TestRevocationsOnlyGrowAndOnlyFromTheAuthority(t *testing.T) {
 		}
 	}
 }
+
+func TestNobodyCannotBeRevoked(t *testing.T) {
+	a := must(pki.NewAuthority(pki.Directory{}))
+	if err := a.Revoke(pki.Identity{}); err == nil || len(a.Revoked.All()) > 0 {
+		t.Errorf("got %v, and the revocations %v", err, a.Revoked.All())
+	}
+}
