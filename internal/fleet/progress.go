@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -138,7 +139,9 @@ func (f *Fleet) progress(r *Run) {
 	if len(r.shares) == 0 && r.Status.Ended == 0 {
 		status := f.revise(r)
 		status.Ended = max(int64(cmp.Or(r.lastEnd, f.env.Now())), status.Started)
-		status.Lasted = r.longest
+		if time.Duration(status.Ended-status.Started-r.longest).Abs() > core.MaxClockError {
+			status.Lasted = r.longest
+		}
 		f.timers.Stop(&r.timer)
 		if r.script != nil {
 			r.script = nil

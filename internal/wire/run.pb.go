@@ -305,7 +305,7 @@ type RunStatus struct {
 	Detail string `protobuf:"bytes,10,opt,name=detail,proto3" json:"detail,omitempty"`
 	Error  string `protobuf:"bytes,11,opt,name=error,proto3" json:"error,omitempty"`
 	// Lasted is the longest that a share ran, on its agent's monotonic clock. It is set
-	// with ended, if any agent said. Site time may have been put right meanwhile.
+	// only if started and ended belie it, as when site time was put right between them.
 	Lasted        int64 `protobuf:"varint,30,opt,name=lasted,proto3" json:"lasted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
