@@ -114,6 +114,35 @@ func TestRetriesKeepTheirKey(t *testing.T) {
 	}
 }
 
+func TestRetriedChangesKeepAKeyOfTheirOwn(t *testing.T) {
+	keys := make(chan string, 100)
+	ctx, c := start(t, func(call apitest.Call) (proto.Message, error) {
+		change, ok := call.Request.(interface{ GetKey() string })
+		if !ok {
+			return follow(call, 0)
+		}
+		if keys <- change.GetKey(); len(keys)%2 == 1 {
+			return nil, connect.NewError(connect.CodeUnavailable, "lost the lead")
+		}
+		return nil, connect.NewError(connect.CodeNotFound, "enough")
+	})
+	update := &tuttiv1.UpdateRequest{Id: 1001}
+	_, first := c.Update(ctx, update)
+	_, second := c.Update(ctx, update)
+	_, third := c.Maintain(ctx, "basalt", &tuttiv1.MaintainRequest{})
+	seen := map[string]bool{"": true}
+	for _, err := range []error{first, second, third, c.Drain(ctx, "basalt", &tuttiv1.DrainRequest{})} {
+		if !errors.Is(err, client.ErrRefused) {
+			t.Fatal(err)
+		}
+		key, retried := <-keys, <-keys
+		if seen[key] || retried != key {
+			t.Errorf("the key %q was retried as %q, after %v", key, retried, seen)
+		}
+		seen[key] = true
+	}
+}
+
 func TestThousandsOfCallsLeaveASilentLeader(t *testing.T) {
 	const calls = 2000
 	var stalled atomic.Int32

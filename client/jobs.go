@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/jobspec"
@@ -20,13 +21,18 @@ func (c *Client) Submit(ctx context.Context, spec *tuttiv1.JobSpec) (*tuttiv1.Su
 	return response.GetJob(), withKey(err, spec.Key)
 }
 
-func keyed(spec *tuttiv1.JobSpec) *tuttiv1.JobSpec {
-	if spec.GetKey() != "" {
-		return spec
+// keyed returns a spec or request, or a copy with a new key if it has none.
+func keyed[M interface {
+	proto.Message
+	GetKey() string
+}](m M) M {
+	if m.GetKey() != "" {
+		return m
 	}
-	keyed := &tuttiv1.JobSpec{Key: rand.Text()}
-	proto.Merge(keyed, spec)
-	return keyed
+	copied := m.ProtoReflect().New()
+	proto.Merge(copied.Interface(), m)
+	copied.Set(copied.Descriptor().Fields().ByName("key"), protoreflect.ValueOfString(rand.Text()))
+	return copied.Interface().(M)
 }
 
 // Plan says when a job would start, and saves nothing.

@@ -22,7 +22,7 @@ func (c *Client) Nodes(ctx context.Context, cluster string) (*tuttiv1.NodesRespo
 func (c *Client) Drain(ctx context.Context, cluster string, request *tuttiv1.DrainRequest) error {
 	s, err := c.withNodes(ctx, cluster)
 	if err == nil {
-		_, err = call(ctx, s, writes, api.Drain, request)
+		_, err = call(ctx, s, writes, api.Drain, keyed(request))
 	}
 	return err
 }
@@ -34,7 +34,7 @@ func (c *Client) Maintain(ctx context.Context, cluster string, request *tuttiv1.
 	if err != nil {
 		return nil, err
 	}
-	response, err := call(ctx, s, writes, api.Maintain, request)
+	response, err := call(ctx, s, writes, api.Maintain, keyed(request))
 	return response.GetOverlapping(), err
 }
 

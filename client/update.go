@@ -13,13 +13,14 @@ import (
 )
 
 // Update holds or releases a job that has not started, or sets its priority. With
-// an array's id, it does so for every task.
+// an array's id, it does so for every task. However often it is retried, it takes
+// effect once, and so do Drain and Maintain.
 func (c *Client) Update(ctx context.Context, request *tuttiv1.UpdateRequest) (*tuttiv1.Summary, error) {
 	s, err := c.forJob(ctx, request.GetId())
 	if err != nil {
 		return nil, err
 	}
-	response, err := call(ctx, s, writes, api.Update, request)
+	response, err := call(ctx, s, writes, api.Update, keyed(request))
 	return response.GetJob(), err
 }
 

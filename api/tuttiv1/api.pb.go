@@ -1420,10 +1420,13 @@ func (x *PlanRequest) GetSpec() *JobSpec {
 
 type PlanResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Start float64                `protobuf:"fixed64,1,opt,name=start,proto3" json:"start,omitempty"`
+	// Start is an estimate, or zero if there is none. An array's is that of its first task.
+	Start float64 `protobuf:"fixed64,1,opt,name=start,proto3" json:"start,omitempty"`
 	// Promisable is set if a workflow submitted now would be promised a start.
-	Promisable    bool   `protobuf:"varint,2,opt,name=promisable,proto3" json:"promisable,omitempty"`
-	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	Promisable bool   `protobuf:"varint,2,opt,name=promisable,proto3" json:"promisable,omitempty"`
+	Reason     string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Cause is set if a hold or a dependency would keep the job out of the queue.
+	Cause         Cause `protobuf:"varint,4,opt,name=cause,proto3,enum=tutti.v1.Cause" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1477,6 +1480,13 @@ func (x *PlanResponse) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *PlanResponse) GetCause() Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return Cause_CAUSE_UNSPECIFIED
 }
 
 type GetRequest struct {
@@ -1786,7 +1796,9 @@ type UpdateRequest struct {
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Held  *bool                  `protobuf:"varint,2,opt,name=held,proto3,oneof" json:"held,omitempty"`
 	// Only an admin may set the priority.
-	Priority      *int32 `protobuf:"varint,3,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
+	Priority *int32 `protobuf:"varint,3,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
+	// Key makes a retry safe: one user's equal requests with one key take effect once.
+	Key           string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1840,6 +1852,13 @@ func (x *UpdateRequest) GetPriority() int32 {
 		return *x.Priority
 	}
 	return 0
+}
+
+func (x *UpdateRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
 }
 
 type UpdateResponse struct {
@@ -2215,9 +2234,11 @@ func (x *NodeSet) GetWindow() string {
 type DrainRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Nodes is a host list.
-	Nodes         string `protobuf:"bytes,1,opt,name=nodes,proto3" json:"nodes,omitempty"`
-	Reason        string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	Resume        bool   `protobuf:"varint,3,opt,name=resume,proto3" json:"resume,omitempty"`
+	Nodes  string `protobuf:"bytes,1,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Resume bool   `protobuf:"varint,3,opt,name=resume,proto3" json:"resume,omitempty"`
+	// Key is like that of an UpdateRequest.
+	Key           string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2271,6 +2292,13 @@ func (x *DrainRequest) GetResume() bool {
 		return x.Resume
 	}
 	return false
+}
+
+func (x *DrainRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
 }
 
 type DrainResponse struct {
@@ -2392,7 +2420,9 @@ type MaintainRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Window *Window                `protobuf:"bytes,1,opt,name=window,proto3" json:"window,omitempty"`
 	// Remove drops the window of that name.
-	Remove        bool `protobuf:"varint,2,opt,name=remove,proto3" json:"remove,omitempty"`
+	Remove bool `protobuf:"varint,2,opt,name=remove,proto3" json:"remove,omitempty"`
+	// Key is like that of an UpdateRequest.
+	Key           string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2439,6 +2469,13 @@ func (x *MaintainRequest) GetRemove() bool {
 		return x.Remove
 	}
 	return false
+}
+
+func (x *MaintainRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
 }
 
 type MaintainResponse struct {
@@ -3080,13 +3117,14 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\"4\n" +
 	"\vPlanRequest\x12%\n" +
-	"\x04spec\x18\x01 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\"\\\n" +
+	"\x04spec\x18\x01 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\"\x83\x01\n" +
 	"\fPlanResponse\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x01R\x05start\x12\x1e\n" +
 	"\n" +
 	"promisable\x18\x02 \x01(\bR\n" +
 	"promisable\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"C\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12%\n" +
+	"\x05cause\x18\x04 \x01(\x0e2\x0f.tutti.v1.CauseR\x05cause\"C\n" +
 	"\n" +
 	"GetRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
@@ -3104,11 +3142,12 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\rCancelRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"5\n" +
 	"\x0eCancelResponse\x12#\n" +
-	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"o\n" +
+	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"\x81\x01\n" +
 	"\rUpdateRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\x04held\x18\x02 \x01(\bH\x00R\x04held\x88\x01\x01\x12\x1f\n" +
-	"\bpriority\x18\x03 \x01(\x05H\x01R\bpriority\x88\x01\x01B\a\n" +
+	"\bpriority\x18\x03 \x01(\x05H\x01R\bpriority\x88\x01\x01\x12\x10\n" +
+	"\x03key\x18\x04 \x01(\tR\x03keyB\a\n" +
 	"\x05_heldB\v\n" +
 	"\t_priority\"5\n" +
 	"\x0eUpdateResponse\x12#\n" +
@@ -3136,21 +3175,23 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04down\x18\x05 \x01(\bR\x04down\x12\x18\n" +
 	"\adrained\x18\x06 \x01(\bR\adrained\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12\x16\n" +
-	"\x06window\x18\b \x01(\tR\x06window\"T\n" +
+	"\x06window\x18\b \x01(\tR\x06window\"f\n" +
 	"\fDrainRequest\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +
-	"\x06resume\x18\x03 \x01(\bR\x06resume\"\x0f\n" +
+	"\x06resume\x18\x03 \x01(\bR\x06resume\x12\x10\n" +
+	"\x03key\x18\x04 \x01(\tR\x03key\"\x0f\n" +
 	"\rDrainResponse\"t\n" +
 	"\x06Window\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x01R\x04from\x12\x14\n" +
 	"\x05until\x18\x04 \x01(\x01R\x05until\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reason\"S\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\"e\n" +
 	"\x0fMaintainRequest\x12(\n" +
 	"\x06window\x18\x01 \x01(\v2\x10.tutti.v1.WindowR\x06window\x12\x16\n" +
-	"\x06remove\x18\x02 \x01(\bR\x06remove\"4\n" +
+	"\x06remove\x18\x02 \x01(\bR\x06remove\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\"4\n" +
 	"\x10MaintainResponse\x12 \n" +
 	"\voverlapping\x18\x01 \x03(\x04R\voverlapping\"\x0f\n" +
 	"\rStatusRequest\"\x90\x02\n" +
@@ -3298,50 +3339,51 @@ var file_tutti_v1_api_proto_depIdxs = []int32{
 	3,  // 14: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
 	42, // 15: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
 	3,  // 16: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
-	9,  // 17: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
-	8,  // 18: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
-	8,  // 19: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
-	8,  // 20: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
-	8,  // 21: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
-	30, // 22: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
-	33, // 23: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
-	6,  // 24: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
-	33, // 25: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
-	38, // 26: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
-	6,  // 27: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
-	41, // 28: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
-	8,  // 29: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
-	12, // 30: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
-	14, // 31: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
-	16, // 32: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
-	18, // 33: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
-	20, // 34: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
-	22, // 35: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
-	36, // 36: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
-	39, // 37: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
-	24, // 38: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
-	26, // 39: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
-	28, // 40: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
-	31, // 41: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
-	34, // 42: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
-	13, // 43: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
-	15, // 44: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
-	17, // 45: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
-	19, // 46: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
-	21, // 47: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
-	23, // 48: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
-	37, // 49: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
-	40, // 50: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
-	25, // 51: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
-	27, // 52: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
-	29, // 53: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
-	32, // 54: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
-	35, // 55: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
-	43, // [43:56] is the sub-list for method output_type
-	30, // [30:43] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	1,  // 17: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
+	9,  // 18: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
+	8,  // 19: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
+	8,  // 20: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
+	8,  // 21: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
+	8,  // 22: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
+	30, // 23: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
+	33, // 24: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
+	6,  // 25: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
+	33, // 26: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
+	38, // 27: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
+	6,  // 28: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
+	41, // 29: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
+	8,  // 30: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
+	12, // 31: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
+	14, // 32: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
+	16, // 33: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
+	18, // 34: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
+	20, // 35: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
+	22, // 36: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
+	36, // 37: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
+	39, // 38: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
+	24, // 39: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
+	26, // 40: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
+	28, // 41: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
+	31, // 42: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
+	34, // 43: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
+	13, // 44: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
+	15, // 45: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
+	17, // 46: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
+	19, // 47: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
+	21, // 48: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
+	23, // 49: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
+	37, // 50: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
+	40, // 51: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
+	25, // 52: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
+	27, // 53: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
+	29, // 54: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
+	32, // 55: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
+	35, // 56: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
+	44, // [44:57] is the sub-list for method output_type
+	31, // [31:44] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_tutti_v1_api_proto_init() }

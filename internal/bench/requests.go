@@ -88,7 +88,7 @@ func (p *player) send(ctx context.Context, l *trace.Line) {
 }
 
 func (p *player) keepUp(ctx context.Context, l *trace.Line, zero core.Time) ([]uint64, error) {
-	cluster, request := p.site.GroupName(l.Group(p.site)), l.UpkeepRequest(zero)
+	cluster, request := p.site.GroupName(l.Group(p.site)), l.UpkeepRequest(zero, "")
 	if drain, ok := request.(*tuttiv1.DrainRequest); ok {
 		return nil, p.client().Drain(ctx, cluster, drain)
 	}

@@ -14,7 +14,7 @@ import (
 	"tutti/internal/rows"
 )
 
-// The child's tables. Packages fleet and lobby have their own.
+// The child's tables. Packages fleet, lobby, history and jobspec have their own.
 const (
 	tableState   = 'c'
 	tableHolds   = 'h'
@@ -22,7 +22,6 @@ const (
 	tableUsage   = 'u'
 	tableWindows = 'w'
 	tableArchive = 'J'
-	tableKeys    = 'K'
 	tableScripts = 'S'
 )
 

@@ -40,6 +40,8 @@ func (j *job) forLobby() lobby.Job {
 	}
 }
 
+func (c host) Unfinished(user string) int { return len(c.jobs.of(user)) }
+
 func (c host) Archived(id uint64) *tuttiv1.Summary {
 	if row := c.findJob(id); row != nil {
 		return viewOfRow(row).summary(outlook{})

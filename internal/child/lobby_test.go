@@ -129,3 +129,62 @@ func TestLongChainFallsAcrossAChangeOfLeader(t *testing.T) {
 		t.Errorf("%d jobs are left, and the last is %v", r.jobs.count, got)
 	}
 }
+
+func TestARetriedChangeUndoesNothingAndIsNotRefused(t *testing.T) {
+	r := newRig(t)
+	busy, id := r.submit(spec("ann", 16, 100, 100)), r.submit(spec("ann", 1, 100, 100))
+	hold, drain, window := held(id, true), &tuttiv1.DrainRequest{Nodes: "a01"}, maintenance("w", "a02", 500, 600)
+	hold.Key, drain.Key, window.Key = "k", "k", "k"
+	retry := func() {
+		t.Helper()
+		r.wantCode(0, "ann", hold)
+		r.wantCode(0, "admin", drain)
+		r.wantCode(0, "admin", window)
+	}
+	retry()
+	r.wantCause(id, tuttiv1.Cause_CAUSE_HELD)
+	r.wantNodes("a01 busy drained by admin", "a[02-12] busy", "a[13-16] busy")
+	r.wantCode(0, "admin", held(id, false))
+	r.drain("a01", "")
+	r.wantCode(0, "admin", &tuttiv1.MaintainRequest{Window: window.Window, Remove: true})
+	r.lead(r.site)
+	retry()
+	r.wantCode(0, "ann", &tuttiv1.CancelRequest{Id: busy})
+	r.want(id, "running", 0)
+	if retry(); r.fleet.AnyDrained() || len(r.windows) > 0 {
+		t.Error("a retry drained the node or booked the window again")
+	}
+	r.wantCode(connect.CodePermissionDenied, "bob", hold)
+	hold.Id += 1000
+	r.wantCode(connect.CodeNotFound, "ann", hold)
+}
+
+func TestAPlanGivesNoStartThatTheLobbyWouldForbid(t *testing.T) {
+	r := newRig(t)
+	completed, failed, running := r.submit(spec("ann", 1, 10, 1)), r.submit(spec("ann", 1, 1, 10)), r.submit(spec("ann", 1, 100, 100))
+	r.until(20)
+	job := func() *tuttiv1.JobSpec { return spec("ann", 1, 10, 10) }
+	onHold, array := job(), job()
+	onHold.Held, array.Array = true, &tuttiv1.Array{Indices: "1-100"}
+	for s, want := range map[*tuttiv1.JobSpec]string{
+		after(job(), completed):              "there is room now",
+		array:                                "there is room now",
+		onHold:                               "it is held",
+		after(job(), running):                "it waits for afterok:3001",
+		after(after(job(), running), failed): "it would be cancelled: it needed afterok:2001, and that job ended as timeout",
+	} {
+		got := call[*tuttiv1.PlanResponse](r, &tuttiv1.PlanRequest{Spec: s})
+		if starts := want == "there is room now"; got.Reason != want || starts != (got.Start != 0) || starts != (got.Cause == 0) {
+			t.Errorf("got %v, want %q", got, want)
+		}
+	}
+	r.wantCode(connect.CodeInvalidArgument, "ann", &tuttiv1.PlanRequest{Spec: after(job(), running+1000)})
+}
+
+func TestNoDependencyIsMetByAnIDThatARestoreSkipped(t *testing.T) {
+	r := newRig(t)
+	r.state.Jobs += 10
+	s := after(spec("ann", 1, 10, 10), 5001)
+	s.After[0].Kind = tuttiv1.Dependency_KIND_AFTER_NOT_OK
+	r.want(r.submit(s), "cancelled", -zero.Seconds())
+}

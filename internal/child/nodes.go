@@ -72,56 +72,68 @@ func describeNodes(cluster *site.Cluster, states []fleet.NodeState, windows []wi
 	return response
 }
 
-// asAdmin answers a call with the result of a change that only an admin may make.
-// The change's errors are the caller's mistakes.
-func (c *Child) asAdmin(call *core.Call, change func() (proto.Message, error)) error {
+// asAdmin makes a change that only an admin may. Its errors are the caller's mistakes.
+func (c *Child) asAdmin(call *core.Call, key string, change func() error) error {
 	if !call.Admin {
 		return connect.NewError(connect.CodePermissionDenied, "only an admin may drain nodes or book maintenance")
 	}
-	response, err := change()
-	if err == nil {
-		c.env.Reply(call, response, nil)
-	} else if _, coded := errors.AsType[*connect.Error](err); !coded {
+	err := jobspec.ChangeOnce(c.env, call, key, change)
+	if _, coded := errors.AsType[*connect.Error](err); err != nil && !coded {
 		err = connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
 	return err
 }
 
 func (c *Child) serveDrain(call *core.Call, request *tuttiv1.DrainRequest) error {
-	return c.asAdmin(call, func() (proto.Message, error) {
-		if err := jobspec.CheckDrain(request); err != nil {
-			return nil, err
-		}
-		nodes, err := c.fleet.Find(request.Nodes)
-		switch {
-		case err != nil:
-			return nil, err
-		case request.Resume:
-			c.fleet.Drain(nodes, "")
-		default:
-			c.fleet.Drain(nodes, cmp.Or(request.Reason, "drained by "+call.User))
-			c.countCapacity()
-			c.rebook(nil, "the nodes that it needed were drained")
-		}
-		return &tuttiv1.DrainResponse{}, nil
-	})
+	err := c.asAdmin(call, request.Key, func() error { return c.drain(request, call.User) })
+	if err == nil {
+		c.env.Reply(call, &tuttiv1.DrainResponse{}, nil)
+	}
+	return err
+}
+
+func (c *Child) drain(request *tuttiv1.DrainRequest, by string) error {
+	if err := jobspec.CheckDrain(request); err != nil {
+		return err
+	}
+	nodes, err := c.fleet.Find(request.Nodes)
+	switch {
+	case err != nil:
+	case request.Resume:
+		c.fleet.Drain(nodes, "")
+	default:
+		c.fleet.Drain(nodes, cmp.Or(request.Reason, "drained by "+by))
+		c.countCapacity()
+		c.rebook(nil, "the nodes that it needed were drained")
+	}
+	return err
 }
 
 func (c *Child) serveMaintain(call *core.Call, request *tuttiv1.MaintainRequest) error {
-	return c.asAdmin(call, func() (proto.Message, error) {
-		if request.Remove {
-			c.dropWindows(func(w window) bool { return w.Name == request.Window.GetName() })
-			return &tuttiv1.MaintainResponse{}, nil
-		}
-		if err := jobspec.CheckWindow(request.Window); err != nil {
-			return nil, err
-		}
-		w, err := c.newWindow(request.Window)
-		if err == nil {
-			err = c.bookWindow(w)
-		}
-		return &tuttiv1.MaintainResponse{Overlapping: c.overlapping(w)}, err
-	})
+	if err := c.asAdmin(call, request.Key, func() error { return c.maintain(request) }); err != nil {
+		return err
+	}
+	response := &tuttiv1.MaintainResponse{}
+	if i := c.windowNamed(request.Window.GetName()); i >= 0 && !request.Remove {
+		response.Overlapping = c.overlapping(c.windows[i])
+	}
+	c.env.Reply(call, response, nil)
+	return nil
+}
+
+func (c *Child) maintain(request *tuttiv1.MaintainRequest) error {
+	if request.Remove {
+		c.dropWindows(func(w window) bool { return w.Name == request.Window.GetName() })
+		return nil
+	}
+	if err := jobspec.CheckWindow(request.Window); err != nil {
+		return err
+	}
+	w, err := c.newWindow(request.Window)
+	if err != nil {
+		return err
+	}
+	return c.bookWindow(w)
 }
 
 func (c *Child) bookWindow(w window) error {

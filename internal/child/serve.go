@@ -55,19 +55,11 @@ func (c *Child) Serve(call *core.Call) {
 }
 
 func (c *Child) serveSubmit(call *core.Call, spec *tuttiv1.JobSpec) error {
-	if err := jobspec.Check(c.site, c.cluster.Group, spec, call.User, call.Admin); err != nil {
-		return err
+	id, err := c.lobby.Submit(call, spec)
+	if id != 0 {
+		c.env.Reply(call, &tuttiv1.SubmitResponse{Job: c.summaryOf(id)}, nil)
 	}
-	if !c.lobby.Vet(call, spec) {
-		return nil
-	}
-	full := jobspec.OverQuota(c.site, c.cluster.Group, spec, len(c.jobs.of(spec.User)))
-	id, err := jobspec.Once(c.env, tableKeys, spec, full, c.lobby.Create)
-	if err != nil {
-		return err
-	}
-	c.env.Reply(call, &tuttiv1.SubmitResponse{Job: c.summaryOf(id)}, nil)
-	return nil
+	return err
 }
 
 // summaryOf describes a job or an array that exists, with no estimate.
@@ -79,7 +71,7 @@ func (c *Child) summaryOf(id uint64) *tuttiv1.Summary {
 }
 
 func (c *Child) servePlan(call *core.Call, spec *tuttiv1.JobSpec) error {
-	if err := jobspec.Check(c.site, c.cluster.Group, spec, call.User, call.Admin); err != nil {
+	if queues, err := c.lobby.Plan(call, spec); !queues {
 		return err
 	}
 	if err := c.heardFromNodes(); err != nil {

@@ -46,7 +46,9 @@ func (v *userVerb) printPlan(ctx context.Context, spec *tuttiv1.JobSpec) error {
 		}{answer.Start, answer.Promisable, answer.Reason})
 	}
 	text := "No start can be estimated"
-	if answer.Start != 0 {
+	if answer.Start != 0 && spec.Array != nil {
+		text = "Its first task would start " + describeStart(startEstimate, answer.Start)
+	} else if answer.Start != 0 {
 		text = "Would start " + describeStart(startEstimate, answer.Start)
 	}
 	if answer.Reason != "" {
@@ -54,7 +56,7 @@ func (v *userVerb) printPlan(ctx context.Context, spec *tuttiv1.JobSpec) error {
 	}
 	if workflow := len(spec.Pieces) > 1; workflow && answer.Promisable {
 		text += "\nSubmitted now, it would be promised a start."
-	} else if workflow {
+	} else if workflow && answer.Cause == 0 {
 		text += "\nSubmitted now, it would wait for a promise."
 	}
 	_, err = fmt.Fprintln(v.stdout, text)

@@ -42,6 +42,8 @@ type Host interface {
 	// Live describes a job that has not ended for good. A cancelled job is live for
 	// as long as any of it may be running.
 	Live(id uint64) (Job, bool)
+	// Unfinished counts a user's jobs for the site's limit.
+	Unfinished(user string) int
 	// Archived describes any other job, or returns nil.
 	Archived(id uint64) *tuttiv1.Summary
 	// SetTicket saves a job's new ticket, and has the job join or leave the queue.
@@ -127,27 +129,6 @@ func (l *Lobby) Start(dependents []uint64) {
 		job, _ := l.host.Live(id)
 		l.awaitAll(id, job.Ticket.After)
 	}
-}
-
-// Create saves a spec that [Lobby.Vet] has passed, as a job or an array, and
-// returns its id.
-func (l *Lobby) Create(spec *tuttiv1.JobSpec) uint64 {
-	id := l.host.NewID()
-	if spec.Array == nil && len(spec.After) == 0 && !spec.Held {
-		l.host.Create(id, spec, nil)
-		return id
-	}
-	ticket := &rows.Ticket{After: l.unmet(spec.After)}
-	if spec.Held {
-		ticket.Hold = tuttiv1.Cause_CAUSE_HELD
-	}
-	if spec.Array == nil {
-		l.host.Create(id, spec, ticket)
-	} else {
-		l.createArray(id, spec, ticket)
-	}
-	l.awaitAll(id, ticket.After)
-	return id
 }
 
 // Ended is called once for each job, when it is no longer live.

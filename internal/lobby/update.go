@@ -12,6 +12,10 @@ import (
 
 // Update changes a job, or an array's tasks, or changes nothing and says why.
 func (l *Lobby) Update(call *core.Call, request *tuttiv1.UpdateRequest) error {
+	return jobspec.ChangeOnce(l.env, call, request.Key, func() error { return l.update(call, request) })
+}
+
+func (l *Lobby) update(call *core.Call, request *tuttiv1.UpdateRequest) error {
 	owner, ids := l.targets(request.Id)
 	if owner == "" {
 		return jobspec.NotFound(l.site, l.group, request.Id)

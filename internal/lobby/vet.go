@@ -7,6 +7,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/core"
+	"tutti/internal/jobspec"
 	"tutti/internal/timers"
 	"tutti/internal/wire"
 )
@@ -20,21 +21,23 @@ type probe struct {
 	timer timers.Timer
 }
 
-// Vet reports whether every job that a checked spec depends on is known to exist.
-// If not, it takes the call over: it refuses it, or has the host serve it again once
-// the job's scheduler has answered.
-func (l *Lobby) Vet(call *core.Call, spec *tuttiv1.JobSpec) bool {
+// vet reports whether a spec is sound, and every job that it depends on is known to
+// exist. If it has to ask another scheduler, it takes the call over: it refuses it,
+// or has the host serve it again once that scheduler has answered.
+func (l *Lobby) vet(call *core.Call, spec *tuttiv1.JobSpec) (ok bool, err error) {
+	if err := jobspec.Check(l.site, l.group, spec, call.User, call.Admin); err != nil {
+		return false, err
+	}
 	for _, d := range spec.After {
 		switch owner := core.GroupOf(d.Job); {
 		case d.Job < core.MaxGroups, l.site.GroupName(owner) == "", owner == l.group && d.Job > l.host.LastID():
-			l.env.Reply(call, nil, noSuchJob(d.Job))
-			return false
+			return false, noSuchJob(d.Job)
 		case owner != l.group && d.Job > l.known[owner]:
 			l.probe(call, d.Job)
-			return false
+			return false, nil
 		}
 	}
-	return true
+	return true, nil
 }
 
 func noSuchJob(id uint64) error {

@@ -35,10 +35,10 @@ func (l *Lobby) toward(group int) int {
 	return core.ParentGroup
 }
 
-// outcome returns the state of one of this scheduler's jobs or arrays, if it has
+// outcome returns the state of a job or array, if it is this scheduler's and has
 // ended for good. An id that was never given out has ended in no state.
 func (l *Lobby) outcome(id uint64) (state tuttiv1.State, over bool) {
-	if _, live := l.host.Live(id); live || l.arrays[id] != nil {
+	if _, live := l.host.Live(id); live || l.arrays[id] != nil || core.GroupOf(id) != l.group {
 		return 0, false
 	}
 	if job := l.host.Archived(id); job != nil {
@@ -54,11 +54,8 @@ func (l *Lobby) outcome(id uint64) (state tuttiv1.State, over bool) {
 // unmet leaves out the dependencies that this scheduler knows to be met.
 func (l *Lobby) unmet(after []*tuttiv1.Dependency) []*tuttiv1.Dependency {
 	return slices.DeleteFunc(slices.Clone(after), func(d *tuttiv1.Dependency) bool {
-		if core.GroupOf(d.Job) != l.group {
-			return false
-		}
 		state, over := l.outcome(d.Job)
-		return over && jobspec.Meets(state, d.Kind)
+		return over && meets(state, d)
 	})
 }
 
@@ -178,11 +175,22 @@ func cross(after []*tuttiv1.Dependency, end *wire.Word_End) (rest []*tuttiv1.Dep
 		switch {
 		case d.Job != end.Job:
 			rest = append(rest, d)
-		case end.State == 0:
-			return nil, fmt.Sprintf("cancelled: it needed %s, and there is no such job", jobspec.FormatAfter(d))
-		case !jobspec.Meets(end.State, d.Kind):
-			return nil, fmt.Sprintf("cancelled: it needed %s, and that job ended as %s", jobspec.FormatAfter(d), jobspec.Word(end.State))
+		case !meets(end.State, d):
+			return nil, whyCancelled(d, end.State)
 		}
 	}
 	return rest, ""
+}
+
+// meets is false for an id that was never given out, such as one that a restore skipped.
+func meets(state tuttiv1.State, d *tuttiv1.Dependency) bool {
+	return state != 0 && jobspec.Meets(state, d.Kind)
+}
+
+// whyCancelled explains an end that does not meet a dependency.
+func whyCancelled(d *tuttiv1.Dependency, state tuttiv1.State) string {
+	if state == 0 {
+		return fmt.Sprintf("cancelled: it needed %s, and there is no such job", jobspec.FormatAfter(d))
+	}
+	return fmt.Sprintf("cancelled: it needed %s, and that job ended as %s", jobspec.FormatAfter(d), jobspec.Word(state))
 }

@@ -22,14 +22,13 @@ import (
 	"tutti/internal/timers"
 )
 
-// The parent's tables, beside the lobby's. Submissions sort before progress, which
-// Load relies on.
+// The parent's tables, beside those of lobby, history and jobspec. Submissions sort
+// before progress, which Load relies on.
 const (
 	counterTable    = 'c'
 	dyingTable      = 'd'
 	submissionTable = 's'
 	progressTable   = 'w'
-	keyTable        = 'K'
 	finishedTable   = 'W'
 )
 

@@ -64,7 +64,7 @@ func (p *Parent) unpark() {
 }
 
 func (p *Parent) plan(call *core.Call, spec *tuttiv1.JobSpec) error {
-	if err := jobspec.Check(p.site, core.ParentGroup, spec, call.User, call.Admin); err != nil {
+	if queues, err := p.lobby.Plan(call, spec); !queues {
 		return err
 	}
 	parts := p.splitParts(0, spec, p.env.Now())

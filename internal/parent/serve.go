@@ -40,15 +40,8 @@ func (p *Parent) Serve(call *core.Call) {
 }
 
 func (p *Parent) submit(call *core.Call, spec *tuttiv1.JobSpec) error {
-	if err := jobspec.Check(p.site, core.ParentGroup, spec, call.User, call.Admin); err != nil {
-		return err
-	}
-	if !p.lobby.Vet(call, spec) {
-		return nil
-	}
-	full := jobspec.OverQuota(p.site, core.ParentGroup, spec, len(p.byUser[spec.User]))
-	id, err := jobspec.Once(p.env, keyTable, spec, full, p.lobby.Create)
-	if err != nil {
+	id, err := p.lobby.Submit(call, spec)
+	if id == 0 {
 		return err
 	}
 	w := p.live[id]
@@ -68,8 +61,8 @@ func (p *Parent) submit(call *core.Call, spec *tuttiv1.JobSpec) error {
 	return nil
 }
 
-// update is never parked like a query: served again, it could be refused after it
-// had taken effect. The client repeats it instead, and knows that it may have.
+// update is never parked like a query: served again without a key, it could be refused
+// after it had taken effect. The client repeats it instead, and knows that it may have.
 func (p *Parent) update(call *core.Call, request *tuttiv1.UpdateRequest) error {
 	if err := p.lobby.Update(call, request); err != nil {
 		return err

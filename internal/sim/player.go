@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"strconv"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -65,7 +66,7 @@ func (s *Sim) Send(line *trace.Line) {
 	case trace.KindQueue:
 		s.list(line)
 	case trace.KindUpkeep:
-		exchange(s, line.Group(s.site), admin, line.UpkeepRequest(s.zero), func(r proto.Message, e record.Exchange) {
+		exchange(s, line.Group(s.site), admin, line.UpkeepRequest(s.zero, s.newKey()), func(r proto.Message, e record.Exchange) {
 			booked, _ := r.(*tuttiv1.MaintainResponse)
 			s.builder.KeptUp(line, e, booked.GetOverlapping())
 		})
@@ -119,7 +120,9 @@ func (s *Sim) askAbout(line *trace.Line) {
 			s.builder.Changed(line, e)
 		})
 	case kind == trace.KindUpdate:
-		exchange(s, group, admin, line.Change(number), func(_ *tuttiv1.UpdateResponse, e record.Exchange) { s.builder.Changed(line, e) })
+		request := line.Change(number)
+		request.Key = s.newKey()
+		exchange(s, group, admin, request, func(_ *tuttiv1.UpdateResponse, e record.Exchange) { s.builder.Changed(line, e) })
 	default:
 		request := &tuttiv1.GetRequest{Id: number, SkipEstimates: true}
 		exchange(s, group, watcher, request, func(r *tuttiv1.GetResponse, e record.Exchange) {
@@ -255,4 +258,10 @@ func (a asker) Get(numbers []uint64) ([]*tuttiv1.Summary, error) {
 		}
 	}
 	return jobs, errors.Join(failure, a.err)
+}
+
+// newKey makes a change safe to retry, as the real client does.
+func (s *Sim) newKey() string {
+	s.keys++
+	return strconv.Itoa(s.keys)
 }

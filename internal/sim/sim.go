@@ -69,6 +69,8 @@ type Sim struct {
 
 	// open counts the requests that have no answer yet.
 	open int
+	// keys counts the keys that have been made up.
+	keys int
 	// unanswered holds, for each such submission, the lines that need its number.
 	unanswered map[string][]*trace.Line
 	faults     []*fault

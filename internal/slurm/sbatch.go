@@ -16,6 +16,7 @@ import (
 	"tutti/client"
 	"tutti/internal/jobspec"
 	"tutti/internal/sbatch"
+	"tutti/internal/term"
 )
 
 func (c *command) sbatch(ctx context.Context) error {
@@ -125,6 +126,10 @@ func (c *command) testOnly(ctx context.Context, spec *tuttiv1.JobSpec) error {
 	plan, err := c.Plan(ctx, spec)
 	if err != nil {
 		return err
+	} else if plan.Cause != 0 {
+		// The job is sound, which is all that many callers want to know.
+		fmt.Fprintf(c.stderr, "sbatch: Job 0 has no start yet: %s\n", term.Escape(plan.Reason))
+		return nil
 	} else if plan.Start == 0 {
 		return fmt.Errorf("no start is in sight: %s", plan.Reason)
 	}

@@ -28,16 +28,16 @@ type Upkeep struct {
 func (u *Upkeep) Hosts() string { return cmp.Or(u.Drain, u.Resume, u.Maintenance) }
 
 // UpkeepRequest returns the DrainRequest or MaintainRequest for a line.
-func (l *Line) UpkeepRequest(zero core.Time) proto.Message {
+func (l *Line) UpkeepRequest(zero core.Time, key string) proto.Message {
 	if l.Maintenance == "" {
-		return &tuttiv1.DrainRequest{Nodes: l.Hosts(), Resume: l.Resume != ""}
+		return &tuttiv1.DrainRequest{Nodes: l.Hosts(), Resume: l.Resume != "", Key: key}
 	}
 	window := &tuttiv1.Window{Name: l.ID, Nodes: l.Maintenance}
 	if !l.Remove {
 		window.From = zero.Seconds() + *l.Begin
 		window.Until = window.From + l.For
 	}
-	return &tuttiv1.MaintainRequest{Window: window, Remove: l.Remove}
+	return &tuttiv1.MaintainRequest{Window: window, Remove: l.Remove, Key: key}
 }
 
 // home returns the cluster that has all the nodes of a host list.
