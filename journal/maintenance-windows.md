@@ -12,7 +12,7 @@ a hold it is a promise that cannot be kept.
 
 | option | |
 | --- | --- |
-| reserve a count, and name with care | Wrong, as above. Careful naming makes it rarer and no more. Not built. Without even the care, the explorer catches it at its eighth seed, and it stays as a planted bug. |
+| reserve a count, and name with care | Wrong, as above. Careful naming makes it rarer and no more. Not built. Without even the care, the explorer catches it at its eighth seed with upkeep, and it stays as a planted bug. |
 | drain the nodes one longest limit before the window | Right, and needs no code, but strands them. Measured below. |
 | make each window's nodes a class of their own | Right. But a queued job holds its list of classes, followers keep a million of them loaded, and forecasts read them on other goroutines. Each booking would rewrite all of that. Not built. |
 | divide the counts, and not the classes (chosen) | The same, with the division inside the timeline. |
@@ -44,7 +44,7 @@ over all, with single seeds anywhere from 1 s to 482 s. So the figures do not de
 are the less visible: the other way, a short job on an idle cluster can take the only nodes that a long one could use.
 
 Each lot slows every search. Three simulated hours took 7.2 s of CPU with no window, 10.9 s with 8 staggered ones and
-17.9 s with 40. Two days with 40 were stopped unfinished after six times as long as with one. Hence the limit of 64.
+17.9 s with 40. Two days with 40 were stopped unfinished after five times as long as with one. Hence the limit of 64.
 On real processes, on a busy machine, with 60 workflows a second for 40 s, a promise took 8.5 ms at the median with no
 window, 10.4 ms with one and 18.6 ms with 40. The p99 of the answer `waiting` was 14, 16 and 18 ms.
 
