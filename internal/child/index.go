@@ -1,6 +1,11 @@
 package child
 
-import "tutti/internal/core"
+import (
+	"maps"
+	"slices"
+
+	"tutti/internal/core"
+)
 
 // pageJobs is how many consecutive jobs share a page of the index.
 const pageJobs = 32
@@ -33,7 +38,7 @@ func (x *jobIndex) get(id uint64) *job {
 	return nil
 }
 
-// of returns a user's jobs, or everyone's for "", in no particular order.
+// of returns a user's jobs, in no particular order, or for "" everyone's in order of id.
 func (x *jobIndex) of(user string) []*job {
 	if own := x.byUser[user]; own != nil {
 		return *own
@@ -41,8 +46,12 @@ func (x *jobIndex) of(user string) []*job {
 		return nil
 	}
 	all := make([]*job, 0, x.count)
-	for _, own := range x.byUser { //nolint:gocritic // callers sort or count
-		all = append(all, *own...)
+	for _, number := range slices.Sorted(maps.Keys(x.pages)) {
+		for _, j := range x.pages[number] {
+			if j != nil {
+				all = append(all, j)
+			}
+		}
 	}
 	return all
 }
