@@ -22,6 +22,7 @@ import (
 // A Client acts for the holder of one credential.
 type Client struct {
 	directory
+	leaders leaderFile
 }
 
 // Open reads a credential's file, which also says where the site is. An empty
@@ -39,13 +40,16 @@ func Open(path string) (*Client, error) {
 	if time.Now().After(credential.Expires) {
 		return nil, fmt.Errorf("the credential %s expired on %s", path, credential.Expires.Format(time.DateOnly))
 	}
-	c := &Client{directory{credential: credential}}
+	c := &Client{directory{credential: credential}, leaderFileOf(path)}
 	c.extend(credential.Schedulers)
+	c.leaders.recall(c.schedulers())
 	return c, nil
 }
 
-// Close releases the client's connections. Calls must have returned.
+// Close releases the client's connections, and notes the leaders for the next client
+// in a hidden file beside the credential. Calls must have returned.
 func (c *Client) Close() {
+	c.leaders.remember(c.schedulers())
 	for _, s := range c.schedulers() {
 		s.close()
 	}

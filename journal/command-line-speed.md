@@ -52,3 +52,18 @@ listing after the queue is filled takes 150 to 175 ms.
 
 Connect's client refuses a response over 4 MiB unless told otherwise. Basalt's part of this queue is 2 MB, so nothing
 here noticed. A run with 400,000 jobs did. `TestAListingMayBeLarge` now covers it.
+
+## The second handshake
+
+Profiling a listing, we fetched replica 1's profile and found it idle: it did not lead. A new command always began at replica 1,
+so two times in three it shook hands with a follower, was redirected, and shook hands again. `tutti show` took 18.1 ms on a cluster
+led by replica 2, and 13.6 ms on one led by replica 1 (200 runs each, on a busy machine). The first table above had not controlled for this.
+
+| Option | Verdict |
+| --- | --- |
+| Let the follower relay a client's first call | Not built. It needs no state, but a relay to a paused leader hangs where the client's own watch cannot see it, and long listings would be copied twice |
+| Have replica 1 lead when it can | Not built. It costs elections, and puts every group's leader on one machine |
+| Note the last leaders in a file beside the credential | Chosen. A wrong note costs what every command used to. It also ends the 230 ms that each command lost while replica 1 was paused |
+
+Two smaller changes came with it. Only the verb that was asked for is built, which saves 90 of 1,060 page faults. A cluster
+lists its jobs in order of id, where it had spent 8 ms sorting them.
