@@ -15,6 +15,7 @@ import (
 	"tutti/internal/hostlist"
 	"tutti/internal/jobspec"
 	"tutti/internal/site"
+	"tutti/internal/wire"
 )
 
 // heardFromNodes refuses a question whose answer would show nodes as down only
@@ -159,9 +160,10 @@ func (c *Child) bookWindow(w window) error {
 
 // overlapping returns the jobs that have a window's nodes and may keep them into it.
 // An armed workflow counts as running: its partners may already have been told to go.
+// So does a job that is being stopped, which has its grace, or may be out of reach.
 func (c *Child) overlapping(w window) (jobs []uint64) {
 	for _, node := range w.nodes {
-		if run := c.fleet.RunOn(node); run != nil && run.Status.GetOutcome() == 0 && int64(c.occupancy.runs[run.ID].until) > w.from() {
+		if run := c.fleet.RunOn(node); run != nil && run.Status.GetOutcome() != wire.Outcome_OUTCOME_NOT_STARTED && int64(c.occupancy.runs[run.ID].until) > w.from() {
 			jobs = append(jobs, run.ID.Job)
 		}
 	}

@@ -130,6 +130,17 @@ func TestAWindowReportsRunningJobsAndLeavesThem(t *testing.T) {
 	r.want(long, "completed", 0)
 }
 
+func TestAWindowReportsAJobThatIsStillBeingStopped(t *testing.T) {
+	r := newRig(t)
+	id := r.submit(spec("u", 16, 500, 500))
+	r.until(1)
+	r.Disconnected(core.Peer{Group: 1, Agent: 1})
+	call[*tuttiv1.CancelResponse](r, &tuttiv1.CancelRequest{Id: id})
+	if got := r.maintain("all", "", 100, 200); !slices.Equal(got, []uint64{id}) {
+		t.Errorf("overlapping = %v", got)
+	}
+}
+
 func TestAHoldKeepsItsStartIfOtherNodesAreLeft(t *testing.T) {
 	r := newRig(t)
 	r.book(r.partOf(1000, "w", 10, time.Hour), 1, 100)
