@@ -50,7 +50,7 @@ func (f *Fleet) reconcile(p *peer, inventory *wire.FromAgent) {
 	}
 	f.hearAll(p, inventory.Shares)
 	for _, s := range shares {
-		if f.shares[s.row.Id] != s {
+		if f.shares[s.row.Id] != s || s.row.Kept {
 			continue
 		}
 		if state := states[s.row.Id]; state != nil {

@@ -61,7 +61,7 @@ func (f *Fleet) hearAll(p *peer, states []*wire.ShareState) {
 	var ended []uint64
 	for _, state := range states {
 		s := f.shareOn(p, state.Share)
-		if s != nil {
+		if s != nil && !s.row.Kept {
 			f.hear(s, state)
 			f.progress(s.run)
 		}

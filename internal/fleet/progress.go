@@ -42,7 +42,7 @@ func (f *Fleet) hear(s *share, state *wire.ShareState) {
 		if state.Ran {
 			r.longest = max(r.longest, state.Ended-state.Started)
 		}
-		f.retire(s)
+		f.end(s, state.Ran)
 		f.judge(s, state)
 	}
 }
@@ -57,7 +57,7 @@ func (f *Fleet) startTime(s *share, started core.Time) core.Time {
 	return max(at, core.Time(s.run.row.Start))
 }
 
-// judge works out what the end of a share, now retired, means for its run.
+// judge works out what the end of a share, now retired or kept, means for its run.
 func (f *Fleet) judge(s *share, end *wire.ShareState) {
 	r := s.run
 	script := r.row.Scripted && s.row.Lead
@@ -97,7 +97,9 @@ func (f *Fleet) decide(r *Run, outcome wire.Outcome, detail string) {
 		f.admitStart(r)
 	}
 	for _, s := range r.shares {
-		f.sendKill(s.agent, s.row.Id, r.killedAs())
+		if !s.row.Kept {
+			f.sendKill(s.agent, s.row.Id, r.killedAs())
+		}
 	}
 	if slices.ContainsFunc(r.shares, func(s *share) bool { return s.agent.state != present }) {
 		f.reviewSoon(r)
@@ -126,6 +128,7 @@ func (f *Fleet) admitStart(r *Run) {
 
 // progress brings a run's public state up to date with its shares.
 func (f *Fleet) progress(r *Run) {
+	f.releaseKept(r)
 	switch {
 	case r.decided():
 	case !r.Going:

@@ -98,6 +98,12 @@ func (f *Fleet) loadShare(row *rows.FleetShare) error {
 	}
 	s := f.enrol(r, row)
 	f.setArmed(s, s.mayStart())
+	if row.Lead {
+		r.lead = s
+	}
+	if row.Kept {
+		r.keep(s)
+	}
 	return nil
 }
 

@@ -38,7 +38,9 @@ type Run struct {
 
 	row       *rows.FleetRun
 	script    *tuttiv1.Script
-	shares    []*share // those that have not ended
+	shares    []*share // those that have not ended, or are kept
+	kept      []*share // those that have ended before the script
+	lead      *share   // the one with the first node, or nil once it has ended
 	inherited bool     // from an earlier leader
 	lease     int64    // the longest that any agent may have been sent
 	wanted    int64    // the lease that this leader gives

@@ -41,7 +41,7 @@ func (f *Fleet) sendRoster(r *Run) {
 	if r.script == nil || !r.Going || r.decided() || len(r.shares) < 2 {
 		return
 	}
-	lead, nodes := r.lead(), r.nodes()
+	lead, nodes := r.lead, r.nodes()
 	roster := &wire.Roster{Share: lead.row.Id, Nodes: f.hostList(nodes), Cpus: f.cpus(nodes)}
 	if !slices.ContainsFunc(r.shares, func(s *share) bool { return s.door == nil }) {
 		places := map[*share]int32{lead: 0}

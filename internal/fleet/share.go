@@ -50,7 +50,10 @@ func (f *Fleet) place(r *Run, take []int32, preferred int, lead bool) []*share {
 		picked = picked[n:]
 	}
 	made := r.shares[first:]
-	made[max(0, slices.IndexFunc(made, func(s *share) bool { return s.agent.number == preferred }))].row.Lead = lead
+	if lead {
+		r.lead = made[max(0, slices.IndexFunc(made, func(s *share) bool { return s.agent.number == preferred }))]
+		r.lead.row.Lead = true
+	}
 	return made
 }
 
@@ -58,7 +61,7 @@ func (f *Fleet) place(r *Run, take []int32, preferred int, lead bool) []*share {
 func (f *Fleet) enrol(r *Run, row *rows.FleetShare) *share {
 	s := &share{
 		row: row, run: r, agent: &f.agents[f.cluster.Nodes[row.Nodes[0]].Agent-1],
-		place: len(r.shares), started: r.Status.Started != 0, lease: r.Status.Lease,
+		place: len(r.shares), started: r.Status.Started != 0 || row.Kept, lease: r.Status.Lease,
 	}
 	f.shares[row.Id], r.shares = s, append(r.shares, s)
 	r.unarmed++
@@ -77,6 +80,9 @@ func (f *Fleet) retire(s *share) {
 	last := r.shares[len(r.shares)-1]
 	r.shares[s.place], last.place = last, s.place
 	r.shares = r.shares[:len(r.shares)-1]
+	if r.lead == s {
+		r.lead = nil
+	}
 	f.setArmed(s, true)
 	if !s.started {
 		r.unstarted--
@@ -131,18 +137,10 @@ func (f *Fleet) byLot(s *share) []int32 {
 
 // name writes the run's nodes, with the lead first, into its new status.
 func (f *Fleet) name(r *Run, status *wire.RunStatus) {
-	if lead := r.lead(); lead != nil {
-		status.Lead = f.cluster.Agents[lead.agent.number-1].Host
+	if r.lead != nil {
+		status.Lead = f.cluster.Agents[r.lead.agent.number-1].Host
 	}
 	status.Nodes = f.hostList(r.nodes())
-}
-
-// lead returns the share with the run's first node, or nil once it has ended.
-func (r *Run) lead() *share {
-	if i := slices.IndexFunc(r.shares, func(s *share) bool { return s.row.Lead }); i >= 0 {
-		return r.shares[i]
-	}
-	return nil
 }
 
 // nodes lists the nodes of the run's shares, with the lead's first.

@@ -38,11 +38,14 @@ func (f *Fleet) review(r *Run) {
 	}
 	next := f.reviewArming(r)
 	for _, s := range slices.Clone(r.shares) {
-		if s.agent.state == silent {
+		if s.agent.state == silent && !s.row.Kept {
 			next = min(next, f.reviewSilent(s))
 		}
 	}
 	f.progress(r)
+	if len(r.kept) > 0 {
+		next = min(next, r.keptUntil())
+	}
 	if next != core.Never && len(r.shares) > 0 && !r.timer.Pending() {
 		f.reviewAt(r, next)
 	}
@@ -114,7 +117,7 @@ func surelyDead(r *Run) (core.Time, time.Duration, wire.Outcome) {
 func (f *Fleet) lose(s *share, outcome wire.Outcome, detail string) {
 	r := s.run
 	r.lastEnd = f.env.Now()
-	f.retire(s)
+	f.end(s, true)
 	if r.decided() {
 		f.admitStart(r)
 	} else {

@@ -233,8 +233,10 @@ type FleetShare struct {
 	Piece   int32                  `protobuf:"varint,4,opt,name=piece,proto3" json:"piece,omitempty"`
 	Nodes   []int32                `protobuf:"varint,5,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
 	// Lead marks the share with the run's first node, which runs any script.
-	Lead          bool         `protobuf:"varint,6,opt,name=lead,proto3" json:"lead,omitempty"`
-	Window        *wire.Window `protobuf:"bytes,7,opt,name=window,proto3" json:"window,omitempty"`
+	Lead   bool         `protobuf:"varint,6,opt,name=lead,proto3" json:"lead,omitempty"`
+	Window *wire.Window `protobuf:"bytes,7,opt,name=window,proto3" json:"window,omitempty"`
+	// Kept marks a share that has ended, and whose nodes wait for the script to end too.
+	Kept          bool `protobuf:"varint,8,opt,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +318,13 @@ func (x *FleetShare) GetWindow() *wire.Window {
 		return x.Window
 	}
 	return nil
+}
+
+func (x *FleetShare) GetKept() bool {
+	if x != nil {
+		return x.Kept
+	}
+	return false
 }
 
 // FleetSilence marks an agent that a new leader need not wait for.
@@ -575,7 +584,7 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05piece\x18\x03 \x01(\x05R\x05piece\x12(\n" +
-	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\xb4\x01\n" +
+	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\xc8\x01\n" +
 	"\n" +
 	"FleetShare\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
@@ -584,7 +593,8 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x05piece\x18\x04 \x01(\x05R\x05piece\x12\x14\n" +
 	"\x05nodes\x18\x05 \x03(\x05R\x05nodes\x12\x12\n" +
 	"\x04lead\x18\x06 \x01(\bR\x04lead\x12*\n" +
-	"\x06window\x18\a \x01(\v2\x12.tutti.wire.WindowR\x06window\"$\n" +
+	"\x06window\x18\a \x01(\v2\x12.tutti.wire.WindowR\x06window\x12\x12\n" +
+	"\x04kept\x18\b \x01(\bR\x04kept\"$\n" +
 	"\fFleetSilence\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\x05R\x05agent\":\n" +
 	"\n" +

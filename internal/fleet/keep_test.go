@@ -1,0 +1,90 @@
+package fleet
+
+import (
+	"testing"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/agent"
+	"tutti/internal/wire"
+)
+
+// A stubborn stands for the watchdog of a script that dies only when the test says so.
+type stubborn struct {
+	agent.Scripts
+	share uint64
+	news  []*wire.ShareState
+}
+
+func (s *stubborn) Adopt() []*wire.StartShare { return nil }
+func (s *stubborn) Introduce(*wire.Roster)    {}
+func (s *stubborn) Kill(*wire.KillShare)      {}
+func (s *stubborn) Forget(uint64)             {}
+
+func (s *stubborn) Start(order *wire.StartShare) {
+	s.share = order.Share
+	s.news = append(s.news, &wire.ShareState{Share: s.share, Phase: wire.ShareState_PHASE_RUNNING, Ran: true})
+}
+
+func (s *stubborn) die() {
+	s.news = append(s.news, &wire.ShareState{Share: s.share, Phase: wire.ShareState_PHASE_ENDED, Ran: true, Outcome: wire.Outcome_OUTCOME_TIMEOUT})
+}
+
+func (s *stubborn) News() (news []*wire.ShareState) {
+	news, s.news = s.news, nil
+	return news
+}
+
+// stubbornOnTwoAgents starts such a script, with a limit of 10 s, on the first agent's nodes and the second's.
+func stubbornOnTwoAgents(t *testing.T) (*world, *stubborn) {
+	w, script := newWorld(t, newCluster(2, 2, 1)), &stubborn{}
+	lead := w.hosts[0]
+	w.cut(lead)
+	lead.agent = agent.New(lead.env, w.cluster, lead.number, script)
+	w.connect(lead)
+	w.pass(time.Second)
+	w.launch(job1, &wire.Task{Limit: int64(10 * time.Second), Script: &tuttiv1.Script{Text: "true"}}, 4)
+	w.pass(time.Second)
+	w.wantRunning(job1, "n[0-3]")
+	return w, script
+}
+
+func TestAScriptKeepsItsOtherNodesUntilItHasEnded(t *testing.T) {
+	for name, c := range map[string]struct {
+		upset func(w *world)
+		want  wire.Outcome
+	}{
+		"limit":             {func(w *world) { w.pass(10 * time.Second) }, wire.Outcome_OUTCOME_TIMEOUT},
+		"cancel":            {func(w *world) { w.kill(job1) }, wire.Outcome_OUTCOME_CANCELLED},
+		"a node fails":      {func(w *world) { w.setDown(3, true); w.setDown(3, false) }, wire.Outcome_OUTCOME_NODE_FAILURE},
+		"an agent restarts": {func(w *world) { w.restart(w.hosts[1]); w.connectAll() }, wire.Outcome_OUTCOME_NODE_FAILURE},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, script := stubbornOnTwoAgents(t)
+			c.upset(w)
+			w.pass(time.Second)
+			w.wantNodes(0, 0)
+			w.failOver()
+			w.connectAll()
+			w.pass(time.Second)
+			w.wantNodes(0, 0)
+			w.onHost(w.hosts[0], script.die)
+			w.pass(time.Second)
+			w.wantEnded(job1, c.want)
+			w.do(func(f *Fleet) { f.Forget(job1) })
+			w.wantIdle()
+		})
+	}
+}
+
+func TestAScriptOnADeadMachineKeepsThemOnlyForAWhile(t *testing.T) {
+	w := newWorld(t, newCluster(2, 2, 1))
+	w.launch(job1, &wire.Task{Limit: int64(time.Hour), Script: &tuttiv1.Script{Text: "true"}}, 4)
+	w.cut(w.hosts[0])
+	w.pass(time.Second)
+	w.kill(job1)
+	w.pass(keptPatience - 2*time.Second)
+	w.wantNodes(0, 2)
+	w.pass(2 * time.Second)
+	w.wantNodes(2, 2)
+}
