@@ -174,10 +174,13 @@ func TestAScriptKnowsOfANodeThatWasSwappedAfterGo(t *testing.T) {
 	s := newSite(t)
 	spec := s.stepSpec(time.Hour, `echo $TUTTI_NODES; srun printenv TUTTI_NODE | sort | xargs`, "true")
 	spec.Pieces[0].Nodes = 3
+	// Which node is left over would otherwise depend on which agent connected first.
+	check(t, s.client.Drain(s.ctx, "ash", &tuttiv1.DrainRequest{Nodes: "ash4", Reason: "spare"}))
 	promise := s.promise(spec, 4*time.Second)
 	if nodes := s.await(promise.Id, "go", armed).Runs[0].Nodes; nodes != "ash[1-3]" {
 		t.Fatalf("the piece has %s", nodes)
 	}
+	check(t, s.client.Drain(s.ctx, "ash", &tuttiv1.DrainRequest{Nodes: "ash4", Resume: true}))
 	time.Sleep(time.Until(timeOf(promise.Start)) - 1500*time.Millisecond)
 	must(s.FailNodes("ash3"))(t)
 	if got, want := s.outputOf(s.finish(promise.Id, tuttiv1.State_STATE_COMPLETED)), "ash[1-2,4]\nash1 ash2 ash4"; got != want {
