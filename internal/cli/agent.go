@@ -5,6 +5,7 @@ import (
 
 	"tutti/internal/daemon"
 	"tutti/internal/folder"
+	"tutti/internal/slurm"
 )
 
 func newAgentCommand() *cobra.Command {
@@ -16,6 +17,6 @@ it. It needs site.toml and the process's folder from "tutti init", and logs to t
 folder. It opens no port.`,
 		Example: "  tutti agent basalt 2 --dir /var/lib/tutti",
 	}
-	runAsRole(cmd, folder.Agents, new(daemon.Config))
+	runAsRole(cmd, folder.Agents, &daemon.Config{SlurmCommands: slurm.Names()})
 	return cmd
 }

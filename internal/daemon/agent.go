@@ -6,6 +6,7 @@ import (
 
 	"tutti/internal/agent"
 	"tutti/internal/core"
+	"tutti/internal/jobenv"
 	"tutti/internal/session"
 	"tutti/internal/watchdog"
 )
@@ -17,6 +18,11 @@ func (d *daemon) runAgent(ctx context.Context) error {
 		return err
 	}
 	defer scripts.Close()
+	if err := jobenv.LinkCommands(d.Folder.Links(), d.SlurmCommands); err != nil {
+		d.log.Warn("scripts will find srun only if it is on their own PATH", "cause", err)
+	} else {
+		scripts.Links = d.Folder.Links()
+	}
 	var machine *agent.Agent
 	process := session.NewAgentHost(w, d.Site, d.Addr.Group, d.Addr.Agent, func(env core.Env) core.Machine {
 		machine = agent.New(env, d.Site.Group(d.Addr.Group), d.Addr.Agent, scripts)

@@ -31,6 +31,8 @@ type Config struct {
 	Listen string
 	// TrustDisk is replica.Config's.
 	TrustDisk bool
+	// SlurmCommands are the names under which an agent offers this program to scripts.
+	SlurmCommands []string
 	// LogStderr and LogJSON choose other than key=value lines in the process's folder.
 	LogStderr, LogJSON bool
 	// WitnessDir, if set, is where the process records what it sees and does.

@@ -5,6 +5,7 @@
 //	authority.pem                 the key that issues credentials
 //	revoked.json                  the credentials that it has revoked
 //	credential.pem                the creator's credential, an admin's
+//	links/                        Slurm's commands, which agents put on scripts' PATH
 //	processes/basalt-replica-1/   one folder for each process:
 //	    credential.pem, revoked.json, log, lock, data/
 //
@@ -32,6 +33,9 @@ func (f Folder) SiteFile() string { return f.join("site.toml") }
 
 // Credential returns the path of the creator's credential.
 func (f Folder) Credential() string { return f.join(pki.CredentialFile) }
+
+// Links returns the folder in which agents keep Slurm's commands for scripts.
+func (f Folder) Links() string { return f.join("links") }
 
 func (f Folder) authority() string { return f.join("authority.pem") }
 

@@ -76,8 +76,8 @@ func Merge(lists ...[]string) []string {
 	return slices.Sorted(maps.Values(byName))
 }
 
-// value returns the last value that a list of entries gives to a name.
-func value(env []string, name string) string {
+// Value returns the last value that a list of entries gives to a name.
+func Value(env []string, name string) string {
 	for _, entry := range slices.Backward(env) {
 		if rest, ok := strings.CutPrefix(entry, name+"="); ok {
 			return rest

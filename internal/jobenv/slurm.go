@@ -93,7 +93,7 @@ func ofArray(task *wire.Task) []string {
 
 // Count returns the number that a list of entries gives to a name, or zero.
 func Count(env []string, name string) int {
-	n, err := strconv.ParseUint(value(env, name), 10, 31)
+	n, err := strconv.ParseUint(Value(env, name), 10, 31)
 	if err != nil {
 		return 0
 	}

@@ -71,11 +71,16 @@ func becomeScript(charge *rows.WatchdogCharge) error {
 	if err := os.WriteFile(file, []byte(text), 0o700); err != nil {
 		return fmt.Errorf("cannot save the script: %w", err)
 	}
+	program := interpreter(text)
+	env, err := outlastProfile(charge, program, environment(charge, owner, dir))
+	if err != nil {
+		return fmt.Errorf("cannot save the script: %w", err)
+	}
 	if err := begin(order); err != nil {
 		return err
 	}
-	argv := slices.Concat(interpreter(text), []string{file}, order.Task.Script.Args)
-	err = syscall.Exec(argv[0], argv, environment(charge, owner, dir))
+	argv := slices.Concat(program, []string{file}, order.Task.Script.Args)
+	err = syscall.Exec(argv[0], argv, env)
 	return fmt.Errorf("cannot run the script with %.200q: %w", argv[0], err)
 }
 

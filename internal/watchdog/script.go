@@ -43,7 +43,24 @@ func mark(charge *rows.WatchdogCharge) string {
 
 // environment returns what the script's own process starts with.
 func environment(charge *rows.WatchdogCharge, owner *user.User, dir string) []string {
-	return jobenv.Merge(jobenv.OfScript(charge.Order, owner), []string{
+	return jobenv.Merge(jobenv.WithCommands(jobenv.OfScript(charge.Order, owner), charge.Links), []string{
 		"PWD=" + dir, fmt.Sprint("SLURM_TASK_PID=", os.Getpid()), mark(charge),
 	})
+}
+
+// outlastProfile keeps Slurm's commands on the PATH of a script that starts with
+// "#!/bin/bash -l", whose profile may set PATH afresh. Bash reads BASH_ENV after it.
+func outlastProfile(charge *rows.WatchdogCharge, program, env []string) ([]string, error) {
+	option := program[len(program)-1]
+	if charge.Links == "" || filepath.Base(program[0]) != "bash" || !strings.HasPrefix(option, "-") || !strings.Contains(option, "l") {
+		return env, nil
+	}
+	const text = `PATH=$TUTTI_LINKS:$PATH BASH_ENV=$TUTTI_BASH_ENV
+unset TUTTI_LINKS TUTTI_BASH_ENV
+[ ! -r "$BASH_ENV" ] || . "$BASH_ENV"
+`
+	file := filepath.Join(charge.Scratch, "bash-env")
+	return jobenv.Merge(env, []string{
+		"TUTTI_LINKS=" + jobenv.Commands(env, charge.Links), "TUTTI_BASH_ENV=" + jobenv.Value(env, "BASH_ENV"), "BASH_ENV=" + file,
+	}), os.WriteFile(file, []byte(text), 0o600)
 }

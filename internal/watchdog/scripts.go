@@ -24,6 +24,9 @@ import (
 // Scripts implements agent.Scripts. Its methods are called from the agent's
 // goroutine, whose clock must be [Now].
 type Scripts struct {
+	// Links, if set before the first Start, is the folder for [jobenv.WithCommands].
+	Links string
+
 	dir, boot  string
 	background func(work, done func())
 	adopted    []*wire.StartShare
@@ -112,7 +115,7 @@ func (s *Scripts) Adopt() []*wire.StartShare { return s.adopted }
 // Start gives a script to a new watchdog.
 func (s *Scripts) Start(order *wire.StartShare) {
 	charge := &rows.WatchdogCharge{
-		Version: formatVersion, Order: order, Boot: s.boot,
+		Version: formatVersion, Order: order, Boot: s.boot, Links: s.Links,
 		Scratch: filepath.Join(os.TempDir(), "tutti-script-"+rand.Text()),
 	}
 	go s.newWard(folder(filepath.Join(s.dir, fmt.Sprintf("%016x", order.Share))), charge).start()
