@@ -61,3 +61,14 @@ func hintAtFlag(cmd *cobra.Command, err error) error {
 	}
 	return err
 }
+
+// hintAtArguments replaces cobra's count of the arguments with the verb's form.
+func hintAtArguments(cmd *cobra.Command, args []string, err error) error {
+	switch {
+	case err == nil || cmd.HasSubCommands():
+		return err
+	case cmd.Use == cmd.Name() && len(args) > 0:
+		return fmt.Errorf("%s takes only flags, and not %.40q", cmd.Name(), args[0])
+	}
+	return fmt.Errorf("wrong arguments; the form is `%s %s`", cmd.Parent().CommandPath(), cmd.Use)
+}

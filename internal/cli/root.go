@@ -107,7 +107,7 @@ func newRootCommand(args []string) *cobra.Command {
 }
 
 // markFailures gives a code to every error that a verb itself returns, which
-// leaves only cobra's complaints about the arguments without one.
+// leaves only the complaints about the arguments without one. Those get a hint.
 func markFailures(cmd *cobra.Command) {
 	if run := cmd.RunE; run != nil {
 		cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -116,6 +116,9 @@ func markFailures(cmd *cobra.Command) {
 			}
 			return nil
 		}
+	}
+	if check := cmd.Args; check != nil {
+		cmd.Args = func(cmd *cobra.Command, args []string) error { return hintAtArguments(cmd, args, check(cmd, args)) }
 	}
 	for _, sub := range cmd.Commands() {
 		markFailures(sub)

@@ -116,6 +116,8 @@ func TestUserVerbs(t *testing.T) {
 		{"queue --dir " + t.TempDir(), 1, "there is no credential"},
 		{"qeue", 2, "queue"},
 		{"ls", 2, `did you mean "queue"?`},
+		{"queue 1001", 2, `takes only flags, and not "1001"`},
+		{"agent basalt-agent-1", 2, "the form is `tutti agent CLUSTER NUMBER`"},
 		{"--version", 0, "built with go"},
 		{"submit -M basalt --time 1h", 2, "did you mean --limit?"},
 		{"submit -p basalt", 2, "did you mean --cluster?"},
