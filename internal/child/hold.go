@@ -101,7 +101,7 @@ func (c *Child) lay(h *hold) {
 	if committed != nil {
 		held := h.committed()
 		if tentative == nil && !h.row.Part.FixedStart {
-			h.movesUntil = held.from - int64(leastGain)
+			h.movesUntil = held.from - int64(core.MoveGain(0))
 		}
 		c.timers.Set(&h.arm, core.Time(held.from), func() { c.arming = append(c.arming, h) })
 		c.become(h.part, watching)

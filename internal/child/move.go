@@ -1,15 +1,16 @@
 package child
 
-import "time"
+import (
+	"time"
+
+	"tutti/internal/core"
+)
 
 // The policy for moving a hold earlier.
 const (
 	// A pass looks for holds to move this many times as deep as the front. It goes
 	// deeper only for one that could start now.
 	moveDepth = 4
-	// A move is worth a nudge if it gains leastGain and 1/gainShare of the wait.
-	leastGain = 5 * time.Second
-	gainShare = 10
 	// longestMoveRest bounds how long a hold waits to nudge again after a failed move.
 	longestMoveRest = time.Minute
 )
@@ -31,7 +32,7 @@ func (p *pass) visitHeld(pt *part) {
 		return
 	}
 	held := h.spans[0]
-	wait := held.from - p.now
+	wait := time.Duration(held.from - p.now)
 	first, last := max(p.now, pt.notBefore), held.from
 	if p.wall < held.from {
 		last = p.lastStart(&pt.request)
@@ -56,7 +57,7 @@ func (p *pass) visitHeld(pt *part) {
 	case pt.state == asked:
 		p.quoteAndPin(pt, at, max(at, last))
 		pt.pin = more
-	case pt.state == watching && held.from-at >= max(int64(leastGain), wait/gainShare):
+	case pt.state == watching && held.from-at >= int64(core.MoveGain(wait)):
 		p.nudge(pt)
 	}
 	held.reserve(line)
@@ -96,5 +97,5 @@ func (p *pass) mayFitEarlier(r *request, first, last, held int64) bool {
 func (c *Child) restAfterFailedMove(pt *part) {
 	wait := time.Duration(pt.hold.committed().from - int64(c.env.Now()))
 	c.become(pt, resting)
-	c.becomeAfter(pt, min(max(leastGain, wait/(2*gainShare)), longestMoveRest), watching)
+	c.becomeAfter(pt, min(core.MoveGain(wait/2), longestMoveRest), watching)
 }

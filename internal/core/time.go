@@ -54,3 +54,7 @@ func DurationOf(seconds float64) time.Duration {
 func HoldLength(limit time.Duration) time.Duration {
 	return ArmLead + StartWindow + limit + KillGrace
 }
+
+// MoveGain is the least that makes it worth moving a start which is wait away. A child
+// nudges for no less, and the parent agrees to no less.
+func MoveGain(wait time.Duration) time.Duration { return max(5*time.Second, wait/10) }

@@ -25,9 +25,6 @@ const (
 	// the start deadline is for arming and go.
 	commitSlack = core.StartDeadline / 2
 
-	// A move must gain minMoveGain, and 1/moveGainDivisor of the time left.
-	minMoveGain     = 5 * time.Second
-	moveGainDivisor = 10
 	// moveFreeze is how long before arming the start stops moving.
 	moveFreeze = time.Second
 
@@ -42,7 +39,7 @@ const (
 
 // worthMoving reports whether a start should move from current to earlier.
 func worthMoving(now, current, earlier core.Time) bool {
-	return current.Sub(earlier) >= max(minMoveGain, current.Sub(now)/moveGainDivisor)
+	return current.Sub(earlier) >= core.MoveGain(current.Sub(now))
 }
 
 // lastMove returns the time from which a start no longer moves.
