@@ -19,25 +19,67 @@ type roll struct {
 	cluster string
 	now     float64
 	// coming is in order of submission. Jobs move to live, and then into past.
-	coming, live []*job
+	coming, live []enrolled
 	past         map[string]usage
 	numbered     map[uint64]*job
+	// queues numbers those that jobs were submitted to.
+	queues map[queue]int
+}
+
+// A queue is the jobs that rank in the order of their numbers.
+type queue struct {
+	user, account string
+	priority      int32
+}
+
+// An enrolled job has at hand what every sample asks for. Reading it from each
+// of 40,000 jobs would cost more than all the other checks.
+type enrolled struct {
+	*job
+	overAt float64
+	// Before usesFrom it has used nothing, and holds nothing.
+	usesFrom float64
+	// It is surely a plain job in the queue from joined until left.
+	joined, left float64
+	number       uint64
+	priority     int32
+	queue        int
+}
+
+func (r *roll) enrol(j *job) enrolled {
+	s := j.submit
+	q := queue{s.User, s.Account, s.Priority}
+	if _, known := r.queues[q]; !known {
+		r.queues[q] = len(r.queues)
+	}
+	e := enrolled{job: j, overAt: j.over(), usesFrom: never, joined: s.Replied, number: s.Job, priority: s.Priority, queue: r.queues[q]}
+	if len(j.attempts) > 0 {
+		e.usesFrom = j.attempts[0].firstStart
+	}
+	e.left = min(j.cancelSent(), j.mayFail, r.closed, e.usesFrom)
+	if j.workflow || j.uncoupled {
+		e.usesFrom = -never
+	}
+	if j.workflow || j.uncoupled || !j.acknowledged() || j.gated() {
+		e.joined = never
+	}
+	return e
 }
 
 // usage is bounds on a user's node-seconds. Only the lower one has decayed.
 type usage struct{ least, most float64 }
 
 func (h *history) newRoll(cluster string) *roll {
-	r := &roll{history: h, cluster: cluster, past: map[string]usage{}, numbered: map[uint64]*job{}}
+	r := &roll{history: h, cluster: cluster, past: map[string]usage{}, numbered: map[uint64]*job{}, queues: map[queue]int{}}
 	for _, j := range h.jobs {
 		if j.described() && j.nodesOn(cluster) > 0 {
-			r.coming = append(r.coming, j)
+			r.coming = append(r.coming, r.enrol(j))
 			if !j.uncoupled {
 				r.numbered[j.submit.Job] = j
 			}
 		}
 	}
-	slices.SortStableFunc(r.coming, func(a, b *job) int { return cmp.Compare(a.sent(), b.sent()) })
+	slices.SortStableFunc(r.coming, func(a, b enrolled) int { return cmp.Compare(a.sent(), b.sent()) })
 	return r
 }
 
@@ -67,10 +109,10 @@ func (r *roll) advance(now float64) {
 	for r.now = now; len(r.coming) > 0 && r.coming[0].sent() <= now+lag; r.coming = r.coming[1:] {
 		r.live = append(r.live, r.coming[0])
 	}
-	r.live = slices.DeleteFunc(r.live, func(j *job) bool {
-		over := j.over() < now-cleanUp
+	r.live = slices.DeleteFunc(r.live, func(j enrolled) bool {
+		over := j.overAt < now-cleanUp
 		if over {
-			r.charge(r.past, j)
+			r.charge(r.past, j.job)
 		}
 		return over
 	})
@@ -140,8 +182,11 @@ func (r *roll) checkStandings(pass *wire.Pass) error {
 		}
 	}
 	for _, j := range r.live {
+		if j.usesFrom > r.now+lag {
+			continue
+		}
 		if _, wanted := users[j.submit.User]; wanted {
-			r.charge(users, j)
+			r.charge(users, j.job)
 		}
 	}
 	// After a fault, a run may be charged for longer than it lasted, or without starting.
@@ -195,28 +240,19 @@ func (r *roll) checkQueue(pass *wire.Pass) error {
 	if len(pass.Entries) == 0 || r.faults.during(r.now-cleanUp, r.now+lag, down|silent|nodeLost, []string{r.cluster}) {
 		return nil
 	}
-	type queue struct {
-		user, account string
-		priority      int32
-	}
-	planned, reached := make(map[uint64]bool, len(pass.Entries)), map[queue]uint64{}
+	planned, reached := make(map[uint64]bool, len(pass.Entries)), make([]uint64, len(r.queues))
 	for _, e := range pass.Entries {
 		planned[e.Job] = true
 		if j := r.numbered[e.Job]; j != nil && !j.workflow {
-			reached[queue{j.submit.User, j.submit.Account, e.Priority}] = e.Job
+			if q, known := r.queues[queue{j.submit.User, j.submit.Account, e.Priority}]; known {
+				reached[q] = e.Job
+			}
 		}
 	}
 	lowest := pass.Entries[len(pass.Entries)-1].Priority
 	for _, j := range r.live {
-		s := j.submit
-		if j.workflow || j.uncoupled || !j.acknowledged() || j.gated() || s.Replied > r.now-blur || planned[s.Job] {
-			continue
-		}
-		left := min(j.cancelSent(), j.mayFail, r.closed)
-		if len(j.attempts) > 0 {
-			left = min(left, j.attempts[0].firstStart)
-		}
-		if left > r.now+lag && (s.Priority > lowest || s.Job < reached[queue{s.User, s.Account, s.Priority}]) {
+		queued := j.joined <= r.now-blur && j.left > r.now+lag
+		if queued && (j.priority > lowest || j.number < reached[j.queue]) && !planned[j.number] {
 			return fmt.Errorf("the queued job %q was left out, though jobs of lower rank were planned", j.id)
 		}
 	}

@@ -162,6 +162,7 @@ func (f *finisher) addClients(r *Record) {
 			states[id] = state
 		}
 	}
+	r.Submits = slices.Grow(r.Submits, len(states))
 	for _, j := range f.submitted {
 		if id := whole(j.line).ID; j.line.Part == 0 {
 			r.Submits = append(r.Submits, f.submit(j))
