@@ -34,6 +34,7 @@ func (s *Store) claim(identity *rows.ReplicaIdentity) error {
 	}
 	batch := s.db.NewBatch()
 	s.setMessage(batch, identityKey, want)
+	s.link(batch)
 	return s.commit(batch)
 }
 

@@ -26,6 +26,7 @@ const (
 	identityKey = 'i'
 	stateKey    = 's'
 	logPrefix   = 'l'
+	chainPrefix = 'w'
 	firstShelf  = '0'
 )
 
@@ -50,6 +51,8 @@ type Store struct {
 	// positions that they point to are replaced, never changed.
 	state, saved *rows.ReplicaState
 	pending      *pebble.Batch
+	// writes is the number of the last write that was taken.
+	writes uint64
 	// urgent is set when pending or state holds something that Raft waits for.
 	urgent  bool
 	recent  recentEntries
@@ -97,12 +100,13 @@ func Open(fs vfs.FS, dir string, identity *rows.ReplicaIdentity) (*Store, error)
 		return nil, fmt.Errorf("cannot open the data in %s: %w", dir, s.fs.trip(err))
 	}
 	s.db, s.pending = db, db.NewBatch()
-	if err := s.claim(identity); err != nil {
-		return nil, errors.Join(err, s.Close())
-	}
 	s.state, err = readState(db)
-	if s.Fail(err); s.Err() != nil {
-		return nil, errors.Join(s.Err(), s.Close())
+	s.Fail(err)
+	if err = s.checkChain(); err == nil {
+		err = s.claim(identity)
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.Close())
 	}
 	s.saved = proto.CloneOf(s.state)
 	return s, nil

@@ -29,6 +29,7 @@ func (s *Store) Hurry() { s.urgent = s.urgent || !s.pending.Empty() || s.Applied
 func (s *Store) TakeWrite() *Write {
 	w := &Write{store: s, batch: s.pending, state: proto.CloneOf(s.state)}
 	s.setMessage(w.batch, stateKey, w.state)
+	s.link(w.batch)
 	s.pending, s.urgent = s.db.NewBatch(), false
 	s.recent.unsaved = 0
 	return w
