@@ -107,7 +107,9 @@ func (n *Node) startRaft() {
 		MaxSizePerMsg:      messageBytes,
 		MaxInflightMsgs:    4096,
 		MaxInflightBytes:   4 * messageBytes, // a follower that catches up holds many times this, decoded
-		Logger:             &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+		// A batch holds only on top of the rows that its own leader had.
+		DisableProposalForwarding: true,
+		Logger:                    &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	})
 	n.store.Fail(err)
 }

@@ -197,3 +197,15 @@ func TestAFollowerThatWakesIsSentItsBacklogOnce(t *testing.T) {
 		s.now = s.now.Add(beat)
 	}
 }
+
+func TestADeposedLeadersBatchReachesNoSuccessor(t *testing.T) {
+	s := newScript(t)
+	s.campaign()
+	s.sync()
+	s.say(2, raftpb.MsgVoteResp, 2, &raftpb.Message{})
+	s.sync()
+	s.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(3)), Term: new(uint64(3))})
+	if s.Propose(&rows.ReplicaBatch{}); s.said(raftpb.MsgProp) || s.store.Err() == nil {
+		t.Errorf("it sent %v, with the error %v", s.sent, s.store.Err())
+	}
+}
