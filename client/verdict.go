@@ -49,7 +49,7 @@ func judge(err error, info *connect.CallInfo) verdict {
 	// only the HTTP status shows that the code is the scheduler's own.
 	exchange, _ := info.TransportInfo.(*connecthttp.ClientInfo)
 	_, inBatch := errors.AsType[stated](err)
-	v := verdict{err: failure, heard: inBatch || exchange.ResponseStatus() >= http.StatusBadRequest}
+	v := verdict{err: failure, heard: inBatch || exchange.ResponseStatus() >= http.StatusBadRequest && !cutShort(failure, exchange, info)}
 	if !v.heard {
 		op, _ := errors.AsType[*net.OpError](err)
 		_, stranger := errors.AsType[*tls.CertificateVerificationError](err)
@@ -72,6 +72,13 @@ func judge(err error, info *connect.CallInfo) verdict {
 		v.answered, v.harmless = true, true
 	}
 	return v
+}
+
+// cutShort reports whether a refusal lost its body. Connect then guesses a code from
+// the status, and takes "no such job" for "no such method", which is never in JSON.
+func cutShort(failure *connect.Error, exchange *connecthttp.ClientInfo, info *connect.CallInfo) bool {
+	return failure.Code() == connect.CodeUnimplemented && exchange.ResponseStatus() == http.StatusNotFound &&
+		info.ResponseHeader().Get("Content-Type") == "application/json"
 }
 
 // weight ranks failed tries by how much they tell a user: a scheduler's own
