@@ -26,11 +26,13 @@ func (c *command) sshare(ctx context.Context) error {
 	everyone := c.flags.BoolP("all", "a", false, "every user")
 	style.declare(c.flags)
 	c.alreadySo("Users,U")
+	// In sshare, -h is not a call for help.
+	c.flags.BoolVarP(&style.headless, "no-header", "h", false, "the same as -n")
 	if err := c.parse(""); err != nil {
 		return err
 	}
 	s.mine = s.mine || len(s.users) == 0 && !*everyone
-	return c.printAssociations(ctx, &s, style, "Cluster,Account%-20,User,NormShares,RawUsage")
+	return c.printAssociations(ctx, &s, style, "Account%-20,User,RawShares,NormShares,RawUsage,EffectvUsage,FairShare,Cluster")
 }
 
 func (c *command) sacctmgr(ctx context.Context) error {
@@ -60,6 +62,9 @@ func (c *command) sacctmgr(ctx context.Context) error {
 			return fmt.Errorf("Unknown condition: %.80s", word) //nolint:staticcheck // Slurm's words
 		}
 	}
+	if entity == "users" {
+		return c.printAssociations(ctx, &s, style, "User,Account,Cluster")
+	}
 	return c.printAssociations(ctx, &s, style, "Cluster,Account,User")
 }
 
@@ -70,6 +75,8 @@ func (c *command) printAssociations(ctx context.Context, s *selection, style rul
 		word("User", "User", free, func(a *association) string { return a.User }).wide(10),
 		word("NormShares", "NormShares", 0, func(a *association) string { return fmt.Sprintf("%.6f", a.Share) }).wide(11),
 		count("RawUsage", "RawUsage", 0, func(a *association) int { return int(a.Usage) }).wide(11),
+		fixed[association]("RawShares", "RawShares", "").wide(10), fixed[association]("EffectvUsage", "EffectvUsage", "").wide(13),
+		fixed[association]("FairShare", "FairShare", "").wide(10),
 		fixed[association]("Partition", "Partition", "").wide(10), fixed[association]("QOS", "QOS", "").wide(20),
 	}.ruled(style, usual)
 	if err != nil {

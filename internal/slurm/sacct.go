@@ -124,12 +124,23 @@ func parsePast(text string, now time.Time) (t time.Time, err error) {
 	case lower == "yesterday":
 		t = midnight.AddDate(0, 0, -1)
 	default:
-		t, err = sbatch.ParseTime(lower, midnight)
+		t, err = sbatch.ParseTime(inYear(lower, now), midnight)
 	}
 	if err != nil {
 		err = fmt.Errorf("%.40q is not a time such as now-2days, 16:00, 03/01/27 or 2027-03-01T18:30", text)
 	}
 	return t, err
+}
+
+// inYear puts a date that has no year, such as 0301 or 3/1-18:30, in the present one.
+func inYear(text string, now time.Time) string {
+	date, clock, _ := strings.Cut(text, "-")
+	for _, layout := range []string{"1/2", "1.2", "0102"} {
+		if t, err := time.Parse(layout, date); err == nil && !strings.Contains(clock, "-") {
+			return t.Format("01/02/") + now.Format("06 ") + clock
+		}
+	}
+	return text
 }
 
 // saw reports whether a job was in one of the states, or else unfinished, at some time in p.
@@ -192,7 +203,8 @@ func accountingFields(unit string) fields[row] {
 		measure("TimelimitRaw", "", whole, func(r *row) float64 { return math.Ceil(r.Limit / 60) }, integer),
 	}
 	// Tutti measures no use of memory or processors, and has no steps.
-	for name := range strings.FieldsSeq("MaxRSS AveRSS MaxVMSize AveCPU TotalCPU UserCPU SystemCPU MaxDiskRead MaxDiskWrite NTasks QOS Reservation") {
+	for name := range strings.FieldsSeq(`MaxRSS MaxRSSNode MaxRSSTask AveRSS MaxVMSize AveVMSize MaxPages AvePages MinCPU AveCPU TotalCPU
+		UserCPU SystemCPU MaxDiskRead AveDiskRead MaxDiskWrite AveDiskWrite ConsumedEnergy NTasks QOS Reservation`) {
 		all = append(all, fixed[row](name, "", ""))
 	}
 	for i := range all {

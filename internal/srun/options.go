@@ -19,7 +19,8 @@ type option struct {
 var passedOver = []option{
 	{names: `A,account= acctg-freq= comment= contiguous exact exclusive? external-launcher J,job-name=
 		k,no-kill? p,partition= propagate? q,qos= Q,quiet quit-on-interrupt v,verbose X,disable-status mail-type= mail-user=
-		network= reservation= wckey= O,overcommit s,oversubscribe whole slurmd-debug= tmp= nice? mincpus=`},
+		network= reservation= wckey= O,overcommit s,oversubscribe whole slurmd-debug= tmp= nice? mincpus=
+		msg-timeout= priority= profile= resv-ports? spread-job switches= T,threads= time-min= use-min-nodes`},
 	{
 		names: `B,extra-node-info= cores-per-socket= cpu-bind= cpu-freq= hint= mem-bind= ntasks-per-core= ntasks-per-socket=
 			sockets-per-node= threads-per-core= accel-bind=`,

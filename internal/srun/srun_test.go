@@ -21,7 +21,7 @@ func TestWhatIsLeftOpenComesFromTheJob(t *testing.T) {
 		{"-N1 x", total, 8, 0, 3},
 		{"-N1 x", each, 0, 2, 3},
 		{"--tasks-per-node=1 -c 5 x", total, 0, 1, 5},
-		{"-n 4 x", each, 4, 2, 3},
+		{"-n 4 x", each, 4, 0, 3},
 		{"-n 12 x -n 1", each, 12, 0, 3},
 	} {
 		w, err := parse(strings.Fields(c.line))
@@ -37,18 +37,19 @@ func TestWhatIsLeftOpenComesFromTheJob(t *testing.T) {
 func TestNoOptionIsSilentlyMisread(t *testing.T) {
 	for line, want := range map[string]string{
 		"--exclusive --mpi=none --cpu_bind=none --mem=0 -J name -vv -K0 x": "[] <nil>",
-		"--cpu-bind=cores x": "--cpu-bind is ignored",
-		"--gres gpu:1 x":     "sees all of its node's GPUs",
-		"--mpi=pmix x":       "no PMI",
-		"--pty bash":         "--pty cannot be honoured",
-		"-m plane=4 x":       "block or cyclic",
-		"--frobnicate x":     "unknown flag",
-		"-n 0 x":             "from 1",
-		"-n 99999999999 x":   "from 1",
-		"-N 3-2 x":           "not a number of nodes",
-		"-w a[1- x":          "--nodelist",
-		"-t soon x":          "--time",
-		"-n 2":               "give a command",
+		"--resv-ports -T 8 x": "[] <nil>",
+		"--cpu-bind=cores x":  "--cpu-bind is ignored",
+		"--gres gpu:1 x":      "sees all of its node's GPUs",
+		"--mpi=pmix x":        "no PMI",
+		"--pty bash":          "--pty cannot be honoured",
+		"-m plane=4 x":        "block or cyclic",
+		"--frobnicate x":      "unknown flag",
+		"-n 0 x":              "from 1",
+		"-n 99999999999 x":    "from 1",
+		"-N 3-2 x":            "not a number of nodes",
+		"-w a[1- x":           "--nodelist",
+		"-t soon x":           "--time",
+		"-n 2":                "give a command",
 	} {
 		var warnings []string
 		w, err := parse(strings.Fields(line))

@@ -132,11 +132,8 @@ func (w *words) inherit(env []string) {
 	w.CPUsPerTask = cmp.Or(w.CPUsPerTask, jobenv.Count(env, "SRUN_CPUS_PER_TASK"), jobenv.Count(env, "SLURM_CPUS_PER_TASK"))
 	narrowed := w.MaxNodes > 0 || len(w.Include) > 0 || len(w.Exclude) > 0 || w.Relative > 0
 	switch {
-	case w.PerNode > 0:
-	case w.Tasks > 0:
-		if !narrowed && w.Tasks <= perNode*jobenv.Count(env, "SLURM_JOB_NUM_NODES") {
-			w.PerNode = perNode
-		}
+	case w.PerNode > 0 || w.Tasks > 0:
+		// The job's --ntasks-per-node packs no tasks: "-n $SLURM_NNODES" is one on each node.
 	case perNode > 0 && (narrowed || tasks == 0):
 		w.PerNode = perNode
 	default:
