@@ -25,7 +25,7 @@ linters:
           files: ["**/internal/{agent,child,core,fairshare,fleet,history,jobspec,lobby,parent,plan,timers}/**", "!$test"]
           list-mode: strict
           allow: [
-            bytes$, cmp$, container/heap$, encoding/binary$, errors$, fmt$, hash/fnv$, iter$, maps$, math$, math/bits$, path$,
+            bytes$, cmp$, container/heap$, crypto/sha256$, encoding/binary$, errors$, fmt$, hash/fnv$, iter$, maps$, math$, math/bits$, path$,
             slices$, sort$, strconv$, strings$, time$, unicode, connectrpc.com/connect/v2$, google.golang.org/protobuf/proto$,
             tutti/api/tuttiv1$, tutti/internal/rows$, tutti/internal/wire$, tutti/internal/core$, tutti/internal/timers$,
             tutti/internal/site$, tutti/internal/hostlist$, tutti/internal/suggest$, tutti/internal/term$, tutti/internal/units$,
