@@ -124,13 +124,14 @@ func (c *command) submitOnce(ctx context.Context, spec *tuttiv1.JobSpec) (*tutti
 
 func (c *command) testOnly(ctx context.Context, spec *tuttiv1.JobSpec) error {
 	plan, err := c.Plan(ctx, spec)
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
-	} else if plan.Cause != 0 {
+	case plan.Cause != 0:
 		// The job is sound, which is all that many callers want to know.
 		fmt.Fprintf(c.stderr, "sbatch: Job 0 has no start yet: %s\n", term.Escape(plan.Reason))
 		return nil
-	} else if plan.Start == 0 {
+	case plan.Start == 0:
 		return fmt.Errorf("no start is in sight: %s", plan.Reason)
 	}
 	var nodes int
