@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -92,8 +93,11 @@ func Shepherd(env []string) *exec.Cmd {
 	return cmd
 }
 
-// Desk returns the address at which the watchdog with this mark listens.
-func Desk(mark string) *net.UnixAddr { return &net.UnixAddr{Net: "unix", Name: "@" + mark} }
+// Desk returns the address at which the watchdog with this mark listens. Anyone can
+// list such addresses, so it is a digest: the mark also names a folder that is yet to be made.
+func Desk(mark string) *net.UnixAddr {
+	return &net.UnixAddr{Net: "unix", Name: fmt.Sprintf("@tutti-%.16x", sha256.Sum256([]byte(mark)))}
+}
 
 // Stopping reports whether a watchdog has begun to stop its processes, or is gone.
 func Stopping(mark string) bool {

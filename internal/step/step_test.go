@@ -66,3 +66,9 @@ func TestADoorOpensOnlyToItsKey(t *testing.T) {
 		}
 	}
 }
+
+func TestADesksAddressHidesItsMark(t *testing.T) {
+	if name := Desk("secret").Name; strings.Contains(name, "secret") || name == Desk("other").Name {
+		t.Errorf("the address is %q", name)
+	}
+}

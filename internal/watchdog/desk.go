@@ -76,7 +76,7 @@ func openDesk(f folder, charge *rows.WatchdogCharge) (io.Closer, error) {
 func (d *desk) serve(conn *net.UnixConn) {
 	defer conn.Close()
 	link := step.NewLink(conn, conn)
-	if d.order.Task.GetScript() == nil || !isDescendant(callerOf(conn)) {
+	if d.order.Task.GetScript() == nil || !isOurs(callerOf(conn)) {
 		link.Send(&wire.Layout{Refusal: "only a job's script, and the processes that it starts on its own node, can run commands on the job's nodes"})
 		return
 	}
@@ -99,18 +99,18 @@ func (d *desk) serve(conn *net.UnixConn) {
 	}
 }
 
-// callerOf returns the process at the other end of a connection, or zero.
-func callerOf(conn *net.UnixConn) (pid int) {
+// callerOf returns the process that made a connection, or zeros.
+func callerOf(conn *net.UnixConn) (caller syscall.Ucred) {
 	raw, err := conn.SyscallConn()
 	if err != nil {
-		return 0
+		return caller
 	}
-	_ = raw.Control(func(fd uintptr) { // If it fails, pid stays zero.
-		if caller, err := syscall.GetsockoptUcred(int(fd), syscall.SOL_SOCKET, syscall.SO_PEERCRED); err == nil {
-			pid = int(caller.Pid)
+	_ = raw.Control(func(fd uintptr) { // If it fails, caller stays zero.
+		if found, err := syscall.GetsockoptUcred(int(fd), syscall.SOL_SOCKET, syscall.SO_PEERCRED); err == nil {
+			caller = *found
 		}
 	})
-	return pid
+	return caller
 }
 
 func (d *desk) awaitLayout() *wire.Layout {

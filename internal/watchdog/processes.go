@@ -67,6 +67,17 @@ func exitCode(status syscall.WaitStatus) int32 {
 	return int32(status.ExitStatus())
 }
 
+// isOurs reports whether a caller is below this process. A stranger may have handed its
+// connection on and exited, so the process that has its id now must be the same user's.
+func isOurs(caller syscall.Ucred) bool {
+	p, err := procfs.NewProc(int(caller.Pid))
+	if err != nil || !isDescendant(p.PID) {
+		return false
+	}
+	status, err := p.NewStatus()
+	return err == nil && status.UIDs[1] == strconv.Itoa(int(caller.Uid))
+}
+
 // isDescendant reports whether a process is below this one.
 func isDescendant(pid int) bool {
 	for pid > 1 && pid != os.Getpid() {
