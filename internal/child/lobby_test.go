@@ -1,6 +1,7 @@
 package child
 
 import (
+	"fmt"
 	"testing"
 
 	"connectrpc.com/connect/v2"
@@ -187,4 +188,39 @@ func TestNoDependencyIsMetByAnIDThatARestoreSkipped(t *testing.T) {
 	s := after(spec("ann", 1, 10, 10), 5001)
 	s.After[0].Kind = tuttiv1.Dependency_KIND_AFTER_NOT_OK
 	r.want(r.submit(s), "cancelled", -zero.Seconds())
+}
+
+func TestOneEndLetsInItsDependentsOverSeveralBatches(t *testing.T) {
+	r := newRig(t)
+	first := r.submit(spec("ann", 16, 10, 10))
+	const arrays, tasks = 3, 2000
+	for range arrays {
+		s := after(spec("ann", 16, 100, 100), first)
+		s.Array = &tuttiv1.Array{Indices: fmt.Sprint("1-", tasks)}
+		r.submit(s)
+	}
+	r.until(10)
+	if got := r.tree.Len() + r.occupancy.jobs; got != tasks {
+		t.Errorf("%d tasks were let in at once, want one array's", got)
+	}
+	late := r.submit(after(spec("ann", 16, 100, 100), first))
+	r.until(11)
+	if got := r.tree.Len() + r.occupancy.jobs; got != arrays*tasks+1 || r.summary(late).Start == 0 {
+		t.Errorf("only %d jobs were let in", got)
+	}
+}
+
+func TestEndsThatComeTogetherAreCrossedOffTogether(t *testing.T) {
+	r, s := newRig(t), spec("ann", 1, 10, 10)
+	s.Held, s.Array = true, &tuttiv1.Array{Indices: fmt.Sprint("1-", jobspec.MaxAfter)}
+	array, barrier := r.submit(s), spec("ann", 1, 10, 10)
+	for place := range jobspec.MaxAfter {
+		barrier.After = append(barrier.After, &tuttiv1.Dependency{Kind: tuttiv1.Dependency_KIND_AFTER_ANY, Job: jobspec.TaskID(array, place)})
+	}
+	var last uint64
+	for range 10 {
+		last = r.submit(proto.CloneOf(barrier))
+	}
+	r.wantCode(0, "ann", &tuttiv1.CancelRequest{Id: array})
+	r.want(last, "running", 0)
 }

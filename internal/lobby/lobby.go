@@ -85,8 +85,8 @@ type Lobby struct {
 	arrays map[uint64]*array
 	// watches has an entry for each job, anywhere, whose end is awaited here.
 	watches map[uint64]*watch
-	// ends are yet to be passed on to those who await them.
-	ends  []*wire.Word_End
+	// ends lists the watches whose end is yet to be passed on.
+	ends  []*watch
 	drain timers.Timer
 
 	// known has, for other groups, the highest id that is known to exist.

@@ -1,22 +1,12 @@
 package lobby
 
 import (
-	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/core"
-	"tutti/internal/jobspec"
 	"tutti/internal/wire"
-)
-
-// A batch passes on about endsPerBatch ends, so that the fall of a long chain does
-// not keep the scheduler from its other work. The rest follow after endsPause.
-const (
-	endsPerBatch = 1000
-	endsPause    = time.Millisecond
 )
 
 // A watch lists who awaits one job's end. Any of them may have lost interest.
@@ -25,6 +15,8 @@ type watch struct {
 	dependents []uint64
 	// groups are neighbours.
 	groups []int
+	// end is set once the job has ended. The watch goes when all have been told.
+	end *wire.Word_End
 }
 
 // toward returns the neighbour that leads to another group.
@@ -104,93 +96,4 @@ func (l *Lobby) Receive(neighbour int, word *wire.Word) {
 	if word.Probe != nil {
 		l.probed(word.Probe)
 	}
-}
-
-// ended has an end passed on, if anyone awaits it.
-func (l *Lobby) ended(id uint64, state tuttiv1.State) {
-	if l.watches[id] == nil {
-		return
-	}
-	if l.ends = append(l.ends, &wire.Word_End{Job: id, State: state}); len(l.ends) == 1 {
-		l.timers.Set(&l.drain, l.env.Now(), l.passOnEnds)
-	}
-}
-
-// passOnEnds may stop early, because a new leader finds the same ends in the archives.
-func (l *Lobby) passOnEnds() {
-	for done := 0; len(l.ends) > 0 && done < endsPerBatch; l.ends = l.ends[1:] {
-		end := l.ends[0]
-		w := l.watches[end.Job]
-		if w == nil {
-			continue
-		}
-		delete(l.watches, end.Job)
-		for _, group := range w.groups {
-			l.host.Tell(group, &wire.Word{End: end})
-		}
-		for _, id := range w.dependents {
-			l.settle(id, end)
-		}
-		done += len(w.groups) + len(w.dependents)
-	}
-	if len(l.ends) > 0 {
-		l.timers.Set(&l.drain, l.env.Now().Add(endsPause), l.passOnEnds)
-	}
-}
-
-// settle applies an end to a job or array that may depend on it.
-func (l *Lobby) settle(id uint64, end *wire.Word_End) {
-	if a := l.arrays[id]; a != nil {
-		l.settleArray(a, end)
-		return
-	}
-	job, _ := l.host.Live(id)
-	switch rest, failure := cross(job.Ticket.GetAfter(), end); {
-	case failure != "":
-		l.host.Cancel(id, failure)
-	case len(rest) < len(job.Ticket.GetAfter()):
-		t := revised(job.Ticket)
-		t.After = rest
-		l.host.SetTicket(id, t)
-	}
-}
-
-func (l *Lobby) settleArray(a *array, end *wire.Word_End) {
-	switch rest, failure := cross(a.row.After, end); {
-	case failure != "":
-		l.cancelArray(a, failure)
-	case len(rest) < len(a.row.After):
-		a.row.After = rest
-		if l.save(a); len(rest) == 0 {
-			for id, job := range l.liveTasks(a) {
-				l.reseat(a, id, job)
-			}
-		}
-	}
-}
-
-// cross returns the dependencies that an end leaves unmet, or says why one never can be.
-func cross(after []*tuttiv1.Dependency, end *wire.Word_End) (rest []*tuttiv1.Dependency, failure string) {
-	for _, d := range after {
-		switch {
-		case d.Job != end.Job:
-			rest = append(rest, d)
-		case !meets(end.State, d):
-			return nil, whyCancelled(d, end.State)
-		}
-	}
-	return rest, ""
-}
-
-// meets is false for an id that was never given out, such as one that a restore skipped.
-func meets(state tuttiv1.State, d *tuttiv1.Dependency) bool {
-	return state != 0 && jobspec.Meets(state, d.Kind)
-}
-
-// whyCancelled explains an end that does not meet a dependency.
-func whyCancelled(d *tuttiv1.Dependency, state tuttiv1.State) string {
-	if state == 0 {
-		return fmt.Sprintf("cancelled: it needed %s, and there is no such job", jobspec.FormatAfter(d))
-	}
-	return fmt.Sprintf("cancelled: it needed %s, and that job ended as %s", jobspec.FormatAfter(d), jobspec.Word(state))
 }
