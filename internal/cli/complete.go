@@ -33,7 +33,8 @@ func addCompletions(cmd *cobra.Command) {
 			_ = cmd.RegisterFlagCompletionFunc(flag.Name, complete) // it fails only for a flag that has its own
 		}
 	})
-	switch operands := strings.Fields(strings.ReplaceAll(cmd.Use, "...", ""))[1:]; {
+	use, _, _ := strings.Cut(cmd.Use, " (") // what follows is a choice of flags
+	switch operands := strings.Fields(strings.ReplaceAll(use, "...", ""))[1:]; {
 	case slices.Contains(operands, "ID"):
 		cmd.ValidArgsFunction = fromSite(ownJobs)
 	case slices.Contains(operands, "NODES"):
@@ -47,7 +48,8 @@ func addCompletions(cmd *cobra.Command) {
 
 // flagCompletion returns nil for a flag that takes a file, or nothing.
 func flagCompletion(flag *pflag.Flag, callsSite bool) cobra.CompletionFunc {
-	switch takes, _ := pflag.UnquoteUsage(flag); strings.ToLower(takes) {
+	takes, _ := pflag.UnquoteUsage(flag)
+	switch strings.ToLower(takes) {
 	case "", "file":
 		return nil
 	case "folder", "dir":
@@ -57,6 +59,8 @@ func flagCompletion(flag *pflag.Flag, callsSite bool) cobra.CompletionFunc {
 	case !callsSite:
 	case flag.Name == "cluster":
 		return fromSite(clusterNames)
+	case takes == "nodes":
+		return fromSite(nodeNames)
 	case flag.Name == "piece":
 		return completePiece
 	case flag.Name == "after":

@@ -47,6 +47,8 @@ func TestCompletion(t *testing.T) {
 		"drain b60":                        "b60|b600|:4",
 		"drain b":                          "_activeHelp_ Too many match. Type a little more.|:4",
 		"maintenance remove ":              "power|:4",
+		"maintenance add b60":              ":0",
+		"maintenance add x --nodes b60":    "b60|b600|:4",
 		"maintenance remove --cluster bas": "basalt|:4",
 	} {
 		var out bytes.Buffer

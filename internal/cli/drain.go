@@ -52,13 +52,3 @@ func asDrainVerb(cmd *cobra.Command, resume bool, done string, reason *string) *
 		return err
 	})
 }
-
-// asAdminVerb is asUserVerb for running a site, with --timeout applied.
-func asAdminVerb(cmd *cobra.Command, run func(context.Context, *userVerb, []string) error) *cobra.Command {
-	asUserVerb(cmd, usualTimeout, func(ctx context.Context, v *userVerb, args []string) error {
-		ctx, cancel := v.timed(ctx)
-		defer cancel()
-		return run(ctx, v, args)
-	}).GroupID = ""
-	return cmd
-}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -13,7 +12,6 @@ import (
 	"tutti/internal/jsonl"
 	"tutti/internal/site"
 	"tutti/internal/trace"
-	"tutti/internal/units"
 )
 
 func newGenCommand() *cobra.Command {
@@ -71,7 +69,7 @@ func newGenCommand() *cobra.Command {
 
 func workloadFlags(c *gen.Config) *pflag.FlagSet {
 	f := pflag.NewFlagSet("workload", pflag.ContinueOnError)
-	f.Var((*traceLength)(&c.Duration), "duration", "how long the trace lasts")
+	f.Var(durationFlag(&c.Duration), "duration", "the `duration` of the trace")
 	f.Float64Var(&c.Compress, "compress", c.Compress, "make jobs this many times shorter, and the automatic rates as much higher")
 	f.Float64Var(&c.Load, "load", c.Load, "the work that arrives, as a share of each cluster's capacity")
 	f.IntVar(&c.Users, "users", c.Users, "how many users there are (1800 on Harrowgate)")
@@ -95,18 +93,6 @@ func workloadFlags(c *gen.Config) *pflag.FlagSet {
 	f.StringVar(&c.KillLeader, "kill-leader", "", "kill the leader of this `SCHEDULER` (parent or a cluster) in mid-run")
 	return f
 }
-
-type traceLength time.Duration
-
-func (d *traceLength) Set(text string) error {
-	length, err := units.ParseDuration(text)
-	*d = traceLength(length)
-	return err
-}
-
-func (d *traceLength) String() string { return units.FormatDuration(time.Duration(*d)) }
-
-func (d *traceLength) Type() string { return "duration" }
 
 func newGenSiteCommand(sitePath, out *string) *cobra.Command {
 	var scale, compress float64

@@ -57,7 +57,7 @@ are listed, and left running. This is for admins.`,
 	clusters := flags.StringSliceP("cluster", "M", nil, "all the nodes of these `clusters`")
 	flags.Var(typedFlag[float64]{&w.From, jobfile.ParseBegin, nil}, "from", "the `time` at which it begins: now, +2h, 18:30 or \"2027-03-01 18:30\"")
 	flags.Var(typedFlag[float64]{&w.Until, jobfile.ParseBegin, nil}, "until", "the `time` at which it ends")
-	flags.Var(typedFlag[time.Duration]{&length, units.ParseDuration, nil}, "for", "its `duration`")
+	flags.Var(durationFlag(&length), "for", "its `duration`")
 	flags.StringVarP(&w.Reason, "reason", "r", "", "say `why`, for everyone to see")
 	cmd.MarkFlagsOneRequired("from")
 	for _, either := range [][]string{{"nodes", "cluster"}, {"until", "for"}} {

@@ -11,11 +11,6 @@ import (
 	"tutti/internal/report"
 )
 
-// finishRun saves, audits and prints a simulation. Uncoupled may be nil.
-func finishRun(cmd *cobra.Command, dir string, rec, uncoupled *record.Record) error {
-	return publish(cmd, dir, rec, report.Summarize(rec, uncoupled))
-}
-
 // publish saves a record and its summary, prints the summary, and returns an
 // error if the audit failed.
 func publish(cmd *cobra.Command, dir string, rec *record.Record, summary *report.Summary) error {

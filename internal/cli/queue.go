@@ -10,7 +10,6 @@ import (
 	"slices"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
@@ -87,50 +86,39 @@ func sortByStart(jobs []*tuttiv1.Summary) {
 	}
 }
 
-// renderChunks renders a long listing on several cores, and keeps its order.
-func renderChunks[T any](jobs []*tuttiv1.Summary, render func([]*tuttiv1.Summary) (T, error)) ([]T, error) {
-	chunks := slices.Collect(slices.Chunk(jobs, 2000))
-	rendered := make([]T, len(chunks))
-	var all errgroup.Group
-	for i, chunk := range chunks {
-		all.Go(func() (err error) {
-			rendered[i], err = render(chunk)
-			return err
-		})
-	}
-	return rendered, all.Wait()
-}
-
 func printQueue(w io.Writer, jobs []*tuttiv1.Summary) error {
 	const columns = 8
 	head := term.NewTable(columns, 1)
 	head.Add("ID", "NAME", "USER", "STATE", "WHERE", "LIMIT", "START", "REASON")
-	tables, err := renderChunks(jobs, func(jobs []*tuttiv1.Summary) (*term.Table, error) {
+	tables := term.InChunks(jobs, func(jobs []*tuttiv1.Summary) *term.Table {
 		table := term.NewTable(columns, len(jobs))
 		for _, job := range jobs {
 			table.Add(jobspec.Label(job), cmp.Or(job.Name, "-"), job.User, jobspec.Word(job.State),
 				job.Where, showDuration(job.Limit), showStart(startKind(job), job.Start), job.Reason)
 		}
-		return table, nil
+		return table
 	})
-	return cmp.Or(err, head.Print(w, tables...))
+	return head.Print(w, tables...)
 }
 
 func printQueueJSON(w io.Writer, jobs []*tuttiv1.Summary) error {
-	arrays, err := renderChunks(jobs, func(jobs []*tuttiv1.Summary) ([]byte, error) {
-		return term.JSON(eachAsJSON(jobs, summaryAsJSON))
-	})
-	if err != nil {
-		return err
+	type array struct {
+		text []byte
+		err  error
 	}
 	pieces := net.Buffers{[]byte("[")}
-	for i, array := range arrays {
-		if i > 0 {
+	for i, a := range term.InChunks(jobs, func(jobs []*tuttiv1.Summary) (a array) {
+		a.text, a.err = term.JSON(eachAsJSON(jobs, summaryAsJSON))
+		return a
+	}) {
+		if a.err != nil {
+			return a.err
+		} else if i > 0 {
 			pieces = append(pieces, []byte(","))
 		}
-		pieces = append(pieces, array[1:len(array)-1])
+		pieces = append(pieces, a.text[1:len(a.text)-1])
 	}
 	pieces = append(pieces, []byte("]\n"))
-	_, err = pieces.WriteTo(w)
+	_, err := pieces.WriteTo(w)
 	return err
 }

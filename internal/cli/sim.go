@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tutti/internal/record"
+	"tutti/internal/report"
 	"tutti/internal/sim"
 	"tutti/internal/site"
 	"tutti/internal/trace"
@@ -81,7 +82,7 @@ func (f *simFlags) run(cmd *cobra.Command, traces *traceFlags) error {
 	if err != nil {
 		return err
 	}
-	return finishRun(cmd, f.out, played, uncoupled)
+	return publish(cmd, f.out, played, report.Summarize(played, uncoupled))
 }
 
 // play plays the trace, and beside it the same trace uncoupled, if that is wanted.

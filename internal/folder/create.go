@@ -1,14 +1,12 @@
 package folder
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"os/user"
-	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -17,37 +15,7 @@ import (
 	"tutti/internal/pki"
 	"tutti/internal/replica"
 	"tutti/internal/site"
-	"tutti/internal/textfile"
-	"tutti/internal/tomlfile"
 )
-
-// A SiteFileError says why a site file cannot be used.
-type SiteFileError struct{ error }
-
-// Unwrap returns the cause.
-func (e SiteFileError) Unwrap() error { return e.error }
-
-// ReadSite returns a checked site and its text: from file if it is set, else
-// from the folder's own site file, else, for a new site, Harrowgate. The file is
-// read only once, since it may be a pipe.
-func (f Folder) ReadSite(file string) (s *site.Site, text []byte, err error) {
-	if file == "" && !exists(f.SiteFile()) && !exists(f.processes()) && !f.Created() {
-		return site.Harrowgate(), []byte(site.HarrowgateTOML), nil
-	}
-	file = cmp.Or(file, f.SiteFile())
-	if text, err = textfile.Load(file, tomlfile.MaxSize); err == nil {
-		s, err = site.Parse(file, text)
-	}
-	if err != nil {
-		return nil, nil, SiteFileError{err}
-	}
-	return s, text, nil
-}
-
-func exists(path string) bool {
-	_, err := os.Stat(path)
-	return !errors.Is(err, fs.ErrNotExist)
-}
 
 // A Seed writes the first state of a replica. The config has only Site, Addr, FS and Dir.
 type Seed func(replica.Config) error
@@ -172,37 +140,4 @@ func (f Folder) Authority(s *site.Site) (*pki.Authority, error) {
 
 func (f Folder) noAuthority() error {
 	return fmt.Errorf("there is no site's authority in %s: `tutti up` or `tutti init` creates one", f)
-}
-
-// WritePrivate durably replaces a file with one that only its owner can read.
-func WritePrivate(path string, data []byte) error {
-	return FillPrivate(path, func(w io.Writer) error {
-		_, err := w.Write(data)
-		return err
-	})
-}
-
-// FillPrivate is WritePrivate for what fill writes.
-func FillPrivate(path string, fill func(io.Writer) error) error {
-	dir := filepath.Dir(path)
-	file, err := os.CreateTemp(dir, "."+filepath.Base(path))
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	if err := errors.Join(fill(file), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return err
-	}
-	return syncDir(dir)
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }

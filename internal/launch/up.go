@@ -17,8 +17,6 @@ import (
 	"tutti/internal/folder"
 	"tutti/internal/pki"
 	"tutti/internal/site"
-	"tutti/internal/wire"
-	"tutti/internal/witness"
 )
 
 // Options says what to start, and how.
@@ -237,23 +235,3 @@ func (s *Site) each(addrs []core.Addr, act func(*process) error) error {
 	wg.Wait()
 	return errors.Join(errs...)
 }
-
-// IssueUser writes a new credential for a user, and returns its path.
-func (s *Site) IssueUser(user string, admin bool) (string, error) {
-	data, err := s.Authority.IssueUser(user, admin, pki.UserLife)
-	if err != nil {
-		return "", err
-	}
-	file, err := os.CreateTemp(string(s.Folder), "user-*.pem")
-	if err != nil {
-		return "", err
-	}
-	_, err = file.Write(data)
-	return file.Name(), errors.Join(err, file.Close())
-}
-
-// Witnesses returns all that a test site's processes have witnessed so far, in
-// no particular order. It works after Down too.
-func (s *Site) Witnesses() ([]*wire.Witness, error) { return witness.ReadAll(s.witnessDir()) }
-
-func (s *Site) witnessDir() string { return filepath.Join(string(s.Folder), "witness") }

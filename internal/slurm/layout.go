@@ -1,9 +1,7 @@
 package slurm
 
 import (
-	"slices"
 	"strings"
-	"sync"
 	"unicode"
 	"unicode/utf8"
 
@@ -88,20 +86,13 @@ func (l *layout[T]) print(to *command, rows []*T) {
 	if !l.headless && l.ruled {
 		to.output = append(to.output, l.line(nil, false, func(c *column[T]) string { return strings.Repeat("-", c.width) }))
 	}
-	chunks := slices.Collect(slices.Chunk(rows, 2000))
-	texts := make([][]byte, len(chunks))
-	var all sync.WaitGroup
-	for i, chunk := range chunks {
-		all.Go(func() {
-			text := make([]byte, 0, 100*len(chunk))
-			for _, r := range chunk {
-				text = l.line(text, true, func(c *column[T]) string { return c.value(r) })
-			}
-			texts[i] = text
-		})
-	}
-	all.Wait()
-	to.output = append(to.output, texts...)
+	to.output = append(to.output, term.InChunks(rows, func(chunk []*T) []byte {
+		text := make([]byte, 0, 100*len(chunk))
+		for _, r := range chunk {
+			text = l.line(text, true, func(c *column[T]) string { return c.value(r) })
+		}
+		return text
+	})...)
 }
 
 func (l *layout[T]) prepare(rows []*T) {

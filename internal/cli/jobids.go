@@ -1,0 +1,50 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// jobIDs reads ids, or tasks such as 17001_4, that are separated by spaces or commas.
+func (v *userVerb) jobIDs(ctx context.Context, args []string) ([]uint64, error) {
+	var ids []uint64
+	for _, word := range strings.Fields(strings.ReplaceAll(strings.Join(args, " "), ",", " ")) {
+		id, err := v.Resolve(ctx, word)
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, id)
+	}
+	if len(ids) == 0 {
+		return nil, badInput(errors.New("give a job id"))
+	}
+	return ids, nil
+}
+
+// forEachJob calls do for several jobs at once. It returns the results of the
+// calls that succeeded, in order, and the errors of the rest.
+func forEachJob[T any](ids []uint64, do func(uint64) (T, error)) ([]T, error) {
+	results, errs := make([]T, len(ids)), make([]error, len(ids))
+	var all errgroup.Group
+	all.SetLimit(64)
+	for i, id := range ids {
+		all.Go(func() error {
+			if results[i], errs[i] = do(id); errs[i] != nil && exitCodeOf(errs[i]) != exitNoSuchJob {
+				errs[i] = fmt.Errorf("job %d: %w", id, errs[i])
+			}
+			return nil
+		})
+	}
+	_ = all.Wait() // the errors are in errs
+	done := results[:0]
+	for i, result := range results {
+		if errs[i] == nil {
+			done = append(done, result)
+		}
+	}
+	return done, errors.Join(errs...)
+}
