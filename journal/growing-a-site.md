@@ -36,8 +36,21 @@ says how many clusters there are. That left a gap while the new cluster had jobs
 a new cluster takes none until its first session with the parent.
 
 Fixing the client's listings was not enough. The Slurm commands, the page, `nodes` and `share` each took their clusters from
-the credential. The Slurm commands now pay for one status call. We also first let an unknown cluster's name wait for the
+the credential. The Slurm commands then paid for one status call. We also first let an unknown cluster's name wait for the
 site's answer, and a test with a misspelt name and no quorum showed what that costs. It now waits 2.5 s at most.
+
+Most of those calls were needless. A name that the credential explains needs none, and a listing of jobs asks the parent
+anyway. A command that wants every cluster's nodes still asks the parent, which is the first to know of a new one, but does
+so beside its other calls. Medians of 60 alternating runs, on two clusters of four nodes at a load average of 60 on 32 cores:
+
+| command | asking first | now |
+| --- | --- | --- |
+| `squeue -p a` | 24.4 ms | 20.3 ms |
+| `sinfo -p a` | 19.6 ms | 15.3 ms |
+| `sinfo` | 20.6 ms | 20.5 ms |
+
+`sbatch -p batch` still asks first, because a new cluster could have that name. It took 32 ms, against 18 ms with `-M a`,
+and some of that is for describing the cluster's nodes.
 
 ## Restarting
 

@@ -29,3 +29,10 @@ it can lead. It could still relay a call sooner, so the relay passes on the call
 Agents are sent only their own cluster's replicas, or a long list would be sent thousands of times at each reconnection.
 
 Revoking took 50 to 105 ms on Harrowgate with 40,000 jobs queued, for two rounds with all 15 replicas.
+
+## An empty name
+
+Reading the gateway showed that it checked the relayed caller even when there was none, and that `tutti revoke ""` signed an
+entry for just that empty identity. We tried it: every request was refused from then on, also after a restart, and entries
+cannot be taken back. An unset shell variable was enough. The authority now refuses the empty identity, and the gateway
+checks only a caller that is there.
