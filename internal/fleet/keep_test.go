@@ -26,8 +26,11 @@ func (s *stubborn) Start(order *wire.StartShare) {
 	s.news = append(s.news, &wire.ShareState{Share: s.share, Phase: wire.ShareState_PHASE_RUNNING, Ran: true})
 }
 
-func (s *stubborn) die() {
-	s.news = append(s.news, &wire.ShareState{Share: s.share, Phase: wire.ShareState_PHASE_ENDED, Ran: true, Outcome: wire.Outcome_OUTCOME_TIMEOUT})
+func (s *stubborn) end(w *world, outcome wire.Outcome) {
+	h := w.hosts[0]
+	w.onHost(h, func() {
+		s.news = append(s.news, &wire.ShareState{Share: s.share, Phase: wire.ShareState_PHASE_ENDED, Ran: true, Ended: int64(h.env.Time), Outcome: outcome})
+	})
 }
 
 func (s *stubborn) News() (news []*wire.ShareState) {
@@ -68,12 +71,34 @@ func TestAScriptKeepsItsOtherNodesUntilItHasEnded(t *testing.T) {
 			w.connectAll()
 			w.pass(time.Second)
 			w.wantNodes(0, 0)
-			w.onHost(w.hosts[0], script.die)
+			script.end(w, wire.Outcome_OUTCOME_TIMEOUT)
 			w.pass(time.Second)
 			w.wantEnded(job1, c.want)
 			w.do(func(f *Fleet) { f.Forget(job1) })
 			w.wantIdle()
 		})
+	}
+}
+
+func TestACompletedScriptIsNotUndoneByALaterLossThatIsReportedFirst(t *testing.T) {
+	for _, c := range []struct {
+		outcome, want wire.Outcome
+		endsAfter     time.Duration // The node fails after 1 s.
+	}{
+		{wire.Outcome_OUTCOME_COMPLETED, wire.Outcome_OUTCOME_COMPLETED, 0},
+		{wire.Outcome_OUTCOME_COMPLETED, wire.Outcome_OUTCOME_NODE_FAILURE, 2 * time.Second},
+		{wire.Outcome_OUTCOME_FAILED, wire.Outcome_OUTCOME_NODE_FAILURE, 0},
+	} {
+		w, script := stubbornOnTwoAgents(t)
+		w.failOver()
+		w.after(c.endsAfter, func() { script.end(w, c.outcome) })
+		w.after(time.Second, func() { w.setDown(3, true) })
+		w.pass(3 * time.Second)
+		for _, h := range []*host{w.hosts[1], w.hosts[0]} {
+			w.connect(h)
+			w.pass(100 * time.Millisecond)
+		}
+		w.wantEnded(job1, c.want)
 	}
 }
 

@@ -8,8 +8,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/agent"
 	"tutti/internal/core"
+	"tutti/internal/jobspec"
 	"tutti/internal/wire"
 )
 
@@ -70,6 +72,9 @@ func (f *Fleet) judge(s *share, end *wire.ShareState) {
 		f.revise(r).ExitCode = end.ExitCode
 	}
 	switch {
+	case script && f.completedBeforeLoss(s, end):
+		status := f.revise(r)
+		status.Outcome, status.Detail = end.Outcome, ""
 	case r.decided():
 		if end.Ran {
 			f.admitStart(r)
@@ -87,6 +92,14 @@ func (f *Fleet) judge(s *share, end *wire.ShareState) {
 		}
 		f.decide(r, end.Outcome, end.Detail)
 	}
+}
+
+// completedBeforeLoss reports whether a script was done before the nodes that stood by
+// for it were lost, although they have said so first. It must not run again.
+func (f *Fleet) completedBeforeLoss(lead *share, end *wire.ShareState) bool {
+	r := lead.run
+	lost := r.Status.Started != 0 && jobspec.StateOf(r.Status.Outcome) == tuttiv1.State_STATE_PENDING
+	return lost && end.Outcome == wire.Outcome_OUTCOME_COMPLETED && f.siteTime(lead.agent, core.Time(end.Ended)) < r.lastEnd
 }
 
 // decide gives a run its outcome, and ends all of its shares.

@@ -72,7 +72,7 @@ func (p *Parent) stepStopping(w *workflow) {
 	if runs := w.runs(); w.row.State == tuttiv1.State_STATE_PROMISED && !slices.ContainsFunc(runs, notStarted) {
 		p.markStarted(w, runs)
 	}
-	switch v, bad := w.judge(); {
+	switch v, bad := p.judge(w); {
 	case !bad:
 		p.finish(w, tuttiv1.State_STATE_COMPLETED, "", 0)
 	case v.lost() && w.spec.NoRequeue && slices.ContainsFunc(w.runs(), mayHaveRun):

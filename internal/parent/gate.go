@@ -141,14 +141,14 @@ func (p *Parent) stepRunning(w *workflow) {
 		w.row.Stage = rows.ParentProgress_STAGE_STARTED
 		p.markStarted(w, runs)
 	}
-	switch v, bad := w.judge(); {
+	switch v, bad := p.judge(w); {
 	case bad && (v.lost() || !slices.ContainsFunc(runs, mayYetStart) || p.reached(w, w.start().Add(core.StartWindow))):
 		p.stop(w, v)
 	case w.every((*part).ended):
 		p.finish(w, tuttiv1.State_STATE_COMPLETED, "", 0)
 	case w.row.Stage == rows.ParentProgress_STAGE_GO:
 		p.sendGo(w)
-	case runs[0].GetOutcome() == wire.Outcome_OUTCOME_COMPLETED && p.task(w, 0).Script.GetHetjob():
+	case p.scriptCompleted(w, runs):
 		// The other pieces only stood by for that script.
 		p.releaseParts(w, wire.Outcome_OUTCOME_COMPLETED)
 	default:

@@ -252,3 +252,36 @@ func TestTheOtherPiecesOfAHetjobEndWithItsScript(t *testing.T) {
 		r.expect("b release 1 completed")
 	}
 }
+
+func TestAHetjobEndsAsItsScriptDidThoughAnOutageOutlastsItsOtherPieces(t *testing.T) {
+	for _, c := range []struct {
+		outcome wire.Outcome
+		at      float64
+		want    tuttiv1.State
+	}{
+		{wire.Outcome_OUTCOME_TIMEOUT, 120, tuttiv1.State_STATE_COMPLETED},
+		{wire.Outcome_OUTCOME_KILLED_ALONE, 120, tuttiv1.State_STATE_COMPLETED},
+		{wire.Outcome_OUTCOME_NODE_FAILURE, 120, tuttiv1.State_STATE_COMPLETED},
+		{wire.Outcome_OUTCOME_NODE_FAILURE, 105, tuttiv1.State_STATE_WAITING},
+		{wire.Outcome_OUTCOME_NOT_STARTED, 120, tuttiv1.State_STATE_WAITING},
+	} {
+		for _, order := range [][]int{{a, b}, {b, a}} {
+			r, s := newRig(t), spec("a", "b")
+			for _, piece := range s.Pieces {
+				piece.Script = &tuttiv1.Script{Text: "true", Hetjob: true}
+			}
+			r.decided(s)
+			r.until(98)
+			r.report(a, ready(a))
+			r.report(b, ready(b))
+			r.until(120)
+			ends := map[int]*wire.Report{a: over(a, wire.Outcome_OUTCOME_COMPLETED, 110), b: over(b, c.outcome, c.at)}
+			for _, group := range order {
+				r.report(group, ends[group])
+			}
+			if got := r.job().Summary.State; got != c.want {
+				t.Errorf("%v at %v, heard in the order %v: it is %v, want %v", c.outcome, c.at, order, got, c.want)
+			}
+		}
+	}
+}

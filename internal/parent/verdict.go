@@ -37,12 +37,12 @@ func (v verdict) state() tuttiv1.State {
 // It goes by when pieces ended and not by when the news came. A program that
 // fails because its partner was lost is then requeued with it, and one that
 // failed first is not rerun because its partner's lease ran out later.
-func (w *workflow) judge() (first verdict, bad bool) {
+func (p *Parent) judge(w *workflow) (first verdict, bad bool) {
 	runs := w.runs()
 	for _, pt := range w.parts {
 		for _, piece := range pt.pieces {
 			v := w.verdictOn(piece, runs[piece], pt.ended())
-			if v.outcome == wire.Outcome_OUTCOME_UNSPECIFIED || v.outcome == wire.Outcome_OUTCOME_COMPLETED {
+			if v.outcome == wire.Outcome_OUTCOME_UNSPECIFIED || v.outcome == wire.Outcome_OUTCOME_COMPLETED || p.outlivedScript(w, runs, piece) {
 				continue
 			}
 			if !bad || v.at < first.at {
@@ -57,6 +57,18 @@ func (w *workflow) judge() (first verdict, bad bool) {
 		}
 	}
 	return first, bad
+}
+
+// scriptCompleted reports whether w is a hetjob whose one script has completed.
+func (p *Parent) scriptCompleted(w *workflow, runs []*wire.RunStatus) bool {
+	return runs[0].GetOutcome() == wire.Outcome_OUTCOME_COMPLETED && p.task(w, 0).Script.GetHetjob()
+}
+
+// outlivedScript marks a piece of a hetjob that was only waiting to be released. If an
+// outage lets it reach its limit or the end of its lease, the work is done all the same.
+func (p *Parent) outlivedScript(w *workflow, runs []*wire.RunStatus, piece int) bool {
+	run := runs[piece]
+	return !notStarted(run) && (run.Ended == 0 || run.Ended >= runs[0].GetEnded()) && p.scriptCompleted(w, runs)
 }
 
 func (w *workflow) verdictOn(piece int, run *wire.RunStatus, partEnded bool) verdict {
