@@ -2,9 +2,11 @@ package fleet
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"tutti/internal/core"
+	"tutti/internal/rows"
 )
 
 // A script may be using any of its run's nodes, by ssh if not by steps. When a run is
@@ -15,26 +17,29 @@ import (
 // whose first machine has died could not be cancelled to free the rest.
 const keptPatience = 30 * time.Second
 
-// end retires a share of which nothing is left, or keeps it for the script.
-func (f *Fleet) end(s *share, ran bool) {
+// keep takes back the nodes of a share that has been retired and judged, if the script
+// may still be using them. One that never started is in the script's node list all the
+// same, unless it has been swapped.
+func (f *Fleet) keep(s *share) {
 	r := s.run
-	if !ran || s == r.lead || f.env.Now() >= r.keptUntil() {
-		f.retire(s)
+	swapped := !s.started && !r.decided() || slices.ContainsFunc(s.row.Nodes, func(n int32) bool { return f.pool.nodes[n].share != nil })
+	if swapped || s.row.Lead || f.env.Now() >= r.keptUntil() {
 		return
 	}
 	s.row.Kept = true
-	f.saveShare(s)
-	if r.keep(s); r.lead.agent.state == silent {
+	f.saveShare(f.enrolKept(r, s.row))
+	if r.lead.agent.state == silent {
 		f.reviewSoon(r)
 	}
 }
 
-// keep lists a share as kept. It acknowledges no more leases, so it must not hold the run's back.
-func (r *Run) keep(s *share) {
-	if s.lease == r.Status.Lease {
-		r.atLeastLease--
-	}
+// enrolKept enters a share that has nothing left to do, and so holds back no start or lease.
+func (f *Fleet) enrolKept(r *Run, row *rows.FleetShare) *share {
+	s := f.enrol(r, row)
+	f.setArmed(s, true)
+	r.atLeastLease--
 	s.lease, r.kept = math.MaxInt64, append(r.kept, s)
+	return s
 }
 
 // keptUntil returns when the run's ended shares give up their nodes, as things stand.

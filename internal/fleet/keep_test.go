@@ -38,15 +38,22 @@ func (s *stubborn) News() (news []*wire.ShareState) {
 	return news
 }
 
-// stubbornOnTwoAgents starts such a script, with a limit of 10 s, on the first agent's nodes and the second's.
-func stubbornOnTwoAgents(t *testing.T) (*world, *stubborn) {
+var tenSeconds = &wire.Task{Limit: int64(10 * time.Second), Script: &tuttiv1.Script{Text: "true"}}
+
+// withStubborn has two agents, of which the first runs such a script.
+func withStubborn(t *testing.T) (*world, *stubborn) {
 	w, script := newWorld(t, newCluster(2, 2, 1)), &stubborn{}
 	lead := w.hosts[0]
 	w.cut(lead)
 	lead.agent = agent.New(lead.env, w.cluster, lead.number, script)
 	w.connect(lead)
 	w.pass(time.Second)
-	w.launch(job1, &wire.Task{Limit: int64(10 * time.Second), Script: &tuttiv1.Script{Text: "true"}}, 4)
+	return w, script
+}
+
+func stubbornOnTwoAgents(t *testing.T) (*world, *stubborn) {
+	w, script := withStubborn(t)
+	w.launch(job1, tenSeconds, 4)
 	w.pass(time.Second)
 	w.wantRunning(job1, "n[0-3]")
 	return w, script
@@ -76,6 +83,28 @@ func TestAScriptKeepsItsOtherNodesUntilItHasEnded(t *testing.T) {
 			w.wantEnded(job1, c.want)
 			w.do(func(f *Fleet) { f.Forget(job1) })
 			w.wantIdle()
+		})
+	}
+}
+
+func TestAScriptKeepsEvenANodeThatNeverStarted(t *testing.T) {
+	for name, upset := range map[string]func(w *world, other *host){
+		"its order is late": func(w *world, other *host) { other.pausedUntil = w.now.Add(5 * time.Second) },
+		"its order is lost": func(_ *world, other *host) { other.hangUp() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, script := withStubborn(t)
+			upset(w, w.hosts[1])
+			w.launch(job1, tenSeconds, 4)
+			w.pass(time.Second)
+			w.kill(job1)
+			w.pass(5 * time.Second)
+			w.connectAll()
+			w.pass(time.Second)
+			w.wantNodes(0, 0)
+			script.end(w, wire.Outcome_OUTCOME_CANCELLED)
+			w.pass(time.Second)
+			w.wantNodes(4, 0)
 		})
 	}
 }

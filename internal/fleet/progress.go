@@ -44,8 +44,9 @@ func (f *Fleet) hear(s *share, state *wire.ShareState) {
 		if state.Ran {
 			r.longest = max(r.longest, state.Ended-state.Started)
 		}
-		f.end(s, state.Ran)
+		f.retire(s)
 		f.judge(s, state)
+		f.keep(s)
 	}
 }
 
@@ -59,7 +60,7 @@ func (f *Fleet) startTime(s *share, started core.Time) core.Time {
 	return max(at, core.Time(s.run.row.Start))
 }
 
-// judge works out what the end of a share, now retired or kept, means for its run.
+// judge works out what the end of a share, now retired, means for its run.
 func (f *Fleet) judge(s *share, end *wire.ShareState) {
 	r := s.run
 	script := r.row.Scripted && s.row.Lead

@@ -96,13 +96,14 @@ func (f *Fleet) loadShare(row *rows.FleetShare) error {
 			return fmt.Errorf("node %s is saved as given to two runs", f.cluster.Nodes[n].Name)
 		}
 	}
+	if row.Kept {
+		f.enrolKept(r, row)
+		return nil
+	}
 	s := f.enrol(r, row)
 	f.setArmed(s, s.mayStart())
 	if row.Lead {
 		r.lead = s
-	}
-	if row.Kept {
-		r.keep(s)
 	}
 	return nil
 }

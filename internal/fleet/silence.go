@@ -117,10 +117,11 @@ func surelyDead(r *Run) (core.Time, time.Duration, wire.Outcome) {
 func (f *Fleet) lose(s *share, outcome wire.Outcome, detail string) {
 	r := s.run
 	r.lastEnd = f.env.Now()
-	f.end(s, true)
+	f.retire(s)
 	if r.decided() {
 		f.admitStart(r)
 	} else {
 		f.decide(r, outcome, detail)
 	}
+	f.keep(s)
 }
