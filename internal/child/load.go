@@ -65,6 +65,9 @@ func (c *Child) Decode(key core.Key, value []byte) func() error {
 // Follows implements core.Follower.
 func (c *Child) Follows(table byte) bool { return table == tableJobs }
 
+// Followed implements core.Follower.
+func (c *Child) Followed() int { return c.jobs.count }
+
 // Unload implements core.Follower.
 func (c *Child) Unload(key core.Key) {
 	if j := c.jobs.get(key.Number()); j != nil {

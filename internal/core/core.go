@@ -71,6 +71,8 @@ type Follower interface {
 	Follows(table byte) bool
 	// Unload forgets a row, if it was loaded.
 	Unload(key Key)
+	// Followed counts the jobs that those tables hold. Start may look at each.
+	Followed() int
 }
 
 // A Decoder is a Scheduler that may have too many rows to load on one goroutine

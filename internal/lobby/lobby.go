@@ -122,7 +122,9 @@ func (l *Lobby) Start(dependents []uint64) {
 				a.inside++
 			}
 		}
-		l.fillSoon(a)
+		if a.inside < a.row.Tasks-finished(a.row.Over) {
+			l.fillSoon(a)
+		}
 		l.awaitAll(id, a.row.After)
 	}
 	for _, id := range dependents {

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"tutti/internal/core"
-	"tutti/internal/rows"
 	"tutti/internal/site"
 	"tutti/internal/timers"
 	"tutti/internal/wire"
@@ -20,6 +19,9 @@ type link struct {
 	// open lasts from a session's inventory to its end, which was at closedAt.
 	open     bool
 	closedAt core.Time
+	// session counts the inventories. reconciling is pending while the last is being applied.
+	session     uint64
+	reconciling timers.Timer
 	// expected is until when clients wait for the closed link to open, because
 	// this leader or the child's is new.
 	expected core.Time
@@ -57,7 +59,8 @@ func (p *Parent) Disconnected(peer core.Peer) {
 
 func (p *Parent) markClosed(l *link) {
 	l.open, l.closedAt = false, p.env.Now()
-	for _, id := range slices.Sorted(maps.Keys(l.parts)) {
+	p.timers.Stop(&l.reconciling)
+	for _, id := range p.activeOn(l) {
 		w := p.live[id]
 		p.dropRound(w)
 		p.wake(w)
@@ -106,61 +109,6 @@ func (p *Parent) reported(l *link, report *wire.Report) {
 	// A child that is ready again has changed leader or agents, and lacks the go.
 	pt.sentGo = pt.sentGo && report.Phase != wire.Phase_PHASE_READY
 	p.wake(w)
-}
-
-// reconcile opens a link, and brings the child into line with what is decided.
-func (p *Parent) reconcile(l *link, inventory *wire.Inventory) {
-	l.open, l.expected = true, 0
-	current := map[uint64]*wire.Report{}
-	for _, report := range inventory.Reports {
-		switch w, _ := p.find(l, report.Job); {
-		case w != nil && w.row.Attempt == report.Attempt:
-			current[report.Job] = report
-		case report.Phase == wire.Phase_PHASE_ENDED:
-			p.closeAttempt(l, report)
-		default:
-			p.sendRelease(l, report.Job, report.Attempt, p.pastOutcome(report))
-		}
-	}
-	for _, id := range slices.Sorted(maps.Keys(l.parts)) {
-		w, pt := p.find(l, id)
-		p.reconcilePart(w, pt, current[id])
-		// The news may be old, and calls are answered from now on, so the step cannot wait.
-		p.step(w)
-	}
-	p.reconcileDying(l, inventory)
-	p.lobby.Connected(l.cluster.Group)
-	p.unpark()
-}
-
-// reconcilePart takes a part's entry in an inventory, which is nil if the child
-// does not know the attempt.
-func (p *Parent) reconcilePart(w *workflow, pt *part, report *wire.Report) {
-	open := w.row.Stage == rows.ParentProgress_STAGE_OPEN
-	if report == nil && !open {
-		report = &wire.Report{Phase: wire.Phase_PHASE_ENDED}
-	}
-	pt.partState = partState{report: report, tentative: report.GetTentative(), doubt: core.Time(report.GetDoubt())}
-	switch pt.tentative {
-	case 0:
-	case w.row.Revision:
-		// The leader that decided may have died before anyone heard of it.
-		p.witnessPromise(w)
-		p.sendCommit(w, pt)
-	default:
-		p.sendAbort(w, pt, pt.tentative)
-	}
-	if w.row.Priority != nil {
-		p.sendRank(w, pt)
-	}
-	if !w.open() {
-		// It may have been held while the link was closed.
-		p.sendWithdraw(w, pt)
-	} else if open {
-		// Without an estimate, its first round may have been cut short.
-		w.eager = w.eager || w.row.ShownStart == 0
-		p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Watch{Watch: &wire.Watch{Part: pt.wire}}})
-	}
 }
 
 // closedLink returns the first closed link that the parts need, or nil.

@@ -42,7 +42,7 @@ func (p *Parent) negotiate(w *workflow) {
 		p.weighQuotes(w, r)
 	}
 	wanted := w.eager || w.every(func(pt *part) bool { return pt.nudged })
-	if w.round == nil && wanted && w.open() && p.reached(w, w.pausedUntil) && p.inStep(w) && p.mayAsk(w) {
+	if w.round == nil && wanted && w.open() && p.reached(w, w.pausedUntil) && p.inStep(w) && w.every((*part).reconciled) && p.mayAsk(w) {
 		p.beginRound(w)
 	}
 }

@@ -10,6 +10,7 @@ package parent
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -53,8 +54,9 @@ type Parent struct {
 	lobby *lobby.Lobby
 	// raised has the promised workflows whose priority the present call has raised.
 	raised []*workflow
-	// starting has the workflows that were starting at their last step.
-	starting map[uint64]bool
+	// active has the workflows that did more than wait for their turn at their last
+	// step, and starting those of them that were starting.
+	active, starting map[uint64]bool
 	// listing caches every live summary. Any change drops it.
 	listing []*tuttiv1.Summary
 
@@ -80,6 +82,7 @@ func New(env core.SchedulerEnv, s *site.Site) *Parent {
 		byUser:   map[string]map[uint64]*workflow{},
 		counts:   map[tuttiv1.State]int32{},
 		dying:    map[uint64]*rows.ParentDying{},
+		active:   map[uint64]bool{},
 		starting: map[uint64]bool{},
 		polls:    map[uint64]*poll{},
 	}
@@ -111,6 +114,9 @@ func (p *Parent) Load(key core.Key, value []byte) error {
 
 // Follows implements core.Follower.
 func (p *Parent) Follows(table byte) bool { return table == submissionTable || table == progressTable }
+
+// Followed implements core.Follower.
+func (p *Parent) Followed() int { return len(p.live) }
 
 // Unload implements core.Follower. Progress is replaced whole by the next Load, or
 // else goes with its submission.
@@ -152,14 +158,19 @@ func (p *Parent) loadProgress(value []byte) error {
 // Start begins a term, with every link closed.
 func (p *Parent) Start() {
 	for _, l := range p.links {
-		p.markClosed(l)
+		l.closedAt = p.env.Now()
 		p.expect(l)
 	}
 	var dependents []uint64
 	for id, w := range p.live { //nolint:gocritic // sorted below
-		if len(w.row.Ticket.GetAfter()) > 0 {
+		if w.moving() {
+			p.active[id] = true
+		} else if len(w.row.Ticket.GetAfter()) > 0 {
 			dependents = append(dependents, id)
 		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(p.active)) {
+		p.wake(p.live[id])
 	}
 	slices.Sort(dependents)
 	p.lobby.Start(dependents)
@@ -208,13 +219,18 @@ func (p *Parent) step(w *workflow) {
 	if slices.Contains(w.summary.Nodes, "") && p.live[w.id] == w {
 		p.show(w, core.Time(w.row.ShownStart), w.summary.Reason)
 	}
-	if w.starting() {
-		p.starting[w.id] = true
-	} else {
-		delete(p.starting, w.id)
-	}
 	if w.round == nil {
 		p.endTurn(w)
 	}
 	p.answerSubmitters(w)
+	include(p.active, w.id, (w.moving() || w.round != nil || len(w.submitters) > 0) && p.live[w.id] == w)
+	include(p.starting, w.id, w.starting())
+}
+
+func include(set map[uint64]bool, id uint64, in bool) {
+	if in {
+		set[id] = true
+	} else {
+		delete(set, id)
+	}
 }

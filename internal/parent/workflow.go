@@ -57,7 +57,9 @@ type workflow struct {
 // A part is a workflow's pieces on one cluster.
 type part struct {
 	link *link
-	wire *wire.Part
+	// session is the link's last session whose inventory has been applied to the part.
+	session uint64
+	wire    *wire.Part
 	// pieces holds the index in the workflow of each of wire.Pieces.
 	pieces []int
 	partState
@@ -117,7 +119,7 @@ func (p *Parent) admit(s *rows.ParentSubmission) *workflow {
 	}
 	p.byUser[w.spec.User][w.id] = w
 	for _, pt := range w.parts {
-		pt.link.parts[w.id] = pt
+		pt.session, pt.link.parts[w.id] = pt.link.session, pt
 	}
 	return w
 }
@@ -128,6 +130,7 @@ func (p *Parent) evict(w *workflow) {
 	p.counts[w.summary.State]--
 	p.listing = nil
 	delete(p.live, w.id)
+	delete(p.active, w.id)
 	delete(p.starting, w.id)
 	p.endTurn(w)
 	delete(p.byUser[w.spec.User], w.id)

@@ -83,7 +83,9 @@ func startLive(b *testing.B) *liveWorld {
 		w := &liveWorld{addr: addrOf(i + 1), began: began, others: worlds, inbox: make(chan func(), 1<<16), stop: stop}
 		config := replica.Config{
 			Site: siteOf(b, "bench", 3, "a"), Addr: w.addr, World: w, FS: vfs.Default, Dir: b.TempDir(),
-			NewScheduler: func(env core.SchedulerEnv) core.Scheduler { return &counter{env: env, t: b, served: func() {}} },
+			NewScheduler: func(env core.SchedulerEnv) core.Scheduler {
+				return &counter{env: env, t: b, served: func() {}, claims: func() int { return 0 }, started: func() {}}
+			},
 		}
 		err := replica.Init(config)
 		if err == nil {

@@ -26,8 +26,11 @@ type counter struct {
 	t      testing.TB
 	loaded func()
 	served func()
-	count  uint64
-	live   []core.Key
+	// claims says how many jobs are followed, and started takes the time of Start.
+	claims  func() int
+	started func()
+	count   uint64
+	live    []core.Key
 }
 
 func (c *counter) Load(key core.Key, value []byte) error {
@@ -48,11 +51,14 @@ func (c *counter) Load(key core.Key, value []byte) error {
 // Follows makes Start compare a table that is followed with one that is not.
 func (c *counter) Follows(table byte) bool { return table == 'j' }
 
+func (c *counter) Followed() int { return c.claims() }
+
 func (c *counter) Unload(key core.Key) {
 	c.live = slices.DeleteFunc(c.live, func(other core.Key) bool { return other == key })
 }
 
 func (c *counter) Start() {
+	c.started()
 	var want []core.Key
 	for id := max(c.count, window) - window + 1; id <= c.count; id++ {
 		want = append(want, core.NumberKey('j', id))

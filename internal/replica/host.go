@@ -27,6 +27,8 @@ const (
 	// startPerRow is a generous guess at how long Start and the first Advance
 	// take, which cannot be sliced.
 	startPerRow = 10 * time.Microsecond
+	// A job that was loaded in advance adds only startPerJob.
+	startPerJob = 3 * time.Microsecond
 )
 
 // A host stands by with a scheduler, runs it for one term, and is its core.SchedulerEnv.
@@ -62,7 +64,11 @@ func (h *host) advance() core.Time {
 	if !h.catchUp() {
 		return core.Never
 	}
-	r.node.ExpectStall(time.Duration(h.rest.rows) * startPerRow)
+	stall := time.Duration(h.rest.rows) * startPerRow
+	if follower, ok := h.scheduler.(core.Follower); ok {
+		stall += time.Duration(follower.Followed()) * startPerJob
+	}
+	r.node.ExpectStall(stall)
 	defer r.node.ExpectStall(0)
 	h.scheduler.Start()
 	h.sessions = session.NewTable(session.Config{

@@ -248,6 +248,17 @@ func TestALongLoadKeepsTheLead(t *testing.T) {
 	}
 }
 
+func TestALongStartKeepsTheLead(t *testing.T) {
+	g := running(t, 3)
+	term := g.status().Term
+	g.followed = 1_000_000
+	g.leader().crash()
+	g.run(10 * time.Second)
+	if got := g.status().Term; got != term+1 {
+		t.Errorf("the term went from %d to %d", term, got)
+	}
+}
+
 func TestManySlowCallsKeepTheLead(t *testing.T) {
 	g := running(t, 3)
 	term := g.status().Term

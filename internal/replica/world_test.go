@@ -70,6 +70,8 @@ type group struct {
 	cut         map[[2]int]bool
 	// The scheduler takes loadCost to load one row, and serveCost to serve one call.
 	loadCost, serveCost time.Duration
+	// followed is how many jobs its Start pretends to look at.
+	followed int
 }
 
 // A machine outlives the processes that run on it.
@@ -237,7 +239,11 @@ func (m *machine) start() {
 	p, config := &process{machine: m}, m.config()
 	config.World = p
 	config.NewScheduler = func(env core.SchedulerEnv) core.Scheduler {
-		return &counter{env: env, t: m.group.t, loaded: func() { m.pause(m.group.loadCost) }, served: p.spend}
+		g := m.group
+		return &counter{
+			env: env, t: g.t, loaded: func() { m.pause(g.loadCost) }, served: func() { p.spend(g.serveCost) },
+			claims: func() int { return g.followed }, started: func() { p.spend(time.Duration(g.followed) * 2 * time.Microsecond) },
+		}
 	}
 	if p.replica, m.failure = replica.Open(config); m.failure != nil {
 		if !m.broken.Load() {
@@ -278,10 +284,10 @@ func (p *process) batch(f func()) {
 	g.events.Set(&p.timer, g.now.Add(g.upTo(20*time.Microsecond)), p.advance)
 }
 
-// spend takes the time of one call.
-func (p *process) spend() {
-	if m := p.machine; m.group.serveCost > 0 {
-		m.pause(m.group.serveCost)
+// spend takes time within a batch.
+func (p *process) spend(d time.Duration) {
+	if m := p.machine; d > 0 {
+		m.pause(d)
 		// As in a real loop, what came meanwhile goes before the next batch.
 		p.busyUntil = m.pausedUntil + 1
 	}
