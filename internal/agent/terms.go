@@ -12,6 +12,10 @@ import (
 // TooLate is the detail of a share whose window closed before it could start.
 const TooLate = "the order to start came too late"
 
+// PortTaken is the detail of a hetjob's share that could not listen for the script. Trying
+// it again is no use, since only a new attempt has a new port.
+const PortTaken = "its port for the script's commands was already in use"
+
 // Opening returns the earliest time at which a share may start.
 func Opening(order *wire.StartShare) core.Time {
 	if order.Lease == 0 {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/agent"
 	"tutti/internal/core"
 	"tutti/internal/wire"
 )
@@ -155,6 +156,18 @@ func TestSlowRoundTripIsTriedAgainAndThenAccepted(t *testing.T) {
 			w.pass(5 * time.Second)
 			w.wantStart(start, within, 2)
 		})
+	}
+}
+
+func TestAShareWhosePortIsTakenIsNotTriedAgain(t *testing.T) {
+	w := newWorld(t, newCluster(1, 2, 1))
+	w.arm(oneHour, 1)
+	w.do(func(f *Fleet) {
+		end := &wire.ShareState{Share: f.Run(job1).lead.row.Id, Phase: wire.ShareState_PHASE_ENDED, Outcome: wire.Outcome_OUTCOME_NOT_STARTED, Detail: agent.PortTaken}
+		f.Receive(1, &wire.FromAgent{Shares: []*wire.ShareState{end}})
+	})
+	if w.wantEnded(job1, wire.Outcome_OUTCOME_NOT_STARTED); w.status(job1).Detail != agent.PortTaken {
+		t.Errorf("got %v", w.status(job1))
 	}
 }
 

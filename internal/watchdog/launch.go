@@ -34,8 +34,11 @@ func launch(charge *rows.WatchdogCharge) error {
 		return nil
 	}
 	word := failure(err.Error())
-	if errors.Is(err, errTooLate) || errors.Is(err, syscall.EADDRINUSE) {
+	switch {
+	case errors.Is(err, errTooLate):
 		word.Outcome = wire.Outcome_OUTCOME_NOT_STARTED
+	case errors.Is(err, syscall.EADDRINUSE):
+		word.Outcome, word.Detail = wire.Outcome_OUTCOME_NOT_STARTED, agent.PortTaken
 	}
 	return cmp.Or(tell(word), err)
 }

@@ -1,14 +1,20 @@
 package watchdog
 
 import (
+	"crypto/rand"
+	"errors"
+	"net"
 	"os"
 	"os/user"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"tutti/internal/agent"
+	"tutti/internal/step"
 	"tutti/internal/wire"
 )
 
@@ -100,6 +106,25 @@ func TestLaunchFailuresNameTheirCause(t *testing.T) {
 				t.Errorf("got %v", end)
 			}
 		})
+	}
+}
+
+func TestAHetjobsPieceWhosePortIsTakenSaysSo(t *testing.T) {
+	r := newRig(t, "true")
+	r.order.Task.Piece, r.order.Task.Script.Hetjob = 1, true
+	r.order.Setting.Host = "127.0.0.1"
+	r.order.Setting.Meeting = &wire.Meeting{Leads: []string{"127.0.0.1", "127.0.0.1"}}
+	for {
+		r.order.Setting.Meeting.Rendezvous = rand.Text()
+		if taken, err := net.Listen("tcp", step.DoorOfPiece(r.order, 1).Address); err == nil {
+			t.Cleanup(func() { taken.Close() })
+			break
+		} else if !errors.Is(err, syscall.EADDRINUSE) {
+			t.Fatal(err)
+		}
+	}
+	if end := r.run(wire.Outcome_OUTCOME_NOT_STARTED); end.Detail != agent.PortTaken {
+		t.Errorf("got %v", end)
 	}
 }
 
