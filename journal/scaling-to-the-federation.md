@@ -93,7 +93,8 @@ driver and the cores, and not the parent.
 | workflows that avoid its clusters (61 and 315) | 7 and 29 ms | 4 and 11 ms |
 | ordinary jobs on other clusters | 4 and 8 ms | |
 
-So the parent's loop costs them a few milliseconds, and the rest was a want of cores. There is still one parent group.
+So the parent's loop costs them a few milliseconds, and the rest was a want of cores. On 19 machines, with all 500
+queries a second, they took 19 and 61 ms during the burst and 13 and 46 ms otherwise. There is still one parent group.
 
 ## Faults in the tools
 

@@ -26,6 +26,17 @@ main test was 13 cuts in 330 s at a 40 ms round trip, with 40,000 jobs queued. I
 | after the first two fixes below | passed | 1.5 s | the whole 12 s |
 | after the third | passed | 1.1 s, straight after a stall of the machine | 5.4 s |
 
+## One replica to a machine
+
+Later, 36 machines ran Harrowgate and the federation side by side for ten minutes, at 2 ms and at 40 ms. Every run that reached
+its end passed the audit, and nothing in Tutti broke. The relay had predicted 40 ms well: a promise took 143 ms at the median
+there, and 146 ms here. It had flattered 2 ms, with 20 ms against 29 when there is room, because it left each group's own traffic on
+loopback. A promise waits for four commits in a row, and between machines each costs a round trip as well as a sync.
+
+Our own mistakes cost six runs at 40 ms. Each run had a fixed time, sized at 2 ms, but the backlog then takes 10 s and not 2.5,
+because the driver waits for its early workflows one by one. Five were stopped before their end, among them the lost machine
+at peak and the pause. In a sixth, a replica on the near side of the delay won the parent's first election, so it counts as a near run.
+
 ## What broke
 
 **A job was shown as running, and never ran.** An overloaded leader committed a launch and lost the lead. Its successor answered
