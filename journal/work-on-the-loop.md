@@ -32,7 +32,8 @@ have locked out the rest.
 It took three tries. Reconciling in slices left the parent's `Start`, at 2.5 s, and leaders then replaced each other without end:
 the stall that a new leader announces counted only the rows that it had not loaded in advance. With that fixed, elections went
 on, for ten terms in 17 s. We had guessed 150 ms for one scan of a link's parts for the active ones, and it took about 500. The
-log hid half of that, because it does not time the first message of a batch. The parent now keeps the set of active workflows.
+log hid half of that, because it did not time the first message of a batch. It does now, and the parent keeps the set of
+active workflows.
 
 ## Left as it is
 

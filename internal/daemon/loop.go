@@ -81,19 +81,24 @@ func (w *world) drive(ctx context.Context, process core.Process) error {
 	run := func(task func()) { task() }
 	timer := time.NewTimer(0)
 	for {
+		var first delivery
+		var delivered bool
+		var task func()
 		select {
 		case <-ctx.Done():
 			return nil
-		case d := <-w.inbox.replicas:
-			deliver(d)
-		case d := <-w.inbox.agents:
-			deliver(d)
-		case task := <-w.tasks:
-			task()
+		case first, delivered = <-w.inbox.replicas:
+		case first, delivered = <-w.inbox.agents:
+		case task = <-w.tasks:
 		case <-w.inbox.calls:
 		case <-timer.C:
 		}
 		begun := time.Now()
+		if delivered {
+			deliver(first)
+		} else if task != nil {
+			task()
+		}
 		drain(w.inbox.replicas, deliver)
 		drain(w.inbox.agents, deliver)
 		drain(w.tasks, run)
