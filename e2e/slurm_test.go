@@ -49,6 +49,8 @@ func TestSlurmsCommandsFollowJobsToTheirEnds(t *testing.T) {
 		{"sbatch -W -p ash -t 1 --wrap 'printf $SLURMD_NODENAME >node; exit 3'", "Submitted batch job 1001\n", 3},
 		{"sbatch --parsable -M ash -N4 --mem 1G <job.sh", "2001;ash\n", 0},
 		{"until [ $(squeue -h -j 2001 -o %t) = R ]; do sleep 0.1; done; squeue -h -o '%j %l %R %C'", "script 10:00 ash[1-4] 16\n", 0},
+		{"sbatch --test-only -p birch -d afterok:2001 job.sh 2>&1", "sbatch: Job 0 has no start yet: it waits for afterok:2001\n", 0},
+		{"sbatch --test-only -H -p ash : -p birch job.sh 2>&1", "sbatch: Job 0 has no start yet: it is held\n", 0},
 		{"sbatch -Q -p ash -a 1-5%2 job.sh && sbatch -p ash : -p birch job.sh", "Submitted batch job 1000\n", 0},
 		{"scancel 3001_4 && scontrol hold 3001_5 1000 && squeue -h -t PD -o '%i %P'", "1000+0 ash\n3001_[1-3%2] ash\n3001_5 ash\n1000+1 birch\n", 0},
 		{"scontrol release 3001_5 && squeue -h -j 3001 -o %i", "3001_[1-3,5%2]\n", 0},

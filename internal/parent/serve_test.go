@@ -243,6 +243,17 @@ func TestAJobOfAnotherSchedulerIsNotCalledMissing(t *testing.T) {
 	wantError(t, r.call("admin", &tuttiv1.GetRequest{Id: 1999}), connect.CodeNotFound, "no job 1999")
 }
 
+func TestAKeyIsRefusedForOtherArguments(t *testing.T) {
+	r := newRig(t)
+	for _, argument := range []string{"monday", "tuesday"} {
+		s := spec("a", "b")
+		s.Key, s.Held, s.Pieces[0].Script = "k", true, &tuttiv1.Script{Text: "true", Args: []string{argument}}
+		if err := r.submit(s).Err; (err == nil) != (argument == "monday") {
+			t.Errorf("%s gave %v", argument, err)
+		}
+	}
+}
+
 func TestAKeyIsRefusedForOtherKindsOfNode(t *testing.T) {
 	r := newRig(t)
 	plain, choosy := spec("a", "b"), spec("a", "b")
