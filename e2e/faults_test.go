@@ -52,7 +52,7 @@ func TestPieceIsKilledWhenItsPartnersClusterIsLostAtT(t *testing.T) {
 	s := newSite(t)
 	firstTime := "[ $TUTTI_ATTEMPT = 1 ] || exit 0; "
 	promise := s.promise(s.spec(4, 10*time.Minute, firstTime+stubborn, firstTime+"sleep 600"), 4*time.Second)
-	s.await(promise.Id, "go", armed)
+	s.awaitGo()
 	restart := s.kill(birch, trace.WholeCluster)
 	s.within("the death of the lone piece", timeOf(promise.Start), s.deathOfStubborn(), aloneLimit)
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,8 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/client"
 	"tutti/internal/cli"
+	"tutti/internal/core"
+	"tutti/internal/folder"
 	"tutti/internal/launch"
 	"tutti/internal/slurm"
 )
@@ -158,10 +161,21 @@ func inState(state tuttiv1.State) func(*tuttiv1.Job) bool {
 	return func(job *tuttiv1.Job) bool { return job.Summary.State == state }
 }
 
-// armed is true once the parent has heard that both pieces are ready, which is
-// when it saves go.
+// armed is true once both clusters have named their nodes. Go follows when the agents
+// have answered, so a cluster that is lost now may yet prevent it.
 func armed(job *tuttiv1.Job) bool {
 	return len(job.Runs) == 2 && job.Runs[0].Nodes != "" && job.Runs[1].Nodes != ""
+}
+
+// awaitGo waits until one of ash's agents has the order to start a site's first script.
+func (s *site) awaitGo() {
+	s.Helper()
+	s.eventually("go", func() bool {
+		return slices.ContainsFunc(folder.Agents(s.Config, ash), func(agent core.Addr) bool {
+			scripts, _ := os.ReadDir(s.Folder.Process(s.Config, agent).Data())
+			return len(scripts) > 0
+		})
+	})
 }
 
 // finish waits for a job to end in the given state.

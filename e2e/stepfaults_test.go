@@ -138,7 +138,7 @@ func TestTasksDieAtTheLimitWithTheirAgentPaused(t *testing.T) {
 func TestTasksOfALonePieceDieWithItsLease(t *testing.T) {
 	s := newSite(t)
 	promise := s.promise(s.stepSpec(10*time.Minute, "[ $TUTTI_ATTEMPT = 1 ] || { "+noneLeft+"; exit; }; "+stubbornTasks, "true"), 4*time.Second)
-	s.await(promise.Id, "go", armed)
+	s.awaitGo()
 	restart := s.kill(birch, trace.WholeCluster)
 	tasks := s.tasks("pids", 4)
 	resume := must(s.Pause(folder.Agents(s.Config, ash)...))(t)
