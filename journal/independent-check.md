@@ -106,3 +106,80 @@ leader that alone loses a link, or at a partner lost just before the parent. Tho
 - Reserved starts cannot be seen from outside, so most of promise 4 rests on Tutti's own audit.
 - The changes to the audit, the explorer, the scenarios and the end-to-end tests were read for weakened checks. Two audit rules were
   loosened and put back within minutes. None stayed weaker.
+
+## The check of arrays, steps, upkeep and Slurm's commands
+
+A third model, which had written none of Tutti, ran the first check's rules unchanged and added its own. It then fixed what it
+found, so those fixes and their tests have had no second reader.
+
+| Promise | Checked as |
+| --- | --- |
+| Arrays | One key makes one whole array. Each task is told its index, and runs once in an attempt. Live tasks never pass the throttle. |
+| Dependencies | No start before the last process of every predecessor is dead, on any scheduler. A job that is let down is cancelled, and every other one runs. |
+| Hold, priority, `no_requeue` | No start between an answered hold and the release. An order worked out by hand, through four lost leaders. At most one attempt. |
+| Drains and windows | No start on a drained node, or with a limit that reaches into a window. A job that runs into one was reported. |
+| Limits | No listing has over `max_jobs`, a refusal makes no job, and a burst keeps to `max_rate`. |
+| History | No job is absent from both queue and history. Finished stays finished. Node-hours agree with what scripts saw, and `usage` with `history`. |
+| Slurm's commands | `squeue`, `sacct` and `sinfo` are whole, or fail within 10 s and print nothing. A repeated `sbatch` makes one job. `scancel` sticks. |
+| Steps and hetjobs | No rank starts twice. Tasks die with their script, and never meet the next job. A hetjob's script runs once. |
+| Operations | A revoked credential is never served, even by a wiped replica. A rolling restart and growth requeue nothing. A restore has each job as the manual says. |
+
+Four sites ran for 130 s each, under the command line, Slurm's commands and plain HTTPS. Scripts and tasks wrote down their own
+nodes, heartbeats and ends. One site lost a replica at a time, and grew. One lost whole groups, and then its power. One lost
+agents, nodes and watchdogs, with clocks 300 s off. One had outages of 27 s. Each was backed up under load, and restored.
+
+**The checker can fail.** It caught all of 21 forged records. It also caught each of three bugs planted in one build: a throttle
+forgotten at failover (53 times), drained nodes given out (103), and dependents that do not wait for a dying workflow (5).
+
+| | What happened | Cause, and fix |
+| --- | --- | --- |
+| Promise 2 | With no fault at all, the next job started on a script's second node while the script ran out its 5 s of grace. The first release does this too. | Each agent's nodes were freed as that agent became empty. They now wait for the script. |
+| Promise 2 | The same after that fix, when a cancel came during the launch. | The fix kept only nodes that had started. |
+| Promise 5 | A hetjob whose script had exited with 0 ended as `timeout`. | The parent was paused until an idle piece reached its limit. An idle piece's later end no longer counts. |
+| Promise 2 | A completed script ran again. This was found by reading, as the last one's kin, and then provoked. | An idle node's later loss was reported first. |
+| Hetjobs | One was requeued without a fault, for an order that "came too late". | Its port was taken, and the share was swapped for itself for 4 s. It is now requeued at once, with the cause. |
+| Windows | A job ran 0.7 s into a window, and had not been reported. | Jobs that were being stopped were left out. |
+| `sinfo` | A drained node that was switched off was `down`, so `-t drain` missed it. | It had its own rule for states. It now shares that of `tutti nodes`, which agrees with Slurm's. |
+
+Keeping a script's nodes until it is surely dead would let one dead machine hold a wide job's nodes to its limit, with no way out.
+So they are freed once the job is stopped and the script's agent has been silent for 30 s, and the manual says so. A hetjob's other
+pieces are still freed without waiting for its script's grace.
+
+The last two runs include the first check's, at load averages of up to 64 on 32 cores. Beside that, each had about 230 faults, 11,000
+jobs, 11,500 real processes and 3,000 submissions whose answers were lost.
+
+| Promise | Checks at 119c812, seed 1 | Checks at a711e22, seed 2 | Failed |
+| --- | --- | --- | --- |
+| 1 | 21,125 | 20,342 | 0 |
+| 2 | 256,150 | 260,531 | 0 |
+| 3 | 582,765 | 585,092 | 0 |
+| 4 | 14,287 | 14,365 | 0 |
+| 5 | 2,688,322 | 2,792,448 | 0 |
+| Appointments | 77,281 | 77,407 | 0 |
+| Arrays | 12,341 | 13,175 | 0 |
+| Dependencies | 4,863 | 5,005 | 0 |
+| Hold and release | 557 | 497 | 0 |
+| `no_requeue` | 1,620 | 1,922 | 1, with seed 2 |
+| Drains and windows | 4,035 | 4,540 | 0 |
+| Limits | 2,379 | 2,450 | 0 |
+| History | 639,707 | 666,895 | 0 |
+| Slurm's commands | 373,868 | 394,316 | 0 |
+| Steps and hetjobs | 21,728 | 22,192 | 0 |
+| Revocation, growth and restore | 39,281 | 40,235 | 0 |
+
+The one failure is a `no_requeue` hetjob whose port was taken. The manual allows that, and the rule was meant to, but looked for the
+cause in the wrong field. The same record passes the corrected rule. It is still a weakness: such a job can fail with no fault at all.
+
+Two more of the new rules were wrong, and were corrected after they failed. One took the driver's own late release for a release that had
+been ignored. The other charged a hetjob for a piece that never started.
+
+**Changed tests were read.** For plain jobs the audit and the explorer are as strict as in the first release, and the fixed seeds play
+the same workloads. Three rules are loose for the new features:
+
+- A `no_requeue` job may be `failed` at any time after an agent or node fault on its clusters, even if it never left the queue. The
+  record does not show ordered starts, so the audit cannot tell. The case that prompted the change, a partial start, is sound.
+- "Planned although held" now needs one hold to stand for as long as the news may take. The old rule was wrong about a release and
+  a second hold in that time. The rule that no held job starts did not change.
+- Held, dependent and throttled jobs are exempt from the rule against being overtaken.
+
+Not checked from outside: separate machines, lost unsynced writes, the page, metrics, MPI, overload, and revoking a process.
