@@ -94,7 +94,7 @@ func (r *run) play(seed uint64, log io.Writer) (*record.Record, error) {
 	}
 	defer r.sim.Close()
 	idleRows := r.liveRows()
-	r.planFaults()
+	r.planFaults(seed)
 	if r.keptUp = seed&upkeepSeeds != 0; r.keptUp {
 		r.planUpkeep(dice{rand.New(rand.NewPCG(seed, 3))})
 	}

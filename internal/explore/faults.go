@@ -34,10 +34,13 @@ const (
 	gateSiege = 0.3
 )
 
+// Of the roughest seeds, one in strandEvery also strands a leader.
+const strandEvery = 32
+
 func (r *run) besiegesGate() bool { return oneLoss <= r.roughness && r.roughness < gateSiege }
 
 // planFaults lays the seed's faults in wait.
-func (r *run) planFaults() {
+func (r *run) planFaults(seed uint64) {
 	switch {
 	case r.roughness < calm:
 	case r.roughness < oneLoss:
@@ -65,6 +68,9 @@ func (r *run) planFaults() {
 		}
 		if r.chance(0.2) {
 			r.starve(pick(r.dice, sim.Steps...))
+		}
+		if seed%strandEvery == strandEvery-1 {
+			r.sim.At(r.seconds(0, r.trace.Stop/2), r.strandLeader)
 		}
 	}
 }
@@ -182,21 +188,43 @@ func (r *run) strikeOne(line *trace.Line, victim core.Addr) {
 	}
 	r.sim.Strike(line, victim)
 	if line.Who == trace.Leader && r.chance(0.5) {
-		r.pester(victim.Group)
+		r.pester(victim.Group, interval{0, 1}, interval{0.001, 2})
 	}
 }
 
-// pester submits a job while a group changes leader, and polls it.
-func (r *run) pester(group int) {
+// strandLeader has a leader wake, cut off from all but its clients, after another has
+// taken a job. Chance alone too seldom puts a question to one that is so far behind.
+func (r *run) strandLeader() {
+	group := r.IntN(len(r.site.Clusters) + 1)
+	leader, ok := r.sim.Leader(group)
+	if !ok {
+		return
+	}
+	// Any write would hold its answers back. So it must not hear the submission, and must
+	// wake before its sessions end.
+	const nap = 1.5
+	for _, line := range []*trace.Line{{Fault: trace.Pause, For: nap}, {Fault: trace.Isolate, For: nap}, {Fault: sim.Shun, For: 2 * nap}} {
+		line.Target, line.Who = r.site.GroupName(group), trace.Leader
+		r.sim.Strike(line, leader)
+	}
+	r.pester(group, interval{0.5, 0.5}, interval{nap - 0.499, nap - 0.4})
+}
+
+// An interval is in seconds.
+type interval struct{ from, to float64 }
+
+// pester submits a job while a group changes leader, and polls it. The polls' times
+// count from the submission.
+func (r *run) pester(group int, submit, poll interval) {
 	now := r.sim.Now()
 	job := r.drawJob(fmt.Sprint("p", len(r.extra)+1), now)
 	for job.Group(r.site) != group {
 		job = r.drawJob(job.ID, now)
 	}
-	job.At, job.Begin = now+r.seconds(0, 1), nil
+	job.At, job.Begin = now+r.seconds(submit.from, submit.to), nil
 	lines := []*trace.Line{job}
 	for range 6 {
-		lines = append(lines, &trace.Line{At: job.At + r.seconds(0.001, 2), Status: job.ID})
+		lines = append(lines, &trace.Line{At: job.At + r.seconds(poll.from, poll.to), Status: job.ID})
 	}
 	r.extra = append(r.extra, job)
 	for _, line := range lines {
