@@ -40,3 +40,10 @@ A further 100,000 seeds on the same code had no failure.
 The first hour, at 9290239, broke promise 4 in one of 868 sampled passes: a moving hold had claimed its own spare node twice. The
 independent check had found that bug meanwhile, and d82aade fixes it. The second hour, at 1ff3549, passed. In each, one replica
 peaked at 360 to 420 MB where the others stayed under 150 MB. We have not looked for the cause.
+
+## A parent's return renewed a hold (seed 7302076)
+
+The parent was down for 13 s. One cluster gave its hold to a higher job in that time, and was then cut off. The returning parent
+renewed the other cluster's lease, and began a fresh one for the missing partner, so idle nodes stayed held for 32 s. A hold now
+keeps its deadline through a new session, until the parent has reached every partner. Having the parent infer a missing cluster's
+deadline from another's was rejected on paper: one long outage would then have ended workflows that it never touched.

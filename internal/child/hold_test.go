@@ -209,3 +209,18 @@ func TestAHoldIsNotGivenUpIfThatHelpsNobody(t *testing.T) {
 	r.want(r.submit(urgent), "pending", 105)
 	r.wantPhase(wire.Phase_PHASE_COMMITTED)
 }
+
+func TestAParentsReturnAloneRenewsNoHold(t *testing.T) {
+	for partnerLost, want := range map[bool]wire.Phase{false: wire.Phase_PHASE_COMMITTED, true: wire.Phase_PHASE_ENDED} {
+		r := newRig(t)
+		r.book(r.partOf(1000, "ann", 4, time.Minute), 1, 100)
+		r.Disconnected(parent)
+		r.until(15)
+		r.partnerLost = partnerLost
+		r.Connected(parent)
+		r.until(24.9)
+		r.wantPhase(wire.Phase_PHASE_COMMITTED)
+		r.until(25)
+		r.wantPhase(want)
+	}
+}

@@ -36,6 +36,13 @@ func (c *Child) parentConnected() {
 	c.link.up = true
 	c.fleet.SetLinked(true)
 	c.link.session++
+	// A parent that is back may not have reached the partners, which may have given up
+	// meanwhile. So each hold keeps its deadline until the parent ends the doubt.
+	for _, h := range slices.Concat(c.booked, c.armed) {
+		if h.doubtUntil == 0 && !h.row.Going {
+			c.setDoubt(h, core.Time(c.state.LinkLost).Add(core.LinkLease))
+		}
+	}
 	c.state.LinkLost = 0
 	c.saveState()
 	inventory := &wire.Inventory{}
@@ -71,11 +78,14 @@ func (c *Child) parentLost(since core.Time) {
 }
 
 func (c *Child) doubt(m *wire.Doubt) {
-	h := c.holds[attemptID{m.Job, m.Attempt}]
-	if h == nil || h.row.Released {
-		return
+	if h := c.holds[attemptID{m.Job, m.Attempt}]; h != nil && !h.row.Released {
+		c.setDoubt(h, core.Time(m.Until))
 	}
-	if h.doubtUntil = core.Time(m.Until); m.Until == 0 {
+}
+
+// setDoubt has a hold given up at a time, or not at all if that is zero.
+func (c *Child) setDoubt(h *hold, until core.Time) {
+	if h.doubtUntil = until; until == 0 {
 		c.timers.Stop(&h.doubt)
 		return
 	}

@@ -43,6 +43,7 @@ type rig struct {
 	host, agentHost *coretest.Env
 	agent           *agent.Agent
 	heard           []*wire.ToParent
+	partnerLost     bool
 }
 
 func newRig(t *testing.T) *rig {
@@ -76,12 +77,22 @@ func (r *rig) settle() core.Time {
 		for _, sent := range down {
 			if sent.To == parent {
 				r.heard = append(r.heard, sent.Message.GetToParent())
+				r.endDoubts(sent.Message.GetToParent().GetInventory())
 			} else {
 				r.agent.Receive(core.Peer{Group: 1}, sent.Message)
 			}
 		}
 		for _, sent := range up {
 			r.Receive(agentPeer, sent.Message)
+		}
+	}
+}
+
+// endDoubts answers an inventory as a parent does that can reach every cluster.
+func (r *rig) endDoubts(inventory *wire.Inventory) {
+	for _, report := range inventory.GetReports() {
+		if report.Doubt != 0 && !r.partnerLost {
+			r.fromParent(&wire.ToChild{Body: &wire.ToChild_Doubt{Doubt: &wire.Doubt{Job: report.Job, Attempt: report.Attempt}}})
 		}
 	}
 }
