@@ -7,8 +7,8 @@ import (
 	"tutti/internal/wire"
 )
 
-// A stray is a share that an agent has and the ledger does not. Its nodes are
-// out of use until the agent says that it has ended.
+// A stray is a share that an agent has and the ledger does not, or has written
+// off. Its nodes are out of use until the agent says that it has ended.
 type stray struct {
 	job   uint64
 	nodes []int32
@@ -40,7 +40,7 @@ func (f *Fleet) reconcile(p *peer, inventory *wire.FromAgent) {
 	states := make(map[uint64]*wire.ShareState, len(inventory.Shares))
 	for _, state := range inventory.Shares {
 		states[state.Share] = state
-		if f.shareOn(p, state.Share) == nil && state.Phase != wire.ShareState_PHASE_ENDED {
+		if s := f.shareOn(p, state.Share); (s == nil || s.row.Kept) && state.Phase != wire.ShareState_PHASE_ENDED {
 			f.disown(p, state.Share, state.Job, state.Nodes, state.Phase != wire.ShareState_PHASE_UNSPECIFIED)
 		}
 	}

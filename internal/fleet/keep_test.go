@@ -142,3 +142,40 @@ func TestAScriptOnADeadMachineKeepsThemOnlyForAWhile(t *testing.T) {
 	w.pass(2 * time.Second)
 	w.wantNodes(2, 2)
 }
+
+func TestAPieceSaysWhenItsScriptEnded(t *testing.T) {
+	w, script := withStubborn(t)
+	w.do(func(f *Fleet) {
+		_, _ = f.Arm(job1, tenSeconds, []int32{4}, w.now.Add(time.Second))
+		f.Go(job1, nil)
+	})
+	w.pass(2 * time.Second)
+	w.failOver()
+	script.end(w, wire.Outcome_OUTCOME_COMPLETED)
+	w.pass(15 * time.Second)
+	w.connectAll()
+	w.pass(time.Second)
+	w.wantEnded(job1, wire.Outcome_OUTCOME_COMPLETED)
+	if status := w.status(job1); time.Duration(status.Ended-status.ScriptEnded).Round(time.Second) != 9*time.Second {
+		t.Errorf("got %v, want its other nodes to end at their limit, 9 s after it", status)
+	}
+}
+
+func TestAKeptNodeThatWasWrittenOffIsFreeOnlyOnceItsAgentSaysSo(t *testing.T) {
+	w, script := stubbornOnTwoAgents(t)
+	other := w.fleet.pool.nodes[3].share.row
+	w.cut(w.hosts[1])
+	w.kill(job1)
+	w.pass(time.Minute)
+	greeting := &wire.Greeting{Layout: agent.Layout(w.cluster, 2)}
+	report := func(greeting *wire.Greeting, phase wire.ShareState_Phase) {
+		state := &wire.ShareState{Share: other.Id, Job: other.Job, Nodes: other.Nodes, Phase: phase, Ran: true}
+		w.do(func(f *Fleet) { f.Receive(2, &wire.FromAgent{Greeting: greeting, Shares: []*wire.ShareState{state}}) })
+	}
+	report(greeting, wire.ShareState_PHASE_RUNNING) // Its tasks cannot be killed.
+	script.end(w, wire.Outcome_OUTCOME_CANCELLED)
+	w.pass(time.Second)
+	w.wantNodes(2, 2)
+	report(nil, wire.ShareState_PHASE_ENDED)
+	w.wantNodes(4, 0)
+}

@@ -69,6 +69,9 @@ func (f *Fleet) judge(s *share, end *wire.ShareState) {
 		r.row.Ran = true
 		f.save(r)
 	}
+	if script && end.Ran && r.leased() {
+		f.revise(r).ScriptEnded = int64(f.siteTime(s.agent, core.Time(end.Ended)))
+	}
 	if end.ExitCode != r.Status.ExitCode && (script || !r.decided()) {
 		f.revise(r).ExitCode = end.ExitCode
 	}

@@ -41,22 +41,24 @@ func (p *Parent) judge(w *workflow) (first verdict, bad bool) {
 	runs := w.runs()
 	for _, pt := range w.parts {
 		for _, piece := range pt.pieces {
-			v := w.verdictOn(piece, runs[piece], pt.ended())
-			if v.outcome == wire.Outcome_OUTCOME_UNSPECIFIED || v.outcome == wire.Outcome_OUTCOME_COMPLETED || p.outlivedScript(w, runs, piece) {
-				continue
-			}
-			if !bad || v.at < first.at {
+			if v := w.verdictOn(piece, runs[piece], pt.ended()); p.atFault(w, runs, v) && (!bad || v.at < first.at) {
 				first, bad = v, true
 			}
 		}
 	}
-	// The partners that we killed may have been gone before the culprit was.
+	// The partners that we killed may have been gone before the culprit was. But
+	// later news may also have cleared it.
 	if c := w.row.Culprit; bad && c != nil {
-		if v := w.verdictOn(int(c.Piece), runs[c.Piece], true); v.lost() == first.lost() {
+		if v := w.verdictOn(int(c.Piece), runs[c.Piece], true); p.atFault(w, runs, v) && v.lost() == first.lost() {
 			return v, true
 		}
 	}
 	return first, bad
+}
+
+// atFault reports whether a piece is known to have ended badly.
+func (p *Parent) atFault(w *workflow, runs []*wire.RunStatus, v verdict) bool {
+	return v.outcome != wire.Outcome_OUTCOME_UNSPECIFIED && v.outcome != wire.Outcome_OUTCOME_COMPLETED && !p.outlivedScript(w, runs, v.run)
 }
 
 // scriptCompleted reports whether w is a hetjob whose one script has completed.
@@ -66,13 +68,17 @@ func (p *Parent) scriptCompleted(w *workflow, runs []*wire.RunStatus) bool {
 
 // outlivedScript marks a piece of a hetjob that was only waiting to be released. If an
 // outage lets it reach its limit or the end of its lease, the work is done all the same.
-func (p *Parent) outlivedScript(w *workflow, runs []*wire.RunStatus, piece int) bool {
-	run := runs[piece]
-	return !notStarted(run) && (run.Ended == 0 || run.Ended >= runs[0].GetEnded()) && p.scriptCompleted(w, runs)
+func (p *Parent) outlivedScript(w *workflow, runs []*wire.RunStatus, run *wire.RunStatus) bool {
+	return !notStarted(run) && endOfWork(run) >= endOfWork(runs[0]) && p.scriptCompleted(w, runs)
+}
+
+// endOfWork returns when a piece's script ended, or failing that all of it.
+func endOfWork(run *wire.RunStatus) core.Time {
+	return cmp.Or(core.Time(run.GetScriptEnded()), core.Time(run.GetEnded()), core.Never)
 }
 
 func (w *workflow) verdictOn(piece int, run *wire.RunStatus, partEnded bool) verdict {
-	v := verdict{piece: piece, run: run, outcome: run.GetOutcome(), at: cmp.Or(core.Time(run.GetEnded()), core.Never)}
+	v := verdict{piece: piece, run: run, outcome: run.GetOutcome(), at: endOfWork(run)}
 	if v.outcome == wire.Outcome_OUTCOME_UNSPECIFIED && partEnded {
 		v.outcome = wire.Outcome_OUTCOME_NOT_STARTED
 	}

@@ -304,6 +304,9 @@ type RunStatus struct {
 	// Detail explains a failure to launch or a lost node.
 	Detail string `protobuf:"bytes,10,opt,name=detail,proto3" json:"detail,omitempty"`
 	Error  string `protobuf:"bytes,11,opt,name=error,proto3" json:"error,omitempty"`
+	// ScriptEnded is when a piece's script ended. After an outage, its other nodes may have
+	// stood by for it for much longer.
+	ScriptEnded int64 `protobuf:"varint,12,opt,name=script_ended,json=scriptEnded,proto3" json:"script_ended,omitempty"`
 	// Lasted is the longest that a share ran, on its agent's monotonic clock. It is set
 	// only if started and ended belie it, as when site time was put right between them.
 	Lasted        int64 `protobuf:"varint,30,opt,name=lasted,proto3" json:"lasted,omitempty"`
@@ -418,6 +421,13 @@ func (x *RunStatus) GetError() string {
 	return ""
 }
 
+func (x *RunStatus) GetScriptEnded() int64 {
+	if x != nil {
+		return x.ScriptEnded
+	}
+	return 0
+}
+
 func (x *RunStatus) GetLasted() int64 {
 	if x != nil {
 		return x.Lasted
@@ -450,7 +460,7 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x05leads\x18\x01 \x03(\tR\x05leads\x12\x1e\n" +
 	"\n" +
 	"rendezvous\x18\x02 \x01(\tR\n" +
-	"rendezvous\"\xbb\x02\n" +
+	"rendezvous\"\xde\x02\n" +
 	"\tRunStatus\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
@@ -463,7 +473,8 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x06output\x18\t \x01(\tR\x06output\x12\x16\n" +
 	"\x06detail\x18\n" +
 	" \x01(\tR\x06detail\x12\x14\n" +
-	"\x05error\x18\v \x01(\tR\x05error\x12\x16\n" +
+	"\x05error\x18\v \x01(\tR\x05error\x12!\n" +
+	"\fscript_ended\x18\f \x01(\x03R\vscriptEnded\x12\x16\n" +
 	"\x06lasted\x18\x1e \x01(\x03R\x06lasted*\xc6\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
