@@ -112,6 +112,20 @@ func TestABackupOfABusySiteIsRestored(t *testing.T) {
 	s.refusedEverywhere(filepath.Join(sh.home, "bob.pem"))
 }
 
+func TestIDsGoOnRisingWhenANewerBackupIsRestoredAfterAnOlder(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	sh.run(0, "backup", "older.zip")
+	ids := s.fresh(nil)
+	time.Sleep(5 * time.Second) // The backups are further apart than the restores.
+	sh.run(0, "backup", "newer.zip")
+	for _, file := range []string{"older.zip", "newer.zip"} {
+		sh.run(0, "down")
+		sh.run(0, "restore", file)
+		sh.run(0, "up")
+		ids = s.fresh(ids)
+	}
+}
+
 // neverShared checks every finished job's last run against the others on its nodes.
 func (s *site) neverShared() {
 	s.Helper()

@@ -18,19 +18,12 @@ import (
 	"tutti/internal/wire"
 )
 
-// Nothing that survives need know which ids were given out after a backup. So a restore
-// skips more than a scheduler could have given out since: idsPerSecond on average, and
-// one burst. A later restore of the same backup skips past the earlier one's too.
-const (
-	idsPerSecond = 250_000
-	idsInBurst   = 1_000_000
-)
-
 // A Backup is a file that has been read through and found whole.
 type Backup struct {
 	manifest
 	archive *zip.ReadCloser
-	skip    uint64
+	// last is the highest job number of any scheduler, and skip how many each passes over.
+	last, skip uint64
 }
 
 // Open checks a backup that is to be restored now.
@@ -59,7 +52,7 @@ func Open(path string) (*Backup, error) {
 	if err != nil {
 		return nil, errors.Join(err, archive.Close())
 	}
-	b.skip = idsInBurst + uint64(age.Seconds()*idsPerSecond)
+	b.skip = mostIDsSince(b.Begun)
 	return b, nil
 }
 
@@ -69,7 +62,7 @@ func (b *Backup) verify() error {
 		err = json.Unmarshal(text, &b.manifest)
 	}
 	for group := 0; group <= len(b.Roster.Clusters) && err == nil; group++ {
-		err = b.read(group, func([]*wire.RowChange) error { return nil })
+		err = b.read(group, func(batch []*wire.RowChange) error { return b.noteCounter(group, batch) })
 	}
 	return err
 }
@@ -111,9 +104,6 @@ func (b *Backup) Admit(s *site.Site, authority *pki.Authority) error {
 	_, err = authority.Revoked.MergeEncoded(b.Revocations)
 	return err
 }
-
-// Skipped returns how many job numbers each scheduler passes over.
-func (b *Backup) Skipped() uint64 { return b.skip }
 
 // Seed writes a replica's first state. A cluster that is newer than the backup is empty.
 func (b *Backup) Seed(config replica.Config) error {

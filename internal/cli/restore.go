@@ -105,6 +105,9 @@ func restoreInPlace(ctx context.Context, dir folder.Folder, b *backup.Backup) (n
 	if err := launch.EnsureStopped(ctx, dir, authority); err != nil {
 		return "", err
 	}
+	if err := b.JumpPast(dir); err != nil {
+		return "", err
+	}
 	aside, err := dir.Refound(s, text, authority, b.Seed)
 	if aside != "" {
 		note = fmt.Sprintf("The old data and logs are in %s.\n", aside)

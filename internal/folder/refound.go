@@ -10,6 +10,9 @@ import (
 	"tutti/internal/site"
 )
 
+// RestoredFile returns the path of the record of the last restore.
+func (f Folder) RestoredFile() string { return f.join("restored.json") }
+
 // Refound gives every process of a stopped site a new folder, in a folder that the
 // caller has locked. It returns where the old ones now are, if there were any.
 //
