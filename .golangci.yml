@@ -22,71 +22,105 @@ linters:
     depguard:
       rules:
         cores:
-          files: ["**/internal/{agent,child,core,fairshare,fleet,history,jobspec,lobby,parent,plan,timers}/**", "!$test"]
+          files: ["**/internal/*/{agent,child,core,fairshare,fleet,history,jobspec,lobby,parent,plan,timers}/**", "!$test"]
           list-mode: strict
           allow: [
-            bytes$, cmp$, container/heap$, crypto/sha256$, encoding/binary$, errors$, fmt$, hash/fnv$, iter$, maps$, math$, math/bits$, path$,
-            slices$, sort$, strconv$, strings$, time$, unicode, connectrpc.com/connect/v2$, google.golang.org/protobuf/proto$,
-            tutti/api/tuttiv1$, tutti/internal/rows$, tutti/internal/wire$, tutti/internal/core$, tutti/internal/timers$,
-            tutti/internal/site$, tutti/internal/hostlist$, tutti/internal/suggest$, tutti/internal/term$, tutti/internal/units$,
-            tutti/internal/agent$, tutti/internal/fairshare$, tutti/internal/fleet$, tutti/internal/history$,
-            tutti/internal/jobspec$, tutti/internal/lobby$, tutti/internal/plan$]
+            bytes$, cmp$, container/heap$, crypto/sha256$, encoding/binary$, errors$, fmt$, hash/fnv$, iter$, maps$, math$, math/bits$,
+            path$, slices$, sort$, strconv$, strings$, time$, unicode, connectrpc.com/connect/v2$, google.golang.org/protobuf/proto$,
+            tutti/api/tuttiv1$, tutti/internal/contract/rows$, tutti/internal/contract/wire$, tutti/internal/contract/core$,
+            tutti/internal/contract/timers$, tutti/internal/contract/site$, tutti/internal/text/hostlist$, tutti/internal/text/suggest$,
+            tutti/internal/text/term$, tutti/internal/text/units$, tutti/internal/scheduling/agent$, tutti/internal/scheduling/fairshare$,
+            tutti/internal/scheduling/fleet$, tutti/internal/scheduling/history$, tutti/internal/scheduling/jobspec$,
+            tutti/internal/scheduling/lobby$, tutti/internal/scheduling/plan$]
         parent:
-          files: ["**/internal/parent/**", "!$test"]
+          files: ["**/internal/scheduling/parent/**", "!$test"]
           deny:
-            - {pkg: tutti/internal/agent, desc: &link the parent knows a cluster only through the link protocol}
-            - {pkg: tutti/internal/fairshare, desc: *link}
-            - {pkg: tutti/internal/fleet, desc: *link}
-            - {pkg: tutti/internal/plan, desc: *link}
+            - {pkg: tutti/internal/scheduling/agent, desc: &link the parent knows a cluster only through the link protocol}
+            - {pkg: tutti/internal/scheduling/fairshare, desc: *link}
+            - {pkg: tutti/internal/scheduling/fleet, desc: *link}
+            - {pkg: tutti/internal/scheduling/plan, desc: *link}
         process:
-          files: ["**/internal/{clock,replica,session}/**", "!$test"]
+          files: ["**/internal/*/{clock,replica,session}/**", "!$test"]
           list-mode: strict
           allow: [
             bytes$, cmp$, encoding/binary$, errors$, fmt$, io, log$, log/slog$, maps$, math$, slices$, strconv$, strings$, sync, time$,
             connectrpc.com/connect/v2$, github.com/cockroachdb/pebble/v2, go.etcd.io/raft/v3, google.golang.org/protobuf,
-            tutti/api/tuttiv1$, tutti/internal/rows$, tutti/internal/wire$, tutti/internal/core$, tutti/internal/timers$,
-            tutti/internal/site$, tutti/internal/clock$, tutti/internal/replica/, tutti/internal/session$]
+            tutti/api/tuttiv1$, tutti/internal/contract/rows$, tutti/internal/contract/wire$, tutti/internal/contract/core$,
+            tutti/internal/contract/timers$, tutti/internal/contract/site$, tutti/internal/replication/clock$,
+            tutti/internal/replication/replica/, tutti/internal/replication/session$]
         basics:
-          files: ["**/internal/{endpoint,hostlist,jsonl,pki,site,suggest,term,textfile,tomlfile,units}/**", "!$test"]
+          files: ["**/internal/*/{endpoint,hostlist,jsonl,pki,site,suggest,term,textfile,tomlfile,units}/**", "!$test"]
           list-mode: lax
           allow: [
-            tutti/internal/wire$, tutti/internal/core$, tutti/internal/hostlist$, tutti/internal/suggest$, tutti/internal/term$,
-            tutti/internal/textfile$, tutti/internal/tomlfile$, tutti/internal/units$]
+            tutti/internal/contract/wire$, tutti/internal/contract/core$, tutti/internal/text/hostlist$, tutti/internal/text/suggest$,
+            tutti/internal/text/term$, tutti/internal/text/textfile$, tutti/internal/text/tomlfile$, tutti/internal/text/units$]
           deny:
             - {pkg: tutti/internal, desc: &below every layer is built on these packages}
             - {pkg: tutti/client, desc: *below}
         client:
           files: ["**/client/*.go", "!$test"]
           list-mode: lax
-          allow: [tutti/internal/core$, tutti/internal/endpoint$, tutti/internal/jobspec$, tutti/internal/pki$, tutti/internal/suggest$]
+          allow: [
+            tutti/internal/contract/core$, tutti/internal/contract/endpoint$, tutti/internal/scheduling/jobspec$,
+            tutti/internal/contract/pki$, tutti/internal/text/suggest$]
           deny:
             - {pkg: tutti/internal, desc: other programs link the client}
         front-ends:
-          files: ["**/internal/{follow,jobfile,sbatch,slurm,srun,web}/**", "!$test"]
+          files: ["**/internal/*/{follow,jobfile,sbatch,slurm,srun,web}/**", "!$test"]
           list-mode: lax
           allow: [
-            tutti/internal/site$, tutti/internal/hostlist$, tutti/internal/suggest$, tutti/internal/term$, tutti/internal/textfile$,
-            tutti/internal/tomlfile$, tutti/internal/units$, tutti/internal/jobenv$, tutti/internal/jobfile$, tutti/internal/jobspec$,
-            tutti/internal/core$, tutti/internal/sbatch$, tutti/internal/srun$, tutti/internal/step$]
+            tutti/internal/contract/site$, tutti/internal/text/hostlist$, tutti/internal/text/suggest$, tutti/internal/text/term$,
+            tutti/internal/text/textfile$, tutti/internal/text/tomlfile$, tutti/internal/text/units$, tutti/internal/scripts/jobenv$,
+            tutti/internal/frontend/jobfile$, tutti/internal/scheduling/jobspec$, tutti/internal/contract/core$,
+            tutti/internal/frontend/sbatch$, tutti/internal/frontend/srun$, tutti/internal/scripts/step$]
           deny:
             - {pkg: tutti/internal, desc: &public a front end reaches a scheduler only through tutti/client}
             - {pkg: tutti/api/tuttiv1/tuttiv1connect, desc: *public}
         judges:
-          files: ["**/internal/{audit,record,report}/**", "!$test"]
+          files: ["**/internal/*/{audit,record,report}/**", "!$test"]
           list-mode: lax
           allow: [
-            tutti/internal/wire$, tutti/internal/core$, tutti/internal/site$, tutti/internal/hostlist$, tutti/internal/jsonl$,
-            tutti/internal/jobspec$, tutti/internal/plan/reference$, tutti/internal/trace$, tutti/internal/record$, tutti/internal/audit$]
+            tutti/internal/contract/wire$, tutti/internal/contract/core$, tutti/internal/contract/site$, tutti/internal/text/hostlist$,
+            tutti/internal/text/jsonl$, tutti/internal/scheduling/jobspec$, tutti/internal/scheduling/plan/reference$,
+            tutti/internal/lab/trace$, tutti/internal/lab/record$, tutti/internal/lab/audit$]
           deny:
             - {pkg: tutti/internal, desc: a check must not share the code that it checks}
         drivers:
-          files: ["**/internal/{admit,daemon,gateway,sim,transport,watchdog}/**", "!$test"]
+          files: ["**/internal/*/{admit,daemon,gateway,sim,transport,watchdog}/**", "!$test"]
           deny:
             - {pkg: tutti/client, desc: &above a driver knows nothing of those who call or judge it}
-            - {pkg: tutti/internal/audit, desc: *above}
-            - {pkg: tutti/internal/sbatch, desc: *above}
-            - {pkg: tutti/internal/slurm, desc: *above}
-            - {pkg: tutti/internal/web, desc: *above}
+            - {pkg: tutti/internal/lab/audit, desc: *above}
+            - {pkg: tutti/internal/frontend/sbatch, desc: *above}
+            - {pkg: tutti/internal/frontend/slurm, desc: *above}
+            - {pkg: tutti/internal/frontend/web, desc: *above}
+        # The folders, from the bottom up.
+        below-contract:
+          files: ["**/internal/text/**", "!$test"]
+          deny: [{pkg: tutti/internal/contract, desc: &upward a folder imports only those below it}]
+        below-scheduling:
+          files: ["**/internal/{text,contract}/**", "!$test"]
+          deny: [{pkg: tutti/internal/scheduling, desc: *upward}]
+        below-replication:
+          files: ["**/internal/{text,contract,scheduling}/**", "!$test"]
+          deny: [{pkg: tutti/internal/replication, desc: *upward}]
+        below-scripts:
+          files: ["**/internal/{text,contract,scheduling,replication}/**", "!$test"]
+          deny: [{pkg: tutti/internal/scripts, desc: *upward}]
+        below-upkeep:
+          files: ["**/internal/{text,contract,scheduling,replication,scripts}/**", "!$test"]
+          deny: [{pkg: tutti/internal/upkeep, desc: *upward}]
+        below-server:
+          files: ["**/internal/{text,contract,scheduling,replication,scripts,upkeep}/**", "!$test"]
+          deny: [{pkg: tutti/internal/server, desc: *upward}]
+        below-frontend:
+          files: ["**/internal/{text,contract,scheduling,replication,scripts,upkeep,server}/**", "!$test"]
+          deny: [{pkg: tutti/internal/frontend, desc: *upward}]
+        below-lab:
+          files: ["**/internal/{text,contract,scheduling,replication,scripts,upkeep,server,frontend}/**", "!$test"]
+          deny: [{pkg: tutti/internal/lab, desc: *upward}]
+        below-cli:
+          files: ["**/internal/{text,contract,scheduling,replication,scripts,upkeep,server,frontend,lab}/**", "!$test"]
+          deny: [{pkg: tutti/internal/cli, desc: *upward}]
     forbidigo:
       analyze-types: true
       forbid:
@@ -99,7 +133,7 @@ linters:
     rules:
       - linters: [forbidigo, gocritic]
         text: ^(use of|ruleguard)
-        path-except: ^internal/(agent|child|core|fairshare|fleet|history|jobspec|lobby|parent|plan|timers|clock|replica|session|sim)/
+        path-except: ^internal/[a-z]+/(agent|child|core|fairshare|fleet|history|jobspec|lobby|parent|plan|timers|clock|replica|session|sim)/
       - linters: [forbidigo, gocritic]
         text: ^(use of|ruleguard)
         path: _test\.go$

@@ -14,9 +14,9 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/core"
-	"tutti/internal/pki"
-	"tutti/internal/suggest"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/pki"
+	"tutti/internal/text/suggest"
 )
 
 // A Client acts for the holder of one credential.

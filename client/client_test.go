@@ -17,10 +17,10 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
-	"tutti/internal/apitest"
-	"tutti/internal/core"
-	"tutti/internal/endpoint"
-	"tutti/internal/pki"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/endpoint"
+	"tutti/internal/contract/pki"
+	"tutti/internal/lab/apitest"
 )
 
 func open(t *testing.T, credential string) *client.Client {

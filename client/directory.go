@@ -15,9 +15,9 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/core"
-	"tutti/internal/endpoint"
-	"tutti/internal/pki"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/endpoint"
+	"tutti/internal/contract/pki"
 )
 
 // parentsLead is how long the parent alone is asked which clusters there are. It is

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/jobspec"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // Submit saves a job, and returns once it is on a majority of disks. One user's

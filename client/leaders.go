@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"tutti/internal/core"
+	"tutti/internal/contract/core"
 )
 
 // A leaderFile, beside a credential, has a digit for the replica of each scheduler

@@ -8,7 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"tutti/internal/apitest"
+	"tutti/internal/lab/apitest"
 )
 
 func TestTheNextClientStartsAtTheLastLeader(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/core"
-	"tutti/internal/endpoint"
-	"tutti/internal/jobspec"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/endpoint"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // A Filter narrows a listing. Its zero value keeps everything.

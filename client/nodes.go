@@ -6,7 +6,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/core"
+	"tutti/internal/contract/core"
 )
 
 // Nodes describes a cluster's nodes and its maintenance windows.

@@ -14,8 +14,8 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/api/tuttiv1/tuttiv1connect"
-	"tutti/internal/endpoint"
-	"tutti/internal/pki"
+	"tutti/internal/contract/endpoint"
+	"tutti/internal/contract/pki"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/core"
+	"tutti/internal/contract/core"
 )
 
 // A Report holds one scheduler's status, or the reason why there is none.

@@ -9,7 +9,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/jobspec"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // Update holds or releases a job that has not started, or sets its priority. With

@@ -11,7 +11,7 @@ import (
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
 
-	"tutti/internal/endpoint"
+	"tutti/internal/contract/endpoint"
 )
 
 // A verdict is what came of one try.

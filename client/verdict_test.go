@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/client"
-	"tutti/internal/apitest"
+	"tutti/internal/lab/apitest"
 )
 
 func TestARefusalThatIsCutShortIsAskedForAgain(t *testing.T) {

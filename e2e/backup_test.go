@@ -11,8 +11,8 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
-	"tutti/internal/core"
-	"tutti/internal/hostlist"
+	"tutti/internal/contract/core"
+	"tutti/internal/text/hostlist"
 )
 
 // fresh submits a job to each scheduler, and checks that its id is above all the old.

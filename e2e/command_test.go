@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"tutti/examples"
-	"tutti/internal/jobspec"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // A shell runs tutti as a user does, with a home and folder of its own.

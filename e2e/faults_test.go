@@ -10,8 +10,8 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
-	"tutti/internal/core"
-	"tutti/internal/trace"
+	"tutti/internal/contract/core"
+	"tutti/internal/lab/trace"
 )
 
 func TestAcknowledgedJobsSurviveKillOfAnyScheduler(t *testing.T) {

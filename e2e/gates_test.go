@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/trace"
+	"tutti/internal/lab/trace"
 )
 
 func TestEnsembleKeepsItsThrottleAndOrderThroughKilledLeaders(t *testing.T) {

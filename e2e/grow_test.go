@@ -15,7 +15,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
-	"tutti/internal/hostlist"
+	"tutti/internal/text/hostlist"
 )
 
 const elm = `

@@ -8,7 +8,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
-	"tutti/internal/trace"
+	"tutti/internal/lab/trace"
 )
 
 func TestEveryJobIsInTheQueueOrTheHistory(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
-	"tutti/internal/core"
-	"tutti/internal/pki"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/pki"
 )
 
 const limitedSite = smallSite + `

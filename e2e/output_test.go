@@ -11,7 +11,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/cli"
-	"tutti/internal/trace"
+	"tutti/internal/lab/trace"
 )
 
 // output runs `tutti output`, which writes to the files "out" and "err", and returns its exit code.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/trace"
+	"tutti/internal/lab/trace"
 )
 
 // toldLimit is how long a stubborn piece may outlive the news of its partner's

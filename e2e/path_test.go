@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"tutti/internal/slurm"
+	"tutti/internal/frontend/slurm"
 )
 
 func TestScriptsFindTuttisSrunHoweverTheyAreSubmitted(t *testing.T) {

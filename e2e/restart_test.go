@@ -12,10 +12,10 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
-	"tutti/internal/folder"
-	"tutti/internal/jobspec"
-	"tutti/internal/launch"
-	sitefile "tutti/internal/site"
+	sitefile "tutti/internal/contract/site"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/server/launch"
+	"tutti/internal/upkeep/folder"
 )
 
 // newOperatedSite starts a site with the command line, so that the commands which

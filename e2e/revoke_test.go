@@ -12,8 +12,8 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
-	"tutti/internal/admin"
-	"tutti/internal/pki"
+	"tutti/internal/contract/pki"
+	"tutti/internal/upkeep/admin"
 )
 
 // refusedEverywhere checks that each replica by itself turns a credential away.

@@ -13,10 +13,10 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/client"
 	"tutti/internal/cli"
-	"tutti/internal/core"
-	"tutti/internal/folder"
-	"tutti/internal/launch"
-	"tutti/internal/slurm"
+	"tutti/internal/contract/core"
+	"tutti/internal/frontend/slurm"
+	"tutti/internal/server/launch"
+	"tutti/internal/upkeep/folder"
 )
 
 // TestMain makes the test binary double as tutti.

@@ -15,8 +15,8 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
-	"tutti/internal/slurm"
-	"tutti/internal/trace"
+	"tutti/internal/frontend/slurm"
+	"tutti/internal/lab/trace"
 )
 
 func (s *site) slurmEnv(path string) []string {

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/hostlist"
-	"tutti/internal/trace"
+	"tutti/internal/lab/trace"
+	"tutti/internal/text/hostlist"
 )
 
 // clockIn is a script that writes down when it started.

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/core"
-	"tutti/internal/folder"
-	"tutti/internal/launch"
-	"tutti/internal/trace"
+	"tutti/internal/contract/core"
+	"tutti/internal/lab/trace"
+	"tutti/internal/server/launch"
+	"tutti/internal/upkeep/folder"
 )
 
 // stubbornTasks leave their process ids in a file, and only SIGKILL can end them.

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/slurm"
-	"tutti/internal/trace"
+	"tutti/internal/frontend/slurm"
+	"tutti/internal/lab/trace"
 )
 
 // stepSpec is spec for whole clusters, whose nodes two agents share, with srun on the PATH.

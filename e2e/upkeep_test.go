@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/trace"
+	"tutti/internal/lab/trace"
 )
 
 func TestDrainsAndWindowsSurviveARestart(t *testing.T) {

@@ -14,8 +14,8 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
-	"tutti/internal/jobspec"
-	"tutti/internal/trace"
+	"tutti/internal/lab/trace"
+	"tutti/internal/scheduling/jobspec"
 )
 
 func TestParslRunsTasksThroughLeadersDeaths(t *testing.T) { driveTool(t, "drive_parsl.py", 3) }

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"tutti/internal/trace"
+	"tutti/internal/lab/trace"
 )
 
 func TestAPieceOnAnIdleClusterGainsNothing(t *testing.T) {

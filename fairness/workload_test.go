@@ -8,12 +8,12 @@ import (
 	"strings"
 	"testing"
 
-	"tutti/internal/audit"
-	"tutti/internal/record"
-	"tutti/internal/report"
-	"tutti/internal/sim"
-	"tutti/internal/site"
-	"tutti/internal/trace"
+	"tutti/internal/contract/site"
+	"tutti/internal/lab/audit"
+	"tutti/internal/lab/record"
+	"tutti/internal/lab/report"
+	"tutti/internal/lab/sim"
+	"tutti/internal/lab/trace"
 )
 
 const (

@@ -16,7 +16,7 @@ own batch. Decoding, building and encoding run on the request's goroutine.
 
 ## Figures
 
-`BenchmarkSubmit` and `BenchmarkStatus` in `internal/launch`: Harrowgate, 40,000 jobs queued on Basalt, nodes turning over.
+`BenchmarkSubmit` and `BenchmarkStatus` in `internal/server/launch`: Harrowgate, 40,000 jobs queued on Basalt, nodes turning over.
 Three runs each on a 32-core machine that ran nothing else, although its host was busy during two of the runs with 8 threads.
 
 | Threads for a replica | Submissions a second, 256 callers | Leader's CPU for each | Status p99 at 2,000 a second |

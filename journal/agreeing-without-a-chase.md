@@ -33,7 +33,7 @@ overlap each other. That can make a first start later than it need be, and a mov
 
 ## Numbers
 
-`go test -bench Ensemble ./internal/parent` takes 1,000 two-cluster workflows from submission to holds, in the worst
+`go test -bench Ensemble ./internal/scheduling/parent` takes 1,000 two-cluster workflows from submission to holds, in the worst
 order: all are quoted the same room before any hold is sent, and the room takes ten at a time. Three runs each, on a
 shared 32-core machine:
 

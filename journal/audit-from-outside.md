@@ -27,7 +27,7 @@ samples, and the real child failed in none of 152.
 before its window, and beginning after recent entries with the same needs and no greater length, brought it to 2.6 s.
 The second is the idea behind the real planner's hints, written separately, and the planner's property test does not use it.
 
-Checking 2 million lines took 9.4 s, and 3.8 s once the status checks ran in parallel (`go test ./internal/audit -bench .`,
+Checking 2 million lines took 9.4 s, and 3.8 s once the status checks ran in parallel (`go test ./internal/lab/audit -bench .`,
 on an overloaded machine, without reading the file).
 
 ## Wrong guesses

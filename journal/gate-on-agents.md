@@ -42,7 +42,7 @@ unstarted or at the least lease. Leases are not saved at each step. The row hold
 bound that grows fourfold, which is all a new leader needs to know when a silent
 piece is surely dead. 99 steps write at most 4 rows.
 
-`go test ./internal/fleet -bench .`, on 100,000 nodes, 6,250 agents and 25,000 runs,
+`go test ./internal/scheduling/fleet -bench .`, on 100,000 nodes, 6,250 agents and 25,000 runs,
 on a busy 32-core EPYC. The times include the agents and the encoding of rows.
 
 | work | time |

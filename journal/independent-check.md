@@ -1,7 +1,7 @@
 # The independent check
 
 This check is model-made: a language model that wrote none of Tutti's code listed the promises, wrote its own drivers and
-checkers, and ran them. No person has reviewed it. Its checkers share no code with `internal/audit` or `internal/record`,
+checkers, and ran them. No person has reviewed it. Its checkers share no code with `internal/lab/audit` or `internal/lab/record`,
 and are not in this repository.
 
 ## The promises, and what was held against each

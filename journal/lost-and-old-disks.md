@@ -69,4 +69,4 @@ at a time, and ran the suite of that time, with its 40 seeds:
 The six that survived each need several rare events in order. Each now has a scripted test, which fails with the bug planted.
 
 Later runs found one stalled election, described in [replicating-rows.md](replicating-rows.md). After its fix, seeds 20,000 to 22,999 passed:
-`go test ./internal/replica -run RandomFaults -first-seed 20000 -seeds 3000`.
+`go test ./internal/replication/replica -run RandomFaults -first-seed 20000 -seeds 3000`.

@@ -25,7 +25,7 @@ class.
 | Chosen, blocks of 32 | 24 ms | 30 ms | 320 ms | 411 ms |
 | Chosen, blocks of 128 | 31 ms | 35 ms | 370 ms | 412 ms |
 
-`go test ./internal/plan -bench .` repeats the first and the chosen row on generated work of the same shape.
+`go test ./internal/scheduling/plan -bench .` repeats the first and the chosen row on generated work of the same shape.
 
 ## What we chose, and why
 

@@ -24,7 +24,7 @@ The price is that the leader's memory runs ahead of the log. The host has to mak
 
 ## Numbers
 
-`go test -bench Commit ./internal/replica`: three replicas in one process, real disk, no sockets, on a 32-core machine that
+`go test -bench Commit ./internal/replication/replica`: three replicas in one process, real disk, no sockets, on a 32-core machine that
 had a load of 12 to 17 from other work.
 
 | clients | commits a second | p50 | p99 |

@@ -36,6 +36,6 @@ slip into the next session, ahead of the inventory that the peer expects first.
 ## Numbers
 
 One idle second with 6,000 agents is 30,015 segments, and took 109 ms of CPU on a loaded machine, for both ends and the test's
-network together (`go test -bench Idle ./internal/session`). That leaves out TLS and sockets.
+network together (`go test -bench Idle ./internal/replication/session`). That leaves out TLS and sockets.
 
 The random test (200 seeds, up to 50% loss, repeats, delays of up to 5 s, restarts, new terms and pauses) passed at its first run.

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"tutti/internal/sim"
-	"tutti/internal/trace"
+	"tutti/internal/lab/sim"
+	"tutti/internal/lab/trace"
 )
 
 // victims are the clocks that go wrong.

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/sim"
-	"tutti/internal/trace"
+	"tutti/internal/lab/sim"
+	"tutti/internal/lab/trace"
 )
 
 func TestWorkflowsRankedOppositelyBothRun(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/record"
-	"tutti/internal/sim"
-	"tutti/internal/trace"
+	"tutti/internal/lab/record"
+	"tutti/internal/lab/sim"
+	"tutti/internal/lab/trace"
 )
 
 func gated(line *trace.Line, gates trace.Gates) *trace.Line {

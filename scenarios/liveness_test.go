@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"tutti/internal/record"
-	"tutti/internal/sim"
-	"tutti/internal/trace"
+	"tutti/internal/lab/record"
+	"tutti/internal/lab/sim"
+	"tutti/internal/lab/trace"
 )
 
 func TestLosingOneSchedulerProcessCostsNoStart(t *testing.T) {

@@ -6,10 +6,10 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/core"
-	"tutti/internal/hostlist"
-	"tutti/internal/sim"
-	"tutti/internal/trace"
+	"tutti/internal/contract/core"
+	"tutti/internal/lab/sim"
+	"tutti/internal/lab/trace"
+	"tutti/internal/text/hostlist"
 )
 
 func TestPartnersOfAFailedPieceEnd(t *testing.T) {

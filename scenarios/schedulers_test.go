@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/record"
-	"tutti/internal/sim"
-	"tutti/internal/trace"
+	"tutti/internal/lab/record"
+	"tutti/internal/lab/sim"
+	"tutti/internal/lab/trace"
 )
 
 // everyState is what busy submits: by 10 s, a job and a workflow are running, a

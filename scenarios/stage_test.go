@@ -10,12 +10,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/audit"
-	"tutti/internal/core"
-	"tutti/internal/record"
-	"tutti/internal/sim"
-	"tutti/internal/site"
-	"tutti/internal/trace"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
+	"tutti/internal/lab/audit"
+	"tutti/internal/lab/record"
+	"tutti/internal/lab/sim"
+	"tutti/internal/lab/trace"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 
 	"tutti/internal/cli"
-	"tutti/internal/slurm"
+	"tutti/internal/frontend/slurm"
 )
 
 func main() {

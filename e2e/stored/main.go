@@ -27,7 +27,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
-	"tutti/internal/folder"
+	"tutti/internal/upkeep/folder"
 )
 
 // recordFile is the name of a fixture's record. Its other files are where they

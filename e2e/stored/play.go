@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/folder"
-	"tutti/internal/jobspec"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/upkeep/folder"
 )
 
 // siteText lists ash's classes against their order of scarcity, so that a version

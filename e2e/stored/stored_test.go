@@ -20,11 +20,11 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/client"
 	"tutti/internal/cli"
-	"tutti/internal/core"
-	"tutti/internal/folder"
-	"tutti/internal/jobspec"
-	"tutti/internal/launch"
-	"tutti/internal/replica"
+	"tutti/internal/contract/core"
+	"tutti/internal/replication/replica"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/server/launch"
+	"tutti/internal/upkeep/folder"
 )
 
 // TestMain makes the test binary double as tutti.

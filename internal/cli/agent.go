@@ -3,9 +3,9 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"tutti/internal/daemon"
-	"tutti/internal/folder"
-	"tutti/internal/slurm"
+	"tutti/internal/frontend/slurm"
+	"tutti/internal/server/daemon"
+	"tutti/internal/upkeep/folder"
 )
 
 func newAgentCommand() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tutti/internal/audit"
-	"tutti/internal/record"
+	"tutti/internal/lab/audit"
+	"tutti/internal/lab/record"
 )
 
 func newAuditCommand() *cobra.Command {

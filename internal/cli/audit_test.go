@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"tutti/internal/record"
+	"tutti/internal/lab/record"
 )
 
 func TestAuditVerb(t *testing.T) {

@@ -6,11 +6,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tutti/internal/admin"
-	"tutti/internal/backup"
-	"tutti/internal/folder"
-	"tutti/internal/pki"
-	"tutti/internal/units"
+	"tutti/internal/contract/pki"
+	"tutti/internal/text/units"
+	"tutti/internal/upkeep/admin"
+	"tutti/internal/upkeep/backup"
+	"tutti/internal/upkeep/folder"
 )
 
 func newBackupCommand() *cobra.Command {

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tutti/internal/bench"
-	"tutti/internal/record"
-	"tutti/internal/report"
+	"tutti/internal/lab/bench"
+	"tutti/internal/lab/record"
+	"tutti/internal/lab/report"
 )
 
 // clientsFile holds what the clients of a running site saw, until witnesses are added.

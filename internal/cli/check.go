@@ -8,12 +8,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/core"
-	"tutti/internal/jobspec"
-	"tutti/internal/sbatch"
-	"tutti/internal/site"
-	"tutti/internal/term"
-	"tutti/internal/trace"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
+	"tutti/internal/frontend/sbatch"
+	"tutti/internal/lab/trace"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/text/term"
 )
 
 // withOfflineCheck adds --site, with which submit opens no client.

@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"tutti/client"
-	"tutti/internal/jobspec"
-	"tutti/internal/site"
-	"tutti/internal/term"
+	"tutti/internal/contract/site"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/text/term"
 )
 
 // A choice is a word, and then perhaps a tab and a description. A silent scheduler costs

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tutti/internal/climate"
+	"tutti/internal/lab/climate"
 )
 
 func newClimateCommand() *cobra.Command {

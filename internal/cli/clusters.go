@@ -10,8 +10,8 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
-	"tutti/internal/term"
-	"tutti/internal/units"
+	"tutti/internal/text/term"
+	"tutti/internal/text/units"
 )
 
 func newClustersCommand() *cobra.Command {

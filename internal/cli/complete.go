@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"tutti/client"
-	"tutti/internal/jobspec"
-	"tutti/internal/pki"
+	"tutti/internal/contract/pki"
+	"tutti/internal/scheduling/jobspec"
 )
 
 const (

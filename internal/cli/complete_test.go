@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/apitest"
+	"tutti/internal/lab/apitest"
 )
 
 func TestCompletion(t *testing.T) {

@@ -8,13 +8,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tutti/internal/core"
-	"tutti/internal/folder"
-	"tutti/internal/jobspec"
-	"tutti/internal/pki"
-	"tutti/internal/site"
-	"tutti/internal/suggest"
-	"tutti/internal/units"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/pki"
+	"tutti/internal/contract/site"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/text/suggest"
+	"tutti/internal/text/units"
+	"tutti/internal/upkeep/folder"
 )
 
 type credentialFlags struct {

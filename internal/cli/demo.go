@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tutti/internal/demo"
+	"tutti/internal/lab/demo"
 )
 
 func newDemoCommand() *cobra.Command {

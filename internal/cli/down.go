@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tutti/internal/launch"
+	"tutti/internal/server/launch"
 )
 
 func newDownCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tutti/client"
-	"tutti/internal/folder"
+	"tutti/internal/upkeep/folder"
 )
 
 // The exit codes, which docs/commands.md and the root's help list.

@@ -17,7 +17,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tutti/internal/explore"
+	"tutti/internal/lab/explore"
 )
 
 type exploreFlags struct {

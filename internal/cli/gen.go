@@ -8,10 +8,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"tutti/internal/gen"
-	"tutti/internal/jsonl"
-	"tutti/internal/site"
-	"tutti/internal/trace"
+	"tutti/internal/contract/site"
+	"tutti/internal/lab/gen"
+	"tutti/internal/lab/trace"
+	"tutti/internal/text/jsonl"
 )
 
 func newGenCommand() *cobra.Command {

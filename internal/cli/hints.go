@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"tutti/internal/suggest"
+	"tutti/internal/text/suggest"
 )
 
 // verbElsewhere gives Tutti's verb for the words that other tools use.

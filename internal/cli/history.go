@@ -13,10 +13,10 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
-	"tutti/internal/core"
-	"tutti/internal/jobspec"
-	"tutti/internal/term"
-	"tutti/internal/units"
+	"tutti/internal/contract/core"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/text/term"
+	"tutti/internal/text/units"
 )
 
 // historyTimeout allows for reading millions of jobs.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tutti/internal/folder"
+	"tutti/internal/upkeep/folder"
 )
 
 func newInitCommand() *cobra.Command {

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/core"
-	"tutti/internal/jobspec"
-	"tutti/internal/term"
-	"tutti/internal/units"
+	"tutti/internal/contract/core"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/text/term"
+	"tutti/internal/text/units"
 )
 
 // What a start time is worth.

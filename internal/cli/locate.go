@@ -11,8 +11,8 @@ import (
 	"sync"
 
 	"tutti/client"
-	"tutti/internal/hostlist"
-	"tutti/internal/suggest"
+	"tutti/internal/text/hostlist"
+	"tutti/internal/text/suggest"
 )
 
 // A nodeList is a host list within one cluster.

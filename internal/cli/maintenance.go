@@ -12,10 +12,10 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
-	"tutti/internal/core"
-	"tutti/internal/jobfile"
-	"tutti/internal/term"
-	"tutti/internal/units"
+	"tutti/internal/contract/core"
+	"tutti/internal/frontend/jobfile"
+	"tutti/internal/text/term"
+	"tutti/internal/text/units"
 )
 
 type windowJSON struct {

@@ -10,8 +10,8 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
-	"tutti/internal/site"
-	"tutti/internal/term"
+	"tutti/internal/contract/site"
+	"tutti/internal/text/term"
 )
 
 type nodeSetJSON struct {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tutti/internal/record"
-	"tutti/internal/report"
+	"tutti/internal/lab/record"
+	"tutti/internal/lab/report"
 )
 
 // publish saves a record and its summary, prints the summary, and returns an

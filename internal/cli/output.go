@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/follow"
-	"tutti/internal/term"
+	"tutti/internal/frontend/follow"
+	"tutti/internal/text/term"
 )
 
 func newOutputCommand() *cobra.Command {

@@ -13,8 +13,8 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
-	"tutti/internal/jobspec"
-	"tutti/internal/term"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/text/term"
 )
 
 func newQueueCommand() *cobra.Command {

@@ -14,7 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/apitest"
+	"tutti/internal/lab/apitest"
 )
 
 func TestALongListingIsOneArrayInOrder(t *testing.T) {

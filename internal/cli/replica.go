@@ -3,8 +3,8 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"tutti/internal/daemon"
-	"tutti/internal/folder"
+	"tutti/internal/server/daemon"
+	"tutti/internal/upkeep/folder"
 )
 
 func newReplicaCommand() *cobra.Command {

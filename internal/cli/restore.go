@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tutti/internal/backup"
-	"tutti/internal/folder"
-	"tutti/internal/launch"
+	"tutti/internal/server/launch"
+	"tutti/internal/upkeep/backup"
+	"tutti/internal/upkeep/folder"
 )
 
 func newRestoreCommand() *cobra.Command {

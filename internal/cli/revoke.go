@@ -8,11 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tutti/internal/admin"
-	"tutti/internal/folder"
-	"tutti/internal/jobspec"
-	"tutti/internal/pki"
-	"tutti/internal/site"
+	"tutti/internal/contract/pki"
+	"tutti/internal/contract/site"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/upkeep/admin"
+	"tutti/internal/upkeep/folder"
 )
 
 func newRevokeCommand() *cobra.Command {

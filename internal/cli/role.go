@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tutti/internal/core"
-	"tutti/internal/daemon"
-	"tutti/internal/site"
-	"tutti/internal/suggest"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
+	"tutti/internal/server/daemon"
+	"tutti/internal/text/suggest"
 )
 
 // A role lists the processes of one kind in a group.

@@ -6,8 +6,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"tutti/internal/srun"
-	"tutti/internal/step"
+	"tutti/internal/frontend/srun"
+	"tutti/internal/scripts/step"
 )
 
 func newRunCommand() *cobra.Command {

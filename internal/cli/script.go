@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/jobfile"
-	"tutti/internal/sbatch"
-	"tutti/internal/term"
+	"tutti/internal/frontend/jobfile"
+	"tutti/internal/frontend/sbatch"
+	"tutti/internal/text/term"
 )
 
 // fromScript returns the job for a script and its arguments.

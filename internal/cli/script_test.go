@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"tutti/internal/site"
+	"tutti/internal/contract/site"
 )
 
 const slurmScript = `#!/bin/bash

@@ -9,7 +9,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
-	"tutti/internal/term"
+	"tutti/internal/text/term"
 )
 
 type standingJSON struct {

@@ -9,10 +9,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/jobspec"
-	"tutti/internal/site"
-	"tutti/internal/term"
-	"tutti/internal/units"
+	"tutti/internal/contract/site"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/text/term"
+	"tutti/internal/text/units"
 )
 
 func newShowCommand() *cobra.Command {

@@ -8,9 +8,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/jobspec"
-	"tutti/internal/site"
-	"tutti/internal/suggest"
+	"tutti/internal/contract/site"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/text/suggest"
 )
 
 // A sieve narrows a listing, of finished jobs or of unfinished ones, by cluster and state.

@@ -11,11 +11,11 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"tutti/internal/record"
-	"tutti/internal/report"
-	"tutti/internal/sim"
-	"tutti/internal/site"
-	"tutti/internal/trace"
+	"tutti/internal/contract/site"
+	"tutti/internal/lab/record"
+	"tutti/internal/lab/report"
+	"tutti/internal/lab/sim"
+	"tutti/internal/lab/trace"
 )
 
 // progressGap is the time between lines of progress.

@@ -3,9 +3,9 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"tutti/internal/folder"
-	"tutti/internal/pki"
-	"tutti/internal/site"
+	"tutti/internal/contract/pki"
+	"tutti/internal/contract/site"
+	"tutti/internal/upkeep/folder"
 )
 
 // folderFlags says where a site's folder and site file are.

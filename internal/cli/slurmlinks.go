@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tutti/internal/slurm"
-	"tutti/internal/term"
+	"tutti/internal/frontend/slurm"
+	"tutti/internal/text/term"
 )
 
 func newSlurmLinksCommand() *cobra.Command {

@@ -15,10 +15,10 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
-	"tutti/internal/jobfile"
-	"tutti/internal/jobspec"
-	"tutti/internal/sbatch"
-	"tutti/internal/units"
+	"tutti/internal/frontend/jobfile"
+	"tutti/internal/frontend/sbatch"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/text/units"
 )
 
 // specFlags are the flags of submit and plan, which describe a job.

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tutti/internal/site"
-	"tutti/internal/swf"
-	"tutti/internal/trace"
+	"tutti/internal/contract/site"
+	"tutti/internal/lab/swf"
+	"tutti/internal/lab/trace"
 )
 
 // traceFlags say how a log in the Standard Workload Format is laid on a site.

@@ -3,7 +3,7 @@ package cli
 import (
 	"time"
 
-	"tutti/internal/units"
+	"tutti/internal/text/units"
 )
 
 // A typedFlag is a flag with its own syntax. Format may be nil if the default is zero.

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tutti/internal/launch"
-	"tutti/internal/pki"
+	"tutti/internal/contract/pki"
+	"tutti/internal/server/launch"
 )
 
 func newUpCommand() *cobra.Command {

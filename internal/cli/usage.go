@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/term"
+	"tutti/internal/text/term"
 )
 
 type usageJSON struct {

@@ -12,10 +12,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"tutti/client"
-	"tutti/internal/folder"
-	"tutti/internal/pki"
-	"tutti/internal/term"
-	"tutti/internal/units"
+	"tutti/internal/contract/pki"
+	"tutti/internal/text/term"
+	"tutti/internal/text/units"
+	"tutti/internal/upkeep/folder"
 )
 
 // usualTimeout outlasts a failover several times over.

@@ -12,8 +12,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/apitest"
-	"tutti/internal/jobspec"
+	"tutti/internal/lab/apitest"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // scriptedJobs has one job in each state that the verbs treat differently.

@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"tutti/internal/watchdog"
+	"tutti/internal/scripts/watchdog"
 )
 
 func newWatchdogCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tutti/internal/web"
+	"tutti/internal/frontend/web"
 )
 
 func newWebCommand() *cobra.Command {

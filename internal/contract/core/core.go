@@ -1,0 +1,133 @@
+// Package core is the contract between the scheduling logic, which does no I/O,
+// and the two drivers that run it: real processes and the simulator.
+//
+// There are two layers. A [Machine] is the logic of a parent, child or agent: a
+// sequential program that sees ordered sessions and a table of rows. A
+// [Process] wraps a machine with sessions and, for a scheduler, replication,
+// and sees only a lossy network, a disk and its own clocks.
+package core
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/wire"
+)
+
+// A Machine is called from one goroutine. It reads no clock but Env.Now, and
+// nothing that it does depends on map order.
+type Machine interface {
+	// Connected opens a session. Whatever was sent in an earlier one may have
+	// been lost, and the peer may have restarted or changed leader.
+	Connected(peer Peer)
+	// Receive delivers a session's messages once each, in order. The machine
+	// must not change them.
+	Receive(peer Peer, msg *wire.Message)
+	// Disconnected ends a session. It always comes between two Connected calls.
+	Disconnected(peer Peer)
+	// Advance follows each batch of other calls. It does the work that is due,
+	// and returns when it next has any, or Never.
+	Advance() Time
+}
+
+// Env is a machine's view of the world.
+type Env interface {
+	// Now is site time for a scheduler, and the monotonic clock for an agent.
+	// It never goes back.
+	Now() Time
+	// Send queues msg on the peer's session, or drops it if there is none.
+	// Nothing that msg points to may change afterwards.
+	Send(peer Peer, msg *wire.Message)
+	// Witnessing reports whether anyone reads what Witness is given.
+	Witnessing() bool
+	// Witness adds w to the record.
+	Witness(w *wire.Witness)
+	// Random returns bits that outsiders cannot predict, except in a simulation.
+	Random() uint64
+}
+
+// A Scheduler is the machine of a parent or child. It runs only on the leader
+// of its group, and is discarded when that replica stops leading.
+//
+// It changes its rows as it goes. Its host holds back every message, reply and
+// witness until all earlier changes are on a majority of disks, so no one hears
+// of a state that a crash could undo. The changes of one batch, up to the end of
+// Advance, are saved together or not at all.
+type Scheduler interface {
+	Machine
+	// Load is called for each live row, in key order, before Start.
+	Load(key Key, value []byte) error
+	// Start is called once, after the last Load and before any other call.
+	Start()
+	// Serve takes a client's request, and answers it now or later with Reply.
+	Serve(call *Call)
+}
+
+// A Follower is a Scheduler with tables that are too large to load within a
+// failover. A replica that might come to lead loads those tables in advance, and
+// then repeats each committed change to them, in order: Unload, and Load unless
+// the row was removed. The other tables come after them, just before Start. Until
+// Start, the scheduler must not use its SchedulerEnv.
+type Follower interface {
+	Follows(table byte) bool
+	// Unload forgets a row, if it was loaded.
+	Unload(key Key)
+	// Followed counts the jobs that those tables hold. Start may look at each.
+	Followed() int
+}
+
+// A Decoder is a Scheduler that may have too many rows to load on one goroutine
+// after a restart.
+type Decoder interface {
+	// Decode does the part of Load that needs none of the scheduler's state, on any
+	// goroutine and in any order. It returns the rest, which takes Load's place.
+	Decode(key Key, value []byte) (load func() error)
+}
+
+// SchedulerEnv is a scheduler's view of the world.
+type SchedulerEnv interface {
+	Env
+	// Put saves a row. It is encoded when the batch ends, and must not change in
+	// a later batch without another Put.
+	Put(key Key, row proto.Message)
+	// Delete removes a row.
+	Delete(key Key)
+	// Get reads an archived row into row, and reports whether there is one. It
+	// sees every earlier Put.
+	Get(key Key, row proto.Message) bool
+	// Advise is Send for a message that binds nobody. It waits for no disk, so it
+	// may overtake earlier messages, and rest on a state that a crash will undo.
+	Advise(peer Peer, msg *wire.Message)
+	// Reply answers a call, once. Errors are Connect errors with a code.
+	Reply(call *Call, response proto.Message, err error)
+	// ReplyAtOnce is Reply with no wait for the disk. The response must rest only on
+	// changes that were made after the call came, and are known to be saved.
+	ReplyAtOnce(call *Call, response proto.Message)
+	// ReplyLater is Reply for a large response. The host calls build on any
+	// goroutine, so it may read only data that never changes.
+	ReplyLater(call *Call, build func() proto.Message)
+	// ReplyFromArchive is Reply with what read makes of the archives, once they hold
+	// every earlier Put. The host calls read on any goroutine.
+	ReplyFromArchive(call *Call, read func(Archive) (proto.Message, error))
+	// Background runs work on any goroutine, and then done as part of a batch.
+	Background(work, done func())
+	// InStep reports whether a connected group's site time is known to be
+	// within MaxClockError of this one's.
+	InStep(group int) bool
+	// Guessing reports that site time here rests on this group's wall clocks, as it
+	// does after all its machines have booted, and may yet jump either way.
+	Guessing() bool
+	// Faultless reports that this is a simulation in which no process, link or
+	// clock can fail, so that leases may be granted whole.
+	Faultless() bool
+}
+
+// A Call is one authenticated request.
+type Call struct {
+	User  string
+	Admin bool
+	// Request is a tuttiv1 request. A batch arrives as separate submissions.
+	Request proto.Message
+	// Done belongs to the driver, and must not block. The host calls it once.
+	// Build, if there is no error, gives the response on any goroutine.
+	Done func(build func() proto.Message, err error)
+}

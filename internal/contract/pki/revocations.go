@@ -1,0 +1,128 @@
+package pki
+
+import (
+	"crypto/ecdsa"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+)
+
+// ErrRevoked refuses the holder of a revoked credential.
+var ErrRevoked = errors.New("the credential has been revoked: ask an admin for a new one")
+
+// A holder is whom a credential names, in whatever role.
+type holder struct {
+	user string
+	addr core.Addr
+}
+
+func (id Identity) holder() holder { return holder{id.User, id.Addr} }
+
+func holderOf(r *wire.Revocation) holder {
+	return holder{r.User, core.Addr{Peer: core.Peer{Group: int(r.Group), Agent: int(r.Agent)}, Replica: int(r.Replica)}}
+}
+
+func signed(r *wire.Revocation) []byte {
+	return fmt.Appendf(nil, "tutti revocation %q %d %d %d %d", r.User, r.Group, r.Agent, r.Replica, r.Generation)
+}
+
+// Revocations is the highest generation that is known for each holder. It only
+// grows, so copies can be merged in any order, and no process needs a clock or a leader.
+// Its methods may be called from any goroutine.
+type Revocations struct {
+	authority *x509.Certificate
+	mu        sync.RWMutex
+	latest    map[holder]*wire.Revocation
+}
+
+func newRevocations(authority *x509.Certificate) *Revocations {
+	return &Revocations{authority: authority, latest: map[holder]*wire.Revocation{}}
+}
+
+func (r *Revocations) generation(h holder) uint64 {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.latest[h].GetGeneration()
+}
+
+// Check returns ErrRevoked or nil.
+func (r *Revocations) Check(id Identity) error {
+	if id.Generation < r.generation(id.holder()) {
+		return ErrRevoked
+	}
+	return nil
+}
+
+// All returns the revocations, in no particular order. They must not be changed.
+func (r *Revocations) All() []*wire.Revocation {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return slices.Collect(maps.Values(r.latest))
+}
+
+// Merge adds revocations, and returns those that were news. It stops at one that
+// the site's authority has not signed.
+func (r *Revocations) Merge(others []*wire.Revocation) (news []*wire.Revocation, _ error) {
+	for _, other := range others {
+		h := holderOf(other)
+		if other.Generation <= r.generation(h) {
+			continue
+		}
+		if err := r.authority.CheckSignature(x509.ECDSAWithSHA256, signed(other), other.Signature); err != nil {
+			return news, fmt.Errorf("a revocation is not from this site's authority: %w", err)
+		}
+		r.mu.Lock()
+		if other.Generation > r.latest[h].GetGeneration() {
+			r.latest[h], news = other, append(news, other)
+		}
+		r.mu.Unlock()
+	}
+	return news, nil
+}
+
+// Encode returns the revocations as JSON, for a file or a request.
+func (r *Revocations) Encode() []byte {
+	// Every name in them has come through a decoder or been checked, so it is UTF-8.
+	text, _ := protojson.Marshal(&wire.Revocations{All: r.All()})
+	return text
+}
+
+// MergeEncoded is Merge for the result of Encode.
+func (r *Revocations) MergeEncoded(text []byte) ([]*wire.Revocation, error) {
+	others := &wire.Revocations{}
+	if err := protojson.Unmarshal(text, others); err != nil {
+		return nil, err
+	}
+	return r.Merge(others.All)
+}
+
+// Revoke ends every credential that has been issued to a user or a process so far.
+func (a *Authority) Revoke(id Identity) (err error) {
+	if id.holder() == (holder{}) {
+		return errNoIdentity
+	}
+	r := &wire.Revocation{
+		User: id.User, Group: int32(id.Addr.Group), Agent: int32(id.Addr.Agent), Replica: int32(id.Addr.Replica),
+		// The time is only a floor, which lifts it above those that a lost list had.
+		Generation: max(id.Generation, a.Revoked.generation(id.holder()), uint64(max(0, time.Now().Unix()))) + 1,
+	}
+	digest := sha256.Sum256(signed(r))
+	if r.Signature, err = ecdsa.SignASN1(rand.Reader, a.pair.PrivateKey.(*ecdsa.PrivateKey), digest[:]); err == nil {
+		_, err = a.Revoked.Merge([]*wire.Revocation{r})
+	}
+	return err
+}
+
+// Fingerprint tells the site's authority from every other.
+func (r *Revocations) Fingerprint() string { return r.authority.Subject.CommonName }

@@ -1,0 +1,47 @@
+package pki_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/pki"
+)
+
+func TestRevocationsOnlyGrowAndOnlyFromTheAuthority(t *testing.T) {
+	a, stranger := must(pki.NewAuthority(directory)), must(pki.NewAuthority(directory))
+	revoke := func(by *pki.Authority, id pki.Identity) []byte {
+		if err := by.Revoke(id); err != nil {
+			t.Fatal(err)
+		}
+		return by.Revoked.Encode()
+	}
+	replica := process(a, core.Addr{Replica: 1})
+	first := user(a, "ann", true, time.Hour)
+	once := revoke(a, pki.Identity{User: "ann"})
+	second := user(a, "ann", false, time.Hour)
+	twice := revoke(a, pki.Identity{User: "ann"})
+	third := user(a, "ann", false, time.Hour)
+
+	if _, err := replica.Revoked.MergeEncoded(revoke(stranger, pki.Identity{User: "bob"})); err == nil {
+		t.Error("another site's revocation was taken")
+	}
+	if len(must(replica.Revoked.MergeEncoded(twice))) != 1 || len(must(replica.Revoked.MergeEncoded(once))) != 0 {
+		t.Error("the later revocation was not news, or the earlier one was")
+	}
+	for credential, want := range map[*pki.Credential]error{
+		first: pki.ErrRevoked, second: pki.ErrRevoked, third: nil, user(a, "bob", false, time.Hour): nil, replica: nil,
+	} {
+		if err := replica.Revoked.Check(credential.Identity); !errors.Is(err, want) {
+			t.Errorf("%+v: got %v, want %v", credential.Identity, err, want)
+		}
+	}
+}
+
+func TestNobodyCannotBeRevoked(t *testing.T) {
+	a := must(pki.NewAuthority(pki.Directory{}))
+	if err := a.Revoke(pki.Identity{}); err == nil || len(a.Revoked.All()) > 0 {
+		t.Errorf("got %v, and the revocations %v", err, a.Revoked.All())
+	}
+}

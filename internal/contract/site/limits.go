@@ -1,0 +1,50 @@
+package site
+
+import "tutti/internal/text/tomlfile"
+
+// By default one user may fill the largest queue that is known to fit in memory,
+// and submit about as fast as a scheduler can save.
+const (
+	defaultMaxJobs = 1_000_000
+	defaultMaxRate = 20_000
+)
+
+// A limit has one value for the site, and others for some users.
+type limit struct {
+	usual  int
+	byUser map[string]int
+}
+
+// MaxJobs returns how many unfinished jobs a user may have on each scheduler.
+func (p *Policy) MaxJobs(user string) int {
+	if own, ok := p.maxJobs.byUser[user]; ok {
+		return own
+	}
+	return p.maxJobs.usual
+}
+
+// MaxRate returns how many requests a user may make of each scheduler in a second,
+// or zero for any number. An admin, who may speak for many users or have to stop
+// one, has only a limit that is given by name.
+func (p *Policy) MaxRate(user string, admin bool) int {
+	if own, ok := p.maxRate.byUser[user]; ok || admin {
+		return own
+	}
+	return p.maxRate.usual
+}
+
+func readLimit(policy tomlfile.Table, key string, least, usual int) limit {
+	const most = 1_000_000_000
+	l := limit{usual, map[string]int{}}
+	if policy.Has(key) {
+		l.usual = policy.Int(key, least, most)
+	}
+	users := policy.Table("users")
+	for _, user := range users.Keys() {
+		own := users.Table(user)
+		if own.Allow("max_jobs", "max_rate"); own.Has(key) {
+			l.byUser[user] = own.Int(key, least, most)
+		}
+	}
+	return l
+}

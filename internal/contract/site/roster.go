@@ -1,0 +1,103 @@
+package site
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"tutti/internal/text/hostlist"
+)
+
+// A Roster records the numbers that a site has given to its nodes, classes and
+// agents. Stored rows and running agents refer to them by number, so a number is
+// given for good, however the site file is rearranged later.
+type Roster struct {
+	Clusters []ClusterRoster `toml:"cluster"`
+}
+
+// A ClusterRoster lists each kind of thing in the order of its numbers.
+type ClusterRoster struct {
+	Name string `toml:"name"`
+	// Layouts is Cluster.Layouts.
+	Layouts []string `toml:"layouts"`
+	// Addresses are those that an added cluster's replicas were first given. The
+	// other clusters' are in every credential.
+	Addresses     []string `toml:"addresses,omitempty"`
+	NodesPerAgent int      `toml:"nodes_per_agent,omitempty"`
+	// Nodes, and each of Agents, is a host list.
+	Nodes   string        `toml:"nodes"`
+	Agents  []string      `toml:"agents,multiline"`
+	Classes []ClassRoster `toml:"class"`
+}
+
+// A ClassRoster is a host list, and a description of each of its nodes.
+type ClassRoster struct {
+	Nodes string `toml:"nodes"`
+	Each  string `toml:"each"`
+}
+
+// Roster returns the site's numbers as they stand.
+func (s *Site) Roster() Roster {
+	var r Roster
+	for _, c := range s.Clusters {
+		entry := ClusterRoster{Name: c.Name, Layouts: c.Layouts, NodesPerAgent: c.division.size}
+		if entry.Layouts == nil {
+			entry.Layouts = []string{c.Layout()}
+		}
+		for _, replica := range c.Replicas {
+			if c.Added {
+				entry.Addresses = append(entry.Addresses, replica.Address)
+			}
+		}
+		var all []string
+		byClass, byAgent := make([][]string, len(c.Classes)), make([][]string, len(c.Agents))
+		for _, n := range c.Nodes {
+			all, byClass[n.Class], byAgent[n.Agent-1] = append(all, n.Name), append(byClass[n.Class], n.Name), append(byAgent[n.Agent-1], n.Name)
+		}
+		entry.Nodes = hostlist.Compress(all)
+		for i, names := range byClass {
+			entry.Classes = append(entry.Classes, ClassRoster{hostlist.Compress(names), c.Classes[i].String()})
+		}
+		for _, names := range byAgent {
+			entry.Agents = append(entry.Agents, hostlist.Compress(names))
+		}
+		r.Clusters = append(r.Clusters, entry)
+	}
+	return r
+}
+
+// Layout digests what a cluster's stored rows refer to by number.
+func (c *Cluster) Layout() string { return layout(c.Classes, c.Nodes) }
+
+func layout(classes []Class, nodes []Node) string {
+	hash := sha256.New()
+	for _, c := range classes {
+		fmt.Fprintln(hash, c.CPUs, c.Memory, c.GPUs, c.GPUType, c.Storage, c.Features)
+	}
+	for _, n := range nodes {
+		fmt.Fprintln(hash, n.Name, n.Class, n.Agent)
+	}
+	return fmt.Sprintf("%x", hash.Sum(nil)[:8])
+}
+
+// Layouts returns each cluster's latest layout, or nil if the site has not been
+// numbered by [Site.Follow].
+func (s *Site) Layouts() (latest []string) {
+	for _, c := range s.Clusters {
+		if len(c.Layouts) > 0 {
+			latest = append(latest, c.Layouts[len(c.Layouts)-1])
+		}
+	}
+	return latest
+}
+
+// Covers reports whether the site is the one that had these layouts, or has grown
+// from it. If so, every number of that site means the same in this one.
+func (s *Site) Covers(layouts []string) bool {
+	for i, past := range layouts {
+		if i >= len(s.Clusters) || !slices.Contains(s.Clusters[i].Layouts, past) {
+			return false
+		}
+	}
+	return true
+}

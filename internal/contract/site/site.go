@@ -1,0 +1,162 @@
+// Package site reads the site file, which describes clusters, nodes, policy
+// and where each process runs.
+package site
+
+import (
+	"time"
+
+	"tutti/internal/contract/core"
+)
+
+// ParentName is what the parent is called wherever a cluster could be named.
+const ParentName = "parent"
+
+// A Site is a checked site file with its defaults filled in. It never changes once
+// it is in use.
+type Site struct {
+	Name     string
+	Policy   Policy
+	Accounts []Account
+	// Parent holds the parent's replicas.
+	Parent   []Replica
+	Clusters []*Cluster
+
+	accounts map[string]*Account
+	// homes holds the first account that lists each user.
+	homes map[string]string
+}
+
+// Policy holds the scheduling settings.
+type Policy struct {
+	// Horizon is how near a workflow's start must be for it to be promised.
+	Horizon time.Duration
+	// HalfLife is the time in which past usage loses half its weight.
+	HalfLife time.Duration
+	// MaxLimit is the longest time limit that a job may ask for.
+	MaxLimit time.Duration
+
+	maxJobs, maxRate limit
+}
+
+// An Account is a branch of the fair-share tree. Accounts and users that the
+// site file does not list have one share.
+type Account struct {
+	Name string
+	// Parent is the account above, or empty at the top.
+	Parent string
+	Shares float64
+	// Users gives the members' shares.
+	Users map[string]float64
+	// Open lets anyone use the account, and not only its members.
+	Open bool
+}
+
+// A Replica is one process of a scheduler group.
+type Replica struct {
+	// Address is host:port, or empty if `tutti up` is to choose one on loopback.
+	Address string
+}
+
+// A Cluster is the nodes under one child scheduler.
+type Cluster struct {
+	Name string
+	// Group is the cluster's position in the site file, from 1.
+	Group    int
+	Replicas []Replica
+	// Classes are least scarce first, until the cluster grows: see ByScarcity.
+	Classes []Class
+	Nodes   []Node
+	// Agents[i] is agent number i+1.
+	Agents []Agent
+	// Layouts holds the Layout after each growth, oldest first, and Added says that the
+	// site was created without the cluster. [Site.Follow] sets them.
+	Layouts []string
+	Added   bool
+
+	division division
+	// scarcity indexes Classes, least scarce first, or is nil if they are in that order.
+	scarcity []int
+}
+
+// A Class is the nodes of a cluster that have equal attributes.
+type Class struct {
+	Count    int
+	CPUs     int
+	Memory   int64
+	GPUs     int
+	GPUType  string
+	Storage  int64
+	Features []string
+}
+
+// A Node is one machine, real or simulated.
+type Node struct {
+	Name string
+	// Class indexes Cluster.Classes.
+	Class int
+	// Agent is the number of the node's agent, from 1.
+	Agent int
+}
+
+// An Agent is a process that starts and watches jobs on some nodes.
+type Agent struct {
+	// Host is where other programs reach scripts that this agent runs.
+	Host string
+	// Nodes indexes Cluster.Nodes.
+	Nodes []int
+}
+
+// Cluster returns the cluster with a name, or nil.
+func (s *Site) Cluster(name string) *Cluster {
+	for _, c := range s.Clusters {
+		if c.Name == name {
+			return c
+		}
+	}
+	return nil
+}
+
+// ClusterNames returns the clusters' names, in the order of their groups.
+func (s *Site) ClusterNames() []string {
+	names := make([]string, len(s.Clusters))
+	for i, c := range s.Clusters {
+		names[i] = c.Name
+	}
+	return names
+}
+
+// Group returns the cluster with a group number, or nil.
+func (s *Site) Group(n int) *Cluster {
+	if n < 1 || n > len(s.Clusters) {
+		return nil
+	}
+	return s.Clusters[n-1]
+}
+
+// GroupName returns "parent" or a cluster's name, or "" if there is no such group.
+func (s *Site) GroupName(n int) string {
+	if c := s.Group(n); c != nil {
+		return c.Name
+	}
+	if n == core.ParentGroup {
+		return ParentName
+	}
+	return ""
+}
+
+// Replicas returns a group's replicas, or nil if there is no such group.
+func (s *Site) Replicas(group int) []Replica {
+	if c := s.Group(group); c != nil {
+		return c.Replicas
+	}
+	if group == core.ParentGroup {
+		return s.Parent
+	}
+	return nil
+}
+
+// Account returns the listed account with a name, or nil.
+func (s *Site) Account(name string) *Account { return s.accounts[name] }
+
+// HomeAccount returns the first account that lists a user, or "".
+func (s *Site) HomeAccount(user string) string { return s.homes[user] }

@@ -1,0 +1,190 @@
+package follow
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/text/term"
+)
+
+// ErrNoSuchPiece is wrapped by the error for a piece that a job does not have.
+var ErrNoSuchPiece = errors.New("there is no such piece")
+
+// A printer copies what is new in some files.
+type printer struct {
+	Request
+	me       string
+	several  bool
+	files    []*file
+	byPath   map[string]*file
+	attempts map[uint64]uint32
+	// latest is the job that was last heard of.
+	latest *tuttiv1.Summary
+	buffer [64 << 10]byte
+}
+
+type file struct {
+	path string
+	to   io.Writer
+	// foreign marks another user's file, whose text must not command our terminal.
+	foreign bool
+	// writers are the unfinished jobs that have the file. It is read once more after the last.
+	writers map[uint64]bool
+	settled bool
+	offset  int64
+	err     error
+}
+
+// learn takes in a job's files.
+func (p *printer) learn(job *tuttiv1.Job) error {
+	summary, pieces := job.Summary, job.Spec.GetPieces()
+	if p.latest = summary; p.Piece >= len(pieces) {
+		return fmt.Errorf("%w: those of job %d are numbered from 0 to %d", ErrNoSuchPiece, summary.Id, len(pieces)-1)
+	}
+	p.several = p.several || p.Piece < 0 && len(pieces) > 1 && !pieces[0].Script.GetHetjob()
+	if last := p.attempts[summary.Id]; last != 0 && job.Attempt > last {
+		p.Note(fmt.Sprintf("job %d was requeued, and runs again from the top", summary.Id))
+		delete(p.attempts, summary.Id)
+	}
+	for i, run := range job.Runs {
+		if run.Output != "" && (p.Piece < 0 || p.Piece == i) {
+			p.attempts[summary.Id] = job.Attempt
+			p.add(run.Output, p.Stdout, job)
+			p.add(cmp.Or(run.Error, run.Output), p.Stderr, job)
+		}
+	}
+	return nil
+}
+
+func (p *printer) add(path string, to io.Writer, whole *tuttiv1.Job) {
+	job, f := whole.Summary, p.byPath[path]
+	if f == nil {
+		f = &file{path: path, to: to, foreign: job.User != p.me, writers: map[uint64]bool{}}
+		p.byPath[path], p.files = f, append(p.files, f)
+	}
+	if f.settled, f.writers[job.Id] = false, true; jobspec.Finished(job.State) && !dying(whole) {
+		delete(f.writers, job.Id)
+	}
+}
+
+// copyAll returns only an error of writing. One of reading stays with its file.
+func (p *printer) copyAll(last bool) error {
+	for _, f := range p.files {
+		if f.settled && f.err == nil {
+			continue
+		}
+		f.settled = last || len(f.writers) == 0
+		had := f.err
+		if err := p.copy(f); err != nil {
+			return err
+		}
+		if f.err != nil && had == nil && !f.settled {
+			p.Note(f.err.Error())
+		}
+	}
+	return nil
+}
+
+// copy opens the file afresh each time, which is when NFS looks for changes.
+func (p *printer) copy(f *file) error {
+	in, size, err := openRegular(f.path)
+	if f.err = err; in == nil {
+		return nil
+	}
+	defer in.Close()
+	if size < f.offset {
+		f.offset = 0
+	}
+	for f.offset < size {
+		n, err := in.ReadAt(p.buffer[:min(int64(len(p.buffer)), size-f.offset)], f.offset)
+		data := p.buffer[:n]
+		if whole := bytes.LastIndexByte(data, '\n') + 1; p.several && (whole > 0 || n < len(p.buffer) && !f.settled) {
+			data = data[:whole]
+		}
+		if len(data) == 0 {
+			if !errors.Is(err, io.EOF) {
+				f.err = err
+			}
+			return nil
+		}
+		f.offset += int64(len(data))
+		if _, err := f.to.Write(p.show(f, data)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// openRegular gives no file, and no error, for /dev/null.
+func openRegular(path string) (*os.File, int64, error) {
+	info, err := os.Stat(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, 0, fmt.Errorf("%s is not on this machine: it was removed, or the job's first node does not share that folder", path)
+	case err != nil || path == os.DevNull:
+		return nil, 0, err
+	case !info.Mode().IsRegular():
+		return nil, 0, fmt.Errorf("%s is not a plain file", path)
+	}
+	in, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, 0, err
+	}
+	size, err := in.Seek(0, io.SeekEnd)
+	return in, size, err
+}
+
+// show puts the file's name before each line, if there is a choice of files.
+func (p *printer) show(f *file, data []byte) (shown []byte) {
+	if f.foreign && isTerminal(f.to) {
+		lines := strings.Split(strings.ReplaceAll(string(data), "\t", "  "), "\n")
+		for i, line := range lines {
+			lines[i] = term.Escape(line)
+		}
+		data = []byte(strings.Join(lines, "\n"))
+	}
+	if !p.several {
+		return data
+	}
+	label := term.Escape(filepath.Base(f.path))
+	for line := range bytes.Lines(data) {
+		shown = fmt.Appendf(shown, "%s: %s\n", label, bytes.TrimSuffix(line, []byte("\n")))
+	}
+	return shown
+}
+
+func isTerminal(w io.Writer) bool {
+	file, ok := w.(*os.File)
+	if !ok {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode()&fs.ModeCharDevice != 0
+}
+
+// trouble says what could not be printed.
+func (p *printer) trouble() error {
+	switch unread := slices.DeleteFunc(p.files, func(f *file) bool { return f.err == nil }); {
+	case len(unread) > 1:
+		return fmt.Errorf("%w; nor could %d more files be read", unread[0].err, len(unread)-1)
+	case len(unread) == 1:
+		return unread[0].err
+	case len(p.byPath) > 0:
+		return nil
+	case p.latest == nil || p.latest.State < tuttiv1.State_STATE_RUNNING:
+		return errors.New("there is no output yet, as nothing is running; --follow waits for it")
+	default:
+		return fmt.Errorf("job %d has opened no output file; `tutti show %[1]d` says whether it has a script, and how it went", p.latest.Id)
+	}
+}

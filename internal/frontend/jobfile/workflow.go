@@ -1,0 +1,119 @@
+// Package jobfile turns what users write into job specs: workflow files,
+// scripts, and pieces on the command line. Only the form is checked here. The
+// scheduler checks the rest.
+package jobfile
+
+import (
+	"math"
+	"path/filepath"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/text/textfile"
+	"tutti/internal/text/tomlfile"
+	"tutti/internal/text/units"
+)
+
+var jobKeys = []string{
+	"name", "limit", "begin", "fixed_start", "account", "user", "priority", "key", "runtime", "exit_code",
+	"array", "after", "hold", "comment", "no_requeue", "piece",
+}
+
+// Load reads a workflow file. Its scripts and folders are relative to the file.
+// A script without a folder of its own is left without one.
+func Load(path string) (*tuttiv1.JobSpec, error) {
+	data, err := textfile.Load(path, tomlfile.MaxSize)
+	if err != nil {
+		return nil, err
+	}
+	top, err := tomlfile.Parse(path, data)
+	if err != nil {
+		return nil, err
+	}
+	base, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	top.Allow(jobKeys...)
+	spec := &tuttiv1.JobSpec{
+		Name: top.Word("name"), Key: top.Word("key"), User: top.Word("user"), Account: top.Word("account"),
+		Priority: int32(top.Int("priority", math.MinInt32, math.MaxInt32)),
+		Limit:    top.Duration("limit").Seconds(), Begin: tomlfile.Parsed(top, "begin", ParseBegin),
+		FixedStart: top.Bool("fixed_start"), ExitCode: int32(top.Int("exit_code", 0, 255)),
+		Array: tomlfile.Parsed(top, "array", jobspec.ParseArray), After: tomlfile.Parsed(top, "after", jobspec.ParseAfter),
+		Held: top.Bool("hold"), Comment: top.Word("comment"), NoRequeue: top.Bool("no_requeue"),
+	}
+	if top.Has("runtime") {
+		spec.Runtime = new(top.Duration("runtime").Seconds())
+	}
+	for _, t := range top.Tables("piece") {
+		spec.Pieces = append(spec.Pieces, readPiece(t, base))
+	}
+	if len(spec.Pieces) == 0 {
+		top.Fail("piece", "a workflow file needs a [[piece]] table")
+	}
+	if err := top.Err(); err != nil {
+		return nil, err
+	}
+	return spec, nil
+}
+
+// ParseBegin reads a time as the API gives it: in seconds since the Unix epoch.
+func ParseBegin(text string) (float64, error) {
+	t, err := units.ParseTime(text, time.Now())
+	return float64(t.UnixMilli()) / 1000, err
+}
+
+func readPiece(t tomlfile.Table, base string) *tuttiv1.Piece {
+	for _, key := range jobKeys {
+		if t.Has(key) {
+			t.Fail(key, "%s belongs above the first [[piece]], because it applies to the whole job", key)
+		}
+	}
+	t.Allow("cluster", "nodes", "cpus", "memory", "gpus", "gpu_type", "storage", "features",
+		"script", "command", "dir", "output", "env")
+	t.Require("cluster", "nodes")
+	return &tuttiv1.Piece{
+		Cluster: t.Word("cluster"), Nodes: int32(t.Int("nodes", 1, math.MaxInt32)),
+		Cpus: int32(t.Int("cpus", 0, math.MaxInt32)), Memory: t.Size("memory"),
+		Gpus: int32(t.Int("gpus", 0, math.MaxInt32)), GpuType: t.Word("gpu_type"),
+		Storage: t.Size("storage"), Features: t.Words("features"), Script: readScript(t, base),
+	}
+}
+
+func readScript(t tomlfile.Table, base string) *tuttiv1.Script {
+	resolve := func(key string) string {
+		if filepath.IsAbs(t.Word(key)) {
+			return t.Word(key)
+		}
+		return filepath.Join(base, t.Word(key))
+	}
+	script := &tuttiv1.Script{Output: t.Word("output")}
+	switch {
+	case t.Has("script") && t.Has("command"):
+		t.Fail("command", "a piece has a script or a command, not both")
+	case t.Has("command"):
+		script.Text = t.Text("command")
+	case t.Has("script") && t.Err() == nil:
+		var err error
+		if script.Text, err = LoadScript(resolve("script")); err != nil {
+			t.Fail("script", "%v", err)
+		}
+	default:
+		for _, key := range []string{"dir", "output", "env"} {
+			if t.Has(key) {
+				t.Fail(key, "%s needs a script or a command", key)
+			}
+		}
+		return nil
+	}
+	if t.Has("dir") {
+		script.Dir = resolve("dir")
+	}
+	env := t.Table("env")
+	for _, name := range env.Keys() {
+		script.Env = append(script.Env, name+"="+env.Text(name))
+	}
+	return script
+}

@@ -1,0 +1,111 @@
+package sbatch
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"strings"
+
+	"tutti/internal/contract/site"
+	"tutti/internal/text/suggest"
+)
+
+// generalPartitions are what centres call a partition that has nothing special.
+var generalPartitions = []string{"batch", "compute", "cpu", "debug", "default", "general", "long", "main", "normal", "regular", "short", "standard"}
+
+// A choice is one way to meet a part's options.
+type choice struct {
+	ask
+	cluster string
+	// guessed is set if the partition names nothing that the site has.
+	guessed bool
+}
+
+// clusters returns those that a part may use, and its partitions if they name none.
+func (r *reader) clusters(p part) (clusters, partitions []string) {
+	given, partition := p["clusters"], p["partition"]
+	for _, s := range []setting{given, partition} {
+		if len(list(s.value)) > maxChoices {
+			r.reject(s, "it has more than %d names", maxChoices)
+			return nil, nil
+		}
+	}
+	r.lookFor(append(list(given.value), list(partition.value)...)...)
+	if clusters = list(given.value); len(clusters) == 0 || given.value == "all" {
+		clusters = r.Site.Clusters
+	}
+	for _, name := range clusters {
+		if !slices.Contains(r.Site.Clusters, name) {
+			r.reject(given, "unknown cluster %.40q%s", name, suggest.Hint(name, r.Site.Clusters))
+		}
+	}
+	among := func(names, known []string) []string {
+		return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !slices.Contains(known, name) })
+	}
+	partitions = list(partition.value)
+	named := among(partitions, r.Site.Clusters)
+	switch both := among(named, clusters); {
+	case len(named) == 0:
+		return clusters, partitions
+	case len(both) > 0:
+		return both, nil
+	case partition.source > given.source:
+		return named, nil
+	case partition.source == given.source:
+		r.reject(partition, "it names another cluster than --clusters=%.40s", given.value)
+	}
+	return clusters, nil
+}
+
+// choices gives the ways to read a part's partitions, best first. It describes a
+// cluster only when the choices before it have been turned down.
+func (r *reader) choices(a ask, clusters, partitions []string, named bool) iter.Seq[choice] {
+	return func(yield func(choice) bool) {
+		some := false
+		for _, partition := range partitions {
+			for _, cluster := range clusters {
+				c, ok := narrow(choice{ask: a, cluster: cluster}, partition, r.describe(cluster).Classes)
+				if some = some || ok; ok && !yield(c) {
+					return
+				}
+			}
+			if !some && slices.Contains(generalPartitions, partition) {
+				named = true
+				break
+			}
+		}
+		// An unknown partition is harmless only if it cannot have been meant to choose the cluster.
+		if len(partitions) == 0 || !some && (named || len(clusters) == 1) {
+			for _, cluster := range clusters {
+				if !yield(choice{a, cluster, len(partitions) > 0}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// narrow reads a partition's name as a kind of node, if the cluster has that kind.
+func narrow(c choice, partition string, classes []site.Class) (choice, bool) {
+	count := func(need site.Class) (n int) {
+		for _, class := range classes {
+			if class.Meets(&need) {
+				n++
+			}
+		}
+		return n
+	}
+	switch withGPUs := count(site.Class{GPUs: 1}); {
+	case count(site.Class{Features: []string{partition}}) > 0:
+		c.features = []string{partition}
+	case count(site.Class{GPUType: partition}) > 0 && cmp.Or(c.gpuType, partition) == partition:
+		c.gpuType = partition
+	case withGPUs > 0 && strings.Contains(strings.ToLower(partition), "gpu"):
+		if c.guessed = partition != "gpu"; withGPUs < len(classes) {
+			c.gpusPerNode = max(c.gpusPerNode, 1)
+		}
+	default:
+		return c, false
+	}
+	return c, true
+}

@@ -1,0 +1,95 @@
+package sbatch
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"tutti/client"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// A Site is where a job could go.
+type Site struct {
+	// Clusters are in the order of the site file.
+	Clusters []string
+	// Describe is called at most once for a cluster. It is not called for a job
+	// that fixes its cluster, its nodes and its time limit.
+	Describe func(cluster string) (Cluster, error)
+	// Free is set if Describe costs nothing, so that every job may as well be checked against it.
+	Free bool
+	// Resolve reads the name of a job or of an array's task, such as 123 or 123_4.
+	Resolve func(name string) (uint64, error)
+	// Recount, if set, gives Clusters afresh. It is called at most once, for a name that
+	// they lack or a job that suits none of them.
+	Recount func() []string
+}
+
+// A Cluster is what reading a script needs to know of one: its name, its classes
+// with the least scarce first, and the longest time limit that it takes.
+type Cluster struct {
+	*site.Cluster
+	MaxLimit time.Duration
+}
+
+// FromFile returns the site that a site file describes.
+func FromFile(s *site.Site) Site {
+	return Site{
+		Clusters: s.ClusterNames(), Free: true,
+		Describe: func(name string) (Cluster, error) { return Cluster{s.Cluster(name), s.Policy.MaxLimit}, nil },
+		// Only a scheduler knows a task's id, so its array stands in for it.
+		Resolve: func(name string) (uint64, error) {
+			array, _, _ := strings.Cut(name, "_")
+			return jobspec.ParseID(array)
+		},
+	}
+}
+
+// Live returns the site that a client calls.
+func Live(ctx context.Context, c *client.Client) Site {
+	return Site{
+		Clusters: c.ClusterNames(),
+		Describe: func(name string) (Cluster, error) {
+			status, err := c.Status(ctx, name)
+			cluster := Cluster{&site.Cluster{Name: name}, core.DurationOf(status.GetMaxLimit())}
+			for _, nodes := range status.GetClasses() {
+				class := site.Need(nodes.Attributes)
+				class.Count = int(nodes.Nodes)
+				cluster.Classes = append(cluster.Classes, class)
+			}
+			return cluster, err
+		},
+		Resolve: func(name string) (uint64, error) { return c.Resolve(ctx, name) },
+		Recount: func() []string { return c.AllClusters(ctx) },
+	}
+}
+
+// lookFor makes sure that any of some names that is a cluster is among the site's.
+func (r *reader) lookFor(names ...string) {
+	if slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(r.Site.Clusters, name) }) {
+		r.recount()
+	}
+}
+
+// recount reports whether the site turns out to have more clusters.
+func (r *reader) recount() bool {
+	known := len(r.Site.Clusters)
+	if r.Site.Recount != nil {
+		r.Site.Clusters, r.Site.Recount = r.Site.Recount(), nil
+	}
+	return len(r.Site.Clusters) > known
+}
+
+// describe returns an empty cluster after an error.
+func (r *reader) describe(name string) Cluster {
+	if _, known := r.described[name]; !known && r.err == nil {
+		r.described[name], r.err = r.Site.Describe(name)
+	}
+	if r.err != nil {
+		return Cluster{Cluster: &site.Cluster{}}
+	}
+	return r.described[name]
+}

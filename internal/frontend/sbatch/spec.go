@@ -1,0 +1,157 @@
+package sbatch
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/text/units"
+)
+
+// defaultLimit is for a job that gives none. Slurm's default is the longest limit
+// allowed, which here is a year, and would keep a job from ever backfilling.
+const defaultLimit = units.Day
+
+// standIn is the text of a hetjob's later parts, which only run what srun sends them.
+const standIn = "# The script runs in the first part."
+
+// scriptOptions count only in a hetjob's first part, where Slurm runs the script.
+var scriptOptions = []string{"job-name", "output", "error", "input", "open-mode", "chdir", "export", "comment"}
+
+// whole returns the settings that apply to all of a job: the first part's, and
+// those that only a later part has.
+func (r *reader) whole(parts []part) part {
+	whole := part{}
+	for i, p := range parts {
+		for _, s := range p.inOrder() {
+			first, repeated := whole[s.name]
+			switch {
+			case i > 0 && slices.Contains(scriptOptions, s.name):
+				if s.value != first.value {
+					r.warn(s.at, "%s is ignored, because a hetjob takes it from its first part", s)
+				}
+			case !repeated:
+				whole[s.name] = s
+			case s.name == "account" && s.value != first.value:
+				r.reject(s, "all parts are charged to one account, and an earlier part names %.40q", first.value)
+			}
+		}
+	}
+	return whole
+}
+
+// spec returns the job without its pieces and its limit.
+func (r *reader) spec(whole part, parts []part, name string) *tuttiv1.JobSpec {
+	spec := &tuttiv1.JobSpec{
+		Name: cmp.Or(whole["job-name"].value, name), Account: whole["account"].value, Comment: whole["comment"].value,
+		Held: whole.has("hold"), Array: value(r, whole, "array", parseArray),
+	}
+	if spec.Array != nil && len(parts) > 1 {
+		r.reject(whole["array"], "a hetjob cannot be an array")
+	}
+	for _, s := range whole.inOrder() {
+		if s.name == "requeue" || s.name == "no-requeue" {
+			spec.NoRequeue = s.name == "no-requeue"
+		}
+	}
+	if s := whole["kill-on-invalid-dep"]; s.option != nil && !strings.EqualFold(s.value, "yes") {
+		r.warn(s.at, "%s is ignored: a job whose dependency can never be met is cancelled", s)
+	}
+	// The parts start together, so each waits for what any of them does.
+	for _, p := range parts {
+		for _, after := range value(r, p, "dependency", r.parseAfter) {
+			if !slices.ContainsFunc(spec.After, func(d *tuttiv1.Dependency) bool { return proto.Equal(d, after) }) {
+				spec.After = append(spec.After, after)
+			}
+		}
+		begin := value(r, p, "begin", func(text string) (time.Time, error) { return ParseTime(text, r.Now) })
+		spec.Begin = max(spec.Begin, float64(begin.UnixMilli())/1000)
+	}
+	return spec
+}
+
+// limit returns the longest of the parts' limits.
+func (r *reader) limit(parts []part, cluster string) time.Duration {
+	var limit time.Duration
+	var top setting
+	for _, p := range parts {
+		own := value(r, p, "time", ParseLimit)
+		if own != 0 && limit != 0 && own != limit {
+			r.warn(p["time"].at, "the parts differ in --time, and all of them get the longest")
+		}
+		if own > limit {
+			limit, top = own, p["time"]
+		}
+	}
+	switch limit {
+	case 0:
+		limit = min(defaultLimit, r.describe(cluster).MaxLimit)
+		r.warn("", "no time limit is given, so it is %s; set one with -t", units.FormatDuration(limit))
+	case unlimited:
+		limit = r.describe(cluster).MaxLimit
+		r.warn(top.at, "%s gives the longest limit that the site allows, %s", top, units.FormatDuration(limit))
+	}
+	return limit
+}
+
+// addPieces gives a job at least one piece, even after an error.
+func (r *reader) addPieces(spec *tuttiv1.JobSpec, whole part, parts []part, script *tuttiv1.Script) {
+	r.direct(script, whole, spec.Array != nil)
+	exported := r.exported(whole["export"])
+	if spec.Pieces = r.Pieces; len(r.Pieces) > 0 {
+		script.Env = exported
+		r.warn("", "--piece replaces what the script says about clusters, nodes, tasks, memory and GPUs")
+		for _, piece := range spec.Pieces {
+			if r.lookFor(piece.Cluster); !slices.Contains(r.Site.Clusters, piece.Cluster) {
+				r.fail("", "unknown cluster %.40q", piece.Cluster)
+			}
+			piece.Script = cmp.Or(piece.Script, proto.CloneOf(script))
+		}
+		return
+	}
+	variables := make([][]string, len(parts))
+	for i, p := range parts {
+		a, piece := r.ask(p), &tuttiv1.Piece{}
+		if r.err == nil {
+			piece = r.place(p, a)
+		}
+		spec.Pieces, variables[i] = append(spec.Pieces, piece), a.variables(p, piece)
+	}
+	groups := hetVariables(variables)
+	for i, piece := range spec.Pieces {
+		if piece.Script = script; i > 0 {
+			piece.Script = &tuttiv1.Script{Text: standIn, Dir: script.Dir}
+		}
+		piece.Script.Env, piece.Script.Hetjob = slices.Concat(exported, variables[i], groups), len(parts) > 1
+	}
+}
+
+// direct gives the script its folder and its files.
+func (r *reader) direct(script *tuttiv1.Script, whole part, array bool) {
+	file := func(name string) string {
+		if strings.EqualFold(whole[name].value, "none") {
+			return "/dev/null"
+		}
+		return whole[name].value
+	}
+	output := "slurm-%j.out"
+	if array {
+		output = "slurm-%A_%a.out"
+	}
+	script.Dir, script.Patterns = r.absolute(whole["chdir"].value), true
+	script.Output, script.Error, script.Input = cmp.Or(file("output"), output), file("error"), file("input")
+	script.Append = value(r, whole, "open-mode", func(mode string) (bool, error) {
+		switch strings.ToLower(mode) {
+		case "a", "append":
+			return true, nil
+		case "t", "trunc", "truncate":
+			return false, nil
+		}
+		return false, errors.New("give append or truncate")
+	})
+}

@@ -1,0 +1,78 @@
+package slurm
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/text/hostlist"
+)
+
+// inFlight is the most calls that a command has under way.
+const inFlight = 64
+
+// each calls do for several items at once, until one fails.
+func each[T any](ctx context.Context, items []T, do func(context.Context, int, T) error) error {
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(inFlight)
+	for i, item := range items {
+		all.Go(func() error { return do(ctx, i, item) })
+	}
+	return all.Wait()
+}
+
+// complete fetches what the rows' fields need beyond the listing.
+func (c *command) complete(ctx context.Context, rows []*row, needs trait) error {
+	lacking := slices.DeleteFunc(slices.Clone(rows), func(r *row) bool { return !c.lacks(r, needs) })
+	err := each(ctx, lacking, func(ctx context.Context, _ int, r *row) (err error) {
+		r.job, err = c.Peek(ctx, r.number())
+		if script := r.script(); script != nil {
+			// A full queue's scripts would fill gigabytes.
+			script.Text, script.Env = "", nil
+		}
+		return err
+	})
+	if err != nil || needs&needsCPUs == 0 || len(rows) == 0 {
+		return err
+	}
+	return c.countCPUs(ctx, rows)
+}
+
+// lacks reports whether a row takes a call of its own. A folded one shows its array's throttle.
+func (c *command) lacks(r *row, needs trait) bool {
+	return needs&needsJob != 0 || len(r.tasks) > 1 ||
+		needs&needsPiece != 0 && r.Piece == nil ||
+		needs&needsScript != 0 && (c.Admin() || r.User == c.User()) ||
+		needs&needsAfter != 0 && r.Cause == tuttiv1.Cause_CAUSE_DEPENDENCY
+}
+
+// countCPUs counts those of a job's nodes, which it has whole. Until they are
+// named, it counts on the cluster's smallest.
+func (c *command) countCPUs(ctx context.Context, rows []*row) error {
+	var clusters []string
+	for _, r := range rows {
+		if !slices.Contains(clusters, r.cluster) {
+			clusters = append(clusters, r.cluster)
+		}
+	}
+	nodes, err := c.nodes(ctx, clusters)
+	byName, least := make(map[string]int, len(nodes)), map[string]int{}
+	for _, n := range nodes {
+		if byName[n.name] = n.cpus(); least[n.cluster] == 0 || n.cpus() < least[n.cluster] {
+			least[n.cluster] = n.cpus()
+		}
+	}
+	for _, r := range rows {
+		r.cpus = r.size * least[r.cluster]
+		if r.hosts() != "" {
+			names, _ := hostlist.Expand(r.hosts()) // the scheduler wrote it
+			r.cpus = 0
+			for _, name := range names {
+				r.cpus += byName[name]
+			}
+		}
+	}
+	return err
+}

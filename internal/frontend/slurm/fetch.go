@@ -1,0 +1,67 @@
+package slurm
+
+import (
+	"context"
+	"maps"
+	"runtime/debug"
+	"slices"
+
+	"tutti/api/tuttiv1"
+	"tutti/client"
+	"tutti/internal/contract/site"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// A reach says how much to ask the schedulers for. Jobs that are named by id come
+// whether or not they have finished.
+type reach struct {
+	needs trait
+	// finished adds the jobs that ended at since or later.
+	finished bool
+	since    float64
+}
+
+// fetch returns jobs among which are all the selected ones, each scheduler's in order of id.
+func (s *selection) fetch(ctx context.Context, c *command, how reach) ([]*tuttiv1.Summary, error) {
+	// Nearly all that a listing allocates is needed until the command ends.
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	filter := client.Filter{User: only(s.users), SkipEstimates: how.needs&needsEstimate == 0, Pieces: how.needs&needsPiece != 0}
+	if !s.everywhere() {
+		filter.Schedulers = append(slices.Clone(s.clusters), site.ParentName)
+	}
+	if len(s.references) > 0 {
+		// An id that matches no filter must not be taken for one that was never given out.
+		filter.User = ""
+	}
+	if filter.IDs = s.ids(); len(filter.IDs) > 0 || !how.finished {
+		return c.List(ctx, filter)
+	}
+	return c.Jobs(ctx, client.Search{
+		User: filter.User, Account: only(s.accounts), Name: only(s.names), Since: how.since, Schedulers: filter.Schedulers,
+		Estimates: !filter.SkipEstimates, Pieces: filter.Pieces,
+	})
+}
+
+func (s *selection) ids() []uint64 { return slices.Sorted(maps.Keys(s.references)) }
+
+func only(words list) string {
+	if len(words) != 1 {
+		return ""
+	}
+	return words[0]
+}
+
+// rows returns a row for each selected piece for which keep is true.
+func (s *selection) rows(c *command, jobs []*tuttiv1.Summary, keep func(*row) bool) []*row {
+	rows, store := make([]*row, 0, len(jobs)), make([]row, 0, len(jobs))
+	for _, job := range jobs {
+		sizes := jobspec.Sizes(job.Where)
+		for i, size := range sizes {
+			store = append(store, row{Summary: job, cluster: size.Cluster, size: size.Nodes, piece: i, pieces: len(sizes), now: float64(c.now.Unix())})
+			if r := &store[len(store)-1]; s.admits(r) && keep(r) {
+				rows = append(rows, r)
+			}
+		}
+	}
+	return rows
+}

@@ -1,0 +1,243 @@
+package slurm
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// A row is a line of a listing: a job, a piece of a workflow, or an array's queued tasks.
+type row struct {
+	*tuttiv1.Summary
+	cluster string
+	size    int
+	// piece counts from 0, and pieces is over 1 in a workflow.
+	piece, pieces int
+	// tasks holds the indices of the tasks that the row stands for, if it is folded.
+	tasks []uint32
+	// now is when the listing was made.
+	now float64
+	// cpus and job are set only if a field needs them.
+	cpus int
+	job  *tuttiv1.Job
+}
+
+// A state is one of Slurm's, in full and in short.
+type state struct{ long, short string }
+
+var (
+	pending   = state{"PENDING", "PD"}
+	running   = state{"RUNNING", "R"}
+	completed = state{"COMPLETED", "CD"}
+	failed    = state{"FAILED", "F"}
+	timedOut  = state{"TIMEOUT", "TO"}
+	cancelled = state{"CANCELLED", "CA"}
+)
+
+func (r *row) state() state {
+	switch r.State {
+	case tuttiv1.State_STATE_RUNNING:
+		return running
+	case tuttiv1.State_STATE_COMPLETED:
+		return completed
+	case tuttiv1.State_STATE_FAILED:
+		return failed
+	case tuttiv1.State_STATE_TIMEOUT:
+		return timedOut
+	case tuttiv1.State_STATE_CANCELLED:
+		return cancelled
+	default:
+		return pending
+	}
+}
+
+func (r *row) finished() bool { return jobspec.Finished(r.State) }
+
+// causeWords is indexed by cause. PSI/J splits at spaces, so each is one word.
+var causeWords = [...]string{
+	"None", "Priority", "Resources", "BeginTime", "Dependency", "JobHeldUser", "JobHeldAdmin", "JobArrayTaskLimit", "ReqNodeNotAvail",
+}
+
+func (r *row) reason() string {
+	switch {
+	case r.State == tuttiv1.State_STATE_PROMISED:
+		return "Reservation"
+	case r.state() == failed:
+		return "NonZeroExitCode"
+	case r.state() == timedOut:
+		return "TimeLimit"
+	case r.state() == pending && int(r.Cause) < len(causeWords):
+		return causeWords[r.Cause]
+	}
+	return "None"
+}
+
+// label is the id that people use: 7, 7_3, 7_[4-9%2] or, for a piece, 7+1.
+func (r *row) label() string {
+	label := strconv.FormatUint(r.family(), 10)
+	switch {
+	case len(r.tasks) > 1:
+		label += "_[" + r.indices() + "]"
+	case r.ArrayId != 0:
+		label += "_" + r.indices()
+	}
+	if r.pieces > 1 {
+		label += "+" + strconv.Itoa(r.piece)
+	}
+	return label
+}
+
+// family is the id of the row's array, or else its own.
+func (r *row) family() uint64 { return cmp.Or(r.ArrayId, r.Id) }
+
+// number is the id that Tutti's own commands know the row by.
+func (r *row) number() uint64 {
+	if len(r.tasks) > 1 {
+		return r.ArrayId
+	}
+	return r.Id
+}
+
+func (r *row) indices() string {
+	switch {
+	case r.ArrayId == 0:
+		return "N/A"
+	case len(r.tasks) > 1:
+		return jobspec.FormatArray(&tuttiv1.Array{Indices: ranges(r.tasks), Throttle: r.job.GetSpec().GetArray().GetThrottle()})
+	}
+	return strconv.FormatUint(uint64(r.ArrayIndex), 10)
+}
+
+// ranges writes sorted indices as "1-3,7" or, if they are evenly spaced, as "0-20:2".
+func ranges(indices []uint32) string {
+	run := func(indices []uint32, step uint32) int {
+		n := 1
+		for n < len(indices) && indices[n]-indices[n-1] == step {
+			n++
+		}
+		return n
+	}
+	if step := indices[1] - indices[0]; step > 1 && len(indices) > 2 && run(indices, step) == len(indices) {
+		return fmt.Sprintf("%d-%d:%d", indices[0], indices[len(indices)-1], step)
+	}
+	var items []string
+	for len(indices) > 0 {
+		n, item := run(indices, 1), fmt.Sprint(indices[0])
+		if n > 1 {
+			item += fmt.Sprint("-", indices[n-1])
+		}
+		items, indices = append(items, item), indices[n:]
+	}
+	return strings.Join(items, ",")
+}
+
+// folded gives one row to each array's queued tasks, and another to its held ones.
+func folded(rows []*row) []*row {
+	type key struct {
+		array uint64
+		piece int
+		held  bool
+	}
+	first := map[key]*row{}
+	return slices.DeleteFunc(rows, func(r *row) bool {
+		if r.ArrayId == 0 || r.state() != pending {
+			return false
+		}
+		k := key{r.ArrayId, r.piece, r.Cause == tuttiv1.Cause_CAUSE_HELD || r.Cause == tuttiv1.Cause_CAUSE_HELD_BY_ADMIN}
+		if first[k] == nil {
+			first[k] = r
+		}
+		first[k].tasks = append(first[k].tasks, r.ArrayIndex)
+		return first[k] != r
+	})
+}
+
+// started is when the job did start, or 0.
+func (r *row) started() float64 {
+	if r.state() == pending || r.finished() && r.Start > r.Ended {
+		return 0
+	}
+	return r.Start
+}
+
+func (r *row) elapsed() float64 {
+	if r.started() == 0 {
+		return 0
+	}
+	return max(math.Floor(cmp.Or(r.Ended, r.now))-math.Floor(r.Start), 0)
+}
+
+// end is when the job ended, or must end if it starts as expected.
+func (r *row) end() float64 {
+	if r.finished() || r.Start == 0 {
+		return r.Ended
+	}
+	return r.Start + r.Limit
+}
+
+func (r *row) hosts() string {
+	if r.piece >= len(r.Nodes) || r.started() == 0 {
+		return ""
+	}
+	return r.Nodes[r.piece]
+}
+
+// exitCode is 0 for a job that was stopped, as in Slurm.
+func (r *row) exitCode() int {
+	if r.state() != failed {
+		return 0
+	}
+	return int(r.ExitCode)
+}
+
+// request is what the row's piece asks of each node. Its script is hidden from other users.
+func (r *row) request() *tuttiv1.Piece {
+	if pieces := r.job.GetSpec().GetPieces(); r.piece < len(pieces) {
+		return pieces[r.piece]
+	}
+	return r.Piece
+}
+
+func (r *row) script() *tuttiv1.Script { return r.request().GetScript() }
+
+func (r *row) run() *tuttiv1.PieceRun {
+	if runs := r.job.GetRuns(); r.piece < len(runs) {
+		return runs[r.piece]
+	}
+	return nil
+}
+
+// outputFile and errorFile are patterns until the job has started.
+func (r *row) outputFile() string { return cmp.Or(r.run().GetOutput(), r.script().GetOutput()) }
+
+func (r *row) errorFile() string {
+	if run := r.run(); run.GetOutput() != "" {
+		return cmp.Or(run.Error, run.Output)
+	}
+	return cmp.Or(r.script().GetError(), r.outputFile())
+}
+
+func (r *row) dependencies() string {
+	if r.Cause != tuttiv1.Cause_CAUSE_DEPENDENCY {
+		return null
+	}
+	return cmp.Or(jobspec.FormatAfter(r.job.GetSpec().GetAfter()...), null)
+}
+
+// resources sums up the row in Slurm's "trackable resources".
+func (r *row) resources(unit string) string {
+	text := fmt.Sprint("cpu=", r.cpus)
+	if gpus := r.request().GetGpus(); gpus > 0 {
+		text += fmt.Sprint(",gres/gpu=", int(gpus)*r.size)
+	}
+	if bytes := r.request().GetMemory(); bytes > 0 {
+		text += ",mem=" + memory(bytes*int64(r.size), unit)
+	}
+	return fmt.Sprint(text, ",node=", r.size)
+}

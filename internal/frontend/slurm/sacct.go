@@ -1,0 +1,219 @@
+package slurm
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"tutti/internal/frontend/sbatch"
+)
+
+func (c *command) sacct(ctx context.Context) error {
+	var s selection
+	var style ruledStyle
+	s.declare(c.flags)
+	c.flags.VarP(&s.jobs, "jobs", "j", "only these jobs, as 7, 7_3 or 7+1")
+	c.flags.VarP(&s.stateWords, "state", "s", "only jobs that were in these states during the period")
+	c.flags.VarP(&s.partitions, "partition", "r", "only these partitions, which are clusters")
+	c.flags.Var(&s.names, "name", "only jobs with these names")
+	c.flags.VarP(&s.accounts, "accounts", "A", "only these accounts")
+	c.flags.VarP(&s.nodeLists, "nodelist", "N", "only jobs on these nodes")
+	everyone := c.flags.BoolP("allusers", "a", false, "everyone's jobs, which is the default for an admin")
+	from := c.flags.StringP("starttime", "S", "", "the period's start (default midnight)")
+	until := c.flags.StringP("endtime", "E", "now", "the period's end")
+	style.declare(c.flags)
+	brief := c.flags.BoolP("brief", "b", false, "print JobID, State and ExitCode")
+	unfolded := c.flags.Bool("array", false, "give each queued task of an array a line")
+	unit := c.flags.String("units", "", "show memory in K, M, G, T or P")
+	exact := c.flags.Bool("noconvert", false, "show memory in megabytes")
+	listFields := c.flags.BoolP("helpformat", "e", false, "list the fields")
+	c.alreadySo("allocations,X", "allclusters,L", "duplicates,D")
+	if err := c.parse(""); err != nil {
+		return err
+	}
+	if *unit = strings.ToUpper(*unit); *exact {
+		*unit = cmp.Or(*unit, "M")
+	}
+	if len(*unit) > 1 || !strings.Contains(memoryUnits, *unit) {
+		return fmt.Errorf("the unit %.40q is not K, M, G, T or P", *unit)
+	}
+	all := accountingFields(*unit)
+	if *listFields {
+		for _, f := range all {
+			c.printf("%s\n", f.header)
+		}
+		return nil
+	}
+	if *brief {
+		style.format = append(list{"JobID", "State", "ExitCode"}, style.format...)
+	}
+	l, err := all.ruled(style, cmp.Or(strings.Trim(os.Getenv("SACCT_FORMAT"), ", "), "JobID,JobName,Partition,Account,AllocCPUS,State,ExitCode"))
+	if err != nil {
+		return err
+	}
+	return c.connected(ctx, func(ctx context.Context) error {
+		s.mine = s.mine || len(s.users) == 0 && len(s.jobs) == 0 && !*everyone && !c.Admin()
+		s.widen(ctx, c)
+		if err := s.settle(ctx, c); err != nil {
+			return err
+		}
+		p, err := periodOf(&s, *from, *until, c.now)
+		if err != nil {
+			return err
+		}
+		jobs, err := s.fetch(ctx, c, reach{needs: l.traits(), finished: true, since: p.from})
+		if err != nil {
+			return err
+		}
+		rows := s.rows(c, jobs, func(r *row) bool { return p.saw(r, s.states) })
+		if !*unfolded {
+			rows = folded(rows)
+		}
+		if err := c.complete(ctx, rows, l.traits()); err != nil {
+			return err
+		}
+		// Ids rise with time only within a scheduler.
+		l.print(c, ordering[row]{{field: &field[row]{order: func(r *row) float64 { return r.Submitted }}}}.sorted(rows))
+		return nil
+	})
+}
+
+// A period includes both its ends.
+type period struct{ from, until float64 }
+
+// periodOf follows Slurm's defaults, but for states in which jobs end: there
+// Slurm's period is an instant, and finds nothing.
+func periodOf(s *selection, from, until string, now time.Time) (p period, err error) {
+	instant := len(s.states) > 0 && !s.wantsFinished()
+	read := func(text string) float64 {
+		t, bad := parsePast(text, now)
+		err = cmp.Or(err, bad)
+		return float64(t.Unix())
+	}
+	switch {
+	case from != "":
+		p.from = read(from)
+	case len(s.jobs) > 0:
+	case instant:
+		p.from = float64(now.Unix())
+	default:
+		p.from = read("today")
+	}
+	// The site's clock may be ahead of this one, and a new job must not be missed.
+	if p.until = math.Inf(1); !strings.EqualFold(until, "now") {
+		p.until = read(until) + 1
+	}
+	return p, err
+}
+
+// parsePast reads a time as sbatch does, but a time of day is today's, and it may be before now.
+func parsePast(text string, now time.Time) (t time.Time, err error) {
+	lower := strings.ToLower(text)
+	midnight := time.Date(now.Year(), now.Month(), now.Day(), 0, 0, 0, 0, now.Location())
+	switch ago, before := strings.CutPrefix(lower, "now-"); {
+	case before:
+		t, err = sbatch.ParseTime("now+"+ago, now)
+		t = now.Add(now.Sub(t))
+	case strings.HasPrefix(lower, "now"):
+		t, err = sbatch.ParseTime(lower, now)
+	case lower == "yesterday":
+		t = midnight.AddDate(0, 0, -1)
+	default:
+		t, err = sbatch.ParseTime(inYear(lower, now), midnight)
+	}
+	if err != nil {
+		err = fmt.Errorf("%.40q is not a time such as now-2days, 16:00, 03/01/27 or 2027-03-01T18:30", text)
+	}
+	return t, err
+}
+
+// inYear puts a date that has no year, such as 0301 or 3/1-18:30, in the present one.
+func inYear(text string, now time.Time) string {
+	date, clock, _ := strings.Cut(text, "-")
+	for _, layout := range []string{"1/2", "1.2", "0102"} {
+		if t, err := time.Parse(layout, date); err == nil && !strings.Contains(clock, "-") {
+			return t.Format("01/02/") + now.Format("06 ") + clock
+		}
+	}
+	return text
+}
+
+// saw reports whether a job was in one of the states, or else unfinished, at some time in p.
+func (p period) saw(r *row, states []state) bool {
+	during := func(from, until float64) bool { return from != 0 && from < p.until && (until == 0 || until >= p.from) }
+	if len(states) == 0 {
+		return during(r.Submitted, r.Ended)
+	}
+	return slices.Contains(states, pending) && during(r.Submitted, cmp.Or(r.started(), r.Ended)) ||
+		slices.Contains(states, running) && during(r.started(), r.Ended) ||
+		slices.Contains(states, r.state()) && during(r.Ended, r.Ended)
+}
+
+func accountingFields(unit string) fields[row] {
+	moment := moments("Unknown")
+	allocated := func(r *row, n int) int {
+		if r.started() == 0 {
+			return 0
+		}
+		return n
+	}
+	cpuTime := func(r *row) float64 { return r.elapsed() * float64(r.cpus) }
+	all := fields[row]{
+		word("JobID", "", whole, (*row).label).wide(-12),
+		count("JobIDRaw", "", 0, func(r *row) int { return int(r.number()) }).wide(-12),
+		word("JobName", "", free, func(r *row) string { return cmp.Or(r.Name, "allocation") }),
+		word("User", "", free, func(r *row) string { return r.User }).wide(9),
+		word("UID", "", whole, func(r *row) string { return identify(r.User).uid }).wide(6),
+		word("Group", "", 0, func(r *row) string { return identify(r.User).group }).wide(9),
+		word("Account", "", free, func(r *row) string { return r.Account }),
+		word("Comment", "", free, func(r *row) string { return r.Comment }).wide(14),
+		word("Partition", "", 0, func(r *row) string { return r.cluster }),
+		word("Cluster", "", 0, func(r *row) string { return r.cluster }),
+		word("State", "", 0, func(r *row) string { return r.state().long }),
+		word("Reason", "", needsEstimate, (*row).reason).wide(22),
+		word("ExitCode", "", whole, (*row).exitStatus).wide(8),
+		word("DerivedExitCode", "", whole, (*row).exitStatus).wide(15),
+		count("Priority", "", 0, func(r *row) int { return int(r.Priority) }),
+		word("NodeList", "", 0, func(r *row) string { return cmp.Or(r.hosts(), "None assigned") }).wide(15),
+		count("NNodes", "", 0, func(r *row) int { return r.size }).wide(8),
+		count("ReqNodes", "", 0, func(r *row) int { return r.size }).wide(8),
+		count("AllocNodes", "", 0, func(r *row) int { return allocated(r, r.size) }),
+		count("AllocCPUS", "", needsCPUs, func(r *row) int { return allocated(r, r.cpus) }),
+		count("NCPUS", "", needsCPUs, func(r *row) int { return allocated(r, r.cpus) }),
+		count("ReqCPUS", "", needsPiece, func(r *row) int { return r.size * max(int(r.request().GetCpus()), 1) }).wide(8),
+		word("ReqMem", "", needsPiece|whole, func(r *row) string { return memory(r.request().GetMemory()*int64(r.size), unit) }),
+		word("ReqTRES", "", needsPiece|needsCPUs, func(r *row) string { return r.resources(unit) }),
+		word("AllocTRES", "", needsPiece|needsCPUs, func(r *row) string { return r.resources(unit)[:allocated(r, len(r.resources(unit)))] }),
+		word("WorkDir", "", needsScript|free, func(r *row) string { return r.script().GetDir() }).wide(20),
+		word("StdOut", "", needsScript|free, (*row).outputFile).wide(20),
+		word("StdErr", "", needsScript|free, (*row).errorFile).wide(20),
+		measure("Submit", "", 0, func(r *row) float64 { return r.Submitted }, moment).wide(19),
+		measure("Start", "", 0, (*row).started, moment).wide(19),
+		measure("End", "", 0, func(r *row) float64 { return r.Ended }, moment).wide(19),
+		measure("Elapsed", "", whole, (*row).elapsed, fully),
+		measure("ElapsedRaw", "", whole, (*row).elapsed, integer),
+		measure("CPUTime", "", whole|needsCPUs, cpuTime, fully),
+		measure("CPUTimeRAW", "", whole|needsCPUs, cpuTime, integer),
+		measure("Timelimit Time", "", whole, func(r *row) float64 { return r.Limit }, fully),
+		measure("TimelimitRaw", "", whole, func(r *row) float64 { return math.Ceil(r.Limit / 60) }, integer),
+	}
+	// Tutti measures no use of memory or processors, and has no steps.
+	for name := range strings.FieldsSeq(`MaxRSS MaxRSSNode MaxRSSTask AveRSS MaxVMSize AveVMSize MaxPages AvePages MinCPU AveCPU TotalCPU
+		UserCPU SystemCPU MaxDiskRead AveDiskRead MaxDiskWrite AveDiskWrite ConsumedEnergy NTasks QOS Reservation`) {
+		all = append(all, fixed[row](name, "", ""))
+	}
+	for i := range all {
+		f := &all[i]
+		f.header, _, _ = strings.Cut(f.keys, " ")
+		f.width = cmp.Or(f.width, 10)
+	}
+	return all
+}
+
+// exitStatus has no signal, since Tutti reports one as a shell does.
+func (r *row) exitStatus() string { return fmt.Sprint(r.exitCode(), ":0") }

@@ -1,0 +1,153 @@
+package slurm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/client"
+	"tutti/internal/frontend/sbatch"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/text/term"
+)
+
+func (c *command) sbatch(ctx context.Context) error {
+	dir, err := os.Getwd()
+	if err != nil {
+		return err
+	}
+	asking, clock, stop := timed(ctx)
+	defer stop()
+	request := sbatch.Request{Args: c.args, Stdin: untimed{c.stdin, clock}, Env: os.Environ(), Dir: dir, Now: c.now}
+	closed := c.open()
+	if closed == nil {
+		request.Site = sbatch.Live(asking, c.Client)
+	} else {
+		// The help needs no site.
+		request.Site.Resolve = func(string) (uint64, error) { return 0, closed }
+	}
+	job, err := sbatch.Read(request)
+	switch {
+	case err == nil && job.Help:
+		c.printf("%s", sbatch.Usage())
+		return nil
+	case err == nil && job.Version:
+		c.printVersion()
+		return nil
+	case closed != nil:
+		return closed
+	case err != nil:
+		return c.unreadable(err)
+	}
+	// PSI/J reads both streams as one, and takes the last word for the id.
+	for _, warning := range job.Warnings {
+		c.say("warning", warning)
+	}
+	if job.TestOnly {
+		return c.testOnly(asking, job.Spec)
+	}
+	submitted, err := c.submitOnce(asking, job.Spec)
+	if err != nil {
+		return err
+	}
+	c.announce(job, submitted)
+	if err := c.flush(); err != nil || !job.Wait {
+		return err
+	}
+	return c.await(ctx, submitted.Id)
+}
+
+// unreadable gives a bad request Slurm's exit code.
+func (c *command) unreadable(err error) error {
+	if file, ok := errors.AsType[*fs.PathError](err); ok {
+		return fmt.Errorf("Unable to open file %s: %w", file.Path, file.Err) //nolint:staticcheck // Slurm's words
+	} else if errors.Is(err, sbatch.ErrNoOption) {
+		return c.misuse(fmt.Errorf("unrecognized option: %w", err), 255)
+	}
+	return err
+}
+
+// untimed starts the clock again after each read, since someone may be typing the script.
+type untimed struct {
+	io.Reader
+	clock *time.Timer
+}
+
+func (u untimed) Read(buffer []byte) (int, error) {
+	u.clock.Stop()
+	defer u.clock.Reset(patience)
+	return u.Reader.Read(buffer)
+}
+
+func (c *command) announce(job *sbatch.Job, submitted *tuttiv1.Summary) {
+	switch cluster := job.Spec.Pieces[0].Cluster; {
+	case job.Parsable && job.NamedCluster:
+		c.printf("%d;%s\n", submitted.Id, cluster)
+	case job.Parsable:
+		c.printf("%d\n", submitted.Id)
+	case job.Quiet:
+	case job.NamedCluster:
+		c.printf("Submitted batch job %d on cluster %s\n", submitted.Id, cluster)
+	default:
+		c.printf("Submitted batch job %d\n", submitted.Id)
+	}
+}
+
+// submitOnce makes sure that a command which is repeated because it got no
+// answer makes no second job.
+func (c *command) submitOnce(ctx context.Context, spec *tuttiv1.JobSpec) (*tuttiv1.Summary, error) {
+	ctx, stop := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	notes := unansweredFor(c.User(), c.args, spec)
+	spec.Key = notes.take(c.now)
+	submitted, err := c.Submit(ctx, spec)
+	failure, _ := errors.AsType[*client.Error](err)
+	switch {
+	case err == nil:
+		return submitted, nil
+	case failure == nil || spec.Key == "" && !failure.Is(client.ErrUnknown):
+	case notes.leave(failure.Key) == nil:
+		err = fmt.Errorf("%w\nRepeating this command within an hour makes no second job", err)
+	default:
+		err = fmt.Errorf("%w\nLook for the job with sacct before you submit it again", err)
+	}
+	return nil, fmt.Errorf("Batch job submission failed: %w", err) //nolint:staticcheck // Slurm's words
+}
+
+func (c *command) testOnly(ctx context.Context, spec *tuttiv1.JobSpec) error {
+	plan, err := c.Plan(ctx, spec)
+	switch {
+	case err != nil:
+		return err
+	case plan.Cause != 0:
+		// The job is sound, which is all that many callers want to know.
+		fmt.Fprintf(c.stderr, "sbatch: Job 0 has no start yet: %s\n", term.Escape(plan.Reason))
+		return nil
+	case plan.Start == 0:
+		return fmt.Errorf("no start is in sight: %s", plan.Reason)
+	}
+	var nodes int
+	var clusters []string
+	for _, size := range jobspec.Sizes(jobspec.Where(spec)) {
+		nodes, clusters = nodes+size.Nodes, append(clusters, size.Cluster)
+	}
+	fmt.Fprintf(c.stderr, "sbatch: Job 0 to start at %s using %d nodes in partition %s\n", moments("")(plan.Start), nodes, strings.Join(clusters, ","))
+	return nil
+}
+
+// await fails as the job did.
+func (c *command) await(ctx context.Context, id uint64) error {
+	job, err := c.Wait(ctx, id)
+	if err != nil || job.Summary.State == tuttiv1.State_STATE_COMPLETED {
+		return err
+	}
+	return exit{code: min(max((&row{Summary: job.Summary}).exitCode(), 1), 255)}
+}

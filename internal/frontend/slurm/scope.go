@@ -1,0 +1,73 @@
+package slurm
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/spf13/pflag"
+
+	"tutti/internal/text/suggest"
+)
+
+const clustersVariable = "SLURM_CLUSTERS"
+
+// A scope is the clusters that -M and -p leave. Each cluster is one partition.
+type scope struct {
+	named, partitions list
+	// clusters is set by settle, in the site's order, unless the scope is everywhere.
+	clusters []string
+}
+
+func (s *scope) declareClusters(flags *pflag.FlagSet) {
+	flags.VarP(&s.named, "clusters", "M", "only these clusters, or all")
+}
+
+// everywhere reports whether nothing narrows a settled scope.
+func (s *scope) everywhere() bool { return len(s.named)+len(s.partitions) == 0 }
+
+func (s *scope) admits(cluster string) bool {
+	return s.named.admits(cluster) && s.partitions.admits(cluster)
+}
+
+// settle asks the site for its clusters only if the credential does not explain a name.
+func (s *scope) settle(ctx context.Context, c *command) error {
+	if len(s.named) == 0 {
+		s.named = splitList(os.Getenv(clustersVariable))
+	}
+	if s.everywhere() {
+		return nil
+	}
+	known := c.ClusterNames()
+	if slices.ContainsFunc(slices.Concat(s.named, s.partitions), func(name string) bool { return !slices.Contains(known, name) }) {
+		known = c.AllClusters(ctx)
+	}
+	if slices.Equal(s.named, list{"all"}) {
+		s.named = known
+	}
+	for _, name := range slices.Concat(s.named, s.partitions) {
+		if !slices.Contains(known, name) {
+			return fmt.Errorf("no cluster or partition is named %.80q%s", name, suggest.Hint(name, known))
+		}
+	}
+	s.clusters = slices.DeleteFunc(slices.Clone(known), func(name string) bool { return !s.admits(name) })
+	return nil
+}
+
+// sections prints a table for each cluster that -M names, or else one for all.
+func sections[T any](c *command, s *scope, l *layout[T], rows []*T, clusterOf func(*T) string) {
+	if len(s.named) == 0 {
+		l.print(c, rows)
+		return
+	}
+	for i, cluster := range s.clusters {
+		if !l.headless && i > 0 {
+			c.printf("\n")
+		}
+		if !l.headless {
+			c.printf("CLUSTER: %s\n", cluster)
+		}
+		l.print(c, slices.DeleteFunc(slices.Clone(rows), func(r *T) bool { return clusterOf(r) != cluster }))
+	}
+}

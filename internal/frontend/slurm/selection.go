@@ -1,0 +1,164 @@
+package slurm
+
+import (
+	"context"
+	"fmt"
+	"os/user"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/text/hostlist"
+)
+
+// A selection is the options with which a command picks jobs.
+type selection struct {
+	scope
+	jobs, users, names, accounts, stateWords, nodeLists list
+	mine                                                bool
+
+	// The rest is set by settle.
+	references map[uint64][]reference
+	states     []state
+	hosts      map[string]bool
+}
+
+// A reference is one of 7, 7_3, 7_[3-5] and 7+1, less the 7.
+type reference struct {
+	// indices is nil for every task.
+	indices []uint32
+	// piece is -1 for every piece.
+	piece int
+}
+
+func (s *selection) declare(flags *pflag.FlagSet) {
+	s.declareClusters(flags)
+	flags.VarP(&s.users, "user", "u", "only these users' jobs")
+	flags.BoolVar(&s.mine, "me", false, "only your own jobs")
+}
+
+func (s *selection) settle(ctx context.Context, c *command) (err error) {
+	if s.mine || slices.ContainsFunc(s.users, c.alsoMeansCaller) {
+		s.users = append(s.users, c.User())
+	}
+	s.users = slices.Compact(s.users)
+	s.references = map[uint64][]reference{}
+	for _, word := range s.jobs {
+		id, ref, ok := parseReference(word)
+		if !ok {
+			return fmt.Errorf("Invalid job id: %.80s", word) //nolint:staticcheck // Slurm's words
+		}
+		s.references[id] = append(s.references[id], ref)
+	}
+	if s.states, err = parseStates(s.stateWords); err != nil {
+		return err
+	}
+	if s.hosts, err = hostSet(s.nodeLists); err != nil {
+		return err
+	}
+	return s.scope.settle(ctx, c)
+}
+
+// widen drops a filter of partitions that names anything but clusters. Sbatch
+// takes names such as "batch" and "gpu", and a tool that lists its partition
+// must find its jobs.
+func (s *selection) widen(ctx context.Context, c *command) {
+	unknown := func(name string) bool {
+		return !slices.Contains(c.ClusterNames(), name) && !slices.Contains(c.AllClusters(ctx), name)
+	}
+	if i := slices.IndexFunc(s.partitions, unknown); i >= 0 {
+		c.say("warning", fmt.Sprintf("the partition %.80q is no cluster, so jobs of every partition are shown", s.partitions[i]))
+		s.partitions = nil
+	}
+}
+
+// alsoMeansCaller is true of the login name, with which tools look for the jobs
+// that they have submitted, whatever name is on the credential.
+func (c *command) alsoMeansCaller(name string) bool {
+	if name == c.User() {
+		return false
+	}
+	login, err := user.Current()
+	return name == "me" || err == nil && name == login.Username
+}
+
+func parseReference(word string) (id uint64, ref reference, ok bool) {
+	word, piece, isPiece := strings.Cut(word, "+")
+	word, tasks, isTask := strings.Cut(word, "_")
+	id, err := jobspec.ParseID(word)
+	if ref.piece = -1; err == nil && isPiece {
+		var n uint64
+		n, err = strconv.ParseUint(piece, 10, 8)
+		ref.piece = int(n)
+	}
+	if err == nil && isTask && tasks != "*" {
+		if strings.HasPrefix(tasks, "[") && strings.HasSuffix(tasks, "]") {
+			tasks, _, _ = strings.Cut(tasks[1:len(tasks)-1], "%")
+		}
+		ref.indices, err = jobspec.Indices(tasks)
+	}
+	return id, ref, err == nil
+}
+
+func (ref reference) covers(r *row) bool {
+	_, found := slices.BinarySearch(ref.indices, r.ArrayIndex)
+	return (ref.indices == nil || found && r.ArrayId != 0) && (ref.piece < 0 || ref.piece == r.piece)
+}
+
+// parseStates also takes the states that no job is ever in here, since tools list them.
+func parseStates(words list) (states []state, err error) {
+	known := []state{
+		pending, running, completed, failed, timedOut, cancelled, {"SUSPENDED", "S"}, {"COMPLETING", "CG"}, {"CONFIGURING", "CF"},
+		{"NODE_FAIL", "NF"}, {"PREEMPTED", "PR"}, {"BOOT_FAIL", "BF"}, {"DEADLINE", "DL"}, {"OUT_OF_MEMORY", "OOM"}, {"STOPPED", "ST"},
+		{"REQUEUED", "RQ"}, {"REQUEUE_HOLD", "RH"}, {"REQUEUE_FED", "RF"}, {"RESV_DEL_HOLD", "RD"}, {"RESIZING", "RS"},
+		{"REVOKED", "RV"}, {"SIGNALING", "SI"}, {"SPECIAL_EXIT", "SE"}, {"STAGE_OUT", "SO"},
+	}
+	for _, word := range words {
+		name := strings.ToUpper(word)
+		switch i := slices.IndexFunc(known, func(s state) bool { return s.long == name || s.short == name }); {
+		case i >= 0:
+			states = append(states, known[i])
+		case name == "ALL":
+			states = append(states, known...)
+		default:
+			return nil, fmt.Errorf("Invalid job state specified: %.40s", word) //nolint:staticcheck // Slurm's words
+		}
+	}
+	return states, nil
+}
+
+// wantsFinished reports whether a finished job could be in one of the states.
+func (s *selection) wantsFinished() bool {
+	return slices.ContainsFunc([]state{completed, failed, timedOut, cancelled}, func(st state) bool { return slices.Contains(s.states, st) })
+}
+
+func hostSet(lists list) (map[string]bool, error) {
+	if len(lists) == 0 {
+		return nil, nil
+	}
+	names, err := hostlist.Expand(lists.String())
+	set := map[string]bool{}
+	for _, name := range names {
+		set[name] = true
+	}
+	return set, err
+}
+
+// admits applies every filter but that of states, which commands read in different ways.
+func (s *selection) admits(r *row) bool {
+	if !s.scope.admits(r.cluster) || !s.users.admits(r.User) || !s.names.admits(r.Name) || !s.accounts.admits(r.Account) {
+		return false
+	}
+	if s.hosts != nil {
+		names, _ := hostlist.Expand(r.hosts()) // a job without nodes has no names
+		if !slices.ContainsFunc(names, func(name string) bool { return s.hosts[name] }) {
+			return false
+		}
+	}
+	covers := func(ref reference) bool { return ref.covers(r) }
+	return len(s.references) == 0 || slices.ContainsFunc(s.references[r.Id], covers) ||
+		r.ArrayId != 0 && slices.ContainsFunc(s.references[r.ArrayId], covers)
+}

@@ -1,0 +1,142 @@
+package srun
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"tutti/internal/frontend/sbatch"
+	"tutti/internal/scripts/jobenv"
+	"tutti/internal/scripts/step"
+	"tutti/internal/text/hostlist"
+)
+
+// words is one command line: what it says outright, and what is yet to be read.
+type words struct {
+	step.Request
+	flags *pflag.FlagSet
+	given []string
+
+	nodes, include, exclude, distribution, groups, openMode, export, limit, mpi string
+
+	relayed  bool
+	warnings []string
+	refusal  error
+}
+
+// A count is a flag for a number from 1.
+type count struct{ n *int }
+
+func (count) Type() string     { return "number" }
+func (c count) String() string { return strconv.Itoa(*c.n) }
+
+func (c count) Set(text string) error {
+	n, err := strconv.ParseUint(strings.TrimSpace(text), 10, 20)
+	if err != nil || n == 0 {
+		return errors.New("give a number from 1 to a million")
+	}
+	*c.n = int(n)
+	return nil
+}
+
+func parse(args []string) (*words, error) {
+	w := &words{given: args}
+	w.flags = newFlags(w)
+	// pflag wants "-K=1", and would take Slurm's "-K1" for two options.
+	probe := slices.Clone(args)
+	for i, arg := range probe {
+		if arg == "-K0" || arg == "-K1" {
+			probe[i] = "-K=" + arg[2:]
+		}
+	}
+	if err := cmp.Or(w.flags.Parse(probe), w.refusal); err != nil {
+		return nil, err
+	}
+	if w.flags.Changed("version") {
+		return nil, ErrVersion
+	}
+	if w.Args = args[len(args)-w.flags.NArg():]; len(w.Args) == 0 {
+		return nil, errors.New("give a command to run")
+	}
+	if w.mpi != "none" {
+		return nil, fmt.Errorf("--mpi=%.20s cannot be honoured: Tutti has no PMI, so start MPI programs with mpirun", w.mpi)
+	}
+	return w, cmp.Or(w.readNodes(), w.readModes(), w.readSurroundings())
+}
+
+func (w *words) readNodes() (err error) {
+	if w.flags.Changed("nodes") {
+		least, most, _ := strings.Cut(w.nodes, "-")
+		if cmp.Or(count{&w.MinNodes}.Set(least), count{&w.MaxNodes}.Set(cmp.Or(most, least))) != nil || w.MaxNodes < w.MinNodes {
+			return fmt.Errorf("--nodes=%.40q is not a number of nodes, such as 4 or 2-4", w.nodes)
+		}
+	}
+	if w.Relative < 0 {
+		return errors.New("--relative cannot be negative")
+	}
+	if w.include != "" {
+		if w.Include, err = hostlist.Expand(w.include); err != nil {
+			return fmt.Errorf("--nodelist: %w", err)
+		}
+	}
+	if w.exclude != "" {
+		if w.Exclude, err = hostlist.Expand(w.exclude); err != nil {
+			return fmt.Errorf("--exclude: %w", err)
+		}
+	}
+	return nil
+}
+
+func (w *words) readModes() (err error) {
+	// What follows a colon or a comma is about sockets and cores.
+	order, _, _ := strings.Cut(strings.ReplaceAll(w.distribution, ",", ":"), ":")
+	if w.Cyclic = order == "cyclic"; !slices.Contains([]string{"", "*", "block", "cyclic"}, order) {
+		return fmt.Errorf("--distribution=%.40q cannot be honoured: give block or cyclic", w.distribution)
+	}
+	if w.Append = w.openMode == "append"; !slices.Contains([]string{"", "append", "truncate"}, w.openMode) {
+		return fmt.Errorf("--open-mode=%.40q is neither append nor truncate", w.openMode)
+	}
+	w.Overlap = w.Overlap || slices.ContainsFunc([]string{"overcommit", "oversubscribe", "external-launcher"}, w.flags.Changed) ||
+		os.Getenv("SLURM_OVERLAP") != ""
+	if w.limit != "" {
+		if w.Limit, err = sbatch.ParseLimit(w.limit); err != nil {
+			return fmt.Errorf("--time=%.40q: %w", w.limit, err)
+		}
+	}
+	return nil
+}
+
+func (w *words) readSurroundings() (err error) {
+	items := strings.Split(w.export, ",")
+	all := slices.ContainsFunc(items, func(item string) bool { return strings.EqualFold(item, "ALL") })
+	w.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool {
+		name, _, _ := strings.Cut(entry, "=")
+		return !all && !strings.HasPrefix(name, "SLURM") && !strings.HasPrefix(name, "TUTTI_") && !slices.Contains(items, name)
+	})
+	w.Env = append(w.Env, slices.DeleteFunc(items, func(item string) bool { return strings.IndexByte(item, '=') < 1 })...)
+	w.Path = os.Getenv("PATH")
+	w.Dir, err = filepath.Abs(w.Dir)
+	return err
+}
+
+// inherit takes what the command line leaves open from what the job asked for.
+func (w *words) inherit(env []string) {
+	tasks, perNode := jobenv.Count(env, "SLURM_NTASKS"), jobenv.Count(env, "SLURM_NTASKS_PER_NODE")
+	w.CPUsPerTask = cmp.Or(w.CPUsPerTask, jobenv.Count(env, "SRUN_CPUS_PER_TASK"), jobenv.Count(env, "SLURM_CPUS_PER_TASK"))
+	narrowed := w.MaxNodes > 0 || len(w.Include) > 0 || len(w.Exclude) > 0 || w.Relative > 0
+	switch {
+	case w.PerNode > 0 || w.Tasks > 0:
+		// The job's --ntasks-per-node packs no tasks: "-n $SLURM_NNODES" is one on each node.
+	case perNode > 0 && (narrowed || tasks == 0):
+		w.PerNode = perNode
+	default:
+		w.Tasks = tasks
+	}
+}

@@ -1,0 +1,87 @@
+package audit
+
+import (
+	"fmt"
+	"slices"
+
+	"tutti/internal/lab/record"
+)
+
+// countAppointments counts the promised starts that were kept, and those that
+// were missed or moved later.
+func (h *history) countAppointments() Appointments {
+	count := Appointments{FaultFree: !h.faults.during(-never, never, struck, nil)}
+	var explained []string
+	broken := func(j *job, p *record.Promise, what string) {
+		count.Broken++
+		cause := h.cause(&count, j, p)
+		*cause++
+		examples := &explained
+		if cause == &count.Unexplained {
+			examples = &count.Examples
+		}
+		if len(*examples) < maxExamples {
+			*examples = append(*examples, fmt.Sprintf("%q was promised %v, %s", j.id, moment(p.Start), what))
+		}
+	}
+	for _, j := range h.jobs {
+		for i, p := range j.promises {
+			var next *record.Promise
+			if i+1 < len(j.promises) {
+				next = j.promises[i+1]
+			}
+			switch a := j.attempt(p.Attempt); {
+			case next != nil && next.Attempt == p.Attempt:
+				if next.Start > p.Start+blur {
+					broken(j, p, fmt.Sprint("which was moved to ", moment(next.Start)))
+				}
+			case a != nil && j.together(a):
+				count.Kept++
+			case j.holdSent(p.At-blur) < p.Start+window:
+			case next != nil:
+				broken(j, p, fmt.Sprint("which was given up for ", moment(next.Start)))
+			case p.Start+window < min(h.closed, j.cancelSent()):
+				broken(j, p, "and did not start then")
+			}
+		}
+	}
+	count.Examples = append(count.Examples, explained[:min(len(explained), maxExamples-len(count.Examples))]...)
+	return count
+}
+
+// cause returns the count under which a broken promise belongs.
+func (h *history) cause(count *Appointments, j *job, p *record.Promise) *int {
+	groups, due := j.groups(), p.Start+window
+	switch {
+	case h.faults.during(p.At-cleanUp, due, struck, groups):
+		return &count.ByFault
+	case h.faults.during(p.At-lag, due, nodeLost, groups):
+		return &count.ByNodeFailure
+	case h.tookNodes(p.At-lag, due, groups):
+		return &count.ByUpkeep
+	case !j.described():
+		return &count.Unjudged
+	case len(j.priorities(p.At-lag, due)) > 1:
+		return &count.ByPriority
+	}
+	lowest := slices.Min(j.priorities(-never, due))
+	for _, other := range h.jobs {
+		if other.submit == nil || other.sent() > due || slices.Max(other.priorities(-never, due)) <= lowest {
+			continue
+		}
+		if other.waitedAfter(p.At-lag) && slices.ContainsFunc(other.wants(), func(s share) bool { return slices.Contains(groups, s.cluster) }) {
+			return &count.ByPriority
+		}
+	}
+	return &count.Unexplained
+}
+
+// waitedAfter reports whether the job may have been in a queue after the given time.
+func (j *job) waitedAfter(when float64) bool {
+	if n := len(j.attempts); n > 0 {
+		if last := j.attempts[n-1]; last.firstStart < when && !last.has(record.NodeFailure, record.KilledAlone) {
+			return false
+		}
+	}
+	return j.cancelled() >= when
+}

@@ -1,0 +1,96 @@
+package audit
+
+import (
+	"fmt"
+
+	"tutti/internal/lab/record"
+)
+
+// checkDurability checks promise 3: what was acknowledged stays so. Each
+// submission makes one job, a cancel sticks, and final states tell the truth.
+func (h *history) checkDurability(v *Verdict) {
+	var acknowledged, cancels int
+	numbered := make(map[uint64]*job, len(h.jobs))
+	for _, j := range h.jobs {
+		if j.submit == nil {
+			if len(h.Submits) == 0 {
+				v.skip("jobs that no client made, since there are no submit lines")
+			} else if j.exists() {
+				v.blame(j, "exists, but no submission made it: it may be a duplicate")
+			}
+			continue
+		}
+		if other := numbered[j.submit.Job]; other != nil && j.submit.Job != 0 {
+			v.blame(j, "was given job number %d, and so was %q", j.submit.Job, other.id)
+		}
+		numbered[j.submit.Job] = j
+		if j.acknowledged() {
+			acknowledged++
+		}
+		h.checkKept(v, j)
+		if j.cancelled() != never && !j.uncoupled {
+			cancels++
+			h.checkCancel(v, j)
+		}
+	}
+	v.Checked = acknowledged + cancels
+	v.Detail = fmt.Sprintf("%d acknowledged jobs, %d cancels", acknowledged, cancels)
+}
+
+// exists reports whether a scheduler is seen to have had the job.
+func (j *job) exists() bool {
+	return len(j.attempts) > 0 || len(j.promises) > 0 || j.final != "" && j.final != record.Missing
+}
+
+func (h *history) checkKept(v *Verdict, j *job) {
+	switch {
+	case j.submits > 1:
+		v.blame(j, "has %d submit lines", j.submits)
+	case j.submit.Answer == record.Refused:
+		if j.exists() {
+			v.blame(j, "was refused, but exists")
+		}
+	case len(h.Finals) == 0:
+		v.skip("whether jobs survived, since there are no final lines")
+	case j.final == "" || j.final == record.Missing:
+		if j.acknowledged() {
+			v.blame(j, "was acknowledged at %v, but is missing at the end", moment(j.submit.Replied))
+		} else if j.exists() && j.final != "" {
+			v.blame(j, "ran or was promised a start, but is missing at the end")
+		}
+	case j.final == record.Cancelled && j.cancelSent() == never:
+		v.blame(j, "ended cancelled, but nobody cancelled it")
+	case !j.uncoupled:
+		from, until := h.finalsRead()
+		if why := h.contradiction(j, j.final, from, until); why != "" {
+			v.blame(j, "ended as %q, but %s", j.final, why)
+		}
+	}
+}
+
+// finalsRead returns the interval in which the final states were read.
+func (h *history) finalsRead() (from, until float64) {
+	switch {
+	case h.Stop == nil:
+		return h.closed, never
+	case h.Stop.Closed == 0:
+		return h.Stop.At, never
+	}
+	return h.Stop.At, h.closed
+}
+
+// checkCancel allows for a start that was on its way when the cancel came.
+func (h *history) checkCancel(v *Verdict, j *job) {
+	at := j.cancelled()
+	if from, _ := h.finalsRead(); at < from && (j.final == record.Pending || j.final == record.Promised) {
+		v.blame(j, "was cancelled at %v, but is %q at the end", moment(at), j.final)
+	}
+	for _, a := range j.attempts {
+		switch {
+		case h.late(a.firstStart, at, lag, down|cut|silent, j.groups):
+			v.blame(j, "was cancelled at %v, but started at %v", moment(at), moment(a.firstStart))
+		case h.late(a.lastEnd, at, cleanUp, down|cut|silent, j.groups):
+			v.blame(j, "was cancelled at %v, but ran until %v", moment(at), moment(a.lastEnd))
+		}
+	}
+}

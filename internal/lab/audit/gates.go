@@ -1,0 +1,205 @@
+package audit
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sort"
+
+	"tutti/internal/lab/record"
+)
+
+// tooLate is how long after a start is decided, so that a hold no longer stops it,
+// the start may come.
+const tooLate = 2 * lag
+
+// linkGates finds each job's predecessors. A job that one of them lets down is as
+// good as cancelled, with no answer, from the first moment at which that could be known.
+func (h *history) linkGates() {
+	h.arrays = map[string][]*job{}
+	for _, j := range h.jobs {
+		if j.submit != nil && j.submit.Array != "" {
+			h.arrays[j.submit.Array] = append(h.arrays[j.submit.Array], j)
+		}
+	}
+	// Submissions are in order of time, so predecessors come first.
+	for _, j := range h.jobs {
+		if j.submit == nil {
+			continue
+		}
+		for _, id := range j.submit.After() {
+			before := h.standsFor(id)
+			if !slices.ContainsFunc(before, (*job).unfinished) && j.satisfied(id, before) {
+				continue
+			}
+			known := -never
+			for _, other := range before {
+				known = max(known, other.mayEnd())
+			}
+			if known != never {
+				j.cancels = append(j.cancels, &record.Cancel{ID: j.id, Due: known, Answer: record.Unknown})
+			}
+		}
+	}
+}
+
+// standsFor returns an array's tasks, or a job.
+func (h *history) standsFor(id string) []*job {
+	if tasks := h.arrays[id]; tasks != nil {
+		return tasks
+	}
+	return []*job{cmp.Or(h.byID[id], &job{id: id})}
+}
+
+func (j *job) unfinished() bool {
+	return !slices.Contains([]string{record.Completed, record.Failed, record.Timeout, record.Cancelled}, j.final)
+}
+
+// satisfied reports whether the final states of the jobs that id stands for meet
+// j's dependencies on it.
+func (j *job) satisfied(id string, before []*job) bool {
+	if slices.ContainsFunc(before, func(other *job) bool { return other.final != record.Completed }) {
+		return !slices.Contains(j.submit.AfterOK, id)
+	}
+	return !slices.Contains(j.submit.AfterNotOK, id)
+}
+
+// firstLoss gives a job's mayFail. A scheduler that loses touch with an agent must
+// take a start that it has ordered to have happened.
+func (h *history) firstLoss(j *job) float64 {
+	first := never
+	if j.submit == nil || !j.submit.NoRequeue {
+		return first
+	}
+	for _, o := range h.faults {
+		if o.does(silent|nodeLost, j.groups()) && o.until+cleanUp > j.sent() {
+			first = min(first, o.from)
+		}
+	}
+	for _, a := range j.attempts {
+		if a.short && j.workflow { // a partial start is a loss, however its pieces end
+			first = min(first, a.lastEnd-record.MergeWithin.Seconds())
+		}
+	}
+	return first
+}
+
+// mayEnd returns the first moment at which the job may have been finished.
+func (j *job) mayEnd() float64 {
+	first := j.cancelSent()
+	for _, a := range j.attempts {
+		first = min(first, a.firstEnd-record.MergeWithin.Seconds())
+	}
+	return min(first, j.mayFail)
+}
+
+// gated reports whether anything but rank may have kept the job from starting.
+func (j *job) gated() bool {
+	s := j.submit
+	return s.Throttle > 0 || s.StartsHeld() || len(s.After()) > 0 || len(j.updates) > 0
+}
+
+// checkGates checks that no job started while it was held, before the end of one
+// that it depends on, or beyond its array's throttle. It returns how many it checked.
+func (h *history) checkGates(v *Verdict) (checked int) {
+	for _, j := range h.jobs {
+		if j.submit == nil || len(j.attempts) == 0 {
+			continue
+		}
+		if j.submit.NoRequeue && len(j.attempts) > 1 {
+			v.blame(j, "ran %d times, although it was not to be requeued", len(j.attempts))
+		}
+		if !j.gated() {
+			continue
+		}
+		checked++
+		h.checkPredecessors(v, j)
+		for _, a := range j.attempts {
+			if j.surelyHeld(a.firstStart, a.firstStart, a.number == 1) {
+				v.blame(j, "started at %v, while it was held", moment(a.firstStart))
+			}
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(h.arrays)) {
+		checkThrottle(v, id, h.arrays[id])
+	}
+	return checked
+}
+
+func (h *history) checkPredecessors(v *Verdict, j *job) {
+	start := j.attempts[0].firstStart
+	from, _ := h.finalsRead()
+	for _, id := range j.submit.After() {
+		before := h.standsFor(id)
+		for _, other := range before {
+			n := len(other.attempts)
+			if other.mayEnd() > start+blur || n > 0 && other.attempts[n-1].lastEnd > start+blur || start < from && other.final != "" && other.unfinished() {
+				v.blame(j, "started at %v, before %q had ended", moment(start), other.id)
+				return
+			}
+		}
+		if !slices.ContainsFunc(before, (*job).unfinished) && !j.satisfied(id, before) {
+			v.blame(j, "started at %v, although %q did not end as it needed", moment(start), id)
+		}
+	}
+}
+
+func checkThrottle(v *Verdict, array string, tasks []*job) {
+	var starts, ends []float64
+	for _, task := range tasks {
+		for _, a := range task.attempts {
+			starts, ends = append(starts, a.firstStart+blur), append(ends, a.lastEnd)
+		}
+	}
+	slices.Sort(starts)
+	slices.Sort(ends)
+	throttle := int(tasks[0].submit.Throttle)
+	for i, start := range starts {
+		if running := i + 1 - sort.SearchFloat64s(ends, start); throttle > 0 && running > throttle {
+			v.violate("%q had %d tasks running at %v, over its throttle of %d", array, running, moment(start), throttle)
+		}
+	}
+}
+
+// surelyHeld reports whether a hold was in force throughout [from, until]. Holding a whole
+// array passes over the tasks whose start is decided, so it tells only of first attempts.
+func (j *job) surelyHeld(from, until float64, firstAttempt bool) bool {
+	stood := func(sent float64) bool {
+		return !slices.ContainsFunc(j.updates, func(u *record.Update) bool {
+			return u.Held != nil && !*u.Held && u.Sent < until && (u.Answer == record.Unknown || u.Replied >= sent)
+		})
+	}
+	return j.submit.StartsHeld() && stood(-never) || slices.ContainsFunc(j.updates, func(u *record.Update) bool {
+		begun := u.Replied+blur < from && (!u.WholeArray || firstAttempt && u.Replied+tooLate < from)
+		return u.Held != nil && *u.Held && u.Answer == record.OK && begun && stood(u.Sent)
+	})
+}
+
+// holdSent returns when the first hold that may have taken effect after a moment was sent.
+func (j *job) holdSent(after float64) float64 {
+	first := never
+	for _, u := range j.updates {
+		if u.Held != nil && *u.Held && (u.Answer == record.Unknown || u.Replied >= after) {
+			first = min(first, u.Sent)
+		}
+	}
+	return first
+}
+
+// priorities returns those that the job may have had at some moment of [from, until].
+func (j *job) priorities(from, until float64) (possible []int32) {
+	replaced := func(since float64) bool {
+		return slices.ContainsFunc(j.updates, func(u *record.Update) bool {
+			return u.Priority != nil && u.Answer == record.OK && u.Sent > since && u.Replied < from
+		})
+	}
+	if !replaced(-never) {
+		possible = append(possible, j.submit.Priority)
+	}
+	for _, u := range j.updates {
+		if u.Priority != nil && u.Sent <= until && (u.Answer == record.Unknown || !replaced(u.Replied)) {
+			possible = append(possible, *u.Priority)
+		}
+	}
+	return possible
+}

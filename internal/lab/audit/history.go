@@ -1,0 +1,261 @@
+package audit
+
+import (
+	"cmp"
+	"slices"
+
+	"tutti/internal/lab/record"
+	"tutti/internal/text/hostlist"
+)
+
+// A history is a record arranged by job. The checks only read it.
+type history struct {
+	*record.Record
+	jobs []*job
+	byID map[string]*job
+	// arrays has each array's tasks.
+	arrays map[string][]*job
+	faults faults
+	// closed is when witnessing ended. Nothing is known of later times.
+	closed float64
+}
+
+// A job is everything that the record holds under one id.
+type job struct {
+	id      string
+	submit  *record.Submit // nil if nobody submitted it
+	submits int
+	final   string
+	cancels []*record.Cancel
+	updates []*record.Update // that may have taken effect
+	answers []*record.Query  // status queries that were answered
+	holds   []*record.Hold
+	// promises are in order of commit, and attempts in order of number.
+	promises []*record.Promise
+	attempts []*attempt
+
+	// mayFail is when a fault could first have failed a job that is not to be requeued, or never.
+	mayFail float64
+
+	workflow bool
+	// uncoupled is set on a workflow whose pieces were played as separate jobs.
+	uncoupled bool
+}
+
+// An attempt is a try at starting in which some agent did start.
+type attempt struct {
+	number                uint32
+	runs                  []*record.Run
+	firstStart, lastStart float64
+	firstEnd, lastEnd     float64
+	// short and excess are set if some cluster started too few or too many nodes.
+	short, excess bool
+}
+
+func newHistory(r *record.Record) *history {
+	h := &history{Record: r, byID: make(map[string]*job, len(r.Submits)), faults: newFaults(r), closed: -never}
+	for i := range r.Submits {
+		j := h.job(r.Submits[i].ID)
+		j.submit, j.submits = &r.Submits[i], j.submits+1
+	}
+	for i := range r.Cancels {
+		if c := &r.Cancels[i]; c.Answer != record.Refused {
+			j := h.job(c.ID)
+			j.cancels = append(j.cancels, c)
+		}
+	}
+	for i := range r.Updates {
+		if u := &r.Updates[i]; u.Answer != record.Refused {
+			j := h.job(u.ID)
+			j.updates = append(j.updates, u)
+		}
+	}
+	for i := range r.Queries {
+		if q := &r.Queries[i]; q.ID != "" && q.Answer == record.OK {
+			j := h.job(q.ID)
+			j.answers = append(j.answers, q)
+		}
+	}
+	for i := range r.Promises {
+		j := h.job(r.Promises[i].ID)
+		j.promises = append(j.promises, &r.Promises[i])
+	}
+	for i := range r.Holds {
+		j := h.job(r.Holds[i].ID)
+		j.holds = append(j.holds, &r.Holds[i])
+		h.closed = max(h.closed, r.Holds[i].Placed)
+	}
+	for i := range r.Runs {
+		h.job(r.Runs[i].ID).addRun(&r.Runs[i])
+		h.closed = max(h.closed, r.Runs[i].Start)
+	}
+	for _, final := range r.Finals {
+		h.job(final.ID).final = final.State
+	}
+	if r.Stop != nil {
+		h.closed = max(r.Stop.At, cmp.Or(r.Stop.Closed, r.Stop.At))
+	}
+	for _, j := range h.jobs {
+		j.arrange(r.Site != nil && r.Site.Uncoupled)
+		j.mayFail = h.firstLoss(j)
+	}
+	h.linkGates()
+	return h
+}
+
+func (h *history) job(id string) *job {
+	j := h.byID[id]
+	if j == nil {
+		j = &job{id: id}
+		h.byID[id], h.jobs = j, append(h.jobs, j)
+	}
+	return j
+}
+
+func (j *job) addRun(run *record.Run) {
+	a := j.attempt(run.Attempt)
+	if a == nil {
+		a = &attempt{number: run.Attempt, firstStart: never, lastStart: -never, firstEnd: never, lastEnd: -never}
+		j.attempts = append(j.attempts, a)
+	}
+	a.runs = append(a.runs, run)
+	a.firstStart, a.lastStart = min(a.firstStart, run.Start), max(a.lastStart, or(run.LastStart, run.Start))
+	a.firstEnd, a.lastEnd = min(a.firstEnd, endOf(run)), max(a.lastEnd, endOf(run))
+}
+
+func (j *job) attempt(number uint32) *attempt {
+	for _, a := range j.attempts {
+		if a.number == number {
+			return a
+		}
+	}
+	return nil
+}
+
+func (j *job) arrange(uncoupled bool) {
+	slices.SortFunc(j.attempts, func(a, b *attempt) int { return cmp.Compare(a.number, b.number) })
+	slices.SortStableFunc(j.promises, func(a, b *record.Promise) int {
+		return cmp.Or(cmp.Compare(a.Attempt, b.Attempt), cmp.Compare(a.Revision, b.Revision), cmp.Compare(a.At, b.At))
+	})
+	j.workflow = len(j.promises) > 0 || len(j.holds) > 0
+	if s := j.submit; s != nil {
+		j.workflow = j.workflow || len(s.Pieces) > 1 || s.Answer == record.Promised || s.Answer == record.Waiting
+	}
+	if j.workflow && uncoupled {
+		j.workflow, j.uncoupled = false, true
+	}
+	for _, a := range j.attempts {
+		j.measure(a)
+	}
+}
+
+// A share is a count of nodes on one cluster.
+type share struct {
+	cluster string
+	nodes   int
+}
+
+// wants returns the job's nodes on each cluster, as far as the record shows them.
+func (j *job) wants() (shares []share) {
+	add := func(cluster string, nodes int32, combine func(a, b int) int) {
+		if i := slices.IndexFunc(shares, func(s share) bool { return s.cluster == cluster }); i >= 0 {
+			shares[i].nodes = combine(shares[i].nodes, int(nodes))
+		} else {
+			shares = append(shares, share{cluster, int(nodes)})
+		}
+	}
+	if j.described() {
+		for _, piece := range j.submit.Pieces {
+			add(piece.Cluster, piece.Nodes, func(a, b int) int { return a + b })
+		}
+		return shares
+	}
+	for _, hold := range j.holds {
+		add(hold.Cluster, hold.Count, func(a, b int) int { return max(a, b) })
+	}
+	for _, a := range j.attempts {
+		for _, run := range a.runs {
+			add(run.Cluster, 1, func(a, b int) int { return max(a, b) })
+		}
+	}
+	return shares
+}
+
+// measure compares what an attempt started with what the job wants.
+func (j *job) measure(a *attempt) {
+	for _, want := range j.wants() {
+		started := 0
+		for _, run := range a.runs {
+			if run.Cluster == want.cluster {
+				started += nodesOf(run)
+			}
+		}
+		a.short = a.short || started < want.nodes
+		a.excess = a.excess || started > want.nodes && j.described()
+	}
+	a.short = a.short || j.workflow && len(a.runs) < 2 && !j.described()
+}
+
+// described reports whether the record says what the job asked for.
+func (j *job) described() bool { return j.submit != nil && len(j.submit.Pieces) > 0 }
+
+func (j *job) acknowledged() bool {
+	return j.submit != nil && j.submit.Answer != record.Refused && j.submit.Answer != record.Unknown
+}
+
+// cancelSent returns when the first cancel that may have taken effect was sent.
+func (j *job) cancelSent() float64 {
+	first := never
+	for _, c := range j.cancels {
+		first = min(first, or(c.Sent, c.Due))
+	}
+	return first
+}
+
+// cancelled returns when a cancel was first acknowledged.
+func (j *job) cancelled() float64 {
+	first := never
+	for _, c := range j.cancels {
+		if c.Answer == record.OK {
+			first = min(first, c.Replied)
+		}
+	}
+	return first
+}
+
+// promise returns an attempt's latest promise, or nil.
+func (j *job) promise(attempt uint32) *record.Promise {
+	for _, p := range slices.Backward(j.promises) {
+		if p.Attempt == attempt {
+			return p
+		}
+	}
+	return nil
+}
+
+// has reports whether any of the attempt's runs had one of the outcomes.
+func (a *attempt) has(outcomes ...string) bool {
+	return slices.ContainsFunc(a.runs, func(run *record.Run) bool { return slices.Contains(outcomes, run.Outcome) })
+}
+
+// completed reports whether all of the job's nodes ran to completion.
+func (a *attempt) completed() bool {
+	return !a.short && !slices.ContainsFunc(a.runs, func(run *record.Run) bool { return run.Outcome != record.Completed })
+}
+
+func endOf(run *record.Run) float64 { return or(run.End, never) }
+
+func nodesOf(run *record.Run) int {
+	if run.Count > 0 {
+		return run.Count
+	}
+	names, _ := hostlist.Expand(run.Nodes) // promise 2's check reports a bad list
+	return len(names)
+}
+
+func or(value *float64, otherwise float64) float64 {
+	if value == nil {
+		return otherwise
+	}
+	return *value
+}

@@ -1,0 +1,122 @@
+package audit
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"tutti/internal/lab/record"
+	"tutti/internal/text/hostlist"
+)
+
+// A use is a run or an armed hold on named nodes.
+type use struct {
+	id, cluster, nodes string
+	attempt            uint32
+	hold               bool
+	from, until        float64
+}
+
+func (u *use) String() string {
+	verb := "run"
+	if u.hold {
+		verb = "held"
+	}
+	return fmt.Sprintf("%s by %q from %v until %v", verb, u.id, moment(u.from), moment(u.until))
+}
+
+// checkNodes checks promise 2: no node is held or run by two jobs at once. Nor
+// does one job run twice over, or on nodes that an admin has taken away.
+func (h *history) checkNodes(v *Verdict) {
+	uses := make([]use, 0, len(h.Runs))
+	for i := range h.Runs {
+		run := &h.Runs[i]
+		uses = append(uses, use{run.ID, run.Cluster, run.Nodes, run.Attempt, false, run.Start, endOf(run)})
+	}
+	for _, hold := range h.Holds {
+		if hold.Armed != nil {
+			uses = append(uses, use{hold.ID, hold.Cluster, hold.Nodes, hold.Attempt, true, *hold.Armed, or(hold.Released, never)})
+		}
+	}
+	v.Checked = len(uses)
+	v.Detail = fmt.Sprintf("%d runs, %d armed holds", len(h.Runs), len(uses)-len(h.Runs))
+	slices.SortStableFunc(uses, func(a, b use) int { return cmp.Compare(a.from, b.from) })
+	sweep := sweep{homes: nodeHomes(h.Site), nodes: map[[2]string]*[]*use{}}
+	for i := range uses {
+		sweep.add(v, &uses[i])
+	}
+	h.checkUpkeep(v)
+	for _, j := range h.jobs {
+		if !j.uncoupled {
+			h.checkRunsOnce(v, j)
+		}
+	}
+}
+
+// A sweep takes uses in order of time, and keeps each node's current ones.
+type sweep struct {
+	homes map[string]string
+	nodes map[[2]string]*[]*use
+}
+
+// add reports at most one violation for a use, however many nodes it names.
+func (s *sweep) add(v *Verdict, u *use) {
+	reported := false
+	report := func(format string, args ...any) {
+		if !reported {
+			v.violate(format, args...)
+		}
+		reported = true
+	}
+	names, err := hostlist.Expand(u.nodes)
+	if err != nil || len(names) == 0 {
+		report("the nodes %v are not a host list: %.60q", u, u.nodes)
+	}
+	for _, name := range names {
+		current := s.nodes[[2]string{u.cluster, name}]
+		if current == nil {
+			if len(s.homes) > 0 && s.homes[name] != u.cluster {
+				report("%q is not a node of %q, but was %v", name, u.cluster, u)
+			}
+			current = new([]*use)
+			s.nodes[[2]string{u.cluster, name}] = current
+		}
+		kept := (*current)[:0]
+		for _, other := range *current {
+			if other.until <= u.from+blur {
+				continue
+			}
+			ownHold := other.id == u.id && other.attempt == u.attempt && (other.hold || u.hold)
+			if !ownHold && u.from < u.until {
+				report("node %q was %v, and %v", name, other, u)
+			}
+			if len(kept) < maxExamples { // a broken record must not make this quadratic
+				kept = append(kept, other)
+			}
+		}
+		kept = append(kept, u)
+		*current = kept
+	}
+}
+
+func (h *history) checkRunsOnce(v *Verdict, j *job) {
+	if !j.workflow { // a workflow's attempts are part of promise 1
+		checkAttemptsApart(v, j)
+	}
+	for i, a := range j.attempts {
+		if a.excess {
+			v.blame(j, "started more nodes than it asked for in attempt %d, at %v", a.number, moment(a.firstStart))
+		}
+		if i+1 < len(j.attempts) && a.completed() && !h.resultLost(j, a) {
+			v.blame(j, "completed at %v, and ran again at %v", moment(a.lastEnd), moment(j.attempts[i+1].firstStart))
+		}
+	}
+}
+
+// resultLost reports whether an attempt's end may never have reached its
+// scheduler, because an agent fell silent before it could pass the news on.
+func (h *history) resultLost(j *job, a *attempt) bool {
+	groups := j.groups()
+	heard := h.faults.deadline(a.lastEnd, lag, down, groups)
+	return h.faults.during(a.firstEnd-record.MergeWithin.Seconds(), heard, silent, groups)
+}

@@ -1,0 +1,260 @@
+package audit
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"tutti/internal/contract/wire"
+	"tutti/internal/lab/record"
+)
+
+// A roll follows one cluster's jobs and usage through time, from what clients and
+// agents saw. It checks what a sampled pass says of the cluster, so that a pass
+// cannot be right merely by its own account.
+type roll struct {
+	*history
+	cluster string
+	now     float64
+	// coming is in order of submission. Jobs move to live, and then into past.
+	coming, live []enrolled
+	past         map[string]usage
+	numbered     map[uint64]*job
+	// queues numbers those that jobs were submitted to.
+	queues map[queue]int
+}
+
+// A queue is the jobs that rank in the order of their numbers.
+type queue struct {
+	user, account string
+	priority      int32
+}
+
+// An enrolled job has at hand what every sample asks for. Reading it from each
+// of 40,000 jobs would cost more than all the other checks.
+type enrolled struct {
+	*job
+	overAt float64
+	// Before usesFrom it has used nothing, and holds nothing.
+	usesFrom float64
+	// It is surely a plain job in the queue from joined until left.
+	joined, left float64
+	number       uint64
+	priority     int32
+	queue        int
+}
+
+func (r *roll) enrol(j *job) enrolled {
+	s := j.submit
+	q := queue{s.User, s.Account, s.Priority}
+	if _, known := r.queues[q]; !known {
+		r.queues[q] = len(r.queues)
+	}
+	e := enrolled{job: j, overAt: j.over(), usesFrom: never, joined: s.Replied, number: s.Job, priority: s.Priority, queue: r.queues[q]}
+	if len(j.attempts) > 0 {
+		e.usesFrom = j.attempts[0].firstStart
+	}
+	e.left = min(j.cancelSent(), j.mayFail, r.closed, e.usesFrom)
+	if j.workflow || j.uncoupled {
+		e.usesFrom = -never
+	}
+	if j.workflow || j.uncoupled || !j.acknowledged() || j.gated() {
+		e.joined = never
+	}
+	return e
+}
+
+// usage is bounds on a user's node-seconds. Only the lower one has decayed.
+type usage struct{ least, most float64 }
+
+func (h *history) newRoll(cluster string) *roll {
+	r := &roll{history: h, cluster: cluster, past: map[string]usage{}, numbered: map[uint64]*job{}, queues: map[queue]int{}}
+	for _, j := range h.jobs {
+		if j.described() && j.nodesOn(cluster) > 0 {
+			r.coming = append(r.coming, r.enrol(j))
+			if !j.uncoupled {
+				r.numbered[j.submit.Job] = j
+			}
+		}
+	}
+	slices.SortStableFunc(r.coming, func(a, b enrolled) int { return cmp.Compare(a.sent(), b.sent()) })
+	return r
+}
+
+// sent returns when the submission left its client. A backlog is sent long before it is due.
+func (j *job) sent() float64 { return or(j.submit.Sent, j.submit.Due) }
+
+func (j *job) nodesOn(cluster string) (nodes float64) {
+	for _, piece := range j.submit.Pieces {
+		if piece.Cluster == cluster {
+			nodes += float64(piece.Nodes)
+		}
+	}
+	return nodes
+}
+
+// check takes samples in order of time.
+func (r *roll) check(sample *record.Pass) error {
+	r.advance(sample.At)
+	return cmp.Or(r.checkEntries(sample.Plan), r.checkQueue(sample.Plan), r.checkStandings(sample.Plan))
+}
+
+func (r *roll) advance(now float64) {
+	factor := r.decay(now - r.now)
+	for user, u := range r.past {
+		r.past[user] = usage{u.least * factor, u.most}
+	}
+	for r.now = now; len(r.coming) > 0 && r.coming[0].sent() <= now+lag; r.coming = r.coming[1:] {
+		r.live = append(r.live, r.coming[0])
+	}
+	r.live = slices.DeleteFunc(r.live, func(j enrolled) bool {
+		over := j.overAt < now-cleanUp
+		if over {
+			r.charge(r.past, j.job)
+		}
+		return over
+	})
+}
+
+func (r *roll) decay(age float64) float64 {
+	if r.Site == nil || r.Site.HalfLife == 0 {
+		return 0
+	}
+	return math.Exp2(-age / r.Site.HalfLife)
+}
+
+// over returns when the job was last of any concern to a scheduler, or never.
+func (j *job) over() float64 {
+	if n := len(j.attempts); n > 0 && slices.Contains([]string{record.Completed, record.Failed, record.Timeout}, j.final) {
+		return j.attempts[n-1].lastEnd
+	}
+	over := j.cancelled()
+	for _, a := range j.attempts {
+		over = max(over, a.lastEnd)
+	}
+	return over
+}
+
+// charge adds what a job must, and may, count for now. A run or hold counts in
+// full until its end is known. A start or end may be known a little late, so an
+// attempt is allowed lag either way.
+func (r *roll) charge(users map[string]usage, j *job) {
+	if j.submit.Account != "" {
+		return
+	}
+	u, nodes := users[j.submit.User], j.nodesOn(r.cluster)
+	full := nodes * math.Ceil(j.submit.Limit)
+	inFull := j.workflow
+	for _, a := range j.attempts {
+		if a.firstStart > r.now+lag {
+			break
+		}
+		ended := a.lastEnd < r.now-cleanUp
+		inFull = inFull || !ended
+		if a.lastEnd < r.now+lag {
+			u.most += nodes * (a.lastEnd - a.firstStart + lag)
+		}
+		switch {
+		case a.short || a.lastStart > r.now-lag:
+		case a.firstEnd > r.now+lag && !j.uncoupled:
+			u.least += full
+		case a.completed() && !r.resultLost(j, a):
+			u.least += nodes * max(0, min(a.firstEnd-a.lastStart, j.submit.Limit)-lag) * r.decay(r.now-a.firstEnd+2*decayStep)
+		}
+	}
+	if (inFull || j.uncoupled) && j.over() >= r.now-cleanUp {
+		u.most += full
+	}
+	users[j.submit.User] = u
+}
+
+// decayStep is how often, in seconds, a scheduler may choose to apply decay.
+const decayStep = 60
+
+// checkStandings checks the first standing of each user who is an account of their own.
+func (r *roll) checkStandings(pass *wire.Pass) error {
+	users := map[string]usage{}
+	for _, e := range pass.Entries {
+		if len(e.Owner) == 1 {
+			users[e.Owner[0]] = r.past[e.Owner[0]]
+		}
+	}
+	for _, j := range r.live {
+		if j.usesFrom > r.now+lag {
+			continue
+		}
+		if _, wanted := users[j.submit.User]; wanted {
+			r.charge(users, j.job)
+		}
+	}
+	// After a fault, a run may be charged for longer than it lasted, or without starting.
+	exact := !r.faults.during(-never, r.now+lag, down|silent|nodeLost, []string{r.cluster})
+	for _, e := range pass.Entries {
+		u, first := users[e.Owner[0]]
+		if !first || len(e.Owner) > 1 {
+			continue
+		}
+		delete(users, e.Owner[0])
+		if e.Standing[0] < u.least*(1-1e-9) || exact && e.Standing[0] > u.most*(1+1e-9) {
+			return fmt.Errorf("%q is ranked by %.0f node-seconds, but has used from %.0f to %.0f", e.Owner[0], e.Standing[0], u.least, u.most)
+		}
+	}
+	return nil
+}
+
+// heard returns the time before which the cluster has surely heard of changes to a job.
+func (r *roll) heard(j *job) float64 {
+	switch {
+	case !j.workflow:
+		return r.now - blur
+	case len(j.updates) > 0 && r.faults.during(r.now-cleanUp-lag, r.now, struck, j.groups()):
+		return -never
+	}
+	return r.now - lag
+}
+
+// checkEntries checks the pass's account of each job against its client's.
+func (r *roll) checkEntries(pass *wire.Pass) error {
+	for _, e := range pass.Entries {
+		j := r.numbered[e.Job]
+		switch {
+		case j == nil:
+		case !slices.Contains(j.priorities(r.heard(j), r.now+blur), e.Priority):
+			return fmt.Errorf("job %d has priority %d, but was given %d", e.Job, e.Priority, j.priorities(r.now, r.now))
+		case j.surelyHeld(r.heard(j), r.now+blur, false):
+			return fmt.Errorf("job %d is planned, although it is held", e.Job)
+		case time.Duration(e.Length).Seconds() < j.submit.Limit:
+			return fmt.Errorf("job %d is planned for less than its limit", e.Job)
+		case !j.workflow && e.Needs[0].Nodes != j.submit.Pieces[0].Nodes:
+			return fmt.Errorf("job %d is planned on %d nodes, but asked for %d", e.Job, e.Needs[0].Nodes, j.submit.Pieces[0].Nodes)
+		}
+	}
+	return nil
+}
+
+// checkQueue looks for a queued job that the pass left out, although it went on
+// to one of lower priority, or to a later one of the same owner.
+func (r *roll) checkQueue(pass *wire.Pass) error {
+	if len(pass.Entries) == 0 || r.faults.during(r.now-cleanUp, r.now+lag, down|silent|nodeLost, []string{r.cluster}) {
+		return nil
+	}
+	planned, reached := make(map[uint64]bool, len(pass.Entries)), make([]uint64, len(r.queues))
+	for _, e := range pass.Entries {
+		planned[e.Job] = true
+		if j := r.numbered[e.Job]; j != nil && !j.workflow {
+			if q, known := r.queues[queue{j.submit.User, j.submit.Account, e.Priority}]; known {
+				reached[q] = e.Job
+			}
+		}
+	}
+	lowest := pass.Entries[len(pass.Entries)-1].Priority
+	for _, j := range r.live {
+		queued := j.joined <= r.now-blur && j.left > r.now+lag
+		if queued && (j.priority > lowest || j.number < reached[j.queue]) && !planned[j.number] {
+			return fmt.Errorf("the queued job %q was left out, though jobs of lower rank were planned", j.id)
+		}
+	}
+	return nil
+}

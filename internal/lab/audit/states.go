@@ -1,0 +1,109 @@
+package audit
+
+import (
+	"fmt"
+	"slices"
+
+	"tutti/internal/lab/record"
+)
+
+// contradiction says how the agents' record rules out that a job was in a state
+// at any moment of [from, until], or returns "". If until is never, the job may
+// have moved on after witnessing ended.
+func (h *history) contradiction(j *job, state string, from, until float64) string {
+	switch state {
+	case record.Completed:
+		return unless("no attempt had completed", j.attempts, func(a *attempt) bool {
+			return a.completed() && a.lastEnd <= until+blur || a.lastEnd == never && until == never
+		})
+	case record.Failed:
+		if j.mayFail < until {
+			return ""
+		}
+		return unless("no run had failed", j.attempts, endedBy(until, record.Failed, record.NodeFailure, record.KilledAlone))
+	case record.Timeout:
+		return unless("no run had reached its limit", j.attempts, endedBy(until, record.Timeout))
+	case record.Running:
+		return h.notRunning(j, from, until)
+	case record.Promised:
+		if len(j.promises) == 0 && until != never || len(j.promises) > 0 && j.promises[0].At > until+lag {
+			return "no start had been agreed"
+		}
+		return h.notWaiting(j, from, until)
+	case record.Pending:
+		return h.notWaiting(j, from, until)
+	case record.Cancelled, record.Missing:
+		return "" // only clients can say
+	}
+	return "there is no such state"
+}
+
+func unless(why string, attempts []*attempt, bearsOut func(*attempt) bool) string {
+	if slices.ContainsFunc(attempts, bearsOut) {
+		return ""
+	}
+	return why
+}
+
+// endedBy tests for a run with one of the outcomes. A line ends with the last of
+// its agents, and the first of them is enough to decide such an outcome.
+func endedBy(until float64, outcomes ...string) func(*attempt) bool {
+	return func(a *attempt) bool {
+		return slices.ContainsFunc(a.runs, func(run *record.Run) bool {
+			return endOf(run) <= until+record.MergeWithin.Seconds() && (run.End == nil || slices.Contains(outcomes, run.Outcome))
+		})
+	}
+}
+
+// notRunning allows for a scheduler that has ordered a start, or has not yet
+// heard of an end. A scheduler that is down or cut off has no such excuse while
+// that lasts: it, or the parent above it, must refuse to answer.
+func (h *history) notRunning(j *job, from, until float64) string {
+	if until+lag > h.closed && (len(j.attempts) == 0 || !j.attempts[len(j.attempts)-1].completed()) {
+		return ""
+	}
+	why := "it had not started"
+	for _, a := range j.attempts {
+		if a.firstStart > until+lag {
+			break
+		}
+		if a.lastEnd >= from-lag {
+			return ""
+		}
+		why = fmt.Sprint("it had ended at ", moment(a.lastEnd))
+	}
+	groups := j.groups()
+	if h.faults.during(from-cleanUp, until+lag, silent|nodeLost, groups) {
+		return ""
+	}
+	for _, o := range h.faults {
+		failing := from-lag <= o.from && o.from <= until+lag
+		recovering := o.until <= until && from <= o.until+cleanUp && o.harm&failover == 0
+		if (recovering || failing) && o.does(down|cut, groups) {
+			return ""
+		}
+	}
+	return why
+}
+
+// notWaiting says why a job cannot have been waiting to start. An ordinary job
+// is marked as running before it starts, and a workflow once the parent hears.
+func (h *history) notWaiting(j *job, from, until float64) string {
+	for _, a := range j.attempts {
+		known := a.lastStart + blur
+		if j.workflow {
+			if a.short || a.has(record.KilledAlone) {
+				continue
+			}
+			known = h.faults.deadline(a.lastStart, lag, down|cut|silent, j.groups())
+		}
+		switch {
+		case from <= known:
+		case until < a.firstEnd-record.MergeWithin.Seconds() || min(until, h.closed) == h.closed && a.firstEnd == never:
+			return fmt.Sprint("it had been running since ", moment(a.firstStart))
+		case a.completed() && !h.resultLost(j, a):
+			return fmt.Sprint("it had started at ", moment(a.firstStart), ", and completed")
+		}
+	}
+	return ""
+}

@@ -1,0 +1,144 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tutti/client"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
+	"tutti/internal/lab/record"
+	"tutti/internal/lab/trace"
+)
+
+const (
+	// connections is how many clients share the requests. Each has one
+	// connection to a replica, which a single goroutine reads.
+	connections = 4
+	progressGap = 10 * time.Second
+)
+
+// A player sends each line at its time, whether or not earlier ones were answered, up
+// to a bound for each user.
+type player struct {
+	site     *site.Site
+	builder  *record.Builder
+	progress io.Writer
+	clients  []*client.Client
+	turn     atomic.Uint32
+	// faults may be nil if the trace has none.
+	faults    *injector
+	struck    atomic.Bool
+	alongside func(context.Context, *Guest) error
+	// atZero, if set, is called when the clock starts.
+	atZero func()
+
+	// zero is 0 until the backlog has fixed it.
+	zero, stopped core.Time
+	// answered has a channel for each job that another line is about. It is
+	// closed once the submission has its answer.
+	answered map[string]chan struct{}
+	windows  map[windowKey]chan struct{}
+	requests sync.WaitGroup
+	open     atomic.Int64
+}
+
+func newPlayer(s *site.Site, credential string, progress io.Writer) (*player, error) {
+	p := &player{
+		site: s, builder: record.NewBuilder(s), progress: progress,
+		answered: map[string]chan struct{}{}, windows: map[windowKey]chan struct{}{},
+	}
+	for range connections {
+		c, err := client.Open(credential)
+		if err != nil {
+			return nil, err
+		}
+		p.clients = append(p.clients, c)
+	}
+	return p, nil
+}
+
+func (p *player) client() *client.Client { return p.clients[p.turn.Add(1)%connections] }
+
+func (p *player) close() {
+	for _, c := range p.clients {
+		c.Close()
+	}
+}
+
+// play returns once the trace has stopped, its faults have healed, and every
+// request has ended.
+func (p *player) play(ctx context.Context, t *trace.Trace) error {
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	for _, l := range t.Lines {
+		for _, id := range l.Needs() {
+			p.answered[id] = make(chan struct{})
+		}
+	}
+	backlog, timed := t.Split()
+	p.loadBacklog(ctx, backlog)
+	if err := p.faults.prepare(ctx, timed); err != nil {
+		abort(err)
+	}
+	if p.zero == 0 {
+		p.zero = now()
+	} else {
+		fmt.Fprintf(p.progress, "The backlog has begin times, so zero was fixed in advance. It is %+.1f s from now.\n", p.zero.Sub(now()).Seconds())
+	}
+
+	playing, stop := context.WithCancel(ctx)
+	defer stop()
+	var background sync.WaitGroup
+	start := func(work func() error) {
+		background.Go(func() {
+			if err := work(); err != nil {
+				abort(err)
+			}
+		})
+	}
+	inject := func(l *trace.Line) {
+		if l.Kind() == trace.KindFault {
+			p.struck.Store(true)
+		}
+		start(func() error { return p.faults.inject(playing, l) })
+	}
+	if p.atZero != nil && sleepUntil(playing, p.zero) {
+		background.Go(p.atZero)
+	}
+	if p.alongside == nil {
+		background.Go(func() { p.showProgress(playing, t.Stop) })
+	} else if sleepUntil(playing, p.zero) {
+		start(func() error {
+			defer stop()
+			return p.alongside(playing, &Guest{p, inject})
+		})
+	}
+	for _, l := range timed {
+		if !sleepUntil(playing, l.Due(p.zero)) {
+			break
+		}
+		if kind := l.Kind(); kind == trace.KindFault || kind == trace.KindNodeDown {
+			inject(l)
+		} else {
+			p.send(ctx, l)
+		}
+	}
+	if p.stopped = p.zero.Add(core.DurationOf(t.Stop)); !sleepUntil(playing, p.stopped) {
+		p.stopped = now()
+	}
+	stop()
+	background.Wait()
+	p.requests.Wait()
+	return cutShort(ctx)
+}
+
+func (p *player) showProgress(ctx context.Context, stop float64) {
+	for at := progressGap; at.Seconds() < stop && sleepUntil(ctx, p.zero.Add(at)); at += progressGap {
+		fmt.Fprintf(p.progress, "%.0f s of %.0f, with %d requests unanswered.\n", at.Seconds(), stop, p.open.Load())
+	}
+}

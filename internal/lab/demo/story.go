@@ -1,0 +1,160 @@
+package demo
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/client"
+	"tutti/internal/contract/core"
+	"tutti/internal/frontend/jobfile"
+	"tutti/internal/lab/bench"
+	"tutti/internal/lab/trace"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/text/term"
+)
+
+const (
+	// outage is how long the killed leader stays away.
+	outage     = 5 * time.Second
+	pollPeriod = 100 * time.Millisecond
+)
+
+// A story is one researcher's visit to the busy site.
+type story struct {
+	out io.Writer
+	// stay is Options.Stay.
+	stay io.Reader
+	// file is the workflow file. The pieces run in its folder.
+	file string
+	// start is the last T that was told, and told the last event's time.
+	start, told float64
+}
+
+func (s *story) play(ctx context.Context, g *bench.Guest) error {
+	ctx, cancel := context.WithTimeout(ctx, longest)
+	defer cancel()
+	if err := s.showClusters(ctx, g.Client()); err != nil {
+		return err
+	}
+	spec, err := s.load()
+	if err != nil {
+		return err
+	}
+	sent := time.Now()
+	summary, err := g.Submit(ctx, lineFor(spec, g.Client().User()), spec)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(s.out, "\nSubmitted the climate workflow (%s) as job %d. The answer took %d ms: %s.\n",
+		summary.Where, summary.Id, time.Since(sent).Milliseconds(), jobspec.Word(summary.State))
+	job, err := s.follow(ctx, g, summary.Id)
+	if err != nil {
+		return fmt.Errorf("the climate workflow did not finish: %w", err)
+	}
+	if err := s.showRuns(job); err != nil {
+		return err
+	}
+	if job.Summary.State != tuttiv1.State_STATE_COMPLETED {
+		return fmt.Errorf("the climate workflow did not complete: %s", job.Summary.Reason)
+	}
+	return nil
+}
+
+func (s *story) showClusters(ctx context.Context, c *client.Client) error {
+	fmt.Fprintln(s.out)
+	for _, report := range c.Clusters(ctx)[1:] {
+		if report.Err != nil {
+			return report.Err
+		}
+		var nodes, busy int32
+		for _, class := range report.Status.Classes {
+			nodes, busy = nodes+class.Nodes, busy+class.Busy
+		}
+		fmt.Fprintf(s.out, "  %-8s %4d of %4d nodes busy, %5d jobs queued\n", report.Name, busy, nodes, report.Status.Queued)
+	}
+	return nil
+}
+
+// load reads the example, and points it at this program.
+func (s *story) load() (*tuttiv1.JobSpec, error) {
+	program, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	spec, err := jobfile.Load(s.file)
+	for _, piece := range spec.GetPieces() {
+		piece.Script.Dir, piece.Script.Env = filepath.Dir(s.file), []string{"TUTTI=" + program}
+	}
+	return spec, err
+}
+
+// lineFor describes a workflow to the record.
+func lineFor(spec *tuttiv1.JobSpec, user string) *trace.Line {
+	line := &trace.Line{ID: spec.Name, User: user, Limit: spec.Limit}
+	for _, piece := range spec.Pieces {
+		line.Pieces = append(line.Pieces, trace.Piece{Cluster: piece.Cluster, Nodes: piece.Nodes, GPUs: piece.Gpus})
+	}
+	return line
+}
+
+// follow tells the workflow's history as it happens, and returns it finished.
+// It kills the parent's leader once a start has been promised.
+func (s *story) follow(ctx context.Context, g *bench.Guest, id uint64) (*tuttiv1.Job, error) {
+	for killed := false; ; time.Sleep(pollPeriod) {
+		job, err := g.Client().Peek(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		for _, event := range job.History[1:] {
+			s.tell(event)
+		}
+		if jobspec.Finished(job.Summary.State) {
+			return job, nil
+		}
+		if s.start != 0 && !killed {
+			killed = true
+			g.Inject(&trace.Line{Fault: trace.Kill, Target: trace.Parent, Who: trace.Leader, For: outage.Seconds()})
+		}
+	}
+}
+
+func (s *story) tell(event *tuttiv1.Event) {
+	if event.At <= s.told {
+		return
+	}
+	s.told = event.At
+	fmt.Fprintf(s.out, "  %s  %s", clock(event.At), term.Escape(event.Text))
+	if event.Start != 0 {
+		s.start = event.Start
+		fmt.Fprintf(s.out, ": T = %s, in %.1f s", clock(event.Start), max(0, event.Start-event.At))
+	}
+	fmt.Fprintln(s.out)
+}
+
+// showRuns prints when each piece started, and what its program wrote.
+func (s *story) showRuns(job *tuttiv1.Job) error {
+	fmt.Fprintf(s.out, "\nT was %s.\n", clock(s.start))
+	for i, run := range job.Runs {
+		piece := job.Spec.Pieces[i]
+		fmt.Fprintf(s.out, "Piece %d started on %d nodes of %s at %s (T%+.3f s), and wrote:\n",
+			i, piece.Nodes, piece.Cluster, clock(run.Started), run.Started-s.start)
+		output, err := os.ReadFile(run.Output)
+		if err != nil {
+			return fmt.Errorf("%s: %w", job.Summary.Reason, err)
+		}
+		for line := range strings.Lines(string(output)) {
+			fmt.Fprintln(s.out, "  |", term.Escape(strings.TrimSpace(line)))
+		}
+	}
+	return nil
+}
+
+func clock(seconds float64) string {
+	return time.Unix(0, int64(core.TimeOf(seconds))).Format("15:04:05.000")
+}

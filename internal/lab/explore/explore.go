@@ -1,0 +1,137 @@
+// Package explore hunts for broken promises. Each seed draws a small busy site,
+// a workload and a mix of faults, and plays them in the full simulator. It then
+// heals everything, demands that all work finishes and nothing leaks, and
+// audits the record.
+package explore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"tutti/internal/contract/site"
+	"tutti/internal/lab/audit"
+	"tutti/internal/lab/record"
+	"tutti/internal/lab/sim"
+	"tutti/internal/lab/trace"
+)
+
+// overtime is how many seconds a fault may go on for after the trace has ended.
+const overtime = 40
+
+// A Result is what came of one seed.
+type Result struct {
+	Seed uint64
+	// Err is nil if the seed passed.
+	Err error
+	// Record and Audit are nil if the run could not finish.
+	Record *record.Record
+	Audit  *audit.Report
+	// Aimed counts the faults that struck at each step of the protocol.
+	Aimed map[sim.Step]int
+}
+
+// A run is one seed as it is played.
+type run struct {
+	dice
+	site  *site.Site
+	trace *trace.Trace
+	sim   *sim.Sim
+	aimed map[sim.Step]int
+	// extra holds the jobs that were submitted beside the trace's.
+	extra []*trace.Line
+	// healedAt is when the last fault ended.
+	healedAt float64
+	// keptUp is set if there are drains and windows, the last of which ends at windowsEnd.
+	keptUp     bool
+	windowsEnd float64
+	// longJobs is the share of jobs that need their leases extended, and laterJobs
+	// the share that ask for a later start.
+	longJobs, laterJobs float64
+	// kinds are the kinds of fault that this seed uses.
+	kinds     []string
+	roughness float64
+}
+
+// Run plays one seed. Log may be nil, and changes nothing.
+func Run(seed uint64, log io.Writer) Result {
+	r := &run{dice: dice{rand.New(rand.NewPCG(seed, 1))}, aimed: map[sim.Step]int{}}
+	result := Result{Seed: seed, Aimed: r.aimed}
+	if result.Record, result.Err = r.play(seed, log); result.Record != nil {
+		result.Audit = audit.Check(result.Record)
+		result.Err = errors.Join(result.Audit.Err(), result.Err, r.checkAppointments(*result.Record))
+	}
+	return result
+}
+
+func (r *run) play(seed uint64, log io.Writer) (*record.Record, error) {
+	r.roughness = r.Float64()
+	text := r.drawSite()
+	var err error
+	if r.site, err = site.Parse("site.toml", []byte(text)); err != nil {
+		return nil, err
+	}
+	if r.trace = r.drawTrace(); seed&gatedSeeds != 0 {
+		r.addGates(dice{rand.New(rand.NewPCG(seed, 2))})
+	}
+	if log != nil {
+		fmt.Fprintln(log, text)
+		if err := r.trace.Write(log); err != nil {
+			return nil, err
+		}
+	}
+	options := sim.Options{Seed: seed, Full: true, CheckEnvelopes: r.chance(0.05), Log: log}
+	if seed%2 == 0 {
+		options.LogBytes = 2 << 10
+	}
+	if r.sim, err = sim.New(r.site, r.trace, options); err != nil {
+		return nil, err
+	}
+	defer r.sim.Close()
+	idleRows := r.liveRows()
+	r.planFaults(seed)
+	if r.keptUp = seed&upkeepSeeds != 0; r.keptUp {
+		r.planUpkeep(dice{rand.New(rand.NewPCG(seed, 3))})
+	}
+	r.sim.Start()
+	r.sim.RunUntil(r.trace.Stop)
+	r.sim.RunUntil(min(r.sim.FaultsEnd(), r.trace.Stop+overtime))
+	r.sim.Heal()
+	r.healedAt = r.sim.Now()
+	stuck := r.drain(idleRows)
+	played, err := r.sim.Finish()
+	if err != nil {
+		return nil, err
+	}
+	if stuck != nil {
+		return played, stuck
+	}
+	if err := r.checkEnds(played); err != nil {
+		return played, err
+	}
+	return played, checkLeases(played)
+}
+
+// Many plays count seeds from first, on several goroutines, until ctx ends. It
+// calls report for each result, one call at a time.
+func Many(ctx context.Context, first, count uint64, workers int, report func(Result)) {
+	var mu sync.Mutex
+	var runs errgroup.Group
+	runs.SetLimit(workers)
+	for i := uint64(0); i < count && ctx.Err() == nil; i++ {
+		runs.Go(func() error {
+			result := Run(first+i, nil)
+			mu.Lock()
+			defer mu.Unlock()
+			report(result)
+			return nil
+		})
+	}
+	// No run returns an error.
+	_ = runs.Wait()
+}

@@ -1,0 +1,89 @@
+package explore
+
+import (
+	"bytes"
+	"io"
+	"runtime"
+	"testing"
+
+	"tutti/internal/lab/sim"
+)
+
+func TestFixedSeedsKeepEveryPromise(t *testing.T) {
+	aimed, faults := map[sim.Step]int{}, map[string]int{}
+	Many(t.Context(), 1, 120, runtime.GOMAXPROCS(0), func(result Result) {
+		if result.Err != nil {
+			t.Errorf("tutti explore --seed %d: %v", result.Seed, result.Err)
+			return
+		}
+		for step, n := range result.Aimed {
+			aimed[step] += n
+		}
+		for _, fault := range result.Record.Faults {
+			faults[fault.Fault]++
+		}
+	})
+	for _, step := range sim.Steps {
+		if aimed[step] == 0 {
+			t.Errorf("no fault struck at %q", step)
+		}
+	}
+	for _, kind := range allKinds {
+		if faults[kind] == 0 && kind != nodeFailure && kind != blackout {
+			t.Errorf("no seed had a fault of kind %q", kind)
+		}
+	}
+}
+
+func TestFixedSeedsWithGatesKeepEveryPromise(t *testing.T) {
+	var tasks, dependents, updates int
+	Many(t.Context(), gatedSeeds, 60, runtime.GOMAXPROCS(0), func(result Result) {
+		if result.Err != nil {
+			t.Errorf("tutti explore --seed %d: %v", result.Seed, result.Err)
+			return
+		}
+		for _, submit := range result.Record.Submits {
+			tasks, dependents = tasks+min(1, len(submit.Array)), dependents+len(submit.After())
+		}
+		updates += len(result.Record.Updates)
+	})
+	if min(tasks, dependents, updates) < 50 {
+		t.Errorf("the seeds had only %d tasks, %d dependencies and %d updates", tasks, dependents, updates)
+	}
+}
+
+func TestFixedSeedsWithUpkeepKeepEveryPromise(t *testing.T) {
+	var changes, overlaps, broken int
+	Many(t.Context(), upkeepSeeds+gatedSeeds-30, 60, runtime.GOMAXPROCS(0), func(result Result) {
+		if result.Err != nil {
+			t.Errorf("tutti explore --seed %d: %v", result.Seed, result.Err)
+			return
+		}
+		for _, u := range result.Record.Upkeep {
+			changes, overlaps = changes+1, overlaps+len(u.Overlapping)
+		}
+		broken += result.Audit.Appointments.Broken
+	})
+	if min(changes, overlaps, broken) < 10 {
+		t.Errorf("the seeds had only %d changes, %d overlapping jobs and %d broken promises", changes, overlaps, broken)
+	}
+}
+
+func TestSeedRepeatsExactlyWithOrWithoutALog(t *testing.T) {
+	for seed := range uint64(12) {
+		seed += seed / 8 * gatedSeeds
+		var records [2]bytes.Buffer
+		for i, log := range []io.Writer{nil, io.Discard} {
+			result := Run(seed, log)
+			if result.Record == nil {
+				t.Fatal(result.Err)
+			}
+			if err := result.Record.Write(&records[i]); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if records[0].String() != records[1].String() {
+			t.Errorf("seed %d gave two records", seed)
+		}
+	}
+}

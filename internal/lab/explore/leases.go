@@ -1,0 +1,33 @@
+package explore
+
+import (
+	"fmt"
+
+	"tutti/internal/lab/record"
+)
+
+// leaseGap is the most seconds by which a piece may outlive a partner's lease.
+const leaseGap = 30
+
+// checkLeases checks that partners die together when a lease runs out. The audit
+// lets a cut excuse a partner that cannot be told, but a lease needs no telling.
+// Every run must have ended.
+func checkLeases(played *record.Record) error {
+	type attempt struct {
+		id     string
+		number uint32
+	}
+	firstBad := map[attempt]record.Run{}
+	for _, run := range played.Runs {
+		key := attempt{run.ID, run.Attempt}
+		if first, ok := firstBad[key]; run.Outcome != record.Completed && (!ok || *run.End < *first.End) {
+			firstBad[key] = run
+		}
+	}
+	for _, run := range played.Runs {
+		if first := firstBad[attempt{run.ID, run.Attempt}]; first.Outcome == record.KilledAlone && *run.End > *first.End+leaseGap {
+			return fmt.Errorf("a lease of %s ran out on %s at %.3f, but it ran on %s until %.3f", run.ID, first.Nodes, *first.End, run.Nodes, *run.End)
+		}
+	}
+	return nil
+}

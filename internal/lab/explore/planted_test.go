@@ -1,0 +1,88 @@
+//go:build planted
+
+package explore
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// A bug is one edit to a file under internal.
+type bug struct{ name, file, sound, broken string }
+
+var bugs = []bug{
+	{"no fsync", "replication/replica/store/write.go", "batch.Commit(pebble.Sync)", "batch.Commit(pebble.NoSync)"},
+	{"answers before the commit", "replication/replica/outputs.go", "replies.seal(h.writes.index, ticket)", "replies.seal(0, ticket)"},
+	{"orders before the commit", "replication/replica/outputs.go", "sends.seal(h.writes.index, 0)", "sends.seal(0, 0)"},
+	{"stale read", "replication/replica/outputs.go", "ticket = h.replica.node.Confirm()", "ticket = 0"},
+	{"old disk is trusted", "replication/replica/consensus/recovery.go", "if before(least, report.GetLast()) {", "if false {"},
+	{"go without a deadline", "scheduling/agent/share.go", "case now > core.Time(s.order.Window.Closes):", "case false:"},
+	{"lease never ends", "scheduling/agent/terms.go", "if order.Lease != 0 && core.Time(lease) < limit-opens {", "if false {"},
+	{"whole lease at once", "scheduling/parent/lease.go", "if p.env.Faultless() {", "if true {"},
+	{"requeue beside a live attempt", "scheduling/parent/end.go", "if !w.every((*part).ended) {", "if !slices.ContainsFunc(w.parts, (*part).ended) {"},
+	{"backfill ignores reservations", "scheduling/child/visit.go", "p.placed.reserve(&p.line.Timeline)", "if at == p.now {\np.placed.reserve(&p.line.Timeline)\n}"},
+	{"priority is reversed", "scheduling/fairshare/queue.go", "cmp.Compare(b.Priority, a.Priority)", "cmp.Compare(a.Priority, b.Priority)"},
+	{"holds outlive their link", "scheduling/child/link.go", "since.Add(core.LinkLease)", "since.Add(100*core.LinkLease)"},
+	{"drained nodes are given out", "scheduling/fleet/pool.go", ` && n.drained == ""`, ""},
+	{"a window's nodes are counted with the rest", "scheduling/child/calendar.go", "marks[node].in |= bit(i)", "marks[node].in |= 0 * bit(i)"},
+	{"a new leader forgets the windows", "scheduling/child/window.go", "c.loaded.windows = append(c.loaded.windows, w)", "w.Until = w.From\nc.loaded.windows = append(c.loaded.windows, w)"},
+	{"holds ignore a new window", "scheduling/child/rebook.go", "free[lot] += n", "free[lot] += n + 100"},
+	{"site time is the wall clock", "replication/clock/clock.go", "return now.Add(c.offset.at(now))", "return now - now + c.World.Wall()"},
+	{"a new leader forgets the throttle", "scheduling/lobby/lobby.go", "if job.Ticket.Outside == 0 {", "if job.Ticket.Outside < 0 {"},
+	{"dependents do not wait for the dying", "scheduling/parent/dying.go", "if groups == nil {", "if true {"},
+	{"a new session awaits nothing", "scheduling/lobby/watch.go", "if len(awaits) > 0 {", "if false {"},
+	{"a held workflow negotiates", "scheduling/parent/negotiate.go", "wanted && w.open() &&", "wanted &&"},
+	{"clusters keep the old priority", "scheduling/child/part.go", "pt == nil || pt.Priority == m.Priority", "true"},
+	{"sessions deliver out of order", "replication/session/stream.go", "if segment.Number > in.received+1 {", "if false {"},
+}
+
+// TestPlantedBugsAreCaught builds the program with each bug in turn, and has its
+// explorer find a seed that fails there and passes here.
+func TestPlantedBugsAreCaught(t *testing.T) {
+	for _, b := range bugs {
+		t.Run(b.name, func(t *testing.T) {
+			// It exits non-zero when it finds the bug, and the output tells either way.
+			out, _ := exec.Command(b.build(t), "explore", "--seeds", "10000", "--max-failures", "1").Output()
+			var seed uint64
+			if _, err := fmt.Sscanf(string(out), "FAIL tutti explore --seed %d", &seed); err != nil {
+				t.Fatalf("not caught:\n%s", out)
+			}
+			if err := Run(seed, nil).Err; err != nil {
+				t.Fatalf("seed %d fails without the bug too: %v", seed, err)
+			}
+			verdict, _, _ := strings.Cut(string(out), "\n")
+			t.Log(verdict)
+		})
+	}
+}
+
+func (b bug) build(t *testing.T) (program string) {
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	path, err := filepath.Abs(filepath.Join("../..", b.file))
+	check(err)
+	source, err := os.ReadFile(path)
+	check(err)
+	if n := strings.Count(string(source), b.sound); n != 1 {
+		t.Fatalf("%s has %q %d times: plant the bug afresh", b.file, b.sound, n)
+	}
+	dir := t.TempDir()
+	broken, overlay, program := filepath.Join(dir, "broken.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "tutti")
+	check(os.WriteFile(broken, []byte(strings.Replace(string(source), b.sound, b.broken, 1)), 0o600))
+	replacement, err := json.Marshal(map[string]map[string]string{"Replace": {path: broken}})
+	check(err)
+	check(os.WriteFile(overlay, replacement, 0o600))
+	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", program, "tutti/cmd/tutti").CombinedOutput(); err != nil {
+		t.Fatalf("%v:\n%s", err, out)
+	}
+	return program
+}

@@ -1,0 +1,158 @@
+package explore
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/lab/audit"
+	"tutti/internal/lab/record"
+	"tutti/internal/lab/sim"
+	"tutti/internal/lab/trace"
+)
+
+const (
+	// recoveryTime is how many seconds a healed site has to clear what the
+	// faults left, beside the time that its jobs need.
+	recoveryTime = 60
+	// lookGap is the number of seconds between looks at a draining site.
+	lookGap = 3
+)
+
+// drain runs a healed site until it is as idle as it was at the start. It allows
+// time for the jobs to run one after another.
+func (r *run) drain(idleRows [][]core.Key) error {
+	deadline := max(r.sim.Now(), r.windowsEnd) + recoveryTime
+	for _, line := range slices.Concat(r.trace.Lines, r.extra) {
+		if line.Kind() == trace.KindJob {
+			deadline += float64(max(1, line.Tasks)) * core.HoldLength(core.DurationOf(line.Limit)).Seconds()
+		}
+	}
+	// If the simulation fails, Finish says why.
+	for r.sim.Err() == nil {
+		if r.trace.Gated() {
+			r.releaseHeld()
+		}
+		if r.keptUp {
+			r.resumeDrained()
+		}
+		r.sim.RunUntil(r.sim.Now() + lookGap)
+		err := r.checkIdle(idleRows)
+		if err == nil {
+			break
+		}
+		if r.sim.Now() > deadline {
+			return fmt.Errorf("no progress: %.0f s after every fault healed, %w", r.sim.Now()-r.healedAt, err)
+		}
+	}
+	return nil
+}
+
+func (r *run) checkIdle(idleRows [][]core.Key) error {
+	if n := r.sim.Unanswered(); n > 0 {
+		return fmt.Errorf("%d requests have no answer", n)
+	}
+	for group, rows := range r.liveRows() {
+		name := r.site.GroupName(group)
+		if !r.sim.Whole(group) {
+			return fmt.Errorf("a replica of %s has not recovered", name)
+		}
+		status, err := sim.Ask[*tuttiv1.StatusResponse](r.sim, group, &tuttiv1.StatusRequest{})
+		if err != nil {
+			return fmt.Errorf("%s does not answer: %w", name, err)
+		}
+		inUse := slices.ContainsFunc(status.Classes, func(c *tuttiv1.NodeClass) bool { return c.Busy+c.Down != 0 })
+		if inUse || status.Queued != 0 || status.Running != 0 || status.Held != 0 || len(status.Warnings) > 0 {
+			return fmt.Errorf("%s is not idle: %v", name, status)
+		}
+		for _, key := range rows {
+			// Counters have no more to their keys than a table, and usage is kept by user.
+			usage := slices.ContainsFunc(users, func(user string) bool { return strings.Contains(string(key), user) })
+			if len(key) > 1 && !usage && !slices.Contains(idleRows[group], key) {
+				return fmt.Errorf("%s still has the row %c %x", name, key.Table(), string(key[1:]))
+			}
+		}
+	}
+	return nil
+}
+
+func (r *run) liveRows() [][]core.Key {
+	rows := make([][]core.Key, len(r.site.Clusters)+1)
+	for group := range rows {
+		rows[group] = r.sim.LiveRows(group)
+	}
+	return rows
+}
+
+// checkEnds checks that no hold or run is left open, and that each job ended as
+// its line said that it would.
+func (r *run) checkEnds(played *record.Record) error {
+	for _, hold := range played.Holds {
+		if hold.Released == nil {
+			return fmt.Errorf("a hold of %s on %s, placed at %.3f, was never released", hold.ID, hold.Cluster, hold.Placed)
+		}
+	}
+	for _, run := range played.Runs {
+		if run.End == nil {
+			return fmt.Errorf("a run of %s on %s, started at %.3f, never ended", run.ID, run.Cluster, run.Start)
+		}
+	}
+	allowed := map[string][]string{}
+	for _, line := range slices.Concat(r.trace.Lines, r.extra) {
+		if line.Kind() == trace.KindJob {
+			allowed[line.ID] = []string{ownEnd(line)}
+		}
+	}
+	for _, submit := range played.Submits {
+		allowed[submit.ID] = slices.Clone(allowed[cmp.Or(submit.Array, submit.ID)])
+		// The audit judges whether a dependency, or a lost node, gave cause for these.
+		if len(submit.After()) > 0 {
+			allowed[submit.ID] = append(allowed[submit.ID], record.Cancelled)
+		}
+		if submit.NoRequeue {
+			allowed[submit.ID] = append(allowed[submit.ID], record.Failed)
+		}
+		if submit.Answer == record.Unknown || submit.Answer == record.Refused {
+			allowed[submit.ID] = append(allowed[submit.ID], record.Missing)
+		}
+		sent := !strings.Contains(submit.Error, "not sent")
+		if submit.Answer == record.Refused && sent && !slices.Contains(r.kinds, sim.CrowdedDisk) && !slices.Contains(r.kinds, sim.FullDisk) {
+			return fmt.Errorf("%s was refused: %s", submit.ID, submit.Error)
+		}
+	}
+	for _, cancel := range played.Cancels {
+		allowed[cancel.ID] = append(allowed[cancel.ID], record.Cancelled)
+	}
+	for _, final := range played.Finals {
+		if !slices.Contains(allowed[final.ID], final.State) {
+			return fmt.Errorf("%s ended as %s, not as %s", final.ID, final.State, strings.Join(allowed[final.ID], " or "))
+		}
+	}
+	return nil
+}
+
+// ownEnd returns how a job ends if nothing disturbs it.
+func ownEnd(job *trace.Line) string {
+	switch {
+	case *job.Runtime > job.Limit:
+		return record.Timeout
+	case job.Exit != 0:
+		return record.Failed
+	}
+	return record.Completed
+}
+
+// checkAppointments audits the record as if it had no faults to excuse a missed start.
+func (r *run) checkAppointments(played record.Record) error {
+	if r.roughness >= oneLoss {
+		return nil
+	}
+	played.Faults = nil
+	if a := audit.Check(&played).Appointments; a.Unexplained > 0 {
+		return fmt.Errorf("losing one scheduler process cost a start: %s", a.Examples[0])
+	}
+	return nil
+}

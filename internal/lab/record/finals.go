@@ -1,0 +1,80 @@
+package record
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/lab/trace"
+)
+
+// An Asker puts questions to a healed site, as an admin, and waits for the answers.
+type Asker interface {
+	// List returns all of one group's unfinished jobs.
+	List(group int) ([]*tuttiv1.Summary, error)
+	// Get describes each job, with nil for one that its scheduler does not know.
+	Get(numbers []uint64) ([]*tuttiv1.Summary, error)
+}
+
+// ReadFinals asks for every submitted job's state. A job's name is its id in the
+// trace, so this also finds the jobs whose submit reply was lost.
+func (b *Builder) ReadFinals(ask Asker) error {
+	read := map[uint64]bool{}
+	note := func(jobs []*tuttiv1.Summary) {
+		for _, j := range jobs {
+			if j == nil {
+				continue
+			}
+			read[j.Id] = true
+			if b.Name(j.Name, cmp.Or(j.ArrayId, j.Id)); j.ArrayId == 0 {
+				b.Final(j.Name, j.State)
+			} else if j.ArrayId != j.Id {
+				b.Final(trace.TaskName(j.Name, int(j.ArrayIndex)), j.State)
+			}
+		}
+	}
+	for group := range len(b.site.Clusters) + 1 {
+		jobs, err := ask.List(group)
+		if err != nil {
+			return fmt.Errorf("listing the jobs of %s: %w", b.site.GroupName(group), err)
+		}
+		note(jobs)
+	}
+	jobs, err := ask.Get(slices.DeleteFunc(b.numbers(), func(number uint64) bool { return read[number] }))
+	note(jobs)
+	return err
+}
+
+// numbers returns every job number that may have been given out. A group gives
+// them in sequence, so a job whose reply was lost has one of the gaps, or one of
+// the next few.
+func (b *Builder) numbers() []uint64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	numbers := slices.Collect(maps.Keys(b.numbered))
+	for _, w := range b.witnesses {
+		if w.Job != 0 && b.numbered[w.Job] == nil {
+			numbers = append(numbers, w.Job)
+		}
+	}
+	last, lost := map[int]uint64{}, map[int]uint64{}
+	for _, number := range numbers {
+		last[core.GroupOf(number)] = max(last[core.GroupOf(number)], number/core.MaxGroups)
+	}
+	for _, j := range b.submitted {
+		if j.number == 0 && !IsRefusal(j.Err) {
+			// An array takes a number beside those of its tasks.
+			lost[j.line.Group(b.site)] += 1 + uint64(min(1, len(j.array)))
+		}
+	}
+	for group, count := range lost {
+		for n := range last[group] + count {
+			numbers = append(numbers, core.JobID(group, n+1))
+		}
+	}
+	slices.Sort(numbers)
+	return slices.Compact(numbers)
+}

@@ -1,0 +1,238 @@
+// Package record holds what clients, schedulers and agents saw during a
+// simulation or benchmark. Times are seconds from the trace's zero, on the true
+// clock.
+//
+// Other tools may write records too. Fields after a type's "Optional" comment
+// may then be missing, and so may the site and pass lines.
+package record
+
+import (
+	"tutti/internal/contract/wire"
+	"tutti/internal/lab/trace"
+)
+
+// File is the record's name in an output folder.
+const File = "record.jsonl"
+
+// The answers that clients get.
+const (
+	Queued   = "queued"
+	Promised = "promised"
+	Waiting  = "waiting"
+	Refused  = "refused"
+	Unknown  = "unknown"
+	OK       = "ok"
+)
+
+// The states of jobs and the outcomes of runs. Promised is a state too.
+const (
+	Pending     = "pending"
+	Running     = "running"
+	Completed   = "completed"
+	Failed      = "failed"
+	Timeout     = "timeout"
+	Cancelled   = "cancelled"
+	Missing     = "missing"
+	NodeFailure = "node_failure"
+	KilledAlone = "killed_alone"
+)
+
+// A Record is a whole file, by type of line.
+type Record struct {
+	Site     *Site
+	Submits  []Submit
+	Cancels  []Cancel
+	Updates  []Update
+	Upkeep   []Upkeep
+	Queries  []Query
+	Promises []Promise
+	Holds    []Hold
+	Runs     []Run
+	Passes   []Pass
+	Faults   []Fault
+	Finals   []Final
+	// Stop is nil if the run was cut short.
+	Stop *Stop
+}
+
+// Site describes where the trace was played.
+type Site struct {
+	Name     string    `json:"name"`
+	Clusters []Cluster `json:"clusters"`
+	// Zero is the trace's zero, in nanoseconds since the Unix epoch.
+	Zero int64 `json:"zero_ns"`
+	// HalfLife is that of fair-share usage.
+	HalfLife float64 `json:"half_life,omitempty"`
+	// Uncoupled is set if workflows' pieces were played as ordinary jobs.
+	Uncoupled bool `json:"uncoupled,omitempty"`
+}
+
+// Cluster is one cluster's size.
+type Cluster struct {
+	Name  string `json:"name"`
+	Nodes int    `json:"nodes"`
+	// Names is the host list of its nodes.
+	Names string `json:"names"`
+}
+
+// Submit is a job's submission and its answer. An unknown answer's Replied is
+// when the client gave up.
+type Submit struct {
+	ID      string  `json:"id"`
+	Due     float64 `json:"due"`
+	Replied float64 `json:"replied"`
+	Answer  string  `json:"answer"`
+	// Start is the time shown with a promise.
+	Start *float64 `json:"start,omitempty"`
+
+	// Optional.
+	Sent *float64 `json:"sent,omitempty"`
+	// Estimate is the time shown with any other answer.
+	Estimate *float64 `json:"estimate,omitempty"`
+	// Started is the time shown for a workflow that had started by the time of the
+	// answer. Start is then the promise that this start kept.
+	Started *float64 `json:"started,omitempty"`
+	Error   string   `json:"error,omitempty"`
+	// Job is the scheduler's number for the job, as passes give it.
+	Job       uint64        `json:"job,omitempty"`
+	User      string        `json:"user,omitempty"`
+	Account   string        `json:"account,omitempty"`
+	Priority  int32         `json:"priority,omitempty"`
+	Begin     *float64      `json:"begin,omitempty"`
+	Limit     float64       `json:"limit,omitempty"`
+	Pieces    []trace.Piece `json:"pieces,omitempty"`
+	NoRequeue bool          `json:"no_requeue,omitempty"`
+	// Array is the id of a task's array, which has no line of its own.
+	Array string `json:"array,omitempty"`
+	trace.Gates
+}
+
+// Update is a hold, a release or a change of priority, and its answer.
+type Update struct {
+	ID       string  `json:"id"`
+	Due      float64 `json:"due"`
+	Sent     float64 `json:"sent"`
+	Replied  float64 `json:"replied"`
+	Answer   string  `json:"answer"`
+	Held     *bool   `json:"held,omitempty"`
+	Priority *int32  `json:"priority,omitempty"`
+	// WholeArray is set if the request named the task's array.
+	WholeArray bool   `json:"whole_array,omitempty"`
+	Error      string `json:"error,omitempty"`
+}
+
+// Cancel is a cancel and its answer.
+type Cancel struct {
+	ID      string  `json:"id"`
+	Due     float64 `json:"due"`
+	Replied float64 `json:"replied"`
+	Answer  string  `json:"answer"`
+
+	// Optional.
+	Sent  *float64 `json:"sent,omitempty"`
+	Error string   `json:"error,omitempty"`
+}
+
+// Query is a status query, which has an ID, or a listing of one user's jobs.
+type Query struct {
+	ID      string  `json:"id,omitempty"`
+	Due     float64 `json:"due"`
+	Replied float64 `json:"replied"`
+	Answer  string  `json:"answer"`
+	State   string  `json:"state,omitempty"`
+
+	// Optional.
+	Sent  *float64 `json:"sent,omitempty"`
+	Error string   `json:"error,omitempty"`
+	// User and Listed are whose jobs were listed, and how many there were.
+	User   string `json:"user,omitempty"`
+	Listed *int   `json:"listed,omitempty"`
+}
+
+// Promise is one commit of a start time.
+type Promise struct {
+	ID      string  `json:"id"`
+	Attempt uint32  `json:"attempt"`
+	At      float64 `json:"at"`
+	Start   float64 `json:"start"`
+
+	// Optional.
+	Revision uint32 `json:"revision,omitempty"`
+	Rounds   int32  `json:"rounds,omitempty"`
+}
+
+// Hold is one cluster's booking for one revision of an attempt. While a move is
+// being decided, the old and the new revision are both held.
+type Hold struct {
+	ID      string  `json:"id"`
+	Attempt uint32  `json:"attempt"`
+	Cluster string  `json:"cluster"`
+	Count   int32   `json:"count"`
+	From    float64 `json:"from"`
+	Until   float64 `json:"until"`
+	Placed  float64 `json:"placed"`
+	// Released is nil if the nodes are still held.
+	Released *float64 `json:"released"`
+	Armed    *float64 `json:"armed,omitempty"`
+	Nodes    string   `json:"nodes,omitempty"`
+
+	// Optional.
+	Revision  uint32   `json:"revision,omitempty"`
+	Committed *float64 `json:"committed,omitempty"`
+	Reason    string   `json:"reason,omitempty"`
+}
+
+// Run is a piece on its nodes. A piece has several lines if its agents' shares
+// started or ended more than MergeWithin apart, or if one's nodes were reused meanwhile.
+type Run struct {
+	ID      string  `json:"id"`
+	Attempt uint32  `json:"attempt"`
+	Cluster string  `json:"cluster"`
+	Nodes   string  `json:"nodes"`
+	Start   float64 `json:"start"`
+	// End is nil if it is still running.
+	End     *float64 `json:"end"`
+	Outcome string   `json:"outcome"`
+
+	// Optional.
+	Piece *int `json:"piece,omitempty"`
+	// Count is how many nodes Nodes names.
+	Count int `json:"count,omitempty"`
+	// LastStart is when the last of the agents started, if that is after Start.
+	LastStart *float64 `json:"last_start,omitempty"`
+}
+
+// Pass is a sampled planning pass.
+type Pass struct {
+	Cluster string  `json:"cluster"`
+	At      float64 `json:"at"`
+	// Plan keeps the scheduler's job numbers and nanoseconds, so that it can be
+	// recomputed exactly.
+	Plan *wire.Pass `json:"plan"`
+}
+
+// Fault is a process fault or node failure, as it really happened.
+type Fault struct {
+	At       float64 `json:"at"`
+	Fault    string  `json:"fault,omitempty"`
+	Target   string  `json:"target,omitempty"`
+	Who      string  `json:"who,omitempty"`
+	NodeDown string  `json:"node_down,omitempty"`
+	For      float64 `json:"for"`
+	By       float64 `json:"by,omitempty"`
+}
+
+// Final is a job's state after the run.
+type Final struct {
+	ID    string `json:"id"`
+	State string `json:"state"`
+}
+
+// Stop is the end of the run.
+type Stop struct {
+	At float64 `json:"at"`
+
+	// Optional.
+	// Closed is when witnessing ended. Final states were read between At and Closed.
+	Closed float64 `json:"closed,omitempty"`
+}

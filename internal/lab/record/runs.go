@@ -1,0 +1,176 @@
+package record
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/text/hostlist"
+)
+
+// MergeWithin is how far apart agents' starts, and their ends, may be for them
+// to share a run line.
+const MergeWithin = time.Second
+
+// A share is one agent's part in a piece.
+type share struct {
+	part
+	piece, agent int32
+	nodes        string
+	// end is Never while it runs.
+	start, end core.Time
+	outcome    string
+	// Nothing else has its nodes from freeFrom to freeUntil, in the record's seconds.
+	freeFrom, freeUntil float64
+}
+
+// outcomes lists each word before those that it explains: when one agent loses a
+// node, the others are told to kill their shares.
+var outcomes = []string{NodeFailure, Failed, KilledAlone, Timeout, Cancelled, Completed, Running}
+
+var outcomeWords = map[wire.Outcome]string{
+	wire.Outcome_OUTCOME_COMPLETED: Completed, wire.Outcome_OUTCOME_FAILED: Failed, wire.Outcome_OUTCOME_TIMEOUT: Timeout,
+	wire.Outcome_OUTCOME_CANCELLED: Cancelled, wire.Outcome_OUTCOME_NODE_FAILURE: NodeFailure,
+}
+
+// shares pairs agents' starts with their ends, in order of start. A start that
+// follows an end is a second run, and not a repeat. An agent that took over a
+// failed node's place has two shares of one piece.
+func (f *finisher) shares(seen []*wire.Witness) (shares []*share) {
+	type slot struct {
+		part
+		piece, agent int32
+		nodes        string
+	}
+	latest := map[slot]*share{}
+	for _, w := range seen {
+		key, at := slot{part{w.Job, w.Attempt, w.Group}, w.Piece, w.Agent, w.Nodes}, core.Time(w.At)
+		switch w.Kind {
+		case wire.Witness_KIND_RUN_STARTED:
+			if s := latest[key]; s == nil || s.end < at {
+				latest[key] = &share{key.part, w.Piece, w.Agent, w.Nodes, at, core.Never, Running, math.Inf(-1), math.Inf(1)}
+				shares = append(shares, latest[key])
+			}
+		case wire.Witness_KIND_RUN_ENDED:
+			if s := latest[key]; s != nil && s.end == core.Never {
+				s.end, s.outcome = at, cmp.Or(outcomeWords[w.Outcome], KilledAlone)
+			}
+		}
+	}
+	for _, s := range shares {
+		for _, kill := range f.kills[core.Peer{Group: int(s.group), Agent: int(s.agent)}] {
+			if s.start <= kill && kill < s.end && kill <= f.closed {
+				s.end, s.outcome = kill, NodeFailure
+			}
+		}
+	}
+	return shares
+}
+
+// bound finds when each share's nodes were last and next used, by a run or an armed hold.
+func (f *finisher) bound(shares []*share, holds []Hold) {
+	type use struct {
+		*share
+		from, until float64
+		hold        bool
+	}
+	var uses []*use
+	for _, h := range holds {
+		if h.Armed != nil {
+			uses = append(uses, &use{&share{nodes: h.Nodes}, *h.Armed, *cmp.Or(h.Released, new(math.Inf(1))), true})
+		}
+	}
+	for _, s := range shares {
+		uses = append(uses, &use{s, f.seconds(s.start), f.seconds(s.end), false})
+	}
+	slices.SortStableFunc(uses, func(x, y *use) int { return cmp.Compare(x.from, y.from) })
+	last := map[string]*use{}
+	for _, u := range uses {
+		for _, node := range expand(u.nodes) {
+			if before := last[node]; before != nil {
+				until, from := u.from, before.until
+				if !before.hold && !u.hold {
+					// Both lines may stretch, so each gets half of the gap.
+					until = (until + from) / 2
+					from = until
+				}
+				before.freeUntil, u.freeFrom = min(before.freeUntil, until), max(u.freeFrom, from)
+			}
+			last[node] = u
+		}
+	}
+}
+
+// expand takes a witness's list, which Compress wrote and so is well formed.
+func expand(list string) []string {
+	nodes, _ := hostlist.Expand(list)
+	return nodes
+}
+
+// runs merges the shares of each piece that started and ended together.
+func (f *finisher) runs(shares []*share, holds []Hold) (lines []Run) {
+	f.bound(shares, holds)
+	type piece struct {
+		part
+		index int32
+	}
+	var merged [][]*share
+	byPiece := map[piece][]int{}
+	for _, s := range shares {
+		key := piece{s.part, s.piece}
+		at := slices.IndexFunc(byPiece[key], func(i int) bool { return f.together(merged[i], s) })
+		if at < 0 {
+			byPiece[key] = append(byPiece[key], len(merged))
+			merged = append(merged, []*share{s})
+		} else {
+			merged[byPiece[key][at]] = append(merged[byPiece[key][at]], s)
+		}
+	}
+	for _, group := range merged {
+		lines = append(lines, f.run(group))
+	}
+	return lines
+}
+
+// together reports whether s can join a line without hiding a gap between
+// shares, or stretching any of them over another use of its nodes.
+func (f *finisher) together(group []*share, s *share) bool {
+	first := group[0]
+	if s.start.Sub(first.start) > MergeWithin || s.end.Sub(first.end).Abs() > MergeWithin || f.seconds(first.start) < s.freeFrom {
+		return false
+	}
+	return !slices.ContainsFunc(group, func(other *share) bool {
+		return f.seconds(other.end) > s.freeUntil || f.seconds(s.end) > other.freeUntil
+	})
+}
+
+func (f *finisher) run(group []*share) Run {
+	first, last := group[0], group[len(group)-1]
+	r := Run{
+		ID: f.id(first.job), Attempt: first.attempt, Cluster: f.cluster(first.group),
+		Nodes: first.nodes, Start: f.seconds(first.start), Piece: new(int(first.piece)),
+	}
+	if j := f.numbered[first.job]; j != nil && j.line.Whole != nil {
+		r.Piece = &j.line.Part
+	}
+	if last.start > first.start {
+		r.LastStart = new(f.seconds(last.start))
+	}
+	end, outcome := first.end, len(outcomes)
+	var names []string
+	for _, s := range group {
+		end, outcome = max(end, s.end), min(outcome, slices.Index(outcomes, s.outcome))
+		names = append(names, expand(s.nodes)...)
+	}
+	if r.Count, r.Outcome = len(names), outcomes[outcome]; len(group) > 1 {
+		slices.Sort(names)
+		r.Nodes = hostlist.Compress(names)
+	}
+	if end != core.Never {
+		r.End = new(f.seconds(end))
+	}
+	return r
+}

@@ -1,0 +1,80 @@
+package report
+
+import (
+	"math"
+	"slices"
+
+	"tutti/internal/lab/record"
+)
+
+// Agreements describes the start times that workflows were given.
+type Agreements struct {
+	// Promised counts the workflows that were ever promised a start.
+	Promised int `json:"promised"`
+	// AtOnce is the share of those submitted after zero whose answer was a promise.
+	AtOnce float64 `json:"at_once"`
+	// MeanRounds and MaxRounds are over the first promise of each attempt.
+	MeanRounds float64 `json:"mean_rounds"`
+	MaxRounds  int     `json:"max_rounds"`
+	// Moves is the mean for each promised workflow.
+	Moves    float64 `json:"moves"`
+	MaxMoves int     `json:"max_moves"`
+	// Withdrawn counts the promised attempts that gave way to another without running.
+	Withdrawn int `json:"withdrawn"`
+
+	// The rest are over workflows that started. Notice is from the first promise
+	// to the start, and LastNotice from the last.
+	Notice     Spread `json:"notice"`
+	LastNotice Spread `json:"last_notice"`
+	// PromiseError is how far the start was from the first T, and EstimateError
+	// how far from the estimate that came with a `waiting` answer.
+	PromiseError  Spread `json:"promise_error"`
+	EstimateError Spread `json:"estimate_error"`
+}
+
+func (r *run) agreements() Agreements {
+	var a Agreements
+	var timed, atOnce, attempts, rounds, moves int
+	var notice, lastNotice, promiseError, estimateError []float64
+	for _, j := range r.jobs {
+		if j.coupled() && j.Due >= 0 {
+			if timed++; j.Answer == record.Promised {
+				atOnce++
+			}
+		}
+		if len(j.promises) == 0 {
+			continue
+		}
+		a.Promised++
+		moved, start, last := 0, j.started(), j.promises[0]
+		for i, p := range j.promises {
+			if p.At <= start {
+				last = p
+			}
+			if i > 0 && j.promises[i-1].Attempt == p.Attempt {
+				moved++
+				continue
+			}
+			attempts, rounds, a.MaxRounds = attempts+1, rounds+int(p.Rounds), max(a.MaxRounds, int(p.Rounds))
+			if i > 0 && !j.ran(j.promises[i-1].Attempt) {
+				a.Withdrawn++
+			}
+		}
+		if moves, a.MaxMoves = moves+moved, max(a.MaxMoves, moved); start == never {
+			continue
+		}
+		notice, lastNotice = append(notice, start-j.promises[0].At), append(lastNotice, start-last.At)
+		promiseError = append(promiseError, math.Abs(start-j.promises[0].Start))
+		if j.Estimate != nil {
+			estimateError = append(estimateError, math.Abs(start-*j.Estimate))
+		}
+	}
+	a.AtOnce, a.MeanRounds, a.Moves = share(atOnce, timed), share(rounds, attempts), share(moves, a.Promised)
+	a.Notice, a.LastNotice = spreadOf(notice), spreadOf(lastNotice)
+	a.PromiseError, a.EstimateError = spreadOf(promiseError), spreadOf(estimateError)
+	return a
+}
+
+func (j *job) ran(attempt uint32) bool {
+	return slices.ContainsFunc(j.runs, func(line *record.Run) bool { return line.Attempt == attempt })
+}

@@ -1,0 +1,202 @@
+package sim
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
+)
+
+// directLatency is the time that any message takes in direct mode.
+const directLatency = 200 * time.Microsecond
+
+// direct wires machines straight to each other. Nothing in it can fail, so it
+// needs no replicas, sessions or clocks, and idle time costs nothing.
+type direct struct {
+	sim *Sim
+	// hosts holds each group's scheduler, and then its agents.
+	hosts [][]*host
+	// post holds the messages sent at postedAt, if they have not arrived.
+	post     *[]letter
+	postedAt core.Time
+}
+
+type letter struct {
+	from, to *host
+	msg      *wire.Message
+}
+
+// A host is one machine's core.SchedulerEnv.
+type host struct {
+	*direct
+	*actor
+	peer    core.Peer
+	machine core.Machine
+	// No scheduler is ever loaded, so only archived rows are kept. They are
+	// encoded when the batch ends.
+	changed map[core.Key]proto.Message
+	archive core.Encoded
+}
+
+func newDirect(sim *Sim) *direct {
+	d := &direct{sim: sim}
+	for group := range len(sim.site.Clusters) + 1 {
+		h := d.newHost(core.Peer{Group: group})
+		h.changed, h.archive = map[core.Key]proto.Message{}, core.Encoded{}
+		d.hosts = append(d.hosts, []*host{h})
+	}
+	sim.at(sim.now, d.start)
+	return d
+}
+
+func (d *direct) newHost(peer core.Peer) *host {
+	h := &host{direct: d, peer: peer}
+	h.actor = d.sim.newActor(d.sim.name(core.Addr{Peer: peer}), h.endBatch)
+	return h
+}
+
+func (d *direct) start() {
+	for group, hosts := range d.hosts {
+		scheduler := d.sim.newScheduler(hosts[0], group)
+		hosts[0].machine = scheduler
+		scheduler.Start()
+	}
+	for _, cluster := range d.sim.site.Clusters {
+		child := d.hosts[cluster.Group][0]
+		connectHosts(d.hosts[core.ParentGroup][0], child)
+		for i := range cluster.Agents {
+			h := d.newHost(core.Peer{Group: cluster.Group, Agent: i + 1})
+			h.machine = agent.New(h, cluster, i+1, nil)
+			d.hosts[cluster.Group] = append(d.hosts[cluster.Group], h)
+			connectHosts(child, h)
+		}
+	}
+}
+
+func connectHosts(a, b *host) {
+	a.machine.Connected(b.peer)
+	b.machine.Connected(a.peer)
+	a.wake()
+	b.wake()
+}
+
+func (d *direct) call(group int, user string, request proto.Message, done func(proto.Message, error)) {
+	h := d.hosts[group][0]
+	h.machine.(core.Scheduler).Serve(d.sim.newCall(user, request, func(response proto.Message, err error) {
+		// The answer may lead to another call, which must not enter this one.
+		d.sim.delay(0, func() { done(response, err) })
+	}))
+	h.wake()
+}
+
+func (d *direct) setDown(peer core.Peer, nodes []string, down bool) {
+	h := d.hosts[peer.Group][peer.Agent]
+	h.machine.(*agent.Agent).SetDown(nodes, down)
+	h.wake()
+}
+
+func (d *direct) deliver(post *[]letter) {
+	if post == d.post {
+		d.post = nil
+	}
+	for _, l := range *post {
+		d.sim.logMessage(l.from.peer, core.Addr{Peer: l.to.peer}, l.msg)
+		l.to.machine.Receive(l.from.peer, l.msg)
+		l.to.wake()
+	}
+}
+
+func (h *host) endBatch() core.Time {
+	due := h.machine.Advance()
+	h.save()
+	return due
+}
+
+func (h *host) save() {
+	if len(h.changed) > 0 {
+		for key, row := range h.changed { //nolint:gocritic // it fills a map
+			h.archive[key] = h.encode(row)
+		}
+		h.changed = map[core.Key]proto.Message{}
+	}
+}
+
+func (h *host) encode(row proto.Message) []byte {
+	data, err := proto.Marshal(row)
+	if err != nil {
+		h.sim.fail("%s cannot save a row: %w", h.name, err)
+	}
+	return data
+}
+
+func (h *host) Send(to core.Peer, msg *wire.Message) {
+	if h.post == nil || h.postedAt != h.sim.now {
+		post := new([]letter)
+		h.post, h.postedAt = post, h.sim.now
+		h.sim.delay(directLatency, func() { h.deliver(post) })
+	}
+	*h.post = append(*h.post, letter{h, h.hosts[to.Group][to.Agent], msg})
+}
+
+func (h *host) Witness(w *wire.Witness) {
+	w.At += int64(h.sim.now)
+	w.Group, w.Agent = int32(h.peer.Group), int32(h.peer.Agent)
+	h.sim.witness(w)
+}
+
+func (h *host) Put(key core.Key, row proto.Message) {
+	if !key.Live() {
+		h.changed[key] = row
+	}
+}
+
+func (h *host) Delete(key core.Key) {
+	if !key.Live() {
+		delete(h.changed, key)
+		delete(h.archive, key)
+	}
+}
+
+func (h *host) Get(key core.Key, row proto.Message) bool {
+	data, ok := h.archive[key]
+	if changed := h.changed[key]; changed != nil {
+		data, ok = h.encode(changed), true
+	}
+	return ok && proto.Unmarshal(data, row) == nil
+}
+
+func (h *host) Reply(call *core.Call, response proto.Message, err error) {
+	call.Done(func() proto.Message { return response }, err)
+}
+
+func (h *host) ReplyAtOnce(call *core.Call, response proto.Message) { h.Reply(call, response, nil) }
+
+func (h *host) ReplyLater(call *core.Call, build func() proto.Message) { call.Done(build, nil) }
+
+func (h *host) ReplyFromArchive(call *core.Call, read func(core.Archive) (proto.Message, error)) {
+	h.sim.delay(0, func() {
+		h.save()
+		response, err := read(h.archive)
+		h.Reply(call, response, err)
+	})
+}
+
+func (h *host) Background(work, done func()) {
+	h.sim.delay(0, func() {
+		work()
+		done()
+		h.wake()
+	})
+}
+
+func (h *host) Now() core.Time   { return h.sim.now }
+func (h *host) Random() uint64   { return h.sim.random.Uint64() }
+func (h *host) Witnessing() bool { return true }
+func (h *host) InStep(int) bool  { return true }
+func (h *host) Guessing() bool   { return false }
+func (h *host) Faultless() bool  { return true }
+
+func (h *host) Advise(peer core.Peer, msg *wire.Message) { h.Send(peer, msg) }

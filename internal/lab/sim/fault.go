@@ -1,0 +1,221 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/lab/trace"
+)
+
+// The faults that scripts and the explorer may use, beside those of a trace.
+const (
+	// PowerCut is a kill after which the machine boots again, with a new monotonic clock.
+	PowerCut = "power_cut"
+	// ShutDown is a kill with warning, as by SIGTERM.
+	ShutDown = "shut_down"
+	// Deaf loses what is sent to the processes, and Mute what they send.
+	Deaf = "deaf"
+	Mute = "mute"
+	// Unlink cuts replicas off from other groups, but not from clients or agents.
+	Unlink = "unlink"
+	// Shun is an isolation that clients still get through.
+	Shun = "shun"
+	// CrowdedDisk has a disk report that it has no room. On a FullDisk, writes fail too.
+	CrowdedDisk = "crowded_disk"
+	FullDisk    = "full_disk"
+	// SlowDisk adds `by` seconds to each write.
+	SlowDisk = "slow_disk"
+	// Drift has the monotonic clock gain `by` parts in a million.
+	Drift = "drift"
+	// BadWeather is the record's word for [Sim.Storm].
+	BadWeather = "weather"
+)
+
+// A fault is one that has begun.
+type fault struct {
+	line *trace.Line
+	from core.Time
+	// undo is nil once it has ended.
+	undo func()
+}
+
+// Inject begins a fault or node failure now, whatever the line's time.
+func (s *Sim) Inject(line *trace.Line) {
+	if line.Kind() == trace.KindNodeDown {
+		s.begin(line, func() func() { return s.failNodes(line.NodeDown) })
+	} else {
+		s.Strike(line, s.Pick(line.Group(s.site), line.Who)...)
+	}
+}
+
+// Pick returns the processes of a group that a fault line's `who` names. If the
+// group has no leader, a follower stands in for it.
+func (s *Sim) Pick(group int, who string) []core.Addr {
+	leader := s.full.leader(group)
+	chosen := slices.Clone(s.full.replicas[group])
+	switch {
+	case who == trace.WholeCluster:
+		chosen = append(chosen, s.full.agents[group]...)
+	case who == trace.Leader && leader != nil:
+		chosen = []*process{leader}
+	case who == trace.OneAgent:
+		chosen = s.pickOne(slices.Clone(s.full.agents[group]))
+	case who != trace.AllReplicas:
+		chosen = s.pickOne(slices.DeleteFunc(chosen, func(p *process) bool { return p == leader }))
+	}
+	addrs := make([]core.Addr, len(chosen))
+	for i, p := range chosen {
+		addrs[i] = p.addr
+	}
+	return addrs
+}
+
+// pickOne prefers a process that is up.
+func (s *Sim) pickOne(processes []*process) []*process {
+	down := func(p *process) bool { return p.life == nil }
+	if slices.ContainsFunc(processes, func(p *process) bool { return !down(p) }) {
+		processes = slices.DeleteFunc(processes, down)
+	}
+	if len(processes) == 0 {
+		return nil
+	}
+	i := s.random.IntN(len(processes))
+	return processes[i : i+1]
+}
+
+// Strike begins a line's fault now, on the given processes.
+func (s *Sim) Strike(line *trace.Line, addrs ...core.Addr) {
+	s.begin(line, func() func() {
+		var processes []*process
+		var undos []func()
+		for _, addr := range addrs {
+			s.logf("FAULT %s strikes %s for %g s (by %g)", line.Fault, s.name(addr), line.For, line.By)
+			processes = append(processes, s.full.process(addr))
+		}
+		if c, ok := cutOf[line.Fault]; ok {
+			c.inside = processes
+			return enlist(&s.full.cuts, &c)
+		}
+		for _, p := range processes {
+			undos = append(undos, p.suffer(line))
+		}
+		return func() {
+			for _, undo := range undos {
+				undo()
+			}
+		}
+	})
+}
+
+var cutOf = map[string]cut{
+	trace.Isolate: {in: true, out: true},
+	Deaf:          {in: true},
+	Mute:          {out: true},
+	Unlink:        {in: true, out: true, linkOnly: true, sparesClients: true},
+	Shun:          {in: true, out: true, sparesClients: true},
+}
+
+// Storm gives the whole network bad weather for some seconds.
+func (s *Sim) Storm(weather Weather, seconds float64) {
+	s.begin(&trace.Line{Fault: BadWeather, For: seconds}, func() func() {
+		s.logf("FAULT weather %+v for %g s", weather, seconds)
+		return enlist(&s.full.weather, &weather)
+	})
+}
+
+// enlist adds an item to a list, and returns what takes it out.
+func enlist[T any](list *[]*T, item *T) func() {
+	*list = append(*list, item)
+	return func() { *list = slices.DeleteFunc(*list, func(other *T) bool { return other == item }) }
+}
+
+// suffer applies a fault to one process, and returns what ends it.
+func (p *process) suffer(line *trace.Line) (undo func()) {
+	by := core.DurationOf(line.By)
+	switch line.Fault {
+	case trace.Pause:
+		p.pauses++
+		return p.resume
+	case trace.Skew:
+		p.clock.skew += by
+		return func() { p.clock.skew -= by }
+	case Drift:
+		drift := func(ppm float64) {
+			p.clock.addDrift(ppm, p.sim.now)
+			p.actor.wake()
+		}
+		drift(line.By)
+		return func() { drift(-line.By) }
+	case CrowdedDisk, FullDisk, SlowDisk:
+		return p.disk.suffer(line.Fault, by)
+	case trace.Kill, PowerCut, trace.Wipe, trace.Rollback:
+		p.kill()
+	case ShutDown:
+		p.shutDown()
+	default:
+		panic("sim: unknown fault " + line.Fault)
+	}
+	switch {
+	case line.Fault == PowerCut:
+		p.reboot()
+	case line.Fault == trace.Wipe && p.disk != nil:
+		p.disk.wipe()
+	case line.Fault == trace.Rollback && p.disk != nil && p.disk.old != nil:
+		p.disk.rollBack()
+	}
+	return p.revive
+}
+
+func (d *disk) suffer(kind string, by time.Duration) (undo func()) {
+	if d == nil {
+		return func() {}
+	}
+	if kind == SlowDisk {
+		d.slow += by
+		return func() { d.slow -= by }
+	}
+	count := &d.crowded
+	if kind == FullDisk {
+		count = &d.full
+	}
+	count.Add(1)
+	return func() { count.Add(-1) }
+}
+
+func (s *Sim) begin(line *trace.Line, apply func() (undo func())) {
+	if s.stopped {
+		return
+	}
+	f := &fault{line: line, from: s.now, undo: apply()}
+	s.faults = append(s.faults, f)
+	s.at(s.now.Add(core.DurationOf(line.For)), func() { s.end(f) })
+}
+
+func (s *Sim) end(f *fault) {
+	if undo := f.undo; undo != nil {
+		f.undo = nil
+		s.logf("HEAL %s%s %s %s", f.line.Fault, f.line.NodeDown, f.line.Target, f.line.Who)
+		undo()
+		s.builder.Fault(f.line, f.from, s.now)
+	}
+}
+
+// FaultsEnd returns when the faults that have begun will all have ended.
+func (s *Sim) FaultsEnd() float64 {
+	end := s.Now()
+	for _, f := range s.faults {
+		end = max(end, f.from.Sub(s.zero).Seconds()+f.line.For)
+	}
+	return end
+}
+
+// Heal ends every fault, and lets no other begin.
+func (s *Sim) Heal() {
+	s.stopped, s.watchers = true, nil
+	for _, f := range s.faults {
+		s.at(s.now, func() { s.end(f) })
+	}
+	s.faults = nil
+	s.run(s.now, nil)
+}

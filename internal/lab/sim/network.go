@@ -1,0 +1,124 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/wire"
+)
+
+// A sound network delivers in order, and takes this long.
+const (
+	leastLatency = 100 * time.Microsecond
+	mostLatency  = 300 * time.Microsecond
+)
+
+// Weather is what a bad network does to envelopes. Loss also strikes clients.
+type Weather struct {
+	// Loss, Repeat and Late are the chances that an envelope is lost, arrives
+	// twice, or is held up.
+	Loss, Repeat, Late float64
+	// Delay is the most that a late envelope or a repeat is held up for.
+	Delay time.Duration
+	// Jitter is the most that any envelope is held up for.
+	Jitter time.Duration
+	// Only, if it is set, limits the loss to what carries that step.
+	Only Step
+}
+
+// A cut loses what crosses the edge of a set of processes.
+type cut struct {
+	inside []*process
+	// in and out are the directions that are cut.
+	in, out bool
+	// linkOnly spares all but the traffic between the replicas of different groups.
+	linkOnly bool
+	// sparesClients lets clients through.
+	sparesClients bool
+}
+
+// blocked reports whether a cut lies between two processes. Nil is a client.
+func (f *full) blocked(from, to *process) bool {
+	for _, c := range f.cuts {
+		if client := from == nil || to == nil; client && c.sparesClients || !client && c.linkOnly && from.addr.Group == to.addr.Group {
+			continue
+		}
+		leaves, enters := slices.Contains(c.inside, from), slices.Contains(c.inside, to)
+		if c.out && leaves && !enters || c.in && enters && !leaves {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *full) chance(p float64) bool { return p > 0 && f.random.Float64() < p }
+
+// lost reports whether something sent now never arrives. It shows watchers the
+// messages in it.
+func (f *full) lost(from, to *process, seen ...Sighting) bool {
+	lost := false
+	for _, sighting := range seen {
+		lost = f.show(sighting) || lost
+	}
+	return lost || f.blocked(from, to) || slices.ContainsFunc(f.weather, func(w *Weather) bool {
+		exposed := w.Only == "" || slices.ContainsFunc(seen, func(s Sighting) bool { return s.Step == w.Only })
+		return exposed && f.chance(w.Loss)
+	})
+}
+
+func (f *full) send(from, to *process, envelope *wire.Envelope) {
+	seen := make([]Sighting, 0, 4)
+	for _, msg := range envelope.GetSegment().GetMessages() {
+		seen = append(seen, Sighting{From: from.addr, To: to.addr, Step: stepOf(msg), Message: msg})
+	}
+	if f.lost(from, to, seen...) {
+		return
+	}
+	var original *wire.Envelope
+	if f.options.CheckEnvelopes {
+		original = proto.CloneOf(envelope)
+	}
+	arrive := func() {
+		if original != nil && !proto.Equal(original, envelope) {
+			f.fail("%s changed an envelope after sending it, from %v to %v", from.actor.name, original, envelope)
+		}
+		switch l := to.life; {
+		case l == nil || f.blocked(from, to):
+		case to.pauses > 0:
+			l.post(func() { l.Deliver(from.addr, envelope) })
+		default:
+			l.Deliver(from.addr, envelope)
+			to.actor.wake()
+		}
+	}
+	if f.instant {
+		f.at(f.now, arrive)
+		return
+	}
+	path := [2]*process{from, to}
+	at := max(f.now.Add(f.draw(leastLatency, mostLatency)), f.arrivals[path])
+	f.arrivals[path] = at
+	for _, w := range f.weather {
+		if f.chance(w.Repeat) {
+			f.at(at.Add(f.draw(0, w.Delay)), arrive)
+		}
+		if f.chance(w.Late) {
+			at = at.Add(f.draw(0, w.Delay))
+		}
+		at = at.Add(f.draw(0, w.Jitter))
+	}
+	f.at(at, arrive)
+}
+
+// carry takes a request or an answer between a client, which is nil, and a process.
+func (f *full) carry(from, to *process, arrive func()) {
+	var seen []Sighting
+	if from != nil {
+		seen = append(seen, Sighting{From: from.addr, Step: Reply})
+	}
+	if !f.lost(from, to, seen...) {
+		f.delay(f.draw(leastLatency, mostLatency), arrive)
+	}
+}

@@ -1,0 +1,116 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
+)
+
+// LiveRows returns the keys of the live rows of a group's leader, in order.
+func (s *Sim) LiveRows(group int) []core.Key {
+	if p := s.full.leader(group); p != nil {
+		return slices.Sorted(maps.Keys(p.life.rows))
+	}
+	return nil
+}
+
+func (l *life) newAgent(env core.Env) core.Machine {
+	l.agent = agent.New(env, l.sim.site.Group(l.addr.Group), l.addr.Agent, nil)
+	return loggedMachine{l.agent, l}
+}
+
+func (l *life) newScheduler(env core.SchedulerEnv) core.Scheduler {
+	l.rows = map[core.Key]bool{}
+	scheduler := l.sim.newScheduler(&observedEnv{SchedulerEnv: env, life: l}, l.addr.Group)
+	return observedScheduler{loggedMachine{scheduler, l}, scheduler}
+}
+
+// loggedMachine logs what a machine is told.
+type loggedMachine struct {
+	core.Machine
+	life *life
+}
+
+func (m loggedMachine) Connected(peer core.Peer) {
+	m.logSession("opens", peer)
+	m.Machine.Connected(peer)
+}
+
+func (m loggedMachine) Disconnected(peer core.Peer) {
+	m.logSession("ends", peer)
+	m.Machine.Disconnected(peer)
+}
+
+func (m loggedMachine) Receive(peer core.Peer, msg *wire.Message) {
+	m.life.sim.logMessage(peer, m.life.addr, msg)
+	m.Machine.Receive(peer, msg)
+}
+
+func (m loggedMachine) logSession(verb string, peer core.Peer) {
+	sim := m.life.sim
+	sim.logf("%s %s a session with %s", m.life.actor.name, verb, sim.name(core.Addr{Peer: peer}))
+}
+
+// observedScheduler and observedEnv keep the list of a leader's live rows.
+type observedScheduler struct {
+	loggedMachine
+	scheduler core.Scheduler
+}
+
+func (s observedScheduler) Load(key core.Key, value []byte) error {
+	s.life.rows[key] = true
+	return s.scheduler.Load(key, value)
+}
+
+func (s observedScheduler) Follows(table byte) bool {
+	follower, ok := s.scheduler.(core.Follower)
+	return ok && follower.Follows(table)
+}
+
+func (s observedScheduler) Unload(key core.Key) {
+	if follower, ok := s.scheduler.(core.Follower); ok {
+		delete(s.life.rows, key)
+		follower.Unload(key)
+	}
+}
+
+func (s observedScheduler) Start() {
+	s.life.ledAt = s.life.sim.now
+	s.life.sim.logf("%s starts its scheduler", s.life.actor.name)
+	s.scheduler.Start()
+}
+
+func (s observedScheduler) Serve(call *core.Call) { s.scheduler.Serve(call) }
+
+type observedEnv struct {
+	core.SchedulerEnv
+	life   *life
+	latest core.Time
+}
+
+func (e *observedEnv) Put(key core.Key, row proto.Message) {
+	if key.Live() {
+		e.life.rows[key] = true
+	}
+	e.SchedulerEnv.Put(key, row)
+}
+
+func (e *observedEnv) Delete(key core.Key) {
+	delete(e.life.rows, key)
+	e.SchedulerEnv.Delete(key)
+}
+
+// Now checks that a scheduler's time never goes back.
+func (e *observedEnv) Now() core.Time {
+	now := e.SchedulerEnv.Now()
+	if now < e.latest {
+		e.life.sim.fail("site time went back by %v on %s", e.latest.Sub(now), e.life.actor.name)
+	}
+	e.latest = now
+	return now
+}

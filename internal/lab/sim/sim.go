@@ -1,0 +1,159 @@
+// Package sim runs the real parent, child and agent code in virtual time. The
+// same site, trace and seed give the same record.
+//
+// Without process faults, the machines are wired straight to each other. With
+// them, every replica runs its real Raft, storage, sessions and clock, over a
+// simulated network and disks.
+//
+// [Play] plays a trace. A scripted test calls [New], aims faults with [Sim.On]
+// and [Sim.At], and then calls [Sim.Start], [Sim.RunUntil] and [Sim.Finish].
+package sim
+
+import (
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
+	"tutti/internal/contract/wire"
+	"tutti/internal/lab/record"
+	"tutti/internal/lab/trace"
+	"tutti/internal/scheduling/child"
+	"tutti/internal/scheduling/parent"
+)
+
+// epoch is the true time at which a simulated site is switched on.
+const epoch = core.Time(1_800_000_000 * time.Second)
+
+// Options are a simulation's settings. The zero value is a valid one.
+type Options struct {
+	Seed uint64
+	// Full runs replicas, sessions and clocks even if the trace has no process
+	// fault. Scripted faults need it.
+	Full bool
+	// CheckEnvelopes fails the run if a process changes an envelope that it has sent.
+	CheckEnvelopes bool
+	// LogBytes is replica.Config.LogBytes. A few KiB makes followers fetch snapshots.
+	LogBytes uint64
+	// Log receives a line for each fault, request, message and witness.
+	Log io.Writer
+	// Progress is told the share of the trace that Play has played.
+	Progress func(share float64)
+}
+
+// A backend is a site's processes, in one of the two modes.
+type backend interface {
+	// call puts a request to a group, as an admin, and calls done once.
+	call(group int, user string, request proto.Message, done func(proto.Message, error))
+	// setDown fails or restores some of an agent's nodes.
+	setDown(agent core.Peer, nodes []string, down bool)
+}
+
+// A Sim is one simulated site. It belongs to one goroutine. Its exported methods
+// take and give times in seconds from the trace's zero.
+type Sim struct {
+	loop
+	site    *site.Site
+	trace   *trace.Trace
+	options Options
+	random  *rand.Rand
+	builder *record.Builder
+	zero    core.Time
+
+	backend backend
+	// full is the backend, in full mode.
+	full *full
+
+	// open counts the requests that have no answer yet.
+	open int
+	// keys counts the keys that have been made up.
+	keys int
+	// unanswered holds, for each such submission, the lines that need its number.
+	unanswered map[string][]*trace.Line
+	faults     []*fault
+	// stopped is set once the trace has ended, after which no fault begins.
+	stopped  bool
+	outages  outages
+	watchers []func(Sighting) bool
+	// logged holds the witnesses that the log has shown. Each replica repeats them.
+	logged map[string]bool
+}
+
+// Play plays a whole trace, and returns its record.
+func Play(s *site.Site, t *trace.Trace, options Options) (*record.Record, error) {
+	sim, err := New(s, t, options)
+	if err != nil {
+		return nil, err
+	}
+	defer sim.Close()
+	sim.Start()
+	const steps = 1000
+	for step := 1.0; step <= steps && options.Progress != nil; step++ {
+		sim.RunUntil(t.Stop * step / steps)
+		options.Progress(step / steps)
+	}
+	return sim.Finish()
+}
+
+// New switches a site on, and runs it until just before the trace's zero.
+func New(s *site.Site, t *trace.Trace, options Options) (*Sim, error) {
+	sim := &Sim{
+		site: s, trace: t, options: options, random: rand.New(rand.NewPCG(options.Seed, 0)),
+		builder: record.NewBuilder(s), unanswered: map[string][]*trace.Line{}, logged: map[string]bool{},
+	}
+	sim.now, sim.zero = epoch, epoch.Add(time.Second)
+	if options.Full || t.Has(trace.KindFault) {
+		sim.full = newFull(sim)
+		sim.backend = sim.full
+		sim.full.warmUp()
+	} else {
+		sim.backend = newDirect(sim)
+	}
+	// Backlog lines are a nanosecond apart, so that submit times keep their order.
+	backlog, _ := t.Split()
+	sim.run(sim.zero-core.Time(len(backlog)), nil)
+	if sim.err != nil {
+		sim.Close()
+		return nil, sim.err
+	}
+	return sim, nil
+}
+
+// Close releases the simulated disks.
+func (s *Sim) Close() {
+	if s.full != nil {
+		s.full.close()
+	}
+}
+
+// Now returns the present time.
+func (s *Sim) Now() float64 { return s.now.Sub(s.zero).Seconds() }
+
+// Zero returns the trace's zero on the true clock, which the API's times count on.
+func (s *Sim) Zero() core.Time { return s.zero }
+
+// Err returns what stopped the simulation, such as a panic in the code under test.
+func (s *Sim) Err() error { return s.err }
+
+// At has event called at the given time. It may inject faults and send lines.
+func (s *Sim) At(t float64, event func()) { s.at(s.time(t), event) }
+
+// RunUntil runs the site up to the given time.
+func (s *Sim) RunUntil(t float64) { s.run(s.time(t), nil) }
+
+func (s *Sim) time(t float64) core.Time { return s.zero + core.TimeOf(t) }
+
+func (s *Sim) newScheduler(env core.SchedulerEnv, group int) core.Scheduler {
+	if group == core.ParentGroup {
+		return parent.New(env, s.site)
+	}
+	return child.New(env, s.site, group)
+}
+
+func (s *Sim) witness(w *wire.Witness) {
+	s.logWitness(w)
+	s.builder.Witness(w)
+}

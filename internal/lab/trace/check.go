@@ -1,0 +1,130 @@
+package trace
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"tutti/internal/contract/site"
+	"tutti/internal/text/hostlist"
+	"tutti/internal/text/suggest"
+)
+
+// MaxSeconds bounds every time and duration in a trace, so that their sums fit
+// in nanoseconds. It is about 30 years.
+const MaxSeconds = 1e9
+
+// A checker refuses lines that cannot be played. A job that is well formed but
+// asks for too much is played, so that the record shows its refusal.
+type checker struct {
+	site     *site.Site
+	clusters []string
+	nodes    map[string]bool
+}
+
+func newChecker(s *site.Site) *checker {
+	c := &checker{site: s, clusters: s.ClusterNames(), nodes: map[string]bool{}}
+	for _, cluster := range s.Clusters {
+		for _, node := range cluster.Nodes {
+			c.nodes[node.Name] = true
+		}
+	}
+	return c
+}
+
+func (c *checker) line(l *Line) error {
+	kind, count := l.kinds()
+	if count != 1 {
+		return errors.New("a line needs exactly one of the keys pieces, cancel, status, queue, update, drain, resume, maintenance, node_down, fault and stop")
+	}
+	if math.IsNaN(l.At) {
+		return errors.New(`the line has no "at"`)
+	}
+	for _, seconds := range []*float64{&l.At, &l.Limit, &l.For, &l.By, l.Begin, l.Runtime} {
+		if seconds != nil && math.Abs(*seconds) > MaxSeconds {
+			return fmt.Errorf("%.0f s is too long: times count from the trace's zero, up to %.0f s", *seconds, MaxSeconds)
+		}
+	}
+	switch {
+	case kind == KindJob:
+		return c.job(l)
+	case kind == KindUpkeep:
+		return c.upkeep(l)
+	case kind >= KindNodeDown && l.At < 0:
+		return errors.New(`a failure, fault or stop needs an "at" of 0 or more`)
+	case (kind == KindNodeDown || kind == KindFault) && l.For <= 0:
+		return errors.New(`a failure or fault needs a "for" above 0`)
+	case kind == KindNodeDown:
+		return c.nodeDown(l)
+	case kind == KindFault:
+		return c.fault(l)
+	}
+	return nil
+}
+
+// fault also refuses what a group cannot come back from, since the run would never end.
+func (c *checker) fault(l *Line) error {
+	if err := CheckFault(l, c.site); err != nil {
+		return err
+	}
+	alone := l.Who == Leader && len(c.site.Replicas(l.Group(c.site))) == 1
+	if l.Fault == Wipe && (alone || l.Who == AllReplicas || l.Who == WholeCluster) {
+		return fmt.Errorf("it wipes every disk of %s, which would then stay down until an operator stepped in", l.Target)
+	}
+	return nil
+}
+
+func (c *checker) job(l *Line) error {
+	switch {
+	case l.ID == "" || l.User == "":
+		return errors.New(`a job needs an "id" and a "user"`)
+	case l.Limit <= 0:
+		return errors.New(`a job needs a "limit" above 0`)
+	case l.Runtime == nil || *l.Runtime < 0:
+		return errors.New(`a job needs a "runtime" of 0 or more`)
+	case len(l.Pieces) == 0:
+		return errors.New("a job needs at least one piece")
+	}
+	for _, p := range l.Pieces {
+		if err := oneOf("cluster", p.Cluster, c.clusters); err != nil {
+			return err
+		}
+		if p.Nodes < 1 {
+			return errors.New(`a piece needs "nodes" of 1 or more`)
+		}
+	}
+	return nil
+}
+
+func (c *checker) nodeDown(l *Line) error {
+	names, err := hostlist.Expand(l.NodeDown)
+	for _, name := range names {
+		if !c.nodes[name] {
+			return fmt.Errorf("the site has no node %q", name)
+		}
+	}
+	return err
+}
+
+// CheckFault refuses a fault line whose kind, target or victims are unknown.
+func CheckFault(l *Line, s *site.Site) error {
+	if l.Target == Parent && l.Who == OneAgent {
+		return errors.New("the parent has no agents")
+	}
+	err := errors.Join(
+		oneOf("fault", l.Fault, Faults),
+		oneOf("target", l.Target, append([]string{Parent}, s.ClusterNames()...)),
+		oneOf("who", l.Who, Whos))
+	if err == nil && l.Who == Follower && len(s.Replicas(l.Group(s))) < 2 {
+		return fmt.Errorf("%s has one replica, and so no follower", l.Target)
+	}
+	return err
+}
+
+func oneOf(key, value string, known []string) error {
+	if slices.Contains(known, value) {
+		return nil
+	}
+	return fmt.Errorf("unknown %s %q%s", key, value, suggest.Hint(value, known))
+}

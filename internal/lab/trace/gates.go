@@ -1,0 +1,112 @@
+package trace
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// Gates are the keys of a job line that keep the job, or its tasks, out of the queue.
+type Gates struct {
+	// Tasks makes the job an array, with indices from 0.
+	Tasks    int   `json:"tasks,omitempty"`
+	Throttle int32 `json:"throttle,omitempty"`
+	// These list the ids of earlier job lines.
+	AfterOK    []string `json:"afterok,omitempty"`
+	AfterAny   []string `json:"afterany,omitempty"`
+	AfterNotOK []string `json:"afternotok,omitempty"`
+	// Held belongs to update lines too.
+	Held *bool `json:"held,omitempty"`
+}
+
+// After returns the ids of all the jobs that are depended on.
+func (g *Gates) After() []string { return slices.Concat(g.AfterOK, g.AfterAny, g.AfterNotOK) }
+
+// StartsHeld reports whether the job is submitted held.
+func (g *Gates) StartsHeld() bool { return g.Held != nil && *g.Held }
+
+// Gated reports whether any line is an update, or a job with gates.
+func (t *Trace) Gated() bool {
+	return slices.ContainsFunc(t.Lines, func(l *Line) bool { return l.Tasks > 0 || l.Held != nil || l.Update != "" || len(l.After()) > 0 })
+}
+
+// TaskName returns the id that a record gives to a task of an array.
+func TaskName(array string, index int) string { return array + "_" + strconv.Itoa(index) }
+
+// Needs returns the ids of the jobs whose numbers must be known to send the line.
+func (l *Line) Needs() []string {
+	if subject := l.Subject(); subject != "" {
+		return []string{subject}
+	}
+	return l.After()
+}
+
+// Number returns the number of the job or task that a line is about, or 0 if
+// number does not know the line's subject.
+func (l *Line) Number(number func(id string) uint64) uint64 {
+	n := number(l.Subject())
+	if n != 0 && l.Task != nil {
+		return jobspec.TaskID(n, *l.Task)
+	}
+	return n
+}
+
+// Submission is Spec with the job's dependencies. It is nil if number does not know one.
+func (l *Line) Submission(zero core.Time, number func(id string) uint64) *tuttiv1.JobSpec {
+	spec := l.Spec(zero)
+	for kind, ids := range [][]string{
+		tuttiv1.Dependency_KIND_AFTER_OK: l.AfterOK, tuttiv1.Dependency_KIND_AFTER_ANY: l.AfterAny, tuttiv1.Dependency_KIND_AFTER_NOT_OK: l.AfterNotOK,
+	} {
+		for _, id := range ids {
+			if number(id) == 0 {
+				return nil
+			}
+			spec.After = append(spec.After, &tuttiv1.Dependency{Kind: tuttiv1.Dependency_Kind(kind), Job: number(id)})
+		}
+	}
+	return spec
+}
+
+// Change returns the request for an update line. Without held, it sets the priority.
+func (l *Line) Change(number uint64) *tuttiv1.UpdateRequest {
+	if l.Held != nil {
+		return &tuttiv1.UpdateRequest{Id: number, Held: l.Held}
+	}
+	return &tuttiv1.UpdateRequest{Id: number, Priority: &l.Priority}
+}
+
+// checkGates takes the job lines before l.
+func checkGates(l *Line, earlier map[string]*Line) error {
+	if l.Tasks < 0 || l.Tasks > jobspec.MaxTasks {
+		return fmt.Errorf(`"tasks" must be from 1 to %d`, jobspec.MaxTasks)
+	}
+	for _, id := range l.After() {
+		if earlier[id] == nil {
+			return fmt.Errorf("it depends on %q, which is no earlier job's id", id)
+		}
+		if l.At < 0 {
+			return errors.New(`a job with dependencies needs an "at" of 0 or more`)
+		}
+	}
+	return nil
+}
+
+// checkSubject takes the job line that l names, or nil.
+func checkSubject(l, subject *Line) error {
+	switch {
+	case subject == nil:
+		return fmt.Errorf("no job before the stop line has the id %q", l.Subject())
+	case l.Task != nil && (*l.Task < 0 || *l.Task >= subject.Tasks):
+		return fmt.Errorf("%q has no task %d", subject.ID, *l.Task)
+	case l.Task == nil && l.Status != "" && subject.Tasks > 0:
+		return fmt.Errorf(`%q is an array, so its status needs a "task"`, subject.ID)
+	case l.Update != "" && l.Held != nil && l.Priority != 0:
+		return errors.New(`an update has "held" or "priority", not both`)
+	}
+	return nil
+}

@@ -1,0 +1,192 @@
+// Package trace reads and writes the workloads that `tutti sim` and `tutti bench`
+// play: jobs, cancels, queries and faults, one JSON object on each line.
+package trace
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
+	"tutti/internal/text/units"
+)
+
+// Kind is what a line does.
+type Kind int
+
+// The kinds of line.
+const (
+	KindNone Kind = iota
+	KindJob
+	KindCancel
+	KindStatus
+	KindQueue
+	KindUpdate
+	KindUpkeep
+	KindNodeDown
+	KindFault
+	KindStop
+)
+
+// The process faults.
+const (
+	Kill     = "kill"
+	Pause    = "pause"
+	Isolate  = "isolate"
+	Wipe     = "wipe"
+	Rollback = "rollback"
+	Skew     = "skew"
+)
+
+// Kills reports whether a fault ends the processes that it strikes.
+func Kills(fault string) bool { return fault == Kill || fault == Wipe || fault == Rollback }
+
+// The processes of its target that a fault strikes.
+const (
+	Leader       = "leader"
+	Follower     = "follower"
+	AllReplicas  = "all"
+	OneAgent     = "agent"
+	WholeCluster = "cluster"
+)
+
+// Parent is the target that names the parent's group.
+const Parent = site.ParentName
+
+// Faults and Whos list the values of a fault line's keys.
+var (
+	Faults = []string{Kill, Pause, Isolate, Wipe, Rollback, Skew}
+	Whos   = []string{Leader, Follower, AllReplicas, OneAgent, WholeCluster}
+)
+
+// A Line is one event. Times are seconds from the trace's zero.
+type Line struct {
+	At float64 `json:"at"`
+
+	ID       string   `json:"id,omitempty"`
+	User     string   `json:"user,omitempty"`
+	Account  string   `json:"account,omitempty"`
+	Priority int32    `json:"priority,omitempty"`
+	Begin    *float64 `json:"begin,omitempty"`
+	Limit    float64  `json:"limit,omitempty"`
+	Runtime  *float64 `json:"runtime,omitempty"`
+	Exit     int32    `json:"exit,omitempty"`
+	// FixedStart keeps a workflow's promised start from moving earlier.
+	FixedStart bool    `json:"fixed_start,omitempty"`
+	Pieces     []Piece `json:"pieces,omitempty"`
+	NoRequeue  bool    `json:"no_requeue,omitempty"`
+	Gates
+
+	Cancel string `json:"cancel,omitempty"`
+	Status string `json:"status,omitempty"`
+	Queue  string `json:"queue,omitempty"`
+	Update string `json:"update,omitempty"`
+	// Task narrows a cancel, status or update to one task of an array.
+	Task *int `json:"task,omitempty"`
+
+	Upkeep
+
+	NodeDown string  `json:"node_down,omitempty"`
+	Fault    string  `json:"fault,omitempty"`
+	Target   string  `json:"target,omitempty"`
+	Who      string  `json:"who,omitempty"`
+	For      float64 `json:"for,omitempty"`
+	By       float64 `json:"by,omitempty"`
+
+	Stop bool `json:"stop,omitempty"`
+
+	// Whole is set by [Trace.Uncoupled] on a line that stands for piece number
+	// Part of that workflow.
+	Whole *Line `json:"-"`
+	Part  int   `json:"-"`
+}
+
+// A Piece is whole nodes on one cluster. Each amount is a least value per node.
+type Piece struct {
+	Cluster  string   `json:"cluster"`
+	Nodes    int32    `json:"nodes"`
+	CPUs     int32    `json:"cpus,omitempty"`
+	Memory   Size     `json:"memory,omitempty"`
+	GPUs     int32    `json:"gpus,omitempty"`
+	GPUType  string   `json:"gpu_type,omitempty"`
+	Storage  Size     `json:"storage,omitempty"`
+	Features []string `json:"features,omitempty"`
+}
+
+// Size is bytes. A file gives it as text such as "512G", or as a number of bytes.
+type Size int64
+
+// MarshalJSON writes the size with a unit.
+func (s Size) MarshalJSON() ([]byte, error) { return json.Marshal(units.FormatSize(int64(s))) }
+
+// UnmarshalJSON reads either form.
+func (s *Size) UnmarshalJSON(data []byte) error {
+	var text string
+	if json.Unmarshal(data, (*int64)(s)) == nil {
+		return nil
+	} else if json.Unmarshal(data, &text) != nil {
+		return fmt.Errorf(`%.40q is not a size: write it as "512G"`, data)
+	}
+	size, err := units.ParseSize(text)
+	*s = Size(size)
+	return err
+}
+
+// Kind returns what the line does.
+func (l *Line) Kind() Kind {
+	kind, _ := l.kinds()
+	return kind
+}
+
+// kinds returns one of the kinds that the line has keys for, and their count.
+func (l *Line) kinds() (kind Kind, count int) {
+	for k, has := range [...]bool{
+		KindJob: l.Pieces != nil, KindCancel: l.Cancel != "", KindStatus: l.Status != "", KindQueue: l.Queue != "",
+		KindUpdate: l.Update != "", KindUpkeep: l.Hosts() != "", KindNodeDown: l.NodeDown != "", KindFault: l.Fault != "", KindStop: l.Stop,
+	} {
+		if has {
+			kind, count = Kind(k), count+1
+		}
+	}
+	return kind, count
+}
+
+// Subject returns the id of the job that a cancel, status or update line is about.
+func (l *Line) Subject() string { return l.Cancel + l.Status + l.Update }
+
+// NodeSeconds returns the work of one of a job line's pieces.
+func (l *Line) NodeSeconds(p Piece) float64 {
+	return float64(max(1, l.Tasks)) * float64(p.Nodes) * min(*l.Runtime, l.Limit)
+}
+
+// Due returns the line's time on a clock on which the trace's zero is zero.
+func (l *Line) Due(zero core.Time) core.Time { return zero.Add(core.DurationOf(l.At)) }
+
+// Spec returns the submission for a job line, with the id as its key and name.
+// Zero is the trace's zero on the site clock.
+func (l *Line) Spec(zero core.Time) *tuttiv1.JobSpec {
+	spec := &tuttiv1.JobSpec{
+		Key: l.ID, Name: l.ID, User: l.User, Account: l.Account, Priority: l.Priority,
+		Limit: l.Limit, Runtime: l.Runtime, ExitCode: l.Exit, FixedStart: l.FixedStart,
+		Held: l.StartsHeld(), NoRequeue: l.NoRequeue,
+	}
+	if l.Tasks > 0 {
+		spec.Array = &tuttiv1.Array{Indices: fmt.Sprint("0-", l.Tasks-1), Throttle: l.Throttle}
+	}
+	if l.Begin != nil {
+		spec.Begin = zero.Seconds() + *l.Begin
+	}
+	for _, p := range l.Pieces {
+		spec.Pieces = append(spec.Pieces, p.Spec())
+	}
+	return spec
+}
+
+// Spec returns the piece as the API takes it.
+func (p Piece) Spec() *tuttiv1.Piece {
+	return &tuttiv1.Piece{
+		Cluster: p.Cluster, Nodes: p.Nodes, Cpus: p.CPUs, Memory: int64(p.Memory),
+		Gpus: p.GPUs, GpuType: p.GPUType, Storage: int64(p.Storage), Features: p.Features,
+	}
+}

@@ -1,0 +1,148 @@
+package clock
+
+import (
+	"cmp"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+)
+
+const (
+	// far is the distance from the reference beyond which a clock slews briskly.
+	far = 50 * time.Millisecond
+	// lost is the distance from a firm reference at which even an agreed clock steps.
+	lost = 5 * time.Second
+	// bootWait is how long a clock waits for more answers before it guesses.
+	bootWait = 300 * time.Millisecond
+)
+
+// A reference is a time to keep, as an offset from the monotonic clock.
+type reference struct {
+	offset, doubt time.Duration
+	basis         wire.Reference_Basis
+}
+
+// steer acts on the readings.
+func (c *Clock) steer(now core.Time) {
+	if mate := c.betterMate(now); mate != nil {
+		c.adopt(mate.site, mate.stamp.Pedigree, now)
+	}
+	switch {
+	case !c.Ready():
+		c.guess(now)
+	case c.leading():
+		if ref, ok := c.reference(now); ok {
+			c.follow(ref, now)
+		}
+	case c.leader != 0:
+		r := c.sources[c.Addr.Group][c.leader-1].fresh(now)
+		if r != nil && r.stamp.Leading && compare(r.stamp.Pedigree, c.pedigree) >= 0 {
+			c.adopt(r.site, r.stamp.Pedigree, now)
+		}
+	}
+}
+
+func compare(a, b *wire.Pedigree) int {
+	return cmp.Or(cmp.Compare(a.GetTrust(), b.GetTrust()), cmp.Compare(a.GetSteps(), b.GetSteps()))
+}
+
+// betterMate returns the reading in the group with the best pedigree, if that is
+// better than this clock's.
+func (c *Clock) betterMate(now core.Time) *reading {
+	var best *reading
+	pedigree := c.pedigree
+	for _, s := range c.sources[c.Addr.Group] {
+		if r := s.fresh(now); r != nil && compare(r.stamp.Pedigree, pedigree) > 0 {
+			best, pedigree = r, r.stamp.Pedigree
+		}
+	}
+	return best
+}
+
+// adopt takes a time. A serving leader keeps its own if that is close enough.
+func (c *Clock) adopt(to time.Duration, pedigree *wire.Pedigree, now core.Time) {
+	jump := (to - c.offset.at(now)).Abs() > agreement
+	serving := c.leading() && c.Ready()
+	if jump || !serving {
+		c.offset.set(to)
+	}
+	if jump || compare(pedigree, c.pedigree) != 0 {
+		c.stepped = c.stepped || serving && jump
+		c.pedigree = pedigree
+		c.changed()
+	}
+}
+
+// guess finds a time for a group in which no one remembers it.
+func (c *Clock) guess(now core.Time) {
+	var mates guesses
+	var others []time.Duration
+	silent := 0
+	for group, sources := range c.sources {
+		for _, s := range sources {
+			switch r := s.fresh(now); {
+			case s.addr == c.Addr:
+				mates.add(c.offset.at(now), c.pedigree)
+			case r == nil:
+				silent++
+			case group == c.Addr.Group:
+				mates.add(r.site, r.stamp.Pedigree)
+			case r.trust() == agreed:
+				others = append(others, r.site)
+			}
+		}
+	}
+	if to, ok := majority(others, max(len(others), 2)); ok {
+		c.adopt(to, &wire.Pedigree{Trust: agreed}, now)
+		return
+	}
+	size := len(c.sources[c.Addr.Group])
+	if 2*mates.count() <= size {
+		return
+	}
+	if waited := c.startedAt.Add(bootWait); silent > 0 && now < waited {
+		c.askAt = min(c.askAt, waited)
+		return
+	}
+	pedigree := &wire.Pedigree{Trust: guessed, Floored: len(mates.sound) == 0}
+	c.adopt(max(median(mates.best()), c.floor.Sub(now)), pedigree, now)
+}
+
+// reference returns the time that this leader should keep.
+func (c *Clock) reference(now core.Time) (reference, bool) {
+	if c.Addr.Group == core.ParentGroup {
+		return c.findReference(now)
+	}
+	r := c.leaderOf(core.ParentGroup, now)
+	if r == nil || r.stamp.Reference == nil {
+		return reference{}, false
+	}
+	return reference{time.Duration(r.stamp.Reference.Offset), r.doubt(now), r.stamp.Reference.Basis}, true
+}
+
+func (c *Clock) follow(ref reference, now core.Time) {
+	ahead := ref.offset - c.offset.at(now)
+	distance := ahead.Abs() - ref.doubt
+	firm := ref.basis == wire.Reference_BASIS_FIRM
+	if c.pedigree.Trust == guessed || firm && distance > lost {
+		next := proto.CloneOf(c.pedigree)
+		if ref.basis != wire.Reference_BASIS_UNSPECIFIED {
+			next.Trust = agreed
+		}
+		if ahead.Abs() > agreement {
+			next.Steps++
+			next.Moved += int64(ahead)
+		}
+		c.adopt(ref.offset, next, now)
+	}
+	// An agreed clock gives way even without a majority, but gently: otherwise a
+	// site of two groups could stay apart for ever.
+	if firm && distance > far {
+		c.offset.slew(ref.offset, briskly, now)
+	} else {
+		c.offset.slew(ref.offset, gently, now)
+	}
+}

@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/site"
+	"tutti/internal/replication/replica/store"
+)
+
+// Config describes one replica.
+type Config struct {
+	Site  *site.Site
+	Addr  core.Addr
+	World core.World
+	// FS and Dir hold the replica's data, and nothing else may be kept in Dir.
+	FS  vfs.FS
+	Dir string
+	// NewScheduler is called for each term that this replica might lead, before it does.
+	NewScheduler func(core.SchedulerEnv) core.Scheduler
+	// Log receives what an operator needs to know. Nil discards it.
+	Log *slog.Logger
+	// TrustDisk is the operator's word that this replica's disk is as the replica
+	// left it, so that it need not wait to hear from replicas that are down. It
+	// is for one start only: with an old disk, it can lose acknowledged jobs.
+	TrustDisk bool
+	// LogBytes is how much log is kept for followers that fall behind. Zero means
+	// 64 MiB. A simulation sets a few KiB to exercise snapshots.
+	LogBytes uint64
+}
+
+const defaultLogBytes = 64 << 20
+
+func (c Config) identity() *rows.ReplicaIdentity {
+	identity := &rows.ReplicaIdentity{
+		Site:     c.Site.Name,
+		Group:    int32(c.Addr.Group),
+		Replica:  int32(c.Addr.Replica),
+		Replicas: int32(len(c.Site.Replicas(c.Addr.Group))),
+	}
+	for _, cluster := range c.Site.Clusters {
+		identity.Clusters = append(identity.Clusters, cluster.Name)
+	}
+	return identity
+}
+
+// Init prepares the folder of one replica of a new group. It needs only Site,
+// Addr, FS and Dir, and refuses a folder that holds data. It is never for a
+// replica that has lost its disk, which Open takes as it is.
+func Init(config Config) error { return store.Init(config.FS, config.Dir, config.identity()) }
+
+// Restore is Init for a group whose replicas all start with the rows that fill saves.
+func Restore(config Config, fill store.Filler) error {
+	return store.InitWith(config.FS, config.Dir, config.identity(), fill)
+}

@@ -1,0 +1,71 @@
+package consensus
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/rows"
+	"tutti/internal/replication/replica/store"
+)
+
+// An entry is a piece of an encoded batch, after a byte that says whether more
+// follows. The empty entry that opens each term discards an unfinished batch.
+const (
+	lastFragment = 0
+	moreFollows  = 1
+)
+
+// Propose appends a batch to the log, and returns its last index. If the store's
+// Applied reaches that index while Reign is unchanged, the batch is committed.
+func (n *Node) Propose(batch *rows.ReplicaBatch) uint64 {
+	encoded, err := proto.Marshal(batch)
+	n.store.Fail(err)
+	for more := err == nil; more; {
+		size := min(len(encoded), messageBytes)
+		data := append(append(make([]byte, 0, 1+size), lastFragment), encoded[:size]...)
+		encoded = encoded[size:]
+		if more = len(encoded) > 0; more {
+			data[0] = moreFollows
+		}
+		n.reign.backlog += len(data)
+		n.store.Fail(n.raft.Propose(data))
+	}
+	n.drain()
+	return n.store.Last().GetIndex()
+}
+
+func (n *Node) apply(entry *raftpb.Entry) {
+	if n.store.Err() != nil {
+		return
+	}
+	if n.reign != nil && entry.GetTerm() == n.reign.term {
+		n.reign.established = true
+		n.reign.backlog -= len(entry.Data)
+	}
+	var encoded []byte
+	switch data := entry.Data; {
+	case len(data) == 0:
+	case data[0] == moreFollows:
+		n.fragments = append(n.fragments, data[1:]...)
+		return
+	case n.fragments == nil:
+		encoded = data[1:]
+	default:
+		n.fragments = append(n.fragments, data[1:]...)
+		encoded = n.fragments
+	}
+	n.fragments = nil
+	batch := &rows.ReplicaBatch{}
+	if err := proto.Unmarshal(encoded, batch); err != nil {
+		n.store.Fail(fmt.Errorf("log entry %d: %w", entry.GetIndex(), err))
+		return
+	}
+	n.store.Apply(store.PositionOf(entry), batch.Changes)
+	if n.world.Witnessing() {
+		for _, w := range batch.Witnesses {
+			n.world.Witness(w)
+		}
+	}
+}

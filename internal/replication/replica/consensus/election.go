@@ -1,0 +1,102 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"tutti/internal/contract/core"
+)
+
+const (
+	// A follower gives up on its leader after two periods of doubt. The second
+	// starts when the follower wakes, so a stall of its own costs at most one.
+	doubt = 450 * time.Millisecond
+	// stagger is the gap between replicas' campaigns. It is longer than an
+	// election between machines 40 ms apart, so votes are seldom split.
+	stagger = 150 * time.Millisecond
+	// ballot is how long a campaign waits for votes. It doubles with each that
+	// fails, so that a voter with a slow disk is heard in the end.
+	ballot = 200 * time.Millisecond
+)
+
+// election is the timer of a replica that does not lead. The library's own draws
+// on crypto/rand, so only leaders are ticked.
+type election struct {
+	due core.Time
+	// doubts counts the periods of doubt that are left before a campaign.
+	doubts int
+	// failures counts campaigns that passed the pre-vote and then timed out.
+	failures   int
+	lastLeader uint64
+}
+
+func (n *Node) hearLeader(leader uint64, stall time.Duration) {
+	n.election = election{due: n.now().Add(doubt + stall), doubts: 2, lastLeader: leader}
+}
+
+// Suspect shortens the wait for a replica, if it is the leader. One that is alive
+// still has time to connect again and send a heartbeat.
+func (n *Node) Suspect(replica int) {
+	if e := &n.election; e.doubts > 0 && n.Leader() == replica {
+		e.doubts, e.due = 1, min(e.due, n.now().Add(5*beat/2))
+	}
+}
+
+// loseLeader frees this replica to vote, and has it campaign in its turn.
+func (n *Node) loseLeader() {
+	n.store.Fail(n.raft.ForgetLeader())
+	n.election.doubts, n.election.due = 0, n.now().Add(n.turn())
+}
+
+// awaitResult gives time to an election in which this replica has voted. The
+// other voters are probably as slow as it is, and may have a write under way.
+func (n *Node) awaitResult() {
+	// Replicas that disagree about the last leader can share a turn, and split the
+	// vote. Next time they go by number, and after that by chance too.
+	n.election.lastLeader = 0
+	backoff := ballot<<min(n.election.failures, 4) - ballot
+	wait := ballot + backoff + n.upTo(backoff) + 2*n.disk.cost + n.turn()
+	if due := n.now().Add(wait); n.election.doubts == 0 || due > n.election.due {
+		n.election.due = due
+	}
+}
+
+// turn returns how long this replica lets others campaign first. The last
+// leader goes last, but for a replica whose disk is full.
+func (n *Node) turn() time.Duration {
+	if len(n.peers) == 0 {
+		return 0
+	}
+	size := uint64(n.config.Replicas)
+	place := (n.id + size - n.election.lastLeader - 1) % size
+	if n.disk.full {
+		place += size
+	}
+	// The pause lets the others' timers run out too, or they would not vote.
+	pause := stagger/8 + n.upTo(stagger/8)
+	return time.Duration(place)*stagger + pause
+}
+
+func (n *Node) upTo(most time.Duration) time.Duration {
+	return time.Duration(n.world.Random() % uint64(most+1))
+}
+
+func (n *Node) elect() {
+	e := &n.election
+	switch {
+	case n.now() < e.due:
+	case e.doubts > 1:
+		e.doubts, e.due = e.doubts-1, n.now().Add(doubt)
+	case e.doubts == 1:
+		n.loseLeader()
+	case n.disk.writing || n.store.Empty() || before(n.store.Last(), n.least()):
+		e.due = n.now().Add(stagger / 8)
+	default:
+		if n.raft.BasicStatus().RaftState == raft.StateCandidate {
+			e.failures++
+		}
+		n.store.Fail(n.raft.Campaign())
+		e.due = n.now().Add(ballot + n.turn())
+	}
+}

@@ -1,0 +1,266 @@
+// Package consensus runs one member of a Raft group that agrees on batches of
+// changed rows. It adds to etcd's library what that leaves out: seeded election
+// timers, snapshots of any size, and safety when a disk forgets.
+package consensus
+
+import (
+	"io"
+	"log"
+	"log/slog"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/replication/replica/store"
+)
+
+const (
+	// beat is the time between a leader's heartbeats.
+	beat = 100 * time.Millisecond
+	// quorumBeats is how many beats a leader lasts without hearing a majority.
+	quorumBeats = 13
+	// messageBytes is roughly the most that one message carries.
+	messageBytes = 512 << 10
+)
+
+// Config describes one member.
+type Config struct {
+	Addr     core.Addr
+	Replicas int
+	World    core.World
+	Store    *store.Store
+	Log      *slog.Logger
+	// TrustDisk waives the parts of recovery that need every other replica.
+	TrustDisk bool
+	// LogBytes is how much log is kept for followers that fall behind.
+	LogBytes uint64
+}
+
+// A Node is called from one goroutine, and Advance follows each batch of calls.
+type Node struct {
+	config Config
+	world  core.World
+	store  *store.Store
+	id     uint64
+	// peers holds the other replicas, in order.
+	peers []*peer
+
+	// raft is nil until recovery has found the group's term.
+	raft *raft.RawNode
+	// recovery is nil once this replica's log is as good as the others' were.
+	recovery *recovery
+	election election
+	disk     disk
+	// download is the snapshot that is arriving, if any.
+	download *download
+	// reign is nil unless this replica leads.
+	reign *reign
+	// fragments is the start of a batch whose last entry is not yet applied.
+	fragments []byte
+	// calls is indexed by group.
+	calls []call
+}
+
+// A peer is what a node knows of another replica.
+type peer struct {
+	id uint64
+	// heard is when its last message came, and probed its last recovery probe.
+	heard, probed core.Time
+	full          bool
+	writeTime     time.Duration
+	callers       []uint32
+	// nextPulse is when its answer to a heartbeat may next draw an append.
+	nextPulse core.Time
+	// upload is the snapshot that it is being sent, if any.
+	upload *upload
+}
+
+// New returns a node that starts by recovering.
+func New(config Config) *Node {
+	n := &Node{config: config, world: config.World, store: config.Store, id: uint64(config.Addr.Replica)}
+	longAgo := n.now().Add(-silence)
+	for i := range config.Replicas {
+		if id := uint64(i + 1); id != n.id {
+			n.peers = append(n.peers, &peer{id: id, heard: longAgo, probed: longAgo})
+		}
+	}
+	n.disk.checked = longAgo
+	n.recovery = n.newRecovery()
+	return n
+}
+
+func (n *Node) startRaft() {
+	var err error
+	n.raft, err = raft.NewRawNode(&raft.Config{
+		ID:                 n.id,
+		Storage:            n.store,
+		Applied:            n.store.Applied(),
+		HeartbeatTick:      1,
+		ElectionTick:       quorumBeats,
+		CheckQuorum:        true,
+		PreVote:            true,
+		AsyncStorageWrites: true,
+		MaxSizePerMsg:      messageBytes,
+		MaxInflightMsgs:    4096,
+		MaxInflightBytes:   4 * messageBytes, // a follower that catches up holds many times this, decoded
+		// A batch holds only on top of the rows that its own leader had.
+		DisableProposalForwarding: true,
+		Logger:                    &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+	})
+	n.store.Fail(err)
+}
+
+func (n *Node) now() core.Time { return n.world.Mono() }
+
+func (n *Node) majority() int { return n.config.Replicas/2 + 1 }
+
+func (n *Node) peer(id uint64) *peer {
+	for _, p := range n.peers {
+		if p.id == id {
+			return p
+		}
+	}
+	return nil
+}
+
+// Leader returns the replica that is thought to lead, or 0.
+func (n *Node) Leader() int {
+	if n.raft == nil {
+		return 0
+	}
+	return int(n.raft.BasicStatus().Lead)
+}
+
+// Deliver takes a message from another replica of the group.
+func (n *Node) Deliver(from int, msg *wire.ReplicaMessage) {
+	p := n.peer(uint64(from))
+	if p == nil {
+		return
+	}
+	p.heard, p.full, p.writeTime = n.now(), msg.Full, time.Duration(msg.WriteTime)
+	p.callers = msg.Callers
+	switch body := msg.Body.(type) {
+	case *wire.ReplicaMessage_Probe:
+		n.answerProbe(p, body.Probe)
+	case *wire.ReplicaMessage_Report:
+		n.takeReport(p, body.Report)
+	case *wire.ReplicaMessage_Fetch:
+		n.answerFetch(p, body.Fetch)
+	case *wire.ReplicaMessage_Chunk:
+		n.takeChunk(p, body.Chunk)
+	case *wire.ReplicaMessage_Resigned:
+		if n.follows(p.id, body.Resigned) {
+			n.loseLeader()
+		}
+	case *wire.ReplicaMessage_Raft:
+		m := &raftpb.Message{}
+		if n.raft != nil && proto.Unmarshal(body.Raft, m) == nil && m.GetFrom() == p.id {
+			n.receive(m, msg)
+		}
+	}
+}
+
+// receive gives Raft a message, unless a disk that forgot could make it unsafe.
+func (n *Node) receive(m *raftpb.Message, wrapper *wire.ReplicaMessage) {
+	switch m.GetType() {
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		if n.store.Empty() && !n.config.TrustDisk {
+			return
+		}
+	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		if !m.GetReject() && before(n.store.Last(), wrapper.Least) {
+			return
+		}
+	case raftpb.MsgHeartbeat:
+		// The leader vouches for entries that this replica once acknowledged. Only
+		// an entry of the leader's own term proves that they are still here.
+		if term, _ := n.store.Term(m.GetCommit()); term != m.GetTerm() {
+			m.Commit = nil
+		}
+	case raftpb.MsgAppResp:
+		if n.reign != nil && m.GetTerm() == n.reign.term && !n.admitAck(m) {
+			return
+		}
+	case raftpb.MsgHeartbeatResp:
+		if n.reign != nil && !n.admitPulse(n.peer(m.GetFrom())) {
+			return
+		}
+	case raftpb.MsgSnap:
+		n.takeOffer(m)
+		return
+	}
+	n.step(m)
+	if kind := m.GetType(); (kind == raftpb.MsgHeartbeat || kind == raftpb.MsgApp) && n.follows(m.GetFrom(), m.GetTerm()) {
+		n.hearLeader(m.GetFrom(), time.Duration(wrapper.Stall))
+	}
+}
+
+// step ignores Raft's errors, which say only that it dropped the message.
+func (n *Node) step(m *raftpb.Message) { _ = n.raft.Step(m) }
+
+func (n *Node) follows(leader, term uint64) bool {
+	if n.raft == nil {
+		return false
+	}
+	status := n.raft.BasicStatus()
+	return status.Lead == leader && status.GetTerm() == term
+}
+
+// send is silent once the disk has failed, because msg may hold a bad read.
+func (n *Node) send(to uint64, msg *wire.ReplicaMessage) {
+	if n.store.Err() != nil {
+		return
+	}
+	msg.Full, msg.WriteTime = n.disk.full, int64(n.writeTime())
+	if n.reign != nil {
+		msg.Stall = int64(n.reign.stall)
+	} else {
+		msg.Callers = n.callers()
+	}
+	n.world.Send(core.Addr{Peer: n.config.Addr.Peer, Replica: int(to)}, &wire.Envelope{Body: &wire.Envelope_Replica{Replica: msg}})
+}
+
+func (n *Node) sendRaft(m *raftpb.Message) {
+	encoded, err := proto.Marshal(m)
+	n.store.Fail(err)
+	msg := &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Raft{Raft: encoded}}
+	if kind := m.GetType(); kind == raftpb.MsgVoteResp || kind == raftpb.MsgPreVoteResp {
+		msg.Least = n.least()
+	}
+	n.send(m.GetTo(), msg)
+}
+
+// Advance does the work that is due, and returns when there is next any. A
+// failure is left in the store's Err.
+func (n *Node) Advance() core.Time {
+	n.checkSpace()
+	due := n.recover()
+	if n.raft == nil {
+		n.write()
+		return due
+	}
+	n.drain()
+	if n.reign != nil {
+		n.lead()
+	} else {
+		n.elect()
+	}
+	due = min(due, n.retryDownload())
+	n.drain()
+	if n.reign != nil {
+		return min(due, n.reign.nextBeat)
+	}
+	return min(due, n.election.due)
+}
+
+// before reports whether a log that ends at a is older than one that ends at b.
+func before(a, b *wire.LogPosition) bool {
+	if a.GetTerm() != b.GetTerm() {
+		return a.GetTerm() < b.GetTerm()
+	}
+	return a.GetIndex() < b.GetIndex()
+}

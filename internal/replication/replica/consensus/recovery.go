@@ -1,0 +1,192 @@
+package consensus
+
+import (
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+)
+
+const (
+	probeInterval = 100 * time.Millisecond
+	// A recovery that lasts firstComplaint is logged, and again each complaintInterval.
+	firstComplaint    = 3 * time.Second
+	complaintInterval = time.Minute
+)
+
+// recovery follows every start, because a replica cannot tell that its disk is
+// old. It may have forgotten two things that others rely on:
+//
+//  1. A vote. The candidate saved that term before it asked. So the replica stays
+//     out of Raft until every other has reported, takes the highest term, and
+//     treats its vote in that term as spent.
+//  2. An entry that it acknowledged. The leader that commits an entry has it on
+//     its own disk, and had it before the acknowledgement; if this replica was
+//     that leader, another has it. So the best reported log covers every such
+//     entry. Until its own log is as good, the replica does not campaign, and its
+//     vote counts only for a candidate whose log is.
+//
+// Any report made since the start will do, so a later one replaces an earlier.
+// That matters when a leader reports entries that it then loses in a crash.
+type recovery struct {
+	nonce uint64
+	// term is the one in which this replica joined.
+	term uint64
+	// reports is indexed by replica number.
+	reports                  []*wire.RecoveryReport
+	nextProbe, nextComplaint core.Time
+}
+
+func (n *Node) newRecovery() *recovery {
+	if n.config.TrustDisk {
+		n.config.Log.Warn("trusting this disk, as told: leave out --trust-disk at the next start, or an old disk could lose jobs")
+	}
+	return &recovery{
+		nonce:         n.world.Random(),
+		reports:       make([]*wire.RecoveryReport, n.config.Replicas+1),
+		nextProbe:     n.now(),
+		nextComplaint: n.now().Add(firstComplaint),
+	}
+}
+
+// Recovered reports whether recovery is over.
+func (n *Node) Recovered() bool { return n.recovery == nil }
+
+// least returns the position that a log must reach to deserve this replica's vote.
+func (n *Node) least() *wire.LogPosition {
+	least := n.store.Last()
+	if n.recovery != nil {
+		for _, report := range n.recovery.reports {
+			if before(least, report.GetLast()) {
+				least = report.Last
+			}
+		}
+	}
+	return least
+}
+
+// recover returns when it is next due.
+func (n *Node) recover() core.Time {
+	r := n.recovery
+	if r == nil {
+		return core.Never
+	}
+	if n.raft == nil {
+		if missing := len(n.unreported()); missing == 0 || n.config.TrustDisk && n.config.Replicas-missing >= n.majority() {
+			n.join()
+		}
+	}
+	if n.raft != nil && n.caughtUp() {
+		n.config.Log.Info("recovered", "index", n.store.Last().GetIndex())
+		n.recovery = nil
+		return core.Never
+	}
+	if n.now() >= r.nextProbe {
+		r.nextProbe = n.now().Add(probeInterval)
+		for _, p := range n.peers {
+			n.probe(p)
+		}
+	}
+	if n.now() >= r.nextComplaint {
+		r.nextComplaint = n.now().Add(complaintInterval)
+		n.complain()
+	}
+	return r.nextProbe
+}
+
+// caughtUp reports whether the disk again has all that another's recovery could need.
+func (n *Node) caughtUp() bool {
+	for _, report := range n.recovery.reports {
+		if before(n.store.SavedLast(), report.GetLast()) {
+			return false
+		}
+	}
+	return n.store.SavedLast().GetIndex() > 0 && n.store.SavedTerm() >= n.recovery.term
+}
+
+func (n *Node) unreported() (ids []uint64) {
+	for _, p := range n.peers {
+		if n.recovery.reports[p.id] == nil {
+			ids = append(ids, p.id)
+		}
+	}
+	return ids
+}
+
+// join starts Raft in the highest reported term.
+func (n *Node) join() {
+	term, vote := n.store.Vote()
+	var leader uint64
+	for id, report := range n.recovery.reports {
+		if report.GetTerm() > term {
+			term, vote = report.Term, 0
+		}
+		if report.GetLeading() {
+			leader = uint64(id)
+		}
+	}
+	if vote == 0 && term != 0 {
+		vote = n.id
+	}
+	n.store.SetVote(term, vote)
+	n.recovery.term = term
+	n.startRaft()
+	if leader != 0 {
+		n.hearLeader(leader, 0)
+	} else {
+		n.loseLeader()
+	}
+}
+
+func (n *Node) probe(p *peer) {
+	n.send(p.id, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Probe{Probe: &wire.RecoveryProbe{Nonce: n.recovery.nonce}}})
+}
+
+func (n *Node) answerProbe(p *peer, probe *wire.RecoveryProbe) {
+	// The store has the term and entries of every message that has been sent.
+	term, _ := n.store.Vote()
+	n.send(p.id, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Report{Report: &wire.RecoveryReport{
+		Nonce: probe.Nonce, Term: term, Last: n.store.Last(), Leading: n.reign != nil,
+	}}})
+	justStarted := !n.recovering(p)
+	p.probed = n.now()
+	switch {
+	case n.raft == nil:
+		if justStarted {
+			n.probe(p)
+		}
+	case n.reign != nil:
+		// A follower that seems to have everything is sent nothing, and so could
+		// not show that it has lost it.
+		if n.progress(p.id).Match == n.store.Last().GetIndex() {
+			n.raft.ReportUnreachable(p.id)
+		}
+	case n.Leader() == int(p.id):
+		n.loseLeader()
+	}
+}
+
+func (n *Node) takeReport(p *peer, report *wire.RecoveryReport) {
+	if n.recovery != nil && report.Nonce == n.recovery.nonce {
+		n.recovery.reports[p.id] = report
+	}
+}
+
+func (n *Node) complain() {
+	const trust = "restart this replica once with --trust-disk"
+	log := n.config.Log
+	switch {
+	case n.Leader() != 0:
+		log.Info("catching up with the leader", "leader", n.Leader())
+	case n.raft == nil:
+		log.Warn("this replica cannot tell whether its disk is old until every other replica answers. "+
+			"Start the missing ones, on an empty disk if need be. If you cannot, and this disk was "+
+			"never replaced or restored, "+trust, "missing", n.unreported())
+	case n.store.Empty():
+		log.Warn("this replica's folder is empty, and there is no leader to fill it. Check that the right disk " +
+			"is mounted. If most of the group's disks are lost, then to go on from what is left, " + trust)
+	default:
+		log.Warn("this replica's log is behind another's, and there is no leader. Start any replica that is down. " +
+			"If you cannot, and this disk was never replaced or restored, " + trust)
+	}
+}

@@ -1,0 +1,272 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+)
+
+const (
+	// silence is how long a replica goes unheard before it counts as down.
+	silence = 2 * time.Second
+	// Every commit waits for the leader's disk. So a leader resigns once it has
+	// spent slowBeats on writes that take slowMargin more than slowFactor times
+	// as long as those of a majority.
+	slowBeats  = 20
+	slowFactor = 4
+	slowMargin = 15 * time.Millisecond
+	// fullMargin is how much slower the others may be, and still relieve a full disk.
+	fullMargin = 50 * time.Millisecond
+)
+
+// A reign is one term as leader.
+type reign struct {
+	term            uint64
+	began, nextBeat core.Time
+	// established is set once every earlier term's entries are applied.
+	established bool
+	// backlog is the bytes proposed and not yet applied.
+	backlog int
+	// asked and confirmed are tickets, as returned by Confirm.
+	asked, confirmed uint64
+	// earlyAcks are for entries that the leader's own disk does not have yet.
+	earlyAcks []*raftpb.Message
+	stall     time.Duration
+	slowBeats int
+	// lonelyBeats counts the latest beats in which no majority was heard.
+	lonelyBeats int
+}
+
+// Leads reports whether this replica has won the current term.
+func (n *Node) Leads() bool { return n.reign != nil }
+
+// Reign returns the term in which this replica leads, once it has applied all
+// that earlier leaders committed. Otherwise it returns 0, and Propose, Confirm,
+// Confirmed, Backlog and ExpectStall must not be called. It is up to date after
+// Advance.
+func (n *Node) Reign() uint64 {
+	if n.reign == nil || !n.reign.established {
+		return 0
+	}
+	return n.reign.term
+}
+
+// Backlog returns the size of the batches that are not yet committed.
+func (n *Node) Backlog() int { return n.reign.backlog }
+
+// Confirm asks a majority whether this replica still leads. The answer is yes
+// when Confirmed reaches the ticket that it returns.
+func (n *Node) Confirm() uint64 {
+	n.reign.asked++
+	n.raft.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, n.reign.term), n.reign.asked))
+	n.drain()
+	return n.reign.asked
+}
+
+// Confirmed returns the latest ticket that a majority has answered.
+func (n *Node) Confirmed() uint64 { return n.reign.confirmed }
+
+// ExpectStall tells the followers, in each message from now on, to wait that
+// much longer for the next.
+func (n *Node) ExpectStall(stall time.Duration) {
+	n.reign.stall = stall
+	n.Confirm()
+}
+
+// Resign ends a reign, and has the followers elect a leader at once.
+func (n *Node) Resign(reason string) {
+	if n.reign == nil {
+		return
+	}
+	term := n.reign.term
+	n.config.Log.Info("resigning as leader", "term", term, "reason", reason)
+	for _, p := range n.peers {
+		n.send(p.id, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Resigned{Resigned: term}})
+	}
+	// The library steps down only for a later term.
+	n.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &n.id, Term: new(term + 1)})
+	n.noteRole()
+}
+
+// noteRole starts or ends the reign to match Raft.
+func (n *Node) noteRole() {
+	status := n.raft.BasicStatus()
+	leads := status.RaftState == raft.StateLeader
+	if n.reign != nil && (!leads || status.GetTerm() != n.reign.term) {
+		n.config.Log.Info("no longer the leader", "term", n.reign.term)
+		n.reign = nil
+		for _, p := range n.peers {
+			p.endUpload()
+		}
+		n.hearLeader(n.id, 0)
+		if len(n.peers) == 0 {
+			n.loseLeader()
+		}
+	}
+	if leads && n.reign == nil {
+		n.config.Log.Info("elected leader", "term", status.GetTerm())
+		n.reign = &reign{term: status.GetTerm(), began: n.now(), nextBeat: n.now().Add(beat)}
+	}
+}
+
+// lead ticks at most once however late it is, so that a leader that was stalled
+// hears its followers before it counts them.
+func (n *Node) lead() {
+	if n.now() < n.reign.nextBeat {
+		return
+	}
+	if n.reign.lonelyBeats++; n.heardMajority(n.reign.nextBeat.Add(-beat)) {
+		n.reign.lonelyBeats = 0
+	}
+	n.reign.nextBeat = n.now().Add(beat)
+	if !n.replaceable((n.writeTime() - slowMargin) / slowFactor) {
+		n.reign.slowBeats = 0
+	} else if n.disk.writing {
+		n.reign.slowBeats++
+	}
+	switch {
+	case n.reign.lonelyBeats >= quorumBeats:
+		// The library would take up to twice as long, and not tell followers that still hear it.
+		n.Resign("it cannot hear a majority")
+	case n.disk.full && n.replaceable(n.writeTime()+fullMargin):
+		n.Resign("its disk is nearly full")
+	case n.reign.slowBeats >= slowBeats:
+		n.Resign("its disk is far slower than the others'")
+	case n.stranded():
+		n.Resign("only the other replicas can hear its agents or another scheduler")
+	default:
+		n.tendUploads()
+		n.raft.Tick()
+	}
+}
+
+func (n *Node) heardMajority(since core.Time) bool {
+	count := 1
+	for _, p := range n.peers {
+		if p.heard >= since {
+			count++
+		}
+	}
+	return count >= n.majority()
+}
+
+// admitAck reports whether Raft may have a follower's answer to an append now.
+func (n *Node) admitAck(m *raftpb.Message) bool {
+	if m.GetReject() {
+		if m.GetIndex() <= n.progress(m.GetFrom()).Match {
+			n.forgetProgress(m.GetFrom())
+		}
+		return true
+	}
+	// Recovery relies on whatever is committed being on its leader's disk.
+	if before(n.store.SavedLast(), &wire.LogPosition{Term: m.GetTerm(), Index: m.GetIndex()}) {
+		n.reign.earlyAcks = append(n.reign.earlyAcks, m)
+		return false
+	}
+	return true
+}
+
+// admitPulse reports whether Raft may have a follower's answer to a heartbeat.
+// Until the library knows where a follower's log ends, it meets each answer with
+// the same full append. One that wakes from a pause answers thousands at once,
+// since every read sends a heartbeat, and reading the log for each would take seconds.
+func (n *Node) admitPulse(p *peer) bool {
+	if n.progress(p.id).State != tracker.StateProbe {
+		return true
+	}
+	if n.now() < p.nextPulse {
+		return false
+	}
+	p.nextPulse = n.now().Add(beat / 2)
+	return true
+}
+
+func (n *Node) releaseAcks() {
+	if n.reign == nil {
+		return
+	}
+	acks := n.reign.earlyAcks
+	n.reign.earlyAcks = nil
+	for _, m := range acks {
+		if n.admitAck(m) {
+			n.step(m)
+		}
+	}
+}
+
+// forgetProgress is for a follower that lacks what it once acknowledged. The
+// library never lowers its record of that, except for a new member. Nothing is
+// logged, and the moment without the follower is safe: in a group of odd size,
+// the rest need as many votes as the whole.
+func (n *Node) forgetProgress(id uint64) {
+	n.raft.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &id})
+	n.raft.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &id})
+}
+
+func (n *Node) progress(id uint64) (found tracker.Progress) {
+	n.raft.WithProgress(func(each uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if each == id {
+			found = progress
+		}
+	})
+	return found
+}
+
+func (n *Node) up(p *peer) bool { return n.now().Sub(p.heard) < silence }
+
+// replaceable reports whether the other replicas include a majority that are up
+// and recovered, with disks that have room and write within the given time.
+func (n *Node) replaceable(within time.Duration) bool {
+	count := 0
+	for _, p := range n.peers {
+		if n.up(p) && !n.recovering(p) && !p.full && p.writeTime < within {
+			count++
+		}
+	}
+	return count >= n.majority()
+}
+
+func (n *Node) recovering(p *peer) bool { return n.now().Sub(p.probed) < 5*probeInterval }
+
+// OutOfSpace reports whether the leader should take on no new work, because its
+// own disk is nearly full, or so many others are that it could soon lose them.
+func (n *Node) OutOfSpace() bool {
+	roomy, full := 1, false
+	for _, p := range n.peers {
+		full = full || p.full
+		if n.up(p) && !p.full {
+			roomy++
+		}
+	}
+	return n.disk.full || full && roomy < n.majority()
+}
+
+// Warnings describes the replicas that need an operator's eye, on the leader.
+func (n *Node) Warnings(group string) (warnings []string) {
+	warn := func(id uint64, problem string) {
+		warnings = append(warnings, fmt.Sprintf("replica %d of %s %s", id, group, problem))
+	}
+	const full = "has a nearly full disk"
+	if n.disk.full {
+		warn(n.id, full)
+	}
+	for _, p := range n.peers {
+		switch quiet := n.now().Sub(max(p.heard, n.reign.began)); {
+		case quiet >= silence:
+			warn(p.id, fmt.Sprintf("is down or cut off: silent for %s", quiet.Truncate(time.Second)))
+		case n.recovering(p):
+			warn(p.id, "is recovering after a restart")
+		}
+		if p.full {
+			warn(p.id, full)
+		}
+	}
+	return warnings
+}

@@ -1,0 +1,157 @@
+package consensus
+
+import (
+	"bytes"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/replication/replica/store"
+)
+
+// Raft's snapshot message is only an offer. The follower keeps it from Raft
+// while it fetches the rows, a chunk at a time, and either end repeats itself
+// after transferRetry.
+const (
+	transferRetry = 500 * time.Millisecond
+	// maxFetches bounds the tries for one chunk. The wait grows with each.
+	maxFetches = 6
+)
+
+// An upload is the leader's end of a snapshot.
+type upload struct {
+	view  *store.View
+	offer *raftpb.Message
+	// active is when the offer was last sent or a chunk asked for.
+	active  core.Time
+	reading bool
+}
+
+// A download is the follower's end.
+type download struct {
+	offer *raftpb.Message
+	// after is the last key staged.
+	after   []byte
+	fetches int
+	due     core.Time
+}
+
+func (d *download) index() uint64 { return d.offer.Snapshot.GetMetadata().GetIndex() }
+
+func (n *Node) startUpload(offer *raftpb.Message) {
+	if n.reign == nil || offer.GetTerm() != n.reign.term {
+		return
+	}
+	p := n.peer(offer.GetTo())
+	p.endUpload()
+	p.upload = &upload{view: n.store.View(), offer: offer, active: n.now()}
+	offer.Snapshot = p.upload.view.Snapshot()
+	n.sendRaft(offer)
+}
+
+func (p *peer) endUpload() {
+	if p.upload != nil {
+		p.upload.view.Close()
+		p.upload = nil
+	}
+}
+
+func (n *Node) tendUploads() {
+	for _, p := range n.peers {
+		if p.upload == nil {
+			continue
+		}
+		switch progress := n.progress(p.id); {
+		case progress.State != tracker.StateSnapshot || progress.Match >= p.upload.view.Index():
+			n.raft.ReportSnapshot(p.id, raft.SnapshotFinish)
+			p.endUpload()
+		case n.now().Sub(p.heard) > 5*silence:
+			n.raft.ReportSnapshot(p.id, raft.SnapshotFailure)
+			p.endUpload()
+		case n.now().Sub(p.upload.active) >= transferRetry:
+			p.upload.active = n.now()
+			n.sendRaft(p.upload.offer)
+		}
+	}
+}
+
+func (n *Node) answerFetch(p *peer, fetch *wire.SnapshotFetch) {
+	u := p.upload
+	if u == nil || u.reading || fetch.Index != u.view.Index() {
+		return
+	}
+	u.reading, u.active = true, n.now()
+	chunk := &wire.SnapshotChunk{Index: fetch.Index, After: fetch.After}
+	// A small log limit makes small chunks too, which lets a simulation cut
+	// transfers short.
+	size := int(min(messageBytes, n.config.LogBytes))
+	var err error
+	n.world.Background(func() { chunk.Rows, chunk.Last, err = u.view.Read(fetch.After, size) }, func() {
+		u.reading = false
+		if err == nil {
+			n.send(p.id, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Chunk{Chunk: chunk}})
+		}
+	})
+}
+
+func (n *Node) takeOffer(offer *raftpb.Message) {
+	d := &download{offer: offer, due: n.now()}
+	switch old := n.download; {
+	case !n.follows(offer.GetFrom(), offer.GetTerm()):
+	case d.index() <= n.raft.BasicStatus().GetCommit():
+		// Raft answers that it has all of this, and installs nothing.
+		n.step(offer)
+	case old == nil || old.offer.GetTerm() < offer.GetTerm() || old.index() < d.index():
+		n.config.Log.Info("fetching a snapshot", "index", d.index(), "from", offer.GetFrom())
+		n.store.Unstage()
+		n.download = d
+	}
+}
+
+// retryDownload asks for the next chunk if that is due, and returns when it next is.
+func (n *Node) retryDownload() core.Time {
+	d := n.download
+	switch {
+	case d == nil:
+		return core.Never
+	case n.now() < d.due:
+		return d.due
+	case n.store.NeedsWrite() && n.disk.writing:
+		// The disk sets the pace, so at most two chunks are in memory.
+		return core.Never
+	case d.fetches == maxFetches:
+		n.endDownload()
+		return core.Never
+	}
+	d.fetches++
+	d.due = n.now().Add(transferRetry * time.Duration(d.fetches))
+	n.send(d.offer.GetFrom(), &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Fetch{
+		Fetch: &wire.SnapshotFetch{Index: d.index(), After: d.after},
+	}})
+	return d.due
+}
+
+func (n *Node) takeChunk(p *peer, chunk *wire.SnapshotChunk) {
+	d := n.download
+	if d == nil || p.id != d.offer.GetFrom() || chunk.Index != d.index() || !bytes.Equal(chunk.After, d.after) {
+		return
+	}
+	n.store.Stage(chunk.Rows)
+	if !chunk.Last {
+		d.after, d.fetches, d.due = chunk.Rows[len(chunk.Rows)-1].Key, 0, n.now()
+		return
+	}
+	// Raft installs the staged rows during the drain, if it still wants them.
+	n.step(d.offer)
+	n.drain()
+	n.endDownload()
+}
+
+func (n *Node) endDownload() {
+	n.store.Unstage()
+	n.download = nil
+}

@@ -1,0 +1,30 @@
+package replica
+
+import (
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"tutti/internal/contract/core"
+)
+
+// An export is a request that the host serves by itself.
+type export struct {
+	*emptypb.Empty
+	read func(core.Archive) error
+}
+
+// Export has a leader call read, on another goroutine, with all its rows at one moment
+// after this one. Done follows as for a client's call, though it may come before read
+// has returned if it brings an error. Only without one were the rows a leader's.
+func (r *Replica) Export(read func(core.Archive) error, done func(error)) {
+	r.Serve(&core.Call{Request: export{&emptypb.Empty{}, read}, Done: func(_ func() proto.Message, err error) { done(err) }})
+}
+
+func (h *host) serve(call *core.Call) {
+	e, ok := call.Request.(export)
+	if !ok {
+		h.scheduler.Serve(call)
+		return
+	}
+	h.ReplyFromArchive(call, func(rows core.Archive) (proto.Message, error) { return e.Empty, e.read(rows) })
+}

@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+)
+
+// LayoutKey names the row in which a leader records how far its site has grown,
+// before any row that could refer to what was added. A replica whose site file is
+// older goes on storing rows and voting, but never reads them.
+const LayoutKey core.Key = "L"
+
+var errOutdated = errors.New("the site has grown beyond this replica's site file: " +
+	"give it the present site.toml and roster.toml, and start it again")
+
+func (r *Replica) noteLayouts(row *rows.ReplicaLayouts) {
+	if !r.outdated && !r.config.Site.Covers(row.Layouts) {
+		r.outdated = true
+		r.config.Log.Error("this replica cannot lead", "error", errOutdated)
+	}
+}
+
+// readLayouts checks the rows that are on disk.
+func (r *Replica) readLayouts() {
+	row := &rows.ReplicaLayouts{}
+	r.store.Get(LayoutKey, row)
+	r.noteLayouts(row)
+}
+
+// watchLayouts checks rows that have just been committed.
+func (r *Replica) watchLayouts(changes []*wire.RowChange) {
+	for _, change := range changes {
+		if core.Key(change.Key) == LayoutKey {
+			row := &rows.ReplicaLayouts{}
+			r.store.Fail(proto.Unmarshal(change.Value, row))
+			r.noteLayouts(row)
+		}
+	}
+}
+
+// standAside keeps an outdated replica from running a scheduler. It may win an
+// election all the same, since its log may be the only one that the others lack.
+func (r *Replica) standAside() {
+	if r.node.Reign() != 0 {
+		r.node.Resign(errOutdated.Error())
+	}
+	r.dismiss(r.node.Leader())
+	r.dropStandby()
+}
+
+// enrol saves the leader's layouts, at the start of each batch until it has.
+//
+// A new cluster first waits to hear from the parent, and takes no job until then.
+// The parent tells clients of it from that moment, so no listing can miss its jobs.
+func (h *host) enrol() {
+	if h.enrolled {
+		return
+	}
+	config, saved := &h.replica.config, &rows.ReplicaLayouts{}
+	if cluster := config.Site.Group(config.Addr.Group); !h.Get(LayoutKey, saved) && cluster != nil && cluster.Added &&
+		h.sessions.Session(core.Peer{Group: core.ParentGroup}) == nil {
+		return
+	}
+	h.enrolled = true
+	if layouts := config.Site.Layouts(); !slices.Equal(layouts, saved.Layouts) {
+		h.Put(LayoutKey, &rows.ReplicaLayouts{Layouts: layouts})
+	}
+}

@@ -1,0 +1,195 @@
+// Package replica hosts a scheduler on a Raft group.
+//
+// Only the leader runs the scheduler. The rows that it changes in each batch are
+// replicated, and what it says is held back until they are committed. Followers
+// store rows, and keep the largest tables loaded in a scheduler that has not started.
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"connectrpc.com/connect/v2"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/replication/clock"
+	"tutti/internal/replication/replica/consensus"
+	"tutti/internal/replication/replica/store"
+)
+
+// maxWaiting bounds the calls that the scheduler has not yet seen.
+const maxWaiting = 1 << 17
+
+// Replica is one process of a scheduler group. It is a core.Process.
+type Replica struct {
+	config Config
+	store  *store.Store
+	node   *consensus.Node
+	clock  *clock.Clock
+	// A replica has a host if it leads, and otherwise a standby.
+	host, standby *host
+	// waiting holds the calls that the scheduler has not seen, oldest first.
+	waiting []*core.Call
+	closed  bool
+	// outdated is set for good once the rows are known to be from a larger site.
+	outdated bool
+}
+
+// Open starts a replica. If its folder is empty or missing, it waits for the
+// others to fill it.
+func Open(config Config) (*Replica, error) {
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	identity := config.identity()
+	data, err := store.Open(config.FS, config.Dir, identity)
+	if err != nil {
+		return nil, err
+	}
+	if data.Empty() && identity.Replicas == 1 {
+		return nil, errors.Join(fmt.Errorf("%s is empty, and there is no other replica to fill it: "+
+			"restore a backup, or create the site again", config.Dir), data.Close())
+	}
+	r := &Replica{
+		config: config,
+		store:  data,
+		clock:  clock.New(clock.Config{Site: config.Site, Addr: config.Addr, World: config.World, Saved: data.Clock()}),
+		node: consensus.New(consensus.Config{
+			Addr: config.Addr, Replicas: int(identity.Replicas), World: config.World, Store: data,
+			Log: config.Log, TrustDisk: config.TrustDisk, LogBytes: cmp.Or(config.LogBytes, defaultLogBytes),
+		}),
+	}
+	if r.readLayouts(); r.outdated {
+		return nil, errors.Join(errOutdated, data.Close())
+	}
+	data.Watch(watcher{r})
+	return r, nil
+}
+
+// Leader returns the replica that is thought to lead, or 0.
+func (r *Replica) Leader() int { return r.node.Leader() }
+
+// Serving reports whether this replica leads and its scheduler has started.
+func (r *Replica) Serving() bool { return r.host != nil && r.host.sessions != nil }
+
+// Recovered reports whether this replica holds all that it did before it was
+// started. Until then, the group may have one copy fewer than it should.
+func (r *Replica) Recovered() bool { return r.node.Recovered() }
+
+// Deliver implements core.Process.
+func (r *Replica) Deliver(from core.Addr, envelope *wire.Envelope) {
+	if r.closed {
+		return
+	}
+	r.clock.Observe(from, envelope.Stamp)
+	if msg := envelope.GetReplica(); msg != nil && from.Peer == r.config.Addr.Peer {
+		r.node.Deliver(from.Replica, msg)
+	}
+	if segment := envelope.GetSegment(); segment != nil {
+		r.node.HearGroup(from.Group)
+		if r.Serving() {
+			r.host.deliver(from, segment)
+		}
+	}
+}
+
+// HungUp says, as part of a batch, that a connection to another process has
+// closed. It is only a hint, which speeds up the replacement of a killed leader.
+func (r *Replica) HungUp(with core.Addr) {
+	if with.Peer == r.config.Addr.Peer {
+		r.node.Suspect(with.Replica)
+	}
+}
+
+// Serve takes a client's call, as part of a batch.
+func (r *Replica) Serve(call *core.Call) {
+	switch {
+	case r.closed:
+		call.Done(nil, &core.NotLeaderError{Unseen: true})
+	case len(r.waiting) >= maxWaiting:
+		call.Done(nil, connect.NewError(connect.CodeResourceExhausted, "the scheduler is too far behind: try again shortly"))
+	default:
+		r.waiting = append(r.waiting, call)
+	}
+}
+
+// Advance implements core.Process.
+func (r *Replica) Advance() (core.Time, error) {
+	if r.closed {
+		return core.Never, errors.New("the replica is closed")
+	}
+	due := r.node.Advance()
+	r.clock.SetLeader(r.node.Leader())
+	due = min(due, r.clock.Advance())
+	if checkpoint := r.clock.Checkpoint(); checkpoint != nil {
+		r.store.SetClock(checkpoint)
+	}
+	if r.clock.Stepped() && r.host != nil {
+		r.node.Resign("site time has jumped")
+	}
+	if r.host != nil && r.host.term != r.node.Reign() {
+		r.dismiss(r.node.Leader())
+	}
+	if r.outdated {
+		r.standAside()
+	} else if r.host == nil {
+		r.standBy()
+	}
+	if r.host != nil {
+		due = min(due, r.host.advance())
+	} else if !r.node.Leads() {
+		r.dismiss(r.node.Leader())
+	}
+	if err := r.store.Err(); err != nil {
+		r.dismiss(0)
+		return core.Never, err
+	}
+	return due, nil
+}
+
+// standBy keeps a scheduler ready, and makes it the leader's once this replica reigns.
+func (r *Replica) standBy() {
+	if r.standby == nil {
+		r.standby = newHost(r)
+		if r.store.SavedApplied() < r.store.Applied() {
+			r.node.SaveRows()
+		}
+	}
+	r.standby.follow()
+	if term := r.node.Reign(); term != 0 && r.clock.Ready() {
+		r.host, r.standby = r.standby, nil
+		r.host.term = term
+		r.node.SaveRows()
+	}
+}
+
+// dismiss discards the scheduler, if there is one, and turns away every call.
+func (r *Replica) dismiss(leader int) {
+	if leader == r.config.Addr.Replica {
+		leader = 0
+	}
+	if r.host != nil {
+		for _, call := range r.host.close() {
+			call.Done(nil, &core.NotLeaderError{Leader: leader})
+		}
+		r.host = nil
+	}
+	for _, call := range r.waiting {
+		call.Done(nil, &core.NotLeaderError{Leader: leader, Unseen: true})
+	}
+	r.waiting = nil
+}
+
+// Close hands over the lead, turns away open calls, and closes the disk once any
+// write that has begun is over. No background work may finish afterwards.
+func (r *Replica) Close() error {
+	if r.closed {
+		return nil
+	}
+	r.closed = true
+	r.node.Resign("it is stopping")
+	r.dismiss(0)
+	r.dropStandby()
+	return r.store.Close()
+}

@@ -1,0 +1,55 @@
+package store
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/rows"
+)
+
+// lazyBytes is how much may wait for the next urgent write. Applied rows can
+// wait, because the log that they came from is safe.
+const lazyBytes = 1 << 20
+
+// A Write is the changes made since the one before.
+type Write struct {
+	store *Store
+	batch *pebble.Batch
+	state *rows.ReplicaState
+}
+
+// NeedsWrite reports whether there are changes that should not wait.
+func (s *Store) NeedsWrite() bool { return s.urgent || s.pending.Len() > lazyBytes }
+
+// Hurry makes the applied rows urgent, if they are not all on disk.
+func (s *Store) Hurry() { s.urgent = s.urgent || !s.pending.Empty() || s.Applied() > s.SavedApplied() }
+
+// TakeWrite gathers the changes so far. The caller commits and finishes one
+// write before it takes the next.
+func (s *Store) TakeWrite() *Write {
+	w := &Write{store: s, batch: s.pending, state: proto.CloneOf(s.state)}
+	s.setMessage(w.batch, stateKey, w.state)
+	s.link(w.batch)
+	s.pending, s.urgent = s.db.NewBatch(), false
+	s.recent.unsaved = 0
+	return w
+}
+
+// Commit writes and syncs, on any goroutine.
+func (w *Write) Commit() error { return w.store.commit(w.batch) }
+
+// Finish follows a successful Commit, on the store's goroutine.
+func (w *Write) Finish() {
+	w.store.saved = w.state
+	w.store.recent.trim()
+	w.store.closeFinder()
+}
+
+func (s *Store) commit(batch *pebble.Batch) error {
+	return s.use(func() error {
+		if err := batch.Commit(pebble.Sync); err != nil {
+			return err
+		}
+		return batch.Close()
+	})
+}

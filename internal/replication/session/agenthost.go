@@ -1,0 +1,49 @@
+package session
+
+import (
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
+	"tutti/internal/contract/wire"
+)
+
+// agentHost is the process around an agent's machine, and that machine's Env.
+type agentHost struct {
+	core.World
+	peer    core.Peer
+	table   *Table
+	machine core.Machine
+}
+
+// NewAgentHost returns the process of a cluster's agent. It calls newMachine once.
+func NewAgentHost(world core.World, s *site.Site, group, number int, newMachine func(core.Env) core.Machine) core.Process {
+	h := &agentHost{World: world, peer: core.Peer{Group: group, Agent: number}}
+	h.table = NewTable(Config{Site: s, Addr: core.Addr{Peer: h.peer}, World: world, Handler: h})
+	h.machine = newMachine(h)
+	return h
+}
+
+func (h *agentHost) Deliver(from core.Addr, envelope *wire.Envelope) {
+	if segment := envelope.GetSegment(); segment != nil {
+		h.table.Deliver(from, segment)
+	}
+}
+
+func (h *agentHost) Advance() (core.Time, error) {
+	h.table.Expire()
+	next := h.machine.Advance()
+	return min(next, h.table.Flush()), nil
+}
+
+func (h *agentHost) Connected(peer core.Peer)                  { h.machine.Connected(peer) }
+func (h *agentHost) Receive(peer core.Peer, msg *wire.Message) { h.machine.Receive(peer, msg) }
+func (h *agentHost) Disconnected(peer core.Peer)               { h.machine.Disconnected(peer) }
+
+func (h *agentHost) Now() core.Time { return h.Mono() }
+
+func (h *agentHost) Send(peer core.Peer, msg *wire.Message) { h.table.Session(peer).Send(msg) }
+
+func (h *agentHost) Witness(w *wire.Witness) {
+	w.At += int64(h.Truth())
+	w.Group, w.Agent = int32(h.peer.Group), int32(h.peer.Agent)
+	h.World.Witness(w)
+}

@@ -1,0 +1,131 @@
+package session
+
+import (
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/timers"
+	"tutti/internal/contract/wire"
+)
+
+// The gap between hellos doubles from the first to the last. It goes on to the
+// slow gap where there may be thousands: on an agent, which a new leader greets
+// anyway, and on a leader with very many agents.
+const (
+	firstHelloGap = 25 * time.Millisecond
+	lastHelloGap  = 200 * time.Millisecond
+	slowHelloGap  = time.Second
+	manyLinks     = 200
+)
+
+// A link is what a table knows of one peer, across sessions.
+type link struct {
+	table *Table
+	// addr is the process that the latest session was with.
+	addr core.Addr
+	// term is the highest that the peer has shown.
+	term uint64
+	// word will name the next session. It changes whenever one opens, so a peer
+	// that repeats it has been alive since then.
+	word     uint64
+	session  *Session
+	helloGap time.Duration
+
+	expiry, nextFlush timers.Timer
+	// These are end and flush, bound once so that setting a timer allocates nothing.
+	onExpiry, onFlush func()
+}
+
+func (l *link) deliver(from core.Addr, segment *wire.Segment, now core.Time) {
+	if segment.Term < l.term {
+		return
+	}
+	if l.session != nil && (segment.Term > l.term || l.session.expiresAt() <= now) {
+		l.end()
+	}
+	l.term = segment.Term
+	switch s := l.session; {
+	case s != nil && segment.From == s.remote:
+		if segment.To == s.local {
+			s.deliver(segment, now)
+		}
+	case segment.To == 0:
+		// A hello may be an old one, so it ends nothing until it is confirmed.
+		l.send(from, &wire.Segment{From: l.word, To: segment.From, Echo: segment.Sent}, now)
+	case segment.To == l.word && now.Sub(core.Time(segment.Echo)) < Timeout:
+		l.open(from, segment, now)
+	}
+}
+
+func (l *link) open(from core.Addr, segment *wire.Segment, now core.Time) {
+	if l.session != nil {
+		l.end()
+	}
+	l.addr = from
+	l.session = &Session{link: l, local: l.word, remote: segment.From, proof: core.Time(segment.Echo) - 1, answerAt: now}
+	l.word = l.table.newWord()
+	l.table.config.Handler.Connected(l.addr.Peer)
+	l.session.deliver(segment, now)
+}
+
+func (l *link) end() {
+	*l.session = Session{}
+	l.session = nil
+	l.table.expiries.Stop(&l.expiry)
+	l.greet()
+	l.table.config.Handler.Disconnected(l.addr.Peer)
+}
+
+// greet starts sending hellos.
+func (l *link) greet() {
+	l.helloGap = firstHelloGap
+	l.wake()
+}
+
+// wake has the next Flush visit the link.
+func (l *link) wake() { l.table.flushes.Set(&l.nextFlush, 0, l.onFlush) }
+
+// flush sends what is due.
+func (l *link) flush() {
+	now := l.table.now()
+	if l.session != nil {
+		l.table.flushes.Set(&l.nextFlush, l.session.flush(now), l.onFlush)
+	} else {
+		l.table.flushes.Set(&l.nextFlush, l.hello(now), l.onFlush)
+	}
+}
+
+// hello greets every process that may be the peer, and returns when to repeat it.
+func (l *link) hello(now core.Time) core.Time {
+	config := &l.table.config
+	if l.addr.Agent != 0 {
+		l.send(l.addr, &wire.Segment{From: l.word}, now)
+	} else {
+		for i := range config.Site.Replicas(l.addr.Group) {
+			l.send(core.Addr{Peer: l.addr.Peer, Replica: i + 1}, &wire.Segment{From: l.word}, now)
+		}
+	}
+	gap, last := l.helloGap, lastHelloGap
+	if config.Addr.Agent != 0 || l.addr.Agent != 0 && len(l.table.links) > manyLinks {
+		last = slowHelloGap
+	}
+	l.helloGap = min(2*gap, last)
+	return now.Add(gap)
+}
+
+// drives reports whether this end sends the heartbeats: the parent does to a
+// child, and a child to an agent.
+func (l *link) drives() bool {
+	return l.addr.Agent != 0 || l.table.config.Addr.Group == core.ParentGroup
+}
+
+func (l *link) send(to core.Addr, segment *wire.Segment, now core.Time) {
+	config := &l.table.config
+	segment.Term, segment.Sent = config.Term, int64(now)
+	envelope := &wire.Envelope{Body: &wire.Envelope_Segment{Segment: segment}}
+	if config.Addr.Agent != 0 && segment.Number == 0 {
+		// The leader checks its agents' wall clocks, which it never asks for.
+		envelope.Stamp = &wire.Stamp{Wall: int64(config.World.Wall())}
+	}
+	config.World.Send(to, envelope)
+}

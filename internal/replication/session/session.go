@@ -1,0 +1,127 @@
+package session
+
+import (
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+)
+
+const (
+	// heartbeat is the age of its proof at which the driving end probes. Each
+	// probe also renews the other end's proof, which therefore probes only
+	// after patience, when a heartbeat has gone missing.
+	heartbeat = 400 * time.Millisecond
+	patience  = time.Second
+	// ackDelay is how long an acknowledgement waits for a message to ride on.
+	ackDelay = 5 * time.Millisecond
+	// The wait before a segment or probe is repeated doubles between these.
+	leastRetry = 30 * time.Millisecond
+	mostRetry  = 120 * time.Millisecond
+	// stuck ends a session whose heartbeats get through while its data does not.
+	stuck = 5 * Timeout
+)
+
+// A Session is one ordered stream in each direction.
+type Session struct {
+	// link is nil once the session has ended.
+	link          *link
+	local, remote uint64
+	// confirmed is set once the peer is known to have opened the session too.
+	confirmed bool
+	// proof is when the latest segment that the peer has echoed was sent.
+	proof core.Time
+	// echo is the peer's latest send time, which arrived at heardAt.
+	echo, heardAt core.Time
+	roundTrip     time.Duration
+	// answerAt is when the peer is owed a segment, and probeAt is the earliest
+	// time for another probe.
+	answerAt, probeAt core.Time
+	retries           int
+
+	out outbox
+	in  inbox
+}
+
+// Send queues msg for the table's next Flush. It does nothing if the session is
+// nil or has ended.
+func (s *Session) Send(msg *wire.Message) {
+	if s == nil || s.link == nil {
+		return
+	}
+	s.out.queue = append(s.out.queue, msg)
+	s.link.wake()
+}
+
+func (s *Session) deliver(segment *wire.Segment, now core.Time) {
+	l := s.link
+	s.confirmed = s.confirmed || segment.Open
+	if sent := core.Time(segment.Sent); sent >= s.echo {
+		s.echo, s.heardAt = sent, now
+	}
+	if echo := core.Time(segment.Echo); echo > s.proof {
+		sample := max(now.Sub(echo)-time.Duration(segment.Held), 0)
+		s.roundTrip = max(sample, s.roundTrip-s.roundTrip/8)
+		s.proof, s.retries = echo, 0
+	}
+	s.out.acknowledge(segment.Ack, now)
+	l.table.expiries.Set(&l.expiry, s.expiresAt(), l.onExpiry)
+	switch {
+	case segment.Probe:
+		s.answerAt = now
+	case segment.Number != 0:
+		s.answerAt = min(s.answerAt, now.Add(ackDelay))
+	}
+	l.wake()
+	receive := func(msg *wire.Message) { l.table.config.Handler.Receive(l.addr.Peer, msg) }
+	if err := s.in.take(segment, receive); err != nil {
+		l.end()
+	}
+}
+
+// flush sends what is due, and returns a later time at which more will be.
+func (s *Session) flush(now core.Time) core.Time {
+	retry := s.retry()
+	if s.out.retryAt(retry) <= now {
+		s.out.timeOut(now)
+		s.retries++
+	}
+	for c := s.out.next(now); c != nil; c = s.out.next(now) {
+		s.send(&wire.Segment{Number: c.number, Messages: c.messages, Fragment: c.fragment, More: c.more}, now)
+	}
+	if s.nextProbe() <= now {
+		s.send(&wire.Segment{Probe: true}, now)
+		s.probeAt = now.Add(retry)
+		s.retries++
+	}
+	if s.answerAt <= now {
+		s.send(&wire.Segment{}, now)
+	}
+	return max(now+1, min(s.answerAt, s.nextProbe(), s.out.retryAt(s.retry())))
+}
+
+func (s *Session) expiresAt() core.Time { return min(s.proof.Add(Timeout), s.out.stuckAt()) }
+
+// retry returns how long to wait for an answer.
+func (s *Session) retry() time.Duration {
+	return 2*s.roundTrip + min(leastRetry<<min(s.retries, 8), mostRetry)
+}
+
+func (s *Session) nextProbe() core.Time {
+	switch {
+	case !s.confirmed:
+		return s.probeAt
+	case s.link.drives():
+		return max(s.probeAt, s.proof.Add(heartbeat))
+	default:
+		return max(s.probeAt, s.proof.Add(patience))
+	}
+}
+
+func (s *Session) send(segment *wire.Segment, now core.Time) {
+	segment.From, segment.To, segment.Open = s.local, s.remote, true
+	segment.Echo, segment.Held = int64(s.echo), int64(now-s.heardAt)
+	segment.Ack = s.in.received
+	s.answerAt = core.Never
+	s.link.send(s.link.addr, segment, now)
+}

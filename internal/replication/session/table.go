@@ -1,0 +1,107 @@
+// Package session turns lossy envelopes into ordered, exactly-once sessions:
+// between the parent's leader and each child's leader, and between a child's
+// leader and each of its agents. It does no I/O, and is deterministic.
+//
+// A session lives only while its peer keeps echoing recent segments. So it
+// ends soon after a cut in either direction, and a process that wakes from a
+// pause ends it before it delivers anything stale.
+package session
+
+import (
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
+	"tutti/internal/contract/timers"
+	"tutti/internal/contract/wire"
+)
+
+// Timeout is how long a session lasts without proof that both directions work.
+const Timeout = 2 * time.Second
+
+// A Handler is the part of a core.Machine that sessions call.
+type Handler interface {
+	Connected(peer core.Peer)
+	Receive(peer core.Peer, msg *wire.Message)
+	Disconnected(peer core.Peer)
+}
+
+// Config describes one end of a set of sessions.
+type Config struct {
+	Site *site.Site
+	Addr core.Addr
+	// Term is the leader's Raft term, or zero for an agent.
+	Term    uint64
+	World   core.World
+	Handler Handler
+}
+
+// A Table holds the sessions of one leader for one term, or of one run of an
+// agent. To end them all, drop the table.
+//
+// In each batch, its host calls Deliver for each segment, then Expire, then the
+// machine's Advance, then Flush. Only Deliver and Expire call the handler.
+type Table struct {
+	config Config
+	links  map[core.Peer]*link
+	// expiries has a timer for each open session, and flushes one for each link.
+	expiries, flushes timers.Queue
+}
+
+// NewTable returns a table that announces itself to its peers at the first Flush.
+func NewTable(config Config) *Table {
+	t := &Table{config: config, links: map[core.Peer]*link{}}
+	self := config.Addr.Peer
+	switch {
+	case self.Agent != 0:
+		t.add(core.Peer{Group: self.Group})
+	case self.Group == core.ParentGroup:
+		for _, cluster := range config.Site.Clusters {
+			t.add(core.Peer{Group: cluster.Group})
+		}
+	default:
+		t.add(core.Peer{Group: core.ParentGroup})
+		for i := range config.Site.Group(self.Group).Agents {
+			t.add(core.Peer{Group: self.Group, Agent: i + 1})
+		}
+	}
+	return t
+}
+
+func (t *Table) add(peer core.Peer) {
+	l := &link{table: t, addr: core.Addr{Peer: peer}, word: t.newWord()}
+	l.onExpiry, l.onFlush = l.end, l.flush
+	t.links[peer] = l
+	l.greet()
+}
+
+// newWord returns a name for a session. Zero means none.
+func (t *Table) newWord() uint64 { return t.config.World.Random() | 1 }
+
+func (t *Table) now() core.Time { return t.config.World.Mono() }
+
+// Session returns the open session with peer, or nil. A host that holds a
+// message back keeps this with it, so that it cannot enter a later session.
+func (t *Table) Session(peer core.Peer) *Session {
+	if l := t.links[peer]; l != nil {
+		return l.session
+	}
+	return nil
+}
+
+// Deliver takes a segment from the network.
+func (t *Table) Deliver(from core.Addr, segment *wire.Segment) {
+	if l := t.links[from.Peer]; l != nil {
+		l.deliver(from, segment, t.now())
+	}
+}
+
+// Expire ends the sessions whose time is up.
+func (t *Table) Expire() { t.expiries.Run(t.now()) }
+
+// Flush sends whatever is due, and returns the World.Mono time at which the
+// table next needs Expire and Flush.
+func (t *Table) Flush() core.Time {
+	t.flushes.Run(t.now())
+	return min(t.flushes.Next(), t.expiries.Next())
+}

@@ -1,0 +1,191 @@
+// Package agent is the logic of a node agent, which stands for one real node or
+// many simulated ones. It does no I/O.
+//
+// An agent needs no scheduler to stay safe. It refuses busy nodes, enforces
+// start windows, leases and time limits on its own clock, and keeps each end
+// until a scheduler has saved it.
+package agent
+
+import (
+	"fmt"
+	"hash/fnv"
+	"maps"
+	"slices"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
+	"tutti/internal/contract/timers"
+	"tutti/internal/contract/wire"
+)
+
+// An Agent is a core.Machine. Its invariants:
+//  1. A node has at most one share, and that share has not ended.
+//  2. A share is forgotten only on the scheduler's order, so it cannot be started twice.
+//  3. Whatever fell due is done before any order is read, so an order cannot undo it.
+type Agent struct {
+	env       core.Env
+	cluster   *site.Cluster
+	scheduler core.Peer
+	greeting  *wire.Greeting
+	scripts   Scripts
+
+	nodes  map[int32]*node
+	named  map[string]*node
+	shares map[uint64]*share
+	timers timers.Queue
+
+	// What the next report must mention.
+	changedShares []*share
+	changedNodes  []*node
+	clockWanted   bool
+}
+
+type node struct {
+	index int32
+	down  bool
+	share *share
+}
+
+// New returns agent number of the cluster, as a fresh incarnation. It adopts the
+// scripts of earlier incarnations. Without scripts, it treats a task that has
+// one as if it had none.
+func New(env core.Env, cluster *site.Cluster, number int, scripts Scripts) *Agent {
+	a := &Agent{
+		env:       env,
+		cluster:   cluster,
+		scheduler: core.Peer{Group: cluster.Group},
+		greeting:  &wire.Greeting{Incarnation: env.Random(), Layout: Layout(cluster, number)},
+		scripts:   scripts,
+		nodes:     map[int32]*node{},
+		named:     map[string]*node{},
+		shares:    map[uint64]*share{},
+	}
+	for _, i := range cluster.Agents[number-1].Nodes {
+		n := &node{index: int32(i)}
+		a.nodes[n.index], a.named[cluster.Nodes[i].Name] = n, n
+	}
+	if scripts != nil {
+		a.adopt()
+	}
+	return a
+}
+
+// Layout returns a digest of an agent's nodes. A scheduler and an agent that
+// agree on it mean the same nodes by the same numbers.
+func Layout(cluster *site.Cluster, number int) uint64 {
+	digest := fnv.New64a()
+	for _, i := range cluster.Agents[number-1].Nodes {
+		fmt.Fprintln(digest, i, cluster.Nodes[i].Name)
+	}
+	return digest.Sum64()
+}
+
+// Connected sends the inventory.
+func (a *Agent) Connected(core.Peer) {
+	a.catchUp()
+	a.takeReport()
+	inventory := &wire.FromAgent{Greeting: a.greeting}
+	for _, i := range slices.Sorted(maps.Keys(a.nodes)) {
+		if a.nodes[i].down {
+			inventory.Down = append(inventory.Down, i)
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(a.shares)) {
+		s := a.shares[id]
+		state := s.snapshot()
+		state.Job, state.Nodes = s.job, s.nodes
+		inventory.Shares = append(inventory.Shares, state)
+	}
+	a.send(inventory)
+}
+
+// Disconnected changes nothing: shares run on without a scheduler.
+func (a *Agent) Disconnected(core.Peer) {}
+
+// Receive carries out an order.
+func (a *Agent) Receive(_ core.Peer, msg *wire.Message) {
+	a.catchUp()
+	switch order := msg.GetToAgent().GetBody().(type) {
+	case *wire.ToAgent_Arm:
+		a.arm(order.Arm)
+	case *wire.ToAgent_Start:
+		a.start(order.Start)
+	case *wire.ToAgent_Extend:
+		a.extend(order.Extend)
+	case *wire.ToAgent_Kill:
+		a.kill(order.Kill)
+	case *wire.ToAgent_Forget:
+		a.forget(order.Forget)
+	case *wire.ToAgent_Roster:
+		if s := a.shares[order.Roster.Share]; s != nil && s.scripted && s.state.Phase != wire.ShareState_PHASE_ENDED {
+			a.scripts.Introduce(order.Roster)
+		}
+	case *wire.ToAgent_ReadClock:
+		a.clockWanted = true
+	}
+}
+
+// Advance does what is due, and reports all changes in one message.
+func (a *Agent) Advance() core.Time {
+	a.catchUp()
+	if a.clockWanted || len(a.changedShares) > 0 || len(a.changedNodes) > 0 {
+		a.send(a.takeReport())
+	}
+	return a.timers.Next()
+}
+
+// SetDown fails or restores simulated nodes, and ignores other agents' nodes.
+// A share that loses a node ends. Advance must follow.
+func (a *Agent) SetDown(nodeNames []string, down bool) {
+	a.catchUp()
+	for _, name := range nodeNames {
+		n := a.named[name]
+		if n == nil || n.down == down {
+			continue
+		}
+		n.down = down
+		a.changedNodes = append(a.changedNodes, n)
+		if down && n.share != nil {
+			a.stop(n.share, wire.Outcome_OUTCOME_NODE_FAILURE, "node "+name+" failed")
+		}
+	}
+}
+
+func (a *Agent) catchUp() {
+	a.timers.Run(a.env.Now())
+	if a.scripts != nil {
+		for _, news := range a.scripts.News() {
+			a.hear(news)
+		}
+	}
+}
+
+// mention puts a share in the next report.
+func (a *Agent) mention(s *share) {
+	if !s.changed {
+		s.changed = true
+		a.changedShares = append(a.changedShares, s)
+	}
+}
+
+func (a *Agent) takeReport() *wire.FromAgent {
+	report := &wire.FromAgent{}
+	for _, n := range a.changedNodes {
+		if n.down {
+			report.Down = append(report.Down, n.index)
+		} else {
+			report.Up = append(report.Up, n.index)
+		}
+	}
+	for _, s := range a.changedShares {
+		s.changed = false
+		report.Shares = append(report.Shares, s.snapshot())
+	}
+	a.changedNodes, a.changedShares, a.clockWanted = a.changedNodes[:0], a.changedShares[:0], false
+	return report
+}
+
+func (a *Agent) send(report *wire.FromAgent) {
+	report.Clock = int64(a.env.Now())
+	a.env.Send(a.scheduler, &wire.Message{Body: &wire.Message_FromAgent{FromAgent: report}})
+}

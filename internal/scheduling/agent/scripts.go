@@ -1,0 +1,62 @@
+package agent
+
+import (
+	"cmp"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+)
+
+// Scripts runs real scripts. It enforces the terms of each order by itself,
+// even while the agent is paused or gone. No method blocks.
+type Scripts interface {
+	// Adopt returns the orders of the scripts, running or ended, that earlier
+	// incarnations started and did not forget. The first News tells their states.
+	Adopt() []*wire.StartShare
+	Start(order *wire.StartShare)
+	Extend(order *wire.ExtendShare)
+	Kill(order *wire.KillShare)
+	// Introduce tells a script where its other nodes take commands.
+	Introduce(roster *wire.Roster)
+	// Forget drops what is kept of a script that has ended.
+	Forget(share uint64)
+	// News returns the states that scripts have reached since the last call, and
+	// sees to it that the agent advances when there are more.
+	News() []*wire.ShareState
+}
+
+func (a *Agent) adopt() {
+	for _, order := range a.scripts.Adopt() {
+		s := &share{
+			job: order.Job, nodes: order.Nodes, order: order, scripted: true,
+			state: &wire.ShareState{Share: order.Share, Phase: wire.ShareState_PHASE_WAITING},
+		}
+		a.shares[order.Share] = s
+	}
+	// An ended script's nodes may since have gone to another, so ends come first.
+	a.catchUp()
+	for _, s := range a.shares { //nolint:gocritic // live shares have no node in common
+		for _, i := range s.nodes {
+			if n := a.nodes[i]; n != nil && s.state.Phase != wire.ShareState_PHASE_ENDED {
+				n.share = s
+			}
+		}
+	}
+}
+
+// hear takes in a watchdog's account of its script.
+func (a *Agent) hear(news *wire.ShareState) {
+	s := a.shares[news.Share]
+	if s == nil || s.state.Phase == wire.ShareState_PHASE_ENDED {
+		return
+	}
+	s.state.Lease, s.state.Output, s.state.Error, s.state.Door = news.Lease, news.Output, news.Error, news.Door
+	if news.Ran && !s.state.Ran {
+		a.begin(s, core.Time(news.Started))
+	}
+	if news.Phase == wire.ShareState_PHASE_ENDED {
+		s.state.ExitCode, s.state.Detail = news.ExitCode, cmp.Or(news.Detail, s.state.Detail)
+		a.end(s, core.Time(news.Ended), news.Outcome)
+	}
+	a.mention(s)
+}

@@ -1,0 +1,124 @@
+package agent
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/timers"
+	"tutti/internal/contract/wire"
+	"tutti/internal/text/hostlist"
+)
+
+// A share is some nodes of one run. Its phase only moves forward.
+type share struct {
+	job   uint64
+	nodes []int32
+	order *wire.StartShare // nil while it is only armed
+	state *wire.ShareState
+	// scripted shares belong to a watchdog, and have no timer.
+	scripted bool
+	timer    timers.Timer
+	changed  bool
+	hosts    string // nodes as a host list, once a witness has needed it
+}
+
+func (s *share) snapshot() *wire.ShareState { return proto.CloneOf(s.state) }
+
+// fate returns how a running share without a script ends, if nothing changes.
+func (s *share) fate() (at core.Time, outcome wire.Outcome, exitCode int32) {
+	started, task := core.Time(s.state.Started), s.order.Task
+	at, outcome = Cutoff(s.order, started, s.state.Lease)
+	if runtime := core.Time(task.GetRuntime()); runtime <= at-started {
+		return started + runtime, Verdict(task.GetExitCode()), task.GetExitCode()
+	}
+	return at, outcome, 0
+}
+
+func (a *Agent) wakeAt(s *share, at core.Time) {
+	a.timers.Set(&s.timer, at, func() { a.wake(s) })
+}
+
+// wake takes a share's next step, which may be long overdue after a pause. A
+// simulated run goes on while its agent is paused, but nothing starts one.
+func (a *Agent) wake(s *share) {
+	now := a.env.Now()
+	switch {
+	case s.state.Ran:
+		at, outcome, exitCode := s.fate()
+		s.state.ExitCode = exitCode
+		a.end(s, at, outcome)
+	case s.order == nil:
+		a.refuse(s, "no order to start came in time")
+	case now > core.Time(s.order.Window.Closes):
+		a.refuse(s, TooLate)
+	default:
+		a.begin(s, now)
+		a.awaitEnd(s)
+	}
+}
+
+func (a *Agent) awaitEnd(s *share) {
+	at, _, _ := s.fate()
+	a.wakeAt(s, at)
+}
+
+// stop ends a share before its time.
+func (a *Agent) stop(s *share, outcome wire.Outcome, detail string) {
+	switch {
+	case s.state.Phase == wire.ShareState_PHASE_ENDED:
+	case s.scripted:
+		s.state.Detail = detail
+		a.scripts.Kill(&wire.KillShare{Share: s.state.Share, Outcome: outcome})
+	case s.state.Ran:
+		s.state.Detail = detail
+		a.end(s, a.env.Now(), outcome)
+	default:
+		a.refuse(s, detail)
+	}
+}
+
+// refuse ends a share that has not started.
+func (a *Agent) refuse(s *share, detail string) {
+	s.state.Detail = detail
+	a.end(s, a.env.Now(), wire.Outcome_OUTCOME_NOT_STARTED)
+}
+
+func (a *Agent) begin(s *share, at core.Time) {
+	s.state.Phase, s.state.Ran, s.state.Started = wire.ShareState_PHASE_RUNNING, true, int64(at)
+	a.witness(s, wire.Witness_KIND_RUN_STARTED, at)
+	a.mention(s)
+}
+
+func (a *Agent) end(s *share, at core.Time, outcome wire.Outcome) {
+	s.state.Phase, s.state.Ended, s.state.Outcome = wire.ShareState_PHASE_ENDED, int64(at), outcome
+	a.timers.Stop(&s.timer)
+	for _, i := range s.nodes {
+		if n := a.nodes[i]; n != nil && n.share == s {
+			n.share = nil
+		}
+	}
+	if s.state.Ran {
+		a.witness(s, wire.Witness_KIND_RUN_ENDED, at)
+	}
+	a.mention(s)
+}
+
+func (a *Agent) witness(s *share, kind wire.Witness_Kind, at core.Time) {
+	if !a.env.Witnessing() {
+		return
+	}
+	if s.hosts == "" {
+		names := make([]string, 0, len(s.nodes))
+		for _, i := range s.nodes {
+			if a.nodes[i] != nil {
+				names = append(names, a.cluster.Nodes[i].Name)
+			}
+		}
+		s.hosts = hostlist.Compress(names)
+	}
+	a.env.Witness(&wire.Witness{
+		Kind: kind, At: int64(min(at-a.env.Now(), 0)),
+		Job: s.job, Attempt: s.order.Attempt, Piece: s.order.Task.GetPiece(),
+		Nodes: s.hosts, Outcome: s.state.Outcome,
+	})
+}

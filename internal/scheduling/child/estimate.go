@@ -1,0 +1,156 @@
+package child
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"time"
+
+	"tutti/internal/contract/core"
+)
+
+const (
+	// maxRough is how many entries that no forecast has get a rough estimate in one
+	// answer. Beyond it, the answer waits for a new forecast.
+	maxRough = 64
+	// Planning more than longQueue jobs takes too long for a small answer to wait.
+	longQueue = 50_000
+)
+
+// An outlook gives estimates and reasons, on any goroutine.
+type outlook struct {
+	now      core.Time
+	forecast *forecast
+	rough    map[uint64]estimate
+}
+
+type estimate struct {
+	start  core.Time
+	reason string
+}
+
+// withEstimates calls use with an outlook for queued entries: at once if a recent
+// forecast or a few rough estimates will do, and otherwise in a later batch.
+func (c *Child) withEstimates(entries []*entry, use func(outlook)) {
+	o := outlook{now: c.env.Now(), forecast: c.usableForecast(), rough: map[uint64]estimate{}}
+	for _, e := range entries {
+		// Only a new entry, a requeued one or one from the lobby can be missing from a forecast.
+		if o.forecast != nil && e.Submitted < o.forecast.at && e.job != nil && e.job.row.Attempt == 1 && e.job.row.Ticket == nil {
+			continue
+		}
+		if o.forecast.has(e) {
+			continue
+		}
+		// A rough estimate takes no account of admin priority.
+		if o.forecast == nil && c.jobs.count <= longQueue || len(o.rough) == maxRough || e.Priority != 0 {
+			c.forecaster.waiting = append(c.forecaster.waiting, func(f *forecast) { use(outlook{now: f.at, forecast: f}) })
+			return
+		}
+		start, reason := c.roughEstimate(e)
+		o.rough[e.ID] = estimate{start, reason}
+	}
+	if f := &c.forecaster; o.forecast == nil && !f.running && len(f.waiting) == 0 {
+		f.waiting = append(f.waiting, func(*forecast) {})
+	}
+	use(o)
+}
+
+// estimateExactly plans, in the background, as far as an entry that is queued
+// only for the moment.
+func (c *Child) estimateExactly(e *entry, use func(start core.Time, reason string)) {
+	now := c.env.Now()
+	o, planTo := outlook{now: now, forecast: c.newForecast(now)}, c.snapshot(int64(now))
+	c.env.Background(func() { o.forecast.slots = planTo(e) }, func() {
+		start, reason := o.of(e)
+		if start == now && e.job != nil {
+			reason = "there is room now"
+		}
+		use(start, reason)
+	})
+}
+
+// of returns an entry's estimated start, or zero, and why it waits.
+func (o outlook) of(e *entry) (core.Time, string) {
+	start, reason := o.spanOf(e)
+	if e.part != nil && start != 0 {
+		start = core.Time(e.part.startFor(int64(start), int64(o.now)))
+	}
+	return start, reason
+}
+
+// spanOf is like of, but gives the time from which the entry would take nodes.
+func (o outlook) spanOf(e *entry) (core.Time, string) {
+	if rough, ok := o.rough[e.ID]; ok {
+		return rough.start, rough.reason
+	}
+	if o.forecast == nil {
+		return 0, "queued"
+	}
+	s, ok := o.forecast.slots[e.ID]
+	start := max(o.now, core.Time(s.start))
+	switch closed := o.forecast.calendar.reasonToWaitUntil(s.start); {
+	case !ok:
+		return o.now, "starting"
+	case s.start == noRoom && o.forecast.calendar.doubtful:
+		return 0, doubtReason
+	case s.start == noRoom && e.possible(o.forecast.capacity):
+		return 0, "over a century of work ranks ahead of it"
+	case s.start == noRoom:
+		return 0, nodesDownReason(e, o.forecast.drained)
+	case s.start == e.notBefore:
+		return start, beginReason
+	case e.part != nil && start == o.now:
+		return start, "its turn has come"
+	case closed != "":
+		return start, closed
+	case s.ahead == 0:
+		return start, "first in line, and " + nodesBusy
+	case s.ahead == 1:
+		return start, "1 job ranks ahead of it"
+	}
+	return start, strconv.Itoa(int(s.ahead)) + " jobs rank ahead of it"
+}
+
+const (
+	beginReason = "its begin time has not come"
+	nodesBusy   = "waiting for nodes to come free"
+	nodesDown   = "too many nodes are down"
+)
+
+func nodesDownReason(e *entry, drained bool) string {
+	if drained {
+		return fmt.Sprintf("%s or drained to find %d", nodesDown, e.nodes)
+	}
+	return fmt.Sprintf("%s to find %d", nodesDown, e.nodes)
+}
+
+// roughEstimate takes the cluster to work through everything that ranks ahead of
+// a queued entry with no node idle. It costs microseconds however long the queue.
+func (c *Child) roughEstimate(e *entry) (core.Time, string) {
+	// A listing may ask some batches after it saw the entry in the queue.
+	if !e.Queued() {
+		return 0, "queued"
+	}
+	if !e.possible(c.lots.ByClass(c.capacity)) {
+		return 0, nodesDownReason(e, c.fleet.AnyDrained())
+	}
+	now, ahead := c.env.Now(), e.WorkAhead()
+	wait := (ahead + c.occupancy.workLeft(now)) / float64(total(c.capacity))
+	start := now.Add(core.DurationOf(min(wait, planningLimit.Seconds())))
+	closed := ""
+	if len(c.windows) > 0 {
+		// Starts that are over a century away stay as they are.
+		if at, ok := c.running.Earliest(e.needs, max(int64(start), e.notBefore), int64(now.Add(planningLimit)), e.length); ok && at > e.notBefore {
+			start, closed = core.Time(at), c.reasonToWaitUntil(at)
+		}
+	}
+	switch {
+	case closed != "":
+		return start, closed
+	case core.Time(e.notBefore) > min(start, now.Add(c.site.Policy.Horizon)):
+		return max(start, core.Time(e.notBefore)), beginReason
+	case ahead == 0:
+		return start, nodesBusy
+	}
+	return start, fmt.Sprintf("about %.0f node-hours of work rank ahead of it", math.Ceil(ahead/time.Hour.Seconds()))
+}

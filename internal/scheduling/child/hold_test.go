@@ -1,0 +1,226 @@
+package child
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tutti/internal/contract/wire"
+)
+
+func TestQuoteListsTheWindowsAtItsRank(t *testing.T) {
+	r := newRig(t)
+	r.submit(spec("u", 12, 200, 200))
+	r.submit(spec("u", 16, 100, 100))
+	r.until(1)
+	q := r.quote(r.partOf(1000, "u", 4, time.Minute))
+	// The hole ends at 205, and a hold is 12 s longer than its limit.
+	if want := []int64{at(1), at(135) + 1, at(312)}; !q.Turn || !slices.Equal(q.From[:3], want) || q.Room[0] != 4 || q.Room[1] != 0 {
+		t.Errorf("quote = %v, want steps at %v", q, want)
+	}
+}
+
+func TestAWaitingPartDrainsNodesAndNudgesAtItsTurn(t *testing.T) {
+	r := newRig(t)
+	r.submit(spec("u", 8, 3000, 3000))
+	r.submit(spec("u", 12, 3000, 3000))
+	r.until(1)
+	if q := r.quote(r.partOf(1000, "u", 16, time.Hour)); q.Turn || q.Estimate <= at(900) {
+		t.Fatalf("quote = %v", q)
+	}
+	r.until(2)
+	long := r.submit(spec("u", 4, 9000, 9000))
+	r.want(long, "pending", 9622)
+	r.until(2999)
+	if r.nudged() {
+		t.Fatal("nudged behind a job that fills the front of the queue")
+	}
+	r.until(3000.5)
+	if !r.nudged() {
+		t.Fatal("no nudge at the front of the queue")
+	}
+	// The parent does not ask, so the partners are not ready.
+	r.until(3002)
+	r.want(long, "running", 3001)
+}
+
+func TestAHeldWorkflowGetsFreedRoomBeforeLowerJobs(t *testing.T) {
+	r := newRig(t)
+	r.submit(spec("u", 16, 1000, 100))
+	p := r.partOf(1000, "w", 16, time.Minute)
+	r.book(p, 1, 1007)
+	lower := r.submit(spec("u", 16, 500, 500))
+	r.until(100.1)
+	if !r.nudged() || r.quote(p).From[0] != at(100.1) {
+		t.Fatalf("heard %v", r.heard)
+	}
+	r.book(p, 2, 100.1)
+	r.wantPhase(wire.Phase_PHASE_READY)
+	r.tell(&wire.ToChild{Body: &wire.ToChild_Go{Go: &wire.Go{Job: 1000, Attempt: 1, Revision: 2, Meeting: &wire.Meeting{}}}})
+	r.tell(&wire.ToChild{Body: &wire.ToChild_Extend{Extend: &wire.Extend{Job: 1000, Attempt: 1, Lease: int64(time.Hour)}}})
+	r.until(200)
+	r.wantPhase(wire.Phase_PHASE_ENDED)
+	r.want(lower, "running", 160.1)
+}
+
+func TestAHoldYieldsOnlyToAdminPriority(t *testing.T) {
+	r := newRig(t)
+	r.submit(spec("w", 16, 100, 100))
+	r.book(r.partOf(1000, "w", 16, time.Minute), 1, 107)
+	if r.tryHold(r.partOf(2000, "other", 1, time.Minute), 1, 110) {
+		t.Error("two holds were given the same node")
+	}
+	r.tell(&wire.ToChild{Body: &wire.ToChild_Withdraw{Withdraw: &wire.Withdraw{Job: 2000}}})
+	r.want(r.submit(spec("new", 16, 100, 100)), "pending", 177)
+	r.wantPhase(wire.Phase_PHASE_COMMITTED)
+
+	urgent := spec("w", 1, 100, 100)
+	urgent.Priority = 1
+	r.want(r.submit(urgent), "pending", 105)
+	r.wantPhase(wire.Phase_PHASE_ENDED)
+}
+
+func TestAbandonedHoldsLapse(t *testing.T) {
+	r := newRig(t)
+	r.book(r.partOf(1000, "w", 7, time.Hour), 1, 60)
+	r.tryHold(r.partOf(2000, "w", 7, time.Hour), 1, 60)
+	half, whole := r.submit(spec("u", 9, 100, 1)), r.submit(spec("u", 16, 100, 100))
+	r.Disconnected(parent)
+	r.until(30)
+	r.want(half, "completed", 8)
+	r.want(whole, "running", 25)
+}
+
+func TestASpareNodeIsKeptForAWideHold(t *testing.T) {
+	r := newRig(t)
+	r.submit(spec("u", 16, 100, 50))
+	p := r.partOf(1000, "w", 8, time.Minute)
+	p.FixedStart = true
+	r.book(p, 1, 107)
+	for range 16 {
+		r.submit(spec("u", 1, 1000, 1000))
+	}
+	r.until(90)
+	r.agent.SetDown([]string{"a12"}, true)
+	r.until(106)
+	r.wantPhase(wire.Phase_PHASE_READY)
+}
+
+func TestASpareNodeGivesWayToAdminPriority(t *testing.T) {
+	r := newRig(t)
+	r.submit(spec("u", 12, 100, 100))
+	r.submit(spec("u", 4, 9000, 9000))
+	r.book(r.partOf(2000, "w", 8, time.Hour), 1, 107)
+	r.book(r.partOf(3000, "w", 4, time.Hour), 1, 212)
+	// It just fits between the two, but for the first one's spare node.
+	urgent := spec("u", 4, 100, 100)
+	urgent.Priority = 1
+	id := r.submit(urgent)
+	r.want(id, "pending", 105)
+	if q := r.quote(r.partOf(1000, "w", 4, time.Minute)); q.Estimate < at(3717) || len(r.booked) != 2 {
+		t.Errorf("quote = %v, beside %d holds", q, len(r.booked))
+	}
+}
+
+func TestAHoldsOwnSpareDoesNotStopItMoving(t *testing.T) {
+	r := newRig(t)
+	r.submit(spec("u", 16, 1000, 100))
+	p := r.partOf(1000, "w", 16, time.Hour)
+	r.book(p, 1, 1007)
+	r.until(100.1)
+	if !r.nudged() || r.quote(p).From[0] != at(100.1) {
+		t.Fatalf("the cluster is idle, and the parent heard %v", r.heard)
+	}
+	r.book(p, 2, 100.1)
+	r.wantPhase(wire.Phase_PHASE_READY)
+}
+
+func TestAPartsEstimateIsNotBeforeItsBegin(t *testing.T) {
+	r := newRig(t)
+	p := r.partOf(1000, "w", 4, time.Minute)
+	p.Begin = at(9000)
+	r.quote(p)
+	shown := r.tell(&wire.ToChild{Body: &wire.ToChild_Ask{Ask: &wire.Ask{Part: p, Dry: true, Precise: true}}})[0].GetQuote()
+	if shown.Estimate != p.Begin {
+		t.Errorf("quote = %v, want an estimate of %d", shown, p.Begin)
+	}
+}
+
+func TestAMoveDoesNotClaimItsSpareTwice(t *testing.T) {
+	r := newRig(t)
+	r.submit(spec("u", 16, 1000, 100))
+	for job, nodes := range map[uint64]int32{2000: 3, 3000: 1} {
+		other := r.partOf(job, "x", nodes, time.Hour)
+		other.FixedStart = true
+		r.book(other, 1, 1007)
+	}
+	// It holds 8 plain nodes. Once a ninth is free, that is its spare, and a move takes it.
+	p := r.partOf(1000, "w", 12, time.Hour)
+	r.book(p, 1, 1007)
+	r.tell(&wire.ToChild{Body: &wire.ToChild_Release{Release: &wire.Release{Job: 3000, Attempt: 1}}})
+	r.until(100.1)
+	r.quote(p)
+	if free := r.pass.line.Free(at(100.1), at(9000), nil); slices.Min(free) < 0 {
+		t.Errorf("the plan leaves %v nodes free", free)
+	}
+}
+
+func TestAHoldBehindALargeOneMovesOnAnIdleCluster(t *testing.T) {
+	r := newRig(t)
+	r.submit(spec("u", 16, 1000, 100))
+	r.book(r.partOf(2000, "b", 4, time.Hour), 1, 1007)
+	r.book(r.partOf(1000, "a", 16, 10*time.Hour), 1, 4619)
+	r.until(500)
+	if !r.nudged() {
+		t.Fatal("the cluster has been idle for 400 s, and neither hold has nudged")
+	}
+}
+
+func TestAnArmedHoldEndsWithTheLinksLease(t *testing.T) {
+	r := newRig(t)
+	r.book(r.partOf(1000, "w", 16, time.Hour), 1, 26)
+	next := r.submit(spec("u", 16, 100, 100))
+	r.Disconnected(parent)
+	r.until(31)
+	r.want(next, "running", 25)
+}
+
+func TestADoubtOutlastsTheParent(t *testing.T) {
+	for until, phase := range map[int64]wire.Phase{0: wire.Phase_PHASE_COMMITTED, at(25): wire.Phase_PHASE_ENDED} {
+		r := newRig(t)
+		r.book(r.partOf(1000, "w", 16, time.Hour), 1, 600)
+		for _, until := range []int64{at(25), until} {
+			r.tell(&wire.ToChild{Body: &wire.ToChild_Doubt{Doubt: &wire.Doubt{Job: 1000, Attempt: 1, Until: until}}})
+		}
+		r.until(20)
+		r.Disconnected(parent)
+		r.until(26)
+		r.wantPhase(phase)
+	}
+}
+
+func TestAHoldIsNotGivenUpIfThatHelpsNobody(t *testing.T) {
+	r := newRig(t)
+	r.submit(spec("u", 16, 100, 100))
+	r.book(r.partOf(1000, "w", 12, time.Hour), 1, 107)
+	// It would choose the held class, but starts as soon on the other.
+	urgent := spec("u", 3, 100, 100)
+	urgent.Priority = 1
+	r.want(r.submit(urgent), "pending", 105)
+	r.wantPhase(wire.Phase_PHASE_COMMITTED)
+}
+
+func TestAParentsReturnAloneRenewsNoHold(t *testing.T) {
+	for partnerLost, want := range map[bool]wire.Phase{false: wire.Phase_PHASE_COMMITTED, true: wire.Phase_PHASE_ENDED} {
+		r := newRig(t)
+		r.book(r.partOf(1000, "ann", 4, time.Minute), 1, 100)
+		r.Disconnected(parent)
+		r.until(15)
+		r.partnerLost = partnerLost
+		r.Connected(parent)
+		r.until(24.9)
+		r.wantPhase(wire.Phase_PHASE_COMMITTED)
+		r.until(25)
+		r.wantPhase(want)
+	}
+}

@@ -1,0 +1,86 @@
+package child
+
+import (
+	"maps"
+	"slices"
+
+	"tutti/internal/contract/core"
+)
+
+// pageJobs is how many consecutive jobs share a page of the index.
+const pageJobs = 32
+
+// A jobIndex finds the unfinished jobs by id and by user. Ids are consecutive, so
+// pages spare a new leader a cache miss for nearly every job that it loads.
+type jobIndex struct {
+	pages  map[uint64]*page
+	byUser map[string]*[]*job
+	count  int
+}
+
+type page [pageJobs]*job
+
+func newJobIndex() jobIndex {
+	return jobIndex{pages: map[uint64]*page{}, byUser: map[string]*[]*job{}}
+}
+
+func pageOf(id uint64) (number, offset uint64) {
+	n := id / core.MaxGroups
+	return n / pageJobs, n % pageJobs
+}
+
+// get returns a job, or nil.
+func (x *jobIndex) get(id uint64) *job {
+	number, offset := pageOf(id)
+	if p := x.pages[number]; p != nil && p[offset] != nil && p[offset].ID == id {
+		return p[offset]
+	}
+	return nil
+}
+
+// of returns a user's jobs, in no particular order, or for "" everyone's in order of id.
+func (x *jobIndex) of(user string) []*job {
+	if own := x.byUser[user]; own != nil {
+		return *own
+	} else if user != "" {
+		return nil
+	}
+	all := make([]*job, 0, x.count)
+	for _, number := range slices.Sorted(maps.Keys(x.pages)) {
+		for _, j := range x.pages[number] {
+			if j != nil {
+				all = append(all, j)
+			}
+		}
+	}
+	return all
+}
+
+func (x *jobIndex) add(j *job) {
+	number, offset := pageOf(j.ID)
+	p, own := x.pages[number], x.byUser[j.spec.User]
+	if p == nil {
+		p = &page{}
+		x.pages[number] = p
+	}
+	if own == nil {
+		own = new([]*job)
+		x.byUser[j.spec.User] = own
+	}
+	p[offset], j.index, *own = j, len(*own), append(*own, j)
+	x.count++
+}
+
+func (x *jobIndex) remove(j *job) {
+	number, offset := pageOf(j.ID)
+	p, own := x.pages[number], x.byUser[j.spec.User]
+	if p[offset] = nil; *p == (page{}) {
+		delete(x.pages, number)
+	}
+	jobs, last := *own, len(*own)-1
+	jobs[j.index], jobs[last].index = jobs[last], j.index
+	if jobs[last], *own = nil, jobs[:last]; last == 0 {
+		delete(x.byUser, j.spec.User)
+	}
+	x.count--
+}

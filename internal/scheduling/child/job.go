@@ -1,0 +1,205 @@
+package child
+
+import (
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/site"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/fairshare"
+	"tutti/internal/scheduling/fleet"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/lobby"
+)
+
+// maxHistory bounds the events that a job keeps, however often it is requeued.
+const maxHistory = 32
+
+// A job is an ordinary job that is in the lobby or the queue, or that still has nodes.
+type job struct {
+	entry
+	row *rows.ChildJob
+	// spec is row.Spec, which is replaced and never changed, for readers on other goroutines.
+	spec *tuttiv1.JobSpec
+	// index is the job's place in its user's list.
+	index int
+}
+
+func (j *job) queued() bool { return j.row.Until == 0 && lobby.Open(j.row.Ticket) }
+
+func (j *job) runID() fleet.RunID { return fleet.RunID{Job: j.ID, Attempt: j.row.Attempt} }
+
+func (j *job) limit() time.Duration { return core.DurationOf(j.spec.Limit) }
+
+// newJob may be called on any goroutine. The job needs locate before it is queued.
+func newJob(cluster *site.Cluster, row *rows.ChildJob) *job {
+	spec := row.Spec
+	j := &job{row: row, spec: spec}
+	j.job, j.Value = j, &j.entry
+	j.request = newRequest(cluster, spec.Pieces, core.TimeOf(spec.Begin), int64(j.limit()+core.KillGrace))
+	j.ID, j.Priority, j.Submitted = row.Id, spec.Priority, core.Time(row.Submitted)
+	j.Cost = fairshare.Cost(j.nodes, j.limit())
+	return j
+}
+
+// locate finds a new job's kind and owner.
+func (c *Child) locate(j *job) {
+	j.kind, j.Owner = c.sieve.kindOf(j.needs), c.tree.Member(j.spec.Account, j.spec.User)
+}
+
+func (c *Child) addJob(j *job) {
+	c.locate(j)
+	c.jobs.add(j)
+}
+
+// submitJob saves a checked spec, and queues it if the ticket is open.
+func (c *Child) submitJob(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket) {
+	now := c.env.Now()
+	row := &rows.ChildJob{
+		Id: id, Spec: spec, Ticket: ticket,
+		Submitted: int64(now), State: tuttiv1.State_STATE_PENDING, Attempt: 1,
+	}
+	if script := spec.Pieces[0].Script; script != nil {
+		c.env.Put(core.NumberKey(tableScripts, row.Id), script)
+		row.Spec, row.HasScript = proto.CloneOf(spec), true
+		row.Spec.Pieces[0].Script = nil
+	}
+	j := newJob(c.cluster, row)
+	c.addJob(j)
+	if c.saveJob(j); !j.queued() {
+		return
+	}
+	c.enqueue(&j.entry)
+	// A job that cannot start now only takes room away, unless it displaces a hold.
+	if j.Priority != 0 || c.base.Fits(j.needs, int64(now), j.length) {
+		c.replan()
+	}
+}
+
+func (c *Child) saveJob(j *job) {
+	c.env.Put(core.NumberKey(tableJobs, j.ID), j.row)
+	c.lobby.Changed(j.row.Ticket)
+}
+
+func (c *Child) script(row *rows.ChildJob) *tuttiv1.Script {
+	script := &tuttiv1.Script{}
+	if row.HasScript && c.env.Get(core.NumberKey(tableScripts, row.Id), script) {
+		return script
+	}
+	return nil
+}
+
+// markRunning follows a launch. From here on the job may be running, whether or not
+// its agents can say so.
+func (c *Child) markRunning(j *job, run *fleet.Run, now core.Time) {
+	j.Dequeue()
+	j.row.State, j.row.Until = tuttiv1.State_STATE_RUNNING, int64(now)+j.length
+	j.row.Run = &wire.RunStatus{Nodes: run.Status.GetNodes(), Started: int64(now)}
+	c.saveJob(j)
+	c.followJob(j, run)
+}
+
+func (c *Child) followJob(j *job, run *fleet.Run) {
+	o := &occupant{run: run, owner: j.Owner, nodes: j.nodes, changed: func() { c.jobChanged(j, run.Status) }}
+	c.occupancy.jobs++
+	c.occupy(o, j.limit(), core.Time(j.row.Until))
+}
+
+func (c *Child) jobChanged(j *job, status *wire.RunStatus) {
+	row := j.row
+	if status.Ended == 0 {
+		if status.Output != row.Run.Output {
+			row.Run = &wire.RunStatus{Nodes: status.Nodes, Started: row.Run.Started, Output: status.Output, Error: status.Error}
+			c.saveJob(j)
+		}
+		return
+	}
+	c.occupancy.jobs--
+	c.fleet.Forget(j.runID())
+	switch state := jobspec.StateOf(status.Outcome); {
+	case row.State == tuttiv1.State_STATE_CANCELLED:
+	case state == tuttiv1.State_STATE_PENDING && j.spec.NoRequeue && status.Outcome != wire.Outcome_OUTCOME_NOT_STARTED:
+		row.State, row.Ended, row.Reason = tuttiv1.State_STATE_FAILED, status.Ended, lossOf(row.Attempt, status)+jobspec.NotRequeued
+	case state == tuttiv1.State_STATE_PENDING:
+		c.requeue(j, status)
+		return
+	default:
+		row.State, row.Ended, row.Reason = state, status.Ended, status.Detail
+	}
+	row.Run = status
+	c.archive(j)
+}
+
+// lossOf says how an attempt was ended by the site.
+func lossOf(attempt uint32, status *wire.RunStatus) string {
+	text := fmt.Sprintf("attempt %d lost a node", attempt)
+	if status.Outcome == wire.Outcome_OUTCOME_NOT_STARTED {
+		text = fmt.Sprintf("attempt %d could not be started", attempt)
+	}
+	if status.Detail != "" {
+		text += " (" + status.Detail + ")"
+	}
+	return text
+}
+
+// note adds to a job's history. The caller saves the job.
+func (c *Child) note(j *job, text string) {
+	row := j.row
+	row.History = append(row.History, &tuttiv1.Event{At: c.env.Now().Seconds(), Text: text})
+	row.History = row.History[max(0, len(row.History)-maxHistory):]
+}
+
+func (c *Child) requeue(j *job, status *wire.RunStatus) {
+	row := j.row
+	if status.Started != 0 {
+		row.History = append(row.History, startEvent(status))
+	}
+	c.note(j, "requeued: "+lossOf(row.Attempt, status))
+	row.State, row.Until, row.Run = tuttiv1.State_STATE_PENDING, 0, nil
+	row.Attempt++
+	row.NodeSeconds += jobspec.Used(j.nodes, status)
+	c.saveJob(j)
+	c.enqueue(&j.entry)
+}
+
+// cancelJob is final at once, though the nodes may take a moment to come free.
+func (c *Child) cancelJob(j *job, reason string) {
+	if j.row.State == tuttiv1.State_STATE_CANCELLED {
+		return
+	}
+	j.row.State, j.row.Ended, j.row.Reason = tuttiv1.State_STATE_CANCELLED, int64(c.env.Now()), reason
+	if j.row.Until != 0 {
+		// It has left the listing, so the history must have it already.
+		c.saveJob(j)
+		archive.Put(c.env, j.ID, j.row)
+		c.fleet.Kill(j.runID(), wire.Outcome_OUTCOME_CANCELLED)
+		return
+	}
+	if j.queued() {
+		c.dequeue(&j.entry)
+	}
+	c.archive(j)
+}
+
+func (c *Child) archive(j *job) {
+	c.env.Delete(core.NumberKey(tableJobs, j.ID))
+	archive.Put(c.env, j.ID, j.row)
+	c.jobs.remove(j)
+	c.lobby.Ended(j.ID, j.forLobby())
+}
+
+// findJob returns a job's row, whether or not it has finished, or nil.
+func (c *Child) findJob(id uint64) *rows.ChildJob {
+	if j := c.jobs.get(id); j != nil {
+		return j.row
+	}
+	if row := (&rows.ChildJob{}); c.env.Get(core.NumberKey(tableArchive, id), row) {
+		return row
+	}
+	return nil
+}

@@ -1,0 +1,138 @@
+package child
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/scheduling/fairshare"
+	"tutti/internal/scheduling/fleet"
+	"tutti/internal/scheduling/lobby"
+)
+
+// The child's tables. Packages fleet, lobby, history and jobspec have their own.
+const (
+	tableState   = 'c'
+	tableHolds   = 'h'
+	tableJobs    = 'j'
+	tableUsage   = 'u'
+	tableWindows = 'w'
+	tableArchive = 'J'
+	tableScripts = 'S'
+)
+
+// loadedRows keeps the rows that make sense only once the fleet has started.
+type loadedRows struct {
+	launched   map[uint64]*job
+	dependents map[uint64]bool
+	holds      []*rows.ChildHold
+	usage      []*rows.ChildUsage
+	windows    []window
+	// started is set once there will be no more.
+	started bool
+}
+
+// Load implements core.Scheduler.
+func (c *Child) Load(key core.Key, value []byte) error { return c.Decode(key, value)() }
+
+// Decode implements core.Decoder. Nearly all of a large child's rows are jobs.
+func (c *Child) Decode(key core.Key, value []byte) func() error {
+	if key.Table() != tableJobs {
+		return func() error { return c.loadRow(key, value) }
+	}
+	row := &rows.ChildJob{}
+	if err := proto.Unmarshal(value, row); err != nil {
+		return func() error { return err }
+	}
+	j := newJob(c.cluster, row)
+	return func() error {
+		switch c.addJob(j); {
+		case j.queued():
+			c.enqueue(&j.entry)
+		case row.Until != 0:
+			c.loaded.launched[j.ID] = j
+		case len(row.Ticket.After) > 0:
+			c.loaded.dependents[j.ID] = true
+		}
+		return nil
+	}
+}
+
+// Follows implements core.Follower.
+func (c *Child) Follows(table byte) bool { return table == tableJobs }
+
+// Followed implements core.Follower.
+func (c *Child) Followed() int { return c.jobs.count }
+
+// Unload implements core.Follower.
+func (c *Child) Unload(key core.Key) {
+	if j := c.jobs.get(key.Number()); j != nil {
+		if j.queued() {
+			c.dequeue(&j.entry)
+		}
+		delete(c.loaded.launched, j.ID)
+		delete(c.loaded.dependents, j.ID)
+		c.jobs.remove(j)
+	}
+}
+
+func (c *Child) loadRow(key core.Key, value []byte) error {
+	if fleet.Owns(key) {
+		return c.fleet.Load(key, value)
+	}
+	if lobby.Owns(key) {
+		return c.lobby.Load(key, value)
+	}
+	switch key.Table() {
+	case tableState:
+		return proto.Unmarshal(value, c.state)
+	case tableHolds:
+		row := &rows.ChildHold{}
+		c.loaded.holds = append(c.loaded.holds, row)
+		return proto.Unmarshal(value, row)
+	case tableWindows:
+		return c.loadWindow(value)
+	case tableUsage:
+		row := &rows.ChildUsage{}
+		c.loaded.usage = append(c.loaded.usage, row)
+		return proto.Unmarshal(value, row)
+	}
+	return fmt.Errorf("unknown table %q", key.Table())
+}
+
+// Start implements core.Scheduler.
+func (c *Child) Start() {
+	now := c.env.Now()
+	c.fleet.Start()
+	if len(c.loaded.windows) > 0 {
+		c.adopt(c.calendarOf(c.loaded.windows))
+	}
+	c.tree.Decay(now)
+	for _, row := range c.loaded.usage {
+		c.tree.Restore(c.tree.Member(row.Account, row.User), row.NodeSeconds, core.Time(row.At))
+	}
+	for _, id := range slices.Sorted(maps.Keys(c.loaded.launched)) {
+		j := c.loaded.launched[id]
+		c.followJob(j, c.fleet.Run(j.runID()))
+	}
+	c.restoreHolds(c.loaded.holds)
+	c.lobby.Start(slices.Sorted(maps.Keys(c.loaded.dependents)))
+	c.loaded = loadedRows{started: true}
+	if c.state.LinkLost != 0 {
+		now = core.Time(c.state.LinkLost)
+	}
+	c.parentLost(now)
+	c.replan()
+}
+
+func (c *Child) saveState() { c.env.Put(core.NumberKey(tableState), c.state) }
+
+func (c *Child) saveUsage(member *fairshare.Node[*entry]) {
+	past, at := c.tree.Past(member)
+	c.env.Put(core.TextKey(tableUsage, member.Account, member.User),
+		&rows.ChildUsage{Account: member.Account, User: member.User, NodeSeconds: past, At: int64(at)})
+}

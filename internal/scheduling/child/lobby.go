@@ -1,0 +1,84 @@
+package child
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/lobby"
+)
+
+// host is the child as a lobby.Host.
+type host struct{ *Child }
+
+func (c host) NewID() uint64 {
+	c.state.Jobs++
+	c.saveState()
+	return c.LastID()
+}
+
+func (c host) LastID() uint64 { return core.JobID(c.cluster.Group, c.state.Jobs) }
+
+func (c host) Create(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket) {
+	c.submitJob(id, spec, ticket)
+}
+
+func (c host) Live(id uint64) (lobby.Job, bool) {
+	if j := c.jobs.get(id); j != nil {
+		return j.forLobby(), true
+	}
+	return lobby.Job{}, false
+}
+
+func (j *job) forLobby() lobby.Job {
+	row := j.row
+	return lobby.Job{
+		User: j.spec.User, Priority: j.Priority, Ticket: row.Ticket, State: row.State, Begun: row.Until != 0,
+		Started: core.Time(row.Run.GetStarted()), Ended: core.Time(row.Ended), ExitCode: row.Run.GetExitCode(),
+	}
+}
+
+func (c host) Unfinished(user string) int { return len(c.jobs.of(user)) }
+
+func (c host) Archived(id uint64) *tuttiv1.Summary {
+	if row := c.findJob(id); row != nil {
+		return viewOfRow(row).summary(outlook{})
+	}
+	return nil
+}
+
+func (c host) SetTicket(id uint64, ticket *rows.Ticket) {
+	c.change(c.jobs.get(id), func(j *job) { j.row.Ticket = ticket })
+}
+
+func (c host) SetPriority(id uint64, priority int32) {
+	c.change(c.jobs.get(id), func(j *job) {
+		j.spec = proto.CloneOf(j.spec)
+		j.row.Spec, j.spec.Priority, j.Priority = j.spec, priority, priority
+	})
+}
+
+// change edits a job while it is out of the queue.
+func (c *Child) change(j *job, edit func(*job)) {
+	if j.queued() {
+		c.dequeue(&j.entry)
+	}
+	edit(j)
+	c.saveJob(j)
+	if j.queued() {
+		c.enqueue(&j.entry)
+		c.replan()
+	}
+}
+
+func (c host) Note(id uint64, text string) { c.note(c.jobs.get(id), text) }
+
+func (c host) Cancel(id uint64, reason string) { c.cancelJob(c.jobs.get(id), reason) }
+
+func (c host) Tell(_ int, word *wire.Word) {
+	if c.link.up {
+		c.send(&wire.ToParent{Body: &wire.ToParent_Word{Word: word}})
+	}
+}

@@ -1,0 +1,172 @@
+package child
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/fleet"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/text/hostlist"
+)
+
+// heardFromNodes refuses a question whose answer would show nodes as down only
+// because this leader is new.
+func (c *Child) heardFromNodes() error {
+	if !c.fleet.Settled() {
+		return connect.Errorf(connect.CodeUnavailable, "%s is still hearing from its nodes", c.cluster.Name)
+	}
+	return nil
+}
+
+func (c *Child) serveNodes(call *core.Call) error {
+	if err := c.heardFromNodes(); err != nil {
+		return err
+	}
+	states := make([]fleet.NodeState, len(c.cluster.Nodes))
+	for i := range states {
+		states[i] = c.fleet.State(i)
+	}
+	cluster, windows, now := c.cluster, c.windows, c.env.Now()
+	c.env.ReplyLater(call, func() proto.Message { return describeNodes(cluster, states, windows, now) })
+	return nil
+}
+
+func describeNodes(cluster *site.Cluster, states []fleet.NodeState, windows []window, now core.Time) *tuttiv1.NodesResponse {
+	response, closedBy := &tuttiv1.NodesResponse{}, make([]string, len(states))
+	for _, w := range windows {
+		if response.Windows = append(response.Windows, w.Window); w.From <= now.Seconds() && int64(now) < w.until() {
+			for _, node := range w.nodes {
+				closedBy[node] = w.Name
+			}
+		}
+	}
+	type likeness struct {
+		fleet.NodeState
+		class  int
+		window string
+	}
+	var sets []likeness
+	names := map[likeness][]string{}
+	for i, node := range cluster.Nodes {
+		set := likeness{states[i], node.Class, closedBy[i]}
+		if names[set] == nil {
+			sets = append(sets, set)
+		}
+		names[set] = append(names[set], node.Name)
+	}
+	for _, set := range sets {
+		response.Sets = append(response.Sets, &tuttiv1.NodeSet{
+			Names: hostlist.Compress(names[set]), Count: int32(len(names[set])),
+			Attributes: cluster.Classes[set.class].Attributes(),
+			Busy:       set.Busy, Down: set.Down, Drained: set.Drained != "", Reason: set.Drained, Window: set.window,
+		})
+	}
+	return response
+}
+
+// asAdmin makes a change that only an admin may. Its errors are the caller's mistakes.
+func (c *Child) asAdmin(call *core.Call, key string, change func() error) error {
+	if !call.Admin {
+		return connect.NewError(connect.CodePermissionDenied, "only an admin may drain nodes or book maintenance")
+	}
+	err := jobspec.ChangeOnce(c.env, call, key, change)
+	if _, coded := errors.AsType[*connect.Error](err); err != nil && !coded {
+		err = connect.NewError(connect.CodeInvalidArgument, err.Error())
+	}
+	return err
+}
+
+func (c *Child) serveDrain(call *core.Call, request *tuttiv1.DrainRequest) error {
+	err := c.asAdmin(call, request.Key, func() error { return c.drain(request, call.User) })
+	if err == nil {
+		c.env.Reply(call, &tuttiv1.DrainResponse{}, nil)
+	}
+	return err
+}
+
+func (c *Child) drain(request *tuttiv1.DrainRequest, by string) error {
+	if err := jobspec.CheckDrain(request); err != nil {
+		return err
+	}
+	nodes, err := c.fleet.Find(request.Nodes)
+	switch {
+	case err != nil:
+	case request.Resume:
+		c.fleet.Drain(nodes, "")
+	default:
+		c.fleet.Drain(nodes, cmp.Or(request.Reason, "drained by "+by))
+		c.countCapacity()
+		c.rebook(nil, "the nodes that it needed were drained")
+	}
+	return err
+}
+
+func (c *Child) serveMaintain(call *core.Call, request *tuttiv1.MaintainRequest) error {
+	if err := c.asAdmin(call, request.Key, func() error { return c.maintain(request) }); err != nil {
+		return err
+	}
+	response := &tuttiv1.MaintainResponse{}
+	if i := c.windowNamed(request.Window.GetName()); i >= 0 && !request.Remove {
+		response.Overlapping = c.overlapping(c.windows[i])
+	}
+	c.env.Reply(call, response, nil)
+	return nil
+}
+
+func (c *Child) maintain(request *tuttiv1.MaintainRequest) error {
+	if request.Remove {
+		c.dropWindows(func(w window) bool { return w.Name == request.Window.GetName() })
+		return nil
+	}
+	if err := jobspec.CheckWindow(request.Window); err != nil {
+		return err
+	}
+	w, err := c.newWindow(request.Window)
+	if err != nil {
+		return err
+	}
+	return c.bookWindow(w)
+}
+
+func (c *Child) bookWindow(w window) error {
+	switch i := c.windowNamed(w.Name); {
+	case i >= 0 && proto.Equal(c.windows[i].Window, w.Window):
+		return nil
+	case i >= 0:
+		return connect.Errorf(connect.CodeAlreadyExists, "%s has another window named %q: remove it, or choose a new name", c.cluster.Name, w.Name)
+	case w.until() <= int64(c.env.Now()):
+		return errors.New("the window has already ended")
+	case len(c.windows) == maxWindows:
+		return connect.Errorf(connect.CodeFailedPrecondition, "%s has %d windows, which is the limit", c.cluster.Name, maxWindows)
+	}
+	cal := c.calendarOf(append(slices.Clone(c.windows), w))
+	if limit := len(c.cluster.Classes) + maxSplits; cal.count > limit {
+		return connect.Errorf(connect.CodeFailedPrecondition,
+			"the windows of %s would cut its nodes into %d sets, and the limit is %d: book fewer that partly overlap", c.cluster.Name, cal.count, limit)
+	}
+	c.env.Put(w.key(), w.Window)
+	c.rebook(c.adopt(cal), fmt.Sprintf("the maintenance window %q took its nodes", w.Name))
+	return nil
+}
+
+// overlapping returns the jobs that have a window's nodes and may keep them into it.
+// An armed workflow counts as running: its partners may already have been told to go.
+// So does a job that is being stopped, which has its grace, or may be out of reach.
+func (c *Child) overlapping(w window) (jobs []uint64) {
+	for _, node := range w.nodes {
+		if run := c.fleet.RunOn(node); run != nil && run.Status.GetOutcome() != wire.Outcome_OUTCOME_NOT_STARTED && int64(c.occupancy.runs[run.ID].until) > w.from() {
+			jobs = append(jobs, run.ID.Job)
+		}
+	}
+	slices.Sort(jobs)
+	return slices.Compact(jobs)
+}

@@ -1,0 +1,35 @@
+package child
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/scheduling/fleet"
+)
+
+// CounterKey names the row that numbers a cluster's jobs.
+const CounterKey = core.Key(tableState)
+
+// Restore returns what a row of a backup becomes, and whether it is kept. The next
+// skip job numbers are passed over.
+//
+// The parent's rows were copied at another moment, so nothing of any workflow is kept.
+// The parent takes that as the loss of every hold and piece, and begins each afresh.
+func Restore(key core.Key, value []byte, skip uint64) (_ []byte, keep bool, err error) {
+	switch {
+	case key == CounterKey:
+		state := &rows.ChildState{}
+		if err := proto.Unmarshal(value, state); err != nil {
+			return nil, false, err
+		}
+		state.Jobs += skip
+		value, err = proto.Marshal(state)
+	case key.Table() == tableHolds:
+		return nil, false, nil
+	case fleet.Owns(key):
+		job, err := fleet.JobOf(key, value)
+		return value, job == 0 || core.GroupOf(job) != core.ParentGroup, err
+	}
+	return value, true, err
+}

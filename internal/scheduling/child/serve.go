@@ -1,0 +1,165 @@
+package child
+
+import (
+	"math"
+	"slices"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// Serve implements core.Scheduler.
+func (c *Child) Serve(call *core.Call) {
+	var err error
+	switch request := call.Request.(type) {
+	case *tuttiv1.SubmitRequest:
+		err = c.serveSubmit(call, request.Spec)
+	case *tuttiv1.PlanRequest:
+		err = c.servePlan(call, request.Spec)
+	case *tuttiv1.GetRequest:
+		c.serveGet(call, request)
+	case *tuttiv1.CancelRequest:
+		err = c.serveCancel(call, request.Id)
+	case *tuttiv1.UpdateRequest:
+		if err = c.lobby.Update(call, request); err == nil {
+			c.env.Reply(call, &tuttiv1.UpdateResponse{Job: c.summaryOf(request.Id)}, nil)
+		}
+	case *tuttiv1.ListRequest:
+		c.serveList(call, request)
+	case *tuttiv1.HistoryRequest:
+		err = archive.Serve(c.env, call, request)
+	case *tuttiv1.StatusRequest:
+		c.env.Reply(call, c.status(), nil)
+	case *tuttiv1.NodesRequest:
+		err = c.serveNodes(call)
+	case *tuttiv1.DrainRequest:
+		err = c.serveDrain(call, request)
+	case *tuttiv1.MaintainRequest:
+		err = c.serveMaintain(call, request)
+	case *tuttiv1.ShareRequest:
+		standings := slices.DeleteFunc(c.tree.Standings(), func(s *tuttiv1.Standing) bool {
+			return request.User != "" && s.User != request.User
+		})
+		c.env.Reply(call, &tuttiv1.ShareResponse{Standings: standings}, nil)
+	default:
+		err = connect.Errorf(connect.CodeUnimplemented, "a cluster does not answer %T", request)
+	}
+	if err != nil {
+		c.env.Reply(call, nil, err)
+	}
+}
+
+func (c *Child) serveSubmit(call *core.Call, spec *tuttiv1.JobSpec) error {
+	id, err := c.lobby.Submit(call, spec)
+	if id != 0 {
+		c.env.Reply(call, &tuttiv1.SubmitResponse{Job: c.summaryOf(id)}, nil)
+	}
+	return err
+}
+
+// summaryOf describes a job or an array that exists, with no estimate.
+func (c *Child) summaryOf(id uint64) *tuttiv1.Summary {
+	if row := c.findJob(id); row != nil {
+		return c.viewOf(row, nil).summary(outlook{})
+	}
+	return c.lobby.Describe(id).Summary
+}
+
+func (c *Child) servePlan(call *core.Call, spec *tuttiv1.JobSpec) error {
+	if queues, err := c.lobby.Plan(call, spec); !queues {
+		return err
+	}
+	if err := c.heardFromNodes(); err != nil {
+		return err
+	}
+	j := newJob(c.cluster, &rows.ChildJob{Id: math.MaxUint64, Spec: spec, Submitted: int64(c.env.Now())})
+	c.locate(j)
+	j.Enqueue()
+	c.estimateExactly(&j.entry, func(start core.Time, reason string) {
+		c.env.Reply(call, &tuttiv1.PlanResponse{Start: start.Seconds(), Reason: reason}, nil)
+	})
+	j.Dequeue()
+	return nil
+}
+
+// describe answers with the jobs as they are now, once their estimates are known.
+func (c *Child) describe(call *core.Call, views []view, skipEstimates bool, build func(outlook) proto.Message) {
+	var queued []*entry
+	for _, v := range views {
+		if v.queued != nil && !skipEstimates {
+			queued = append(queued, v.queued)
+		}
+	}
+	reply := func(o outlook) { c.env.ReplyLater(call, func() proto.Message { return build(o) }) }
+	if len(queued) == 0 {
+		reply(outlook{now: c.env.Now()})
+	} else {
+		c.withEstimates(queued, reply)
+	}
+}
+
+func (c *Child) serveGet(call *core.Call, request *tuttiv1.GetRequest) {
+	row := c.findJob(request.Id)
+	if row == nil {
+		if err := c.lobby.Get(call, request.Id); err != nil {
+			c.env.Reply(call, nil, err)
+		}
+		return
+	}
+	j := c.jobs.get(row.Id)
+	if c.launching(j) {
+		c.afterLaunch(j, func() { c.serveGet(call, request) })
+		return
+	} else if c.unconfirmed(j) {
+		c.env.Reply(call, nil, connect.Errorf(connect.CodeUnavailable, "job %d may or may not be running: %s", j.ID, c.viewOf(row, j).reason))
+		return
+	}
+	v, job := c.viewOf(row, j), c.details(row, call)
+	c.describe(call, []view{v}, request.SkipEstimates, func(o outlook) proto.Message {
+		job.Summary = v.summary(o)
+		return &tuttiv1.GetResponse{Job: job}
+	})
+}
+
+func (c *Child) serveCancel(call *core.Call, id uint64) error {
+	row := c.findJob(id)
+	if row == nil {
+		return c.lobby.Cancel(call, id)
+	}
+	if err := jobspec.MayCancel(row.Spec.User, call.User, call.Admin); err != nil {
+		return err
+	}
+	if j := c.jobs.get(id); j != nil {
+		c.cancelJob(j, "cancelled by "+call.User)
+	}
+	c.env.Reply(call, &tuttiv1.CancelResponse{Job: c.viewOf(row, nil).summary(outlook{})}, nil)
+	return nil
+}
+
+func (c *Child) status() *tuttiv1.StatusResponse {
+	status := &tuttiv1.StatusResponse{
+		Name: c.cluster.Name, Now: c.env.Now().Seconds(), Warnings: c.fleet.Warnings(),
+		Queued:   int32(c.jobs.count - c.occupancy.jobs + len(c.parts) - len(c.booked)),
+		Running:  int32(len(c.occupancy.runs)),
+		Held:     int32(len(c.booked)),
+		MaxLimit: c.site.Policy.MaxLimit.Seconds(),
+	}
+	down, drained := c.fleet.Down(), c.fleet.Drained()
+	for rank := range c.cluster.Classes {
+		i := c.cluster.ByScarcity(rank)
+		class := c.cluster.Classes[i]
+		status.Classes = append(status.Classes, &tuttiv1.NodeClass{
+			Description: class.String(), Nodes: int32(class.Count), Busy: c.fleet.Busy()[i], Down: down[i], Drained: drained[i],
+			Attributes: class.Attributes(),
+		})
+	}
+	if !c.link.up {
+		status.Warnings = append(status.Warnings, "the parent is out of reach, so no workflow can start here")
+	}
+	return status
+}

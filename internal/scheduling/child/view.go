@@ -1,0 +1,121 @@
+package child
+
+import (
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/history"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/lobby"
+)
+
+var archive = history.Table{Name: tableArchive, Summarize: func(value []byte) (*tuttiv1.Summary, error) {
+	row := &rows.ChildJob{}
+	if err := proto.Unmarshal(value, row); err != nil {
+		return nil, err
+	}
+	return viewOfRow(row).summary(outlook{}), nil
+}}
+
+// A view is a job at one moment, which any goroutine may turn into a summary.
+type view struct {
+	id        uint64
+	spec      *tuttiv1.JobSpec
+	queued    *entry
+	run       *wire.RunStatus
+	ticket    *rows.Ticket
+	submitted core.Time
+	ended     core.Time
+	// used is the node-seconds of earlier attempts.
+	used   float64
+	reason string
+	state  tuttiv1.State
+}
+
+func viewOfRow(row *rows.ChildJob) view {
+	return view{
+		id: row.Id, spec: row.Spec, state: row.State, reason: row.Reason, run: row.Run, ticket: row.Ticket,
+		submitted: core.Time(row.Submitted), ended: core.Time(row.Ended), used: row.NodeSeconds,
+	}
+}
+
+// viewOf describes a row. With its job, the view can give an estimate, or say
+// what keeps the job from ending.
+func (c *Child) viewOf(row *rows.ChildJob, j *job) view {
+	v := viewOfRow(row)
+	switch {
+	case row.State == tuttiv1.State_STATE_RUNNING && j != nil:
+		if v.reason = c.fleet.Warning(j.runID()); v.reason == "" && c.unconfirmed(j) {
+			v.reason = "its start is ordered, and its nodes have not yet confirmed it"
+		}
+	case row.State != tuttiv1.State_STATE_PENDING, !lobby.Open(row.Ticket):
+	case j != nil:
+		v.queued = &j.entry
+	default:
+		v.reason = "queued"
+	}
+	return v
+}
+
+func (v view) summary(o outlook) *tuttiv1.Summary {
+	s := jobspec.Summarize(v.id, v.spec, v.submitted.Seconds())
+	s.State, s.Reason, s.Ended = v.state, v.reason, v.ended.Seconds()
+	if v.run != nil {
+		s.Start, s.ExitCode, s.Nodes = core.Time(v.run.Started).Seconds(), v.run.ExitCode, []string{v.run.Nodes}
+	}
+	if jobspec.Finished(v.state) {
+		s.NodeSeconds = v.used + jobspec.Used(v.spec.Pieces[0].Nodes, v.run)
+	}
+	if v.queued != nil {
+		start, reason := o.of(v.queued)
+		s.Start, s.Reason, s.Cause = start.Seconds(), reason, o.causeOf(v.queued, start, reason)
+	}
+	lobby.Explain(s, v.ticket)
+	return s
+}
+
+// causeOf classifies what of has said about an entry.
+func (o outlook) causeOf(e *entry, start core.Time, reason string) tuttiv1.Cause {
+	switch {
+	case core.Time(e.notBefore) > o.now:
+		return tuttiv1.Cause_CAUSE_BEGIN
+	case start == 0 && strings.HasPrefix(reason, nodesDown):
+		return tuttiv1.Cause_CAUSE_UNAVAILABLE
+	case strings.HasSuffix(reason, nodesBusy):
+		return tuttiv1.Cause_CAUSE_RESOURCES
+	}
+	return tuttiv1.Cause_CAUSE_PRIORITY
+}
+
+// details describes a job to a caller, but for its summary.
+func (c *Child) details(row *rows.ChildJob, call *core.Call) *tuttiv1.Job {
+	spec := c.lobby.WithScripts(row.Spec, row.Ticket.GetArray())
+	if script := c.script(row); script != nil {
+		spec = proto.CloneOf(spec)
+		spec.Pieces[0].Script = script
+	}
+	job := &tuttiv1.Job{
+		Spec: jobspec.ShownTo(spec, call.User, call.Admin), Attempt: row.Attempt,
+		Ended: core.Time(row.Ended).Seconds(), ExitCode: row.Run.GetExitCode(),
+	}
+	job.History = append([]*tuttiv1.Event{{At: core.Time(row.Submitted).Seconds(), Text: "submitted"}}, row.History...)
+	if row.Run != nil {
+		job.Runs = []*tuttiv1.PieceRun{jobspec.PieceRun(row.Run)}
+	}
+	if row.Run.GetStarted() != 0 {
+		job.History = append(job.History, startEvent(row.Run))
+	}
+	if jobspec.Finished(row.State) {
+		job.History = append(job.History, &tuttiv1.Event{At: job.Ended, Text: jobspec.Word(row.State)})
+	}
+	return job
+}
+
+func startEvent(run *wire.RunStatus) *tuttiv1.Event {
+	return &tuttiv1.Event{At: core.Time(run.Started).Seconds(), Text: "started on " + run.Nodes}
+}

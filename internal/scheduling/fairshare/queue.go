@@ -1,0 +1,121 @@
+package fairshare
+
+import (
+	"cmp"
+	"math"
+
+	"tutti/internal/contract/core"
+)
+
+// An Item is something that waits for nodes. A queue keeps copies side by side,
+// so that a walk follows no pointers. The fields must not change while the item
+// is queued, except through SetKind.
+type Item[T any] struct {
+	ID        uint64
+	Submitted core.Time
+	Cost      int64
+	// Length and Kind let a walk skip the item: see Walk.Keep.
+	Length   int64
+	Kind     int32
+	Priority int32
+	// Held puts the item before its owner's others of the same priority, so that
+	// they all count its cost.
+	Held  bool
+	Owner *Node[T]
+	Value T
+}
+
+// compareOwn orders one member's items.
+func compareOwn[T any](a, b *Item[T]) int {
+	switch {
+	case a.Priority != b.Priority:
+		return cmp.Compare(b.Priority, a.Priority)
+	case a.Held && !b.Held:
+		return -1
+	case b.Held && !a.Held:
+		return 1
+	case a.Submitted != b.Submitted:
+		return cmp.Compare(a.Submitted, b.Submitted)
+	}
+	return cmp.Compare(a.ID, b.ID)
+}
+
+// SetKind changes the kind of a queued item. It is safe during a walk, and it
+// copies nothing, because a detached walk never reads a kind.
+func (item *Item[T]) SetKind(kind int32) {
+	q := &item.Owner.queue
+	b, i := q.find(item)
+	item.Kind, q.blocks[b].items[i].Kind = kind, kind
+}
+
+// Enqueue adds the item to its owner's queue.
+func (item *Item[T]) Enqueue() {
+	member := item.Owner
+	if member.queue.insert(item, member.tree.era) {
+		member.rerank()
+	}
+	member.addQueued(item.Cost)
+	member.tree.priorities[item.Priority]++
+}
+
+// Dequeue removes a queued item.
+func (item *Item[T]) Dequeue() {
+	member, priorities := item.Owner, item.Owner.tree.priorities
+	if member.queue.remove(item, member.tree.era) {
+		member.rerank()
+	}
+	member.addQueued(-item.Cost)
+	if priorities[item.Priority]--; priorities[item.Priority] == 0 {
+		delete(priorities, item.Priority)
+	}
+}
+
+// Queued reports whether the item is in its owner's queue.
+func (item *Item[T]) Queued() bool {
+	q := &item.Owner.queue
+	if q.empty() {
+		return false
+	}
+	b, i := q.search(item)
+	return q.holds(item, b, i)
+}
+
+// TopPriority returns the highest priority of any item, or math.MinInt32.
+func (t *Tree[T]) TopPriority() int32 {
+	top := int32(math.MinInt32)
+	for priority := range t.priorities { //nolint:gocritic // a maximum
+		top = max(top, priority)
+	}
+	return top
+}
+
+func (n *Node[T]) addQueued(cost int64) {
+	for ; n != nil; n = n.parent {
+		n.queued += cost
+	}
+}
+
+// WorkAhead estimates the node-seconds that rank before a queued item, without
+// walking the queue. It treats other owners' work as divisible, and all
+// priorities as equal.
+func (item *Item[T]) WorkAhead() float64 {
+	member := item.Owner
+	ahead := float64(member.queue.costBefore(item))
+	for n := member; n.parent != nil; n = n.parent {
+		standing := (n.usage() + ahead) / n.shares
+		for _, sibling := range n.parent.active {
+			if lead := standing - sibling.standing; lead > 0 && sibling.node != n {
+				ahead += min(lead*sibling.node.shares, float64(sibling.node.queued))
+			}
+		}
+	}
+	return ahead
+}
+
+// Len returns the number of queued items.
+func (t *Tree[T]) Len() (n int) {
+	for _, count := range t.priorities { //nolint:gocritic // a sum
+		n += count
+	}
+	return n
+}

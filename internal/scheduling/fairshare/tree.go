@@ -1,0 +1,154 @@
+// Package fairshare ranks a cluster's queue: by admin priority, then by usage
+// for each share over a tree of accounts and users, then by submit time.
+package fairshare
+
+import (
+	"math"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
+)
+
+// decayStep is how often usage decays. Between steps, ranks change only when
+// jobs do.
+const decayStep = time.Minute
+
+// A Tree holds usage and queued items. T is the items' payload.
+type Tree[T any] struct {
+	root      Node[T]
+	accounts  map[string]*Node[T]
+	members   map[[2]string]*Node[T]
+	config    map[string]site.Account
+	nodes     []*Node[T]
+	halfLife  time.Duration
+	decayedAt core.Time
+	// priorities counts the items, and era the walks that have been detached.
+	priorities map[int32]int
+	era        uint64
+}
+
+// noSlot is the slot of a node with no items below it.
+const noSlot = -1
+
+// A Node is an account, or a member: one user under one account. A user who
+// names no account is a member at the top of the tree.
+type Node[T any] struct {
+	// Account is the account itself, or the one that a member is under.
+	Account string
+	// User is empty for an account.
+	User string
+
+	tree   *Tree[T]
+	parent *Node[T]
+	shares float64
+
+	// Usage is in node-seconds, and includes everything below the node. Past
+	// usage decays. Booked usage is that of running jobs, in full.
+	past   float64
+	booked int64
+	queued int64
+
+	// A member has items, in its own order. An account has the nodes below it
+	// that have any. slot is the node's index among its parent's.
+	queue  queue[T]
+	active contenders[T]
+	slot   int
+}
+
+// NewTree returns an empty tree.
+func NewTree[T any](accounts []site.Account, halfLife time.Duration) *Tree[T] {
+	t := &Tree[T]{
+		priorities: map[int32]int{},
+		accounts:   map[string]*Node[T]{},
+		members:    map[[2]string]*Node[T]{},
+		config:     map[string]site.Account{},
+		halfLife:   halfLife,
+	}
+	for _, account := range accounts {
+		t.config[account.Name] = account
+	}
+	return t
+}
+
+// Member returns a user's node under an account, and makes it if it is new.
+func (t *Tree[T]) Member(account, user string) *Node[T] {
+	key := [2]string{account, user}
+	member := t.members[key]
+	if member == nil {
+		member = t.grow(t.account(account), account, user, t.config[account].Users[user])
+		t.members[key] = member
+	}
+	return member
+}
+
+func (t *Tree[T]) account(name string) *Node[T] {
+	if name == "" {
+		return &t.root
+	}
+	node := t.accounts[name]
+	if node == nil {
+		config := t.config[name]
+		node = t.grow(t.account(config.Parent), name, "", config.Shares)
+		t.accounts[name] = node
+	}
+	return node
+}
+
+func (t *Tree[T]) grow(parent *Node[T], account, user string, shares float64) *Node[T] {
+	if shares == 0 {
+		shares = 1
+	}
+	node := &Node[T]{Account: account, User: user, tree: t, parent: parent, shares: shares, slot: noSlot}
+	t.nodes = append(t.nodes, node)
+	return node
+}
+
+// Decay brings past usage up to date.
+func (t *Tree[T]) Decay(now core.Time) {
+	if now.Sub(t.decayedAt) < decayStep {
+		return
+	}
+	factor := t.factor(t.decayedAt, now)
+	for _, node := range t.nodes {
+		node.past *= factor
+	}
+	t.root.rerankBelow()
+	t.decayedAt = now
+}
+
+func (t *Tree[T]) factor(from, to core.Time) float64 {
+	return math.Exp2(-float64(to.Sub(from)) / float64(t.halfLife))
+}
+
+// Past returns a member's past usage, and the time to which it has decayed.
+func (t *Tree[T]) Past(member *Node[T]) (float64, core.Time) { return member.past, t.decayedAt }
+
+// Restore gives a new member the usage that Past returned. Call Decay first.
+func (t *Tree[T]) Restore(member *Node[T], past float64, at core.Time) {
+	member.Spend(past * t.factor(at, t.decayedAt))
+}
+
+// Book counts a running job's whole cost against a member. A negative cost
+// gives it back.
+func (n *Node[T]) Book(cost int64) {
+	for above := n; above != nil; above = above.parent {
+		above.booked += cost
+	}
+	n.rerank()
+}
+
+// Spend adds node-seconds that were really used.
+func (n *Node[T]) Spend(used float64) {
+	for above := n; above != nil; above = above.parent {
+		above.past += used
+	}
+	n.rerank()
+}
+
+func (n *Node[T]) usage() float64 { return n.past + float64(n.booked) }
+
+// Cost returns the node-seconds that a job counts for until it ends.
+func Cost(nodes int32, limit time.Duration) int64 {
+	return int64(nodes) * int64(math.Ceil(limit.Seconds()))
+}

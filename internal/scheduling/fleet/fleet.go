@@ -1,0 +1,167 @@
+// Package fleet is a child's ledger of named nodes, and its side of the sessions
+// with its agents. It does no I/O. The planner deals in counts, and the fleet
+// turns them into names, so no mistake in a plan can give a node out twice.
+//
+// A run is split into shares, one for each agent. A node is free only if no
+// share has it, and its agent is connected and has said that it is up and empty.
+// Only an agent's word frees a node: the passing of time can end a run, but
+// leaves the nodes of a silent agent out of use.
+package fleet
+
+import (
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
+	"tutti/internal/contract/timers"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/plan"
+)
+
+const (
+	// settleTime is how long a new leader waits for agents before it plans.
+	settleTime = 1500 * time.Millisecond
+	// clockRefresh bounds the age, and so the drift, of a reading of an agent's clock.
+	clockRefresh = time.Minute
+)
+
+// A Listener hears of changes to runs.
+type Listener interface {
+	// RunChanged says that Ready, Going, Status or Take has changed. It is called
+	// only at the end of Receive, Disconnected, Drain and Advance, and may call Launch,
+	// Arm, Go, Extend, Kill and Forget.
+	RunChanged(r *Run)
+}
+
+// A Fleet is the nodes, agents and runs of one cluster. It counts free nodes by
+// lot, and a lot is a whole class until Divide says otherwise.
+//
+// Any method may set a timer or queue a change, so Advance must be called last.
+type Fleet struct {
+	env      core.SchedulerEnv
+	cluster  *site.Cluster
+	listener Listener
+
+	pool    *pool
+	lots    plan.Lots
+	drained []int32          // the nodes that are
+	named   map[string]int32 // nil until it is needed
+	agents  []peer           // by number, less one
+	runs    map[RunID]*Run
+	shares  map[uint64]*share
+	taken   []int32 // by class, the nodes of the shares that are counted
+
+	// inReach counts the agents that are present, and unlinked is set while the
+	// parent is out of reach. The fleet was last alone at aloneAt.
+	unlinked bool
+	inReach  int
+	aloneAt  core.Time
+
+	lastShare uint64
+	awaited   int // agents that have neither reported nor been given up on
+	loaded    []*Run
+	changed   []*Run
+	warnings  []string // nil when out of date
+
+	timers                    timers.Queue
+	settleTimer, refreshTimer timers.Timer
+}
+
+// New returns a fleet with no runs and no agent connected.
+func New(env core.SchedulerEnv, cluster *site.Cluster, l Listener) *Fleet {
+	classOf := make([]int32, len(cluster.Nodes))
+	for i, n := range cluster.Nodes {
+		classOf[i] = int32(n.Class)
+	}
+	f := &Fleet{
+		env: env, cluster: cluster, listener: l,
+		pool:    newPool(cluster, classOf, len(cluster.Classes)),
+		agents:  make([]peer, len(cluster.Agents)),
+		runs:    map[RunID]*Run{},
+		shares:  map[uint64]*share{},
+		taken:   make([]int32, len(cluster.Classes)),
+		awaited: len(cluster.Agents),
+	}
+	for i := range f.agents {
+		f.agents[i].number = i + 1
+	}
+	return f
+}
+
+// Start is called once, after the last Load.
+func (f *Fleet) Start() {
+	now := f.env.Now()
+	// A counter in a row could be rolled back with its disk, and number two shares alike.
+	f.lastShare = f.env.Random()
+	for i := range f.agents {
+		f.agents[i].silentSince = now
+	}
+	for _, r := range f.loaded {
+		f.reviewSoon(r)
+	}
+	f.loaded = nil
+	f.timers.Set(&f.settleTimer, now.Add(settleTime), f.settle)
+	if !f.env.Faultless() {
+		f.refreshClocks()
+	}
+}
+
+// Advance does what is due, and returns when there is next anything to do.
+func (f *Fleet) Advance() core.Time {
+	f.finish()
+	return f.timers.Next()
+}
+
+// Settled reports whether every agent that was not known to be silent has
+// reported to this leader, or has had long enough. Until then Free is too low.
+func (f *Fleet) Settled() bool { return f.awaited == 0 }
+
+// Free returns, for each lot, the nodes that can be given to a run now. The
+// slice is the fleet's own, and changes as the fleet does.
+func (f *Fleet) Free() []int32 { return f.pool.free }
+
+// Busy returns, for each class, the nodes that runs have. The slice is the fleet's own.
+func (f *Fleet) Busy() []int32 { return f.taken }
+
+// Down returns, for each class, the nodes that are not free, busy or Drained: failed,
+// on a silent agent, or not yet known to be empty.
+func (f *Fleet) Down() []int32 {
+	down, free := f.Drained(), f.lots.ByClass(f.pool.free)
+	for c, class := range f.cluster.Classes {
+		down[c] = int32(class.Count) - free[c] - f.taken[c] - down[c]
+	}
+	return down
+}
+
+// Run returns a run that has not been forgotten, or nil.
+func (f *Fleet) Run(id RunID) *Run { return f.runs[id] }
+
+// finish fires timers before it tells the listener anything, so that a run that
+// needs a spare node has the first pick.
+func (f *Fleet) finish() {
+	f.timers.Run(f.env.Now())
+	for i := 0; i < len(f.changed); i++ { //nolint:intrange // The listener may add more.
+		r := f.changed[i]
+		f.changed[i], r.queued = nil, false
+		if f.runs[r.ID] == r {
+			f.listener.RunChanged(r)
+		}
+	}
+	f.changed = f.changed[:0]
+}
+
+func (f *Fleet) notify(r *Run) {
+	if !r.queued {
+		r.queued = true
+		f.changed = append(f.changed, r)
+	}
+}
+
+// send drops an order for an agent that has not reported. Its inventory will
+// show what it has missed.
+func (f *Fleet) send(p *peer, order *wire.ToAgent) {
+	if p.state == present {
+		to := core.Peer{Group: f.cluster.Group, Agent: p.number}
+		f.env.Send(to, &wire.Message{Body: &wire.Message_ToAgent{ToAgent: order}})
+	}
+}

@@ -1,0 +1,132 @@
+package fleet
+
+import (
+	"slices"
+
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
+)
+
+// A stray is a share that an agent has and the ledger does not, or has written
+// off. Its nodes are out of use until the agent says that it has ended.
+type stray struct {
+	job   uint64
+	nodes []int32
+	going bool
+}
+
+// reconcile compares the ledger with an agent's inventory, and repeats the
+// orders that the agent has missed.
+func (f *Fleet) reconcile(p *peer, inventory *wire.FromAgent) {
+	p.misplaced, f.warnings = inventory.Greeting.Layout != agent.Layout(f.cluster, p.number), nil
+	if p.misplaced {
+		if p.state != silent {
+			f.silence(p)
+		}
+		return
+	}
+	if p.state == silent {
+		f.env.Delete(p.key())
+	}
+	f.setPresence(p, present)
+	p.incarnation, p.strays = inventory.Greeting.Incarnation, nil
+	for _, n := range f.cluster.Agents[p.number-1].Nodes {
+		f.pool.nodes[n].down, f.pool.nodes[n].stray = false, false
+		f.pool.update(int32(n))
+	}
+	f.markDown(p, inventory.Down, true)
+
+	// Strays come first, so that nothing below can pick their nodes.
+	states := make(map[uint64]*wire.ShareState, len(inventory.Shares))
+	for _, state := range inventory.Shares {
+		states[state.Share] = state
+		if s := f.shareOn(p, state.Share); (s == nil || s.row.Kept) && state.Phase != wire.ShareState_PHASE_ENDED {
+			f.disown(p, state.Share, state.Job, state.Nodes, state.Phase != wire.ShareState_PHASE_UNSPECIFIED)
+		}
+	}
+	shares := f.sharesOn(p)
+	for _, s := range shares {
+		s.asked = 0 // The inventory answers no order to arm.
+	}
+	f.hearAll(p, inventory.Shares)
+	for _, s := range shares {
+		if f.shares[s.row.Id] != s || s.row.Kept {
+			continue
+		}
+		if state := states[s.row.Id]; state != nil {
+			f.resume(s, state.Phase)
+		} else {
+			f.restore(s)
+		}
+		f.progress(s.run)
+	}
+}
+
+// resume picks up a share that its agent has, and that has not ended.
+func (f *Fleet) resume(s *share, phase wire.ShareState_Phase) {
+	switch r := s.run; {
+	case r.decided():
+		f.sendKill(s.agent, s.row.Id, r.killedAs())
+	case phase != wire.ShareState_PHASE_UNSPECIFIED:
+		f.sendLease(s)
+		if s.row.Lead {
+			f.sendRoster(r)
+		}
+	case s.row.Window == nil:
+		f.sendArm(s)
+	case r.Going:
+		f.sendStart(s)
+	default:
+		f.setArmed(s, true)
+	}
+}
+
+// restore deals with a share that its agent does not have. An agent forgets an
+// end only after the ledger has, so if it is the same process, no order reached it.
+func (f *Fleet) restore(s *share) {
+	switch r := s.run; {
+	case s.mayStart() && (s.started || s.row.Window.Incarnation != s.agent.incarnation):
+		f.lose(s, wire.Outcome_OUTCOME_NODE_FAILURE, "the agent of "+f.hostList(s.row.Nodes)+" restarted")
+	case r.decided():
+		f.retire(s)
+		f.keep(s)
+	case s.mayStart():
+		f.sendStart(s)
+	default:
+		s.row.Window = nil
+		f.saveShare(s)
+		f.setArmed(s, false)
+		f.sendArm(s)
+		f.reviewSoon(r)
+	}
+}
+
+// disown keeps a stray's nodes out of use. One that is only armed is disarmed.
+// One that is going is left to its limit or lease: this scheduler may be the
+// one that has forgotten.
+func (f *Fleet) disown(p *peer, id, job uint64, nodes []int32, going bool) {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n int32) bool { return !f.hosts(p.number, n) })
+	if p.strays == nil {
+		p.strays = map[uint64]stray{}
+	}
+	p.strays[id] = stray{job, nodes, going}
+	f.markStray(nodes, true)
+	if !going {
+		f.sendKill(p, id, wire.Outcome_OUTCOME_KILLED_ALONE)
+	}
+}
+
+func (f *Fleet) dropStray(p *peer, id uint64) {
+	if s, ok := p.strays[id]; ok {
+		delete(p.strays, id)
+		f.markStray(s.nodes, false)
+	}
+}
+
+func (f *Fleet) markStray(nodes []int32, stray bool) {
+	for _, n := range nodes {
+		f.pool.nodes[n].stray = stray
+		f.pool.update(n)
+	}
+	f.warnings = nil
+}

@@ -1,0 +1,38 @@
+package fleet
+
+import (
+	"time"
+
+	"tutti/internal/contract/wire"
+)
+
+func (f *Fleet) sendArm(s *share) {
+	s.asked = f.env.Now()
+	// The agent's own patience matters only if no leader is left to disarm it.
+	patience := s.run.deadline().Sub(s.asked) + time.Second
+	order := &wire.ArmShare{Share: s.row.Id, Job: s.row.Job, Nodes: s.row.Nodes, Patience: int64(patience)}
+	f.send(s.agent, &wire.ToAgent{Body: &wire.ToAgent_Arm{Arm: order}})
+}
+
+func (f *Fleet) sendStart(s *share) {
+	r := s.run
+	order := &wire.StartShare{
+		Share: s.row.Id, Job: r.ID.Job, Attempt: r.ID.Attempt, Nodes: s.row.Nodes,
+		Task: r.row.Task, Window: s.row.Window, Lease: r.wanted,
+	}
+	if r.script != nil {
+		f.addScript(order, s)
+	}
+	f.send(s.agent, &wire.ToAgent{Body: &wire.ToAgent_Start{Start: order}})
+}
+
+func (f *Fleet) sendLease(s *share) {
+	if s.lease < s.run.wanted {
+		order := &wire.ExtendShare{Share: s.row.Id, Lease: s.run.wanted}
+		f.send(s.agent, &wire.ToAgent{Body: &wire.ToAgent_Extend{Extend: order}})
+	}
+}
+
+func (f *Fleet) sendKill(p *peer, share uint64, outcome wire.Outcome) {
+	f.send(p, &wire.ToAgent{Body: &wire.ToAgent_Kill{Kill: &wire.KillShare{Share: share, Outcome: outcome}}})
+}

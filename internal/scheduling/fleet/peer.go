@@ -1,0 +1,151 @@
+package fleet
+
+import (
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+)
+
+type presence int
+
+const (
+	awaited presence = iota // it has yet to report to this leader
+	present                 // its session is open, and its inventory has come
+	silent
+)
+
+// A peer is an agent, as the fleet knows it.
+type peer struct {
+	number      int
+	state       presence
+	silentSince core.Time
+	// misplaced says that its site file gives it other nodes than this one does.
+	misplaced   bool
+	incarnation uint64
+	// offset is the least by which its clock was ahead of site time, when it was last heard.
+	offset time.Duration
+	heard  core.Time
+	strays map[uint64]stray
+}
+
+// Connected notes a new session. Nothing changes until the agent's inventory comes.
+func (f *Fleet) Connected(int) {}
+
+// Receive takes a report from an agent.
+func (f *Fleet) Receive(agent int, report *wire.FromAgent) {
+	p := &f.agents[agent-1]
+	p.heard = f.env.Now()
+	p.offset = core.Time(report.GetClock()).Sub(p.heard)
+	switch {
+	case report.GetGreeting() != nil:
+		f.reconcile(p, report)
+	case p.state == present:
+		f.markDown(p, report.GetDown(), true)
+		f.markDown(p, report.GetUp(), false)
+		f.hearAll(p, report.GetShares())
+	}
+	f.finish()
+}
+
+// Disconnected takes an agent's nodes out of use. Its runs go on.
+func (f *Fleet) Disconnected(agent int) {
+	if p := &f.agents[agent-1]; p.state == present {
+		f.silence(p)
+	}
+	f.finish()
+}
+
+func (f *Fleet) hearAll(p *peer, states []*wire.ShareState) {
+	var ended []uint64
+	for _, state := range states {
+		s := f.shareOn(p, state.Share)
+		if s != nil && !s.row.Kept {
+			f.hear(s, state)
+			f.progress(s.run)
+		}
+		if state.Phase == wire.ShareState_PHASE_ENDED {
+			f.dropStray(p, state.Share)
+			ended = append(ended, state.Share)
+		}
+	}
+	if len(ended) > 0 {
+		f.send(p, &wire.ToAgent{Body: &wire.ToAgent_Forget{Forget: &wire.ForgetShares{Shares: ended}}})
+	}
+}
+
+// shareOn returns one of the agent's shares, or nil. No agent speaks for another.
+func (f *Fleet) shareOn(p *peer, id uint64) *share {
+	if s := f.shares[id]; s != nil && s.agent == p {
+		return s
+	}
+	return nil
+}
+
+func (f *Fleet) hosts(agent int, node int32) bool {
+	return node >= 0 && int(node) < len(f.cluster.Nodes) && f.cluster.Nodes[node].Agent == agent
+}
+
+func (f *Fleet) markDown(p *peer, nodes []int32, down bool) {
+	for _, n := range nodes {
+		if f.hosts(p.number, n) {
+			f.pool.nodes[n].down = down
+			f.pool.update(n)
+			f.warnings = nil
+		}
+	}
+}
+
+func (f *Fleet) setPresence(p *peer, state presence) {
+	f.noteAlone()
+	if p.state == present {
+		f.inReach--
+	}
+	if state == present {
+		f.inReach++
+	}
+	if p.state == awaited {
+		f.awaited--
+	}
+	p.state, f.warnings = state, nil
+	f.pool.setOpen(p.number, state == present)
+}
+
+func (f *Fleet) silence(p *peer) {
+	f.setPresence(p, silent)
+	p.silentSince = f.env.Now()
+	f.env.Put(p.key(), &rows.FleetSilence{Agent: int32(p.number)})
+	for _, s := range f.sharesOn(p) {
+		if !s.mayStart() {
+			f.setArmed(s, false)
+		}
+		f.reviewSoon(s.run)
+	}
+}
+
+// settle gives up on the agents that have not reported to this leader.
+func (f *Fleet) settle() {
+	for i := range f.agents {
+		if p := &f.agents[i]; p.state == awaited {
+			f.silence(p)
+		}
+	}
+}
+
+// refreshClocks keeps readings of idle agents' clocks fresh, because the window
+// of an ordinary launch rests on the latest one.
+func (f *Fleet) refreshClocks() {
+	now := f.env.Now()
+	for i := range f.agents {
+		if p := &f.agents[i]; now.Sub(p.heard) >= clockRefresh/2 {
+			f.send(p, &wire.ToAgent{Body: &wire.ToAgent_ReadClock{ReadClock: &wire.ReadClock{}}})
+		}
+	}
+	f.timers.Set(&f.refreshTimer, now.Add(clockRefresh/2), f.refreshClocks)
+}
+
+// siteTime converts a past time on an agent's clock.
+func (f *Fleet) siteTime(p *peer, t core.Time) core.Time {
+	return min(t.Add(-p.offset), f.env.Now())
+}

@@ -1,0 +1,180 @@
+package fleet
+
+import (
+	"math/bits"
+
+	"tutti/internal/contract/site"
+)
+
+// A pool knows which nodes are free, and picks them so that a run spans few
+// agents. Each operation costs the same whatever the size of the cluster.
+type pool struct {
+	nodes []node
+	bins  [][]*bin // by agent number, less one
+	// shelves[lot][k] lists the open bins whose free count has k bits.
+	shelves [][32][]*bin
+	free    []int32 // by lot, in open bins
+}
+
+type node struct {
+	bin  *bin
+	slot int // its index in bin.nodes
+	use
+}
+
+// use is what keeps a node from being free.
+type use struct {
+	// share is the share that the ledger gives it to.
+	share *share
+	down  bool
+	// stray is set while its agent has it in a share that the ledger lacks.
+	stray bool
+	// drained is why an admin has taken it out of service, or empty.
+	drained string
+}
+
+// A bin is one agent's nodes of one lot.
+type bin struct {
+	lot   int
+	nodes []int32
+	empty []uint64 // a bit for each of nodes
+	count int32    // of set bits
+	open  bool     // whether its nodes may be picked
+	place int      // its index on its shelf
+}
+
+func newPool(cluster *site.Cluster, lotOf []int32, lots int) *pool {
+	p := &pool{
+		nodes:   make([]node, len(cluster.Nodes)),
+		bins:    make([][]*bin, len(cluster.Agents)),
+		shelves: make([][32][]*bin, lots),
+		free:    make([]int32, lots),
+	}
+	for i, n := range cluster.Nodes {
+		b := p.binOf(n.Agent, int(lotOf[i]))
+		if b == nil {
+			b = &bin{lot: int(lotOf[i])}
+			p.bins[n.Agent-1] = append(p.bins[n.Agent-1], b)
+		}
+		if len(b.nodes)%64 == 0 {
+			b.empty = append(b.empty, 0)
+		}
+		p.nodes[i] = node{bin: b, slot: len(b.nodes)}
+		b.nodes = append(b.nodes, int32(i))
+	}
+	return p
+}
+
+func (p *pool) binOf(agent, lot int) *bin {
+	for _, b := range p.bins[agent-1] {
+		if b.lot == lot {
+			return b
+		}
+	}
+	return nil
+}
+
+// setOpen says whether an agent's empty nodes are free.
+func (p *pool) setOpen(agent int, open bool) {
+	for _, b := range p.bins[agent-1] {
+		p.unshelve(b)
+		b.open = open
+		p.shelve(b)
+	}
+}
+
+// update must follow each change to a node.
+func (p *pool) update(i int32) {
+	n := &p.nodes[i]
+	b, bit := n.bin, uint64(1)<<(n.slot%64)
+	empty := n.share == nil && !n.down && !n.stray && n.drained == ""
+	if empty == (b.empty[n.slot/64]&bit != 0) {
+		return
+	}
+	p.unshelve(b)
+	b.empty[n.slot/64] ^= bit
+	if empty {
+		b.count++
+	} else {
+		b.count--
+	}
+	p.shelve(b)
+}
+
+func (p *pool) shelf(b *bin) *[]*bin { return &p.shelves[b.lot][bits.Len32(uint32(b.count))] }
+
+func (p *pool) shelve(b *bin) {
+	if b.open {
+		shelf := p.shelf(b)
+		b.place, *shelf = len(*shelf), append(*shelf, b)
+		p.free[b.lot] += b.count
+	}
+}
+
+func (p *pool) unshelve(b *bin) {
+	if b.open {
+		shelf := p.shelf(b)
+		last := (*shelf)[len(*shelf)-1]
+		(*shelf)[b.place], last.place = last, b.place
+		*shelf = (*shelf)[:len(*shelf)-1]
+		p.free[b.lot] -= b.count
+	}
+}
+
+// covers reports whether enough nodes of each lot are free.
+func (p *pool) covers(take []int32) bool {
+	for lot, n := range take {
+		if n > p.free[lot] {
+			return false
+		}
+	}
+	return true
+}
+
+// pick removes free nodes, which must be there, and returns them. The caller
+// gives each to a share. It turns first to the preferred agent, unless that is 0.
+func (p *pool) pick(take []int32, preferred int) []int32 {
+	var picked []int32
+	for lot, n := range take {
+		goal := len(picked) + int(n)
+		if preferred != 0 {
+			if b := p.binOf(preferred, lot); b != nil && b.open {
+				picked = p.drain(b, picked, goal)
+			}
+		}
+		for len(picked) < goal {
+			picked = p.drain(p.bestBin(lot, goal-len(picked)), picked, goal)
+		}
+	}
+	return picked
+}
+
+// bestBin returns about the smallest bin that holds n nodes, which leaves whole
+// agents for wide runs, or else about the largest.
+func (p *pool) bestBin(lot, n int) *bin {
+	var largest *bin
+	for _, shelf := range p.shelves[lot][1:] {
+		if len(shelf) > 0 {
+			if largest = shelf[len(shelf)-1]; int(largest.count) >= n {
+				break
+			}
+		}
+	}
+	return largest
+}
+
+// drain moves a bin's first empty nodes to picked, until that has goal nodes.
+func (p *pool) drain(b *bin, picked []int32, goal int) []int32 {
+	p.unshelve(b)
+	for w := 0; b.count > 0 && len(picked) < goal; {
+		if b.empty[w] == 0 {
+			w++
+			continue
+		}
+		picked = append(picked, b.nodes[w*64+bits.TrailingZeros64(b.empty[w])])
+		b.empty[w] &= b.empty[w] - 1
+		b.count--
+	}
+	p.shelve(b)
+	return picked
+}

@@ -1,0 +1,191 @@
+package fleet
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// hear takes in an agent's account of a share. Progress must follow.
+func (f *Fleet) hear(s *share, state *wire.ShareState) {
+	r := s.run
+	if state.Ran && !s.started {
+		s.started = true
+		r.unstarted--
+		r.lastStart = max(r.lastStart, f.startTime(s, core.Time(state.Started)))
+	}
+	if state.Lease > s.lease {
+		if s.lease == r.Status.Lease {
+			r.atLeastLease--
+		}
+		s.lease = state.Lease
+	}
+	if r.script != nil && state.Phase == wire.ShareState_PHASE_RUNNING {
+		f.hearDoor(s, state.Door)
+	}
+	if state.Output != "" && state.Output != r.Status.Output {
+		status := f.revise(r)
+		status.Output, status.Error = state.Output, state.Error
+	}
+	switch state.Phase {
+	case wire.ShareState_PHASE_UNSPECIFIED:
+		f.heardArmed(s)
+	case wire.ShareState_PHASE_ENDED:
+		r.lastEnd = max(r.lastEnd, f.siteTime(s.agent, core.Time(state.Ended)))
+		if state.Ran {
+			r.longest = max(r.longest, state.Ended-state.Started)
+		}
+		f.retire(s)
+		f.judge(s, state)
+		f.keep(s)
+	}
+}
+
+// startTime converts the time of a share's start. A piece's goes back through
+// its window, so that a late report cannot make a timely start look late.
+func (f *Fleet) startTime(s *share, started core.Time) core.Time {
+	at := f.siteTime(s.agent, started)
+	if s.run.leased() {
+		at = core.Time(s.run.row.Start) + started - core.Time(s.row.Window.GetOpens())
+	}
+	return max(at, core.Time(s.run.row.Start))
+}
+
+// judge works out what the end of a share, now retired, means for its run.
+func (f *Fleet) judge(s *share, end *wire.ShareState) {
+	r := s.run
+	script := r.row.Scripted && s.row.Lead
+	ranOut := end.Outcome == wire.Outcome_OUTCOME_COMPLETED || end.Outcome == wire.Outcome_OUTCOME_TIMEOUT
+	if end.Ran && r.Status.Started == 0 && !r.row.Ran {
+		r.row.Ran = true
+		f.save(r)
+	}
+	if script && end.Ran && r.leased() {
+		f.revise(r).ScriptEnded = int64(f.siteTime(s.agent, core.Time(end.Ended)))
+	}
+	if end.ExitCode != r.Status.ExitCode && (script || !r.decided()) {
+		f.revise(r).ExitCode = end.ExitCode
+	}
+	switch {
+	case script && f.completedBeforeLoss(s, end):
+		status := f.revise(r)
+		status.Outcome, status.Detail = end.Outcome, ""
+	case r.decided():
+		if end.Ran {
+			f.admitStart(r)
+		}
+	case end.Outcome == wire.Outcome_OUTCOME_NOT_STARTED && f.swapEnded(s, end):
+	case ranOut && !script && len(r.shares) > 0:
+		// A run without a script completes, or times out, only if all of its shares do.
+	case end.Outcome == wire.Outcome_OUTCOME_TIMEOUT && r.row.Scripted && !script:
+		// Only the script's own agent knows whether it finished in time.
+	default:
+		// A quick run can exit before all of its agents have reported its start.
+		exited := end.Outcome == agent.Verdict(end.ExitCode)
+		if end.Ran && r.Status.Started == 0 && (exited || r.unstarted == 0) {
+			f.revise(r).Started = int64(r.lastStart)
+		}
+		f.decide(r, end.Outcome, end.Detail)
+	}
+}
+
+// completedBeforeLoss reports whether a script was done before the nodes that stood by
+// for it were lost, although they have said so first. It must not run again.
+func (f *Fleet) completedBeforeLoss(lead *share, end *wire.ShareState) bool {
+	r := lead.run
+	lost := r.Status.Started != 0 && jobspec.StateOf(r.Status.Outcome) == tuttiv1.State_STATE_PENDING
+	return lost && end.Outcome == wire.Outcome_OUTCOME_COMPLETED && f.siteTime(lead.agent, core.Time(end.Ended)) < r.lastEnd
+}
+
+// decide gives a run its outcome, and ends all of its shares.
+func (f *Fleet) decide(r *Run, outcome wire.Outcome, detail string) {
+	status := f.revise(r)
+	status.Outcome, status.Detail, r.Ready = outcome, detail, r.Going
+	if r.lastStart != 0 || r.row.Ran || status.Started != 0 {
+		f.admitStart(r)
+	}
+	for _, s := range r.shares {
+		if !s.row.Kept {
+			f.sendKill(s.agent, s.row.Id, r.killedAs())
+		}
+	}
+	if slices.ContainsFunc(r.shares, func(s *share) bool { return s.agent.state != present }) {
+		f.reviewSoon(r)
+	}
+}
+
+// killedAs is the outcome of those of a decided run's shares that have started.
+func (r *Run) killedAs() wire.Outcome {
+	switch {
+	case r.Status.Outcome != wire.Outcome_OUTCOME_NOT_STARTED:
+		return r.Status.Outcome
+	case r.leased():
+		return wire.Outcome_OUTCOME_KILLED_ALONE
+	default:
+		return wire.Outcome_OUTCOME_NODE_FAILURE
+	}
+}
+
+// admitStart corrects the outcome of a decided run of which a share may have
+// run. A run that has ended as OUTCOME_NOT_STARTED did nothing on any node.
+func (f *Fleet) admitStart(r *Run) {
+	if outcome := r.killedAs(); outcome != r.Status.Outcome {
+		f.revise(r).Outcome = outcome
+	}
+}
+
+// progress brings a run's public state up to date with its shares.
+func (f *Fleet) progress(r *Run) {
+	f.releaseKept(r)
+	switch {
+	case r.decided():
+	case !r.Going:
+		f.passGate(r)
+	default:
+		if r.unstarted == 0 && r.Status.Started == 0 {
+			f.revise(r).Started = int64(r.lastStart)
+		}
+		f.noteLease(r)
+	}
+	if len(r.shares) == 0 && r.Status.Ended == 0 {
+		status := f.revise(r)
+		status.Ended = max(int64(cmp.Or(r.lastEnd, f.env.Now())), status.Started)
+		if time.Duration(status.Ended-status.Started-r.longest).Abs() > core.MaxClockError {
+			status.Lasted = r.longest
+		}
+		f.timers.Stop(&r.timer)
+		if r.script != nil {
+			r.script = nil
+			f.env.Delete(r.ID.key(scriptTable))
+		}
+	}
+}
+
+// noteLease raises the run's lease once no share is left at the old one. That
+// is not saved, because a new leader hears it from the agents.
+func (f *Fleet) noteLease(r *Run) {
+	if r.atLeastLease > 0 || !r.leased() {
+		return
+	}
+	least := int64(math.MaxInt64)
+	for _, s := range r.shares {
+		if s.lease < least {
+			least, r.atLeastLease = s.lease, 0
+		}
+		if s.lease == least {
+			r.atLeastLease++
+		}
+	}
+	r.Status = proto.CloneOf(r.Status)
+	r.Status.Lease = least
+	f.notify(r)
+}

@@ -1,0 +1,129 @@
+package fleet
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+)
+
+// Rows are loaded in key order, so a run comes before its script and its shares.
+const (
+	runTable     = 'm'
+	scriptTable  = 'n'
+	shareTable   = 'o'
+	silenceTable = 'p'
+	drainTable   = 'q'
+)
+
+// Owns reports whether a row is the fleet's.
+func Owns(key core.Key) bool { return runTable <= key.Table() && key.Table() <= drainTable }
+
+func (id RunID) key(table byte) core.Key {
+	return core.NumberKey(table, id.Job, uint64(id.Attempt)<<32|uint64(uint32(id.Piece)))
+}
+
+func (s *share) key() core.Key { return core.NumberKey(shareTable, s.row.Id) }
+func (p *peer) key() core.Key  { return core.NumberKey(silenceTable, uint64(p.number)) }
+
+func (f *Fleet) save(r *Run) {
+	r.row.Status = r.Status
+	f.env.Put(r.ID.key(runTable), r.row)
+}
+
+func (f *Fleet) saveShare(s *share) { f.env.Put(s.key(), s.row) }
+
+// Load takes one of the fleet's rows. They must come in key order.
+func (f *Fleet) Load(key core.Key, value []byte) error {
+	switch key.Table() {
+	case runTable:
+		return load(value, &rows.FleetRun{}, f.loadRun)
+	case scriptTable:
+		return load(value, &rows.FleetScript{}, f.loadScript)
+	case shareTable:
+		return load(value, &rows.FleetShare{}, f.loadShare)
+	case drainTable:
+		return load(value, &rows.FleetDrain{}, f.loadDrain)
+	default:
+		return load(value, &rows.FleetSilence{}, f.loadSilence)
+	}
+}
+
+func load[Row proto.Message](value []byte, row Row, take func(Row) error) error {
+	if err := proto.Unmarshal(value, row); err != nil {
+		return fmt.Errorf("reading a %s row: %w", proto.MessageName(row).Name(), err)
+	}
+	return take(row)
+}
+
+func (f *Fleet) loadRun(row *rows.FleetRun) error {
+	if row.Status == nil || row.Task == nil {
+		return fmt.Errorf("the saved run of job %d is incomplete", row.Job)
+	}
+	r := &Run{
+		ID: RunID{row.Job, row.Attempt, row.Piece}, Take: make([]int32, len(f.taken)),
+		Ready: row.Going, Going: row.Going, Status: row.Status,
+		row: row, inherited: true, lease: row.LeaseBound, wanted: min(row.LeaseBound, int64(core.LeaseStep)),
+	}
+	f.runs[r.ID] = r
+	if r.Status.Ended == 0 {
+		f.loaded = append(f.loaded, r)
+	}
+	return nil
+}
+
+func (f *Fleet) loadScript(row *rows.FleetScript) error {
+	r := f.runs[RunID{row.Job, row.Attempt, row.Piece}]
+	if r == nil {
+		return fmt.Errorf("a script of job %d is saved without its run", row.Job)
+	}
+	r.script = row.Script
+	return nil
+}
+
+func (f *Fleet) loadShare(row *rows.FleetShare) error {
+	r := f.runs[RunID{row.Job, row.Attempt, row.Piece}]
+	if r == nil || len(row.Nodes) == 0 {
+		return fmt.Errorf("a share of job %d is saved without its run or its nodes", row.Job)
+	}
+	for _, n := range row.Nodes {
+		if n < 0 || int(n) >= len(f.cluster.Nodes) || !f.hosts(f.cluster.Nodes[row.Nodes[0]].Agent, n) {
+			return fmt.Errorf("the site file has changed the nodes on which job %d is running: put them back", row.Job)
+		}
+		if f.pool.nodes[n].share != nil {
+			return fmt.Errorf("node %s is saved as given to two runs", f.cluster.Nodes[n].Name)
+		}
+	}
+	if row.Kept {
+		f.enrolKept(r, row)
+		return nil
+	}
+	s := f.enrol(r, row)
+	f.setArmed(s, s.mayStart())
+	if row.Lead {
+		r.lead = s
+	}
+	return nil
+}
+
+func (f *Fleet) loadSilence(row *rows.FleetSilence) error {
+	if 0 < row.Agent && int(row.Agent) <= len(f.agents) {
+		f.setPresence(&f.agents[row.Agent-1], silent)
+	}
+	return nil
+}
+
+// JobOf returns the job that one of the fleet's rows is about, or 0.
+func JobOf(key core.Key, value []byte) (uint64, error) {
+	switch key.Table() {
+	case runTable, scriptTable:
+		return key.Number(), nil
+	case shareTable:
+		row := &rows.FleetShare{}
+		err := proto.Unmarshal(value, row)
+		return row.Job, err
+	}
+	return 0, nil
+}

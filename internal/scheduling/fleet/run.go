@@ -1,0 +1,189 @@
+package fleet
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/timers"
+	"tutti/internal/contract/wire"
+)
+
+// A RunID names one piece of one attempt.
+type RunID struct {
+	Job     uint64
+	Attempt uint32
+	Piece   int32
+}
+
+// A Run is a piece on named nodes. Callers only read it.
+type Run struct {
+	ID RunID
+	// Take counts the nodes of each lot that the run occupies, and shrinks as
+	// they are freed, drained or written off. It is replaced, never changed.
+	Take []int32
+	// Ready says that every agent has armed. Until Going it may be lost again, as
+	// it is under a new leader until the agents have reported.
+	Ready bool
+	// Going says that agents have been told to start.
+	Going bool
+	// Status is in site time. It is replaced, never changed.
+	Status *wire.RunStatus
+
+	row       *rows.FleetRun
+	script    *tuttiv1.Script
+	shares    []*share // those that have not ended, or are kept
+	kept      []*share // those that have ended before the script
+	lead      *share   // the one with the first node, or nil once it has ended
+	inherited bool     // from an earlier leader
+	lease     int64    // the longest that any agent may have been sent
+	wanted    int64    // the lease that this leader gives
+
+	// Counts of shares, so that one share's news costs the same in any run.
+	unarmed, unstarted, atLeastLease int
+	doors                            int
+	lastStart, lastEnd               core.Time
+	// longest is the most that an ended share ran for, in nanoseconds.
+	longest int64
+
+	timer timers.Timer
+	// restUntil is the earliest that a change may prompt another review.
+	restUntil core.Time
+	queued    bool
+}
+
+func (r *Run) leased() bool  { return r.row.LeaseBound != 0 }
+func (r *Run) decided() bool { return r.Status.Outcome != wire.Outcome_OUTCOME_UNSPECIFIED }
+
+// deadline is the last moment at which the run may start.
+func (r *Run) deadline() core.Time { return core.Time(r.row.Start).Add(core.StartDeadline) }
+
+// Launch names nodes for an ordinary job, and starts it. If that cannot be done
+// within core.StartDeadline, the run ends as OUTCOME_NOT_STARTED.
+func (f *Fleet) Launch(id RunID, task *wire.Task, take []int32) (*Run, error) {
+	r, err := f.create(id, task, take, f.env.Now())
+	if err != nil {
+		return nil, err
+	}
+	r.Ready, r.Going, r.row.Going = true, true, true
+	if r.script != nil {
+		secret := fmt.Sprintf("%016x%016x", f.env.Random(), f.env.Random())
+		r.row.Meeting = &wire.Meeting{Leads: []string{r.Status.Lead}, Rendezvous: secret}
+	}
+	for _, s := range r.shares {
+		f.openWindow(s)
+		f.setArmed(s, true)
+		f.sendStart(s)
+	}
+	return r, nil
+}
+
+// Arm names nodes for a piece that is to start at the given time, and sets them
+// aside on their agents. Unless Go follows in time, it ends as OUTCOME_NOT_STARTED.
+func (f *Fleet) Arm(id RunID, task *wire.Task, take []int32, start core.Time) (*Run, error) {
+	r, err := f.create(id, task, take, start)
+	if err != nil {
+		return nil, err
+	}
+	r.lease, r.wanted, r.row.LeaseBound = int64(core.LeaseStep), int64(core.LeaseStep), int64(core.LeaseStep)
+	for _, s := range r.shares {
+		f.sendArm(s)
+	}
+	f.reviewAt(r, min(f.env.Now().Add(worstTrip), r.deadline()))
+	return r, nil
+}
+
+// Go lets an armed run start at its time, as soon as it is Ready.
+func (f *Fleet) Go(id RunID, meeting *wire.Meeting) {
+	r := f.runs[id]
+	if r == nil || r.Going || r.decided() || r.row.Meeting != nil {
+		return
+	}
+	if r.row.Meeting = meeting; meeting == nil {
+		r.row.Meeting = &wire.Meeting{}
+	}
+	f.save(r)
+	f.progress(r)
+}
+
+// Extend lets a piece run until lease after its start time. Status.Lease follows
+// once every agent has acknowledged it.
+func (f *Fleet) Extend(id RunID, lease time.Duration) {
+	r := f.runs[id]
+	if r == nil || !r.Going || !r.leased() || r.decided() || int64(lease) <= r.wanted {
+		return
+	}
+	r.wanted, r.lease = int64(lease), max(r.lease, int64(lease))
+	if r.wanted > r.row.LeaseBound {
+		// Growing the bound by a factor makes the writes few.
+		const factor = 4
+		r.row.LeaseBound = max(r.wanted, min(r.wanted, math.MaxInt64/factor)*factor)
+		f.save(r)
+	}
+	for _, s := range r.shares {
+		f.sendLease(s)
+	}
+}
+
+// Kill ends a run with an outcome, unless it has one. A run that is not Going is
+// disarmed, and ends as OUTCOME_NOT_STARTED.
+func (f *Fleet) Kill(id RunID, outcome wire.Outcome) {
+	r := f.runs[id]
+	if r == nil || r.decided() {
+		return
+	}
+	if !r.Going || outcome == wire.Outcome_OUTCOME_UNSPECIFIED {
+		outcome = wire.Outcome_OUTCOME_NOT_STARTED
+	}
+	f.decide(r, outcome, "")
+}
+
+// Forget drops a run that has ended. It ignores any other.
+func (f *Fleet) Forget(id RunID) {
+	if r := f.runs[id]; r != nil && r.Status.Ended != 0 {
+		delete(f.runs, id)
+		f.env.Delete(id.key(runTable))
+	}
+}
+
+// create checks a request against the ledger, and names its nodes.
+func (f *Fleet) create(id RunID, task *wire.Task, take []int32, start core.Time) (*Run, error) {
+	switch {
+	case f.runs[id] != nil:
+		return nil, fmt.Errorf("job %d, attempt %d, piece %d already has a run", id.Job, id.Attempt, id.Piece)
+	case len(take) != len(f.pool.free) || slices.Min(take) < 0 || slices.Max(take) == 0:
+		return nil, fmt.Errorf("%v is not a count of nodes for each of %d lots", take, len(f.pool.free))
+	case !f.pool.covers(take):
+		return nil, fmt.Errorf("job %d needs %v nodes by lot, and only %v are free", id.Job, take, f.pool.free)
+	}
+	r := &Run{
+		ID: id, Take: make([]int32, len(take)), Status: &wire.RunStatus{Piece: id.Piece}, script: task.Script,
+		row: &rows.FleetRun{Job: id.Job, Attempt: id.Attempt, Piece: id.Piece, Task: task, Start: int64(start)},
+	}
+	if r.script != nil {
+		// The other nodes are kept for the script for as long as it may run.
+		r.row.Task = proto.CloneOf(task)
+		r.row.Task.Script, r.row.Task.Runtime, r.row.Task.ExitCode = nil, math.MaxInt64, 0
+		r.row.Scripted = true
+		f.env.Put(id.key(scriptTable), &rows.FleetScript{Job: id.Job, Attempt: id.Attempt, Piece: id.Piece, Script: r.script})
+	}
+	f.runs[id] = r
+	f.place(r, take, 0, true)
+	f.name(r, r.Status)
+	f.save(r)
+	return r, nil
+}
+
+// revise replaces the run's status with a copy, which the caller then changes.
+func (f *Fleet) revise(r *Run) *wire.RunStatus {
+	r.Status = proto.CloneOf(r.Status)
+	f.save(r)
+	f.notify(r)
+	return r.Status
+}

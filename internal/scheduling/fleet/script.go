@@ -1,0 +1,67 @@
+package fleet
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/wire"
+)
+
+// addScript completes the order to start a share of a run that has a script.
+func (f *Fleet) addScript(order *wire.StartShare, s *share) {
+	r := s.run
+	order.Setting = &wire.Setting{Host: f.cluster.Agents[s.agent.number-1].Host}
+	if !s.row.Lead {
+		order.Task = &wire.Task{Piece: r.ID.Piece, User: r.row.Task.User, Limit: r.row.Task.Limit, Runtime: r.row.Task.Runtime}
+		return
+	}
+	order.Task = proto.CloneOf(r.row.Task)
+	order.Task.Script, order.Task.Runtime = r.script, 0
+	setting := order.Setting
+	setting.Cluster, setting.Start, setting.Meeting = f.cluster.Name, r.row.Start, r.row.Meeting
+	setting.Nodes, setting.Cpus = r.Status.Nodes, f.cpus(r.nodes())
+}
+
+// hearDoor notes that a share is running, and where it takes its script's commands.
+// Doors are not saved, because a new leader hears them from the agents.
+func (f *Fleet) hearDoor(s *share, door *wire.Door) {
+	if s.door == nil {
+		s.door = cmp.Or(door, &wire.Door{Trouble: "its agent runs no commands for this job"})
+		if s.run.doors++; s.run.doors >= len(s.run.shares) {
+			f.sendRoster(s.run)
+		}
+	}
+}
+
+// sendRoster tells the script of its nodes as they now are. It adds their doors once
+// all are running, after which none can be swapped.
+func (f *Fleet) sendRoster(r *Run) {
+	if r.script == nil || !r.Going || r.decided() || len(r.shares) < 2 {
+		return
+	}
+	lead, nodes := r.lead, r.nodes()
+	roster := &wire.Roster{Share: lead.row.Id, Nodes: f.hostList(nodes), Cpus: f.cpus(nodes)}
+	if !slices.ContainsFunc(r.shares, func(s *share) bool { return s.door == nil }) {
+		places := map[*share]int32{lead: 0}
+		roster.Doors = []*wire.Door{{}}
+		for _, s := range r.shares {
+			if s != lead {
+				places[s], roster.Doors = int32(len(roster.Doors)), append(roster.Doors, s.door)
+			}
+		}
+		for _, n := range nodes {
+			roster.Door = append(roster.Door, places[f.pool.nodes[n].share])
+		}
+	}
+	f.send(lead.agent, &wire.ToAgent{Body: &wire.ToAgent_Roster{Roster: roster}})
+}
+
+func (f *Fleet) cpus(nodes []int32) []int32 {
+	counts := make([]int32, len(nodes))
+	for i, n := range nodes {
+		counts[i] = int32(f.cluster.Classes[f.cluster.Nodes[n].Class].CPUs)
+	}
+	return counts
+}

@@ -1,0 +1,159 @@
+package fleet
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/scheduling/plan"
+	"tutti/internal/text/hostlist"
+)
+
+// Find returns the nodes in a host list, in order and once each.
+func (f *Fleet) Find(list string) ([]int32, error) {
+	names, err := hostlist.Expand(list)
+	if len(names) == 0 {
+		return nil, cmp.Or(err, errors.New("the host list is empty"))
+	}
+	if f.named == nil {
+		f.named = make(map[string]int32, len(f.cluster.Nodes))
+		for i, n := range f.cluster.Nodes {
+			f.named[n.Name] = int32(i)
+		}
+	}
+	nodes := make([]int32, len(names))
+	for i, name := range names {
+		var ok bool
+		if nodes[i], ok = f.named[name]; !ok {
+			return nil, fmt.Errorf("%s has no node %q", f.cluster.Name, name)
+		}
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes), nil
+}
+
+// Drain gives nodes to no further run or, if the reason is empty, resumes them.
+// A drained node leaves its run's Take, since the plan must not expect it back.
+func (f *Fleet) Drain(nodes []int32, reason string) {
+	changed := map[string][]int32{reason: nil}
+	for _, i := range nodes {
+		changed[f.pool.nodes[i].drained] = nil
+	}
+	delete(changed, "")
+	f.setDrained(nodes, reason)
+	slices.Sort(f.drained)
+	for _, i := range f.drained {
+		if list, ok := changed[f.pool.nodes[i].drained]; ok {
+			changed[f.pool.nodes[i].drained] = append(list, i)
+		}
+	}
+	for _, reason := range slices.Sorted(maps.Keys(changed)) {
+		if key, list := core.TextKey(drainTable, reason), changed[reason]; list == nil {
+			f.env.Delete(key)
+		} else {
+			f.env.Put(key, &rows.FleetDrain{Nodes: f.hostList(list), Reason: reason})
+		}
+	}
+	f.finish()
+}
+
+func (f *Fleet) loadDrain(row *rows.FleetDrain) error {
+	nodes, err := f.Find(row.Nodes)
+	f.setDrained(nodes, row.Reason)
+	return err
+}
+
+func (f *Fleet) setDrained(nodes []int32, reason string) {
+	var counted []*share
+	for _, i := range nodes {
+		if s := f.pool.nodes[i].share; s != nil && s.counted {
+			counted = append(counted, s)
+			f.uncount(s)
+		}
+	}
+	for _, i := range nodes {
+		if f.pool.nodes[i].drained == "" {
+			f.drained = append(f.drained, i)
+		}
+		f.pool.nodes[i].drained = reason
+		f.pool.update(i)
+	}
+	for _, s := range counted {
+		f.count(s, true)
+	}
+	f.drained = slices.DeleteFunc(f.drained, func(i int32) bool { return f.pool.nodes[i].drained == "" })
+}
+
+// AnyDrained reports whether any node is drained.
+func (f *Fleet) AnyDrained() bool { return len(f.drained) > 0 }
+
+// Drained returns, for each class, the drained nodes that are not busy.
+func (f *Fleet) Drained() []int32 {
+	counts := make([]int32, len(f.taken))
+	for _, i := range f.drained {
+		if s := f.pool.nodes[i].share; s == nil || !s.counted {
+			counts[f.cluster.Nodes[i].Class]++
+		}
+	}
+	return counts
+}
+
+// Divide puts each node in one of count lots. Free, every Take, and the counts
+// given to Launch and Arm are by those lots from then on. Listeners are not told.
+func (f *Fleet) Divide(lotOf []int32, count int, lots plan.Lots) {
+	old := f.pool
+	f.pool, f.lots = newPool(f.cluster, lotOf, count), lots
+	for i := range f.pool.nodes {
+		f.pool.nodes[i].use = old.nodes[i].use
+		f.pool.update(int32(i))
+	}
+	for i := range f.agents {
+		f.pool.setOpen(i+1, f.agents[i].state == present)
+	}
+	clear(f.taken)
+	for _, r := range f.runs { //nolint:gocritic // sums
+		r.Take = make([]int32, count)
+		for _, s := range r.shares {
+			if s.counted {
+				f.count(s, true)
+			}
+		}
+	}
+}
+
+// InService returns, for each lot, the nodes that are not drained, up or not.
+func (f *Fleet) InService() []int32 {
+	counts := make([]int32, len(f.pool.free))
+	for _, n := range f.pool.nodes {
+		if n.drained == "" {
+			counts[n.bin.lot]++
+		}
+	}
+	return counts
+}
+
+// A NodeState is what a node is doing.
+type NodeState struct {
+	// Down means failed, or on an agent that is not in touch.
+	Busy, Down bool
+	// Drained is the reason, or empty.
+	Drained string
+}
+
+// State describes a node.
+func (f *Fleet) State(i int) NodeState {
+	n := &f.pool.nodes[i]
+	return NodeState{n.share != nil || n.stray, n.down || !n.bin.open, n.drained}
+}
+
+// RunOn returns the run that has a node, or nil.
+func (f *Fleet) RunOn(node int32) *Run {
+	if s := f.pool.nodes[node].share; s != nil {
+		return s.run
+	}
+	return nil
+}

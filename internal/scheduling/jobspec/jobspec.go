@@ -1,0 +1,130 @@
+// Package jobspec checks what users submit, and holds the small conversions of
+// jobs that the parent, the children and the command line share.
+package jobspec
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
+	"tutti/internal/contract/wire"
+)
+
+// Task returns what one piece of a checked spec does. It shares the script.
+func Task(spec *tuttiv1.JobSpec, piece int) *wire.Task {
+	limit := core.DurationOf(spec.Limit)
+	runtime := limit
+	if spec.Runtime != nil {
+		runtime = core.DurationOf(*spec.Runtime)
+	}
+	task := &wire.Task{
+		Piece: int32(piece), User: spec.User, Limit: int64(limit),
+		Script: spec.Pieces[piece].Script, Runtime: int64(runtime), ExitCode: spec.ExitCode,
+		Name: spec.Name, Account: spec.Account,
+	}
+	if task.Script != nil {
+		// The indices may be long, and only a script's environment shows them.
+		task.Array = spec.Array
+	}
+	if task.Script != nil && len(spec.Pieces) > 1 {
+		for _, p := range spec.Pieces {
+			task.Sizes = append(task.Sizes, p.Nodes)
+		}
+	}
+	return task
+}
+
+// Where names the pieces' clusters and sizes, as "basalt:512+corvid:64".
+func Where(spec *tuttiv1.JobSpec) string {
+	text := make([]byte, 0, 64)
+	for i, piece := range spec.Pieces {
+		if i > 0 {
+			text = append(text, '+')
+		}
+		text = strconv.AppendInt(append(append(text, piece.Cluster...), ':'), int64(piece.Nodes), 10)
+	}
+	return string(text)
+}
+
+// ShownTo returns spec itself for its owner or an admin, and for anyone else a
+// copy without the scripts and the key.
+func ShownTo(spec *tuttiv1.JobSpec, user string, admin bool) *tuttiv1.JobSpec {
+	if admin || user == spec.User {
+		return spec
+	}
+	shown := proto.CloneOf(spec)
+	shown.Key = ""
+	for _, piece := range shown.Pieces {
+		piece.Script = nil
+	}
+	return shown
+}
+
+// StateOf returns the state in which an outcome leaves a job. An outcome that
+// is not the job's doing gives STATE_PENDING, because the job runs again.
+func StateOf(outcome wire.Outcome) tuttiv1.State {
+	switch outcome {
+	case wire.Outcome_OUTCOME_UNSPECIFIED:
+		return tuttiv1.State_STATE_RUNNING
+	case wire.Outcome_OUTCOME_COMPLETED:
+		return tuttiv1.State_STATE_COMPLETED
+	case wire.Outcome_OUTCOME_FAILED:
+		return tuttiv1.State_STATE_FAILED
+	case wire.Outcome_OUTCOME_TIMEOUT:
+		return tuttiv1.State_STATE_TIMEOUT
+	case wire.Outcome_OUTCOME_CANCELLED:
+		return tuttiv1.State_STATE_CANCELLED
+	default:
+		return tuttiv1.State_STATE_PENDING
+	}
+}
+
+// NotRequeued ends the reason of a job that has failed because of JobSpec.NoRequeue.
+const NotRequeued = ", and it may not be requeued"
+
+// Finished reports whether a job in this state will never change again.
+func Finished(state tuttiv1.State) bool { return state >= tuttiv1.State_STATE_COMPLETED }
+
+var words = []string{"unknown", "pending", "waiting", "promised", "running", "completed", "failed", "timeout", "cancelled"}
+
+// Word returns a state's name in lower case, such as "pending".
+func Word(state tuttiv1.State) string {
+	if state < 0 || int(state) >= len(words) {
+		return words[0]
+	}
+	return words[state]
+}
+
+// StateWords returns every state's Word.
+func StateWords() []string { return slices.Clone(words[1:]) }
+
+// StateNamed is the inverse of Word, in either case. It reports whether there
+// is such a state.
+func StateNamed(word string) (tuttiv1.State, bool) {
+	i := slices.Index(words, strings.ToLower(word))
+	return tuttiv1.State(max(i, 0)), i > 0
+}
+
+// PieceRun returns what users see of a run whose times are site time. A nil
+// status gives an empty run.
+func PieceRun(status *wire.RunStatus) *tuttiv1.PieceRun {
+	return &tuttiv1.PieceRun{
+		Nodes: status.GetNodes(), ExitCode: status.GetExitCode(), Output: status.GetOutput(), Error: status.GetError(),
+		Started: core.Time(status.GetStarted()).Seconds(), Ended: core.Time(status.GetEnded()).Seconds(),
+	}
+}
+
+// NotFound returns the error for an id that a group never gave out. It cannot
+// speak for another group's ids.
+func NotFound(s *site.Site, group int, id uint64) error {
+	if owner := core.GroupOf(id); owner != group && s.GroupName(owner) != "" {
+		return connect.Errorf(connect.CodeInvalidArgument, "ask the scheduler %q about job %d, not %q", s.GroupName(owner), id, s.GroupName(group))
+	}
+	return connect.Errorf(connect.CodeNotFound, "there is no job %d", id)
+}

@@ -1,0 +1,80 @@
+package jobspec
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"hash/fnv"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/site"
+)
+
+// keyTable is the archive of used keys, in the parent and in every child.
+const keyTable = 'K'
+
+// Once returns the job that a checked spec's key has made, and calls create if
+// there is none, unless a new job would meet a refusal.
+func Once(env core.SchedulerEnv, spec *tuttiv1.JobSpec, refusal error, create func(*tuttiv1.JobSpec) uint64) (uint64, error) {
+	key, used := core.TextKey(keyTable, spec.User, spec.Key), &rows.UsedKey{}
+	switch {
+	case spec.Key != "" && env.Get(key, used):
+	case refusal != nil:
+		return 0, refusal
+	case spec.Key == "":
+		return create(spec), nil
+	default:
+		used.Digest, used.Job = digest(spec), create(spec)
+		env.Put(key, used)
+		return used.Job, nil
+	}
+	if used.Digest != digest(spec) {
+		return 0, connect.Errorf(connect.CodeInvalidArgument,
+			"the key %q belongs to job %d, which is a different job; nothing was submitted", spec.Key, used.Job)
+	}
+	return used.Job, nil
+}
+
+// ChangeOnce calls change, unless the caller has sent an equal request with this key
+// and it has succeeded. A retry could otherwise undo what someone did in between.
+func ChangeOnce(env core.SchedulerEnv, call *core.Call, key string, change func() error) error {
+	if key == "" {
+		return change()
+	}
+	request, err := proto.MarshalOptions{Deterministic: true}.Marshal(call.Request)
+	if err != nil {
+		return connect.NewError(connect.CodeInvalidArgument, err.Error())
+	}
+	// The request has the key. With three words, the row is no submission's.
+	sum := sha256.Sum256(request)
+	row := core.TextKey(keyTable, call.User, string(proto.MessageName(call.Request).Name()), string(sum[:]))
+	if env.Get(row, &rows.UsedKey{}) {
+		return nil
+	}
+	if err = change(); err == nil {
+		env.Put(row, &rows.UsedKey{})
+	}
+	return err
+}
+
+// digest leaves out what a repeated command may change without meaning to: the
+// environment, and a begin time that was given as an offset.
+func digest(spec *tuttiv1.JobSpec) uint64 {
+	h := fnv.New64a()
+	fmt.Fprint(h, spec.Name, "\x00", spec.Limit, "\x00", Where(spec))
+	for _, piece := range spec.Pieces {
+		fmt.Fprint(h, "\x00", piece.Script.GetText(), "\x00", site.Need(piece).String())
+		for _, arg := range piece.Script.GetArgs() {
+			fmt.Fprint(h, "\x00", arg)
+		}
+	}
+	// Keys that are already stored have digests of plain jobs, which must stay the same.
+	if spec.Array != nil || len(spec.After) > 0 {
+		fmt.Fprint(h, "\x00", spec.Array.GetIndices(), "\x00", FormatAfter(spec.After...))
+	}
+	return h.Sum64()
+}

@@ -1,0 +1,62 @@
+package jobspec
+
+import (
+	"cmp"
+	"strconv"
+	"strings"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/wire"
+)
+
+// Summarize returns the part of a job's summary that its spec gives.
+func Summarize(id uint64, spec *tuttiv1.JobSpec, submitted float64) *tuttiv1.Summary {
+	return &tuttiv1.Summary{
+		Id: id, Name: spec.Name, User: spec.User, Account: spec.Account, Priority: spec.Priority,
+		Comment: spec.Comment, Where: Where(spec), Limit: spec.Limit, Submitted: submitted,
+	}
+}
+
+// IsTask reports whether a job is one of an array's.
+func IsTask(job *tuttiv1.Summary) bool { return job.ArrayId != 0 && job.ArrayId != job.Id }
+
+// Label is a job's id, or for a task its array's id and its index, as 17001_4.
+func Label(job *tuttiv1.Summary) string {
+	if IsTask(job) {
+		return strconv.FormatUint(job.ArrayId, 10) + "_" + strconv.FormatUint(uint64(job.ArrayIndex), 10)
+	}
+	return strconv.FormatUint(job.Id, 10)
+}
+
+// A Size is one piece of a summary's Where.
+type Size struct {
+	Cluster string
+	Nodes   int
+}
+
+// Sizes is the inverse of Where.
+func Sizes(where string) []Size {
+	var sizes []Size
+	for piece := range strings.SplitSeq(where, "+") {
+		cluster, count, _ := strings.Cut(piece, ":")
+		nodes, _ := strconv.Atoi(count)
+		sizes = append(sizes, Size{cluster, nodes})
+	}
+	return sizes
+}
+
+// Used returns the node-seconds that a run took, or zero if it has not ended.
+func Used(nodes int32, run *wire.RunStatus) float64 {
+	if run.GetStarted() == 0 {
+		return 0
+	}
+	return float64(nodes) * time.Duration(cmp.Or(run.Lasted, max(0, run.Ended-run.Started))).Seconds()
+}
+
+// Matches reports whether a job has the owner, account and name that a request asks for.
+func Matches(request *tuttiv1.HistoryRequest, job *tuttiv1.Summary) bool {
+	return (request.User == "" || request.User == job.User) &&
+		(request.Account == "" || request.Account == job.Account) &&
+		(request.Name == "" || request.Name == job.Name)
+}

@@ -1,0 +1,171 @@
+package lobby
+
+import (
+	"iter"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/timers"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// An array is one with live tasks, or a finished one that has been read back.
+type array struct {
+	row *rows.LobbyArray
+	// spec is nil until it is needed.
+	spec *tuttiv1.JobSpec
+	// inside counts the tasks that have been let in.
+	inside int32
+	// No task before the place next could be let in.
+	next   int
+	refill timers.Timer
+	// described spares a walk of the tasks for each question. Any change drops it.
+	described *tuttiv1.Job
+	// underway is one of the tasks that it found promised or running, or zero.
+	underway uint64
+}
+
+// createArray gives the array the ticket's dependencies, and each task its hold.
+func (l *Lobby) createArray(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket) {
+	indices, _ := jobspec.Indices(spec.Array.Indices) // the spec has been checked
+	a := &array{spec: spec, row: &rows.LobbyArray{
+		Id: id, Tasks: int32(len(indices)), Throttle: spec.Array.Throttle, Submitted: int64(l.env.Now()),
+		After: ticket.After, Over: newTally(),
+	}}
+	l.arrays[id] = a
+	l.env.Put(core.NumberKey(specTable, id), spec)
+	l.save(a)
+	task := jobspec.TaskSpec(spec)
+	for _, index := range indices {
+		t := &rows.Ticket{Array: id, Index: index, Hold: ticket.Hold}
+		a.seat(t)
+		l.host.Create(l.host.NewID(), task, t)
+	}
+}
+
+func (l *Lobby) save(a *array) {
+	a.described = nil
+	l.env.Put(core.NumberKey(arrayTable, a.row.Id), a.row)
+}
+
+// Changed is called with a job's ticket, which may be nil, whenever what
+// [Host.Live] says of the job changes.
+func (l *Lobby) Changed(t *rows.Ticket) {
+	if t == nil {
+		return
+	}
+	if a := l.arrays[t.Array]; a != nil {
+		a.described = nil
+	}
+}
+
+func (a *array) full() bool { return a.row.Throttle > 0 && a.inside >= a.row.Throttle }
+
+// seat lets in a task that is not inside, if it can, and marks its new ticket to match.
+func (a *array) seat(t *rows.Ticket) {
+	switch {
+	case len(a.row.After) > 0:
+		t.Outside = tuttiv1.Cause_CAUSE_DEPENDENCY
+	case t.Hold != 0 || a.full():
+		t.Outside = tuttiv1.Cause_CAUSE_THROTTLE
+	default:
+		t.Outside = 0
+		a.inside++
+	}
+}
+
+func (l *Lobby) reseat(a *array, id uint64, job Job) {
+	t := revised(job.Ticket)
+	a.seat(t)
+	l.host.SetTicket(id, t)
+}
+
+// fill lets in as many tasks as the throttle allows, lowest index first.
+func (l *Lobby) fill(a *array) {
+	for ; len(a.row.After) == 0 && !a.full() && a.next < int(a.row.Tasks); a.next++ {
+		id := jobspec.TaskID(a.row.Id, a.next)
+		if job, live := l.host.Live(id); live && job.Ticket.Outside != 0 && job.Ticket.Hold == 0 {
+			l.reseat(a, id, job)
+		}
+	}
+}
+
+// fillSoon waits for the end of the batch, by when the other tasks may be cancelled too.
+func (l *Lobby) fillSoon(a *array) { l.timers.Set(&a.refill, l.env.Now(), func() { l.fill(a) }) }
+
+func (l *Lobby) liveTasks(a *array) iter.Seq2[uint64, Job] {
+	return func(yield func(uint64, Job) bool) {
+		for place := range int(a.row.Tasks) {
+			id := jobspec.TaskID(a.row.Id, place)
+			if job, live := l.host.Live(id); live && !yield(id, job) {
+				return
+			}
+		}
+	}
+}
+
+func (l *Lobby) taskEnded(a *array, job Job) {
+	if job.Ticket.Outside == 0 {
+		a.inside--
+	}
+	if add(a.row.Over, job); finished(a.row.Over) < a.row.Tasks {
+		l.save(a)
+		l.fillSoon(a)
+		return
+	}
+	l.timers.Stop(&a.refill)
+	delete(l.arrays, a.row.Id)
+	l.env.Delete(core.NumberKey(arrayTable, a.row.Id))
+	l.env.Put(core.NumberKey(finishedTable, a.row.Id), a.row)
+	l.ended(a.row.Id, worst(a.row.Over))
+}
+
+func (l *Lobby) cancelArray(a *array, reason string) {
+	for id, job := range l.liveTasks(a) {
+		if !jobspec.Finished(job.State) {
+			l.host.Cancel(id, reason)
+		}
+	}
+}
+
+// find returns an array, finished or not, or nil.
+func (l *Lobby) find(id uint64) *array {
+	if a := l.arrays[id]; a != nil {
+		return a
+	}
+	if row := (&rows.LobbyArray{}); l.env.Get(core.NumberKey(finishedTable, id), row) {
+		return &array{row: row}
+	}
+	return nil
+}
+
+func (l *Lobby) specOf(a *array) *tuttiv1.JobSpec {
+	if a.spec == nil {
+		a.spec = &tuttiv1.JobSpec{}
+		l.env.Get(core.NumberKey(specTable, a.row.Id), a.spec)
+	}
+	return a.spec
+}
+
+// WithScripts returns a job's spec, with its array's scripts if it is a task.
+func (l *Lobby) WithScripts(spec *tuttiv1.JobSpec, array uint64) *tuttiv1.JobSpec {
+	if array != 0 {
+		spec = proto.CloneOf(spec)
+		spec.Pieces = l.specOf(l.find(array)).Pieces
+	}
+	return spec
+}
+
+// Task is jobspec.Task for a live job that may belong to an array.
+func (l *Lobby) Task(spec *tuttiv1.JobSpec, t *rows.Ticket, piece int) *wire.Task {
+	if t.GetArray() == 0 {
+		return jobspec.Task(spec, piece)
+	}
+	task := jobspec.Task(l.specOf(l.arrays[t.Array]), piece)
+	task.ArrayId, task.ArrayIndex = t.Array, t.Index
+	return task
+}

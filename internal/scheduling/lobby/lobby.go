@@ -1,0 +1,142 @@
+// Package lobby decides when a job may join the queue. Until then it is held, or
+// waits for other jobs to end, or for its array's throttle. The parent and every
+// child have a Lobby, and differ only in their [Host].
+//
+// The invariants:
+//  1. A job competes for nodes only while its ticket is [Open].
+//  2. A task is inside from when its array lets it in until it is held or has ended
+//     for good. No more tasks are inside than the throttle.
+//  3. A job depends only on jobs that existed before it, so there are no cycles.
+//  4. Tickets and arrays are saved. Who waits for whom is rebuilt from them by each
+//     leader, and told again in each session.
+package lobby
+
+import (
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/site"
+	"tutti/internal/contract/timers"
+	"tutti/internal/contract/wire"
+)
+
+// The lobby's tables, which the parent and the children leave to it.
+const (
+	arrayTable    = 'a'
+	finishedTable = 'A'
+	specTable     = 'B'
+)
+
+// A Host is the scheduler whose jobs wait in a lobby.
+type Host interface {
+	// NewID gives out the next id, and LastID returns the latest.
+	NewID() uint64
+	LastID() uint64
+	// Create saves a job, which joins the queue if the ticket is open.
+	Create(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket)
+	// Live describes a job that has not ended for good. A cancelled job is live for
+	// as long as any of it may be running.
+	Live(id uint64) (Job, bool)
+	// Unfinished counts a user's jobs for the site's limit.
+	Unfinished(user string) int
+	// Archived describes any other job, or returns nil.
+	Archived(id uint64) *tuttiv1.Summary
+	// SetTicket saves a job's new ticket, and has the job join or leave the queue.
+	SetTicket(id uint64, ticket *rows.Ticket)
+	// SetPriority ranks an unfinished job afresh.
+	SetPriority(id uint64, priority int32)
+	// Note adds to an unfinished job's history, and goes before one of those two.
+	Note(id uint64, text string)
+	// Cancel ends an unfinished job.
+	Cancel(id uint64, reason string)
+	// Tell sends word to a neighbour, if there is a session. A child's only
+	// neighbour is the parent.
+	Tell(group int, word *wire.Word)
+	// Serve takes a call again.
+	Serve(call *core.Call)
+}
+
+// A Job is what the lobby needs to know of one.
+type Job struct {
+	User     string
+	Priority int32
+	// Ticket may be nil. It is replaced, never changed.
+	Ticket *rows.Ticket
+	State  tuttiv1.State
+	// Begun is set once it is too late to keep the job from starting.
+	Begun          bool
+	Started, Ended core.Time
+	ExitCode       int32
+}
+
+// A Lobby belongs to one scheduler.
+type Lobby struct {
+	env    core.SchedulerEnv
+	timers *timers.Queue
+	site   *site.Site
+	group  int
+	host   Host
+
+	arrays map[uint64]*array
+	// watches has an entry for each job, anywhere, whose end is awaited here.
+	watches map[uint64]*watch
+	// ends lists the watches whose end is yet to be passed on.
+	ends  []*watch
+	drain timers.Timer
+
+	// known has, for other groups, the highest id that is known to exist.
+	known  map[int]uint64
+	probes map[uint64]*probe
+}
+
+// New returns the lobby of a group's scheduler, which must run the timers.
+func New(env core.SchedulerEnv, queue *timers.Queue, s *site.Site, group int, host Host) *Lobby {
+	return &Lobby{
+		env: env, timers: queue, site: s, group: group, host: host,
+		arrays: map[uint64]*array{}, watches: map[uint64]*watch{}, known: map[int]uint64{}, probes: map[uint64]*probe{},
+	}
+}
+
+// Owns reports whether a live row is the lobby's.
+func Owns(key core.Key) bool { return key.Table() == arrayTable }
+
+// Load restores one of the lobby's rows.
+func (l *Lobby) Load(key core.Key, value []byte) error {
+	a := &array{row: &rows.LobbyArray{}}
+	l.arrays[key.Number()] = a
+	return proto.Unmarshal(value, a.row)
+}
+
+// Start follows the last Load. Dependents lists, in order, the host's jobs that
+// have unmet dependencies.
+func (l *Lobby) Start(dependents []uint64) {
+	for _, id := range slices.Sorted(maps.Keys(l.arrays)) {
+		a := l.arrays[id]
+		for _, job := range l.liveTasks(a) {
+			if job.Ticket.Outside == 0 {
+				a.inside++
+			}
+		}
+		if a.inside < a.row.Tasks-finished(a.row.Over) {
+			l.fillSoon(a)
+		}
+		l.awaitAll(id, a.row.After)
+	}
+	for _, id := range dependents {
+		job, _ := l.host.Live(id)
+		l.awaitAll(id, job.Ticket.After)
+	}
+}
+
+// Ended is called once for each job, when it is no longer live.
+func (l *Lobby) Ended(id uint64, job Job) {
+	l.ended(id, job.State)
+	if array := job.Ticket.GetArray(); array != 0 {
+		l.taskEnded(l.arrays[array], job)
+	}
+}

@@ -1,0 +1,114 @@
+package lobby
+
+import (
+	"fmt"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// A batch passes ends on to about jobsPerBatch jobs, so that neither a long chain nor a
+// crowd of dependents keeps the scheduler from its other work. The rest follow after
+// endsPause. A row with afterPerJob dependencies counts as one job more.
+const (
+	jobsPerBatch = 1000
+	afterPerJob  = 16
+	endsPause    = time.Millisecond
+)
+
+// ended has an end passed on, if anyone awaits it.
+func (l *Lobby) ended(id uint64, state tuttiv1.State) {
+	w := l.watches[id]
+	if w == nil || w.end != nil {
+		return
+	}
+	w.end = &wire.Word_End{Job: id, State: state}
+	if l.ends = append(l.ends, w); len(l.ends) == 1 {
+		l.timers.Set(&l.drain, l.env.Now(), l.passOnEnds)
+	}
+}
+
+// passOnEnds may stop early, because a new leader finds the same ends in the archives.
+func (l *Lobby) passOnEnds() {
+	for done := 0; len(l.ends) > 0 && done < jobsPerBatch; {
+		switch w := l.ends[0]; {
+		case len(w.groups) > 0:
+			l.host.Tell(w.groups[0], &wire.Word{End: w.end})
+			w.groups, done = w.groups[1:], done+1
+		case len(w.dependents) > 0:
+			done += l.settle(w.dependents[0])
+			w.dependents = w.dependents[1:]
+		default:
+			delete(l.watches, w.end.Job)
+			l.ends = l.ends[1:]
+		}
+	}
+	if len(l.ends) > 0 {
+		l.timers.Set(&l.drain, l.env.Now().Add(endsPause), l.passOnEnds)
+	}
+}
+
+// settle applies the known ends to a job or array, and returns how many jobs' work that was.
+func (l *Lobby) settle(id uint64) (work int) {
+	if a := l.arrays[id]; a != nil {
+		return l.settleArray(a)
+	}
+	job, _ := l.host.Live(id)
+	after := job.Ticket.GetAfter()
+	switch rest, failure := l.cross(after); {
+	case failure != "":
+		l.host.Cancel(id, failure)
+	case len(rest) < len(after):
+		t := revised(job.Ticket)
+		t.After = rest
+		l.host.SetTicket(id, t)
+	}
+	return 1 + len(after)/afterPerJob
+}
+
+func (l *Lobby) settleArray(a *array) (work int) {
+	work = 1 + len(a.row.After)/afterPerJob
+	switch rest, failure := l.cross(a.row.After); {
+	case failure != "":
+		l.cancelArray(a, failure)
+		return work + int(a.row.Tasks)
+	case len(rest) < len(a.row.After):
+		a.row.After = rest
+		if l.save(a); len(rest) == 0 {
+			for id, job := range l.liveTasks(a) {
+				l.reseat(a, id, job)
+				work++
+			}
+		}
+	}
+	return work
+}
+
+// cross returns the dependencies that the known ends leave unmet, or says why one never
+// can be met. Taking all that are known spares saving a long list once for each.
+func (l *Lobby) cross(after []*tuttiv1.Dependency) (rest []*tuttiv1.Dependency, failure string) {
+	for _, d := range after {
+		switch w := l.watches[d.Job]; {
+		case w == nil || w.end == nil:
+			rest = append(rest, d)
+		case !meets(w.end.State, d):
+			return nil, whyCancelled(d, w.end.State)
+		}
+	}
+	return rest, ""
+}
+
+// meets is false for an id that was never given out, such as one that a restore skipped.
+func meets(state tuttiv1.State, d *tuttiv1.Dependency) bool {
+	return state != 0 && jobspec.Meets(state, d.Kind)
+}
+
+// whyCancelled explains an end that does not meet a dependency.
+func whyCancelled(d *tuttiv1.Dependency, state tuttiv1.State) string {
+	if state == 0 {
+		return fmt.Sprintf("cancelled: it needed %s, and there is no such job", jobspec.FormatAfter(d))
+	}
+	return fmt.Sprintf("cancelled: it needed %s, and that job ended as %s", jobspec.FormatAfter(d), jobspec.Word(state))
+}

@@ -1,0 +1,68 @@
+package lobby
+
+import (
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// Submit saves a spec as a job or an array, unless its key has made one already, and
+// returns the id. With no id and no error, the lobby has taken the call over.
+func (l *Lobby) Submit(call *core.Call, spec *tuttiv1.JobSpec) (uint64, error) {
+	if ok, err := l.vet(call, spec); !ok {
+		return 0, err
+	}
+	return jobspec.Once(l.env, spec, l.overQuota(spec), l.create)
+}
+
+// Plan checks a spec as Submit would, and reports whether it would join the queue at
+// once. If not, and there is no error, the lobby has taken the call over.
+func (l *Lobby) Plan(call *core.Call, spec *tuttiv1.JobSpec) (queues bool, err error) {
+	if ok, err := l.vet(call, spec); !ok {
+		return false, err
+	}
+	if err := l.overQuota(spec); err != nil {
+		return false, err
+	}
+	ticket := l.ticketFor(spec)
+	if Open(ticket) {
+		return true, nil
+	}
+	cause, reason := why(ticket)
+	for _, d := range ticket.After {
+		if state, over := l.outcome(d.Job); over {
+			cause, reason = tuttiv1.Cause_CAUSE_DEPENDENCY, "it would be "+whyCancelled(d, state)
+			break
+		}
+	}
+	l.env.Reply(call, &tuttiv1.PlanResponse{Cause: cause, Reason: reason}, nil)
+	return false, nil
+}
+
+func (l *Lobby) overQuota(spec *tuttiv1.JobSpec) error {
+	return jobspec.OverQuota(l.site, l.group, spec, l.host.Unfinished(spec.User))
+}
+
+// ticketFor returns nil for a plain job.
+func (l *Lobby) ticketFor(spec *tuttiv1.JobSpec) *rows.Ticket {
+	if spec.Array == nil && len(spec.After) == 0 && !spec.Held {
+		return nil
+	}
+	ticket := &rows.Ticket{After: l.unmet(spec.After)}
+	if spec.Held {
+		ticket.Hold = tuttiv1.Cause_CAUSE_HELD
+	}
+	return ticket
+}
+
+func (l *Lobby) create(spec *tuttiv1.JobSpec) uint64 {
+	id, ticket := l.host.NewID(), l.ticketFor(spec)
+	if spec.Array == nil {
+		l.host.Create(id, spec, ticket)
+	} else {
+		l.createArray(id, spec, ticket)
+	}
+	l.awaitAll(id, ticket.GetAfter())
+	return id
+}

@@ -1,0 +1,50 @@
+package lobby
+
+import (
+	"fmt"
+	"strings"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/rows"
+	"tutti/internal/scheduling/jobspec"
+)
+
+func newTally() *rows.Tally {
+	return &rows.Tally{Counts: make([]int32, tuttiv1.State_STATE_CANCELLED+1)}
+}
+
+func add(t *rows.Tally, job Job) {
+	t.Counts[job.State]++
+	if started := int64(job.Started); started != 0 && (t.Started == 0 || started < t.Started) {
+		t.Started = started
+	}
+	t.Ended, t.ExitCode = max(t.Ended, int64(job.Ended)), max(t.ExitCode, job.ExitCode)
+}
+
+func finished(t *rows.Tally) (n int32) {
+	for _, count := range t.Counts[tuttiv1.State_STATE_COMPLETED:] {
+		n += count
+	}
+	return n
+}
+
+// worst returns the state of an array whose tasks have all finished.
+func worst(t *rows.Tally) tuttiv1.State {
+	for state := tuttiv1.State_STATE_FAILED; state <= tuttiv1.State_STATE_CANCELLED; state++ {
+		if t.Counts[state] > 0 {
+			return state
+		}
+	}
+	return tuttiv1.State_STATE_COMPLETED
+}
+
+// inWords gives the counts, as "tasks: 7 pending, 2 running, 1 failed".
+func inWords(t *rows.Tally) string {
+	var items []string
+	for state, count := range t.Counts {
+		if count > 0 {
+			items = append(items, fmt.Sprint(count, " ", jobspec.Word(tuttiv1.State(state))))
+		}
+	}
+	return "tasks: " + strings.Join(items, ", ")
+}

@@ -1,0 +1,47 @@
+package lobby
+
+import (
+	"fmt"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/rows"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// maxNamed is how many dependencies a reason names.
+const maxNamed = 3
+
+// Open reports whether a job with this ticket, which may be nil, may compete for nodes.
+func Open(t *rows.Ticket) bool { return t == nil || t.Hold == 0 && len(t.After) == 0 && t.Outside == 0 }
+
+// Explain adds to a job's summary what its ticket, which may be nil, says.
+func Explain(s *tuttiv1.Summary, t *rows.Ticket) {
+	s.ArrayId, s.ArrayIndex = t.GetArray(), t.GetIndex()
+	if !Open(t) && !jobspec.Finished(s.State) {
+		s.Start = 0
+		s.Cause, s.Reason = why(t)
+	}
+}
+
+// why says what keeps a job out of the queue. The ticket must not be open.
+func why(t *rows.Ticket) (tuttiv1.Cause, string) {
+	switch {
+	case t.Hold == tuttiv1.Cause_CAUSE_HELD:
+		return t.Hold, "it is held"
+	case t.Hold != 0:
+		return t.Hold, "an admin holds it"
+	case len(t.After) > maxNamed:
+		return tuttiv1.Cause_CAUSE_DEPENDENCY,
+			fmt.Sprintf("it waits for %s and %d more", jobspec.FormatAfter(t.After[:maxNamed]...), len(t.After)-maxNamed)
+	case len(t.After) > 0:
+		return tuttiv1.Cause_CAUSE_DEPENDENCY, "it waits for " + jobspec.FormatAfter(t.After...)
+	case t.Outside == tuttiv1.Cause_CAUSE_DEPENDENCY:
+		return t.Outside, "its array waits for other jobs to end"
+	}
+	return t.Outside, "its array has as many tasks under way as its throttle allows"
+}
+
+// revised returns a copy of a ticket, which may be nil, for the caller to change.
+func revised(t *rows.Ticket) *rows.Ticket {
+	return &rows.Ticket{Array: t.GetArray(), Index: t.GetIndex(), Hold: t.GetHold(), After: t.GetAfter(), Outside: t.GetOutside()}
+}

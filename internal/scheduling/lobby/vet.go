@@ -1,0 +1,98 @@
+package lobby
+
+import (
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/timers"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// probePatience is how long a submission waits to hear that another scheduler's job exists.
+const probePatience = time.Second
+
+// A probe is a submission that waits for that.
+type probe struct {
+	call  *core.Call
+	timer timers.Timer
+}
+
+// vet reports whether a spec is sound, and every job that it depends on is known to
+// exist. If it has to ask another scheduler, it takes the call over: it refuses it,
+// or has the host serve it again once that scheduler has answered.
+func (l *Lobby) vet(call *core.Call, spec *tuttiv1.JobSpec) (ok bool, err error) {
+	if err := jobspec.Check(l.site, l.group, spec, call.User, call.Admin); err != nil {
+		return false, err
+	}
+	for _, d := range spec.After {
+		switch owner := core.GroupOf(d.Job); {
+		case d.Job < core.MaxGroups, l.site.GroupName(owner) == "", owner == l.group && d.Job > l.host.LastID():
+			return false, noSuchJob(d.Job)
+		case owner != l.group && d.Job > l.known[owner]:
+			l.probe(call, d.Job)
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+func noSuchJob(id uint64) error {
+	return connect.Errorf(connect.CodeInvalidArgument, "it depends on job %d, and there is no such job", id)
+}
+
+func (l *Lobby) probe(call *core.Call, id uint64) {
+	// A random token cannot be answered by what an earlier leader asked.
+	token, p, owner := l.env.Random(), &probe{call: call}, core.GroupOf(id)
+	l.probes[token] = p
+	l.timers.Set(&p.timer, l.env.Now().Add(probePatience), func() {
+		delete(l.probes, token)
+		l.env.Reply(call, nil, connect.Errorf(connect.CodeUnavailable,
+			"it depends on job %d, and the scheduler %q could not be asked whether that exists", id, l.site.GroupName(owner)))
+	})
+	l.host.Tell(l.toward(owner), &wire.Word{Probe: &wire.Word_Probe{From: int32(l.group), Token: token, Job: id}})
+}
+
+// probed answers a probe, takes its answer, or passes either on.
+func (l *Lobby) probed(m *wire.Word_Probe) {
+	to := core.GroupOf(m.Job)
+	if m.Answered {
+		to = int(m.From)
+	}
+	switch {
+	case to != l.group:
+		l.host.Tell(l.toward(to), &wire.Word{Probe: m})
+	case m.Answered:
+		l.answered(m)
+	default:
+		if m.Job > l.host.LastID() {
+			l.confirmLead(m.Job)
+		}
+		answer := &wire.Word_Probe{From: m.From, Token: m.Token, Job: m.Job, Answered: true, Last: l.host.LastID()}
+		l.host.Tell(l.toward(int(m.From)), &wire.Word{Probe: answer})
+	}
+}
+
+// confirmLead goes before word that an id was never given out, which a leader that
+// has been replaced could believe wrongly. Deleting a row that is not there holds
+// the word back until a majority has taken a write.
+func (l *Lobby) confirmLead(id uint64) { l.env.Delete(core.NumberKey(arrayTable, id)) }
+
+func (l *Lobby) answered(m *wire.Word_Probe) {
+	owner := core.GroupOf(m.Job)
+	l.known[owner] = max(l.known[owner], m.Last)
+	p := l.probes[m.Token]
+	if p == nil {
+		return
+	}
+	delete(l.probes, m.Token)
+	l.timers.Stop(&p.timer)
+	if m.Job > m.Last {
+		l.env.Reply(p.call, nil, noSuchJob(m.Job))
+	} else {
+		l.host.Serve(p.call)
+	}
+}

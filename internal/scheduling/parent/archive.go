@@ -1,0 +1,60 @@
+package parent
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/scheduling/history"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// archive holds finished workflows. A stored summary's node-seconds are those of
+// earlier attempts, since the last attempt's ends may come after it is archived.
+var archive = history.Table{Name: finishedTable, Summarize: func(value []byte) (*tuttiv1.Summary, error) {
+	job := &tuttiv1.Job{}
+	if err := proto.Unmarshal(value, job); err != nil {
+		return nil, err
+	}
+	return finalSummary(job), nil
+}}
+
+// stored returns a workflow's row in the archive, or nil.
+func (p *Parent) stored(id uint64) *tuttiv1.Job {
+	job := &tuttiv1.Job{}
+	if !p.env.Get(core.NumberKey(finishedTable, id), job) {
+		return nil
+	}
+	return job
+}
+
+// finished returns a finished workflow as clients see it, or nil.
+func (p *Parent) finished(id uint64) *tuttiv1.Job {
+	job := p.stored(id)
+	if job != nil {
+		job.Summary = finalSummary(job)
+	}
+	return job
+}
+
+// finalSummary adds to a stored summary what the rest of its row says.
+func finalSummary(job *tuttiv1.Job) *tuttiv1.Summary {
+	s := job.Summary
+	s.Account, s.Ended, s.ExitCode, s.Nodes = job.Spec.Account, job.Ended, job.ExitCode, nil
+	for piece, run := range job.Runs {
+		s.Nodes = append(s.Nodes, run.Nodes)
+		if run.Started != 0 {
+			s.NodeSeconds += float64(job.Spec.Pieces[piece].Nodes) * max(0, run.Ended-run.Started)
+		}
+	}
+	return s
+}
+
+// used returns the node-seconds of w's attempts, the current one's ended pieces included.
+func (w *workflow) used() float64 {
+	used := w.row.NodeSeconds
+	for piece, run := range w.runs() {
+		used += jobspec.Used(w.spec.Pieces[piece].Nodes, run)
+	}
+	return used
+}

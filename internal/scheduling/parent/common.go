@@ -1,0 +1,93 @@
+package parent
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tutti/internal/contract/core"
+)
+
+// A sentHold is a link in the chain of holds sent to one child. Only polls in
+// progress point into the chain, so its older end is garbage once they finish.
+type sentHold struct {
+	next   *sentHold
+	start  core.Time
+	length time.Duration
+	// nodes falls to zero when the hold is aborted.
+	nodes int32
+	// keptAs is the serial of the quote whose kept nodes the hold lies within, if
+	// kept is set. Later quotes have already left those nodes out.
+	kept   bool
+	keptAs uint64
+}
+
+// recordHold adds the hold that follows b to its link's chain.
+func recordHold(b *bid, start core.Time) *sentHold {
+	hold := &sentHold{
+		start:  start,
+		length: b.holdLength(),
+		nodes:  b.part.nodes(),
+		kept:   int64(start) <= b.quote.KeptUntil,
+		keptAs: b.quote.Serial,
+	}
+	l := b.part.link
+	l.lastHold.next, l.lastHold = hold, hold
+	return hold
+}
+
+func (b *bid) holdLength() time.Duration {
+	return core.HoldLength(time.Duration(b.part.wire.Limit))
+}
+
+// A change alters the room in one bid, for starts from a given time on.
+type change struct {
+	at   core.Time
+	bid  int
+	room int32
+}
+
+// appendChanges describes the room that b really has: its quote, less the holds
+// that the child did not know of when it quoted.
+func (b *bid) appendChanges(changes []change, index int) []change {
+	var room int32
+	for i, from := range b.quote.From {
+		changes = append(changes, change{core.Time(from), index, b.quote.Room[i] - room})
+		room = b.quote.Room[i]
+	}
+	var last *sentHold
+	for hold := b.seen.next; hold != nil; hold = hold.next {
+		if hold.nodes == 0 || hold.kept && hold.keptAs < b.quote.Serial {
+			continue
+		}
+		// An ensemble's holds are alike, and sorting them one by one is the main cost.
+		if last == nil || last.start != hold.start || last.length != hold.length {
+			changes = append(changes,
+				change{hold.start.Add(-b.holdLength()) + 1, index, 0},
+				change{hold.start.Add(hold.length), index, 0})
+		}
+		changes[len(changes)-2].room -= hold.nodes
+		changes[len(changes)-1].room += hold.nodes
+		last = hold
+	}
+	return changes
+}
+
+// firstCommonStart returns the first time from now on at which every part fits.
+func firstCommonStart(bids []bid, now core.Time) (core.Time, bool) {
+	changes := []change{{at: now}}
+	spare := make([]int32, len(bids))
+	for i := range bids {
+		changes = bids[i].appendChanges(changes, i)
+		spare[i] = -bids[i].part.nodes()
+	}
+	slices.SortFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
+	for i, c := range changes {
+		spare[c.bid] += c.room
+		lastAtThisTime := i+1 == len(changes) || changes[i+1].at > c.at
+		if lastAtThisTime && c.at >= now && slices.Min(spare) >= 0 {
+			return c.at, true
+		}
+	}
+	return 0, false
+}

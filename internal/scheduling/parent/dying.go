@@ -1,0 +1,73 @@
+package parent
+
+import (
+	"maps"
+	"slices"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/lobby"
+)
+
+// leaveLobby follows finish. A workflow that was cancelled after go is dying until
+// each child has said that nothing of it is left. Until then its dependents wait,
+// and it counts against its array's throttle.
+func (p *Parent) leaveLobby(w *workflow, exitCode int32) {
+	job := w.forLobby()
+	job.Ended, job.ExitCode = p.env.Now(), exitCode
+	var groups []int32
+	for _, pt := range w.parts {
+		if job.Begun && !pt.ended() {
+			groups = append(groups, int32(pt.link.cluster.Group))
+		}
+	}
+	if groups == nil {
+		p.lobby.Ended(w.id, job)
+		return
+	}
+	p.dying[w.id] = &rows.ParentDying{
+		Job: w.id, Attempt: w.row.Attempt, Groups: groups,
+		User: job.User, Ticket: job.Ticket, Started: int64(job.Started), Ended: int64(job.Ended),
+	}
+	p.env.Put(core.NumberKey(dyingTable, w.id), p.dying[w.id])
+}
+
+func dyingForLobby(d *rows.ParentDying) lobby.Job {
+	return lobby.Job{
+		User: d.User, Ticket: d.Ticket, State: tuttiv1.State_STATE_CANCELLED, Begun: true,
+		Started: core.Time(d.Started), Ended: core.Time(d.Ended),
+	}
+}
+
+// gone notes that nothing of an attempt is left on a cluster.
+func (p *Parent) gone(l *link, job uint64, attempt uint32) {
+	d := p.dying[job]
+	if d == nil || d.Attempt != attempt {
+		return
+	}
+	d.Groups = slices.DeleteFunc(d.Groups, func(group int32) bool { return int(group) == l.cluster.Group })
+	if len(d.Groups) > 0 {
+		p.env.Put(core.NumberKey(dyingTable, job), d)
+		return
+	}
+	delete(p.dying, job)
+	p.env.Delete(core.NumberKey(dyingTable, job))
+	p.lobby.Ended(job, dyingForLobby(d))
+}
+
+// reconcileDying takes an attempt that a child no longer knows to be gone from it.
+func (p *Parent) reconcileDying(l *link, inventory *wire.Inventory) {
+	known := map[uint64]bool{}
+	for _, report := range inventory.Reports {
+		if d := p.dying[report.Job]; d != nil && d.Attempt == report.Attempt {
+			known[d.Job] = true
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(p.dying)) {
+		if !known[id] {
+			p.gone(l, id, p.dying[id].Attempt)
+		}
+	}
+}

@@ -1,0 +1,175 @@
+package parent
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// giveUp abandons an attempt that never had go. Nothing of it can start, so the
+// next attempt need not wait for its holds to be released.
+func (p *Parent) giveUp(w *workflow, why string) {
+	p.dropRound(w)
+	if w.moving() {
+		p.note(w, 0, "gave up the start: %s", why)
+		if p.observer != nil {
+			p.observer.GaveUp()
+		}
+	}
+	p.leaveAttempt(w, wire.Outcome_OUTCOME_KILLED_ALONE)
+	p.restart(w, why)
+}
+
+// leaveAttempt is called as an attempt stops being current. Children that are
+// out of reach get the same from reconcile, whenever they return.
+func (p *Parent) leaveAttempt(w *workflow, outcome wire.Outcome) {
+	for _, pt := range w.parts {
+		if pt.ended() {
+			p.sendForget(pt.link, w.id, w.row.Attempt)
+		} else {
+			p.sendRelease(pt.link, w.id, w.row.Attempt, outcome)
+		}
+	}
+}
+
+// restart begins the next attempt. The workflow keeps its place in every queue.
+func (p *Parent) restart(w *workflow, why string) {
+	w.row = &rows.ParentProgress{
+		Job: w.id, Attempt: w.row.Attempt + 1, Reserved: 1,
+		History: w.row.History, NodeSeconds: w.used(), Ticket: w.row.Ticket, Priority: w.row.Priority,
+	}
+	w.offered, w.rounds, w.eager = 0, 0, true
+	// The pause keeps a child that ends every attempt from causing a busy loop.
+	w.pausedUntil, w.lastRestart = w.lastRestart.Add(retryPause), p.env.Now()
+	for _, pt := range w.parts {
+		pt.partState = partState{}
+	}
+	p.announce(w, tuttiv1.State_STATE_WAITING, 0, why)
+	p.wake(w)
+}
+
+// stop begins to end the partners of a piece that ended badly.
+func (p *Parent) stop(w *workflow, v verdict) {
+	w.row.Stage = rows.ParentProgress_STAGE_STOPPING
+	w.row.Culprit = &rows.ParentProgress_Culprit{Piece: int32(v.piece), State: v.state()}
+	p.announce(w, w.row.State, core.Time(w.row.ShownStart), "stopping: "+w.describe(v))
+	p.stepStopping(w)
+}
+
+// stepStopping waits until the attempt is dead everywhere. Only then are all the
+// facts in, and only then may another attempt run.
+func (p *Parent) stepStopping(w *workflow) {
+	if !w.every((*part).ended) {
+		p.releaseParts(w, outcomeFor(w.row.Culprit.State))
+		return
+	}
+	if runs := w.runs(); w.row.State == tuttiv1.State_STATE_PROMISED && !slices.ContainsFunc(runs, notStarted) {
+		p.markStarted(w, runs)
+	}
+	switch v, bad := p.judge(w); {
+	case !bad:
+		p.finish(w, tuttiv1.State_STATE_COMPLETED, "", 0)
+	case v.lost() && w.spec.NoRequeue && slices.ContainsFunc(w.runs(), mayHaveRun):
+		p.finish(w, tuttiv1.State_STATE_FAILED, w.describe(v)+jobspec.NotRequeued, v.run.GetExitCode())
+	case v.lost():
+		why := w.describe(v)
+		p.note(w, 0, "requeued: %s", why)
+		p.leaveAttempt(w, wire.Outcome_OUTCOME_KILLED_ALONE)
+		p.restart(w, why)
+	default:
+		p.finish(w, v.state(), w.describe(v), v.run.GetExitCode())
+	}
+}
+
+// mayHaveRun is true of a piece that its cluster has forgotten, as after a restore.
+func mayHaveRun(run *wire.RunStatus) bool {
+	return run.GetOutcome() != wire.Outcome_OUTCOME_NOT_STARTED
+}
+
+// releaseParts ends what is left of an attempt, once for each session.
+func (p *Parent) releaseParts(w *workflow, outcome wire.Outcome) {
+	for _, pt := range w.parts {
+		if pt.link.open && !pt.ended() && !pt.sentRelease {
+			pt.sentRelease = true
+			p.sendRelease(pt.link, w.id, w.row.Attempt, outcome)
+		}
+	}
+}
+
+// outcomeFor returns the outcome for pieces that are killed on a workflow's way
+// to the given state.
+func outcomeFor(state tuttiv1.State) wire.Outcome {
+	switch state {
+	case tuttiv1.State_STATE_FAILED:
+		return wire.Outcome_OUTCOME_FAILED
+	case tuttiv1.State_STATE_TIMEOUT:
+		return wire.Outcome_OUTCOME_TIMEOUT
+	case tuttiv1.State_STATE_CANCELLED:
+		return wire.Outcome_OUTCOME_CANCELLED
+	}
+	return wire.Outcome_OUTCOME_KILLED_ALONE
+}
+
+// finish gives a workflow its final state, and moves it to the archive.
+func (p *Parent) finish(w *workflow, state tuttiv1.State, reason string, exitCode int32) {
+	p.dropRound(w)
+	if w.offered > 0 {
+		p.leaveAttempt(w, outcomeFor(state))
+	}
+	for _, pt := range w.parts {
+		// A child that had lost its hold queues the part again if it is asked about a move.
+		if !w.moving() || pt.ended() && w.row.Stage == rows.ParentProgress_STAGE_COMMITTED {
+			p.sendWithdraw(w, pt)
+		}
+	}
+	var start core.Time
+	if w.row.State == tuttiv1.State_STATE_RUNNING {
+		start = core.Time(w.row.ShownStart)
+	}
+	if state == tuttiv1.State_STATE_CANCELLED && reason != "" {
+		p.note(w, 0, "%s", reason)
+	} else {
+		p.note(w, 0, "%s", jobspec.Word(state))
+	}
+	p.announce(w, state, start, reason)
+	job := w.job()
+	job.Ended, job.ExitCode = p.env.Now().Seconds(), exitCode
+	job.Summary = proto.CloneOf(job.Summary)
+	job.Summary.NodeSeconds = w.row.NodeSeconds
+	archive.Put(p.env, w.id, job)
+	p.env.Delete(core.NumberKey(submissionTable, w.id))
+	p.env.Delete(core.NumberKey(progressTable, w.id))
+	p.evict(w)
+	p.leaveLobby(w, exitCode)
+	p.answerSubmitters(w)
+}
+
+// pastOutcome returns the outcome with which to release an attempt that is not
+// current.
+func (p *Parent) pastOutcome(report *wire.Report) wire.Outcome {
+	if job := p.finished(report.Job); job.GetAttempt() == report.Attempt {
+		return outcomeFor(job.GetSummary().GetState())
+	}
+	return wire.Outcome_OUTCOME_KILLED_ALONE
+}
+
+// closeAttempt takes the last report of an attempt that is not current. A
+// cancelled workflow is archived before its pieces end, so their ends are added.
+func (p *Parent) closeAttempt(l *link, report *wire.Report) {
+	if len(report.Pieces) > 0 {
+		if job := p.stored(report.Job); job.GetAttempt() == report.Attempt && len(job.GetRuns()) > 0 {
+			for _, run := range report.Pieces {
+				job.Runs[run.Piece] = jobspec.PieceRun(run)
+			}
+			archive.Put(p.env, report.Job, job)
+		}
+	}
+	p.sendForget(l, report.Job, report.Attempt)
+	p.gone(l, report.Job, report.Attempt)
+}

@@ -1,0 +1,177 @@
+package parent
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+)
+
+// stepCommitted takes a workflow from its decided start to go. Until go is
+// saved nothing can start, so giving up is always safe.
+func (p *Parent) stepCommitted(w *workflow) {
+	if trouble := p.troubleBeforeGo(w); trouble != "" {
+		p.giveUp(w, trouble)
+		return
+	}
+	p.shareDoubt(w)
+	if w.row.Acknowledged != w.row.Revision {
+		if !w.every(func(pt *part) bool { return pt.report.GetRevision() == w.row.Revision }) {
+			return
+		}
+		p.promise(w)
+	}
+	if !w.spec.FixedStart && !p.reached(w, lastMove(w.start())) {
+		p.negotiate(w)
+		return
+	}
+	p.dropRound(w)
+	if w.every((*part).ready) && p.inStep(w) {
+		p.openGate(w)
+	}
+}
+
+// shareDoubt passes on when the holds are due to be given up for a cluster that is
+// out of reach. Otherwise losing the parent as well would start their lease afresh.
+func (p *Parent) shareDoubt(w *workflow) {
+	until := core.Never
+	for _, pt := range w.parts {
+		if l := pt.link; !l.open {
+			if !p.reached(w, l.expected) {
+				return
+			}
+			until = min(until, l.closedAt.Add(core.LinkLease))
+		}
+	}
+	if until == core.Never {
+		until = 0
+	}
+	for _, pt := range w.parts {
+		if pt.link.open && (pt.doubt == 0) != (until == 0) {
+			pt.doubt = until
+			doubt := &wire.Doubt{Job: w.id, Attempt: w.row.Attempt, Until: int64(until)}
+			p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Doubt{Doubt: doubt}})
+		}
+	}
+}
+
+func (pt *part) ready() bool { return pt.report.GetPhase() == wire.Phase_PHASE_READY }
+
+// troubleBeforeGo says why the decided start cannot be kept, or returns "".
+func (p *Parent) troubleBeforeGo(w *workflow) string {
+	for _, pt := range w.parts {
+		switch {
+		case pt.ended(), pt.report.GetReason() != "":
+			return pt.lossOfHold()
+		case !pt.link.open:
+			if p.reached(w, pt.link.closedAt.Add(core.LinkLease)) {
+				return pt.link.outOfReach()
+			}
+		case pt.report.GetRevision() != w.row.Revision && pt.tentative != w.row.Revision:
+			return pt.lossOfHold()
+		}
+	}
+	if !p.reached(w, w.start().Add(core.StartDeadline)) {
+		return ""
+	}
+	if l := closedLink(w.parts); l != nil {
+		return l.outOfReach()
+	}
+	if l := p.strayClock(w); l != nil {
+		return l.outOfStep()
+	}
+	if i := slices.IndexFunc(w.parts, func(pt *part) bool { return !pt.ready() }); i >= 0 {
+		return w.parts[i].name() + " was not ready in time"
+	}
+	return "the parent scheduler was not serving at the start time"
+}
+
+func (pt *part) lossOfHold() string {
+	return pt.name() + ": " + cmp.Or(pt.report.GetReason(), "the hold was lost")
+}
+
+// promise shows clients a start that every child has committed to.
+func (p *Parent) promise(w *workflow) {
+	if w.row.Acknowledged == 0 {
+		p.note(w, w.start(), "promised")
+	} else {
+		p.note(w, w.start(), "moved earlier")
+	}
+	w.row.Acknowledged = w.row.Revision
+	p.announce(w, tuttiv1.State_STATE_PROMISED, w.start(), "")
+}
+
+// openGate saves the attempt's one go. Later leaders repeat it word for word.
+func (p *Parent) openGate(w *workflow) {
+	w.row.Stage = rows.ParentProgress_STAGE_GO
+	w.row.Rendezvous = fmt.Sprintf("%016x%016x", p.env.Random(), p.env.Random())
+	for _, run := range w.runs() {
+		w.row.Leads = append(w.row.Leads, run.GetLead())
+	}
+	p.save(w)
+	p.sendGo(w)
+}
+
+// sendGo gives go to each child that is waiting for it. One child being out of
+// reach holds back no other, because it may have had its go already.
+func (p *Parent) sendGo(w *workflow) {
+	for _, pt := range w.parts {
+		if !pt.ready() || pt.sentGo || !p.linkInStep(w, pt.link) {
+			continue
+		}
+		pt.sentGo = true
+		p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Go{Go: &wire.Go{
+			Job:      w.id,
+			Attempt:  w.row.Attempt,
+			Revision: w.row.Revision,
+			Meeting:  &wire.Meeting{Leads: w.row.Leads, Rendezvous: w.row.Rendezvous},
+		}}})
+	}
+}
+
+// stepRunning follows an attempt that has had go. Only the children's reports
+// can end it. Silence ends nothing here: the leases see to a lost partner.
+func (p *Parent) stepRunning(w *workflow) {
+	runs := w.runs()
+	if w.row.Stage == rows.ParentProgress_STAGE_GO && !slices.ContainsFunc(runs, notStarted) {
+		w.row.Stage = rows.ParentProgress_STAGE_STARTED
+		p.markStarted(w, runs)
+	}
+	switch v, bad := p.judge(w); {
+	case bad && (v.lost() || !slices.ContainsFunc(runs, mayYetStart) || p.reached(w, w.start().Add(core.StartWindow))):
+		p.stop(w, v)
+	case w.every((*part).ended):
+		p.finish(w, tuttiv1.State_STATE_COMPLETED, "", 0)
+	case w.row.Stage == rows.ParentProgress_STAGE_GO:
+		p.sendGo(w)
+	case p.scriptCompleted(w, runs):
+		// The other pieces only stood by for that script.
+		p.releaseParts(w, wire.Outcome_OUTCOME_COMPLETED)
+	default:
+		p.extendLeases(w, runs)
+	}
+}
+
+func notStarted(run *wire.RunStatus) bool { return run.GetStarted() == 0 }
+
+// mayYetStart marks a piece that a failed partner must wait for. If it never
+// starts, the partner ran alone, and its failure proves nothing.
+func mayYetStart(run *wire.RunStatus) bool { return notStarted(run) && run.GetOutcome() == 0 }
+
+func (p *Parent) markStarted(w *workflow, runs []*wire.RunStatus) {
+	byStart := func(a, b *wire.RunStatus) int { return cmp.Compare(a.Started, b.Started) }
+	first := slices.MinFunc(runs, byStart)
+	if p.observer != nil {
+		last := core.Time(slices.MaxFunc(runs, byStart).Started)
+		p.observer.Started(last.Sub(core.Time(first.Started)), last.Sub(w.start()))
+	}
+	p.note(w, 0, "started on every cluster")
+	// The news may have been long on its way.
+	history := w.row.History
+	history[len(history)-1].At = max(core.Time(first.Started).Seconds(), history[len(history)-2].At)
+	p.announce(w, tuttiv1.State_STATE_RUNNING, core.Time(first.Started), "")
+}

@@ -1,0 +1,50 @@
+package parent
+
+import (
+	"slices"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+)
+
+// extendLeases raises the leases of a workflow that has started everywhere.
+//
+// No piece is granted more than core.LeaseStep beyond the shortest lease that
+// any piece is known to hold. So wherever a cut falls, the pieces die within
+// that time of each other.
+func (p *Parent) extendLeases(w *workflow, runs []*wire.RunStatus) {
+	whole := core.StartWindow + w.limit() + core.KillGrace
+	shortest := whole
+	for _, run := range runs {
+		shortest = min(shortest, leaseOf(run, whole))
+	}
+	grant := min(shortest+core.LeaseStep, whole)
+	if p.env.Faultless() {
+		grant = whole
+	}
+	for _, pt := range w.parts {
+		lacks := slices.ContainsFunc(pt.pieces, func(i int) bool { return leaseOf(runs[i], whole) < grant })
+		if !pt.link.open || !lacks || pt.sentLease >= grant {
+			continue
+		}
+		if !p.reached(w, w.nextExtend) {
+			return
+		}
+		pt.sentLease = grant
+		extend := &wire.Extend{Job: w.id, Attempt: w.row.Attempt, Lease: int64(grant)}
+		p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Extend{Extend: extend}})
+	}
+	// All workflows share one beat, so that their extensions travel together.
+	beat := core.Time(leasePeriod)
+	w.nextExtend = (p.env.Now()/beat + 1) * beat
+}
+
+// leaseOf returns the lease that a started piece is known to hold. Run is nil
+// if a new leader has not yet heard from the piece's cluster.
+func leaseOf(run *wire.RunStatus, whole time.Duration) time.Duration {
+	if run.GetOutcome() == wire.Outcome_OUTCOME_COMPLETED {
+		return whole
+	}
+	return max(core.LeaseStep, time.Duration(run.GetLease()))
+}

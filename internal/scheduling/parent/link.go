@@ -1,0 +1,176 @@
+package parent
+
+import (
+	"maps"
+	"slices"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
+	"tutti/internal/contract/timers"
+	"tutti/internal/contract/wire"
+)
+
+// A link is the parent's side of one child.
+//
+// While it is open, the child has been sent a Release for every attempt that it
+// knows and that is not some live workflow's current one.
+type link struct {
+	cluster *site.Cluster
+	// open lasts from a session's inventory to its end, which was at closedAt.
+	open     bool
+	closedAt core.Time
+	// session counts the inventories. reconciling is pending while the last is being applied.
+	session     uint64
+	reconciling timers.Timer
+	// expected is until when clients wait for the closed link to open, because
+	// this leader or the child's is new.
+	expected core.Time
+	// parts holds the live workflows' parts on this cluster, by job.
+	parts map[uint64]*part
+	// lastHold ends the chain of holds sent to this child.
+	lastHold *sentHold
+	// stalled holds the jobs that wait for this child's clock to be in step.
+	stalled    map[uint64]bool
+	clockCheck timers.Timer
+}
+
+func (p *Parent) link(group int) *link { return p.links[group-1] }
+
+func (p *Parent) send(l *link, msg *wire.ToChild) {
+	if l.open {
+		p.env.Send(core.Peer{Group: l.cluster.Group}, &wire.Message{Body: &wire.Message_ToChild{ToChild: msg}})
+	}
+}
+
+// Connected expects the child's inventory, which will open the link.
+func (p *Parent) Connected(peer core.Peer) { p.expect(p.link(peer.Group)) }
+
+func (p *Parent) expect(l *link) {
+	l.expected = p.env.Now().Add(openingTime)
+	p.timers.Set(&timers.Timer{}, l.expected, p.unpark)
+}
+
+// Disconnected closes a link.
+func (p *Parent) Disconnected(peer core.Peer) {
+	if l := p.link(peer.Group); l.open {
+		p.markClosed(l)
+	}
+}
+
+func (p *Parent) markClosed(l *link) {
+	l.open, l.closedAt = false, p.env.Now()
+	p.timers.Stop(&l.reconciling)
+	for _, id := range p.activeOn(l) {
+		w := p.live[id]
+		p.dropRound(w)
+		p.wake(w)
+	}
+}
+
+// Receive takes a child's message.
+func (p *Parent) Receive(peer core.Peer, msg *wire.Message) {
+	l := p.link(peer.Group)
+	switch body := msg.GetToParent().GetBody().(type) {
+	case *wire.ToParent_Inventory:
+		p.reconcile(l, body.Inventory)
+	case *wire.ToParent_Quote:
+		p.quoted(l, body.Quote)
+	case *wire.ToParent_Nudge:
+		if w, pt := p.find(l, body.Nudge.Job); w != nil && body.Nudge.Revision == w.row.Revision {
+			pt.nudged = true
+			p.wake(w)
+		}
+	case *wire.ToParent_Held:
+		p.held(l, body.Held)
+	case *wire.ToParent_Report:
+		p.reported(l, body.Report)
+	case *wire.ToParent_Word:
+		p.lobby.Receive(peer.Group, body.Word)
+	}
+}
+
+// find returns a live workflow and its part on l, or nils.
+func (p *Parent) find(l *link, job uint64) (*workflow, *part) {
+	if pt := l.parts[job]; pt != nil {
+		return p.live[job], pt
+	}
+	return nil, nil
+}
+
+func (p *Parent) reported(l *link, report *wire.Report) {
+	w, pt := p.find(l, report.Job)
+	if w == nil || w.row.Attempt != report.Attempt {
+		if report.Phase == wire.Phase_PHASE_ENDED {
+			p.closeAttempt(l, report)
+		}
+		return
+	}
+	pt.report, pt.tentative = report, report.Tentative
+	// A child that is ready again has changed leader or agents, and lacks the go.
+	pt.sentGo = pt.sentGo && report.Phase != wire.Phase_PHASE_READY
+	p.wake(w)
+}
+
+// closedLink returns the first closed link that the parts need, or nil.
+func closedLink(parts []*part) *link {
+	for _, pt := range parts {
+		if !pt.link.open {
+			return pt.link
+		}
+	}
+	return nil
+}
+
+// strayClock returns the first of w's links whose clock is not in step, or nil.
+func (p *Parent) strayClock(w *workflow) *link {
+	for _, pt := range w.parts {
+		if !p.env.InStep(pt.link.cluster.Group) {
+			return pt.link
+		}
+	}
+	return nil
+}
+
+// inStep reports whether all of w's links are in step.
+func (p *Parent) inStep(w *workflow) bool {
+	return w.every(func(pt *part) bool { return p.linkInStep(w, pt.link) })
+}
+
+// linkInStep reports whether a child can be reached, and agrees with the parent
+// on the time. If not, w is woken when that may have changed.
+func (p *Parent) linkInStep(w *workflow, l *link) bool {
+	if !l.open || p.env.InStep(l.cluster.Group) {
+		return l.open
+	}
+	if l.stalled == nil {
+		l.stalled = map[uint64]bool{}
+		p.recheckClockSoon(l)
+	}
+	l.stalled[w.id] = true
+	return false
+}
+
+func (p *Parent) recheckClockSoon(l *link) {
+	p.timers.Set(&l.clockCheck, p.env.Now().Add(clockPeriod), func() { p.recheckClock(l) })
+}
+
+func (p *Parent) recheckClock(l *link) {
+	if l.open && !p.env.InStep(l.cluster.Group) {
+		p.recheckClockSoon(l)
+		return
+	}
+	for _, id := range slices.Sorted(maps.Keys(l.stalled)) {
+		if w := p.live[id]; w != nil {
+			p.wake(w)
+		}
+	}
+	l.stalled = nil
+}
+
+func (l *link) outOfReach() string {
+	return "cluster " + l.cluster.Name + " is out of reach of the parent scheduler"
+}
+
+func (l *link) outOfStep() string {
+	return "the clock of cluster " + l.cluster.Name + " is not in step with the parent's"
+}

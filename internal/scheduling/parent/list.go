@@ -1,0 +1,85 @@
+package parent
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+)
+
+func (p *Parent) list(call *core.Call, request *tuttiv1.ListRequest) error {
+	ids, err := p.lobby.Expand(request.Ids)
+	if err != nil {
+		return err
+	}
+	matching, summaries := p.listed(request, ids)
+	for _, l := range p.links {
+		if !l.open && l.needed(matching) {
+			return p.unreachable(call, l)
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(p.starting)) {
+		if w := matching[id]; w != nil && p.startUnheard(w) {
+			return unheardError(id)
+		}
+	}
+	everything := request.User == "" && len(request.Ids) == 0
+	if everything && p.listing != nil {
+		summaries = p.listing
+	} else {
+		summaries = slices.Grow(summaries, len(matching))
+		for _, w := range matching { //nolint:gocritic // sorted below
+			summaries = append(summaries, w.summary)
+		}
+	}
+	if everything {
+		p.listing = summaries
+	}
+	now := p.env.Now()
+	p.env.ReplyLater(call, func() proto.Message {
+		jobs := make([]*tuttiv1.Summary, len(summaries))
+		for i, summary := range summaries {
+			jobs[i] = current(summary, now)
+		}
+		slices.SortFunc(jobs, func(a, b *tuttiv1.Summary) int { return cmp.Compare(a.Id, b.Id) })
+		return &tuttiv1.ListResponse{Jobs: jobs}
+	})
+	return nil
+}
+
+// listed returns the live workflows that a request names, and the finished ones.
+func (p *Parent) listed(request *tuttiv1.ListRequest, ids []uint64) (live map[uint64]*workflow, finished []*tuttiv1.Summary) {
+	switch {
+	case len(request.Ids) > 0:
+	case request.User != "":
+		return p.byUser[request.User], nil
+	default:
+		return p.live, nil
+	}
+	live = map[uint64]*workflow{}
+	owned := func(user string) bool { return request.User == "" || request.User == user }
+	for _, id := range ids {
+		if w := p.live[id]; w != nil {
+			if owned(w.spec.User) {
+				live[id] = w
+			}
+		} else if job := p.finished(id); job != nil && owned(job.Spec.User) {
+			finished = append(finished, job.Summary)
+		}
+	}
+	return live, finished
+}
+
+// needed reports whether any of the workflows has a part on l.
+func (l *link) needed(workflows map[uint64]*workflow) bool {
+	for id := range workflows { //nolint:gocritic // any will do
+		if l.parts[id] != nil {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,103 @@
+package parent
+
+import (
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/lobby"
+)
+
+// host is the parent as a lobby.Host.
+type host struct{ *Parent }
+
+func (p host) NewID() uint64 {
+	p.counter.Last++
+	p.env.Put(core.NumberKey(counterTable), &p.counter)
+	return p.LastID()
+}
+
+func (p host) LastID() uint64 { return core.JobID(core.ParentGroup, p.counter.Last) }
+
+func (p host) Create(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket) {
+	submission := &rows.ParentSubmission{Job: id, Spec: spec, Submitted: int64(p.env.Now())}
+	p.env.Put(core.NumberKey(submissionTable, id), submission)
+	w := p.admit(submission)
+	w.row = &rows.ParentProgress{Job: id, Attempt: 1, Reserved: 1, Ticket: ticket}
+	w.unanswered = ticket.GetArray() == 0
+	p.note(w, 0, "submitted")
+	p.seek(w)
+}
+
+// seek has a waiting workflow ask for a start, once its ticket allows that.
+func (p *Parent) seek(w *workflow) {
+	p.announce(w, tuttiv1.State_STATE_WAITING, 0, "its clusters have not yet agreed a start")
+	if w.eager = true; w.open() {
+		p.wake(w)
+	}
+}
+
+// open reports whether w may compete for nodes. If not, no child queues its parts.
+func (w *workflow) open() bool { return lobby.Open(w.row.Ticket) }
+
+// task returns what a piece does. The spec of an array's task has no scripts of its own.
+func (p *Parent) task(w *workflow, piece int) *wire.Task {
+	return p.lobby.Task(w.spec, w.row.Ticket, piece)
+}
+
+func (p host) Live(id uint64) (lobby.Job, bool) {
+	if w := p.live[id]; w != nil {
+		return w.forLobby(), true
+	}
+	if d := p.dying[id]; d != nil {
+		return dyingForLobby(d), true
+	}
+	return lobby.Job{}, false
+}
+
+func (w *workflow) forLobby() lobby.Job {
+	job := lobby.Job{
+		User: w.spec.User, Priority: w.spec.Priority, Ticket: w.row.Ticket, State: w.row.State,
+		Begun: w.row.Stage >= rows.ParentProgress_STAGE_GO,
+	}
+	if job.State >= tuttiv1.State_STATE_RUNNING {
+		job.Started = core.Time(w.row.ShownStart)
+	}
+	return job
+}
+
+func (p host) Unfinished(user string) int { return len(p.byUser[user]) }
+
+func (p host) Archived(id uint64) *tuttiv1.Summary { return p.finished(id).GetSummary() }
+
+// SetTicket closes only the ticket of a workflow that has not had go, so giving up
+// its holds is safe.
+func (p host) SetTicket(id uint64, ticket *rows.Ticket) {
+	w := p.live[id]
+	leaves := w.open() && !lobby.Open(ticket)
+	w.row.Ticket = ticket
+	if leaves {
+		if p.dropRound(w); w.moving() {
+			p.giveUp(w, "it was held")
+		}
+		for _, pt := range w.parts {
+			p.sendWithdraw(w, pt)
+		}
+	}
+	if p.seek(w); leaves {
+		p.endTurn(w)
+	}
+}
+
+func (p host) Note(id uint64, text string) { p.note(p.live[id], 0, "%s", text) }
+
+func (p host) Cancel(id uint64, reason string) {
+	p.finish(p.live[id], tuttiv1.State_STATE_CANCELLED, reason, 0)
+}
+
+func (p host) Tell(group int, word *wire.Word) {
+	// While a cluster is being added, a child may know of it before the parent does.
+	if group <= len(p.links) {
+		p.send(p.link(group), &wire.ToChild{Body: &wire.ToChild_Word{Word: word}})
+	}
+}

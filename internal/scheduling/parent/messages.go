@@ -1,0 +1,35 @@
+package parent
+
+import "tutti/internal/contract/wire"
+
+func (p *Parent) sendDecline(w *workflow, pt *part, apart bool) {
+	p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Decline{Decline: &wire.Decline{Job: w.id, Apart: apart}}})
+}
+
+func (p *Parent) sendWithdraw(w *workflow, pt *part) {
+	p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Withdraw{Withdraw: &wire.Withdraw{Job: w.id}}})
+}
+
+func (p *Parent) sendRank(w *workflow, pt *part) {
+	p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Rank{Rank: &wire.Rank{Job: w.id, Priority: w.spec.Priority}}})
+}
+
+func (p *Parent) sendCommit(w *workflow, pt *part) {
+	commit := &wire.Commit{Job: w.id, Attempt: w.row.Attempt, Revision: w.row.Revision}
+	p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Commit{Commit: commit}})
+}
+
+func (p *Parent) sendAbort(w *workflow, pt *part, revision uint32) {
+	pt.tentative = 0
+	abort := &wire.Abort{Job: w.id, Attempt: w.row.Attempt, Revision: revision}
+	p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Abort{Abort: abort}})
+}
+
+func (p *Parent) sendRelease(l *link, job uint64, attempt uint32, outcome wire.Outcome) {
+	release := &wire.Release{Job: job, Attempt: attempt, Outcome: outcome}
+	p.send(l, &wire.ToChild{Body: &wire.ToChild_Release{Release: release}})
+}
+
+func (p *Parent) sendForget(l *link, job uint64, attempt uint32) {
+	p.send(l, &wire.ToChild{Body: &wire.ToChild_Forget{Forget: &wire.Forget{Job: job, Attempt: attempt}}})
+}

@@ -1,0 +1,190 @@
+package parent
+
+import (
+	"slices"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+)
+
+// A round is one try at agreeing a start: quotes, and then holds. For a workflow
+// that already has a start, it is a move.
+type round struct {
+	*poll
+	// The rest is set once the holds are sent.
+	revision uint32
+	start    core.Time
+	holds    []*sentHold
+	// answers counts the children's answers to the holds, which are due by deadline.
+	answers  int
+	refused  bool
+	deadline core.Time
+}
+
+func (w *workflow) moving() bool { return w.row.Stage != rows.ParentProgress_STAGE_OPEN }
+
+func (p *Parent) stepOpen(w *workflow) {
+	// A child takes no more holds for an attempt that it has ended.
+	if i := slices.IndexFunc(w.parts, (*part).ended); i >= 0 {
+		p.giveUp(w, w.parts[i].lossOfHold())
+		return
+	}
+	p.negotiate(w)
+}
+
+// negotiate begins or carries on a round, if one is called for.
+func (p *Parent) negotiate(w *workflow) {
+	if r := w.round; r != nil && r.holds != nil {
+		p.weighHolds(w, r)
+	} else if r != nil && r.silent() == nil {
+		p.weighQuotes(w, r)
+	}
+	wanted := w.eager || w.every(func(pt *part) bool { return pt.nudged })
+	if w.round == nil && wanted && w.open() && p.reached(w, w.pausedUntil) && p.inStep(w) && w.every((*part).reconciled) && p.mayAsk(w) {
+		p.beginRound(w)
+	}
+}
+
+func (p *Parent) beginRound(w *workflow) {
+	w.eager = false
+	for _, pt := range w.parts {
+		pt.nudged = false
+	}
+	w.round = &round{poll: p.openPoll(w.parts, &wire.Ask{Firm: w.rounds > 0}, func(b *bid) {
+		b.part.nudged = b.quote.Turn && !w.moving()
+		p.wake(w)
+	})}
+	w.rounds++
+}
+
+func (p *Parent) weighQuotes(w *workflow, r *round) {
+	now := p.env.Now()
+	o := r.outlook(now)
+	if !w.moving() && !o.firm {
+		p.announce(w, tuttiv1.State_STATE_WAITING, o.start, o.reason)
+	}
+	if o.firm && (!w.moving() || worthMoving(now, w.start(), o.start)) {
+		p.sendHolds(w, r, o.start)
+		return
+	}
+	p.endRound(w, o.turn && !o.firm)
+	w.rounds = 0
+}
+
+func (p *Parent) sendHolds(w *workflow, r *round, start core.Time) {
+	p.closePoll(r.poll)
+	// Each save reserves a revision, so a first round waits for no disk here.
+	if w.offered++; w.offered > w.row.Reserved {
+		w.row.Reserved = w.offered
+		p.save(w)
+	}
+	r.revision, r.start = w.offered, start
+	r.deadline = min(p.env.Now().Add(holdPatience), start.Add(commitSlack))
+	p.wakeAt(w, r.deadline)
+	for i, pt := range w.parts {
+		hold := &wire.Hold{Part: pt.wire, Attempt: w.row.Attempt, Revision: r.revision, Start: int64(start)}
+		if !w.moving() {
+			for _, piece := range pt.pieces {
+				hold.Tasks = append(hold.Tasks, p.task(w, piece))
+			}
+		}
+		r.holds = append(r.holds, recordHold(&r.bids[i], start))
+		p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Hold{Hold: hold}})
+	}
+}
+
+func (p *Parent) held(l *link, held *wire.Held) {
+	w, pt := p.find(l, held.Job)
+	if w == nil || w.round == nil || held.Attempt != w.row.Attempt || held.Revision != w.round.revision {
+		return
+	}
+	w.round.answers++
+	if held.Ok {
+		pt.tentative = held.Revision
+	} else {
+		w.round.refused = true
+	}
+	p.wake(w)
+}
+
+func (p *Parent) weighHolds(w *workflow, r *round) {
+	late := p.reached(w, r.deadline)
+	switch {
+	case !late && w.every(func(pt *part) bool { return pt.tentative == r.revision }):
+		p.commit(w, r)
+	case late || r.refused || r.answers == len(w.parts):
+		p.endRound(w, false)
+		w.eager = true
+		if w.rounds%maxRounds == 0 {
+			p.pause(w, r.start)
+		}
+	}
+}
+
+// pause follows too many failed rounds. A move is left until the next nudges.
+func (p *Parent) pause(w *workflow, estimate core.Time) {
+	if w.moving() {
+		w.eager, w.rounds = false, 0
+		return
+	}
+	w.pausedUntil = p.env.Now().Add(retryPause)
+	p.show(w, estimate, "other jobs took the nodes that it was offered; it will ask again shortly")
+}
+
+// commit decides the round. The children hear of it only once it is saved.
+func (p *Parent) commit(w *workflow, r *round) {
+	w.row.Stage = rows.ParentProgress_STAGE_COMMITTED
+	w.row.Revision, w.row.Start, w.row.Rounds = r.revision, int64(r.start), w.rounds
+	w.row.Reserved = r.revision + 1
+	p.save(w)
+	p.witnessPromise(w)
+	if p.observer != nil {
+		p.observer.Agreed(int(w.rounds))
+	}
+	w.round, w.rounds = nil, 0
+	for _, pt := range w.parts {
+		pt.nudged = false
+		p.sendCommit(w, pt)
+	}
+	p.wake(w)
+}
+
+func (p *Parent) witnessPromise(w *workflow) {
+	if p.env.Witnessing() {
+		p.env.Witness(&wire.Witness{
+			Kind:     wire.Witness_KIND_PROMISE,
+			Job:      w.id,
+			Attempt:  w.row.Attempt,
+			Revision: w.row.Revision,
+			Start:    w.row.Start,
+			Rounds:   w.row.Rounds,
+		})
+	}
+}
+
+// endRound gives back whatever the children keep for an undecided round.
+func (p *Parent) endRound(w *workflow, apart bool) {
+	r := w.round
+	w.round = nil
+	p.closePoll(r.poll)
+	for i, b := range r.bids {
+		switch {
+		case r.holds != nil:
+			r.holds[i].nodes = 0
+			p.sendAbort(w, b.part, r.revision)
+		case b.quote == nil || b.quote.Turn:
+			b.part.nudged = b.part.nudged && !apart
+			p.sendDecline(w, b.part, apart)
+		}
+	}
+}
+
+// dropRound interrupts the round in progress, if any. It will be run again.
+func (p *Parent) dropRound(w *workflow) {
+	if w.round != nil {
+		p.endRound(w, false)
+		w.eager, w.rounds = true, 0
+	}
+}

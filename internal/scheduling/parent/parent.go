@@ -1,0 +1,236 @@
+// Package parent schedules coupled workflows. It agrees a start with the
+// clusters' children, lets the pieces start together, and ends them together.
+// All that it knows of a child comes over the link in link.proto.
+//
+// Messages and calls only note facts and wake the workflows that they concern.
+// Each woken workflow then takes whatever step its facts call for. So a new
+// leader needs no recovery logic of its own: the children's inventories restore
+// the facts, and the same steps follow.
+package parent
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/site"
+	"tutti/internal/contract/timers"
+	"tutti/internal/scheduling/lobby"
+)
+
+// The parent's tables, beside those of lobby, history and jobspec. Submissions sort
+// before progress, which Load relies on.
+const (
+	counterTable    = 'c'
+	dyingTable      = 'd'
+	submissionTable = 's'
+	progressTable   = 'w'
+	finishedTable   = 'W'
+)
+
+// Parent is the core.Scheduler for workflows.
+type Parent struct {
+	env  core.SchedulerEnv
+	site *site.Site
+	// links[i] leads to group i+1.
+	links  []*link
+	timers timers.Queue
+
+	counter  rows.ParentCounter
+	observer Observer // or nil
+
+	// live holds the unfinished workflows, and byUser the same ones by owner.
+	live   map[uint64]*workflow
+	byUser map[string]map[uint64]*workflow
+	counts map[tuttiv1.State]int32
+	// dying has the cancelled workflows that may still be running somewhere.
+	dying map[uint64]*rows.ParentDying
+	// lobby says which workflows may compete for nodes.
+	lobby *lobby.Lobby
+	// raised has the promised workflows whose priority the present call has raised.
+	raised []*workflow
+	// active has the workflows that did more than wait for their turn at their last
+	// step, and starting those of them that were starting.
+	active, starting map[uint64]bool
+	// listing caches every live summary. Any change drops it.
+	listing []*tuttiv1.Summary
+
+	pacer    pacer
+	polls    map[uint64]*poll
+	lastPoll uint64
+
+	// parked holds the queries that wait for a link that is expected to open.
+	parked []*core.Call
+}
+
+var (
+	_ core.Scheduler = (*Parent)(nil)
+	_ core.Follower  = (*Parent)(nil)
+)
+
+// New returns a parent with no workflows.
+func New(env core.SchedulerEnv, s *site.Site) *Parent {
+	p := &Parent{
+		env:      env,
+		site:     s,
+		live:     map[uint64]*workflow{},
+		byUser:   map[string]map[uint64]*workflow{},
+		counts:   map[tuttiv1.State]int32{},
+		dying:    map[uint64]*rows.ParentDying{},
+		active:   map[uint64]bool{},
+		starting: map[uint64]bool{},
+		polls:    map[uint64]*poll{},
+	}
+	p.lobby = lobby.New(env, &p.timers, s, core.ParentGroup, host{p})
+	for _, cluster := range s.Clusters {
+		p.links = append(p.links, &link{cluster: cluster, parts: map[uint64]*part{}, lastHold: &sentHold{}})
+	}
+	return p
+}
+
+// Load restores one row.
+func (p *Parent) Load(key core.Key, value []byte) error {
+	if lobby.Owns(key) {
+		return p.lobby.Load(key, value)
+	}
+	switch key.Table() {
+	case dyingTable:
+		p.dying[key.Number()] = &rows.ParentDying{}
+		return proto.Unmarshal(value, p.dying[key.Number()])
+	case counterTable:
+		return proto.Unmarshal(value, &p.counter)
+	case submissionTable:
+		return p.loadSubmission(value)
+	case progressTable:
+		return p.loadProgress(value)
+	}
+	return fmt.Errorf("the parent has no table %q", key.Table())
+}
+
+// Follows implements core.Follower.
+func (p *Parent) Follows(table byte) bool { return table == submissionTable || table == progressTable }
+
+// Followed implements core.Follower.
+func (p *Parent) Followed() int { return len(p.live) }
+
+// Unload implements core.Follower. Progress is replaced whole by the next Load, or
+// else goes with its submission.
+func (p *Parent) Unload(key core.Key) {
+	if w := p.live[key.Number()]; w != nil && key.Table() == submissionTable {
+		p.evict(w)
+	}
+}
+
+func (p *Parent) loadSubmission(value []byte) error {
+	submission := &rows.ParentSubmission{}
+	if err := proto.Unmarshal(value, submission); err != nil {
+		return err
+	}
+	for _, piece := range submission.Spec.Pieces {
+		if p.site.Cluster(piece.Cluster) == nil {
+			return fmt.Errorf("workflow %d needs cluster %q, which is not in the site file", submission.Job, piece.Cluster)
+		}
+	}
+	p.admit(submission)
+	return nil
+}
+
+func (p *Parent) loadProgress(value []byte) error {
+	row := &rows.ParentProgress{}
+	if err := proto.Unmarshal(value, row); err != nil {
+		return err
+	}
+	w := p.live[row.Job]
+	if w == nil {
+		return fmt.Errorf("workflow %d has progress but no submission", row.Job)
+	}
+	w.row, w.offered = row, row.Reserved
+	w.applyPriority()
+	p.show(w, core.Time(row.ShownStart), row.Reason)
+	return nil
+}
+
+// Start begins a term, with every link closed.
+func (p *Parent) Start() {
+	for _, l := range p.links {
+		l.closedAt = p.env.Now()
+		p.expect(l)
+	}
+	var dependents []uint64
+	for id, w := range p.live { //nolint:gocritic // sorted below
+		if w.moving() {
+			p.active[id] = true
+		} else if len(w.row.Ticket.GetAfter()) > 0 {
+			dependents = append(dependents, id)
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(p.active)) {
+		p.wake(p.live[id])
+	}
+	slices.Sort(dependents)
+	p.lobby.Start(dependents)
+}
+
+// Advance runs what is due, and returns when more will be.
+func (p *Parent) Advance() core.Time {
+	p.timers.Run(p.env.Now())
+	return p.timers.Next()
+}
+
+// wake has w take a step in this batch. Workflows step in the order of waking.
+func (p *Parent) wake(w *workflow) {
+	p.wakeAt(w, p.env.Now())
+}
+
+// wakeAt has w take a step no later than at. A needless step does no harm.
+func (p *Parent) wakeAt(w *workflow, at core.Time) {
+	if !w.timer.Pending() || at < w.due {
+		w.due = at
+		p.timers.Set(&w.timer, at, func() { p.step(w) })
+	}
+}
+
+// reached reports whether at has come. If not, w is woken when it does.
+func (p *Parent) reached(w *workflow, at core.Time) bool {
+	if p.env.Now() >= at {
+		return true
+	}
+	p.wakeAt(w, at)
+	return false
+}
+
+func (p *Parent) step(w *workflow) {
+	switch w.row.Stage {
+	case rows.ParentProgress_STAGE_OPEN:
+		p.stepOpen(w)
+	case rows.ParentProgress_STAGE_COMMITTED:
+		p.stepCommitted(w)
+	case rows.ParentProgress_STAGE_GO, rows.ParentProgress_STAGE_STARTED:
+		p.stepRunning(w)
+	case rows.ParentProgress_STAGE_STOPPING:
+		p.stepStopping(w)
+	}
+	// A new leader learns the nodes of a running workflow from the children's reports.
+	if slices.Contains(w.summary.Nodes, "") && p.live[w.id] == w {
+		p.show(w, core.Time(w.row.ShownStart), w.summary.Reason)
+	}
+	if w.round == nil {
+		p.endTurn(w)
+	}
+	p.answerSubmitters(w)
+	include(p.active, w.id, (w.moving() || w.round != nil || len(w.submitters) > 0) && p.live[w.id] == w)
+	include(p.starting, w.id, w.starting())
+}
+
+func include(set map[uint64]bool, id uint64, in bool) {
+	if in {
+		set[id] = true
+	} else {
+		delete(set, id)
+	}
+}

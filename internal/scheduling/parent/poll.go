@@ -1,0 +1,122 @@
+package parent
+
+import (
+	"cmp"
+	"slices"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/timers"
+	"tutti/internal/contract/wire"
+)
+
+// A poll asks each part of a workflow for a quote.
+type poll struct {
+	id   uint64
+	bids []bid
+	// heard is called after each quote.
+	heard func(*bid)
+}
+
+// A bid is one part's answer to a poll.
+type bid struct {
+	part *part
+	// quote is nil until it arrives.
+	quote *wire.Quote
+	// seen is the last hold that the child got before the question.
+	seen *sentHold
+}
+
+// openPoll sends a copy of question to each part.
+func (p *Parent) openPoll(parts []*part, question *wire.Ask, heard func(*bid)) *poll {
+	p.lastPoll++
+	pl := &poll{id: p.lastPoll, bids: make([]bid, len(parts)), heard: heard}
+	p.polls[pl.id] = pl
+	for i, pt := range parts {
+		pl.bids[i] = bid{part: pt, seen: pt.link.lastHold}
+		ask := &wire.Ask{Id: pl.id, Part: pt.wire, Firm: question.Firm, Dry: question.Dry, Precise: question.Precise}
+		p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Ask{Ask: ask}})
+	}
+	return pl
+}
+
+func (p *Parent) closePoll(pl *poll) { delete(p.polls, pl.id) }
+
+func (p *Parent) quoted(l *link, quote *wire.Quote) {
+	pl := p.polls[quote.Id]
+	if pl == nil {
+		return
+	}
+	if i := slices.IndexFunc(pl.bids, func(b bid) bool { return b.part.link == l }); i >= 0 {
+		pl.bids[i].quote = quote
+		pl.heard(&pl.bids[i])
+	}
+}
+
+// probe asks when some parts could start, and changes nothing at the children.
+// It calls done once: when all have answered, or at the deadline.
+func (p *Parent) probe(parts []*part, deadline core.Time, done func(*poll)) {
+	var pl *poll
+	var timer timers.Timer
+	finish := func() {
+		p.closePoll(pl)
+		done(pl)
+	}
+	pl = p.openPoll(parts, &wire.Ask{Dry: true, Precise: true}, func(*bid) {
+		if pl.silent() == nil {
+			p.timers.Set(&timer, p.env.Now(), finish)
+		}
+	})
+	p.timers.Set(&timer, deadline, finish)
+}
+
+// silent returns a part that has not answered, or nil.
+func (pl *poll) silent() *part {
+	for _, b := range pl.bids {
+		if b.quote == nil {
+			return b.part
+		}
+	}
+	return nil
+}
+
+// An outlook is what a full set of quotes means for a workflow.
+type outlook struct {
+	// turn is set if every part's turn has come, and firm if start also fits all
+	// of their quotes. Otherwise start is an estimate, or zero if there is none.
+	turn, firm bool
+	start      core.Time
+	reason     string
+}
+
+func (pl *poll) outlook(now core.Time) outlook {
+	binding := slices.MaxFunc(pl.bids, func(a, b bid) int {
+		if a.quote.Turn != b.quote.Turn {
+			if a.quote.Turn {
+				return -1
+			}
+			return 1
+		}
+		return cmp.Compare(a.estimate(), b.estimate())
+	})
+	o := outlook{turn: binding.quote.Turn}
+	if binding.quote.Reason != "" {
+		o.reason = binding.part.name() + ": " + binding.quote.Reason
+	}
+	if o.turn {
+		if o.start, o.firm = firstCommonStart(pl.bids, now); o.firm {
+			return o
+		}
+		o.reason = "its clusters have no free window in common yet"
+	}
+	for _, b := range pl.bids {
+		o.start = max(o.start, b.estimate())
+	}
+	if o.start == core.Never {
+		o.start = 0
+	}
+	return o
+}
+
+func (b bid) estimate() core.Time {
+	return cmp.Or(core.Time(b.quote.Estimate), core.Never)
+}

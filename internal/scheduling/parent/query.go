@@ -1,0 +1,192 @@
+package parent
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// unreachable turns away a query that needs a closed link. If the link is
+// expected to open, the call is parked instead, and served again later.
+func (p *Parent) unreachable(call *core.Call, l *link) error {
+	if p.env.Now() < l.expected {
+		p.parked = append(p.parked, call)
+		return nil
+	}
+	return connect.NewError(connect.CodeUnavailable, l.outOfReach())
+}
+
+// starting reports whether w has had go, and is not known to have started.
+func (w *workflow) starting() bool {
+	return w.row.State == tuttiv1.State_STATE_PROMISED && w.row.Stage >= rows.ParentProgress_STAGE_GO
+}
+
+// startUnheard reports whether w has started or never will, with no word of which.
+func (p *Parent) startUnheard(w *workflow) bool {
+	return w.starting() && p.env.Now() > w.start().Add(core.StartDeadline)
+}
+
+func unheardError(id uint64) error {
+	return connect.Errorf(connect.CodeUnavailable, "job %d was due to start, and some of its nodes have not said whether it did", id)
+}
+
+// doubt returns an error if the workflow, or one of the array's tasks, may have
+// started or ended without the parent knowing.
+func (p *Parent) doubt(id uint64) error {
+	if w := p.live[cmp.Or(p.lobby.Underway(id), id)]; w != nil && w.moving() {
+		if l := closedLink(w.parts); l != nil {
+			return connect.NewError(connect.CodeUnavailable, l.outOfReach())
+		}
+	}
+	for _, starting := range slices.Sorted(maps.Keys(p.starting)) {
+		if w := p.live[starting]; (starting == id || id != 0 && w.summary.ArrayId == id) && p.startUnheard(w) {
+			return unheardError(starting)
+		}
+	}
+	return nil
+}
+
+func (p *Parent) unpark() {
+	parked := p.parked
+	p.parked = nil
+	for _, call := range parked {
+		p.Serve(call)
+	}
+}
+
+func (p *Parent) plan(call *core.Call, spec *tuttiv1.JobSpec) error {
+	if queues, err := p.lobby.Plan(call, spec); !queues {
+		return err
+	}
+	parts := p.splitParts(0, spec, p.env.Now())
+	if l := closedLink(parts); l != nil {
+		return p.unreachable(call, l)
+	}
+	p.probe(parts, p.env.Now().Add(planPatience), func(pl *poll) {
+		if pt := pl.silent(); pt != nil {
+			p.env.Reply(call, nil, connect.Errorf(connect.CodeUnavailable, "cluster %s did not answer in time", pt.name()))
+			return
+		}
+		o := pl.outlook(p.env.Now())
+		p.env.Reply(call, &tuttiv1.PlanResponse{Start: o.start.Seconds(), Promisable: o.firm, Reason: o.reason}, nil)
+	})
+	return nil
+}
+
+func (p *Parent) get(call *core.Call, id uint64, skipEstimate bool) error {
+	w := p.live[id]
+	if w != nil {
+		if l := closedLink(w.parts); l != nil {
+			return p.unreachable(call, l)
+		}
+		if p.startUnheard(w) {
+			return unheardError(w.id)
+		}
+		if !skipEstimate && w.row.Stage == rows.ParentProgress_STAGE_OPEN && w.open() {
+			p.getWithEstimate(call, w)
+			return nil
+		}
+	}
+	job := p.lookUp(id)
+	if job == nil {
+		if err := p.doubt(id); err != nil {
+			return err
+		}
+		return p.lobby.Get(call, id)
+	}
+	job.Spec = jobspec.ShownTo(p.lobby.WithScripts(job.Spec, job.Summary.ArrayId), call.User, call.Admin)
+	if w != nil {
+		job.Summary = p.explained(w)
+	}
+	p.env.Reply(call, &tuttiv1.GetResponse{Job: job}, nil)
+	return nil
+}
+
+// getWithEstimate answers call after asking the children afresh. Calls that
+// arrive meanwhile share the answer, so polling costs the children little.
+func (p *Parent) getWithEstimate(call *core.Call, w *workflow) {
+	if w.askers = append(w.askers, call); len(w.askers) > 1 {
+		return
+	}
+	p.probe(w.parts, p.env.Now().Add(answerPatience), func(pl *poll) {
+		if pl.silent() == nil && w.row.State == tuttiv1.State_STATE_WAITING {
+			o := pl.outlook(p.env.Now())
+			p.show(w, o.start, cmp.Or(o.reason, w.summary.Reason))
+		}
+		askers := w.askers
+		w.askers = nil
+		for _, call := range askers {
+			if err := p.get(call, w.id, true); err != nil {
+				p.env.Reply(call, nil, err)
+			}
+		}
+	})
+}
+
+// lookUp returns a live or finished workflow, or nil.
+func (p *Parent) lookUp(id uint64) *tuttiv1.Job {
+	if w := p.live[id]; w != nil {
+		return w.job()
+	}
+	return p.finished(id)
+}
+
+func (w *workflow) job() *tuttiv1.Job {
+	job := &tuttiv1.Job{Summary: w.summary, Spec: w.spec, Attempt: w.row.Attempt, History: slices.Clone(w.row.History)}
+	runs := w.runs()
+	if w.row.Stage >= rows.ParentProgress_STAGE_GO || slices.ContainsFunc(runs, func(run *wire.RunStatus) bool { return run != nil }) {
+		for _, run := range runs {
+			job.Runs = append(job.Runs, jobspec.PieceRun(cmp.Or(run, &wire.RunStatus{})))
+		}
+	}
+	return job
+}
+
+// explained returns w's summary as of now, with any fault that holds it up.
+func (p *Parent) explained(w *workflow) *tuttiv1.Summary {
+	summary := current(w.summary, p.env.Now())
+	if obstacle := p.obstacle(w); obstacle != "" {
+		summary = proto.CloneOf(summary)
+		summary.Reason = obstacle
+		if summary.State == tuttiv1.State_STATE_WAITING {
+			summary.Cause = tuttiv1.Cause_CAUSE_UNAVAILABLE
+		}
+	}
+	return summary
+}
+
+// current returns summary, or a copy whose estimate is not in the past.
+func current(summary *tuttiv1.Summary, now core.Time) *tuttiv1.Summary {
+	if summary.State == tuttiv1.State_STATE_WAITING && summary.Start != 0 && summary.Start < now.Seconds() {
+		summary = proto.CloneOf(summary)
+		summary.Start = now.Seconds()
+	}
+	return summary
+}
+
+func (p *Parent) status() *tuttiv1.StatusResponse {
+	status := &tuttiv1.StatusResponse{
+		Name:    p.site.GroupName(core.ParentGroup),
+		Now:     p.env.Now().Seconds(),
+		Queued:  p.counts[tuttiv1.State_STATE_WAITING],
+		Held:    p.counts[tuttiv1.State_STATE_PROMISED],
+		Running: p.counts[tuttiv1.State_STATE_RUNNING],
+	}
+	for _, l := range p.links {
+		if !l.open {
+			status.Warnings = append(status.Warnings, l.outOfReach())
+		} else if !p.env.InStep(l.cluster.Group) {
+			status.Warnings = append(status.Warnings, l.outOfStep())
+		}
+	}
+	return status
+}

@@ -1,0 +1,95 @@
+package parent
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+)
+
+// Workflows that merely wait are reconciled reconcileSlice at a time. A million in one
+// batch would outlast the session, and the next session would begin the same work.
+const (
+	reconcileSlice = 4096
+	reconcilePause = time.Millisecond
+)
+
+// reconcile opens a link, and brings the child into line with what is decided.
+func (p *Parent) reconcile(l *link, inventory *wire.Inventory) {
+	l.open, l.expected = true, 0
+	l.session++
+	current := map[uint64]*wire.Report{}
+	for _, report := range inventory.Reports {
+		switch w, _ := p.find(l, report.Job); {
+		case w != nil && w.row.Attempt == report.Attempt:
+			current[report.Job] = report
+		case report.Phase == wire.Phase_PHASE_ENDED:
+			p.closeAttempt(l, report)
+		default:
+			p.sendRelease(l, report.Job, report.Attempt, p.pastOutcome(report))
+		}
+	}
+	// The news may be old, and calls are answered from now on, so these cannot wait.
+	urgent := slices.AppendSeq(p.activeOn(l), maps.Keys(current))
+	p.reconcileParts(l, urgent, slices.Sorted(maps.Keys(l.parts)), current)
+	p.reconcileDying(l, inventory)
+	p.lobby.Connected(l.cluster.Group)
+	p.unpark()
+}
+
+// reconcileParts takes the urgent workflows and a slice of the rest, in order of their ids.
+func (p *Parent) reconcileParts(l *link, urgent, rest []uint64, reports map[uint64]*wire.Report) {
+	count := min(len(rest), reconcileSlice)
+	for _, id := range slices.Sorted(slices.Values(append(urgent, rest[:count]...))) {
+		if w, pt := p.find(l, id); w != nil && !pt.reconciled() {
+			pt.session = l.session
+			p.reconcilePart(w, pt, reports[id])
+			p.step(w)
+		}
+	}
+	if count < len(rest) {
+		p.timers.Set(&l.reconciling, p.env.Now().Add(reconcilePause), func() { p.reconcileParts(l, nil, rest[count:], nil) })
+	}
+}
+
+// reconciled reports whether the link's latest inventory has been applied to the part.
+// Until then its workflow begins no round, and so stays as the inventory found it.
+func (pt *part) reconciled() bool { return pt.session == pt.link.session }
+
+// activeOn lists, in order, the active workflows that have a part on a link.
+func (p *Parent) activeOn(l *link) []uint64 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(p.active)), func(id uint64) bool { return l.parts[id] == nil })
+}
+
+// reconcilePart takes a part's entry in an inventory, which is nil if the child
+// does not know the attempt.
+func (p *Parent) reconcilePart(w *workflow, pt *part, report *wire.Report) {
+	open := w.row.Stage == rows.ParentProgress_STAGE_OPEN
+	if report == nil && !open {
+		report = &wire.Report{Phase: wire.Phase_PHASE_ENDED}
+	}
+	pt.partState = partState{report: report, tentative: report.GetTentative(), doubt: core.Time(report.GetDoubt())}
+	switch pt.tentative {
+	case 0:
+	case w.row.Revision:
+		// The leader that decided may have died before anyone heard of it.
+		p.witnessPromise(w)
+		p.sendCommit(w, pt)
+	default:
+		p.sendAbort(w, pt, pt.tentative)
+	}
+	if w.row.Priority != nil {
+		p.sendRank(w, pt)
+	}
+	if !w.open() {
+		// It may have been held while the link was closed.
+		p.sendWithdraw(w, pt)
+	} else if open {
+		// Without an estimate, its first round may have been cut short.
+		w.eager = w.eager || w.row.ShownStart == 0
+		p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Watch{Watch: &wire.Watch{Part: pt.wire}}})
+	}
+}

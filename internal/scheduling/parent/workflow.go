@@ -1,0 +1,227 @@
+package parent
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/timers"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/lobby"
+)
+
+// A workflow is an unfinished coupled job.
+type workflow struct {
+	id        uint64
+	spec      *tuttiv1.JobSpec
+	submitted core.Time
+	parts     []*part
+	// row changes only in a batch that calls save.
+	row *rows.ParentProgress
+	// summary is replaced and never changed, so other goroutines may read it.
+	summary *tuttiv1.Summary
+	// timer, if it is pending, fires the next step at due.
+	timer timers.Timer
+	due   core.Time
+
+	// round is the round of quotes and holds in progress, or nil.
+	round *round
+	// rounds counts the rounds of the agreement in progress.
+	rounds int32
+	// offered is the highest revision that this attempt may have used.
+	offered uint32
+	// eager is set if the next round need not wait for nudges. No round begins
+	// before pausedUntil.
+	eager       bool
+	turn        turn
+	pausedUntil core.Time
+	// lastRestart is when the previous attempt ended.
+	lastRestart core.Time
+	nextExtend  core.Time
+
+	// submitters wait to hear the outcome of a submission, until answerBy.
+	submitters []*core.Call
+	answerBy   core.Time
+	// unanswered is set while the first of them is the call that made the workflow.
+	unanswered bool
+	// askers wait for a fresh estimate.
+	askers []*core.Call
+}
+
+// A part is a workflow's pieces on one cluster.
+type part struct {
+	link *link
+	// session is the link's last session whose inventory has been applied to the part.
+	session uint64
+	wire    *wire.Part
+	// pieces holds the index in the workflow of each of wire.Pieces.
+	pieces []int
+	partState
+}
+
+// partState is what has been heard and said about a part's current attempt.
+type partState struct {
+	// report is the child's last, or nil. It outlives the session.
+	report *wire.Report
+	// tentative is the revision of the child's tentative hold, or zero.
+	tentative uint32
+	// nudged is set if the child thinks that another round is worthwhile.
+	nudged bool
+	// What this session has carried, and so need not be repeated.
+	sentGo, sentRelease bool
+	sentLease           time.Duration
+	// doubt is when the child will drop its hold for a partner's sake, or zero.
+	doubt core.Time
+}
+
+// splitParts groups a workflow's pieces by cluster.
+func (p *Parent) splitParts(id uint64, spec *tuttiv1.JobSpec, submitted core.Time) []*part {
+	var parts []*part
+	for index, piece := range spec.Pieces {
+		l := p.link(p.site.Cluster(piece.Cluster).Group)
+		i := slices.IndexFunc(parts, func(pt *part) bool { return pt.link == l })
+		if i < 0 {
+			i = len(parts)
+			parts = append(parts, &part{link: l, wire: &wire.Part{
+				Job:        id,
+				User:       spec.User,
+				Account:    spec.Account,
+				Priority:   spec.Priority,
+				Submitted:  int64(submitted),
+				Begin:      int64(core.TimeOf(spec.Begin)),
+				Limit:      int64(core.DurationOf(spec.Limit)),
+				FixedStart: spec.FixedStart,
+			}})
+		}
+		if piece.Script != nil {
+			piece = proto.CloneOf(piece)
+			piece.Script = nil
+		}
+		parts[i].pieces = append(parts[i].pieces, index)
+		parts[i].wire.Pieces = append(parts[i].wire.Pieces, piece)
+	}
+	return parts
+}
+
+// admit adds a workflow to the indexes. The caller gives it a row and shows it.
+func (p *Parent) admit(s *rows.ParentSubmission) *workflow {
+	w := &workflow{id: s.Job, spec: s.Spec, submitted: core.Time(s.Submitted)}
+	w.parts = p.splitParts(w.id, w.spec, w.submitted)
+	p.live[w.id] = w
+	if p.byUser[w.spec.User] == nil {
+		p.byUser[w.spec.User] = map[uint64]*workflow{}
+	}
+	p.byUser[w.spec.User][w.id] = w
+	for _, pt := range w.parts {
+		pt.session, pt.link.parts[w.id] = pt.link.session, pt
+	}
+	return w
+}
+
+// evict undoes admit and show.
+func (p *Parent) evict(w *workflow) {
+	p.timers.Stop(&w.timer)
+	p.counts[w.summary.State]--
+	p.listing = nil
+	delete(p.live, w.id)
+	delete(p.active, w.id)
+	delete(p.starting, w.id)
+	p.endTurn(w)
+	delete(p.byUser[w.spec.User], w.id)
+	if len(p.byUser[w.spec.User]) == 0 {
+		delete(p.byUser, w.spec.User)
+	}
+	for _, pt := range w.parts {
+		delete(pt.link.parts, w.id)
+	}
+}
+
+func (p *Parent) save(w *workflow) {
+	p.env.Put(core.NumberKey(progressTable, w.id), w.row)
+}
+
+// announce changes what clients are told, for good.
+func (p *Parent) announce(w *workflow, state tuttiv1.State, start core.Time, reason string) {
+	w.row.State, w.row.ShownStart, w.row.Reason = state, int64(start), reason
+	p.save(w)
+	p.show(w, start, reason)
+}
+
+// show changes the start and reason that clients are told, until the term ends.
+func (p *Parent) show(w *workflow, start core.Time, reason string) {
+	if w.summary != nil {
+		p.counts[w.summary.State]--
+	}
+	p.counts[w.row.State]++
+	p.listing = nil
+	s := jobspec.Summarize(w.id, w.spec, w.submitted.Seconds())
+	s.State, s.Start, s.Reason = w.row.State, start.Seconds(), reason
+	switch {
+	case s.State == tuttiv1.State_STATE_RUNNING:
+		for _, run := range w.runs() {
+			s.Nodes = append(s.Nodes, run.GetNodes())
+		}
+	case jobspec.Finished(s.State):
+	case w.spec.Begin > s.Submitted && start <= core.TimeOf(w.spec.Begin):
+		s.Cause = tuttiv1.Cause_CAUSE_BEGIN
+	case s.State == tuttiv1.State_STATE_PROMISED:
+		s.Cause = tuttiv1.Cause_CAUSE_RESOURCES
+	default:
+		s.Cause = tuttiv1.Cause_CAUSE_PRIORITY
+	}
+	lobby.Explain(s, w.row.Ticket)
+	p.lobby.Changed(w.row.Ticket)
+	w.summary = s
+}
+
+// note adds to the history. The oldest event after the submission makes way.
+func (p *Parent) note(w *workflow, start core.Time, format string, args ...any) {
+	if len(w.row.History) == maxHistory {
+		w.row.History = slices.Delete(w.row.History, 1, 2)
+	}
+	w.row.History = append(w.row.History, &tuttiv1.Event{
+		At:    p.env.Now().Seconds(),
+		Text:  fmt.Sprintf(format, args...),
+		Start: start.Seconds(),
+	})
+	p.save(w)
+}
+
+// start returns the decided start.
+func (w *workflow) start() core.Time { return core.Time(w.row.Start) }
+
+func (w *workflow) limit() time.Duration { return core.DurationOf(w.spec.Limit) }
+
+func (w *workflow) every(test func(*part) bool) bool {
+	return !slices.ContainsFunc(w.parts, func(pt *part) bool { return !test(pt) })
+}
+
+// runs returns what is known of each piece. An entry is nil if nothing is.
+func (w *workflow) runs() []*wire.RunStatus {
+	runs := make([]*wire.RunStatus, len(w.spec.Pieces))
+	for _, pt := range w.parts {
+		if statuses := pt.report.GetPieces(); len(statuses) == len(pt.pieces) {
+			for i, index := range pt.pieces {
+				runs[index] = statuses[i]
+			}
+		}
+	}
+	return runs
+}
+
+func (pt *part) name() string { return pt.link.cluster.Name }
+
+func (pt *part) nodes() (nodes int32) {
+	for _, piece := range pt.wire.Pieces {
+		nodes += piece.Nodes
+	}
+	return nodes
+}
+
+func (pt *part) ended() bool { return pt.report.GetPhase() == wire.Phase_PHASE_ENDED }

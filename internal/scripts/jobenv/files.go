@@ -1,0 +1,94 @@
+package jobenv
+
+import (
+	"math"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"tutti/internal/contract/wire"
+)
+
+// noArrayIndex is what Slurm writes for %a in a job that is not part of an array.
+const noArrayIndex = math.MaxUint32 - 1
+
+// widestPadding is the most digits that a pattern can ask for.
+const widestPadding = 10
+
+// A Place is where in its job a process runs.
+type Place struct {
+	// Step numbers the commands that a script has run on its nodes. It is -1 for the script.
+	Step int
+	// Rank is the task's number in its step, and NodeID that of its Node.
+	Rank, NodeID int
+	Node         string
+}
+
+// PlaceOfScript returns the place of the script itself.
+func PlaceOfScript(order *wire.StartShare) Place {
+	place := Place{Step: -1}
+	if names := NodeNames(order.Setting.GetNodes()); len(names) > 0 {
+		place.Node = names[0]
+	}
+	return place
+}
+
+// FileName fills in Slurm's patterns, such as %j and %3a, and leaves other text
+// as it is. A backslash anywhere turns them all off, and is itself dropped.
+func FileName(pattern string, order *wire.StartShare, at Place) string {
+	if strings.Contains(pattern, `\`) {
+		return strings.NewReplacer(`\\`, `\`, `\`, "").Replace(pattern)
+	}
+	task := order.Task
+	array, index := order.Job, uint64(noArrayIndex)
+	if task.ArrayId != 0 {
+		array, index = task.ArrayId, uint64(task.ArrayIndex)
+	}
+	numbers := map[byte]uint64{
+		'j': order.Job, 'J': order.Job, 'A': array, 'a': index, 'b': index % 10, 'r': uint64(order.Attempt - 1),
+		's': uint64(at.Step), 't': uint64(at.Rank), 'n': uint64(at.NodeID),
+	}
+	words := map[byte]string{'%': "%", 'x': oneName(task.Name), 'u': oneName(task.User), 'N': oneName(at.Node)}
+	if at.Step < 0 {
+		words['s'] = "batch"
+	}
+	return regexp.MustCompile(`%\d*[%jJAabrstnxuN]`).ReplaceAllStringFunc(pattern, func(field string) string {
+		letter := field[len(field)-1]
+		if word, ok := words[letter]; ok {
+			return word
+		}
+		width, _ := strconv.Atoi(field[1 : len(field)-1]) // No digits give 0, and too many the largest number.
+		digits := strconv.FormatUint(numbers[letter], 10)
+		digits = strings.Repeat("0", max(0, min(width, widestPadding)-len(digits))) + digits
+		if letter == 'J' && at.Step >= 0 {
+			digits += "." + strconv.Itoa(at.Step)
+		}
+		return digits
+	})
+}
+
+// oneName keeps a word from leading to another folder, wherever in a path it stands.
+func oneName(word string) string {
+	if strings.Trim(word, ".") == "" {
+		return "_"
+	}
+	return strings.ReplaceAll(word, "/", "_")
+}
+
+// OpenOutput opens a file to which several processes may add. Unless keep is set,
+// it is emptied. With folders set, those that lead to it are made, as in Slurm.
+func OpenOutput(name string, keep, folders bool) (*os.File, error) {
+	if folders {
+		if err := os.MkdirAll(filepath.Dir(name), 0o777); err != nil {
+			return nil, err
+		}
+	}
+	flags := os.O_WRONLY | os.O_CREATE | os.O_APPEND | syscall.O_NOCTTY
+	if !keep {
+		flags |= os.O_TRUNC
+	}
+	return os.OpenFile(name, flags, 0o666)
+}

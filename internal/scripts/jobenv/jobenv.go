@@ -1,0 +1,93 @@
+// Package jobenv says what a job's processes are told: their environment, in
+// Tutti's words and in Slurm's, and the names of their files.
+package jobenv
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"os/user"
+	"slices"
+	"strings"
+	"time"
+
+	"tutti/internal/contract/wire"
+	"tutti/internal/text/hostlist"
+)
+
+// TUTTI_PORT lies below the ports that Linux hands to outgoing connections.
+const firstPort, ports = 20000, 12000
+
+// OfScript lays the job's entries over the owner's defaults, and those of the run
+// over both, so a job submitted from within another inherits nothing of its run.
+func OfScript(order *wire.StartShare, owner *user.User) []string {
+	task, setting := order.Task, order.Setting
+	defaults := []string{
+		"HOME=" + owner.HomeDir, "USER=" + owner.Username, "LOGNAME=" + owner.Username,
+		"PATH=/usr/local/bin:/usr/bin:/bin", "SLURM_JOB_PARTITION=" + setting.GetCluster(),
+	}
+	own := []string{
+		fmt.Sprint("TUTTI_JOB_ID=", order.Job),
+		fmt.Sprint("TUTTI_ATTEMPT=", order.Attempt),
+		fmt.Sprint("TUTTI_PIECE=", task.Piece),
+		"TUTTI_CLUSTER=" + setting.GetCluster(),
+		fmt.Sprintf("TUTTI_START=%.3f", time.Duration(setting.GetStart()).Seconds()),
+		"TUTTI_NODES=" + setting.GetNodes(),
+		"TUTTI_LEADS=" + strings.Join(setting.GetMeeting().GetLeads(), ","),
+		"TUTTI_RENDEZVOUS=" + rendezvous(order),
+		fmt.Sprint("TUTTI_PORT=", Port(order)),
+	}
+	given := slices.DeleteFunc(slices.Clone(task.Script.Env), describesAnotherRun)
+	return Merge(defaults, given, own, ofJob(order, owner), ofNodes(order, given), ofArray(task))
+}
+
+// rendezvous returns the word that programs may show to a stranger. In a hetjob
+// the scheduler's word opens the other pieces' doors, so they get a digest of it.
+func rendezvous(order *wire.StartShare) string {
+	word := order.Setting.GetMeeting().GetRendezvous()
+	if order.Task.Script.GetHetjob() {
+		return fmt.Sprintf("%.16x", sha256.Sum256([]byte(word)))
+	}
+	return word
+}
+
+// Port returns the run's TUTTI_PORT.
+func Port(order *wire.StartShare) int {
+	digest := sha256.Sum256([]byte(rendezvous(order)))
+	return firstPort + int(binary.BigEndian.Uint32(digest[:])%ports)
+}
+
+// describesAnotherRun matches the entries that only some runs have.
+func describesAnotherRun(entry string) bool {
+	return slices.ContainsFunc([]string{
+		"TUTTI_ARRAY_ID=", "TUTTI_ARRAY_INDEX=", "TUTTI_NODE=", "TUTTI_RANK=", "TUTTI_TASKS=",
+		"SLURM_ARRAY_", "SLURM_STEP", "SLURM_HET_SIZE=", "SLURM_RESTART_COUNT=", "SLURM_JOB_ACCOUNT=",
+	}, func(prefix string) bool { return strings.HasPrefix(entry, prefix) })
+}
+
+// Merge joins lists of NAME=value entries, in which later ones win.
+func Merge(lists ...[]string) []string {
+	byName := map[string]string{}
+	for _, entry := range slices.Concat(lists...) {
+		name, _, _ := strings.Cut(entry, "=")
+		byName[name] = entry
+	}
+	return slices.Sorted(maps.Values(byName))
+}
+
+// Value returns the last value that a list of entries gives to a name.
+func Value(env []string, name string) string {
+	for _, entry := range slices.Backward(env) {
+		if rest, ok := strings.CutPrefix(entry, name+"="); ok {
+			return rest
+		}
+	}
+	return ""
+}
+
+// NodeNames expands a host list that a scheduler wrote.
+func NodeNames(list string) []string {
+	names, _ := hostlist.Expand(list) // Compress writes only what Expand reads.
+	return names
+}

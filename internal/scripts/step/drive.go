@@ -1,0 +1,215 @@
+package step
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+)
+
+const (
+	// notice is how long a caller that is told to stop waits before it tells its tasks.
+	// If the job is being stopped, they will have had their one SIGTERM by then.
+	notice = 500 * time.Millisecond
+	// failuresShown is how many failed tasks are named.
+	failuresShown = 10
+)
+
+// A driver follows the tasks of one step.
+type driver struct {
+	*Job
+	request *Request
+	flocks  []*flock
+	streams *streams
+	stop    func()
+
+	mu     sync.Mutex
+	codes  []int // by rank
+	errs   []error
+	least  int // the least exit code that errs call for
+	lost   error
+	caught syscall.Signal
+}
+
+// drive starts a step on all of its agents, once it has reached them all.
+func (j *Job) drive(r *Request, tasks []*task, flocks []*flock) (int, error) {
+	streams, err := j.openStreams(r, tasks, flocks)
+	if err != nil {
+		return 1, err
+	}
+	d := &driver{Job: j, request: r, flocks: flocks, streams: streams, codes: make([]int, len(tasks))}
+	d.stop = sync.OnceFunc(func() { d.tell(&wire.ToTasks{Body: &wire.ToTasks_Stop{Stop: true}}) })
+	connected := d.connect()
+	signals := make(chan os.Signal, 8)
+	signal.Notify(signals, syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGUSR1, syscall.SIGUSR2)
+	defer signal.Stop(signals)
+	if connected {
+		d.run(signals)
+	}
+	if d.caught == 0 && d.lost != nil {
+		d.linger(signals)
+	}
+	return d.verdict(tasks)
+}
+
+// linger follows the loss of a node. One that has failed, or has reached the job's
+// limit or lease, is about to end the whole job. Were we to exit first, the script
+// would be blamed for that, or carry on without the tasks' work.
+func (d *driver) linger(signals <-chan os.Signal) {
+	warn, giveUp := time.After(core.StartWindow), time.After(Patience)
+	for d.caught == 0 {
+		select {
+		case caught := <-signals:
+			d.catch(caught.(syscall.Signal))
+		case <-warn:
+			d.Warn(fmt.Sprintf("%v; waiting up to %v for the job to be stopped", d.lost, Patience))
+		case <-giveUp:
+			return
+		}
+	}
+}
+
+// catch reports whether a signal is the first that asks the step to stop.
+func (d *driver) catch(sig syscall.Signal) bool {
+	first := d.caught == 0 && sig != syscall.SIGUSR1 && sig != syscall.SIGUSR2
+	if first {
+		d.caught = sig
+	}
+	return first
+}
+
+func (d *driver) connect() bool {
+	ctx, cancel := context.WithTimeout(context.Background(), Patience)
+	defer cancel()
+	all, ctx := errgroup.WithContext(ctx)
+	for _, f := range d.flocks {
+		all.Go(func() error {
+			if err := f.connect(ctx); err != nil {
+				return fmt.Errorf("cannot run tasks on %s: %w", f.name, err)
+			}
+			return nil
+		})
+	}
+	err := all.Wait()
+	d.fail(err, 1)
+	return err == nil
+}
+
+func (d *driver) run(signals <-chan os.Signal) {
+	for _, f := range d.flocks {
+		f.link.Send(&wire.ToTasks{Body: &wire.ToTasks_Launch{Launch: f.launch}})
+	}
+	var following sync.WaitGroup
+	for _, f := range d.flocks {
+		following.Go(func() {
+			if err := f.follow(d.hear); err != nil {
+				d.fail(fmt.Errorf("%s: %w", f.name, err), NotStarted)
+				time.AfterFunc(notice, d.stop)
+			}
+		})
+	}
+	go feed(d.streams.input, d.streams.readers)
+	finished := make(chan struct{})
+	go func() {
+		following.Wait()
+		close(finished)
+	}()
+	var limit, giveUp <-chan time.Time
+	if d.request.Limit > 0 {
+		limit = time.After(d.request.Limit)
+	}
+	for {
+		select {
+		case <-finished:
+			return
+		case <-giveUp:
+			return
+		case <-limit:
+			d.fail(errors.New("the step reached its time limit"), 1)
+			d.stop()
+		case caught := <-signals:
+			if sig := caught.(syscall.Signal); d.catch(sig) {
+				giveUp = time.After(2 * core.KillGrace)
+				time.AfterFunc(notice, d.stop)
+			} else if d.caught == 0 {
+				d.tell(&wire.ToTasks{Body: &wire.ToTasks_Signal{Signal: int32(sig)}})
+			}
+		}
+	}
+}
+
+// tell does not wait, so that one node that is out of reach holds up no other.
+func (d *driver) tell(order *wire.ToTasks) {
+	for _, f := range d.flocks {
+		go f.link.Send(order)
+	}
+}
+
+func (d *driver) hear(news *wire.FromTasks) {
+	if news.Rank < 0 || int(news.Rank) >= len(d.codes) {
+		return
+	}
+	if err := d.streams.write(news); err != nil {
+		d.fail(fmt.Errorf("cannot write the output: %w", err), 1)
+		d.stop()
+	}
+	if code := int(news.GetExitCode()); code != 0 {
+		d.mu.Lock()
+		d.codes[news.Rank] = code
+		d.mu.Unlock()
+		if d.request.KillOnBadExit {
+			time.AfterFunc(notice, d.stop)
+		}
+	}
+}
+
+// fail notes trouble of the step's own, and the least exit code that it calls for.
+func (d *driver) fail(err error, code int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if _, lost := errors.AsType[lostError](err); lost {
+		d.lost, code = cmp.Or(d.lost, err), 1
+	}
+	if err != nil {
+		d.least = max(d.least, code)
+		if len(d.errs) < failuresShown {
+			d.errs = append(d.errs, err)
+		}
+	}
+}
+
+func (d *driver) verdict(tasks []*task) (int, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	worst, failed := d.least, 0
+	for rank, code := range d.codes {
+		if worst = max(worst, code); code == 0 {
+			continue
+		}
+		who := fmt.Sprintf("task %d on %s", rank, tasks[rank].Node)
+		if tasks[rank].relay {
+			who = tasks[rank].Node
+		}
+		if failed++; failed <= failuresShown {
+			d.errs = append(d.errs, fmt.Errorf("%s exited with code %d", who, code))
+		}
+	}
+	if failed > failuresShown {
+		d.errs = append(d.errs, fmt.Errorf("%d more tasks failed", failed-failuresShown))
+	}
+	if d.caught != 0 {
+		worst = cmp.Or(worst, 128+int(d.caught))
+		d.errs = append(d.errs, fmt.Errorf("the step was stopped: %s", d.caught))
+	}
+	return worst, errors.Join(d.errs...)
+}

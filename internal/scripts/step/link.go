@@ -1,0 +1,141 @@
+package step
+
+import (
+	"bufio"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/wire"
+	"tutti/internal/scripts/jobenv"
+)
+
+const (
+	// MarkName is the variable that names a process's watchdog.
+	MarkName = "TUTTI_RUN"
+	// ShepherdWord makes the watchdog verb run one agent's tasks of a step.
+	ShepherdWord = "tasks"
+	// Chunk is the most input or output in one message, and so the longest line that stays whole.
+	Chunk = 32 << 10
+	// Patience is how long a step waits for a node that does not answer.
+	Patience = 5 * time.Minute
+
+	// largestMessage has room for the roster of a million nodes.
+	largestMessage = 64 << 20
+)
+
+// A Link carries messages. Any goroutine may send, and one receives.
+type Link struct {
+	in  *bufio.Reader
+	mu  sync.Mutex
+	out *bufio.Writer
+}
+
+// NewLink returns a link over the two halves of a connection.
+func NewLink(in io.Reader, out io.Writer) *Link {
+	return &Link{in: bufio.NewReader(in), out: bufio.NewWriterSize(out, 2*Chunk)}
+}
+
+// Send returns no error, because Receive tells of a link that is broken.
+func (l *Link) Send(m proto.Message) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if _, err := protodelim.MarshalTo(l.out, m); err == nil {
+		l.out.Flush()
+	}
+}
+
+// Receive reads the next message into m.
+func (l *Link) Receive(m proto.Message) error {
+	return protodelim.UnmarshalOptions{MaxSize: largestMessage}.UnmarshalFrom(l.in, m)
+}
+
+// Words splits a list of a Launch.
+func Words(list []byte) []string {
+	words := strings.Split(string(list), "\x00")
+	return words[:len(words)-1]
+}
+
+func joinWords(words []string) (list []byte) {
+	for _, word := range words {
+		list = append(append(list, word...), 0)
+	}
+	return list
+}
+
+// Self returns a command that runs this program with no environment. It works
+// even if the program's file has been replaced.
+func Self(args ...string) *exec.Cmd {
+	return &exec.Cmd{Path: "/proc/self/exe", Args: append([]string{"tutti"}, args...), Env: []string{}, Dir: "/"}
+}
+
+// Shepherd returns a command that runs tasks. Its environment must have the mark.
+// In a group of its own, it is spared when its caller's group is signalled.
+func Shepherd(env []string) *exec.Cmd {
+	cmd := Self("watchdog", ShepherdWord)
+	cmd.Env, cmd.Stderr, cmd.SysProcAttr = env, os.Stderr, &syscall.SysProcAttr{Setpgid: true}
+	return cmd
+}
+
+// Desk returns the address at which the watchdog with this mark listens. Anyone can
+// list such addresses, so it is a digest: the mark also names a folder that is yet to be made.
+func Desk(mark string) *net.UnixAddr {
+	return &net.UnixAddr{Net: "unix", Name: fmt.Sprintf("@tutti-%.16x", sha256.Sum256([]byte(mark)))}
+}
+
+// Stopping reports whether a watchdog has begun to stop its processes, or is gone.
+func Stopping(mark string) bool {
+	conn, err := net.DialUnix("unix", nil, Desk(mark))
+	if err == nil {
+		conn.Close()
+	}
+	return errors.Is(err, syscall.ECONNREFUSED)
+}
+
+// DoorOfPiece returns where a piece of a hetjob, other than the first, takes commands.
+func DoorOfPiece(order *wire.StartShare, piece int) *wire.Door {
+	meeting := order.Setting.Meeting
+	return &wire.Door{
+		Address: net.JoinHostPort(meeting.Leads[piece], strconv.Itoa(jobenv.Port(order)+piece)),
+		Key:     meeting.Rendezvous + strconv.Itoa(piece),
+	}
+}
+
+// Lock returns a configuration with which each end of a connection proves that it
+// has a door's key. Both derive one key pair from it, and accept no other.
+func Lock(key string) (*tls.Config, error) {
+	seed := sha256.Sum256([]byte("door " + key))
+	private := ed25519.NewKeyFromSeed(seed[:])
+	public := private.Public().(ed25519.PublicKey)
+	certificate, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{}, &x509.Certificate{}, public, private)
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: private}},
+		ClientAuth:   tls.RequireAnyClientCert,
+		// There is no authority to check against. VerifyConnection does the checking.
+		InsecureSkipVerify:     true,
+		SessionTicketsDisabled: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if !public.Equal(state.PeerCertificates[0].PublicKey) {
+				return errors.New("it is not part of this job")
+			}
+			return nil
+		},
+	}, err
+}

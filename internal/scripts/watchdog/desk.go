@@ -1,0 +1,184 @@
+package watchdog
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scripts/step"
+)
+
+// rosterPoll is how often a step that is early looks for the roster.
+const rosterPoll = 2 * time.Millisecond
+
+// A desk is where a script's processes learn where its nodes are, and take turns
+// at their CPUs. It is open until the watchdog begins to stop the script.
+type desk struct {
+	folder folder
+	order  *wire.StartShare
+	layout func() *wire.Layout
+
+	mu      sync.Mutex
+	used    []int32 // the CPUs that steps have on each node
+	steps   int32
+	waiting []*turn
+}
+
+// A turn is one step's claim.
+type turn struct {
+	*wire.Claim
+	grant   *wire.Grant
+	granted chan struct{}
+}
+
+func openDesk(f folder, charge *rows.WatchdogCharge) (io.Closer, error) {
+	listener, err := net.ListenUnix("unix", step.Desk(filepath.Base(charge.Scratch)))
+	if err != nil {
+		return nil, err
+	}
+	var files syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
+		return nil, err
+	}
+	d := &desk{folder: f, order: charge.Order}
+	d.layout = sync.OnceValue(d.awaitLayout)
+	// Steps must leave the watchdog the descriptors that it needs to stop them.
+	seats := make(chan struct{}, files.Cur/2)
+	go func() {
+		for {
+			seats <- struct{}{}
+			conn, err := listener.AcceptUnix()
+			if errors.Is(err, net.ErrClosed) {
+				return
+			}
+			go func() {
+				if err == nil {
+					d.serve(conn)
+				}
+				<-seats
+			}()
+		}
+	}()
+	return listener, nil
+}
+
+func (d *desk) serve(conn *net.UnixConn) {
+	defer conn.Close()
+	link := step.NewLink(conn, conn)
+	if d.order.Task.GetScript() == nil || !isOurs(callerOf(conn)) {
+		link.Send(&wire.Layout{Refusal: "only a job's script, and the processes that it starts on its own node, can run commands on the job's nodes"})
+		return
+	}
+	link.Send(d.layout())
+	t := &turn{Claim: &wire.Claim{}, granted: make(chan struct{})}
+	if link.Receive(t.Claim) != nil || !d.enter(t) {
+		return
+	}
+	defer d.leave(t)
+	gone := make(chan struct{})
+	go func() {
+		_, _ = io.Copy(io.Discard, conn) // However it ends, the step is over.
+		close(gone)
+	}()
+	select {
+	case <-t.granted:
+		link.Send(t.grant)
+		<-gone
+	case <-gone:
+	}
+}
+
+// callerOf returns the process that made a connection, or zeros.
+func callerOf(conn *net.UnixConn) (caller syscall.Ucred) {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return caller
+	}
+	_ = raw.Control(func(fd uintptr) { // If it fails, caller stays zero.
+		if found, err := syscall.GetsockoptUcred(int(fd), syscall.SOL_SOCKET, syscall.SO_PEERCRED); err == nil {
+			caller = *found
+		}
+	})
+	return caller
+}
+
+func (d *desk) awaitLayout() *wire.Layout {
+	order := proto.CloneOf(d.order)
+	order.Task.Script = &tuttiv1.Script{Hetjob: order.Task.Script.Hetjob}
+	setting := order.Setting
+	roster := &wire.Roster{Nodes: setting.Nodes, Cpus: setting.Cpus, Door: make([]int32, len(order.Nodes)), Doors: []*wire.Door{{}}}
+	if len(setting.Cpus) == 0 {
+		return &wire.Layout{Refusal: "this cluster's scheduler is too old to run commands on a job's nodes"}
+	}
+	for len(setting.Cpus) > len(order.Nodes) && d.folder.read(rosterFile, roster) != nil {
+		time.Sleep(rosterPoll)
+	}
+	d.used = make([]int32, len(roster.Cpus))
+	return &wire.Layout{Order: order, Roster: roster}
+}
+
+// enter queues a claim, unless it is malformed.
+func (d *desk) enter(t *turn) bool {
+	if t.Required < 0 || int(t.Required) > len(t.Cpus) || len(t.Cpus) > len(t.Candidates) ||
+		slices.ContainsFunc(t.Candidates, func(n int32) bool { return n < 0 || int(n) >= len(d.used) }) {
+		return false
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.admit(t) {
+		d.waiting = append(d.waiting, t)
+	}
+	return true
+}
+
+// leave gives a step's CPUs to the oldest claims that they can meet.
+func (d *desk) leave(t *turn) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for i, n := range t.grant.GetNodes() {
+		d.used[n] -= t.Cpus[i]
+	}
+	d.waiting = slices.DeleteFunc(d.waiting, func(next *turn) bool { return next == t || d.admit(next) })
+}
+
+// admit grants a claim if there is room, on the least used nodes. A step that
+// wants more than a node has may have it to itself.
+func (d *desk) admit(t *turn) bool {
+	cpus := d.layout().Roster.Cpus
+	byUse := func(a, b int32) int { return cmp.Compare(d.used[a], d.used[b]) }
+	rest := slices.Clone(t.Candidates)
+	slices.SortStableFunc(rest[:t.Required], byUse)
+	slices.SortStableFunc(rest[t.Required:], byUse)
+	var nodes []int32
+	for place, n := range rest {
+		if len(nodes) == len(t.Cpus) {
+			break
+		}
+		if need := t.Cpus[len(nodes)]; need == 0 || d.used[n] == 0 || d.used[n]+need <= cpus[n] {
+			nodes = append(nodes, n)
+		} else if place < int(t.Required) {
+			return false
+		}
+	}
+	if len(nodes) < len(t.Cpus) {
+		return false
+	}
+	for i, n := range nodes {
+		d.used[n] += t.Cpus[i]
+	}
+	t.grant = &wire.Grant{Step: d.steps, Nodes: nodes}
+	d.steps++
+	close(t.granted)
+	return true
+}

@@ -1,0 +1,70 @@
+package watchdog
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"tutti/internal/contract/wire"
+	"tutti/internal/scripts/jobenv"
+)
+
+// redirect points the standard descriptors at the script's files. Only an ordinary
+// job's first attempt empties any, because other pieces or attempts may share them.
+func redirect(order *wire.StartShare, dir string) error {
+	script := order.Task.Script
+	path := func(name string) string {
+		if script.Patterns {
+			name = jobenv.FileName(name, order, jobenv.PlaceOfScript(order))
+		}
+		if filepath.IsAbs(name) {
+			return name
+		}
+		return filepath.Join(dir, name)
+	}
+	usual, keep := fmt.Sprintf("tutti-%d.out", order.Job), script.Append || order.Attempt > 1
+	if order.Lease != 0 {
+		usual, keep = fmt.Sprintf("tutti-%d-%d.out", order.Job, order.Task.Piece), true
+	}
+	output := path(cmp.Or(script.Output, usual))
+	if err := attach(jobenv.OpenOutput(output, keep, script.Patterns))(syscall.Stdout, syscall.Stderr); err != nil {
+		return fmt.Errorf("cannot open the output file: %w", err)
+	}
+	if err := tell(&wire.ShareState{Output: strings.ToValidUTF8(output, "?")}); err != nil {
+		return err
+	}
+	if script.Error != "" {
+		name := path(script.Error)
+		if err := attach(jobenv.OpenOutput(name, keep, script.Patterns))(syscall.Stderr); err != nil {
+			return fmt.Errorf("cannot open the error file: %w", err)
+		}
+		if err := tell(&wire.ShareState{Error: strings.ToValidUTF8(name, "?")}); err != nil {
+			return err
+		}
+	}
+	if script.Input != "" {
+		if err := attach(os.OpenFile(path(script.Input), os.O_RDONLY|syscall.O_NOCTTY, 0))(syscall.Stdin); err != nil {
+			return fmt.Errorf("cannot open the input file: %w", err)
+		}
+	}
+	return nil
+}
+
+// attach takes the result of opening a file, and moves the file to some descriptors.
+func attach(file *os.File, err error) func(fds ...int) error {
+	return func(fds ...int) error {
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		for _, fd := range fds {
+			err = cmp.Or(err, unix.Dup2(int(file.Fd()), fd))
+		}
+		return err
+	}
+}

@@ -1,0 +1,129 @@
+package watchdog
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+)
+
+// A folder is all that an agent and one watchdog share, so either can be
+// replaced without the other. Only the agent's user can enter it.
+type folder string
+
+const (
+	// chargeFile is written once, before the watchdog starts.
+	chargeFile = "charge"
+	// accountFile is replaced by the watchdog at each change.
+	accountFile = "account"
+	// rosterFile is written by the agent, once the script's other shares have started.
+	rosterFile = "roster"
+	// swapFile is written by the agent if some of the script's other nodes have been replaced.
+	swapFile = "swap"
+	// wishesPipe is a FIFO that carries wishes to the watchdog.
+	wishesPipe = "wishes"
+	// bellPipe is a FIFO that only the watchdog writes. A byte says that the
+	// account has changed, and the end of the file that the watchdog is gone.
+	bellPipe = "bell"
+
+	formatVersion = 1
+)
+
+// A wish is all that an agent has asked of a watchdog since its start.
+type wish struct {
+	Lease int64
+	Kill  wire.Outcome
+}
+
+func (f folder) path(name string) string { return filepath.Join(string(f), name) }
+
+func (f folder) create(charge *rows.WatchdogCharge) error {
+	if err := os.Mkdir(string(f), 0o700); err != nil {
+		return err
+	}
+	for _, name := range []string{wishesPipe, bellPipe} {
+		if err := unix.Mkfifo(f.path(name), 0o600); err != nil {
+			return &os.PathError{Op: "mkfifo", Path: f.path(name), Err: err}
+		}
+	}
+	if err := f.write(chargeFile, charge, true); err != nil {
+		return err
+	}
+	return syncPath(filepath.Dir(string(f)))
+}
+
+func (f folder) charge() (*rows.WatchdogCharge, error) {
+	charge := &rows.WatchdogCharge{}
+	if err := f.read(chargeFile, charge); err != nil {
+		return nil, err
+	}
+	if charge.Version != formatVersion {
+		return nil, fmt.Errorf("%s has format %d, and this program reads format %d", f.path(chargeFile), charge.Version, formatVersion)
+	}
+	return charge, nil
+}
+
+// account returns what the watchdog last said. Only its last word is synced, so
+// an account that cannot be read is one of a script that was not seen to end.
+func (f folder) account(share uint64) *rows.WatchdogAccount {
+	account := &rows.WatchdogAccount{}
+	if err := f.read(accountFile, account); err != nil || account.State == nil {
+		return &rows.WatchdogAccount{State: &wire.ShareState{Share: share, Phase: wire.ShareState_PHASE_WAITING}}
+	}
+	return account
+}
+
+func (f folder) read(name string, m proto.Message) error {
+	data, err := os.ReadFile(f.path(name))
+	if err != nil {
+		return err
+	}
+	if err := proto.Unmarshal(data, m); err != nil {
+		return fmt.Errorf("reading %s: %w", f.path(name), err)
+	}
+	return nil
+}
+
+// write replaces a file in one step.
+func (f folder) write(name string, m proto.Message, durable bool) error {
+	data, err := proto.Marshal(m)
+	if err != nil {
+		return err
+	}
+	draft := f.path(name + ".new")
+	if err := os.WriteFile(draft, data, 0o600); err != nil {
+		return err
+	}
+	if !durable {
+		return os.Rename(draft, f.path(name))
+	}
+	if err := syncPath(draft); err != nil {
+		return err
+	}
+	return cmp.Or(os.Rename(draft, f.path(name)), syncPath(string(f)))
+}
+
+func syncPath(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(file.Sync(), file.Close())
+}
+
+// Now reads CLOCK_BOOTTIME, the clock of every time in an order. It never steps,
+// and it runs while the machine is suspended.
+func Now() core.Time {
+	var t unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &t); err != nil {
+		panic("reading CLOCK_BOOTTIME: " + err.Error())
+	}
+	return core.Time(t.Nano())
+}

@@ -1,0 +1,115 @@
+package watchdog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
+)
+
+var errTooLate = errors.New(agent.TooLate)
+
+// launch turns this process into the script, or into what stands by for it. It
+// is a process of its own so that it has nothing but the owner's rights when it
+// opens the owner's paths, and so that a hung file system cannot hold up the
+// watchdog. It tells the watchdog how it went on a pipe that exec closes.
+func launch(charge *rows.WatchdogCharge) error {
+	become := becomeScript
+	if standsBy(charge.Order) {
+		become = standBy
+	}
+	err := become(charge)
+	if err == nil {
+		return nil
+	}
+	word := failure(err.Error())
+	switch {
+	case errors.Is(err, errTooLate):
+		word.Outcome = wire.Outcome_OUTCOME_NOT_STARTED
+	case errors.Is(err, syscall.EADDRINUSE):
+		word.Outcome, word.Detail = wire.Outcome_OUTCOME_NOT_STARTED, agent.PortTaken
+	}
+	return cmp.Or(tell(word), err)
+}
+
+// tell adds fields to what the watchdog will read.
+func tell(word *wire.ShareState) error {
+	data, err := proto.Marshal(word)
+	if err == nil {
+		_, err = syscall.Write(inherited, data)
+	}
+	return err
+}
+
+func becomeScript(charge *rows.WatchdogCharge) error {
+	order := charge.Order
+	owner, err := becomeOwner(order.Task.User)
+	if err != nil {
+		return err
+	}
+	syscall.Umask(0o022)
+	dir := cmp.Or(order.Task.Script.Dir, owner.HomeDir)
+	if err := os.Chdir(dir); err != nil {
+		return fmt.Errorf("cannot enter the working folder: %w", err)
+	}
+	if err := redirect(order, dir); err != nil {
+		return err
+	}
+	text := clean(order.Task.Script.Text)
+	file := filepath.Join(charge.Scratch, "script")
+	if err := os.Mkdir(charge.Scratch, 0o700); err != nil {
+		return fmt.Errorf("cannot save the script: %w", err)
+	}
+	if err := os.WriteFile(file, []byte(text), 0o700); err != nil {
+		return fmt.Errorf("cannot save the script: %w", err)
+	}
+	program := interpreter(text)
+	env, err := outlastProfile(charge, program, environment(charge, owner, dir))
+	if err != nil {
+		return fmt.Errorf("cannot save the script: %w", err)
+	}
+	if err := begin(order); err != nil {
+		return err
+	}
+	argv := slices.Concat(program, []string{file}, order.Task.Script.Args)
+	err = syscall.Exec(argv[0], argv, env)
+	return fmt.Errorf("cannot run the script with %.200q: %w", argv[0], err)
+}
+
+// begin is the last step before anything of the owner's can run.
+func begin(order *wire.StartShare) error {
+	if err := dieWithWatchdog(); err != nil {
+		return err
+	}
+	now := Now()
+	if now > core.Time(order.Window.Closes) {
+		return errTooLate
+	}
+	return tell(&wire.ShareState{Started: int64(now)})
+}
+
+func removeScratch(charge *rows.WatchdogCharge) {
+	_ = os.RemoveAll(charge.Scratch) // It is the owner's, who may have made it impossible to remove.
+}
+
+// dieWithWatchdog must follow the change of user, which would undo it.
+func dieWithWatchdog() error {
+	if err := unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(syscall.SIGKILL), 0, 0, 0); err != nil {
+		return os.NewSyscallError("prctl", err)
+	}
+	if watchdog, err := unix.Getsid(0); err != nil || watchdog != os.Getppid() {
+		return errors.New("the script's watchdog is gone")
+	}
+	return nil
+}

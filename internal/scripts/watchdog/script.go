@@ -1,0 +1,66 @@
+package watchdog
+
+import (
+	"fmt"
+	"os"
+	"os/user"
+	"path/filepath"
+	"strings"
+
+	"tutti/internal/contract/rows"
+	"tutti/internal/scripts/jobenv"
+	"tutti/internal/scripts/step"
+)
+
+// clean undoes what editors add: a byte order mark, CRLF line ends, and blank
+// space before the #! line.
+func clean(text string) string {
+	text = strings.ReplaceAll(strings.TrimPrefix(text, "\ufeff"), "\r\n", "\n")
+	if trimmed := strings.TrimLeft(text, " \t\n"); strings.HasPrefix(trimmed, "#!") {
+		return trimmed
+	}
+	return text
+}
+
+// interpreter reads the #! line as Linux does: a program, and at most one
+// argument. Running that program directly works on a noexec /tmp.
+func interpreter(text string) []string {
+	line, _, _ := strings.Cut(text, "\n")
+	line, ok := strings.CutPrefix(line, "#!")
+	if line = strings.TrimSpace(line); !ok || line == "" {
+		return []string{"/bin/sh"}
+	}
+	if gap := strings.IndexAny(line, " \t"); gap >= 0 {
+		return []string{line[:gap], strings.TrimSpace(line[gap:])}
+	}
+	return []string{line}
+}
+
+// mark is the entry in a script's environment by which its processes can be found.
+func mark(charge *rows.WatchdogCharge) string {
+	return step.MarkName + "=" + filepath.Base(charge.Scratch)
+}
+
+// environment returns what the script's own process starts with.
+func environment(charge *rows.WatchdogCharge, owner *user.User, dir string) []string {
+	return jobenv.Merge(jobenv.WithCommands(jobenv.OfScript(charge.Order, owner), charge.Links), []string{
+		"PWD=" + dir, fmt.Sprint("SLURM_TASK_PID=", os.Getpid()), mark(charge),
+	})
+}
+
+// outlastProfile keeps Slurm's commands on the PATH of a script that starts with
+// "#!/bin/bash -l", whose profile may set PATH afresh. Bash reads BASH_ENV after it.
+func outlastProfile(charge *rows.WatchdogCharge, program, env []string) ([]string, error) {
+	option := program[len(program)-1]
+	if charge.Links == "" || filepath.Base(program[0]) != "bash" || !strings.HasPrefix(option, "-") || !strings.Contains(option, "l") {
+		return env, nil
+	}
+	const text = `PATH=$TUTTI_LINKS:$PATH BASH_ENV=$TUTTI_BASH_ENV
+unset TUTTI_LINKS TUTTI_BASH_ENV
+[ ! -r "$BASH_ENV" ] || . "$BASH_ENV"
+`
+	file := filepath.Join(charge.Scratch, "bash-env")
+	return jobenv.Merge(env, []string{
+		"TUTTI_LINKS=" + jobenv.Commands(env, charge.Links), "TUTTI_BASH_ENV=" + jobenv.Value(env, "BASH_ENV"), "BASH_ENV=" + file,
+	}), os.WriteFile(file, []byte(text), 0o600)
+}

@@ -1,0 +1,221 @@
+// Package watchdog runs real scripts, on Linux. Each has a process of its own,
+// its watchdog, which starts it within its window, stops it at its lease or
+// limit, and records how it ended. It does so whatever happens to the agent.
+//
+// [Scripts] is the agent's side, and [Main] is the watchdog's.
+package watchdog
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+)
+
+// Scripts implements agent.Scripts. Its methods are called from the agent's
+// goroutine, whose clock must be [Now].
+type Scripts struct {
+	// Links, if set before the first Start, is the folder for [jobenv.WithCommands].
+	Links string
+
+	dir, boot  string
+	background func(work, done func())
+	adopted    []*wire.StartShare
+	wards      map[uint64]*ward
+	listening  bool
+
+	mu     sync.Mutex
+	news   []*wire.ShareState
+	posted chan struct{} // holds a token when there may be news
+	closed chan struct{}
+}
+
+// Open takes charge of the scripts that are recorded in dir, which it creates.
+// Background is the agent's core.World.Background.
+func Open(dir string, background func(work, done func())) (*Scripts, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	// Watchdogs are known by their folders' paths, so there must be one spelling.
+	if dir, err = filepath.EvalSymlinks(dir); err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	s := &Scripts{
+		dir: dir, boot: string(boot), background: background,
+		wards: map[uint64]*ward{}, posted: make(chan struct{}, 1), closed: make(chan struct{}),
+	}
+	for _, entry := range entries {
+		if err := s.adopt(folder(filepath.Join(dir, entry.Name()))); err != nil {
+			return nil, errors.Join(err, s.Close())
+		}
+	}
+	// After a lost or old disk, a script may still be running that nothing here
+	// records. Its watchdog is stopping it, and until then the node is not empty.
+	for anyWatchdog(func(f folder) bool { return filepath.Dir(string(f)) == dir && !s.guards(f) }) {
+		time.Sleep(killRetry)
+	}
+	return s, nil
+}
+
+func (s *Scripts) guards(f folder) bool {
+	return slices.ContainsFunc(s.adopted, func(order *wire.StartShare) bool { return s.wards[order.Share].folder == f })
+}
+
+func (s *Scripts) adopt(f folder) error {
+	charge, err := f.charge()
+	if errors.Is(err, fs.ErrNotExist) {
+		// It was being made or removed, so it has no watchdog.
+		return os.RemoveAll(string(f))
+	}
+	if err != nil {
+		return err
+	}
+	w := s.newWard(f, charge)
+	s.adopted = append(s.adopted, charge.Order)
+	if w.relay() {
+		go w.follow()
+	} else {
+		w.conclude()
+	}
+	return nil
+}
+
+// Close lets go of the scripts, which run on.
+func (s *Scripts) Close() error {
+	if !s.isClosed() {
+		close(s.closed)
+	}
+	return nil
+}
+
+// Adopt returns the orders of the scripts that Open found.
+func (s *Scripts) Adopt() []*wire.StartShare { return s.adopted }
+
+// Start gives a script to a new watchdog.
+func (s *Scripts) Start(order *wire.StartShare) {
+	charge := &rows.WatchdogCharge{
+		Version: formatVersion, Order: order, Boot: s.boot, Links: s.Links,
+		Scratch: filepath.Join(os.TempDir(), "tutti-script-"+rand.Text()),
+	}
+	go s.newWard(folder(filepath.Join(s.dir, fmt.Sprintf("%016x", order.Share))), charge).start()
+}
+
+// Extend passes a lease on. News tells when the watchdog has it.
+func (s *Scripts) Extend(order *wire.ExtendShare) {
+	s.wards[order.Share].ask(wish{Lease: order.Lease})
+}
+
+// Kill asks for a script to be stopped, or never started.
+func (s *Scripts) Kill(order *wire.KillShare) {
+	s.wards[order.Share].ask(wish{Kill: order.Outcome})
+}
+
+// Introduce leaves a roster for the script's watchdog.
+func (s *Scripts) Introduce(roster *wire.Roster) {
+	s.wards[roster.Share].leave(roster)
+}
+
+// Forget removes the record of a script that has ended.
+func (s *Scripts) Forget(share uint64) {
+	f := s.wards[share].folder
+	delete(s.wards, share)
+	// A record that is left behind is reported, and forgotten, after the next restart.
+	s.background(func() { _ = os.RemoveAll(string(f)) }, func() {})
+}
+
+// News returns the states that scripts have reached since the last call.
+func (s *Scripts) News() []*wire.ShareState {
+	if !s.listening && len(s.wards) > 0 {
+		s.listening = true
+		s.background(func() {
+			select {
+			case <-s.posted:
+			case <-s.closed:
+			}
+		}, func() { s.listening = s.isClosed() })
+	}
+	return s.takeNews()
+}
+
+func (s *Scripts) isClosed() bool {
+	select {
+	case <-s.closed:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s *Scripts) takeNews() []*wire.ShareState {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	news := s.news
+	s.news = nil
+	return news
+}
+
+func (s *Scripts) post(state *wire.ShareState) {
+	s.mu.Lock()
+	s.news = append(s.news, state)
+	s.mu.Unlock()
+	nudge(s.posted)
+}
+
+func nudge(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// StopAll ends the scripts that are recorded in dir, whose agent must not be
+// running, and waits for them. The next agent reports that their node failed.
+func StopAll(dir string) error {
+	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	s, err := Open(dir, nil)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	left := slices.Clone(s.adopted)
+	for _, order := range left {
+		s.Kill(&wire.KillShare{Share: order.Share, Outcome: wire.Outcome_OUTCOME_NODE_FAILURE})
+	}
+	timeout := time.After(3 * core.KillGrace)
+	for len(left) > 0 {
+		select {
+		case <-timeout:
+			return fmt.Errorf("the script of job %d could not be stopped; see %s", left[0].Job, dir)
+		case <-s.posted:
+		}
+		for _, state := range s.takeNews() {
+			left = slices.DeleteFunc(left, func(order *wire.StartShare) bool {
+				return order.Share == state.Share && state.Phase == wire.ShareState_PHASE_ENDED
+			})
+		}
+	}
+	return nil
+}

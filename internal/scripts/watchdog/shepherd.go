@@ -1,0 +1,156 @@
+package watchdog
+
+import (
+	"errors"
+	"io"
+	"os"
+	"os/signal"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scripts/step"
+)
+
+// inputBacklog is how many pieces of standard input one task may leave unread
+// before it holds up the others.
+const inputBacklog = 2048
+
+// A shepherd is the process above one step's tasks on one agent. It has the owner's
+// rights, and is itself below a watchdog, so the job's terms bind it. It stays until
+// all that its tasks made is gone, and stops them if its caller goes.
+type shepherd struct {
+	link *step.Link
+	// ranks has the tasks that are running, by process id.
+	ranks   map[int]int32
+	inputs  []chan []byte
+	copying sync.WaitGroup
+}
+
+type exit struct {
+	pid    int
+	status syscall.WaitStatus
+}
+
+// tend runs the step that standard input describes, and reports on standard output.
+func tend() error {
+	terminated := make(chan os.Signal, 1)
+	signal.Notify(terminated, syscall.SIGTERM)
+	// Catching SIGPIPE outlives the caller, and unlike ignoring it is not inherited.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	s := &shepherd{link: step.NewLink(os.Stdin, os.Stdout), ranks: map[int]int32{}}
+	first := &wire.ToTasks{}
+	if err := s.link.Receive(first); errors.Is(err, io.EOF) {
+		return nil // The caller could not reach all of its nodes.
+	} else if err != nil {
+		return err
+	}
+	orders, mark := make(chan *wire.ToTasks), os.Getenv(step.MarkName)
+	go s.listen(orders)
+	last := &wire.FromTasks{Body: &wire.FromTasks_Done{Done: true}}
+	if err := s.start(first.GetLaunch()); err != nil {
+		last.Body = &wire.FromTasks_Refusal{Refusal: strings.ToValidUTF8(err.Error(), "?")}
+	}
+	s.watch(orders, terminated)
+	s.copying.Wait()
+	if step.Stopping(mark) {
+		return nil
+	}
+	s.link.Send(last)
+	// A connection that is closed with anything unread may lose what was sent on it.
+	for range orders { //nolint:revive // It only waits for the caller to close.
+	}
+	return nil
+}
+
+func (s *shepherd) listen(orders chan<- *wire.ToTasks) {
+	defer close(orders)
+	for {
+		order := &wire.ToTasks{}
+		if s.link.Receive(order) != nil {
+			return
+		}
+		orders <- order
+	}
+}
+
+// watch returns once no process is left. It never waits for the caller.
+func (s *shepherd) watch(orders <-chan *wire.ToTasks, terminated <-chan os.Signal) {
+	exits := make(chan exit)
+	go reapAll(exits)
+	var kill, tidy <-chan time.Time
+	// Many programs give up their own cleaning at a second SIGTERM, so there is one.
+	stop := func(signalled bool) {
+		if kill == nil {
+			if kill = time.After(core.KillGrace); !signalled {
+				signalDescendants(syscall.SIGTERM)
+			}
+		}
+	}
+	for {
+		select {
+		case ended, more := <-exits:
+			if !more {
+				return
+			}
+			if s.report(ended); len(s.ranks) == 0 && tidy == nil {
+				tidy = time.After(killRetry) // Looking for leftovers is slow, and there are seldom any.
+			}
+		case order, more := <-orders:
+			if !more {
+				orders = nil
+			}
+			if !more || order.GetStop() {
+				stop(false)
+			}
+			s.obey(order)
+		case <-terminated:
+			stop(true)
+		case <-tidy:
+			stop(false)
+		case <-kill:
+			signalDescendants(syscall.SIGKILL)
+			kill = time.After(killRetry)
+		}
+	}
+}
+
+func reapAll(exits chan<- exit) {
+	defer close(exits)
+	for {
+		var status syscall.WaitStatus
+		if pid, err := syscall.Wait4(-1, &status, syscall.WALL, nil); err == nil {
+			exits <- exit{pid, status}
+		} else if errors.Is(err, syscall.ECHILD) {
+			return
+		}
+	}
+}
+
+func (s *shepherd) report(ended exit) {
+	if rank, ok := s.ranks[ended.pid]; ok {
+		delete(s.ranks, ended.pid)
+		s.copying.Go(func() {
+			s.link.Send(&wire.FromTasks{Rank: rank, Body: &wire.FromTasks_ExitCode{ExitCode: exitCode(ended.status)}})
+		})
+	}
+}
+
+func (s *shepherd) obey(order *wire.ToTasks) {
+	switch body := order.GetBody().(type) {
+	case *wire.ToTasks_Signal:
+		for pid := range s.ranks {
+			_ = syscall.Kill(pid, syscall.Signal(body.Signal)) // It may have just ended.
+		}
+	case *wire.ToTasks_Input:
+		go func() {
+			for _, input := range s.inputs {
+				input <- body.Input
+			}
+			s.link.Send(&wire.FromTasks{Body: &wire.FromTasks_WantsInput{WantsInput: true}})
+		}()
+	}
+}

@@ -1,0 +1,126 @@
+package watchdog
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"os/signal"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scripts/step"
+)
+
+// strangers is how many connections may be yet to show the key.
+const strangers = 1024
+
+// standsBy reports whether a share runs no script, but the commands of one that
+// runs elsewhere: on another of the piece's agents, or in piece 0 of a hetjob.
+func standsBy(order *wire.StartShare) bool {
+	script := order.Task.GetScript()
+	return script == nil || script.Hetjob && order.Task.Piece > 0
+}
+
+// standBy opens a door, and starts a shepherd for each caller that has its key.
+// It returns once the watchdog has stopped the share, and their output has left.
+// A door that cannot be opened fails only the commands, as a script may run none.
+func standBy(charge *rows.WatchdogCharge) error {
+	order := charge.Order
+	ctx, cancel := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	defer cancel()
+	listener, door, env, err := openDoor(charge)
+	if err != nil && order.Task.Script != nil {
+		return err // Piece 0 could not learn of the trouble.
+	} else if err != nil {
+		door = &wire.Door{Trouble: strings.ToValidUTF8(err.Error(), "?")}
+	}
+	if err := cmp.Or(tell(&wire.ShareState{Door: door}), begin(order), syscall.Close(inherited)); err != nil {
+		return err
+	}
+	if listener == nil {
+		<-ctx.Done()
+		return nil
+	}
+	context.AfterFunc(ctx, func() { listener.Close() })
+	var callers sync.WaitGroup
+	for unknown := make(chan struct{}, strangers); ; {
+		conn, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			break
+		} else if err != nil {
+			time.Sleep(killRetry) // It is out of descriptors.
+			continue
+		}
+		unknown <- struct{}{}
+		callers.Go(func() {
+			defer conn.Close()
+			brief, cancel := context.WithTimeout(ctx, step.Patience)
+			err := conn.(*tls.Conn).HandshakeContext(brief)
+			cancel()
+			if <-unknown; err == nil {
+				attend(conn, env)
+			}
+		})
+	}
+	callers.Wait()
+	return nil
+}
+
+// openDoor becomes the owner and listens. It also returns the shepherds' environment.
+func openDoor(charge *rows.WatchdogCharge) (net.Listener, *wire.Door, []string, error) {
+	order := charge.Order
+	owner, err := becomeOwner(order.Task.User)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	host := order.Setting.Host
+	door, env := &wire.Door{Address: net.JoinHostPort(host, "0"), Key: rand.Text()}, []string{mark(charge)}
+	if order.Task.Script != nil {
+		door, env = step.DoorOfPiece(order, int(order.Task.Piece)), environment(charge, owner, "/")
+	}
+	config, err := step.Lock(door.Key)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	// A host's name need not mean the same address on the host as it does to others.
+	address := door.Address[strings.LastIndexByte(door.Address, ':'):]
+	if host == "localhost" || net.ParseIP(host).IsLoopback() {
+		address = door.Address
+	}
+	listener, err := tls.Listen("tcp", address, config)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	door.Address = net.JoinHostPort(host, strconv.Itoa(listener.Addr().(*net.TCPAddr).Port))
+	return listener, door, env, nil
+}
+
+// attend joins a caller to a new shepherd, until that exits.
+func attend(conn net.Conn, env []string) {
+	shepherd := step.Shepherd(env)
+	shepherd.Stdout = conn
+	orders, err := shepherd.StdinPipe()
+	if err == nil {
+		err = shepherd.Start()
+	}
+	if err != nil {
+		link := step.NewLink(conn, conn)
+		link.Send(&wire.FromTasks{Body: &wire.FromTasks_Refusal{Refusal: err.Error()}})
+		_, _ = io.Copy(io.Discard, conn) // Closing with the launch unread could lose the refusal.
+		return
+	}
+	go func() {
+		_, _ = io.Copy(orders, conn) // However it ends, the caller is gone.
+		orders.Close()
+	}()
+	_ = shepherd.Wait() // The caller can tell from what it was sent.
+}

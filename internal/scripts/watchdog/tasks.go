@@ -1,0 +1,130 @@
+package watchdog
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+
+	"tutti/internal/contract/wire"
+	"tutti/internal/scripts/step"
+)
+
+// start starts the tasks. One that cannot be started has exit code 127.
+func (s *shepherd) start(launch *wire.Launch) error {
+	dir := string(launch.GetDir())
+	if err := cmp.Or(becomeSubreaper(), os.Chdir(dir)); err != nil {
+		return err
+	}
+	syscall.Umask(int(launch.Umask))
+	for resource, soft := range launch.Limits {
+		var limit syscall.Rlimit
+		if syscall.Getrlimit(int(resource), &limit) == nil {
+			limit.Cur = min(soft, limit.Max)
+			_ = syscall.Setrlimit(int(resource), &limit) // Any value up to the hard limit is allowed.
+		}
+	}
+	path, args, env, err := command(launch)
+	if err != nil {
+		return err
+	}
+	for _, task := range launch.Tasks {
+		cmd := &exec.Cmd{Path: path, Args: args, Env: slices.Concat(env, task.Env, []string{"PWD=" + dir})}
+		if err := s.startTask(cmd, task, launch.Unbuffered); err != nil {
+			s.copying.Go(func() {
+				s.link.Send(&wire.FromTasks{Rank: task.Rank, Body: &wire.FromTasks_Error{Error: fmt.Appendln(nil, "tutti:", err)}})
+				s.link.Send(&wire.FromTasks{Rank: task.Rank, Body: &wire.FromTasks_ExitCode{ExitCode: step.NotStarted}})
+			})
+		}
+	}
+	return nil
+}
+
+// command works out what to run. As in Slurm, a program that is not on the
+// caller's PATH may be in its working folder.
+func command(launch *wire.Launch) (path string, args, env []string, err error) {
+	args, env = step.Words(launch.Args), step.Words(launch.Env)
+	if launch.Relay {
+		ofRun := func(entry string) bool {
+			return strings.HasPrefix(entry, "SLURM") || strings.HasPrefix(entry, "TUTTI_")
+		}
+		own := slices.DeleteFunc(os.Environ(), func(entry string) bool { return !ofRun(entry) })
+		relay := step.Self(append([]string{"srun"}, args...)...)
+		return relay.Path, relay.Args, append(slices.DeleteFunc(env, ofRun), own...), nil
+	}
+	if len(args) == 0 {
+		return "", nil, nil, errors.New("there is no command")
+	}
+	env = append(env, step.MarkName+"="+os.Getenv(step.MarkName))
+	if err := os.Setenv("PATH", string(launch.Path)+":."); err != nil {
+		return "", nil, nil, err
+	}
+	if path, err = exec.LookPath(args[0]); errors.Is(err, exec.ErrDot) {
+		err = nil
+	}
+	return path, args, env, err
+}
+
+func (s *shepherd) startTask(cmd *exec.Cmd, task *wire.Launch_Member, unbuffered bool) error {
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	stdout, outErr := cmd.StdoutPipe()
+	stderr, errErr := cmd.StderrPipe()
+	if err := cmp.Or(outErr, errErr); err != nil {
+		return err
+	}
+	if task.ReadsInput {
+		stdin, err := cmd.StdinPipe()
+		if err != nil {
+			return err
+		}
+		input := make(chan []byte, inputBacklog)
+		s.inputs = append(s.inputs, input)
+		go func() {
+			for data := <-input; len(data) > 0; data = <-input {
+				_, _ = stdin.Write(data) // A task need not read it all.
+			}
+			stdin.Close()
+		}()
+	}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	s.ranks[cmd.Process.Pid] = task.Rank
+	s.copying.Go(func() {
+		copyLines(stdout.Read, unbuffered, func(data []byte) {
+			s.link.Send(&wire.FromTasks{Rank: task.Rank, Body: &wire.FromTasks_Output{Output: data}})
+		})
+	})
+	s.copying.Go(func() {
+		copyLines(stderr.Read, unbuffered, func(data []byte) {
+			s.link.Send(&wire.FromTasks{Rank: task.Rank, Body: &wire.FromTasks_Error{Error: data}})
+		})
+	})
+	return cmd.Process.Release()
+}
+
+// copyLines passes on whole lines, so that those of two tasks are not mixed. It
+// splits only a line that is longer than its buffer.
+func copyLines(read func([]byte) (int, error), unbuffered bool, send func([]byte)) {
+	buffer, held := make([]byte, step.Chunk), 0
+	for {
+		n, err := read(buffer[held:])
+		held += n
+		whole := bytes.LastIndexByte(buffer[:held], '\n') + 1
+		if unbuffered || err != nil || whole == 0 && held == len(buffer) {
+			whole = held
+		}
+		if whole > 0 {
+			send(buffer[:whole])
+			held = copy(buffer, buffer[whole:held])
+		}
+		if err != nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,176 @@
+package watchdog
+
+import (
+	"cmp"
+	"encoding/binary"
+	"os"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scripts/step"
+)
+
+// A ward is one watchdog, as its agent sees it.
+type ward struct {
+	scripts *Scripts
+	folder  folder
+	charge  *rows.WatchdogCharge
+
+	leaving chan struct{} // closed once the latest roster is written
+	ended   chan struct{} // closed once the watchdog is gone
+
+	mu     sync.Mutex
+	wish   wish
+	wished chan struct{} // holds a token when wish has changed
+}
+
+func (s *Scripts) newWard(f folder, charge *rows.WatchdogCharge) *ward {
+	w := &ward{scripts: s, folder: f, charge: charge, wished: make(chan struct{}, 1), ended: make(chan struct{})}
+	s.wards[charge.Order.Share] = w
+	return w
+}
+
+func (w *ward) start() {
+	if err := w.spawn(); err != nil {
+		state := failure("the agent could not start a watchdog: " + err.Error())
+		state.Share, state.Phase, state.Ended = w.charge.Order.Share, wire.ShareState_PHASE_ENDED, int64(Now())
+		close(w.ended)
+		w.scripts.post(state)
+		return
+	}
+	w.follow()
+}
+
+// failure describes a script that could not be started, with a shell's exit code for that.
+func failure(detail string) *wire.ShareState {
+	return &wire.ShareState{Outcome: wire.Outcome_OUTCOME_FAILED, ExitCode: 127, Detail: strings.ToValidUTF8(detail, "?")}
+}
+
+func (w *ward) spawn() error {
+	if err := w.folder.create(w.charge); err != nil {
+		return err
+	}
+	// The watchdog inherits its end of the bell, so there is no moment at which
+	// it exists and a restarted agent could take it for gone.
+	bell, err := os.OpenFile(w.folder.path(bellPipe), os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer bell.Close()
+	cmd := step.Self("watchdog", string(w.folder))
+	cmd.ExtraFiles, cmd.SysProcAttr = []*os.File{bell}, &syscall.SysProcAttr{Setsid: true}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	go cmd.Wait() //nolint:errcheck // This only reaps it. Its account says how it went.
+	return nil
+}
+
+func (w *ward) ask(more wish) {
+	w.mu.Lock()
+	w.wish = wish{Lease: max(w.wish.Lease, more.Lease), Kill: cmp.Or(w.wish.Kill, more.Kill)}
+	w.mu.Unlock()
+	nudge(w.wished)
+}
+
+// leave writes a roster, once the one before it is written. It waits for the folder
+// to be made, and for a full disk to clear.
+func (w *ward) leave(roster *wire.Roster) {
+	name := rosterFile
+	if len(roster.Doors) == 0 {
+		name = swapFile
+	}
+	before, done := w.leaving, make(chan struct{})
+	w.leaving = done
+	go func() {
+		defer close(done)
+		if before != nil {
+			<-before
+		}
+		for w.folder.write(name, roster, false) != nil {
+			select {
+			case <-w.ended:
+				return
+			case <-time.After(killRetry):
+			}
+		}
+	}()
+}
+
+// follow passes wishes down and news up, until the watchdog is gone or the
+// agent closes. A watchdog whose pipes cannot be opened is dealt with as gone.
+func (w *ward) follow() {
+	defer w.conclude()
+	bell, err := os.OpenFile(w.folder.path(bellPipe), os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return
+	}
+	defer bell.Close()
+	wishes, err := os.OpenFile(w.folder.path(wishesPipe), os.O_RDWR, 0)
+	if err != nil {
+		return
+	}
+	defer wishes.Close()
+
+	go func() {
+		defer bell.Close()
+		for {
+			select {
+			case <-w.wished:
+				w.mu.Lock()
+				latest := w.wish
+				w.mu.Unlock()
+				_ = binary.Write(wishes, binary.NativeEndian, latest) // It fails only once the watchdog is gone.
+			case <-w.ended:
+				return
+			case <-w.scripts.closed:
+				return
+			}
+		}
+	}()
+	for rings := make([]byte, 512); err == nil; _, err = bell.Read(rings) {
+		w.relay()
+	}
+}
+
+// relay posts the watchdog's account, and reports whether it did. An end is
+// left for conclude, which also clears up.
+func (w *ward) relay() bool {
+	state := w.read().State
+	if state.Phase == wire.ShareState_PHASE_ENDED {
+		return false
+	}
+	w.scripts.post(state)
+	return true
+}
+
+func (w *ward) read() *rows.WatchdogAccount {
+	account := w.folder.account(w.charge.Order.Share)
+	if w.charge.Boot != w.scripts.boot {
+		// Its times and process numbers mean nothing now.
+		account.Pid, account.State.Started, account.State.Ended = 0, int64(Now()), int64(Now())
+	}
+	return account
+}
+
+// conclude posts the end of a script whose watchdog is gone.
+func (w *ward) conclude() {
+	close(w.ended)
+	if w.scripts.isClosed() {
+		return
+	}
+	account := w.read()
+	state := account.State
+	if state.Phase != wire.ShareState_PHASE_ENDED {
+		killOrphans(w.charge, account)
+		removeScratch(w.charge)
+		state.Phase, state.Ended = wire.ShareState_PHASE_ENDED, int64(Now())
+		state.Outcome, state.Detail = wire.Outcome_OUTCOME_NODE_FAILURE, "the script's watchdog was killed, or its machine restarted"
+		_ = w.folder.write(accountFile, account, false) // If it is lost, the next agent concludes the same.
+	}
+	w.scripts.post(state)
+}

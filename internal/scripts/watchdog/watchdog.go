@@ -1,0 +1,271 @@
+package watchdog
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"os"
+	"os/signal"
+	"runtime"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
+	"tutti/internal/scripts/step"
+)
+
+const (
+	// inherited is the descriptor that a watchdog or a launcher gets from its parent.
+	inherited = 3
+	// longestNap bounds each wait, because Go's timers stop while the machine is suspended.
+	longestNap = 250 * time.Millisecond
+	// killRetry is how often SIGKILL is repeated, for processes that fork as they die.
+	killRetry = 20 * time.Millisecond
+
+	launchWord = "launch"
+)
+
+// Main is the program's watchdog verb. Its arguments come from this package.
+func Main(args []string) error {
+	if len(args) == 0 {
+		return errors.New("only an agent starts a watchdog")
+	}
+	// The kernel ties a child to the thread, not the process, that it is to die with.
+	runtime.LockOSThread()
+	if err := sealDescriptors(); err != nil {
+		return err
+	}
+	if args[0] == step.ShepherdWord {
+		return tend()
+	}
+	f := folder(args[0])
+	charge, err := f.charge()
+	if err != nil {
+		return err
+	}
+	if len(args) > 1 && args[1] == launchWord {
+		if swapped, setting := (&wire.Roster{}), charge.Order.Setting; f.read(swapFile, swapped) == nil {
+			setting.Nodes, setting.Cpus = swapped.Nodes, swapped.Cpus
+		}
+		return launch(charge)
+	}
+	w := &watchdog{
+		folder: f, order: charge.Order, events: make(chan func()),
+		scribe: &scribe{folder: f, accounts: make(chan *rows.WatchdogAccount, 1), done: make(chan struct{})},
+	}
+	if err := w.prepare(charge); err != nil {
+		return err
+	}
+	w.run()
+	removeScratch(charge)
+	<-w.scribe.done
+	return nil
+}
+
+// A watchdog is the process above a script. As a subreaper it stays above every
+// process that the script makes, so the script has ended when it has no children.
+type watchdog struct {
+	folder  folder
+	scribe  *scribe
+	desk    io.Closer
+	order   *wire.StartShare
+	account *rows.WatchdogAccount
+	state   *wire.ShareState // account.State
+	events  chan func()
+
+	child *os.Process
+	// verdict is how the script ends, once that is settled, and killAt when SIGKILL follows.
+	verdict wire.Outcome
+	killAt  core.Time
+}
+
+func (w *watchdog) prepare(charge *rows.WatchdogCharge) (err error) {
+	if err := becomeSubreaper(); err != nil {
+		return err
+	}
+	if w.desk, err = openDesk(w.folder, charge); err != nil {
+		return err
+	}
+	if err := syscall.SetNonblock(inherited, true); err != nil {
+		return os.NewSyscallError("fcntl", err)
+	}
+	process, err := procfs.Self()
+	if err != nil {
+		return err
+	}
+	stat, err := process.Stat()
+	if err != nil {
+		return err
+	}
+	wishes, err := os.OpenFile(w.folder.path(wishesPipe), os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	go func() {
+		for {
+			var next wish
+			if binary.Read(wishes, binary.NativeEndian, &next) != nil {
+				return
+			}
+			w.events <- func() { w.grant(next) }
+		}
+	}()
+	w.state = &wire.ShareState{Share: w.order.Share, Phase: wire.ShareState_PHASE_WAITING, Lease: w.order.Lease}
+	w.account = &rows.WatchdogAccount{State: w.state, Pid: int32(stat.PID), PidStart: stat.Starttime}
+	// Nothing starts until the agent could find what is left of it.
+	return w.scribe.save(w.account)
+}
+
+func (w *watchdog) run() {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP)
+	abandoned := make(chan struct{}, 1)
+	go w.scribe.run(func() { nudge(abandoned) })
+	for due := w.step(); w.state.Phase != wire.ShareState_PHASE_ENDED; due = w.step() {
+		select {
+		case event := <-w.events:
+			event()
+		case <-abandoned:
+			w.stop(wire.Outcome_OUTCOME_NODE_FAILURE, Now(), "")
+		case <-signals:
+			w.stop(wire.Outcome_OUTCOME_NODE_FAILURE, Now(), "the script's watchdog was told to stop")
+		case <-time.After(min(due.Sub(Now()), longestNap)):
+		}
+	}
+	w.scribe.publish(w.account)
+}
+
+// step does what is due, and returns when there is next anything to do.
+func (w *watchdog) step() core.Time {
+	switch now := Now(); {
+	case w.state.Phase == wire.ShareState_PHASE_ENDED:
+	case w.child != nil && w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED:
+		return w.enforce()
+	case w.child != nil && now < w.killAt:
+		return w.killAt
+	case w.child != nil:
+		signalDescendants(syscall.SIGKILL)
+		return now.Add(killRetry)
+	case w.verdict != wire.Outcome_OUTCOME_UNSPECIFIED:
+		w.finish()
+	case now > core.Time(w.order.Window.Closes):
+		w.stop(wire.Outcome_OUTCOME_NOT_STARTED, now, agent.TooLate)
+	case now < agent.Opening(w.order):
+		return agent.Opening(w.order)
+	default:
+		w.spawn()
+	}
+	return 0
+}
+
+// enforce stops the script if its lease or limit has run out, and returns when that is.
+func (w *watchdog) enforce() core.Time {
+	started := core.Time(w.order.Window.Closes)
+	if w.state.Ran {
+		started = core.Time(w.state.Started)
+	}
+	cutoff, outcome := agent.Cutoff(w.order, started, w.state.Lease)
+	if Now() >= cutoff {
+		w.stop(outcome, cutoff, "")
+	}
+	return cutoff
+}
+
+func (w *watchdog) grant(next wish) {
+	if next.Kill != wire.Outcome_OUTCOME_UNSPECIFIED {
+		w.stop(next.Kill, Now(), "")
+	}
+	w.enforce() // A lease that has run out stays so.
+	if next.Lease > w.state.Lease && w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED {
+		w.state.Lease = next.Lease
+		w.scribe.publish(w.account)
+	}
+}
+
+// stop settles the verdict, unless that is done, and begins the grace as of the given time.
+func (w *watchdog) stop(verdict wire.Outcome, at core.Time, detail string) {
+	if w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED {
+		w.verdict, w.killAt, w.state.Detail = verdict, at.Add(core.KillGrace), detail
+		w.desk.Close() // This comes first, so that a task that we end is never thought to have ended by itself.
+		if w.child != nil && standsBy(w.order) {
+			_ = w.child.Signal(syscall.SIGTERM) // It may have just ended.
+		}
+		// Looking through every process is slow, and there is seldom one left to wait for.
+		go signalDescendants(syscall.SIGTERM)
+	}
+}
+
+func (w *watchdog) finish() {
+	w.state.Phase, w.state.Ended, w.state.Outcome = wire.ShareState_PHASE_ENDED, int64(Now()), w.verdict
+	if !w.state.Ran && w.verdict != wire.Outcome_OUTCOME_FAILED {
+		w.state.Outcome, w.state.ExitCode = wire.Outcome_OUTCOME_NOT_STARTED, 0
+	}
+}
+
+// spawn starts the launcher, which turns into the script.
+func (w *watchdog) spawn() {
+	cmd := step.Self("watchdog", string(w.folder), launchWord)
+	said, say, err := os.Pipe()
+	if err == nil {
+		defer say.Close()
+		// In a group of its own, the script can signal that group and spare the watchdog.
+		cmd.ExtraFiles, cmd.SysProcAttr = []*os.File{say}, &syscall.SysProcAttr{Setpgid: true}
+		err = cmd.Start()
+	}
+	if err != nil {
+		w.launched(failure("the watchdog could not start the script: " + err.Error()))
+		return
+	}
+	w.child = cmd.Process
+	go w.reap(cmd.Process.Pid, said)
+}
+
+// reap turns the life of the script's processes into events, in order.
+func (w *watchdog) reap(script int, said io.Reader) {
+	word := &wire.ShareState{}
+	data, err := io.ReadAll(said)
+	if err != nil || proto.Unmarshal(data, word) != nil || word.Started == 0 && word.Detail == "" {
+		word = failure("the script's launcher died")
+	}
+	w.events <- func() { w.launched(word) }
+	for {
+		var status syscall.WaitStatus
+		switch pid, err := syscall.Wait4(-1, &status, syscall.WALL, nil); {
+		case pid == script:
+			script = 0
+			w.events <- func() { w.exited(status) }
+		case errors.Is(err, syscall.ECHILD):
+			w.events <- w.finish
+			return
+		}
+	}
+}
+
+func (w *watchdog) launched(word *wire.ShareState) {
+	w.state.Output, w.state.Error, w.state.Door = word.Output, word.Error, word.Door
+	if word.Outcome != wire.Outcome_OUTCOME_UNSPECIFIED {
+		w.state.ExitCode = word.ExitCode
+		w.stop(word.Outcome, Now(), word.Detail)
+		return
+	}
+	w.state.Phase, w.state.Ran, w.state.Started = wire.ShareState_PHASE_RUNNING, true, word.Started
+	w.scribe.publish(w.account)
+}
+
+func (w *watchdog) exited(status syscall.WaitStatus) {
+	if !w.state.Ran {
+		return
+	}
+	if standsBy(w.order) {
+		w.stop(wire.Outcome_OUTCOME_NODE_FAILURE, Now(), "the process that ran the script's commands on one of its nodes was killed")
+		return
+	}
+	w.state.ExitCode = exitCode(status)
+	w.stop(agent.Verdict(w.state.ExitCode), Now(), "")
+}

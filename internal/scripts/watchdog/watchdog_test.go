@@ -1,0 +1,193 @@
+package watchdog
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+)
+
+// family is a script with a child, a daemon and a child without an environment.
+const family = `sleep 100 & echo $! >>pids
+(setsid sleep 100 & echo $! >>pids)
+env -i sleep 100 & echo $! >>pids
+echo $$ >>pids
+`
+
+func (r *rig) kill() {
+	r.scripts.Kill(&wire.KillShare{Share: r.order.Share, Outcome: wire.Outcome_OUTCOME_CANCELLED})
+}
+
+func TestExitEndsWhatTheScriptLeftBehind(t *testing.T) {
+	r := newRig(t, family+"exit 3")
+	if end := r.run(wire.Outcome_OUTCOME_FAILED); end.ExitCode != 3 || !end.Ran {
+		t.Errorf("got %v, want exit code 3", end)
+	}
+	r.wantGone(r.pids(4))
+}
+
+func TestKillGivesGraceAndThenSparesNothing(t *testing.T) {
+	r := newRig(t, "trap '' TERM\n"+family+"wait")
+	r.scripts.Start(r.order)
+	pids := r.pids(4)
+	asked := Now()
+	r.kill()
+	end := r.awaitEnd(wire.Outcome_OUTCOME_CANCELLED)
+	if took := core.Time(end.Ended).Sub(asked); took < core.KillGrace || end.ExitCode != 128+9 {
+		t.Errorf("ended after %v with code %d, want SIGKILL after the grace", took, end.ExitCode)
+	}
+	r.wantGone(pids)
+}
+
+func TestKillBeginsWithSIGTERM(t *testing.T) {
+	r := newRig(t, "trap 'echo saved >note; exit' TERM\nsleep 100 & echo $! >pids\nwait; wait")
+	r.scripts.Start(r.order)
+	r.pids(1)
+	r.kill()
+	r.awaitEnd(wire.Outcome_OUTCOME_CANCELLED)
+	if r.file("note") != "saved\n" {
+		t.Error("the script had no chance to save its work")
+	}
+}
+
+func TestLimit(t *testing.T) {
+	r := newRig(t, "sleep 100")
+	r.order.Task.Limit = int64(300 * time.Millisecond)
+	if end := r.run(wire.Outcome_OUTCOME_TIMEOUT); end.Ended-end.Started < r.order.Task.Limit {
+		t.Errorf("stopped before its limit: %v", end)
+	}
+}
+
+func TestLeaseIsExtendedAndEnforcedWithoutAnAgent(t *testing.T) {
+	r := newRig(t, family+"wait")
+	r.order.Lease = int64(6 * time.Second)
+	r.scripts.Start(r.order)
+	longer := int64(7 * time.Second)
+	r.scripts.Extend(&wire.ExtendShare{Share: r.order.Share, Lease: longer})
+	r.await(func(s *wire.ShareState) bool { return s.Lease == longer })
+	pids := r.pids(4)
+	r.scripts.Close()
+	r.eventually("the lease ends the script", func() bool { return !alive(pids[3]) })
+
+	r.open()
+	if end := r.awaitEnd(wire.Outcome_OUTCOME_KILLED_ALONE); end.Ended < r.order.Window.Opens+longer {
+		t.Errorf("stopped before its lease ran out: %v", end)
+	}
+	r.wantGone(pids)
+}
+
+func TestPieceWaitsForItsWindow(t *testing.T) {
+	r := newRig(t, "true")
+	r.order.Lease, r.order.Window.Opens = int64(time.Hour), int64(Now().Add(500*time.Millisecond))
+	if end := r.run(wire.Outcome_OUTCOME_COMPLETED); end.Started < r.order.Window.Opens {
+		t.Errorf("started early: %v", end)
+	}
+}
+
+func TestNothingStartsLateOrAfterAKill(t *testing.T) {
+	for name, prepare := range map[string]func(*rig){
+		"late": func(r *rig) {
+			r.order.Window.Closes = int64(Now())
+			r.scripts.Start(r.order)
+		},
+		"killed": func(r *rig) {
+			r.order.Lease, r.order.Window.Opens = int64(time.Hour), r.order.Window.Closes
+			r.scripts.Start(r.order)
+			r.kill()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, "true")
+			prepare(r)
+			end := r.awaitEnd(wire.Outcome_OUTCOME_NOT_STARTED)
+			if files, _ := os.ReadDir(r.work); end.Ran || len(files) > 0 {
+				t.Errorf("got %v and files %v", end, files)
+			}
+		})
+	}
+}
+
+func TestRestartedAgentAdoptsAndForgets(t *testing.T) {
+	r := newRig(t, "echo $$ >pids; for i in $(seq 2000); do [ -e go ] && exit 9; sleep 0.05; done")
+	r.scripts.Start(r.order)
+	r.pids(1)
+	r.scripts.Close()
+	r.open()
+	r.await(func(s *wire.ShareState) bool { return s.Phase == wire.ShareState_PHASE_RUNNING })
+	if err := os.WriteFile(filepath.Join(r.work, "go"), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	r.awaitEnd(wire.Outcome_OUTCOME_FAILED)
+
+	r.scripts.Close()
+	r.open()
+	if news := r.scripts.News(); len(r.scripts.Adopt()) != 1 || len(news) != 1 || news[0].ExitCode != 9 {
+		t.Fatalf("the first news is %v, want the exit code", news)
+	}
+	r.scripts.Forget(r.order.Share)
+	r.eventually("the record is gone", func() bool {
+		left, _ := os.ReadDir(r.dir)
+		return len(left) == 0
+	})
+}
+
+func TestKilledWatchdogLeavesNothing(t *testing.T) {
+	for _, agentUp := range []bool{true, false} {
+		t.Run(map[bool]string{true: "agent up", false: "agent down"}[agentUp], func(t *testing.T) {
+			r := newRig(t, family+"wait")
+			r.scripts.Start(r.order)
+			pids, watchdog := r.pids(4), r.watchdogPid()
+			if !agentUp {
+				r.scripts.Close()
+			}
+			if err := syscall.Kill(watchdog, syscall.SIGKILL); err != nil {
+				t.Fatal(err)
+			}
+			if !agentUp {
+				r.eventually("the script dies with its watchdog", func() bool { return !alive(pids[3]) })
+				r.open()
+			}
+			r.awaitEnd(wire.Outcome_OUTCOME_NODE_FAILURE)
+			r.wantGone(pids)
+		})
+	}
+}
+
+func TestScriptEndsWhenItsRecordIsLost(t *testing.T) {
+	r := newRig(t, "echo $$ >pids; sleep 100")
+	r.scripts.Start(r.order)
+	pids := r.pids(1)
+	r.await(func(s *wire.ShareState) bool { return s.Ran })
+	if err := os.RemoveAll(r.dir); err != nil {
+		t.Fatal(err)
+	}
+	r.awaitEnd(wire.Outcome_OUTCOME_NODE_FAILURE)
+	r.wantGone(pids)
+}
+
+func TestStopAll(t *testing.T) {
+	r := newRig(t, family+"wait")
+	r.scripts.Start(r.order)
+	pids := r.pids(4)
+	r.scripts.Close()
+	if err := StopAll(r.dir); err != nil {
+		t.Fatal(err)
+	}
+	r.wantGone(pids)
+	r.open()
+	r.awaitEnd(wire.Outcome_OUTCOME_NODE_FAILURE)
+}
+
+func TestAnAgentWithAnEmptyDiskWaitsForItsOldScripts(t *testing.T) {
+	r := newRig(t, "trap '' TERM; echo $$ > pids; sleep 600")
+	r.scripts.Start(r.order)
+	pids := r.pids(1)
+	r.scripts.Close()
+	r.eventually("the disk is wiped", func() bool { return os.RemoveAll(r.dir) == nil })
+	r.open()
+	r.wantGone(pids)
+}

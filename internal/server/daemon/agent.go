@@ -1,0 +1,54 @@
+package daemon
+
+import (
+	"context"
+	"slices"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/replication/session"
+	"tutti/internal/scheduling/agent"
+	"tutti/internal/scripts/jobenv"
+	"tutti/internal/scripts/watchdog"
+)
+
+func (d *daemon) runAgent(ctx context.Context) error {
+	w := d.newWorld()
+	scripts, err := watchdog.Open(d.home.Data(), w.Background)
+	if err != nil {
+		return err
+	}
+	defer scripts.Close()
+	if err := jobenv.LinkCommands(d.Folder.Links(), d.SlurmCommands); err != nil {
+		d.log.Warn("scripts will find srun only if it is on their own PATH", "cause", err)
+	} else {
+		scripts.Links = d.Folder.Links()
+	}
+	var machine *agent.Agent
+	process := session.NewAgentHost(w, d.Site, d.Addr.Group, d.Addr.Agent, func(env core.Env) core.Machine {
+		machine = agent.New(env, d.Site.Group(d.Addr.Group), d.Addr.Agent, scripts)
+		return machine
+	})
+	if d.hooks != nil {
+		down := d.hooks.faults().Down
+		machine.SetDown(down, true)
+		go func() {
+			d.stop(d.hooks.follow(func(f *Faults) {
+				mended := without(down, f.Down)
+				down = f.Down
+				w.post(func() {
+					machine.SetDown(mended, false)
+					machine.SetDown(f.Down, true)
+				})
+			}))
+		}()
+	}
+	return w.drive(ctx, process)
+}
+
+func without(names, unwanted []string) []string {
+	drop := make(map[string]bool, len(unwanted))
+	for _, name := range unwanted {
+		drop[name] = true
+	}
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return drop[name] })
+}

@@ -1,0 +1,28 @@
+package daemon
+
+import (
+	"slices"
+	"time"
+
+	"tutti/internal/contract/core"
+)
+
+// Faults is everything that a test is doing to one process from within.
+//
+// A process that is started with hooks reads a Faults, as JSON, from its standard
+// input before it does anything else, and again whenever they change. It answers
+// each with one byte on standard output once it is in force. No socket or file
+// leads to the hooks, so only whoever started the process can reach them.
+type Faults struct {
+	// Skew is added to the wall clock.
+	Skew time.Duration
+	// Islands lists the isolated sets that the process is in. It exchanges
+	// nothing with clients, or with a process that any of them lacks.
+	Islands [][]core.Addr
+	// Down names an agent's failed nodes.
+	Down []string
+}
+
+func (f *Faults) cutsOff(peer core.Addr) bool {
+	return slices.ContainsFunc(f.Islands, func(island []core.Addr) bool { return !slices.Contains(island, peer) })
+}

@@ -1,0 +1,121 @@
+package daemon
+
+import (
+	"context"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+)
+
+const (
+	// batchSize bounds what one batch takes from each source.
+	batchSize = 1024
+	// maxSleep bounds the error of Go's timers, which stop while a machine sleeps.
+	maxSleep = time.Second
+	// slowBatch is long enough to put heartbeats at risk.
+	slowBatch = 250 * time.Millisecond
+)
+
+// A delivery without an envelope says that its sender's connection has ended.
+type delivery struct {
+	from     core.Addr
+	envelope *wire.Envelope
+}
+
+// An inbox holds what has come for the loop. Replicas have a channel of their
+// own, so that thousands of agents cannot delay a heartbeat.
+type inbox struct {
+	replicas, agents chan delivery
+	// calls is signalled when clients' calls are waiting.
+	calls  chan struct{}
+	closed chan struct{}
+}
+
+func newInbox() *inbox {
+	return &inbox{
+		replicas: make(chan delivery, batchSize),
+		agents:   make(chan delivery, batchSize),
+		calls:    make(chan struct{}, 1),
+		closed:   make(chan struct{}),
+	}
+}
+
+func (in *inbox) deliver(from core.Addr, envelope *wire.Envelope) {
+	queue := in.replicas
+	if from.Agent != 0 {
+		queue = in.agents
+	}
+	select {
+	case queue <- delivery{from, envelope}:
+	case <-in.closed:
+	}
+}
+
+func (in *inbox) hungUp(peer core.Addr) { in.deliver(peer, nil) }
+
+func (in *inbox) wake() {
+	select {
+	case in.calls <- struct{}{}:
+	default:
+	}
+}
+
+func (in *inbox) close() { close(in.closed) }
+
+// drive is the one goroutine that calls a process. Each batch is everything that
+// has come since the last, so batches grow with the load and nothing waits for
+// one to fill. It returns when ctx ends or the process fails.
+func (w *world) drive(ctx context.Context, process core.Process) error {
+	defer close(w.over)
+	listener, listens := process.(interface{ HungUp(core.Addr) })
+	deliver := func(d delivery) {
+		switch {
+		case w.hooks.faults().cutsOff(d.from):
+		case d.envelope != nil:
+			process.Deliver(d.from, d.envelope)
+		case listens:
+			listener.HungUp(d.from)
+		}
+	}
+	run := func(task func()) { task() }
+	timer := time.NewTimer(0)
+	for {
+		var first delivery
+		var delivered bool
+		var task func()
+		select {
+		case <-ctx.Done():
+			return nil
+		case first, delivered = <-w.inbox.replicas:
+		case first, delivered = <-w.inbox.agents:
+		case task = <-w.tasks:
+		case <-w.inbox.calls:
+		case <-timer.C:
+		}
+		begun := time.Now()
+		if delivered {
+			deliver(first)
+		} else if task != nil {
+			task()
+		}
+		drain(w.inbox.replicas, deliver)
+		drain(w.inbox.agents, deliver)
+		drain(w.tasks, run)
+		due, err := process.Advance()
+		if err != nil {
+			return err
+		}
+		if took := time.Since(begun); took > slowBatch {
+			w.log.Warn("a batch was slow", "took", took)
+		}
+		timer.Reset(min(due.Sub(w.Mono()), maxSleep))
+	}
+}
+
+// drain takes what is in a channel now, and nothing that comes meanwhile.
+func drain[T any](queue <-chan T, take func(T)) {
+	for range len(queue) {
+		take(<-queue)
+	}
+}

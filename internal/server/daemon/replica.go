@@ -1,0 +1,155 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log"
+	"net"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/endpoint"
+	"tutti/internal/contract/wire"
+	"tutti/internal/replication/replica"
+	"tutti/internal/scheduling/child"
+	"tutti/internal/scheduling/parent"
+	"tutti/internal/server/gateway"
+	"tutti/internal/server/transport"
+)
+
+// reopenPause is how long a replica whose disk has failed waits to try it again.
+const reopenPause = time.Second
+
+func (d *daemon) runReplica(ctx context.Context) error {
+	listener, err := net.Listen("tcp", cmp.Or(d.Listen, d.credential.Address(d.Addr)))
+	if err != nil {
+		return err
+	}
+	d.log.Info("listening", "address", listener.Addr())
+	api := gateway.New(d.credential, &d.Site.Policy, d.log, d.inbox.wake)
+	d.monitor = d.newMonitor(api)
+	api.Admin("POST "+endpoint.RevocationsPath, d.serveRevocations)
+	api.Admin("GET "+endpoint.BackupPath, d.serveBackup)
+	server := d.newServer(api)
+	defer server.Close()
+	go func() {
+		// Closing it on the way out must not hide why the replica is stopping.
+		if err := server.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
+			d.stop(err)
+		}
+	}()
+	if d.hooks != nil {
+		go func() { d.stop(d.hooks.follow(func(*Faults) {})) }()
+	}
+
+	// A disk that cannot be opened at the start is the operator's to look at. One
+	// that fails later, as by filling up, may mend, and meanwhile callers are told.
+	opened, err := d.liveOnce(ctx, api, d.TrustDisk)
+	for opened && ctx.Err() == nil {
+		d.log.Error("the replica has failed, and will start again", "error", err)
+		pause, cancel := context.WithTimeout(ctx, reopenPause)
+		api.SetState(d.Addr.Replica, false)
+		_ = d.newWorld().drive(pause, &failedReplica{api: api, monitor: d.monitor, name: d.home.Name(), cause: err})
+		cancel()
+		_, err = d.liveOnce(ctx, api, false)
+	}
+	return err
+}
+
+// newServer serves peers and clients on one port. ALPN tells them apart, and a
+// peer's connection then leaves HTTP altogether.
+func (d *daemon) newServer(api http.Handler) *http.Server {
+	protocols := new(http.Protocols)
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	config := d.credential.ServerTLS()
+	config.NextProtos = []string{transport.Protocol, "h2", "http/1.1"}
+	return &http.Server{
+		Handler:   d.hooks.isolating(api),
+		TLSConfig: config,
+		Protocols: protocols,
+		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
+			transport.Protocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) { d.network.Accept(conn) },
+		},
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams:          4096,
+			MaxReceiveBufferPerConnection: 4<<20 - 1,
+			MaxReceiveBufferPerStream:     4<<20 - 1,
+			WriteByteTimeout:              time.Minute,
+		},
+		MaxHeaderBytes:    16 << 10,
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       5 * time.Minute,
+		ErrorLog:          log.New(&sparseLog{log: d.log}, "", 0),
+	}
+}
+
+// liveOnce runs the replica until ctx ends or it fails, and reports whether it
+// could be opened.
+func (d *daemon) liveOnce(ctx context.Context, api *gateway.Gateway, trustDisk bool) (bool, error) {
+	w := d.newWorld()
+	r, err := replica.Open(replica.Config{
+		Site: d.Site, Addr: d.Addr, World: w, FS: vfs.Default, Dir: d.home.Data(),
+		NewScheduler: d.newScheduler, Log: d.log, TrustDisk: trustDisk,
+	})
+	if err != nil {
+		return false, fmt.Errorf("cannot open %s: %w", d.home.Data(), err)
+	}
+	d.life.Store(&life{w, r})
+	err = w.drive(ctx, &servingReplica{Replica: r, api: api, monitor: d.monitor})
+	return true, errors.Join(err, r.Close())
+}
+
+func (d *daemon) newScheduler(env core.SchedulerEnv) core.Scheduler {
+	if d.Addr.Group == core.ParentGroup {
+		p := parent.New(env, d.Site)
+		p.Observe(d.monitor.starts)
+		return p
+	}
+	return child.New(env, d.Site, d.Addr.Group)
+}
+
+// A servingReplica ends each batch with clients' calls, after the peers' envelopes.
+type servingReplica struct {
+	*replica.Replica
+	api     *gateway.Gateway
+	monitor *monitor
+	calls   []*core.Call
+}
+
+func (s *servingReplica) Advance() (core.Time, error) {
+	s.calls = s.api.Take(s.calls[:0])
+	for _, call := range s.calls {
+		s.Serve(call)
+	}
+	clear(s.calls)
+	due, err := s.Replica.Advance()
+	s.api.SetState(s.Leader(), s.Recovered())
+	s.monitor.answer(s.Replica, err)
+	return due, err
+}
+
+// A failedReplica hears nothing, and refuses every call with the cause.
+type failedReplica struct {
+	api     *gateway.Gateway
+	monitor *monitor
+	name    string
+	cause   error
+}
+
+func (f *failedReplica) Deliver(core.Addr, *wire.Envelope) {}
+
+func (f *failedReplica) Advance() (core.Time, error) {
+	for _, call := range f.api.Take(nil) {
+		call.Done(nil, connect.Errorf(connect.CodeUnavailable, "%s is out of service: %v", f.name, f.cause))
+	}
+	f.monitor.answer(nil, f.cause)
+	return core.Never, nil
+}

@@ -1,0 +1,82 @@
+package daemon
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scripts/watchdog"
+)
+
+// A world is the real core.World, for one life of a core.Process.
+type world struct {
+	*daemon
+	// tasks carries work for the loop from other goroutines.
+	tasks chan func()
+	// over is closed when the loop has ended.
+	over chan struct{}
+}
+
+func (d *daemon) newWorld() *world {
+	return &world{daemon: d, tasks: make(chan func(), batchSize), over: make(chan struct{})}
+}
+
+func bootID() (uint64, error) {
+	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	sum := sha256.Sum256(id)
+	return binary.BigEndian.Uint64(sum[:]), err
+}
+
+// Mono is the watchdogs' clock, since an agent hands its deadlines on to them.
+func (w *world) Mono() core.Time { return watchdog.Now() }
+
+func (w *world) Boot() uint64 { return w.boot }
+
+func (w *world) Wall() core.Time { return wallNow().Add(w.hooks.faults().Skew) }
+
+func (w *world) Truth() core.Time { return w.bootTime + w.Mono() }
+
+func wallNow() core.Time { return core.Time(time.Now().UnixNano()) }
+
+func (w *world) Send(to core.Addr, envelope *wire.Envelope) {
+	if !w.hooks.faults().cutsOff(to) {
+		w.network.Send(to, envelope)
+	}
+}
+
+func (w *world) Background(work, done func()) {
+	go func() {
+		work()
+		w.post(done)
+	}()
+}
+
+// post has the loop run task in a batch, unless it has ended.
+func (w *world) post(task func()) {
+	select {
+	case w.tasks <- task:
+	case <-w.over:
+	}
+}
+
+func (w *world) Witnessing() bool { return w.witnesses != nil }
+
+func (w *world) Witness(witness *wire.Witness) {
+	if !w.Witnessing() {
+		return
+	}
+	if err := w.witnesses.Write(witness); err != nil {
+		w.stop(fmt.Errorf("cannot record a witness: %w", err))
+	}
+}
+
+func (w *world) Random() uint64 {
+	var bits [8]byte
+	_, _ = rand.Read(bits[:]) // It never fails.
+	return binary.BigEndian.Uint64(bits[:])
+}

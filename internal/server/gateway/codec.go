@@ -1,0 +1,89 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connectproto"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"tutti/internal/contract/endpoint"
+)
+
+// A codec decodes requests warily, and encodes responses in the usual way.
+type codec struct {
+	connect.Codec
+	// count says how many messages data holds, without decoding it. An empty one
+	// takes two bytes to send and over a hundred to hold, so a limit on a request's
+	// size does not by itself bound its memory.
+	count  func(data []byte, kind protoreflect.MessageDescriptor) int
+	decode func(data []byte, request proto.Message) error
+}
+
+func newCodecs() []connect.Codec {
+	return []connect.Codec{
+		// Unknown fields would be stored with a job, past every check on its contents.
+		codec{connectproto.NewBinaryCodec(), countBinary, proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal},
+		codec{connectproto.NewJSONCodec(), countJSON, decodeJSON},
+	}
+}
+
+func (c codec) UnmarshalRead(_ context.Context, in io.Reader, request any) error {
+	var data bytes.Buffer
+	if _, err := io.Copy(&data, in); err != nil {
+		return err
+	}
+	message := request.(proto.Message)
+	if n := c.count(data.Bytes(), message.ProtoReflect().Descriptor()); n > endpoint.MaxMessages {
+		return fmt.Errorf("the request has %d jobs, pieces and scripts, and the limit is %d", n, endpoint.MaxMessages)
+	}
+	return c.decode(data.Bytes(), message)
+}
+
+// countBinary stops at malformed data, as the decoder will.
+func countBinary(data []byte, kind protoreflect.MessageDescriptor) (n int) {
+	for len(data) > 0 {
+		number, wireType, length := protowire.ConsumeField(data)
+		if length < 0 {
+			break
+		}
+		if field := kind.Fields().ByNumber(number); wireType == protowire.BytesType && field != nil && field.Message() != nil {
+			_, _, tag := protowire.ConsumeTag(data)
+			inner, _ := protowire.ConsumeBytes(data[tag:])
+			n += 1 + countBinary(inner, field.Message())
+		}
+		data = data[length:]
+	}
+	return n
+}
+
+// countJSON counts the objects inside the outermost one.
+func countJSON(data []byte, _ protoreflect.MessageDescriptor) int {
+	n, quoted := -1, false
+	for i := 0; i < len(data); i++ {
+		switch c := data[i]; {
+		case c == '\\':
+			i++
+		case c == '"':
+			quoted = !quoted
+		case c == '{' && !quoted:
+			n++
+		}
+	}
+	return n
+}
+
+// decodeJSON takes what people type. An unknown key is refused, since it is most
+// likely a misspelt wish that the job would otherwise run without.
+func decodeJSON(data []byte, request proto.Message) error {
+	if data = bytes.TrimSpace(bytes.TrimPrefix(data, []byte("\ufeff"))); len(data) == 0 {
+		return nil
+	}
+	return protojson.Unmarshal(data, request)
+}

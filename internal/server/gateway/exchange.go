@@ -1,0 +1,96 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"sync/atomic"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/endpoint"
+	"tutti/internal/server/admit"
+)
+
+// An answer is what the replica gave to one call.
+type answer struct {
+	build func() proto.Message
+	err   error
+}
+
+// exchange has the replica serve requests in order, and returns an answer for each.
+// It fails as a whole if they were shed, or if this replica could not serve them.
+//
+// An admin who acts for an owner waits in that owner's line.
+func (g *Gateway) exchange(ctx context.Context, l *lane, owner string, requests ...proto.Message) ([]answer, error) {
+	v := visitOf(ctx)
+	user := v.caller.User
+	if v.caller.Admin && owner != "" {
+		user = owner
+	}
+	var (
+		answers = make([]answer, len(requests))
+		calls   = make([]*core.Call, len(requests))
+		// served is given true after the last answer, or false if there will be none.
+		served   = make(chan bool, 1)
+		answered atomic.Int32
+	)
+	for i, request := range requests {
+		done := func(build func() proto.Message, err error) {
+			answers[i] = answer{build, err}
+			if l.large {
+				context.AfterFunc(v.over, l.Hold(user, sendAllowance))
+			} else {
+				l.Release(user)
+			}
+			if int(answered.Add(1)) == len(answers) {
+				served <- true
+			}
+		}
+		calls[i] = &core.Call{User: v.caller.User, Admin: v.caller.Admin, Request: request, Done: done}
+	}
+	l.Add(&admit.Request{Context: ctx, User: user, Calls: calls, Shed: func() { served <- false }})
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case ok := <-served:
+		info, _ := connect.CallInfoForServerContext(ctx)
+		if !ok {
+			info.ResponseHeader().Set(endpoint.RetryHeader, retryAfter)
+			g.metrics.refusals.WithLabelValues(byOverload).Inc()
+			return nil, overloaded(user)
+		}
+		for _, a := range answers {
+			g.metrics.countFailure(a.err)
+		}
+		return answers, g.unserved(answers, info.ResponseHeader())
+	}
+}
+
+// unserved returns the last failure that is about the replica and not about one
+// call, if there is one, and sets the headers that tell a client what to do.
+func (g *Gateway) unserved(answers []answer, header *connect.Header) (err error) {
+	var last *core.NotLeaderError
+	unseen := true
+	for _, a := range answers {
+		notLeader, ok := errors.AsType[*core.NotLeaderError](a.err)
+		if unseen = unseen && ok && notLeader.Unseen; ok {
+			last = notLeader
+		} else if a.err != nil && connect.CodeOf(a.err) == connect.CodeUnavailable {
+			err = a.err
+		}
+	}
+	if last == nil {
+		return err
+	}
+	if unseen {
+		header.Set(endpoint.UnseenHeader, "yes")
+	}
+	if last.Leader != 0 {
+		header.Set(endpoint.LeaderHeader, strconv.Itoa(last.Leader))
+		header.Set(endpoint.LeaderAddressHeader, g.credential.Address(core.Addr{Peer: g.credential.Addr.Peer, Replica: last.Leader}))
+	}
+	return connect.NewError(connect.CodeUnavailable, last.Error())
+}

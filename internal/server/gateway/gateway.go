@@ -1,0 +1,188 @@
+// Package gateway serves the API of one replica. It authenticates requests, admits
+// them fairly, and hands them to the replica's loop as calls. Decoding, building
+// and encoding all happen on the requests' own goroutines.
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httputil"
+	"net/http/pprof"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+
+	"tutti/api/tuttiv1/tuttiv1connect"
+	"tutti/internal/contract/endpoint"
+	"tutti/internal/contract/pki"
+	"tutti/internal/contract/site"
+	"tutti/internal/server/admit"
+)
+
+const (
+	// memoryBudget bounds the requests in progress, each of which counts for its
+	// body and for requestOverhead.
+	memoryBudget    = 512 << 20
+	requestOverhead = 24 << 10
+)
+
+// A Gateway is an HTTP handler for connections that were made with the
+// ServerTLS of its credential.
+type Gateway struct {
+	credential *pki.Credential
+	policy     *site.Policy
+	log        *slog.Logger
+	lanes      lanes
+	rates      admit.Rates
+	metrics    metrics
+	// monitored holds the paths that a monitor may ask for.
+	monitored map[string]bool
+	budget    *admit.Budget
+	// longListings has a key for each user whose last listing had over longListing jobs.
+	longListings sync.Map
+	mux          *http.ServeMux
+	errors       *connecthttp.ErrorWriter
+	// relays[i] leads to replica i+1.
+	relays    []*httputil.ReverseProxy
+	leader    atomic.Int32
+	recovered atomic.Bool
+}
+
+// New returns the gateway of the replica whose credential is given. It calls
+// wake, which must not block, whenever Take may have calls to give.
+func New(credential *pki.Credential, policy *site.Policy, log *slog.Logger, wake func()) *Gateway {
+	g := &Gateway{
+		credential: credential,
+		policy:     policy,
+		log:        log,
+		metrics:    newMetrics(),
+		monitored:  map[string]bool{},
+		lanes:      newLanes(wake),
+		budget:     admit.NewBudget(memoryBudget),
+		mux:        http.NewServeMux(),
+		errors:     connecthttp.NewErrorWriter(),
+	}
+	g.relays = g.newRelays()
+	server := connect.NewServer()
+	tuttiv1connect.RegisterSchedulerHandler(server, service{g})
+	connecthttp.Mount(g.mux, server,
+		connecthttp.WithCodecs(newCodecs()...), connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(endpoint.MaxRequestBytes))
+	g.Monitor(endpoint.ReadyPath, http.HandlerFunc(g.serveReady))
+	g.mux.HandleFunc("GET "+endpoint.DirectoryPath, g.serveDirectory)
+	g.mux.Handle("/debug/pprof/", g.forAdmins(pprof.Index))
+	g.mux.Handle("/debug/pprof/profile", g.forAdmins(pprof.Profile))
+	g.mux.Handle("/debug/pprof/trace", g.forAdmins(pprof.Trace))
+	return g
+}
+
+// SetState tells the gateway which replica is thought to lead, or 0, and whether
+// its own has caught up.
+func (g *Gateway) SetState(leader int, recovered bool) {
+	g.leader.Store(int32(leader))
+	g.recovered.Store(recovered)
+}
+
+func (g *Gateway) serveReady(w http.ResponseWriter, _ *http.Request) {
+	if g.recovered.Load() {
+		fmt.Fprintln(w, "ready")
+	} else {
+		http.Error(w, "not caught up with the other replicas", http.StatusServiceUnavailable)
+	}
+}
+
+// A visit is the state of one request.
+type visit struct {
+	caller pki.Identity
+	// over ends once the response has been written, or will never be.
+	over context.Context
+}
+
+type visitKey struct{}
+
+func visitOf(ctx context.Context) *visit { return ctx.Value(visitKey{}).(*visit) }
+
+// ServeHTTP refuses what it can before it reads a request's body.
+func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	caller, relayed, err := g.authenticate(r)
+	if err != nil {
+		g.refuse(w, r, err)
+		return
+	}
+	if caller.Monitor && !g.monitored[r.URL.Path] {
+		g.refuse(w, r, connect.NewError(connect.CodePermissionDenied, "a monitor's credential can only read health and metrics"))
+		return
+	}
+	// A follower only passes calls on, and the leader counts them.
+	if latency := g.metrics.byPath[r.URL.Path]; latency != nil && int(g.leader.Load()) == g.credential.Addr.Replica {
+		if limit := g.policy.MaxRate(caller.User, caller.Admin); limit > 0 && !g.rates.Allow(caller.User, limit) {
+			g.putOff(w, r, byRate, tooFast(caller.User, limit))
+			return
+		}
+		defer func(began time.Time) { latency.Observe(time.Since(began).Seconds()) }(time.Now())
+	}
+	size := r.ContentLength
+	if size > endpoint.MaxRequestBytes {
+		g.refuse(w, r, connect.Errorf(connect.CodeResourceExhausted,
+			"the request has %d bytes, and the limit is %d MiB", size, endpoint.MaxRequestBytes>>20))
+		return
+	} else if size < 0 {
+		size = endpoint.MaxRequestBytes
+	}
+	if !g.budget.Claim(caller.User, size+requestOverhead) {
+		g.putOff(w, r, byOverload, overloaded(caller.User))
+		return
+	}
+	defer g.budget.Return(caller.User, size+requestOverhead)
+
+	over, end := context.WithCancel(context.Background())
+	defer end()
+	v := &visit{caller: caller, over: over}
+	r = r.WithContext(context.WithValue(r.Context(), visitKey{}, v))
+	if relayed || !g.relay(w, r) {
+		w.Header().Set(endpoint.ClustersHeader, strconv.Itoa(len(g.credential.Schedulers)-1))
+		g.mux.ServeHTTP(w, r)
+	}
+}
+
+// authenticate returns the user behind a request, and whether another replica of
+// this group relayed it. No other process may use the API.
+func (g *Gateway) authenticate(r *http.Request) (caller pki.Identity, relayed bool, err error) {
+	caller, err = pki.Peer(r.TLS)
+	if err == nil {
+		err = g.credential.Revoked.Check(caller)
+	}
+	if relayed = err == nil && !caller.IsUser() && caller.Addr.Peer == g.credential.Addr.Peer; relayed {
+		// A follower that relays a call may not have heard what this replica has.
+		caller = relayedCaller(r.Header)
+		err = g.credential.Revoked.Check(caller)
+	}
+	switch {
+	case errors.Is(err, pki.ErrRevoked):
+		return caller, false, connect.NewError(connect.CodeUnauthenticated, err.Error())
+	case !caller.IsUser():
+		return caller, false, connect.NewError(connect.CodePermissionDenied, "the API takes only a user's credential")
+	// The handshake's check does not last as long as a connection may.
+	case time.Now().After(r.TLS.PeerCertificates[0].NotAfter):
+		return caller, false, connect.NewError(connect.CodeUnauthenticated, "the credential has expired: ask an admin for a new one")
+	}
+	return caller, relayed, nil
+}
+
+func (g *Gateway) refuse(w http.ResponseWriter, r *http.Request, err error) {
+	g.metrics.countFailure(err)
+	_ = g.errors.Write(w, r, err) // It fails only if the client has gone.
+}
+
+// putOff is refuse for a request that may succeed later.
+func (g *Gateway) putOff(w http.ResponseWriter, r *http.Request, reason string, err error) {
+	g.metrics.refusals.WithLabelValues(reason).Inc()
+	w.Header().Set(endpoint.RetryHeader, retryAfter)
+	_ = g.errors.Write(w, r, err)
+}

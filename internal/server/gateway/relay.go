@@ -1,0 +1,85 @@
+package gateway
+
+import (
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"tutti/api/tuttiv1/tuttiv1connect"
+	"tutti/internal/contract/endpoint"
+	"tutti/internal/contract/pki"
+)
+
+// A follower vouches for the caller in these headers.
+const (
+	userHeader       = "Tutti-User"
+	adminHeader      = "Tutti-Admin"
+	generationHeader = "Tutti-Generation"
+)
+
+const (
+	// electionWait is how long a request that is to be relayed waits for a leader.
+	electionWait = 2 * time.Second
+	electionPoll = 10 * time.Millisecond
+)
+
+func (g *Gateway) newRelays() []*httputil.ReverseProxy {
+	group := g.credential.Addr.Group
+	transport := &http.Transport{
+		TLSClientConfig:       g.credential.ClientTLS(group),
+		ForceAttemptHTTP2:     true,
+		DisableCompression:    true,
+		ResponseHeaderTimeout: 30 * time.Second,
+		HTTP2:                 &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second},
+		TLSHandshakeTimeout:   2 * time.Second,
+		DialContext:           (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
+		IdleConnTimeout:       10 * time.Second,
+	}
+	var relays []*httputil.ReverseProxy
+	for _, address := range g.credential.Schedulers[group].Addresses {
+		relays = append(relays, &httputil.ReverseProxy{
+			Transport: transport,
+			Rewrite: func(r *httputil.ProxyRequest) {
+				r.SetURL(&url.URL{Scheme: "https", Host: address})
+				caller := visitOf(r.In.Context()).caller
+				r.Out.Header.Set(userHeader, url.QueryEscape(caller.User))
+				r.Out.Header.Set(adminHeader, strconv.FormatBool(caller.Admin))
+				r.Out.Header.Set(generationHeader, strconv.FormatUint(caller.Generation, 10))
+			},
+			ErrorHandler: func(w http.ResponseWriter, r *http.Request, err error) {
+				g.refuse(w, r, connect.Errorf(connect.CodeUnavailable, "the leader at %s did not answer: %v", address, err))
+			},
+		})
+	}
+	return relays
+}
+
+func relayedCaller(header http.Header) pki.Identity {
+	user, _ := url.QueryUnescape(header.Get(userHeader)) // An error leaves no user.
+	generation, _ := strconv.ParseUint(header.Get(generationHeader), 10, 64)
+	return pki.Identity{User: user, Admin: header.Get(adminHeader) == "true", Generation: generation}
+}
+
+// relay passes a call to the leader, if that is another replica, so that a client
+// as simple as curl may ask any. It reports whether it did.
+func (g *Gateway) relay(w http.ResponseWriter, r *http.Request) bool {
+	if r.Header.Get(endpoint.ForwardHeader) == endpoint.ForwardNo ||
+		!strings.HasPrefix(r.URL.Path, "/"+tuttiv1connect.SchedulerName+"/") {
+		return false
+	}
+	for waited := time.Duration(0); g.leader.Load() == 0 && waited < electionWait; waited += electionPoll {
+		time.Sleep(electionPoll)
+	}
+	leader := int(g.leader.Load())
+	if leader == 0 || leader == g.credential.Addr.Replica {
+		return false
+	}
+	g.relays[leader-1].ServeHTTP(w, r)
+	return true
+}

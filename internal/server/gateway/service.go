@@ -1,0 +1,143 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/endpoint"
+)
+
+// service implements the API's methods by choosing a lane for each.
+type service struct{ *Gateway }
+
+func one[Response proto.Message](ctx context.Context, g *Gateway, l *lane, owner string, request proto.Message) (Response, error) {
+	var none Response
+	answers, err := g.exchange(ctx, l, owner, request)
+	if err != nil {
+		return none, err
+	}
+	if answers[0].err != nil {
+		return none, answers[0].err
+	}
+	return answers[0].build().(Response), nil
+}
+
+// logged is one for a change that only admins may make. It logs who made it.
+func logged[Response proto.Message](ctx context.Context, g *Gateway, what string, request proto.Message, details ...any) (Response, error) {
+	response, err := one[Response](ctx, g, &g.lanes.changes, "", request)
+	if err == nil {
+		g.log.Info(what, append([]any{"by", visitOf(ctx).caller.User}, details...)...)
+	}
+	return response, err
+}
+
+func (s service) Submit(ctx context.Context, r *tuttiv1.SubmitRequest) (*tuttiv1.SubmitResponse, error) {
+	return one[*tuttiv1.SubmitResponse](ctx, s.Gateway, &s.lanes.changes, r.GetSpec().GetUser(), r)
+}
+
+func (s service) Cancel(ctx context.Context, r *tuttiv1.CancelRequest) (*tuttiv1.CancelResponse, error) {
+	return one[*tuttiv1.CancelResponse](ctx, s.Gateway, &s.lanes.changes, "", r)
+}
+
+func (s service) Update(ctx context.Context, r *tuttiv1.UpdateRequest) (*tuttiv1.UpdateResponse, error) {
+	if r.Priority != nil {
+		return logged[*tuttiv1.UpdateResponse](ctx, s.Gateway, "priority", r, "job", r.Id, "priority", r.GetPriority())
+	}
+	return one[*tuttiv1.UpdateResponse](ctx, s.Gateway, &s.lanes.changes, "", r)
+}
+
+func (s service) Drain(ctx context.Context, r *tuttiv1.DrainRequest) (*tuttiv1.DrainResponse, error) {
+	return logged[*tuttiv1.DrainResponse](ctx, s.Gateway, "drain", r, "nodes", r.Nodes, "resume", r.Resume, "reason", r.Reason)
+}
+
+func (s service) Maintain(ctx context.Context, r *tuttiv1.MaintainRequest) (*tuttiv1.MaintainResponse, error) {
+	w := r.GetWindow()
+	return logged[*tuttiv1.MaintainResponse](ctx, s.Gateway, "maintenance", r,
+		"name", w.GetName(), "remove", r.Remove, "nodes", w.GetNodes(), "from", int64(w.GetFrom()), "until", int64(w.GetUntil()), "reason", w.GetReason())
+}
+
+func (s service) Get(ctx context.Context, r *tuttiv1.GetRequest) (*tuttiv1.GetResponse, error) {
+	return one[*tuttiv1.GetResponse](ctx, s.Gateway, &s.lanes.lookups, "", r)
+}
+
+func (s service) Status(ctx context.Context, r *tuttiv1.StatusRequest) (*tuttiv1.StatusResponse, error) {
+	return one[*tuttiv1.StatusResponse](ctx, s.Gateway, &s.lanes.lookups, "", r)
+}
+
+func (s service) Plan(ctx context.Context, r *tuttiv1.PlanRequest) (*tuttiv1.PlanResponse, error) {
+	return one[*tuttiv1.PlanResponse](ctx, s.Gateway, &s.lanes.reports, r.GetSpec().GetUser(), r)
+}
+
+func (s service) Share(ctx context.Context, r *tuttiv1.ShareRequest) (*tuttiv1.ShareResponse, error) {
+	return one[*tuttiv1.ShareResponse](ctx, s.Gateway, &s.lanes.reports, r.User, r)
+}
+
+func (s service) History(ctx context.Context, r *tuttiv1.HistoryRequest) (*tuttiv1.HistoryResponse, error) {
+	return one[*tuttiv1.HistoryResponse](ctx, s.Gateway, &s.lanes.reports, r.User, r)
+}
+
+func (s service) Nodes(ctx context.Context, r *tuttiv1.NodesRequest) (*tuttiv1.NodesResponse, error) {
+	return one[*tuttiv1.NodesResponse](ctx, s.Gateway, &s.lanes.reports, "", r)
+}
+
+func (s service) List(ctx context.Context, r *tuttiv1.ListRequest) (*tuttiv1.ListResponse, error) {
+	if len(r.Ids) > endpoint.MaxListedIDs {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "the request has %d ids, and the limit is %d", len(r.Ids), endpoint.MaxListedIDs)
+	} else if len(r.Ids) > 0 {
+		return one[*tuttiv1.ListResponse](ctx, s.Gateway, &s.lanes.reports, r.User, r)
+	}
+	l := &s.lanes.reports
+	if _, long := s.longListings.Load(r.User); long || r.User == "" {
+		l = &s.lanes.listings
+	}
+	response, err := one[*tuttiv1.ListResponse](ctx, s.Gateway, l, r.User, r)
+	if len(response.GetJobs()) > longListing {
+		s.longListings.Store(r.User, nil)
+	} else if err == nil {
+		s.longListings.Delete(r.User)
+	}
+	return response, err
+}
+
+func (s service) SubmitBatch(ctx context.Context, r *tuttiv1.SubmitBatchRequest) (*tuttiv1.SubmitBatchResponse, error) {
+	if len(r.Specs) > endpoint.MaxBatch {
+		return nil, connect.Errorf(connect.CodeInvalidArgument,
+			"the batch has %d jobs, and the limit is %d", len(r.Specs), endpoint.MaxBatch)
+	}
+	response := &tuttiv1.SubmitBatchResponse{}
+	if len(r.Specs) == 0 {
+		return response, nil
+	}
+	// A batch keeps its order, so one for several owners waits in the caller's line.
+	owner := r.Specs[0].GetUser()
+	requests := make([]proto.Message, len(r.Specs))
+	for i, spec := range r.Specs {
+		requests[i] = &tuttiv1.SubmitRequest{Spec: spec}
+		if spec.GetUser() != owner {
+			owner = ""
+		}
+	}
+	answers, err := s.exchange(ctx, &s.lanes.changes, owner, requests...)
+	if err != nil {
+		return nil, err
+	}
+	for _, a := range answers {
+		response.Results = append(response.Results, result(a))
+	}
+	return response, nil
+}
+
+func result(a answer) *tuttiv1.SubmitBatchResponse_Result {
+	if a.err == nil {
+		return &tuttiv1.SubmitBatchResponse_Result{Job: a.build().(*tuttiv1.SubmitResponse).Job}
+	}
+	refusal := &tuttiv1.SubmitBatchResponse_Result{Code: connect.CodeOf(a.err).String()}
+	if coded, ok := errors.AsType[*connect.Error](a.err); ok {
+		refusal.Error = coded.Message()
+	}
+	return refusal
+}

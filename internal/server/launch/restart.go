@@ -1,0 +1,78 @@
+package launch
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/server/transport"
+	"tutti/internal/upkeep/admin"
+	"tutti/internal/upkeep/folder"
+)
+
+// checkRollable refuses, before anything has changed, a restart that would take a
+// scheduler out of service.
+func (s *Site) checkRollable(ctx context.Context) error {
+	caller, err := admin.For(s.Authority)
+	if err != nil {
+		return err
+	}
+	running := slices.DeleteFunc(caller.Replicas(), func(a core.Addr) bool { return s.processes[a] != nil })
+	if len(running) == 0 {
+		return fmt.Errorf("no replica is running in %s: `tutti up` starts a site on one machine, and on separate ones each replica is restarted where it runs", s.Folder)
+	}
+	// A replica that cannot talk to this version does not know the probe either.
+	if err := cmp.Or(caller.Probe(ctx, running)...); err != nil {
+		return fmt.Errorf("nothing was restarted, because of %w\n"+
+			"A new address, or an upgrade from format 1, needs `tutti down` and `tutti up`", err)
+	}
+	return nil
+}
+
+// roll restarts the replicas that were already running, one scheduler after another.
+// The parent goes first, so that it knows of a new cluster as soon as can be.
+func (s *Site) roll(ctx context.Context) error {
+	for group := range len(s.Config.Clusters) + 1 {
+		left := slices.DeleteFunc(folder.Replicas(s.Config, group), func(a core.Addr) bool { return s.processes[a] != nil })
+		for len(left) > 0 {
+			leader, err := s.awaitWhole(ctx, group)
+			if err != nil {
+				return err
+			}
+			// The leader goes last, so that its scheduler changes hands only once.
+			next := max(0, slices.IndexFunc(left, func(a core.Addr) bool { return a != leader }))
+			if cluster := s.Config.Group(group); cluster != nil && left[next] == leader {
+				// A successor that the agents had not yet found could not arm their nodes.
+				time.Sleep(transport.AgentsReturn(cluster))
+			}
+			p := newProcess(s, left[next])
+			if _, err := stopHolder(p.folder); err != nil {
+				return err
+			}
+			s.processes[p.addr], left = p, slices.Delete(left, next, next+1)
+			if err := p.locked((*process).start); err != nil {
+				return err
+			}
+			if _, err := s.awaitWhole(ctx, group); err != nil {
+				return err
+			}
+			s.options.Restart(p.folder.Name())
+		}
+	}
+	return nil
+}
+
+// awaitWhole returns a group's leader, once the group could lose any one replica.
+func (s *Site) awaitWhole(ctx context.Context, group int) (leader core.Addr, err error) {
+	err = s.whileSound(ctx, func(ctx context.Context) error {
+		if err := s.awaitMembers(ctx, folder.Replicas(s.Config, group)); err != nil {
+			return err
+		}
+		leader, err = s.Leader(ctx, group)
+		return err
+	})
+	return leader, err
+}

@@ -1,0 +1,237 @@
+// Package launch runs a whole site as processes on one machine, and lets
+// benchmarks and tests inflict faults on them.
+package launch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/pki"
+	"tutti/internal/contract/site"
+	"tutti/internal/upkeep/folder"
+)
+
+// Options says what to start, and how.
+type Options struct {
+	// Dir is the site's folder: new, empty, or one to resume.
+	Dir string
+	// SiteFile defaults to the folder's own, and for a new site to Harrowgate.
+	SiteFile string
+	// Binary is the tutti program. It defaults to the running one.
+	Binary string
+	// Attached processes die with the caller. Others run until [Down].
+	Attached bool
+	// Test implies Attached, and turns on fault hooks and witness files.
+	Test bool
+	// WallOffset is added to every wall clock of a test, from its start. Site time
+	// may disagree with them, so Up does not wait for warnings to pass.
+	WallOffset time.Duration
+	// Restart, if set, has the replicas that are running restarted one at a time. It
+	// is told of each once that is back.
+	Restart func(name string)
+}
+
+// A Site is a running site. Its methods may be called from any goroutine.
+type Site struct {
+	// Config is the site file's contents.
+	Config *site.Site
+	Folder folder.Folder
+	// Admin is the creator's credential, whose file is Folder.Credential().
+	Admin *pki.Credential
+	// Authority issues further credentials.
+	Authority *pki.Authority
+	// Resumed reports that the folder already held the site.
+	Resumed bool
+	// Warning is what the schedulers still warned of when Up returned, or nil.
+	Warning error
+
+	options   Options
+	processes map[core.Addr]*process
+	probes    *probes
+	// held is the folder's lock and the reservation of its ports.
+	held     []io.Closer
+	downOnce sync.Once
+}
+
+// Up starts those processes of a site that are not running, and returns once
+// every scheduler answers and every node is up. If it fails, it stops them again,
+// unless this is a restart.
+func Up(ctx context.Context, options Options) (*Site, error) {
+	dir, dirErr := filepath.Abs(options.Dir)
+	self, selfErr := os.Executable()
+	if err := errors.Join(dirErr, selfErr); err != nil {
+		return nil, err
+	}
+	options.Binary = cmp.Or(options.Binary, self)
+	options.Attached = options.Attached || options.Test
+	s := &Site{Folder: folder.Folder(dir), options: options, processes: map[core.Addr]*process{}}
+	err := s.prepare(ctx)
+	if err == nil {
+		err = s.start(ctx)
+	}
+	if err != nil || !options.Attached {
+		s.release()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// prepare creates or reopens the folder, and finds which processes to start.
+func (s *Site) prepare(ctx context.Context) error {
+	config, text, err := s.Folder.ReadSite(s.options.SiteFile)
+	if err != nil {
+		return err
+	}
+	take := s.Folder.Lock
+	if s.options.Restart != nil {
+		take = s.Folder.LockCreated
+	}
+	lock, err := take()
+	if err != nil {
+		return err
+	}
+	s.Config, s.Resumed, s.held = config, s.Folder.Created(), append(s.held, lock)
+	if s.Resumed {
+		err = s.reopen(ctx, text)
+	} else {
+		err = s.create(text)
+	}
+	if err != nil {
+		return err
+	}
+	if s.Admin, err = pki.Load(s.Folder.Credential()); err != nil {
+		return err
+	}
+	s.probes = newProbes(s.Admin)
+	return nil
+}
+
+func (s *Site) create(text []byte) error {
+	ports, err := s.Folder.Create(s.Config, text)
+	if err != nil {
+		return err
+	}
+	s.held = append(s.held, ports)
+	if s.Authority, err = s.Folder.Authority(s.Config); err != nil {
+		return err
+	}
+	return s.findStopped()
+}
+
+func (s *Site) reopen(ctx context.Context, text []byte) error {
+	revision, err := s.Folder.Revise(s.Config, text)
+	if err != nil {
+		return err
+	}
+	s.Authority, s.held = revision.Authority, append(s.held, revision)
+	if err := s.findStopped(); err != nil {
+		return err
+	}
+	if s.options.Restart != nil {
+		err = s.checkRollable(ctx)
+	} else {
+		err = s.checkJoinable(text, len(revision.Added) > 0)
+	}
+	if err == nil {
+		err = revision.Save()
+	}
+	if err != nil {
+		return err
+	}
+	return s.each(s.Addrs(), (*process).renew)
+}
+
+// findStopped counts a process whose credential is revoked as stopped.
+func (s *Site) findStopped() error {
+	for _, addr := range folder.Addrs(s.Config) {
+		p := newProcess(s, addr)
+		pid, err := p.folder.Holder()
+		if err != nil {
+			return err
+		}
+		if pid == 0 || p.folder.Revoked(s.Authority) {
+			s.processes[addr] = p
+		}
+	}
+	return nil
+}
+
+// checkJoinable refuses to join running processes unless that only fills their
+// gaps: all must have the same site file, and a test must own every one.
+func (s *Site) checkJoinable(text []byte, grown bool) error {
+	if len(s.processes) == len(folder.Addrs(s.Config)) {
+		return nil
+	}
+	old, err := os.ReadFile(s.Folder.SiteFile())
+	if err == nil && (len(s.processes) == 0 || s.options.Attached || string(old) != string(text) || grown) {
+		err = fmt.Errorf("%s is already in use: its site is running. `tutti restart` applies a new site file, and `tutti down` stops it", s.Folder)
+	}
+	return err
+}
+
+func (s *Site) start(ctx context.Context) error {
+	await := s.awaitStart
+	if s.options.Test && s.options.WallOffset == 0 {
+		await = s.AwaitReady
+	}
+	err := s.each(s.Addrs(), (*process).start)
+	if err == nil && s.options.Restart != nil {
+		if err = s.roll(ctx); err == nil {
+			err = await(ctx)
+		}
+		if err != nil {
+			return fmt.Errorf("the restart has stopped short, and can be run again: %w", err)
+		}
+		return nil
+	}
+	if err == nil {
+		err = await(ctx)
+	}
+	if err != nil {
+		return errors.Join(fmt.Errorf("the site did not start: %w", err), s.each(s.Addrs(), (*process).retire))
+	}
+	return nil
+}
+
+func (s *Site) release() {
+	for _, c := range s.held {
+		c.Close()
+	}
+	s.held = nil
+}
+
+// Addrs lists the processes that Up started.
+func (s *Site) Addrs() []core.Addr {
+	var addrs []core.Addr
+	for _, addr := range folder.Addrs(s.Config) {
+		if s.processes[addr] != nil {
+			addrs = append(addrs, addr)
+		}
+	}
+	return addrs
+}
+
+// each acts on some processes at the same time.
+func (s *Site) each(addrs []core.Addr, act func(*process) error) error {
+	errs := make([]error, len(addrs))
+	var wg sync.WaitGroup
+	for i, addr := range addrs {
+		if p := s.processes[addr]; p == nil {
+			errs[i] = fmt.Errorf("%+v is not a process that this launcher started", addr)
+		} else {
+			wg.Go(func() { errs[i] = p.locked(act) })
+		}
+	}
+	wg.Wait()
+	return errors.Join(errs...)
+}

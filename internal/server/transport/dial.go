@@ -1,0 +1,140 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"tutti/internal/contract/site"
+)
+
+const (
+	// redialEvery is the mean time between attempts to reach a peer.
+	redialEvery = 50 * time.Millisecond
+	// redialPerAgent stretches that in a large cluster, so that a replica which
+	// returns has at most 2,500 handshakes a second to do.
+	redialPerAgent = 400 * time.Microsecond
+	// connectTimeout lets the kernel repeat an unanswered SYN once, after a second.
+	connectTimeout = 2 * time.Second
+	// handshakeTimeout allows for a replica that every agent dials at once.
+	handshakeTimeout = 10 * time.Second
+	// refusedPause follows a failed handshake, which seldom mends by itself.
+	refusedPause = 4 * redialEvery
+)
+
+// welcome is the byte with which a replica accepts a peer. TLS 1.3 alone does
+// not tell a client whether its certificate will do.
+const welcome = 1
+
+func (t *Transport) keepDialling(l *link) {
+	address := t.Credential.Address(l.peer)
+	complaints := map[bool]bool{}
+	// complain logs one failure to connect, and one to shake hands, for each outage.
+	complain := func(connected bool, err error) {
+		if !complaints[connected] && t.ctx.Err() == nil {
+			complaints[connected] = true
+			t.Log.Warn("cannot reach a peer", "peer", l.name, "address", address, "error", err)
+		}
+	}
+	for {
+		raw := t.connect(address, func(err error) { complain(false, err) })
+		if raw == nil {
+			return
+		}
+		pause := t.redialPause()
+		if conn, err := t.handshake(l, raw); err != nil {
+			raw.Close()
+			complain(true, err)
+			pause += refusedPause
+		} else {
+			clear(complaints)
+			t.serve(l, conn)
+			pause = min(pause, redialEvery)
+		}
+		select {
+		case <-t.ctx.Done():
+		case <-time.After(pause):
+		}
+	}
+}
+
+func (t *Transport) redialPause() time.Duration {
+	mean := redialEvery
+	if t.self.Agent != 0 {
+		mean = agentsRedial(t.Site.Group(t.self.Group))
+	}
+	return mean/2 + rand.N(mean)
+}
+
+func agentsRedial(c *site.Cluster) time.Duration {
+	return max(redialEvery, time.Duration(len(c.Agents))*redialPerAgent)
+}
+
+// AgentsReturn is how long a cluster's agents take to find a replica that has restarted.
+func AgentsReturn(c *site.Cluster) time.Duration { return 2 * agentsRedial(c) }
+
+// connect returns a TCP connection, or nil once the transport is closed.
+//
+// A replica's attempts overlap, so that one whose packets were lost does not delay
+// the next. An agent's do not: among thousands, attempts are slow because there
+// are too many, and more would make them slower.
+func (t *Transport) connect(address string, failed func(error)) net.Conn {
+	ctx, cancel := context.WithCancel(t.ctx)
+	defer cancel()
+	type result struct {
+		conn net.Conn
+		err  error
+	}
+	results := make(chan result)
+	attempt := func() {
+		conn, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", address)
+		select {
+		case results <- result{conn, err}:
+		case <-ctx.Done():
+			if err == nil {
+				conn.Close()
+			}
+		}
+	}
+	next, overlap := time.NewTimer(0), t.self.Agent == 0
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-next.C:
+			go attempt()
+			if overlap {
+				next.Reset(t.redialPause())
+			}
+		case r := <-results:
+			if r.err == nil {
+				return r.conn
+			}
+			failed(r.err)
+			if !overlap {
+				next.Reset(t.redialPause())
+			}
+		}
+	}
+}
+
+func (t *Transport) handshake(l *link, raw net.Conn) (*tls.Conn, error) {
+	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { raw.Close() })()
+	if err := detectDeath(raw.(*net.TCPConn)); err != nil {
+		return nil, err
+	}
+	config := t.Credential.ReplicaTLS(l.peer)
+	config.NextProtos = []string{Protocol}
+	conn := tls.Client(raw, config)
+	if _, err := io.ReadFull(conn, make([]byte, 1)); err != nil {
+		return nil, fmt.Errorf("it did not accept this process: %w", err)
+	}
+	_, err := t.identify(conn)
+	return conn, err
+}

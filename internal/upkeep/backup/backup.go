@@ -1,0 +1,166 @@
+// Package backup copies a running site's rows into one file, and makes replicas'
+// folders from such a file.
+//
+// The file is a zip archive, which has a checksum for each member and cannot be read
+// at all if it is cut short. It holds users' scripts and environments, but no key.
+package backup
+
+import (
+	"archive/zip"
+	"compress/flate"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/endpoint"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/site"
+	"tutti/internal/contract/wire"
+	"tutti/internal/replication/replica"
+	"tutti/internal/replication/replica/store"
+	"tutti/internal/text/textfile"
+	"tutti/internal/upkeep/admin"
+	"tutti/internal/upkeep/folder"
+)
+
+const (
+	manifestName = "manifest.json"
+	// patience is how long a scheduler is tried again after its first failure.
+	patience = 30 * time.Second
+	// silence is how long a replica may send nothing, before another is tried.
+	silence  = 5 * time.Second
+	retryGap = 100 * time.Millisecond
+)
+
+// A manifest is all of a backup but the rows.
+type manifest struct {
+	// Format is store.Format.
+	Format int
+	// Authority is the fingerprint of the site's.
+	Authority string
+	// Begun is a time before any row was copied.
+	Begun       time.Time
+	SiteFile    string
+	Roster      site.Roster
+	Revocations json.RawMessage
+}
+
+func rowsName(group int) string { return fmt.Sprintf("rows/%d", group) }
+
+// Take backs up a numbered site, whose file has the given text, and returns how many
+// rows it copied. The file appears only once it is whole and on disk.
+func Take(ctx context.Context, caller admin.Caller, s *site.Site, text []byte, path string) (count int, err error) {
+	// The manifest can hold only UTF-8, and an editor may have saved the file otherwise.
+	if text, err = textfile.Clean(text); err != nil {
+		return 0, err
+	}
+	m := manifest{
+		Format: store.Format, Authority: caller.Revoked.Fingerprint(), Begun: time.Now(), SiteFile: string(text), Roster: s.Roster(),
+	}
+	// Schedulers are copied side by side, so that their moments are close together.
+	copies := make([]copied, len(s.Clusters)+1)
+	all, fetching := errgroup.WithContext(ctx)
+	for group := range copies {
+		c := &copies[group]
+		if c.file, err = os.CreateTemp(filepath.Dir(path), ".backup"); err != nil {
+			return 0, errors.Join(err, all.Wait())
+		}
+		defer c.file.Close()
+		os.Remove(c.file.Name())
+		all.Go(func() error { return c.fetch(fetching, caller, s, group) })
+	}
+	if err := all.Wait(); err != nil {
+		return 0, err
+	}
+	for _, c := range copies {
+		count += c.rows
+	}
+	m.Revocations = caller.Revoked.Encode()
+	return count, folder.FillPrivate(path, func(w io.Writer) error { return pack(w, m, copies) })
+}
+
+// copied is one scheduler's rows, in a file that has no name.
+type copied struct {
+	file *os.File
+	rows int
+}
+
+var errGrown = errors.New("the site has grown beyond this folder's site.toml and roster.toml")
+
+// fetch tries each replica in turn, until one leads and sends all its rows. It adds
+// that replica's revocations to the caller's.
+func (c *copied) fetch(ctx context.Context, caller admin.Caller, s *site.Site, group int) error {
+	replicas := folder.Replicas(s, group)
+	var failing time.Time
+	for try := 0; ; try++ {
+		from := replicas[try%len(replicas)]
+		err := c.fetchFrom(ctx, caller, s, from)
+		if err == nil {
+			err = caller.Exchange(ctx, caller.Revoked, []core.Addr{from})[0]
+		}
+		if err == nil {
+			return nil
+		}
+		if try == 0 {
+			failing = time.Now()
+		}
+		if errors.Is(err, admin.ErrDenied) || errors.Is(err, errGrown) || ctx.Err() != nil || time.Since(failing) > patience {
+			return fmt.Errorf("cannot back up %s: %w", s.GroupName(group), err)
+		}
+		if (try+1)%len(replicas) == 0 {
+			time.Sleep(retryGap)
+		}
+	}
+}
+
+func (c *copied) fetchFrom(ctx context.Context, caller admin.Caller, s *site.Site, from core.Addr) error {
+	c.rows = 0
+	_, err := c.file.Seek(0, io.SeekStart)
+	if err := errors.Join(err, c.file.Truncate(0)); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stalled := time.AfterFunc(silence, cancel)
+	defer stalled.Stop()
+	answer, err := caller.Do(ctx, from, endpoint.BackupPath, nil)
+	if err != nil {
+		return err
+	}
+	defer answer.Close()
+	return receive(io.TeeReader(answer, c.file), func(batch []*wire.RowChange) error {
+		stalled.Reset(silence)
+		c.rows += len(batch)
+		for _, row := range batch {
+			layouts := &rows.ReplicaLayouts{}
+			if core.Key(row.Key) == replica.LayoutKey && (proto.Unmarshal(row.Value, layouts) != nil || !s.Covers(layouts.Layouts)) {
+				return errGrown
+			}
+		}
+		return nil
+	})
+}
+
+func pack(w io.Writer, m manifest, copies []copied) error {
+	archive := zip.NewWriter(w)
+	archive.RegisterCompressor(zip.Deflate, func(w io.Writer) (io.WriteCloser, error) { return flate.NewWriter(w, flate.BestSpeed) })
+	member, err := archive.Create(manifestName)
+	if err == nil {
+		err = json.NewEncoder(member).Encode(m)
+	}
+	for group := 0; group < len(copies) && err == nil; group++ {
+		if member, err = archive.Create(rowsName(group)); err == nil {
+			_, err = io.Copy(member, io.NewSectionReader(copies[group].file, 0, 1<<62))
+		}
+	}
+	return errors.Join(err, archive.Close())
+}

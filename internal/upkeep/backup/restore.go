@@ -1,0 +1,133 @@
+package backup
+
+import (
+	"archive/zip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/pki"
+	"tutti/internal/contract/site"
+	"tutti/internal/contract/wire"
+	"tutti/internal/replication/replica"
+	"tutti/internal/replication/replica/store"
+	"tutti/internal/scheduling/child"
+	"tutti/internal/scheduling/parent"
+)
+
+// A Backup is a file that has been read through and found whole.
+type Backup struct {
+	manifest
+	archive *zip.ReadCloser
+	// last is the highest job number of any scheduler, and skip how many each passes over.
+	last, skip uint64
+}
+
+// Open checks a backup that is to be restored now.
+func Open(path string) (*Backup, error) {
+	archive, err := zip.OpenReader(path)
+	if _, unreadable := errors.AsType[*fs.PathError](err); unreadable {
+		return nil, err
+	}
+	b := &Backup{archive: archive}
+	if err == nil {
+		if err = b.verify(); err != nil {
+			archive.Close()
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a whole backup: %w", path, err)
+	}
+	age := time.Since(b.Begun)
+	switch {
+	case b.Format > store.Format:
+		err = fmt.Errorf("%s is in format %d, and this program reads only up to format %d: run a newer tutti", path, b.Format, store.Format)
+	case age < 0:
+		err = fmt.Errorf("%s was taken at %s, which is still to come by this machine's clock. "+
+			"Set the clock: the job ids to skip depend on it", path, b.Begun.Format(time.RFC3339))
+	}
+	if err != nil {
+		return nil, errors.Join(err, archive.Close())
+	}
+	b.skip = mostIDsSince(b.Begun)
+	return b, nil
+}
+
+func (b *Backup) verify() error {
+	text, err := fs.ReadFile(b.archive, manifestName)
+	if err == nil {
+		err = json.Unmarshal(text, &b.manifest)
+	}
+	for group := 0; group <= len(b.Roster.Clusters) && err == nil; group++ {
+		err = b.read(group, func(batch []*wire.RowChange) error { return b.noteCounter(group, batch) })
+	}
+	return err
+}
+
+func (b *Backup) read(group int, take func([]*wire.RowChange) error) error {
+	member, err := b.archive.Open(rowsName(group))
+	if err != nil {
+		return err
+	}
+	defer member.Close()
+	return receive(member, take)
+}
+
+// Close closes the file.
+func (b *Backup) Close() error { return b.archive.Close() }
+
+// Site returns the site as it was, numbered, and the text of its file.
+func (b *Backup) Site() (*site.Site, []byte, error) {
+	s, err := site.Parse("the backup's site file", []byte(b.SiteFile))
+	if err != nil {
+		return nil, nil, err
+	}
+	return s, []byte(b.SiteFile), s.Follow(b.Roster)
+}
+
+// Admit refuses the backup unless it is of the authority's site, which s describes. It
+// adds the backup's revocations to the authority's.
+func (b *Backup) Admit(s *site.Site, authority *pki.Authority) error {
+	if b.Authority != authority.Revoked.Fingerprint() {
+		return errors.New("the backup is of another site. To make a new site from it, restore it into an empty folder")
+	}
+	was, _, err := b.Site()
+	if err != nil {
+		return err
+	}
+	if !s.Covers(was.Layouts()) {
+		return errors.New("the backup has nodes or clusters that this folder's site.toml and roster.toml lack")
+	}
+	_, err = authority.Revoked.MergeEncoded(b.Revocations)
+	return err
+}
+
+// Seed writes a replica's first state. A cluster that is newer than the backup is empty.
+func (b *Backup) Seed(config replica.Config) error {
+	group, counter, restore := config.Addr.Group, child.CounterKey, child.Restore
+	if group == core.ParentGroup {
+		counter, restore = parent.CounterKey, parent.Restore
+	}
+	return replica.Restore(config, func(save func([]*wire.RowChange) error) error {
+		take := func(batch []*wire.RowChange) error {
+			var kept []*wire.RowChange
+			for _, row := range batch {
+				value, keep, err := restore(core.Key(row.Key), row.Value, b.skip)
+				if err != nil {
+					return fmt.Errorf("row %q: %w", row.Key, err)
+				} else if keep {
+					kept = append(kept, &wire.RowChange{Key: row.Key, Value: value})
+				}
+			}
+			return save(kept)
+		}
+		// A scheduler that had no job yet may have no counter. One that has replaces this.
+		if err := take([]*wire.RowChange{{Key: []byte(counter)}}); err != nil || group > len(b.Roster.Clusters) {
+			return err
+		}
+		return b.read(group, take)
+	})
+}

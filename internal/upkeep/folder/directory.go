@@ -1,0 +1,77 @@
+package folder
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/pki"
+	"tutti/internal/contract/site"
+)
+
+// newDirectory describes s, taking from spare the addresses that it leaves open.
+func newDirectory(s *site.Site, spare []string) pki.Directory {
+	d := pki.Directory{Site: s.Name}
+	for group := range len(s.Clusters) + 1 {
+		scheduler := pki.Scheduler{Name: s.GroupName(group), Group: group, Layout: layout(s, group)}
+		for _, r := range s.Replicas(group) {
+			if r.Address == "" {
+				r.Address, spare = spare[0], spare[1:]
+			}
+			scheduler.Addresses = append(scheduler.Addresses, r.Address)
+		}
+		d.Schedulers = append(d.Schedulers, scheduler)
+	}
+	return d
+}
+
+func layout(s *site.Site, group int) string {
+	if group == core.ParentGroup {
+		return ""
+	}
+	return s.Group(group).Layout()
+}
+
+func mismatch(format string, args ...any) error {
+	return fmt.Errorf("the site file does not match the site: %s. Policy, accounts and addresses may change, "+
+		"and nodes and clusters may be added; a different site needs a new folder", fmt.Sprintf(format, args...))
+}
+
+// Reconcile brings the directory in a credential up to date with a numbered site. It
+// refuses a site that is not the credential's, or grown from it.
+func Reconcile(issued pki.Directory, s *site.Site) (pki.Directory, error) {
+	d := pki.Directory{Site: s.Name}
+	if s.Name != issued.Site {
+		return d, mismatch("its name was %q and is now %q", issued.Site, s.Name)
+	}
+	if was := len(issued.Schedulers) - 1; was > len(s.Clusters) {
+		return d, mismatch("it had %d clusters and now has %d", was, len(s.Clusters))
+	}
+	for group := range len(s.Clusters) + 1 {
+		replicas, cluster := s.Replicas(group), s.Group(group)
+		now := pki.Scheduler{Name: s.GroupName(group), Group: group, Addresses: make([]string, len(replicas))}
+		if cluster != nil {
+			now.Layout = cluster.Layouts[len(cluster.Layouts)-1]
+		}
+		if group >= len(issued.Schedulers) && !cluster.Added {
+			return d, fmt.Errorf("the site has no cluster %s: %s", now.Name, growHint)
+		} else if group < len(issued.Schedulers) {
+			switch was := issued.Schedulers[group]; {
+			case was.Name != now.Name:
+				return d, mismatch("cluster %d was %s and is now %s", group, was.Name, now.Name)
+			case len(was.Addresses) != len(replicas):
+				return d, mismatch("%s had %d replicas and now has %d", was.Name, len(was.Addresses), len(replicas))
+			case cluster != nil && !slices.Contains(cluster.Layouts, was.Layout):
+				return d, fmt.Errorf("the nodes or agents of %s have changed, and roster.toml is missing or old: "+
+					"put back the files as they were; %s", was.Name, growHint)
+			}
+			copy(now.Addresses, issued.Schedulers[group].Addresses)
+		}
+		for i, r := range replicas {
+			now.Addresses[i] = cmp.Or(r.Address, now.Addresses[i])
+		}
+		d.Schedulers = append(d.Schedulers, now)
+	}
+	return d, nil
+}

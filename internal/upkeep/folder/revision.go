@@ -1,0 +1,76 @@
+package folder
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/pki"
+	"tutti/internal/contract/site"
+)
+
+// A Revision is a site file that has been checked against a site, and that may add
+// nodes and clusters to it. Nothing changes until Save.
+type Revision struct {
+	// Authority issues credentials for the revised site.
+	Authority *pki.Authority
+	// Added lists the processes that the site did not have.
+	Added []core.Addr
+
+	folder Folder
+	site   *site.Site
+	text   []byte
+	ports  reservation
+}
+
+// Revise numbers a freshly read site, for a folder that the caller has locked.
+// Loopback ports that it chose are kept from other sites until it is closed.
+func (f Folder) Revise(s *site.Site, text []byte) (*Revision, error) {
+	old := s
+	if _, err := os.Stat(f.RosterFile()); errors.Is(err, fs.ErrNotExist) && f.Created() {
+		if old, err = site.Load(f.SiteFile()); err != nil {
+			return nil, err
+		}
+	}
+	roster, err := f.roster(old)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.Follow(roster); err != nil {
+		return nil, mismatch("%v", err)
+	}
+	r := &Revision{folder: f, site: s, text: text}
+	for i, was := range roster.Clusters {
+		r.Added = append(r.Added, Agents(s, i+1)[len(was.Agents):]...)
+	}
+	var spare []string
+	if spare, r.ports, err = reservePorts(s, len(roster.Clusters)+1); err != nil {
+		return nil, err
+	}
+	for _, c := range s.Clusters[len(roster.Clusters):] {
+		r.Added = append(append(r.Added, Replicas(s, c.Group)...), Agents(s, c.Group)...)
+		for i := range c.Replicas {
+			if c.Replicas[i].Address == "" {
+				c.Replicas[i].Address, spare = spare[0], spare[1:]
+			}
+		}
+	}
+	if r.Authority, err = f.Authority(s); err != nil {
+		return nil, errors.Join(err, r.Close())
+	}
+	return r, nil
+}
+
+// Save makes the added processes' folders, and then records the revision. If it is
+// cut short, the same file can be given again.
+func (r *Revision) Save() error {
+	f := r.folder
+	if err := createProcesses(f.processes(), r.site, r.Authority, r.Added, initOnce); err != nil {
+		return err
+	}
+	return f.record(r.site, r.text, r.Authority)
+}
+
+// Close lets the revision's ports go.
+func (r *Revision) Close() error { return r.ports.Close() }
