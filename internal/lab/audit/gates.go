@@ -16,11 +16,15 @@ const tooLate = 2 * lag
 // linkGates finds each job's predecessors. A job that one of them lets down is as
 // good as cancelled, with no answer, from the first moment at which that could be known.
 func (h *history) linkGates() {
-	h.arrays = map[string][]*job{}
+	h.arrays, h.ends = map[string][]*job{}, map[string][]float64{}
 	for _, j := range h.jobs {
 		if j.submit != nil && j.submit.Array != "" {
 			h.arrays[j.submit.Array] = append(h.arrays[j.submit.Array], j)
+			h.ends[j.submit.Array] = append(h.ends[j.submit.Array], j.over())
 		}
+	}
+	for _, ends := range h.ends {
+		slices.Sort(ends)
 	}
 	// Submissions are in order of time, so predecessors come first.
 	for _, j := range h.jobs {
@@ -62,26 +66,6 @@ func (j *job) satisfied(id string, before []*job) bool {
 		return !slices.Contains(j.submit.AfterOK, id)
 	}
 	return !slices.Contains(j.submit.AfterNotOK, id)
-}
-
-// firstLoss gives a job's mayFail. A scheduler that loses touch with an agent must
-// take a start that it has ordered to have happened.
-func (h *history) firstLoss(j *job) float64 {
-	first := never
-	if j.submit == nil || !j.submit.NoRequeue {
-		return first
-	}
-	for _, o := range h.faults {
-		if o.does(silent|nodeLost, j.groups()) && o.until+cleanUp > j.sent() {
-			first = min(first, o.from)
-		}
-	}
-	for _, a := range j.attempts {
-		if a.short && j.workflow { // a partial start is a loss, however its pieces end
-			first = min(first, a.lastEnd-record.MergeWithin.Seconds())
-		}
-	}
-	return first
 }
 
 // mayEnd returns the first moment at which the job may have been finished.

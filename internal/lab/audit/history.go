@@ -15,6 +15,8 @@ type history struct {
 	byID map[string]*job
 	// arrays has each array's tasks.
 	arrays map[string][]*job
+	// ends has the times at which each array's tasks were over, in order.
+	ends   map[string][]float64
 	faults faults
 	// closed is when witnessing ended. Nothing is known of later times.
 	closed float64

@@ -56,12 +56,9 @@ func (h *history) shapes(v *Verdict) (shapes [][]*waiter) {
 			v.skip("overtaking, since submit lines do not describe their jobs")
 			continue
 		}
-		w := &waiter{Submit: j.submit, ready: max(j.submit.Replied, or(j.submit.Begin, -never)), start: never}
+		w := &waiter{Submit: j.submit, ready: max(h.letIn(j), or(j.submit.Begin, -never)), start: never}
 		if len(j.attempts) > 0 {
 			w.start = j.attempts[0].firstStart
-		}
-		if j.gated() { // it may be passed, but may not pass others
-			w.ready = never
 		}
 		w.left = min(w.start, j.cancelSent(), j.mayFail, h.closed)
 		shape := fmt.Sprint(w.Pieces[0])
@@ -77,13 +74,23 @@ func (h *history) shapes(v *Verdict) (shapes [][]*waiter) {
 // submission. It returns how many of them started.
 func (h *history) checkOwnOrder(v *Verdict, own []*waiter) (starts int) {
 	ahead := newLine(own)
+	var latecomers []*waiter // those that had to wait after they were let in
 	for _, w := range own {
 		if w.start != never {
 			starts++
-			h.checkOvertaking(v, w, ahead, "its owner's earlier job")
+			other := ahead.lastToLeave(w.Limit)
+			for _, late := range latecomers {
+				if late.ready < w.start-lag && late.Limit <= w.Limit {
+					other = longer(other, late)
+				}
+			}
+			h.checkOvertaking(v, w, other, "its owner's earlier job")
 		}
-		if w.ready == w.Replied { // a job that is told to begin later may be passed
+		switch {
+		case w.ready == w.Replied:
 			ahead.add(w)
+		case w.Begin == nil && w.left > w.ready+lag: // a job that is told to begin later may be passed
+			latecomers = append(latecomers, w)
 		}
 	}
 	return starts
@@ -112,14 +119,13 @@ func (h *history) checkPriorities(v *Verdict, alike []*waiter) {
 					ahead.add(coming[0])
 				}
 			}
-			h.checkOvertaking(v, w, ahead, "a job of higher priority")
+			h.checkOvertaking(v, w, ahead.lastToLeave(w.Limit), "a job of higher priority")
 		}
 	}
 }
 
 // checkOvertaking allows for a start that was ordered in turn and lost to a fault.
-func (h *history) checkOvertaking(v *Verdict, w *waiter, ahead *line, who string) {
-	other := ahead.lastToLeave(w.Limit)
+func (h *history) checkOvertaking(v *Verdict, w, other *waiter, who string) {
 	if other != nil && other.left > w.start+lag &&
 		!h.faults.during(w.start-cleanUp, w.start+lag, down|silent|nodeLost, []string{w.Pieces[0].Cluster}) {
 		v.violate("%q started at %v, while %s, %q, which wanted the same nodes for no longer, waited until %v",

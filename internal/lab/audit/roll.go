@@ -39,7 +39,7 @@ type enrolled struct {
 	overAt float64
 	// Before usesFrom it has used nothing, and holds nothing.
 	usesFrom float64
-	// It is surely a plain job in the queue from joined until left.
+	// It is surely an ordinary job in the queue, at its first priority, from joined until left.
 	joined, left float64
 	number       uint64
 	priority     int32
@@ -52,7 +52,7 @@ func (r *roll) enrol(j *job) enrolled {
 	if _, known := r.queues[q]; !known {
 		r.queues[q] = len(r.queues)
 	}
-	e := enrolled{job: j, overAt: j.over(), usesFrom: never, joined: s.Replied, number: s.Job, priority: s.Priority, queue: r.queues[q]}
+	e := enrolled{job: j, overAt: j.over(), usesFrom: never, joined: r.letIn(j), number: s.Job, priority: s.Priority, queue: r.queues[q]}
 	if len(j.attempts) > 0 {
 		e.usesFrom = j.attempts[0].firstStart
 	}
@@ -60,7 +60,7 @@ func (r *roll) enrol(j *job) enrolled {
 	if j.workflow || j.uncoupled {
 		e.usesFrom = -never
 	}
-	if j.workflow || j.uncoupled || !j.acknowledged() || j.gated() {
+	if j.workflow || j.uncoupled || !j.acknowledged() || len(j.priorities(-never, never)) > 1 {
 		e.joined = never
 	}
 	return e
