@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -231,5 +232,25 @@ func TestNoNodeHasTwoJobsTasksUnderLoadAndFaults(t *testing.T) {
 	}
 	if _, err := os.Stat(s.work + "/clash"); err == nil {
 		t.Error("a task found another job's on its node")
+	}
+}
+
+func TestAStoppedHetjobLeavesNothingOnItsOtherPiecesNodes(t *testing.T) {
+	s := newSite(t)
+	// In its grace, the script keeps trying to start tasks on the nodes that have been freed.
+	script := `trap 'while :; do srun --het-group=1 touch late; sleep 0.1; done' TERM; echo $$ >pid
+		srun --het-group=1 sh -c 'echo $$ >>pids; exec sleep 600' & wait`
+	spec := s.stepSpec(time.Hour, script, script)
+	spec.Pieces[0].Script.Hetjob, spec.Pieces[1].Script.Hetjob = true, true
+	id := s.submit(spec).Id
+	s.tasks("pids", 4)
+	next := s.spec(4, time.Minute, noneLeft+"; rm -f late")
+	next.Pieces[0].Cluster = "birch"
+	nextID := s.submit(next).Id
+	must(s.client.Cancel(s.ctx, id))(t)
+	s.finish(nextID, tuttiv1.State_STATE_COMPLETED)
+	s.deathOf(s.tasks("pid", 1))
+	if _, err := os.Stat(filepath.Join(next.Pieces[0].Script.Dir, "late")); err == nil {
+		t.Error("a task of the hetjob ran after the next job had its nodes")
 	}
 }
