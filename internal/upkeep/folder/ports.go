@@ -10,10 +10,11 @@ import (
 )
 
 // Ports are taken in blocks from below the kernel's ephemeral range, where no
-// outgoing connection can occupy the port of a replica that is restarting.
+// outgoing connection can occupy the port of a replica that is restarting. They are also
+// below every TUTTI_PORT, since jobs may run on the same machine.
 const (
 	firstPort  = 10240
-	lastPort   = 32767
+	lastPort   = 19999
 	blockPorts = 32
 )
 
