@@ -182,6 +182,7 @@ func TestAScriptKnowsOfANodeThatWasSwappedAfterGo(t *testing.T) {
 		t.Fatalf("the piece has %s", nodes)
 	}
 	check(t, s.client.Drain(s.ctx, "ash", &tuttiv1.DrainRequest{Nodes: "ash4", Resume: true}))
+	s.awaitGo()
 	time.Sleep(time.Until(timeOf(promise.Start)) - 1500*time.Millisecond)
 	must(s.FailNodes("ash3"))(t)
 	if got, want := s.outputOf(s.finish(promise.Id, tuttiv1.State_STATE_COMPLETED)), "ash[1-2,4]\nash1 ash2 ash4"; got != want {
@@ -193,7 +194,7 @@ func TestAScriptKnowsOfANodeThatWasSwappedAfterGo(t *testing.T) {
 func TestAStepWaitsForNodesThatStartAcrossAFailover(t *testing.T) {
 	s := newSite(t)
 	promise := s.promise(s.stepSpec(time.Hour, `echo >up; srun printenv TUTTI_NODE | sort | xargs`, "true"), 4*time.Second)
-	s.await(promise.Id, "go", armed)
+	s.awaitGo()
 	time.Sleep(time.Until(timeOf(promise.Start)) - time.Second)
 	restart := s.kill(ash, trace.AllReplicas)
 	s.read("up")
