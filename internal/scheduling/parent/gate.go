@@ -51,7 +51,7 @@ func (p *Parent) shareDoubt(w *workflow) {
 		until = 0
 	}
 	for _, pt := range w.parts {
-		if pt.link.open && (pt.doubt == 0) != (until == 0) {
+		if pt.link.open && (until < pt.doubt || pt.doubt == 0 && until != 0) {
 			pt.doubt = until
 			doubt := &wire.Doubt{Job: w.id, Attempt: w.row.Attempt, Until: int64(until)}
 			p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Doubt{Doubt: doubt}})
