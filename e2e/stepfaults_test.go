@@ -255,3 +255,20 @@ func TestAStoppedHetjobLeavesNothingOnItsOtherPiecesNodes(t *testing.T) {
 		t.Error("a task of the hetjob ran after the next job had its nodes")
 	}
 }
+
+func TestAHetjobCompletesThoughItsIdleNodesReachTheLimitInAnOutage(t *testing.T) {
+	s := newSite(t)
+	script := `until [ -e end ]; do sleep 0.1; done`
+	spec := s.stepSpec(8*time.Second, script, script)
+	spec.Pieces[0].Script.Hetjob, spec.Pieces[1].Script.Hetjob = true, true
+	id := s.submit(spec).Id
+	s.await(id, "the start", inState(tuttiv1.State_STATE_RUNNING))
+	restartParent, restartAsh := s.kill(parent, trace.AllReplicas), s.kill(ash, trace.AllReplicas)
+	s.touch("end")
+	time.Sleep(9 * time.Second)
+	check(t, restartAsh())
+	check(t, restartParent())
+	if job := s.finish(id, tuttiv1.State_STATE_COMPLETED); job.Attempt != 1 {
+		t.Errorf("job = %v", job)
+	}
+}
