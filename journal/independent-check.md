@@ -110,7 +110,7 @@ leader that alone loses a link, or at a partner lost just before the parent. Tho
 ## The check of arrays, steps, upkeep and Slurm's commands
 
 A third model, which had written none of Tutti, ran the first check's rules unchanged and added its own. It then fixed what it
-found, so those fixes and their tests have had no second reader.
+found, and those fixes were [read afterwards](#a-second-reading-and-the-last-repeat).
 
 | Promise | Checked as |
 | --- | --- |
@@ -183,3 +183,43 @@ the same workloads. Three rules are loose for the new features:
 - Held, dependent and throttled jobs are exempt from the rule against being overtaken.
 
 Not checked from outside: separate machines, lost unsynced writes, the page, metrics, MPI, overload, and revoking a process.
+
+## A second reading, and the last repeat
+
+A fourth model, which had written none of Tutti or its tests, read the last fixes and every test that had been changed. Each fault
+below was found by reading, and shown by a test that failed before its fix. Those fixes have had no other reader.
+
+| | What happened | Cause, and fix |
+| --- | --- | --- |
+| Promise 5 | A workflow ended as `completed` although a piece had failed. | An earlier fix lets a lost piece turn out to have completed. The parent still took the final state from the piece that it had first blamed. |
+| Promises 2 and 5 | A hetjob whose script had completed still timed out or ran again, in two of four real runs, if piece 0 had two agents. A failed workflow could run again likewise. | Pieces were compared by when their last node was empty. They now report when the script ended. |
+| Promise 2 | A node that was kept for a script was freed although its agent still had tasks there. | It had been written off in silence, and its agent's later word was ignored. It now waits for that word. |
+| Promise 1 | A child's change of leader could add 20 s to a hold whose partner was lost, if the parent was then lost too. | Since holds keep a deadline through a new session, the parent took any deadline as enough. It now sends an earlier one. |
+| Restore | After an older backup and then a newer one, ids went from 2,284,461,001 back to 1,227,995,001. | The older backup jumps further. The folder now records the last jump. Adding up all earlier jumps needs no counters, but would double the ids at each restore. |
+
+Keeping a script's nodes delays no ordinary end, since the script is then the first to go. In 20,000 seeds of the fleet's random
+faults, which include scripts and changes of leader, every node was free in the end.
+
+Two weaknesses of hetjobs are limits, and the manual has them. Their other pieces are freed during the script's grace, but no two
+jobs' processes meet: a script that kept calling `srun` in its grace started nothing. And one with `no_requeue` still fails if its
+port is taken. A site's own loopback ports could do that, and are now below 20000.
+
+| Changed test or rule | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| The check's rule on releases | Yes: it counted a release that was sent after the observation | Yes |
+| Its rule on a hetjob's node-hours | Yes | No: one piece that did not start excused all earlier attempts. It now excuses only its own |
+| Its excuse for a taken port | Yes | It took Tutti's word. The piece that is named must now have run no task |
+| Two tests of a lone piece, which now wait for go | Yes: named nodes are not yet go | Yes |
+| The swap after go, which now drains its spare | Yes: it assumed an order of agents | Yes. But neither made sure of go, which it and one more test now do |
+| `sacct`'s node | Yes, for the same reason | Yes: it must be the node that the job wrote down |
+| A script's exact environment | Outdated by `SLURM_*` | Yes: another test has the exact list of those |
+| An unconfirmed start | It demanded `running`, which could be false | Stricter |
+| The child tests' parent, which now ends doubts | Yes: the real one does | Yes, and a new test has one that does not |
+| Hung mocks, the page's token, the simulated client's refusals, a stranded leader in the explorer | Races, or outdated, or only an addition | Yes |
+
+The 16 stored records of the check pass its two tightened rules.
+
+**Two loose rules of the audit were tightened.** A `no_requeue` job may now fail only near its run or its promised start. An ordinary
+one with no run is still excused by any silent agent unless it was held, since the record does not show ordered starts. A job that was
+held, dependent or throttled may not be passed once it is surely in the queue. Eight new forged records passed the old rules and fail
+these. The explorer passed 18,000 new seeds with them.
