@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"net"
 	"os"
 	"syscall"
 	"time"
@@ -61,21 +62,39 @@ func (f *flock) connect(ctx context.Context) error {
 		f.link, f.close = NewLink(in, out), out.Close
 		return shepherd.Start()
 	}
+	conn, err := f.dial(ctx, net.Dialer{})
+	if err == nil {
+		f.link, f.close = NewLink(conn, conn), conn.Close
+	}
+	return err
+}
+
+// dial tries the flock's door until it opens, is known to be shut, or ctx ends.
+func (f *flock) dial(ctx context.Context, dialer net.Dialer) (net.Conn, error) {
 	config, err := Lock(f.door.Key)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	dialer.KeepAliveConfig = keepAlive
 	for began := time.Now(); ; time.Sleep(redial) {
-		conn, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", f.door.Address)
+		conn, err := (&tls.Dialer{NetDialer: &dialer, Config: config}).DialContext(ctx, "tcp", f.door.Address)
 		if err == nil {
-			f.link, f.close = NewLink(conn, conn), conn.Close
-			return nil
+			return conn, nil
 		}
 		// Another piece of a hetjob may be yet to start. Any other door was open when we heard of it.
-		if !f.launch.Relay || ctx.Err() != nil || time.Since(began) > 2*core.StartWindow {
-			return lostError{err}
+		early := f.launch.Relay && time.Since(began) <= 2*core.StartWindow
+		if ctx.Err() != nil || !early && !outOfReach(err) {
+			return nil, lostError{err}
 		}
 	}
+}
+
+// outOfReach reports whether a dial failed without any word from the node or about its name.
+func outOfReach(err error) bool {
+	if lookup, ok := errors.AsType[*net.DNSError](err); ok {
+		return lookup.Temporary()
+	}
+	return errors.Is(err, syscall.ETIMEDOUT) || errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ENETUNREACH)
 }
 
 // A lostError is a node that is out of reach, or on which the job is being stopped.

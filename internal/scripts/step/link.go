@@ -2,6 +2,7 @@ package step
 
 import (
 	"bufio"
+	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
@@ -38,7 +39,12 @@ const (
 
 	// largestMessage has room for the roster of a million nodes.
 	largestMessage = 64 << 20
+	// probe is how often the kernel tests a quiet connection.
+	probe = 15 * time.Second
 )
+
+// keepAlive makes both ends of a quiet connection outlast a cut of Patience. Go's own gives up in half that.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: probe, Interval: probe, Count: int(Patience/probe) + 1}
 
 // A Link carries messages. Any goroutine may send, and one receives.
 type Link struct {
@@ -115,6 +121,15 @@ func DoorOfPiece(order *wire.StartShare, piece int) *wire.Door {
 		Address: net.JoinHostPort(meeting.Leads[piece], strconv.Itoa(jobenv.Port(order)+piece)),
 		Key:     meeting.Rendezvous + strconv.Itoa(piece),
 	}
+}
+
+// Listen opens a door with a configuration from Lock.
+func Listen(address string, lock *tls.Config) (net.Listener, error) {
+	listener, err := (&net.ListenConfig{KeepAliveConfig: keepAlive}).Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return tls.NewListener(listener, lock), nil
 }
 
 // Lock returns a configuration with which each end of a connection proves that it

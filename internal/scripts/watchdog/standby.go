@@ -96,7 +96,7 @@ func openDoor(charge *rows.WatchdogCharge) (net.Listener, *wire.Door, []string, 
 	if host == "localhost" || net.ParseIP(host).IsLoopback() {
 		address = door.Address
 	}
-	listener, err := tls.Listen("tcp", address, config)
+	listener, err := step.Listen(address, config)
 	if err != nil {
 		return nil, nil, nil, err
 	}

@@ -1,0 +1,92 @@
+package step
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tutti/internal/contract/wire"
+)
+
+// openDoor returns a flock whose door takes one caller, and the door's end of that connection.
+func openDoor(t *testing.T) (*flock, <-chan net.Conn) {
+	t.Helper()
+	lock, err := Lock("key")
+	if err != nil {
+		t.Fatal(err)
+	}
+	door, err := Listen("127.0.0.1:0", lock)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { door.Close() })
+	accepted := make(chan net.Conn, 1)
+	go func() {
+		defer close(accepted)
+		if conn, err := door.Accept(); err == nil && conn.(*tls.Conn).Handshake() == nil {
+			accepted <- conn
+		}
+	}()
+	return &flock{door: &wire.Door{Address: door.Addr().String(), Key: "key"}, launch: &wire.Launch{}}, accepted
+}
+
+// failing returns a dialer whose first tries fail with cause.
+func failing(tries int, cause error) net.Dialer {
+	return net.Dialer{Control: func(string, string, syscall.RawConn) error {
+		if tries--; tries >= 0 {
+			return cause
+		}
+		return nil
+	}}
+}
+
+func TestAStepWaitsForANodeThatIsOutOfReach(t *testing.T) {
+	for cause, waits := range map[error]bool{
+		syscall.ETIMEDOUT: true, syscall.EHOSTUNREACH: true, syscall.ENETUNREACH: true, &net.DNSError{IsTimeout: true}: true,
+		syscall.ECONNREFUSED: false, &net.DNSError{IsNotFound: true}: false,
+	} {
+		f, _ := openDoor(t)
+		conn, err := f.dial(t.Context(), failing(2, cause))
+		if err == nil {
+			conn.Close()
+		}
+		if _, lost := errors.AsType[lostError](err); (err == nil) != waits || lost == waits {
+			t.Errorf("after %#v, the dial gave %v", cause, err)
+		}
+	}
+
+	f, _ := openDoor(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*redial)
+	defer cancel()
+	if _, err := f.dial(ctx, failing(100, syscall.EHOSTUNREACH)); err == nil {
+		t.Error("the dial outlasted its patience")
+	}
+}
+
+func TestBothEndsOfAQuietStepOutlastACut(t *testing.T) {
+	f, accepted := openDoor(t)
+	caller, err := f.dial(t.Context(), net.Dialer{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for end, conn := range map[string]net.Conn{"caller": caller, "door": <-accepted} {
+		file, err := conn.(*tls.Conn).NetConn().(*net.TCPConn).File()
+		if err != nil {
+			t.Fatal(err)
+		}
+		interval, intervalErr := unix.GetsockoptInt(int(file.Fd()), unix.IPPROTO_TCP, unix.TCP_KEEPINTVL)
+		count, countErr := unix.GetsockoptInt(int(file.Fd()), unix.IPPROTO_TCP, unix.TCP_KEEPCNT)
+		// The cut may fall just before the first probe, and must heal before the last.
+		if outlasts := time.Duration((count-1)*interval) * time.Second; outlasts < Patience {
+			t.Errorf("the %s outlasts a cut of only %v (%v, %v)", end, outlasts, intervalErr, countErr)
+		}
+		file.Close()
+		conn.Close()
+	}
+}
