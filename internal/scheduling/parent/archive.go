@@ -5,12 +5,13 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/history"
 	"tutti/internal/scheduling/jobspec"
 )
 
-// archive holds finished workflows. A stored summary's node-seconds are those of
-// earlier attempts, since the last attempt's ends may come after it is archived.
+// archive holds finished workflows. A stored summary's node-seconds leave out what the
+// last attempt's starts and ends show, since the ends may come after it is archived.
 var archive = history.Table{Name: finishedTable, Summarize: func(value []byte) (*tuttiv1.Summary, error) {
 	job := &tuttiv1.Job{}
 	if err := proto.Unmarshal(value, job); err != nil {
@@ -48,6 +49,12 @@ func finalSummary(job *tuttiv1.Job) *tuttiv1.Summary {
 		}
 	}
 	return s
+}
+
+// addUnshown adds to a stored summary what a piece used beyond what its start and end show.
+func addUnshown(job *tuttiv1.Job, piece int, run *wire.RunStatus) {
+	nodes, shown := job.Spec.Pieces[piece].Nodes, &wire.RunStatus{Started: run.GetStarted(), Ended: run.GetEnded()}
+	job.Summary.NodeSeconds += jobspec.Used(nodes, run) - jobspec.Used(nodes, shown)
 }
 
 // used returns the node-seconds of w's attempts, the current one's ended pieces included.
