@@ -43,7 +43,10 @@ func standBy(charge *rows.WatchdogCharge) error {
 	} else if err != nil {
 		door = &wire.Door{Trouble: strings.ToValidUTF8(err.Error(), "?")}
 	}
-	if err := cmp.Or(tell(&wire.ShareState{Door: door}), begin(order), syscall.Close(inherited)); err != nil {
+	if err := cmp.Or(tell(&wire.ShareState{Door: door}), begin(order)); err != nil {
+		return err // The pipe is still open, to say why.
+	}
+	if err := syscall.Close(inherited); err != nil {
 		return err
 	}
 	if listener == nil {

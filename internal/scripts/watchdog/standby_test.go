@@ -1,10 +1,20 @@
 package watchdog
 
 import (
+	"cmp"
 	"crypto/tls"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scripts/step"
 )
@@ -52,5 +62,32 @@ func TestNodesAreKeptEvenIfTheyCanRunNoTasks(t *testing.T) {
 	r.scripts.Kill(&wire.KillShare{Share: r.order.Share, Outcome: wire.Outcome_OUTCOME_COMPLETED})
 	if end := r.awaitEnd(wire.Outcome_OUTCOME_COMPLETED); end.ExitCode != 0 {
 		t.Errorf("got %v", end)
+	}
+}
+
+// The window can close after the watchdog has looked at it, and before the launcher does.
+func TestALateLauncherSaysThatNothingStarted(t *testing.T) {
+	r := newRig(t, "true")
+	r.order.Window.Closes, r.order.Setting = int64(Now()), &wire.Setting{Host: "127.0.0.1"}
+	for _, scripted := range []bool{true, false} {
+		if !scripted {
+			r.order.Task.Script = nil
+		}
+		run := folder(filepath.Join(t.TempDir(), "run"))
+		said, say, err := os.Pipe()
+		if err := cmp.Or(err, run.create(&rows.WatchdogCharge{Version: formatVersion, Order: r.order, Scratch: string(run) + "-scratch"})); err != nil {
+			t.Fatal(err)
+		}
+		// The shell stands in for the watchdog, which leads the launcher's session.
+		launcher := exec.Command("/bin/sh", "-c", `"$@"; exit`, "sh", fmt.Sprintf("/proc/%d/exe", os.Getpid()), "watchdog", string(run), launchWord)
+		launcher.ExtraFiles, launcher.SysProcAttr = []*os.File{say}, &syscall.SysProcAttr{Setsid: true}
+		ended := launcher.Run()
+		say.Close()
+		word := &wire.ShareState{}
+		data, err := io.ReadAll(said)
+		said.Close()
+		if err := cmp.Or(err, proto.Unmarshal(data, word)); err != nil || word.Outcome != wire.Outcome_OUTCOME_NOT_STARTED {
+			t.Errorf("with a script: %v; the launcher ended with %v, and said %v, %v", scripted, ended, word, err)
+		}
 	}
 }
