@@ -223,3 +223,39 @@ The 16 stored records of the check pass its two tightened rules.
 one with no run is still excused by any silent agent unless it was held, since the record does not show ordered starts. A job that was
 held, dependent or throttled may not be passed once it is surely in the queue. Eight new forged records passed the old rules and fail
 these. The explorer passed 18,000 new seeds with them.
+
+## On separate machines
+
+A fifth model, which had written none of Tutti, ran the third check's users and rules on seven virtual machines of 2 cores: three with one
+replica of every group, three for 37 agents, and one for clients. Neighbouring agents were on different machines, so steps and hetjobs
+crossed the network. Scripts wrote down their own times, which were put on the client's clock afterwards. A power loss dropped unsynced writes.
+
+Plan A has power losses, partitions and pauses. Plan B has clocks an hour off, a 40 ms round trip, slow disks, a leader cut from its agents, a
+rolling restart with growth, and a destroyed machine. Each ran twice, with the same seed and timetable.
+
+| Plan | Commit | Jobs | Steps and hetjobs across machines | Checks | Failed |
+| --- | --- | --- | --- | --- | --- |
+| A | 5019918 | 5,864 | 260 and 69 | 1,350,538 | 0 |
+| B | 525ad1f | 6,938 | 375 and 110 | 1,652,856 | 4: node-hours, two lost starts, and one of the rule below |
+| A | c635c41 | 5,836 | 256 and 79 | 1,117,847 | 2, both of the rule below |
+| B | c635c41 | 6,995 | 326 and 118 | 1,493,075 | 1: a job that failed for no fault of its own |
+
+**So the last run did not pass, and its fix has not been run on separate machines.** No run lost a job, shared a node or started a piece late.
+
+| | What happened | Cause, and fix |
+| --- | --- | --- |
+| Steps | A cut of 190 s between a job's nodes killed a hetjob's step, although the manual allowed 5 minutes. | Go's keepalive gives up after 150 s. Both ends now outlast 5 minutes, and the fixed build's step, run beside the old through the same cut, succeeded. A dial also gave up after 127 s, or at once on "no route to host". Only a unit test covers that. |
+| Node-hours | A workflow was charged 12 node-seconds for 25, when one agent's disk was slow. | The parent's archive had its own sum, which ignored what the agents had measured. |
+| A wrong end | A job was `failed`, with "the script's launcher died", after its order came 3.99 s into a window of 4. | A node without the script closed its pipe before it could say that it was too late: `cmp.Or` evaluates every argument. A test shows the same silence before the fix. |
+| Appointments | A leader that was cut only from its agents cost two starts in the 5 s before it handed over. Both jobs ran later. | Not fixed. The manual now says it. |
+| Steps | A job timed out although its tasks had ended, 5 s after a cut of 28 s had healed. | Probably TCP's ever slower retries. Not fixed, and the manual now says it. |
+| Arrays | A task started 3 s after its array was held. It had been starting, and was requeued. | The manual now says that a hold misses such a task. |
+
+**One rule was replaced, in two steps.** "Tasks die within 7 s of their script" failed when the task's machine was cut off, and again when the
+script's was. No word could pass, and they died at their limit or within 1 s of the heal. Across such a cut the 7 s now count from the heal.
+The fourth model reviewed that rule and the first two fixes.
+
+**A wrong guess.** Three jobs that were meant to show the long cut rode it out on the old build too. Each seems to have had all its nodes on one machine.
+
+The restart and the replacement followed `docs/changing.md`, which did not say where the new machine's credential goes. Not checked here: systemd and
+the package, a restore, a real reboot (the kernels stayed up through a power loss), a paused agent's machine, and more than about 20 jobs a second.
