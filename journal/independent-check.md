@@ -224,6 +224,33 @@ one with no run is still excused by any silent agent unless it was held, since t
 held, dependent or throttled may not be passed once it is surely in the queue. Eight new forged records passed the old rules and fail
 these. The explorer passed 18,000 new seeds with them.
 
+**The whole check was then repeated** on four new seeds, each run once, at load averages of up to 71 on 32 cores. Each had about 220
+faults, 11,000 jobs and 11,000 real processes beside the first check's. The last is after the last fix, to a late stand-by. That fix
+and two others from the runs on separate machines were read, and no fault was found. Nor was one in the rule that those runs
+corrected, which lets a task outlive its script only while no word can pass between their machines.
+
+| Promise | c635c41, seed 61 | c635c41, seed 62 | 74fa729, seed 63 | f526daa, seed 64 | Failed |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 19,827 | 18,572 | 18,980 | 19,896 | 0 |
+| 2 | 260,941 | 250,128 | 247,353 | 256,586 | 0 |
+| 3 | 581,460 | 580,780 | 581,916 | 581,627 | 0 |
+| 4 | 14,975 | 16,122 | 15,145 | 14,481 | 0 |
+| 5 | 2,518,584 | 2,748,013 | 2,834,228 | 2,595,500 | 0 |
+| Appointments | 77,955 | 77,184 | 77,413 | 77,372 | 0 |
+| Arrays, dependencies, holds, `no_requeue` | 17,629 | 18,339 | 19,586 | 18,808 | 0 |
+| Drains and windows | 3,693 | 3,539 | 4,122 | 3,435 | 0 |
+| Limits | 2,423 | 2,554 | 2,612 | 2,370 | 1, with seed 61 |
+| History | 578,386 | 683,084 | 609,809 | 563,184 | 0 |
+| Slurm's commands | 325,301 | 351,988 | 433,891 | 357,695 | 0 |
+| Steps and hetjobs | 19,885 | 21,959 | 22,534 | 21,310 | 0 |
+| Revocation, growth and restore | 38,054 | 40,243 | 40,729 | 39,350 | 0 |
+
+**Seed 61 did not pass.** A submission over plain HTTPS had no answer, and its repeat was rightly refused for `max_jobs`. The first try
+had been held by a cut. It arrived 18 s later, when there was room, and made the jobs. No server can tell a late copy from a new try, and
+refusing the key for good would stop an honest later one. The Go client already called that outcome unknown, but the API's page did not, and
+now does. The rule had demanded that a refused key never has a job. It now allows one that was made after the refusal, if an earlier
+try had no answer. It still catches three forgeries of that record, and two other readers checked the change. Seeds 62 to 64 used it.
+
 ## On separate machines
 
 A fifth model, which had written none of Tutti, ran the third check's users and rules on seven virtual machines of 2 cores: three with one
