@@ -35,3 +35,5 @@ as fast as it acknowledges it, and each megabyte becomes many once it is decoded
 | 2 MiB in flight, chosen | 194 MB |
 | no warm standby until it has caught up | 179 MB, but a restart is longer by the load |
 | 8 MiB, collecting at 50% | 213 MB, from 128 |
+
+With both changes, four runs of a million jobs peaked at 187 to 196 MB.

@@ -33,13 +33,15 @@ Converting T to the true clock in the record would pass the first two, but it wo
 they stay as failures, and `docs/promises.md` states the limit. The third was then fixed: a run is charged for
 what it lasted on its agents' monotonic clocks.
 
-A further 100,000 seeds on the same code had no failure.
+A further 100,000 seeds on the same code had no failure. With arrays, dependencies and windows added, 40,000 more at 525ad1f had one,
+8019303, of the first kind. Its site has two groups, and the parent's machines boot 10 s slow. With one vote on each side nothing says
+which clock is right, and the earlier wins so that a fast one cannot drag the site.
 
 ## The hours on real processes
 
 The first hour, at 9290239, broke promise 4 in one of 868 sampled passes: a moving hold had claimed its own spare node twice. The
 independent check had found that bug meanwhile, and d82aade fixes it. The second hour, at 1ff3549, passed. In each, one replica
-peaked at 360 to 420 MB where the others stayed under 150 MB. We have not looked for the cause.
+peaked at 360 to 420 MB where the others stayed under 150 MB. `memory.md` has the likely cause.
 
 ## A parent's return renewed a hold (seed 7302076)
 

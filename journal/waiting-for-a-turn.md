@@ -92,6 +92,10 @@ middle of the order, and not on the busiest. Uncoupled, each of their small piec
 gap. Coupled, they need gaps at the same moment. Crediting a part for a gap that it could not use would close this, but only
 by putting it ahead of higher jobs later, which breaks promise 4.
 
+After arrays, dependencies and windows were added, seed 501 gave the same record, byte for byte, as the first release. Seeds 501 to 505
+gave ratios of 1.04, 1.22, 0.89, 0.98 and 1.02, and cost Basalt 0.64, 0.17, 0.51, 0.94 and 0.35 points. So the earlier five seeds had
+understated the spread of both, and the better median is luck and not a gain.
+
 Booking and cancelling is not charged, and it does drain nodes. In `fairness/`, a user who cancelled a 64-node booking at the
 moment of each submission waited 6.0 minutes, and 9.7 without the trick. That looked like a loophole until we ran the
 control: with an ordinary job as the decoy the wait was 4.5 minutes. It is a property of reserved starts, and not of coupling.
