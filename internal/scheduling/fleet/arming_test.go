@@ -226,3 +226,19 @@ func TestPieceOnASilentAgentIsDeadWithin30Seconds(t *testing.T) {
 	w.pass(2 * time.Second)
 	w.wantEnded(job1, wire.Outcome_OUTCOME_KILLED_ALONE)
 }
+
+func TestAPieceThatIsKilledAloneSaysWhetherItStarted(t *testing.T) {
+	for after, want := range map[time.Duration]wire.Outcome{
+		100 * time.Millisecond:     wire.Outcome_OUTCOME_NOT_STARTED,
+		core.ArmLead + time.Second: wire.Outcome_OUTCOME_KILLED_ALONE,
+	} {
+		w := newWorld(t, newCluster(2, 2, 1))
+		w.arm(oneHour, 4)
+		w.pass(100 * time.Millisecond)
+		w.letGo()
+		w.pass(after)
+		w.do(func(f *Fleet) { f.Kill(job1, wire.Outcome_OUTCOME_KILLED_ALONE) })
+		w.pass(20 * time.Second)
+		w.wantEnded(job1, want)
+	}
+}

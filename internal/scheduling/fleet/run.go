@@ -132,13 +132,15 @@ func (f *Fleet) Extend(id RunID, lease time.Duration) {
 }
 
 // Kill ends a run with an outcome, unless it has one. A run that is not Going is
-// disarmed, and ends as OUTCOME_NOT_STARTED.
+// disarmed, and ends as OUTCOME_NOT_STARTED. So does a piece that is killed for
+// being alone, if it turns out that none of it had started.
 func (f *Fleet) Kill(id RunID, outcome wire.Outcome) {
 	r := f.runs[id]
 	if r == nil || r.decided() {
 		return
 	}
-	if !r.Going || outcome == wire.Outcome_OUTCOME_UNSPECIFIED {
+	alone := outcome == wire.Outcome_OUTCOME_KILLED_ALONE && r.leased()
+	if !r.Going || alone || outcome == wire.Outcome_OUTCOME_UNSPECIFIED {
 		outcome = wire.Outcome_OUTCOME_NOT_STARTED
 	}
 	f.decide(r, outcome, "")
