@@ -80,7 +80,8 @@ func (f *Fleet) judge(s *share, end *wire.ShareState) {
 		status := f.revise(r)
 		status.Outcome, status.Detail = end.Outcome, ""
 	case r.decided():
-		if end.Ran {
+		// An agent that has lost its account of a share cannot say that it never ran.
+		if end.Ran || end.Outcome != wire.Outcome_OUTCOME_NOT_STARTED {
 			f.admitStart(r)
 		}
 	case end.Outcome == wire.Outcome_OUTCOME_NOT_STARTED && f.swapEnded(s, end):

@@ -1,0 +1,37 @@
+package fleet
+
+import (
+	"testing"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
+)
+
+// rebooted says what ward.conclude says when the unsynced account is lost.
+type rebooted struct{ stubborn }
+
+func (r *rebooted) Adopt() []*wire.StartShare { return []*wire.StartShare{{Share: r.share}} }
+
+func TestAScriptWhoseAccountIsLostMayHaveRun(t *testing.T) {
+	w, script := withStubborn(t)
+	h := w.hosts[0]
+	w.arm(tenSeconds, 2)
+	w.pass(100 * time.Millisecond)
+	w.cut(w.hosts[1])
+	w.do(func(f *Fleet) { f.Go(job1, nil) })
+	w.after(1500*time.Microsecond, func() { w.cut(h) }) // The order arrives, and the news does not.
+	w.pass(core.ArmLead + time.Second)
+	if script.share == 0 {
+		t.Fatal("the script never started")
+	}
+	w.do(func(f *Fleet) { f.Kill(job1, wire.Outcome_OUTCOME_KILLED_ALONE) })
+	w.pass(time.Second)
+	h.agent = agent.New(h.env, w.cluster, h.number, &rebooted{stubborn{share: script.share, news: []*wire.ShareState{
+		{Share: script.share, Phase: wire.ShareState_PHASE_ENDED, Ended: int64(w.now.Add(h.ahead)), Outcome: wire.Outcome_OUTCOME_NODE_FAILURE},
+	}}})
+	w.connect(h)
+	w.pass(time.Second)
+	w.wantEnded(job1, wire.Outcome_OUTCOME_KILLED_ALONE)
+}
