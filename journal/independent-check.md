@@ -266,8 +266,10 @@ rolling restart with growth, and a destroyed machine. Each ran twice, with the s
 | B | 525ad1f | 6,938 | 375 and 110 | 1,652,856 | 4: node-hours, two lost starts, and one of the rule below |
 | A | c635c41 | 5,836 | 256 and 79 | 1,117,847 | 2, both of the rule below |
 | B | c635c41 | 6,995 | 326 and 118 | 1,493,075 | 1: a job that failed for no fault of its own |
+| B | 2fe51cf | 6,903 | not counted | 1,693,317 | 2: one lost start, as under "Appointments" below |
+| B | 7d8475a | not counted | not counted | 1,673,708 | 1: a cancelled workflow charged 7 node-seconds for 49 |
 
-**So the last run did not pass, and its fix has not been run on separate machines.** No run lost a job, shared a node or started a piece late.
+**So plan B has not passed.** No run lost a job, shared a node or started a piece late.
 
 | | What happened | Cause, and fix |
 | --- | --- | --- |
@@ -286,3 +288,14 @@ The fourth model reviewed that rule and the first two fixes.
 
 The restart and the replacement followed `docs/changing.md`, which did not say where the new machine's credential goes. Not checked here: systemd and
 the package, a restore, a real reboot (the kernels stayed up through a power loss), a paused agent's machine, and more than about 20 jobs a second.
+
+**The undercharge is open.** Workflow 1256000, of 1 + 6 nodes, was cancelled 2 s after T, while an agent with a slow disk had not reported
+its start. The likely cause, not confirmed, is that a piece counts as started only once all of its nodes have said so, and that one which
+never does is charged nothing.
+
+## The last repeat on one machine
+
+Two more fixes followed, which `rare-seeds.md` describes. Seed 65 at 7d8475a failed 61 checks about one job: its rerun after a restore had
+the same process id, so two tasks wrote to one of the checker's files. We added the time to those files' names. A second reader confirmed
+the cause, and ran seed 65 at f5f2b24. The new names crashed the checker's reader, so that run's records were judged through links with names
+of the old shape, with no rule changed: 5,723,974 checks over 212 faults and 11,080 jobs, and none failed. f5f2b24 has not been run on separate machines.

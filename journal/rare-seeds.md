@@ -37,11 +37,20 @@ A further 100,000 seeds on the same code had no failure. With arrays, dependenci
 8019303, of the first kind. Its site has two groups, and the parent's machines boot 10 s slow. With one vote on each side nothing says
 which clock is right, and the earlier wins so that a fast one cannot drag the site.
 
+## A fix that needed a fix
+
+Seed 9009538: a `no_requeue` workflow lost a node between go and T. Its partner was released before it started, but still ended as
+"killed alone", so the workflow failed although nothing had run. A released piece now ends as never started, unless a share says otherwise.
+30,000 seeds passed with that change. An independent reader then showed that it let such a workflow run twice: an agent that loses its
+account in a power cut says neither that the share ran nor that it did not, and that was taken for "did not". The explorer runs no real
+scripts, so it could not have found this. Only an explicit "not started" now counts.
+
 ## The hours on real processes
 
 The first hour, at 9290239, broke promise 4 in one of 868 sampled passes: a moving hold had claimed its own spare node twice. The
 independent check had found that bug meanwhile, and d82aade fixes it. The second hour, at 1ff3549, passed. In each, one replica
 peaked at 360 to 420 MB where the others stayed under 150 MB. `memory.md` has the likely cause.
+After its fixes, 45 minutes with 316 faults peaked at 142 MB.
 
 ## A parent's return renewed a hold (seed 7302076)
 
