@@ -29,20 +29,21 @@ func (c *Child) serveList(call *core.Call, request *tuttiv1.ListRequest) {
 			c.describe(call, views, request.SkipEstimates, func(o outlook) proto.Message { return listing(views, o, request.Pieces) })
 		}
 	}
-	c.inSlices(jobs, answer, func(j *job) {
-		switch {
-		case len(request.Ids) == 0 && jobspec.Finished(j.row.State):
-		case !c.launching(j):
+	add := func(j *job) {
+		if len(request.Ids) > 0 || !jobspec.Finished(j.row.State) {
 			views = append(views, c.viewOf(j.row, j))
-		default:
-			waiting++
-			c.afterLaunch(j, func() {
-				if len(request.Ids) > 0 || !jobspec.Finished(j.row.State) {
-					views = append(views, c.viewOf(j.row, j))
-				}
-				answer()
-			})
 		}
+	}
+	c.inSlices(jobs, answer, func(j *job) {
+		if !c.launching(j) {
+			add(j)
+			return
+		}
+		waiting++
+		c.afterLaunch(j, func() {
+			add(j)
+			answer()
+		})
 	})
 }
 
