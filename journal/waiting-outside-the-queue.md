@@ -61,6 +61,16 @@ Each row below is one run of `tutti bench` on Harrowgate, on a machine with a lo
 
 Pacing first rounds was not enough, since a new leader begins the rest together. The last variant is the one in use.
 
+## A hold that comes too late for an attempt
+
+A hold on an array used to pass over the tasks that had begun. On separate machines, one of those was requeued, and started 3 s
+after the hold had been answered. Slurm's manual says that a hold leaves a running job alone, and holds it if it is requeued.
+We now do that: the task's ticket takes the hold at once, and the task keeps its turn until the attempt is over. The audit had
+excused every later attempt of such a task, and no longer does.
+
+Slurm also accepts a hold when nothing named is still waiting. We still refuse it. A job whose start is ordered would otherwise
+start just after a hold that was answered, and the refusal tells its owner that only a cancel will stop it.
+
 ## Raising a promised workflow
 
 At first a new priority only ranked the parts afresh. A scenario showed that the raised workflow still started after a lower one,

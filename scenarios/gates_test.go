@@ -125,3 +125,44 @@ func TestJobThatMayNotBeRequeuedFailsWithItsNode(t *testing.T) {
 	r.wantFinal("j", record.Failed)
 	r.wantFinal("w", record.Failed)
 }
+
+func TestHeldArraysRequeuedTaskWaitsForTheRelease(t *testing.T) {
+	s := replicated(t)
+	s.send(0, gated(job("j", "ann", 20, on("a", 8)), trace.Gates{Tasks: 2, Throttle: 1}))
+	s.send(0, gated(job("e", "ann", 20, on("b", 8), on("c", 1)), trace.Gates{Tasks: 2, Throttle: 1}))
+	s.send(7, fault(trace.Kill, parent, trace.Leader, 5))
+	s.send(7, fault(trace.Kill, "a", trace.Leader, 5))
+	s.send(15, nodeDown("a1,b1", 2))
+	for _, array := range []string{"j", "e"} {
+		s.send(5, holding(array, true))
+		// The requeued task must have given up its turn to this one.
+		s.send(30, &trace.Line{Update: array, Task: new(1), Gates: trace.Gates{Held: new(false)}})
+		s.send(70, holding(array, false))
+	}
+	s.RunUntil(6)
+	for _, task := range []string{"j_0", "e_0"} {
+		if got := s.get(task).Summary; got.State != tuttiv1.State_STATE_RUNNING || got.Start == 0 || got.Cause != 0 {
+			t.Errorf("a running task of a held array is shown as %v", got)
+		}
+	}
+	r := s.finish(120)
+	for _, array := range []string{"j", "e"} {
+		r.wantStart(array+"_1", 30, 33)
+		r.wantCompleted(array+"_0", array+"_1")
+		if runs := r.runs(array + "_0"); runs[len(runs)-1].Start < 70 {
+			t.Errorf("%s_0 ran again at %.3f, while its array was held", array, runs[len(runs)-1].Start)
+		}
+	}
+}
+
+func TestReleaseReachesATaskThatRanThroughTheHold(t *testing.T) {
+	s := replicated(t)
+	s.send(0, gated(job("j", "ann", 20, on("a", 8)), trace.Gates{Tasks: 2, Throttle: 1}))
+	s.send(0, gated(job("e", "ann", 20, on("b", 8), on("c", 1)), trace.Gates{Tasks: 2, Throttle: 1}))
+	for _, array := range []string{"j", "e"} {
+		s.send(5, holding(array, true))
+		s.send(10, holding(array, false))
+	}
+	s.send(15, nodeDown("a1,b1", 2))
+	s.finish(80).wantCompleted("j_0", "j_1", "e_0", "e_1")
+}

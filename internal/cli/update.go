@@ -16,8 +16,8 @@ func newHoldCommand() *cobra.Command {
 		Use:   "hold ID...",
 		Short: "Keep jobs from starting",
 		Long: `Keep jobs from starting until they are released. A promised workflow gives up its
-start. Holding an array holds the tasks that have not started. If an admin holds
-someone else's job, only an admin can release it.`,
+start. An array's running tasks go on, and are held if they are requeued. If an
+admin holds someone else's job, only an admin can release it.`,
 		Example: `  tutti hold 17000 18001_4`,
 	})
 }

@@ -99,7 +99,7 @@ func (h *history) checkGates(v *Verdict) (checked int) {
 		checked++
 		h.checkPredecessors(v, j)
 		for _, a := range j.attempts {
-			if j.surelyHeld(a.firstStart, a.firstStart, a.number == 1) {
+			if j.surelyHeld(a.firstStart, a.firstStart) {
 				v.blame(j, "started at %v, while it was held", moment(a.firstStart))
 			}
 		}
@@ -146,15 +146,15 @@ func checkThrottle(v *Verdict, array string, tasks []*job) {
 }
 
 // surelyHeld reports whether a hold was in force throughout [from, until]. Holding a whole
-// array passes over the tasks whose start is decided, so it tells only of first attempts.
-func (j *job) surelyHeld(from, until float64, firstAttempt bool) bool {
+// array does not stop an attempt whose start is already decided.
+func (j *job) surelyHeld(from, until float64) bool {
 	stood := func(sent float64) bool {
 		return !slices.ContainsFunc(j.updates, func(u *record.Update) bool {
 			return u.Held != nil && !*u.Held && u.Sent < until && (u.Answer == record.Unknown || u.Replied >= sent)
 		})
 	}
 	return j.submit.StartsHeld() && stood(-never) || slices.ContainsFunc(j.updates, func(u *record.Update) bool {
-		begun := u.Replied+blur < from && (!u.WholeArray || firstAttempt && u.Replied+tooLate < from)
+		begun := u.Replied+blur < from && (!u.WholeArray || u.Replied+tooLate < from)
 		return u.Held != nil && *u.Held && u.Answer == record.OK && begun && stood(u.Sent)
 	})
 }

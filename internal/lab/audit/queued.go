@@ -14,7 +14,7 @@ func (h *history) firstLoss(j *job) float64 {
 		heard := h.faults.deadline(end, tooLate, down|cut|silent, j.groups())
 		for _, o := range h.faults {
 			if o.does(harm, j.groups()) && o.until+cleanUp > start && o.from <= heard &&
-				(len(j.attempts) > 0 || j.workflow || !j.surelyHeld(o.from-cleanUp, o.until+cleanUp, true)) {
+				(len(j.attempts) > 0 || j.workflow || !j.surelyHeld(o.from-cleanUp, o.until+cleanUp)) {
 				first = min(first, max(o.from, start))
 			}
 		}

@@ -223,7 +223,7 @@ func (r *roll) checkEntries(pass *wire.Pass) error {
 		case j == nil:
 		case !slices.Contains(j.priorities(r.heard(j), r.now+blur), e.Priority):
 			return fmt.Errorf("job %d has priority %d, but was given %d", e.Job, e.Priority, j.priorities(r.now, r.now))
-		case j.surelyHeld(r.heard(j), r.now+blur, false):
+		case j.surelyHeld(r.heard(j), r.now+blur):
 			return fmt.Errorf("job %d is planned, although it is held", e.Job)
 		case time.Duration(e.Length).Seconds() < j.submit.Limit:
 			return fmt.Errorf("job %d is planned for less than its limit", e.Job)

@@ -165,6 +165,7 @@ func (c *Child) requeue(j *job, status *wire.RunStatus) {
 	row.NodeSeconds += jobspec.Used(j.nodes, status)
 	c.saveJob(j)
 	c.enqueue(&j.entry)
+	c.lobby.Requeued(j.ID)
 }
 
 // cancelJob is final at once, though the nodes may take a moment to come free.

@@ -78,9 +78,15 @@ func (a *array) seat(t *rows.Ticket) {
 	}
 }
 
+// reseat seats a task afresh. One that has begun stays inside.
 func (l *Lobby) reseat(a *array, id uint64, job Job) {
 	t := revised(job.Ticket)
-	a.seat(t)
+	if !job.Begun {
+		if t.Outside == 0 {
+			a.inside--
+		}
+		a.seat(t)
+	}
 	l.host.SetTicket(id, t)
 }
 

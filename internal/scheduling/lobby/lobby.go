@@ -4,8 +4,8 @@
 //
 // The invariants:
 //  1. A job competes for nodes only while its ticket is [Open].
-//  2. A task is inside from when its array lets it in until it is held or has ended
-//     for good. No more tasks are inside than the throttle.
+//  2. A task is inside from when its array lets it in until it has ended for good, or
+//     is held with no attempt begun. No more tasks are inside than the throttle.
 //  3. A job depends only on jobs that existed before it, so there are no cycles.
 //  4. Tickets and arrays are saved. Who waits for whom is rebuilt from them by each
 //     leader, and told again in each session.
@@ -46,7 +46,8 @@ type Host interface {
 	Unfinished(user string) int
 	// Archived describes any other job, or returns nil.
 	Archived(id uint64) *tuttiv1.Summary
-	// SetTicket saves a job's new ticket, and has the job join or leave the queue.
+	// SetTicket saves a job's new ticket, and has the job join or leave the queue. That
+	// of a job that has begun is always open.
 	SetTicket(id uint64, ticket *rows.Ticket)
 	// SetPriority ranks an unfinished job afresh.
 	SetPriority(id uint64, priority int32)
@@ -130,6 +131,16 @@ func (l *Lobby) Start(dependents []uint64) {
 	for _, id := range dependents {
 		job, _ := l.host.Live(id)
 		l.awaitAll(id, job.Ticket.After)
+	}
+}
+
+// Requeued is called when an attempt that had begun is over, and the job is back in
+// the queue. A hold that came too late for that attempt takes it out again.
+func (l *Lobby) Requeued(id uint64) {
+	if job, _ := l.host.Live(id); job.Ticket.GetHold() != 0 {
+		a := l.arrays[job.Ticket.Array]
+		l.reseat(a, id, job)
+		l.fillSoon(a)
 	}
 }
 

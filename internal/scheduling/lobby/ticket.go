@@ -12,7 +12,10 @@ import (
 const maxNamed = 3
 
 // Open reports whether a job with this ticket, which may be nil, may compete for nodes.
-func Open(t *rows.Ticket) bool { return t == nil || t.Hold == 0 && len(t.After) == 0 && t.Outside == 0 }
+// A task that had begun when it was held may, until it is requeued.
+func Open(t *rows.Ticket) bool {
+	return t == nil || t.Outside == 0 && (t.Array != 0 || t.Hold == 0 && len(t.After) == 0)
+}
 
 // Explain adds to a job's summary what its ticket, which may be nil, says.
 func Explain(s *tuttiv1.Summary, t *rows.Ticket) {

@@ -63,15 +63,17 @@ func (l *Lobby) targets(id uint64) (owner string, ids []uint64) {
 	return l.specOf(a).User, ids
 }
 
-// setHolds holds those of the jobs that have not begun, or releases them if hold is zero.
+// setHolds holds the jobs, or releases them if hold is zero. One that has begun is held
+// only from its next attempt, so a hold is refused if they all have.
 func (l *Lobby) setHolds(call *core.Call, named uint64, ids []uint64, hold tuttiv1.Cause) error {
 	var changing []uint64
 	late := 0
 	for _, id := range ids {
 		job, _ := l.host.Live(id)
-		switch was := job.Ticket.GetHold(); {
-		case job.Begun:
+		if job.Begun {
 			late++
+		}
+		switch was := job.Ticket.GetHold(); {
 		case was == tuttiv1.Cause_CAUSE_HELD_BY_ADMIN && hold == 0 && !call.Admin:
 			return connect.Errorf(connect.CodePermissionDenied, "an admin holds job %d, so only an admin may release it", id)
 		case was != hold && (hold == 0 || was != tuttiv1.Cause_CAUSE_HELD_BY_ADMIN):
@@ -100,13 +102,11 @@ func (l *Lobby) setHold(id uint64, hold tuttiv1.Cause, by string) *array {
 	} else {
 		l.host.Note(id, "held by "+by)
 	}
-	if a != nil {
-		if t.Outside == 0 {
-			a.inside--
-		}
-		a.seat(t)
-		a.next = 0
+	if a == nil {
+		l.host.SetTicket(id, t)
+		return nil
 	}
-	l.host.SetTicket(id, t)
+	job.Ticket, a.next = t, 0
+	l.reseat(a, id, job)
 	return a
 }

@@ -82,6 +82,7 @@ func (p *Parent) stepStopping(w *workflow) {
 		p.note(w, 0, "requeued: %s", why)
 		p.leaveAttempt(w, wire.Outcome_OUTCOME_KILLED_ALONE)
 		p.restart(w, why)
+		p.lobby.Requeued(w.id)
 	default:
 		p.finish(w, v.state(), w.describe(v), v.run.GetExitCode())
 	}

@@ -40,6 +40,8 @@ func (p *Parent) seek(w *workflow) {
 // open reports whether w may compete for nodes. If not, no child queues its parts.
 func (w *workflow) open() bool { return lobby.Open(w.row.Ticket) }
 
+func (w *workflow) begun() bool { return w.row.Stage >= rows.ParentProgress_STAGE_GO }
+
 // task returns what a piece does. The spec of an array's task has no scripts of its own.
 func (p *Parent) task(w *workflow, piece int) *wire.Task {
 	return p.lobby.Task(w.spec, w.row.Ticket, piece)
@@ -58,7 +60,7 @@ func (p host) Live(id uint64) (lobby.Job, bool) {
 func (w *workflow) forLobby() lobby.Job {
 	job := lobby.Job{
 		User: w.spec.User, Priority: w.spec.Priority, Ticket: w.row.Ticket, State: w.row.State,
-		Begun: w.row.Stage >= rows.ParentProgress_STAGE_GO,
+		Begun: w.begun(),
 	}
 	if job.State >= tuttiv1.State_STATE_RUNNING {
 		job.Started = core.Time(w.row.ShownStart)
@@ -75,7 +77,10 @@ func (p host) Archived(id uint64) *tuttiv1.Summary { return p.finished(id).GetSu
 func (p host) SetTicket(id uint64, ticket *rows.Ticket) {
 	w := p.live[id]
 	leaves := w.open() && !lobby.Open(ticket)
-	w.row.Ticket = ticket
+	if w.row.Ticket = ticket; w.begun() {
+		p.save(w)
+		return
+	}
 	if leaves {
 		if p.dropRound(w); w.moving() {
 			p.giveUp(w, "it was held")
