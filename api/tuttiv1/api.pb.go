@@ -1059,7 +1059,10 @@ type PieceRun struct {
 	ExitCode int32   `protobuf:"varint,4,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
 	Output   string  `protobuf:"bytes,5,opt,name=output,proto3" json:"output,omitempty"`
 	// Error names the file for standard error, if it has its own.
-	Error         string `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
+	Error string `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
+	// NodeSeconds is what the piece used, once it has ended. Started and ended do not
+	// show that if its nodes started or ended apart. Jobs from older versions may lack it.
+	NodeSeconds   *float64 `protobuf:"fixed64,7,opt,name=node_seconds,json=nodeSeconds,proto3,oneof" json:"node_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1134,6 +1137,13 @@ func (x *PieceRun) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *PieceRun) GetNodeSeconds() float64 {
+	if x != nil && x.NodeSeconds != nil {
+		return *x.NodeSeconds
+	}
+	return 0
 }
 
 // Event is one entry of a job's history.
@@ -3092,14 +3102,16 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x05ended\x18\x04 \x01(\x01R\x05ended\x12\x1b\n" +
 	"\texit_code\x18\x05 \x01(\x05R\bexitCode\x12&\n" +
 	"\x04runs\x18\x06 \x03(\v2\x12.tutti.v1.PieceRunR\x04runs\x12)\n" +
-	"\ahistory\x18\a \x03(\v2\x0f.tutti.v1.EventR\ahistory\"\x9b\x01\n" +
+	"\ahistory\x18\a \x03(\v2\x0f.tutti.v1.EventR\ahistory\"\xd4\x01\n" +
 	"\bPieceRun\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\x01R\astarted\x12\x14\n" +
 	"\x05ended\x18\x03 \x01(\x01R\x05ended\x12\x1b\n" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12\x16\n" +
 	"\x06output\x18\x05 \x01(\tR\x06output\x12\x14\n" +
-	"\x05error\x18\x06 \x01(\tR\x05error\"A\n" +
+	"\x05error\x18\x06 \x01(\tR\x05error\x12&\n" +
+	"\fnode_seconds\x18\a \x01(\x01H\x00R\vnodeSeconds\x88\x01\x01B\x0f\n" +
+	"\r_node_seconds\"A\n" +
 	"\x05Event\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x01R\x02at\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x14\n" +
@@ -3392,6 +3404,7 @@ func file_tutti_v1_api_proto_init() {
 		return
 	}
 	file_tutti_v1_api_proto_msgTypes[0].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[7].OneofWrappers = []any{}
 	file_tutti_v1_api_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -43,7 +43,11 @@ type FleetRun struct {
 	Status   *wire.RunStatus `protobuf:"bytes,9,opt,name=status,proto3" json:"status,omitempty"`
 	Scripted bool            `protobuf:"varint,10,opt,name=scripted,proto3" json:"scripted,omitempty"`
 	// Ran says that a share ran and ended before the run as a whole had started.
-	Ran           bool `protobuf:"varint,11,opt,name=ran,proto3" json:"ran,omitempty"`
+	Ran bool `protobuf:"varint,11,opt,name=ran,proto3" json:"ran,omitempty"`
+	// NodeSeconds is what the shares that have ended used.
+	NodeSeconds float64 `protobuf:"fixed64,30,opt,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
+	// ScriptLasted is how long the script ran, once it has ended.
+	ScriptLasted  int64 `protobuf:"varint,31,opt,name=script_lasted,json=scriptLasted,proto3" json:"script_lasted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,6 +159,20 @@ func (x *FleetRun) GetRan() bool {
 	return false
 }
 
+func (x *FleetRun) GetNodeSeconds() float64 {
+	if x != nil {
+		return x.NodeSeconds
+	}
+	return 0
+}
+
+func (x *FleetRun) GetScriptLasted() int64 {
+	if x != nil {
+		return x.ScriptLasted
+	}
+	return 0
+}
+
 // FleetScript is kept until its run has ended.
 type FleetScript struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -236,7 +254,9 @@ type FleetShare struct {
 	Lead   bool         `protobuf:"varint,6,opt,name=lead,proto3" json:"lead,omitempty"`
 	Window *wire.Window `protobuf:"bytes,7,opt,name=window,proto3" json:"window,omitempty"`
 	// Kept marks a share that has ended, and whose nodes wait for the script to end too.
-	Kept          bool `protobuf:"varint,8,opt,name=kept,proto3" json:"kept,omitempty"`
+	Kept bool `protobuf:"varint,8,opt,name=kept,proto3" json:"kept,omitempty"`
+	// Charged is the time for which a kept share counts in its run's node_seconds.
+	Charged       int64 `protobuf:"varint,30,opt,name=charged,proto3" json:"charged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -327,10 +347,20 @@ func (x *FleetShare) GetKept() bool {
 	return false
 }
 
+func (x *FleetShare) GetCharged() int64 {
+	if x != nil {
+		return x.Charged
+	}
+	return 0
+}
+
 // FleetSilence marks an agent that a new leader need not wait for.
 type FleetSilence struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Agent         int32                  `protobuf:"varint,1,opt,name=agent,proto3" json:"agent,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Agent is zero in the row whose since holds for every agent that has no row.
+	Agent int32 `protobuf:"varint,1,opt,name=agent,proto3" json:"agent,omitempty"`
+	// Since is a time until which the agent was in touch.
+	Since         int64 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -368,6 +398,13 @@ func (*FleetSilence) Descriptor() ([]byte, []int) {
 func (x *FleetSilence) GetAgent() int32 {
 	if x != nil {
 		return x.Agent
+	}
+	return 0
+}
+
+func (x *FleetSilence) GetSince() int64 {
+	if x != nil {
+		return x.Since
 	}
 	return 0
 }
@@ -574,7 +611,7 @@ var File_tutti_rows_fleet_proto protoreflect.FileDescriptor
 const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/fleet.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\"\xcb\x02\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\"\x93\x03\n" +
 	"\bFleetRun\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
@@ -588,12 +625,14 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x06status\x18\t \x01(\v2\x15.tutti.wire.RunStatusR\x06status\x12\x1a\n" +
 	"\bscripted\x18\n" +
 	" \x01(\bR\bscripted\x12\x10\n" +
-	"\x03ran\x18\v \x01(\bR\x03ran\"y\n" +
+	"\x03ran\x18\v \x01(\bR\x03ran\x12!\n" +
+	"\fnode_seconds\x18\x1e \x01(\x01R\vnodeSeconds\x12#\n" +
+	"\rscript_lasted\x18\x1f \x01(\x03R\fscriptLasted\"y\n" +
 	"\vFleetScript\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05piece\x18\x03 \x01(\x05R\x05piece\x12(\n" +
-	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\xc8\x01\n" +
+	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\xe2\x01\n" +
 	"\n" +
 	"FleetShare\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
@@ -603,9 +642,11 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x05nodes\x18\x05 \x03(\x05R\x05nodes\x12\x12\n" +
 	"\x04lead\x18\x06 \x01(\bR\x04lead\x12*\n" +
 	"\x06window\x18\a \x01(\v2\x12.tutti.wire.WindowR\x06window\x12\x12\n" +
-	"\x04kept\x18\b \x01(\bR\x04kept\"$\n" +
+	"\x04kept\x18\b \x01(\bR\x04kept\x12\x18\n" +
+	"\acharged\x18\x1e \x01(\x03R\acharged\":\n" +
 	"\fFleetSilence\x12\x14\n" +
-	"\x05agent\x18\x01 \x01(\x05R\x05agent\":\n" +
+	"\x05agent\x18\x01 \x01(\x05R\x05agent\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x03R\x05since\":\n" +
 	"\n" +
 	"FleetDrain\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x16\n" +

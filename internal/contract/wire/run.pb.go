@@ -307,9 +307,10 @@ type RunStatus struct {
 	// ScriptEnded is when a piece's script ended. After an outage, its other nodes may have
 	// stood by for it for much longer.
 	ScriptEnded int64 `protobuf:"varint,12,opt,name=script_ended,json=scriptEnded,proto3" json:"script_ended,omitempty"`
-	// Lasted is the longest that a share ran, on its agent's monotonic clock. It is set
-	// only if started and ended belie it, as when site time was put right between them.
-	Lasted        int64 `protobuf:"varint,30,opt,name=lasted,proto3" json:"lasted,omitempty"`
+	// Lasted is only in stored runs that lack node_seconds. It overrides ended less started.
+	Lasted int64 `protobuf:"varint,30,opt,name=lasted,proto3" json:"lasted,omitempty"`
+	// NodeSeconds is what the shares used, on their agents' monotonic clocks. It is set with ended.
+	NodeSeconds   *float64 `protobuf:"fixed64,31,opt,name=node_seconds,json=nodeSeconds,proto3,oneof" json:"node_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -435,6 +436,13 @@ func (x *RunStatus) GetLasted() int64 {
 	return 0
 }
 
+func (x *RunStatus) GetNodeSeconds() float64 {
+	if x != nil && x.NodeSeconds != nil {
+		return *x.NodeSeconds
+	}
+	return 0
+}
+
 var File_tutti_wire_run_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_run_proto_rawDesc = "" +
@@ -460,7 +468,7 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x05leads\x18\x01 \x03(\tR\x05leads\x12\x1e\n" +
 	"\n" +
 	"rendezvous\x18\x02 \x01(\tR\n" +
-	"rendezvous\"\xde\x02\n" +
+	"rendezvous\"\x97\x03\n" +
 	"\tRunStatus\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
@@ -475,7 +483,9 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	" \x01(\tR\x06detail\x12\x14\n" +
 	"\x05error\x18\v \x01(\tR\x05error\x12!\n" +
 	"\fscript_ended\x18\f \x01(\x03R\vscriptEnded\x12\x16\n" +
-	"\x06lasted\x18\x1e \x01(\x03R\x06lasted*\xc6\x01\n" +
+	"\x06lasted\x18\x1e \x01(\x03R\x06lasted\x12&\n" +
+	"\fnode_seconds\x18\x1f \x01(\x01H\x00R\vnodeSeconds\x88\x01\x01B\x0f\n" +
+	"\r_node_seconds*\xc6\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMPLETED\x10\x01\x12\x12\n" +
@@ -524,6 +534,7 @@ func file_tutti_wire_run_proto_init() {
 	if File_tutti_wire_run_proto != nil {
 		return
 	}
+	file_tutti_wire_run_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

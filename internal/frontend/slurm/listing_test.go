@@ -258,3 +258,9 @@ func TestKnownClustersCostNoCallOfTheirOwn(t *testing.T) {
 	r.prints("sinfo -h -M corvid -p basalt")
 	r.prints("scancel -M basalt 2001")
 }
+
+func TestSacctCountsTheCPUTimeThatWasCharged(t *testing.T) {
+	whole, requeued, partial := ended(1001, tuttiv1.State_STATE_COMPLETED, noon), ended(2001, tuttiv1.State_STATE_COMPLETED, noon), ended(3001, tuttiv1.State_STATE_CANCELLED, noon)
+	whole.NodeSeconds, requeued.NodeSeconds, partial.NodeSeconds, partial.Start = 2*65.4, 2*100, 2*7, 0
+	newRig(t, whole, requeued, partial).prints("sacct -nP -j 1001,2001,3001 -o ElapsedRaw,CPUTimeRAW", "65|12480", "65|19200", "0|1344")
+}

@@ -173,6 +173,19 @@ func (r *row) elapsed() float64 {
 	return max(math.Floor(cmp.Or(r.Ended, r.now))-math.Floor(r.Start), 0)
 }
 
+// charged is the time for which each node is paid for. It differs from elapsed if the job
+// was requeued, or if its nodes did not all start and end with it.
+func (r *row) charged() float64 {
+	nodes := 0
+	for _, size := range jobspec.Sizes(r.Where) {
+		nodes += size.Nodes
+	}
+	if each := r.NodeSeconds / float64(max(1, nodes)); r.finished() && math.Abs(each-r.elapsed()) > 1 {
+		return math.Round(each)
+	}
+	return r.elapsed()
+}
+
 // end is when the job ended, or must end if it starts as expected.
 func (r *row) end() float64 {
 	if r.finished() || r.Start == 0 {
@@ -182,7 +195,7 @@ func (r *row) end() float64 {
 }
 
 func (r *row) hosts() string {
-	if r.piece >= len(r.Nodes) || r.started() == 0 {
+	if r.piece >= len(r.Nodes) || r.started() == 0 && r.NodeSeconds == 0 {
 		return ""
 	}
 	return r.Nodes[r.piece]

@@ -162,7 +162,7 @@ func accountingFields(unit string) fields[row] {
 		}
 		return n
 	}
-	cpuTime := func(r *row) float64 { return r.elapsed() * float64(r.cpus) }
+	cpuTime := func(r *row) float64 { return r.charged() * float64(r.cpus) }
 	all := fields[row]{
 		word("JobID", "", whole, (*row).label).wide(-12),
 		count("JobIDRaw", "", 0, func(r *row) int { return int(r.number()) }).wide(-12),

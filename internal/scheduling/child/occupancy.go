@@ -105,7 +105,7 @@ func (c *Child) vacate(o *occupant) {
 	o.owner.Book(-o.cost)
 	if used := jobspec.Used(o.nodes, o.run.Status); used > 0 {
 		c.tree.Decay(c.env.Now()) // or the time before now would decay this too
-		o.owner.Spend(min(used, float64(o.cost)))
+		o.owner.Spend(used)
 		c.saveUsage(o.owner)
 	}
 }

@@ -105,7 +105,7 @@ func (c *Child) details(row *rows.ChildJob, call *core.Call) *tuttiv1.Job {
 	}
 	job.History = append([]*tuttiv1.Event{{At: core.Time(row.Submitted).Seconds(), Text: "submitted"}}, row.History...)
 	if row.Run != nil {
-		job.Runs = []*tuttiv1.PieceRun{jobspec.PieceRun(row.Run)}
+		job.Runs = []*tuttiv1.PieceRun{jobspec.PieceRun(spec.Pieces[0].Nodes, row.Run)}
 	}
 	if row.Run.GetStarted() != 0 {
 		job.History = append(job.History, startEvent(row.Run))

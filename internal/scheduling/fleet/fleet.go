@@ -56,6 +56,8 @@ type Fleet struct {
 	unlinked bool
 	inReach  int
 	aloneAt  core.Time
+	// touchNoted is set while the row at touchKey exists.
+	touchNoted bool
 
 	lastShare uint64
 	awaited   int // agents that have neither reported nor been given up on

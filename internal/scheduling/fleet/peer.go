@@ -21,6 +21,8 @@ type peer struct {
 	number      int
 	state       presence
 	silentSince core.Time
+	// lostAt is when this leader or an earlier one last lost touch with it.
+	lostAt core.Time
 	// misplaced says that its site file gives it other nodes than this one does.
 	misplaced   bool
 	incarnation uint64
@@ -113,9 +115,11 @@ func (f *Fleet) setPresence(p *peer, state presence) {
 }
 
 func (f *Fleet) silence(p *peer) {
+	if p.silentSince = f.env.Now(); p.state == present {
+		p.lostAt = p.silentSince
+	}
 	f.setPresence(p, silent)
-	p.silentSince = f.env.Now()
-	f.env.Put(p.key(), &rows.FleetSilence{Agent: int32(p.number)})
+	f.env.Put(p.key(), &rows.FleetSilence{Agent: int32(p.number), Since: int64(p.lostAt)})
 	for _, s := range f.sharesOn(p) {
 		if !s.mayStart() {
 			f.setArmed(s, false)
@@ -142,6 +146,7 @@ func (f *Fleet) refreshClocks() {
 			f.send(p, &wire.ToAgent{Body: &wire.ToAgent_ReadClock{ReadClock: &wire.ReadClock{}}})
 		}
 	}
+	f.noteTouch()
 	f.timers.Set(&f.refreshTimer, now.Add(clockRefresh/2), f.refreshClocks)
 }
 

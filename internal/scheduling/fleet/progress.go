@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -41,10 +40,8 @@ func (f *Fleet) hear(s *share, state *wire.ShareState) {
 		f.heardArmed(s)
 	case wire.ShareState_PHASE_ENDED:
 		r.lastEnd = max(r.lastEnd, f.siteTime(s.agent, core.Time(state.Ended)))
-		if state.Ran {
-			r.longest = max(r.longest, state.Ended-state.Started)
-		}
 		f.retire(s)
+		f.charge(s, s.lasted(state))
 		f.judge(s, state)
 		f.keep(s)
 	}
@@ -160,9 +157,7 @@ func (f *Fleet) progress(r *Run) {
 	if len(r.shares) == 0 && r.Status.Ended == 0 {
 		status := f.revise(r)
 		status.Ended = max(int64(cmp.Or(r.lastEnd, f.env.Now())), status.Started)
-		if time.Duration(status.Ended-status.Started-r.longest).Abs() > core.MaxClockError {
-			status.Lasted = r.longest
-		}
+		status.NodeSeconds = new(r.row.NodeSeconds)
 		f.timers.Stop(&r.timer)
 		if r.script != nil {
 			r.script = nil

@@ -109,8 +109,16 @@ func (f *Fleet) loadShare(row *rows.FleetShare) error {
 }
 
 func (f *Fleet) loadSilence(row *rows.FleetSilence) error {
-	if 0 < row.Agent && int(row.Agent) <= len(f.agents) {
-		f.setPresence(&f.agents[row.Agent-1], silent)
+	switch {
+	case row.Agent == 0:
+		f.touchNoted = true
+		for i := range f.agents {
+			f.agents[i].lostAt = core.Time(row.Since)
+		}
+	case 0 < row.Agent && int(row.Agent) <= len(f.agents):
+		p := &f.agents[row.Agent-1]
+		p.lostAt = core.Time(row.Since)
+		f.setPresence(p, silent)
 	}
 	return nil
 }

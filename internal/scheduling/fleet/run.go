@@ -49,8 +49,6 @@ type Run struct {
 	unarmed, unstarted, atLeastLease int
 	doors                            int
 	lastStart, lastEnd               core.Time
-	// longest is the most that an ended share ran for, in nanoseconds.
-	longest int64
 
 	timer timers.Timer
 	// restUntil is the earliest that a change may prompt another review.
@@ -151,6 +149,7 @@ func (f *Fleet) Forget(id RunID) {
 	if r := f.runs[id]; r != nil && r.Status.Ended != 0 {
 		delete(f.runs, id)
 		f.env.Delete(id.key(runTable))
+		f.dropTouch()
 	}
 }
 

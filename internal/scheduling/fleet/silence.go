@@ -118,6 +118,7 @@ func (f *Fleet) lose(s *share, outcome wire.Outcome, detail string) {
 	r := s.run
 	r.lastEnd = f.env.Now()
 	f.retire(s)
+	f.charge(s, s.lastedInTouch())
 	if r.decided() {
 		f.admitStart(r)
 	} else {

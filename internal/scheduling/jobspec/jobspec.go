@@ -113,11 +113,15 @@ func StateNamed(word string) (tuttiv1.State, bool) {
 
 // PieceRun returns what users see of a run whose times are site time. A nil
 // status gives an empty run.
-func PieceRun(status *wire.RunStatus) *tuttiv1.PieceRun {
-	return &tuttiv1.PieceRun{
+func PieceRun(nodes int32, status *wire.RunStatus) *tuttiv1.PieceRun {
+	run := &tuttiv1.PieceRun{
 		Nodes: status.GetNodes(), ExitCode: status.GetExitCode(), Output: status.GetOutput(), Error: status.GetError(),
 		Started: core.Time(status.GetStarted()).Seconds(), Ended: core.Time(status.GetEnded()).Seconds(),
 	}
+	if run.Ended != 0 {
+		run.NodeSeconds = new(Used(nodes, status))
+	}
+	return run
 }
 
 // NotFound returns the error for an id that a group never gave out. It cannot

@@ -2,11 +2,13 @@ package jobspec
 
 import (
 	"cmp"
+	"math"
 	"strconv"
 	"strings"
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 )
 
@@ -46,12 +48,17 @@ func Sizes(where string) []Size {
 	return sizes
 }
 
-// Used returns the node-seconds that a run took, or zero if it has not ended.
+// Used returns the node-seconds that a run is charged, or zero if it has not ended.
+// That is what its start and end show, unless its agents' own measure belies them.
 func Used(nodes int32, run *wire.RunStatus) float64 {
 	if run.GetStarted() == 0 {
-		return 0
+		return run.GetNodeSeconds()
 	}
-	return float64(nodes) * time.Duration(cmp.Or(run.Lasted, max(0, run.Ended-run.Started))).Seconds()
+	shown := float64(nodes) * time.Duration(cmp.Or(run.Lasted, max(0, run.Ended-run.Started))).Seconds()
+	if run.NodeSeconds != nil && math.Abs(*run.NodeSeconds-shown) > float64(nodes)*core.MaxClockError.Seconds() {
+		return *run.NodeSeconds
+	}
+	return shown
 }
 
 // Matches reports whether a job has the owner, account and name that a request asks for.

@@ -5,13 +5,12 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/history"
 	"tutti/internal/scheduling/jobspec"
 )
 
-// archive holds finished workflows. A stored summary's node-seconds leave out what the
-// last attempt's starts and ends show, since the ends may come after it is archived.
+// archive holds finished workflows. A stored summary's node-seconds leave out those
+// of the last attempt's runs, which may end after it is archived.
 var archive = history.Table{Name: finishedTable, Summarize: func(value []byte) (*tuttiv1.Summary, error) {
 	job := &tuttiv1.Job{}
 	if err := proto.Unmarshal(value, job); err != nil {
@@ -44,17 +43,14 @@ func finalSummary(job *tuttiv1.Job) *tuttiv1.Summary {
 	s.Account, s.Ended, s.ExitCode, s.Nodes = job.Spec.Account, job.Ended, job.ExitCode, nil
 	for piece, run := range job.Runs {
 		s.Nodes = append(s.Nodes, run.Nodes)
-		if run.Started != 0 {
+		if run.NodeSeconds != nil {
+			s.NodeSeconds += *run.NodeSeconds
+		} else if run.Started != 0 {
+			// The row is from a version that did not store the figure, or the run has yet to end.
 			s.NodeSeconds += float64(job.Spec.Pieces[piece].Nodes) * max(0, run.Ended-run.Started)
 		}
 	}
 	return s
-}
-
-// addUnshown adds to a stored summary what a piece used beyond what its start and end show.
-func addUnshown(job *tuttiv1.Job, piece int, run *wire.RunStatus) {
-	nodes, shown := job.Spec.Pieces[piece].Nodes, &wire.RunStatus{Started: run.GetStarted(), Ended: run.GetEnded()}
-	job.Summary.NodeSeconds += jobspec.Used(nodes, run) - jobspec.Used(nodes, shown)
 }
 
 // used returns the node-seconds of w's attempts, the current one's ended pieces included.

@@ -28,3 +28,30 @@ func TestAWorkflowIsChargedForWhatItsPiecesLasted(t *testing.T) {
 		}
 	}
 }
+
+func TestAPieceIsChargedOnceAlthoughItsStartWasNeverWhole(t *testing.T) {
+	r := started(t)
+	r.until(102)
+	r.call("ann", &tuttiv1.CancelRequest{Id: first})
+	partial := over(a, wire.Outcome_OUTCOME_CANCELLED, 107)
+	partial.Pieces[0].Started, partial.Pieces[0].NodeSeconds = 0, new(42.0)
+	r.report(a, partial)
+	r.report(b, over(b, wire.Outcome_OUTCOME_CANCELLED, 102))
+	r.report(a, partial)
+
+	job := r.job()
+	if want := float64(42 + 2*job.Spec.Pieces[1].Nodes); job.Summary.NodeSeconds != want || job.Runs[0].GetNodeSeconds() != 42 {
+		t.Errorf("want %v node-seconds in %v", want, job)
+	}
+}
+
+func TestARowWhoseRunsLackTheirFiguresKeepsItsCharge(t *testing.T) {
+	row := &tuttiv1.Job{
+		Summary: &tuttiv1.Summary{NodeSeconds: 13},
+		Spec:    &tuttiv1.JobSpec{Pieces: []*tuttiv1.Piece{{Nodes: 2}, {Nodes: 3}, {Nodes: 5}}},
+		Runs:    []*tuttiv1.PieceRun{{Started: 100, Ended: 110}, {Ended: 110}, {Started: 100}},
+	}
+	if got := finalSummary(row).NodeSeconds; got != 13+2*10 {
+		t.Errorf("got %v node-seconds", got)
+	}
+}

@@ -143,9 +143,6 @@ func (p *Parent) finish(w *workflow, state tuttiv1.State, reason string, exitCod
 	job.Ended, job.ExitCode = p.env.Now().Seconds(), exitCode
 	job.Summary = proto.CloneOf(job.Summary)
 	job.Summary.NodeSeconds = w.row.NodeSeconds
-	for piece, run := range w.runs() {
-		addUnshown(job, piece, run)
-	}
 	archive.Put(p.env, w.id, job)
 	p.env.Delete(core.NumberKey(submissionTable, w.id))
 	p.env.Delete(core.NumberKey(progressTable, w.id))
@@ -170,9 +167,8 @@ func (p *Parent) closeAttempt(l *link, report *wire.Report) {
 		if job := p.stored(report.Job); job.GetAttempt() == report.Attempt && len(job.GetRuns()) > 0 {
 			for _, run := range report.Pieces {
 				if job.Runs[run.Piece].GetEnded() == 0 {
-					addUnshown(job, int(run.Piece), run)
+					job.Runs[run.Piece] = jobspec.PieceRun(job.Spec.Pieces[run.Piece].Nodes, run)
 				}
-				job.Runs[run.Piece] = jobspec.PieceRun(run)
 			}
 			archive.Put(p.env, report.Job, job)
 		}

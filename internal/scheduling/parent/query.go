@@ -144,8 +144,8 @@ func (w *workflow) job() *tuttiv1.Job {
 	job := &tuttiv1.Job{Summary: w.summary, Spec: w.spec, Attempt: w.row.Attempt, History: slices.Clone(w.row.History)}
 	runs := w.runs()
 	if w.row.Stage >= rows.ParentProgress_STAGE_GO || slices.ContainsFunc(runs, func(run *wire.RunStatus) bool { return run != nil }) {
-		for _, run := range runs {
-			job.Runs = append(job.Runs, jobspec.PieceRun(cmp.Or(run, &wire.RunStatus{})))
+		for piece, run := range runs {
+			job.Runs = append(job.Runs, jobspec.PieceRun(w.spec.Pieces[piece].Nodes, run))
 		}
 	}
 	return job

@@ -1,0 +1,77 @@
+package fleet
+
+import (
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+)
+
+// A run is charged share by share, for as long as each ran on its agent's monotonic
+// clock. The run's start and end cannot give that: its shares may start or end far
+// apart or not at all, and site time may be put right in between.
+
+// charge adds a share that has just been retired to what its run has used. A script
+// may use any of its run's nodes, so each counts for at least as long as the script.
+func (f *Fleet) charge(s *share, lasted time.Duration) {
+	r := s.run
+	if r.row.Scripted && s.row.Lead {
+		r.row.ScriptLasted = int64(lasted)
+		for _, kept := range r.kept {
+			f.chargeUpTo(kept, r.row.ScriptLasted)
+		}
+	}
+	f.chargeUpTo(s, max(int64(lasted), r.row.ScriptLasted))
+}
+
+func (f *Fleet) chargeUpTo(s *share, lasted int64) {
+	if more := time.Duration(lasted - s.row.Charged); more > 0 {
+		s.row.Charged = lasted
+		s.run.row.NodeSeconds += float64(len(s.row.Nodes)) * more.Seconds()
+		f.save(s.run)
+	}
+}
+
+// lasted returns how long a share ran, given its agent's account of its end.
+func (s *share) lasted(end *wire.ShareState) (lasted time.Duration) {
+	if end.Ran {
+		lasted = time.Duration(end.Ended - end.Started)
+	}
+	if end.Outcome != wire.Outcome_OUTCOME_NOT_STARTED && s.row.Window.GetIncarnation() != s.agent.incarnation {
+		// The account's times do not survive a restart of the machine.
+		return max(lasted, s.lastedInTouch())
+	}
+	return lasted
+}
+
+// lastedInTouch returns how long a share ran before its agent was lost. What it may
+// have run after that is free, since nobody should pay for a dead machine.
+func (s *share) lastedInTouch() time.Duration {
+	r := s.run
+	// An agent that is in touch at the deadline has started the share, or said that it will not.
+	if !s.mayStart() || !s.started && s.agent.lostAt <= r.deadline() {
+		return 0
+	}
+	start := core.Time(max(r.row.Start, r.Status.Started))
+	return min(max(0, s.agent.lostAt.Sub(start)), time.Duration(r.row.Task.Limit))
+}
+
+// touchKey names the FleetSilence row of no agent.
+var touchKey = core.NumberKey(silenceTable, 0)
+
+// noteTouch saves that the agents which are not silent are still in touch. If they die
+// together with this leader, the next can charge their runs until now.
+func (f *Fleet) noteTouch() {
+	if f.Settled() && len(f.shares) > 0 {
+		f.touchNoted = true
+		f.env.Put(touchKey, &rows.FleetSilence{Since: int64(f.env.Now())})
+	}
+}
+
+func (f *Fleet) dropTouch() {
+	if f.touchNoted && len(f.runs) == 0 {
+		f.touchNoted = false
+		f.env.Delete(touchKey)
+	}
+}

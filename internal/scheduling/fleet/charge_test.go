@@ -1,0 +1,166 @@
+package fleet
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
+	"tutti/internal/scheduling/jobspec"
+)
+
+var tenMinutes = &wire.Task{Limit: int64(10 * time.Minute), Runtime: int64(time.Hour)}
+
+// wantCharge checks what job1, which has four nodes, costs its owner.
+func (w *world) wantCharge(nodeSeconds float64) {
+	w.Helper()
+	status := w.status(job1)
+	if got := jobspec.Used(4, status); status.Ended == 0 || math.Abs(got-nodeSeconds) > 0.2 {
+		w.Fatalf("%v is charged %v node-seconds, want %v", status, got, nodeSeconds)
+	}
+	w.connectAll()
+	w.pass(time.Second)
+	w.do(func(f *Fleet) { f.Forget(job1) })
+	w.wantIdle()
+}
+
+func TestARunIsChargedForWhatEachShareRan(t *testing.T) {
+	launch := func(w *world) { w.launch(job1, tenMinutes, 4) }
+	for name, c := range map[string]struct {
+		play func(w *world, other *host)
+		want float64
+	}{
+		"cancelled before one start is heard": {func(w *world, other *host) {
+			start := w.arm(tenMinutes, 4)
+			w.letGo()
+			w.at(start.Add(-time.Second), func() { w.cut(other) })
+			w.pass(core.ArmLead + 2*time.Second)
+			w.kill(job1)
+			w.pass(5 * time.Second)
+		}, 2*2 + 2*7},
+		"one share starts too late": {func(w *world, other *host) {
+			other.pausedUntil = w.now.Add(6 * time.Second)
+			launch(w)
+			w.pass(7 * time.Second)
+		}, 2 * 6},
+		"nothing starts": {func(w *world, _ *host) {
+			w.arm(tenMinutes, 4)
+			w.letGo()
+			w.pass(time.Second)
+			w.kill(job1)
+		}, 0},
+		"the longer share is heard of first, by another leader": {func(w *world, other *host) {
+			launch(w)
+			w.pass(10 * time.Second)
+			w.cut(other)
+			w.setDown(3, true)
+			w.setDown(3, false)
+			w.pass(20 * time.Second)
+			w.kill(job1)
+			w.pass(time.Second)
+			w.failOver()
+		}, 2*30 + 2*10},
+		"an agent dies, and is back later": {func(w *world, other *host) {
+			launch(w)
+			w.pass(10 * time.Second)
+			w.restart(other)
+			w.pass(time.Minute)
+		}, 2*70 + 2*10},
+		"both agents die, and then the leader": {func(w *world, other *host) {
+			launch(w)
+			w.pass(10 * time.Second)
+			w.restart(w.hosts[0])
+			w.restart(other)
+			w.pass(time.Minute)
+			w.failOver()
+			w.pass(time.Hour)
+		}, 4 * 10},
+		"an agent is dead before the launch": {func(w *world, other *host) {
+			other.hangUp()
+			launch(w)
+			w.pass(2 * time.Second)
+			other.connected = true
+			w.restart(other)
+		}, 2 * 2},
+		"a power cut of everything": {func(w *world, _ *host) {
+			launch(w)
+			w.pass(100 * time.Second)
+			w.timers.Stop(&w.timer)
+			for _, h := range w.hosts {
+				h.hangUp()
+				w.restart(h)
+			}
+			w.pass(time.Hour)
+			w.failOver()
+		}, 4 * 90}, // The last leader's last note.
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, newCluster(2, 2, 1))
+			c.play(w, w.hosts[1])
+			w.connectAll()
+			w.pass(time.Second)
+			w.wantCharge(c.want)
+		})
+	}
+}
+
+// ranFor has the script end now, after running for so long.
+func (s *stubborn) ranFor(w *world, d time.Duration) {
+	h := w.hosts[0]
+	w.onHost(h, func() {
+		s.news = append(s.news, &wire.ShareState{
+			Share: s.share, Phase: wire.ShareState_PHASE_ENDED, Ran: true,
+			Started: int64(h.env.Time.Add(-d)), Ended: int64(h.env.Time), Outcome: wire.Outcome_OUTCOME_CANCELLED,
+		})
+	})
+}
+
+// unheard is a script whose watchdog is slow to say that it has started.
+type unheard struct{ stubborn }
+
+func (u *unheard) Start(order *wire.StartShare) { u.share = order.Share }
+
+func TestAScriptIsChargedForAllItsNodesUntilItHasEnded(t *testing.T) {
+	for name, paused := range map[string]time.Duration{
+		"the other share starts": 0, "it never starts": 5 * time.Second, "it says so after the script's end": 9 * time.Second,
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, script := newWorld(t, newCluster(2, 2, 1)), &unheard{}
+			lead := w.hosts[0]
+			w.cut(lead)
+			lead.agent = agent.New(lead.env, w.cluster, lead.number, script)
+			w.connect(lead)
+			w.pass(time.Second)
+			w.hosts[1].pausedUntil = w.now.Add(paused)
+			w.launch(job1, tenSeconds, 4)
+			w.pass(2 * time.Second)
+			w.kill(job1)
+			w.pass(4 * time.Second)
+			w.failOver()
+			w.connectAll()
+			w.pass(time.Second)
+			script.ranFor(w, 7*time.Second)
+			w.pass(3 * time.Second)
+			w.connectAll()
+			w.pass(time.Second)
+			w.wantCharge(4 * 7)
+		})
+	}
+}
+
+func TestAScriptWhoseMachineRestartsIsChargedUntilItFellSilent(t *testing.T) {
+	w, script := stubbornOnTwoAgents(t)
+	h := w.hosts[0]
+	w.pass(2 * time.Second)
+	w.cut(h)
+	w.pass(5 * time.Second)
+	now := int64(w.now.Add(h.ahead))
+	h.agent = agent.New(h.env, w.cluster, h.number, &rebooted{stubborn{share: script.share, news: []*wire.ShareState{
+		{Share: script.share, Phase: wire.ShareState_PHASE_ENDED, Ran: true, Started: now, Ended: now, Outcome: wire.Outcome_OUTCOME_NODE_FAILURE},
+	}}})
+	w.connect(h)
+	w.pass(time.Second)
+	w.wantCharge(2*3 + 2*8)
+}
