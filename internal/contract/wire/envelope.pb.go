@@ -31,7 +31,10 @@ type Envelope struct {
 	//	*Envelope_Replica
 	//	*Envelope_Segment
 	//	*Envelope_Revocations
-	Body          isEnvelope_Body `protobuf_oneof:"body"`
+	//	*Envelope_Detour
+	Body isEnvelope_Body `protobuf_oneof:"body"`
+	// Copied is set if the envelope has been sent by detours as well.
+	Copied        *Copied `protobuf:"bytes,6,opt,name=copied,proto3" json:"copied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -107,6 +110,22 @@ func (x *Envelope) GetRevocations() *Revocations {
 	return nil
 }
 
+func (x *Envelope) GetDetour() *Detour {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_Detour); ok {
+			return x.Detour
+		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetCopied() *Copied {
+	if x != nil {
+		return x.Copied
+	}
+	return nil
+}
+
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -126,24 +145,221 @@ type Envelope_Revocations struct {
 	Revocations *Revocations `protobuf:"bytes,4,opt,name=revocations,proto3,oneof"`
 }
 
+type Envelope_Detour struct {
+	// Detour is another envelope, on its way round a link that may have failed.
+	Detour *Detour `protobuf:"bytes,5,opt,name=detour,proto3,oneof"`
+}
+
 func (*Envelope_Replica) isEnvelope_Body() {}
 
 func (*Envelope_Segment) isEnvelope_Body() {}
 
 func (*Envelope_Revocations) isEnvelope_Body() {}
 
+func (*Envelope_Detour) isEnvelope_Body() {}
+
+// Detour passes through one replica of the sender's or the receiver's group.
+type Detour struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          *Address               `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            *Address               `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	Envelope      *Envelope              `protobuf:"bytes,3,opt,name=envelope,proto3" json:"envelope,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Detour) Reset() {
+	*x = Detour{}
+	mi := &file_tutti_wire_envelope_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Detour) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Detour) ProtoMessage() {}
+
+func (x *Detour) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_envelope_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Detour.ProtoReflect.Descriptor instead.
+func (*Detour) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_envelope_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Detour) GetFrom() *Address {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *Detour) GetTo() *Address {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+func (x *Detour) GetEnvelope() *Envelope {
+	if x != nil {
+		return x.Envelope
+	}
+	return nil
+}
+
+// Address names a replica or an agent.
+type Address struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Agent         uint32                 `protobuf:"varint,2,opt,name=agent,proto3" json:"agent,omitempty"`
+	Replica       uint32                 `protobuf:"varint,3,opt,name=replica,proto3" json:"replica,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Address) Reset() {
+	*x = Address{}
+	mi := &file_tutti_wire_envelope_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Address) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Address) ProtoMessage() {}
+
+func (x *Address) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_envelope_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Address.ProtoReflect.Descriptor instead.
+func (*Address) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_envelope_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Address) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Address) GetAgent() uint32 {
+	if x != nil {
+		return x.Agent
+	}
+	return 0
+}
+
+func (x *Address) GetReplica() uint32 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+// Copied is the same on every copy of an envelope.
+type Copied struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Number rises by one with each such envelope on a link.
+	Number uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// Deaf asks for copies in return.
+	Deaf          bool `protobuf:"varint,2,opt,name=deaf,proto3" json:"deaf,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Copied) Reset() {
+	*x = Copied{}
+	mi := &file_tutti_wire_envelope_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Copied) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Copied) ProtoMessage() {}
+
+func (x *Copied) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_envelope_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Copied.ProtoReflect.Descriptor instead.
+func (*Copied) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_envelope_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Copied) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Copied) GetDeaf() bool {
+	if x != nil {
+		return x.Deaf
+	}
+	return false
+}
+
 var File_tutti_wire_envelope_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x19tutti/wire/envelope.proto\x12\n" +
-	"tutti.wire\x1a\x16tutti/wire/clock.proto\x1a\x18tutti/wire/replica.proto\x1a\x1btutti/wire/revocation.proto\x1a\x18tutti/wire/session.proto\"\xe1\x01\n" +
+	"tutti.wire\x1a\x16tutti/wire/clock.proto\x1a\x18tutti/wire/replica.proto\x1a\x1btutti/wire/revocation.proto\x1a\x18tutti/wire/session.proto\"\xbb\x02\n" +
 	"\bEnvelope\x12'\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x11.tutti.wire.StampR\x05stamp\x126\n" +
 	"\areplica\x18\x02 \x01(\v2\x1a.tutti.wire.ReplicaMessageH\x00R\areplica\x12/\n" +
 	"\asegment\x18\x03 \x01(\v2\x13.tutti.wire.SegmentH\x00R\asegment\x12;\n" +
-	"\vrevocations\x18\x04 \x01(\v2\x17.tutti.wire.RevocationsH\x00R\vrevocationsB\x06\n" +
-	"\x04bodyB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
+	"\vrevocations\x18\x04 \x01(\v2\x17.tutti.wire.RevocationsH\x00R\vrevocations\x12,\n" +
+	"\x06detour\x18\x05 \x01(\v2\x12.tutti.wire.DetourH\x00R\x06detour\x12*\n" +
+	"\x06copied\x18\x06 \x01(\v2\x12.tutti.wire.CopiedR\x06copiedB\x06\n" +
+	"\x04body\"\x88\x01\n" +
+	"\x06Detour\x12'\n" +
+	"\x04from\x18\x01 \x01(\v2\x13.tutti.wire.AddressR\x04from\x12#\n" +
+	"\x02to\x18\x02 \x01(\v2\x13.tutti.wire.AddressR\x02to\x120\n" +
+	"\benvelope\x18\x03 \x01(\v2\x14.tutti.wire.EnvelopeR\benvelope\"O\n" +
+	"\aAddress\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
+	"\x05agent\x18\x02 \x01(\rR\x05agent\x12\x18\n" +
+	"\areplica\x18\x03 \x01(\rR\areplica\"4\n" +
+	"\x06Copied\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
+	"\x04deaf\x18\x02 \x01(\bR\x04deafB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
 
 var (
 	file_tutti_wire_envelope_proto_rawDescOnce sync.Once
@@ -157,24 +373,32 @@ func file_tutti_wire_envelope_proto_rawDescGZIP() []byte {
 	return file_tutti_wire_envelope_proto_rawDescData
 }
 
-var file_tutti_wire_envelope_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_tutti_wire_envelope_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_tutti_wire_envelope_proto_goTypes = []any{
 	(*Envelope)(nil),       // 0: tutti.wire.Envelope
-	(*Stamp)(nil),          // 1: tutti.wire.Stamp
-	(*ReplicaMessage)(nil), // 2: tutti.wire.ReplicaMessage
-	(*Segment)(nil),        // 3: tutti.wire.Segment
-	(*Revocations)(nil),    // 4: tutti.wire.Revocations
+	(*Detour)(nil),         // 1: tutti.wire.Detour
+	(*Address)(nil),        // 2: tutti.wire.Address
+	(*Copied)(nil),         // 3: tutti.wire.Copied
+	(*Stamp)(nil),          // 4: tutti.wire.Stamp
+	(*ReplicaMessage)(nil), // 5: tutti.wire.ReplicaMessage
+	(*Segment)(nil),        // 6: tutti.wire.Segment
+	(*Revocations)(nil),    // 7: tutti.wire.Revocations
 }
 var file_tutti_wire_envelope_proto_depIdxs = []int32{
-	1, // 0: tutti.wire.Envelope.stamp:type_name -> tutti.wire.Stamp
-	2, // 1: tutti.wire.Envelope.replica:type_name -> tutti.wire.ReplicaMessage
-	3, // 2: tutti.wire.Envelope.segment:type_name -> tutti.wire.Segment
-	4, // 3: tutti.wire.Envelope.revocations:type_name -> tutti.wire.Revocations
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 0: tutti.wire.Envelope.stamp:type_name -> tutti.wire.Stamp
+	5, // 1: tutti.wire.Envelope.replica:type_name -> tutti.wire.ReplicaMessage
+	6, // 2: tutti.wire.Envelope.segment:type_name -> tutti.wire.Segment
+	7, // 3: tutti.wire.Envelope.revocations:type_name -> tutti.wire.Revocations
+	1, // 4: tutti.wire.Envelope.detour:type_name -> tutti.wire.Detour
+	3, // 5: tutti.wire.Envelope.copied:type_name -> tutti.wire.Copied
+	2, // 6: tutti.wire.Detour.from:type_name -> tutti.wire.Address
+	2, // 7: tutti.wire.Detour.to:type_name -> tutti.wire.Address
+	0, // 8: tutti.wire.Detour.envelope:type_name -> tutti.wire.Envelope
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_envelope_proto_init() }
@@ -190,6 +414,7 @@ func file_tutti_wire_envelope_proto_init() {
 		(*Envelope_Replica)(nil),
 		(*Envelope_Segment)(nil),
 		(*Envelope_Revocations)(nil),
+		(*Envelope_Detour)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -197,7 +422,7 @@ func file_tutti_wire_envelope_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_envelope_proto_rawDesc), len(file_tutti_wire_envelope_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -98,6 +98,9 @@ func (r *run) play(seed uint64, log io.Writer) (*record.Record, error) {
 	if r.keptUp = seed&upkeepSeeds != 0; r.keptUp {
 		r.planUpkeep(dice{rand.New(rand.NewPCG(seed, 3))})
 	}
+	if seed&severedSeeds != 0 && r.roughness >= oneLoss {
+		r.planSevering(dice{rand.New(rand.NewPCG(seed, 5))})
+	}
 	r.sim.Start()
 	r.sim.RunUntil(r.trace.Stop)
 	r.sim.RunUntil(min(r.sim.FaultsEnd(), r.trace.Stop+overtime))

@@ -52,6 +52,24 @@ func TestFixedSeedsWithGatesKeepEveryPromise(t *testing.T) {
 	}
 }
 
+func TestFixedSeedsWithLostLinksKeepEveryPromise(t *testing.T) {
+	severed := 0
+	Many(t.Context(), severedSeeds, 40, runtime.GOMAXPROCS(0), func(result Result) {
+		if result.Err != nil {
+			t.Errorf("tutti explore --seed %d: %v", result.Seed, result.Err)
+			return
+		}
+		for _, fault := range result.Record.Faults {
+			if fault.Fault == sim.Severed {
+				severed++
+			}
+		}
+	})
+	if severed < 40 {
+		t.Errorf("the seeds lost only %d links", severed)
+	}
+}
+
 func TestFixedSeedsWithUpkeepKeepEveryPromise(t *testing.T) {
 	var changes, overlaps, broken int
 	Many(t.Context(), upkeepSeeds+gatedSeeds-30, 60, runtime.GOMAXPROCS(0), func(result Result) {

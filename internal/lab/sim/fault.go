@@ -30,6 +30,8 @@ const (
 	Drift = "drift"
 	// BadWeather is the record's word for [Sim.Storm].
 	BadWeather = "weather"
+	// Severed is its word for [Sim.Sever].
+	Severed = "sever"
 )
 
 // A fault is one that has begun.
@@ -87,11 +89,10 @@ func (s *Sim) pickOne(processes []*process) []*process {
 // Strike begins a line's fault now, on the given processes.
 func (s *Sim) Strike(line *trace.Line, addrs ...core.Addr) {
 	s.begin(line, func() func() {
-		var processes []*process
+		processes := s.full.processesAt(addrs)
 		var undos []func()
 		for _, addr := range addrs {
 			s.logf("FAULT %s strikes %s for %g s (by %g)", line.Fault, s.name(addr), line.For, line.By)
-			processes = append(processes, s.full.process(addr))
 		}
 		if c, ok := cutOf[line.Fault]; ok {
 			c.inside = processes
@@ -114,6 +115,22 @@ var cutOf = map[string]cut{
 	Mute:          {out: true},
 	Unlink:        {in: true, out: true, linkOnly: true, sparesClients: true},
 	Shun:          {in: true, out: true, sparesClients: true},
+}
+
+// Sever loses, for some seconds, what any of the first processes sends to any of the others.
+func (s *Sim) Sever(from, to []core.Addr, seconds float64) {
+	s.begin(&trace.Line{Fault: Severed, For: seconds}, func() func() {
+		s.logf("FAULT the links from %v to %v are severed for %g s", from, to, seconds)
+		return enlist(&s.full.cuts, &cut{inside: s.full.processesAt(from), beyond: s.full.processesAt(to), out: true})
+	})
+}
+
+func (f *full) processesAt(addrs []core.Addr) []*process {
+	processes := make([]*process, len(addrs))
+	for i, addr := range addrs {
+		processes[i] = f.process(addr)
+	}
+	return processes
 }
 
 // Storm gives the whole network bad weather for some seconds.

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/wire"
+	"tutti/internal/replication/detour"
 )
 
 // A sound network delivers in order, and takes this long.
@@ -31,6 +32,8 @@ type Weather struct {
 // A cut loses what crosses the edge of a set of processes.
 type cut struct {
 	inside []*process
+	// beyond, if it is set, limits the cut to the links with those processes.
+	beyond []*process
 	// in and out are the directions that are cut.
 	in, out bool
 	// linkOnly spares all but the traffic between the replicas of different groups.
@@ -43,6 +46,9 @@ type cut struct {
 func (f *full) blocked(from, to *process) bool {
 	for _, c := range f.cuts {
 		if client := from == nil || to == nil; client && c.sparesClients || !client && c.linkOnly && from.addr.Group == to.addr.Group {
+			continue
+		}
+		if c.beyond != nil && !slices.Contains(c.beyond, from) && !slices.Contains(c.beyond, to) {
 			continue
 		}
 		leaves, enters := slices.Contains(c.inside, from), slices.Contains(c.inside, to)
@@ -70,8 +76,13 @@ func (f *full) lost(from, to *process, seen ...Sighting) bool {
 
 func (f *full) send(from, to *process, envelope *wire.Envelope) {
 	seen := make([]Sighting, 0, 4)
-	for _, msg := range envelope.GetSegment().GetMessages() {
-		seen = append(seen, Sighting{From: from.addr, To: to.addr, Step: stepOf(msg), Message: msg})
+	writer, reader, segment := from.addr, to.addr, envelope.GetSegment()
+	if d := envelope.GetDetour(); d != nil {
+		writer, reader = detour.Ends(d)
+		segment = d.Envelope.GetSegment()
+	}
+	for _, msg := range segment.GetMessages() {
+		seen = append(seen, Sighting{From: writer, To: reader, Step: stepOf(msg), Message: msg})
 	}
 	if f.lost(from, to, seen...) {
 		return

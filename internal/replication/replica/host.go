@@ -72,7 +72,7 @@ func (h *host) advance() core.Time {
 	defer r.node.ExpectStall(0)
 	h.scheduler.Start()
 	h.sessions = session.NewTable(session.Config{
-		Site: r.config.Site, Addr: r.config.Addr, Term: h.term, World: r.config.World, Handler: h.scheduler,
+		Site: r.config.Site, Addr: r.config.Addr, Term: h.term, World: r.router, Handler: h.scheduler, Doubt: r.router.Doubt,
 	})
 	r.config.Log.Info("serving", "term", h.term, "rows", h.rest.rows)
 	return h.runBatch()

@@ -16,6 +16,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/replication/clock"
+	"tutti/internal/replication/detour"
 	"tutti/internal/replication/replica/consensus"
 	"tutti/internal/replication/replica/store"
 )
@@ -29,6 +30,7 @@ type Replica struct {
 	store  *store.Store
 	node   *consensus.Node
 	clock  *clock.Clock
+	router *detour.Router
 	// A replica has a host if it leads, and otherwise a standby.
 	host, standby *host
 	// waiting holds the calls that the scheduler has not seen, oldest first.
@@ -51,10 +53,12 @@ func Open(config Config) (*Replica, error) {
 		return nil, errors.Join(fmt.Errorf("%s is empty, and there is no other replica to fill it: "+
 			"restore a backup, or create the site again", config.Dir), data.Close())
 	}
+	router := detour.New(config.World, config.Site, config.Addr)
 	r := &Replica{
 		config: config,
+		router: router,
 		store:  data,
-		clock:  clock.New(clock.Config{Site: config.Site, Addr: config.Addr, World: config.World, Saved: data.Clock()}),
+		clock:  clock.New(clock.Config{Site: config.Site, Addr: config.Addr, World: router, Saved: data.Clock()}),
 		node: consensus.New(consensus.Config{
 			Addr: config.Addr, Replicas: int(identity.Replicas), World: config.World, Store: data,
 			Log: config.Log, TrustDisk: config.TrustDisk, LogBytes: cmp.Or(config.LogBytes, defaultLogBytes),
@@ -78,19 +82,20 @@ func (r *Replica) Serving() bool { return r.host != nil && r.host.sessions != ni
 func (r *Replica) Recovered() bool { return r.node.Recovered() }
 
 // Deliver implements core.Process.
-func (r *Replica) Deliver(from core.Addr, envelope *wire.Envelope) {
+func (r *Replica) Deliver(neighbour core.Addr, envelope *wire.Envelope) {
 	if r.closed {
 		return
 	}
-	r.clock.Observe(from, envelope.Stamp)
+	if neighbour.Peer != r.config.Addr.Peer && cmp.Or(envelope.GetDetour().GetEnvelope(), envelope).GetSegment() != nil {
+		r.node.HearGroup(neighbour.Group)
+	}
+	from, envelope := r.router.Receive(neighbour, envelope)
+	r.clock.Observe(from, envelope.GetStamp())
 	if msg := envelope.GetReplica(); msg != nil && from.Peer == r.config.Addr.Peer {
 		r.node.Deliver(from.Replica, msg)
 	}
-	if segment := envelope.GetSegment(); segment != nil {
-		r.node.HearGroup(from.Group)
-		if r.Serving() {
-			r.host.deliver(from, segment)
-		}
+	if segment := envelope.GetSegment(); segment != nil && r.Serving() {
+		r.host.deliver(from, segment)
 	}
 }
 

@@ -4,12 +4,14 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
+	"tutti/internal/replication/detour"
 )
 
 // agentHost is the process around an agent's machine, and that machine's Env.
 type agentHost struct {
 	core.World
 	peer    core.Peer
+	router  *detour.Router
 	table   *Table
 	machine core.Machine
 }
@@ -17,12 +19,15 @@ type agentHost struct {
 // NewAgentHost returns the process of a cluster's agent. It calls newMachine once.
 func NewAgentHost(world core.World, s *site.Site, group, number int, newMachine func(core.Env) core.Machine) core.Process {
 	h := &agentHost{World: world, peer: core.Peer{Group: group, Agent: number}}
-	h.table = NewTable(Config{Site: s, Addr: core.Addr{Peer: h.peer}, World: world, Handler: h})
+	addr := core.Addr{Peer: h.peer}
+	h.router = detour.New(world, s, addr)
+	h.table = NewTable(Config{Site: s, Addr: addr, World: h.router, Handler: h, Doubt: h.router.Doubt})
 	h.machine = newMachine(h)
 	return h
 }
 
 func (h *agentHost) Deliver(from core.Addr, envelope *wire.Envelope) {
+	from, envelope = h.router.Receive(from, envelope)
 	if segment := envelope.GetSegment(); segment != nil {
 		h.table.Deliver(from, segment)
 	}

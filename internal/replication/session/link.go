@@ -18,6 +18,10 @@ const (
 	manyLinks     = 200
 )
 
+// triesBeforeDetour is how many probes, repeats or hellos in a row go unanswered,
+// which takes about 200 ms, before the link itself is doubted.
+const triesBeforeDetour = 3
+
 // A link is what a table knows of one peer, across sessions.
 type link struct {
 	table *Table
@@ -30,6 +34,8 @@ type link struct {
 	word     uint64
 	session  *Session
 	helloGap time.Duration
+	// hellos counts those sent since the last session.
+	hellos int
 
 	expiry, nextFlush timers.Timer
 	// These are end and flush, bound once so that setting a timer allocates nothing.
@@ -78,7 +84,7 @@ func (l *link) end() {
 
 // greet starts sending hellos.
 func (l *link) greet() {
-	l.helloGap = firstHelloGap
+	l.helloGap, l.hellos = firstHelloGap, 0
 	l.wake()
 }
 
@@ -105,6 +111,7 @@ func (l *link) hello(now core.Time) core.Time {
 			l.send(core.Addr{Peer: l.addr.Peer, Replica: i + 1}, &wire.Segment{From: l.word}, now)
 		}
 	}
+	l.hellos++
 	gap, last := l.helloGap, lastHelloGap
 	if config.Addr.Agent != 0 || l.addr.Agent != 0 && len(l.table.links) > manyLinks {
 		last = slowHelloGap
@@ -127,5 +134,16 @@ func (l *link) send(to core.Addr, segment *wire.Segment, now core.Time) {
 		// The leader checks its agents' wall clocks, which it never asks for.
 		envelope.Stamp = &wire.Stamp{Wall: int64(config.World.Wall())}
 	}
+	// Only the driving end doubts, or thousands of agents would add to a busy leader's load.
+	if l.drives() && l.unanswered() >= triesBeforeDetour {
+		config.Doubt(to)
+	}
 	config.World.Send(to, envelope)
+}
+
+func (l *link) unanswered() int {
+	if l.session != nil {
+		return l.session.retries
+	}
+	return l.hellos
 }

@@ -34,6 +34,8 @@ type Config struct {
 	Term    uint64
 	World   core.World
 	Handler Handler
+	// Doubt is told of a peer that leaves this end's segments unanswered.
+	Doubt func(peer core.Addr)
 }
 
 // A Table holds the sessions of one leader for one term, or of one run of an

@@ -46,7 +46,12 @@ type connection struct {
 func (l *link) send(envelope *wire.Envelope) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.conn != nil && len(l.queue) < maxQueued {
+	room := maxQueued
+	if envelope.GetDetour() != nil {
+		// Copies for thousands of agents must not crowd out Raft's messages.
+		room /= 2
+	}
+	if l.conn != nil && len(l.queue) < room {
 		l.enqueue(envelope)
 	}
 }

@@ -8,9 +8,10 @@ import (
 )
 
 // Another group calls every replica of this one while it has no session with
-// the leader, and so does an agent. If only the followers hear it, the leader's
-// own way out is at fault, and a new leader mends the link. A cluster's agents
-// count as one caller, under its own number, so no single node can move the lead.
+// the leader, or has one only by detours, and so does an agent. If only the
+// followers hear it, the leader's own way out is at fault, perhaps to its users
+// too, and a new leader mends that. A cluster's agents count as one caller, under
+// its own number, so no single node can move the lead.
 const (
 	// callTime is how long followers must have heard a group, and the leader not.
 	callTime = 3 * time.Second
@@ -23,7 +24,7 @@ const (
 // A call is an unbroken run of segments from one group.
 type call struct{ began, last core.Time }
 
-// HearGroup says that a session's segment has come from a replica or agent of a group.
+// HearGroup says that a session's segment has come straight from a replica or agent of a group.
 func (n *Node) HearGroup(group int) {
 	if group >= len(n.calls) {
 		n.calls = append(n.calls, make([]call, group+1-len(n.calls))...)
