@@ -20,7 +20,7 @@ const (
 
 // triesBeforeDetour is how many probes, repeats or hellos in a row go unanswered,
 // which takes about 200 ms, before the link itself is doubted.
-const triesBeforeDetour = 1 << 30
+const triesBeforeDetour = 3
 
 // A link is what a table knows of one peer, across sessions.
 type link struct {

@@ -14,11 +14,11 @@ import (
 // its own number, so no single node can move the lead.
 const (
 	// callTime is how long followers must have heard a group, and the leader not.
-	callTime = 300 * time.Millisecond
+	callTime = 3 * time.Second
 	// callGap is the longest pause within one call. An agent calls once a second.
 	callGap = 1500 * time.Millisecond
 	// leastReign bounds how often the lead moves if no replica hears every group.
-	leastReign = 2 * time.Second
+	leastReign = 10 * time.Second
 )
 
 // A call is an unbroken run of segments from one group.
