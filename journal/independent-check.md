@@ -167,8 +167,8 @@ jobs, 11,500 real processes and 3,000 submissions whose answers were lost.
 | Steps and hetjobs | 21,728 | 22,192 | 0 |
 | Revocation, growth and restore | 39,281 | 40,235 | 0 |
 
-The one failure is a `no_requeue` hetjob whose port was taken. The manual allows that, and the rule was meant to, but looked for the
-cause in the wrong field. The same record passes the corrected rule. It is still a weakness: such a job can fail with no fault at all.
+The one failure is a `no_requeue` hetjob whose port was taken. The manual allowed that, and the rule was meant to, but looked for the
+cause in the wrong field. The same record passes the corrected rule. It was still a weakness: such a job could fail with no fault at all.
 
 Two more of the new rules were wrong, and were corrected after they failed. One took the driver's own late release for a release that had
 been ignored. The other charged a hetjob for a piece that never started.
@@ -200,9 +200,9 @@ below was found by reading, and shown by a test that failed before its fix. Thos
 Keeping a script's nodes delays no ordinary end, since the script is then the first to go. In 20,000 seeds of the fleet's random
 faults, which include scripts and changes of leader, every node was free in the end.
 
-Two weaknesses of hetjobs are limits, and the manual has them. Their other pieces are freed during the script's grace, but no two
-jobs' processes meet: a script that kept calling `srun` in its grace started nothing. And one with `no_requeue` still fails if its
-port is taken. A site's own loopback ports could do that, and are now below 20000.
+One weakness of hetjobs is a limit, and the manual has it. Their other pieces are freed during the script's grace, but no two
+jobs' processes meet: a script that kept calling `srun` in its grace started nothing. One with `no_requeue` also still failed if its
+port was taken, until [the node came to pick it](steps.md#ports).
 
 | Changed test or rule | Was the old one wrong? | Is the new one as strict? |
 | --- | --- | --- |

@@ -52,6 +52,29 @@ script runs once, and the other pieces run the listener. To end them, a connecti
 piece 0 would have to guess whether silence is an end or a partition. The parent knows, and
 releases them as completed.
 
+## Ports
+
+A hetjob's piece N first listened on `TUTTI_PORT` + N, which followed from the run's secret word, so nobody had to be told it. But
+each listener on the node spoiled one start in 12,000. The fault checks met that with no fault injected, and a `no_requeue` job failed
+for it. A plain workflow's script could find `TUTTI_PORT` taken just as often, and would be blamed.
+
+| option | against it |
+| --- | --- |
+| a start that could not listen is no attempt | The script has begun in piece 0 by then, and would run twice. |
+| listen anywhere after the start, and tell piece 0 through the parent | The first `srun` would need the parent and two clusters. It does nothing for `TUTTI_PORT`. |
+| agents list their busy ports, and the parent draws a word that avoids them | The port can still be taken before T. |
+| the agent listens when it is armed, and go carries the ports (chosen) | The socket is handed from agent to watchdog to launcher. |
+
+A hetjob's port is thus never free between its choice and its use. `TUTTI_PORT` has to be, as the script binds it. A first draft kept
+it until the start was ordered, but a partner that had its go sooner would have connected to the agent's socket, and been reset. So it
+is only found free. An ordinary job is not armed, and its port is found at its start. If a first node is swapped after go,
+its successor must bind the port that was agreed, and if it cannot, the workflow is requeued for that fault.
+
+Ports still follow from the word unless every script's agent has found one, so that pieces agree during a rolling upgrade.
+
+With every second port from 20000 to 31999 taken, we ran 100 `no_requeue` hetjobs, 100 workflows and 100 ordinary jobs. The last two
+kinds bind `TUTTI_PORT`. At 6c676a5, 51, 44 and 56 of them failed. Now none does.
+
 ## What went wrong
 
 - **A short job took twice as long.** `submit --wait` of `true` on three agents went from 110 ms to

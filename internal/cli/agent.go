@@ -14,7 +14,7 @@ func newAgentCommand() *cobra.Command {
 		Short: "Run one node agent of a cluster",
 		Long: `Agent starts and watches the jobs of some nodes, until SIGTERM. Their scripts outlive
 it. It needs site.toml and the process's folder from "tutti init", and logs to that
-folder. It opens no port.`,
+folder. It accepts no connections.`,
 		Example: "  tutti agent basalt 2 --dir /var/lib/tutti",
 	}
 	runAsRole(cmd, folder.Agents, &daemon.Config{SlurmCommands: slurm.Names()})

@@ -205,9 +205,10 @@ type ParentProgress struct {
 	Reserved uint32 `protobuf:"varint,7,opt,name=reserved,proto3" json:"reserved,omitempty"`
 	// Acknowledged is the last revision that every child was seen to commit.
 	Acknowledged uint32 `protobuf:"varint,8,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
-	// Leads and rendezvous are the contents of the attempt's one go.
+	// Leads, rendezvous and ports are the contents of the attempt's one go.
 	Leads      []string                `protobuf:"bytes,9,rep,name=leads,proto3" json:"leads,omitempty"`
 	Rendezvous string                  `protobuf:"bytes,10,opt,name=rendezvous,proto3" json:"rendezvous,omitempty"`
+	Ports      []int32                 `protobuf:"varint,16,rep,packed,name=ports,proto3" json:"ports,omitempty"`
 	Culprit    *ParentProgress_Culprit `protobuf:"bytes,11,opt,name=culprit,proto3" json:"culprit,omitempty"`
 	// State, shown_start and reason are what clients are told.
 	State      tuttiv1.State    `protobuf:"varint,12,opt,name=state,proto3,enum=tutti.v1.State" json:"state,omitempty"`
@@ -321,6 +322,13 @@ func (x *ParentProgress) GetRendezvous() string {
 		return x.Rendezvous
 	}
 	return ""
+}
+
+func (x *ParentProgress) GetPorts() []int32 {
+	if x != nil {
+		return x.Ports
+	}
+	return nil
 }
 
 func (x *ParentProgress) GetCulprit() *ParentProgress_Culprit {
@@ -539,7 +547,7 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\x10ParentSubmission\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1c\n" +
-	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\"\xa5\x06\n" +
+	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\"\xbb\x06\n" +
 	"\x0eParentProgress\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x126\n" +
@@ -553,7 +561,8 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\n" +
 	"rendezvous\x18\n" +
 	" \x01(\tR\n" +
-	"rendezvous\x12<\n" +
+	"rendezvous\x12\x14\n" +
+	"\x05ports\x18\x10 \x03(\x05R\x05ports\x12<\n" +
 	"\aculprit\x18\v \x01(\v2\".tutti.rows.ParentProgress.CulpritR\aculprit\x12%\n" +
 	"\x05state\x18\f \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x12\x1f\n" +
 	"\vshown_start\x18\r \x01(\x03R\n" +

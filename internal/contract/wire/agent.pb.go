@@ -246,7 +246,11 @@ type ArmShare struct {
 	Job   uint64                 `protobuf:"varint,2,opt,name=job,proto3" json:"job,omitempty"`
 	Nodes []int32                `protobuf:"varint,3,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
 	// Patience is how long the agent keeps the nodes without a StartShare.
-	Patience      int64 `protobuf:"varint,4,opt,name=patience,proto3" json:"patience,omitempty"`
+	Patience int64 `protobuf:"varint,4,opt,name=patience,proto3" json:"patience,omitempty"`
+	// WantsPort is set for the share with a script. Its agent finds a free port.
+	WantsPort bool `protobuf:"varint,5,opt,name=wants_port,json=wantsPort,proto3" json:"wants_port,omitempty"`
+	// KeepsPort has it listen there from now on, for the commands of a hetjob's script.
+	KeepsPort     bool `protobuf:"varint,6,opt,name=keeps_port,json=keepsPort,proto3" json:"keeps_port,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,6 +311,20 @@ func (x *ArmShare) GetPatience() int64 {
 		return x.Patience
 	}
 	return 0
+}
+
+func (x *ArmShare) GetWantsPort() bool {
+	if x != nil {
+		return x.WantsPort
+	}
+	return false
+}
+
+func (x *ArmShare) GetKeepsPort() bool {
+	if x != nil {
+		return x.KeepsPort
+	}
+	return false
 }
 
 // Window is when a share may start.
@@ -1052,7 +1070,9 @@ type ShareState struct {
 	Detail   string  `protobuf:"bytes,12,opt,name=detail,proto3" json:"detail,omitempty"`
 	Door     *Door   `protobuf:"bytes,13,opt,name=door,proto3" json:"door,omitempty"`
 	// Error names the file for standard error, if it has its own.
-	Error         string `protobuf:"bytes,14,opt,name=error,proto3" json:"error,omitempty"`
+	Error string `protobuf:"bytes,14,opt,name=error,proto3" json:"error,omitempty"`
+	// Port is the one that was found when the share was armed, or zero.
+	Port          int32 `protobuf:"varint,15,opt,name=port,proto3" json:"port,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1185,6 +1205,13 @@ func (x *ShareState) GetError() string {
 	return ""
 }
 
+func (x *ShareState) GetPort() int32 {
+	if x != nil {
+		return x.Port
+	}
+	return 0
+}
+
 var File_tutti_wire_agent_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_agent_proto_rawDesc = "" +
@@ -1200,12 +1227,16 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\n" +
 	"read_clock\x18\x06 \x01(\v2\x15.tutti.wire.ReadClockH\x00R\treadClock\x12,\n" +
 	"\x06roster\x18\a \x01(\v2\x12.tutti.wire.RosterH\x00R\x06rosterB\x06\n" +
-	"\x04body\"d\n" +
+	"\x04body\"\xa2\x01\n" +
 	"\bArmShare\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05nodes\x18\x03 \x03(\x05R\x05nodes\x12\x1a\n" +
-	"\bpatience\x18\x04 \x01(\x03R\bpatience\"X\n" +
+	"\bpatience\x18\x04 \x01(\x03R\bpatience\x12\x1d\n" +
+	"\n" +
+	"wants_port\x18\x05 \x01(\bR\twantsPort\x12\x1d\n" +
+	"\n" +
+	"keeps_port\x18\x06 \x01(\bR\tkeepsPort\"X\n" +
 	"\x06Window\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05opens\x18\x02 \x01(\x03R\x05opens\x12\x16\n" +
@@ -1254,7 +1285,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x06shares\x18\x05 \x03(\v2\x16.tutti.wire.ShareStateR\x06shares\"D\n" +
 	"\bGreeting\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
-	"\x06layout\x18\x02 \x01(\x06R\x06layout\"\xe5\x03\n" +
+	"\x06layout\x18\x02 \x01(\x06R\x06layout\"\xf9\x03\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -1271,7 +1302,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x06output\x18\v \x01(\tR\x06output\x12\x16\n" +
 	"\x06detail\x18\f \x01(\tR\x06detail\x12$\n" +
 	"\x04door\x18\r \x01(\v2\x10.tutti.wire.DoorR\x04door\x12\x14\n" +
-	"\x05error\x18\x0e \x01(\tR\x05error\"U\n" +
+	"\x05error\x18\x0e \x01(\tR\x05error\x12\x12\n" +
+	"\x04port\x18\x0f \x01(\x05R\x04port\"U\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPHASE_WAITING\x10\x01\x12\x11\n" +

@@ -234,7 +234,10 @@ type Meeting struct {
 	// Leads holds each piece's lead host, by piece index.
 	Leads []string `protobuf:"bytes,1,rep,name=leads,proto3" json:"leads,omitempty"`
 	// Rendezvous is a secret word that is fresh for each attempt.
-	Rendezvous    string `protobuf:"bytes,2,opt,name=rendezvous,proto3" json:"rendezvous,omitempty"`
+	Rendezvous string `protobuf:"bytes,2,opt,name=rendezvous,proto3" json:"rendezvous,omitempty"`
+	// Ports holds the port that was found free at each lead. Piece 0's is TUTTI_PORT, and a
+	// hetjob's other pieces take commands at theirs. One that is missing follows from the word.
+	Ports         []int32 `protobuf:"varint,3,rep,packed,name=ports,proto3" json:"ports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +286,13 @@ func (x *Meeting) GetRendezvous() string {
 	return ""
 }
 
+func (x *Meeting) GetPorts() []int32 {
+	if x != nil {
+		return x.Ports
+	}
+	return nil
+}
+
 // RunStatus is what is known of one piece of one attempt.
 type RunStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -307,6 +317,8 @@ type RunStatus struct {
 	// ScriptEnded is when a piece's script ended. After an outage, its other nodes may have
 	// stood by for it for much longer.
 	ScriptEnded int64 `protobuf:"varint,12,opt,name=script_ended,json=scriptEnded,proto3" json:"script_ended,omitempty"`
+	// Port was found free at the lead of a piece with a script, as it was armed.
+	Port int32 `protobuf:"varint,20,opt,name=port,proto3" json:"port,omitempty"`
 	// Lasted is only in stored runs that lack node_seconds. It overrides ended less started.
 	Lasted int64 `protobuf:"varint,30,opt,name=lasted,proto3" json:"lasted,omitempty"`
 	// NodeSeconds is what the shares used, on their agents' monotonic clocks. It is set with ended.
@@ -429,6 +441,13 @@ func (x *RunStatus) GetScriptEnded() int64 {
 	return 0
 }
 
+func (x *RunStatus) GetPort() int32 {
+	if x != nil {
+		return x.Port
+	}
+	return 0
+}
+
 func (x *RunStatus) GetLasted() int64 {
 	if x != nil {
 		return x.Lasted
@@ -463,12 +482,13 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	" \x01(\rR\n" +
 	"arrayIndex\x12%\n" +
 	"\x05array\x18\v \x01(\v2\x0f.tutti.v1.ArrayR\x05array\x12\x14\n" +
-	"\x05sizes\x18\f \x03(\x05R\x05sizes\"?\n" +
+	"\x05sizes\x18\f \x03(\x05R\x05sizes\"U\n" +
 	"\aMeeting\x12\x14\n" +
 	"\x05leads\x18\x01 \x03(\tR\x05leads\x12\x1e\n" +
 	"\n" +
 	"rendezvous\x18\x02 \x01(\tR\n" +
-	"rendezvous\"\x97\x03\n" +
+	"rendezvous\x12\x14\n" +
+	"\x05ports\x18\x03 \x03(\x05R\x05ports\"\xab\x03\n" +
 	"\tRunStatus\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
@@ -482,7 +502,8 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x06detail\x18\n" +
 	" \x01(\tR\x06detail\x12\x14\n" +
 	"\x05error\x18\v \x01(\tR\x05error\x12!\n" +
-	"\fscript_ended\x18\f \x01(\x03R\vscriptEnded\x12\x16\n" +
+	"\fscript_ended\x18\f \x01(\x03R\vscriptEnded\x12\x12\n" +
+	"\x04port\x18\x14 \x01(\x05R\x04port\x12\x16\n" +
 	"\x06lasted\x18\x1e \x01(\x03R\x06lasted\x12&\n" +
 	"\fnode_seconds\x18\x1f \x01(\x01H\x00R\vnodeSeconds\x88\x01\x01B\x0f\n" +
 	"\r_node_seconds*\xc6\x01\n" +

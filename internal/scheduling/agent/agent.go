@@ -25,6 +25,7 @@ import (
 type Agent struct {
 	env       core.Env
 	cluster   *site.Cluster
+	host      string
 	scheduler core.Peer
 	greeting  *wire.Greeting
 	scripts   Scripts
@@ -53,6 +54,7 @@ func New(env core.Env, cluster *site.Cluster, number int, scripts Scripts) *Agen
 	a := &Agent{
 		env:       env,
 		cluster:   cluster,
+		host:      cluster.Agents[number-1].Host,
 		scheduler: core.Peer{Group: cluster.Group},
 		greeting:  &wire.Greeting{Incarnation: env.Random(), Layout: Layout(cluster, number)},
 		scripts:   scripts,

@@ -188,6 +188,7 @@ func TestEndIsKeptUntilForgottenSoNothingRunsTwice(t *testing.T) {
 
 // watchdogs is a Scripts that records its calls, and says what the test tells it to.
 type watchdogs struct {
+	agent.Scripts
 	adopted []*wire.StartShare
 	news    []*wire.ShareState
 	calls   []string

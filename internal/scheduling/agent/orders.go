@@ -11,6 +11,13 @@ func (a *Agent) arm(order *wire.ArmShare) {
 	s := a.claim(order.Share, order.Job, order.Nodes)
 	if s.state.Phase == wire.ShareState_PHASE_UNSPECIFIED {
 		a.wakeAt(s, a.env.Now()+core.Time(order.Patience))
+		if order.WantsPort && s.state.Port == 0 && a.scripts != nil {
+			s.state.Port = a.scripts.Reserve(order.Share, a.host)
+			if !order.KeepsPort {
+				// A partner that starts first must be refused until the script itself listens.
+				a.scripts.Release(order.Share)
+			}
+		}
 	}
 	a.mention(s)
 }

@@ -92,6 +92,9 @@ func (a *Agent) begin(s *share, at core.Time) {
 func (a *Agent) end(s *share, at core.Time, outcome wire.Outcome) {
 	s.state.Phase, s.state.Ended, s.state.Outcome = wire.ShareState_PHASE_ENDED, int64(at), outcome
 	a.timers.Stop(&s.timer)
+	if s.state.Port != 0 {
+		a.scripts.Release(s.state.Share)
+	}
 	for _, i := range s.nodes {
 		if n := a.nodes[i]; n != nil && n.share == s {
 			n.share = nil

@@ -12,8 +12,8 @@ import (
 // TooLate is the detail of a share whose window closed before it could start.
 const TooLate = "the order to start came too late"
 
-// PortTaken is the detail of a hetjob's share that could not listen for the script. Trying
-// it again is no use, since only a new attempt has a new port.
+// PortTaken is the detail of a hetjob's share that replaced a failed one, and could not listen
+// at its port. Trying it again is no use, since only a new attempt has a new port.
 const PortTaken = "its port for the script's commands was already in use"
 
 // Opening returns the earliest time at which a share may start.

@@ -40,7 +40,7 @@ func (f *Fleet) setArmed(s *share, armed bool) {
 }
 
 // heardArmed takes an agent's answer to an order to arm.
-func (f *Fleet) heardArmed(s *share) {
+func (f *Fleet) heardArmed(s *share, port int32) {
 	r := s.run
 	if s.row.Window != nil || s.asked == 0 || r.decided() {
 		return
@@ -53,6 +53,9 @@ func (f *Fleet) heardArmed(s *share) {
 	case trip > min(time.Duration(s.tries)*goodTrip, worstTrip):
 		f.sendArm(s)
 	default:
+		if s.row.Lead && port != r.Status.Port {
+			f.revise(r).Port = port
+		}
 		f.openWindow(s)
 		f.setArmed(s, true)
 		if r.Going {

@@ -159,6 +159,31 @@ func TestSlowRoundTripIsTriedAgainAndThenAccepted(t *testing.T) {
 	}
 }
 
+func TestArmingFindsAPortAndKeepsOnlyAHetjobsDoor(t *testing.T) {
+	for _, c := range []struct {
+		piece, kept int32
+		hetjob      bool
+	}{{0, 0, false}, {1, 0, false}, {0, 0, true}, {1, 20001, true}} {
+		w, script := withStubborn(t)
+		id, task := RunID{Job: 1000, Attempt: 1, Piece: c.piece}, &wire.Task{Piece: c.piece, Script: &tuttiv1.Script{Hetjob: c.hetjob}}
+		w.do(func(f *Fleet) {
+			if _, err := f.Arm(id, task, []int32{4}, w.now.Add(core.ArmLead)); err != nil {
+				t.Fatal(err)
+			}
+		})
+		w.pass(100 * time.Millisecond)
+		w.failOver()
+		w.connectAll()
+		w.pass(100 * time.Millisecond)
+		if r := w.fleet.Run(id); !r.Ready || r.Status.Port != 20001 || script.port != c.kept {
+			t.Errorf("%+v: ready is %v with %v, and the agent keeps port %d", c, r.Ready, r.Status, script.port)
+		}
+		if w.pass(10 * time.Second); script.port != 0 {
+			t.Errorf("%+v: the port outlived the arming", c)
+		}
+	}
+}
+
 func TestAShareWhosePortIsTakenIsNotTriedAgain(t *testing.T) {
 	w := newWorld(t, newCluster(1, 2, 1))
 	w.arm(oneHour, 1)

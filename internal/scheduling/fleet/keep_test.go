@@ -13,6 +13,7 @@ import (
 type stubborn struct {
 	agent.Scripts
 	share uint64
+	port  int32 // the one that is reserved, or zero
 	news  []*wire.ShareState
 }
 
@@ -20,6 +21,13 @@ func (s *stubborn) Adopt() []*wire.StartShare { return nil }
 func (s *stubborn) Introduce(*wire.Roster)    {}
 func (s *stubborn) Kill(*wire.KillShare)      {}
 func (s *stubborn) Forget(uint64)             {}
+
+func (s *stubborn) Release(uint64) { s.port = 0 }
+
+func (s *stubborn) Reserve(uint64, string) int32 {
+	s.port = 20001
+	return s.port
+}
 
 func (s *stubborn) Start(order *wire.StartShare) {
 	s.share = order.Share

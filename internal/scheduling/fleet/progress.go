@@ -37,7 +37,7 @@ func (f *Fleet) hear(s *share, state *wire.ShareState) {
 	}
 	switch state.Phase {
 	case wire.ShareState_PHASE_UNSPECIFIED:
-		f.heardArmed(s)
+		f.heardArmed(s, state.Port)
 	case wire.ShareState_PHASE_ENDED:
 		r.lastEnd = max(r.lastEnd, f.siteTime(s.agent, core.Time(state.Ended)))
 		f.retire(s)

@@ -112,8 +112,21 @@ func (p *Parent) openGate(w *workflow) {
 	for _, run := range w.runs() {
 		w.row.Leads = append(w.row.Leads, run.GetLead())
 	}
+	w.row.Ports = p.ports(w)
 	p.save(w)
 	p.sendGo(w)
+}
+
+// ports returns those that the pieces have found free. If a script has none, its agent
+// may be one that does not read them, and the pieces must still agree.
+func (p *Parent) ports(w *workflow) (ports []int32) {
+	for piece, run := range w.runs() {
+		if run.GetPort() == 0 && p.task(w, piece).Script != nil {
+			return nil
+		}
+		ports = append(ports, run.GetPort())
+	}
+	return ports
 }
 
 // sendGo gives go to each child that is waiting for it. One child being out of
@@ -128,7 +141,7 @@ func (p *Parent) sendGo(w *workflow) {
 			Job:      w.id,
 			Attempt:  w.row.Attempt,
 			Revision: w.row.Revision,
-			Meeting:  &wire.Meeting{Leads: w.row.Leads, Rendezvous: w.row.Rendezvous},
+			Meeting:  &wire.Meeting{Leads: w.row.Leads, Rendezvous: w.row.Rendezvous, Ports: w.row.Ports},
 		}}})
 	}
 }

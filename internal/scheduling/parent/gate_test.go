@@ -91,6 +91,32 @@ func TestNoGoWhileAClockIsOutOfStep(t *testing.T) {
 	r.wantState(tuttiv1.State_STATE_WAITING, "clock of cluster b")
 }
 
+func TestGoCarriesThePortsIfEveryScriptHasOne(t *testing.T) {
+	for found, want := range map[[2]int32][]int32{{20001, 20002}: {20001, 20002}, {20001, 0}: nil} {
+		r, s := newRig(t), spec("a", "b")
+		for _, piece := range s.Pieces {
+			piece.Script = &tuttiv1.Script{Text: "true", Dir: "/"}
+		}
+		r.decided(s)
+		r.until(98)
+		for i, port := range found {
+			report := ready(a + i)
+			report.Pieces[0].Port = port
+			r.report(a+i, report)
+		}
+		r.expect("a go 1.1, b go 1.1")
+		before := r.sent[0]
+		r.failOver()
+		r.open(b, ready(b))
+		r.expect("b go 1.1")
+		for _, sent := range append(r.sent, before) {
+			if got := sent.Message.GetToChild().GetGo().Meeting.Ports; !slices.Equal(got, want) {
+				t.Errorf("with %v found, go has ports %v", found, got)
+			}
+		}
+	}
+}
+
 func TestNewLeaderRepeatsTheSameGo(t *testing.T) {
 	r := going(t)
 	sent := r.sent[1].Message

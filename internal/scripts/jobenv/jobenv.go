@@ -16,8 +16,12 @@ import (
 	"tutti/internal/text/hostlist"
 )
 
-// TUTTI_PORT lies below the ports that Linux hands to outgoing connections.
-const firstPort, ports = 20000, 12000
+// There are Ports ports for jobs, from FirstPort. They lie below those that Linux hands
+// to outgoing connections.
+const (
+	FirstPort = 20000
+	Ports     = 12000
+)
 
 // OfScript lays the job's entries over the owner's defaults, and those of the run
 // over both, so a job submitted from within another inherits nothing of its run.
@@ -36,7 +40,7 @@ func OfScript(order *wire.StartShare, owner *user.User) []string {
 		"TUTTI_NODES=" + setting.GetNodes(),
 		"TUTTI_LEADS=" + strings.Join(setting.GetMeeting().GetLeads(), ","),
 		"TUTTI_RENDEZVOUS=" + rendezvous(order),
-		fmt.Sprint("TUTTI_PORT=", Port(order)),
+		fmt.Sprint("TUTTI_PORT=", Port(order, 0)),
 	}
 	given := slices.DeleteFunc(slices.Clone(task.Script.Env), describesAnotherRun)
 	return Merge(defaults, given, own, ofJob(order, owner), ofNodes(order, given), ofArray(task))
@@ -52,10 +56,13 @@ func rendezvous(order *wire.StartShare) string {
 	return word
 }
 
-// Port returns the run's TUTTI_PORT.
-func Port(order *wire.StartShare) int {
+// Port returns the port at which a piece may listen. That of piece 0 is TUTTI_PORT.
+func Port(order *wire.StartShare, piece int) int {
+	if ports := order.Setting.GetMeeting().GetPorts(); piece < len(ports) && ports[piece] != 0 {
+		return int(ports[piece])
+	}
 	digest := sha256.Sum256([]byte(rendezvous(order)))
-	return firstPort + int(binary.BigEndian.Uint32(digest[:])%ports)
+	return FirstPort + int(binary.BigEndian.Uint32(digest[:])%Ports) + piece
 }
 
 // describesAnotherRun matches the entries that only some runs have.

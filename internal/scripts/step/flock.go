@@ -81,7 +81,7 @@ func (f *flock) dial(ctx context.Context, dialer net.Dialer) (net.Conn, error) {
 		if err == nil {
 			return conn, nil
 		}
-		// Another piece of a hetjob may be yet to start. Any other door was open when we heard of it.
+		// Another piece of a hetjob may be replacing a node. Any other door was open when we heard of it.
 		early := f.launch.Relay && time.Since(began) <= 2*core.StartWindow
 		if ctx.Err() != nil || !early && !outOfReach(err) {
 			return nil, lostError{err}

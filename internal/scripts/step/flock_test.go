@@ -21,10 +21,11 @@ func openDoor(t *testing.T) (*flock, <-chan net.Conn) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	door, err := Listen("127.0.0.1:0", lock)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
+	door := Guard(listener, lock)
 	t.Cleanup(func() { door.Close() })
 	accepted := make(chan net.Conn, 1)
 	go func() {

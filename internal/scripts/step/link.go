@@ -2,7 +2,6 @@ package step
 
 import (
 	"bufio"
-	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
@@ -118,18 +117,24 @@ func Stopping(mark string) bool {
 func DoorOfPiece(order *wire.StartShare, piece int) *wire.Door {
 	meeting := order.Setting.Meeting
 	return &wire.Door{
-		Address: net.JoinHostPort(meeting.Leads[piece], strconv.Itoa(jobenv.Port(order)+piece)),
+		Address: net.JoinHostPort(meeting.Leads[piece], strconv.Itoa(jobenv.Port(order, piece))),
 		Key:     meeting.Rendezvous + strconv.Itoa(piece),
 	}
 }
 
-// Listen opens a door with a configuration from Lock.
-func Listen(address string, lock *tls.Config) (net.Listener, error) {
-	listener, err := (&net.ListenConfig{KeepAliveConfig: keepAlive}).Listen(context.Background(), "tcp", address)
-	if err != nil {
-		return nil, err
+// Guard makes a door of a TCP listener, with a configuration from Lock.
+func Guard(listener net.Listener, lock *tls.Config) net.Listener {
+	return tls.NewListener(patientListener{listener}, lock)
+}
+
+type patientListener struct{ net.Listener }
+
+func (l patientListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err == nil {
+		_ = conn.(*net.TCPConn).SetKeepAliveConfig(keepAlive) // It fails only if the caller is gone.
 	}
-	return tls.NewListener(listener, lock), nil
+	return conn, err
 }
 
 // Lock returns a configuration with which each end of a connection proves that it

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -31,6 +32,7 @@ type Scripts struct {
 	background func(work, done func())
 	adopted    []*wire.StartShare
 	wards      map[uint64]*ward
+	reserved   map[uint64]*net.TCPListener
 	listening  bool
 
 	mu     sync.Mutex
@@ -62,7 +64,7 @@ func Open(dir string, background func(work, done func())) (*Scripts, error) {
 		return nil, err
 	}
 	s := &Scripts{
-		dir: dir, boot: string(boot), background: background,
+		dir: dir, boot: string(boot), background: background, reserved: map[uint64]*net.TCPListener{},
 		wards: map[uint64]*ward{}, posted: make(chan struct{}, 1), closed: make(chan struct{}),
 	}
 	for _, entry := range entries {
@@ -114,11 +116,12 @@ func (s *Scripts) Adopt() []*wire.StartShare { return s.adopted }
 
 // Start gives a script to a new watchdog.
 func (s *Scripts) Start(order *wire.StartShare) {
+	door := s.takeDoor(order)
 	charge := &rows.WatchdogCharge{
-		Version: formatVersion, Order: order, Boot: s.boot, Links: s.Links,
+		Version: formatVersion, Order: withFreePort(order), Boot: s.boot, Links: s.Links, HasDoor: door != nil,
 		Scratch: filepath.Join(os.TempDir(), "tutti-script-"+rand.Text()),
 	}
-	go s.newWard(folder(filepath.Join(s.dir, fmt.Sprintf("%016x", order.Share))), charge).start()
+	go s.newWard(folder(filepath.Join(s.dir, fmt.Sprintf("%016x", order.Share))), charge).start(door)
 }
 
 // Extend passes a lease on. News tells when the watchdog has it.

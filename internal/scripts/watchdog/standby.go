@@ -17,6 +17,7 @@ import (
 
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scripts/jobenv"
 	"tutti/internal/scripts/step"
 )
 
@@ -85,26 +86,27 @@ func openDoor(charge *rows.WatchdogCharge) (net.Listener, *wire.Door, []string, 
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	host := order.Setting.Host
-	door, env := &wire.Door{Address: net.JoinHostPort(host, "0"), Key: rand.Text()}, []string{mark(charge)}
-	if order.Task.Script != nil {
-		door, env = step.DoorOfPiece(order, int(order.Task.Piece)), environment(charge, owner, "/")
+	host, port := order.Setting.Host, 0
+	door, env := &wire.Door{Key: rand.Text()}, []string{mark(charge)}
+	if piece := int(order.Task.Piece); order.Task.Script != nil {
+		door, env, port = step.DoorOfPiece(order, piece), environment(charge, owner, "/"), jobenv.Port(order, piece)
 	}
 	config, err := step.Lock(door.Key)
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	// A host's name need not mean the same address on the host as it does to others.
-	address := door.Address[strings.LastIndexByte(door.Address, ':'):]
-	if host == "localhost" || net.ParseIP(host).IsLoopback() {
-		address = door.Address
+	var listener net.Listener
+	if socket := handedDoor(charge); socket != nil {
+		defer socket.Close()
+		listener, err = net.FileListener(socket)
+	} else {
+		listener, err = listen(host, port)
 	}
-	listener, err := step.Listen(address, config)
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	door.Address = net.JoinHostPort(host, strconv.Itoa(listener.Addr().(*net.TCPAddr).Port))
-	return listener, door, env, nil
+	door.Address = net.JoinHostPort(host, strconv.Itoa(portOf(listener)))
+	return step.Guard(listener, config), door, env, nil
 }
 
 // attend joins a caller to a new shepherd, until that exits.

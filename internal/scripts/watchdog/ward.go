@@ -34,8 +34,9 @@ func (s *Scripts) newWard(f folder, charge *rows.WatchdogCharge) *ward {
 	return w
 }
 
-func (w *ward) start() {
-	if err := w.spawn(); err != nil {
+// start hands the door, which may be nil, to a new watchdog.
+func (w *ward) start(door *os.File) {
+	if err := w.spawn(door); err != nil {
 		state := failure("the agent could not start a watchdog: " + err.Error())
 		state.Share, state.Phase, state.Ended = w.charge.Order.Share, wire.ShareState_PHASE_ENDED, int64(Now())
 		close(w.ended)
@@ -50,7 +51,8 @@ func failure(detail string) *wire.ShareState {
 	return &wire.ShareState{Outcome: wire.Outcome_OUTCOME_FAILED, ExitCode: 127, Detail: strings.ToValidUTF8(detail, "?")}
 }
 
-func (w *ward) spawn() error {
+func (w *ward) spawn(door *os.File) error {
+	defer door.Close()
 	if err := w.folder.create(w.charge); err != nil {
 		return err
 	}
@@ -62,7 +64,7 @@ func (w *ward) spawn() error {
 	}
 	defer bell.Close()
 	cmd := step.Self("watchdog", string(w.folder))
-	cmd.ExtraFiles, cmd.SysProcAttr = []*os.File{bell}, &syscall.SysProcAttr{Setsid: true}
+	cmd.ExtraFiles, cmd.SysProcAttr = []*os.File{bell, door}, &syscall.SysProcAttr{Setsid: true}
 	if err := cmd.Start(); err != nil {
 		return err
 	}

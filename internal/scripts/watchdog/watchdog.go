@@ -56,7 +56,7 @@ func Main(args []string) error {
 		return launch(charge)
 	}
 	w := &watchdog{
-		folder: f, order: charge.Order, events: make(chan func()),
+		folder: f, order: charge.Order, door: handedDoor(charge), events: make(chan func()),
 		scribe: &scribe{folder: f, accounts: make(chan *rows.WatchdogAccount, 1), done: make(chan struct{})},
 	}
 	if err := w.prepare(charge); err != nil {
@@ -74,6 +74,7 @@ type watchdog struct {
 	folder  folder
 	scribe  *scribe
 	desk    io.Closer
+	door    *os.File // for the launcher, or nil
 	order   *wire.StartShare
 	account *rows.WatchdogAccount
 	state   *wire.ShareState // account.State
@@ -210,12 +211,13 @@ func (w *watchdog) finish() {
 
 // spawn starts the launcher, which turns into the script.
 func (w *watchdog) spawn() {
+	defer w.door.Close()
 	cmd := step.Self("watchdog", string(w.folder), launchWord)
 	said, say, err := os.Pipe()
 	if err == nil {
 		defer say.Close()
 		// In a group of its own, the script can signal that group and spare the watchdog.
-		cmd.ExtraFiles, cmd.SysProcAttr = []*os.File{say}, &syscall.SysProcAttr{Setpgid: true}
+		cmd.ExtraFiles, cmd.SysProcAttr = []*os.File{say, w.door}, &syscall.SysProcAttr{Setpgid: true}
 		err = cmd.Start()
 	}
 	if err != nil {
