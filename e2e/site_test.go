@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -216,11 +215,8 @@ const stubborn = "trap '' TERM; echo $$ > pid; exec sleep 600"
 // deathOfStubborn waits for that script to start and then to die.
 func (s *site) deathOfStubborn() time.Time {
 	s.Helper()
-	command := fmt.Sprintf("/proc/%s/cmdline", s.read("pid"))
-	return s.eventually("the script to be killed", func() bool {
-		line, _ := os.ReadFile(command)
-		return len(line) == 0
-	})
+	script := pids{s.read("pid")}
+	return s.eventually("the script to be killed", func() bool { return !script.alive() })
 }
 
 func timeOf(seconds float64) time.Time { return time.UnixMicro(int64(seconds * 1e6)) }

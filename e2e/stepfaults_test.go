@@ -36,10 +36,11 @@ func (s *site) tasks(name string, n int) (list pids) {
 	return list
 }
 
+// alive does not go by the command line, which is also empty for a moment during exec.
 func (list pids) alive() bool {
 	return slices.ContainsFunc(list, func(pid string) bool {
-		line, _ := os.ReadFile("/proc/" + pid + "/cmdline")
-		return len(line) > 0
+		status, err := os.ReadFile("/proc/" + pid + "/status")
+		return err == nil && !strings.Contains(string(status), "\nState:\tZ")
 	})
 }
 
