@@ -1,0 +1,126 @@
+// Package act is what the check's jobs run: scripts, and their steps' tasks, that write down their own lives.
+package act
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"time"
+
+	"tutti/check/record"
+)
+
+const (
+	beat = 100 * time.Millisecond
+	// stopped is the exit code of a process that was sent SIGTERM.
+	stopped = 128 + int(syscall.SIGTERM)
+)
+
+// A Part is the one argument of an acting process.
+type Part struct {
+	record.Act
+	Notes string `json:"notes"`
+	// Groups is the number of a hetjob's pieces.
+	Groups int  `json:"groups,omitempty"`
+	Task   bool `json:"task,omitempty"`
+}
+
+// String gives the argument.
+func (p Part) String() string {
+	text, _ := json.Marshal(p) // It has nothing that JSON cannot hold.
+	return string(text)
+}
+
+// Play acts a part, and returns the code to exit with.
+func Play(argument string) (int, error) {
+	terms := make(chan os.Signal, 1)
+	signal.Notify(terms, syscall.SIGTERM)
+	var part Part
+	if err := json.Unmarshal([]byte(argument), &part); err != nil {
+		return 0, err
+	}
+	log, err := introduce(part)
+	if err != nil {
+		return 0, err
+	}
+	var step chan int
+	if part.Step > 0 {
+		step = make(chan int, 1)
+		go func() { step <- runStep(part) }()
+	}
+	var progress record.Progress
+	beats, over := time.Tick(beat), time.After(record.Duration(part.Seconds))
+	for over != nil || step != nil && !part.Leave {
+		select {
+		case <-beats:
+		case <-over:
+			over = nil
+		case code := <-step:
+			progress.Step, step = &code, nil
+		case <-terms:
+			progress.Term, terms = record.Now(), nil
+			if !part.Stubborn {
+				over, step = nil, nil
+			}
+		}
+		progress.Last = record.Now()
+		log.Add(progress)
+	}
+	if progress.Term != 0 {
+		return stopped, log.Close()
+	}
+	progress.Exit = &part.Exit
+	log.Add(progress)
+	return part.Exit, log.Close()
+}
+
+// introduce starts the note. Its name is random, since process ids come round again.
+func introduce(part Part) (*record.Log, error) {
+	number := func(name string) float64 {
+		value, _ := strconv.ParseFloat(os.Getenv(name), 64) // One that is missing is 0, which the judge will see.
+		return value
+	}
+	clock, err := record.ClockName()
+	if err != nil {
+		return nil, err
+	}
+	note := record.Note{
+		Clock: clock, Job: uint64(number("TUTTI_JOB_ID")), Attempt: int(number("TUTTI_ATTEMPT")), Piece: int(number("TUTTI_PIECE")),
+		Index: int(number("TUTTI_ARRAY_INDEX")), Nodes: record.Expand(os.Getenv("TUTTI_NODES")),
+		Rendezvous: os.Getenv("TUTTI_RENDEZVOUS"), Launch: number("TUTTI_START"), Start: record.Now(),
+	}
+	note.Last = note.Start
+	if part.Task {
+		note.Task, note.Rank, note.Nodes = true, int(number("TUTTI_RANK")), record.Expand(os.Getenv("TUTTI_NODE"))
+	}
+	if err := os.MkdirAll(part.Notes, 0o755); err != nil {
+		return nil, err
+	}
+	log, err := record.Create(filepath.Join(part.Notes, fmt.Sprintf("%d-%.10s.note", note.Job, rand.Text())))
+	if err == nil {
+		log.Add(note)
+	}
+	return log, err
+}
+
+// runStep runs one task on each node of the script's piece, or of every piece of a hetjob.
+func runStep(script Part) int {
+	task := Part{Act: record.Act{Seconds: script.Step, Stubborn: script.Stubborn}, Notes: script.Notes, Task: true}
+	command := []string{os.Args[0], "act", task.String()}
+	args := command
+	for range script.Groups - 1 {
+		args = append(append(args, ":"), command...)
+	}
+	srun := exec.Command("srun", args...)
+	srun.Stdout, srun.Stderr = os.Stdout, os.Stderr
+	if err := srun.Run(); err != nil {
+		fmt.Fprintln(os.Stderr, "job", os.Getenv("TUTTI_JOB_ID"), "srun:", err)
+	}
+	return srun.ProcessState.ExitCode()
+}

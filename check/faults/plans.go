@@ -1,0 +1,182 @@
+package faults
+
+import (
+	"context"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"tutti/check/record"
+)
+
+// A Plan breaks a site for some seconds, and leaves it whole.
+type Plan func(ctx context.Context, s *Site, seed uint64, seconds float64)
+
+// Plans has the plans by name.
+var Plans = map[string]Plan{
+	"none": func(context.Context, *Site, uint64, float64) {},
+
+	// One scheduler process fails at a time, so no start may be lost.
+	"single": func(ctx context.Context, s *Site, seed uint64, seconds float64) {
+		s.lanes(ctx, seed, seconds-5, (*lane).breakReplica)
+	},
+
+	// Anything goes, and in the end the power fails.
+	"any": func(ctx context.Context, s *Site, seed uint64, seconds float64) {
+		s.lanes(ctx, seed, seconds-25, (*lane).breakGroup, (*lane).breakAgent, (*lane).breakClocks, (*lane).isolateCluster)
+		s.powerCut(ctx, rand.New(rand.NewPCG(seed, 0)))
+	},
+
+	// After a little over two minutes, every scheduler is down for all but the last 30 s.
+	"outage": func(ctx context.Context, s *Site, _ uint64, seconds float64) {
+		const calm = 130
+		record.Sleep(ctx, calm)
+		s.inflict(ctx, record.Fault{Kind: record.Kill, Procs: replicas(record.Groups...)}, seconds-calm-30)
+		s.awaitReady(record.Groups...)
+	},
+}
+
+// A lane is a series of faults, which others may overlap.
+type lane struct {
+	*Site
+	ctx  context.Context
+	dice *rand.Rand
+	turn int
+	// healed is when each group last came through one of this lane's faults.
+	healed map[string]float64
+}
+
+func (s *Site) lanes(ctx context.Context, seed uint64, seconds float64, steps ...func(*lane)) {
+	ctx, cancel := context.WithTimeout(ctx, record.Duration(seconds))
+	defer cancel()
+	var all sync.WaitGroup
+	for i, step := range steps {
+		all.Go(func() {
+			l := &lane{Site: s, ctx: ctx, dice: rand.New(rand.NewPCG(seed, uint64(i+1))), healed: map[string]float64{}}
+			l.turn = l.dice.IntN(100)
+			for l.rest(3, 5); ctx.Err() == nil; l.turn++ {
+				step(l)
+			}
+		})
+	}
+	all.Wait()
+}
+
+func pick[T any](dice *rand.Rand, from ...T) T { return from[dice.IntN(len(from))] }
+
+func (l *lane) between(low, high float64) float64 { return low + l.dice.Float64()*(high-low) }
+
+func (l *lane) rest(low, high float64) { record.Sleep(l.ctx, l.between(low, high)) }
+
+// strike makes a fault, mostly within moments of a start that has been promised on a group.
+func (l *lane) strike(group string, fault record.Fault, seconds float64) {
+	lead, aimed := pick(l.dice, 2.1, 1, 0.3, 0.05, 0, -0.01, -0.05), l.dice.IntN(4) > 0
+	starts, _ := record.Lines[record.Start](filepath.Join(l.run, record.StartsFile)) // There is none until the users begin.
+	for _, start := range starts {
+		if wait := start.At - lead - record.Now(); aimed && wait > 0 && wait < 2 && (group == record.Parent || slices.Contains(start.Clusters, group)) {
+			record.Sleep(l.ctx, wait)
+			fault.Note = "aimed at T"
+			break
+		}
+	}
+	if l.ctx.Err() == nil {
+		l.inflict(l.ctx, fault, seconds)
+	}
+}
+
+func except(names []string, left ...string) []string {
+	return slices.DeleteFunc(names, func(name string) bool { return slices.Contains(left, name) })
+}
+
+// breakReplica takes the kinds of fault in turn, and mostly picks a leader.
+func (l *lane) breakReplica() {
+	group := pick(l.dice, record.Parent, record.Parent, "a", "b", "c", pick(l.dice, record.Groups...))
+	record.Sleep(l.ctx, l.healed[group]+2-record.Now())
+	victim := pick(l.dice, l.leader(group), l.leader(group), pick(l.dice, record.Replicas(group)...))
+	kinds := []string{record.Kill, record.Pause, record.Wipe, "agents", record.Cut, record.Rollback, record.Kill, "link", record.Stop}
+	fault, seconds := record.Fault{Kind: kinds[l.turn%len(kinds)], Procs: []string{victim}}, l.between(0.2, 2.5)
+	switch fault.Kind {
+	case record.Cut:
+		fault.Others, seconds = except(append(everyone(), record.Clients), victim), seconds+2
+	case "agents", "link":
+		if fault.Others = replicas(record.Parent); group == record.Parent {
+			fault.Others = replicas(pick(l.dice, record.Crowd...))
+		} else if fault.Kind == "agents" {
+			fault.Others = record.Agents(group)
+		}
+		fault.Kind, fault.Procs, seconds = record.Cut, []string{l.leader(group)}, 8
+	}
+	fault.OneWay = fault.Kind == record.Cut && l.dice.IntN(3) == 0
+	l.strike(group, fault, seconds)
+	l.awaitReady(group)
+	l.healed[group] = record.Now()
+	l.rest(0.3, 1)
+}
+
+// breakGroup takes a group's majority away, between lesser faults.
+func (l *lane) breakGroup() {
+	if l.turn%4 != 0 {
+		l.breakReplica()
+		return
+	}
+	group := pick(l.dice, record.Groups[:4]...)
+	spared := pick(l.dice, "", l.leader(group))
+	fault := record.Fault{Kind: pick(l.dice, record.Kill, record.Kill, record.Pause, record.Cut), Procs: except(replicas(group), spared)}
+	if fault.Kind == record.Cut {
+		fault.Others = except(everyone(), fault.Procs...)
+	}
+	l.strike(group, fault, l.between(1, 8))
+	l.awaitReady(group)
+	l.healed[group] = record.Now()
+	l.rest(2, 4)
+}
+
+func (l *lane) breakAgent() {
+	cluster := pick(l.dice, record.Crowd...)
+	kinds := []string{record.Kill, record.Watchdog, record.Pause, record.Power, record.Wipe, record.Cut, record.Rollback}
+	fault := record.Fault{Kind: kinds[l.turn%len(kinds)], Procs: []string{pick(l.dice, record.Agents(cluster)...)}}
+	seconds := l.between(0.2, 7)
+	switch fault.Kind {
+	case record.Cut:
+		fault.Others = replicas(cluster)
+	case record.Watchdog:
+		seconds = 0
+	}
+	l.strike(cluster, fault, seconds)
+	l.rest(1, 5)
+}
+
+// breakClocks sets wrong the wall clocks of one group and its agents.
+func (l *lane) breakClocks() {
+	group := pick(l.dice, record.Groups[:4]...)
+	procs := replicas(group)
+	if group != record.Parent {
+		procs = append(procs, record.Agents(group)...)
+	}
+	l.inflict(l.ctx, record.Fault{Kind: record.Clock, Procs: procs, Seconds: pick(l.dice, -3600.0, -300, 300, 3600)}, l.between(10, 30))
+	l.rest(2, 5)
+}
+
+// isolateCluster cuts one cluster from the parent, once, for longer than its holds and young leases last.
+func (l *lane) isolateCluster() {
+	l.rest(15, 50)
+	cluster := pick(l.dice, record.Crowd...)
+	l.strike(cluster, record.Fault{Kind: record.Cut, Procs: replicas(cluster), Others: replicas(record.Parent)}, 36)
+	<-l.ctx.Done()
+}
+
+// powerCut ends every process and script. One replica of each group comes back with a bad disk.
+func (s *Site) powerCut(ctx context.Context, dice *rand.Rand) {
+	s.awaitReady(record.Groups...)
+	var all sync.WaitGroup
+	sound := everyone()
+	for _, group := range record.Groups {
+		bad := record.Fault{Kind: pick(dice, record.Wipe, record.Rollback), Procs: []string{pick(dice, record.Replicas(group)...)}}
+		sound = except(sound, bad.Procs...)
+		all.Go(func() { s.inflict(ctx, bad, 3) })
+	}
+	s.inflict(ctx, record.Fault{Kind: record.Power, Procs: sound}, 3)
+	all.Wait()
+	s.awaitReady(record.Groups...)
+}

@@ -1,0 +1,153 @@
+// Package faults runs a site on one machine, and breaks it according to a plan.
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+
+	"tutti/check/record"
+	"tutti/client"
+)
+
+// A Site is a running site whose processes and links can be broken.
+type Site struct {
+	// Dir is the site's folder.
+	Dir string
+
+	run       string
+	port      int
+	processes map[string]*process
+	network   network
+	client    *client.Client
+	web       *http.Client
+	log       *record.Log
+
+	mu   sync.Mutex
+	errs []error
+}
+
+// Start makes a site in a run's folder, with replicas on loopback ports from port, and waits until it is up.
+// Each process has a site file of its own, whose addresses lead through relays that last as long as ctx.
+func Start(ctx context.Context, tutti, run string, port int) (_ *Site, err error) {
+	s := &Site{Dir: filepath.Join(run, "site"), run: run, port: port, processes: map[string]*process{}}
+	if s.log, err = record.Create(filepath.Join(run, record.FaultsFile)); err != nil {
+		return nil, err
+	}
+	file := filepath.Join(run, "site.toml")
+	s.writeView(ctx, file, record.Clients)
+	if said, err := exec.Command(tutti, "init", "--site", file, "--dir", s.Dir).CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("tutti init: %w: %s", err, said)
+	}
+	for _, name := range everyone() {
+		p := &process{dir: filepath.Join(s.Dir, "processes", name)}
+		words, view := strings.Split(name, "-"), filepath.Join(s.Dir, name+".toml")
+		p.args = []string{tutti, words[1], words[0], words[2], "--dir", s.Dir, "--site", view, "--test-hooks"}
+		if words[1] == "replica" {
+			p.args = append(p.args, "--listen", s.address(name))
+		}
+		s.processes[name] = p
+		s.writeView(ctx, view, name)
+		s.fail(replace(p.data()+".old", p.data()))
+		s.fail(p.start(s.fail))
+	}
+	credential := filepath.Join(s.Dir, "credential.pem")
+	s.client, err = client.Open(credential)
+	s.fail(err)
+	s.web, err = record.WebClient(credential)
+	if s.fail(err); s.failure() == nil {
+		s.awaitReady(record.Groups...)
+	}
+	if s.failure() != nil {
+		return nil, s.Stop()
+	}
+	return s, nil
+}
+
+// Stop ends the site's processes and scripts. It reports all that went wrong with them, or with the faults.
+func (s *Site) Stop() error {
+	for _, p := range s.processes {
+		s.fail(errors.Join(p.end(syscall.SIGKILL), p.killWatchdogs(true)))
+	}
+	return errors.Join(s.failure(), s.log.Close())
+}
+
+func (s *Site) fail(err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.errs = append(s.errs, err)
+}
+
+func (s *Site) failure() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return errors.Join(s.errs...)
+}
+
+func replicas(groups ...string) (names []string) {
+	for _, group := range groups {
+		names = append(names, record.Replicas(group)...)
+	}
+	return names
+}
+
+func everyone() []string {
+	names := replicas(record.Groups...)
+	for _, cluster := range record.Clusters {
+		names = append(names, record.Agents(cluster)...)
+	}
+	return names
+}
+
+// address is where a replica really listens.
+func (s *Site) address(replica string) string {
+	return fmt.Sprint("127.0.0.1:", s.port+slices.Index(replicas(record.Groups...), replica))
+}
+
+func (s *Site) writeView(ctx context.Context, path, viewer string) {
+	s.fail(os.WriteFile(path, []byte(record.SiteFile(func(group string, n int) string {
+		replica := record.Replicas(group)[n]
+		address, err := s.network.relay(ctx, viewer, replica, s.address(replica))
+		s.fail(err)
+		return address
+	}, []string{"127.0.0.1"}, false)), 0o644))
+}
+
+// awaitReady waits until the groups' replicas have caught up, which they must do by themselves.
+func (s *Site) awaitReady(groups ...string) {
+	ctx, cancel := context.WithTimeout(context.Background(), record.Duration(30))
+	defer cancel()
+	for _, replica := range replicas(groups...) {
+		for !s.ready(ctx, replica) {
+			if !record.Sleep(ctx, 0.05) {
+				s.fail(fmt.Errorf("%s was not ready by %.2f", replica, record.Now()))
+				return
+			}
+		}
+	}
+}
+
+func (s *Site) ready(ctx context.Context, replica string) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+s.address(replica)+"/ready", nil)
+	if err != nil {
+		return false
+	}
+	response, err := s.web.Do(request)
+	return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+}
+
+// leader names a group's leader, or its first replica if it has none.
+func (s *Site) leader(group string) string {
+	ctx, cancel := context.WithTimeout(context.Background(), record.Duration(1))
+	defer cancel()
+	status, _ := s.client.Status(ctx, group)
+	return record.Replicas(group)[max(status.GetLeader(), 1)-1]
+}

@@ -1,0 +1,89 @@
+package judge
+
+import (
+	"slices"
+
+	"tutti/check/record"
+)
+
+var (
+	kept     = newRule(appointments, "T is kept or moves earlier, unless a stated excuse applies")
+	pinned   = newRule(appointments, "a fixed start does not move")
+	finishes = newRule(appointments, "every job finishes once the faults are over")
+	prompt   = newRule(appointments, "an answer takes under 2 s, through a lost replica or a storm of listings")
+)
+
+// linkLease is how long a cluster keeps its holds without the parent.
+const linkLease = 25
+
+func (t *trial) judgeAppointments(j *job) {
+	t.check(finishes, record.Finished(j.end.State), "%v is still %s: %s", j, j.end.State, j.end.Reason)
+	events := j.end.History
+	for i, promise := range events {
+		if promise.T == 0 {
+			continue
+		}
+		// The promise stands until the next event, unless it is missed first.
+		until, next := promise.T, record.Event{}
+		if i+1 < len(events) {
+			next = events[i+1]
+			until = min(until, next.At)
+		}
+		excused := t.excused(j, promise, until)
+		if next.T != 0 && next.T <= promise.T {
+			if j.Fixed {
+				t.check(pinned, sameT(next.T, promise.T) || excused, "%v moved from %.2f to %.2f", j, promise.T, next.T)
+			}
+			continue
+		}
+		met := slices.ContainsFunc(j.attempts, func(a *attempt) bool { return sameT(a.launch, promise.T) && j.whole(a) })
+		t.check(kept, met || excused, "%v was promised T=%.2f at %.2f, and then at %.2f: %s", j, promise.T, promise.At, next.At, next.Text)
+	}
+}
+
+// excused reports whether the manual allows a promise to be lost at some time.
+func (t *trial) excused(j *job, promise record.Event, lostAt float64) bool {
+	// A cancel or a hold may come just in time to stop a script before it writes anything.
+	withdrawn := j.firstSent(record.Cancel) <= promise.T+1 || j.firstSent(record.Hold) <= promise.T && j.granted(record.Release) >= promise.At-slack
+	atT := lostAt >= promise.T-arming-slack
+	return withdrawn || t.notesLost(j, promise.T) || t.nodesTaken(j, lostAt) ||
+		atT && spoiltStart(j, promise.T) ||
+		j.failing.touch(lostAt-1, lostAt+slack) ||
+		j.cut.longer(linkLease).touch(lostAt, lostAt)
+}
+
+// nodesTaken reports whether an admin was taking nodes of a job's clusters out of service at some time.
+func (t *trial) nodesTaken(j *job, at float64) bool {
+	return slices.ContainsFunc(slices.Concat(t.calls[record.Drain], t.calls[record.Book]), func(call *record.Call) bool {
+		return slices.Contains(j.Clusters(), call.Groups[0]) && call.Sent-slack <= at && at <= j.late.deadline(call.Back, arming)
+	})
+}
+
+// judgeSpeed is for calls of the Go client, which finds the leader by itself.
+func (t *trial) judgeSpeed(call *record.Call) {
+	const bound = 2
+	if call.Via != record.Go || call.Patience <= bound || call.User == record.Storm || call.Ask != nil && call.Ask.After != "" {
+		return
+	}
+	fast := call.Back-call.Sent < bound
+	t.check(prompt, fast || t.hindrances(call).touch(call.Sent, call.Back), "%s of %v at %.2f took %.2f s: %s %s",
+		call.Op, call.Groups, call.Sent, call.Back-call.Sent, call.Name, call.Error)
+}
+
+// hindrances gives the times at which a call may be late or refused.
+func (t *trial) hindrances(call *record.Call) spans {
+	all := union(t.during(out, call.Groups...), t.during(sluggish, call.Groups...))
+	if o := t.orders[call.Name]; o != nil {
+		return union(all, o.late, t.during(sluggish, o.Clusters()...))
+	}
+	if call.Op != record.Queue && call.Op != record.All {
+		return all
+	}
+	clusters := call.Groups
+	if slices.Contains(clusters, record.Parent) {
+		clusters = record.Crowd
+		all = union(all, t.during(apart, clusters...), t.during(frayed, clusters...), t.during(sluggish, clusters...))
+	}
+	agents := t.agentsOf(clusters)
+	return union(all, t.during(out, agents...), t.during(frayed, agents...), t.during(lost, agents...))
+}

@@ -1,0 +1,182 @@
+package judge
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"tutti/check/record"
+)
+
+var never = math.Inf(1)
+
+// An order is one submission, with all its tries.
+type order struct {
+	*record.Ask
+	owner string
+	// calls has each operation's calls about it.
+	calls map[string][]*record.Call
+	// acked is when it was first granted.
+	acked float64
+	jobs  []*job
+
+	// cut has the times at which a group that it needs was out or apart, and failing those at which an agent of its clusters was out or lost.
+	// Only they can cost a start. late adds all else that can delay news.
+	cut, failing, late spans
+}
+
+// A job is an ordinary job, a workflow or a task, as it was found at the end.
+type job struct {
+	*order
+	end      record.Seen
+	attempts []*attempt
+	// seenFinished is when a client was first told that it had finished.
+	seenFinished float64
+}
+
+func (j *job) String() string { return fmt.Sprintf("job %d (%s)", j.end.ID, j.Name) }
+
+// An attempt is the processes of one try at running a job.
+type attempt struct {
+	number         int
+	scripts, tasks []*record.Note
+	// launch is the time that they were told, and span runs from the first start to the last sign of life.
+	launch float64
+	span
+}
+
+func (a *attempt) notes() []*record.Note { return slices.Concat(a.scripts, a.tasks) }
+
+// scripted counts the scripts of a whole attempt.
+func (o *order) scripted() (n int) {
+	for _, piece := range o.Pieces {
+		if piece.Act != nil {
+			n++
+		}
+	}
+	return n
+}
+
+func (j *job) whole(a *attempt) bool { return len(a.scripts) >= j.scripted() }
+
+// completed reports whether every script of an attempt came to its end, with 0.
+func (j *job) completed(a *attempt) bool {
+	return j.whole(a) && !slices.ContainsFunc(a.scripts, func(n *record.Note) bool { return n.Exit == nil || *n.Exit != 0 })
+}
+
+// agentsIn lists the agents that an attempt is known to have used, or else all that it may have.
+func (t *trial) agentsIn(j *job, a *attempt) (agents []string) {
+	if len(a.scripts) < len(j.Pieces) || j.Workflow() && j.failing.touch(a.launch-window, a.launch+window) {
+		return t.agentsOf(j.Clusters())
+	}
+	for _, note := range a.notes() {
+		for _, node := range note.Nodes {
+			_, agent, _ := record.Locate(node)
+			agents = append(agents, agent)
+		}
+	}
+	return agents
+}
+
+func agentOf(note *record.Note) string {
+	_, agent, _ := record.Locate(note.Nodes[0])
+	return agent
+}
+
+// notesLost reports whether the record may lack some of what a job did from at.
+func (t *trial) notesLost(j *job, at float64) bool {
+	return t.during(unnoted, t.agentsOf(j.Clusters())...).touch(at, at)
+}
+
+// firstSent is when an operation was first sent, leaving out tries that are known to have changed nothing.
+func (o *order) firstSent(op string) float64 {
+	for _, call := range o.calls[op] {
+		if call.Outcome == record.OK || call.Outcome == record.Unknown {
+			return call.Sent
+		}
+	}
+	return never
+}
+
+// granted is when an operation was first known to have been done.
+func (o *order) granted(op string) float64 {
+	at := never
+	for _, call := range o.calls[op] {
+		if call.Outcome == record.OK {
+			at = min(at, call.Back)
+		}
+	}
+	return at
+}
+
+var known = newRule(durable, "every job and script belongs to a submission")
+
+func (t *trial) arrange(r *record.Record) {
+	t.calls, t.orders, t.byID = map[string][]*record.Call{}, map[string]*order{}, map[uint64]*job{}
+	for i := range r.Calls {
+		t.all = append(t.all, &r.Calls[i])
+	}
+	slices.SortStableFunc(t.all, func(a, b *record.Call) int { return cmp.Compare(a.Sent, b.Sent) })
+	for _, call := range t.all {
+		t.calls[call.Op] = append(t.calls[call.Op], call)
+		if call.Ask != nil && t.orders[call.Name] == nil {
+			t.orders[call.Name] = t.newOrder(call)
+		}
+		if o := t.orders[call.Name]; o != nil {
+			o.calls[call.Op] = append(o.calls[call.Op], call)
+		}
+	}
+	for _, o := range t.orders {
+		o.acked = o.granted(record.Submit)
+	}
+	for _, call := range t.calls[record.Final] {
+		for _, end := range call.Jobs {
+			o := t.orders[end.Name]
+			if t.check(known, o != nil, "job %d is named %q", end.ID, end.Name); o != nil {
+				j := &job{order: o, end: end, seenFinished: never}
+				t.byID[end.ID], t.jobs, o.jobs = j, append(t.jobs, j), append(o.jobs, j)
+			}
+		}
+	}
+	for i := range r.Notes {
+		note := &r.Notes[i]
+		j := t.byID[note.Job]
+		ok := j != nil && note.Piece < len(j.Pieces) && len(note.Nodes) > 0
+		if t.check(known, ok, "a script of job %d, piece %d, ran on %v", note.Job, note.Piece, note.Nodes); ok {
+			j.add(note)
+		}
+	}
+	for _, call := range t.all {
+		for _, seen := range call.Jobs {
+			if j := t.byID[seen.ID]; j != nil && record.Finished(seen.State) {
+				j.seenFinished = min(j.seenFinished, call.Back)
+			}
+		}
+	}
+}
+
+func (t *trial) newOrder(call *record.Call) *order {
+	o := &order{Ask: call.Ask, owner: call.User, calls: map[string][]*record.Call{}}
+	clusters, agents := o.Clusters(), t.agentsOf(o.Clusters())
+	o.cut, o.late = t.during(out, clusters...), t.during(frayed, agents...)
+	if o.Workflow() {
+		o.cut, o.late = union(o.cut, t.during(apart, clusters...)), union(o.late, t.during(frayed, clusters...))
+	}
+	o.failing = union(t.during(out, agents...), t.during(lost, agents...))
+	o.late = union(o.late, o.cut, o.failing)
+	return o
+}
+
+func (j *job) add(note *record.Note) {
+	i, found := slices.BinarySearchFunc(j.attempts, note.Attempt, func(a *attempt, n int) int { return a.number - n })
+	if !found {
+		j.attempts = slices.Insert(j.attempts, i, &attempt{number: note.Attempt, launch: note.Launch, span: span{never, 0}})
+	}
+	a := j.attempts[i]
+	if a.span = (span{min(a.from, note.Start), max(a.to, note.Last)}); note.Task {
+		a.tasks = append(a.tasks, note)
+	} else {
+		a.scripts = append(a.scripts, note)
+	}
+}

@@ -1,0 +1,135 @@
+// Package judge holds a record against the promises of Tutti's manual.
+package judge
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"text/tabwriter"
+
+	"tutti/check/record"
+)
+
+// The manual's figures, in seconds.
+const (
+	window  = 5  // a piece starts this near to T, and news of an end takes this long
+	arming  = 2  // a workflow counts as starting from this long before T
+	doubt   = 4  // a workflow may be shown as promised for this long after T
+	grace   = 5  // from SIGTERM to SIGKILL
+	cleanup = 30 // to end a lone piece or a partner, or to release a hold
+	// slack is how far site time may be from the clients' clock.
+	slack = 0.5
+	// blur is how far the machines' clocks may be from each other, once their offsets are added.
+	blur = 0.1
+)
+
+// A rule is one way of holding the record against a promise.
+type rule struct{ promise, text string }
+
+var rules []*rule
+
+func newRule(promise, text string) *rule {
+	rules = append(rules, &rule{promise, text})
+	return rules[len(rules)-1]
+}
+
+// The promises, in the order of a report.
+const (
+	together     = "1. Together or not at all"
+	exclusive    = "2. One job on a node"
+	durable      = "3. Nothing lost"
+	ranked       = "4. Rank order"
+	truthful     = "5. True answers"
+	appointments = "Appointments"
+	scripts      = "Scripts"
+	arrays       = "Arrays and dependencies"
+	holds        = "Holds and no_requeue"
+	upkeep       = "Drains and windows"
+	limits       = "Limits"
+	history      = "History and node-hours"
+	slurm        = "Slurm's commands"
+	steps        = "Steps and hetjobs"
+)
+
+var promises = []string{together, exclusive, durable, ranked, truthful, appointments, scripts, arrays, holds, upkeep, limits, history, slurm, steps}
+
+// A Verdict counts each rule's checks, and describes its failures.
+type Verdict struct {
+	checks   map[*rule]int
+	failures map[*rule][]string
+	summary  string
+}
+
+// A trial is a record, arranged for the rules.
+type trial struct {
+	*Verdict
+	*weather
+	// calls has each operation's calls, in the order in which they were sent.
+	calls  map[string][]*record.Call
+	all    []*record.Call
+	orders map[string]*order
+	byID   map[uint64]*job
+	jobs   []*job
+}
+
+func (v *Verdict) check(r *rule, ok bool, format string, args ...any) {
+	if v.checks[r]++; !ok {
+		v.failures[r] = append(v.failures[r], fmt.Sprintf(format, args...))
+	}
+}
+
+// Judge applies every rule.
+func Judge(r *record.Record) *Verdict {
+	t := &trial{Verdict: &Verdict{checks: map[*rule]int{}, failures: map[*rule][]string{}}, weather: newWeather(r.Faults)}
+	t.arrange(r)
+	t.summary = fmt.Sprintf("%d calls, %d jobs, %d scripts and tasks, %d faults", len(r.Calls), len(t.jobs), len(r.Notes), len(r.Faults))
+	for _, j := range t.jobs {
+		for _, apply := range []func(*job){
+			t.judgeStarts, t.judgePartners, t.judgeAttempts, t.judgeRequeues, t.judgeAppointments, t.judgeEnd,
+			t.judgeScripts, t.judgeSteps, t.judgeHolds, t.judgeDependency, t.judgeUpkeep, t.judgeCharge,
+		} {
+			apply(j)
+		}
+	}
+	for _, o := range t.orders {
+		t.judgeSubmission(o)
+		t.judgeArray(o)
+	}
+	for _, call := range t.all {
+		t.judgeCall(call)
+		t.judgeAnswer(call)
+	}
+	for _, apply := range []func(){t.judgeNodes, t.judgeRendezvous, t.judgeRest, t.judgeRank, t.judgeRounds, t.judgeRate, t.judgeUsage} {
+		apply()
+	}
+	return t.Verdict
+}
+
+// Report prints the counts, and up to most failures of each rule. It reports whether every promise was checked and kept.
+func (v *Verdict) Report(out io.Writer, most int) (passed bool) {
+	passed = true
+	fmt.Fprintf(out, "%s\n\n", v.summary)
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "PROMISE\tCHECKS\tFAILED")
+	for _, promise := range promises {
+		checks, failed, lines := 0, 0, ""
+		for _, r := range rules {
+			if r.promise == promise {
+				checks, failed = checks+v.checks[r], failed+len(v.failures[r])
+				lines += fmt.Sprintf("    %s\t%d\t%d\n", r.text, v.checks[r], len(v.failures[r]))
+			}
+		}
+		fmt.Fprintf(table, "%s\t%d\t%d\n%s", promise, checks, failed, lines)
+		passed = passed && checks > 0 && failed == 0
+	}
+	table.Flush()
+	for _, r := range rules {
+		if failures := slices.Sorted(slices.Values(v.failures[r])); len(failures) > 0 {
+			fmt.Fprintf(out, "\nFAILED: %s\n", r.text)
+			for _, failure := range failures[:min(most, len(failures))] {
+				fmt.Fprintln(out, "   ", failure)
+			}
+		}
+	}
+	return passed
+}

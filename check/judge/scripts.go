@@ -1,0 +1,79 @@
+package judge
+
+import (
+	"slices"
+
+	"tutti/check/record"
+)
+
+var (
+	trueEnd     = newRule(truthful, "a job's final state and exit code agree with what its scripts did")
+	rightNodes  = newRule(scripts, "a script has the cluster, number and kind of nodes that it asked for")
+	notBefore   = newRule(scripts, "no job starts before its begin time")
+	withinLimit = newRule(scripts, "a script is dead once its limit and grace are over")
+	stops       = newRule(scripts, "a cancelled job starts nothing new, and is dead within 30 s of when it can be told")
+)
+
+func (t *trial) judgeScripts(j *job) {
+	cancelled := j.granted(record.Cancel)
+	for _, a := range j.attempts {
+		if j.Begin != 0 {
+			t.check(notBefore, a.from >= j.Begin-slack, "%v started at %.2f, and was to begin at %.2f", j, a.from, j.Begin)
+		}
+		if cancelled != never {
+			told := j.late.told(cancelled)
+			t.check(stops, a.launch <= told+window && a.to <= told+cleanup, "%v was cancelled at %.2f, and ran from %.2f to %.2f", j, cancelled, a.from, a.to)
+		}
+		for _, script := range a.scripts {
+			piece := j.Pieces[script.Piece]
+			fit := !slices.ContainsFunc(script.Nodes, func(node string) bool {
+				cluster, _, gpus := record.Locate(node)
+				return cluster != piece.Cluster || piece.GPUs > 0 && !gpus
+			})
+			t.check(rightNodes, fit && len(slices.Compact(slices.Sorted(slices.Values(script.Nodes)))) == piece.Nodes, "%v ran on %v", j, script.Nodes)
+			t.check(withinLimit, script.Last <= t.during(frozen, agentOf(script)).told(script.Start+j.Limit)+grace+1 ||
+				t.during(frozen, agentOf(script)).touch(script.Start+j.Limit, script.Last), "%v ran from %.2f to %.2f", j, script.Start, script.Last)
+		}
+	}
+}
+
+func (t *trial) judgeEnd(j *job) {
+	if !record.Finished(j.end.State) || t.notesLost(j, j.end.Submitted) {
+		return
+	}
+	last := &attempt{}
+	if len(j.attempts) > 0 {
+		last = j.attempts[len(j.attempts)-1]
+	}
+	some := func(did func(*record.Note) bool) bool { return slices.ContainsFunc(last.scripts, did) }
+	var agrees bool
+	switch j.end.State {
+	case record.Completed:
+		agrees = j.completed(last) && j.end.Exit == 0
+	case record.Failed:
+		agrees = some(func(script *record.Note) bool {
+			return script.Exit != nil && *script.Exit != 0 && *script.Exit == j.end.Exit
+		}) ||
+			j.NoRequeue && t.wouldRequeue(j, last)
+	case record.Timeout:
+		agrees = some(func(script *record.Note) bool {
+			return script.Exit == nil && script.Last >= script.Launch+j.Limit-slack ||
+				t.during(frozen, agentOf(script)).touch(script.Last, script.Launch+j.Limit)
+		})
+	case record.Cancelled:
+		met, decided := t.dependencyMet(j)
+		agrees = j.firstSent(record.Cancel) <= j.end.Ended+slack || decided && !met
+	}
+	t.check(trueEnd, agrees, "%v ended at %.2f as %s, with %d: %s", j, j.end.Ended, j.end.State, j.end.Exit, j.end.Reason)
+}
+
+// wouldRequeue reports whether a fault met a job's last attempt, which may have left no note.
+func (t *trial) wouldRequeue(j *job, last *attempt) bool {
+	if last.number != 0 {
+		return t.spoilt(j, last)
+	}
+	if j.Workflow() {
+		return slices.ContainsFunc(j.end.History, func(event record.Event) bool { return event.T != 0 && spoiltStart(j, event.T) })
+	}
+	return j.late.touch(j.end.Ended-window, j.end.Ended)
+}

@@ -1,0 +1,55 @@
+package judge
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A span is a stretch of time.
+type span struct{ from, to float64 }
+
+// spans are in order, and do not overlap.
+type spans []span
+
+// union joins sets of spans.
+func union(sets ...spans) (joined spans) {
+	all := slices.Concat(sets...)
+	slices.SortFunc(all, func(a, b span) int { return cmp.Compare(a.from, b.from) })
+	for _, s := range all {
+		if last := len(joined) - 1; last >= 0 && s.from <= joined[last].to {
+			joined[last].to = max(joined[last].to, s.to)
+		} else {
+			joined = append(joined, s)
+		}
+	}
+	return joined
+}
+
+// touch reports whether any span has a moment between from and to.
+func (ss spans) touch(from, to float64) bool {
+	return slices.ContainsFunc(ss, func(s span) bool { return s.from <= to && s.to >= from })
+}
+
+// cover reports whether one span has all the time between from and to.
+func (ss spans) cover(from, to float64) bool {
+	return slices.ContainsFunc(ss, func(s span) bool { return s.from <= from && s.to >= to })
+}
+
+// longer keeps the spans of at least some seconds.
+func (ss spans) longer(seconds float64) spans {
+	return slices.DeleteFunc(slices.Clone(ss), func(s span) bool { return s.to-s.from < seconds })
+}
+
+// deadline is when something is due that takes some seconds from at, unless a span comes in its way. Then it is due at that span's end.
+func (ss spans) deadline(at, seconds float64) float64 {
+	due := at + seconds
+	for _, s := range ss {
+		if s.from < due {
+			due = max(due, s.to)
+		}
+	}
+	return due
+}
+
+// told is when news from at can have arrived, if the spans stop it. Their ends allow for recovery, so told+n is n seconds after a heal.
+func (ss spans) told(at float64) float64 { return ss.deadline(at, recovery) - recovery }

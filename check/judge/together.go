@@ -1,0 +1,91 @@
+package judge
+
+import (
+	"math"
+	"slices"
+
+	"tutti/check/record"
+)
+
+var (
+	nearT     = newRule(together, "a piece starts within 5 s of the latest T in the history")
+	loneDies  = newRule(together, "a piece that starts alone is dead within 30 s")
+	partners  = newRule(together, "the partners of an ended piece end within 30 s of when they can be told")
+	holdsGo   = newRule(together, "a cluster that has lost the parent for 30 s holds nothing")
+	idle      = newRule(together, "in the end no node is held, busy or down")
+	freshWord = newRule(scripts, "the pieces of an attempt share a rendezvous that no other has")
+)
+
+// sameT reports whether two figures are one start. Scripts are told it to the millisecond.
+func sameT(a, b float64) bool { return math.Abs(a-b) < 0.002 }
+
+func (t *trial) judgeStarts(j *job) {
+	if !j.Workflow() {
+		return
+	}
+	for _, a := range j.attempts {
+		for _, script := range a.scripts {
+			latest := 0.0
+			for _, event := range j.end.History {
+				if event.T != 0 && (event.At <= script.Start || sameT(event.T, script.Launch)) {
+					latest = event.T
+				}
+			}
+			thaw := t.during(frozen, agentOf(script))
+			t.check(nearT, sameT(latest, script.Launch) && script.Start >= latest-window && script.Start <= thaw.deadline(latest, window),
+				"%v piece %d started at %.2f, told T=%.3f; the history has %.3f", j, script.Piece, script.Start, script.Launch, latest)
+		}
+		if !j.whole(a) && !t.notesLost(j, a.launch) {
+			for _, note := range a.notes() {
+				t.check(loneDies, note.Last <= t.during(frozen, agentOf(note)).deadline(a.launch, cleanup),
+					"%v piece %d was alone from %.2f to %.2f", j, note.Piece, a.launch, note.Last)
+			}
+		}
+	}
+}
+
+func (t *trial) judgePartners(j *job) {
+	if !j.Workflow() {
+		return
+	}
+	for _, a := range j.attempts {
+		ended := j.granted(record.Cancel)
+		for _, script := range a.scripts {
+			if script.Exit == nil || *script.Exit != 0 {
+				ended = min(ended, script.Last)
+			}
+		}
+		if ended < a.to && !t.notesLost(j, a.launch) {
+			t.check(partners, a.to <= j.late.told(ended)+cleanup, "%v was ended at %.2f, and ran until %.2f", j, ended, a.to)
+		}
+	}
+}
+
+func (t *trial) judgeRest() {
+	for _, call := range t.calls[record.Status] {
+		cluster := call.Groups[0]
+		since := call.Sent - cleanup
+		if call.Outcome == record.OK && cluster != record.Parent &&
+			t.during(surelyApart, cluster).cover(since, call.Back) && !t.during(out, cluster).touch(since, call.Back) {
+			t.check(holdsGo, call.Held == 0, "%s had %d holds at %.2f", cluster, call.Held, call.Sent)
+		}
+	}
+	for _, cluster := range record.Clusters {
+		t.check(idle, slices.ContainsFunc(t.calls[record.Rest], func(call *record.Call) bool {
+			return call.Groups[0] == cluster && call.Outcome == record.OK && call.Held+call.Unfree == 0
+		}), "%s was not found idle", cluster)
+	}
+}
+
+func (t *trial) judgeRendezvous() {
+	users := map[string]*attempt{}
+	for _, j := range t.jobs {
+		for _, a := range j.attempts {
+			for _, script := range a.scripts {
+				word, user := script.Rendezvous, users[script.Rendezvous]
+				t.check(freshWord, word != "" && word == a.scripts[0].Rendezvous && (user == nil || user == a), "%v attempt %d has %q", j, a.number, word)
+				users[word] = a
+			}
+		}
+	}
+}

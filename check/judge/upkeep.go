@@ -1,0 +1,66 @@
+package judge
+
+import (
+	"slices"
+
+	"tutti/check/record"
+)
+
+var (
+	notDrained   = newRule(upkeep, "no job starts on a drained node")
+	shownDrained = newRule(upkeep, "sinfo shows a drained node as such")
+	notInWindow  = newRule(upkeep, "no job starts with a limit that reaches into a window")
+	reported     = newRule(upkeep, "a job that runs into a window was reported")
+)
+
+// resumed is when the end of a drain was first asked for.
+func (t *trial) resumed(drain *record.Call) float64 {
+	for _, call := range t.calls[record.Resume] {
+		if call.Name == drain.Name {
+			return call.Sent
+		}
+	}
+	return never
+}
+
+func (t *trial) judgeUpkeep(j *job) {
+	for _, call := range slices.Concat(t.calls[record.Drain], t.calls[record.Book]) {
+		for _, a := range j.attempts {
+			for _, note := range a.notes() {
+				on := func(node string) bool { return slices.Contains(call.Nodes, node) && !t.swapped(j, note, node) }
+				if call.Outcome == record.OK && slices.ContainsFunc(note.Nodes, on) {
+					t.judgeUse(j, a, note, call)
+				}
+			}
+		}
+	}
+}
+
+// judgeUse is for a process on the nodes of a drain or a window.
+func (t *trial) judgeUse(j *job, a *attempt, note *record.Note, call *record.Call) {
+	already := j.orderedBy(a, call.Back)
+	if call.Op == record.Drain {
+		t.check(notDrained, already || a.from > t.resumed(call)-blur, "%v started on %v at %.2f, after %s at %.2f", j, note.Nodes, a.from, call.Name, call.Back)
+		return
+	}
+	outside := a.launch >= call.Until-slack || a.launch+j.Limit+grace <= call.From+slack
+	t.check(notInWindow, already || outside, "%v started on %v at %.2f, and %s is from %.2f", j, note.Nodes, a.launch, call.Name, call.From)
+	if already && note.Last > max(call.From+slack, call.Back) && note.Start < call.Until-slack {
+		t.check(reported, slices.Contains(call.Overlapping, j.end.ID), "%v ran until %.2f, and %s is from %.2f", j, note.Last, call.Name, call.From)
+	}
+}
+
+func (t *trial) judgeNodeListing(call *record.Call) {
+	for _, cluster := range record.Clusters {
+		for _, node := range record.NodesOf(cluster) {
+			t.check(wholeSlurm, slices.Contains(call.Nodes, node), "sinfo at %.2f lacks %s", call.Sent, node)
+		}
+	}
+	for _, drain := range t.calls[record.Drain] {
+		if drain.Outcome == record.OK && drain.Back < call.Sent && call.Back < t.resumed(drain) {
+			for _, node := range drain.Nodes {
+				t.check(shownDrained, slices.Contains(call.Drained, node), "sinfo at %.2f does not have %s as drained", call.Sent, node)
+			}
+		}
+	}
+}

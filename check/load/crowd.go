@@ -1,0 +1,175 @@
+package load
+
+import (
+	"fmt"
+	"math/rand/v2"
+
+	"tutti/check/record"
+)
+
+// longQueue is the number of unfinished jobs at which the crowd holds back.
+const longQueue = 130
+
+// crowd submits random jobs, and changes its mind about some.
+func (p *player) crowd(dice *rand.Rand) {
+	p.every(dice, 0.06, func(dice *rand.Rand, n int) {
+		if p.queued.Load() >= longQueue {
+			return
+		}
+		ask, via := p.invent(dice, fmt.Sprint("j", n))
+		if via != record.Slurm && chance(dice, 30) {
+			hurried := submission(via, ask)
+			hurried.Patience = between(dice, 0.0003, 0.008)
+			if p.call(p.me, hurried).Outcome != record.OK && !ask.Held && chance(dice, 20) {
+				return
+			}
+		}
+		job := accepted{ask, p.submit(p.me, via, ask)}
+		if job.id == 0 {
+			return
+		}
+		p.mu.Lock()
+		p.recent = append(p.recent, job)
+		p.mu.Unlock()
+		p.meddle(dice, job)
+		if via != record.Slurm && chance(dice, 15) && record.Sleep(p.playing, between(dice, 0, 20)) {
+			p.call(p.me, submission(via, ask))
+		}
+	})
+}
+
+// someJob picks one of the last jobs that the crowd submitted.
+func (p *player) someJob(dice *rand.Rand, last int) (accepted, bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.recent) == 0 {
+		return accepted{}, false
+	}
+	return pick(dice, p.recent[max(0, len(p.recent)-last):]...), true
+}
+
+func somePiece(dice *rand.Rand) record.Piece {
+	piece := record.Piece{
+		Cluster: pick(dice, record.Crowd...), Nodes: pick(dice, 1, 1, 1, 2, 2, 3, 7),
+		Act: &record.Act{Seconds: between(dice, 0.05, 2.5), Stubborn: chance(dice, 20)},
+	}
+	switch roll := dice.IntN(100); {
+	case roll < 8:
+		piece.Act.Exit = 3
+	case roll < 14:
+		piece.GPUs, piece.Nodes = 1, min(piece.Nodes, 2)
+	case roll < 24:
+		piece.Act.Step = between(dice, 0.1, 1.5)
+	case roll < 28:
+		piece.Act.Step, piece.Act.Leave = 20, true
+	}
+	return piece
+}
+
+// invent makes up a job, and picks a way to submit it.
+func (p *player) invent(dice *rand.Rand, name string) (*record.Ask, string) {
+	ask := &record.Ask{Name: name, Account: pick(dice, record.Accounts...), Limit: 8, Pieces: []record.Piece{somePiece(dice)}}
+	first := &ask.Pieces[0]
+	if chance(dice, 8) {
+		return ask, record.CLI
+	}
+	ask.NoRequeue = chance(dice, 10)
+	if chance(dice, 5) {
+		ask.Tasks, ask.Throttle, first.Nodes = 4+dice.IntN(5), 1+dice.IntN(3), 1
+	}
+	if chance(dice, 10) {
+		ask.Limit = 60
+		if ask.Hetjob = ask.Tasks == 0 && chance(dice, 50); ask.Hetjob {
+			first.Act.Step = max(first.Act.Step, 0.5)
+			ask.Pieces = append(ask.Pieces, record.Piece{Cluster: pick(dice, record.Crowd...), Nodes: 1 + dice.IntN(3)})
+		}
+		return ask, record.Slurm
+	}
+	if chance(dice, 30) {
+		couple(dice, ask)
+	} else if chance(dice, 4) {
+		ask.Limit, first.Act.Seconds = 2, 15
+	}
+	if chance(dice, 5) || ask.Workflow() && chance(dice, 50) {
+		ask.Begin = record.Now() + between(dice, 3, 12)
+	}
+	ask.Held = chance(dice, 4)
+	if before, ok := p.someJob(dice, 30); ok && chance(dice, 12) {
+		ask.After, ask.AfterID, ask.AfterKind = before.Name, before.id, pick(dice, "ok", "any", "any", "notok")
+	}
+	return ask, pick(dice, record.Go, record.Go, record.HTTPS)
+}
+
+// couple makes a job into a workflow. A few are long enough for a piece to outlast the 30 s in which it must be dead.
+func couple(dice *rand.Rand, ask *record.Ask) {
+	for range pick(dice, 1, 1, 2) {
+		ask.Pieces = append(ask.Pieces, somePiece(dice))
+	}
+	ask.Fixed = chance(dice, 15)
+	if ask.Tasks > 0 || !chance(dice, 10) {
+		return
+	}
+	ask.Limit = 45
+	for i := range ask.Pieces {
+		piece := &ask.Pieces[i]
+		piece.Nodes, piece.GPUs, piece.Act.Seconds, piece.Act.Exit = 1, 0, 38, 0
+	}
+	if chance(dice, 60) {
+		ask.Pieces[0].Act = &record.Act{Seconds: between(dice, 0, 3), Exit: 4}
+	}
+}
+
+// meddle does what an owner may do to a job that has been taken.
+func (p *player) meddle(dice *rand.Rand, job accepted) {
+	cancel := about(record.Cancel, pick(dice, record.Go, record.Go, record.HTTPS, record.CLI, record.Slurm), job)
+	switch roll := dice.IntN(100); {
+	case job.Held:
+		record.Sleep(p.playing, between(dice, 0.5, 5))
+		p.insist(p.me, about(record.Release, record.Go, job))
+	case roll < 7 || job.Tasks > 0 && roll < 45:
+		record.Sleep(p.playing, between(dice, 0, 3))
+		if p.insist(p.me, about(record.Hold, record.Go, job)).Outcome == record.OK {
+			record.Sleep(p.playing, between(dice, 2, 12))
+			p.insist(p.me, about(record.Release, record.Go, job))
+		}
+	case roll < 14:
+		record.Sleep(p.playing, between(dice, 0, 4))
+		p.insist(p.me, cancel)
+	case roll < 20 || job.Workflow() && roll < 32:
+		p.awaitStart(job)
+		record.Sleep(p.playing, pick(dice, 0, between(dice, 0, 0.05), between(dice, 0, 3)))
+		p.insist(p.me, cancel)
+	case job.Workflow():
+		p.awaitStart(job)
+	}
+}
+
+// awaitStart follows a job until it is about to start, and announces each start that it is promised.
+func (p *player) awaitStart(job accepted) {
+	const gap = 0.4
+	for wait := gap; wait == gap && p.playing.Err() == nil; {
+		for _, seen := range p.call(p.me, about(record.Get, record.Go, job)).Jobs {
+			switch {
+			case seen.T != 0:
+				if last, _ := p.announced.Swap(job.id, seen.T); last != seen.T {
+					p.starts.Add(record.Start{At: seen.T, Job: job.id, Clusters: job.Clusters()})
+				}
+				wait = min(gap, seen.T-record.Now()-0.01)
+			case seen.State == record.Running || record.Finished(seen.State):
+				return
+			}
+		}
+		record.Sleep(p.playing, wait)
+	}
+}
+
+// marathon keeps one workflow running from first to last, on nothing but its leases.
+func (p *player) marathon(*rand.Rand) {
+	act := &record.Act{Seconds: (p.For + settling).Seconds()}
+	ask := &record.Ask{Name: "marathon", Limit: act.Seconds + 10, Pieces: []record.Piece{
+		{Cluster: "a", Nodes: 1, Act: act}, {Cluster: "b", Nodes: 1, Act: act},
+	}}
+	job := accepted{ask, p.submit(p.me, record.Go, ask)}
+	<-p.playing.Done()
+	p.insist(p.me, about(record.Cancel, record.Go, job))
+}

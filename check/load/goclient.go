@@ -1,0 +1,155 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"tutti/api/tuttiv1"
+	"tutti/check/act"
+	"tutti/check/record"
+	"tutti/client"
+)
+
+// raised is the priority that a Priority call sets.
+const raised = 9
+
+// viaGo makes any call through the Go client.
+func (p *player) viaGo(ctx context.Context, who *person, call *record.Call) {
+	jobs, err := p.askGo(ctx, who.client, call)
+	var failure *client.Error
+	switch {
+	case err == nil:
+		call.Jobs = append(call.Jobs, p.seen(jobs...)...)
+		return
+	case errors.Is(err, client.ErrRefused):
+		call.Outcome = record.Refused
+	case errors.Is(err, client.ErrUnavailable):
+		call.Outcome = record.Unavailable
+	default:
+		call.Outcome = record.Unknown
+	}
+	if call.Error = err.Error(); errors.As(err, &failure) {
+		call.Code = failure.Code.String()
+	}
+}
+
+func (p *player) askGo(ctx context.Context, c *client.Client, call *record.Call) ([]*tuttiv1.Summary, error) {
+	one := func(job *tuttiv1.Summary, err error) ([]*tuttiv1.Summary, error) { return []*tuttiv1.Summary{job}, err }
+	nodes := strings.Join(call.Nodes, ",")
+	switch call.Op {
+	case record.Submit:
+		return one(c.Submit(ctx, p.spec(call.Ask)))
+	case record.Get:
+		job, err := c.Get(ctx, call.ID)
+		return one(job.GetSummary(), err)
+	case record.Final:
+		job, err := c.Peek(ctx, call.ID)
+		if err == nil {
+			call.Jobs = p.seen(job.GetSummary())
+			call.Jobs[0].Detail = p.detail(job)
+		}
+		return nil, err
+	case record.Queue:
+		return c.List(ctx, client.Filter{Schedulers: call.Groups})
+	case record.All:
+		return c.Jobs(ctx, client.Search{Schedulers: call.Groups})
+	case record.Cancel:
+		return one(c.Cancel(ctx, call.ID))
+	case record.Hold, record.Release:
+		return one(c.Update(ctx, &tuttiv1.UpdateRequest{Id: call.ID, Held: new(call.Op == record.Hold), Key: key(call)}))
+	case record.Priority:
+		return one(c.Update(ctx, &tuttiv1.UpdateRequest{Id: call.ID, Priority: new(int32(raised)), Key: key(call)}))
+	case record.Drain, record.Resume:
+		return nil, c.Drain(ctx, call.Groups[0], &tuttiv1.DrainRequest{Nodes: nodes, Resume: call.Op == record.Resume, Key: key(call)})
+	case record.Book:
+		var err error
+		call.Overlapping, err = c.Maintain(ctx, call.Groups[0], &tuttiv1.MaintainRequest{
+			Key: key(call), Window: &tuttiv1.Window{Name: call.Name, Nodes: nodes, From: call.From + p.epoch, Until: call.Until + p.epoch},
+		})
+		return nil, err
+	default:
+		status, err := c.Status(ctx, call.Groups[0])
+		call.Held = int(status.GetHeld())
+		for _, class := range status.GetClasses() {
+			call.Unfree += int(class.GetBusy() + class.GetDown() + class.GetDrained())
+		}
+		return nil, err
+	}
+}
+
+func (p *player) spec(ask *record.Ask) *tuttiv1.JobSpec {
+	spec := &tuttiv1.JobSpec{
+		Key: ask.Name, Name: ask.Name, Account: ask.Account, Priority: int32(ask.Priority), Limit: ask.Limit,
+		FixedStart: ask.Fixed, Held: ask.Held, NoRequeue: ask.NoRequeue,
+	}
+	if ask.Begin != 0 {
+		spec.Begin = ask.Begin + p.epoch
+	}
+	if ask.Tasks > 0 {
+		spec.Array = &tuttiv1.Array{Indices: fmt.Sprint("0-", ask.Tasks-1), Throttle: int32(ask.Throttle)}
+	}
+	if ask.After != "" {
+		spec.After = []*tuttiv1.Dependency{{Job: ask.AfterID, Kind: map[string]tuttiv1.Dependency_Kind{
+			"ok": tuttiv1.Dependency_KIND_AFTER_OK, "any": tuttiv1.Dependency_KIND_AFTER_ANY, "notok": tuttiv1.Dependency_KIND_AFTER_NOT_OK,
+		}[ask.AfterKind]}}
+	}
+	for _, piece := range ask.Pieces {
+		sent := &tuttiv1.Piece{Cluster: piece.Cluster, Nodes: int32(piece.Nodes), Gpus: int32(piece.GPUs)}
+		if piece.Act != nil {
+			sent.Script = &tuttiv1.Script{Text: p.command(ask, piece), Dir: "/", Output: p.output(), Append: true}
+		}
+		spec.Pieces = append(spec.Pieces, sent)
+	}
+	return spec
+}
+
+// command is a piece's script.
+func (p *player) command(ask *record.Ask, piece record.Piece) string {
+	part := act.Part{Act: *piece.Act, Notes: p.Notes}
+	if ask.Hetjob {
+		part.Groups = len(ask.Pieces)
+	}
+	return fmt.Sprintf("exec '%s' act '%s'\n", p.Program, part)
+}
+
+// output is where all of a machine's scripts write their complaints.
+func (p *player) output() string { return filepath.Clean(p.Notes) + ".out" }
+
+func (p *player) seen(jobs ...*tuttiv1.Summary) (all []record.Seen) {
+	for _, job := range jobs {
+		state := strings.ToLower(strings.TrimPrefix(job.GetState().String(), "STATE_"))
+		all = append(all, p.sighting(job.GetId(), job.GetArrayId(), job.GetName(), state, job.GetStart()))
+	}
+	return all
+}
+
+func (p *player) sighting(id, array uint64, name, state string, start float64) record.Seen {
+	job := record.Seen{ID: id, Array: array, Name: name, State: state}
+	if state == record.Promised {
+		job.T = p.local(start)
+	}
+	return job
+}
+
+// local puts a time of the site, if there is one, on this machine's clock.
+func (p *player) local(unix float64) float64 {
+	if unix == 0 {
+		return 0
+	}
+	return unix - p.epoch
+}
+
+func (p *player) detail(job *tuttiv1.Job) *record.Detail {
+	summary := job.GetSummary()
+	detail := &record.Detail{
+		Index: int(summary.GetArrayIndex()), Attempts: int(job.GetAttempt()), Exit: int(job.GetExitCode()), Reason: summary.GetReason(),
+		Submitted: p.local(summary.GetSubmitted()), Ended: p.local(job.GetEnded()), NodeSeconds: summary.GetNodeSeconds(),
+	}
+	for _, event := range job.GetHistory() {
+		detail.History = append(detail.History, record.Event{At: p.local(event.GetAt()), Text: event.GetText(), T: p.local(event.GetStart())})
+	}
+	return detail
+}

@@ -1,0 +1,86 @@
+// Command check tests a Tutti site from outside. It records what clients and
+// scripts see while processes fail under load, and judges that record.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"slices"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"tutti/check/act"
+	"tutti/check/judge"
+	"tutti/check/record"
+)
+
+func main() {
+	if len(os.Args) == 3 && os.Args[1] == "act" {
+		code, err := act.Play(os.Args[2])
+		if err != nil {
+			fmt.Fprintln(os.Stderr, "check act:", err)
+			code = 99
+		}
+		os.Exit(code)
+	}
+	root := &cobra.Command{Use: "check", Short: "Check Tutti's promises from outside. See docs/checking.md.", SilenceUsage: true}
+	root.AddCommand(runCommand(), siteCommand(), loadCommand(), nowCommand(), judgeCommand())
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := root.ExecuteContext(ctx)
+	if stop(); err != nil {
+		os.Exit(1)
+	}
+}
+
+func siteCommand() *cobra.Command {
+	command := &cobra.Command{Use: "site", Short: "Print the site file that load expects", Args: cobra.NoArgs}
+	replicas := command.Flags().StringSlice("replicas", nil, "the three hosts of every scheduler")
+	agents := command.Flags().StringSlice("agents", nil, "the hosts that agents are dealt round")
+	grown := command.Flags().Bool("grown", false, "add nodes")
+	command.RunE = func(*cobra.Command, []string) error {
+		if len(*replicas) != 3 || len(*agents) == 0 {
+			return errors.New("give three hosts as --replicas, and at least one as --agents")
+		}
+		_, err := fmt.Print(record.SiteFile(func(group string, n int) string {
+			return fmt.Sprint((*replicas)[n], ":", 7400+slices.Index(record.Groups, group))
+		}, *agents, *grown))
+		return err
+	}
+	return command
+}
+
+func nowCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "now", Short: "Print the name and reading of this machine's clock", Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			clock, err := record.ClockName()
+			return errors.Join(err, json.NewEncoder(os.Stdout).Encode(map[string]any{"clock": clock, "at": record.Now()}))
+		},
+	}
+}
+
+// shown is the default number of each rule's failures to print.
+const shown = 10
+
+func judgeCommand() *cobra.Command {
+	command := &cobra.Command{Use: "judge RUN", Short: "Hold a run's record against each promise", Args: cobra.ExactArgs(1)}
+	most := command.Flags().Int("show", shown, "how many failures of each rule to print")
+	command.RunE = func(_ *cobra.Command, args []string) error { return judgeRun(args[0], *most) }
+	return command
+}
+
+func judgeRun(dir string, most int) error {
+	run, err := record.Read(dir)
+	if err != nil {
+		return err
+	}
+	if !judge.Judge(run).Report(os.Stdout, most) {
+		return errors.New("a promise was broken, or not checked")
+	}
+	return nil
+}

@@ -1,0 +1,186 @@
+package record
+
+import "slices"
+
+// A Call is one request of a client, and what came of it.
+type Call struct {
+	Op  string `json:"op"`
+	Via string `json:"via"`
+	// User is the name on the credential.
+	User string `json:"user"`
+	// Groups are the schedulers that must answer.
+	Groups   []string `json:"groups"`
+	Patience float64  `json:"patience"`
+	Sent     float64  `json:"sent"`
+	Back     float64  `json:"back"`
+	Outcome  string   `json:"outcome"`
+	Code     string   `json:"code,omitempty"`
+	Error    string   `json:"error,omitempty"`
+
+	// Name is the submission that the call is about, and ID its job or array.
+	Name string `json:"name,omitempty"`
+	ID   uint64 `json:"id,omitempty"`
+	Ask  *Ask   `json:"ask,omitempty"`
+	// Nodes are those to drain or to book, or those that were listed.
+	Nodes []string `json:"nodes,omitempty"`
+	From  float64  `json:"from,omitempty"`
+	Until float64  `json:"until,omitempty"`
+
+	Jobs []Seen `json:"jobs,omitempty"`
+	// Ballast counts the ballast's tasks in a listing, which Jobs leaves out.
+	Ballast     int      `json:"ballast,omitempty"`
+	Drained     []string `json:"drained,omitempty"`
+	Overlapping []uint64 `json:"overlapping,omitempty"`
+	Held        int      `json:"held,omitempty"`
+	Unfree      int      `json:"unfree,omitempty"`
+	NodeSeconds float64  `json:"node_seconds,omitempty"`
+	// Printed is set if a command that failed wrote to standard output.
+	Printed bool `json:"printed,omitempty"`
+}
+
+// What a call asks for.
+const (
+	Submit   = "submit"
+	Get      = "get"
+	Queue    = "queue" // the unfinished jobs
+	All      = "all"   // the queue and the history
+	Cancel   = "cancel"
+	Hold     = "hold"
+	Release  = "release"
+	Priority = "priority"
+	Drain    = "drain"
+	Resume   = "resume"
+	Book     = "book"
+	Nodes    = "nodes"
+	Status   = "status"
+	Final    = "final" // Get, once all is over
+	Rest     = "rest"  // Status, once all is over
+	Usage    = "usage"
+)
+
+// How a call is made.
+const (
+	Go    = "go"
+	HTTPS = "https"
+	CLI   = "cli"
+	Slurm = "slurm"
+)
+
+// What a client is told.
+const (
+	OK          = "ok"
+	Refused     = "refused"     // no, and nothing changed
+	Unavailable = "unavailable" // not now, and nothing changed
+	Unknown     = "unknown"
+)
+
+// A job's states. Slurm's commands show the first three as Pending.
+const (
+	Pending   = "pending"
+	Waiting   = "waiting"
+	Promised  = "promised"
+	Running   = "running"
+	Completed = "completed"
+	Failed    = "failed"
+	Timeout   = "timeout"
+	Cancelled = "cancelled"
+)
+
+// Finished reports whether a state is a final one.
+func Finished(state string) bool {
+	return state == Completed || state == Failed || state == Timeout || state == Cancelled
+}
+
+// An Ask is a submission. Its name is also its key, and no other has it.
+type Ask struct {
+	Name      string  `json:"name"`
+	Account   string  `json:"account,omitempty"`
+	Pieces    []Piece `json:"pieces"`
+	Limit     float64 `json:"limit"`
+	Begin     float64 `json:"begin,omitempty"`
+	Priority  int     `json:"priority,omitempty"`
+	Fixed     bool    `json:"fixed,omitempty"`
+	Held      bool    `json:"held,omitempty"`
+	NoRequeue bool    `json:"no_requeue,omitempty"`
+	Hetjob    bool    `json:"hetjob,omitempty"`
+	// Tasks makes an array with indices from 0.
+	Tasks    int `json:"tasks,omitempty"`
+	Throttle int `json:"throttle,omitempty"`
+	// After names the submission to wait for, and AfterKind is "ok", "any" or "notok".
+	After     string `json:"after,omitempty"`
+	AfterID   uint64 `json:"after_id,omitempty"`
+	AfterKind string `json:"after_kind,omitempty"`
+	// The jobs of one Round must start in the order of their Places.
+	Round int `json:"round,omitempty"`
+	Place int `json:"place,omitempty"`
+}
+
+// A Piece is nodes on one cluster, and what its script does there.
+type Piece struct {
+	Cluster string `json:"cluster"`
+	Nodes   int    `json:"nodes"`
+	GPUs    int    `json:"gpus,omitempty"`
+	Act     *Act   `json:"act,omitempty"`
+}
+
+// An Act is what a script does.
+type Act struct {
+	Seconds float64 `json:"seconds"`
+	Exit    int     `json:"exit,omitempty"`
+	// Stubborn processes outlast SIGTERM.
+	Stubborn bool `json:"stubborn,omitempty"`
+	// Step runs a task on each node for that many seconds. The script waits for it, unless it is to Leave it behind.
+	Step  float64 `json:"step,omitempty"`
+	Leave bool    `json:"leave,omitempty"`
+}
+
+// Workflow reports whether the job has several pieces.
+func (a *Ask) Workflow() bool { return len(a.Pieces) > 1 }
+
+// Group names the scheduler that takes the job.
+func (a *Ask) Group() string {
+	if a.Workflow() {
+		return Parent
+	}
+	return a.Pieces[0].Cluster
+}
+
+// Clusters lists the pieces' clusters, each once.
+func (a *Ask) Clusters() (names []string) {
+	for _, piece := range a.Pieces {
+		if !slices.Contains(names, piece.Cluster) {
+			names = append(names, piece.Cluster)
+		}
+	}
+	return names
+}
+
+// Seen is what an answer said of one job.
+type Seen struct {
+	ID    uint64 `json:"id"`
+	Name  string `json:"name"`
+	State string `json:"state,omitempty"`
+	Array uint64 `json:"array,omitempty"`
+	// T is the promised start.
+	T float64 `json:"t,omitempty"`
+	*Detail
+}
+
+// Detail is what is read of a job once all is over.
+type Detail struct {
+	Index       int     `json:"index"`
+	Attempts    int     `json:"attempts"`
+	Exit        int     `json:"exit"`
+	Reason      string  `json:"reason"`
+	Submitted   float64 `json:"submitted"`
+	Ended       float64 `json:"ended"`
+	NodeSeconds float64 `json:"node_seconds"`
+	History     []Event `json:"history"`
+}
+
+// An Event is an entry of a job's history. T is set in a promise or a move.
+type Event struct {
+	At   float64 `json:"at"`
+	Text string  `json:"text"`
+	T    float64 `json:"t,omitempty"`
+}

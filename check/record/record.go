@@ -1,0 +1,101 @@
+// Package record defines the files through which the check's parts meet: what
+// clients saw, what scripts saw, and which faults were made.
+//
+// Every time is in seconds on a machine's boot-time clock, which no one can set.
+package record
+
+// The files of a run's folder.
+const (
+	HeadFile    = "run.json"
+	CallsFile   = "calls.jsonl"
+	StartsFile  = "starts.jsonl"
+	FaultsFile  = "faults.jsonl"
+	OffsetsFile = "offsets.json"
+	NotesFolder = "notes"
+)
+
+// A Record is all that is known of one run, on the clients' clock.
+type Record struct {
+	Calls  []Call
+	Notes  []Note
+	Faults []Fault
+}
+
+// A Head names the clients' clock.
+type Head struct {
+	Clock string `json:"clock"`
+	// Epoch is the Unix time at which that clock read zero.
+	Epoch float64 `json:"epoch"`
+}
+
+// A Start tells whoever aims faults that a workflow is promised a start.
+type Start struct {
+	At       float64  `json:"at"`
+	Job      uint64   `json:"job"`
+	Clusters []string `json:"clusters"`
+}
+
+// A Note is what one script, or one task of its step, wrote down about itself.
+type Note struct {
+	Clock      string   `json:"clock"`
+	Job        uint64   `json:"job"`
+	Attempt    int      `json:"attempt"`
+	Piece      int      `json:"piece"`
+	Index      int      `json:"index"`
+	Task       bool     `json:"task,omitempty"`
+	Rank       int      `json:"rank,omitempty"`
+	Nodes      []string `json:"nodes"`
+	Rendezvous string   `json:"rendezvous,omitempty"`
+	// Launch is TUTTI_START. In a note's file it is a Unix time.
+	Launch float64 `json:"launch"`
+	Start  float64 `json:"start"`
+	Progress
+}
+
+// Progress is the part of a note that later lines of its file add.
+type Progress struct {
+	// Last is the last sign of life.
+	Last float64 `json:"last,omitempty"`
+	// Term is when SIGTERM came.
+	Term float64 `json:"term,omitempty"`
+	// Step is the exit code of the script's step, if it returned.
+	Step *int `json:"step,omitempty"`
+	// Exit is set if the process came to its own end, and was not stopped.
+	Exit *int `json:"exit,omitempty"`
+}
+
+// A Fault is one thing that was done to the site. docs/checking.md lists the kinds.
+type Fault struct {
+	Kind  string  `json:"kind"`
+	Clock string  `json:"clock,omitempty"`
+	From  float64 `json:"from"`
+	To    float64 `json:"to"`
+	// Lag is the longest that doing or undoing it may have taken. Zero means 2 s.
+	Lag       float64  `json:"lag,omitempty"`
+	Procs     []string `json:"procs,omitempty"`
+	Others    []string `json:"others,omitempty"`
+	OneWay    bool     `json:"one_way,omitempty"`
+	Seconds   float64  `json:"seconds,omitempty"`
+	NotesLost bool     `json:"notes_lost,omitempty"`
+	Note      string   `json:"note,omitempty"`
+}
+
+// The kinds of fault.
+const (
+	Kill     = "kill"
+	Stop     = "stop"
+	Pause    = "pause"
+	Freeze   = "freeze"
+	Power    = "power"
+	Wipe     = "wipe"
+	Rollback = "rollback"
+	Destroy  = "destroy"
+	Watchdog = "watchdog"
+	Cut      = "cut"
+	Clock    = "clock"
+	Delay    = "delay"
+	Slow     = "slow"
+	Grow     = "grow"
+)
+
+var kinds = []string{Kill, Stop, Pause, Freeze, Power, Wipe, Rollback, Destroy, Watchdog, Cut, Clock, Delay, Slow, Grow}

@@ -1,0 +1,136 @@
+package record
+
+import (
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+)
+
+// The site that the check plays against.
+const (
+	Parent  = "parent"
+	Clients = "clients"
+	// Rank is a cluster of two nodes, on which orders are worked out in advance.
+	Rank = "rank"
+
+	// Quota is a user with few jobs, Hasty one with a low rate, and Storm one who lists without pause.
+	Quota   = "quota"
+	Hasty   = "hasty"
+	Storm   = "storm"
+	MaxJobs = 12
+	MaxRate = 20
+
+	// BallastName is a held array of BallastTasks on Rank, which makes listings long.
+	BallastName  = "ballast"
+	BallastTasks = 2500
+
+	crowdNodes    = 48
+	firstGPUNode  = 37
+	nodesPerAgent = 6
+)
+
+var (
+	// Crowd lists the clusters that take the random jobs.
+	Crowd = []string{"a", "b", "c"}
+	// Clusters lists all clusters.
+	Clusters = []string{"a", "b", "c", Rank}
+	// Groups lists all schedulers by their numbers.
+	Groups = []string{Parent, "a", "b", "c", Rank}
+	// Accounts are open to all.
+	Accounts = []string{"red", "green", "blue"}
+
+	nodeName  = regexp.MustCompile(`^([a-z]+)\[?(\d*)`)
+	nodeRange = regexp.MustCompile(`(\d+)(?:-(\d+))?`)
+)
+
+// shape gives a cluster's number of nodes, and of nodes for each agent.
+func shape(cluster string) (nodes, each int) {
+	if cluster == Rank {
+		return 2, 1
+	}
+	return crowdNodes, nodesPerAgent
+}
+
+// Node names a cluster's nth node, from 1.
+func Node(cluster string, n int) string { return fmt.Sprintf("%s%02d", cluster, n) }
+
+// NodesOf lists a cluster's nodes before any growth.
+func NodesOf(cluster string) (names []string) {
+	nodes, _ := shape(cluster)
+	for n := range nodes {
+		names = append(names, Node(cluster, n+1))
+	}
+	return names
+}
+
+// Locate gives a node's cluster and agent, and whether it has GPUs.
+func Locate(node string) (cluster, agent string, gpus bool) {
+	parts := nodeName.FindStringSubmatch(node)
+	n, _ := strconv.Atoi(parts[2])
+	_, each := shape(parts[1])
+	return parts[1], fmt.Sprintf("%s-agent-%d", parts[1], (n-1)/each+1), n >= firstGPUNode && n <= crowdNodes
+}
+
+// Expand lists the nodes of one cluster's host list.
+func Expand(list string) (names []string) {
+	cluster := nodeName.FindStringSubmatch(list)
+	for _, ends := range nodeRange.FindAllStringSubmatch(list, -1) {
+		first, _ := strconv.Atoi(ends[1])
+		last, _ := strconv.Atoi(ends[2])
+		for n := first; n <= max(first, last); n++ {
+			names = append(names, Node(cluster[1], n))
+		}
+	}
+	return names
+}
+
+// Replicas names a scheduler's processes.
+func Replicas(group string) []string {
+	return []string{group + "-replica-1", group + "-replica-2", group + "-replica-3"}
+}
+
+// Agents names a cluster's agents before any growth.
+func Agents(cluster string) (names []string) {
+	nodes, each := shape(cluster)
+	for n := range nodes / each {
+		names = append(names, fmt.Sprintf("%s-agent-%d", cluster, n+1))
+	}
+	return names
+}
+
+// SiteFile writes the site. address gives that of a group's nth replica, from 0, and
+// agents are dealt round the hosts. A grown site has one more agent in each of the crowd's clusters.
+func SiteFile(address func(group string, n int) string, hosts []string, grown bool) string {
+	var file strings.Builder
+	add := func(format string, args ...any) { fmt.Fprintf(&file, format+"\n", args...) }
+	replicas := func(group string) {
+		add("replicas = [%q, %q, %q]", address(group, 0), address(group, 1), address(group, 2))
+	}
+	add("name = \"check\"\n\n[policy.users]\n%s = { max_jobs = %d }\n%s = { max_rate = %d }", Quota, MaxJobs, Hasty, MaxRate)
+	for _, account := range Accounts {
+		add("\n[[account]]\nname = %q\nopen = true", account)
+	}
+	add("\n[parent]")
+	replicas(Parent)
+	for _, cluster := range Clusters {
+		add("\n[[cluster]]\nname = %q", cluster)
+		replicas(cluster)
+		class := func(first, last, gpus int) {
+			add("\n[[cluster.nodes]]\nnames = \"%s[%02d-%02d]\"\ncpus = 4\nmemory = \"8G\"\ngpus = %d", cluster, first, last, gpus)
+		}
+		nodes, each := shape(cluster)
+		class(1, min(nodes, firstGPUNode-1), 0)
+		if cluster != Rank {
+			class(firstGPUNode, nodes, 1)
+			if grown {
+				class(nodes+1, nodes+each, 0)
+				nodes += each
+			}
+		}
+		for n := range nodes / each {
+			add("\n[[cluster.agent]]\nnodes = \"%s[%02d-%02d]\"\nhost = %q", cluster, n*each+1, (n+1)*each, hosts[n%len(hosts)])
+		}
+	}
+	return file.String()
+}

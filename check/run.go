@@ -1,0 +1,95 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tutti/check/faults"
+	"tutti/check/load"
+	"tutti/check/record"
+)
+
+// playFlags adds the flags that load and run share.
+func playFlags(command *cobra.Command) *load.Config {
+	config := new(load.Config)
+	command.Flags().StringVar(&config.Tutti, "tutti", "tutti", "the program under test")
+	command.Flags().StringVar(&config.Out, "out", "run", "a new folder for the record")
+	command.Flags().Uint64Var(&config.Seed, "seed", 1, "the seed of the users' choices, and of the faults")
+	command.Flags().DurationVar(&config.For, "for", 3*time.Minute, "how long the users play")
+	return config
+}
+
+// complete fills in what the flags left open, and makes the paths absolute.
+func complete(config *load.Config) (err error) {
+	if config.Tutti, err = exec.LookPath(config.Tutti); err != nil {
+		return err
+	}
+	if config.Program == "" {
+		config.Program, err = os.Executable()
+	}
+	if config.Notes == "" {
+		config.Notes = filepath.Join(config.Out, record.NotesFolder)
+	}
+	for _, path := range []*string{&config.Tutti, &config.Out, &config.Site, &config.Notes} {
+		absolute, absErr := filepath.Abs(*path)
+		*path, err = absolute, errors.Join(err, absErr)
+	}
+	return errors.Join(err, os.MkdirAll(config.Out, 0o755))
+}
+
+func loadCommand() *cobra.Command {
+	command := &cobra.Command{Use: "load", Short: "Play users against a running site, and record their calls", Args: cobra.NoArgs}
+	config := playFlags(command)
+	command.Flags().StringVar(&config.Site, "dir", ".", "the site's folder, with its authority")
+	command.Flags().StringVar(&config.Notes, "notes", "", "the folder on each node for scripts' notes (default: notes in --out)")
+	command.Flags().StringVar(&config.Program, "program", "", "this program's path on the nodes (default: as here)")
+	command.RunE = func(*cobra.Command, []string) error {
+		if err := complete(config); err != nil {
+			return err
+		}
+		return load.Run(command.Context(), *config)
+	}
+	return command
+}
+
+func runCommand() *cobra.Command {
+	command := &cobra.Command{Use: "run", Short: "Start a site on this machine, load it, break it and judge it", Args: cobra.NoArgs}
+	config := playFlags(command)
+	name := command.Flags().String("plan", "any", "the faults: none, single, any or outage")
+	port := command.Flags().Int("port", 17400, "the first of 15 loopback ports for the replicas")
+	command.RunE = func(*cobra.Command, []string) error {
+		plan, ok := faults.Plans[*name]
+		if !ok {
+			return fmt.Errorf("there is no plan %q", *name)
+		}
+		if err := complete(config); err != nil {
+			return err
+		}
+		site, err := faults.Start(command.Context(), config.Tutti, config.Out, *port)
+		if err != nil {
+			return err
+		}
+		err = play(command.Context(), config, site, plan)
+		return errors.Join(err, site.Stop(), judgeRun(config.Out, shown))
+	}
+	return command
+}
+
+// play runs the users in a process of their own, so that their work does not delay the site's relays.
+func play(ctx context.Context, config *load.Config, site *faults.Site, plan faults.Plan) error {
+	users := exec.CommandContext(ctx, config.Program, "load", "--tutti", config.Tutti, "--dir", site.Dir, "--out", config.Out,
+		"--seed", fmt.Sprint(config.Seed), "--for", config.For.String())
+	users.Stderr = os.Stderr
+	if err := users.Start(); err != nil {
+		return err
+	}
+	plan(ctx, site, config.Seed, config.For.Seconds())
+	return users.Wait()
+}
