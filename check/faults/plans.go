@@ -91,11 +91,14 @@ func except(names []string, left ...string) []string {
 
 // breakReplica takes the kinds of fault in turn, and mostly picks a leader.
 func (l *lane) breakReplica() {
-	group := pick(l.dice, record.Parent, record.Parent, "a", "b", "c", pick(l.dice, record.Groups...))
+	kinds := []string{record.Kill, record.Pause, record.Wipe, "agents", record.Cut, record.Rollback, record.Kill, "link", record.Stop}
+	kind, group := kinds[l.turn%len(kinds)], pick(l.dice, record.Crowd...)
+	if kind != "agents" {
+		group = pick(l.dice, record.Parent, group, pick(l.dice, record.Groups...))
+	}
 	record.Sleep(l.ctx, l.healed[group]+2-record.Now())
 	victim := pick(l.dice, l.leader(group), l.leader(group), pick(l.dice, record.Replicas(group)...))
-	kinds := []string{record.Kill, record.Pause, record.Wipe, "agents", record.Cut, record.Rollback, record.Kill, "link", record.Stop}
-	fault, seconds := record.Fault{Kind: kinds[l.turn%len(kinds)], Procs: []string{victim}}, l.between(0.2, 2.5)
+	fault, seconds := record.Fault{Kind: kind, Procs: []string{victim}}, l.between(0.2, 2.5)
 	switch fault.Kind {
 	case record.Cut:
 		fault.Others, seconds = except(append(everyone(), record.Clients), victim), seconds+2

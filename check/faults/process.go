@@ -103,13 +103,22 @@ func replace(folder, from string) error {
 	}
 	return filepath.WalkDir(from, func(path string, entry os.DirEntry, err error) error {
 		target := folder + strings.TrimPrefix(path, from)
-		if err == nil && entry.IsDir() {
-			return os.MkdirAll(target, 0o700)
+		var data []byte
+		switch {
+		case err != nil:
+		case entry.IsDir():
+			err = os.MkdirAll(target, 0o700)
+		case entry.Type()&os.ModeNamedPipe != 0:
+			err = syscall.Mkfifo(target, 0o600)
+		default:
+			if data, err = os.ReadFile(path); err == nil {
+				err = os.WriteFile(target, data, 0o600)
+			}
 		}
-		if data, err := os.ReadFile(path); err == nil { // A watchdog may have removed it.
-			return os.WriteFile(target, data, 0o600)
+		if errors.Is(err, os.ErrNotExist) { // A watchdog has just removed it.
+			return nil
 		}
-		return nil
+		return err
 	})
 }
 

@@ -65,9 +65,22 @@ func (t *trial) judgeSpeed(call *record.Call) {
 	if call.Via != record.Go || call.Patience <= bound || call.User == record.Storm || call.Ask != nil && call.Ask.After != "" {
 		return
 	}
-	fast := call.Back-call.Sent < bound
+	took := call.Back - call.Sent
+	fast := took < bound || took < 2*bound && t.putOff(call)
 	t.check(prompt, fast || t.hindrances(call).touch(call.Sent, call.Back), "%s of %v at %.2f took %.2f s: %s %s",
-		call.Op, call.Groups, call.Sent, call.Back-call.Sent, call.Name, call.Error)
+		call.Op, call.Groups, call.Sent, took, call.Name, call.Error)
+}
+
+// putOff reports whether a listing may have been told to come back later, because its user had five others in progress.
+func (t *trial) putOff(call *record.Call) bool {
+	others := 0
+	for _, other := range slices.Concat(t.calls[record.Queue], t.calls[record.All]) {
+		shared := slices.ContainsFunc(other.Groups, func(group string) bool { return slices.Contains(call.Groups, group) })
+		if other != call && other.User == call.User && shared && other.Sent < call.Back && call.Sent < other.Back && other.Back-other.Sent > 0.1 {
+			others++
+		}
+	}
+	return (call.Op == record.Queue || call.Op == record.All) && others >= 5
 }
 
 // hindrances gives the times at which a call may be late or refused.

@@ -43,7 +43,7 @@ func (p *player) viaCLI(who *person, call *record.Call) {
 			"--output", "/dev/null", "--command", p.command(ask, piece),
 		}
 	}
-	printed, code := p.run(who, call, "", p.Tutti, append(args, "--json", "--timeout", record.Duration(call.Patience).String())...)
+	printed, code := p.run(who, call, "", p.Tutti, append(args, "--json", "--timeout", fmt.Sprintf("%.3fs", max(call.Patience, 0.001)))...)
 	switch code {
 	case 0:
 		p.readJSON(call, printed)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -72,7 +73,7 @@ func (p *player) settle() {
 		return answer.Outcome != record.OK || answer.Held+answer.Unfree > 0
 	}
 	for until := record.Now() + 30; record.Now() < until && slices.ContainsFunc(record.Clusters, busy); {
-		record.Sleep(p.living, 0.5)
+		time.Sleep(time.Second / 2)
 	}
 	record.Sleep(p.living, 2)
 }

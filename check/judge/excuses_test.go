@@ -1,0 +1,70 @@
+package judge
+
+import (
+	"testing"
+
+	"tutti/check/record"
+)
+
+// The workflow misses T = 110, and gives it up at 114.
+func TestOnlyStatedExcusesCoverALostStart(t *testing.T) {
+	a, parent := record.Replicas("a"), record.Replicas(record.Parent)
+	fault := func(kind string, from, to float64, procs, others []string) record.Fault {
+		return record.Fault{Kind: kind, From: from, To: to, Procs: procs, Others: others}
+	}
+	type faults = []record.Fault
+	for name, test := range map[string]struct {
+		excused bool
+		faults  faults
+	}{
+		"a killed replica":               {false, faults{fault(record.Kill, 109, 115, a[:1], nil)}},
+		"one replica of each group":      {false, faults{fault(record.Power, 109, 115, []string{a[0], parent[0]}, nil)}},
+		"a replica cut from its agents":  {false, faults{fault(record.Cut, 105, 115, a[:1], record.Agents("a"))}},
+		"a replica cut from the parent":  {false, faults{fault(record.Cut, 105, 115, a[:1], parent)}},
+		"the parent's leader cut from a": {false, faults{fault(record.Cut, 105, 115, parent[:1], a)}},
+		"another cluster":                {false, faults{fault(record.Kill, 105, 115, append(record.Replicas("c"), "c-agent-1"), nil)}},
+		"a wrong clock":                  {false, faults{fault(record.Clock, 90, 115, append(record.Agents("a"), a...), nil)}},
+		"a short outage before T":        {false, faults{fault(record.Kill, 95, 102, a, nil)}},
+		"an agent that was back in time": {false, faults{fault(record.Kill, 95, 102, []string{"a-agent-1"}, nil)}},
+		"no majority at T":               {true, faults{fault(record.Pause, 109, 113, a[:2], nil)}},
+		"the parent's majority":          {true, faults{fault(record.Kill, 109, 113, parent[:2], nil)}},
+		"a cluster cut from the parent":  {true, faults{fault(record.Cut, 109, 113, a, parent)}},
+		"an agent at T":                  {true, faults{fault(record.Kill, 109, 113, []string{"b-agent-1"}, nil)}},
+		"a restart while another is down": {true, faults{
+			fault(record.Kill, 95, 120, a[:1], nil), fault(record.Kill, 96, 97, a[1:2], nil),
+		}},
+	} {
+		f := honest()
+		f.missStart()
+		f.Faults = test.faults
+		if excused := len(Judge(&f.Record).failures[kept]) == 0; excused != test.excused {
+			t.Errorf("%s: excused is %v", name, excused)
+		}
+	}
+}
+
+func TestOnlyAFailedNodeCoversARequeue(t *testing.T) {
+	for _, test := range []struct {
+		kind, agent string
+		excused     bool
+	}{{record.Power, "a-agent-1", true}, {record.Power, "a-agent-2", false}, {record.Kill, "a-agent-1", false}} {
+		f := honest()
+		f.note(next).Progress = record.Progress{Last: 120}
+		f.run(next, 2, 130, "a01")
+		f.fault(test.kind, 119, 121, test.agent)
+		if excused := len(Judge(&f.Record).failures[requeueOnly]) == 0; excused != test.excused {
+			t.Errorf("%s of %s: excused is %v", test.kind, test.agent, excused)
+		}
+	}
+}
+
+func TestAnOutageDelaysNewsOnlyUntilItIsOver(t *testing.T) {
+	for at, excused := range map[float64]bool{122.9: true, 123.1: false} {
+		f := honest()
+		f.fault(record.Kill, 101, 120, record.Replicas("a")...)
+		f.see(at, plain, record.Running)
+		if got := len(Judge(&f.Record).failures[reallyRuns]) == 0; got != excused {
+			t.Errorf("running at %v: excused is %v", at, got)
+		}
+	}
+}

@@ -1,0 +1,182 @@
+package judge
+
+import (
+	"io"
+	"slices"
+	"testing"
+
+	"tutti/check/record"
+)
+
+// forgeries are changes to the honest record, with the rule that must catch each.
+var forgeries = []struct {
+	rule  *rule
+	forge func(f *forge)
+}{
+	{nearT, func(f *forge) { f.note(flow).Start = 115.1 }},
+	{nearT, func(f *forge) { f.end(flow).History[0].T = 109 }},
+	{loneDies, func(f *forge) { f.erase(flow, 1); f.note(flow).Last = 140.1 }},
+	{partners, func(f *forge) { f.Notes[3].Exit, f.note(flow).Last = new(3), 142.1 }},
+	{partners, func(f *forge) { f.call(record.Cancel, 111, "flow"); f.note(flow).Last = 141.1 }},
+	{holdsGo, func(f *forge) {
+		f.fault(record.Cut, 200, 240, record.Replicas("a")...).Others = record.Replicas(record.Parent)
+		f.call(record.Status, 231, "").Held = 1
+	}},
+	{idle, func(f *forge) { f.Calls[len(f.Calls)-1].Unfree = 1 }},
+
+	{oneJob, func(f *forge) { f.note(plain).Last = 104.01 }},
+	{oneJob, func(f *forge) { f.task("a01", 104.01) }},
+	{oneAttempt, func(f *forge) { f.run(plain, 2, 101.5, "a09") }},
+	{oneAttempt, func(f *forge) { f.run(plain, 1, 130, "a01") }},
+	{notAgain, func(f *forge) { f.run(plain, 2, 130, "a01") }},
+
+	{known, func(f *forge) { f.run(9001, 1, 130, "a01") }},
+	{survives, func(f *forge) { f.submit("lost", 9001, "a") }},
+	{survives, func(f *forge) { f.try("plain").Jobs[0].ID = 9001 }},
+	{oneByKey, func(f *forge) { f.finish("plain", 9001, 130, "a01") }},
+	{oneByID, func(f *forge) { f.see(101, plain, record.Running).Name = "next" }},
+	{unchanged, func(f *forge) { f.try("plain").Outcome = record.Unavailable }},
+	{unchanged, func(f *forge) { f.call(record.Submit, 90, "plain").Outcome = record.Refused }},
+	{sticks, func(f *forge) { f.call(record.Cancel, 95, "plain"); f.see(96, plain, record.Pending) }},
+
+	{noOvertaking, func(f *forge) { f.ask("next").Priority = 1 }},
+	{noOvertaking, func(f *forge) { f.note(plain).Launch = 105 }},
+	{inPlace, func(f *forge) { f.ask("plain").Round, f.ask("plain").Place, f.ask("next").Round = 1, 2, 1 }},
+
+	{found, func(f *forge) { f.call(record.Get, 90, "plain").Code = "not_found" }},
+	{wholeQueue, func(f *forge) { f.call(record.Queue, 125, "") }},
+	{staysOver, func(f *forge) { f.see(103, plain, record.Completed); f.see(104, plain, record.Running) }},
+	{staysOver, func(f *forge) { f.see(103, plain, record.Failed) }},
+	{notEarly, func(f *forge) { f.see(101.7, plain, record.Completed) }},
+	{reallyQueued, func(f *forge) { f.see(101, plain, record.Pending) }},
+	{reallyQueued, func(f *forge) { f.note(flow).Last = 120; f.see(115, flow, record.Waiting) }},
+	{reallyRuns, func(f *forge) { f.see(107.1, plain, record.Running) }},
+	{reallyRuns, func(f *forge) { f.see(98, plain, record.Running) }},
+	{realT, func(f *forge) { f.see(95, flow, record.Promised).T = 108 }},
+	{realT, func(f *forge) { f.see(115, flow, record.Promised).T = 110 }},
+	{noMinority, func(f *forge) {
+		f.fault(record.Pause, 90, 95, "a-replica-1", "a-replica-3")
+		f.see(92, plain, record.Pending)
+	}},
+	{noGuess, func(f *forge) {
+		f.fault(record.Cut, 92, 100, record.Replicas("b")...).Others = record.Replicas(record.Parent)
+		f.see(98, flow, record.Promised).T = 110
+	}},
+	{trueEnd, func(f *forge) { f.Notes[3].Exit = new(3) }},
+	{trueEnd, func(f *forge) { f.end(plain).State = record.Failed }},
+	{trueEnd, func(f *forge) { f.end(plain).State, f.ask("plain").NoRequeue = record.Failed, true }},
+	{trueEnd, func(f *forge) { f.end(plain).State = record.Timeout }},
+	{trueEnd, func(f *forge) {
+		f.end(next).State, f.ask("next").After, f.ask("next").AfterKind = record.Cancelled, "plain", "ok"
+	}},
+
+	{kept, (*forge).missStart},
+	{kept, func(f *forge) { f.end(flow).History = []record.Event{{At: 91, T: 100}, {At: 95, T: 110}} }},
+	{pinned, func(f *forge) {
+		f.ask("flow").Fixed, f.end(flow).History = true, []record.Event{{At: 91, T: 120}, {At: 95, T: 110}}
+	}},
+	{finishes, func(f *forge) { f.end(plain).State = record.Pending }},
+	{prompt, func(f *forge) { f.fault(record.Kill, 90, 95, "a-replica-1"); f.call(record.Status, 91, "").Back = 93.1 }},
+	{prompt, func(f *forge) { f.call(record.Queue, 200, "").Back = 202.1 }},
+
+	{requeueOnly, func(f *forge) { f.note(plain).Exit = nil; f.run(plain, 2, 130, "a01") }},
+	{rightNodes, func(f *forge) { f.ask("plain").Pieces[0].GPUs = 1 }},
+	{rightNodes, func(f *forge) { f.ask("plain").Pieces[0].Nodes = 2 }},
+	{notBefore, func(f *forge) { f.ask("plain").Begin = 101 }},
+	{withinLimit, func(f *forge) { f.note(next).Last = 170.1 }},
+	{stops, func(f *forge) { f.call(record.Cancel, 94, "plain") }},
+	{freshWord, func(f *forge) { f.note(flow).Rendezvous = "other" }},
+	{freshWord, func(f *forge) { f.note(next).Rendezvous = f.note(plain).Rendezvous }},
+
+	{wholeArray, func(f *forge) { f.ask("array").Tasks = 3 }},
+	{wholeArray, func(f *forge) { f.note(task1).Index = 0 }},
+	{throttled, func(f *forge) { f.ask("array").Throttle, f.note(task0).Last = 1, 124.5 }},
+	{waits, func(f *forge) { f.ask("next").After, f.ask("next").AfterKind = "plain", "notok" }},
+	{waits, func(f *forge) { f.ask("next").After, f.ask("next").AfterKind, f.note(plain).Last = "plain", "any", 105 }},
+	{staysHeld, func(f *forge) { f.call(record.Hold, 99.9, "plain"); f.call(record.Release, 101, "plain") }},
+	{staysHeld, func(f *forge) { f.call(record.Hold, 123.9, "array"); f.run(task1, 2, 127, "a03") }},
+	{staysHeld, func(f *forge) { f.ask("plain").Held = true }},
+	{onlyOnce, func(f *forge) { f.ask("plain").NoRequeue = true; f.run(plain, 2, 130, "a01") }},
+
+	{notDrained, func(f *forge) { f.upkeep(record.Drain, 103, 0) }},
+	{shownDrained, func(f *forge) { f.upkeep(record.Drain, 200, 0); f.call(record.Nodes, 201, "") }},
+	{notInWindow, func(f *forge) { f.upkeep(record.Book, 103, 165) }},
+	{reported, func(f *forge) { f.upkeep(record.Book, 104.5, 105) }},
+
+	{underQuota, func(f *forge) {
+		f.try("plain").User = record.Quota
+		f.call(record.Queue, 90, "", slices.Repeat([]record.Seen{{ID: plain, Name: "plain"}}, record.MaxJobs+1)...)
+	}},
+	{underRate, func(f *forge) {
+		for range record.MaxRate + 2 {
+			f.call(record.Get, 90, "plain").User = record.Hasty
+		}
+	}},
+	{noRefusal, func(f *forge) { f.call(record.Cancel, 90, "plain").Outcome = record.Refused }},
+
+	{wholeHistory, func(f *forge) { f.call(record.All, 200, "") }},
+	{notUnder, func(f *forge) { f.end(flow).State, f.end(flow).NodeSeconds = record.Cancelled, 2 }},
+	{notOver, func(f *forge) { f.end(plain).NodeSeconds = 3.1 }},
+	{addsUp, func(f *forge) { f.call(record.Usage, 500, "").NodeSeconds = 11 }},
+
+	{wholeSlurm, func(f *forge) { f.call(record.Queue, 125, "").Via = record.Slurm }},
+	{wholeSlurm, func(f *forge) { f.call(record.Nodes, 90, "").Nodes = record.NodesOf("a") }},
+	{failsCleanly, func(f *forge) {
+		c := f.call(record.Queue, 90, "")
+		c.Via, c.Outcome, c.Printed = record.Slurm, record.Unknown, true
+	}},
+	{failsCleanly, func(f *forge) {
+		c := f.call(record.Queue, 90, "")
+		c.Via, c.Outcome, c.Back = record.Slurm, record.Unknown, 101
+	}},
+	{oneBatch, func(f *forge) { f.try("plain").Via = record.Slurm; f.finish("plain", 9001, 130, "a01") }},
+	{scancel, func(f *forge) {
+		f.call(record.Cancel, 95, "plain").Via = record.Slurm
+		f.see(96, plain, record.Pending)
+	}},
+
+	{rankOnce, func(f *forge) { f.task("a01", 101); f.task("a01", 101) }},
+	{rankOnce, func(f *forge) { f.task("a09", 101) }},
+	{wholeStep, func(f *forge) { f.note(plain).Step = new(0) }},
+	{wholeStep, func(f *forge) { f.task("a01", 101); f.note(plain).Step = new(1) }},
+	{tasksDie, func(f *forge) { f.task("a01", 109.1) }},
+	{scriptOnce, func(f *forge) { f.ask("flow").Hetjob = true }},
+}
+
+func TestAnHonestRecordBreaksNoRule(t *testing.T) {
+	for r, failures := range Judge(&honest().Record).failures {
+		t.Errorf("%s: %v", r.text, failures)
+	}
+}
+
+func TestEachRuleCatchesItsForgeries(t *testing.T) {
+	forged := map[*rule]bool{}
+	for i, forgery := range forgeries {
+		f := honest()
+		forgery.forge(f)
+		if forged[forgery.rule] = true; len(Judge(&f.Record).failures[forgery.rule]) == 0 {
+			t.Errorf("forgery %d got past %q", i, forgery.rule.text)
+		}
+	}
+	for _, r := range rules {
+		if !forged[r] {
+			t.Errorf("nothing is forged for %q", r.text)
+		}
+	}
+}
+
+func TestAPassNeedsEveryPromiseCheckedAndKept(t *testing.T) {
+	verdict := Judge(&honest().Record)
+	if verdict.Report(io.Discard, 1) {
+		t.Error("a record with no steps or drains passed")
+	}
+	for _, r := range rules {
+		verdict.check(r, true, "")
+	}
+	if !verdict.Report(io.Discard, 1) {
+		t.Error("a record that kept every promise did not pass")
+	}
+	if verdict.check(kept, false, "missed"); verdict.Report(io.Discard, 1) {
+		t.Error("a record with a failure passed")
+	}
+}
