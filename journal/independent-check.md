@@ -277,7 +277,7 @@ rolling restart with growth, and a destroyed machine. Each ran twice, with the s
 | Node-hours | A workflow was charged 12 node-seconds for 25, when one agent's disk was slow. | The parent's archive had its own sum, which ignored what the agents had measured. |
 | A wrong end | A job was `failed`, with "the script's launcher died", after its order came 3.99 s into a window of 4. | A node without the script closed its pipe before it could say that it was too late: `cmp.Or` evaluates every argument. A test shows the same silence before the fix. |
 | Appointments | A leader that was cut only from its agents cost two starts in the 5 s before it handed over. Both jobs ran later. | Not fixed. The manual now says it. |
-| Steps | A job timed out although its tasks had ended, 5 s after a cut of 28 s had healed. | Probably TCP's ever slower retries. Not fixed, and the manual now says it. |
+| Steps | A job timed out although its tasks had ended, 5 s after a cut of 28 s had healed. | TCP's ever slower retries. They are [now kept short](steps.md#after-a-cut), from Linux 6.15. |
 | Arrays | A task started 3 s after its array was held. It had been starting, and was requeued. | A hold passed over tasks that had begun. It [now reaches them](waiting-outside-the-queue.md#a-hold-that-comes-too-late-for-an-attempt). |
 
 **One rule was replaced, in two steps.** "Tasks die within 7 s of their script" failed when the task's machine was cut off, and again when the

@@ -75,6 +75,30 @@ Ports still follow from the word unless every script's agent has found one, so t
 With every second port from 20000 to 31999 taken, we ran 100 `no_requeue` hetjobs, 100 workflows and 100 ordinary jobs. The last two
 kinds bind `TUTTI_PORT`. At 6c676a5, 51, 44 and 56 of them failed. Now none does.
 
+## After a cut
+
+A job timed out although its tasks had ended, 5 s after a cut of 28 s had healed. TCP doubles its pause at each try. We reproduced
+it with two nodes in network namespaces, on Linux 7.3, by taking one off their bridge. Each figure is one run, from the heal until `srun` returned.
+
+| during the cut | cut | at 6c676a5 | now |
+| --- | --- | --- | --- |
+| the tasks end | 28 s | 27.4 s | 0.2 s |
+| the tasks end | 125 s | 94.3 s | 0.4 s |
+| the tasks end | 290 s | 49.8 s | 0.4 s |
+| a step begins | 28 s | 7.7 s | 0.1 s |
+| a task writes 39 MB | 290 s | not run | 0.6 s |
+
+| option | against it |
+| --- | --- |
+| heartbeats, and a stream that resumes on a new connection | It would work on any kernel. But it needs acknowledgements and a replay buffer, must tell a dead caller from a replaced connection, and changes what old and new nodes say to each other. Not built. |
+| `TCP_RTO_MAX_MS` of 1 s, for good | Built, and wrong. A step whose reader was slow was reset by a cut of 28 s: the kernel gives up after 15 probes of a closed window, whatever the time limit. |
+| the same, only while data is being sent again (chosen) | Each connection looks at its state twice a second. It needs Linux 6.15, and does nothing for a window that was closed. |
+
+A dial now times out after a few packets and is tried afresh, which any kernel allows.
+
+A wrong guess was that a node closes its socket when its tasks end, so that the kernel would drop their exit after 100 s.
+The shepherd already waits for the caller.
+
 ## What went wrong
 
 - **A short job took twice as long.** `submit --wait` of `true` on three agents went from 110 ms to

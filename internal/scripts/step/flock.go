@@ -3,7 +3,6 @@ package step
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -62,7 +61,7 @@ func (f *flock) connect(ctx context.Context) error {
 		f.link, f.close = NewLink(in, out), out.Close
 		return shepherd.Start()
 	}
-	conn, err := f.dial(ctx, net.Dialer{})
+	conn, err := f.dial(ctx, net.Dialer{Control: giveUpSoon})
 	if err == nil {
 		f.link, f.close = NewLink(conn, conn), conn.Close
 	}
@@ -75,9 +74,8 @@ func (f *flock) dial(ctx context.Context, dialer net.Dialer) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	dialer.KeepAliveConfig = keepAlive
 	for began := time.Now(); ; time.Sleep(redial) {
-		conn, err := (&tls.Dialer{NetDialer: &dialer, Config: config}).DialContext(ctx, "tcp", f.door.Address)
+		conn, err := knock(ctx, dialer, f.door.Address, config)
 		if err == nil {
 			return conn, nil
 		}

@@ -38,12 +38,7 @@ const (
 
 	// largestMessage has room for the roster of a million nodes.
 	largestMessage = 64 << 20
-	// probe is how often the kernel tests a quiet connection.
-	probe = 15 * time.Second
 )
-
-// keepAlive makes both ends of a quiet connection outlast a cut of Patience. Go's own gives up in half that.
-var keepAlive = net.KeepAliveConfig{Enable: true, Idle: probe, Interval: probe, Count: int(Patience/probe) + 1}
 
 // A Link carries messages. Any goroutine may send, and one receives.
 type Link struct {
@@ -120,21 +115,6 @@ func DoorOfPiece(order *wire.StartShare, piece int) *wire.Door {
 		Address: net.JoinHostPort(meeting.Leads[piece], strconv.Itoa(jobenv.Port(order, piece))),
 		Key:     meeting.Rendezvous + strconv.Itoa(piece),
 	}
-}
-
-// Guard makes a door of a TCP listener, with a configuration from Lock.
-func Guard(listener net.Listener, lock *tls.Config) net.Listener {
-	return tls.NewListener(patientListener{listener}, lock)
-}
-
-type patientListener struct{ net.Listener }
-
-func (l patientListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err == nil {
-		_ = conn.(*net.TCPConn).SetKeepAliveConfig(keepAlive) // It fails only if the caller is gone.
-	}
-	return conn, err
 }
 
 // Lock returns a configuration with which each end of a connection proves that it
