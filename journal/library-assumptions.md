@@ -86,7 +86,7 @@ We ran the same scripts on Tutti and on Slurm 22.05.8, with an accounting databa
 
 `govulncheck`, with the database of 5 November 2026, finds 13 flaws that a build with Go 1.26.8 can reach, all in the
 standard library. One can crash an HTTP/2 server, and the database has them all mended by Go 1.26.10. Checked as
-for Go 1.27.3, it finds none. No flaw in another module is reachable.
+for Go 1.27.3, it finds none. No flaw in another module is reachable. So [the release](the-release-build.md) is built with that.
 
 ## Plumbing
 

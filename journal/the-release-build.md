@@ -3,6 +3,11 @@
 `packaging/release` is `go build` and `dpkg-deb`, and no packaging tool was tried. Two builds of one commit, one of them from
 a fresh clone with an empty build cache, gave the same bytes: a 29 MB binary and an 11 MB package. The Arm build was made, but not run.
 
+**The script names its Go.** The installed 1.26.8 has [13 reachable flaws](library-assumptions.md#known-flaws-in-what-we-build-with), and
+the manual only advised a newer one. A `go` line in `go.mod` would stop `go build` wherever Go may not fetch another version, and a
+`toolchain` line is ignored there. So the script sets `GOTOOLCHAIN`, to 1.27.3, which was the patched version that we could get.
+`.ci/run` still tests with the installed Go, and runs only the demo on the release's. The whole suite was run once with it.
+
 **Static has a cost.** Without cgo, Go reads accounts only from `/etc/passwd`, and a centre keeps its users in a directory
 service. The agent would have found no owner for any script. This was seen by reading, since the demo runs as a local
 account. The watchdog now asks `getent` and `id`.
