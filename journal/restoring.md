@@ -30,6 +30,17 @@ We chose the last. Arrays give out ids fastest: 10,101 took 63 ms at best, with 
 second. The allowance is 250,000 a second for the whole time, and a million more. That keeps ids below 2^53, where JavaScript
 can hold them, until restored backups' ages add up to about 13 months.
 
+Slurm's ids have 32 bits, so we looked again for a shorter jump, and changed nothing. An id is a job's number times 1,000, so
+32 bits hold 4.3 million numbers, which the allowance passes when a backup is 14 s old.
+
+| Option | Against it |
+| --- | --- |
+| Limit how fast ids are given out, and skip only that | Even 10 a second passes 32 bits with a backup of five days, and one array of 20,000 takes half an hour's worth |
+| Read the counters when the old disks are still there | A disk cannot tell that it is old, and on separate machines none is in the folder |
+| Reserve ids in blocks, and note each in the site's folder or on the agents | Schedulers could give out no id while that place is out of reach, and it may be lost too |
+
+An id that is used twice silently names the wrong job in a cancel or a dependency, which is worse than a long one.
+
 ## Replicas that were missed
 
 One replica with its old folder would win its group's election, and undo the restore for that scheduler alone. So a restore

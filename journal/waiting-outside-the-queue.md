@@ -36,6 +36,13 @@ a leader that has been replaced would not know of the newest ids.
 A chain of 10,000 fell in 0.11 s within one cluster, and in 10 s when every link crossed schedulers, which costs a commit for
 each. The slowest status answer meanwhile took 25 ms.
 
+## No singleton
+
+Slurm's `--dependency=singleton` waits for the owner's earlier jobs of the same name. Within one scheduler it could be turned into
+`afterany`. But such jobs may be on any cluster, or be hetjobs at the parent, and a script that names no cluster does not choose.
+Every submission would have to ask all the schedulers, and two at once could each miss the other. Keeping to one scheduler would
+silently run together what the owner meant to keep apart. So it is still refused.
+
 ## A cancelled workflow has not ended
 
 The parent archives a cancelled workflow at once, while its pieces may run on. That would start dependents beside them, and
