@@ -25,7 +25,7 @@ func (t *trial) judgeCharge(j *job) {
 	}
 	for _, a := range j.attempts {
 		for i, piece := range j.Pieces {
-			least += float64(piece.Nodes) * max(0, surelyUsed(j, a, i)-leeway)
+			least += float64(piece.Nodes) * max(0, t.surelyUsed(j, a, i)-leeway)
 			most += float64(piece.Nodes) * (j.late.deadline(lastUse(j, a, i), leeway) - a.launch + leeway)
 		}
 	}
@@ -42,16 +42,34 @@ func (t *trial) judgeCharge(j *job) {
 }
 
 // surelyUsed is how long a piece's script ran, its grace included. In a hetjob's other pieces, it goes by their tasks.
-func surelyUsed(j *job, a *attempt, piece int) (seconds float64) {
+func (t *trial) surelyUsed(j *job, a *attempt, piece int) (seconds float64) {
 	for _, note := range a.notes() {
 		if note.Piece == piece {
-			seconds = max(seconds, note.Last-note.Start)
+			seconds = max(seconds, t.chargedUntil(note)-note.Start)
 		}
 	}
 	if j.Hetjob && j.completed(a) && seconds > 0 {
 		seconds = max(seconds, a.scripts[0].Last-a.scripts[0].Start)
 	}
 	return seconds
+}
+
+// chargedUntil is a process's end or, if it went down with its agent, when the cluster lost touch.
+// If a replica failed at the same time, it may have been the leader, and 30 s more are free.
+func (t *trial) chargedUntil(note *record.Note) float64 {
+	cluster, agent, _ := record.Locate(note.Nodes[0])
+	if !t.during(lost, agent).touch(note.Last, note.Last+blur) {
+		return note.Last
+	}
+	until := note.Last
+	for _, silence := range t.during(out, agent) {
+		if silence.from <= note.Last+blur && note.Last <= silence.to {
+			if until = silence.from; t.during(touched, cluster).touch(silence.from, silence.to) {
+				until -= 30
+			}
+		}
+	}
+	return until
 }
 
 // lastUse is the last moment at which a piece may have had its nodes.

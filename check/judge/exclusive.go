@@ -87,12 +87,10 @@ func (t *trial) judgeAttempts(j *job) {
 
 func (t *trial) judgeRequeues(j *job) {
 	for i, a := range j.attempts {
-		if i == len(j.attempts)-1 {
-			break
-		}
-		t.check(requeueOnly, t.spoilt(j, a), "%v attempt %d, from %.2f to %.2f, was run again", j, a.number, a.from, a.to)
+		last := i == len(j.attempts)-1
+		t.check(requeueOnly, last || t.spoilt(j, a), "%v attempt %d, from %.2f to %.2f, was run again", j, a.number, a.from, a.to)
 		if j.completed(a) {
-			t.check(notAgain, t.unreported(j, a) || j.Workflow() && spoiltStart(j, a.launch), "%v completed at %.2f, and ran again", j, a.to)
+			t.check(notAgain, last || t.unreported(j, a) || j.Workflow() && spoiltStart(j, a.launch), "%v completed at %.2f, and ran again", j, a.to)
 		}
 	}
 }

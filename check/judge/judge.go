@@ -70,6 +70,8 @@ type trial struct {
 	orders map[string]*order
 	byID   map[uint64]*job
 	jobs   []*job
+
+	excusedStarts int
 }
 
 func (v *Verdict) check(r *rule, ok bool, format string, args ...any) {
@@ -82,7 +84,6 @@ func (v *Verdict) check(r *rule, ok bool, format string, args ...any) {
 func Judge(r *record.Record) *Verdict {
 	t := &trial{Verdict: &Verdict{checks: map[*rule]int{}, failures: map[*rule][]string{}}, weather: newWeather(r.Faults)}
 	t.arrange(r)
-	t.summary = fmt.Sprintf("%d calls, %d jobs, %d scripts and tasks, %d faults", len(r.Calls), len(t.jobs), len(r.Notes), len(r.Faults))
 	for _, j := range t.jobs {
 		for _, apply := range []func(*job){
 			t.judgeStarts, t.judgePartners, t.judgeAttempts, t.judgeRequeues, t.judgeAppointments, t.judgeEnd,
@@ -102,6 +103,8 @@ func Judge(r *record.Record) *Verdict {
 	for _, apply := range []func(){t.judgeNodes, t.judgeRendezvous, t.judgeRest, t.judgeRank, t.judgeRounds, t.judgeRate, t.judgeUsage} {
 		apply()
 	}
+	t.summary = fmt.Sprintf("%d calls, %d jobs, %d scripts and tasks, %d faults. Starts lost with an excuse: %d",
+		len(r.Calls), len(t.jobs), len(r.Notes), len(r.Faults), t.excusedStarts)
 	return t.Verdict
 }
 

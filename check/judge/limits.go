@@ -7,7 +7,7 @@ import (
 var (
 	underQuota = newRule(limits, "no listing has over max_jobs of a user's jobs")
 	underRate  = newRule(limits, "a burst keeps to max_rate")
-	noRefusal  = newRule(limits, "a sound request is refused only at a limit, or if it is too late to hold")
+	noRefusal  = newRule(limits, "a sound request is refused only at a limit, or if it comes too late")
 )
 
 func (t *trial) judgeQuota(call *record.Call) {
@@ -28,7 +28,8 @@ func (t *trial) judgeRefusal(call *record.Call) {
 		return
 	}
 	allowed := call.Op == record.Submit && call.User == record.Quota || call.Op == record.Hold || call.Op == record.Release
-	t.check(noRefusal, allowed && call.Code == "failed_precondition", "%s of %s at %.2f: %s", call.Op, call.Name, call.Sent, call.Error)
+	over := call.Op == record.Book && call.Back > call.Until-slack
+	t.check(noRefusal, over || allowed && call.Code == "failed_precondition", "%s of %s at %.2f: %s", call.Op, call.Name, call.Sent, call.Error)
 }
 
 // judgeRate allows a second's worth at once. Each new leader may allow that afresh.

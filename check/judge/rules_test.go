@@ -113,9 +113,11 @@ var forgeries = []struct {
 		}
 	}},
 	{noRefusal, func(f *forge) { f.call(record.Cancel, 90, "plain").Outcome = record.Refused }},
+	{noRefusal, func(f *forge) { f.upkeep(record.Book, 200, 210); f.Calls[len(f.Calls)-1].Outcome = record.Refused }},
 
 	{wholeHistory, func(f *forge) { f.call(record.All, 200, "") }},
 	{notUnder, func(f *forge) { f.end(flow).State, f.end(flow).NodeSeconds = record.Cancelled, 2 }},
+	{notUnder, func(f *forge) { f.fault(record.Power, 102, 105, "a-agent-1"); f.end(plain).NodeSeconds = 1 }},
 	{notOver, func(f *forge) { f.end(plain).NodeSeconds = 3.1 }},
 	{addsUp, func(f *forge) { f.call(record.Usage, 500, "").NodeSeconds = 11 }},
 

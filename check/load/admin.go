@@ -64,7 +64,7 @@ func (p *player) drains(dice *rand.Rand) {
 func (p *player) windows(dice *rand.Rand) {
 	for n := 1; record.Sleep(p.playing, between(dice, 10, 20)); n++ {
 		call := upkeep(dice, record.Book, n)
-		call.From = record.Now() + pick(dice, 0.5, 1, 20)
+		call.From = record.Now() + pick(dice, 0.1, 0.1, 20)
 		call.Until = call.From + 6
 		p.insist(p.admin, call)
 	}
