@@ -31,6 +31,9 @@ const (
 
 func hostAgents(dir folder.Folder, host string) {
 	s, first := must(site.Load(dir.SiteFile())), must(strconv.Atoi(host))*agentsPerHost
+	if err := dir.Number(s); err != nil {
+		panic(err)
+	}
 	failed := make(chan error)
 	for _, addr := range folder.Agents(s, 1)[first : first+agentsPerHost] {
 		go func() {
@@ -55,8 +58,12 @@ func upWithManyAgents(b *testing.B) *rig {
 		check(b, cmd.Start())
 		b.Cleanup(func() { _ = cmd.Wait() })
 	}
+	deadline := time.Now().Add(time.Minute)
 	for _, p := range must(dir.Processes()) {
 		for p.IsAgent() && must(p.Holder()) == 0 {
+			if time.Now().After(deadline) {
+				b.Fatalf("%s has not started", p.Name())
+			}
 			time.Sleep(10 * time.Millisecond)
 		}
 	}
