@@ -119,3 +119,19 @@ func TestRetryAfterALostReplyMakesOneJob(t *testing.T) {
 		t.Errorf("the scripts wrote %q and %q", workflow, ordinary)
 	}
 }
+
+// A leader that is this new does not hand over, so only its followers can carry the start.
+func TestLeaderThatKeepsOnlyItsFollowersCostsNoStart(t *testing.T) {
+	for name, group := range map[string]int{"parent": parent, "cluster": ash} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			promise := s.promise(s.spec(4, time.Minute, "echo $TUTTI_ATTEMPT >> ash", "echo $TUTTI_ATTEMPT >> birch"), 4*time.Second)
+			heal := must(s.Strand(must(s.Leader(s.ctx, group))(t)))(t)
+			if onAsh, onBirch := s.read("ash"), s.read("birch"); onAsh != "1" || onBirch != "1" {
+				t.Errorf("the scripts ran in attempts %q and %q", onAsh, onBirch)
+			}
+			check(t, heal())
+			s.finish(promise.Id, tuttiv1.State_STATE_COMPLETED)
+		})
+	}
+}

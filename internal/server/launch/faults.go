@@ -169,6 +169,12 @@ func (s *Site) Isolate(addrs ...core.Addr) (Undo, error) {
 	return s.hook(addrs, &daemon.Faults{Islands: [][]core.Addr{addrs}})
 }
 
+// Strand cuts a replica off from all but the other replicas of its group.
+func (s *Site) Strand(replica core.Addr) (Undo, error) {
+	group := slices.DeleteFunc(s.Addrs(), func(a core.Addr) bool { return a.Peer != replica.Peer })
+	return s.hook([]core.Addr{replica}, &daemon.Faults{Islands: [][]core.Addr{group}})
+}
+
 // Skew sets processes' wall clocks wrong.
 func (s *Site) Skew(by time.Duration, addrs ...core.Addr) (Undo, error) {
 	return s.hook(addrs, &daemon.Faults{Skew: by})
