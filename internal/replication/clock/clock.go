@@ -46,9 +46,11 @@ type Clock struct {
 	pedigree *wire.Pedigree
 	epoch    uint64
 	// floor is the latest time saved before this run, below which it never guesses.
-	floor   core.Time
-	stepped bool
-	leader  int
+	floor core.Time
+	// agreedFloor is floor if that time was agreed. Wall clocks that read earlier at the start are wrong.
+	agreedFloor core.Time
+	stepped     bool
+	leader      int
 
 	// sources holds the other replicas that this one may ask, by group and
 	// then by replica.
@@ -80,13 +82,25 @@ func New(config Config) *Clock {
 				c.pedigree = saved.Pedigree
 			}
 		} else {
-			guess := world.Wall() + core.Time(saved.Site-saved.Wall)
-			c.offset.set(max(guess, c.floor).Sub(now))
-			c.pedigree = &wire.Pedigree{Floored: guess < c.floor}
+			c.guessAfterBoot(saved, now)
 		}
 	}
 	c.changed()
 	return c
+}
+
+// guessAfterBoot takes the wall clock, less the error that it last had. A time that
+// was never agreed gains nothing by a boot: the group goes back to its own guess,
+// and one that was known to be wrong still is.
+func (c *Clock) guessAfterBoot(saved *wire.SavedClock, now core.Time) {
+	guess, floored := c.World.Wall()+core.Time(saved.Site-saved.Wall), false
+	if saved.Pedigree.GetTrust() == agreed {
+		c.agreedFloor = c.floor
+	} else {
+		guess, floored = guess-core.Time(saved.Pedigree.GetMoved()), saved.Pedigree.GetFloored()
+	}
+	c.offset.set(max(guess, c.floor).Sub(now))
+	c.pedigree = &wire.Pedigree{Floored: floored || guess < c.floor}
 }
 
 // Now returns site time. While this replica leads and is Ready, it never goes

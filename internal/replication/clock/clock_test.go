@@ -266,3 +266,47 @@ func TestTimersNeverWakeEarly(t *testing.T) {
 		}
 	}
 }
+
+// blackout reboots every machine, and runs the site for a while after an outage.
+func (s *testSite) blackout(outage, up time.Duration) {
+	s.each((*machine).reboot)
+	s.run(outage)
+	s.start()
+	s.run(up)
+}
+
+func TestAClockThatGaveItselfAwayStaysInDoubtThroughAnotherBlackout(t *testing.T) {
+	for group := range 2 {
+		s := settled(t, 1)
+		s.each(func(m *machine) { m.skew = -20 * time.Second }, group)
+		s.blackout(10*time.Second, 3*time.Second)
+		s.blackout(time.Minute, tieWait+3*time.Second)
+		s.expectError(0, 5*time.Millisecond)
+	}
+}
+
+func TestAnotherBlackoutDoesNotTurnATieIntoAMajority(t *testing.T) {
+	s := settled(t, 1)
+	s.each(func(m *machine) { m.skew = -20 * time.Second }, 1)
+	s.blackout(time.Minute, tieWait+5*time.Second)
+	s.expectError(-20*time.Second, 5*time.Millisecond)
+	s.blackout(time.Minute, tieWait+3*time.Second)
+	s.each(func(m *machine) { m.skew = 0 })
+	s.run(5 * time.Second)
+	s.expectError(0, 5*time.Millisecond)
+}
+
+func TestASiteThatResumedAtItsSavedTimeWaitsForSoundWallClocks(t *testing.T) {
+	s := settled(t, 2)
+	s.each(func(m *machine) { m.skew = -2 * time.Minute })
+	s.blackout(time.Minute, time.Second)
+	if !s.inStep(1) || !s.inStep(2) {
+		t.Error("not in step")
+	}
+	// By now the wrong clocks have passed the saved time.
+	s.run(5 * time.Minute)
+	s.expectError(-time.Minute-checkpointGap/2, checkpointGap)
+	s.each(func(m *machine) { m.skew = 0 })
+	s.run(5 * time.Second)
+	s.expectError(0, 5*time.Millisecond)
+}

@@ -84,11 +84,11 @@ func (c *Clock) findReference(now core.Time) (reference, bool) {
 	if ref.offset, ok = majority(b.agreed, groups); !ok {
 		ref.basis = wire.Reference_BASIS_LIKELY
 		if ref.offset, ok = majority(b.agreed, len(b.agreed)); !ok {
-			ref.offset, ok = majority(b.all.best(), groups)
+			ref.offset, ok = majority(b.all.sound, groups)
 		}
 	}
 	wall, wallsAgree := majority(b.walls, groups)
-	if !ok && wallsAgree && len(b.agreed) == 0 && now.Add(wall) >= c.floor {
+	if !ok && wallsAgree && len(b.agreed) == 0 && now.Add(wall) >= c.floor && c.startedAt.Add(wall) >= c.agreedFloor {
 		// A guess allows for the error that its wall clock had, which may have been mended.
 		ref.offset, ok = wall, true
 	}
@@ -96,8 +96,9 @@ func (c *Clock) findReference(now core.Time) (reference, bool) {
 		c.untiedAt = now
 	}
 	if !ok {
-		tied := now.Sub(c.untiedAt)
-		return reference{offset: median(largest(b.all.best()))}, tied >= absentWait || tied >= tieWait && b.all.count() == groups
+		// Guesses that are known to be wrong can be a majority, but not an agreed time.
+		most, tied := largest(b.all.best()), now.Sub(c.untiedAt)
+		return reference{offset: median(most)}, 2*len(most) > groups || tied >= absentWait || tied >= tieWait && b.all.count() == groups
 	}
 	if len(largest(b.walls)) < groups || (wall-ref.offset).Abs() < agreement {
 		c.wallsDoubtedAt = now
