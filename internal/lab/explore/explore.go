@@ -107,6 +107,10 @@ func (r *run) play(seed uint64, log io.Writer) (*record.Record, error) {
 	r.sim.Heal()
 	r.healedAt = r.sim.Now()
 	stuck := r.drain(idleRows)
+	var charges bill
+	if stuck == nil {
+		charges, stuck = r.readBill()
+	}
 	played, err := r.sim.Finish()
 	if err != nil {
 		return nil, err
@@ -117,7 +121,7 @@ func (r *run) play(seed uint64, log io.Writer) (*record.Record, error) {
 	if err := r.checkEnds(played); err != nil {
 		return played, err
 	}
-	return played, checkLeases(played)
+	return played, errors.Join(checkLeases(played), charges.check(played))
 }
 
 // Many plays count seeds from first, on several goroutines, until ctx ends. It

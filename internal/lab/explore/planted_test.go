@@ -38,6 +38,10 @@ var bugs = []bug{
 	{"a new session awaits nothing", "scheduling/lobby/watch.go", "if len(awaits) > 0 {", "if false {"},
 	{"a held workflow negotiates", "scheduling/parent/negotiate.go", "wanted && w.open() &&", "wanted &&"},
 	{"clusters keep the old priority", "scheduling/child/part.go", "pt == nil || pt.Priority == m.Priority", "true"},
+	{"a partial start is free", "scheduling/jobspec/summary.go", "return run.GetNodeSeconds()", "return 0"},
+	{"a lost agent's outage is charged", "scheduling/fleet/charge.go", "s.agent.lostAt.Sub(start)", "time.Hour+start.Sub(start)"},
+	{"a new leader forgets what was used", "scheduling/fleet/rows.go", "f.runs[r.ID] = r", "f.runs[r.ID], row.NodeSeconds = r, 0"},
+	{"a requeued workflow's attempts are free", "scheduling/parent/end.go", "NodeSeconds: w.used(),", "NodeSeconds: 0 * w.used(),"},
 	{"sessions deliver out of order", "replication/session/stream.go", "if segment.Number > in.received+1 {", "if false {"},
 }
 

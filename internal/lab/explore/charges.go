@@ -1,0 +1,149 @@
+package explore
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/lab/record"
+	"tutti/internal/lab/sim"
+	"tutti/internal/lab/trace"
+)
+
+// What docs/scheduling.md allows a charge, in seconds.
+const (
+	// rounding is by how much each node of a piece that started whole may be off.
+	rounding = 0.5
+	// noticing is how long a scheduler takes to miss an agent, or to find it again.
+	noticing = 3
+	// unnoted is how much is free if a leader is lost together with an agent.
+	unnoted = 30 + noticing
+	// launching is how long a share may run without its scheduler knowing that it began.
+	launching = 4
+)
+
+// A bill is what the site says that its jobs used, in node-seconds.
+type bill struct {
+	// jobs is from the history, by job number, and users from fair-share, over all clusters.
+	jobs  map[uint64]*tuttiv1.Summary
+	users map[string]float64
+}
+
+// readBill asks an idle site, whose history fits on one page.
+func (r *run) readBill() (bill, error) {
+	b := bill{map[uint64]*tuttiv1.Summary{}, map[string]float64{}}
+	for group := range len(r.site.Clusters) + 1 {
+		history, err := sim.Ask[*tuttiv1.HistoryResponse](r.sim, group, &tuttiv1.HistoryRequest{})
+		if err != nil {
+			return b, fmt.Errorf("reading the history: %w", err)
+		}
+		for _, job := range history.Jobs {
+			b.jobs[job.Id] = job
+		}
+		if group == core.ParentGroup {
+			continue
+		}
+		shares, err := sim.Ask[*tuttiv1.ShareResponse](r.sim, group, &tuttiv1.ShareRequest{})
+		if err != nil {
+			return b, fmt.Errorf("reading fair-share: %w", err)
+		}
+		for _, standing := range shares.Standings {
+			b.users[standing.User] += standing.Usage
+		}
+	}
+	return b, nil
+}
+
+// check holds each job's charge against what its nodes ran, and fair-share against the
+// charges. Every run must have ended.
+func (b bill) check(played *record.Record) error {
+	charged := map[string]float64{}
+	for _, submit := range played.Submits {
+		var least, most float64
+		for _, run := range played.Runs {
+			if run.ID == submit.ID {
+				low, high := owed(played, run, submit)
+				least, most = least+low, most+high
+			}
+		}
+		got := b.jobs[submit.Job].GetNodeSeconds()
+		if got < least || got > most {
+			return fmt.Errorf("%s is charged %.1f node-seconds, but used from %.1f to %.1f", submit.ID, got, least, most)
+		}
+		charged[submit.User] += got
+	}
+	for _, user := range users {
+		// Usage has decayed for minutes, of a half-life of days.
+		if math.Abs(b.users[user]-charged[user]) > 0.01*charged[user] {
+			return fmt.Errorf("%s is charged %.1f node-seconds, but fair-share counts %.1f", user, charged[user], b.users[user])
+		}
+	}
+	return nil
+}
+
+// owed bounds the charge for a run. The bounds are close unless the agents' word of its end may have been lost.
+func owed(played *record.Record, run record.Run, job record.Submit) (least, most float64) {
+	nodes, lastStart, firstEnd := float64(run.Count), *cmp.Or(run.LastStart, &run.Start), *run.End-record.MergeWithin.Seconds()
+	// A line may join agents, and only one of them is known to have run to its end.
+	least, most = (nodes-1)*max(0, firstEnd-lastStart)+*run.End-lastStart, nodes*(*run.End-run.Start)
+	for _, t := range troubles(played.Faults, run.Cluster) {
+		// Silence ends nothing before the first lease or the limit has run out.
+		writtenOff := t.until > run.Start+min(core.LeaseStep.Seconds(), job.Limit)
+		if t.from > *run.End+noticing || t.until < firstEnd || !t.agentsDied && !writtenOff {
+			continue
+		}
+		inTouch := min(t.from, firstEnd) - lastStart
+		if most += nodes * noticing; t.leaderStruck {
+			inTouch, most = inTouch-unnoted, max(most, nodes*job.Limit)
+		}
+		if least = 0; inTouch > launching {
+			least = nodes * (inTouch - launching)
+		}
+	}
+	if !startedWhole(played, run, job) {
+		return least*0.999 - 0.01, most*1.001 + 0.01
+	}
+	return least*0.999 - nodes*rounding, most*1.001 + nodes*rounding
+}
+
+// startedWhole reports whether all the nodes of a run's piece ran.
+func startedWhole(played *record.Record, run record.Run, job record.Submit) bool {
+	nodes := 0
+	for _, other := range played.Runs {
+		if other.ID == run.ID && other.Attempt == run.Attempt && *other.Piece == *run.Piece {
+			nodes += other.Count
+		}
+	}
+	return nodes >= int(job.Pieces[*run.Piece].Nodes)
+}
+
+// A trouble is a stretch of faults that may have kept a cluster from hearing its agents.
+type trouble struct {
+	from, until              float64
+	agentsDied, leaderStruck bool
+}
+
+var (
+	harmless = []string{trace.Skew, sim.Drift, sim.CrowdedDisk, sim.Unlink}
+	deadly   = []string{trace.Kill, trace.Wipe, trace.Rollback, sim.PowerCut, sim.ShutDown}
+)
+
+// troubles takes faults in order of their starts.
+func troubles(faults []record.Fault, cluster string) (all []*trouble) {
+	for _, f := range faults {
+		if f.NodeDown != "" || f.Target != cluster && f.Target != "" || slices.Contains(harmless, f.Fault) {
+			continue
+		}
+		if len(all) == 0 || all[len(all)-1].until < f.At {
+			all = append(all, &trouble{from: f.At})
+		}
+		t := all[len(all)-1]
+		t.until = max(t.until, f.At+f.For+noticing)
+		t.agentsDied = t.agentsDied || slices.Contains(deadly, f.Fault) && (f.Who == trace.OneAgent || f.Who == trace.WholeCluster)
+		t.leaderStruck = t.leaderStruck || f.Who != trace.OneAgent
+	}
+	return all
+}
