@@ -359,7 +359,7 @@ type FleetSilence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Agent is zero in the row whose since holds for every agent that has no row.
 	Agent int32 `protobuf:"varint,1,opt,name=agent,proto3" json:"agent,omitempty"`
-	// Since is a time until which the agent was in touch.
+	// Since is a time at which the agent was still alive.
 	Since         int64 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -322,7 +322,9 @@ type RunStatus struct {
 	// Lasted is only in stored runs that lack node_seconds. It overrides ended less started.
 	Lasted int64 `protobuf:"varint,30,opt,name=lasted,proto3" json:"lasted,omitempty"`
 	// NodeSeconds is what the shares used, on their agents' monotonic clocks. It is set with ended.
-	NodeSeconds   *float64 `protobuf:"fixed64,31,opt,name=node_seconds,json=nodeSeconds,proto3,oneof" json:"node_seconds,omitempty"`
+	NodeSeconds *float64 `protobuf:"fixed64,31,opt,name=node_seconds,json=nodeSeconds,proto3,oneof" json:"node_seconds,omitempty"`
+	// Partial says that some nodes of a run without a script are not known to have run.
+	Partial       bool `protobuf:"varint,32,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -462,6 +464,13 @@ func (x *RunStatus) GetNodeSeconds() float64 {
 	return 0
 }
 
+func (x *RunStatus) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
 var File_tutti_wire_run_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_run_proto_rawDesc = "" +
@@ -488,7 +497,7 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\n" +
 	"rendezvous\x18\x02 \x01(\tR\n" +
 	"rendezvous\x12\x14\n" +
-	"\x05ports\x18\x03 \x03(\x05R\x05ports\"\xab\x03\n" +
+	"\x05ports\x18\x03 \x03(\x05R\x05ports\"\xc5\x03\n" +
 	"\tRunStatus\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
@@ -505,7 +514,8 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\fscript_ended\x18\f \x01(\x03R\vscriptEnded\x12\x12\n" +
 	"\x04port\x18\x14 \x01(\x05R\x04port\x12\x16\n" +
 	"\x06lasted\x18\x1e \x01(\x03R\x06lasted\x12&\n" +
-	"\fnode_seconds\x18\x1f \x01(\x01H\x00R\vnodeSeconds\x88\x01\x01B\x0f\n" +
+	"\fnode_seconds\x18\x1f \x01(\x01H\x00R\vnodeSeconds\x88\x01\x01\x12\x18\n" +
+	"\apartial\x18  \x01(\bR\apartialB\x0f\n" +
 	"\r_node_seconds*\xc6\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +

@@ -16,6 +16,9 @@ import (
 // may use any of its run's nodes, so each counts for at least as long as the script.
 func (f *Fleet) charge(s *share, lasted time.Duration) {
 	r := s.run
+	if lasted == 0 && s.mayStart() && !r.row.Scripted && !r.Status.Partial {
+		f.revise(r).Partial = true
+	}
 	if r.row.Scripted && s.row.Lead {
 		r.row.ScriptLasted = int64(lasted)
 		for _, kept := range r.kept {
@@ -45,28 +48,47 @@ func (s *share) lasted(end *wire.ShareState) (lasted time.Duration) {
 	return lasted
 }
 
-// lastedInTouch returns how long a share ran before its agent was lost. What it may
-// have run after that is free, since nobody should pay for a dead machine.
+// lastedInTouch returns how long a share is known to have run before its agent was lost.
+// What it may have run after that is free, since nobody should pay for a dead machine.
 func (s *share) lastedInTouch() time.Duration {
-	r := s.run
-	// An agent that is in touch at the deadline has started the share, or said that it will not.
-	if !s.mayStart() || !s.started && s.agent.lostAt <= r.deadline() {
+	if !s.mayStart() {
 		return 0
 	}
-	start := core.Time(max(r.row.Start, r.Status.Started))
+	// An agent that was heard after the deadline had started the share, or would have said so.
+	r, start := s.run, s.run.deadline()
+	if s.started {
+		start = max(r.lastStart, core.Time(r.Status.Started))
+	}
 	return min(max(0, s.agent.lostAt.Sub(start)), time.Duration(r.row.Task.Limit))
+}
+
+// noteAlive dates a report by the agent's own clock, with room for drift, because it may
+// have waited for a paused leader. It comes before the report changes heard and offset.
+func (p *peer) noteAlive(report *wire.FromAgent, now core.Time) {
+	if report.GetGreeting() == nil {
+		gap := core.Time(report.GetClock()).Sub(p.heard.Add(p.offset))
+		now = min(now, p.aliveAt.Add(gap+gap/100))
+	}
+	p.aliveAt = now
 }
 
 // touchKey names the FleetSilence row of no agent.
 var touchKey = core.NumberKey(silenceTable, 0)
 
-// noteTouch saves that the agents which are not silent are still in touch. If they die
-// together with this leader, the next can charge their runs until now.
+// noteTouch saves a time at which the agents that are not silent were all alive. If they
+// die together with this leader, the next can charge their runs until then.
 func (f *Fleet) noteTouch() {
-	if f.Settled() && len(f.shares) > 0 {
-		f.touchNoted = true
-		f.env.Put(touchKey, &rows.FleetSilence{Since: int64(f.env.Now())})
+	if !f.Settled() || len(f.shares) == 0 {
+		return
 	}
+	since := f.env.Now()
+	for i := range f.agents {
+		if p := &f.agents[i]; p.state == present {
+			since = min(since, p.aliveAt)
+		}
+	}
+	f.touchNoted = true
+	f.env.Put(touchKey, &rows.FleetSilence{Since: int64(since)})
 }
 
 func (f *Fleet) dropTouch() {

@@ -27,6 +27,8 @@ func (w *world) wantCharge(nodeSeconds float64) {
 }
 
 func TestARunIsChargedForWhatEachShareRan(t *testing.T) {
+	// An idle agent's clock is read each minute.
+	const lastHeard = 60
 	launch := func(w *world) { w.launch(job1, tenMinutes, 4) }
 	for name, c := range map[string]struct {
 		play func(w *world, other *host)
@@ -45,6 +47,16 @@ func TestARunIsChargedForWhatEachShareRan(t *testing.T) {
 			launch(w)
 			w.pass(7 * time.Second)
 		}, 2 * 6},
+		"it fails before one share has started": {func(w *world, other *host) {
+			other.pausedUntil = w.now.Add(5 * time.Second)
+			w.launch(job1, &wire.Task{Limit: int64(time.Minute), Runtime: int64(400 * time.Millisecond), ExitCode: 1}, 4)
+			w.pass(6 * time.Second)
+		}, 2 * 0.4},
+		"the order never reaches one share": {func(w *world, other *host) {
+			other.hangUp()
+			w.launch(job1, &wire.Task{Limit: int64(time.Minute), Runtime: int64(400 * time.Millisecond), ExitCode: 1}, 4)
+			w.pass(time.Second)
+		}, 2 * 0.4},
 		"nothing starts": {func(w *world, _ *host) {
 			w.arm(tenMinutes, 4)
 			w.letGo()
@@ -64,19 +76,30 @@ func TestARunIsChargedForWhatEachShareRan(t *testing.T) {
 		}, 2*30 + 2*10},
 		"an agent dies, and is back later": {func(w *world, other *host) {
 			launch(w)
-			w.pass(10 * time.Second)
+			w.pass(100 * time.Second)
 			w.restart(other)
 			w.pass(time.Minute)
-		}, 2*70 + 2*10},
+		}, 2*160 + 2*lastHeard},
+		"an agent's last words wait for the leader": {func(w *world, other *host) {
+			launch(w)
+			w.pass(100 * time.Second)
+			w.delay = func() time.Duration { return 15 * time.Second }
+			w.onHost(other, func() {
+				other.agent.Receive(core.Peer{}, &wire.Message{Body: &wire.Message_ToAgent{ToAgent: &wire.ToAgent{Body: &wire.ToAgent_ReadClock{}}}})
+			})
+			w.pass(16 * time.Second)
+			w.delay = func() time.Duration { return time.Millisecond }
+			w.restart(other)
+		}, 2*116 + 2*100.4},
 		"both agents die, and then the leader": {func(w *world, other *host) {
 			launch(w)
-			w.pass(10 * time.Second)
+			w.pass(100 * time.Second)
 			w.restart(w.hosts[0])
 			w.restart(other)
 			w.pass(time.Minute)
 			w.failOver()
 			w.pass(time.Hour)
-		}, 4 * 10},
+		}, 4 * lastHeard},
 		"an agent is dead before the launch": {func(w *world, other *host) {
 			other.hangUp()
 			launch(w)
@@ -94,7 +117,7 @@ func TestARunIsChargedForWhatEachShareRan(t *testing.T) {
 			}
 			w.pass(time.Hour)
 			w.failOver()
-		}, 4 * 90}, // The last leader's last note.
+		}, 4 * lastHeard},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, newCluster(2, 2, 1))
@@ -154,6 +177,8 @@ func TestAScriptWhoseMachineRestartsIsChargedUntilItFellSilent(t *testing.T) {
 	w, script := stubbornOnTwoAgents(t)
 	h := w.hosts[0]
 	w.pass(2 * time.Second)
+	w.do(func(f *Fleet) { f.send(&f.agents[0], &wire.ToAgent{Body: &wire.ToAgent_ReadClock{}}) })
+	w.pass(10 * time.Millisecond)
 	w.cut(h)
 	w.pass(5 * time.Second)
 	now := int64(w.now.Add(h.ahead))

@@ -21,8 +21,9 @@ type peer struct {
 	number      int
 	state       presence
 	silentSince core.Time
-	// lostAt is when this leader or an earlier one last lost touch with it.
-	lostAt core.Time
+	// aliveAt is when it sent its latest report. lostAt is what that was when it last
+	// fell silent, to this leader or an earlier one.
+	aliveAt, lostAt core.Time
 	// misplaced says that its site file gives it other nodes than this one does.
 	misplaced   bool
 	incarnation uint64
@@ -38,6 +39,7 @@ func (f *Fleet) Connected(int) {}
 // Receive takes a report from an agent.
 func (f *Fleet) Receive(agent int, report *wire.FromAgent) {
 	p := &f.agents[agent-1]
+	p.noteAlive(report, f.env.Now())
 	p.heard = f.env.Now()
 	p.offset = core.Time(report.GetClock()).Sub(p.heard)
 	switch {
@@ -115,10 +117,11 @@ func (f *Fleet) setPresence(p *peer, state presence) {
 }
 
 func (f *Fleet) silence(p *peer) {
-	if p.silentSince = f.env.Now(); p.state == present {
-		p.lostAt = p.silentSince
+	if p.state == present {
+		p.lostAt = p.aliveAt
 	}
 	f.setPresence(p, silent)
+	p.silentSince = f.env.Now()
 	f.env.Put(p.key(), &rows.FleetSilence{Agent: int32(p.number), Since: int64(p.lostAt)})
 	for _, s := range f.sharesOn(p) {
 		if !s.mayStart() {

@@ -51,7 +51,7 @@ func Sizes(where string) []Size {
 // Used returns the node-seconds that a run is charged, or zero if it has not ended.
 // That is what its start and end show, unless its agents' own measure belies them.
 func Used(nodes int32, run *wire.RunStatus) float64 {
-	if run.GetStarted() == 0 {
+	if run.GetStarted() == 0 || run.Partial {
 		return run.GetNodeSeconds()
 	}
 	shown := float64(nodes) * time.Duration(cmp.Or(run.Lasted, max(0, run.Ended-run.Started))).Seconds()
