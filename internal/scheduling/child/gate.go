@@ -27,6 +27,9 @@ func (c *Child) armDue(now core.Time) {
 		deadline := core.Time(h.row.Committed.Start).Add(armBy)
 		if now >= deadline {
 			c.release(h, wire.Outcome_OUTCOME_NOT_STARTED, "its nodes were not free at the start time")
+		} else if c.doubtsClock() {
+			// It could be far too early, and no go would come before the clocks agree.
+			c.timers.Set(&h.arm, min(deadline, now.Add(guessPoll)), func() {})
 		} else if takes := c.nodesToArm(h, now); takes != nil {
 			c.armHold(h, takes)
 		} else if !h.arm.Pending() {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 )
 
@@ -223,4 +224,16 @@ func TestAParentsReturnAloneRenewsNoHold(t *testing.T) {
 		r.until(25)
 		r.wantPhase(want)
 	}
+}
+
+func TestAGuessedClockArmsNothingUntilTheParentAgrees(t *testing.T) {
+	r := newRig(t)
+	r.book(r.partOf(1000, "w", 16, time.Hour), 1, 20)
+	r.host.Guessed, r.host.OutOfStep = true, map[int]bool{core.ParentGroup: true}
+	r.lead(r.site)
+	r.until(19)
+	r.wantPhase(wire.Phase_PHASE_COMMITTED)
+	r.host.OutOfStep = nil
+	r.until(19.3)
+	r.wantPhase(wire.Phase_PHASE_READY)
 }
