@@ -67,7 +67,10 @@ func (j *job) together(a *attempt) bool {
 }
 
 func onTime(a *attempt, p *record.Promise) bool {
-	return p.Start-window <= a.firstStart && a.lastStart <= p.Start+window
+	return !slices.ContainsFunc(a.runs, func(run *record.Run) bool {
+		due := p.Start - run.SiteAhead
+		return run.Start < due-window || or(run.LastStart, run.Start) > due+window
+	})
 }
 
 func (h *history) checkAttempt(v *Verdict, j *job, a *attempt) {

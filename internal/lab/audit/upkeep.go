@@ -77,7 +77,7 @@ func (h *history) checkKeptClear(v *Verdict, u *record.Upkeep, node string, run 
 		}
 		return
 	}
-	from, reach := or(u.Begin, never), endOf(run)
+	from, reach := or(u.Begin, never)-run.SiteAhead, endOf(run)
 	if j.described() {
 		reach = run.Start + j.submit.Limit
 	}

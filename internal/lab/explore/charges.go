@@ -17,12 +17,10 @@ import (
 const (
 	// rounding is by how much each node of a piece that started whole may be off.
 	rounding = 0.5
-	// noticing is how long a scheduler takes to miss an agent, or to find it again.
-	noticing = 3
-	// unnoted is how much is free if a leader is lost together with an agent.
-	unnoted = 30 + noticing
-	// launching is how long a share may run without its scheduler knowing that it began.
-	launching = 4
+	// free is how long before a lost agent was lost its charge may stop.
+	free = 90
+	// finding is how long a scheduler takes to find an agent again.
+	finding = 3
 )
 
 // A bill is what the site says that its jobs used, in node-seconds.
@@ -84,23 +82,17 @@ func (b bill) check(played *record.Record) error {
 	return nil
 }
 
-// owed bounds the charge for a run. The bounds are close unless the agents' word of its end may have been lost.
+// owed bounds the charge for a run. It is never more than what ran, and is less only if the
+// agents' word of the end may have been lost.
 func owed(played *record.Record, run record.Run, job record.Submit) (least, most float64) {
 	nodes, lastStart, firstEnd := float64(run.Count), *cmp.Or(run.LastStart, &run.Start), *run.End-record.MergeWithin.Seconds()
 	// A line may join agents, and only one of them is known to have run to its end.
 	least, most = (nodes-1)*max(0, firstEnd-lastStart)+*run.End-lastStart, nodes*(*run.End-run.Start)
 	for _, t := range troubles(played.Faults, run.Cluster) {
-		// Silence ends nothing before the first lease or the limit has run out.
-		writtenOff := t.until > run.Start+min(core.LeaseStep.Seconds(), job.Limit)
-		if t.from > *run.End+noticing || t.until < firstEnd || !t.agentsDied && !writtenOff {
-			continue
-		}
-		inTouch := min(t.from, firstEnd) - lastStart
-		if most += nodes * noticing; t.leaderStruck {
-			inTouch, most = inTouch-unnoted, max(most, nodes*job.Limit)
-		}
-		if least = 0; inTouch > launching {
-			least = nodes * (inTouch - launching)
+		// Silence ends nothing before the first lease or the limit, and then the grace, have run out.
+		writtenOff := t.until > run.Start+min((core.LeaseStep-core.StartDeadline).Seconds(), job.Limit)+core.KillGrace.Seconds()
+		if t.from <= *run.End+finding && t.until >= firstEnd && (t.agentsDied || writtenOff) {
+			least = min(least, nodes*max(0, min(t.from, firstEnd)-lastStart-free))
 		}
 	}
 	if !startedWhole(played, run, job) {
@@ -122,8 +114,8 @@ func startedWhole(played *record.Record, run record.Run, job record.Submit) bool
 
 // A trouble is a stretch of faults that may have kept a cluster from hearing its agents.
 type trouble struct {
-	from, until              float64
-	agentsDied, leaderStruck bool
+	from, until float64
+	agentsDied  bool
 }
 
 var (
@@ -141,9 +133,8 @@ func troubles(faults []record.Fault, cluster string) (all []*trouble) {
 			all = append(all, &trouble{from: f.At})
 		}
 		t := all[len(all)-1]
-		t.until = max(t.until, f.At+f.For+noticing)
+		t.until = max(t.until, f.At+f.For+finding)
 		t.agentsDied = t.agentsDied || slices.Contains(deadly, f.Fault) && (f.Who == trace.OneAgent || f.Who == trace.WholeCluster)
-		t.leaderStruck = t.leaderStruck || f.Who != trace.OneAgent
 	}
 	return all
 }

@@ -47,6 +47,8 @@ type run struct {
 	extra []*trace.Line
 	// healedAt is when the last fault ended.
 	healedAt float64
+	// blind is nil unless the site could not know the true time.
+	blind *blindness
 	// keptUp is set if there are drains and windows, the last of which ends at windowsEnd.
 	keptUp     bool
 	windowsEnd float64
@@ -101,9 +103,13 @@ func (r *run) play(seed uint64, log io.Writer) (*record.Record, error) {
 	if seed&severedSeeds != 0 && r.roughness >= oneLoss {
 		r.planSevering(dice{rand.New(rand.NewPCG(seed, 5))})
 	}
+	if spoilsLaunches(seed) && r.roughness >= oneLoss {
+		r.planSpoiledLaunches(dice{rand.New(rand.NewPCG(seed, 6))})
+	}
 	r.sim.Start()
 	r.sim.RunUntil(r.trace.Stop)
 	r.sim.RunUntil(min(r.sim.FaultsEnd(), r.trace.Stop+overtime))
+	r.blind = findBlindness(r.sim.Faults(), len(r.site.Clusters)+1)
 	r.sim.Heal()
 	r.healedAt = r.sim.Now()
 	stuck := r.drain(idleRows)
@@ -115,8 +121,8 @@ func (r *run) play(seed uint64, log io.Writer) (*record.Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	if stuck != nil {
-		return played, stuck
+	if err := errors.Join(r.readSiteClock(played), stuck); err != nil {
+		return played, err
 	}
 	if err := r.checkEnds(played); err != nil {
 		return played, err

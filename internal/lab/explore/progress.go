@@ -65,7 +65,8 @@ func (r *run) checkIdle(idleRows [][]core.Key) error {
 			return fmt.Errorf("%s does not answer: %w", name, err)
 		}
 		inUse := slices.ContainsFunc(status.Classes, func(c *tuttiv1.NodeClass) bool { return c.Busy+c.Down != 0 })
-		if inUse || status.Queued != 0 || status.Running != 0 || status.Held != 0 || len(status.Warnings) > 0 {
+		warned := slices.ContainsFunc(status.Warnings, func(warning string) bool { return !r.expected(group, warning) })
+		if inUse || status.Queued != 0 || status.Running != 0 || status.Held != 0 || warned {
 			return fmt.Errorf("%s is not idle: %v", name, status)
 		}
 		for _, key := range rows {

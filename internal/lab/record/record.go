@@ -200,6 +200,9 @@ type Run struct {
 	Count int `json:"count,omitempty"`
 	// LastStart is when the last of the agents started, if that is after Start.
 	LastStart *float64 `json:"last_start,omitempty"`
+	// SiteAhead is how far site time was ahead of the true clock when the start was
+	// ordered. It is given only if the site could not have known the true time.
+	SiteAhead float64 `json:"site_ahead,omitempty"`
 }
 
 // Pass is a sampled planning pass.

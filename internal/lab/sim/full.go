@@ -23,6 +23,8 @@ type full struct {
 	weather      []*Weather
 	// arrivals holds when the last envelope on each path arrives.
 	arrivals map[[2]*process]core.Time
+	// readings are by group.
+	readings [][]siteReading
 }
 
 func newFull(sim *Sim) *full {
@@ -30,7 +32,7 @@ func newFull(sim *Sim) *full {
 	f := &full{
 		Sim: sim, replicas: make([][]*process, groups), agents: make([][]*process, groups),
 		hints: map[clientOf]int{}, firstLeaders: make([]int, groups),
-		arrivals: map[[2]*process]core.Time{},
+		arrivals: map[[2]*process]core.Time{}, readings: make([][]siteReading, groups),
 	}
 	for group := range groups {
 		for i := range sim.site.Replicas(group) {

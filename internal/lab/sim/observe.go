@@ -112,5 +112,6 @@ func (e *observedEnv) Now() core.Time {
 		e.life.sim.fail("site time went back by %v on %s", e.latest.Sub(now), e.life.actor.name)
 	}
 	e.latest = now
+	e.life.sim.noteSiteTime(e.life.addr.Group, now)
 	return now
 }
