@@ -22,20 +22,16 @@ not restarted at each hop.
 **A wrong guess.** For 1019124 and 3020571, the first thought was that the check was too strict: a failed piece needs no partner,
 and a true warning is no failure. In the first, the system really did fail a workflow for running alone.
 
-## Still failing
+## Power cuts with wrong clocks
 
 Seeds 5028311, 5040619 and 5049346, at b49cc22. In each, the whole site loses power and boots with the wall clocks of half or more
-of its groups seconds out. In the first two, no group's clock is right. The pieces start together, at T on the site's clock, but
-5 and 10 s from T on the true one. In the third, site time is put right during a job, whose owner is charged 40 node-seconds too
-little.
-
-Converting T to the true clock in the record would pass the first two, but it would hide that users were shown a wrong time. So
-they stay as failures, and `docs/promises.md` states the limit. The third was then fixed: a run is charged for
-what it lasted on its agents' monotonic clocks.
+of its groups seconds out. In the first two, the pieces start together, at T on the site's clock, but 5 and 10 s from T on the true
+one. In the third, site time is put right during a job, whose owner is charged 40 node-seconds too little. That was fixed by charging
+a run for what it lasted on its agents' monotonic clocks.
 
 A further 100,000 seeds on the same code had no failure. With arrays, dependencies and windows added, 40,000 more at 525ad1f had one,
-8019303, of the first kind. Its site has two groups, and the parent's machines boot 10 s slow. With one vote on each side nothing says
-which clock is right, and the earlier wins so that a fast one cannot drag the site.
+8019303, of the first kind. For a long time we held that nothing could tell which clock was right in these three. That was wrong:
+the site had known, and forgot. [Site time](site-clock.md#power-cuts-in-a-row) has the fixes, and the rule for the cases that really are blind.
 
 ## A fix that needed a fix
 

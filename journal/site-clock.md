@@ -54,6 +54,34 @@ reboot that mends a clock is the common case, so when the guesses have no majori
 clock was five minutes slow, and won. But such a clock gives itself away, by reading earlier than the time saved before the boot. A guess that
 has hit that floor now counts only if all have.
 
+## Power cuts in a row
+
+Explorer seeds 8019303, 5028311 and 5040619 started pieces 5 to 10 s from the true T. An explorer built with only power cuts and
+wrong wall clocks failed 14 of 10,000 seeds, and so gave more cases to read. The site was throwing away what it knew:
+
+- A clock that had read before the saved time was doubted only until the next boot. The doubt is now saved until a time is agreed.
+- A group that had given way in a tie came back from the next boot with the other's time as its own, and the two made a majority.
+- Guesses that were all known to be wrong could become the agreed time, which mended wall clocks then moved by only 1 ms a second.
+  They now keep the groups in step, and give way to the first sound majority of wall clocks.
+- With one wrong clock in three, a leader armed a hold 10 s early by its guess, and so took it past a new maintenance window. It now waits.
+
+The three seeds pass with the first three changes, and with no check changed. Two had been redrawn since, so we played those at b49cc22
+with the changes applied.
+
+**What cannot be fixed.** Nine of the 14 still failed. Take a site that boots with half its groups' wall clocks 10 s ahead of the rest,
+and all later than the saved time. Either half may be right, if the outage was 10 s longer or shorter, and every process sees the same in both cases.
+If all are wrong alike, there is not even a disagreement.
+
+| option | why not |
+| --- | --- |
+| Let agents break a tie | They share their cluster's time source, so it only moves the failure to the case where that is the wrong one |
+| Promise nothing during a tie | A site without a common time source would never start a workflow. It does nothing if all are wrong alike |
+| Step once all wall clocks agree again | That looks just like one time server going wrong, and a step forward can write off a job that is still running |
+
+So the explorer's rule was wrong for that case, and it alone has another. If all groups lose power together and half or more have wrong wall
+clocks, starts are held against T and against windows on the site's clock, with the same bounds. Site time may be out by no more than
+the wall clocks were, and a true warning about them may remain. The case is told from the faults, not from what the site says.
+
 ## Numbers
 
 From the package's tests, with groups drifting by +300, -300, +100 and 0 ppm for 30 minutes, site time stays within 2 ms of true time

@@ -86,10 +86,12 @@ func (s *stage) play() {
 	s.cancel(s.submit("running", &spec{User: "bob", Limit: day, Pieces: pieces("birch")}))
 
 	requeued := s.submit("running", &spec{User: "ann", Priority: 2, Limit: 100 * day, Pieces: gpus})
+	lost := s.submit("running", &spec{User: "bob", Limit: day, NoRequeue: true, Pieces: pieces("ash")})
 	s.signal(syscall.SIGKILL, func(p folder.Process) bool { return p.Name() == "ash-agent-1" })
 	time.Sleep(time.Second)
 	s.run("up")
 	s.await(requeued, "running", 2)
+	s.await(lost, "failed", 1)
 
 	s.submit("running", &spec{User: "bob", Priority: 1, Limit: 100 * day, Pieces: pieces("birch")})
 	s.submit("running", &spec{User: "ann", Priority: 1, Limit: 100 * day, Pieces: pieces("ash", "birch")})
@@ -102,6 +104,8 @@ func (s *stage) play() {
 	})
 	s.playGates(requeued)
 	s.playUpkeep()
+	// A leader with runs saves twice a minute that its agents are alive.
+	time.Sleep(35 * time.Second)
 }
 
 // playGates leaves arrays, and jobs that are held or wait for one that is running.

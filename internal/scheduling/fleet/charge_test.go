@@ -26,14 +26,28 @@ func (w *world) wantCharge(nodeSeconds float64) {
 	w.wantIdle()
 }
 
+func launch(w *world) { w.launch(job1, tenMinutes, 4) }
+
+// A chargeCase plays job1 on two agents, of which other is the second.
+type chargeCase struct {
+	play func(w *world, other *host)
+	want float64
+}
+
+func playCharges(t *testing.T, cases map[string]chargeCase) {
+	for name, c := range cases {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, newCluster(2, 2, 1))
+			c.play(w, w.hosts[1])
+			w.connectAll()
+			w.pass(time.Second)
+			w.wantCharge(c.want)
+		})
+	}
+}
+
 func TestARunIsChargedForWhatEachShareRan(t *testing.T) {
-	// An idle agent's clock is read each minute.
-	const lastHeard = 60
-	launch := func(w *world) { w.launch(job1, tenMinutes, 4) }
-	for name, c := range map[string]struct {
-		play func(w *world, other *host)
-		want float64
-	}{
+	playCharges(t, map[string]chargeCase{
 		"cancelled before one start is heard": {func(w *world, other *host) {
 			start := w.arm(tenMinutes, 4)
 			w.letGo()
@@ -74,6 +88,13 @@ func TestARunIsChargedForWhatEachShareRan(t *testing.T) {
 			w.pass(time.Second)
 			w.failOver()
 		}, 2*30 + 2*10},
+	})
+}
+
+func TestALostAgentsShareIsChargedUntilItWasLastHeard(t *testing.T) {
+	// An idle agent's clock is read each minute.
+	const lastHeard = 60
+	playCharges(t, map[string]chargeCase{
 		"an agent dies, and is back later": {func(w *world, other *host) {
 			launch(w)
 			w.pass(100 * time.Second)
@@ -118,15 +139,7 @@ func TestARunIsChargedForWhatEachShareRan(t *testing.T) {
 			w.pass(time.Hour)
 			w.failOver()
 		}, 4 * lastHeard},
-	} {
-		t.Run(name, func(t *testing.T) {
-			w := newWorld(t, newCluster(2, 2, 1))
-			c.play(w, w.hosts[1])
-			w.connectAll()
-			w.pass(time.Second)
-			w.wantCharge(c.want)
-		})
-	}
+	})
 }
 
 // ranFor has the script end now, after running for so long.

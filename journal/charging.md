@@ -1,0 +1,56 @@
+# What a run is charged
+
+## The problem
+
+On separate machines, a workflow of 1 + 6 nodes was cancelled 2 s after T, while an agent with a slow disk had not reported its
+start. Its scripts had used 49 node-seconds, and the history had 7. A run was charged its nodes times the time from its start to
+its end, and it has a start only once every agent has reported one. Tests of the fleet then showed the rest of the kind, each on four nodes:
+
+| case | charged | used |
+| --- | --- | --- |
+| cancelled before one start is heard | 0 | 18 |
+| one share starts too late | 0 | 12 |
+| a change of leader between two shares' ends | 40 | 80 |
+| one of two agents dies for a minute | 280 | 160 |
+| both die, and are written off | 6,064 | 40 |
+| a power cut of an hour, 100 s into the run | 14,800 | 400 |
+
+Fair-share stopped at the time limit and the history did not, so they also disagreed. `sacct` had a third sum, of the last attempt only.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Give a partly started run a start when it ends | The parent would take it for a joint start. Not tried |
+| All nodes, for as long as the longest share | One cut-off agent would have 500 freed nodes charged until the limit. Not tried |
+| Add up the shares as they end, in the run's row | Chosen. It costs one more small write for each report that ends shares |
+
+A script can use its other nodes after their own shares have been killed, so they count for as long as it does.
+
+The sum replaces start-to-end only where the two differ by over half a second a node, or some node never ran. Elsewhere users can
+still work the charge out from the times that they are shown.
+
+**Lost agents.** Nobody knows how long their shares ran. We charge what is sure, so a job on an agent that is cut off until it is written
+off runs partly free. The other choice made users pay for every outage. A new leader must know that moment too, so each silent agent's row
+has it. One more row, written every 30 s, has it for all the rest. A row for each agent would be 333 writes a second on 10,000 machines.
+
+**The parent's archive** stored a correction to the sum of its runs' times, and so had the formula twice. Each run now carries its
+figure. Old rows lack it, and keep their totals.
+
+**No new format.** The released program opens the new rows, and shows its own start-to-end figures for them.
+
+## Why the explorer missed it
+
+It never read a charge. The audit bounded fair-share in sampled passes, but had no lower bound for a partial start, and no upper bound
+after any fault. The explorer now reads the history and fair-share of each drained site, and holds them against the agents' runs.
+
+That alone needed 3,683 seeds to catch the original bug when it was planted again, because a run seldom ends while a start is unheard. An eighth of
+the seeds now aim at that.
+
+## What failed
+
+**"Until the scheduler lost touch with it"** was the first rule for a lost agent. The new check broke it three times in 5,000 seeds.
+A leader that had been paused took its waking for that moment, and charged a whole time limit for shares that never started.
+The moment is now that of the agent's last report, dated by the agent's own clock. Idle agents report once a minute, so up to 90 s are free.
+
+**Rounding to start and end** charged a node that never started, for a job that had failed within 0.06 s on its others. Such runs are now marked.
