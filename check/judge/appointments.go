@@ -38,7 +38,7 @@ func (t *trial) judgeAppointments(j *job) {
 			continue
 		}
 		met := slices.ContainsFunc(j.attempts, func(a *attempt) bool { return sameT(a.launch, promise.T) && j.whole(a) })
-		if !met && excused && !j.withdrawn(promise) {
+		if !met && excused && !j.withdrawn(promise) && !t.nodesTaken(j, until) {
 			t.excusedStarts++
 		}
 		t.check(kept, met || excused, "%v was promised T=%.2f at %.2f, and then at %.2f: %s", j, promise.T, promise.At, next.At, next.Text)

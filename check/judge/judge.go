@@ -103,7 +103,7 @@ func Judge(r *record.Record) *Verdict {
 	for _, apply := range []func(){t.judgeNodes, t.judgeRendezvous, t.judgeRest, t.judgeRank, t.judgeRounds, t.judgeRate, t.judgeUsage} {
 		apply()
 	}
-	t.summary = fmt.Sprintf("%d calls, %d jobs, %d scripts and tasks, %d faults. Starts lost with an excuse: %d",
+	t.summary = fmt.Sprintf("%d calls, %d jobs, %d scripts and tasks, %d faults. Starts lost to a fault that excuses it: %d",
 		len(r.Calls), len(t.jobs), len(r.Notes), len(r.Faults), t.excusedStarts)
 	return t.Verdict
 }
