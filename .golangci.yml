@@ -85,6 +85,10 @@ linters:
             tutti/internal/lab/trace$, tutti/internal/lab/record$, tutti/internal/lab/audit$]
           deny:
             - {pkg: tutti/internal, desc: a check must not share the code that it checks}
+        outsider:
+          files: ["**/check/{act,faults,judge,load,record}/*.go", "**/check/{main,run}.go"]
+          deny:
+            - {pkg: tutti/internal, desc: the check uses only what users have}
         drivers:
           files: ["**/internal/*/{admit,daemon,gateway,sim,transport,watchdog}/**", "!$test"]
           deny:
