@@ -105,7 +105,8 @@ func (f *Fleet) trustSilenceAt(dead core.Time) core.Time {
 func surelyDead(r *Run) (core.Time, time.Duration, wire.Outcome) {
 	life := core.StartDeadline + time.Duration(r.row.Task.Limit)
 	patience, outcome := limitPatience, wire.Outcome_OUTCOME_NODE_FAILURE
-	if lease := time.Duration(r.lease); r.leased() && lease < life {
+	// A piece that is not known to have started holds up listings, however short its limit.
+	if lease := time.Duration(r.lease); r.leased() && (lease < life || r.Status.Started == 0) {
 		life, patience, outcome = lease, leasePatience, wire.Outcome_OUTCOME_KILLED_ALONE
 	}
 	// The slack covers a slow clock on the agent, and the time that a kill takes.
