@@ -60,3 +60,16 @@ func TestEveryJobIsInTheQueueOrTheHistory(t *testing.T) {
 	sh.shows(sh.run(0, "history", "--me", "--dir", string(s.Folder)), `completed +ash:2\+birch:2`, `cancelled +ash:1`)
 	sh.shows(sh.run(0, "usage", "--by", "user", "--dir", string(s.Folder)), s.client.User()+` +31 `)
 }
+
+func TestFairShareCountsAScriptsGraceAsTheHistoryDoes(t *testing.T) {
+	s := newSite(t)
+	job := s.finish(s.submit(s.stepSpec(2*time.Second, stubborn)).Id, tuttiv1.State_STATE_TIMEOUT)
+	charged, nodes := job.Summary.NodeSeconds, float64(job.Spec.Pieces[0].Nodes)
+	if charged < 6.5*nodes {
+		t.Errorf("%v node-seconds leave out the grace of %v", charged, job)
+	}
+	standings := must(s.client.Share(s.ctx, job.Spec.Pieces[0].Cluster, job.Summary.User))(t)
+	if len(standings) != 1 || math.Abs(standings[0].Usage/charged-1) > 0.01 {
+		t.Errorf("the history has %v node-seconds, and fair-share %v", charged, standings)
+	}
+}
