@@ -22,7 +22,7 @@ func playFlags(command *cobra.Command) *load.Config {
 	command.Flags().StringVar(&config.Tutti, "tutti", "tutti", "the program under test")
 	command.Flags().StringVar(&config.Out, "out", "run", "a new folder for the record")
 	command.Flags().Uint64Var(&config.Seed, "seed", 1, "the seed of the users' choices, and of the faults")
-	command.Flags().DurationVar(&config.For, "for", 3*time.Minute, "how long the users play")
+	command.Flags().DurationVar(&config.For, "for", 150*time.Second, "how long the users play")
 	return config
 }
 

@@ -24,7 +24,7 @@ var Plans = map[string]Plan{
 
 	// Anything goes, and in the end the power fails.
 	"any": func(ctx context.Context, s *Site, seed uint64, seconds float64) {
-		s.lanes(ctx, seed, seconds-25, (*lane).breakGroup, (*lane).breakAgent, (*lane).breakClocks, (*lane).isolateCluster)
+		s.lanes(ctx, seed, seconds-25, (*lane).breakGroup, (*lane).breakAgent, (*lane).breakClocks, (*lane).longFaults)
 		s.powerCut(ctx, rand.New(rand.NewPCG(seed, 0)))
 	},
 
@@ -161,11 +161,13 @@ func (l *lane) breakClocks() {
 	l.rest(2, 5)
 }
 
-// isolateCluster cuts one cluster from the parent, once, for longer than its holds and young leases last.
-func (l *lane) isolateCluster() {
-	l.rest(15, 50)
+// longFaults cuts a cluster from the parent, and then an agent from its cluster, for longer than holds and young leases last.
+func (l *lane) longFaults() {
+	l.rest(5, 25)
 	cluster := pick(l.dice, record.Crowd...)
 	l.strike(cluster, record.Fault{Kind: record.Cut, Procs: replicas(cluster), Others: replicas(record.Parent)}, 36)
+	l.rest(5, 10)
+	l.strike(cluster, record.Fault{Kind: record.Cut, Procs: []string{pick(l.dice, record.Agents(cluster)...)}, Others: replicas(cluster)}, 45)
 	<-l.ctx.Done()
 }
 

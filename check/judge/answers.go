@@ -16,6 +16,7 @@ var (
 	realT        = newRule(truthful, "a T that is shown is in the history, and at most 4 s past")
 	noMinority   = newRule(truthful, "a group without a majority does not answer")
 	noGuess      = newRule(truthful, "the parent does not answer for a cluster that is out of reach")
+	settled      = newRule(truthful, "a workflow's status is refused for a silent agent only until 30 s after T")
 	wholeHistory = newRule(history, "no job is absent from both queue and history")
 	wholeSlurm   = newRule(slurm, "squeue, sacct and sinfo are whole")
 	failsCleanly = newRule(slurm, "a command that fails does so within 10 s, and prints nothing")
@@ -29,6 +30,7 @@ func (t *trial) judgeCall(call *record.Call) {
 		t.check(found, call.Code != "not_found", "%s of job %d at %.2f: %s", call.Op, call.ID, call.Sent, call.Error)
 	}
 	if call.Outcome != record.OK {
+		t.judgeDoubt(call)
 		if call.Via == record.Slurm {
 			t.check(failsCleanly, !call.Printed && call.Back-call.Sent < 10, "%s from %.2f to %.2f: %s", call.Op, call.Sent, call.Back, call.Error)
 		}
@@ -46,6 +48,18 @@ func (t *trial) judgeCall(call *record.Call) {
 	case record.Nodes:
 		t.judgeNodeListing(call)
 	}
+}
+
+// judgeDoubt is for a call that got no answer.
+func (t *trial) judgeDoubt(call *record.Call) {
+	j := t.byID[call.ID]
+	if call.Op != record.Get || call.Via != record.Go || j == nil || !j.Workflow() {
+		return
+	}
+	hindered := union(j.cut, t.during(frayed, j.Clusters()...), t.during(sluggish, append(j.Clusters(), record.Parent)...))
+	t.check(settled, hindered.touch(call.Sent, call.Back) || slices.ContainsFunc(j.end.History, func(event record.Event) bool {
+		return event.T != 0 && event.T <= call.Back && (call.Sent <= event.T+cleanup || hindered.touch(call.Sent-cleanup, call.Back))
+	}), "%v was not described at %.2f: %s", j, call.Sent, call.Error)
 }
 
 func (t *trial) judgeListing(call *record.Call) {

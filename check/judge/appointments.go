@@ -38,7 +38,7 @@ func (t *trial) judgeAppointments(j *job) {
 			continue
 		}
 		met := slices.ContainsFunc(j.attempts, func(a *attempt) bool { return sameT(a.launch, promise.T) && j.whole(a) })
-		if !met && excused && !j.withdrawn(promise) && !t.nodesTaken(j, until) {
+		if !met && excused && !j.withdrawn(promise, until) && !t.nodesTaken(j, until) {
 			t.excusedStarts++
 		}
 		t.check(kept, met || excused, "%v was promised T=%.2f at %.2f, and then at %.2f: %s", j, promise.T, promise.At, next.At, next.Text)
@@ -48,15 +48,15 @@ func (t *trial) judgeAppointments(j *job) {
 // excused reports whether the manual allows a promise to be lost at some time.
 func (t *trial) excused(j *job, promise record.Event, lostAt float64) bool {
 	atT := lostAt >= promise.T-arming-slack
-	return j.withdrawn(promise) || t.notesLost(j, promise.T) || t.nodesTaken(j, lostAt) ||
+	return j.withdrawn(promise, lostAt) || t.notesLost(j, promise.T) || t.nodesTaken(j, lostAt) ||
 		atT && spoiltStart(j, promise.T) ||
 		j.failing.touch(lostAt-1, lostAt+slack) ||
 		j.cut.longer(linkLease).touch(lostAt, lostAt)
 }
 
 // withdrawn reports whether the owner gave a start up. A cancel may come just in time to stop a script before it writes anything.
-func (j *job) withdrawn(promise record.Event) bool {
-	return j.firstSent(record.Cancel) <= promise.T+1 || j.firstSent(record.Hold) <= promise.T && j.granted(record.Release) >= promise.At-slack
+func (j *job) withdrawn(promise record.Event, lostAt float64) bool {
+	return j.firstSent(record.Cancel) <= lostAt+1 || j.firstSent(record.Hold) <= lostAt+slack && j.granted(record.Release) >= promise.At-slack
 }
 
 // nodesTaken reports whether an admin was taking nodes of a job's clusters out of service at some time.

@@ -1,7 +1,9 @@
 package judge
 
 import (
+	"maps"
 	"math"
+	"slices"
 
 	"tutti/check/record"
 )
@@ -25,7 +27,7 @@ func (t *trial) judgeCharge(j *job) {
 	}
 	for _, a := range j.attempts {
 		for i, piece := range j.Pieces {
-			least += float64(piece.Nodes) * max(0, t.surelyUsed(j, a, i)-leeway)
+			least += t.surelyUsed(j, a, i)
 			most += float64(piece.Nodes) * (j.late.deadline(lastUse(j, a, i), leeway) - a.launch + leeway)
 		}
 	}
@@ -41,35 +43,36 @@ func (t *trial) judgeCharge(j *job) {
 		"%v, %s, was charged %.1f for at most %.1f", j, j.end.State, j.end.NodeSeconds, most)
 }
 
-// surelyUsed is how long a piece's script ran, its grace included. In a hetjob's other pieces, it goes by their tasks.
-func (t *trial) surelyUsed(j *job, a *attempt, piece int) (seconds float64) {
+// surelyUsed is the least charge for a piece: all its nodes for as long as its script ran, grace included.
+// In a hetjob's other pieces, it goes by their tasks.
+func (t *trial) surelyUsed(j *job, a *attempt, piece int) (sum float64) {
+	used := map[string]float64{}
 	for _, note := range a.notes() {
-		if note.Piece == piece {
-			seconds = max(seconds, t.chargedUntil(note)-note.Start)
+		life := span{note.Start, note.Last}
+		if j.Hetjob && j.completed(a) {
+			life = span{a.scripts[0].Start, a.scripts[0].Last}
 		}
-	}
-	if j.Hetjob && j.completed(a) && seconds > 0 {
-		seconds = max(seconds, a.scripts[0].Last-a.scripts[0].Start)
-	}
-	return seconds
-}
-
-// chargedUntil is a process's end or, if it went down with its agent, when the cluster lost touch.
-// If a replica failed at the same time, it may have been the leader, and 30 s more are free.
-func (t *trial) chargedUntil(note *record.Note) float64 {
-	cluster, agent, _ := record.Locate(note.Nodes[0])
-	if !t.during(lost, agent).touch(note.Last, note.Last+blur) {
-		return note.Last
-	}
-	until := note.Last
-	for _, silence := range t.during(out, agent) {
-		if silence.from <= note.Last+blur && note.Last <= silence.to {
-			if until = silence.from; t.during(touched, cluster).touch(silence.from, silence.to) {
-				until -= 30
+		for _, node := range note.Nodes {
+			if note.Piece == piece {
+				used[node] = max(used[node], t.chargedUntil(node, life)-life.from-leeway)
 			}
 		}
 	}
-	return until
+	for _, seconds := range slices.Sorted(maps.Values(used))[max(0, len(used)-j.Pieces[piece].Nodes):] { // A node may have been swapped.
+		sum += seconds
+	}
+	return sum
+}
+
+// chargedUntil is the end of a process's life, unless a node's agent died and forgot it. That may be counted 90 s early.
+func (t *trial) chargedUntil(node string, life span) float64 {
+	_, agent, _ := record.Locate(node)
+	for _, silence := range t.during(out, agent) {
+		if silence.from <= life.to+blur && life.from <= silence.to && t.during(lost, agent).touch(silence.from, silence.to) {
+			return silence.from - 90
+		}
+	}
+	return life.to
 }
 
 // lastUse is the last moment at which a piece may have had its nodes.

@@ -62,6 +62,11 @@ var forgeries = []struct {
 		f.fault(record.Cut, 92, 100, record.Replicas("b")...).Others = record.Replicas(record.Parent)
 		f.see(98, flow, record.Promised).T = 110
 	}},
+	{settled, func(f *forge) {
+		f.fault(record.Kill, 110, 200, "a-agent-1")
+		call := f.call(record.Get, 141, "flow")
+		call.ID, call.Outcome = flow, record.Unavailable
+	}},
 	{trueEnd, func(f *forge) { f.Notes[3].Exit = new(3) }},
 	{trueEnd, func(f *forge) { f.end(plain).State = record.Failed }},
 	{trueEnd, func(f *forge) { f.end(plain).State, f.ask("plain").NoRequeue = record.Failed, true }},
@@ -72,6 +77,10 @@ var forgeries = []struct {
 
 	{kept, (*forge).missStart},
 	{kept, func(f *forge) { f.end(flow).History = []record.Event{{At: 91, T: 100}, {At: 95, T: 110}} }},
+	{kept, func(f *forge) {
+		f.end(flow).History = []record.Event{{At: 91, T: 300}, {At: 95}, {At: 96, T: 110}}
+		f.call(record.Cancel, 111, "flow")
+	}},
 	{pinned, func(f *forge) {
 		f.ask("flow").Fixed, f.end(flow).History = true, []record.Event{{At: 91, T: 120}, {At: 95, T: 110}}
 	}},
@@ -117,7 +126,7 @@ var forgeries = []struct {
 
 	{wholeHistory, func(f *forge) { f.call(record.All, 200, "") }},
 	{notUnder, func(f *forge) { f.end(flow).State, f.end(flow).NodeSeconds = record.Cancelled, 2 }},
-	{notUnder, func(f *forge) { f.fault(record.Power, 102, 105, "a-agent-1"); f.end(plain).NodeSeconds = 1 }},
+	{notUnder, func(f *forge) { f.fault(record.Kill, 101, 105, "a-agent-1"); f.end(plain).NodeSeconds = 1 }},
 	{notOver, func(f *forge) { f.end(plain).NodeSeconds = 3.1 }},
 	{addsUp, func(f *forge) { f.call(record.Usage, 500, "").NodeSeconds = 11 }},
 

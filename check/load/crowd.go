@@ -163,13 +163,19 @@ func (p *player) awaitStart(job accepted) {
 	}
 }
 
-// marathon keeps one workflow running from first to last, on nothing but its leases.
+// marathon keeps one workflow running from first to last, on nothing but its leases. Another has holds on every cluster for as long.
 func (p *player) marathon(*rand.Rand) {
 	act := &record.Act{Seconds: (p.For + settling).Seconds()}
 	ask := &record.Ask{Name: "marathon", Limit: act.Seconds + 10, Pieces: []record.Piece{
 		{Cluster: "a", Nodes: 1, Act: act}, {Cluster: "b", Nodes: 1, Act: act},
 	}}
-	job := accepted{ask, p.submit(p.me, record.Go, ask)}
+	distant := &record.Ask{Name: "distant", Limit: 5, Begin: record.Now() + p.For.Seconds() + 60}
+	for _, cluster := range record.Crowd {
+		distant.Pieces = append(distant.Pieces, record.Piece{Cluster: cluster, Nodes: 1, Act: &record.Act{}})
+	}
+	jobs := []accepted{{ask, p.submit(p.me, record.Go, ask)}, {distant, p.submit(p.me, record.Go, distant)}}
 	<-p.playing.Done()
-	p.insist(p.me, about(record.Cancel, record.Go, job))
+	for _, job := range jobs {
+		p.insist(p.me, about(record.Cancel, record.Go, job))
+	}
 }
