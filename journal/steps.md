@@ -70,7 +70,7 @@ it until the start was ordered, but a partner that had its go sooner would have 
 is only found free. An ordinary job is not armed, and its port is found at its start. If a first node is swapped after go,
 its successor must bind the port that was agreed, and if it cannot, the workflow is requeued for that fault.
 
-Ports still follow from the word unless every script's agent has found one, so that pieces agree during a rolling upgrade.
+A piece for which no port was found, as when it has no script, still has one that follows from the word.
 
 With every second port from 20000 to 31999 taken, we ran 100 `no_requeue` hetjobs, 100 workflows and 100 ordinary jobs. The last two
 kinds bind `TUTTI_PORT`. At 6c676a5, 51, 44 and 56 of them failed. Now none does.

@@ -110,23 +110,10 @@ func (p *Parent) openGate(w *workflow) {
 	w.row.Stage = rows.ParentProgress_STAGE_GO
 	w.row.Rendezvous = fmt.Sprintf("%016x%016x", p.env.Random(), p.env.Random())
 	for _, run := range w.runs() {
-		w.row.Leads = append(w.row.Leads, run.GetLead())
+		w.row.Leads, w.row.Ports = append(w.row.Leads, run.GetLead()), append(w.row.Ports, run.GetPort())
 	}
-	w.row.Ports = p.ports(w)
 	p.save(w)
 	p.sendGo(w)
-}
-
-// ports returns those that the pieces have found free. If a script has none, its agent
-// may be one that does not read them, and the pieces must still agree.
-func (p *Parent) ports(w *workflow) (ports []int32) {
-	for piece, run := range w.runs() {
-		if run.GetPort() == 0 && p.task(w, piece).Script != nil {
-			return nil
-		}
-		ports = append(ports, run.GetPort())
-	}
-	return ports
 }
 
 // sendGo gives go to each child that is waiting for it. One child being out of

@@ -91,8 +91,8 @@ func TestNoGoWhileAClockIsOutOfStep(t *testing.T) {
 	r.wantState(tuttiv1.State_STATE_WAITING, "clock of cluster b")
 }
 
-func TestGoCarriesThePortsIfEveryScriptHasOne(t *testing.T) {
-	for found, want := range map[[2]int32][]int32{{20001, 20002}: {20001, 20002}, {20001, 0}: nil} {
+func TestGoCarriesEachPortThatWasFound(t *testing.T) {
+	for _, found := range [][]int32{{20001, 20002}, {20001, 0}} {
 		r, s := newRig(t), spec("a", "b")
 		for _, piece := range s.Pieces {
 			piece.Script = &tuttiv1.Script{Text: "true", Dir: "/"}
@@ -110,7 +110,7 @@ func TestGoCarriesThePortsIfEveryScriptHasOne(t *testing.T) {
 		r.open(b, ready(b))
 		r.expect("b go 1.1")
 		for _, sent := range append(r.sent, before) {
-			if got := sent.Message.GetToChild().GetGo().Meeting.Ports; !slices.Equal(got, want) {
+			if got := sent.Message.GetToChild().GetGo().Meeting.Ports; !slices.Equal(got, found) {
 				t.Errorf("with %v found, go has ports %v", found, got)
 			}
 		}

@@ -57,6 +57,7 @@ func rendezvous(order *wire.StartShare) string {
 }
 
 // Port returns the port at which a piece may listen. That of piece 0 is TUTTI_PORT.
+// If none was found for it, as when it has no script, the pieces still agree on one.
 func Port(order *wire.StartShare, piece int) int {
 	if ports := order.Setting.GetMeeting().GetPorts(); piece < len(ports) && ports[piece] != 0 {
 		return int(ports[piece])
