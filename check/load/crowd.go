@@ -13,9 +13,11 @@ const longQueue = 130
 // crowd submits random jobs, and changes its mind about some.
 func (p *player) crowd(dice *rand.Rand) {
 	p.every(dice, 0.06, func(dice *rand.Rand, n int) {
+		// Each submission counts until the next listing, or an outage would pile up thousands of them.
 		if p.queued.Load() >= longQueue {
 			return
 		}
+		p.queued.Add(1)
 		ask, via := p.invent(dice, fmt.Sprint("j", n))
 		if via != record.Slurm && chance(dice, 30) {
 			hurried := submission(via, ask)

@@ -4,13 +4,19 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 
 	"tutti/check/record"
 )
 
 // hoard keeps a user at the limit on jobs. They are held, so they take no nodes.
 func (p *player) hoard(dice *rand.Rand) {
+	var open atomic.Int64
 	p.every(dice, 0.2, func(dice *rand.Rand, n int) {
+		defer open.Add(-1)
+		if open.Add(1) > 5*record.MaxJobs {
+			return
+		}
 		ask := &record.Ask{Name: fmt.Sprint("q", n), Limit: 5, Held: true, Tasks: pick(dice, 0, 0, 3), Pieces: []record.Piece{{Cluster: "b", Nodes: 1}}}
 		if id := p.submit(p.quota, pick(dice, record.Go, record.HTTPS), ask); id != 0 {
 			record.Sleep(p.playing, between(dice, 1, 6))
