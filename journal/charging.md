@@ -54,3 +54,6 @@ A leader that had been paused took its waking for that moment, and charged a who
 The moment is now that of the agent's last report, dated by the agent's own clock. Idle agents report once a minute, so up to 90 s are free.
 
 **Rounding to start and end** charged a node that never started, for a job that had failed within 0.06 s on its others. Such runs are now marked.
+
+**"An agent that is heard after the deadline has started"** failed in one seed of 30,000 (12008163). Its reports got through, and its order did
+not. Only a reported start now counts.

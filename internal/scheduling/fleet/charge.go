@@ -51,14 +51,12 @@ func (s *share) lasted(end *wire.ShareState) (lasted time.Duration) {
 // lastedInTouch returns how long a share is known to have run before its agent was lost.
 // What it may have run after that is free, since nobody should pay for a dead machine.
 func (s *share) lastedInTouch() time.Duration {
-	if !s.mayStart() {
+	r := s.run
+	// A new leader takes every share of a started run for started, but a quick exit gives a start too.
+	if !s.started || r.inherited && r.row.Ran {
 		return 0
 	}
-	// An agent that was heard after the deadline had started the share, or would have said so.
-	r, start := s.run, s.run.deadline()
-	if s.started {
-		start = max(r.lastStart, core.Time(r.Status.Started))
-	}
+	start := max(r.lastStart, core.Time(r.Status.Started))
 	return min(max(0, s.agent.lostAt.Sub(start)), time.Duration(r.row.Task.Limit))
 }
 

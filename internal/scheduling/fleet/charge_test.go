@@ -128,6 +128,16 @@ func TestALostAgentsShareIsChargedUntilItWasLastHeard(t *testing.T) {
 			other.connected = true
 			w.restart(other)
 		}, 2 * 2},
+		"an agent is heard, but never hears its order": {func(w *world, other *host) {
+			other.down.last = w.now.Add(time.Hour)
+			launch(w)
+			w.pass(20 * time.Second)
+			w.onHost(other, func() {
+				other.agent.Receive(core.Peer{}, &wire.Message{Body: &wire.Message_ToAgent{ToAgent: &wire.ToAgent{Body: &wire.ToAgent_ReadClock{}}}})
+			})
+			w.pass(time.Second)
+			w.restart(other)
+		}, 2 * 21},
 		"a power cut of everything": {func(w *world, _ *host) {
 			launch(w)
 			w.pass(100 * time.Second)
