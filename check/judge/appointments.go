@@ -73,21 +73,8 @@ func (t *trial) judgeSpeed(call *record.Call) {
 		return
 	}
 	took := call.Back - call.Sent
-	fast := took < bound || took < 2*bound && t.putOff(call)
-	t.check(prompt, fast || t.hindrances(call).touch(call.Sent, call.Back), "%s of %v at %.2f took %.2f s: %s %s",
+	t.check(prompt, took < bound || t.hindrances(call).touch(call.Sent, call.Back), "%s of %v at %.2f took %.2f s: %s %s",
 		call.Op, call.Groups, call.Sent, took, call.Name, call.Error)
-}
-
-// putOff reports whether a listing may have been told to come back later, because its user had five others in progress.
-func (t *trial) putOff(call *record.Call) bool {
-	others := 0
-	for _, other := range slices.Concat(t.calls[record.Queue], t.calls[record.All]) {
-		shared := slices.ContainsFunc(other.Groups, func(group string) bool { return slices.Contains(call.Groups, group) })
-		if other != call && other.User == call.User && shared && other.Sent < call.Back && call.Sent < other.Back && other.Back-other.Sent > 0.1 {
-			others++
-		}
-	}
-	return (call.Op == record.Queue || call.Op == record.All) && others >= 5
 }
 
 // hindrances gives the times at which a call may be late or refused.

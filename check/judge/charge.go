@@ -29,6 +29,7 @@ func (t *trial) judgeCharge(j *job) {
 		for i, piece := range j.Pieces {
 			least += t.surelyUsed(j, a, i)
 			most += float64(piece.Nodes) * (j.late.deadline(lastUse(j, a, i), leeway) - a.launch + leeway)
+			most += t.keptWaiting(j, a, i)
 		}
 	}
 	// An attempt that left no note was stopped at once, unless a fault hid it.
@@ -50,7 +51,10 @@ func (t *trial) surelyUsed(j *job, a *attempt, piece int) (sum float64) {
 	for _, note := range a.notes() {
 		life := span{note.Start, note.Last}
 		if j.Hetjob && j.completed(a) {
-			life = span{a.scripts[0].Start, a.scripts[0].Last}
+			// A failing agent's nodes may have started later than the script.
+			if life.to = a.scripts[0].Last; !t.during(out, agentOf(note)).touch(a.launch, a.launch+doubt) {
+				life.from = a.scripts[0].Start
+			}
 		}
 		for _, node := range note.Nodes {
 			if note.Piece == piece {
@@ -73,6 +77,20 @@ func (t *trial) chargedUntil(node string, life span) float64 {
 		}
 	}
 	return life.to
+}
+
+// keptWaiting is what a cluster's slow disk can add to a piece: the nodes of other agents than the script's are held until they are told of its end.
+func (t *trial) keptWaiting(j *job, a *attempt, piece int) (seconds float64) {
+	for _, script := range a.scripts {
+		if script.Piece == piece && t.during(sluggish, j.Pieces[piece].Cluster).touch(script.Last, script.Last+leeway) {
+			for _, node := range script.Nodes {
+				if _, agent, _ := record.Locate(node); agent != agentOf(script) {
+					seconds += window
+				}
+			}
+		}
+	}
+	return seconds
 }
 
 // lastUse is the last moment at which a piece may have had its nodes.

@@ -128,6 +128,7 @@ var forgeries = []struct {
 	{notUnder, func(f *forge) { f.end(flow).State, f.end(flow).NodeSeconds = record.Cancelled, 2 }},
 	{notUnder, func(f *forge) { f.fault(record.Kill, 101, 105, "a-agent-1"); f.end(plain).NodeSeconds = 1 }},
 	{notOver, func(f *forge) { f.end(plain).NodeSeconds = 3.1 }},
+	{notOver, func(f *forge) { f.fault(record.Slow, 90, 110, "a-replica-1"); f.end(plain).NodeSeconds = 3.1 }},
 	{addsUp, func(f *forge) { f.call(record.Usage, 500, "").NodeSeconds = 11 }},
 
 	{wholeSlurm, func(f *forge) { f.call(record.Queue, 125, "").Via = record.Slurm }},
