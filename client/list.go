@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/core"
 	"tutti/internal/contract/endpoint"
 	"tutti/internal/scheduling/jobspec"
 )
@@ -39,8 +38,7 @@ func (c *Client) List(ctx context.Context, filter Filter) ([]*tuttiv1.Summary, e
 			return s.list(ctx, filter, nil)
 		}
 		var jobs []*tuttiv1.Summary
-		own := slices.DeleteFunc(slices.Clone(filter.IDs), func(id uint64) bool { return core.GroupOf(id) != s.group })
-		for ids := range slices.Chunk(own, endpoint.MaxListedIDs) {
+		for ids := range slices.Chunk(s.own(filter.IDs), endpoint.MaxListedIDs) {
 			some, err := s.list(ctx, filter, ids)
 			if err != nil {
 				return nil, err

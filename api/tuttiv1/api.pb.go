@@ -1712,6 +1712,271 @@ func (x *ListResponse) GetJobs() []*Summary {
 	return nil
 }
 
+type DetailsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ids name jobs or arrays, finished or not. One that was never given out is left
+	// out. The limit is 1,000.
+	Ids           []uint64 `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DetailsRequest) Reset() {
+	*x = DetailsRequest{}
+	mi := &file_tutti_v1_api_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DetailsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DetailsRequest) ProtoMessage() {}
+
+func (x *DetailsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DetailsRequest.ProtoReflect.Descriptor instead.
+func (*DetailsRequest) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *DetailsRequest) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+type DetailsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Jobs are in order of id.
+	Jobs          []*Details `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DetailsResponse) Reset() {
+	*x = DetailsResponse{}
+	mi := &file_tutti_v1_api_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DetailsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DetailsResponse) ProtoMessage() {}
+
+func (x *DetailsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DetailsResponse.ProtoReflect.Descriptor instead.
+func (*DetailsResponse) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *DetailsResponse) GetJobs() []*Details {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+// Details has the fields of a Job and its JobSpec that are short, and not in its Summary.
+type Details struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Pieces have no scripts.
+	Pieces []*Piece `protobuf:"bytes,2,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	// Paths has an entry for each piece. Only the owner and admins get any.
+	Paths         []*Paths      `protobuf:"bytes,3,rep,name=paths,proto3" json:"paths,omitempty"`
+	Begin         float64       `protobuf:"fixed64,4,opt,name=begin,proto3" json:"begin,omitempty"`
+	Array         *Array        `protobuf:"bytes,5,opt,name=array,proto3" json:"array,omitempty"`
+	After         []*Dependency `protobuf:"bytes,6,rep,name=after,proto3" json:"after,omitempty"`
+	NoRequeue     bool          `protobuf:"varint,7,opt,name=no_requeue,json=noRequeue,proto3" json:"no_requeue,omitempty"`
+	Attempt       uint32        `protobuf:"varint,8,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Details) Reset() {
+	*x = Details{}
+	mi := &file_tutti_v1_api_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Details) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Details) ProtoMessage() {}
+
+func (x *Details) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Details.ProtoReflect.Descriptor instead.
+func (*Details) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Details) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Details) GetPieces() []*Piece {
+	if x != nil {
+		return x.Pieces
+	}
+	return nil
+}
+
+func (x *Details) GetPaths() []*Paths {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *Details) GetBegin() float64 {
+	if x != nil {
+		return x.Begin
+	}
+	return 0
+}
+
+func (x *Details) GetArray() *Array {
+	if x != nil {
+		return x.Array
+	}
+	return nil
+}
+
+func (x *Details) GetAfter() []*Dependency {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *Details) GetNoRequeue() bool {
+	if x != nil {
+		return x.NoRequeue
+	}
+	return false
+}
+
+func (x *Details) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+// Paths is a Script's folder and files. Once it has started, output and error are those
+// of its PieceRun. The field numbers are a Script's, so that one can be decoded as
+// this, without the cost of its text and environment.
+type Paths struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Dir           string                 `protobuf:"bytes,3,opt,name=dir,proto3" json:"dir,omitempty"`
+	Output        string                 `protobuf:"bytes,4,opt,name=output,proto3" json:"output,omitempty"`
+	Error         string                 `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	Input         string                 `protobuf:"bytes,6,opt,name=input,proto3" json:"input,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Paths) Reset() {
+	*x = Paths{}
+	mi := &file_tutti_v1_api_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Paths) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Paths) ProtoMessage() {}
+
+func (x *Paths) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Paths.ProtoReflect.Descriptor instead.
+func (*Paths) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Paths) GetDir() string {
+	if x != nil {
+		return x.Dir
+	}
+	return ""
+}
+
+func (x *Paths) GetOutput() string {
+	if x != nil {
+		return x.Output
+	}
+	return ""
+}
+
+func (x *Paths) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *Paths) GetInput() string {
+	if x != nil {
+		return x.Input
+	}
+	return ""
+}
+
 type CancelRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1721,7 +1986,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[19]
+	mi := &file_tutti_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1998,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[19]
+	mi := &file_tutti_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +2011,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CancelRequest) GetId() uint64 {
@@ -1765,7 +2030,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[20]
+	mi := &file_tutti_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +2042,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[20]
+	mi := &file_tutti_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +2055,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CancelResponse) GetJob() *Summary {
@@ -1815,7 +2080,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[21]
+	mi := &file_tutti_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +2092,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[21]
+	mi := &file_tutti_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +2105,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *UpdateRequest) GetId() uint64 {
@@ -1880,7 +2145,7 @@ type UpdateResponse struct {
 
 func (x *UpdateResponse) Reset() {
 	*x = UpdateResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[22]
+	mi := &file_tutti_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +2157,7 @@ func (x *UpdateResponse) String() string {
 func (*UpdateResponse) ProtoMessage() {}
 
 func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[22]
+	mi := &file_tutti_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +2170,7 @@ func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateResponse.ProtoReflect.Descriptor instead.
 func (*UpdateResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *UpdateResponse) GetJob() *Summary {
@@ -1931,7 +2196,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[23]
+	mi := &file_tutti_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +2208,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[23]
+	mi := &file_tutti_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2221,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HistoryRequest) GetUser() string {
@@ -2005,7 +2270,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[24]
+	mi := &file_tutti_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2282,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[24]
+	mi := &file_tutti_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2295,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *HistoryResponse) GetJobs() []*Summary {
@@ -2055,7 +2320,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	mi := &file_tutti_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2332,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	mi := &file_tutti_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2345,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 type NodesResponse struct {
@@ -2094,7 +2359,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[26]
+	mi := &file_tutti_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2371,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[26]
+	mi := &file_tutti_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2384,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NodesResponse) GetSets() []*NodeSet {
@@ -2157,7 +2422,7 @@ type NodeSet struct {
 
 func (x *NodeSet) Reset() {
 	*x = NodeSet{}
-	mi := &file_tutti_v1_api_proto_msgTypes[27]
+	mi := &file_tutti_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2169,7 +2434,7 @@ func (x *NodeSet) String() string {
 func (*NodeSet) ProtoMessage() {}
 
 func (x *NodeSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[27]
+	mi := &file_tutti_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2182,7 +2447,7 @@ func (x *NodeSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSet.ProtoReflect.Descriptor instead.
 func (*NodeSet) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *NodeSet) GetNames() string {
@@ -2255,7 +2520,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[28]
+	mi := &file_tutti_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2267,7 +2532,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[28]
+	mi := &file_tutti_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2280,7 +2545,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DrainRequest) GetNodes() string {
@@ -2319,7 +2584,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[29]
+	mi := &file_tutti_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2331,7 +2596,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[29]
+	mi := &file_tutti_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +2609,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 // Window is a time in which no job may use some nodes.
@@ -2363,7 +2628,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_tutti_v1_api_proto_msgTypes[30]
+	mi := &file_tutti_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2640,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[30]
+	mi := &file_tutti_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +2653,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Window) GetName() string {
@@ -2439,7 +2704,7 @@ type MaintainRequest struct {
 
 func (x *MaintainRequest) Reset() {
 	*x = MaintainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[31]
+	mi := &file_tutti_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2451,7 +2716,7 @@ func (x *MaintainRequest) String() string {
 func (*MaintainRequest) ProtoMessage() {}
 
 func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[31]
+	mi := &file_tutti_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2464,7 +2729,7 @@ func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainRequest.ProtoReflect.Descriptor instead.
 func (*MaintainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *MaintainRequest) GetWindow() *Window {
@@ -2498,7 +2763,7 @@ type MaintainResponse struct {
 
 func (x *MaintainResponse) Reset() {
 	*x = MaintainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[32]
+	mi := &file_tutti_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2510,7 +2775,7 @@ func (x *MaintainResponse) String() string {
 func (*MaintainResponse) ProtoMessage() {}
 
 func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[32]
+	mi := &file_tutti_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2523,7 +2788,7 @@ func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainResponse.ProtoReflect.Descriptor instead.
 func (*MaintainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *MaintainResponse) GetOverlapping() []uint64 {
@@ -2541,7 +2806,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[33]
+	mi := &file_tutti_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2553,7 +2818,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[33]
+	mi := &file_tutti_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2566,7 +2831,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 type StatusResponse struct {
@@ -2590,7 +2855,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[34]
+	mi := &file_tutti_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2602,7 +2867,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[34]
+	mi := &file_tutti_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2615,7 +2880,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StatusResponse) GetName() string {
@@ -2705,7 +2970,7 @@ type NodeClass struct {
 
 func (x *NodeClass) Reset() {
 	*x = NodeClass{}
-	mi := &file_tutti_v1_api_proto_msgTypes[35]
+	mi := &file_tutti_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2717,7 +2982,7 @@ func (x *NodeClass) String() string {
 func (*NodeClass) ProtoMessage() {}
 
 func (x *NodeClass) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[35]
+	mi := &file_tutti_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2730,7 +2995,7 @@ func (x *NodeClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeClass.ProtoReflect.Descriptor instead.
 func (*NodeClass) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *NodeClass) GetDescription() string {
@@ -2784,7 +3049,7 @@ type ShareRequest struct {
 
 func (x *ShareRequest) Reset() {
 	*x = ShareRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[36]
+	mi := &file_tutti_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2796,7 +3061,7 @@ func (x *ShareRequest) String() string {
 func (*ShareRequest) ProtoMessage() {}
 
 func (x *ShareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[36]
+	mi := &file_tutti_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2809,7 +3074,7 @@ func (x *ShareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRequest.ProtoReflect.Descriptor instead.
 func (*ShareRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ShareRequest) GetUser() string {
@@ -2828,7 +3093,7 @@ type ShareResponse struct {
 
 func (x *ShareResponse) Reset() {
 	*x = ShareResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[37]
+	mi := &file_tutti_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2840,7 +3105,7 @@ func (x *ShareResponse) String() string {
 func (*ShareResponse) ProtoMessage() {}
 
 func (x *ShareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[37]
+	mi := &file_tutti_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2853,7 +3118,7 @@ func (x *ShareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareResponse.ProtoReflect.Descriptor instead.
 func (*ShareResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ShareResponse) GetStandings() []*Standing {
@@ -2880,7 +3145,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tutti_v1_api_proto_msgTypes[38]
+	mi := &file_tutti_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2892,7 +3157,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[38]
+	mi := &file_tutti_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2905,7 +3170,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Standing) GetAccount() string {
@@ -2962,7 +3227,7 @@ type SubmitBatchResponse_Result struct {
 
 func (x *SubmitBatchResponse_Result) Reset() {
 	*x = SubmitBatchResponse_Result{}
-	mi := &file_tutti_v1_api_proto_msgTypes[39]
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2974,7 +3239,7 @@ func (x *SubmitBatchResponse_Result) String() string {
 func (*SubmitBatchResponse_Result) ProtoMessage() {}
 
 func (x *SubmitBatchResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[39]
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3150,7 +3415,26 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x06pieces\x18\n" +
 	" \x01(\bR\x06pieces\"5\n" +
 	"\fListResponse\x12%\n" +
-	"\x04jobs\x18\x01 \x03(\v2\x11.tutti.v1.SummaryR\x04jobs\"\x1f\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x11.tutti.v1.SummaryR\x04jobs\"\"\n" +
+	"\x0eDetailsRequest\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x04R\x03ids\"8\n" +
+	"\x0fDetailsResponse\x12%\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x11.tutti.v1.DetailsR\x04jobs\"\x8b\x02\n" +
+	"\aDetails\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
+	"\x06pieces\x18\x02 \x03(\v2\x0f.tutti.v1.PieceR\x06pieces\x12%\n" +
+	"\x05paths\x18\x03 \x03(\v2\x0f.tutti.v1.PathsR\x05paths\x12\x14\n" +
+	"\x05begin\x18\x04 \x01(\x01R\x05begin\x12%\n" +
+	"\x05array\x18\x05 \x01(\v2\x0f.tutti.v1.ArrayR\x05array\x12*\n" +
+	"\x05after\x18\x06 \x03(\v2\x14.tutti.v1.DependencyR\x05after\x12\x1d\n" +
+	"\n" +
+	"no_requeue\x18\a \x01(\bR\tnoRequeue\x12\x18\n" +
+	"\aattempt\x18\b \x01(\rR\aattempt\"]\n" +
+	"\x05Paths\x12\x10\n" +
+	"\x03dir\x18\x03 \x01(\tR\x03dir\x12\x16\n" +
+	"\x06output\x18\x04 \x01(\tR\x06output\x12\x14\n" +
+	"\x05error\x18\x05 \x01(\tR\x05error\x12\x14\n" +
+	"\x05input\x18\x06 \x01(\tR\x05input\"\x1f\n" +
 	"\rCancelRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"5\n" +
 	"\x0eCancelResponse\x12#\n" +
@@ -3258,13 +3542,14 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"CAUSE_HELD\x10\x05\x12\x17\n" +
 	"\x13CAUSE_HELD_BY_ADMIN\x10\x06\x12\x12\n" +
 	"\x0eCAUSE_THROTTLE\x10\a\x12\x15\n" +
-	"\x11CAUSE_UNAVAILABLE\x10\b2\x9e\x06\n" +
+	"\x11CAUSE_UNAVAILABLE\x10\b2\xde\x06\n" +
 	"\tScheduler\x12;\n" +
 	"\x06Submit\x12\x17.tutti.v1.SubmitRequest\x1a\x18.tutti.v1.SubmitResponse\x12J\n" +
 	"\vSubmitBatch\x12\x1c.tutti.v1.SubmitBatchRequest\x1a\x1d.tutti.v1.SubmitBatchResponse\x125\n" +
 	"\x04Plan\x12\x15.tutti.v1.PlanRequest\x1a\x16.tutti.v1.PlanResponse\x122\n" +
 	"\x03Get\x12\x14.tutti.v1.GetRequest\x1a\x15.tutti.v1.GetResponse\x125\n" +
-	"\x04List\x12\x15.tutti.v1.ListRequest\x1a\x16.tutti.v1.ListResponse\x12;\n" +
+	"\x04List\x12\x15.tutti.v1.ListRequest\x1a\x16.tutti.v1.ListResponse\x12>\n" +
+	"\aDetails\x12\x18.tutti.v1.DetailsRequest\x1a\x19.tutti.v1.DetailsResponse\x12;\n" +
 	"\x06Cancel\x12\x17.tutti.v1.CancelRequest\x1a\x18.tutti.v1.CancelResponse\x12;\n" +
 	"\x06Status\x12\x17.tutti.v1.StatusRequest\x1a\x18.tutti.v1.StatusResponse\x128\n" +
 	"\x05Share\x12\x16.tutti.v1.ShareRequest\x1a\x17.tutti.v1.ShareResponse\x12;\n" +
@@ -3287,7 +3572,7 @@ func file_tutti_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_tutti_v1_api_proto_goTypes = []any{
 	(State)(0),                         // 0: tutti.v1.State
 	(Cause)(0),                         // 1: tutti.v1.Cause
@@ -3311,27 +3596,31 @@ var file_tutti_v1_api_proto_goTypes = []any{
 	(*GetResponse)(nil),                // 19: tutti.v1.GetResponse
 	(*ListRequest)(nil),                // 20: tutti.v1.ListRequest
 	(*ListResponse)(nil),               // 21: tutti.v1.ListResponse
-	(*CancelRequest)(nil),              // 22: tutti.v1.CancelRequest
-	(*CancelResponse)(nil),             // 23: tutti.v1.CancelResponse
-	(*UpdateRequest)(nil),              // 24: tutti.v1.UpdateRequest
-	(*UpdateResponse)(nil),             // 25: tutti.v1.UpdateResponse
-	(*HistoryRequest)(nil),             // 26: tutti.v1.HistoryRequest
-	(*HistoryResponse)(nil),            // 27: tutti.v1.HistoryResponse
-	(*NodesRequest)(nil),               // 28: tutti.v1.NodesRequest
-	(*NodesResponse)(nil),              // 29: tutti.v1.NodesResponse
-	(*NodeSet)(nil),                    // 30: tutti.v1.NodeSet
-	(*DrainRequest)(nil),               // 31: tutti.v1.DrainRequest
-	(*DrainResponse)(nil),              // 32: tutti.v1.DrainResponse
-	(*Window)(nil),                     // 33: tutti.v1.Window
-	(*MaintainRequest)(nil),            // 34: tutti.v1.MaintainRequest
-	(*MaintainResponse)(nil),           // 35: tutti.v1.MaintainResponse
-	(*StatusRequest)(nil),              // 36: tutti.v1.StatusRequest
-	(*StatusResponse)(nil),             // 37: tutti.v1.StatusResponse
-	(*NodeClass)(nil),                  // 38: tutti.v1.NodeClass
-	(*ShareRequest)(nil),               // 39: tutti.v1.ShareRequest
-	(*ShareResponse)(nil),              // 40: tutti.v1.ShareResponse
-	(*Standing)(nil),                   // 41: tutti.v1.Standing
-	(*SubmitBatchResponse_Result)(nil), // 42: tutti.v1.SubmitBatchResponse.Result
+	(*DetailsRequest)(nil),             // 22: tutti.v1.DetailsRequest
+	(*DetailsResponse)(nil),            // 23: tutti.v1.DetailsResponse
+	(*Details)(nil),                    // 24: tutti.v1.Details
+	(*Paths)(nil),                      // 25: tutti.v1.Paths
+	(*CancelRequest)(nil),              // 26: tutti.v1.CancelRequest
+	(*CancelResponse)(nil),             // 27: tutti.v1.CancelResponse
+	(*UpdateRequest)(nil),              // 28: tutti.v1.UpdateRequest
+	(*UpdateResponse)(nil),             // 29: tutti.v1.UpdateResponse
+	(*HistoryRequest)(nil),             // 30: tutti.v1.HistoryRequest
+	(*HistoryResponse)(nil),            // 31: tutti.v1.HistoryResponse
+	(*NodesRequest)(nil),               // 32: tutti.v1.NodesRequest
+	(*NodesResponse)(nil),              // 33: tutti.v1.NodesResponse
+	(*NodeSet)(nil),                    // 34: tutti.v1.NodeSet
+	(*DrainRequest)(nil),               // 35: tutti.v1.DrainRequest
+	(*DrainResponse)(nil),              // 36: tutti.v1.DrainResponse
+	(*Window)(nil),                     // 37: tutti.v1.Window
+	(*MaintainRequest)(nil),            // 38: tutti.v1.MaintainRequest
+	(*MaintainResponse)(nil),           // 39: tutti.v1.MaintainResponse
+	(*StatusRequest)(nil),              // 40: tutti.v1.StatusRequest
+	(*StatusResponse)(nil),             // 41: tutti.v1.StatusResponse
+	(*NodeClass)(nil),                  // 42: tutti.v1.NodeClass
+	(*ShareRequest)(nil),               // 43: tutti.v1.ShareRequest
+	(*ShareResponse)(nil),              // 44: tutti.v1.ShareResponse
+	(*Standing)(nil),                   // 45: tutti.v1.Standing
+	(*SubmitBatchResponse_Result)(nil), // 46: tutti.v1.SubmitBatchResponse.Result
 }
 var file_tutti_v1_api_proto_depIdxs = []int32{
 	6,  // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
@@ -3349,53 +3638,60 @@ var file_tutti_v1_api_proto_depIdxs = []int32{
 	3,  // 12: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
 	8,  // 13: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
 	3,  // 14: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
-	42, // 15: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
+	46, // 15: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
 	3,  // 16: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
 	1,  // 17: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
 	9,  // 18: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
 	8,  // 19: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
-	8,  // 20: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
-	8,  // 21: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
-	8,  // 22: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
-	30, // 23: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
-	33, // 24: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
-	6,  // 25: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
-	33, // 26: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
-	38, // 27: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
-	6,  // 28: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
-	41, // 29: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
-	8,  // 30: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
-	12, // 31: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
-	14, // 32: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
-	16, // 33: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
-	18, // 34: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
-	20, // 35: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
-	22, // 36: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
-	36, // 37: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
-	39, // 38: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
-	24, // 39: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
-	26, // 40: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
-	28, // 41: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
-	31, // 42: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
-	34, // 43: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
-	13, // 44: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
-	15, // 45: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
-	17, // 46: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
-	19, // 47: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
-	21, // 48: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
-	23, // 49: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
-	37, // 50: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
-	40, // 51: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
-	25, // 52: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
-	27, // 53: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
-	29, // 54: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
-	32, // 55: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
-	35, // 56: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
-	44, // [44:57] is the sub-list for method output_type
-	31, // [31:44] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	24, // 20: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
+	6,  // 21: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
+	25, // 22: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
+	4,  // 23: tutti.v1.Details.array:type_name -> tutti.v1.Array
+	5,  // 24: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
+	8,  // 25: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
+	8,  // 26: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
+	8,  // 27: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
+	34, // 28: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
+	37, // 29: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
+	6,  // 30: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
+	37, // 31: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
+	42, // 32: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
+	6,  // 33: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
+	45, // 34: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
+	8,  // 35: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
+	12, // 36: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
+	14, // 37: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
+	16, // 38: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
+	18, // 39: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
+	20, // 40: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
+	22, // 41: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
+	26, // 42: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
+	40, // 43: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
+	43, // 44: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
+	28, // 45: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
+	30, // 46: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
+	32, // 47: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
+	35, // 48: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
+	38, // 49: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
+	13, // 50: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
+	15, // 51: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
+	17, // 52: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
+	19, // 53: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
+	21, // 54: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
+	23, // 55: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
+	27, // 56: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
+	41, // 57: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
+	44, // 58: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
+	29, // 59: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
+	31, // 60: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
+	33, // 61: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
+	36, // 62: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
+	39, // 63: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
+	50, // [50:64] is the sub-list for method output_type
+	36, // [36:50] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_tutti_v1_api_proto_init() }
@@ -3405,14 +3701,14 @@ func file_tutti_v1_api_proto_init() {
 	}
 	file_tutti_v1_api_proto_msgTypes[0].OneofWrappers = []any{}
 	file_tutti_v1_api_proto_msgTypes[7].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[21].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_v1_api_proto_rawDesc), len(file_tutti_v1_api_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   40,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -36,6 +36,8 @@ const (
 	SchedulerGetProcedure = "/tutti.v1.Scheduler/Get"
 	// SchedulerListProcedure is the procedure name of the Scheduler's List RPC.
 	SchedulerListProcedure = "/tutti.v1.Scheduler/List"
+	// SchedulerDetailsProcedure is the procedure name of the Scheduler's Details RPC.
+	SchedulerDetailsProcedure = "/tutti.v1.Scheduler/Details"
 	// SchedulerCancelProcedure is the procedure name of the Scheduler's Cancel RPC.
 	SchedulerCancelProcedure = "/tutti.v1.Scheduler/Cancel"
 	// SchedulerStatusProcedure is the procedure name of the Scheduler's Status RPC.
@@ -88,6 +90,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     tuttiv1.File_tutti_v1_api_proto.Services().ByName("Scheduler").Methods().ByName("List"),
 			Procedure:  SchedulerListProcedure,
+		}
+	})
+	schedulerDetailsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tuttiv1.File_tutti_v1_api_proto.Services().ByName("Scheduler").Methods().ByName("Details"),
+			Procedure:  SchedulerDetailsProcedure,
 		}
 	})
 	schedulerCancelSpec = sync.OnceValue(func() connect.Spec {
@@ -160,6 +169,8 @@ type SchedulerClient interface {
 	Get(context.Context, *tuttiv1.GetRequest) (*tuttiv1.GetResponse, error)
 	// List gives all of this scheduler's unfinished jobs that match.
 	List(context.Context, *tuttiv1.ListRequest) (*tuttiv1.ListResponse, error)
+	// Details gives what listings leave out, for many jobs at once.
+	Details(context.Context, *tuttiv1.DetailsRequest) (*tuttiv1.DetailsResponse, error)
 	// Cancel ends a job. Cancelling a finished job changes nothing.
 	Cancel(context.Context, *tuttiv1.CancelRequest) (*tuttiv1.CancelResponse, error)
 	// Status describes the scheduler and what it looks after.
@@ -196,6 +207,8 @@ type SchedulerHandler interface {
 	Get(context.Context, *tuttiv1.GetRequest) (*tuttiv1.GetResponse, error)
 	// List gives all of this scheduler's unfinished jobs that match.
 	List(context.Context, *tuttiv1.ListRequest) (*tuttiv1.ListResponse, error)
+	// Details gives what listings leave out, for many jobs at once.
+	Details(context.Context, *tuttiv1.DetailsRequest) (*tuttiv1.DetailsResponse, error)
 	// Cancel ends a job. Cancelling a finished job changes nothing.
 	Cancel(context.Context, *tuttiv1.CancelRequest) (*tuttiv1.CancelResponse, error)
 	// Status describes the scheduler and what it looks after.
@@ -223,6 +236,7 @@ func RegisterSchedulerHandler(server *connect.Server, svc SchedulerHandler) {
 		connect.Method{Spec: schedulerPlanSpec(), Handler: adapter.plan},
 		connect.Method{Spec: schedulerGetSpec(), Handler: adapter.get},
 		connect.Method{Spec: schedulerListSpec(), Handler: adapter.list},
+		connect.Method{Spec: schedulerDetailsSpec(), Handler: adapter.details},
 		connect.Method{Spec: schedulerCancelSpec(), Handler: adapter.cancel},
 		connect.Method{Spec: schedulerStatusSpec(), Handler: adapter.status},
 		connect.Method{Spec: schedulerShareSpec(), Handler: adapter.share},
@@ -255,6 +269,10 @@ func (UnimplementedSchedulerHandler) Get(context.Context, *tuttiv1.GetRequest) (
 
 func (UnimplementedSchedulerHandler) List(context.Context, *tuttiv1.ListRequest) (*tuttiv1.ListResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "tutti.v1.Scheduler.List is not implemented")
+}
+
+func (UnimplementedSchedulerHandler) Details(context.Context, *tuttiv1.DetailsRequest) (*tuttiv1.DetailsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tutti.v1.Scheduler.Details is not implemented")
 }
 
 func (UnimplementedSchedulerHandler) Cancel(context.Context, *tuttiv1.CancelRequest) (*tuttiv1.CancelResponse, error) {
@@ -328,6 +346,14 @@ func (c *schedulerClient) Get(ctx context.Context, req *tuttiv1.GetRequest) (*tu
 func (c *schedulerClient) List(ctx context.Context, req *tuttiv1.ListRequest) (*tuttiv1.ListResponse, error) {
 	var res tuttiv1.ListResponse
 	if err := c.client.CallUnary(ctx, schedulerListSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *schedulerClient) Details(ctx context.Context, req *tuttiv1.DetailsRequest) (*tuttiv1.DetailsResponse, error) {
+	var res tuttiv1.DetailsResponse
+	if err := c.client.CallUnary(ctx, schedulerDetailsSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -453,6 +479,18 @@ func (h schedulerHandler) list(ctx context.Context, _ connect.Spec, stream conne
 		return err
 	}
 	res, err := h.svc.List(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h schedulerHandler) details(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tuttiv1.DetailsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Details(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -54,5 +54,5 @@ const (
 	MaxMessages = 200_000
 )
 
-// MaxListedIDs is the most ids that one List call may name.
+// MaxListedIDs is the most ids that one List or Details call may name.
 const MaxListedIDs = 1000

@@ -10,41 +10,34 @@ import (
 	"tutti/internal/text/hostlist"
 )
 
-// inFlight is the most calls that a command has under way.
-const inFlight = 64
-
-// each calls do for several items at once, until one fails.
-func each[T any](ctx context.Context, items []T, do func(context.Context, int, T) error) error {
+// complete fetches what the rows' fields need beyond the listing.
+func (c *command) complete(ctx context.Context, rows []*row, needs trait) error {
 	all, ctx := errgroup.WithContext(ctx)
-	all.SetLimit(inFlight)
-	for i, item := range items {
-		all.Go(func() error { return do(ctx, i, item) })
+	all.Go(func() error { return c.addDetails(ctx, rows, needs) })
+	if needs&needsCPUs != 0 && len(rows) > 0 {
+		all.Go(func() error { return c.countCPUs(ctx, rows) })
 	}
 	return all.Wait()
 }
 
-// complete fetches what the rows' fields need beyond the listing.
-func (c *command) complete(ctx context.Context, rows []*row, needs trait) error {
+func (c *command) addDetails(ctx context.Context, rows []*row, needs trait) error {
 	lacking := slices.DeleteFunc(slices.Clone(rows), func(r *row) bool { return !c.lacks(r, needs) })
-	err := each(ctx, lacking, func(ctx context.Context, _ int, r *row) (err error) {
-		r.job, err = c.Peek(ctx, r.number())
-		if script := r.script(); script != nil {
-			// A full queue's scripts would fill gigabytes.
-			script.Text, script.Env = "", nil
-		}
-		return err
-	})
-	if err != nil || needs&needsCPUs == 0 || len(rows) == 0 {
-		return err
+	ids := make([]uint64, len(lacking))
+	for i, r := range lacking {
+		ids[i] = r.number()
 	}
-	return c.countCPUs(ctx, rows)
+	details, err := c.Details(ctx, ids)
+	for _, r := range lacking {
+		r.details = details[r.number()]
+	}
+	return err
 }
 
-// lacks reports whether a row takes a call of its own. A folded one shows its array's throttle.
+// lacks reports whether a row needs its job's details. A folded one shows its array's throttle.
 func (c *command) lacks(r *row, needs trait) bool {
 	return needs&needsJob != 0 || len(r.tasks) > 1 ||
 		needs&needsPiece != 0 && r.Piece == nil ||
-		needs&needsScript != 0 && (c.Admin() || r.User == c.User()) ||
+		needs&needsPaths != 0 && (c.Admin() || r.User == c.User()) ||
 		needs&needsAfter != 0 && r.Cause == tuttiv1.Cause_CAUSE_DEPENDENCY
 }
 

@@ -38,7 +38,7 @@ const (
 	needsEstimate
 	needsCPUs
 	needsPiece
-	needsScript
+	needsPaths
 	needsAfter
 	needsJob
 )

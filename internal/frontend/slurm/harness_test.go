@@ -28,8 +28,8 @@ type rig struct {
 	jobs []*tuttiv1.Summary
 	// nodes gives each cluster's.
 	nodes func(group int) []*tuttiv1.NodeSet
-	// runs are those of any job.
-	runs []*tuttiv1.PieceRun
+	// paths are those of any job.
+	paths *tuttiv1.Paths
 	// refuse, if it is set, may fail a call.
 	refuse func(apitest.Call) error
 
@@ -39,7 +39,7 @@ type rig struct {
 }
 
 func newRig(t *testing.T, jobs ...*tuttiv1.Summary) *rig {
-	r := &rig{T: t, jobs: jobs, nodes: nodeSets}
+	r := &rig{T: t, jobs: jobs, nodes: nodeSets, paths: &tuttiv1.Paths{Dir: "/home/ann"}}
 	t.Setenv(pki.CredentialEnv, apitest.Start(t, r.answer).Credential)
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	return r
@@ -70,9 +70,14 @@ func (r *rig) answer(call apitest.Call) (proto.Message, error) {
 		return &tuttiv1.HistoryResponse{Jobs: r.matching(call, func(job *tuttiv1.Summary) bool {
 			return job.Ended != 0 && job.Ended >= request.Since && jobspec.Matches(request, job)
 		})}, nil
-	case *tuttiv1.GetRequest:
-		piece := &tuttiv1.Piece{Memory: 2 << 30, Gpus: 4, Script: &tuttiv1.Script{Dir: "/home/ann"}}
-		return &tuttiv1.GetResponse{Job: &tuttiv1.Job{Runs: r.runs, Spec: &tuttiv1.JobSpec{Array: &tuttiv1.Array{Throttle: 2}, Pieces: []*tuttiv1.Piece{piece}}}}, nil
+	case *tuttiv1.DetailsRequest:
+		response := &tuttiv1.DetailsResponse{}
+		for _, id := range request.Ids {
+			response.Jobs = append(response.Jobs, &tuttiv1.Details{
+				Id: id, Array: &tuttiv1.Array{Throttle: 2}, Pieces: []*tuttiv1.Piece{{Memory: 2 << 30, Gpus: 4}}, Paths: []*tuttiv1.Paths{r.paths},
+			})
+		}
+		return response, nil
 	case *tuttiv1.CancelRequest:
 		r.cancelled = append(r.cancelled, request.Id)
 		return &tuttiv1.CancelResponse{}, nil

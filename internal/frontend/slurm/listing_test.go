@@ -234,9 +234,9 @@ func FuzzFormats(f *testing.F) {
 	})
 }
 
-func TestAStartedJobsFilesAreNamedWithoutPatterns(t *testing.T) {
+func TestSacctNamesAJobsFiles(t *testing.T) {
 	r := newRig(t, ended(1001, tuttiv1.State_STATE_COMPLETED, noon))
-	r.runs = []*tuttiv1.PieceRun{{Output: "/home/ann/1001.out", Error: "/home/ann/1001.err"}}
+	r.paths = &tuttiv1.Paths{Output: "/home/ann/1001.out", Error: "/home/ann/1001.err"}
 	r.prints("sacct -nP -j 1001 -o StdOut,StdErr", "/home/ann/1001.out|/home/ann/1001.err")
 }
 
@@ -263,4 +263,31 @@ func TestSacctCountsTheCPUTimeThatWasCharged(t *testing.T) {
 	whole, requeued, partial := ended(1001, tuttiv1.State_STATE_COMPLETED, noon), ended(2001, tuttiv1.State_STATE_COMPLETED, noon), ended(3001, tuttiv1.State_STATE_CANCELLED, noon)
 	whole.NodeSeconds, requeued.NodeSeconds, partial.NodeSeconds, partial.Start = 2*65.4, 2*100, 2*7, 0
 	newRig(t, whole, requeued, partial).prints("sacct -nP -j 1001,2001,3001 -o ElapsedRaw,CPUTimeRAW", "65|12480", "65|19200", "0|1344")
+}
+
+func TestFoldersTakeACallForEachThousandJobs(t *testing.T) {
+	var jobs []*tuttiv1.Summary
+	for n := range uint64(2500) {
+		jobs = append(jobs, queued(core.JobID(1, n+1), "basalt:1", 0))
+	}
+	r := newRig(t, jobs...)
+	for _, line := range []string{"squeue -h -o %Z", "scontrol show job"} {
+		calls := 0
+		r.refuse = func(call apitest.Call) error {
+			if _, details := call.Request.(*tuttiv1.DetailsRequest); details {
+				calls++
+			}
+			return nil
+		}
+		if out, errs, _ := r.run(line); strings.Count(out, "/home/ann\n") != len(jobs) || calls != 3 {
+			t.Errorf("%s made %d calls, gave %d folders, and said %q", line, calls, strings.Count(out, "/home/ann\n"), errs)
+		}
+	}
+	r.refuse = func(call apitest.Call) error {
+		if request, _ := call.Request.(*tuttiv1.DetailsRequest); len(request.GetIds()) == 500 {
+			return connect.NewError(connect.CodePermissionDenied, "not these")
+		}
+		return nil
+	}
+	r.fails("squeue -h -o %Z", 1, "not these")
 }

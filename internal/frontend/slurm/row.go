@@ -23,9 +23,9 @@ type row struct {
 	tasks []uint32
 	// now is when the listing was made.
 	now float64
-	// cpus and job are set only if a field needs them.
-	cpus int
-	job  *tuttiv1.Job
+	// cpus and details are set only if a field needs them.
+	cpus    int
+	details *tuttiv1.Details
 }
 
 // A state is one of Slurm's, in full and in short.
@@ -109,7 +109,7 @@ func (r *row) indices() string {
 	case r.ArrayId == 0:
 		return "N/A"
 	case len(r.tasks) > 1:
-		return jobspec.FormatArray(&tuttiv1.Array{Indices: ranges(r.tasks), Throttle: r.job.GetSpec().GetArray().GetThrottle()})
+		return jobspec.FormatArray(&tuttiv1.Array{Indices: ranges(r.tasks), Throttle: r.details.GetArray().GetThrottle()})
 	}
 	return strconv.FormatUint(uint64(r.ArrayIndex), 10)
 }
@@ -209,38 +209,31 @@ func (r *row) exitCode() int {
 	return int(r.ExitCode)
 }
 
-// request is what the row's piece asks of each node. Its script is hidden from other users.
+// request is what the row's piece asks of each node.
 func (r *row) request() *tuttiv1.Piece {
-	if pieces := r.job.GetSpec().GetPieces(); r.piece < len(pieces) {
+	if pieces := r.details.GetPieces(); r.piece < len(pieces) {
 		return pieces[r.piece]
 	}
 	return r.Piece
 }
 
-func (r *row) script() *tuttiv1.Script { return r.request().GetScript() }
-
-func (r *row) run() *tuttiv1.PieceRun {
-	if runs := r.job.GetRuns(); r.piece < len(runs) {
-		return runs[r.piece]
+// paths are hidden from other users. The files are patterns until the job has started.
+func (r *row) paths() *tuttiv1.Paths {
+	if paths := r.details.GetPaths(); r.piece < len(paths) {
+		return paths[r.piece]
 	}
 	return nil
 }
 
-// outputFile and errorFile are patterns until the job has started.
-func (r *row) outputFile() string { return cmp.Or(r.run().GetOutput(), r.script().GetOutput()) }
+func (r *row) outputFile() string { return r.paths().GetOutput() }
 
-func (r *row) errorFile() string {
-	if run := r.run(); run.GetOutput() != "" {
-		return cmp.Or(run.Error, run.Output)
-	}
-	return cmp.Or(r.script().GetError(), r.outputFile())
-}
+func (r *row) errorFile() string { return cmp.Or(r.paths().GetError(), r.outputFile()) }
 
 func (r *row) dependencies() string {
 	if r.Cause != tuttiv1.Cause_CAUSE_DEPENDENCY {
 		return null
 	}
-	return cmp.Or(jobspec.FormatAfter(r.job.GetSpec().GetAfter()...), null)
+	return cmp.Or(jobspec.FormatAfter(r.details.GetAfter()...), null)
 }
 
 // resources sums up the row in Slurm's "trackable resources".

@@ -74,13 +74,16 @@ func (c *command) setHeld(ctx context.Context, s *selection, held bool) error {
 	}))
 }
 
-// record prints lines of Key=value pairs.
-func (c *command) record(oneLine bool, lines ...string) {
+// appendRecord adds lines of Key=value pairs to text.
+func appendRecord(text []byte, oneLine bool, lines ...string) []byte {
+	between, end := "\n   ", "\n\n"
 	if oneLine {
-		c.printf("%s\n", strings.Join(lines, " "))
-	} else {
-		c.printf("%s\n\n", strings.Join(lines, "\n   "))
+		between, end = " ", "\n"
 	}
+	for _, line := range lines {
+		text = append(append(text, line...), between...)
+	}
+	return append(text[:len(text)-len(between)], end...)
 }
 
 func (c *command) showJobs(ctx context.Context, s *selection, oneLine bool) error {
@@ -93,16 +96,20 @@ func (c *command) showJobs(ctx context.Context, s *selection, oneLine bool) erro
 	case len(rows) == 0:
 		c.printf("No jobs in the system\n")
 	}
-	for _, r := range rows {
-		c.record(oneLine, r.record()...)
-	}
+	c.output = append(c.output, term.InChunks(rows, func(chunk []*row) []byte {
+		text := make([]byte, 0, 800*len(chunk))
+		for _, r := range chunk {
+			text = appendRecord(text, oneLine, r.record()...)
+		}
+		return text
+	})...)
 	return nil
 }
 
 func (r *row) record() []string {
 	// Without an equals sign, a user's text cannot pass for a pair.
 	text := func(text string) string { return harmless(cmp.Or(text, null), "=") }
-	moment, owner, spec := moments("Unknown"), identify(r.User), r.job.GetSpec()
+	moment, owner := moments("Unknown"), identify(r.User)
 	id := fmt.Sprint("JobId=", r.number())
 	if r.ArrayId != 0 {
 		id += fmt.Sprintf(" ArrayJobId=%d ArrayTaskId=%s", r.ArrayId, r.indices())
@@ -111,7 +118,7 @@ func (r *row) record() []string {
 		id += fmt.Sprintf(" HetJobId=%d HetJobOffset=%d", r.number(), r.piece)
 	}
 	requeue := 1
-	if spec.GetNoRequeue() {
+	if r.details.GetNoRequeue() {
 		requeue = 0
 	}
 	return []string{
@@ -119,9 +126,9 @@ func (r *row) record() []string {
 		fmt.Sprintf("UserId=%s(%s) GroupId=%s(%s) MCS_label=N/A", text(r.User), owner.uid, owner.group, owner.gid),
 		fmt.Sprintf("Priority=%d Nice=0 Account=%s QOS=(null)", r.Priority, text(r.Account)),
 		fmt.Sprintf("JobState=%s Reason=%s Dependency=%s", r.state().long, r.reason(), r.dependencies()),
-		fmt.Sprintf("Requeue=%d Restarts=%d BatchFlag=1 Reboot=0 ExitCode=%s", requeue, max(r.job.GetAttempt(), 1)-1, r.exitStatus()),
+		fmt.Sprintf("Requeue=%d Restarts=%d BatchFlag=1 Reboot=0 ExitCode=%s", requeue, max(r.details.GetAttempt(), 1)-1, r.exitStatus()),
 		fmt.Sprintf("RunTime=%s TimeLimit=%s TimeMin=N/A", fully(r.elapsed()), fully(r.Limit)),
-		fmt.Sprintf("SubmitTime=%s EligibleTime=%s", moment(r.Submitted), moment(max(r.Submitted, spec.GetBegin()))),
+		fmt.Sprintf("SubmitTime=%s EligibleTime=%s", moment(r.Submitted), moment(max(r.Submitted, r.details.GetBegin()))),
 		fmt.Sprintf("StartTime=%s EndTime=%s Deadline=N/A", moment(r.Start), moment(r.end())),
 		"Partition=" + r.cluster,
 		"NodeList=" + r.hosts(),
@@ -132,10 +139,10 @@ func (r *row) record() []string {
 			max(r.request().GetCpus(), 1), memory(r.request().GetMemory(), ""), memory(r.request().GetStorage(), "")),
 		"Features=" + text(strings.Join(r.request().GetFeatures(), "&")),
 		"OverSubscribe=NO Contiguous=0 Licenses=(null) Network=(null)",
-		"WorkDir=" + text(r.script().GetDir()),
+		"WorkDir=" + text(r.paths().GetDir()),
 		"Comment=" + text(r.Comment),
 		"StdErr=" + text(r.errorFile()),
-		"StdIn=" + text(cmp.Or(r.script().GetInput(), os.DevNull)),
+		"StdIn=" + text(cmp.Or(r.paths().GetInput(), os.DevNull)),
 		"StdOut=" + text(r.outputFile()),
 	}
 }
@@ -149,7 +156,7 @@ func (c *command) showPartitions(ctx context.Context, s *scope, oneLine bool) er
 		}
 		_, _, _, cpus := g.tally(node.cpus)
 		_, _, _, megabytes := g.tally(func(n node) int { return int(n.Attributes.GetMemory() / mebibyte) })
-		c.record(oneLine,
+		c.output = append(c.output, appendRecord(nil, oneLine,
 			"PartitionName="+g.cluster,
 			"AllowGroups=ALL AllowAccounts=ALL AllowQos=ALL",
 			"AllocNodes=ALL Default="+isDefault+" QoS=N/A",
@@ -157,7 +164,7 @@ func (c *command) showPartitions(ctx context.Context, s *scope, oneLine bool) er
 			"Nodes="+g.hosts(),
 			"OverSubscribe=EXCLUSIVE PreemptMode=OFF",
 			fmt.Sprintf("State=UP TotalCPUs=%d TotalNodes=%d", cpus, len(g.members)),
-			fmt.Sprintf("TRES=cpu=%d,mem=%dM,node=%d", cpus, megabytes, len(g.members)))
+			fmt.Sprintf("TRES=cpu=%d,mem=%dM,node=%d", cpus, megabytes, len(g.members))))
 	}
 	return err
 }

@@ -127,9 +127,9 @@ func queueFields(exact bool) fields[row] {
 			by(func(r *row) float64 { return cmp.Or(r.Start, math.MaxFloat64) }),
 
 		word("E Dependency", "DEPENDENCY", needsAfter, (*row).dependencies),
-		word("Z WorkDir", "WORK_DIR", needsScript|free, func(r *row) string { return cmp.Or(r.script().GetDir(), null) }),
-		word("StdOut", "STDOUT", needsScript|free, func(r *row) string { return cmp.Or(r.outputFile(), null) }),
-		word("StdErr", "STDERR", needsScript|free, func(r *row) string { return cmp.Or(r.errorFile(), null) }),
+		word("Z WorkDir", "WORK_DIR", needsPaths|free, func(r *row) string { return cmp.Or(r.paths().GetDir(), null) }),
+		word("StdOut", "STDOUT", needsPaths|free, func(r *row) string { return cmp.Or(r.outputFile(), null) }),
+		word("StdErr", "STDERR", needsPaths|free, func(r *row) string { return cmp.Or(r.errorFile(), null) }),
 		word("f Feature", "FEATURES", needsPiece|free, func(r *row) string { return cmp.Or(strings.Join(r.request().GetFeatures(), "&"), null) }),
 		word("b tres-per-node Gres", "TRES_PER_NODE", needsPiece, (*row).gpus),
 		word("tres-alloc tres", "TRES_ALLOC", needsPiece|needsCPUs, func(r *row) string { return r.resources(unit) }),

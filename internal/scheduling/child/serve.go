@@ -31,6 +31,8 @@ func (c *Child) Serve(call *core.Call) {
 		}
 	case *tuttiv1.ListRequest:
 		c.serveList(call, request)
+	case *tuttiv1.DetailsRequest:
+		c.lobby.Details(call, request.Ids, c.liveFacts, records)
 	case *tuttiv1.HistoryRequest:
 		err = archive.Serve(c.env, call, request)
 	case *tuttiv1.StatusRequest:

@@ -52,10 +52,22 @@ func Where(spec *tuttiv1.JobSpec) string {
 	return string(text)
 }
 
+// WithoutScript returns piece itself if it has no script, and otherwise a copy without.
+func WithoutScript(piece *tuttiv1.Piece) *tuttiv1.Piece {
+	if piece.Script != nil {
+		piece = proto.CloneOf(piece)
+		piece.Script = nil
+	}
+	return piece
+}
+
+// MaySee reports whether a caller may see a job's scripts and their files.
+func MaySee(spec *tuttiv1.JobSpec, user string, admin bool) bool { return admin || user == spec.User }
+
 // ShownTo returns spec itself for its owner or an admin, and for anyone else a
 // copy without the scripts and the key.
 func ShownTo(spec *tuttiv1.JobSpec, user string, admin bool) *tuttiv1.JobSpec {
-	if admin || user == spec.User {
+	if MaySee(spec, user, admin) {
 		return spec
 	}
 	shown := proto.CloneOf(spec)

@@ -27,6 +27,8 @@ func (p *Parent) Serve(call *core.Call) {
 		err = p.get(call, request.Id, request.SkipEstimates)
 	case *tuttiv1.ListRequest:
 		err = p.list(call, request)
+	case *tuttiv1.DetailsRequest:
+		p.lobby.Details(call, request.Ids, p.liveFacts, records)
 	case *tuttiv1.HistoryRequest:
 		err = archive.Serve(p.env, call, request)
 	case *tuttiv1.StatusRequest:

@@ -84,9 +84,23 @@ func (s service) Nodes(ctx context.Context, r *tuttiv1.NodesRequest) (*tuttiv1.N
 	return one[*tuttiv1.NodesResponse](ctx, s.Gateway, &s.lanes.reports, "", r)
 }
 
+func checkIDs(ids []uint64) error {
+	if len(ids) > endpoint.MaxListedIDs {
+		return connect.Errorf(connect.CodeInvalidArgument, "the request has %d ids, and the limit is %d", len(ids), endpoint.MaxListedIDs)
+	}
+	return nil
+}
+
+func (s service) Details(ctx context.Context, r *tuttiv1.DetailsRequest) (*tuttiv1.DetailsResponse, error) {
+	if err := checkIDs(r.Ids); err != nil {
+		return nil, err
+	}
+	return one[*tuttiv1.DetailsResponse](ctx, s.Gateway, &s.lanes.reports, "", r)
+}
+
 func (s service) List(ctx context.Context, r *tuttiv1.ListRequest) (*tuttiv1.ListResponse, error) {
-	if len(r.Ids) > endpoint.MaxListedIDs {
-		return nil, connect.Errorf(connect.CodeInvalidArgument, "the request has %d ids, and the limit is %d", len(r.Ids), endpoint.MaxListedIDs)
+	if err := checkIDs(r.Ids); err != nil {
+		return nil, err
 	} else if len(r.Ids) > 0 {
 		return one[*tuttiv1.ListResponse](ctx, s.Gateway, &s.lanes.reports, r.User, r)
 	}

@@ -1,0 +1,53 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/endpoint"
+)
+
+// detailsAtOnce is the most calls that Details has under way at one scheduler.
+const detailsAtOnce = 8
+
+// Details gives what listings leave out, for any number of jobs and arrays, by id.
+// An id that was never given out is left out. The result is whole, or it fails.
+func (c *Client) Details(ctx context.Context, ids []uint64) (map[uint64]*tuttiv1.Details, error) {
+	if err := c.reach(ctx, ids...); err != nil {
+		return nil, err
+	}
+	ids = slices.Compact(slices.Sorted(slices.Values(ids)))
+	found := make(map[uint64]*tuttiv1.Details, len(ids))
+	var mu sync.Mutex
+	all, ctx := errgroup.WithContext(ctx)
+	for _, s := range c.schedulers() {
+		turns := make(chan struct{}, detailsAtOnce)
+		for some := range slices.Chunk(s.own(ids), endpoint.MaxListedIDs) {
+			all.Go(func() error {
+				turns <- struct{}{}
+				response, err := call(ctx, s, reads, api.Details, &tuttiv1.DetailsRequest{Ids: some})
+				<-turns
+				mu.Lock()
+				defer mu.Unlock()
+				for _, job := range response.GetJobs() {
+					found[job.Id] = job
+				}
+				return err
+			})
+		}
+	}
+	if err := all.Wait(); err != nil {
+		return nil, err
+	}
+	return found, nil
+}
+
+// own returns those of some ids that are the scheduler's.
+func (s *scheduler) own(ids []uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return core.GroupOf(id) != s.group })
+}

@@ -1,0 +1,73 @@
+package e2e
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// detailsOf works out from a whole job what Details should give.
+func detailsOf(job *tuttiv1.Job) *tuttiv1.Details {
+	spec := job.Spec
+	d := &tuttiv1.Details{Id: job.Summary.Id, Begin: spec.Begin, Array: spec.Array, After: spec.After, NoRequeue: spec.NoRequeue, Attempt: job.Attempt}
+	for i, piece := range spec.Pieces {
+		if script := piece.Script; script != nil {
+			d.Paths = append(d.Paths, &tuttiv1.Paths{Dir: script.Dir, Output: script.Output, Error: script.Error, Input: script.Input})
+			if len(job.Runs) > 0 {
+				d.Paths[i].Output, d.Paths[i].Error = job.Runs[i].Output, job.Runs[i].Error
+			}
+		}
+		piece.Script = nil
+		d.Pieces = append(d.Pieces, piece)
+	}
+	return d
+}
+
+func TestDetailsAgreeWithGetAndHideOthersPaths(t *testing.T) {
+	s := newSite(t)
+	var ids []uint64
+	for _, scripts := range [][]string{{"true"}, {"true", "true"}} {
+		for _, array := range []*tuttiv1.Array{nil, {Indices: "4-5", Throttle: 2}} {
+			for _, held := range []bool{false, true} {
+				spec := s.spec(1, time.Minute, scripts...)
+				spec.Array, spec.Held, spec.NoRequeue, spec.Begin = array, held, held, 1e9
+				first := spec.Pieces[0].Script
+				first.Output, first.Error, first.Input, first.Patterns = "%j.out", "%j.err", "/dev/null", true
+				if held {
+					spec.After = []*tuttiv1.Dependency{{Kind: tuttiv1.Dependency_KIND_AFTER_OK, Job: ids[0]}}
+				}
+				id := s.submit(spec).Id
+				if ids = append(ids, id); array != nil {
+					ids = append(ids, jobspec.TaskID(id, 0), jobspec.TaskID(id, 1))
+				}
+				if !held {
+					s.finish(id, tuttiv1.State_STATE_COMPLETED)
+				}
+			}
+		}
+	}
+	running := s.submit(s.spec(1, time.Minute, "sleep 60")).Id
+	s.await(running, "an output file", func(job *tuttiv1.Job) bool { return len(job.Runs) > 0 && job.Runs[0].Output != "" })
+	ids = append(ids, running)
+
+	owner, other := s.as(s.client.User()), s.as("someone-else")
+	asked := append([]uint64{0, 999_001, 1999, running}, ids...)
+	admins, owners, others := must(s.client.Details(s.ctx, asked))(t), must(owner.Details(s.ctx, asked))(t), must(other.Details(s.ctx, asked))(t)
+	if len(admins) != len(ids) || admins[1001].Paths[0].Output != filepath.Join(s.work, "1001.out") {
+		t.Fatalf("details = %v", admins)
+	}
+	for _, id := range ids {
+		want := detailsOf(must(s.client.Peek(s.ctx, id))(t))
+		if !proto.Equal(admins[id], want) || !proto.Equal(owners[id], want) {
+			t.Errorf("an admin got %v, and the owner %v, want %v", admins[id], owners[id], want)
+		}
+		if want.Paths = nil; !proto.Equal(others[id], want) {
+			t.Errorf("another user got %v, want %v", others[id], want)
+		}
+	}
+}

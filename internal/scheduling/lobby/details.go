@@ -1,0 +1,141 @@
+package lobby
+
+import (
+	"maps"
+	"slices"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/scheduling/history"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// Facts are what a scheduler knows of a job's details. Any goroutine may read them.
+type Facts struct {
+	Spec *tuttiv1.JobSpec
+	// Array is that of a task, whose scripts it holds.
+	Array   uint64
+	Attempt uint32
+	Runs    []*tuttiv1.PieceRun
+	// ScriptApart is set if the only piece's script is in the table of scripts.
+	ScriptApart bool
+}
+
+// Records names a scheduler's archives, which are keyed by id.
+type Records struct {
+	Finished, Scripts byte
+	// Decode reads a row of Finished, on any goroutine.
+	Decode func(value []byte) (Facts, error)
+}
+
+// Details answers a Details call. Only the live jobs are looked at in this batch.
+func (l *Lobby) Details(call *core.Call, ids []uint64, live func(id uint64) (Facts, bool), records Records) {
+	q := &inquiry{call: call, found: make(map[uint64]*finding, len(ids))}
+	ids = slices.Compact(slices.Sorted(slices.Values(ids)))
+	facts := make(map[uint64]Facts, len(ids))
+	for _, id := range ids {
+		if f, ok := live(id); ok {
+			facts[id] = f
+		}
+	}
+	l.env.ReplyFromArchive(call, func(archive core.Archive) (proto.Message, error) {
+		for id, f := range facts { //nolint:gocritic // into another map
+			q.add(id, f)
+		}
+		if err := q.read(archive, ids, records); err != nil {
+			return nil, connect.Errorf(connect.CodeUnavailable, "the jobs' details cannot be read: %v", err)
+		}
+		return q.response(ids), nil
+	})
+}
+
+// An inquiry keeps no script, since a thousand of them may fill gigabytes.
+type inquiry struct {
+	call  *core.Call
+	found map[uint64]*finding
+}
+
+type finding struct {
+	*tuttiv1.Details
+	runs []*tuttiv1.PieceRun
+	// array and scriptApart say where else the paths are, if the caller may see them.
+	array       uint64
+	scriptApart bool
+}
+
+func (q *inquiry) add(id uint64, f Facts) {
+	d := &tuttiv1.Details{Id: id, Begin: f.Spec.Begin, Array: f.Spec.Array, After: f.Spec.After, NoRequeue: f.Spec.NoRequeue, Attempt: f.Attempt}
+	for _, piece := range f.Spec.Pieces {
+		d.Pieces = append(d.Pieces, jobspec.WithoutScript(piece))
+	}
+	q.found[id] = &finding{Details: d}
+	if !jobspec.MaySee(f.Spec, q.call.User, q.call.Admin) {
+		return
+	}
+	for _, piece := range f.Spec.Pieces {
+		s := piece.Script
+		d.Paths = append(d.Paths, &tuttiv1.Paths{Dir: s.GetDir(), Output: s.GetOutput(), Error: s.GetError(), Input: s.GetInput()})
+	}
+	*q.found[id] = finding{d, f.Runs, f.Array, f.ScriptApart}
+}
+
+// read finds the finished jobs, then the arrays, and then the scripts that are stored apart.
+func (q *inquiry) read(archive core.Archive, ids []uint64, records Records) error {
+	missing := func() []uint64 {
+		return slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return q.found[id] != nil })
+	}
+	err := history.Pick(archive, records.Finished, missing(), func(id uint64, value []byte) error {
+		f, err := records.Decode(value)
+		if err == nil {
+			q.add(id, f)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	arrays, scripts := missing(), []uint64{}
+	for _, id := range slices.Sorted(maps.Keys(q.found)) {
+		if f := q.found[id]; f.array != 0 {
+			arrays = append(arrays, f.array)
+		} else if f.scriptApart {
+			scripts = append(scripts, id)
+		}
+	}
+	slices.Sort(arrays)
+	err = history.Pick(archive, specTable, slices.Compact(arrays), func(id uint64, value []byte) error {
+		spec := &tuttiv1.JobSpec{}
+		err := proto.Unmarshal(value, spec)
+		q.add(id, Facts{Spec: spec, Attempt: 1})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return history.Pick(archive, records.Scripts, scripts, func(id uint64, value []byte) error {
+		return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(value, q.found[id].Paths[0])
+	})
+}
+
+func (q *inquiry) response(ids []uint64) *tuttiv1.DetailsResponse {
+	response := &tuttiv1.DetailsResponse{}
+	for _, id := range ids {
+		f := q.found[id]
+		if f == nil {
+			continue
+		}
+		if array := q.found[f.array]; array != nil {
+			f.Paths = slices.Clone(array.Paths)
+		}
+		for piece, run := range f.runs {
+			if given := f.Paths[piece]; run.GetOutput() != "" {
+				f.Paths[piece] = &tuttiv1.Paths{Dir: given.Dir, Output: run.Output, Error: run.Error, Input: given.Input}
+			}
+		}
+		response.Jobs = append(response.Jobs, f.Details)
+	}
+	return response
+}

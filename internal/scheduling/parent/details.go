@@ -1,0 +1,25 @@
+package parent
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/scheduling/lobby"
+)
+
+var records = lobby.Records{Finished: finishedTable, Decode: func(value []byte) (lobby.Facts, error) {
+	job := &tuttiv1.Job{}
+	err := proto.Unmarshal(value, job)
+	return factsOf(job), err
+}}
+
+func (p *Parent) liveFacts(id uint64) (lobby.Facts, bool) {
+	if w := p.live[id]; w != nil {
+		return factsOf(w.job()), true
+	}
+	return lobby.Facts{}, false
+}
+
+func factsOf(job *tuttiv1.Job) lobby.Facts {
+	return lobby.Facts{Spec: job.Spec, Array: job.Summary.GetArrayId(), Attempt: job.Attempt, Runs: job.Runs}
+}
