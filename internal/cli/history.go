@@ -59,6 +59,7 @@ func (h *historyFlags) jobs(ctx context.Context, v *userVerb) ([]*tuttiv1.Summar
 	if h.search.Since = float64(since.UnixMilli()) / 1000; h.mine {
 		h.search.User = v.User()
 	}
+	defer term.Gather()()
 	ctx, cancel := v.timed(ctx)
 	defer cancel()
 	jobs, err := v.History(ctx, h.search)
@@ -101,17 +102,15 @@ pieces and attempts. The list is whole, or the command fails.`,
 			return err
 		}
 		jobs = slices.DeleteFunc(jobs, kept.drops)
-		slices.SortStableFunc(jobs, func(a, b *tuttiv1.Summary) int { return cmp.Compare(a.Ended, b.Ended) })
+		sortJobs(jobs, func(i int) (float64, uint64) { return jobs[i].Ended, uint64(i) })
 		if v.json {
-			return v.printJSON(eachAsJSON(jobs, pastAsJSON))
+			return printJobsJSON(v.stdout, jobs, pastAsJSON)
 		}
-		table := term.NewTable(9, len(jobs)+1)
-		table.Add("ID", "NAME", "USER", "ACCOUNT", "STATE", "WHERE", "START", "END", "NODE-HOURS")
-		for _, job := range jobs {
+		header := []string{"ID", "NAME", "USER", "ACCOUNT", "STATE", "WHERE", "START", "END", "NODE-HOURS"}
+		return printJobs(v.stdout, jobs, header, func(table *term.Table, job *tuttiv1.Summary) {
 			table.Add(jobspec.Label(job), cmp.Or(job.Name, "-"), job.User, cmp.Or(job.Account, "-"), jobspec.Word(job.State),
 				job.Where, showStart(startKind(job), job.Start), showTime(job.Ended), showHours(job.NodeSeconds/3600))
-		}
-		return table.Print(v.stdout)
+		})
 	})
 }
 

@@ -3,10 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
-	"io"
 	"math"
-	"net"
-	"runtime/debug"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -46,8 +43,7 @@ answer. So a job that is not listed has finished.`,
 			filter.User = v.User()
 		}
 		filter.Schedulers = kept.schedulers()
-		// Nearly all that a listing allocates is needed until the command ends.
-		defer debug.SetGCPercent(debug.SetGCPercent(-1))
+		defer term.Gather()()
 		ctx, cancel := v.timed(ctx)
 		defer cancel()
 		jobs, err := v.List(ctx, filter)
@@ -55,70 +51,14 @@ answer. So a job that is not listed has finished.`,
 			return err
 		}
 		jobs = slices.DeleteFunc(jobs, kept.drops)
-		sortByStart(jobs)
+		sortJobs(jobs, func(i int) (float64, uint64) { return cmp.Or(jobs[i].Start, math.MaxFloat64), jobs[i].Id })
 		if v.json {
-			return printQueueJSON(v.stdout, jobs)
+			return printJobsJSON(v.stdout, jobs, summaryAsJSON)
 		}
-		return printQueue(v.stdout, jobs)
-	})
-}
-
-// sortByStart puts jobs without a start last. Sorting copies of the keys is
-// much faster than following a pointer for each comparison.
-func sortByStart(jobs []*tuttiv1.Summary) {
-	type entry struct {
-		start float64
-		id    uint64
-		job   *tuttiv1.Summary
-	}
-	entries := make([]entry, len(jobs))
-	for i, job := range jobs {
-		entries[i] = entry{cmp.Or(job.Start, math.MaxFloat64), job.Id, job}
-	}
-	slices.SortFunc(entries, func(a, b entry) int {
-		if a.start == b.start {
-			return cmp.Compare(a.id, b.id)
-		}
-		return cmp.Compare(a.start, b.start)
-	})
-	for i, e := range entries {
-		jobs[i] = e.job
-	}
-}
-
-func printQueue(w io.Writer, jobs []*tuttiv1.Summary) error {
-	const columns = 8
-	head := term.NewTable(columns, 1)
-	head.Add("ID", "NAME", "USER", "STATE", "WHERE", "LIMIT", "START", "REASON")
-	tables := term.InChunks(jobs, func(jobs []*tuttiv1.Summary) *term.Table {
-		table := term.NewTable(columns, len(jobs))
-		for _, job := range jobs {
+		header := []string{"ID", "NAME", "USER", "STATE", "WHERE", "LIMIT", "START", "REASON"}
+		return printJobs(v.stdout, jobs, header, func(table *term.Table, job *tuttiv1.Summary) {
 			table.Add(jobspec.Label(job), cmp.Or(job.Name, "-"), job.User, jobspec.Word(job.State),
 				job.Where, showDuration(job.Limit), showStart(startKind(job), job.Start), job.Reason)
-		}
-		return table
+		})
 	})
-	return head.Print(w, tables...)
-}
-
-func printQueueJSON(w io.Writer, jobs []*tuttiv1.Summary) error {
-	type array struct {
-		text []byte
-		err  error
-	}
-	pieces := net.Buffers{[]byte("[")}
-	for i, a := range term.InChunks(jobs, func(jobs []*tuttiv1.Summary) (a array) {
-		a.text, a.err = term.JSON(eachAsJSON(jobs, summaryAsJSON))
-		return a
-	}) {
-		if a.err != nil {
-			return a.err
-		} else if i > 0 {
-			pieces = append(pieces, []byte(","))
-		}
-		pieces = append(pieces, a.text[1:len(a.text)-1])
-	}
-	pieces = append(pieces, []byte("]\n"))
-	_, err := pieces.WriteTo(w)
-	return err
 }

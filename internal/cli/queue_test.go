@@ -24,7 +24,7 @@ func TestALongListingIsOneArrayInOrder(t *testing.T) {
 	}
 	var text bytes.Buffer
 	var listed []summaryJSON
-	if err := errors.Join(printQueueJSON(&text, jobs), json.Unmarshal(text.Bytes(), &listed)); err != nil {
+	if err := errors.Join(printJobsJSON(&text, jobs, summaryAsJSON), json.Unmarshal(text.Bytes(), &listed)); err != nil {
 		t.Fatal(err)
 	}
 	if !slices.Equal(listed, eachAsJSON(jobs, summaryAsJSON)) {

@@ -8,10 +8,12 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/text/hostlist"
+	"tutti/internal/text/term"
 )
 
 // complete fetches what the rows' fields need beyond the listing.
 func (c *command) complete(ctx context.Context, rows []*row, needs trait) error {
+	defer term.Gather()()
 	all, ctx := errgroup.WithContext(ctx)
 	all.Go(func() error { return c.addDetails(ctx, rows, needs) })
 	if needs&needsCPUs != 0 && len(rows) > 0 {

@@ -3,13 +3,13 @@ package slurm
 import (
 	"context"
 	"maps"
-	"runtime/debug"
 	"slices"
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
 	"tutti/internal/contract/site"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/text/term"
 )
 
 // A reach says how much to ask the schedulers for. Jobs that are named by id come
@@ -23,8 +23,7 @@ type reach struct {
 
 // fetch returns jobs among which are all the selected ones, each scheduler's in order of id.
 func (s *selection) fetch(ctx context.Context, c *command, how reach) ([]*tuttiv1.Summary, error) {
-	// Nearly all that a listing allocates is needed until the command ends.
-	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	defer term.Gather()()
 	filter := client.Filter{User: only(s.users), SkipEstimates: how.needs&needsEstimate == 0, Pieces: how.needs&needsPiece != 0}
 	if !s.everywhere() {
 		filter.Schedulers = append(slices.Clone(s.clusters), site.ParentName)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -74,18 +75,6 @@ func (c *command) setHeld(ctx context.Context, s *selection, held bool) error {
 	}))
 }
 
-// appendRecord adds lines of Key=value pairs to text.
-func appendRecord(text []byte, oneLine bool, lines ...string) []byte {
-	between, end := "\n   ", "\n\n"
-	if oneLine {
-		between, end = " ", "\n"
-	}
-	for _, line := range lines {
-		text = append(append(text, line...), between...)
-	}
-	return append(text[:len(text)-len(between)], end...)
-}
-
 func (c *command) showJobs(ctx context.Context, s *selection, oneLine bool) error {
 	rows, err := c.queue(ctx, s, needsJob|needsCPUs|needsEstimate, true)
 	switch {
@@ -96,59 +85,20 @@ func (c *command) showJobs(ctx context.Context, s *selection, oneLine bool) erro
 	case len(rows) == 0:
 		c.printf("No jobs in the system\n")
 	}
+	moment := moments("Unknown")
 	c.output = append(c.output, term.InChunks(rows, func(chunk []*row) []byte {
-		text := make([]byte, 0, 800*len(chunk))
+		w := &records{text: make([]byte, 0, 900*len(chunk)), oneLine: oneLine}
 		for _, r := range chunk {
-			text = appendRecord(text, oneLine, r.record()...)
+			r.record(w, moment)
 		}
-		return text
+		return w.text
 	})...)
 	return nil
 }
 
-func (r *row) record() []string {
-	// Without an equals sign, a user's text cannot pass for a pair.
-	text := func(text string) string { return harmless(cmp.Or(text, null), "=") }
-	moment, owner := moments("Unknown"), identify(r.User)
-	id := fmt.Sprint("JobId=", r.number())
-	if r.ArrayId != 0 {
-		id += fmt.Sprintf(" ArrayJobId=%d ArrayTaskId=%s", r.ArrayId, r.indices())
-	}
-	if r.pieces > 1 {
-		id += fmt.Sprintf(" HetJobId=%d HetJobOffset=%d", r.number(), r.piece)
-	}
-	requeue := 1
-	if r.details.GetNoRequeue() {
-		requeue = 0
-	}
-	return []string{
-		id + " JobName=" + text(r.Name),
-		fmt.Sprintf("UserId=%s(%s) GroupId=%s(%s) MCS_label=N/A", text(r.User), owner.uid, owner.group, owner.gid),
-		fmt.Sprintf("Priority=%d Nice=0 Account=%s QOS=(null)", r.Priority, text(r.Account)),
-		fmt.Sprintf("JobState=%s Reason=%s Dependency=%s", r.state().long, r.reason(), r.dependencies()),
-		fmt.Sprintf("Requeue=%d Restarts=%d BatchFlag=1 Reboot=0 ExitCode=%s", requeue, max(r.details.GetAttempt(), 1)-1, r.exitStatus()),
-		fmt.Sprintf("RunTime=%s TimeLimit=%s TimeMin=N/A", fully(r.elapsed()), fully(r.Limit)),
-		fmt.Sprintf("SubmitTime=%s EligibleTime=%s", moment(r.Submitted), moment(max(r.Submitted, r.details.GetBegin()))),
-		fmt.Sprintf("StartTime=%s EndTime=%s Deadline=N/A", moment(r.Start), moment(r.end())),
-		"Partition=" + r.cluster,
-		"NodeList=" + r.hosts(),
-		"BatchHost=" + r.firstHost(),
-		fmt.Sprintf("NumNodes=%d NumCPUs=%d", r.size, r.cpus),
-		"ReqTRES=" + r.resources(""),
-		fmt.Sprintf("MinCPUsNode=%d MinMemoryNode=%s MinTmpDiskNode=%s",
-			max(r.request().GetCpus(), 1), memory(r.request().GetMemory(), ""), memory(r.request().GetStorage(), "")),
-		"Features=" + text(strings.Join(r.request().GetFeatures(), "&")),
-		"OverSubscribe=NO Contiguous=0 Licenses=(null) Network=(null)",
-		"WorkDir=" + text(r.paths().GetDir()),
-		"Comment=" + text(r.Comment),
-		"StdErr=" + text(r.errorFile()),
-		"StdIn=" + text(cmp.Or(r.paths().GetInput(), os.DevNull)),
-		"StdOut=" + text(r.outputFile()),
-	}
-}
-
 func (c *command) showPartitions(ctx context.Context, s *scope, oneLine bool) error {
 	nodes, limit, err := c.partitions(ctx, s)
+	w := &records{oneLine: oneLine}
 	for _, g := range grouped(nodes, false, func(g *group) string { return g.cluster }) {
 		isDefault := "NO"
 		if g.cluster == c.ClusterNames()[0] {
@@ -156,16 +106,17 @@ func (c *command) showPartitions(ctx context.Context, s *scope, oneLine bool) er
 		}
 		_, _, _, cpus := g.tally(node.cpus)
 		_, _, _, megabytes := g.tally(func(n node) int { return int(n.Attributes.GetMemory() / mebibyte) })
-		c.output = append(c.output, appendRecord(nil, oneLine,
-			"PartitionName="+g.cluster,
-			"AllowGroups=ALL AllowAccounts=ALL AllowQos=ALL",
-			"AllocNodes=ALL Default="+isDefault+" QoS=N/A",
-			"MaxNodes=UNLIMITED MaxTime="+fully(limit)+" MinNodes=0 MaxCPUsPerNode=UNLIMITED",
-			"Nodes="+g.hosts(),
-			"OverSubscribe=EXCLUSIVE PreemptMode=OFF",
-			fmt.Sprintf("State=UP TotalCPUs=%d TotalNodes=%d", cpus, len(g.members)),
-			fmt.Sprintf("TRES=cpu=%d,mem=%dM,node=%d", cpus, megabytes, len(g.members))))
+		w.line("PartitionName", g.cluster)
+		w.line("AllowGroups", "ALL", "AllowAccounts", "ALL", "AllowQos", "ALL")
+		w.line("AllocNodes", "ALL", "Default", isDefault, "QoS", "N/A")
+		w.line("MaxNodes", "UNLIMITED", "MaxTime", fully(limit), "MinNodes", "0", "MaxCPUsPerNode", "UNLIMITED")
+		w.line("Nodes", g.hosts())
+		w.line("OverSubscribe", "EXCLUSIVE", "PreemptMode", "OFF")
+		w.line("State", "UP", "TotalCPUs", strconv.Itoa(cpus), "TotalNodes", strconv.Itoa(len(g.members)))
+		w.line("TRES", fmt.Sprintf("cpu=%d,mem=%dM,node=%d", cpus, megabytes, len(g.members)))
+		w.end()
 	}
+	c.output = append(c.output, w.text)
 	return err
 }
 

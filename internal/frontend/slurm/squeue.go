@@ -176,20 +176,26 @@ func (r *row) gpus() string {
 // An identity is what this machine knows of a user.
 type identity struct{ uid, gid, group string }
 
+// identities holds a function for each name, so that rows which are laid out side by
+// side share one lookup.
 var identities sync.Map
 
 func identify(name string) identity {
-	if known, ok := identities.Load(name); ok {
-		return known.(identity)
+	known, ok := identities.Load(name)
+	if !ok {
+		known, _ = identities.LoadOrStore(name, sync.OnceValue(func() identity { return lookUp(name) }))
 	}
-	nobody := strconv.Itoa(math.MaxUint16 - 1)
-	id := identity{nobody, nobody, "nobody"}
-	if u, err := user.Lookup(name); err == nil {
-		id = identity{u.Uid, u.Gid, u.Gid}
-		if g, err := user.LookupGroupId(u.Gid); err == nil {
-			id.group = g.Name
-		}
+	return known.(func() identity)()
+}
+
+func lookUp(name string) identity {
+	u, err := user.Lookup(name)
+	if err != nil {
+		nobody := strconv.Itoa(math.MaxUint16 - 1)
+		return identity{nobody, nobody, "nobody"}
 	}
-	identities.Store(name, id)
-	return id
+	if g, err := user.LookupGroupId(u.Gid); err == nil {
+		return identity{u.Uid, u.Gid, g.Name}
+	}
+	return identity{u.Uid, u.Gid, u.Gid}
 }

@@ -1,6 +1,7 @@
 package term
 
 import (
+	"runtime/debug"
 	"slices"
 	"sync"
 )
@@ -15,4 +16,11 @@ func InChunks[Row, Part any](rows []Row, render func([]Row) Part) []Part {
 	}
 	all.Wait()
 	return parts
+}
+
+// Gather pauses the garbage collector until done is called. Nearly all that a command
+// allocates for a listing is needed until it ends.
+func Gather() (done func()) {
+	percent := debug.SetGCPercent(-1)
+	return func() { debug.SetGCPercent(percent) }
 }
