@@ -35,7 +35,7 @@ func anyWatchdog(test func(folder) bool) bool {
 			return false
 		}
 		status, err := p.NewStatus()
-		return err == nil && status.UIDs[0] == strconv.Itoa(os.Getuid())
+		return err == nil && status.UIDs[0] == uint64(os.Getuid())
 	})
 }
 
@@ -75,7 +75,7 @@ func isOurs(caller syscall.Ucred) bool {
 		return false
 	}
 	status, err := p.NewStatus()
-	return err == nil && status.UIDs[1] == strconv.Itoa(int(caller.Uid))
+	return err == nil && status.UIDs[1] == uint64(caller.Uid)
 }
 
 // isDescendant reports whether a process is below this one.
@@ -138,7 +138,7 @@ func isOrphan(pid int, owner *user.User, inSession bool, mark string) bool {
 	if err != nil {
 		return false
 	}
-	if status, err := p.NewStatus(); err != nil || status.UIDs[0] != owner.Uid {
+	if status, err := p.NewStatus(); err != nil || strconv.FormatUint(status.UIDs[0], 10) != owner.Uid {
 		return false
 	}
 	env, _ := p.Environ() // One that cannot be read has no mark.
