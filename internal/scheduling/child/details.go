@@ -9,7 +9,7 @@ import (
 	"tutti/internal/scheduling/lobby"
 )
 
-var records = lobby.Records{Finished: tableArchive, Scripts: tableScripts, Decode: func(value []byte) (lobby.Facts, error) {
+var records = lobby.Records{Finished: tableArchive, Paths: tablePaths, Scripts: tableScripts, Decode: func(value []byte) (lobby.Facts, error) {
 	row := &rows.ChildJob{}
 	err := proto.Unmarshal(value, row)
 	return factsOf(row), err

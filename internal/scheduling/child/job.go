@@ -66,6 +66,7 @@ func (c *Child) submitJob(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket)
 	}
 	if script := spec.Pieces[0].Script; script != nil {
 		c.env.Put(core.NumberKey(tableScripts, row.Id), script)
+		c.env.Put(core.NumberKey(tablePaths, row.Id), jobspec.Paths(script))
 		row.Spec, row.HasScript = proto.CloneOf(spec), true
 		row.Spec.Pieces[0].Script = nil
 	}

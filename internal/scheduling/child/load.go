@@ -23,6 +23,7 @@ const (
 	tableWindows = 'w'
 	tableArchive = 'J'
 	tableScripts = 'S'
+	tablePaths   = 'P'
 )
 
 // loadedRows keeps the rows that make sense only once the fleet has started.

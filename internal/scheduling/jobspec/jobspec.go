@@ -61,6 +61,11 @@ func WithoutScript(piece *tuttiv1.Piece) *tuttiv1.Piece {
 	return piece
 }
 
+// Paths returns a script's folder and files.
+func Paths(s *tuttiv1.Script) *tuttiv1.Paths {
+	return &tuttiv1.Paths{Dir: s.GetDir(), Output: s.GetOutput(), Error: s.GetError(), Input: s.GetInput()}
+}
+
 // MaySee reports whether a caller may see a job's scripts and their files.
 func MaySee(spec *tuttiv1.JobSpec, user string, admin bool) bool { return admin || user == spec.User }
 

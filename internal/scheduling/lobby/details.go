@@ -1,7 +1,6 @@
 package lobby
 
 import (
-	"maps"
 	"slices"
 
 	"connectrpc.com/connect/v2"
@@ -26,7 +25,9 @@ type Facts struct {
 
 // Records names a scheduler's archives, which are keyed by id.
 type Records struct {
-	Finished, Scripts byte
+	Finished byte
+	// Paths spares reading Scripts, whose rows are long. Jobs from older versions are not in it.
+	Paths, Scripts byte
 	// Decode reads a row of Finished, on any goroutine.
 	Decode func(value []byte) (Facts, error)
 }
@@ -76,18 +77,18 @@ func (q *inquiry) add(id uint64, f Facts) {
 		return
 	}
 	for _, piece := range f.Spec.Pieces {
-		s := piece.Script
-		d.Paths = append(d.Paths, &tuttiv1.Paths{Dir: s.GetDir(), Output: s.GetOutput(), Error: s.GetError(), Input: s.GetInput()})
+		d.Paths = append(d.Paths, jobspec.Paths(piece.Script))
 	}
 	*q.found[id] = finding{d, f.Runs, f.Array, f.ScriptApart}
 }
 
-// read finds the finished jobs, then the arrays, and then the scripts that are stored apart.
+// read finds the finished jobs, then the arrays, and then the paths that are stored apart.
 func (q *inquiry) read(archive core.Archive, ids []uint64, records Records) error {
-	missing := func() []uint64 {
-		return slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return q.found[id] != nil })
+	where := func(wanted func(*finding) bool) []uint64 {
+		return slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return !wanted(q.found[id]) })
 	}
-	err := history.Pick(archive, records.Finished, missing(), func(id uint64, value []byte) error {
+	missing := func(f *finding) bool { return f == nil }
+	err := history.Pick(archive, records.Finished, where(missing), func(id uint64, value []byte) error {
 		f, err := records.Decode(value)
 		if err == nil {
 			q.add(id, f)
@@ -97,13 +98,9 @@ func (q *inquiry) read(archive core.Archive, ids []uint64, records Records) erro
 	if err != nil {
 		return err
 	}
-	arrays, scripts := missing(), []uint64{}
-	for _, id := range slices.Sorted(maps.Keys(q.found)) {
-		if f := q.found[id]; f.array != 0 {
-			arrays = append(arrays, f.array)
-		} else if f.scriptApart {
-			scripts = append(scripts, id)
-		}
+	arrays := where(missing)
+	for _, task := range where(func(f *finding) bool { return f != nil && f.array != 0 }) {
+		arrays = append(arrays, q.found[task].array)
 	}
 	slices.Sort(arrays)
 	err = history.Pick(archive, specTable, slices.Compact(arrays), func(id uint64, value []byte) error {
@@ -112,12 +109,16 @@ func (q *inquiry) read(archive core.Archive, ids []uint64, records Records) erro
 		q.add(id, Facts{Spec: spec, Attempt: 1})
 		return err
 	})
-	if err != nil {
-		return err
+	for _, table := range [...]byte{records.Paths, records.Scripts} {
+		if err != nil {
+			break
+		}
+		err = history.Pick(archive, table, where(func(f *finding) bool { return f != nil && f.scriptApart }), func(id uint64, value []byte) error {
+			q.found[id].scriptApart = false
+			return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(value, q.found[id].Paths[0])
+		})
 	}
-	return history.Pick(archive, records.Scripts, scripts, func(id uint64, value []byte) error {
-		return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(value, q.found[id].Paths[0])
-	})
+	return err
 }
 
 func (q *inquiry) response(ids []uint64) *tuttiv1.DetailsResponse {
