@@ -67,3 +67,49 @@ led by replica 2, and 13.6 ms on one led by replica 1 (200 runs each, on a busy 
 
 Two smaller changes came with it. Only the verb that was asked for is built, which saves 90 of 1,060 page faults. A cluster
 lists its jobs in order of id, where it had spent 8 ms sorting them.
+
+## A second look at the short commands
+
+A profile of 200 runs of `squeue -j`, in a program with only Slurm's commands, is flat. Page faults are a quarter of it, and waking and
+parking threads an eighth. Package initialisers are 12%, the runtime's own start 10%, the handshake 9%, the credential 3% and the
+service's descriptors 2%. An empty Go program takes about 3 ms, and half of Slurm's `scancel` is 2.5 ms. So no Go program can meet the
+target for one short command, and the question was how much can be had cleanly.
+
+The first three rows are from `benchmarks/slurm-commands`, as in [the figures](../docs/performance.md#other-commands). The rest are from 100
+alternating runs on a crowded machine.
+
+| Option | Result | Verdict |
+| --- | --- | --- |
+| One program, as it was | `sbatch` 18.4 ms (17.2 to 18.7), and 618 a second (568 to 621) | |
+| A newer Prometheus client, which drops the old protobuf library and its eager descriptors | 15.8 ms (15.6 to 18.2), and 814 (597 to 832) | Kept. The host was busier in the first row's runs, so most of that gap is not its doing. By itself it saves 90 of 1,160 page faults, and 0.4 to 1 ms |
+| Also `tutti-slurm`, with only Slurm's commands | 12.2 ms (12.1 to 13.8), and 1,015 (820 to 1,078) | Kept, in the package. It won by 3.4 to 4.4 ms within each run |
+| `GOMAXPROCS` of 1 or 2 | 1.6 or 1.0 of 16 ms | No. Only the environment can set it in time, and listings need the cores |
+| HTTP/1.1 | 1.3 of 16 ms | No. The client finds a dead connection by HTTP/2's pings |
+| A small `tutti` that starts the full one for other verbs | Not built. It would gain what `tutti-slurm` does | `go install ./cmd/tutti` must give the whole product, so there would be two different programs of one name |
+
+Last time we turned a second program down because it ends "one binary". This one does not: `tutti` is still complete, and the package's
+links merely lead elsewhere. Tools that submit thousands of jobs call `sbatch`. `srun` stays with `tutti`, since it starts its own program as a watchdog.
+
+A wrong guess: the static build seemed 3 ms slower than the dynamic one. A plain copy of the same file was not. A file as the linker
+wrote it was slower to map than its copy, so we now time copies.
+
+## Folders in a long listing
+
+`scontrol show job` and an admin's Open OnDemand listing made one `Get` for each job. With real scripts and environments on one cluster
+they took 7.1 s (6.2 to 7.6), close to the 8 s at which a command gives up. They now take 0.3 s. The leader's peak memory was 188 to 189 MB, and is 184 to 192.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the paths in the job's own row | Not built. Every replica would hold them in memory, up to 16 KB a job, and finished jobs would need another way |
+| A flag on `List` and on `History` | Not built. Both would need it, and one goroutine would read for jobs that the command then filters out |
+| `Details`, for 1,000 ids, which reads the scripts' rows off the loop | 590 ms more than a plain listing, on a crowded machine. It read 200 MB of environments to find 40,000 folders |
+| The same, from a short row that is saved beside the script | Chosen. Jobs from before that row are still read the long way |
+
+`Details` also serves dependencies, folded arrays and workflows' pieces, which each took a call too. With the calls gone, over half of the
+client's time went on `getpwnam`: twenty goroutines looked up each new user at once. They now share one lookup.
+
+## History and the queue
+
+`history` now sorts and lays out as `queue` does, which took 100,000 jobs from 545 to 398 ms on a crowded machine. `usage` did not change. The
+rest is six pages in a row from the largest cluster, each decoded by one goroutine there and one here. Reading pages side by side needs a
+change to the API, and was not built. `queue` had nothing left over 15% but decoding and page faults, and is as it was.

@@ -68,8 +68,9 @@ The small commands are slower than Slurm's because `tutti version` alone takes 8
 
 The worst gap was Open OnDemand's listing. Its memory, GPU and folder columns are not in a summary, so each row took a
 `Get`: 2,540 ms in all, measured as an admin. A listing can now carry each job's piece, which the scheduler has in memory.
-That leaves one call for each job whose folder the caller may see, which for an admin is still every job. Folders are
-stored with scripts, on disk, and we did not want a listing to read those on the scheduler's one thread.
+That left one call for each job whose folder the caller may see, which for an admin was still every job. Folders are
+stored with scripts, on disk, and we did not want a listing to read those on the scheduler's one thread. A later call
+[removed those too](command-line-speed.md#folders-in-a-long-listing).
 
 We guessed that `sinfo` spent its time building a key for each of 10,000 nodes. Building one for each set of nodes
 changed nothing that we could measure: 29 ms before, at a load of 20, and 29 ms after, at 35.
