@@ -267,3 +267,40 @@ func TestAPieceThatIsKilledAloneSaysWhetherItStarted(t *testing.T) {
 		w.wantEnded(job1, want)
 	}
 }
+
+// A stuck stands for a watchdog that cannot start, as when its disk has hung.
+type stuck struct{ *stubborn }
+
+func (s stuck) Start(order *wire.StartShare) { s.share = order.Share }
+func (s stuck) Extend(*wire.ExtendShare)     {}
+
+func TestAStartThatALiveAgentNeverConfirmsIsSettled(t *testing.T) {
+	for name, upset := range map[string]func(*world){
+		"alone":     func(*world) {},
+		"killed":    func(w *world) { w.do(func(f *Fleet) { f.Kill(job1, wire.Outcome_OUTCOME_KILLED_ALONE) }) },
+		"inherited": func(w *world) { w.failOver(); w.pass(100 * time.Millisecond); w.connectAll() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, script := newWorld(t, newCluster(2, 2, 1)), stuck{&stubborn{}}
+			lead := w.hosts[0]
+			w.cut(lead)
+			lead.agent = agent.New(lead.env, w.cluster, lead.number, script)
+			w.connect(lead)
+			w.pass(time.Second)
+			start := w.arm(&wire.Task{Limit: int64(time.Hour), Script: &tuttiv1.Script{}}, 4)
+			w.letGo()
+			w.pass(10 * time.Second)
+			upset(w)
+			w.pass(start.Add(core.LeaseStep + core.KillGrace).Sub(w.now))
+			if w.status(job1).Ended != 0 {
+				t.Fatalf("the script might still be running: %v", w.status(job1))
+			}
+			w.pass(5 * time.Second)
+			w.wantEnded(job1, wire.Outcome_OUTCOME_KILLED_ALONE)
+			w.wantNodes(2, 2)
+			script.end(w, wire.Outcome_OUTCOME_NOT_STARTED)
+			w.pass(time.Second)
+			w.wantNodes(4, 0)
+		})
+	}
+}

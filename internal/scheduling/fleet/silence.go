@@ -31,15 +31,19 @@ func (f *Fleet) reviewAt(r *Run, at core.Time) {
 }
 
 // review does whatever the passing of time means for a run. A run whose agents
-// are all present has no timer once it is going.
+// are all present has no timer once it has started.
 func (f *Fleet) review(r *Run) {
 	if len(r.shares) > manyShares {
 		r.restUntil = f.env.Now().Add(time.Duration(len(r.shares)) * restPerShare)
 	}
 	next := f.reviewArming(r)
 	for _, s := range slices.Clone(r.shares) {
-		if s.agent.state == silent && !s.row.Kept {
+		switch {
+		case s.row.Kept:
+		case s.agent.state == silent:
 			next = min(next, f.reviewSilent(s))
+		case r.leased() && r.Status.Started == 0 && s.mayStart() && !s.started:
+			next = min(next, f.reviewUnconfirmed(s))
 		}
 	}
 	f.progress(r)
@@ -77,6 +81,18 @@ func (f *Fleet) reviewSilent(s *share) core.Time {
 		}
 	}
 	f.lose(s, outcome, "the agent of "+f.hostList(s.row.Nodes)+" fell silent")
+	return core.Never
+}
+
+// reviewUnconfirmed does the same for a piece's share of which an agent that is in touch
+// says nothing, as when its disk has hung. Its nodes stay out of use until it does.
+func (f *Fleet) reviewUnconfirmed(s *share) core.Time {
+	dead, _, outcome := surelyDead(s.run)
+	if now := f.env.Now(); now < dead || s.agent.state == awaited {
+		return max(dead, now.Add(armingRetry))
+	}
+	f.disown(s.agent, s.row.Id, s.row.Job, s.row.Nodes, true)
+	f.lose(s, outcome, "the agent of "+f.hostList(s.row.Nodes)+" did not confirm the start")
 	return core.Never
 }
 
