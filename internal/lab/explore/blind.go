@@ -19,7 +19,7 @@ import (
 // savedEvery is how often, in seconds, a replica saves the error of its wall clock.
 const savedEvery = 2
 
-// A blindness is when a site first booted blind, and by how much its wall clocks were wrong in all.
+// A blindness is when a site first booted blind, and by how much its wall clocks were wrong in all from then on.
 type blindness struct{ since, most float64 }
 
 // findBlindness takes faults in order of their starts. It returns nil if the site could always know the time.
@@ -39,10 +39,10 @@ func findBlindness(faults []record.Fault, groups int) *blindness {
 		// A group's wall clock is that of two of its three replicas.
 		skewed, wrong, b := map[string]int{}, map[string]bool{}, &blindness{since: cut.At}
 		for _, f := range faults {
-			if f.Fault != trace.Skew || f.Who == trace.OneAgent {
+			if f.Fault != trace.Skew || f.Who == trace.OneAgent || f.At+f.For < cut.At-savedEvery {
 				continue
 			}
-			if b.most += math.Abs(f.By); f.At <= booted && f.At+f.For >= cut.At-savedEvery {
+			if b.most += math.Abs(f.By); f.At <= booted {
 				if skewed[f.Target]++; whole(f) || skewed[f.Target] > 1 {
 					wrong[f.Target] = true
 				}
@@ -72,6 +72,18 @@ func (r *run) readSiteClock(played *record.Record) error {
 		run.SiteAhead = r.sim.SiteAhead(r.site.Cluster(run.Cluster).Group, ordered)
 		if math.Abs(run.SiteAhead) > r.blind.most+1 {
 			return fmt.Errorf("site time was %.1f s out at %.3f, but wall clocks only by %.1f s", run.SiteAhead, ordered, r.blind.most)
+		}
+	}
+	return checkOneClock(played.Runs)
+}
+
+// checkOneClock keeps pieces that start apart from each being on time by its own cluster's clock.
+func checkOneClock(runs []record.Run) error {
+	for i, a := range runs {
+		for _, b := range runs[:i] {
+			if a.ID == b.ID && a.Attempt == b.Attempt && math.Abs(a.SiteAhead-b.SiteAhead) > 1 {
+				return fmt.Errorf("%s started by site times that were %.1f s and %.1f s out", a.ID, a.SiteAhead, b.SiteAhead)
+			}
 		}
 	}
 	return nil

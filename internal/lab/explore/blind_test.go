@@ -37,6 +37,16 @@ func TestOnlyABlackoutWithHalfTheWallClocksWrongIsBlind(t *testing.T) {
 	}
 }
 
+func TestABlindSitesPiecesMustShareOneClock(t *testing.T) {
+	first := record.Run{ID: "w", Attempt: 1, SiteAhead: 10}
+	if err := checkOneClock([]record.Run{first, {ID: "w", Attempt: 1, SiteAhead: 10.2}, {ID: "w", Attempt: 2}, {ID: "j", Attempt: 1}}); err != nil {
+		t.Error(err)
+	}
+	if checkOneClock([]record.Run{first, {ID: "w", Attempt: 1}}) == nil {
+		t.Error("pieces may start 10 s apart")
+	}
+}
+
 func TestSeedsThatOnceFailedKeepEveryPromise(t *testing.T) {
 	// Its site boots blind, but one wall clock gives itself away. So it must keep true time.
 	result := Run(8019303, nil)

@@ -91,7 +91,7 @@ func owed(played *record.Record, run record.Run, job record.Submit) (least, most
 	for _, t := range troubles(played.Faults, run.Cluster) {
 		// Silence ends nothing before the first lease or the limit, and then the grace, have run out.
 		writtenOff := t.until > run.Start+min((core.LeaseStep-core.StartDeadline).Seconds(), job.Limit)+core.KillGrace.Seconds()
-		if t.from <= *run.End+finding && t.until >= firstEnd && (t.agentsDied || writtenOff) {
+		if t.from <= *run.End+finding && t.until >= firstEnd && (t.lastDeath >= run.Start || writtenOff) {
 			least = min(least, nodes*max(0, min(t.from, firstEnd)-lastStart-free))
 		}
 	}
@@ -115,7 +115,8 @@ func startedWhole(played *record.Record, run record.Run, job record.Submit) bool
 // A trouble is a stretch of faults that may have kept a cluster from hearing its agents.
 type trouble struct {
 	from, until float64
-	agentsDied  bool
+	// lastDeath is the latest moment in it at which an agent died, or is negative.
+	lastDeath float64
 }
 
 var (
@@ -130,11 +131,13 @@ func troubles(faults []record.Fault, cluster string) (all []*trouble) {
 			continue
 		}
 		if len(all) == 0 || all[len(all)-1].until < f.At {
-			all = append(all, &trouble{from: f.At})
+			all = append(all, &trouble{from: f.At, lastDeath: -1})
 		}
 		t := all[len(all)-1]
 		t.until = max(t.until, f.At+f.For+finding)
-		t.agentsDied = t.agentsDied || slices.Contains(deadly, f.Fault) && (f.Who == trace.OneAgent || f.Who == trace.WholeCluster)
+		if slices.Contains(deadly, f.Fault) && (f.Who == trace.OneAgent || f.Who == trace.WholeCluster) {
+			t.lastDeath = f.At
+		}
 	}
 	return all
 }
