@@ -103,6 +103,7 @@ func (s *stage) play() {
 		Pieces: append(scripted("birch"), gpus...),
 	})
 	s.playGates(requeued)
+	s.playLateHold()
 	s.playUpkeep()
 	// A leader with runs saves twice a minute that its agents are alive.
 	time.Sleep(35 * time.Second)
@@ -120,6 +121,18 @@ func (s *stage) playGates(running uint64) {
 		s.cancel(tasks[0])
 		s.submitArray("completed", &spec{User: pastUser, Limit: 60, Runtime: new(0.1), Pieces: pieces(clusters...)})
 	}
+}
+
+// heldLate is the comment of an array that is held while a task of it runs.
+const heldLate = "held late"
+
+func (s *stage) playLateHold() {
+	array := must(s.client.Submit(s.ctx, &spec{
+		User: "bob", Limit: 100 * day, Comment: heldLate, Pieces: pieces("birch"), Array: &tuttiv1.Array{Indices: "1-2", Throttle: 1},
+	})).Id
+	s.await(jobspec.TaskID(array, 0), "running", 0)
+	must(s.client.Update(s.ctx, &tuttiv1.UpdateRequest{Id: array, Held: new(true)}))
+	s.jobs = append(s.jobs, jobspec.TaskID(array, 0), jobspec.TaskID(array, 1))
 }
 
 func (s *stage) submitArray(state string, job *spec) (tasks []uint64) {

@@ -94,7 +94,7 @@ func resume(ctx context.Context, t *testing.T, path string) (said record, _ *cli
 }
 
 // checkJob compares a job with its record. One that was running lost its agents
-// in the power cut, and so must be running again as its next attempt.
+// in the power cut, and so must be running again as its next attempt, unless it was held.
 func checkJob(ctx context.Context, t *testing.T, c *client.Client, stored *tuttiv1.Job) {
 	want := proto.CloneOf(stored)
 	switch summary := want.Summary; summary.State {
@@ -102,6 +102,9 @@ func checkJob(ctx context.Context, t *testing.T, c *client.Client, stored *tutti
 		want.Attempt, want.Runs, summary.Start, summary.Nodes = want.Attempt+1, nil, 0, nil
 		// The time of a start is known better once the run has ended.
 		want.History = want.History[:len(want.History)-1]
+		if want.Spec.Comment == heldLate {
+			summary.State, summary.Cause = tuttiv1.State_STATE_PENDING, tuttiv1.Cause_CAUSE_HELD_BY_ADMIN
+		}
 	case tuttiv1.State_STATE_PENDING, tuttiv1.State_STATE_WAITING:
 		summary.Start, summary.Reason, summary.Cause = 0, "", 0
 	}
