@@ -37,7 +37,7 @@ has it. One more row, written every 30 s, has it for all the rest. A row for eac
 **The parent's archive** stored a correction to the sum of its runs' times, and so had the formula twice. Each run now carries its
 figure. Old rows lack it, and keep their totals.
 
-**No new format.** The released program opens the new rows, and shows its own start-to-end figures for them.
+**The format** [went up to 3](upgrading.md), since the released program would charge by start and end whenever it led.
 
 ## Why the explorer missed it
 
@@ -55,5 +55,5 @@ The moment is now that of the agent's last report, dated by the agent's own cloc
 
 **Rounding to start and end** charged a node that never started, for a job that had failed within 0.06 s on its others. Such runs are now marked.
 
-**"An agent that is heard after the deadline has started"** failed in one seed of 30,000 (12008163). Its reports got through, and its order did
+**"An agent that is heard after the deadline has started"** failed in one seed of 30,000 (12008163), and again in 91002273. Its reports got through, and its order did
 not. Only a reported start now counts.

@@ -121,6 +121,17 @@ func TestALostAgentsShareIsChargedUntilItWasLastHeard(t *testing.T) {
 			w.failOver()
 			w.pass(time.Hour)
 		}, 4 * lastHeard},
+		"an agent that missed the order is heard again, and lost": {func(w *world, other *host) {
+			other.hangUp()
+			launch(w)
+			w.pass(20 * time.Second)
+			w.delay = func() time.Duration { return 10 * time.Millisecond }
+			w.connect(other)
+			w.pass(15 * time.Millisecond)
+			w.cut(other)
+			w.kill(job1)
+			w.pass(time.Hour)
+		}, 2 * 20},
 		"an agent is dead before the launch": {func(w *world, other *host) {
 			other.hangUp()
 			launch(w)
