@@ -62,6 +62,16 @@ compaction had since deleted tables, so Pebble refused the folder itself. Twice 
 | `WithCompressors()` turns compression off, so a body's length bounds its memory | `option.go` | holds |
 | A codec's error is `invalid_argument`, and an oversize body `resource_exhausted` | `protocol_connect.go`, `UnmarshalFunc` | holds |
 
+## Linux and Go, for a job's connections
+
+| We assume | Stated in | Verdict |
+| --- | --- | --- |
+| `TCP_RTO_MAX_MS` takes 1 s and 120 s | `tcp.c`, `do_tcp_setsockopt` | holds: those are its very bounds |
+| It may be changed on a live socket | its commit, 54a378f4 | discouraged there, because the tries run out sooner. So `TCP_USER_TIMEOUT` is set first, and cleared last |
+| Probes of a closed window give up by count, even with a time limit | `tcp_timer.c`, `tcp_probe_timer` | holds, and is why the pace is never brisk for them |
+| A nil entry in `ExtraFiles` is a closed descriptor in the child | `os.ProcAttr` | holds |
+| A listener's `File` stays open when the listener is closed | `net.TCPListener.File` | holds, so a hetjob's port is never free in between |
+
 ## Slurm
 
 We ran the same scripts on Tutti and on Slurm 22.05.8, with an accounting database and four nodes on loopback: 32 shapes of
