@@ -304,3 +304,16 @@ func TestAStartThatALiveAgentNeverConfirmsIsSettled(t *testing.T) {
 		})
 	}
 }
+
+// A leader that wakes from a pause may take an agent for present that it has not heard for long.
+func TestAnAgentThatOnlySeemsInTouchMayStillConfirmAStart(t *testing.T) {
+	w := newWorld(t, newCluster(1, 2, 1))
+	w.arm(&wire.Task{Limit: int64(time.Minute), Runtime: int64(time.Second)}, 2)
+	w.letGo()
+	w.pass(time.Second)
+	w.hosts[0].hangUp()
+	w.pass(time.Minute)
+	w.connectAll()
+	w.pass(time.Second)
+	w.wantEnded(job1, wire.Outcome_OUTCOME_COMPLETED)
+}

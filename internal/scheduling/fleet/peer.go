@@ -146,11 +146,15 @@ func (f *Fleet) refreshClocks() {
 	now := f.env.Now()
 	for i := range f.agents {
 		if p := &f.agents[i]; now.Sub(p.heard) >= clockRefresh/2 {
-			f.send(p, &wire.ToAgent{Body: &wire.ToAgent_ReadClock{ReadClock: &wire.ReadClock{}}})
+			f.readClock(p)
 		}
 	}
 	f.noteTouch()
 	f.timers.Set(&f.refreshTimer, now.Add(clockRefresh/2), f.refreshClocks)
+}
+
+func (f *Fleet) readClock(p *peer) {
+	f.send(p, &wire.ToAgent{Body: &wire.ToAgent_ReadClock{ReadClock: &wire.ReadClock{}}})
 }
 
 // siteTime converts a past time on an agent's clock.

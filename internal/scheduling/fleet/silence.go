@@ -88,8 +88,14 @@ func (f *Fleet) reviewSilent(s *share) core.Time {
 // says nothing, as when its disk has hung. Its nodes stay out of use until it does.
 func (f *Fleet) reviewUnconfirmed(s *share) core.Time {
 	dead, _, outcome := surelyDead(s.run)
-	if now := f.env.Now(); now < dead || s.agent.state == awaited {
-		return max(dead, now.Add(armingRetry))
+	now := f.env.Now()
+	if now < dead {
+		return dead
+	}
+	if s.agent.aliveAt < dead {
+		// Only a report from after that shows that no word of the share is on its way.
+		f.readClock(s.agent)
+		return now.Add(time.Second)
 	}
 	f.disown(s.agent, s.row.Id, s.row.Job, s.row.Nodes, true)
 	f.lose(s, outcome, "the agent of "+f.hostList(s.row.Nodes)+" did not confirm the start")
