@@ -276,7 +276,7 @@ rolling restart with growth, and a destroyed machine. Each ran twice, with the s
 | Steps | A cut of 190 s between a job's nodes killed a hetjob's step, although the manual allowed 5 minutes. | Go's keepalive gives up after 150 s. Both ends now outlast 5 minutes, and the fixed build's step, run beside the old through the same cut, succeeded. A dial also gave up after 127 s, or at once on "no route to host". Only a unit test covers that. |
 | Node-hours | A workflow was charged 12 node-seconds for 25, when one agent's disk was slow. | The parent's archive had its own sum, which ignored what the agents had measured. |
 | A wrong end | A job was `failed`, with "the script's launcher died", after its order came 3.99 s into a window of 4. | A node without the script closed its pipe before it could say that it was too late: `cmp.Or` evaluates every argument. A test shows the same silence before the fix. |
-| Appointments | A leader that was cut only from its agents cost two starts in the 5 s before it handed over. Both jobs ran later. | Not fixed. The manual now says it. |
+| Appointments | A leader that was cut only from its agents cost two starts in the 5 s before it handed over. Both jobs ran later. | Followers [now carry its messages](detours.md). |
 | Steps | A job timed out although its tasks had ended, 5 s after a cut of 28 s had healed. | TCP's ever slower retries. They are [now kept short](steps.md#after-a-cut), from Linux 6.15. |
 | Arrays | A task started 3 s after its array was held. It had been starting, and was requeued. | A hold passed over tasks that had begun. It [now reaches them](waiting-outside-the-queue.md#a-hold-that-comes-too-late-for-an-attempt). |
 
@@ -289,9 +289,8 @@ The fourth model reviewed that rule and the first two fixes.
 The restart and the replacement followed `docs/changing.md`, which did not say where the new machine's credential goes. Not checked here: systemd and
 the package, a restore, a real reboot (the kernels stayed up through a power loss), a paused agent's machine, and more than about 20 jobs a second.
 
-**The undercharge is open.** Workflow 1256000, of 1 + 6 nodes, was cancelled 2 s after T, while an agent with a slow disk had not reported
-its start. The likely cause, not confirmed, is that a piece counts as started only once all of its nodes have said so, and that one which
-never does is charged nothing.
+**An undercharge.** Workflow 1256000, of 1 + 6 nodes, was cancelled 2 s after T, while an agent with a slow disk had not reported
+its start. A piece counted as started only once all of its nodes had said so, and one that never did was charged nothing. That [is fixed](charging.md).
 
 ## The last repeat on one machine
 
@@ -299,3 +298,28 @@ Two more fixes followed, which `rare-seeds.md` describes. Seed 65 at 7d8475a fai
 the same process id, so two tasks wrote to one of the checker's files. We added the time to those files' names. A second reader confirmed
 the cause, and ran seed 65 at f5f2b24. The new names crashed the checker's reader, so that run's records were judged through links with names
 of the old shape, with no rule changed: 5,723,974 checks over 212 faults and 11,080 jobs, and none failed. f5f2b24 has not been run on separate machines.
+
+## A second reading of the third version
+
+A model that had written none of it read the product's changes from 6c676a5 to daa85cd, and every test or rule that they had changed
+outside `check/`. These verdicts are model-made.
+
+| What changed | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| e2e's test of whether a process lives | Yes. A command line is also empty during `exec` | Stricter wherever a death is awaited: it now waits for the zombie |
+| Starts after a blind boot are held against the site's clock | Yes. The site cannot know the true time | Not quite. Pieces could start apart, each on time by its own cluster's clock, and skews that had ended before the cut widened the bound. Both now fail |
+| A lost agent's charge may stop up to 90 s early | Yes. A paused leader charged for its pause | Stricter on overcharges. Few of the explorer's jobs last 90 s, so only unit tests hold the lower bound after a death. A death before the run began also excused it, and no longer does |
+| The simulator sees the messages inside a detour | Nothing to see before | Yes. Without it, a fault that loses one step would miss the copies |
+| A hold on an array covers later attempts | It stated the old behaviour | Stricter |
+| Slurm's listings are tested with `Details` in place of `Get` | The call changed | Yes: the same lines are expected |
+
+**Found.** The version could not be [mixed with the second](upgrading.md), as the manual would have allowed. And the bound of 30 s on an unconfirmed start
+held only for an agent that fell silent. One that stayed in touch with a hung disk kept the workflow from its next attempt, and
+every listing refused, for as long as that lasted.
+
+**A wrong fix.** The first for that trusted an agent's session. A leader that woke from a pause had yet to end it, and so ran a completed
+workflow again in seeds 92002315 and 92004669. It now waits for a report that was sent after the share was surely dead.
+
+**Left.** An explorer built with only power cuts and wrong wall clocks in its roughest seeds had one other failure in 6,000. A replica
+that booted an hour fast led, and started jobs by that guess. A workflow with a fixed start was promised a time after their limits, and was still waiting for it, as
+promised, when the explorer gave up 11 minutes later.
