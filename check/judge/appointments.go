@@ -68,12 +68,11 @@ func (t *trial) nodesTaken(j *job, at float64) bool {
 
 // judgeSpeed is for calls of the Go client, which finds the leader by itself.
 func (t *trial) judgeSpeed(call *record.Call) {
-	const bound = 2
-	if call.Via != record.Go || call.Patience <= bound || call.User == record.Storm || call.Ask != nil && call.Ask.After != "" {
+	if call.Via != record.Go || call.Patience <= failover || call.User == record.Storm || call.Ask != nil && call.Ask.After != "" {
 		return
 	}
 	took := call.Back - call.Sent
-	t.check(prompt, took < bound || t.hindrances(call).touch(call.Sent, call.Back), "%s of %v at %.2f took %.2f s: %s %s",
+	t.check(prompt, took < failover || t.hindrances(call).touch(call.Sent, call.Back), "%s of %v at %.2f took %.2f s: %s %s",
 		call.Op, call.Groups, call.Sent, took, call.Name, call.Error)
 }
 

@@ -17,6 +17,9 @@ var (
 // leeway is the error that a charge may have, in seconds for each node.
 const leeway = 0.5
 
+// failover is the longest that a group may take to replace its leader.
+const failover = 2
+
 func (t *trial) judgeCharge(j *job) {
 	if !record.Finished(j.end.State) {
 		return
@@ -79,15 +82,29 @@ func (t *trial) chargedUntil(node string, life span) float64 {
 	return life.to
 }
 
-// keptWaiting is what a cluster's slow disk can add to a piece: the nodes of other agents than the script's are held until they are told of its end.
+// keptWaiting is what a late scheduler can add to a piece: the nodes of other agents than the script's are held until they are told of its end.
 func (t *trial) keptWaiting(j *job, a *attempt, piece int) (seconds float64) {
 	for _, script := range a.scripts {
-		if script.Piece == piece && t.during(sluggish, j.Pieces[piece].Cluster).touch(script.Last, script.Last+leeway) {
-			for _, node := range script.Nodes {
-				if _, agent, _ := record.Locate(node); agent != agentOf(script) {
-					seconds += window
-				}
+		for _, node := range script.Nodes {
+			if _, agent, _ := record.Locate(node); script.Piece == piece && agent != agentOf(script) {
+				seconds += t.lateness(j.Pieces[piece].Cluster, script.Last)
 			}
+		}
+	}
+	return seconds
+}
+
+// lateness is how long a cluster may take to act on news, because of a slow disk, or of a replica that has just been lost and may have led.
+func (t *trial) lateness(cluster string, at float64) (seconds float64) {
+	if t.during(sluggish, cluster).touch(at, at+leeway) {
+		return window
+	}
+	for _, fault := range t.faults {
+		struck := slices.ContainsFunc(slices.Concat(fault.Procs, fault.Others), func(proc string) bool {
+			return slices.Contains(record.Replicas(cluster), proc)
+		})
+		if struck && fault.Kind != record.Clock && fault.Kind != record.Delay && fault.From <= at+leeway {
+			seconds = max(seconds, min(failover, fault.From+failover-at))
 		}
 	}
 	return seconds

@@ -73,6 +73,11 @@ func (f *forge) run(id uint64, attempt int, start float64, nodes ...string) {
 	}
 }
 
+// spread gives the job "plain" a second node, on another agent.
+func (f *forge) spread() {
+	f.ask("plain").Pieces[0].Nodes, f.note(plain).Nodes = 2, []string{"a01", "a09"}
+}
+
 // task adds a task to the step of the job "plain".
 func (f *forge) task(node string, last float64) {
 	f.Notes = append(f.Notes, record.Note{

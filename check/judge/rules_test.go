@@ -128,6 +128,17 @@ var forgeries = []struct {
 	{notUnder, func(f *forge) { f.end(flow).State, f.end(flow).NodeSeconds = record.Cancelled, 2 }},
 	{notUnder, func(f *forge) { f.fault(record.Kill, 101, 105, "a-agent-1"); f.end(plain).NodeSeconds = 1 }},
 	{notOver, func(f *forge) { f.end(plain).NodeSeconds = 3.1 }},
+	{notOver, func(f *forge) { f.fault(record.Kill, 102, 110, "a-replica-1"); f.end(plain).NodeSeconds = 3.1 }},
+	{notOver, func(f *forge) {
+		f.fault(record.Kill, 102, 110, "a-replica-1")
+		f.spread()
+		f.end(plain).NodeSeconds = 8.1
+	}},
+	{notOver, func(f *forge) {
+		f.fault(record.Kill, 99, 110, "a-replica-1")
+		f.spread()
+		f.end(plain).NodeSeconds = 6.1
+	}},
 	{notOver, func(f *forge) { f.fault(record.Slow, 90, 110, "a-replica-1"); f.end(plain).NodeSeconds = 3.1 }},
 	{addsUp, func(f *forge) { f.call(record.Usage, 500, "").NodeSeconds = 11 }},
 
@@ -152,6 +163,8 @@ var forgeries = []struct {
 	{wholeStep, func(f *forge) { f.note(plain).Step = new(0) }},
 	{wholeStep, func(f *forge) { f.task("a01", 101); f.note(plain).Step = new(1) }},
 	{tasksDie, func(f *forge) { f.task("a01", 109.1) }},
+	{tasksDie, func(f *forge) { f.fault(record.Freeze, 106, 112, "a-agent-1"); f.task("a01", 115.1) }},
+	{tasksDie, func(f *forge) { f.fault(record.Freeze, 109.1, 112, "a-agent-1"); f.task("a01", 112) }},
 	{scriptOnce, func(f *forge) { f.ask("flow").Hetjob = true }},
 }
 

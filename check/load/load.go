@@ -42,6 +42,8 @@ type player struct {
 	tasks           sync.WaitGroup
 	queued          atomic.Int64
 	announced       sync.Map
+	// turnedAway holds the hoarder's refused submissions, by name. An earlier try may yet make their jobs.
+	turnedAway sync.Map
 
 	mu     sync.Mutex
 	recent []accepted

@@ -64,9 +64,11 @@ func (p *player) surveys(dice *rand.Rand) {
 // settle waits until no job is left, and then for up to 30 s until the clusters are idle.
 func (p *player) settle() {
 	for record.Sleep(p.living, 0.5) {
-		if answer := p.call(p.admin, record.Call{Op: record.Queue, Via: record.Go, Groups: record.Groups}); answer.Outcome == record.OK && len(answer.Jobs) == 0 {
+		answer := p.call(p.admin, record.Call{Op: record.Queue, Via: record.Go, Groups: record.Groups})
+		if answer.Outcome == record.OK && len(answer.Jobs) == 0 {
 			break
 		}
+		p.cancelStrays(answer.Jobs)
 	}
 	busy := func(cluster string) bool {
 		answer := p.call(p.admin, record.Call{Op: record.Status, Via: record.Go, Groups: []string{cluster}})
