@@ -82,6 +82,18 @@ So the explorer's rule was wrong for that case, and it alone has another. If all
 clocks, starts are held against T and against windows on the site's clock, with the same bounds. Site time may be out by no more than
 the wall clocks were, and a true warning about them may remain. The case is told from the faults, not from what the site says.
 
+## A guess that wrote off a running job
+
+We had held that no safety argument uses a wall clock. One did, at a remove: a silent agent's job is taken for dead once site time
+has passed its limit, and after a boot site time may be a guess. We found this by reading, as the explorer's jobs and faults are far
+shorter than the 15 minutes that it takes. In `TestGuessedClockWritesOffNoRunningJob` a cluster boots an hour fast and out of the
+parent's reach, and a job's second attempt began 10 minutes before its first had ended. A job that is launched by a slow guess, which
+is then put right, meets the same end.
+
+Our first fix marked each run that began by a guess, and distrusted it and any reading made while guessing. That missed a whole site which
+boots and agrees on one wrong time. Now the pedigree says when site time last jumped or was found after a boot, and no limit counts from
+before then. Counting afresh at each change of leader would be simpler still, but would keep a dead machine's job for another limit each time.
+
 ## Numbers
 
 From the package's tests, with groups drifting by +300, -300, +100 and 0 ppm for 30 minutes, site time stays within 2 ms of true time

@@ -57,3 +57,41 @@ func TestDriftingClockCostsNoStart(t *testing.T) {
 		})
 	}
 }
+
+// A cluster that boots out of the parent's reach, or with it, has only wall clocks to go by.
+func TestGuessedClockWritesOffNoRunningJob(t *testing.T) {
+	const runtime = 25 * minute
+	for _, c := range []struct {
+		name string
+		// The cluster's clocks are wrong by this much, and it is without power until boot.
+		by, boot, submit float64
+		// Others are the groups that boot with it, and agree with it.
+		others []string
+	}{
+		{"fast after the start", hour, 10, 1, nil},
+		{"agreed by the whole site", hour, 10, 1, []string{parent, "b", "c"}},
+		{"slow at the start", -hour, 30 * minute, 30*minute + 5, nil},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s := replicated(t)
+			for _, group := range append(c.others, "a") {
+				skew := fault(trace.Skew, group, trace.AllReplicas, 2*hour)
+				skew.By = c.by
+				s.send(5, fault(sim.PowerCut, group, trace.AllReplicas, c.boot-5))
+				s.send(5, skew)
+			}
+			s.send(c.submit, job("j", "ann", runtime, on("a", 2)))
+			unlinked := c.boot + 20
+			if c.by > 0 {
+				unlinked += runtime
+			}
+			if c.others == nil {
+				s.send(5, fault(sim.Unlink, "a", trace.AllReplicas, unlinked))
+			}
+			s.RunUntil(c.boot + 10)
+			agent := slices.Index([]string{"a[1-2]", "a[3-4]", "a[5-6]", "a[7-8]"}, s.get("j").Runs[0].Nodes)
+			s.Strike(fault(trace.Isolate, "a", trace.OneAgent, runtime), s.agentsOfA()[agent])
+			s.finish(c.boot + runtime + minute).wantUndisturbed("j")
+		})
+	}
+}

@@ -116,6 +116,9 @@ type SchedulerEnv interface {
 	// Guessing reports that site time here rests on this group's wall clocks, as it
 	// does after all its machines have booted, and may yet jump either way.
 	Guessing() bool
+	// SteadySince is when site time here last jumped, or was found again after a boot.
+	// An earlier time may be less long ago than it seems, by any amount.
+	SteadySince() Time
 	// Faultless reports that this is a simulation in which no process, link or
 	// clock can fail, so that leases may be granted whole.
 	Faultless() bool

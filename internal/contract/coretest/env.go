@@ -172,5 +172,8 @@ func (e *Env) InStep(group int) bool { return !e.OutOfStep[group] }
 // Guessing implements core.SchedulerEnv.
 func (e *Env) Guessing() bool { return e.Guessed }
 
+// SteadySince implements core.SchedulerEnv.
+func (e *Env) SteadySince() core.Time { return 0 }
+
 // Faultless implements core.SchedulerEnv.
 func (e *Env) Faultless() bool { return false }

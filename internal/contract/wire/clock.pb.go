@@ -259,7 +259,9 @@ type Pedigree struct {
 	Moved int64  `protobuf:"varint,3,opt,name=moved,proto3" json:"moved,omitempty"`
 	// Floored marks a guess that is only the last saved time, because the wall
 	// clock said something earlier and so is surely wrong.
-	Floored       bool `protobuf:"varint,4,opt,name=floored,proto3" json:"floored,omitempty"`
+	Floored bool `protobuf:"varint,4,opt,name=floored,proto3" json:"floored,omitempty"`
+	// Since is the site time at the latest boot or step, after which it has only run on.
+	Since         int64 `protobuf:"varint,5,opt,name=since,proto3" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -320,6 +322,13 @@ func (x *Pedigree) GetFloored() bool {
 		return x.Floored
 	}
 	return false
+}
+
+func (x *Pedigree) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
 }
 
 // Moment is a time on one machine's monotonic clock.
@@ -527,12 +536,13 @@ const file_tutti_wire_clock_proto_rawDesc = "" +
 	"\n" +
 	"group_wall\x18\n" +
 	" \x01(\x03H\x00R\tgroupWall\x88\x01\x01B\r\n" +
-	"\v_group_wall\"\xc7\x01\n" +
+	"\v_group_wall\"\xdd\x01\n" +
 	"\bPedigree\x120\n" +
 	"\x05trust\x18\x01 \x01(\x0e2\x1a.tutti.wire.Pedigree.TrustR\x05trust\x12\x14\n" +
 	"\x05steps\x18\x02 \x01(\x04R\x05steps\x12\x14\n" +
 	"\x05moved\x18\x03 \x01(\x03R\x05moved\x12\x18\n" +
-	"\afloored\x18\x04 \x01(\bR\afloored\"C\n" +
+	"\afloored\x18\x04 \x01(\bR\afloored\x12\x14\n" +
+	"\x05since\x18\x05 \x01(\x03R\x05since\"C\n" +
 	"\x05Trust\x12\x15\n" +
 	"\x11TRUST_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rTRUST_GUESSED\x10\x01\x12\x10\n" +

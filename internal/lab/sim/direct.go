@@ -197,6 +197,9 @@ func (h *host) Random() uint64   { return h.sim.random.Uint64() }
 func (h *host) Witnessing() bool { return true }
 func (h *host) InStep(int) bool  { return true }
 func (h *host) Guessing() bool   { return false }
-func (h *host) Faultless() bool  { return true }
+
+func (h *host) SteadySince() core.Time { return 0 }
+
+func (h *host) Faultless() bool { return true }
 
 func (h *host) Advise(peer core.Peer, msg *wire.Message) { h.Send(peer, msg) }

@@ -150,6 +150,9 @@ func (c *Clock) Ready() bool { return c.pedigree.GetTrust() != asking }
 // Guessing reports whether site time has yet to be agreed with the other groups.
 func (c *Clock) Guessing() bool { return c.pedigree.GetTrust() != agreed }
 
+// SteadySince returns the site time from which it has not jumped, nor been lost in a boot.
+func (c *Clock) SteadySince() core.Time { return core.Time(c.pedigree.GetSince()) }
+
 // Stepped reports, once, that site time has jumped while this replica led,
 // because most groups showed it to be wrong. The scheduler must be discarded.
 func (c *Clock) Stepped() bool {

@@ -96,7 +96,7 @@ func (c *Clock) guess(now core.Time) {
 		}
 	}
 	if to, ok := majority(others, max(len(others), 2)); ok {
-		c.adopt(to, &wire.Pedigree{Trust: agreed}, now)
+		c.adopt(to, &wire.Pedigree{Trust: agreed, Since: int64(now.Add(to))}, now)
 		return
 	}
 	size := len(c.sources[c.Addr.Group])
@@ -107,8 +107,8 @@ func (c *Clock) guess(now core.Time) {
 		c.askAt = min(c.askAt, waited)
 		return
 	}
-	pedigree := &wire.Pedigree{Trust: guessed, Floored: len(mates.sound) == 0}
-	c.adopt(max(median(mates.best()), c.floor.Sub(now)), pedigree, now)
+	to := max(median(mates.best()), c.floor.Sub(now))
+	c.adopt(to, &wire.Pedigree{Trust: guessed, Floored: len(mates.sound) == 0, Since: int64(now.Add(to))}, now)
 }
 
 // reference returns the time that this leader should keep.
@@ -135,6 +135,7 @@ func (c *Clock) follow(ref reference, now core.Time) {
 		if ahead.Abs() > agreement {
 			next.Steps++
 			next.Moved += int64(ahead)
+			next.Since = int64(now.Add(ref.offset))
 		}
 		c.adopt(ref.offset, next, now)
 	}

@@ -160,6 +160,9 @@ func (h *host) InStep(group int) bool { return h.replica.clock.InStep(group) }
 // Guessing implements core.SchedulerEnv.
 func (h *host) Guessing() bool { return h.replica.clock.Guessing() }
 
+// SteadySince implements core.SchedulerEnv.
+func (h *host) SteadySince() core.Time { return h.replica.clock.SteadySince() }
+
 // Faultless implements core.SchedulerEnv.
 func (h *host) Faultless() bool { return false }
 

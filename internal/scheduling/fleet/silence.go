@@ -65,7 +65,7 @@ func (f *Fleet) reviewSilent(s *share) core.Time {
 		}
 		return core.Never
 	}
-	dead, patience, outcome := surelyDead(r)
+	dead, patience, outcome := f.surelyDead(r)
 	if r.decided() || now >= dead {
 		f.uncount(s) // The plan should not count on these nodes coming back.
 	}
@@ -87,7 +87,7 @@ func (f *Fleet) reviewSilent(s *share) core.Time {
 // reviewUnconfirmed does the same for a piece's share of which an agent that is in touch
 // says nothing, as when its disk has hung. Its nodes stay out of use until it does.
 func (f *Fleet) reviewUnconfirmed(s *share) core.Time {
-	dead, _, outcome := surelyDead(s.run)
+	dead, _, outcome := f.surelyDead(s.run)
 	now := f.env.Now()
 	if now < dead {
 		return dead
@@ -124,7 +124,7 @@ func (f *Fleet) trustSilenceAt(dead core.Time) core.Time {
 
 // surelyDead returns when every agent will have ended the run by itself, how
 // long to wait for word of that, and the outcome if none comes.
-func surelyDead(r *Run) (core.Time, time.Duration, wire.Outcome) {
+func (f *Fleet) surelyDead(r *Run) (core.Time, time.Duration, wire.Outcome) {
 	life := core.StartDeadline + time.Duration(r.row.Task.Limit)
 	patience, outcome := limitPatience, wire.Outcome_OUTCOME_NODE_FAILURE
 	// A piece that is not known to have started holds up listings, however short its limit.
@@ -133,7 +133,9 @@ func surelyDead(r *Run) (core.Time, time.Duration, wire.Outcome) {
 	}
 	// The slack covers a slow clock on the agent, and the time that a kill takes.
 	slack := time.Second + life/100
-	return core.Time(r.row.Start).Add(life + core.KillGrace + slack), patience, outcome
+	// However site time has jumped, a run from before that had started just after it.
+	start := max(core.Time(r.row.Start), f.env.SteadySince().Add(core.ArmLead))
+	return start.Add(life + core.KillGrace + slack), patience, outcome
 }
 
 // lose retires a share that may have run, and of which nothing is left.
