@@ -39,6 +39,15 @@ leader too, so a majority of witnesses, which the handover needs, does not exist
 
 The handover stays. A leader that has lost every agent has often lost its users too, and nothing relays for them.
 
+## With 6,000 agents
+
+We feared that copies for every agent would bury the followers. We ran `BenchmarkFailoverAtT` with `Site.Strand` in place of the kill, 2.2 and 1.95 s before T,
+on a quiet 32-core machine. It needs the launcher to let a test join running agents, so that variant is not kept. In 6 runs of 6 every agent
+started within 75 ms of T, and the leader handed over after 3.3 to 3.5 s. A killed leader costs what it did without detours, in runs taken in turn: a new one
+served after 0.27 to 0.36 s, against 0.28 to 0.29. At a load average of 90, two of three kills cost the start, as kills on a crowded machine had before.
+
+That benchmark had been broken since the second version, unnoticed, because nothing runs it.
+
 ## Limits
 
 A detour has one hop. If the parent's leader reaches no replica of a cluster, and that cluster's leader none of the parent's, both must hand over.
