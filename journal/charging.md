@@ -57,3 +57,11 @@ The moment is now that of the agent's last report, dated by the agent's own cloc
 
 **"An agent that is heard after the deadline has started"** failed in one seed of 30,000 (12008163), and again in 91002273. Its reports got through, and its order did
 not. Only a reported start now counts.
+
+## An agent that comes back too late
+
+On seven machines, agents were cut off for 28 s from just before T. Their pieces ran, were given up for dead at 26 s and charged nothing, and the agents
+reported them a second later. The manual then excused only an agent that never reports again, so the check failed.
+
+We changed the manual and not the code. The attempt is lost to its owner either way, and is run again. To add it later, the cluster would keep a debt for
+every share of a dead machine, for ever, and the parent would amend finished jobs, so that two reports of one month could differ. The error is always in the user's favour.
