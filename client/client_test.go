@@ -168,6 +168,41 @@ func TestThousandsOfCallsLeaveASilentLeader(t *testing.T) {
 	all.Wait()
 }
 
+// Every try fails at once here, and none is sent to the new leader.
+func TestACallThatIsPassedAroundLooksForTheLeader(t *testing.T) {
+	ctx, c := start(t, func(call apitest.Call) (proto.Message, error) {
+		switch call.Replica {
+		case 1:
+			return follow(call, 0)
+		case 2:
+			return follow(call, 1)
+		}
+		return accept(call)
+	})
+	if _, err := c.Submit(ctx, on("basalt")); err != nil {
+		t.Error(err)
+	}
+}
+
+// A leader that answers Status, but not the call, is no news, and must not cut the pauses short.
+func TestALeaderThatCannotAnswerIsNotHounded(t *testing.T) {
+	const rounds, leastPause = 10, 50 * time.Millisecond
+	var tries atomic.Int32
+	ctx, c := start(t, func(call apitest.Call) (proto.Message, error) {
+		if call.Replica != 2 {
+			return follow(call, 2)
+		}
+		if submission(call) != nil && tries.Add(1) < 2*rounds {
+			return nil, connect.NewError(connect.CodeUnavailable, "a cluster is out of reach")
+		}
+		return accept(call)
+	})
+	began := time.Now()
+	if _, err := c.Submit(ctx, on("basalt")); err != nil || time.Since(began) < rounds*leastPause {
+		t.Errorf("%d tries took %s: %v", tries.Load(), time.Since(began), err)
+	}
+}
+
 func TestASlowLeaderIsAskedOnce(t *testing.T) {
 	var submissions, probes atomic.Int32
 	probed := make(chan struct{})

@@ -45,8 +45,10 @@ func (s *scheduler) repeat(ctx context.Context, e effect, send func(context.Cont
 	var telling verdict
 	uncertain, distrusted, began := false, 0, time.Now()
 	replica := int(s.leader.Load())
+	// known is the last replica that this call has known to lead.
+	known := replica
 	for tries := 1; ctx.Err() == nil; tries++ {
-		v := s.try(ctx, replica, send)
+		v := s.try(ctx, replica, patienceLeft(time.Since(began)), send)
 		if v.answered {
 			s.leader.Store(int32(replica))
 			return s.lastWord(v.err, uncertain)
@@ -62,18 +64,46 @@ func (s *scheduler) repeat(ctx context.Context, e effect, send func(context.Cont
 			return s.lastWord(connect.NewError(connect.CodeUnauthenticated,
 				"the credential is not valid for the site at "+s.addresses[replica]+": "+v.err.Message()), false)
 		}
+		switch news := v.proven && v.leader-1 != known; {
+		case v.pause > 0:
+			sleep(ctx, v.pause)
+		case tries%len(s.replicas) == 0 && !news:
+			if n := s.rest(ctx, known, time.Since(began)); n > 0 {
+				v.leader, v.proven = n, true
+			}
+		}
 		if v.leader >= 1 && v.leader <= len(s.replicas) {
 			replica = v.leader - 1
 		} else if v.pause == 0 {
 			replica = (replica + 1) % len(s.replicas)
 		}
-		// An election is over in about a second, so polling stays brisk at first.
-		if v.pause == 0 && tries%len(s.replicas) == 0 {
-			v.pause = min(probeGap+time.Since(began)/16, time.Second)
+		if v.proven {
+			known = replica
 		}
-		sleep(ctx, v.pause)
 	}
 	return s.gaveUp(ctx, telling, uncertain)
+}
+
+// patienceLeft returns how long a call of some age waits before it asks who leads. One that
+// has outlasted any election is patient again, so that a long outage is not met with a flood.
+func patienceLeft(age time.Duration) time.Duration {
+	if age < deadAfter {
+		return patience - age
+	}
+	return patience
+}
+
+// rest pauses a call of some age between rounds of the replicas. While an election is
+// likely, it ends early for a successor to leader, which it returns, counting from 1.
+func (s *scheduler) rest(ctx context.Context, leader int, age time.Duration) int {
+	pause := min(probeGap+age/16, time.Second)
+	if age >= deadAfter {
+		sleep(ctx, pause)
+		return 0
+	}
+	ctx, successor := s.untilSucceeded(ctx, leader, patienceLeft(age))
+	sleep(ctx, pause)
+	return successor()
 }
 
 func (s *scheduler) lastWord(answer *connect.Error, uncertain bool) error {

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// patience is how long a try runs before the other replicas are asked whether
+	// patience is how long a call runs before the other replicas are asked whether
 	// one of them leads. The try itself goes on, so a slow leader is not sent the
 	// same work twice.
 	patience = 200 * time.Millisecond
@@ -84,13 +84,13 @@ func direct(ctx context.Context) (context.Context, *connect.CallInfo) {
 	return ctx, info
 }
 
-// try sends one request to one replica. A paused or cut-off leader says nothing,
-// so the try is abandoned as soon as another replica proves that it leads.
-func (s *scheduler) try(ctx context.Context, replica int, send func(context.Context, api) error) verdict {
+// untilSucceeded returns a context that ends once a replica other than the given one
+// proves that it leads. They are first asked after wait. The function ends the watch,
+// and returns that replica, counting from 1, or 0.
+func (s *scheduler) untilSucceeded(ctx context.Context, replica int, wait time.Duration) (context.Context, func() int) {
 	ctx, abandon := context.WithCancel(ctx)
-	defer abandon()
 	var successor atomic.Int32
-	watch := time.AfterFunc(patience, func() {
+	watch := time.AfterFunc(wait, func() {
 		for other := range s.replicas {
 			if other != replica {
 				context.AfterFunc(ctx, s.lookouts[other].watch(func() bool { return s.leads(other) }, func() {
@@ -100,15 +100,25 @@ func (s *scheduler) try(ctx context.Context, replica int, send func(context.Cont
 			}
 		}
 	})
-	defer watch.Stop()
+	return ctx, func() int {
+		watch.Stop()
+		abandon()
+		return int(successor.Load())
+	}
+}
+
+// try sends one request to one replica. A paused or cut-off leader says nothing,
+// so the try is abandoned as soon as another replica proves that it leads.
+func (s *scheduler) try(ctx context.Context, replica int, wait time.Duration, send func(context.Context, api) error) verdict {
+	ctx, successor := s.untilSucceeded(ctx, replica, wait)
 	var connected atomic.Bool
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }}
 	callCtx, info := direct(httptrace.WithClientTrace(ctx, trace))
 	v := judge(send(callCtx, s.replica(replica)), info)
 	s.directory.hear(s, replica, info.ResponseHeader())
 	v.harmless = v.harmless || !connected.Load()
-	if n := int(successor.Load()); n > 0 {
-		v.leader = n
+	if n := successor(); n > 0 {
+		v.leader, v.proven = n, true
 	}
 	return v
 }

@@ -29,6 +29,8 @@ type verdict struct {
 	pause time.Duration
 	// leader is the replica to try next, counting from 1, or 0 if none is known.
 	leader int
+	// proven is set if that replica has itself answered as the leader.
+	proven bool
 }
 
 // stated is an error that is as good as an HTTP error from the scheduler: one
