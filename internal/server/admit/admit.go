@@ -25,6 +25,9 @@ type Limits struct {
 	// Line, if set, bounds one user's waiting requests. Where each takes long, a long
 	// line would be served just as its callers gave up.
 	Line int
+	// Burst takes the place of Line until the first in line has waited for Brief.
+	Burst int
+	Brief time.Duration
 	// Patience is how long a request may wait for its first call to be taken.
 	Patience time.Duration
 }
@@ -61,6 +64,9 @@ type Queue struct {
 	// turns holds every line with requests, and perhaps some that were emptied.
 	turns            []*line
 	waiting, running int
+	// Running and PerUser count width times over, until wideUntil.
+	width     int
+	wideUntil time.Time
 }
 
 // New returns a queue that calls wake, which must not block, whenever Take may
@@ -78,7 +84,7 @@ func (q *Queue) Add(r *Request) {
 		l = &line{}
 		q.lines[r.User] = l
 	}
-	if q.limits.Line > 0 && len(l.requests) >= q.limits.Line {
+	if q.full(l) {
 		r.Shed()
 		return
 	}
@@ -94,6 +100,24 @@ func (q *Queue) Add(r *Request) {
 		}
 	}
 	q.wake()
+}
+
+func (q *Queue) full(l *line) bool {
+	if q.limits.Line == 0 || len(l.requests) < q.limits.Line {
+		return false
+	}
+	return len(l.requests) >= q.limits.Burst || time.Since(l.requests[0].arrived) >= q.limits.Brief
+}
+
+// Widen lets width times as many calls run, for a while in which they are known to be
+// cheap. It replaces any earlier widening.
+func (q *Queue) Widen(width int, while time.Duration) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.width, q.wideUntil = width, time.Now().Add(while)
+	if q.waiting > 0 {
+		q.wake()
+	}
 }
 
 // shedBusiest sheds the newest request of the user with the most work, and
@@ -129,7 +153,11 @@ func (q *Queue) Take(calls []*core.Call, limit int) []*core.Call {
 	if len(q.turns) == 0 {
 		return calls
 	}
-	oldest := time.Now().Add(-q.limits.Patience)
+	now, width := time.Now(), 1
+	if now.Before(q.wideUntil) {
+		width = q.width
+	}
+	oldest := now.Add(-q.limits.Patience)
 	for passed := 0; limit > 0 && passed < len(q.turns); {
 		l := q.turns[0]
 		q.turns = q.turns[1:]
@@ -138,7 +166,7 @@ func (q *Queue) Take(calls []*core.Call, limit int) []*core.Call {
 			continue
 		}
 		q.turns = append(q.turns, l)
-		if l.running >= q.limits.Floor && (l.running >= q.limits.PerUser || q.running >= q.limits.Running) {
+		if l.running >= q.limits.Floor && (l.running >= width*q.limits.PerUser || q.running >= width*q.limits.Running) {
 			passed++
 			continue
 		}

@@ -193,3 +193,34 @@ func TestBudgetLeavesRoomForOthers(t *testing.T) {
 		t.Error("returned memory was not granted again")
 	}
 }
+
+func TestBurstWaitsWhileItsLineMoves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(Limits{Running: 100, PerUser: 100, Waiting: 100, Line: 2, Burst: 4, Brief: time.Second})
+		for _, user := range "aaaaabb" {
+			r.add(t.Context(), string(user), 1)
+		}
+		time.Sleep(time.Second)
+		r.add(t.Context(), "b", 1)
+		if !slices.Equal(r.shed, []string{"a", "b"}) {
+			t.Errorf("shed %v, want a for its line's length and b for its line's age", r.shed)
+		}
+		r.expect(t, 100, "ababaa")
+	})
+}
+
+func TestWideningEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(Limits{Running: 2, PerUser: 1, Waiting: 100})
+		r.add(t.Context(), "a", 9)
+		r.expect(t, 100, "a")
+		r.woken = false
+		if r.Widen(3, time.Second); !r.woken {
+			t.Error("more room woke nobody")
+		}
+		r.expect(t, 100, "aa")
+		time.Sleep(time.Second)
+		r.Release("a")
+		r.expect(t, 100, "")
+	})
+}

@@ -313,6 +313,40 @@ func listingStorm(t *testing.T, owner string) {
 	}
 }
 
+// TestListingsThatPiledUpAreServedTogether has a new leader meet a dozen listings of a short
+// queue. It answers the first alone, and the others only once several are running.
+func TestListingsThatPiledUpAreServedTogether(t *testing.T) {
+	const pile, together = 13, 4
+	calls := make(chan *core.Call, pile)
+	g := newGroup(t, func(call *core.Call) { calls <- call })
+	user, failures := g.client(g.user("ann", false), 1), make(chan error, pile)
+	for range pile {
+		go func() {
+			_, err := user.List(t.Context(), &tuttiv1.ListRequest{})
+			failures <- err
+		}()
+	}
+	reply(<-calls, &tuttiv1.ListResponse{})
+	var running []*core.Call
+	for answered := 0; answered < pile; {
+		select {
+		case call := <-calls:
+			if running = append(running, call); len(running) == together {
+				for _, call := range running {
+					reply(call, &tuttiv1.ListResponse{})
+				}
+				running = nil
+			}
+		case err := <-failures:
+			if answered++; err != nil {
+				t.Fatal(err)
+			}
+		case <-time.After(time.Minute):
+			t.Fatalf("%d listings were answered, and only %d run", answered, len(running))
+		}
+	}
+}
+
 func TestARateLimitPutsOffOnlyItsUser(t *testing.T) {
 	g := newGroup(t, tellCaller)
 	slow, other := g.client(g.user("slow", true), 2), g.client(g.user("other", false), 2)

@@ -18,6 +18,10 @@ const (
 	retryAfter = "1"
 	// longListing is the most jobs of one user that count as a report.
 	longListing = 2000
+	// A short queue's listings mostly wait for the followers, so shortWidth times as many
+	// may run. A queue can soon grow, so a listing shows that it is short only for shortFor.
+	shortWidth = 8
+	shortFor   = time.Second
 	// sendAllowance is how long one user's large response may keep others' waiting.
 	sendAllowance = 250 * time.Millisecond
 )
@@ -52,7 +56,7 @@ func newLanes(wake func()) lanes {
 		changes:  lane{Queue: queue(admit.Limits{Running: 4096, PerUser: 1024, Floor: 8, Waiting: 4 * endpoint.MaxBatch}), perBatch: 256},
 		lookups:  lane{Queue: queue(admit.Limits{Running: 4096, PerUser: 1024, Floor: 8, Waiting: 8192}), perBatch: 128},
 		reports:  lane{Queue: queue(admit.Limits{Running: 128, PerUser: 16, Floor: 2, Waiting: 4096}), perBatch: 16, large: true},
-		listings: lane{Queue: queue(admit.Limits{Running: 2, PerUser: 1, Waiting: 256, Line: 4}), perBatch: 1, large: true},
+		listings: lane{Queue: queue(admit.Limits{Running: 2, PerUser: 1, Waiting: 256, Line: 4, Burst: 32, Brief: patience / 4}), perBatch: 1, large: true},
 	}
 }
 

@@ -111,8 +111,12 @@ func (s service) List(ctx context.Context, r *tuttiv1.ListRequest) (*tuttiv1.Lis
 	response, err := one[*tuttiv1.ListResponse](ctx, s.Gateway, l, r.User, r)
 	if len(response.GetJobs()) > longListing {
 		s.longListings.Store(r.User, nil)
+		s.lanes.listings.Widen(1, 0)
 	} else if err == nil {
 		s.longListings.Delete(r.User)
+		if r.User == "" {
+			s.lanes.listings.Widen(shortWidth, shortFor)
+		}
 	}
 	return response, err
 }
