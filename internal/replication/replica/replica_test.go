@@ -113,6 +113,33 @@ func TestAClosedConnectionSpeedsFailover(t *testing.T) {
 	g.settle(500 * time.Millisecond)
 }
 
+// A machine that has lost power resets a connection only later, and perhaps only one.
+func TestOneLateResetSpeedsFailover(t *testing.T) {
+	for follower := range 2 {
+		g := running(t, 3)
+		old, told := g.leader(), g.followers()[follower].process
+		old.crash()
+		g.run(460 * time.Millisecond)
+		told.batch(func() { told.replica.HungUp(addrOf(old.number)) })
+		g.settle(240 * time.Millisecond)
+		g.checkNothingLost()
+	}
+}
+
+func TestOneResetDoesNotUnseatALiveLeader(t *testing.T) {
+	g := running(t, 3)
+	old, term, told := g.leader(), g.status().Term, g.followers()[0]
+	g.cut[[2]int{old.number, told.number}] = true
+	told.batch(func() { told.replica.HungUp(addrOf(old.number)) })
+	for range 10 {
+		old.pause(300 * time.Millisecond)
+		g.run(time.Second)
+	}
+	if got := g.status().Term; got != term {
+		t.Errorf("the term went from %d to %d", term, got)
+	}
+}
+
 func TestCloseHandsOverAtOnce(t *testing.T) {
 	g := running(t, 3)
 	old := g.leader()

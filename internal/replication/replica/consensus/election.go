@@ -36,10 +36,22 @@ func (n *Node) hearLeader(leader uint64, stall time.Duration) {
 }
 
 // Suspect shortens the wait for a replica, if it is the leader. One that is alive
-// still has time to connect again and send a heartbeat.
+// still has time to connect again and send a heartbeat, unless it was already in doubt.
 func (n *Node) Suspect(replica int) {
-	if e := &n.election; e.doubts > 0 && n.Leader() == replica {
+	switch e := &n.election; {
+	case n.Leader() != replica:
+	case e.doubts == 1 && n.now().Sub(n.peer(uint64(replica)).heard) >= doubt:
+		e.due = n.now()
+	case e.doubts > 0:
 		e.doubts, e.due = 1, min(e.due, n.now().Add(5*beat/2))
+	}
+}
+
+// second frees this replica to vote for one that has given up on the leader, if it is
+// itself in its last period of doubt. Often only one follower learns of a closed connection.
+func (n *Node) second() {
+	if n.election.doubts == 1 && n.reign == nil {
+		n.store.Fail(n.raft.ForgetLeader())
 	}
 }
 

@@ -171,6 +171,7 @@ func (n *Node) receive(m *raftpb.Message, wrapper *wire.ReplicaMessage) {
 		if n.store.Empty() && !n.config.TrustDisk {
 			return
 		}
+		n.second()
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
 		if !m.GetReject() && before(n.store.Last(), wrapper.Least) {
 			return
