@@ -126,6 +126,26 @@ func TestOneLateResetSpeedsFailover(t *testing.T) {
 	}
 }
 
+// Resets at different times undo the stagger between the followers' campaigns.
+func TestResetsAtAnyTimeDoNotSplitTheVote(t *testing.T) {
+	for gap := time.Duration(0); gap <= 200*time.Millisecond; gap += 20 * time.Millisecond {
+		for first := range 2 {
+			g := running(t, 3)
+			g.delay = 20 * time.Millisecond
+			old, followers, term := g.leader(), g.followers(), g.status().Term
+			old.crash()
+			g.run(500 * time.Millisecond)
+			for _, told := range []*machine{followers[first], followers[1-first]} {
+				told.batch(func() { told.replica.HungUp(addrOf(old.number)) })
+				g.run(gap)
+			}
+			if g.settle(2 * time.Second); g.status().Term != term+1 {
+				t.Errorf("resets %s apart took %d terms", gap, g.status().Term-term)
+			}
+		}
+	}
+}
+
 func TestOneResetDoesNotUnseatALiveLeader(t *testing.T) {
 	g := running(t, 3)
 	old, term, told := g.leader(), g.status().Term, g.followers()[0]

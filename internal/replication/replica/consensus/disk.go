@@ -132,6 +132,8 @@ func (n *Node) release(messages []*raftpb.Message) {
 		n.sendRaft(m)
 		if m.GetType() == raftpb.MsgVote || m.GetType() == raftpb.MsgVoteResp && !m.GetReject() {
 			n.awaitResult()
+		} else if m.GetType() == raftpb.MsgPreVoteResp && !m.GetReject() {
+			n.giveWay()
 		}
 	}
 }

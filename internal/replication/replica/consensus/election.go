@@ -4,8 +4,10 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
 )
 
 const (
@@ -18,6 +20,9 @@ const (
 	// ballot is how long a campaign waits for votes. It doubles with each that
 	// fails, so that a voter with a slow disk is heard in the end.
 	ballot = 200 * time.Millisecond
+	// crossing is how close two campaigns must be to split the vote. It is well
+	// under a ballot, so a replica that can never win does not hold up the others.
+	crossing = stagger / 2
 )
 
 // election is the timer of a replica that does not lead. The library's own draws
@@ -29,6 +34,8 @@ type election struct {
 	// failures counts campaigns that passed the pre-vote and then timed out.
 	failures   int
 	lastLeader uint64
+	// campaigned is when the last campaign began.
+	campaigned core.Time
 }
 
 func (n *Node) hearLeader(leader uint64, stall time.Duration) {
@@ -54,6 +61,17 @@ func (n *Node) second() {
 		n.store.Fail(n.raft.ForgetLeader())
 	}
 }
+
+// outranks reports whether a pre-vote has crossed this replica's own, and should lose
+// to it. If each granted the other's, both would go on to vote for themselves.
+func (n *Node) outranks(m *raftpb.Message) bool {
+	theirs := &wire.LogPosition{Term: m.GetLogTerm(), Index: m.GetIndex()}
+	return m.GetType() == raftpb.MsgPreVote && n.raft.BasicStatus().RaftState == raft.StatePreCandidate &&
+		n.now().Sub(n.election.campaigned) < crossing && n.id < m.GetFrom() && !before(n.store.Last(), theirs)
+}
+
+// giveWay lets a replica that has been granted a pre-vote ask for the real one.
+func (n *Node) giveWay() { n.election.due = max(n.election.due, n.now().Add(crossing)) }
 
 // loseLeader frees this replica to vote, and has it campaign in its turn.
 func (n *Node) loseLeader() {
@@ -109,6 +127,6 @@ func (n *Node) elect() {
 			e.failures++
 		}
 		n.store.Fail(n.raft.Campaign())
-		e.due = n.now().Add(ballot + n.turn())
+		e.campaigned, e.due = n.now(), n.now().Add(ballot+n.turn())
 	}
 }
