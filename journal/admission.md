@@ -35,6 +35,22 @@ Sixteen command-line clients managed only 470-780 submissions a second. We suspe
 post-quantum key exchange changed nothing. Sixteen loops of `tutti version` managed 1,300 a second, so most of the time
 goes on starting the process.
 
+## Listings that pile up
+
+One user listed the whole queue about ten times a second, at a 40 ms round trip, and a leader was lost for 1.1 s. Eighteen listings
+took 2 to 4 s. They reached the new leader together, all but five were refused, and those came back together a second later.
+
+| Option | Verdict |
+| --- | --- |
+| A shorter `Retry-After` | It counts whole seconds, and storms would come back sooner too |
+| Only a longer line | Each listing waits a round trip for the followers, so a dozen in turn add over half a second to the failover |
+| Treat a queue that was short as one user's listing | A new leader does not know, and old knowledge would let 128 long listings run at once |
+| A line of 32 while it moves, and eight times the room for a second after a short listing of the whole queue | chosen |
+
+Only the last was tried; [its figures](finding-the-leader.md#losing-every-leader-at-40-ms) are with the failover's. A line whose
+first request has waited half a second takes four, as before. A long queue is still listed two at a time, and the first long
+answer ends the widening.
+
 ## What we got wrong
 
 - We limited listings by their kind, and took one user's to be small. A storm of listings for a user with 40,000 jobs could
@@ -42,6 +58,6 @@ goes on starting the process.
 - A large response gave up its place after 250 ms, so that a slow reader could not block others. When everything was
   slow, that let in more without bound. It now gives up only the shared place, and keeps its user's.
 - Hundreds of one user's listings could wait, in order. A caller who gave up after a second then got about 10 of 7,000,
-  because each was served as it expired. Four may wait now, and the rest are refused at once.
+  because each was served as it expired. A line that has stopped moving now takes four, and refuses the rest at once.
 - A limit of 16 MiB looked like a limit on memory. But an empty piece is two bytes to send and over a hundred to hold.
   Messages are now counted before a request is decoded.

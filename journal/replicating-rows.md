@@ -43,7 +43,8 @@ failovers took 1.3 s.
 
 With 239,000 live rows, on a machine with a load of 44, the new leader took 1.6 s to load them, so a failover took 2.5 s and
 missed the 2 s goal. Waiting less for every leader would cause needless elections. But a killed process closes its connections,
-so a follower that sees this waits 0.25 s, not 0.9 s. A lost machine still costs the whole wait.
+so a follower that sees this waits 0.25 s, not 0.9 s. A machine that stays silent still costs the whole wait.
+[Late resets](finding-the-leader.md#losing-every-leader-at-40-ms) needed more.
 
 ## Wrong guesses
 
