@@ -87,10 +87,9 @@ func (h *host) deliver(from core.Addr, segment *wire.Segment) {
 func (h *host) runBatch() core.Time {
 	r := h.replica
 	// What has just committed must not wait for the scheduler's next pass.
-	if h.release() || h.outputs.advised && core.X("F") {
+	if h.release() {
 		h.sessions.Flush()
 	}
-	h.outputs.saves.release(r.store.Applied(), 0, func(f func()) { f() })
 	h.enrol()
 	h.admit()
 	h.sessions.Expire()
@@ -98,10 +97,6 @@ func (h *host) runBatch() core.Time {
 	if r.store.Err() != nil {
 		return core.Never
 	}
-	if h.outputs.advised && core.X("F") {
-		h.sessions.Flush()
-	}
-	h.outputs.advised = false
 	h.seal()
 	h.release()
 	h.browse()

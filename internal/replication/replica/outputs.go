@@ -17,8 +17,6 @@ import (
 // replies each keep their order, and a send never waits behind a reply.
 type outputs struct {
 	sends   heldQueue[send]
-	saves   heldQueue[func()]
-	advised bool
 	replies heldQueue[reply]
 	// calls numbers the calls that have not been answered, in order of arrival.
 	calls    map[*core.Call]uint64
@@ -28,7 +26,6 @@ type outputs struct {
 type send struct {
 	session *session.Session
 	msg     *wire.Message
-	eager   bool
 }
 
 type reply struct {
@@ -91,7 +88,7 @@ func (h *host) Send(peer core.Peer, msg *wire.Message) {
 		return
 	}
 	if s := h.sessions.Session(peer); s != nil {
-		h.outputs.sends.open = append(h.outputs.sends.open, send{s, msg, false})
+		h.outputs.sends.open = append(h.outputs.sends.open, send{s, msg})
 	}
 }
 
@@ -99,10 +96,6 @@ func (h *host) Send(peer core.Peer, msg *wire.Message) {
 func (h *host) Advise(peer core.Peer, msg *wire.Message) {
 	if h.sessions != nil {
 		h.sessions.Session(peer).Send(msg)
-		h.outputs.advised = true
-		if core.X("Q") {
-			h.sessions.Flush()
-		}
 	}
 }
 
@@ -138,7 +131,6 @@ func (h *host) seal() {
 		ticket = h.replica.node.Confirm()
 	}
 	h.outputs.sends.seal(h.writes.index, 0)
-	h.outputs.saves.seal(h.writes.index, 0)
 	h.outputs.replies.seal(h.writes.index, ticket)
 }
 
@@ -150,28 +142,4 @@ func (h *host) release() bool {
 	}
 	h.outputs.replies.release(r.store.Applied(), r.node.Confirmed(), h.outputs.give)
 	return h.outputs.sends.release(r.store.Applied(), 0, func(s send) { s.session.Send(s.msg) })
-}
-
-func (h *host) WhenSaved(f func()) { h.outputs.saves.open = append(h.outputs.saves.open, f) }
-func (h *host) Hasten(peer core.Peer, msg *wire.Message) {
-	s := h.sessions.Session(peer)
-	if s == nil {
-		return
-	}
-	if core.X("O") {
-		q := &h.outputs.sends
-		has := func(x send) bool { return x.session == s }
-		if slices.ContainsFunc(q.open, has) {
-			h.Send(peer, msg)
-			return
-		}
-		for i := len(q.sealed) - 1; i >= 0; i-- {
-			if slices.ContainsFunc(q.sealed[i].items, has) {
-				q.sealed[i].items = append(q.sealed[i].items, send{s, msg, true})
-				return
-			}
-		}
-	}
-	s.Send(msg)
-	h.outputs.advised = true
 }

@@ -59,7 +59,6 @@ type Child struct {
 	// dirty is set when a pass might start something. version counts every
 	// change that could alter an estimate.
 	dirty      bool
-	put        bool
 	version    uint64
 	nextPass   core.Time
 	pass       pass
@@ -162,12 +161,6 @@ func (c *Child) Advance() core.Time {
 // for the rest to end: they get a pass that goes only as far as they need.
 func (c *Child) planIfDue(now core.Time) {
 	brief := now < c.nextPass
-	if core.X("P") && !brief && len(c.reports) > 0 && !c.put {
-		c.put = true
-		brief = true
-	} else if !brief {
-		c.put = false
-	}
 	if !c.dirty || brief && len(c.asks) == 0 {
 		return
 	}

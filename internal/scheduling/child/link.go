@@ -125,11 +125,7 @@ func (c *Child) fromParent(m *wire.ToChild) {
 	case *wire.ToChild_Hold:
 		m := body.Hold
 		held := &wire.Held{Job: m.Part.Job, Attempt: m.Attempt, Revision: m.Revision, Ok: c.placeHold(m)}
-		if mm := (&wire.ToParent{Body: &wire.ToParent_Held{Held: held}}); core.X("A") && len(m.Tasks) > 0 {
-			c.env.(core.XEnv).Hasten(parent, toParent(mm))
-		} else {
-			c.send(mm)
-		}
+		c.send(&wire.ToParent{Body: &wire.ToParent_Held{Held: held}})
 	case *wire.ToChild_Commit:
 		c.commit(body.Commit)
 	case *wire.ToChild_Abort:

@@ -20,7 +20,7 @@ func (p *Parent) stepCommitted(w *workflow) {
 	}
 	p.shareDoubt(w)
 	if w.row.Acknowledged != w.row.Revision {
-		if w.unsaved || !w.every(func(pt *part) bool { return pt.report.GetRevision() == w.row.Revision }) {
+		if !w.every(func(pt *part) bool { return pt.report.GetRevision() == w.row.Revision }) {
 			return
 		}
 		p.promise(w)

@@ -91,7 +91,7 @@ func (p *Parent) sendHolds(w *workflow, r *round, start core.Time) {
 			}
 		}
 		r.holds = append(r.holds, recordHold(&r.bids[i], start))
-		p.sendX(core.X("H") && r.revision == 1, pt.link, &wire.ToChild{Body: &wire.ToChild_Hold{Hold: hold}})
+		p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Hold{Hold: hold}})
 	}
 }
 
@@ -135,16 +135,6 @@ func (p *Parent) pause(w *workflow, estimate core.Time) {
 
 // commit decides the round. The children hear of it only once it is saved.
 func (p *Parent) commit(w *workflow, r *round) {
-	early := core.X("B") && !w.moving()
-	if early {
-		w.unsaved = true
-		p.env.(core.XEnv).WhenSaved(func() {
-			w.unsaved = false
-			if p.live[w.id] == w {
-				p.wake(w)
-			}
-		})
-	}
 	w.row.Stage = rows.ParentProgress_STAGE_COMMITTED
 	w.row.Revision, w.row.Start, w.row.Rounds = r.revision, int64(r.start), w.rounds
 	w.row.Reserved = r.revision + 1
@@ -156,7 +146,7 @@ func (p *Parent) commit(w *workflow, r *round) {
 	w.round, w.rounds = nil, 0
 	for _, pt := range w.parts {
 		pt.nudged = false
-		p.sendX(early, pt.link, &wire.ToChild{Body: &wire.ToChild_Commit{Commit: &wire.Commit{Job: w.id, Attempt: w.row.Attempt, Revision: w.row.Revision}}})
+		p.sendCommit(w, pt)
 	}
 	p.wake(w)
 }
@@ -196,13 +186,5 @@ func (p *Parent) dropRound(w *workflow) {
 	if w.round != nil {
 		p.endRound(w, false)
 		w.eager, w.rounds = true, 0
-	}
-}
-
-func (p *Parent) sendX(x bool, l *link, msg *wire.ToChild) {
-	if !x {
-		p.send(l, msg)
-	} else if l.open {
-		p.env.(core.XEnv).Hasten(core.Peer{Group: l.cluster.Group}, &wire.Message{Body: &wire.Message_ToChild{ToChild: msg}})
 	}
 }

@@ -34,7 +34,7 @@ func (p *Parent) openPoll(parts []*part, question *wire.Ask, heard func(*bid)) *
 	for i, pt := range parts {
 		pl.bids[i] = bid{part: pt, seen: pt.link.lastHold}
 		ask := &wire.Ask{Id: pl.id, Part: pt.wire, Firm: question.Firm, Dry: question.Dry, Precise: question.Precise}
-		p.sendX(core.X("S"), pt.link, &wire.ToChild{Body: &wire.ToChild_Ask{Ask: ask}})
+		p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Ask{Ask: ask}})
 	}
 	return pl
 }

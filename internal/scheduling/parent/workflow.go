@@ -33,8 +33,7 @@ type workflow struct {
 	// round is the round of quotes and holds in progress, or nil.
 	round *round
 	// rounds counts the rounds of the agreement in progress.
-	rounds  int32
-	unsaved bool
+	rounds int32
 	// offered is the highest revision that this attempt may have used.
 	offered uint32
 	// eager is set if the next round need not wait for nudges. No round begins

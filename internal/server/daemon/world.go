@@ -45,7 +45,7 @@ func wallNow() core.Time { return core.Time(time.Now().UnixNano()) }
 
 func (w *world) Send(to core.Addr, envelope *wire.Envelope) {
 	if !w.hooks.faults().cutsOff(to) {
-		late(func() { w.network.Send(to, envelope) })
+		w.network.Send(to, envelope)
 	}
 }
 

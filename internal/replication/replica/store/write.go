@@ -36,7 +36,7 @@ func (s *Store) TakeWrite() *Write {
 }
 
 // Commit writes and syncs, on any goroutine.
-func (w *Write) Commit() error { slow(); return w.store.commit(w.batch) }
+func (w *Write) Commit() error { return w.store.commit(w.batch) }
 
 // Finish follows a successful Commit, on the store's goroutine.
 func (w *Write) Finish() {
