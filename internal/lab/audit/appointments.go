@@ -49,6 +49,25 @@ func (h *history) countAppointments() Appointments {
 	return count
 }
 
+// dropVoidDecisions forgets each attempt that was decided on a hold which some cluster
+// never saved. It is no appointment, so a client that is told of it has been told wrong.
+func (j *job) dropVoidDecisions() {
+	if !j.described() {
+		return
+	}
+	void := map[uint32]bool{}
+	for i, p := range j.promises {
+		first := i == 0 || j.promises[i-1].Attempt != p.Attempt
+		for _, piece := range j.submit.Pieces {
+			held := func(h *record.Hold) bool {
+				return h.Cluster == piece.Cluster && h.Attempt == p.Attempt && h.Revision == p.Revision
+			}
+			void[p.Attempt] = void[p.Attempt] || first && !slices.ContainsFunc(j.holds, held)
+		}
+	}
+	j.promises = slices.DeleteFunc(j.promises, func(p *record.Promise) bool { return void[p.Attempt] })
+}
+
 // cause returns the count under which a broken promise belongs.
 func (h *history) cause(count *Appointments, j *job, p *record.Promise) *int {
 	groups, due := j.groups(), p.Start+window

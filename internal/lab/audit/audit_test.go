@@ -252,6 +252,14 @@ func TestAppointments(t *testing.T) {
 			func(d draft) { d.Promises[0].Start, d.submit("w").Start = 70, new(70.0) },
 			Appointments{Kept: 1, Broken: 1, Unexplained: 1}, false,
 		},
+		"decided on a hold that was never saved": {func(d draft) {
+			d.Promises = append(d.Promises, record.Promise{ID: "w", Attempt: 0, Revision: 1, At: 5.01, Start: 300})
+		}, Appointments{Kept: 1}, true},
+		"shown on a hold that was never saved": {func(d draft) {
+			miss(d)
+			d.Holds, d.Promises = d.Holds[:1], d.Promises[:1]
+		}, Appointments{}, false},
+		"moved to a hold that was never saved": {func(d draft) { miss(d); d.Holds = d.Holds[:3] }, Appointments{Broken: 1, Unexplained: 1}, false},
 		"cancelled": {func(d draft) {
 			miss(d)
 			d.final("w").State = record.Cancelled

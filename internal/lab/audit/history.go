@@ -99,6 +99,9 @@ func newHistory(r *record.Record) *history {
 	}
 	for _, j := range h.jobs {
 		j.arrange(r.Site != nil && r.Site.Uncoupled)
+		if len(r.Holds) > 0 {
+			j.dropVoidDecisions()
+		}
 		j.mayFail = h.firstLoss(j)
 	}
 	h.linkGates()
