@@ -51,6 +51,7 @@ bit must_not_run;  /* set by a requeue, or by a cancel before go */
 /* What the parent's leader holds in memory. */
 Report heard[2];
 byte round, sent_lease[2];
+bit unsaved;  /* the children have been told of a decision that is not saved yet */
 bit open[2], sent_go[2], sent_release[2];
 
 Report child[2];
@@ -115,8 +116,16 @@ inline leave() {
 
 #ifdef BUG_PROMISE_BEFORE_COMMITS
 #define acknowledged true
-#else
+#elif defined(BUG_PROMISE_BEFORE_SAVED)
 #define acknowledged BOTH(committed)
+#else
+#define acknowledged (BOTH(committed) && !unsaved)
+#endif
+
+#ifdef BUG_MOVE_BEFORE_SAVED
+#define told_early true
+#else
+#define told_early (stage == OPEN)
 #endif
 
 #ifdef BUG_LEASE_BEFORE_ALL_STARTED
@@ -131,9 +140,9 @@ inline leave() {
 #define surely_dead BOTH(ended)
 #endif
 
-#define before_go (stage == OPEN || stage == DECIDED)
+#define before_go (stage == OPEN || stage == DECIDED && !unsaved)
 #define after_go  (stage == GO || stage == STARTED)
-#define may_offer (stage == OPEN || stage == DECIDED && shown == decided && now < T(decided) - ARM_LEAD)
+#define may_offer (stage == OPEN && BOTH(committed) || stage == DECIDED && shown == decided && now < T(decided) - ARM_LEAD)
 
 active proctype Parent() {
 end:
@@ -141,13 +150,14 @@ end:
 	:: d_step { may_offer && !round && offered < 2 && BOTH(is_open) ->
 		offered++; round = offered; send_both(hold, round) }
 	:: d_step { round && may_offer && BOTH(holds) ->
-		stage = DECIDED; decided = round; round = 0; send_both(commit, decided) }
+		unsaved = told_early; stage = DECIDED; decided = round; round = 0; send_both(commit, decided) }
+	:: d_step { unsaved -> unsaved = 0 }
 	/* A refusal, or a timeout. */
 	:: d_step { round -> end_round() }
 	:: d_step { stage == DECIDED && shown != decided && acknowledged ->
 		shown = decided;
 		assert(child[0].revision == shown && child[1].revision == shown) }
-	:: d_step { stage == DECIDED && !round && BOTH(ready) && now <= T(decided) + DEADLINE -> stage = GO }
+	:: d_step { stage == DECIDED && !unsaved && !round && BOTH(ready) && now <= T(decided) + DEADLINE -> stage = GO }
 	/* A cancel. Or giving up, which before go is allowed for any reason at all. */
 	:: d_step { before_go -> leave(); must_not_run = 1 }
 	/* A cancel after go, or the end of a workflow that completed. */
@@ -226,7 +236,7 @@ end:
 	:: d_step { nempty(down[i]) -> down[i]?kind, value; obey(i, kind, value); kind = 0; value = 0 }
 	:: d_step { me.phase == COMMITTED && now >= T(me.revision) - ARM_LEAD ->
 		me.phase = READY; me.tentative = 0 }
-	/* A hold lapses, or yields to priority or to lost nodes. */
+	/* A hold lapses, is lost before it is saved, or yields to priority or to lost nodes. */
 	:: d_step { stormy && me.tentative -> me.tentative = 0 }
 	:: d_step { stormy && (me.phase == COMMITTED || me.phase == READY) -> give_up(i) }
 	od
@@ -282,6 +292,12 @@ inline cut(i) {
 
 inline fail_over() {
 	cut(0); cut(1); forget(0); forget(1); round = 0;
+	if
+	:: unsaved -> decided = (shown < decided -> shown : 0); stage = (decided -> DECIDED : OPEN); unsaved = 0
+	:: else
+	fi;
+	/* What was shown is still decided, or else a move that every child can be told to make. */
+	assert(!shown || shown <= decided && child[0].revision <= decided && child[1].revision <= decided);
 #ifdef BUG_GO_NOT_SAVED
 	stage = (stage == GO -> DECIDED : stage)
 #endif

@@ -50,8 +50,8 @@ type Env interface {
 //
 // It changes its rows as it goes. Its host holds back every message, reply and
 // witness until all earlier changes are on a majority of disks, so no one hears
-// of a state that a crash could undo. The changes of one batch, up to the end of
-// Advance, are saved together or not at all.
+// of a state that a crash could undo, except through Advise and ReplyAtOnce. The
+// changes of one batch, up to the end of Advance, are saved together or not at all.
 type Scheduler interface {
 	Machine
 	// Load is called for each live row, in key order, before Start.
@@ -94,9 +94,12 @@ type SchedulerEnv interface {
 	// Get reads an archived row into row, and reports whether there is one. It
 	// sees every earlier Put.
 	Get(key Key, row proto.Message) bool
-	// Advise is Send for a message that binds nobody. It waits for no disk, so it
-	// may overtake earlier messages, and rest on a state that a crash will undo.
+	// Advise is Send with no wait for the disk. The message may overtake earlier Sends,
+	// but no earlier advice, and may rest on a state that a crash will undo.
 	Advise(peer Peer, msg *wire.Message)
+	// WhenSaved calls done as part of a later batch, once every change so far is saved.
+	// The present batch must have made one.
+	WhenSaved(done func())
 	// Reply answers a call, once. Errors are Connect errors with a code.
 	Reply(call *Call, response proto.Message, err error)
 	// ReplyAtOnce is Reply with no wait for the disk. The response must rest only on

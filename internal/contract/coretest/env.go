@@ -16,6 +16,8 @@ import (
 type Sent struct {
 	To      core.Peer
 	Message *wire.Message
+	// Advice is set if a real host would not have held it back.
+	Advice bool
 }
 
 // Env is a core.SchedulerEnv that keeps everything in memory and holds nothing
@@ -28,9 +30,11 @@ type Env struct {
 	OutOfStep map[int]bool
 	// Guessed is what Guessing returns.
 	Guessed bool
+	// DiskStalled puts off the calls that WhenSaved owes.
+	DiskStalled bool
 
-	random uint64
-	done   []func()
+	random      uint64
+	done, saved []func()
 }
 
 // NewEnv returns an Env with no rows.
@@ -50,11 +54,13 @@ func (e *Env) Drain() []Sent {
 func (e *Env) Settle(m core.Machine) core.Time {
 	for {
 		done := e.done
-		e.done = nil
+		if e.done = nil; !e.DiskStalled {
+			done, e.saved = append(done, e.saved...), nil
+		}
 		for _, f := range done {
 			f()
 		}
-		if next := m.Advance(); next > e.Time && len(e.done) == 0 {
+		if next := m.Advance(); next > e.Time && len(e.done) == 0 && (e.DiskStalled || len(e.saved) == 0) {
 			return next
 		}
 	}
@@ -63,7 +69,7 @@ func (e *Env) Settle(m core.Machine) core.Time {
 // Restart hands the live rows to a new scheduler, as a change of leader does.
 func (e *Env) Restart(t testing.TB, s core.Scheduler) {
 	t.Helper()
-	e.Sent, e.done = nil, nil
+	e.Sent, e.done, e.saved = nil, nil, nil
 	for _, key := range slices.Sorted(maps.Keys(e.Rows)) {
 		if !key.Live() {
 			continue
@@ -103,10 +109,17 @@ func Call(s core.Scheduler, user string, request proto.Message) *Answer {
 func (e *Env) Now() core.Time { return e.Time }
 
 // Send implements core.Env.
-func (e *Env) Send(peer core.Peer, msg *wire.Message) { e.Sent = append(e.Sent, Sent{peer, msg}) }
+func (e *Env) Send(peer core.Peer, msg *wire.Message) {
+	e.Sent = append(e.Sent, Sent{peer, msg, false})
+}
 
 // Advise implements core.SchedulerEnv.
-func (e *Env) Advise(peer core.Peer, msg *wire.Message) { e.Send(peer, msg) }
+func (e *Env) Advise(peer core.Peer, msg *wire.Message) {
+	e.Sent = append(e.Sent, Sent{peer, msg, true})
+}
+
+// WhenSaved implements core.SchedulerEnv. Settle calls done, unless the disk is stalled.
+func (e *Env) WhenSaved(done func()) { e.saved = append(e.saved, done) }
 
 // Witnessing implements core.Env.
 func (e *Env) Witnessing() bool { return true }

@@ -1226,6 +1226,9 @@ func (x *Hold) GetTasks() []*Task {
 	return nil
 }
 
+// Held answers a Hold. Unless that is a move, it may come before the hold is saved, and
+// overtake the child's other messages. If a crash then loses the hold, the next
+// Inventory lacks it. Each Quote that follows a yes has left the hold's nodes out.
 type Held struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -1294,7 +1297,8 @@ func (x *Held) GetOk() bool {
 	return false
 }
 
-// Commit makes a tentative hold the committed one. A Report answers it.
+// Commit makes a tentative hold the committed one. A Report answers it, once that is
+// saved. Unless it is a move, it may come before the parent's decision is saved.
 type Commit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`

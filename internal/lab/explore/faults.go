@@ -2,6 +2,7 @@ package explore
 
 import (
 	"fmt"
+	"math/rand/v2"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/lab/sim"
@@ -41,8 +42,12 @@ func (r *run) besiegesGate() bool { return oneLoss <= r.roughness && r.roughness
 
 // planFaults lays the seed's faults in wait.
 func (r *run) planFaults(seed uint64) {
+	unsaved := seed&unsavedSeeds != 0 && r.roughness >= calm
+	if unsaved {
+		r.planUnsaved(dice{rand.New(rand.NewPCG(seed, 7))})
+	}
 	switch {
-	case r.roughness < calm:
+	case r.roughness < calm, r.roughness < oneLoss && unsaved:
 	case r.roughness < oneLoss:
 		r.aim(sim.Steps, r.loseOneScheduler)
 	case r.besiegesGate():

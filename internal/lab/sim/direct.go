@@ -203,3 +203,5 @@ func (h *host) SteadySince() core.Time { return 0 }
 func (h *host) Faultless() bool { return true }
 
 func (h *host) Advise(peer core.Peer, msg *wire.Message) { h.Send(peer, msg) }
+
+func (h *host) WhenSaved(done func()) { h.Background(func() {}, done) }

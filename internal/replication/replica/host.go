@@ -90,6 +90,7 @@ func (h *host) runBatch() core.Time {
 	if h.release() {
 		h.sessions.Flush()
 	}
+	h.outputs.notices.release(r.store.Applied(), 0, func(done func()) { done() })
 	h.enrol()
 	h.admit()
 	h.sessions.Expire()

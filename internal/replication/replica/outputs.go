@@ -18,6 +18,8 @@ import (
 type outputs struct {
 	sends   heldQueue[send]
 	replies heldQueue[reply]
+	// notices are for the scheduler itself.
+	notices heldQueue[func()]
 	// calls numbers the calls that have not been answered, in order of arrival.
 	calls    map[*core.Call]uint64
 	arrivals uint64
@@ -99,6 +101,9 @@ func (h *host) Advise(peer core.Peer, msg *wire.Message) {
 	}
 }
 
+// WhenSaved implements core.SchedulerEnv.
+func (h *host) WhenSaved(done func()) { h.outputs.notices.open = append(h.outputs.notices.open, done) }
+
 // Reply implements core.SchedulerEnv.
 func (h *host) Reply(call *core.Call, response proto.Message, err error) {
 	if status, ok := response.(*tuttiv1.StatusResponse); ok && err == nil && h.replica.node.Reign() == h.term {
@@ -131,6 +136,7 @@ func (h *host) seal() {
 		ticket = h.replica.node.Confirm()
 	}
 	h.outputs.sends.seal(h.writes.index, 0)
+	h.outputs.notices.seal(h.writes.index, 0)
 	h.outputs.replies.seal(h.writes.index, ticket)
 }
 

@@ -237,3 +237,17 @@ func TestAGuessedClockArmsNothingUntilTheParentAgrees(t *testing.T) {
 	r.until(19.3)
 	r.wantPhase(wire.Phase_PHASE_READY)
 }
+
+func TestOnlyAMoveIsAnsweredAfterTheDisk(t *testing.T) {
+	r := newRig(t)
+	p := r.partOf(1000, "w", 16, time.Minute)
+	for i, start := range []float64{500, 100} {
+		revision := uint32(i + 1)
+		hold := &wire.Hold{Part: p, Attempt: 1, Revision: revision, Start: at(start), Tasks: []*wire.Task{{}}}
+		r.Receive(parent, &wire.Message{Body: &wire.Message_ToChild{ToChild: &wire.ToChild{Body: &wire.ToChild_Hold{Hold: hold}}}})
+		if sent := r.host.Drain()[0]; !sent.Message.GetToParent().GetHeld().GetOk() || sent.Advice != (revision == 1) {
+			t.Errorf("hold %d was answered with %v", revision, sent)
+		}
+		r.tell(&wire.ToChild{Body: &wire.ToChild_Commit{Commit: &wire.Commit{Job: p.Job, Attempt: 1, Revision: revision}}})
+	}
+}

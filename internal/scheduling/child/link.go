@@ -123,9 +123,7 @@ func (c *Child) fromParent(m *wire.ToChild) {
 	case *wire.ToChild_Decline:
 		c.decline(body.Decline)
 	case *wire.ToChild_Hold:
-		m := body.Hold
-		held := &wire.Held{Job: m.Part.Job, Attempt: m.Attempt, Revision: m.Revision, Ok: c.placeHold(m)}
-		c.send(&wire.ToParent{Body: &wire.ToParent_Held{Held: held}})
+		c.answerHold(body.Hold)
 	case *wire.ToChild_Commit:
 		c.commit(body.Commit)
 	case *wire.ToChild_Abort:
@@ -147,6 +145,18 @@ func (c *Child) fromParent(m *wire.ToChild) {
 	case *wire.ToChild_Forget:
 		c.forget(body.Forget)
 	}
+}
+
+// answerHold waits for the disk only in a move. If a crash loses an attempt's first hold,
+// its Commit is never acknowledged, so nobody has been promised it. But the partners
+// of a lost move would already have let go of the start that was promised.
+func (c *Child) answerHold(m *wire.Hold) {
+	send := c.env.Advise
+	if c.holds[attemptID{m.Part.Job, m.Attempt}] != nil {
+		send = c.env.Send
+	}
+	held := &wire.Held{Job: m.Part.Job, Attempt: m.Attempt, Revision: m.Revision, Ok: c.placeHold(m)}
+	send(parent, toParent(&wire.ToParent{Body: &wire.ToParent_Held{Held: held}}))
 }
 
 // report has the parent told of a hold's state at the end of this batch.

@@ -16,8 +16,8 @@ type sentHold struct {
 	length time.Duration
 	// nodes falls to zero when the hold is aborted.
 	nodes int32
-	// keptAs is the serial of the quote whose kept nodes the hold lies within, if
-	// kept is set. Later quotes have already left those nodes out.
+	// If kept is set, quotes with a serial above keptAs have already left the hold's nodes
+	// out: it lies within those that were kept for that quote, or was placed before them.
 	kept   bool
 	keptAs uint64
 }
@@ -34,6 +34,13 @@ func recordHold(b *bid, start core.Time) *sentHold {
 	l := b.part.link
 	l.lastHold.next, l.lastHold = hold, hold
 	return hold
+}
+
+// placed notes the child's yes. No quote is held back, so those yet to come were made after it.
+func (hold *sentHold) placed(l *link) {
+	if !hold.kept {
+		hold.kept, hold.keptAs = true, l.lastSerial
+	}
 }
 
 func (b *bid) holdLength() time.Duration {

@@ -16,7 +16,7 @@ import (
 // next attempt need not wait for its holds to be released.
 func (p *Parent) giveUp(w *workflow, why string) {
 	p.dropRound(w)
-	if w.moving() {
+	if w.moving() && !w.untold {
 		p.note(w, 0, "gave up the start: %s", why)
 		if p.observer != nil {
 			p.observer.GaveUp()

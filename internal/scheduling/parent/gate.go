@@ -20,7 +20,7 @@ func (p *Parent) stepCommitted(w *workflow) {
 	}
 	p.shareDoubt(w)
 	if w.row.Acknowledged != w.row.Revision {
-		if !w.every(func(pt *part) bool { return pt.report.GetRevision() == w.row.Revision }) {
+		if w.unsaved || !w.every(func(pt *part) bool { return pt.report.GetRevision() == w.row.Revision }) {
 			return
 		}
 		p.promise(w)
@@ -101,7 +101,7 @@ func (p *Parent) promise(w *workflow) {
 	} else {
 		p.note(w, w.start(), "moved earlier")
 	}
-	w.row.Acknowledged = w.row.Revision
+	w.row.Acknowledged, w.untold = w.row.Revision, false
 	p.announce(w, tuttiv1.State_STATE_PROMISED, w.start(), "")
 }
 

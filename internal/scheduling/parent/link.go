@@ -29,6 +29,8 @@ type link struct {
 	parts map[uint64]*part
 	// lastHold ends the chain of holds sent to this child.
 	lastHold *sentHold
+	// lastSerial is that of the latest quote that had one.
+	lastSerial uint64
 	// stalled holds the jobs that wait for this child's clock to be in step.
 	stalled    map[uint64]bool
 	clockCheck timers.Timer
@@ -36,9 +38,14 @@ type link struct {
 
 func (p *Parent) link(group int) *link { return p.links[group-1] }
 
-func (p *Parent) send(l *link, msg *wire.ToChild) {
+func (p *Parent) send(l *link, msg *wire.ToChild) { l.carry(p.env.Send, msg) }
+
+// A sender is the environment's Send or Advise.
+type sender func(core.Peer, *wire.Message)
+
+func (l *link) carry(send sender, msg *wire.ToChild) {
 	if l.open {
-		p.env.Send(core.Peer{Group: l.cluster.Group}, &wire.Message{Body: &wire.Message_ToChild{ToChild: msg}})
+		send(core.Peer{Group: l.cluster.Group}, &wire.Message{Body: &wire.Message_ToChild{ToChild: msg}})
 	}
 }
 

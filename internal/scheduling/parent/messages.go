@@ -14,9 +14,9 @@ func (p *Parent) sendRank(w *workflow, pt *part) {
 	p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Rank{Rank: &wire.Rank{Job: w.id, Priority: w.spec.Priority}}})
 }
 
-func (p *Parent) sendCommit(w *workflow, pt *part) {
+func (w *workflow) commitMessage() *wire.ToChild {
 	commit := &wire.Commit{Job: w.id, Attempt: w.row.Attempt, Revision: w.row.Revision}
-	p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Commit{Commit: commit}})
+	return &wire.ToChild{Body: &wire.ToChild_Commit{Commit: commit}}
 }
 
 func (p *Parent) sendAbort(w *workflow, pt *part, revision uint32) {

@@ -31,6 +31,10 @@ func (p *Parent) stepOpen(w *workflow) {
 		p.giveUp(w, w.parts[i].lossOfHold())
 		return
 	}
+	if !w.every(func(pt *part) bool { return pt.report.GetRevision() == 0 }) {
+		p.giveUp(w, "the parent scheduler changed leader while it was agreeing a start")
+		return
+	}
 	p.negotiate(w)
 }
 
@@ -64,6 +68,7 @@ func (p *Parent) weighQuotes(w *workflow, r *round) {
 	o := r.outlook(now)
 	if !w.moving() && !o.firm {
 		p.announce(w, tuttiv1.State_STATE_WAITING, o.start, o.reason)
+		w.estimated = true
 	}
 	if o.firm && (!w.moving() || worthMoving(now, w.start(), o.start)) {
 		p.sendHolds(w, r, o.start)
@@ -75,9 +80,15 @@ func (p *Parent) weighQuotes(w *workflow, r *round) {
 
 func (p *Parent) sendHolds(w *workflow, r *round, start core.Time) {
 	p.closePoll(r.poll)
-	// Each save reserves a revision, so a first round waits for no disk here.
+	// The quotes prove that all that was saved or sent about w before the asks has been
+	// saved and heard, and any later change that bears on a hold drops the round. So a
+	// hold need wait for the disk only to reserve its revision. Nobody waits for a move.
+	send := p.env.Advise
+	if w.moving() {
+		send = p.env.Send
+	}
 	if w.offered++; w.offered > w.row.Reserved {
-		w.row.Reserved = w.offered
+		w.row.Reserved, send = w.offered, p.env.Send
 		p.save(w)
 	}
 	r.revision, r.start = w.offered, start
@@ -91,7 +102,7 @@ func (p *Parent) sendHolds(w *workflow, r *round, start core.Time) {
 			}
 		}
 		r.holds = append(r.holds, recordHold(&r.bids[i], start))
-		p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Hold{Hold: hold}})
+		pt.link.carry(send, &wire.ToChild{Body: &wire.ToChild_Hold{Hold: hold}})
 	}
 }
 
@@ -103,6 +114,7 @@ func (p *Parent) held(l *link, held *wire.Held) {
 	w.round.answers++
 	if held.Ok {
 		pt.tentative = held.Revision
+		w.round.holds[slices.Index(w.parts, pt)].placed(l)
 	} else {
 		w.round.refused = true
 	}
@@ -133,8 +145,19 @@ func (p *Parent) pause(w *workflow, estimate core.Time) {
 	p.show(w, estimate, "other jobs took the nodes that it was offered; it will ask again shortly")
 }
 
-// commit decides the round. The children hear of it only once it is saved.
+// commit decides the round. The children hear of a first decision while it is being saved:
+// it is shown to nobody until then, so a leader that lacks it can release their holds.
+// They hear of a move only afterwards, because committing it lets go of a promised start.
 func (p *Parent) commit(w *workflow, r *round) {
+	send := p.env.Send
+	if !w.moving() {
+		send, w.unsaved, w.untold = p.env.Advise, true, true
+		p.env.WhenSaved(func() {
+			if w.unsaved = false; p.live[w.id] == w {
+				p.wake(w)
+			}
+		})
+	}
 	w.row.Stage = rows.ParentProgress_STAGE_COMMITTED
 	w.row.Revision, w.row.Start, w.row.Rounds = r.revision, int64(r.start), w.rounds
 	w.row.Reserved = r.revision + 1
@@ -146,7 +169,7 @@ func (p *Parent) commit(w *workflow, r *round) {
 	w.round, w.rounds = nil, 0
 	for _, pt := range w.parts {
 		pt.nudged = false
-		p.sendCommit(w, pt)
+		pt.link.carry(send, w.commitMessage())
 	}
 	p.wake(w)
 }

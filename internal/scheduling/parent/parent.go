@@ -223,6 +223,7 @@ func (p *Parent) step(w *workflow) {
 		p.endTurn(w)
 	}
 	p.answerSubmitters(w)
+	w.estimated = false
 	include(p.active, w.id, (w.moving() || w.round != nil || len(w.submitters) > 0) && p.live[w.id] == w)
 	include(p.starting, w.id, w.starting())
 }

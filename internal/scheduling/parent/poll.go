@@ -22,7 +22,7 @@ type bid struct {
 	part *part
 	// quote is nil until it arrives.
 	quote *wire.Quote
-	// seen is the last hold that the child got before the question.
+	// seen is the last hold that was sent before the question. Later ones may overtake it.
 	seen *sentHold
 }
 
@@ -42,6 +42,7 @@ func (p *Parent) openPoll(parts []*part, question *wire.Ask, heard func(*bid)) *
 func (p *Parent) closePoll(pl *poll) { delete(p.polls, pl.id) }
 
 func (p *Parent) quoted(l *link, quote *wire.Quote) {
+	l.lastSerial = cmp.Or(quote.Serial, l.lastSerial)
 	pl := p.polls[quote.Id]
 	if pl == nil {
 		return

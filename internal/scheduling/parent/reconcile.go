@@ -77,7 +77,7 @@ func (p *Parent) reconcilePart(w *workflow, pt *part, report *wire.Report) {
 	case w.row.Revision:
 		// The leader that decided may have died before anyone heard of it.
 		p.witnessPromise(w)
-		p.sendCommit(w, pt)
+		p.send(pt.link, w.commitMessage())
 	default:
 		p.sendAbort(w, pt, pt.tentative)
 	}

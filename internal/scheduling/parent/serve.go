@@ -107,9 +107,10 @@ func (p *Parent) answerSubmitters(w *workflow) {
 			p.env.Reply(call, nil, connect.Errorf(connect.CodeUnavailable, "it is saved as job %d, but %s", w.id, l.outOfReach()))
 		case p.startUnheard(w):
 			p.env.Reply(call, nil, unheardError(w.id))
-		case i == 0 && w.unanswered && summary.State == tuttiv1.State_STATE_PROMISED:
-			// The children have acknowledged a decision, so it is saved. A new leader
-			// would find the same promise in their inventories.
+		case i == 0 && w.unanswered && (summary.State == tuttiv1.State_STATE_PROMISED || w.estimated):
+			// A promise's decision is saved, and a new leader would find the children's commits
+			// in their inventories. Quotes prove that the submission is saved, and the estimate
+			// binds nobody.
 			p.env.ReplyAtOnce(call, &tuttiv1.SubmitResponse{Job: summary})
 		default:
 			p.env.Reply(call, &tuttiv1.SubmitResponse{Job: summary}, nil)

@@ -36,6 +36,9 @@ type workflow struct {
 	rounds int32
 	// offered is the highest revision that this attempt may have used.
 	offered uint32
+	// unsaved is set while this leader is saving an attempt's first decision, and untold
+	// until it has promised it.
+	unsaved, untold bool
 	// eager is set if the next round need not wait for nudges. No round begins
 	// before pausedUntil.
 	eager       bool
@@ -50,6 +53,8 @@ type workflow struct {
 	answerBy   core.Time
 	// unanswered is set while the first of them is the call that made the workflow.
 	unanswered bool
+	// estimated is set for the rest of a step in which quotes gave an estimate.
+	estimated bool
 	// askers wait for a fresh estimate.
 	askers []*core.Call
 }

@@ -1,0 +1,85 @@
+package parent
+
+import (
+	"strings"
+	"testing"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/wire"
+)
+
+// wantAdvice checks whether the messages that expect last checked went without the disk.
+func (r *rig) wantAdvice(want bool) {
+	r.Helper()
+	for _, sent := range r.sent {
+		if sent.Advice != want {
+			r.Errorf("%s went as advice: %v", line(sent.Message.GetToChild()), sent.Advice)
+		}
+	}
+}
+
+func TestPromisedOnlyOnceTheDecisionIsSaved(t *testing.T) {
+	r := newRig(t)
+	r.env.DiskStalled = true
+	answer := r.decided(spec("a", "b"))
+	r.wantAdvice(true)
+	r.report(a, phase(wire.Phase_PHASE_COMMITTED))
+	r.report(b, phase(wire.Phase_PHASE_COMMITTED))
+	if answer.Done {
+		t.Fatal("answered before the decision was saved")
+	}
+	r.env.DiskStalled = false
+	r.env.Settle(r.Parent)
+	r.wantSummary(response[*tuttiv1.SubmitResponse](t, answer).Job, tuttiv1.State_STATE_PROMISED, "")
+}
+
+func TestHoldWaitsForTheDiskOnlyToReserveItsRevision(t *testing.T) {
+	r := newRig(t)
+	r.holding(spec("a", "b"))
+	r.wantAdvice(true)
+	r.answerHold(a, 1, false)
+	r.expect("a abort 1.1, b abort 1.1, a ask firm, b ask firm")
+	r.quote(a, first, room(200, 10))
+	r.quote(b, first, room(0, 10))
+	r.expect("a hold 1.2 at 200, b hold 1.2 at 200")
+	r.wantAdvice(false)
+}
+
+func TestLeaderThatLacksTheDecisionAgreesAgain(t *testing.T) {
+	r := newRig(t)
+	r.holding(spec("a", "b"))
+	r.failOver()
+	r.open(a, phase(wire.Phase_PHASE_COMMITTED))
+	r.expect("a watch, a release 1 killed_alone")
+	r.open(b, &wire.Report{Job: first, Attempt: 1, Tentative: 1})
+	r.expect("b release 1 killed_alone, b watch, a ask, b ask")
+}
+
+func TestHoldThatWasLostBeforeThePromiseIsNoStartGivenUp(t *testing.T) {
+	r := newRig(t)
+	r.decided(spec("a", "b"))
+	r.report(a, phase(wire.Phase_PHASE_COMMITTED))
+	r.cut(b)
+	r.open(b)
+	r.expect("a doubt, a release 1 killed_alone, b forget 1, a ask, b ask")
+	if history := r.job().History; len(history) != 1 {
+		t.Errorf("history = %v", history)
+	}
+}
+
+func TestHoldThatOvertookAnAskIsCountedOnce(t *testing.T) {
+	r := newRig(t)
+	r.submit(spec("a", "b"))
+	r.submit(spec("a", "c"))
+	r.transcript()
+	before, after := room(50, 20), room(50, 10)
+	before.Serial, after.Serial = 1, 2
+	r.quote(a, first, before)
+	r.quote(b, first, room(0, 10))
+	r.answerHold(a, 1, true)
+	r.quote(a, 2*first, after)
+	r.quote(c, 2*first, room(0, 10))
+	if got := r.transcript(); !strings.HasSuffix(got, "c hold 1.1 at 50") {
+		t.Errorf("the parent sent %s", got)
+	}
+}

@@ -1,0 +1,75 @@
+package scenarios
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/lab/record"
+	"tutti/internal/lab/sim"
+	"tutti/internal/lab/trace"
+)
+
+// The submission, the holds and the children's commits are written in turn, and the
+// decision beside them. An estimate needs only the submission.
+func TestAnswersWaitForFewWrites(t *testing.T) {
+	const write = 0.1
+	for _, c := range []struct {
+		answer string
+		begin  float64
+		writes int
+	}{{record.Promised, 20, 3}, {record.Waiting, hour, 1}} {
+		t.Run(c.answer, func(t *testing.T) {
+			s := replicated(t)
+			s.RunUntil(2)
+			for _, group := range groups {
+				slow := fault(sim.SlowDisk, group, trace.AllReplicas, minute)
+				slow.By = write
+				s.Inject(slow)
+			}
+			s.RunUntil(3.5)
+			s.book(c.begin, 1, 8)
+			submit := s.finish(25).submit("w")
+			if writes := (submit.Replied - submit.Due) / write; submit.Answer != c.answer || int(writes) != c.writes {
+				t.Errorf("%s after %.1f writes", submit.Answer, writes)
+			}
+		})
+	}
+}
+
+// loseFollowers leaves a group's leader talking of changes that will never be saved.
+func (s *stage) loseFollowers(group int) {
+	leader := s.leaderOf(group)
+	s.Sever(leader, slices.DeleteFunc(s.replicasOf(group), func(a core.Addr) bool { return a == leader[0] }), 5)
+}
+
+func TestLeaderThatCannotSaveAnAgreementCostsNoStart(t *testing.T) {
+	for _, group := range []int{core.ParentGroup, clusterA} {
+		t.Run(fmt.Sprint(groups[group], " in the first"), func(t *testing.T) {
+			s := replicated(t)
+			s.RunUntil(2)
+			s.On(sim.Hold, func(sim.Sighting) { s.loseFollowers(group) })
+			s.book(8, 1, 8)
+			s.RunUntil(5)
+			s.shownStart("w", tuttiv1.State_STATE_PROMISED)
+			r := s.finish(15)
+			r.wantStart("w", 7.9, 8.1)
+			r.wantAppointmentsKept()
+			r.wantNoHolds()
+		})
+		t.Run(fmt.Sprint(groups[group], " in a move"), func(t *testing.T) {
+			s := replicated(t)
+			early := job("early", "bob", 5, on("a", 8))
+			early.Limit = minute
+			s.send(1, early)
+			s.send(2, job("w", "wendy", 1, on("a", 8), on("b", 8)))
+			s.On(sim.Move, func(sim.Sighting) { s.loseFollowers(group) })
+			r := s.finish(2 * minute)
+			r.wantStart("w", 6, minute)
+			r.wantAppointmentsKept()
+			r.wantNoHolds()
+		})
+	}
+}
