@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"io"
 	"runtime"
+	"slices"
 	"testing"
 
+	"tutti/internal/lab/record"
 	"tutti/internal/lab/sim"
 )
 
@@ -67,6 +69,20 @@ func TestFixedSeedsWithLostLinksKeepEveryPromise(t *testing.T) {
 	})
 	if severed < 40 {
 		t.Errorf("the seeds lost only %d links", severed)
+	}
+}
+
+func TestFixedSeedsWithUnsavedAgreementsKeepEveryPromise(t *testing.T) {
+	severed := 0
+	Many(t.Context(), unsavedSeeds, 40, runtime.GOMAXPROCS(0), func(result Result) {
+		if result.Err != nil {
+			t.Errorf("tutti explore --seed %d: %v", result.Seed, result.Err)
+		} else if slices.ContainsFunc(result.Record.Faults, func(f record.Fault) bool { return f.Fault == sim.Severed }) {
+			severed++
+		}
+	})
+	if severed < 20 {
+		t.Errorf("a leader lost its followers in only %d seeds", severed)
 	}
 }
 
