@@ -155,5 +155,5 @@ func (r *run) checkAppointments(played record.Record) error {
 	if a := audit.Check(&played).Appointments; a.Unexplained > 0 {
 		return fmt.Errorf("losing one scheduler process cost a start: %s", a.Examples[0])
 	}
-	return nil
+	return checkUndecided(&played)
 }

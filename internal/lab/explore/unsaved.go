@@ -1,9 +1,11 @@
 package explore
 
 import (
+	"fmt"
 	"slices"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/lab/record"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
 )
@@ -24,4 +26,17 @@ func (r *run) planUnsaved(d dice) {
 			r.sim.Sever([]core.Addr{leader}, followers, d.seconds(1, 8))
 		})
 	})
+}
+
+// checkUndecided checks that after one loss, a hold whose decision was never saved lasts no
+// longer than a tentative one could. The audit allows it the link's lease.
+func checkUndecided(played *record.Record) error {
+	for _, h := range played.Holds {
+		decides := func(p record.Promise) bool { return p.ID == h.ID && p.Attempt == h.Attempt }
+		lingers := h.Released == nil || *h.Released > h.Placed+core.TentativeLife.Seconds()
+		if h.Committed != nil && lingers && !slices.ContainsFunc(played.Promises, decides) {
+			return fmt.Errorf("%s kept nodes of %s from %.3f, for a decision that was never saved", h.ID, h.Cluster, h.Placed)
+		}
+	}
+	return nil
 }
