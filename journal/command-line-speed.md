@@ -81,7 +81,7 @@ alternating runs on a crowded machine.
 | Option | Result | Verdict |
 | --- | --- | --- |
 | One program, as it was | `sbatch` 18.4 ms (17.2 to 18.7), and 618 a second (568 to 621) | |
-| A newer Prometheus client, which drops the old protobuf library and its eager descriptors | 15.8 ms (15.6 to 18.2), and 814 (597 to 832) | Kept. The host was busier in the first row's runs, so most of that gap is not its doing. By itself it saves 90 of 1,160 page faults, and 0.4 to 1 ms |
+| A newer Prometheus client, which drops the old protobuf library and its eager descriptors | 15.8 ms (15.6 to 18.2), and 814 (597 to 832) | Kept. The host was busier in the first row's runs, so most of that gap is not its doing. By itself it saves 90 of 1,160 page faults, and 0.4 to 1 ms. In four even runs of `benchmarks/commands`, `show` went from 17.0 to 16.4 ms and submissions from 748 to 751 a second, both within the spread |
 | Also `tutti-slurm`, with only Slurm's commands | 12.2 ms (12.1 to 13.8), and 1,015 (820 to 1,078) | Kept, in the package. It won by 3.4 to 4.4 ms within each run |
 | `GOMAXPROCS` of 1 or 2 | 1.6 or 1.0 of 16 ms | No. Only the environment can set it in time, and listings need the cores |
 | HTTP/1.1 | 1.3 of 16 ms | No. The client finds a dead connection by HTTP/2's pings |
@@ -110,6 +110,6 @@ client's time went on `getpwnam`: twenty goroutines looked up each new user at o
 
 ## History and the queue
 
-`history` now sorts and lays out as `queue` does, which took 100,000 jobs from 545 to 398 ms on a crowded machine. `usage` did not change. The
+`history` now sorts and lays out as `queue` does, which took 100,000 jobs from 425 ms (422 to 446) to 315 (297 to 320). `usage` did not change. The
 rest is six pages in a row from the largest cluster, each decoded by one goroutine there and one here. Reading pages side by side needs a
-change to the API, and was not built. `queue` had nothing left over 15% but decoding and page faults, and is as it was.
+change to the API, and was not built. `queue` had nothing left over 15% but decoding and page faults, and is as it was: 108 ms (96 to 110) before and 109 (98 to 111) after, which misses the target.
