@@ -92,7 +92,7 @@ Two of the first repeated runs failed promise 4. We suspected the shortcuts abov
 hold move through its own spare node. A move into another class then claimed that node twice. It showed only with hundreds of
 holds on a cluster of two classes, which no test had.
 
-## Where it ended
+## Where the first round ended
 
 On a quiet machine, with three seeds that we had not used, p99 in ms:
 
@@ -106,4 +106,62 @@ The last row did not move: where there are few holds, there was nothing to gain.
 same workflows, so it carried more holds. The rule for a part's reserved start had changed in between, and we did not separate the two effects.
 
 An earlier set, on a contended host, gave 37 to 308 ms for the first row. We spent a round of runs looking for a regression in it, and
-found none. The first row has little margin. The next step would be to make a long pass yield to Raft's acknowledgements.
+found none. The first row has little margin.
+
+## Bottleneck 4: commits in a row
+
+With one replica to a machine, each commit crosses the network, and a promise took 30 ms at the median. We reproduced that on one
+machine by delaying every envelope 0.9 ms and every write 0.3 ms. The client is not delayed. Commit 4d3bba7 has those delays, and
+a switch for each shortcut. These are the medians of the least disturbed of three rounds of `agree-far`. The host was contended,
+so the tails ranked nothing.
+
+| shortcut | promised, ms | waiting, ms | kept |
+| --- | --- | --- | --- |
+| none | 27.8 | 12.6 | |
+| a child says "held" before its disk has it | 23.8 | 12.7 | yes |
+| the commit goes out while the decision is being saved | 23.4 | 12.3 | yes |
+| both, and holds do not wait for the parent's other saves | 19.6 | 13.2 | yes |
+| the same, but nothing overtakes an earlier message | 22.1 | 12.9 | no |
+| the three, with advice flushed before the pass | 18.8 | 12.8 | no |
+| and each quote flushed as it is made | 19.9 | 13.7 | no |
+| or a full pass put off for a report | 19.7 | 13.4 | no |
+| or asks sent before the submission is saved | 16.4 | 9.8 | no |
+
+We had counted four commits, and there was part of a fifth. A hold changes no row, but a busy parent is always saving something,
+and the hold waited for that. We also expected the tail to shrink once passes yielded. Neither way of doing so gained beyond the noise.
+
+**Why the three are safe.** Nothing is shown, and no go is sent, until the decision is saved and every child has saved its commit. A crash before
+then leaves a decision that lacks a hold, or a committed hold that lacks a decision. The inventories show both, and the parent releases the attempt
+and agrees again. The price is an attempt's number, which a single crash did not cost before. A move cannot be treated so: once one
+child has committed it, the promised start is gone. So moves wait for every disk.
+
+**Overtaking.** A hold can now reach a child before an earlier ask. The quote then leaves its nodes out, and the parent would have taken them off
+again, and chosen a later T. "Held" and quotes both go at once, so their order says which quotes have seen the hold.
+
+**An estimate** no longer waits to be saved. The quotes prove that the submission is, and a new leader that lacks the estimate asks again.
+That gives a waiting workflow what asking early would have.
+
+**Asking early** lost again. It would save 3 ms of a promise, but children would hold nodes for job numbers that a crash can give out twice.
+Reserving numbers in blocks would make them jump at every change of leader.
+
+**The explorer had no aim at this.** A killed leader has already sent its entry to the followers, and an isolated one is not heard.
+The window needs a leader that loses only its followers, which half the seeds now have. One planted bug still escaped: if a new leader ignores
+a hold that lacks a decision, the link's lease drops it after 25 s, inside the audit's bound. That has a check of its own now.
+
+In the simulator, with every disk slow, a promise takes three writes in a row where it took four, and an estimate one where it took two
+(`TestAnswersWaitForFewWrites`). It is not two, because a child writes one batch at a time. On real processes, old and new ran in turn for
+10 s on seeds 811 to 813. Times are p50/p99 in ms. In the third runs the host withheld 103 core-seconds from the old and 194 from the new,
+against under 1 in the others.
+
+| load | answer | before | after |
+| --- | --- | --- | --- |
+| `agree-far` | promised | 12/23, 12/20, 12/25 | 9/23, 9/17, 14/31 |
+| | waiting | 7/12, 7/12, 7/10 | 6/11, 6/9, 8/17 |
+| the same, with the delays | promised | 31/42, 29/39, 30/54 | 20/28, 20/27, 27/42 |
+| | waiting | 14/20, 14/19, 13/20 | 10/16, 10/15, 13/21 |
+| the same, with only 5 ms added to each write | promised | 49/64, 46/67, 60/84 | 26/34, 25/32, 31/50 |
+| | waiting | 23/31, 22/30, 26/43 | 13/19, 13/17, 16/25 |
+| `sustained-far`, with the delays | promised | 38/52, 41/61, 63/102 | 25/37, 28/46, 48/115 |
+| | waiting | 16/22, 16/26, 25/44 | 11/18, 13/23, 22/58 |
+
+With the delays, p99 still misses 25 ms. With none, the tail has not clearly moved.
