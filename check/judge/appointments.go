@@ -2,6 +2,7 @@ package judge
 
 import (
 	"slices"
+	"strings"
 
 	"tutti/check/record"
 )
@@ -13,8 +14,12 @@ var (
 	prompt   = newRule(appointments, "an answer takes under 2 s, through a lost replica or a storm of listings")
 )
 
-// linkLease is how long a cluster keeps its holds without the parent.
-const linkLease = 25
+const (
+	// linkLease is how long a cluster keeps its holds without the parent.
+	linkLease = 25
+	// notice is the longest that a cluster may take to stop counting on an agent that has failed.
+	notice = 15
+)
 
 func (t *trial) judgeAppointments(j *job) {
 	t.check(finishes, record.Finished(j.end.State), "%v is still %s: %s", j, j.end.State, j.end.Reason)
@@ -29,7 +34,8 @@ func (t *trial) judgeAppointments(j *job) {
 			next = events[i+1]
 			until = min(until, next.At)
 		}
-		excused := t.excused(j, promise, until)
+		taken := t.nodesTaken(j, next)
+		excused := taken || t.excused(j, promise, until)
 		moved := next.T != 0 && next.T <= promise.T
 		if j.Fixed {
 			t.check(pinned, !moved || sameT(next.T, promise.T) || excused, "%v moved from %.2f to %.2f", j, promise.T, next.T)
@@ -38,7 +44,7 @@ func (t *trial) judgeAppointments(j *job) {
 			continue
 		}
 		met := slices.ContainsFunc(j.attempts, func(a *attempt) bool { return sameT(a.launch, promise.T) && j.whole(a) })
-		if !met && excused && !j.withdrawn(promise, until) && !t.nodesTaken(j, until) {
+		if !met && excused && !j.withdrawn(promise, until) && !taken {
 			t.excusedStarts++
 		}
 		t.check(kept, met || excused, "%v was promised T=%.2f at %.2f, and then at %.2f: %s", j, promise.T, promise.At, next.At, next.Text)
@@ -48,10 +54,18 @@ func (t *trial) judgeAppointments(j *job) {
 // excused reports whether the manual allows a promise to be lost at some time.
 func (t *trial) excused(j *job, promise record.Event, lostAt float64) bool {
 	atT := lostAt >= promise.T-arming-slack
-	return j.withdrawn(promise, lostAt) || t.notesLost(j, promise.T) || t.nodesTaken(j, lostAt) ||
-		atT && spoiltStart(j, promise.T) ||
-		j.failing.touch(lostAt-1, lostAt+slack) ||
+	return j.withdrawn(promise, lostAt) || t.notesLost(j, promise.T) ||
+		atT && (j.cut.touch(promise.T-arming, promise.T+window) || t.newlyFailing(j, promise.T-arming, promise.T+window)) ||
+		t.newlyFailing(j, lostAt-1, lostAt+slack) ||
 		j.cut.longer(linkLease).touch(lostAt, lostAt)
+}
+
+// newlyFailing reports whether an agent of a job's clusters was failing at some time, unless it had long been gone. Its nodes can then be replaced.
+func (t *trial) newlyFailing(j *job, from, to float64) bool {
+	agents := t.agentsOf(j.Clusters())
+	return j.failing.touch(from, to) && slices.ContainsFunc(t.faults, func(fault record.Fault) bool {
+		return strikes(fault, agents) && fault.From <= to && (from <= fault.From+notice || fault.Kind == record.Slow && from <= fault.To+recovery)
+	})
 }
 
 // withdrawn reports whether the owner gave a start up. A cancel may come just in time to stop a script before it writes anything.
@@ -59,10 +73,11 @@ func (j *job) withdrawn(promise record.Event, lostAt float64) bool {
 	return j.firstSent(record.Cancel) <= lostAt+1 || j.firstSent(record.Hold) <= lostAt+slack && j.granted(record.Release) >= promise.At-slack
 }
 
-// nodesTaken reports whether an admin was taking nodes of a job's clusters out of service at some time.
-func (t *trial) nodesTaken(j *job, at float64) bool {
-	return slices.ContainsFunc(slices.Concat(t.calls[record.Drain], t.calls[record.Book]), func(call *record.Call) bool {
-		return slices.Contains(j.Clusters(), call.Groups[0]) && call.Sent-slack <= at && at <= j.late.deadline(call.Back, arming)
+// nodesTaken reports whether an event blames a drain or a window, and an admin was then really making one on the job's clusters.
+func (t *trial) nodesTaken(j *job, event record.Event) bool {
+	blamed := strings.Contains(event.Text, "drained") || strings.Contains(event.Text, "maintenance window")
+	return blamed && slices.ContainsFunc(slices.Concat(t.calls[record.Drain], t.calls[record.Book]), func(call *record.Call) bool {
+		return slices.Contains(j.Clusters(), call.Groups[0]) && call.Sent-slack <= event.At && event.At <= j.late.deadline(call.Back, arming)
 	})
 }
 

@@ -20,6 +20,12 @@ const leeway = 0.5
 // failover is the longest that a group may take to replace its leader.
 const failover = 2
 
+// firstLease is the lease that a piece starts with.
+const firstLease = 20
+
+// forgetful lists the faults that make an agent forget what it ran.
+var forgetful = []string{record.Power, record.Wipe, record.Rollback, record.Destroy}
+
 func (t *trial) judgeCharge(j *job) {
 	if !record.Finished(j.end.State) {
 		return
@@ -61,7 +67,7 @@ func (t *trial) surelyUsed(j *job, a *attempt, piece int) (sum float64) {
 		}
 		for _, node := range note.Nodes {
 			if note.Piece == piece {
-				used[node] = max(used[node], t.chargedUntil(node, life)-life.from-leeway)
+				used[node] = max(used[node], t.chargedUntil(j, a, node, life)-life.from-leeway)
 			}
 		}
 	}
@@ -71,11 +77,22 @@ func (t *trial) surelyUsed(j *job, a *attempt, piece int) (sum float64) {
 	return sum
 }
 
-// chargedUntil is the end of a process's life, unless a node's agent died and forgot it. That may be counted 90 s early.
-func (t *trial) chargedUntil(node string, life span) float64 {
+// chargedUntil is the end of a process's life, unless a node's agent fell silent during it, and either forgot it or
+// said nothing until the attempt was given up for dead. That silence may be counted from 90 s early.
+func (t *trial) chargedUntil(j *job, a *attempt, node string, life span) float64 {
 	_, agent, _ := record.Locate(node)
+	dead := a.launch + j.Limit + grace
+	if j.Workflow() {
+		dead = min(dead, a.launch+firstLease+grace)
+	}
 	for _, silence := range t.during(out, agent) {
-		if silence.from <= life.to+blur && life.from <= silence.to && t.during(lost, agent).touch(silence.from, silence.to) {
+		forgot := slices.ContainsFunc(t.faults, func(fault record.Fault) bool {
+			return slices.Contains(forgetful, fault.Kind) && strikes(fault, []string{agent}) &&
+				silence.from <= fault.From && fault.To <= silence.to && life.from <= fault.To
+		})
+		givenUp := dead <= silence.to && life.from <= silence.to-recovery && (j.firstSent(record.Cancel) < silence.to ||
+			slices.ContainsFunc(j.end.History, func(event record.Event) bool { return dead-slack <= event.At && event.At <= silence.to }))
+		if silence.from <= life.to+blur && (forgot || givenUp) {
 			return silence.from - 90
 		}
 	}
@@ -96,14 +113,11 @@ func (t *trial) keptWaiting(j *job, a *attempt, piece int) (seconds float64) {
 
 // lateness is how long a cluster may take to act on news, because of a slow disk, or of a replica that has just been lost and may have led.
 func (t *trial) lateness(cluster string, at float64) (seconds float64) {
-	if t.during(sluggish, cluster).touch(at, at+leeway) {
-		return window
-	}
 	for _, fault := range t.faults {
-		struck := slices.ContainsFunc(slices.Concat(fault.Procs, fault.Others), func(proc string) bool {
-			return slices.Contains(record.Replicas(cluster), proc)
-		})
-		if struck && fault.Kind != record.Clock && fault.Kind != record.Delay && fault.From <= at+leeway {
+		if strikes(fault, record.Replicas(cluster)) && fault.From <= at+leeway {
+			if fault.Kind == record.Slow && at <= fault.To {
+				return window
+			}
 			seconds = max(seconds, min(failover, fault.From+failover-at))
 		}
 	}

@@ -26,6 +26,7 @@ func TestOnlyStatedExcusesCoverALostStart(t *testing.T) {
 		"a wrong clock":                  {false, faults{fault(record.Clock, 90, 115, append(record.Agents("a"), a...), nil)}},
 		"a short outage before T":        {false, faults{fault(record.Kill, 95, 102, a, nil)}},
 		"an agent that was back in time": {false, faults{fault(record.Kill, 95, 102, []string{"a-agent-1"}, nil)}},
+		"an agent that was long gone":    {false, faults{fault(record.Kill, 90, 115, []string{"a-agent-1"}, nil)}},
 		"no majority at T":               {true, faults{fault(record.Pause, 109, 113, a[:2], nil)}},
 		"the parent's majority":          {true, faults{fault(record.Kill, 109, 113, parent[:2], nil)}},
 		"a cluster cut from the parent":  {true, faults{fault(record.Cut, 109, 113, a, parent)}},
@@ -66,5 +67,13 @@ func TestAnOutageDelaysNewsOnlyUntilItIsOver(t *testing.T) {
 		if got := len(Judge(&f.Record).failures[reallyRuns]) == 0; got != excused {
 			t.Errorf("running at %v: excused is %v", at, got)
 		}
+	}
+}
+
+func TestANodeIsFreeIfItsAgentIsSilentUntilTheAttemptIsGivenUp(t *testing.T) {
+	f := honest()
+	f.writeOff(109, 140)
+	if failures := Judge(&f.Record).failures[notUnder]; len(failures) > 0 {
+		t.Error(failures)
 	}
 }

@@ -122,6 +122,18 @@ func (f *forge) missStart() {
 	f.end(flow).History = []record.Event{{At: 91, T: 110}, {At: 114}, {At: 115, T: 140}, {At: 140}}
 }
 
+// refuse adds a call that was refused as too late.
+func (f *forge) refuse(op string, at float64, name string) {
+	call := f.call(op, at, name)
+	call.Outcome, call.Code = record.Refused, "failed_precondition"
+}
+
+// writeOff has the workflow end at 136 with nothing charged for a02, whose agent was paused for some time.
+func (f *forge) writeOff(from, to float64) {
+	f.fault(record.Pause, from, to, "a-agent-1")
+	f.end(flow).History[2].At, f.end(flow).NodeSeconds = 136, 2
+}
+
 // upkeep adds a drain or a window on a01.
 func (f *forge) upkeep(op string, at, from float64) {
 	call := f.call(op, at, op)

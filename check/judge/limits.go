@@ -1,6 +1,8 @@
 package judge
 
 import (
+	"slices"
+
 	"tutti/check/record"
 )
 
@@ -27,9 +29,20 @@ func (t *trial) judgeRefusal(call *record.Call) {
 	if call.Outcome != record.Refused {
 		return
 	}
-	allowed := call.Op == record.Submit && call.User == record.Quota || call.Op == record.Hold || call.Op == record.Release
-	over := call.Op == record.Book && call.Back > call.Until-slack
-	t.check(noRefusal, over || allowed && call.Code == "failed_precondition", "%s of %s at %.2f: %s", call.Op, call.Name, call.Sent, call.Error)
+	allowed, code := call.Op == record.Submit && call.User == record.Quota, "failed_precondition"
+	switch call.Op {
+	case record.Hold, record.Release:
+		allowed = !slices.ContainsFunc(t.orders[call.Name].jobs, func(j *job) bool { return !j.tooLateFor(call) })
+	case record.Book:
+		allowed, code = call.Back > call.Until-slack, "invalid_argument"
+	}
+	t.check(noRefusal, allowed && call.Code == code, "%s of %s at %.2f: %s", call.Op, call.Name, call.Sent, call.Error)
+}
+
+// tooLateFor reports whether a job may have ended before a hold or a release, or begun before a hold.
+func (j *job) tooLateFor(call *record.Call) bool {
+	begun := j.end.Attempts > len(j.attempts) || len(j.attempts) > 0 && j.orderedBy(j.attempts[0], call.Back)
+	return j.overBy(call.Back) || begun && call.Op == record.Hold
 }
 
 // judgeRate allows a second's worth at once. Each new leader may allow that afresh.

@@ -67,6 +67,12 @@ func (m *moment) addWaiting(s span, recovered map[string]float64) {
 	}
 }
 
+// strikes reports whether a fault can have stopped or hindered any of some processes.
+func strikes(fault record.Fault, procs []string) bool {
+	return fault.Kind != record.Clock && fault.Kind != record.Delay &&
+		slices.ContainsFunc(slices.Concat(fault.Procs, fault.Others), func(proc string) bool { return slices.Contains(procs, proc) })
+}
+
 // severs reports whether a fault cuts two processes apart, in either direction.
 func severs(fault record.Fault, a, b string) bool {
 	has := slices.Contains[[]string]

@@ -81,6 +81,8 @@ var forgeries = []struct {
 		f.end(flow).History = []record.Event{{At: 91, T: 300}, {At: 95}, {At: 96, T: 110}}
 		f.call(record.Cancel, 111, "flow")
 	}},
+	{kept, func(f *forge) { f.missStart(); f.upkeep(record.Drain, 113, 0) }},
+	{kept, func(f *forge) { f.missStart(); f.end(flow).History[1].Text = "its nodes were drained" }},
 	{pinned, func(f *forge) {
 		f.ask("flow").Fixed, f.end(flow).History = true, []record.Event{{At: 91, T: 120}, {At: 95, T: 110}}
 	}},
@@ -89,6 +91,7 @@ var forgeries = []struct {
 	{prompt, func(f *forge) { f.call(record.Queue, 200, "").Back = 202.1 }},
 
 	{requeueOnly, func(f *forge) { f.note(plain).Exit = nil; f.run(plain, 2, 130, "a01") }},
+	{requeueOnly, func(f *forge) { f.note(plain).Attempt = 2 }},
 	{rightNodes, func(f *forge) { f.ask("plain").Pieces[0].GPUs = 1 }},
 	{rightNodes, func(f *forge) { f.ask("plain").Pieces[0].Nodes = 2 }},
 	{notBefore, func(f *forge) { f.ask("plain").Begin = 101 }},
@@ -123,11 +126,21 @@ var forgeries = []struct {
 	}},
 	{noRefusal, func(f *forge) { f.call(record.Cancel, 90, "plain").Outcome = record.Refused }},
 	{noRefusal, func(f *forge) { f.upkeep(record.Book, 200, 210); f.Calls[len(f.Calls)-1].Outcome = record.Refused }},
+	{noRefusal, func(f *forge) { f.refuse(record.Hold, 90, "plain") }},
+	{noRefusal, func(f *forge) { f.refuse(record.Release, 101, "plain") }},
 
 	{wholeHistory, func(f *forge) { f.call(record.All, 200, "") }},
 	{notUnder, func(f *forge) { f.end(flow).State, f.end(flow).NodeSeconds = record.Cancelled, 2 }},
 	{notUnder, func(f *forge) { f.fault(record.Kill, 101, 105, "a-agent-1"); f.end(plain).NodeSeconds = 1 }},
+	{notUnder, func(f *forge) { f.fault(record.Power, 95, 99, "a-agent-1"); f.end(plain).NodeSeconds = 1 }},
+	{notUnder, func(f *forge) { f.writeOff(109, 130) }},
+	{notUnder, func(f *forge) { f.writeOff(113, 140) }},
 	{notOver, func(f *forge) { f.end(plain).NodeSeconds = 3.1 }},
+	{notOver, func(f *forge) {
+		f.fault(record.Cut, 90, 110, "a-replica-1").Others = []string{record.Clients}
+		f.spread()
+		f.end(plain).NodeSeconds = 6.1
+	}},
 	{notOver, func(f *forge) { f.fault(record.Kill, 102, 110, "a-replica-1"); f.end(plain).NodeSeconds = 3.1 }},
 	{notOver, func(f *forge) {
 		f.fault(record.Kill, 102, 110, "a-replica-1")
@@ -163,7 +176,7 @@ var forgeries = []struct {
 	{wholeStep, func(f *forge) { f.note(plain).Step = new(0) }},
 	{wholeStep, func(f *forge) { f.task("a01", 101); f.note(plain).Step = new(1) }},
 	{tasksDie, func(f *forge) { f.task("a01", 109.1) }},
-	{tasksDie, func(f *forge) { f.fault(record.Freeze, 106, 112, "a-agent-1"); f.task("a01", 115.1) }},
+	{tasksDie, func(f *forge) { f.fault(record.Freeze, 106, 112, "a-agent-1"); f.task("a01", 113.1) }},
 	{tasksDie, func(f *forge) { f.fault(record.Freeze, 109.1, 112, "a-agent-1"); f.task("a01", 112) }},
 	{scriptOnce, func(f *forge) { f.ask("flow").Hetjob = true }},
 }

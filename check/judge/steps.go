@@ -37,9 +37,9 @@ func (t *trial) judgeTasks(j *job, script *record.Note, tasks []*record.Note) {
 			slices.ContainsFunc(script.Nodes, func(node string) bool { return t.swapped(j, script, node) })
 		t.check(rankOnce, !started[rank] && placed && cluster == j.Pieces[task.Piece].Cluster, "%v ran rank %d on %s", j, task.Rank, task.Nodes[0])
 		started[rank] = true
-		// Nothing can be killed on a machine that is paused.
-		told := t.between(agentOf(script), agentOf(task)).told(script.Last)
-		t.check(tasksDie, task.Last <= t.during(frozen, agentOf(task)).deadline(told, grace+2),
+		// Nothing can be killed on a machine that is paused. A SIGKILL that is overdue comes within 1 s of its waking.
+		due := t.between(agentOf(script), agentOf(task)).told(script.Last) + grace + 2
+		t.check(tasksDie, task.Last <= max(due, t.during(frozen, agentOf(task)).deadline(due, 0)-recovery+1),
 			"%v lost its script at %.2f, and its task on %s at %.2f", j, script.Last, task.Nodes[0], task.Last)
 	}
 }
