@@ -69,6 +69,8 @@ func TestLoadRefuses(t *testing.T) {
 		"\nbegin = '01/02/2027'\n" + piece:     ":2: begin:",
 		piece + piece + "gpu = 4":              `:7: unknown key "gpu"; did you mean "gpus"?`,
 		piece + "limit = '1h'":                 ":4: limit belongs above the first [[piece]]",
+		"\ncluster = 'a'":                      ":2: cluster belongs below a [[piece]] line",
+		"env = {A = '1'}\n" + piece:            ":1: env belongs below a [[piece]] line",
 		piece + "script = 'none.sh'":           ":4: open ",
 		piece + "script = 'program'":           "is not a text file",
 		piece + "script = 'latin.sh'":          "is not UTF-8",
@@ -79,6 +81,20 @@ func TestLoadRefuses(t *testing.T) {
 	} {
 		if _, err := Load(write(t, text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func TestAWorkflowFileIsNotTakenForAScript(t *testing.T) {
+	for text, refused := range map[string]bool{
+		piece: true,
+		"\ufeff# a model\r\nlimit = '1h'\r\n" + piece: true,
+		"cat >next.toml <<END\n" + piece + "END\n":    false,
+		"piece=1\n": false,
+	} {
+		_, err := ReadScript("w.toml.txt", strings.NewReader(text))
+		if (err != nil) != refused || refused && !strings.Contains(err.Error(), "w.toml.txt describes a workflow") {
+			t.Errorf("%q gave %v", text, err)
 		}
 	}
 }

@@ -36,6 +36,8 @@ func ReadScript(name string, r io.Reader) (string, error) {
 	case !utf8.Valid(text):
 		line := 1 + slices.IndexFunc(bytes.Split(text, []byte("\n")), func(line []byte) bool { return !utf8.Valid(line) })
 		return "", fmt.Errorf("%s is not UTF-8, on line %d; save it in that encoding", name, line)
+	case isWorkflow(text):
+		return "", fmt.Errorf("%s describes a workflow, and no shell can run it; give it to `tutti submit` as a file whose name ends in .toml", name)
 	}
 	return string(text), nil
 }

@@ -20,6 +20,10 @@ var jobKeys = []string{
 	"array", "after", "hold", "comment", "no_requeue", "piece",
 }
 
+var pieceKeys = []string{
+	"cluster", "nodes", "cpus", "memory", "gpus", "gpu_type", "storage", "features", "script", "command", "dir", "output", "env",
+}
+
 // Load reads a workflow file. Its scripts and folders are relative to the file.
 // A script without a folder of its own is left without one.
 func Load(path string) (*tuttiv1.JobSpec, error) {
@@ -35,6 +39,7 @@ func Load(path string) (*tuttiv1.JobSpec, error) {
 	if err != nil {
 		return nil, err
 	}
+	refuseKeys(top, pieceKeys, "belongs below a [[piece]] line, because each piece has its own")
 	top.Allow(jobKeys...)
 	spec := &tuttiv1.JobSpec{
 		Name: top.Word("name"), Key: top.Word("key"), User: top.Word("user"), Account: top.Word("account"),
@@ -65,14 +70,22 @@ func ParseBegin(text string) (float64, error) {
 	return float64(t.UnixMilli()) / 1000, err
 }
 
-func readPiece(t tomlfile.Table, base string) *tuttiv1.Piece {
-	for _, key := range jobKeys {
+func isWorkflow(text []byte) bool {
+	top, err := tomlfile.Parse("", text)
+	return err == nil && len(top.Tables("piece")) > 0
+}
+
+func refuseKeys(t tomlfile.Table, keys []string, why string) {
+	for _, key := range keys {
 		if t.Has(key) {
-			t.Fail(key, "%s belongs above the first [[piece]], because it applies to the whole job", key)
+			t.Fail(key, "%s %s", key, why)
 		}
 	}
-	t.Allow("cluster", "nodes", "cpus", "memory", "gpus", "gpu_type", "storage", "features",
-		"script", "command", "dir", "output", "env")
+}
+
+func readPiece(t tomlfile.Table, base string) *tuttiv1.Piece {
+	refuseKeys(t, jobKeys, "belongs above the first [[piece]], because it applies to the whole job")
+	t.Allow(pieceKeys...)
 	t.Require("cluster", "nodes")
 	return &tuttiv1.Piece{
 		Cluster: t.Word("cluster"), Nodes: int32(t.Int("nodes", 1, math.MaxInt32)),
@@ -101,11 +114,7 @@ func readScript(t tomlfile.Table, base string) *tuttiv1.Script {
 			t.Fail("script", "%v", err)
 		}
 	default:
-		for _, key := range []string{"dir", "output", "env"} {
-			if t.Has(key) {
-				t.Fail(key, "%s needs a script or a command", key)
-			}
-		}
+		refuseKeys(t, []string{"dir", "output", "env"}, "needs a script or a command")
 		return nil
 	}
 	if t.Has("dir") {
