@@ -106,6 +106,7 @@ func TestUserVerbs(t *testing.T) {
 		{"submit -M basalt -t 1h -J fail --wait --json", 10, `"script":{"text":"run"}`},
 		{"show 9001", 4, "there is no job 9001"},
 		{"show x", 2, "not a job id"},
+		{"show 7000+1", 2, "give the number before the +"},
 		{"cancel 1001", 3, "belongs to bob"},
 		{"wait 2001", 0, "Job 2001: completed"},
 		{"wait 2001,4001 5001", 11, "Job 5001: cancelled"},

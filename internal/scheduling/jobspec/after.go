@@ -49,7 +49,9 @@ func ParseAfterWith(text string, id func(string) (uint64, error)) ([]*tuttiv1.De
 // ParseID reads a job's id.
 func ParseID(word string) (uint64, error) {
 	id, err := strconv.ParseUint(word, 10, 64)
-	if err != nil {
+	if strings.Index(word, "+") > 0 {
+		return 0, fmt.Errorf("%.40q is not a job id; for a workflow, give the number before the +", word)
+	} else if err != nil {
 		return 0, fmt.Errorf("%.40q is not a job id, which is a number", word)
 	}
 	return id, nil
