@@ -54,7 +54,7 @@ func tend() error {
 	if err := s.start(first.GetLaunch()); err != nil {
 		last.Body = &wire.FromTasks_Refusal{Refusal: strings.ToValidUTF8(err.Error(), "?")}
 	}
-	s.watch(orders, terminated)
+	s.watch(orders, terminated, step.Stopping(mark))
 	s.copying.Wait()
 	if step.Stopping(mark) {
 		return nil
@@ -77,8 +77,9 @@ func (s *shepherd) listen(orders chan<- *wire.ToTasks) {
 	}
 }
 
-// watch returns once no process is left. It never waits for the caller.
-func (s *shepherd) watch(orders <-chan *wire.ToTasks, terminated <-chan os.Signal) {
+// watch returns once no process is left. It never waits for the caller. Late says that the
+// job was already being stopped when the tasks had started, so its SIGTERM may have missed them.
+func (s *shepherd) watch(orders <-chan *wire.ToTasks, terminated <-chan os.Signal, late bool) {
 	exits := make(chan exit)
 	go reapAll(exits)
 	var kill, tidy <-chan time.Time
@@ -89,6 +90,9 @@ func (s *shepherd) watch(orders <-chan *wire.ToTasks, terminated <-chan os.Signa
 				signalDescendants(syscall.SIGTERM)
 			}
 		}
+	}
+	if late {
+		stop(false)
 	}
 	for {
 		select {

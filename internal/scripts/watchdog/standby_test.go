@@ -91,3 +91,20 @@ func TestALateLauncherSaysThatNothingStarted(t *testing.T) {
 		}
 	}
 }
+
+// With no watchdog at its mark, a shepherd is where it would be if the stop came as it started.
+func TestATaskThatStartsAsItsJobIsStoppedGetsSIGTERM(t *testing.T) {
+	shepherd := step.Shepherd([]string{step.MarkName + "=" + t.TempDir()})
+	orders, inErr := shepherd.StdinPipe()
+	said, outErr := shepherd.StdoutPipe()
+	if err := cmp.Or(inErr, outErr, shepherd.Start()); err != nil {
+		t.Fatal(err)
+	}
+	link, news := step.NewLink(said, orders), &wire.FromTasks{}
+	link.Send(&wire.ToTasks{Body: &wire.ToTasks_Launch{Launch: &wire.Launch{
+		Tasks: []*wire.Launch_Member{{}}, Args: []byte("/bin/sleep\x0010\x00"), Dir: []byte("/"),
+	}}})
+	if err := cmp.Or(link.Receive(news), shepherd.Wait()); err != nil || news.GetExitCode() != 128+int32(syscall.SIGTERM) {
+		t.Errorf("the task ended with %v, %v", news, err)
+	}
+}
