@@ -31,7 +31,8 @@ func TestJointStartAfterAJobThatIgnoresSIGTERM(t *testing.T) {
 	s := newSite(t)
 	before := s.submit(s.spec(4, 3*time.Second, stubborn))
 	pid := s.read("pid")
-	alone := "grep -qs . /proc/" + pid + "/cmdline && exit 1; " + clockIn
+	// Another test may have reused the id, but not the folder.
+	alone := "[ /proc/" + pid + "/cwd -ef . ] && exit 1; " + clockIn
 	s.startedAtT(s.promise(s.spec(4, time.Minute, alone, clockIn), 0))
 	s.finish(before.Id, tuttiv1.State_STATE_TIMEOUT)
 }
