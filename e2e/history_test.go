@@ -46,7 +46,8 @@ func TestEveryJobIsInTheQueueOrTheHistory(t *testing.T) {
 			for _, run := range job.Runs {
 				used += 2 * (run.Ended - run.Started)
 			}
-			if used < 0.1 || math.Abs(summary.NodeSeconds-used) > 0.001 {
+			// A piece starts with its last node, which may be after its script did.
+			if used <= 0 || math.Abs(summary.NodeSeconds-used) > 0.001 {
 				t.Errorf("the history has %v node-seconds for %v", summary.NodeSeconds, job)
 			}
 		}
