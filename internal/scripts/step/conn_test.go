@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"syscall"
 	"testing"
 	"time"
@@ -21,9 +22,12 @@ func control(t *testing.T, socket syscall.Conn, do func(fd int) error) {
 		err = raw.Control(func(fd uintptr) { failed = do(int(fd)) })
 		err = errors.Join(err, failed)
 	}
-	if errors.Is(err, unix.ENOPROTOOPT) {
+	switch {
+	case errors.Is(err, unix.ENOPROTOOPT):
 		t.Skip("this kernel is too old")
-	} else if err != nil {
+	case errors.Is(err, unix.EPERM) && os.Geteuid() != 0:
+		t.Skip("this kernel lets only root put a filter on a TCP socket")
+	case err != nil:
 		t.Fatal(err)
 	}
 }
