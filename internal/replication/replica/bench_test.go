@@ -84,7 +84,7 @@ func startLive(b *testing.B) *liveWorld {
 		config := replica.Config{
 			Site: siteOf(b, "bench", 3, "a"), Addr: w.addr, World: w, FS: vfs.Default, Dir: b.TempDir(),
 			NewScheduler: func(env core.SchedulerEnv) core.Scheduler {
-				return &counter{env: env, t: b, served: func() {}, claims: func() int { return 0 }, started: func() {}}
+				return &counter{env: env, t: b, loaded: func() {}, served: func() {}, claims: func() int { return 0 }, started: func() {}}
 			},
 		}
 		err := replica.Init(config)
