@@ -95,3 +95,21 @@ func TestGuessedClockWritesOffNoRunningJob(t *testing.T) {
 		})
 	}
 }
+
+// Half the groups' wall clocks go back, to before the time that they saved, between two blackouts.
+// By the second boot they have passed it again, but they are still known to be wrong.
+func TestClocksThatGaveThemselvesAwayDoNotSetTheTime(t *testing.T) {
+	s := replicated(t)
+	for _, group := range []string{parent, "a", "b", "c"} {
+		s.send(5, fault(sim.PowerCut, group, trace.WholeCluster, 2))
+		s.send(7.2, fault(sim.PowerCut, group, trace.WholeCluster, 15))
+	}
+	for _, group := range []string{parent, "b"} {
+		skew := fault(trace.Skew, group, trace.AllReplicas, hour)
+		skew.By = -10
+		s.send(6, skew)
+	}
+	s.RunUntil(30)
+	s.book(40, 5, 8)
+	s.finish(minute).wantStart("w", 39.5, 40.5)
+}

@@ -46,16 +46,3 @@ func TestABlindSitesPiecesMustShareOneClock(t *testing.T) {
 		t.Error("pieces may start 10 s apart")
 	}
 }
-
-func TestSeedsThatOnceFailedKeepEveryPromise(t *testing.T) {
-	// Its site boots blind, but one wall clock gives itself away. So it must keep true time.
-	result := Run(8019303, nil)
-	if result.Err != nil {
-		t.Fatal(result.Err)
-	}
-	for _, run := range result.Record.Runs {
-		if run.SiteAhead < -1 || run.SiteAhead > 1 {
-			t.Errorf("site time was %v s out for %s", run.SiteAhead, run.ID)
-		}
-	}
-}
