@@ -116,10 +116,27 @@ func checkJob(ctx context.Context, t *testing.T, c *client.Client, stored *tutti
 	if !holds(got, want) {
 		t.Errorf("want %v\ngot %v", want, got)
 	}
+	checkDetails(ctx, t, c, want)
 	if want.Summary.ArrayId == 0 {
 		if again := must(c.Submit(ctx, want.Spec)); again.Id != want.Summary.Id {
 			t.Errorf("the key of job %d made job %d", want.Summary.Id, again.Id)
 		}
+	}
+}
+
+// checkDetails matters most for the formats that kept a job's paths only in its script.
+func checkDetails(ctx context.Context, t *testing.T, c *client.Client, job *tuttiv1.Job) {
+	id := job.Summary.Id
+	want := &tuttiv1.Details{Id: id, Begin: job.Spec.Begin, After: job.Spec.After, NoRequeue: job.Spec.NoRequeue}
+	for i, piece := range job.Spec.Pieces {
+		paths := &tuttiv1.Paths{Dir: piece.Script.GetDir(), Input: piece.Script.GetInput()}
+		if i < len(job.Runs) {
+			paths.Output, paths.Error = job.Runs[i].Output, job.Runs[i].Error
+		}
+		want.Pieces, want.Paths = append(want.Pieces, jobspec.WithoutScript(piece)), append(want.Paths, paths)
+	}
+	if got := must(c.Details(ctx, []uint64{id}))[id]; !holds(got, want) {
+		t.Errorf("want the details %v\ngot %v", want, got)
 	}
 }
 
