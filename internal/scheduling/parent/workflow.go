@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
@@ -104,12 +102,8 @@ func (p *Parent) splitParts(id uint64, spec *tuttiv1.JobSpec, submitted core.Tim
 				FixedStart: spec.FixedStart,
 			}})
 		}
-		if piece.Script != nil {
-			piece = proto.CloneOf(piece)
-			piece.Script = nil
-		}
 		parts[i].pieces = append(parts[i].pieces, index)
-		parts[i].wire.Pieces = append(parts[i].wire.Pieces, piece)
+		parts[i].wire.Pieces = append(parts[i].wire.Pieces, jobspec.WithoutScript(piece))
 	}
 	return parts
 }
