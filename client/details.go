@@ -2,9 +2,11 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
+	"connectrpc.com/connect/v2"
 	"golang.org/x/sync/errgroup"
 
 	"tutti/api/tuttiv1"
@@ -30,11 +32,11 @@ func (c *Client) Details(ctx context.Context, ids []uint64) (map[uint64]*tuttiv1
 		for some := range slices.Chunk(s.own(ids), endpoint.MaxListedIDs) {
 			all.Go(func() error {
 				turns <- struct{}{}
-				response, err := call(ctx, s, reads, api.Details, &tuttiv1.DetailsRequest{Ids: some})
+				jobs, err := s.details(ctx, some)
 				<-turns
 				mu.Lock()
 				defer mu.Unlock()
-				for _, job := range response.GetJobs() {
+				for _, job := range jobs {
 					found[job.Id] = job
 				}
 				return err
@@ -45,6 +47,21 @@ func (c *Client) Details(ctx context.Context, ids []uint64) (map[uint64]*tuttiv1
 		return nil, err
 	}
 	return found, nil
+}
+
+// details makes one call, or more if the scheduler finds the answer too long.
+func (s *scheduler) details(ctx context.Context, ids []uint64) ([]*tuttiv1.Details, error) {
+	response, err := call(ctx, s, reads, api.Details, &tuttiv1.DetailsRequest{Ids: ids})
+	refusal, ok := errors.AsType[*Error](err)
+	if !ok || !errors.Is(err, ErrRefused) || refusal.Code != connect.CodeResourceExhausted || len(ids) == 1 {
+		return response.GetJobs(), err
+	}
+	first, err := s.details(ctx, ids[:len(ids)/2])
+	if err != nil {
+		return nil, err
+	}
+	rest, err := s.details(ctx, ids[len(ids)/2:])
+	return append(first, rest...), err
 }
 
 // own returns those of some ids that are the scheduler's.

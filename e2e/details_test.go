@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -68,6 +69,23 @@ func TestDetailsAgreeWithGetAndHideOthersPaths(t *testing.T) {
 		}
 		if want.Paths = nil; !proto.Equal(others[id], want) {
 			t.Errorf("another user got %v, want %v", others[id], want)
+		}
+	}
+}
+
+func TestDetailsTooLongForOneAnswerComeInSeveral(t *testing.T) {
+	s := newSite(t)
+	spec, long := s.spec(1, time.Minute, "true"), strings.Repeat("/x", jobspec.MaxPath/2)
+	spec.Array, spec.Held = &tuttiv1.Array{Indices: "1-1500", Throttle: 1}, true
+	spec.Pieces[0].Script = &tuttiv1.Script{Text: "true", Dir: long, Output: long, Error: long, Input: long}
+	ids := []uint64{s.submit(spec).Id}
+	for place := range 1500 {
+		ids = append(ids, jobspec.TaskID(ids[0], place))
+	}
+	details := must(s.client.Details(s.ctx, ids))(t)
+	for _, id := range ids {
+		if paths := details[id].GetPaths(); len(paths) != 1 || paths[0].Dir != long {
+			t.Fatalf("job %d lacks its folder", id)
 		}
 	}
 }

@@ -1715,7 +1715,8 @@ func (x *ListResponse) GetJobs() []*Summary {
 type DetailsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Ids name jobs or arrays, finished or not. One that was never given out is left
-	// out. The limit is 1,000.
+	// out. The limit is 1,000. If the answer would pass 8 MiB, the call is refused as
+	// resource_exhausted, so ask for fewer.
 	Ids           []uint64 `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

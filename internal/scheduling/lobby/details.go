@@ -1,6 +1,7 @@
 package lobby
 
 import (
+	"errors"
 	"slices"
 
 	"connectrpc.com/connect/v2"
@@ -11,6 +12,11 @@ import (
 	"tutti/internal/scheduling/history"
 	"tutti/internal/scheduling/jobspec"
 )
+
+// maxDetails bounds an answer, and what is kept while it is made. Any one job fits.
+const maxDetails = 8 << 20
+
+var errTooLong = errors.New("the details of these jobs are too long for one answer, so ask for fewer at a time")
 
 // Facts are what a scheduler knows of a job's details. Any goroutine may read them.
 type Facts struct {
@@ -46,10 +52,15 @@ func (l *Lobby) Details(call *core.Call, ids []uint64, live func(id uint64) (Fac
 		for id, f := range facts { //nolint:gocritic // into another map
 			q.add(id, f)
 		}
-		if err := q.read(archive, ids, records); err != nil {
+		err := q.read(archive, ids, records)
+		if err != nil && !errors.Is(err, errTooLong) {
 			return nil, connect.Errorf(connect.CodeUnavailable, "the jobs' details cannot be read: %v", err)
 		}
-		return q.response(ids), nil
+		response := q.response(ids)
+		if err != nil || proto.Size(response) > maxDetails {
+			return nil, connect.NewError(connect.CodeResourceExhausted, errTooLong.Error())
+		}
+		return response, nil
 	})
 }
 
@@ -57,6 +68,8 @@ func (l *Lobby) Details(call *core.Call, ids []uint64, live func(id uint64) (Fac
 type inquiry struct {
 	call  *core.Call
 	found map[uint64]*finding
+	// kept counts the bytes of the details that were read from the archive.
+	kept int
 }
 
 type finding struct {
@@ -82,6 +95,18 @@ func (q *inquiry) add(id uint64, f Facts) {
 	*q.found[id] = finding{d, f.Runs, f.Array, f.ScriptApart}
 }
 
+// keep adds what was read from the archive.
+func (q *inquiry) keep(id uint64, f Facts) error {
+	q.add(id, f)
+	for _, run := range q.found[id].runs {
+		q.kept += len(run.Output) + len(run.Error)
+	}
+	if q.kept += proto.Size(q.found[id].Details); q.kept > maxDetails {
+		return errTooLong
+	}
+	return nil
+}
+
 // read finds the finished jobs, then the arrays, and then the paths that are stored apart.
 func (q *inquiry) read(archive core.Archive, ids []uint64, records Records) error {
 	where := func(wanted func(*finding) bool) []uint64 {
@@ -90,10 +115,10 @@ func (q *inquiry) read(archive core.Archive, ids []uint64, records Records) erro
 	missing := func(f *finding) bool { return f == nil }
 	err := history.Pick(archive, records.Finished, where(missing), func(id uint64, value []byte) error {
 		f, err := records.Decode(value)
-		if err == nil {
-			q.add(id, f)
+		if err != nil {
+			return err
 		}
-		return err
+		return q.keep(id, f)
 	})
 	if err != nil {
 		return err
@@ -105,9 +130,10 @@ func (q *inquiry) read(archive core.Archive, ids []uint64, records Records) erro
 	slices.Sort(arrays)
 	err = history.Pick(archive, specTable, slices.Compact(arrays), func(id uint64, value []byte) error {
 		spec := &tuttiv1.JobSpec{}
-		err := proto.Unmarshal(value, spec)
-		q.add(id, Facts{Spec: spec, Attempt: 1})
-		return err
+		if err := proto.Unmarshal(value, spec); err != nil {
+			return err
+		}
+		return q.keep(id, Facts{Spec: spec, Attempt: 1})
 	})
 	for _, table := range [...]byte{records.Paths, records.Scripts} {
 		if err != nil {
