@@ -108,6 +108,10 @@ they took 7.1 s (6.2 to 7.6), close to the 8 s at which a command gives up. They
 `Details` also serves dependencies, folded arrays and workflows' pieces, which each took a call too. With the calls gone, over half of the
 client's time went on `getpwnam`: twenty goroutines looked up each new user at once. They now share one lookup.
 
+A limit of 1,000 ids did not bound the answer. An ensemble's paths are stored once and given for each task, so a submission of 1 MiB made
+an answer of 1,001 MiB, and one user may have 16 such calls running. An answer over 8 MiB is now refused, and the client asks for half as many.
+Pages would save those tries, but a caller that ignored them would take the missing jobs for unknown ones.
+
 ## History and the queue
 
 `history` now sorts and lays out as `queue` does, which took 100,000 jobs from 425 ms (422 to 446) to 315 (297 to 320). `usage` did not change. The

@@ -323,3 +323,21 @@ workflow again in seeds 92002315 and 92004669. It now waits for a report that wa
 **Left.** An explorer built with only power cuts and wrong wall clocks in its roughest seeds had one other failure in 6,000. A replica
 that booted an hour fast led, and started jobs by that guess. A workflow with a fixed start was promised a time after their limits, and was still waiting for it, as
 promised, when the explorer gave up 11 minutes later.
+
+## A second reading of the late changes
+
+Another model, which had written none of it, read `Details` and the small Slurm program, the changes to retries, listings and elections,
+and the overlap of an agreement's steps. These verdicts are model-made. The work on retries and elections only added tests.
+
+| What changed | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| The test that a started job's files have no patterns | The choice moved to the scheduler | Yes, with e2e's comparison of `Details` and `Get`. No test read paths from an old folder, and every fixture's now does |
+| The audit drops a first decision whose hold was never saved | Yes. Nobody was told of it | Yes. Showing one fails, and a move is not excused |
+| The model may lose a first decision | It could not happen before | Stricter: a shown start must survive a change of leader, and two switches break that |
+| Seeds with bit 2048 cut a leader from its followers | No | **No.** That redrew seed 8019303, whose test then passed with [its fix](site-clock.md) taken out. A scenario now names the faults, and fails without the fix |
+| Two tests of cut sockets skip for an account that may not filter one | Yes. They failed before trying anything | Yes as root, where nothing changed |
+
+**Found.** One `Details` answer [could have 1 GiB](command-line-speed.md). We found no fault in the overlap, after going through which messages can
+overtake which, and what each crash leaves behind. Of 24 benchmarks that we ran once, `BenchmarkCommit` crashed. CI now runs all but the largest.
+
+**A wrong guess.** `Get` gives anyone the names of a started job's files, which looked like the leak that `scontrol` had. `tutti output` needs them.

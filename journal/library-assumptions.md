@@ -15,6 +15,8 @@ and a test.
 | `Entries` may count sizes in its own way, and stop early | `storage.go`; `log.go`, `slice` | holds. Any error but `ErrCompacted` panics, which is why a failed read gives a blank and trips the fuse |
 | Reads are confirmed in order, so the last ticket stands for all before it, and a dropped heartbeat answer loses none | `read_only.go` | holds: an answer carries a position, and later heartbeats repeat it |
 | A follower that is never ticked refuses votes until `ForgetLeader` | `raft.go`, `Step`, `MsgForgetLeader` | holds, unless reads use leases |
+| Forgetting the leader for one vote is safe, and its next heartbeat undoes that | `raft.go`, `stepFollower` | holds: only `lead` is cleared, and no term or vote |
+| Two pre-candidates grant each other's pre-votes, and a grant changes nothing | `raft.go`, `Step`, `canVote` | holds, and is why one of them drops the other's. To Raft that is a lost message |
 | A made-up answer from a later term makes a leader step down | `raft.go`, `Step` | holds, but is not a documented way |
 | Removing and adding a voter resets its progress, and commits nothing new | `raft.go`, `switchToConfig` | holds for odd groups, which the site file demands. It does try to commit in between. Not documented either |
 | The silenced logger hides no exit | no `Fatal` call in the package | holds |
@@ -28,6 +30,7 @@ and a test.
 | `Commit(Sync)` is atomic, and returns after the sync | `commit.go`, `Commit` | holds. A batch can be read sooner, but rows come only from committed entries |
 | `SeekPrefixGE` finds only that very key | `iterator.go`; `comparer.go`, `DefaultSplit` | holds: the prefix is the whole key |
 | Level 0's filter serves every level, and the last level's is read only on request | `options.go`, `FilterPolicy`, `UseL6Filters`; `file_cache.go` | holds |
+| An upper bound is left out, and one snapshot serves all the scans of a `Details` call | `options.go`, `UpperBound`; `db.go`, `NewSnapshot` | holds, so the bound is the last key with a suffix |
 | A seek clears an iterator's error | `iterator.go`, `SeekPrefixGE` | so it does, and `Get` looks after each |
 | A range deletion gives space back | `options.go`, `FlushDelayDeleteRange` | only after the next flush, so an idle replica keeps it |
 | A failed write ends the program, unless it is hidden | `db.go`, `version_set.go`: `Fatalf` | holds, and is why the fuse exists |
@@ -59,6 +62,7 @@ compaction had since deleted tables, so Pebble refused the folder itself. Twice 
 | An HTTP error status means that the code is the scheduler's own | `protocol_connect.go`, `unmarshalResponseError`; `protocol.go`, `httpToCode` | **wrong** if the body is lost: "no such job" became a final `unimplemented`. The other guesses are retried, or right |
 | net/http resends a call only if the server has not seen it | `h2_bundle.go`, `canRetryError`; `transport.go`, `shouldRetryRequest` | nearly: it also resends after a stream's protocol error. A repeat is harmless, since the client makes them too |
 | Messages have no size limit but ours | `option.go`, `WithReadMaxBytes` | holds only because both ends set it: the default is 4 MiB |
+| A limit on a request's ids bounds its answer | nothing does: we set no `WithSendMaxBytes` | **wrong** for `Details`, where an answer [could have 1 GiB](command-line-speed.md) |
 | `WithCompressors()` turns compression off, so a body's length bounds its memory | `option.go` | holds |
 | A codec's error is `invalid_argument`, and an oversize body `resource_exhausted` | `protocol_connect.go`, `UnmarshalFunc` | holds |
 
@@ -90,6 +94,7 @@ We ran the same scripts on Tutti and on Slurm 22.05.8, with an accounting databa
 | A date has a year | `sacct -S 0105`, `01/05`, `01.05` | **wrong** |
 | `sacct`'s widths, `-b`, `-p`, `-P`, an unknown id | the same | holds |
 | `sacct -l`, `-T`, `-j 7.batch`, `Eligible`; `sacctmgr show qos` | answered | refused here, with a message |
+| `SLURM_RESTART_COUNT` counts attempts | not run. A job that never started has nothing to restart | differs, and left: a workflow whose start was given up has a count at its first run, and appends to its output |
 | `DerivedExitCode` is the script's; a queued job has no `NCPUS` | the steps' highest; those asked for | differs, and left: Tutti records no steps |
 
 ## Known flaws in what we build with
