@@ -88,3 +88,32 @@ stepped them together before the run, and slewed them from UDP exchanges during 
 - Starts given up "near a fault" at peak load looked like the cost of failover. Those that we traced had lost their nodes to
   admin priority. The audit names a fault first.
 - A 3.3 s gap after a failover looked like a bug. A second site on the same machine stalled in the same seconds.
+
+## Aiming at the leaders
+
+**The problem.** Earlier runs on seven machines cut a leader from its agents once, which cost a start in only some runs. A pass would have said little.
+
+A model that had written none of Tutti rebuilt both plans around [the check](../docs/checking.md). Plan A has power losses, partitions and pauses,
+of the leaders' machine, of all schedulers and of agents. Plan B has seven cuts of leaders from their agents or from each other, clocks an hour off, a 40 ms round
+trip, slow disks, a paused machine, a rolling restart with growth, and a destroyed machine. Each has a fixed timetable and seed.
+
+Before a fault, any leader on the wrong machine is restarted, which passes the lead on. Every pair of machines exchanges a stamped datagram 50 times a second.
+That gives the clocks' offsets to 10 ms, and each fault's true times. Tutti sees a new boot id after a power loss, but the monotonic clock runs on.
+
+The last column is by the rules at a3c41e0. **No run has passed.**
+
+| Plan | Commit | Jobs | Failed checks |
+| --- | --- | --- | --- |
+| B | 6c676a5, as a control | 8,631 | 19 lost starts, 6 undercharges, 11 answers over 2 s, and 11 from a bad flag in the load |
+| B | d09c600 | 9,638 | 33 answers over 2 s |
+| A | ef37d91 | 6,681 | 33 answers over 2 s, and 5 held jobs that the load never cancelled |
+| B | with the fixes up to 718a2fc, before they were rebased | 9,006 | 2 answers over 2 s |
+| A | a3c41e0 | 6,582 | 1 answer over 2 s |
+
+- **A cut between two leaders' machines never moved a leader** in 6c676a5. It also cuts each from one of its own followers, so no majority could report the other side.
+- **Three rules on charges and one on tasks were changed after they failed.** Nodes are charged until a slow or new leader stops them. A hetjob's node that starts
+  late is charged from then. An attempt that is written off is charged what was known. A paused machine can kill nothing. For the first and third of these
+  it was the manual that gave way, and [charging](charging.md) has the reasons. The task that outlived the pause had also missed its SIGTERM, which was a real fault.
+- **The answers that are still slow** read the queue and then the history. An election takes 1.0 s, or 1.3 s for a deaf leader, and such a call up to 0.7 s with no fault.
+
+Not checked here: systemd and the package, a restore, a real reboot, and more than about 17 jobs a second.
