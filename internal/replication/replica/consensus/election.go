@@ -13,7 +13,7 @@ import (
 const (
 	// A follower gives up on its leader after two periods of doubt. The second
 	// starts when the follower wakes, so a stall of its own costs at most one.
-	doubt = 450 * time.Millisecond
+	doubt = 250 * time.Millisecond
 	// stagger is the gap between replicas' campaigns. It is longer than an
 	// election between machines 40 ms apart, so votes are seldom split.
 	stagger = 150 * time.Millisecond

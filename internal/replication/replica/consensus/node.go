@@ -22,7 +22,7 @@ const (
 	// beat is the time between a leader's heartbeats.
 	beat = 100 * time.Millisecond
 	// quorumBeats is how many beats a leader lasts without hearing a majority.
-	quorumBeats = 13
+	quorumBeats = 7
 	// messageBytes is roughly the most that one message carries.
 	messageBytes = 512 << 10
 )
