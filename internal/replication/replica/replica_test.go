@@ -116,7 +116,7 @@ func TestAClosedConnectionSpeedsFailover(t *testing.T) {
 // A machine that has lost power resets a connection only later, and perhaps only one.
 func TestOneLateResetSpeedsFailover(t *testing.T) {
 	for follower := range 2 {
-		g := running(t, 3)
+		g := patient(t)
 		old, told := g.leader(), g.followers()[follower].process
 		old.crash()
 		g.run(460 * time.Millisecond)
@@ -130,7 +130,7 @@ func TestOneLateResetSpeedsFailover(t *testing.T) {
 func TestResetsAtAnyTimeDoNotSplitTheVote(t *testing.T) {
 	for gap := time.Duration(0); gap <= 200*time.Millisecond; gap += 20 * time.Millisecond {
 		for first := range 2 {
-			g := running(t, 3)
+			g := patient(t)
 			g.delay = 20 * time.Millisecond
 			old, followers, term := g.leader(), g.followers(), g.status().Term
 			old.crash()
@@ -376,12 +376,10 @@ func TestAFailedWriteStopsTheReplicaAndLosesNothing(t *testing.T) {
 
 func TestADeafLeaderIsReplacedInTime(t *testing.T) {
 	for tenths := range 10 {
-		g := running(t, 3)
+		g := patient(t)
 		g.run(time.Duration(tenths) * time.Second / 10)
 		old := g.leader()
-		for _, m := range g.followers() {
-			g.cut[[2]int{m.number, old.number}] = true
-		}
+		g.deafen(old)
 		g.await(1800*time.Millisecond, "another leader", func() bool { return g.leader() != nil && g.leader() != old })
 	}
 }

@@ -11,9 +11,6 @@ import (
 )
 
 const (
-	// A follower gives up on its leader after two periods of doubt. The second
-	// starts when the follower wakes, so a stall of its own costs at most one.
-	doubt = 250 * time.Millisecond
 	// stagger is the gap between replicas' campaigns. It is longer than an
 	// election between machines 40 ms apart, so votes are seldom split.
 	stagger = 150 * time.Millisecond
@@ -29,7 +26,7 @@ const (
 // on crypto/rand, so only leaders are ticked.
 type election struct {
 	due core.Time
-	// doubts counts the periods of doubt that are left before a campaign.
+	// doubts is 2 until the leader is in doubt, 1 in its period of grace, and 0 once it is given up.
 	doubts int
 	// failures counts campaigns that passed the pre-vote and then timed out.
 	failures   int
@@ -54,8 +51,8 @@ func (n *Node) Suspect(replica int) {
 	}
 }
 
-// second frees this replica to vote for one that has given up on the leader, if it is
-// itself in its last period of doubt. Often only one follower learns of a closed connection.
+// second frees this replica to vote for one that has given up on the leader, if it has
+// doubts itself. Often only one follower learns of a closed connection.
 func (n *Node) second() {
 	if n.election.doubts == 1 && n.reign == nil {
 		n.store.Fail(n.raft.ForgetLeader())
@@ -117,7 +114,9 @@ func (n *Node) elect() {
 	switch {
 	case n.now() < e.due:
 	case e.doubts > 1:
-		e.doubts, e.due = e.doubts-1, n.now().Add(doubt)
+		// If this replica has woken late, the leader may have stalled with it.
+		n.noteLapse(n.now().Sub(e.due))
+		e.doubts, e.due = 1, n.now().Add(n.grace())
 	case e.doubts == 1:
 		n.loseLeader()
 	case n.disk.writing || n.store.Empty() || before(n.store.Last(), n.least()):

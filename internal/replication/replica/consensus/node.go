@@ -21,8 +21,6 @@ import (
 const (
 	// beat is the time between a leader's heartbeats.
 	beat = 100 * time.Millisecond
-	// quorumBeats is how many beats a leader lasts without hearing a majority.
-	quorumBeats = 7
 	// messageBytes is roughly the most that one message carries.
 	messageBytes = 512 << 10
 )
@@ -54,6 +52,7 @@ type Node struct {
 	// recovery is nil once this replica's log is as good as the others' were.
 	recovery *recovery
 	election election
+	lapse    lapse
 	disk     disk
 	// download is the snapshot that is arriving, if any.
 	download *download
@@ -70,9 +69,11 @@ type peer struct {
 	id uint64
 	// heard is when its last message came, and probed its last recovery probe.
 	heard, probed core.Time
-	full          bool
-	writeTime     time.Duration
-	callers       []uint32
+	// regular is set if its next message is due within a beat of its last.
+	regular   bool
+	full      bool
+	writeTime time.Duration
+	callers   []uint32
 	// nextPulse is when its answer to a heartbeat may next draw an append.
 	nextPulse core.Time
 	// upload is the snapshot that it is being sent, if any.
@@ -100,7 +101,7 @@ func (n *Node) startRaft() {
 		Storage:            n.store,
 		Applied:            n.store.Applied(),
 		HeartbeatTick:      1,
-		ElectionTick:       quorumBeats,
+		ElectionTick:       quorumBeats(doubt),
 		CheckQuorum:        true,
 		PreVote:            true,
 		AsyncStorageWrites: true,
@@ -141,7 +142,10 @@ func (n *Node) Deliver(from int, msg *wire.ReplicaMessage) {
 	if p == nil {
 		return
 	}
-	p.heard, p.full, p.writeTime = n.now(), msg.Full, time.Duration(msg.WriteTime)
+	if quiet := n.now().Sub(p.heard); p.regular && msg.GetRaft() != nil && quiet < silence {
+		n.noteLapse(quiet)
+	}
+	p.regular, p.heard, p.full, p.writeTime = false, n.now(), msg.Full, time.Duration(msg.WriteTime)
 	p.callers = msg.Callers
 	switch body := msg.Body.(type) {
 	case *wire.ReplicaMessage_Probe:
@@ -195,9 +199,12 @@ func (n *Node) receive(m *raftpb.Message, wrapper *wire.ReplicaMessage) {
 		return
 	}
 	n.step(m)
-	if kind := m.GetType(); (kind == raftpb.MsgHeartbeat || kind == raftpb.MsgApp) && n.follows(m.GetFrom(), m.GetTerm()) {
+	kind := m.GetType()
+	leads := (kind == raftpb.MsgHeartbeat || kind == raftpb.MsgApp) && n.follows(m.GetFrom(), m.GetTerm())
+	if leads {
 		n.hearLeader(m.GetFrom(), time.Duration(wrapper.Stall))
 	}
+	n.peer(m.GetFrom()).regular = leads && wrapper.Stall == 0 || n.reign != nil
 }
 
 // step ignores Raft's errors, which say only that it dropped the message.

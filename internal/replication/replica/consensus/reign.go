@@ -132,7 +132,7 @@ func (n *Node) lead() {
 		n.reign.slowBeats++
 	}
 	switch {
-	case n.reign.lonelyBeats >= quorumBeats:
+	case n.reign.lonelyBeats >= quorumBeats(n.grace()):
 		// The library would take up to twice as long, and not tell followers that still hear it.
 		n.Resign("it cannot hear a majority")
 	case n.disk.full && n.replaceable(n.writeTime()+fullMargin):
