@@ -6,7 +6,8 @@ import (
 	"tutti/internal/contract/core"
 )
 
-// A browser is a call that waits for earlier changes to reach this replica's rows.
+// A browser is a call that waits for earlier changes to reach this replica's rows,
+// and meanwhile for the proof that any reply needs.
 type browser struct {
 	call *core.Call
 	read func(core.Archive) (proto.Message, error)
@@ -17,17 +18,16 @@ func (h *host) ReplyFromArchive(call *core.Call, read func(core.Archive) (proto.
 	h.browsers.open = append(h.browsers.open, browser{call, read})
 }
 
-// browse ends the batch for browsers, and starts those whose rows are on disk.
+// browse starts the browsers whose rows are on disk.
 func (h *host) browse() {
 	r := h.replica
-	h.browsers.seal(h.writes.index, 0)
-	h.browsers.release(r.store.SavedApplied(), 0, func(b browser) {
+	h.browsers.release(r.store.SavedApplied(), r.node.Confirmed(), func(b browser) {
 		var response proto.Message
 		var err error
 		view := r.store.View()
 		r.config.World.Background(func() { response, err = b.read(view) }, func() {
 			if view.Close(); !h.closed {
-				h.Reply(b.call, response, err)
+				h.outputs.give(replyOf(b.call, response, err))
 			}
 		})
 	})

@@ -70,6 +70,10 @@ func (c *counter) Start() {
 
 func (c *counter) Serve(call *core.Call) {
 	c.served()
+	if _, ok := call.Request.(*tuttiv1.HistoryRequest); ok {
+		c.env.ReplyFromArchive(call, countKeys)
+		return
+	}
 	submit, ok := call.Request.(*tuttiv1.SubmitRequest)
 	if !ok {
 		c.env.Reply(call, &tuttiv1.StatusResponse{Queued: int32(c.count)}, nil)
@@ -91,6 +95,15 @@ func (c *counter) Serve(call *core.Call) {
 		c.env.Send(addrOf(0).Peer, &wire.Message{Body: &wire.Message_ToChild{ToChild: &wire.ToChild{Body: &wire.ToChild_Watch{Watch: part}}}})
 	}
 	c.env.Reply(call, &tuttiv1.SubmitResponse{Job: job}, nil)
+}
+
+// countKeys answers as Status does, but from the disk.
+func countKeys(archive core.Archive) (proto.Message, error) {
+	status := &tuttiv1.StatusResponse{}
+	return status, archive.Scan(core.NumberKey('K'), core.NumberKey('K'+1), func(_, _ []byte) bool {
+		status.Queued++
+		return true
+	})
 }
 
 func (c *counter) Connected(core.Peer)              {}

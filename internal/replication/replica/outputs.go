@@ -36,6 +36,13 @@ type reply struct {
 	err   error
 }
 
+func replyOf(call *core.Call, response proto.Message, err error) reply {
+	if err != nil {
+		return reply{call: call, err: err}
+	}
+	return reply{call: call, build: func() proto.Message { return response }}
+}
+
 // A heldQueue is the outputs of the open batch, and of those sealed before it.
 type heldQueue[T any] struct {
 	open   []T
@@ -110,16 +117,12 @@ func (h *host) Reply(call *core.Call, response proto.Message, err error) {
 		status.Leader, status.Term = int32(h.replica.config.Addr.Replica), h.term
 		status.Warnings = slices.Concat(status.Warnings, h.replica.node.Warnings(h.groupName()), h.replica.clock.Warnings())
 	}
-	answer := reply{call: call, err: err}
-	if err == nil {
-		answer.build = func() proto.Message { return response }
-	}
-	h.outputs.replies.open = append(h.outputs.replies.open, answer)
+	h.outputs.replies.open = append(h.outputs.replies.open, replyOf(call, response, err))
 }
 
 // ReplyAtOnce implements core.SchedulerEnv.
 func (h *host) ReplyAtOnce(call *core.Call, response proto.Message) {
-	h.outputs.give(reply{call: call, build: func() proto.Message { return response }})
+	h.outputs.give(replyOf(call, response, nil))
 }
 
 // ReplyLater implements core.SchedulerEnv.
@@ -132,12 +135,13 @@ func (h *host) ReplyLater(call *core.Call, build func() proto.Message) {
 // that. A send needs no proof, because sessions are fenced by term.
 func (h *host) seal() {
 	var ticket uint64
-	if wrote := h.propose(); !wrote && len(h.outputs.replies.open) > 0 {
+	if wrote := h.propose(); !wrote && len(h.outputs.replies.open)+len(h.browsers.open) > 0 {
 		ticket = h.replica.node.Confirm()
 	}
 	h.outputs.sends.seal(h.writes.index, 0)
 	h.outputs.notices.seal(h.writes.index, 0)
 	h.outputs.replies.seal(h.writes.index, ticket)
+	h.browsers.seal(h.writes.index, ticket)
 }
 
 // release lets out whatever is now safe, and reports whether that included a send.

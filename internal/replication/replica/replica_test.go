@@ -46,6 +46,19 @@ func TestACommitTakesOneSyncAndOneRoundTrip(t *testing.T) {
 	}
 }
 
+func TestASearchBehindACommitTakesOneRoundTrip(t *testing.T) {
+	g := running(t, 3)
+	g.delay = 20 * time.Millisecond
+	g.run(time.Second)
+	g.ledger.submit(g.leader(), 0)
+	g.run(time.Millisecond)
+	began := g.now
+	found := g.must(g.ledger.call(g.leader(), &tuttiv1.HistoryRequest{})).(*tuttiv1.StatusResponse).Queued
+	if took := g.now.Sub(began); found != 4 || took > 60*time.Millisecond {
+		t.Errorf("the search found %d jobs in %s", found, took)
+	}
+}
+
 func TestNothingLeavesALeaderWithoutAMajority(t *testing.T) {
 	g := running(t, 3)
 	g.run(time.Second)
@@ -265,11 +278,11 @@ func TestADeposedLeaderAnswersNoRead(t *testing.T) {
 	old := g.leader()
 	g.isolate(old)
 	old.pause(3 * time.Second)
-	read := g.ledger.call(old, &tuttiv1.StatusRequest{})
+	read, search := g.ledger.call(old, &tuttiv1.StatusRequest{}), g.ledger.call(old, &tuttiv1.HistoryRequest{})
 	g.await(2*time.Second, "another leader", func() bool { return g.machines[old.number%3+1].replica.Serving() })
 	g.must(g.ledger.submit(g.machines[old.number%3+1], 0))
-	if g.wait(read).err == nil {
-		t.Errorf("the old leader answered %v", read.response)
+	if g.wait(read).err == nil || g.wait(search).err == nil {
+		t.Errorf("the old leader answered %v and %v", read.response, search.response)
 	}
 }
 
