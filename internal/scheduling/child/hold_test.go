@@ -147,6 +147,35 @@ func TestAPartsEstimateIsNotBeforeItsBegin(t *testing.T) {
 	}
 }
 
+// A new leader of the parent numbers its asks afresh, and would take the quote for the answer to one of them.
+func TestAQuoteThatOutlastsItsSessionIsNotSent(t *testing.T) {
+	for name, job := range map[string]uint64{"a waiting workflow": 1000, "a plan": 0} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			for range 3 {
+				r.submit(spec("u", 16, 9000, 9000))
+			}
+			r.until(1)
+			r.quote(r.partOf(1000, "u", 4, time.Minute))
+			dry := &wire.ToChild{Body: &wire.ToChild_Ask{Ask: &wire.Ask{Id: 1, Part: r.partOf(job, "u", 4, time.Minute), Dry: true, Precise: true}}}
+			isQuote := func(m *wire.ToParent) bool { return m.GetQuote() != nil }
+
+			r.fromParent(dry)
+			r.Advance()
+			r.host.Drain()
+			r.Disconnected(parent)
+			r.Connected(parent)
+			r.heard = nil
+			if r.settle(); slices.ContainsFunc(r.heard, isQuote) {
+				t.Errorf("the next session heard %v", r.heard)
+			}
+			if heard := r.tell(dry); !slices.ContainsFunc(heard, isQuote) {
+				t.Errorf("its own ask got %v", heard)
+			}
+		})
+	}
+}
+
 func TestAMoveDoesNotClaimItsSpareTwice(t *testing.T) {
 	r := newRig(t)
 	r.submit(spec("u", 16, 1000, 100))

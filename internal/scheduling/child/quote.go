@@ -14,10 +14,8 @@ func (c *Child) ask(m *wire.Ask) {
 	var pt *part
 	switch known := c.parts[m.Part.Job]; {
 	case m.Dry && known != nil:
-		c.withEstimates([]*entry{&known.entry}, func(f outlook) {
-			start, reason := f.of(&known.entry)
-			c.sendQuote(&wire.Quote{Id: m.Id, Job: known.ID, Estimate: int64(start), Reason: reason})
-		})
+		answer := c.quoteLater(&wire.Quote{Id: m.Id, Job: known.ID})
+		c.withEstimates([]*entry{&known.entry}, func(f outlook) { answer(f.of(&known.entry)) })
 		return
 	case m.Dry:
 		pt = c.newPart(m.Part)
@@ -41,6 +39,18 @@ func (c *Child) ask(m *wire.Ask) {
 // sendQuote need not wait for the disk, because a hold is checked again when it comes.
 func (c *Child) sendQuote(q *wire.Quote) {
 	c.env.Advise(parent, toParent(&wire.ToParent{Body: &wire.ToParent_Quote{Quote: q}}))
+}
+
+// quoteLater returns a function that sends q with an estimate, unless another session has
+// begun by then. There its id could be that of another ask.
+func (c *Child) quoteLater(q *wire.Quote) func(start core.Time, reason string) {
+	session := c.link.session
+	return func(start core.Time, reason string) {
+		if c.link.session == session {
+			q.Estimate, q.Reason = int64(start), reason
+			c.sendQuote(q)
+		}
+	}
 }
 
 // reviewAsks answers the asks whose turn cannot have come, since the pass is past
@@ -145,10 +155,7 @@ func (p *pass) putOff(pt *part, at int64) {
 		p.sendQuote(q)
 		return
 	}
-	p.estimateExactly(&pt.entry, func(start core.Time, reason string) {
-		q.Estimate, q.Reason = int64(start), reason
-		p.sendQuote(q)
-	})
+	p.estimateExactly(&pt.entry, p.quoteLater(q))
 }
 
 func (c *Child) dropAnsweredAsks() {
