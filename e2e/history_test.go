@@ -40,17 +40,23 @@ func TestEveryJobIsInTheQueueOrTheHistory(t *testing.T) {
 		}
 		return !slices.ContainsFunc(jobs, func(job *tuttiv1.Summary) bool { return job.Ended == 0 })
 	})
+	// longest has the longest run of an ordinary job, and of a workflow's piece.
+	var longest [2]float64
 	for _, summary := range jobs {
 		if job := must(s.client.Get(s.ctx, summary.Id))(t); job.Attempt == 1 && job.Summary.Id != lingering {
 			var used float64
 			for _, run := range job.Runs {
 				used += 2 * (run.Ended - run.Started)
+				longest[len(job.Runs)-1] = max(longest[len(job.Runs)-1], run.Ended-run.Started)
 			}
 			// A piece starts with its last node, which may be after its script did.
 			if used <= 0 || math.Abs(summary.NodeSeconds-used) > 0.001 {
 				t.Errorf("the history has %v node-seconds for %v", summary.NodeSeconds, job)
 			}
 		}
+	}
+	if min(longest[0], longest[1]) < 0.05 {
+		t.Errorf("scripts of 0.05 s are shown as lasting at most %v", longest)
 	}
 	later := client.Search{Since: float64(time.Now().Add(time.Hour).Unix())}
 	if jobs := must(s.client.History(s.ctx, later))(t); len(jobs) > 0 {
