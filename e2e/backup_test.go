@@ -12,6 +12,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/client"
 	"tutti/internal/contract/core"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/text/hostlist"
 )
 
@@ -26,6 +27,15 @@ func (s *site) fresh(old []uint64) []uint64 {
 		old = append(old, id)
 	}
 	return old
+}
+
+func (s *site) mayHaveRunOnce(ids ...uint64) {
+	s.Helper()
+	for _, id := range ids {
+		if job := must(s.client.Peek(s.ctx, id))(s); jobspec.Restarts(job.Attempt, job.FalseStarts) != 1 {
+			s.Errorf("want one restart, got %v", job)
+		}
+	}
 }
 
 func TestABackupOfABusySiteIsRestored(t *testing.T) {
@@ -83,6 +93,7 @@ func TestABackupOfABusySiteIsRestored(t *testing.T) {
 	s.read("pid-0-2")
 	s.read("pid-1-2")
 	s.await(promised.Id, "a new promise", inState(tuttiv1.State_STATE_PROMISED))
+	s.mayHaveRunOnce(coupled.Summary.Id, single.Summary.Id, promised.Id, heldID)
 	s.touch("done")
 	var rest []uint64
 	for _, job := range before {

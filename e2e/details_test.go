@@ -15,7 +15,10 @@ import (
 // detailsOf works out from a whole job what Details should give.
 func detailsOf(job *tuttiv1.Job) *tuttiv1.Details {
 	spec := job.Spec
-	d := &tuttiv1.Details{Id: job.Summary.Id, Begin: spec.Begin, Array: spec.Array, After: spec.After, NoRequeue: spec.NoRequeue, Attempt: job.Attempt}
+	d := &tuttiv1.Details{
+		Id: job.Summary.Id, Begin: spec.Begin, Array: spec.Array, After: spec.After, NoRequeue: spec.NoRequeue,
+		Attempt: job.Attempt, FalseStarts: job.FalseStarts,
+	}
 	for i, piece := range spec.Pieces {
 		if script := piece.Script; script != nil {
 			d.Paths = append(d.Paths, &tuttiv1.Paths{Dir: script.Dir, Output: script.Output, Error: script.Error, Input: script.Input})

@@ -131,7 +131,9 @@ func TestLeaderThatKeepsOnlyItsFollowersCostsNoStart(t *testing.T) {
 				t.Errorf("the scripts ran in attempts %q and %q", onAsh, onBirch)
 			}
 			check(t, heal())
-			s.finish(promise.Id, tuttiv1.State_STATE_COMPLETED)
+			if job := s.finish(promise.Id, tuttiv1.State_STATE_COMPLETED); job.Attempt != 1 {
+				t.Errorf("job = %v", job)
+			}
 		})
 	}
 }

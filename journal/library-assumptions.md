@@ -94,7 +94,7 @@ We ran the same scripts on Tutti and on Slurm 22.05.8, with an accounting databa
 | A date has a year | `sacct -S 0105`, `01/05`, `01.05` | **wrong** |
 | `sacct`'s widths, `-b`, `-p`, `-P`, an unknown id | the same | holds |
 | `sacct -l`, `-T`, `-j 7.batch`, `Eligible`; `sacctmgr show qos` | answered | refused here, with a message |
-| `SLURM_RESTART_COUNT` counts attempts | not run. A job that never started has nothing to restart | differs, and left: a workflow whose start was given up has a count at its first run, and appends to its output |
+| `SLURM_RESTART_COUNT` counts attempts | not run. A job that never started has nothing to restart | **wrong**: a job whose start was given up had a count at its first run. It now [counts runs](counting-restarts.md) |
 | `DerivedExitCode` is the script's; a queued job has no `NCPUS` | the steps' highest; those asked for | differs, and left: Tutti records no steps |
 
 ## Known flaws in what we build with

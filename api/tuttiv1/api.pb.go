@@ -964,8 +964,11 @@ type Job struct {
 	Ended    float64 `protobuf:"fixed64,4,opt,name=ended,proto3" json:"ended,omitempty"`
 	ExitCode int32   `protobuf:"varint,5,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
 	// Runs has an entry for each piece once its nodes are named.
-	Runs          []*PieceRun `protobuf:"bytes,6,rep,name=runs,proto3" json:"runs,omitempty"`
-	History       []*Event    `protobuf:"bytes,7,rep,name=history,proto3" json:"history,omitempty"`
+	Runs    []*PieceRun `protobuf:"bytes,6,rep,name=runs,proto3" json:"runs,omitempty"`
+	History []*Event    `protobuf:"bytes,7,rep,name=history,proto3" json:"history,omitempty"`
+	// FalseStarts counts the earlier attempts in which it is certain that no script ran. The
+	// other earlier ones are restarts, and a script's TUTTI_ATTEMPT is attempt less this.
+	FalseStarts   uint32 `protobuf:"varint,8,opt,name=false_starts,json=falseStarts,proto3" json:"false_starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1047,6 +1050,13 @@ func (x *Job) GetHistory() []*Event {
 		return x.History
 	}
 	return nil
+}
+
+func (x *Job) GetFalseStarts() uint32 {
+	if x != nil {
+		return x.FalseStarts
+	}
+	return 0
 }
 
 // PieceRun is one piece's part in the current attempt.
@@ -1817,6 +1827,7 @@ type Details struct {
 	After         []*Dependency `protobuf:"bytes,6,rep,name=after,proto3" json:"after,omitempty"`
 	NoRequeue     bool          `protobuf:"varint,7,opt,name=no_requeue,json=noRequeue,proto3" json:"no_requeue,omitempty"`
 	Attempt       uint32        `protobuf:"varint,8,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	FalseStarts   uint32        `protobuf:"varint,9,opt,name=false_starts,json=falseStarts,proto3" json:"false_starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1903,6 +1914,13 @@ func (x *Details) GetNoRequeue() bool {
 func (x *Details) GetAttempt() uint32 {
 	if x != nil {
 		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Details) GetFalseStarts() uint32 {
+	if x != nil {
+		return x.FalseStarts
 	}
 	return 0
 }
@@ -3360,7 +3378,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"arrayIndex\x12!\n" +
 	"\fnode_seconds\x18\x12 \x01(\x01R\vnodeSeconds\x12\x18\n" +
 	"\acomment\x18\x13 \x01(\tR\acomment\x12%\n" +
-	"\x05piece\x18\x1e \x01(\v2\x0f.tutti.v1.PieceR\x05piece\"\xf9\x01\n" +
+	"\x05piece\x18\x1e \x01(\v2\x0f.tutti.v1.PieceR\x05piece\"\x9c\x02\n" +
 	"\x03Job\x12+\n" +
 	"\asummary\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\asummary\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x18\n" +
@@ -3368,7 +3386,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x05ended\x18\x04 \x01(\x01R\x05ended\x12\x1b\n" +
 	"\texit_code\x18\x05 \x01(\x05R\bexitCode\x12&\n" +
 	"\x04runs\x18\x06 \x03(\v2\x12.tutti.v1.PieceRunR\x04runs\x12)\n" +
-	"\ahistory\x18\a \x03(\v2\x0f.tutti.v1.EventR\ahistory\"\xd4\x01\n" +
+	"\ahistory\x18\a \x03(\v2\x0f.tutti.v1.EventR\ahistory\x12!\n" +
+	"\ffalse_starts\x18\b \x01(\rR\vfalseStarts\"\xd4\x01\n" +
 	"\bPieceRun\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\x01R\astarted\x12\x14\n" +
@@ -3420,7 +3439,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x0eDetailsRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\"8\n" +
 	"\x0fDetailsResponse\x12%\n" +
-	"\x04jobs\x18\x01 \x03(\v2\x11.tutti.v1.DetailsR\x04jobs\"\x8b\x02\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x11.tutti.v1.DetailsR\x04jobs\"\xae\x02\n" +
 	"\aDetails\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x06pieces\x18\x02 \x03(\v2\x0f.tutti.v1.PieceR\x06pieces\x12%\n" +
@@ -3430,7 +3449,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x05after\x18\x06 \x03(\v2\x14.tutti.v1.DependencyR\x05after\x12\x1d\n" +
 	"\n" +
 	"no_requeue\x18\a \x01(\bR\tnoRequeue\x12\x18\n" +
-	"\aattempt\x18\b \x01(\rR\aattempt\"]\n" +
+	"\aattempt\x18\b \x01(\rR\aattempt\x12!\n" +
+	"\ffalse_starts\x18\t \x01(\rR\vfalseStarts\"]\n" +
 	"\x05Paths\x12\x10\n" +
 	"\x03dir\x18\x03 \x01(\tR\x03dir\x12\x16\n" +
 	"\x06output\x18\x04 \x01(\tR\x06output\x12\x14\n" +

@@ -123,6 +123,7 @@ func summaryAsJSON(job *tuttiv1.Summary) summaryJSON {
 type jobJSON struct {
 	summaryJSON
 	Attempt  uint32              `json:"attempt"`
+	Restarts uint32              `json:"restarts"`
 	Ended    float64             `json:"ended,omitempty"`
 	ExitCode *int32              `json:"exit_code,omitempty"`
 	Spec     *tuttiv1.JobSpec    `json:"spec"`
@@ -131,7 +132,8 @@ type jobJSON struct {
 }
 
 func jobAsJSON(job *tuttiv1.Job) jobJSON {
-	return jobJSON{summaryAsJSON(job.Summary), job.Attempt, job.Ended, exitOfJob(job), job.Spec, job.Runs, job.History}
+	restarts := jobspec.Restarts(job.Attempt, job.FalseStarts)
+	return jobJSON{summaryAsJSON(job.Summary), job.Attempt, restarts, job.Ended, exitOfJob(job), job.Spec, job.Runs, job.History}
 }
 
 // exitOfJob is nil unless the job ended by itself.

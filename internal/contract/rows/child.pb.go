@@ -96,7 +96,11 @@ type ChildJob struct {
 	History []*tuttiv1.Event `protobuf:"bytes,11,rep,name=history,proto3" json:"history,omitempty"`
 	Ticket  *Ticket          `protobuf:"bytes,20,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// NodeSeconds is what earlier attempts used.
-	NodeSeconds   float64 `protobuf:"fixed64,30,opt,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
+	NodeSeconds float64 `protobuf:"fixed64,30,opt,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
+	// FalseStarts is as in the API. Rows that lack it count every earlier attempt as a run.
+	FalseStarts uint32 `protobuf:"varint,31,opt,name=false_starts,json=falseStarts,proto3" json:"false_starts,omitempty"`
+	// Restored marks an attempt that was under way in a backup, so the job may have run since.
+	Restored      bool `protobuf:"varint,32,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -220,6 +224,20 @@ func (x *ChildJob) GetNodeSeconds() float64 {
 		return x.NodeSeconds
 	}
 	return 0
+}
+
+func (x *ChildJob) GetFalseStarts() uint32 {
+	if x != nil {
+		return x.FalseStarts
+	}
+	return 0
+}
+
+func (x *ChildJob) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
 }
 
 // ChildUsage is one user's past usage under one account.
@@ -489,7 +507,7 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\n" +
 	"ChildState\x12\x12\n" +
 	"\x04jobs\x18\x01 \x01(\x04R\x04jobs\x12\x1b\n" +
-	"\tlink_lost\x18\x02 \x01(\x03R\blinkLost\"\xa6\x03\n" +
+	"\tlink_lost\x18\x02 \x01(\x03R\blinkLost\"\xe5\x03\n" +
 	"\bChildJob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1d\n" +
@@ -505,7 +523,9 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	" \x01(\tR\x06reason\x12)\n" +
 	"\ahistory\x18\v \x03(\v2\x0f.tutti.v1.EventR\ahistory\x12*\n" +
 	"\x06ticket\x18\x14 \x01(\v2\x12.tutti.rows.TicketR\x06ticket\x12!\n" +
-	"\fnode_seconds\x18\x1e \x01(\x01R\vnodeSeconds\"m\n" +
+	"\fnode_seconds\x18\x1e \x01(\x01R\vnodeSeconds\x12!\n" +
+	"\ffalse_starts\x18\x1f \x01(\rR\vfalseStarts\x12\x1a\n" +
+	"\brestored\x18  \x01(\bR\brestored\"m\n" +
 	"\n" +
 	"ChildUsage\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x12\n" +

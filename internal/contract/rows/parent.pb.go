@@ -219,7 +219,9 @@ type ParentProgress struct {
 	// Priority replaces the submission's, if an admin has set it since.
 	Priority *int32 `protobuf:"varint,21,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
 	// NodeSeconds is what earlier attempts used.
-	NodeSeconds   float64 `protobuf:"fixed64,30,opt,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
+	NodeSeconds float64 `protobuf:"fixed64,30,opt,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
+	// FalseStarts is as in the API. Rows that lack it count every earlier attempt as a run.
+	FalseStarts   uint32 `protobuf:"varint,31,opt,name=false_starts,json=falseStarts,proto3" json:"false_starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -387,6 +389,13 @@ func (x *ParentProgress) GetNodeSeconds() float64 {
 	return 0
 }
 
+func (x *ParentProgress) GetFalseStarts() uint32 {
+	if x != nil {
+		return x.FalseStarts
+	}
+	return 0
+}
+
 // ParentDying is a cancelled workflow whose pieces may still be running.
 type ParentDying struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -547,7 +556,7 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\x10ParentSubmission\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1c\n" +
-	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\"\xbb\x06\n" +
+	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\"\xde\x06\n" +
 	"\x0eParentProgress\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x126\n" +
@@ -571,7 +580,8 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\ahistory\x18\x0f \x03(\v2\x0f.tutti.v1.EventR\ahistory\x12*\n" +
 	"\x06ticket\x18\x14 \x01(\v2\x12.tutti.rows.TicketR\x06ticket\x12\x1f\n" +
 	"\bpriority\x18\x15 \x01(\x05H\x00R\bpriority\x88\x01\x01\x12!\n" +
-	"\fnode_seconds\x18\x1e \x01(\x01R\vnodeSeconds\x1aF\n" +
+	"\fnode_seconds\x18\x1e \x01(\x01R\vnodeSeconds\x12!\n" +
+	"\ffalse_starts\x18\x1f \x01(\rR\vfalseStarts\x1aF\n" +
 	"\aCulprit\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12%\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x0f.tutti.v1.StateR\x05state\"a\n" +

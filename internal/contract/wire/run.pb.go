@@ -109,7 +109,9 @@ type Task struct {
 	ArrayIndex uint32         `protobuf:"varint,10,opt,name=array_index,json=arrayIndex,proto3" json:"array_index,omitempty"`
 	Array      *tuttiv1.Array `protobuf:"bytes,11,opt,name=array,proto3" json:"array,omitempty"`
 	// Sizes has the number of nodes of each piece of a workflow.
-	Sizes         []int32 `protobuf:"varint,12,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
+	Sizes []int32 `protobuf:"varint,12,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
+	// FalseStarts is the job's, as in the API.
+	FalseStarts   uint32 `protobuf:"varint,13,opt,name=false_starts,json=falseStarts,proto3" json:"false_starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -228,6 +230,13 @@ func (x *Task) GetSizes() []int32 {
 	return nil
 }
 
+func (x *Task) GetFalseStarts() uint32 {
+	if x != nil {
+		return x.FalseStarts
+	}
+	return 0
+}
+
 // Meeting tells a workflow's pieces how to find each other.
 type Meeting struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -324,9 +333,11 @@ type RunStatus struct {
 	// NodeSeconds is what the shares used, on their agents' monotonic clocks. It is set with ended.
 	NodeSeconds *float64 `protobuf:"fixed64,31,opt,name=node_seconds,json=nodeSeconds,proto3,oneof" json:"node_seconds,omitempty"`
 	// Partial says that some nodes of a run without a script are not known to have run.
-	Partial       bool `protobuf:"varint,32,opt,name=partial,proto3" json:"partial,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Partial bool `protobuf:"varint,32,opt,name=partial,proto3" json:"partial,omitempty"`
+	// ScriptUnstarted says that the script never started, whatever its other nodes did.
+	ScriptUnstarted bool `protobuf:"varint,33,opt,name=script_unstarted,json=scriptUnstarted,proto3" json:"script_unstarted,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RunStatus) Reset() {
@@ -471,12 +482,19 @@ func (x *RunStatus) GetPartial() bool {
 	return false
 }
 
+func (x *RunStatus) GetScriptUnstarted() bool {
+	if x != nil {
+		return x.ScriptUnstarted
+	}
+	return false
+}
+
 var File_tutti_wire_run_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14tutti/wire/run.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xce\x02\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xf1\x02\n" +
 	"\x04Task\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x14\n" +
@@ -491,13 +509,14 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	" \x01(\rR\n" +
 	"arrayIndex\x12%\n" +
 	"\x05array\x18\v \x01(\v2\x0f.tutti.v1.ArrayR\x05array\x12\x14\n" +
-	"\x05sizes\x18\f \x03(\x05R\x05sizes\"U\n" +
+	"\x05sizes\x18\f \x03(\x05R\x05sizes\x12!\n" +
+	"\ffalse_starts\x18\r \x01(\rR\vfalseStarts\"U\n" +
 	"\aMeeting\x12\x14\n" +
 	"\x05leads\x18\x01 \x03(\tR\x05leads\x12\x1e\n" +
 	"\n" +
 	"rendezvous\x18\x02 \x01(\tR\n" +
 	"rendezvous\x12\x14\n" +
-	"\x05ports\x18\x03 \x03(\x05R\x05ports\"\xc5\x03\n" +
+	"\x05ports\x18\x03 \x03(\x05R\x05ports\"\xf0\x03\n" +
 	"\tRunStatus\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
@@ -515,7 +534,8 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x04port\x18\x14 \x01(\x05R\x04port\x12\x16\n" +
 	"\x06lasted\x18\x1e \x01(\x03R\x06lasted\x12&\n" +
 	"\fnode_seconds\x18\x1f \x01(\x01H\x00R\vnodeSeconds\x88\x01\x01\x12\x18\n" +
-	"\apartial\x18  \x01(\bR\apartialB\x0f\n" +
+	"\apartial\x18  \x01(\bR\apartial\x12)\n" +
+	"\x10script_unstarted\x18! \x01(\bR\x0fscriptUnstartedB\x0f\n" +
 	"\r_node_seconds*\xc6\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +

@@ -35,7 +35,7 @@ const (
 	Witness_KIND_HOLD_ARMED Witness_Kind = 4
 	// A child released a hold, or saw it turn into runs: revision, reason.
 	Witness_KIND_HOLD_RELEASED Witness_Kind = 5
-	// An agent started its share of a piece: piece, nodes.
+	// An agent started its share of a piece: piece, nodes, restarts.
 	Witness_KIND_RUN_STARTED Witness_Kind = 6
 	// An agent's share of a piece ended: piece, nodes, outcome.
 	Witness_KIND_RUN_ENDED Witness_Kind = 7
@@ -121,6 +121,7 @@ type Witness struct {
 	Outcome       Outcome `protobuf:"varint,15,opt,name=outcome,proto3,enum=tutti.wire.Outcome" json:"outcome,omitempty"`
 	Reason        string  `protobuf:"bytes,16,opt,name=reason,proto3" json:"reason,omitempty"`
 	Pass          *Pass   `protobuf:"bytes,17,opt,name=pass,proto3" json:"pass,omitempty"`
+	Restarts      uint32  `protobuf:"varint,18,opt,name=restarts,proto3" json:"restarts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,6 +273,13 @@ func (x *Witness) GetPass() *Pass {
 		return x.Pass
 	}
 	return nil
+}
+
+func (x *Witness) GetRestarts() uint32 {
+	if x != nil {
+		return x.Restarts
+	}
+	return 0
 }
 
 // Pass holds the inputs of one planning pass and what the child made of them.
@@ -604,7 +612,7 @@ var File_tutti_wire_witness_proto protoreflect.FileDescriptor
 const file_tutti_wire_witness_proto_rawDesc = "" +
 	"\n" +
 	"\x18tutti/wire/witness.proto\x12\n" +
-	"tutti.wire\x1a\x14tutti/wire/run.proto\"\x88\x05\n" +
+	"tutti.wire\x1a\x14tutti/wire/run.proto\"\xa4\x05\n" +
 	"\aWitness\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.tutti.wire.Witness.KindR\x04kind\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x14\n" +
@@ -623,7 +631,8 @@ const file_tutti_wire_witness_proto_rawDesc = "" +
 	"\x05nodes\x18\x0e \x01(\tR\x05nodes\x12-\n" +
 	"\aoutcome\x18\x0f \x01(\x0e2\x13.tutti.wire.OutcomeR\aoutcome\x12\x16\n" +
 	"\x06reason\x18\x10 \x01(\tR\x06reason\x12$\n" +
-	"\x04pass\x18\x11 \x01(\v2\x10.tutti.wire.PassR\x04pass\"\xc3\x01\n" +
+	"\x04pass\x18\x11 \x01(\v2\x10.tutti.wire.PassR\x04pass\x12\x1a\n" +
+	"\brestarts\x18\x12 \x01(\rR\brestarts\"\xc3\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_PROMISE\x10\x01\x12\x14\n" +

@@ -24,11 +24,12 @@ var ErrNoSuchPiece = errors.New("there is no such piece")
 // A printer copies what is new in some files.
 type printer struct {
 	Request
-	me       string
-	several  bool
-	files    []*file
-	byPath   map[string]*file
-	attempts map[uint64]uint32
+	me      string
+	several bool
+	files   []*file
+	byPath  map[string]*file
+	// restarts holds each job's count as of when it last had a file open.
+	restarts map[uint64]uint32
 	// latest is the job that was last heard of.
 	latest *tuttiv1.Summary
 	buffer [64 << 10]byte
@@ -53,13 +54,14 @@ func (p *printer) learn(job *tuttiv1.Job) error {
 		return fmt.Errorf("%w: those of job %d are numbered from 0 to %d", ErrNoSuchPiece, summary.Id, len(pieces)-1)
 	}
 	p.several = p.several || p.Piece < 0 && len(pieces) > 1 && !pieces[0].Script.GetHetjob()
-	if last := p.attempts[summary.Id]; last != 0 && job.Attempt > last {
+	restarts := jobspec.Restarts(job.Attempt, job.FalseStarts)
+	if last, seen := p.restarts[summary.Id]; seen && restarts > last {
 		p.Note(fmt.Sprintf("job %d was requeued, and runs again from the top", summary.Id))
-		delete(p.attempts, summary.Id)
+		delete(p.restarts, summary.Id)
 	}
 	for i, run := range job.Runs {
 		if run.Output != "" && (p.Piece < 0 || p.Piece == i) {
-			p.attempts[summary.Id] = job.Attempt
+			p.restarts[summary.Id] = restarts
 			p.add(run.Output, p.Stdout, job)
 			p.add(cmp.Or(run.Error, run.Output), p.Stderr, job)
 		}

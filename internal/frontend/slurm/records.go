@@ -5,6 +5,8 @@ import (
 	"os"
 	"strconv"
 	"strings"
+
+	"tutti/internal/scheduling/jobspec"
 )
 
 // records gathers scontrol's output, in which each record is lines of Key=value pairs.
@@ -52,7 +54,8 @@ func (r *row) record(w *records, moment func(float64) string) {
 	w.line("UserId", text(r.User)+"("+owner.uid+")", "GroupId", owner.group+"("+owner.gid+")", "MCS_label", "N/A")
 	w.line("Priority", strconv.Itoa(int(r.Priority)), "Nice", "0", "Account", text(r.Account), "QOS", null)
 	w.line("JobState", r.state().long, "Reason", r.reason(), "Dependency", r.dependencies())
-	w.line("Requeue", requeue, "Restarts", strconv.Itoa(int(max(r.details.GetAttempt(), 1)-1)), "BatchFlag", "1", "Reboot", "0", "ExitCode", r.exitStatus())
+	restarts := jobspec.Restarts(r.details.GetAttempt(), r.details.GetFalseStarts())
+	w.line("Requeue", requeue, "Restarts", strconv.Itoa(int(restarts)), "BatchFlag", "1", "Reboot", "0", "ExitCode", r.exitStatus())
 	w.line("RunTime", fully(r.elapsed()), "TimeLimit", fully(r.Limit), "TimeMin", "N/A")
 	w.line("SubmitTime", moment(r.Submitted), "EligibleTime", moment(max(r.Submitted, r.details.GetBegin())))
 	w.line("StartTime", moment(r.Start), "EndTime", moment(r.end()), "Deadline", "N/A")

@@ -96,7 +96,7 @@ func (s *Server) serveListing(w http.ResponseWriter, r *http.Request) {
 type detail struct {
 	row
 	Priority int32   `json:"priority"`
-	Attempt  uint32  `json:"attempt"`
+	Restarts uint32  `json:"restarts"`
 	Ended    float64 `json:"ended"`
 	Pieces   []piece `json:"pieces"`
 	History  []event `json:"history"`
@@ -117,7 +117,7 @@ type event struct {
 }
 
 func detailOf(job *tuttiv1.Job) detail {
-	d := detail{rowOf(job.Summary), job.Spec.GetPriority(), job.Attempt, job.Ended, []piece{}, []event{}}
+	d := detail{rowOf(job.Summary), job.Spec.GetPriority(), jobspec.Restarts(job.Attempt, job.FalseStarts), job.Ended, []piece{}, []event{}}
 	for i, asked := range job.Spec.GetPieces() {
 		p := piece{Cluster: asked.Cluster, Count: asked.Nodes, Need: term.Escape(site.Need(asked).String())}
 		if i < len(job.Runs) {

@@ -127,7 +127,7 @@ func (r *run) play(seed uint64, log io.Writer) (*record.Record, error) {
 	if err := r.checkEnds(played); err != nil {
 		return played, err
 	}
-	return played, errors.Join(checkLeases(played), charges.check(played))
+	return played, errors.Join(checkLeases(played), checkRestarts(played), charges.check(played))
 }
 
 // Many plays count seeds from first, on several goroutines, until ctx ends. It

@@ -47,6 +47,8 @@ var bugs = []bug{
 	{"a lost agent's outage is charged", "scheduling/fleet/charge.go", "s.agent.lostAt.Sub(start)", "time.Hour+start.Sub(start)"},
 	{"a new leader forgets what was used", "scheduling/fleet/rows.go", "f.runs[r.ID] = r", "f.runs[r.ID], row.NodeSeconds = r, 0"},
 	{"a requeued workflow's attempts are free", "scheduling/parent/end.go", "NodeSeconds: w.used(),", "NodeSeconds: 0 * w.used(),"},
+	{"a start that was given up is a restart", "scheduling/parent/end.go", "if !w.begun() {", "if false {"},
+	{"a partial start is no restart", "scheduling/jobspec/restarts.go", "run.GetOutcome() != wire.Outcome_OUTCOME_NOT_STARTED", "run.GetStarted() != 0"},
 	{"sessions deliver out of order", "replication/session/stream.go", "if segment.Number > in.received+1 {", "if false {"},
 }
 

@@ -198,6 +198,8 @@ type Run struct {
 	Piece *int `json:"piece,omitempty"`
 	// Count is how many nodes Nodes names.
 	Count int `json:"count,omitempty"`
+	// Restarts is how many earlier runs a script would have been told of.
+	Restarts uint32 `json:"restarts,omitempty"`
 	// LastStart is when the last of the agents started, if that is after Start.
 	LastStart *float64 `json:"last_start,omitempty"`
 	// SiteAhead is how far site time was ahead of the true clock when the start was

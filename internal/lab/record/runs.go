@@ -19,6 +19,7 @@ const MergeWithin = time.Second
 type share struct {
 	part
 	piece, agent int32
+	restarts     uint32
 	nodes        string
 	// end is Never while it runs.
 	start, end core.Time
@@ -51,7 +52,7 @@ func (f *finisher) shares(seen []*wire.Witness) (shares []*share) {
 		switch w.Kind {
 		case wire.Witness_KIND_RUN_STARTED:
 			if s := latest[key]; s == nil || s.end < at {
-				latest[key] = &share{key.part, w.Piece, w.Agent, w.Nodes, at, core.Never, Running, math.Inf(-1), math.Inf(1)}
+				latest[key] = &share{key.part, w.Piece, w.Agent, w.Restarts, w.Nodes, at, core.Never, Running, math.Inf(-1), math.Inf(1)}
 				shares = append(shares, latest[key])
 			}
 		case wire.Witness_KIND_RUN_ENDED:
@@ -150,7 +151,7 @@ func (f *finisher) together(group []*share, s *share) bool {
 func (f *finisher) run(group []*share) Run {
 	first, last := group[0], group[len(group)-1]
 	r := Run{
-		ID: f.id(first.job), Attempt: first.attempt, Cluster: f.cluster(first.group),
+		ID: f.id(first.job), Attempt: first.attempt, Restarts: first.restarts, Cluster: f.cluster(first.group),
 		Nodes: first.nodes, Start: f.seconds(first.start), Piece: new(int(first.piece)),
 	}
 	if j := f.numbered[first.job]; j != nil && j.line.Whole != nil {

@@ -6,6 +6,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/text/hostlist"
 )
 
@@ -122,6 +123,6 @@ func (a *Agent) witness(s *share, kind wire.Witness_Kind, at core.Time) {
 	a.env.Witness(&wire.Witness{
 		Kind: kind, At: int64(min(at-a.env.Now(), 0)),
 		Job: s.job, Attempt: s.order.Attempt, Piece: s.order.Task.GetPiece(),
-		Nodes: s.hosts, Outcome: s.state.Outcome,
+		Nodes: s.hosts, Outcome: s.state.Outcome, Restarts: jobspec.RestartsOf(s.order),
 	})
 }

@@ -60,6 +60,7 @@ func (c *Child) prepare(starts []start, now core.Time) []launch {
 		}
 		row := s.job.row
 		l := launch{start: s, task: c.lobby.Task(row.Spec, row.Ticket, 0)}
+		l.task.FalseStarts = row.FalseStarts
 		if l.task.Script = cmp.Or(l.task.Script, c.script(row)); l.task.Script != nil {
 			l.bytes = proto.Size(l.task)
 		}

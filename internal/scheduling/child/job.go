@@ -1,7 +1,6 @@
 package child
 
 import (
-	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -124,8 +123,8 @@ func (c *Child) jobChanged(j *job, status *wire.RunStatus) {
 	c.fleet.Forget(j.runID())
 	switch state := jobspec.StateOf(status.Outcome); {
 	case row.State == tuttiv1.State_STATE_CANCELLED:
-	case state == tuttiv1.State_STATE_PENDING && j.spec.NoRequeue && status.Outcome != wire.Outcome_OUTCOME_NOT_STARTED:
-		row.State, row.Ended, row.Reason = tuttiv1.State_STATE_FAILED, status.Ended, lossOf(row.Attempt, status)+jobspec.NotRequeued
+	case state == tuttiv1.State_STATE_PENDING && j.spec.NoRequeue && j.mayHaveRun(status):
+		row.State, row.Ended, row.Reason = tuttiv1.State_STATE_FAILED, status.Ended, lossOf(status)+jobspec.NotRequeued
 	case state == tuttiv1.State_STATE_PENDING:
 		c.requeue(j, status)
 		return
@@ -136,11 +135,13 @@ func (c *Child) jobChanged(j *job, status *wire.RunStatus) {
 	c.archive(j)
 }
 
+func (j *job) mayHaveRun(end *wire.RunStatus) bool { return j.row.Restored || jobspec.MayHaveRun(end) }
+
 // lossOf says how an attempt was ended by the site.
-func lossOf(attempt uint32, status *wire.RunStatus) string {
-	text := fmt.Sprintf("attempt %d lost a node", attempt)
-	if status.Outcome == wire.Outcome_OUTCOME_NOT_STARTED {
-		text = fmt.Sprintf("attempt %d could not be started", attempt)
+func lossOf(status *wire.RunStatus) string {
+	text := "it lost a node"
+	if !jobspec.MayHaveRun(status) {
+		text = "it could not be started"
 	}
 	if status.Detail != "" {
 		text += " (" + status.Detail + ")"
@@ -160,8 +161,11 @@ func (c *Child) requeue(j *job, status *wire.RunStatus) {
 	if status.Started != 0 {
 		row.History = append(row.History, startEvent(status))
 	}
-	c.note(j, "requeued: "+lossOf(row.Attempt, status))
-	row.State, row.Until, row.Run = tuttiv1.State_STATE_PENDING, 0, nil
+	c.note(j, "requeued: "+lossOf(status))
+	if !j.mayHaveRun(status) {
+		row.FalseStarts++
+	}
+	row.State, row.Until, row.Run, row.Restored = tuttiv1.State_STATE_PENDING, 0, nil, false
 	row.Attempt++
 	row.NodeSeconds += jobspec.Used(j.nodes, status)
 	c.saveJob(j)

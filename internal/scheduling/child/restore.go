@@ -12,7 +12,8 @@ import (
 const CounterKey = core.Key(tableState)
 
 // Restore returns what a row of a backup becomes, and whether it is kept. The next
-// skip job numbers are passed over.
+// skip job numbers are passed over. Any unfinished job may have run since, so an attempt
+// is counted for that.
 //
 // The parent's rows were copied at another moment, so nothing of any workflow is kept.
 // The parent takes that as the loss of every hold and piece, and begins each afresh.
@@ -25,6 +26,15 @@ func Restore(key core.Key, value []byte, skip uint64) (_ []byte, keep bool, err 
 		}
 		state.Jobs += skip
 		value, err = proto.Marshal(state)
+	case key.Table() == tableJobs:
+		row := &rows.ChildJob{}
+		if err := proto.Unmarshal(value, row); err != nil {
+			return nil, false, err
+		}
+		if row.Restored = row.Until != 0; !row.Restored {
+			row.Attempt++
+		}
+		value, err = proto.Marshal(row)
 	case key.Table() == tableHolds:
 		return nil, false, nil
 	case fleet.Owns(key):

@@ -100,7 +100,7 @@ func (c *Child) details(row *rows.ChildJob, call *core.Call) *tuttiv1.Job {
 		spec.Pieces[0].Script = script
 	}
 	job := &tuttiv1.Job{
-		Spec: jobspec.ShownTo(spec, call.User, call.Admin), Attempt: row.Attempt,
+		Spec: jobspec.ShownTo(spec, call.User, call.Admin), Attempt: row.Attempt, FalseStarts: row.FalseStarts,
 		Ended: core.Time(row.Ended).Seconds(), ExitCode: row.Run.GetExitCode(),
 	}
 	job.History = append([]*tuttiv1.Event{{At: core.Time(row.Submitted).Seconds(), Text: "submitted"}}, row.History...)

@@ -89,6 +89,7 @@ func (f *Fleet) restore(s *share) {
 		f.lose(s, wire.Outcome_OUTCOME_NODE_FAILURE, "the agent of "+f.hostList(s.row.Nodes)+" restarted")
 	case r.decided():
 		f.retire(s)
+		f.noteUnstarted(s)
 		f.charge(s, 0)
 		f.keep(s)
 	case s.mayStart():

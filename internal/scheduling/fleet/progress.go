@@ -43,6 +43,9 @@ func (f *Fleet) hear(s *share, state *wire.ShareState) {
 		f.retire(s)
 		f.charge(s, s.lasted(state))
 		f.judge(s, state)
+		if !s.started && state.Outcome == wire.Outcome_OUTCOME_NOT_STARTED {
+			f.noteUnstarted(s)
+		}
 		f.keep(s)
 	}
 }
@@ -138,6 +141,14 @@ func (r *Run) killedAs() wire.Outcome {
 func (f *Fleet) admitStart(r *Run) {
 	if outcome := r.killedAs(); outcome != r.Status.Outcome {
 		f.revise(r).Outcome = outcome
+	}
+}
+
+// noteUnstarted takes a retired share that is certain never to have started. If it had
+// the script, and no other has taken its place, then the script never will.
+func (f *Fleet) noteUnstarted(s *share) {
+	if r := s.run; r.row.Scripted && s.row.Lead && r.lead == nil {
+		f.revise(r).ScriptUnstarted = true
 	}
 }
 

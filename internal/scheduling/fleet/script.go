@@ -14,7 +14,8 @@ func (f *Fleet) addScript(order *wire.StartShare, s *share) {
 	r := s.run
 	order.Setting = &wire.Setting{Host: f.cluster.Agents[s.agent.number-1].Host}
 	if !s.row.Lead {
-		order.Task = &wire.Task{Piece: r.ID.Piece, User: r.row.Task.User, Limit: r.row.Task.Limit, Runtime: r.row.Task.Runtime}
+		task := r.row.Task
+		order.Task = &wire.Task{Piece: r.ID.Piece, User: task.User, Limit: task.Limit, Runtime: task.Runtime, FalseStarts: task.FalseStarts}
 		return
 	}
 	order.Task = proto.CloneOf(r.row.Task)

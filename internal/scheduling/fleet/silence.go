@@ -62,6 +62,7 @@ func (f *Fleet) reviewSilent(s *share) core.Time {
 	if !s.mayStart() {
 		if r.decided() {
 			f.retire(s)
+			f.noteUnstarted(s)
 		}
 		return core.Never
 	}

@@ -22,9 +22,9 @@ var errTooLong = errors.New("the details of these jobs are too long for one answ
 type Facts struct {
 	Spec *tuttiv1.JobSpec
 	// Array is that of a task, whose scripts it holds.
-	Array   uint64
-	Attempt uint32
-	Runs    []*tuttiv1.PieceRun
+	Array                uint64
+	Attempt, FalseStarts uint32
+	Runs                 []*tuttiv1.PieceRun
 	// ScriptApart is set if the only piece's script is in the table of scripts.
 	ScriptApart bool
 }
@@ -81,7 +81,10 @@ type finding struct {
 }
 
 func (q *inquiry) add(id uint64, f Facts) {
-	d := &tuttiv1.Details{Id: id, Begin: f.Spec.Begin, Array: f.Spec.Array, After: f.Spec.After, NoRequeue: f.Spec.NoRequeue, Attempt: f.Attempt}
+	d := &tuttiv1.Details{
+		Id: id, Begin: f.Spec.Begin, Array: f.Spec.Array, After: f.Spec.After, NoRequeue: f.Spec.NoRequeue,
+		Attempt: f.Attempt, FalseStarts: f.FalseStarts,
+	}
 	for _, piece := range f.Spec.Pieces {
 		d.Pieces = append(d.Pieces, jobspec.WithoutScript(piece))
 	}

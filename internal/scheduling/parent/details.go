@@ -21,5 +21,5 @@ func (p *Parent) liveFacts(id uint64) (lobby.Facts, bool) {
 }
 
 func factsOf(job *tuttiv1.Job) lobby.Facts {
-	return lobby.Facts{Spec: job.Spec, Array: job.Summary.GetArrayId(), Attempt: job.Attempt, Runs: job.Runs}
+	return lobby.Facts{Spec: job.Spec, Array: job.Summary.GetArrayId(), Attempt: job.Attempt, FalseStarts: job.FalseStarts, Runs: job.Runs}
 }

@@ -40,8 +40,12 @@ func (p *Parent) leaveAttempt(w *workflow, outcome wire.Outcome) {
 
 // restart begins the next attempt. The workflow keeps its place in every queue.
 func (p *Parent) restart(w *workflow, why string) {
+	falseStarts := w.row.FalseStarts
+	if !p.mayHaveRun(w) {
+		falseStarts++
+	}
 	w.row = &rows.ParentProgress{
-		Job: w.id, Attempt: w.row.Attempt + 1, Reserved: 1,
+		Job: w.id, Attempt: w.row.Attempt + 1, FalseStarts: falseStarts, Reserved: 1,
 		History: w.row.History, NodeSeconds: w.used(), Ticket: w.row.Ticket, Priority: w.row.Priority,
 	}
 	w.offered, w.rounds, w.eager = 0, 0, true
@@ -75,7 +79,7 @@ func (p *Parent) stepStopping(w *workflow) {
 	switch v, bad := p.judge(w); {
 	case !bad:
 		p.finish(w, tuttiv1.State_STATE_COMPLETED, "", 0)
-	case v.lost() && w.spec.NoRequeue && slices.ContainsFunc(w.runs(), mayHaveRun):
+	case v.lost() && w.spec.NoRequeue && p.mayHaveRun(w):
 		p.finish(w, tuttiv1.State_STATE_FAILED, w.describe(v)+jobspec.NotRequeued, v.run.GetExitCode())
 	case v.lost():
 		why := w.describe(v)
@@ -88,9 +92,23 @@ func (p *Parent) stepStopping(w *workflow) {
 	}
 }
 
-// mayHaveRun is true of a piece that its cluster has forgotten, as after a restore.
-func mayHaveRun(run *wire.RunStatus) bool {
-	return run.GetOutcome() != wire.Outcome_OUTCOME_NOT_STARTED
+// mayHaveRun reports whether any script may have run in an attempt that is over. If the
+// workflow has none, any piece counts.
+func (p *Parent) mayHaveRun(w *workflow) bool {
+	if !w.begun() {
+		return false
+	}
+	runs := w.runs()
+	var scripts []*wire.RunStatus
+	for piece, run := range runs {
+		if jobspec.RunsScript(p.task(w, piece)) {
+			scripts = append(scripts, run)
+		}
+	}
+	if scripts != nil {
+		runs = scripts
+	}
+	return slices.ContainsFunc(runs, jobspec.MayHaveRun)
 }
 
 // releaseParts ends what is left of an attempt, once for each session.

@@ -44,7 +44,9 @@ func (w *workflow) begun() bool { return w.row.Stage >= rows.ParentProgress_STAG
 
 // task returns what a piece does. The spec of an array's task has no scripts of its own.
 func (p *Parent) task(w *workflow, piece int) *wire.Task {
-	return p.lobby.Task(w.spec, w.row.Ticket, piece)
+	task := p.lobby.Task(w.spec, w.row.Ticket, piece)
+	task.FalseStarts = w.row.FalseStarts
+	return task
 }
 
 func (p host) Live(id uint64) (lobby.Job, bool) {

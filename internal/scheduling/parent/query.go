@@ -141,7 +141,7 @@ func (p *Parent) lookUp(id uint64) *tuttiv1.Job {
 }
 
 func (w *workflow) job() *tuttiv1.Job {
-	job := &tuttiv1.Job{Summary: w.summary, Spec: w.spec, Attempt: w.row.Attempt, History: slices.Clone(w.row.History)}
+	job := &tuttiv1.Job{Summary: w.summary, Spec: w.spec, Attempt: w.row.Attempt, FalseStarts: w.row.FalseStarts, History: slices.Clone(w.row.History)}
 	runs := w.runs()
 	if w.row.Stage >= rows.ParentProgress_STAGE_GO || slices.ContainsFunc(runs, func(run *wire.RunStatus) bool { return run != nil }) {
 		for piece, run := range runs {

@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // noArrayIndex is what Slurm writes for %a in a job that is not part of an array.
@@ -48,7 +49,7 @@ func FileName(pattern string, order *wire.StartShare, at Place) string {
 		array, index = task.ArrayId, uint64(task.ArrayIndex)
 	}
 	numbers := map[byte]uint64{
-		'j': order.Job, 'J': order.Job, 'A': array, 'a': index, 'b': index % 10, 'r': uint64(order.Attempt - 1),
+		'j': order.Job, 'J': order.Job, 'A': array, 'a': index, 'b': index % 10, 'r': uint64(jobspec.RestartsOf(order)),
 		's': uint64(at.Step), 't': uint64(at.Rank), 'n': uint64(at.NodeID),
 	}
 	words := map[byte]string{'%': "%", 'x': oneName(task.Name), 'u': oneName(task.User), 'N': oneName(at.Node)}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/text/hostlist"
 )
 
@@ -33,7 +34,7 @@ func OfScript(order *wire.StartShare, owner *user.User) []string {
 	}
 	own := []string{
 		fmt.Sprint("TUTTI_JOB_ID=", order.Job),
-		fmt.Sprint("TUTTI_ATTEMPT=", order.Attempt),
+		fmt.Sprint("TUTTI_ATTEMPT=", jobspec.RestartsOf(order)+1),
 		fmt.Sprint("TUTTI_PIECE=", task.Piece),
 		"TUTTI_CLUSTER=" + setting.GetCluster(),
 		fmt.Sprintf("TUTTI_START=%.3f", time.Duration(setting.GetStart()).Seconds()),

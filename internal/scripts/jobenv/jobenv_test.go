@@ -64,6 +64,7 @@ func TestVariablesThatOnlySomeRunsHave(t *testing.T) {
 func TestFileNames(t *testing.T) {
 	plain, task := order(), order()
 	task.Task.ArrayId, task.Task.ArrayIndex = 1, 12
+	task.Attempt, task.Task.FalseStarts = 4, 2
 	for _, c := range []struct {
 		order         *wire.StartShare
 		at            Place
@@ -72,6 +73,7 @@ func TestFileNames(t *testing.T) {
 		{plain, PlaceOfScript(plain), "%j %J %A %a %x %u %N %s %t %n %r", "1001 1001 1001 4294967294 sim ann b7 batch 0 0 0"},
 		{task, PlaceOfScript(task), "%A_%a %b %4a %04a %1a %99999999999999999999a %5x", "1_12 2 0012 0012 12 0000000012 sim"},
 		{plain, Place{Step: 2, Rank: 5, NodeID: 1, Node: "b1"}, "%6J %s %3t %n %N", "001001.2 2 005 1 b1"},
+		{task, PlaceOfScript(task), "%r", "1"},
 		{plain, Place{}, "%%j 100% %q %5 %", "%j 100% %q %5 %"},
 		{plain, Place{}, `\%j-%j\\`, `%j-%j\`},
 	} {

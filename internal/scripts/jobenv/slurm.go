@@ -25,8 +25,8 @@ func ofJob(order *wire.StartShare, owner *user.User) []string {
 	if task.Account != "" {
 		env = append(env, "SLURM_JOB_ACCOUNT="+task.Account)
 	}
-	if order.Attempt > 1 {
-		env = append(env, fmt.Sprint("SLURM_RESTART_COUNT=", order.Attempt-1))
+	if restarts := jobspec.RestartsOf(order); restarts > 0 {
+		env = append(env, fmt.Sprint("SLURM_RESTART_COUNT=", restarts))
 	}
 	if len(task.Sizes) > 0 {
 		env = append(env, fmt.Sprint("SLURM_HET_SIZE=", len(task.Sizes)),

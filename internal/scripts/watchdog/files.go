@@ -11,11 +11,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scripts/jobenv"
 )
 
 // redirect points the standard descriptors at the script's files. Only an ordinary
-// job's first attempt empties any, because other pieces or attempts may share them.
+// job's first run empties any, because other pieces or runs may share them.
 func redirect(order *wire.StartShare, dir string) error {
 	script := order.Task.Script
 	path := func(name string) string {
@@ -27,7 +28,7 @@ func redirect(order *wire.StartShare, dir string) error {
 		}
 		return filepath.Join(dir, name)
 	}
-	usual, keep := fmt.Sprintf("tutti-%d.out", order.Job), script.Append || order.Attempt > 1
+	usual, keep := fmt.Sprintf("tutti-%d.out", order.Job), script.Append || jobspec.RestartsOf(order) > 0
 	if order.Lease != 0 {
 		usual, keep = fmt.Sprintf("tutti-%d-%d.out", order.Job, order.Task.Piece), true
 	}

@@ -58,16 +58,19 @@ func TestScriptsAsPeopleSaveThem(t *testing.T) {
 	}
 }
 
-func TestOnlyAFirstAttemptEmptiesTheOutput(t *testing.T) {
-	r := newRig(t, "echo $TUTTI_ATTEMPT")
+func TestOnlyAFirstRunEmptiesTheOutput(t *testing.T) {
+	r := newRig(t, "echo $TUTTI_ATTEMPT ${SLURM_RESTART_COUNT-none}")
 	r.order.Task.Script.Output = "log"
-	for _, attempt := range []uint32{2, 1, 2} {
+	for _, c := range []struct {
+		attempt, falseStarts uint32
+		want                 string
+	}{{2, 0, "2 1\n"}, {1, 0, "1 none\n"}, {2, 0, "1 none\n2 1\n"}, {3, 2, "1 none\n"}, {5, 3, "1 none\n2 1\n"}} {
 		r.order.Share++
-		r.order.Attempt, r.state = attempt, &wire.ShareState{}
+		r.order.Attempt, r.order.Task.FalseStarts, r.state = c.attempt, c.falseStarts, &wire.ShareState{}
 		r.run(wire.Outcome_OUTCOME_COMPLETED)
-	}
-	if got := r.file("log"); got != "1\n2\n" {
-		t.Errorf("the output is %q", got)
+		if got := r.file("log"); got != c.want {
+			t.Errorf("%v: the output is %q", c, got)
+		}
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scripts/jobenv"
 	"tutti/internal/scripts/step"
 )
@@ -26,10 +27,7 @@ const strangers = 1024
 
 // standsBy reports whether a share runs no script, but the commands of one that
 // runs elsewhere: on another of the piece's agents, or in piece 0 of a hetjob.
-func standsBy(order *wire.StartShare) bool {
-	script := order.Task.GetScript()
-	return script == nil || script.Hetjob && order.Task.Piece > 0
-}
+func standsBy(order *wire.StartShare) bool { return !jobspec.RunsScript(order.Task) }
 
 // standBy opens a door, and starts a shepherd for each caller that has its key.
 // It returns once the watchdog has stopped the share, and their output has left.

@@ -8,7 +8,7 @@ import { choose, redraw, view } from "./view.js";
 
 /**
  * @typedef {{cluster: string, count: number, need: string, nodes: string, started: number}} Piece
- * @typedef {import("./site.js").Row & {priority: number, attempt: number, ended: number, pieces: Piece[],
+ * @typedef {import("./site.js").Row & {priority: number, restarts: number, ended: number, pieces: Piece[],
  *   history: {at: number, text: string, start: number}[]}} Detail
  */
 
@@ -41,7 +41,7 @@ function facts(job) {
   return [
     ["User", job.account ? `${job.user} (${job.account})` : job.user],
     ["Priority", job.priority && `${job.priority}`],
-    ["Attempt", job.attempt > 1 && `${job.attempt}`],
+    ["Restarts", job.restarts > 0 && `${job.restarts}`],
     ["Start", job.start && format.start(job) + (waits ? `${ahead >= 1 ? ` (in ${format.duration(ahead)})` : ""}${worth}` : "")],
     ["Limit", format.duration(job.limit)],
     ["Ended", job.ended && format.time(job.ended)],

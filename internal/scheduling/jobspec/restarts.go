@@ -1,0 +1,26 @@
+package jobspec
+
+import "tutti/internal/contract/wire"
+
+// Every try at starting has an attempt number of its own, which fences it off from the
+// others. So that number does not say whether a job has run before. Restarts does.
+
+// Restarts counts the earlier attempts in which a job may have run.
+func Restarts(attempt, falseStarts uint32) uint32 { return max(attempt, 1) - 1 - falseStarts }
+
+// RestartsOf returns the count for the run that an order starts.
+func RestartsOf(order *wire.StartShare) uint32 {
+	return Restarts(order.Attempt, order.Task.GetFalseStarts())
+}
+
+// MayHaveRun is false of an ended piece only if it is certain that its script never started
+// or, without one, that none of its nodes did. It is true of one that is forgotten, and so nil.
+func MayHaveRun(run *wire.RunStatus) bool {
+	return run.GetOutcome() != wire.Outcome_OUTCOME_NOT_STARTED && !run.GetScriptUnstarted()
+}
+
+// RunsScript is false of a task whose nodes are only occupied, or stand by for a script's commands.
+func RunsScript(task *wire.Task) bool {
+	script := task.GetScript()
+	return script != nil && (!script.Hetjob || task.Piece == 0)
+}
