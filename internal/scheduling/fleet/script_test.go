@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
 	"tutti/internal/scheduling/jobspec"
 )
 
@@ -36,5 +38,39 @@ func TestAScriptIsUnstartedOnlyIfItsOwnAgentIsSureOfThat(t *testing.T) {
 				t.Errorf("status = %v", status)
 			}
 		})
+	}
+}
+
+func TestAScriptWhoseWatchdogIsLostBeforeItsFirstWordMayHaveRun(t *testing.T) {
+	w, script := newWorld(t, newCluster(1, 2, 1)), stuck{&stubborn{}}
+	lead := w.hosts[0]
+	w.cut(lead)
+	lead.agent = agent.New(lead.env, w.cluster, lead.number, script)
+	w.connect(lead)
+	w.pass(time.Second)
+	w.launch(job1, tenSeconds, 2)
+	w.pass(time.Second)
+	w.onHost(lead, func() {
+		script.news = []*wire.ShareState{{Share: script.share, Phase: wire.ShareState_PHASE_ENDED, Outcome: wire.Outcome_OUTCOME_NODE_FAILURE}}
+	})
+	w.pass(time.Second)
+	if status := w.status(job1); status.Ended == 0 || !jobspec.MayHaveRun(status) {
+		t.Errorf("status = %v", status)
+	}
+}
+
+func TestAScriptMayRunOnTheNodeThatReplacesItsFirst(t *testing.T) {
+	w, script := withStubborn(t)
+	w.arm(tenSeconds, 1)
+	w.pass(100 * time.Millisecond)
+	w.setDown(0, true)
+	w.pass(100 * time.Millisecond)
+	w.letGo()
+	w.pass(3 * time.Second)
+	w.wantRunning(job1, "n1")
+	script.end(w, wire.Outcome_OUTCOME_NODE_FAILURE)
+	w.pass(time.Second)
+	if status := w.status(job1); status.Ended == 0 || !jobspec.MayHaveRun(status) {
+		t.Errorf("status = %v", status)
 	}
 }
