@@ -46,3 +46,6 @@ A workflow's output is still always added to, because its pieces may share a fil
 
 The explorer holds each run's count against the runs that agents witnessed. It must have them all, and may have another try only if that was
 armed everywhere and a fault then met one of its clusters. The simulator has no scripts, so standing by is tested in the cores and on real processes.
+
+It passed 30,000 seeds, with 393,676 jobs and 38,647 starts given up. Counting a start that was given up fails at seed 8, and missing a
+partial start at seed 18.
