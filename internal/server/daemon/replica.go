@@ -9,6 +9,7 @@ import (
 	"log"
 	"net"
 	"net/http"
+	"syscall"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -29,7 +30,10 @@ const reopenPause = time.Second
 
 func (d *daemon) runReplica(ctx context.Context) error {
 	listener, err := net.Listen("tcp", cmp.Or(d.Listen, d.credential.Address(d.Addr)))
-	if err != nil {
+	if errors.Is(err, syscall.EADDRINUSE) {
+		return fmt.Errorf("%w. Stop the program that has the port, which `ss -tanp` shows, or give %s's replicas other addresses in the site file",
+			err, d.Site.GroupName(d.Addr.Group))
+	} else if err != nil {
 		return err
 	}
 	d.log.Info("listening", "address", listener.Addr())

@@ -145,7 +145,24 @@ func (s *Site) whileSound(ctx context.Context, await func(context.Context) error
 	err := await(ctx)
 	cancel()
 	watcher.Wait()
-	return cmp.Or(s.Crashes(), err)
+	return cmp.Or(s.firstCrash(), err)
+}
+
+// firstCrash describes one crash and names the others, which mostly have the same cause.
+func (s *Site) firstCrash() (first error) {
+	var others []string
+	for _, addr := range s.Addrs() {
+		p := s.processes[addr]
+		if err := p.locked((*process).crashed); first == nil {
+			first = err
+		} else if err != nil {
+			others = append(others, p.folder.Name())
+		}
+	}
+	if len(others) > 0 {
+		return fmt.Errorf("%w\nThese have ended too: %s", first, strings.Join(others, ", "))
+	}
+	return first
 }
 
 func (s *Site) awaitAll(ctx context.Context, check func(*tuttiv1.StatusResponse) error) error {

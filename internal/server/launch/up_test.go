@@ -80,8 +80,23 @@ func TestUpExplainsATakenPortAndLeavesNothing(t *testing.T) {
 	taken := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer taken.Close()
 	dir, text := t.TempDir(), strings.Replace(smallSite, "replicas = 1", fmt.Sprintf("replicas = [%q]", taken.Addr()), 1)
-	expect(t, 1, "address already in use", "up", "--dir", dir, "--site", siteFile(t, text))
+	expect(t, 1, "address already in use. Stop the program", "up", "--dir", dir, "--site", siteFile(t, text))
 	expect(t, 0, "Stopped 0 processes", "down", "--dir", dir)
+}
+
+func TestAStoppedSiteCanLeaveATakenPort(t *testing.T) {
+	t.Parallel()
+	taken := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer taken.Close()
+	at := func(address net.Addr) string {
+		return siteFile(t, strings.Replace(smallSite, "replicas = 1", fmt.Sprintf("replicas = [%q]", address), 1))
+	}
+	dir := t.TempDir()
+	expect(t, 1, "other addresses in the site file", "up", "--dir", dir, "--site", at(taken.Addr()))
+	// Nothing else uses this port on another loopback address, while it is taken on this one.
+	other := &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2), Port: taken.Addr().(*net.TCPAddr).Port}
+	t.Cleanup(func() { expect(t, 0, "Stopped", "down", "--dir", dir) })
+	expect(t, 0, other.String(), "up", "--dir", dir, "--site", at(other))
 }
 
 // TestRolesStartByThemselves gives each process a folder with only its own files.

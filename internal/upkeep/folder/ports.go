@@ -2,18 +2,21 @@ package folder
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
+	"slices"
 	"strconv"
 
 	"tutti/internal/contract/site"
 )
 
-// Ports are taken in blocks from below the kernel's ephemeral range, where no
-// outgoing connection can occupy the port of a replica that is restarting. They are also
-// below every TUTTI_PORT, since jobs may run on the same machine.
+// Ports are taken in blocks, all below every TUTTI_PORT, since jobs may run on the
+// same machine. Those below usualPort are a last resort, as well-known services use them.
 const (
-	firstPort  = 10240
+	firstPort  = 1024
+	usualPort  = 10240
 	lastPort   = 19999
 	blockPorts = 32
 )
@@ -42,18 +45,47 @@ func reservePorts(s *site.Site, first int) ([]string, reservation, error) {
 			}
 		}
 	}
+	if needed == 0 {
+		return nil, nil, nil
+	}
 	var addresses []string
 	var guards reservation
-	for _, block := range rand.Perm((lastPort + 1 - firstPort) / blockPorts) {
+	for block := range unclaimedFirst(blocks(ephemeralRange())) {
+		if guard, free := takeBlock(block); guard != nil {
+			guards, addresses = append(guards, guard), append(addresses, free...)
+		}
 		if len(addresses) >= needed {
 			return addresses, guards, nil
-		}
-		if guard, free := takeBlock(firstPort + block*blockPorts); guard != nil {
-			guards, addresses = append(guards, guard), append(addresses, free...)
 		}
 	}
 	guards.Close()
 	return nil, nil, errors.New("too few loopback ports are free: give addresses in the site file")
+}
+
+// ephemeralRange returns the ports that the kernel gives to outgoing connections, or
+// zeros if it does not say.
+func ephemeralRange() (low, high int) {
+	text, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	_, _ = fmt.Sscan(string(text), &low, &high)
+	return low, high
+}
+
+// blocks returns the first port of every block, best first and otherwise at random. The
+// worst touch the ephemeral range, where any outgoing connection can occupy the port of
+// a replica that is not running.
+func blocks(low, high int) []int {
+	var ranks [4][]int
+	for _, n := range rand.Perm((lastPort + 1 - firstPort) / blockPorts) {
+		block, rank := firstPort+n*blockPorts, 0
+		if block < usualPort {
+			rank++
+		}
+		if block <= high && block+blockPorts > low {
+			rank += 2
+		}
+		ranks[rank] = append(ranks[rank], block)
+	}
+	return slices.Concat(ranks[:]...)
 }
 
 func takeBlock(first int) (guard net.Listener, free []string) {

@@ -1,0 +1,77 @@
+package folder
+
+import (
+	"os"
+	"slices"
+	"testing"
+
+	"tutti/internal/contract/pki"
+)
+
+func TestBlocksAvoidTheEphemeralRange(t *testing.T) {
+	for _, test := range []struct{ low, high, count, first, last int }{
+		{32768, 60999, 305, usualPort, lastPort},
+		{0, 0, 305, usualPort, lastPort},
+		{15000, 65000, 148, usualPort, 14999},
+		{9000, 65500, 249, firstPort, 8999},
+		{1024, 65535, 305, usualPort, lastPort},
+	} {
+		best := blocks(test.low, test.high)[:test.count]
+		if first, last := slices.Min(best), slices.Max(best)+blockPorts-1; first < test.first || last > test.last {
+			t.Errorf("%+v: the best blocks go from %d to %d", test, first, last)
+		}
+	}
+	if low, high := ephemeralRange(); low <= 0 || high < low {
+		t.Errorf("the kernel's range was read as %d to %d", low, high)
+	}
+}
+
+// stoppedSite creates a site, and returns the block of its ports.
+func stoppedSite(t *testing.T, f Folder) int {
+	t.Helper()
+	ports, err := f.Create(parse(t, head+a+"replicas = 1\n"), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer ports.Close()
+	credential, err := pki.Load(f.Credential())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return blocksOf(credential.Directory)[0]
+}
+
+// By chance alone, 60 sites would share a block 997 times in 1,000.
+func TestNewSitesKeepOffTheStoppedOnes(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	taken := map[int]bool{}
+	for range 60 {
+		block := stoppedSite(t, Folder(t.TempDir()))
+		if taken[block] {
+			t.Fatalf("two sites have the block at %d", block)
+		}
+		taken[block] = true
+	}
+}
+
+func TestAClaimEndsWithItsSite(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	f := Folder(t.TempDir())
+	old := stoppedSite(t, f)
+	if got := slices.Collect(unclaimedFirst([]int{old, 0})); !slices.Equal(got, []int{0, old}) {
+		t.Errorf("a claimed block must come last, and the order is %v", got)
+	}
+	if err := os.RemoveAll(string(f)); err != nil || claimed(old) {
+		t.Errorf("the claim outlived its folder: %v", err)
+	}
+	if block := stoppedSite(t, f); !claimed(block) || block != old && claimed(old) {
+		t.Errorf("a new site in the folder must claim %d, and not %d", block, old)
+	}
+}
+
+func TestASiteNeedsNoCache(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", "/dev/null")
+	if block := stoppedSite(t, Folder(t.TempDir())); claimed(block) {
+		t.Errorf("%d is claimed, with nowhere to keep a claim", block)
+	}
+}
