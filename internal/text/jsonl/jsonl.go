@@ -43,6 +43,7 @@ func Scan(path string, each func(number int, text []byte) error) error {
 	}
 	lines := bufio.NewScanner(transform.NewReader(source, unicode.BOMOverride(transform.Nop)))
 	lines.Buffer(make([]byte, 1<<20), MaxLine)
+	lines.Split(scanLines())
 	number := 0
 	for lines.Scan() {
 		// Some spreadsheets end lines with a bare CR.
@@ -61,6 +62,20 @@ func Scan(path string, each func(number int, text []byte) error) error {
 		return fmt.Errorf("%s: %w", path, lines.Err())
 	}
 	return nil
+}
+
+// scanLines is [bufio.ScanLines], but does not search a long line from its start
+// again each time that a little more of it has been read.
+func scanLines() bufio.SplitFunc {
+	searched := 0
+	return func(data []byte, atEOF bool) (int, []byte, error) {
+		if !atEOF && bytes.IndexByte(data[searched:], '\n') < 0 {
+			searched = len(data)
+			return 0, nil, nil
+		}
+		searched = 0
+		return bufio.ScanLines(data, atEOF)
+	}
 }
 
 type pending[T any] struct {

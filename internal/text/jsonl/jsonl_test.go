@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -51,6 +52,25 @@ func TestDecodeNamesTheFirstBadLine(t *testing.T) {
 		t.Fatal(err)
 	}
 	if err := Decode(path, number, func(int, int) error { return nil }); err == nil || !strings.HasPrefix(err.Error(), path+":3: ") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestScanKeepsLongLinesWhole(t *testing.T) {
+	want := []string{strings.Repeat("a", 3<<20), "b", strings.Repeat("c", 5000), strings.Repeat("d", 9000)}
+	path := filepath.Join(t.TempDir(), "long")
+	if err := os.WriteFile(path, []byte(strings.Join(want, "\r\n")), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	var got []string
+	err := Scan(path, func(_ int, text []byte) error { got = append(got, string(text)); return nil })
+	if err != nil || !slices.Equal(got, want) {
+		t.Errorf("got %d lines that differ from the %d written: %v", len(got), len(want), err)
+	}
+}
+
+func TestScanRefusesAnEndlessLine(t *testing.T) {
+	if err := Scan("/dev/zero", nil); err == nil || !strings.Contains(err.Error(), ":1: the line is longer than") {
 		t.Errorf("got %v", err)
 	}
 }
