@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -27,8 +26,8 @@ The folder needs site.toml, roster.toml and an admin's credential.pem.`,
 	flags := addDirFlag(cmd)
 	credentialFile := cmd.Flags().String("credential", "", "an admin's credential `file` (default: the folder's own)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if _, err := os.Lstat(args[0]); err == nil {
-			return badInput(fmt.Errorf("%s already exists", args[0]))
+		if err := checkNewFile(args[0]); err != nil {
+			return err
 		}
 		dir, err := flags.folder()
 		if err != nil {

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -44,6 +44,9 @@ Run it where the site was created, because it needs that folder's authority.pem.
 	cmd.MarkFlagsMutuallyExclusive("process", "admin", "monitor")
 	cmd.MarkFlagsMutuallyExclusive("process", "valid")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if args[0] == "" || flags.out == "" && strings.Contains(args[0], "/") {
+			return badInput(fmt.Errorf("%q is not a name such as alice; the file to write is given with --out", args[0]))
+		}
 		dir, s, err := where.readNumbered()
 		if err != nil {
 			return err
@@ -57,8 +60,8 @@ Run it where the site was created, because it needs that folder's authority.pem.
 			return badInput(err)
 		}
 		out := cmp.Or(flags.out, args[0]+".pem")
-		if _, err := os.Lstat(out); err == nil {
-			return badInput(fmt.Errorf("%s already exists: remove it, or give another file with --out", out))
+		if err := checkNewFile(out); err != nil {
+			return fmt.Errorf("%w; --out names another file", err)
 		}
 		if err := folder.WritePrivate(out, data); err != nil {
 			return err

@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"strconv"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -40,8 +42,11 @@ func hintAtVerb(root *cobra.Command, word string) string {
 	return suggest.Hint(word, known)
 }
 
-// hintAtFlag adds what was probably meant to the error for an unknown flag.
+// hintAtFlag adds what was probably meant to the error for an unknown flag, or a bad value.
 func hintAtFlag(cmd *cobra.Command, err error) error {
+	if invalid, ok := errors.AsType[*pflag.InvalidValueError](err); ok {
+		return hintAtNumber(invalid)
+	}
 	unknown, ok := errors.AsType[*pflag.NotExistError](err)
 	if !ok {
 		return err
@@ -60,6 +65,22 @@ func hintAtFlag(cmd *cobra.Command, err error) error {
 		err = fmt.Errorf("%w\nIf it is meant for %s, put -- before that script's arguments", err, flags.Arg(0))
 	}
 	return err
+}
+
+// hintAtNumber replaces the words of Go's parsers.
+func hintAtNumber(err *pflag.InvalidValueError) error {
+	number, ok := errors.AsType[*strconv.NumError](err)
+	if !ok {
+		return err
+	}
+	problem := "is out of range"
+	if errors.Is(number, strconv.ErrSyntax) {
+		problem = map[string]string{
+			"ParseInt": "is not a whole number", "ParseUint": "is not a whole number from 0 up",
+			"ParseFloat": "is not a number", "ParseBool": "is neither true nor false",
+		}[number.Func]
+	}
+	return fmt.Errorf("--%s: %.40q %s", err.GetFlag().Name, err.GetValue(), cmp.Or(problem, "is not valid"))
 }
 
 // hintAtArguments replaces cobra's count of the arguments with the verb's form.

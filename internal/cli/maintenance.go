@@ -59,7 +59,7 @@ are listed, and left running. This is for admins.`,
 	flags.Var(typedFlag[float64]{&w.Until, jobfile.ParseBegin, nil}, "until", "the `time` at which it ends")
 	flags.Var(durationFlag(&length), "for", "its `duration`")
 	flags.StringVarP(&w.Reason, "reason", "r", "", "say `why`, for everyone to see")
-	cmd.MarkFlagsOneRequired("from")
+	_ = cmd.MarkFlagRequired("from") // It fails only for a flag that does not exist.
 	for _, either := range [][]string{{"nodes", "cluster"}, {"until", "for"}} {
 		cmd.MarkFlagsOneRequired(either...)
 		cmd.MarkFlagsMutuallyExclusive(either...)

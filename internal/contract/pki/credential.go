@@ -6,12 +6,12 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/text/textfile"
 )
 
 // A Directory says where a site's schedulers listen.
@@ -62,9 +62,12 @@ type Credential struct {
 	roots *x509.CertPool
 }
 
+// maxCredential is far more than the addresses of the largest site take.
+const maxCredential = 16 << 20
+
 // Load reads a credential's file.
 func Load(path string) (*Credential, error) {
-	data, err := os.ReadFile(path)
+	data, err := textfile.Load(path, maxCredential)
 	if err != nil {
 		return nil, fmt.Errorf("cannot read the credential: %w", err)
 	}
