@@ -32,6 +32,7 @@ and start them there with "tutti replica" and "tutti agent".`,
 		if err != nil {
 			return err
 		}
+		dir.ClaimPorts()
 		fmt.Fprintf(cmd.OutOrStdout(), "Created %s in %s, with folders for %s.\n", s.Name, dir, processCount(len(folder.Addrs(s))))
 		return ports.Close()
 	}

@@ -81,6 +81,7 @@ func restoreAsNew(_ context.Context, dir folder.Folder, b *backup.Backup) (note 
 	if err != nil {
 		return "", err
 	}
+	dir.ClaimPorts()
 	return "This is a new site: every user needs a new credential.\n", ports.Close()
 }
 

@@ -60,7 +60,7 @@ func Run(ctx context.Context, t *trace.Trace, o Options) (_ *Result, err error) 
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, tidy(dir, o)) }()
-	s, err := launch.Up(ctx, launch.Options{Dir: dir, SiteFile: o.SiteFile, Binary: o.Binary, Test: true})
+	s, err := launch.Up(ctx, launch.Options{Dir: dir, SiteFile: o.SiteFile, Binary: o.Binary, Test: true, Disposable: true})
 	if err != nil {
 		return nil, cmp.Or(cutShort(ctx), err)
 	}

@@ -31,6 +31,8 @@ type Options struct {
 	Attached bool
 	// Test implies Attached, and turns on fault hooks and witness files.
 	Test bool
+	// Disposable means that the site will never be resumed, so it leaves no claim on its ports.
+	Disposable bool
 	// WallOffset is added to every wall clock of a test, from its start. Site time
 	// may disagree with them, so Up does not wait for warnings to pass.
 	WallOffset time.Duration
@@ -111,6 +113,9 @@ func (s *Site) prepare(ctx context.Context) error {
 	}
 	if s.Admin, err = pki.Load(s.Folder.Credential()); err != nil {
 		return err
+	}
+	if !s.options.Disposable {
+		s.Folder.ClaimPorts()
 	}
 	s.probes = newProbes(s.Admin)
 	return nil

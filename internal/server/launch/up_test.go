@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -82,6 +83,22 @@ func TestUpExplainsATakenPortAndLeavesNothing(t *testing.T) {
 	dir, text := t.TempDir(), strings.Replace(smallSite, "replicas = 1", fmt.Sprintf("replicas = [%q]", taken.Addr()), 1)
 	expect(t, 1, "address already in use. Stop the program", "up", "--dir", dir, "--site", siteFile(t, text))
 	expect(t, 0, "Stopped 0 processes", "down", "--dir", dir)
+}
+
+func TestUpAndInitClaimTheirPorts(t *testing.T) {
+	cache := t.TempDir()
+	t.Setenv("XDG_CACHE_HOME", cache)
+	dirs := []string{t.TempDir(), t.TempDir()}
+	expect(t, 0, "6 processes", "init", "--dir", dirs[0], "--site", siteFile(t, smallSite))
+	expect(t, 0, "6 processes", "up", "--dir", dirs[1], "--site", siteFile(t, smallSite))
+	expect(t, 0, "Stopped 6 processes", "down", "--dir", dirs[1])
+	var claimed []string
+	for _, link := range must(filepath.Glob(filepath.Join(cache, "tutti", "ports", "*"))) {
+		claimed = append(claimed, must(os.Readlink(link)))
+	}
+	if slices.Sort(claimed); !slices.Equal(claimed, dirs) {
+		t.Errorf("%v have claims, and not %v", claimed, dirs)
+	}
 }
 
 func TestAStoppedSiteCanLeaveATakenPort(t *testing.T) {

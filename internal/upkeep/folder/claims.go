@@ -21,13 +21,13 @@ func claimPath(block int) (string, error) {
 	return filepath.Join(cache, "tutti", "ports", strconv.Itoa(block)), err
 }
 
-// claim claims the blocks of a site's loopback addresses, unless another site has.
-func (f Folder) claim(d pki.Directory) {
+// ClaimPorts claims the blocks of the site's loopback addresses, unless another site has.
+func (f Folder) ClaimPorts() {
 	dir, err := filepath.Abs(string(f))
 	if err != nil {
 		return
 	}
-	for _, block := range blocksOf(d) {
+	for _, block := range f.portBlocks() {
 		if path, err := claimPath(block); err == nil && !claimed(block) {
 			_ = os.MkdirAll(filepath.Dir(path), 0o700)
 			_ = os.Remove(path)
@@ -38,15 +38,16 @@ func (f Folder) claim(d pki.Directory) {
 
 func claimed(block int) bool {
 	path, err := claimPath(block)
-	if err != nil {
-		return false
-	}
-	credential, err := pki.Load(Folder(path).Credential())
-	return err == nil && slices.Contains(blocksOf(credential.Directory), block)
+	return err == nil && slices.Contains(Folder(path).portBlocks(), block)
 }
 
-func blocksOf(d pki.Directory) (blocks []int) {
-	for _, scheduler := range d.Schedulers {
+// portBlocks returns nothing for a folder that holds no site.
+func (f Folder) portBlocks() (blocks []int) {
+	credential, err := pki.Load(f.Credential())
+	if err != nil {
+		return nil
+	}
+	for _, scheduler := range credential.Schedulers {
 		for _, address := range scheduler.Addresses {
 			if a, err := netip.ParseAddrPort(address); err == nil && a.Addr().IsLoopback() && a.Port() <= lastPort {
 				blocks = append(blocks, int(a.Port())/blockPorts*blockPorts)

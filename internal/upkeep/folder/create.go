@@ -109,7 +109,6 @@ func (f Folder) record(s *site.Site, text []byte, authority *pki.Authority) erro
 	if err != nil {
 		return err
 	}
-	f.claim(authority.Directory)
 	return WritePrivate(f.authority(), data)
 }
 

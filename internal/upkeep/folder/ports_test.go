@@ -4,8 +4,6 @@ import (
 	"os"
 	"slices"
 	"testing"
-
-	"tutti/internal/contract/pki"
 )
 
 func TestBlocksAvoidTheEphemeralRange(t *testing.T) {
@@ -34,11 +32,8 @@ func stoppedSite(t *testing.T, f Folder) int {
 		t.Fatal(err)
 	}
 	defer ports.Close()
-	credential, err := pki.Load(f.Credential())
-	if err != nil {
-		t.Fatal(err)
-	}
-	return blocksOf(credential.Directory)[0]
+	f.ClaimPorts()
+	return f.portBlocks()[0]
 }
 
 // By chance alone, 60 sites would share a block 997 times in 1,000.
