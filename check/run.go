@@ -62,7 +62,7 @@ func loadCommand() *cobra.Command {
 func runCommand() *cobra.Command {
 	command := &cobra.Command{Use: "run", Short: "Start a site on this machine, load it, break it and judge it", Args: cobra.NoArgs}
 	config := playFlags(command)
-	name := command.Flags().String("plan", "any", "the faults: none, single, any or outage")
+	name := command.Flags().String("plan", "any", "the faults: none, single, any, lone or outage")
 	port := command.Flags().Int("port", 17400, "the first of 15 loopback ports for the replicas")
 	command.RunE = func(*cobra.Command, []string) error {
 		plan, ok := faults.Plans[*name]
@@ -82,7 +82,7 @@ func runCommand() *cobra.Command {
 	return command
 }
 
-// play runs the users in a process of their own, so that their work does not delay the site's relays.
+// play runs the users in a process of their own, so that their work does not delay the site's relays. Then it restores a backup.
 func play(ctx context.Context, config *load.Config, site *faults.Site, plan faults.Plan) error {
 	users := exec.CommandContext(ctx, config.Program, "load", "--tutti", config.Tutti, "--dir", site.Dir, "--out", config.Out,
 		"--seed", fmt.Sprint(config.Seed), "--for", config.For.String())
@@ -91,5 +91,13 @@ func play(ctx context.Context, config *load.Config, site *faults.Site, plan faul
 		return err
 	}
 	plan(ctx, site, config.Seed, config.For.Seconds())
-	return users.Wait()
+	if err := users.Wait(); err != nil {
+		return err
+	}
+	restore, err := site.Restore(config.Tutti)
+	if err != nil {
+		return err
+	}
+	config.Site = site.Dir
+	return load.AfterRestore(ctx, *config, restore)
 }

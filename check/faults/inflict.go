@@ -3,6 +3,8 @@ package faults
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"sync"
 	"syscall"
 
@@ -36,11 +38,17 @@ func (s *Site) begin(fault *record.Fault) (undo func()) {
 	case record.Pause:
 		each(func(p *process) error { return p.signal(syscall.SIGSTOP) })
 		return func() { each(func(p *process) error { return p.signal(syscall.SIGCONT) }) }
+	case record.Freeze:
+		all := func(signal syscall.Signal) {
+			each(func(p *process) error { return errors.Join(p.signal(signal), p.signalWatchdogs(signal, true)) })
+		}
+		all(syscall.SIGSTOP)
+		return func() { all(syscall.SIGCONT) }
 	case record.Clock:
 		each(func(p *process) error { p.setSkew(fault.Seconds); return nil })
 		return func() { each(func(p *process) error { p.setSkew(0); return nil }) }
 	case record.Watchdog:
-		each(func(p *process) error { return p.killWatchdogs(false) })
+		each(func(p *process) error { return p.signalWatchdogs(syscall.SIGKILL, false) })
 		return func() {}
 	}
 	each(func(p *process) error { return p.bringDown(fault.Kind) })
@@ -53,15 +61,15 @@ func (p *process) bringDown(kind string) error {
 	if kind == record.Stop {
 		return p.end(syscall.SIGTERM)
 	}
-	err, old := p.end(syscall.SIGKILL), p.data()+".old"
+	err, old, revocations := p.end(syscall.SIGKILL), p.data()+".old", filepath.Join(p.dir, "revoked.json")
 	switch kind {
 	case record.Power:
 		// A second sweep finds the watchdogs that were being started during the first.
-		return errors.Join(err, p.killWatchdogs(true), p.killWatchdogs(true))
+		return errors.Join(err, p.signalWatchdogs(syscall.SIGKILL, true), p.signalWatchdogs(syscall.SIGKILL, true))
 	case record.Wipe:
-		return errors.Join(err, replace(p.data(), ""))
+		return errors.Join(err, replace(p.data(), ""), os.RemoveAll(revocations))
 	case record.Rollback:
-		return errors.Join(err, replace(p.data(), old))
+		return errors.Join(err, replace(p.data(), old), os.RemoveAll(revocations))
 	default:
 		return errors.Join(err, replace(old, p.data()))
 	}

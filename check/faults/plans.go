@@ -28,6 +28,11 @@ var Plans = map[string]Plan{
 		s.powerCut(ctx, rand.New(rand.NewPCG(seed, 0)))
 	},
 
+	// Pieces are made to start alone. This is no part of "any", where so many failing agents would excuse too much.
+	"lone": func(ctx context.Context, s *Site, seed uint64, seconds float64) {
+		s.lanes(ctx, seed, seconds-5, (*lane).breakReplica, (*lane).splitDuets)
+	},
+
 	// After a little over two minutes, every scheduler is down for all but the last 30 s.
 	"outage": func(ctx context.Context, s *Site, _ uint64, seconds float64) {
 		const calm = 130

@@ -76,6 +76,9 @@ func (p *process) setSkew(seconds float64) {
 func (p *process) signal(signal syscall.Signal) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.running == nil { // Another fault has it down.
+		return nil
+	}
 	return p.running.Signal(signal)
 }
 
@@ -122,10 +125,10 @@ func replace(folder, from string) error {
 	})
 }
 
-// killWatchdogs kills the watchdogs that name an agent's folder and, if all is set, everything that they started.
-func (p *process) killWatchdogs(all bool) error {
+// signalWatchdogs signals the watchdogs that name an agent's folder and, if all is set, everything that they started.
+func (p *process) signalWatchdogs(signal syscall.Signal, all bool) error {
 	procs, err := procfs.AllProcs()
-	var doomed []int
+	var found []int
 	children := map[int][]int{}
 	for _, proc := range procs {
 		// One that cannot be read has just ended.
@@ -133,12 +136,12 @@ func (p *process) killWatchdogs(all bool) error {
 			children[stat.PPID] = append(children[stat.PPID], proc.PID)
 		}
 		if args, _ := proc.CmdLine(); len(args) == 3 && args[1] == "watchdog" && filepath.Dir(args[2]) == p.data() {
-			doomed = append(doomed, proc.PID)
+			found = append(found, proc.PID)
 		}
 	}
-	for i := 0; i < len(doomed); i++ {
-		if _ = syscall.Kill(doomed[i], syscall.SIGKILL); all {
-			doomed = append(doomed, children[doomed[i]]...)
+	for i := 0; i < len(found); i++ {
+		if _ = syscall.Kill(found[i], signal); all {
+			found = append(found, children[found[i]]...)
 		}
 	}
 	return err

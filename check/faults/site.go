@@ -75,7 +75,7 @@ func Start(ctx context.Context, tutti, run string, port int) (_ *Site, err error
 // Stop ends the site's processes and scripts. It reports all that went wrong with them, or with the faults.
 func (s *Site) Stop() error {
 	for _, p := range s.processes {
-		s.fail(errors.Join(p.end(syscall.SIGKILL), p.killWatchdogs(true)))
+		s.fail(errors.Join(p.end(syscall.SIGKILL), p.signalWatchdogs(syscall.SIGKILL, true)))
 	}
 	return errors.Join(s.failure(), s.log.Close())
 }

@@ -139,3 +139,21 @@ func (f *forge) upkeep(op string, at, from float64) {
 	call := f.call(op, at, op)
 	call.Nodes, call.From, call.Until = []string{"a01"}, from, from+50
 }
+
+// restore adds an honest restore at 600, of a backup from 105, when "plain" had finished and "next" was running. It returns what followed.
+func (f *forge) restore() *forge {
+	f.see(103, plain, record.Completed)
+	f.call(record.Backup, 105, "file")
+	after := new(forge)
+	after.call(record.Restore, 600, "file")
+	for id, nodes := range map[uint64][]string{plain: nil, next: {"a01"}, flow: {"a02", "b01"}, task0: {"a03"}, task1: {"a04"}} {
+		end, detail := *f.end(id), *f.end(id).Detail
+		if end.Detail = &detail; nodes != nil {
+			after.run(id, 2, 610, nodes...)
+			end.Ended = 612
+		}
+		after.call(record.Final, 700, "", end).ID = id
+	}
+	f.Restored = &after.Record
+	return after
+}

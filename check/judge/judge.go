@@ -49,9 +49,10 @@ const (
 	history      = "History and node-hours"
 	slurm        = "Slurm's commands"
 	steps        = "Steps and hetjobs"
+	keeping      = "Revocation and restore"
 )
 
-var promises = []string{together, exclusive, durable, ranked, truthful, appointments, scripts, arrays, holds, upkeep, limits, history, slurm, steps}
+var promises = []string{together, exclusive, durable, ranked, truthful, appointments, scripts, arrays, holds, upkeep, limits, history, slurm, steps, keeping}
 
 // A Verdict counts each rule's checks, and describes its failures.
 type Verdict struct {
@@ -100,8 +101,11 @@ func Judge(r *record.Record) *Verdict {
 		t.judgeCall(call)
 		t.judgeAnswer(call)
 	}
-	for _, apply := range []func(){t.judgeNodes, t.judgeRendezvous, t.judgeRest, t.judgeRank, t.judgeRounds, t.judgeRate, t.judgeUsage} {
+	for _, apply := range []func(){t.judgeNodes, t.judgeRendezvous, t.judgeRest, t.judgeRank, t.judgeRounds, t.judgeRate, t.judgeUsage, t.judgeRevocations} {
 		apply()
+	}
+	if r.Restored != nil {
+		t.judgeRestore(r.Restored)
 	}
 	t.summary = fmt.Sprintf("%d calls, %d jobs, %d scripts and tasks, %d faults. Starts lost to a fault that excuses it: %d",
 		len(r.Calls), len(t.jobs), len(r.Notes), len(r.Faults), t.excusedStarts)

@@ -26,7 +26,7 @@ func (t *trial) judgeQuota(call *record.Call) {
 }
 
 func (t *trial) judgeRefusal(call *record.Call) {
-	if call.Outcome != record.Refused {
+	if call.Outcome != record.Refused || t.revoking(call) {
 		return
 	}
 	allowed, code := call.Op == record.Submit && call.User == record.Quota, "failed_precondition"

@@ -179,10 +179,31 @@ var forgeries = []struct {
 	{tasksDie, func(f *forge) { f.fault(record.Freeze, 106, 112, "a-agent-1"); f.task("a01", 113.1) }},
 	{tasksDie, func(f *forge) { f.fault(record.Freeze, 109.1, 112, "a-agent-1"); f.task("a01", 112) }},
 	{scriptOnce, func(f *forge) { f.ask("flow").Hetjob = true }},
+
+	{notServed, func(f *forge) { f.call(record.Revoke, 200, "leaver"); f.call(record.Queue, 200.1, "").User = "leaver" }},
+	{backedUp, func(f *forge) { after := f.restore(); after.erase(next, 0); after.Calls = after.Calls[:1] }},
+	{backedUp, func(f *forge) { f.restore(); f.try("next").Sent = 106 }},
+	{backedUp, func(f *forge) { f.restore().run(9001, 1, 610, "a09") }},
+	{asItWas, func(f *forge) { f.restore().run(plain, 2, 620, "a01") }},
+	{asItWas, func(f *forge) { f.restore().end(plain).NodeSeconds = 0 }},
+	{runsAgain, func(f *forge) { f.restore().erase(next, 0) }},
+	{runsAgain, func(f *forge) { f.restore().erase(flow, 1) }},
+	{runsAgain, func(f *forge) { f.restore().end(task0).State = record.Pending }},
+	{runsAgain, func(f *forge) { f.restore(); f.ask("next").NoRequeue = true }},
+	{runsAgain, func(f *forge) {
+		after := f.restore()
+		after.erase(flow, 0)
+		f.ask("flow").NoRequeue, after.end(flow).State = true, record.Failed
+	}},
+	{heldAgain, func(f *forge) { f.restore(); f.ask("flow").Held = true }},
+	{heldAgain, func(f *forge) { f.restore().call(record.Release, 611, "").ID, f.ask("flow").Held = flow, true }},
+	{freshIDs, func(f *forge) { f.restore().submit("new", task1, "a") }},
 }
 
 func TestAnHonestRecordBreaksNoRule(t *testing.T) {
-	for r, failures := range Judge(&honest().Record).failures {
+	f := honest()
+	f.restore()
+	for r, failures := range Judge(&f.Record).failures {
 		t.Errorf("%s: %v", r.text, failures)
 	}
 }

@@ -31,6 +31,14 @@ func (p *player) run(who *person, call *record.Call, input, program string, args
 
 // viaCLI makes a call with the tutti command. It submits only plain jobs.
 func (p *player) viaCLI(who *person, call *record.Call) {
+	switch call.Op {
+	case record.Revoke:
+		p.run(who, call, "", p.Tutti, "revoke", call.Name, "--dir", p.keys())
+		return
+	case record.Backup:
+		p.run(who, call, "", p.Tutti, "backup", filepath.Join(p.Out, call.Name), "--dir", p.Site)
+		return
+	}
 	id := fmt.Sprint(call.ID)
 	args := map[string][]string{
 		record.Get: {"show", id}, record.Cancel: {"cancel", id}, record.Queue: {"queue"}, record.Usage: {"usage"},

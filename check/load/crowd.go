@@ -3,21 +3,26 @@ package load
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 
 	"tutti/check/record"
 )
 
-// longQueue is the number of unfinished jobs at which the crowd holds back.
-const longQueue = 130
+const (
+	// The crowd holds back at longQueue unfinished jobs. An outage has no listings, so it also does at longWait submissions with no answer.
+	longQueue = 130
+	longWait  = 200
+
+	distantName = "distant"
+	duetPrefix  = "duet"
+)
 
 // crowd submits random jobs, and changes its mind about some.
 func (p *player) crowd(dice *rand.Rand) {
 	p.every(dice, 0.06, func(dice *rand.Rand, n int) {
-		// Each submission counts until the next listing, or an outage would pile up thousands of them.
-		if p.queued.Load() >= longQueue {
+		if p.queued.Load() >= longQueue || p.unanswered.Load() >= longWait {
 			return
 		}
-		p.queued.Add(1)
 		ask, via := p.invent(dice, fmt.Sprint("j", n))
 		if via != record.Slurm && chance(dice, 30) {
 			hurried := submission(via, ask)
@@ -26,8 +31,9 @@ func (p *player) crowd(dice *rand.Rand) {
 				return
 			}
 		}
+		p.unanswered.Add(1)
 		job := accepted{ask, p.submit(p.me, via, ask)}
-		if job.id == 0 {
+		if p.unanswered.Add(-1); job.id == 0 {
 			return
 		}
 		p.mu.Lock()
@@ -154,7 +160,7 @@ func (p *player) awaitStart(job accepted) {
 			switch {
 			case seen.T != 0:
 				if last, _ := p.announced.Swap(job.id, seen.T); last != seen.T {
-					p.starts.Add(record.Start{At: seen.T, Job: job.id, Clusters: job.Clusters()})
+					p.starts.Add(record.Start{At: seen.T, Job: job.id, Clusters: job.Clusters(), Duet: strings.HasPrefix(job.Name, duetPrefix)})
 				}
 				wait = min(gap, seen.T-record.Now()-0.01)
 			case seen.State == record.Running || record.Finished(seen.State):
@@ -165,13 +171,35 @@ func (p *player) awaitStart(job accepted) {
 	}
 }
 
+// duets submits workflows for faults to split. Few agents have the GPUs that they need, and the second piece would outlast the 30 s.
+// One that waits is soon cancelled, or their long holds would push the crowd's fixed starts beyond the end of the run.
+func (p *player) duets(dice *rand.Rand) {
+	for n := 1; record.Sleep(p.playing, between(dice, 0, 2)); n++ {
+		order := dice.Perm(len(record.Crowd))
+		ask := &record.Ask{Name: fmt.Sprint(duetPrefix, n), Limit: 40, Begin: record.Now() + 4, Fixed: true, Pieces: []record.Piece{
+			{Cluster: record.Crowd[order[0]], Nodes: 1, GPUs: 1, Act: &record.Act{Seconds: 0.5}},
+			{Cluster: record.Crowd[order[1]], Nodes: 1, GPUs: 1, Act: &record.Act{Seconds: 33, Stubborn: true}},
+		}}
+		job := accepted{ask, p.submit(p.me, record.Go, ask)}
+		p.tasks.Go(func() { p.awaitStart(job) })
+		record.Sleep(p.playing, 9)
+		p.tasks.Go(func() {
+			seen := p.call(p.me, about(record.Get, record.Go, job)).Jobs
+			if waits := len(seen) > 0 && (seen[0].State == record.Waiting || seen[0].T > record.Now()); !waits {
+				record.Sleep(p.playing, 35)
+			}
+			p.insist(p.me, about(record.Cancel, record.Go, job))
+		})
+	}
+}
+
 // marathon keeps one workflow running from first to last, on nothing but its leases. Another has holds on every cluster for as long.
 func (p *player) marathon(*rand.Rand) {
 	act := &record.Act{Seconds: (p.For + settling).Seconds()}
 	ask := &record.Ask{Name: "marathon", Limit: act.Seconds + 10, Pieces: []record.Piece{
 		{Cluster: "a", Nodes: 1, Act: act}, {Cluster: "b", Nodes: 1, Act: act},
 	}}
-	distant := &record.Ask{Name: "distant", Limit: 5, Begin: record.Now() + p.For.Seconds() + 60}
+	distant := &record.Ask{Name: distantName, Limit: 5, Begin: record.Now() + p.For.Seconds() + 60}
 	for _, cluster := range record.Crowd {
 		distant.Pieces = append(distant.Pieces, record.Piece{Cluster: cluster, Nodes: 1, Act: &record.Act{}})
 	}

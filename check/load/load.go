@@ -36,12 +36,14 @@ type player struct {
 	calls, starts *record.Log
 	// me owns every script, so that the site needs only one account on its nodes.
 	admin, me, quota, hasty, storm *person
+	leavers                        [3]*person
 
 	// playing ends when the users should stop, and living when they must give up what they have begun.
 	playing, living context.Context
 	tasks           sync.WaitGroup
-	queued          atomic.Int64
-	announced       sync.Map
+	// queued is the length of the last whole listing, and unanswered counts the crowd's submissions that are under way.
+	queued, unanswered atomic.Int64
+	announced          sync.Map
 	// turnedAway holds the hoarder's refused submissions, by name. An earlier try may yet make their jobs.
 	turnedAway sync.Map
 
@@ -58,10 +60,14 @@ type accepted struct {
 // settling is how long the site has to finish its work once the users have stopped.
 const settling = 4 * time.Minute
 
+func newPlayer(config Config) *player {
+	return &player{Config: config, epoch: float64(time.Now().UnixMicro())/1e6 - record.Now()}
+}
+
 // Run plays, waits for all jobs to finish, and reads how they ended.
 func Run(ctx context.Context, config Config) (err error) {
-	p := &player{Config: config, epoch: float64(time.Now().UnixMicro())/1e6 - record.Now()}
-	if err := errors.Join(os.MkdirAll(filepath.Join(p.Out, record.NotesFolder), 0o755), p.openLogs(), p.enrol()); err != nil {
+	p := newPlayer(config)
+	if err := errors.Join(os.MkdirAll(filepath.Join(p.Out, record.NotesFolder), 0o755), p.openLogs(), p.enrol(), p.copyKeys()); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, p.calls.Close(), p.starts.Close()) }()
@@ -78,6 +84,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	for i, role := range []func(*rand.Rand){
 		p.crowd, p.marathon, p.orders, p.drains, p.windows, p.hoard, p.bursts, p.storms, p.polls, p.listings, p.surveys,
+		p.duets, p.revocations, p.backups,
 	} {
 		p.tasks.Go(func() { role(rand.New(rand.NewPCG(p.Seed, uint64(i)))) })
 	}
@@ -112,7 +119,11 @@ func (p *player) enrol() error {
 	if err != nil {
 		return err
 	}
-	for name, who := range map[string]**person{self.Username: &p.me, record.Quota: &p.quota, record.Hasty: &p.hasty, record.Storm: &p.storm} {
+	people := map[string]**person{self.Username: &p.me, record.Quota: &p.quota, record.Hasty: &p.hasty, record.Storm: &p.storm}
+	for i := range p.leavers {
+		people[fmt.Sprint("leaver", i)] = &p.leavers[i]
+	}
+	for name, who := range people {
 		path := filepath.Join(p.Out, name+".pem")
 		if err := tutti("credential", name, "--dir", p.Site, "--out", path); err != nil {
 			return err

@@ -56,6 +56,9 @@ const (
 	Final    = "final" // Get, once all is over
 	Rest     = "rest"  // Status, once all is over
 	Usage    = "usage"
+	Revoke   = "revoke"  // Name is the user
+	Backup   = "backup"  // Name is the file, in the run's folder
+	Restore  = "restore" // likewise
 )
 
 // How a call is made.

@@ -81,7 +81,22 @@ func Read(dir string) (*Record, error) {
 	calls, callsErr := Lines[Call](filepath.Join(dir, CallsFile))
 	notes, notesErr := readNotes(filepath.Join(dir, NotesFolder), known, head.Epoch)
 	faults, faultsErr := readFaults(dir, known)
-	return &Record{calls, notes, faults}, errors.Join(callsErr, notesErr, faultsErr)
+	r := &Record{Calls: calls, Notes: notes, Faults: faults}
+	return r, errors.Join(callsErr, notesErr, faultsErr, r.readRestored(filepath.Join(dir, RestoredFile)))
+}
+
+// readRestored reads the calls that followed a restore, and moves the notes from then on to them.
+func (r *Record) readRestored(path string) error {
+	calls, err := Lines[Call](path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if len(calls) > 0 {
+		later := func(note Note) bool { return note.Start > calls[0].Sent }
+		r.Restored = &Record{Calls: calls, Notes: slices.DeleteFunc(slices.Clone(r.Notes), func(note Note) bool { return !later(note) })}
+		r.Notes = slices.DeleteFunc(r.Notes, later)
+	}
+	return err
 }
 
 // offsets holds what to add to each clock to get the clients'.

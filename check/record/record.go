@@ -6,12 +6,13 @@ package record
 
 // The files of a run's folder.
 const (
-	HeadFile    = "run.json"
-	CallsFile   = "calls.jsonl"
-	StartsFile  = "starts.jsonl"
-	FaultsFile  = "faults.jsonl"
-	OffsetsFile = "offsets.json"
-	NotesFolder = "notes"
+	HeadFile     = "run.json"
+	CallsFile    = "calls.jsonl"
+	RestoredFile = "restored.jsonl"
+	StartsFile   = "starts.jsonl"
+	FaultsFile   = "faults.jsonl"
+	OffsetsFile  = "offsets.json"
+	NotesFolder  = "notes"
 )
 
 // A Record is all that is known of one run, on the clients' clock.
@@ -19,6 +20,8 @@ type Record struct {
 	Calls  []Call
 	Notes  []Note
 	Faults []Fault
+	// Restored is what followed a restore, if there was one. That is its first call.
+	Restored *Record
 }
 
 // A Head names the clients' clock.
@@ -33,6 +36,8 @@ type Start struct {
 	At       float64  `json:"at"`
 	Job      uint64   `json:"job"`
 	Clusters []string `json:"clusters"`
+	// Duet is set if both pieces need GPUs, and the second would run long without the first.
+	Duet bool `json:"duet,omitempty"`
 }
 
 // A Note is what one script, or one task of its step, wrote down about itself.

@@ -99,6 +99,9 @@ func Agents(cluster string) (names []string) {
 	return names
 }
 
+// GPUAgents names the agents that have a cluster's GPUs.
+func GPUAgents(cluster string) []string { return Agents(cluster)[(firstGPUNode-1)/nodesPerAgent:] }
+
 // SiteFile writes the site. address gives that of a group's nth replica, from 0, and
 // agents are dealt round the hosts. A grown site has one more agent in each of the crowd's clusters.
 func SiteFile(address func(group string, n int) string, hosts []string, grown bool) string {

@@ -1,0 +1,37 @@
+package faults
+
+import (
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+
+	"tutti/check/record"
+)
+
+// Restore stops the site, takes it back to the last backup that the users made, and starts it again.
+func (s *Site) Restore(tutti string) (record.Call, error) {
+	calls, err := record.Lines[record.Call](filepath.Join(s.run, record.CallsFile))
+	if err != nil {
+		return record.Call{}, err
+	}
+	restore := record.Call{Op: record.Restore, Via: record.CLI, Outcome: record.OK}
+	for _, call := range calls {
+		if call.Op == record.Backup && call.Outcome == record.OK {
+			restore.Name = call.Name
+		}
+	}
+	for _, p := range s.processes {
+		s.fail(p.end(syscall.SIGTERM))
+	}
+	restore.Sent = record.Now()
+	if said, err := exec.Command(tutti, "restore", filepath.Join(s.run, restore.Name), "--dir", s.Dir).CombinedOutput(); err != nil {
+		return restore, fmt.Errorf("tutti restore: %w: %s", err, said)
+	}
+	restore.Back = record.Now()
+	for _, p := range s.processes {
+		s.fail(p.start(s.fail))
+	}
+	s.awaitReady(record.Groups...)
+	return restore, nil
+}

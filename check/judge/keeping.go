@@ -1,0 +1,118 @@
+package judge
+
+import (
+	"cmp"
+	"slices"
+
+	"tutti/check/record"
+)
+
+var (
+	notServed = newRule(keeping, "a revoked credential is never served")
+	backedUp  = newRule(keeping, "a restore has each job that was acknowledged before the backup, and none from after it")
+	asItWas   = newRule(keeping, "a job that had finished is as it was, and does not run again")
+	runsAgain = newRule(keeping, "a job that had not finished runs again, or fails if it was running with no_requeue")
+	heldAgain = newRule(keeping, "a job that was held waits for its release")
+	freshIDs  = newRule(keeping, "ids after a restore are above all that were given out")
+)
+
+func (t *trial) judgeRevocations() {
+	revoked := map[string]float64{}
+	for _, call := range slices.Backward(t.calls[record.Revoke]) {
+		if call.Outcome == record.OK {
+			revoked[call.Name] = call.Back
+		}
+	}
+	for _, call := range t.all {
+		if at, ok := revoked[call.User]; ok && call.Sent > at {
+			t.check(notServed, call.Outcome != record.OK, "%s was revoked at %.2f, and served by %v at %.2f", call.User, at, call.Groups, call.Sent)
+		}
+	}
+}
+
+// revoking reports whether a call's credential may have been revoked.
+func (t *trial) revoking(call *record.Call) bool {
+	return slices.ContainsFunc(t.calls[record.Revoke], func(revoke *record.Call) bool { return revoke.Name == call.User && revoke.Sent < call.Back })
+}
+
+// A sequel is what a job did after a restore.
+type sequel struct {
+	end     *record.Seen
+	scripts []record.Note
+	// asked has when each operation on it was first sent.
+	asked map[string]float64
+}
+
+// judgeRestore holds what jobs did after a restore against what they were doing during its backup.
+func (t *trial) judgeRestore(after *record.Record) {
+	backups := t.calls[record.Backup]
+	backup := backups[slices.IndexFunc(backups, func(call *record.Call) bool { return call.Name == after.Calls[0].Name })]
+	sequels, highest := map[uint64]*sequel{}, uint64(0)
+	for id := range t.byID {
+		sequels[id], highest = &sequel{asked: map[string]float64{}}, max(highest, id)
+	}
+	for _, call := range slices.Backward(after.Calls) {
+		if call.Op == record.Submit && call.Outcome == record.OK {
+			t.check(freshIDs, call.Jobs[0].ID > highest, "%s is job %d", call.Name, call.Jobs[0].ID)
+		} else if s := sequels[call.ID]; s != nil {
+			if s.asked[call.Op] = call.Sent; call.Op == record.Final && call.Outcome == record.OK {
+				s.end = &call.Jobs[0]
+			}
+		}
+	}
+	for _, note := range after.Notes {
+		s := sequels[note.Job]
+		if t.check(backedUp, s != nil && s.end != nil, "a script of job %d ran", note.Job); s != nil && !note.Task {
+			s.scripts = append(s.scripts, note)
+		}
+	}
+	for _, j := range t.jobs {
+		s := sequels[j.end.ID]
+		if s.end == nil {
+			t.check(backedUp, j.acked > backup.Sent, "%v is gone", j)
+			continue
+		}
+		t.check(backedUp, s.end.Name == j.Name && j.firstSent(record.Submit) < backup.Back, "%v is there, as %s", j, s.end.Name)
+		t.judgeSequel(j, s, span{backup.Sent, backup.Back})
+	}
+}
+
+func (t *trial) judgeSequel(j *job, s *sequel, backup span) {
+	if j.seenFinished < backup.from {
+		// A cancelled job's last attempt is charged a little later.
+		same := s.end.State == j.end.State && s.end.Exit == j.end.Exit && sameT(s.end.Ended, j.end.Ended) &&
+			(s.end.NodeSeconds == j.end.NodeSeconds || j.end.State == record.Cancelled)
+		t.check(asItWas, same && len(s.scripts) == 0, "%v was %s, and is %s after %d more scripts", j, j.end.State, s.end.State, len(s.scripts))
+		return
+	}
+	if (j.Held || j.Tasks == 0 && j.granted(record.Hold) < backup.from) && j.firstSent(record.Release) > backup.to {
+		released := cmp.Or(s.asked[record.Release], never)
+		t.check(heldAgain, !slices.ContainsFunc(s.scripts, func(script record.Note) bool { return script.Start < released }), "%v ran", j)
+	}
+	var agrees bool
+	switch started, running, decided := j.stage(backup); {
+	case decided || s.asked[record.Cancel] != 0 || j.After != "" && s.end.State == record.Cancelled:
+		agrees = true
+	case j.NoRequeue && (running || started && len(s.scripts) == 0):
+		agrees = s.end.State == record.Failed && len(s.scripts) == 0
+	default:
+		agrees = s.end.Ended > backup.to && s.end.State != record.Cancelled &&
+			(len(s.scripts) >= j.scripted() || len(s.scripts) > 0 && s.end.State == record.Failed)
+	}
+	t.check(runsAgain, agrees && record.Finished(s.end.State), "%v is %s after %d more scripts: %s", j, s.end.State, len(s.scripts), s.end.Reason)
+}
+
+// stage says whether a job may have been started by the end of a backup, surely ran all through it, and may have had its end decided.
+func (j *job) stage(backup span) (started, running, decided bool) {
+	started = j.end.Attempts > len(j.attempts) || len(j.attempts) > 0 && j.orderedBy(j.attempts[0], backup.to)
+	decided = j.end.Ended < backup.to+slack || j.firstSent(record.Cancel) < backup.to
+	if len(j.attempts) > 0 {
+		last := j.attempts[len(j.attempts)-1]
+		running = last.from < backup.from
+		decided = decided || last.launch+j.Limit < backup.to+slack || last.scriptsOverBy(backup.to) ||
+			slices.ContainsFunc(last.scripts, func(script *record.Note) bool {
+				return script.Last < backup.to+blur && (script.Exit == nil || *script.Exit != 0) || script.Term != 0 && script.Term < backup.to+blur
+			})
+	}
+	return started, running, decided
+}
