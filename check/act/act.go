@@ -10,6 +10,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -27,8 +28,9 @@ type Part struct {
 	record.Act
 	Notes string `json:"notes"`
 	// Groups is the number of a hetjob's pieces.
-	Groups int  `json:"groups,omitempty"`
-	Task   bool `json:"task,omitempty"`
+	Groups    int  `json:"groups,omitempty"`
+	Task      bool `json:"task,omitempty"`
+	OwnOutput bool `json:"own_output,omitempty"`
 }
 
 // String gives the argument.
@@ -94,6 +96,16 @@ func introduce(part Part) (*record.Log, error) {
 		Clock: clock, Job: uint64(number("TUTTI_JOB_ID")), Attempt: int(number("TUTTI_ATTEMPT")), Piece: int(number("TUTTI_PIECE")),
 		Index: int(number("TUTTI_ARRAY_INDEX")), Nodes: record.Expand(os.Getenv("TUTTI_NODES")),
 		Rendezvous: os.Getenv("TUTTI_RENDEZVOUS"), Launch: number("TUTTI_START"), Start: record.Now(),
+		Port: int(number("TUTTI_PORT")), Leads: strings.FieldsFunc(os.Getenv("TUTTI_LEADS"), func(r rune) bool { return r == ',' }),
+		RestartCount: os.Getenv("SLURM_RESTART_COUNT"),
+	}
+	if part.OwnOutput {
+		output, err := os.Stdout.Stat()
+		if err != nil {
+			return nil, err
+		}
+		note.Output = output.Size()
+		fmt.Println("attempt", note.Attempt)
 	}
 	note.Last = note.Start
 	if part.Task {

@@ -9,6 +9,8 @@ import (
 var (
 	survives  = newRule(durable, "an acknowledged submission is there in the end, under its id")
 	oneByKey  = newRule(durable, "one key makes one job")
+	noClash   = newRule(durable, "a key that has made a job is refused for a different one")
+	firstTime = newRule(ranked, "a job keeps the time at which it was submitted")
 	oneByID   = newRule(durable, "one id names one job")
 	unchanged = newRule(durable, "a try that changed nothing made no job")
 	sticks    = newRule(durable, "an acknowledged cancel sticks")
@@ -26,6 +28,13 @@ func (t *trial) judgeSubmission(o *order) {
 		once = oneBatch
 	}
 	t.check(once, len(o.jobs) <= max(1, o.Tasks), "%s made %d jobs", o.Name, len(o.jobs))
+	for _, clash := range o.calls[record.Clash] {
+		t.check(noClash, clash.Outcome != record.OK, "%s was taken again at %.2f, with another limit", o.Name, clash.Sent)
+	}
+	for _, j := range o.jobs {
+		t.check(firstTime, tries[0].Sent-slack <= j.end.Submitted && j.end.Submitted <= o.acked+slack,
+			"%v was submitted from %.2f to %.2f, and has %.2f", j, tries[0].Sent, o.acked, j.end.Submitted)
+	}
 	for _, try := range tries {
 		if try.Outcome == record.OK {
 			id := try.Jobs[0].ID

@@ -87,7 +87,7 @@ func (t *trial) judgeAttempts(j *job) {
 
 func (t *trial) judgeRequeues(j *job) {
 	// An attempt may have left no note. A workflow's is then a lost appointment.
-	if unseen := j.end.Attempts - len(j.attempts); !j.Workflow() && len(j.attempts) > 0 && j.attempts[0].number > 1 {
+	if unseen := j.end.Attempts - len(j.attempts); !j.Workflow() && len(j.attempts) > 0 && j.triedEarlier() {
 		t.check(requeueOnly, j.late.touch(j.end.Submitted, j.attempts[0].from) || t.notesLost(j, j.end.Submitted), "%v lost %d attempts unseen", j, unseen)
 	}
 	for i, a := range j.attempts {

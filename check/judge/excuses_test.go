@@ -77,3 +77,27 @@ func TestANodeIsFreeIfItsAgentIsSilentUntilTheAttemptIsGivenUp(t *testing.T) {
 		t.Error(failures)
 	}
 }
+
+// The workflow misses T = 110, and is told of a restart at 140.
+func TestOnlyAFaultAfterTheArmingHidesARun(t *testing.T) {
+	for name, test := range map[string]struct {
+		excused  bool
+		from, to float64
+		procs    []string
+	}{
+		"a killed replica":                {false, 109.9, 135, record.Replicas("a")[:1]},
+		"a short outage at T":             {false, 109.9, 115, record.Replicas("a")},
+		"a long outage before the arming": {false, 100, 135, record.Replicas("a")},
+		"an agent before the arming":      {false, 105, 135, []string{"a-agent-1"}},
+		"another cluster's agent":         {false, 109.9, 135, []string{"c-agent-1"}},
+		"a long outage at T":              {true, 109.9, 135, record.Replicas("a")},
+		"an agent at T":                   {true, 109.9, 112, []string{"a-agent-1"}},
+	} {
+		f := honest()
+		f.missStart()
+		f.fault(record.Kill, test.from, test.to, test.procs...)
+		if excused := len(Judge(&f.Record).failures[realRestart]) == 0; excused != test.excused {
+			t.Errorf("%s: excused is %v", name, excused)
+		}
+	}
+}

@@ -68,8 +68,11 @@ func (f *forge) run(id uint64, attempt int, start float64, nodes ...string) {
 	for piece, node := range nodes {
 		f.Notes = append(f.Notes, record.Note{
 			Job: id, Attempt: attempt, Piece: piece, Nodes: []string{node}, Rendezvous: fmt.Sprint(id, attempt),
-			Launch: start, Start: start, Progress: record.Progress{Last: start + 2, Exit: new(0)},
+			Port: 20000, Leads: nodes, Launch: start, Start: start, Progress: record.Progress{Last: start + 2, Exit: new(0)},
 		})
+		if attempt > 1 {
+			f.Notes[len(f.Notes)-1].RestartCount = fmt.Sprint(attempt - 1)
+		}
 	}
 }
 

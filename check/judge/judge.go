@@ -21,6 +21,8 @@ const (
 	slack = 0.5
 	// blur is how far the machines' clocks may be from each other, once their offsets are added.
 	blur = 0.1
+	// rounding is how far two figures for one start may differ. Scripts are told it to the millisecond.
+	rounding = 0.002
 )
 
 // A rule is one way of holding the record against a promise.
@@ -42,6 +44,7 @@ const (
 	truthful     = "5. True answers"
 	appointments = "Appointments"
 	scripts      = "Scripts"
+	restarted    = "Restarts"
 	arrays       = "Arrays and dependencies"
 	holds        = "Holds and no_requeue"
 	upkeep       = "Drains and windows"
@@ -52,7 +55,9 @@ const (
 	keeping      = "Revocation and restore"
 )
 
-var promises = []string{together, exclusive, durable, ranked, truthful, appointments, scripts, arrays, holds, upkeep, limits, history, slurm, steps, keeping}
+var promises = []string{
+	together, exclusive, durable, ranked, truthful, appointments, scripts, restarted, arrays, holds, upkeep, limits, history, slurm, steps, keeping,
+}
 
 // A Verdict counts each rule's checks, and describes its failures.
 type Verdict struct {
@@ -88,7 +93,7 @@ func Judge(r *record.Record) *Verdict {
 	for _, j := range t.jobs {
 		for _, apply := range []func(*job){
 			t.judgeStarts, t.judgePartners, t.judgeAttempts, t.judgeRequeues, t.judgeAppointments, t.judgeEnd,
-			t.judgeScripts, t.judgeSteps, t.judgeHolds, t.judgeDependency, t.judgeUpkeep, t.judgeCharge,
+			t.judgeScripts, t.judgeRestarts, t.judgeSteps, t.judgeHolds, t.judgeDependency, t.judgeUpkeep, t.judgeCharge,
 		} {
 			apply(j)
 		}

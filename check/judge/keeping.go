@@ -64,6 +64,7 @@ func (t *trial) judgeRestore(after *record.Record) {
 		s := sequels[note.Job]
 		if t.check(backedUp, s != nil && s.end != nil, "a script of job %d ran", note.Job); s != nil && !note.Task {
 			s.scripts = append(s.scripts, note)
+			t.check(allRestart, note.Attempt > 1, "job %d was told of no restart", note.Job)
 		}
 	}
 	for _, j := range t.jobs {

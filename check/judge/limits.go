@@ -33,6 +33,8 @@ func (t *trial) judgeRefusal(call *record.Call) {
 	switch call.Op {
 	case record.Hold, record.Release:
 		allowed = !slices.ContainsFunc(t.orders[call.Name].jobs, func(j *job) bool { return !j.tooLateFor(call) })
+	case record.Clash:
+		allowed, code = true, "invalid_argument"
 	case record.Book:
 		allowed, code = call.Back > call.Until-slack, "invalid_argument"
 	}

@@ -14,7 +14,7 @@ var (
 // plain reports whether a job was in the queue from its submission to its first attempt.
 func (j *job) plain() bool {
 	return !j.Workflow() && j.Tasks == 0 && !j.Held && j.After == "" && j.Begin == 0 &&
-		len(j.calls[record.Hold])+len(j.calls[record.Priority]) == 0 && len(j.attempts) > 0 && j.attempts[0].number == 1
+		len(j.calls[record.Hold])+len(j.calls[record.Priority]) == 0 && len(j.attempts) > 0 && !j.triedEarlier()
 }
 
 func (t *trial) judgeRank() {

@@ -35,12 +35,14 @@ var forgeries = []struct {
 	{survives, func(f *forge) { f.try("plain").Jobs[0].ID = 9001 }},
 	{oneByKey, func(f *forge) { f.finish("plain", 9001, 130, "a01") }},
 	{oneByID, func(f *forge) { f.see(101, plain, record.Running).Name = "next" }},
+	{noClash, func(f *forge) { f.call(record.Clash, 90, "plain") }},
 	{unchanged, func(f *forge) { f.try("plain").Outcome = record.Unavailable }},
 	{unchanged, func(f *forge) { f.call(record.Submit, 90, "plain").Outcome = record.Refused }},
 	{sticks, func(f *forge) { f.call(record.Cancel, 95, "plain"); f.see(96, plain, record.Pending) }},
 
 	{noOvertaking, func(f *forge) { f.ask("next").Priority = 1 }},
 	{noOvertaking, func(f *forge) { f.note(plain).Launch = 105 }},
+	{firstTime, func(f *forge) { f.end(plain).Submitted = 99 }},
 	{inPlace, func(f *forge) { f.ask("plain").Round, f.ask("plain").Place, f.ask("next").Round = 1, 2, 1 }},
 
 	{found, func(f *forge) { f.call(record.Get, 90, "plain").Code = "not_found" }},
@@ -92,6 +94,9 @@ var forgeries = []struct {
 
 	{requeueOnly, func(f *forge) { f.note(plain).Exit = nil; f.run(plain, 2, 130, "a01") }},
 	{requeueOnly, func(f *forge) { f.note(plain).Attempt = 2 }},
+	{requeueOnly, func(f *forge) {
+		f.end(plain).History = []record.Event{{At: 99, Text: "requeued: it could not be started"}}
+	}},
 	{rightNodes, func(f *forge) { f.ask("plain").Pieces[0].GPUs = 1 }},
 	{rightNodes, func(f *forge) { f.ask("plain").Pieces[0].Nodes = 2 }},
 	{notBefore, func(f *forge) { f.ask("plain").Begin = 101 }},
@@ -99,6 +104,20 @@ var forgeries = []struct {
 	{stops, func(f *forge) { f.call(record.Cancel, 94, "plain") }},
 	{freshWord, func(f *forge) { f.note(flow).Rendezvous = "other" }},
 	{freshWord, func(f *forge) { f.note(next).Rendezvous = f.note(plain).Rendezvous }},
+	{meeting, func(f *forge) { f.note(flow).Port++ }},
+	{meeting, func(f *forge) { f.note(flow).Leads = f.note(plain).Leads }},
+	{warned, func(f *forge) { f.note(plain).Exit = nil }},
+	{warned, func(f *forge) {
+		f.ask("plain").Pieces[0].Act, f.note(plain).Progress = &record.Act{Seconds: 9, Stubborn: true}, record.Progress{Term: 100, Last: 103.9}
+	}},
+
+	{realRestart, (*forge).missStart},
+	{realRestart, func(f *forge) { f.fault(record.Kill, 99, 100, "a-replica-1"); f.note(plain).Attempt = 2 }},
+	{oneCount, func(f *forge) { f.note(plain).RestartCount = "0" }},
+	{oneCount, func(f *forge) { f.end(plain).Attempts = 2 }},
+	{ownOutput, func(f *forge) { f.ask("plain").OwnOutput, f.note(plain).Output = true, 6 }},
+	{ownOutput, func(f *forge) { f.ask("plain").OwnOutput = true; f.run(plain, 2, 130, "a01") }},
+	{allRestart, func(f *forge) { f.restore().note(next).Attempt = 1 }},
 
 	{wholeArray, func(f *forge) { f.ask("array").Tasks = 3 }},
 	{wholeArray, func(f *forge) { f.note(task1).Index = 0 }},

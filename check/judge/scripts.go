@@ -11,6 +11,7 @@ var (
 	rightNodes  = newRule(scripts, "a script has the cluster, number and kind of nodes that it asked for")
 	notBefore   = newRule(scripts, "no job starts before its begin time")
 	withinLimit = newRule(scripts, "a script is dead once its limit and grace are over")
+	warned      = newRule(scripts, "a script that is stopped gets SIGTERM, and 5 s before SIGKILL")
 	stops       = newRule(scripts, "a cancelled job starts nothing new, and is dead within 30 s of when it can be told")
 )
 
@@ -33,8 +34,23 @@ func (t *trial) judgeScripts(j *job) {
 			t.check(rightNodes, fit && len(slices.Compact(slices.Sorted(slices.Values(script.Nodes)))) == piece.Nodes, "%v ran on %v", j, script.Nodes)
 			t.check(withinLimit, script.Last <= t.during(frozen, agentOf(script)).told(script.Start+j.Limit)+grace+1 ||
 				t.during(frozen, agentOf(script)).touch(script.Start+j.Limit, script.Last), "%v ran from %.2f to %.2f", j, script.Start, script.Last)
+			t.judgeGrace(j, script, piece.Act)
 		}
 	}
+}
+
+// judgeGrace allows a second for the signal to be noted, and for the last heartbeat.
+func (t *trial) judgeGrace(j *job, script *record.Note, act *record.Act) {
+	agent := agentOf(script)
+	if script.Exit != nil || act == nil || t.during(unnoted, agent).touch(script.Start, script.Start) ||
+		union(t.during(lost, agent), t.during(frozen, agent)).touch(script.Last-grace, script.Last+1) {
+		return
+	}
+	due := script.Term
+	if act.Stubborn {
+		due = min(script.Term+grace, script.Start+act.Seconds)
+	}
+	t.check(warned, script.Term != 0 && script.Last >= due-1, "%v had SIGTERM at %.2f, and lived until %.2f", j, script.Term, script.Last)
 }
 
 func (t *trial) judgeEnd(j *job) {

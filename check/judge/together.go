@@ -14,10 +14,11 @@ var (
 	holdsGo   = newRule(together, "a cluster that has lost the parent for 30 s holds nothing")
 	idle      = newRule(together, "in the end no node is held, busy or down")
 	freshWord = newRule(scripts, "the pieces of an attempt share a rendezvous that no other has")
+	meeting   = newRule(scripts, "the pieces of an attempt are told one port from 20000 to 31999, and a lead for each piece")
 )
 
-// sameT reports whether two figures are one start. Scripts are told it to the millisecond.
-func sameT(a, b float64) bool { return math.Abs(a-b) < 0.002 }
+// sameT reports whether two figures are one start.
+func sameT(a, b float64) bool { return math.Abs(a-b) < rounding }
 
 func (t *trial) judgeStarts(j *job) {
 	if !j.Workflow() {
@@ -85,6 +86,8 @@ func (t *trial) judgeRendezvous() {
 				word, user := script.Rendezvous, users[script.Rendezvous]
 				t.check(freshWord, word != "" && word == a.scripts[0].Rendezvous && (user == nil || user == a), "%v attempt %d has %q", j, a.number, word)
 				users[word] = a
+				t.check(meeting, script.Port == a.scripts[0].Port && 20000 <= script.Port && script.Port <= 31999 && len(script.Leads) == len(j.Pieces),
+					"%v piece %d was told port %d and the leads %v", j, script.Piece, script.Port, script.Leads)
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package load
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"strings"
 
 	"tutti/check/record"
@@ -42,6 +43,9 @@ func (p *player) crowd(dice *rand.Rand) {
 		p.meddle(dice, job)
 		if via != record.Slurm && chance(dice, 15) && record.Sleep(p.playing, between(dice, 0, 20)) {
 			p.call(p.me, submission(via, ask))
+			clash := submission(record.Go, ask)
+			clash.Op = record.Clash
+			p.call(p.me, clash)
 		}
 	})
 }
@@ -104,6 +108,9 @@ func (p *player) invent(dice *rand.Rand, name string) (*record.Ask, string) {
 	ask.Held = chance(dice, 4)
 	if before, ok := p.someJob(dice, 30); ok && chance(dice, 12) {
 		ask.After, ask.AfterID, ask.AfterKind = before.Name, before.id, pick(dice, "ok", "any", "any", "notok")
+	}
+	if ask.OwnOutput = !ask.Workflow() && ask.Tasks == 0; ask.OwnOutput {
+		_ = os.WriteFile(p.ownOutput(ask), []byte("stale\n"), 0o644) // The folder may be only on other machines.
 	}
 	return ask, pick(dice, record.Go, record.Go, record.HTTPS)
 }

@@ -42,6 +42,10 @@ func (p *player) askGo(ctx context.Context, c *client.Client, call *record.Call)
 	switch call.Op {
 	case record.Submit:
 		return one(c.Submit(ctx, p.spec(call.Ask)))
+	case record.Clash:
+		spec := p.spec(call.Ask)
+		spec.Limit++
+		return one(c.Submit(ctx, spec))
 	case record.Get:
 		job, err := c.Get(ctx, call.ID)
 		return one(job.GetSummary(), err)
@@ -101,6 +105,9 @@ func (p *player) spec(ask *record.Ask) *tuttiv1.JobSpec {
 		if piece.Act != nil {
 			sent.Script = &tuttiv1.Script{Text: p.command(ask, piece), Dir: "/", Output: p.output(), Append: true}
 		}
+		if ask.OwnOutput {
+			sent.Script.Output, sent.Script.Append, sent.Script.Patterns = p.ownOutput(ask), false, true // Patterns make its folder.
+		}
 		spec.Pieces = append(spec.Pieces, sent)
 	}
 	return spec
@@ -108,7 +115,7 @@ func (p *player) spec(ask *record.Ask) *tuttiv1.JobSpec {
 
 // command is a piece's script.
 func (p *player) command(ask *record.Ask, piece record.Piece) string {
-	part := act.Part{Act: *piece.Act, Notes: p.Notes}
+	part := act.Part{Act: *piece.Act, Notes: p.Notes, OwnOutput: ask.OwnOutput}
 	if ask.Hetjob {
 		part.Groups = len(ask.Pieces)
 	}
@@ -117,6 +124,8 @@ func (p *player) command(ask *record.Ask, piece record.Piece) string {
 
 // output is where all of a machine's scripts write their complaints.
 func (p *player) output() string { return filepath.Clean(p.Notes) + ".out" }
+
+func (p *player) ownOutput(ask *record.Ask) string { return filepath.Join(p.Notes, ask.Name+".out") }
 
 func (p *player) seen(jobs ...*tuttiv1.Summary) (all []record.Seen) {
 	for _, job := range jobs {
@@ -145,7 +154,8 @@ func (p *player) local(unix float64) float64 {
 func (p *player) detail(job *tuttiv1.Job) *record.Detail {
 	summary := job.GetSummary()
 	detail := &record.Detail{
-		Index: int(summary.GetArrayIndex()), Attempts: int(job.GetAttempt()), Exit: int(job.GetExitCode()), Reason: summary.GetReason(),
+		Index: int(summary.GetArrayIndex()), Attempts: int(job.GetAttempt()), FalseStarts: int(job.GetFalseStarts()),
+		Exit: int(job.GetExitCode()), Reason: summary.GetReason(),
 		Submitted: p.local(summary.GetSubmitted()), Ended: p.local(job.GetEnded()), NodeSeconds: summary.GetNodeSeconds(),
 	}
 	for _, event := range job.GetHistory() {

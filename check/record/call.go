@@ -41,6 +41,7 @@ type Call struct {
 // What a call asks for.
 const (
 	Submit   = "submit"
+	Clash    = "clash" // Submit, with the key of a job that was taken and another limit
 	Get      = "get"
 	Queue    = "queue" // the unfinished jobs
 	All      = "all"   // the queue and the history
@@ -106,6 +107,8 @@ type Ask struct {
 	Held      bool    `json:"held,omitempty"`
 	NoRequeue bool    `json:"no_requeue,omitempty"`
 	Hetjob    bool    `json:"hetjob,omitempty"`
+	// OwnOutput gives the script a file of its own, which is not empty beforehand and is not opened to append.
+	OwnOutput bool `json:"own_output,omitempty"`
 	// Tasks makes an array with indices from 0.
 	Tasks    int `json:"tasks,omitempty"`
 	Throttle int `json:"throttle,omitempty"`
@@ -173,6 +176,7 @@ type Seen struct {
 type Detail struct {
 	Index       int     `json:"index"`
 	Attempts    int     `json:"attempts"`
+	FalseStarts int     `json:"false_starts,omitempty"`
 	Exit        int     `json:"exit"`
 	Reason      string  `json:"reason"`
 	Submitted   float64 `json:"submitted"`

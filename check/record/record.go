@@ -51,6 +51,11 @@ type Note struct {
 	Rank       int      `json:"rank,omitempty"`
 	Nodes      []string `json:"nodes"`
 	Rendezvous string   `json:"rendezvous,omitempty"`
+	Port       int      `json:"port,omitempty"`
+	Leads      []string `json:"leads,omitempty"`
+	// RestartCount is SLURM_RESTART_COUNT, and Output the size that standard output had at the start.
+	RestartCount string `json:"restart_count,omitempty"`
+	Output       int64  `json:"output,omitempty"`
 	// Launch is TUTTI_START. In a note's file it is a Unix time.
 	Launch float64 `json:"launch"`
 	Start  float64 `json:"start"`
