@@ -54,10 +54,17 @@ func (t *trial) judgeAppointments(j *job) {
 // excused reports whether the manual allows a promise to be lost at some time.
 func (t *trial) excused(j *job, promise record.Event, lostAt float64) bool {
 	atT := lostAt >= promise.T-arming-slack
-	return j.withdrawn(promise, lostAt) || t.notesLost(j, promise.T) ||
+	return j.withdrawn(promise, lostAt) || t.notesLost(j, promise.T) || t.noGPUs(j, lostAt) ||
 		atT && (j.cut.touch(promise.T-arming, promise.T+window) || t.newlyFailing(j, promise.T-arming, promise.T+window)) ||
 		t.newlyFailing(j, lostAt-1, lostAt+slack) ||
 		j.cut.longer(linkLease).touch(lostAt, lostAt)
+}
+
+// noGPUs reports whether a job needs GPUs on a cluster, and every agent that has them is out. No node can then fill its hold.
+func (t *trial) noGPUs(j *job, at float64) bool {
+	return slices.ContainsFunc(j.Pieces, func(piece record.Piece) bool {
+		return piece.GPUs > 0 && !slices.ContainsFunc(record.GPUAgents(piece.Cluster), func(agent string) bool { return !t.during(out, agent).touch(at, at) })
+	})
 }
 
 // newlyFailing reports whether an agent of a job's clusters was failing at some time, unless it had long been gone. Its nodes can then be replaced.

@@ -44,6 +44,22 @@ func TestOnlyStatedExcusesCoverALostStart(t *testing.T) {
 	}
 }
 
+func TestAgentsThatAreLongGoneCoverALostStartOnlyIfNoOtherWillDo(t *testing.T) {
+	for _, test := range []struct {
+		gpus    int
+		gone    []string
+		excused bool
+	}{{1, record.GPUAgents("a"), true}, {0, record.GPUAgents("a"), false}, {1, record.GPUAgents("a")[:1], false}, {1, record.GPUAgents("b"), false}} {
+		f := honest()
+		f.missStart()
+		f.ask("flow").Pieces[0].GPUs = test.gpus
+		f.fault(record.Kill, 90, 115, test.gone...)
+		if excused := len(Judge(&f.Record).failures[kept]) == 0; excused != test.excused {
+			t.Errorf("%d GPUs, without %v: excused is %v", test.gpus, test.gone, excused)
+		}
+	}
+}
+
 func TestOnlyAFailedNodeCoversARequeue(t *testing.T) {
 	for _, test := range []struct {
 		kind, agent string
