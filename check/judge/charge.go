@@ -67,7 +67,7 @@ func (t *trial) surelyUsed(j *job, a *attempt, piece int) (sum float64) {
 		}
 		for _, node := range note.Nodes {
 			if note.Piece == piece {
-				used[node] = max(used[node], t.chargedUntil(j, a, node, life)-life.from-leeway)
+				used[node] = max(used[node], t.chargedUntil(j, a, node, life, note.Term != 0)-life.from-leeway)
 			}
 		}
 	}
@@ -77,13 +77,22 @@ func (t *trial) surelyUsed(j *job, a *attempt, piece int) (sum float64) {
 	return sum
 }
 
-// chargedUntil is the end of a process's life, unless a node's agent fell silent during it, and either forgot it or
-// said nothing until the attempt was given up for dead. That silence may be counted from 90 s early.
-func (t *trial) chargedUntil(j *job, a *attempt, node string, life span) float64 {
-	_, agent, _ := record.Locate(node)
+// chargedUntil is the end of a process's life, unless a node's agent fell silent before it could tell of that end, and either
+// forgot it or said nothing until the attempt was given up for dead. That silence may be counted from 90 s early.
+func (t *trial) chargedUntil(j *job, a *attempt, node string, life span, stopped bool) float64 {
+	cluster, agent, _ := record.Locate(node)
 	dead := a.launch + j.Limit + grace
 	if j.Workflow() {
 		dead = min(dead, a.launch+firstLease+grace)
+	}
+	// A process's lease lasted until its SIGTERM, or else to its end, and its grace after that.
+	if dead = max(dead, life.to+1); !stopped {
+		dead = max(dead, life.to+grace)
+	}
+	// An attempt that was run again, or failed in its stead, may have ended unheard.
+	told := life.to + blur
+	if a != j.attempts[len(j.attempts)-1] || j.NoRequeue && j.end.State == record.Failed {
+		told = t.during(out, cluster).deadline(life.to, 1+t.lateness(cluster, life.to))
 	}
 	for _, silence := range t.during(out, agent) {
 		forgot := slices.ContainsFunc(t.faults, func(fault record.Fault) bool {
@@ -92,7 +101,7 @@ func (t *trial) chargedUntil(j *job, a *attempt, node string, life span) float64
 		})
 		givenUp := dead <= silence.to && life.from <= silence.to-recovery && (j.firstSent(record.Cancel) < silence.to ||
 			slices.ContainsFunc(j.end.History, func(event record.Event) bool { return dead-slack <= event.At && event.At <= silence.to }))
-		if silence.from <= life.to+blur && (forgot || givenUp) {
+		if forgot && silence.from <= told || givenUp && silence.from <= life.to+blur {
 			return silence.from - 90
 		}
 	}

@@ -117,3 +117,12 @@ func TestOnlyAFaultAfterTheArmingHidesARun(t *testing.T) {
 		}
 	}
 }
+
+func TestARunIsFreeIfItsAgentForgetsItBeforeItCanTellOfTheEnd(t *testing.T) {
+	f := honest()
+	f.fault(record.Wipe, 102.5, 103, "a-agent-1")
+	f.run(plain, 2, 130, "a01")
+	if failures := Judge(&f.Record).failures[notUnder]; len(failures) > 0 {
+		t.Error(failures)
+	}
+}

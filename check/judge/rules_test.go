@@ -154,6 +154,13 @@ var forgeries = []struct {
 	{notUnder, func(f *forge) { f.fault(record.Power, 95, 99, "a-agent-1"); f.end(plain).NodeSeconds = 1 }},
 	{notUnder, func(f *forge) { f.writeOff(109, 130) }},
 	{notUnder, func(f *forge) { f.writeOff(113, 140) }},
+	{notUnder, func(f *forge) {
+		f.fault(record.Pause, 149, 150.4, "a-agent-1")
+		f.Notes[2].Last, f.Notes[3].Last = 150, 150
+		f.end(flow).History[2].At, f.end(flow).Ended, f.end(flow).NodeSeconds = 150.5, 150.5, 40
+	}},
+	{notUnder, func(f *forge) { f.fault(record.Wipe, 102.5, 103, "a-agent-1"); f.end(plain).NodeSeconds = 0 }},
+	{notUnder, func(f *forge) { f.fault(record.Wipe, 103.1, 104, "a-agent-1"); f.run(plain, 2, 130, "a01") }},
 	{notOver, func(f *forge) { f.end(plain).NodeSeconds = 3.1 }},
 	{notOver, func(f *forge) {
 		f.fault(record.Cut, 90, 110, "a-replica-1").Others = []string{record.Clients}
