@@ -119,14 +119,6 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		g.refuse(w, r, connect.NewError(connect.CodePermissionDenied, "a monitor's credential can only read health and metrics"))
 		return
 	}
-	// A follower only passes calls on, and the leader counts them.
-	if latency := g.metrics.byPath[r.URL.Path]; latency != nil && int(g.leader.Load()) == g.credential.Addr.Replica {
-		if limit := g.policy.MaxRate(caller.User, caller.Admin); limit > 0 && !g.rates.Allow(caller.User, limit) {
-			g.putOff(w, r, byRate, tooFast(caller.User, limit))
-			return
-		}
-		defer func(began time.Time) { latency.Observe(time.Since(began).Seconds()) }(time.Now())
-	}
 	size := r.ContentLength
 	if size > endpoint.MaxRequestBytes {
 		g.refuse(w, r, connect.Errorf(connect.CodeResourceExhausted,
@@ -146,9 +138,21 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	v := &visit{caller: caller, over: over}
 	r = r.WithContext(context.WithValue(r.Context(), visitKey{}, v))
 	if relayed || !g.relay(w, r) {
-		w.Header().Set(endpoint.ClustersHeader, strconv.Itoa(len(g.credential.Schedulers)-1))
-		g.mux.ServeHTTP(w, r)
+		g.serveHere(w, r, caller)
 	}
+}
+
+// serveHere serves a request that is not passed on. Only a leader counts calls.
+func (g *Gateway) serveHere(w http.ResponseWriter, r *http.Request, caller pki.Identity) {
+	if latency := g.metrics.byPath[r.URL.Path]; latency != nil && int(g.leader.Load()) == g.credential.Addr.Replica {
+		if limit := g.policy.MaxRate(caller.User, caller.Admin); limit > 0 && !g.rates.Allow(caller.User, limit) {
+			g.putOff(w, r, byRate, tooFast(caller.User, limit))
+			return
+		}
+		defer func(began time.Time) { latency.Observe(time.Since(began).Seconds()) }(time.Now())
+	}
+	w.Header().Set(endpoint.ClustersHeader, strconv.Itoa(len(g.credential.Schedulers)-1))
+	g.mux.ServeHTTP(w, r)
 }
 
 // authenticate returns the user behind a request, and whether another replica of

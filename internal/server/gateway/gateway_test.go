@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -43,6 +44,7 @@ type group struct {
 	t         *testing.T
 	authority *pki.Authority
 	replicas  []*pki.Credential
+	gateways  []*gateway.Gateway
 }
 
 // newGroup has the leader's loop call serve. The follower names the leader.
@@ -62,7 +64,7 @@ func newGroup(t *testing.T, serve func(*core.Call)) *group {
 			}
 		})
 		api.SetState(1, true)
-		g.replicas = append(g.replicas, credential)
+		g.replicas, g.gateways = append(g.replicas, credential), append(g.gateways, api)
 		go loop(t.Context(), api, wake, serve)
 		servers[i].Config.Handler, servers[i].TLS, servers[i].EnableHTTP2 = api, credential.ServerTLS(), true
 		servers[i].StartTLS()
@@ -363,6 +365,29 @@ func TestARateLimitPutsOffOnlyItsUser(t *testing.T) {
 	}
 	if _, err := other.Status(t.Context(), &tuttiv1.StatusRequest{}); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestCallsThatWaitedForAnElectionCountAgainstTheRate(t *testing.T) {
+	const calls, rate = 40, 2
+	g := newGroup(t, tellCaller)
+	g.gateways[0].SetState(0, true)
+	slow := g.client(g.user("slow", true), 1)
+	var served atomic.Int32
+	var all sync.WaitGroup
+	for range calls {
+		all.Go(func() {
+			if _, err := slow.Status(t.Context(), &tuttiv1.StatusRequest{}); err == nil {
+				served.Add(1)
+			}
+		})
+	}
+	time.Sleep(200 * time.Millisecond)
+	elected := time.Now()
+	g.gateways[0].SetState(1, true)
+	all.Wait()
+	if most := rate * (1 + time.Since(elected).Seconds()); served.Load() == 0 || float64(served.Load()) > most {
+		t.Errorf("%d calls were served, and the limit allows %.1f", served.Load(), most)
 	}
 }
 
