@@ -25,7 +25,8 @@ type Limits struct {
 	// Line, if set, bounds one user's waiting requests. Where each takes long, a long
 	// line would be served just as its callers gave up.
 	Line int
-	// Burst takes the place of Line until the first in line has waited for Brief.
+	// Burst takes the place of Line until the queue is narrowed, and the first in line has
+	// waited for Brief. A line of cheap calls that has stalled will soon be empty.
 	Burst int
 	Brief time.Duration
 	// Patience is how long a request may wait for its first call to be taken.
@@ -67,6 +68,7 @@ type Queue struct {
 	// Running and PerUser count width times over, until wideUntil.
 	width     int
 	wideUntil time.Time
+	narrowed  bool
 }
 
 // New returns a queue that calls wake, which must not block, whenever Take may
@@ -106,18 +108,25 @@ func (q *Queue) full(l *line) bool {
 	if q.limits.Line == 0 || len(l.requests) < q.limits.Line {
 		return false
 	}
-	return len(l.requests) >= q.limits.Burst || time.Since(l.requests[0].arrived) >= q.limits.Brief
+	return len(l.requests) >= q.limits.Burst || q.narrowed && time.Since(l.requests[0].arrived) >= q.limits.Brief
 }
 
 // Widen lets width times as many calls run, for a while in which they are known to be
-// cheap. It replaces any earlier widening.
+// cheap. It replaces any earlier Widen or Narrow.
 func (q *Queue) Widen(width int, while time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.width, q.wideUntil = width, time.Now().Add(while)
+	q.width, q.wideUntil, q.narrowed = width, time.Now().Add(while), false
 	if q.waiting > 0 {
 		q.wake()
 	}
+}
+
+// Narrow says that calls are costly, until the next Widen.
+func (q *Queue) Narrow() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.wideUntil, q.narrowed = time.Time{}, true
 }
 
 // shedBusiest sheds the newest request of the user with the most work, and

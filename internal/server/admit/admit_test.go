@@ -197,6 +197,7 @@ func TestBudgetLeavesRoomForOthers(t *testing.T) {
 func TestBurstWaitsWhileItsLineMoves(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(Limits{Running: 100, PerUser: 100, Waiting: 100, Line: 2, Burst: 4, Brief: time.Second})
+		r.Narrow()
 		for _, user := range "aaaaabb" {
 			r.add(t.Context(), string(user), 1)
 		}
@@ -207,6 +208,25 @@ func TestBurstWaitsWhileItsLineMoves(t *testing.T) {
 		}
 		r.expect(t, 100, "ababaa")
 	})
+}
+
+func TestAStalledLineOfCheapCallsStillTakesABurst(t *testing.T) {
+	for name, learn := range map[string]func(*Queue){
+		"nothing is known": func(*Queue) {},
+		"they were cheap":  func(q *Queue) { q.Narrow(); q.Widen(2, time.Millisecond) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(Limits{Running: 100, PerUser: 100, Waiting: 100, Line: 2, Burst: 4, Brief: time.Millisecond})
+			learn(r.Queue)
+			for range 5 {
+				r.add(t.Context(), "a", 1)
+				time.Sleep(time.Millisecond)
+			}
+			if len(r.shed) != 1 {
+				t.Errorf("%s, and %d of 5 were shed", name, len(r.shed))
+			}
+		})
+	}
 }
 
 func TestWideningEnds(t *testing.T) {

@@ -111,7 +111,7 @@ func (s service) List(ctx context.Context, r *tuttiv1.ListRequest) (*tuttiv1.Lis
 	response, err := one[*tuttiv1.ListResponse](ctx, s.Gateway, l, r.User, r)
 	if len(response.GetJobs()) > longListing {
 		s.longListings.Store(r.User, nil)
-		s.lanes.listings.Widen(1, 0)
+		s.lanes.listings.Narrow()
 	} else if err == nil {
 		s.longListings.Delete(r.User)
 		if r.User == "" {
