@@ -147,6 +147,8 @@ func (c *Child) Advance() core.Time {
 	if c.fleet.Settled() {
 		c.planIfDue(now)
 		c.refreshForecast(now)
+	} else {
+		c.forgoForecast(now)
 	}
 	next := c.fleet.Advance()
 	c.sendReports()

@@ -41,16 +41,16 @@ func (c *Child) withEstimates(entries []*entry, use func(outlook)) {
 		if o.forecast.has(e) {
 			continue
 		}
-		// A rough estimate takes no account of admin priority.
-		if o.forecast == nil && c.jobs.count <= longQueue || len(o.rough) == maxRough || e.Priority != 0 {
-			c.forecaster.waiting = append(c.forecaster.waiting, func(f *forecast) { use(outlook{now: f.at, forecast: f}) })
+		// A rough estimate takes no account of admin priority, or of agents that have yet to report.
+		if o.forecast == nil && (c.jobs.count <= longQueue || !c.fleet.Settled()) || len(o.rough) == maxRough || e.Priority != 0 {
+			c.forecaster.waiting = append(c.forecaster.waiting, use)
 			return
 		}
 		start, reason := c.roughEstimate(e)
 		o.rough[e.ID] = estimate{start, reason}
 	}
 	if f := &c.forecaster; o.forecast == nil && !f.running && len(f.waiting) == 0 {
-		f.waiting = append(f.waiting, func(*forecast) {})
+		f.waiting = append(f.waiting, func(outlook) {})
 	}
 	use(o)
 }

@@ -17,6 +17,8 @@ const (
 	smallQueue   = 1000
 	refreshEvery = 500 * time.Millisecond
 	interestFor  = 30 * time.Second
+	// settlePatience is how long after a leader starts questions wait for its agents.
+	settlePatience = 400 * time.Millisecond
 )
 
 // A forecast is a plan of the whole queue. It is made in the background, and
@@ -51,8 +53,10 @@ type forecaster struct {
 	running bool
 	asked   core.Time
 	// waiting wants a forecast that begins after now.
-	waiting []func(*forecast)
-	timer   timers.Timer
+	waiting []func(outlook)
+	// patienceEnds is when they go without, if agents are still awaited.
+	patienceEnds core.Time
+	timer        timers.Timer
 }
 
 // usableForecast returns the latest forecast, if it is recent enough to show.
@@ -94,9 +98,23 @@ func (c *Child) refreshForecast(now core.Time) {
 		f.latest, f.running = next, false
 		f.period = max(refreshEvery, 5*c.env.Now().Sub(now))
 		for _, use := range waiting {
-			use(next)
+			use(outlook{now: next.at, forecast: next})
 		}
 	})
+}
+
+// forgoForecast stands for refreshForecast while it is not known which nodes are up.
+func (c *Child) forgoForecast(now core.Time) {
+	f := &c.forecaster
+	if now < f.patienceEnds {
+		c.timers.Set(&f.timer, f.patienceEnds, func() {})
+		return
+	}
+	waiting := f.waiting
+	f.waiting = nil
+	for _, use := range waiting {
+		use(outlook{now: now})
+	}
 }
 
 // snapshot copies the plan's inputs. The function that it returns may run on any

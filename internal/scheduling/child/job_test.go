@@ -64,6 +64,24 @@ func TestANewLeaderCarriesOn(t *testing.T) {
 	r.want(second, "pending", 165)
 }
 
+func TestAMissingAgentCostsANewLeadersAnswersOnlyTheirEstimates(t *testing.T) {
+	r := newRig(t)
+	r.submit(spec("busy", 16, 100, 100))
+	queued := r.submit(spec("busy", 16, 100, 100))
+	r.Child = New(r.host, r.site, 1)
+	r.host.Restart(t, r.Child)
+	answer := coretest.Call(r.Child, "admin", &tuttiv1.GetRequest{Id: queued})
+	if r.until(0.1); answer.Done {
+		t.Fatalf("the agent had no time to report before %v", answer.Response)
+	}
+	if r.until(0.5); !answer.Done || answer.Err != nil {
+		t.Fatalf("done %v, error %v", answer.Done, answer.Err)
+	}
+	if got := answer.Response.(*tuttiv1.GetResponse).Job.Summary; got.State != tuttiv1.State_STATE_PENDING || got.Start != 0 || got.Reason != "queued" {
+		t.Errorf("the answer is %v", got)
+	}
+}
+
 func TestAJobThatLosesANodeIsRequeued(t *testing.T) {
 	r := newRig(t)
 	id := r.submit(spec("u", 16, 100, 100))
