@@ -58,6 +58,21 @@ func TestAGroupWithLapsesWaitsLonger(t *testing.T) {
 	}
 }
 
+func TestALapseIsRememberedWhenALongerOneIsForgotten(t *testing.T) {
+	for seconds := range time.Duration(70) {
+		g := patient(t)
+		term := g.status().Term
+		g.run(seconds * time.Second)
+		for _, stall := range []time.Duration{330, 620} {
+			g.leader().pause(stall * time.Millisecond)
+			g.run(5 * time.Second)
+		}
+		if now := g.status().Term; now != term {
+			t.Errorf("%d s after the first lapse, the term went from %d to %d", seconds, term, now)
+		}
+	}
+}
+
 func TestOneFollowersLapsesDoNotDelayAnElection(t *testing.T) {
 	for follower := range 2 {
 		g := running(t, 3)

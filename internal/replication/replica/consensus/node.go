@@ -52,7 +52,7 @@ type Node struct {
 	// recovery is nil once this replica's log is as good as the others' were.
 	recovery *recovery
 	election election
-	lapse    lapse
+	lapses   lapses
 	disk     disk
 	// download is the snapshot that is arriving, if any.
 	download *download

@@ -10,28 +10,36 @@ const (
 	// doubt is the silence after which a leader is in doubt. It then has a period
 	// of grace, which is as long as the longest recent lapse, up to another doubt.
 	doubt = 450 * time.Millisecond
-	// lapseMemory is how long a lapse counts as recent.
-	lapseMemory = time.Minute
+	// Lapses are recent if they are from this era or the last.
+	era = 30 * time.Second
 )
 
 // A lapse is a silence between a leader and its followers that came to an end. A group
 // that has them is busy or has a poor network, and an election would not help it.
-type lapse struct {
-	length    time.Duration
-	forgotten core.Time
+// lapses holds the longest of each recent era.
+type lapses struct {
+	this, last time.Duration
+	era        core.Time
+}
+
+func (l *lapses) turn(now core.Time) {
+	switch current := now / core.Time(era); current {
+	case l.era:
+	case l.era + 1:
+		*l = lapses{last: l.this, era: current}
+	default:
+		*l = lapses{era: current}
+	}
 }
 
 func (n *Node) noteLapse(length time.Duration) {
-	if length = min(length, doubt); length >= n.grace() {
-		n.lapse = lapse{length, n.now().Add(lapseMemory)}
-	}
+	n.lapses.turn(n.now())
+	n.lapses.this = max(n.lapses.this, length)
 }
 
 func (n *Node) grace() time.Duration {
-	if n.now() < n.lapse.forgotten {
-		return n.lapse.length
-	}
-	return beat
+	n.lapses.turn(n.now())
+	return min(max(n.lapses.this, n.lapses.last, beat), doubt)
 }
 
 // quorumBeats is how many beats a leader lasts without hearing a majority.
