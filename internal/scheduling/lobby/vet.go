@@ -12,8 +12,12 @@ import (
 	"tutti/internal/scheduling/jobspec"
 )
 
-// probePatience is how long a submission waits to hear that another scheduler's job exists.
-const probePatience = time.Second
+const (
+	// probePatience is how long a submission waits to hear that another scheduler's job exists.
+	probePatience = time.Second
+	// probeGap is how often it asks, since any link on the way may be changing leader.
+	probeGap = 125 * time.Millisecond
+)
 
 // A probe is a submission that waits for that.
 type probe struct {
@@ -48,12 +52,19 @@ func (l *Lobby) probe(call *core.Call, id uint64) {
 	// A random token cannot be answered by what an earlier leader asked.
 	token, p, owner := l.env.Random(), &probe{call: call}, core.GroupOf(id)
 	l.probes[token] = p
-	l.timers.Set(&p.timer, l.env.Now().Add(probePatience), func() {
+	deadline := l.env.Now().Add(probePatience)
+	var ask func()
+	ask = func() {
+		if l.env.Now() < deadline {
+			l.timers.Set(&p.timer, l.env.Now().Add(probeGap), ask)
+			l.host.Tell(l.toward(owner), &wire.Word{Probe: &wire.Word_Probe{From: int32(l.group), Token: token, Job: id}})
+			return
+		}
 		delete(l.probes, token)
 		l.env.Reply(call, nil, connect.Errorf(connect.CodeUnavailable,
 			"it depends on job %d, and the scheduler %q could not be asked whether that exists", id, l.site.GroupName(owner)))
-	})
-	l.host.Tell(l.toward(owner), &wire.Word{Probe: &wire.Word_Probe{From: int32(l.group), Token: token, Job: id}})
+	}
+	ask()
 }
 
 // probed answers a probe, takes its answer, or passes either on.

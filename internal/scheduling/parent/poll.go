@@ -2,6 +2,7 @@ package parent
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"tutti/internal/contract/core"
@@ -11,8 +12,9 @@ import (
 
 // A poll asks each part of a workflow for a quote.
 type poll struct {
-	id   uint64
-	bids []bid
+	id       uint64
+	question *wire.Ask
+	bids     []bid
 	// heard is called after each quote.
 	heard func(*bid)
 }
@@ -29,14 +31,30 @@ type bid struct {
 // openPoll sends a copy of question to each part.
 func (p *Parent) openPoll(parts []*part, question *wire.Ask, heard func(*bid)) *poll {
 	p.lastPoll++
-	pl := &poll{id: p.lastPoll, bids: make([]bid, len(parts)), heard: heard}
+	pl := &poll{id: p.lastPoll, question: question, bids: make([]bid, len(parts)), heard: heard}
 	p.polls[pl.id] = pl
 	for i, pt := range parts {
 		pl.bids[i] = bid{part: pt, seen: pt.link.lastHold}
-		ask := &wire.Ask{Id: pl.id, Part: pt.wire, Firm: question.Firm, Dry: question.Dry, Precise: question.Precise}
-		p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Ask{Ask: ask}})
+		p.sendAsk(pl, pt)
 	}
 	return pl
+}
+
+func (p *Parent) sendAsk(pl *poll, pt *part) {
+	ask := &wire.Ask{Id: pl.id, Part: pt.wire, Firm: pl.question.Firm, Dry: pl.question.Dry, Precise: pl.question.Precise}
+	p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Ask{Ask: ask}})
+}
+
+// repeatProbes asks again what a link left unanswered when it closed. Rounds ended then.
+func (p *Parent) repeatProbes(l *link) {
+	for _, id := range slices.Sorted(maps.Keys(p.polls)) {
+		pl := p.polls[id]
+		for _, b := range pl.bids {
+			if pl.question.Dry && b.part.link == l && b.quote == nil {
+				p.sendAsk(pl, b.part)
+			}
+		}
+	}
 }
 
 func (p *Parent) closePoll(pl *poll) { delete(p.polls, pl.id) }

@@ -37,6 +37,7 @@ func (p *Parent) reconcile(l *link, inventory *wire.Inventory) {
 	p.reconcileParts(l, urgent, slices.Sorted(maps.Keys(l.parts)), current)
 	p.reconcileDying(l, inventory)
 	p.lobby.Connected(l.cluster.Group)
+	p.repeatProbes(l)
 	p.unpark()
 }
 

@@ -139,6 +139,41 @@ func TestPlanSavesNothing(t *testing.T) {
 	}
 }
 
+func TestAPlanOutlivesAClustersLeader(t *testing.T) {
+	r := newRig(t)
+	answer := r.call("ann", &tuttiv1.PlanRequest{Spec: spec("a", "b")})
+	r.expect("a ask dry, b ask dry")
+	r.quote(a, 0, room(0, 10))
+	for _, group := range []int{a, b} {
+		r.cut(group)
+		r.open(group)
+	}
+	r.expect("b ask dry")
+	r.quote(b, 0, room(10, 10))
+	if plan := response[*tuttiv1.PlanResponse](t, answer); plan.Start != zero.Seconds()+10 {
+		t.Errorf("plan = %v", plan)
+	}
+}
+
+func TestADependencyIsAskedAboutUntilItsLinkOpens(t *testing.T) {
+	r := newRig(t)
+	r.cut(a)
+	s := spec("b", "c")
+	s.After = []*tuttiv1.Dependency{{Kind: tuttiv1.Dependency_KIND_AFTER_OK, Job: first + a}}
+	answer := r.submit(s)
+	r.until(0.3)
+	r.env.Drain()
+	r.open(a)
+	r.until(0.45)
+	for _, sent := range r.env.Drain() {
+		if probe := sent.Message.GetToChild().GetWord().GetProbe(); probe != nil {
+			probe.Answered, probe.Last = true, probe.Job
+			r.hear(a, &wire.ToParent{Body: &wire.ToParent_Word{Word: &wire.Word{Probe: probe}}})
+		}
+	}
+	response[*tuttiv1.SubmitResponse](t, answer)
+}
+
 func TestOthersCanNeitherCancelNorReadScripts(t *testing.T) {
 	s := spec("a", "b")
 	s.Pieces[0].Script = &tuttiv1.Script{Text: "secret", Dir: "/"}
