@@ -23,14 +23,14 @@ func (l *lane) splitDuets() {
 				l.inflict(l.ctx, record.Fault{Kind: record.Cut, Procs: record.GPUAgents(other), Others: replicas(other), Note: "aimed at a duet"}, 32)
 			})
 		}
-		l.inflict(l.ctx, record.Fault{Kind: record.Freeze, Procs: record.GPUAgents(duet.Clusters[0]), Note: "aimed at a duet"}, 5.5)
+		l.inflict(l.ctx, record.Fault{Kind: record.Freeze, Procs: record.GPUAgents(duet.Clusters[0]), Note: "aimed at a duet"}, 6)
 		l.rest(1, 3)
 	}
 }
 
 // awaitDuet waits until just before the start of a duet, when its agents have said that they are ready.
 func (l *lane) awaitDuet() (record.Start, bool) {
-	const lead = 0.15
+	const lead = 0.3
 	for record.Sleep(l.ctx, 0.2) {
 		starts, _ := record.Lines[record.Start](filepath.Join(l.run, record.StartsFile)) // There is none until the users begin.
 		for _, start := range starts {

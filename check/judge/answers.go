@@ -9,6 +9,7 @@ import (
 var (
 	found        = newRule(truthful, "an acknowledged job is never said not to exist")
 	wholeQueue   = newRule(truthful, "a listing of the queue is whole")
+	wholeNodes   = newRule(truthful, "a listing of nodes is whole")
 	staysOver    = newRule(truthful, "a finished job stays finished, in one state")
 	notEarly     = newRule(truthful, "a job that is shown as completed has ended")
 	reallyQueued = newRule(truthful, "a job that is shown as queued is not running")

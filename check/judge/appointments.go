@@ -90,7 +90,7 @@ func (t *trial) nodesTaken(j *job, event record.Event) bool {
 
 // judgeSpeed is for calls of the Go client, which finds the leader by itself.
 func (t *trial) judgeSpeed(call *record.Call) {
-	if call.Via != record.Go || call.Patience <= failover || call.User == record.Storm || call.Ask != nil && call.Ask.After != "" {
+	if call.Via != record.Go || call.Patience <= failover || call.User == record.Storm {
 		return
 	}
 	took := call.Back - call.Sent
@@ -101,7 +101,14 @@ func (t *trial) judgeSpeed(call *record.Call) {
 // hindrances gives the times at which a call may be late or refused.
 func (t *trial) hindrances(call *record.Call) spans {
 	all := union(t.during(out, call.Groups...), t.during(sluggish, call.Groups...))
-	if o := t.orders[call.Name]; o != nil {
+	o := t.orders[call.Name]
+	if call.Op == record.Plan {
+		o = t.newOrder(call)
+	}
+	if call.Ask != nil && call.Ask.After != "" {
+		all = union(all, t.betweenGroups(call.Ask.Group(), t.orders[call.Ask.After].Group()))
+	}
+	if o != nil {
 		return union(all, o.late, t.during(sluggish, o.Clusters()...))
 	}
 	if call.Op != record.Queue && call.Op != record.All {
@@ -114,4 +121,12 @@ func (t *trial) hindrances(call *record.Call) spans {
 	}
 	agents := t.agentsOf(clusters)
 	return union(all, t.during(out, agents...), t.during(frayed, agents...), t.during(lost, agents...))
+}
+
+// betweenGroups gives the times at which one scheduler may be slow to hear from another, through the parent.
+func (t *trial) betweenGroups(a, b string) spans {
+	if a == b {
+		return nil
+	}
+	return union(t.during(out, a, b, record.Parent), t.during(sluggish, a, b, record.Parent), t.during(apart, a, b), t.during(frayed, a, b))
 }

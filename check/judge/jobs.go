@@ -120,7 +120,7 @@ func (t *trial) arrange(r *record.Record) {
 	slices.SortStableFunc(t.all, func(a, b *record.Call) int { return cmp.Compare(a.Sent, b.Sent) })
 	for _, call := range t.all {
 		t.calls[call.Op] = append(t.calls[call.Op], call)
-		if call.Ask != nil && t.orders[call.Name] == nil {
+		if call.Op == record.Submit && t.orders[call.Name] == nil {
 			t.orders[call.Name] = t.newOrder(call)
 		}
 		if o := t.orders[call.Name]; o != nil {

@@ -15,6 +15,7 @@ var forgeries = []struct {
 }{
 	{nearT, func(f *forge) { f.note(flow).Start = 115.1 }},
 	{nearT, func(f *forge) { f.end(flow).History[0].T = 109 }},
+	{nearT, func(f *forge) { f.fault(record.Freeze, 109.7, 115.7, "a-agent-1"); f.note(flow).Start = 115.8 }},
 	{loneDies, func(f *forge) { f.erase(flow, 1); f.note(flow).Last = 140.1 }},
 	{partners, func(f *forge) { f.Notes[3].Exit, f.note(flow).Last = new(3), 142.1 }},
 	{partners, func(f *forge) { f.call(record.Cancel, 111, "flow"); f.note(flow).Last = 141.1 }},
@@ -49,6 +50,7 @@ var forgeries = []struct {
 	{wholeQueue, func(f *forge) { f.call(record.Queue, 125, "") }},
 	{staysOver, func(f *forge) { f.see(103, plain, record.Completed); f.see(104, plain, record.Running) }},
 	{staysOver, func(f *forge) { f.see(103, plain, record.Failed) }},
+	{wholeNodes, func(f *forge) { f.call(record.Nodes, 90, "").Nodes = record.NodesOf("a")[1:] }},
 	{notEarly, func(f *forge) { f.see(101.7, plain, record.Completed) }},
 	{reallyQueued, func(f *forge) { f.see(101, plain, record.Pending) }},
 	{reallyQueued, func(f *forge) { f.note(flow).Last = 120; f.see(115, flow, record.Waiting) }},
@@ -91,6 +93,16 @@ var forgeries = []struct {
 	{finishes, func(f *forge) { f.end(plain).State = record.Pending }},
 	{prompt, func(f *forge) { f.fault(record.Kill, 90, 95, "a-replica-1"); f.call(record.Status, 91, "").Back = 93.1 }},
 	{prompt, func(f *forge) { f.call(record.Queue, 200, "").Back = 202.1 }},
+	{prompt, func(f *forge) {
+		f.fault(record.Kill, 199, 205, "b-replica-1")
+		call := f.call(record.Plan, 200, "plan")
+		call.Ask, call.Back = f.ask("flow"), 202.1
+	}},
+	{prompt, func(f *forge) {
+		f.fault(record.Kill, 80, 85, "parent-replica-1")
+		f.fault(record.Kill, 80, 85, record.Replicas("c")...)
+		f.ask("next").After, f.try("next").Back = "flow", 83.1
+	}},
 
 	{requeueOnly, func(f *forge) { f.note(plain).Exit = nil; f.run(plain, 2, 130, "a01") }},
 	{requeueOnly, func(f *forge) { f.note(plain).Attempt = 2 }},
@@ -182,7 +194,10 @@ var forgeries = []struct {
 	{addsUp, func(f *forge) { f.call(record.Usage, 500, "").NodeSeconds = 11 }},
 
 	{wholeSlurm, func(f *forge) { f.call(record.Queue, 125, "").Via = record.Slurm }},
-	{wholeSlurm, func(f *forge) { f.call(record.Nodes, 90, "").Nodes = record.NodesOf("a") }},
+	{wholeSlurm, func(f *forge) {
+		c := f.call(record.Nodes, 90, "")
+		c.Via, c.Groups, c.Nodes = record.Slurm, record.Clusters, record.NodesOf("a")
+	}},
 	{failsCleanly, func(f *forge) {
 		c := f.call(record.Queue, 90, "")
 		c.Via, c.Outcome, c.Printed = record.Slurm, record.Unknown, true

@@ -32,8 +32,7 @@ func (t *trial) judgeStarts(j *job) {
 					latest = event.T
 				}
 			}
-			thaw := t.during(frozen, agentOf(script))
-			t.check(nearT, sameT(latest, script.Launch) && script.Start >= latest-window && script.Start <= thaw.deadline(latest, window),
+			t.check(nearT, sameT(latest, script.Launch) && script.Start >= latest-window && script.Start <= t.frozenInLaunch(script).deadline(latest, window),
 				"%v piece %d started at %.2f, told T=%.3f; the history has %.3f", j, script.Piece, script.Start, script.Launch, latest)
 		}
 		if !j.whole(a) && !t.notesLost(j, a.launch) {
@@ -43,6 +42,16 @@ func (t *trial) judgeStarts(j *job) {
 			}
 		}
 	}
+}
+
+// frozenInLaunch gives the freezes that may have caught a script between its launch and its note. An earlier one must keep it from starting late.
+func (t *trial) frozenInLaunch(script *record.Note) (all spans) {
+	for _, fault := range t.faults {
+		if fault.Kind == record.Freeze && slices.Contains(fault.Procs, agentOf(script)) && fault.From+lag(fault) >= script.Launch-blur {
+			all = append(all, span{fault.From, fault.To + recovery})
+		}
+	}
+	return union(all)
 }
 
 func (t *trial) judgePartners(j *job) {

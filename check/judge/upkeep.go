@@ -8,7 +8,7 @@ import (
 
 var (
 	notDrained   = newRule(upkeep, "no job starts on a drained node")
-	shownDrained = newRule(upkeep, "sinfo shows a drained node as such")
+	shownDrained = newRule(upkeep, "a drained node is listed as such")
 	notInWindow  = newRule(upkeep, "no job starts with a limit that reaches into a window")
 	reported     = newRule(upkeep, "a job that runs into a window was reported")
 )
@@ -51,15 +51,19 @@ func (t *trial) judgeUse(j *job, a *attempt, note *record.Note, call *record.Cal
 }
 
 func (t *trial) judgeNodeListing(call *record.Call) {
-	for _, cluster := range record.Clusters {
+	r := wholeNodes
+	if call.Via == record.Slurm {
+		r = wholeSlurm
+	}
+	for _, cluster := range call.Groups {
 		for _, node := range record.NodesOf(cluster) {
-			t.check(wholeSlurm, slices.Contains(call.Nodes, node), "sinfo at %.2f lacks %s", call.Sent, node)
+			t.check(r, slices.Contains(call.Nodes, node), "the listing at %.2f lacks %s", call.Sent, node)
 		}
 	}
 	for _, drain := range t.calls[record.Drain] {
-		if drain.Outcome == record.OK && drain.Back < call.Sent && call.Back < t.resumed(drain) {
+		if drain.Outcome == record.OK && slices.Contains(call.Groups, drain.Groups[0]) && drain.Back < call.Sent && call.Back < t.resumed(drain) {
 			for _, node := range drain.Nodes {
-				t.check(shownDrained, slices.Contains(call.Drained, node), "sinfo at %.2f does not have %s as drained", call.Sent, node)
+				t.check(shownDrained, slices.Contains(call.Drained, node), "the listing at %.2f does not have %s as drained", call.Sent, node)
 			}
 		}
 	}

@@ -78,8 +78,7 @@ func newWeather(faults []record.Fault) *weather {
 	var sure []record.Fault
 	for _, fault := range faults {
 		w.noteOwn(fault)
-		lag := cmp.Or(fault.Lag, 2)
-		fault.From, fault.To = fault.From+lag, fault.To-lag
+		fault.From, fault.To = fault.From+lag(fault), fault.To-lag(fault)
 		sure = append(sure, fault)
 	}
 	for s, m := range moments(faults, true) {
@@ -93,6 +92,8 @@ func newWeather(faults []record.Fault) *weather {
 	}
 	return w
 }
+
+func lag(fault record.Fault) float64 { return cmp.Or(fault.Lag, 2) }
 
 // noteOwn notes what one fault does by itself.
 func (w *weather) noteOwn(fault record.Fault) {

@@ -56,6 +56,26 @@ func (p *player) askGo(ctx context.Context, c *client.Client, call *record.Call)
 			call.Jobs[0].Detail = p.detail(job)
 		}
 		return nil, err
+	case record.Plan:
+		_, err := c.Plan(ctx, p.spec(call.Ask))
+		return nil, err
+	case record.Share:
+		_, err := c.Share(ctx, call.Groups[0], "")
+		return nil, err
+	case record.Details:
+		details, err := c.Details(ctx, []uint64{call.ID})
+		if err == nil && details[call.ID] == nil {
+			call.Code = "not_found"
+		}
+		return nil, err
+	case record.Nodes:
+		reply, err := c.Nodes(ctx, call.Groups[0])
+		for _, set := range reply.GetSets() {
+			if call.Nodes = append(call.Nodes, record.Expand(set.GetNames())...); set.GetDrained() {
+				call.Drained = append(call.Drained, record.Expand(set.GetNames())...)
+			}
+		}
+		return nil, err
 	case record.Queue:
 		return c.List(ctx, client.Filter{Schedulers: call.Groups})
 	case record.All:

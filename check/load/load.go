@@ -84,7 +84,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	for i, role := range []func(*rand.Rand){
 		p.crowd, p.marathon, p.orders, p.drains, p.windows, p.hoard, p.bursts, p.storms, p.polls, p.listings, p.surveys,
-		p.duets, p.revocations, p.backups,
+		p.duets, p.revocations, p.backups, p.inquiries,
 	} {
 		p.tasks.Go(func() { role(rand.New(rand.NewPCG(p.Seed, uint64(i)))) })
 	}

@@ -61,6 +61,24 @@ func (p *player) surveys(dice *rand.Rand) {
 	})
 }
 
+// inquiries makes the other calls that change nothing.
+func (p *player) inquiries(dice *rand.Rand) {
+	p.every(dice, 0.05, func(dice *rand.Rand, n int) {
+		call := record.Call{Op: pick(dice, record.Nodes, record.Share), Via: record.Go, Groups: []string{pick(dice, record.Crowd...)}}
+		if job, ok := p.someJob(dice, 150); ok && chance(dice, 20) {
+			call = about(record.Details, record.Go, job)
+		} else if chance(dice, 60) {
+			ask := &record.Ask{Name: fmt.Sprint("plan", n), Limit: 8, Pieces: []record.Piece{somePiece(dice)}}
+			if chance(dice, 70) {
+				couple(dice, ask)
+			}
+			call = submission(record.Go, ask)
+			call.Op = record.Plan
+		}
+		p.call(p.me, call)
+	})
+}
+
 // settle waits until no job is left, and then for up to 30 s until the clusters are idle.
 func (p *player) settle() {
 	for record.Sleep(p.living, 0.5) {

@@ -54,6 +54,9 @@ const (
 	Book     = "book"
 	Nodes    = "nodes"
 	Status   = "status"
+	Plan     = "plan"
+	Share    = "share"
+	Details  = "details"
 	Final    = "final" // Get, once all is over
 	Rest     = "rest"  // Status, once all is over
 	Usage    = "usage"
