@@ -47,9 +47,11 @@ took 2 to 4 s. They reached the new leader together, all but five were refused, 
 | Treat a queue that was short as one user's listing | A new leader does not know, and old knowledge would let 128 long listings run at once |
 | A line of 32 while it moves, and eight times the room for a second after a short listing of the whole queue | chosen |
 
-Only the last was tried; [its figures](finding-the-leader.md#losing-every-leader-at-40-ms) are with the failover's. A line whose
-first request has waited half a second takes four, as before. A long queue is still listed two at a time, and the first long
-answer ends the widening.
+Only the last was tried; [its figures](finding-the-leader.md#losing-every-leader-at-40-ms) are with the failover's. A long queue
+is still listed two at a time, and the first long answer ends the widening.
+
+At first, any line whose first request had waited half a second took only four. But an election stalls a line too, and each refusal then
+cost its client a second more. That rule now applies only after a long listing.
 
 ## What we got wrong
 

@@ -63,9 +63,52 @@ table has the range of the slowest answer over four trials, on a machine with a 
 
 A silent loss gains nothing for a workflow: it needs 0.9 s of silence, about five round trips to elect and open the links, and a promise,
 on top of the time that it had already spent. A promise took 0.18 s here, so where it takes 0.7 s the margin is gone. Only a shorter
-silence would buy more, and we have not measured what that costs in needless elections on a large site.
+silence would buy more.
 
 We also left the two seconds after which a leader with a slow disk hands over. Halving them would move the lead for one slow sync.
+
+## How long a silence
+
+On slow machines, a call that read the queue and then the history still took over 2 s through a lost leader, and 0.9 s of that was
+the silence before the election. A shorter one risks electing away a leader that is only busy, which makes a busy site busier.
+
+We built two: a fixed 0.5 s (6e85a83), and one that is 0.45 s plus the group's longest recent gap between heartbeats, from 0.55 to 0.9 s.
+Then we starved sites of cores and counted elections, with no faults.
+
+| Site | The least possible | 0.9 s | Fixed 0.5 s | By recent gaps |
+| --- | --- | --- | --- | --- |
+| Harrowgate, 400 workflows a second, on 1 core | 5 | 5, 5, 8 | 5, 5, 5 | 5, 5, 5 |
+| 5 times the size, on 3 cores | | none needless | none needless | none needless |
+| 25 times the size, on 6 shared cores | 41 | 45, 47 | 46, 49 | 41 (one run) |
+
+We expected the fixed half second to cause a storm of elections, and it did not: a starved follower is as late as its leader. These
+counts are too few to rank the three. We kept the last because its worst case is the old behaviour, and it gives up only 50 ms on a quiet site.
+Its first version shortened both periods of doubt, and a single reset connection then unseated a live leader. So only the second varies.
+
+In one starved run of the old code, the audit reported seven jobs overtaken. Leaders had been lost with start orders in flight, and the jobs
+were requeued: we confirmed that for four of its five examples. The audit excuses that only near a fault that it injected. We left it so.
+
+On the federation, with 1,000,000 jobs queued, these are the slowest submissions in ms on seeds 141 to 143. Neither side had a needless election.
+
+| Fault | 0.9 s (694ebfe) | By recent gaps (8be06b4) |
+| --- | --- | --- |
+| the largest cluster's leader is killed | 977, 1,104, 604 | 798, 717, 520 |
+| it is paused | 1,264, 2,388, 1,091 | 1,636, 1,052, 1,493 |
+| the parent's leader is killed | 810, 802, 576 | 930, 654, 612 |
+| it is paused | 1,589, 1,306, 1,302 | 1,243, 942, 1,082 |
+
+The gain is within the noise for a child, and about 0.3 s for a paused parent.
+
+### The slowest calls were not waiting for the election
+
+In those runs a status took up to 2.1 s on the new code. We had only ever timed submissions, so we went through every call that waits for another scheduler.
+
+- A question that the parent had sent to a lost leader was never asked again. It ran out its own timer: 5 s for a workflow's plan, 1.5 s for a
+  status, 1 s for a dependency on another scheduler's job. Each is now repeated when the new session opens.
+- A new leader with one dead agent waited 1.5 s for it before it gave any estimate, and kept the whole answer back. After 0.4 s it now answers without one.
+- A search of history waited for the disk and then proved the lead. The two now overlap.
+
+The check had missed the first because it held only some kinds of call to 2 s. It now times them all.
 
 ## Three kinds of failure
 

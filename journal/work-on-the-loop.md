@@ -2,7 +2,7 @@
 
 ## The problem
 
-A leader runs its machine and Raft on one goroutine. Followers campaign after 0.9 s of silence, and a session ends after 2 s.
+A leader runs its machine and Raft on one goroutine. Followers campaign after at most 0.9 s of silence, and a session ends after 2 s.
 Each submission used to cost about one row, so limits on a batch's calls, bytes and rows kept it short. An array breaks that:
 a request of a few bytes stands for 20,000 jobs. We read the cores for every loop whose length a user now chooses, and tried
 each on a running site. These are single runs on a shared machine, at loads from 6 to 60.
