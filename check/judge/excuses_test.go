@@ -126,3 +126,29 @@ func TestARunIsFreeIfItsAgentForgetsItBeforeItCanTellOfTheEnd(t *testing.T) {
 		t.Error(failures)
 	}
 }
+
+// The job is cancelled at 101, and killed at 102.
+func TestOnlyAJobThatWasBeingStoppedMayLackItsEndAfterARestore(t *testing.T) {
+	for _, test := range []struct {
+		backup, charge float64
+		exit           int
+		excused        bool
+	}{
+		{backup: 105, excused: true},
+		{backup: 105, exit: 1},
+		{backup: 105, exit: 137, charge: 3},
+		{backup: 108, charge: 2},
+		{backup: 108, exit: 137},
+		{backup: 108, exit: 137, charge: 2, excused: true},
+	} {
+		f := honest()
+		f.end(plain).State, f.end(plain).Ended, f.end(plain).Exit = record.Cancelled, 101, 137
+		restored := f.restore().end(plain)
+		restored.Exit, restored.NodeSeconds = test.exit, test.charge
+		backup := &f.Calls[len(f.Calls)-1]
+		backup.Sent, backup.Back = test.backup, test.backup+0.01
+		if excused := len(Judge(&f.Record).failures[asItWas]) == 0; excused != test.excused {
+			t.Errorf("%+v: excused is %v", test, excused)
+		}
+	}
+}

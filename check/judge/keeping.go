@@ -80,9 +80,10 @@ func (t *trial) judgeRestore(after *record.Record) {
 
 func (t *trial) judgeSequel(j *job, s *sequel, backup span) {
 	if j.seenFinished < backup.from {
-		// A cancelled job's last attempt is charged a little later.
-		same := s.end.State == j.end.State && s.end.Exit == j.end.Exit && sameT(s.end.Ended, j.end.Ended) &&
-			(s.end.NodeSeconds == j.end.NodeSeconds || j.end.State == record.Cancelled)
+		// A cancelled job gets its exit code and its last attempt's charge only once it has been stopped.
+		stopping := j.stoppingAt(backup.from)
+		same := s.end.State == j.end.State && sameT(s.end.Ended, j.end.Ended) && (s.end.Exit == j.end.Exit || stopping && s.end.Exit == 0) &&
+			(s.end.NodeSeconds == j.end.NodeSeconds || stopping && s.end.NodeSeconds < j.end.NodeSeconds)
 		t.check(asItWas, same && len(s.scripts) == 0, "%v was %s, and is %s after %d more scripts", j, j.end.State, s.end.State, len(s.scripts))
 		return
 	}
@@ -101,6 +102,15 @@ func (t *trial) judgeSequel(j *job, s *sequel, backup span) {
 			(len(s.scripts) >= j.scripted() || len(s.scripts) > 0 && s.end.State == record.Failed)
 	}
 	t.check(runsAgain, agrees && record.Finished(s.end.State), "%v is %s after %d more scripts: %s", j, s.end.State, len(s.scripts), s.end.Reason)
+}
+
+// stoppingAt reports whether a job was cancelled, and its scheduler may not yet have heard that its processes were dead.
+func (j *job) stoppingAt(at float64) bool {
+	dead := j.end.Ended
+	for _, a := range j.attempts {
+		dead = max(dead, a.to)
+	}
+	return j.end.State == record.Cancelled && at < j.late.told(dead)+window
 }
 
 // stage says whether a job may have been started by the end of a backup, surely ran all through it, and may have had its end decided.
