@@ -341,3 +341,31 @@ and the overlap of an agreement's steps. These verdicts are model-made. The work
 overtake which, and what each crash leaves behind. Of 24 benchmarks that we ran once, `BenchmarkCommit` crashed. CI now runs all but the largest.
 
 **A wrong guess.** `Get` gives anyone the names of a started job's files, which looked like the leak that `scontrol` had. `tutti output` needs them.
+
+## A second reading of the last fixes
+
+A model that had written none of it read the product's changes from 694ebfe to 62d0f21, and the check's two changes after them. These
+verdicts are model-made. An earlier reader's notes on that range were lost, so what is marked † is second-hand.
+
+| What changed | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| The rule that a piece starts near T | Yes. Any freeze excused a late start, even the one that was meant to provoke it † | Stricter. Only a freeze that may have landed after T − 0.1 s does |
+| That freeze lasts from T − 0.3 s to T + 5.7 s | It began too late for the new rule | Yes. It contains the old one |
+| Plans, shares, details, nodes and dependent submissions are timed | They were left out | Stricter |
+| A job that had finished is the same after a restore | Yes. A cancelled job has no exit code until its script dies | It now allows an exit code of 0, but only for a job that was being stopped. Stricter on the charge |
+| A test of history † | | No, and b4b109e made it so again |
+| Three replica tests start from `patient(t)`, and a test of admission calls `Narrow()` † | | Accepted |
+
+**Found.** A slow estimate could reach a later session with the parent †, which 68675b4 fixed. And a new leader that awaits a lost agent
+still holds up plans and listings of nodes for 1.5 s, although the changelog spoke of any estimate. We found no other fault.
+
+**Tests without their fixes.** We took out 23 fixes or parts of fixes, one at a time, and the unit tests missed five. Two now have tests: that
+a long queue's new leader calls no unheard node down, and that a restore counts once. The other three are in the count of restarts: the
+figure that a node standing by is given, a silent agent's share that was never ordered to start, and a guard that may be redundant.
+
+**Left: the freeze is often too slow.** The check stops watchdogs only after it has searched all processes, and a freeze that takes over
+0.15 s is an excuse again. In one run of `lone` that was so of four freezes in eight, and one lone piece was checked. On four busy cores it was so
+of all, under the old timing and the new, and neither run made a lone piece. A build with no deadline for starts passed the rule about T there.
+
+Both of those runs on four cores failed. The old timing's had late answers, and two jobs that timed out were charged 0.4 and 0.6 node-seconds over
+the bound. The broken build's had one script killed without its grace. We did not trace these.
