@@ -89,10 +89,11 @@ func (t *trial) chargedUntil(j *job, a *attempt, node string, life span, stopped
 	if dead = max(dead, life.to+1); !stopped {
 		dead = max(dead, life.to+grace)
 	}
-	// An attempt that was run again, or failed in its stead, may have ended unheard.
+	// An attempt that was run again, or failed in its stead, may have ended unheard. An agent tells of it once its own tasks are dead too.
 	told := life.to + blur
 	if a != j.attempts[len(j.attempts)-1] || j.NoRequeue && j.end.State == record.Failed {
-		told = t.during(out, cluster).deadline(life.to, 1+t.lateness(cluster, life.to))
+		empty := max(life.to, a.lastTaskOn(agent))
+		told = t.during(out, cluster).deadline(empty, 1+t.lateness(cluster, empty))
 	}
 	for _, silence := range t.during(out, agent) {
 		forgot := slices.ContainsFunc(t.faults, func(fault record.Fault) bool {
@@ -106,6 +107,16 @@ func (t *trial) chargedUntil(j *job, a *attempt, node string, life span, stopped
 		}
 	}
 	return life.to
+}
+
+// lastTaskOn is the last sign of life of an attempt's tasks on an agent, or 0.
+func (a *attempt) lastTaskOn(agent string) (last float64) {
+	for _, task := range a.tasks {
+		if agentOf(task) == agent {
+			last = max(last, task.Last)
+		}
+	}
+	return last
 }
 
 // keptWaiting is what a late scheduler can add to a piece: the nodes of other agents than the script's are held until they are told of its end.

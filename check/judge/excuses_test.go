@@ -127,6 +127,24 @@ func TestARunIsFreeIfItsAgentForgetsItBeforeItCanTellOfTheEnd(t *testing.T) {
 	}
 }
 
+// The script ends at 102, and leaves a task until 107.
+func TestAnAgentTellsOfAnEndOnlyOnceItsOwnTasksAreDead(t *testing.T) {
+	for _, test := range []struct {
+		node    string
+		wiped   float64
+		excused bool
+	}{{"a01", 107.5, true}, {"a01", 108.1, false}, {"a07", 107.5, false}} {
+		f := honest()
+		f.task(test.node, 107)
+		f.Notes[len(f.Notes)-1].Start = 106.9
+		f.fault(record.Wipe, test.wiped, 109, "a-agent-1")
+		f.run(plain, 2, 130, "a01")
+		if excused := len(Judge(&f.Record).failures[notUnder]) == 0; excused != test.excused {
+			t.Errorf("%+v: excused is %v", test, excused)
+		}
+	}
+}
+
 // The job is cancelled at 101, and killed at 102.
 func TestOnlyAJobThatWasBeingStoppedMayLackItsEndAfterARestore(t *testing.T) {
 	for _, test := range []struct {
