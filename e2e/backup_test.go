@@ -168,7 +168,7 @@ func TestOnlyAWholeBackupOfThisSiteIsRestored(t *testing.T) {
 	s.running(withCPUs(simulated(6, time.Hour, "ash")))
 	s.running(simulated(1, time.Hour, "elm"))
 	sh.run(0, "credential", "ann")
-	sh.shows(sh.run(1, "backup", "site.zip", "--credential", "ann.pem"), "only an admin")
+	sh.shows(sh.run(3, "backup", "site.zip", "--credential", "ann.pem"), "only an admin")
 	sh.run(0, "backup", "site.zip")
 	sh.shows(sh.run(2, "backup", "site.zip"), "already exists")
 

@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tutti/client"
+	"tutti/internal/upkeep/admin"
 	"tutti/internal/upkeep/folder"
 )
 
@@ -51,6 +52,9 @@ func exitCodeOf(err error) int {
 	}
 	if _, ok := errors.AsType[folder.SiteFileError](err); ok {
 		return exitBadInput
+	}
+	if errors.Is(err, admin.ErrDenied) {
+		return exitDenied
 	}
 	failure, ok := errors.AsType[*client.Error](err)
 	switch {
