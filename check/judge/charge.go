@@ -85,12 +85,16 @@ func (t *trial) chargedUntil(j *job, a *attempt, node string, life span, stopped
 	if j.Workflow() {
 		dead = min(dead, a.launch+firstLease+grace)
 	}
-	// A process's lease lasted until its SIGTERM, or else to its end, and its grace after that.
+	// A process's lease lasted until its SIGTERM, or else to its end, and its grace after that. None outlasts the limit.
 	if dead = max(dead, life.to+1); !stopped {
 		dead = max(dead, life.to+grace)
 	}
+	if t.frozenAtLimit(j, a, agent) {
+		dead = min(dead, a.launch+j.Limit+grace)
+	}
+	// No end is told while the cluster is out.
+	told := t.during(out, cluster).deadline(life.to, blur)
 	// An attempt that was run again, or failed in its stead, may have ended unheard. An agent tells of it once its own tasks are dead too.
-	told := life.to + blur
 	if a != j.attempts[len(j.attempts)-1] || j.NoRequeue && j.end.State == record.Failed {
 		empty := max(life.to, a.lastTaskOn(agent))
 		told = t.during(out, cluster).deadline(empty, 1+t.lateness(cluster, empty))
@@ -107,6 +111,12 @@ func (t *trial) chargedUntil(j *job, a *attempt, node string, life span, stopped
 		}
 	}
 	return life.to
+}
+
+// frozenAtLimit reports whether an agent's machine was paused when an attempt's limit and grace ran out, so that its processes could outlive them.
+func (t *trial) frozenAtLimit(j *job, a *attempt, agent string) bool {
+	due := a.launch + j.Limit + grace
+	return slices.ContainsFunc(t.during(frozen, agent), func(s span) bool { return s.from <= due && due <= s.to-recovery })
 }
 
 // lastTaskOn is the last sign of life of an attempt's tasks on an agent, or 0.

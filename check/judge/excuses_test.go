@@ -145,6 +145,38 @@ func TestAnAgentTellsOfAnEndOnlyOnceItsOwnTasksAreDead(t *testing.T) {
 	}
 }
 
+// The script ends at 102, and its machine loses power at 102.5.
+func TestARunIsFreeIfNoSchedulerWasUpToHearOfItsEnd(t *testing.T) {
+	for outage, want := range map[float64]bool{101.9: true, 102.3: false} {
+		f := honest()
+		f.fault(record.Power, outage, 103, record.Replicas("a")...)
+		f.fault(record.Power, 102.5, 103, "a-agent-1")
+		f.end(plain).NodeSeconds = 0
+		if excused := len(Judge(&f.Record).failures[notUnder]) == 0; excused != want {
+			t.Errorf("an outage from %v: excused is %v", outage, excused)
+		}
+	}
+}
+
+// The job's limit and grace end at 165. It has a task until 180, and a window is booked at 175.
+func TestATaskThatIsFrozenPastItsLimitMayBeGivenUp(t *testing.T) {
+	for _, test := range []struct {
+		kind        string
+		ended       float64
+		free, quiet bool
+	}{{record.Freeze, 170, true, true}, {record.Freeze, 150, false, false}, {record.Freeze, 185, false, false}, {record.Pause, 170, false, false}} {
+		f := honest()
+		f.task("a01", 180)
+		f.fault(test.kind, 101.5, 180, "a-agent-1")
+		f.end(plain).Ended, f.end(plain).History = test.ended, []record.Event{{At: test.ended}}
+		f.upkeep(record.Book, 175, 176)
+		failures := Judge(&f.Record).failures
+		if free, quiet := len(failures[notUnder]) == 0, len(failures[reported]) == 0; free != test.free || quiet != test.quiet {
+			t.Errorf("%+v: free is %v, and quiet %v", test, free, quiet)
+		}
+	}
+}
+
 // The job is cancelled at 101, and killed at 102.
 func TestOnlyAJobThatWasBeingStoppedMayLackItsEndAfterARestore(t *testing.T) {
 	for _, test := range []struct {
