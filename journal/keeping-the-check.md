@@ -12,6 +12,9 @@ stays. It is model-made, by a model that wrote none of Tutti, and its rules come
   alone, and one way.
 - **One account owns every script.** Fair-share is tried with fresh accounts, so the nodes need no users.
 
+Later came rules for revocation, restores, restarts, output files, grace, ports and reused keys, and the plan `lone`. A drain and an absent
+agent excuse less than they did, and every kind of call but a batch is now timed.
+
 ## That it can fail
 
 | Build | What failed |
@@ -20,6 +23,7 @@ stays. It is model-made, by a model that wrote none of Tutti, and its rules come
 | Drained nodes are given out | starts on drained nodes, 48 times |
 | Backfill ignores reservations | the order that was worked out in advance, 85 times |
 | Holds outlive their link | nothing at first: every T was near, so each hold lapsed by itself. With one distant T added, 12 times |
+| A start has no deadline | 3 late starts in `lone`. On four cores nothing did, because each freeze landed late enough to be an excuse |
 | The release, on seven machines | 8 starts lost to a leader's cut links, and 8 undercharges |
 
 ## What it found
@@ -27,6 +31,37 @@ stays. It is model-made, by a model that wrote none of Tutti, and its rules come
 - An agent that was killed at T and stayed away made every whole listing refuse, for the 400 s that it was watched. The doubt now ends by T + 30 s.
   The driver found this by accident: it hung on a named pipe while it copied that agent's folder.
 - One user's whole listings that pile up during a change of leader took 2 to 4 s, because they were put off for a second at a time.
+- `max_rate` missed calls that had waited for an election (aa92129).
+
+## The last runs
+
+The seeds were fixed beforehand, and both commits have the same product code. The first set ran up to four at a time on 16 cores. The second had eight cores for each run.
+
+| Commit | Plan | Seed | Jobs | Calls | Checks | Faults | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 765a70e | `single` | 901 | 2,464 | 29,989 | 808,602 | 25 | **Failed:** 25 slow answers, 1 restored job |
+| 765a70e | `single` | 902 | 2,424 | 29,717 | 830,720 | 24 | **Failed:** 60 slow answers |
+| 765a70e | `any` | 903 | 2,236 | 29,582 | 830,889 | 50 | **Failed:** 1 slow answer |
+| 765a70e | `any` | 904 | 2,621 | 57,370 | 2,068,012 | 51 | **Failed:** 1 restored job, 1 charge |
+| 765a70e | `lone` | 905 | 2,960 | 59,497 | 1,877,579 | 40 | Passed |
+| 765a70e | `outage`, 760 s | 906 | 2,910 | 389,305 | 1,898,718 | 1 | **Failed:** 86 slow answers, 1 status that timed out |
+| b8e4384 | `single` | 901 | 3,039 | 60,365 | 1,907,713 | 28 | Passed |
+| b8e4384 | `single` | 902 | 3,076 | 60,862 | 2,162,639 | 28 | Passed |
+| b8e4384 | `any` | 903 | 2,473 | 53,588 | 1,470,983 | 52 | Passed |
+| b8e4384 | `any` | 904 | 2,362 | 55,700 | 1,583,029 | 52 | Passed |
+| b8e4384 | `lone` | 905 | 2,093 | 57,171 | 1,228,261 | 39 | Passed |
+| b8e4384 | `outage`, 760 s | 906 | 3,543 | 428,356 | 3,499,072 | 1 | Passed |
+
+The restored jobs and the charge were the rules' mistakes, and are in the table below. The rest came from a starved machine, with a load
+average of up to 160. All four sites stalled in the same seconds, one of them before its first fault. In `single` the median call took 0.1 to 0.3 s,
+against 5 ms in the second set. Those failures stand: Tutti does not answer within 2 s on a machine that has no CPU to spare.
+
+The second set was announced as the last before it began, with the same limits, load and seeds, and a second reader accepted it on those terms.
+Its records pass by the rules of 9fb856a too.
+
+Much of [what the check leaves out](../docs/checking.md#the-rules) was tried once by hand, on an idle site, and was as the manual says. That included
+permissions, exit codes, a restart with growth among 20 promised starts, a group of five, `--trust-disk`, damaged files and a silent agent's 15 minutes.
+One slip was found: a backup that was not permitted exited with 1, and not 3. Full disks, upgrades, overload, the page and MPI were not tried.
 
 ## Rules and load that changed after a failure
 
@@ -38,3 +73,11 @@ stays. It is model-made, by a model that wrote none of Tutti, and its rules come
 | Idle nodes were charged for 2 s more, behind a leader's slow disk | Other agents' nodes may then be charged 5 s more |
 | A booking was refused, after an outage had outlasted its window | That refusal is allowed |
 | A ten-minute outage left more work than four minutes could finish, and Slurm's commands took up to 12 s to fail | The users had gone by listings, of which there were none, and piled up thousands of submissions. They now count their own |
+| Nodes were charged through a failover, and tasks lived on a paused machine | Other agents' nodes may be charged until the next leader serves. An overdue SIGKILL has 1 s from the waking |
+| A late try made a held job after its repeat was refused, so it never ended | The users cancel such jobs |
+| A start was lost while every agent with GPUs was away | That is an excuse (`noGPUs`), since no node could fill the hold |
+| Nodes went uncharged whose agent was lost just after the end, or was silent until the attempt was given up | Both are allowed, within bounds that are worked out from the fault log (`told`, `givenUp`) |
+| A job that was cancelled just before a backup had no exit code after the restore | It had none at the backup either. Exit code and charge may be lacking only if it was still being stopped. Before, any cancelled job's charge could differ |
+| A job was charged 24 for 27.8. Its script left tasks, which died during an outage, and then their agent was wiped | An agent can tell of an end only once its own tasks are dead |
+| On seven machines, a job of 0.5 s was free, after its schedulers and then its agents lost power | No end is told while the cluster is out |
+| There too, a task that was frozen past its limit was given up for dead, and neither charged nor reported to a window | Both are allowed, if the freeze covered the end of the limit and grace |
