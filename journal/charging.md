@@ -65,3 +65,11 @@ reported them a second later. The manual then excused only an agent that never r
 
 We changed the manual and not the code. The attempt is lost to its owner either way, and is run again. To add it later, the cluster would keep a debt for
 every share of a dead machine, for ever, and the parent would amend finished jobs, so that two reports of one month could differ. The error is always in the user's favour.
+
+## A script that ends just before a power cut
+
+On seven machines, a script ran for 0.53 s on 7 nodes and exited. The schedulers had lost power 0.17 s earlier, and the agents did 0.28 s later.
+The job came back as completed, and was charged nothing: after a reboot the agent threw away both of the script's times, since they were on the old boot's clock.
+
+The manual allowed that, and the check's rule was loosened to match. We took that back and changed the agent. The times mean nothing, but their difference
+does, and the same loss would have made a whole day's run free if the schedulers had been down for that day. No check on one machine could see this, because the boot id never changes there.

@@ -42,7 +42,7 @@ func (s *share) lasted(end *wire.ShareState) (lasted time.Duration) {
 		lasted = time.Duration(end.Ended - end.Started)
 	}
 	if end.Outcome != wire.Outcome_OUTCOME_NOT_STARTED && s.row.Window.GetIncarnation() != s.agent.incarnation {
-		// The account's times do not survive a restart of the machine.
+		// If the machine restarted under the share, the account has no length.
 		return max(lasted, s.lastedInTouch())
 	}
 	return lasted

@@ -152,9 +152,13 @@ func (w *ward) relay() bool {
 
 func (w *ward) read() *rows.WatchdogAccount {
 	account := w.folder.account(w.charge.Order.Share)
-	if w.charge.Boot != w.scripts.boot {
-		// Its times and process numbers mean nothing now.
-		account.Pid, account.State.Started, account.State.Ended = 0, int64(Now()), int64(Now())
+	if state := account.State; w.charge.Boot != w.scripts.boot {
+		// Its times and process numbers mean nothing now, but a run that ended is charged by its length.
+		now, length := int64(Now()), int64(0)
+		if state.Ran && state.Phase == wire.ShareState_PHASE_ENDED {
+			length = state.Ended - state.Started
+		}
+		account.Pid, state.Started, state.Ended = 0, now-length, now
 	}
 	return account
 }

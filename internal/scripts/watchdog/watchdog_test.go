@@ -1,13 +1,17 @@
 package watchdog
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 )
 
@@ -190,4 +194,40 @@ func TestAnAgentWithAnEmptyDiskWaitsForItsOldScripts(t *testing.T) {
 	r.eventually("the disk is wiped", func() bool { return os.RemoveAll(r.dir) == nil })
 	r.open()
 	r.wantGone(pids)
+}
+
+// reboot opens the scripts as if the account had been written before the machine restarted.
+func (r *rig) reboot(account *rows.WatchdogAccount) *wire.ShareState {
+	w := r.scripts.wards[r.order.Share]
+	r.scripts.Close()
+	charge := proto.CloneOf(w.charge)
+	charge.Boot = "another"
+	if err := errors.Join(w.folder.write(chargeFile, charge, false), w.folder.write(accountFile, account, false)); err != nil {
+		r.Fatal(err)
+	}
+	r.open()
+	return r.await(func(s *wire.ShareState) bool { return s.Phase == wire.ShareState_PHASE_ENDED })
+}
+
+func TestARestartOfTheMachineKeepsTheLengthOfARunThatHadEnded(t *testing.T) {
+	const year, hour = int64(365 * 24 * time.Hour), int64(time.Hour)
+	for name, test := range map[string]struct {
+		saved *wire.ShareState
+		want  int64
+	}{
+		"ended":         {&wire.ShareState{Phase: wire.ShareState_PHASE_ENDED, Ran: true, Started: year, Ended: year + hour}, hour},
+		"cut short":     {&wire.ShareState{Phase: wire.ShareState_PHASE_RUNNING, Ran: true, Started: year}, 0},
+		"never started": {&wire.ShareState{Phase: wire.ShareState_PHASE_ENDED, Ended: year}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, "true")
+			test.saved.Share = r.run(wire.Outcome_OUTCOME_COMPLETED).Share
+			before := int64(Now())
+			end := r.reboot(&rows.WatchdogAccount{State: test.saved})
+			after := int64(Now())
+			if extra := end.Ended - end.Started - test.want; end.Ended < before || end.Ended > after || extra < 0 || extra > after-before {
+				t.Errorf("between %d and %d the script is said to have ended as %v, want a length of %d", before, after, end, test.want)
+			}
+		})
+	}
 }
