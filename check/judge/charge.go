@@ -92,9 +92,8 @@ func (t *trial) chargedUntil(j *job, a *attempt, node string, life span, stopped
 	if t.frozenAtLimit(j, a, agent) {
 		dead = min(dead, a.launch+j.Limit+grace)
 	}
-	// No end is told while the cluster is out.
-	told := t.during(out, cluster).deadline(life.to, blur)
 	// An attempt that was run again, or failed in its stead, may have ended unheard. An agent tells of it once its own tasks are dead too.
+	told := life.to + blur
 	if a != j.attempts[len(j.attempts)-1] || j.NoRequeue && j.end.State == record.Failed {
 		empty := max(life.to, a.lastTaskOn(agent))
 		told = t.during(out, cluster).deadline(empty, 1+t.lateness(cluster, empty))

@@ -146,15 +146,13 @@ func TestAnAgentTellsOfAnEndOnlyOnceItsOwnTasksAreDead(t *testing.T) {
 }
 
 // The script ends at 102, and its machine loses power at 102.5.
-func TestARunIsFreeIfNoSchedulerWasUpToHearOfItsEnd(t *testing.T) {
-	for outage, want := range map[float64]bool{101.9: true, 102.3: false} {
-		f := honest()
-		f.fault(record.Power, outage, 103, record.Replicas("a")...)
-		f.fault(record.Power, 102.5, 103, "a-agent-1")
-		f.end(plain).NodeSeconds = 0
-		if excused := len(Judge(&f.Record).failures[notUnder]) == 0; excused != want {
-			t.Errorf("an outage from %v: excused is %v", outage, excused)
-		}
+func TestACompletedRunIsChargedThoughNoSchedulerWasUpToHearOfItsEnd(t *testing.T) {
+	f := honest()
+	f.fault(record.Power, 101.9, 103, record.Replicas("a")...)
+	f.fault(record.Power, 102.5, 103, "a-agent-1")
+	f.end(plain).NodeSeconds = 0
+	if len(Judge(&f.Record).failures[notUnder]) == 0 {
+		t.Error("the outage is an excuse")
 	}
 }
 
