@@ -369,3 +369,18 @@ of all, under the old timing and the new, and neither run made a lone piece. A b
 
 Both of those runs on four cores failed. The old timing's had late answers, and two jobs that timed out were charged 0.4 and 0.6 node-seconds over
 the bound. The broken build's had one script killed without its grace. We did not trace these.
+
+## A second reading of the rules about charges
+
+Another model that had written none of it read 59638c1, 9fb856a and 5d0fb72 against the manual of 62d0f21. It judged two failed records, with 11,039 jobs,
+by the old rules and the new, and compared each job's least charge. These verdicts are model-made.
+
+| What changed | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| An agent tells of an end only once its own tasks are dead | Yes. That agent was wiped before any scheduler could hear it | Yes. Only that job's bound moved |
+| A task that is frozen past its limit may be given up | Yes, by the promises and the rules for charges. One line of `jobs.md` said otherwise, and was corrected | **Not as of 5d0fb72.** It also excused an agent that woke and reported, so two bounds of over 50 node-seconds fell to about 0. Both jobs were rightly charged. The job must have been given up during the freeze |
+| An end that no scheduler heard | Taken back | The old record fails again, on that job alone |
+
+We found no new fault in [the charge across a reboot](charging.md#a-script-that-ends-just-before-a-power-cut). A test now gives the fleet a negative start
+in 16 cases, and each is charged once and in full. That holds only if the attempt has not been given up for dead. A start that is first heard after a reboot
+is still a guess: a job's is shown too late, and a piece's usually at T. The test uses stand-ins for the watchdog and the reboot.
