@@ -378,7 +378,7 @@ by the old rules and the new, and compared each job's least charge. These verdic
 | What changed | Was the old one wrong? | Is the new one as strict? |
 | --- | --- | --- |
 | An agent tells of an end only once its own tasks are dead | Yes. That agent was wiped before any scheduler could hear it | Yes. Only that job's bound moved |
-| A task that is frozen past its limit may be given up | Yes, by the promises and the rules for charges. One line of `jobs.md` said otherwise, and was corrected | **Not as of 5d0fb72.** It also excused an agent that woke and reported, so two bounds of over 50 node-seconds fell to about 0. Both jobs were rightly charged. The job must have been given up during the freeze |
+| A task that is frozen past its limit may be given up | Yes, by the promises and the rules for charges. One line of `jobs.md` said otherwise, and was corrected | **Not at first.** It also excused an agent that woke and reported, so two bounds of over 50 node-seconds fell to about 0. Both jobs were rightly charged. The reader tightened it: the job must have been given up during the freeze |
 | An end that no scheduler heard | Taken back | The old record fails again, on that job alone |
 
 We found no new fault in [the charge across a reboot](charging.md#a-script-that-ends-just-before-a-power-cut). A test now gives the fleet a negative start

@@ -79,5 +79,5 @@ One slip was found: a backup that was not permitted exited with 1, and not 3. Fu
 | Nodes went uncharged whose agent was lost just after the end, or was silent until the attempt was given up | Both are allowed, within bounds that are worked out from the fault log (`told`, `givenUp`) |
 | A job that was cancelled just before a backup had no exit code after the restore | It had none at the backup either. Exit code and charge may be lacking only if it was still being stopped. Before, any cancelled job's charge could differ |
 | A job was charged 24 for 27.8. Its script left tasks, which died during an outage, and then their agent was wiped | An agent can tell of an end only once its own tasks are dead |
-| On seven machines, a job of 0.5 s was free, after its schedulers and then its agents lost power | No end is told while the cluster is out |
-| There too, a task that was frozen past its limit was given up for dead, and neither charged nor reported to a window | Both are allowed, if the freeze covered the end of the limit and grace |
+| On seven machines, a job of 0.5 s was free, after its schedulers and then its agents lost power | That was excused, and then taken back: [the agent was fixed](charging.md#a-script-that-ends-just-before-a-power-cut) |
+| There too, a task that was frozen past its limit was given up for dead, and neither charged nor reported to a window | Both are allowed, if the freeze covered the end of the limit and grace, and the giving up |

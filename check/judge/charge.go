@@ -112,10 +112,13 @@ func (t *trial) chargedUntil(j *job, a *attempt, node string, life span, stopped
 	return life.to
 }
 
-// frozenAtLimit reports whether an agent's machine was paused when an attempt's limit and grace ran out, so that its processes could outlive them.
+// frozenAtLimit reports whether an agent's machine was paused when an attempt's limit and grace ran out, so that its processes could outlive them,
+// and still was at an event of the job's history that may be the giving up.
 func (t *trial) frozenAtLimit(j *job, a *attempt, agent string) bool {
 	due := a.launch + j.Limit + grace
-	return slices.ContainsFunc(t.during(frozen, agent), func(s span) bool { return s.from <= due && due <= s.to-recovery })
+	return slices.ContainsFunc(t.during(frozen, agent), func(s span) bool {
+		return s.from <= due && slices.ContainsFunc(j.end.History, func(event record.Event) bool { return due <= event.At && event.At <= s.to-recovery })
+	})
 }
 
 // lastTaskOn is the last sign of life of an attempt's tasks on an agent, or 0.
