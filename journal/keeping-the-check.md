@@ -63,6 +63,27 @@ Much of [what the check leaves out](../docs/checking.md#the-rules) was tried onc
 permissions, exit codes, a restart with growth among 20 promised starts, a group of five, `--trust-disk`, damaged files and a silent agent's 15 minutes.
 One slip was found: a backup that was not permitted exited with 1, and not 3. Full disks, upgrades, overload, the page and MPI were not tried.
 
+## Again, after the fix to charges
+
+The agent changed after those runs (98858b5), so another model that wrote none of Tutti repeated them on 1c92f0e. The seeds were new and fixed
+beforehand, each run had eight cores, and none was repeated. The last column but one is the slowest timed answer for which the fault log has no excuse.
+
+| Commit | Plan | Seed | Jobs | Calls | Checks | Faults | Slowest | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1c92f0e | `single` | 911 | 2,989 | 52,908 | 1,751,592 | 27 | 1.08 s | Passed |
+| 1c92f0e | `single` | 912 | 2,975 | 52,643 | 1,643,305 | 29 | 0.96 s | Passed |
+| 1c92f0e | `any` | 913 | 2,633 | 56,579 | 1,533,000 | 56 | 2.05 s | **Failed:** 1 slow answer |
+| 1c92f0e | `any` | 914 | 2,372 | 53,682 | 1,474,839 | 54 | 0.93 s | Passed |
+| 1c92f0e | `lone` | 915 | 2,701 | 57,621 | 1,868,498 | 40 | 0.70 s | Passed |
+| 1c92f0e | `outage`, 760 s | 916 | 3,080 | 408,009 | 3,285,772 | 1 | 0.53 s | Passed |
+
+The slow answer was a listing of nodes, and the machine was not to blame. Two followers were cut from their leader and from every agent.
+One of them served 0.44 s after the call was sent, and then waited its full 1.5 s for the agents. The client's next try came 0.11 s after that.
+[The manual](../docs/scheduling.md) says that `tutti nodes` waits then, but the rule allows 2 s in all. The failure stands, and the rule was not changed.
+
+That model also read 1c92f0e's change to the rule for a frozen task. It only tightens it: whatever is excused now was excused before, and its test
+fails by the old rule. Any event in the job's history is taken for the giving up.
+
 ## Rules and load that changed after a failure
 
 | Failure | Change |
