@@ -83,16 +83,16 @@ func (p *Parent) sendHolds(w *workflow, r *round, start core.Time) {
 	// The quotes prove that all that was saved or sent about w before the asks has been
 	// saved and heard, and any later change that bears on a hold drops the round. So a
 	// hold need wait for the disk only to reserve its revision. Nobody waits for a move.
-	send := p.env.Advise
+	send, slack := p.env.Advise, commitSlack
 	if w.moving() {
-		send = p.env.Send
+		send, slack = p.env.Send, moveSlack
 	}
 	if w.offered++; w.offered > w.row.Reserved {
 		w.row.Reserved, send = w.offered, p.env.Send
 		p.save(w)
 	}
 	r.revision, r.start = w.offered, start
-	r.deadline = min(p.env.Now().Add(holdPatience), start.Add(commitSlack))
+	r.deadline = min(p.env.Now().Add(holdPatience), start.Add(slack))
 	p.wakeAt(w, r.deadline)
 	for i, pt := range w.parts {
 		hold := &wire.Hold{Part: pt.wire, Attempt: w.row.Attempt, Revision: r.revision, Start: int64(start)}

@@ -270,3 +270,16 @@ func TestANewLeaderNeverShowsADecidedWorkflowAsWaiting(t *testing.T) {
 	r.open(b, &wire.Report{Job: first, Attempt: 1, Revision: 1, Phase: wire.Phase_PHASE_COMMITTED})
 	r.wantState(tuttiv1.State_STATE_PROMISED, "")
 }
+
+func TestAMoveThatIsSlowToAgreeLeavesTheOldStart(t *testing.T) {
+	r := askedToMove(t)
+	r.quote(b, first, room(0, 10))
+	r.expect("a hold 1.2 at 0, b hold 1.2 at 0")
+	r.answerHold(a, 2, true)
+	r.until(1)
+	r.answerHold(b, 2, true)
+	r.expect("a abort 1.2, b abort 1.2, a ask firm, b ask firm")
+	if job := r.job(); job.Summary.Start != zero.Seconds()+100 {
+		t.Errorf("it is %v", job.Summary)
+	}
+}

@@ -24,6 +24,9 @@ const (
 	// commitSlack is how long after T holds may still be committed. The rest of
 	// the start deadline is for arming and go.
 	commitSlack = core.StartDeadline / 2
+	// moveSlack takes its place for a move, which gives up a safe start. The steps that
+	// remain take about three times as long as the holds did.
+	moveSlack = core.StartDeadline / 8
 
 	// moveFreeze is how long before arming the start stops moving.
 	moveFreeze = time.Second
