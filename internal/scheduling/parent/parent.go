@@ -215,8 +215,8 @@ func (p *Parent) step(w *workflow) {
 	case rows.ParentProgress_STAGE_STOPPING:
 		p.stepStopping(w)
 	}
-	// A new leader learns the nodes of a running workflow from the children's reports.
-	if slices.Contains(w.summary.Nodes, "") && p.live[w.id] == w {
+	// The children's reports tell of a lone piece, and tell a new leader the nodes.
+	if (w.summary.State != w.shownState() || slices.Contains(w.summary.Nodes, "")) && p.live[w.id] == w {
 		p.show(w, core.Time(w.row.ShownStart), w.summary.Reason)
 	}
 	if w.round == nil {

@@ -27,7 +27,20 @@ func (p *Parent) unreachable(call *core.Call, l *link) error {
 
 // starting reports whether w has had go, and is not known to have started.
 func (w *workflow) starting() bool {
-	return w.row.State == tuttiv1.State_STATE_PROMISED && w.row.Stage >= rows.ParentProgress_STAGE_GO
+	return w.summary.State == tuttiv1.State_STATE_PROMISED && w.row.Stage >= rows.ParentProgress_STAGE_GO
+}
+
+// shownState is the saved state, unless only part of w started and that is being stopped.
+func (w *workflow) shownState() tuttiv1.State {
+	if w.row.State == tuttiv1.State_STATE_PROMISED && w.row.Stage == rows.ParentProgress_STAGE_STOPPING && slices.ContainsFunc(w.runs(), begun) {
+		return tuttiv1.State_STATE_RUNNING
+	}
+	return w.row.State
+}
+
+// begun marks a piece that has started, or is being stopped on nodes where it may have.
+func begun(run *wire.RunStatus) bool {
+	return !notStarted(run) || run.GetOutcome() != 0 && run.GetOutcome() != wire.Outcome_OUTCOME_NOT_STARTED
 }
 
 // startUnheard reports whether w has started or never will, with no word of which.

@@ -157,10 +157,10 @@ func (p *Parent) show(w *workflow, start core.Time, reason string) {
 	if w.summary != nil {
 		p.counts[w.summary.State]--
 	}
-	p.counts[w.row.State]++
 	p.listing = nil
 	s := jobspec.Summarize(w.id, w.spec, w.submitted.Seconds())
-	s.State, s.Start, s.Reason = w.row.State, start.Seconds(), reason
+	s.State, s.Start, s.Reason = w.shownState(), start.Seconds(), reason
+	p.counts[s.State]++
 	switch {
 	case s.State == tuttiv1.State_STATE_RUNNING:
 		for _, run := range w.runs() {

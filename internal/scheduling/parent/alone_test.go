@@ -1,0 +1,39 @@
+package parent
+
+import (
+	"testing"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/wire"
+)
+
+// Piece 0 never starts, and piece 1 uses its grace. All of its nodes may have started, or only some.
+func TestAWorkflowIsShownAsRunningWhileALonePieceIsStopped(t *testing.T) {
+	for name, lone := range map[string]*wire.RunStatus{
+		"all":  {Piece: 1, Started: at(100)},
+		"some": {Piece: 1, Outcome: wire.Outcome_OUTCOME_KILLED_ALONE},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := going(t)
+			r.until(104.1)
+			r.report(a, over(a, wire.Outcome_OUTCOME_NOT_STARTED, 104))
+			if answer := r.call("u", &tuttiv1.ListRequest{}); answer.Err == nil {
+				t.Errorf("nothing is known of piece 1, but the listing is %v", answer.Response)
+			}
+			r.report(b, phase(wire.Phase_PHASE_GOING, lone))
+			r.until(108)
+			const why = "stopping: piece 0 on a did not start"
+			r.wantState(tuttiv1.State_STATE_RUNNING, why)
+			r.failOver()
+			r.open(a, over(a, wire.Outcome_OUTCOME_NOT_STARTED, 104))
+			r.open(b, phase(wire.Phase_PHASE_GOING, lone))
+			r.wantSummary(response[*tuttiv1.ListResponse](t, r.call("u", &tuttiv1.ListRequest{})).Jobs[0], tuttiv1.State_STATE_RUNNING, why)
+
+			r.report(b, over(b, wire.Outcome_OUTCOME_KILLED_ALONE, 109))
+			status := response[*tuttiv1.StatusResponse](t, r.call("u", &tuttiv1.StatusRequest{}))
+			if status.Queued != 1 || status.Held != 0 || status.Running != 0 {
+				t.Errorf("once it is dead the status is %v", status)
+			}
+		})
+	}
+}
