@@ -2434,7 +2434,9 @@ type NodeSet struct {
 	Drained bool   `protobuf:"varint,6,opt,name=drained,proto3" json:"drained,omitempty"`
 	Reason  string `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Window names a maintenance window that the nodes are in now.
-	Window        string `protobuf:"bytes,8,opt,name=window,proto3" json:"window,omitempty"`
+	Window string `protobuf:"bytes,8,opt,name=window,proto3" json:"window,omitempty"`
+	// Unknown nodes have yet to report to a new leader. They count as down until they do.
+	Unknown       bool `protobuf:"varint,9,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2523,6 +2525,13 @@ func (x *NodeSet) GetWindow() string {
 		return x.Window
 	}
 	return ""
+}
+
+func (x *NodeSet) GetUnknown() bool {
+	if x != nil {
+		return x.Unknown
+	}
+	return false
 }
 
 type DrainRequest struct {
@@ -3481,7 +3490,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\fNodesRequest\"b\n" +
 	"\rNodesResponse\x12%\n" +
 	"\x04sets\x18\x01 \x03(\v2\x11.tutti.v1.NodeSetR\x04sets\x12*\n" +
-	"\awindows\x18\x02 \x03(\v2\x10.tutti.v1.WindowR\awindows\"\xd8\x01\n" +
+	"\awindows\x18\x02 \x03(\v2\x10.tutti.v1.WindowR\awindows\"\xf2\x01\n" +
 	"\aNodeSet\x12\x14\n" +
 	"\x05names\x18\x01 \x01(\tR\x05names\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x05R\x05count\x12/\n" +
@@ -3492,7 +3501,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04down\x18\x05 \x01(\bR\x04down\x12\x18\n" +
 	"\adrained\x18\x06 \x01(\bR\adrained\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12\x16\n" +
-	"\x06window\x18\b \x01(\tR\x06window\"f\n" +
+	"\x06window\x18\b \x01(\tR\x06window\x12\x18\n" +
+	"\aunknown\x18\t \x01(\bR\aunknown\"f\n" +
 	"\fDrainRequest\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +

@@ -32,8 +32,9 @@ func newNodesCommand() *cobra.Command {
 		Use:   "nodes",
 		Short: "Show which nodes are idle, busy, down or drained, and why",
 		Long: `Show nodes by cluster, kind and state. A node is idle, busy, down, draining (it is
-finishing its last job), drained, or in maintenance. If a cluster does not answer,
-the others are still shown, and the exit code is 5.`,
+finishing its last job), drained, or in maintenance. For a moment after a change of
+leader it may be unknown. If a cluster does not answer, the others are still shown,
+and the exit code is 5.`,
 		Example: `  tutti nodes
   tutti nodes -M basalt --json | jq -r '.[] | select(.drained) | .names'`,
 		Args: cobra.NoArgs,

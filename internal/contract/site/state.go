@@ -8,6 +8,7 @@ type NodeState int
 // The states are in the order of a listing.
 const (
 	Down NodeState = iota
+	Unknown
 	Draining
 	Drained
 	Busy
@@ -16,7 +17,7 @@ const (
 )
 
 func (s NodeState) String() string {
-	return [...]string{"down", "draining", "drained", "busy", "maintenance", "idle"}[s]
+	return [...]string{"down", "unknown", "draining", "drained", "busy", "maintenance", "idle"}[s]
 }
 
 // StateOf gives the state of some nodes. A node is often taken out of service in order
@@ -29,6 +30,8 @@ func StateOf(s *tuttiv1.NodeSet) NodeState {
 		return Drained
 	case s.Window != "" && !s.Busy:
 		return InMaintenance
+	case s.Unknown:
+		return Unknown
 	case s.Down:
 		return Down
 	case s.Busy:

@@ -48,7 +48,7 @@ func (n node) cpus() int { return int(n.Attributes.GetCpus()) }
 
 // nodeStates are in the order of a listing.
 var nodeStates = [...]state{
-	site.Down: {"down", "down"}, site.Draining: {"draining", "drng"}, site.Drained: {"drained", "drain"},
+	site.Down: {"down", "down"}, site.Unknown: {"unknown", "unk"}, site.Draining: {"draining", "drng"}, site.Drained: {"drained", "drain"},
 	site.Busy: {"allocated", "alloc"}, site.InMaintenance: {"maint", "maint"}, site.Idle: {"idle", "idle"},
 }
 

@@ -96,7 +96,7 @@ func nodeFilter(nodeLists, states list) (func(node) bool, error) {
 		name := strings.ToLower(word)
 		rank := slices.IndexFunc(nodeStates[:], func(s state) bool { return s.long == name || s.short == name })
 		if rank < 0 && name != "mix" && name != "mixed" {
-			return nil, fmt.Errorf("the node state %.40q is not idle, alloc, mix, drain, draining, drained, down or maint", word)
+			return nil, fmt.Errorf("the node state %.40q is not idle, alloc, mix, drain, draining, drained, down, unknown or maint", word)
 		}
 		if ranks = append(ranks, rank); name == "drain" {
 			ranks = append(ranks, rank-1)

@@ -28,7 +28,7 @@ func (c *Child) heardFromNodes() error {
 }
 
 func (c *Child) serveNodes(call *core.Call) error {
-	if err := c.heardFromNodes(); err != nil {
+	if err := c.heardFromNodes(); err != nil && c.env.Now() < c.forecaster.patienceEnds {
 		return err
 	}
 	states := make([]fleet.NodeState, len(c.cluster.Nodes))
@@ -67,7 +67,7 @@ func describeNodes(cluster *site.Cluster, states []fleet.NodeState, windows []wi
 		response.Sets = append(response.Sets, &tuttiv1.NodeSet{
 			Names: hostlist.Compress(names[set]), Count: int32(len(names[set])),
 			Attributes: cluster.Classes[set.class].Attributes(),
-			Busy:       set.Busy, Down: set.Down, Drained: set.Drained != "", Reason: set.Drained, Window: set.window,
+			Busy:       set.Busy, Down: set.Down, Unknown: set.Unknown, Drained: set.Drained != "", Reason: set.Drained, Window: set.window,
 		})
 	}
 	return response

@@ -49,7 +49,7 @@ func (l listener) RunChanged(run *fleet.Run) {
 	}
 	if run.Status.GetEnded() != 0 {
 		l.vacate(o)
-	} else if total(run.Take) != total(o.take) {
+	} else if total(run.Take) != total(o.take) || run.KeptUntil() > o.until {
 		l.reserve(o, o.until)
 	}
 	o.changed()
@@ -70,22 +70,21 @@ func (c *Child) reserve(o *occupant, until core.Time) {
 	if o.take != nil {
 		c.unreserve(o)
 	}
-	o.take, o.until = append(o.take[:0], o.run.Take...), until
+	o.take, o.until = append(o.take[:0], o.run.Take...), max(until, o.run.KeptUntil())
 	for _, layer := range c.everyLayer() {
-		layer.Reserve(0, int64(until), o.take)
+		layer.Reserve(0, int64(o.until), o.take)
 	}
 	c.occupancy.count(o, 1)
 	c.version++
-	c.watchOverdue(o, until, time.Second)
+	c.watchOverdue(o, o.until, time.Second)
 }
 
 // watchOverdue keeps a run in the plan if it outstays its span, as one on a
 // silent agent does. The longer it stays, the longer it is expected to.
 func (c *Child) watchOverdue(o *occupant, at core.Time, extra time.Duration) {
 	c.timers.Set(&o.overdue, at, func() {
-		until := c.env.Now().Add(extra)
-		c.reserve(o, until)
-		c.watchOverdue(o, until, min(2*extra, time.Hour))
+		c.reserve(o, c.env.Now().Add(extra))
+		c.watchOverdue(o, o.until, min(2*extra, time.Hour))
 	})
 }
 

@@ -27,8 +27,8 @@ const (
 
 // A Listener hears of changes to runs.
 type Listener interface {
-	// RunChanged says that Ready, Going, Status or Take has changed. It is called
-	// only at the end of Receive, Disconnected, Drain and Advance, and may call Launch,
+	// RunChanged says that Ready, Going, Status, Take or KeptUntil may have changed. It is
+	// called only at the end of Receive, Disconnected, Drain and Advance, and may call Launch,
 	// Arm, Go, Extend, Kill and Forget.
 	RunChanged(r *Run)
 }

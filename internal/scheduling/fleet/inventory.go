@@ -53,6 +53,10 @@ func (f *Fleet) reconcile(p *peer, inventory *wire.FromAgent) {
 		if f.shares[s.row.Id] != s || s.row.Kept {
 			continue
 		}
+		if !s.counted {
+			f.count(s, true)
+			f.notify(s.run)
+		}
 		if state := states[s.row.Id]; state != nil {
 			f.resume(s, state.Phase)
 		} else {

@@ -53,6 +53,15 @@ func (r *Run) keptUntil() core.Time {
 	return core.Never
 }
 
+// KeptUntil returns the time before which a script on a silent agent will not give up
+// the run's other nodes, whatever its limit. It is zero for any other run.
+func (r *Run) KeptUntil() core.Time {
+	if until := r.keptUntil(); until != core.Never && len(r.shares) > 1 {
+		return until
+	}
+	return 0
+}
+
 // releaseKept retires the kept shares, once their time has come.
 func (f *Fleet) releaseKept(r *Run) {
 	if f.env.Now() >= r.keptUntil() {

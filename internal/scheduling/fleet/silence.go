@@ -14,6 +14,9 @@ const (
 	// lease or its limit has passed, before it ends as a failure.
 	leasePatience = 10 * time.Second
 	limitPatience = 15 * time.Minute
+	// planPatience is how long the plan counts on a silent agent's busy nodes. If a
+	// blip took them out, a wide job would lose its reserved start to narrow ones.
+	planPatience = 10 * time.Second
 )
 
 // A review looks at every share, and every agent that comes or goes asks for one.
@@ -67,9 +70,13 @@ func (f *Fleet) reviewSilent(s *share) core.Time {
 		return core.Never
 	}
 	dead, patience, outcome := f.surelyDead(r)
-	if r.decided() || now >= dead {
-		f.uncount(s) // The plan should not count on these nodes coming back.
+	if s.row.Lead {
+		f.notify(r) // KeptUntil has changed.
 	}
+	if doubted := min(dead, s.agent.silentSince.Add(planPatience)); !r.decided() && now < doubted {
+		return doubted
+	}
+	f.uncount(s) // The plan should not count on these nodes coming back.
 	if now < dead {
 		return dead
 	}

@@ -138,8 +138,9 @@ func (f *Fleet) InService() []int32 {
 
 // A NodeState is what a node is doing.
 type NodeState struct {
-	// Down means failed, or on an agent that is not in touch.
-	Busy, Down bool
+	// Down means failed, or on an agent that is not in touch. Unknown adds that this
+	// leader is new, and still expects to hear from the agent.
+	Busy, Down, Unknown bool
 	// Drained is the reason, or empty.
 	Drained string
 }
@@ -147,7 +148,7 @@ type NodeState struct {
 // State describes a node.
 func (f *Fleet) State(i int) NodeState {
 	n := &f.pool.nodes[i]
-	return NodeState{n.share != nil || n.stray, n.down || !n.bin.open, n.drained}
+	return NodeState{n.share != nil || n.stray, n.down || !n.bin.open, f.agents[f.cluster.Nodes[i].Agent-1].state == awaited, n.drained}
 }
 
 // RunOn returns the run that has a node, or nil.
