@@ -1,0 +1,44 @@
+# Appointments that could not be kept
+
+## The problem
+
+The last runs on seven machines lost starts that Tutti could have kept, and refused listings that it could have answered. The explorer had passed
+tens of thousands of seeds, because its audit excuses a lost start or a refusal near any fault. [The check](../docs/checking.md) excuses only what the manual does.
+
+## A move to a start that was already past
+
+With every machine starved of CPU, a workflow that was safe at T was "moved earlier" to a moment 1.8 s in the past, and its order reached one agent too late.
+A first promise may be committed until 2 s after its T, and a move had the same allowance. But a first promise has nothing to lose.
+
+| Option | Verdict |
+| --- | --- |
+| Choose a later T when rounds are slow | It needs an estimate of the site's speed, and idles nodes when that is wrong. Not tried |
+| Less slack for every round | A slow site would never start a workflow at all. Not tried |
+| Half a second for a move | Chosen. What remains takes about three times as long as the holds did, and must fit in 4 s |
+
+So a starved site can still lose a first promise. That was always so, and the manual now lists it.
+
+## Nodes that the plan expected back
+
+An agents' machine was cut off. Two jobs had their scripts there and their other nodes elsewhere, which a script keeps for 30 s of silence. The plan
+took those nodes to be free at the jobs' limit, and then within 1, 2 and 4 s. After 19 s of silence it moved a workflow onto them, from a T that it would have met.
+
+The plan now reserves them until the 30 s are over. The same kind of mistake was wider: it also expected the silent agent's own busy nodes back at
+their job's limit, however long the machine had been dead. They now leave the plan after 10 s. Taking them out at once would be simpler, but a job
+that needs more nodes than are up reserves nothing, so a blip would let narrow jobs past a wide one.
+
+A promise that is made before the silence is known can still be lost in this way. We could free the kept nodes once the script's limit has surely
+killed it. We did not: a paused machine kills nothing, so that would spend promise 2 on an appointment.
+
+## Refusing what was known
+
+One piece missed its start, and its partner ignored SIGTERM for the 5 s of its grace. The workflow was neither promised nor running, so the parent refused
+to describe it, and refused every whole listing too. The refusal was meant for agents that have not spoken, and all had.
+
+`waiting` would be false while a script runs. It is now shown as `running`, with the reason. The saved state is unchanged, so nothing that depends on its start is set off.
+
+## Nodes that a new leader has not heard from
+
+A listing of nodes took 2.05 s when a leader was lost together with its agents, since the new one waits 1.5 s for them. A reviewer had predicted it, and we had
+answered by writing it into the manual, on the ground that no true answer exists sooner. One does: "not known". Slurm has such a state for the same reason.
+A shorter wait would have called healthy nodes down. A plan still waits, because an estimate is all that it has to give.
