@@ -98,9 +98,11 @@ of the leaders' machine, of all schedulers and of agents. Plan B has seven cuts 
 trip, slow disks, a paused machine, a rolling restart with growth, and a destroyed machine. Each has a fixed timetable and seed.
 
 Before a fault, any leader on the wrong machine is restarted, which passes the lead on. Every pair of machines exchanges a stamped datagram 50 times a second.
-That gives the clocks' offsets to 10 ms, and each fault's true times. Tutti sees a new boot id after a power loss, but the monotonic clock runs on.
+That gives the clocks' offsets to about 10 ms, and each fault's true times.
 
-The last column is by the rules at a3c41e0. **No run has passed.**
+### The first timetables
+
+Tutti saw a new boot id after a power loss, but the monotonic clock ran on. The last column is by the rules at a3c41e0. **None of these runs passed.**
 
 | Plan | Commit | Jobs | Failed checks |
 | --- | --- | --- | --- |
@@ -114,6 +116,42 @@ The last column is by the rules at a3c41e0. **No run has passed.**
 - **Three rules on charges and one on tasks were changed after they failed.** Nodes are charged until a slow or new leader stops them. A hetjob's node that starts
   late is charged from then. An attempt that is written off is charged what was known. A paused machine can kill nothing. For the first and third of these
   it was the manual that gave way, and [charging](charging.md) has the reasons. The task that outlived the pause had also missed its SIGTERM, which was a real fault.
-- **The answers that are still slow** read the queue and then the history. An election takes 1.0 s, or 1.3 s for a deaf leader, and such a call up to 0.7 s with no fault.
+- **The answers that stayed slow** read the queue and then the history. An election took 1.0 s, or 1.3 s for a deaf leader, and such a call up to 0.7 s with no fault.
 
-Not checked here: systemd and the package, a restore, a real reboot, and more than about 17 jobs a second.
+Those timetables were lost. A rebuilt plan B then ran once at 694ebfe, as a control, on fast machines. It passed narrowly, with 10,880 jobs and a slowest
+listing of 1.96 s. Its scripts and its record are lost too.
+
+### The present timetables
+
+Another model that had written none of Tutti built both plans a third time, so the rows below do not compare with those above. The seeds are 7001 and 7002, and each
+load lasts 9 minutes. Most faults land 0.1 to 2 s before a promised T. A power loss now restarts the monotonic clock too, through a time namespace.
+Plan A also loses the leaders' machine while an agents' machine is off. Both timetables were fixed after one rehearsal of 75 s, which passed.
+
+Each run is judged by the rules of its own commit.
+
+| Plan | Commit | Jobs | Median `tutti submit` | Failed checks |
+| --- | --- | --- | --- | --- |
+| A | 11cd33b | 8,418 | 0.06 s | **2 undercharges, and 1 job not reported to a window** |
+| B | d82ce5f | 10,077 | 0.07 s | none |
+| B, at half speed | 67057a7 | 7,153 | 0.81 s | **2,222 answers over 2 s, 47 statuses not given, 10 missed starts, 6 requeues, 1 undercharge and 1 late `sacct`** |
+| A | 1c92f0e | 8,692 | 0.08 s | **2 lost starts, and 5 listings of 2.1 to 3.5 s** |
+| B | 1c92f0e | 9,869 | 0.09 s | none |
+
+- **A script that ended just before a reboot was free.** Its schedulers lost power, it ended, and then its agent did. The new boot kept its exit code and
+  threw away its times. [That is fixed](charging.md).
+- **Two rules were changed after they failed.** The first run's other two failures were one job, whose tasks were paused past its limit and died as they woke. It had been given up
+  for dead by then. The rules now allow for that, and `jobs.md` had to say it. A second reader found the first change too loose, and it was tightened.
+- **Half speed was overload.** A spinner took half of every core, to see whether fast machines had flattered plan B. But the busiest already used 75 to 85% of theirs,
+  so calls queued with or without a fault. Nothing was lost, shared or falsely answered. It showed one real fault: a slow parent moved starts to times that were already 1.4 to 2.9 s past,
+  and so gave up safe appointments for lost ones. The run was not repeated.
+- **A lone piece stopped every listing for its 5 s of grace.** All schedulers woke from a pause near a start's deadline, and only one piece began. The parent
+  called that start unknown until the piece was dead, though every agent had answered.
+- **A start was moved onto nodes that a silent agent's script kept.** The plan took them for free at that job's limit, but they are kept for 30 s of silence.
+  The other lost start had been moved onto them 1.6 s into the cut, before anyone could know.
+
+The first run of plan A met neither of the last two, with the same seed and timetable. One pass is weak evidence.
+
+**Elections.** When every leader fell silent, successors were elected after 0.6 s as a rule, and 0.85 s at most. A deaf leader was replaced within 0.92 s. So we measured the
+[short silence](finding-the-leader.md#how-long-a-silence), and hardly ever the long one. The restarts that gather the leaders do not lengthen it: a fault after a minute of calm gave the same 0.6 s.
+
+Not checked here: systemd and the package, a restore, a real reboot, lost packets, a new cluster, a cluster cut from the parent for 30 s, and more than about 19 jobs a second.
