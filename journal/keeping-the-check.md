@@ -102,3 +102,4 @@ fails by the old rule. Any event in the job's history is taken for the giving up
 | A job was charged 24 for 27.8. Its script left tasks, which died during an outage, and then their agent was wiped | An agent can tell of an end only once its own tasks are dead |
 | On seven machines, a job of 0.5 s was free, after its schedulers and then its agents lost power | That was excused, and then taken back: [the agent was fixed](charging.md#a-script-that-ends-just-before-a-power-cut) |
 | There too, a task that was frozen past its limit was given up for dead, and neither charged nor reported to a window | Both are allowed, if the freeze covered the end of the limit and grace, and the giving up |
+| There too, a start was lost with half of the GPU nodes cut off, and the rest kept by scripts on silent agents | That is an excuse (`shortOfGPUs`), if T was promised before the deciding silence was 2 s old. Of all the promises in 25 records, it newly excuses that one. A second, promised 19 s into the silence, still fails, and [Tutti was fixed](late-appointments.md#nodes-that-the-plan-expected-back) |

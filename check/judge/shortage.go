@@ -1,0 +1,81 @@
+package judge
+
+import (
+	"slices"
+
+	"tutti/check/record"
+)
+
+// unnoticed is how long an agent may be silent before its scheduler can know it.
+const unnoticed = 2
+
+// shortOfGPUs reports whether silent agents left a cluster too few GPU nodes for a job, which could not be foreseen when T was promised.
+func (t *trial) shortOfGPUs(j *job, promise record.Event, lostAt float64) bool {
+	needs := map[string]int{}
+	for _, piece := range j.Pieces {
+		if piece.GPUs > 0 {
+			needs[piece.Cluster] += piece.Nodes
+		}
+	}
+	for cluster, need := range needs {
+		left, expected := 0, 0
+		for _, node := range record.NodesOf(cluster) {
+			if _, _, gpus := record.Locate(node); !gpus {
+				continue
+			}
+			gone, foreseen := t.withheld(node, promise, lostAt)
+			if !gone {
+				left++
+			}
+			if !foreseen {
+				expected++
+			}
+		}
+		if left < need && need <= expected {
+			return true
+		}
+	}
+	return false
+}
+
+// withheld reports whether a node was on a silent agent, or was kept until T by the script of one.
+// That was foreseen if the silence could be known at the promise, or if the script's limit reached past T anyway.
+func (t *trial) withheld(node string, promise record.Event, at float64) (gone, foreseen bool) {
+	_, agent, _ := record.Locate(node)
+	if since, silent := t.silentSince(agent, at); silent {
+		gone, foreseen = true, since+unnoticed < promise.At
+	}
+	if owner, script := t.lastScriptOn(node, at); script != nil {
+		since, silent := t.silentSince(agentOf(script), at)
+		if silent && since <= script.Last+blur && promise.T <= since+unnoticed+cleanup {
+			gone, foreseen = true, foreseen || since+unnoticed < promise.At || promise.T < script.Launch+owner.Limit
+		}
+	}
+	return gone, foreseen
+}
+
+// silentSince gives the start of an agent's silence. One that is slow, or is only recovering, is not silent.
+func (t *trial) silentSince(agent string, at float64) (since float64, silent bool) {
+	for _, s := range t.during(out, agent) {
+		if s.from <= at && at <= s.to-recovery {
+			return s.from, !slices.ContainsFunc(t.faults, func(fault record.Fault) bool {
+				return fault.Kind == record.Slow && strikes(fault, []string{agent}) && s.from <= fault.From && fault.From <= at
+			})
+		}
+	}
+	return 0, false
+}
+
+// lastScriptOn finds the last script that was given a node by some time.
+func (t *trial) lastScriptOn(node string, by float64) (owner *job, last *record.Note) {
+	for _, j := range t.jobs {
+		for _, a := range j.attempts {
+			for _, script := range a.scripts {
+				if script.Start <= by && (last == nil || last.Start < script.Start) && slices.Contains(script.Nodes, node) {
+					owner, last = j, script
+				}
+			}
+		}
+	}
+	return owner, last
+}
