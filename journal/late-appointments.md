@@ -42,3 +42,12 @@ to describe it, and refused every whole listing too. The refusal was meant for a
 A listing of nodes took 2.05 s when a leader was lost together with its agents, since the new one waits 1.5 s for them. A reviewer had predicted it, and we had
 answered by writing it into the manual, on the ground that no true answer exists sooner. One does: "not known". Slurm has such a state for the same reason.
 A shorter wait would have called healthy nodes down. A plan still waits, because an estimate is all that it has to give.
+
+## What the fixes got wrong
+
+A second reader found four faults in them within minutes, after 12,000 explorer seeds had found none.
+
+- A piece that was lost before T counted as begun, so a workflow could be `running` with nothing ever run. It now takes a piece that has not ended, after T + 4 s.
+- The longer reservation stayed when the agent came back. After a blip of 0.1 s, a narrow job could pass a wide one by up to 30 s.
+- A new leader counted the 10 s afresh.
+- The plan noticed a change to a run's nodes by their total, which had been enough while they could only fall.

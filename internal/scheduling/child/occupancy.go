@@ -33,10 +33,11 @@ type occupant struct {
 	changed func()
 	askers  askers
 
-	// take is what base has reserved until the given time.
-	take    []int32
-	until   core.Time
-	overdue timers.Timer
+	// take is what base has reserved until the given time. That is due, unless a silent
+	// agent's script keeps the nodes for longer.
+	take       []int32
+	due, until core.Time
+	overdue    timers.Timer
 }
 
 type listener struct{ *Child }
@@ -49,8 +50,8 @@ func (l listener) RunChanged(run *fleet.Run) {
 	}
 	if run.Status.GetEnded() != 0 {
 		l.vacate(o)
-	} else if total(run.Take) != total(o.take) || run.KeptUntil() > o.until {
-		l.reserve(o, o.until)
+	} else if !slices.Equal(run.Take, o.take) || max(o.due, run.KeptUntil()) != o.until {
+		l.reserve(o, o.due)
 	}
 	o.changed()
 	l.noteLaunch(o)
@@ -66,11 +67,11 @@ func (c *Child) occupy(o *occupant, limit time.Duration, until core.Time) {
 }
 
 // reserve replaces the run's span in base with its present nodes.
-func (c *Child) reserve(o *occupant, until core.Time) {
+func (c *Child) reserve(o *occupant, due core.Time) {
 	if o.take != nil {
 		c.unreserve(o)
 	}
-	o.take, o.until = append(o.take[:0], o.run.Take...), max(until, o.run.KeptUntil())
+	o.take, o.due, o.until = append(o.take[:0], o.run.Take...), due, max(due, o.run.KeptUntil())
 	for _, layer := range c.everyLayer() {
 		layer.Reserve(0, int64(o.until), o.take)
 	}

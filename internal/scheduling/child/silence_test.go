@@ -1,6 +1,7 @@
 package child
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -34,29 +35,39 @@ func TestNothingIsPromisedOnTheBusyNodesOfAnAgentThatStaysSilent(t *testing.T) {
 	}
 }
 
+var (
+	halved     = strings.Replace(rigSite, "nodes_per_agent = 16", "nodes_per_agent = 8", 1)
+	secondPeer = core.Peer{Group: 1, Agent: 2}
+)
+
+// withTwoAgents gives the rig's agent the scripts. The second only reports in.
+func withTwoAgents(t *testing.T, text string, scripts agent.Scripts) *rig {
+	s, err := site.Parse("rig.toml", []byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	r, host := newRig(t), coretest.NewEnv(zero)
+	r.agent = agent.New(r.agentHost, s.Group(1), 1, scripts)
+	r.lead(s)
+	second := agent.New(host, s.Group(1), 2, nil)
+	second.Connected(core.Peer{Group: 1})
+	host.Settle(second)
+	for _, sent := range host.Drain() {
+		r.Receive(secondPeer, sent.Message)
+	}
+	return r
+}
+
 // endless takes scripts, and says no more of them.
 type endless struct{ agent.Scripts }
 
 func (endless) Adopt() []*wire.StartShare { return nil }
 func (endless) Start(*wire.StartShare)    {}
+func (endless) Introduce(*wire.Roster)    {}
 func (endless) News() []*wire.ShareState  { return nil }
 
 func TestNodesThatASilentAgentsScriptKeepsAreNotOfferedAtItsLimit(t *testing.T) {
-	s, err := site.Parse("rig.toml", []byte(strings.Replace(rigSite, "nodes_per_agent = 16", "nodes_per_agent = 8", 1)))
-	if err != nil {
-		t.Fatal(err)
-	}
-	r := newRig(t)
-	r.agent = agent.New(r.agentHost, s.Group(1), 1, endless{})
-	r.lead(s)
-	// The second agent only reports in. The script is on the first.
-	second := coretest.NewEnv(zero)
-	other := agent.New(second, s.Group(1), 2, nil)
-	other.Connected(core.Peer{Group: 1})
-	second.Settle(other)
-	for _, sent := range second.Drain() {
-		r.Receive(core.Peer{Group: 1, Agent: 2}, sent.Message)
-	}
+	r := withTwoAgents(t, halved, endless{})
 	job := spec("u", 16, 10, 10)
 	job.Runtime, job.Pieces[0].Script = nil, &tuttiv1.Script{Text: "true"}
 	r.submit(job)
@@ -82,5 +93,67 @@ func TestANewLeaderListsNodesThatItStillAwaitsAsUnknown(t *testing.T) {
 		if set := call[*tuttiv1.NodesResponse](r, &tuttiv1.NodesRequest{}).Sets[0]; site.StateOf(set) != step.want || !set.Down {
 			t.Errorf("at %g s the nodes are %v, want %v", step.at, set, step.want)
 		}
+	}
+}
+
+func TestANewLeaderPromisesNothingOnAnAgentThatHasLongBeenSilent(t *testing.T) {
+	r := newRig(t)
+	r.submit(spec("u", 16, 100, 100))
+	r.Disconnected(agentPeer)
+	r.until(60)
+	r.Child = New(r.host, r.site, 1)
+	r.host.Restart(t, r.Child)
+	r.Connected(parent)
+	r.until(62)
+	part := r.partOf(1000, "v", 16, time.Minute)
+	if q := r.quote(part); q.Turn {
+		t.Errorf("after 62 s of silence the nodes are offered from %g s; a hold is taken: %v",
+			core.Time(q.Estimate).Sub(zero).Seconds(), r.tryHold(part, 1, 107))
+	}
+}
+
+// The script's agent drops for a moment. Once it is back, the job will end at its limit after all.
+func TestABlipOfAScriptsAgentLetsNoNarrowJobPastAWideOne(t *testing.T) {
+	for name, blip := range map[string]bool{"steady": false, "blip": true} {
+		t.Run(name, func(t *testing.T) {
+			r := withTwoAgents(t, halved, endless{})
+			job := spec("u", 12, 10, 10)
+			job.Runtime, job.Pieces[0].Script = nil, &tuttiv1.Script{Text: "true"}
+			r.submit(job)
+			wide := spec("v", 16, 100, 100)
+			wide.Priority = 1
+			id := r.submit(wide)
+			if r.until(1); blip {
+				r.Disconnected(agentPeer)
+				r.until(1.1)
+				r.Connected(agentPeer)
+				r.agent.Connected(core.Peer{Group: 1})
+			}
+			r.until(2)
+			if narrow := r.submit(spec("w", 4, 22, 22)); !r.jobs.get(narrow).queued() {
+				t.Error("a job that may run until 29 s was started ahead of one that is due at 15 s")
+			}
+			r.want(id, "pending", 15)
+		})
+	}
+}
+
+// One agent returns just as the plan gives up on another, which has as many of the job's nodes.
+func TestThePlanFollowsARunThatSwapsOneSilentAgentForAnother(t *testing.T) {
+	r := withTwoAgents(t, strings.NewReplacer("nodes_per_agent = 16", "nodes_per_agent = 4", "01-12", "01-04").Replace(rigSite), nil)
+	id := r.submit(spec("u", 8, 100, 100))
+	r.Disconnected(agentPeer)
+	r.until(5)
+	r.Disconnected(secondPeer)
+	r.until(14.9)
+	r.agent.Connected(core.Peer{Group: 1})
+	r.agentHost.Settle(r.agent)
+	r.host.Time = core.Time(at(15))
+	for _, sent := range r.agentHost.Drain() {
+		r.Receive(agentPeer, sent.Message)
+	}
+	r.until(16)
+	if o := r.occupancy.runs[r.jobs.get(id).runID()]; !slices.Equal(o.take, o.run.Take) {
+		t.Errorf("the plan expects %v back by class, and the fleet %v", o.take, o.run.Take)
 	}
 }

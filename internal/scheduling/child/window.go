@@ -68,7 +68,7 @@ func (c *Child) adopt(cal *calendar) plan.Lots {
 	}
 	for _, o := range c.occupancy.inOrder() {
 		o.take = nil
-		c.reserve(o, o.until)
+		c.reserve(o, o.due)
 	}
 	c.countCapacity()
 	for _, pt := range slices.Clone(c.pinned) {

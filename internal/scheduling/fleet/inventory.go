@@ -25,7 +25,8 @@ func (f *Fleet) reconcile(p *peer, inventory *wire.FromAgent) {
 		}
 		return
 	}
-	if p.state == silent {
+	returned := p.state == silent
+	if returned {
 		f.env.Delete(p.key())
 	}
 	f.setPresence(p, present)
@@ -55,7 +56,9 @@ func (f *Fleet) reconcile(p *peer, inventory *wire.FromAgent) {
 		}
 		if !s.counted {
 			f.count(s, true)
-			f.notify(s.run)
+		}
+		if returned {
+			f.notify(s.run) // Take or KeptUntil may have changed.
 		}
 		if state := states[s.row.Id]; state != nil {
 			f.resume(s, state.Phase)

@@ -37,3 +37,23 @@ func TestAWorkflowIsShownAsRunningWhileALonePieceIsStopped(t *testing.T) {
 		})
 	}
 }
+
+// An agent that restarts after go loses its share as a node failure, even before T.
+func TestAWorkflowThatLosesAPieceBeforeItsStartIsNotShownAsRunning(t *testing.T) {
+	r := going(t)
+	r.until(99)
+	r.report(a, phase(wire.Phase_PHASE_ENDED, &wire.RunStatus{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, Ended: at(99)}))
+	if s := r.job().Summary; s.State == tuttiv1.State_STATE_RUNNING {
+		t.Errorf("at %g s, with T at 100, it is %v", since(int64(r.env.Now())), s)
+	}
+}
+
+// Piece 1 ran alone and is dead. Piece 0's agent has never said whether it started.
+func TestAWorkflowIsNotShownAsRunningOnceItsLonePieceIsDead(t *testing.T) {
+	r := going(t)
+	r.until(120.1)
+	r.report(b, phase(wire.Phase_PHASE_ENDED, &wire.RunStatus{Piece: 1, Started: at(100), Outcome: wire.Outcome_OUTCOME_KILLED_ALONE, Ended: at(120)}))
+	if answer := r.call("u", &tuttiv1.GetRequest{Id: first}); answer.Err == nil {
+		t.Errorf("it is %v", answer.Response.(*tuttiv1.GetResponse).Job.Summary)
+	}
+}

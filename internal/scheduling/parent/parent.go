@@ -216,7 +216,7 @@ func (p *Parent) step(w *workflow) {
 		p.stepStopping(w)
 	}
 	// The children's reports tell of a lone piece, and tell a new leader the nodes.
-	if (w.summary.State != w.shownState() || slices.Contains(w.summary.Nodes, "")) && p.live[w.id] == w {
+	if (w.summary.State != p.shownState(w) || slices.Contains(w.summary.Nodes, "")) && p.live[w.id] == w {
 		p.show(w, core.Time(w.row.ShownStart), w.summary.Reason)
 	}
 	if w.round == nil {

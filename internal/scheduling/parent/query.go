@@ -30,17 +30,18 @@ func (w *workflow) starting() bool {
 	return w.summary.State == tuttiv1.State_STATE_PROMISED && w.row.Stage >= rows.ParentProgress_STAGE_GO
 }
 
-// shownState is the saved state, unless only part of w started and that is being stopped.
-func (w *workflow) shownState() tuttiv1.State {
-	if w.row.State == tuttiv1.State_STATE_PROMISED && w.row.Stage == rows.ParentProgress_STAGE_STOPPING && slices.ContainsFunc(w.runs(), begun) {
+// shownState is the saved state, unless the time to start is over and a lone piece is being stopped.
+func (p *Parent) shownState(w *workflow) tuttiv1.State {
+	stopping := w.row.State == tuttiv1.State_STATE_PROMISED && w.row.Stage == rows.ParentProgress_STAGE_STOPPING
+	if stopping && slices.ContainsFunc(w.runs(), alive) && p.reached(w, w.start().Add(core.StartDeadline)) {
 		return tuttiv1.State_STATE_RUNNING
 	}
 	return w.row.State
 }
 
-// begun marks a piece that has started, or is being stopped on nodes where it may have.
-func begun(run *wire.RunStatus) bool {
-	return !notStarted(run) || run.GetOutcome() != 0 && run.GetOutcome() != wire.Outcome_OUTCOME_NOT_STARTED
+// alive marks a piece that has not ended, and has started on some nodes or may have.
+func alive(run *wire.RunStatus) bool {
+	return run.GetEnded() == 0 && (!notStarted(run) || run.GetOutcome() != 0 && run.GetOutcome() != wire.Outcome_OUTCOME_NOT_STARTED)
 }
 
 // startUnheard reports whether w has started or never will, with no word of which.

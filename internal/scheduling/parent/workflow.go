@@ -159,7 +159,7 @@ func (p *Parent) show(w *workflow, start core.Time, reason string) {
 	}
 	p.listing = nil
 	s := jobspec.Summarize(w.id, w.spec, w.submitted.Seconds())
-	s.State, s.Start, s.Reason = w.shownState(), start.Seconds(), reason
+	s.State, s.Start, s.Reason = p.shownState(w), start.Seconds(), reason
 	p.counts[s.State]++
 	switch {
 	case s.State == tuttiv1.State_STATE_RUNNING:
