@@ -384,3 +384,16 @@ by the old rules and the new, and compared each job's least charge. These verdic
 We found no new fault in [the charge across a reboot](charging.md#a-script-that-ends-just-before-a-power-cut). A test now gives the fleet a negative start
 in 16 cases, and each is charged once and in full. That holds only if the attempt has not been given up for dead. A start that is first heard after a reboot
 is still a guess: a job's is shown too late, and a piece's usually at T. The test uses stand-ins for the watchdog and the reboot.
+
+## A second reading of the late appointments
+
+A third model that had written none of it read [the fixes](late-appointments.md) at 250b366, and the rule that 406598d changed. These verdicts are model-made.
+It found no fault in the dropped move or the `unknown` state. It proved four faults with unit tests, and offered a cure for each:
+
+- A workflow was shown as `running` when its only piece that may have run was dead, even before T.
+- After a blip of a script's agent, the plan kept its nodes for the full 30 s, and a narrow job passed a wide one.
+- A new leader promised a long-silent agent's nodes again, for 10 s.
+- If one agent returned in the step that gave up on another, the plan expected the wrong class of nodes back.
+
+The old rule was wrong about the start that lacked GPU nodes: half were cut off, and promise 2 kept the rest. The new one was **not quite as strict**. It also
+excused a start that was given up early, although the agents were back before T. The reader offered to limit it to losses at T, which leaves that record's verdict as it is.
