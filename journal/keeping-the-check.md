@@ -103,3 +103,4 @@ fails by the old rule. Any event in the job's history is taken for the giving up
 | On seven machines, a job of 0.5 s was free, after its schedulers and then its agents lost power | That was excused, and then taken back: [the agent was fixed](charging.md#a-script-that-ends-just-before-a-power-cut) |
 | There too, a task that was frozen past its limit was given up for dead, and neither charged nor reported to a window | Both are allowed, if the freeze covered the end of the limit and grace, and the giving up |
 | There too, a start was lost with half of the GPU nodes cut off, and the rest kept by scripts on silent agents | That is an excuse (`shortOfGPUs`), if T was promised before the deciding silence was 2 s old. Of all the promises in 25 records, it newly excuses that one. A second, promised 19 s into the silence, still fails, and [Tutti was fixed](late-appointments.md#nodes-that-the-plan-expected-back) |
+| A workflow was told of a restart, after its agent came back with an old disk between go and T. Its next T was earlier than the lost one | The manual counts that try, but the rule looked only between the two launches. It now goes by the order of the history. In 29 records, no other job's allowance changes |

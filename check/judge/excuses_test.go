@@ -118,6 +118,31 @@ func TestOnlyAFaultAfterTheArmingHidesARun(t *testing.T) {
 	}
 }
 
+// The workflow is requeued at 109.2, before its T of 110, and runs at once. It runs again at 140.
+func TestATryThatIsLostBeforeItsTCountsOnce(t *testing.T) {
+	for name, test := range map[string]struct {
+		excused     bool
+		lost        float64
+		first, next int
+	}{
+		"an agent after the arming":  {true, 108.5, 2, 3},
+		"an agent before the arming": {false, 107, 2, 3},
+		"counted twice at once":      {false, 108.5, 3, 4},
+		"counted again later":        {false, 108.5, 2, 4},
+		"counted only later":         {false, 108.5, 1, 3},
+	} {
+		f := honest()
+		f.erase(flow, 0)
+		f.run(flow, test.first, 109.3, "a02", "b01")
+		f.run(flow, test.next, 140, "a02", "b01")
+		f.end(flow).History = []record.Event{{At: 91, T: 110}, {At: 109.2}, {At: 109.3, T: 109.3}, {At: 109.4}, {At: 112}, {At: 115, T: 140}, {At: 140}}
+		f.fault(record.Rollback, test.lost, 109.1, "a-agent-1")
+		if excused := len(Judge(&f.Record).failures[realRestart]) == 0; excused != test.excused {
+			t.Errorf("%s: excused is %v", name, excused)
+		}
+	}
+}
+
 func TestARunIsFreeIfItsAgentForgetsItBeforeItCanTellOfTheEnd(t *testing.T) {
 	f := honest()
 	f.fault(record.Wipe, 102.5, 103, "a-agent-1")

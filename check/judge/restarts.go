@@ -48,10 +48,12 @@ func (t *trial) hiddenTries(j *job, from, to float64) (tries int) {
 	}
 	agents, events := t.agentsOf(j.Clusters()), j.end.History
 	gone := union(t.during(surelyOut, record.Parent), t.during(surelyApart, j.Clusters()...))
-	for i, promise := range events[:max(0, len(events)-1)] {
+	// Tries go by their order in the history. One that is lost just before its T may be followed by an earlier T.
+	for i, last := j.promiseOf(from)+1, j.promiseOf(to); i < last; i++ {
+		promise := events[i]
 		// No start is ordered before its arming, nor unless every agent and cluster has then said that it is ready.
 		ordered := span{promise.T - arming - slack, promise.T + window}
-		if promise.T <= from+rounding || promise.T >= to-rounding || events[i+1].At < ordered.from || events[i+1].T != 0 {
+		if promise.T == 0 || events[i+1].At < ordered.from || events[i+1].T != 0 {
 			continue
 		}
 		if j.cut.longer(shortLease).touch(ordered.from, ordered.to) && !gone.cover(ordered.from, ordered.to) ||
@@ -63,6 +65,16 @@ func (t *trial) hiddenTries(j *job, from, to float64) (tries int) {
 		}
 	}
 	return tries
+}
+
+// promiseOf finds the last event that promised a launch, or -1.
+func (j *job) promiseOf(launch float64) int {
+	for i, event := range slices.Backward(j.end.History) {
+		if sameT(event.T, launch) {
+			return i
+		}
+	}
+	return -1
 }
 
 // judgeOutput is for a file that had something in it before the job, and to which each run adds a line.
