@@ -57,7 +57,7 @@ func (t *trial) excused(j *job, promise record.Event, lostAt float64) bool {
 	return j.withdrawn(promise, lostAt) || t.notesLost(j, promise.T) || t.noGPUs(j, lostAt) ||
 		atT && (j.cut.touch(promise.T-arming, promise.T+window) || t.newlyFailing(j, promise.T-arming, promise.T+window)) ||
 		t.newlyFailing(j, lostAt-1, lostAt+slack) ||
-		j.cut.longer(linkLease).touch(lostAt, lostAt) || t.shortOfGPUs(j, promise, lostAt)
+		j.cut.longer(linkLease).touch(lostAt, lostAt) || atT && t.shortOfGPUs(j, promise, lostAt)
 }
 
 // noGPUs reports whether a job needs GPUs on a cluster, and every agent that has them is out. No node can then fill its hold.
