@@ -56,6 +56,9 @@ func (t *trial) hiddenTries(j *job, from, to float64) (tries int) {
 		if promise.T == 0 || events[i+1].At < ordered.from || events[i+1].T != 0 {
 			continue
 		}
+		// The last event before the next promise ends the try, and no later fault can hide it.
+		rest := events[i+1:]
+		ordered.to = min(ordered.to, rest[slices.IndexFunc(rest, func(event record.Event) bool { return event.T != 0 })-1].At+blur)
 		if j.cut.longer(shortLease).touch(ordered.from, ordered.to) && !gone.cover(ordered.from, ordered.to) ||
 			slices.ContainsFunc(t.faults, func(fault record.Fault) bool {
 				begins := fault.From >= ordered.from || fault.Kind == record.Slow && fault.To >= ordered.from
