@@ -84,6 +84,26 @@ One of them served 0.44 s after the call was sent, and then waited its full 1.5 
 That model also read 1c92f0e's change to the rule for a frozen task. It only tightens it: whatever is excused now was excused before, and its test
 fails by the old rule. Any event in the job's history is taken for the giving up.
 
+## Again, after the fixes to late appointments
+
+A third model that wrote none of Tutti ran the same plans and seeds on 250b366, which has [those fixes](late-appointments.md). Each run had eight cores, and
+none was repeated. A review changed the product again meanwhile (710fa4f), so these runs say nothing of that commit.
+
+| Commit | Plan | Seed | Jobs | Calls | Checks | Faults | Slowest | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 250b366 | `single` | 911 | 3,058 | 59,110 | 1,968,807 | 28 | 0.82 s | Passed |
+| 250b366 | `single` | 912 | 3,020 | 58,910 | 1,889,510 | 29 | 0.80 s | Passed |
+| 250b366 | `any` | 913 | 2,649 | 56,693 | 1,962,426 | 56 | 0.76 s | Passed |
+| 250b366 | `any` | 914 | 2,737 | 59,083 | 2,417,932 | 54 | 1.51 s | **Failed:** 1 restart |
+| 250b366 | `lone` | 915 | 2,586 | 60,098 | 1,969,170 | 39 | 0.76 s | Passed |
+| 250b366 | `outage`, 760 s | 916 | 3,332 | 407,197 | 3,633,391 | 1 | 0.73 s | Passed |
+
+Seed 913 made the same cut as before, and the listing of nodes took 0.68 s. The restart was the rule's mistake, and is the last row below.
+All six records pass by the rules of e46362a.
+
+The last two rules below were each too loose as first written, and a second reader tightened each. One excused a start that was given up long before T (ad5c5c2).
+The other let a fault hide a try that was already over (e46362a). Comparing verdicts on old records had shown neither, and forgeries did.
+
 ## Rules and load that changed after a failure
 
 | Failure | Change |
@@ -102,5 +122,5 @@ fails by the old rule. Any event in the job's history is taken for the giving up
 | A job was charged 24 for 27.8. Its script left tasks, which died during an outage, and then their agent was wiped | An agent can tell of an end only once its own tasks are dead |
 | On seven machines, a job of 0.5 s was free, after its schedulers and then its agents lost power | That was excused, and then taken back: [the agent was fixed](charging.md#a-script-that-ends-just-before-a-power-cut) |
 | There too, a task that was frozen past its limit was given up for dead, and neither charged nor reported to a window | Both are allowed, if the freeze covered the end of the limit and grace, and the giving up |
-| There too, a start was lost with half of the GPU nodes cut off, and the rest kept by scripts on silent agents | That is an excuse (`shortOfGPUs`), if T was promised before the deciding silence was 2 s old. Of all the promises in 25 records, it newly excuses that one. A second, promised 19 s into the silence, still fails, and [Tutti was fixed](late-appointments.md#nodes-that-the-plan-expected-back) |
-| A workflow was told of a restart, after its agent came back with an old disk between go and T. Its next T was earlier than the lost one | The manual counts that try, but the rule looked only between the two launches. It now goes by the order of the history. In 29 records, no other job's allowance changes |
+| There too, a start was lost with half of the GPU nodes cut off, and the rest kept by scripts on silent agents | That is an excuse at T (`shortOfGPUs`), if T was promised before the deciding silence was 2 s old. Of all the promises in 25 records, it newly excuses that one. A second, promised 19 s into the silence, still fails, and [Tutti was fixed](late-appointments.md#nodes-that-the-plan-expected-back) |
+| A workflow was told of a restart, after its agent came back with an old disk between go and T. Its next T was earlier than the lost one | The manual counts that try, but the rule looked only between the two launches. It now goes by the order of the history. In 29 records, that changed no other job's allowance |
