@@ -49,5 +49,5 @@ A second reader found four faults in them within minutes, after 12,000 explorer 
 
 - A piece that was lost before T counted as begun, so a workflow could be `running` with nothing ever run. It now takes a piece that has not ended, after T + 4 s.
 - The longer reservation stayed when the agent came back. After a blip of 0.1 s, a narrow job could pass a wide one by up to 30 s.
-- A new leader counted the 10 s afresh.
+- A new leader counted the 10 s afresh. The first cure had it not wait at all, and a third reader showed that a blip across a change of leader then let a narrow job past. The moment is now saved.
 - The plan noticed a change to a run's nodes by their total, which had been enough while they could only fall.

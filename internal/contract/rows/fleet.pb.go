@@ -360,7 +360,9 @@ type FleetSilence struct {
 	// Agent is zero in the row whose since holds for every agent that has no row.
 	Agent int32 `protobuf:"varint,1,opt,name=agent,proto3" json:"agent,omitempty"`
 	// Since is a time at which the agent was still alive.
-	Since         int64 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
+	Since int64 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
+	// Found is when its silence was noticed.
+	Found         int64 `protobuf:"varint,3,opt,name=found,proto3" json:"found,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -405,6 +407,13 @@ func (x *FleetSilence) GetAgent() int32 {
 func (x *FleetSilence) GetSince() int64 {
 	if x != nil {
 		return x.Since
+	}
+	return 0
+}
+
+func (x *FleetSilence) GetFound() int64 {
+	if x != nil {
+		return x.Found
 	}
 	return 0
 }
@@ -652,10 +661,11 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x04lead\x18\x06 \x01(\bR\x04lead\x12*\n" +
 	"\x06window\x18\a \x01(\v2\x12.tutti.wire.WindowR\x06window\x12\x12\n" +
 	"\x04kept\x18\b \x01(\bR\x04kept\x12\x18\n" +
-	"\acharged\x18\x1e \x01(\x03R\acharged\":\n" +
+	"\acharged\x18\x1e \x01(\x03R\acharged\"P\n" +
 	"\fFleetSilence\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\x05R\x05agent\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x03R\x05since\":\n" +
+	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x14\n" +
+	"\x05found\x18\x03 \x01(\x03R\x05found\":\n" +
 	"\n" +
 	"FleetDrain\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x16\n" +

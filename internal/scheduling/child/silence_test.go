@@ -46,16 +46,21 @@ func withTwoAgents(t *testing.T, text string, scripts agent.Scripts) *rig {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r, host := newRig(t), coretest.NewEnv(zero)
+	r := newRig(t)
 	r.agent = agent.New(r.agentHost, s.Group(1), 1, scripts)
 	r.lead(s)
-	second := agent.New(host, s.Group(1), 2, nil)
+	r.hearSecondAgent()
+	return r
+}
+
+func (r *rig) hearSecondAgent() {
+	host := coretest.NewEnv(r.host.Time)
+	second := agent.New(host, r.site.Group(1), 2, nil)
 	second.Connected(core.Peer{Group: 1})
 	host.Settle(second)
 	for _, sent := range host.Drain() {
 		r.Receive(secondPeer, sent.Message)
 	}
-	return r
 }
 
 // endless takes scripts, and says no more of them.
@@ -155,5 +160,22 @@ func TestThePlanFollowsARunThatSwapsOneSilentAgentForAnother(t *testing.T) {
 	r.until(16)
 	if o := r.occupancy.runs[r.jobs.get(id).runID()]; !slices.Equal(o.take, o.run.Take) {
 		t.Errorf("the plan expects %v back by class, and the fleet %v", o.take, o.run.Take)
+	}
+}
+
+func TestABlipAcrossAChangeOfLeaderLetsNoNarrowJobPastAWideOne(t *testing.T) {
+	r := withTwoAgents(t, halved, nil)
+	r.submit(spec("u", 8, 20, 20))
+	wide := spec("v", 16, 100, 100)
+	wide.Priority = 1
+	r.submit(wide)
+	narrow := r.submit(spec("w", 4, 1000, 1000))
+	r.Disconnected(agentPeer)
+	r.until(0.2)
+	r.Child = New(r.host, r.site, 1)
+	r.host.Restart(t, r.Child)
+	r.hearSecondAgent()
+	if r.until(2); !r.jobs.get(narrow).queued() {
+		t.Error("a job of 1,000 s was started ahead of one that is due at 25 s")
 	}
 }

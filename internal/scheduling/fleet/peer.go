@@ -21,8 +21,8 @@ type peer struct {
 	number      int
 	state       presence
 	silentSince core.Time
-	// doubtedAt is when the plan stops counting on it. It is zero if an earlier leader found it silent.
-	doubtedAt core.Time
+	// foundSilent is like silentSince, but a new leader does not count it afresh.
+	foundSilent core.Time
 	// aliveAt is when it sent its latest report. lostAt is what that was when it last
 	// fell silent, to this leader or an earlier one.
 	aliveAt, lostAt core.Time
@@ -123,8 +123,8 @@ func (f *Fleet) silence(p *peer) {
 		p.lostAt = p.aliveAt
 	}
 	f.setPresence(p, silent)
-	p.silentSince, p.doubtedAt = f.env.Now(), f.env.Now().Add(planPatience)
-	f.env.Put(p.key(), &rows.FleetSilence{Agent: int32(p.number), Since: int64(p.lostAt)})
+	p.silentSince, p.foundSilent = f.env.Now(), f.env.Now()
+	f.env.Put(p.key(), &rows.FleetSilence{Agent: int32(p.number), Since: int64(p.lostAt), Found: int64(p.foundSilent)})
 	for _, s := range f.sharesOn(p) {
 		if !s.mayStart() {
 			f.setArmed(s, false)

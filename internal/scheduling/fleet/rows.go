@@ -117,7 +117,7 @@ func (f *Fleet) loadSilence(row *rows.FleetSilence) error {
 		}
 	case 0 < row.Agent && int(row.Agent) <= len(f.agents):
 		p := &f.agents[row.Agent-1]
-		p.lostAt = core.Time(row.Since)
+		p.lostAt, p.foundSilent = core.Time(row.Since), core.Time(row.Found)
 		f.setPresence(p, silent)
 	}
 	return nil

@@ -73,7 +73,7 @@ func (f *Fleet) reviewSilent(s *share) core.Time {
 	if s.row.Lead {
 		f.notify(r) // KeptUntil has changed.
 	}
-	if doubted := min(dead, s.agent.doubtedAt); !r.decided() && now < doubted {
+	if doubted := min(dead, s.agent.foundSilent.Add(planPatience)); !r.decided() && now < doubted {
 		return doubted
 	}
 	f.uncount(s) // The plan should not count on these nodes coming back.
