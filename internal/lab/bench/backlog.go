@@ -32,7 +32,7 @@ func (p *player) loadBacklog(ctx context.Context, lines []*trace.Line) {
 		batch := nextBatch(lines, done)
 		// A begin time counts from zero, which must then be chosen in advance.
 		if p.zero == 0 && slices.ContainsFunc(batch, func(l *trace.Line) bool { return l.Begin != nil }) {
-			p.zero = now().Add(loadSlack + time.Duration(len(lines)-done)*time.Second/slowestLoad)
+			p.zero = p.now().Add(loadSlack + time.Duration(len(lines)-done)*time.Second/slowestLoad)
 		}
 		if batch[0].Kind() == trace.KindJob {
 			p.submitBatch(ctx, batch)
@@ -68,9 +68,9 @@ func (p *player) submitBatch(ctx context.Context, lines []*trace.Line) {
 	for i, l := range lines {
 		specs[i] = l.Spec(p.zero)
 	}
-	sent := now()
+	sent := p.now()
 	results := p.client().SubmitBatch(ctx, specs)
-	replied := now()
+	replied := p.now()
 	for i, r := range results {
 		p.submitted(lines[i], record.Exchange{Sent: sent, Replied: replied, Err: coded(r.Err)}, r.Job)
 	}

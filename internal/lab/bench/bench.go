@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"tutti/internal/contract/core"
 	"tutti/internal/lab/record"
 	"tutti/internal/lab/report"
 	"tutti/internal/lab/trace"
@@ -67,12 +66,16 @@ func Run(ctx context.Context, t *trace.Trace, o Options) (_ *Result, err error) 
 	defer func() { err = errors.Join(err, s.Down()) }()
 	fmt.Fprintf(o.Progress, "Started %d processes in %s.\n", len(s.Addrs()), dir)
 
-	p, err := newPlayer(s.Config, s.Folder.Credential(), o.Progress)
+	bootTime, err := s.BootTime()
+	if err != nil {
+		return nil, err
+	}
+	p, err := newPlayer(s.Config, s.Folder.Credential(), clock{bootTime}, o.Progress)
 	if err != nil {
 		return nil, err
 	}
 	defer p.close()
-	p.faults, p.alongside = &injector{site: s, builder: p.builder, progress: o.Progress}, o.Alongside
+	p.faults, p.alongside = &injector{clock: p.clock, site: s, builder: p.builder, progress: o.Progress}, o.Alongside
 	var atZero reading
 	p.atZero = func() { atZero = measure(s) }
 	if err := p.play(ctx, t); err != nil {
@@ -90,7 +93,7 @@ func Run(ctx context.Context, t *trace.Trace, o Options) (_ *Result, err error) 
 	if err := cutShort(ctx); err != nil {
 		return nil, err
 	}
-	closed := now()
+	closed := p.now()
 	time.Sleep(witnessWait)
 	witnesses, err := s.Witnesses()
 	if err != nil {
@@ -114,19 +117,6 @@ func cutShort(ctx context.Context) error {
 		return fmt.Errorf("the run was cut short: %w", err)
 	}
 	return nil
-}
-
-func now() core.Time { return core.Time(time.Now().UnixNano()) }
-
-// sleepUntil reports whether the time came before ctx ended.
-func sleepUntil(ctx context.Context, t core.Time) bool {
-	if wait := t.Sub(now()); wait > 0 {
-		select {
-		case <-time.After(wait):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
 }
 
 // tidy copies the logs out of a stopped site's folder, and removes the folder.

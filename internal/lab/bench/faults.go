@@ -19,6 +19,7 @@ import (
 
 // An injector applies node failures and process faults to a launched site.
 type injector struct {
+	clock
 	site     *launch.Site
 	builder  *record.Builder
 	progress io.Writer
@@ -55,9 +56,9 @@ func (f *injector) inject(ctx context.Context, l *trace.Line) error {
 	}
 	from, undo, err := apply(ctx, l)
 	if err == nil && undo != nil {
-		sleepUntil(ctx, from.Add(core.DurationOf(l.For)))
+		f.sleepUntil(ctx, from.Add(core.DurationOf(l.For)))
 		err = undo()
-		f.builder.Fault(l, from, now())
+		f.builder.Fault(l, from, f.now())
 	}
 	if err != nil {
 		return fmt.Errorf("the fault at %v s: %w", l.At, err)
@@ -70,7 +71,7 @@ func (f *injector) failNodes(_ context.Context, l *trace.Line) (core.Time, launc
 	if err != nil {
 		return 0, nil, err
 	}
-	from := now()
+	from := f.now()
 	undo, err := f.site.FailNodes(names...)
 	return from, undo, err
 }
@@ -85,9 +86,9 @@ func (f *injector) strike(ctx context.Context, l *trace.Line) (core.Time, launch
 	} else if err != nil {
 		return 0, nil, err
 	}
-	from := now()
+	from := f.now()
 	undo, err := f.site.Apply(l.Fault, core.DurationOf(l.By), victims...)
-	dead := now()
+	dead := f.now()
 	var names []string
 	for _, victim := range victims {
 		if victim.Agent != 0 && trace.Kills(l.Fault) {

@@ -22,7 +22,7 @@ func (g *Guest) Client() *client.Client { return g.player.client() }
 // line. It sets the line's time to now.
 func (g *Guest) Submit(ctx context.Context, l *trace.Line, spec *tuttiv1.JobSpec) (*tuttiv1.Summary, error) {
 	l.At = g.elapsed()
-	job, e := exchange(ctx, changeWait, spec, g.Client().Submit)
+	job, e := exchange(ctx, g.player, changeWait, spec, g.Client().Submit)
 	g.player.submitted(l, e, job)
 	return job, e.Err
 }
@@ -33,4 +33,4 @@ func (g *Guest) Inject(l *trace.Line) {
 	g.inject(l)
 }
 
-func (g *Guest) elapsed() float64 { return now().Sub(g.player.zero).Seconds() }
+func (g *Guest) elapsed() float64 { return g.player.now().Sub(g.player.zero).Seconds() }

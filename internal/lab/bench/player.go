@@ -25,6 +25,7 @@ const (
 // A player sends each line at its time, whether or not earlier ones were answered, up
 // to a bound for each user.
 type player struct {
+	clock
 	site     *site.Site
 	builder  *record.Builder
 	progress io.Writer
@@ -47,9 +48,9 @@ type player struct {
 	open     atomic.Int64
 }
 
-func newPlayer(s *site.Site, credential string, progress io.Writer) (*player, error) {
+func newPlayer(s *site.Site, credential string, c clock, progress io.Writer) (*player, error) {
 	p := &player{
-		site: s, builder: record.NewBuilder(s), progress: progress,
+		clock: c, site: s, builder: record.NewBuilder(s), progress: progress,
 		answered: map[string]chan struct{}{}, windows: map[windowKey]chan struct{}{},
 	}
 	for range connections {
@@ -86,9 +87,9 @@ func (p *player) play(ctx context.Context, t *trace.Trace) error {
 		abort(err)
 	}
 	if p.zero == 0 {
-		p.zero = now()
+		p.zero = p.now()
 	} else {
-		fmt.Fprintf(p.progress, "The backlog has begin times, so zero was fixed in advance. It is %+.1f s from now.\n", p.zero.Sub(now()).Seconds())
+		fmt.Fprintf(p.progress, "The backlog has begin times, so zero was fixed in advance. It is %+.1f s from now.\n", p.zero.Sub(p.now()).Seconds())
 	}
 
 	playing, stop := context.WithCancel(ctx)
@@ -107,19 +108,19 @@ func (p *player) play(ctx context.Context, t *trace.Trace) error {
 		}
 		start(func() error { return p.faults.inject(playing, l) })
 	}
-	if p.atZero != nil && sleepUntil(playing, p.zero) {
+	if p.atZero != nil && p.sleepUntil(playing, p.zero) {
 		background.Go(p.atZero)
 	}
 	if p.alongside == nil {
 		background.Go(func() { p.showProgress(playing, t.Stop) })
-	} else if sleepUntil(playing, p.zero) {
+	} else if p.sleepUntil(playing, p.zero) {
 		start(func() error {
 			defer stop()
 			return p.alongside(playing, &Guest{p, inject})
 		})
 	}
 	for _, l := range timed {
-		if !sleepUntil(playing, l.Due(p.zero)) {
+		if !p.sleepUntil(playing, l.Due(p.zero)) {
 			break
 		}
 		if kind := l.Kind(); kind == trace.KindFault || kind == trace.KindNodeDown {
@@ -128,8 +129,8 @@ func (p *player) play(ctx context.Context, t *trace.Trace) error {
 			p.send(ctx, l)
 		}
 	}
-	if p.stopped = p.zero.Add(core.DurationOf(t.Stop)); !sleepUntil(playing, p.stopped) {
-		p.stopped = now()
+	if p.stopped = p.zero.Add(core.DurationOf(t.Stop)); !p.sleepUntil(playing, p.stopped) {
+		p.stopped = p.now()
 	}
 	stop()
 	background.Wait()
@@ -138,7 +139,7 @@ func (p *player) play(ctx context.Context, t *trace.Trace) error {
 }
 
 func (p *player) showProgress(ctx context.Context, stop float64) {
-	for at := progressGap; at.Seconds() < stop && sleepUntil(ctx, p.zero.Add(at)); at += progressGap {
+	for at := progressGap; at.Seconds() < stop && p.sleepUntil(ctx, p.zero.Add(at)); at += progressGap {
 		fmt.Fprintf(p.progress, "%.0f s of %.0f, with %d requests unanswered.\n", at.Seconds(), stop, p.open.Load())
 	}
 }

@@ -22,7 +22,7 @@ func PlayOn(ctx context.Context, s *site.Site, t *trace.Trace, credential string
 	if t.Has(trace.KindFault) || t.Has(trace.KindNodeDown) {
 		return nil, errors.New("a running site cannot be given the trace's faults or node failures: make it with --node-failures 0")
 	}
-	p, err := newPlayer(s, credential, progress)
+	p, err := newPlayer(s, credential, ownClock(), progress)
 	if err != nil {
 		return nil, err
 	}
@@ -36,7 +36,7 @@ func PlayOn(ctx context.Context, s *site.Site, t *trace.Trace, credential string
 	if err := p.builder.ReadFinals(asker{ctx, p}); err != nil {
 		return nil, err
 	}
-	return p.builder.Finish(p.zero, p.stopped, now()), nil
+	return p.builder.Finish(p.zero, p.stopped, p.now()), nil
 }
 
 // checkSite refuses a site in use, which a trace would flood, and whose keys it might reuse.

@@ -61,13 +61,13 @@ func (p *player) send(ctx context.Context, l *trace.Line) {
 		switch l.Kind() {
 		case trace.KindJob:
 			if spec := l.Submission(zero, p.builder.Number); spec == nil {
-				p.submitted(l, record.NotSent(now()), nil)
+				p.submitted(l, record.NotSent(p.now()), nil)
 			} else {
-				job, e := exchange(ctx, changeWait-time.Since(begun), spec, p.client().Submit)
+				job, e := exchange(ctx, p, changeWait-time.Since(begun), spec, p.client().Submit)
 				p.submitted(l, e, job)
 			}
 		case trace.KindQueue:
-			jobs, e := exchange(ctx, queryWait-time.Since(begun), client.Filter{User: l.Queue}, p.client().List)
+			jobs, e := exchange(ctx, p, queryWait-time.Since(begun), client.Filter{User: l.Queue}, p.client().List)
 			p.builder.Listed(l, e, len(jobs))
 		case trace.KindCancel:
 			_, e := exchangeAbout(ctx, p, l, changeWait, p.client().Cancel)
@@ -78,7 +78,7 @@ func (p *player) send(ctx context.Context, l *trace.Line) {
 			})
 			p.builder.Changed(l, e)
 		case trace.KindUpkeep:
-			overlapping, e := exchange(ctx, changeWait, l, func(ctx context.Context, l *trace.Line) ([]uint64, error) { return p.keepUp(ctx, l, zero) })
+			overlapping, e := exchange(ctx, p, changeWait, l, func(ctx context.Context, l *trace.Line) ([]uint64, error) { return p.keepUp(ctx, l, zero) })
 			p.builder.KeptUp(l, e, overlapping)
 		case trace.KindStatus:
 			job, e := exchangeAbout(ctx, p, l, queryWait, p.client().Get)
@@ -102,12 +102,12 @@ func (p *player) submitted(l *trace.Line, e record.Exchange, job *tuttiv1.Summar
 	}
 }
 
-func exchange[Q, R any](ctx context.Context, wait time.Duration, request Q, call func(context.Context, Q) (R, error)) (R, record.Exchange) {
+func exchange[Q, R any](ctx context.Context, p *player, wait time.Duration, request Q, call func(context.Context, Q) (R, error)) (R, record.Exchange) {
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	sent := now()
+	sent := p.now()
 	response, err := call(ctx, request)
-	return response, record.Exchange{Sent: sent, Replied: now(), Err: coded(err)}
+	return response, record.Exchange{Sent: sent, Replied: p.now(), Err: coded(err)}
 }
 
 // awaitNumbers waits for the answers to the submissions that a line names.
@@ -125,9 +125,9 @@ func exchangeAbout[R any](ctx context.Context, p *player, l *trace.Line, wait ti
 ) (none R, _ record.Exchange) {
 	number := l.Number(p.builder.Number)
 	if number == 0 {
-		return none, record.NotSent(now())
+		return none, record.NotSent(p.now())
 	}
-	return exchange(ctx, wait, number, call)
+	return exchange(ctx, p, wait, number, call)
 }
 
 // coded turns a client's error into one that the record takes for a refusal
@@ -166,7 +166,7 @@ func (a asker) Get(numbers []uint64) ([]*tuttiv1.Summary, error) {
 	calls.SetLimit(together)
 	for i, number := range numbers {
 		calls.Go(func() error {
-			job, e := exchange(ctx, changeWait, number, a.client().Peek)
+			job, e := exchange(ctx, a.player, changeWait, number, a.client().Peek)
 			if jobs[i] = job.GetSummary(); e.Err != nil && connect.CodeOf(e.Err) != connect.CodeNotFound {
 				return e.Err
 			}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/pki"
 	"tutti/internal/contract/wire"
 	"tutti/internal/server/witness"
@@ -27,5 +28,8 @@ func (s *Site) IssueUser(user string, admin bool) (string, error) {
 // Witnesses returns all that a test site's processes have witnessed so far, in
 // no particular order. It works after Down too.
 func (s *Site) Witnesses() ([]*wire.Witness, error) { return witness.ReadAll(s.witnessDir()) }
+
+// BootTime returns what the witnesses add to the boot-time clock.
+func (s *Site) BootTime() (core.Time, error) { return witness.OnlyBootTime(s.witnessDir()) }
 
 func (s *Site) witnessDir() string { return filepath.Join(string(s.Folder), "witness") }

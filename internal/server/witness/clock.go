@@ -22,7 +22,7 @@ func BootTime(dir string, boot uint64, mono, wall func() core.Time) (core.Time, 
 		return 0, err
 	}
 	defer os.Remove(draft.Name())
-	_, err = fmt.Fprintln(draft, int64(measureBootTime(mono, wall)))
+	_, err = fmt.Fprintln(draft, int64(MeasureBootTime(mono, wall)))
 	if err := errors.Join(err, draft.Close()); err != nil {
 		return 0, err
 	}
@@ -30,6 +30,19 @@ func BootTime(dir string, boot uint64, mono, wall func() core.Time) (core.Time, 
 	if err := os.Link(draft.Name(), path); err != nil && !errors.Is(err, fs.ErrExist) {
 		return 0, err
 	}
+	return readBootTime(path)
+}
+
+// OnlyBootTime returns what BootTime left in a folder that only one boot has used.
+func OnlyBootTime(dir string) (core.Time, error) {
+	names, err := fs.Glob(os.DirFS(dir), "*.boot")
+	if err != nil || len(names) != 1 {
+		return 0, errors.Join(err, fmt.Errorf("%s has the times of %d boots, not one", dir, len(names)))
+	}
+	return readBootTime(filepath.Join(dir, names[0]))
+}
+
+func readBootTime(path string) (core.Time, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return 0, err
@@ -41,9 +54,9 @@ func BootTime(dir string, boot uint64, mono, wall func() core.Time) (core.Time, 
 	return core.Time(at), nil
 }
 
-// measureBootTime takes the latest of many readings, since a pause between the
+// MeasureBootTime takes the latest of many readings, since a pause between the
 // two clocks can only make one too early.
-func measureBootTime(mono, wall func() core.Time) core.Time {
+func MeasureBootTime(mono, wall func() core.Time) core.Time {
 	latest := wall() - mono()
 	for range 16 {
 		latest = max(latest, wall()-mono())

@@ -26,3 +26,18 @@ func TestBootTimeIgnoresLaterWallClocks(t *testing.T) {
 		t.Errorf("the folder now holds %d witnesses, %v", len(all), err)
 	}
 }
+
+func TestAPlayerReadsTheWitnessesBootTime(t *testing.T) {
+	dir := t.TempDir()
+	if at, err := OnlyBootTime(dir); err == nil {
+		t.Errorf("an empty folder gives %d", at)
+	}
+	for boot, wantErr := range []bool{false, true} {
+		if _, err := BootTime(dir, uint64(boot), func() core.Time { return 10 }, func() core.Time { return 1010 }); err != nil {
+			t.Fatal(err)
+		}
+		if at, err := OnlyBootTime(dir); (err != nil) != wantErr || err == nil && at != 1000 {
+			t.Errorf("after %d boots: got %d, %v", boot+1, at, err)
+		}
+	}
+}
