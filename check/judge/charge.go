@@ -113,11 +113,15 @@ func (t *trial) chargedUntil(j *job, a *attempt, node string, life span, stopped
 }
 
 // frozenAtLimit reports whether an agent's machine was paused when an attempt's limit and grace ran out, so that its processes could outlive them,
-// and still was at an event of the job's history that may be the giving up.
+// and still was at an event of the job's history that may be the giving up. A job that was cancelled before then has no more events,
+// so the pause must outlast the latest start's limit and grace.
 func (t *trial) frozenAtLimit(j *job, a *attempt, agent string) bool {
 	due := a.launch + j.Limit + grace
+	cancelled := j.end.State == record.Cancelled && j.end.Ended < due
 	return slices.ContainsFunc(t.during(frozen, agent), func(s span) bool {
-		return s.from <= due && slices.ContainsFunc(j.end.History, func(event record.Event) bool { return due <= event.At && event.At <= s.to-recovery })
+		thaw := s.to - recovery
+		return s.from <= due && (cancelled && due+window <= thaw ||
+			slices.ContainsFunc(j.end.History, func(event record.Event) bool { return due <= event.At && event.At <= thaw }))
 	})
 }
 
