@@ -30,6 +30,19 @@ that needs more nodes than are up reserves nothing, so a blip would let narrow j
 A promise that is made before the silence is known can still be lost in this way. We could free the kept nodes once the script's limit has surely
 killed it. We did not: a paused machine kills nothing, so that would spend promise 2 on an appointment.
 
+## A hold that was short of one kind of node
+
+In a later run, 18 of a cluster's 48 nodes lost power just after a workflow was promised 10 of them. It lost its start with 16 nodes idle, and another workflow
+was promised some of those while it waited. A hold counts nodes of certain kinds. With one kind, a failure overbooks the plan, and whatever comes free goes to the hold
+first. With two, only the failed kind was overbooked, and the other was given out as if nothing were wrong. The record does not show the kinds that this hold
+had, so we inferred that, and then reproduced it in a test.
+
+| Option | Verdict |
+| --- | --- |
+| At T, take nodes that a later hold has | That start may well survive, since jobs end early. But the same nodes would be promised twice. Not tried |
+| Book the hold again on other kinds, as after a drain | It works only if all the room is there at once, and what comes free little by little is lost. Not tried |
+| Keep spares of another kind, as many as are missing | Chosen. It is worked out before each pass, stores nothing, and ends when the nodes return |
+
 ## Refusing what was known
 
 One piece missed its start, and its partner ignored SIGTERM for the 5 s of its grace. The workflow was neither promised nor running, so the parent refused

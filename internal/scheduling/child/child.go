@@ -43,8 +43,9 @@ type Child struct {
 	capacity  []int32
 	occupancy occupancy
 	holds     map[attemptID]*hold
-	// booked lists the holds that are in base and not yet armed.
-	booked []*hold
+	// booked lists the holds that are in base and not yet armed, and covered those of them
+	// that have spares for a shortfall.
+	booked, covered []*hold
 	// armed lists those that are armed, and have not yet turned into runs.
 	armed []*hold
 	// arming lists the holds that are due to be armed, and reports those that
@@ -166,6 +167,7 @@ func (c *Child) planIfDue(now core.Time) {
 	if !c.dirty || brief && len(c.asks) == 0 {
 		return
 	}
+	c.coverShortfalls(now)
 	c.yieldToPriority(now)
 	c.dirty = brief
 	c.pass.run(now, brief)
