@@ -397,3 +397,14 @@ It found no fault in the dropped move or the `unknown` state. It proved four fau
 
 The old rule was wrong about the start that lacked GPU nodes: half were cut off, and promise 2 kept the rest. The new one was **not quite as strict**. It also
 excused a start that was given up early, although the agents were back before T. The reader offered to limit it to losses at T, which leaves that record's verdict as it is.
+
+## A second reading of the spares for a short hold
+
+A fourth model that had written none of it read b4d78ed, and the rule that 821011c changed. These verdicts are model-made. It proved one fault, and offered a cure:
+with three or more lots, a short hold could keep more spares than it lacked, so a job waited beside idle nodes. In 1,500 random runs of one cluster's scheduler, with moves,
+windows, drains, failures and new leaders, nothing panicked, hung or left a reservation behind. Those runs had no growth, no real parent and no load. A job with a higher
+admin priority got the spares at once. With the cure, 14 runs still kept one or two spares too many until the next pass. All of those used admin priorities.
+
+The old rule about a cancelled job was wrong. Its script was frozen until 12 s past its limit and grace. The manual gives such an attempt up, and charges it until it was
+last known to be alive, but the rule asked for an event that this job's history never got. The new one excuses only a job that was cancelled before its limit and grace ran out,
+on an agent that was frozen from then until 5 s later. The record fails by the old rule and passes by the new, and no other verdict differs.
