@@ -3,6 +3,7 @@ package child
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/scheduling/plan"
@@ -74,8 +75,23 @@ func (c *Child) takeInstead(line *plan.Timeline, h *hold, held span) (sure, want
 		}
 	}
 	needs := c.lots.Needs(h.part.needs)
-	if take := takeFrom(needs, room); take != nil {
+	if take := topUp(needs, own, room); take != nil {
 		return take, take
 	}
-	return own, takeFrom(needs, hoped)
+	return own, topUp(needs, own, hoped)
+}
+
+// topUp returns own and as few more of room as fill the needs, or nil. It changes room.
+func topUp(needs []plan.Need, own, room []int32) []int32 {
+	if takeFrom(needs, room) == nil {
+		return nil
+	}
+	for lot, most := range slices.Backward(room) {
+		more := sort.Search(int(most-own[lot]), func(n int) bool {
+			room[lot] = own[lot] + int32(n)
+			return takeFrom(needs, room) != nil
+		})
+		room[lot] = min(most, own[lot]+int32(more))
+	}
+	return room
 }

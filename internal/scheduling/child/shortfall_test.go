@@ -52,3 +52,19 @@ func TestAShortHoldKeepsNoMoreThanItLacksAndOnlyWhileItDoes(t *testing.T) {
 	r.until(21)
 	r.want(long, "running", 20)
 }
+
+// Two windows, long after the hold, split the plain nodes into three lots.
+func TestAShortHoldKeepsNoMoreThanItLacksOfSeveralLots(t *testing.T) {
+	r := newRig(t)
+	r.maintain("one", "a[01-04]", 90000, 91000)
+	r.maintain("two", "a[05-08]", 92000, 93000)
+	p := r.partOf(1000, "v", 4, time.Minute)
+	p.FixedStart = true
+	r.drain("a[01-12]", "later")
+	r.book(p, 1, 100)
+	r.drain("a[01-12]", "")
+	r.agent.SetDown([]string{"a13"}, true)
+	r.settle()
+	// Of the 15 nodes that are up, the hold needs 4.
+	r.want(r.submit(spec("u", 11, 1000, 1000)), "running", 0)
+}
