@@ -64,3 +64,18 @@ A second reader found four faults in them within minutes, after 12,000 explorer 
 - The longer reservation stayed when the agent came back. After a blip of 0.1 s, a narrow job could pass a wide one by up to 30 s.
 - A new leader counted the 10 s afresh. The first cure had it not wait at all, and a third reader showed that a blip across a change of leader then let a narrow job past. The moment is now saved.
 - The plan noticed a change to a run's nodes by their total, which had been enough while they could only fall.
+
+## Still open: a move that an outage interrupts
+
+All three scheduler machines were cut apart for 10.1 s, and two workflows whose T was 11 and 21 s after the heal lost their start, with "the hold was lost".
+Holds are not logged, so the cause is inferred from the code and the timing. The parent had saved a move, and the cluster had saved its tentative booking but
+not the commit. That booking lapsed after 8 s. The cluster then reported the old revision, and the parent gave up, since its partner may have let the old T go.
+
+Letting a move's tentative booking last as long as the link's lease would save the cases in which the new T is still ahead. If the new T falls within the outage,
+the old one survives only if no cluster has committed, and the parent would have to find that out and go back. Neither has been built.
+
+## An audit that failed for its own clock
+
+Three of 21 benchmark runs at ad5c5c2 failed their audit, with a job shown as pending a few milliseconds after it had started. Two other runs in that set had a negative median
+time from submission to start, which only two clocks can give. Witnesses use the boot-time clock, but the player used the wall clock, so a step of the latter parts them.
+The player now uses the witnesses' clock. The cause is not confirmed: on another machine, whose clock did not step, the same loads and seeds passed before and after the change.
