@@ -127,7 +127,7 @@ Another model that had written none of Tutti built both plans a third time, so t
 load lasts 9 minutes. Most faults land 0.1 to 2 s before a promised T. A power loss now restarts the monotonic clock too, through a time namespace.
 Plan A also loses the leaders' machine while an agents' machine is off. Both timetables were fixed after one rehearsal of 75 s, which passed.
 
-Each run is judged by the rules of its own commit.
+Each run is judged by the rules of its own commit. No plan ran twice on one commit. The last five runs had a second set of machines.
 
 | Plan | Commit | Jobs | Median `tutti submit` | Failed checks |
 | --- | --- | --- | --- | --- |
@@ -136,22 +136,39 @@ Each run is judged by the rules of its own commit.
 | B, at half speed | 67057a7 | 7,153 | 0.81 s | **2,222 answers over 2 s, 47 statuses not given, 10 missed starts, 6 requeues, 1 undercharge and 1 late `sacct`** |
 | A | 1c92f0e | 8,692 | 0.08 s | **2 lost starts, and 5 listings of 2.1 to 3.5 s** |
 | B | 1c92f0e | 9,869 | 0.09 s | none |
+| A | 250b366 | 8,448 | 0.05 s | **1 undercharge** |
+| A | 23ec4bd | 8,496 | 0.06 s | **1 lost start** |
+| A | 075e43a | 8,645 | 0.06 s | **2 lost starts** |
+| B | ab1bf17 | 10,105 | 0.06 s | **2 listings of 2.09 and 2.18 s** |
+| A | ab1bf17 | 8,131 | 0.10 s | none |
 
-- **A script that ended just before a reboot was free.** Its schedulers lost power, it ended, and then its agent did. The new boot kept its exit code and
-  threw away its times. [That is fixed](charging.md).
-- **Two rules were changed after they failed.** The first run's other two failures were one job, whose tasks were paused past its limit and died as they woke. It had been given up
-  for dead by then. The rules now allow for that, and `jobs.md` had to say it. A second reader found the first change too loose, and it was tightened.
-- **Half speed was overload.** A spinner took half of every core, to see whether fast machines had flattered plan B. But the busiest already used 75 to 85% of theirs,
-  so calls queued with or without a fault. Nothing was lost, shared or falsely answered. It showed one real fault: a slow parent moved starts to times that were already 1.4 to 2.9 s past,
-  and so gave up safe appointments for lost ones. The run was not repeated.
-- **A lone piece stopped every listing for its 5 s of grace.** All schedulers woke from a pause near a start's deadline, and only one piece began. The parent
-  called that start unknown until the piece was dead, though every agent had answered.
-- **A start was moved onto nodes that a silent agent's script kept.** The plan took them for free at that job's limit, but they are kept for 30 s of silence.
-  The other lost start had been moved onto them 1.6 s into the cut, before anyone could know.
+**Two findings are still open.**
 
-The first run of plan A met neither of the last two, with the same seed and timetable. One pass is weak evidence.
+- **A move that an outage interrupts can lose its start** (075e43a). The schedulers were cut apart for 10 s, where the manual allows 25. We infer that the parent had decided
+  two moves whose tentative holds lapsed after 8 s, before a cluster had saved their commits. One run of plan A in six met it, so the last pass does not clear it.
+- **Two listings missed 2 s** (ab1bf17). At the 40 ms round trip, our own gathering restarted every leader twice in 4 s, and listings that had piled up in the first hand-over met the second.
 
-**Elections.** When every leader fell silent, successors were elected after 0.6 s as a rule, and 0.85 s at most. A deaf leader was replaced within 0.92 s. So we measured the
+The others were fixed. [Late appointments](late-appointments.md) has most of the cures.
+
+- **A script that ended just before a reboot was free** (11cd33b). Its schedulers lost power, it ended, and then its agent lost power. The new boot kept its exit code and
+  [threw away its times](charging.md).
+- **A slow parent moved starts to times that were 1.4 to 2.9 s past** (67057a7), and so gave up safe appointments for lost ones.
+- **A lone piece stopped every listing for its 5 s of grace** (1c92f0e). The parent called its start unknown until it was dead, though every agent had answered.
+- **A start was moved onto nodes that a silent agent's script kept** (1c92f0e). The plan took them for free at that job's limit.
+- **A workflow of 10 nodes lost its start with 16 idle** (23ec4bd). A power loss had left its hold short of one kind of node, and later holds had booked the other.
+
+**Rules and the manual gave way too,** each time after a failure, and each changed rule had a second reader.
+
+- A task that is paused past its limit dies as it wakes, long after its job was given up. The rules on charges and windows now allow for that (11cd33b), also if the job was cancelled (250b366).
+- A start that is promised before an agent's silence can be known may be lost to the nodes that its scripts keep. That was the other start at 1c92f0e. The manual now says so, and a rule excuses it.
+- The manual now also says that a short hold takes no other's nodes, and that starved schedulers can lose a start.
+
+**Half speed was overload.** A spinner took half of every core, to see whether fast machines had flattered plan B. But the busiest already used 74 to 87% of theirs,
+so calls queued with or without a fault. No job was lost, no node shared and no answer false. That run was not repeated after the fixes.
+
+Five runs of plan A failed in five ways, with one seed and one timetable. A single pass is weak evidence, and more runs would probably find more.
+
+**Elections.** At full speed, when every leader fell silent, successors were elected after 0.6 s as a rule, and 0.85 s at most. A deaf leader was replaced within 0.92 s. So we measured the
 [short silence](finding-the-leader.md#how-long-a-silence), and hardly ever the long one. The restarts that gather the leaders do not lengthen it: a fault after a minute of calm gave the same 0.6 s.
 
 Not checked here: systemd and the package, a restore, a real reboot, lost packets, a new cluster, a cluster cut from the parent for 30 s, and more than about 19 jobs a second.
