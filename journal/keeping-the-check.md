@@ -98,11 +98,50 @@ none was repeated. A review changed the product again meanwhile (710fa4f), so th
 | 250b366 | `lone` | 915 | 2,586 | 60,098 | 1,969,170 | 39 | 0.76 s | Passed |
 | 250b366 | `outage`, 760 s | 916 | 3,332 | 407,197 | 3,633,391 | 1 | 0.73 s | Passed |
 
-Seed 913 made the same cut as before, and the listing of nodes took 0.68 s. The restart was the rule's mistake, and is the last row below.
+Seed 913 made the same cut as before, and the listing of nodes took 0.68 s. The restart was the rule's mistake, and is in the last table.
 All six records pass by the rules of e46362a.
 
-The last two rules below were each too loose as first written, and a second reader tightened each. One excused a start that was given up long before T (ad5c5c2).
+The rules for GPU nodes and for that restart were each too loose as first written, and a second reader tightened each. One excused a start that was given up long before T (ad5c5c2).
 The other let a fault hide a try that was already over (e46362a). Comparing verdicts on old records had shown neither, and forgeries did.
+
+## On the final code
+
+A fourth model that wrote none of Tutti ran the same plans and seeds three times, because the product changed twice meanwhile. 23ec4bd has 710fa4f,
+821011c adds d1cc4dc, and ab1bf17 is the final product. Each run had eight cores, and none was repeated on one commit.
+
+| Commit | Plan | Seed | Jobs | Calls | Checks | Faults | Slowest | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 23ec4bd | `single` | 911 | 3,069 | 58,456 | 1,969,928 | 28 | 0.97 s | Passed |
+| 23ec4bd | `single` | 912 | 2,988 | 59,590 | 1,998,814 | 29 | 0.87 s | Passed |
+| 23ec4bd | `any` | 913 | 2,800 | 58,471 | 2,013,074 | 56 | 0.99 s | Passed |
+| 23ec4bd | `any` | 914 | 2,778 | 59,869 | 2,254,846 | 54 | 1.38 s | Passed |
+| 23ec4bd | `lone` | 915 | 2,654 | 61,919 | 2,255,775 | 41 | 0.79 s | Passed |
+| 23ec4bd | `outage`, 760 s | 916 | 3,318 | 410,097 | 3,479,808 | 1 | 0.30 s | Passed |
+| 821011c | `single` | 911 | 3,048 | 59,524 | 2,019,737 | 29 | 1.03 s | Passed |
+| 821011c | `single` | 912 | 3,006 | 60,852 | 2,193,899 | 29 | 0.84 s | Passed |
+| 821011c | `any` | 913 | 2,802 | 58,279 | 1,937,999 | 56 | 0.93 s | Passed |
+| 821011c | `any` | 914 | 2,340 | 54,149 | 1,277,232 | 55 | 0.67 s | Passed |
+| 821011c | `lone` | 915 | 2,883 | 61,099 | 2,157,951 | 38 | 0.68 s | Passed |
+| 821011c | `outage`, 760 s | 916 | 3,302 | 392,310 | 3,688,256 | 1 | 0.67 s | Passed |
+| ab1bf17 | `single` | 911 | 3,101 | 59,297 | 2,037,844 | 28 | 0.84 s | Passed |
+| ab1bf17 | `single` | 912 | 3,022 | 60,442 | 2,024,492 | 29 | 0.79 s | Passed |
+| ab1bf17 | `any` | 913 | 2,742 | 57,099 | 2,071,812 | 56 | 1.03 s | Passed |
+| ab1bf17 | `any` | 914 | 2,473 | 54,557 | 1,414,065 | 55 | 0.56 s | **Failed:** 1 charge |
+| ab1bf17 | `lone` | 915 | 2,847 | 57,418 | 1,844,694 | 42 | 0.79 s | Passed |
+| ab1bf17 | `outage`, 760 s | 916 | 3,250 | 385,393 | 3,372,359 | 1 | 0.56 s | Passed |
+
+**The charge is Tutti's fault, and is not fixed.** A cancelled script on three nodes ignored SIGTERM for 1.1 s. Meanwhile its agent was killed, and came back
+with an old disk, so nobody knew how long the script had run. The two nodes of another agent were charged only until their own stop, about 0.3 s each for 1.4 s.
+[The manual](../docs/scheduling.md#what-a-job-is-charged) counted every node until the script's end, and let only the dead agent's own nodes stop early. The rule was not changed.
+
+These passes do not clear what [seven machines found](separate-machines.md) in the same hour.
+
+That model also read two changes:
+
+- **The rule for a hidden try (32f8b0e).** The old rule was wrong: go had been given, and the script's agent was lost before it could say, which
+  [is a restart](../docs/jobs.md#restarts). The new one was not as strict, since a fault excused a try that had been given up 6 s before. It is accepted with e46362a.
+  This reader wrote that cure, and the rule's author landed it.
+- **710fa4f.** It found no wrong answer. But a new leader took any saved silence for a long one, so a blip let a narrow job past a wide one. d1cc4dc mends that.
 
 ## Rules and load that changed after a failure
 
@@ -124,3 +163,4 @@ The other let a fault hide a try that was already over (e46362a). Comparing verd
 | There too, a task that was frozen past its limit was given up for dead, and neither charged nor reported to a window | Both are allowed, if the freeze covered the end of the limit and grace, and the giving up |
 | There too, a start was lost with half of the GPU nodes cut off, and the rest kept by scripts on silent agents | That is an excuse at T (`shortOfGPUs`), if T was promised before the deciding silence was 2 s old. Of all the promises in 25 records, it newly excuses that one. A second, promised 19 s into the silence, still fails, and [Tutti was fixed](late-appointments.md#nodes-that-the-plan-expected-back) |
 | A workflow was told of a restart, after its agent came back with an old disk between go and T. Its next T was earlier than the lost one | The manual counts that try, but the rule looked only between the two launches. It now goes by the order of the history. In 29 records, that changed no other job's allowance |
+| On seven machines, a workflow that was cancelled while frozen was charged 0.2 for 49 | It was given up for dead, which leaves no event in a cancelled job's history. None is needed if the freeze lasts 5 s past the limit and grace (821011c). Of about 63,000 jobs, only that one's bound moves. Another reader accepted it |
