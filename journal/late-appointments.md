@@ -52,17 +52,17 @@ to describe it, and refused every whole listing too. The refusal was meant for a
 
 ## Nodes that a new leader has not heard from
 
-A listing of nodes took 2.05 s when a leader was lost together with its agents, since the new one waits 1.5 s for them. A reviewer had predicted it, and we had
+A listing of nodes took 2.05 s when a leader was lost together with its agents, since the new one waits 1.5 s for them. A model that reviewed the code had predicted it, and we had
 answered by writing it into the manual, on the ground that no true answer exists sooner. One does: "not known". Slurm has such a state for the same reason.
 A shorter wait would have called healthy nodes down. A plan still waits, because an estimate is all that it has to give.
 
 ## What the fixes got wrong
 
-A second reader found four faults in them within minutes, after 12,000 explorer seeds had found none.
+A model that had not written them found four faults in them within minutes, after 12,000 explorer seeds had found none.
 
 - A piece that was lost before T counted as begun, so a workflow could be `running` with nothing ever run. It now takes a piece that has not ended, after T + 4 s.
 - The longer reservation stayed when the agent came back. After a blip of 0.1 s, a narrow job could pass a wide one by up to 30 s.
-- A new leader counted the 10 s afresh. The first cure had it not wait at all, and a third reader showed that a blip across a change of leader then let a narrow job past. The moment is now saved.
+- A new leader counted the 10 s afresh. The first cure had it not wait at all, and another model showed that a blip across a change of leader then let a narrow job past. The moment is now saved.
 - The plan noticed a change to a run's nodes by their total, which had been enough while they could only fall.
 
 ## Still open: a move that an outage interrupts
