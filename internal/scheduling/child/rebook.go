@@ -16,7 +16,7 @@ import (
 // not touched cannot lose its room to one that was.
 func (c *Child) rebook(heirs plan.Lots, why string) {
 	holds := slices.Clone(c.booked)
-	slices.SortStableFunc(holds, func(a, b *hold) int { return cmp.Compare(a.bookings()[0].Start, b.bookings()[0].Start) })
+	slices.SortStableFunc(holds, byStart)
 	for _, h := range holds {
 		c.setSpans(h, nil)
 	}
@@ -41,6 +41,8 @@ func (c *Child) rebook(heirs plan.Lots, why string) {
 	}
 	c.replan()
 }
+
+func byStart(a, b *hold) int { return cmp.Compare(a.bookings()[0].Start, b.bookings()[0].Start) }
 
 // refit lays a hold down at its own times, if there is room for its needs by lot.
 // It counts on nodes that are down if it must, since they may return in time.

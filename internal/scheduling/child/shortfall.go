@@ -1,7 +1,6 @@
 package child
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 
@@ -21,11 +20,12 @@ func (c *Child) coverShortfalls(now core.Time) {
 		}
 	}
 	c.covered = nil
-	line := &c.pass.line
-	for i, h := range c.shortHolds(int64(now)) {
-		if i == 0 {
-			line.CopyFrom(c.base)
-		}
+	short, line := c.shortHolds(int64(now)), &c.pass.line
+	if len(short) == 0 {
+		return
+	}
+	line.CopyFrom(c.base)
+	for _, h := range short {
 		held := h.committed()
 		held.from = max(held.from, int64(now))
 		sure, wanted := held, held
@@ -51,7 +51,7 @@ func (c *Child) shortHolds(now int64) (short []*hold) {
 			}
 		}
 	}
-	slices.SortStableFunc(short, func(a, b *hold) int { return cmp.Compare(a.row.Committed.Start, b.row.Committed.Start) })
+	slices.SortStableFunc(short, byStart)
 	return short
 }
 
