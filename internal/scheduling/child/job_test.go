@@ -68,8 +68,7 @@ func TestAMissingAgentCostsANewLeadersAnswersOnlyTheirEstimates(t *testing.T) {
 	r := newRig(t)
 	r.submit(spec("busy", 16, 100, 100))
 	queued := r.submit(spec("busy", 16, 100, 100))
-	r.Child = New(r.host, r.site, 1)
-	r.host.Restart(t, r.Child)
+	r.leadAlone(r.site)
 	answer := coretest.Call(r.Child, "admin", &tuttiv1.GetRequest{Id: queued})
 	if r.until(0.1); answer.Done {
 		t.Fatalf("the agent had no time to report before %v", answer.Response)

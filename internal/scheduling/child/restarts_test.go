@@ -57,6 +57,18 @@ func TestALaunchThatIsRefusedIsNoRestart(t *testing.T) {
 	}
 }
 
+// restoreJob puts a job's row through a restore.
+func (r *rig) restoreJob(id uint64) {
+	r.Helper()
+	key, row := core.NumberKey(tableJobs, id), &rows.ChildJob{}
+	value, _ := proto.Marshal(r.host.Rows[key])
+	value, _, err := Restore(key, value, 0)
+	if err != nil || proto.Unmarshal(value, row) != nil {
+		r.Fatal(value, err)
+	}
+	r.host.Put(key, row)
+}
+
 func TestARestoredJobMayHaveRunSinceItsBackup(t *testing.T) {
 	r := newRig(t)
 	ids := []uint64{r.launchOnFailedNode(spec("u", 16, 100, 1))}
@@ -64,17 +76,31 @@ func TestARestoredJobMayHaveRunSinceItsBackup(t *testing.T) {
 	r.host.Settle(r.Child)
 	ids = append(ids, queued.Response.(*tuttiv1.SubmitResponse).Job.Id)
 	for _, id := range ids {
-		key, row := core.NumberKey(tableJobs, id), &rows.ChildJob{}
-		value, _ := proto.Marshal(r.host.Rows[key])
-		value, _, err := Restore(key, value, 0)
-		if err != nil || proto.Unmarshal(value, row) != nil {
-			t.Fatal(value, err)
-		}
-		r.host.Put(key, row)
+		r.restoreJob(id)
 	}
 	r.lead(r.site)
 	r.mendNode(5)
 	for _, id := range ids {
 		r.wantRestarts(id, 1)
+	}
+}
+
+func TestARestoreCountsAsOneRestartOnly(t *testing.T) {
+	r := newRig(t)
+	id := r.launchOnFailedNode(spec("u", 16, 100, 100))
+	r.restoreJob(id)
+	r.lead(r.site)
+	r.until(5)
+	// The node is mended for just long enough to be given another start.
+	r.agent.SetDown([]string{"a03"}, false)
+	r.agentHost.Settle(r.agent)
+	for _, sent := range r.agentHost.Drain() {
+		r.Receive(agentPeer, sent.Message)
+	}
+	r.host.Settle(r.Child)
+	r.agent.SetDown([]string{"a03"}, true)
+	r.mendNode(10)
+	if row := r.findJob(id); row.Attempt != 3 || jobspec.Restarts(row.Attempt, row.FalseStarts) != 1 {
+		t.Errorf("job = %v", row)
 	}
 }

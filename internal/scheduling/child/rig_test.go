@@ -59,12 +59,17 @@ func newRig(t *testing.T) *rig {
 
 // lead replaces the child, as a change of leader does.
 func (r *rig) lead(s *site.Site) {
-	r.Child = New(r.host, s, 1)
-	r.host.Restart(r.T, r.Child)
+	r.leadAlone(s)
 	r.Connected(agentPeer)
 	r.agent.Connected(core.Peer{Group: 1})
 	r.Connected(parent)
 	r.settle()
+}
+
+// leadAlone is like lead, but nobody has reached the new leader yet.
+func (r *rig) leadAlone(s *site.Site) {
+	r.Child = New(r.host, s, 1)
+	r.host.Restart(r.T, r.Child)
 }
 
 func (r *rig) settle() core.Time {

@@ -85,8 +85,7 @@ func TestNodesThatASilentAgentsScriptKeepsAreNotOfferedAtItsLimit(t *testing.T) 
 
 func TestANewLeaderListsNodesThatItStillAwaitsAsUnknown(t *testing.T) {
 	r := newRig(t)
-	r.Child = New(r.host, r.site, 1)
-	r.host.Restart(t, r.Child)
+	r.leadAlone(r.site)
 	if answer := coretest.Call(r.Child, "admin", &tuttiv1.NodesRequest{}); answer.Err == nil {
 		t.Errorf("the agent had no time to report before %v", answer.Response)
 	}
@@ -106,8 +105,7 @@ func TestANewLeaderPromisesNothingOnAnAgentThatHasLongBeenSilent(t *testing.T) {
 	r.submit(spec("u", 16, 100, 100))
 	r.Disconnected(agentPeer)
 	r.until(60)
-	r.Child = New(r.host, r.site, 1)
-	r.host.Restart(t, r.Child)
+	r.leadAlone(r.site)
 	r.Connected(parent)
 	r.until(62)
 	part := r.partOf(1000, "v", 16, time.Minute)
@@ -172,8 +170,7 @@ func TestABlipAcrossAChangeOfLeaderLetsNoNarrowJobPastAWideOne(t *testing.T) {
 	narrow := r.submit(spec("w", 4, 1000, 1000))
 	r.Disconnected(agentPeer)
 	r.until(0.2)
-	r.Child = New(r.host, r.site, 1)
-	r.host.Restart(t, r.Child)
+	r.leadAlone(r.site)
 	r.hearSecondAgent()
 	if r.until(2); !r.jobs.get(narrow).queued() {
 		t.Error("a job of 1,000 s was started ahead of one that is due at 25 s")

@@ -14,8 +14,7 @@ func TestANewLeaderWithALongQueueCallsNoUnheardNodeDown(t *testing.T) {
 		coretest.Call(r.Child, "admin", &tuttiv1.SubmitRequest{Spec: spec("busy", 16, 100, 100)})
 	}
 	last := r.submit(spec("busy", 16, 100, 100))
-	r.Child = New(r.host, r.site, 1)
-	r.host.Restart(t, r.Child)
+	r.leadAlone(r.site)
 	answer := coretest.Call(r.Child, "admin", &tuttiv1.GetRequest{Id: last})
 	if r.until(0.5); !answer.Done || answer.Err != nil {
 		t.Fatalf("done %v, error %v", answer.Done, answer.Err)
