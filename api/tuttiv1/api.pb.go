@@ -40,20 +40,25 @@ const (
 	State_STATE_FAILED    State = 6
 	State_STATE_TIMEOUT   State = 7
 	State_STATE_CANCELLED State = 8
+	// An unfinished job that may be running, may have ended or may never have started,
+	// because some of its nodes are silent. The number is negative so that every state
+	// from STATE_COMPLETED up is final.
+	State_STATE_UNKNOWN State = -1
 )
 
 // Enum value maps for State.
 var (
 	State_name = map[int32]string{
-		0: "STATE_UNSPECIFIED",
-		1: "STATE_PENDING",
-		2: "STATE_WAITING",
-		3: "STATE_PROMISED",
-		4: "STATE_RUNNING",
-		5: "STATE_COMPLETED",
-		6: "STATE_FAILED",
-		7: "STATE_TIMEOUT",
-		8: "STATE_CANCELLED",
+		0:  "STATE_UNSPECIFIED",
+		1:  "STATE_PENDING",
+		2:  "STATE_WAITING",
+		3:  "STATE_PROMISED",
+		4:  "STATE_RUNNING",
+		5:  "STATE_COMPLETED",
+		6:  "STATE_FAILED",
+		7:  "STATE_TIMEOUT",
+		8:  "STATE_CANCELLED",
+		-1: "STATE_UNKNOWN",
 	}
 	State_value = map[string]int32{
 		"STATE_UNSPECIFIED": 0,
@@ -65,6 +70,7 @@ var (
 		"STATE_FAILED":      6,
 		"STATE_TIMEOUT":     7,
 		"STATE_CANCELLED":   8,
+		"STATE_UNKNOWN":     -1,
 	}
 )
 
@@ -749,6 +755,61 @@ func (x *Script) GetHetjob() bool {
 	return false
 }
 
+// Silence says why a job's state is not known.
+type Silence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Nodes is a host list of the job's nodes that have not been heard from.
+	Nodes string `protobuf:"bytes,1,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	// Since is the time of their last word, or the earliest of them.
+	Since         float64 `protobuf:"fixed64,2,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Silence) Reset() {
+	*x = Silence{}
+	mi := &file_tutti_v1_api_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Silence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Silence) ProtoMessage() {}
+
+func (x *Silence) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Silence.ProtoReflect.Descriptor instead.
+func (*Silence) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Silence) GetNodes() string {
+	if x != nil {
+		return x.Nodes
+	}
+	return ""
+}
+
+func (x *Silence) GetSince() float64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
 // Summary is one line of a listing.
 type Summary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -778,6 +839,8 @@ type Summary struct {
 	// NodeSeconds is what a finished job used, over all its attempts.
 	NodeSeconds float64 `protobuf:"fixed64,18,opt,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
 	Comment     string  `protobuf:"bytes,19,opt,name=comment,proto3" json:"comment,omitempty"`
+	// Silence is set if the state is STATE_UNKNOWN.
+	Silence *Silence `protobuf:"bytes,40,opt,name=silence,proto3" json:"silence,omitempty"`
 	// Piece is what an ordinary job asks for, less its script, if a listing wants it.
 	Piece         *Piece `protobuf:"bytes,30,opt,name=piece,proto3" json:"piece,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -786,7 +849,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_tutti_v1_api_proto_msgTypes[5]
+	mi := &file_tutti_v1_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +861,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[5]
+	mi := &file_tutti_v1_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +874,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{5}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Summary) GetId() uint64 {
@@ -947,6 +1010,13 @@ func (x *Summary) GetComment() string {
 	return ""
 }
 
+func (x *Summary) GetSilence() *Silence {
+	if x != nil {
+		return x.Silence
+	}
+	return nil
+}
+
 func (x *Summary) GetPiece() *Piece {
 	if x != nil {
 		return x.Piece
@@ -975,7 +1045,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_tutti_v1_api_proto_msgTypes[6]
+	mi := &file_tutti_v1_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1057,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[6]
+	mi := &file_tutti_v1_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1070,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{6}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Job) GetSummary() *Summary {
@@ -1079,7 +1149,7 @@ type PieceRun struct {
 
 func (x *PieceRun) Reset() {
 	*x = PieceRun{}
-	mi := &file_tutti_v1_api_proto_msgTypes[7]
+	mi := &file_tutti_v1_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1161,7 @@ func (x *PieceRun) String() string {
 func (*PieceRun) ProtoMessage() {}
 
 func (x *PieceRun) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[7]
+	mi := &file_tutti_v1_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1174,7 @@ func (x *PieceRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceRun.ProtoReflect.Descriptor instead.
 func (*PieceRun) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{7}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PieceRun) GetNodes() string {
@@ -1169,7 +1239,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_tutti_v1_api_proto_msgTypes[8]
+	mi := &file_tutti_v1_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1251,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[8]
+	mi := &file_tutti_v1_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1264,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{8}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Event) GetAt() float64 {
@@ -1227,7 +1297,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[9]
+	mi := &file_tutti_v1_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1309,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[9]
+	mi := &file_tutti_v1_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1322,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SubmitRequest) GetSpec() *JobSpec {
@@ -1271,7 +1341,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[10]
+	mi := &file_tutti_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1353,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[10]
+	mi := &file_tutti_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1366,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SubmitResponse) GetJob() *Summary {
@@ -1315,7 +1385,7 @@ type SubmitBatchRequest struct {
 
 func (x *SubmitBatchRequest) Reset() {
 	*x = SubmitBatchRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[11]
+	mi := &file_tutti_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1397,7 @@ func (x *SubmitBatchRequest) String() string {
 func (*SubmitBatchRequest) ProtoMessage() {}
 
 func (x *SubmitBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[11]
+	mi := &file_tutti_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1410,7 @@ func (x *SubmitBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchRequest.ProtoReflect.Descriptor instead.
 func (*SubmitBatchRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SubmitBatchRequest) GetSpecs() []*JobSpec {
@@ -1359,7 +1429,7 @@ type SubmitBatchResponse struct {
 
 func (x *SubmitBatchResponse) Reset() {
 	*x = SubmitBatchResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[12]
+	mi := &file_tutti_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1441,7 @@ func (x *SubmitBatchResponse) String() string {
 func (*SubmitBatchResponse) ProtoMessage() {}
 
 func (x *SubmitBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[12]
+	mi := &file_tutti_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1454,7 @@ func (x *SubmitBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchResponse.ProtoReflect.Descriptor instead.
 func (*SubmitBatchResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SubmitBatchResponse) GetResults() []*SubmitBatchResponse_Result {
@@ -1403,7 +1473,7 @@ type PlanRequest struct {
 
 func (x *PlanRequest) Reset() {
 	*x = PlanRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[13]
+	mi := &file_tutti_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1485,7 @@ func (x *PlanRequest) String() string {
 func (*PlanRequest) ProtoMessage() {}
 
 func (x *PlanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[13]
+	mi := &file_tutti_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1498,7 @@ func (x *PlanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRequest.ProtoReflect.Descriptor instead.
 func (*PlanRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PlanRequest) GetSpec() *JobSpec {
@@ -1453,7 +1523,7 @@ type PlanResponse struct {
 
 func (x *PlanResponse) Reset() {
 	*x = PlanResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[14]
+	mi := &file_tutti_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1535,7 @@ func (x *PlanResponse) String() string {
 func (*PlanResponse) ProtoMessage() {}
 
 func (x *PlanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[14]
+	mi := &file_tutti_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1548,7 @@ func (x *PlanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanResponse.ProtoReflect.Descriptor instead.
 func (*PlanResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PlanResponse) GetStart() float64 {
@@ -1520,7 +1590,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[15]
+	mi := &file_tutti_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1602,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[15]
+	mi := &file_tutti_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1615,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetRequest) GetId() uint64 {
@@ -1571,7 +1641,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[16]
+	mi := &file_tutti_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1653,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[16]
+	mi := &file_tutti_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1666,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetResponse) GetJob() *Job {
@@ -1622,7 +1692,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[17]
+	mi := &file_tutti_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1704,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[17]
+	mi := &file_tutti_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1717,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListRequest) GetUser() string {
@@ -1687,7 +1757,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[18]
+	mi := &file_tutti_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1769,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[18]
+	mi := &file_tutti_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1782,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListResponse) GetJobs() []*Summary {
@@ -1734,7 +1804,7 @@ type DetailsRequest struct {
 
 func (x *DetailsRequest) Reset() {
 	*x = DetailsRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[19]
+	mi := &file_tutti_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +1816,7 @@ func (x *DetailsRequest) String() string {
 func (*DetailsRequest) ProtoMessage() {}
 
 func (x *DetailsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[19]
+	mi := &file_tutti_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +1829,7 @@ func (x *DetailsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetailsRequest.ProtoReflect.Descriptor instead.
 func (*DetailsRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DetailsRequest) GetIds() []uint64 {
@@ -1779,7 +1849,7 @@ type DetailsResponse struct {
 
 func (x *DetailsResponse) Reset() {
 	*x = DetailsResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[20]
+	mi := &file_tutti_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1861,7 @@ func (x *DetailsResponse) String() string {
 func (*DetailsResponse) ProtoMessage() {}
 
 func (x *DetailsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[20]
+	mi := &file_tutti_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1874,7 @@ func (x *DetailsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetailsResponse.ProtoReflect.Descriptor instead.
 func (*DetailsResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DetailsResponse) GetJobs() []*Details {
@@ -1834,7 +1904,7 @@ type Details struct {
 
 func (x *Details) Reset() {
 	*x = Details{}
-	mi := &file_tutti_v1_api_proto_msgTypes[21]
+	mi := &file_tutti_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +1916,7 @@ func (x *Details) String() string {
 func (*Details) ProtoMessage() {}
 
 func (x *Details) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[21]
+	mi := &file_tutti_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +1929,7 @@ func (x *Details) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details.ProtoReflect.Descriptor instead.
 func (*Details) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Details) GetId() uint64 {
@@ -1940,7 +2010,7 @@ type Paths struct {
 
 func (x *Paths) Reset() {
 	*x = Paths{}
-	mi := &file_tutti_v1_api_proto_msgTypes[22]
+	mi := &file_tutti_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2022,7 @@ func (x *Paths) String() string {
 func (*Paths) ProtoMessage() {}
 
 func (x *Paths) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[22]
+	mi := &file_tutti_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2035,7 @@ func (x *Paths) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Paths.ProtoReflect.Descriptor instead.
 func (*Paths) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Paths) GetDir() string {
@@ -2005,7 +2075,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[23]
+	mi := &file_tutti_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2087,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[23]
+	mi := &file_tutti_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2100,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CancelRequest) GetId() uint64 {
@@ -2049,7 +2119,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[24]
+	mi := &file_tutti_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2131,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[24]
+	mi := &file_tutti_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2144,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CancelResponse) GetJob() *Summary {
@@ -2099,7 +2169,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	mi := &file_tutti_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2181,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	mi := &file_tutti_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2194,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *UpdateRequest) GetId() uint64 {
@@ -2164,7 +2234,7 @@ type UpdateResponse struct {
 
 func (x *UpdateResponse) Reset() {
 	*x = UpdateResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[26]
+	mi := &file_tutti_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2246,7 @@ func (x *UpdateResponse) String() string {
 func (*UpdateResponse) ProtoMessage() {}
 
 func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[26]
+	mi := &file_tutti_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2259,7 @@ func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateResponse.ProtoReflect.Descriptor instead.
 func (*UpdateResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *UpdateResponse) GetJob() *Summary {
@@ -2215,7 +2285,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[27]
+	mi := &file_tutti_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2227,7 +2297,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[27]
+	mi := &file_tutti_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2240,7 +2310,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *HistoryRequest) GetUser() string {
@@ -2289,7 +2359,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[28]
+	mi := &file_tutti_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2301,7 +2371,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[28]
+	mi := &file_tutti_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2314,7 +2384,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *HistoryResponse) GetJobs() []*Summary {
@@ -2339,7 +2409,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[29]
+	mi := &file_tutti_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2351,7 +2421,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[29]
+	mi := &file_tutti_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2434,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 type NodesResponse struct {
@@ -2378,7 +2448,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[30]
+	mi := &file_tutti_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2390,7 +2460,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[30]
+	mi := &file_tutti_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2403,7 +2473,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *NodesResponse) GetSets() []*NodeSet {
@@ -2443,7 +2513,7 @@ type NodeSet struct {
 
 func (x *NodeSet) Reset() {
 	*x = NodeSet{}
-	mi := &file_tutti_v1_api_proto_msgTypes[31]
+	mi := &file_tutti_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2455,7 +2525,7 @@ func (x *NodeSet) String() string {
 func (*NodeSet) ProtoMessage() {}
 
 func (x *NodeSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[31]
+	mi := &file_tutti_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2468,7 +2538,7 @@ func (x *NodeSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSet.ProtoReflect.Descriptor instead.
 func (*NodeSet) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NodeSet) GetNames() string {
@@ -2541,14 +2611,17 @@ type DrainRequest struct {
 	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	Resume bool   `protobuf:"varint,3,opt,name=resume,proto3" json:"resume,omitempty"`
 	// Key is like that of an UpdateRequest.
-	Key           string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	Key string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	// Dead also vouches that the nodes' machines run nothing, so that their jobs are
+	// requeued at once. It is refused for a node whose agent is in touch.
+	Dead          bool `protobuf:"varint,5,opt,name=dead,proto3" json:"dead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[32]
+	mi := &file_tutti_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2560,7 +2633,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[32]
+	mi := &file_tutti_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2573,7 +2646,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DrainRequest) GetNodes() string {
@@ -2604,6 +2677,13 @@ func (x *DrainRequest) GetKey() string {
 	return ""
 }
 
+func (x *DrainRequest) GetDead() bool {
+	if x != nil {
+		return x.Dead
+	}
+	return false
+}
+
 type DrainResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2612,7 +2692,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[33]
+	mi := &file_tutti_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2624,7 +2704,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[33]
+	mi := &file_tutti_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2637,7 +2717,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 // Window is a time in which no job may use some nodes.
@@ -2656,7 +2736,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_tutti_v1_api_proto_msgTypes[34]
+	mi := &file_tutti_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2668,7 +2748,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[34]
+	mi := &file_tutti_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2681,7 +2761,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Window) GetName() string {
@@ -2732,7 +2812,7 @@ type MaintainRequest struct {
 
 func (x *MaintainRequest) Reset() {
 	*x = MaintainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[35]
+	mi := &file_tutti_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2744,7 +2824,7 @@ func (x *MaintainRequest) String() string {
 func (*MaintainRequest) ProtoMessage() {}
 
 func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[35]
+	mi := &file_tutti_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2757,7 +2837,7 @@ func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainRequest.ProtoReflect.Descriptor instead.
 func (*MaintainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *MaintainRequest) GetWindow() *Window {
@@ -2791,7 +2871,7 @@ type MaintainResponse struct {
 
 func (x *MaintainResponse) Reset() {
 	*x = MaintainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[36]
+	mi := &file_tutti_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2803,7 +2883,7 @@ func (x *MaintainResponse) String() string {
 func (*MaintainResponse) ProtoMessage() {}
 
 func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[36]
+	mi := &file_tutti_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2816,7 +2896,7 @@ func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainResponse.ProtoReflect.Descriptor instead.
 func (*MaintainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *MaintainResponse) GetOverlapping() []uint64 {
@@ -2834,7 +2914,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[37]
+	mi := &file_tutti_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2846,7 +2926,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[37]
+	mi := &file_tutti_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2859,7 +2939,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 type StatusResponse struct {
@@ -2883,7 +2963,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[38]
+	mi := &file_tutti_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2895,7 +2975,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[38]
+	mi := &file_tutti_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2908,7 +2988,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *StatusResponse) GetName() string {
@@ -2998,7 +3078,7 @@ type NodeClass struct {
 
 func (x *NodeClass) Reset() {
 	*x = NodeClass{}
-	mi := &file_tutti_v1_api_proto_msgTypes[39]
+	mi := &file_tutti_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3010,7 +3090,7 @@ func (x *NodeClass) String() string {
 func (*NodeClass) ProtoMessage() {}
 
 func (x *NodeClass) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[39]
+	mi := &file_tutti_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3023,7 +3103,7 @@ func (x *NodeClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeClass.ProtoReflect.Descriptor instead.
 func (*NodeClass) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *NodeClass) GetDescription() string {
@@ -3077,7 +3157,7 @@ type ShareRequest struct {
 
 func (x *ShareRequest) Reset() {
 	*x = ShareRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[40]
+	mi := &file_tutti_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3089,7 +3169,7 @@ func (x *ShareRequest) String() string {
 func (*ShareRequest) ProtoMessage() {}
 
 func (x *ShareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[40]
+	mi := &file_tutti_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3102,7 +3182,7 @@ func (x *ShareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRequest.ProtoReflect.Descriptor instead.
 func (*ShareRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ShareRequest) GetUser() string {
@@ -3121,7 +3201,7 @@ type ShareResponse struct {
 
 func (x *ShareResponse) Reset() {
 	*x = ShareResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[41]
+	mi := &file_tutti_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3133,7 +3213,7 @@ func (x *ShareResponse) String() string {
 func (*ShareResponse) ProtoMessage() {}
 
 func (x *ShareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[41]
+	mi := &file_tutti_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3146,7 +3226,7 @@ func (x *ShareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareResponse.ProtoReflect.Descriptor instead.
 func (*ShareResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ShareResponse) GetStandings() []*Standing {
@@ -3173,7 +3253,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tutti_v1_api_proto_msgTypes[42]
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3185,7 +3265,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[42]
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3198,7 +3278,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Standing) GetAccount() string {
@@ -3255,7 +3335,7 @@ type SubmitBatchResponse_Result struct {
 
 func (x *SubmitBatchResponse_Result) Reset() {
 	*x = SubmitBatchResponse_Result{}
-	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	mi := &file_tutti_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3267,7 +3347,7 @@ func (x *SubmitBatchResponse_Result) String() string {
 func (*SubmitBatchResponse_Result) ProtoMessage() {}
 
 func (x *SubmitBatchResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	mi := &file_tutti_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3280,7 +3360,7 @@ func (x *SubmitBatchResponse_Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchResponse_Result.ProtoReflect.Descriptor instead.
 func (*SubmitBatchResponse_Result) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{12, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *SubmitBatchResponse_Result) GetJob() *Summary {
@@ -3364,7 +3444,10 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\bpatterns\x18\b \x01(\bR\bpatterns\x12\x16\n" +
 	"\x06append\x18\t \x01(\bR\x06append\x12\x16\n" +
 	"\x06hetjob\x18\n" +
-	" \x01(\bR\x06hetjob\"\xa6\x04\n" +
+	" \x01(\bR\x06hetjob\"5\n" +
+	"\aSilence\x12\x14\n" +
+	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x01R\x05since\"\xd3\x04\n" +
 	"\aSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -3386,7 +3469,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\varray_index\x18\x11 \x01(\rR\n" +
 	"arrayIndex\x12!\n" +
 	"\fnode_seconds\x18\x12 \x01(\x01R\vnodeSeconds\x12\x18\n" +
-	"\acomment\x18\x13 \x01(\tR\acomment\x12%\n" +
+	"\acomment\x18\x13 \x01(\tR\acomment\x12+\n" +
+	"\asilence\x18( \x01(\v2\x11.tutti.v1.SilenceR\asilence\x12%\n" +
 	"\x05piece\x18\x1e \x01(\v2\x0f.tutti.v1.PieceR\x05piece\"\x9c\x02\n" +
 	"\x03Job\x12+\n" +
 	"\asummary\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\asummary\x12%\n" +
@@ -3502,12 +3586,13 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\adrained\x18\x06 \x01(\bR\adrained\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12\x16\n" +
 	"\x06window\x18\b \x01(\tR\x06window\x12\x18\n" +
-	"\aunknown\x18\t \x01(\bR\aunknown\"f\n" +
+	"\aunknown\x18\t \x01(\bR\aunknown\"z\n" +
 	"\fDrainRequest\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06resume\x18\x03 \x01(\bR\x06resume\x12\x10\n" +
-	"\x03key\x18\x04 \x01(\tR\x03key\"\x0f\n" +
+	"\x03key\x18\x04 \x01(\tR\x03key\x12\x12\n" +
+	"\x04dead\x18\x05 \x01(\bR\x04dead\"\x0f\n" +
 	"\rDrainResponse\"t\n" +
 	"\x06Window\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
@@ -3552,7 +3637,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x05share\x18\x03 \x01(\x01R\x05share\x12\x14\n" +
 	"\x05usage\x18\x04 \x01(\x01R\x05usage\x12\x16\n" +
 	"\x06queued\x18\x05 \x01(\x05R\x06queued\x12\x12\n" +
-	"\x04rank\x18\x06 \x01(\x05R\x04rank*\xba\x01\n" +
+	"\x04rank\x18\x06 \x01(\x05R\x04rank*\xd6\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_PENDING\x10\x01\x12\x11\n" +
@@ -3562,7 +3647,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x0fSTATE_COMPLETED\x10\x05\x12\x10\n" +
 	"\fSTATE_FAILED\x10\x06\x12\x11\n" +
 	"\rSTATE_TIMEOUT\x10\a\x12\x13\n" +
-	"\x0fSTATE_CANCELLED\x10\b*\xc2\x01\n" +
+	"\x0fSTATE_CANCELLED\x10\b\x12\x1a\n" +
+	"\rSTATE_UNKNOWN\x10\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01*\xc2\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eCAUSE_PRIORITY\x10\x01\x12\x13\n" +
@@ -3603,7 +3689,7 @@ func file_tutti_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_tutti_v1_api_proto_goTypes = []any{
 	(State)(0),                         // 0: tutti.v1.State
 	(Cause)(0),                         // 1: tutti.v1.Cause
@@ -3613,45 +3699,46 @@ var file_tutti_v1_api_proto_goTypes = []any{
 	(*Dependency)(nil),                 // 5: tutti.v1.Dependency
 	(*Piece)(nil),                      // 6: tutti.v1.Piece
 	(*Script)(nil),                     // 7: tutti.v1.Script
-	(*Summary)(nil),                    // 8: tutti.v1.Summary
-	(*Job)(nil),                        // 9: tutti.v1.Job
-	(*PieceRun)(nil),                   // 10: tutti.v1.PieceRun
-	(*Event)(nil),                      // 11: tutti.v1.Event
-	(*SubmitRequest)(nil),              // 12: tutti.v1.SubmitRequest
-	(*SubmitResponse)(nil),             // 13: tutti.v1.SubmitResponse
-	(*SubmitBatchRequest)(nil),         // 14: tutti.v1.SubmitBatchRequest
-	(*SubmitBatchResponse)(nil),        // 15: tutti.v1.SubmitBatchResponse
-	(*PlanRequest)(nil),                // 16: tutti.v1.PlanRequest
-	(*PlanResponse)(nil),               // 17: tutti.v1.PlanResponse
-	(*GetRequest)(nil),                 // 18: tutti.v1.GetRequest
-	(*GetResponse)(nil),                // 19: tutti.v1.GetResponse
-	(*ListRequest)(nil),                // 20: tutti.v1.ListRequest
-	(*ListResponse)(nil),               // 21: tutti.v1.ListResponse
-	(*DetailsRequest)(nil),             // 22: tutti.v1.DetailsRequest
-	(*DetailsResponse)(nil),            // 23: tutti.v1.DetailsResponse
-	(*Details)(nil),                    // 24: tutti.v1.Details
-	(*Paths)(nil),                      // 25: tutti.v1.Paths
-	(*CancelRequest)(nil),              // 26: tutti.v1.CancelRequest
-	(*CancelResponse)(nil),             // 27: tutti.v1.CancelResponse
-	(*UpdateRequest)(nil),              // 28: tutti.v1.UpdateRequest
-	(*UpdateResponse)(nil),             // 29: tutti.v1.UpdateResponse
-	(*HistoryRequest)(nil),             // 30: tutti.v1.HistoryRequest
-	(*HistoryResponse)(nil),            // 31: tutti.v1.HistoryResponse
-	(*NodesRequest)(nil),               // 32: tutti.v1.NodesRequest
-	(*NodesResponse)(nil),              // 33: tutti.v1.NodesResponse
-	(*NodeSet)(nil),                    // 34: tutti.v1.NodeSet
-	(*DrainRequest)(nil),               // 35: tutti.v1.DrainRequest
-	(*DrainResponse)(nil),              // 36: tutti.v1.DrainResponse
-	(*Window)(nil),                     // 37: tutti.v1.Window
-	(*MaintainRequest)(nil),            // 38: tutti.v1.MaintainRequest
-	(*MaintainResponse)(nil),           // 39: tutti.v1.MaintainResponse
-	(*StatusRequest)(nil),              // 40: tutti.v1.StatusRequest
-	(*StatusResponse)(nil),             // 41: tutti.v1.StatusResponse
-	(*NodeClass)(nil),                  // 42: tutti.v1.NodeClass
-	(*ShareRequest)(nil),               // 43: tutti.v1.ShareRequest
-	(*ShareResponse)(nil),              // 44: tutti.v1.ShareResponse
-	(*Standing)(nil),                   // 45: tutti.v1.Standing
-	(*SubmitBatchResponse_Result)(nil), // 46: tutti.v1.SubmitBatchResponse.Result
+	(*Silence)(nil),                    // 8: tutti.v1.Silence
+	(*Summary)(nil),                    // 9: tutti.v1.Summary
+	(*Job)(nil),                        // 10: tutti.v1.Job
+	(*PieceRun)(nil),                   // 11: tutti.v1.PieceRun
+	(*Event)(nil),                      // 12: tutti.v1.Event
+	(*SubmitRequest)(nil),              // 13: tutti.v1.SubmitRequest
+	(*SubmitResponse)(nil),             // 14: tutti.v1.SubmitResponse
+	(*SubmitBatchRequest)(nil),         // 15: tutti.v1.SubmitBatchRequest
+	(*SubmitBatchResponse)(nil),        // 16: tutti.v1.SubmitBatchResponse
+	(*PlanRequest)(nil),                // 17: tutti.v1.PlanRequest
+	(*PlanResponse)(nil),               // 18: tutti.v1.PlanResponse
+	(*GetRequest)(nil),                 // 19: tutti.v1.GetRequest
+	(*GetResponse)(nil),                // 20: tutti.v1.GetResponse
+	(*ListRequest)(nil),                // 21: tutti.v1.ListRequest
+	(*ListResponse)(nil),               // 22: tutti.v1.ListResponse
+	(*DetailsRequest)(nil),             // 23: tutti.v1.DetailsRequest
+	(*DetailsResponse)(nil),            // 24: tutti.v1.DetailsResponse
+	(*Details)(nil),                    // 25: tutti.v1.Details
+	(*Paths)(nil),                      // 26: tutti.v1.Paths
+	(*CancelRequest)(nil),              // 27: tutti.v1.CancelRequest
+	(*CancelResponse)(nil),             // 28: tutti.v1.CancelResponse
+	(*UpdateRequest)(nil),              // 29: tutti.v1.UpdateRequest
+	(*UpdateResponse)(nil),             // 30: tutti.v1.UpdateResponse
+	(*HistoryRequest)(nil),             // 31: tutti.v1.HistoryRequest
+	(*HistoryResponse)(nil),            // 32: tutti.v1.HistoryResponse
+	(*NodesRequest)(nil),               // 33: tutti.v1.NodesRequest
+	(*NodesResponse)(nil),              // 34: tutti.v1.NodesResponse
+	(*NodeSet)(nil),                    // 35: tutti.v1.NodeSet
+	(*DrainRequest)(nil),               // 36: tutti.v1.DrainRequest
+	(*DrainResponse)(nil),              // 37: tutti.v1.DrainResponse
+	(*Window)(nil),                     // 38: tutti.v1.Window
+	(*MaintainRequest)(nil),            // 39: tutti.v1.MaintainRequest
+	(*MaintainResponse)(nil),           // 40: tutti.v1.MaintainResponse
+	(*StatusRequest)(nil),              // 41: tutti.v1.StatusRequest
+	(*StatusResponse)(nil),             // 42: tutti.v1.StatusResponse
+	(*NodeClass)(nil),                  // 43: tutti.v1.NodeClass
+	(*ShareRequest)(nil),               // 44: tutti.v1.ShareRequest
+	(*ShareResponse)(nil),              // 45: tutti.v1.ShareResponse
+	(*Standing)(nil),                   // 46: tutti.v1.Standing
+	(*SubmitBatchResponse_Result)(nil), // 47: tutti.v1.SubmitBatchResponse.Result
 }
 var file_tutti_v1_api_proto_depIdxs = []int32{
 	6,  // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
@@ -3661,68 +3748,69 @@ var file_tutti_v1_api_proto_depIdxs = []int32{
 	7,  // 4: tutti.v1.Piece.script:type_name -> tutti.v1.Script
 	0,  // 5: tutti.v1.Summary.state:type_name -> tutti.v1.State
 	1,  // 6: tutti.v1.Summary.cause:type_name -> tutti.v1.Cause
-	6,  // 7: tutti.v1.Summary.piece:type_name -> tutti.v1.Piece
-	8,  // 8: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
-	3,  // 9: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
-	10, // 10: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
-	11, // 11: tutti.v1.Job.history:type_name -> tutti.v1.Event
-	3,  // 12: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
-	8,  // 13: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
-	3,  // 14: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
-	46, // 15: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
-	3,  // 16: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
-	1,  // 17: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
-	9,  // 18: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
-	8,  // 19: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
-	24, // 20: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
-	6,  // 21: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
-	25, // 22: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
-	4,  // 23: tutti.v1.Details.array:type_name -> tutti.v1.Array
-	5,  // 24: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
-	8,  // 25: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
-	8,  // 26: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
-	8,  // 27: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
-	34, // 28: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
-	37, // 29: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
-	6,  // 30: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
-	37, // 31: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
-	42, // 32: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
-	6,  // 33: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
-	45, // 34: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
-	8,  // 35: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
-	12, // 36: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
-	14, // 37: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
-	16, // 38: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
-	18, // 39: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
-	20, // 40: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
-	22, // 41: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
-	26, // 42: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
-	40, // 43: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
-	43, // 44: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
-	28, // 45: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
-	30, // 46: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
-	32, // 47: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
-	35, // 48: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
-	38, // 49: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
-	13, // 50: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
-	15, // 51: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
-	17, // 52: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
-	19, // 53: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
-	21, // 54: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
-	23, // 55: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
-	27, // 56: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
-	41, // 57: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
-	44, // 58: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
-	29, // 59: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
-	31, // 60: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
-	33, // 61: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
-	36, // 62: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
-	39, // 63: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
-	50, // [50:64] is the sub-list for method output_type
-	36, // [36:50] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	8,  // 7: tutti.v1.Summary.silence:type_name -> tutti.v1.Silence
+	6,  // 8: tutti.v1.Summary.piece:type_name -> tutti.v1.Piece
+	9,  // 9: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
+	3,  // 10: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
+	11, // 11: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
+	12, // 12: tutti.v1.Job.history:type_name -> tutti.v1.Event
+	3,  // 13: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
+	9,  // 14: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
+	3,  // 15: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
+	47, // 16: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
+	3,  // 17: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
+	1,  // 18: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
+	10, // 19: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
+	9,  // 20: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
+	25, // 21: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
+	6,  // 22: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
+	26, // 23: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
+	4,  // 24: tutti.v1.Details.array:type_name -> tutti.v1.Array
+	5,  // 25: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
+	9,  // 26: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
+	9,  // 27: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
+	9,  // 28: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
+	35, // 29: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
+	38, // 30: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
+	6,  // 31: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
+	38, // 32: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
+	43, // 33: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
+	6,  // 34: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
+	46, // 35: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
+	9,  // 36: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
+	13, // 37: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
+	15, // 38: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
+	17, // 39: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
+	19, // 40: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
+	21, // 41: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
+	23, // 42: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
+	27, // 43: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
+	41, // 44: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
+	44, // 45: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
+	29, // 46: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
+	31, // 47: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
+	33, // 48: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
+	36, // 49: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
+	39, // 50: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
+	14, // 51: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
+	16, // 52: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
+	18, // 53: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
+	20, // 54: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
+	22, // 55: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
+	24, // 56: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
+	28, // 57: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
+	42, // 58: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
+	45, // 59: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
+	30, // 60: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
+	32, // 61: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
+	34, // 62: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
+	37, // 63: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
+	40, // 64: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
+	51, // [51:65] is the sub-list for method output_type
+	37, // [37:51] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_tutti_v1_api_proto_init() }
@@ -3731,15 +3819,15 @@ func file_tutti_v1_api_proto_init() {
 		return
 	}
 	file_tutti_v1_api_proto_msgTypes[0].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[7].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[25].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[8].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_v1_api_proto_rawDesc), len(file_tutti_v1_api_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

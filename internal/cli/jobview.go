@@ -92,20 +92,21 @@ func describeJob(job *tuttiv1.Summary) string {
 // summaryJSON is a job as --json lists it. Unlike the API's JSON, it has numbers
 // for ids, plain words for states, and says what its start is worth.
 type summaryJSON struct {
-	ID         uint64  `json:"id"`
-	Name       string  `json:"name"`
-	User       string  `json:"user"`
-	State      string  `json:"state"`
-	Where      string  `json:"where"`
-	Limit      float64 `json:"limit"`
-	Submitted  float64 `json:"submitted"`
-	Start      float64 `json:"start,omitempty"`
-	StartIs    string  `json:"start_is,omitempty"`
-	Reason     string  `json:"reason,omitempty"`
-	Priority   int32   `json:"priority,omitempty"`
-	Comment    string  `json:"comment,omitempty"`
-	ArrayID    uint64  `json:"array_id,omitempty"`
-	ArrayIndex *uint32 `json:"array_index,omitempty"`
+	ID         uint64           `json:"id"`
+	Name       string           `json:"name"`
+	User       string           `json:"user"`
+	State      string           `json:"state"`
+	Where      string           `json:"where"`
+	Limit      float64          `json:"limit"`
+	Submitted  float64          `json:"submitted"`
+	Start      float64          `json:"start,omitempty"`
+	StartIs    string           `json:"start_is,omitempty"`
+	Reason     string           `json:"reason,omitempty"`
+	Silence    *tuttiv1.Silence `json:"silence,omitempty"`
+	Priority   int32            `json:"priority,omitempty"`
+	Comment    string           `json:"comment,omitempty"`
+	ArrayID    uint64           `json:"array_id,omitempty"`
+	ArrayIndex *uint32          `json:"array_index,omitempty"`
 }
 
 func summaryAsJSON(job *tuttiv1.Summary) summaryJSON {
@@ -115,7 +116,7 @@ func summaryAsJSON(job *tuttiv1.Summary) summaryJSON {
 	}
 	return summaryJSON{
 		job.Id, job.Name, job.User, jobspec.Word(job.State), job.Where,
-		job.Limit, job.Submitted, job.Start, startKind(job), job.Reason,
+		job.Limit, job.Submitted, job.Start, startKind(job), job.Reason, job.Silence,
 		job.Priority, job.Comment, job.ArrayId, index,
 	}
 }

@@ -70,6 +70,7 @@ func (s jobSheet) addFacts(job *tuttiv1.Job) {
 	s.addIf(summary.Priority != 0, "Priority", fmt.Sprint(summary.Priority))
 	s.Add("State", jobspec.Word(summary.State))
 	s.addIf(summary.Reason != "", "Reason", summary.Reason)
+	s.addIf(summary.Silence != nil, "Last word", showTime(summary.Silence.GetSince())+" from "+summary.Silence.GetNodes())
 	restarts := jobspec.Restarts(job.Attempt, job.FalseStarts)
 	s.addIf(restarts > 0, "Restarts", fmt.Sprint(restarts))
 	s.Add("Limit", showDuration(summary.Limit))

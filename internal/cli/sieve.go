@@ -21,7 +21,7 @@ type sieve struct {
 }
 
 func addSieve(cmd *cobra.Command, finished bool) *sieve {
-	s, choices := &sieve{finished: finished}, "pending, waiting, promised, running"
+	s, choices := &sieve{finished: finished}, "pending, waiting, promised, running, unknown"
 	if finished {
 		choices = "completed, failed, timeout, cancelled"
 	}

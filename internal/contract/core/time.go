@@ -33,6 +33,9 @@ const (
 	LinkLease = 25 * time.Second
 )
 
+// SilenceShown is how long a job's node may be silent before the job's state is unknown.
+const SilenceShown = 5 * time.Second
+
 // Add returns t + d.
 func (t Time) Add(d time.Duration) Time { return t + Time(d) }
 

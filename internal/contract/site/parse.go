@@ -87,21 +87,22 @@ func Parse(filename string, data []byte) (*Site, error) {
 }
 
 func readPolicy(t tomlfile.Table) Policy {
-	t.Allow("horizon", "half_life", "max_limit", "max_jobs", "max_rate", "users")
-	read := func(key string, usual, most time.Duration) time.Duration {
+	t.Allow("horizon", "half_life", "max_limit", "node_timeout", "max_jobs", "max_rate", "users")
+	read := func(key string, usual, least, most time.Duration) time.Duration {
 		d := t.Duration(key)
-		if t.Has(key) && (d < time.Second || d > most) {
-			t.Fail(key, "%s must be from 1s to %s", key, units.FormatDuration(most))
+		if t.Has(key) && (d < least || d > most) {
+			t.Fail(key, "%s must be from %s to %s", key, units.FormatDuration(least), units.FormatDuration(most))
 		}
 		return cmp.Or(d, usual)
 	}
 	const year = 365 * units.Day
 	return Policy{
-		Horizon:  read("horizon", 5*time.Minute, 10*year),
-		HalfLife: read("half_life", 7*units.Day, 10*year),
-		MaxLimit: read("max_limit", year, 10*year),
-		maxJobs:  readLimit(t, "max_jobs", 0, defaultMaxJobs),
-		maxRate:  readLimit(t, "max_rate", 1, defaultMaxRate),
+		Horizon:     read("horizon", 5*time.Minute, time.Second, 10*year),
+		HalfLife:    read("half_life", 7*units.Day, time.Second, 10*year),
+		MaxLimit:    read("max_limit", year, time.Second, 10*year),
+		NodeTimeout: read("node_timeout", 2*time.Minute, core.SilenceShown, units.Day),
+		maxJobs:     readLimit(t, "max_jobs", 0, defaultMaxJobs),
+		maxRate:     readLimit(t, "max_rate", 1, defaultMaxRate),
 	}
 }
 

@@ -96,7 +96,7 @@ func askOnce(ctx context.Context, c *client.Client, r Request, known map[uint64]
 	for _, summary := range listed {
 		round.last = round.last && (jobspec.Finished(summary.State) || !r.Follow)
 		stage := fmt.Sprint(summary.State, summary.Start)
-		if known[summary.Id] == stage || summary.State < tuttiv1.State_STATE_RUNNING && round.several {
+		if known[summary.Id] == stage || queued(summary) && round.several {
 			continue
 		}
 		job, err := c.Peek(ctx, summary.Id)
@@ -106,11 +106,15 @@ func askOnce(ctx context.Context, c *client.Client, r Request, known map[uint64]
 		round.jobs = append(round.jobs, job)
 		if dying(job) {
 			round.last = round.last && !r.Follow
-		} else if summary.State != tuttiv1.State_STATE_RUNNING || started(job) {
+		} else if !jobspec.Underway(summary.State) || started(job) {
 			known[summary.Id] = stage
 		}
 	}
 	return round
+}
+
+func queued(job *tuttiv1.Summary) bool {
+	return !jobspec.Underway(job.State) && !jobspec.Finished(job.State)
 }
 
 // dying reports whether a cancelled job's script may still be writing its last words.

@@ -184,7 +184,7 @@ func (p *printer) trouble() error {
 		return unread[0].err
 	case len(p.byPath) > 0:
 		return nil
-	case p.latest == nil || p.latest.State < tuttiv1.State_STATE_RUNNING:
+	case p.latest == nil || queued(p.latest):
 		return errors.New("there is no output yet, as nothing is running; --follow waits for it")
 	default:
 		return fmt.Errorf("job %d has opened no output file; `tutti show %[1]d` says whether it has a script, and how it went", p.latest.Id)

@@ -42,7 +42,8 @@ var (
 
 func (r *row) state() state {
 	switch r.State {
-	case tuttiv1.State_STATE_RUNNING:
+	case tuttiv1.State_STATE_RUNNING, tuttiv1.State_STATE_UNKNOWN:
+		// Slurm has no word for unknown, and tools take most others for the job's end.
 		return running
 	case tuttiv1.State_STATE_COMPLETED:
 		return completed
@@ -68,6 +69,8 @@ func (r *row) reason() string {
 	switch {
 	case r.State == tuttiv1.State_STATE_PROMISED:
 		return "Reservation"
+	case r.State == tuttiv1.State_STATE_UNKNOWN:
+		return "NodeNotResponding"
 	case r.state() == failed:
 		return "NonZeroExitCode"
 	case r.state() == timedOut:

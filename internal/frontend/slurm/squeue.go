@@ -153,7 +153,7 @@ func unsetQueueFields() fields[row] {
 }
 
 func (r *row) hostsOrReason() string {
-	if s := r.state(); s == pending || s == failed || s == timedOut {
+	if s := r.state(); s == pending || s == failed || s == timedOut || r.Silence != nil {
 		return "(" + r.reason() + ")"
 	}
 	return r.hosts()

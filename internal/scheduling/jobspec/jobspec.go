@@ -108,6 +108,12 @@ const NotRequeued = ", and it may not be requeued"
 // Finished reports whether a job in this state will never change again.
 func Finished(state tuttiv1.State) bool { return state >= tuttiv1.State_STATE_COMPLETED }
 
+// Underway reports whether a job in this state has been given nodes, and may be running.
+func Underway(state tuttiv1.State) bool {
+	return state == tuttiv1.State_STATE_RUNNING || state == tuttiv1.State_STATE_UNKNOWN
+}
+
+// words is indexed by state. The first stands for STATE_UNKNOWN, and for any that has no word.
 var words = []string{"unknown", "pending", "waiting", "promised", "running", "completed", "failed", "timeout", "cancelled"}
 
 // Word returns a state's name in lower case, such as "pending".
@@ -119,12 +125,15 @@ func Word(state tuttiv1.State) string {
 }
 
 // StateWords returns every state's Word.
-func StateWords() []string { return slices.Clone(words[1:]) }
+func StateWords() []string { return slices.Clone(words) }
 
 // StateNamed is the inverse of Word, in either case. It reports whether there
 // is such a state.
 func StateNamed(word string) (tuttiv1.State, bool) {
 	i := slices.Index(words, strings.ToLower(word))
+	if i == 0 {
+		return tuttiv1.State_STATE_UNKNOWN, true
+	}
 	return tuttiv1.State(max(i, 0)), i > 0
 }
 
