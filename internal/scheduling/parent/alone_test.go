@@ -20,13 +20,13 @@ func TestAWorkflowIsShownAsRunningWhileALonePieceIsStopped(t *testing.T) {
 			if answer := r.call("u", &tuttiv1.ListRequest{}); answer.Err == nil {
 				t.Errorf("nothing is known of piece 1, but the listing is %v", answer.Response)
 			}
-			r.report(b, phase(wire.Phase_PHASE_GOING, lone))
+			r.report(b, reportIn(wire.Phase_PHASE_GOING, lone))
 			r.until(108)
 			const why = "stopping: piece 0 on a did not start"
 			r.wantState(tuttiv1.State_STATE_RUNNING, why)
 			r.failOver()
 			r.open(a, over(a, wire.Outcome_OUTCOME_NOT_STARTED, 104))
-			r.open(b, phase(wire.Phase_PHASE_GOING, lone))
+			r.open(b, reportIn(wire.Phase_PHASE_GOING, lone))
 			r.wantSummary(response[*tuttiv1.ListResponse](t, r.call("u", &tuttiv1.ListRequest{})).Jobs[0], tuttiv1.State_STATE_RUNNING, why)
 
 			r.report(b, over(b, wire.Outcome_OUTCOME_KILLED_ALONE, 109))
@@ -42,7 +42,7 @@ func TestAWorkflowIsShownAsRunningWhileALonePieceIsStopped(t *testing.T) {
 func TestAWorkflowThatLosesAPieceBeforeItsStartIsNotShownAsRunning(t *testing.T) {
 	r := going(t)
 	r.until(99)
-	r.report(a, phase(wire.Phase_PHASE_ENDED, &wire.RunStatus{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, Ended: at(99)}))
+	r.report(a, reportIn(wire.Phase_PHASE_ENDED, &wire.RunStatus{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, Ended: at(99)}))
 	if s := r.job().Summary; s.State == tuttiv1.State_STATE_RUNNING {
 		t.Errorf("at %g s, with T at 100, it is %v", since(int64(r.env.Now())), s)
 	}
@@ -52,7 +52,7 @@ func TestAWorkflowThatLosesAPieceBeforeItsStartIsNotShownAsRunning(t *testing.T)
 func TestAWorkflowIsNotShownAsRunningOnceItsLonePieceIsDead(t *testing.T) {
 	r := going(t)
 	r.until(120.1)
-	r.report(b, phase(wire.Phase_PHASE_ENDED, &wire.RunStatus{Piece: 1, Started: at(100), Outcome: wire.Outcome_OUTCOME_KILLED_ALONE, Ended: at(120)}))
+	r.report(b, reportIn(wire.Phase_PHASE_ENDED, &wire.RunStatus{Piece: 1, Started: at(100), Outcome: wire.Outcome_OUTCOME_KILLED_ALONE, Ended: at(120)}))
 	if answer := r.call("u", &tuttiv1.GetRequest{Id: first}); answer.Err == nil {
 		t.Errorf("it is %v", answer.Response.(*tuttiv1.GetResponse).Job.Summary)
 	}

@@ -16,7 +16,7 @@ func TestAChildsDoubtIsShortenedButNeverLengthened(t *testing.T) {
 		r.expect("a doubt")
 		r.until(20)
 		r.cut(a)
-		report := phase(wire.Phase_PHASE_COMMITTED)
+		report := reportIn(wire.Phase_PHASE_COMMITTED)
 		report.Doubt = at(own)
 		r.open(a, report)
 		if r.expect(want); want != "" && r.sent[0].Message.GetToChild().GetDoubt().Until != at(lease) {

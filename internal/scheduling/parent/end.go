@@ -16,7 +16,7 @@ import (
 // next attempt need not wait for its holds to be released.
 func (p *Parent) giveUp(w *workflow, why string) {
 	p.dropRound(w)
-	if w.moving() && !w.untold {
+	if w.decided() && w.phase != saving && w.phase != confirming {
 		p.note(w, 0, "gave up the start: %s", why)
 		if p.observer != nil {
 			p.observer.GaveUp()
@@ -48,7 +48,7 @@ func (p *Parent) restart(w *workflow, why string) {
 		Job: w.id, Attempt: w.row.Attempt + 1, FalseStarts: falseStarts, Reserved: 1,
 		History: w.row.History, NodeSeconds: w.used(), Ticket: w.row.Ticket, Priority: w.row.Priority,
 	}
-	w.offered, w.rounds, w.eager = 0, 0, true
+	w.phase, w.offered, w.rounds = due, 0, 0
 	// The pause keeps a child that ends every attempt from causing a busy loop.
 	w.pausedUntil, w.lastRestart = w.lastRestart.Add(retryPause), p.env.Now()
 	for _, pt := range w.parts {
@@ -114,8 +114,8 @@ func (p *Parent) mayHaveRun(w *workflow) bool {
 // releaseParts ends what is left of an attempt, once for each session.
 func (p *Parent) releaseParts(w *workflow, outcome wire.Outcome) {
 	for _, pt := range w.parts {
-		if pt.link.open && !pt.ended() && !pt.sentRelease {
-			pt.sentRelease = true
+		if pt.link.open && !pt.ended() && pt.sent != orderedRelease {
+			pt.sent = orderedRelease
 			p.sendRelease(pt.link, w.id, w.row.Attempt, outcome)
 		}
 	}
@@ -143,7 +143,7 @@ func (p *Parent) finish(w *workflow, state tuttiv1.State, reason string, exitCod
 	}
 	for _, pt := range w.parts {
 		// A child that had lost its hold queues the part again if it is asked about a move.
-		if !w.moving() || pt.ended() && w.row.Stage == rows.ParentProgress_STAGE_COMMITTED {
+		if !w.decided() || pt.ended() && w.row.Stage == rows.ParentProgress_STAGE_COMMITTED {
 			p.sendWithdraw(w, pt)
 		}
 	}

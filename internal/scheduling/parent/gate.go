@@ -20,7 +20,7 @@ func (p *Parent) stepCommitted(w *workflow) {
 	}
 	p.shareDoubt(w)
 	if w.row.Acknowledged != w.row.Revision {
-		if w.unsaved || !w.every(func(pt *part) bool { return pt.report.GetRevision() == w.row.Revision }) {
+		if w.phase == saving || !w.every(func(pt *part) bool { return pt.report.GetRevision() == w.row.Revision }) {
 			return
 		}
 		p.promise(w)
@@ -101,7 +101,10 @@ func (p *Parent) promise(w *workflow) {
 	} else {
 		p.note(w, w.start(), "moved earlier")
 	}
-	w.row.Acknowledged, w.untold = w.row.Revision, false
+	w.row.Acknowledged = w.row.Revision
+	if w.phase == confirming {
+		w.phase = idle
+	}
 	p.announce(w, tuttiv1.State_STATE_PROMISED, w.start(), "")
 }
 
@@ -120,10 +123,10 @@ func (p *Parent) openGate(w *workflow) {
 // reach holds back no other, because it may have had its go already.
 func (p *Parent) sendGo(w *workflow) {
 	for _, pt := range w.parts {
-		if !pt.ready() || pt.sentGo || !p.linkInStep(w, pt.link) {
+		if !pt.ready() || pt.sent != noOrder || !p.linkInStep(w, pt.link) {
 			continue
 		}
-		pt.sentGo = true
+		pt.sent = orderedGo
 		p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Go{Go: &wire.Go{
 			Job:      w.id,
 			Attempt:  w.row.Attempt,
@@ -131,47 +134,4 @@ func (p *Parent) sendGo(w *workflow) {
 			Meeting:  &wire.Meeting{Leads: w.row.Leads, Rendezvous: w.row.Rendezvous, Ports: w.row.Ports},
 		}}})
 	}
-}
-
-// stepRunning follows an attempt that has had go. Only the children's reports
-// can end it. Silence ends nothing here: the leases see to a lost partner.
-func (p *Parent) stepRunning(w *workflow) {
-	runs := w.runs()
-	if w.row.Stage == rows.ParentProgress_STAGE_GO && !slices.ContainsFunc(runs, notStarted) {
-		w.row.Stage = rows.ParentProgress_STAGE_STARTED
-		p.markStarted(w, runs)
-	}
-	switch v, bad := p.judge(w); {
-	case bad && (v.lost() || !slices.ContainsFunc(runs, mayYetStart) || p.reached(w, w.start().Add(core.StartWindow))):
-		p.stop(w, v)
-	case w.every((*part).ended):
-		p.finish(w, tuttiv1.State_STATE_COMPLETED, "", 0)
-	case w.row.Stage == rows.ParentProgress_STAGE_GO:
-		p.sendGo(w)
-	case p.scriptCompleted(w, runs):
-		// The other pieces only stood by for that script.
-		p.releaseParts(w, wire.Outcome_OUTCOME_COMPLETED)
-	default:
-		p.extendLeases(w, runs)
-	}
-}
-
-func notStarted(run *wire.RunStatus) bool { return run.GetStarted() == 0 }
-
-// mayYetStart marks a piece that a failed partner must wait for. If it never
-// starts, the partner ran alone, and its failure proves nothing.
-func mayYetStart(run *wire.RunStatus) bool { return notStarted(run) && run.GetOutcome() == 0 }
-
-func (p *Parent) markStarted(w *workflow, runs []*wire.RunStatus) {
-	byStart := func(a, b *wire.RunStatus) int { return cmp.Compare(a.Started, b.Started) }
-	first := slices.MinFunc(runs, byStart)
-	if p.observer != nil {
-		last := core.Time(slices.MaxFunc(runs, byStart).Started)
-		p.observer.Started(last.Sub(core.Time(first.Started)), last.Sub(w.start()))
-	}
-	p.note(w, 0, "started on every cluster")
-	// The news may have been long on its way.
-	history := w.row.History
-	history[len(history)-1].At = max(core.Time(first.Started).Seconds(), history[len(history)-2].At)
-	p.announce(w, tuttiv1.State_STATE_RUNNING, core.Time(first.Started), "")
 }

@@ -29,11 +29,11 @@ func TestNewLeaderFinishesADecidedCommit(t *testing.T) {
 	r := newRig(t)
 	r.decided(spec("a", "b"))
 	r.failOver()
-	r.open(a, phase(wire.Phase_PHASE_COMMITTED))
+	r.open(a, reportIn(wire.Phase_PHASE_COMMITTED))
 	r.open(b, &wire.Report{Job: first, Attempt: 1, Tentative: 1})
 	r.expect("b commit 1.1")
 	r.wantState(tuttiv1.State_STATE_WAITING, "")
-	r.report(b, phase(wire.Phase_PHASE_COMMITTED))
+	r.report(b, reportIn(wire.Phase_PHASE_COMMITTED))
 	r.wantState(tuttiv1.State_STATE_PROMISED, "")
 }
 
@@ -46,14 +46,14 @@ func TestMissingHoldBeginsANewAttempt(t *testing.T) {
 	if part := r.sent[3].Message.GetToChild().GetAsk().Part; part.Submitted != at(0) {
 		t.Errorf("the workflow lost its place: %v", part)
 	}
-	r.report(a, phase(wire.Phase_PHASE_ENDED))
+	r.report(a, reportIn(wire.Phase_PHASE_ENDED))
 	r.expect("a forget 1")
 }
 
 func TestADoubtEndsWhenThePartnerReturns(t *testing.T) {
 	r := promised(t)
 	r.cut(b)
-	r.open(b, phase(wire.Phase_PHASE_COMMITTED))
+	r.open(b, reportIn(wire.Phase_PHASE_COMMITTED))
 	r.expect("a doubt, a doubt over")
 }
 
@@ -65,7 +65,7 @@ func TestPartnersAreReleasedAfterTheLinkLease(t *testing.T) {
 	r.expect("")
 	r.until(core.LinkLease.Seconds())
 	r.expect("a release 1 killed_alone")
-	r.open(b, phase(wire.Phase_PHASE_COMMITTED))
+	r.open(b, reportIn(wire.Phase_PHASE_COMMITTED))
 	r.expect("b release 1 killed_alone, b watch, a ask, b ask")
 }
 
@@ -219,7 +219,7 @@ func TestVerdictDoesNotDependOnWhichReportComesFirst(t *testing.T) {
 		"failed, then the partner's lease ran out": {failed, over(b, wire.Outcome_OUTCOME_KILLED_ALONE, 120), tuttiv1.State_STATE_FAILED},
 		"failed after the partner's lease ran out": {failed, over(b, wire.Outcome_OUTCOME_KILLED_ALONE, 109), tuttiv1.State_STATE_WAITING},
 		"failed as the partner lost a node":        {failed, over(b, wire.Outcome_OUTCOME_NODE_FAILURE, 115), tuttiv1.State_STATE_WAITING},
-		"failed for want of a partner":             {failed, phase(wire.Phase_PHASE_ENDED), tuttiv1.State_STATE_WAITING},
+		"failed for want of a partner":             {failed, reportIn(wire.Phase_PHASE_ENDED), tuttiv1.State_STATE_WAITING},
 		"failed at launch": {
 			over(a, wire.Outcome_OUTCOME_FAILED, 100.1), over(b, wire.Outcome_OUTCOME_FAILED, 101), tuttiv1.State_STATE_FAILED,
 		},
@@ -266,7 +266,7 @@ func TestTheOtherPiecesOfAHetjobEndWithItsScript(t *testing.T) {
 			func(group int) {
 				r.hear(group, &wire.ToParent{Body: &wire.ToParent_Held{Held: &wire.Held{Job: id, Attempt: 1, Revision: 1, Ok: true}}})
 			},
-			func(group int) { report(group, phase(wire.Phase_PHASE_COMMITTED)) },
+			func(group int) { report(group, reportIn(wire.Phase_PHASE_COMMITTED)) },
 			func(group int) { r.until(98); report(group, ready(group)) },
 			func(group int) { r.until(100); report(group, running(group, core.LeaseStep)) },
 		} {

@@ -114,7 +114,9 @@ func (p *Parent) reported(l *link, report *wire.Report) {
 	}
 	pt.report, pt.tentative = report, report.Tentative
 	// A child that is ready again has changed leader or agents, and lacks the go.
-	pt.sentGo = pt.sentGo && report.Phase != wire.Phase_PHASE_READY
+	if pt.sent == orderedGo && pt.ready() {
+		pt.sent = noOrder
+	}
 	p.wake(w)
 }
 

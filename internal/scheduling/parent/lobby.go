@@ -24,7 +24,9 @@ func (p host) Create(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket) {
 	p.env.Put(core.NumberKey(submissionTable, id), submission)
 	w := p.admit(submission)
 	w.row = &rows.ParentProgress{Job: id, Attempt: 1, Reserved: 1, Ticket: ticket}
-	w.unanswered = ticket.GetArray() == 0
+	if ticket.GetArray() == 0 {
+		w.submitters.receipt = owed
+	}
 	p.note(w, 0, "submitted")
 	p.seek(w)
 }
@@ -32,15 +34,14 @@ func (p host) Create(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket) {
 // seek has a waiting workflow ask for a start, once its ticket allows that.
 func (p *Parent) seek(w *workflow) {
 	p.announce(w, tuttiv1.State_STATE_WAITING, 0, "its clusters have not yet agreed a start")
-	if w.eager = true; w.open() {
+	w.hasten()
+	if w.eligible() {
 		p.wake(w)
 	}
 }
 
-// open reports whether w may compete for nodes. If not, no child queues its parts.
-func (w *workflow) open() bool { return lobby.Open(w.row.Ticket) }
-
-func (w *workflow) begun() bool { return w.row.Stage >= rows.ParentProgress_STAGE_GO }
+// eligible reports whether w may compete for nodes. If not, no child queues its parts.
+func (w *workflow) eligible() bool { return lobby.Open(w.row.Ticket) }
 
 // task returns what a piece does. The spec of an array's task has no scripts of its own.
 func (p *Parent) task(w *workflow, piece int) *wire.Task {
@@ -78,21 +79,24 @@ func (p host) Archived(id uint64) *tuttiv1.Summary { return p.finished(id).GetSu
 // its holds is safe.
 func (p host) SetTicket(id uint64, ticket *rows.Ticket) {
 	w := p.live[id]
-	leaves := w.open() && !lobby.Open(ticket)
-	if w.row.Ticket = ticket; w.begun() {
+	leaves := w.eligible() && !lobby.Open(ticket)
+	w.row.Ticket = ticket
+	if w.begun() {
 		p.save(w)
 		return
 	}
 	if leaves {
-		if p.dropRound(w); w.moving() {
+		p.dropRound(w)
+		if w.decided() {
 			p.giveUp(w, "it was held")
 		}
 		for _, pt := range w.parts {
 			p.sendWithdraw(w, pt)
 		}
 	}
-	if p.seek(w); leaves {
-		p.endTurn(w)
+	p.seek(w)
+	if leaves {
+		p.freeSlot(w)
 	}
 }
 

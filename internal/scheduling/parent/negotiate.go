@@ -23,8 +23,6 @@ type round struct {
 	deadline core.Time
 }
 
-func (w *workflow) moving() bool { return w.row.Stage != rows.ParentProgress_STAGE_OPEN }
-
 func (p *Parent) stepOpen(w *workflow) {
 	// A child takes no more holds for an attempt that it has ended.
 	if i := slices.IndexFunc(w.parts, (*part).ended); i >= 0 {
@@ -40,24 +38,25 @@ func (p *Parent) stepOpen(w *workflow) {
 
 // negotiate begins or carries on a round, if one is called for.
 func (p *Parent) negotiate(w *workflow) {
-	if r := w.round; r != nil && r.holds != nil {
-		p.weighHolds(w, r)
-	} else if r != nil && r.silent() == nil {
-		p.weighQuotes(w, r)
+	switch {
+	case w.phase == holding:
+		p.weighHolds(w, w.round)
+	case w.phase == quoting && w.round.silent() == nil:
+		p.weighQuotes(w, w.round)
 	}
-	wanted := w.eager || w.every(func(pt *part) bool { return pt.nudged })
-	if w.round == nil && wanted && w.open() && p.reached(w, w.pausedUntil) && p.inStep(w) && w.every((*part).reconciled) && p.mayAsk(w) {
+	wanted := w.phase == due || w.phase == idle && w.every(func(pt *part) bool { return pt.nudged })
+	if wanted && w.eligible() && p.reached(w, w.pausedUntil) && p.inStep(w) && w.every((*part).reconciled) && p.mayAsk(w) {
 		p.beginRound(w)
 	}
 }
 
 func (p *Parent) beginRound(w *workflow) {
-	w.eager = false
+	w.phase = quoting
 	for _, pt := range w.parts {
 		pt.nudged = false
 	}
 	w.round = &round{poll: p.openPoll(w.parts, &wire.Ask{Firm: w.rounds > 0}, func(b *bid) {
-		b.part.nudged = b.quote.Turn && !w.moving()
+		b.part.nudged = b.quote.Turn && !w.decided()
 		p.wake(w)
 	})}
 	w.rounds++
@@ -66,11 +65,11 @@ func (p *Parent) beginRound(w *workflow) {
 func (p *Parent) weighQuotes(w *workflow, r *round) {
 	now := p.env.Now()
 	o := r.outlook(now)
-	if !w.moving() && !o.firm {
+	if !w.decided() && !o.firm {
 		p.announce(w, tuttiv1.State_STATE_WAITING, o.start, o.reason)
-		w.estimated = true
+		w.submitters.estimated()
 	}
-	if o.firm && (!w.moving() || worthMoving(now, w.start(), o.start)) {
+	if o.firm && (!w.decided() || worthMoving(now, w.start(), o.start)) {
 		p.sendHolds(w, r, o.start)
 		return
 	}
@@ -84,19 +83,19 @@ func (p *Parent) sendHolds(w *workflow, r *round, start core.Time) {
 	// saved and heard, and any later change that bears on a hold drops the round. So a
 	// hold need wait for the disk only to reserve its revision. Nobody waits for a move.
 	send, slack := p.env.Advise, commitSlack
-	if w.moving() {
+	if w.decided() {
 		send, slack = p.env.Send, moveSlack
 	}
 	if w.offered++; w.offered > w.row.Reserved {
 		w.row.Reserved, send = w.offered, p.env.Send
 		p.save(w)
 	}
-	r.revision, r.start = w.offered, start
+	w.phase, r.revision, r.start = holding, w.offered, start
 	r.deadline = min(p.env.Now().Add(holdPatience), start.Add(slack))
 	p.wakeAt(w, r.deadline)
 	for i, pt := range w.parts {
 		hold := &wire.Hold{Part: pt.wire, Attempt: w.row.Attempt, Revision: r.revision, Start: int64(start)}
-		if !w.moving() {
+		if !w.decided() {
 			for _, piece := range pt.pieces {
 				hold.Tasks = append(hold.Tasks, p.task(w, piece))
 			}
@@ -108,7 +107,7 @@ func (p *Parent) sendHolds(w *workflow, r *round, start core.Time) {
 
 func (p *Parent) held(l *link, held *wire.Held) {
 	w, pt := p.find(l, held.Job)
-	if w == nil || w.round == nil || held.Attempt != w.row.Attempt || held.Revision != w.round.revision {
+	if w == nil || w.phase != holding || held.Attempt != w.row.Attempt || held.Revision != w.round.revision {
 		return
 	}
 	w.round.answers++
@@ -128,7 +127,7 @@ func (p *Parent) weighHolds(w *workflow, r *round) {
 		p.commit(w, r)
 	case late || r.refused || r.answers == len(w.parts):
 		p.endRound(w, false)
-		w.eager = true
+		w.phase = due
 		if w.rounds%maxRounds == 0 {
 			p.pause(w, r.start)
 		}
@@ -137,8 +136,8 @@ func (p *Parent) weighHolds(w *workflow, r *round) {
 
 // pause follows too many failed rounds. A move is left until the next nudges.
 func (p *Parent) pause(w *workflow, estimate core.Time) {
-	if w.moving() {
-		w.eager, w.rounds = false, 0
+	if w.decided() {
+		w.phase, w.rounds = idle, 0
 		return
 	}
 	w.pausedUntil = p.env.Now().Add(retryPause)
@@ -150,13 +149,11 @@ func (p *Parent) pause(w *workflow, estimate core.Time) {
 // They hear of a move only afterwards, because committing it lets go of a promised start.
 func (p *Parent) commit(w *workflow, r *round) {
 	send := p.env.Send
-	if !w.moving() {
-		send, w.unsaved, w.untold = p.env.Advise, true, true
-		p.env.WhenSaved(func() {
-			if w.unsaved = false; p.live[w.id] == w {
-				p.wake(w)
-			}
-		})
+	w.phase = idle
+	if !w.decided() {
+		send, w.phase = p.env.Advise, saving
+		row := w.row
+		p.env.WhenSaved(func() { p.decisionSaved(w, row) })
 	}
 	w.row.Stage = rows.ParentProgress_STAGE_COMMITTED
 	w.row.Revision, w.row.Start, w.row.Rounds = r.revision, int64(r.start), w.rounds
@@ -170,6 +167,17 @@ func (p *Parent) commit(w *workflow, r *round) {
 	for _, pt := range w.parts {
 		pt.nudged = false
 		pt.link.carry(send, w.commitMessage())
+	}
+	p.wake(w)
+}
+
+// decisionSaved follows the first decision of the attempt that row is about.
+func (p *Parent) decisionSaved(w *workflow, row *rows.ParentProgress) {
+	if p.live[w.id] != w {
+		return
+	}
+	if w.row == row {
+		w.phase = confirming
 	}
 	p.wake(w)
 }
@@ -190,7 +198,7 @@ func (p *Parent) witnessPromise(w *workflow) {
 // endRound gives back whatever the children keep for an undecided round.
 func (p *Parent) endRound(w *workflow, apart bool) {
 	r := w.round
-	w.round = nil
+	w.phase, w.round = idle, nil
 	p.closePoll(r.poll)
 	for i, b := range r.bids {
 		switch {
@@ -206,8 +214,8 @@ func (p *Parent) endRound(w *workflow, apart bool) {
 
 // dropRound interrupts the round in progress, if any. It will be run again.
 func (p *Parent) dropRound(w *workflow) {
-	if w.round != nil {
+	if w.phase.inRound() {
 		p.endRound(w, false)
-		w.eager, w.rounds = true, 0
+		w.phase, w.rounds = due, 0
 	}
 }

@@ -13,12 +13,12 @@ import (
 func TestPromisedOnlyOnceEveryChildHasCommitted(t *testing.T) {
 	r := newRig(t)
 	answer := r.decided(spec("a", "b"))
-	r.report(a, phase(wire.Phase_PHASE_COMMITTED))
+	r.report(a, reportIn(wire.Phase_PHASE_COMMITTED))
 	if answer.Done {
 		t.Fatal("answered before b had committed")
 	}
 	r.wantState(tuttiv1.State_STATE_WAITING, "")
-	r.report(b, phase(wire.Phase_PHASE_COMMITTED))
+	r.report(b, reportIn(wire.Phase_PHASE_COMMITTED))
 	job := response[*tuttiv1.SubmitResponse](t, answer).Job
 	if job.State != tuttiv1.State_STATE_PROMISED || job.Start != zero.Seconds()+100 {
 		t.Errorf("answer = %v", job)
@@ -236,7 +236,7 @@ func TestFixedStartNeverMoves(t *testing.T) {
 	s.FixedStart = true
 	r.decided(s)
 	for _, group := range []int{a, b} {
-		r.report(group, phase(wire.Phase_PHASE_COMMITTED))
+		r.report(group, reportIn(wire.Phase_PHASE_COMMITTED))
 		r.nudge(group, 1)
 	}
 	r.expect("")

@@ -23,8 +23,8 @@ func TestPromisedOnlyOnceTheDecisionIsSaved(t *testing.T) {
 	r.env.DiskStalled = true
 	answer := r.decided(spec("a", "b"))
 	r.wantAdvice(true)
-	r.report(a, phase(wire.Phase_PHASE_COMMITTED))
-	r.report(b, phase(wire.Phase_PHASE_COMMITTED))
+	r.report(a, reportIn(wire.Phase_PHASE_COMMITTED))
+	r.report(b, reportIn(wire.Phase_PHASE_COMMITTED))
 	if answer.Done {
 		t.Fatal("answered before the decision was saved")
 	}
@@ -49,7 +49,7 @@ func TestLeaderThatLacksTheDecisionAgreesAgain(t *testing.T) {
 	r := newRig(t)
 	r.holding(spec("a", "b"))
 	r.failOver()
-	r.open(a, phase(wire.Phase_PHASE_COMMITTED))
+	r.open(a, reportIn(wire.Phase_PHASE_COMMITTED))
 	r.expect("a watch, a release 1 killed_alone")
 	r.open(b, &wire.Report{Job: first, Attempt: 1, Tentative: 1})
 	r.expect("b release 1 killed_alone, b watch, a ask, b ask")
@@ -58,7 +58,7 @@ func TestLeaderThatLacksTheDecisionAgreesAgain(t *testing.T) {
 func TestHoldThatWasLostBeforeThePromiseIsNoStartGivenUp(t *testing.T) {
 	r := newRig(t)
 	r.decided(spec("a", "b"))
-	r.report(a, phase(wire.Phase_PHASE_COMMITTED))
+	r.report(a, reportIn(wire.Phase_PHASE_COMMITTED))
 	r.cut(b)
 	r.open(b)
 	r.expect("a doubt, a release 1 killed_alone, b forget 1, a ask, b ask")

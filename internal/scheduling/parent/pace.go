@@ -5,19 +5,19 @@ package parent
 // all of it together would outlast every quote, and keep other workflows waiting.
 const maxAsking = 256
 
-// A pacer gives tasks turns at a round, first come, first served.
+// A pacer gives tasks slots for a round, first come, first served.
 type pacer struct {
 	line   []*workflow
 	asking int
 }
 
-// A turn is where a task stands with the pacer.
-type turn uint8
+// A slot is where a task stands with the pacer.
+type slot uint8
 
 const (
-	noTurn turn = iota
+	noSlot slot = iota
 	inLine
-	hasTurn
+	hasSlot
 )
 
 // mayAsk reports whether w may begin a round. If not, it is woken when it may.
@@ -25,28 +25,28 @@ func (p *Parent) mayAsk(w *workflow) bool {
 	if w.row.Ticket.GetArray() == 0 {
 		return true
 	}
-	if w.turn == noTurn {
-		w.turn, p.pacer.line = inLine, append(p.pacer.line, w)
-		p.giveTurns()
+	if w.slot == noSlot {
+		w.slot, p.pacer.line = inLine, append(p.pacer.line, w)
+		p.giveSlots()
 	}
-	return w.turn == hasTurn
+	return w.slot == hasSlot
 }
 
-func (p *Parent) giveTurns() {
+func (p *Parent) giveSlots() {
 	for pc := &p.pacer; pc.asking < maxAsking && len(pc.line) > 0; pc.line = pc.line[1:] {
 		if w := pc.line[0]; p.live[w.id] == w {
-			w.turn = hasTurn
+			w.slot = hasSlot
 			pc.asking++
 			p.wake(w)
 		}
 	}
 }
 
-// endTurn is called for a workflow that is in no round.
-func (p *Parent) endTurn(w *workflow) {
-	if w.turn == hasTurn {
-		w.turn = noTurn
+// freeSlot is called for a workflow that is in no round.
+func (p *Parent) freeSlot(w *workflow) {
+	if w.slot == hasSlot {
+		w.slot = noSlot
 		p.pacer.asking--
-		p.giveTurns()
+		p.giveSlots()
 	}
 }

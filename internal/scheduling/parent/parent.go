@@ -163,7 +163,7 @@ func (p *Parent) Start() {
 	}
 	var dependents []uint64
 	for id, w := range p.live { //nolint:gocritic // sorted below
-		if w.moving() {
+		if w.decided() {
 			p.active[id] = true
 		} else if len(w.row.Ticket.GetAfter()) > 0 {
 			dependents = append(dependents, id)
@@ -219,12 +219,11 @@ func (p *Parent) step(w *workflow) {
 	if (w.summary.State != p.shownState(w) || slices.Contains(w.summary.Nodes, "")) && p.live[w.id] == w {
 		p.show(w, core.Time(w.row.ShownStart), w.summary.Reason)
 	}
-	if w.round == nil {
-		p.endTurn(w)
+	if !w.phase.inRound() {
+		p.freeSlot(w)
 	}
 	p.answerSubmitters(w)
-	w.estimated = false
-	include(p.active, w.id, (w.moving() || w.round != nil || len(w.submitters) > 0) && p.live[w.id] == w)
+	include(p.active, w.id, (w.decided() || w.phase.inRound() || len(w.submitters.calls) > 0) && p.live[w.id] == w)
 	include(p.starting, w.id, w.starting())
 }
 

@@ -6,7 +6,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/rows"
 )
 
 func (p host) SetPriority(id uint64, priority int32) {
@@ -23,11 +22,11 @@ func (p host) SetPriority(id uint64, priority int32) {
 	for _, pt := range w.parts {
 		p.sendRank(w, pt)
 	}
-	w.eager = w.eager || !w.moving()
+	if !w.decided() {
+		w.hasten()
+	}
 	p.wake(w)
 }
-
-func (w *workflow) committed() bool { return w.row.Stage == rows.ParentProgress_STAGE_COMMITTED }
 
 // applyPriority replaces the spec and the parts' messages, which others may still read.
 func (w *workflow) applyPriority() {

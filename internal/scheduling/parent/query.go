@@ -56,7 +56,7 @@ func unheardError(id uint64) error {
 // doubt returns an error if the workflow, or one of the array's tasks, may have
 // started or ended without the parent knowing.
 func (p *Parent) doubt(id uint64) error {
-	if w := p.live[cmp.Or(p.lobby.Underway(id), id)]; w != nil && w.moving() {
+	if w := p.live[cmp.Or(p.lobby.Underway(id), id)]; w != nil && w.decided() {
 		if l := closedLink(w.parts); l != nil {
 			return connect.NewError(connect.CodeUnavailable, l.outOfReach())
 		}
@@ -105,7 +105,7 @@ func (p *Parent) get(call *core.Call, id uint64, skipEstimate bool) error {
 		if p.startUnheard(w) {
 			return unheardError(w.id)
 		}
-		if !skipEstimate && w.row.Stage == rows.ParentProgress_STAGE_OPEN && w.open() {
+		if !skipEstimate && w.row.Stage == rows.ParentProgress_STAGE_OPEN && w.eligible() {
 			p.getWithEstimate(call, w)
 			return nil
 		}

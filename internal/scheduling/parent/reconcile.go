@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 )
 
@@ -68,8 +67,7 @@ func (p *Parent) activeOn(l *link) []uint64 {
 // reconcilePart takes a part's entry in an inventory, which is nil if the child
 // does not know the attempt.
 func (p *Parent) reconcilePart(w *workflow, pt *part, report *wire.Report) {
-	open := w.row.Stage == rows.ParentProgress_STAGE_OPEN
-	if report == nil && !open {
+	if report == nil && w.decided() {
 		report = &wire.Report{Phase: wire.Phase_PHASE_ENDED}
 	}
 	pt.partState = partState{report: report, tentative: report.GetTentative(), doubt: core.Time(report.GetDoubt())}
@@ -85,12 +83,14 @@ func (p *Parent) reconcilePart(w *workflow, pt *part, report *wire.Report) {
 	if w.row.Priority != nil {
 		p.sendRank(w, pt)
 	}
-	if !w.open() {
+	if !w.eligible() {
 		// It may have been held while the link was closed.
 		p.sendWithdraw(w, pt)
-	} else if open {
+	} else if !w.decided() {
 		// Without an estimate, its first round may have been cut short.
-		w.eager = w.eager || w.row.ShownStart == 0
+		if w.row.ShownStart == 0 {
+			w.hasten()
+		}
 		p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Watch{Watch: &wire.Watch{Part: pt.wire}}})
 	}
 }

@@ -37,7 +37,7 @@ func (r *rig) wantRestarts(want uint32) {
 
 func TestAStartThatIsGivenUpBeforeGoIsNoRestart(t *testing.T) {
 	for name, spoil := range map[string]func(*rig){
-		"a hold lapses": func(r *rig) { r.report(b, phase(wire.Phase_PHASE_ENDED)) },
+		"a hold lapses": func(r *rig) { r.report(b, reportIn(wire.Phase_PHASE_ENDED)) },
 		"a piece is not ready": func(r *rig) {
 			r.report(a, ready(a))
 			r.until(110)
@@ -53,7 +53,7 @@ func TestAStartThatIsGivenUpBeforeGoIsNoRestart(t *testing.T) {
 		r := newRig(t)
 		r.holding(spec("a", "b"))
 		r.failOver()
-		r.open(a, phase(wire.Phase_PHASE_COMMITTED))
+		r.open(a, reportIn(wire.Phase_PHASE_COMMITTED))
 		r.wantRestarts(0)
 	})
 }
@@ -71,7 +71,7 @@ func TestAfterGoOnlyAScriptThatMayHaveRunMakesARestart(t *testing.T) {
 	}{
 		"nothing started":              {[2]*tuttiv1.Script{plain, plain}, never(a), never(b), 0},
 		"one script started":           {[2]*tuttiv1.Script{plain, plain}, never(a), ran(b), 1},
-		"a cluster forgot it":          {[2]*tuttiv1.Script{plain, plain}, never(a), phase(wire.Phase_PHASE_ENDED), 1},
+		"a cluster forgot it":          {[2]*tuttiv1.Script{plain, plain}, never(a), reportIn(wire.Phase_PHASE_ENDED), 1},
 		"a script's other nodes began": {[2]*tuttiv1.Script{plain, plain}, stoodBy, never(b), 0},
 		"a hetjob's other piece began": {[2]*tuttiv1.Script{het, het}, never(a), ran(b), 0},
 		"a hetjob's script started":    {[2]*tuttiv1.Script{het, het}, ran(a), never(b), 1},

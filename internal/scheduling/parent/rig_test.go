@@ -114,8 +114,8 @@ func (r *rig) report(group int, report *wire.Report) {
 // first is the id of the first workflow.
 const first = 1000
 
-// phase builds a report on the first hold of the first workflow.
-func phase(p wire.Phase, pieces ...*wire.RunStatus) *wire.Report {
+// reportIn builds a report on the first hold of the first workflow.
+func reportIn(p wire.Phase, pieces ...*wire.RunStatus) *wire.Report {
 	return &wire.Report{Job: first, Attempt: 1, Revision: 1, Phase: p, Pieces: pieces}
 }
 
@@ -238,18 +238,18 @@ func (r *rig) decided(s *tuttiv1.JobSpec) *coretest.Answer {
 func promised(t *testing.T) *rig {
 	r := newRig(t)
 	r.decided(spec("a", "b"))
-	r.report(a, phase(wire.Phase_PHASE_COMMITTED))
-	r.report(b, phase(wire.Phase_PHASE_COMMITTED))
+	r.report(a, reportIn(wire.Phase_PHASE_COMMITTED))
+	r.report(b, reportIn(wire.Phase_PHASE_COMMITTED))
 	return r
 }
 
 // ready builds a report on an armed piece. Piece i is on group i+1.
 func ready(group int) *wire.Report {
-	return phase(wire.Phase_PHASE_READY, &wire.RunStatus{Piece: int32(group - 1), Lead: fmt.Sprint("host", group)})
+	return reportIn(wire.Phase_PHASE_READY, &wire.RunStatus{Piece: int32(group - 1), Lead: fmt.Sprint("host", group)})
 }
 
 func running(group int, lease time.Duration) *wire.Report {
-	return phase(wire.Phase_PHASE_GOING, &wire.RunStatus{Piece: int32(group - 1), Started: at(100), Lease: int64(lease)})
+	return reportIn(wire.Phase_PHASE_GOING, &wire.RunStatus{Piece: int32(group - 1), Started: at(100), Lease: int64(lease)})
 }
 
 func over(group int, outcome wire.Outcome, when float64) *wire.Report {
@@ -257,7 +257,7 @@ func over(group int, outcome wire.Outcome, when float64) *wire.Report {
 	if outcome != wire.Outcome_OUTCOME_NOT_STARTED {
 		run.Started = at(100)
 	}
-	return phase(wire.Phase_PHASE_ENDED, run)
+	return reportIn(wire.Phase_PHASE_ENDED, run)
 }
 
 func going(t *testing.T) *rig {

@@ -41,28 +41,6 @@ func (p *Parent) Serve(call *core.Call) {
 	}
 }
 
-func (p *Parent) submit(call *core.Call, spec *tuttiv1.JobSpec) error {
-	id, err := p.lobby.Submit(call, spec)
-	if id == 0 {
-		return err
-	}
-	w := p.live[id]
-	if w == nil {
-		if err = p.doubt(id); err == nil {
-			p.env.Reply(call, &tuttiv1.SubmitResponse{Job: p.summaryOf(id)}, nil)
-		}
-		return err
-	}
-	if len(w.submitters) == 0 {
-		w.answerBy = p.env.Now().Add(answerPatience)
-	}
-	w.submitters = append(w.submitters, call)
-	// A retry may follow a change of leader, before the children have nudged.
-	w.eager = w.eager || !w.moving() && w.round == nil
-	p.wake(w)
-	return nil
-}
-
 // update is never parked like a query: served again without a key, it could be refused
 // after it had taken effect. The client repeats it instead, and knows that it may have.
 func (p *Parent) update(call *core.Call, request *tuttiv1.UpdateRequest) error {
@@ -88,50 +66,6 @@ func (p *Parent) summaryOf(id uint64) *tuttiv1.Summary {
 	return p.lobby.Describe(id).Summary
 }
 
-// answerSubmitters replies once the workflow is promised or is known to wait.
-func (p *Parent) answerSubmitters(w *workflow) {
-	if len(w.submitters) == 0 || p.undecided(w) {
-		return
-	}
-	summary, l := p.explained(w), closedLink(w.parts)
-	// A retry is a query too. Only a cluster knows whether a piece has started or ended.
-	// An earlier leader may have told of a promise that it did not live to save.
-	begun := summary.State != tuttiv1.State_STATE_WAITING || w.moving() && !w.unanswered
-	unsure := l != nil && begun && !jobspec.Finished(summary.State)
-	if unsure && !p.reached(w, min(l.expected, w.answerBy)) {
-		return
-	}
-	for i, call := range w.submitters {
-		switch {
-		case unsure:
-			p.env.Reply(call, nil, connect.Errorf(connect.CodeUnavailable, "it is saved as job %d, but %s", w.id, l.outOfReach()))
-		case p.startUnheard(w):
-			p.env.Reply(call, nil, unheardError(w.id))
-		case i == 0 && w.unanswered && (summary.State == tuttiv1.State_STATE_PROMISED || w.estimated):
-			// A promise's decision is saved, and a new leader would find the children's commits
-			// in their inventories. Quotes prove that the submission is saved, and the estimate
-			// binds nobody.
-			p.env.ReplyAtOnce(call, &tuttiv1.SubmitResponse{Job: summary})
-		default:
-			p.env.Reply(call, &tuttiv1.SubmitResponse{Job: summary}, nil)
-		}
-	}
-	w.submitters, w.unanswered = nil, false
-}
-
-// undecided reports whether a submitter should wait for more news. If so, w is
-// woken when patience runs out.
-func (p *Parent) undecided(w *workflow) bool {
-	if w.row.State != tuttiv1.State_STATE_WAITING || !w.open() {
-		return false
-	}
-	if l := closedLink(w.parts); l != nil {
-		return !p.reached(w, min(l.expected, w.answerBy))
-	}
-	busy := w.round != nil || w.moving() || w.eager && p.env.Now() >= w.pausedUntil
-	return busy && !p.reached(w, w.answerBy)
-}
-
 // obstacle names a fault that keeps a workflow from an agreement, or from finishing.
 func (p *Parent) obstacle(w *workflow) string {
 	if w.row.Stage == rows.ParentProgress_STAGE_STARTED {
@@ -141,7 +75,7 @@ func (p *Parent) obstacle(w *workflow) string {
 			}
 		}
 	}
-	if w.row.State != tuttiv1.State_STATE_WAITING || !w.open() {
+	if w.row.State != tuttiv1.State_STATE_WAITING || !w.eligible() {
 		return ""
 	}
 	if l := closedLink(w.parts); l != nil {

@@ -83,8 +83,8 @@ func TestNewLeaderGivesItsSessionsAMoment(t *testing.T) {
 	r.failOver()
 	get := r.call("ann", &tuttiv1.GetRequest{Id: first})
 	plan := r.call("ann", &tuttiv1.PlanRequest{Spec: spec("a", "c")})
-	r.open(a, phase(wire.Phase_PHASE_COMMITTED))
-	r.open(b, phase(wire.Phase_PHASE_COMMITTED))
+	r.open(a, reportIn(wire.Phase_PHASE_COMMITTED))
+	r.open(b, reportIn(wire.Phase_PHASE_COMMITTED))
 	r.wantSummary(response[*tuttiv1.GetResponse](t, get).Job.Summary, tuttiv1.State_STATE_PROMISED, "")
 	r.until(openingTime.Seconds())
 	wantError(t, plan, connect.CodeUnavailable, "cluster c")
@@ -242,8 +242,8 @@ func TestARetryIsRefusedWhileAClusterThatMayHaveStartedIsOutOfReach(t *testing.T
 	s := spec("a", "b")
 	s.Key = "k"
 	r.decided(s)
-	r.report(a, phase(wire.Phase_PHASE_COMMITTED))
-	r.report(b, phase(wire.Phase_PHASE_COMMITTED))
+	r.report(a, reportIn(wire.Phase_PHASE_COMMITTED))
+	r.report(b, reportIn(wire.Phase_PHASE_COMMITTED))
 	r.cut(b)
 	if answer := r.submit(s); connect.CodeOf(answer.Err) != connect.CodeUnavailable {
 		t.Errorf("answer = %v, %v", answer.Response, answer.Err)
@@ -256,7 +256,7 @@ func TestCancelWithdrawsAPartThatAnAskBroughtBack(t *testing.T) {
 	r.nudge(b, 1)
 	r.expect("a ask, b ask")
 	// b had given up its hold, so the ask queues the part again.
-	ended := &wire.ToParent{Body: &wire.ToParent_Report{Report: phase(wire.Phase_PHASE_ENDED)}}
+	ended := &wire.ToParent{Body: &wire.ToParent_Report{Report: reportIn(wire.Phase_PHASE_ENDED)}}
 	r.Receive(core.Peer{Group: b}, &wire.Message{Body: &wire.Message_ToParent{ToParent: ended}})
 	r.call("admin", &tuttiv1.CancelRequest{Id: first})
 	r.expect("a decline, b decline, a release 1 cancelled, b forget 1, b withdraw")

@@ -10,7 +10,7 @@ import (
 func TestAFailureCountsThoughTheFirstCulpritTurnsOutToHaveCompleted(t *testing.T) {
 	r := started(t)
 	r.until(120)
-	r.report(a, phase(wire.Phase_PHASE_GOING, &wire.RunStatus{Started: at(100), Outcome: wire.Outcome_OUTCOME_NODE_FAILURE}))
+	r.report(a, reportIn(wire.Phase_PHASE_GOING, &wire.RunStatus{Started: at(100), Outcome: wire.Outcome_OUTCOME_NODE_FAILURE}))
 	r.report(b, over(b, wire.Outcome_OUTCOME_FAILED, 115))
 	r.report(a, over(a, wire.Outcome_OUTCOME_COMPLETED, 110))
 	if job := r.job(); job.Summary.State != tuttiv1.State_STATE_FAILED || job.ExitCode != b {

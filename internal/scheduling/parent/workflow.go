@@ -28,31 +28,21 @@ type workflow struct {
 	timer timers.Timer
 	due   core.Time
 
+	phase phase
 	// round is the round of quotes and holds in progress, or nil.
 	round *round
 	// rounds counts the rounds of the agreement in progress.
 	rounds int32
 	// offered is the highest revision that this attempt may have used.
 	offered uint32
-	// unsaved is set while this leader is saving an attempt's first decision, and untold
-	// until it has promised it.
-	unsaved, untold bool
-	// eager is set if the next round need not wait for nudges. No round begins
-	// before pausedUntil.
-	eager       bool
-	turn        turn
+	// No round begins before pausedUntil, and a task's needs a slot.
 	pausedUntil core.Time
+	slot        slot
 	// lastRestart is when the previous attempt ended.
 	lastRestart core.Time
 	nextExtend  core.Time
 
-	// submitters wait to hear the outcome of a submission, until answerBy.
-	submitters []*core.Call
-	answerBy   core.Time
-	// unanswered is set while the first of them is the call that made the workflow.
-	unanswered bool
-	// estimated is set for the rest of a step in which quotes gave an estimate.
-	estimated bool
+	submitters submitters
 	// askers wait for a fresh estimate.
 	askers []*core.Call
 }
@@ -77,8 +67,8 @@ type partState struct {
 	// nudged is set if the child thinks that another round is worthwhile.
 	nudged bool
 	// What this session has carried, and so need not be repeated.
-	sentGo, sentRelease bool
-	sentLease           time.Duration
+	sent      order
+	sentLease time.Duration
 	// doubt is when the child will drop its hold for a partner's sake, or zero.
 	doubt core.Time
 }
@@ -131,7 +121,7 @@ func (p *Parent) evict(w *workflow) {
 	delete(p.live, w.id)
 	delete(p.active, w.id)
 	delete(p.starting, w.id)
-	p.endTurn(w)
+	p.freeSlot(w)
 	delete(p.byUser[w.spec.User], w.id)
 	if len(p.byUser[w.spec.User]) == 0 {
 		delete(p.byUser, w.spec.User)

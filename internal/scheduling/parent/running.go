@@ -1,0 +1,54 @@
+package parent
+
+import (
+	"cmp"
+	"slices"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+)
+
+// stepRunning follows an attempt that has had go. Only the children's reports
+// can end it. Silence ends nothing here: the leases see to a lost partner.
+func (p *Parent) stepRunning(w *workflow) {
+	runs := w.runs()
+	if w.row.Stage == rows.ParentProgress_STAGE_GO && !slices.ContainsFunc(runs, notStarted) {
+		w.row.Stage = rows.ParentProgress_STAGE_STARTED
+		p.markStarted(w, runs)
+	}
+	switch v, bad := p.judge(w); {
+	case bad && (v.lost() || !slices.ContainsFunc(runs, mayYetStart) || p.reached(w, w.start().Add(core.StartWindow))):
+		p.stop(w, v)
+	case w.every((*part).ended):
+		p.finish(w, tuttiv1.State_STATE_COMPLETED, "", 0)
+	case w.row.Stage == rows.ParentProgress_STAGE_GO:
+		p.sendGo(w)
+	case p.scriptCompleted(w, runs):
+		// The other pieces only stood by for that script.
+		p.releaseParts(w, wire.Outcome_OUTCOME_COMPLETED)
+	default:
+		p.extendLeases(w, runs)
+	}
+}
+
+func notStarted(run *wire.RunStatus) bool { return run.GetStarted() == 0 }
+
+// mayYetStart marks a piece that a failed partner must wait for. If it never
+// starts, the partner ran alone, and its failure proves nothing.
+func mayYetStart(run *wire.RunStatus) bool { return notStarted(run) && run.GetOutcome() == 0 }
+
+func (p *Parent) markStarted(w *workflow, runs []*wire.RunStatus) {
+	byStart := func(a, b *wire.RunStatus) int { return cmp.Compare(a.Started, b.Started) }
+	first := slices.MinFunc(runs, byStart)
+	if p.observer != nil {
+		last := core.Time(slices.MaxFunc(runs, byStart).Started)
+		p.observer.Started(last.Sub(core.Time(first.Started)), last.Sub(w.start()))
+	}
+	p.note(w, 0, "started on every cluster")
+	// The news may have been long on its way.
+	history := w.row.History
+	history[len(history)-1].At = max(core.Time(first.Started).Seconds(), history[len(history)-2].At)
+	p.announce(w, tuttiv1.State_STATE_RUNNING, core.Time(first.Started), "")
+}
