@@ -485,7 +485,9 @@ type WatchdogCharge struct {
 	// Links is the folder with Slurm's commands for the script's PATH, if there is one.
 	Links string `protobuf:"bytes,5,opt,name=links,proto3" json:"links,omitempty"`
 	// HasDoor says that the watchdog inherits a socket that already listens.
-	HasDoor       bool `protobuf:"varint,6,opt,name=has_door,json=hasDoor,proto3" json:"has_door,omitempty"`
+	HasDoor bool `protobuf:"varint,6,opt,name=has_door,json=hasDoor,proto3" json:"has_door,omitempty"`
+	// Cgroup is the folder of the control group to make for the script, if it is to have one.
+	Cgroup        string `protobuf:"bytes,10,opt,name=cgroup,proto3" json:"cgroup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -560,6 +562,13 @@ func (x *WatchdogCharge) GetHasDoor() bool {
 		return x.HasDoor
 	}
 	return false
+}
+
+func (x *WatchdogCharge) GetCgroup() string {
+	if x != nil {
+		return x.Cgroup
+	}
+	return ""
 }
 
 // WatchdogAccount is the file in which a watchdog says how its script is doing.
@@ -669,14 +678,16 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"FleetDrain\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xb7\x01\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xcf\x01\n" +
 	"\x0eWatchdogCharge\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12,\n" +
 	"\x05order\x18\x02 \x01(\v2\x16.tutti.wire.StartShareR\x05order\x12\x12\n" +
 	"\x04boot\x18\x03 \x01(\tR\x04boot\x12\x18\n" +
 	"\ascratch\x18\x04 \x01(\tR\ascratch\x12\x14\n" +
 	"\x05links\x18\x05 \x01(\tR\x05links\x12\x19\n" +
-	"\bhas_door\x18\x06 \x01(\bR\ahasDoor\"n\n" +
+	"\bhas_door\x18\x06 \x01(\bR\ahasDoor\x12\x16\n" +
+	"\x06cgroup\x18\n" +
+	" \x01(\tR\x06cgroup\"n\n" +
 	"\x0fWatchdogAccount\x12,\n" +
 	"\x05state\x18\x01 \x01(\v2\x16.tutti.wire.ShareStateR\x05state\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x05R\x03pid\x12\x1b\n" +
