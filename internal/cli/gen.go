@@ -81,6 +81,8 @@ func workloadFlags(c *gen.Config) *pflag.FlagSet {
 	f.Var(&c.Workflows, "workflows", "workflows, as in 400/s; auto is 300/h on Harrowgate")
 	f.Var(&c.Queries, "queries", "status queries and listings; auto is 30/h on Harrowgate")
 	f.Var(&c.NodeFailures, "node-failures", "node failures; auto is one a year for each node")
+	f.Float64Var(&c.Silent, "silent", c.Silent, "the share of node failures in which the machine dies, is cut off or is paused without a word")
+	f.Float64Var(&c.Forever, "forever", c.Forever, "the share of failed or dead nodes that never return")
 	f.IntVar(&c.Ensembles, "ensembles", c.Ensembles, "how many ensembles there are, each submitted in 2 s (2 a day on Harrowgate)")
 	f.IntVar(&c.EnsembleSize, "ensemble-size", c.EnsembleSize, "workflows in each ensemble")
 	f.IntVar(&c.Giant, "giant", c.Giant, "book one workflow of this many `NODES` for mid-run")

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"tutti/internal/lab/record"
@@ -85,7 +86,11 @@ func Run(ctx context.Context, t *trace.Trace, o Options) (_ *Result, err error) 
 	if p.struck.Load() {
 		wait, cancel := context.WithTimeout(ctx, recoveryWait)
 		defer cancel()
-		if err := s.AwaitReady(wait); err != nil {
+		await := s.AwaitReady
+		if slices.ContainsFunc(t.Lines, func(l *trace.Line) bool { return l.Forever }) {
+			await = s.AwaitSchedulers
+		}
+		if err := await(wait); err != nil {
 			result.Trouble = fmt.Errorf("after every fault had healed: %w", err)
 		}
 	}

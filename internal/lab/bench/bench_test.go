@@ -111,6 +111,28 @@ func TestBenchPlaysJobsAndFaults(t *testing.T) {
 	}
 }
 
+func TestBenchKillsMachinesWithoutAWord(t *testing.T) {
+	t.Parallel()
+	out := t.TempDir()
+	lines := `{"at":-1,"id":"lost","user":"u","limit":900,"runtime":900,"pieces":[{"cluster":"a","nodes":1}]}
+{"at":-1,"id":"back","user":"u","limit":900,"runtime":900,"pieces":[{"cluster":"b","nodes":1}]}
+{"at":2,"node_down":"a1","how":"die","forever":true}
+{"at":2,"node_down":"b1","how":"die","for":1}
+{"at":8,"stop":true}`
+	tutti(t, 0, "bench", "--site", write(t, "site.toml", siteText), "--trace", write(t, "t.jsonl", lines), "--out", out)
+	rec, err := record.Load(filepath.Join(out, record.File))
+	if err != nil {
+		t.Fatal(err)
+	}
+	outcomes := map[string][]string{}
+	for _, run := range rec.Runs {
+		outcomes[run.ID] = append(outcomes[run.ID], run.Outcome)
+	}
+	if !slices.Equal(outcomes["lost"], []string{record.NodeFailure}) || !slices.Equal(outcomes["back"], []string{record.NodeFailure, record.Running}) {
+		t.Errorf("got %v", outcomes)
+	}
+}
+
 func TestAttachThenComplete(t *testing.T) {
 	t.Parallel()
 	dir, out, siteFile := t.TempDir(), t.TempDir(), write(t, "site.toml", siteText)

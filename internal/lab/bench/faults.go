@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -50,15 +51,12 @@ func (f *injector) prepare(ctx context.Context, lines []*trace.Line) error {
 
 // inject applies a line, and undoes it when its time is up or ctx ends.
 func (f *injector) inject(ctx context.Context, l *trace.Line) error {
-	apply := f.failNodes
-	if l.Kind() == trace.KindFault {
-		apply = f.strike
+	victims, err := f.victims(ctx, l)
+	if ctx.Err() != nil {
+		return nil //nolint:nilerr // the run ended before the group had a leader to choose by
 	}
-	from, undo, err := apply(ctx, l)
-	if err == nil && undo != nil {
-		f.sleepUntil(ctx, from.Add(core.DurationOf(l.For)))
-		err = undo()
-		f.builder.Fault(l, from, f.now())
+	if err == nil {
+		err = f.inflict(ctx, l, victims)
 	}
 	if err != nil {
 		return fmt.Errorf("the fault at %v s: %w", l.At, err)
@@ -66,39 +64,64 @@ func (f *injector) inject(ctx context.Context, l *trace.Line) error {
 	return nil
 }
 
-func (f *injector) failNodes(_ context.Context, l *trace.Line) (core.Time, launch.Undo, error) {
-	names, err := hostlist.Expand(l.NodeDown)
-	if err != nil {
-		return 0, nil, err
+func (f *injector) victims(ctx context.Context, l *trace.Line) ([]core.Addr, error) {
+	switch {
+	case l.Kind() == trace.KindFault:
+		// The line's time picks the follower or agent, so a trace repeats its victims.
+		pick := rand.New(rand.NewPCG(math.Float64bits(l.At), 0)).Int32()
+		return f.site.Select(ctx, l.Group(f.site.Config), l.Who, int(pick))
+	case l.How != "":
+		return l.Agents(f.site.Config), nil
 	}
-	from := f.now()
-	undo, err := f.site.FailNodes(names...)
-	return from, undo, err
+	return nil, nil
 }
 
-// strike gives no Undo if the run ended before the group had a leader to choose by.
-func (f *injector) strike(ctx context.Context, l *trace.Line) (core.Time, launch.Undo, error) {
-	// The line's time picks the follower or agent, so a trace repeats its victims.
-	pick := rand.New(rand.NewPCG(math.Float64bits(l.At), 0)).Int32()
-	victims, err := f.site.Select(ctx, l.Group(f.site.Config), l.Who, int(pick))
-	if ctx.Err() != nil {
-		return 0, nil, nil //nolint:nilerr // the run is over, so the fault is not due
-	} else if err != nil {
-		return 0, nil, err
+func (f *injector) inflict(ctx context.Context, l *trace.Line, victims []core.Addr) error {
+	apply := f.failNodes
+	if l.StrikesProcesses() {
+		apply = f.strike
 	}
 	from := f.now()
-	undo, err := f.site.Apply(l.Fault, core.DurationOf(l.By), victims...)
+	undo, err := apply(l, victims)
+	if err != nil {
+		return err
+	}
+	until := core.Never
+	if !l.Forever {
+		f.sleepUntil(ctx, from.Add(core.DurationOf(l.For)))
+		err = undo()
+		until = f.now()
+	}
+	f.builder.Fault(l, from, until, victims...)
+	return err
+}
+
+func (f *injector) failNodes(l *trace.Line, _ []core.Addr) (launch.Undo, error) {
+	names, err := hostlist.Expand(l.NodeDown)
+	if err != nil {
+		return nil, err
+	}
+	return f.site.FailNodes(names...)
+}
+
+func (f *injector) strike(l *trace.Line, victims []core.Addr) (launch.Undo, error) {
+	kind := cmp.Or(l.Fault, l.How)
+	undo, err := f.site.Apply(kind, core.DurationOf(l.By), victims...)
 	dead := f.now()
 	var names []string
 	for _, victim := range victims {
-		if victim.Agent != 0 && trace.Kills(l.Fault) {
+		if victim.Agent != 0 && trace.Kills(kind) {
 			f.builder.AgentKilled(victim.Peer, dead)
 		}
 		names = append(names, folder.Name(f.site.Config, victim))
 	}
 	if len(names) > 3 {
-		names = []string{"all of " + l.Target}
+		names = []string{cmp.Or(l.NodeDown, "all of "+l.Target)}
 	}
-	fmt.Fprintf(f.progress, "At %.1f s: %s %s for %.1f s.\n", l.At, l.Fault, strings.Join(names, ", "), l.For)
-	return from, undo, err
+	length := fmt.Sprintf("%.1f s", l.For)
+	if l.Forever {
+		length = "ever"
+	}
+	fmt.Fprintf(f.progress, "At %.1f s: %s %s for %s.\n", l.At, kind, strings.Join(names, ", "), length)
+	return undo, err
 }

@@ -103,7 +103,7 @@ func (p *player) play(ctx context.Context, t *trace.Trace) error {
 		})
 	}
 	inject := func(l *trace.Line) {
-		if l.Kind() == trace.KindFault {
+		if l.StrikesProcesses() {
 			p.struck.Store(true)
 		}
 		start(func() error { return p.faults.inject(playing, l) })

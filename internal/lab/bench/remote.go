@@ -14,6 +14,7 @@ import (
 	"tutti/internal/lab/trace"
 	"tutti/internal/server/witness"
 	"tutti/internal/text/jsonl"
+	"tutti/internal/upkeep/folder"
 )
 
 // PlayOn plays a trace on a site that is already running, and has never had a
@@ -64,7 +65,7 @@ func (p *player) checkSite(ctx context.Context) error {
 type outsideFault struct {
 	// The line's At is seconds since the Unix epoch.
 	trace.Line
-	// Agents gives the numbers of the agents that died, if Who is "agent".
+	// Agents gives the numbers of the agents that it struck, if Who is "agent".
 	Agents []int `json:"agents"`
 }
 
@@ -110,12 +111,16 @@ func (f *outsideFault) addTo(b *record.Builder, s *site.Site) error {
 	if err := trace.CheckFault(&f.Line, s); err != nil {
 		return err
 	}
-	b.Fault(&f.Line, from, from.Add(core.DurationOf(f.For)))
-	if c := s.Cluster(f.Target); c != nil && trace.Kills(f.Fault) {
-		for i := range c.Agents {
-			if f.Who == trace.WholeCluster || slices.Contains(f.Agents, i+1) {
-				b.AgentKilled(core.Peer{Group: c.Group, Agent: i + 1}, from)
-			}
+	var struck []core.Addr
+	if c := s.Cluster(f.Target); c != nil {
+		struck = slices.DeleteFunc(folder.Agents(s, c.Group), func(a core.Addr) bool {
+			return f.Who != trace.WholeCluster && !slices.Contains(f.Agents, a.Agent)
+		})
+	}
+	b.Fault(&f.Line, from, from.Add(core.DurationOf(f.For)), struck...)
+	for _, agent := range struck {
+		if trace.Kills(f.Fault) {
+			b.AgentKilled(agent.Peer, from)
 		}
 	}
 	return nil

@@ -46,6 +46,9 @@ type Config struct {
 	Jobs, Workflows, Queries, NodeFailures, Faults Rate
 	// Wide is a share of workflows. The others are shares of all jobs.
 	Wide, Cancels, Begins, Urgent float64
+	// Silent is the share of node failures in which a machine says nothing, and Forever
+	// the share from which it never returns.
+	Silent, Forever float64
 
 	FaultKinds []string
 	// KillLeader names a group whose leader is killed in mid-run.
@@ -88,7 +91,7 @@ func setAuto[T int | Rate](value *T, auto T) {
 
 // check takes a resolved config.
 func (c *Config) check(s *site.Site) error {
-	for _, share := range []float64{c.Wide, c.Cancels, c.Begins, c.Urgent} {
+	for _, share := range []float64{c.Wide, c.Cancels, c.Begins, c.Urgent, c.Silent, c.Forever} {
 		if !(share >= 0 && share <= 1) {
 			return fmt.Errorf("a share must be from 0 to 1, not %v", share)
 		}

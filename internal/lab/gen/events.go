@@ -51,11 +51,26 @@ func (g *generator) nodeFailures() (lines []*trace.Line) {
 		for _, node := range nodes[first:min(first+count, len(nodes))] {
 			names = append(names, node.Name)
 		}
-		lines = append(lines, &trace.Line{
-			At: milli(at), NodeDown: hostlist.Compress(names), For: milli(g.spread(600, 8*3600) / g.Compress),
-		})
+		l := &trace.Line{At: milli(at), NodeDown: hostlist.Compress(names), For: milli(g.spread(600, 8*3600) / g.Compress)}
+		g.worsen(l)
+		lines = append(lines, l)
 	}
 	return lines
+}
+
+// worsen draws nothing for a share of zero, so that a seed keeps its trace. Half of the
+// silent machines are dead. The others are away from seconds to longer than any timeout,
+// and timeouts are not compressed.
+func (g *generator) worsen(l *trace.Line) {
+	if g.Silent > 0 && g.chance(g.Silent) {
+		l.How = []string{trace.Die, trace.Die, trace.Isolate, trace.Pause}[g.IntN(4)]
+	}
+	switch {
+	case l.How == trace.Isolate || l.How == trace.Pause:
+		l.For = milli(g.spread(5, 1800))
+	case g.Forever > 0 && g.chance(g.Forever):
+		l.For, l.Forever = 0, true
+	}
 }
 
 // faults stays within what the promises assume. A group has one fault at a time,

@@ -37,6 +37,7 @@ type Builder struct {
 type fault struct {
 	line        *trace.Line
 	from, until core.Time
+	struck      []core.Addr
 }
 
 // NewBuilder returns an empty builder.
@@ -51,11 +52,12 @@ func (b *Builder) Witness(w *wire.Witness) {
 	b.witnesses = append(b.witnesses, w)
 }
 
-// Fault notes that a fault or node failure line was in force over [from, until).
-func (b *Builder) Fault(line *trace.Line, from, until core.Time) {
+// Fault notes that a fault or node failure line was in force over [from, until), and
+// which processes it struck. Until may be Never.
+func (b *Builder) Fault(line *trace.Line, from, until core.Time, struck ...core.Addr) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.faults = append(b.faults, fault{line, from, until})
+	b.faults = append(b.faults, fault{line, from, until, struck})
 }
 
 // AgentKilled notes that an agent died, and its simulated nodes with it.
@@ -108,11 +110,29 @@ func (f *finisher) addWitnesses(r *Record) {
 	slices.SortStableFunc(f.faults, func(x, y fault) int { return cmp.Compare(x.from, y.from) })
 	for _, done := range f.faults {
 		l := done.line
+		if done.until == core.Never {
+			done.until = f.closed
+		}
 		r.Faults = append(r.Faults, Fault{
 			At: f.seconds(done.from), For: done.until.Sub(done.from).Seconds(),
-			Fault: l.Fault, Target: l.Target, Who: l.Who, NodeDown: l.NodeDown, By: l.By,
+			Fault: l.Fault, Target: l.Target, Who: l.Who, By: l.By,
+			NodeDown: l.NodeDown, How: l.How, Forever: l.Forever, Nodes: f.nodesOf(done.struck),
 		})
 	}
+}
+
+func (f *finisher) nodesOf(processes []core.Addr) string {
+	var names []string
+	for _, addr := range processes {
+		if addr.Agent == 0 {
+			continue
+		}
+		cluster := f.site.Group(addr.Group)
+		for _, node := range cluster.Agents[addr.Agent-1].Nodes {
+			names = append(names, cluster.Nodes[node].Name)
+		}
+	}
+	return hostlist.Compress(names)
 }
 
 // A finisher is a builder that knows the trace's zero.

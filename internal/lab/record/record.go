@@ -223,8 +223,15 @@ type Fault struct {
 	Target   string  `json:"target,omitempty"`
 	Who      string  `json:"who,omitempty"`
 	NodeDown string  `json:"node_down,omitempty"`
-	For      float64 `json:"for"`
-	By       float64 `json:"by,omitempty"`
+	// For reaches to the end of the record if the nodes never return.
+	For float64 `json:"for"`
+	By  float64 `json:"by,omitempty"`
+
+	// Optional.
+	How     string `json:"how,omitempty"`
+	Forever bool   `json:"forever,omitempty"`
+	// Nodes is the host list of all the nodes of the agents that it struck.
+	Nodes string `json:"nodes,omitempty"`
 }
 
 // Final is a job's state after the run.

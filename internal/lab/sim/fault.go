@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -36,18 +37,22 @@ const (
 
 // A fault is one that has begun.
 type fault struct {
-	line *trace.Line
-	from core.Time
+	line   *trace.Line
+	from   core.Time
+	struck []core.Addr
 	// undo is nil once it has ended.
 	undo func()
 }
 
 // Inject begins a fault or node failure now, whatever the line's time.
 func (s *Sim) Inject(line *trace.Line) {
-	if line.Kind() == trace.KindNodeDown {
-		s.begin(line, func() func() { return s.failNodes(line.NodeDown) })
-	} else {
+	switch {
+	case line.Kind() == trace.KindFault:
 		s.Strike(line, s.Pick(line.Group(s.site), line.Who)...)
+	case line.How != "":
+		s.Strike(line, line.Agents(s.site)...)
+	default:
+		s.begin(line, func() func() { return s.failNodes(line.NodeDown) })
 	}
 }
 
@@ -88,25 +93,26 @@ func (s *Sim) pickOne(processes []*process) []*process {
 
 // Strike begins a line's fault now, on the given processes.
 func (s *Sim) Strike(line *trace.Line, addrs ...core.Addr) {
+	kind := cmp.Or(line.Fault, line.How)
 	s.begin(line, func() func() {
 		processes := s.full.processesAt(addrs)
 		var undos []func()
 		for _, addr := range addrs {
-			s.logf("FAULT %s strikes %s for %g s (by %g)", line.Fault, s.name(addr), line.For, line.By)
+			s.logf("FAULT %s strikes %s for %g s (by %g)", kind, s.name(addr), line.For, line.By)
 		}
-		if c, ok := cutOf[line.Fault]; ok {
+		if c, ok := cutOf[kind]; ok {
 			c.inside = processes
 			return enlist(&s.full.cuts, &c)
 		}
 		for _, p := range processes {
-			undos = append(undos, p.suffer(line))
+			undos = append(undos, p.suffer(kind, line.By))
 		}
 		return func() {
 			for _, undo := range undos {
 				undo()
 			}
 		}
-	})
+	}, addrs...)
 }
 
 var cutOf = map[string]cut{
@@ -148,9 +154,9 @@ func enlist[T any](list *[]*T, item *T) func() {
 }
 
 // suffer applies a fault to one process, and returns what ends it.
-func (p *process) suffer(line *trace.Line) (undo func()) {
-	by := core.DurationOf(line.By)
-	switch line.Fault {
+func (p *process) suffer(kind string, amount float64) (undo func()) {
+	by := core.DurationOf(amount)
+	switch kind {
 	case trace.Pause:
 		p.pauses++
 		return p.resume
@@ -162,23 +168,23 @@ func (p *process) suffer(line *trace.Line) (undo func()) {
 			p.clock.addDrift(ppm, p.sim.now)
 			p.actor.wake()
 		}
-		drift(line.By)
-		return func() { drift(-line.By) }
+		drift(amount)
+		return func() { drift(-amount) }
 	case CrowdedDisk, FullDisk, SlowDisk:
-		return p.disk.suffer(line.Fault, by)
-	case trace.Kill, PowerCut, trace.Wipe, trace.Rollback:
+		return p.disk.suffer(kind, by)
+	case trace.Kill, trace.Die, PowerCut, trace.Wipe, trace.Rollback:
 		p.kill()
 	case ShutDown:
 		p.shutDown()
 	default:
-		panic("sim: unknown fault " + line.Fault)
+		panic("sim: unknown fault " + kind)
 	}
 	switch {
-	case line.Fault == PowerCut:
+	case kind == PowerCut || kind == trace.Die:
 		p.reboot()
-	case line.Fault == trace.Wipe && p.disk != nil:
+	case kind == trace.Wipe && p.disk != nil:
 		p.disk.wipe()
-	case line.Fault == trace.Rollback && p.disk != nil && p.disk.old != nil:
+	case kind == trace.Rollback && p.disk != nil && p.disk.old != nil:
 		p.disk.rollBack()
 	}
 	return p.revive
@@ -200,11 +206,15 @@ func (d *disk) suffer(kind string, by time.Duration) (undo func()) {
 	return func() { count.Add(-1) }
 }
 
-func (s *Sim) begin(line *trace.Line, apply func() (undo func())) {
+func (s *Sim) begin(line *trace.Line, apply func() (undo func()), struck ...core.Addr) {
 	if s.stopped {
 		return
 	}
-	f := &fault{line: line, from: s.now, undo: apply()}
+	f := &fault{line: line, from: s.now, struck: struck, undo: apply()}
+	if line.Forever {
+		s.builder.Fault(line, s.now, core.Never, struck...)
+		return
+	}
 	s.faults = append(s.faults, f)
 	s.at(s.now.Add(core.DurationOf(line.For)), func() { s.end(f) })
 }
@@ -214,7 +224,7 @@ func (s *Sim) end(f *fault) {
 		f.undo = nil
 		s.logf("HEAL %s%s %s %s", f.line.Fault, f.line.NodeDown, f.line.Target, f.line.Who)
 		undo()
-		s.builder.Fault(f.line, f.from, s.now)
+		s.builder.Fault(f.line, f.from, s.now, f.struck...)
 	}
 }
 
@@ -227,7 +237,7 @@ func (s *Sim) FaultsEnd() float64 {
 	return end
 }
 
-// Heal ends every fault, and lets no other begin.
+// Heal ends every fault but those that last for ever, and lets no other begin.
 func (s *Sim) Heal() {
 	s.stopped, s.watchers = true, nil
 	for _, f := range s.faults {

@@ -12,6 +12,7 @@ package sim
 import (
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -32,7 +33,7 @@ const epoch = core.Time(1_800_000_000 * time.Second)
 type Options struct {
 	Seed uint64
 	// Full runs replicas, sessions and clocks even if the trace has no process
-	// fault. Scripted faults need it.
+	// fault or silent node failure. Scripted faults need it.
 	Full bool
 	// CheckEnvelopes fails the run if a process changes an envelope that it has sent.
 	CheckEnvelopes bool
@@ -105,7 +106,7 @@ func New(s *site.Site, t *trace.Trace, options Options) (*Sim, error) {
 		builder: record.NewBuilder(s), unanswered: map[string][]*trace.Line{}, logged: map[string]bool{},
 	}
 	sim.now, sim.zero = epoch, epoch.Add(time.Second)
-	if options.Full || t.Has(trace.KindFault) {
+	if options.Full || slices.ContainsFunc(t.Lines, (*trace.Line).StrikesProcesses) {
 		sim.full = newFull(sim)
 		sim.backend = sim.full
 		sim.full.warmUp()

@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -165,6 +166,24 @@ func TestOverlappingNodeFailuresLastUntilTheLatestEnds(t *testing.T) {
 		runs := runsOf(play(t, lines, 60, sim.Options{Full: full}), "wide")
 		if again := runs[len(runs)-1]; runs[0].Outcome != record.NodeFailure || again.Start < 22 || again.Outcome != record.Completed {
 			t.Errorf("full mode %v: got %+v", full, runs)
+		}
+	}
+}
+
+func TestMachinesFailWithoutAWord(t *testing.T) {
+	const job = `{"at":-1,"id":"wide","user":"u","limit":20,"runtime":10,"pieces":[{"cluster":"a","nodes":4}]}` + "\n"
+	for failure, want := range map[string]string{
+		`"how":"die","for":30`:       "node_failure at 1, 2 attempts, completed",
+		`"how":"die","forever":true`: "node_failure at 1, 1 attempts, pending",
+		`"how":"isolate","for":3`:    "completed at 10, 1 attempts, completed",
+		`"how":"pause","for":3`:      "completed at 10, 1 attempts, completed",
+	} {
+		r := play(t, job+`{"at":1,"node_down":"a3",`+failure+`}`, 1000, sim.Options{})
+		runs := runsOf(r, "wide")
+		struck := runs[slices.IndexFunc(runs, func(run record.Run) bool { return strings.HasSuffix(run.Nodes, "4]") })]
+		got := fmt.Sprintf("%s at %.0f, %d attempts, %s", struck.Outcome, *struck.End, runs[len(runs)-1].Attempt, r.Finals[0].State)
+		if fault := r.Faults[0]; got != want || fault.Nodes != "a[3-4]" || fault.Forever != (fault.For > 900) {
+			t.Errorf("with %s, got %s and %+v", failure, got, fault)
 		}
 	}
 }

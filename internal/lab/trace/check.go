@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"tutti/internal/contract/site"
-	"tutti/internal/text/hostlist"
 	"tutti/internal/text/suggest"
 )
 
@@ -53,7 +52,9 @@ func (c *checker) line(l *Line) error {
 		return c.upkeep(l)
 	case kind >= KindNodeDown && l.At < 0:
 		return errors.New(`a failure, fault or stop needs an "at" of 0 or more`)
-	case (kind == KindNodeDown || kind == KindFault) && l.For <= 0:
+	case kind == KindFault && (l.How != "" || l.Forever):
+		return errors.New(`only a node failure takes "how" and "forever"`)
+	case (kind == KindNodeDown || kind == KindFault) && l.For <= 0 && !l.Forever:
 		return errors.New(`a failure or fault needs a "for" above 0`)
 	case kind == KindNodeDown:
 		return c.nodeDown(l)
@@ -95,16 +96,6 @@ func (c *checker) job(l *Line) error {
 		}
 	}
 	return nil
-}
-
-func (c *checker) nodeDown(l *Line) error {
-	names, err := hostlist.Expand(l.NodeDown)
-	for _, name := range names {
-		if !c.nodes[name] {
-			return fmt.Errorf("the site has no node %q", name)
-		}
-	}
-	return err
 }
 
 // CheckFault refuses a fault line whose kind, target or victims are unknown.

@@ -40,7 +40,9 @@ const (
 )
 
 // Kills reports whether a fault ends the processes that it strikes.
-func Kills(fault string) bool { return fault == Kill || fault == Wipe || fault == Rollback }
+func Kills(fault string) bool {
+	return fault == Kill || fault == Wipe || fault == Rollback || fault == Die
+}
 
 // The processes of its target that a fault strikes.
 const (
@@ -87,12 +89,18 @@ type Line struct {
 
 	Upkeep
 
-	NodeDown string  `json:"node_down,omitempty"`
-	Fault    string  `json:"fault,omitempty"`
-	Target   string  `json:"target,omitempty"`
-	Who      string  `json:"who,omitempty"`
-	For      float64 `json:"for,omitempty"`
-	By       float64 `json:"by,omitempty"`
+	NodeDown string `json:"node_down,omitempty"`
+	// How is one of Silences, and strikes the nodes' agents with all their nodes. Without
+	// it, the agents live and report the failure at once.
+	How string `json:"how,omitempty"`
+	// Forever takes the place of a node failure's For.
+	Forever bool `json:"forever,omitempty"`
+
+	Fault  string  `json:"fault,omitempty"`
+	Target string  `json:"target,omitempty"`
+	Who    string  `json:"who,omitempty"`
+	For    float64 `json:"for,omitempty"`
+	By     float64 `json:"by,omitempty"`
 
 	Stop bool `json:"stop,omitempty"`
 

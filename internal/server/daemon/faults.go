@@ -16,6 +16,8 @@ import (
 type Faults struct {
 	// Skew is added to the wall clock.
 	Skew time.Duration
+	// Boots counts the times that the machine is to have booted since the site started.
+	Boots uint64
 	// Islands lists the isolated sets that the process is in. It exchanges
 	// nothing with clients, or with a process that any of them lacks.
 	Islands [][]core.Addr

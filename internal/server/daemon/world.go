@@ -35,7 +35,7 @@ func bootID() (uint64, error) {
 // Mono is the watchdogs' clock, since an agent hands its deadlines on to them.
 func (w *world) Mono() core.Time { return watchdog.Now() }
 
-func (w *world) Boot() uint64 { return w.boot }
+func (w *world) Boot() uint64 { return w.boot + w.hooks.faults().Boots }
 
 func (w *world) Wall() core.Time { return wallNow().Add(w.hooks.faults().Skew) }
 

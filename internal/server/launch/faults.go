@@ -47,12 +47,14 @@ func (s *Site) Select(ctx context.Context, group int, who string, pick int) ([]c
 	return []core.Addr{candidates[pick%len(candidates)]}, nil
 }
 
-// Apply inflicts a trace's fault by name: kill, pause, isolate, wipe, rollback,
-// or skew, which alone uses by.
+// Apply inflicts a trace's fault by name: kill, die, pause, isolate, wipe,
+// rollback, or skew, which alone uses by.
 func (s *Site) Apply(fault string, by time.Duration, addrs ...core.Addr) (Undo, error) {
 	switch fault {
 	case "kill":
 		return s.Kill(addrs...)
+	case "die":
+		return s.Die(addrs...)
 	case "pause":
 		return s.Pause(addrs...)
 	case "isolate":
@@ -80,6 +82,18 @@ func (s *Site) Kill(addrs ...core.Addr) (Undo, error) {
 	return s.killAnd(addrs, func(*process) error { return nil })
 }
 
+// Die ends agents' machines without a word. Their scripts end, and each agent stops
+// where it is, with its connections open. Undo boots the machines with empty disks.
+func (s *Site) Die(agents ...core.Addr) (Undo, error) {
+	return s.inflict(agents, func(p *process) error {
+		p.kills++
+		return errors.Join(p.pause(), watchdog.StopAll(p.folder.Data()))
+	}, func(p *process) error {
+		err := errors.Join(p.kill(), p.wipe(), p.resume(), p.hook(&daemon.Faults{Boots: 1}, true))
+		return errors.Join(err, p.revive())
+	})
+}
+
 // Wipe is Kill, but the processes return with empty disks.
 func (s *Site) Wipe(addrs ...core.Addr) (Undo, error) { return s.killAnd(addrs, (*process).wipe) }
 
@@ -104,12 +118,15 @@ func (s *Site) killAnd(addrs []core.Addr, damage func(*process) error) (Undo, er
 			return err
 		}
 		return damage(p)
-	}, func(p *process) error {
-		if p.kills--; p.kills > 0 {
-			return nil
-		}
-		return p.start()
-	})
+	}, (*process).revive)
+}
+
+func (p *process) revive() error {
+	p.kills--
+	if p.kills > 0 {
+		return nil
+	}
+	return p.start()
 }
 
 func (p *process) wipe() error {

@@ -26,6 +26,7 @@ func (h hookedFaults) faults() daemon.Faults {
 	down := map[string]bool{}
 	for _, f := range h {
 		sum.Skew += f.Skew
+		sum.Boots += f.Boots
 		sum.Islands = append(sum.Islands, f.Islands...)
 		for _, node := range f.Down {
 			down[node] = true

@@ -116,6 +116,11 @@ func (s *Site) AwaitReady(ctx context.Context) error {
 	})
 }
 
+// AwaitSchedulers is AwaitReady for a site that has lost nodes for good.
+func (s *Site) AwaitSchedulers(ctx context.Context) error {
+	return s.awaitAll(ctx, func(*tuttiv1.StatusResponse) error { return nil })
+}
+
 // awaitStart is AwaitReady for a real site, which must come up even if something
 // that a warning describes is to last.
 func (s *Site) awaitStart(ctx context.Context) error {
