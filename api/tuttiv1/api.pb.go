@@ -532,7 +532,10 @@ type Piece struct {
 	Storage  int64    `protobuf:"varint,7,opt,name=storage,proto3" json:"storage,omitempty"`
 	Features []string `protobuf:"bytes,8,rep,name=features,proto3" json:"features,omitempty"`
 	// Script runs on the piece's first node. Only its owner and admins see it.
-	Script        *Script `protobuf:"bytes,9,opt,name=script,proto3" json:"script,omitempty"`
+	Script *Script `protobuf:"bytes,9,opt,name=script,proto3" json:"script,omitempty"`
+	// Tasks and cpus_per_task are what Slurm's options asked for. They are only shown.
+	Tasks         int32 `protobuf:"varint,10,opt,name=tasks,proto3" json:"tasks,omitempty"`
+	CpusPerTask   int32 `protobuf:"varint,11,opt,name=cpus_per_task,json=cpusPerTask,proto3" json:"cpus_per_task,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -630,6 +633,20 @@ func (x *Piece) GetScript() *Script {
 	return nil
 }
 
+func (x *Piece) GetTasks() int32 {
+	if x != nil {
+		return x.Tasks
+	}
+	return 0
+}
+
+func (x *Piece) GetCpusPerTask() int32 {
+	if x != nil {
+		return x.CpusPerTask
+	}
+	return 0
+}
+
 // Script is a program to run, and where.
 type Script struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -650,7 +667,17 @@ type Script struct {
 	Append bool `protobuf:"varint,9,opt,name=append,proto3" json:"append,omitempty"`
 	// Hetjob, set on every piece of a workflow, runs the script of piece 0 alone. The
 	// other pieces keep their nodes for its `srun --het-group`, and end when it does.
-	Hetjob        bool `protobuf:"varint,10,opt,name=hetjob,proto3" json:"hetjob,omitempty"`
+	Hetjob bool `protobuf:"varint,10,opt,name=hetjob,proto3" json:"hetjob,omitempty"`
+	// Umask is 022 if it is unset. It also applies to the output files.
+	Umask *uint32 `protobuf:"varint,20,opt,name=umask,proto3,oneof" json:"umask,omitempty"`
+	// Limits replace the agent's soft resource limits, as far as its hard ones allow.
+	Limits []*ResourceLimit `protobuf:"bytes,21,rep,name=limits,proto3" json:"limits,omitempty"`
+	// Gid is the group to run in, if the owner belongs to it on the node.
+	Gid *uint32 `protobuf:"varint,22,opt,name=gid,proto3,oneof" json:"gid,omitempty"`
+	// Login lays env over the environment of the owner's login shell on the node.
+	Login bool `protobuf:"varint,23,opt,name=login,proto3" json:"login,omitempty"`
+	// File is where the text was read from. It is only shown.
+	File          string `protobuf:"bytes,24,opt,name=file,proto3" json:"file,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -755,6 +782,96 @@ func (x *Script) GetHetjob() bool {
 	return false
 }
 
+func (x *Script) GetUmask() uint32 {
+	if x != nil && x.Umask != nil {
+		return *x.Umask
+	}
+	return 0
+}
+
+func (x *Script) GetLimits() []*ResourceLimit {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+func (x *Script) GetGid() uint32 {
+	if x != nil && x.Gid != nil {
+		return *x.Gid
+	}
+	return 0
+}
+
+func (x *Script) GetLogin() bool {
+	if x != nil {
+		return x.Login
+	}
+	return false
+}
+
+func (x *Script) GetFile() string {
+	if x != nil {
+		return x.File
+	}
+	return ""
+}
+
+// ResourceLimit is one of a process's soft limits.
+type ResourceLimit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Name is AS, CORE, CPU, DATA, FSIZE, MEMLOCK, NOFILE, NPROC, RSS or STACK.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Soft is in the units of setrlimit. The largest value means no limit.
+	Soft          uint64 `protobuf:"varint,2,opt,name=soft,proto3" json:"soft,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResourceLimit) Reset() {
+	*x = ResourceLimit{}
+	mi := &file_tutti_v1_api_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResourceLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResourceLimit) ProtoMessage() {}
+
+func (x *ResourceLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResourceLimit.ProtoReflect.Descriptor instead.
+func (*ResourceLimit) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ResourceLimit) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ResourceLimit) GetSoft() uint64 {
+	if x != nil {
+		return x.Soft
+	}
+	return 0
+}
+
 // Silence says why a job's state is not known.
 type Silence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -768,7 +885,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_tutti_v1_api_proto_msgTypes[5]
+	mi := &file_tutti_v1_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +897,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[5]
+	mi := &file_tutti_v1_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +910,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{5}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Silence) GetNodes() string {
@@ -842,14 +959,16 @@ type Summary struct {
 	// Silence is set if the state is STATE_UNKNOWN.
 	Silence *Silence `protobuf:"bytes,40,opt,name=silence,proto3" json:"silence,omitempty"`
 	// Piece is what an ordinary job asks for, less its script, if a listing wants it.
-	Piece         *Piece `protobuf:"bytes,30,opt,name=piece,proto3" json:"piece,omitempty"`
+	Piece *Piece `protobuf:"bytes,30,opt,name=piece,proto3" json:"piece,omitempty"`
+	// Uses has an entry for each piece of a workflow, once any has ended.
+	Uses          []*PieceUse `protobuf:"bytes,50,rep,name=uses,proto3" json:"uses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_tutti_v1_api_proto_msgTypes[6]
+	mi := &file_tutti_v1_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +980,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[6]
+	mi := &file_tutti_v1_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +993,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{6}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Summary) GetId() uint64 {
@@ -1024,6 +1143,68 @@ func (x *Summary) GetPiece() *Piece {
 	return nil
 }
 
+func (x *Summary) GetUses() []*PieceUse {
+	if x != nil {
+		return x.Uses
+	}
+	return nil
+}
+
+// PieceUse is one piece's part in a workflow's use of nodes.
+type PieceUse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ended is when the piece ended in the current attempt, or zero if it has not.
+	Ended float64 `protobuf:"fixed64,1,opt,name=ended,proto3" json:"ended,omitempty"`
+	// NodeSeconds is its part of a finished workflow's, over all attempts.
+	NodeSeconds   float64 `protobuf:"fixed64,2,opt,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PieceUse) Reset() {
+	*x = PieceUse{}
+	mi := &file_tutti_v1_api_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PieceUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PieceUse) ProtoMessage() {}
+
+func (x *PieceUse) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PieceUse.ProtoReflect.Descriptor instead.
+func (*PieceUse) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PieceUse) GetEnded() float64 {
+	if x != nil {
+		return x.Ended
+	}
+	return 0
+}
+
+func (x *PieceUse) GetNodeSeconds() float64 {
+	if x != nil {
+		return x.NodeSeconds
+	}
+	return 0
+}
+
 // Job is everything known about one job.
 type Job struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1045,7 +1226,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_tutti_v1_api_proto_msgTypes[7]
+	mi := &file_tutti_v1_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1238,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[7]
+	mi := &file_tutti_v1_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1251,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{7}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Job) GetSummary() *Summary {
@@ -1149,7 +1330,7 @@ type PieceRun struct {
 
 func (x *PieceRun) Reset() {
 	*x = PieceRun{}
-	mi := &file_tutti_v1_api_proto_msgTypes[8]
+	mi := &file_tutti_v1_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1342,7 @@ func (x *PieceRun) String() string {
 func (*PieceRun) ProtoMessage() {}
 
 func (x *PieceRun) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[8]
+	mi := &file_tutti_v1_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1355,7 @@ func (x *PieceRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceRun.ProtoReflect.Descriptor instead.
 func (*PieceRun) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{8}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PieceRun) GetNodes() string {
@@ -1239,7 +1420,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_tutti_v1_api_proto_msgTypes[9]
+	mi := &file_tutti_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1432,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[9]
+	mi := &file_tutti_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1445,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Event) GetAt() float64 {
@@ -1297,7 +1478,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[10]
+	mi := &file_tutti_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1490,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[10]
+	mi := &file_tutti_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1503,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SubmitRequest) GetSpec() *JobSpec {
@@ -1341,7 +1522,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[11]
+	mi := &file_tutti_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1534,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[11]
+	mi := &file_tutti_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1547,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SubmitResponse) GetJob() *Summary {
@@ -1385,7 +1566,7 @@ type SubmitBatchRequest struct {
 
 func (x *SubmitBatchRequest) Reset() {
 	*x = SubmitBatchRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[12]
+	mi := &file_tutti_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1578,7 @@ func (x *SubmitBatchRequest) String() string {
 func (*SubmitBatchRequest) ProtoMessage() {}
 
 func (x *SubmitBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[12]
+	mi := &file_tutti_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1591,7 @@ func (x *SubmitBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchRequest.ProtoReflect.Descriptor instead.
 func (*SubmitBatchRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SubmitBatchRequest) GetSpecs() []*JobSpec {
@@ -1429,7 +1610,7 @@ type SubmitBatchResponse struct {
 
 func (x *SubmitBatchResponse) Reset() {
 	*x = SubmitBatchResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[13]
+	mi := &file_tutti_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1622,7 @@ func (x *SubmitBatchResponse) String() string {
 func (*SubmitBatchResponse) ProtoMessage() {}
 
 func (x *SubmitBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[13]
+	mi := &file_tutti_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1635,7 @@ func (x *SubmitBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchResponse.ProtoReflect.Descriptor instead.
 func (*SubmitBatchResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SubmitBatchResponse) GetResults() []*SubmitBatchResponse_Result {
@@ -1473,7 +1654,7 @@ type PlanRequest struct {
 
 func (x *PlanRequest) Reset() {
 	*x = PlanRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[14]
+	mi := &file_tutti_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1666,7 @@ func (x *PlanRequest) String() string {
 func (*PlanRequest) ProtoMessage() {}
 
 func (x *PlanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[14]
+	mi := &file_tutti_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1679,7 @@ func (x *PlanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRequest.ProtoReflect.Descriptor instead.
 func (*PlanRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PlanRequest) GetSpec() *JobSpec {
@@ -1523,7 +1704,7 @@ type PlanResponse struct {
 
 func (x *PlanResponse) Reset() {
 	*x = PlanResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[15]
+	mi := &file_tutti_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1716,7 @@ func (x *PlanResponse) String() string {
 func (*PlanResponse) ProtoMessage() {}
 
 func (x *PlanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[15]
+	mi := &file_tutti_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1729,7 @@ func (x *PlanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanResponse.ProtoReflect.Descriptor instead.
 func (*PlanResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PlanResponse) GetStart() float64 {
@@ -1590,7 +1771,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[16]
+	mi := &file_tutti_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1783,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[16]
+	mi := &file_tutti_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1796,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetRequest) GetId() uint64 {
@@ -1641,7 +1822,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[17]
+	mi := &file_tutti_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1834,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[17]
+	mi := &file_tutti_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1847,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetResponse) GetJob() *Job {
@@ -1692,7 +1873,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[18]
+	mi := &file_tutti_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1885,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[18]
+	mi := &file_tutti_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1898,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListRequest) GetUser() string {
@@ -1757,7 +1938,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[19]
+	mi := &file_tutti_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1950,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[19]
+	mi := &file_tutti_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1963,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListResponse) GetJobs() []*Summary {
@@ -1804,7 +1985,7 @@ type DetailsRequest struct {
 
 func (x *DetailsRequest) Reset() {
 	*x = DetailsRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[20]
+	mi := &file_tutti_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +1997,7 @@ func (x *DetailsRequest) String() string {
 func (*DetailsRequest) ProtoMessage() {}
 
 func (x *DetailsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[20]
+	mi := &file_tutti_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +2010,7 @@ func (x *DetailsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetailsRequest.ProtoReflect.Descriptor instead.
 func (*DetailsRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DetailsRequest) GetIds() []uint64 {
@@ -1849,7 +2030,7 @@ type DetailsResponse struct {
 
 func (x *DetailsResponse) Reset() {
 	*x = DetailsResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[21]
+	mi := &file_tutti_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +2042,7 @@ func (x *DetailsResponse) String() string {
 func (*DetailsResponse) ProtoMessage() {}
 
 func (x *DetailsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[21]
+	mi := &file_tutti_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +2055,7 @@ func (x *DetailsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetailsResponse.ProtoReflect.Descriptor instead.
 func (*DetailsResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DetailsResponse) GetJobs() []*Details {
@@ -1904,7 +2085,7 @@ type Details struct {
 
 func (x *Details) Reset() {
 	*x = Details{}
-	mi := &file_tutti_v1_api_proto_msgTypes[22]
+	mi := &file_tutti_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +2097,7 @@ func (x *Details) String() string {
 func (*Details) ProtoMessage() {}
 
 func (x *Details) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[22]
+	mi := &file_tutti_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +2110,7 @@ func (x *Details) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details.ProtoReflect.Descriptor instead.
 func (*Details) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Details) GetId() uint64 {
@@ -2004,13 +2185,15 @@ type Paths struct {
 	Output        string                 `protobuf:"bytes,4,opt,name=output,proto3" json:"output,omitempty"`
 	Error         string                 `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
 	Input         string                 `protobuf:"bytes,6,opt,name=input,proto3" json:"input,omitempty"`
+	Patterns      bool                   `protobuf:"varint,8,opt,name=patterns,proto3" json:"patterns,omitempty"`
+	File          string                 `protobuf:"bytes,24,opt,name=file,proto3" json:"file,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Paths) Reset() {
 	*x = Paths{}
-	mi := &file_tutti_v1_api_proto_msgTypes[23]
+	mi := &file_tutti_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2205,7 @@ func (x *Paths) String() string {
 func (*Paths) ProtoMessage() {}
 
 func (x *Paths) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[23]
+	mi := &file_tutti_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2218,7 @@ func (x *Paths) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Paths.ProtoReflect.Descriptor instead.
 func (*Paths) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Paths) GetDir() string {
@@ -2066,6 +2249,20 @@ func (x *Paths) GetInput() string {
 	return ""
 }
 
+func (x *Paths) GetPatterns() bool {
+	if x != nil {
+		return x.Patterns
+	}
+	return false
+}
+
+func (x *Paths) GetFile() string {
+	if x != nil {
+		return x.File
+	}
+	return ""
+}
+
 type CancelRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2075,7 +2272,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[24]
+	mi := &file_tutti_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2087,7 +2284,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[24]
+	mi := &file_tutti_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2100,7 +2297,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CancelRequest) GetId() uint64 {
@@ -2119,7 +2316,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	mi := &file_tutti_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2328,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	mi := &file_tutti_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2341,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CancelResponse) GetJob() *Summary {
@@ -2169,7 +2366,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[26]
+	mi := &file_tutti_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2378,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[26]
+	mi := &file_tutti_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2391,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *UpdateRequest) GetId() uint64 {
@@ -2234,7 +2431,7 @@ type UpdateResponse struct {
 
 func (x *UpdateResponse) Reset() {
 	*x = UpdateResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[27]
+	mi := &file_tutti_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2443,7 @@ func (x *UpdateResponse) String() string {
 func (*UpdateResponse) ProtoMessage() {}
 
 func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[27]
+	mi := &file_tutti_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2456,7 @@ func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateResponse.ProtoReflect.Descriptor instead.
 func (*UpdateResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *UpdateResponse) GetJob() *Summary {
@@ -2285,7 +2482,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[28]
+	mi := &file_tutti_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2297,7 +2494,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[28]
+	mi := &file_tutti_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2310,7 +2507,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *HistoryRequest) GetUser() string {
@@ -2359,7 +2556,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[29]
+	mi := &file_tutti_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2371,7 +2568,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[29]
+	mi := &file_tutti_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2384,7 +2581,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *HistoryResponse) GetJobs() []*Summary {
@@ -2409,7 +2606,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[30]
+	mi := &file_tutti_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2421,7 +2618,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[30]
+	mi := &file_tutti_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2434,7 +2631,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 type NodesResponse struct {
@@ -2448,7 +2645,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[31]
+	mi := &file_tutti_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2460,7 +2657,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[31]
+	mi := &file_tutti_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2473,7 +2670,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *NodesResponse) GetSets() []*NodeSet {
@@ -2513,7 +2710,7 @@ type NodeSet struct {
 
 func (x *NodeSet) Reset() {
 	*x = NodeSet{}
-	mi := &file_tutti_v1_api_proto_msgTypes[32]
+	mi := &file_tutti_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2525,7 +2722,7 @@ func (x *NodeSet) String() string {
 func (*NodeSet) ProtoMessage() {}
 
 func (x *NodeSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[32]
+	mi := &file_tutti_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2538,7 +2735,7 @@ func (x *NodeSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSet.ProtoReflect.Descriptor instead.
 func (*NodeSet) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *NodeSet) GetNames() string {
@@ -2621,7 +2818,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[33]
+	mi := &file_tutti_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2633,7 +2830,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[33]
+	mi := &file_tutti_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2646,7 +2843,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DrainRequest) GetNodes() string {
@@ -2692,7 +2889,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[34]
+	mi := &file_tutti_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2704,7 +2901,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[34]
+	mi := &file_tutti_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2717,7 +2914,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 // Window is a time in which no job may use some nodes.
@@ -2736,7 +2933,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_tutti_v1_api_proto_msgTypes[35]
+	mi := &file_tutti_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +2945,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[35]
+	mi := &file_tutti_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +2958,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Window) GetName() string {
@@ -2812,7 +3009,7 @@ type MaintainRequest struct {
 
 func (x *MaintainRequest) Reset() {
 	*x = MaintainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[36]
+	mi := &file_tutti_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +3021,7 @@ func (x *MaintainRequest) String() string {
 func (*MaintainRequest) ProtoMessage() {}
 
 func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[36]
+	mi := &file_tutti_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +3034,7 @@ func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainRequest.ProtoReflect.Descriptor instead.
 func (*MaintainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *MaintainRequest) GetWindow() *Window {
@@ -2871,7 +3068,7 @@ type MaintainResponse struct {
 
 func (x *MaintainResponse) Reset() {
 	*x = MaintainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[37]
+	mi := &file_tutti_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2883,7 +3080,7 @@ func (x *MaintainResponse) String() string {
 func (*MaintainResponse) ProtoMessage() {}
 
 func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[37]
+	mi := &file_tutti_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2896,7 +3093,7 @@ func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainResponse.ProtoReflect.Descriptor instead.
 func (*MaintainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *MaintainResponse) GetOverlapping() []uint64 {
@@ -2914,7 +3111,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[38]
+	mi := &file_tutti_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2926,7 +3123,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[38]
+	mi := &file_tutti_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2939,7 +3136,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 type StatusResponse struct {
@@ -2963,7 +3160,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[39]
+	mi := &file_tutti_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2975,7 +3172,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[39]
+	mi := &file_tutti_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2988,7 +3185,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *StatusResponse) GetName() string {
@@ -3078,7 +3275,7 @@ type NodeClass struct {
 
 func (x *NodeClass) Reset() {
 	*x = NodeClass{}
-	mi := &file_tutti_v1_api_proto_msgTypes[40]
+	mi := &file_tutti_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3090,7 +3287,7 @@ func (x *NodeClass) String() string {
 func (*NodeClass) ProtoMessage() {}
 
 func (x *NodeClass) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[40]
+	mi := &file_tutti_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3103,7 +3300,7 @@ func (x *NodeClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeClass.ProtoReflect.Descriptor instead.
 func (*NodeClass) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *NodeClass) GetDescription() string {
@@ -3157,7 +3354,7 @@ type ShareRequest struct {
 
 func (x *ShareRequest) Reset() {
 	*x = ShareRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[41]
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3169,7 +3366,7 @@ func (x *ShareRequest) String() string {
 func (*ShareRequest) ProtoMessage() {}
 
 func (x *ShareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[41]
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3182,7 +3379,7 @@ func (x *ShareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRequest.ProtoReflect.Descriptor instead.
 func (*ShareRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ShareRequest) GetUser() string {
@@ -3201,7 +3398,7 @@ type ShareResponse struct {
 
 func (x *ShareResponse) Reset() {
 	*x = ShareResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[42]
+	mi := &file_tutti_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3213,7 +3410,7 @@ func (x *ShareResponse) String() string {
 func (*ShareResponse) ProtoMessage() {}
 
 func (x *ShareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[42]
+	mi := &file_tutti_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3226,7 +3423,7 @@ func (x *ShareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareResponse.ProtoReflect.Descriptor instead.
 func (*ShareResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ShareResponse) GetStandings() []*Standing {
@@ -3253,7 +3450,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	mi := &file_tutti_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3265,7 +3462,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	mi := &file_tutti_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3278,7 +3475,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Standing) GetAccount() string {
@@ -3335,7 +3532,7 @@ type SubmitBatchResponse_Result struct {
 
 func (x *SubmitBatchResponse_Result) Reset() {
 	*x = SubmitBatchResponse_Result{}
-	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	mi := &file_tutti_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3347,7 +3544,7 @@ func (x *SubmitBatchResponse_Result) String() string {
 func (*SubmitBatchResponse_Result) ProtoMessage() {}
 
 func (x *SubmitBatchResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	mi := &file_tutti_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3360,7 +3557,7 @@ func (x *SubmitBatchResponse_Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchResponse_Result.ProtoReflect.Descriptor instead.
 func (*SubmitBatchResponse_Result) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{13, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *SubmitBatchResponse_Result) GetJob() *Summary {
@@ -3422,7 +3619,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_AFTER_OK\x10\x01\x12\x12\n" +
 	"\x0eKIND_AFTER_ANY\x10\x02\x12\x15\n" +
-	"\x11KIND_AFTER_NOT_OK\x10\x03\"\xf2\x01\n" +
+	"\x11KIND_AFTER_NOT_OK\x10\x03\"\xac\x02\n" +
 	"\x05Piece\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\x12\x12\n" +
@@ -3432,7 +3629,10 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\bgpu_type\x18\x06 \x01(\tR\agpuType\x12\x18\n" +
 	"\astorage\x18\a \x01(\x03R\astorage\x12\x1a\n" +
 	"\bfeatures\x18\b \x03(\tR\bfeatures\x12(\n" +
-	"\x06script\x18\t \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\xe4\x01\n" +
+	"\x06script\x18\t \x01(\v2\x10.tutti.v1.ScriptR\x06script\x12\x14\n" +
+	"\x05tasks\x18\n" +
+	" \x01(\x05R\x05tasks\x12\"\n" +
+	"\rcpus_per_task\x18\v \x01(\x05R\vcpusPerTask\"\x83\x03\n" +
 	"\x06Script\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x10\n" +
 	"\x03env\x18\x02 \x03(\tR\x03env\x12\x10\n" +
@@ -3444,10 +3644,20 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\bpatterns\x18\b \x01(\bR\bpatterns\x12\x16\n" +
 	"\x06append\x18\t \x01(\bR\x06append\x12\x16\n" +
 	"\x06hetjob\x18\n" +
-	" \x01(\bR\x06hetjob\"5\n" +
+	" \x01(\bR\x06hetjob\x12\x19\n" +
+	"\x05umask\x18\x14 \x01(\rH\x00R\x05umask\x88\x01\x01\x12/\n" +
+	"\x06limits\x18\x15 \x03(\v2\x17.tutti.v1.ResourceLimitR\x06limits\x12\x15\n" +
+	"\x03gid\x18\x16 \x01(\rH\x01R\x03gid\x88\x01\x01\x12\x14\n" +
+	"\x05login\x18\x17 \x01(\bR\x05login\x12\x12\n" +
+	"\x04file\x18\x18 \x01(\tR\x04fileB\b\n" +
+	"\x06_umaskB\x06\n" +
+	"\x04_gid\"7\n" +
+	"\rResourceLimit\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04soft\x18\x02 \x01(\x04R\x04soft\"5\n" +
 	"\aSilence\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x01R\x05since\"\xd3\x04\n" +
+	"\x05since\x18\x02 \x01(\x01R\x05since\"\xfb\x04\n" +
 	"\aSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -3471,7 +3681,11 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\fnode_seconds\x18\x12 \x01(\x01R\vnodeSeconds\x12\x18\n" +
 	"\acomment\x18\x13 \x01(\tR\acomment\x12+\n" +
 	"\asilence\x18( \x01(\v2\x11.tutti.v1.SilenceR\asilence\x12%\n" +
-	"\x05piece\x18\x1e \x01(\v2\x0f.tutti.v1.PieceR\x05piece\"\x9c\x02\n" +
+	"\x05piece\x18\x1e \x01(\v2\x0f.tutti.v1.PieceR\x05piece\x12&\n" +
+	"\x04uses\x182 \x03(\v2\x12.tutti.v1.PieceUseR\x04uses\"C\n" +
+	"\bPieceUse\x12\x14\n" +
+	"\x05ended\x18\x01 \x01(\x01R\x05ended\x12!\n" +
+	"\fnode_seconds\x18\x02 \x01(\x01R\vnodeSeconds\"\x9c\x02\n" +
 	"\x03Job\x12+\n" +
 	"\asummary\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\asummary\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x18\n" +
@@ -3543,12 +3757,14 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"no_requeue\x18\a \x01(\bR\tnoRequeue\x12\x18\n" +
 	"\aattempt\x18\b \x01(\rR\aattempt\x12!\n" +
-	"\ffalse_starts\x18\t \x01(\rR\vfalseStarts\"]\n" +
+	"\ffalse_starts\x18\t \x01(\rR\vfalseStarts\"\x8d\x01\n" +
 	"\x05Paths\x12\x10\n" +
 	"\x03dir\x18\x03 \x01(\tR\x03dir\x12\x16\n" +
 	"\x06output\x18\x04 \x01(\tR\x06output\x12\x14\n" +
 	"\x05error\x18\x05 \x01(\tR\x05error\x12\x14\n" +
-	"\x05input\x18\x06 \x01(\tR\x05input\"\x1f\n" +
+	"\x05input\x18\x06 \x01(\tR\x05input\x12\x1a\n" +
+	"\bpatterns\x18\b \x01(\bR\bpatterns\x12\x12\n" +
+	"\x04file\x18\x18 \x01(\tR\x04file\"\x1f\n" +
 	"\rCancelRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"5\n" +
 	"\x0eCancelResponse\x12#\n" +
@@ -3689,7 +3905,7 @@ func file_tutti_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_tutti_v1_api_proto_goTypes = []any{
 	(State)(0),                         // 0: tutti.v1.State
 	(Cause)(0),                         // 1: tutti.v1.Cause
@@ -3699,46 +3915,48 @@ var file_tutti_v1_api_proto_goTypes = []any{
 	(*Dependency)(nil),                 // 5: tutti.v1.Dependency
 	(*Piece)(nil),                      // 6: tutti.v1.Piece
 	(*Script)(nil),                     // 7: tutti.v1.Script
-	(*Silence)(nil),                    // 8: tutti.v1.Silence
-	(*Summary)(nil),                    // 9: tutti.v1.Summary
-	(*Job)(nil),                        // 10: tutti.v1.Job
-	(*PieceRun)(nil),                   // 11: tutti.v1.PieceRun
-	(*Event)(nil),                      // 12: tutti.v1.Event
-	(*SubmitRequest)(nil),              // 13: tutti.v1.SubmitRequest
-	(*SubmitResponse)(nil),             // 14: tutti.v1.SubmitResponse
-	(*SubmitBatchRequest)(nil),         // 15: tutti.v1.SubmitBatchRequest
-	(*SubmitBatchResponse)(nil),        // 16: tutti.v1.SubmitBatchResponse
-	(*PlanRequest)(nil),                // 17: tutti.v1.PlanRequest
-	(*PlanResponse)(nil),               // 18: tutti.v1.PlanResponse
-	(*GetRequest)(nil),                 // 19: tutti.v1.GetRequest
-	(*GetResponse)(nil),                // 20: tutti.v1.GetResponse
-	(*ListRequest)(nil),                // 21: tutti.v1.ListRequest
-	(*ListResponse)(nil),               // 22: tutti.v1.ListResponse
-	(*DetailsRequest)(nil),             // 23: tutti.v1.DetailsRequest
-	(*DetailsResponse)(nil),            // 24: tutti.v1.DetailsResponse
-	(*Details)(nil),                    // 25: tutti.v1.Details
-	(*Paths)(nil),                      // 26: tutti.v1.Paths
-	(*CancelRequest)(nil),              // 27: tutti.v1.CancelRequest
-	(*CancelResponse)(nil),             // 28: tutti.v1.CancelResponse
-	(*UpdateRequest)(nil),              // 29: tutti.v1.UpdateRequest
-	(*UpdateResponse)(nil),             // 30: tutti.v1.UpdateResponse
-	(*HistoryRequest)(nil),             // 31: tutti.v1.HistoryRequest
-	(*HistoryResponse)(nil),            // 32: tutti.v1.HistoryResponse
-	(*NodesRequest)(nil),               // 33: tutti.v1.NodesRequest
-	(*NodesResponse)(nil),              // 34: tutti.v1.NodesResponse
-	(*NodeSet)(nil),                    // 35: tutti.v1.NodeSet
-	(*DrainRequest)(nil),               // 36: tutti.v1.DrainRequest
-	(*DrainResponse)(nil),              // 37: tutti.v1.DrainResponse
-	(*Window)(nil),                     // 38: tutti.v1.Window
-	(*MaintainRequest)(nil),            // 39: tutti.v1.MaintainRequest
-	(*MaintainResponse)(nil),           // 40: tutti.v1.MaintainResponse
-	(*StatusRequest)(nil),              // 41: tutti.v1.StatusRequest
-	(*StatusResponse)(nil),             // 42: tutti.v1.StatusResponse
-	(*NodeClass)(nil),                  // 43: tutti.v1.NodeClass
-	(*ShareRequest)(nil),               // 44: tutti.v1.ShareRequest
-	(*ShareResponse)(nil),              // 45: tutti.v1.ShareResponse
-	(*Standing)(nil),                   // 46: tutti.v1.Standing
-	(*SubmitBatchResponse_Result)(nil), // 47: tutti.v1.SubmitBatchResponse.Result
+	(*ResourceLimit)(nil),              // 8: tutti.v1.ResourceLimit
+	(*Silence)(nil),                    // 9: tutti.v1.Silence
+	(*Summary)(nil),                    // 10: tutti.v1.Summary
+	(*PieceUse)(nil),                   // 11: tutti.v1.PieceUse
+	(*Job)(nil),                        // 12: tutti.v1.Job
+	(*PieceRun)(nil),                   // 13: tutti.v1.PieceRun
+	(*Event)(nil),                      // 14: tutti.v1.Event
+	(*SubmitRequest)(nil),              // 15: tutti.v1.SubmitRequest
+	(*SubmitResponse)(nil),             // 16: tutti.v1.SubmitResponse
+	(*SubmitBatchRequest)(nil),         // 17: tutti.v1.SubmitBatchRequest
+	(*SubmitBatchResponse)(nil),        // 18: tutti.v1.SubmitBatchResponse
+	(*PlanRequest)(nil),                // 19: tutti.v1.PlanRequest
+	(*PlanResponse)(nil),               // 20: tutti.v1.PlanResponse
+	(*GetRequest)(nil),                 // 21: tutti.v1.GetRequest
+	(*GetResponse)(nil),                // 22: tutti.v1.GetResponse
+	(*ListRequest)(nil),                // 23: tutti.v1.ListRequest
+	(*ListResponse)(nil),               // 24: tutti.v1.ListResponse
+	(*DetailsRequest)(nil),             // 25: tutti.v1.DetailsRequest
+	(*DetailsResponse)(nil),            // 26: tutti.v1.DetailsResponse
+	(*Details)(nil),                    // 27: tutti.v1.Details
+	(*Paths)(nil),                      // 28: tutti.v1.Paths
+	(*CancelRequest)(nil),              // 29: tutti.v1.CancelRequest
+	(*CancelResponse)(nil),             // 30: tutti.v1.CancelResponse
+	(*UpdateRequest)(nil),              // 31: tutti.v1.UpdateRequest
+	(*UpdateResponse)(nil),             // 32: tutti.v1.UpdateResponse
+	(*HistoryRequest)(nil),             // 33: tutti.v1.HistoryRequest
+	(*HistoryResponse)(nil),            // 34: tutti.v1.HistoryResponse
+	(*NodesRequest)(nil),               // 35: tutti.v1.NodesRequest
+	(*NodesResponse)(nil),              // 36: tutti.v1.NodesResponse
+	(*NodeSet)(nil),                    // 37: tutti.v1.NodeSet
+	(*DrainRequest)(nil),               // 38: tutti.v1.DrainRequest
+	(*DrainResponse)(nil),              // 39: tutti.v1.DrainResponse
+	(*Window)(nil),                     // 40: tutti.v1.Window
+	(*MaintainRequest)(nil),            // 41: tutti.v1.MaintainRequest
+	(*MaintainResponse)(nil),           // 42: tutti.v1.MaintainResponse
+	(*StatusRequest)(nil),              // 43: tutti.v1.StatusRequest
+	(*StatusResponse)(nil),             // 44: tutti.v1.StatusResponse
+	(*NodeClass)(nil),                  // 45: tutti.v1.NodeClass
+	(*ShareRequest)(nil),               // 46: tutti.v1.ShareRequest
+	(*ShareResponse)(nil),              // 47: tutti.v1.ShareResponse
+	(*Standing)(nil),                   // 48: tutti.v1.Standing
+	(*SubmitBatchResponse_Result)(nil), // 49: tutti.v1.SubmitBatchResponse.Result
 }
 var file_tutti_v1_api_proto_depIdxs = []int32{
 	6,  // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
@@ -3746,71 +3964,73 @@ var file_tutti_v1_api_proto_depIdxs = []int32{
 	5,  // 2: tutti.v1.JobSpec.after:type_name -> tutti.v1.Dependency
 	2,  // 3: tutti.v1.Dependency.kind:type_name -> tutti.v1.Dependency.Kind
 	7,  // 4: tutti.v1.Piece.script:type_name -> tutti.v1.Script
-	0,  // 5: tutti.v1.Summary.state:type_name -> tutti.v1.State
-	1,  // 6: tutti.v1.Summary.cause:type_name -> tutti.v1.Cause
-	8,  // 7: tutti.v1.Summary.silence:type_name -> tutti.v1.Silence
-	6,  // 8: tutti.v1.Summary.piece:type_name -> tutti.v1.Piece
-	9,  // 9: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
-	3,  // 10: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
-	11, // 11: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
-	12, // 12: tutti.v1.Job.history:type_name -> tutti.v1.Event
-	3,  // 13: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
-	9,  // 14: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
-	3,  // 15: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
-	47, // 16: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
-	3,  // 17: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
-	1,  // 18: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
-	10, // 19: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
-	9,  // 20: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
-	25, // 21: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
-	6,  // 22: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
-	26, // 23: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
-	4,  // 24: tutti.v1.Details.array:type_name -> tutti.v1.Array
-	5,  // 25: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
-	9,  // 26: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
-	9,  // 27: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
-	9,  // 28: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
-	35, // 29: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
-	38, // 30: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
-	6,  // 31: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
-	38, // 32: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
-	43, // 33: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
-	6,  // 34: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
-	46, // 35: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
-	9,  // 36: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
-	13, // 37: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
-	15, // 38: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
-	17, // 39: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
-	19, // 40: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
-	21, // 41: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
-	23, // 42: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
-	27, // 43: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
-	41, // 44: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
-	44, // 45: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
-	29, // 46: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
-	31, // 47: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
-	33, // 48: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
-	36, // 49: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
-	39, // 50: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
-	14, // 51: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
-	16, // 52: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
-	18, // 53: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
-	20, // 54: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
-	22, // 55: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
-	24, // 56: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
-	28, // 57: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
-	42, // 58: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
-	45, // 59: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
-	30, // 60: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
-	32, // 61: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
-	34, // 62: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
-	37, // 63: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
-	40, // 64: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
-	51, // [51:65] is the sub-list for method output_type
-	37, // [37:51] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	8,  // 5: tutti.v1.Script.limits:type_name -> tutti.v1.ResourceLimit
+	0,  // 6: tutti.v1.Summary.state:type_name -> tutti.v1.State
+	1,  // 7: tutti.v1.Summary.cause:type_name -> tutti.v1.Cause
+	9,  // 8: tutti.v1.Summary.silence:type_name -> tutti.v1.Silence
+	6,  // 9: tutti.v1.Summary.piece:type_name -> tutti.v1.Piece
+	11, // 10: tutti.v1.Summary.uses:type_name -> tutti.v1.PieceUse
+	10, // 11: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
+	3,  // 12: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
+	13, // 13: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
+	14, // 14: tutti.v1.Job.history:type_name -> tutti.v1.Event
+	3,  // 15: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
+	10, // 16: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
+	3,  // 17: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
+	49, // 18: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
+	3,  // 19: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
+	1,  // 20: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
+	12, // 21: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
+	10, // 22: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
+	27, // 23: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
+	6,  // 24: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
+	28, // 25: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
+	4,  // 26: tutti.v1.Details.array:type_name -> tutti.v1.Array
+	5,  // 27: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
+	10, // 28: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
+	10, // 29: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
+	10, // 30: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
+	37, // 31: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
+	40, // 32: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
+	6,  // 33: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
+	40, // 34: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
+	45, // 35: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
+	6,  // 36: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
+	48, // 37: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
+	10, // 38: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
+	15, // 39: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
+	17, // 40: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
+	19, // 41: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
+	21, // 42: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
+	23, // 43: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
+	25, // 44: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
+	29, // 45: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
+	43, // 46: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
+	46, // 47: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
+	31, // 48: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
+	33, // 49: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
+	35, // 50: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
+	38, // 51: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
+	41, // 52: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
+	16, // 53: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
+	18, // 54: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
+	20, // 55: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
+	22, // 56: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
+	24, // 57: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
+	26, // 58: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
+	30, // 59: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
+	44, // 60: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
+	47, // 61: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
+	32, // 62: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
+	34, // 63: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
+	36, // 64: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
+	39, // 65: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
+	42, // 66: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
+	53, // [53:67] is the sub-list for method output_type
+	39, // [39:53] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_tutti_v1_api_proto_init() }
@@ -3819,15 +4039,16 @@ func file_tutti_v1_api_proto_init() {
 		return
 	}
 	file_tutti_v1_api_proto_msgTypes[0].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[8].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[26].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[4].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[10].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_v1_api_proto_rawDesc), len(file_tutti_v1_api_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   45,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

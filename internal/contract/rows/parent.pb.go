@@ -12,6 +12,7 @@ import (
 	reflect "reflect"
 	sync "sync"
 	tuttiv1 "tutti/api/tuttiv1"
+	wire "tutti/internal/contract/wire"
 	unsafe "unsafe"
 )
 
@@ -206,10 +207,12 @@ type ParentProgress struct {
 	// Acknowledged is the last revision that every child was seen to commit.
 	Acknowledged uint32 `protobuf:"varint,8,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	// Leads, rendezvous and ports are the contents of the attempt's one go.
-	Leads      []string                `protobuf:"bytes,9,rep,name=leads,proto3" json:"leads,omitempty"`
-	Rendezvous string                  `protobuf:"bytes,10,opt,name=rendezvous,proto3" json:"rendezvous,omitempty"`
-	Ports      []int32                 `protobuf:"varint,16,rep,packed,name=ports,proto3" json:"ports,omitempty"`
-	Culprit    *ParentProgress_Culprit `protobuf:"bytes,11,opt,name=culprit,proto3" json:"culprit,omitempty"`
+	Leads      []string `protobuf:"bytes,9,rep,name=leads,proto3" json:"leads,omitempty"`
+	Rendezvous string   `protobuf:"bytes,10,opt,name=rendezvous,proto3" json:"rendezvous,omitempty"`
+	Ports      []int32  `protobuf:"varint,16,rep,packed,name=ports,proto3" json:"ports,omitempty"`
+	// Groups are those of a hetjob's go, as last corrected.
+	Groups  []*wire.NodeList        `protobuf:"bytes,50,rep,name=groups,proto3" json:"groups,omitempty"`
+	Culprit *ParentProgress_Culprit `protobuf:"bytes,11,opt,name=culprit,proto3" json:"culprit,omitempty"`
 	// State, shown_start and reason are what clients are told.
 	State      tuttiv1.State    `protobuf:"varint,12,opt,name=state,proto3,enum=tutti.v1.State" json:"state,omitempty"`
 	ShownStart int64            `protobuf:"varint,13,opt,name=shown_start,json=shownStart,proto3" json:"shown_start,omitempty"`
@@ -220,6 +223,8 @@ type ParentProgress struct {
 	Priority *int32 `protobuf:"varint,21,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
 	// NodeSeconds is what earlier attempts used.
 	NodeSeconds float64 `protobuf:"fixed64,30,opt,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
+	// PieceSeconds is each piece's part of that. Rows of older versions lack some or all of it.
+	PieceSeconds []float64 `protobuf:"fixed64,51,rep,packed,name=piece_seconds,json=pieceSeconds,proto3" json:"piece_seconds,omitempty"`
 	// FalseStarts is as in the API. Rows that lack it count every earlier attempt as a run.
 	FalseStarts   uint32 `protobuf:"varint,31,opt,name=false_starts,json=falseStarts,proto3" json:"false_starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -333,6 +338,13 @@ func (x *ParentProgress) GetPorts() []int32 {
 	return nil
 }
 
+func (x *ParentProgress) GetGroups() []*wire.NodeList {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 func (x *ParentProgress) GetCulprit() *ParentProgress_Culprit {
 	if x != nil {
 		return x.Culprit
@@ -387,6 +399,13 @@ func (x *ParentProgress) GetNodeSeconds() float64 {
 		return x.NodeSeconds
 	}
 	return 0
+}
+
+func (x *ParentProgress) GetPieceSeconds() []float64 {
+	if x != nil {
+		return x.PieceSeconds
+	}
+	return nil
 }
 
 func (x *ParentProgress) GetFalseStarts() uint32 {
@@ -550,13 +569,13 @@ var File_tutti_rows_parent_proto protoreflect.FileDescriptor
 const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\n" +
 	"\x17tutti/rows/parent.proto\x12\n" +
-	"tutti.rows\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\"#\n" +
+	"tutti.rows\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x14tutti/wire/run.proto\"#\n" +
 	"\rParentCounter\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\"i\n" +
 	"\x10ParentSubmission\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1c\n" +
-	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\"\xde\x06\n" +
+	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\"\xb1\a\n" +
 	"\x0eParentProgress\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x126\n" +
@@ -571,7 +590,8 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"rendezvous\x18\n" +
 	" \x01(\tR\n" +
 	"rendezvous\x12\x14\n" +
-	"\x05ports\x18\x10 \x03(\x05R\x05ports\x12<\n" +
+	"\x05ports\x18\x10 \x03(\x05R\x05ports\x12,\n" +
+	"\x06groups\x182 \x03(\v2\x14.tutti.wire.NodeListR\x06groups\x12<\n" +
 	"\aculprit\x18\v \x01(\v2\".tutti.rows.ParentProgress.CulpritR\aculprit\x12%\n" +
 	"\x05state\x18\f \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x12\x1f\n" +
 	"\vshown_start\x18\r \x01(\x03R\n" +
@@ -580,7 +600,8 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\ahistory\x18\x0f \x03(\v2\x0f.tutti.v1.EventR\ahistory\x12*\n" +
 	"\x06ticket\x18\x14 \x01(\v2\x12.tutti.rows.TicketR\x06ticket\x12\x1f\n" +
 	"\bpriority\x18\x15 \x01(\x05H\x00R\bpriority\x88\x01\x01\x12!\n" +
-	"\fnode_seconds\x18\x1e \x01(\x01R\vnodeSeconds\x12!\n" +
+	"\fnode_seconds\x18\x1e \x01(\x01R\vnodeSeconds\x12#\n" +
+	"\rpiece_seconds\x183 \x03(\x01R\fpieceSeconds\x12!\n" +
 	"\ffalse_starts\x18\x1f \x01(\rR\vfalseStarts\x1aF\n" +
 	"\aCulprit\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12%\n" +
@@ -624,24 +645,26 @@ var file_tutti_rows_parent_proto_goTypes = []any{
 	(*ParentDying)(nil),            // 4: tutti.rows.ParentDying
 	(*ParentProgress_Culprit)(nil), // 5: tutti.rows.ParentProgress.Culprit
 	(*tuttiv1.JobSpec)(nil),        // 6: tutti.v1.JobSpec
-	(tuttiv1.State)(0),             // 7: tutti.v1.State
-	(*tuttiv1.Event)(nil),          // 8: tutti.v1.Event
-	(*Ticket)(nil),                 // 9: tutti.rows.Ticket
+	(*wire.NodeList)(nil),          // 7: tutti.wire.NodeList
+	(tuttiv1.State)(0),             // 8: tutti.v1.State
+	(*tuttiv1.Event)(nil),          // 9: tutti.v1.Event
+	(*Ticket)(nil),                 // 10: tutti.rows.Ticket
 }
 var file_tutti_rows_parent_proto_depIdxs = []int32{
-	6, // 0: tutti.rows.ParentSubmission.spec:type_name -> tutti.v1.JobSpec
-	0, // 1: tutti.rows.ParentProgress.stage:type_name -> tutti.rows.ParentProgress.Stage
-	5, // 2: tutti.rows.ParentProgress.culprit:type_name -> tutti.rows.ParentProgress.Culprit
-	7, // 3: tutti.rows.ParentProgress.state:type_name -> tutti.v1.State
-	8, // 4: tutti.rows.ParentProgress.history:type_name -> tutti.v1.Event
-	9, // 5: tutti.rows.ParentProgress.ticket:type_name -> tutti.rows.Ticket
-	9, // 6: tutti.rows.ParentDying.ticket:type_name -> tutti.rows.Ticket
-	7, // 7: tutti.rows.ParentProgress.Culprit.state:type_name -> tutti.v1.State
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	6,  // 0: tutti.rows.ParentSubmission.spec:type_name -> tutti.v1.JobSpec
+	0,  // 1: tutti.rows.ParentProgress.stage:type_name -> tutti.rows.ParentProgress.Stage
+	7,  // 2: tutti.rows.ParentProgress.groups:type_name -> tutti.wire.NodeList
+	5,  // 3: tutti.rows.ParentProgress.culprit:type_name -> tutti.rows.ParentProgress.Culprit
+	8,  // 4: tutti.rows.ParentProgress.state:type_name -> tutti.v1.State
+	9,  // 5: tutti.rows.ParentProgress.history:type_name -> tutti.v1.Event
+	10, // 6: tutti.rows.ParentProgress.ticket:type_name -> tutti.rows.Ticket
+	10, // 7: tutti.rows.ParentDying.ticket:type_name -> tutti.rows.Ticket
+	8,  // 8: tutti.rows.ParentProgress.Culprit.state:type_name -> tutti.v1.State
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_parent_proto_init() }

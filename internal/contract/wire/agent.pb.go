@@ -507,7 +507,9 @@ type Setting struct {
 	// Cpus has the count of each node, in the order of nodes.
 	Cpus []int32 `protobuf:"varint,5,rep,packed,name=cpus,proto3" json:"cpus,omitempty"`
 	// Host is where other programs reach the share's agent.
-	Host          string `protobuf:"bytes,6,opt,name=host,proto3" json:"host,omitempty"`
+	Host string `protobuf:"bytes,6,opt,name=host,proto3" json:"host,omitempty"`
+	// Gpus is how many the first node has.
+	Gpus          int32 `protobuf:"varint,50,opt,name=gpus,proto3" json:"gpus,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -584,6 +586,13 @@ func (x *Setting) GetHost() string {
 	return ""
 }
 
+func (x *Setting) GetGpus() int32 {
+	if x != nil {
+		return x.Gpus
+	}
+	return 0
+}
+
 // Door is where a share that stands by takes commands.
 type Door struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -658,7 +667,9 @@ type Roster struct {
 	Cpus []int32 `protobuf:"varint,3,rep,packed,name=cpus,proto3" json:"cpus,omitempty"`
 	Door []int32 `protobuf:"varint,4,rep,packed,name=door,proto3" json:"door,omitempty"`
 	// The first of the doors is empty, and stands for the script's own share.
-	Doors         []*Door `protobuf:"bytes,5,rep,name=doors,proto3" json:"doors,omitempty"`
+	Doors []*Door `protobuf:"bytes,5,rep,name=doors,proto3" json:"doors,omitempty"`
+	// Groups corrects those of the setting's meeting.
+	Groups        []*NodeList `protobuf:"bytes,50,rep,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -724,6 +735,13 @@ func (x *Roster) GetDoor() []int32 {
 func (x *Roster) GetDoors() []*Door {
 	if x != nil {
 		return x.Doors
+	}
+	return nil
+}
+
+func (x *Roster) GetGroups() []*NodeList {
+	if x != nil {
+		return x.Groups
 	}
 	return nil
 }
@@ -1072,7 +1090,9 @@ type ShareState struct {
 	// Error names the file for standard error, if it has its own.
 	Error string `protobuf:"bytes,14,opt,name=error,proto3" json:"error,omitempty"`
 	// Port is the one that was found when the share was armed, or zero.
-	Port          int32 `protobuf:"varint,15,opt,name=port,proto3" json:"port,omitempty"`
+	Port int32 `protobuf:"varint,15,opt,name=port,proto3" json:"port,omitempty"`
+	// Told is a digest of the node lists with which a script started, or zero.
+	Told          uint64 `protobuf:"fixed64,50,opt,name=told,proto3" json:"told,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1212,6 +1232,13 @@ func (x *ShareState) GetPort() int32 {
 	return 0
 }
 
+func (x *ShareState) GetTold() uint64 {
+	if x != nil {
+		return x.Told
+	}
+	return 0
+}
+
 var File_tutti_wire_agent_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_agent_proto_rawDesc = "" +
@@ -1250,24 +1277,26 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x04task\x18\x05 \x01(\v2\x10.tutti.wire.TaskR\x04task\x12*\n" +
 	"\x06window\x18\x06 \x01(\v2\x12.tutti.wire.WindowR\x06window\x12\x14\n" +
 	"\x05lease\x18\a \x01(\x03R\x05lease\x12-\n" +
-	"\asetting\x18\b \x01(\v2\x13.tutti.wire.SettingR\asetting\"\xa6\x01\n" +
+	"\asetting\x18\b \x01(\v2\x13.tutti.wire.SettingR\asetting\"\xba\x01\n" +
 	"\aSetting\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x03R\x05start\x12-\n" +
 	"\ameeting\x18\x04 \x01(\v2\x13.tutti.wire.MeetingR\ameeting\x12\x12\n" +
 	"\x04cpus\x18\x05 \x03(\x05R\x04cpus\x12\x12\n" +
-	"\x04host\x18\x06 \x01(\tR\x04host\"L\n" +
+	"\x04host\x18\x06 \x01(\tR\x04host\x12\x12\n" +
+	"\x04gpus\x182 \x01(\x05R\x04gpus\"L\n" +
 	"\x04Door\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
-	"\atrouble\x18\x03 \x01(\tR\atrouble\"\x84\x01\n" +
+	"\atrouble\x18\x03 \x01(\tR\atrouble\"\xb2\x01\n" +
 	"\x06Roster\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
 	"\x04cpus\x18\x03 \x03(\x05R\x04cpus\x12\x12\n" +
 	"\x04door\x18\x04 \x03(\x05R\x04door\x12&\n" +
-	"\x05doors\x18\x05 \x03(\v2\x10.tutti.wire.DoorR\x05doors\"9\n" +
+	"\x05doors\x18\x05 \x03(\v2\x10.tutti.wire.DoorR\x05doors\x12,\n" +
+	"\x06groups\x182 \x03(\v2\x14.tutti.wire.NodeListR\x06groups\"9\n" +
 	"\vExtendShare\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x03R\x05lease\"P\n" +
@@ -1285,7 +1314,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x06shares\x18\x05 \x03(\v2\x16.tutti.wire.ShareStateR\x06shares\"D\n" +
 	"\bGreeting\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
-	"\x06layout\x18\x02 \x01(\x06R\x06layout\"\xf9\x03\n" +
+	"\x06layout\x18\x02 \x01(\x06R\x06layout\"\x8d\x04\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -1303,7 +1332,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x06detail\x18\f \x01(\tR\x06detail\x12$\n" +
 	"\x04door\x18\r \x01(\v2\x10.tutti.wire.DoorR\x04door\x12\x14\n" +
 	"\x05error\x18\x0e \x01(\tR\x05error\x12\x12\n" +
-	"\x04port\x18\x0f \x01(\x05R\x04port\"U\n" +
+	"\x04port\x18\x0f \x01(\x05R\x04port\x12\x12\n" +
+	"\x04told\x182 \x01(\x06R\x04told\"U\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPHASE_WAITING\x10\x01\x12\x11\n" +
@@ -1342,7 +1372,8 @@ var file_tutti_wire_agent_proto_goTypes = []any{
 	(*ShareState)(nil),    // 14: tutti.wire.ShareState
 	(*Task)(nil),          // 15: tutti.wire.Task
 	(*Meeting)(nil),       // 16: tutti.wire.Meeting
-	(Outcome)(0),          // 17: tutti.wire.Outcome
+	(*NodeList)(nil),      // 17: tutti.wire.NodeList
+	(Outcome)(0),          // 18: tutti.wire.Outcome
 }
 var file_tutti_wire_agent_proto_depIdxs = []int32{
 	2,  // 0: tutti.wire.ToAgent.arm:type_name -> tutti.wire.ArmShare
@@ -1357,17 +1388,18 @@ var file_tutti_wire_agent_proto_depIdxs = []int32{
 	5,  // 9: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
 	16, // 10: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
 	6,  // 11: tutti.wire.Roster.doors:type_name -> tutti.wire.Door
-	17, // 12: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
-	13, // 13: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
-	14, // 14: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
-	0,  // 15: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
-	17, // 16: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
-	6,  // 17: tutti.wire.ShareState.door:type_name -> tutti.wire.Door
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	17, // 12: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
+	18, // 13: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
+	13, // 14: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
+	14, // 15: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
+	0,  // 16: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
+	18, // 17: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
+	6,  // 18: tutti.wire.ShareState.door:type_name -> tutti.wire.Door
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_agent_proto_init() }

@@ -1483,7 +1483,8 @@ func (x *Doubt) GetUntil() int64 {
 	return 0
 }
 
-// Go lets an armed attempt start at its T. Repeating it changes nothing.
+// Go lets an armed attempt start at its T. Repeating it changes nothing but the
+// meeting's groups.
 type Go struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`

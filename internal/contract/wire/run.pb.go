@@ -111,7 +111,9 @@ type Task struct {
 	// Sizes has the number of nodes of each piece of a workflow.
 	Sizes []int32 `protobuf:"varint,12,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
 	// FalseStarts is the job's, as in the API.
-	FalseStarts   uint32 `protobuf:"varint,13,opt,name=false_starts,json=falseStarts,proto3" json:"false_starts,omitempty"`
+	FalseStarts uint32 `protobuf:"varint,13,opt,name=false_starts,json=falseStarts,proto3" json:"false_starts,omitempty"`
+	// Gid is the script's, which its tasks need too.
+	Gid           *uint32 `protobuf:"varint,50,opt,name=gid,proto3,oneof" json:"gid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -237,6 +239,13 @@ func (x *Task) GetFalseStarts() uint32 {
 	return 0
 }
 
+func (x *Task) GetGid() uint32 {
+	if x != nil && x.Gid != nil {
+		return *x.Gid
+	}
+	return 0
+}
+
 // Meeting tells a workflow's pieces how to find each other.
 type Meeting struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -246,7 +255,9 @@ type Meeting struct {
 	Rendezvous string `protobuf:"bytes,2,opt,name=rendezvous,proto3" json:"rendezvous,omitempty"`
 	// Ports holds the port that was found free at each lead. Piece 0's is TUTTI_PORT, and a
 	// hetjob's other pieces take commands at theirs. One that is missing follows from the word.
-	Ports         []int32 `protobuf:"varint,3,rep,packed,name=ports,proto3" json:"ports,omitempty"`
+	Ports []int32 `protobuf:"varint,3,rep,packed,name=ports,proto3" json:"ports,omitempty"`
+	// Groups holds each piece's nodes, in a hetjob. It alone may change, after a swap.
+	Groups        []*NodeList `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -302,6 +313,68 @@ func (x *Meeting) GetPorts() []int32 {
 	return nil
 }
 
+func (x *Meeting) GetGroups() []*NodeList {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+// NodeList is a piece's nodes.
+type NodeList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Names is a host list.
+	Names string `protobuf:"bytes,1,opt,name=names,proto3" json:"names,omitempty"`
+	// Cpus has the count of each node, in the order of names.
+	Cpus          []int32 `protobuf:"varint,2,rep,packed,name=cpus,proto3" json:"cpus,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeList) Reset() {
+	*x = NodeList{}
+	mi := &file_tutti_wire_run_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeList) ProtoMessage() {}
+
+func (x *NodeList) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_run_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
+func (*NodeList) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_run_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *NodeList) GetNames() string {
+	if x != nil {
+		return x.Names
+	}
+	return ""
+}
+
+func (x *NodeList) GetCpus() []int32 {
+	if x != nil {
+		return x.Cpus
+	}
+	return nil
+}
+
 // RunStatus is what is known of one piece of one attempt.
 type RunStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -336,13 +409,17 @@ type RunStatus struct {
 	Partial bool `protobuf:"varint,32,opt,name=partial,proto3" json:"partial,omitempty"`
 	// ScriptUnstarted says that the script never started, whatever its other nodes did.
 	ScriptUnstarted bool `protobuf:"varint,33,opt,name=script_unstarted,json=scriptUnstarted,proto3" json:"script_unstarted,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Cpus has the count of each node of a hetjob's piece.
+	Cpus []int32 `protobuf:"varint,50,rep,packed,name=cpus,proto3" json:"cpus,omitempty"`
+	// Told is as in the state of the share with the script.
+	Told          uint64 `protobuf:"fixed64,51,opt,name=told,proto3" json:"told,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RunStatus) Reset() {
 	*x = RunStatus{}
-	mi := &file_tutti_wire_run_proto_msgTypes[2]
+	mi := &file_tutti_wire_run_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -354,7 +431,7 @@ func (x *RunStatus) String() string {
 func (*RunStatus) ProtoMessage() {}
 
 func (x *RunStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_run_proto_msgTypes[2]
+	mi := &file_tutti_wire_run_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -367,7 +444,7 @@ func (x *RunStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunStatus.ProtoReflect.Descriptor instead.
 func (*RunStatus) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_run_proto_rawDescGZIP(), []int{2}
+	return file_tutti_wire_run_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RunStatus) GetPiece() int32 {
@@ -489,12 +566,26 @@ func (x *RunStatus) GetScriptUnstarted() bool {
 	return false
 }
 
+func (x *RunStatus) GetCpus() []int32 {
+	if x != nil {
+		return x.Cpus
+	}
+	return nil
+}
+
+func (x *RunStatus) GetTold() uint64 {
+	if x != nil {
+		return x.Told
+	}
+	return 0
+}
+
 var File_tutti_wire_run_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14tutti/wire/run.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xf1\x02\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\"\x90\x03\n" +
 	"\x04Task\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x14\n" +
@@ -510,13 +601,19 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"arrayIndex\x12%\n" +
 	"\x05array\x18\v \x01(\v2\x0f.tutti.v1.ArrayR\x05array\x12\x14\n" +
 	"\x05sizes\x18\f \x03(\x05R\x05sizes\x12!\n" +
-	"\ffalse_starts\x18\r \x01(\rR\vfalseStarts\"U\n" +
+	"\ffalse_starts\x18\r \x01(\rR\vfalseStarts\x12\x15\n" +
+	"\x03gid\x182 \x01(\rH\x00R\x03gid\x88\x01\x01B\x06\n" +
+	"\x04_gid\"\x83\x01\n" +
 	"\aMeeting\x12\x14\n" +
 	"\x05leads\x18\x01 \x03(\tR\x05leads\x12\x1e\n" +
 	"\n" +
 	"rendezvous\x18\x02 \x01(\tR\n" +
 	"rendezvous\x12\x14\n" +
-	"\x05ports\x18\x03 \x03(\x05R\x05ports\"\xf0\x03\n" +
+	"\x05ports\x18\x03 \x03(\x05R\x05ports\x12,\n" +
+	"\x06groups\x18\x04 \x03(\v2\x14.tutti.wire.NodeListR\x06groups\"4\n" +
+	"\bNodeList\x12\x14\n" +
+	"\x05names\x18\x01 \x01(\tR\x05names\x12\x12\n" +
+	"\x04cpus\x18\x02 \x03(\x05R\x04cpus\"\x98\x04\n" +
 	"\tRunStatus\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
@@ -535,7 +632,9 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x06lasted\x18\x1e \x01(\x03R\x06lasted\x12&\n" +
 	"\fnode_seconds\x18\x1f \x01(\x01H\x00R\vnodeSeconds\x88\x01\x01\x12\x18\n" +
 	"\apartial\x18  \x01(\bR\apartial\x12)\n" +
-	"\x10script_unstarted\x18! \x01(\bR\x0fscriptUnstartedB\x0f\n" +
+	"\x10script_unstarted\x18! \x01(\bR\x0fscriptUnstarted\x12\x12\n" +
+	"\x04cpus\x182 \x03(\x05R\x04cpus\x12\x12\n" +
+	"\x04told\x183 \x01(\x06R\x04toldB\x0f\n" +
 	"\r_node_seconds*\xc6\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
@@ -560,24 +659,26 @@ func file_tutti_wire_run_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_run_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_run_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_tutti_wire_run_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_tutti_wire_run_proto_goTypes = []any{
 	(Outcome)(0),           // 0: tutti.wire.Outcome
 	(*Task)(nil),           // 1: tutti.wire.Task
 	(*Meeting)(nil),        // 2: tutti.wire.Meeting
-	(*RunStatus)(nil),      // 3: tutti.wire.RunStatus
-	(*tuttiv1.Script)(nil), // 4: tutti.v1.Script
-	(*tuttiv1.Array)(nil),  // 5: tutti.v1.Array
+	(*NodeList)(nil),       // 3: tutti.wire.NodeList
+	(*RunStatus)(nil),      // 4: tutti.wire.RunStatus
+	(*tuttiv1.Script)(nil), // 5: tutti.v1.Script
+	(*tuttiv1.Array)(nil),  // 6: tutti.v1.Array
 }
 var file_tutti_wire_run_proto_depIdxs = []int32{
-	4, // 0: tutti.wire.Task.script:type_name -> tutti.v1.Script
-	5, // 1: tutti.wire.Task.array:type_name -> tutti.v1.Array
-	0, // 2: tutti.wire.RunStatus.outcome:type_name -> tutti.wire.Outcome
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 0: tutti.wire.Task.script:type_name -> tutti.v1.Script
+	6, // 1: tutti.wire.Task.array:type_name -> tutti.v1.Array
+	3, // 2: tutti.wire.Meeting.groups:type_name -> tutti.wire.NodeList
+	0, // 3: tutti.wire.RunStatus.outcome:type_name -> tutti.wire.Outcome
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_run_proto_init() }
@@ -585,14 +686,15 @@ func file_tutti_wire_run_proto_init() {
 	if File_tutti_wire_run_proto != nil {
 		return
 	}
-	file_tutti_wire_run_proto_msgTypes[2].OneofWrappers = []any{}
+	file_tutti_wire_run_proto_msgTypes[0].OneofWrappers = []any{}
+	file_tutti_wire_run_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_run_proto_rawDesc), len(file_tutti_wire_run_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
