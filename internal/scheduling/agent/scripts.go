@@ -55,6 +55,7 @@ func (a *Agent) hear(news *wire.ShareState) {
 		return
 	}
 	s.state.Lease, s.state.Output, s.state.Error, s.state.Door = news.Lease, news.Output, news.Error, news.Door
+	s.state.Told = news.Told
 	if news.Ran && !s.state.Ran {
 		a.begin(s, core.Time(news.Started))
 	}

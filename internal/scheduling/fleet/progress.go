@@ -35,6 +35,9 @@ func (f *Fleet) hear(s *share, state *wire.ShareState) {
 		status := f.revise(r)
 		status.Output, status.Error = state.Output, state.Error
 	}
+	if state.Told != 0 && state.Told != r.Status.Told {
+		f.revise(r).Told = state.Told
+	}
 	switch state.Phase {
 	case wire.ShareState_PHASE_UNSPECIFIED:
 		f.heardArmed(s, state.Port)

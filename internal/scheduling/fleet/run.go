@@ -97,10 +97,17 @@ func (f *Fleet) Arm(id RunID, task *wire.Task, take []int32, start core.Time) (*
 	return r, nil
 }
 
-// Go lets an armed run start at its time, as soon as it is Ready.
+// Go lets an armed run start at its time, as soon as it is Ready. A repeat only corrects
+// the meeting's groups.
 func (f *Fleet) Go(id RunID, meeting *wire.Meeting) {
 	r := f.runs[id]
-	if r == nil || r.Going || r.decided() || r.row.Meeting != nil {
+	switch {
+	case r == nil || r.decided():
+		return
+	case r.row.Meeting != nil:
+		f.correctGroups(r, meeting.GetGroups())
+		return
+	case r.Going:
 		return
 	}
 	if r.row.Meeting = meeting; meeting == nil {

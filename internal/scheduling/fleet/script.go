@@ -15,7 +15,7 @@ func (f *Fleet) addScript(order *wire.StartShare, s *share) {
 	order.Setting = &wire.Setting{Host: f.cluster.Agents[s.agent.number-1].Host}
 	if !s.row.Lead {
 		task := r.row.Task
-		order.Task = &wire.Task{Piece: r.ID.Piece, User: task.User, Limit: task.Limit, Runtime: task.Runtime, FalseStarts: task.FalseStarts}
+		order.Task = &wire.Task{Piece: r.ID.Piece, User: task.User, Limit: task.Limit, Runtime: task.Runtime, FalseStarts: task.FalseStarts, Gid: task.Gid}
 		return
 	}
 	order.Task = proto.CloneOf(r.row.Task)
@@ -23,6 +23,18 @@ func (f *Fleet) addScript(order *wire.StartShare, s *share) {
 	setting := order.Setting
 	setting.Cluster, setting.Start, setting.Meeting = f.cluster.Name, r.row.Start, r.row.Meeting
 	setting.Nodes, setting.Cpus = r.Status.Nodes, f.cpus(r.nodes())
+	setting.Gpus = int32(f.cluster.Classes[f.cluster.Nodes[s.row.Nodes[0]].Class].GPUs)
+}
+
+// correctGroups passes on the nodes of a hetjob's pieces, if they have changed since go.
+func (f *Fleet) correctGroups(r *Run, groups []*wire.NodeList) {
+	if slices.EqualFunc(groups, r.row.Meeting.Groups, func(a, b *wire.NodeList) bool { return a.Names == b.Names }) {
+		return
+	}
+	r.row.Meeting = proto.CloneOf(r.row.Meeting)
+	r.row.Meeting.Groups = groups
+	f.save(r)
+	f.sendRoster(r)
 }
 
 // hearDoor notes that a share is running, and where it takes its script's commands.
@@ -39,11 +51,14 @@ func (f *Fleet) hearDoor(s *share, door *wire.Door) {
 // sendRoster tells the script of its nodes as they now are. It adds their doors once
 // all are running, after which none can be swapped.
 func (f *Fleet) sendRoster(r *Run) {
-	if r.script == nil || !r.Going || r.decided() || len(r.shares) < 2 {
+	if r.script == nil || !r.Going || r.decided() {
 		return
 	}
-	lead, nodes := r.lead, r.nodes()
-	roster := &wire.Roster{Share: lead.row.Id, Nodes: f.hostList(nodes), Cpus: f.cpus(nodes)}
+	lead, nodes, groups := r.lead, r.nodes(), r.row.Meeting.GetGroups()
+	if len(r.shares) < 2 && (groups == nil || lead.door != nil) {
+		return
+	}
+	roster := &wire.Roster{Share: lead.row.Id, Nodes: f.hostList(nodes), Cpus: f.cpus(nodes), Groups: groups}
 	if !slices.ContainsFunc(r.shares, func(s *share) bool { return s.door == nil }) {
 		places := map[*share]int32{lead: 0}
 		roster.Doors = []*wire.Door{{}}

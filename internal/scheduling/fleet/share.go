@@ -140,7 +140,11 @@ func (f *Fleet) name(r *Run, status *wire.RunStatus) {
 	if r.lead != nil {
 		status.Lead = f.cluster.Agents[r.lead.agent.number-1].Host
 	}
-	status.Nodes = f.hostList(r.nodes())
+	nodes := r.nodes()
+	status.Nodes = f.hostList(nodes)
+	if r.script.GetHetjob() {
+		status.Cpus = f.cpus(nodes)
+	}
 }
 
 // nodes lists the nodes of the run's shares, with the lead's first.

@@ -136,6 +136,8 @@ func checkPiece(piece *tuttiv1.Piece) error {
 		return fmt.Errorf("nodes must be at least 1, not %d", piece.GetNodes())
 	case piece.Cpus < 0 || piece.Memory < 0 || piece.Gpus < 0 || piece.Storage < 0:
 		return errors.New("cpus, memory, gpus and storage cannot be negative")
+	case piece.Tasks < 0 || piece.CpusPerTask < 0:
+		return errors.New("tasks and cpus_per_task cannot be negative")
 	case len(piece.Features) > MaxFeatures:
 		return fmt.Errorf("it names %d features, over the limit of %d", len(piece.Features), MaxFeatures)
 	case piece.Script != nil:
@@ -172,6 +174,8 @@ func checkScript(script *tuttiv1.Script) error {
 		checkText("the output file", script.Output, MaxPath),
 		checkText("the error file", script.Error, MaxPath),
 		checkText("the input file", script.Input, MaxPath),
+		checkText("the script's file", script.File, MaxPath),
+		checkUmaskAndLimits(script),
 	)
 }
 

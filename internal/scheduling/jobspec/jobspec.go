@@ -30,7 +30,7 @@ func Task(spec *tuttiv1.JobSpec, piece int) *wire.Task {
 	}
 	if task.Script != nil {
 		// The indices may be long, and only a script's environment shows them.
-		task.Array = spec.Array
+		task.Array, task.Gid = spec.Array, task.Script.Gid
 	}
 	if task.Script != nil && len(spec.Pieces) > 1 {
 		for _, p := range spec.Pieces {
@@ -63,7 +63,7 @@ func WithoutScript(piece *tuttiv1.Piece) *tuttiv1.Piece {
 
 // Paths returns a script's folder and files.
 func Paths(s *tuttiv1.Script) *tuttiv1.Paths {
-	return &tuttiv1.Paths{Dir: s.GetDir(), Output: s.GetOutput(), Error: s.GetError(), Input: s.GetInput()}
+	return &tuttiv1.Paths{Dir: s.GetDir(), Output: s.GetOutput(), Error: s.GetError(), Input: s.GetInput(), Patterns: s.GetPatterns(), File: s.GetFile()}
 }
 
 // MaySee reports whether a caller may see a job's scripts and their files.

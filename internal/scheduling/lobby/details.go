@@ -162,7 +162,7 @@ func (q *inquiry) response(ids []uint64) *tuttiv1.DetailsResponse {
 		}
 		for piece, run := range f.runs {
 			if given := f.Paths[piece]; run.GetOutput() != "" {
-				f.Paths[piece] = &tuttiv1.Paths{Dir: given.Dir, Output: run.Output, Error: run.Error, Input: given.Input}
+				f.Paths[piece] = &tuttiv1.Paths{Dir: given.Dir, Output: run.Output, Error: run.Error, Input: given.Input, File: given.File}
 			}
 		}
 		response.Jobs = append(response.Jobs, f.Details)

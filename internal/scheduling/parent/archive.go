@@ -41,14 +41,17 @@ func (p *Parent) finished(id uint64) *tuttiv1.Job {
 func finalSummary(job *tuttiv1.Job) *tuttiv1.Summary {
 	s := job.Summary
 	s.Account, s.Ended, s.ExitCode, s.Nodes = job.Spec.Account, job.Ended, job.ExitCode, nil
+	s.Uses = storedUses(job)
 	for piece, run := range job.Runs {
 		s.Nodes = append(s.Nodes, run.Nodes)
-		if run.NodeSeconds != nil {
-			s.NodeSeconds += *run.NodeSeconds
-		} else if run.Started != 0 {
+		used := run.GetNodeSeconds()
+		if run.NodeSeconds == nil && run.Started != 0 {
 			// The row is from a version that did not store the figure, or the run has yet to end.
-			s.NodeSeconds += float64(job.Spec.Pieces[piece].Nodes) * max(0, run.Ended-run.Started)
+			used = float64(job.Spec.Pieces[piece].Nodes) * max(0, run.Ended-run.Started)
 		}
+		s.NodeSeconds += used
+		s.Uses[piece].NodeSeconds += used
+		s.Uses[piece].Ended = run.Ended
 	}
 	return s
 }

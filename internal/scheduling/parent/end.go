@@ -46,7 +46,7 @@ func (p *Parent) restart(w *workflow, why string) {
 	}
 	w.row = &rows.ParentProgress{
 		Job: w.id, Attempt: w.row.Attempt + 1, FalseStarts: falseStarts, Reserved: 1,
-		History: w.row.History, NodeSeconds: w.used(), Ticket: w.row.Ticket, Priority: w.row.Priority,
+		History: w.row.History, NodeSeconds: w.used(), PieceSeconds: w.usedByPiece(), Ticket: w.row.Ticket, Priority: w.row.Priority,
 	}
 	w.phase, w.offered, w.rounds = due, 0, 0
 	// The pause keeps a child that ends every attempt from causing a busy loop.
@@ -160,7 +160,7 @@ func (p *Parent) finish(w *workflow, state tuttiv1.State, reason string, exitCod
 	job := w.job()
 	job.Ended, job.ExitCode = p.env.Now().Seconds(), exitCode
 	job.Summary = proto.CloneOf(job.Summary)
-	job.Summary.NodeSeconds = w.row.NodeSeconds
+	job.Summary.NodeSeconds, job.Summary.Uses = w.row.NodeSeconds, w.earlierUses()
 	archive.Put(p.env, w.id, job)
 	p.env.Delete(core.NumberKey(submissionTable, w.id))
 	p.env.Delete(core.NumberKey(progressTable, w.id))

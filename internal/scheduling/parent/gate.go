@@ -115,6 +115,7 @@ func (p *Parent) openGate(w *workflow) {
 	for _, run := range w.runs() {
 		w.row.Leads, w.row.Ports = append(w.row.Leads, run.GetLead()), append(w.row.Ports, run.GetPort())
 	}
+	p.nameGroups(w)
 	p.save(w)
 	p.sendGo(w)
 }
@@ -123,7 +124,7 @@ func (p *Parent) openGate(w *workflow) {
 // reach holds back no other, because it may have had its go already.
 func (p *Parent) sendGo(w *workflow) {
 	for _, pt := range w.parts {
-		if !pt.ready() || pt.sent != noOrder || !p.linkInStep(w, pt.link) {
+		if !w.takesGo(pt) || pt.sent != noOrder || !p.linkInStep(w, pt.link) {
 			continue
 		}
 		pt.sent = orderedGo
@@ -131,7 +132,7 @@ func (p *Parent) sendGo(w *workflow) {
 			Job:      w.id,
 			Attempt:  w.row.Attempt,
 			Revision: w.row.Revision,
-			Meeting:  &wire.Meeting{Leads: w.row.Leads, Rendezvous: w.row.Rendezvous, Ports: w.row.Ports},
+			Meeting:  &wire.Meeting{Leads: w.row.Leads, Rendezvous: w.row.Rendezvous, Ports: w.row.Ports, Groups: w.row.Groups},
 		}}})
 	}
 }

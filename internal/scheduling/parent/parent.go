@@ -215,8 +215,8 @@ func (p *Parent) step(w *workflow) {
 	case rows.ParentProgress_STAGE_STOPPING:
 		p.stepStopping(w)
 	}
-	// The children's reports tell of a lone piece, and tell a new leader the nodes.
-	if (w.summary.State != p.shownState(w) || slices.Contains(w.summary.Nodes, "")) && p.live[w.id] == w {
+	// The children's reports tell of a lone piece, of one that has ended, and tell a new leader the nodes.
+	if (w.summary.State != p.shownState(w) || slices.Contains(w.summary.Nodes, "") || !w.showsEnds()) && p.live[w.id] == w {
 		p.show(w, core.Time(w.row.ShownStart), w.summary.Reason)
 	}
 	if !w.phase.inRound() {

@@ -14,6 +14,7 @@ import (
 // can end it. Silence ends nothing here: the leases see to a lost partner.
 func (p *Parent) stepRunning(w *workflow) {
 	runs := w.runs()
+	p.correctGroups(w, runs)
 	if w.row.Stage == rows.ParentProgress_STAGE_GO && !slices.ContainsFunc(runs, notStarted) {
 		w.row.Stage = rows.ParentProgress_STAGE_STARTED
 		p.markStarted(w, runs)

@@ -39,6 +39,10 @@ func (v verdict) state() tuttiv1.State {
 // failed first is not rerun because its partner's lease ran out later.
 func (p *Parent) judge(w *workflow) (first verdict, bad bool) {
 	runs := w.runs()
+	if piece := w.misinformed(runs); piece >= 0 {
+		// However its script ends, that says nothing of the job.
+		return verdict{piece: piece, run: runs[piece], outcome: wire.Outcome_OUTCOME_NODE_FAILURE}, true
+	}
 	for _, pt := range w.parts {
 		for _, piece := range pt.pieces {
 			if v := w.verdictOn(piece, runs[piece], pt.ended()); p.atFault(w, runs, v) && (!bad || v.at < first.at) {
@@ -100,7 +104,9 @@ func (w *workflow) describe(v verdict) string {
 	case wire.Outcome_OUTCOME_CANCELLED:
 		what = "was cancelled"
 	case wire.Outcome_OUTCOME_NODE_FAILURE:
-		what = "lost a node"
+		if what = "lost a node"; v.piece == w.misinformed(w.runs()) {
+			what = "was told of a node that was then replaced"
+		}
 	case wire.Outcome_OUTCOME_KILLED_ALONE:
 		what = "lost touch with its partners"
 	default:

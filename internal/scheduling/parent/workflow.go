@@ -150,6 +150,7 @@ func (p *Parent) show(w *workflow, start core.Time, reason string) {
 	p.listing = nil
 	s := jobspec.Summarize(w.id, w.spec, w.submitted.Seconds())
 	s.State, s.Start, s.Reason = p.shownState(w), start.Seconds(), reason
+	s.Uses = w.ends()
 	p.counts[s.State]++
 	switch {
 	case s.State == tuttiv1.State_STATE_RUNNING:
