@@ -23,6 +23,71 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Phase is how far the attempt has come.
+type ChildHold_Phase int32
+
+const (
+	// Its nodes are counted in the plan, and not yet named.
+	ChildHold_PHASE_BOOKED ChildHold_Phase = 0
+	// Its pieces have named nodes.
+	ChildHold_PHASE_ARMED ChildHold_Phase = 1
+	// Go has come.
+	ChildHold_PHASE_GOING ChildHold_Phase = 2
+	// It had go, and the hold has turned into runs.
+	ChildHold_PHASE_SPENT ChildHold_Phase = 3
+	// It was given up before go, and its nodes may not be free yet.
+	ChildHold_PHASE_ABANDONED ChildHold_Phase = 4
+	// Nothing of it runs here, or ever will.
+	ChildHold_PHASE_ENDED ChildHold_Phase = 5
+)
+
+// Enum value maps for ChildHold_Phase.
+var (
+	ChildHold_Phase_name = map[int32]string{
+		0: "PHASE_BOOKED",
+		1: "PHASE_ARMED",
+		2: "PHASE_GOING",
+		3: "PHASE_SPENT",
+		4: "PHASE_ABANDONED",
+		5: "PHASE_ENDED",
+	}
+	ChildHold_Phase_value = map[string]int32{
+		"PHASE_BOOKED":    0,
+		"PHASE_ARMED":     1,
+		"PHASE_GOING":     2,
+		"PHASE_SPENT":     3,
+		"PHASE_ABANDONED": 4,
+		"PHASE_ENDED":     5,
+	}
+)
+
+func (x ChildHold_Phase) Enum() *ChildHold_Phase {
+	p := new(ChildHold_Phase)
+	*p = x
+	return p
+}
+
+func (x ChildHold_Phase) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ChildHold_Phase) Descriptor() protoreflect.EnumDescriptor {
+	return file_tutti_rows_child_proto_enumTypes[0].Descriptor()
+}
+
+func (ChildHold_Phase) Type() protoreflect.EnumType {
+	return &file_tutti_rows_child_proto_enumTypes[0]
+}
+
+func (x ChildHold_Phase) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ChildHold_Phase.Descriptor instead.
+func (ChildHold_Phase) EnumDescriptor() ([]byte, []int) {
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{3, 0}
+}
+
 // ChildState is a child's single row of counters.
 type ChildState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -317,13 +382,13 @@ type ChildHold struct {
 	Tasks     []*wire.Task           `protobuf:"bytes,3,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	Committed *ChildHold_Booking     `protobuf:"bytes,4,opt,name=committed,proto3" json:"committed,omitempty"`
 	Tentative *ChildHold_Booking     `protobuf:"bytes,5,opt,name=tentative,proto3" json:"tentative,omitempty"`
-	// Armed is set once the pieces have named nodes, and going once go has come.
-	Armed bool `protobuf:"varint,6,opt,name=armed,proto3" json:"armed,omitempty"`
-	Going bool `protobuf:"varint,7,opt,name=going,proto3" json:"going,omitempty"`
-	// Released is set once the hold has been given up or has turned into runs.
-	Released      bool   `protobuf:"varint,8,opt,name=released,proto3" json:"released,omitempty"`
-	Ended         bool   `protobuf:"varint,9,opt,name=ended,proto3" json:"ended,omitempty"`
-	Reason        string `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Formats 1 to 3 have these flags in place of a phase.
+	OldArmed      bool            `protobuf:"varint,6,opt,name=old_armed,json=oldArmed,proto3" json:"old_armed,omitempty"`
+	OldGoing      bool            `protobuf:"varint,7,opt,name=old_going,json=oldGoing,proto3" json:"old_going,omitempty"`
+	OldReleased   bool            `protobuf:"varint,8,opt,name=old_released,json=oldReleased,proto3" json:"old_released,omitempty"`
+	OldEnded      bool            `protobuf:"varint,9,opt,name=old_ended,json=oldEnded,proto3" json:"old_ended,omitempty"`
+	Reason        string          `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
+	Phase         ChildHold_Phase `protobuf:"varint,11,opt,name=phase,proto3,enum=tutti.rows.ChildHold_Phase" json:"phase,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -393,30 +458,30 @@ func (x *ChildHold) GetTentative() *ChildHold_Booking {
 	return nil
 }
 
-func (x *ChildHold) GetArmed() bool {
+func (x *ChildHold) GetOldArmed() bool {
 	if x != nil {
-		return x.Armed
+		return x.OldArmed
 	}
 	return false
 }
 
-func (x *ChildHold) GetGoing() bool {
+func (x *ChildHold) GetOldGoing() bool {
 	if x != nil {
-		return x.Going
+		return x.OldGoing
 	}
 	return false
 }
 
-func (x *ChildHold) GetReleased() bool {
+func (x *ChildHold) GetOldReleased() bool {
 	if x != nil {
-		return x.Released
+		return x.OldReleased
 	}
 	return false
 }
 
-func (x *ChildHold) GetEnded() bool {
+func (x *ChildHold) GetOldEnded() bool {
 	if x != nil {
-		return x.Ended
+		return x.OldEnded
 	}
 	return false
 }
@@ -426,6 +491,13 @@ func (x *ChildHold) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *ChildHold) GetPhase() ChildHold_Phase {
+	if x != nil {
+		return x.Phase
+	}
+	return ChildHold_PHASE_BOOKED
 }
 
 // Booking is nodes of each lot, held for a start. A lot is a class, unless a
@@ -531,24 +603,32 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12!\n" +
 	"\fnode_seconds\x18\x03 \x01(\x01R\vnodeSeconds\x12\x0e\n" +
-	"\x02at\x18\x04 \x01(\x03R\x02at\"\xcc\x03\n" +
+	"\x02at\x18\x04 \x01(\x03R\x02at\"\x8f\x05\n" +
 	"\tChildHold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12&\n" +
 	"\x05tasks\x18\x03 \x03(\v2\x10.tutti.wire.TaskR\x05tasks\x12;\n" +
 	"\tcommitted\x18\x04 \x01(\v2\x1d.tutti.rows.ChildHold.BookingR\tcommitted\x12;\n" +
-	"\ttentative\x18\x05 \x01(\v2\x1d.tutti.rows.ChildHold.BookingR\ttentative\x12\x14\n" +
-	"\x05armed\x18\x06 \x01(\bR\x05armed\x12\x14\n" +
-	"\x05going\x18\a \x01(\bR\x05going\x12\x1a\n" +
-	"\breleased\x18\b \x01(\bR\breleased\x12\x14\n" +
-	"\x05ended\x18\t \x01(\bR\x05ended\x12\x16\n" +
+	"\ttentative\x18\x05 \x01(\v2\x1d.tutti.rows.ChildHold.BookingR\ttentative\x12\x1b\n" +
+	"\told_armed\x18\x06 \x01(\bR\boldArmed\x12\x1b\n" +
+	"\told_going\x18\a \x01(\bR\boldGoing\x12!\n" +
+	"\fold_released\x18\b \x01(\bR\voldReleased\x12\x1b\n" +
+	"\told_ended\x18\t \x01(\bR\boldEnded\x12\x16\n" +
 	"\x06reason\x18\n" +
-	" \x01(\tR\x06reason\x1ag\n" +
+	" \x01(\tR\x06reason\x121\n" +
+	"\x05phase\x18\v \x01(\x0e2\x1b.tutti.rows.ChildHold.PhaseR\x05phase\x1ag\n" +
 	"\aBooking\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x12\n" +
 	"\x04take\x18\x03 \x03(\x05R\x04take\x12\x16\n" +
-	"\x06placed\x18\x04 \x01(\x03R\x06placedB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
+	"\x06placed\x18\x04 \x01(\x03R\x06placed\"r\n" +
+	"\x05Phase\x12\x10\n" +
+	"\fPHASE_BOOKED\x10\x00\x12\x0f\n" +
+	"\vPHASE_ARMED\x10\x01\x12\x0f\n" +
+	"\vPHASE_GOING\x10\x02\x12\x0f\n" +
+	"\vPHASE_SPENT\x10\x03\x12\x13\n" +
+	"\x0fPHASE_ABANDONED\x10\x04\x12\x0f\n" +
+	"\vPHASE_ENDED\x10\x05B\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
 
 var (
 	file_tutti_rows_child_proto_rawDescOnce sync.Once
@@ -562,36 +642,39 @@ func file_tutti_rows_child_proto_rawDescGZIP() []byte {
 	return file_tutti_rows_child_proto_rawDescData
 }
 
+var file_tutti_rows_child_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_tutti_rows_child_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_tutti_rows_child_proto_goTypes = []any{
-	(*ChildState)(nil),        // 0: tutti.rows.ChildState
-	(*ChildJob)(nil),          // 1: tutti.rows.ChildJob
-	(*ChildUsage)(nil),        // 2: tutti.rows.ChildUsage
-	(*ChildHold)(nil),         // 3: tutti.rows.ChildHold
-	(*ChildHold_Booking)(nil), // 4: tutti.rows.ChildHold.Booking
-	(*tuttiv1.JobSpec)(nil),   // 5: tutti.v1.JobSpec
-	(tuttiv1.State)(0),        // 6: tutti.v1.State
-	(*wire.RunStatus)(nil),    // 7: tutti.wire.RunStatus
-	(*tuttiv1.Event)(nil),     // 8: tutti.v1.Event
-	(*Ticket)(nil),            // 9: tutti.rows.Ticket
-	(*wire.Part)(nil),         // 10: tutti.wire.Part
-	(*wire.Task)(nil),         // 11: tutti.wire.Task
+	(ChildHold_Phase)(0),      // 0: tutti.rows.ChildHold.Phase
+	(*ChildState)(nil),        // 1: tutti.rows.ChildState
+	(*ChildJob)(nil),          // 2: tutti.rows.ChildJob
+	(*ChildUsage)(nil),        // 3: tutti.rows.ChildUsage
+	(*ChildHold)(nil),         // 4: tutti.rows.ChildHold
+	(*ChildHold_Booking)(nil), // 5: tutti.rows.ChildHold.Booking
+	(*tuttiv1.JobSpec)(nil),   // 6: tutti.v1.JobSpec
+	(tuttiv1.State)(0),        // 7: tutti.v1.State
+	(*wire.RunStatus)(nil),    // 8: tutti.wire.RunStatus
+	(*tuttiv1.Event)(nil),     // 9: tutti.v1.Event
+	(*Ticket)(nil),            // 10: tutti.rows.Ticket
+	(*wire.Part)(nil),         // 11: tutti.wire.Part
+	(*wire.Task)(nil),         // 12: tutti.wire.Task
 }
 var file_tutti_rows_child_proto_depIdxs = []int32{
-	5,  // 0: tutti.rows.ChildJob.spec:type_name -> tutti.v1.JobSpec
-	6,  // 1: tutti.rows.ChildJob.state:type_name -> tutti.v1.State
-	7,  // 2: tutti.rows.ChildJob.run:type_name -> tutti.wire.RunStatus
-	8,  // 3: tutti.rows.ChildJob.history:type_name -> tutti.v1.Event
-	9,  // 4: tutti.rows.ChildJob.ticket:type_name -> tutti.rows.Ticket
-	10, // 5: tutti.rows.ChildHold.part:type_name -> tutti.wire.Part
-	11, // 6: tutti.rows.ChildHold.tasks:type_name -> tutti.wire.Task
-	4,  // 7: tutti.rows.ChildHold.committed:type_name -> tutti.rows.ChildHold.Booking
-	4,  // 8: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Booking
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	6,  // 0: tutti.rows.ChildJob.spec:type_name -> tutti.v1.JobSpec
+	7,  // 1: tutti.rows.ChildJob.state:type_name -> tutti.v1.State
+	8,  // 2: tutti.rows.ChildJob.run:type_name -> tutti.wire.RunStatus
+	9,  // 3: tutti.rows.ChildJob.history:type_name -> tutti.v1.Event
+	10, // 4: tutti.rows.ChildJob.ticket:type_name -> tutti.rows.Ticket
+	11, // 5: tutti.rows.ChildHold.part:type_name -> tutti.wire.Part
+	12, // 6: tutti.rows.ChildHold.tasks:type_name -> tutti.wire.Task
+	5,  // 7: tutti.rows.ChildHold.committed:type_name -> tutti.rows.ChildHold.Booking
+	5,  // 8: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Booking
+	0,  // 9: tutti.rows.ChildHold.phase:type_name -> tutti.rows.ChildHold.Phase
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_child_proto_init() }
@@ -605,13 +688,14 @@ func file_tutti_rows_child_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_child_proto_rawDesc), len(file_tutti_rows_child_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_tutti_rows_child_proto_goTypes,
 		DependencyIndexes: file_tutti_rows_child_proto_depIdxs,
+		EnumInfos:         file_tutti_rows_child_proto_enumTypes,
 		MessageInfos:      file_tutti_rows_child_proto_msgTypes,
 	}.Build()
 	File_tutti_rows_child_proto = out.File

@@ -9,6 +9,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/site"
 	"tutti/internal/scheduling/plan"
+	"tutti/internal/scheduling/planner"
 )
 
 // A cluster has at most maxWindows, one for each bit of a mask. Each lot slows every
@@ -44,7 +45,7 @@ type calendar struct {
 	lots  plan.Lots
 	count int
 	// closed has a span for each window, which takes all of each of its lots.
-	closed []span
+	closed []planner.Span
 	// doubtful closes the windows' nodes at all times, since the time is not known.
 	doubtful bool
 }
@@ -89,9 +90,9 @@ func newCalendar(cluster *site.Cluster, windows []window, doubtful bool) *calend
 		for _, node := range w.nodes {
 			take[cal.lotOf[node]]++
 		}
-		closed := span{from: w.from(), until: w.until(), take: take}
+		closed := planner.Span{From: w.from(), Until: w.until(), Take: take}
 		if doubtful {
-			closed.from, closed.until = 0, plan.Never
+			closed.From, closed.Until = 0, plan.Never
 		}
 		cal.closed = append(cal.closed, closed)
 	}
@@ -122,7 +123,7 @@ const doubtReason = "nodes with maintenance booked take no jobs until the parent
 // reasonToWaitUntil explains a start at the end of a window, and is empty for any other.
 func (cal *calendar) reasonToWaitUntil(start int64) string {
 	for i, closed := range cal.closed {
-		if closed.until == start {
+		if closed.Until == start {
 			return "maintenance " + cal.windows[i].Name + ": " + nodesBusy
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/fleet"
+	"tutti/internal/scheduling/planner"
 )
 
 // A launch copies its script to the log and to an agent, and one short command can
@@ -43,41 +44,37 @@ func (d *dispatcher) inFlight(now core.Time) (bytes int) {
 	return bytes
 }
 
-// A launch is a start with its task, and that task's size if it has a script.
-type launch struct {
-	start
-	task  *wire.Task
-	bytes int
-}
-
-// prepare returns as many of the starts as may be launched now.
-func (c *Child) prepare(starts []start, now core.Time) []launch {
-	ready, bytes := make([]launch, 0, len(starts)), c.dispatcher.inFlight(now)
-	for _, s := range starts {
+// dispatch launches as many of the starts as may go now, and returns the rest.
+func (c *Child) dispatch(starts []planner.Start) (left []planner.Start) {
+	now := c.env.Now()
+	bytes := c.dispatcher.inFlight(now)
+	for i, s := range starts {
 		if bytes >= scriptsInFlight {
-			c.after(&c.dispatcher.timer, dispatchPause, c.replan)
-			break
+			c.after(&c.dispatcher.timer, dispatchPause, c.planner.Replan)
+			return append(left, starts[i:]...)
 		}
-		row := s.job.row
-		l := launch{start: s, task: c.lobby.Task(row.Spec, row.Ticket, 0)}
-		l.task.FalseStarts = row.FalseStarts
-		if l.task.Script = cmp.Or(l.task.Script, c.script(row)); l.task.Script != nil {
-			l.bytes = proto.Size(l.task)
+		j := c.jobs.get(s.Entry.ID)
+		task, size := c.taskOf(j)
+		run, err := c.fleet.Launch(j.runID(), task, s.Take)
+		if err != nil {
+			left = append(left, s)
+			continue
 		}
-		ready, bytes = append(ready, l), bytes+l.bytes
+		if size > 0 {
+			c.dispatcher.sent = append(c.dispatcher.sent, sentScript{run, size, now.Add(core.StartDeadline)})
+			bytes += size
+		}
+		c.markRunning(j, run, now)
 	}
-	return ready
+	return left
 }
 
-// launch gives nodes to a job that a pass has started.
-func (c *Child) launch(l launch, now core.Time) {
-	run, err := c.fleet.Launch(l.job.runID(), l.task, l.take)
-	if err != nil {
-		c.offer(&l.job.entry)
-		return
+// taskOf returns what a job's agents need, and its size if it has a script.
+func (c *Child) taskOf(j *job) (task *wire.Task, size int) {
+	task = c.lobby.Task(j.row.Spec, j.row.Ticket, 0)
+	task.FalseStarts, task.Script = j.row.FalseStarts, cmp.Or(task.Script, c.script(j.row))
+	if task.Script == nil {
+		return task, 0
 	}
-	if l.bytes > 0 {
-		c.dispatcher.sent = append(c.dispatcher.sent, sentScript{run, l.bytes, now.Add(core.StartDeadline)})
-	}
-	c.markRunning(l.job, run, now)
+	return task, proto.Size(task)
 }

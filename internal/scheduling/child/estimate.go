@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/scheduling/planner"
 )
 
 const (
@@ -31,11 +32,11 @@ type estimate struct {
 
 // withEstimates calls use with an outlook for queued entries: at once if a recent
 // forecast or a few rough estimates will do, and otherwise in a later batch.
-func (c *Child) withEstimates(entries []*entry, use func(outlook)) {
+func (c *Child) withEstimates(entries []*planner.Entry, use func(outlook)) {
 	o := outlook{now: c.env.Now(), forecast: c.usableForecast(), rough: map[uint64]estimate{}}
 	for _, e := range entries {
 		// Only a new entry, a requeued one or one from the lobby can be missing from a forecast.
-		if o.forecast != nil && e.Submitted < o.forecast.at && e.job != nil && e.job.row.Attempt == 1 && e.job.row.Ticket == nil {
+		if j := c.jobs.get(e.ID); o.forecast != nil && e.Submitted < o.forecast.at && j != nil && j.row.Attempt == 1 && j.row.Ticket == nil {
 			continue
 		}
 		if o.forecast.has(e) {
@@ -57,12 +58,12 @@ func (c *Child) withEstimates(entries []*entry, use func(outlook)) {
 
 // estimateExactly plans, in the background, as far as an entry that is queued
 // only for the moment.
-func (c *Child) estimateExactly(e *entry, use func(start core.Time, reason string)) {
+func (c *Child) estimateExactly(e *planner.Entry, use func(start core.Time, reason string)) {
 	now := c.env.Now()
 	o, planTo := outlook{now: now, forecast: c.newForecast(now)}, c.snapshot(int64(now))
 	c.env.Background(func() { o.forecast.slots = planTo(e) }, func() {
 		start, reason := o.of(e)
-		if start == now && e.job != nil {
+		if start == now && !e.IsPart() {
 			reason = "there is room now"
 		}
 		use(start, reason)
@@ -70,16 +71,16 @@ func (c *Child) estimateExactly(e *entry, use func(start core.Time, reason strin
 }
 
 // of returns an entry's estimated start, or zero, and why it waits.
-func (o outlook) of(e *entry) (core.Time, string) {
+func (o outlook) of(e *planner.Entry) (core.Time, string) {
 	start, reason := o.spanOf(e)
-	if e.part != nil && start != 0 {
-		start = core.Time(e.part.startFor(int64(start), int64(o.now)))
+	if start != 0 {
+		start = core.Time(e.StartFor(int64(start), int64(o.now)))
 	}
 	return start, reason
 }
 
 // spanOf is like of, but gives the time from which the entry would take nodes.
-func (o outlook) spanOf(e *entry) (core.Time, string) {
+func (o outlook) spanOf(e *planner.Entry) (core.Time, string) {
 	if rough, ok := o.rough[e.ID]; ok {
 		return rough.start, rough.reason
 	}
@@ -87,28 +88,28 @@ func (o outlook) spanOf(e *entry) (core.Time, string) {
 		return 0, "queued"
 	}
 	s, ok := o.forecast.slots[e.ID]
-	start := max(o.now, core.Time(s.start))
-	switch closed := o.forecast.calendar.reasonToWaitUntil(s.start); {
+	start := max(o.now, core.Time(s.Start))
+	switch closed := o.forecast.calendar.reasonToWaitUntil(s.Start); {
 	case !ok:
 		return o.now, "starting"
-	case s.start == noRoom && o.forecast.calendar.doubtful:
+	case s.Start == planner.NoRoom && o.forecast.calendar.doubtful:
 		return 0, doubtReason
-	case s.start == noRoom && e.possible(o.forecast.capacity):
+	case s.Start == planner.NoRoom && e.Possible(o.forecast.capacity):
 		return 0, "over a century of work ranks ahead of it"
-	case s.start == noRoom:
+	case s.Start == planner.NoRoom:
 		return 0, nodesDownReason(e, o.forecast.drained)
-	case s.start == e.notBefore:
+	case s.Start == e.NotBefore:
 		return start, beginReason
-	case e.part != nil && start == o.now:
+	case e.IsPart() && start == o.now:
 		return start, "its turn has come"
 	case closed != "":
 		return start, closed
-	case s.ahead == 0:
+	case s.Ahead == 0:
 		return start, "first in line, and " + nodesBusy
-	case s.ahead == 1:
+	case s.Ahead == 1:
 		return start, "1 job ranks ahead of it"
 	}
-	return start, strconv.Itoa(int(s.ahead)) + " jobs rank ahead of it"
+	return start, strconv.Itoa(int(s.Ahead)) + " jobs rank ahead of it"
 }
 
 const (
@@ -117,38 +118,38 @@ const (
 	nodesDown   = "too many nodes are down"
 )
 
-func nodesDownReason(e *entry, drained bool) string {
+func nodesDownReason(e *planner.Entry, drained bool) string {
 	if drained {
-		return fmt.Sprintf("%s or drained to find %d", nodesDown, e.nodes)
+		return fmt.Sprintf("%s or drained to find %d", nodesDown, e.Nodes)
 	}
-	return fmt.Sprintf("%s to find %d", nodesDown, e.nodes)
+	return fmt.Sprintf("%s to find %d", nodesDown, e.Nodes)
 }
 
 // roughEstimate takes the cluster to work through everything that ranks ahead of
 // a queued entry with no node idle. It costs microseconds however long the queue.
-func (c *Child) roughEstimate(e *entry) (core.Time, string) {
+func (c *Child) roughEstimate(e *planner.Entry) (core.Time, string) {
 	// A listing may ask some batches after it saw the entry in the queue.
 	if !e.Queued() {
 		return 0, "queued"
 	}
-	if !e.possible(c.lots.ByClass(c.capacity)) {
+	if !e.Possible(c.lots.ByClass(c.planner.Capacity())) {
 		return 0, nodesDownReason(e, c.fleet.AnyDrained())
 	}
 	now, ahead := c.env.Now(), e.WorkAhead()
-	wait := (ahead + c.occupancy.workLeft(now)) / float64(total(c.capacity))
-	start := now.Add(core.DurationOf(min(wait, planningLimit.Seconds())))
+	wait := (ahead + c.occupancy.workLeft(now)) / float64(planner.Total(c.planner.Capacity()))
+	start := now.Add(core.DurationOf(min(wait, planner.PlanningLimit.Seconds())))
 	closed := ""
 	if len(c.windows) > 0 {
 		// Starts that are over a century away stay as they are.
-		if at, ok := c.running.Earliest(e.needs, max(int64(start), e.notBefore), int64(now.Add(planningLimit)), e.length); ok && at > e.notBefore {
+		if at, ok := c.planner.AfterRuns(e, int64(start), int64(now)); ok && at > e.NotBefore {
 			start, closed = core.Time(at), c.reasonToWaitUntil(at)
 		}
 	}
 	switch {
 	case closed != "":
 		return start, closed
-	case core.Time(e.notBefore) > min(start, now.Add(c.site.Policy.Horizon)):
-		return max(start, core.Time(e.notBefore)), beginReason
+	case core.Time(e.NotBefore) > min(start, now.Add(c.site.Policy.Horizon)):
+		return max(start, core.Time(e.NotBefore)), beginReason
 	case ahead == 0:
 		return start, nodesBusy
 	}

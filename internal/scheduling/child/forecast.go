@@ -6,8 +6,7 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/timers"
-	"tutti/internal/scheduling/fairshare"
-	"tutti/internal/scheduling/plan"
+	"tutti/internal/scheduling/planner"
 )
 
 const (
@@ -30,20 +29,14 @@ type forecast struct {
 	capacity []int32
 	drained  bool
 	calendar *calendar
-	slots    map[uint64]slot
+	slots    map[uint64]planner.Slot
 }
 
-func (f *forecast) has(e *entry) (ok bool) {
+func (f *forecast) has(e *planner.Entry) (ok bool) {
 	if f != nil {
 		_, ok = f.slots[e.ID]
 	}
 	return ok
-}
-
-// A slot is an entry's reserved start, or noRoom, and its place in the queue.
-type slot struct {
-	start int64
-	ahead int32
 }
 
 // A forecaster keeps a recent forecast for as long as clients want estimates.
@@ -63,7 +56,7 @@ type forecaster struct {
 func (c *Child) usableForecast() *forecast {
 	f, now := &c.forecaster, c.env.Now()
 	f.asked = now
-	if f.latest == nil || f.latest.version == c.version {
+	if f.latest == nil || f.latest.version == c.planner.Version() {
 		return f.latest
 	}
 	if len(f.latest.slots) > smallQueue && now.Sub(f.latest.at) <= 2*f.period {
@@ -74,7 +67,7 @@ func (c *Child) usableForecast() *forecast {
 
 func (c *Child) newForecast(now core.Time) *forecast {
 	return &forecast{
-		at: now, version: c.version, capacity: slices.Clone(c.lots.ByClass(c.capacity)), drained: c.fleet.AnyDrained(), calendar: c.calendar,
+		at: now, version: c.planner.Version(), capacity: slices.Clone(c.lots.ByClass(c.planner.Capacity())), drained: c.fleet.AnyDrained(), calendar: c.calendar,
 	}
 }
 
@@ -84,7 +77,7 @@ func (c *Child) refreshForecast(now core.Time) {
 		return
 	}
 	if len(f.waiting) == 0 {
-		if f.latest == nil || f.latest.version == c.version || len(f.latest.slots) <= smallQueue || now.Sub(f.asked) > interestFor {
+		if f.latest == nil || f.latest.version == c.planner.Version() || len(f.latest.slots) <= smallQueue || now.Sub(f.asked) > interestFor {
 			return
 		}
 		if due := f.latest.at.Add(f.period); now < due {
@@ -119,34 +112,16 @@ func (c *Child) forgoForecast(now core.Time) {
 
 // snapshot copies the plan's inputs. The function that it returns may run on any
 // goroutine, and plans as far as the entry stop, or to the end.
-func (c *Child) snapshot(now int64) func(stop *entry) map[uint64]slot {
-	size, last := c.jobs.count+len(c.parts), now+int64(planningLimit)
-	line, walk := &plan.Pass{}, &fairshare.Walk[*entry]{}
-	c.beginPlan(line, now, nil)
-	walk.Reset(c.tree)
-	walk.Detach()
-	reserving := make(map[*part]bool, len(c.parts))
-	for _, pt := range c.parts { //nolint:gocritic // it fills a map
-		reserving[pt] = pt.inLine()
-	}
-	return func(stop *entry) map[uint64]slot {
+func (c *Child) snapshot(now int64) func(stop *planner.Entry) map[uint64]planner.Slot {
+	snapshot, size := c.planner.Snapshot(now), c.planner.Tree.Len()
+	return func(stop *planner.Entry) map[uint64]planner.Slot {
 		if stop != nil {
 			size = 1
 		}
-		slots := make(map[uint64]slot, size)
-		var ahead int32
-		var take []int32
-		for item := walk.Next(); item != nil; item = walk.Next() {
-			e, s := item.Value, slot{noRoom, ahead}
-			if e.part == nil || reserving[e.part] {
-				placed := reserveEarliest(line, &e.request, now, last, take)
-				s.start, take = placed.from, placed.take
-				ahead++
-			} else if at, ok := line.Find(e.needs, max(now, e.notBefore), last, e.length); ok {
-				s.start = at
-			}
+		slots := make(map[uint64]planner.Slot, size)
+		for e, slot := range snapshot.Plan() {
 			if stop == nil || e == stop {
-				slots[e.ID] = s
+				slots[e.ID] = slot
 			}
 			if e == stop {
 				break
@@ -154,17 +129,4 @@ func (c *Child) snapshot(now int64) func(stop *entry) map[uint64]slot {
 		}
 		return slots
 	}
-}
-
-// reserveEarliest reserves r's earliest start up to last. If there is none, the
-// span is from noRoom and takes nothing. It reuses take's memory.
-func reserveEarliest(line *plan.Pass, r *request, now, last int64, take []int32) span {
-	at, ok := line.Find(r.needs, max(now, r.notBefore), last, r.length)
-	if !ok {
-		return span{from: noRoom, take: take[:0]}
-	}
-	s := span{from: at, until: at + r.length}
-	s.take, _ = line.Take(r.needs, at, r.length, take)
-	s.reserve(&line.Timeline)
-	return s
 }

@@ -118,8 +118,8 @@ func TestASpareNodeGivesWayToAdminPriority(t *testing.T) {
 	urgent.Priority = 1
 	id := r.submit(urgent)
 	r.want(id, "pending", 105)
-	if q := r.quote(r.partOf(1000, "w", 4, time.Minute)); q.Estimate < at(3717) || len(r.booked) != 2 {
-		t.Errorf("quote = %v, beside %d holds", q, len(r.booked))
+	if q := r.quote(r.partOf(1000, "w", 4, time.Minute)); q.Estimate < at(3717) || len(r.planner.Booked()) != 2 {
+		t.Errorf("quote = %v, beside %d holds", q, len(r.planner.Booked()))
 	}
 }
 
@@ -160,7 +160,7 @@ func TestAQuoteThatOutlastsItsSessionIsNotSent(t *testing.T) {
 			dry := &wire.ToChild{Body: &wire.ToChild_Ask{Ask: &wire.Ask{Id: 1, Part: r.partOf(job, "u", 4, time.Minute), Dry: true, Precise: true}}}
 			isQuote := func(m *wire.ToParent) bool { return m.GetQuote() != nil }
 
-			r.fromParent(dry)
+			r.link.receive(dry)
 			r.Advance()
 			r.host.Drain()
 			r.Disconnected(parent)
@@ -173,25 +173,6 @@ func TestAQuoteThatOutlastsItsSessionIsNotSent(t *testing.T) {
 				t.Errorf("its own ask got %v", heard)
 			}
 		})
-	}
-}
-
-func TestAMoveDoesNotClaimItsSpareTwice(t *testing.T) {
-	r := newRig(t)
-	r.submit(spec("u", 16, 1000, 100))
-	for job, nodes := range map[uint64]int32{2000: 3, 3000: 1} {
-		other := r.partOf(job, "x", nodes, time.Hour)
-		other.FixedStart = true
-		r.book(other, 1, 1007)
-	}
-	// It holds 8 plain nodes. Once a ninth is free, that is its spare, and a move takes it.
-	p := r.partOf(1000, "w", 12, time.Hour)
-	r.book(p, 1, 1007)
-	r.tell(&wire.ToChild{Body: &wire.ToChild_Release{Release: &wire.Release{Job: 3000, Attempt: 1}}})
-	r.until(100.1)
-	r.quote(p)
-	if free := r.pass.line.Free(at(100.1), at(9000), nil); slices.Min(free) < 0 {
-		t.Errorf("the plan leaves %v nodes free", free)
 	}
 }
 

@@ -10,10 +10,10 @@ import (
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
-	"tutti/internal/scheduling/fairshare"
 	"tutti/internal/scheduling/fleet"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/lobby"
+	"tutti/internal/scheduling/planner"
 )
 
 // maxHistory bounds the events that a job keeps, however often it is requeued.
@@ -21,7 +21,7 @@ const maxHistory = 32
 
 // A job is an ordinary job that is in the lobby or the queue, or that still has nodes.
 type job struct {
-	entry
+	planner.Entry
 	row *rows.ChildJob
 	// spec is row.Spec, which is replaced and never changed, for readers on other goroutines.
 	spec *tuttiv1.JobSpec
@@ -35,24 +35,17 @@ func (j *job) runID() fleet.RunID { return fleet.RunID{Job: j.ID, Attempt: j.row
 
 func (j *job) limit() time.Duration { return core.DurationOf(j.spec.Limit) }
 
-// newJob may be called on any goroutine. The job needs locate before it is queued.
+// newJob may be called on any goroutine. The job needs its owner before it is queued.
 func newJob(cluster *site.Cluster, row *rows.ChildJob) *job {
 	spec := row.Spec
 	j := &job{row: row, spec: spec}
-	j.job, j.Value = j, &j.entry
-	j.request = newRequest(cluster, spec.Pieces, core.TimeOf(spec.Begin), int64(j.limit()+core.KillGrace))
 	j.ID, j.Priority, j.Submitted = row.Id, spec.Priority, core.Time(row.Submitted)
-	j.Cost = fairshare.Cost(j.nodes, j.limit())
+	j.Describe(cluster, spec.Pieces, core.TimeOf(spec.Begin), j.limit(), j.limit()+core.KillGrace)
 	return j
 }
 
-// locate finds a new job's kind and owner.
-func (c *Child) locate(j *job) {
-	j.kind, j.Owner = c.sieve.kindOf(j.needs), c.tree.Member(j.spec.Account, j.spec.User)
-}
-
 func (c *Child) addJob(j *job) {
-	c.locate(j)
+	c.planner.Own(&j.Entry, j.spec.Account, j.spec.User)
 	c.jobs.add(j)
 }
 
@@ -74,10 +67,10 @@ func (c *Child) submitJob(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket)
 	if c.saveJob(j); !j.queued() {
 		return
 	}
-	c.enqueue(&j.entry)
+	c.planner.Add(&j.Entry)
 	// A job that cannot start now only takes room away, unless it displaces a hold.
-	if j.Priority != 0 || c.base.Fits(j.needs, int64(now), j.length) {
-		c.replan()
+	if j.Priority != 0 || c.planner.FitsNow(&j.Entry, int64(now)) {
+		c.planner.Replan()
 	}
 }
 
@@ -98,16 +91,16 @@ func (c *Child) script(row *rows.ChildJob) *tuttiv1.Script {
 // its agents can say so.
 func (c *Child) markRunning(j *job, run *fleet.Run, now core.Time) {
 	j.Dequeue()
-	j.row.State, j.row.Until = tuttiv1.State_STATE_RUNNING, int64(now)+j.length
+	j.row.State, j.row.Until = tuttiv1.State_STATE_RUNNING, int64(now)+j.Length
 	j.row.Run = &wire.RunStatus{Nodes: run.Status.GetNodes(), Started: int64(now)}
 	c.saveJob(j)
 	c.followJob(j, run)
 }
 
 func (c *Child) followJob(j *job, run *fleet.Run) {
-	o := &occupant{run: run, owner: j.Owner, nodes: j.nodes, changed: func() { c.jobChanged(j, run.Status) }}
+	o := &occupant{run: run, owner: j.Owner, nodes: j.Nodes, changed: func() { c.jobChanged(j, run.Status) }}
 	c.occupancy.jobs++
-	c.occupy(o, j.limit(), core.Time(j.row.Until))
+	c.occupancy.occupy(o, j.limit(), core.Time(j.row.Until))
 }
 
 func (c *Child) jobChanged(j *job, status *wire.RunStatus) {
@@ -167,9 +160,9 @@ func (c *Child) requeue(j *job, status *wire.RunStatus) {
 	}
 	row.State, row.Until, row.Run, row.Restored = tuttiv1.State_STATE_PENDING, 0, nil, false
 	row.Attempt++
-	row.NodeSeconds += jobspec.Used(j.nodes, status)
+	row.NodeSeconds += jobspec.Used(j.Nodes, status)
 	c.saveJob(j)
-	c.enqueue(&j.entry)
+	c.planner.Add(&j.Entry)
 	c.lobby.Requeued(j.ID)
 }
 
@@ -187,7 +180,7 @@ func (c *Child) cancelJob(j *job, reason string) {
 		return
 	}
 	if j.queued() {
-		c.dequeue(&j.entry)
+		c.planner.Remove(&j.Entry)
 	}
 	c.archive(j)
 }

@@ -34,8 +34,8 @@ func TestAnOvertakenJobShowsItsNewEstimate(t *testing.T) {
 	r.want(r.submit(spec("new", 16, 50, 50)), "pending", 105)
 	r.want(overtaken, "pending", 160)
 	planned := call[*tuttiv1.PlanResponse](r, &tuttiv1.PlanRequest{Spec: spec("busy", 1, 10, 10)})
-	if planned.Start != zero.Seconds()+265 || r.tree.Len() != 2 {
-		t.Errorf("plan = %v, with %d queued", planned, r.tree.Len())
+	if planned.Start != zero.Seconds()+265 || r.planner.Tree.Len() != 2 {
+		t.Errorf("plan = %v, with %d queued", planned, r.planner.Tree.Len())
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
-	"tutti/internal/scheduling/fairshare"
 	"tutti/internal/scheduling/fleet"
 	"tutti/internal/scheduling/lobby"
 )
@@ -33,8 +32,6 @@ type loadedRows struct {
 	holds      []*rows.ChildHold
 	usage      []*rows.ChildUsage
 	windows    []window
-	// started is set once there will be no more.
-	started bool
 }
 
 // Load implements core.Scheduler.
@@ -53,7 +50,7 @@ func (c *Child) Decode(key core.Key, value []byte) func() error {
 	return func() error {
 		switch c.addJob(j); {
 		case j.queued():
-			c.enqueue(&j.entry)
+			c.planner.Add(&j.Entry)
 		case row.Until != 0:
 			c.loaded.launched[j.ID] = j
 		case len(row.Ticket.After) > 0:
@@ -73,7 +70,7 @@ func (c *Child) Followed() int { return c.jobs.count }
 func (c *Child) Unload(key core.Key) {
 	if j := c.jobs.get(key.Number()); j != nil {
 		if j.queued() {
-			c.dequeue(&j.entry)
+			c.planner.Remove(&j.Entry)
 		}
 		delete(c.loaded.launched, j.ID)
 		delete(c.loaded.dependents, j.ID)
@@ -92,9 +89,9 @@ func (c *Child) loadRow(key core.Key, value []byte) error {
 	case tableState:
 		return proto.Unmarshal(value, c.state)
 	case tableHolds:
-		row := &rows.ChildHold{}
+		row, err := decodeHold(value)
 		c.loaded.holds = append(c.loaded.holds, row)
-		return proto.Unmarshal(value, row)
+		return err
 	case tableWindows:
 		return c.loadWindow(value)
 	case tableUsage:
@@ -113,28 +110,21 @@ func (c *Child) Start() {
 	if len(c.loaded.windows) > 0 {
 		c.adopt(c.calendarOf(c.loaded.windows))
 	}
-	c.tree.Decay(now)
+	c.planner.Tree.Decay(now)
 	for _, row := range c.loaded.usage {
-		c.tree.Restore(c.tree.Member(row.Account, row.User), row.NodeSeconds, core.Time(row.At))
+		c.planner.Tree.Restore(c.planner.Tree.Member(row.Account, row.User), row.NodeSeconds, core.Time(row.At))
 	}
 	for _, id := range slices.Sorted(maps.Keys(c.loaded.launched)) {
 		j := c.loaded.launched[id]
 		c.followJob(j, c.fleet.Run(j.runID()))
 	}
-	c.restoreHolds(c.loaded.holds)
+	c.book.restore(c.loaded.holds, c.lots != nil)
 	c.lobby.Start(slices.Sorted(maps.Keys(c.loaded.dependents)))
-	c.loaded = loadedRows{started: true}
+	c.loaded = loadedRows{}
+	c.planner.Start()
 	if c.state.LinkLost != 0 {
 		now = core.Time(c.state.LinkLost)
 	}
 	c.parentLost(now)
-	c.replan()
-}
-
-func (c *Child) saveState() { c.env.Put(core.NumberKey(tableState), c.state) }
-
-func (c *Child) saveUsage(member *fairshare.Node[*entry]) {
-	past, at := c.tree.Past(member)
-	c.env.Put(core.TextKey(tableUsage, member.Account, member.User),
-		&rows.ChildUsage{Account: member.Account, User: member.User, NodeSeconds: past, At: int64(at)})
+	c.planner.Replan()
 }

@@ -15,7 +15,7 @@ type host struct{ *Child }
 
 func (c host) NewID() uint64 {
 	c.state.Jobs++
-	c.saveState()
+	c.env.Put(CounterKey, c.state)
 	return c.LastID()
 }
 
@@ -63,13 +63,13 @@ func (c host) SetPriority(id uint64, priority int32) {
 // change edits a job while it is out of the queue.
 func (c *Child) change(j *job, edit func(*job)) {
 	if j.queued() {
-		c.dequeue(&j.entry)
+		c.planner.Remove(&j.Entry)
 	}
 	edit(j)
 	c.saveJob(j)
 	if j.queued() {
-		c.enqueue(&j.entry)
-		c.replan()
+		c.planner.Add(&j.Entry)
+		c.planner.Replan()
 	}
 }
 
@@ -79,6 +79,6 @@ func (c host) Cancel(id uint64, reason string) { c.cancelJob(c.jobs.get(id), rea
 
 func (c host) Tell(_ int, word *wire.Word) {
 	if c.link.up {
-		c.send(&wire.ToParent{Body: &wire.ToParent_Word{Word: word}})
+		c.link.send(&wire.ToParent{Body: &wire.ToParent_Word{Word: word}})
 	}
 }

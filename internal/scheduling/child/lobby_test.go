@@ -200,12 +200,12 @@ func TestOneEndLetsInItsDependentsOverSeveralBatches(t *testing.T) {
 		r.submit(s)
 	}
 	r.until(10)
-	if got := r.tree.Len() + r.occupancy.jobs; got != tasks {
+	if got := r.planner.Tree.Len() + r.occupancy.jobs; got != tasks {
 		t.Errorf("%d tasks were let in at once, want one array's", got)
 	}
 	late := r.submit(after(spec("ann", 16, 100, 100), first))
 	r.until(11)
-	if got := r.tree.Len() + r.occupancy.jobs; got != arrays*tasks+1 || r.summary(late).Start == 0 {
+	if got := r.planner.Tree.Len() + r.occupancy.jobs; got != arrays*tasks+1 || r.summary(late).Start == 0 {
 		t.Errorf("only %d jobs were let in", got)
 	}
 }

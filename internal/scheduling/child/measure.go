@@ -1,10 +1,10 @@
 package child
 
 import (
-	"math"
 	"slices"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/scheduling/planner"
 )
 
 // Measure implements core.Measurer.
@@ -32,21 +32,6 @@ func (c *Child) Measure(gauge core.Gauge) {
 	for _, state := range []string{"idle", "busy", "down", "drained"} {
 		gauge("nodes", nodes[state], state)
 	}
-	gauge("idle_held_nodes", float64(c.idleForHolds(now)))
-	gauge.Flag("in_maintenance", slices.ContainsFunc(c.closed, func(s span) bool { return s.from <= now && now < s.until }))
-}
-
-// idleForHolds counts the nodes that are idle now, and that a hold will need before
-// the runs that it waits for have left it enough others.
-func (c *Child) idleForHolds(now int64) (idle int32) {
-	lastStart := int64(math.MinInt64)
-	for _, h := range c.booked {
-		lastStart = max(lastStart, h.spans[0].from)
-	}
-	until := max(now, lastStart) + 1
-	left := c.padded.Free(now, until, nil)
-	for lot, free := range c.running.Free(now, until, nil) {
-		idle += max(0, free) - max(0, left[lot])
-	}
-	return idle
+	gauge("idle_held_nodes", float64(c.planner.IdleForHolds(now)))
+	gauge.Flag("in_maintenance", slices.ContainsFunc(c.closed, func(s planner.Span) bool { return s.From <= now && now < s.Until }))
 }

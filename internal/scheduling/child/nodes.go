@@ -105,7 +105,7 @@ func (c *Child) drain(request *tuttiv1.DrainRequest, by string) error {
 	default:
 		c.fleet.Drain(nodes, cmp.Or(request.Reason, "drained by "+by))
 		c.countCapacity()
-		c.rebook(nil, "the nodes that it needed were drained")
+		c.book.rebook(nil, "the nodes that it needed were drained")
 	}
 	return err
 }
@@ -154,7 +154,7 @@ func (c *Child) bookWindow(w window) error {
 			"the windows of %s would cut its nodes into %d sets, and the limit is %d: book fewer that partly overlap", c.cluster.Name, cal.count, limit)
 	}
 	c.env.Put(w.key(), w.Window)
-	c.rebook(c.adopt(cal), fmt.Sprintf("the maintenance window %q took its nodes", w.Name))
+	c.book.rebook(c.adopt(cal), fmt.Sprintf("the maintenance window %q took its nodes", w.Name))
 	return nil
 }
 

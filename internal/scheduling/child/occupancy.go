@@ -7,14 +7,20 @@ import (
 	"time"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
 	"tutti/internal/contract/timers"
 	"tutti/internal/scheduling/fairshare"
 	"tutti/internal/scheduling/fleet"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/planner"
 )
 
 // occupancy is the plan's account of the nodes that the fleet has given out.
 type occupancy struct {
+	env     core.SchedulerEnv
+	timers  *timers.Queue
+	planner *planner.Planner
+
 	runs map[fleet.RunID]*occupant
 	// jobs counts the runs that are ordinary jobs.
 	jobs int
@@ -26,7 +32,7 @@ type occupancy struct {
 // An occupant is a run, as the plan and fair-share count it.
 type occupant struct {
 	run   *fleet.Run
-	owner *fairshare.Node[*entry]
+	owner *planner.Member
 	nodes int32
 	cost  int64
 	// changed is told of every change to the run.
@@ -49,9 +55,9 @@ func (l listener) RunChanged(run *fleet.Run) {
 		return
 	}
 	if run.Status.GetEnded() != 0 {
-		l.vacate(o)
+		l.occupancy.vacate(o)
 	} else if !slices.Equal(run.Take, o.take) || max(o.due, run.KeptUntil()) != o.until {
-		l.reserve(o, o.due)
+		l.occupancy.reserve(o, o.due)
 	}
 	o.changed()
 	l.noteLaunch(o)
@@ -59,54 +65,48 @@ func (l listener) RunChanged(run *fleet.Run) {
 
 // occupy counts a run in the plan until the given time, and in full against its
 // owner.
-func (c *Child) occupy(o *occupant, limit time.Duration, until core.Time) {
+func (y *occupancy) occupy(o *occupant, limit time.Duration, until core.Time) {
 	o.cost = fairshare.Cost(o.nodes, limit)
 	o.owner.Book(o.cost)
-	c.occupancy.runs[o.run.ID] = o
-	c.reserve(o, until)
+	y.runs[o.run.ID] = o
+	y.reserve(o, until)
 }
 
 // reserve replaces the run's span in base with its present nodes.
-func (c *Child) reserve(o *occupant, due core.Time) {
+func (y *occupancy) reserve(o *occupant, due core.Time) {
 	if o.take != nil {
-		c.unreserve(o)
+		y.unreserve(o)
 	}
 	o.take, o.due, o.until = append(o.take[:0], o.run.Take...), due, max(due, o.run.KeptUntil())
-	for _, layer := range c.everyLayer() {
-		layer.Reserve(0, int64(o.until), o.take)
-	}
-	c.occupancy.count(o, 1)
-	c.version++
-	c.watchOverdue(o, o.until, time.Second)
+	y.planner.Occupy(o.take, int64(o.until))
+	y.count(o, 1)
+	y.watchOverdue(o, o.until, time.Second)
 }
 
 // watchOverdue keeps a run in the plan if it outstays its span, as one on a
 // silent agent does. The longer it stays, the longer it is expected to.
-func (c *Child) watchOverdue(o *occupant, at core.Time, extra time.Duration) {
-	c.timers.Set(&o.overdue, at, func() {
-		c.reserve(o, c.env.Now().Add(extra))
-		c.watchOverdue(o, o.until, min(2*extra, time.Hour))
+func (y *occupancy) watchOverdue(o *occupant, at core.Time, extra time.Duration) {
+	y.timers.Set(&o.overdue, at, func() {
+		y.reserve(o, y.env.Now().Add(extra))
+		y.watchOverdue(o, o.until, min(2*extra, time.Hour))
 	})
 }
 
-func (c *Child) unreserve(o *occupant) {
-	for _, layer := range c.everyLayer() {
-		layer.Release(0, int64(o.until), o.take)
-	}
-	c.occupancy.count(o, -1)
-	c.replan()
+func (y *occupancy) unreserve(o *occupant) {
+	y.planner.Vacate(o.take, int64(o.until))
+	y.count(o, -1)
 }
 
 // vacate removes an ended run, and charges its owner for what it really used.
-func (c *Child) vacate(o *occupant) {
-	c.unreserve(o)
-	c.timers.Stop(&o.overdue)
-	delete(c.occupancy.runs, o.run.ID)
+func (y *occupancy) vacate(o *occupant) {
+	y.unreserve(o)
+	y.timers.Stop(&o.overdue)
+	delete(y.runs, o.run.ID)
 	o.owner.Book(-o.cost)
 	if used := jobspec.Used(o.nodes, o.run.Status); used > 0 {
-		c.tree.Decay(c.env.Now()) // or the time before now would decay this too
+		y.planner.Tree.Decay(y.env.Now()) // or the time before now would decay this too
 		o.owner.Spend(used)
-		c.saveUsage(o.owner)
+		y.saveUsage(o.owner)
 	}
 }
 
@@ -126,18 +126,34 @@ func (y *occupancy) inOrder() []*occupant {
 
 // workLeft returns the node-seconds that runs may still use.
 func (y *occupancy) workLeft(now core.Time) float64 {
-	return max(0, float64(y.endSum)-float64(total(y.busy))*now.Seconds())
+	return max(0, float64(y.endSum)-float64(planner.Total(y.busy))*now.Seconds())
 }
 
-// countCapacity brings base up to date with nodes that have failed or returned.
-func (c *Child) countCapacity() {
-	for class, free := range c.fleet.Free() {
-		if delta := free + c.occupancy.busy[class] - c.capacity[class]; delta != 0 {
-			c.capacity[class] += delta
-			for _, layer := range c.everyLayer() {
-				layer.Resize(class, delta)
-			}
-			c.replan()
-		}
+// countCapacity tells the planner of nodes that have failed or returned.
+func (y *occupancy) countCapacity(idle []int32) {
+	for lot, n := range idle {
+		y.planner.Resize(lot, n+y.busy[lot])
 	}
+}
+
+// recount occupies every run again, once the planner has been given so many new lots.
+func (y *occupancy) recount(lots int) {
+	y.busy, y.endSum = make([]int32, lots), 0
+	for _, o := range y.inOrder() {
+		o.take = nil
+		y.reserve(o, o.due)
+	}
+}
+
+func (y *occupancy) spans() (spans []planner.Span) {
+	for _, o := range y.inOrder() {
+		spans = append(spans, planner.Span{Job: o.run.ID.Job, From: int64(y.env.Now()), Until: int64(o.until), Take: slices.Clone(o.take)})
+	}
+	return spans
+}
+
+func (y *occupancy) saveUsage(member *planner.Member) {
+	past, at := y.planner.Tree.Past(member)
+	y.env.Put(core.TextKey(tableUsage, member.Account, member.User),
+		&rows.ChildUsage{Account: member.Account, User: member.User, NodeSeconds: past, At: int64(at)})
 }

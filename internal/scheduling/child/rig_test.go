@@ -97,7 +97,7 @@ func (r *rig) settle() core.Time {
 func (r *rig) endDoubts(inventory *wire.Inventory) {
 	for _, report := range inventory.GetReports() {
 		if report.Doubt != 0 && !r.partnerLost {
-			r.fromParent(&wire.ToChild{Body: &wire.ToChild_Doubt{Doubt: &wire.Doubt{Job: report.Job, Attempt: report.Attempt}}})
+			r.link.receive(&wire.ToChild{Body: &wire.ToChild_Doubt{Doubt: &wire.Doubt{Job: report.Job, Attempt: report.Attempt}}})
 		}
 	}
 }
@@ -185,7 +185,7 @@ func (r *rig) nudged() bool {
 
 func (r *rig) wantPhase(phase wire.Phase) {
 	r.Helper()
-	if got := r.holds[attemptID{1000, 1}].describe(); got.Phase != phase {
+	if got := r.Child.book.holds[attemptID{1000, 1}].describe(); got.Phase != phase {
 		r.Fatalf("report = %v, want %v", got, phase)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/planner"
 )
 
 // Serve implements core.Scheduler.
@@ -44,7 +45,7 @@ func (c *Child) Serve(call *core.Call) {
 	case *tuttiv1.MaintainRequest:
 		err = c.serveMaintain(call, request)
 	case *tuttiv1.ShareRequest:
-		standings := slices.DeleteFunc(c.tree.Standings(), func(s *tuttiv1.Standing) bool {
+		standings := slices.DeleteFunc(c.planner.Tree.Standings(), func(s *tuttiv1.Standing) bool {
 			return request.User != "" && s.User != request.User
 		})
 		c.env.Reply(call, &tuttiv1.ShareResponse{Standings: standings}, nil)
@@ -80,9 +81,9 @@ func (c *Child) servePlan(call *core.Call, spec *tuttiv1.JobSpec) error {
 		return err
 	}
 	j := newJob(c.cluster, &rows.ChildJob{Id: math.MaxUint64, Spec: spec, Submitted: int64(c.env.Now())})
-	c.locate(j)
+	c.planner.Own(&j.Entry, spec.Account, spec.User)
 	j.Enqueue()
-	c.estimateExactly(&j.entry, func(start core.Time, reason string) {
+	c.estimateExactly(&j.Entry, func(start core.Time, reason string) {
 		c.env.Reply(call, &tuttiv1.PlanResponse{Start: start.Seconds(), Reason: reason}, nil)
 	})
 	j.Dequeue()
@@ -91,7 +92,7 @@ func (c *Child) servePlan(call *core.Call, spec *tuttiv1.JobSpec) error {
 
 // describe answers with the jobs as they are now, once their estimates are known.
 func (c *Child) describe(call *core.Call, views []view, skipEstimates bool, build func(outlook) proto.Message) {
-	var queued []*entry
+	var queued []*planner.Entry
 	for _, v := range views {
 		if v.queued != nil && !skipEstimates {
 			queued = append(queued, v.queued)
@@ -146,9 +147,9 @@ func (c *Child) serveCancel(call *core.Call, id uint64) error {
 func (c *Child) status() *tuttiv1.StatusResponse {
 	status := &tuttiv1.StatusResponse{
 		Name: c.cluster.Name, Now: c.env.Now().Seconds(), Warnings: c.fleet.Warnings(),
-		Queued:   int32(c.jobs.count - c.occupancy.jobs + len(c.parts) - len(c.booked)),
+		Queued:   int32(c.jobs.count - c.occupancy.jobs + c.planner.Waiting()),
 		Running:  int32(len(c.occupancy.runs)),
-		Held:     int32(len(c.booked)),
+		Held:     int32(len(c.planner.Booked())),
 		MaxLimit: c.site.Policy.MaxLimit.Seconds(),
 	}
 	down, drained := c.fleet.Down(), c.fleet.Drained()

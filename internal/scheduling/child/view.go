@@ -12,6 +12,7 @@ import (
 	"tutti/internal/scheduling/history"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/lobby"
+	"tutti/internal/scheduling/planner"
 )
 
 var archive = history.Table{Name: tableArchive, Summarize: func(value []byte) (*tuttiv1.Summary, error) {
@@ -26,7 +27,7 @@ var archive = history.Table{Name: tableArchive, Summarize: func(value []byte) (*
 type view struct {
 	id        uint64
 	spec      *tuttiv1.JobSpec
-	queued    *entry
+	queued    *planner.Entry
 	run       *wire.RunStatus
 	ticket    *rows.Ticket
 	submitted core.Time
@@ -55,7 +56,7 @@ func (c *Child) viewOf(row *rows.ChildJob, j *job) view {
 		}
 	case row.State != tuttiv1.State_STATE_PENDING, !lobby.Open(row.Ticket):
 	case j != nil:
-		v.queued = &j.entry
+		v.queued = &j.Entry
 	default:
 		v.reason = "queued"
 	}
@@ -80,9 +81,9 @@ func (v view) summary(o outlook) *tuttiv1.Summary {
 }
 
 // causeOf classifies what of has said about an entry.
-func (o outlook) causeOf(e *entry, start core.Time, reason string) tuttiv1.Cause {
+func (o outlook) causeOf(e *planner.Entry, start core.Time, reason string) tuttiv1.Cause {
 	switch {
-	case core.Time(e.notBefore) > o.now:
+	case core.Time(e.NotBefore) > o.now:
 		return tuttiv1.Cause_CAUSE_BEGIN
 	case start == 0 && strings.HasPrefix(reason, nodesDown):
 		return tuttiv1.Cause_CAUSE_UNAVAILABLE

@@ -1,7 +1,6 @@
 package child
 
 import (
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -18,19 +17,23 @@ const guessPoll = 250 * time.Millisecond
 // upkeep is a child's maintenance windows.
 type upkeep struct {
 	*calendar
-	// clockSeen is set once this leader's clock has been seen to keep site time.
-	clockSeen bool
-	tending   timers.Timer
+	tending timers.Timer
 }
 
-// doubtsClock reports whether any window might be open now, for all that this leader knows.
-func (c *Child) doubtsClock() bool {
-	c.clockSeen = c.clockSeen || !c.env.Guessing() || c.env.InStep(core.ParentGroup)
-	return !c.clockSeen
+// A clockCheck remembers that this leader's clock has been seen to keep site time.
+type clockCheck struct {
+	env  core.SchedulerEnv
+	seen bool
+}
+
+// doubtful reports whether the time could be anything, for all that this leader knows.
+func (k *clockCheck) doubtful() bool {
+	k.seen = k.seen || !k.env.Guessing() || k.env.InStep(core.ParentGroup)
+	return !k.seen
 }
 
 func (c *Child) calendarOf(windows []window) *calendar {
-	return newCalendar(c.cluster, windows, len(windows) > 0 && c.doubtsClock())
+	return newCalendar(c.cluster, windows, len(windows) > 0 && c.clock.doubtful())
 }
 
 func (c *Child) newWindow(row *tuttiv1.Window) (window, error) {
@@ -61,39 +64,14 @@ func (c *Child) adopt(cal *calendar) plan.Lots {
 	heirs := c.heirs(c.cluster, cal)
 	c.calendar = cal
 	c.fleet.Divide(cal.lotOf, cal.count, cal.lots)
-	c.capacity, c.occupancy.busy, c.occupancy.endSum = make([]int32, cal.count), make([]int32, cal.count), 0
-	c.layers = newLayers(c.capacity, cal.lots)
-	for _, layer := range c.everyLayer() {
-		swap(layer, nil, cal.closed)
-	}
-	for _, o := range c.occupancy.inOrder() {
-		o.take = nil
-		c.reserve(o, o.due)
-	}
+	c.planner.Divide(cal.count, cal.lots, heirs, cal.closed)
+	c.occupancy.recount(cal.count)
 	c.countCapacity()
-	for _, pt := range slices.Clone(c.pinned) {
-		c.become(pt, offered)
-	}
-	for _, h := range c.booked {
-		h.spans, h.spare = nil, nil
-	}
-	for _, h := range c.armed {
-		h.spare, h.row.Committed.Take = nil, bequeath(h.row.Committed.Take, heirs, cal.count)
-		c.setSpare(h, spareFor(h.committed()))
-		c.saveHold(h)
+	for _, room := range c.planner.Armed() {
+		c.book.save(c.book.of(room))
 	}
 	c.tendLater()
-	c.replan()
 	return heirs
-}
-
-// bequeath gives each lot's count to its first heir.
-func bequeath(take []int32, heirs plan.Lots, count int) []int32 {
-	next := make([]int32, count)
-	for lot, n := range take {
-		next[heirs[lot][0]] += n
-	}
-	return next
 }
 
 // tendLater sets the timer for the next window's end, or for another look at the clock.
@@ -114,7 +92,7 @@ func (c *Child) tendLater() {
 func (c *Child) tend() {
 	now, sure := int64(c.env.Now()), !c.env.Guessing()
 	c.dropWindows(func(w window) bool { return sure && w.until() <= now })
-	c.replan()
+	c.planner.Replan()
 	c.tendLater()
 }
 
@@ -128,15 +106,12 @@ func (c *Child) dropWindows(drop func(window) bool) {
 			kept = append(kept, w)
 		}
 	}
-	if len(kept) == len(c.windows) && (!c.doubtful || c.doubtsClock()) {
+	if len(kept) == len(c.windows) && (!c.doubtful || c.clock.doubtful()) {
 		return
 	}
 	heirs := c.adopt(c.calendarOf(kept))
-	for _, h := range c.booked {
-		for _, b := range h.bookings() {
-			b.Take = bequeath(b.Take, heirs, len(c.capacity))
-		}
-		c.laySpans(h)
-		c.saveHold(h)
+	for _, room := range c.planner.Booked() {
+		c.planner.Inherit(room, heirs)
+		c.book.save(c.book.of(room))
 	}
 }

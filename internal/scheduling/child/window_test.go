@@ -84,7 +84,7 @@ func TestShortJobsUseAWindowsNodesUntilItOpens(t *testing.T) {
 		t.Errorf("the reason is %q", got)
 	}
 	r.submit(spec("v", 4, 5000, 5000))
-	if start, got := r.roughEstimate(&r.jobs.of("v")[0].entry); int64(start) < at(2000) {
+	if start, got := r.roughEstimate(&r.jobs.of("v")[0].Entry); int64(start) < at(2000) {
 		t.Errorf("the rough estimate is %v: %s", start.Sub(zero), got)
 	}
 	call[*tuttiv1.CancelResponse](r, &tuttiv1.CancelRequest{Id: r.jobs.of("v")[0].ID})
@@ -161,8 +161,8 @@ func TestAHoldThatLosesItsNodesIsReleasedAtOnce(t *testing.T) {
 		r.book(r.partOf(2000, "w", 6, time.Minute), 1, 50)
 		call[proto.Message](r, request)
 		r.wantPhase(wire.Phase_PHASE_ENDED)
-		if len(r.booked) != 1 {
-			t.Errorf("after %v, %d holds are left", request, len(r.booked))
+		if len(r.planner.Booked()) != 1 {
+			t.Errorf("after %v, %d holds are left", request, len(r.planner.Booked()))
 		}
 	}
 }
@@ -229,7 +229,7 @@ func TestAHoldOutlivesNodesBeingAddedBesideAWindow(t *testing.T) {
 		t.Fatal(err)
 	}
 	r.lead(grown)
-	if take := r.booked[0].row.Committed.Take; !slices.Equal(take, []int32{0, 2, 2}) && !slices.Equal(take, []int32{0, 0, 4}) {
+	if take := r.planner.Booked()[0].Row.Committed.Take; !slices.Equal(take, []int32{0, 2, 2}) && !slices.Equal(take, []int32{0, 0, 4}) {
 		t.Errorf("the hold takes %v", take)
 	}
 	r.until(99)

@@ -1,4 +1,4 @@
-package child
+package planner
 
 import (
 	"math"
@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tutti/internal/contract/core"
-	"tutti/internal/scheduling/fairshare"
 	"tutti/internal/scheduling/plan"
 )
 
@@ -28,10 +27,8 @@ const (
 //     an entry that does not fit wholly before it cannot affect what starts now,
 //     and is skipped.
 type pass struct {
-	*Child
-	now  int64
-	line plan.Pass
-	walk fairshare.Walk[*entry]
+	sweep
+	planner *Planner
 
 	// The front of the queue is the first frontWork node-seconds, and ahead is
 	// the work that has been planned and still waits.
@@ -56,37 +53,31 @@ type pass struct {
 	holdProbe int
 	// placed is the last reservation, if review has not seen it. open is what the
 	// last review found.
-	placed      span
+	placed      Span
 	stale, open bool
 
-	starts []start
+	starts []Start
 	// trail has a start, or a note, for each entry visited. extra has the spans
 	// that are neither in padded nor an entry's reserved start.
 	trail []visit
-	extra []span
-	take  []int32
+	extra []Span
 }
 
 type visit struct {
-	entry *entry
+	entry *Entry
 	at    int64
-}
-
-type start struct {
-	job  *job
-	take []int32
 }
 
 // run makes a pass. A brief one stops as soon as every ask has its answer.
 func (p *pass) run(now core.Time, brief bool) {
 	p.reset(now, brief)
 	for p.wanted() {
-		item := p.walk.Next()
-		if item == nil {
+		e := p.next()
+		if e == nil {
 			break
 		}
-		if e := item.Value; e.job != nil {
-			p.trail = append(p.trail, visit{e, p.visitJob(e.job)})
+		if e.part == nil {
+			p.trail = append(p.trail, visit{e, p.visitJob(e)})
 		} else {
 			before := p.ahead
 			p.trail = append(p.trail, visit{e, p.visitPart(e.part)})
@@ -96,46 +87,43 @@ func (p *pass) run(now core.Time, brief bool) {
 		}
 	}
 	if len(p.starts) > 0 {
-		p.carryOut(now)
+		p.carryOut()
 	}
-	p.dropAnsweredAsks()
+	p.planner.dropAnsweredAsks()
 }
 
 // carryOut launches the starts. Any that must wait are candidates again.
-func (p *pass) carryOut(now core.Time) {
-	var ready []launch
-	if frozen := slices.ContainsFunc(p.pinned, func(pt *part) bool { return pt.firm }); !frozen {
-		ready = p.prepare(p.starts, now)
+func (p *pass) carryOut() {
+	left := p.starts
+	if frozen := slices.ContainsFunc(p.planner.parts.pinned, func(pt *part) bool { return pt.firm }); !frozen {
+		sample := p.sample()
+		left = p.planner.host.Launch(p.starts)
+		if sample != nil && len(left) == 0 {
+			p.planner.sampler.witness(p.planner.env, sample)
+		}
 	}
-	if len(ready) == len(p.starts) {
-		p.sample()
-	}
-	for _, l := range ready {
-		p.launch(l, now)
-	}
-	for _, s := range p.starts[len(ready):] {
-		p.offer(&s.job.entry)
+	for _, s := range left {
+		p.planner.offer(s.Entry)
 	}
 }
 
 func (p *pass) reset(now core.Time, brief bool) {
-	horizon := p.site.Policy.Horizon
+	horizon := p.planner.policy.Horizon
 	p.now, p.turnBy = int64(now), int64(now.Add(horizon))
-	p.beginBy = int64(now.Add(p.beginHorizon()))
-	p.ahead, p.frontWork = 0, horizon.Seconds()*float64(total(p.capacity))
+	p.beginBy = int64(now.Add(p.planner.beginHorizon()))
+	p.ahead, p.frontWork = 0, horizon.Seconds()*float64(Total(p.planner.capacity))
 	p.undecided, p.oldest = 0, math.MaxUint64
 	p.wall, p.wallFrom, p.probe, p.stale = plan.Never, plan.Never, 0, true
-	p.starts, p.trail, p.extra = p.starts[:0], p.trail[:0], p.beginPlan(&p.line, p.now, p.extra[:0])
+	p.starts, p.trail, p.extra = p.starts[:0], p.trail[:0], p.beginPlan(p.planner, p.now, p.extra[:0])
 	p.holdProbe = 0
-	p.shapes.prune()
+	p.planner.shapes.prune()
 	p.brief, p.answered, p.movers = brief, 0, 0
-	for i := 0; !brief && i < len(p.booked); i++ {
-		if p.booked[i].movable(p.now) {
+	for i := 0; !brief && i < len(p.planner.holds.booked); i++ {
+		if p.planner.holds.booked[i].movable(p.now) {
 			p.movers++
 		}
 	}
-	p.walk.Reset(p.tree)
-	p.walk.Keep(p.sieve.reset())
+	p.walk.Keep(p.planner.sieve.reset())
 }
 
 // rest returns how long to leave the loop to other work after this pass. It goes
@@ -158,10 +146,10 @@ func (p *pass) inFront(pt *part) bool {
 
 // wanted reports whether visiting more entries could change anything.
 func (p *pass) wanted() bool {
-	for p.answered < len(p.asks) && p.asks[p.answered].state != asked {
+	for p.answered < len(p.planner.parts.asks) && p.planner.parts.asks[p.answered].state != asked {
 		p.answered++
 	}
-	if p.brief && p.answered == len(p.asks) {
+	if p.brief && p.answered == len(p.planner.parts.asks) {
 		return false
 	}
 	if p.ahead < p.frontWork || p.movers > 0 && p.ahead < moveDepth*p.frontWork {
@@ -180,7 +168,7 @@ func (p *pass) review() {
 	if p.open = asking || p.anyFitsNow() || p.anyHoldFitsNow(); !p.open {
 		return
 	}
-	from, until := max(exactTo, p.placed.from), min(p.wall, p.placed.until)
+	from, until := max(exactTo, p.placed.From), min(p.wall, p.placed.Until)
 	if exactTo < p.wallFrom {
 		p.wallFrom, from, until = exactTo, exactTo, p.wall
 	}
@@ -189,7 +177,7 @@ func (p *pass) review() {
 	}
 	if wall := p.line.Wall(from, until, 1); wall < p.wall {
 		p.wall = wall
-		p.sieve.wallIn(wall - p.now)
+		p.planner.sieve.wallIn(wall - p.now)
 	}
 }
 
@@ -199,7 +187,7 @@ func (p *pass) anyFitsNow() bool {
 	for _, n := range p.take {
 		free += max(0, n)
 	}
-	for list := p.shapes.list; p.probe < len(list) && list[p.probe].nodes <= free; p.probe++ {
+	for list := p.planner.shapes.list; p.probe < len(list) && list[p.probe].nodes <= free; p.probe++ {
 		if s := list[p.probe]; len(s.lengths) > 0 && p.line.Fits(s.needs, p.now, s.lengths[0]) {
 			return true
 		}

@@ -1,4 +1,4 @@
-package child
+package planner
 
 import (
 	"slices"
@@ -54,11 +54,11 @@ func (s *sieve) wallIn(length int64) {
 }
 
 // missed notes that r cannot start between now and the wall.
-func (s *sieve) missed(r *request) {
-	if r.kind < firstKind || r.nodes > sizeKinds {
+func (s *sieve) missed(r *Entry) {
+	if r.kind < firstKind || r.Nodes > sizeKinds {
 		return
 	}
-	for kind := r.kind; kind <= r.kind+sizeKinds-r.nodes; kind++ {
-		s.longest[kind] = min(s.longest[kind], r.length-1)
+	for kind := r.kind; kind <= r.kind+sizeKinds-r.Nodes; kind++ {
+		s.longest[kind] = min(s.longest[kind], r.Length-1)
 	}
 }

@@ -1,15 +1,12 @@
-package child
+package planner
 
 import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
-	"tutti/internal/scheduling/fairshare"
 	"tutti/internal/scheduling/plan"
 )
 
@@ -45,13 +42,22 @@ const (
 	wideShare = 64
 )
 
+// parts are the workflows in the queue.
+type parts struct {
+	byJob map[uint64]*part
+	// asks await a pass, and pinned parts await the parent's decision.
+	asks, pinned []*part
+	// quotes counts the quotes whose turn had come, and session the parent's sessions.
+	quotes, session uint64
+}
+
 // A part is a workflow's place in this cluster's queue. It keeps that place with
 // its hold, at the head of its owner's jobs, until the hold is armed.
 type part struct {
-	entry
+	Entry
 	spec  *wire.Part
 	wide  bool
-	hold  *hold
+	hold  *Hold
 	state partState
 	timer timers.Timer
 	// session is the parent's session that last mentioned the part.
@@ -64,24 +70,23 @@ type part struct {
 	ask *wire.Ask
 	// firm stops ordinary jobs from starting while the part is pinned.
 	firm bool
-	pin  []span
+	pin  []Span
 	// view is the plan at the part's rank when it was quoted, if the part has a
 	// choice of classes.
 	view *plan.Timeline
 }
 
-func (c *Child) newPart(spec *wire.Part) *part {
+func (p *Planner) newPart(spec *wire.Part) *part {
 	limit := time.Duration(spec.Limit)
 	pt := &part{spec: spec}
-	pt.part, pt.Value = pt, &pt.entry
-	pt.request = c.requestFor(spec.Pieces, core.Time(spec.Begin).Add(-core.ArmLead), int64(core.HoldLength(limit)))
-	pt.ID, pt.Priority, pt.Submitted = spec.Job, spec.Priority, core.Time(spec.Submitted)
-	pt.Cost, pt.Owner = fairshare.Cost(pt.nodes, limit), c.tree.Member(spec.Account, spec.User)
+	pt.part, pt.ID, pt.Priority, pt.Submitted = pt, spec.Job, spec.Priority, core.Time(spec.Submitted)
+	pt.Describe(p.cluster, spec.Pieces, core.Time(spec.Begin).Add(-core.ArmLead), limit, core.HoldLength(limit))
+	p.Own(&pt.Entry, spec.Account, spec.User)
 	var share float64
-	for _, need := range pt.needs {
+	for _, need := range pt.Needs {
 		eligible := 0
 		for _, class := range need.Classes {
-			eligible += c.cluster.Classes[class].Count
+			eligible += p.cluster.Classes[class].Count
 		}
 		share += float64(need.Nodes) / float64(eligible)
 	}
@@ -100,30 +105,30 @@ func (pt *part) inLine() bool {
 func (pt *part) reserves() bool { return pt.inLine() && (pt.wide || pt.state == offered) }
 
 // partFor returns a workflow's part, and queues it if it is new.
-func (c *Child) partFor(spec *wire.Part) *part {
-	pt := c.parts[spec.Job]
+func (p *Planner) partFor(spec *wire.Part) *part {
+	pt := p.parts.byJob[spec.Job]
 	if pt == nil {
-		pt = c.newPart(spec)
-		c.parts[pt.ID] = pt
-		c.enqueue(&pt.entry)
+		pt = p.newPart(spec)
+		p.parts.byJob[pt.ID] = pt
+		p.Add(&pt.Entry)
 	}
-	pt.session = c.link.session
+	pt.session = p.parts.session
 	return pt
 }
 
-func (c *Child) removePart(pt *part) {
-	c.become(pt, ripe)
-	c.dequeue(&pt.entry)
-	c.asks, pt.ask = slices.DeleteFunc(c.asks, func(other *part) bool { return other == pt }), nil
-	delete(c.parts, pt.ID)
+func (p *Planner) removePart(pt *part) {
+	p.become(pt, ripe)
+	p.Remove(&pt.Entry)
+	p.parts.asks, pt.ask = slices.DeleteFunc(p.parts.asks, func(other *part) bool { return other == pt }), nil
+	delete(p.parts.byJob, pt.ID)
 }
 
 // become changes a part's state, and drops whatever the old state kept.
-func (c *Child) become(pt *part, state partState) {
-	c.timers.Stop(&pt.timer)
-	c.retract(&pt.entry)
+func (p *Planner) become(pt *part, state partState) {
+	p.timers.Stop(&pt.timer)
+	p.retract(&pt.Entry)
 	if pt.state == pinned {
-		c.pinned = slices.DeleteFunc(c.pinned, func(other *part) bool { return other == pt })
+		p.parts.pinned = slices.DeleteFunc(p.parts.pinned, func(other *part) bool { return other == pt })
 		pt.pin, pt.view, pt.firm = nil, nil, false
 	}
 	pt.state = state
@@ -138,83 +143,38 @@ func (c *Child) become(pt *part, state partState) {
 	switch state {
 	case watching:
 		if pt.hold == nil {
-			c.offer(&pt.entry)
+			p.offer(&pt.Entry)
 		}
 	case pinned:
-		c.pinned = append(c.pinned, pt)
+		p.parts.pinned = append(p.parts.pinned, pt)
 		fallthrough
 	case offered:
-		c.becomeAfter(pt, keepFor, ripe)
+		p.becomeAfter(pt, keepFor, ripe)
 	case deferred:
-		c.becomeAfter(pt, keepFor, watching)
+		p.becomeAfter(pt, keepFor, watching)
 	}
 }
 
-func (c *Child) becomeAfter(pt *part, d time.Duration, state partState) {
-	c.after(&pt.timer, d, func() {
-		c.become(pt, state)
-		c.replan()
+func (p *Planner) becomeAfter(pt *part, d time.Duration, state partState) {
+	p.timers.Set(&pt.timer, p.env.Now().Add(d), func() {
+		p.become(pt, state)
+		p.Replan()
 	})
 }
 
 // setHold attaches a hold to a part, or detaches it, which changes its rank.
-func (c *Child) setHold(pt *part, h *hold) {
+func (p *Planner) setHold(pt *part, h *Hold) {
 	pt.Dequeue()
 	pt.hold, pt.Held = h, h != nil
 	pt.Enqueue()
-	c.become(pt, offered)
+	p.become(pt, offered)
 }
 
-func (c *Child) nudge(pt *part) {
+func (p *Planner) nudge(pt *part) {
 	nudge := &wire.Nudge{Job: pt.ID}
 	if pt.hold != nil {
-		nudge.Revision = pt.hold.row.Committed.Revision
+		nudge.Revision = pt.hold.Row.Committed.Revision
 	}
-	c.send(&wire.ToParent{Body: &wire.ToParent_Nudge{Nudge: nudge}})
-	c.become(pt, offered)
-}
-
-func (c *Child) watch(spec *wire.Part) {
-	c.become(c.partFor(spec), watching)
-	c.replan()
-}
-
-func (c *Child) rank(m *wire.Rank) {
-	pt := c.parts[m.Job]
-	if pt == nil || pt.Priority == m.Priority {
-		return
-	}
-	pt.Dequeue()
-	pt.Priority = m.Priority
-	pt.Enqueue()
-	c.replan()
-	if h := pt.hold; h != nil {
-		h.row.Part = proto.CloneOf(h.row.Part)
-		h.row.Part.Priority = m.Priority
-		c.saveHold(h)
-		c.lay(h)
-	}
-}
-
-func (c *Child) withdraw(job uint64) {
-	if pt := c.parts[job]; pt != nil && pt.hold == nil {
-		c.removePart(pt)
-	}
-}
-
-func (c *Child) decline(m *wire.Decline) {
-	pt := c.parts[m.Job]
-	switch {
-	case pt == nil:
-		return
-	case pt.hold != nil:
-		c.restAfterFailedMove(pt)
-	case m.Apart:
-		pt.apart = true
-		c.become(pt, resting)
-		c.becomeAfter(pt, apartRest, watching)
-	case pt.state == pinned:
-		c.become(pt, ripe)
-	}
-	c.replan()
+	p.host.Nudge(nudge)
+	p.become(pt, offered)
 }

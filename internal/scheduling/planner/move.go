@@ -1,4 +1,4 @@
-package child
+package planner
 
 import (
 	"time"
@@ -16,7 +16,7 @@ const (
 )
 
 // movable reports whether the hold's start may still come earlier.
-func (h *hold) movable(now int64) bool { return now < h.movesUntil }
+func (h *Hold) movable(now int64) bool { return now < h.movesUntil }
 
 // visitHeld gives a hold first claim, at its rank, on room that has come free. Once
 // it has nudged in vain it claims none: the room would stand idle until its
@@ -32,12 +32,12 @@ func (p *pass) visitHeld(pt *part) {
 		return
 	}
 	held := h.spans[0]
-	wait := time.Duration(held.from - p.now)
-	first, last := max(p.now, pt.notBefore), held.from
-	if p.wall < held.from {
-		last = p.lastStart(&pt.request)
+	wait := time.Duration(held.From - p.now)
+	first, last := max(p.now, pt.NotBefore), held.From
+	if p.wall < held.From {
+		last = p.lastStart(&pt.Entry)
 	}
-	if pt.state != asked && !p.mayFitEarlier(&pt.request, first, last, held.from) {
+	if pt.state != asked && !p.mayFitEarlier(&pt.Entry, first, last, held.From) {
 		return
 	}
 
@@ -45,20 +45,20 @@ func (p *pass) visitHeld(pt *part) {
 	line := &p.line.Timeline
 	held.release(line)
 	swap(line, h.spare, nil)
-	var more []span
-	at, ok := line.Earliest(pt.needs, first, last, pt.length)
-	if ok && movable && at < held.from {
-		p.take, _ = line.Take(pt.needs, at, pt.length, p.take[:0])
-		more = span{pt.ID, at, at + pt.length, p.take}.beyond(append([]span{held}, h.spare...)...)
+	var more []Span
+	at, ok := line.Earliest(pt.Needs, first, last, pt.Length)
+	if ok && movable && at < held.From {
+		p.take, _ = line.Take(pt.Needs, at, pt.Length, p.take[:0])
+		more = Span{pt.ID, at, at + pt.Length, p.take}.beyond(append([]Span{held}, h.spare...)...)
 	} else {
-		at = held.from
+		at = held.From
 	}
 	switch {
 	case pt.state == asked:
 		p.quoteAndPin(pt, at, max(at, last))
 		pt.pin = more
-	case pt.state == watching && held.from-at >= int64(core.MoveGain(wait)):
-		p.nudge(pt)
+	case pt.state == watching && held.From-at >= int64(core.MoveGain(wait)):
+		p.planner.nudge(pt)
 	}
 	held.reserve(line)
 	swap(line, nil, h.spare)
@@ -71,10 +71,10 @@ func (p *pass) visitHeld(pt *part) {
 
 // anyHoldFitsNow reports whether a hold that has yet to nudge has room to start now.
 func (p *pass) anyHoldFitsNow() bool {
-	for ; p.movers > 0 && p.holdProbe < len(p.booked); p.holdProbe++ {
-		h := p.booked[p.holdProbe]
-		if pt := h.part; h.movable(p.now) && pt.state == watching && pt.notBefore <= p.now &&
-			p.line.Fits(pt.needs, p.now, min(pt.length, h.spans[0].from-p.now)) {
+	for ; p.movers > 0 && p.holdProbe < len(p.planner.holds.booked); p.holdProbe++ {
+		h := p.planner.holds.booked[p.holdProbe]
+		if pt := h.part; h.movable(p.now) && pt.state == watching && pt.NotBefore <= p.now &&
+			p.line.Fits(pt.Needs, p.now, min(pt.Length, h.spans[0].From-p.now)) {
 			return true
 		}
 	}
@@ -83,19 +83,21 @@ func (p *pass) anyHoldFitsNow() bool {
 
 // mayFitEarlier rules out most moves without lifting the hold. An earlier span
 // either ends by the time that the hold begins, or runs through the instant before.
-func (p *pass) mayFitEarlier(r *request, first, last, held int64) bool {
+func (p *pass) mayFitEarlier(r *Entry, first, last, held int64) bool {
 	if first > last {
 		return false
 	}
-	if last+r.length > held && p.line.Fits(r.needs, held-1, 1) {
+	if last+r.Length > held && p.line.Fits(r.Needs, held-1, 1) {
 		return true
 	}
-	_, ok := p.line.Find(r.needs, first, min(last, held-r.length), r.length)
+	_, ok := p.line.Find(r.Needs, first, min(last, held-r.Length), r.Length)
 	return ok
 }
 
-func (c *Child) restAfterFailedMove(pt *part) {
-	wait := time.Duration(pt.hold.committed().from - int64(c.env.Now()))
-	c.become(pt, resting)
-	c.becomeAfter(pt, min(core.MoveGain(wait/2), longestMoveRest), watching)
+// MoveFailed has a hold wait a while before it nudges again.
+func (p *Planner) MoveFailed(h *Hold) {
+	pt := h.part
+	wait := time.Duration(pt.hold.Committed().From - int64(p.env.Now()))
+	p.become(pt, resting)
+	p.becomeAfter(pt, min(core.MoveGain(wait/2), longestMoveRest), watching)
 }

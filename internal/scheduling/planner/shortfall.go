@@ -1,4 +1,4 @@
-package child
+package planner
 
 import (
 	"slices"
@@ -13,40 +13,40 @@ import (
 // and not booked, because the failed nodes may return and others may not be free yet.
 
 // coverShortfalls gives each hold that would be short at its start the spares to make that up.
-func (c *Child) coverShortfalls(now core.Time) {
-	for _, h := range c.covered {
-		if h.part != nil && h.row.Committed != nil {
-			c.setSpare(h, spareFor(h.committed()))
+func (p *Planner) coverShortfalls(now core.Time) {
+	for _, h := range p.holds.covered {
+		if h.part != nil && h.Row.Committed != nil {
+			p.setSpare(h, spareFor(h.Committed()))
 		}
 	}
-	c.covered = nil
-	short, line := c.shortHolds(int64(now)), &c.pass.line
+	p.holds.covered = nil
+	short, line := p.shortHolds(int64(now)), &p.yielding.line
 	if len(short) == 0 {
 		return
 	}
-	line.CopyFrom(c.base)
+	line.CopyFrom(p.base)
 	for _, h := range short {
-		held := h.committed()
-		held.from = max(held.from, int64(now))
+		held := h.Committed()
+		held.From = max(held.From, int64(now))
 		sure, wanted := held, held
-		if sure.take, wanted.take = c.takeInstead(&line.Timeline, h, held); wanted.take != nil {
-			swap(&line.Timeline, []span{held}, []span{sure})
-			c.setSpare(h, append(spareFor(h.committed()), wanted.beyond(held)...))
-			c.covered = append(c.covered, h)
+		if sure.Take, wanted.Take = p.takeInstead(&line.Timeline, h, held); wanted.Take != nil {
+			swap(&line.Timeline, []Span{held}, []Span{sure})
+			p.setSpare(h, append(spareFor(h.Committed()), wanted.beyond(held)...))
+			p.holds.covered = append(p.holds.covered, h)
 		}
 	}
 }
 
 // shortHolds returns, in order of start, the committed holds that begin while a lot is overbooked.
-func (c *Child) shortHolds(now int64) (short []*hold) {
-	free := c.base.Free(now, now+int64(planningLimit), nil)
+func (p *Planner) shortHolds(now int64) (short []*Hold) {
+	free := p.base.Free(now, now+int64(PlanningLimit), nil)
 	if len(free) == 1 || slices.Min(free) >= 0 {
 		return nil
 	}
-	for _, h := range c.booked {
-		if h.row.Committed != nil {
-			from := max(now, h.committed().from)
-			if free = c.base.Free(from, from+1, free); slices.Min(free) < 0 {
+	for _, h := range p.holds.booked {
+		if h.Row.Committed != nil {
+			from := max(now, h.Committed().From)
+			if free = p.base.Free(from, from+1, free); slices.Min(free) < 0 {
 				short = append(short, h)
 			}
 		}
@@ -57,9 +57,9 @@ func (c *Child) shortHolds(now int64) (short []*hold) {
 
 // takeInstead returns what a hold can be sure of, and the lots that it wants if it is short
 // of its own. It prefers nodes that nothing has booked to those that may yet come free.
-func (c *Child) takeInstead(line *plan.Timeline, h *hold, held span) (sure, wanted []int32) {
-	own, missing := slices.Clone(held.take), int32(0)
-	for lot, free := range line.Free(held.from, held.from+1, nil) {
+func (p *Planner) takeInstead(line *plan.Timeline, h *Hold, held Span) (sure, wanted []int32) {
+	own, missing := slices.Clone(held.Take), int32(0)
+	for lot, free := range line.Free(held.From, held.From+1, nil) {
 		short := min(own[lot], max(0, -free))
 		own[lot] -= short
 		missing += short
@@ -67,14 +67,14 @@ func (c *Child) takeInstead(line *plan.Timeline, h *hold, held span) (sure, want
 	if missing == 0 {
 		return own, nil
 	}
-	room, hoped := line.Free(held.from, held.until, nil), slices.Clone(own)
+	room, hoped := line.Free(held.From, held.Until, nil), slices.Clone(own)
 	for lot := range own {
 		room[lot] = own[lot] + min(missing, max(0, room[lot]))
-		if own[lot] == held.take[lot] {
-			hoped[lot] = min(own[lot]+missing, c.capacity[lot])
+		if own[lot] == held.Take[lot] {
+			hoped[lot] = min(own[lot]+missing, p.capacity[lot])
 		}
 	}
-	needs := c.lots.Needs(h.part.needs)
+	needs := p.lots.Needs(h.part.Needs)
 	if take := topUp(needs, own, room); take != nil {
 		return take, take
 	}

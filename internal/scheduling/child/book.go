@@ -1,0 +1,228 @@
+package child
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/timers"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/fleet"
+	"tutti/internal/scheduling/plan"
+	"tutti/internal/scheduling/planner"
+)
+
+// The book keeps the holds: it saves them, takes them through their phases as the parent
+// orders, and gives them up when they lapse. The planner finds them room.
+type book struct {
+	env       core.SchedulerEnv
+	timers    *timers.Queue
+	clock     *clockCheck
+	fleet     *fleet.Fleet
+	planner   *planner.Planner
+	occupancy *occupancy
+
+	holds map[attemptID]*hold
+	// arming lists the holds that are due to be armed, and changed those that
+	// the parent is yet to hear about.
+	arming, changed []*hold
+}
+
+// find returns a hold, or nil.
+func (b *book) find(job uint64, attempt uint32) *hold { return b.holds[attemptID{job, attempt}] }
+
+func (b *book) of(room *planner.Hold) *hold { return b.find(room.Row.Part.Job, room.Row.Attempt) }
+
+// standing lists the holds that have not been released.
+func (b *book) standing() (holds []*hold) {
+	for _, room := range slices.Concat(b.planner.Booked(), b.planner.Armed()) {
+		holds = append(holds, b.of(room))
+	}
+	return holds
+}
+
+func (b *book) add(row *rows.ChildHold) *hold {
+	h := &hold{id: attemptID{row.Part.Job, row.Attempt}, Hold: planner.Hold{Row: row}}
+	b.holds[h.id] = h
+	if row.Phase == booked {
+		b.planner.Book(&h.Hold)
+	}
+	return h
+}
+
+// restore takes up saved holds. If nodes have been added since, there may be more lots
+// than a hold counts, and where classes are divided its counts may have come to mean other lots.
+func (b *book) restore(saved []*rows.ChildHold, divided bool) {
+	grown := false
+	for _, row := range saved {
+		h := b.add(row)
+		for _, booking := range h.Bookings() {
+			if more := len(b.planner.Capacity()) - len(booking.Take); more > 0 {
+				booking.Take, grown = append(booking.Take, make([]int32, more)...), true
+			}
+		}
+		if row.Phase == booked {
+			b.lay(h)
+			continue
+		}
+		for _, task := range row.Tasks {
+			b.followPiece(h, b.fleet.Run(h.runID(task)))
+		}
+	}
+	if grown && divided {
+		b.rebook(nil, "nodes were added, and its own could not be kept")
+	}
+}
+
+// lay makes the plan and the timers agree with the hold's bookings.
+func (b *book) lay(h *hold) {
+	b.stopWaiting(h)
+	b.planner.Lay(&h.Hold)
+	if h.Row.Committed != nil {
+		b.timers.Set(&h.arm, core.Time(h.Committed().From), func() { b.arming = append(b.arming, h) })
+	}
+	if tentative := h.Row.Tentative; tentative != nil {
+		b.timers.Set(&h.lapse, core.Time(tentative.Placed).Add(core.TentativeLife), func() {
+			b.dropTentative(h, "it lapsed")
+			b.report(h)
+		})
+	}
+}
+
+// stopWaiting ends a booked hold's wait for its commit and for its lead.
+func (b *book) stopWaiting(h *hold) {
+	b.timers.Stop(&h.arm)
+	b.timers.Stop(&h.lapse)
+	b.arming = slices.DeleteFunc(b.arming, func(other *hold) bool { return other == h })
+}
+
+// place makes a tentative booking, if the nodes are free at exactly that time.
+func (b *book) place(m *wire.Hold) bool {
+	now, h := b.env.Now(), b.find(m.Part.Job, m.Attempt)
+	var moving *planner.Hold
+	switch {
+	case h == nil && len(m.Tasks) != len(m.Part.Pieces):
+		return false
+	case h != nil && (h.Row.Phase != booked || h.Row.Tentative != nil || m.Start >= h.Row.Committed.Start):
+		return false
+	case h != nil:
+		moving = &h.Hold
+	}
+	take := b.planner.Choose(m.Part, moving, m.Start)
+	if take == nil || core.Time(m.Start).Add(core.ArmLead) < now {
+		if moving != nil {
+			b.planner.MoveFailed(moving)
+		}
+		return false
+	}
+	if h == nil {
+		h = b.add(&rows.ChildHold{Part: m.Part, Attempt: m.Attempt, Tasks: m.Tasks})
+	}
+	h.Row.Tentative = &planner.Booking{Revision: m.Revision, Start: m.Start, Take: take, Placed: int64(now)}
+	b.lay(h)
+	b.save(h)
+	b.witness(h, h.Row.Tentative, &wire.Witness{Kind: wire.Witness_KIND_HOLD_PLACED})
+	return true
+}
+
+func (b *book) commit(h *hold, revision uint32) {
+	if row := h.Row; row.Tentative.GetRevision() == revision {
+		b.witnessRelease(h, row.Committed, "it moved")
+		row.Committed, row.Tentative = row.Tentative, nil
+		b.lay(h)
+		b.save(h)
+		b.witness(h, row.Committed, &wire.Witness{Kind: wire.Witness_KIND_HOLD_COMMITTED})
+	}
+	b.report(h)
+}
+
+func (b *book) abort(m *wire.Abort) {
+	if h := b.find(m.Job, m.Attempt); h != nil && h.Row.Tentative.GetRevision() == m.Revision {
+		b.dropTentative(h, "it was aborted")
+	}
+}
+
+func (b *book) dropTentative(h *hold, why string) {
+	b.witnessRelease(h, h.Row.Tentative, why)
+	h.Row.Tentative = nil
+	if h.Row.Committed == nil {
+		b.stopWaiting(h)
+		b.planner.Unbook(&h.Hold)
+		b.delete(h)
+		return
+	}
+	b.lay(h)
+	b.planner.MoveFailed(&h.Hold)
+	b.save(h)
+}
+
+func (b *book) rank(m *wire.Rank) {
+	if room := b.planner.Rank(m); room != nil {
+		h := b.of(room)
+		h.Row.Part = proto.CloneOf(h.Row.Part)
+		h.Row.Part.Priority = m.Priority
+		b.save(h)
+		b.lay(h)
+	}
+}
+
+// rebook follows an admin's taking nodes away. A hold that is left without room
+// negotiates again. heirs leads from the lots that the holds took to the present ones.
+func (b *book) rebook(heirs plan.Lots, why string) {
+	b.planner.Rebook(heirs, b.fleet.InService(),
+		func(room *planner.Hold) { b.save(b.of(room)) },
+		func(room *planner.Hold) { b.giveUp(b.of(room), why) })
+}
+
+// report has the parent told of a hold's state at the end of this batch.
+func (b *book) report(h *hold) {
+	if !h.unreported {
+		h.unreported = true
+		b.changed = append(b.changed, h)
+	}
+}
+
+// sendReports describes each hold that has changed since the last call.
+func (b *book) sendReports(send func(*wire.Report)) {
+	for _, h := range b.changed {
+		if h.unreported {
+			h.unreported = false
+			send(h.describe())
+		}
+	}
+	clear(b.changed)
+	b.changed = b.changed[:0]
+}
+
+func (b *book) inventory() *wire.Inventory {
+	inventory := &wire.Inventory{}
+	for _, h := range slices.SortedFunc(maps.Values(b.holds), func(x, y *hold) int { return cmp.Compare(x.key(), y.key()) }) {
+		inventory.Reports = append(inventory.Reports, h.describe())
+	}
+	return inventory
+}
+
+func (b *book) save(h *hold) { b.env.Put(h.key(), h.Row) }
+
+func (b *book) delete(h *hold) {
+	b.timers.Stop(&h.doubt)
+	delete(b.holds, h.id)
+	b.env.Delete(h.key())
+}
+
+func (b *book) witness(h *hold, booking *planner.Booking, w *wire.Witness) {
+	if booking != nil && b.env.Witnessing() {
+		s := h.SpanOf(booking)
+		w.Job, w.Attempt, w.Revision = h.id.job, h.id.attempt, booking.Revision
+		w.Count, w.From, w.Until = planner.Total(booking.Take), max(s.From, booking.Placed), s.Until
+		b.env.Witness(w)
+	}
+}
+
+func (b *book) witnessRelease(h *hold, booking *planner.Booking, why string) {
+	b.witness(h, booking, &wire.Witness{Kind: wire.Witness_KIND_HOLD_RELEASED, Reason: why})
+}

@@ -1,0 +1,35 @@
+package child
+
+import (
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/planner"
+)
+
+// plannerHost is the child as a planner.Host.
+type plannerHost struct{ *Child }
+
+func (c plannerHost) Launch(starts []planner.Start) []planner.Start { return c.dispatch(starts) }
+
+func (c plannerHost) Displace(room *planner.Hold) {
+	c.book.giveUp(c.book.of(room), "a job with a higher admin priority took its nodes")
+}
+
+func (c plannerHost) Nudge(nudge *wire.Nudge) {
+	c.link.send(&wire.ToParent{Body: &wire.ToParent_Nudge{Nudge: nudge}})
+}
+
+func (c plannerHost) Quote(q *wire.Quote) { c.link.sendQuote(q) }
+
+func (c plannerHost) RoughEstimate(e *planner.Entry) (core.Time, string) { return c.roughEstimate(e) }
+
+func (c plannerHost) QuoteLater(q *wire.Quote, e *planner.Entry, passing bool) {
+	answer := c.link.quoteLater(q)
+	if passing {
+		c.estimateExactly(e, answer)
+		return
+	}
+	c.withEstimates([]*planner.Entry{e}, func(o outlook) { answer(o.of(e)) })
+}
+
+func (c plannerHost) Running() []planner.Span { return c.occupancy.spans() }

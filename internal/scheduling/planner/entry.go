@@ -1,0 +1,63 @@
+package planner
+
+import (
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
+	"tutti/internal/contract/timers"
+	"tutti/internal/scheduling/fairshare"
+	"tutti/internal/scheduling/plan"
+)
+
+// An Entry is an ordinary job or a workflow's part, as the queue has it. Snapshots read
+// its id, length, NotBefore, Needs and Nodes on other goroutines, so those never change.
+type Entry struct {
+	fairshare.Item[*Entry]
+	NotBefore int64
+	Needs     []plan.Need
+	Nodes     int32
+
+	kind int32
+	// part is nil for an ordinary job.
+	part *part
+	// shape is set while the entry would start, or nudge, if it fitted now.
+	shape *shape
+	begin timers.Timer
+}
+
+// A Member is a user under an account, who owns entries and is charged for runs.
+type Member = fairshare.Node[*Entry]
+
+// Describe says what the entry needs: the pieces' nodes for length, of which limit counts
+// against its owner. Any goroutine may call it.
+func (e *Entry) Describe(cluster *site.Cluster, pieces []*tuttiv1.Piece, notBefore core.Time, limit, length time.Duration) {
+	e.Value, e.NotBefore, e.Length, e.Needs = e, int64(notBefore), int64(length), make([]plan.Need, len(pieces))
+	for i, piece := range pieces {
+		e.Needs[i] = plan.Need{Nodes: piece.Nodes, Classes: cluster.Matching(piece)}
+		e.Nodes += piece.Nodes
+	}
+	e.Cost = fairshare.Cost(e.Nodes, limit)
+}
+
+// IsPart reports whether the entry belongs to a workflow.
+func (e *Entry) IsPart() bool { return e.part != nil }
+
+// Possible reports whether so many nodes of each class are enough for the entry.
+func (e *Entry) Possible(capacity []int32) bool {
+	_, ok := plan.Assign(e.Needs, capacity)
+	return ok
+}
+
+// StartFor converts the time from which the entry would take nodes to its start. A part's
+// nodes are armed first, unless they are free now.
+func (e *Entry) StartFor(at, now int64) int64 {
+	if e.part == nil {
+		return at
+	}
+	if at > now {
+		at += int64(core.ArmLead)
+	}
+	return max(at, e.part.spec.Begin)
+}

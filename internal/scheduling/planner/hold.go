@@ -1,0 +1,192 @@
+package planner
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/plan"
+)
+
+// A Booking is nodes of each lot, held for a start.
+type Booking = rows.ChildHold_Booking
+
+// A Hold is the room that one attempt of a workflow has in the plan. Until it is armed,
+// it has a part in the queue and spans in base. From then on it has only spares.
+type Hold struct {
+	// Row belongs to the caller. The planner changes only which lots its bookings take.
+	Row *rows.ChildHold
+
+	part         *part
+	spans, spare []Span
+	// movesUntil is the time from which the start can no longer come earlier.
+	movesUntil int64
+}
+
+type holds struct {
+	// booked lists the holds that are in base, and covered those of them that have
+	// spares for a shortfall. armed lists those that are about to turn into runs.
+	booked, covered, armed []*Hold
+}
+
+// SpanOf returns the room that one of the hold's bookings takes.
+func (h *Hold) SpanOf(b *Booking) Span {
+	from := b.GetStart() - int64(core.ArmLead)
+	return Span{h.Row.Part.Job, from, from + int64(core.HoldLength(time.Duration(h.Row.Part.Limit))), b.GetTake()}
+}
+
+// Committed returns the span of the committed booking.
+func (h *Hold) Committed() Span { return h.SpanOf(h.Row.Committed) }
+
+// Bookings returns those that there are, with the committed one first.
+func (h *Hold) Bookings() []*Booking {
+	return slices.DeleteFunc([]*Booking{h.Row.Committed, h.Row.Tentative}, func(b *Booking) bool { return b == nil })
+}
+
+// Booked lists the holds that are not yet armed. The caller must not change it.
+func (p *Planner) Booked() []*Hold { return p.holds.booked }
+
+// Armed lists the holds that are armed, and have not been released.
+func (p *Planner) Armed() []*Hold { return p.holds.armed }
+
+// Book gives a new hold its part's place in the queue. Lay follows.
+func (p *Planner) Book(h *Hold) {
+	h.part = p.partFor(h.Row.Part)
+	p.setHold(h.part, h)
+	p.holds.booked = append(p.holds.booked, h)
+}
+
+// Lay makes the plan agree with the hold's bookings.
+func (p *Planner) Lay(h *Hold) {
+	p.lift(h)
+	p.laySpans(h)
+	if h.Row.Committed != nil {
+		if h.Row.Tentative == nil && !h.Row.Part.FixedStart {
+			h.movesUntil = h.Committed().From - int64(core.MoveGain(0))
+		}
+		p.become(h.part, watching)
+	}
+}
+
+func (p *Planner) laySpans(h *Hold) {
+	bookings := h.Bookings()
+	spans := []Span{h.SpanOf(bookings[0])}
+	if h.Row.Committed != nil {
+		p.setSpare(h, spareFor(spans[0]))
+	}
+	for _, move := range bookings[1:] {
+		spans = append(spans, h.SpanOf(move).beyond(spans[0])...)
+	}
+	p.setSpans(h, spans)
+}
+
+// lift undoes Lay.
+func (p *Planner) lift(h *Hold) {
+	p.setSpans(h, nil)
+	p.setSpare(h, nil)
+	h.movesUntil = math.MinInt64
+	p.Replan()
+}
+
+// Unbook takes a hold out of the plan. Its part waits again.
+func (p *Planner) Unbook(h *Hold) { p.setHold(p.unbook(h), nil) }
+
+// Retire takes a hold out of the plan, and its part out of the queue.
+func (p *Planner) Retire(h *Hold) { p.removePart(p.unbook(h)) }
+
+func (p *Planner) unbook(h *Hold) *part {
+	pt := h.part
+	p.lift(h)
+	p.holds.booked, h.part = without(p.holds.booked, h), nil
+	return pt
+}
+
+// Arm keeps spares for a retired hold whose nodes have been named, until Disarm.
+func (p *Planner) Arm(h *Hold) {
+	p.holds.armed = append(p.holds.armed, h)
+	p.setSpare(h, spareFor(h.Committed()))
+}
+
+// Disarm gives up a hold's spares.
+func (p *Planner) Disarm(h *Hold) {
+	p.holds.armed = without(p.holds.armed, h)
+	p.setSpare(h, nil)
+	p.Replan()
+}
+
+func without(holds []*Hold, h *Hold) []*Hold {
+	return slices.DeleteFunc(holds, func(other *Hold) bool { return other == h })
+}
+
+// Choose returns the lots for a part to start at a time, or nil if it has no room then.
+// h is the hold that would move, or nil for an attempt's first.
+//
+// The quote has kept the start clear of higher jobs' reserved starts, so it is
+// refused only for nodes that are really taken.
+func (p *Planner) Choose(spec *wire.Part, h *Hold, start int64) []int32 {
+	pt := p.partFor(spec)
+	if pt.hold != h {
+		return nil
+	}
+	take := p.chooseNodes(pt, start-int64(core.ArmLead))
+	p.become(pt, offered)
+	p.Replan()
+	return take
+}
+
+func (p *Planner) chooseNodes(pt *part, from int64) []int32 {
+	until := from + pt.Length
+	from = max(from, int64(p.env.Now()))
+	if pt.hold != nil {
+		held := pt.hold.Committed()
+		held.release(p.base)
+		defer held.reserve(p.base)
+	}
+	needs, free := p.lots.Needs(pt.Needs), p.base.Free(from, until, nil)
+	if pt.view != nil {
+		if take := takeFrom(needs, lesser(pt.view.Free(from, until, nil), free)); take != nil {
+			return take
+		}
+	}
+	return takeFrom(needs, free)
+}
+
+// NodesToArm splits a hold's nodes among its pieces, given the idle nodes of each lot. If
+// some have failed, it takes others that nothing else has booked. It returns nil if too few are left.
+func (p *Planner) NodesToArm(h *Hold, idle []int32, now core.Time) [][]int32 {
+	held, needs := h.Committed(), p.lots.Needs(h.part.Needs)
+	if takes, ok := plan.Assign(needs, lesser(slices.Clone(held.Take), idle)); ok {
+		return takes
+	}
+	room := p.base.Free(int64(now), held.Until, nil)
+	for lot, n := range held.Take {
+		room[lot] = max(0, room[lot]) + n
+	}
+	takes, _ := plan.Assign(needs, lesser(room, idle))
+	return takes
+}
+
+// takeFrom returns the nodes of each class that needs would take together, or nil.
+func takeFrom(needs []plan.Need, free []int32) []int32 {
+	takes, ok := plan.Assign(needs, free)
+	if !ok {
+		return nil
+	}
+	for _, take := range takes[1:] {
+		for class, n := range take {
+			takes[0][class] += n
+		}
+	}
+	return takes[0]
+}
+
+// lesser lowers a to b wherever b is less.
+func lesser(a, b []int32) []int32 {
+	for class := range a {
+		a[class] = min(a[class], b[class])
+	}
+	return a
+}

@@ -1,0 +1,135 @@
+package planner
+
+import (
+	"math"
+	"slices"
+
+	"tutti/internal/scheduling/plan"
+)
+
+// layers are the timelines that plans start from. Each is the one before with
+// more laid down, and is kept up to date so that no pass has to lay it again.
+type layers struct {
+	// capacity is the nodes of each lot that are up, and closed the maintenance windows.
+	capacity []int32
+	lots     plan.Lots
+	closed   []Span
+
+	// running has the runs and the maintenance windows.
+	running *plan.Timeline
+	// base also has the holds. It is what is really taken.
+	base *plan.Timeline
+	// padded also has the holds' spare nodes. No hold is refused for their sake.
+	padded *plan.Timeline
+}
+
+func newLayers(count int, lots plan.Lots, closed []Span) layers {
+	l := layers{capacity: make([]int32, count), lots: lots, closed: closed}
+	layer := func() *plan.Timeline {
+		t := plan.NewDividedTimeline(l.capacity, lots)
+		swap(t, nil, closed)
+		return t
+	}
+	l.running, l.base, l.padded = layer(), layer(), layer()
+	return l
+}
+
+func (l *layers) everyLayer() [3]*plan.Timeline {
+	return [...]*plan.Timeline{l.running, l.base, l.padded}
+}
+
+// Capacity returns the nodes of each lot that are up. The caller must not change it.
+func (l *layers) Capacity() []int32 { return l.capacity }
+
+// AfterRuns returns an entry's earliest start from a time on, if only runs and maintenance
+// windows were in its way.
+func (l *layers) AfterRuns(e *Entry, from, now int64) (int64, bool) {
+	return l.running.Earliest(e.Needs, max(from, e.NotBefore), now+int64(PlanningLimit), e.Length)
+}
+
+// FitsNow reports whether an entry has room beside what is really taken.
+func (l *layers) FitsNow(e *Entry, now int64) bool { return l.base.Fits(e.Needs, now, e.Length) }
+
+// Resize sets how many nodes of a lot are up.
+func (p *Planner) Resize(lot int, nodes int32) {
+	delta := nodes - p.capacity[lot]
+	if delta == 0 {
+		return
+	}
+	p.capacity[lot] = nodes
+	for _, layer := range p.everyLayer() {
+		layer.Resize(lot, delta)
+	}
+	p.Replan()
+}
+
+// Occupy takes nodes for a run until the given time.
+func (p *Planner) Occupy(take []int32, until int64) {
+	for _, layer := range p.everyLayer() {
+		layer.Reserve(0, until, take)
+	}
+	p.version++
+}
+
+// Vacate undoes Occupy.
+func (p *Planner) Vacate(take []int32, until int64) {
+	for _, layer := range p.everyLayer() {
+		layer.Release(0, until, take)
+	}
+	p.Replan()
+}
+
+// Divide begins the timelines afresh, with count lots and no node up. heirs leads from
+// the old lots to the new. The caller must occupy its runs again, and then either Rebook
+// the holds or have them Inherit.
+func (p *Planner) Divide(count int, lots, heirs plan.Lots, closed []Span) {
+	p.layers = newLayers(count, lots, closed)
+	for _, pt := range slices.Clone(p.parts.pinned) {
+		p.become(pt, offered)
+	}
+	for _, h := range p.holds.booked {
+		h.spans, h.spare = nil, nil
+	}
+	for _, h := range p.holds.armed {
+		h.spare, h.Row.Committed.Take = nil, bequeath(h.Row.Committed.Take, heirs, count)
+		p.setSpare(h, spareFor(h.Committed()))
+	}
+	p.Replan()
+}
+
+// IdleForHolds counts the nodes that are idle now, and that a hold will need before
+// the runs that it waits for have left it enough others.
+func (p *Planner) IdleForHolds(now int64) (idle int32) {
+	lastStart := int64(math.MinInt64)
+	for _, h := range p.holds.booked {
+		lastStart = max(lastStart, h.spans[0].From)
+	}
+	until := max(now, lastStart) + 1
+	left := p.padded.Free(now, until, nil)
+	for lot, free := range p.running.Free(now, until, nil) {
+		idle += max(0, free) - max(0, left[lot])
+	}
+	return idle
+}
+
+// setSpans replaces what a hold takes.
+func (l *layers) setSpans(h *Hold, spans []Span) {
+	swap(l.base, h.spans, spans)
+	swap(l.padded, h.spans, spans)
+	h.spans = spans
+}
+
+// setSpare replaces what a hold keeps idle.
+func (l *layers) setSpare(h *Hold, spare []Span) {
+	swap(l.padded, h.spare, spare)
+	h.spare = spare
+}
+
+func swap(t *plan.Timeline, old, fresh []Span) {
+	for _, s := range old {
+		s.release(t)
+	}
+	for _, s := range fresh {
+		s.reserve(t)
+	}
+}

@@ -1,0 +1,88 @@
+package planner
+
+import (
+	"maps"
+	"slices"
+
+	"tutti/internal/contract/wire"
+)
+
+// This file takes what the parent says about the parts that wait.
+
+// Watch gives a part its place in the queue.
+func (p *Planner) Watch(spec *wire.Part) {
+	p.become(p.partFor(spec), watching)
+	p.Replan()
+}
+
+// Rank changes a part's priority. If that is news, it returns the part's hold, if any.
+func (p *Planner) Rank(m *wire.Rank) *Hold {
+	pt := p.parts.byJob[m.Job]
+	if pt == nil || pt.Priority == m.Priority {
+		return nil
+	}
+	pt.Dequeue()
+	pt.Priority = m.Priority
+	pt.Enqueue()
+	p.Replan()
+	return pt.hold
+}
+
+// Withdraw takes a part that has no hold out of the queue.
+func (p *Planner) Withdraw(job uint64) {
+	if pt := p.parts.byJob[job]; pt != nil && pt.hold == nil {
+		p.removePart(pt)
+	}
+}
+
+// Decline follows a quote that led to no hold.
+func (p *Planner) Decline(m *wire.Decline) {
+	pt := p.parts.byJob[m.Job]
+	switch {
+	case pt == nil:
+		return
+	case pt.hold != nil:
+		p.MoveFailed(pt.hold)
+	case m.Apart:
+		pt.apart = true
+		p.become(pt, resting)
+		p.becomeAfter(pt, apartRest, watching)
+	case pt.state == pinned:
+		p.become(pt, ripe)
+	}
+	p.Replan()
+}
+
+// Waiting counts the parts that have no hold.
+func (p *Planner) Waiting() int { return len(p.parts.byJob) - len(p.holds.booked) }
+
+// ParentConnected begins a session. Nudges may have been lost with the last one.
+func (p *Planner) ParentConnected() {
+	p.parts.session++
+	for _, h := range p.holds.booked {
+		p.become(h.part, watching)
+	}
+	p.Replan()
+}
+
+// ParentLost drops the questions that nobody is left to hear the answers to.
+func (p *Planner) ParentLost() {
+	for _, pt := range p.parts.asks {
+		p.become(pt, ripe)
+	}
+	p.dropAnsweredAsks()
+}
+
+// WithdrawUnmentioned withdraws the parts that only older sessions mentioned.
+func (p *Planner) WithdrawUnmentioned() { p.withdrawBefore(p.parts.session) }
+
+// WithdrawAll withdraws every part that has no hold.
+func (p *Planner) WithdrawAll() { p.withdrawBefore(p.parts.session + 1) }
+
+func (p *Planner) withdrawBefore(session uint64) {
+	for _, job := range slices.Sorted(maps.Keys(p.parts.byJob)) {
+		if p.parts.byJob[job].session < session {
+			p.Withdraw(job)
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package planner
+
+import (
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
+	"tutti/internal/scheduling/fairshare"
+)
+
+// A Queue has the ordinary jobs that may start, and the parts that are not yet armed.
+type Queue struct {
+	// Tree ranks the entries, and has their owners' usage.
+	Tree *fairshare.Tree[*Entry]
+
+	cluster *site.Cluster
+	planner *Planner
+	shapes  shapeIndex
+	sieve   sieve
+	// started is set once there is a clock. A follower loads its queue before that.
+	started bool
+	version uint64
+}
+
+// Start says that the planner may now read the time.
+func (q *Queue) Start() { q.started = true }
+
+// Version counts every change that could alter a reserved start.
+func (q *Queue) Version() uint64 { return q.version }
+
+// Own gives a described entry its owner. It must come before Add.
+func (q *Queue) Own(e *Entry, account, user string) {
+	e.kind, e.Owner = q.sieve.kindOf(e.Needs), q.Tree.Member(account, user)
+}
+
+// Add queues an entry. It asks for no pass.
+func (q *Queue) Add(e *Entry) {
+	e.Kind = e.kind
+	e.Enqueue()
+	q.version++
+	q.offer(e)
+}
+
+// Remove takes out a queued entry that has not been started.
+func (q *Queue) Remove(e *Entry) {
+	e.Dequeue()
+	q.retract(e)
+	q.planner.Replan()
+}
+
+// offer makes a queued entry a candidate to start, from its begin time on.
+func (q *Queue) offer(e *Entry) {
+	p, begin := q.planner, core.Time(e.NotBefore)
+	if begin <= 0 || q.started && begin <= p.env.Now() {
+		q.shapes.add(e)
+		return
+	}
+	if turn := begin.Add(-p.beginHorizon()); e.part != nil && turn > p.env.Now() {
+		begin = turn
+	}
+	p.timers.Set(&e.begin, begin, func() {
+		q.offer(e)
+		p.Replan()
+	})
+}
+
+// retract undoes offer.
+func (q *Queue) retract(e *Entry) {
+	q.planner.timers.Stop(&e.begin)
+	q.shapes.remove(e)
+}

@@ -1,0 +1,57 @@
+package planner
+
+import (
+	"slices"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/scheduling/plan"
+)
+
+// A Span is nodes of each lot, taken for a job over [From, Until).
+type Span struct {
+	Job         uint64
+	From, Until int64
+	Take        []int32
+}
+
+func (s Span) reserve(t *plan.Timeline) { t.Reserve(s.From, s.Until, s.Take) }
+
+func (s Span) release(t *plan.Timeline) { t.Release(s.From, s.Until, s.Take) }
+
+// beyond returns what s needs on top of spans that are its owner's already, so that
+// a workflow that is moving can start in either place.
+func (s Span) beyond(own ...Span) []Span {
+	spans := []Span{s}
+	for _, o := range own {
+		var rest []Span
+		for _, s := range spans {
+			more := make([]int32, len(s.Take))
+			for class := range more {
+				more[class] = max(0, s.Take[class]-o.Take[class])
+			}
+			rest = append(rest,
+				Span{s.Job, s.From, min(s.Until, o.From), slices.Clone(s.Take)},
+				Span{s.Job, max(s.From, o.From), min(s.Until, o.Until), more},
+				Span{s.Job, max(s.From, o.Until), s.Until, slices.Clone(s.Take)})
+		}
+		spans = slices.DeleteFunc(rest, func(s Span) bool { return s.From >= s.Until || Total(s.Take) == 0 })
+	}
+	return spans
+}
+
+// A hold of at least spareFrom nodes keeps one more idle at its start for each
+// spareEach, so that a failed node can be replaced.
+const (
+	spareFrom = 8
+	spareEach = 256
+)
+
+func spareFor(held Span) []Span {
+	nodes := Total(held.Take)
+	if nodes < spareFrom {
+		return nil
+	}
+	take := make([]int32, len(held.Take))
+	take[slices.Index(held.Take, slices.Max(held.Take))] = 1 + nodes/spareEach
+	return []Span{{held.Job, held.From, held.From + int64(core.ArmLead+core.StartWindow), take}}
+}
