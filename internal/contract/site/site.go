@@ -74,6 +74,8 @@ type Cluster struct {
 	// site was created without the cluster. [Site.Follow] sets them.
 	Layouts []string
 	Added   bool
+	// Slurm is set if the cluster keeps its own Slurm. It then has no classes, nodes or agents here.
+	Slurm *Slurm
 
 	division division
 	// scarcity indexes Classes, least scarce first, or is nil if they are in that order.

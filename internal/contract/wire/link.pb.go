@@ -368,6 +368,7 @@ type ToParent struct {
 	//	*ToParent_Held
 	//	*ToParent_Report
 	//	*ToParent_Word
+	//	*ToParent_Traits
 	Body          isToParent_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -464,6 +465,15 @@ func (x *ToParent) GetWord() *Word {
 	return nil
 }
 
+func (x *ToParent) GetTraits() *Traits {
+	if x != nil {
+		if x, ok := x.Body.(*ToParent_Traits); ok {
+			return x.Traits
+		}
+	}
+	return nil
+}
+
 type isToParent_Body interface {
 	isToParent_Body()
 }
@@ -492,6 +502,10 @@ type ToParent_Word struct {
 	Word *Word `protobuf:"bytes,6,opt,name=word,proto3,oneof"`
 }
 
+type ToParent_Traits struct {
+	Traits *Traits `protobuf:"bytes,20,opt,name=traits,proto3,oneof"`
+}
+
 func (*ToParent_Inventory) isToParent_Body() {}
 
 func (*ToParent_Quote) isToParent_Body() {}
@@ -503,6 +517,74 @@ func (*ToParent_Held) isToParent_Body() {}
 func (*ToParent_Report) isToParent_Body() {}
 
 func (*ToParent_Word) isToParent_Body() {}
+
+func (*ToParent_Traits) isToParent_Body() {}
+
+// Traits says how a child differs from Tutti's own, which sends none. It may follow the
+// Inventory at any time, and stands until the next Traits. Nothing else needs saying: a
+// child that cannot stop other jobs from starting ignores Ask.firm, one that cannot move
+// a hold does not nudge for it, and its quotes allow for the lead that it needs before T.
+type Traits struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Overhead is the most by which a hold outlasts its part's limit, the lead included.
+	Overhead int64 `protobuf:"varint,1,opt,name=overhead,proto3" json:"overhead,omitempty"`
+	// HoldDelay is how long a Held may take, and commit_delay how long the Report of a Commit.
+	HoldDelay     int64 `protobuf:"varint,2,opt,name=hold_delay,json=holdDelay,proto3" json:"hold_delay,omitempty"`
+	CommitDelay   int64 `protobuf:"varint,3,opt,name=commit_delay,json=commitDelay,proto3" json:"commit_delay,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Traits) Reset() {
+	*x = Traits{}
+	mi := &file_tutti_wire_link_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Traits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Traits) ProtoMessage() {}
+
+func (x *Traits) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Traits.ProtoReflect.Descriptor instead.
+func (*Traits) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Traits) GetOverhead() int64 {
+	if x != nil {
+		return x.Overhead
+	}
+	return 0
+}
+
+func (x *Traits) GetHoldDelay() int64 {
+	if x != nil {
+		return x.HoldDelay
+	}
+	return 0
+}
+
+func (x *Traits) GetCommitDelay() int64 {
+	if x != nil {
+		return x.CommitDelay
+	}
+	return 0
+}
 
 // Part is a workflow's pieces on one cluster, which are booked together.
 type Part struct {
@@ -523,7 +605,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_tutti_wire_link_proto_msgTypes[2]
+	mi := &file_tutti_wire_link_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +617,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[2]
+	mi := &file_tutti_wire_link_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +630,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{2}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Part) GetJob() uint64 {
@@ -626,7 +708,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_tutti_wire_link_proto_msgTypes[3]
+	mi := &file_tutti_wire_link_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +720,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[3]
+	mi := &file_tutti_wire_link_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +733,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{3}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Watch) GetPart() *Part {
@@ -671,7 +753,7 @@ type Withdraw struct {
 
 func (x *Withdraw) Reset() {
 	*x = Withdraw{}
-	mi := &file_tutti_wire_link_proto_msgTypes[4]
+	mi := &file_tutti_wire_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +765,7 @@ func (x *Withdraw) String() string {
 func (*Withdraw) ProtoMessage() {}
 
 func (x *Withdraw) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[4]
+	mi := &file_tutti_wire_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +778,7 @@ func (x *Withdraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdraw.ProtoReflect.Descriptor instead.
 func (*Withdraw) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{4}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Withdraw) GetJob() uint64 {
@@ -718,7 +800,7 @@ type Rank struct {
 
 func (x *Rank) Reset() {
 	*x = Rank{}
-	mi := &file_tutti_wire_link_proto_msgTypes[5]
+	mi := &file_tutti_wire_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +812,7 @@ func (x *Rank) String() string {
 func (*Rank) ProtoMessage() {}
 
 func (x *Rank) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[5]
+	mi := &file_tutti_wire_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +825,7 @@ func (x *Rank) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rank.ProtoReflect.Descriptor instead.
 func (*Rank) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{5}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Rank) GetJob() uint64 {
@@ -775,7 +857,7 @@ type Word struct {
 
 func (x *Word) Reset() {
 	*x = Word{}
-	mi := &file_tutti_wire_link_proto_msgTypes[6]
+	mi := &file_tutti_wire_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +869,7 @@ func (x *Word) String() string {
 func (*Word) ProtoMessage() {}
 
 func (x *Word) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[6]
+	mi := &file_tutti_wire_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +882,7 @@ func (x *Word) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Word.ProtoReflect.Descriptor instead.
 func (*Word) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{6}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Word) GetAwaits() []uint64 {
@@ -845,7 +927,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_tutti_wire_link_proto_msgTypes[7]
+	mi := &file_tutti_wire_link_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +939,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[7]
+	mi := &file_tutti_wire_link_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +952,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{7}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Ask) GetId() uint64 {
@@ -933,15 +1015,18 @@ type Quote struct {
 	Room []int32 `protobuf:"varint,7,rep,packed,name=room,proto3" json:"room,omitempty"`
 	// The nodes that are kept free cover any start up to kept_until. Quotes with
 	// a higher serial leave those nodes out of their room.
-	KeptUntil     int64  `protobuf:"varint,8,opt,name=kept_until,json=keptUntil,proto3" json:"kept_until,omitempty"`
-	Serial        uint64 `protobuf:"varint,9,opt,name=serial,proto3" json:"serial,omitempty"`
+	KeptUntil int64  `protobuf:"varint,8,opt,name=kept_until,json=keptUntil,proto3" json:"kept_until,omitempty"`
+	Serial    uint64 `protobuf:"varint,9,opt,name=serial,proto3" json:"serial,omitempty"`
+	// Refused says that the part can never run here, and reason says why. It is for a child
+	// whose nodes and rules are not in the site file. The turn has not come, and the workflow fails.
+	Refused       bool `protobuf:"varint,20,opt,name=refused,proto3" json:"refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Quote) Reset() {
 	*x = Quote{}
-	mi := &file_tutti_wire_link_proto_msgTypes[8]
+	mi := &file_tutti_wire_link_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1038,7 @@ func (x *Quote) String() string {
 func (*Quote) ProtoMessage() {}
 
 func (x *Quote) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[8]
+	mi := &file_tutti_wire_link_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1051,7 @@ func (x *Quote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quote.ProtoReflect.Descriptor instead.
 func (*Quote) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{8}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Quote) GetId() uint64 {
@@ -1032,6 +1117,13 @@ func (x *Quote) GetSerial() uint64 {
 	return 0
 }
 
+func (x *Quote) GetRefused() bool {
+	if x != nil {
+		return x.Refused
+	}
+	return false
+}
+
 // Decline says that no Hold follows the last Quote.
 type Decline struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1045,7 +1137,7 @@ type Decline struct {
 
 func (x *Decline) Reset() {
 	*x = Decline{}
-	mi := &file_tutti_wire_link_proto_msgTypes[9]
+	mi := &file_tutti_wire_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1149,7 @@ func (x *Decline) String() string {
 func (*Decline) ProtoMessage() {}
 
 func (x *Decline) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[9]
+	mi := &file_tutti_wire_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1162,7 @@ func (x *Decline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decline.ProtoReflect.Descriptor instead.
 func (*Decline) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{9}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Decline) GetJob() uint64 {
@@ -1103,7 +1195,7 @@ type Nudge struct {
 
 func (x *Nudge) Reset() {
 	*x = Nudge{}
-	mi := &file_tutti_wire_link_proto_msgTypes[10]
+	mi := &file_tutti_wire_link_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1207,7 @@ func (x *Nudge) String() string {
 func (*Nudge) ProtoMessage() {}
 
 func (x *Nudge) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[10]
+	mi := &file_tutti_wire_link_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1220,7 @@ func (x *Nudge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Nudge.ProtoReflect.Descriptor instead.
 func (*Nudge) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{10}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Nudge) GetJob() uint64 {
@@ -1163,7 +1255,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_tutti_wire_link_proto_msgTypes[11]
+	mi := &file_tutti_wire_link_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1267,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[11]
+	mi := &file_tutti_wire_link_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1280,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{11}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Hold) GetPart() *Part {
@@ -1241,7 +1333,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_tutti_wire_link_proto_msgTypes[12]
+	mi := &file_tutti_wire_link_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1345,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[12]
+	mi := &file_tutti_wire_link_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1358,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{12}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Held) GetJob() uint64 {
@@ -1310,7 +1402,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_tutti_wire_link_proto_msgTypes[13]
+	mi := &file_tutti_wire_link_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1414,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[13]
+	mi := &file_tutti_wire_link_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1427,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{13}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Commit) GetJob() uint64 {
@@ -1371,7 +1463,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_tutti_wire_link_proto_msgTypes[14]
+	mi := &file_tutti_wire_link_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1475,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[14]
+	mi := &file_tutti_wire_link_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1488,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{14}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Abort) GetJob() uint64 {
@@ -1434,7 +1526,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_tutti_wire_link_proto_msgTypes[15]
+	mi := &file_tutti_wire_link_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1538,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[15]
+	mi := &file_tutti_wire_link_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1551,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{15}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Doubt) GetJob() uint64 {
@@ -1497,7 +1589,7 @@ type Go struct {
 
 func (x *Go) Reset() {
 	*x = Go{}
-	mi := &file_tutti_wire_link_proto_msgTypes[16]
+	mi := &file_tutti_wire_link_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1601,7 @@ func (x *Go) String() string {
 func (*Go) ProtoMessage() {}
 
 func (x *Go) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[16]
+	mi := &file_tutti_wire_link_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1614,7 @@ func (x *Go) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Go.ProtoReflect.Descriptor instead.
 func (*Go) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{16}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Go) GetJob() uint64 {
@@ -1566,7 +1658,7 @@ type Extend struct {
 
 func (x *Extend) Reset() {
 	*x = Extend{}
-	mi := &file_tutti_wire_link_proto_msgTypes[17]
+	mi := &file_tutti_wire_link_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1670,7 @@ func (x *Extend) String() string {
 func (*Extend) ProtoMessage() {}
 
 func (x *Extend) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[17]
+	mi := &file_tutti_wire_link_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1683,7 @@ func (x *Extend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extend.ProtoReflect.Descriptor instead.
 func (*Extend) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{17}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Extend) GetJob() uint64 {
@@ -1629,7 +1721,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_tutti_wire_link_proto_msgTypes[18]
+	mi := &file_tutti_wire_link_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1733,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[18]
+	mi := &file_tutti_wire_link_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1746,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{18}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Release) GetJob() uint64 {
@@ -1689,7 +1781,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_tutti_wire_link_proto_msgTypes[19]
+	mi := &file_tutti_wire_link_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1793,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[19]
+	mi := &file_tutti_wire_link_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1806,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{19}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Forget) GetJob() uint64 {
@@ -1741,7 +1833,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_tutti_wire_link_proto_msgTypes[20]
+	mi := &file_tutti_wire_link_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1845,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[20]
+	mi := &file_tutti_wire_link_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1858,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{20}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Inventory) GetReports() []*Report {
@@ -1801,7 +1893,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tutti_wire_link_proto_msgTypes[21]
+	mi := &file_tutti_wire_link_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1905,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[21]
+	mi := &file_tutti_wire_link_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +1918,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{21}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Report) GetJob() uint64 {
@@ -1897,7 +1989,7 @@ type Word_End struct {
 
 func (x *Word_End) Reset() {
 	*x = Word_End{}
-	mi := &file_tutti_wire_link_proto_msgTypes[22]
+	mi := &file_tutti_wire_link_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1909,7 +2001,7 @@ func (x *Word_End) String() string {
 func (*Word_End) ProtoMessage() {}
 
 func (x *Word_End) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[22]
+	mi := &file_tutti_wire_link_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1922,7 +2014,7 @@ func (x *Word_End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Word_End.ProtoReflect.Descriptor instead.
 func (*Word_End) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{6, 0}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *Word_End) GetJob() uint64 {
@@ -1954,7 +2046,7 @@ type Word_Probe struct {
 
 func (x *Word_Probe) Reset() {
 	*x = Word_Probe{}
-	mi := &file_tutti_wire_link_proto_msgTypes[23]
+	mi := &file_tutti_wire_link_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2058,7 @@ func (x *Word_Probe) String() string {
 func (*Word_Probe) ProtoMessage() {}
 
 func (x *Word_Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[23]
+	mi := &file_tutti_wire_link_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2071,7 @@ func (x *Word_Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Word_Probe.ProtoReflect.Descriptor instead.
 func (*Word_Probe) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{6, 1}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{7, 1}
 }
 
 func (x *Word_Probe) GetFrom() int32 {
@@ -2039,15 +2131,21 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x05doubt\x18\f \x01(\v2\x11.tutti.wire.DoubtH\x00R\x05doubt\x12&\n" +
 	"\x04rank\x18\r \x01(\v2\x10.tutti.wire.RankH\x00R\x04rank\x12&\n" +
 	"\x04word\x18\x0e \x01(\v2\x10.tutti.wire.WordH\x00R\x04wordB\x06\n" +
-	"\x04body\"\x9d\x02\n" +
+	"\x04body\"\xcb\x02\n" +
 	"\bToParent\x125\n" +
 	"\tinventory\x18\x01 \x01(\v2\x15.tutti.wire.InventoryH\x00R\tinventory\x12)\n" +
 	"\x05quote\x18\x02 \x01(\v2\x11.tutti.wire.QuoteH\x00R\x05quote\x12)\n" +
 	"\x05nudge\x18\x03 \x01(\v2\x11.tutti.wire.NudgeH\x00R\x05nudge\x12&\n" +
 	"\x04held\x18\x04 \x01(\v2\x10.tutti.wire.HeldH\x00R\x04held\x12,\n" +
 	"\x06report\x18\x05 \x01(\v2\x12.tutti.wire.ReportH\x00R\x06report\x12&\n" +
-	"\x04word\x18\x06 \x01(\v2\x10.tutti.wire.WordH\x00R\x04wordB\x06\n" +
-	"\x04body\"\xf6\x01\n" +
+	"\x04word\x18\x06 \x01(\v2\x10.tutti.wire.WordH\x00R\x04word\x12,\n" +
+	"\x06traits\x18\x14 \x01(\v2\x12.tutti.wire.TraitsH\x00R\x06traitsB\x06\n" +
+	"\x04body\"f\n" +
+	"\x06Traits\x12\x1a\n" +
+	"\boverhead\x18\x01 \x01(\x03R\boverhead\x12\x1d\n" +
+	"\n" +
+	"hold_delay\x18\x02 \x01(\x03R\tholdDelay\x12!\n" +
+	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\xf6\x01\n" +
 	"\x04Part\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
@@ -2084,7 +2182,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04part\x18\x02 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x12\n" +
 	"\x04firm\x18\x03 \x01(\bR\x04firm\x12\x10\n" +
 	"\x03dry\x18\x04 \x01(\bR\x03dry\x12\x18\n" +
-	"\aprecise\x18\x05 \x01(\bR\aprecise\"\xd0\x01\n" +
+	"\aprecise\x18\x05 \x01(\bR\aprecise\"\xea\x01\n" +
 	"\x05Quote\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x12\n" +
@@ -2095,7 +2193,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04room\x18\a \x03(\x05R\x04room\x12\x1d\n" +
 	"\n" +
 	"kept_until\x18\b \x01(\x03R\tkeptUntil\x12\x16\n" +
-	"\x06serial\x18\t \x01(\x04R\x06serial\"1\n" +
+	"\x06serial\x18\t \x01(\x04R\x06serial\x12\x18\n" +
+	"\arefused\x18\x14 \x01(\bR\arefused\"1\n" +
 	"\aDecline\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05apart\x18\x02 \x01(\bR\x05apart\"5\n" +
@@ -2172,79 +2271,81 @@ func file_tutti_wire_link_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_tutti_wire_link_proto_goTypes = []any{
 	(Phase)(0),            // 0: tutti.wire.Phase
 	(*ToChild)(nil),       // 1: tutti.wire.ToChild
 	(*ToParent)(nil),      // 2: tutti.wire.ToParent
-	(*Part)(nil),          // 3: tutti.wire.Part
-	(*Watch)(nil),         // 4: tutti.wire.Watch
-	(*Withdraw)(nil),      // 5: tutti.wire.Withdraw
-	(*Rank)(nil),          // 6: tutti.wire.Rank
-	(*Word)(nil),          // 7: tutti.wire.Word
-	(*Ask)(nil),           // 8: tutti.wire.Ask
-	(*Quote)(nil),         // 9: tutti.wire.Quote
-	(*Decline)(nil),       // 10: tutti.wire.Decline
-	(*Nudge)(nil),         // 11: tutti.wire.Nudge
-	(*Hold)(nil),          // 12: tutti.wire.Hold
-	(*Held)(nil),          // 13: tutti.wire.Held
-	(*Commit)(nil),        // 14: tutti.wire.Commit
-	(*Abort)(nil),         // 15: tutti.wire.Abort
-	(*Doubt)(nil),         // 16: tutti.wire.Doubt
-	(*Go)(nil),            // 17: tutti.wire.Go
-	(*Extend)(nil),        // 18: tutti.wire.Extend
-	(*Release)(nil),       // 19: tutti.wire.Release
-	(*Forget)(nil),        // 20: tutti.wire.Forget
-	(*Inventory)(nil),     // 21: tutti.wire.Inventory
-	(*Report)(nil),        // 22: tutti.wire.Report
-	(*Word_End)(nil),      // 23: tutti.wire.Word.End
-	(*Word_Probe)(nil),    // 24: tutti.wire.Word.Probe
-	(*tuttiv1.Piece)(nil), // 25: tutti.v1.Piece
-	(*Task)(nil),          // 26: tutti.wire.Task
-	(*Meeting)(nil),       // 27: tutti.wire.Meeting
-	(Outcome)(0),          // 28: tutti.wire.Outcome
-	(*RunStatus)(nil),     // 29: tutti.wire.RunStatus
-	(tuttiv1.State)(0),    // 30: tutti.v1.State
+	(*Traits)(nil),        // 3: tutti.wire.Traits
+	(*Part)(nil),          // 4: tutti.wire.Part
+	(*Watch)(nil),         // 5: tutti.wire.Watch
+	(*Withdraw)(nil),      // 6: tutti.wire.Withdraw
+	(*Rank)(nil),          // 7: tutti.wire.Rank
+	(*Word)(nil),          // 8: tutti.wire.Word
+	(*Ask)(nil),           // 9: tutti.wire.Ask
+	(*Quote)(nil),         // 10: tutti.wire.Quote
+	(*Decline)(nil),       // 11: tutti.wire.Decline
+	(*Nudge)(nil),         // 12: tutti.wire.Nudge
+	(*Hold)(nil),          // 13: tutti.wire.Hold
+	(*Held)(nil),          // 14: tutti.wire.Held
+	(*Commit)(nil),        // 15: tutti.wire.Commit
+	(*Abort)(nil),         // 16: tutti.wire.Abort
+	(*Doubt)(nil),         // 17: tutti.wire.Doubt
+	(*Go)(nil),            // 18: tutti.wire.Go
+	(*Extend)(nil),        // 19: tutti.wire.Extend
+	(*Release)(nil),       // 20: tutti.wire.Release
+	(*Forget)(nil),        // 21: tutti.wire.Forget
+	(*Inventory)(nil),     // 22: tutti.wire.Inventory
+	(*Report)(nil),        // 23: tutti.wire.Report
+	(*Word_End)(nil),      // 24: tutti.wire.Word.End
+	(*Word_Probe)(nil),    // 25: tutti.wire.Word.Probe
+	(*tuttiv1.Piece)(nil), // 26: tutti.v1.Piece
+	(*Task)(nil),          // 27: tutti.wire.Task
+	(*Meeting)(nil),       // 28: tutti.wire.Meeting
+	(Outcome)(0),          // 29: tutti.wire.Outcome
+	(*RunStatus)(nil),     // 30: tutti.wire.RunStatus
+	(tuttiv1.State)(0),    // 31: tutti.v1.State
 }
 var file_tutti_wire_link_proto_depIdxs = []int32{
-	4,  // 0: tutti.wire.ToChild.watch:type_name -> tutti.wire.Watch
-	8,  // 1: tutti.wire.ToChild.ask:type_name -> tutti.wire.Ask
-	10, // 2: tutti.wire.ToChild.decline:type_name -> tutti.wire.Decline
-	12, // 3: tutti.wire.ToChild.hold:type_name -> tutti.wire.Hold
-	14, // 4: tutti.wire.ToChild.commit:type_name -> tutti.wire.Commit
-	15, // 5: tutti.wire.ToChild.abort:type_name -> tutti.wire.Abort
-	17, // 6: tutti.wire.ToChild.go:type_name -> tutti.wire.Go
-	18, // 7: tutti.wire.ToChild.extend:type_name -> tutti.wire.Extend
-	19, // 8: tutti.wire.ToChild.release:type_name -> tutti.wire.Release
-	20, // 9: tutti.wire.ToChild.forget:type_name -> tutti.wire.Forget
-	5,  // 10: tutti.wire.ToChild.withdraw:type_name -> tutti.wire.Withdraw
-	16, // 11: tutti.wire.ToChild.doubt:type_name -> tutti.wire.Doubt
-	6,  // 12: tutti.wire.ToChild.rank:type_name -> tutti.wire.Rank
-	7,  // 13: tutti.wire.ToChild.word:type_name -> tutti.wire.Word
-	21, // 14: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
-	9,  // 15: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
-	11, // 16: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
-	13, // 17: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
-	22, // 18: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
-	7,  // 19: tutti.wire.ToParent.word:type_name -> tutti.wire.Word
-	25, // 20: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
-	3,  // 21: tutti.wire.Watch.part:type_name -> tutti.wire.Part
-	23, // 22: tutti.wire.Word.end:type_name -> tutti.wire.Word.End
-	24, // 23: tutti.wire.Word.probe:type_name -> tutti.wire.Word.Probe
-	3,  // 24: tutti.wire.Ask.part:type_name -> tutti.wire.Part
-	3,  // 25: tutti.wire.Hold.part:type_name -> tutti.wire.Part
-	26, // 26: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
-	27, // 27: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
-	28, // 28: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
-	22, // 29: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
-	0,  // 30: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
-	29, // 31: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
-	30, // 32: tutti.wire.Word.End.state:type_name -> tutti.v1.State
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	5,  // 0: tutti.wire.ToChild.watch:type_name -> tutti.wire.Watch
+	9,  // 1: tutti.wire.ToChild.ask:type_name -> tutti.wire.Ask
+	11, // 2: tutti.wire.ToChild.decline:type_name -> tutti.wire.Decline
+	13, // 3: tutti.wire.ToChild.hold:type_name -> tutti.wire.Hold
+	15, // 4: tutti.wire.ToChild.commit:type_name -> tutti.wire.Commit
+	16, // 5: tutti.wire.ToChild.abort:type_name -> tutti.wire.Abort
+	18, // 6: tutti.wire.ToChild.go:type_name -> tutti.wire.Go
+	19, // 7: tutti.wire.ToChild.extend:type_name -> tutti.wire.Extend
+	20, // 8: tutti.wire.ToChild.release:type_name -> tutti.wire.Release
+	21, // 9: tutti.wire.ToChild.forget:type_name -> tutti.wire.Forget
+	6,  // 10: tutti.wire.ToChild.withdraw:type_name -> tutti.wire.Withdraw
+	17, // 11: tutti.wire.ToChild.doubt:type_name -> tutti.wire.Doubt
+	7,  // 12: tutti.wire.ToChild.rank:type_name -> tutti.wire.Rank
+	8,  // 13: tutti.wire.ToChild.word:type_name -> tutti.wire.Word
+	22, // 14: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
+	10, // 15: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
+	12, // 16: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
+	14, // 17: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
+	23, // 18: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
+	8,  // 19: tutti.wire.ToParent.word:type_name -> tutti.wire.Word
+	3,  // 20: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
+	26, // 21: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
+	4,  // 22: tutti.wire.Watch.part:type_name -> tutti.wire.Part
+	24, // 23: tutti.wire.Word.end:type_name -> tutti.wire.Word.End
+	25, // 24: tutti.wire.Word.probe:type_name -> tutti.wire.Word.Probe
+	4,  // 25: tutti.wire.Ask.part:type_name -> tutti.wire.Part
+	4,  // 26: tutti.wire.Hold.part:type_name -> tutti.wire.Part
+	27, // 27: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
+	28, // 28: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
+	29, // 29: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
+	23, // 30: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
+	0,  // 31: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
+	30, // 32: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
+	31, // 33: tutti.wire.Word.End.state:type_name -> tutti.v1.State
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_link_proto_init() }
@@ -2276,6 +2377,7 @@ func file_tutti_wire_link_proto_init() {
 		(*ToParent_Held)(nil),
 		(*ToParent_Report)(nil),
 		(*ToParent_Word)(nil),
+		(*ToParent_Traits)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2283,7 +2385,7 @@ func file_tutti_wire_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_link_proto_rawDesc), len(file_tutti_wire_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

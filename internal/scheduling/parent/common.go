@@ -44,7 +44,7 @@ func (hold *sentHold) placed(l *link) {
 }
 
 func (b *bid) holdLength() time.Duration {
-	return core.HoldLength(time.Duration(b.part.wire.Limit))
+	return b.part.link.holdLength(time.Duration(b.part.wire.Limit))
 }
 
 // A change alters the room in one bid, for starts from a given time on.

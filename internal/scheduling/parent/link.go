@@ -27,6 +27,8 @@ type link struct {
 	expected core.Time
 	// parts holds the live workflows' parts on this cluster, by job.
 	parts map[uint64]*part
+	// traits is nil unless the child has said how it differs from Tutti's own.
+	traits *wire.Traits
 	// lastHold ends the chain of holds sent to this child.
 	lastHold *sentHold
 	// lastSerial is that of the latest quote that had one.
@@ -80,6 +82,8 @@ func (p *Parent) Receive(peer core.Peer, msg *wire.Message) {
 	switch body := msg.GetToParent().GetBody().(type) {
 	case *wire.ToParent_Inventory:
 		p.reconcile(l, body.Inventory)
+	case *wire.ToParent_Traits:
+		l.traits = body.Traits
 	case *wire.ToParent_Quote:
 		p.quoted(l, body.Quote)
 	case *wire.ToParent_Nudge:

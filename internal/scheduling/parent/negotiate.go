@@ -64,6 +64,11 @@ func (p *Parent) beginRound(w *workflow) {
 
 func (p *Parent) weighQuotes(w *workflow, r *round) {
 	now := p.env.Now()
+	if why := r.refusal(); why != "" && !w.decided() {
+		p.endRound(w, false)
+		p.finish(w, tuttiv1.State_STATE_FAILED, why, 0)
+		return
+	}
 	o := r.outlook(now)
 	if !w.decided() && !o.firm {
 		p.announce(w, tuttiv1.State_STATE_WAITING, o.start, o.reason)
@@ -91,7 +96,7 @@ func (p *Parent) sendHolds(w *workflow, r *round, start core.Time) {
 		p.save(w)
 	}
 	w.phase, r.revision, r.start = holding, w.offered, start
-	r.deadline = min(p.env.Now().Add(holdPatience), start.Add(slack))
+	r.deadline = min(p.env.Now().Add(w.holdPatience()), start.Add(slack))
 	p.wakeAt(w, r.deadline)
 	for i, pt := range w.parts {
 		hold := &wire.Hold{Part: pt.wire, Attempt: w.row.Attempt, Revision: r.revision, Start: int64(start)}
@@ -152,6 +157,9 @@ func (p *Parent) commit(w *workflow, r *round) {
 	w.phase = idle
 	if !w.decided() {
 		send, w.phase = p.env.Advise, saving
+		if l := w.slowToCommit(); l != nil {
+			p.show(w, r.start, l.cluster.Name+" is making sure of its hold")
+		}
 		row := w.row
 		p.env.WhenSaved(func() { p.decisionSaved(w, row) })
 	}

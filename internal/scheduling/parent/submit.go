@@ -101,6 +101,6 @@ func (p *Parent) awaitsNews(w *workflow) bool {
 	if l := closedLink(w.parts); l != nil {
 		return !p.reached(w, min(l.expected, w.submitters.answerBy))
 	}
-	busy := w.phase.inRound() || w.decided() || w.phase == due && p.env.Now() >= w.pausedUntil
+	busy := w.phase.inRound() || w.decided() && w.slowToCommit() == nil || w.phase == due && p.env.Now() >= w.pausedUntil
 	return busy && !p.reached(w, w.submitters.answerBy)
 }
