@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/user"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -20,14 +21,21 @@ import (
 const patience = time.Minute
 
 func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && os.Args[1] == "watchdog" {
-		if err := Main(os.Args[2:]); err != nil {
-			fmt.Fprintln(os.Stderr, err)
-			os.Exit(1)
-		}
-		os.Exit(0)
+	var err error
+	switch slices.Concat(os.Args, []string{""})[1] {
+	case "watchdog":
+		err = Main(os.Args[2:])
+	case treeWord:
+		err = keepTree(cgroup(os.Args[2]), os.Args[3:])
+	case delegatedWord:
+		fmt.Print(delegatedCgroup())
+	default:
+		os.Exit(m.Run())
 	}
-	os.Exit(m.Run())
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
 }
 
 // A rig plays the agent of one script.

@@ -25,6 +25,7 @@ var errTooLate = errors.New(agent.TooLate)
 // opens the owner's paths, and so that a hung file system cannot hold up the
 // watchdog. It tells the watchdog how it went on a pipe that exec closes.
 func launch(charge *rows.WatchdogCharge) error {
+	takeBrand(charge)
 	become := becomeScript
 	if standsBy(charge.Order) {
 		become = standBy

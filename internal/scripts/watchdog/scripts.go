@@ -29,6 +29,7 @@ type Scripts struct {
 	Links string
 
 	dir, boot  string
+	cgroup     cgroup // the one above all scripts', if any
 	background func(work, done func())
 	adopted    []*wire.StartShare
 	wards      map[uint64]*ward
@@ -64,7 +65,7 @@ func Open(dir string, background func(work, done func())) (*Scripts, error) {
 		return nil, err
 	}
 	s := &Scripts{
-		dir: dir, boot: string(boot), background: background, reserved: map[uint64]*net.TCPListener{},
+		dir: dir, boot: string(boot), cgroup: delegatedCgroup(), background: background, reserved: map[uint64]*net.TCPListener{},
 		wards: map[uint64]*ward{}, posted: make(chan struct{}, 1), closed: make(chan struct{}),
 	}
 	for _, entry := range entries {
@@ -116,10 +117,10 @@ func (s *Scripts) Adopt() []*wire.StartShare { return s.adopted }
 
 // Start gives a script to a new watchdog.
 func (s *Scripts) Start(order *wire.StartShare) {
-	door := s.takeDoor(order)
+	door, name := s.takeDoor(order), "tutti-script-"+rand.Text()
 	charge := &rows.WatchdogCharge{
 		Version: formatVersion, Order: withFreePort(order), Boot: s.boot, Links: s.Links, HasDoor: door != nil,
-		Scratch: filepath.Join(os.TempDir(), "tutti-script-"+rand.Text()),
+		Scratch: filepath.Join(os.TempDir(), name), Cgroup: string(s.cgroup.child(name)),
 	}
 	go s.newWard(folder(filepath.Join(s.dir, fmt.Sprintf("%016x", order.Share))), charge).start(door)
 }

@@ -37,8 +37,7 @@ type exit struct {
 
 // tend runs the step that standard input describes, and reports on standard output.
 func tend() error {
-	terminated := make(chan os.Signal, 1)
-	signal.Notify(terminated, syscall.SIGTERM)
+	terminated, wasTold := notifyShutdown(syscall.SIGTERM)
 	// Catching SIGPIPE outlives the caller, and unlike ignoring it is not inherited.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	s := &shepherd{link: step.NewLink(os.Stdin, os.Stdout), ranks: map[int]int32{}}
@@ -56,6 +55,9 @@ func tend() error {
 	}
 	s.watch(orders, terminated, step.Stopping(mark))
 	s.copying.Wait()
+	if wasTold() {
+		awaitStopping(mark)
+	}
 	if step.Stopping(mark) {
 		return nil
 	}
@@ -87,7 +89,7 @@ func (s *shepherd) watch(orders <-chan *wire.ToTasks, terminated <-chan os.Signa
 	stop := func(signalled bool) {
 		if kill == nil {
 			if kill = time.After(core.KillGrace); !signalled {
-				signalDescendants(syscall.SIGTERM)
+				tree{}.signal(syscall.SIGTERM)
 			}
 		}
 	}
@@ -116,7 +118,7 @@ func (s *shepherd) watch(orders <-chan *wire.ToTasks, terminated <-chan os.Signa
 		case <-tidy:
 			stop(false)
 		case <-kill:
-			signalDescendants(syscall.SIGKILL)
+			tree{}.kill()
 			kill = time.After(killRetry)
 		}
 	}

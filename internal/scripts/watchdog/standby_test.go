@@ -2,7 +2,6 @@ package watchdog
 
 import (
 	"cmp"
-	"crypto/tls"
 	"fmt"
 	"io"
 	"os"
@@ -29,20 +28,7 @@ func (r *rig) standBy() *wire.Door {
 func TestTasksRunAsTheOwner(t *testing.T) {
 	r := newRig(t, "")
 	nobody := asNobody(r)
-	door := r.standBy()
-	config, err := step.Lock(door.Key)
-	if err != nil {
-		t.Fatal(err)
-	}
-	conn, err := tls.Dial("tcp", door.Address, config)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer conn.Close()
-	link, output := step.NewLink(conn, conn), ""
-	link.Send(&wire.ToTasks{Body: &wire.ToTasks_Launch{Launch: &wire.Launch{
-		Tasks: []*wire.Launch_Member{{}}, Args: []byte("/bin/sh\x00-c\x00id -u; id -G\x00"), Dir: []byte("/"),
-	}}})
+	link, output := r.launch(r.standBy(), "/bin/sh", "-c", "id -u; id -G"), ""
 	for news := (&wire.FromTasks{}); !news.GetDone(); output += string(news.GetOutput()) {
 		if err := link.Receive(news); err != nil {
 			t.Fatal(err)

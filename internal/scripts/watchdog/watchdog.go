@@ -5,12 +5,10 @@ import (
 	"errors"
 	"io"
 	"os"
-	"os/signal"
 	"runtime"
 	"syscall"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/core"
@@ -29,12 +27,17 @@ const (
 	killRetry = 20 * time.Millisecond
 
 	launchWord = "launch"
+	// stopWord is for the service manager, which stops an agent's scripts as its machine shuts down.
+	stopWord = "stop"
 )
 
 // Main is the program's watchdog verb. Its arguments come from this package.
 func Main(args []string) error {
 	if len(args) == 0 {
 		return errors.New("only an agent starts a watchdog")
+	}
+	if len(args) == 2 && args[0] == stopWord {
+		return StopAll(args[1])
 	}
 	// The kernel ties a child to the thread, not the process, that it is to die with.
 	runtime.LockOSThread()
@@ -56,7 +59,7 @@ func Main(args []string) error {
 		return launch(charge)
 	}
 	w := &watchdog{
-		folder: f, order: charge.Order, door: handedDoor(charge), events: make(chan func()),
+		folder: f, order: charge.Order, door: handedDoor(charge), events: make(chan func()), tree: tree{cgroup(charge.Cgroup)},
 		scribe: &scribe{folder: f, accounts: make(chan *rows.WatchdogAccount, 1), done: make(chan struct{})},
 	}
 	if err := w.prepare(charge); err != nil {
@@ -80,7 +83,10 @@ type watchdog struct {
 	state   *wire.ShareState // account.State
 	events  chan func()
 
+	tree  tree
 	child *os.Process
+	// wasTold reports whether the watchdog has been sent a signal to stop.
+	wasTold func() bool
 	// verdict is how the script ends, once that is settled, and killAt when SIGKILL follows.
 	verdict wire.Outcome
 	killAt  core.Time
@@ -96,11 +102,7 @@ func (w *watchdog) prepare(charge *rows.WatchdogCharge) (err error) {
 	if err := syscall.SetNonblock(inherited, true); err != nil {
 		return os.NewSyscallError("fcntl", err)
 	}
-	process, err := procfs.Self()
-	if err != nil {
-		return err
-	}
-	stat, err := process.Stat()
+	self, err := statOf(os.Getpid())
 	if err != nil {
 		return err
 	}
@@ -118,14 +120,14 @@ func (w *watchdog) prepare(charge *rows.WatchdogCharge) (err error) {
 		}
 	}()
 	w.state = &wire.ShareState{Share: w.order.Share, Phase: wire.ShareState_PHASE_WAITING, Lease: w.order.Lease}
-	w.account = &rows.WatchdogAccount{State: w.state, Pid: int32(stat.PID), PidStart: stat.Starttime}
+	w.account = &rows.WatchdogAccount{State: w.state, Pid: int32(self.pid), PidStart: self.start}
 	// Nothing starts until the agent could find what is left of it.
 	return w.scribe.save(w.account)
 }
 
 func (w *watchdog) run() {
-	signals := make(chan os.Signal, 1)
-	signal.Notify(signals, syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP)
+	var told <-chan os.Signal
+	told, w.wasTold = notifyShutdown(syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP)
 	abandoned := make(chan struct{}, 1)
 	go w.scribe.run(func() { nudge(abandoned) })
 	for due := w.step(); w.state.Phase != wire.ShareState_PHASE_ENDED; due = w.step() {
@@ -134,8 +136,8 @@ func (w *watchdog) run() {
 			event()
 		case <-abandoned:
 			w.stop(wire.Outcome_OUTCOME_NODE_FAILURE, Now(), "")
-		case <-signals:
-			w.stop(wire.Outcome_OUTCOME_NODE_FAILURE, Now(), "the script's watchdog was told to stop")
+		case <-told:
+			w.stop(wire.Outcome_OUTCOME_NODE_FAILURE, Now(), shutDown)
 		case <-time.After(min(due.Sub(Now()), longestNap)):
 		}
 	}
@@ -151,7 +153,7 @@ func (w *watchdog) step() core.Time {
 	case w.child != nil && now < w.killAt:
 		return w.killAt
 	case w.child != nil:
-		signalDescendants(syscall.SIGKILL)
+		w.tree.kill()
 		return now.Add(killRetry)
 	case w.verdict != wire.Outcome_OUTCOME_UNSPECIFIED:
 		w.finish()
@@ -198,8 +200,16 @@ func (w *watchdog) stop(verdict wire.Outcome, at core.Time, detail string) {
 			_ = w.child.Signal(syscall.SIGTERM) // It may have just ended.
 		}
 		// Looking through every process is slow, and there is seldom one left to wait for.
-		go signalDescendants(syscall.SIGTERM)
+		go w.tree.signal(syscall.SIGTERM)
 	}
+}
+
+// blame is stop for an end that the script seems to have come to by itself.
+func (w *watchdog) blame(verdict wire.Outcome, detail string) {
+	if w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED && w.wasTold() {
+		verdict, detail = wire.Outcome_OUTCOME_NODE_FAILURE, shutDown
+	}
+	w.stop(verdict, Now(), detail)
 }
 
 func (w *watchdog) finish() {
@@ -218,7 +228,7 @@ func (w *watchdog) spawn() {
 		defer say.Close()
 		// In a group of its own, the script can signal that group and spare the watchdog.
 		cmd.ExtraFiles, cmd.SysProcAttr = []*os.File{say, w.door}, &syscall.SysProcAttr{Setpgid: true}
-		err = cmd.Start()
+		err = w.tree.cgroup.start(cmd)
 	}
 	if err != nil {
 		w.launched(failure("the watchdog could not start the script: " + err.Error()))
@@ -243,6 +253,7 @@ func (w *watchdog) reap(script int, said io.Reader) {
 			script = 0
 			w.events <- func() { w.exited(status) }
 		case errors.Is(err, syscall.ECHILD):
+			w.tree.cgroup.remove()
 			w.events <- w.finish
 			return
 		}
@@ -253,7 +264,7 @@ func (w *watchdog) launched(word *wire.ShareState) {
 	w.state.Output, w.state.Error, w.state.Door = word.Output, word.Error, word.Door
 	if word.Outcome != wire.Outcome_OUTCOME_UNSPECIFIED {
 		w.state.ExitCode = word.ExitCode
-		w.stop(word.Outcome, Now(), word.Detail)
+		w.blame(word.Outcome, word.Detail)
 		return
 	}
 	w.state.Phase, w.state.Ran, w.state.Started = wire.ShareState_PHASE_RUNNING, true, word.Started
@@ -265,9 +276,9 @@ func (w *watchdog) exited(status syscall.WaitStatus) {
 		return
 	}
 	if standsBy(w.order) {
-		w.stop(wire.Outcome_OUTCOME_NODE_FAILURE, Now(), "the process that ran the script's commands on one of its nodes was killed")
+		w.blame(wire.Outcome_OUTCOME_NODE_FAILURE, "the process that ran the script's commands on one of its nodes was killed")
 		return
 	}
 	w.state.ExitCode = exitCode(status)
-	w.stop(agent.Verdict(w.state.ExitCode), Now(), "")
+	w.blame(agent.Verdict(w.state.ExitCode), "")
 }

@@ -1,0 +1,135 @@
+package watchdog
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+// A cgroup is the folder of a control group of version 2. The empty one stands for
+// none: it has no process, and nothing that is done to it has any effect.
+type cgroup string
+
+// delegatedCgroup returns this process's own control group, if the service manager has
+// marked it as delegated and the kernel can kill one. No other is Tutti's to change.
+func delegatedCgroup() cgroup {
+	own := cgroupOf(os.Getpid())
+	marked := slices.ContainsFunc([]string{"trusted.delegate", "user.delegate"}, func(name string) bool {
+		value := make([]byte, 1)
+		_, err := unix.Getxattr(string(own), name, value)
+		return err == nil && value[0] == '1'
+	})
+	if !marked || unix.Access(string(own), unix.W_OK) != nil || unix.Access(own.file("cgroup.kill"), unix.F_OK) != nil {
+		return ""
+	}
+	return own
+}
+
+// cgroupOf returns the control group of a process, if that can be found.
+func cgroupOf(pid int) cgroup {
+	mounts, _ := procfs.GetMounts() // Without them, it is not found.
+	path := cgroupPath(pid)
+	for _, mount := range mounts {
+		if rest, err := filepath.Rel(mount.Root, path); mount.FSType == "cgroup2" && err == nil && filepath.IsLocal(rest) {
+			return cgroup(filepath.Join(mount.MountPoint, rest))
+		}
+	}
+	return ""
+}
+
+// cgroupPath returns a process's place in the hierarchy, wherever that is mounted.
+func cgroupPath(pid int) string {
+	p, err := procfs.NewProc(pid)
+	if err != nil {
+		return ""
+	}
+	groups, _ := p.Cgroups() // One that has just ended has none.
+	for _, group := range groups {
+		if group.HierarchyID == 0 {
+			return group.Path
+		}
+	}
+	return ""
+}
+
+func (c cgroup) file(name string) string {
+	if c == "" {
+		return ""
+	}
+	return filepath.Join(string(c), name)
+}
+
+// child names a group below this one.
+func (c cgroup) child(name string) cgroup { return cgroup(c.file(name)) }
+
+// start makes the group, and starts a command in it.
+func (c cgroup) start(cmd *exec.Cmd) error {
+	if c == "" {
+		return cmd.Start()
+	}
+	if err := os.Mkdir(string(c), 0o755); err != nil {
+		return err
+	}
+	dir, err := os.Open(string(c))
+	if err == nil {
+		defer dir.Close()
+		cmd.SysProcAttr.UseCgroupFD, cmd.SysProcAttr.CgroupFD = true, int(dir.Fd())
+		err = cmd.Start()
+	}
+	if err != nil {
+		c.remove()
+	}
+	return err
+}
+
+// has reports whether a process is in the group or below it. The group's name must be unique.
+func (c cgroup) has(pid int) bool {
+	return c != "" && slices.Contains(strings.Split(cgroupPath(pid), "/"), filepath.Base(string(c)))
+}
+
+func (c cgroup) kill() { c.set("cgroup.kill", "1") }
+
+// freeze reports whether every process in the group has stopped.
+func (c cgroup) freeze() (frozen bool) {
+	c.set("cgroup.freeze", "1")
+	return c.says("frozen 1")
+}
+
+func (c cgroup) thaw() { c.set("cgroup.freeze", "0") }
+
+// remove kills what is in the group, and removes it once it is empty.
+func (c cgroup) remove() {
+	for ; !c.says("populated 0"); time.Sleep(killRetry) {
+		c.kill()
+	}
+	c.removeEmpty()
+}
+
+func (c cgroup) removeEmpty() {
+	entries, _ := os.ReadDir(string(c)) // It may never have been made.
+	for _, entry := range entries {
+		if entry.IsDir() {
+			c.child(entry.Name()).removeEmpty()
+		}
+	}
+	_ = syscall.Rmdir(string(c)) // An empty group that is left behind harms nothing.
+}
+
+func (c cgroup) set(name, value string) {
+	_ = os.WriteFile(c.file(name), []byte(value), 0) // The group's events say whether it worked.
+}
+
+// says reports whether the group's events have a line. A group that does not exist has any.
+func (c cgroup) says(line string) bool {
+	events, err := os.ReadFile(c.file("cgroup.events"))
+	return errors.Is(err, fs.ErrNotExist) || slices.Contains(strings.Split(string(events), "\n"), line)
+}

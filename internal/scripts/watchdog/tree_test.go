@@ -1,0 +1,157 @@
+package watchdog
+
+import (
+	"bufio"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tutti/internal/contract/wire"
+)
+
+// treeWord makes the test program a subreaper above a command, which it freezes, thaws and kills on request.
+const treeWord = "tree"
+
+func keepTree(group cgroup, args []string) error {
+	cmd := exec.Command(args[0], args[1:]...)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	if err := errors.Join(becomeSubreaper(), group.start(cmd)); err != nil {
+		return err
+	}
+	exits := make(chan exit, 1<<20)
+	go reapAll(exits)
+	processes := tree{group}
+	for requests := bufio.NewScanner(os.Stdin); requests.Scan(); fmt.Println("done") {
+		if requests.Text() == "thaw" {
+			processes.thaw()
+			continue
+		}
+		for !processes.freeze() {
+			time.Sleep(killRetry)
+		}
+	}
+	for {
+		select {
+		case _, more := <-exits:
+			if !more {
+				group.remove()
+				return nil
+			}
+		case <-time.After(killRetry):
+			processes.kill()
+		}
+	}
+}
+
+// ownCgroup makes a control group for one test, below the test program's.
+func ownCgroup(t *testing.T) cgroup {
+	group := cgroupOf(os.Getpid()).child("tutti-test-" + rand.Text())
+	if err := os.Mkdir(string(group), 0o755); err != nil {
+		t.Skip("this needs the right to make a control group:", err)
+	}
+	t.Cleanup(group.remove)
+	if _, err := os.Stat(group.file("cgroup.kill")); err != nil {
+		t.Skip("this needs Linux 5.14:", err)
+	}
+	return group
+}
+
+func TestFrozenProcessesDoNothingUntilTheyAreThawedOrKilled(t *testing.T) {
+	for _, how := range []string{"signals", "cgroup"} {
+		t.Run(how, func(t *testing.T) {
+			r := newHoppingRig(t, "")
+			var group cgroup
+			if how == "cgroup" {
+				group = ownCgroup(t).child("script")
+			}
+			keeper := exec.Command("/proc/self/exe", treeWord, string(group), "sh", "-c", "perl hop.pl; perl hop.pl; sleep 100")
+			keeper.Dir, keeper.Stderr = r.work, os.Stderr
+			requests, inErr := keeper.StdinPipe()
+			answers, outErr := keeper.StdoutPipe()
+			if err := errors.Join(inErr, outErr, keeper.Start()); err != nil {
+				t.Fatal(err)
+			}
+			ask := func(request string) {
+				fmt.Fprintln(requests, request)
+				if _, err := io.ReadFull(answers, make([]byte, len("done\n"))); err != nil {
+					t.Fatal(err)
+				}
+			}
+			for range 3 {
+				ask("thaw")
+				r.awaitHops(20)
+				ask("freeze")
+				before := len(r.file("hops"))
+				time.Sleep(100 * time.Millisecond)
+				if after := len(r.file("hops")); after != before {
+					t.Errorf("frozen processes forked %d times", after-before)
+				}
+			}
+			if err := errors.Join(requests.Close(), keeper.Wait()); err != nil {
+				t.Fatal(err)
+			}
+			r.wantNoHopper()
+		})
+	}
+}
+
+// delegatedWord makes the test program print the control group that it would use.
+const delegatedWord = "delegated"
+
+func TestOnlyADelegatedCgroupIsUsed(t *testing.T) {
+	for _, mark := range []string{"", "0", "1"} {
+		above := ownCgroup(t)
+		if err := unix.Setxattr(string(above), "user.delegate", []byte(mark), 0); err != nil {
+			t.Skip(err)
+		}
+		dir, err := os.Open(string(above))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer dir.Close()
+		agent := exec.Command("/proc/self/exe", delegatedWord)
+		agent.SysProcAttr = &syscall.SysProcAttr{UseCgroupFD: true, CgroupFD: int(dir.Fd())}
+		got, err := agent.Output()
+		if want := map[string]cgroup{"1": above}[mark]; err != nil || cgroup(got) != want {
+			t.Errorf("with the mark %q it would use %q (%v), want %q", mark, got, err, want)
+		}
+	}
+}
+
+func TestAScriptsCgroupGoesWithAllThatIsInIt(t *testing.T) {
+	for name, outcome := range map[string]wire.Outcome{
+		"cancelled": wire.Outcome_OUTCOME_CANCELLED, "watchdog killed": wire.Outcome_OUTCOME_NODE_FAILURE,
+	} {
+		t.Run(name, func(t *testing.T) {
+			// Without its brand, only the group can find the process once the watchdog is dead.
+			r := newHoppingRig(t, "")
+			r.order.Task.Script.Text = "#!/bin/bash\nulimit -x 100; env -i perl hop.pl; echo $$ >pids; sleep 100"
+			r.scripts.cgroup = ownCgroup(t)
+			r.scripts.Start(r.order)
+			group := cgroup(r.scripts.wards[r.order.Share].charge.Cgroup)
+			if script := r.pids(1)[0]; cgroupOf(script) != group {
+				t.Errorf("the script is in %s, want %s", cgroupOf(script), group)
+			}
+			r.awaitHops(10)
+			if outcome == wire.Outcome_OUTCOME_CANCELLED {
+				r.kill()
+			} else {
+				r.send(syscall.SIGKILL, r.watchdogPid())
+			}
+			r.awaitEnd(outcome)
+			r.wantNoHopper()
+			if _, err := os.Stat(string(group)); !errors.Is(err, fs.ErrNotExist) {
+				t.Error("the group is left behind:", err)
+			}
+		})
+	}
+}
