@@ -65,7 +65,7 @@ func Open(dir string, background func(work, done func())) (*Scripts, error) {
 		return nil, err
 	}
 	s := &Scripts{
-		dir: dir, boot: string(boot), cgroup: delegatedCgroup(), background: background, reserved: map[uint64]*net.TCPListener{},
+		dir: dir, boot: string(boot), background: background, reserved: map[uint64]*net.TCPListener{},
 		wards: map[uint64]*ward{}, posted: make(chan struct{}, 1), closed: make(chan struct{}),
 	}
 	for _, entry := range entries {
@@ -102,6 +102,13 @@ func (s *Scripts) adopt(f folder) error {
 		w.conclude()
 	}
 	return nil
+}
+
+// UseCgroups gives each later script a control group below this process's own, if that has
+// been delegated to it. It returns the folder of that group, or nothing.
+func (s *Scripts) UseCgroups() string {
+	s.cgroup = delegatedCgroup()
+	return string(s.cgroup)
 }
 
 // Close lets go of the scripts, which run on.

@@ -18,6 +18,9 @@ func (d *daemon) runAgent(ctx context.Context) error {
 		return err
 	}
 	defer scripts.Close()
+	if above := scripts.UseCgroups(); above != "" {
+		d.log.Info("scripts get control groups", "below", above)
+	}
 	if err := jobenv.LinkCommands(d.Folder.Links(), d.SlurmCommands); err != nil {
 		d.log.Warn("scripts will find srun only if it is on their own PATH", "cause", err)
 	} else {
