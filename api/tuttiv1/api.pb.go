@@ -938,9 +938,12 @@ type Summary struct {
 	Where     string  `protobuf:"bytes,5,opt,name=where,proto3" json:"where,omitempty"`
 	Limit     float64 `protobuf:"fixed64,6,opt,name=limit,proto3" json:"limit,omitempty"`
 	Submitted float64 `protobuf:"fixed64,7,opt,name=submitted,proto3" json:"submitted,omitempty"`
-	// Start is an estimate while the job is pending or waiting, a promise while
-	// it is promised, and a fact afterwards.
+	// Start is the reserved start while the job is pending or waiting, a promise while
+	// it is promised, and a fact afterwards. A reserved start assumes that every job runs
+	// to its limit and that none arrives. It is zero in answers that skip estimates.
 	Start float64 `protobuf:"fixed64,8,opt,name=start,proto3" json:"start,omitempty"`
+	// Forecast is set for a queued job or a waiting workflow, if one can be made.
+	Forecast *Forecast `protobuf:"bytes,60,opt,name=forecast,proto3" json:"forecast,omitempty"`
 	// Reason says why the job has not started, or why it ended.
 	Reason   string  `protobuf:"bytes,9,opt,name=reason,proto3" json:"reason,omitempty"`
 	Cause    Cause   `protobuf:"varint,10,opt,name=cause,proto3,enum=tutti.v1.Cause" json:"cause,omitempty"`
@@ -1052,6 +1055,13 @@ func (x *Summary) GetStart() float64 {
 	return 0
 }
 
+func (x *Summary) GetForecast() *Forecast {
+	if x != nil {
+		return x.Forecast
+	}
+	return nil
+}
+
 func (x *Summary) GetReason() string {
 	if x != nil {
 		return x.Reason
@@ -1150,6 +1160,60 @@ func (x *Summary) GetUses() []*PieceUse {
 	return nil
 }
 
+// Forecast is when a job may be expected to start, going by the site's recent history.
+type Forecast struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Half of such jobs start by likely, and nine in ten by latest.
+	Likely        float64 `protobuf:"fixed64,1,opt,name=likely,proto3" json:"likely,omitempty"`
+	Latest        float64 `protobuf:"fixed64,2,opt,name=latest,proto3" json:"latest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Forecast) Reset() {
+	*x = Forecast{}
+	mi := &file_tutti_v1_api_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Forecast) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Forecast) ProtoMessage() {}
+
+func (x *Forecast) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Forecast.ProtoReflect.Descriptor instead.
+func (*Forecast) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Forecast) GetLikely() float64 {
+	if x != nil {
+		return x.Likely
+	}
+	return 0
+}
+
+func (x *Forecast) GetLatest() float64 {
+	if x != nil {
+		return x.Latest
+	}
+	return 0
+}
+
 // PieceUse is one piece's part in a workflow's use of nodes.
 type PieceUse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1163,7 +1227,7 @@ type PieceUse struct {
 
 func (x *PieceUse) Reset() {
 	*x = PieceUse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[8]
+	mi := &file_tutti_v1_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1239,7 @@ func (x *PieceUse) String() string {
 func (*PieceUse) ProtoMessage() {}
 
 func (x *PieceUse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[8]
+	mi := &file_tutti_v1_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1252,7 @@ func (x *PieceUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceUse.ProtoReflect.Descriptor instead.
 func (*PieceUse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{8}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PieceUse) GetEnded() float64 {
@@ -1226,7 +1290,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_tutti_v1_api_proto_msgTypes[9]
+	mi := &file_tutti_v1_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1302,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[9]
+	mi := &file_tutti_v1_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1315,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Job) GetSummary() *Summary {
@@ -1330,7 +1394,7 @@ type PieceRun struct {
 
 func (x *PieceRun) Reset() {
 	*x = PieceRun{}
-	mi := &file_tutti_v1_api_proto_msgTypes[10]
+	mi := &file_tutti_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1406,7 @@ func (x *PieceRun) String() string {
 func (*PieceRun) ProtoMessage() {}
 
 func (x *PieceRun) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[10]
+	mi := &file_tutti_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1419,7 @@ func (x *PieceRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceRun.ProtoReflect.Descriptor instead.
 func (*PieceRun) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PieceRun) GetNodes() string {
@@ -1420,7 +1484,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_tutti_v1_api_proto_msgTypes[11]
+	mi := &file_tutti_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1496,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[11]
+	mi := &file_tutti_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1509,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Event) GetAt() float64 {
@@ -1478,7 +1542,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[12]
+	mi := &file_tutti_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1554,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[12]
+	mi := &file_tutti_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1567,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SubmitRequest) GetSpec() *JobSpec {
@@ -1522,7 +1586,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[13]
+	mi := &file_tutti_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1598,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[13]
+	mi := &file_tutti_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1611,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SubmitResponse) GetJob() *Summary {
@@ -1566,7 +1630,7 @@ type SubmitBatchRequest struct {
 
 func (x *SubmitBatchRequest) Reset() {
 	*x = SubmitBatchRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[14]
+	mi := &file_tutti_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1642,7 @@ func (x *SubmitBatchRequest) String() string {
 func (*SubmitBatchRequest) ProtoMessage() {}
 
 func (x *SubmitBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[14]
+	mi := &file_tutti_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1655,7 @@ func (x *SubmitBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchRequest.ProtoReflect.Descriptor instead.
 func (*SubmitBatchRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SubmitBatchRequest) GetSpecs() []*JobSpec {
@@ -1610,7 +1674,7 @@ type SubmitBatchResponse struct {
 
 func (x *SubmitBatchResponse) Reset() {
 	*x = SubmitBatchResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[15]
+	mi := &file_tutti_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1686,7 @@ func (x *SubmitBatchResponse) String() string {
 func (*SubmitBatchResponse) ProtoMessage() {}
 
 func (x *SubmitBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[15]
+	mi := &file_tutti_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1699,7 @@ func (x *SubmitBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchResponse.ProtoReflect.Descriptor instead.
 func (*SubmitBatchResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SubmitBatchResponse) GetResults() []*SubmitBatchResponse_Result {
@@ -1654,7 +1718,7 @@ type PlanRequest struct {
 
 func (x *PlanRequest) Reset() {
 	*x = PlanRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[16]
+	mi := &file_tutti_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1730,7 @@ func (x *PlanRequest) String() string {
 func (*PlanRequest) ProtoMessage() {}
 
 func (x *PlanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[16]
+	mi := &file_tutti_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1743,7 @@ func (x *PlanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRequest.ProtoReflect.Descriptor instead.
 func (*PlanRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PlanRequest) GetSpec() *JobSpec {
@@ -1697,14 +1761,15 @@ type PlanResponse struct {
 	Promisable bool   `protobuf:"varint,2,opt,name=promisable,proto3" json:"promisable,omitempty"`
 	Reason     string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Cause is set if a hold or a dependency would keep the job out of the queue.
-	Cause         Cause `protobuf:"varint,4,opt,name=cause,proto3,enum=tutti.v1.Cause" json:"cause,omitempty"`
+	Cause         Cause     `protobuf:"varint,4,opt,name=cause,proto3,enum=tutti.v1.Cause" json:"cause,omitempty"`
+	Forecast      *Forecast `protobuf:"bytes,60,opt,name=forecast,proto3" json:"forecast,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlanResponse) Reset() {
 	*x = PlanResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[17]
+	mi := &file_tutti_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1781,7 @@ func (x *PlanResponse) String() string {
 func (*PlanResponse) ProtoMessage() {}
 
 func (x *PlanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[17]
+	mi := &file_tutti_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1794,7 @@ func (x *PlanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanResponse.ProtoReflect.Descriptor instead.
 func (*PlanResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PlanResponse) GetStart() float64 {
@@ -1760,6 +1825,13 @@ func (x *PlanResponse) GetCause() Cause {
 	return Cause_CAUSE_UNSPECIFIED
 }
 
+func (x *PlanResponse) GetForecast() *Forecast {
+	if x != nil {
+		return x.Forecast
+	}
+	return nil
+}
+
 type GetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1771,7 +1843,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[18]
+	mi := &file_tutti_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1855,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[18]
+	mi := &file_tutti_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1868,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetRequest) GetId() uint64 {
@@ -1822,7 +1894,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[19]
+	mi := &file_tutti_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1906,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[19]
+	mi := &file_tutti_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +1919,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetResponse) GetJob() *Job {
@@ -1873,7 +1945,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[20]
+	mi := &file_tutti_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +1957,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[20]
+	mi := &file_tutti_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +1970,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListRequest) GetUser() string {
@@ -1938,7 +2010,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[21]
+	mi := &file_tutti_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +2022,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[21]
+	mi := &file_tutti_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +2035,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListResponse) GetJobs() []*Summary {
@@ -1985,7 +2057,7 @@ type DetailsRequest struct {
 
 func (x *DetailsRequest) Reset() {
 	*x = DetailsRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[22]
+	mi := &file_tutti_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1997,7 +2069,7 @@ func (x *DetailsRequest) String() string {
 func (*DetailsRequest) ProtoMessage() {}
 
 func (x *DetailsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[22]
+	mi := &file_tutti_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2010,7 +2082,7 @@ func (x *DetailsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetailsRequest.ProtoReflect.Descriptor instead.
 func (*DetailsRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DetailsRequest) GetIds() []uint64 {
@@ -2030,7 +2102,7 @@ type DetailsResponse struct {
 
 func (x *DetailsResponse) Reset() {
 	*x = DetailsResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[23]
+	mi := &file_tutti_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2042,7 +2114,7 @@ func (x *DetailsResponse) String() string {
 func (*DetailsResponse) ProtoMessage() {}
 
 func (x *DetailsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[23]
+	mi := &file_tutti_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2055,7 +2127,7 @@ func (x *DetailsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetailsResponse.ProtoReflect.Descriptor instead.
 func (*DetailsResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DetailsResponse) GetJobs() []*Details {
@@ -2085,7 +2157,7 @@ type Details struct {
 
 func (x *Details) Reset() {
 	*x = Details{}
-	mi := &file_tutti_v1_api_proto_msgTypes[24]
+	mi := &file_tutti_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2169,7 @@ func (x *Details) String() string {
 func (*Details) ProtoMessage() {}
 
 func (x *Details) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[24]
+	mi := &file_tutti_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2182,7 @@ func (x *Details) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details.ProtoReflect.Descriptor instead.
 func (*Details) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Details) GetId() uint64 {
@@ -2193,7 +2265,7 @@ type Paths struct {
 
 func (x *Paths) Reset() {
 	*x = Paths{}
-	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	mi := &file_tutti_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2205,7 +2277,7 @@ func (x *Paths) String() string {
 func (*Paths) ProtoMessage() {}
 
 func (x *Paths) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	mi := &file_tutti_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2218,7 +2290,7 @@ func (x *Paths) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Paths.ProtoReflect.Descriptor instead.
 func (*Paths) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Paths) GetDir() string {
@@ -2272,7 +2344,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[26]
+	mi := &file_tutti_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2284,7 +2356,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[26]
+	mi := &file_tutti_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2297,7 +2369,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CancelRequest) GetId() uint64 {
@@ -2316,7 +2388,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[27]
+	mi := &file_tutti_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2400,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[27]
+	mi := &file_tutti_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2413,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CancelResponse) GetJob() *Summary {
@@ -2359,14 +2431,16 @@ type UpdateRequest struct {
 	// Only an admin may set the priority.
 	Priority *int32 `protobuf:"varint,3,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
 	// Key makes a retry safe: one user's equal requests with one key take effect once.
-	Key           string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	Key string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	// Limit replaces the time limit of a job that has neither started nor been promised a start.
+	Limit         *float64 `protobuf:"fixed64,60,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[28]
+	mi := &file_tutti_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2378,7 +2452,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[28]
+	mi := &file_tutti_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2391,7 +2465,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *UpdateRequest) GetId() uint64 {
@@ -2422,6 +2496,13 @@ func (x *UpdateRequest) GetKey() string {
 	return ""
 }
 
+func (x *UpdateRequest) GetLimit() float64 {
+	if x != nil && x.Limit != nil {
+		return *x.Limit
+	}
+	return 0
+}
+
 type UpdateResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           *Summary               `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -2431,7 +2512,7 @@ type UpdateResponse struct {
 
 func (x *UpdateResponse) Reset() {
 	*x = UpdateResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[29]
+	mi := &file_tutti_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2443,7 +2524,7 @@ func (x *UpdateResponse) String() string {
 func (*UpdateResponse) ProtoMessage() {}
 
 func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[29]
+	mi := &file_tutti_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2456,7 +2537,7 @@ func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateResponse.ProtoReflect.Descriptor instead.
 func (*UpdateResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *UpdateResponse) GetJob() *Summary {
@@ -2482,7 +2563,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[30]
+	mi := &file_tutti_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2494,7 +2575,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[30]
+	mi := &file_tutti_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2507,7 +2588,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *HistoryRequest) GetUser() string {
@@ -2556,7 +2637,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[31]
+	mi := &file_tutti_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2568,7 +2649,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[31]
+	mi := &file_tutti_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2581,7 +2662,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *HistoryResponse) GetJobs() []*Summary {
@@ -2606,7 +2687,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[32]
+	mi := &file_tutti_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2618,7 +2699,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[32]
+	mi := &file_tutti_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2631,7 +2712,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 type NodesResponse struct {
@@ -2645,7 +2726,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[33]
+	mi := &file_tutti_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2657,7 +2738,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[33]
+	mi := &file_tutti_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2670,7 +2751,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *NodesResponse) GetSets() []*NodeSet {
@@ -2710,7 +2791,7 @@ type NodeSet struct {
 
 func (x *NodeSet) Reset() {
 	*x = NodeSet{}
-	mi := &file_tutti_v1_api_proto_msgTypes[34]
+	mi := &file_tutti_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2722,7 +2803,7 @@ func (x *NodeSet) String() string {
 func (*NodeSet) ProtoMessage() {}
 
 func (x *NodeSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[34]
+	mi := &file_tutti_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2735,7 +2816,7 @@ func (x *NodeSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSet.ProtoReflect.Descriptor instead.
 func (*NodeSet) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *NodeSet) GetNames() string {
@@ -2818,7 +2899,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[35]
+	mi := &file_tutti_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2830,7 +2911,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[35]
+	mi := &file_tutti_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2843,7 +2924,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DrainRequest) GetNodes() string {
@@ -2889,7 +2970,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[36]
+	mi := &file_tutti_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2901,7 +2982,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[36]
+	mi := &file_tutti_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2914,7 +2995,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 // Window is a time in which no job may use some nodes.
@@ -2933,7 +3014,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_tutti_v1_api_proto_msgTypes[37]
+	mi := &file_tutti_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2945,7 +3026,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[37]
+	mi := &file_tutti_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2958,7 +3039,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Window) GetName() string {
@@ -3009,7 +3090,7 @@ type MaintainRequest struct {
 
 func (x *MaintainRequest) Reset() {
 	*x = MaintainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[38]
+	mi := &file_tutti_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3021,7 +3102,7 @@ func (x *MaintainRequest) String() string {
 func (*MaintainRequest) ProtoMessage() {}
 
 func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[38]
+	mi := &file_tutti_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3034,7 +3115,7 @@ func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainRequest.ProtoReflect.Descriptor instead.
 func (*MaintainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *MaintainRequest) GetWindow() *Window {
@@ -3068,7 +3149,7 @@ type MaintainResponse struct {
 
 func (x *MaintainResponse) Reset() {
 	*x = MaintainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[39]
+	mi := &file_tutti_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3080,7 +3161,7 @@ func (x *MaintainResponse) String() string {
 func (*MaintainResponse) ProtoMessage() {}
 
 func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[39]
+	mi := &file_tutti_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3093,7 +3174,7 @@ func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainResponse.ProtoReflect.Descriptor instead.
 func (*MaintainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *MaintainResponse) GetOverlapping() []uint64 {
@@ -3111,7 +3192,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[40]
+	mi := &file_tutti_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3123,7 +3204,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[40]
+	mi := &file_tutti_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3136,7 +3217,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 type StatusResponse struct {
@@ -3160,7 +3241,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[41]
+	mi := &file_tutti_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3172,7 +3253,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[41]
+	mi := &file_tutti_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3185,7 +3266,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *StatusResponse) GetName() string {
@@ -3275,7 +3356,7 @@ type NodeClass struct {
 
 func (x *NodeClass) Reset() {
 	*x = NodeClass{}
-	mi := &file_tutti_v1_api_proto_msgTypes[42]
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3287,7 +3368,7 @@ func (x *NodeClass) String() string {
 func (*NodeClass) ProtoMessage() {}
 
 func (x *NodeClass) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[42]
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3300,7 +3381,7 @@ func (x *NodeClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeClass.ProtoReflect.Descriptor instead.
 func (*NodeClass) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *NodeClass) GetDescription() string {
@@ -3354,7 +3435,7 @@ type ShareRequest struct {
 
 func (x *ShareRequest) Reset() {
 	*x = ShareRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	mi := &file_tutti_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3366,7 +3447,7 @@ func (x *ShareRequest) String() string {
 func (*ShareRequest) ProtoMessage() {}
 
 func (x *ShareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	mi := &file_tutti_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3379,7 +3460,7 @@ func (x *ShareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRequest.ProtoReflect.Descriptor instead.
 func (*ShareRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ShareRequest) GetUser() string {
@@ -3398,7 +3479,7 @@ type ShareResponse struct {
 
 func (x *ShareResponse) Reset() {
 	*x = ShareResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	mi := &file_tutti_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3410,7 +3491,7 @@ func (x *ShareResponse) String() string {
 func (*ShareResponse) ProtoMessage() {}
 
 func (x *ShareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	mi := &file_tutti_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3423,7 +3504,7 @@ func (x *ShareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareResponse.ProtoReflect.Descriptor instead.
 func (*ShareResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ShareResponse) GetStandings() []*Standing {
@@ -3450,7 +3531,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tutti_v1_api_proto_msgTypes[45]
+	mi := &file_tutti_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3462,7 +3543,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[45]
+	mi := &file_tutti_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3475,7 +3556,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Standing) GetAccount() string {
@@ -3532,7 +3613,7 @@ type SubmitBatchResponse_Result struct {
 
 func (x *SubmitBatchResponse_Result) Reset() {
 	*x = SubmitBatchResponse_Result{}
-	mi := &file_tutti_v1_api_proto_msgTypes[46]
+	mi := &file_tutti_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3544,7 +3625,7 @@ func (x *SubmitBatchResponse_Result) String() string {
 func (*SubmitBatchResponse_Result) ProtoMessage() {}
 
 func (x *SubmitBatchResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[46]
+	mi := &file_tutti_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3557,7 +3638,7 @@ func (x *SubmitBatchResponse_Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchResponse_Result.ProtoReflect.Descriptor instead.
 func (*SubmitBatchResponse_Result) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{15, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *SubmitBatchResponse_Result) GetJob() *Summary {
@@ -3657,7 +3738,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04soft\x18\x02 \x01(\x04R\x04soft\"5\n" +
 	"\aSilence\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x01R\x05since\"\xfb\x04\n" +
+	"\x05since\x18\x02 \x01(\x01R\x05since\"\xab\x05\n" +
 	"\aSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -3666,7 +3747,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x05where\x18\x05 \x01(\tR\x05where\x12\x14\n" +
 	"\x05limit\x18\x06 \x01(\x01R\x05limit\x12\x1c\n" +
 	"\tsubmitted\x18\a \x01(\x01R\tsubmitted\x12\x14\n" +
-	"\x05start\x18\b \x01(\x01R\x05start\x12\x16\n" +
+	"\x05start\x18\b \x01(\x01R\x05start\x12.\n" +
+	"\bforecast\x18< \x01(\v2\x12.tutti.v1.ForecastR\bforecast\x12\x16\n" +
 	"\x06reason\x18\t \x01(\tR\x06reason\x12%\n" +
 	"\x05cause\x18\n" +
 	" \x01(\x0e2\x0f.tutti.v1.CauseR\x05cause\x12\x18\n" +
@@ -3682,7 +3764,10 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\acomment\x18\x13 \x01(\tR\acomment\x12+\n" +
 	"\asilence\x18( \x01(\v2\x11.tutti.v1.SilenceR\asilence\x12%\n" +
 	"\x05piece\x18\x1e \x01(\v2\x0f.tutti.v1.PieceR\x05piece\x12&\n" +
-	"\x04uses\x182 \x03(\v2\x12.tutti.v1.PieceUseR\x04uses\"C\n" +
+	"\x04uses\x182 \x03(\v2\x12.tutti.v1.PieceUseR\x04uses\":\n" +
+	"\bForecast\x12\x16\n" +
+	"\x06likely\x18\x01 \x01(\x01R\x06likely\x12\x16\n" +
+	"\x06latest\x18\x02 \x01(\x01R\x06latest\"C\n" +
 	"\bPieceUse\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\x01R\x05ended\x12!\n" +
 	"\fnode_seconds\x18\x02 \x01(\x01R\vnodeSeconds\"\x9c\x02\n" +
@@ -3721,14 +3806,15 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\"4\n" +
 	"\vPlanRequest\x12%\n" +
-	"\x04spec\x18\x01 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\"\x83\x01\n" +
+	"\x04spec\x18\x01 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\"\xb3\x01\n" +
 	"\fPlanResponse\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x01R\x05start\x12\x1e\n" +
 	"\n" +
 	"promisable\x18\x02 \x01(\bR\n" +
 	"promisable\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12%\n" +
-	"\x05cause\x18\x04 \x01(\x0e2\x0f.tutti.v1.CauseR\x05cause\"C\n" +
+	"\x05cause\x18\x04 \x01(\x0e2\x0f.tutti.v1.CauseR\x05cause\x12.\n" +
+	"\bforecast\x18< \x01(\v2\x12.tutti.v1.ForecastR\bforecast\"C\n" +
 	"\n" +
 	"GetRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
@@ -3768,14 +3854,16 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\rCancelRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"5\n" +
 	"\x0eCancelResponse\x12#\n" +
-	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"\x81\x01\n" +
+	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"\xa6\x01\n" +
 	"\rUpdateRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\x04held\x18\x02 \x01(\bH\x00R\x04held\x88\x01\x01\x12\x1f\n" +
 	"\bpriority\x18\x03 \x01(\x05H\x01R\bpriority\x88\x01\x01\x12\x10\n" +
-	"\x03key\x18\x04 \x01(\tR\x03keyB\a\n" +
+	"\x03key\x18\x04 \x01(\tR\x03key\x12\x19\n" +
+	"\x05limit\x18< \x01(\x01H\x02R\x05limit\x88\x01\x01B\a\n" +
 	"\x05_heldB\v\n" +
-	"\t_priority\"5\n" +
+	"\t_priorityB\b\n" +
+	"\x06_limit\"5\n" +
 	"\x0eUpdateResponse\x12#\n" +
 	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"|\n" +
 	"\x0eHistoryRequest\x12\x12\n" +
@@ -3905,7 +3993,7 @@ func file_tutti_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_tutti_v1_api_proto_goTypes = []any{
 	(State)(0),                         // 0: tutti.v1.State
 	(Cause)(0),                         // 1: tutti.v1.Cause
@@ -3918,45 +4006,46 @@ var file_tutti_v1_api_proto_goTypes = []any{
 	(*ResourceLimit)(nil),              // 8: tutti.v1.ResourceLimit
 	(*Silence)(nil),                    // 9: tutti.v1.Silence
 	(*Summary)(nil),                    // 10: tutti.v1.Summary
-	(*PieceUse)(nil),                   // 11: tutti.v1.PieceUse
-	(*Job)(nil),                        // 12: tutti.v1.Job
-	(*PieceRun)(nil),                   // 13: tutti.v1.PieceRun
-	(*Event)(nil),                      // 14: tutti.v1.Event
-	(*SubmitRequest)(nil),              // 15: tutti.v1.SubmitRequest
-	(*SubmitResponse)(nil),             // 16: tutti.v1.SubmitResponse
-	(*SubmitBatchRequest)(nil),         // 17: tutti.v1.SubmitBatchRequest
-	(*SubmitBatchResponse)(nil),        // 18: tutti.v1.SubmitBatchResponse
-	(*PlanRequest)(nil),                // 19: tutti.v1.PlanRequest
-	(*PlanResponse)(nil),               // 20: tutti.v1.PlanResponse
-	(*GetRequest)(nil),                 // 21: tutti.v1.GetRequest
-	(*GetResponse)(nil),                // 22: tutti.v1.GetResponse
-	(*ListRequest)(nil),                // 23: tutti.v1.ListRequest
-	(*ListResponse)(nil),               // 24: tutti.v1.ListResponse
-	(*DetailsRequest)(nil),             // 25: tutti.v1.DetailsRequest
-	(*DetailsResponse)(nil),            // 26: tutti.v1.DetailsResponse
-	(*Details)(nil),                    // 27: tutti.v1.Details
-	(*Paths)(nil),                      // 28: tutti.v1.Paths
-	(*CancelRequest)(nil),              // 29: tutti.v1.CancelRequest
-	(*CancelResponse)(nil),             // 30: tutti.v1.CancelResponse
-	(*UpdateRequest)(nil),              // 31: tutti.v1.UpdateRequest
-	(*UpdateResponse)(nil),             // 32: tutti.v1.UpdateResponse
-	(*HistoryRequest)(nil),             // 33: tutti.v1.HistoryRequest
-	(*HistoryResponse)(nil),            // 34: tutti.v1.HistoryResponse
-	(*NodesRequest)(nil),               // 35: tutti.v1.NodesRequest
-	(*NodesResponse)(nil),              // 36: tutti.v1.NodesResponse
-	(*NodeSet)(nil),                    // 37: tutti.v1.NodeSet
-	(*DrainRequest)(nil),               // 38: tutti.v1.DrainRequest
-	(*DrainResponse)(nil),              // 39: tutti.v1.DrainResponse
-	(*Window)(nil),                     // 40: tutti.v1.Window
-	(*MaintainRequest)(nil),            // 41: tutti.v1.MaintainRequest
-	(*MaintainResponse)(nil),           // 42: tutti.v1.MaintainResponse
-	(*StatusRequest)(nil),              // 43: tutti.v1.StatusRequest
-	(*StatusResponse)(nil),             // 44: tutti.v1.StatusResponse
-	(*NodeClass)(nil),                  // 45: tutti.v1.NodeClass
-	(*ShareRequest)(nil),               // 46: tutti.v1.ShareRequest
-	(*ShareResponse)(nil),              // 47: tutti.v1.ShareResponse
-	(*Standing)(nil),                   // 48: tutti.v1.Standing
-	(*SubmitBatchResponse_Result)(nil), // 49: tutti.v1.SubmitBatchResponse.Result
+	(*Forecast)(nil),                   // 11: tutti.v1.Forecast
+	(*PieceUse)(nil),                   // 12: tutti.v1.PieceUse
+	(*Job)(nil),                        // 13: tutti.v1.Job
+	(*PieceRun)(nil),                   // 14: tutti.v1.PieceRun
+	(*Event)(nil),                      // 15: tutti.v1.Event
+	(*SubmitRequest)(nil),              // 16: tutti.v1.SubmitRequest
+	(*SubmitResponse)(nil),             // 17: tutti.v1.SubmitResponse
+	(*SubmitBatchRequest)(nil),         // 18: tutti.v1.SubmitBatchRequest
+	(*SubmitBatchResponse)(nil),        // 19: tutti.v1.SubmitBatchResponse
+	(*PlanRequest)(nil),                // 20: tutti.v1.PlanRequest
+	(*PlanResponse)(nil),               // 21: tutti.v1.PlanResponse
+	(*GetRequest)(nil),                 // 22: tutti.v1.GetRequest
+	(*GetResponse)(nil),                // 23: tutti.v1.GetResponse
+	(*ListRequest)(nil),                // 24: tutti.v1.ListRequest
+	(*ListResponse)(nil),               // 25: tutti.v1.ListResponse
+	(*DetailsRequest)(nil),             // 26: tutti.v1.DetailsRequest
+	(*DetailsResponse)(nil),            // 27: tutti.v1.DetailsResponse
+	(*Details)(nil),                    // 28: tutti.v1.Details
+	(*Paths)(nil),                      // 29: tutti.v1.Paths
+	(*CancelRequest)(nil),              // 30: tutti.v1.CancelRequest
+	(*CancelResponse)(nil),             // 31: tutti.v1.CancelResponse
+	(*UpdateRequest)(nil),              // 32: tutti.v1.UpdateRequest
+	(*UpdateResponse)(nil),             // 33: tutti.v1.UpdateResponse
+	(*HistoryRequest)(nil),             // 34: tutti.v1.HistoryRequest
+	(*HistoryResponse)(nil),            // 35: tutti.v1.HistoryResponse
+	(*NodesRequest)(nil),               // 36: tutti.v1.NodesRequest
+	(*NodesResponse)(nil),              // 37: tutti.v1.NodesResponse
+	(*NodeSet)(nil),                    // 38: tutti.v1.NodeSet
+	(*DrainRequest)(nil),               // 39: tutti.v1.DrainRequest
+	(*DrainResponse)(nil),              // 40: tutti.v1.DrainResponse
+	(*Window)(nil),                     // 41: tutti.v1.Window
+	(*MaintainRequest)(nil),            // 42: tutti.v1.MaintainRequest
+	(*MaintainResponse)(nil),           // 43: tutti.v1.MaintainResponse
+	(*StatusRequest)(nil),              // 44: tutti.v1.StatusRequest
+	(*StatusResponse)(nil),             // 45: tutti.v1.StatusResponse
+	(*NodeClass)(nil),                  // 46: tutti.v1.NodeClass
+	(*ShareRequest)(nil),               // 47: tutti.v1.ShareRequest
+	(*ShareResponse)(nil),              // 48: tutti.v1.ShareResponse
+	(*Standing)(nil),                   // 49: tutti.v1.Standing
+	(*SubmitBatchResponse_Result)(nil), // 50: tutti.v1.SubmitBatchResponse.Result
 }
 var file_tutti_v1_api_proto_depIdxs = []int32{
 	6,  // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
@@ -3966,71 +4055,73 @@ var file_tutti_v1_api_proto_depIdxs = []int32{
 	7,  // 4: tutti.v1.Piece.script:type_name -> tutti.v1.Script
 	8,  // 5: tutti.v1.Script.limits:type_name -> tutti.v1.ResourceLimit
 	0,  // 6: tutti.v1.Summary.state:type_name -> tutti.v1.State
-	1,  // 7: tutti.v1.Summary.cause:type_name -> tutti.v1.Cause
-	9,  // 8: tutti.v1.Summary.silence:type_name -> tutti.v1.Silence
-	6,  // 9: tutti.v1.Summary.piece:type_name -> tutti.v1.Piece
-	11, // 10: tutti.v1.Summary.uses:type_name -> tutti.v1.PieceUse
-	10, // 11: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
-	3,  // 12: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
-	13, // 13: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
-	14, // 14: tutti.v1.Job.history:type_name -> tutti.v1.Event
-	3,  // 15: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
-	10, // 16: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
-	3,  // 17: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
-	49, // 18: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
-	3,  // 19: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
-	1,  // 20: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
-	12, // 21: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
-	10, // 22: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
-	27, // 23: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
-	6,  // 24: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
-	28, // 25: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
-	4,  // 26: tutti.v1.Details.array:type_name -> tutti.v1.Array
-	5,  // 27: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
-	10, // 28: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
-	10, // 29: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
-	10, // 30: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
-	37, // 31: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
-	40, // 32: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
-	6,  // 33: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
-	40, // 34: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
-	45, // 35: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
-	6,  // 36: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
-	48, // 37: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
-	10, // 38: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
-	15, // 39: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
-	17, // 40: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
-	19, // 41: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
-	21, // 42: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
-	23, // 43: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
-	25, // 44: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
-	29, // 45: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
-	43, // 46: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
-	46, // 47: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
-	31, // 48: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
-	33, // 49: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
-	35, // 50: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
-	38, // 51: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
-	41, // 52: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
-	16, // 53: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
-	18, // 54: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
-	20, // 55: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
-	22, // 56: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
-	24, // 57: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
-	26, // 58: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
-	30, // 59: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
-	44, // 60: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
-	47, // 61: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
-	32, // 62: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
-	34, // 63: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
-	36, // 64: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
-	39, // 65: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
-	42, // 66: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
-	53, // [53:67] is the sub-list for method output_type
-	39, // [39:53] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	11, // 7: tutti.v1.Summary.forecast:type_name -> tutti.v1.Forecast
+	1,  // 8: tutti.v1.Summary.cause:type_name -> tutti.v1.Cause
+	9,  // 9: tutti.v1.Summary.silence:type_name -> tutti.v1.Silence
+	6,  // 10: tutti.v1.Summary.piece:type_name -> tutti.v1.Piece
+	12, // 11: tutti.v1.Summary.uses:type_name -> tutti.v1.PieceUse
+	10, // 12: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
+	3,  // 13: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
+	14, // 14: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
+	15, // 15: tutti.v1.Job.history:type_name -> tutti.v1.Event
+	3,  // 16: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
+	10, // 17: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
+	3,  // 18: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
+	50, // 19: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
+	3,  // 20: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
+	1,  // 21: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
+	11, // 22: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
+	13, // 23: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
+	10, // 24: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
+	28, // 25: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
+	6,  // 26: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
+	29, // 27: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
+	4,  // 28: tutti.v1.Details.array:type_name -> tutti.v1.Array
+	5,  // 29: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
+	10, // 30: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
+	10, // 31: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
+	10, // 32: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
+	38, // 33: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
+	41, // 34: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
+	6,  // 35: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
+	41, // 36: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
+	46, // 37: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
+	6,  // 38: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
+	49, // 39: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
+	10, // 40: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
+	16, // 41: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
+	18, // 42: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
+	20, // 43: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
+	22, // 44: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
+	24, // 45: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
+	26, // 46: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
+	30, // 47: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
+	44, // 48: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
+	47, // 49: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
+	32, // 50: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
+	34, // 51: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
+	36, // 52: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
+	39, // 53: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
+	42, // 54: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
+	17, // 55: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
+	19, // 56: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
+	21, // 57: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
+	23, // 58: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
+	25, // 59: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
+	27, // 60: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
+	31, // 61: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
+	45, // 62: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
+	48, // 63: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
+	33, // 64: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
+	35, // 65: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
+	37, // 66: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
+	40, // 67: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
+	43, // 68: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
+	55, // [55:69] is the sub-list for method output_type
+	41, // [41:55] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_tutti_v1_api_proto_init() }
@@ -4040,15 +4131,15 @@ func file_tutti_v1_api_proto_init() {
 	}
 	file_tutti_v1_api_proto_msgTypes[0].OneofWrappers = []any{}
 	file_tutti_v1_api_proto_msgTypes[4].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[10].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[28].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[11].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_v1_api_proto_rawDesc), len(file_tutti_v1_api_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -101,6 +101,7 @@ type ToChild struct {
 	//	*ToChild_Doubt
 	//	*ToChild_Rank
 	//	*ToChild_Word
+	//	*ToChild_AskEstimates
 	Body          isToChild_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -269,6 +270,15 @@ func (x *ToChild) GetWord() *Word {
 	return nil
 }
 
+func (x *ToChild) GetAskEstimates() *AskEstimates {
+	if x != nil {
+		if x, ok := x.Body.(*ToChild_AskEstimates); ok {
+			return x.AskEstimates
+		}
+	}
+	return nil
+}
+
 type isToChild_Body interface {
 	isToChild_Body()
 }
@@ -329,6 +339,10 @@ type ToChild_Word struct {
 	Word *Word `protobuf:"bytes,14,opt,name=word,proto3,oneof"`
 }
 
+type ToChild_AskEstimates struct {
+	AskEstimates *AskEstimates `protobuf:"bytes,60,opt,name=ask_estimates,json=askEstimates,proto3,oneof"`
+}
+
 func (*ToChild_Watch) isToChild_Body() {}
 
 func (*ToChild_Ask) isToChild_Body() {}
@@ -357,6 +371,8 @@ func (*ToChild_Rank) isToChild_Body() {}
 
 func (*ToChild_Word) isToChild_Body() {}
 
+func (*ToChild_AskEstimates) isToChild_Body() {}
+
 // ToParent is a message from a child.
 type ToParent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -369,6 +385,7 @@ type ToParent struct {
 	//	*ToParent_Report
 	//	*ToParent_Word
 	//	*ToParent_Traits
+	//	*ToParent_Estimates
 	Body          isToParent_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -474,6 +491,15 @@ func (x *ToParent) GetTraits() *Traits {
 	return nil
 }
 
+func (x *ToParent) GetEstimates() *Estimates {
+	if x != nil {
+		if x, ok := x.Body.(*ToParent_Estimates); ok {
+			return x.Estimates
+		}
+	}
+	return nil
+}
+
 type isToParent_Body interface {
 	isToParent_Body()
 }
@@ -506,6 +532,10 @@ type ToParent_Traits struct {
 	Traits *Traits `protobuf:"bytes,20,opt,name=traits,proto3,oneof"`
 }
 
+type ToParent_Estimates struct {
+	Estimates *Estimates `protobuf:"bytes,60,opt,name=estimates,proto3,oneof"`
+}
+
 func (*ToParent_Inventory) isToParent_Body() {}
 
 func (*ToParent_Quote) isToParent_Body() {}
@@ -519,6 +549,8 @@ func (*ToParent_Report) isToParent_Body() {}
 func (*ToParent_Word) isToParent_Body() {}
 
 func (*ToParent_Traits) isToParent_Body() {}
+
+func (*ToParent_Estimates) isToParent_Body() {}
 
 // Traits says how a child differs from Tutti's own, which sends none. It may follow the
 // Inventory at any time, and stands until the next Traits. Nothing else needs saying: a
@@ -1019,7 +1051,11 @@ type Quote struct {
 	Serial    uint64 `protobuf:"varint,9,opt,name=serial,proto3" json:"serial,omitempty"`
 	// Refused says that the part can never run here, and reason says why. It is for a child
 	// whose nodes and rules are not in the site file. The turn has not come, and the workflow fails.
-	Refused       bool `protobuf:"varint,20,opt,name=refused,proto3" json:"refused,omitempty"`
+	Refused bool `protobuf:"varint,20,opt,name=refused,proto3" json:"refused,omitempty"`
+	// Likely and latest are the part's forecast, as in the API. A child that makes none
+	// leaves them zero, and the estimate stands for both.
+	Likely        int64 `protobuf:"varint,60,opt,name=likely,proto3" json:"likely,omitempty"`
+	Latest        int64 `protobuf:"varint,61,opt,name=latest,proto3" json:"latest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1124,6 +1160,128 @@ func (x *Quote) GetRefused() bool {
 	return false
 }
 
+func (x *Quote) GetLikely() int64 {
+	if x != nil {
+		return x.Likely
+	}
+	return 0
+}
+
+func (x *Quote) GetLatest() int64 {
+	if x != nil {
+		return x.Latest
+	}
+	return 0
+}
+
+// AskEstimates asks when waiting parts may start, for clients who want to know. It changes
+// nothing, and is answered by Estimates.
+type AskEstimates struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Jobs          []uint64               `protobuf:"varint,2,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AskEstimates) Reset() {
+	*x = AskEstimates{}
+	mi := &file_tutti_wire_link_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AskEstimates) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AskEstimates) ProtoMessage() {}
+
+func (x *AskEstimates) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AskEstimates.ProtoReflect.Descriptor instead.
+func (*AskEstimates) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *AskEstimates) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *AskEstimates) GetJobs() []uint64 {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+// Estimates has a Quote, with no turn, for each of those jobs that the child has in its
+// queue. Like a Quote, it may overtake the child's other messages.
+type Estimates struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Quotes        []*Quote               `protobuf:"bytes,2,rep,name=quotes,proto3" json:"quotes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Estimates) Reset() {
+	*x = Estimates{}
+	mi := &file_tutti_wire_link_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Estimates) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Estimates) ProtoMessage() {}
+
+func (x *Estimates) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Estimates.ProtoReflect.Descriptor instead.
+func (*Estimates) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Estimates) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Estimates) GetQuotes() []*Quote {
+	if x != nil {
+		return x.Quotes
+	}
+	return nil
+}
+
 // Decline says that no Hold follows the last Quote.
 type Decline struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1137,7 +1295,7 @@ type Decline struct {
 
 func (x *Decline) Reset() {
 	*x = Decline{}
-	mi := &file_tutti_wire_link_proto_msgTypes[10]
+	mi := &file_tutti_wire_link_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1307,7 @@ func (x *Decline) String() string {
 func (*Decline) ProtoMessage() {}
 
 func (x *Decline) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[10]
+	mi := &file_tutti_wire_link_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1320,7 @@ func (x *Decline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decline.ProtoReflect.Descriptor instead.
 func (*Decline) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{10}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Decline) GetJob() uint64 {
@@ -1195,7 +1353,7 @@ type Nudge struct {
 
 func (x *Nudge) Reset() {
 	*x = Nudge{}
-	mi := &file_tutti_wire_link_proto_msgTypes[11]
+	mi := &file_tutti_wire_link_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1365,7 @@ func (x *Nudge) String() string {
 func (*Nudge) ProtoMessage() {}
 
 func (x *Nudge) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[11]
+	mi := &file_tutti_wire_link_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1378,7 @@ func (x *Nudge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Nudge.ProtoReflect.Descriptor instead.
 func (*Nudge) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{11}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Nudge) GetJob() uint64 {
@@ -1255,7 +1413,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_tutti_wire_link_proto_msgTypes[12]
+	mi := &file_tutti_wire_link_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1425,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[12]
+	mi := &file_tutti_wire_link_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1438,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{12}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Hold) GetPart() *Part {
@@ -1333,7 +1491,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_tutti_wire_link_proto_msgTypes[13]
+	mi := &file_tutti_wire_link_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1503,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[13]
+	mi := &file_tutti_wire_link_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1516,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{13}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Held) GetJob() uint64 {
@@ -1402,7 +1560,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_tutti_wire_link_proto_msgTypes[14]
+	mi := &file_tutti_wire_link_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1572,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[14]
+	mi := &file_tutti_wire_link_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1585,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{14}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Commit) GetJob() uint64 {
@@ -1463,7 +1621,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_tutti_wire_link_proto_msgTypes[15]
+	mi := &file_tutti_wire_link_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1633,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[15]
+	mi := &file_tutti_wire_link_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1646,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{15}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Abort) GetJob() uint64 {
@@ -1526,7 +1684,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_tutti_wire_link_proto_msgTypes[16]
+	mi := &file_tutti_wire_link_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1696,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[16]
+	mi := &file_tutti_wire_link_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1709,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{16}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Doubt) GetJob() uint64 {
@@ -1589,7 +1747,7 @@ type Go struct {
 
 func (x *Go) Reset() {
 	*x = Go{}
-	mi := &file_tutti_wire_link_proto_msgTypes[17]
+	mi := &file_tutti_wire_link_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1759,7 @@ func (x *Go) String() string {
 func (*Go) ProtoMessage() {}
 
 func (x *Go) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[17]
+	mi := &file_tutti_wire_link_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1772,7 @@ func (x *Go) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Go.ProtoReflect.Descriptor instead.
 func (*Go) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{17}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Go) GetJob() uint64 {
@@ -1658,7 +1816,7 @@ type Extend struct {
 
 func (x *Extend) Reset() {
 	*x = Extend{}
-	mi := &file_tutti_wire_link_proto_msgTypes[18]
+	mi := &file_tutti_wire_link_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1828,7 @@ func (x *Extend) String() string {
 func (*Extend) ProtoMessage() {}
 
 func (x *Extend) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[18]
+	mi := &file_tutti_wire_link_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1841,7 @@ func (x *Extend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extend.ProtoReflect.Descriptor instead.
 func (*Extend) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{18}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Extend) GetJob() uint64 {
@@ -1721,7 +1879,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_tutti_wire_link_proto_msgTypes[19]
+	mi := &file_tutti_wire_link_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1891,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[19]
+	mi := &file_tutti_wire_link_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1904,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{19}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Release) GetJob() uint64 {
@@ -1781,7 +1939,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_tutti_wire_link_proto_msgTypes[20]
+	mi := &file_tutti_wire_link_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1793,7 +1951,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[20]
+	mi := &file_tutti_wire_link_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1806,7 +1964,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{20}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Forget) GetJob() uint64 {
@@ -1833,7 +1991,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_tutti_wire_link_proto_msgTypes[21]
+	mi := &file_tutti_wire_link_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +2003,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[21]
+	mi := &file_tutti_wire_link_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +2016,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{21}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Inventory) GetReports() []*Report {
@@ -1893,7 +2051,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tutti_wire_link_proto_msgTypes[22]
+	mi := &file_tutti_wire_link_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +2063,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[22]
+	mi := &file_tutti_wire_link_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +2076,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{22}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Report) GetJob() uint64 {
@@ -1989,7 +2147,7 @@ type Word_End struct {
 
 func (x *Word_End) Reset() {
 	*x = Word_End{}
-	mi := &file_tutti_wire_link_proto_msgTypes[23]
+	mi := &file_tutti_wire_link_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2159,7 @@ func (x *Word_End) String() string {
 func (*Word_End) ProtoMessage() {}
 
 func (x *Word_End) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[23]
+	mi := &file_tutti_wire_link_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2204,7 @@ type Word_Probe struct {
 
 func (x *Word_Probe) Reset() {
 	*x = Word_Probe{}
-	mi := &file_tutti_wire_link_proto_msgTypes[24]
+	mi := &file_tutti_wire_link_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +2216,7 @@ func (x *Word_Probe) String() string {
 func (*Word_Probe) ProtoMessage() {}
 
 func (x *Word_Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[24]
+	mi := &file_tutti_wire_link_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2272,7 @@ var File_tutti_wire_link_proto protoreflect.FileDescriptor
 const file_tutti_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"\x15tutti/wire/link.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x14tutti/wire/run.proto\"\xf1\x04\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x14tutti/wire/run.proto\"\xb2\x05\n" +
 	"\aToChild\x12)\n" +
 	"\x05watch\x18\x01 \x01(\v2\x11.tutti.wire.WatchH\x00R\x05watch\x12#\n" +
 	"\x03ask\x18\x02 \x01(\v2\x0f.tutti.wire.AskH\x00R\x03ask\x12/\n" +
@@ -2130,8 +2288,9 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\bwithdraw\x18\v \x01(\v2\x14.tutti.wire.WithdrawH\x00R\bwithdraw\x12)\n" +
 	"\x05doubt\x18\f \x01(\v2\x11.tutti.wire.DoubtH\x00R\x05doubt\x12&\n" +
 	"\x04rank\x18\r \x01(\v2\x10.tutti.wire.RankH\x00R\x04rank\x12&\n" +
-	"\x04word\x18\x0e \x01(\v2\x10.tutti.wire.WordH\x00R\x04wordB\x06\n" +
-	"\x04body\"\xcb\x02\n" +
+	"\x04word\x18\x0e \x01(\v2\x10.tutti.wire.WordH\x00R\x04word\x12?\n" +
+	"\rask_estimates\x18< \x01(\v2\x18.tutti.wire.AskEstimatesH\x00R\faskEstimatesB\x06\n" +
+	"\x04body\"\x82\x03\n" +
 	"\bToParent\x125\n" +
 	"\tinventory\x18\x01 \x01(\v2\x15.tutti.wire.InventoryH\x00R\tinventory\x12)\n" +
 	"\x05quote\x18\x02 \x01(\v2\x11.tutti.wire.QuoteH\x00R\x05quote\x12)\n" +
@@ -2139,7 +2298,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04held\x18\x04 \x01(\v2\x10.tutti.wire.HeldH\x00R\x04held\x12,\n" +
 	"\x06report\x18\x05 \x01(\v2\x12.tutti.wire.ReportH\x00R\x06report\x12&\n" +
 	"\x04word\x18\x06 \x01(\v2\x10.tutti.wire.WordH\x00R\x04word\x12,\n" +
-	"\x06traits\x18\x14 \x01(\v2\x12.tutti.wire.TraitsH\x00R\x06traitsB\x06\n" +
+	"\x06traits\x18\x14 \x01(\v2\x12.tutti.wire.TraitsH\x00R\x06traits\x125\n" +
+	"\testimates\x18< \x01(\v2\x15.tutti.wire.EstimatesH\x00R\testimatesB\x06\n" +
 	"\x04body\"f\n" +
 	"\x06Traits\x12\x1a\n" +
 	"\boverhead\x18\x01 \x01(\x03R\boverhead\x12\x1d\n" +
@@ -2182,7 +2342,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04part\x18\x02 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x12\n" +
 	"\x04firm\x18\x03 \x01(\bR\x04firm\x12\x10\n" +
 	"\x03dry\x18\x04 \x01(\bR\x03dry\x12\x18\n" +
-	"\aprecise\x18\x05 \x01(\bR\aprecise\"\xea\x01\n" +
+	"\aprecise\x18\x05 \x01(\bR\aprecise\"\x9a\x02\n" +
 	"\x05Quote\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x12\n" +
@@ -2194,7 +2354,15 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"kept_until\x18\b \x01(\x03R\tkeptUntil\x12\x16\n" +
 	"\x06serial\x18\t \x01(\x04R\x06serial\x12\x18\n" +
-	"\arefused\x18\x14 \x01(\bR\arefused\"1\n" +
+	"\arefused\x18\x14 \x01(\bR\arefused\x12\x16\n" +
+	"\x06likely\x18< \x01(\x03R\x06likely\x12\x16\n" +
+	"\x06latest\x18= \x01(\x03R\x06latest\"2\n" +
+	"\fAskEstimates\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04jobs\x18\x02 \x03(\x04R\x04jobs\"F\n" +
+	"\tEstimates\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
+	"\x06quotes\x18\x02 \x03(\v2\x11.tutti.wire.QuoteR\x06quotes\"1\n" +
 	"\aDecline\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05apart\x18\x02 \x01(\bR\x05apart\"5\n" +
@@ -2271,7 +2439,7 @@ func file_tutti_wire_link_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_tutti_wire_link_proto_goTypes = []any{
 	(Phase)(0),            // 0: tutti.wire.Phase
 	(*ToChild)(nil),       // 1: tutti.wire.ToChild
@@ -2284,68 +2452,73 @@ var file_tutti_wire_link_proto_goTypes = []any{
 	(*Word)(nil),          // 8: tutti.wire.Word
 	(*Ask)(nil),           // 9: tutti.wire.Ask
 	(*Quote)(nil),         // 10: tutti.wire.Quote
-	(*Decline)(nil),       // 11: tutti.wire.Decline
-	(*Nudge)(nil),         // 12: tutti.wire.Nudge
-	(*Hold)(nil),          // 13: tutti.wire.Hold
-	(*Held)(nil),          // 14: tutti.wire.Held
-	(*Commit)(nil),        // 15: tutti.wire.Commit
-	(*Abort)(nil),         // 16: tutti.wire.Abort
-	(*Doubt)(nil),         // 17: tutti.wire.Doubt
-	(*Go)(nil),            // 18: tutti.wire.Go
-	(*Extend)(nil),        // 19: tutti.wire.Extend
-	(*Release)(nil),       // 20: tutti.wire.Release
-	(*Forget)(nil),        // 21: tutti.wire.Forget
-	(*Inventory)(nil),     // 22: tutti.wire.Inventory
-	(*Report)(nil),        // 23: tutti.wire.Report
-	(*Word_End)(nil),      // 24: tutti.wire.Word.End
-	(*Word_Probe)(nil),    // 25: tutti.wire.Word.Probe
-	(*tuttiv1.Piece)(nil), // 26: tutti.v1.Piece
-	(*Task)(nil),          // 27: tutti.wire.Task
-	(*Meeting)(nil),       // 28: tutti.wire.Meeting
-	(Outcome)(0),          // 29: tutti.wire.Outcome
-	(*RunStatus)(nil),     // 30: tutti.wire.RunStatus
-	(tuttiv1.State)(0),    // 31: tutti.v1.State
+	(*AskEstimates)(nil),  // 11: tutti.wire.AskEstimates
+	(*Estimates)(nil),     // 12: tutti.wire.Estimates
+	(*Decline)(nil),       // 13: tutti.wire.Decline
+	(*Nudge)(nil),         // 14: tutti.wire.Nudge
+	(*Hold)(nil),          // 15: tutti.wire.Hold
+	(*Held)(nil),          // 16: tutti.wire.Held
+	(*Commit)(nil),        // 17: tutti.wire.Commit
+	(*Abort)(nil),         // 18: tutti.wire.Abort
+	(*Doubt)(nil),         // 19: tutti.wire.Doubt
+	(*Go)(nil),            // 20: tutti.wire.Go
+	(*Extend)(nil),        // 21: tutti.wire.Extend
+	(*Release)(nil),       // 22: tutti.wire.Release
+	(*Forget)(nil),        // 23: tutti.wire.Forget
+	(*Inventory)(nil),     // 24: tutti.wire.Inventory
+	(*Report)(nil),        // 25: tutti.wire.Report
+	(*Word_End)(nil),      // 26: tutti.wire.Word.End
+	(*Word_Probe)(nil),    // 27: tutti.wire.Word.Probe
+	(*tuttiv1.Piece)(nil), // 28: tutti.v1.Piece
+	(*Task)(nil),          // 29: tutti.wire.Task
+	(*Meeting)(nil),       // 30: tutti.wire.Meeting
+	(Outcome)(0),          // 31: tutti.wire.Outcome
+	(*RunStatus)(nil),     // 32: tutti.wire.RunStatus
+	(tuttiv1.State)(0),    // 33: tutti.v1.State
 }
 var file_tutti_wire_link_proto_depIdxs = []int32{
 	5,  // 0: tutti.wire.ToChild.watch:type_name -> tutti.wire.Watch
 	9,  // 1: tutti.wire.ToChild.ask:type_name -> tutti.wire.Ask
-	11, // 2: tutti.wire.ToChild.decline:type_name -> tutti.wire.Decline
-	13, // 3: tutti.wire.ToChild.hold:type_name -> tutti.wire.Hold
-	15, // 4: tutti.wire.ToChild.commit:type_name -> tutti.wire.Commit
-	16, // 5: tutti.wire.ToChild.abort:type_name -> tutti.wire.Abort
-	18, // 6: tutti.wire.ToChild.go:type_name -> tutti.wire.Go
-	19, // 7: tutti.wire.ToChild.extend:type_name -> tutti.wire.Extend
-	20, // 8: tutti.wire.ToChild.release:type_name -> tutti.wire.Release
-	21, // 9: tutti.wire.ToChild.forget:type_name -> tutti.wire.Forget
+	13, // 2: tutti.wire.ToChild.decline:type_name -> tutti.wire.Decline
+	15, // 3: tutti.wire.ToChild.hold:type_name -> tutti.wire.Hold
+	17, // 4: tutti.wire.ToChild.commit:type_name -> tutti.wire.Commit
+	18, // 5: tutti.wire.ToChild.abort:type_name -> tutti.wire.Abort
+	20, // 6: tutti.wire.ToChild.go:type_name -> tutti.wire.Go
+	21, // 7: tutti.wire.ToChild.extend:type_name -> tutti.wire.Extend
+	22, // 8: tutti.wire.ToChild.release:type_name -> tutti.wire.Release
+	23, // 9: tutti.wire.ToChild.forget:type_name -> tutti.wire.Forget
 	6,  // 10: tutti.wire.ToChild.withdraw:type_name -> tutti.wire.Withdraw
-	17, // 11: tutti.wire.ToChild.doubt:type_name -> tutti.wire.Doubt
+	19, // 11: tutti.wire.ToChild.doubt:type_name -> tutti.wire.Doubt
 	7,  // 12: tutti.wire.ToChild.rank:type_name -> tutti.wire.Rank
 	8,  // 13: tutti.wire.ToChild.word:type_name -> tutti.wire.Word
-	22, // 14: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
-	10, // 15: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
-	12, // 16: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
-	14, // 17: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
-	23, // 18: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
-	8,  // 19: tutti.wire.ToParent.word:type_name -> tutti.wire.Word
-	3,  // 20: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
-	26, // 21: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
-	4,  // 22: tutti.wire.Watch.part:type_name -> tutti.wire.Part
-	24, // 23: tutti.wire.Word.end:type_name -> tutti.wire.Word.End
-	25, // 24: tutti.wire.Word.probe:type_name -> tutti.wire.Word.Probe
-	4,  // 25: tutti.wire.Ask.part:type_name -> tutti.wire.Part
-	4,  // 26: tutti.wire.Hold.part:type_name -> tutti.wire.Part
-	27, // 27: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
-	28, // 28: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
-	29, // 29: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
-	23, // 30: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
-	0,  // 31: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
-	30, // 32: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
-	31, // 33: tutti.wire.Word.End.state:type_name -> tutti.v1.State
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	11, // 14: tutti.wire.ToChild.ask_estimates:type_name -> tutti.wire.AskEstimates
+	24, // 15: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
+	10, // 16: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
+	14, // 17: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
+	16, // 18: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
+	25, // 19: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
+	8,  // 20: tutti.wire.ToParent.word:type_name -> tutti.wire.Word
+	3,  // 21: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
+	12, // 22: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
+	28, // 23: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
+	4,  // 24: tutti.wire.Watch.part:type_name -> tutti.wire.Part
+	26, // 25: tutti.wire.Word.end:type_name -> tutti.wire.Word.End
+	27, // 26: tutti.wire.Word.probe:type_name -> tutti.wire.Word.Probe
+	4,  // 27: tutti.wire.Ask.part:type_name -> tutti.wire.Part
+	10, // 28: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
+	4,  // 29: tutti.wire.Hold.part:type_name -> tutti.wire.Part
+	29, // 30: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
+	30, // 31: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
+	31, // 32: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
+	25, // 33: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
+	0,  // 34: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
+	32, // 35: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
+	33, // 36: tutti.wire.Word.End.state:type_name -> tutti.v1.State
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_link_proto_init() }
@@ -2369,6 +2542,7 @@ func file_tutti_wire_link_proto_init() {
 		(*ToChild_Doubt)(nil),
 		(*ToChild_Rank)(nil),
 		(*ToChild_Word)(nil),
+		(*ToChild_AskEstimates)(nil),
 	}
 	file_tutti_wire_link_proto_msgTypes[1].OneofWrappers = []any{
 		(*ToParent_Inventory)(nil),
@@ -2378,6 +2552,7 @@ func file_tutti_wire_link_proto_init() {
 		(*ToParent_Report)(nil),
 		(*ToParent_Word)(nil),
 		(*ToParent_Traits)(nil),
+		(*ToParent_Estimates)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2385,7 +2560,7 @@ func file_tutti_wire_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_link_proto_rawDesc), len(file_tutti_wire_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
