@@ -25,8 +25,14 @@ const (
 type UsedKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	// Digest is FNV-1a of the job's name, limit, sizes and scripts.
-	Digest        uint64 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Digest is all that formats 1 to 3 kept: FNV-1a of the job's name, limit, sizes and scripts.
+	Digest uint64 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Environment is a digest of the scripts' environments, and settings one of the rest.
+	Settings    uint64 `protobuf:"fixed64,3,opt,name=settings,proto3" json:"settings,omitempty"`
+	Environment uint64 `protobuf:"fixed64,4,opt,name=environment,proto3" json:"environment,omitempty"`
+	// Begin is the job's, if it has one, and at is then when it was submitted.
+	Begin         float64 `protobuf:"fixed64,5,opt,name=begin,proto3" json:"begin,omitempty"`
+	At            float64 `protobuf:"fixed64,6,opt,name=at,proto3" json:"at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -75,15 +81,47 @@ func (x *UsedKey) GetDigest() uint64 {
 	return 0
 }
 
+func (x *UsedKey) GetSettings() uint64 {
+	if x != nil {
+		return x.Settings
+	}
+	return 0
+}
+
+func (x *UsedKey) GetEnvironment() uint64 {
+	if x != nil {
+		return x.Environment
+	}
+	return 0
+}
+
+func (x *UsedKey) GetBegin() float64 {
+	if x != nil {
+		return x.Begin
+	}
+	return 0
+}
+
+func (x *UsedKey) GetAt() float64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
 var File_tutti_rows_key_proto protoreflect.FileDescriptor
 
 const file_tutti_rows_key_proto_rawDesc = "" +
 	"\n" +
 	"\x14tutti/rows/key.proto\x12\n" +
-	"tutti.rows\"3\n" +
+	"tutti.rows\"\x97\x01\n" +
 	"\aUsedKey\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digestB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x1a\n" +
+	"\bsettings\x18\x03 \x01(\x06R\bsettings\x12 \n" +
+	"\venvironment\x18\x04 \x01(\x06R\venvironment\x12\x14\n" +
+	"\x05begin\x18\x05 \x01(\x01R\x05begin\x12\x0e\n" +
+	"\x02at\x18\x06 \x01(\x01R\x02atB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
 
 var (
 	file_tutti_rows_key_proto_rawDescOnce sync.Once

@@ -2,8 +2,6 @@ package jobspec
 
 import (
 	"crypto/sha256"
-	"fmt"
-	"hash/fnv"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
@@ -11,7 +9,6 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
-	"tutti/internal/contract/site"
 )
 
 // keyTable is the archive of used keys, in the parent and in every child.
@@ -28,13 +25,14 @@ func Once(env core.SchedulerEnv, spec *tuttiv1.JobSpec, refusal error, create fu
 	case spec.Key == "":
 		return create(spec), nil
 	default:
-		used.Digest, used.Job = digest(spec), create(spec)
+		used = digested(spec, env.Now())
+		used.Job = create(spec)
 		env.Put(key, used)
 		return used.Job, nil
 	}
-	if used.Digest != digest(spec) {
+	if what := difference(used, spec, env.Now()); what != "" {
 		return 0, connect.Errorf(connect.CodeInvalidArgument,
-			"the key %q belongs to job %d, which is a different job; nothing was submitted", spec.Key, used.Job)
+			"the key %q belongs to job %d, which is a different job: it differs in its %s; nothing was submitted", spec.Key, used.Job, what)
 	}
 	return used.Job, nil
 }
@@ -59,22 +57,4 @@ func ChangeOnce(env core.SchedulerEnv, call *core.Call, key string, change func(
 		env.Put(row, &rows.UsedKey{})
 	}
 	return err
-}
-
-// digest leaves out what a repeated command may change without meaning to: the
-// environment, and a begin time that was given as an offset.
-func digest(spec *tuttiv1.JobSpec) uint64 {
-	h := fnv.New64a()
-	fmt.Fprint(h, spec.Name, "\x00", spec.Limit, "\x00", Where(spec))
-	for _, piece := range spec.Pieces {
-		fmt.Fprint(h, "\x00", piece.Script.GetText(), "\x00", site.Need(piece).String())
-		for _, arg := range piece.Script.GetArgs() {
-			fmt.Fprint(h, "\x00", arg)
-		}
-	}
-	// Keys that are already stored have digests of plain jobs, which must stay the same.
-	if spec.Array != nil || len(spec.After) > 0 {
-		fmt.Fprint(h, "\x00", spec.Array.GetIndices(), "\x00", FormatAfter(spec.After...))
-	}
-	return h.Sum64()
 }
