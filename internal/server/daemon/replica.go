@@ -70,29 +70,14 @@ func (d *daemon) runReplica(ctx context.Context) error {
 // newServer serves peers and clients on one port. ALPN tells them apart, and a
 // peer's connection then leaves HTTP altogether.
 func (d *daemon) newServer(api http.Handler) *http.Server {
-	protocols := new(http.Protocols)
-	protocols.SetHTTP1(true)
-	protocols.SetHTTP2(true)
-	config := d.credential.ServerTLS()
-	config.NextProtos = []string{transport.Protocol, "h2", "http/1.1"}
-	return &http.Server{
-		Handler:   d.hooks.isolating(api),
-		TLSConfig: config,
-		Protocols: protocols,
-		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
-			transport.Protocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) { d.network.Accept(conn) },
-		},
-		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams:          4096,
-			MaxReceiveBufferPerConnection: 4<<20 - 1,
-			MaxReceiveBufferPerStream:     4<<20 - 1,
-			WriteByteTimeout:              time.Minute,
-		},
-		MaxHeaderBytes:    16 << 10,
-		ReadHeaderTimeout: 10 * time.Second,
-		IdleTimeout:       5 * time.Minute,
-		ErrorLog:          log.New(&sparseLog{log: d.log}, "", 0),
+	server := apiServer(d.hooks.isolating(api), readPatience)
+	server.TLSConfig = d.credential.ServerTLS()
+	server.TLSConfig.NextProtos = []string{transport.Protocol, "h2", "http/1.1"}
+	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
+		transport.Protocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) { d.network.Accept(conn) },
 	}
+	server.ErrorLog = log.New(&sparseLog{log: d.log}, "", 0)
+	return server
 }
 
 // liveOnce runs the replica until ctx ends or it fails, and reports whether it
