@@ -27,6 +27,22 @@ func (c *Client) Update(ctx context.Context, request *tuttiv1.UpdateRequest) (*t
 // Resolve returns the id that a word names: "17001" is that id, and "17001_4" is
 // the task with index 4 in that array.
 func (c *Client) Resolve(ctx context.Context, word string) (uint64, error) {
+	return c.resolve(ctx, word, map[uint64][]uint32{})
+}
+
+// ResolveAll is Resolve for many words. It asks about each array once.
+func (c *Client) ResolveAll(ctx context.Context, words []string) (ids []uint64, err error) {
+	ids, arrays := make([]uint64, len(words)), map[uint64][]uint32{}
+	for i, word := range words {
+		if ids[i], err = c.resolve(ctx, word, arrays); err != nil {
+			return nil, err
+		}
+	}
+	return ids, nil
+}
+
+// resolve keeps the indices that it has asked for in arrays.
+func (c *Client) resolve(ctx context.Context, word string, arrays map[uint64][]uint32) (uint64, error) {
 	first, second, task := strings.Cut(word, "_")
 	id, err := jobspec.ParseID(first)
 	if err != nil {
@@ -38,13 +54,15 @@ func (c *Client) Resolve(ctx context.Context, word string) (uint64, error) {
 	if err != nil {
 		return 0, refusal(connect.CodeInvalidArgument, "%.40q does not name a task, as 17001_4 does", word)
 	}
-	array, err := c.Peek(ctx, id)
-	if err != nil {
-		return 0, err
+	if arrays[id] == nil {
+		array, err := c.Peek(ctx, id)
+		if err != nil {
+			return 0, err
+		}
+		// A job that is no array has no indices.
+		arrays[id], _ = jobspec.Indices(array.Spec.GetArray().GetIndices())
 	}
-	// A job that is no array has no indices.
-	indices, _ := jobspec.Indices(array.Spec.GetArray().GetIndices())
-	place, found := slices.BinarySearch(indices, uint32(index))
+	place, found := slices.BinarySearch(arrays[id], uint32(index))
 	if !found {
 		return 0, refusal(connect.CodeNotFound, "there is no task %d_%d", id, index)
 	}

@@ -11,18 +11,19 @@ import (
 
 // jobIDs reads ids, or tasks such as 17001_4, that are separated by spaces or commas.
 func (v *userVerb) jobIDs(ctx context.Context, args []string) ([]uint64, error) {
-	var ids []uint64
-	for _, word := range strings.Fields(strings.ReplaceAll(strings.Join(args, " "), ",", " ")) {
-		id, err := v.Resolve(ctx, word)
-		if err != nil {
-			return nil, err
-		}
-		ids = append(ids, id)
-	}
-	if len(ids) == 0 {
+	words := strings.Fields(strings.ReplaceAll(strings.Join(args, " "), ",", " "))
+	if len(words) == 0 {
 		return nil, badInput(errors.New("give a job id"))
 	}
-	return ids, nil
+	return v.ResolveAll(ctx, words)
+}
+
+// aboutJob has an error name its job, unless it does already.
+func aboutJob(id uint64, err error) error {
+	if err == nil || exitCodeOf(err) == exitNoSuchJob {
+		return err
+	}
+	return fmt.Errorf("job %d: %w", id, err)
 }
 
 // forEachJob calls do for several jobs at once. It returns the results of the
@@ -33,9 +34,8 @@ func forEachJob[T any](ids []uint64, do func(uint64) (T, error)) ([]T, error) {
 	all.SetLimit(64)
 	for i, id := range ids {
 		all.Go(func() error {
-			if results[i], errs[i] = do(id); errs[i] != nil && exitCodeOf(errs[i]) != exitNoSuchJob {
-				errs[i] = fmt.Errorf("job %d: %w", id, errs[i])
-			}
+			result, err := do(id)
+			results[i], errs[i] = result, aboutJob(id, err)
 			return nil
 		})
 	}

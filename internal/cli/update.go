@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tutti/api/tuttiv1"
+	"tutti/client"
 )
 
 func newHoldCommand() *cobra.Command {
@@ -67,13 +68,16 @@ the owners' fair-share, and the usual priority is 0. Nothing that runs is stoppe
 func (v *userVerb) changeJobs(ctx context.Context, args []string, describe func(*tuttiv1.Summary) string,
 	change func(context.Context, uint64) (*tuttiv1.Summary, error),
 ) error {
-	ctx, cancel := v.timed(ctx)
+	resolving, cancel := v.timed(ctx)
 	defer cancel()
-	ids, err := v.jobIDs(ctx, args)
+	ids, err := v.jobIDs(resolving, args)
 	if err != nil {
 		return err
 	}
-	jobs, err := forEachJob(ids, func(id uint64) (*tuttiv1.Summary, error) { return change(ctx, id) })
+	jobs, err := client.ChangeAll(ctx, v.timeout, func(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
+		job, err := change(ctx, id)
+		return job, aboutJob(id, err)
+	}, ids)
 	if v.json {
 		return errors.Join(err, v.printJSON(eachAsJSON(jobs, summaryAsJSON)))
 	}

@@ -87,6 +87,9 @@ func (l *Lobby) reseat(a *array, id uint64, job Job) {
 		}
 		a.seat(t)
 	}
+	if t.Outside != 0 && t.Hold == 0 {
+		a.next = min(a.next, int((id-a.row.Id)/core.MaxGroups)-1)
+	}
 	l.host.SetTicket(id, t)
 }
 

@@ -106,7 +106,7 @@ func (l *Lobby) setHold(id uint64, hold tuttiv1.Cause, by string) *array {
 		l.host.SetTicket(id, t)
 		return nil
 	}
-	job.Ticket, a.next = t, 0
+	job.Ticket = t
 	l.reseat(a, id, job)
 	return a
 }
