@@ -41,6 +41,24 @@ Slurm's ids have 32 bits, so we looked again for a shorter jump, and changed not
 
 An id that is used twice silently names the wrong job in a cancel or a dependency, which is worse than a long one.
 
+### Ids from the date
+
+That choice failed in two ways that the manual admitted. Skips add up, so one restore of a backup 14 months old passed 2^53. And without
+the record of the last restore, a newer backup restored after an older one skipped less, and gave ids out again.
+
+With only a backup and a clock, the next number must be a function of the date alone, and it must rise faster than any scheduler gives
+numbers out. There are 9 million million numbers below 2^53, so that slope is 250,000 a second for 14 months, or 5,000 for 57 years.
+
+| Option | Verdict |
+| --- | --- |
+| A steep slope for a young backup, and a gentle one later | The result depends on the backup again, so the newer one still lands lower |
+| A gentle slope, and hope | One array of 20,000 just after a restore, and a second restore within 4 s, reuses ids |
+| A random jump | Ids must rise, so each restore halves what is left |
+| A gentle slope that the schedulers obey | Chosen. It stores nothing, and a site that was never restored is years behind the line |
+
+The price is 15-digit ids after any restore, and an average of at most 5,000 jobs a second for each scheduler since it. A scheduler that is over
+10 s ahead of the line does not wait, or a wrong clock would stop all submissions. A restore sees such numbers, and passes them by a thousand million.
+
 ## Replicas that were missed
 
 One replica with its old folder would win its group's election, and undo the restore for that scheduler alone. So a restore

@@ -50,9 +50,9 @@ aside. In an empty folder, it makes a new site, which needs new credentials.`,
 		note, err := restore(cmd.Context(), dir, b)
 		if err == nil {
 			fmt.Fprintf(cmd.OutOrStdout(), "Restored %s to how it was at %s, %v ago.\n"+
-				"Later jobs are gone, and those that were unfinished will run again. Each scheduler skips %d job numbers.\n%s"+
+				"Later jobs are gone, and those that were unfinished will run again. New ids go on from %d.\n%s"+
 				"`tutti up` starts the site. On separate machines, first replace every replica's folder with its new one.\n",
-				dir, b.Begun.Format(time.RFC3339), time.Since(b.Begun).Round(time.Second), b.Skipped(), note)
+				dir, b.Begun.Format(time.RFC3339), time.Since(b.Begun).Round(time.Second), b.NextID(), note)
 		}
 		return err
 	}

@@ -1,9 +1,12 @@
 package lobby
 
 import (
+	"time"
+
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
+	"tutti/internal/contract/timers"
 	"tutti/internal/scheduling/jobspec"
 )
 
@@ -13,7 +16,21 @@ func (l *Lobby) Submit(call *core.Call, spec *tuttiv1.JobSpec) (uint64, error) {
 	if ok, err := l.vet(call, spec); !ok {
 		return 0, err
 	}
+	if wait := l.numberWait(spec); 0 < wait && wait <= jobspec.MaxNumberWait {
+		l.timers.Set(&timers.Timer{}, l.env.Now().Add(wait), func() { l.host.Serve(call) })
+		return 0, nil
+	}
 	return jobspec.Once(l.env, spec, l.overQuota(spec), l.create)
+}
+
+// numberWait returns how long it is until a checked spec's ids may be given out.
+func (l *Lobby) numberWait(spec *tuttiv1.JobSpec) time.Duration {
+	last := l.host.LastID()/core.MaxGroups + 1
+	if spec.Array != nil {
+		indices, _ := jobspec.Indices(spec.Array.Indices)
+		last += uint64(len(indices))
+	}
+	return jobspec.NumberWait(last, l.env.Now())
 }
 
 // Plan checks a spec as Submit would, and reports whether it would join the queue at

@@ -14,24 +14,44 @@ import (
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/child"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/parent"
 	"tutti/internal/upkeep/folder"
 )
 
-// Nothing that survives need know which ids were given out after a backup. So a restore
-// skips more than a scheduler could have given out since: idsPerSecond on average, and
-// one burst. A later restore of the same backup skips past the earlier one's too.
-const (
-	idsPerSecond = 250_000
-	idsInBurst   = 1_000_000
-)
+// unpacedBurst is how many numbers a scheduler that does not wait for their times may
+// have gained on the clock: over an hour and a half at its top speed.
+const unpacedBurst = 1_000_000_000
 
-func mostIDsSince(t time.Time) uint64 {
-	return idsInBurst + uint64(max(0, time.Since(t).Seconds())*idsPerSecond)
+// A mark is the highest job number that any scheduler had at some time.
+type mark struct {
+	At   time.Time
+	Last uint64
 }
 
-// Skipped returns how many job numbers each scheduler passes over.
-func (b *Backup) Skipped() uint64 { return b.skip }
+func numberAt(t time.Time) uint64 { return jobspec.NumberAt(core.Time(t.UnixNano())) }
+
+// reach returns a number that no scheduler can have passed by now.
+func (m mark) reach(now time.Time) uint64 {
+	if m.Last <= numberAt(m.At.Add(jobspec.MaxNumberWait)) {
+		return max(m.Last, numberAt(now))
+	}
+	return m.Last + unpacedBurst + numberAt(now) - numberAt(m.At)
+}
+
+// passMark raises the number from which every scheduler goes on.
+func (b *Backup) passMark(m mark, now time.Time) error {
+	switch b.next = max(b.next, m.reach(now)); {
+	case now.Before(m.At):
+		return fmt.Errorf("is dated %s, which is still to come by this machine's clock. Set the clock: new job ids depend on it", m.At.Format(time.RFC3339))
+	case numberAt(now) == 0 || b.next > jobspec.MaxNumber && m.Last <= jobspec.MaxNumber:
+		return fmt.Errorf("leaves no job ids below 2^53 for the date %s. Check this machine's clock", now.Format(time.DateOnly))
+	}
+	return nil
+}
+
+// NextID returns an id below all that will be given out.
+func (b *Backup) NextID() uint64 { return core.JobID(core.ParentGroup, b.next+1) }
 
 func (b *Backup) noteCounter(group int, batch []*wire.RowChange) (err error) {
 	workflows, jobs := &rows.ParentCounter{}, &rows.ChildState{}
@@ -42,21 +62,15 @@ func (b *Backup) noteCounter(group int, batch []*wire.RowChange) (err error) {
 			err = proto.Unmarshal(row.Value, jobs)
 		}
 	}
-	b.last = max(b.last, workflows.Last, jobs.Jobs)
+	b.last[group] = max(b.last[group], workflows.Last, jobs.Jobs)
 	return err
 }
 
-// A jump is the highest job number that a restore left any scheduler with.
-type jump struct {
-	At   time.Time
-	Last uint64
-}
-
-// JumpPast must precede Seed in a folder that has had a site. A backup that was taken
-// before the folder's last restore knows nothing of that one's jump, which was the longer
-// if its backup was older. So this skips past it, and records the new jump.
+// JumpPast must precede Seed in a folder that has had a site. The folder's last restore may
+// have had a clock that was ahead, so this goes past its numbers too, and records the new ones.
 func (b *Backup) JumpPast(dir folder.Folder) error {
-	var earlier jump
+	now := time.Now()
+	earlier := mark{At: now}
 	text, err := os.ReadFile(dir.RestoredFile())
 	if err == nil {
 		err = json.Unmarshal(text, &earlier)
@@ -64,10 +78,10 @@ func (b *Backup) JumpPast(dir folder.Folder) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("reading %s: %w", dir.RestoredFile(), err)
 	}
-	if b.Begun.Before(earlier.At) {
-		b.skip = max(b.skip, earlier.Last+mostIDsSince(earlier.At))
+	if err := b.passMark(earlier, now); err != nil {
+		return fmt.Errorf("%s %w", dir.RestoredFile(), err)
 	}
-	if text, err = json.Marshal(jump{At: time.Now(), Last: b.last + b.skip}); err != nil {
+	if text, err = json.Marshal(mark{At: now, Last: b.next}); err != nil {
 		return err
 	}
 	return folder.WritePrivate(dir.RestoredFile(), text)

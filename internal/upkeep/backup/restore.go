@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
+	"slices"
 	"time"
 
 	"tutti/internal/contract/core"
@@ -22,8 +24,9 @@ import (
 type Backup struct {
 	manifest
 	archive *zip.ReadCloser
-	// last is the highest job number of any scheduler, and skip how many each passes over.
-	last, skip uint64
+	// last is each scheduler's highest job number, and next the one from which all go on.
+	last map[int]uint64
+	next uint64
 }
 
 // Open checks a backup that is to be restored now.
@@ -32,7 +35,7 @@ func Open(path string) (*Backup, error) {
 	if _, unreadable := errors.AsType[*fs.PathError](err); unreadable {
 		return nil, err
 	}
-	b := &Backup{archive: archive}
+	b := &Backup{archive: archive, last: map[int]uint64{core.ParentGroup: 0}}
 	if err == nil {
 		if err = b.verify(); err != nil {
 			archive.Close()
@@ -41,18 +44,13 @@ func Open(path string) (*Backup, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a whole backup: %w", path, err)
 	}
-	age := time.Since(b.Begun)
-	switch {
-	case b.Format > store.Format:
-		err = fmt.Errorf("%s is in format %d, and this program reads only up to format %d: run a newer tutti", path, b.Format, store.Format)
-	case age < 0:
-		err = fmt.Errorf("%s was taken at %s, which is still to come by this machine's clock. "+
-			"Set the clock: the job ids to skip depend on it", path, b.Begun.Format(time.RFC3339))
+	err = b.passMark(mark{At: b.Begun, Last: slices.Max(slices.Collect(maps.Values(b.last)))}, time.Now())
+	if b.Format > store.Format {
+		err = fmt.Errorf("is in format %d, and this program reads only up to format %d: run a newer tutti", b.Format, store.Format)
 	}
 	if err != nil {
-		return nil, errors.Join(err, archive.Close())
+		return nil, errors.Join(fmt.Errorf("%s %w", path, err), archive.Close())
 	}
-	b.skip = mostIDsSince(b.Begun)
 	return b, nil
 }
 
@@ -115,7 +113,7 @@ func (b *Backup) Seed(config replica.Config) error {
 		take := func(batch []*wire.RowChange) error {
 			var kept []*wire.RowChange
 			for _, row := range batch {
-				value, keep, err := restore(core.Key(row.Key), row.Value, b.skip)
+				value, keep, err := restore(core.Key(row.Key), row.Value, b.next-b.last[group])
 				if err != nil {
 					return fmt.Errorf("row %q: %w", row.Key, err)
 				} else if keep {
