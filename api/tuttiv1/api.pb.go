@@ -119,6 +119,8 @@ const (
 	Cause_CAUSE_THROTTLE Cause = 7
 	// Too many nodes are down or drained, or a cluster is out of reach.
 	Cause_CAUSE_UNAVAILABLE Cause = 8
+	// It was held after too many tries that came to nothing. Its owner may release it.
+	Cause_CAUSE_HELD_AFTER_TRIES Cause = 9
 )
 
 // Enum value maps for Cause.
@@ -133,17 +135,19 @@ var (
 		6: "CAUSE_HELD_BY_ADMIN",
 		7: "CAUSE_THROTTLE",
 		8: "CAUSE_UNAVAILABLE",
+		9: "CAUSE_HELD_AFTER_TRIES",
 	}
 	Cause_value = map[string]int32{
-		"CAUSE_UNSPECIFIED":   0,
-		"CAUSE_PRIORITY":      1,
-		"CAUSE_RESOURCES":     2,
-		"CAUSE_BEGIN":         3,
-		"CAUSE_DEPENDENCY":    4,
-		"CAUSE_HELD":          5,
-		"CAUSE_HELD_BY_ADMIN": 6,
-		"CAUSE_THROTTLE":      7,
-		"CAUSE_UNAVAILABLE":   8,
+		"CAUSE_UNSPECIFIED":      0,
+		"CAUSE_PRIORITY":         1,
+		"CAUSE_RESOURCES":        2,
+		"CAUSE_BEGIN":            3,
+		"CAUSE_DEPENDENCY":       4,
+		"CAUSE_HELD":             5,
+		"CAUSE_HELD_BY_ADMIN":    6,
+		"CAUSE_THROTTLE":         7,
+		"CAUSE_UNAVAILABLE":      8,
+		"CAUSE_HELD_AFTER_TRIES": 9,
 	}
 )
 
@@ -228,6 +232,58 @@ func (x Dependency_Kind) Number() protoreflect.EnumNumber {
 // Deprecated: Use Dependency_Kind.Descriptor instead.
 func (Dependency_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_tutti_v1_api_proto_rawDescGZIP(), []int{2, 0}
+}
+
+type Signal_Target int32
+
+const (
+	// The tasks that srun has started, on any node, and all that they have made.
+	Signal_TARGET_STEPS Signal_Target = 0
+	// The script's own process.
+	Signal_TARGET_SCRIPT Signal_Target = 1
+	// The script, its steps, and all that they have made.
+	Signal_TARGET_ALL Signal_Target = 2
+)
+
+// Enum value maps for Signal_Target.
+var (
+	Signal_Target_name = map[int32]string{
+		0: "TARGET_STEPS",
+		1: "TARGET_SCRIPT",
+		2: "TARGET_ALL",
+	}
+	Signal_Target_value = map[string]int32{
+		"TARGET_STEPS":  0,
+		"TARGET_SCRIPT": 1,
+		"TARGET_ALL":    2,
+	}
+)
+
+func (x Signal_Target) Enum() *Signal_Target {
+	p := new(Signal_Target)
+	*p = x
+	return p
+}
+
+func (x Signal_Target) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Signal_Target) Descriptor() protoreflect.EnumDescriptor {
+	return file_tutti_v1_api_proto_enumTypes[3].Descriptor()
+}
+
+func (Signal_Target) Type() protoreflect.EnumType {
+	return &file_tutti_v1_api_proto_enumTypes[3]
+}
+
+func (x Signal_Target) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Signal_Target.Descriptor instead.
+func (Signal_Target) EnumDescriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // JobSpec asks for nodes. With one piece it is an ordinary job, and with more
@@ -677,7 +733,9 @@ type Script struct {
 	// Login lays env over the environment of the owner's login shell on the node.
 	Login bool `protobuf:"varint,23,opt,name=login,proto3" json:"login,omitempty"`
 	// File is where the text was read from. It is only shown.
-	File          string `protobuf:"bytes,24,opt,name=file,proto3" json:"file,omitempty"`
+	File string `protobuf:"bytes,24,opt,name=file,proto3" json:"file,omitempty"`
+	// Warning is sent once in each run, as the limit nears.
+	Warning       *Warning `protobuf:"bytes,70,opt,name=warning,proto3" json:"warning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -817,6 +875,121 @@ func (x *Script) GetFile() string {
 	return ""
 }
 
+func (x *Script) GetWarning() *Warning {
+	if x != nil {
+		return x.Warning
+	}
+	return nil
+}
+
+// Signal is a signal for some of a running piece's processes.
+type Signal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Number is Linux's, from 1 to 64.
+	Number        int32         `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Target        Signal_Target `protobuf:"varint,2,opt,name=target,proto3,enum=tutti.v1.Signal_Target" json:"target,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Signal) Reset() {
+	*x = Signal{}
+	mi := &file_tutti_v1_api_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Signal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Signal) ProtoMessage() {}
+
+func (x *Signal) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Signal.ProtoReflect.Descriptor instead.
+func (*Signal) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Signal) GetNumber() int32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Signal) GetTarget() Signal_Target {
+	if x != nil {
+		return x.Target
+	}
+	return Signal_TARGET_STEPS
+}
+
+// Warning lets a script save its work before its time limit.
+type Warning struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Signal *Signal                `protobuf:"bytes,1,opt,name=signal,proto3" json:"signal,omitempty"`
+	// Before is how long before the limit it is sent.
+	Before        float64 `protobuf:"fixed64,2,opt,name=before,proto3" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Warning) Reset() {
+	*x = Warning{}
+	mi := &file_tutti_v1_api_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Warning) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Warning) ProtoMessage() {}
+
+func (x *Warning) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Warning.ProtoReflect.Descriptor instead.
+func (*Warning) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Warning) GetSignal() *Signal {
+	if x != nil {
+		return x.Signal
+	}
+	return nil
+}
+
+func (x *Warning) GetBefore() float64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
 // ResourceLimit is one of a process's soft limits.
 type ResourceLimit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -830,7 +1003,7 @@ type ResourceLimit struct {
 
 func (x *ResourceLimit) Reset() {
 	*x = ResourceLimit{}
-	mi := &file_tutti_v1_api_proto_msgTypes[5]
+	mi := &file_tutti_v1_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +1015,7 @@ func (x *ResourceLimit) String() string {
 func (*ResourceLimit) ProtoMessage() {}
 
 func (x *ResourceLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[5]
+	mi := &file_tutti_v1_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +1028,7 @@ func (x *ResourceLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceLimit.ProtoReflect.Descriptor instead.
 func (*ResourceLimit) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{5}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ResourceLimit) GetName() string {
@@ -885,7 +1058,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_tutti_v1_api_proto_msgTypes[6]
+	mi := &file_tutti_v1_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +1070,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[6]
+	mi := &file_tutti_v1_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +1083,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{6}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Silence) GetNodes() string {
@@ -971,7 +1144,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_tutti_v1_api_proto_msgTypes[7]
+	mi := &file_tutti_v1_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1156,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[7]
+	mi := &file_tutti_v1_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1169,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{7}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Summary) GetId() uint64 {
@@ -1172,7 +1345,7 @@ type Forecast struct {
 
 func (x *Forecast) Reset() {
 	*x = Forecast{}
-	mi := &file_tutti_v1_api_proto_msgTypes[8]
+	mi := &file_tutti_v1_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1357,7 @@ func (x *Forecast) String() string {
 func (*Forecast) ProtoMessage() {}
 
 func (x *Forecast) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[8]
+	mi := &file_tutti_v1_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1370,7 @@ func (x *Forecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forecast.ProtoReflect.Descriptor instead.
 func (*Forecast) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{8}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Forecast) GetLikely() float64 {
@@ -1227,7 +1400,7 @@ type PieceUse struct {
 
 func (x *PieceUse) Reset() {
 	*x = PieceUse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[9]
+	mi := &file_tutti_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1412,7 @@ func (x *PieceUse) String() string {
 func (*PieceUse) ProtoMessage() {}
 
 func (x *PieceUse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[9]
+	mi := &file_tutti_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1425,7 @@ func (x *PieceUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceUse.ProtoReflect.Descriptor instead.
 func (*PieceUse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PieceUse) GetEnded() float64 {
@@ -1290,7 +1463,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_tutti_v1_api_proto_msgTypes[10]
+	mi := &file_tutti_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1475,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[10]
+	mi := &file_tutti_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1488,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Job) GetSummary() *Summary {
@@ -1394,7 +1567,7 @@ type PieceRun struct {
 
 func (x *PieceRun) Reset() {
 	*x = PieceRun{}
-	mi := &file_tutti_v1_api_proto_msgTypes[11]
+	mi := &file_tutti_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1579,7 @@ func (x *PieceRun) String() string {
 func (*PieceRun) ProtoMessage() {}
 
 func (x *PieceRun) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[11]
+	mi := &file_tutti_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1592,7 @@ func (x *PieceRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceRun.ProtoReflect.Descriptor instead.
 func (*PieceRun) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PieceRun) GetNodes() string {
@@ -1484,7 +1657,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_tutti_v1_api_proto_msgTypes[12]
+	mi := &file_tutti_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1669,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[12]
+	mi := &file_tutti_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1682,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Event) GetAt() float64 {
@@ -1542,7 +1715,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[13]
+	mi := &file_tutti_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1727,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[13]
+	mi := &file_tutti_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1740,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SubmitRequest) GetSpec() *JobSpec {
@@ -1586,7 +1759,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[14]
+	mi := &file_tutti_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1771,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[14]
+	mi := &file_tutti_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1784,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SubmitResponse) GetJob() *Summary {
@@ -1630,7 +1803,7 @@ type SubmitBatchRequest struct {
 
 func (x *SubmitBatchRequest) Reset() {
 	*x = SubmitBatchRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[15]
+	mi := &file_tutti_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1815,7 @@ func (x *SubmitBatchRequest) String() string {
 func (*SubmitBatchRequest) ProtoMessage() {}
 
 func (x *SubmitBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[15]
+	mi := &file_tutti_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1828,7 @@ func (x *SubmitBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchRequest.ProtoReflect.Descriptor instead.
 func (*SubmitBatchRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SubmitBatchRequest) GetSpecs() []*JobSpec {
@@ -1674,7 +1847,7 @@ type SubmitBatchResponse struct {
 
 func (x *SubmitBatchResponse) Reset() {
 	*x = SubmitBatchResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[16]
+	mi := &file_tutti_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1859,7 @@ func (x *SubmitBatchResponse) String() string {
 func (*SubmitBatchResponse) ProtoMessage() {}
 
 func (x *SubmitBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[16]
+	mi := &file_tutti_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1872,7 @@ func (x *SubmitBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchResponse.ProtoReflect.Descriptor instead.
 func (*SubmitBatchResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SubmitBatchResponse) GetResults() []*SubmitBatchResponse_Result {
@@ -1718,7 +1891,7 @@ type PlanRequest struct {
 
 func (x *PlanRequest) Reset() {
 	*x = PlanRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[17]
+	mi := &file_tutti_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1903,7 @@ func (x *PlanRequest) String() string {
 func (*PlanRequest) ProtoMessage() {}
 
 func (x *PlanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[17]
+	mi := &file_tutti_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1916,7 @@ func (x *PlanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRequest.ProtoReflect.Descriptor instead.
 func (*PlanRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PlanRequest) GetSpec() *JobSpec {
@@ -1769,7 +1942,7 @@ type PlanResponse struct {
 
 func (x *PlanResponse) Reset() {
 	*x = PlanResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[18]
+	mi := &file_tutti_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1954,7 @@ func (x *PlanResponse) String() string {
 func (*PlanResponse) ProtoMessage() {}
 
 func (x *PlanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[18]
+	mi := &file_tutti_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1967,7 @@ func (x *PlanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanResponse.ProtoReflect.Descriptor instead.
 func (*PlanResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PlanResponse) GetStart() float64 {
@@ -1843,7 +2016,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[19]
+	mi := &file_tutti_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +2028,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[19]
+	mi := &file_tutti_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +2041,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetRequest) GetId() uint64 {
@@ -1894,7 +2067,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[20]
+	mi := &file_tutti_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +2079,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[20]
+	mi := &file_tutti_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +2092,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetResponse) GetJob() *Job {
@@ -1945,7 +2118,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[21]
+	mi := &file_tutti_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2130,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[21]
+	mi := &file_tutti_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2143,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListRequest) GetUser() string {
@@ -2010,7 +2183,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[22]
+	mi := &file_tutti_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2195,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[22]
+	mi := &file_tutti_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2208,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListResponse) GetJobs() []*Summary {
@@ -2057,7 +2230,7 @@ type DetailsRequest struct {
 
 func (x *DetailsRequest) Reset() {
 	*x = DetailsRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[23]
+	mi := &file_tutti_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2069,7 +2242,7 @@ func (x *DetailsRequest) String() string {
 func (*DetailsRequest) ProtoMessage() {}
 
 func (x *DetailsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[23]
+	mi := &file_tutti_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2082,7 +2255,7 @@ func (x *DetailsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetailsRequest.ProtoReflect.Descriptor instead.
 func (*DetailsRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DetailsRequest) GetIds() []uint64 {
@@ -2102,7 +2275,7 @@ type DetailsResponse struct {
 
 func (x *DetailsResponse) Reset() {
 	*x = DetailsResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[24]
+	mi := &file_tutti_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2287,7 @@ func (x *DetailsResponse) String() string {
 func (*DetailsResponse) ProtoMessage() {}
 
 func (x *DetailsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[24]
+	mi := &file_tutti_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2300,7 @@ func (x *DetailsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetailsResponse.ProtoReflect.Descriptor instead.
 func (*DetailsResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DetailsResponse) GetJobs() []*Details {
@@ -2157,7 +2330,7 @@ type Details struct {
 
 func (x *Details) Reset() {
 	*x = Details{}
-	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	mi := &file_tutti_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2169,7 +2342,7 @@ func (x *Details) String() string {
 func (*Details) ProtoMessage() {}
 
 func (x *Details) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	mi := &file_tutti_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2182,7 +2355,7 @@ func (x *Details) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details.ProtoReflect.Descriptor instead.
 func (*Details) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Details) GetId() uint64 {
@@ -2265,7 +2438,7 @@ type Paths struct {
 
 func (x *Paths) Reset() {
 	*x = Paths{}
-	mi := &file_tutti_v1_api_proto_msgTypes[26]
+	mi := &file_tutti_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2450,7 @@ func (x *Paths) String() string {
 func (*Paths) ProtoMessage() {}
 
 func (x *Paths) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[26]
+	mi := &file_tutti_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2463,7 @@ func (x *Paths) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Paths.ProtoReflect.Descriptor instead.
 func (*Paths) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Paths) GetDir() string {
@@ -2344,7 +2517,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[27]
+	mi := &file_tutti_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2356,7 +2529,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[27]
+	mi := &file_tutti_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2369,7 +2542,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CancelRequest) GetId() uint64 {
@@ -2388,7 +2561,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[28]
+	mi := &file_tutti_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2400,7 +2573,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[28]
+	mi := &file_tutti_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2586,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CancelResponse) GetJob() *Summary {
@@ -2440,7 +2613,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[29]
+	mi := &file_tutti_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2452,7 +2625,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[29]
+	mi := &file_tutti_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2465,7 +2638,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *UpdateRequest) GetId() uint64 {
@@ -2512,7 +2685,7 @@ type UpdateResponse struct {
 
 func (x *UpdateResponse) Reset() {
 	*x = UpdateResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[30]
+	mi := &file_tutti_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2524,7 +2697,7 @@ func (x *UpdateResponse) String() string {
 func (*UpdateResponse) ProtoMessage() {}
 
 func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[30]
+	mi := &file_tutti_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2537,7 +2710,7 @@ func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateResponse.ProtoReflect.Descriptor instead.
 func (*UpdateResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *UpdateResponse) GetJob() *Summary {
@@ -2563,7 +2736,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[31]
+	mi := &file_tutti_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2575,7 +2748,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[31]
+	mi := &file_tutti_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2588,7 +2761,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *HistoryRequest) GetUser() string {
@@ -2637,7 +2810,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[32]
+	mi := &file_tutti_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2649,7 +2822,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[32]
+	mi := &file_tutti_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2662,7 +2835,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *HistoryResponse) GetJobs() []*Summary {
@@ -2687,7 +2860,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[33]
+	mi := &file_tutti_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2699,7 +2872,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[33]
+	mi := &file_tutti_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2712,7 +2885,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 type NodesResponse struct {
@@ -2726,7 +2899,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[34]
+	mi := &file_tutti_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2738,7 +2911,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[34]
+	mi := &file_tutti_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2751,7 +2924,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *NodesResponse) GetSets() []*NodeSet {
@@ -2791,7 +2964,7 @@ type NodeSet struct {
 
 func (x *NodeSet) Reset() {
 	*x = NodeSet{}
-	mi := &file_tutti_v1_api_proto_msgTypes[35]
+	mi := &file_tutti_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2803,7 +2976,7 @@ func (x *NodeSet) String() string {
 func (*NodeSet) ProtoMessage() {}
 
 func (x *NodeSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[35]
+	mi := &file_tutti_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2816,7 +2989,7 @@ func (x *NodeSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSet.ProtoReflect.Descriptor instead.
 func (*NodeSet) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *NodeSet) GetNames() string {
@@ -2899,7 +3072,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[36]
+	mi := &file_tutti_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2911,7 +3084,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[36]
+	mi := &file_tutti_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2924,7 +3097,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DrainRequest) GetNodes() string {
@@ -2970,7 +3143,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[37]
+	mi := &file_tutti_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2982,7 +3155,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[37]
+	mi := &file_tutti_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2995,7 +3168,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 // Window is a time in which no job may use some nodes.
@@ -3014,7 +3187,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_tutti_v1_api_proto_msgTypes[38]
+	mi := &file_tutti_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3026,7 +3199,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[38]
+	mi := &file_tutti_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3039,7 +3212,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Window) GetName() string {
@@ -3090,7 +3263,7 @@ type MaintainRequest struct {
 
 func (x *MaintainRequest) Reset() {
 	*x = MaintainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[39]
+	mi := &file_tutti_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3102,7 +3275,7 @@ func (x *MaintainRequest) String() string {
 func (*MaintainRequest) ProtoMessage() {}
 
 func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[39]
+	mi := &file_tutti_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3115,7 +3288,7 @@ func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainRequest.ProtoReflect.Descriptor instead.
 func (*MaintainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *MaintainRequest) GetWindow() *Window {
@@ -3149,7 +3322,7 @@ type MaintainResponse struct {
 
 func (x *MaintainResponse) Reset() {
 	*x = MaintainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[40]
+	mi := &file_tutti_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3161,7 +3334,7 @@ func (x *MaintainResponse) String() string {
 func (*MaintainResponse) ProtoMessage() {}
 
 func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[40]
+	mi := &file_tutti_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3174,7 +3347,7 @@ func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainResponse.ProtoReflect.Descriptor instead.
 func (*MaintainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *MaintainResponse) GetOverlapping() []uint64 {
@@ -3192,7 +3365,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[41]
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3204,7 +3377,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[41]
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3217,7 +3390,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 type StatusResponse struct {
@@ -3241,7 +3414,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[42]
+	mi := &file_tutti_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3253,7 +3426,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[42]
+	mi := &file_tutti_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3266,7 +3439,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *StatusResponse) GetName() string {
@@ -3356,7 +3529,7 @@ type NodeClass struct {
 
 func (x *NodeClass) Reset() {
 	*x = NodeClass{}
-	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	mi := &file_tutti_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3368,7 +3541,7 @@ func (x *NodeClass) String() string {
 func (*NodeClass) ProtoMessage() {}
 
 func (x *NodeClass) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	mi := &file_tutti_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3381,7 +3554,7 @@ func (x *NodeClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeClass.ProtoReflect.Descriptor instead.
 func (*NodeClass) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *NodeClass) GetDescription() string {
@@ -3435,7 +3608,7 @@ type ShareRequest struct {
 
 func (x *ShareRequest) Reset() {
 	*x = ShareRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	mi := &file_tutti_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3447,7 +3620,7 @@ func (x *ShareRequest) String() string {
 func (*ShareRequest) ProtoMessage() {}
 
 func (x *ShareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	mi := &file_tutti_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3460,7 +3633,7 @@ func (x *ShareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRequest.ProtoReflect.Descriptor instead.
 func (*ShareRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ShareRequest) GetUser() string {
@@ -3479,7 +3652,7 @@ type ShareResponse struct {
 
 func (x *ShareResponse) Reset() {
 	*x = ShareResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[45]
+	mi := &file_tutti_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3491,7 +3664,7 @@ func (x *ShareResponse) String() string {
 func (*ShareResponse) ProtoMessage() {}
 
 func (x *ShareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[45]
+	mi := &file_tutti_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3504,7 +3677,7 @@ func (x *ShareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareResponse.ProtoReflect.Descriptor instead.
 func (*ShareResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ShareResponse) GetStandings() []*Standing {
@@ -3531,7 +3704,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tutti_v1_api_proto_msgTypes[46]
+	mi := &file_tutti_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3543,7 +3716,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[46]
+	mi := &file_tutti_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3556,7 +3729,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Standing) GetAccount() string {
@@ -3613,7 +3786,7 @@ type SubmitBatchResponse_Result struct {
 
 func (x *SubmitBatchResponse_Result) Reset() {
 	*x = SubmitBatchResponse_Result{}
-	mi := &file_tutti_v1_api_proto_msgTypes[47]
+	mi := &file_tutti_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3625,7 +3798,7 @@ func (x *SubmitBatchResponse_Result) String() string {
 func (*SubmitBatchResponse_Result) ProtoMessage() {}
 
 func (x *SubmitBatchResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[47]
+	mi := &file_tutti_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3638,7 +3811,7 @@ func (x *SubmitBatchResponse_Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchResponse_Result.ProtoReflect.Descriptor instead.
 func (*SubmitBatchResponse_Result) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{16, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *SubmitBatchResponse_Result) GetJob() *Summary {
@@ -3713,7 +3886,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x06script\x18\t \x01(\v2\x10.tutti.v1.ScriptR\x06script\x12\x14\n" +
 	"\x05tasks\x18\n" +
 	" \x01(\x05R\x05tasks\x12\"\n" +
-	"\rcpus_per_task\x18\v \x01(\x05R\vcpusPerTask\"\x83\x03\n" +
+	"\rcpus_per_task\x18\v \x01(\x05R\vcpusPerTask\"\xb0\x03\n" +
 	"\x06Script\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x10\n" +
 	"\x03env\x18\x02 \x03(\tR\x03env\x12\x10\n" +
@@ -3730,9 +3903,21 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x06limits\x18\x15 \x03(\v2\x17.tutti.v1.ResourceLimitR\x06limits\x12\x15\n" +
 	"\x03gid\x18\x16 \x01(\rH\x01R\x03gid\x88\x01\x01\x12\x14\n" +
 	"\x05login\x18\x17 \x01(\bR\x05login\x12\x12\n" +
-	"\x04file\x18\x18 \x01(\tR\x04fileB\b\n" +
+	"\x04file\x18\x18 \x01(\tR\x04file\x12+\n" +
+	"\awarning\x18F \x01(\v2\x11.tutti.v1.WarningR\awarningB\b\n" +
 	"\x06_umaskB\x06\n" +
-	"\x04_gid\"7\n" +
+	"\x04_gid\"\x90\x01\n" +
+	"\x06Signal\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x05R\x06number\x12/\n" +
+	"\x06target\x18\x02 \x01(\x0e2\x17.tutti.v1.Signal.TargetR\x06target\"=\n" +
+	"\x06Target\x12\x10\n" +
+	"\fTARGET_STEPS\x10\x00\x12\x11\n" +
+	"\rTARGET_SCRIPT\x10\x01\x12\x0e\n" +
+	"\n" +
+	"TARGET_ALL\x10\x02\"K\n" +
+	"\aWarning\x12(\n" +
+	"\x06signal\x18\x01 \x01(\v2\x10.tutti.v1.SignalR\x06signal\x12\x16\n" +
+	"\x06before\x18\x02 \x01(\x01R\x06before\"7\n" +
 	"\rResourceLimit\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04soft\x18\x02 \x01(\x04R\x04soft\"5\n" +
@@ -3952,7 +4137,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\fSTATE_FAILED\x10\x06\x12\x11\n" +
 	"\rSTATE_TIMEOUT\x10\a\x12\x13\n" +
 	"\x0fSTATE_CANCELLED\x10\b\x12\x1a\n" +
-	"\rSTATE_UNKNOWN\x10\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01*\xc2\x01\n" +
+	"\rSTATE_UNKNOWN\x10\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01*\xde\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eCAUSE_PRIORITY\x10\x01\x12\x13\n" +
@@ -3963,7 +4148,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"CAUSE_HELD\x10\x05\x12\x17\n" +
 	"\x13CAUSE_HELD_BY_ADMIN\x10\x06\x12\x12\n" +
 	"\x0eCAUSE_THROTTLE\x10\a\x12\x15\n" +
-	"\x11CAUSE_UNAVAILABLE\x10\b2\xde\x06\n" +
+	"\x11CAUSE_UNAVAILABLE\x10\b\x12\x1a\n" +
+	"\x16CAUSE_HELD_AFTER_TRIES\x10\t2\xde\x06\n" +
 	"\tScheduler\x12;\n" +
 	"\x06Submit\x12\x17.tutti.v1.SubmitRequest\x1a\x18.tutti.v1.SubmitResponse\x12J\n" +
 	"\vSubmitBatch\x12\x1c.tutti.v1.SubmitBatchRequest\x1a\x1d.tutti.v1.SubmitBatchResponse\x125\n" +
@@ -3992,136 +4178,142 @@ func file_tutti_v1_api_proto_rawDescGZIP() []byte {
 	return file_tutti_v1_api_proto_rawDescData
 }
 
-var file_tutti_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_tutti_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_tutti_v1_api_proto_goTypes = []any{
 	(State)(0),                         // 0: tutti.v1.State
 	(Cause)(0),                         // 1: tutti.v1.Cause
 	(Dependency_Kind)(0),               // 2: tutti.v1.Dependency.Kind
-	(*JobSpec)(nil),                    // 3: tutti.v1.JobSpec
-	(*Array)(nil),                      // 4: tutti.v1.Array
-	(*Dependency)(nil),                 // 5: tutti.v1.Dependency
-	(*Piece)(nil),                      // 6: tutti.v1.Piece
-	(*Script)(nil),                     // 7: tutti.v1.Script
-	(*ResourceLimit)(nil),              // 8: tutti.v1.ResourceLimit
-	(*Silence)(nil),                    // 9: tutti.v1.Silence
-	(*Summary)(nil),                    // 10: tutti.v1.Summary
-	(*Forecast)(nil),                   // 11: tutti.v1.Forecast
-	(*PieceUse)(nil),                   // 12: tutti.v1.PieceUse
-	(*Job)(nil),                        // 13: tutti.v1.Job
-	(*PieceRun)(nil),                   // 14: tutti.v1.PieceRun
-	(*Event)(nil),                      // 15: tutti.v1.Event
-	(*SubmitRequest)(nil),              // 16: tutti.v1.SubmitRequest
-	(*SubmitResponse)(nil),             // 17: tutti.v1.SubmitResponse
-	(*SubmitBatchRequest)(nil),         // 18: tutti.v1.SubmitBatchRequest
-	(*SubmitBatchResponse)(nil),        // 19: tutti.v1.SubmitBatchResponse
-	(*PlanRequest)(nil),                // 20: tutti.v1.PlanRequest
-	(*PlanResponse)(nil),               // 21: tutti.v1.PlanResponse
-	(*GetRequest)(nil),                 // 22: tutti.v1.GetRequest
-	(*GetResponse)(nil),                // 23: tutti.v1.GetResponse
-	(*ListRequest)(nil),                // 24: tutti.v1.ListRequest
-	(*ListResponse)(nil),               // 25: tutti.v1.ListResponse
-	(*DetailsRequest)(nil),             // 26: tutti.v1.DetailsRequest
-	(*DetailsResponse)(nil),            // 27: tutti.v1.DetailsResponse
-	(*Details)(nil),                    // 28: tutti.v1.Details
-	(*Paths)(nil),                      // 29: tutti.v1.Paths
-	(*CancelRequest)(nil),              // 30: tutti.v1.CancelRequest
-	(*CancelResponse)(nil),             // 31: tutti.v1.CancelResponse
-	(*UpdateRequest)(nil),              // 32: tutti.v1.UpdateRequest
-	(*UpdateResponse)(nil),             // 33: tutti.v1.UpdateResponse
-	(*HistoryRequest)(nil),             // 34: tutti.v1.HistoryRequest
-	(*HistoryResponse)(nil),            // 35: tutti.v1.HistoryResponse
-	(*NodesRequest)(nil),               // 36: tutti.v1.NodesRequest
-	(*NodesResponse)(nil),              // 37: tutti.v1.NodesResponse
-	(*NodeSet)(nil),                    // 38: tutti.v1.NodeSet
-	(*DrainRequest)(nil),               // 39: tutti.v1.DrainRequest
-	(*DrainResponse)(nil),              // 40: tutti.v1.DrainResponse
-	(*Window)(nil),                     // 41: tutti.v1.Window
-	(*MaintainRequest)(nil),            // 42: tutti.v1.MaintainRequest
-	(*MaintainResponse)(nil),           // 43: tutti.v1.MaintainResponse
-	(*StatusRequest)(nil),              // 44: tutti.v1.StatusRequest
-	(*StatusResponse)(nil),             // 45: tutti.v1.StatusResponse
-	(*NodeClass)(nil),                  // 46: tutti.v1.NodeClass
-	(*ShareRequest)(nil),               // 47: tutti.v1.ShareRequest
-	(*ShareResponse)(nil),              // 48: tutti.v1.ShareResponse
-	(*Standing)(nil),                   // 49: tutti.v1.Standing
-	(*SubmitBatchResponse_Result)(nil), // 50: tutti.v1.SubmitBatchResponse.Result
+	(Signal_Target)(0),                 // 3: tutti.v1.Signal.Target
+	(*JobSpec)(nil),                    // 4: tutti.v1.JobSpec
+	(*Array)(nil),                      // 5: tutti.v1.Array
+	(*Dependency)(nil),                 // 6: tutti.v1.Dependency
+	(*Piece)(nil),                      // 7: tutti.v1.Piece
+	(*Script)(nil),                     // 8: tutti.v1.Script
+	(*Signal)(nil),                     // 9: tutti.v1.Signal
+	(*Warning)(nil),                    // 10: tutti.v1.Warning
+	(*ResourceLimit)(nil),              // 11: tutti.v1.ResourceLimit
+	(*Silence)(nil),                    // 12: tutti.v1.Silence
+	(*Summary)(nil),                    // 13: tutti.v1.Summary
+	(*Forecast)(nil),                   // 14: tutti.v1.Forecast
+	(*PieceUse)(nil),                   // 15: tutti.v1.PieceUse
+	(*Job)(nil),                        // 16: tutti.v1.Job
+	(*PieceRun)(nil),                   // 17: tutti.v1.PieceRun
+	(*Event)(nil),                      // 18: tutti.v1.Event
+	(*SubmitRequest)(nil),              // 19: tutti.v1.SubmitRequest
+	(*SubmitResponse)(nil),             // 20: tutti.v1.SubmitResponse
+	(*SubmitBatchRequest)(nil),         // 21: tutti.v1.SubmitBatchRequest
+	(*SubmitBatchResponse)(nil),        // 22: tutti.v1.SubmitBatchResponse
+	(*PlanRequest)(nil),                // 23: tutti.v1.PlanRequest
+	(*PlanResponse)(nil),               // 24: tutti.v1.PlanResponse
+	(*GetRequest)(nil),                 // 25: tutti.v1.GetRequest
+	(*GetResponse)(nil),                // 26: tutti.v1.GetResponse
+	(*ListRequest)(nil),                // 27: tutti.v1.ListRequest
+	(*ListResponse)(nil),               // 28: tutti.v1.ListResponse
+	(*DetailsRequest)(nil),             // 29: tutti.v1.DetailsRequest
+	(*DetailsResponse)(nil),            // 30: tutti.v1.DetailsResponse
+	(*Details)(nil),                    // 31: tutti.v1.Details
+	(*Paths)(nil),                      // 32: tutti.v1.Paths
+	(*CancelRequest)(nil),              // 33: tutti.v1.CancelRequest
+	(*CancelResponse)(nil),             // 34: tutti.v1.CancelResponse
+	(*UpdateRequest)(nil),              // 35: tutti.v1.UpdateRequest
+	(*UpdateResponse)(nil),             // 36: tutti.v1.UpdateResponse
+	(*HistoryRequest)(nil),             // 37: tutti.v1.HistoryRequest
+	(*HistoryResponse)(nil),            // 38: tutti.v1.HistoryResponse
+	(*NodesRequest)(nil),               // 39: tutti.v1.NodesRequest
+	(*NodesResponse)(nil),              // 40: tutti.v1.NodesResponse
+	(*NodeSet)(nil),                    // 41: tutti.v1.NodeSet
+	(*DrainRequest)(nil),               // 42: tutti.v1.DrainRequest
+	(*DrainResponse)(nil),              // 43: tutti.v1.DrainResponse
+	(*Window)(nil),                     // 44: tutti.v1.Window
+	(*MaintainRequest)(nil),            // 45: tutti.v1.MaintainRequest
+	(*MaintainResponse)(nil),           // 46: tutti.v1.MaintainResponse
+	(*StatusRequest)(nil),              // 47: tutti.v1.StatusRequest
+	(*StatusResponse)(nil),             // 48: tutti.v1.StatusResponse
+	(*NodeClass)(nil),                  // 49: tutti.v1.NodeClass
+	(*ShareRequest)(nil),               // 50: tutti.v1.ShareRequest
+	(*ShareResponse)(nil),              // 51: tutti.v1.ShareResponse
+	(*Standing)(nil),                   // 52: tutti.v1.Standing
+	(*SubmitBatchResponse_Result)(nil), // 53: tutti.v1.SubmitBatchResponse.Result
 }
 var file_tutti_v1_api_proto_depIdxs = []int32{
-	6,  // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
-	4,  // 1: tutti.v1.JobSpec.array:type_name -> tutti.v1.Array
-	5,  // 2: tutti.v1.JobSpec.after:type_name -> tutti.v1.Dependency
+	7,  // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
+	5,  // 1: tutti.v1.JobSpec.array:type_name -> tutti.v1.Array
+	6,  // 2: tutti.v1.JobSpec.after:type_name -> tutti.v1.Dependency
 	2,  // 3: tutti.v1.Dependency.kind:type_name -> tutti.v1.Dependency.Kind
-	7,  // 4: tutti.v1.Piece.script:type_name -> tutti.v1.Script
-	8,  // 5: tutti.v1.Script.limits:type_name -> tutti.v1.ResourceLimit
-	0,  // 6: tutti.v1.Summary.state:type_name -> tutti.v1.State
-	11, // 7: tutti.v1.Summary.forecast:type_name -> tutti.v1.Forecast
-	1,  // 8: tutti.v1.Summary.cause:type_name -> tutti.v1.Cause
-	9,  // 9: tutti.v1.Summary.silence:type_name -> tutti.v1.Silence
-	6,  // 10: tutti.v1.Summary.piece:type_name -> tutti.v1.Piece
-	12, // 11: tutti.v1.Summary.uses:type_name -> tutti.v1.PieceUse
-	10, // 12: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
-	3,  // 13: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
-	14, // 14: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
-	15, // 15: tutti.v1.Job.history:type_name -> tutti.v1.Event
-	3,  // 16: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
-	10, // 17: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
-	3,  // 18: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
-	50, // 19: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
-	3,  // 20: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
-	1,  // 21: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
-	11, // 22: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
-	13, // 23: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
-	10, // 24: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
-	28, // 25: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
-	6,  // 26: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
-	29, // 27: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
-	4,  // 28: tutti.v1.Details.array:type_name -> tutti.v1.Array
-	5,  // 29: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
-	10, // 30: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
-	10, // 31: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
-	10, // 32: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
-	38, // 33: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
-	41, // 34: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
-	6,  // 35: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
-	41, // 36: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
-	46, // 37: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
-	6,  // 38: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
-	49, // 39: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
-	10, // 40: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
-	16, // 41: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
-	18, // 42: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
-	20, // 43: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
-	22, // 44: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
-	24, // 45: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
-	26, // 46: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
-	30, // 47: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
-	44, // 48: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
-	47, // 49: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
-	32, // 50: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
-	34, // 51: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
-	36, // 52: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
-	39, // 53: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
-	42, // 54: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
-	17, // 55: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
-	19, // 56: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
-	21, // 57: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
-	23, // 58: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
-	25, // 59: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
-	27, // 60: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
-	31, // 61: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
-	45, // 62: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
-	48, // 63: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
-	33, // 64: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
-	35, // 65: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
-	37, // 66: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
-	40, // 67: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
-	43, // 68: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
-	55, // [55:69] is the sub-list for method output_type
-	41, // [41:55] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	8,  // 4: tutti.v1.Piece.script:type_name -> tutti.v1.Script
+	11, // 5: tutti.v1.Script.limits:type_name -> tutti.v1.ResourceLimit
+	10, // 6: tutti.v1.Script.warning:type_name -> tutti.v1.Warning
+	3,  // 7: tutti.v1.Signal.target:type_name -> tutti.v1.Signal.Target
+	9,  // 8: tutti.v1.Warning.signal:type_name -> tutti.v1.Signal
+	0,  // 9: tutti.v1.Summary.state:type_name -> tutti.v1.State
+	14, // 10: tutti.v1.Summary.forecast:type_name -> tutti.v1.Forecast
+	1,  // 11: tutti.v1.Summary.cause:type_name -> tutti.v1.Cause
+	12, // 12: tutti.v1.Summary.silence:type_name -> tutti.v1.Silence
+	7,  // 13: tutti.v1.Summary.piece:type_name -> tutti.v1.Piece
+	15, // 14: tutti.v1.Summary.uses:type_name -> tutti.v1.PieceUse
+	13, // 15: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
+	4,  // 16: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
+	17, // 17: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
+	18, // 18: tutti.v1.Job.history:type_name -> tutti.v1.Event
+	4,  // 19: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
+	13, // 20: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
+	4,  // 21: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
+	53, // 22: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
+	4,  // 23: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
+	1,  // 24: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
+	14, // 25: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
+	16, // 26: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
+	13, // 27: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
+	31, // 28: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
+	7,  // 29: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
+	32, // 30: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
+	5,  // 31: tutti.v1.Details.array:type_name -> tutti.v1.Array
+	6,  // 32: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
+	13, // 33: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
+	13, // 34: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
+	13, // 35: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
+	41, // 36: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
+	44, // 37: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
+	7,  // 38: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
+	44, // 39: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
+	49, // 40: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
+	7,  // 41: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
+	52, // 42: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
+	13, // 43: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
+	19, // 44: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
+	21, // 45: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
+	23, // 46: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
+	25, // 47: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
+	27, // 48: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
+	29, // 49: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
+	33, // 50: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
+	47, // 51: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
+	50, // 52: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
+	35, // 53: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
+	37, // 54: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
+	39, // 55: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
+	42, // 56: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
+	45, // 57: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
+	20, // 58: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
+	22, // 59: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
+	24, // 60: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
+	26, // 61: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
+	28, // 62: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
+	30, // 63: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
+	34, // 64: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
+	48, // 65: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
+	51, // 66: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
+	36, // 67: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
+	38, // 68: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
+	40, // 69: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
+	43, // 70: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
+	46, // 71: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
+	58, // [58:72] is the sub-list for method output_type
+	44, // [44:58] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_tutti_v1_api_proto_init() }
@@ -4131,15 +4323,15 @@ func file_tutti_v1_api_proto_init() {
 	}
 	file_tutti_v1_api_proto_msgTypes[0].OneofWrappers = []any{}
 	file_tutti_v1_api_proto_msgTypes[4].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[11].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[29].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[13].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_v1_api_proto_rawDesc), len(file_tutti_v1_api_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   48,
+			NumEnums:      4,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

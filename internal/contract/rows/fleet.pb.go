@@ -47,7 +47,8 @@ type FleetRun struct {
 	// NodeSeconds is what the shares that have ended used.
 	NodeSeconds float64 `protobuf:"fixed64,30,opt,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
 	// ScriptLasted is how long the script ran, once it has ended.
-	ScriptLasted  int64 `protobuf:"varint,31,opt,name=script_lasted,json=scriptLasted,proto3" json:"script_lasted,omitempty"`
+	ScriptLasted  int64         `protobuf:"varint,31,opt,name=script_lasted,json=scriptLasted,proto3" json:"script_lasted,omitempty"`
+	Signals       *wire.Signals `protobuf:"bytes,70,opt,name=signals,proto3" json:"signals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -171,6 +172,13 @@ func (x *FleetRun) GetScriptLasted() int64 {
 		return x.ScriptLasted
 	}
 	return 0
+}
+
+func (x *FleetRun) GetSignals() *wire.Signals {
+	if x != nil {
+		return x.Signals
+	}
+	return nil
 }
 
 // FleetScript is kept until its run has ended.
@@ -638,7 +646,7 @@ var File_tutti_rows_fleet_proto protoreflect.FileDescriptor
 const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/fleet.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\"\x93\x03\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\"\xc2\x03\n" +
 	"\bFleetRun\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
@@ -654,7 +662,8 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	" \x01(\bR\bscripted\x12\x10\n" +
 	"\x03ran\x18\v \x01(\bR\x03ran\x12!\n" +
 	"\fnode_seconds\x18\x1e \x01(\x01R\vnodeSeconds\x12#\n" +
-	"\rscript_lasted\x18\x1f \x01(\x03R\fscriptLasted\"y\n" +
+	"\rscript_lasted\x18\x1f \x01(\x03R\fscriptLasted\x12-\n" +
+	"\asignals\x18F \x01(\v2\x13.tutti.wire.SignalsR\asignals\"y\n" +
 	"\vFleetScript\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
@@ -717,24 +726,26 @@ var file_tutti_rows_fleet_proto_goTypes = []any{
 	(*wire.Task)(nil),       // 7: tutti.wire.Task
 	(*wire.Meeting)(nil),    // 8: tutti.wire.Meeting
 	(*wire.RunStatus)(nil),  // 9: tutti.wire.RunStatus
-	(*tuttiv1.Script)(nil),  // 10: tutti.v1.Script
-	(*wire.Window)(nil),     // 11: tutti.wire.Window
-	(*wire.StartShare)(nil), // 12: tutti.wire.StartShare
-	(*wire.ShareState)(nil), // 13: tutti.wire.ShareState
+	(*wire.Signals)(nil),    // 10: tutti.wire.Signals
+	(*tuttiv1.Script)(nil),  // 11: tutti.v1.Script
+	(*wire.Window)(nil),     // 12: tutti.wire.Window
+	(*wire.StartShare)(nil), // 13: tutti.wire.StartShare
+	(*wire.ShareState)(nil), // 14: tutti.wire.ShareState
 }
 var file_tutti_rows_fleet_proto_depIdxs = []int32{
 	7,  // 0: tutti.rows.FleetRun.task:type_name -> tutti.wire.Task
 	8,  // 1: tutti.rows.FleetRun.meeting:type_name -> tutti.wire.Meeting
 	9,  // 2: tutti.rows.FleetRun.status:type_name -> tutti.wire.RunStatus
-	10, // 3: tutti.rows.FleetScript.script:type_name -> tutti.v1.Script
-	11, // 4: tutti.rows.FleetShare.window:type_name -> tutti.wire.Window
-	12, // 5: tutti.rows.WatchdogCharge.order:type_name -> tutti.wire.StartShare
-	13, // 6: tutti.rows.WatchdogAccount.state:type_name -> tutti.wire.ShareState
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	10, // 3: tutti.rows.FleetRun.signals:type_name -> tutti.wire.Signals
+	11, // 4: tutti.rows.FleetScript.script:type_name -> tutti.v1.Script
+	12, // 5: tutti.rows.FleetShare.window:type_name -> tutti.wire.Window
+	13, // 6: tutti.rows.WatchdogCharge.order:type_name -> tutti.wire.StartShare
+	14, // 7: tutti.rows.WatchdogAccount.state:type_name -> tutti.wire.ShareState
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_fleet_proto_init() }

@@ -28,12 +28,16 @@ type Ticket struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Array uint64                 `protobuf:"varint,1,opt,name=array,proto3" json:"array,omitempty"`
 	Index uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	// Hold is CAUSE_HELD or CAUSE_HELD_BY_ADMIN while the job is held.
+	// Hold says why the job is held, while it is.
 	Hold tuttiv1.Cause `protobuf:"varint,3,opt,name=hold,proto3,enum=tutti.v1.Cause" json:"hold,omitempty"`
 	// After lists the dependencies that are not yet met.
 	After []*tuttiv1.Dependency `protobuf:"bytes,4,rep,name=after,proto3" json:"after,omitempty"`
 	// Outside is CAUSE_DEPENDENCY or CAUSE_THROTTLE until a task's array lets it in.
-	Outside       tuttiv1.Cause `protobuf:"varint,5,opt,name=outside,proto3,enum=tutti.v1.Cause" json:"outside,omitempty"`
+	Outside tuttiv1.Cause `protobuf:"varint,5,opt,name=outside,proto3,enum=tutti.v1.Cause" json:"outside,omitempty"`
+	// Tries counts those that came to nothing since the job was last released, and
+	// last_try says how the latest ended.
+	Tries         uint32 `protobuf:"varint,70,opt,name=tries,proto3" json:"tries,omitempty"`
+	LastTry       string `protobuf:"bytes,71,opt,name=last_try,json=lastTry,proto3" json:"last_try,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,6 +105,20 @@ func (x *Ticket) GetOutside() tuttiv1.Cause {
 		return x.Outside
 	}
 	return tuttiv1.Cause(0)
+}
+
+func (x *Ticket) GetTries() uint32 {
+	if x != nil {
+		return x.Tries
+	}
+	return 0
+}
+
+func (x *Ticket) GetLastTry() string {
+	if x != nil {
+		return x.LastTry
+	}
+	return ""
 }
 
 // LobbyArray is what changes about an array. Its spec has a row of its own.
@@ -266,13 +284,15 @@ var File_tutti_rows_lobby_proto protoreflect.FileDescriptor
 const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/lobby.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\"\xb0\x01\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\"\xe1\x01\n" +
 	"\x06Ticket\x12\x14\n" +
 	"\x05array\x18\x01 \x01(\x04R\x05array\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12#\n" +
 	"\x04hold\x18\x03 \x01(\x0e2\x0f.tutti.v1.CauseR\x04hold\x12*\n" +
 	"\x05after\x18\x04 \x03(\v2\x14.tutti.v1.DependencyR\x05after\x12)\n" +
-	"\aoutside\x18\x05 \x01(\x0e2\x0f.tutti.v1.CauseR\aoutside\"\xbf\x01\n" +
+	"\aoutside\x18\x05 \x01(\x0e2\x0f.tutti.v1.CauseR\aoutside\x12\x14\n" +
+	"\x05tries\x18F \x01(\rR\x05tries\x12\x19\n" +
+	"\blast_try\x18G \x01(\tR\alastTry\"\xbf\x01\n" +
 	"\n" +
 	"LobbyArray\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +

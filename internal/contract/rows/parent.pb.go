@@ -226,7 +226,9 @@ type ParentProgress struct {
 	// PieceSeconds is each piece's part of that. Rows of older versions lack some or all of it.
 	PieceSeconds []float64 `protobuf:"fixed64,51,rep,packed,name=piece_seconds,json=pieceSeconds,proto3" json:"piece_seconds,omitempty"`
 	// FalseStarts is as in the API. Rows that lack it count every earlier attempt as a run.
-	FalseStarts   uint32 `protobuf:"varint,31,opt,name=false_starts,json=falseStarts,proto3" json:"false_starts,omitempty"`
+	FalseStarts uint32 `protobuf:"varint,31,opt,name=false_starts,json=falseStarts,proto3" json:"false_starts,omitempty"`
+	// Signals are those that users have sent to this attempt.
+	Signals       *wire.Signals `protobuf:"bytes,70,opt,name=signals,proto3" json:"signals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -415,6 +417,13 @@ func (x *ParentProgress) GetFalseStarts() uint32 {
 	return 0
 }
 
+func (x *ParentProgress) GetSignals() *wire.Signals {
+	if x != nil {
+		return x.Signals
+	}
+	return nil
+}
+
 // ParentDying is a cancelled workflow whose pieces may still be running.
 type ParentDying struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -575,7 +584,7 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\x10ParentSubmission\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1c\n" +
-	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\"\xb1\a\n" +
+	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\"\xe0\a\n" +
 	"\x0eParentProgress\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x126\n" +
@@ -602,7 +611,8 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\bpriority\x18\x15 \x01(\x05H\x00R\bpriority\x88\x01\x01\x12!\n" +
 	"\fnode_seconds\x18\x1e \x01(\x01R\vnodeSeconds\x12#\n" +
 	"\rpiece_seconds\x183 \x03(\x01R\fpieceSeconds\x12!\n" +
-	"\ffalse_starts\x18\x1f \x01(\rR\vfalseStarts\x1aF\n" +
+	"\ffalse_starts\x18\x1f \x01(\rR\vfalseStarts\x12-\n" +
+	"\asignals\x18F \x01(\v2\x13.tutti.wire.SignalsR\asignals\x1aF\n" +
 	"\aCulprit\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12%\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x0f.tutti.v1.StateR\x05state\"a\n" +
@@ -649,6 +659,7 @@ var file_tutti_rows_parent_proto_goTypes = []any{
 	(tuttiv1.State)(0),             // 8: tutti.v1.State
 	(*tuttiv1.Event)(nil),          // 9: tutti.v1.Event
 	(*Ticket)(nil),                 // 10: tutti.rows.Ticket
+	(*wire.Signals)(nil),           // 11: tutti.wire.Signals
 }
 var file_tutti_rows_parent_proto_depIdxs = []int32{
 	6,  // 0: tutti.rows.ParentSubmission.spec:type_name -> tutti.v1.JobSpec
@@ -658,13 +669,14 @@ var file_tutti_rows_parent_proto_depIdxs = []int32{
 	8,  // 4: tutti.rows.ParentProgress.state:type_name -> tutti.v1.State
 	9,  // 5: tutti.rows.ParentProgress.history:type_name -> tutti.v1.Event
 	10, // 6: tutti.rows.ParentProgress.ticket:type_name -> tutti.rows.Ticket
-	10, // 7: tutti.rows.ParentDying.ticket:type_name -> tutti.rows.Ticket
-	8,  // 8: tutti.rows.ParentProgress.Culprit.state:type_name -> tutti.v1.State
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	11, // 7: tutti.rows.ParentProgress.signals:type_name -> tutti.wire.Signals
+	10, // 8: tutti.rows.ParentDying.ticket:type_name -> tutti.rows.Ticket
+	8,  // 9: tutti.rows.ParentProgress.Culprit.state:type_name -> tutti.v1.State
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_parent_proto_init() }

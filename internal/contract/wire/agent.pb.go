@@ -73,7 +73,7 @@ func (x ShareState_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ShareState_Phase.Descriptor instead.
 func (ShareState_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{13, 0}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // ToAgent is an order from the child. Repeating one changes nothing.
@@ -88,6 +88,8 @@ type ToAgent struct {
 	//	*ToAgent_Forget
 	//	*ToAgent_ReadClock
 	//	*ToAgent_Roster
+	//	*ToAgent_Check
+	//	*ToAgent_Signal
 	Body          isToAgent_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -193,6 +195,24 @@ func (x *ToAgent) GetRoster() *Roster {
 	return nil
 }
 
+func (x *ToAgent) GetCheck() *CheckMachine {
+	if x != nil {
+		if x, ok := x.Body.(*ToAgent_Check); ok {
+			return x.Check
+		}
+	}
+	return nil
+}
+
+func (x *ToAgent) GetSignal() *SignalShare {
+	if x != nil {
+		if x, ok := x.Body.(*ToAgent_Signal); ok {
+			return x.Signal
+		}
+	}
+	return nil
+}
+
 type isToAgent_Body interface {
 	isToAgent_Body()
 }
@@ -225,6 +245,14 @@ type ToAgent_Roster struct {
 	Roster *Roster `protobuf:"bytes,7,opt,name=roster,proto3,oneof"`
 }
 
+type ToAgent_Check struct {
+	Check *CheckMachine `protobuf:"bytes,70,opt,name=check,proto3,oneof"`
+}
+
+type ToAgent_Signal struct {
+	Signal *SignalShare `protobuf:"bytes,71,opt,name=signal,proto3,oneof"`
+}
+
 func (*ToAgent_Arm) isToAgent_Body() {}
 
 func (*ToAgent_Start) isToAgent_Body() {}
@@ -238,6 +266,10 @@ func (*ToAgent_Forget) isToAgent_Body() {}
 func (*ToAgent_ReadClock) isToAgent_Body() {}
 
 func (*ToAgent_Roster) isToAgent_Body() {}
+
+func (*ToAgent_Check) isToAgent_Body() {}
+
+func (*ToAgent_Signal) isToAgent_Body() {}
 
 // ArmShare sets empty nodes aside. The agent always answers with the share's state.
 type ArmShare struct {
@@ -941,10 +973,12 @@ type FromAgent struct {
 	// Clock is read just before the message is sent.
 	Clock int64 `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
 	// Greeting makes this the inventory: every share, and every node that is down.
-	Greeting      *Greeting     `protobuf:"bytes,2,opt,name=greeting,proto3" json:"greeting,omitempty"`
-	Down          []int32       `protobuf:"varint,3,rep,packed,name=down,proto3" json:"down,omitempty"`
-	Up            []int32       `protobuf:"varint,4,rep,packed,name=up,proto3" json:"up,omitempty"`
-	Shares        []*ShareState `protobuf:"bytes,5,rep,name=shares,proto3" json:"shares,omitempty"`
+	Greeting *Greeting     `protobuf:"bytes,2,opt,name=greeting,proto3" json:"greeting,omitempty"`
+	Down     []int32       `protobuf:"varint,3,rep,packed,name=down,proto3" json:"down,omitempty"`
+	Up       []int32       `protobuf:"varint,4,rep,packed,name=up,proto3" json:"up,omitempty"`
+	Shares   []*ShareState `protobuf:"bytes,5,rep,name=shares,proto3" json:"shares,omitempty"`
+	// Fit says that a check has just found that its machine can launch scripts.
+	Fit           bool `protobuf:"varint,70,opt,name=fit,proto3" json:"fit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1014,6 +1048,103 @@ func (x *FromAgent) GetShares() []*ShareState {
 	return nil
 }
 
+func (x *FromAgent) GetFit() bool {
+	if x != nil {
+		return x.Fit
+	}
+	return false
+}
+
+// CheckMachine asks whether the agent's machine can launch scripts. The answer is "fit", or none.
+type CheckMachine struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckMachine) Reset() {
+	*x = CheckMachine{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckMachine) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckMachine) ProtoMessage() {}
+
+func (x *CheckMachine) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckMachine.ProtoReflect.Descriptor instead.
+func (*CheckMachine) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{12}
+}
+
+// SignalShare passes on users' signals to a share that has been told to start.
+type SignalShare struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Share         uint64                 `protobuf:"fixed64,1,opt,name=share,proto3" json:"share,omitempty"`
+	Signals       *Signals               `protobuf:"bytes,2,opt,name=signals,proto3" json:"signals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignalShare) Reset() {
+	*x = SignalShare{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignalShare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignalShare) ProtoMessage() {}
+
+func (x *SignalShare) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignalShare.ProtoReflect.Descriptor instead.
+func (*SignalShare) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SignalShare) GetShare() uint64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+func (x *SignalShare) GetSignals() *Signals {
+	if x != nil {
+		return x.Signals
+	}
+	return nil
+}
+
 // Greeting identifies an agent process.
 type Greeting struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1026,7 +1157,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[12]
+	mi := &file_tutti_wire_agent_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1169,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[12]
+	mi := &file_tutti_wire_agent_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1182,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{12}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Greeting) GetIncarnation() uint64 {
@@ -1092,14 +1223,18 @@ type ShareState struct {
 	// Port is the one that was found when the share was armed, or zero.
 	Port int32 `protobuf:"varint,15,opt,name=port,proto3" json:"port,omitempty"`
 	// Told is a digest of the node lists with which a script started, or zero.
-	Told          uint64 `protobuf:"fixed64,50,opt,name=told,proto3" json:"told,omitempty"`
+	Told uint64 `protobuf:"fixed64,50,opt,name=told,proto3" json:"told,omitempty"`
+	// CostsTry is set if the share did not start because its launch stalled or broke down.
+	CostsTry bool `protobuf:"varint,70,opt,name=costs_try,json=costsTry,proto3" json:"costs_try,omitempty"`
+	// Unfit says why its machine could then launch nobody's script, if it could not.
+	Unfit         string `protobuf:"bytes,71,opt,name=unfit,proto3" json:"unfit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShareState) Reset() {
 	*x = ShareState{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[13]
+	mi := &file_tutti_wire_agent_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1246,7 @@ func (x *ShareState) String() string {
 func (*ShareState) ProtoMessage() {}
 
 func (x *ShareState) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[13]
+	mi := &file_tutti_wire_agent_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1259,7 @@ func (x *ShareState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareState.ProtoReflect.Descriptor instead.
 func (*ShareState) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{13}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShareState) GetShare() uint64 {
@@ -1239,12 +1374,26 @@ func (x *ShareState) GetTold() uint64 {
 	return 0
 }
 
+func (x *ShareState) GetCostsTry() bool {
+	if x != nil {
+		return x.CostsTry
+	}
+	return false
+}
+
+func (x *ShareState) GetUnfit() string {
+	if x != nil {
+		return x.Unfit
+	}
+	return ""
+}
+
 var File_tutti_wire_agent_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/agent.proto\x12\n" +
-	"tutti.wire\x1a\x14tutti/wire/run.proto\"\xe5\x02\n" +
+	"tutti.wire\x1a\x14tutti/wire/run.proto\"\xca\x03\n" +
 	"\aToAgent\x12(\n" +
 	"\x03arm\x18\x01 \x01(\v2\x14.tutti.wire.ArmShareH\x00R\x03arm\x12.\n" +
 	"\x05start\x18\x02 \x01(\v2\x16.tutti.wire.StartShareH\x00R\x05start\x121\n" +
@@ -1253,7 +1402,9 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x06forget\x18\x05 \x01(\v2\x18.tutti.wire.ForgetSharesH\x00R\x06forget\x126\n" +
 	"\n" +
 	"read_clock\x18\x06 \x01(\v2\x15.tutti.wire.ReadClockH\x00R\treadClock\x12,\n" +
-	"\x06roster\x18\a \x01(\v2\x12.tutti.wire.RosterH\x00R\x06rosterB\x06\n" +
+	"\x06roster\x18\a \x01(\v2\x12.tutti.wire.RosterH\x00R\x06roster\x120\n" +
+	"\x05check\x18F \x01(\v2\x18.tutti.wire.CheckMachineH\x00R\x05check\x121\n" +
+	"\x06signal\x18G \x01(\v2\x17.tutti.wire.SignalShareH\x00R\x06signalB\x06\n" +
 	"\x04body\"\xa2\x01\n" +
 	"\bArmShare\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x10\n" +
@@ -1305,16 +1456,21 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x13.tutti.wire.OutcomeR\aoutcome\"&\n" +
 	"\fForgetShares\x12\x16\n" +
 	"\x06shares\x18\x01 \x03(\x06R\x06shares\"\v\n" +
-	"\tReadClock\"\xa7\x01\n" +
+	"\tReadClock\"\xb9\x01\n" +
 	"\tFromAgent\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x120\n" +
 	"\bgreeting\x18\x02 \x01(\v2\x14.tutti.wire.GreetingR\bgreeting\x12\x12\n" +
 	"\x04down\x18\x03 \x03(\x05R\x04down\x12\x0e\n" +
 	"\x02up\x18\x04 \x03(\x05R\x02up\x12.\n" +
-	"\x06shares\x18\x05 \x03(\v2\x16.tutti.wire.ShareStateR\x06shares\"D\n" +
+	"\x06shares\x18\x05 \x03(\v2\x16.tutti.wire.ShareStateR\x06shares\x12\x10\n" +
+	"\x03fit\x18F \x01(\bR\x03fit\"\x0e\n" +
+	"\fCheckMachine\"R\n" +
+	"\vSignalShare\x12\x14\n" +
+	"\x05share\x18\x01 \x01(\x06R\x05share\x12-\n" +
+	"\asignals\x18\x02 \x01(\v2\x13.tutti.wire.SignalsR\asignals\"D\n" +
 	"\bGreeting\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
-	"\x06layout\x18\x02 \x01(\x06R\x06layout\"\x8d\x04\n" +
+	"\x06layout\x18\x02 \x01(\x06R\x06layout\"\xc0\x04\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -1333,7 +1489,9 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x04door\x18\r \x01(\v2\x10.tutti.wire.DoorR\x04door\x12\x14\n" +
 	"\x05error\x18\x0e \x01(\tR\x05error\x12\x12\n" +
 	"\x04port\x18\x0f \x01(\x05R\x04port\x12\x12\n" +
-	"\x04told\x182 \x01(\x06R\x04told\"U\n" +
+	"\x04told\x182 \x01(\x06R\x04told\x12\x1b\n" +
+	"\tcosts_try\x18F \x01(\bR\bcostsTry\x12\x14\n" +
+	"\x05unfit\x18G \x01(\tR\x05unfit\"U\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPHASE_WAITING\x10\x01\x12\x11\n" +
@@ -1353,7 +1511,7 @@ func file_tutti_wire_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_tutti_wire_agent_proto_goTypes = []any{
 	(ShareState_Phase)(0), // 0: tutti.wire.ShareState.Phase
 	(*ToAgent)(nil),       // 1: tutti.wire.ToAgent
@@ -1368,12 +1526,15 @@ var file_tutti_wire_agent_proto_goTypes = []any{
 	(*ForgetShares)(nil),  // 10: tutti.wire.ForgetShares
 	(*ReadClock)(nil),     // 11: tutti.wire.ReadClock
 	(*FromAgent)(nil),     // 12: tutti.wire.FromAgent
-	(*Greeting)(nil),      // 13: tutti.wire.Greeting
-	(*ShareState)(nil),    // 14: tutti.wire.ShareState
-	(*Task)(nil),          // 15: tutti.wire.Task
-	(*Meeting)(nil),       // 16: tutti.wire.Meeting
-	(*NodeList)(nil),      // 17: tutti.wire.NodeList
-	(Outcome)(0),          // 18: tutti.wire.Outcome
+	(*CheckMachine)(nil),  // 13: tutti.wire.CheckMachine
+	(*SignalShare)(nil),   // 14: tutti.wire.SignalShare
+	(*Greeting)(nil),      // 15: tutti.wire.Greeting
+	(*ShareState)(nil),    // 16: tutti.wire.ShareState
+	(*Task)(nil),          // 17: tutti.wire.Task
+	(*Meeting)(nil),       // 18: tutti.wire.Meeting
+	(*NodeList)(nil),      // 19: tutti.wire.NodeList
+	(Outcome)(0),          // 20: tutti.wire.Outcome
+	(*Signals)(nil),       // 21: tutti.wire.Signals
 }
 var file_tutti_wire_agent_proto_depIdxs = []int32{
 	2,  // 0: tutti.wire.ToAgent.arm:type_name -> tutti.wire.ArmShare
@@ -1383,23 +1544,26 @@ var file_tutti_wire_agent_proto_depIdxs = []int32{
 	10, // 4: tutti.wire.ToAgent.forget:type_name -> tutti.wire.ForgetShares
 	11, // 5: tutti.wire.ToAgent.read_clock:type_name -> tutti.wire.ReadClock
 	7,  // 6: tutti.wire.ToAgent.roster:type_name -> tutti.wire.Roster
-	15, // 7: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
-	3,  // 8: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
-	5,  // 9: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
-	16, // 10: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
-	6,  // 11: tutti.wire.Roster.doors:type_name -> tutti.wire.Door
-	17, // 12: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
-	18, // 13: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
-	13, // 14: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
-	14, // 15: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
-	0,  // 16: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
-	18, // 17: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
-	6,  // 18: tutti.wire.ShareState.door:type_name -> tutti.wire.Door
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	13, // 7: tutti.wire.ToAgent.check:type_name -> tutti.wire.CheckMachine
+	14, // 8: tutti.wire.ToAgent.signal:type_name -> tutti.wire.SignalShare
+	17, // 9: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
+	3,  // 10: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
+	5,  // 11: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
+	18, // 12: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
+	6,  // 13: tutti.wire.Roster.doors:type_name -> tutti.wire.Door
+	19, // 14: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
+	20, // 15: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
+	15, // 16: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
+	16, // 17: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
+	21, // 18: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
+	0,  // 19: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
+	20, // 20: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
+	6,  // 21: tutti.wire.ShareState.door:type_name -> tutti.wire.Door
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_agent_proto_init() }
@@ -1416,6 +1580,8 @@ func file_tutti_wire_agent_proto_init() {
 		(*ToAgent_Forget)(nil),
 		(*ToAgent_ReadClock)(nil),
 		(*ToAgent_Roster)(nil),
+		(*ToAgent_Check)(nil),
+		(*ToAgent_Signal)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1423,7 +1589,7 @@ func file_tutti_wire_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_agent_proto_rawDesc), len(file_tutti_wire_agent_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -102,6 +102,7 @@ type ToChild struct {
 	//	*ToChild_Rank
 	//	*ToChild_Word
 	//	*ToChild_AskEstimates
+	//	*ToChild_Signal
 	Body          isToChild_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -279,6 +280,15 @@ func (x *ToChild) GetAskEstimates() *AskEstimates {
 	return nil
 }
 
+func (x *ToChild) GetSignal() *SignalPart {
+	if x != nil {
+		if x, ok := x.Body.(*ToChild_Signal); ok {
+			return x.Signal
+		}
+	}
+	return nil
+}
+
 type isToChild_Body interface {
 	isToChild_Body()
 }
@@ -343,6 +353,10 @@ type ToChild_AskEstimates struct {
 	AskEstimates *AskEstimates `protobuf:"bytes,60,opt,name=ask_estimates,json=askEstimates,proto3,oneof"`
 }
 
+type ToChild_Signal struct {
+	Signal *SignalPart `protobuf:"bytes,70,opt,name=signal,proto3,oneof"`
+}
+
 func (*ToChild_Watch) isToChild_Body() {}
 
 func (*ToChild_Ask) isToChild_Body() {}
@@ -372,6 +386,8 @@ func (*ToChild_Rank) isToChild_Body() {}
 func (*ToChild_Word) isToChild_Body() {}
 
 func (*ToChild_AskEstimates) isToChild_Body() {}
+
+func (*ToChild_Signal) isToChild_Body() {}
 
 // ToParent is a message from a child.
 type ToParent struct {
@@ -1865,6 +1881,67 @@ func (x *Extend) GetLease() int64 {
 	return 0
 }
 
+// SignalPart passes on users' signals to an attempt that has had go. Each session repeats it.
+type SignalPart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Attempt       uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Signals       *Signals               `protobuf:"bytes,3,opt,name=signals,proto3" json:"signals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignalPart) Reset() {
+	*x = SignalPart{}
+	mi := &file_tutti_wire_link_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignalPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignalPart) ProtoMessage() {}
+
+func (x *SignalPart) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignalPart.ProtoReflect.Descriptor instead.
+func (*SignalPart) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *SignalPart) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *SignalPart) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *SignalPart) GetSignals() *Signals {
+	if x != nil {
+		return x.Signals
+	}
+	return nil
+}
+
 // Release ends an attempt in whatever phase it is: holds are dropped, and
 // pieces are killed with this outcome. A Report in PHASE_ENDED follows once
 // nothing of it can still run, even if the child never knew the attempt.
@@ -1879,7 +1956,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_tutti_wire_link_proto_msgTypes[21]
+	mi := &file_tutti_wire_link_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +1968,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[21]
+	mi := &file_tutti_wire_link_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +1981,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{21}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Release) GetJob() uint64 {
@@ -1939,7 +2016,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_tutti_wire_link_proto_msgTypes[22]
+	mi := &file_tutti_wire_link_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2028,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[22]
+	mi := &file_tutti_wire_link_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2041,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{22}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Forget) GetJob() uint64 {
@@ -1991,7 +2068,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_tutti_wire_link_proto_msgTypes[23]
+	mi := &file_tutti_wire_link_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +2080,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[23]
+	mi := &file_tutti_wire_link_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +2093,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{23}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Inventory) GetReports() []*Report {
@@ -2051,7 +2128,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tutti_wire_link_proto_msgTypes[24]
+	mi := &file_tutti_wire_link_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2140,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[24]
+	mi := &file_tutti_wire_link_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2153,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{24}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Report) GetJob() uint64 {
@@ -2147,7 +2224,7 @@ type Word_End struct {
 
 func (x *Word_End) Reset() {
 	*x = Word_End{}
-	mi := &file_tutti_wire_link_proto_msgTypes[25]
+	mi := &file_tutti_wire_link_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2159,7 +2236,7 @@ func (x *Word_End) String() string {
 func (*Word_End) ProtoMessage() {}
 
 func (x *Word_End) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[25]
+	mi := &file_tutti_wire_link_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2281,7 @@ type Word_Probe struct {
 
 func (x *Word_Probe) Reset() {
 	*x = Word_Probe{}
-	mi := &file_tutti_wire_link_proto_msgTypes[26]
+	mi := &file_tutti_wire_link_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2293,7 @@ func (x *Word_Probe) String() string {
 func (*Word_Probe) ProtoMessage() {}
 
 func (x *Word_Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[26]
+	mi := &file_tutti_wire_link_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2349,7 @@ var File_tutti_wire_link_proto protoreflect.FileDescriptor
 const file_tutti_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"\x15tutti/wire/link.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x14tutti/wire/run.proto\"\xb2\x05\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x14tutti/wire/run.proto\"\xe4\x05\n" +
 	"\aToChild\x12)\n" +
 	"\x05watch\x18\x01 \x01(\v2\x11.tutti.wire.WatchH\x00R\x05watch\x12#\n" +
 	"\x03ask\x18\x02 \x01(\v2\x0f.tutti.wire.AskH\x00R\x03ask\x12/\n" +
@@ -2289,7 +2366,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x05doubt\x18\f \x01(\v2\x11.tutti.wire.DoubtH\x00R\x05doubt\x12&\n" +
 	"\x04rank\x18\r \x01(\v2\x10.tutti.wire.RankH\x00R\x04rank\x12&\n" +
 	"\x04word\x18\x0e \x01(\v2\x10.tutti.wire.WordH\x00R\x04word\x12?\n" +
-	"\rask_estimates\x18< \x01(\v2\x18.tutti.wire.AskEstimatesH\x00R\faskEstimatesB\x06\n" +
+	"\rask_estimates\x18< \x01(\v2\x18.tutti.wire.AskEstimatesH\x00R\faskEstimates\x120\n" +
+	"\x06signal\x18F \x01(\v2\x16.tutti.wire.SignalPartH\x00R\x06signalB\x06\n" +
 	"\x04body\"\x82\x03\n" +
 	"\bToParent\x125\n" +
 	"\tinventory\x18\x01 \x01(\v2\x15.tutti.wire.InventoryH\x00R\tinventory\x12)\n" +
@@ -2400,7 +2478,12 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x06Extend\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
-	"\x05lease\x18\x03 \x01(\x03R\x05lease\"d\n" +
+	"\x05lease\x18\x03 \x01(\x03R\x05lease\"g\n" +
+	"\n" +
+	"SignalPart\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\rR\aattempt\x12-\n" +
+	"\asignals\x18\x03 \x01(\v2\x13.tutti.wire.SignalsR\asignals\"d\n" +
 	"\aRelease\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12-\n" +
@@ -2439,7 +2522,7 @@ func file_tutti_wire_link_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_tutti_wire_link_proto_goTypes = []any{
 	(Phase)(0),            // 0: tutti.wire.Phase
 	(*ToChild)(nil),       // 1: tutti.wire.ToChild
@@ -2463,18 +2546,20 @@ var file_tutti_wire_link_proto_goTypes = []any{
 	(*Doubt)(nil),         // 19: tutti.wire.Doubt
 	(*Go)(nil),            // 20: tutti.wire.Go
 	(*Extend)(nil),        // 21: tutti.wire.Extend
-	(*Release)(nil),       // 22: tutti.wire.Release
-	(*Forget)(nil),        // 23: tutti.wire.Forget
-	(*Inventory)(nil),     // 24: tutti.wire.Inventory
-	(*Report)(nil),        // 25: tutti.wire.Report
-	(*Word_End)(nil),      // 26: tutti.wire.Word.End
-	(*Word_Probe)(nil),    // 27: tutti.wire.Word.Probe
-	(*tuttiv1.Piece)(nil), // 28: tutti.v1.Piece
-	(*Task)(nil),          // 29: tutti.wire.Task
-	(*Meeting)(nil),       // 30: tutti.wire.Meeting
-	(Outcome)(0),          // 31: tutti.wire.Outcome
-	(*RunStatus)(nil),     // 32: tutti.wire.RunStatus
-	(tuttiv1.State)(0),    // 33: tutti.v1.State
+	(*SignalPart)(nil),    // 22: tutti.wire.SignalPart
+	(*Release)(nil),       // 23: tutti.wire.Release
+	(*Forget)(nil),        // 24: tutti.wire.Forget
+	(*Inventory)(nil),     // 25: tutti.wire.Inventory
+	(*Report)(nil),        // 26: tutti.wire.Report
+	(*Word_End)(nil),      // 27: tutti.wire.Word.End
+	(*Word_Probe)(nil),    // 28: tutti.wire.Word.Probe
+	(*tuttiv1.Piece)(nil), // 29: tutti.v1.Piece
+	(*Task)(nil),          // 30: tutti.wire.Task
+	(*Meeting)(nil),       // 31: tutti.wire.Meeting
+	(*Signals)(nil),       // 32: tutti.wire.Signals
+	(Outcome)(0),          // 33: tutti.wire.Outcome
+	(*RunStatus)(nil),     // 34: tutti.wire.RunStatus
+	(tuttiv1.State)(0),    // 35: tutti.v1.State
 }
 var file_tutti_wire_link_proto_depIdxs = []int32{
 	5,  // 0: tutti.wire.ToChild.watch:type_name -> tutti.wire.Watch
@@ -2485,40 +2570,42 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	18, // 5: tutti.wire.ToChild.abort:type_name -> tutti.wire.Abort
 	20, // 6: tutti.wire.ToChild.go:type_name -> tutti.wire.Go
 	21, // 7: tutti.wire.ToChild.extend:type_name -> tutti.wire.Extend
-	22, // 8: tutti.wire.ToChild.release:type_name -> tutti.wire.Release
-	23, // 9: tutti.wire.ToChild.forget:type_name -> tutti.wire.Forget
+	23, // 8: tutti.wire.ToChild.release:type_name -> tutti.wire.Release
+	24, // 9: tutti.wire.ToChild.forget:type_name -> tutti.wire.Forget
 	6,  // 10: tutti.wire.ToChild.withdraw:type_name -> tutti.wire.Withdraw
 	19, // 11: tutti.wire.ToChild.doubt:type_name -> tutti.wire.Doubt
 	7,  // 12: tutti.wire.ToChild.rank:type_name -> tutti.wire.Rank
 	8,  // 13: tutti.wire.ToChild.word:type_name -> tutti.wire.Word
 	11, // 14: tutti.wire.ToChild.ask_estimates:type_name -> tutti.wire.AskEstimates
-	24, // 15: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
-	10, // 16: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
-	14, // 17: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
-	16, // 18: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
-	25, // 19: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
-	8,  // 20: tutti.wire.ToParent.word:type_name -> tutti.wire.Word
-	3,  // 21: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
-	12, // 22: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
-	28, // 23: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
-	4,  // 24: tutti.wire.Watch.part:type_name -> tutti.wire.Part
-	26, // 25: tutti.wire.Word.end:type_name -> tutti.wire.Word.End
-	27, // 26: tutti.wire.Word.probe:type_name -> tutti.wire.Word.Probe
-	4,  // 27: tutti.wire.Ask.part:type_name -> tutti.wire.Part
-	10, // 28: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
-	4,  // 29: tutti.wire.Hold.part:type_name -> tutti.wire.Part
-	29, // 30: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
-	30, // 31: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
-	31, // 32: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
-	25, // 33: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
-	0,  // 34: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
-	32, // 35: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
-	33, // 36: tutti.wire.Word.End.state:type_name -> tutti.v1.State
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	22, // 15: tutti.wire.ToChild.signal:type_name -> tutti.wire.SignalPart
+	25, // 16: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
+	10, // 17: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
+	14, // 18: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
+	16, // 19: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
+	26, // 20: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
+	8,  // 21: tutti.wire.ToParent.word:type_name -> tutti.wire.Word
+	3,  // 22: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
+	12, // 23: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
+	29, // 24: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
+	4,  // 25: tutti.wire.Watch.part:type_name -> tutti.wire.Part
+	27, // 26: tutti.wire.Word.end:type_name -> tutti.wire.Word.End
+	28, // 27: tutti.wire.Word.probe:type_name -> tutti.wire.Word.Probe
+	4,  // 28: tutti.wire.Ask.part:type_name -> tutti.wire.Part
+	10, // 29: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
+	4,  // 30: tutti.wire.Hold.part:type_name -> tutti.wire.Part
+	30, // 31: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
+	31, // 32: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
+	32, // 33: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
+	33, // 34: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
+	26, // 35: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
+	0,  // 36: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
+	34, // 37: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
+	35, // 38: tutti.wire.Word.End.state:type_name -> tutti.v1.State
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_link_proto_init() }
@@ -2543,6 +2630,7 @@ func file_tutti_wire_link_proto_init() {
 		(*ToChild_Rank)(nil),
 		(*ToChild_Word)(nil),
 		(*ToChild_AskEstimates)(nil),
+		(*ToChild_Signal)(nil),
 	}
 	file_tutti_wire_link_proto_msgTypes[1].OneofWrappers = []any{
 		(*ToParent_Inventory)(nil),
@@ -2560,7 +2648,7 @@ func file_tutti_wire_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_link_proto_rawDesc), len(file_tutti_wire_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -113,7 +113,9 @@ type Task struct {
 	// FalseStarts is the job's, as in the API.
 	FalseStarts uint32 `protobuf:"varint,13,opt,name=false_starts,json=falseStarts,proto3" json:"false_starts,omitempty"`
 	// Gid is the script's, which its tasks need too.
-	Gid           *uint32 `protobuf:"varint,50,opt,name=gid,proto3,oneof" json:"gid,omitempty"`
+	Gid *uint32 `protobuf:"varint,50,opt,name=gid,proto3,oneof" json:"gid,omitempty"`
+	// Warning is the script's, for the shares that stand by for it.
+	Warning       *tuttiv1.Warning `protobuf:"bytes,70,opt,name=warning,proto3" json:"warning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +248,68 @@ func (x *Task) GetGid() uint32 {
 	return 0
 }
 
+func (x *Task) GetWarning() *tuttiv1.Warning {
+	if x != nil {
+		return x.Warning
+	}
+	return nil
+}
+
+// Signals is the latest of the signals that users have sent to one attempt. Each
+// hop passes on the whole list, and a watchdog delivers those that are new to it.
+type Signals struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Count includes the earlier ones.
+	Count         uint32            `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	Latest        []*tuttiv1.Signal `protobuf:"bytes,2,rep,name=latest,proto3" json:"latest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Signals) Reset() {
+	*x = Signals{}
+	mi := &file_tutti_wire_run_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Signals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Signals) ProtoMessage() {}
+
+func (x *Signals) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_run_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Signals.ProtoReflect.Descriptor instead.
+func (*Signals) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_run_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Signals) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Signals) GetLatest() []*tuttiv1.Signal {
+	if x != nil {
+		return x.Latest
+	}
+	return nil
+}
+
 // Meeting tells a workflow's pieces how to find each other.
 type Meeting struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -264,7 +328,7 @@ type Meeting struct {
 
 func (x *Meeting) Reset() {
 	*x = Meeting{}
-	mi := &file_tutti_wire_run_proto_msgTypes[1]
+	mi := &file_tutti_wire_run_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +340,7 @@ func (x *Meeting) String() string {
 func (*Meeting) ProtoMessage() {}
 
 func (x *Meeting) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_run_proto_msgTypes[1]
+	mi := &file_tutti_wire_run_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +353,7 @@ func (x *Meeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meeting.ProtoReflect.Descriptor instead.
 func (*Meeting) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_run_proto_rawDescGZIP(), []int{1}
+	return file_tutti_wire_run_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Meeting) GetLeads() []string {
@@ -333,7 +397,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_tutti_wire_run_proto_msgTypes[2]
+	mi := &file_tutti_wire_run_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +409,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_run_proto_msgTypes[2]
+	mi := &file_tutti_wire_run_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -358,7 +422,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_run_proto_rawDescGZIP(), []int{2}
+	return file_tutti_wire_run_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *NodeList) GetNames() string {
@@ -412,14 +476,17 @@ type RunStatus struct {
 	// Cpus has the count of each node of a hetjob's piece.
 	Cpus []int32 `protobuf:"varint,50,rep,packed,name=cpus,proto3" json:"cpus,omitempty"`
 	// Told is as in the state of the share with the script.
-	Told          uint64 `protobuf:"fixed64,51,opt,name=told,proto3" json:"told,omitempty"`
+	Told uint64 `protobuf:"fixed64,51,opt,name=told,proto3" json:"told,omitempty"`
+	// CostsTry says that the run lost a node, or that its launch went wrong on a sound one.
+	// A job is held after a few of those, since it may be their cause.
+	CostsTry      bool `protobuf:"varint,70,opt,name=costs_try,json=costsTry,proto3" json:"costs_try,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RunStatus) Reset() {
 	*x = RunStatus{}
-	mi := &file_tutti_wire_run_proto_msgTypes[3]
+	mi := &file_tutti_wire_run_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +498,7 @@ func (x *RunStatus) String() string {
 func (*RunStatus) ProtoMessage() {}
 
 func (x *RunStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_run_proto_msgTypes[3]
+	mi := &file_tutti_wire_run_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +511,7 @@ func (x *RunStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunStatus.ProtoReflect.Descriptor instead.
 func (*RunStatus) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_run_proto_rawDescGZIP(), []int{3}
+	return file_tutti_wire_run_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RunStatus) GetPiece() int32 {
@@ -580,12 +647,19 @@ func (x *RunStatus) GetTold() uint64 {
 	return 0
 }
 
+func (x *RunStatus) GetCostsTry() bool {
+	if x != nil {
+		return x.CostsTry
+	}
+	return false
+}
+
 var File_tutti_wire_run_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14tutti/wire/run.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\"\x90\x03\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xbd\x03\n" +
 	"\x04Task\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x14\n" +
@@ -602,8 +676,12 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x05array\x18\v \x01(\v2\x0f.tutti.v1.ArrayR\x05array\x12\x14\n" +
 	"\x05sizes\x18\f \x03(\x05R\x05sizes\x12!\n" +
 	"\ffalse_starts\x18\r \x01(\rR\vfalseStarts\x12\x15\n" +
-	"\x03gid\x182 \x01(\rH\x00R\x03gid\x88\x01\x01B\x06\n" +
-	"\x04_gid\"\x83\x01\n" +
+	"\x03gid\x182 \x01(\rH\x00R\x03gid\x88\x01\x01\x12+\n" +
+	"\awarning\x18F \x01(\v2\x11.tutti.v1.WarningR\awarningB\x06\n" +
+	"\x04_gid\"I\n" +
+	"\aSignals\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\rR\x05count\x12(\n" +
+	"\x06latest\x18\x02 \x03(\v2\x10.tutti.v1.SignalR\x06latest\"\x83\x01\n" +
 	"\aMeeting\x12\x14\n" +
 	"\x05leads\x18\x01 \x03(\tR\x05leads\x12\x1e\n" +
 	"\n" +
@@ -613,7 +691,7 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x06groups\x18\x04 \x03(\v2\x14.tutti.wire.NodeListR\x06groups\"4\n" +
 	"\bNodeList\x12\x14\n" +
 	"\x05names\x18\x01 \x01(\tR\x05names\x12\x12\n" +
-	"\x04cpus\x18\x02 \x03(\x05R\x04cpus\"\x98\x04\n" +
+	"\x04cpus\x18\x02 \x03(\x05R\x04cpus\"\xb5\x04\n" +
 	"\tRunStatus\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
@@ -634,7 +712,8 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\apartial\x18  \x01(\bR\apartial\x12)\n" +
 	"\x10script_unstarted\x18! \x01(\bR\x0fscriptUnstarted\x12\x12\n" +
 	"\x04cpus\x182 \x03(\x05R\x04cpus\x12\x12\n" +
-	"\x04told\x183 \x01(\x06R\x04toldB\x0f\n" +
+	"\x04told\x183 \x01(\x06R\x04told\x12\x1b\n" +
+	"\tcosts_try\x18F \x01(\bR\bcostsTryB\x0f\n" +
 	"\r_node_seconds*\xc6\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
@@ -659,26 +738,31 @@ func file_tutti_wire_run_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_run_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_run_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_tutti_wire_run_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_tutti_wire_run_proto_goTypes = []any{
-	(Outcome)(0),           // 0: tutti.wire.Outcome
-	(*Task)(nil),           // 1: tutti.wire.Task
-	(*Meeting)(nil),        // 2: tutti.wire.Meeting
-	(*NodeList)(nil),       // 3: tutti.wire.NodeList
-	(*RunStatus)(nil),      // 4: tutti.wire.RunStatus
-	(*tuttiv1.Script)(nil), // 5: tutti.v1.Script
-	(*tuttiv1.Array)(nil),  // 6: tutti.v1.Array
+	(Outcome)(0),            // 0: tutti.wire.Outcome
+	(*Task)(nil),            // 1: tutti.wire.Task
+	(*Signals)(nil),         // 2: tutti.wire.Signals
+	(*Meeting)(nil),         // 3: tutti.wire.Meeting
+	(*NodeList)(nil),        // 4: tutti.wire.NodeList
+	(*RunStatus)(nil),       // 5: tutti.wire.RunStatus
+	(*tuttiv1.Script)(nil),  // 6: tutti.v1.Script
+	(*tuttiv1.Array)(nil),   // 7: tutti.v1.Array
+	(*tuttiv1.Warning)(nil), // 8: tutti.v1.Warning
+	(*tuttiv1.Signal)(nil),  // 9: tutti.v1.Signal
 }
 var file_tutti_wire_run_proto_depIdxs = []int32{
-	5, // 0: tutti.wire.Task.script:type_name -> tutti.v1.Script
-	6, // 1: tutti.wire.Task.array:type_name -> tutti.v1.Array
-	3, // 2: tutti.wire.Meeting.groups:type_name -> tutti.wire.NodeList
-	0, // 3: tutti.wire.RunStatus.outcome:type_name -> tutti.wire.Outcome
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 0: tutti.wire.Task.script:type_name -> tutti.v1.Script
+	7, // 1: tutti.wire.Task.array:type_name -> tutti.v1.Array
+	8, // 2: tutti.wire.Task.warning:type_name -> tutti.v1.Warning
+	9, // 3: tutti.wire.Signals.latest:type_name -> tutti.v1.Signal
+	4, // 4: tutti.wire.Meeting.groups:type_name -> tutti.wire.NodeList
+	0, // 5: tutti.wire.RunStatus.outcome:type_name -> tutti.wire.Outcome
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_run_proto_init() }
@@ -687,14 +771,14 @@ func file_tutti_wire_run_proto_init() {
 		return
 	}
 	file_tutti_wire_run_proto_msgTypes[0].OneofWrappers = []any{}
-	file_tutti_wire_run_proto_msgTypes[3].OneofWrappers = []any{}
+	file_tutti_wire_run_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_run_proto_rawDesc), len(file_tutti_wire_run_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
