@@ -14,6 +14,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/frontend/jobfile"
 	"tutti/internal/frontend/sbatch"
+	"tutti/internal/scripts/jobenv"
 	"tutti/internal/text/term"
 )
 
@@ -38,7 +39,7 @@ func (f *specFlags) fromScript(v *userVerb, s sbatch.Site, args []string) (*tutt
 	}
 	request := sbatch.Request{Args: slices.Concat(f.asSbatch(), []string{"-"}, args[1:]), Stdin: strings.NewReader(text), Name: cmp.Or(name, "stdin"), Site: s}
 	if sbatch.HasDirectives(text) {
-		request.Env = f.inherited(v, f.job.User)
+		request.Env, request.Process = f.inherited(v, f.job.User), jobenv.Self()
 		job, err := f.readSbatch(v, request)
 		if err != nil {
 			return nil, err
@@ -47,6 +48,7 @@ func (f *specFlags) fromScript(v *userVerb, s sbatch.Site, args []string) (*tutt
 		for _, piece := range job.Spec.Pieces {
 			piece.GpuType = cmp.Or(f.piece.GpuType, piece.GpuType)
 		}
+		nameFile(job.Spec, text, name)
 		return job.Spec, nil
 	}
 	// A script without directives gets only Slurm's defaults, for what the flags leave out.
@@ -64,8 +66,19 @@ func (f *specFlags) fromScript(v *userVerb, s sbatch.Site, args []string) (*tutt
 	}
 	if err == nil {
 		spec.Limit = limit
+		nameFile(spec, text, name)
 	}
 	return spec, err
+}
+
+// nameFile notes where a script's text came from, unless that is standard input.
+func nameFile(spec *tuttiv1.JobSpec, text, name string) {
+	dir, err := os.Getwd()
+	for _, piece := range spec.Pieces {
+		if script := piece.Script; err == nil && name != "" && (script.Text == text || script.Hetjob) {
+			script.File = sbatch.FileOf(dir, name)
+		}
+	}
 }
 
 func (f *specFlags) readSbatch(v *userVerb, request sbatch.Request) (job *sbatch.Job, err error) {

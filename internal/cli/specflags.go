@@ -18,6 +18,7 @@ import (
 	"tutti/internal/frontend/jobfile"
 	"tutti/internal/frontend/sbatch"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scripts/jobenv"
 	"tutti/internal/text/units"
 )
 
@@ -63,7 +64,7 @@ func addSpecFlags(set *pflag.FlagSet) *specFlags {
 	set.StringVarP(&f.output, "output", "o", "", "the `file` for the script's output")
 	set.StringVarP(&f.folder, "chdir", "D", "", "the `folder` to run in (default: the current one)")
 	set.StringArrayVar(&f.env, "env", nil, "set `NAME=value` for the script; may be repeated")
-	set.BoolVar(&f.cleanEnv, "clean-env", false, "do not pass your own environment to the script")
+	set.BoolVar(&f.cleanEnv, "clean-env", false, "do not pass your own variables and resource limits to the script")
 	set.Var(typedFlag[float64]{&f.job.Begin, jobfile.ParseBegin, nil}, "begin", "start no earlier than this `time`: +2h, 18:30 or \"2027-03-01 18:30\"")
 	set.BoolVar(&f.job.FixedStart, "fixed-start", false, "never move a workflow's promised start earlier")
 	set.VarP(typedFlag[*tuttiv1.Array]{&f.job.Array, jobspec.ParseArray, nil}, "array", "a", "make a task for each of these `indices`, as 1-99:2; add %4 to run 4 at a time")
@@ -198,19 +199,23 @@ func (f *specFlags) placeScripts(v *userVerb, spec *tuttiv1.JobSpec) error {
 			return err
 		}
 	}
-	folder, err := filepath.Abs(f.folder)
+	here, err := os.Getwd()
 	if err != nil {
 		return err
 	}
-	inherited := f.inherited(v, spec.User)
+	folder, inherited := jobenv.Within(here, f.folder), f.inherited(v, spec.User)
 	for _, piece := range spec.Pieces {
 		if script := piece.Script; script != nil {
 			// Only a script whose directives were read has patterns yet, and its --export has been applied.
 			if !script.Patterns && !script.Hetjob {
 				script.Env = slices.Concat(inherited, script.Env)
+				jobenv.Self().Give(script, jobenv.UsualLimits)
 				if sbatch.HasDirectives(script.Text) {
 					v.warn("the #SBATCH lines of a command, or of one piece's own script, are not read")
 				}
+			}
+			if !f.inherits(v, spec.User) {
+				script.Limits = nil
 			}
 			if script.Dir == "" || f.folder != "" {
 				script.Dir = folder
@@ -226,9 +231,14 @@ func (f *specFlags) placeScripts(v *userVerb, spec *tuttiv1.JobSpec) error {
 
 // inherited returns the variables that a job of some owner gets from this command.
 func (f *specFlags) inherited(v *userVerb, owner string) []string {
-	// An admin's environment, with its secrets, must not reach another user.
-	if f.cleanEnv || v.Client != nil && cmp.Or(owner, v.User()) != v.User() {
+	if !f.inherits(v, owner) {
 		return nil
 	}
 	return sbatch.Inheritable(os.Environ())
+}
+
+// inherits reports whether a job of some owner gets this command's variables and limits.
+// An admin's environment, with its secrets, must not reach another user.
+func (f *specFlags) inherits(v *userVerb, owner string) bool {
+	return !f.cleanEnv && (v.Client == nil || cmp.Or(owner, v.User()) == v.User())
 }

@@ -14,6 +14,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/lab/apitest"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scripts/jobenv"
 )
 
 // scriptedJobs has one job in each state that the verbs treat differently.
@@ -171,6 +172,7 @@ func TestFlagsOverrideAWorkflowFile(t *testing.T) {
 	want := &tuttiv1.JobSpec{Key: "k", Name: "climate", Account: "physics", Limit: 7200, Pieces: []*tuttiv1.Piece{
 		{Cluster: "basalt", Nodes: 2, Script: &tuttiv1.Script{Text: "air", Dir: dir, Env: []string{"A=1", "B=2"}}},
 	}}
+	jobenv.Self().Give(want.Pieces[0].Script, nil)
 	if got := <-specs; !proto.Equal(got, want) {
 		t.Errorf("got  %v\nwant %v", got, want)
 	}

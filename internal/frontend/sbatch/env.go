@@ -9,13 +9,15 @@ import (
 	"unicode/utf8"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/scripts/jobenv"
 )
 
 // jobPrefixes start the names of the variables that Slurm sets for a job or a step.
 // Inherited ones would describe the job that submitted this one.
 var jobPrefixes = []string{
 	"ARRAY_", "CLUSTER_NAME", "CPU", "DISTRIBUTION", "EXPORT_ENV", "GPU", "GTIDS", "HET_", "JOB", "LAUNCH_", "LOCALID", "MEM_", "NNODES", "NODE",
-	"NPROCS", "NTASKS", "OVERCOMMIT", "PRIO_", "PROCID", "RESTART_", "SRUN_", "STEP", "SUBMIT_", "TASK", "THREADS_", "TOPOLOGY_", "TRES_",
+	"NPROCS", "NTASKS", "OVERCOMMIT", "PACK_", "PRIO_", "PROCID", "PROFILE", "RESTART_", "SRUN_", "STEP", "SUBMIT_", "TASK", "THREADS_",
+	"TOPOLOGY_", "TRES_",
 }
 
 func describesJob(name string) bool {
@@ -42,7 +44,7 @@ func (r *reader) exported(export setting) []string {
 	items := splitExport(cmp.Or(export.value, "ALL"))
 	isAll := func(item string) bool { return strings.EqualFold(item, "ALL") }
 	if !slices.ContainsFunc(items, isAll) {
-		env = starting("SLURM_")
+		env = append(starting("SLURM_"), "SLURM_EXPORT_ENV="+export.value)
 	}
 	for _, item := range items {
 		switch {
@@ -54,6 +56,12 @@ func (r *reader) exported(export setting) []string {
 			env = append(env, item)
 		default:
 			env = append(env, starting(item+"=")...)
+		}
+	}
+	// Slurm's commands find the site by these, as Slurm's own do by SLURM_CONF. The job may run in another folder.
+	for _, name := range []string{"TUTTI_DIR", "TUTTI_CREDENTIAL"} {
+		if path := jobenv.Value(slices.Concat(Inheritable(r.Env), env), name); path != "" {
+			env = append(env, name+"="+jobenv.Within(r.Dir, path))
 		}
 	}
 	host, _ := os.Hostname() // without one, the variable is empty
@@ -86,7 +94,7 @@ func (a *ask) variables(p part, piece *tuttiv1.Piece) []string {
 	if partitions := list(p["partition"].value); len(partitions) == 1 {
 		env[1] = "SLURM_JOB_PARTITION=" + partitions[0]
 	}
-	tasks := cmp.Or(a.tasks, times(a.tasksPerNode, int64(piece.Nodes)))
+	tasks := a.tasksOn(piece)
 	for _, v := range []struct {
 		name  string
 		value int64
@@ -94,29 +102,67 @@ func (a *ask) variables(p part, piece *tuttiv1.Piece) []string {
 		{"JOB_NUM_NODES", int64(piece.Nodes)}, {"NTASKS", tasks}, {"NPROCS", tasks}, {"NTASKS_PER_NODE", a.tasksPerNode},
 		{"CPUS_PER_TASK", a.cpusPerTask}, {"CPUS_PER_GPU", a.cpusPerGPU},
 		{"MEM_PER_NODE", a.memPerNode / megabyte}, {"MEM_PER_CPU", a.memPerCPU / megabyte}, {"MEM_PER_GPU", a.memPerGPU / megabyte},
-		{"GPUS_ON_NODE", int64(piece.Gpus)},
+		{"GPUS_ON_NODE", int64(piece.Gpus)}, {"GPUS_PER_TASK", a.gpusPerTask},
 	} {
 		if v.value > 0 {
 			env = append(env, fmt.Sprint("SLURM_", v.name, "=", v.value))
 		}
 	}
-	for _, name := range []string{"gpus", "gpus-per-node", "gpus-per-socket", "gpus-per-task", "ntasks-per-gpu"} {
-		if p.has(name) && p[name].value != "0" {
-			env = append(env, "SLURM_"+strings.ToUpper(strings.ReplaceAll(name, "-", "_"))+"="+p[name].value)
+	for _, name := range repeated {
+		if value := p[name].value; value != "" && value != "0" {
+			env = append(env, "SLURM_"+strings.ToUpper(strings.ReplaceAll(name, "-", "_"))+"="+value)
 		}
+	}
+	for _, name := range []string{"dependency", "qos"} {
+		if value := p[name].value; value != "" {
+			env = append(env, "SLURM_JOB_"+strings.ToUpper(name)+"="+value)
+		}
+	}
+	if a.overcommit {
+		env = append(env, "SLURM_OVERCOMMIT=1")
+	}
+	return append(env, a.perTask()...)
+}
+
+// repeated are the options whose values a script gets in a variable of the same name.
+var repeated = []string{
+	"gpus", "gpus-per-node", "gpus-per-socket", "gpus-per-task", "ntasks-per-gpu", "gpu-bind", "gpu-freq",
+	"ntasks-per-core", "ntasks-per-socket", "threads-per-core", "distribution", "profile",
+}
+
+// tasksOn returns the number of tasks that the options give a piece, or zero.
+func (a *ask) tasksOn(piece *tuttiv1.Piece) int64 {
+	return cmp.Or(a.tasks, times(a.tasksPerNode, int64(piece.Nodes)))
+}
+
+// perTask says what each task asked for, in whichever options.
+func (a *ask) perTask() (env []string) {
+	var each []string
+	if a.cpusPerTask > 0 {
+		each = append(each, fmt.Sprint("cpu=", a.cpusPerTask))
+	}
+	if a.gpusPerTask > 0 {
+		each = append(each, fmt.Sprint("gres/gpu=", a.gpusPerTask))
+	}
+	if each != nil {
+		env = append(env, "SLURM_TRES_PER_TASK="+strings.Join(each, ","))
 	}
 	return env
 }
 
 // hetVariables repeats every part's variables under names that end in its number.
-func hetVariables(parts [][]string) []string {
+func hetVariables(parts []part, variables [][]string) []string {
 	if len(parts) == 1 {
 		return nil
 	}
 	env := []string{fmt.Sprint("SLURM_HET_SIZE=", len(parts))}
-	for i, variables := range parts {
-		for _, entry := range variables {
-			env = append(env, strings.Replace(entry, "=", fmt.Sprint("_HET_GROUP_", i, "="), 1))
+	for i, p := range parts {
+		for _, entry := range variables[i] {
+			env = append(env, jobenv.InGroup(entry, i))
+		}
+		// The first part has the job's name, which the scheduler knows.
+		if name := p["job-name"].value; i > 0 && name != "" {
+			env = append(env, jobenv.InGroup("SLURM_JOB_NAME="+name, i))
 		}
 	}
 	return env

@@ -14,6 +14,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/frontend/jobfile"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scripts/jobenv"
 )
 
 // A Request is one call of sbatch.
@@ -25,6 +26,8 @@ type Request struct {
 	// Name is set if the call is not sbatch's but Tutti's, and names what Stdin reads.
 	Name string
 	Env  []string
+	// Process is the caller. Without one, the script gets the usual umask and the node's limits.
+	Process *jobenv.Process
 	// Dir is the current folder, as an absolute path.
 	Dir  string
 	Now  time.Time
@@ -97,7 +100,8 @@ func (r *reader) load(given []part, rest []word) (name string, script *tuttiv1.S
 		script.Text, r.err = jobfile.ReadScript("the script", r.Stdin)
 	default:
 		name = rest[0].text
-		script.Text, r.err = jobfile.LoadScript(r.absolute(name))
+		script.Text, r.err = jobfile.LoadScript(jobenv.Within(r.Dir, name))
+		script.File = FileOf(r.Dir, name)
 	}
 	if strings.TrimSpace(script.Text) == "" {
 		r.fail("", "the script is empty")
@@ -107,11 +111,13 @@ func (r *reader) load(given []part, rest []word) (name string, script *tuttiv1.S
 	return name, script
 }
 
-func (r *reader) absolute(path string) string {
-	if filepath.IsAbs(path) {
-		return path
+// FileOf returns the path to show for a script's file, or "" if a job cannot carry it.
+func FileOf(dir, name string) string {
+	path := jobenv.Within(dir, name)
+	if jobspec.CheckPath(path) != nil {
+		return ""
 	}
-	return filepath.Join(r.Dir, path)
+	return path
 }
 
 // parts lays the environment over the script's directives, and the command line
@@ -152,7 +158,7 @@ func (r *reader) parts(name, script string, given []part) []part {
 // heirlooms returns what the next part of a hetjob inherits about its nodes.
 func (p part) heirlooms() part {
 	next := part{}
-	for _, name := range []string{"clusters", "mem"} {
+	for _, name := range []string{"clusters", "mem", "distribution"} {
 		if s, ok := p[name]; ok {
 			s.source = fromEarlierPart
 			next[name] = s

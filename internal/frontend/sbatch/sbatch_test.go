@@ -254,8 +254,8 @@ func TestWrap(t *testing.T) {
 
 func TestEnvironment(t *testing.T) {
 	for export, want := range map[string]string{
-		"ALL": "A=old B=b SLURM_CONF=c", "NONE": "SLURM_CONF=c", "ALL,A=new": "A=old B=b SLURM_CONF=c A=new",
-		"A=new,ALL": "A=new A=old B=b SLURM_CONF=c", `B,C="x,y",D`: `SLURM_CONF=c B=b C="x,y"`,
+		"ALL": "A=old B=b SLURM_CONF=c", "NONE": "SLURM_CONF=c SLURM_EXPORT_ENV=NONE", "ALL,A=new": "A=old B=b SLURM_CONF=c A=new",
+		"A=new,ALL": "A=new A=old B=b SLURM_CONF=c", `B,C="x,y",D`: `SLURM_CONF=c SLURM_EXPORT_ENV=B,C="x,y",D B=b C="x,y"`,
 	} {
 		r := request("-M tern -t 5", "--export", export)
 		r.Env = []string{"A=old", "B=b", "SLURM_CONF=c", "SLURM_NTASKS=9", "SLURM_ARRAY_TASK_ID=3", "SLURM_MEM_PER_CPU_HET_GROUP_1=1", "BAD=\xff", "=x"}

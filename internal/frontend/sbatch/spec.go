@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/scripts/jobenv"
 	"tutti/internal/text/units"
 )
 
@@ -21,7 +22,7 @@ const defaultLimit = units.Day
 const standIn = "# The script runs in the first part."
 
 // scriptOptions count only in a hetjob's first part, where Slurm runs the script.
-var scriptOptions = []string{"job-name", "output", "error", "input", "open-mode", "chdir", "export", "comment"}
+var scriptOptions = []string{"job-name", "output", "error", "input", "open-mode", "chdir", "export", "comment", "propagate", "get-user-env"}
 
 // whole returns the settings that apply to all of a job: the first part's, and
 // those that only a later part has.
@@ -32,7 +33,7 @@ func (r *reader) whole(parts []part) part {
 			first, repeated := whole[s.name]
 			switch {
 			case i > 0 && slices.Contains(scriptOptions, s.name):
-				if s.value != first.value {
+				if s.name != "job-name" && (!repeated || s.value != first.value) {
 					r.warn(s.at, "%s is ignored, because a hetjob takes it from its first part", s)
 				}
 			case !repeated:
@@ -102,6 +103,7 @@ func (r *reader) limit(parts []part, cluster string) time.Duration {
 // addPieces gives a job at least one piece, even after an error.
 func (r *reader) addPieces(spec *tuttiv1.JobSpec, whole part, parts []part, script *tuttiv1.Script) {
 	r.direct(script, whole, spec.Array != nil)
+	r.inherit(script, whole)
 	exported := r.exported(whole["export"])
 	if spec.Pieces = r.Pieces; len(r.Pieces) > 0 {
 		script.Env = exported
@@ -120,12 +122,16 @@ func (r *reader) addPieces(spec *tuttiv1.JobSpec, whole part, parts []part, scri
 		if r.err == nil {
 			piece = r.place(p, a)
 		}
+		piece.Tasks, piece.CpusPerTask = int32(min(a.tasksOn(piece), maxCount)), int32(a.cpusPerTask)
 		spec.Pieces, variables[i] = append(spec.Pieces, piece), a.variables(p, piece)
 	}
-	groups := hetVariables(variables)
+	groups := hetVariables(parts, variables)
 	for i, piece := range spec.Pieces {
 		if piece.Script = script; i > 0 {
-			piece.Script = &tuttiv1.Script{Text: standIn, Dir: script.Dir}
+			piece.Script = &tuttiv1.Script{
+				Text: standIn, Gid: script.Gid, Dir: script.Dir, File: script.File,
+				Output: script.Output, Error: script.Error, Input: script.Input, Patterns: true,
+			}
 		}
 		piece.Script.Env, piece.Script.Hetjob = slices.Concat(exported, variables[i], groups), len(parts) > 1
 	}
@@ -143,7 +149,7 @@ func (r *reader) direct(script *tuttiv1.Script, whole part, array bool) {
 	if array {
 		output = "slurm-%A_%a.out"
 	}
-	script.Dir, script.Patterns = r.absolute(whole["chdir"].value), true
+	script.Dir, script.Patterns = jobenv.Within(r.Dir, whole["chdir"].value), true
 	script.Output, script.Error, script.Input = cmp.Or(file("output"), output), file("error"), file("input")
 	script.Append = value(r, whole, "open-mode", func(mode string) (bool, error) {
 		switch strings.ToLower(mode) {

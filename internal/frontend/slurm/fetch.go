@@ -21,8 +21,7 @@ type reach struct {
 	since    float64
 }
 
-// fetch returns jobs among which are all the selected ones, each scheduler's in order of id.
-func (s *selection) fetch(ctx context.Context, c *command, how reach) ([]*tuttiv1.Summary, error) {
+func (s *selection) fetchOnce(ctx context.Context, c *command, how reach) ([]*tuttiv1.Summary, error) {
 	defer term.Gather()()
 	filter := client.Filter{User: only(s.users), SkipEstimates: how.needs&needsEstimate == 0, Pieces: how.needs&needsPiece != 0}
 	if !s.everywhere() {

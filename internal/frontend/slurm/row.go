@@ -38,9 +38,42 @@ var (
 	failed    = state{"FAILED", "F"}
 	timedOut  = state{"TIMEOUT", "TO"}
 	cancelled = state{"CANCELLED", "CA"}
+	// completing is for a piece that has ended before its workflow. That may yet fail or
+	// run again, so a final state would mislead.
+	completing = state{"COMPLETING", "CG"}
 )
 
 func (r *row) state() state {
+	if !r.finished() && r.use().GetEnded() != 0 {
+		return completing
+	}
+	return r.jobState()
+}
+
+// use is that of the row's piece, if it has one of its own.
+func (r *row) use() *tuttiv1.PieceUse {
+	if r.piece < len(r.Uses) {
+		return r.Uses[r.piece]
+	}
+	return nil
+}
+
+// ended is when the row's piece ended, or 0. That of a cancelled job is the job's end.
+func (r *row) ended() float64 {
+	own := r.use().GetEnded()
+	if own == 0 || r.started() == 0 {
+		return r.Ended
+	}
+	return max(r.Start, min(own, cmp.Or(r.Ended, own)))
+}
+
+// outlived reports whether the row's piece has ended, and another has not.
+func (r *row) outlived() bool {
+	return r.state() == completing && slices.ContainsFunc(r.Uses, func(use *tuttiv1.PieceUse) bool { return use.Ended == 0 })
+}
+
+// jobState is that of the whole job.
+func (r *row) jobState() state {
 	switch r.State {
 	case tuttiv1.State_STATE_RUNNING, tuttiv1.State_STATE_UNKNOWN:
 		// Slurm has no word for unknown, and tools take most others for the job's end.
@@ -173,17 +206,13 @@ func (r *row) elapsed() float64 {
 	if r.started() == 0 {
 		return 0
 	}
-	return max(math.Floor(cmp.Or(r.Ended, r.now))-math.Floor(r.Start), 0)
+	return max(math.Floor(cmp.Or(r.ended(), r.now))-math.Floor(r.Start), 0)
 }
 
 // charged is the time for which each node is paid for. It differs from elapsed if the job
 // was requeued, or if its nodes did not all start and end with it.
 func (r *row) charged() float64 {
-	nodes := 0
-	for _, size := range jobspec.Sizes(r.Where) {
-		nodes += size.Nodes
-	}
-	if each := r.NodeSeconds / float64(max(1, nodes)); r.finished() && math.Abs(each-r.elapsed()) > 1 {
+	if each := jobspec.UsedBy(r.Summary, r.piece) / float64(max(1, r.size)); r.finished() && math.Abs(each-r.elapsed()) > 1 {
 		return math.Round(each)
 	}
 	return r.elapsed()
@@ -191,8 +220,8 @@ func (r *row) charged() float64 {
 
 // end is when the job ended, or must end if it starts as expected.
 func (r *row) end() float64 {
-	if r.finished() || r.Start == 0 {
-		return r.Ended
+	if ended := r.ended(); ended != 0 || r.Start == 0 {
+		return ended
 	}
 	return r.Start + r.Limit
 }

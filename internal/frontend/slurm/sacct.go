@@ -150,7 +150,8 @@ func (p period) saw(r *row, states []state) bool {
 		return during(r.Submitted, r.Ended)
 	}
 	return slices.Contains(states, pending) && during(r.Submitted, cmp.Or(r.started(), r.Ended)) ||
-		slices.Contains(states, running) && during(r.started(), r.Ended) ||
+		slices.Contains(states, running) && during(r.started(), r.ended()) ||
+		slices.Contains(states, completing) && r.state() == completing && during(r.ended(), 0) ||
 		slices.Contains(states, r.state()) && during(r.Ended, r.Ended)
 }
 
@@ -194,7 +195,7 @@ func accountingFields(unit string) fields[row] {
 		word("StdErr", "", needsPaths|free, (*row).errorFile).wide(20),
 		measure("Submit", "", 0, func(r *row) float64 { return r.Submitted }, moment).wide(19),
 		measure("Start", "", 0, (*row).started, moment).wide(19),
-		measure("End", "", 0, func(r *row) float64 { return r.Ended }, moment).wide(19),
+		measure("End", "", 0, (*row).ended, moment).wide(19),
 		measure("Elapsed", "", whole, (*row).elapsed, fully),
 		measure("ElapsedRaw", "", whole, (*row).elapsed, integer),
 		measure("CPUTime", "", whole|needsCPUs, cpuTime, fully),

@@ -16,6 +16,7 @@ import (
 	"tutti/client"
 	"tutti/internal/frontend/sbatch"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scripts/jobenv"
 	"tutti/internal/text/term"
 )
 
@@ -26,7 +27,7 @@ func (c *command) sbatch(ctx context.Context) error {
 	}
 	asking, clock, stop := timed(ctx)
 	defer stop()
-	request := sbatch.Request{Args: c.args, Stdin: untimed{c.stdin, clock}, Env: os.Environ(), Dir: dir, Now: c.now}
+	request := sbatch.Request{Args: c.args, Stdin: untimed{c.stdin, clock}, Env: os.Environ(), Process: jobenv.Self(), Dir: dir, Now: c.now}
 	closed := c.open()
 	if closed == nil {
 		request.Site = sbatch.Live(asking, c.Client)

@@ -82,7 +82,7 @@ func (c *command) targets(ctx context.Context, s *selection) ([][]uint64, error)
 		return nil, err
 	}
 	rows := s.rows(c, jobs, func(r *row) bool {
-		return !r.finished() && (len(s.states) == 0 || slices.Contains(s.states, r.state()))
+		return !r.finished() && (len(s.states) == 0 || slices.Contains(s.states, r.jobState()))
 	})
 	pieces := map[uint64]int{}
 	for _, r := range rows {

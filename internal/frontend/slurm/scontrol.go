@@ -50,7 +50,11 @@ func (c *command) scontrol(ctx context.Context) error {
 	case "show config":
 		return c.connected(ctx, func(ctx context.Context) error { return c.showConfig(ctx, &s.scope) })
 	case "show hostnames", "show hostlist":
-		return c.showHosts(cmp.Or(strings.Join(operands, ","), os.Getenv("SLURM_JOB_NODELIST")), verb == "show hostlist")
+		// A list that is given but empty is likely an unset variable, and must not stand for the job's own.
+		if len(args) == 2 && len(operands) == 0 {
+			operands = []string{os.Getenv("SLURM_JOB_NODELIST")}
+		}
+		return c.showHosts(strings.Join(operands, ","), verb == "show hostlist")
 	}
 	return errors.New("this scontrol is Tutti's, and knows only: " + scontrolUses)
 }

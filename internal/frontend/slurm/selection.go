@@ -111,7 +111,7 @@ func (ref reference) covers(r *row) bool {
 // parseStates also takes the states that no job is ever in here, since tools list them.
 func parseStates(words list) (states []state, err error) {
 	known := []state{
-		pending, running, completed, failed, timedOut, cancelled, {"SUSPENDED", "S"}, {"COMPLETING", "CG"}, {"CONFIGURING", "CF"},
+		pending, running, completed, failed, timedOut, cancelled, {"SUSPENDED", "S"}, completing, {"CONFIGURING", "CF"},
 		{"NODE_FAIL", "NF"}, {"PREEMPTED", "PR"}, {"BOOT_FAIL", "BF"}, {"DEADLINE", "DL"}, {"OUT_OF_MEMORY", "OOM"}, {"STOPPED", "ST"},
 		{"REQUEUED", "RQ"}, {"REQUEUE_HOLD", "RH"}, {"REQUEUE_FED", "RF"}, {"RESV_DEL_HOLD", "RD"}, {"RESIZING", "RS"},
 		{"REVOKED", "RV"}, {"SIGNALING", "SI"}, {"SPECIAL_EXIT", "SE"}, {"STAGE_OUT", "SO"},

@@ -40,13 +40,14 @@ func (c *command) squeue(ctx context.Context) error {
 	}
 	s.jobs = append(s.jobs, splitList(strings.Join(c.flags.Args(), ","))...)
 
-	format, sort, states := "%.18i %.9P %.8j %.8u %.2t %.10M %.6D %R", "P,t,-p", list{"PD", "R"}
+	format, sort, states := "%.18i %.9P %.8j %.8u %.2t %.10M %.6D %R", "P,t,-p", list{"PD", "R", "CG"}
 	if *start {
 		format, sort, states = "%.18i %.9P %.8j %.8u %.2t %.19S %.6D %20Y %R", "S", list{"PD"}
 	} else if style.long {
 		format = "%.18i %.9P %.8j %.8u %.8T %.10M %.9l %.6D %R"
 	}
-	if len(s.stateWords) == 0 {
+	usual := len(s.stateWords) == 0
+	if usual {
 		s.stateWords = states
 	}
 	all := queueFields(*exact)
@@ -60,6 +61,10 @@ func (c *command) squeue(ctx context.Context) error {
 	}
 	return c.connected(ctx, func(ctx context.Context) error {
 		rows, err := c.queue(ctx, &s, l.traits()|order.traits(), !*unfolded)
+		if usual {
+			// An ended piece has no nodes. It stays only if its job would otherwise seem to be gone.
+			rows = slices.DeleteFunc(rows, (*row).outlived)
+		}
 		if err == nil {
 			sections(c, &s.scope, l, order.sorted(rows), func(r *row) string { return r.cluster })
 		}

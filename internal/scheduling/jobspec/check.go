@@ -174,7 +174,7 @@ func checkScript(script *tuttiv1.Script) error {
 		checkText("the output file", script.Output, MaxPath),
 		checkText("the error file", script.Error, MaxPath),
 		checkText("the input file", script.Input, MaxPath),
-		checkText("the script's file", script.File, MaxPath),
+		CheckPath(script.File),
 		checkUmaskAndLimits(script),
 	)
 }
@@ -196,6 +196,9 @@ func checkText(what, text string, limit int) error {
 	}
 	return nil
 }
+
+// CheckPath refuses a name that cannot be shown as that of a script's file.
+func CheckPath(name string) error { return checkText("the script's file", name, MaxPath) }
 
 // CheckUser refuses a name that cannot own a job. An empty name passes, because
 // in a spec it means the caller.

@@ -61,6 +61,18 @@ func Used(nodes int32, run *wire.RunStatus) float64 {
 	return shown
 }
 
+// UsedBy returns one piece's part of a finished job's node-seconds. If the summary does
+// not say, the first piece has them all, as an ordinary job's does.
+func UsedBy(job *tuttiv1.Summary, piece int) float64 {
+	switch {
+	case piece < len(job.Uses):
+		return job.Uses[piece].NodeSeconds
+	case piece == 0:
+		return job.NodeSeconds
+	}
+	return 0
+}
+
 // Matches reports whether a job has the owner, account and name that a request asks for.
 func Matches(request *tuttiv1.HistoryRequest, job *tuttiv1.Summary) bool {
 	return (request.User == "" || request.User == job.User) &&

@@ -1,6 +1,7 @@
 package jobenv
 
 import (
+	"cmp"
 	"math"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 )
@@ -71,6 +73,12 @@ func FileName(pattern string, order *wire.StartShare, at Place) string {
 	})
 }
 
+// ExpectedName is FileName for the script of a job that has not started, and so has no node.
+func ExpectedName(pattern string, job *tuttiv1.Summary, restarts uint32) string {
+	task := &wire.Task{Name: job.Name, User: job.User, ArrayId: job.ArrayId, ArrayIndex: job.ArrayIndex}
+	return FileName(pattern, &wire.StartShare{Job: job.Id, Attempt: restarts + 1, Task: task}, Place{Step: -1, Node: "%N"})
+}
+
 // oneName keeps a word from leading to another folder, wherever in a path it stands.
 func oneName(word string) string {
 	if strings.Trim(word, ".") == "" {
@@ -82,8 +90,8 @@ func oneName(word string) string {
 // OpenOutput opens a file to which several processes may add. Unless keep is set,
 // it is emptied. With folders set, those that lead to it are made, as in Slurm.
 func OpenOutput(name string, keep, folders bool) (*os.File, error) {
-	if folders {
-		if err := os.MkdirAll(filepath.Dir(name), 0o777); err != nil {
+	if dir, _ := filepath.Split(name); folders {
+		if err := os.MkdirAll(cmp.Or(dir, "."), 0o777); err != nil {
 			return nil, err
 		}
 	}

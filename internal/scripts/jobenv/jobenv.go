@@ -1,5 +1,5 @@
 // Package jobenv says what a job's processes are told: their environment, in
-// Tutti's words and in Slurm's, and the names of their files.
+// Tutti's words and in Slurm's, the names of their files, and their umask and limits.
 package jobenv
 
 import (
@@ -24,14 +24,16 @@ const (
 	Ports     = 12000
 )
 
+// OfOwner returns the variables that any process of an account has.
+func OfOwner(owner *user.User) []string {
+	return []string{"HOME=" + owner.HomeDir, "USER=" + owner.Username, "LOGNAME=" + owner.Username, "PATH=/usr/local/bin:/usr/bin:/bin"}
+}
+
 // OfScript lays the job's entries over the owner's defaults, and those of the run
 // over both, so a job submitted from within another inherits nothing of its run.
 func OfScript(order *wire.StartShare, owner *user.User) []string {
 	task, setting := order.Task, order.Setting
-	defaults := []string{
-		"HOME=" + owner.HomeDir, "USER=" + owner.Username, "LOGNAME=" + owner.Username,
-		"PATH=/usr/local/bin:/usr/bin:/bin", "SLURM_JOB_PARTITION=" + setting.GetCluster(),
-	}
+	defaults := append(OfOwner(owner), "SLURM_JOB_PARTITION="+setting.GetCluster())
 	own := []string{
 		fmt.Sprint("TUTTI_JOB_ID=", order.Job),
 		fmt.Sprint("TUTTI_ATTEMPT=", jobspec.RestartsOf(order)+1),
@@ -44,7 +46,9 @@ func OfScript(order *wire.StartShare, owner *user.User) []string {
 		fmt.Sprint("TUTTI_PORT=", Port(order, 0)),
 	}
 	given := slices.DeleteFunc(slices.Clone(task.Script.Env), describesAnotherRun)
-	return Merge(defaults, given, own, ofJob(order, owner), ofNodes(order, given), ofArray(task))
+	env := slices.Concat(defaults, given, own, ofJob(order, owner), ofNodes(order, given), ofGroups(order, given),
+		ofGPUs(int(setting.GetGpus()), given), ofArray(task))
+	return Merge(env, packNames(env))
 }
 
 // rendezvous returns the word that programs may show to a stranger. In a hetjob
@@ -67,11 +71,14 @@ func Port(order *wire.StartShare, piece int) int {
 	return FirstPort + int(binary.BigEndian.Uint32(digest[:])%Ports) + piece
 }
 
-// describesAnotherRun matches the entries that only some runs have.
+// describesAnotherRun matches the entries that only some runs have. Those of PMI would
+// make an MPI program look for the step from which the job was submitted.
 func describesAnotherRun(entry string) bool {
-	return slices.ContainsFunc([]string{
+	return PicksGPUs(entry) || slices.ContainsFunc([]string{
+		"PMI_FD=", "PMI_RANK=", "PMI_SIZE=", "PMI_PORT=", "PMI_ID=", "PMI_JOBID=", "PMI_SPAWNED=",
+		"PMIX_RANK=", "PMIX_NAMESPACE=", "PMIX_SERVER_", "PMIX_SYSTEM_TMPDIR=", "PMIX_DSTORE_", "PMIX_HOSTNAME=",
 		"TUTTI_ARRAY_ID=", "TUTTI_ARRAY_INDEX=", "TUTTI_NODE=", "TUTTI_RANK=", "TUTTI_TASKS=",
-		"SLURM_ARRAY_", "SLURM_STEP", "SLURM_HET_SIZE=", "SLURM_RESTART_COUNT=", "SLURM_JOB_ACCOUNT=",
+		"SLURM_ARRAY_", "SLURM_STEP", "SLURM_HET_SIZE=", "SLURM_PACK_SIZE=", "SLURM_RESTART_COUNT=", "SLURM_JOB_ACCOUNT=",
 	}, func(prefix string) bool { return strings.HasPrefix(entry, prefix) })
 }
 

@@ -20,7 +20,7 @@ func ofJob(order *wire.StartShare, owner *user.User) []string {
 		"SLURM_JOB_USER=" + owner.Username, "SLURM_JOB_UID=" + owner.Uid, "SLURM_JOB_GID=" + owner.Gid,
 		fmt.Sprint("SLURM_JOB_START_TIME=", start/int64(time.Second)),
 		fmt.Sprint("SLURM_JOB_END_TIME=", (start+task.Limit)/int64(time.Second)),
-		"SLURM_PROCID=0", "SLURM_LOCALID=0", "SLURM_NODEID=0", "SLURM_GTIDS=0",
+		"SLURM_PROCID=0", "SLURM_LOCALID=0", "SLURM_NODEID=0", "SLURM_GTIDS=0", "SLURM_PRIO_PROCESS=0", "ENVIRONMENT=BATCH",
 	}
 	if task.Account != "" {
 		env = append(env, "SLURM_JOB_ACCOUNT="+task.Account)
@@ -28,41 +28,41 @@ func ofJob(order *wire.StartShare, owner *user.User) []string {
 	if restarts := jobspec.RestartsOf(order); restarts > 0 {
 		env = append(env, fmt.Sprint("SLURM_RESTART_COUNT=", restarts))
 	}
-	if len(task.Sizes) > 0 {
-		env = append(env, fmt.Sprint("SLURM_HET_SIZE=", len(task.Sizes)),
-			fmt.Sprintf("SLURM_JOB_NODELIST_HET_GROUP_%d=%s", task.Piece, order.Setting.GetNodes()))
-	}
-	for piece, size := range task.Sizes {
-		env = append(env, fmt.Sprintf("SLURM_JOB_NUM_NODES_HET_GROUP_%d=%d", piece, size),
-			fmt.Sprintf("SLURM_JOB_ID_HET_GROUP_%d=%d", piece, order.Job))
-	}
 	return env
 }
 
 // ofNodes describes the piece's nodes. Given has what was asked for at submission.
 func ofNodes(order *wire.StartShare, given []string) []string {
 	list, cpus := order.Setting.GetNodes(), order.Setting.GetCpus()
-	nodes := len(NodeNames(list))
+	nodes, first := len(NodeNames(list)), PlaceOfScript(order).Node
 	env := []string{
-		"SLURM_JOB_NODELIST=" + list, "SLURM_NODELIST=" + list, "SLURMD_NODENAME=" + PlaceOfScript(order).Node,
-		fmt.Sprint("SLURM_JOB_NUM_NODES=", nodes), fmt.Sprint("SLURM_NNODES=", nodes),
+		"SLURM_JOB_NODELIST=" + list, "SLURM_NODELIST=" + list, fmt.Sprint("SLURM_JOB_NUM_NODES=", nodes), fmt.Sprint("SLURM_NNODES=", nodes),
+		"SLURMD_NODENAME=" + first, "HOSTNAME=" + first, "SLURM_TOPOLOGY_ADDR=" + first, "SLURM_TOPOLOGY_ADDR_PATTERN=node",
 	}
+	if len(cpus) > 0 {
+		env = append(env, fmt.Sprint("SLURM_CPUS_ON_NODE=", cpus[0]))
+	}
+	return append(env, ofCPUs(cpus, func(name string) int { return Count(given, name) })...)
+}
+
+// ofCPUs lists the CPUs and tasks of each node. Asked gives a variable's value at submission.
+func ofCPUs(cpus []int32, asked func(name string) int) []string {
 	if len(cpus) == 0 {
-		return env
+		return nil
 	}
 	tasks := slices.Clone(cpus)
-	switch total, each := Count(given, "SLURM_NTASKS"), Count(given, "SLURM_NTASKS_PER_NODE"); {
+	switch total, each := asked("SLURM_NTASKS"), asked("SLURM_NTASKS_PER_NODE"); {
 	case total > 0:
 		tasks = Spread(total, len(cpus))
 	case each > 0:
 		tasks = Spread(each*len(cpus), len(cpus))
 	default:
+		perTask := int32(max(1, asked("SLURM_CPUS_PER_TASK")))
 		for i := range tasks {
-			tasks[i] = max(1, cpus[i]/int32(max(1, Count(given, "SLURM_CPUS_PER_TASK"))))
+			tasks[i] = max(1, cpus[i]/perTask)
 		}
 	}
-	return append(env, fmt.Sprint("SLURM_CPUS_ON_NODE=", cpus[0]),
-		"SLURM_JOB_CPUS_PER_NODE="+Runs(cpus), "SLURM_TASKS_PER_NODE="+Runs(tasks))
+	return []string{"SLURM_JOB_CPUS_PER_NODE=" + Runs(cpus), "SLURM_TASKS_PER_NODE=" + Runs(tasks)}
 }
 
 func ofArray(task *wire.Task) []string {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 	"syscall"
 
@@ -15,22 +14,19 @@ import (
 	"tutti/internal/scripts/jobenv"
 )
 
-// redirect points the standard descriptors at the script's files. Only an ordinary
-// job's first run empties any, because other pieces or runs may share them.
+// redirect points the standard descriptors at the script's files. Only the first run
+// of a job with one script empties any, because other pieces or runs may share them.
 func redirect(order *wire.StartShare, dir string) error {
 	script := order.Task.Script
 	path := func(name string) string {
 		if script.Patterns {
 			name = jobenv.FileName(name, order, jobenv.PlaceOfScript(order))
 		}
-		if filepath.IsAbs(name) {
-			return name
-		}
-		return filepath.Join(dir, name)
+		return jobenv.Within(dir, name)
 	}
 	usual, keep := fmt.Sprintf("tutti-%d.out", order.Job), script.Append || jobspec.RestartsOf(order) > 0
 	if order.Lease != 0 {
-		usual, keep = fmt.Sprintf("tutti-%d-%d.out", order.Job, order.Task.Piece), true
+		usual, keep = fmt.Sprintf("tutti-%d-%d.out", order.Job, order.Task.Piece), keep || !script.Hetjob
 	}
 	output := path(cmp.Or(script.Output, usual))
 	if err := attach(jobenv.OpenOutput(output, keep, script.Patterns))(syscall.Stdout, syscall.Stderr); err != nil {

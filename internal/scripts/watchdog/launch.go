@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -16,6 +15,8 @@ import (
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scripts/jobenv"
 )
 
 var errTooLate = errors.New(agent.TooLate)
@@ -31,8 +32,8 @@ func launch(charge *rows.WatchdogCharge) error {
 		become = standBy
 	}
 	err := become(charge)
-	if err == nil {
-		return nil
+	if _, late := errors.AsType[startedError](err); late || err == nil {
+		return err
 	}
 	word := failure(err.Error())
 	switch {
@@ -55,16 +56,8 @@ func tell(word *wire.ShareState) error {
 
 func becomeScript(charge *rows.WatchdogCharge) error {
 	order := charge.Order
-	owner, err := becomeOwner(order.Task.User)
+	owner, err := becomeOwner(order.Task)
 	if err != nil {
-		return err
-	}
-	syscall.Umask(0o022)
-	dir := cmp.Or(order.Task.Script.Dir, owner.HomeDir)
-	if err := os.Chdir(dir); err != nil {
-		return fmt.Errorf("cannot enter the working folder: %w", err)
-	}
-	if err := redirect(order, dir); err != nil {
 		return err
 	}
 	text := clean(order.Task.Script.Text)
@@ -75,17 +68,15 @@ func becomeScript(charge *rows.WatchdogCharge) error {
 	if err := os.WriteFile(file, []byte(text), 0o700); err != nil {
 		return fmt.Errorf("cannot save the script: %w", err)
 	}
-	program := interpreter(text)
-	env, err := outlastProfile(charge, program, environment(charge, owner, dir))
-	if err != nil {
-		return fmt.Errorf("cannot save the script: %w", err)
+	syscall.Umask(jobenv.UmaskOf(order.Task.Script))
+	dir := cmp.Or(order.Task.Script.Dir, owner.HomeDir)
+	if err := os.Chdir(dir); err != nil {
+		return fmt.Errorf("cannot enter the working folder: %w", err)
 	}
-	if err := begin(order); err != nil {
+	if err := redirect(order, dir); err != nil {
 		return err
 	}
-	argv := slices.Concat(program, []string{file}, order.Task.Script.Args)
-	err = syscall.Exec(argv[0], argv, env)
-	return fmt.Errorf("cannot run the script with %.200q: %w", argv[0], err)
+	return execScript(charge, owner, dir, interpreter(text), file)
 }
 
 // begin is the last step before anything of the owner's can run.
@@ -97,7 +88,7 @@ func begin(order *wire.StartShare) error {
 	if now > core.Time(order.Window.Closes) {
 		return errTooLate
 	}
-	return tell(&wire.ShareState{Started: int64(now)})
+	return tell(&wire.ShareState{Started: int64(now), Told: jobspec.Told(order)})
 }
 
 func removeScratch(charge *rows.WatchdogCharge) {

@@ -32,11 +32,11 @@ func TestEnvironment(t *testing.T) {
 	})
 	me := r.order.Task.User
 	want := []string{
-		"HOME=/elsewhere", "LOGNAME=" + me, "MINE=x=y", "PATH=/usr/local/bin:/usr/bin:/bin", "PWD=" + r.work,
+		"ENVIRONMENT=BATCH", "HOME=/elsewhere", "HOSTNAME=b1", "LOGNAME=" + me, "MINE=x=y", "PATH=/usr/local/bin:/usr/bin:/bin", "PWD=" + r.work,
 		"TUTTI_ATTEMPT=1", "TUTTI_CLUSTER=basalt", "TUTTI_JOB_ID=1001", "TUTTI_LEADS=a,b", "TUTTI_NODES=b[1-2]",
-		"TUTTI_PIECE=1", "TUTTI_PORT=25518", "TUTTI_RENDEZVOUS=word", "TUTTI_START=1700000000.250", "USER=" + me,
+		"TUTTI_PIECE=1", "TUTTI_PORT=25518", "TUTTI_RENDEZVOUS=word", "TUTTI_START=1700000000.250", "USER=" + me, "TMPDIR=/tmp",
 	}
-	if !slices.Equal(got, want) {
+	if !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
 		t.Errorf("got  %q\nwant %q", got, want)
 	}
 }

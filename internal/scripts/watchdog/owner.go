@@ -6,9 +6,12 @@ import (
 	"os"
 	"os/exec"
 	"os/user"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
+
+	"tutti/internal/contract/wire"
 )
 
 // findOwner looks an account up. A static program can read only /etc/passwd and
@@ -17,15 +20,32 @@ func findOwner(name string) (*user.User, error) {
 	if owner, err := user.Lookup(name); err == nil {
 		return owner, nil
 	}
-	entry, _ := exec.Command("/usr/bin/getent", "passwd", "--", name).Output() // It prints nothing if it fails.
-	// The name is checked because getent takes a number for a user's id.
-	if fields := strings.Split(string(entry), ":"); len(fields) == 7 && fields[0] == name {
+	if fields := passwdEntry(name); fields != nil {
 		return &user.User{Username: name, Uid: fields[2], Gid: fields[3], HomeDir: fields[5]}, nil
 	}
 	return nil, fmt.Errorf("the node has no account named %q to run the script", name)
 }
 
-func becomeOwner(name string) (*user.User, error) {
+// passwdEntry returns the seven fields of an account, or nil.
+func passwdEntry(name string) []string {
+	entry, _ := exec.Command("/usr/bin/getent", "passwd", "--", name).Output() // It prints nothing if it fails.
+	// The name is checked because getent takes a number for a user's id.
+	if fields := strings.Split(string(entry), ":"); len(fields) == 7 && fields[0] == name {
+		return fields
+	}
+	return nil
+}
+
+// groupFor returns the group that a job was submitted in, if that is one of its owner's.
+func groupFor(wanted *uint32, usual string, groups []string) string {
+	if wanted != nil && slices.Contains(groups, fmt.Sprint(*wanted)) {
+		return fmt.Sprint(*wanted)
+	}
+	return usual
+}
+
+func becomeOwner(task *wire.Task) (*user.User, error) {
+	name := task.User
 	owner, err := findOwner(name)
 	if err != nil {
 		return nil, err
@@ -40,6 +60,7 @@ func becomeOwner(name string) (*user.User, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot list the groups of %q: %w", name, err)
 	}
+	owner.Gid = groupFor(task.Gid, owner.Gid, strings.Fields(string(groups)))
 	var ids []int
 	for _, text := range append([]string{owner.Uid, owner.Gid}, strings.Fields(string(groups))...) {
 		id, err := strconv.Atoi(text)

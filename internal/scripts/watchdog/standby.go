@@ -80,7 +80,7 @@ func standBy(charge *rows.WatchdogCharge) error {
 // openDoor becomes the owner and listens. It also returns the shepherds' environment.
 func openDoor(charge *rows.WatchdogCharge) (net.Listener, *wire.Door, []string, error) {
 	order := charge.Order
-	owner, err := becomeOwner(order.Task.User)
+	owner, err := becomeOwner(order.Task)
 	if err != nil {
 		return nil, nil, nil, err
 	}

@@ -55,6 +55,9 @@ func Main(args []string) error {
 	if len(args) > 1 && args[1] == launchWord {
 		if swapped, setting := (&wire.Roster{}), charge.Order.Setting; f.read(swapFile, swapped) == nil {
 			setting.Nodes, setting.Cpus = swapped.Nodes, swapped.Cpus
+			if swapped.Groups != nil {
+				setting.Meeting.Groups = swapped.Groups
+			}
 		}
 		return launch(charge)
 	}
@@ -268,6 +271,7 @@ func (w *watchdog) launched(word *wire.ShareState) {
 		return
 	}
 	w.state.Phase, w.state.Ran, w.state.Started = wire.ShareState_PHASE_RUNNING, true, word.Started
+	w.state.Told = word.Told
 	w.scribe.publish(w.account)
 }
 

@@ -1,0 +1,28 @@
+package cli
+
+import (
+	"slices"
+	"testing"
+
+	"tutti/api/tuttiv1"
+)
+
+func TestUsageCountsEachClustersOwnPieces(t *testing.T) {
+	jobs := []*tuttiv1.Summary{
+		{User: "ann", Where: "a:1+b:1+a:1", NodeSeconds: 7 * 3600, Uses: []*tuttiv1.PieceUse{{NodeSeconds: 3600}, {NodeSeconds: 2 * 3600}, {NodeSeconds: 4 * 3600}}},
+		{User: "bob", Where: "b:1", NodeSeconds: 8 * 3600},
+	}
+	for _, c := range []struct {
+		by       string
+		clusters []string
+		want     []usageJSON
+	}{
+		{"cluster", nil, []usageJSON{{Cluster: "b", Jobs: 2, NodeHours: 10}, {Cluster: "a", Jobs: 1, NodeHours: 5}}},
+		{"user", nil, []usageJSON{{User: "bob", Jobs: 1, NodeHours: 8}, {User: "ann", Jobs: 1, NodeHours: 7}}},
+		{"", []string{"a"}, []usageJSON{{User: "ann", Jobs: 1, NodeHours: 5}}},
+	} {
+		if got := addUp(jobs, c.by, c.clusters); !slices.Equal(got, c.want) {
+			t.Errorf("by %q on %q: got %v, want %v", c.by, c.clusters, got, c.want)
+		}
+	}
+}

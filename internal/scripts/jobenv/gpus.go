@@ -1,0 +1,37 @@
+package jobenv
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// deviceLists are the variables in which Slurm lists a process's GPUs, for each maker's library.
+var deviceLists = []string{"CUDA_VISIBLE_DEVICES", "ROCR_VISIBLE_DEVICES", "GPU_DEVICE_ORDINAL", "ZE_AFFINITY_MASK"}
+
+// PicksGPUs matches the entries that choose among one machine's GPUs, and so mean nothing on another.
+func PicksGPUs(entry string) bool {
+	name, _, _ := strings.Cut(entry, "=")
+	return slices.Contains(deviceLists, name) || name == "HIP_VISIBLE_DEVICES" || name == "NVIDIA_VISIBLE_DEVICES" || name == "SLURM_JOB_GPUS"
+}
+
+// ofGPUs gives a script all the GPUs of its node. Given has what was asked for at submission.
+func ofGPUs(count int, given []string) []string {
+	if count == 0 {
+		return nil
+	}
+	devices := make([]string, count)
+	for i := range devices {
+		devices[i] = strconv.Itoa(i)
+	}
+	list := strings.Join(devices, ",")
+	env := []string{"SLURM_JOB_GPUS=" + list}
+	for _, name := range deviceLists {
+		env = append(env, name+"="+list)
+	}
+	if Count(given, "SLURM_GPUS_ON_NODE") == 0 {
+		env = append(env, fmt.Sprint("SLURM_GPUS_ON_NODE=", count))
+	}
+	return env
+}

@@ -1,0 +1,56 @@
+package jobenv
+
+import (
+	"fmt"
+	"strings"
+
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
+)
+
+const groupMark = "_HET_GROUP_"
+
+// InGroup turns an entry into the one that says the same of a hetjob's group.
+func InGroup(entry string, group int) string {
+	return strings.Replace(entry, "=", fmt.Sprint(groupMark, group, "="), 1)
+}
+
+// ofGroups describes the pieces of a workflow. Only a hetjob is told the others' nodes.
+func ofGroups(order *wire.StartShare, given []string) []string {
+	task := order.Task
+	if len(task.Sizes) == 0 {
+		return nil
+	}
+	env := []string{fmt.Sprint("SLURM_HET_SIZE=", len(task.Sizes)), InGroup("SLURM_JOB_NODELIST="+order.Setting.GetNodes(), int(task.Piece))}
+	add := func(group int, entries ...string) {
+		for _, entry := range entries {
+			env = append(env, InGroup(entry, group))
+		}
+	}
+	for group, size := range task.Sizes {
+		add(group, fmt.Sprint("SLURM_JOB_NUM_NODES=", size), fmt.Sprint("SLURM_JOB_ID=", order.Job))
+		if Value(given, fmt.Sprint("SLURM_JOB_NAME", groupMark, group)) == "" {
+			add(group, "SLURM_JOB_NAME="+task.Name)
+		}
+		if task.Account != "" {
+			add(group, "SLURM_JOB_ACCOUNT="+task.Account)
+		}
+	}
+	for group, nodes := range jobspec.Groups(order) {
+		add(group, "SLURM_JOB_NODELIST="+nodes.Names)
+		add(group, ofCPUs(nodes.Cpus, func(name string) int { return Count(given, fmt.Sprint(name, groupMark, group)) })...)
+	}
+	return env
+}
+
+// packNames repeats what an environment says of groups, under the older names that Slurm still sets.
+func packNames(env []string) (older []string) {
+	renamer := strings.NewReplacer(groupMark, "_PACK_GROUP_", "SLURM_HET_SIZE", "SLURM_PACK_SIZE")
+	for _, entry := range env {
+		name, value, _ := strings.Cut(entry, "=")
+		if renamed := renamer.Replace(name); renamed != name && strings.HasPrefix(name, "SLURM_") {
+			older = append(older, renamed+"="+value)
+		}
+	}
+	return older
+}

@@ -1,0 +1,104 @@
+package watchdog
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"os/user"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tutti/internal/contract/rows"
+	"tutti/internal/scripts/jobenv"
+	"tutti/internal/scripts/step"
+)
+
+// execScript turns this process into the script's program, with what its submitter passed on.
+func execScript(charge *rows.WatchdogCharge, owner *user.User, dir string, program []string, file string) error {
+	script := charge.Order.Task.Script
+	cannotRun := func(err error) error { return fmt.Errorf("cannot run the script with %.200q: %w", program[0], err) }
+	if err := unix.Access(program[0], unix.X_OK); err != nil {
+		return cannotRun(err)
+	}
+	env, err := scriptEnvironment(charge, owner, dir, program)
+	if err != nil {
+		return err
+	}
+	if err := begin(charge.Order); err != nil {
+		return err
+	}
+	if script.Login {
+		// The profile is the owner's, and may be slow. So it runs as part of the job, and after the news of its start.
+		if err := syscall.Close(inherited); err != nil {
+			return err
+		}
+		script.Env = append(loginEnvironment(charge, owner), script.Env...)
+		if env, err = scriptEnvironment(charge, owner, dir, program); err != nil {
+			return startedError{err}
+		}
+	}
+	resetSignals()
+	argv := slices.Concat(program, []string{file}, script.Args)
+	jobenv.LimitsOf(script).Apply()
+	if err = cannotRun(syscall.Exec(argv[0], argv, env)); script.Login {
+		return startedError{err}
+	}
+	return err
+}
+
+// A startedError came after the watchdog had been told of the start, so it goes to the job's output.
+type startedError struct{ error }
+
+func scriptEnvironment(charge *rows.WatchdogCharge, owner *user.User, dir string, program []string) ([]string, error) {
+	env, err := jobenv.WithTempDir(environment(charge, owner, dir))
+	if err != nil {
+		warn(err)
+	}
+	if env, err = outlastProfile(charge, program, env); err != nil {
+		return nil, fmt.Errorf("cannot save the script: %w", err)
+	}
+	return env, nil
+}
+
+// warn writes to the script's standard error.
+func warn(err error) { fmt.Fprintln(os.Stderr, "tutti: warning:", err) }
+
+// loginEnvironment returns the variables of the owner's login shell. If that fails, the
+// script runs without them, as it would after a broken profile.
+func loginEnvironment(charge *rows.WatchdogCharge, owner *user.User) []string {
+	shell := "/bin/sh"
+	if fields := passwdEntry(owner.Username); fields != nil {
+		shell = cmp.Or(strings.TrimSpace(fields[6]), shell)
+	}
+	// A profile may print anything before the mark. The dash makes a login shell of any kind.
+	cmd := &exec.Cmd{
+		Path: shell, Args: []string{"-" + filepath.Base(shell), "-c", "/bin/echo $" + step.MarkName + "; /usr/bin/env -0"},
+		Env: append(jobenv.OfOwner(owner), "SHELL="+shell, mark(charge)),
+		// A profile may leave a daemon with the pipe open.
+		WaitDelay: 100 * time.Millisecond,
+	}
+	output, err := cmd.Output()
+	_, entries, found := strings.Cut(string(output), filepath.Base(charge.Scratch)+"\n")
+	if !found {
+		warn(fmt.Errorf("the login shell %s gave no environment: %w", shell, cmp.Or(err, os.ErrNotExist)))
+	}
+	return slices.DeleteFunc(strings.Split(entries, "\x00"), func(entry string) bool {
+		name, _, ok := strings.Cut(entry, "=")
+		return !ok || slices.Contains([]string{"_", "OLDPWD", "SHLVL"}, name)
+	})
+}
+
+// resetSignals sees to it that the next program that this thread runs neither ignores nor
+// blocks any signal, however the agent was started. One that is caught is reset by exec,
+// and Go catches all but these by itself.
+func resetSignals() {
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP, syscall.SIGINT, syscall.SIGCONT, syscall.SIGTSTP, syscall.SIGTTIN, syscall.SIGTTOU)
+	_ = unix.PthreadSigmask(unix.SIG_SETMASK, &unix.Sigset_t{}, nil) // It fails only for a bad argument.
+}
