@@ -21,9 +21,9 @@ func detailsOf(job *tuttiv1.Job) *tuttiv1.Details {
 	}
 	for i, piece := range spec.Pieces {
 		if script := piece.Script; script != nil {
-			d.Paths = append(d.Paths, &tuttiv1.Paths{Dir: script.Dir, Output: script.Output, Error: script.Error, Input: script.Input})
+			d.Paths = append(d.Paths, &tuttiv1.Paths{Dir: script.Dir, Output: script.Output, Error: script.Error, Input: script.Input, Patterns: script.Patterns})
 			if len(job.Runs) > 0 {
-				d.Paths[i].Output, d.Paths[i].Error = job.Runs[i].Output, job.Runs[i].Error
+				d.Paths[i].Output, d.Paths[i].Error, d.Paths[i].Patterns = job.Runs[i].Output, job.Runs[i].Error, false
 			}
 		}
 		piece.Script = nil
