@@ -41,7 +41,7 @@ type Child struct {
 	// lobby has the jobs that may not join the queue yet.
 	lobby      *lobby.Lobby
 	dispatcher dispatcher
-	forecaster forecaster
+	estimator  estimator
 }
 
 var (
@@ -101,6 +101,8 @@ func (c *Child) Disconnected(peer core.Peer) {
 func (c *Child) Receive(peer core.Peer, msg *wire.Message) {
 	if peer.Agent != 0 {
 		c.fleet.Receive(peer.Agent, msg.GetFromAgent())
+	} else if ask := msg.GetToChild().GetAskEstimates(); ask != nil {
+		c.answerEstimates(ask)
 	} else {
 		c.link.receive(msg.GetToChild())
 	}
@@ -118,9 +120,9 @@ func (c *Child) Advance() core.Time {
 	// and a pass would let narrow jobs overtake wide ones.
 	if c.fleet.Settled() {
 		c.planner.PlanIfDue(now)
-		c.refreshForecast(now)
+		c.refreshPlan(now)
 	} else {
-		c.forgoForecast(now)
+		c.forgoPlan(now)
 	}
 	next := c.fleet.Advance()
 	c.book.sendReports(c.link.sendReport)

@@ -7,22 +7,23 @@ import (
 	"time"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/planner"
 )
 
 const (
-	// maxRough is how many entries that no forecast has get a rough estimate in one
-	// answer. Beyond it, the answer waits for a new forecast.
+	// maxRough is how many entries that no plan has get a rough estimate in one
+	// answer. Beyond it, the answer waits for a new plan.
 	maxRough = 64
-	// Planning more than longQueue jobs takes too long for a small answer to wait.
+	// Planning longQueue entries takes too long for a small answer to wait.
 	longQueue = 50_000
 )
 
 // An outlook gives estimates and reasons, on any goroutine.
 type outlook struct {
-	now      core.Time
-	forecast *forecast
-	rough    map[uint64]estimate
+	now   core.Time
+	plan  *fullPlan
+	rough map[uint64]estimate
 }
 
 type estimate struct {
@@ -31,27 +32,24 @@ type estimate struct {
 }
 
 // withEstimates calls use with an outlook for queued entries: at once if a recent
-// forecast or a few rough estimates will do, and otherwise in a later batch.
+// plan or a few rough estimates will do, and otherwise in a later batch.
 func (c *Child) withEstimates(entries []*planner.Entry, use func(outlook)) {
-	o := outlook{now: c.env.Now(), forecast: c.usableForecast(), rough: map[uint64]estimate{}}
+	s := &c.estimator
+	o := outlook{now: c.env.Now(), plan: c.usablePlan(), rough: map[uint64]estimate{}}
 	for _, e := range entries {
-		// Only a new entry, a requeued one or one from the lobby can be missing from a forecast.
-		if j := c.jobs.get(e.ID); o.forecast != nil && e.Submitted < o.forecast.at && j != nil && j.row.Attempt == 1 && j.row.Ticket == nil {
-			continue
-		}
-		if o.forecast.has(e) {
+		if o.plan != nil && e.Since <= o.plan.version {
 			continue
 		}
 		// A rough estimate takes no account of admin priority, or of agents that have yet to report.
-		if o.forecast == nil && (c.jobs.count <= longQueue || !c.fleet.Settled()) || len(o.rough) == maxRough || e.Priority != 0 {
-			c.forecaster.waiting = append(c.forecaster.waiting, use)
+		if o.plan == nil && (c.planner.Tree.Len() < longQueue || !c.fleet.Settled()) || len(o.rough) == maxRough || e.Priority != 0 {
+			s.waiting = append(s.waiting, use)
 			return
 		}
 		start, reason := c.roughEstimate(e)
 		o.rough[e.ID] = estimate{start, reason}
 	}
-	if f := &c.forecaster; o.forecast == nil && !f.running && len(f.waiting) == 0 {
-		f.waiting = append(f.waiting, func(outlook) {})
+	if s.latest == nil && !s.running && len(s.waiting) == 0 {
+		s.waiting = append(s.waiting, func(outlook) {})
 	}
 	use(o)
 }
@@ -60,13 +58,32 @@ func (c *Child) withEstimates(entries []*planner.Entry, use func(outlook)) {
 // only for the moment.
 func (c *Child) estimateExactly(e *planner.Entry, use func(start core.Time, reason string)) {
 	now := c.env.Now()
-	o, planTo := outlook{now: now, forecast: c.newForecast(now)}, c.snapshot(int64(now))
-	c.env.Background(func() { o.forecast.slots = planTo(e) }, func() {
-		start, reason := o.of(e)
+	p, fill := c.newPlan(now, e)
+	c.env.Background(fill, func() {
+		start, reason := outlook{now: now, plan: p}.of(e)
 		if start == now && !e.IsPart() {
 			reason = "there is room now"
 		}
 		use(start, reason)
+	})
+}
+
+// answerEstimates tells the parent about those of its waiting workflows that are queued here.
+func (c *Child) answerEstimates(m *wire.AskEstimates) {
+	var entries []*planner.Entry
+	for _, job := range m.Jobs {
+		if e := c.planner.Part(job); e != nil {
+			entries = append(entries, e)
+		}
+	}
+	answer, session := &wire.Estimates{Id: m.Id}, c.link.session
+	c.withEstimates(entries, func(o outlook) {
+		c.env.Background(func() {
+			for _, e := range entries {
+				start, reason := o.of(e)
+				answer.Quotes = append(answer.Quotes, &wire.Quote{Job: e.ID, Estimate: int64(start), Reason: reason})
+			}
+		}, func() { c.link.adviseIn(session, &wire.ToParent{Body: &wire.ToParent_Estimates{Estimates: answer}}) })
 	})
 }
 
@@ -84,20 +101,20 @@ func (o outlook) spanOf(e *planner.Entry) (core.Time, string) {
 	if rough, ok := o.rough[e.ID]; ok {
 		return rough.start, rough.reason
 	}
-	if o.forecast == nil {
+	if o.plan == nil {
 		return 0, "queued"
 	}
-	s, ok := o.forecast.slots[e.ID]
+	s, ok := o.plan.slots[e.ID]
 	start := max(o.now, core.Time(s.Start))
-	switch closed := o.forecast.calendar.reasonToWaitUntil(s.Start); {
+	switch closed := o.plan.calendar.reasonToWaitUntil(s.Start); {
 	case !ok:
 		return o.now, "starting"
-	case s.Start == planner.NoRoom && o.forecast.calendar.doubtful:
+	case s.Start == planner.NoRoom && o.plan.calendar.doubtful:
 		return 0, doubtReason
-	case s.Start == planner.NoRoom && e.Possible(o.forecast.capacity):
+	case s.Start == planner.NoRoom && e.Possible(o.plan.capacity):
 		return 0, "over a century of work ranks ahead of it"
 	case s.Start == planner.NoRoom:
-		return 0, nodesDownReason(e, o.forecast.drained)
+		return 0, nodesDownReason(e, o.plan.drained)
 	case s.Start == e.NotBefore:
 		return start, beginReason
 	case e.IsPart() && start == o.now:

@@ -143,14 +143,19 @@ func (l *link) sendQuote(q *wire.Quote) {
 	l.env.Advise(parent, toParent(&wire.ToParent{Body: &wire.ToParent_Quote{Quote: q}}))
 }
 
-// quoteLater returns a function that sends q with an estimate, unless another session has
-// begun by then. There its id could be that of another ask.
+// quoteLater returns a function that sends q with an estimate.
 func (l *link) quoteLater(q *wire.Quote) func(start core.Time, reason string) {
 	session := l.session
 	return func(start core.Time, reason string) {
-		if l.session == session {
-			q.Estimate, q.Reason = int64(start), reason
-			l.sendQuote(q)
-		}
+		q.Estimate, q.Reason = int64(start), reason
+		l.adviseIn(session, &wire.ToParent{Body: &wire.ToParent_Quote{Quote: q}})
+	}
+}
+
+// adviseIn sends an answer, unless another session has begun since the question. There its id
+// could be that of another.
+func (l *link) adviseIn(session uint64, answer *wire.ToParent) {
+	if l.session == session {
+		l.env.Advise(parent, toParent(answer))
 	}
 }

@@ -106,7 +106,7 @@ func (c *Child) loadRow(key core.Key, value []byte) error {
 func (c *Child) Start() {
 	now := c.env.Now()
 	c.fleet.Start()
-	c.forecaster.patienceEnds = now.Add(settlePatience)
+	c.estimator.patienceEnds = now.Add(settlePatience)
 	if len(c.loaded.windows) > 0 {
 		c.adopt(c.calendarOf(c.loaded.windows))
 	}

@@ -52,7 +52,7 @@ func TestAJobMayLeaveTheQueueWhileAListingWaits(t *testing.T) {
 	r.host.Settle(r.Child)
 	listed := coretest.Call(r.Child, "u", &tuttiv1.ListRequest{User: "u"})
 	coretest.Call(r.Child, "u", &tuttiv1.CancelRequest{Id: submitted.Response.(*tuttiv1.SubmitResponse).Job.Id})
-	r.forecaster.period = time.Hour
+	r.estimator.period = time.Hour
 	r.until(1 + launchPatience.Seconds())
 	if got, _ := listed.Response.(*tuttiv1.ListResponse); len(got.GetJobs()) != 2 || got.Jobs[1].Start != 0 {
 		t.Errorf("got %v, %v", got, listed.Err)

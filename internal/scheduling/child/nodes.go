@@ -28,7 +28,7 @@ func (c *Child) heardFromNodes() error {
 }
 
 func (c *Child) serveNodes(call *core.Call) error {
-	if err := c.heardFromNodes(); err != nil && c.env.Now() < c.forecaster.patienceEnds {
+	if err := c.heardFromNodes(); err != nil && c.env.Now() < c.estimator.patienceEnds {
 		return err
 	}
 	states := make([]fleet.NodeState, len(c.cluster.Nodes))

@@ -86,6 +86,8 @@ func (p *Parent) Receive(peer core.Peer, msg *wire.Message) {
 		l.traits = body.Traits
 	case *wire.ToParent_Quote:
 		p.quoted(l, body.Quote)
+	case *wire.ToParent_Estimates:
+		p.estimated(l, body.Estimates)
 	case *wire.ToParent_Nudge:
 		if w, pt := p.find(l, body.Nudge.Job); w != nil && body.Nudge.Revision == w.row.Revision {
 			pt.nudged = true

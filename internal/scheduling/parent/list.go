@@ -39,15 +39,21 @@ func (p *Parent) list(call *core.Call, request *tuttiv1.ListRequest) error {
 	if everything {
 		p.listing = summaries
 	}
-	now := p.env.Now()
-	p.env.ReplyLater(call, func() proto.Message {
-		jobs := make([]*tuttiv1.Summary, len(summaries))
-		for i, summary := range summaries {
-			jobs[i] = current(summary, now)
-		}
-		slices.SortFunc(jobs, func(a, b *tuttiv1.Summary) int { return cmp.Compare(a.Id, b.Id) })
-		return &tuttiv1.ListResponse{Jobs: jobs}
-	})
+	reply := func(outlooks []outlook) {
+		p.env.ReplyLater(call, func() proto.Message {
+			jobs := slices.Clone(summaries)
+			for i, o := range outlooks {
+				jobs[i] = o.shownWith(jobs[i])
+			}
+			slices.SortFunc(jobs, func(a, b *tuttiv1.Summary) int { return cmp.Compare(a.Id, b.Id) })
+			return &tuttiv1.ListResponse{Jobs: jobs}
+		})
+	}
+	if request.SkipEstimates {
+		reply(nil)
+	} else {
+		p.survey(summaries, reply)
+	}
 	return nil
 }
 

@@ -72,7 +72,7 @@ func (p *Parent) weighQuotes(w *workflow, r *round) {
 	o := r.outlook(now)
 	if !w.decided() && !o.firm {
 		p.announce(w, tuttiv1.State_STATE_WAITING, o.start, o.reason)
-		w.submitters.estimated()
+		w.submitters.estimated(o)
 	}
 	if o.firm && (!w.decided() || worthMoving(now, w.start(), o.start)) {
 		p.sendHolds(w, r, o.start)

@@ -62,6 +62,7 @@ type Parent struct {
 
 	pacer    pacer
 	polls    map[uint64]*poll
+	surveys  map[uint64]*survey
 	lastPoll uint64
 
 	// parked holds the queries that wait for a link that is expected to open.
@@ -85,6 +86,7 @@ func New(env core.SchedulerEnv, s *site.Site) *Parent {
 		active:   map[uint64]bool{},
 		starting: map[uint64]bool{},
 		polls:    map[uint64]*poll{},
+		surveys:  map[uint64]*survey{},
 	}
 	p.lobby = lobby.New(env, &p.timers, s, core.ParentGroup, host{p})
 	for _, cluster := range s.Clusters {

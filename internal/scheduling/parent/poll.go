@@ -65,10 +65,19 @@ func (p *Parent) quoted(l *link, quote *wire.Quote) {
 	if pl == nil {
 		return
 	}
-	if i := slices.IndexFunc(pl.bids, func(b bid) bool { return b.part.link == l }); i >= 0 {
-		pl.bids[i].quote = quote
-		pl.heard(&pl.bids[i])
+	if b := pl.note(l, quote); b != nil {
+		pl.heard(b)
 	}
+}
+
+// note returns the bid that a link's quote belongs to, or nil.
+func (pl *poll) note(l *link, quote *wire.Quote) *bid {
+	i := slices.IndexFunc(pl.bids, func(b bid) bool { return b.part.link == l })
+	if i < 0 {
+		return nil
+	}
+	pl.bids[i].quote = quote
+	return &pl.bids[i]
 }
 
 // probe asks when some parts could start, and changes nothing at the children.

@@ -16,7 +16,7 @@ func (p host) SetPriority(id uint64, priority int32) {
 	w.row.Priority = &priority
 	p.save(w)
 	w.applyPriority()
-	p.show(w, core.TimeOf(w.summary.Start), w.summary.Reason)
+	p.show(w, core.Time(w.row.ShownStart), w.summary.Reason)
 	// Quotes at the old rank must not turn into holds.
 	p.dropRound(w)
 	for _, pt := range w.parts {

@@ -96,7 +96,8 @@ func (p *Parent) plan(call *core.Call, spec *tuttiv1.JobSpec) error {
 	return nil
 }
 
-func (p *Parent) get(call *core.Call, id uint64, skipEstimate bool) error {
+// get describes a job, with the outlook if it is a waiting workflow. If that is nil, the children are asked.
+func (p *Parent) get(call *core.Call, id uint64, o *outlook) error {
 	w := p.live[id]
 	if w != nil {
 		if l := closedLink(w.parts); l != nil {
@@ -105,7 +106,7 @@ func (p *Parent) get(call *core.Call, id uint64, skipEstimate bool) error {
 		if p.startUnheard(w) {
 			return unheardError(w.id)
 		}
-		if !skipEstimate && w.row.Stage == rows.ParentProgress_STAGE_OPEN && w.eligible() {
+		if o == nil && w.queued() {
 			p.getWithEstimate(call, w)
 			return nil
 		}
@@ -119,31 +120,10 @@ func (p *Parent) get(call *core.Call, id uint64, skipEstimate bool) error {
 	}
 	job.Spec = jobspec.ShownTo(p.lobby.WithScripts(job.Spec, job.Summary.ArrayId), call.User, call.Admin)
 	if w != nil {
-		job.Summary = p.explained(w)
+		job.Summary = w.outlookOr(*cmp.Or(o, &outlook{})).shownWith(p.explained(w))
 	}
 	p.env.Reply(call, &tuttiv1.GetResponse{Job: job}, nil)
 	return nil
-}
-
-// getWithEstimate answers call after asking the children afresh. Calls that
-// arrive meanwhile share the answer, so polling costs the children little.
-func (p *Parent) getWithEstimate(call *core.Call, w *workflow) {
-	if w.askers = append(w.askers, call); len(w.askers) > 1 {
-		return
-	}
-	p.probe(w.parts, p.env.Now().Add(answerPatience), func(pl *poll) {
-		if pl.silent() == nil && w.row.State == tuttiv1.State_STATE_WAITING {
-			o := pl.outlook(p.env.Now())
-			p.show(w, o.start, cmp.Or(o.reason, w.summary.Reason))
-		}
-		askers := w.askers
-		w.askers = nil
-		for _, call := range askers {
-			if err := p.get(call, w.id, true); err != nil {
-				p.env.Reply(call, nil, err)
-			}
-		}
-	})
 }
 
 // lookUp returns a live or finished workflow, or nil.
@@ -167,22 +147,13 @@ func (w *workflow) job() *tuttiv1.Job {
 
 // explained returns w's summary as of now, with any fault that holds it up.
 func (p *Parent) explained(w *workflow) *tuttiv1.Summary {
-	summary := current(w.summary, p.env.Now())
+	summary := w.summary
 	if obstacle := p.obstacle(w); obstacle != "" {
 		summary = proto.CloneOf(summary)
 		summary.Reason = obstacle
 		if summary.State == tuttiv1.State_STATE_WAITING {
 			summary.Cause = tuttiv1.Cause_CAUSE_UNAVAILABLE
 		}
-	}
-	return summary
-}
-
-// current returns summary, or a copy whose estimate is not in the past.
-func current(summary *tuttiv1.Summary, now core.Time) *tuttiv1.Summary {
-	if summary.State == tuttiv1.State_STATE_WAITING && summary.Start != 0 && summary.Start < now.Seconds() {
-		summary = proto.CloneOf(summary)
-		summary.Start = now.Seconds()
 	}
 	return summary
 }

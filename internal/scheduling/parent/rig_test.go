@@ -190,6 +190,8 @@ func line(msg *wire.ToChild) string {
 	switch m := msg.Body.(type) {
 	case *wire.ToChild_Ask:
 		return "ask" + flag(m.Ask.Firm, "firm") + flag(m.Ask.Dry, "dry")
+	case *wire.ToChild_AskEstimates:
+		return "estimates"
 	case *wire.ToChild_Decline:
 		return "decline" + flag(m.Decline.Apart, "apart")
 	case *wire.ToChild_Hold:

@@ -24,7 +24,11 @@ func (p *Parent) Serve(call *core.Call) {
 	case *tuttiv1.PlanRequest:
 		err = p.plan(call, request.Spec)
 	case *tuttiv1.GetRequest:
-		err = p.get(call, request.Id, request.SkipEstimates)
+		var known *outlook
+		if request.SkipEstimates {
+			known = &outlook{}
+		}
+		err = p.get(call, request.Id, known)
 	case *tuttiv1.ListRequest:
 		err = p.list(call, request)
 	case *tuttiv1.DetailsRequest:

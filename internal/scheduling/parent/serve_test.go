@@ -68,7 +68,11 @@ func TestALostClusterAffectsOnlyItsOwnWorkflows(t *testing.T) {
 	wantError(t, r.call("ann", &tuttiv1.GetRequest{Id: first}), connect.CodeUnavailable, "cluster b")
 	wantError(t, r.call("ann", &tuttiv1.ListRequest{}), connect.CodeUnavailable, "cluster b")
 	wantError(t, r.call("ann", &tuttiv1.PlanRequest{Spec: spec("b", "c")}), connect.CodeUnavailable, "cluster b")
-	if jobs := response[*tuttiv1.ListResponse](t, r.call("bob", &tuttiv1.ListRequest{User: "bob"})).Jobs; len(jobs) != 1 {
+	listing := r.call("bob", &tuttiv1.ListRequest{User: "bob"})
+	r.expect("a estimates, c estimates")
+	r.estimate(a)
+	r.estimate(c)
+	if jobs := response[*tuttiv1.ListResponse](t, listing).Jobs; len(jobs) != 1 {
 		t.Errorf("bob's jobs = %v", jobs)
 	}
 	if status := response[*tuttiv1.StatusResponse](t, r.call("bob", &tuttiv1.StatusRequest{})); status.Queued != 2 || len(status.Warnings) != 1 {
@@ -118,12 +122,28 @@ func TestGetRefreshesTheEstimateOnceForAllWhoAsk(t *testing.T) {
 	}
 }
 
-func TestListShowsNoEstimateInThePast(t *testing.T) {
+// estimate answers the last slice of a survey.
+func (r *rig) estimate(group int, quotes ...*wire.Quote) {
+	r.hear(group, &wire.ToParent{Body: &wire.ToParent_Estimates{Estimates: &wire.Estimates{Id: r.lastPoll, Quotes: quotes}}})
+}
+
+func TestListShowsOnlyTheEstimatesThatItAskedFor(t *testing.T) {
 	r := waiting(t, spec("a", "b"))
 	r.until(600)
-	jobs := response[*tuttiv1.ListResponse](t, r.call("ann", &tuttiv1.ListRequest{})).Jobs
-	if len(jobs) != 1 || jobs[0].Start != zero.Seconds()+600 {
-		t.Errorf("jobs = %v", jobs)
+	list := func(answering ...int) *tuttiv1.Summary {
+		answer := r.call("ann", &tuttiv1.ListRequest{})
+		r.expect("a estimates, b estimates")
+		for _, group := range answering {
+			r.estimate(group, &wire.Quote{Job: first, Estimate: at(700 * float64(group)), Reason: "overtaken"})
+		}
+		r.until(since(int64(r.env.Time)) + 3)
+		return response[*tuttiv1.ListResponse](t, answer).Jobs[0]
+	}
+	if job := list(a, b); job.Start != zero.Seconds()+1400 || job.Reason != "b: overtaken" {
+		t.Errorf("job = %v", job)
+	}
+	if job := list(a); job.Start != 0 || job.State != tuttiv1.State_STATE_WAITING {
+		t.Errorf("with no word from b, job = %v", job)
 	}
 }
 

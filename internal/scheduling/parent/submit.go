@@ -13,6 +13,8 @@ type submitters struct {
 	calls    []*core.Call
 	answerBy core.Time
 	receipt  receipt
+	// outlook is from quotes that came while they waited.
+	outlook outlook
 }
 
 // A receipt is where the answer to the call that made a workflow stands.
@@ -27,7 +29,10 @@ const (
 	quoted
 )
 
-func (s *submitters) estimated() {
+func (s *submitters) estimated(o outlook) {
+	if len(s.calls) > 0 {
+		s.outlook = o
+	}
 	if s.receipt == owed {
 		s.receipt = quoted
 	}
@@ -66,7 +71,7 @@ func (p *Parent) answerSubmitters(w *workflow) {
 	if len(s.calls) == 0 || p.awaitsNews(w) {
 		return
 	}
-	summary, l := p.explained(w), closedLink(w.parts)
+	summary, l := w.outlookOr(s.outlook).shownWith(p.explained(w)), closedLink(w.parts)
 	// A retry is a query too. Only a cluster knows whether a piece has started or ended.
 	// An earlier leader may have told of a promise that it did not live to save.
 	begun := summary.State != tuttiv1.State_STATE_WAITING || w.decided() && receipt == settled

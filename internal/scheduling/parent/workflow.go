@@ -165,6 +165,9 @@ func (p *Parent) show(w *workflow, start core.Time, reason string) {
 	default:
 		s.Cause = tuttiv1.Cause_CAUSE_PRIORITY
 	}
+	if s.State == tuttiv1.State_STATE_WAITING {
+		s.Start = 0 // it would soon be out of date: see estimate.go
+	}
 	lobby.Explain(s, w.row.Ticket)
 	p.lobby.Changed(w.row.Ticket)
 	w.summary = s

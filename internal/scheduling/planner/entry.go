@@ -18,6 +18,8 @@ type Entry struct {
 	NotBefore int64
 	Needs     []plan.Need
 	Nodes     int32
+	// Since is the version of the queue from which the entry has had its present place.
+	Since uint64
 
 	kind int32
 	// part is nil for an ordinary job.

@@ -25,6 +25,7 @@ func (p *Planner) Rank(m *wire.Rank) *Hold {
 	pt.Priority = m.Priority
 	pt.Enqueue()
 	p.Replan()
+	pt.Since = p.version
 	return pt.hold
 }
 
@@ -51,6 +52,14 @@ func (p *Planner) Decline(m *wire.Decline) {
 		p.become(pt, ripe)
 	}
 	p.Replan()
+}
+
+// Part returns a workflow's entry, or nil if it is not in the queue.
+func (p *Planner) Part(job uint64) *Entry {
+	if pt := p.parts.byJob[job]; pt != nil {
+		return &pt.Entry
+	}
+	return nil
 }
 
 // Waiting counts the parts that have no hold.

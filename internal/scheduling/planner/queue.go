@@ -36,6 +36,7 @@ func (q *Queue) Add(e *Entry) {
 	e.Kind = e.kind
 	e.Enqueue()
 	q.version++
+	e.Since = q.version
 	q.offer(e)
 }
 

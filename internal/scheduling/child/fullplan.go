@@ -1,0 +1,137 @@
+package child
+
+import (
+	"slices"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/timers"
+	"tutti/internal/scheduling/planner"
+)
+
+const (
+	// A queue of up to smallQueue entries is cheap to plan, so its estimates are
+	// never stale. A longer one is planned at most once in refreshEvery, and for
+	// at most a fifth of the time, while anyone has asked within interestFor.
+	smallQueue   = 1000
+	refreshEvery = 500 * time.Millisecond
+	interestFor  = 30 * time.Second
+	// No plan is shown once it is oldestPlan old, however long the next one takes.
+	oldestPlan = 5 * time.Second
+	// settlePatience is how long after a leader starts questions wait for its agents.
+	settlePatience = 400 * time.Millisecond
+)
+
+// A fullPlan is a plan of the whole queue. It is made in the background, and
+// never changes afterwards.
+type fullPlan struct {
+	at      core.Time
+	version uint64
+	// capacity is the nodes of each class that were up.
+	capacity []int32
+	drained  bool
+	calendar *calendar
+	slots    map[uint64]planner.Slot
+}
+
+// An estimator keeps a recent plan for as long as clients want estimates.
+type estimator struct {
+	latest  *fullPlan
+	period  time.Duration
+	running bool
+	asked   core.Time
+	// waiting wants a plan that begins after now.
+	waiting []func(outlook)
+	// patienceEnds is when they go without, if agents are still awaited.
+	patienceEnds core.Time
+	timer        timers.Timer
+}
+
+// usablePlan returns the latest plan, if it is recent enough to show. Jobs that come and go
+// move the others' starts a little, but a change to the nodes may move them all by days.
+func (c *Child) usablePlan() *fullPlan {
+	s, now := &c.estimator, c.env.Now()
+	s.asked = now
+	switch p := s.latest; {
+	case p == nil || now.Sub(p.at) > oldestPlan:
+		return nil
+	case p.version == c.planner.Version():
+		return p
+	case len(p.slots) <= smallQueue || now.Sub(p.at) > 2*s.period:
+		return nil
+	case p.calendar != c.calendar || !slices.Equal(p.capacity, c.lots.ByClass(c.planner.Capacity())):
+		return nil
+	}
+	return s.latest
+}
+
+// newPlan copies the plan's inputs. The function that it returns may run on any goroutine,
+// and gives the plan its slots: those of the whole queue, or only that of the entry stop.
+func (c *Child) newPlan(now core.Time, stop *planner.Entry) (*fullPlan, func()) {
+	p := &fullPlan{
+		at: now, version: c.planner.Version(), capacity: slices.Clone(c.lots.ByClass(c.planner.Capacity())),
+		drained: c.fleet.AnyDrained(), calendar: c.calendar,
+	}
+	snapshot, size := c.planner.Snapshot(int64(now)), c.planner.Tree.Len()
+	if stop != nil {
+		size = 1
+	}
+	return p, func() {
+		p.slots = make(map[uint64]planner.Slot, size)
+		for e, slot := range snapshot.Plan() {
+			if stop == nil || e == stop {
+				p.slots[e.ID] = slot
+			}
+			if e == stop {
+				break
+			}
+		}
+	}
+}
+
+func (c *Child) refreshPlan(now core.Time) {
+	s := &c.estimator
+	if s.running {
+		return
+	}
+	if len(s.waiting) == 0 {
+		if !c.worthPlanningAhead(now) {
+			return
+		}
+		if due := s.latest.at.Add(s.period); now < due {
+			c.timers.Set(&s.timer, due, func() {})
+			return
+		}
+	}
+	next, fill := c.newPlan(now, nil)
+	waiting := s.waiting
+	s.running, s.waiting = true, nil
+	c.env.Background(fill, func() {
+		s.latest, s.running = next, false
+		s.period = max(refreshEvery, 5*c.env.Now().Sub(now))
+		for _, use := range waiting {
+			use(outlook{now: next.at, plan: next})
+		}
+	})
+}
+
+// worthPlanningAhead reports whether the next question would be spared a wait by a new plan.
+func (c *Child) worthPlanningAhead(now core.Time) bool {
+	s := &c.estimator
+	return s.latest != nil && s.latest.version != c.planner.Version() && len(s.latest.slots) > smallQueue &&
+		now.Sub(s.asked) <= interestFor && s.period < oldestPlan
+}
+
+// forgoPlan stands for refreshPlan while it is not known which nodes are up.
+func (c *Child) forgoPlan(now core.Time) {
+	s := &c.estimator
+	if now < s.patienceEnds {
+		c.timers.Set(&s.timer, s.patienceEnds, func() {})
+		return
+	}
+	waiting := s.waiting
+	s.waiting = nil
+	for _, use := range waiting {
+		use(outlook{now: now})
+	}
+}

@@ -1,0 +1,164 @@
+package parent
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/timers"
+	"tutti/internal/contract/wire"
+)
+
+// A waiting workflow's start changes with every job on its clusters, and the parent hears
+// of none of those. So it keeps no such start, and asks the children for each answer.
+
+// surveySlice is how many jobs of a listing are asked about at once, so that neither a
+// batch nor a message grows with the queue.
+const surveySlice = 1024
+
+// shownWith returns a copy of a waiting workflow's summary that has the outlook's start.
+// Any other summary is returned as it is.
+func (o outlook) shownWith(summary *tuttiv1.Summary) *tuttiv1.Summary {
+	if summary.State != tuttiv1.State_STATE_WAITING || o == (outlook{}) {
+		return summary
+	}
+	summary = proto.CloneOf(summary)
+	summary.Start = o.start.Seconds()
+	if summary.Cause != tuttiv1.Cause_CAUSE_UNAVAILABLE {
+		summary.Reason = cmp.Or(o.reason, summary.Reason)
+	}
+	return summary
+}
+
+// queued reports whether w waits in its clusters' queues, with no start on offer.
+func (w *workflow) queued() bool { return !w.decided() && w.phase != holding && w.eligible() }
+
+// outlookOr returns the start that w is being booked for, if any, and otherwise o. The
+// children's estimates would count its own holds against it.
+func (w *workflow) outlookOr(o outlook) outlook {
+	switch {
+	case w.decided():
+		return outlook{start: w.start()}
+	case w.phase == holding:
+		return outlook{start: w.round.start}
+	case !w.eligible():
+		return outlook{}
+	}
+	return o
+}
+
+// getWithEstimate answers call after asking the children afresh. Calls that
+// arrive meanwhile share the answer, so polling costs the children little.
+func (p *Parent) getWithEstimate(call *core.Call, w *workflow) {
+	if w.askers = append(w.askers, call); len(w.askers) > 1 {
+		return
+	}
+	p.probe(w.parts, p.env.Now().Add(answerPatience), func(pl *poll) {
+		var o outlook
+		if pl.silent() == nil {
+			o = pl.outlook(p.env.Now())
+		}
+		askers := w.askers
+		w.askers = nil
+		for _, call := range askers {
+			if err := p.get(call, w.id, &o); err != nil {
+				p.env.Reply(call, nil, err)
+			}
+		}
+	})
+}
+
+// A survey gathers outlooks for the workflows of a listing, a slice at a time.
+type survey struct {
+	summaries []*tuttiv1.Summary
+	// outlooks has one for each summary that has been dealt with.
+	outlooks []outlook
+	done     func([]outlook)
+
+	// The present slice has a poll for each queued workflow, and awaits some links until the timer fires.
+	id      uint64
+	polls   map[uint64]*poll
+	awaited []*link
+	timer   timers.Timer
+	// silent links have missed a slice, and are not asked again.
+	silent []*link
+}
+
+// survey calls done with an outlook for each summary. That is empty for a workflow that is
+// not waiting, or if one of its clusters does not say in time.
+func (p *Parent) survey(summaries []*tuttiv1.Summary, done func([]outlook)) {
+	p.askSlice(&survey{summaries: summaries, outlooks: make([]outlook, 0, len(summaries)), done: done})
+}
+
+func (s *survey) slice() []*tuttiv1.Summary {
+	rest := s.summaries[len(s.outlooks):]
+	return rest[:min(len(rest), surveySlice)]
+}
+
+func (p *Parent) askSlice(s *survey) {
+	p.lastPoll++
+	s.id, s.polls, s.awaited = p.lastPoll, map[uint64]*poll{}, nil
+	jobs := make([][]uint64, len(p.links))
+	for _, summary := range s.slice() {
+		if w := p.live[summary.Id]; w != nil && w.queued() {
+			pl := &poll{bids: make([]bid, len(w.parts))}
+			for i, pt := range w.parts {
+				at := pt.link.cluster.Group - 1
+				pl.bids[i].part, jobs[at] = pt, append(jobs[at], w.id)
+			}
+			s.polls[w.id] = pl
+		}
+	}
+	for i, l := range p.links {
+		if len(jobs[i]) > 0 && l.open && !slices.Contains(s.silent, l) {
+			s.awaited = append(s.awaited, l)
+			p.send(l, &wire.ToChild{Body: &wire.ToChild_AskEstimates{AskEstimates: &wire.AskEstimates{Id: s.id, Jobs: jobs[i]}}})
+		}
+	}
+	if len(s.awaited) == 0 {
+		p.endSlice(s)
+		return
+	}
+	p.surveys[s.id] = s
+	p.timers.Set(&s.timer, p.env.Now().Add(surveyPatience), func() { p.endSlice(s) })
+}
+
+func (p *Parent) estimated(l *link, m *wire.Estimates) {
+	s := p.surveys[m.Id]
+	if s == nil {
+		return
+	}
+	for _, quote := range m.Quotes {
+		if pl := s.polls[quote.Job]; pl != nil {
+			pl.note(l, quote)
+		}
+	}
+	s.awaited = slices.DeleteFunc(s.awaited, func(other *link) bool { return other == l })
+	if len(s.awaited) == 0 {
+		p.endSlice(s)
+	}
+}
+
+func (p *Parent) endSlice(s *survey) {
+	p.timers.Stop(&s.timer)
+	delete(p.surveys, s.id)
+	s.silent = append(s.silent, s.awaited...)
+	for _, summary := range s.slice() {
+		var o outlook
+		if pl := s.polls[summary.Id]; pl != nil && pl.silent() == nil {
+			o = pl.outlook(p.env.Now())
+		}
+		if w := p.live[summary.Id]; w != nil {
+			o = w.outlookOr(o)
+		}
+		s.outlooks = append(s.outlooks, o)
+	}
+	if len(s.outlooks) == len(s.summaries) {
+		s.done(s.outlooks)
+	} else {
+		p.env.Background(func() {}, func() { p.askSlice(s) })
+	}
+}
