@@ -73,3 +73,14 @@ The job came back as completed, and was charged nothing: after a reboot the agen
 
 The manual allowed that, and the check's rule was loosened to match. We took that back and changed the agent. The times mean nothing, but their difference
 does, and the same loss would have made a whole day's run free if the schedulers had been down for that day. No check on one machine could see this, because the boot id never changes there.
+
+## Each cluster's own piece
+
+`sacct` divided a workflow's charge evenly among its nodes, so a piece that ended at once was billed for as long as its partner
+ran, and `squeue` listed it as running. The archive had each piece's last attempt all along, but a listing did not carry it.
+A summary now has each piece's end and charge. Earlier attempts were stored only as a sum. They are now kept by piece, and any
+part of the sum that no piece claims is shared by nodes, which is the best that older rows allow.
+
+An ended piece of a live workflow needed a state. `COMPLETED` is what Slurm would say, but the workflow may yet fail or be
+requeued, and tools that read the first line would take it for done. `COMPLETING` is neither running nor final, so it got that.
+`scancel -t R` goes by the whole job's state, or it would match only some pieces and refuse.
