@@ -96,6 +96,7 @@ func (r *row) finished() bool { return jobspec.Finished(r.State) }
 // causeWords is indexed by cause. PSI/J splits at spaces, so each is one word.
 var causeWords = [...]string{
 	"None", "Priority", "Resources", "BeginTime", "Dependency", "JobHeldUser", "JobHeldAdmin", "JobArrayTaskLimit", "ReqNodeNotAvail",
+	"JobHoldMaxRequeue",
 }
 
 func (r *row) reason() string {
@@ -185,7 +186,7 @@ func folded(rows []*row) []*row {
 		if r.ArrayId == 0 || r.state() != pending {
 			return false
 		}
-		k := key{r.ArrayId, r.piece, r.Cause == tuttiv1.Cause_CAUSE_HELD || r.Cause == tuttiv1.Cause_CAUSE_HELD_BY_ADMIN}
+		k := key{r.ArrayId, r.piece, jobspec.Held(r.Cause)}
 		if first[k] == nil {
 			first[k] = r
 		}

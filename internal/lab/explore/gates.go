@@ -7,6 +7,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // gatedSeeds is a bit of the seed. With it, the workload gains arrays, dependencies,
@@ -85,7 +86,7 @@ func (r *run) releaseHeld() {
 	for group := range len(r.site.Clusters) + 1 {
 		listing, _ := sim.Ask[*tuttiv1.ListResponse](r.sim, group, &tuttiv1.ListRequest{SkipEstimates: true}) // the next look tries again
 		for _, job := range listing.GetJobs() {
-			if job.Cause != tuttiv1.Cause_CAUSE_HELD && job.Cause != tuttiv1.Cause_CAUSE_HELD_BY_ADMIN {
+			if !jobspec.Held(job.Cause) {
 				continue
 			}
 			r.sim.Name(job.Name, cmp.Or(job.ArrayId, job.Id))

@@ -122,6 +122,10 @@ func (a *Agent) Receive(_ core.Peer, msg *wire.Message) {
 		if s := a.shares[order.Roster.Share]; s != nil && s.scripted && s.state.Phase != wire.ShareState_PHASE_ENDED {
 			a.scripts.Introduce(order.Roster)
 		}
+	case *wire.ToAgent_Signal:
+		a.signal(order.Signal)
+	case *wire.ToAgent_Check:
+		a.checkMachine()
 	case *wire.ToAgent_ReadClock:
 		a.clockWanted = true
 	}

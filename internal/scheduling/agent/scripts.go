@@ -22,6 +22,10 @@ type Scripts interface {
 	Kill(order *wire.KillShare)
 	// Introduce tells a script where its other nodes take commands.
 	Introduce(roster *wire.Roster)
+	// Signal delivers those of the signals that the script's processes have not had.
+	Signal(order *wire.SignalShare)
+	// Check calls fit, as part of a later batch, if the machine can launch scripts.
+	Check(fit func())
 	// Forget drops what is kept of a script that has ended.
 	Forget(share uint64)
 	// News returns the states that scripts have reached since the last call, and
@@ -61,7 +65,20 @@ func (a *Agent) hear(news *wire.ShareState) {
 	}
 	if news.Phase == wire.ShareState_PHASE_ENDED {
 		s.state.ExitCode, s.state.Detail = news.ExitCode, cmp.Or(news.Detail, s.state.Detail)
+		s.state.CostsTry, s.state.Unfit = news.CostsTry, news.Unfit
 		a.end(s, core.Time(news.Ended), news.Outcome)
 	}
 	a.mention(s)
+}
+
+func (a *Agent) signal(order *wire.SignalShare) {
+	if s := a.shares[order.Share]; s != nil && s.scripted && s.state.Phase != wire.ShareState_PHASE_ENDED {
+		a.scripts.Signal(order)
+	}
+}
+
+func (a *Agent) checkMachine() {
+	if a.scripts != nil {
+		a.scripts.Check(func() { a.send(&wire.FromAgent{Fit: true}) })
+	}
 }

@@ -164,6 +164,9 @@ func (c *Child) requeue(j *job, status *wire.RunStatus) {
 	c.saveJob(j)
 	c.planner.Add(&j.Entry)
 	c.lobby.Requeued(j.ID)
+	if status.CostsTry {
+		c.lobby.LostTry(j.ID, lossOf(status))
+	}
 }
 
 // cancelJob is final at once, though the nodes may take a moment to come free.

@@ -68,6 +68,8 @@ type endless struct{ agent.Scripts }
 
 func (endless) Adopt() []*wire.StartShare { return nil }
 func (endless) Start(*wire.StartShare)    {}
+func (endless) Signal(*wire.SignalShare)  {}
+func (endless) Check(fit func())          { fit() }
 func (endless) Introduce(*wire.Roster)    {}
 func (endless) News() []*wire.ShareState  { return nil }
 

@@ -152,7 +152,7 @@ func (f *Fleet) swapStalled(r *Run, stalled []*share) {
 func (f *Fleet) swapEnded(s *share, end *wire.ShareState) bool {
 	r := s.run
 	closed := s.row.Window != nil && end.Ended >= s.row.Window.Closes
-	if !r.leased() || closed || end.Detail == agent.PortTaken || f.env.Now() >= r.deadline() || !f.pool.covers(f.byLot(s)) {
+	if !r.leased() || closed || end.CostsTry || end.Detail == agent.PortTaken || f.env.Now() >= r.deadline() || !f.pool.covers(f.byLot(s)) {
 		return false
 	}
 	f.replace(s)

@@ -31,6 +31,8 @@ type Listener interface {
 	// called only at the end of Receive, Disconnected, Drain and Advance, and may call Launch,
 	// Arm, Go, Extend, Kill and Forget.
 	RunChanged(r *Run)
+	// NodesDrained follows those calls if the fleet has drained nodes of its own accord.
+	NodesDrained()
 }
 
 // A Fleet is the nodes, agents and runs of one cluster. It counts free nodes by
@@ -64,6 +66,10 @@ type Fleet struct {
 	loaded    []*Run
 	changed   []*Run
 	warnings  []string // nil when out of date
+
+	// newlyUnfit is set until the listener has been told of such nodes.
+	newlyUnfit bool
+	unfitTimer timers.Timer
 
 	timers                    timers.Queue
 	settleTimer, refreshTimer timers.Timer
@@ -102,6 +108,7 @@ func (f *Fleet) Start() {
 		f.reviewSoon(r)
 	}
 	f.loaded = nil
+	f.checkUnfitSoon()
 	f.timers.Set(&f.settleTimer, now.Add(settleTime), f.settle)
 	if !f.env.Faultless() {
 		f.refreshClocks()
@@ -150,6 +157,7 @@ func (f *Fleet) finish() {
 		}
 	}
 	f.changed = f.changed[:0]
+	f.announceUnfit()
 }
 
 func (f *Fleet) notify(r *Run) {

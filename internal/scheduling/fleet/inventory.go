@@ -76,6 +76,7 @@ func (f *Fleet) resume(s *share, phase wire.ShareState_Phase) {
 		f.sendKill(s.agent, s.row.Id, r.killedAs())
 	case phase != wire.ShareState_PHASE_UNSPECIFIED:
 		f.sendLease(s)
+		f.sendSignals(s)
 		if s.row.Lead {
 			f.sendRoster(r)
 		}

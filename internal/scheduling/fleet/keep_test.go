@@ -18,6 +18,8 @@ type stubborn struct {
 }
 
 func (s *stubborn) Adopt() []*wire.StartShare { return nil }
+func (s *stubborn) Signal(*wire.SignalShare)  {}
+func (s *stubborn) Check(fit func())          { fit() }
 func (s *stubborn) Introduce(*wire.Roster)    {}
 func (s *stubborn) Kill(*wire.KillShare)      {}
 func (s *stubborn) Forget(uint64)             {}

@@ -27,6 +27,7 @@ func (f *Fleet) sendStart(s *share) {
 		f.addScript(order, s)
 	}
 	f.send(s.agent, &wire.ToAgent{Body: &wire.ToAgent_Start{Start: order}})
+	f.sendSignals(s)
 }
 
 func (f *Fleet) sendLease(s *share) {

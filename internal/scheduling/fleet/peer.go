@@ -50,6 +50,9 @@ func (f *Fleet) Receive(agent int, report *wire.FromAgent) {
 	case p.state == present:
 		f.markDown(p, report.GetDown(), true)
 		f.markDown(p, report.GetUp(), false)
+		if report.GetFit() {
+			f.hearFit(p)
+		}
 		f.hearAll(p, report.GetShares())
 	}
 	f.finish()

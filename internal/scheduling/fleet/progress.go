@@ -43,6 +43,7 @@ func (f *Fleet) hear(s *share, state *wire.ShareState) {
 		f.heardArmed(s, state.Port)
 	case wire.ShareState_PHASE_ENDED:
 		r.lastEnd = max(r.lastEnd, f.siteTime(s.agent, core.Time(state.Ended)))
+		f.hearTrouble(s, state)
 		f.retire(s)
 		f.charge(s, s.lasted(state))
 		f.judge(s, state)
@@ -114,6 +115,7 @@ func (f *Fleet) completedBeforeLoss(lead *share, end *wire.ShareState) bool {
 func (f *Fleet) decide(r *Run, outcome wire.Outcome, detail string) {
 	status := f.revise(r)
 	status.Outcome, status.Detail, r.Ready = outcome, detail, r.Going
+	status.CostsTry = status.CostsTry || outcome == wire.Outcome_OUTCOME_NODE_FAILURE
 	if r.lastStart != 0 || r.row.Ran || status.Started != 0 {
 		f.admitStart(r)
 	}

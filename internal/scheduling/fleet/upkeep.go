@@ -39,6 +39,11 @@ func (f *Fleet) Find(list string) ([]int32, error) {
 // Drain gives nodes to no further run or, if the reason is empty, resumes them.
 // A drained node leaves its run's Take, since the plan must not expect it back.
 func (f *Fleet) Drain(nodes []int32, reason string) {
+	f.drain(nodes, reason)
+	f.finish()
+}
+
+func (f *Fleet) drain(nodes []int32, reason string) {
 	changed := map[string][]int32{reason: nil}
 	for _, i := range nodes {
 		changed[f.pool.nodes[i].drained] = nil
@@ -58,7 +63,6 @@ func (f *Fleet) Drain(nodes []int32, reason string) {
 			f.env.Put(key, &rows.FleetDrain{Nodes: f.hostList(list), Reason: reason})
 		}
 	}
-	f.finish()
 }
 
 func (f *Fleet) loadDrain(row *rows.FleetDrain) error {

@@ -1,6 +1,9 @@
 package jobspec
 
-import "tutti/internal/contract/wire"
+import (
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/wire"
+)
 
 // Every try at starting has an attempt number of its own, which fences it off from the
 // others. So that number does not say whether a job has run before. Restarts does.
@@ -23,4 +26,9 @@ func MayHaveRun(run *wire.RunStatus) bool {
 func RunsScript(task *wire.Task) bool {
 	script := task.GetScript()
 	return script != nil && (!script.Hetjob || task.Piece == 0)
+}
+
+// Held reports whether a job that waits for this cause does so until it is released.
+func Held(cause tuttiv1.Cause) bool {
+	return cause == tuttiv1.Cause_CAUSE_HELD || cause == tuttiv1.Cause_CAUSE_HELD_BY_ADMIN || cause == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES
 }

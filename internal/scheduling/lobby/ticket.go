@@ -31,6 +31,8 @@ func why(t *rows.Ticket) (tuttiv1.Cause, string) {
 	switch {
 	case t.Hold == tuttiv1.Cause_CAUSE_HELD:
 		return t.Hold, "it is held"
+	case t.Hold == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES:
+		return t.Hold, heldAfterTries(t)
 	case t.Hold != 0:
 		return t.Hold, "an admin holds it"
 	case len(t.After) > maxNamed:
@@ -46,5 +48,8 @@ func why(t *rows.Ticket) (tuttiv1.Cause, string) {
 
 // revised returns a copy of a ticket, which may be nil, for the caller to change.
 func revised(t *rows.Ticket) *rows.Ticket {
-	return &rows.Ticket{Array: t.GetArray(), Index: t.GetIndex(), Hold: t.GetHold(), After: t.GetAfter(), Outside: t.GetOutside()}
+	return &rows.Ticket{
+		Array: t.GetArray(), Index: t.GetIndex(), Hold: t.GetHold(), After: t.GetAfter(), Outside: t.GetOutside(),
+		Tries: t.GetTries(), LastTry: t.GetLastTry(),
+	}
 }

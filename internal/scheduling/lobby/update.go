@@ -98,6 +98,7 @@ func (l *Lobby) setHold(id uint64, hold tuttiv1.Cause, by string) *array {
 	job, _ := l.host.Live(id)
 	t, a := revised(job.Ticket), l.arrays[job.Ticket.GetArray()]
 	if t.Hold = hold; hold == 0 {
+		t.Tries, t.LastTry = 0, ""
 		l.host.Note(id, "released by "+by)
 	} else {
 		l.host.Note(id, "held by "+by)

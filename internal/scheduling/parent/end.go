@@ -82,11 +82,7 @@ func (p *Parent) stepStopping(w *workflow) {
 	case v.lost() && w.spec.NoRequeue && p.mayHaveRun(w):
 		p.finish(w, tuttiv1.State_STATE_FAILED, w.describe(v)+jobspec.NotRequeued, v.run.GetExitCode())
 	case v.lost():
-		why := w.describe(v)
-		p.note(w, 0, "requeued: %s", why)
-		p.leaveAttempt(w, wire.Outcome_OUTCOME_KILLED_ALONE)
-		p.restart(w, why)
-		p.lobby.Requeued(w.id)
+		p.requeue(w, v)
 	default:
 		p.finish(w, v.state(), w.describe(v), v.run.GetExitCode())
 	}

@@ -108,7 +108,9 @@ func (w *workflow) describe(v verdict) string {
 			what = "was told of a node that was then replaced"
 		}
 	case wire.Outcome_OUTCOME_KILLED_ALONE:
-		what = "lost touch with its partners"
+		if what = "lost touch with its partners"; v.run.GetScriptUnstarted() {
+			what = "did not start"
+		}
 	default:
 		if what = "did not start"; v.run == nil {
 			what = "is no longer known there"

@@ -29,6 +29,7 @@ func redirect(order *wire.StartShare, dir string) error {
 		usual, keep = fmt.Sprintf("tutti-%d-%d.out", order.Job, order.Task.Piece), keep || !script.Hetjob
 	}
 	output := path(cmp.Or(script.Output, usual))
+	launcher.enter("opening the output file %.300q", output)
 	if err := attach(jobenv.OpenOutput(output, keep, script.Patterns))(syscall.Stdout, syscall.Stderr); err != nil {
 		return fmt.Errorf("cannot open the output file: %w", err)
 	}
@@ -37,6 +38,7 @@ func redirect(order *wire.StartShare, dir string) error {
 	}
 	if script.Error != "" {
 		name := path(script.Error)
+		launcher.enter("opening the error file %.300q", name)
 		if err := attach(jobenv.OpenOutput(name, keep, script.Patterns))(syscall.Stderr); err != nil {
 			return fmt.Errorf("cannot open the error file: %w", err)
 		}
@@ -45,6 +47,7 @@ func redirect(order *wire.StartShare, dir string) error {
 		}
 	}
 	if script.Input != "" {
+		launcher.enter("opening the input file %.300q", path(script.Input))
 		if err := attach(os.OpenFile(path(script.Input), os.O_RDONLY|syscall.O_NOCTTY, 0))(syscall.Stdin); err != nil {
 			return fmt.Errorf("cannot open the input file: %w", err)
 		}

@@ -27,6 +27,8 @@ const (
 	rosterFile = "roster"
 	// swapFile is written by the agent if some of the script's other nodes have been replaced.
 	swapFile = "swap"
+	// signalsFile is written by the agent, with the signals that users have sent.
+	signalsFile = "signals"
 	// wishesPipe is a FIFO that carries wishes to the watchdog.
 	wishesPipe = "wishes"
 	// bellPipe is a FIFO that only the watchdog writes. A byte says that the

@@ -62,7 +62,7 @@ func scriptEnvironment(charge *rows.WatchdogCharge, owner *user.User, dir string
 		warn(err)
 	}
 	if env, err = outlastProfile(charge, program, env); err != nil {
-		return nil, fmt.Errorf("cannot save the script: %w", err)
+		return nil, fmt.Errorf("%w: %w", errUnsaved, err)
 	}
 	return env, nil
 }

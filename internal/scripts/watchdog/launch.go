@@ -19,7 +19,10 @@ import (
 	"tutti/internal/scripts/jobenv"
 )
 
-var errTooLate = errors.New(agent.TooLate)
+var (
+	errTooLate = errors.New(agent.TooLate)
+	errUnsaved = errors.New("cannot save the script")
+)
 
 // launch turns this process into the script, or into what stands by for it. It
 // is a process of its own so that it has nothing but the owner's rights when it
@@ -31,12 +34,16 @@ func launch(charge *rows.WatchdogCharge) error {
 	if standsBy(charge.Order) {
 		become = standBy
 	}
+	launcher.watch(charge.Order.Window)
 	err := become(charge)
+	launcher.finish()
 	if _, late := errors.AsType[startedError](err); late || err == nil {
 		return err
 	}
 	word := failure(err.Error())
 	switch {
+	case errors.Is(err, errUnsaved):
+		word = setback(err.Error())
 	case errors.Is(err, errTooLate):
 		word.Outcome = wire.Outcome_OUTCOME_NOT_STARTED
 	case errors.Is(err, syscall.EADDRINUSE):
@@ -60,27 +67,31 @@ func becomeScript(charge *rows.WatchdogCharge) error {
 	if err != nil {
 		return err
 	}
+	launcher.enter("saving the script in %s", filepath.Dir(charge.Scratch))
 	text := clean(order.Task.Script.Text)
 	file := filepath.Join(charge.Scratch, "script")
 	if err := os.Mkdir(charge.Scratch, 0o700); err != nil {
-		return fmt.Errorf("cannot save the script: %w", err)
+		return fmt.Errorf("%w: %w", errUnsaved, err)
 	}
 	if err := os.WriteFile(file, []byte(text), 0o700); err != nil {
-		return fmt.Errorf("cannot save the script: %w", err)
+		return fmt.Errorf("%w: %w", errUnsaved, err)
 	}
 	syscall.Umask(jobenv.UmaskOf(order.Task.Script))
 	dir := cmp.Or(order.Task.Script.Dir, owner.HomeDir)
+	launcher.enter("entering the working folder %.300q", dir)
 	if err := os.Chdir(dir); err != nil {
 		return fmt.Errorf("cannot enter the working folder: %w", err)
 	}
 	if err := redirect(order, dir); err != nil {
 		return err
 	}
+	launcher.enter("setting up its environment")
 	return execScript(charge, owner, dir, interpreter(text), file)
 }
 
 // begin is the last step before anything of the owner's can run.
 func begin(order *wire.StartShare) error {
+	launcher.finish()
 	if err := dieWithWatchdog(); err != nil {
 		return err
 	}

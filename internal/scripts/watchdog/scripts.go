@@ -17,6 +17,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
@@ -35,6 +37,7 @@ type Scripts struct {
 	wards      map[uint64]*ward
 	reserved   map[uint64]*net.TCPListener
 	listening  bool
+	checks     singleflight.Group
 
 	mu     sync.Mutex
 	news   []*wire.ShareState
@@ -144,7 +147,16 @@ func (s *Scripts) Kill(order *wire.KillShare) {
 
 // Introduce leaves a roster for the script's watchdog.
 func (s *Scripts) Introduce(roster *wire.Roster) {
-	s.wards[roster.Share].leave(roster)
+	name := rosterFile
+	if len(roster.Doors) == 0 {
+		name = swapFile
+	}
+	s.wards[roster.Share].leave(name, roster)
+}
+
+// Signal leaves users' signals for the script's watchdog.
+func (s *Scripts) Signal(order *wire.SignalShare) {
+	s.wards[order.Share].leave(signalsFile, order.Signals)
 }
 
 // Forget removes the record of a script that has ended.

@@ -16,8 +16,8 @@ type tree struct {
 
 // signal signals each process once, parents first. One that is being made may be missed.
 func (tree) signal(sig syscall.Signal) {
-	for _, pid := range descendants() {
-		_ = syscall.Kill(pid, sig) // It may have just ended.
+	for _, p := range descendants() {
+		_ = syscall.Kill(p.pid, sig) // It may have just ended.
 	}
 }
 
@@ -40,27 +40,27 @@ func (t tree) freeze() (frozen bool) {
 
 // thaw undoes freeze. Children go first, so that no shell finds that its command has stopped.
 func (t tree) thaw() {
-	for _, pid := range slices.Backward(descendants()) {
-		if !t.cgroup.has(pid) {
-			_ = syscall.Kill(pid, syscall.SIGCONT) // It may have been killed.
+	for _, p := range slices.Backward(descendants()) {
+		if !t.cgroup.has(p.pid) {
+			_ = syscall.Kill(p.pid, syscall.SIGCONT) // It may have been killed.
 		}
 	}
 	t.cgroup.thaw()
 }
 
 // descendants lists the processes below this one, parents first.
-func descendants() []int {
-	children := map[int][]int{}
+func descendants() []stat {
+	children := map[int][]stat{}
 	all, _ := procfs.AllProcs() // SIGKILL does not depend on this list.
 	for _, process := range all {
 		if p, err := statOf(process.PID); err == nil {
-			children[p.parent] = append(children[p.parent], p.pid)
+			children[p.parent] = append(children[p.parent], p)
 		}
 	}
 	found := children[os.Getpid()]
 	for i := 0; i < len(found); i++ {
-		found = append(found, children[found[i]]...)
-		delete(children, found[i])
+		found = append(found, children[found[i].pid]...)
+		delete(children, found[i].pid)
 	}
 	return found
 }

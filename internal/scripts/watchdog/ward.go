@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scripts/step"
@@ -20,7 +22,7 @@ type ward struct {
 	folder  folder
 	charge  *rows.WatchdogCharge
 
-	leaving chan struct{} // closed once the latest roster is written
+	leaving chan struct{} // closed once the latest file is written
 	ended   chan struct{} // closed once the watchdog is gone
 
 	mu     sync.Mutex
@@ -37,18 +39,24 @@ func (s *Scripts) newWard(f folder, charge *rows.WatchdogCharge) *ward {
 // start hands the door, which may be nil, to a new watchdog.
 func (w *ward) start(door *os.File) {
 	if err := w.spawn(door); err != nil {
-		state := failure("the agent could not start a watchdog: " + err.Error())
+		state := setback("the agent could not start a watchdog: " + err.Error())
 		state.Share, state.Phase, state.Ended = w.charge.Order.Share, wire.ShareState_PHASE_ENDED, int64(Now())
 		close(w.ended)
+		w.scripts.blameMachine(state)
 		w.scripts.post(state)
 		return
 	}
 	w.follow()
 }
 
-// failure describes a script that could not be started, with a shell's exit code for that.
+// failure describes a script that cannot be started as its owner has asked, with a shell's exit code for that.
 func failure(detail string) *wire.ShareState {
 	return &wire.ShareState{Outcome: wire.Outcome_OUTCOME_FAILED, ExitCode: 127, Detail: strings.ToValidUTF8(detail, "?")}
+}
+
+// setback describes a launch that went wrong, and that may go right at another try.
+func setback(detail string) *wire.ShareState {
+	return &wire.ShareState{Outcome: wire.Outcome_OUTCOME_NOT_STARTED, CostsTry: true, Detail: strings.ToValidUTF8(detail, "?")}
 }
 
 func (w *ward) spawn(door *os.File) error {
@@ -79,13 +87,9 @@ func (w *ward) ask(more wish) {
 	nudge(w.wished)
 }
 
-// leave writes a roster, once the one before it is written. It waits for the folder
-// to be made, and for a full disk to clear.
-func (w *ward) leave(roster *wire.Roster) {
-	name := rosterFile
-	if len(roster.Doors) == 0 {
-		name = swapFile
-	}
+// leave writes a file for the watchdog, once the one before it is written, and wakes the
+// watchdog. It waits for the folder to be made, and for a full disk to clear.
+func (w *ward) leave(name string, m proto.Message) {
 	before, done := w.leaving, make(chan struct{})
 	w.leaving = done
 	go func() {
@@ -93,13 +97,14 @@ func (w *ward) leave(roster *wire.Roster) {
 		if before != nil {
 			<-before
 		}
-		for w.folder.write(name, roster, false) != nil {
+		for w.folder.write(name, m, false) != nil {
 			select {
 			case <-w.ended:
 				return
 			case <-time.After(killRetry):
 			}
 		}
+		nudge(w.wished)
 	}()
 }
 
@@ -178,5 +183,6 @@ func (w *ward) conclude() {
 		state.Outcome, state.Detail = wire.Outcome_OUTCOME_NODE_FAILURE, "the script's watchdog was killed, or its machine restarted"
 		_ = w.folder.write(accountFile, account, false) // If it is lost, the next agent concludes the same.
 	}
+	w.scripts.blameMachine(state)
 	w.scripts.post(state)
 }

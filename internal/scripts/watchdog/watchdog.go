@@ -36,6 +36,9 @@ func Main(args []string) error {
 	if len(args) == 0 {
 		return errors.New("only an agent starts a watchdog")
 	}
+	if args[0] == checkWord {
+		return nil
+	}
 	if len(args) == 2 && args[0] == stopWord {
 		return StopAll(args[1])
 	}
@@ -63,7 +66,8 @@ func Main(args []string) error {
 	}
 	w := &watchdog{
 		folder: f, order: charge.Order, door: handedDoor(charge), events: make(chan func()), tree: tree{cgroup(charge.Cgroup)},
-		scribe: &scribe{folder: f, accounts: make(chan *rows.WatchdogAccount, 1), done: make(chan struct{})},
+		scribe:    &scribe{folder: f, accounts: make(chan *rows.WatchdogAccount, 1), done: make(chan struct{})},
+		signaller: newSignaller(f, charge.Order.Task),
 	}
 	if err := w.prepare(charge); err != nil {
 		return err
@@ -85,6 +89,8 @@ type watchdog struct {
 	account *rows.WatchdogAccount
 	state   *wire.ShareState // account.State
 	events  chan func()
+
+	signaller *signaller
 
 	tree  tree
 	child *os.Process
@@ -119,6 +125,7 @@ func (w *watchdog) prepare(charge *rows.WatchdogCharge) (err error) {
 			if binary.Read(wishes, binary.NativeEndian, &next) != nil {
 				return
 			}
+			nudge(w.signaller.wished)
 			w.events <- func() { w.grant(next) }
 		}
 	}()
@@ -152,7 +159,7 @@ func (w *watchdog) step() core.Time {
 	switch now := Now(); {
 	case w.state.Phase == wire.ShareState_PHASE_ENDED:
 	case w.child != nil && w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED:
-		return w.enforce()
+		return min(w.warn(), w.enforce())
 	case w.child != nil && now < w.killAt:
 		return w.killAt
 	case w.child != nil:
@@ -181,6 +188,15 @@ func (w *watchdog) enforce() core.Time {
 		w.stop(outcome, cutoff, "")
 	}
 	return cutoff
+}
+
+// warn sends the warning of the limit if that is due, and returns when it next is.
+func (w *watchdog) warn() core.Time {
+	if !w.state.Ran {
+		return core.Never
+	}
+	started := core.Time(w.state.Started)
+	return w.signaller.warn(started, started+core.Time(w.order.Task.Limit))
 }
 
 func (w *watchdog) grant(next wish) {
@@ -234,7 +250,7 @@ func (w *watchdog) spawn() {
 		err = w.tree.cgroup.start(cmd)
 	}
 	if err != nil {
-		w.launched(failure("the watchdog could not start the script: " + err.Error()))
+		w.launched(setback("the watchdog could not start the script: " + err.Error()))
 		return
 	}
 	w.child = cmd.Process
@@ -246,7 +262,7 @@ func (w *watchdog) reap(script int, said io.Reader) {
 	word := &wire.ShareState{}
 	data, err := io.ReadAll(said)
 	if err != nil || proto.Unmarshal(data, word) != nil || word.Started == 0 && word.Detail == "" {
-		word = failure("the script's launcher died")
+		word = setback("the script's launcher died")
 	}
 	w.events <- func() { w.launched(word) }
 	for {
@@ -266,12 +282,13 @@ func (w *watchdog) reap(script int, said io.Reader) {
 func (w *watchdog) launched(word *wire.ShareState) {
 	w.state.Output, w.state.Error, w.state.Door = word.Output, word.Error, word.Door
 	if word.Outcome != wire.Outcome_OUTCOME_UNSPECIFIED {
-		w.state.ExitCode = word.ExitCode
+		w.state.ExitCode, w.state.CostsTry = word.ExitCode, word.CostsTry && w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED
 		w.blame(word.Outcome, word.Detail)
 		return
 	}
 	w.state.Phase, w.state.Ran, w.state.Started = wire.ShareState_PHASE_RUNNING, true, word.Started
 	w.state.Told = word.Told
+	go w.signaller.run(w.child)
 	w.scribe.publish(w.account)
 }
 

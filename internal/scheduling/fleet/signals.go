@@ -1,0 +1,29 @@
+package fleet
+
+import (
+	"tutti/internal/contract/wire"
+)
+
+// Signal passes users' signals on to the processes of a run that is going. Repeating it
+// changes nothing, and an agent that is out of touch is told when it returns.
+func (f *Fleet) Signal(id RunID, signals *wire.Signals) {
+	r := f.runs[id]
+	if r == nil || r.decided() || signals.GetCount() <= r.row.Signals.GetCount() {
+		return
+	}
+	r.row.Signals = signals
+	f.save(r)
+	for _, s := range r.shares {
+		f.sendSignals(s)
+	}
+}
+
+// Signals returns those that the run has been given, or nil.
+func (r *Run) Signals() *wire.Signals { return r.row.Signals }
+
+func (f *Fleet) sendSignals(s *share) {
+	if r := s.run; r.row.Signals != nil && r.script != nil && s.mayStart() {
+		order := &wire.SignalShare{Share: s.row.Id, Signals: r.row.Signals}
+		f.send(s.agent, &wire.ToAgent{Body: &wire.ToAgent_Signal{Signal: order}})
+	}
+}

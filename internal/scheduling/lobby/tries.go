@@ -1,0 +1,39 @@
+package lobby
+
+import (
+	"fmt"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+)
+
+// MaxTries is how many of a job's tries may come to nothing before it is held.
+const MaxTries = 5
+
+// LostTry follows Requeued if the job itself may be why its attempt came to nothing. Such
+// a job could otherwise take nodes from others, and crash them, for ever.
+func (l *Lobby) LostTry(id uint64, how string) {
+	job, _ := l.host.Live(id)
+	t := revised(job.Ticket)
+	t.Tries, t.LastTry = t.Tries+1, how
+	if t.Tries >= MaxTries && t.Hold == 0 {
+		t.Hold = tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES
+		l.host.Note(id, fmt.Sprintf("held after %d tries", t.Tries))
+		if l.env.Witnessing() {
+			l.env.Witness(&wire.Witness{Kind: wire.Witness_KIND_JOB_HELD, Job: id, Reason: how})
+		}
+	}
+	a := l.arrays[t.Array]
+	if a == nil || t.Hold == 0 {
+		l.host.SetTicket(id, t)
+		return
+	}
+	job.Ticket = t
+	l.reseat(a, id, job)
+	l.fillSoon(a)
+}
+
+func heldAfterTries(t *rows.Ticket) string {
+	return fmt.Sprintf("it is held after %d tries, until it is released; in the last, %s", t.Tries, t.LastTry)
+}

@@ -1,0 +1,24 @@
+package parent
+
+import (
+	"slices"
+
+	"tutti/internal/contract/wire"
+)
+
+// requeue begins the next attempt, once all of one that was lost has ended.
+func (p *Parent) requeue(w *workflow, v verdict) {
+	runs := w.runs()
+	piece := slices.IndexFunc(runs, (*wire.RunStatus).GetCostsTry)
+	if piece >= 0 && !v.run.GetCostsTry() {
+		v = w.verdictOn(piece, runs[piece], true) // Its partner only said so sooner.
+	}
+	why := w.describe(v)
+	p.note(w, 0, "requeued: %s", why)
+	p.leaveAttempt(w, wire.Outcome_OUTCOME_KILLED_ALONE)
+	p.restart(w, why)
+	p.lobby.Requeued(w.id)
+	if piece >= 0 {
+		p.lobby.LostTry(w.id, why)
+	}
+}
