@@ -165,7 +165,9 @@ type ChildJob struct {
 	// FalseStarts is as in the API. Rows that lack it count every earlier attempt as a run.
 	FalseStarts uint32 `protobuf:"varint,31,opt,name=false_starts,json=falseStarts,proto3" json:"false_starts,omitempty"`
 	// Restored marks an attempt that was under way in a backup, so the job may have run since.
-	Restored      bool `protobuf:"varint,32,opt,name=restored,proto3" json:"restored,omitempty"`
+	Restored bool `protobuf:"varint,32,opt,name=restored,proto3" json:"restored,omitempty"`
+	// Fence is set while its latest attempt, which was given up, may still be running.
+	Fence         int64 `protobuf:"varint,40,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,6 +305,13 @@ func (x *ChildJob) GetRestored() bool {
 		return x.Restored
 	}
 	return false
+}
+
+func (x *ChildJob) GetFence() int64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
 }
 
 // ChildUsage is one user's past usage under one account.
@@ -579,7 +588,7 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\n" +
 	"ChildState\x12\x12\n" +
 	"\x04jobs\x18\x01 \x01(\x04R\x04jobs\x12\x1b\n" +
-	"\tlink_lost\x18\x02 \x01(\x03R\blinkLost\"\xe5\x03\n" +
+	"\tlink_lost\x18\x02 \x01(\x03R\blinkLost\"\xfb\x03\n" +
 	"\bChildJob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1d\n" +
@@ -597,7 +606,8 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\x06ticket\x18\x14 \x01(\v2\x12.tutti.rows.TicketR\x06ticket\x12!\n" +
 	"\fnode_seconds\x18\x1e \x01(\x01R\vnodeSeconds\x12!\n" +
 	"\ffalse_starts\x18\x1f \x01(\rR\vfalseStarts\x12\x1a\n" +
-	"\brestored\x18  \x01(\bR\brestored\"m\n" +
+	"\brestored\x18  \x01(\bR\brestored\x12\x14\n" +
+	"\x05fence\x18( \x01(\x03R\x05fence\"m\n" +
 	"\n" +
 	"ChildUsage\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x12\n" +

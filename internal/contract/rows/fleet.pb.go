@@ -47,8 +47,22 @@ type FleetRun struct {
 	// NodeSeconds is what the shares that have ended used.
 	NodeSeconds float64 `protobuf:"fixed64,30,opt,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
 	// ScriptLasted is how long the script ran, once it has ended.
-	ScriptLasted  int64         `protobuf:"varint,31,opt,name=script_lasted,json=scriptLasted,proto3" json:"script_lasted,omitempty"`
-	Signals       *wire.Signals `protobuf:"bytes,70,opt,name=signals,proto3" json:"signals,omitempty"`
+	ScriptLasted int64         `protobuf:"varint,31,opt,name=script_lasted,json=scriptLasted,proto3" json:"script_lasted,omitempty"`
+	Signals      *wire.Signals `protobuf:"bytes,70,opt,name=signals,proto3" json:"signals,omitempty"`
+	// A share is frozen first_fence after the start. Once the run has started, that is put off
+	// to fence after each renewal's reading. Both are zero if it is never frozen.
+	FirstFence int64 `protobuf:"varint,40,opt,name=first_fence,json=firstFence,proto3" json:"first_fence,omitempty"`
+	Fence      int64 `protobuf:"varint,41,opt,name=fence,proto3" json:"fence,omitempty"`
+	// Frozen is the longest that any share is known to have been frozen, and overtime
+	// how far past its limit the run may go on for that.
+	Frozen   int64 `protobuf:"varint,42,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	Overtime int64 `protobuf:"varint,43,opt,name=overtime,proto3" json:"overtime,omitempty"`
+	// Broken is when a share, other than the script's, first ended without completing.
+	Broken int64 `protobuf:"varint,44,opt,name=broken,proto3" json:"broken,omitempty"`
+	// Hopeless is as in a Release.
+	Hopeless bool `protobuf:"varint,45,opt,name=hopeless,proto3" json:"hopeless,omitempty"`
+	// Forgotten marks a run that is kept only for the shares that were given up on.
+	Forgotten     bool `protobuf:"varint,46,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,6 +195,55 @@ func (x *FleetRun) GetSignals() *wire.Signals {
 	return nil
 }
 
+func (x *FleetRun) GetFirstFence() int64 {
+	if x != nil {
+		return x.FirstFence
+	}
+	return 0
+}
+
+func (x *FleetRun) GetFence() int64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
+func (x *FleetRun) GetFrozen() int64 {
+	if x != nil {
+		return x.Frozen
+	}
+	return 0
+}
+
+func (x *FleetRun) GetOvertime() int64 {
+	if x != nil {
+		return x.Overtime
+	}
+	return 0
+}
+
+func (x *FleetRun) GetBroken() int64 {
+	if x != nil {
+		return x.Broken
+	}
+	return 0
+}
+
+func (x *FleetRun) GetHopeless() bool {
+	if x != nil {
+		return x.Hopeless
+	}
+	return false
+}
+
+func (x *FleetRun) GetForgotten() bool {
+	if x != nil {
+		return x.Forgotten
+	}
+	return false
+}
+
 // FleetScript is kept until its run has ended.
 type FleetScript struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -264,7 +327,11 @@ type FleetShare struct {
 	// Kept marks a share that has ended, and whose nodes wait for the script to end too.
 	Kept bool `protobuf:"varint,8,opt,name=kept,proto3" json:"kept,omitempty"`
 	// Charged is the time for which a kept share counts in its run's node_seconds.
-	Charged       int64 `protobuf:"varint,30,opt,name=charged,proto3" json:"charged,omitempty"`
+	Charged int64 `protobuf:"varint,30,opt,name=charged,proto3" json:"charged,omitempty"`
+	// GivenUp is when its run stopped waiting for word of it. Fence is then set for as long as
+	// it may still be running, and says until when.
+	GivenUp       int64 `protobuf:"varint,40,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	Fence         int64 `protobuf:"varint,41,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -362,6 +429,20 @@ func (x *FleetShare) GetCharged() int64 {
 	return 0
 }
 
+func (x *FleetShare) GetGivenUp() int64 {
+	if x != nil {
+		return x.GivenUp
+	}
+	return 0
+}
+
+func (x *FleetShare) GetFence() int64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
 // FleetSilence marks an agent that a new leader need not wait for.
 type FleetSilence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -370,7 +451,13 @@ type FleetSilence struct {
 	// Since is a time at which the agent was still alive.
 	Since int64 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
 	// Found is when its silence was noticed.
-	Found         int64 `protobuf:"varint,3,opt,name=found,proto3" json:"found,omitempty"`
+	Found int64 `protobuf:"varint,3,opt,name=found,proto3" json:"found,omitempty"`
+	// No fence was renewed from a reading that came after renewed.
+	Renewed int64 `protobuf:"varint,40,opt,name=renewed,proto3" json:"renewed,omitempty"`
+	// Only the row of no agent has these. Watched is when a leader was last able to hear
+	// agents, and deaf when one last had not been for a while.
+	Watched       int64 `protobuf:"varint,41,opt,name=watched,proto3" json:"watched,omitempty"`
+	Deaf          int64 `protobuf:"varint,42,opt,name=deaf,proto3" json:"deaf,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -422,6 +509,27 @@ func (x *FleetSilence) GetSince() int64 {
 func (x *FleetSilence) GetFound() int64 {
 	if x != nil {
 		return x.Found
+	}
+	return 0
+}
+
+func (x *FleetSilence) GetRenewed() int64 {
+	if x != nil {
+		return x.Renewed
+	}
+	return 0
+}
+
+func (x *FleetSilence) GetWatched() int64 {
+	if x != nil {
+		return x.Watched
+	}
+	return 0
+}
+
+func (x *FleetSilence) GetDeaf() int64 {
+	if x != nil {
+		return x.Deaf
 	}
 	return 0
 }
@@ -646,7 +754,7 @@ var File_tutti_rows_fleet_proto protoreflect.FileDescriptor
 const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/fleet.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\"\xc2\x03\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\"\xff\x04\n" +
 	"\bFleetRun\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
@@ -663,12 +771,20 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x03ran\x18\v \x01(\bR\x03ran\x12!\n" +
 	"\fnode_seconds\x18\x1e \x01(\x01R\vnodeSeconds\x12#\n" +
 	"\rscript_lasted\x18\x1f \x01(\x03R\fscriptLasted\x12-\n" +
-	"\asignals\x18F \x01(\v2\x13.tutti.wire.SignalsR\asignals\"y\n" +
+	"\asignals\x18F \x01(\v2\x13.tutti.wire.SignalsR\asignals\x12\x1f\n" +
+	"\vfirst_fence\x18( \x01(\x03R\n" +
+	"firstFence\x12\x14\n" +
+	"\x05fence\x18) \x01(\x03R\x05fence\x12\x16\n" +
+	"\x06frozen\x18* \x01(\x03R\x06frozen\x12\x1a\n" +
+	"\bovertime\x18+ \x01(\x03R\bovertime\x12\x16\n" +
+	"\x06broken\x18, \x01(\x03R\x06broken\x12\x1a\n" +
+	"\bhopeless\x18- \x01(\bR\bhopeless\x12\x1c\n" +
+	"\tforgotten\x18. \x01(\bR\tforgotten\"y\n" +
 	"\vFleetScript\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05piece\x18\x03 \x01(\x05R\x05piece\x12(\n" +
-	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\xe2\x01\n" +
+	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\x93\x02\n" +
 	"\n" +
 	"FleetShare\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
@@ -679,11 +795,16 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x04lead\x18\x06 \x01(\bR\x04lead\x12*\n" +
 	"\x06window\x18\a \x01(\v2\x12.tutti.wire.WindowR\x06window\x12\x12\n" +
 	"\x04kept\x18\b \x01(\bR\x04kept\x12\x18\n" +
-	"\acharged\x18\x1e \x01(\x03R\acharged\"P\n" +
+	"\acharged\x18\x1e \x01(\x03R\acharged\x12\x19\n" +
+	"\bgiven_up\x18( \x01(\x03R\agivenUp\x12\x14\n" +
+	"\x05fence\x18) \x01(\x03R\x05fence\"\x98\x01\n" +
 	"\fFleetSilence\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\x05R\x05agent\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x14\n" +
-	"\x05found\x18\x03 \x01(\x03R\x05found\":\n" +
+	"\x05found\x18\x03 \x01(\x03R\x05found\x12\x18\n" +
+	"\arenewed\x18( \x01(\x03R\arenewed\x12\x18\n" +
+	"\awatched\x18) \x01(\x03R\awatched\x12\x12\n" +
+	"\x04deaf\x18* \x01(\x03R\x04deaf\":\n" +
 	"\n" +
 	"FleetDrain\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x16\n" +

@@ -424,17 +424,20 @@ func (x *ParentProgress) GetSignals() *wire.Signals {
 	return nil
 }
 
-// ParentDying is a cancelled workflow whose pieces may still be running.
+// ParentDying is a finished workflow whose pieces may still be running.
 type ParentDying struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Job     uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
 	Attempt uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// Groups are the children that have yet to report the attempt's end.
-	Groups        []int32 `protobuf:"varint,3,rep,packed,name=groups,proto3" json:"groups,omitempty"`
-	User          string  `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`
-	Ticket        *Ticket `protobuf:"bytes,5,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	Started       int64   `protobuf:"varint,6,opt,name=started,proto3" json:"started,omitempty"`
-	Ended         int64   `protobuf:"varint,7,opt,name=ended,proto3" json:"ended,omitempty"`
+	Groups  []int32 `protobuf:"varint,3,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	User    string  `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`
+	Ticket  *Ticket `protobuf:"bytes,5,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Started int64   `protobuf:"varint,6,opt,name=started,proto3" json:"started,omitempty"`
+	Ended   int64   `protobuf:"varint,7,opt,name=ended,proto3" json:"ended,omitempty"`
+	// State is unspecified in formats 1 to 3, where it was always CANCELLED.
+	State         tuttiv1.State `protobuf:"varint,40,opt,name=state,proto3,enum=tutti.v1.State" json:"state,omitempty"`
+	ExitCode      int32         `protobuf:"varint,41,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -518,6 +521,83 @@ func (x *ParentDying) GetEnded() int64 {
 	return 0
 }
 
+func (x *ParentDying) GetState() tuttiv1.State {
+	if x != nil {
+		return x.State
+	}
+	return tuttiv1.State(0)
+}
+
+func (x *ParentDying) GetExitCode() int32 {
+	if x != nil {
+		return x.ExitCode
+	}
+	return 0
+}
+
+// ParentLoss is a requeued attempt with nodes that were given up on. It is kept until
+// they are heard from, since their word may correct it.
+type ParentLoss struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Job     uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Attempt uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// Runs has the latest status of each piece.
+	Runs          []*wire.RunStatus `protobuf:"bytes,3,rep,name=runs,proto3" json:"runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ParentLoss) Reset() {
+	*x = ParentLoss{}
+	mi := &file_tutti_rows_parent_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ParentLoss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ParentLoss) ProtoMessage() {}
+
+func (x *ParentLoss) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_parent_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ParentLoss.ProtoReflect.Descriptor instead.
+func (*ParentLoss) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ParentLoss) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *ParentLoss) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *ParentLoss) GetRuns() []*wire.RunStatus {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
 // Culprit is the piece whose end stopped the attempt.
 type ParentProgress_Culprit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -531,7 +611,7 @@ type ParentProgress_Culprit struct {
 
 func (x *ParentProgress_Culprit) Reset() {
 	*x = ParentProgress_Culprit{}
-	mi := &file_tutti_rows_parent_proto_msgTypes[4]
+	mi := &file_tutti_rows_parent_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +623,7 @@ func (x *ParentProgress_Culprit) String() string {
 func (*ParentProgress_Culprit) ProtoMessage() {}
 
 func (x *ParentProgress_Culprit) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_parent_proto_msgTypes[4]
+	mi := &file_tutti_rows_parent_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +703,7 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\bSTAGE_GO\x10\x02\x12\x11\n" +
 	"\rSTAGE_STARTED\x10\x03\x12\x12\n" +
 	"\x0eSTAGE_STOPPING\x10\x04B\v\n" +
-	"\t_priority\"\xc1\x01\n" +
+	"\t_priority\"\x85\x02\n" +
 	"\vParentDying\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x16\n" +
@@ -631,7 +711,14 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\x04user\x18\x04 \x01(\tR\x04user\x12*\n" +
 	"\x06ticket\x18\x05 \x01(\v2\x12.tutti.rows.TicketR\x06ticket\x12\x18\n" +
 	"\astarted\x18\x06 \x01(\x03R\astarted\x12\x14\n" +
-	"\x05ended\x18\a \x01(\x03R\x05endedB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
+	"\x05ended\x18\a \x01(\x03R\x05ended\x12%\n" +
+	"\x05state\x18( \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x12\x1b\n" +
+	"\texit_code\x18) \x01(\x05R\bexitCode\"c\n" +
+	"\n" +
+	"ParentLoss\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\rR\aattempt\x12)\n" +
+	"\x04runs\x18\x03 \x03(\v2\x15.tutti.wire.RunStatusR\x04runsB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
 
 var (
 	file_tutti_rows_parent_proto_rawDescOnce sync.Once
@@ -646,37 +733,41 @@ func file_tutti_rows_parent_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_rows_parent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_rows_parent_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_tutti_rows_parent_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_tutti_rows_parent_proto_goTypes = []any{
 	(ParentProgress_Stage)(0),      // 0: tutti.rows.ParentProgress.Stage
 	(*ParentCounter)(nil),          // 1: tutti.rows.ParentCounter
 	(*ParentSubmission)(nil),       // 2: tutti.rows.ParentSubmission
 	(*ParentProgress)(nil),         // 3: tutti.rows.ParentProgress
 	(*ParentDying)(nil),            // 4: tutti.rows.ParentDying
-	(*ParentProgress_Culprit)(nil), // 5: tutti.rows.ParentProgress.Culprit
-	(*tuttiv1.JobSpec)(nil),        // 6: tutti.v1.JobSpec
-	(*wire.NodeList)(nil),          // 7: tutti.wire.NodeList
-	(tuttiv1.State)(0),             // 8: tutti.v1.State
-	(*tuttiv1.Event)(nil),          // 9: tutti.v1.Event
-	(*Ticket)(nil),                 // 10: tutti.rows.Ticket
-	(*wire.Signals)(nil),           // 11: tutti.wire.Signals
+	(*ParentLoss)(nil),             // 5: tutti.rows.ParentLoss
+	(*ParentProgress_Culprit)(nil), // 6: tutti.rows.ParentProgress.Culprit
+	(*tuttiv1.JobSpec)(nil),        // 7: tutti.v1.JobSpec
+	(*wire.NodeList)(nil),          // 8: tutti.wire.NodeList
+	(tuttiv1.State)(0),             // 9: tutti.v1.State
+	(*tuttiv1.Event)(nil),          // 10: tutti.v1.Event
+	(*Ticket)(nil),                 // 11: tutti.rows.Ticket
+	(*wire.Signals)(nil),           // 12: tutti.wire.Signals
+	(*wire.RunStatus)(nil),         // 13: tutti.wire.RunStatus
 }
 var file_tutti_rows_parent_proto_depIdxs = []int32{
-	6,  // 0: tutti.rows.ParentSubmission.spec:type_name -> tutti.v1.JobSpec
+	7,  // 0: tutti.rows.ParentSubmission.spec:type_name -> tutti.v1.JobSpec
 	0,  // 1: tutti.rows.ParentProgress.stage:type_name -> tutti.rows.ParentProgress.Stage
-	7,  // 2: tutti.rows.ParentProgress.groups:type_name -> tutti.wire.NodeList
-	5,  // 3: tutti.rows.ParentProgress.culprit:type_name -> tutti.rows.ParentProgress.Culprit
-	8,  // 4: tutti.rows.ParentProgress.state:type_name -> tutti.v1.State
-	9,  // 5: tutti.rows.ParentProgress.history:type_name -> tutti.v1.Event
-	10, // 6: tutti.rows.ParentProgress.ticket:type_name -> tutti.rows.Ticket
-	11, // 7: tutti.rows.ParentProgress.signals:type_name -> tutti.wire.Signals
-	10, // 8: tutti.rows.ParentDying.ticket:type_name -> tutti.rows.Ticket
-	8,  // 9: tutti.rows.ParentProgress.Culprit.state:type_name -> tutti.v1.State
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 2: tutti.rows.ParentProgress.groups:type_name -> tutti.wire.NodeList
+	6,  // 3: tutti.rows.ParentProgress.culprit:type_name -> tutti.rows.ParentProgress.Culprit
+	9,  // 4: tutti.rows.ParentProgress.state:type_name -> tutti.v1.State
+	10, // 5: tutti.rows.ParentProgress.history:type_name -> tutti.v1.Event
+	11, // 6: tutti.rows.ParentProgress.ticket:type_name -> tutti.rows.Ticket
+	12, // 7: tutti.rows.ParentProgress.signals:type_name -> tutti.wire.Signals
+	11, // 8: tutti.rows.ParentDying.ticket:type_name -> tutti.rows.Ticket
+	9,  // 9: tutti.rows.ParentDying.state:type_name -> tutti.v1.State
+	13, // 10: tutti.rows.ParentLoss.runs:type_name -> tutti.wire.RunStatus
+	9,  // 11: tutti.rows.ParentProgress.Culprit.state:type_name -> tutti.v1.State
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_parent_proto_init() }
@@ -692,7 +783,7 @@ func file_tutti_rows_parent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_parent_proto_rawDesc), len(file_tutti_rows_parent_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -73,7 +73,7 @@ func (x ShareState_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ShareState_Phase.Descriptor instead.
 func (ShareState_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{15, 0}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{17, 0}
 }
 
 // ToAgent is an order from the child. Repeating one changes nothing.
@@ -88,6 +88,7 @@ type ToAgent struct {
 	//	*ToAgent_Forget
 	//	*ToAgent_ReadClock
 	//	*ToAgent_Roster
+	//	*ToAgent_Renew
 	//	*ToAgent_Check
 	//	*ToAgent_Signal
 	Body          isToAgent_Body `protobuf_oneof:"body"`
@@ -195,6 +196,15 @@ func (x *ToAgent) GetRoster() *Roster {
 	return nil
 }
 
+func (x *ToAgent) GetRenew() *RenewFences {
+	if x != nil {
+		if x, ok := x.Body.(*ToAgent_Renew); ok {
+			return x.Renew
+		}
+	}
+	return nil
+}
+
 func (x *ToAgent) GetCheck() *CheckMachine {
 	if x != nil {
 		if x, ok := x.Body.(*ToAgent_Check); ok {
@@ -245,6 +255,10 @@ type ToAgent_Roster struct {
 	Roster *Roster `protobuf:"bytes,7,opt,name=roster,proto3,oneof"`
 }
 
+type ToAgent_Renew struct {
+	Renew *RenewFences `protobuf:"bytes,40,opt,name=renew,proto3,oneof"`
+}
+
 type ToAgent_Check struct {
 	Check *CheckMachine `protobuf:"bytes,70,opt,name=check,proto3,oneof"`
 }
@@ -266,6 +280,8 @@ func (*ToAgent_Forget) isToAgent_Body() {}
 func (*ToAgent_ReadClock) isToAgent_Body() {}
 
 func (*ToAgent_Roster) isToAgent_Body() {}
+
+func (*ToAgent_Renew) isToAgent_Body() {}
 
 func (*ToAgent_Check) isToAgent_Body() {}
 
@@ -436,7 +452,9 @@ type StartShare struct {
 	Lease int64 `protobuf:"varint,7,opt,name=lease,proto3" json:"lease,omitempty"`
 	// Setting comes with every share of a run that has a script. A share whose task
 	// lacks the script stands by, to run the script's commands on its nodes.
-	Setting       *Setting `protobuf:"bytes,8,opt,name=setting,proto3" json:"setting,omitempty"`
+	Setting *Setting `protobuf:"bytes,8,opt,name=setting,proto3" json:"setting,omitempty"`
+	// Fence is when the share is frozen, unless that is put off. Zero means never.
+	Fence         int64 `protobuf:"varint,40,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -525,6 +543,13 @@ func (x *StartShare) GetSetting() *Setting {
 		return x.Setting
 	}
 	return nil
+}
+
+func (x *StartShare) GetFence() int64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
 }
 
 // Setting is what a script is told about its run.
@@ -831,19 +856,129 @@ func (x *ExtendShare) GetLease() int64 {
 	return 0
 }
 
+// RenewFences lets shares go on, and thaws those that are frozen. It has no answer.
+type RenewFences struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Renewals      []*Renewal             `protobuf:"bytes,1,rep,name=renewals,proto3" json:"renewals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewFences) Reset() {
+	*x = RenewFences{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewFences) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewFences) ProtoMessage() {}
+
+func (x *RenewFences) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewFences.ProtoReflect.Descriptor instead.
+func (*RenewFences) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RenewFences) GetRenewals() []*Renewal {
+	if x != nil {
+		return x.Renewals
+	}
+	return nil
+}
+
+// Renewal puts off one share's fence.
+type Renewal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Share uint64                 `protobuf:"fixed64,1,opt,name=share,proto3" json:"share,omitempty"`
+	// Fence is a fixed time after a reading that the agent sent, so no delay can lengthen it.
+	Fence int64 `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`
+	// Overtime is how much of the time spent frozen may be made up past the limit.
+	Overtime      int64 `protobuf:"varint,3,opt,name=overtime,proto3" json:"overtime,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Renewal) Reset() {
+	*x = Renewal{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Renewal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Renewal) ProtoMessage() {}
+
+func (x *Renewal) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
+func (*Renewal) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Renewal) GetShare() uint64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+func (x *Renewal) GetFence() int64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
+func (x *Renewal) GetOvertime() int64 {
+	if x != nil {
+		return x.Overtime
+	}
+	return 0
+}
+
 // KillShare ends a share. The agent reports its end, even if it never knew it.
 type KillShare struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Share uint64                 `protobuf:"fixed64,1,opt,name=share,proto3" json:"share,omitempty"`
 	// Outcome applies if the share has started.
-	Outcome       Outcome `protobuf:"varint,2,opt,name=outcome,proto3,enum=tutti.wire.Outcome" json:"outcome,omitempty"`
+	Outcome Outcome `protobuf:"varint,2,opt,name=outcome,proto3,enum=tutti.wire.Outcome" json:"outcome,omitempty"`
+	// AtOnce allows no grace, because the job's next attempt may be running.
+	AtOnce        bool `protobuf:"varint,40,opt,name=at_once,json=atOnce,proto3" json:"at_once,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KillShare) Reset() {
 	*x = KillShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[8]
+	mi := &file_tutti_wire_agent_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +990,7 @@ func (x *KillShare) String() string {
 func (*KillShare) ProtoMessage() {}
 
 func (x *KillShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[8]
+	mi := &file_tutti_wire_agent_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +1003,7 @@ func (x *KillShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KillShare.ProtoReflect.Descriptor instead.
 func (*KillShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{8}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *KillShare) GetShare() uint64 {
@@ -885,6 +1020,13 @@ func (x *KillShare) GetOutcome() Outcome {
 	return Outcome_OUTCOME_UNSPECIFIED
 }
 
+func (x *KillShare) GetAtOnce() bool {
+	if x != nil {
+		return x.AtOnce
+	}
+	return false
+}
+
 // ForgetShares says that the child has saved these shares' ends.
 type ForgetShares struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -895,7 +1037,7 @@ type ForgetShares struct {
 
 func (x *ForgetShares) Reset() {
 	*x = ForgetShares{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[9]
+	mi := &file_tutti_wire_agent_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +1049,7 @@ func (x *ForgetShares) String() string {
 func (*ForgetShares) ProtoMessage() {}
 
 func (x *ForgetShares) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[9]
+	mi := &file_tutti_wire_agent_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +1062,7 @@ func (x *ForgetShares) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetShares.ProtoReflect.Descriptor instead.
 func (*ForgetShares) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{9}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ForgetShares) GetShares() []uint64 {
@@ -939,7 +1081,7 @@ type ReadClock struct {
 
 func (x *ReadClock) Reset() {
 	*x = ReadClock{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[10]
+	mi := &file_tutti_wire_agent_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1093,7 @@ func (x *ReadClock) String() string {
 func (*ReadClock) ProtoMessage() {}
 
 func (x *ReadClock) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[10]
+	mi := &file_tutti_wire_agent_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1106,7 @@ func (x *ReadClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadClock.ProtoReflect.Descriptor instead.
 func (*ReadClock) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{10}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{12}
 }
 
 // FromAgent tells what has changed on an agent.
@@ -985,7 +1127,7 @@ type FromAgent struct {
 
 func (x *FromAgent) Reset() {
 	*x = FromAgent{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[11]
+	mi := &file_tutti_wire_agent_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1139,7 @@ func (x *FromAgent) String() string {
 func (*FromAgent) ProtoMessage() {}
 
 func (x *FromAgent) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[11]
+	mi := &file_tutti_wire_agent_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1152,7 @@ func (x *FromAgent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromAgent.ProtoReflect.Descriptor instead.
 func (*FromAgent) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{11}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FromAgent) GetClock() int64 {
@@ -1064,7 +1206,7 @@ type CheckMachine struct {
 
 func (x *CheckMachine) Reset() {
 	*x = CheckMachine{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[12]
+	mi := &file_tutti_wire_agent_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1218,7 @@ func (x *CheckMachine) String() string {
 func (*CheckMachine) ProtoMessage() {}
 
 func (x *CheckMachine) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[12]
+	mi := &file_tutti_wire_agent_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1231,7 @@ func (x *CheckMachine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckMachine.ProtoReflect.Descriptor instead.
 func (*CheckMachine) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{12}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{14}
 }
 
 // SignalShare passes on users' signals to a share that has been told to start.
@@ -1103,7 +1245,7 @@ type SignalShare struct {
 
 func (x *SignalShare) Reset() {
 	*x = SignalShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[13]
+	mi := &file_tutti_wire_agent_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1257,7 @@ func (x *SignalShare) String() string {
 func (*SignalShare) ProtoMessage() {}
 
 func (x *SignalShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[13]
+	mi := &file_tutti_wire_agent_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1270,7 @@ func (x *SignalShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalShare.ProtoReflect.Descriptor instead.
 func (*SignalShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{13}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SignalShare) GetShare() uint64 {
@@ -1157,7 +1299,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[14]
+	mi := &file_tutti_wire_agent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1311,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[14]
+	mi := &file_tutti_wire_agent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1324,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{14}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Greeting) GetIncarnation() uint64 {
@@ -1227,14 +1369,17 @@ type ShareState struct {
 	// CostsTry is set if the share did not start because its launch stalled or broke down.
 	CostsTry bool `protobuf:"varint,70,opt,name=costs_try,json=costsTry,proto3" json:"costs_try,omitempty"`
 	// Unfit says why its machine could then launch nobody's script, if it could not.
-	Unfit         string `protobuf:"bytes,71,opt,name=unfit,proto3" json:"unfit,omitempty"`
+	Unfit string `protobuf:"bytes,71,opt,name=unfit,proto3" json:"unfit,omitempty"`
+	// FrozenAt is set while it is frozen, and frozen_for adds up the earlier times.
+	FrozenAt      int64 `protobuf:"varint,40,opt,name=frozen_at,json=frozenAt,proto3" json:"frozen_at,omitempty"`
+	FrozenFor     int64 `protobuf:"varint,41,opt,name=frozen_for,json=frozenFor,proto3" json:"frozen_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShareState) Reset() {
 	*x = ShareState{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[15]
+	mi := &file_tutti_wire_agent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1391,7 @@ func (x *ShareState) String() string {
 func (*ShareState) ProtoMessage() {}
 
 func (x *ShareState) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[15]
+	mi := &file_tutti_wire_agent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1404,7 @@ func (x *ShareState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareState.ProtoReflect.Descriptor instead.
 func (*ShareState) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{15}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShareState) GetShare() uint64 {
@@ -1388,12 +1533,26 @@ func (x *ShareState) GetUnfit() string {
 	return ""
 }
 
+func (x *ShareState) GetFrozenAt() int64 {
+	if x != nil {
+		return x.FrozenAt
+	}
+	return 0
+}
+
+func (x *ShareState) GetFrozenFor() int64 {
+	if x != nil {
+		return x.FrozenFor
+	}
+	return 0
+}
+
 var File_tutti_wire_agent_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/agent.proto\x12\n" +
-	"tutti.wire\x1a\x14tutti/wire/run.proto\"\xca\x03\n" +
+	"tutti.wire\x1a\x14tutti/wire/run.proto\"\xfb\x03\n" +
 	"\aToAgent\x12(\n" +
 	"\x03arm\x18\x01 \x01(\v2\x14.tutti.wire.ArmShareH\x00R\x03arm\x12.\n" +
 	"\x05start\x18\x02 \x01(\v2\x16.tutti.wire.StartShareH\x00R\x05start\x121\n" +
@@ -1402,7 +1561,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x06forget\x18\x05 \x01(\v2\x18.tutti.wire.ForgetSharesH\x00R\x06forget\x126\n" +
 	"\n" +
 	"read_clock\x18\x06 \x01(\v2\x15.tutti.wire.ReadClockH\x00R\treadClock\x12,\n" +
-	"\x06roster\x18\a \x01(\v2\x12.tutti.wire.RosterH\x00R\x06roster\x120\n" +
+	"\x06roster\x18\a \x01(\v2\x12.tutti.wire.RosterH\x00R\x06roster\x12/\n" +
+	"\x05renew\x18( \x01(\v2\x17.tutti.wire.RenewFencesH\x00R\x05renew\x120\n" +
 	"\x05check\x18F \x01(\v2\x18.tutti.wire.CheckMachineH\x00R\x05check\x121\n" +
 	"\x06signal\x18G \x01(\v2\x17.tutti.wire.SignalShareH\x00R\x06signalB\x06\n" +
 	"\x04body\"\xa2\x01\n" +
@@ -1418,7 +1578,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x06Window\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05opens\x18\x02 \x01(\x03R\x05opens\x12\x16\n" +
-	"\x06closes\x18\x03 \x01(\x03R\x06closes\"\xfb\x01\n" +
+	"\x06closes\x18\x03 \x01(\x03R\x06closes\"\x91\x02\n" +
 	"\n" +
 	"StartShare\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x10\n" +
@@ -1428,7 +1588,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x04task\x18\x05 \x01(\v2\x10.tutti.wire.TaskR\x04task\x12*\n" +
 	"\x06window\x18\x06 \x01(\v2\x12.tutti.wire.WindowR\x06window\x12\x14\n" +
 	"\x05lease\x18\a \x01(\x03R\x05lease\x12-\n" +
-	"\asetting\x18\b \x01(\v2\x13.tutti.wire.SettingR\asetting\"\xba\x01\n" +
+	"\asetting\x18\b \x01(\v2\x13.tutti.wire.SettingR\asetting\x12\x14\n" +
+	"\x05fence\x18( \x01(\x03R\x05fence\"\xba\x01\n" +
 	"\aSetting\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x14\n" +
@@ -1450,10 +1611,17 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x06groups\x182 \x03(\v2\x14.tutti.wire.NodeListR\x06groups\"9\n" +
 	"\vExtendShare\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x14\n" +
-	"\x05lease\x18\x02 \x01(\x03R\x05lease\"P\n" +
+	"\x05lease\x18\x02 \x01(\x03R\x05lease\">\n" +
+	"\vRenewFences\x12/\n" +
+	"\brenewals\x18\x01 \x03(\v2\x13.tutti.wire.RenewalR\brenewals\"Q\n" +
+	"\aRenewal\x12\x14\n" +
+	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x14\n" +
+	"\x05fence\x18\x02 \x01(\x03R\x05fence\x12\x1a\n" +
+	"\bovertime\x18\x03 \x01(\x03R\bovertime\"i\n" +
 	"\tKillShare\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12-\n" +
-	"\aoutcome\x18\x02 \x01(\x0e2\x13.tutti.wire.OutcomeR\aoutcome\"&\n" +
+	"\aoutcome\x18\x02 \x01(\x0e2\x13.tutti.wire.OutcomeR\aoutcome\x12\x17\n" +
+	"\aat_once\x18( \x01(\bR\x06atOnce\"&\n" +
 	"\fForgetShares\x12\x16\n" +
 	"\x06shares\x18\x01 \x03(\x06R\x06shares\"\v\n" +
 	"\tReadClock\"\xb9\x01\n" +
@@ -1470,7 +1638,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\asignals\x18\x02 \x01(\v2\x13.tutti.wire.SignalsR\asignals\"D\n" +
 	"\bGreeting\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
-	"\x06layout\x18\x02 \x01(\x06R\x06layout\"\xc0\x04\n" +
+	"\x06layout\x18\x02 \x01(\x06R\x06layout\"\xfc\x04\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -1491,7 +1659,10 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x04port\x18\x0f \x01(\x05R\x04port\x12\x12\n" +
 	"\x04told\x182 \x01(\x06R\x04told\x12\x1b\n" +
 	"\tcosts_try\x18F \x01(\bR\bcostsTry\x12\x14\n" +
-	"\x05unfit\x18G \x01(\tR\x05unfit\"U\n" +
+	"\x05unfit\x18G \x01(\tR\x05unfit\x12\x1b\n" +
+	"\tfrozen_at\x18( \x01(\x03R\bfrozenAt\x12\x1d\n" +
+	"\n" +
+	"frozen_for\x18) \x01(\x03R\tfrozenFor\"U\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPHASE_WAITING\x10\x01\x12\x11\n" +
@@ -1511,7 +1682,7 @@ func file_tutti_wire_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_tutti_wire_agent_proto_goTypes = []any{
 	(ShareState_Phase)(0), // 0: tutti.wire.ShareState.Phase
 	(*ToAgent)(nil),       // 1: tutti.wire.ToAgent
@@ -1522,48 +1693,52 @@ var file_tutti_wire_agent_proto_goTypes = []any{
 	(*Door)(nil),          // 6: tutti.wire.Door
 	(*Roster)(nil),        // 7: tutti.wire.Roster
 	(*ExtendShare)(nil),   // 8: tutti.wire.ExtendShare
-	(*KillShare)(nil),     // 9: tutti.wire.KillShare
-	(*ForgetShares)(nil),  // 10: tutti.wire.ForgetShares
-	(*ReadClock)(nil),     // 11: tutti.wire.ReadClock
-	(*FromAgent)(nil),     // 12: tutti.wire.FromAgent
-	(*CheckMachine)(nil),  // 13: tutti.wire.CheckMachine
-	(*SignalShare)(nil),   // 14: tutti.wire.SignalShare
-	(*Greeting)(nil),      // 15: tutti.wire.Greeting
-	(*ShareState)(nil),    // 16: tutti.wire.ShareState
-	(*Task)(nil),          // 17: tutti.wire.Task
-	(*Meeting)(nil),       // 18: tutti.wire.Meeting
-	(*NodeList)(nil),      // 19: tutti.wire.NodeList
-	(Outcome)(0),          // 20: tutti.wire.Outcome
-	(*Signals)(nil),       // 21: tutti.wire.Signals
+	(*RenewFences)(nil),   // 9: tutti.wire.RenewFences
+	(*Renewal)(nil),       // 10: tutti.wire.Renewal
+	(*KillShare)(nil),     // 11: tutti.wire.KillShare
+	(*ForgetShares)(nil),  // 12: tutti.wire.ForgetShares
+	(*ReadClock)(nil),     // 13: tutti.wire.ReadClock
+	(*FromAgent)(nil),     // 14: tutti.wire.FromAgent
+	(*CheckMachine)(nil),  // 15: tutti.wire.CheckMachine
+	(*SignalShare)(nil),   // 16: tutti.wire.SignalShare
+	(*Greeting)(nil),      // 17: tutti.wire.Greeting
+	(*ShareState)(nil),    // 18: tutti.wire.ShareState
+	(*Task)(nil),          // 19: tutti.wire.Task
+	(*Meeting)(nil),       // 20: tutti.wire.Meeting
+	(*NodeList)(nil),      // 21: tutti.wire.NodeList
+	(Outcome)(0),          // 22: tutti.wire.Outcome
+	(*Signals)(nil),       // 23: tutti.wire.Signals
 }
 var file_tutti_wire_agent_proto_depIdxs = []int32{
 	2,  // 0: tutti.wire.ToAgent.arm:type_name -> tutti.wire.ArmShare
 	4,  // 1: tutti.wire.ToAgent.start:type_name -> tutti.wire.StartShare
 	8,  // 2: tutti.wire.ToAgent.extend:type_name -> tutti.wire.ExtendShare
-	9,  // 3: tutti.wire.ToAgent.kill:type_name -> tutti.wire.KillShare
-	10, // 4: tutti.wire.ToAgent.forget:type_name -> tutti.wire.ForgetShares
-	11, // 5: tutti.wire.ToAgent.read_clock:type_name -> tutti.wire.ReadClock
+	11, // 3: tutti.wire.ToAgent.kill:type_name -> tutti.wire.KillShare
+	12, // 4: tutti.wire.ToAgent.forget:type_name -> tutti.wire.ForgetShares
+	13, // 5: tutti.wire.ToAgent.read_clock:type_name -> tutti.wire.ReadClock
 	7,  // 6: tutti.wire.ToAgent.roster:type_name -> tutti.wire.Roster
-	13, // 7: tutti.wire.ToAgent.check:type_name -> tutti.wire.CheckMachine
-	14, // 8: tutti.wire.ToAgent.signal:type_name -> tutti.wire.SignalShare
-	17, // 9: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
-	3,  // 10: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
-	5,  // 11: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
-	18, // 12: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
-	6,  // 13: tutti.wire.Roster.doors:type_name -> tutti.wire.Door
-	19, // 14: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
-	20, // 15: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
-	15, // 16: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
-	16, // 17: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
-	21, // 18: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
-	0,  // 19: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
-	20, // 20: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
-	6,  // 21: tutti.wire.ShareState.door:type_name -> tutti.wire.Door
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	9,  // 7: tutti.wire.ToAgent.renew:type_name -> tutti.wire.RenewFences
+	15, // 8: tutti.wire.ToAgent.check:type_name -> tutti.wire.CheckMachine
+	16, // 9: tutti.wire.ToAgent.signal:type_name -> tutti.wire.SignalShare
+	19, // 10: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
+	3,  // 11: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
+	5,  // 12: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
+	20, // 13: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
+	6,  // 14: tutti.wire.Roster.doors:type_name -> tutti.wire.Door
+	21, // 15: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
+	10, // 16: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
+	22, // 17: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
+	17, // 18: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
+	18, // 19: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
+	23, // 20: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
+	0,  // 21: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
+	22, // 22: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
+	6,  // 23: tutti.wire.ShareState.door:type_name -> tutti.wire.Door
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_agent_proto_init() }
@@ -1580,6 +1755,7 @@ func file_tutti_wire_agent_proto_init() {
 		(*ToAgent_Forget)(nil),
 		(*ToAgent_ReadClock)(nil),
 		(*ToAgent_Roster)(nil),
+		(*ToAgent_Renew)(nil),
 		(*ToAgent_Check)(nil),
 		(*ToAgent_Signal)(nil),
 	}
@@ -1589,7 +1765,7 @@ func file_tutti_wire_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_agent_proto_rawDesc), len(file_tutti_wire_agent_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1946,10 +1946,13 @@ func (x *SignalPart) GetSignals() *Signals {
 // pieces are killed with this outcome. A Report in PHASE_ENDED follows once
 // nothing of it can still run, even if the child never knew the attempt.
 type Release struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Attempt       uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Outcome       Outcome                `protobuf:"varint,3,opt,name=outcome,proto3,enum=tutti.wire.Outcome" json:"outcome,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Job     uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Attempt uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Outcome Outcome                `protobuf:"varint,3,opt,name=outcome,proto3,enum=tutti.wire.Outcome" json:"outcome,omitempty"`
+	// Hopeless says that no news of the pieces could change the workflow's fate. So the
+	// child waits for a silent node only until its piece has surely stopped.
+	Hopeless      bool `protobuf:"varint,40,opt,name=hopeless,proto3" json:"hopeless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2003,6 +2006,13 @@ func (x *Release) GetOutcome() Outcome {
 		return x.Outcome
 	}
 	return Outcome_OUTCOME_UNSPECIFIED
+}
+
+func (x *Release) GetHopeless() bool {
+	if x != nil {
+		return x.Hopeless
+	}
+	return false
 }
 
 // Forget says that the parent has saved the attempt's end.
@@ -2483,11 +2493,12 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"SignalPart\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12-\n" +
-	"\asignals\x18\x03 \x01(\v2\x13.tutti.wire.SignalsR\asignals\"d\n" +
+	"\asignals\x18\x03 \x01(\v2\x13.tutti.wire.SignalsR\asignals\"\x80\x01\n" +
 	"\aRelease\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12-\n" +
-	"\aoutcome\x18\x03 \x01(\x0e2\x13.tutti.wire.OutcomeR\aoutcome\"4\n" +
+	"\aoutcome\x18\x03 \x01(\x0e2\x13.tutti.wire.OutcomeR\aoutcome\x12\x1a\n" +
+	"\bhopeless\x18( \x01(\bR\bhopeless\"4\n" +
 	"\x06Forget\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\"9\n" +

@@ -454,7 +454,7 @@ type RunStatus struct {
 	// Outcome is set as soon as it is known, when some nodes may still be busy.
 	Outcome  Outcome `protobuf:"varint,6,opt,name=outcome,proto3,enum=tutti.wire.Outcome" json:"outcome,omitempty"`
 	ExitCode int32   `protobuf:"varint,7,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
-	// Ended is set once nothing of the run is left on any node.
+	// Ended is set once nothing of the run is left on any node but the unheard ones.
 	Ended  int64  `protobuf:"varint,8,opt,name=ended,proto3" json:"ended,omitempty"`
 	Output string `protobuf:"bytes,9,opt,name=output,proto3" json:"output,omitempty"`
 	// Detail explains a failure to launch or a lost node.
@@ -479,7 +479,15 @@ type RunStatus struct {
 	Told uint64 `protobuf:"fixed64,51,opt,name=told,proto3" json:"told,omitempty"`
 	// CostsTry says that the run lost a node, or that its launch went wrong on a sound one.
 	// A job is held after a few of those, since it may be their cause.
-	CostsTry      bool `protobuf:"varint,70,opt,name=costs_try,json=costsTry,proto3" json:"costs_try,omitempty"`
+	CostsTry bool `protobuf:"varint,70,opt,name=costs_try,json=costsTry,proto3" json:"costs_try,omitempty"`
+	// Silence is set while some nodes that may be running it are out of touch.
+	Silence *Silence `protobuf:"bytes,40,opt,name=silence,proto3" json:"silence,omitempty"`
+	// Unheard names the nodes that were given up on. Until they are heard from, even a run that
+	// has ended may be corrected: in its node_seconds, its fence, and to OUTCOME_COMPLETED.
+	Unheard string `protobuf:"bytes,41,opt,name=unheard,proto3" json:"unheard,omitempty"`
+	// Fence is set while one of those may still be running it, and says until when. The next
+	// attempt may be planned for that time, but may start only once this is zero.
+	Fence         int64 `protobuf:"varint,42,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -654,6 +662,90 @@ func (x *RunStatus) GetCostsTry() bool {
 	return false
 }
 
+func (x *RunStatus) GetSilence() *Silence {
+	if x != nil {
+		return x.Silence
+	}
+	return nil
+}
+
+func (x *RunStatus) GetUnheard() string {
+	if x != nil {
+		return x.Unheard
+	}
+	return ""
+}
+
+func (x *RunStatus) GetFence() int64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
+// Silence is those of a run's nodes whose agents are out of touch.
+type Silence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Nodes is a host list, and since the earliest of their last words.
+	Nodes string `protobuf:"bytes,1,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	Since int64  `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
+	// Awaited says that a new leader has yet to hear from others, and will know in a moment.
+	Awaited       bool `protobuf:"varint,3,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Silence) Reset() {
+	*x = Silence{}
+	mi := &file_tutti_wire_run_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Silence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Silence) ProtoMessage() {}
+
+func (x *Silence) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_run_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Silence.ProtoReflect.Descriptor instead.
+func (*Silence) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_run_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Silence) GetNodes() string {
+	if x != nil {
+		return x.Nodes
+	}
+	return ""
+}
+
+func (x *Silence) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Silence) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
+	}
+	return false
+}
+
 var File_tutti_wire_run_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_run_proto_rawDesc = "" +
@@ -691,7 +783,7 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x06groups\x18\x04 \x03(\v2\x14.tutti.wire.NodeListR\x06groups\"4\n" +
 	"\bNodeList\x12\x14\n" +
 	"\x05names\x18\x01 \x01(\tR\x05names\x12\x12\n" +
-	"\x04cpus\x18\x02 \x03(\x05R\x04cpus\"\xb5\x04\n" +
+	"\x04cpus\x18\x02 \x03(\x05R\x04cpus\"\x94\x05\n" +
 	"\tRunStatus\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
@@ -713,8 +805,15 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x10script_unstarted\x18! \x01(\bR\x0fscriptUnstarted\x12\x12\n" +
 	"\x04cpus\x182 \x03(\x05R\x04cpus\x12\x12\n" +
 	"\x04told\x183 \x01(\x06R\x04told\x12\x1b\n" +
-	"\tcosts_try\x18F \x01(\bR\bcostsTryB\x0f\n" +
-	"\r_node_seconds*\xc6\x01\n" +
+	"\tcosts_try\x18F \x01(\bR\bcostsTry\x12-\n" +
+	"\asilence\x18( \x01(\v2\x13.tutti.wire.SilenceR\asilence\x12\x18\n" +
+	"\aunheard\x18) \x01(\tR\aunheard\x12\x14\n" +
+	"\x05fence\x18* \x01(\x03R\x05fenceB\x0f\n" +
+	"\r_node_seconds\"O\n" +
+	"\aSilence\x12\x14\n" +
+	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x18\n" +
+	"\aawaited\x18\x03 \x01(\bR\aawaited*\xc6\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMPLETED\x10\x01\x12\x12\n" +
@@ -738,7 +837,7 @@ func file_tutti_wire_run_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_run_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_run_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_tutti_wire_run_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_tutti_wire_run_proto_goTypes = []any{
 	(Outcome)(0),            // 0: tutti.wire.Outcome
 	(*Task)(nil),            // 1: tutti.wire.Task
@@ -746,23 +845,25 @@ var file_tutti_wire_run_proto_goTypes = []any{
 	(*Meeting)(nil),         // 3: tutti.wire.Meeting
 	(*NodeList)(nil),        // 4: tutti.wire.NodeList
 	(*RunStatus)(nil),       // 5: tutti.wire.RunStatus
-	(*tuttiv1.Script)(nil),  // 6: tutti.v1.Script
-	(*tuttiv1.Array)(nil),   // 7: tutti.v1.Array
-	(*tuttiv1.Warning)(nil), // 8: tutti.v1.Warning
-	(*tuttiv1.Signal)(nil),  // 9: tutti.v1.Signal
+	(*Silence)(nil),         // 6: tutti.wire.Silence
+	(*tuttiv1.Script)(nil),  // 7: tutti.v1.Script
+	(*tuttiv1.Array)(nil),   // 8: tutti.v1.Array
+	(*tuttiv1.Warning)(nil), // 9: tutti.v1.Warning
+	(*tuttiv1.Signal)(nil),  // 10: tutti.v1.Signal
 }
 var file_tutti_wire_run_proto_depIdxs = []int32{
-	6, // 0: tutti.wire.Task.script:type_name -> tutti.v1.Script
-	7, // 1: tutti.wire.Task.array:type_name -> tutti.v1.Array
-	8, // 2: tutti.wire.Task.warning:type_name -> tutti.v1.Warning
-	9, // 3: tutti.wire.Signals.latest:type_name -> tutti.v1.Signal
-	4, // 4: tutti.wire.Meeting.groups:type_name -> tutti.wire.NodeList
-	0, // 5: tutti.wire.RunStatus.outcome:type_name -> tutti.wire.Outcome
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7,  // 0: tutti.wire.Task.script:type_name -> tutti.v1.Script
+	8,  // 1: tutti.wire.Task.array:type_name -> tutti.v1.Array
+	9,  // 2: tutti.wire.Task.warning:type_name -> tutti.v1.Warning
+	10, // 3: tutti.wire.Signals.latest:type_name -> tutti.v1.Signal
+	4,  // 4: tutti.wire.Meeting.groups:type_name -> tutti.wire.NodeList
+	0,  // 5: tutti.wire.RunStatus.outcome:type_name -> tutti.wire.Outcome
+	6,  // 6: tutti.wire.RunStatus.silence:type_name -> tutti.wire.Silence
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_run_proto_init() }
@@ -778,7 +879,7 @@ func file_tutti_wire_run_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_run_proto_rawDesc), len(file_tutti_wire_run_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

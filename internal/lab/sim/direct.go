@@ -200,6 +200,8 @@ func (h *host) Guessing() bool   { return false }
 
 func (h *host) SteadySince() core.Time { return 0 }
 
+func (h *host) LastWord(core.Peer) core.Time { return h.sim.now }
+
 func (h *host) Faultless() bool { return true }
 
 func (h *host) Advise(peer core.Peer, msg *wire.Message) { h.Send(peer, msg) }

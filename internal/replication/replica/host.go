@@ -92,8 +92,9 @@ func (h *host) runBatch() core.Time {
 	}
 	h.outputs.notices.release(r.store.Applied(), 0, func(done func()) { done() })
 	h.enrol()
-	h.admit()
+	// After a pause, no call may be answered as if the peers were still in touch.
 	h.sessions.Expire()
+	h.admit()
 	due := h.scheduler.Advance()
 	if r.store.Err() != nil {
 		return core.Never
@@ -163,6 +164,18 @@ func (h *host) Guessing() bool { return h.replica.clock.Guessing() }
 
 // SteadySince implements core.SchedulerEnv.
 func (h *host) SteadySince() core.Time { return h.replica.clock.SteadySince() }
+
+// LastWord implements core.SchedulerEnv.
+func (h *host) LastWord(peer core.Peer) core.Time {
+	if h.sessions == nil {
+		return 0
+	}
+	ago, heard := h.sessions.Quiet(peer)
+	if !heard {
+		return 0
+	}
+	return h.Now().Add(-ago)
+}
 
 // Faultless implements core.SchedulerEnv.
 func (h *host) Faultless() bool { return false }

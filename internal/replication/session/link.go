@@ -31,8 +31,10 @@ type link struct {
 	term uint64
 	// word will name the next session. It changes whenever one opens, so a peer
 	// that repeats it has been alive since then.
-	word     uint64
-	session  *Session
+	word    uint64
+	session *Session
+	// proof is that of the last session, once one has ended.
+	proof    *core.Time
 	helloGap time.Duration
 	// hellos counts those sent since the last session.
 	hellos int
@@ -75,6 +77,7 @@ func (l *link) open(from core.Addr, segment *wire.Segment, now core.Time) {
 }
 
 func (l *link) end() {
+	l.proof = new(l.session.proof)
 	*l.session = Session{}
 	l.session = nil
 	l.table.expiries.Stop(&l.expiry)

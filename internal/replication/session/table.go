@@ -91,6 +91,17 @@ func (t *Table) Session(peer core.Peer) *Session {
 	return nil
 }
 
+// Quiet returns how long ago a peer was last shown to be alive, if it ever was.
+func (t *Table) Quiet(peer core.Peer) (time.Duration, bool) {
+	switch l := t.links[peer]; {
+	case l != nil && l.session != nil:
+		return t.now().Sub(l.session.proof), true
+	case l != nil && l.proof != nil:
+		return t.now().Sub(*l.proof), true
+	}
+	return 0, false
+}
+
 // Deliver takes a segment from the network.
 func (t *Table) Deliver(from core.Addr, segment *wire.Segment) {
 	if l := t.links[from.Peer]; l != nil {
