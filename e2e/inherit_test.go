@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -8,6 +10,7 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/lab/trace"
 )
 
 // An exchange is a command line, and what it should print.
@@ -96,6 +99,31 @@ func TestAHetjobKnowsOfANodeThatAnotherGroupSwappedAfterGo(t *testing.T) {
 	t.Logf("attempt %d", job.Attempt)
 	if got, nodes := s.read("last"), job.Runs[1].Nodes; got != nodes+" "+nodes+" "+nodes || strings.Contains(nodes, "3") {
 		t.Errorf("the script printed %q, and group 1 had %s", got, nodes)
+	}
+}
+
+// Each round fails a node that is armed, and then cuts the way by which its replacement is made known.
+func TestEveryHetjobThatCompletesHadItsTrueNodes(t *testing.T) {
+	s := newSite(t)
+	const script = `echo $SLURM_JOB_NODELIST_HET_GROUP_0 $SLURM_JOB_NODELIST_HET_GROUP_1 >$TUTTI_JOB_ID`
+	for round, group := range []int{parent, ash, birch} {
+		var ids []uint64
+		for range 3 {
+			spec := s.spec(1, time.Minute, script, script)
+			spec.Pieces[0].Script.Hetjob, spec.Pieces[1].Script.Hetjob = true, true
+			ids = append(ids, s.promise(spec, 3*time.Second).Id)
+		}
+		victim := s.await(ids[round], "named nodes", armed).Runs[1].Nodes
+		leader := must(s.Select(s.ctx, group, trace.Leader, 0))(t)
+		repair := must(s.FailNodes(victim))(t)
+		restart := must(s.Kill(leader...))(t)
+		for _, id := range ids {
+			job := s.finish(id, tuttiv1.State_STATE_COMPLETED)
+			if got, want := s.read(fmt.Sprint(id)), strings.Join(job.Summary.Nodes, " "); got != want {
+				t.Errorf("attempt %d of job %d was told %q, and had %q", job.Attempt, id, got, want)
+			}
+		}
+		check(t, errors.Join(repair(), restart()))
 	}
 }
 

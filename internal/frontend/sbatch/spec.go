@@ -33,7 +33,7 @@ func (r *reader) whole(parts []part) part {
 			first, repeated := whole[s.name]
 			switch {
 			case i > 0 && slices.Contains(scriptOptions, s.name):
-				if s.name != "job-name" && (!repeated || s.value != first.value) {
+				if !repeated || s.value != first.value {
 					r.warn(s.at, "%s is ignored, because a hetjob takes it from its first part", s)
 				}
 			case !repeated:
