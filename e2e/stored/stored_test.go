@@ -117,10 +117,28 @@ func checkJob(ctx context.Context, t *testing.T, c *client.Client, stored *tutti
 		t.Errorf("want %v\ngot %v", want, got)
 	}
 	checkDetails(ctx, t, c, want)
+	checkCharges(t, got)
 	if want.Summary.ArrayId == 0 {
 		if again := must(c.Submit(ctx, want.Spec)); again.Id != want.Summary.Id {
 			t.Errorf("the key of job %d made job %d", want.Summary.Id, again.Id)
 		}
+	}
+}
+
+// checkCharges wants each piece of a finished job to bear at least its own last run, and all to bear the whole.
+func checkCharges(t *testing.T, job *tuttiv1.Job) {
+	if !jobspec.Finished(job.Summary.State) {
+		return
+	}
+	total := 0.0
+	for piece := range job.Spec.Pieces {
+		used := jobspec.UsedBy(job.Summary, piece)
+		if total += used; piece < len(job.Runs) && used < job.Runs[piece].GetNodeSeconds() {
+			t.Errorf("piece %d is charged %v in %v", piece, used, job)
+		}
+	}
+	if math.Abs(total-job.Summary.NodeSeconds) > 1e-6 {
+		t.Errorf("the pieces are charged %v in %v", total, job)
 	}
 }
 
