@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"connectrpc.com/connect/v2"
-	"golang.org/x/sync/errgroup"
 
 	"tutti/client"
 )
@@ -108,29 +107,8 @@ func (c *command) targets(ctx context.Context, s *selection) ([][]uint64, error)
 	return [][]uint64{queued, slices.Compact(arrays), started}, nil
 }
 
-// inFlight is the most calls that apply has under way.
-const inFlight = 64
-
-// apply calls do for every id, batch after batch, and returns all the errors. It
-// goes on for as long as calls succeed.
+// apply calls do for every id, batch after batch, for as long as answers come.
 func apply(ctx context.Context, batches [][]uint64, do func(context.Context, uint64) error) error {
-	ctx, clock, stop := timed(ctx)
-	defer stop()
-	var all []error
-	for _, ids := range batches {
-		errs := make([]error, len(ids))
-		var calls errgroup.Group
-		calls.SetLimit(inFlight)
-		for i, id := range ids {
-			calls.Go(func() error {
-				if errs[i] = do(ctx, id); errs[i] == nil {
-					clock.Reset(patience)
-				}
-				return nil
-			})
-		}
-		_ = calls.Wait() // errs has the failures
-		all = append(all, errs...)
-	}
-	return errors.Join(all...)
+	_, err := client.ChangeAll(ctx, patience, func(ctx context.Context, id uint64) (uint64, error) { return id, do(ctx, id) }, batches...)
+	return err
 }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
+	"tutti/client"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/text/hostlist"
 	"tutti/internal/text/term"
@@ -74,6 +75,8 @@ func (c *command) setHeld(ctx context.Context, s *selection, held bool) error {
 		_, err := c.Update(ctx, &tuttiv1.UpdateRequest{Id: id, Held: proto.Bool(held)})
 		if notFound(err) {
 			return fmt.Errorf("Invalid job id specified for job %d", id) //nolint:staticcheck // Slurm's words
+		} else if err != nil && !errors.Is(err, client.ErrRefused) {
+			return fmt.Errorf("job %d: %w", id, err)
 		}
 		return err
 	}))

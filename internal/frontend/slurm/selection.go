@@ -53,6 +53,9 @@ func (s *selection) settle(ctx context.Context, c *command) (err error) {
 		}
 		s.references[id] = append(s.references[id], ref)
 	}
+	for id, refs := range s.references {
+		s.references[id] = merged(refs)
+	}
 	if s.states, err = parseStates(s.stateWords); err != nil {
 		return err
 	}
@@ -101,6 +104,21 @@ func parseReference(word string) (id uint64, ref reference, ok bool) {
 		ref.indices, err = jobspec.Indices(tasks)
 	}
 	return id, ref, err == nil
+}
+
+// merged joins neighbours that name tasks, so that a row is not compared with each of thousands.
+func merged(refs []reference) (joined []reference) {
+	for _, ref := range refs {
+		if n := len(joined) - 1; n >= 0 && joined[n].piece == ref.piece && joined[n].indices != nil && ref.indices != nil {
+			joined[n].indices = append(joined[n].indices, ref.indices...)
+		} else {
+			joined = append(joined, ref)
+		}
+	}
+	for _, ref := range joined {
+		slices.Sort(ref.indices)
+	}
+	return joined
 }
 
 func (ref reference) covers(r *row) bool {
