@@ -93,6 +93,9 @@ func (s jobSheet) addPieces(job *tuttiv1.Job) {
 		s.Add("", "")
 		s.Add(fmt.Sprint("Piece ", i), what)
 		s.addIf(piece.Script.GetDir() != "", "  Folder", piece.Script.GetDir())
+		if warning := piece.Script.GetWarning(); warning != nil {
+			s.Add("  Warning", jobspec.DescribeSignal(warning.Signal)+", "+showDuration(warning.Before)+" before the limit")
+		}
 		if i < len(job.Runs) {
 			run := job.Runs[i]
 			s.addIf(run.Nodes != "", "  Nodes", run.Nodes)

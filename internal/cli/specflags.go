@@ -33,6 +33,7 @@ type specFlags struct {
 	pieces, env, after      []string
 	command, output, folder string
 	cleanEnv                bool
+	warning                 *tuttiv1.Warning
 	// slurm is what the script's #SBATCH lines came to, if it has any.
 	slurm sbatch.Job
 }
@@ -71,6 +72,7 @@ func addSpecFlags(set *pflag.FlagSet) *specFlags {
 	set.StringArrayVar(&f.after, "after", nil, "wait for `jobs` to end: ID or afterok:ID, afterany:ID, afternotok:ID; may be repeated")
 	set.BoolVar(&f.job.Held, "hold", false, "do not start until 'tutti release'")
 	set.BoolVar(&f.job.NoRequeue, "no-requeue", false, "fail, and do not run again, if a node is lost")
+	set.Var(typedFlag[*tuttiv1.Warning]{&f.warning, jobspec.ParseWarning, nil}, "signal", "send a `signal` before the limit: B:USR1@300 to the script, USR1@300 to its steps")
 	set.StringVar(&f.job.Comment, "comment", "", "your own `note` on the job")
 	set.StringVarP(&f.job.Account, "account", "A", "", "the `account` to charge")
 	set.StringVar(&f.job.Key, "key", "", "your submissions with the same `key` make one job")
@@ -192,7 +194,7 @@ func (f *specFlags) override(spec *tuttiv1.JobSpec) {
 func (f *specFlags) placeScripts(v *userVerb, spec *tuttiv1.JobSpec) error {
 	scripted := func(piece *tuttiv1.Piece) bool { return piece.Script != nil }
 	if !slices.ContainsFunc(spec.Pieces, scripted) {
-		return f.forbid("a job that has no script", "output", "chdir", "env")
+		return f.forbid("a job that has no script", "output", "chdir", "env", "signal")
 	}
 	if !slices.ContainsFunc(spec.Pieces, func(piece *tuttiv1.Piece) bool { return !scripted(piece) }) {
 		if err := f.forbid("a script", "runtime", "exit-code"); err != nil {
@@ -220,7 +222,7 @@ func (f *specFlags) placeScripts(v *userVerb, spec *tuttiv1.JobSpec) error {
 			if script.Dir == "" || f.folder != "" {
 				script.Dir = folder
 			}
-			script.Output = cmp.Or(f.output, script.Output)
+			script.Output, script.Warning = cmp.Or(f.output, script.Output), cmp.Or(f.warning, script.Warning)
 			// Otherwise every task would write to the same file.
 			script.Patterns = script.Patterns || spec.Array != nil
 			script.Env = append(script.Env, f.env...)

@@ -22,6 +22,7 @@ var jobKeys = []string{
 
 var pieceKeys = []string{
 	"cluster", "nodes", "cpus", "memory", "gpus", "gpu_type", "storage", "features", "script", "command", "dir", "output", "env",
+	"signal",
 }
 
 // Load reads a workflow file. Its scripts and folders are relative to the file.
@@ -102,7 +103,7 @@ func readScript(t tomlfile.Table, base string) *tuttiv1.Script {
 		}
 		return filepath.Join(base, t.Word(key))
 	}
-	script := &tuttiv1.Script{Output: t.Word("output")}
+	script := &tuttiv1.Script{Output: t.Word("output"), Warning: tomlfile.Parsed(t, "signal", jobspec.ParseWarning)}
 	switch {
 	case t.Has("script") && t.Has("command"):
 		t.Fail("command", "a piece has a script or a command, not both")
@@ -114,7 +115,7 @@ func readScript(t tomlfile.Table, base string) *tuttiv1.Script {
 			t.Fail("script", "%v", err)
 		}
 	default:
-		refuseKeys(t, []string{"dir", "output", "env"}, "needs a script or a command")
+		refuseKeys(t, []string{"dir", "output", "env", "signal"}, "needs a script or a command")
 		return nil
 	}
 	if t.Has("dir") {

@@ -140,7 +140,7 @@ var options = []option{
 	{name: "reservation", takes: text, variable: "SBATCH_RESERVATION", refused: "Tutti has no reservations for jobs"},
 	{name: "resv-ports", takes: optional, ignored: "Tutti reserves no ports"},
 	{name: "segment", takes: amount, ignored: noTopology},
-	{name: "signal", takes: text, variable: "SBATCH_SIGNAL", ignored: "the only notice is SIGTERM at the time limit, 5 s before SIGKILL"},
+	{name: "signal", takes: text, variable: "SBATCH_SIGNAL"},
 	{name: "sockets-per-node", takes: amount},
 	{name: "spread-job", variable: "SBATCH_SPREAD_JOB", ignored: "a job takes as few nodes as it can, unless it gives --nodes"},
 	{name: "stepmgr", ignored: "the scheduler never manages steps"},

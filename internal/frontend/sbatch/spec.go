@@ -104,9 +104,9 @@ func (r *reader) limit(parts []part, cluster string) time.Duration {
 func (r *reader) addPieces(spec *tuttiv1.JobSpec, whole part, parts []part, script *tuttiv1.Script) {
 	r.direct(script, whole, spec.Array != nil)
 	r.inherit(script, whole)
-	exported := r.exported(whole["export"])
+	exported, warnings := r.exported(whole["export"]), r.signals(parts)
 	if spec.Pieces = r.Pieces; len(r.Pieces) > 0 {
-		script.Env = exported
+		script.Env, script.Warning = exported, warnings[0]
 		r.warn("", "--piece replaces what the script says about clusters, nodes, tasks, memory and GPUs")
 		for _, piece := range spec.Pieces {
 			if r.lookFor(piece.Cluster); !slices.Contains(r.Site.Clusters, piece.Cluster) {
@@ -134,6 +134,7 @@ func (r *reader) addPieces(spec *tuttiv1.JobSpec, whole part, parts []part, scri
 			}
 		}
 		piece.Script.Env, piece.Script.Hetjob = slices.Concat(exported, variables[i], groups), len(parts) > 1
+		piece.Script.Warning = warnings[i]
 	}
 }
 

@@ -176,6 +176,7 @@ func checkScript(script *tuttiv1.Script) error {
 		checkText("the input file", script.Input, MaxPath),
 		CheckPath(script.File),
 		checkUmaskAndLimits(script),
+		checkWarning(script.Warning),
 	)
 }
 

@@ -55,13 +55,13 @@ func (s *Scripts) blameMachine(end *wire.ShareState) {
 // Callers share a check that is under way, so that a hung disk holds up only one.
 func (s *Scripts) check() error {
 	done := s.checks.DoChan("", func() (any, error) {
-		return nil, cmp.Or(checkFolder(os.TempDir()), checkSharedTmp(), checkFolder(s.dir), s.checkStart())
+		return nil, cmp.Or(checkFolder(s.tmp), checkShared(s.tmp), checkFolder(s.dir), s.checkStart())
 	})
 	select {
 	case result := <-done:
 		return result.Err
 	case <-time.After(checkPatience):
-		return fmt.Errorf("writing in %s and %s and starting a process took over %v", os.TempDir(), s.dir, checkPatience)
+		return fmt.Errorf("writing in %s and %s and starting a process took over %v", s.tmp, s.dir, checkPatience)
 	}
 }
 
@@ -82,9 +82,9 @@ func checkFolder(dir string) error {
 	return nil
 }
 
-// checkSharedTmp finds a /tmp that only root may use. Another temporary folder may be meant for root alone.
-func checkSharedTmp() error {
-	if dir, err := os.Stat("/tmp"); err == nil && os.TempDir() == "/tmp" && os.Geteuid() == 0 && dir.Mode()&0o003 != 0o003 {
+// checkShared finds a /tmp that only root may use. Another temporary folder may be meant for root alone.
+func checkShared(tmp string) error {
+	if dir, err := os.Stat(tmp); err == nil && tmp == "/tmp" && os.Geteuid() == 0 && dir.Mode()&0o003 != 0o003 {
 		return fmt.Errorf("users may not write in /tmp, whose mode is %v", dir.Mode())
 	}
 	return nil

@@ -31,6 +31,7 @@ type Scripts struct {
 	Links string
 
 	dir, boot  string
+	tmp        string // where owners keep their copies of scripts
 	cgroup     cgroup // the one above all scripts', if any
 	background func(work, done func())
 	adopted    []*wire.StartShare
@@ -68,7 +69,7 @@ func Open(dir string, background func(work, done func())) (*Scripts, error) {
 		return nil, err
 	}
 	s := &Scripts{
-		dir: dir, boot: string(boot), background: background, reserved: map[uint64]*net.TCPListener{},
+		dir: dir, tmp: os.TempDir(), boot: string(boot), background: background, reserved: map[uint64]*net.TCPListener{},
 		wards: map[uint64]*ward{}, posted: make(chan struct{}, 1), closed: make(chan struct{}),
 	}
 	for _, entry := range entries {
@@ -130,7 +131,7 @@ func (s *Scripts) Start(order *wire.StartShare) {
 	door, name := s.takeDoor(order), "tutti-script-"+rand.Text()
 	charge := &rows.WatchdogCharge{
 		Version: formatVersion, Order: withFreePort(order), Boot: s.boot, Links: s.Links, HasDoor: door != nil,
-		Scratch: filepath.Join(os.TempDir(), name), Cgroup: string(s.cgroup.child(name)),
+		Scratch: filepath.Join(s.tmp, name), Cgroup: string(s.cgroup.child(name)),
 	}
 	go s.newWard(folder(filepath.Join(s.dir, fmt.Sprintf("%016x", order.Share))), charge).start(door)
 }

@@ -2,8 +2,10 @@ package watchdog
 
 import (
 	"cmp"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -113,8 +115,15 @@ func roleOf(pid int) role {
 	switch program, verb := filepath.Base(args[0]), args[1]; {
 	case program == "tutti" && verb == "watchdog" && args[2] == step.ShepherdWord:
 		return shepherdRole
-	case program == "srun", program == "tutti" && (verb == "watchdog" || verb == "srun" || verb == "run"):
+	case program == "srun", program == "tutti-pmix", isTutti(pid, program) && slices.Contains([]string{"watchdog", "srun", "run"}, verb):
 		return helperRole
 	}
 	return ownersRole
+}
+
+// isTutti reports whether a process runs this program, or another version of it.
+func isTutti(pid int, program string) bool {
+	own, _ := os.Readlink("/proc/self/exe") // Without it, the name must do.
+	theirs, err := os.Readlink(fmt.Sprint("/proc/", pid, "/exe"))
+	return program == "tutti" || err == nil && theirs == own
 }

@@ -1,0 +1,109 @@
+package jobspec
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/wire"
+)
+
+const (
+	// maxSignal is the last of Linux's real-time signals.
+	maxSignal = 64
+	// maxBefore and usualBefore are Slurm's, in seconds.
+	maxBefore, usualBefore = 65535, 60
+	// keptSignals is how many signals can wait for a node that is out of touch.
+	keptSignals = 64
+)
+
+// signalNames is indexed by Linux's numbers, whatever system a client runs on.
+var signalNames = []string{
+	"", "HUP", "INT", "QUIT", "ILL", "TRAP", "ABRT", "BUS", "FPE", "KILL", "USR1", "SEGV", "USR2", "PIPE", "ALRM", "TERM",
+	"STKFLT", "CHLD", "CONT", "STOP", "TSTP", "TTIN", "TTOU", "URG", "XCPU", "XFSZ", "VTALRM", "PROF", "WINCH", "IO", "PWR", "SYS",
+}
+
+// ParseSignal reads "USR1", "SIGUSR1" or "10", in any case.
+func ParseSignal(text string) (int32, error) {
+	word := strings.ToUpper(strings.TrimSpace(text))
+	number, err := strconv.Atoi(word)
+	if err != nil {
+		number = slices.Index(signalNames, strings.TrimPrefix(word, "SIG"))
+	}
+	if number < 1 || number > maxSignal {
+		return 0, fmt.Errorf("%.20q is not a signal: give a name such as USR1, or a number from 1 to %d", text, maxSignal)
+	}
+	return int32(number), nil
+}
+
+// SignalName returns a checked signal's name without its SIG, or else its number.
+func SignalName(number int32) string {
+	if int(number) < len(signalNames) {
+		return signalNames[number]
+	}
+	return fmt.Sprint(number)
+}
+
+// ParseWarning reads Slurm's [{R|B}:]signal[@seconds]. R concerns reservations, which Tutti lacks.
+func ParseWarning(text string) (*tuttiv1.Warning, error) {
+	warning := &tuttiv1.Warning{Signal: &tuttiv1.Signal{}, Before: usualBefore}
+	if flags, rest, found := strings.Cut(text, ":"); found {
+		flags = strings.ToUpper(strings.TrimSpace(flags))
+		if !slices.Contains([]string{"B", "R", "BR", "RB"}, flags) {
+			return nil, errors.New("give [B:]signal[@seconds], as in B:USR1@300")
+		}
+		if text = rest; flags != "R" {
+			warning.Signal.Target = tuttiv1.Signal_TARGET_SCRIPT
+		}
+	}
+	name, seconds, timed := strings.Cut(text, "@")
+	if timed {
+		before, err := strconv.ParseUint(strings.TrimSpace(seconds), 10, 16)
+		if err != nil {
+			return nil, fmt.Errorf("%.20q is not a number of seconds from 0 to %d", seconds, maxBefore)
+		}
+		warning.Before = float64(before)
+	}
+	var err error
+	warning.Signal.Number, err = ParseSignal(name)
+	return warning, err
+}
+
+// DescribeSignal says what a checked signal is, and who gets it.
+func DescribeSignal(signal *tuttiv1.Signal) string {
+	whom := [...]string{"its steps", "its script", "all its processes"}
+	return fmt.Sprintf("signal %s to %s", SignalName(signal.Number), whom[signal.Target])
+}
+
+// CheckSignal refuses one that is missing or out of range.
+func CheckSignal(signal *tuttiv1.Signal) error {
+	if number := signal.GetNumber(); number < 1 || number > maxSignal {
+		return fmt.Errorf("the signal's number is %d, and must be from 1 to %d", number, maxSignal)
+	}
+	if _, known := tuttiv1.Signal_Target_name[int32(signal.Target)]; !known {
+		return fmt.Errorf("the signal has the unknown target %d", signal.Target)
+	}
+	return nil
+}
+
+func checkWarning(warning *tuttiv1.Warning) error {
+	if warning == nil {
+		return nil
+	}
+	if inRange := warning.Before >= 0 && warning.Before <= maxBefore; !inRange {
+		return fmt.Errorf("the warning comes %v s before the limit, and must be from 0 to %d", warning.Before, maxBefore)
+	}
+	return CheckSignal(warning.Signal)
+}
+
+// MaySignal is like MayCancel.
+func MaySignal(owner, user string, admin bool) error { return mayChange("signal", owner, user, admin) }
+
+// WithSignal returns a new list that has one more than sent, which may be nil.
+func WithSignal(sent *wire.Signals, signal *tuttiv1.Signal) *wire.Signals {
+	latest := append(slices.Clone(sent.GetLatest()), signal)
+	return &wire.Signals{Count: sent.GetCount() + 1, Latest: latest[max(0, len(latest)-keptSignals):]}
+}
