@@ -93,7 +93,8 @@ func TestNodeCountsAddUpAfterAChildIsKilled(t *testing.T) {
 					status.Running != 1 || status.Queued != 1 || status.Held != 0 {
 					t.Errorf("want 1 node busy, 2 down and 1 job queued, got %v", status)
 				}
-				s.send(101, job("the rest", "eve", 1, on("a", 5)))
+				// It must outrank the job that is too wide, which keeps these nodes while the others may return.
+				s.send(101, ranked(1, job("the rest", "eve", 1, on("a", 5))))
 				r := s.finish(105)
 				r.wantCompleted("early", "w", "the rest")
 				r.wantNoHolds()

@@ -85,7 +85,7 @@ func (x ChildHold_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChildHold_Phase.Descriptor instead.
 func (ChildHold_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{3, 0}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{4, 0}
 }
 
 // ChildState is a child's single row of counters.
@@ -93,7 +93,11 @@ type ChildState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Jobs  uint64                 `protobuf:"varint,1,opt,name=jobs,proto3" json:"jobs,omitempty"`
 	// LinkLost is when the last session with the parent ended, or zero.
-	LinkLost      int64 `protobuf:"varint,2,opt,name=link_lost,json=linkLost,proto3" json:"link_lost,omitempty"`
+	LinkLost int64 `protobuf:"varint,2,opt,name=link_lost,json=linkLost,proto3" json:"link_lost,omitempty"`
+	// PartsWait is set if workflows without a hold were lately in the queue. They are not
+	// saved here, so a new leader gives the parent a moment to name them.
+	PartsWait     bool           `protobuf:"varint,3,opt,name=parts_wait,json=partsWait,proto3" json:"parts_wait,omitempty"`
+	Absences      *ChildAbsences `protobuf:"bytes,4,opt,name=absences,proto3" json:"absences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,6 +146,74 @@ func (x *ChildState) GetLinkLost() int64 {
 	return 0
 }
 
+func (x *ChildState) GetPartsWait() bool {
+	if x != nil {
+		return x.PartsWait
+	}
+	return false
+}
+
+func (x *ChildState) GetAbsences() *ChildAbsences {
+	if x != nil {
+		return x.Absences
+	}
+	return nil
+}
+
+// ChildAbsences says how many nodes of each class are up, and how many lately were.
+type ChildAbsences struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Up    []int32                `protobuf:"varint,1,rep,packed,name=up,proto3" json:"up,omitempty"`
+	// Peaks are in order of time.
+	Peaks         []*ChildAbsences_Peak `protobuf:"bytes,2,rep,name=peaks,proto3" json:"peaks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChildAbsences) Reset() {
+	*x = ChildAbsences{}
+	mi := &file_tutti_rows_child_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChildAbsences) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChildAbsences) ProtoMessage() {}
+
+func (x *ChildAbsences) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_child_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChildAbsences.ProtoReflect.Descriptor instead.
+func (*ChildAbsences) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ChildAbsences) GetUp() []int32 {
+	if x != nil {
+		return x.Up
+	}
+	return nil
+}
+
+func (x *ChildAbsences) GetPeaks() []*ChildAbsences_Peak {
+	if x != nil {
+		return x.Peaks
+	}
+	return nil
+}
+
 // ChildJob is an ordinary job. It moves to an archive when nothing of it is left.
 type ChildJob struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -174,7 +246,7 @@ type ChildJob struct {
 
 func (x *ChildJob) Reset() {
 	*x = ChildJob{}
-	mi := &file_tutti_rows_child_proto_msgTypes[1]
+	mi := &file_tutti_rows_child_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -186,7 +258,7 @@ func (x *ChildJob) String() string {
 func (*ChildJob) ProtoMessage() {}
 
 func (x *ChildJob) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[1]
+	mi := &file_tutti_rows_child_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -199,7 +271,7 @@ func (x *ChildJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildJob.ProtoReflect.Descriptor instead.
 func (*ChildJob) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{1}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ChildJob) GetId() uint64 {
@@ -327,7 +399,7 @@ type ChildUsage struct {
 
 func (x *ChildUsage) Reset() {
 	*x = ChildUsage{}
-	mi := &file_tutti_rows_child_proto_msgTypes[2]
+	mi := &file_tutti_rows_child_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +411,7 @@ func (x *ChildUsage) String() string {
 func (*ChildUsage) ProtoMessage() {}
 
 func (x *ChildUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[2]
+	mi := &file_tutti_rows_child_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +424,7 @@ func (x *ChildUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildUsage.ProtoReflect.Descriptor instead.
 func (*ChildUsage) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{2}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ChildUsage) GetAccount() string {
@@ -404,7 +476,7 @@ type ChildHold struct {
 
 func (x *ChildHold) Reset() {
 	*x = ChildHold{}
-	mi := &file_tutti_rows_child_proto_msgTypes[3]
+	mi := &file_tutti_rows_child_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +488,7 @@ func (x *ChildHold) String() string {
 func (*ChildHold) ProtoMessage() {}
 
 func (x *ChildHold) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[3]
+	mi := &file_tutti_rows_child_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +501,7 @@ func (x *ChildHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildHold.ProtoReflect.Descriptor instead.
 func (*ChildHold) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{3}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ChildHold) GetPart() *wire.Part {
@@ -509,6 +581,67 @@ func (x *ChildHold) GetPhase() ChildHold_Phase {
 	return ChildHold_PHASE_BOOKED
 }
 
+// Peak is a count that a class has fallen from, and is expected to regain until a time.
+type ChildAbsences_Peak struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Class         int32                  `protobuf:"varint,1,opt,name=class,proto3" json:"class,omitempty"`
+	Nodes         int32                  `protobuf:"varint,2,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	Until         int64                  `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChildAbsences_Peak) Reset() {
+	*x = ChildAbsences_Peak{}
+	mi := &file_tutti_rows_child_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChildAbsences_Peak) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChildAbsences_Peak) ProtoMessage() {}
+
+func (x *ChildAbsences_Peak) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_child_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChildAbsences_Peak.ProtoReflect.Descriptor instead.
+func (*ChildAbsences_Peak) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{1, 0}
+}
+
+func (x *ChildAbsences_Peak) GetClass() int32 {
+	if x != nil {
+		return x.Class
+	}
+	return 0
+}
+
+func (x *ChildAbsences_Peak) GetNodes() int32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return 0
+}
+
+func (x *ChildAbsences_Peak) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
 // Booking is nodes of each lot, held for a start. A lot is a class, unless a
 // maintenance window divides that.
 type ChildHold_Booking struct {
@@ -523,7 +656,7 @@ type ChildHold_Booking struct {
 
 func (x *ChildHold_Booking) Reset() {
 	*x = ChildHold_Booking{}
-	mi := &file_tutti_rows_child_proto_msgTypes[4]
+	mi := &file_tutti_rows_child_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +668,7 @@ func (x *ChildHold_Booking) String() string {
 func (*ChildHold_Booking) ProtoMessage() {}
 
 func (x *ChildHold_Booking) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[4]
+	mi := &file_tutti_rows_child_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +681,7 @@ func (x *ChildHold_Booking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildHold_Booking.ProtoReflect.Descriptor instead.
 func (*ChildHold_Booking) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{3, 0}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *ChildHold_Booking) GetRevision() uint32 {
@@ -584,11 +717,21 @@ var File_tutti_rows_child_proto protoreflect.FileDescriptor
 const file_tutti_rows_child_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/child.proto\x12\n" +
-	"tutti.rows\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"=\n" +
+	"tutti.rows\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\x93\x01\n" +
 	"\n" +
 	"ChildState\x12\x12\n" +
 	"\x04jobs\x18\x01 \x01(\x04R\x04jobs\x12\x1b\n" +
-	"\tlink_lost\x18\x02 \x01(\x03R\blinkLost\"\xfb\x03\n" +
+	"\tlink_lost\x18\x02 \x01(\x03R\blinkLost\x12\x1d\n" +
+	"\n" +
+	"parts_wait\x18\x03 \x01(\bR\tpartsWait\x125\n" +
+	"\babsences\x18\x04 \x01(\v2\x19.tutti.rows.ChildAbsencesR\babsences\"\x9f\x01\n" +
+	"\rChildAbsences\x12\x0e\n" +
+	"\x02up\x18\x01 \x03(\x05R\x02up\x124\n" +
+	"\x05peaks\x18\x02 \x03(\v2\x1e.tutti.rows.ChildAbsences.PeakR\x05peaks\x1aH\n" +
+	"\x04Peak\x12\x14\n" +
+	"\x05class\x18\x01 \x01(\x05R\x05class\x12\x14\n" +
+	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\x12\x14\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\"\xfb\x03\n" +
 	"\bChildJob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1d\n" +
@@ -653,38 +796,42 @@ func file_tutti_rows_child_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_rows_child_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_rows_child_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_tutti_rows_child_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_tutti_rows_child_proto_goTypes = []any{
-	(ChildHold_Phase)(0),      // 0: tutti.rows.ChildHold.Phase
-	(*ChildState)(nil),        // 1: tutti.rows.ChildState
-	(*ChildJob)(nil),          // 2: tutti.rows.ChildJob
-	(*ChildUsage)(nil),        // 3: tutti.rows.ChildUsage
-	(*ChildHold)(nil),         // 4: tutti.rows.ChildHold
-	(*ChildHold_Booking)(nil), // 5: tutti.rows.ChildHold.Booking
-	(*tuttiv1.JobSpec)(nil),   // 6: tutti.v1.JobSpec
-	(tuttiv1.State)(0),        // 7: tutti.v1.State
-	(*wire.RunStatus)(nil),    // 8: tutti.wire.RunStatus
-	(*tuttiv1.Event)(nil),     // 9: tutti.v1.Event
-	(*Ticket)(nil),            // 10: tutti.rows.Ticket
-	(*wire.Part)(nil),         // 11: tutti.wire.Part
-	(*wire.Task)(nil),         // 12: tutti.wire.Task
+	(ChildHold_Phase)(0),       // 0: tutti.rows.ChildHold.Phase
+	(*ChildState)(nil),         // 1: tutti.rows.ChildState
+	(*ChildAbsences)(nil),      // 2: tutti.rows.ChildAbsences
+	(*ChildJob)(nil),           // 3: tutti.rows.ChildJob
+	(*ChildUsage)(nil),         // 4: tutti.rows.ChildUsage
+	(*ChildHold)(nil),          // 5: tutti.rows.ChildHold
+	(*ChildAbsences_Peak)(nil), // 6: tutti.rows.ChildAbsences.Peak
+	(*ChildHold_Booking)(nil),  // 7: tutti.rows.ChildHold.Booking
+	(*tuttiv1.JobSpec)(nil),    // 8: tutti.v1.JobSpec
+	(tuttiv1.State)(0),         // 9: tutti.v1.State
+	(*wire.RunStatus)(nil),     // 10: tutti.wire.RunStatus
+	(*tuttiv1.Event)(nil),      // 11: tutti.v1.Event
+	(*Ticket)(nil),             // 12: tutti.rows.Ticket
+	(*wire.Part)(nil),          // 13: tutti.wire.Part
+	(*wire.Task)(nil),          // 14: tutti.wire.Task
 }
 var file_tutti_rows_child_proto_depIdxs = []int32{
-	6,  // 0: tutti.rows.ChildJob.spec:type_name -> tutti.v1.JobSpec
-	7,  // 1: tutti.rows.ChildJob.state:type_name -> tutti.v1.State
-	8,  // 2: tutti.rows.ChildJob.run:type_name -> tutti.wire.RunStatus
-	9,  // 3: tutti.rows.ChildJob.history:type_name -> tutti.v1.Event
-	10, // 4: tutti.rows.ChildJob.ticket:type_name -> tutti.rows.Ticket
-	11, // 5: tutti.rows.ChildHold.part:type_name -> tutti.wire.Part
-	12, // 6: tutti.rows.ChildHold.tasks:type_name -> tutti.wire.Task
-	5,  // 7: tutti.rows.ChildHold.committed:type_name -> tutti.rows.ChildHold.Booking
-	5,  // 8: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Booking
-	0,  // 9: tutti.rows.ChildHold.phase:type_name -> tutti.rows.ChildHold.Phase
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	2,  // 0: tutti.rows.ChildState.absences:type_name -> tutti.rows.ChildAbsences
+	6,  // 1: tutti.rows.ChildAbsences.peaks:type_name -> tutti.rows.ChildAbsences.Peak
+	8,  // 2: tutti.rows.ChildJob.spec:type_name -> tutti.v1.JobSpec
+	9,  // 3: tutti.rows.ChildJob.state:type_name -> tutti.v1.State
+	10, // 4: tutti.rows.ChildJob.run:type_name -> tutti.wire.RunStatus
+	11, // 5: tutti.rows.ChildJob.history:type_name -> tutti.v1.Event
+	12, // 6: tutti.rows.ChildJob.ticket:type_name -> tutti.rows.Ticket
+	13, // 7: tutti.rows.ChildHold.part:type_name -> tutti.wire.Part
+	14, // 8: tutti.rows.ChildHold.tasks:type_name -> tutti.wire.Task
+	7,  // 9: tutti.rows.ChildHold.committed:type_name -> tutti.rows.ChildHold.Booking
+	7,  // 10: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Booking
+	0,  // 11: tutti.rows.ChildHold.phase:type_name -> tutti.rows.ChildHold.Phase
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_child_proto_init() }
@@ -699,7 +846,7 @@ func file_tutti_rows_child_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_child_proto_rawDesc), len(file_tutti_rows_child_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

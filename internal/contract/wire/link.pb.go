@@ -101,6 +101,8 @@ type ToChild struct {
 	//	*ToChild_Doubt
 	//	*ToChild_Rank
 	//	*ToChild_Word
+	//	*ToChild_Aims
+	//	*ToChild_Watched
 	//	*ToChild_AskEstimates
 	//	*ToChild_Signal
 	Body          isToChild_Body `protobuf_oneof:"body"`
@@ -271,6 +273,24 @@ func (x *ToChild) GetWord() *Word {
 	return nil
 }
 
+func (x *ToChild) GetAims() *Aims {
+	if x != nil {
+		if x, ok := x.Body.(*ToChild_Aims); ok {
+			return x.Aims
+		}
+	}
+	return nil
+}
+
+func (x *ToChild) GetWatched() *Watched {
+	if x != nil {
+		if x, ok := x.Body.(*ToChild_Watched); ok {
+			return x.Watched
+		}
+	}
+	return nil
+}
+
 func (x *ToChild) GetAskEstimates() *AskEstimates {
 	if x != nil {
 		if x, ok := x.Body.(*ToChild_AskEstimates); ok {
@@ -349,6 +369,14 @@ type ToChild_Word struct {
 	Word *Word `protobuf:"bytes,14,opt,name=word,proto3,oneof"`
 }
 
+type ToChild_Aims struct {
+	Aims *Aims `protobuf:"bytes,15,opt,name=aims,proto3,oneof"`
+}
+
+type ToChild_Watched struct {
+	Watched *Watched `protobuf:"bytes,16,opt,name=watched,proto3,oneof"`
+}
+
 type ToChild_AskEstimates struct {
 	AskEstimates *AskEstimates `protobuf:"bytes,60,opt,name=ask_estimates,json=askEstimates,proto3,oneof"`
 }
@@ -385,6 +413,10 @@ func (*ToChild_Rank) isToChild_Body() {}
 
 func (*ToChild_Word) isToChild_Body() {}
 
+func (*ToChild_Aims) isToChild_Body() {}
+
+func (*ToChild_Watched) isToChild_Body() {}
+
 func (*ToChild_AskEstimates) isToChild_Body() {}
 
 func (*ToChild_Signal) isToChild_Body() {}
@@ -400,6 +432,7 @@ type ToParent struct {
 	//	*ToParent_Held
 	//	*ToParent_Report
 	//	*ToParent_Word
+	//	*ToParent_Survey
 	//	*ToParent_Traits
 	//	*ToParent_Estimates
 	Body          isToParent_Body `protobuf_oneof:"body"`
@@ -498,6 +531,15 @@ func (x *ToParent) GetWord() *Word {
 	return nil
 }
 
+func (x *ToParent) GetSurvey() *Survey {
+	if x != nil {
+		if x, ok := x.Body.(*ToParent_Survey); ok {
+			return x.Survey
+		}
+	}
+	return nil
+}
+
 func (x *ToParent) GetTraits() *Traits {
 	if x != nil {
 		if x, ok := x.Body.(*ToParent_Traits); ok {
@@ -544,6 +586,10 @@ type ToParent_Word struct {
 	Word *Word `protobuf:"bytes,6,opt,name=word,proto3,oneof"`
 }
 
+type ToParent_Survey struct {
+	Survey *Survey `protobuf:"bytes,7,opt,name=survey,proto3,oneof"`
+}
+
 type ToParent_Traits struct {
 	Traits *Traits `protobuf:"bytes,20,opt,name=traits,proto3,oneof"`
 }
@@ -563,6 +609,8 @@ func (*ToParent_Held) isToParent_Body() {}
 func (*ToParent_Report) isToParent_Body() {}
 
 func (*ToParent_Word) isToParent_Body() {}
+
+func (*ToParent_Survey) isToParent_Body() {}
 
 func (*ToParent_Traits) isToParent_Body() {}
 
@@ -745,8 +793,8 @@ func (x *Part) GetPieces() []*tuttiv1.Piece {
 }
 
 // Watch gives a part its place in the child's queue. The child nudges when the
-// part's turn comes. A child forgets parts without a hold when a new session
-// opens, and a part whose attempt is released must be watched or asked again.
+// part's turn comes. It forgets the parts without a hold that a new session does
+// not mention. A part whose attempt the site ends stays queued, or is queued again.
 type Watch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Part          *Part                  `protobuf:"bytes,1,opt,name=part,proto3" json:"part,omitempty"`
@@ -791,6 +839,262 @@ func (x *Watch) GetPart() *Part {
 	return nil
 }
 
+// Watched follows the Watch of every workflow that was waiting when the session opened.
+type Watched struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Watched) Reset() {
+	*x = Watched{}
+	mi := &file_tutti_wire_link_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Watched) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Watched) ProtoMessage() {}
+
+func (x *Watched) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Watched.ProtoReflect.Descriptor instead.
+func (*Watched) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{5}
+}
+
+// Survey says when some waiting parts could start. A child sends each part's openings
+// again some time after any change. Until it has, a Quote's estimate stands for them.
+type Survey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Parts         []*Openings            `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Survey) Reset() {
+	*x = Survey{}
+	mi := &file_tutti_wire_link_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Survey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Survey) ProtoMessage() {}
+
+func (x *Survey) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Survey.ProtoReflect.Descriptor instead.
+func (*Survey) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Survey) GetParts() []*Openings {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+// Openings are the starts that a part could have at its rank, whatever its Aim.
+type Openings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	// Edges rise, and alternate between the first start of an opening and the first that
+	// is not in it. If their number is odd, the last opening never ends.
+	Edges []int64 `protobuf:"varint,2,rep,packed,name=edges,proto3" json:"edges,omitempty"`
+	// Rivals are the waiting workflows without whose reservations the part would have room
+	// at its Aim, if it has none.
+	Rivals        []uint64 `protobuf:"varint,3,rep,packed,name=rivals,proto3" json:"rivals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Openings) Reset() {
+	*x = Openings{}
+	mi := &file_tutti_wire_link_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Openings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Openings) ProtoMessage() {}
+
+func (x *Openings) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Openings.ProtoReflect.Descriptor instead.
+func (*Openings) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Openings) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Openings) GetEdges() []int64 {
+	if x != nil {
+		return x.Edges
+	}
+	return nil
+}
+
+func (x *Openings) GetRivals() []uint64 {
+	if x != nil {
+		return x.Rivals
+	}
+	return nil
+}
+
+// Aims tells waiting parts their workflows' joint starts. A child may ignore it.
+type Aims struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Parts         []*Aim                 `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Aims) Reset() {
+	*x = Aims{}
+	mi := &file_tutti_wire_link_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Aims) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Aims) ProtoMessage() {}
+
+func (x *Aims) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Aims.ProtoReflect.Descriptor instead.
+func (*Aims) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Aims) GetParts() []*Aim {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+// Aim has a part reserved at its earliest start from this one on. It stands until the next.
+type Aim struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	// Start is the first instant in all the parts' openings, or the largest int64 for none.
+	Start int64 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	// Behind has the part planned after these workflows' parts, even if it outranks them.
+	Behind        []uint64 `protobuf:"varint,3,rep,packed,name=behind,proto3" json:"behind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Aim) Reset() {
+	*x = Aim{}
+	mi := &file_tutti_wire_link_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Aim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Aim) ProtoMessage() {}
+
+func (x *Aim) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Aim.ProtoReflect.Descriptor instead.
+func (*Aim) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Aim) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Aim) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *Aim) GetBehind() []uint64 {
+	if x != nil {
+		return x.Behind
+	}
+	return nil
+}
+
 // Withdraw takes a part that has no hold out of the queue.
 type Withdraw struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -801,7 +1105,7 @@ type Withdraw struct {
 
 func (x *Withdraw) Reset() {
 	*x = Withdraw{}
-	mi := &file_tutti_wire_link_proto_msgTypes[5]
+	mi := &file_tutti_wire_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +1117,7 @@ func (x *Withdraw) String() string {
 func (*Withdraw) ProtoMessage() {}
 
 func (x *Withdraw) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[5]
+	mi := &file_tutti_wire_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +1130,7 @@ func (x *Withdraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdraw.ProtoReflect.Descriptor instead.
 func (*Withdraw) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{5}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Withdraw) GetJob() uint64 {
@@ -848,7 +1152,7 @@ type Rank struct {
 
 func (x *Rank) Reset() {
 	*x = Rank{}
-	mi := &file_tutti_wire_link_proto_msgTypes[6]
+	mi := &file_tutti_wire_link_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +1164,7 @@ func (x *Rank) String() string {
 func (*Rank) ProtoMessage() {}
 
 func (x *Rank) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[6]
+	mi := &file_tutti_wire_link_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +1177,7 @@ func (x *Rank) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rank.ProtoReflect.Descriptor instead.
 func (*Rank) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{6}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Rank) GetJob() uint64 {
@@ -905,7 +1209,7 @@ type Word struct {
 
 func (x *Word) Reset() {
 	*x = Word{}
-	mi := &file_tutti_wire_link_proto_msgTypes[7]
+	mi := &file_tutti_wire_link_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1221,7 @@ func (x *Word) String() string {
 func (*Word) ProtoMessage() {}
 
 func (x *Word) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[7]
+	mi := &file_tutti_wire_link_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1234,7 @@ func (x *Word) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Word.ProtoReflect.Descriptor instead.
 func (*Word) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{7}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Word) GetAwaits() []uint64 {
@@ -975,7 +1279,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_tutti_wire_link_proto_msgTypes[8]
+	mi := &file_tutti_wire_link_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1291,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[8]
+	mi := &file_tutti_wire_link_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1304,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{8}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Ask) GetId() uint64 {
@@ -1065,6 +1369,8 @@ type Quote struct {
 	// a higher serial leave those nodes out of their room.
 	KeptUntil int64  `protobuf:"varint,8,opt,name=kept_until,json=keptUntil,proto3" json:"kept_until,omitempty"`
 	Serial    uint64 `protobuf:"varint,9,opt,name=serial,proto3" json:"serial,omitempty"`
+	// Surveyed says that a Survey will soon have the part's openings, which are better than the estimate.
+	Surveyed bool `protobuf:"varint,10,opt,name=surveyed,proto3" json:"surveyed,omitempty"`
 	// Refused says that the part can never run here, and reason says why. It is for a child
 	// whose nodes and rules are not in the site file. The turn has not come, and the workflow fails.
 	Refused bool `protobuf:"varint,20,opt,name=refused,proto3" json:"refused,omitempty"`
@@ -1078,7 +1384,7 @@ type Quote struct {
 
 func (x *Quote) Reset() {
 	*x = Quote{}
-	mi := &file_tutti_wire_link_proto_msgTypes[9]
+	mi := &file_tutti_wire_link_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1396,7 @@ func (x *Quote) String() string {
 func (*Quote) ProtoMessage() {}
 
 func (x *Quote) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[9]
+	mi := &file_tutti_wire_link_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1409,7 @@ func (x *Quote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quote.ProtoReflect.Descriptor instead.
 func (*Quote) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{9}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Quote) GetId() uint64 {
@@ -1169,6 +1475,13 @@ func (x *Quote) GetSerial() uint64 {
 	return 0
 }
 
+func (x *Quote) GetSurveyed() bool {
+	if x != nil {
+		return x.Surveyed
+	}
+	return false
+}
+
 func (x *Quote) GetRefused() bool {
 	if x != nil {
 		return x.Refused
@@ -1202,7 +1515,7 @@ type AskEstimates struct {
 
 func (x *AskEstimates) Reset() {
 	*x = AskEstimates{}
-	mi := &file_tutti_wire_link_proto_msgTypes[10]
+	mi := &file_tutti_wire_link_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1527,7 @@ func (x *AskEstimates) String() string {
 func (*AskEstimates) ProtoMessage() {}
 
 func (x *AskEstimates) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[10]
+	mi := &file_tutti_wire_link_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1540,7 @@ func (x *AskEstimates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskEstimates.ProtoReflect.Descriptor instead.
 func (*AskEstimates) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{10}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AskEstimates) GetId() uint64 {
@@ -1256,7 +1569,7 @@ type Estimates struct {
 
 func (x *Estimates) Reset() {
 	*x = Estimates{}
-	mi := &file_tutti_wire_link_proto_msgTypes[11]
+	mi := &file_tutti_wire_link_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1581,7 @@ func (x *Estimates) String() string {
 func (*Estimates) ProtoMessage() {}
 
 func (x *Estimates) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[11]
+	mi := &file_tutti_wire_link_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1594,7 @@ func (x *Estimates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Estimates.ProtoReflect.Descriptor instead.
 func (*Estimates) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{11}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Estimates) GetId() uint64 {
@@ -1311,7 +1624,7 @@ type Decline struct {
 
 func (x *Decline) Reset() {
 	*x = Decline{}
-	mi := &file_tutti_wire_link_proto_msgTypes[12]
+	mi := &file_tutti_wire_link_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1636,7 @@ func (x *Decline) String() string {
 func (*Decline) ProtoMessage() {}
 
 func (x *Decline) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[12]
+	mi := &file_tutti_wire_link_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1649,7 @@ func (x *Decline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decline.ProtoReflect.Descriptor instead.
 func (*Decline) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{12}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Decline) GetJob() uint64 {
@@ -1369,7 +1682,7 @@ type Nudge struct {
 
 func (x *Nudge) Reset() {
 	*x = Nudge{}
-	mi := &file_tutti_wire_link_proto_msgTypes[13]
+	mi := &file_tutti_wire_link_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1694,7 @@ func (x *Nudge) String() string {
 func (*Nudge) ProtoMessage() {}
 
 func (x *Nudge) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[13]
+	mi := &file_tutti_wire_link_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1707,7 @@ func (x *Nudge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Nudge.ProtoReflect.Descriptor instead.
 func (*Nudge) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{13}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Nudge) GetJob() uint64 {
@@ -1429,7 +1742,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_tutti_wire_link_proto_msgTypes[14]
+	mi := &file_tutti_wire_link_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1754,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[14]
+	mi := &file_tutti_wire_link_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1767,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{14}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Hold) GetPart() *Part {
@@ -1507,7 +1820,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_tutti_wire_link_proto_msgTypes[15]
+	mi := &file_tutti_wire_link_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1832,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[15]
+	mi := &file_tutti_wire_link_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1845,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{15}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Held) GetJob() uint64 {
@@ -1576,7 +1889,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_tutti_wire_link_proto_msgTypes[16]
+	mi := &file_tutti_wire_link_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1901,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[16]
+	mi := &file_tutti_wire_link_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1914,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{16}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Commit) GetJob() uint64 {
@@ -1637,7 +1950,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_tutti_wire_link_proto_msgTypes[17]
+	mi := &file_tutti_wire_link_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1962,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[17]
+	mi := &file_tutti_wire_link_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1975,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{17}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Abort) GetJob() uint64 {
@@ -1700,7 +2013,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_tutti_wire_link_proto_msgTypes[18]
+	mi := &file_tutti_wire_link_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +2025,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[18]
+	mi := &file_tutti_wire_link_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +2038,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{18}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Doubt) GetJob() uint64 {
@@ -1763,7 +2076,7 @@ type Go struct {
 
 func (x *Go) Reset() {
 	*x = Go{}
-	mi := &file_tutti_wire_link_proto_msgTypes[19]
+	mi := &file_tutti_wire_link_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +2088,7 @@ func (x *Go) String() string {
 func (*Go) ProtoMessage() {}
 
 func (x *Go) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[19]
+	mi := &file_tutti_wire_link_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +2101,7 @@ func (x *Go) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Go.ProtoReflect.Descriptor instead.
 func (*Go) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{19}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Go) GetJob() uint64 {
@@ -1832,7 +2145,7 @@ type Extend struct {
 
 func (x *Extend) Reset() {
 	*x = Extend{}
-	mi := &file_tutti_wire_link_proto_msgTypes[20]
+	mi := &file_tutti_wire_link_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +2157,7 @@ func (x *Extend) String() string {
 func (*Extend) ProtoMessage() {}
 
 func (x *Extend) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[20]
+	mi := &file_tutti_wire_link_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +2170,7 @@ func (x *Extend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extend.ProtoReflect.Descriptor instead.
 func (*Extend) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{20}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Extend) GetJob() uint64 {
@@ -1893,7 +2206,7 @@ type SignalPart struct {
 
 func (x *SignalPart) Reset() {
 	*x = SignalPart{}
-	mi := &file_tutti_wire_link_proto_msgTypes[21]
+	mi := &file_tutti_wire_link_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +2218,7 @@ func (x *SignalPart) String() string {
 func (*SignalPart) ProtoMessage() {}
 
 func (x *SignalPart) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[21]
+	mi := &file_tutti_wire_link_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +2231,7 @@ func (x *SignalPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalPart.ProtoReflect.Descriptor instead.
 func (*SignalPart) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{21}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SignalPart) GetJob() uint64 {
@@ -1944,7 +2257,8 @@ func (x *SignalPart) GetSignals() *Signals {
 
 // Release ends an attempt in whatever phase it is: holds are dropped, and
 // pieces are killed with this outcome. A Report in PHASE_ENDED follows once
-// nothing of it can still run, even if the child never knew the attempt.
+// nothing of it can still run, even if the child never knew the attempt. With
+// OUTCOME_KILLED_ALONE the part waits again, and with any other it leaves the queue.
 type Release struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Job     uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -1959,7 +2273,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_tutti_wire_link_proto_msgTypes[22]
+	mi := &file_tutti_wire_link_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2285,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[22]
+	mi := &file_tutti_wire_link_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2298,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{22}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Release) GetJob() uint64 {
@@ -2026,7 +2340,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_tutti_wire_link_proto_msgTypes[23]
+	mi := &file_tutti_wire_link_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2038,7 +2352,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[23]
+	mi := &file_tutti_wire_link_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2051,7 +2365,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{23}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Forget) GetJob() uint64 {
@@ -2078,7 +2392,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_tutti_wire_link_proto_msgTypes[24]
+	mi := &file_tutti_wire_link_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +2404,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[24]
+	mi := &file_tutti_wire_link_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +2417,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{24}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Inventory) GetReports() []*Report {
@@ -2138,7 +2452,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tutti_wire_link_proto_msgTypes[25]
+	mi := &file_tutti_wire_link_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2464,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[25]
+	mi := &file_tutti_wire_link_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2477,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{25}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Report) GetJob() uint64 {
@@ -2234,7 +2548,7 @@ type Word_End struct {
 
 func (x *Word_End) Reset() {
 	*x = Word_End{}
-	mi := &file_tutti_wire_link_proto_msgTypes[26]
+	mi := &file_tutti_wire_link_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2560,7 @@ func (x *Word_End) String() string {
 func (*Word_End) ProtoMessage() {}
 
 func (x *Word_End) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[26]
+	mi := &file_tutti_wire_link_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2573,7 @@ func (x *Word_End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Word_End.ProtoReflect.Descriptor instead.
 func (*Word_End) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{7, 0}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *Word_End) GetJob() uint64 {
@@ -2291,7 +2605,7 @@ type Word_Probe struct {
 
 func (x *Word_Probe) Reset() {
 	*x = Word_Probe{}
-	mi := &file_tutti_wire_link_proto_msgTypes[27]
+	mi := &file_tutti_wire_link_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2303,7 +2617,7 @@ func (x *Word_Probe) String() string {
 func (*Word_Probe) ProtoMessage() {}
 
 func (x *Word_Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[27]
+	mi := &file_tutti_wire_link_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2316,7 +2630,7 @@ func (x *Word_Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Word_Probe.ProtoReflect.Descriptor instead.
 func (*Word_Probe) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{7, 1}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{12, 1}
 }
 
 func (x *Word_Probe) GetFrom() int32 {
@@ -2359,7 +2673,7 @@ var File_tutti_wire_link_proto protoreflect.FileDescriptor
 const file_tutti_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"\x15tutti/wire/link.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x14tutti/wire/run.proto\"\xe4\x05\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x14tutti/wire/run.proto\"\xbd\x06\n" +
 	"\aToChild\x12)\n" +
 	"\x05watch\x18\x01 \x01(\v2\x11.tutti.wire.WatchH\x00R\x05watch\x12#\n" +
 	"\x03ask\x18\x02 \x01(\v2\x0f.tutti.wire.AskH\x00R\x03ask\x12/\n" +
@@ -2375,10 +2689,12 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\bwithdraw\x18\v \x01(\v2\x14.tutti.wire.WithdrawH\x00R\bwithdraw\x12)\n" +
 	"\x05doubt\x18\f \x01(\v2\x11.tutti.wire.DoubtH\x00R\x05doubt\x12&\n" +
 	"\x04rank\x18\r \x01(\v2\x10.tutti.wire.RankH\x00R\x04rank\x12&\n" +
-	"\x04word\x18\x0e \x01(\v2\x10.tutti.wire.WordH\x00R\x04word\x12?\n" +
+	"\x04word\x18\x0e \x01(\v2\x10.tutti.wire.WordH\x00R\x04word\x12&\n" +
+	"\x04aims\x18\x0f \x01(\v2\x10.tutti.wire.AimsH\x00R\x04aims\x12/\n" +
+	"\awatched\x18\x10 \x01(\v2\x13.tutti.wire.WatchedH\x00R\awatched\x12?\n" +
 	"\rask_estimates\x18< \x01(\v2\x18.tutti.wire.AskEstimatesH\x00R\faskEstimates\x120\n" +
 	"\x06signal\x18F \x01(\v2\x16.tutti.wire.SignalPartH\x00R\x06signalB\x06\n" +
-	"\x04body\"\x82\x03\n" +
+	"\x04body\"\xb0\x03\n" +
 	"\bToParent\x125\n" +
 	"\tinventory\x18\x01 \x01(\v2\x15.tutti.wire.InventoryH\x00R\tinventory\x12)\n" +
 	"\x05quote\x18\x02 \x01(\v2\x11.tutti.wire.QuoteH\x00R\x05quote\x12)\n" +
@@ -2386,6 +2702,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04held\x18\x04 \x01(\v2\x10.tutti.wire.HeldH\x00R\x04held\x12,\n" +
 	"\x06report\x18\x05 \x01(\v2\x12.tutti.wire.ReportH\x00R\x06report\x12&\n" +
 	"\x04word\x18\x06 \x01(\v2\x10.tutti.wire.WordH\x00R\x04word\x12,\n" +
+	"\x06survey\x18\a \x01(\v2\x12.tutti.wire.SurveyH\x00R\x06survey\x12,\n" +
 	"\x06traits\x18\x14 \x01(\v2\x12.tutti.wire.TraitsH\x00R\x06traits\x125\n" +
 	"\testimates\x18< \x01(\v2\x15.tutti.wire.EstimatesH\x00R\testimatesB\x06\n" +
 	"\x04body\"f\n" +
@@ -2406,7 +2723,20 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"fixedStart\x12'\n" +
 	"\x06pieces\x18\t \x03(\v2\x0f.tutti.v1.PieceR\x06pieces\"-\n" +
 	"\x05Watch\x12$\n" +
-	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\"\x1c\n" +
+	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\"\t\n" +
+	"\aWatched\"4\n" +
+	"\x06Survey\x12*\n" +
+	"\x05parts\x18\x01 \x03(\v2\x14.tutti.wire.OpeningsR\x05parts\"J\n" +
+	"\bOpenings\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
+	"\x05edges\x18\x02 \x03(\x03R\x05edges\x12\x16\n" +
+	"\x06rivals\x18\x03 \x03(\x04R\x06rivals\"-\n" +
+	"\x04Aims\x12%\n" +
+	"\x05parts\x18\x01 \x03(\v2\x0f.tutti.wire.AimR\x05parts\"E\n" +
+	"\x03Aim\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x16\n" +
+	"\x06behind\x18\x03 \x03(\x04R\x06behind\"\x1c\n" +
 	"\bWithdraw\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\"4\n" +
 	"\x04Rank\x12\x10\n" +
@@ -2430,7 +2760,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04part\x18\x02 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x12\n" +
 	"\x04firm\x18\x03 \x01(\bR\x04firm\x12\x10\n" +
 	"\x03dry\x18\x04 \x01(\bR\x03dry\x12\x18\n" +
-	"\aprecise\x18\x05 \x01(\bR\aprecise\"\x9a\x02\n" +
+	"\aprecise\x18\x05 \x01(\bR\aprecise\"\xb6\x02\n" +
 	"\x05Quote\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x12\n" +
@@ -2441,7 +2771,9 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04room\x18\a \x03(\x05R\x04room\x12\x1d\n" +
 	"\n" +
 	"kept_until\x18\b \x01(\x03R\tkeptUntil\x12\x16\n" +
-	"\x06serial\x18\t \x01(\x04R\x06serial\x12\x18\n" +
+	"\x06serial\x18\t \x01(\x04R\x06serial\x12\x1a\n" +
+	"\bsurveyed\x18\n" +
+	" \x01(\bR\bsurveyed\x12\x18\n" +
 	"\arefused\x18\x14 \x01(\bR\arefused\x12\x16\n" +
 	"\x06likely\x18< \x01(\x03R\x06likely\x12\x16\n" +
 	"\x06latest\x18= \x01(\x03R\x06latest\"2\n" +
@@ -2533,7 +2865,7 @@ func file_tutti_wire_link_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_tutti_wire_link_proto_goTypes = []any{
 	(Phase)(0),            // 0: tutti.wire.Phase
 	(*ToChild)(nil),       // 1: tutti.wire.ToChild
@@ -2541,82 +2873,92 @@ var file_tutti_wire_link_proto_goTypes = []any{
 	(*Traits)(nil),        // 3: tutti.wire.Traits
 	(*Part)(nil),          // 4: tutti.wire.Part
 	(*Watch)(nil),         // 5: tutti.wire.Watch
-	(*Withdraw)(nil),      // 6: tutti.wire.Withdraw
-	(*Rank)(nil),          // 7: tutti.wire.Rank
-	(*Word)(nil),          // 8: tutti.wire.Word
-	(*Ask)(nil),           // 9: tutti.wire.Ask
-	(*Quote)(nil),         // 10: tutti.wire.Quote
-	(*AskEstimates)(nil),  // 11: tutti.wire.AskEstimates
-	(*Estimates)(nil),     // 12: tutti.wire.Estimates
-	(*Decline)(nil),       // 13: tutti.wire.Decline
-	(*Nudge)(nil),         // 14: tutti.wire.Nudge
-	(*Hold)(nil),          // 15: tutti.wire.Hold
-	(*Held)(nil),          // 16: tutti.wire.Held
-	(*Commit)(nil),        // 17: tutti.wire.Commit
-	(*Abort)(nil),         // 18: tutti.wire.Abort
-	(*Doubt)(nil),         // 19: tutti.wire.Doubt
-	(*Go)(nil),            // 20: tutti.wire.Go
-	(*Extend)(nil),        // 21: tutti.wire.Extend
-	(*SignalPart)(nil),    // 22: tutti.wire.SignalPart
-	(*Release)(nil),       // 23: tutti.wire.Release
-	(*Forget)(nil),        // 24: tutti.wire.Forget
-	(*Inventory)(nil),     // 25: tutti.wire.Inventory
-	(*Report)(nil),        // 26: tutti.wire.Report
-	(*Word_End)(nil),      // 27: tutti.wire.Word.End
-	(*Word_Probe)(nil),    // 28: tutti.wire.Word.Probe
-	(*tuttiv1.Piece)(nil), // 29: tutti.v1.Piece
-	(*Task)(nil),          // 30: tutti.wire.Task
-	(*Meeting)(nil),       // 31: tutti.wire.Meeting
-	(*Signals)(nil),       // 32: tutti.wire.Signals
-	(Outcome)(0),          // 33: tutti.wire.Outcome
-	(*RunStatus)(nil),     // 34: tutti.wire.RunStatus
-	(tuttiv1.State)(0),    // 35: tutti.v1.State
+	(*Watched)(nil),       // 6: tutti.wire.Watched
+	(*Survey)(nil),        // 7: tutti.wire.Survey
+	(*Openings)(nil),      // 8: tutti.wire.Openings
+	(*Aims)(nil),          // 9: tutti.wire.Aims
+	(*Aim)(nil),           // 10: tutti.wire.Aim
+	(*Withdraw)(nil),      // 11: tutti.wire.Withdraw
+	(*Rank)(nil),          // 12: tutti.wire.Rank
+	(*Word)(nil),          // 13: tutti.wire.Word
+	(*Ask)(nil),           // 14: tutti.wire.Ask
+	(*Quote)(nil),         // 15: tutti.wire.Quote
+	(*AskEstimates)(nil),  // 16: tutti.wire.AskEstimates
+	(*Estimates)(nil),     // 17: tutti.wire.Estimates
+	(*Decline)(nil),       // 18: tutti.wire.Decline
+	(*Nudge)(nil),         // 19: tutti.wire.Nudge
+	(*Hold)(nil),          // 20: tutti.wire.Hold
+	(*Held)(nil),          // 21: tutti.wire.Held
+	(*Commit)(nil),        // 22: tutti.wire.Commit
+	(*Abort)(nil),         // 23: tutti.wire.Abort
+	(*Doubt)(nil),         // 24: tutti.wire.Doubt
+	(*Go)(nil),            // 25: tutti.wire.Go
+	(*Extend)(nil),        // 26: tutti.wire.Extend
+	(*SignalPart)(nil),    // 27: tutti.wire.SignalPart
+	(*Release)(nil),       // 28: tutti.wire.Release
+	(*Forget)(nil),        // 29: tutti.wire.Forget
+	(*Inventory)(nil),     // 30: tutti.wire.Inventory
+	(*Report)(nil),        // 31: tutti.wire.Report
+	(*Word_End)(nil),      // 32: tutti.wire.Word.End
+	(*Word_Probe)(nil),    // 33: tutti.wire.Word.Probe
+	(*tuttiv1.Piece)(nil), // 34: tutti.v1.Piece
+	(*Task)(nil),          // 35: tutti.wire.Task
+	(*Meeting)(nil),       // 36: tutti.wire.Meeting
+	(*Signals)(nil),       // 37: tutti.wire.Signals
+	(Outcome)(0),          // 38: tutti.wire.Outcome
+	(*RunStatus)(nil),     // 39: tutti.wire.RunStatus
+	(tuttiv1.State)(0),    // 40: tutti.v1.State
 }
 var file_tutti_wire_link_proto_depIdxs = []int32{
 	5,  // 0: tutti.wire.ToChild.watch:type_name -> tutti.wire.Watch
-	9,  // 1: tutti.wire.ToChild.ask:type_name -> tutti.wire.Ask
-	13, // 2: tutti.wire.ToChild.decline:type_name -> tutti.wire.Decline
-	15, // 3: tutti.wire.ToChild.hold:type_name -> tutti.wire.Hold
-	17, // 4: tutti.wire.ToChild.commit:type_name -> tutti.wire.Commit
-	18, // 5: tutti.wire.ToChild.abort:type_name -> tutti.wire.Abort
-	20, // 6: tutti.wire.ToChild.go:type_name -> tutti.wire.Go
-	21, // 7: tutti.wire.ToChild.extend:type_name -> tutti.wire.Extend
-	23, // 8: tutti.wire.ToChild.release:type_name -> tutti.wire.Release
-	24, // 9: tutti.wire.ToChild.forget:type_name -> tutti.wire.Forget
-	6,  // 10: tutti.wire.ToChild.withdraw:type_name -> tutti.wire.Withdraw
-	19, // 11: tutti.wire.ToChild.doubt:type_name -> tutti.wire.Doubt
-	7,  // 12: tutti.wire.ToChild.rank:type_name -> tutti.wire.Rank
-	8,  // 13: tutti.wire.ToChild.word:type_name -> tutti.wire.Word
-	11, // 14: tutti.wire.ToChild.ask_estimates:type_name -> tutti.wire.AskEstimates
-	22, // 15: tutti.wire.ToChild.signal:type_name -> tutti.wire.SignalPart
-	25, // 16: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
-	10, // 17: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
-	14, // 18: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
-	16, // 19: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
-	26, // 20: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
-	8,  // 21: tutti.wire.ToParent.word:type_name -> tutti.wire.Word
-	3,  // 22: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
-	12, // 23: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
-	29, // 24: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
-	4,  // 25: tutti.wire.Watch.part:type_name -> tutti.wire.Part
-	27, // 26: tutti.wire.Word.end:type_name -> tutti.wire.Word.End
-	28, // 27: tutti.wire.Word.probe:type_name -> tutti.wire.Word.Probe
-	4,  // 28: tutti.wire.Ask.part:type_name -> tutti.wire.Part
-	10, // 29: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
-	4,  // 30: tutti.wire.Hold.part:type_name -> tutti.wire.Part
-	30, // 31: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
-	31, // 32: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
-	32, // 33: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
-	33, // 34: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
-	26, // 35: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
-	0,  // 36: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
-	34, // 37: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
-	35, // 38: tutti.wire.Word.End.state:type_name -> tutti.v1.State
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	14, // 1: tutti.wire.ToChild.ask:type_name -> tutti.wire.Ask
+	18, // 2: tutti.wire.ToChild.decline:type_name -> tutti.wire.Decline
+	20, // 3: tutti.wire.ToChild.hold:type_name -> tutti.wire.Hold
+	22, // 4: tutti.wire.ToChild.commit:type_name -> tutti.wire.Commit
+	23, // 5: tutti.wire.ToChild.abort:type_name -> tutti.wire.Abort
+	25, // 6: tutti.wire.ToChild.go:type_name -> tutti.wire.Go
+	26, // 7: tutti.wire.ToChild.extend:type_name -> tutti.wire.Extend
+	28, // 8: tutti.wire.ToChild.release:type_name -> tutti.wire.Release
+	29, // 9: tutti.wire.ToChild.forget:type_name -> tutti.wire.Forget
+	11, // 10: tutti.wire.ToChild.withdraw:type_name -> tutti.wire.Withdraw
+	24, // 11: tutti.wire.ToChild.doubt:type_name -> tutti.wire.Doubt
+	12, // 12: tutti.wire.ToChild.rank:type_name -> tutti.wire.Rank
+	13, // 13: tutti.wire.ToChild.word:type_name -> tutti.wire.Word
+	9,  // 14: tutti.wire.ToChild.aims:type_name -> tutti.wire.Aims
+	6,  // 15: tutti.wire.ToChild.watched:type_name -> tutti.wire.Watched
+	16, // 16: tutti.wire.ToChild.ask_estimates:type_name -> tutti.wire.AskEstimates
+	27, // 17: tutti.wire.ToChild.signal:type_name -> tutti.wire.SignalPart
+	30, // 18: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
+	15, // 19: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
+	19, // 20: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
+	21, // 21: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
+	31, // 22: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
+	13, // 23: tutti.wire.ToParent.word:type_name -> tutti.wire.Word
+	7,  // 24: tutti.wire.ToParent.survey:type_name -> tutti.wire.Survey
+	3,  // 25: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
+	17, // 26: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
+	34, // 27: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
+	4,  // 28: tutti.wire.Watch.part:type_name -> tutti.wire.Part
+	8,  // 29: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
+	10, // 30: tutti.wire.Aims.parts:type_name -> tutti.wire.Aim
+	32, // 31: tutti.wire.Word.end:type_name -> tutti.wire.Word.End
+	33, // 32: tutti.wire.Word.probe:type_name -> tutti.wire.Word.Probe
+	4,  // 33: tutti.wire.Ask.part:type_name -> tutti.wire.Part
+	15, // 34: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
+	4,  // 35: tutti.wire.Hold.part:type_name -> tutti.wire.Part
+	35, // 36: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
+	36, // 37: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
+	37, // 38: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
+	38, // 39: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
+	31, // 40: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
+	0,  // 41: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
+	39, // 42: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
+	40, // 43: tutti.wire.Word.End.state:type_name -> tutti.v1.State
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_link_proto_init() }
@@ -2640,6 +2982,8 @@ func file_tutti_wire_link_proto_init() {
 		(*ToChild_Doubt)(nil),
 		(*ToChild_Rank)(nil),
 		(*ToChild_Word)(nil),
+		(*ToChild_Aims)(nil),
+		(*ToChild_Watched)(nil),
 		(*ToChild_AskEstimates)(nil),
 		(*ToChild_Signal)(nil),
 	}
@@ -2650,6 +2994,7 @@ func file_tutti_wire_link_proto_init() {
 		(*ToParent_Held)(nil),
 		(*ToParent_Report)(nil),
 		(*ToParent_Word)(nil),
+		(*ToParent_Survey)(nil),
 		(*ToParent_Traits)(nil),
 		(*ToParent_Estimates)(nil),
 	}
@@ -2659,7 +3004,7 @@ func file_tutti_wire_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_link_proto_rawDesc), len(file_tutti_wire_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -117,16 +117,21 @@ func (c *Child) Advance() core.Time {
 	c.countCapacity()
 	c.book.armDue(now)
 	// Until the agents have reported in, the cluster looks smaller than it is,
-	// and a pass would let narrow jobs overtake wide ones.
-	if c.fleet.Settled() {
+	// and a pass would let narrow jobs overtake wide ones. Nor is the queue whole
+	// until the parent has named its parts.
+	mayPlan := c.fleet.Settled() && !c.link.awaiting.Pending()
+	if mayPlan {
 		c.planner.PlanIfDue(now)
+	}
+	if c.fleet.Settled() {
 		c.refreshPlan(now)
 	} else {
 		c.forgoPlan(now)
 	}
 	next := c.fleet.Advance()
 	c.book.sendReports(c.link.sendReport)
-	if c.fleet.Settled() {
+	c.link.noteParts(now)
+	if mayPlan {
 		next = min(next, c.planner.NextPass(now))
 	}
 	return min(next, c.timers.Next())

@@ -6,9 +6,11 @@ import (
 	"strings"
 	"time"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/fleet"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // armBy is how long after T a hold may still be armed. It leaves time for ready
@@ -93,6 +95,9 @@ func (b *book) refundUnstarted(h *hold, run *fleet.Run) {
 func (b *book) holdChanged(h *hold) {
 	b.report(h)
 	row := h.Row
+	if h.anyRun(func(s *wire.RunStatus) bool { return lost(s.GetOutcome()) }) {
+		b.settlePlace(h, wire.Outcome_OUTCOME_NODE_FAILURE)
+	}
 	if !h.released() {
 		b.noteNodes(h)
 		switch {
@@ -141,6 +146,19 @@ func (b *book) markReleased(h *hold, why string) {
 	b.save(h)
 }
 
+// lost reports whether an outcome is the site's doing, so that the workflow will try again.
+func lost(outcome wire.Outcome) bool {
+	return jobspec.StateOf(outcome) == tuttiv1.State_STATE_PENDING
+}
+
+// settlePlace queues a lost attempt's part again before its nodes can go to lower jobs.
+func (b *book) settlePlace(h *hold, outcome wire.Outcome) {
+	if !h.placeSettled && lost(outcome) {
+		b.planner.Requeue(&h.Hold)
+	}
+	h.placeSettled = true
+}
+
 // giveUp ends an attempt that has not had go.
 func (b *book) giveUp(h *hold, reason string) { b.release(h, wire.Outcome_OUTCOME_NOT_STARTED, reason) }
 
@@ -154,6 +172,7 @@ func (b *book) release(h *hold, outcome wire.Outcome, reason string) {
 		b.planner.Retire(&h.Hold)
 		row.Tasks = nil
 	}
+	b.settlePlace(h, outcome)
 	for _, run := range h.runs {
 		b.fleet.Kill(run.ID, outcome)
 		b.refundUnstarted(h, run)

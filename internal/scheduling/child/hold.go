@@ -46,6 +46,8 @@ type hold struct {
 	// nodes is the host list that was last witnessed.
 	nodes      string
 	unreported bool
+	// placeSettled is set once it has been decided whether the part waits again.
+	placeSettled bool
 }
 
 // decodeHold reads a row of any format.

@@ -40,7 +40,8 @@ func TestAWaitingPartDrainsNodesAndNudgesAtItsTurn(t *testing.T) {
 	if !r.nudged() {
 		t.Fatal("no nudge at the front of the queue")
 	}
-	// The parent does not ask, so the partners are not ready.
+	// The parent does not ask, and the partners cannot start before the long job would end.
+	r.tell(&wire.ToChild{Body: &wire.ToChild_Aims{Aims: &wire.Aims{Parts: []*wire.Aim{{Job: 1000, Start: at(13000)}}}}})
 	r.until(3002)
 	r.want(long, "running", 3001)
 }

@@ -68,9 +68,11 @@ func (c *Child) submitJob(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket)
 		return
 	}
 	c.planner.Add(&j.Entry)
-	// A job that cannot start now only takes room away, unless it displaces a hold.
+	// A job that cannot start may still push a reserved start away from room that another fits.
 	if j.Priority != 0 || c.planner.FitsNow(&j.Entry, int64(now)) {
 		c.planner.Replan()
+	} else {
+		c.planner.ReplanSoon()
 	}
 }
 

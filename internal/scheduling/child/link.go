@@ -16,6 +16,13 @@ import (
 // drained for a wide part to lower jobs.
 const rewatchWithin = 5 * time.Second
 
+// A new leader waits up to partsPatience to be told of waiting parts, if any have been seen
+// within partsMemory. Otherwise lower jobs would take the nodes that were reserved for them.
+const (
+	partsPatience = 1500 * time.Millisecond
+	partsMemory   = 10 * time.Second
+)
+
 var parent = core.Peer{Group: core.ParentGroup}
 
 // The link is the session with the parent. It passes each message on to the planner,
@@ -31,6 +38,10 @@ type link struct {
 	up      bool
 	session uint64
 	timer   timers.Timer
+	// awaiting is pending while a new leader waits to be told of the parts in its queue.
+	awaiting timers.Timer
+	// partsSeen is when a part was last seen to wait.
+	partsSeen core.Time
 }
 
 func (l *link) send(m *wire.ToParent) { l.env.Send(parent, toParent(m)) }
@@ -63,6 +74,25 @@ func (l *link) lost(since core.Time) {
 	})
 }
 
+func (l *link) awaitParts() {
+	if l.state.PartsWait {
+		l.partsSeen = l.env.Now()
+		l.timers.Set(&l.awaiting, l.partsSeen.Add(partsPatience), func() {})
+	}
+}
+
+// noteParts saves whether parts wait, seldom enough to cost nothing.
+func (l *link) noteParts(now core.Time) {
+	wait := l.planner.Waiting() > 0
+	if wait {
+		l.partsSeen = now
+	}
+	if wait != l.state.PartsWait && (wait || now.Sub(l.partsSeen) > partsMemory) {
+		l.state.PartsWait = wait
+		l.env.Put(CounterKey, l.state)
+	}
+}
+
 func (l *link) saveLoss(at core.Time) {
 	l.state.LinkLost = int64(at)
 	l.env.Put(CounterKey, l.state)
@@ -72,6 +102,12 @@ func (l *link) receive(m *wire.ToChild) {
 	switch body := m.GetBody().(type) {
 	case *wire.ToChild_Watch:
 		l.planner.Watch(body.Watch.Part)
+	case *wire.ToChild_Watched:
+		l.timers.Stop(&l.awaiting)
+	case *wire.ToChild_Aims:
+		for _, aim := range body.Aims.Parts {
+			l.planner.Aim(aim)
+		}
 	case *wire.ToChild_Withdraw:
 		l.planner.Withdraw(body.Withdraw.Job)
 	case *wire.ToChild_Rank:
@@ -127,7 +163,9 @@ func (l *link) release(m *wire.Release) {
 	} else {
 		l.reportUnknown(m.Job, m.Attempt, "")
 	}
-	l.planner.Withdraw(m.Job)
+	if m.Outcome != wire.Outcome_OUTCOME_KILLED_ALONE {
+		l.planner.Withdraw(m.Job)
+	}
 }
 
 func (l *link) reportUnknown(job uint64, attempt uint32, reason string) {

@@ -122,6 +122,10 @@ func (c *Child) Start() {
 	c.lobby.Start(slices.Sorted(maps.Keys(c.loaded.dependents)))
 	c.loaded = loadedRows{}
 	c.planner.Start()
+	if c.state.Absences != nil {
+		c.planner.RestoreAbsences(c.state.Absences)
+	}
+	c.link.awaitParts()
 	if c.state.LinkLost != 0 {
 		now = core.Time(c.state.LinkLost)
 	}

@@ -2,6 +2,7 @@ package child
 
 import (
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/planner"
 )
@@ -17,6 +18,15 @@ func (c plannerHost) Displace(room *planner.Hold) {
 
 func (c plannerHost) Nudge(nudge *wire.Nudge) {
 	c.link.send(&wire.ToParent{Body: &wire.ToParent_Nudge{Nudge: nudge}})
+}
+
+func (c plannerHost) Survey(s *wire.Survey) {
+	c.link.send(&wire.ToParent{Body: &wire.ToParent_Survey{Survey: s}})
+}
+
+func (c plannerHost) SaveAbsences(row *rows.ChildAbsences) {
+	c.state.Absences = row
+	c.env.Put(CounterKey, c.state)
 }
 
 func (c plannerHost) Quote(q *wire.Quote) { c.link.sendQuote(q) }

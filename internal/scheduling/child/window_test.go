@@ -60,12 +60,14 @@ func TestADrainedNodeFinishesItsJobAndTakesNoOther(t *testing.T) {
 	wide, narrow := r.submit(spec("u", 13, 100, 100)), r.submit(spec("u", 12, 100, 100))
 	r.lead(r.site)
 	r.wantNodes("a[01-02] busy", "a[03-04] busy fan", "a05 fan", "a06 disk", "a[07-12]", "a[13-16]")
-	r.want(narrow, "pending", 105)
-	r.until(300)
+	// The wide job keeps the other nodes for as long as the drain may be a short one.
+	r.until(700)
+	r.want(narrow, "pending", 806)
+	r.until(900)
 	r.want(first, "completed", 0)
 	r.wantOn(narrow, "a[01-02,07-16]")
 	r.drain("a[01-16]", "")
-	r.want(wide, "running", 300)
+	r.want(wide, "running", 900)
 	r.lead(r.site)
 	r.wantNodes("a[01-12] busy", "a13 busy", "a[14-16]")
 }
@@ -111,6 +113,7 @@ func TestALongJobWaitsWhileOnlyAWindowsNodesAreFree(t *testing.T) {
 	if r.tryHold(r.partOf(2000, "u", 1, time.Hour), 1, 50) {
 		t.Error("a hold was placed into the window")
 	}
+	r.planner.WithdrawAll()
 	r.until(101)
 	r.wantOn(long, "a[01-08]")
 }

@@ -9,11 +9,13 @@ import (
 
 // An Item is something that waits for nodes. A queue keeps copies side by side,
 // so that a walk follows no pointers. The fields must not change while the item
-// is queued, except through SetKind.
+// is queued, except through SetKind and SetFrom.
 type Item[T any] struct {
 	ID        uint64
 	Submitted core.Time
 	Cost      int64
+	// From belongs to the caller. A detached walk has it as it was.
+	From int64
 	// Length and Kind let a walk skip the item: see Walk.Keep.
 	Length   int64
 	Kind     int32
@@ -46,6 +48,13 @@ func (item *Item[T]) SetKind(kind int32) {
 	q := &item.Owner.queue
 	b, i := q.find(item)
 	item.Kind, q.blocks[b].items[i].Kind = kind, kind
+}
+
+// SetFrom changes the From of a queued item.
+func (item *Item[T]) SetFrom(from int64) {
+	q := &item.Owner.queue
+	b, i := q.find(item)
+	item.From, q.own(b, item.Owner.tree.era).items[i].From = from, from
 }
 
 // Enqueue adds the item to its owner's queue.

@@ -10,9 +10,9 @@ import (
 	"tutti/internal/contract/site"
 )
 
-// decayStep is how often usage decays. Between steps, ranks change only when
+// DecayStep is how often usage decays. Between steps, ranks change only when
 // jobs do.
-const decayStep = time.Minute
+const DecayStep = time.Minute
 
 // A Tree holds usage and queued items. T is the items' payload.
 type Tree[T any] struct {
@@ -106,7 +106,7 @@ func (t *Tree[T]) grow(parent *Node[T], account, user string, shares float64) *N
 
 // Decay brings past usage up to date.
 func (t *Tree[T]) Decay(now core.Time) {
-	if now.Sub(t.decayedAt) < decayStep {
+	if now.Sub(t.decayedAt) < DecayStep {
 		return
 	}
 	factor := t.factor(t.decayedAt, now)

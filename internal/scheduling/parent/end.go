@@ -138,8 +138,8 @@ func (p *Parent) finish(w *workflow, state tuttiv1.State, reason string, exitCod
 		p.leaveAttempt(w, outcomeFor(state))
 	}
 	for _, pt := range w.parts {
-		// A child that had lost its hold queues the part again if it is asked about a move.
-		if !w.decided() || pt.ended() && w.row.Stage == rows.ParentProgress_STAGE_COMMITTED {
+		// A child that has lost an attempt queues the part again. One that had a Release does not.
+		if !w.decided() || pt.ended() && state != tuttiv1.State_STATE_COMPLETED {
 			p.sendWithdraw(w, pt)
 		}
 	}

@@ -29,6 +29,9 @@ type link struct {
 	parts map[uint64]*part
 	// traits is nil unless the child has said how it differs from Tutti's own.
 	traits *wire.Traits
+	// aims go out at the end of the batch. unaiming takes them back from the partners of a closed link.
+	aims     []*wire.Aim
+	unaiming timers.Timer
 	// lastHold ends the chain of holds sent to this child.
 	lastHold *sentHold
 	// lastSerial is that of the latest quote that had one.
@@ -69,6 +72,7 @@ func (p *Parent) Disconnected(peer core.Peer) {
 func (p *Parent) markClosed(l *link) {
 	l.open, l.closedAt = false, p.env.Now()
 	p.timers.Stop(&l.reconciling)
+	p.aimWithout(l)
 	for _, id := range p.activeOn(l) {
 		w := p.live[id]
 		p.dropRound(w)
@@ -93,6 +97,8 @@ func (p *Parent) Receive(peer core.Peer, msg *wire.Message) {
 			pt.nudged = true
 			p.wake(w)
 		}
+	case *wire.ToParent_Survey:
+		p.surveyed(l, body.Survey)
 	case *wire.ToParent_Held:
 		p.held(l, body.Held)
 	case *wire.ToParent_Report:
@@ -176,6 +182,7 @@ func (p *Parent) recheckClock(l *link) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(l.stalled)) {
 		if w := p.live[id]; w != nil {
+			p.aim(w)
 			p.wake(w)
 		}
 	}

@@ -73,6 +73,7 @@ func (p *Parent) weighQuotes(w *workflow, r *round) {
 	if !w.decided() && !o.firm {
 		p.announce(w, tuttiv1.State_STATE_WAITING, o.start, o.reason)
 		w.submitters.estimated(o)
+		p.aimByQuotes(w, r.bids)
 	}
 	if o.firm && (!w.decided() || worthMoving(now, w.start(), o.start)) {
 		p.sendHolds(w, r, o.start)
@@ -173,7 +174,7 @@ func (p *Parent) commit(w *workflow, r *round) {
 	}
 	w.round, w.rounds = nil, 0
 	for _, pt := range w.parts {
-		pt.nudged = false
+		pt.nudged, pt.openings, pt.aim = false, openings{}, aim{}
 		pt.link.carry(send, w.commitMessage())
 	}
 	p.wake(w)

@@ -162,6 +162,7 @@ func (p *Parent) Start() {
 	for _, l := range p.links {
 		l.closedAt = p.env.Now()
 		p.expect(l)
+		p.aimWithout(l)
 	}
 	var dependents []uint64
 	for id, w := range p.live { //nolint:gocritic // sorted below
@@ -181,6 +182,7 @@ func (p *Parent) Start() {
 // Advance runs what is due, and returns when more will be.
 func (p *Parent) Advance() core.Time {
 	p.timers.Run(p.env.Now())
+	p.sendAims()
 	return p.timers.Next()
 }
 

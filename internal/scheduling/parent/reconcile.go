@@ -52,6 +52,8 @@ func (p *Parent) reconcileParts(l *link, urgent, rest []uint64, reports map[uint
 	}
 	if count < len(rest) {
 		p.timers.Set(&l.reconciling, p.env.Now().Add(reconcilePause), func() { p.reconcileParts(l, nil, rest[count:], nil) })
+	} else {
+		p.send(l, &wire.ToChild{Body: &wire.ToChild_Watched{Watched: &wire.Watched{}}})
 	}
 }
 
@@ -92,5 +94,6 @@ func (p *Parent) reconcilePart(w *workflow, pt *part, report *wire.Report) {
 			w.hasten()
 		}
 		p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Watch{Watch: &wire.Watch{Part: pt.wire}}})
+		p.aim(w)
 	}
 }

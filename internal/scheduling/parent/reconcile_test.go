@@ -20,7 +20,7 @@ func TestALongQueueIsReconciledInSlicesAfterWhatIsUnderWay(t *testing.T) {
 	wantSent := func(when string, want map[string]int) {
 		t.Helper()
 		got := map[string]int{}
-		for _, sent := range r.env.Drain() {
+		for _, sent := range r.drain() {
 			if sent.To.Group == b {
 				got[line(sent.Message.GetToChild())]++
 			}

@@ -2,6 +2,7 @@ package parent
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -171,9 +172,16 @@ func (r *rig) expect(want string) {
 	}
 }
 
+// drain returns what has been sent, less the messages that bear only on reserved starts.
+func (r *rig) drain() []coretest.Sent {
+	return slices.DeleteFunc(r.env.Drain(), func(sent coretest.Sent) bool {
+		return sent.Message.GetToChild().GetAims() != nil || sent.Message.GetToChild().GetWatched() != nil
+	})
+}
+
 func (r *rig) transcript() string {
 	var lines []string
-	r.sent = r.env.Drain()
+	r.sent = r.drain()
 	for _, sent := range r.sent {
 		msg := sent.Message.GetToChild()
 		if ask := msg.GetAsk(); ask != nil {

@@ -42,6 +42,9 @@ type workflow struct {
 	lastRestart core.Time
 	nextExtend  core.Time
 
+	// pushedBy and behind are for finding and breaking circles.
+	pushedBy, behind rivals
+
 	submitters submitters
 	// askers wait for a fresh estimate.
 	askers []*core.Call
@@ -55,6 +58,8 @@ type part struct {
 	wire    *wire.Part
 	// pieces holds the index in the workflow of each of wire.Pieces.
 	pieces []int
+	// openings outlive a session, but not a commit.
+	openings openings
 	partState
 }
 
@@ -69,6 +74,7 @@ type partState struct {
 	// What this session has carried, and so need not be repeated.
 	sent      order
 	sentLease time.Duration
+	aim       aim
 	// doubt is when the child will drop its hold for a partner's sake, or zero.
 	doubt core.Time
 }

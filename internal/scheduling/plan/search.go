@@ -99,13 +99,7 @@ func (t *Timeline) lastClash(d *demand, first, last cursor, free []int32) (curso
 		}
 		blk := t.blocks[b]
 		for i := hi - 1; i >= lo; i-- {
-			fell := false
-			for _, c := range d.classes {
-				if n := blk.free[c][i] + bounds[c].offset; n < free[c] {
-					free[c], fell = n, true
-				}
-			}
-			if fell && !d.fits(free) {
+			if d.lower(free, blk, i, bounds) && !d.fits(free) {
 				return cursor{b, i}, true
 			}
 		}

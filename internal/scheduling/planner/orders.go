@@ -15,6 +15,17 @@ func (p *Planner) Watch(spec *wire.Part) {
 	p.Replan()
 }
 
+// Requeue has the part of an attempt that failed wait again, so that it never loses its place.
+// Until the parent says otherwise, it is reserved from the start that it had.
+func (p *Planner) Requeue(h *Hold) {
+	pt := p.partFor(h.Row.Part)
+	if pt.hold == nil && h.Row.Committed != nil {
+		pt.SetFrom(h.Committed().From)
+		pt.refreshKind()
+	}
+	p.Replan()
+}
+
 // Rank changes a part's priority. If that is news, it returns the part's hold, if any.
 func (p *Planner) Rank(m *wire.Rank) *Hold {
 	pt := p.parts.byJob[m.Job]
@@ -68,6 +79,8 @@ func (p *Planner) Waiting() int { return len(p.parts.byJob) - len(p.holds.booked
 // ParentConnected begins a session. Nudges may have been lost with the last one.
 func (p *Planner) ParentConnected() {
 	p.parts.session++
+	p.parts.linked = true
+	clear(p.surveyor.last[:])
 	for _, h := range p.holds.booked {
 		p.become(h.part, watching)
 	}
@@ -76,6 +89,7 @@ func (p *Planner) ParentConnected() {
 
 // ParentLost drops the questions that nobody is left to hear the answers to.
 func (p *Planner) ParentLost() {
+	p.parts.linked = false
 	for _, pt := range p.parts.asks {
 		p.become(pt, ripe)
 	}

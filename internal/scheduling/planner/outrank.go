@@ -40,7 +40,7 @@ func (p *Planner) yieldToPriority(now core.Time) {
 			keep(upper[0])
 		}
 		if e.displaces() {
-			clashes = y.squeeze(y.reserve(e, y.earliest(e, last))) || clashes
+			clashes = y.squeeze(y.reserve(e, y.earliest(e, 0, last))) || clashes
 		}
 	}
 	// Nearly all holds have the lowest priority, and nearly always nothing touches them.
@@ -84,7 +84,7 @@ func (p *Planner) startsAbove(priority int32, now core.Time, layer *plan.Timelin
 	}
 	for e := s.next(); e != nil && e.Priority > priority; e = s.next() {
 		if e.displaces() {
-			starts = append(starts, s.reserve(e, s.earliest(e, s.limit())).From)
+			starts = append(starts, s.reserve(e, s.earliest(e, 0, s.limit())).From)
 		}
 	}
 	return starts

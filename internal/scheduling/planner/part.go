@@ -10,9 +10,7 @@ import (
 	"tutti/internal/scheduling/plan"
 )
 
-// A partState says what the parent has heard of a part, and so whether the part
-// keeps nodes free. A part that reserved nodes while its partners were not ready
-// would strand them.
+// A partState says what the parent has heard of a part's turn.
 type partState int
 
 const (
@@ -27,7 +25,7 @@ const (
 	// deferred has just been put off. It is like watching but does not nudge yet,
 	// which bounds how often a workflow is asked about.
 	deferred
-	// ripe waits for its partners, and keeps nothing free.
+	// ripe has had its turn, and waits for its partners to have theirs.
 	ripe
 	// resting is like ripe, but goes back to watching after a while.
 	resting
@@ -38,7 +36,8 @@ const (
 	keepFor = time.Second
 	// apartRest is how long a part rests when the quotes had no start in common.
 	apartRest = 30 * time.Second
-	// A part is wide if it needs 1/wideShare of the nodes that can serve it.
+	// A part is wide if it needs 1/wideShare of the nodes that can serve it. Only then does it
+	// count as work ahead of others before its turn.
 	wideShare = 64
 )
 
@@ -49,6 +48,9 @@ type parts struct {
 	asks, pinned []*part
 	// quotes counts the quotes whose turn had come, and session the parent's sessions.
 	quotes, session uint64
+	linked          bool
+	// behind has, for a few parts, those that they are planned after.
+	behind map[uint64][]uint64
 }
 
 // A part is a workflow's place in this cluster's queue. It keeps that place with
@@ -66,6 +68,8 @@ type part struct {
 	// apart is set once quotes have had no start in common. A gap within the
 	// horizon has then proved too little, and is no longer worth a nudge.
 	apart bool
+	// leads is set once another part has been told to stand behind this one.
+	leads bool
 
 	ask *wire.Ask
 	// firm stops ordinary jobs from starting while the part is pinned.
@@ -99,14 +103,25 @@ func (pt *part) inLine() bool {
 	return pt.hold == nil && (pt.state == watching || pt.state == deferred || pt.state == offered)
 }
 
-// reserves reports whether a waiting part keeps a reserved start. A wide one does,
-// so that nodes drain for it as they would for an ordinary job. A narrow one needs
-// no draining, and would only keep gaps from workflows whose partners are ready.
-func (pt *part) reserves() bool { return pt.inLine() && (pt.wide || pt.state == offered) }
+// refreshKind tells passes when they may skip the part.
+func (pt *part) refreshKind() {
+	switch {
+	case pt.hold != nil || pt.state == asked || pt.state == pinned || pt.leads:
+		pt.SetKind(kindVisited)
+	case pt.inLine() || pt.From != plan.Never:
+		pt.SetKind(pt.kind)
+	default:
+		pt.SetKind(kindIdle)
+	}
+}
 
 // partFor returns a workflow's part, and queues it if it is new.
 func (p *Planner) partFor(spec *wire.Part) *part {
 	pt := p.parts.byJob[spec.Job]
+	if pt != nil && pt.hold == nil && (pt.spec.Begin != spec.Begin || pt.spec.Limit != spec.Limit) {
+		p.removePart(pt)
+		pt = nil
+	}
 	if pt == nil {
 		pt = p.newPart(spec)
 		p.parts.byJob[pt.ID] = pt
@@ -121,6 +136,7 @@ func (p *Planner) removePart(pt *part) {
 	p.Remove(&pt.Entry)
 	p.parts.asks, pt.ask = slices.DeleteFunc(p.parts.asks, func(other *part) bool { return other == pt }), nil
 	delete(p.parts.byJob, pt.ID)
+	delete(p.parts.behind, pt.ID)
 }
 
 // become changes a part's state, and drops whatever the old state kept.
@@ -132,14 +148,7 @@ func (p *Planner) become(pt *part, state partState) {
 		pt.pin, pt.view, pt.firm = nil, nil, false
 	}
 	pt.state = state
-	switch {
-	case pt.hold != nil || state == asked || state == pinned:
-		pt.SetKind(kindVisited)
-	case state == ripe || state == resting:
-		pt.SetKind(kindIdle)
-	default:
-		pt.SetKind(pt.kind)
-	}
+	pt.refreshKind()
 	switch state {
 	case watching:
 		if pt.hold == nil {

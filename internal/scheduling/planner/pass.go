@@ -42,6 +42,8 @@ type pass struct {
 	// movers counts the holds that could move and have not been visited.
 	movers int
 	brief  bool
+	// roomNow is set if some entry would have started, but for those above it.
+	roomNow bool
 	// No ask before asks[answered] is open.
 	answered int
 
@@ -63,24 +65,26 @@ type pass struct {
 	extra []Span
 }
 
+// A visit is an entry's earliest start from a time on, or a note.
 type visit struct {
-	entry *Entry
-	at    int64
+	entry    *Entry
+	from, at int64
 }
 
 // run makes a pass. A brief one stops as soon as every ask has its answer.
 func (p *pass) run(now core.Time, brief bool) {
 	p.reset(now, brief)
+	p.roomNow = p.anyFitsNow()
 	for p.wanted() {
 		e := p.next()
 		if e == nil {
 			break
 		}
 		if e.part == nil {
-			p.trail = append(p.trail, visit{e, p.visitJob(e)})
+			p.trail = append(p.trail, p.visitJob(e))
 		} else {
 			before := p.ahead
-			p.trail = append(p.trail, visit{e, p.visitPart(e.part)})
+			p.trail = append(p.trail, p.visitPart(e.part))
 			if pt := e.part; pt.hold == nil && (pt.state == offered || pt.state == pinned) {
 				p.undecided, p.oldest = p.undecided+p.ahead-before, min(p.oldest, pt.ID)
 			}
@@ -114,7 +118,13 @@ func (p *pass) reset(now core.Time, brief bool) {
 	p.ahead, p.frontWork = 0, horizon.Seconds()*float64(Total(p.planner.capacity))
 	p.undecided, p.oldest = 0, math.MaxUint64
 	p.wall, p.wallFrom, p.probe, p.stale = plan.Never, plan.Never, 0, true
-	p.starts, p.trail, p.extra = p.starts[:0], p.trail[:0], p.beginPlan(p.planner, p.now, p.extra[:0])
+	p.starts, p.trail, p.extra = p.starts[:0], p.trail[:0], p.extra[:0]
+	p.beginPlan(p.planner, p.now)
+	// Starts that were just quoted are kept from everyone.
+	for _, pt := range p.planner.parts.pinned {
+		p.extra = append(p.extra, pt.pin...)
+	}
+	swap(&p.line.Timeline, nil, p.extra)
 	p.holdProbe = 0
 	p.planner.shapes.prune()
 	p.brief, p.answered, p.movers = brief, 0, 0

@@ -10,10 +10,17 @@ import (
 	"time"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/fairshare"
+)
+
+// How long a pass may be put off after a change that seldom starts anything.
+const (
+	soon        = 10 * time.Millisecond
+	afterStarts = time.Second
 )
 
 // A Host carries out what a planner decides.
@@ -22,9 +29,10 @@ type Host interface {
 	Launch(starts []Start) (left []Start)
 	// Displace gives up a hold that is in the way of a higher admin priority.
 	Displace(h *Hold)
-	// Nudge and Quote go to the parent.
+	// Nudge, Quote and Survey go to the parent.
 	Nudge(*wire.Nudge)
 	Quote(*wire.Quote)
+	Survey(*wire.Survey)
 	// RoughEstimate says, at little cost, when a queued entry may start and why it waits.
 	RoughEstimate(e *Entry) (core.Time, string)
 	// QuoteLater sends q with a better estimate for an entry that is queued, or is
@@ -32,6 +40,8 @@ type Host interface {
 	QuoteLater(q *wire.Quote, e *Entry, passing bool)
 	// Running lists the spans that were given to Occupy, in a fixed order.
 	Running() []Span
+	// SaveAbsences keeps a row for the next leader.
+	SaveAbsences(*rows.ChildAbsences)
 }
 
 // A Start is an ordinary job whose reserved start is now, and its nodes of each lot.
@@ -49,15 +59,20 @@ type Planner struct {
 	policy *site.Policy
 
 	layers
-	parts parts
-	holds holds
+	parts    parts
+	holds    holds
+	absences absences
 
 	// dirty is set when a pass might start something, and nextPass is when one may run.
 	dirty    bool
 	nextPass core.Time
+	// later asks for a pass at laterAt.
+	later    timers.Timer
+	laterAt  core.Time
 	pass     pass
 	yielding yielding
 	sampler  sampler
+	surveyor surveyor
 }
 
 // New returns the planner of a cluster that has no nodes up yet. It does not use env
@@ -65,8 +80,9 @@ type Planner struct {
 func New(env core.SchedulerEnv, timers *timers.Queue, s *site.Site, cluster *site.Cluster, host Host) *Planner {
 	p := &Planner{
 		env: env, timers: timers, host: host, policy: &s.Policy,
-		layers: newLayers(len(cluster.Classes), nil, nil),
-		parts:  parts{byJob: map[uint64]*part{}},
+		layers:   newLayers(len(cluster.Classes), nil, nil),
+		parts:    parts{byJob: map[uint64]*part{}, behind: map[uint64][]uint64{}},
+		absences: absences{row: &rows.ChildAbsences{}},
 	}
 	p.Queue = &Queue{
 		Tree:    fairshare.NewTree[*Entry](s.Accounts, s.Policy.HalfLife),
@@ -86,10 +102,18 @@ func (p *Planner) Age(now core.Time) {
 	p.Tree.Decay(now)
 }
 
-// PlanIfDue runs a pass if one is called for. A long pass is followed by a rest,
+// PlanIfDue runs a pass and a survey, if they are called for. It must wait until it is
+// known which nodes are up.
+func (p *Planner) PlanIfDue(now core.Time) {
+	p.noteCapacity(now)
+	p.passIfDue(now)
+	p.surveyIfDue(now)
+}
+
+// passIfDue runs a pass if one is called for. A long pass is followed by a rest,
 // or each step of every agreement would queue behind another. Asks do not wait
 // for the rest to end: they get a pass that goes only as far as they need.
-func (p *Planner) PlanIfDue(now core.Time) {
+func (p *Planner) passIfDue(now core.Time) {
 	brief := now < p.nextPass
 	if !p.dirty || brief && len(p.parts.asks) == 0 {
 		return
@@ -98,8 +122,17 @@ func (p *Planner) PlanIfDue(now core.Time) {
 	p.yieldToPriority(now)
 	p.dirty = brief
 	p.pass.run(now, brief)
-	if !brief {
-		p.nextPass = now.Add(p.pass.rest())
+	if brief {
+		return
+	}
+	p.nextPass = now.Add(p.pass.rest())
+	p.timers.Stop(&p.later)
+	// Starts and decay change the order, which may let a job into room that others kept.
+	switch {
+	case len(p.pass.starts) > 0:
+		p.replanIn(afterStarts)
+	case p.pass.roomNow:
+		p.replanIn(fairshare.DecayStep)
 	}
 }
 
@@ -115,6 +148,20 @@ func (p *Planner) NextPass(now core.Time) core.Time {
 func (p *Planner) Replan() {
 	p.dirty = true
 	p.version++
+}
+
+// ReplanSoon is Replan for a change that can start only other entries, and seldom does.
+// Many such changes share one pass.
+func (p *Planner) ReplanSoon() {
+	p.version++
+	p.replanIn(soon)
+}
+
+func (p *Planner) replanIn(d time.Duration) {
+	if at := p.env.Now().Add(d); !p.later.Pending() || at < p.laterAt {
+		p.laterAt = at
+		p.timers.Set(&p.later, at, func() { p.dirty = true })
+	}
 }
 
 // beginHorizon is how far ahead a workflow at the front may ask to begin. It is

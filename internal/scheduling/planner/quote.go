@@ -18,7 +18,7 @@ func (p *Planner) Ask(m *wire.Ask) {
 		return
 	case m.Dry:
 		pt = p.newPart(m.Part)
-		pt.ID, pt.Cost = math.MaxUint64-m.Id, 0
+		pt.ID, pt.Cost, pt.From = math.MaxUint64-m.Id, 0, plan.Never
 		p.Add(&pt.Entry)
 	case slices.ContainsFunc(p.holds.armed, func(h *Hold) bool { return h.Row.Part.Job == m.Part.Job }),
 		known != nil && known.hold != nil && known.hold.Row.Tentative != nil:
@@ -64,8 +64,7 @@ func (p *pass) startsWithinHorizon(pt *part) bool {
 }
 
 // answer quotes a waiting part that the pass has reached.
-func (p *pass) answer(pt *part) int64 {
-	at := p.find(&pt.Entry)
+func (p *pass) answer(pt *part, at int64) {
 	switch {
 	case !p.turnHasCome(pt, at):
 		p.putOff(pt, at)
@@ -74,13 +73,8 @@ func (p *pass) answer(pt *part) int64 {
 		p.planner.become(pt, ripe)
 	default:
 		p.quoteAndPin(pt, at, p.lastStart(&pt.Entry))
-		s := p.place(&pt.Entry, at)
-		s.Take = slices.Clone(s.Take)
-		pt.pin = []Span{s}
-		return at
 	}
 	p.stale = true
-	return p.placePart(pt, at)
 }
 
 // quoteFor lists the room that the pass has for spans that begin in [at, last].
@@ -119,6 +113,7 @@ func (p *pass) putOff(pt *part, at int64) {
 	}
 	q.Estimate, q.Reason = int64(start), reason
 	if !pt.ask.Dry {
+		q.Surveyed = p.planner.surveysSoon(pt)
 		p.planner.become(pt, deferred)
 		p.planner.host.Quote(q)
 		return

@@ -7,6 +7,7 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/plan"
 )
 
 // A sampler spaces out the passes that are witnessed, so that a record has many
@@ -35,18 +36,17 @@ func (p *pass) sample() *wire.Pass {
 
 	p.walk.Reset(p.planner.Tree)
 	for trail := p.trail; len(trail) > 0; {
-		e, at := p.walk.Next().Value, int64(beyondWall)
+		e := p.next()
+		v := visit{e, e.From, beyondWall}
 		if e == trail[0].entry {
-			at, trail = trail[0].at, trail[1:]
-		} else if e.part != nil && !e.part.reserves() {
-			at = unplanned
+			v, trail = trail[0], trail[1:]
 		}
-		if at == unplanned {
+		if v.at == unplanned || v.from == plan.Never {
 			continue
 		}
 		out := &wire.Pass_Entry{
-			Job: e.ID, Priority: e.Priority, Submitted: int64(e.Submitted), NotBefore: e.NotBefore, Length: e.Length,
-			Start: at, Started: at == p.now && e.part == nil, Part: e.part != nil,
+			Job: e.ID, Priority: e.Priority, Submitted: int64(e.Submitted), NotBefore: max(e.NotBefore, v.from), Length: e.Length,
+			Start: v.at, Started: v.at == p.now && e.part == nil, Part: e.part != nil,
 		}
 		out.Owner, out.Standing = p.walk.Standings()
 		for _, need := range p.planner.lots.Needs(e.Needs) {

@@ -1,15 +1,21 @@
 package planner
 
-import "iter"
+import (
+	"iter"
+
+	"tutti/internal/scheduling/plan"
+)
 
 // A Snapshot is a copy of all that a plan of the whole queue rests on. It costs little
 // to take, however long the queue, and may be planned once, on any goroutine.
 type Snapshot struct {
 	sweep
-	reserving map[*part]bool
+	// onWaiter reserves a waiting part.
+	onWaiter func(waiter) Span
 }
 
 // A Slot is an entry's reserved start, or NoRoom, and how many entries reserve before it.
+// A part that reserves nothing has its earliest start.
 type Slot struct {
 	Start int64
 	Ahead int32
@@ -17,12 +23,10 @@ type Slot struct {
 
 // Snapshot copies the queue and the plan as they are.
 func (p *Planner) Snapshot(now int64) *Snapshot {
-	s := &Snapshot{reserving: make(map[*part]bool, len(p.parts.byJob))}
-	s.beginPlan(p, now, nil)
+	s := &Snapshot{}
+	s.onWaiter = func(w waiter) Span { return s.reserveFrom(w.Entry, w.from) }
+	s.beginPlan(p, now)
 	s.walk.Detach()
-	for _, pt := range p.parts.byJob { //nolint:gocritic // it fills a map
-		s.reserving[pt] = pt.inLine()
-	}
 	return s
 }
 
@@ -31,14 +35,37 @@ func (s *Snapshot) Plan() iter.Seq2[*Entry, Slot] {
 	return func(yield func(*Entry, Slot) bool) {
 		var ahead int32
 		for e := s.next(); e != nil; e = s.next() {
-			slot := Slot{s.earliest(e, s.limit()), ahead}
-			if e.part == nil || s.reserving[e.part] {
-				s.reserve(e, slot.Start)
+			reserved := s.reserveNext(e)
+			slot := Slot{reserved.From, ahead}
+			if reserved.Take != nil {
 				ahead++
+			} else {
+				slot.Start = s.earliest(e, 0, s.limit())
 			}
 			if !yield(e, slot) {
 				return
 			}
 		}
 	}
+}
+
+func (s *Snapshot) reserveNext(e *Entry) (reserved Span) {
+	switch w := (waiter{e, s.item.From}); {
+	case e.part == nil:
+		reserved = s.reserveFrom(e, 0)
+	case !s.item.Held && !s.lineUp.park(w):
+		reserved = s.onWaiter(w)
+		s.lineUp.pass(e.ID, func(w waiter) { s.onWaiter(w) })
+	}
+	return reserved
+}
+
+// reserveFrom gives an entry its reserved start, from a time on.
+func (s *Snapshot) reserveFrom(e *Entry, from int64) Span {
+	if from == plan.Never {
+		return Span{}
+	}
+	reserved := s.reserve(e, s.earliest(e, from, s.limit()))
+	s.borrow(e, max(from, e.NotBefore), s.limit(), reserved)
+	return reserved
 }

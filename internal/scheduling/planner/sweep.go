@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"time"
 
 	"tutti/internal/scheduling/fairshare"
@@ -21,7 +22,11 @@ type sweep struct {
 	now  int64
 	line plan.Pass
 	walk fairshare.Walk[*Entry]
-	take []int32
+	// item is the last entry as it was when the sweep began.
+	item   *fairshare.Item[*Entry]
+	loans  loans
+	lineUp lineUp
+	take   []int32
 }
 
 func (s *sweep) begin(layer *plan.Timeline, tree *fairshare.Tree[*Entry], now int64) {
@@ -30,31 +35,26 @@ func (s *sweep) begin(layer *plan.Timeline, tree *fairshare.Tree[*Entry], now in
 	s.walk.Reset(tree)
 }
 
-// beginPlan begins from what every plan leaves free: padded, and the starts that were
-// just quoted. It appends those starts to pins.
-func (s *sweep) beginPlan(p *Planner, now int64, pins []Span) []Span {
-	for _, pt := range p.parts.pinned {
-		pins = append(pins, pt.pin...)
-	}
+// beginPlan begins a plan of all that waits.
+func (s *sweep) beginPlan(p *Planner, now int64) {
 	s.begin(p.padded, p.Tree, now)
-	swap(&s.line.Timeline, nil, pins)
-	return pins
+	s.loans, s.lineUp = newLoans(p.absences.absent), p.newLineUp()
 }
 
 // next returns the next entry, or nil after the last.
 func (s *sweep) next() *Entry {
-	if item := s.walk.Next(); item != nil {
-		return item.Value
+	if s.item = s.walk.Next(); s.item == nil {
+		return nil
 	}
-	return nil
+	return s.item.Value
 }
 
 // limit is the last start that any plan reserves.
 func (s *sweep) limit() int64 { return s.now + int64(PlanningLimit) }
 
-// earliest returns the entry's first start up to last, or NoRoom.
-func (s *sweep) earliest(e *Entry, last int64) int64 {
-	if first := max(s.now, e.NotBefore); first <= last {
+// earliest returns the entry's first start in [from, last], or NoRoom.
+func (s *sweep) earliest(e *Entry, from, last int64) int64 {
+	if first := max(s.now, e.NotBefore, from); first <= last {
 		if at, ok := s.line.Find(e.Needs, first, last, e.Length); ok {
 			return at
 		}
@@ -72,4 +72,19 @@ func (s *sweep) reserve(e *Entry, at int64) Span {
 	taken := Span{e.ID, at, at + e.Length, s.take}
 	taken.reserve(&s.line.Timeline)
 	return taken
+}
+
+// reserveAlso keeps a second start for an entry, which may use the spans that it has. find
+// looks for that start while they are lifted. It returns the spans that this adds.
+func (s *sweep) reserveAlso(e *Entry, needs []plan.Need, find func() int64, own ...Span) (more []Span) {
+	own = slices.DeleteFunc(slices.Clone(own), func(o Span) bool { return o.Take == nil })
+	line := &s.line.Timeline
+	swap(line, own, nil)
+	if at := find(); at != NoRoom {
+		take, _ := line.Take(needs, at, e.Length, nil)
+		more = Span{e.ID, at, at + e.Length, take}.beyond(own...)
+	}
+	swap(line, nil, own)
+	swap(line, nil, more)
+	return more
 }

@@ -1,0 +1,151 @@
+package parent
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+)
+
+// A waiting workflow's joint start is the first instant in all its parts' openings. Each
+// child reserves its part from then on, so that lower jobs leave it room and none idles nodes
+// for a start that its partners cannot make.
+
+// quoteLife is how long after its estimate a quote stands for a part's openings.
+const quoteLife = time.Minute
+
+// openings are when a part could start, as in wire.Openings.
+type openings struct {
+	edges []int64
+	// From expires on, the edges say nothing. It is zero if they are not known.
+	expires core.Time
+}
+
+// An aim is what a child is told of a waiting workflow.
+type aim struct {
+	start  core.Time
+	behind []uint64
+}
+
+// surveyed takes a child's openings.
+func (p *Parent) surveyed(l *link, survey *wire.Survey) {
+	for _, o := range survey.Parts {
+		w, pt := p.find(l, o.Job)
+		if w == nil || !w.eligible() || w.row.Stage == rows.ParentProgress_STAGE_STARTED && pt.runsOn() {
+			// A child queues a part again by itself when an attempt fails, which may cross its end.
+			p.send(l, &wire.ToChild{Body: &wire.ToChild_Withdraw{Withdraw: &wire.Withdraw{Job: o.Job}}})
+			continue
+		}
+		if !w.committed() {
+			pt.openings = openings{o.Edges, core.Never}
+			p.noteRivals(w, pt, o.Rivals)
+			p.aim(w)
+		}
+	}
+}
+
+// runsOn reports whether all of the part's pieces are still running.
+func (pt *part) runsOn() bool {
+	return !slices.ContainsFunc(pt.report.GetPieces(), func(run *wire.RunStatus) bool { return run.Outcome != 0 })
+}
+
+// aimByQuotes has a round's quotes stand for the openings that no survey has given yet.
+func (p *Parent) aimByQuotes(w *workflow, bids []bid) {
+	for _, b := range bids {
+		if o := &b.part.openings; o.expires != core.Never && !b.quote.Surveyed {
+			o.edges, o.expires = nil, max(core.Time(b.quote.Estimate), p.env.Now()).Add(quoteLife)
+			if b.quote.Estimate != 0 {
+				o.edges = []int64{b.quote.Estimate}
+			}
+		}
+	}
+	p.aim(w)
+}
+
+// aim tells the children of a change to w's joint start.
+func (p *Parent) aim(w *workflow) {
+	start, known := p.jointStart(w)
+	if !known || w.committed() || !w.eligible() || p.live[w.id] != w {
+		return
+	}
+	a := aim{start, p.leadersOf(w)}
+	for _, pt := range w.parts {
+		if pt.link.open && pt.reconciled() && (pt.aim.start != a.start || !slices.Equal(pt.aim.behind, a.behind)) {
+			pt.aim = a
+			pt.link.aims = append(pt.link.aims, &wire.Aim{Job: w.id, Start: int64(a.start), Behind: a.behind})
+		}
+	}
+}
+
+// jointStart returns core.Never for a workflow that cannot start as things are.
+func (p *Parent) jointStart(w *workflow) (start core.Time, known bool) {
+	now := p.env.Now()
+	known = true
+	for _, pt := range w.parts {
+		l := pt.link
+		switch {
+		case !l.open && now >= l.closedAt.Add(core.LinkLease):
+			return core.Never, true
+		case pt.openings.expires == 0:
+			known = false
+		case now >= pt.openings.expires, l.open && pt.aim.start != 0 && !p.env.InStep(l.cluster.Group):
+			return core.Never, true
+		}
+	}
+	// Each part in turn moves the start to its next opening, until all have let it stand.
+	start = now
+	for i, agreed := 0, 0; known && agreed < len(w.parts) && start != core.Never; i++ {
+		next := w.parts[i%len(w.parts)].openings.next(start)
+		if next != start {
+			start, agreed = next, 0
+		}
+		agreed++
+	}
+	return start, known
+}
+
+// next returns the first possible start from a time on, or core.Never.
+func (o openings) next(from core.Time) core.Time {
+	passed, _ := slices.BinarySearch(o.edges, int64(from)+1)
+	switch {
+	case passed%2 == 1:
+		return from
+	case passed < len(o.edges):
+		return core.Time(o.edges[passed])
+	}
+	return core.Never
+}
+
+// aimWithout has the partners of a cluster that stays out of reach stop keeping nodes for its workflows.
+func (p *Parent) aimWithout(l *link) {
+	var next func(ids []uint64)
+	next = func(ids []uint64) {
+		count := min(len(ids), reconcileSlice)
+		for _, id := range ids[:count] {
+			if w := p.live[id]; w != nil {
+				p.aim(w)
+			}
+		}
+		if count < len(ids) {
+			p.timers.Set(&l.unaiming, p.env.Now().Add(reconcilePause), func() { next(ids[count:]) })
+		}
+	}
+	p.timers.Set(&l.unaiming, l.closedAt.Add(core.LinkLease), func() {
+		if !l.open {
+			next(slices.Sorted(maps.Keys(l.parts)))
+		}
+	})
+}
+
+// sendAims ends a batch.
+func (p *Parent) sendAims() {
+	for _, l := range p.links {
+		if len(l.aims) > 0 {
+			p.send(l, &wire.ToChild{Body: &wire.ToChild_Aims{Aims: &wire.Aims{Parts: l.aims}}})
+			l.aims = nil
+		}
+	}
+}

@@ -1,0 +1,146 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/timers"
+	"tutti/internal/scheduling/plan"
+)
+
+// A node that has failed or been drained is absent for ShortAbsence, and then gone. Nothing
+// starts, and nothing is promised, on absent nodes. But an entry that could start sooner if they
+// came back keeps the other nodes that it would then need, as well as its reserved start.
+const (
+	ShortAbsence = 12 * time.Minute
+	// Losses within absenceGrain of each other end together, which bounds how many are remembered.
+	absenceGrain = 30 * time.Second
+	// soonest is how soon an absent node is taken to return.
+	soonest = int64(time.Second)
+)
+
+// absences go by count: a class lacks as many nodes as it is below its recent peak.
+type absences struct {
+	row   *rows.ChildAbsences
+	timer timers.Timer
+	// absent is by class, and nil if every count is zero.
+	absent []int32
+}
+
+// RestoreAbsences takes up what an earlier leader gave to Host.SaveAbsences.
+func (p *Planner) RestoreAbsences(row *rows.ChildAbsences) { p.absences.row = row }
+
+// noteCapacity follows changes to the nodes that are up, once those are known.
+func (p *Planner) noteCapacity(now core.Time) {
+	row, up := p.absences.row, p.lots.ByClass(p.capacity)
+	if slices.Equal(row.Up, up) && (len(row.Peaks) == 0 || p.absences.timer.Pending()) {
+		return
+	}
+	until := int64(now.Add(ShortAbsence + absenceGrain))
+	until -= until % int64(absenceGrain)
+	for class, had := range row.Up[:min(len(row.Up), len(up))] {
+		known := func(peak *rows.ChildAbsences_Peak) bool {
+			return int(peak.Class) == class && peak.Nodes >= had && peak.Until >= until
+		}
+		if had > up[class] && !slices.ContainsFunc(row.Peaks, known) {
+			row.Peaks = append(row.Peaks, &rows.ChildAbsences_Peak{Class: int32(class), Nodes: had, Until: until})
+		}
+	}
+	row.Up = slices.Clone(up)
+	row.Peaks = slices.DeleteFunc(row.Peaks, func(peak *rows.ChildAbsences_Peak) bool {
+		return peak.Until <= int64(now) || int(peak.Class) >= len(up) || peak.Nodes <= up[peak.Class]
+	})
+	p.host.SaveAbsences(row)
+
+	p.absences.absent = nil
+	p.timers.Stop(&p.absences.timer)
+	if len(row.Peaks) > 0 {
+		p.absences.absent = make([]int32, len(up))
+		for _, peak := range row.Peaks {
+			p.absences.absent[peak.Class] = max(p.absences.absent[peak.Class], peak.Nodes-up[peak.Class])
+		}
+		p.timers.Set(&p.absences.timer, core.Time(row.Peaks[0].Until), func() {})
+	}
+	p.Replan()
+}
+
+// loans are a sweep's account of the absent nodes, each of which one entry at a time may count on.
+type loans struct {
+	absent []int32
+	free   *plan.Timeline
+}
+
+func newLoans(absent []int32) loans {
+	if absent == nil {
+		return loans{}
+	}
+	return loans{absent, plan.NewTimeline(absent)}
+}
+
+// A loan divides an entry's needs into absent nodes and others.
+type loan struct {
+	absent, others []plan.Need
+}
+
+// divide gives an entry all the absent nodes that it could use.
+func (l loans) divide(e *Entry) (d loan) {
+	if l.absent == nil {
+		return d
+	}
+	left := slices.Clone(l.absent)
+	for _, need := range e.Needs {
+		rest := need.Nodes
+		for _, class := range need.Classes {
+			n := min(rest, left[class])
+			rest, left[class] = rest-n, left[class]-n
+		}
+		if rest < need.Nodes {
+			d.absent = append(d.absent, plan.Need{Nodes: need.Nodes - rest, Classes: need.Classes})
+		}
+		if rest > 0 {
+			d.others = append(d.others, plan.Need{Nodes: rest, Classes: need.Classes})
+		}
+	}
+	return d
+}
+
+// earliestWith returns an entry's first start in [first, last] with a loan, or NoRoom.
+func (s *sweep) earliestWith(d loan, e *Entry, first, last int64) int64 {
+	if d.absent == nil || d.others == nil {
+		return NoRoom
+	}
+	for first = max(first, s.now+soonest); ; {
+		at, ok := s.line.Earliest(d.others, first, last, e.Length)
+		if ok {
+			first, ok = s.loans.free.Earliest(d.absent, at, last, e.Length)
+		}
+		switch {
+		case !ok:
+			return NoRoom
+		case first == at:
+			return at
+		}
+	}
+}
+
+// borrow keeps what an entry would need, beyond its reserved span, to start sooner if the
+// absent nodes came back. It returns the spans that this adds.
+func (s *sweep) borrow(e *Entry, first, last int64, reserved Span) []Span {
+	d := s.loans.divide(e)
+	if d.absent == nil {
+		return nil
+	}
+	if reserved.Take != nil {
+		last = min(last, reserved.From-1)
+	}
+	return s.reserveAlso(e, d.others, func() int64 {
+		at := s.earliestWith(d, e, first, last)
+		if at != NoRoom {
+			take, _ := s.loans.free.Take(d.absent, at, e.Length, nil)
+			s.loans.free.Reserve(at, at+e.Length, take)
+		}
+		return at
+	}, reserved)
+}

@@ -1,0 +1,95 @@
+package planner
+
+import (
+	"slices"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/plan"
+)
+
+// A waiting part is reserved at its workflow's joint start, which the parent works out from
+// every part's openings. Its item's From is when the span for that start begins. It is zero
+// until the parent has said, and plan.Never if the workflow has no start.
+
+// Aim takes a waiting part's joint start.
+func (p *Planner) Aim(m *wire.Aim) {
+	pt := p.parts.byJob[m.Job]
+	if pt == nil {
+		return
+	}
+	from := m.Start
+	if from != plan.Never {
+		from -= int64(core.ArmLead)
+	}
+	pt.SetFrom(from)
+	pt.refreshKind()
+	delete(p.parts.behind, pt.ID)
+	for _, job := range m.Behind {
+		if leader := p.parts.byJob[job]; leader != nil && leader.hold == nil {
+			p.parts.behind[pt.ID] = append(p.parts.behind[pt.ID], job)
+			leader.leads = true
+			leader.refreshKind()
+		}
+	}
+	p.ReplanSoon()
+}
+
+// A waiter is a waiting part, and the time from which it is reserved.
+type waiter struct {
+	*Entry
+	from int64
+}
+
+// A lineUp puts off the reservations of the few parts that the parent has told to stand
+// behind others, until a sweep has come to those.
+type lineUp struct {
+	behind map[uint64][]uint64
+	// pending has the parts that others stand behind, until they are reserved.
+	pending map[uint64]bool
+	parked  []waiter
+}
+
+func (p *Planner) newLineUp() (l lineUp) {
+	if len(p.parts.behind) > 0 {
+		l.behind, l.pending = map[uint64][]uint64{}, map[uint64]bool{}
+	}
+	for job, leaders := range p.parts.behind { //nolint:gocritic // it fills maps
+		l.behind[job] = leaders
+		for _, leader := range leaders {
+			pt := p.parts.byJob[leader]
+			l.pending[leader] = pt != nil && pt.hold == nil
+		}
+	}
+	return l
+}
+
+func (l *lineUp) waits(w waiter) bool {
+	return slices.ContainsFunc(l.behind[w.ID], func(leader uint64) bool { return l.pending[leader] })
+}
+
+// park puts a part's reservation off, if it must be, and reports whether it did.
+func (l *lineUp) park(w waiter) bool {
+	if !l.waits(w) {
+		return false
+	}
+	l.parked = append(l.parked, w)
+	return true
+}
+
+// pass follows a part's reservation, and reserves those that were waiting only for that.
+func (l *lineUp) pass(job uint64, reserve func(waiter)) {
+	if l.pending[job] {
+		l.pending[job] = false
+		for {
+			i := slices.IndexFunc(l.parked, func(w waiter) bool { return !l.waits(w) })
+			if i < 0 {
+				break
+			}
+			w := l.parked[i]
+			l.parked = slices.Delete(l.parked, i, i+1)
+			reserve(w)
+			l.pass(w.ID, reserve)
+		}
+	}
+}

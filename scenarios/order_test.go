@@ -1,0 +1,209 @@
+package scenarios
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"testing"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/lab/sim"
+	"tutti/internal/lab/trace"
+)
+
+const day = 24 * hour
+
+func ranked(priority int32, line *trace.Line) *trace.Line {
+	line.Priority = priority
+	return line
+}
+
+// queueOnB keeps all of b busy for two hours, with work that outranks everything else.
+func (s *stage) queueOnB() {
+	s.send(0, ranked(200, job("first", "boss", hour, on("b", 8))))
+	s.send(1, ranked(200, job("second", "boss", hour, on("b", 8))))
+}
+
+func TestAWaitingWorkflowIsReservedAtItsJointStart(t *testing.T) {
+	for _, c := range []struct {
+		name            string
+		nodes, priority int32
+		lowAt           float64
+	}{
+		{"wide", 8, 100, 20}, {"narrow", 1, 100, 20}, {"no priority", 8, 0, 20}, {"at once", 8, 100, 10.001},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s := newStage(t, 8, sim.Options{})
+			s.queueOnB()
+			s.send(10, ranked(c.priority, job("w", "wendy", 10*minute, on("a", c.nodes), on("b", 8))))
+			s.send(c.lowAt, job("low", "lou", day, on("a", 9-c.nodes)))
+			s.send(30, job("short", "sam", 100*minute, on("a", 8)))
+			r := s.finish(2 * day)
+			r.wantStart("w", 2*hour, 2*hour+20)
+			r.wantStart("short", 30, 31)
+			r.wantStart("low", 2*hour+10*minute, 2*hour+11*minute)
+		})
+	}
+}
+
+func TestAJointStartFallsWhenWorkAheadIsCancelled(t *testing.T) {
+	s := newStage(t, 8, sim.Options{})
+	s.queueOnB()
+	s.send(2, ranked(200, job("third", "boss", 2*day, on("b", 8))))
+	s.send(10, ranked(100, job("w", "wendy", 10*minute, on("a", 8), on("b", 8))))
+	s.send(100, &trace.Line{Cancel: "third"})
+	s.send(102, job("low", "lou", day, on("a", 1)))
+	s.finish(3*hour).wantStart("w", 2*hour, 2*hour+20)
+}
+
+func TestAJointStartOutlivesAChangeOfLeader(t *testing.T) {
+	for _, target := range []string{parent, "a", "b"} {
+		t.Run(target, func(t *testing.T) {
+			s := replicated(t)
+			s.send(0, ranked(200, job("first", "boss", 6*minute, on("b", 8))))
+			s.send(1, ranked(200, job("second", "boss", 6*minute, on("b", 8))))
+			s.send(10, ranked(100, job("w", "wendy", minute, on("a", 8), on("b", 8))))
+			s.send(20, job("low", "lou", day, on("a", 1)))
+			s.At(30, func() { s.Inject(fault("kill", target, "leader", 10)) })
+			s.finish(15*minute).wantStart("w", 12*minute, 12*minute+20)
+		})
+	}
+}
+
+func TestNoNodesAreKeptForAPartnerThatStaysOutOfReach(t *testing.T) {
+	s := replicated(t)
+	s.queueOnB()
+	s.send(10, ranked(100, job("w", "wendy", minute, on("a", 8), on("b", 8))))
+	s.send(20, job("low", "lou", day, on("a", 1)))
+	s.At(30, func() { s.Inject(fault("isolate", "b", "cluster", 60)) })
+	s.finish(2*minute).wantStart("low", 50, 60)
+}
+
+// circle submits workflows whose owners have each used one of their two clusters, and so
+// rank below the one before there. All the clusters are busy for two hours.
+func (s *stage) circle(count int) {
+	clusters := groups[1 : 1+count]
+	for i, cluster := range clusters {
+		owner := fmt.Sprint("u", i)
+		s.send(0, job("used-"+cluster, owner, 2, on(cluster, 8)))
+		s.send(1, job("lou-"+cluster, "lou", 10, on(cluster, 8)))
+		s.send(20, ranked(200, job("first-"+cluster, "boss", hour, on(cluster, 8))))
+		s.send(21, ranked(200, job("second-"+cluster, "boss", hour, on(cluster, 8))))
+		s.send(30, job(fmt.Sprint("w", i), owner, hour, on(cluster, 8), on(clusters[(i+1)%count], 8)))
+		s.send(40, job("low-"+cluster, "lou", day, on(cluster, 1)))
+	}
+}
+
+func TestWorkflowsThatRankInACircleDoNotChaseEachOther(t *testing.T) {
+	for _, count := range []int{2, 3} {
+		t.Run(fmt.Sprint(count), func(t *testing.T) {
+			s := replicated(t)
+			s.circle(count)
+			joint := map[uint64]int64{}
+			s.Watch(func(seen sim.Sighting) bool {
+				for _, aim := range seen.Message.GetToChild().GetAims().GetParts() {
+					if s.Now() > 35 && joint[aim.Job] != aim.Start {
+						t.Errorf("the joint start of %d still changes at %.3f", aim.Job, s.Now())
+					}
+					joint[aim.Job] = aim.Start
+				}
+				return false
+			})
+			s.finish(100)
+			for i, start := range slices.Sorted(maps.Values(joint)) {
+				if hours := core.Time(start).Sub(s.Zero()).Hours(); math.Abs(hours-float64(2+i)) > 0.05 || len(joint) != count {
+					t.Errorf("joint start %d of %d is at %.2f h", i+1, len(joint), hours)
+				}
+			}
+		})
+	}
+}
+
+func TestWorkflowsThatRankInACircleRunInTurn(t *testing.T) {
+	for _, count := range []int{2, 3} {
+		t.Run(fmt.Sprint(count), func(t *testing.T) {
+			s := newStage(t, 8, sim.Options{})
+			s.circle(count)
+			r := s.finish(3 * day)
+			for i := range count {
+				r.wantStart(fmt.Sprint("w", i), 2*hour, float64(1+count)*hour+2*minute)
+			}
+		})
+	}
+}
+
+func TestADisplacedWorkflowKeepsItsPlace(t *testing.T) {
+	s := newStage(t, 8, sim.Options{})
+	s.send(2, job("r", "u1", 100, on("a", 5)))
+	s.send(3, job("w", "u2", 50, on("a", 8), on("b", 1)))
+	s.send(4, job("low", "u1", 3000, on("a", 3)))
+	s.send(10, ranked(1, job("urgent", "boss", 10, on("a", 5))))
+	s.finish(hour).wantStart("w", 110, 120)
+}
+
+func TestAWorkflowThatLosesANodeKeepsItsPlace(t *testing.T) {
+	s := newStage(t, 8, sim.Options{})
+	s.send(0, ranked(100, job("w", "wendy", 600, on("a", 8), on("b", 8))))
+	s.send(10, job("low-a", "lou", day, on("a", 1)))
+	s.send(10, job("low-b", "lou", day, on("b", 1)))
+	s.At(100, func() { s.Inject(nodeDown("a3", 60)) })
+	r := s.finish(hour)
+	r.wantCompleted("w")
+	r.wantStart("low-a", 760, 780)
+	r.wantStart("low-b", 760, 780)
+}
+
+func TestAnArrivalThatCannotStartLetsAnotherJobStart(t *testing.T) {
+	s := newStage(t, 8, sim.Options{})
+	s.send(1, job("running", "u1", 1000, on("a", 6)))
+	s.send(2, job("wide", "u1", 100, on("a", 8)))
+	s.send(3, job("small", "u1", 2000, on("a", 2)))
+	s.send(10, job("arrival", "u2", 5000, on("a", 6)))
+	s.finish(2*hour).wantStart("small", 10, 10.1)
+}
+
+func TestAJobKeepsItsReservedStartThroughAShortAbsence(t *testing.T) {
+	for _, c := range []struct {
+		name     string
+		pieces   []trace.Piece
+		longRun  bool
+		absences []*trace.Line
+		start    float64
+	}{
+		{"a failure", []trace.Piece{on("a", 8)}, false, []*trace.Line{nodeDown("a1", minute)}, 120},
+		{"ten minutes", []trace.Piece{on("a", 8)}, false, []*trace.Line{nodeDown("a1", 10*minute)}, 630},
+		{"a new leader", []trace.Piece{on("a", 8)}, false, []*trace.Line{nodeDown("a1", minute), fault("kill", "a", "leader", 10)}, 120},
+		{"other nodes much later", []trace.Piece{on("a", 7)}, true, []*trace.Line{nodeDown("a1", minute)}, 120},
+		{"a drain", []trace.Piece{on("a", 8), on("b", 8)}, false, []*trace.Line{{Upkeep: trace.Upkeep{Drain: "b1"}}}, 200},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s := newStage(t, 8, sim.Options{Full: len(c.absences) > 1})
+			s.send(0, job("running", "ron", 120, on("a", 1)))
+			if c.longRun {
+				s.send(0.5, job("long", "ron", day, on("a", 1)))
+			}
+			s.send(1, ranked(100, job("high", "hal", 60, c.pieces...)))
+			s.send(2, job("low", "lou", 20*hour, on("a", 1)))
+			s.send(2, job("low-b", "lou", 20*hour, on("b", 1)))
+			for _, line := range c.absences {
+				if line.Drain == "" {
+					s.At(30, func() { s.Inject(line) })
+					continue
+				}
+				s.send(30, line)
+				s.send(200, &trace.Line{Upkeep: trace.Upkeep{Resume: line.Drain}})
+			}
+			s.finish(12*minute).wantStart("high", c.start, c.start+10)
+		})
+	}
+}
+
+func TestANodeThatStaysAwayDoesNotIdleItsCluster(t *testing.T) {
+	s := newStage(t, 8, sim.Options{})
+	s.send(0, job("running", "ron", 120, on("a", 1)))
+	s.send(1, ranked(100, job("high", "hal", 60, on("a", 8))))
+	s.send(2, job("low", "lou", day, on("a", 1)))
+	s.At(30, func() { s.Inject(nodeDown("a1", day)) })
+	s.finish(hour).wantStart("low", 30+12*minute, 30+13*minute)
+}
