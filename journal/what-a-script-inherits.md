@@ -20,6 +20,9 @@ run: its manual and a recording of its `scontrol` stood in for it.
 | `Command`, `NumTasks`, `CPUs/Task`, `TresPerNode` | there | missing |
 | `scontrol show job` on the script's first line | running, with nodes | could be pending, with none |
 
+A later try showed that Slurm takes `-o`, `-D` and `-J` from the last part of a command line, though not from a later part's
+directives. Tutti had ignored both, with a warning.
+
 Reading the code for these showed one more. Paths were joined by text, so `-o ../log` from a folder reached by a symbolic
 link went to another place than the script's own `../log`. Paths with `..` are now left for the kernel.
 
@@ -32,6 +35,8 @@ link went to another place than the script's own `../log`. Paths with `..` are n
   scripts size their runs by it, so it stays. The device lists name all the node's GPUs, as Slurm's do.
 - **`SLURM_EXPORT_ENV=NONE`** makes Slurm's `srun` start tasks without even `PATH`. The probe's own task failed that way.
   The variable is set, and `srun` passes it over.
+- **A hetjob has one time limit.** Under Slurm a group with `-t1` timed out while the script ran on. Tutti books all pieces for
+  one length, so each gets the longest, with a warning. Limits by piece would have to reach the planner.
 
 ## Choices
 

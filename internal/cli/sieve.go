@@ -56,7 +56,17 @@ func (s *sieve) schedulers() []string {
 
 func (s *sieve) drops(job *tuttiv1.Summary) bool {
 	uses := func(name string) bool {
-		return name == site.ParentName && strings.Contains(job.Where, "+") || strings.Contains("+"+job.Where, "+"+name+":")
+		if name == site.ParentName {
+			return strings.Contains(job.Where, "+")
+		}
+		for piece, size := range jobspec.Sizes(job.Where) {
+			// A piece that has ended before its workflow is in none of the queue's states.
+			over := !s.finished && len(s.states) > 0 && piece < len(job.Uses) && job.Uses[piece].Ended != 0
+			if size.Cluster == name && !over {
+				return true
+			}
+		}
+		return false
 	}
 	return len(s.states) > 0 && !slices.Contains(s.states, job.State) || len(s.clusters) > 0 && !slices.ContainsFunc(s.clusters, uses)
 }

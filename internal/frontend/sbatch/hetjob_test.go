@@ -64,3 +64,14 @@ func TestEveryHonouredOptionIsHonouredInAHetjob(t *testing.T) {
 		})
 	}
 }
+
+func TestTheScriptsOptionsCountInAnyPartOfTheCommandLine(t *testing.T) {
+	job := mustRead(t, request("-M tern -t 5 -o overridden", "-e", "first", ":", "-o", "out", "-D", "sub", "-J", "air", "-e", "second"))
+	script := job.Spec.Pieces[0].Script
+	if got := strings.Join([]string{script.Output, script.Error, script.Dir, job.Spec.Name}, " "); got != "out first /home/ann/sub air" {
+		t.Errorf("got %s", got)
+	}
+	if len(job.Warnings) != 1 || !strings.Contains(job.Warnings[0], "--error=second is ignored") {
+		t.Errorf("warned %q", job.Warnings)
+	}
+}

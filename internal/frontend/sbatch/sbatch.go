@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -126,6 +127,7 @@ func (r *reader) parts(name, script string, given []part) []part {
 	words, foreign := r.header(name, script)
 	directives, _ := r.scan(words, fromScript)
 	environment := r.environment()
+	hoist(given)
 	parts := make([]part, max(len(given), len(directives)))
 	if len(parts) > jobspec.MaxPieces {
 		r.fail(name, "the job has %d parts, over the limit of %d", len(parts), jobspec.MaxPieces)
@@ -153,6 +155,18 @@ func (r *reader) parts(name, script string, given []part) []part {
 		report(foreign, "Slurm would translate #PBS and #BSUB lines, and Tutti does not; use #SBATCH lines, or give --ignore-pbs")
 	}
 	return parts
+}
+
+// hoist gives the first part of a command line the script's options that only later parts have.
+// People write those last, next to the script's name, and Slurm takes them from there.
+func hoist(given []part) {
+	for _, later := range slices.Backward(given[1:]) {
+		for _, name := range scriptOptions {
+			if later.has(name) && !given[0].has(name) {
+				given[0][name] = later[name]
+			}
+		}
+	}
 }
 
 // heirlooms returns what the next part of a hetjob inherits about its nodes.
