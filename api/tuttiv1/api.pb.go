@@ -2720,6 +2720,113 @@ func (x *UpdateResponse) GetJob() *Summary {
 	return nil
 }
 
+// SignalRequest is for a job, or for every running task of an array. It is refused if
+// none has started, and changes nothing once all have finished.
+type SignalRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Signal *Signal                `protobuf:"bytes,2,opt,name=signal,proto3" json:"signal,omitempty"`
+	// Key is like that of an UpdateRequest.
+	Key           string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignalRequest) Reset() {
+	*x = SignalRequest{}
+	mi := &file_tutti_v1_api_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignalRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignalRequest) ProtoMessage() {}
+
+func (x *SignalRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignalRequest.ProtoReflect.Descriptor instead.
+func (*SignalRequest) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *SignalRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *SignalRequest) GetSignal() *Signal {
+	if x != nil {
+		return x.Signal
+	}
+	return nil
+}
+
+func (x *SignalRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+type SignalResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           *Summary               `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignalResponse) Reset() {
+	*x = SignalResponse{}
+	mi := &file_tutti_v1_api_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignalResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignalResponse) ProtoMessage() {}
+
+func (x *SignalResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignalResponse.ProtoReflect.Descriptor instead.
+func (*SignalResponse) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *SignalResponse) GetJob() *Summary {
+	if x != nil {
+		return x.Job
+	}
+	return nil
+}
+
 // HistoryRequest keeps the jobs that match every field that is set.
 type HistoryRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2736,7 +2843,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[33]
+	mi := &file_tutti_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +2855,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[33]
+	mi := &file_tutti_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +2868,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *HistoryRequest) GetUser() string {
@@ -2810,7 +2917,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[34]
+	mi := &file_tutti_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2822,7 +2929,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[34]
+	mi := &file_tutti_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2835,7 +2942,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *HistoryResponse) GetJobs() []*Summary {
@@ -2860,7 +2967,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[35]
+	mi := &file_tutti_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2872,7 +2979,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[35]
+	mi := &file_tutti_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2885,7 +2992,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 type NodesResponse struct {
@@ -2899,7 +3006,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[36]
+	mi := &file_tutti_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2911,7 +3018,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[36]
+	mi := &file_tutti_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2924,7 +3031,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *NodesResponse) GetSets() []*NodeSet {
@@ -2964,7 +3071,7 @@ type NodeSet struct {
 
 func (x *NodeSet) Reset() {
 	*x = NodeSet{}
-	mi := &file_tutti_v1_api_proto_msgTypes[37]
+	mi := &file_tutti_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2976,7 +3083,7 @@ func (x *NodeSet) String() string {
 func (*NodeSet) ProtoMessage() {}
 
 func (x *NodeSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[37]
+	mi := &file_tutti_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2989,7 +3096,7 @@ func (x *NodeSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSet.ProtoReflect.Descriptor instead.
 func (*NodeSet) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *NodeSet) GetNames() string {
@@ -3072,7 +3179,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[38]
+	mi := &file_tutti_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3084,7 +3191,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[38]
+	mi := &file_tutti_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3097,7 +3204,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DrainRequest) GetNodes() string {
@@ -3143,7 +3250,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[39]
+	mi := &file_tutti_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3155,7 +3262,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[39]
+	mi := &file_tutti_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3168,7 +3275,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 // Window is a time in which no job may use some nodes.
@@ -3187,7 +3294,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_tutti_v1_api_proto_msgTypes[40]
+	mi := &file_tutti_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3199,7 +3306,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[40]
+	mi := &file_tutti_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3212,7 +3319,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Window) GetName() string {
@@ -3263,7 +3370,7 @@ type MaintainRequest struct {
 
 func (x *MaintainRequest) Reset() {
 	*x = MaintainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[41]
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3275,7 +3382,7 @@ func (x *MaintainRequest) String() string {
 func (*MaintainRequest) ProtoMessage() {}
 
 func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[41]
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3288,7 +3395,7 @@ func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainRequest.ProtoReflect.Descriptor instead.
 func (*MaintainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *MaintainRequest) GetWindow() *Window {
@@ -3322,7 +3429,7 @@ type MaintainResponse struct {
 
 func (x *MaintainResponse) Reset() {
 	*x = MaintainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[42]
+	mi := &file_tutti_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3334,7 +3441,7 @@ func (x *MaintainResponse) String() string {
 func (*MaintainResponse) ProtoMessage() {}
 
 func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[42]
+	mi := &file_tutti_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3347,7 +3454,7 @@ func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainResponse.ProtoReflect.Descriptor instead.
 func (*MaintainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *MaintainResponse) GetOverlapping() []uint64 {
@@ -3365,7 +3472,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	mi := &file_tutti_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3377,7 +3484,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	mi := &file_tutti_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3390,7 +3497,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 type StatusResponse struct {
@@ -3414,7 +3521,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	mi := &file_tutti_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3426,7 +3533,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	mi := &file_tutti_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3439,7 +3546,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *StatusResponse) GetName() string {
@@ -3529,7 +3636,7 @@ type NodeClass struct {
 
 func (x *NodeClass) Reset() {
 	*x = NodeClass{}
-	mi := &file_tutti_v1_api_proto_msgTypes[45]
+	mi := &file_tutti_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3541,7 +3648,7 @@ func (x *NodeClass) String() string {
 func (*NodeClass) ProtoMessage() {}
 
 func (x *NodeClass) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[45]
+	mi := &file_tutti_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3554,7 +3661,7 @@ func (x *NodeClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeClass.ProtoReflect.Descriptor instead.
 func (*NodeClass) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *NodeClass) GetDescription() string {
@@ -3608,7 +3715,7 @@ type ShareRequest struct {
 
 func (x *ShareRequest) Reset() {
 	*x = ShareRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[46]
+	mi := &file_tutti_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3620,7 +3727,7 @@ func (x *ShareRequest) String() string {
 func (*ShareRequest) ProtoMessage() {}
 
 func (x *ShareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[46]
+	mi := &file_tutti_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3633,7 +3740,7 @@ func (x *ShareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRequest.ProtoReflect.Descriptor instead.
 func (*ShareRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ShareRequest) GetUser() string {
@@ -3652,7 +3759,7 @@ type ShareResponse struct {
 
 func (x *ShareResponse) Reset() {
 	*x = ShareResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[47]
+	mi := &file_tutti_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3664,7 +3771,7 @@ func (x *ShareResponse) String() string {
 func (*ShareResponse) ProtoMessage() {}
 
 func (x *ShareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[47]
+	mi := &file_tutti_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3677,7 +3784,7 @@ func (x *ShareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareResponse.ProtoReflect.Descriptor instead.
 func (*ShareResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ShareResponse) GetStandings() []*Standing {
@@ -3704,7 +3811,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tutti_v1_api_proto_msgTypes[48]
+	mi := &file_tutti_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3716,7 +3823,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[48]
+	mi := &file_tutti_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3729,7 +3836,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Standing) GetAccount() string {
@@ -3786,7 +3893,7 @@ type SubmitBatchResponse_Result struct {
 
 func (x *SubmitBatchResponse_Result) Reset() {
 	*x = SubmitBatchResponse_Result{}
-	mi := &file_tutti_v1_api_proto_msgTypes[49]
+	mi := &file_tutti_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3798,7 +3905,7 @@ func (x *SubmitBatchResponse_Result) String() string {
 func (*SubmitBatchResponse_Result) ProtoMessage() {}
 
 func (x *SubmitBatchResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[49]
+	mi := &file_tutti_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4050,6 +4157,12 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\t_priorityB\b\n" +
 	"\x06_limit\"5\n" +
 	"\x0eUpdateResponse\x12#\n" +
+	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"[\n" +
+	"\rSignalRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
+	"\x06signal\x18\x02 \x01(\v2\x10.tutti.v1.SignalR\x06signal\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\"5\n" +
+	"\x0eSignalResponse\x12#\n" +
 	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"|\n" +
 	"\x0eHistoryRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x18\n" +
@@ -4149,7 +4262,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x13CAUSE_HELD_BY_ADMIN\x10\x06\x12\x12\n" +
 	"\x0eCAUSE_THROTTLE\x10\a\x12\x15\n" +
 	"\x11CAUSE_UNAVAILABLE\x10\b\x12\x1a\n" +
-	"\x16CAUSE_HELD_AFTER_TRIES\x10\t2\xde\x06\n" +
+	"\x16CAUSE_HELD_AFTER_TRIES\x10\t2\x9b\a\n" +
 	"\tScheduler\x12;\n" +
 	"\x06Submit\x12\x17.tutti.v1.SubmitRequest\x1a\x18.tutti.v1.SubmitResponse\x12J\n" +
 	"\vSubmitBatch\x12\x1c.tutti.v1.SubmitBatchRequest\x1a\x1d.tutti.v1.SubmitBatchResponse\x125\n" +
@@ -4160,7 +4273,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x06Cancel\x12\x17.tutti.v1.CancelRequest\x1a\x18.tutti.v1.CancelResponse\x12;\n" +
 	"\x06Status\x12\x17.tutti.v1.StatusRequest\x1a\x18.tutti.v1.StatusResponse\x128\n" +
 	"\x05Share\x12\x16.tutti.v1.ShareRequest\x1a\x17.tutti.v1.ShareResponse\x12;\n" +
-	"\x06Update\x12\x17.tutti.v1.UpdateRequest\x1a\x18.tutti.v1.UpdateResponse\x12>\n" +
+	"\x06Update\x12\x17.tutti.v1.UpdateRequest\x1a\x18.tutti.v1.UpdateResponse\x12;\n" +
+	"\x06Signal\x12\x17.tutti.v1.SignalRequest\x1a\x18.tutti.v1.SignalResponse\x12>\n" +
 	"\aHistory\x12\x18.tutti.v1.HistoryRequest\x1a\x19.tutti.v1.HistoryResponse\x128\n" +
 	"\x05Nodes\x12\x16.tutti.v1.NodesRequest\x1a\x17.tutti.v1.NodesResponse\x128\n" +
 	"\x05Drain\x12\x16.tutti.v1.DrainRequest\x1a\x17.tutti.v1.DrainResponse\x12A\n" +
@@ -4179,7 +4293,7 @@ func file_tutti_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_tutti_v1_api_proto_goTypes = []any{
 	(State)(0),                         // 0: tutti.v1.State
 	(Cause)(0),                         // 1: tutti.v1.Cause
@@ -4218,23 +4332,25 @@ var file_tutti_v1_api_proto_goTypes = []any{
 	(*CancelResponse)(nil),             // 34: tutti.v1.CancelResponse
 	(*UpdateRequest)(nil),              // 35: tutti.v1.UpdateRequest
 	(*UpdateResponse)(nil),             // 36: tutti.v1.UpdateResponse
-	(*HistoryRequest)(nil),             // 37: tutti.v1.HistoryRequest
-	(*HistoryResponse)(nil),            // 38: tutti.v1.HistoryResponse
-	(*NodesRequest)(nil),               // 39: tutti.v1.NodesRequest
-	(*NodesResponse)(nil),              // 40: tutti.v1.NodesResponse
-	(*NodeSet)(nil),                    // 41: tutti.v1.NodeSet
-	(*DrainRequest)(nil),               // 42: tutti.v1.DrainRequest
-	(*DrainResponse)(nil),              // 43: tutti.v1.DrainResponse
-	(*Window)(nil),                     // 44: tutti.v1.Window
-	(*MaintainRequest)(nil),            // 45: tutti.v1.MaintainRequest
-	(*MaintainResponse)(nil),           // 46: tutti.v1.MaintainResponse
-	(*StatusRequest)(nil),              // 47: tutti.v1.StatusRequest
-	(*StatusResponse)(nil),             // 48: tutti.v1.StatusResponse
-	(*NodeClass)(nil),                  // 49: tutti.v1.NodeClass
-	(*ShareRequest)(nil),               // 50: tutti.v1.ShareRequest
-	(*ShareResponse)(nil),              // 51: tutti.v1.ShareResponse
-	(*Standing)(nil),                   // 52: tutti.v1.Standing
-	(*SubmitBatchResponse_Result)(nil), // 53: tutti.v1.SubmitBatchResponse.Result
+	(*SignalRequest)(nil),              // 37: tutti.v1.SignalRequest
+	(*SignalResponse)(nil),             // 38: tutti.v1.SignalResponse
+	(*HistoryRequest)(nil),             // 39: tutti.v1.HistoryRequest
+	(*HistoryResponse)(nil),            // 40: tutti.v1.HistoryResponse
+	(*NodesRequest)(nil),               // 41: tutti.v1.NodesRequest
+	(*NodesResponse)(nil),              // 42: tutti.v1.NodesResponse
+	(*NodeSet)(nil),                    // 43: tutti.v1.NodeSet
+	(*DrainRequest)(nil),               // 44: tutti.v1.DrainRequest
+	(*DrainResponse)(nil),              // 45: tutti.v1.DrainResponse
+	(*Window)(nil),                     // 46: tutti.v1.Window
+	(*MaintainRequest)(nil),            // 47: tutti.v1.MaintainRequest
+	(*MaintainResponse)(nil),           // 48: tutti.v1.MaintainResponse
+	(*StatusRequest)(nil),              // 49: tutti.v1.StatusRequest
+	(*StatusResponse)(nil),             // 50: tutti.v1.StatusResponse
+	(*NodeClass)(nil),                  // 51: tutti.v1.NodeClass
+	(*ShareRequest)(nil),               // 52: tutti.v1.ShareRequest
+	(*ShareResponse)(nil),              // 53: tutti.v1.ShareResponse
+	(*Standing)(nil),                   // 54: tutti.v1.Standing
+	(*SubmitBatchResponse_Result)(nil), // 55: tutti.v1.SubmitBatchResponse.Result
 }
 var file_tutti_v1_api_proto_depIdxs = []int32{
 	7,  // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
@@ -4259,7 +4375,7 @@ var file_tutti_v1_api_proto_depIdxs = []int32{
 	4,  // 19: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
 	13, // 20: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
 	4,  // 21: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
-	53, // 22: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
+	55, // 22: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
 	4,  // 23: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
 	1,  // 24: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
 	14, // 25: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
@@ -4272,48 +4388,52 @@ var file_tutti_v1_api_proto_depIdxs = []int32{
 	6,  // 32: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
 	13, // 33: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
 	13, // 34: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
-	13, // 35: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
-	41, // 36: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
-	44, // 37: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
-	7,  // 38: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
-	44, // 39: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
-	49, // 40: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
-	7,  // 41: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
-	52, // 42: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
-	13, // 43: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
-	19, // 44: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
-	21, // 45: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
-	23, // 46: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
-	25, // 47: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
-	27, // 48: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
-	29, // 49: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
-	33, // 50: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
-	47, // 51: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
-	50, // 52: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
-	35, // 53: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
-	37, // 54: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
-	39, // 55: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
-	42, // 56: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
-	45, // 57: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
-	20, // 58: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
-	22, // 59: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
-	24, // 60: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
-	26, // 61: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
-	28, // 62: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
-	30, // 63: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
-	34, // 64: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
-	48, // 65: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
-	51, // 66: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
-	36, // 67: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
-	38, // 68: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
-	40, // 69: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
-	43, // 70: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
-	46, // 71: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
-	58, // [58:72] is the sub-list for method output_type
-	44, // [44:58] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	9,  // 35: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
+	13, // 36: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
+	13, // 37: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
+	43, // 38: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
+	46, // 39: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
+	7,  // 40: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
+	46, // 41: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
+	51, // 42: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
+	7,  // 43: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
+	54, // 44: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
+	13, // 45: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
+	19, // 46: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
+	21, // 47: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
+	23, // 48: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
+	25, // 49: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
+	27, // 50: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
+	29, // 51: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
+	33, // 52: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
+	49, // 53: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
+	52, // 54: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
+	35, // 55: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
+	37, // 56: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
+	39, // 57: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
+	41, // 58: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
+	44, // 59: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
+	47, // 60: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
+	20, // 61: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
+	22, // 62: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
+	24, // 63: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
+	26, // 64: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
+	28, // 65: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
+	30, // 66: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
+	34, // 67: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
+	50, // 68: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
+	53, // 69: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
+	36, // 70: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
+	38, // 71: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
+	40, // 72: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
+	42, // 73: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
+	45, // 74: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
+	48, // 75: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
+	61, // [61:76] is the sub-list for method output_type
+	46, // [46:61] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_tutti_v1_api_proto_init() }
@@ -4331,7 +4451,7 @@ func file_tutti_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_v1_api_proto_rawDesc), len(file_tutti_v1_api_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   50,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

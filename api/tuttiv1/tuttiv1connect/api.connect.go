@@ -46,6 +46,8 @@ const (
 	SchedulerShareProcedure = "/tutti.v1.Scheduler/Share"
 	// SchedulerUpdateProcedure is the procedure name of the Scheduler's Update RPC.
 	SchedulerUpdateProcedure = "/tutti.v1.Scheduler/Update"
+	// SchedulerSignalProcedure is the procedure name of the Scheduler's Signal RPC.
+	SchedulerSignalProcedure = "/tutti.v1.Scheduler/Signal"
 	// SchedulerHistoryProcedure is the procedure name of the Scheduler's History RPC.
 	SchedulerHistoryProcedure = "/tutti.v1.Scheduler/History"
 	// SchedulerNodesProcedure is the procedure name of the Scheduler's Nodes RPC.
@@ -127,6 +129,13 @@ var (
 			Procedure:  SchedulerUpdateProcedure,
 		}
 	})
+	schedulerSignalSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tuttiv1.File_tutti_v1_api_proto.Services().ByName("Scheduler").Methods().ByName("Signal"),
+			Procedure:  SchedulerSignalProcedure,
+		}
+	})
 	schedulerHistorySpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -179,6 +188,8 @@ type SchedulerClient interface {
 	Share(context.Context, *tuttiv1.ShareRequest) (*tuttiv1.ShareResponse, error)
 	// Update holds or releases a job that has not started, or sets its priority.
 	Update(context.Context, *tuttiv1.UpdateRequest) (*tuttiv1.UpdateResponse, error)
+	// Signal sends a signal to a running job's processes. It answers once that is saved.
+	Signal(context.Context, *tuttiv1.SignalRequest) (*tuttiv1.SignalResponse, error)
 	// History gives a page of this scheduler's finished jobs, in order of their ids.
 	History(context.Context, *tuttiv1.HistoryRequest) (*tuttiv1.HistoryResponse, error)
 	// Nodes describes a cluster's nodes and its maintenance windows.
@@ -217,6 +228,8 @@ type SchedulerHandler interface {
 	Share(context.Context, *tuttiv1.ShareRequest) (*tuttiv1.ShareResponse, error)
 	// Update holds or releases a job that has not started, or sets its priority.
 	Update(context.Context, *tuttiv1.UpdateRequest) (*tuttiv1.UpdateResponse, error)
+	// Signal sends a signal to a running job's processes. It answers once that is saved.
+	Signal(context.Context, *tuttiv1.SignalRequest) (*tuttiv1.SignalResponse, error)
 	// History gives a page of this scheduler's finished jobs, in order of their ids.
 	History(context.Context, *tuttiv1.HistoryRequest) (*tuttiv1.HistoryResponse, error)
 	// Nodes describes a cluster's nodes and its maintenance windows.
@@ -241,6 +254,7 @@ func RegisterSchedulerHandler(server *connect.Server, svc SchedulerHandler) {
 		connect.Method{Spec: schedulerStatusSpec(), Handler: adapter.status},
 		connect.Method{Spec: schedulerShareSpec(), Handler: adapter.share},
 		connect.Method{Spec: schedulerUpdateSpec(), Handler: adapter.update},
+		connect.Method{Spec: schedulerSignalSpec(), Handler: adapter.signal},
 		connect.Method{Spec: schedulerHistorySpec(), Handler: adapter.history},
 		connect.Method{Spec: schedulerNodesSpec(), Handler: adapter.nodes},
 		connect.Method{Spec: schedulerDrainSpec(), Handler: adapter.drain},
@@ -289,6 +303,10 @@ func (UnimplementedSchedulerHandler) Share(context.Context, *tuttiv1.ShareReques
 
 func (UnimplementedSchedulerHandler) Update(context.Context, *tuttiv1.UpdateRequest) (*tuttiv1.UpdateResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "tutti.v1.Scheduler.Update is not implemented")
+}
+
+func (UnimplementedSchedulerHandler) Signal(context.Context, *tuttiv1.SignalRequest) (*tuttiv1.SignalResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tutti.v1.Scheduler.Signal is not implemented")
 }
 
 func (UnimplementedSchedulerHandler) History(context.Context, *tuttiv1.HistoryRequest) (*tuttiv1.HistoryResponse, error) {
@@ -386,6 +404,14 @@ func (c *schedulerClient) Share(ctx context.Context, req *tuttiv1.ShareRequest) 
 func (c *schedulerClient) Update(ctx context.Context, req *tuttiv1.UpdateRequest) (*tuttiv1.UpdateResponse, error) {
 	var res tuttiv1.UpdateResponse
 	if err := c.client.CallUnary(ctx, schedulerUpdateSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *schedulerClient) Signal(ctx context.Context, req *tuttiv1.SignalRequest) (*tuttiv1.SignalResponse, error) {
+	var res tuttiv1.SignalResponse
+	if err := c.client.CallUnary(ctx, schedulerSignalSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -539,6 +565,18 @@ func (h schedulerHandler) update(ctx context.Context, _ connect.Spec, stream con
 		return err
 	}
 	res, err := h.svc.Update(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h schedulerHandler) signal(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tuttiv1.SignalRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Signal(ctx, &req)
 	if err != nil {
 		return err
 	}

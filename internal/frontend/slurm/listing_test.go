@@ -198,7 +198,7 @@ func TestWhatIsNotUnderstoodIsRefused(t *testing.T) {
 		"scancel --user=":        "empty",
 		"scancel --me ~":         "empty",
 		"scancel -p gpu":         "no cluster or partition",
-		"scancel -s USR1 2001":   "cannot be sent",
+		"scancel -s USR3 2001":   "is not a signal",
 		"scancel 7000+1 2001":    "only a piece",
 		"scancel 2001 x":         "Invalid job id",
 		"sbatch nosuch.sh":       "Unable to open file",

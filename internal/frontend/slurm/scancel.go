@@ -10,7 +10,9 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	"tutti/api/tuttiv1"
 	"tutti/client"
+	"tutti/internal/scheduling/jobspec"
 )
 
 func (c *command) scancel(ctx context.Context) error {
@@ -22,14 +24,17 @@ func (c *command) scancel(ctx context.Context) error {
 	c.flags.Var(&s.names, "jobname", "the same as --name")
 	c.flags.VarP(&s.accounts, "account", "A", "only these accounts")
 	c.flags.VarP(&s.nodeLists, "nodelist", "w", "only jobs on these nodes")
-	signal := c.flags.StringP("signal", "s", "KILL", "only KILL, which cancels")
+	name := c.flags.StringP("signal", "s", "KILL", "send this signal to the job's steps; KILL cancels")
+	batch := c.flags.BoolP("batch", "b", false, "signal only the script")
+	full := c.flags.BoolP("full", "f", false, "signal the script, its children and its steps")
 	verbose := c.flags.BoolP("verbose", "v", false, "name each job")
-	c.alreadySo("quiet,Q", "full,f", "batch,b")
+	c.alreadySo("quiet,Q")
 	if err := c.parse("[JOB...]"); err != nil {
 		return err
 	}
-	if !slices.Contains([]string{"KILL", "SIGKILL", "9"}, strings.ToUpper(*signal)) {
-		return fmt.Errorf("the signal %.20q cannot be sent: Tutti can only cancel a job", *signal)
+	signal, err := signalFor(*name, *batch, *full)
+	if err != nil {
+		return err
 	}
 	for _, arg := range c.flags.Args() {
 		if err := s.jobs.Set(strings.Join(strings.Fields(arg), ",")); err != nil {
@@ -40,26 +45,50 @@ func (c *command) scancel(ctx context.Context) error {
 		return errors.New("No job identification provided") //nolint:staticcheck // Slurm's words
 	}
 	var batches [][]uint64
-	err := c.connected(ctx, func(ctx context.Context) (err error) {
+	err = c.connected(ctx, func(ctx context.Context) (err error) {
 		s.mine = s.mine || len(s.jobs) == 0 && len(s.users) == 0 && !c.Admin()
 		batches, err = c.targets(ctx, &s)
 		return err
 	})
 	return cmp.Or(err, apply(ctx, batches, func(ctx context.Context, id uint64) error {
-		if *verbose {
-			fmt.Fprintf(c.stderr, "scancel: Terminating job %d\n", id)
+		var err error
+		doing := "Terminating"
+		if signal == nil {
+			_, err = c.Cancel(ctx, id)
+		} else {
+			doing = fmt.Sprintf("Signal %d to", signal.Number)
+			_, err = c.Signal(ctx, &tuttiv1.SignalRequest{Id: id, Signal: signal})
 		}
-		// Slurm too is content if the job is not there.
-		if _, err := c.Cancel(ctx, id); err != nil && !notFound(err) {
+		if *verbose {
+			fmt.Fprintf(c.stderr, "scancel: %s job %d\n", doing, id)
+		}
+		// Slurm too is content if the job is not there. A filter also finds jobs that have not started.
+		if passedOver := notFound(err) || s.narrowed() && refusedAs(err, connect.CodeFailedPrecondition) && signal != nil; err != nil && !passedOver {
 			return fmt.Errorf("Kill job error on job id %d: %w", id, err) //nolint:staticcheck // Slurm's words
 		}
 		return nil
 	}))
 }
 
-func notFound(err error) bool {
+// signalFor returns the signal that scancel's options ask for, or nil if they cancel.
+func signalFor(name string, batch, full bool) (*tuttiv1.Signal, error) {
+	number, err := jobspec.ParseSignal(name)
+	switch {
+	case err != nil || jobspec.SignalName(number) == "KILL":
+		return nil, err
+	case full:
+		return &tuttiv1.Signal{Number: number, Target: tuttiv1.Signal_TARGET_ALL}, nil
+	case batch:
+		return &tuttiv1.Signal{Number: number, Target: tuttiv1.Signal_TARGET_SCRIPT}, nil
+	}
+	return &tuttiv1.Signal{Number: number, Target: tuttiv1.Signal_TARGET_STEPS}, nil
+}
+
+func notFound(err error) bool { return refusedAs(err, connect.CodeNotFound) }
+
+func refusedAs(err error, code connect.Code) bool {
 	failure, ok := errors.AsType[*client.Error](err)
-	return ok && failure.Is(client.ErrRefused) && failure.Code == connect.CodeNotFound
+	return ok && failure.Is(client.ErrRefused) && failure.Code == code
 }
 
 // narrowed reports whether there is a filter, besides ids and -M.

@@ -130,6 +130,8 @@ func (l *link) receive(m *wire.ToChild) {
 		l.book.goAhead(body.Go)
 	case *wire.ToChild_Extend:
 		l.book.extend(body.Extend)
+	case *wire.ToChild_Signal:
+		l.book.signal(body.Signal)
 	case *wire.ToChild_Release:
 		l.release(body.Release)
 	case *wire.ToChild_Forget:

@@ -30,6 +30,8 @@ func (c *Child) Serve(call *core.Call) {
 		if err = c.lobby.Update(call, request); err == nil {
 			c.env.Reply(call, &tuttiv1.UpdateResponse{Job: c.summaryOf(request.Id)}, nil)
 		}
+	case *tuttiv1.SignalRequest:
+		err = c.serveSignal(call, request)
 	case *tuttiv1.ListRequest:
 		c.serveList(call, request)
 	case *tuttiv1.DetailsRequest:

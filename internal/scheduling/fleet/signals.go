@@ -18,8 +18,13 @@ func (f *Fleet) Signal(id RunID, signals *wire.Signals) {
 	}
 }
 
-// Signals returns those that the run has been given, or nil.
-func (r *Run) Signals() *wire.Signals { return r.row.Signals }
+// Signals returns those that a run has been given, or nil.
+func (f *Fleet) Signals(id RunID) *wire.Signals {
+	if r := f.runs[id]; r != nil {
+		return r.row.Signals
+	}
+	return nil
+}
 
 func (f *Fleet) sendSignals(s *share) {
 	if r := s.run; r.row.Signals != nil && r.script != nil && s.mayStart() {

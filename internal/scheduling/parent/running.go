@@ -15,6 +15,7 @@ import (
 func (p *Parent) stepRunning(w *workflow) {
 	runs := w.runs()
 	p.correctGroups(w, runs)
+	p.sendSignals(w)
 	if w.row.Stage == rows.ParentProgress_STAGE_GO && !slices.ContainsFunc(runs, notStarted) {
 		w.row.Stage = rows.ParentProgress_STAGE_STARTED
 		p.markStarted(w, runs)

@@ -21,6 +21,8 @@ func (p *Parent) Serve(call *core.Call) {
 		err = p.cancel(call, request.Id)
 	case *tuttiv1.UpdateRequest:
 		err = p.update(call, request)
+	case *tuttiv1.SignalRequest:
+		err = p.signal(call, request)
 	case *tuttiv1.PlanRequest:
 		err = p.plan(call, request.Spec)
 	case *tuttiv1.GetRequest:

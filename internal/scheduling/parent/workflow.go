@@ -74,6 +74,7 @@ type partState struct {
 	// What this session has carried, and so need not be repeated.
 	sent      order
 	sentLease time.Duration
+	signalled uint32
 	aim       aim
 	// doubt is when the child will drop its hold for a partner's sake, or zero.
 	doubt core.Time

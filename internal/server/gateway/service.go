@@ -50,6 +50,10 @@ func (s service) Update(ctx context.Context, r *tuttiv1.UpdateRequest) (*tuttiv1
 	return one[*tuttiv1.UpdateResponse](ctx, s.Gateway, &s.lanes.changes, "", r)
 }
 
+func (s service) Signal(ctx context.Context, r *tuttiv1.SignalRequest) (*tuttiv1.SignalResponse, error) {
+	return one[*tuttiv1.SignalResponse](ctx, s.Gateway, &s.lanes.changes, "", r)
+}
+
 func (s service) Drain(ctx context.Context, r *tuttiv1.DrainRequest) (*tuttiv1.DrainResponse, error) {
 	return logged[*tuttiv1.DrainResponse](ctx, s.Gateway, "drain", r, "nodes", r.Nodes, "resume", r.Resume, "reason", r.Reason)
 }

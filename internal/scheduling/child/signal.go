@@ -1,0 +1,28 @@
+package child
+
+import (
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
+)
+
+func (c *Child) serveSignal(call *core.Call, request *tuttiv1.SignalRequest) error {
+	err := c.lobby.Signal(call, request, func(id uint64, signal *tuttiv1.Signal) {
+		j := c.jobs.get(id)
+		c.saveJob(j)
+		c.fleet.Signal(j.runID(), jobspec.WithSignal(c.fleet.Signals(j.runID()), signal))
+	})
+	if err == nil {
+		c.env.Reply(call, &tuttiv1.SignalResponse{Job: c.summaryOf(request.Id)}, nil)
+	}
+	return err
+}
+
+func (b *book) signal(m *wire.SignalPart) {
+	if h := b.find(m.Job, m.Attempt); h != nil {
+		for _, run := range h.runs {
+			b.fleet.Signal(run.ID, m.Signals)
+		}
+	}
+}
