@@ -181,9 +181,10 @@ func (b *book) release(h *hold, outcome wire.Outcome, reason string) {
 	b.holdChanged(h)
 }
 
+// goAhead passes on a repeat too, which may correct a hetjob's nodes.
 func (b *book) goAhead(m *wire.Go) {
 	h := b.find(m.Job, m.Attempt)
-	if h == nil || h.Row.Phase != armed || h.Row.Committed.Revision != m.Revision {
+	if h == nil || h.Row.Phase != armed && h.Row.Phase != going || h.Row.Committed.Revision != m.Revision {
 		return
 	}
 	h.Row.Phase = going
