@@ -17,7 +17,7 @@ import (
 var jobPrefixes = []string{
 	"ARRAY_", "CLUSTER_NAME", "CPU", "DISTRIBUTION", "EXPORT_ENV", "GPU", "GTIDS", "HET_", "JOB", "LAUNCH_", "LOCALID", "MEM_", "NNODES", "NODE",
 	"NPROCS", "NTASKS", "OVERCOMMIT", "PACK_", "PRIO_", "PROCID", "PROFILE", "RESTART_", "SRUN_", "STEP", "SUBMIT_", "TASK", "THREADS_",
-	"TOPOLOGY_", "TRES_",
+	"TOPOLOGY_", "TRES_", "UMASK",
 }
 
 func describesJob(name string) bool {

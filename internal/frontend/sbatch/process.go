@@ -20,7 +20,8 @@ func (r *reader) inherit(script *tuttiv1.Script, whole part) {
 	if r.Process != nil {
 		r.Process.Give(script, limits)
 	}
-	if text := jobenv.Value(r.Env, "SLURM_UMASK"); text != "" {
+	// In a task, the variable has the umask with which that began, which it may since have tightened.
+	if text := jobenv.Value(r.Env, "SLURM_UMASK"); text != "" && jobenv.Value(r.Env, "SLURM_STEP_ID") == "" {
 		umask, err := strconv.ParseUint(text, 8, 9)
 		if err != nil {
 			r.fail("", "SLURM_UMASK=%.40q is not a umask such as 027", text)

@@ -50,6 +50,11 @@ func TestSlurmsUmaskVariable(t *testing.T) {
 		t.Errorf("got %s", got)
 	}
 	r = request("-M tern -t 5")
+	r.Env, r.Process = []string{"SLURM_UMASK=0022", "SLURM_STEP_ID=0"}, &jobenv.Process{Umask: 0o77}
+	if script := mustRead(t, r).Spec.Pieces[0].Script; inherited(script) != "077" || slices.Contains(script.Env, r.Env[0]) {
+		t.Errorf("a step's old umask is in %v", script)
+	}
+	r = request("-M tern -t 5")
 	r.Env = []string{"SLURM_UMASK=private"}
 	if _, err := Read(r); err == nil || !strings.Contains(err.Error(), "SLURM_UMASK") {
 		t.Errorf("got %v", err)
