@@ -31,7 +31,6 @@ var verbs = []verb{
 	{"wait", newWaitCommand},
 	{"output", newOutputCommand},
 	{"run", newRunCommand},
-	{"srun", newSrunCommand},
 	{"clusters", newClustersCommand},
 	{"nodes", newNodesCommand},
 	{"share", newShareCommand},

@@ -11,7 +11,7 @@ import (
 )
 
 func newRunCommand() *cobra.Command {
-	cmd := newStepCommand("run [flags] COMMAND...", srun.Run)
+	cmd := &cobra.Command{Use: "run [flags] COMMAND...", GroupID: jobsGroup, DisableFlagParsing: true, RunE: runStep}
 	cmd.Short = "Within a script, run a command on all of its nodes"
 	cmd.Long = `Within a job's script, run a command once on each of the piece's nodes, and wait
 for it. Each task is told TUTTI_RANK, TUTTI_TASKS and TUTTI_NODE, and its output comes
@@ -22,26 +22,14 @@ this command. The flags are those of Slurm's srun.`
 	return cmd
 }
 
-// newSrunCommand is how one piece of a hetjob runs srun in another.
-func newSrunCommand() *cobra.Command {
-	cmd := newStepCommand("srun [flags] COMMAND...", srun.Slurms)
-	cmd.Short, cmd.Hidden = "Within a script, answer as Slurm's srun does", true
-	return cmd
-}
-
-func newStepCommand(use string, run func(*step.Job, []string) (int, error)) *cobra.Command {
-	return &cobra.Command{
-		Use: use, GroupID: jobsGroup, DisableFlagParsing: true,
-		RunE: func(cmd *cobra.Command, args []string) error {
-			v := &userVerb{stdout: cmd.OutOrStdout(), stderr: cmd.ErrOrStderr()}
-			code, err := run(&step.Job{Stdin: cmd.InOrStdin(), Stdout: v.stdout, Stderr: v.stderr, Warn: v.warn}, args)
-			if errors.Is(err, pflag.ErrHelp) {
-				cmd.Flags().AddFlagSet(srun.Flags())
-				return cmd.Help()
-			} else if err != nil {
-				return exitError{err, code}
-			}
-			return nil
-		},
+func runStep(cmd *cobra.Command, args []string) error {
+	v := &userVerb{stdout: cmd.OutOrStdout(), stderr: cmd.ErrOrStderr()}
+	code, err := srun.Run(&step.Job{Stdin: cmd.InOrStdin(), Stdout: v.stdout, Stderr: v.stderr, Warn: v.warn}, args)
+	if errors.Is(err, pflag.ErrHelp) {
+		cmd.Flags().AddFlagSet(srun.Flags())
+		return cmd.Help()
+	} else if err != nil {
+		return exitError{err, code}
 	}
+	return nil
 }

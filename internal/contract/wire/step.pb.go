@@ -21,6 +21,214 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Protocol is how a rank's library talks to Tutti.
+type WireUp_Protocol int32
+
+const (
+	WireUp_PROTOCOL_UNSPECIFIED WireUp_Protocol = 0
+	WireUp_PROTOCOL_PMI         WireUp_Protocol = 1
+	WireUp_PROTOCOL_PMIX        WireUp_Protocol = 2
+)
+
+// Enum value maps for WireUp_Protocol.
+var (
+	WireUp_Protocol_name = map[int32]string{
+		0: "PROTOCOL_UNSPECIFIED",
+		1: "PROTOCOL_PMI",
+		2: "PROTOCOL_PMIX",
+	}
+	WireUp_Protocol_value = map[string]int32{
+		"PROTOCOL_UNSPECIFIED": 0,
+		"PROTOCOL_PMI":         1,
+		"PROTOCOL_PMIX":        2,
+	}
+)
+
+func (x WireUp_Protocol) Enum() *WireUp_Protocol {
+	p := new(WireUp_Protocol)
+	*p = x
+	return p
+}
+
+func (x WireUp_Protocol) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (WireUp_Protocol) Descriptor() protoreflect.EnumDescriptor {
+	return file_tutti_wire_step_proto_enumTypes[0].Descriptor()
+}
+
+func (WireUp_Protocol) Type() protoreflect.EnumType {
+	return &file_tutti_wire_step_proto_enumTypes[0]
+}
+
+func (x WireUp_Protocol) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use WireUp_Protocol.Descriptor instead.
+func (WireUp_Protocol) EnumDescriptor() ([]byte, []int) {
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{8, 0}
+}
+
+// Errand is the first message to a door. Unless it is for tasks, a Reception
+// answers it, and the connection then leads on to where it names.
+type Errand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Body:
+	//
+	//	*Errand_Tasks
+	//	*Errand_Desk
+	//	*Errand_Onward
+	Body          isErrand_Body `protobuf_oneof:"body"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Errand) Reset() {
+	*x = Errand{}
+	mi := &file_tutti_wire_step_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Errand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Errand) ProtoMessage() {}
+
+func (x *Errand) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_step_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Errand.ProtoReflect.Descriptor instead.
+func (*Errand) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Errand) GetBody() isErrand_Body {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *Errand) GetTasks() bool {
+	if x != nil {
+		if x, ok := x.Body.(*Errand_Tasks); ok {
+			return x.Tasks
+		}
+	}
+	return false
+}
+
+func (x *Errand) GetDesk() bool {
+	if x != nil {
+		if x, ok := x.Body.(*Errand_Desk); ok {
+			return x.Desk
+		}
+	}
+	return false
+}
+
+func (x *Errand) GetOnward() *Door {
+	if x != nil {
+		if x, ok := x.Body.(*Errand_Onward); ok {
+			return x.Onward
+		}
+	}
+	return nil
+}
+
+type isErrand_Body interface {
+	isErrand_Body()
+}
+
+type Errand_Tasks struct {
+	// Tasks asks for a shepherd.
+	Tasks bool `protobuf:"varint,1,opt,name=tasks,proto3,oneof"`
+}
+
+type Errand_Desk struct {
+	// Desk asks a hetjob's piece for its watchdog.
+	Desk bool `protobuf:"varint,2,opt,name=desk,proto3,oneof"`
+}
+
+type Errand_Onward struct {
+	// Onward asks it for another of its doors, which piece 0 need not reach itself.
+	Onward *Door `protobuf:"bytes,3,opt,name=onward,proto3,oneof"`
+}
+
+func (*Errand_Tasks) isErrand_Body() {}
+
+func (*Errand_Desk) isErrand_Body() {}
+
+func (*Errand_Onward) isErrand_Body() {}
+
+// Reception answers an errand.
+type Reception struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Trouble says why the connection leads nowhere.
+	Trouble string `protobuf:"bytes,1,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	// Env is what a script would be told in this piece, as a list of a Launch.
+	Env           []byte `protobuf:"bytes,2,opt,name=env,proto3" json:"env,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reception) Reset() {
+	*x = Reception{}
+	mi := &file_tutti_wire_step_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reception) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reception) ProtoMessage() {}
+
+func (x *Reception) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_step_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reception.ProtoReflect.Descriptor instead.
+func (*Reception) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Reception) GetTrouble() string {
+	if x != nil {
+		return x.Trouble
+	}
+	return ""
+}
+
+func (x *Reception) GetEnv() []byte {
+	if x != nil {
+		return x.Env
+	}
+	return nil
+}
+
 // Layout is what a watchdog tells a process of its script that connects.
 type Layout struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -35,7 +243,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_tutti_wire_step_proto_msgTypes[0]
+	mi := &file_tutti_wire_step_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -47,7 +255,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[0]
+	mi := &file_tutti_wire_step_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -60,7 +268,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{0}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Layout) GetRefusal() string {
@@ -84,7 +292,7 @@ func (x *Layout) GetRoster() *Roster {
 	return nil
 }
 
-// Claim asks the watchdog for CPUs, until the connection closes. Nodes are
+// Claim asks the watchdog for CPUs and GPUs, until the connection closes. Nodes are
 // positions in the roster.
 type Claim struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -92,14 +300,17 @@ type Claim struct {
 	Cpus       []int32 `protobuf:"varint,1,rep,packed,name=cpus,proto3" json:"cpus,omitempty"`
 	Candidates []int32 `protobuf:"varint,2,rep,packed,name=candidates,proto3" json:"candidates,omitempty"`
 	// Required is how many of the first candidates must be among those chosen.
-	Required      int32 `protobuf:"varint,3,opt,name=required,proto3" json:"required,omitempty"`
+	Required int32 `protobuf:"varint,3,opt,name=required,proto3" json:"required,omitempty"`
+	// Gpus is empty, or matches cpus. The job has gpus_on_node on each node.
+	Gpus          []int32 `protobuf:"varint,4,rep,packed,name=gpus,proto3" json:"gpus,omitempty"`
+	GpusOnNode    int32   `protobuf:"varint,5,opt,name=gpus_on_node,json=gpusOnNode,proto3" json:"gpus_on_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_tutti_wire_step_proto_msgTypes[1]
+	mi := &file_tutti_wire_step_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -111,7 +322,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[1]
+	mi := &file_tutti_wire_step_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -124,7 +335,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{1}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Claim) GetCpus() []int32 {
@@ -148,19 +359,35 @@ func (x *Claim) GetRequired() int32 {
 	return 0
 }
 
+func (x *Claim) GetGpus() []int32 {
+	if x != nil {
+		return x.Gpus
+	}
+	return nil
+}
+
+func (x *Claim) GetGpusOnNode() int32 {
+	if x != nil {
+		return x.GpusOnNode
+	}
+	return 0
+}
+
 // Grant answers a claim, once there is room.
 type Grant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Step  int32                  `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`
 	// Nodes matches the claim's cpus.
-	Nodes         []int32 `protobuf:"varint,2,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	Nodes []int32 `protobuf:"varint,2,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	// Gpus has the numbers of the devices, for one node after another.
+	Gpus          []int32 `protobuf:"varint,3,rep,packed,name=gpus,proto3" json:"gpus,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_tutti_wire_step_proto_msgTypes[2]
+	mi := &file_tutti_wire_step_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -172,7 +399,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[2]
+	mi := &file_tutti_wire_step_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -185,7 +412,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{2}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Grant) GetStep() int32 {
@@ -202,6 +429,13 @@ func (x *Grant) GetNodes() []int32 {
 	return nil
 }
 
+func (x *Grant) GetGpus() []int32 {
+	if x != nil {
+		return x.Gpus
+	}
+	return nil
+}
+
 // ToTasks goes to a shepherd. The first has the launch. The end of the
 // connection stops the tasks.
 type ToTasks struct {
@@ -212,6 +446,7 @@ type ToTasks struct {
 	//	*ToTasks_Input
 	//	*ToTasks_Signal
 	//	*ToTasks_Stop
+	//	*ToTasks_WireUp
 	Body          isToTasks_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -219,7 +454,7 @@ type ToTasks struct {
 
 func (x *ToTasks) Reset() {
 	*x = ToTasks{}
-	mi := &file_tutti_wire_step_proto_msgTypes[3]
+	mi := &file_tutti_wire_step_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -231,7 +466,7 @@ func (x *ToTasks) String() string {
 func (*ToTasks) ProtoMessage() {}
 
 func (x *ToTasks) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[3]
+	mi := &file_tutti_wire_step_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -244,7 +479,7 @@ func (x *ToTasks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToTasks.ProtoReflect.Descriptor instead.
 func (*ToTasks) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{3}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ToTasks) GetBody() isToTasks_Body {
@@ -290,6 +525,15 @@ func (x *ToTasks) GetStop() bool {
 	return false
 }
 
+func (x *ToTasks) GetWireUp() *WireUp {
+	if x != nil {
+		if x, ok := x.Body.(*ToTasks_WireUp); ok {
+			return x.WireUp
+		}
+	}
+	return nil
+}
+
 type isToTasks_Body interface {
 	isToTasks_Body()
 }
@@ -312,6 +556,10 @@ type ToTasks_Stop struct {
 	Stop bool `protobuf:"varint,4,opt,name=stop,proto3,oneof"`
 }
 
+type ToTasks_WireUp struct {
+	WireUp *WireUp `protobuf:"bytes,5,opt,name=wire_up,json=wireUp,proto3,oneof"`
+}
+
 func (*ToTasks_Launch) isToTasks_Body() {}
 
 func (*ToTasks_Input) isToTasks_Body() {}
@@ -319,6 +567,8 @@ func (*ToTasks_Input) isToTasks_Body() {}
 func (*ToTasks_Signal) isToTasks_Body() {}
 
 func (*ToTasks_Stop) isToTasks_Body() {}
+
+func (*ToTasks_WireUp) isToTasks_Body() {}
 
 // Launch is one agent's part of a step. Its words need not be UTF-8, and those
 // of a list are each followed by a NUL.
@@ -332,17 +582,17 @@ type Launch struct {
 	// Limits are soft resource limits, by Linux's numbers.
 	Limits     map[int32]uint64 `protobuf:"bytes,6,rep,name=limits,proto3" json:"limits,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Unbuffered bool             `protobuf:"varint,7,opt,name=unbuffered,proto3" json:"unbuffered,omitempty"`
-	// Relay makes args those of an srun, which sees the shepherd's own piece.
-	Relay bool `protobuf:"varint,8,opt,name=relay,proto3" json:"relay,omitempty"`
 	// Path is the caller's PATH, which env may leave out.
-	Path          []byte `protobuf:"bytes,9,opt,name=path,proto3" json:"path,omitempty"`
+	Path []byte `protobuf:"bytes,9,opt,name=path,proto3" json:"path,omitempty"`
+	// World is unset if the tasks are offered no PMI.
+	World         *World `protobuf:"bytes,10,opt,name=world,proto3" json:"world,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Launch) Reset() {
 	*x = Launch{}
-	mi := &file_tutti_wire_step_proto_msgTypes[4]
+	mi := &file_tutti_wire_step_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -354,7 +604,7 @@ func (x *Launch) String() string {
 func (*Launch) ProtoMessage() {}
 
 func (x *Launch) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[4]
+	mi := &file_tutti_wire_step_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -367,7 +617,7 @@ func (x *Launch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Launch.ProtoReflect.Descriptor instead.
 func (*Launch) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{4}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Launch) GetTasks() []*Launch_Member {
@@ -419,18 +669,381 @@ func (x *Launch) GetUnbuffered() bool {
 	return false
 }
 
-func (x *Launch) GetRelay() bool {
-	if x != nil {
-		return x.Relay
-	}
-	return false
-}
-
 func (x *Launch) GetPath() []byte {
 	if x != nil {
 		return x.Path
 	}
 	return nil
+}
+
+func (x *Launch) GetWorld() *World {
+	if x != nil {
+		return x.World
+	}
+	return nil
+}
+
+// World is all of a step's tasks, as an MPI library sees them.
+type World struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Key is a secret, fresh for each step. It is the name of the PMIx namespace.
+	Key string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Nodes is a host list, and node_of has a position in it for each rank.
+	Nodes  string  `protobuf:"bytes,2,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	NodeOf []int32 `protobuf:"varint,3,rep,packed,name=node_of,json=nodeOf,proto3" json:"node_of,omitempty"`
+	// Programs has the number of ranks of each het group's command, in order.
+	Programs      []int32 `protobuf:"varint,4,rep,packed,name=programs,proto3" json:"programs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *World) Reset() {
+	*x = World{}
+	mi := &file_tutti_wire_step_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *World) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*World) ProtoMessage() {}
+
+func (x *World) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_step_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use World.ProtoReflect.Descriptor instead.
+func (*World) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *World) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *World) GetNodes() string {
+	if x != nil {
+		return x.Nodes
+	}
+	return ""
+}
+
+func (x *World) GetNodeOf() []int32 {
+	if x != nil {
+		return x.NodeOf
+	}
+	return nil
+}
+
+func (x *World) GetPrograms() []int32 {
+	if x != nil {
+		return x.Programs
+	}
+	return nil
+}
+
+// WireUp is what ranks need of each other to become one world. A step's caller
+// is the hub. The same messages pass between a shepherd and its PMIx servers.
+type WireUp struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Rank is the one that speaks, or one on its node. In an answer, it is the one that asked.
+	Rank int32 `protobuf:"varint,1,opt,name=rank,proto3" json:"rank,omitempty"`
+	// Types that are valid to be assigned to Body:
+	//
+	//	*WireUp_Joined
+	//	*WireUp_Left
+	//	*WireUp_Abort_
+	//	*WireUp_Fence_
+	//	*WireUp_Fetch_
+	//	*WireUp_Answer
+	Body          isWireUp_Body `protobuf_oneof:"body"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WireUp) Reset() {
+	*x = WireUp{}
+	mi := &file_tutti_wire_step_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WireUp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WireUp) ProtoMessage() {}
+
+func (x *WireUp) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_step_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WireUp.ProtoReflect.Descriptor instead.
+func (*WireUp) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *WireUp) GetRank() int32 {
+	if x != nil {
+		return x.Rank
+	}
+	return 0
+}
+
+func (x *WireUp) GetBody() isWireUp_Body {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *WireUp) GetJoined() WireUp_Protocol {
+	if x != nil {
+		if x, ok := x.Body.(*WireUp_Joined); ok {
+			return x.Joined
+		}
+	}
+	return WireUp_PROTOCOL_UNSPECIFIED
+}
+
+func (x *WireUp) GetLeft() bool {
+	if x != nil {
+		if x, ok := x.Body.(*WireUp_Left); ok {
+			return x.Left
+		}
+	}
+	return false
+}
+
+func (x *WireUp) GetAbort() *WireUp_Abort {
+	if x != nil {
+		if x, ok := x.Body.(*WireUp_Abort_); ok {
+			return x.Abort
+		}
+	}
+	return nil
+}
+
+func (x *WireUp) GetFence() *WireUp_Fence {
+	if x != nil {
+		if x, ok := x.Body.(*WireUp_Fence_); ok {
+			return x.Fence
+		}
+	}
+	return nil
+}
+
+func (x *WireUp) GetFetch() *WireUp_Fetch {
+	if x != nil {
+		if x, ok := x.Body.(*WireUp_Fetch_); ok {
+			return x.Fetch
+		}
+	}
+	return nil
+}
+
+func (x *WireUp) GetAnswer() *WireUp_Fetch {
+	if x != nil {
+		if x, ok := x.Body.(*WireUp_Answer); ok {
+			return x.Answer
+		}
+	}
+	return nil
+}
+
+type isWireUp_Body interface {
+	isWireUp_Body()
+}
+
+type WireUp_Joined struct {
+	// Joined and left mark MPI_Init's start and MPI_Finalize.
+	Joined WireUp_Protocol `protobuf:"varint,2,opt,name=joined,proto3,enum=tutti.wire.WireUp_Protocol,oneof"`
+}
+
+type WireUp_Left struct {
+	Left bool `protobuf:"varint,3,opt,name=left,proto3,oneof"`
+}
+
+type WireUp_Abort_ struct {
+	Abort *WireUp_Abort `protobuf:"bytes,4,opt,name=abort,proto3,oneof"`
+}
+
+type WireUp_Fence_ struct {
+	Fence *WireUp_Fence `protobuf:"bytes,5,opt,name=fence,proto3,oneof"`
+}
+
+type WireUp_Fetch_ struct {
+	Fetch *WireUp_Fetch `protobuf:"bytes,6,opt,name=fetch,proto3,oneof"`
+}
+
+type WireUp_Answer struct {
+	Answer *WireUp_Fetch `protobuf:"bytes,7,opt,name=answer,proto3,oneof"`
+}
+
+func (*WireUp_Joined) isWireUp_Body() {}
+
+func (*WireUp_Left) isWireUp_Body() {}
+
+func (*WireUp_Abort_) isWireUp_Body() {}
+
+func (*WireUp_Fence_) isWireUp_Body() {}
+
+func (*WireUp_Fetch_) isWireUp_Body() {}
+
+func (*WireUp_Answer) isWireUp_Body() {}
+
+// PmixOrder starts one node's PMIx server, which answers with a PmixReady.
+type PmixOrder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	World *World                 `protobuf:"bytes,1,opt,name=world,proto3" json:"world,omitempty"`
+	// Node is a position in the world's nodes.
+	Node int32 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
+	// Library is a path, or a name for the dynamic linker to find.
+	Library       string `protobuf:"bytes,3,opt,name=library,proto3" json:"library,omitempty"`
+	Folder        string `protobuf:"bytes,4,opt,name=folder,proto3" json:"folder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PmixOrder) Reset() {
+	*x = PmixOrder{}
+	mi := &file_tutti_wire_step_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PmixOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PmixOrder) ProtoMessage() {}
+
+func (x *PmixOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_step_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PmixOrder.ProtoReflect.Descriptor instead.
+func (*PmixOrder) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PmixOrder) GetWorld() *World {
+	if x != nil {
+		return x.World
+	}
+	return nil
+}
+
+func (x *PmixOrder) GetNode() int32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *PmixOrder) GetLibrary() string {
+	if x != nil {
+		return x.Library
+	}
+	return ""
+}
+
+func (x *PmixOrder) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
+// PmixReady says where on loopback a PMIx server listens.
+type PmixReady struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Trouble string                 `protobuf:"bytes,1,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	Port    int32                  `protobuf:"varint,2,opt,name=port,proto3" json:"port,omitempty"`
+	// Signature, if set, is the key that TCP must sign each packet with.
+	Signature     string `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PmixReady) Reset() {
+	*x = PmixReady{}
+	mi := &file_tutti_wire_step_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PmixReady) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PmixReady) ProtoMessage() {}
+
+func (x *PmixReady) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_step_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PmixReady.ProtoReflect.Descriptor instead.
+func (*PmixReady) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PmixReady) GetTrouble() string {
+	if x != nil {
+		return x.Trouble
+	}
+	return ""
+}
+
+func (x *PmixReady) GetPort() int32 {
+	if x != nil {
+		return x.Port
+	}
+	return 0
+}
+
+func (x *PmixReady) GetSignature() string {
+	if x != nil {
+		return x.Signature
+	}
+	return ""
 }
 
 // FromTasks comes from a shepherd.
@@ -445,6 +1058,7 @@ type FromTasks struct {
 	//	*FromTasks_WantsInput
 	//	*FromTasks_Done
 	//	*FromTasks_Refusal
+	//	*FromTasks_WireUp
 	Body          isFromTasks_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -452,7 +1066,7 @@ type FromTasks struct {
 
 func (x *FromTasks) Reset() {
 	*x = FromTasks{}
-	mi := &file_tutti_wire_step_proto_msgTypes[5]
+	mi := &file_tutti_wire_step_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +1078,7 @@ func (x *FromTasks) String() string {
 func (*FromTasks) ProtoMessage() {}
 
 func (x *FromTasks) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[5]
+	mi := &file_tutti_wire_step_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +1091,7 @@ func (x *FromTasks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromTasks.ProtoReflect.Descriptor instead.
 func (*FromTasks) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{5}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FromTasks) GetRank() int32 {
@@ -548,6 +1162,15 @@ func (x *FromTasks) GetRefusal() string {
 	return ""
 }
 
+func (x *FromTasks) GetWireUp() *WireUp {
+	if x != nil {
+		if x, ok := x.Body.(*FromTasks_WireUp); ok {
+			return x.WireUp
+		}
+	}
+	return nil
+}
+
 type isFromTasks_Body interface {
 	isFromTasks_Body()
 }
@@ -579,6 +1202,10 @@ type FromTasks_Refusal struct {
 	Refusal string `protobuf:"bytes,7,opt,name=refusal,proto3,oneof"`
 }
 
+type FromTasks_WireUp struct {
+	WireUp *WireUp `protobuf:"bytes,8,opt,name=wire_up,json=wireUp,proto3,oneof"`
+}
+
 func (*FromTasks_Output) isFromTasks_Body() {}
 
 func (*FromTasks_Error) isFromTasks_Body() {}
@@ -590,6 +1217,8 @@ func (*FromTasks_WantsInput) isFromTasks_Body() {}
 func (*FromTasks_Done) isFromTasks_Body() {}
 
 func (*FromTasks_Refusal) isFromTasks_Body() {}
+
+func (*FromTasks_WireUp) isFromTasks_Body() {}
 
 // Member is one task.
 type Launch_Member struct {
@@ -603,7 +1232,7 @@ type Launch_Member struct {
 
 func (x *Launch_Member) Reset() {
 	*x = Launch_Member{}
-	mi := &file_tutti_wire_step_proto_msgTypes[6]
+	mi := &file_tutti_wire_step_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +1244,7 @@ func (x *Launch_Member) String() string {
 func (*Launch_Member) ProtoMessage() {}
 
 func (x *Launch_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[6]
+	mi := &file_tutti_wire_step_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +1257,7 @@ func (x *Launch_Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Launch_Member.ProtoReflect.Descriptor instead.
 func (*Launch_Member) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{4, 0}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *Launch_Member) GetRank() int32 {
@@ -652,31 +1281,230 @@ func (x *Launch_Member) GetReadsInput() bool {
 	return false
 }
 
+// Abort asks for the end of the step.
+type WireUp_Abort struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Code          int32                  `protobuf:"varint,1,opt,name=code,proto3" json:"code,omitempty"`
+	Cause         string                 `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WireUp_Abort) Reset() {
+	*x = WireUp_Abort{}
+	mi := &file_tutti_wire_step_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WireUp_Abort) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WireUp_Abort) ProtoMessage() {}
+
+func (x *WireUp_Abort) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_step_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WireUp_Abort.ProtoReflect.Descriptor instead.
+func (*WireUp_Abort) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{8, 0}
+}
+
+func (x *WireUp_Abort) GetCode() int32 {
+	if x != nil {
+		return x.Code
+	}
+	return 0
+}
+
+func (x *WireUp_Abort) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+// Fence goes up for some of the ranks that wait at it, and comes down with the
+// data of all, joined in any order.
+type WireUp_Fence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ranks are those that must reach it, in order. None stands for all.
+	Ranks []int32 `protobuf:"varint,1,rep,packed,name=ranks,proto3" json:"ranks,omitempty"`
+	// Arrived is how many of them this message speaks for.
+	Arrived       int32  `protobuf:"varint,2,opt,name=arrived,proto3" json:"arrived,omitempty"`
+	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WireUp_Fence) Reset() {
+	*x = WireUp_Fence{}
+	mi := &file_tutti_wire_step_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WireUp_Fence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WireUp_Fence) ProtoMessage() {}
+
+func (x *WireUp_Fence) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_step_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WireUp_Fence.ProtoReflect.Descriptor instead.
+func (*WireUp_Fence) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{8, 1}
+}
+
+func (x *WireUp_Fence) GetRanks() []int32 {
+	if x != nil {
+		return x.Ranks
+	}
+	return nil
+}
+
+func (x *WireUp_Fence) GetArrived() int32 {
+	if x != nil {
+		return x.Arrived
+	}
+	return 0
+}
+
+func (x *WireUp_Fence) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+// Fetch asks the server of rank owner for its data, and comes back with it.
+type WireUp_Fetch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Owner         int32                  `protobuf:"varint,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	Ticket        uint64                 `protobuf:"varint,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Status        int32                  `protobuf:"varint,3,opt,name=status,proto3" json:"status,omitempty"`
+	Data          []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WireUp_Fetch) Reset() {
+	*x = WireUp_Fetch{}
+	mi := &file_tutti_wire_step_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WireUp_Fetch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WireUp_Fetch) ProtoMessage() {}
+
+func (x *WireUp_Fetch) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_step_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WireUp_Fetch.ProtoReflect.Descriptor instead.
+func (*WireUp_Fetch) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{8, 2}
+}
+
+func (x *WireUp_Fetch) GetOwner() int32 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
+}
+
+func (x *WireUp_Fetch) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+func (x *WireUp_Fetch) GetStatus() int32 {
+	if x != nil {
+		return x.Status
+	}
+	return 0
+}
+
+func (x *WireUp_Fetch) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 var File_tutti_wire_step_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_step_proto_rawDesc = "" +
 	"\n" +
 	"\x15tutti/wire/step.proto\x12\n" +
-	"tutti.wire\x1a\x16tutti/wire/agent.proto\"|\n" +
+	"tutti.wire\x1a\x16tutti/wire/agent.proto\"j\n" +
+	"\x06Errand\x12\x16\n" +
+	"\x05tasks\x18\x01 \x01(\bH\x00R\x05tasks\x12\x14\n" +
+	"\x04desk\x18\x02 \x01(\bH\x00R\x04desk\x12*\n" +
+	"\x06onward\x18\x03 \x01(\v2\x10.tutti.wire.DoorH\x00R\x06onwardB\x06\n" +
+	"\x04body\"7\n" +
+	"\tReception\x12\x18\n" +
+	"\atrouble\x18\x01 \x01(\tR\atrouble\x12\x10\n" +
+	"\x03env\x18\x02 \x01(\fR\x03env\"|\n" +
 	"\x06Layout\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12,\n" +
 	"\x05order\x18\x02 \x01(\v2\x16.tutti.wire.StartShareR\x05order\x12*\n" +
-	"\x06roster\x18\x03 \x01(\v2\x12.tutti.wire.RosterR\x06roster\"W\n" +
+	"\x06roster\x18\x03 \x01(\v2\x12.tutti.wire.RosterR\x06roster\"\x8d\x01\n" +
 	"\x05Claim\x12\x12\n" +
 	"\x04cpus\x18\x01 \x03(\x05R\x04cpus\x12\x1e\n" +
 	"\n" +
 	"candidates\x18\x02 \x03(\x05R\n" +
 	"candidates\x12\x1a\n" +
-	"\brequired\x18\x03 \x01(\x05R\brequired\"1\n" +
+	"\brequired\x18\x03 \x01(\x05R\brequired\x12\x12\n" +
+	"\x04gpus\x18\x04 \x03(\x05R\x04gpus\x12 \n" +
+	"\fgpus_on_node\x18\x05 \x01(\x05R\n" +
+	"gpusOnNode\"E\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x05R\x04step\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\x05R\x05nodes\"\x87\x01\n" +
+	"\x05nodes\x18\x02 \x03(\x05R\x05nodes\x12\x12\n" +
+	"\x04gpus\x18\x03 \x03(\x05R\x04gpus\"\xb6\x01\n" +
 	"\aToTasks\x12,\n" +
 	"\x06launch\x18\x01 \x01(\v2\x12.tutti.wire.LaunchH\x00R\x06launch\x12\x16\n" +
 	"\x05input\x18\x02 \x01(\fH\x00R\x05input\x12\x18\n" +
 	"\x06signal\x18\x03 \x01(\x05H\x00R\x06signal\x12\x14\n" +
-	"\x04stop\x18\x04 \x01(\bH\x00R\x04stopB\x06\n" +
-	"\x04body\"\x95\x03\n" +
+	"\x04stop\x18\x04 \x01(\bH\x00R\x04stop\x12-\n" +
+	"\awire_up\x18\x05 \x01(\v2\x12.tutti.wire.WireUpH\x00R\x06wireUpB\x06\n" +
+	"\x04body\"\xae\x03\n" +
 	"\x06Launch\x12/\n" +
 	"\x05tasks\x18\x01 \x03(\v2\x19.tutti.wire.Launch.MemberR\x05tasks\x12\x12\n" +
 	"\x04args\x18\x02 \x01(\fR\x04args\x12\x10\n" +
@@ -686,9 +1514,10 @@ const file_tutti_wire_step_proto_rawDesc = "" +
 	"\x06limits\x18\x06 \x03(\v2\x1e.tutti.wire.Launch.LimitsEntryR\x06limits\x12\x1e\n" +
 	"\n" +
 	"unbuffered\x18\a \x01(\bR\n" +
-	"unbuffered\x12\x14\n" +
-	"\x05relay\x18\b \x01(\bR\x05relay\x12\x12\n" +
-	"\x04path\x18\t \x01(\fR\x04path\x1aO\n" +
+	"unbuffered\x12\x12\n" +
+	"\x04path\x18\t \x01(\fR\x04path\x12'\n" +
+	"\x05world\x18\n" +
+	" \x01(\v2\x11.tutti.wire.WorldR\x05world\x1aO\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\x05R\x04rank\x12\x10\n" +
 	"\x03env\x18\x02 \x03(\tR\x03env\x12\x1f\n" +
@@ -696,7 +1525,46 @@ const file_tutti_wire_step_proto_rawDesc = "" +
 	"readsInput\x1a9\n" +
 	"\vLimitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xcd\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\b\x10\t\"d\n" +
+	"\x05World\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x17\n" +
+	"\anode_of\x18\x03 \x03(\x05R\x06nodeOf\x12\x1a\n" +
+	"\bprograms\x18\x04 \x03(\x05R\bprograms\"\xe9\x04\n" +
+	"\x06WireUp\x12\x12\n" +
+	"\x04rank\x18\x01 \x01(\x05R\x04rank\x125\n" +
+	"\x06joined\x18\x02 \x01(\x0e2\x1b.tutti.wire.WireUp.ProtocolH\x00R\x06joined\x12\x14\n" +
+	"\x04left\x18\x03 \x01(\bH\x00R\x04left\x120\n" +
+	"\x05abort\x18\x04 \x01(\v2\x18.tutti.wire.WireUp.AbortH\x00R\x05abort\x120\n" +
+	"\x05fence\x18\x05 \x01(\v2\x18.tutti.wire.WireUp.FenceH\x00R\x05fence\x120\n" +
+	"\x05fetch\x18\x06 \x01(\v2\x18.tutti.wire.WireUp.FetchH\x00R\x05fetch\x122\n" +
+	"\x06answer\x18\a \x01(\v2\x18.tutti.wire.WireUp.FetchH\x00R\x06answer\x1a1\n" +
+	"\x05Abort\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\x05R\x04code\x12\x14\n" +
+	"\x05cause\x18\x02 \x01(\tR\x05cause\x1aK\n" +
+	"\x05Fence\x12\x14\n" +
+	"\x05ranks\x18\x01 \x03(\x05R\x05ranks\x12\x18\n" +
+	"\aarrived\x18\x02 \x01(\x05R\aarrived\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x1aa\n" +
+	"\x05Fetch\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\x05R\x05owner\x12\x16\n" +
+	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12\x16\n" +
+	"\x06status\x18\x03 \x01(\x05R\x06status\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"I\n" +
+	"\bProtocol\x12\x18\n" +
+	"\x14PROTOCOL_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fPROTOCOL_PMI\x10\x01\x12\x11\n" +
+	"\rPROTOCOL_PMIX\x10\x02B\x06\n" +
+	"\x04body\"z\n" +
+	"\tPmixOrder\x12'\n" +
+	"\x05world\x18\x01 \x01(\v2\x11.tutti.wire.WorldR\x05world\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\x05R\x04node\x12\x18\n" +
+	"\alibrary\x18\x03 \x01(\tR\alibrary\x12\x16\n" +
+	"\x06folder\x18\x04 \x01(\tR\x06folder\"W\n" +
+	"\tPmixReady\x12\x18\n" +
+	"\atrouble\x18\x01 \x01(\tR\atrouble\x12\x12\n" +
+	"\x04port\x18\x02 \x01(\x05R\x04port\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\tR\tsignature\"\xfc\x01\n" +
 	"\tFromTasks\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\x05R\x04rank\x12\x18\n" +
 	"\x06output\x18\x02 \x01(\fH\x00R\x06output\x12\x16\n" +
@@ -705,7 +1573,8 @@ const file_tutti_wire_step_proto_rawDesc = "" +
 	"\vwants_input\x18\x05 \x01(\bH\x00R\n" +
 	"wantsInput\x12\x14\n" +
 	"\x04done\x18\x06 \x01(\bH\x00R\x04done\x12\x1a\n" +
-	"\arefusal\x18\a \x01(\tH\x00R\arefusalB\x06\n" +
+	"\arefusal\x18\a \x01(\tH\x00R\arefusal\x12-\n" +
+	"\awire_up\x18\b \x01(\v2\x12.tutti.wire.WireUpH\x00R\x06wireUpB\x06\n" +
 	"\x04bodyB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
 
 var (
@@ -720,30 +1589,52 @@ func file_tutti_wire_step_proto_rawDescGZIP() []byte {
 	return file_tutti_wire_step_proto_rawDescData
 }
 
-var file_tutti_wire_step_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_tutti_wire_step_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_tutti_wire_step_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_tutti_wire_step_proto_goTypes = []any{
-	(*Layout)(nil),        // 0: tutti.wire.Layout
-	(*Claim)(nil),         // 1: tutti.wire.Claim
-	(*Grant)(nil),         // 2: tutti.wire.Grant
-	(*ToTasks)(nil),       // 3: tutti.wire.ToTasks
-	(*Launch)(nil),        // 4: tutti.wire.Launch
-	(*FromTasks)(nil),     // 5: tutti.wire.FromTasks
-	(*Launch_Member)(nil), // 6: tutti.wire.Launch.Member
-	nil,                   // 7: tutti.wire.Launch.LimitsEntry
-	(*StartShare)(nil),    // 8: tutti.wire.StartShare
-	(*Roster)(nil),        // 9: tutti.wire.Roster
+	(WireUp_Protocol)(0),  // 0: tutti.wire.WireUp.Protocol
+	(*Errand)(nil),        // 1: tutti.wire.Errand
+	(*Reception)(nil),     // 2: tutti.wire.Reception
+	(*Layout)(nil),        // 3: tutti.wire.Layout
+	(*Claim)(nil),         // 4: tutti.wire.Claim
+	(*Grant)(nil),         // 5: tutti.wire.Grant
+	(*ToTasks)(nil),       // 6: tutti.wire.ToTasks
+	(*Launch)(nil),        // 7: tutti.wire.Launch
+	(*World)(nil),         // 8: tutti.wire.World
+	(*WireUp)(nil),        // 9: tutti.wire.WireUp
+	(*PmixOrder)(nil),     // 10: tutti.wire.PmixOrder
+	(*PmixReady)(nil),     // 11: tutti.wire.PmixReady
+	(*FromTasks)(nil),     // 12: tutti.wire.FromTasks
+	(*Launch_Member)(nil), // 13: tutti.wire.Launch.Member
+	nil,                   // 14: tutti.wire.Launch.LimitsEntry
+	(*WireUp_Abort)(nil),  // 15: tutti.wire.WireUp.Abort
+	(*WireUp_Fence)(nil),  // 16: tutti.wire.WireUp.Fence
+	(*WireUp_Fetch)(nil),  // 17: tutti.wire.WireUp.Fetch
+	(*Door)(nil),          // 18: tutti.wire.Door
+	(*StartShare)(nil),    // 19: tutti.wire.StartShare
+	(*Roster)(nil),        // 20: tutti.wire.Roster
 }
 var file_tutti_wire_step_proto_depIdxs = []int32{
-	8, // 0: tutti.wire.Layout.order:type_name -> tutti.wire.StartShare
-	9, // 1: tutti.wire.Layout.roster:type_name -> tutti.wire.Roster
-	4, // 2: tutti.wire.ToTasks.launch:type_name -> tutti.wire.Launch
-	6, // 3: tutti.wire.Launch.tasks:type_name -> tutti.wire.Launch.Member
-	7, // 4: tutti.wire.Launch.limits:type_name -> tutti.wire.Launch.LimitsEntry
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	18, // 0: tutti.wire.Errand.onward:type_name -> tutti.wire.Door
+	19, // 1: tutti.wire.Layout.order:type_name -> tutti.wire.StartShare
+	20, // 2: tutti.wire.Layout.roster:type_name -> tutti.wire.Roster
+	7,  // 3: tutti.wire.ToTasks.launch:type_name -> tutti.wire.Launch
+	9,  // 4: tutti.wire.ToTasks.wire_up:type_name -> tutti.wire.WireUp
+	13, // 5: tutti.wire.Launch.tasks:type_name -> tutti.wire.Launch.Member
+	14, // 6: tutti.wire.Launch.limits:type_name -> tutti.wire.Launch.LimitsEntry
+	8,  // 7: tutti.wire.Launch.world:type_name -> tutti.wire.World
+	0,  // 8: tutti.wire.WireUp.joined:type_name -> tutti.wire.WireUp.Protocol
+	15, // 9: tutti.wire.WireUp.abort:type_name -> tutti.wire.WireUp.Abort
+	16, // 10: tutti.wire.WireUp.fence:type_name -> tutti.wire.WireUp.Fence
+	17, // 11: tutti.wire.WireUp.fetch:type_name -> tutti.wire.WireUp.Fetch
+	17, // 12: tutti.wire.WireUp.answer:type_name -> tutti.wire.WireUp.Fetch
+	8,  // 13: tutti.wire.PmixOrder.world:type_name -> tutti.wire.World
+	9,  // 14: tutti.wire.FromTasks.wire_up:type_name -> tutti.wire.WireUp
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_step_proto_init() }
@@ -752,32 +1643,48 @@ func file_tutti_wire_step_proto_init() {
 		return
 	}
 	file_tutti_wire_agent_proto_init()
-	file_tutti_wire_step_proto_msgTypes[3].OneofWrappers = []any{
+	file_tutti_wire_step_proto_msgTypes[0].OneofWrappers = []any{
+		(*Errand_Tasks)(nil),
+		(*Errand_Desk)(nil),
+		(*Errand_Onward)(nil),
+	}
+	file_tutti_wire_step_proto_msgTypes[5].OneofWrappers = []any{
 		(*ToTasks_Launch)(nil),
 		(*ToTasks_Input)(nil),
 		(*ToTasks_Signal)(nil),
 		(*ToTasks_Stop)(nil),
+		(*ToTasks_WireUp)(nil),
 	}
-	file_tutti_wire_step_proto_msgTypes[5].OneofWrappers = []any{
+	file_tutti_wire_step_proto_msgTypes[8].OneofWrappers = []any{
+		(*WireUp_Joined)(nil),
+		(*WireUp_Left)(nil),
+		(*WireUp_Abort_)(nil),
+		(*WireUp_Fence_)(nil),
+		(*WireUp_Fetch_)(nil),
+		(*WireUp_Answer)(nil),
+	}
+	file_tutti_wire_step_proto_msgTypes[11].OneofWrappers = []any{
 		(*FromTasks_Output)(nil),
 		(*FromTasks_Error)(nil),
 		(*FromTasks_ExitCode)(nil),
 		(*FromTasks_WantsInput)(nil),
 		(*FromTasks_Done)(nil),
 		(*FromTasks_Refusal)(nil),
+		(*FromTasks_WireUp)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_step_proto_rawDesc), len(file_tutti_wire_step_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   8,
+			NumEnums:      1,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_tutti_wire_step_proto_goTypes,
 		DependencyIndexes: file_tutti_wire_step_proto_depIdxs,
+		EnumInfos:         file_tutti_wire_step_proto_enumTypes,
 		MessageInfos:      file_tutti_wire_step_proto_msgTypes,
 	}.Build()
 	File_tutti_wire_step_proto = out.File

@@ -19,6 +19,8 @@ func (c *command) srun(context.Context) error {
 		c.printf("Usage: srun [options] COMMAND...\n\nTutti's srun runs a command on the nodes of the job whose script calls it.\n\n%s", srun.Flags().FlagUsages())
 	case errors.Is(err, srun.ErrVersion):
 		c.printf("slurm %s\n", version)
+	case errors.Is(err, srun.ErrMPIList):
+		c.printf("MPI plugin types are...\n\tnone\n\tpmi2\n\tpmix\n")
 	case err != nil:
 		c.say("error", err.Error())
 		return exit{code: code}

@@ -28,15 +28,14 @@ var passedOver = []option{
 	},
 	{names: "mem= mem-per-cpu= mem-per-gpu=", warning: "tasks may use all of their node's memory"},
 	{
-		names:   "G,gpus= gpus-per-node= gpus-per-socket= gpus-per-task= gres= gres-flags= gpu-bind= gpu-freq= cpus-per-gpu=",
-		warning: "every task sees all of its node's GPUs, and can choose by SLURM_LOCALID",
+		names:   "gpus-per-socket= gres-flags= gpu-freq= cpus-per-gpu= tres-bind=",
+		warning: "GPUs are given to tasks by their number alone",
 	},
 	{names: "W,wait=", warning: "the other tasks run on when one has ended"},
 	{names: "pty? x11?", refusal: "a script has no terminal or display"},
 	{names: "multi-prog", refusal: "choose the program in a script, by SLURM_PROCID"},
-	{names: "ntasks-per-gpu=", refusal: "give --ntasks-per-node"},
 	{names: "C,constraint=", refusal: "name the nodes with --nodelist"},
-	{names: "jobid= M,clusters= b,begin= d,dependency= H,hold I,immediate? test-only", refusal: "a step runs in its own job, in its turn"},
+	{names: "M,clusters= b,begin= d,dependency= H,hold I,immediate? test-only", refusal: "a step runs in its own job, in its turn"},
 	{names: "bcast? container= epilog= prolog= task-epilog= task-prolog= signal= uid= gid=", refusal: "Tutti has no such thing"},
 }
 
@@ -76,8 +75,9 @@ func newFlags(w *words) *pflag.FlagSet {
 	flags.StringVar(&w.export, "export", "ALL", "the `variables` to pass on: ALL, NONE, NAME or NAME=value, with commas")
 	flags.StringVarP(&w.limit, "time", "t", "", "stop the tasks after this `duration`; a bare number is minutes")
 	flags.BoolVarP(&r.KillOnBadExit, "kill-on-bad-exit", "K", false, "stop the other tasks once one has failed")
-	flags.StringVar(&w.mpi, "mpi", "none", "")
-	flags.BoolVar(&w.relayed, relayedFlag, false, "")
+	flags.StringVar(&w.mpi, "mpi", "", "none, to offer the tasks no PMI or PMIx. Any other `kind` offers both")
+	flags.StringVar(&w.job, "jobid", "", "")
+	defineGPUs(flags, w)
 	flags.BoolP("version", "V", false, "")
 	flags.VisitAll(func(flag *pflag.Flag) { flag.Hidden = flag.Usage == "" })
 	for _, o := range passedOver {
@@ -97,7 +97,7 @@ func (o option) define(flags *pflag.FlagSet, w *words, text string) {
 		if o.refusal != "" {
 			w.refusal = fmt.Errorf("--%s cannot be honoured: %s", name, o.refusal)
 		} else if o.warning != "" && value != "none" && value != "0" {
-			w.warnings = append(w.warnings, fmt.Sprintf("--%s is ignored: %s", name, o.warning))
+			w.warn(fmt.Sprintf("--%s is ignored: %s", name, o.warning))
 		}
 		return nil
 	})

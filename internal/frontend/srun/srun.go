@@ -2,24 +2,22 @@
 package srun
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"os"
-	"slices"
-	"strings"
+	"strconv"
 
-	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scripts/step"
 )
-
-// relayedFlag marks an srun that is already in the piece that it names.
-const relayedFlag = "relayed"
 
 // badInput is the exit code for a command line that cannot be run.
 const badInput = 2
 
 // ErrVersion is returned for --version, as pflag.ErrHelp is for --help.
 var ErrVersion = errors.New("`tutti version` gives the version")
+
+// ErrMPIList is returned for --mpi=list.
+var ErrMPIList = errors.New("the kinds of --mpi are none, pmi2 and pmix")
 
 // Run is `tutti run`, which by default has one task on each node, whatever the job
 // asked for. It returns an exit code, and an error unless that is zero.
@@ -32,80 +30,72 @@ func Run(job *step.Job, args []string) (int, error) {
 		return badInput, errors.New("--het-group is for srun")
 	}
 	// With no size, it is likely a monitor or a chore, which must hold up no other step.
-	w.Overlap = w.Overlap || w.Tasks+w.MaxNodes+w.PerNode+w.CPUsPerTask == 0
-	if err := job.Join(); err != nil {
+	w.Overlap = w.Overlap || w.Tasks+w.MaxNodes+w.PerNode+w.CPUsPerTask == 0 && !w.GPUs.Asks()
+	own, err := job.Join()
+	if err != nil {
 		return 1, err
 	}
-	return w.run(job)
-}
-
-func (w *words) run(job *step.Job) (int, error) {
-	for _, warning := range w.warnings {
-		job.Warn(warning)
+	w.settle(own.Environment)
+	if err := w.checkJob(own); err != nil {
+		return badInput, err
 	}
-	return job.Run(&w.Request)
+	return job.Run(w.part(job, own))
 }
 
-// Slurms is srun, and returns as Run does. Lone colons part the lines of het groups.
+// Slurms is srun, and returns as Run does.
 func Slurms(job *step.Job, args []string) (int, error) {
-	var lines []*words
-	for more := true; more; {
-		end := slices.Index(args, ":")
-		if more = end >= 0; !more {
-			end = len(args)
-		}
-		w, err := parse(args[:end])
-		if err != nil {
-			return badInput, err
-		}
-		lines, args = append(lines, w), args[min(end+1, len(args)):]
-	}
-	if err := job.Join(); err != nil {
-		return 1, err
-	}
-	own, reachable := job.Piece()
-	parts, err := partsOf(lines, own)
+	lines, err := parseLines(args)
 	if err != nil {
 		return badInput, err
 	}
-	if len(parts) == 1 && parts[0].Piece == own {
-		lines[0].inherit(os.Environ())
-		return lines[0].run(job)
+	code, err := runLines(job, lines)
+	if err != nil && !job.Launched() && lines[0].startsDaemons() {
+		failLauncher(err)
 	}
-	for _, part := range parts {
-		if part.Piece >= reachable {
-			return badInput, fmt.Errorf("this script cannot run anything in het group %d: its job is no hetjob, or has no such group", part.Piece)
-		}
-	}
-	if len(parts) > 1 {
-		job.Warn("each het group numbers its own tasks from 0")
-	}
-	return job.Relay(parts, lines[0].Unbuffered)
+	return code, err
 }
 
-// partsOf gives each line to its het groups: by default, the one after the last line's.
-func partsOf(lines []*words, own int) (parts []step.Part, err error) {
-	common := []string{"--" + relayedFlag}
-	for _, name := range []string{"label", "unbuffered", "chdir", "export", "time", "kill-on-bad-exit"} {
-		if flag := lines[0].flags.Lookup(name); flag.Changed {
-			common = append(common, "--"+name+"="+flag.Value.String())
-		}
+func runLines(job *step.Job, lines []*words) (int, error) {
+	own, err := job.Join()
+	if err != nil {
+		return 1, err
 	}
-	next, files := own, false
-	for _, w := range lines {
-		groups := []uint32{uint32(next)}
-		if w.groups != "" && !w.relayed {
-			if groups, err = jobspec.Indices(strings.Trim(w.groups, "[]")); err != nil {
-				return nil, fmt.Errorf("--het-group=%.40q is not like 1, 0,2 or 0-2", w.groups)
-			}
-		}
-		for _, group := range groups {
-			parts, next = append(parts, step.Part{Piece: int(group), Args: slices.Concat(common, w.given)}), int(group)+1
-		}
-		files = files || w.Input+w.Output+w.Error != ""
+	piece, reachable := own.Piece()
+	assigned, err := assign(lines, piece, reachable)
+	if err != nil {
+		return badInput, err
 	}
-	if files && len(parts) > 1 {
-		return nil, errors.New("--input, --output and --error cannot be honoured in several het groups at once: redirect srun itself")
+	var parts []*step.Part
+	for _, line := range assigned {
+		group, err := job.Reach(line.piece)
+		if err != nil {
+			return job.GiveUp(err)
+		}
+		env := own.Environment
+		if group != own {
+			env = environmentIn(group.Environment, env)
+		}
+		line.settle(env)
+		if err := cmp.Or(line.checkJob(own), line.inherit(env), line.serveLauncher(group)); err != nil {
+			return badInput, err
+		}
+		parts = append(parts, line.part(job, group))
 	}
-	return parts, nil
+	return job.Run(parts...)
+}
+
+// checkJob accepts --jobid with the job's own id, which launchers add.
+func (w *words) checkJob(own *step.Group) error {
+	if w.job != "" && w.job != strconv.FormatUint(own.Job(), 10) {
+		return fmt.Errorf("--jobid=%.20s cannot be honoured: a step runs in its own job, which is %d", w.job, own.Job())
+	}
+	return nil
+}
+
+// part gives the line's warnings, and returns what it runs in a group.
+func (w *words) part(job *step.Job, group *step.Group) *step.Part {
+	for _, warning := range w.warnings {
+		job.Warn(warning)
+	}
+	return &step.Part{Group: group, Request: &w.Request}
 }

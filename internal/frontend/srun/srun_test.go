@@ -28,7 +28,7 @@ func TestWhatIsLeftOpenComesFromTheJob(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if w.inherit(c.env); w.Tasks != c.tasks || w.PerNode != c.perNode || w.CPUsPerTask != c.cpus {
+		if err := w.inherit(c.env); err != nil || w.Tasks != c.tasks || w.PerNode != c.perNode || w.CPUsPerTask != c.cpus {
 			t.Errorf("%q with %q gives %+v", c.line, c.env, w.Shape)
 		}
 	}
@@ -37,19 +37,23 @@ func TestWhatIsLeftOpenComesFromTheJob(t *testing.T) {
 func TestNoOptionIsSilentlyMisread(t *testing.T) {
 	for line, want := range map[string]string{
 		"--exclusive --mpi=none --cpu_bind=none --mem=0 -J name -vv -K0 x": "[] <nil>",
-		"--resv-ports -T 8 x": "[] <nil>",
-		"--cpu-bind=cores x":  "--cpu-bind is ignored",
-		"--gres gpu:1 x":      "sees all of its node's GPUs",
-		"--mpi=pmix x":        "no PMI",
-		"--pty bash":          "--pty cannot be honoured",
-		"-m plane=4 x":        "block or cyclic",
-		"--frobnicate x":      "unknown flag",
-		"-n 0 x":              "from 1",
-		"-n 99999999999 x":    "from 1",
-		"-N 3-2 x":            "not a number of nodes",
-		"-w a[1- x":           "--nodelist",
-		"-t soon x":           "--time",
-		"-n 2":                "give a command",
+		"--resv-ports -T 8 x":                    "[] <nil>",
+		"--cpu-bind=cores x":                     "--cpu-bind is ignored",
+		"--gres gpu:1 --mpi=pmix_v4 x":           "[] <nil>",
+		"--gres nic:1 x":                         "the only generic resource",
+		"--gpu-bind=closest x":                   "closest is ignored",
+		"--gpu-bind=map_gpu:0,x x":               "does not name a GPU",
+		"--gpus-per-task=1 --ntasks-per-gpu=2 x": "does not go with",
+		"--mpi=cray_shasta x":                    "serves pmi2 and pmix",
+		"--pty bash":                             "--pty cannot be honoured",
+		"-m plane=4 x":                           "block or cyclic",
+		"--frobnicate x":                         "unknown flag",
+		"-n 0 x":                                 "from 1",
+		"-n 99999999999 x":                       "from 1",
+		"-N 3-2 x":                               "not a number of nodes",
+		"-w a[1- x":                              "--nodelist",
+		"-t soon x":                              "--time",
+		"-n 2":                                   "give a command",
 	} {
 		var warnings []string
 		w, err := parse(strings.Fields(line))
@@ -76,6 +80,6 @@ func FuzzParse(f *testing.F) {
 		if len(w.Args) == 0 || w.Args[len(w.Args)-1] != args[len(args)-1] || min(w.Tasks, w.MinNodes, w.Relative, w.MaxNodes-w.MinNodes) < 0 {
 			t.Errorf("%q gives %+v", line, w.Request)
 		}
-		_, _ = partsOf([]*words{w}, 0)
+		_, _ = assign([]*words{w}, 0, 2)
 	})
 }

@@ -22,11 +22,9 @@ import (
 type words struct {
 	step.Request
 	flags *pflag.FlagSet
-	given []string
 
-	nodes, include, exclude, distribution, groups, openMode, export, limit, mpi string
+	nodes, include, exclude, distribution, groups, openMode, export, limit, mpi, job, gpuBind string
 
-	relayed  bool
 	warnings []string
 	refusal  error
 }
@@ -46,8 +44,25 @@ func (c count) Set(text string) error {
 	return nil
 }
 
+func (w *words) warn(text string) {
+	if !slices.Contains(w.warnings, text) {
+		w.warnings = append(slices.Clip(w.warnings), text)
+	}
+}
+
+var errNoCommand = errors.New("give a command to run")
+
 func parse(args []string) (*words, error) {
-	w := &words{given: args}
+	w, err := parseOptions(args)
+	if err == nil && len(w.Args) == 0 {
+		return nil, errNoCommand
+	}
+	return w, err
+}
+
+// parseOptions reads a line that may lack its command.
+func parseOptions(args []string) (w *words, err error) {
+	w = &words{}
 	w.flags = newFlags(w)
 	// pflag wants "-K=1", and would take Slurm's "-K1" for two options.
 	probe := slices.Clone(args)
@@ -62,13 +77,24 @@ func parse(args []string) (*words, error) {
 	if w.flags.Changed("version") {
 		return nil, ErrVersion
 	}
-	if w.Args = args[len(args)-w.flags.NArg():]; len(w.Args) == 0 {
-		return nil, errors.New("give a command to run")
+	w.Args, w.Path = args[len(args)-w.flags.NArg():], os.Getenv("PATH")
+	w.Dir, err = filepath.Abs(w.Dir)
+	return w, cmp.Or(err, w.readMPI(), w.readNodes(), w.readModes(), w.readGPUs())
+}
+
+// readMPI accepts each of Slurm's names for what is always offered.
+func (w *words) readMPI() error {
+	switch kind := cmp.Or(w.mpi, os.Getenv("SLURM_MPI_TYPE")); {
+	case kind == "list":
+		return ErrMPIList
+	case kind == "none":
+		w.MPI = step.NoMPI
+	case kind == "pmix" || strings.HasPrefix(kind, "pmix_v"):
+		w.MPI = step.RatherPMIx
+	case kind != "" && kind != "pmi2":
+		return fmt.Errorf("--mpi=%.20s cannot be honoured: Tutti serves pmi2 and pmix, and needs no option for either", kind)
 	}
-	if w.mpi != "none" {
-		return nil, fmt.Errorf("--mpi=%.20s cannot be honoured: Tutti has no PMI, so start MPI programs with mpirun", w.mpi)
-	}
-	return w, cmp.Or(w.readNodes(), w.readModes(), w.readSurroundings())
+	return nil
 }
 
 func (w *words) readNodes() (err error) {
@@ -94,9 +120,14 @@ func (w *words) readNodes() (err error) {
 	return nil
 }
 
+// orderOf drops what follows a colon or a comma, which is about sockets and cores.
+func orderOf(distribution string) string {
+	order, _, _ := strings.Cut(strings.ReplaceAll(distribution, ",", ":"), ":")
+	return order
+}
+
 func (w *words) readModes() (err error) {
-	// What follows a colon or a comma is about sockets and cores.
-	order, _, _ := strings.Cut(strings.ReplaceAll(w.distribution, ",", ":"), ":")
+	order := orderOf(w.distribution)
 	if w.Cyclic = order == "cyclic"; !slices.Contains([]string{"", "*", "block", "cyclic"}, order) {
 		return fmt.Errorf("--distribution=%.40q cannot be honoured: give block or cyclic", w.distribution)
 	}
@@ -113,21 +144,20 @@ func (w *words) readModes() (err error) {
 	return nil
 }
 
-func (w *words) readSurroundings() (err error) {
+// settle fits a line to the environment of the group in which it is to run.
+func (w *words) settle(env []string) {
 	items := strings.Split(w.export, ",")
 	all := slices.ContainsFunc(items, func(item string) bool { return strings.EqualFold(item, "ALL") })
-	w.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool {
+	w.Env = slices.DeleteFunc(slices.Clone(env), func(entry string) bool {
 		name, _, _ := strings.Cut(entry, "=")
-		return !all && !strings.HasPrefix(name, "SLURM") && !strings.HasPrefix(name, "TUTTI_") && !slices.Contains(items, name)
+		return !all && !describesRun(entry) && !slices.Contains(items, name)
 	})
 	w.Env = append(w.Env, slices.DeleteFunc(items, func(item string) bool { return strings.IndexByte(item, '=') < 1 })...)
-	w.Path = os.Getenv("PATH")
-	w.Dir, err = filepath.Abs(w.Dir)
-	return err
+	w.GPUs.OnNode = min(jobenv.Count(env, "SLURM_GPUS_ON_NODE"), mostGPUs)
 }
 
 // inherit takes what the command line leaves open from what the job asked for.
-func (w *words) inherit(env []string) {
+func (w *words) inherit(env []string) error {
 	tasks, perNode := jobenv.Count(env, "SLURM_NTASKS"), jobenv.Count(env, "SLURM_NTASKS_PER_NODE")
 	w.CPUsPerTask = cmp.Or(w.CPUsPerTask, jobenv.Count(env, "SRUN_CPUS_PER_TASK"), jobenv.Count(env, "SLURM_CPUS_PER_TASK"))
 	narrowed := w.MaxNodes > 0 || len(w.Include) > 0 || len(w.Exclude) > 0 || w.Relative > 0
@@ -139,4 +169,6 @@ func (w *words) inherit(env []string) {
 	default:
 		w.Tasks = tasks
 	}
+	w.Cyclic = orderOf(cmp.Or(w.distribution, jobenv.Value(env, "SLURM_DISTRIBUTION"))) == "cyclic"
+	return w.inheritGPUs(env)
 }

@@ -46,7 +46,7 @@ func OfScript(order *wire.StartShare, owner *user.User) []string {
 		fmt.Sprint("TUTTI_PORT=", Port(order, 0)),
 	}
 	given := slices.DeleteFunc(slices.Clone(task.Script.Env), describesAnotherRun)
-	env := slices.Concat(defaults, given, own, ofJob(order, owner), ofNodes(order, given), ofGroups(order, given),
+	env := slices.Concat(defaults, throughSrun(order), given, own, ofJob(order, owner), ofNodes(order, given), ofGroups(order, given),
 		ofGPUs(int(setting.GetGpus()), given), ofArray(task))
 	return Merge(env, packNames(env))
 }
@@ -71,12 +71,9 @@ func Port(order *wire.StartShare, piece int) int {
 	return FirstPort + int(binary.BigEndian.Uint32(digest[:])%Ports) + piece
 }
 
-// describesAnotherRun matches the entries that only some runs have. Those of PMI would
-// make an MPI program look for the step from which the job was submitted.
+// describesAnotherRun matches the entries that only some runs have.
 func describesAnotherRun(entry string) bool {
-	return PicksGPUs(entry) || slices.ContainsFunc([]string{
-		"PMI_FD=", "PMI_RANK=", "PMI_SIZE=", "PMI_PORT=", "PMI_ID=", "PMI_JOBID=", "PMI_SPAWNED=",
-		"PMIX_RANK=", "PMIX_NAMESPACE=", "PMIX_SERVER_", "PMIX_SYSTEM_TMPDIR=", "PMIX_DSTORE_", "PMIX_HOSTNAME=",
+	return PicksGPUs(entry) || WiresUp(entry) || slices.ContainsFunc([]string{
 		"TUTTI_ARRAY_ID=", "TUTTI_ARRAY_INDEX=", "TUTTI_NODE=", "TUTTI_RANK=", "TUTTI_TASKS=",
 		"SLURM_ARRAY_", "SLURM_STEP", "SLURM_HET_SIZE=", "SLURM_PACK_SIZE=", "SLURM_RESTART_COUNT=", "SLURM_JOB_ACCOUNT=",
 	}, func(prefix string) bool { return strings.HasPrefix(entry, prefix) })

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -28,9 +29,11 @@ const (
 // A driver follows the tasks of one step.
 type driver struct {
 	*Job
-	request *Request
+	parts   []*Part
+	tasks   []*task
 	flocks  []*flock
 	streams *streams
+	hub     *hub
 	stop    func()
 
 	mu     sync.Mutex
@@ -39,17 +42,33 @@ type driver struct {
 	least  int // the least exit code that errs call for
 	lost   error
 	caught syscall.Signal
+	// collapse is why the tasks' MPI world was stopped. It stands for all of their exit codes.
+	collapse *collapse
 }
 
 // drive starts a step on all of its agents, once it has reached them all.
-func (j *Job) drive(r *Request, tasks []*task, flocks []*flock) (int, error) {
-	streams, err := j.openStreams(r, tasks, flocks)
+func (j *Job) drive(parts []*Part, tasks []*task) (int, error) {
+	streams, err := j.openStreams(parts, tasks)
 	if err != nil {
 		return 1, err
 	}
-	d := &driver{Job: j, request: r, flocks: flocks, streams: streams, codes: make([]int, len(tasks))}
-	d.stop = sync.OnceFunc(func() { d.tell(&wire.ToTasks{Body: &wire.ToTasks_Stop{Stop: true}}) })
-	connected := d.connect()
+	d := &driver{Job: j, parts: parts, tasks: tasks, streams: streams, codes: make([]int, len(tasks))}
+	for _, p := range parts {
+		d.flocks = append(d.flocks, p.flocks...)
+	}
+	d.stop = sync.OnceFunc(func() { tell(d.flocks, &wire.ToTasks{Body: &wire.ToTasks_Stop{Stop: true}}) })
+	d.hub = newHub(tasks, d.flocks, d.collapsed, j.Warn)
+	return d.conclude(d.connect())
+}
+
+// GiveUp returns as Run does, for a step that failed before it began.
+func (j *Job) GiveUp(err error) (int, error) {
+	d := &driver{Job: j}
+	d.fail(err, 1)
+	return d.conclude(false)
+}
+
+func (d *driver) conclude(connected bool) (int, error) {
 	signals := make(chan os.Signal, 8)
 	signal.Notify(signals, syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGUSR1, syscall.SIGUSR2)
 	defer signal.Stop(signals)
@@ -59,7 +78,7 @@ func (j *Job) drive(r *Request, tasks []*task, flocks []*flock) (int, error) {
 	if d.caught == 0 && d.lost != nil {
 		d.linger(signals)
 	}
-	return d.verdict(tasks)
+	return d.verdict()
 }
 
 // linger follows the loss of a node. One that has failed, or has reached the job's
@@ -81,6 +100,8 @@ func (d *driver) linger(signals <-chan os.Signal) {
 
 // catch reports whether a signal is the first that asks the step to stop.
 func (d *driver) catch(sig syscall.Signal) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	first := d.caught == 0 && sig != syscall.SIGUSR1 && sig != syscall.SIGUSR2
 	if first {
 		d.caught = sig
@@ -106,10 +127,12 @@ func (d *driver) connect() bool {
 }
 
 func (d *driver) run(signals <-chan os.Signal) {
+	d.launched = true
+	var launching, following sync.WaitGroup
 	for _, f := range d.flocks {
-		f.link.Send(&wire.ToTasks{Body: &wire.ToTasks_Launch{Launch: f.launch}})
+		launching.Go(func() { f.link.Send(&wire.ToTasks{Body: &wire.ToTasks_Launch{Launch: f.launch}}) })
 	}
-	var following sync.WaitGroup
+	launching.Wait()
 	for _, f := range d.flocks {
 		following.Go(func() {
 			if err := f.follow(d.hear); err != nil {
@@ -118,15 +141,17 @@ func (d *driver) run(signals <-chan os.Signal) {
 			}
 		})
 	}
-	go feed(d.streams.input, d.streams.readers)
+	for input, readers := range d.streams.readers {
+		go feed(input, readers)
+	}
 	finished := make(chan struct{})
 	go func() {
 		following.Wait()
 		close(finished)
 	}()
 	var limit, giveUp <-chan time.Time
-	if d.request.Limit > 0 {
-		limit = time.After(d.request.Limit)
+	if shortest := shortestLimit(d.parts); shortest > 0 {
+		limit = time.After(shortest)
 	}
 	for {
 		select {
@@ -142,34 +167,65 @@ func (d *driver) run(signals <-chan os.Signal) {
 				giveUp = time.After(2 * core.KillGrace)
 				time.AfterFunc(notice, d.stop)
 			} else if d.caught == 0 {
-				d.tell(&wire.ToTasks{Body: &wire.ToTasks_Signal{Signal: int32(sig)}})
+				tell(d.flocks, &wire.ToTasks{Body: &wire.ToTasks_Signal{Signal: int32(sig)}})
 			}
 		}
 	}
 }
 
-// tell does not wait, so that one node that is out of reach holds up no other.
-func (d *driver) tell(order *wire.ToTasks) {
-	for _, f := range d.flocks {
-		go f.link.Send(order)
+func shortestLimit(parts []*Part) (limit time.Duration) {
+	for _, p := range parts {
+		if p.Limit > 0 {
+			limit = min(cmp.Or(limit, p.Limit), p.Limit)
+		}
 	}
+	return limit
 }
 
-func (d *driver) hear(news *wire.FromTasks) {
+// tell sends an order, and does not wait.
+func tell(flocks []*flock, order *wire.ToTasks) {
+	links := make([]*Link, len(flocks))
+	for i, f := range flocks {
+		links[i] = f.link
+	}
+	sendAll(links, order)
+}
+
+func (d *driver) hear(from *flock, news *wire.FromTasks) {
 	if news.Rank < 0 || int(news.Rank) >= len(d.codes) {
 		return
 	}
-	if err := d.streams.write(news); err != nil {
-		d.fail(fmt.Errorf("cannot write the output: %w", err), 1)
-		d.stop()
-	}
-	if code := int(news.GetExitCode()); code != 0 {
-		d.mu.Lock()
-		d.codes[news.Rank] = code
-		d.mu.Unlock()
-		if d.request.KillOnBadExit {
-			time.AfterFunc(notice, d.stop)
+	switch body := news.Body.(type) {
+	case *wire.FromTasks_WireUp:
+		d.hub.hear(from, body.WireUp)
+	case *wire.FromTasks_ExitCode:
+		d.exited(news.Rank, int(body.ExitCode))
+	default:
+		if err := d.streams.write(news); err != nil {
+			d.fail(fmt.Errorf("cannot write the output: %w", err), 1)
+			d.stop()
 		}
+	}
+}
+
+func (d *driver) exited(rank int32, code int) {
+	d.mu.Lock()
+	d.codes[rank] = code
+	d.mu.Unlock()
+	d.hub.exited(rank, code)
+	if code != 0 && slices.ContainsFunc(d.parts, func(p *Part) bool { return p.KillOnBadExit }) {
+		time.AfterFunc(notice, d.stop)
+	}
+}
+
+// collapsed stops the step, whose ranks would otherwise wait for ever. If it is already
+// being stopped for a reason of its own, that is why they went.
+func (d *driver) collapsed(c *collapse) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.collapse == nil && len(d.errs) == 0 && d.caught == 0 {
+		d.collapse = c
+		time.AfterFunc(notice, d.stop)
 	}
 }
 
@@ -188,20 +244,19 @@ func (d *driver) fail(err error, code int) {
 	}
 }
 
-func (d *driver) verdict(tasks []*task) (int, error) {
+func (d *driver) verdict() (int, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if d.collapse != nil {
+		return d.collapse.code, errors.Join(append([]error{d.collapse.cause}, d.errs...)...)
+	}
 	worst, failed := d.least, 0
 	for rank, code := range d.codes {
 		if worst = max(worst, code); code == 0 {
 			continue
 		}
-		who := fmt.Sprintf("task %d on %s", rank, tasks[rank].Node)
-		if tasks[rank].relay {
-			who = tasks[rank].Node
-		}
 		if failed++; failed <= failuresShown {
-			d.errs = append(d.errs, fmt.Errorf("%s exited with code %d", who, code))
+			d.errs = append(d.errs, fmt.Errorf("%s exited with code %d", d.tasks[rank], code))
 		}
 	}
 	if failed > failuresShown {

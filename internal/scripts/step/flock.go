@@ -5,23 +5,17 @@ import (
 	"context"
 	"errors"
 	"io"
-	"net"
 	"os"
-	"syscall"
-	"time"
 
-	"golang.org/x/sys/unix"
-
-	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scripts/jobenv"
 )
-
-// redial is the pause before a door is tried again.
-const redial = 50 * time.Millisecond
 
 // A flock is one agent's tasks, as the step's caller sees them.
 type flock struct {
-	door   *wire.Door
+	// way has the doors that lead to its shepherd: none on the caller's own agent, and
+	// two beyond the first agent of another het group.
+	way    []*wire.Door
 	name   string // that of its first node
 	launch *wire.Launch
 
@@ -31,27 +25,17 @@ type flock struct {
 	more, ended chan struct{}
 }
 
-func newFlock(door *wire.Door, name string, r *Request, env []string) *flock {
+func newFlock(way []*wire.Door, name string, r *Request, env []string) *flock {
 	launch := &wire.Launch{
-		Args: joinWords(r.Args), Env: joinWords(env), Path: []byte(r.Path), Dir: []byte(r.Dir),
-		Unbuffered: r.Unbuffered, Umask: int32(syscall.Umask(0o077)), Limits: map[int32]uint64{},
+		Args: JoinWords(r.Args), Env: JoinWords(env), Path: []byte(r.Path), Dir: []byte(r.Dir),
+		Unbuffered: r.Unbuffered, Umask: int32(jobenv.Self().Umask), Limits: jobenv.Self().Limits,
 	}
-	syscall.Umask(int(launch.Umask))
-	for _, resource := range []int{unix.RLIMIT_STACK, unix.RLIMIT_CORE, unix.RLIMIT_MEMLOCK} {
-		var limit syscall.Rlimit
-		if syscall.Getrlimit(resource, &limit) == nil {
-			launch.Limits[int32(resource)] = limit.Cur
-		}
-	}
-	return &flock{door: door, name: name, launch: launch, more: make(chan struct{}, 1), ended: make(chan struct{})}
+	return &flock{way: way, name: name, launch: launch, more: make(chan struct{}, 1), ended: make(chan struct{})}
 }
 
 // connect reaches a shepherd, and starts no task.
 func (f *flock) connect(ctx context.Context) error {
-	if f.door.Trouble != "" {
-		return errors.New(f.door.Trouble)
-	}
-	if f.door.Address == "" {
+	if len(f.way) == 0 {
 		shepherd := Shepherd(os.Environ())
 		out, outErr := shepherd.StdinPipe()
 		in, inErr := shepherd.StdoutPipe()
@@ -61,45 +45,25 @@ func (f *flock) connect(ctx context.Context) error {
 		f.link, f.close = NewLink(in, out), out.Close
 		return shepherd.Start()
 	}
-	conn, err := f.dial(ctx, net.Dialer{Control: giveUpSoon})
-	if err == nil {
-		f.link, f.close = NewLink(conn, conn), conn.Close
+	if trouble := f.way[len(f.way)-1].Trouble; trouble != "" {
+		return errors.New(trouble)
 	}
-	return err
-}
-
-// dial tries the flock's door until it opens, is known to be shut, or ctx ends.
-func (f *flock) dial(ctx context.Context, dialer net.Dialer) (net.Conn, error) {
-	config, err := Lock(f.door.Key)
+	conn, err := Dial(ctx, f.way[0])
 	if err != nil {
-		return nil, err
+		return err
 	}
-	for began := time.Now(); ; time.Sleep(redial) {
-		conn, err := knock(ctx, dialer, f.door.Address, config)
-		if err == nil {
-			return conn, nil
-		}
-		// Another piece of a hetjob may be replacing a node. Any other door was open when we heard of it.
-		early := f.launch.Relay && time.Since(began) <= 2*core.StartWindow
-		if ctx.Err() != nil || !early && !outOfReach(err) {
-			return nil, lostError{err}
+	f.link, f.close = NewLink(conn, conn), conn.Close
+	for _, door := range f.way[1:] {
+		if _, err := ask(ctx, conn, f.link, &wire.Errand{Body: &wire.Errand_Onward{Onward: door}}); err != nil {
+			return err
 		}
 	}
+	f.link.Send(&wire.Errand{Body: &wire.Errand_Tasks{Tasks: true}})
+	return nil
 }
-
-// outOfReach reports whether a dial failed without any word from the node or about its name.
-func outOfReach(err error) bool {
-	if lookup, ok := errors.AsType[*net.DNSError](err); ok {
-		return lookup.Temporary()
-	}
-	return errors.Is(err, syscall.ETIMEDOUT) || errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ENETUNREACH)
-}
-
-// A lostError is a node that is out of reach, or on which the job is being stopped.
-type lostError struct{ error }
 
 // follow passes on the news of the tasks, until the last.
-func (f *flock) follow(hear func(*wire.FromTasks)) error {
+func (f *flock) follow(hear func(*flock, *wire.FromTasks)) error {
 	defer close(f.ended)
 	defer f.close() //nolint:errcheck // Everything has been read.
 	for {
@@ -117,7 +81,7 @@ func (f *flock) follow(hear func(*wire.FromTasks)) error {
 		case *wire.FromTasks_WantsInput:
 			f.more <- struct{}{}
 		default:
-			hear(news)
+			hear(f, news)
 		}
 	}
 }

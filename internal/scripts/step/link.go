@@ -2,6 +2,7 @@ package step
 
 import (
 	"bufio"
+	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
@@ -36,8 +37,8 @@ const (
 	// Patience is how long a step waits for a node that does not answer.
 	Patience = 5 * time.Minute
 
-	// largestMessage has room for the roster of a million nodes.
-	largestMessage = 64 << 20
+	// largestMessage has room for the addresses of a million MPI ranks.
+	largestMessage = 1 << 30
 )
 
 // A Link carries messages. Any goroutine may send, and one receives.
@@ -61,9 +62,38 @@ func (l *Link) Send(m proto.Message) {
 	}
 }
 
+// sendAll sends one message on many links, and encodes it once. It does not wait, so
+// that one node that is out of reach holds up no other.
+func sendAll(links []*Link, m proto.Message) {
+	var encoded bytes.Buffer
+	_, _ = protodelim.MarshalTo(&encoded, m) // Only text that is not UTF-8 could fail, and orders have none.
+	for _, l := range links {
+		go func() {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			_, _ = l.out.Write(encoded.Bytes()) // As in Send.
+			l.out.Flush()
+		}()
+	}
+}
+
+// Rest returns what follows the messages that have been received.
+func (l *Link) Rest() io.Reader { return l.in }
+
 // Receive reads the next message into m.
 func (l *Link) Receive(m proto.Message) error {
 	return protodelim.UnmarshalOptions{MaxSize: largestMessage}.UnmarshalFrom(l.in, m)
+}
+
+// Splice joins a caller, whose bytes come from in, to another connection. It returns once
+// that one ends, which the caller's own end brings about.
+func Splice(caller io.Writer, in io.Reader, other net.Conn) {
+	defer other.Close()
+	go func() {
+		_, _ = io.Copy(other, in) // However it ends, the caller is gone.
+		other.Close()
+	}()
+	_, _ = io.Copy(caller, other) // The caller can tell from what it was sent.
 }
 
 // Words splits a list of a Launch.
@@ -72,7 +102,8 @@ func Words(list []byte) []string {
 	return words[:len(words)-1]
 }
 
-func joinWords(words []string) (list []byte) {
+// JoinWords makes such a list.
+func JoinWords(words []string) (list []byte) {
 	for _, word := range words {
 		list = append(append(list, word...), 0)
 	}
@@ -93,11 +124,14 @@ func Shepherd(env []string) *exec.Cmd {
 	return cmd
 }
 
-// Desk returns the address at which the watchdog with this mark listens. Anyone can
-// list such addresses, so it is a digest: the mark also names a folder that is yet to be made.
-func Desk(mark string) *net.UnixAddr {
-	return &net.UnixAddr{Net: "unix", Name: fmt.Sprintf("@tutti-%.16x", sha256.Sum256([]byte(mark)))}
+// PublicName turns a secret into a name for what anyone can list. A mark is such a
+// secret, since it also names a folder that is yet to be made.
+func PublicName(secret string) string {
+	return fmt.Sprintf("tutti-%.16x", sha256.Sum256([]byte(secret)))
 }
+
+// Desk returns the address at which the watchdog with this mark listens.
+func Desk(mark string) *net.UnixAddr { return &net.UnixAddr{Net: "unix", Name: "@" + PublicName(mark)} }
 
 // Stopping reports whether a watchdog has begun to stop its processes, or is gone.
 func Stopping(mark string) bool {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"tutti/internal/contract/wire"
@@ -27,6 +26,7 @@ type Shape struct {
 	Cyclic bool
 	// Overlap shares CPUs with other steps, where the step would wait its turn.
 	Overlap bool
+	GPUs    GPUs
 }
 
 type task struct {
@@ -35,9 +35,12 @@ type task struct {
 	// local is its number on its node, and siblings has the ranks of all there.
 	local    int
 	siblings *[]string
-	// relay marks an srun that stands for another piece's tasks.
-	relay bool
+	part     *Part
+	// gpus are the devices that its step has on its node.
+	gpus []int32
 }
+
+func (t *task) String() string { return fmt.Sprintf("task %d on %s", t.Rank, t.Node) }
 
 // candidates lists the nodes that a step may have, with the included ones first.
 func (s *Shape) candidates(names []string) (nodes []int32, included int, err error) {
@@ -73,6 +76,9 @@ func (s *Shape) claim(names []string) (*wire.Claim, []int32, error) {
 	if s.Tasks > 0 && s.PerNode > 0 && s.MinNodes == 0 && included == 0 {
 		nodes = min(nodes, (s.Tasks-1)/s.PerNode+1)
 	}
+	if s.GPUs.Total > 0 && s.MaxNodes+included+s.PerNode == 0 {
+		nodes = min(nodes, s.GPUs.Total)
+	}
 	tasks := cmp.Or(s.Tasks, nodes*max(1, s.PerNode))
 	switch {
 	case len(candidates) < max(1, s.MinNodes):
@@ -92,75 +98,77 @@ func (s *Shape) claim(names []string) (*wire.Claim, []int32, error) {
 			claim.Cpus[i] = count * int32(max(1, s.CPUsPerTask))
 		}
 	}
-	return claim, counts, nil
+	return claim, counts, s.GPUs.claim(claim, counts, s.Overlap)
 }
 
-// place waits for the step's turn, and returns its tasks by rank, and its number.
-func (j *Job) place(s *Shape) ([]*task, int, error) {
-	claim, counts, err := s.claim(j.names)
+// place waits for a part's turn, and returns its tasks by rank, and the step's number in its
+// group. It counts ranks and nodes on from those of the parts before.
+func (j *Job) place(p *Part, firstRank, firstNode int) ([]*task, int, error) {
+	claim, counts, err := p.claim(p.names)
 	if err != nil {
 		return nil, 0, err
 	}
-	grant := &wire.Grant{}
-	j.link.Send(claim)
 	hint := time.AfterFunc(time.Minute, func() {
-		j.Warn("still waiting for CPUs that the job's other steps have; --overlap would share them")
+		j.Warn("still waiting for CPUs or GPUs that the job's other steps have; --overlap would share them")
 	})
 	defer hint.Stop()
-	if err := j.link.Receive(grant); err != nil {
-		return nil, 0, fmt.Errorf("the job ended before the step's turn came: %w", err)
+	grant, err := p.await(claim)
+	if err != nil {
+		return nil, 0, err
 	}
-	countOn := map[int32]int32{}
+	turnOf, gpus := map[int32]int{}, p.GPUs.granted(grant, counts, p.Overlap)
 	for i, node := range grant.Nodes {
-		countOn[node] = counts[i]
+		turnOf[node] = i
 	}
 	var tasks []*task
 	for id, node := range slices.Sorted(slices.Values(grant.Nodes)) {
-		place, siblings := jobenv.Place{Step: int(grant.Step), NodeID: id, Node: j.names[node]}, new([]string)
-		for local := range int(countOn[node]) {
-			tasks = append(tasks, &task{Place: place, node: node, local: local, siblings: siblings})
+		place, siblings := jobenv.Place{NodeID: firstNode + id, Node: p.names[node]}, new([]string)
+		for local := range int(counts[turnOf[node]]) {
+			tasks = append(tasks, &task{Place: place, node: node, local: local, siblings: siblings, part: p, gpus: gpus[turnOf[node]]})
 		}
 	}
-	if s.Cyclic {
+	if p.Cyclic {
 		slices.SortStableFunc(tasks, func(a, b *task) int { return a.local - b.local })
 	}
-	for rank, t := range tasks {
-		t.Rank, *t.siblings = rank, append(*t.siblings, strconv.Itoa(rank))
+	for i, t := range tasks {
+		t.Rank, *t.siblings = firstRank+i, append(*t.siblings, strconv.Itoa(firstRank+i))
 	}
 	return tasks, int(grant.Step), nil
 }
 
-// stepVariables are what every task of a step is told.
-func stepVariables(tasks []*task, number, cpusPerTask int) []string {
-	var names []string
-	var counts []int32
+// placeAll places the parts in the order of their groups, so that two steps never wait for each other.
+// The caller's own group numbers every step, even one that has no task there.
+func (j *Job) placeAll(parts []*Part) (tasks []*task, err error) {
+	number := -1
+	for _, p := range parts {
+		names, _ := nodesOf(tasks)
+		placed, numberThere, err := j.place(p, len(tasks), len(names))
+		if err != nil {
+			return nil, err
+		}
+		if tasks = append(tasks, placed...); p.Group == j.own {
+			number = numberThere
+		}
+	}
+	if number < 0 {
+		grant, err := j.own.await(&wire.Claim{})
+		if err != nil {
+			return nil, err
+		}
+		number = int(grant.Step)
+	}
+	for _, t := range tasks {
+		t.Step = number
+	}
+	return tasks, nil
+}
+
+// nodesOf lists the nodes that have tasks, and how many each has.
+func nodesOf(tasks []*task) (names []string, counts []int32) {
 	for _, t := range tasks {
 		if t.local == 0 {
 			names, counts = append(names, t.Node), append(counts, int32(len(*t.siblings)))
 		}
 	}
-	var env []string
-	set := func(value any, names ...string) {
-		for _, name := range names {
-			env = append(env, fmt.Sprint(name, "=", value))
-		}
-	}
-	set(number, "SLURM_STEP_ID", "SLURM_STEPID")
-	set(len(tasks), "TUTTI_TASKS", "SLURM_NTASKS", "SLURM_NPROCS", "SLURM_STEP_NUM_TASKS")
-	set(len(names), "SLURM_NNODES", "SLURM_STEP_NUM_NODES")
-	set(hostlist.Compress(names), "SLURM_STEP_NODELIST")
-	set(jobenv.Runs(counts), "SLURM_TASKS_PER_NODE", "SLURM_STEP_TASKS_PER_NODE")
-	if cpusPerTask > 0 {
-		set(cpusPerTask, "SLURM_CPUS_PER_TASK")
-	}
-	return env
-}
-
-// variables are what one task is told besides.
-func (t *task) variables(cpus int32) []string {
-	return []string{
-		fmt.Sprint("TUTTI_RANK=", t.Rank), "TUTTI_NODE=" + t.Node,
-		fmt.Sprint("SLURM_PROCID=", t.Rank), fmt.Sprint("SLURM_LOCALID=", t.local), fmt.Sprint("SLURM_NODEID=", t.NodeID),
-		"SLURMD_NODENAME=" + t.Node, "SLURM_GTIDS=" + strings.Join(*t.siblings, ","), fmt.Sprint("SLURM_CPUS_ON_NODE=", cpus),
-	}
+	return names, counts
 }

@@ -9,13 +9,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"os"
-	"syscall"
 	"time"
 
 	"tutti/internal/contract/wire"
-	"tutti/internal/scripts/jobenv"
 )
 
 // NotStarted is the exit code of a task that could not be started, as in a shell.
@@ -33,6 +30,14 @@ type Request struct {
 	// KillOnBadExit stops the other tasks once one has failed.
 	KillOnBadExit bool
 	Limit         time.Duration
+	MPI           MPI
+}
+
+// A Part is what a step runs in one group.
+type Part struct {
+	*Group
+	*Request
+	flocks []*flock
 }
 
 // A Job is the running piece that this process belongs to.
@@ -42,101 +47,67 @@ type Job struct {
 	// Warn is told at once of trouble that the step may outlast.
 	Warn func(string)
 
-	desk   net.Conn
-	link   *Link
-	layout *wire.Layout
-	names  []string
+	own      *Group
+	launched bool
 }
+
+// Launched reports whether a step has got as far as sending its tasks to their nodes.
+func (j *Job) Launched() bool { return j.launched }
 
 // Join finds this process's job, and waits until all its nodes have started.
-func (j *Job) Join() (err error) {
+func (j *Job) Join() (*Group, error) {
 	mark := os.Getenv(MarkName)
 	if mark == "" {
-		return errors.New("this works only inside a job's script; put the command in one, and submit that")
+		return nil, errors.New("this works only inside a job's script; put the command in one, and submit that")
 	}
-	for {
-		// The desk's queue is full when thousands of steps wait.
-		if j.desk, err = net.Dial("unix", Desk(mark).Name); !errors.Is(err, syscall.EAGAIN) {
-			break
+	desk, err := DialDesk(mark)
+	if err != nil {
+		return nil, fmt.Errorf("the job is ending, or its script runs on another machine: %w", err)
+	}
+	j.own = &Group{Environment: os.Environ(), desk: desk, link: NewLink(desk, desk)}
+	return j.own, j.own.readLayout()
+}
+
+// Run runs one step, whose parts are in the order of their groups. It returns the highest
+// of the tasks' exit codes, and an error unless that is zero.
+func (j *Job) Run(parts ...*Part) (int, error) {
+	defer j.own.desk.Close()
+	for _, p := range parts {
+		defer p.desk.Close()
+	}
+	tasks, err := j.placeAll(parts)
+	if err != nil {
+		return j.GiveUp(err)
+	}
+	defaults, common, world := mpiDefaults(parts[0].MPI, tasks), j.stepVariables(parts, tasks), worldOf(parts, tasks)
+	for _, p := range parts {
+		if err := p.gather(tasks, p.variables(defaults, common), world); err != nil {
+			return 1, err
 		}
-		time.Sleep(time.Second)
 	}
-	if err == nil {
-		j.link, j.layout = NewLink(j.desk, j.desk), &wire.Layout{}
-		err = j.link.Receive(j.layout)
-	}
-	if err != nil {
-		return fmt.Errorf("the job is ending, or its script runs on another machine: %w", err)
-	}
-	if j.layout.Refusal != "" {
-		return errors.New(j.layout.Refusal)
-	}
-	j.names = jobenv.NodeNames(j.layout.Roster.Nodes)
-	return nil
+	return j.drive(parts, tasks)
 }
 
-// Piece returns the index of the job's piece, and how many pieces its script can
-// reach: all from the first piece of a hetjob, and otherwise none.
-func (j *Job) Piece() (piece, reachable int) {
-	task := j.layout.Order.Task
-	if task.Piece == 0 && task.Script.Hetjob {
-		reachable = len(task.Sizes)
-	}
-	return int(task.Piece), reachable
-}
-
-// Run runs one step. It returns the highest of the tasks' exit codes, and an error
-// unless that is zero.
-func (j *Job) Run(r *Request) (int, error) {
-	defer j.desk.Close()
-	tasks, number, err := j.place(&r.Shape)
-	if err != nil {
-		return 1, err
-	}
-	env := append(r.Env, stepVariables(tasks, number, r.CPUsPerTask)...) //nolint:gocritic // The request is used up.
-	var flocks []*flock
+// gather makes a flock of the part's tasks on each agent.
+func (p *Part) gather(tasks []*task, env []string, world *wire.World) error {
+	roster := p.layout.Roster
 	byDoor := map[int32]*flock{}
 	for _, t := range tasks {
-		door := j.layout.Roster.Door[t.node]
+		if t.part != p {
+			continue
+		}
+		door := roster.Door[t.node]
 		if byDoor[door] == nil {
-			byDoor[door] = newFlock(j.layout.Roster.Doors[door], t.Node, r, env)
-			flocks = append(flocks, byDoor[door])
+			byDoor[door] = newFlock(p.wayTo(roster.Doors[door]), t.Node, p.Request, env)
+			byDoor[door].launch.World = world
+			p.flocks = append(p.flocks, byDoor[door])
 		}
 		f := byDoor[door]
-		f.launch.Tasks = append(f.launch.Tasks, &wire.Launch_Member{Rank: int32(t.Rank), Env: t.variables(j.layout.Roster.Cpus[t.node])})
+		f.launch.Tasks = append(f.launch.Tasks, &wire.Launch_Member{Rank: int32(t.Rank), Env: t.variables()})
 		if len(f.launch.Tasks) > MaxPerAgent {
-			return 1, fmt.Errorf("this would start more than %d tasks on the machine of %s, which is the limit; "+
+			return fmt.Errorf("this would start more than %d tasks on the machine of %s, which is the limit; "+
 				"simulated nodes share their agent's machine", MaxPerAgent, f.name)
 		}
 	}
-	return j.drive(r, tasks, flocks)
-}
-
-// A Part is the arguments of an srun for one piece of a hetjob.
-type Part struct {
-	Piece int
-	Args  []string
-}
-
-// Relay runs srun in several pieces of a hetjob at once, and returns as Run does.
-func (j *Job) Relay(parts []Part, unbuffered bool) (int, error) {
-	j.desk.Close()
-	dir, err := os.Getwd()
-	if err != nil {
-		return 1, err
-	}
-	r := &Request{Dir: dir, Unbuffered: unbuffered}
-	var tasks []*task
-	var flocks []*flock
-	for rank, part := range parts {
-		door, name := &wire.Door{}, fmt.Sprint("het group ", part.Piece)
-		if part.Piece > 0 {
-			door = DoorOfPiece(j.layout.Order, part.Piece)
-		}
-		r.Args = part.Args
-		f := newFlock(door, name, r, os.Environ())
-		f.launch.Relay, f.launch.Tasks = true, []*wire.Launch_Member{{Rank: int32(rank)}}
-		tasks, flocks = append(tasks, &task{Place: jobenv.Place{Rank: rank, Node: name}, relay: true}), append(flocks, f)
-	}
-	return j.drive(r, tasks, flocks)
+	return nil
 }

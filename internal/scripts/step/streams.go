@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -17,8 +18,8 @@ import (
 // streams are the standard files of a step's tasks. The caller opens them all, so
 // they need exist only on the script's node.
 type streams struct {
-	input   io.Reader
-	readers []*flock
+	// readers has the flocks that each input goes to.
+	readers map[io.Reader][]*flock
 	// outputs and errors are by rank.
 	outputs, errors []*sink
 	// width is that of a label, or zero for none.
@@ -33,9 +34,9 @@ type sink struct {
 	open int32
 }
 
-func (j *Job) openStreams(r *Request, tasks []*task, flocks []*flock) (*streams, error) {
-	s := &streams{}
-	if r.Label {
+func (j *Job) openStreams(parts []*Part, tasks []*task) (*streams, error) {
+	s := &streams{readers: map[io.Reader][]*flock{}}
+	if slices.ContainsFunc(parts, func(p *Part) bool { return p.Label }) {
 		s.width = len(strconv.Itoa(len(tasks) - 1))
 	}
 	sinks := map[string]*sink{"none": {Writer: io.Discard}}
@@ -45,10 +46,10 @@ func (j *Job) openStreams(r *Request, tasks []*task, flocks []*flock) (*streams,
 		}
 		name := pattern
 		if pattern != "none" {
-			name = j.path(r, pattern, t)
+			name = j.path(t.part, pattern, t)
 		}
 		if sinks[name] == nil {
-			file, err := jobenv.OpenOutput(name, r.Append, true)
+			file, err := jobenv.OpenOutput(name, t.part.Append, true)
 			if err != nil {
 				return nil, err
 			}
@@ -58,26 +59,31 @@ func (j *Job) openStreams(r *Request, tasks []*task, flocks []*flock) (*streams,
 	}
 	stdout, stderr := &sink{Writer: j.Stdout, open: -1}, &sink{Writer: j.Stderr, open: -1}
 	for _, t := range tasks {
-		output, outErr := open(r.Output, t, stdout)
-		errors, errErr := open(cmp.Or(r.Error, r.Output), t, stderr)
+		output, outErr := open(t.part.Output, t, stdout)
+		errors, errErr := open(cmp.Or(t.part.Error, t.part.Output), t, stderr)
 		if err := cmp.Or(outErr, errErr); err != nil {
 			return nil, err
 		}
 		s.outputs, s.errors = append(s.outputs, output), append(s.errors, errors)
 	}
-	return s, j.openInput(s, r, tasks, flocks)
+	for _, p := range parts {
+		if err := j.openInput(s, p, tasks); err != nil {
+			return nil, err
+		}
+	}
+	return s, nil
 }
 
-func (j *Job) path(r *Request, pattern string, t *task) string {
-	name := jobenv.FileName(pattern, j.layout.Order, t.Place)
+func (j *Job) path(r *Part, pattern string, t *task) string {
+	name := jobenv.FileName(pattern, j.own.layout.Order, t.Place)
 	if filepath.IsAbs(name) {
 		return name
 	}
 	return filepath.Join(r.Dir, name)
 }
 
-func (j *Job) openInput(s *streams, r *Request, tasks []*task, flocks []*flock) (err error) {
-	s.input = j.Stdin
+func (j *Job) openInput(s *streams, r *Part, tasks []*task) (err error) {
+	input := j.Stdin
 	only, notRank := strconv.Atoi(r.Input)
 	switch {
 	case r.Input == "none":
@@ -89,16 +95,16 @@ func (j *Job) openInput(s *streams, r *Request, tasks []*task, flocks []*flock) 
 		if name != j.path(r, r.Input, tasks[len(tasks)-1]) {
 			return fmt.Errorf("the input %.80q names a file for each task, which is not supported: redirect it in the command", r.Input)
 		}
-		s.input, err = os.Open(name)
+		input, err = os.Open(name)
 	}
-	for _, f := range flocks {
+	for _, f := range r.flocks {
 		reads := false
 		for _, member := range f.launch.Tasks {
 			member.ReadsInput = notRank != nil || int(member.Rank) == only
 			reads = reads || member.ReadsInput
 		}
 		if reads {
-			s.readers = append(s.readers, f)
+			s.readers[input] = append(s.readers[input], f)
 		}
 	}
 	return err

@@ -23,23 +23,28 @@ import (
 const rosterPoll = 2 * time.Millisecond
 
 // A desk is where a script's processes learn where its nodes are, and take turns
-// at their CPUs. It is open until the watchdog begins to stop the script.
+// at their CPUs and GPUs. It is open until the watchdog begins to stop the script.
 type desk struct {
 	folder folder
 	order  *wire.StartShare
 	layout func() *wire.Layout
 
 	mu      sync.Mutex
-	used    []int32 // the CPUs that steps have on each node
+	used    []int32      // the CPUs that steps have on each node
+	gpus    map[gpu]bool // those that steps have
 	steps   int32
 	waiting []*turn
 }
+
+// A gpu is one device, on the node at a position in the roster.
+type gpu struct{ node, device int32 }
 
 // A turn is one step's claim.
 type turn struct {
 	*wire.Claim
 	grant   *wire.Grant
 	granted chan struct{}
+	gpus    []gpu
 }
 
 func openDesk(f folder, charge *rows.WatchdogCharge) (io.Closer, error) {
@@ -51,7 +56,7 @@ func openDesk(f folder, charge *rows.WatchdogCharge) (io.Closer, error) {
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
 		return nil, err
 	}
-	d := &desk{folder: f, order: charge.Order}
+	d := &desk{folder: f, order: charge.Order, gpus: map[gpu]bool{}}
 	d.layout = sync.OnceValue(d.awaitLayout)
 	// Steps must leave the watchdog the descriptors that it needs to stop them.
 	seats := make(chan struct{}, files.Cur/2)
@@ -130,7 +135,7 @@ func (d *desk) awaitLayout() *wire.Layout {
 
 // enter queues a claim, unless it is malformed.
 func (d *desk) enter(t *turn) bool {
-	if t.Required < 0 || int(t.Required) > len(t.Cpus) || len(t.Cpus) > len(t.Candidates) ||
+	if t.Required < 0 || int(t.Required) > len(t.Cpus) || len(t.Cpus) > len(t.Candidates) || len(t.Gpus) > 0 && len(t.Gpus) != len(t.Cpus) ||
 		slices.ContainsFunc(t.Candidates, func(n int32) bool { return n < 0 || int(n) >= len(d.used) }) {
 		return false
 	}
@@ -142,18 +147,21 @@ func (d *desk) enter(t *turn) bool {
 	return true
 }
 
-// leave gives a step's CPUs to the oldest claims that they can meet.
+// leave gives a step's CPUs and GPUs to the oldest claims that they can meet.
 func (d *desk) leave(t *turn) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for i, n := range t.grant.GetNodes() {
 		d.used[n] -= t.Cpus[i]
 	}
+	for _, g := range t.gpus {
+		delete(d.gpus, g)
+	}
 	d.waiting = slices.DeleteFunc(d.waiting, func(next *turn) bool { return next == t || d.admit(next) })
 }
 
 // admit grants a claim if there is room, on the least used nodes. A step that
-// wants more than a node has may have it to itself.
+// wants more CPUs than a node has may have it to itself.
 func (d *desk) admit(t *turn) bool {
 	cpus := d.layout().Roster.Cpus
 	byUse := func(a, b int32) int { return cmp.Compare(d.used[a], d.used[b]) }
@@ -161,12 +169,14 @@ func (d *desk) admit(t *turn) bool {
 	slices.SortStableFunc(rest[:t.Required], byUse)
 	slices.SortStableFunc(rest[t.Required:], byUse)
 	var nodes []int32
+	var gpus []gpu
 	for place, n := range rest {
 		if len(nodes) == len(t.Cpus) {
 			break
 		}
-		if need := t.Cpus[len(nodes)]; need == 0 || d.used[n] == 0 || d.used[n]+need <= cpus[n] {
-			nodes = append(nodes, n)
+		free, enough := d.freeGPUs(t, len(nodes), n)
+		if need := t.Cpus[len(nodes)]; enough && (need == 0 || d.used[n] == 0 || d.used[n]+need <= cpus[n]) {
+			nodes, gpus = append(nodes, n), append(gpus, free...)
 		} else if place < int(t.Required) {
 			return false
 		}
@@ -177,8 +187,24 @@ func (d *desk) admit(t *turn) bool {
 	for i, n := range nodes {
 		d.used[n] += t.Cpus[i]
 	}
-	t.grant = &wire.Grant{Step: d.steps, Nodes: nodes}
+	t.grant, t.gpus = &wire.Grant{Step: d.steps, Nodes: nodes}, gpus
+	for _, g := range gpus {
+		d.gpus[g], t.grant.Gpus = true, append(t.grant.Gpus, g.device)
+	}
 	d.steps++
 	close(t.granted)
 	return true
+}
+
+// freeGPUs finds on a node the GPUs that one entry of a claim wants.
+func (d *desk) freeGPUs(t *turn, entry int, node int32) (free []gpu, enough bool) {
+	if len(t.Gpus) == 0 {
+		return nil, true
+	}
+	for device := range t.GpusOnNode {
+		if g := (gpu{node, device}); len(free) < int(t.Gpus[entry]) && !d.gpus[g] {
+			free = append(free, g)
+		}
+	}
+	return free, len(free) == int(t.Gpus[entry])
 }

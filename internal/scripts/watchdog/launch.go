@@ -17,6 +17,7 @@ import (
 	"tutti/internal/scheduling/agent"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scripts/jobenv"
+	"tutti/internal/scripts/pmix"
 )
 
 var (
@@ -104,6 +105,7 @@ func begin(order *wire.StartShare) error {
 
 func removeScratch(charge *rows.WatchdogCharge) {
 	_ = os.RemoveAll(charge.Scratch) // It is the owner's, who may have made it impossible to remove.
+	pmix.RemoveFolders(filepath.Base(charge.Scratch))
 }
 
 // dieWithWatchdog must follow the change of user, which would undo it.

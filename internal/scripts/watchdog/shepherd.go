@@ -28,6 +28,7 @@ type shepherd struct {
 	ranks   map[int]int32
 	inputs  []chan []byte
 	copying sync.WaitGroup
+	wireUp  *wireUp
 }
 
 type exit struct {
@@ -103,6 +104,7 @@ func (s *shepherd) watch(orders <-chan *wire.ToTasks, terminated <-chan os.Signa
 				return
 			}
 			if s.report(ended); len(s.ranks) == 0 && tidy == nil {
+				s.wireUp.close()
 				tidy = time.After(killRetry) // Looking for leftovers is slow, and there are seldom any.
 			}
 		case order, more := <-orders:
@@ -151,6 +153,8 @@ func (s *shepherd) obey(order *wire.ToTasks) {
 		for pid := range s.ranks {
 			_ = syscall.Kill(pid, syscall.Signal(body.Signal)) // It may have just ended.
 		}
+	case *wire.ToTasks_WireUp:
+		go s.wireUp.hear(body.WireUp)
 	case *wire.ToTasks_Input:
 		go func() {
 			for _, input := range s.inputs {

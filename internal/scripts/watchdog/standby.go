@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"errors"
-	"io"
 	"net"
 	"os/signal"
 	"strconv"
@@ -69,7 +68,7 @@ func standBy(charge *rows.WatchdogCharge) error {
 			err := conn.(*tls.Conn).HandshakeContext(brief)
 			cancel()
 			if <-unknown; err == nil {
-				attend(conn, env)
+				receive(ctx, conn, env)
 			}
 		})
 	}
@@ -105,25 +104,4 @@ func openDoor(charge *rows.WatchdogCharge) (net.Listener, *wire.Door, []string, 
 	}
 	door.Address = net.JoinHostPort(host, strconv.Itoa(portOf(listener)))
 	return step.Guard(listener, config), door, env, nil
-}
-
-// attend joins a caller to a new shepherd, until that exits.
-func attend(conn net.Conn, env []string) {
-	shepherd := step.Shepherd(env)
-	shepherd.Stdout = conn
-	orders, err := shepherd.StdinPipe()
-	if err == nil {
-		err = shepherd.Start()
-	}
-	if err != nil {
-		link := step.NewLink(conn, conn)
-		link.Send(&wire.FromTasks{Body: &wire.FromTasks_Refusal{Refusal: err.Error()}})
-		_, _ = io.Copy(io.Discard, conn) // Closing with the launch unread could lose the refusal.
-		return
-	}
-	go func() {
-		_, _ = io.Copy(orders, conn) // However it ends, the caller is gone.
-		orders.Close()
-	}()
-	_ = shepherd.Wait() // The caller can tell from what it was sent.
 }

@@ -8,10 +8,10 @@ import (
 	"os"
 	"os/exec"
 	"slices"
-	"strings"
 	"syscall"
 
 	"tutti/internal/contract/wire"
+	"tutti/internal/scripts/jobenv"
 	"tutti/internal/scripts/step"
 )
 
@@ -22,17 +22,20 @@ func (s *shepherd) start(launch *wire.Launch) error {
 		return err
 	}
 	syscall.Umask(int(launch.Umask))
-	for resource, soft := range launch.Limits {
-		var limit syscall.Rlimit
-		if syscall.Getrlimit(int(resource), &limit) == nil {
-			limit.Cur = min(soft, limit.Max)
-			_ = syscall.Setrlimit(int(resource), &limit) // Any value up to the hard limit is allowed.
-		}
-	}
+	resetSignals()
 	path, args, env, err := command(launch)
 	if err != nil {
 		return err
 	}
+	env, unusable := jobenv.WithTempDir(env)
+	if unusable != nil {
+		s.link.Send(&wire.FromTasks{Rank: launch.Tasks[0].Rank, Body: &wire.FromTasks_Error{Error: fmt.Appendln(nil, "tutti: warning:", unusable)}})
+	}
+	if s.wireUp, err = openWireUp(launch, s.link); err != nil {
+		return err
+	}
+	defer jobenv.CurrentLimits().Apply()
+	limitsOf(launch).Apply()
 	for _, task := range launch.Tasks {
 		cmd := &exec.Cmd{Path: path, Args: args, Env: slices.Concat(env, task.Env, []string{"PWD=" + dir})}
 		if err := s.startTask(cmd, task, launch.Unbuffered); err != nil {
@@ -45,18 +48,21 @@ func (s *shepherd) start(launch *wire.Launch) error {
 	return nil
 }
 
+// limitsOf returns the tasks' limits. They get them from the shepherd, which must meanwhile be
+// able to open their pipes and sockets.
+func limitsOf(launch *wire.Launch) jobenv.Limits {
+	const filesPerTask, filesBesides = 12, 64
+	limits := jobenv.Limits(launch.Limits)
+	if files, given := limits[syscall.RLIMIT_NOFILE]; given {
+		limits[syscall.RLIMIT_NOFILE] = max(files, uint64(filesPerTask*len(launch.Tasks)+filesBesides))
+	}
+	return limits
+}
+
 // command works out what to run. As in Slurm, a program that is not on the
 // caller's PATH may be in its working folder.
 func command(launch *wire.Launch) (path string, args, env []string, err error) {
 	args, env = step.Words(launch.Args), step.Words(launch.Env)
-	if launch.Relay {
-		ofRun := func(entry string) bool {
-			return strings.HasPrefix(entry, "SLURM") || strings.HasPrefix(entry, "TUTTI_")
-		}
-		own := slices.DeleteFunc(os.Environ(), func(entry string) bool { return !ofRun(entry) })
-		relay := step.Self(append([]string{"srun"}, args...)...)
-		return relay.Path, relay.Args, append(slices.DeleteFunc(env, ofRun), own...), nil
-	}
 	if len(args) == 0 {
 		return "", nil, nil, errors.New("there is no command")
 	}
@@ -91,7 +97,7 @@ func (s *shepherd) startTask(cmd *exec.Cmd, task *wire.Launch_Member, unbuffered
 			stdin.Close()
 		}()
 	}
-	if err := cmd.Start(); err != nil {
+	if err := s.wireUp.start(cmd, task.Rank); err != nil {
 		return err
 	}
 	s.ranks[cmd.Process.Pid] = task.Rank

@@ -15,6 +15,7 @@ import (
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
+	"tutti/internal/scripts/pmix"
 	"tutti/internal/scripts/step"
 )
 
@@ -47,8 +48,11 @@ func Main(args []string) error {
 	if err := sealDescriptors(); err != nil {
 		return err
 	}
-	if args[0] == step.ShepherdWord {
+	switch args[0] {
+	case step.ShepherdWord:
 		return tend()
+	case pmix.ServerWord:
+		return pmix.Main()
 	}
 	f := folder(args[0])
 	charge, err := f.charge()

@@ -14,8 +14,8 @@ import (
 	"tutti/internal/contract/wire"
 )
 
-// openDoor returns a flock whose door takes one caller, and the door's end of that connection.
-func openDoor(t *testing.T) (*flock, <-chan net.Conn) {
+// openDoor returns a door that takes one caller, and the door's end of that connection.
+func openDoor(t *testing.T) (*wire.Door, <-chan net.Conn) {
 	t.Helper()
 	lock, err := Lock("key")
 	if err != nil {
@@ -34,7 +34,7 @@ func openDoor(t *testing.T) (*flock, <-chan net.Conn) {
 			accepted <- conn
 		}
 	}()
-	return &flock{door: &wire.Door{Address: door.Addr().String(), Key: "key"}, launch: &wire.Launch{}}, accepted
+	return &wire.Door{Address: door.Addr().String(), Key: "key"}, accepted
 }
 
 // failing returns a dialer whose first tries fail with cause.
@@ -52,8 +52,8 @@ func TestAStepWaitsForANodeThatIsOutOfReach(t *testing.T) {
 		syscall.ETIMEDOUT: true, syscall.EHOSTUNREACH: true, syscall.ENETUNREACH: true, &net.DNSError{IsTimeout: true}: true,
 		syscall.ECONNREFUSED: false, &net.DNSError{IsNotFound: true}: false,
 	} {
-		f, _ := openDoor(t)
-		conn, err := f.dial(t.Context(), failing(2, cause))
+		door, _ := openDoor(t)
+		conn, err := dial(t.Context(), failing(2, cause), door, 0)
 		if err == nil {
 			conn.Close()
 		}
@@ -62,17 +62,17 @@ func TestAStepWaitsForANodeThatIsOutOfReach(t *testing.T) {
 		}
 	}
 
-	f, _ := openDoor(t)
+	door, _ := openDoor(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*redial)
 	defer cancel()
-	if _, err := f.dial(ctx, failing(100, syscall.EHOSTUNREACH)); err == nil {
+	if _, err := dial(ctx, failing(100, syscall.EHOSTUNREACH), door, 0); err == nil {
 		t.Error("the dial outlasted its patience")
 	}
 }
 
 func TestBothEndsOfAQuietStepOutlastACut(t *testing.T) {
-	f, accepted := openDoor(t)
-	caller, err := f.dial(t.Context(), net.Dialer{})
+	door, accepted := openDoor(t)
+	caller, err := Dial(t.Context(), door)
 	if err != nil {
 		t.Fatal(err)
 	}

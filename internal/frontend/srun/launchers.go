@@ -1,0 +1,100 @@
+package srun
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/prometheus/procfs"
+
+	"tutti/internal/scripts/jobenv"
+	"tutti/internal/scripts/step"
+)
+
+// daemons are what mpirun and mpiexec have srun start on each node: MPICH's, Intel's, and Open MPI's.
+var daemons = []string{"hydra_pmi_proxy", "hydra_bstrap_proxy", "pmi_proxy", "orted", "prted"}
+
+// hostOptions are those with which a user tells mpirun where ranks go.
+var hostOptions = []string{"H", "host", "hosts", "hostlist", "f", "hostfile", "machinefile", "machine", "rankfile", "rf"}
+
+func (w *words) startsDaemons() bool { return slices.Contains(daemons, filepath.Base(w.Args[0])) }
+
+// failLauncher sees to it that the user learns why mpirun's daemons were not started. Open MPI
+// throws srun's messages away, and MPICH would wait for the daemons for ever.
+func failLauncher(cause error) {
+	launcher := os.Getppid()
+	program, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", launcher)) // One that is gone needs nothing.
+	switch name := filepath.Base(program); {
+	case strings.HasPrefix(name, "mpiexec"):
+		fmt.Fprintln(os.Stderr, "srun: stopping mpiexec")
+		_ = syscall.Kill(launcher, syscall.SIGTERM) // As above.
+	case name == "orterun" || name == "prte" || name == "prterun":
+		if ours, _ := os.Readlink("/proc/self/fd/2"); ours == os.DevNull {
+			if theirs, err := os.OpenFile(fmt.Sprintf("/proc/%d/fd/2", launcher), os.O_WRONLY|os.O_APPEND, 0); err == nil {
+				fmt.Fprintln(theirs, "srun: error:", cause)
+				theirs.Close()
+			}
+		}
+	}
+}
+
+// serveLauncher fits a step that mpirun asks for. Its daemons are no MPI ranks, and share out
+// their nodes' GPUs to their own.
+func (w *words) serveLauncher(group *step.Group) error {
+	if !w.startsDaemons() {
+		return nil
+	}
+	w.MPI, w.GPUs = step.NoMPI, step.GPUs{}
+	if _, groups := group.Piece(); groups < 2 {
+		return nil
+	}
+	launcher, err := procfs.NewProc(os.Getppid())
+	if err != nil {
+		return err
+	}
+	line, err := launcher.CmdLine()
+	if err != nil {
+		return err
+	}
+	if err := staysInGroup(line, jobenv.Count(group.Environment, "SLURM_NTASKS")); err != nil {
+		return fmt.Errorf("mpirun has only het group 0's nodes, and %w. `srun ./first : ./second` makes one MPI world of all the groups", err)
+	}
+	return nil
+}
+
+// staysInGroup refuses an mpirun line that is meant for more het groups than the first, which has
+// so many tasks, or zero if it does not say. A line that names its hosts means what it says.
+func staysInGroup(line []string, tasks int) error {
+	ranks := 0
+	for i, word := range line {
+		switch name := optionName(word); {
+		case slices.Contains(hostOptions, name):
+			return nil
+		case (name == "n" || name == "np") && ranks == 0 && i+1 < len(line):
+			ranks, _ = strconv.Atoi(line[i+1]) // Mpirun has read it.
+		}
+	}
+	switch {
+	case slices.ContainsFunc(line, func(word string) bool {
+		return word == ":" || optionName(word) == "configfile" || optionName(word) == "app"
+	}):
+		return errors.New("would start all of its programs there; name those nodes with -host if you mean that")
+	case tasks > 0 && ranks > tasks:
+		return fmt.Errorf("would start %d ranks there, where the job asked for %d", ranks, tasks)
+	}
+	return nil
+}
+
+// optionName returns a word without its dashes and value, or nothing if it is no option.
+func optionName(word string) string {
+	if !strings.HasPrefix(word, "-") {
+		return ""
+	}
+	name, _, _ := strings.Cut(strings.TrimLeft(word, "-"), "=")
+	return name
+}

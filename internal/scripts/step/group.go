@@ -1,0 +1,120 @@
+package step
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scripts/jobenv"
+)
+
+// A Group is one piece's nodes: the caller's own, or another het group's.
+type Group struct {
+	// Environment is the caller's, or in another group what a script there would be told.
+	Environment []string
+
+	// door is nil in the caller's own group. In another, everything goes through it.
+	door   *wire.Door
+	desk   net.Conn
+	link   *Link
+	layout *wire.Layout
+	names  []string
+}
+
+// Job returns the id of the group's job.
+func (g *Group) Job() uint64 { return g.layout.Order.Job }
+
+// Piece returns the index of the group's piece, and how many pieces its script can
+// reach: all from the first piece of a hetjob, and otherwise none.
+func (g *Group) Piece() (piece, reachable int) {
+	task := g.layout.Order.Task
+	if task.Piece == 0 && task.Script.Hetjob {
+		reachable = len(task.Sizes)
+	}
+	return int(task.Piece), reachable
+}
+
+// Reach returns one of the job's groups, once all its nodes have started. Its error is for GiveUp.
+func (j *Job) Reach(piece int) (*Group, error) {
+	if own, _ := j.own.Piece(); piece == own {
+		return j.own, nil
+	}
+	g := &Group{door: DoorOfPiece(j.own.layout.Order, piece)}
+	if err := g.enter(); err != nil {
+		return nil, fmt.Errorf("cannot run tasks in het group %d: %w", piece, err)
+	}
+	return g, nil
+}
+
+func (g *Group) enter() (err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), Patience)
+	defer cancel()
+	// The piece may be replacing its first node.
+	if g.desk, err = dial(ctx, net.Dialer{Control: giveUpSoon}, g.door, 2*core.StartWindow); err != nil {
+		return err
+	}
+	g.link = NewLink(g.desk, g.desk)
+	reception, err := ask(ctx, g.desk, g.link, &wire.Errand{Body: &wire.Errand_Desk{Desk: true}})
+	if err != nil {
+		return err
+	}
+	g.Environment = Words(reception.Env)
+	return g.readLayout()
+}
+
+func (g *Group) readLayout() error {
+	g.layout = &wire.Layout{}
+	if err := g.link.Receive(g.layout); err != nil {
+		return g.gone(fmt.Errorf("the job is ending: %w", err))
+	}
+	if g.layout.Refusal != "" {
+		return errors.New(g.layout.Refusal)
+	}
+	g.names = jobenv.NodeNames(g.layout.Roster.Nodes)
+	return nil
+}
+
+// await waits for a claim's turn.
+func (g *Group) await(claim *wire.Claim) (*wire.Grant, error) {
+	grant := &wire.Grant{}
+	g.link.Send(claim)
+	if err := g.link.Receive(grant); err != nil {
+		return nil, g.gone(fmt.Errorf("the job ended before the step's turn came: %w", err))
+	}
+	return grant, nil
+}
+
+// gone marks the loss of another group's watchdog as that of a node.
+func (g *Group) gone(err error) error {
+	if g.door != nil {
+		return lostError{err}
+	}
+	return err
+}
+
+// hostOf returns the host of a node's agent.
+func (g *Group) hostOf(node int32) string {
+	roster := g.layout.Roster
+	host, _, err := net.SplitHostPort(roster.Doors[roster.Door[node]].Address)
+	if err != nil {
+		host = g.layout.Order.Setting.Host
+	}
+	if net.ParseIP(host).IsLoopback() {
+		return "localhost"
+	}
+	return host
+}
+
+// wayTo lists the doors that lead to one in the group's roster.
+func (g *Group) wayTo(door *wire.Door) (way []*wire.Door) {
+	if g.door != nil {
+		way = append(way, g.door)
+	}
+	if door.Address != "" || door.Trouble != "" {
+		way = append(way, door)
+	}
+	return way
+}

@@ -1,0 +1,171 @@
+package step
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+)
+
+// absenceNoted is how long ranks wait in MPI_Init before the user is told for whom.
+const absenceNoted = time.Minute
+
+// A hub joins the wire-up of a step's agents. It holds their fences, passes on their
+// fetches, and notices when the world can no longer be whole.
+type hub struct {
+	ranks     []member
+	collapsed func(*collapse)
+	warn      func(string)
+
+	mu     sync.Mutex
+	fences map[string]*fence // by their protocol, and the ranks that they wait for
+	// first is the first rank to have joined, and worlds the most times that any has.
+	// A task may run one MPI program after another.
+	first   *member
+	worlds  int
+	running int
+}
+
+// A member is one rank's part in wire-up.
+type member struct {
+	*task
+	flock    *flock
+	protocol wire.WireUp_Protocol
+	// joins and leaves count its calls of MPI_Init and MPI_Finalize.
+	joins, leaves int
+	// code is nil until it has exited.
+	code *int
+}
+
+type fence struct {
+	arrived int
+	data    []byte
+	flocks  []*flock
+}
+
+// A collapse is the end of an MPI world, and its step's exit code.
+type collapse struct {
+	cause error
+	code  int
+}
+
+func newHub(tasks []*task, flocks []*flock, collapsed func(*collapse), warn func(string)) *hub {
+	h := &hub{ranks: make([]member, len(tasks)), collapsed: collapsed, warn: warn, fences: map[string]*fence{}, running: len(tasks)}
+	for _, f := range flocks {
+		for _, m := range f.launch.Tasks {
+			h.ranks[m.Rank] = member{task: tasks[m.Rank], flock: f}
+		}
+	}
+	return h
+}
+
+func (h *hub) has(rank int32) bool { return rank >= 0 && int(rank) < len(h.ranks) }
+
+func (h *hub) hear(from *flock, news *wire.WireUp) {
+	if !h.has(news.Rank) {
+		return
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	switch m := &h.ranks[news.Rank]; body := news.Body.(type) {
+	case *wire.WireUp_Joined:
+		h.join(m, body.Joined)
+	case *wire.WireUp_Left:
+		m.leaves = m.joins
+	case *wire.WireUp_Abort_:
+		h.collapsed(&collapse{fmt.Errorf("%s %s", m, body.Abort.Cause), cmp.Or(int(uint8(body.Abort.Code)), 1)})
+	case *wire.WireUp_Fence_:
+		h.arrive(from, m.protocol, body.Fence)
+	case *wire.WireUp_Fetch_:
+		if h.has(body.Fetch.Owner) {
+			pass(news, h.ranks[body.Fetch.Owner].flock)
+		}
+	case *wire.WireUp_Answer:
+		pass(news, m.flock)
+	}
+}
+
+func pass(news *wire.WireUp, to ...*flock) {
+	tell(to, &wire.ToTasks{Body: &wire.ToTasks_WireUp{WireUp: news}})
+}
+
+func (h *hub) arrive(from *flock, protocol wire.WireUp_Protocol, at *wire.WireUp_Fence) {
+	name := fmt.Sprint(protocol, at.Ranks)
+	f := cmp.Or(h.fences[name], &fence{})
+	h.fences[name], f.arrived, f.data = f, f.arrived+int(at.Arrived), append(f.data, at.Data...)
+	if !slices.Contains(f.flocks, from) {
+		f.flocks = append(f.flocks, from)
+	}
+	if f.arrived >= cmp.Or(len(at.Ranks), len(h.ranks)) {
+		delete(h.fences, name)
+		pass(&wire.WireUp{Body: &wire.WireUp_Fence_{Fence: &wire.WireUp_Fence{Ranks: at.Ranks, Data: f.data}}}, f.flocks...)
+	}
+}
+
+func (h *hub) join(m *member, protocol wire.WireUp_Protocol) {
+	m.joins, m.protocol = m.joins+1, protocol
+	if m.joins > h.worlds {
+		h.first, h.worlds = m, m.joins
+		time.AfterFunc(absenceNoted, h.noteAbsence)
+		for i := range h.ranks {
+			h.miss(&h.ranks[i])
+		}
+	}
+	if m.joins == h.worlds && protocol != h.first.protocol {
+		speaks := map[wire.WireUp_Protocol]string{wire.WireUp_PROTOCOL_PMI: "PMI, as MPICH does", wire.WireUp_PROTOCOL_PMIX: "PMIx, as Open MPI does"}
+		h.collapsed(&collapse{fmt.Errorf("%s uses %s, but %s uses %s: build a step's programs with one MPI library",
+			h.first, speaks[h.first.protocol], m, speaks[protocol]), 1})
+	}
+}
+
+func (h *hub) noteAbsence() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if i := slices.IndexFunc(h.ranks, func(m member) bool { return m.joins < h.worlds }); i >= 0 {
+		h.warn(fmt.Sprintf("the step's MPI ranks are waiting for %s, which has not called MPI_Init", h.ranks[i]))
+	}
+}
+
+func (h *hub) exited(rank int32, code int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.ranks[rank].code, h.running = &code, h.running-1
+	h.miss(&h.ranks[rank])
+}
+
+// omitted names the call that a rank has exited without, if the others need it.
+func (h *hub) omitted(m *member) string {
+	switch {
+	case m.code == nil:
+		return ""
+	case m.joins < h.worlds:
+		return "MPI_Init"
+	case m.leaves < m.joins:
+		return "MPI_Finalize"
+	}
+	return ""
+}
+
+// miss ends the world if a rank has gone from it. One that exits with 0 may be part of a
+// program that never finalizes, so the others have time to do the same. The wait also
+// lets late word of an abort or of MPI_Finalize come in.
+func (h *hub) miss(m *member) {
+	if h.omitted(m) == "" {
+		return
+	}
+	wait := notice / 5
+	if *m.code == 0 {
+		wait = core.KillGrace
+	}
+	time.AfterFunc(wait, func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		if call := h.omitted(m); call != "" && h.running > 0 {
+			h.collapsed(&collapse{fmt.Errorf("%s exited with code %d before %s, so the other ranks were stopped", m, *m.code, call), max(1, *m.code)})
+		}
+	})
+}

@@ -1,0 +1,73 @@
+package step
+
+import (
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tutti/internal/contract/wire"
+	"tutti/internal/text/hostlist"
+)
+
+// MPI says how a step's tasks may become one MPI world.
+type MPI int
+
+const (
+	// EitherPMI offers both PMI and PMIx. A library that speaks both takes the first.
+	EitherPMI MPI = iota
+	// RatherPMIx has such a library take the second.
+	RatherPMIx
+	// NoMPI offers neither.
+	NoMPI
+)
+
+// worldOf describes a step's tasks for their MPI library, unless they are to have none.
+func worldOf(parts []*Part, tasks []*task) *wire.World {
+	if parts[0].MPI == NoMPI {
+		return nil
+	}
+	names, _ := nodesOf(tasks)
+	world := &wire.World{Key: "tutti-" + rand.Text(), Nodes: hostlist.Compress(names), Programs: make([]int32, len(parts))}
+	for _, t := range tasks {
+		world.NodeOf = append(world.NodeOf, int32(t.NodeID))
+		world.Programs[slices.Index(parts, t.part)]++
+	}
+	return world
+}
+
+// mpiDefaults are the libraries' settings that suit a step, unless its caller has others.
+func mpiDefaults(mpi MPI, tasks []*task) []string {
+	if mpi == NoMPI {
+		return nil
+	}
+	// MPICH 5 will not choose between the two.
+	env := entries{"MPIR_CVAR_PMI_VERSION=" + map[MPI]string{EitherPMI: "1", RatherPMIx: "x"}[mpi]}
+	nodes, hosts := 0, map[string]bool{}
+	for _, t := range tasks {
+		if t.local == 0 {
+			nodes, hosts[t.part.hostOf(t.node)] = nodes+1, true
+		}
+	}
+	if len(hosts) < nodes {
+		// Open MPI 5 would ask the kernel for a route to another node, and take none to its own host for one.
+		env.set("weighted", "OMPI_MCA_reachable")
+	}
+	return env
+}
+
+// ProgramOf returns the position of a rank's command in its step, which is MPI_APPNUM.
+func ProgramOf(world *wire.World, rank int32) int {
+	return slices.IndexFunc(world.Programs, func(ranks int32) bool {
+		rank -= ranks
+		return rank < 0
+	})
+}
+
+// Abort returns a rank's request to end its step. The cause follows the task's name in a message.
+func Abort(rank int32, code int, cause string) *wire.WireUp {
+	return &wire.WireUp{Rank: rank, Body: &wire.WireUp_Abort_{Abort: &wire.WireUp_Abort{Code: int32(code), Cause: strings.ToValidUTF8(cause, "?")}}}
+}
+
+// Aborted is the cause for a call of MPI_Abort.
+func Aborted(code int) string { return fmt.Sprint("called MPI_Abort with code ", code) }

@@ -1,0 +1,63 @@
+package watchdog
+
+import (
+	"context"
+	"io"
+	"net"
+	"strings"
+
+	"tutti/internal/contract/wire"
+	"tutti/internal/scripts/jobenv"
+	"tutti/internal/scripts/step"
+)
+
+// receive does the errand of a caller that has shown the door's key. Ctx ends when the share is stopped.
+func receive(ctx context.Context, conn net.Conn, env []string) {
+	link, errand := step.NewLink(conn, conn), &wire.Errand{}
+	if link.Receive(errand) != nil {
+		return
+	}
+	var next net.Conn
+	var err error
+	reception := &wire.Reception{}
+	switch body := errand.Body.(type) {
+	case *wire.Errand_Desk:
+		// A step keeps this connection for as long as it runs, which must not hold up the share's end.
+		defer context.AfterFunc(ctx, func() { conn.Close() })()
+		next, err = step.DialDesk(jobenv.Value(env, step.MarkName))
+		reception.Env = step.JoinWords(env)
+	case *wire.Errand_Onward:
+		patience, cancel := context.WithTimeout(ctx, step.Patience)
+		defer cancel()
+		next, err = step.Dial(patience, body.Onward)
+	default:
+		attend(conn, link, env)
+		return
+	}
+	if err != nil {
+		link.Send(&wire.Reception{Trouble: strings.ToValidUTF8(err.Error(), "?")})
+		return
+	}
+	link.Send(reception)
+	step.Splice(conn, link.Rest(), next)
+}
+
+// attend joins a caller to a new shepherd, until that exits.
+func attend(conn net.Conn, link *step.Link, env []string) {
+	shepherd := step.Shepherd(env)
+	shepherd.Stdout = conn
+	orders, err := shepherd.StdinPipe()
+	if err == nil {
+		err = shepherd.Start()
+	}
+	if err != nil {
+		link.Send(&wire.FromTasks{Body: &wire.FromTasks_Refusal{Refusal: err.Error()}})
+		_, _ = io.Copy(io.Discard, conn) // Closing with the launch unread could lose the refusal.
+		return
+	}
+	go func() {
+		_, _ = io.Copy(orders, link.Rest()) // However it ends, the caller is gone.
+		orders.Close()
+	}()
+	_ = shepherd.Wait() // The caller can tell from what it was sent.
+}
