@@ -12,6 +12,9 @@ import (
 // lengthDigits is the width of the number that begins a frame.
 const lengthDigits = 6
 
+// threadKey marks a request whose reply must say which thread it is for.
+const threadKey = "thrid" //nolint:misspell // It is short for thread id.
+
 // serveFrames answers PMI-2 until the client finalizes. Each message is its length, and then
 // key=value fields that end in semicolons. One within a value is doubled.
 func (c *client) serveFrames() error {
@@ -31,8 +34,8 @@ func (c *client) serveFrames() error {
 			return err
 		}
 		reply := "cmd=" + command + "-response;"
-		if thread, named := request["thrid"]; named {
-			reply += field("thrid", thread)
+		if thread, named := request[threadKey]; named {
+			reply += field(threadKey, thread)
 		}
 		if _, err := fmt.Fprintf(c.out, "%-*d%s%s", lengthDigits, len(reply)+len(fields), reply, fields); err != nil || command == "finalize" {
 			return err

@@ -38,7 +38,7 @@ func newProc(namespace string, rank int32) *proc {
 // An info is a pmix_info_t: a key and a typed value.
 type info struct {
 	key   [512]byte
-	flags uint64
+	_     uint64 // its flags
 	kind  uint64
 	value [3]uintptr
 }
