@@ -47,6 +47,19 @@ func TestAScriptInheritsFromItsSubmitterHoweverItIsSubmitted(t *testing.T) {
 	s.converse(exchanges...)
 }
 
+func TestTasksInheritFromTheirScriptOnEveryAgentAndCluster(t *testing.T) {
+	s := newSite(t)
+	s.write("tasks.sh", `#!/bin/sh
+#SBATCH -p ash -N4 -n8 -t1 -m cyclic
+#SBATCH hetjob
+#SBATCH -p birch -N4
+ulimit -St 999; export TMPDIR=$PWD/new
+look='echo $(umask) $(ulimit -n) $(ulimit -t) $(stat -c %a $TMPDIR) $(grep SigIgn /proc/self/status | tr -d 0) ${HOSTNAME#$SLURMD_NODENAME}'
+nohup srun sh -c "$look" : sh -c "$look" </dev/null | uniq -c | xargs
+srun sh -c 'echo $SLURM_PROCID $SLURM_NODEID' | sort -n | cut -c3 | xargs`)
+	s.converse(exchange{"umask 027; ulimit -Sn 900; sbatch -Q -W -o out tasks.sh; cat out", "12 0027 900 999 700 SigIgn:\n0 1 2 3 0 1 2 3"})
+}
+
 func TestAScriptReadsItsOwnJobAtOnce(t *testing.T) {
 	s := newSite(t)
 	s.write("own.sh", `#!/bin/sh

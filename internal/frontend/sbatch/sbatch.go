@@ -189,6 +189,8 @@ func (r *reader) vet(p part) {
 			r.fail(s.at, "%s cannot be honoured: %s", s, s.refused)
 		case s.ignored != "":
 			r.warn(s.at, "--%s is ignored: %s", s.name, s.ignored)
+		case s.name == "distribution" && !slices.Contains(Orders, OrderOf(s.value)):
+			r.warn(s.at, "%s is ignored: tasks are laid out in blocks, unless it is cyclic", s)
 		case s.source != fromScript:
 		case s.name == "wrap" || s.name == "help" || s.name == "version":
 			r.warn(s.at, "--%s is ignored in a script", s.name)

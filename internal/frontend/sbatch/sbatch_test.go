@@ -102,6 +102,7 @@ func TestSyntax(t *testing.T) {
 		{"#PBS -l nodes=2", one, "#PBS"}, {"--ignore-pbs\n#PBS -l nodes=2", one, ""},
 		{"--tasks=2", "1h basalt:1 (2 CPUs)", "short for --tasks-per-node"}, {"--cpus-per-t 3", "1h basalt:1 (3 CPUs)", ""},
 		{"-o $HOME/out", one, "expands no $"}, {"-J=x", one, "with the ="}, {"--wrap=x", one, "ignored in a script"},
+		{"-m cyclic:cyclic", one, ""}, {"-m plane=2", one, "is ignored"},
 		{"-J --nodes=2", one, "as its value"}, {"--exclude= --reservation=", one, ""},
 	})
 }

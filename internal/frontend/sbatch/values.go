@@ -223,3 +223,12 @@ func parseAny(text string, layouts ...string) (time.Time, bool) {
 	}
 	return time.Time{}, false
 }
+
+// Orders are the ways of laying tasks over nodes that a step has.
+var Orders = []string{"", "*", "block", "cyclic"}
+
+// OrderOf returns what a distribution says of nodes. What follows a colon or a comma is about sockets and cores.
+func OrderOf(distribution string) string {
+	order, _, _ := strings.Cut(strings.ReplaceAll(distribution, ",", ":"), ":")
+	return order
+}

@@ -120,15 +120,9 @@ func (w *words) readNodes() (err error) {
 	return nil
 }
 
-// orderOf drops what follows a colon or a comma, which is about sockets and cores.
-func orderOf(distribution string) string {
-	order, _, _ := strings.Cut(strings.ReplaceAll(distribution, ",", ":"), ":")
-	return order
-}
-
 func (w *words) readModes() (err error) {
-	order := orderOf(w.distribution)
-	if w.Cyclic = order == "cyclic"; !slices.Contains([]string{"", "*", "block", "cyclic"}, order) {
+	order := sbatch.OrderOf(w.distribution)
+	if w.Cyclic = order == "cyclic"; !slices.Contains(sbatch.Orders, order) {
 		return fmt.Errorf("--distribution=%.40q cannot be honoured: give block or cyclic", w.distribution)
 	}
 	if w.Append = w.openMode == "append"; !slices.Contains([]string{"", "append", "truncate"}, w.openMode) {
@@ -169,6 +163,6 @@ func (w *words) inherit(env []string) error {
 	default:
 		w.Tasks = tasks
 	}
-	w.Cyclic = orderOf(cmp.Or(w.distribution, jobenv.Value(env, "SLURM_DISTRIBUTION"))) == "cyclic"
+	w.Cyclic = sbatch.OrderOf(cmp.Or(w.distribution, jobenv.Value(env, "SLURM_DISTRIBUTION"))) == "cyclic"
 	return w.inheritGPUs(env)
 }
