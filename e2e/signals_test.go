@@ -88,10 +88,12 @@ func TestAUsersSignalReachesWhomSlurmsDoes(t *testing.T) {
 		script, command, want string
 		ready                 int
 	}{
-		"steps":           {plainHeader + listeners(plainStep), "scancel -s USR1", "ash1 ash2 ash3 ash4", 6},
-		"batch":           {plainHeader + listeners(plainStep), "scancel --batch --signal=10", "script", 6},
-		"full":            {plainHeader + listeners(plainStep), "scancel -b -f -s SIGUSR1", "ash1 ash2 ash3 ash4 child script", 6},
-		"all of a hetjob": {hetjobHeader + listeners(hetjobStep), "scancel -f -s USR1", "ash4 birch1 birch4 child script", 5},
+		"steps":             {plainHeader + listeners(plainStep), "scancel -s USR1", "ash1 ash2 ash3 ash4", 6},
+		"batch":             {plainHeader + listeners(plainStep), "scancel --batch --signal=10", "script", 6},
+		"full":              {plainHeader + listeners(plainStep), "scancel -b -f -s SIGUSR1", "ash1 ash2 ash3 ash4 child script", 6},
+		"a hetjob's steps":  {hetjobHeader + listeners(hetjobStep), "$TUTTI signal --to steps usr1", "ash4 birch1 birch4", 5},
+		"a hetjob's script": {hetjobHeader + listeners(hetjobStep), "$TUTTI signal USR1", "script", 5},
+		"all of a hetjob":   {hetjobHeader + listeners(hetjobStep), "scancel -f -s USR1", "ash4 birch1 birch4 child script", 5},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t)

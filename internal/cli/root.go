@@ -25,6 +25,7 @@ var verbs = []verb{
 	{"queue", newQueueCommand},
 	{"show", newShowCommand},
 	{"cancel", newCancelCommand},
+	{"signal", newSignalCommand},
 	{"hold", newHoldCommand},
 	{"release", newReleaseCommand},
 	{"priority", newPriorityCommand},

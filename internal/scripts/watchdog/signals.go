@@ -115,7 +115,7 @@ func roleOf(pid int) role {
 	switch program, verb := filepath.Base(args[0]), args[1]; {
 	case program == "tutti" && verb == "watchdog" && args[2] == step.ShepherdWord:
 		return shepherdRole
-	case program == "srun", program == "tutti-pmix", isTutti(pid, program) && slices.Contains([]string{"watchdog", "srun", "run"}, verb):
+	case program == "srun", program == "tutti-pmix", isTutti(pid, program) && slices.Contains([]string{"watchdog", "run"}, verb):
 		return helperRole
 	}
 	return ownersRole
