@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/lobby"
+	"tutti/internal/server/launch"
 	"tutti/internal/upkeep/folder"
 )
 
@@ -77,4 +79,27 @@ func TestAWorkflowWhoseOutputHangsIsHeldAndTheQueueAnswers(t *testing.T) {
 	s.touch("hung")
 	must(s.client.Update(s.ctx, &tuttiv1.UpdateRequest{Id: id, Held: new(false)}))(t)
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+}
+
+func TestStoppingTheSiteUsesUpNoTries(t *testing.T) {
+	s := newSite(t)
+	const script = "exec sleep 600"
+	var ids []uint64
+	for _, spec := range []*tuttiv1.JobSpec{s.spec(1, time.Hour, script), s.spec(1, time.Hour, script, script)} {
+		ids = append(ids, s.submit(spec).Id)
+	}
+	for stops := range lobby.MaxTries + 1 {
+		if stops > 0 {
+			check(t, s.Down())
+			s.Site = must(launch.Up(s.ctx, launch.Options{Dir: string(s.Folder), Test: true}))(t)
+		}
+		for _, id := range ids {
+			job := s.await(id, "the next run", func(job *tuttiv1.Job) bool {
+				return heldAfterTries(job) || job.Summary.State == tuttiv1.State_STATE_RUNNING && jobspec.Restarts(job.Attempt, job.FalseStarts) >= uint32(stops)
+			})
+			if heldAfterTries(job) {
+				t.Errorf("after %d stops: %v", stops, job)
+			}
+		}
+	}
 }

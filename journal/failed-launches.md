@@ -31,5 +31,8 @@ Counting attempts would let an outage hold every workflow, since a hold that lap
 miss the job that never starts. So the cluster marks a run that lost a node, or whose launch broke down or was stuck in one step for 1 s,
 and the lobby counts the marks, for the parent and the children alike.
 
+The first version also counted `tutti down`, which stops scripts as a node failure, and five restarts of a site held every long job.
+A stop that is made on purpose now leaves a mark beside the script.
+
 A real node failure counts, because nobody can tell it from a job that crashes its nodes. A job that loses a node one time in three meets five in a
 row once in 243, and is then only held. We did not reset the count after a long run: a job that fills its memory after an hour would loop for ever.

@@ -166,7 +166,7 @@ func (c *Child) requeue(j *job, status *wire.RunStatus) {
 	c.saveJob(j)
 	c.planner.Add(&j.Entry)
 	c.lobby.Requeued(j.ID)
-	if status.CostsTry {
+	if jobspec.CostsTry(status) {
 		c.lobby.LostTry(j.ID, lossOf(status))
 	}
 }

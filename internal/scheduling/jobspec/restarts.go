@@ -28,6 +28,12 @@ func RunsScript(task *wire.Task) bool {
 	return script != nil && (!script.Hetjob || task.Piece == 0)
 }
 
+// StoppedWithAgent is the detail of a run whose scripts were stopped on purpose, along with their agent.
+const StoppedWithAgent = "its scripts were stopped with their site or their machine"
+
+// CostsTry reports whether a job may be why this run of it came to nothing.
+func CostsTry(run *wire.RunStatus) bool { return run.GetCostsTry() && run.Detail != StoppedWithAgent }
+
 // Held reports whether a job that waits for this cause does so until it is released.
 func Held(cause tuttiv1.Cause) bool {
 	return cause == tuttiv1.Cause_CAUSE_HELD || cause == tuttiv1.Cause_CAUSE_HELD_BY_ADMIN || cause == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES

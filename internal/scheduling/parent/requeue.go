@@ -4,13 +4,14 @@ import (
 	"slices"
 
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // requeue begins the next attempt, once all of one that was lost has ended.
 func (p *Parent) requeue(w *workflow, v verdict) {
 	runs := w.runs()
-	piece := slices.IndexFunc(runs, (*wire.RunStatus).GetCostsTry)
-	if piece >= 0 && !v.run.GetCostsTry() {
+	piece := slices.IndexFunc(runs, jobspec.CostsTry)
+	if piece >= 0 && !jobspec.CostsTry(v.run) {
 		v = w.verdictOn(piece, runs[piece], true) // Its partner only said so sooner.
 	}
 	why := w.describe(v)

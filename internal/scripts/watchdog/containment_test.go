@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scripts/step"
 )
 
@@ -161,6 +162,21 @@ func TestAShutdownIsANodeFailure(t *testing.T) {
 				r.awaitEnd(wire.Outcome_OUTCOME_NODE_FAILURE)
 			}
 		})
+	}
+}
+
+func TestTheServiceManagerCanStopScriptsBeforeAShutdown(t *testing.T) {
+	r := newRig(t, "trap 'exit 0' TERM\n"+family+"wait")
+	r.scripts.Start(r.order)
+	pids := r.pids(4)
+	r.scripts.Close()
+	if said, err := step.Self("watchdog", stopWord, r.dir).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, said)
+	}
+	r.wantGone(pids)
+	r.open()
+	if end := r.awaitEnd(wire.Outcome_OUTCOME_NODE_FAILURE); end.Detail != jobspec.StoppedWithAgent {
+		t.Errorf("got %v", end)
 	}
 }
 

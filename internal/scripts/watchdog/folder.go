@@ -29,6 +29,8 @@ const (
 	swapFile = "swap"
 	// signalsFile is written by the agent, with the signals that users have sent.
 	signalsFile = "signals"
+	// stoppedFile says that the script was stopped on purpose, while its agent was down.
+	stoppedFile = "stopped"
 	// wishesPipe is a FIFO that carries wishes to the watchdog.
 	wishesPipe = "wishes"
 	// bellPipe is a FIFO that only the watchdog writes. A byte says that the

@@ -226,6 +226,9 @@ func StopAll(dir string) error {
 	defer s.Close()
 	left := slices.Clone(s.adopted)
 	for _, order := range left {
+		if w := s.wards[order.Share]; w.read().State.Phase != wire.ShareState_PHASE_ENDED {
+			_ = w.folder.write(stoppedFile, &wire.ShareState{}, true) // Without it, the job uses up a try.
+		}
 		s.Kill(&wire.KillShare{Share: order.Share, Outcome: wire.Outcome_OUTCOME_NODE_FAILURE})
 	}
 	timeout := time.After(3 * core.KillGrace)

@@ -13,6 +13,7 @@ import (
 
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scripts/step"
 )
 
@@ -182,6 +183,9 @@ func (w *ward) conclude() {
 		state.Phase, state.Ended = wire.ShareState_PHASE_ENDED, int64(Now())
 		state.Outcome, state.Detail = wire.Outcome_OUTCOME_NODE_FAILURE, "the script's watchdog was killed, or its machine restarted"
 		_ = w.folder.write(accountFile, account, false) // If it is lost, the next agent concludes the same.
+	}
+	if state.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE && w.folder.read(stoppedFile, &wire.ShareState{}) == nil {
+		state.Detail = jobspec.StoppedWithAgent
 	}
 	w.scripts.blameMachine(state)
 	w.scripts.post(state)
