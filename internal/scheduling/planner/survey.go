@@ -142,13 +142,24 @@ func (s *Snapshot) displacers(w waiter, rivals []Span) (jobs []uint64) {
 	var overlapping []Span
 	for _, r := range slices.Backward(rivals) {
 		if r.From < from+w.Length && from < r.Until && len(overlapping) < mostRivals {
-			overlapping, jobs = append(overlapping, r), append(jobs, r.Job)
+			overlapping = append(overlapping, r)
 		}
 	}
-	swap(&s.line.Timeline, overlapping, nil)
-	defer swap(&s.line.Timeline, nil, overlapping)
+	line := &s.line.Timeline
+	swap(line, overlapping, nil)
+	defer func() { swap(line, nil, overlapping) }()
 	if !s.line.Fits(w.Needs, from, w.Length) {
 		return nil
 	}
+	// Each is put back, and stays back unless that takes the room away again.
+	var needed []Span
+	for _, r := range overlapping {
+		r.reserve(line)
+		if !line.Fits(w.Needs, from, w.Length) {
+			r.release(line)
+			needed, jobs = append(needed, r), append(jobs, r.Job)
+		}
+	}
+	overlapping = needed
 	return jobs
 }
