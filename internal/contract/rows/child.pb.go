@@ -464,12 +464,15 @@ type ChildHold struct {
 	Committed *ChildHold_Booking     `protobuf:"bytes,4,opt,name=committed,proto3" json:"committed,omitempty"`
 	Tentative *ChildHold_Booking     `protobuf:"bytes,5,opt,name=tentative,proto3" json:"tentative,omitempty"`
 	// Formats 1 to 3 have these flags in place of a phase.
-	OldArmed      bool            `protobuf:"varint,6,opt,name=old_armed,json=oldArmed,proto3" json:"old_armed,omitempty"`
-	OldGoing      bool            `protobuf:"varint,7,opt,name=old_going,json=oldGoing,proto3" json:"old_going,omitempty"`
-	OldReleased   bool            `protobuf:"varint,8,opt,name=old_released,json=oldReleased,proto3" json:"old_released,omitempty"`
-	OldEnded      bool            `protobuf:"varint,9,opt,name=old_ended,json=oldEnded,proto3" json:"old_ended,omitempty"`
-	Reason        string          `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
-	Phase         ChildHold_Phase `protobuf:"varint,11,opt,name=phase,proto3,enum=tutti.rows.ChildHold_Phase" json:"phase,omitempty"`
+	OldArmed    bool            `protobuf:"varint,6,opt,name=old_armed,json=oldArmed,proto3" json:"old_armed,omitempty"`
+	OldGoing    bool            `protobuf:"varint,7,opt,name=old_going,json=oldGoing,proto3" json:"old_going,omitempty"`
+	OldReleased bool            `protobuf:"varint,8,opt,name=old_released,json=oldReleased,proto3" json:"old_released,omitempty"`
+	OldEnded    bool            `protobuf:"varint,9,opt,name=old_ended,json=oldEnded,proto3" json:"old_ended,omitempty"`
+	Reason      string          `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
+	Phase       ChildHold_Phase `protobuf:"varint,11,opt,name=phase,proto3,enum=tutti.rows.ChildHold_Phase" json:"phase,omitempty"`
+	// Fallback is the booking from before a move, which is kept until fallback_until.
+	Fallback      *ChildHold_Booking `protobuf:"bytes,50,opt,name=fallback,proto3" json:"fallback,omitempty"`
+	FallbackUntil int64              `protobuf:"varint,51,opt,name=fallback_until,json=fallbackUntil,proto3" json:"fallback_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -579,6 +582,20 @@ func (x *ChildHold) GetPhase() ChildHold_Phase {
 		return x.Phase
 	}
 	return ChildHold_PHASE_BOOKED
+}
+
+func (x *ChildHold) GetFallback() *ChildHold_Booking {
+	if x != nil {
+		return x.Fallback
+	}
+	return nil
+}
+
+func (x *ChildHold) GetFallbackUntil() int64 {
+	if x != nil {
+		return x.FallbackUntil
+	}
+	return 0
 }
 
 // Peak is a count that a class has fallen from, and is expected to regain until a time.
@@ -756,7 +773,7 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12!\n" +
 	"\fnode_seconds\x18\x03 \x01(\x01R\vnodeSeconds\x12\x0e\n" +
-	"\x02at\x18\x04 \x01(\x03R\x02at\"\x8f\x05\n" +
+	"\x02at\x18\x04 \x01(\x03R\x02at\"\xf1\x05\n" +
 	"\tChildHold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12&\n" +
@@ -769,7 +786,9 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\told_ended\x18\t \x01(\bR\boldEnded\x12\x16\n" +
 	"\x06reason\x18\n" +
 	" \x01(\tR\x06reason\x121\n" +
-	"\x05phase\x18\v \x01(\x0e2\x1b.tutti.rows.ChildHold.PhaseR\x05phase\x1ag\n" +
+	"\x05phase\x18\v \x01(\x0e2\x1b.tutti.rows.ChildHold.PhaseR\x05phase\x129\n" +
+	"\bfallback\x182 \x01(\v2\x1d.tutti.rows.ChildHold.BookingR\bfallback\x12%\n" +
+	"\x0efallback_until\x183 \x01(\x03R\rfallbackUntil\x1ag\n" +
 	"\aBooking\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x12\n" +
@@ -827,11 +846,12 @@ var file_tutti_rows_child_proto_depIdxs = []int32{
 	7,  // 9: tutti.rows.ChildHold.committed:type_name -> tutti.rows.ChildHold.Booking
 	7,  // 10: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Booking
 	0,  // 11: tutti.rows.ChildHold.phase:type_name -> tutti.rows.ChildHold.Phase
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	7,  // 12: tutti.rows.ChildHold.fallback:type_name -> tutti.rows.ChildHold.Booking
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_child_proto_init() }

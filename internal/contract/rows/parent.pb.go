@@ -227,6 +227,8 @@ type ParentProgress struct {
 	PieceSeconds []float64 `protobuf:"fixed64,51,rep,packed,name=piece_seconds,json=pieceSeconds,proto3" json:"piece_seconds,omitempty"`
 	// FalseStarts is as in the API. Rows that lack it count every earlier attempt as a run.
 	FalseStarts uint32 `protobuf:"varint,31,opt,name=false_starts,json=falseStarts,proto3" json:"false_starts,omitempty"`
+	// Fallback is the start from before a move, which may have been an earlier attempt's.
+	Fallback *wire.Fallback `protobuf:"bytes,55,opt,name=fallback,proto3" json:"fallback,omitempty"`
 	// Signals are those that users have sent to this attempt.
 	Signals       *wire.Signals `protobuf:"bytes,70,opt,name=signals,proto3" json:"signals,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -415,6 +417,13 @@ func (x *ParentProgress) GetFalseStarts() uint32 {
 		return x.FalseStarts
 	}
 	return 0
+}
+
+func (x *ParentProgress) GetFallback() *wire.Fallback {
+	if x != nil {
+		return x.Fallback
+	}
+	return nil
 }
 
 func (x *ParentProgress) GetSignals() *wire.Signals {
@@ -658,13 +667,13 @@ var File_tutti_rows_parent_proto protoreflect.FileDescriptor
 const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\n" +
 	"\x17tutti/rows/parent.proto\x12\n" +
-	"tutti.rows\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x14tutti/wire/run.proto\"#\n" +
+	"tutti.rows\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"#\n" +
 	"\rParentCounter\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\"i\n" +
 	"\x10ParentSubmission\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1c\n" +
-	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\"\xe0\a\n" +
+	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\"\x92\b\n" +
 	"\x0eParentProgress\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x126\n" +
@@ -691,7 +700,8 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\bpriority\x18\x15 \x01(\x05H\x00R\bpriority\x88\x01\x01\x12!\n" +
 	"\fnode_seconds\x18\x1e \x01(\x01R\vnodeSeconds\x12#\n" +
 	"\rpiece_seconds\x183 \x03(\x01R\fpieceSeconds\x12!\n" +
-	"\ffalse_starts\x18\x1f \x01(\rR\vfalseStarts\x12-\n" +
+	"\ffalse_starts\x18\x1f \x01(\rR\vfalseStarts\x120\n" +
+	"\bfallback\x187 \x01(\v2\x14.tutti.wire.FallbackR\bfallback\x12-\n" +
 	"\asignals\x18F \x01(\v2\x13.tutti.wire.SignalsR\asignals\x1aF\n" +
 	"\aCulprit\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12%\n" +
@@ -747,8 +757,9 @@ var file_tutti_rows_parent_proto_goTypes = []any{
 	(tuttiv1.State)(0),             // 9: tutti.v1.State
 	(*tuttiv1.Event)(nil),          // 10: tutti.v1.Event
 	(*Ticket)(nil),                 // 11: tutti.rows.Ticket
-	(*wire.Signals)(nil),           // 12: tutti.wire.Signals
-	(*wire.RunStatus)(nil),         // 13: tutti.wire.RunStatus
+	(*wire.Fallback)(nil),          // 12: tutti.wire.Fallback
+	(*wire.Signals)(nil),           // 13: tutti.wire.Signals
+	(*wire.RunStatus)(nil),         // 14: tutti.wire.RunStatus
 }
 var file_tutti_rows_parent_proto_depIdxs = []int32{
 	7,  // 0: tutti.rows.ParentSubmission.spec:type_name -> tutti.v1.JobSpec
@@ -758,16 +769,17 @@ var file_tutti_rows_parent_proto_depIdxs = []int32{
 	9,  // 4: tutti.rows.ParentProgress.state:type_name -> tutti.v1.State
 	10, // 5: tutti.rows.ParentProgress.history:type_name -> tutti.v1.Event
 	11, // 6: tutti.rows.ParentProgress.ticket:type_name -> tutti.rows.Ticket
-	12, // 7: tutti.rows.ParentProgress.signals:type_name -> tutti.wire.Signals
-	11, // 8: tutti.rows.ParentDying.ticket:type_name -> tutti.rows.Ticket
-	9,  // 9: tutti.rows.ParentDying.state:type_name -> tutti.v1.State
-	13, // 10: tutti.rows.ParentLoss.runs:type_name -> tutti.wire.RunStatus
-	9,  // 11: tutti.rows.ParentProgress.Culprit.state:type_name -> tutti.v1.State
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 7: tutti.rows.ParentProgress.fallback:type_name -> tutti.wire.Fallback
+	13, // 8: tutti.rows.ParentProgress.signals:type_name -> tutti.wire.Signals
+	11, // 9: tutti.rows.ParentDying.ticket:type_name -> tutti.rows.Ticket
+	9,  // 10: tutti.rows.ParentDying.state:type_name -> tutti.v1.State
+	14, // 11: tutti.rows.ParentLoss.runs:type_name -> tutti.wire.RunStatus
+	9,  // 12: tutti.rows.ParentProgress.Culprit.state:type_name -> tutti.v1.State
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_parent_proto_init() }

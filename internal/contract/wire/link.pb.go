@@ -100,6 +100,7 @@ type ToChild struct {
 	//	*ToChild_Withdraw
 	//	*ToChild_Doubt
 	//	*ToChild_Rank
+	//	*ToChild_Settle
 	//	*ToChild_Word
 	//	*ToChild_Aims
 	//	*ToChild_Watched
@@ -264,6 +265,15 @@ func (x *ToChild) GetRank() *Rank {
 	return nil
 }
 
+func (x *ToChild) GetSettle() *Settle {
+	if x != nil {
+		if x, ok := x.Body.(*ToChild_Settle); ok {
+			return x.Settle
+		}
+	}
+	return nil
+}
+
 func (x *ToChild) GetWord() *Word {
 	if x != nil {
 		if x, ok := x.Body.(*ToChild_Word); ok {
@@ -365,6 +375,10 @@ type ToChild_Rank struct {
 	Rank *Rank `protobuf:"bytes,13,opt,name=rank,proto3,oneof"`
 }
 
+type ToChild_Settle struct {
+	Settle *Settle `protobuf:"bytes,50,opt,name=settle,proto3,oneof"`
+}
+
 type ToChild_Word struct {
 	Word *Word `protobuf:"bytes,14,opt,name=word,proto3,oneof"`
 }
@@ -410,6 +424,8 @@ func (*ToChild_Withdraw) isToChild_Body() {}
 func (*ToChild_Doubt) isToChild_Body() {}
 
 func (*ToChild_Rank) isToChild_Body() {}
+
+func (*ToChild_Settle) isToChild_Body() {}
 
 func (*ToChild_Word) isToChild_Body() {}
 
@@ -1726,7 +1742,8 @@ func (x *Nudge) GetRevision() uint32 {
 
 // Hold asks for a tentative hold at exactly start, and is answered by Held.
 // Beside a committed hold of the same attempt it is a move, and both stand
-// until Commit or Abort. A tentative hold lapses by itself, with a Report.
+// until Commit or Abort, or until the committed one is given up. Any other tentative hold
+// lapses by itself, with a Report.
 type Hold struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Part    *Part                  `protobuf:"bytes,1,opt,name=part,proto3" json:"part,omitempty"`
@@ -1735,7 +1752,9 @@ type Hold struct {
 	Revision uint32 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	Start    int64  `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`
 	// Tasks matches part.pieces. A move leaves it empty.
-	Tasks         []*Task `protobuf:"bytes,5,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	Tasks []*Task `protobuf:"bytes,5,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	// FallsBack asks for the room that an earlier attempt's Fallback kept. No Ask comes first.
+	FallsBack     bool `protobuf:"varint,50,opt,name=falls_back,json=fallsBack,proto3" json:"falls_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1803,6 +1822,13 @@ func (x *Hold) GetTasks() []*Task {
 		return x.Tasks
 	}
 	return nil
+}
+
+func (x *Hold) GetFallsBack() bool {
+	if x != nil {
+		return x.FallsBack
+	}
+	return false
 }
 
 // Held answers a Hold. Unless that is a move, it may come before the hold is saved, and
@@ -1879,10 +1905,12 @@ func (x *Held) GetOk() bool {
 // Commit makes a tentative hold the committed one. A Report answers it, once that is
 // saved. Unless it is a move, it may come before the parent's decision is saved.
 type Commit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Attempt       uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Revision      uint32                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Job      uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Attempt  uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Revision uint32                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Fallback replaces any that the workflow has.
+	Fallback      *Fallback `protobuf:"bytes,50,opt,name=fallback,proto3" json:"fallback,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1938,6 +1966,113 @@ func (x *Commit) GetRevision() uint32 {
 	return 0
 }
 
+func (x *Commit) GetFallback() *Fallback {
+	if x != nil {
+		return x.Fallback
+	}
+	return nil
+}
+
+// Fallback has a child keep new work out of the room that a hold had at start, before it
+// was moved, even once the attempt is over. It lasts until a Settle or the next Commit, or
+// at most until the given time. A child may give it up whenever it needs the nodes.
+type Fallback struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         int64                  `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	Until         int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fallback) Reset() {
+	*x = Fallback{}
+	mi := &file_tutti_wire_link_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fallback) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fallback) ProtoMessage() {}
+
+func (x *Fallback) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fallback.ProtoReflect.Descriptor instead.
+func (*Fallback) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Fallback) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *Fallback) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+// Settle ends a workflow's Fallback.
+type Settle struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Settle) Reset() {
+	*x = Settle{}
+	mi := &file_tutti_wire_link_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Settle) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Settle) ProtoMessage() {}
+
+func (x *Settle) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Settle.ProtoReflect.Descriptor instead.
+func (*Settle) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Settle) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
 // Abort drops a tentative hold. The part keeps its place, or its committed hold.
 type Abort struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1950,7 +2085,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_tutti_wire_link_proto_msgTypes[22]
+	mi := &file_tutti_wire_link_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +2097,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[22]
+	mi := &file_tutti_wire_link_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,7 +2110,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{22}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Abort) GetJob() uint64 {
@@ -2013,7 +2148,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_tutti_wire_link_proto_msgTypes[23]
+	mi := &file_tutti_wire_link_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +2160,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[23]
+	mi := &file_tutti_wire_link_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +2173,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{23}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Doubt) GetJob() uint64 {
@@ -2076,7 +2211,7 @@ type Go struct {
 
 func (x *Go) Reset() {
 	*x = Go{}
-	mi := &file_tutti_wire_link_proto_msgTypes[24]
+	mi := &file_tutti_wire_link_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2223,7 @@ func (x *Go) String() string {
 func (*Go) ProtoMessage() {}
 
 func (x *Go) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[24]
+	mi := &file_tutti_wire_link_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2236,7 @@ func (x *Go) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Go.ProtoReflect.Descriptor instead.
 func (*Go) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{24}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Go) GetJob() uint64 {
@@ -2145,7 +2280,7 @@ type Extend struct {
 
 func (x *Extend) Reset() {
 	*x = Extend{}
-	mi := &file_tutti_wire_link_proto_msgTypes[25]
+	mi := &file_tutti_wire_link_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2292,7 @@ func (x *Extend) String() string {
 func (*Extend) ProtoMessage() {}
 
 func (x *Extend) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[25]
+	mi := &file_tutti_wire_link_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2305,7 @@ func (x *Extend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extend.ProtoReflect.Descriptor instead.
 func (*Extend) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{25}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Extend) GetJob() uint64 {
@@ -2206,7 +2341,7 @@ type SignalPart struct {
 
 func (x *SignalPart) Reset() {
 	*x = SignalPart{}
-	mi := &file_tutti_wire_link_proto_msgTypes[26]
+	mi := &file_tutti_wire_link_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2218,7 +2353,7 @@ func (x *SignalPart) String() string {
 func (*SignalPart) ProtoMessage() {}
 
 func (x *SignalPart) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[26]
+	mi := &file_tutti_wire_link_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2231,7 +2366,7 @@ func (x *SignalPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalPart.ProtoReflect.Descriptor instead.
 func (*SignalPart) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{26}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SignalPart) GetJob() uint64 {
@@ -2264,6 +2399,8 @@ type Release struct {
 	Job     uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
 	Attempt uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Outcome Outcome                `protobuf:"varint,3,opt,name=outcome,proto3,enum=tutti.wire.Outcome" json:"outcome,omitempty"`
+	// Fallback is for a child that never had the Commit of a move.
+	Fallback *Fallback `protobuf:"bytes,50,opt,name=fallback,proto3" json:"fallback,omitempty"`
 	// Hopeless says that no news of the pieces could change the workflow's fate. So the
 	// child waits for a silent node only until its piece has surely stopped.
 	Hopeless      bool `protobuf:"varint,40,opt,name=hopeless,proto3" json:"hopeless,omitempty"`
@@ -2273,7 +2410,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_tutti_wire_link_proto_msgTypes[27]
+	mi := &file_tutti_wire_link_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2285,7 +2422,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[27]
+	mi := &file_tutti_wire_link_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2298,7 +2435,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{27}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Release) GetJob() uint64 {
@@ -2322,6 +2459,13 @@ func (x *Release) GetOutcome() Outcome {
 	return Outcome_OUTCOME_UNSPECIFIED
 }
 
+func (x *Release) GetFallback() *Fallback {
+	if x != nil {
+		return x.Fallback
+	}
+	return nil
+}
+
 func (x *Release) GetHopeless() bool {
 	if x != nil {
 		return x.Hopeless
@@ -2340,7 +2484,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_tutti_wire_link_proto_msgTypes[28]
+	mi := &file_tutti_wire_link_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2352,7 +2496,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[28]
+	mi := &file_tutti_wire_link_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2365,7 +2509,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{28}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Forget) GetJob() uint64 {
@@ -2392,7 +2536,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_tutti_wire_link_proto_msgTypes[29]
+	mi := &file_tutti_wire_link_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2404,7 +2548,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[29]
+	mi := &file_tutti_wire_link_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2417,7 +2561,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{29}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Inventory) GetReports() []*Report {
@@ -2452,7 +2596,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tutti_wire_link_proto_msgTypes[30]
+	mi := &file_tutti_wire_link_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2608,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[30]
+	mi := &file_tutti_wire_link_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2621,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{30}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Report) GetJob() uint64 {
@@ -2548,7 +2692,7 @@ type Word_End struct {
 
 func (x *Word_End) Reset() {
 	*x = Word_End{}
-	mi := &file_tutti_wire_link_proto_msgTypes[31]
+	mi := &file_tutti_wire_link_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2560,7 +2704,7 @@ func (x *Word_End) String() string {
 func (*Word_End) ProtoMessage() {}
 
 func (x *Word_End) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[31]
+	mi := &file_tutti_wire_link_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +2749,7 @@ type Word_Probe struct {
 
 func (x *Word_Probe) Reset() {
 	*x = Word_Probe{}
-	mi := &file_tutti_wire_link_proto_msgTypes[32]
+	mi := &file_tutti_wire_link_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2617,7 +2761,7 @@ func (x *Word_Probe) String() string {
 func (*Word_Probe) ProtoMessage() {}
 
 func (x *Word_Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[32]
+	mi := &file_tutti_wire_link_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2673,7 +2817,7 @@ var File_tutti_wire_link_proto protoreflect.FileDescriptor
 const file_tutti_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"\x15tutti/wire/link.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x14tutti/wire/run.proto\"\xbd\x06\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x14tutti/wire/run.proto\"\xeb\x06\n" +
 	"\aToChild\x12)\n" +
 	"\x05watch\x18\x01 \x01(\v2\x11.tutti.wire.WatchH\x00R\x05watch\x12#\n" +
 	"\x03ask\x18\x02 \x01(\v2\x0f.tutti.wire.AskH\x00R\x03ask\x12/\n" +
@@ -2688,7 +2832,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	" \x01(\v2\x12.tutti.wire.ForgetH\x00R\x06forget\x122\n" +
 	"\bwithdraw\x18\v \x01(\v2\x14.tutti.wire.WithdrawH\x00R\bwithdraw\x12)\n" +
 	"\x05doubt\x18\f \x01(\v2\x11.tutti.wire.DoubtH\x00R\x05doubt\x12&\n" +
-	"\x04rank\x18\r \x01(\v2\x10.tutti.wire.RankH\x00R\x04rank\x12&\n" +
+	"\x04rank\x18\r \x01(\v2\x10.tutti.wire.RankH\x00R\x04rank\x12,\n" +
+	"\x06settle\x182 \x01(\v2\x12.tutti.wire.SettleH\x00R\x06settle\x12&\n" +
 	"\x04word\x18\x0e \x01(\v2\x10.tutti.wire.WordH\x00R\x04word\x12&\n" +
 	"\x04aims\x18\x0f \x01(\v2\x10.tutti.wire.AimsH\x00R\x04aims\x12/\n" +
 	"\awatched\x18\x10 \x01(\v2\x13.tutti.wire.WatchedH\x00R\awatched\x12?\n" +
@@ -2788,22 +2933,30 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x05apart\x18\x02 \x01(\bR\x05apart\"5\n" +
 	"\x05Nudge\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\rR\brevision\"\xa0\x01\n" +
+	"\brevision\x18\x02 \x01(\rR\brevision\"\xbf\x01\n" +
 	"\x04Hold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\rR\brevision\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\x03R\x05start\x12&\n" +
-	"\x05tasks\x18\x05 \x03(\v2\x10.tutti.wire.TaskR\x05tasks\"^\n" +
+	"\x05tasks\x18\x05 \x03(\v2\x10.tutti.wire.TaskR\x05tasks\x12\x1d\n" +
+	"\n" +
+	"falls_back\x182 \x01(\bR\tfallsBack\"^\n" +
 	"\x04Held\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\rR\brevision\x12\x0e\n" +
-	"\x02ok\x18\x04 \x01(\bR\x02ok\"P\n" +
+	"\x02ok\x18\x04 \x01(\bR\x02ok\"\x82\x01\n" +
 	"\x06Commit\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\rR\brevision\"O\n" +
+	"\brevision\x18\x03 \x01(\rR\brevision\x120\n" +
+	"\bfallback\x182 \x01(\v2\x14.tutti.wire.FallbackR\bfallback\"6\n" +
+	"\bFallback\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\"\x1a\n" +
+	"\x06Settle\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\"O\n" +
 	"\x05Abort\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1a\n" +
@@ -2825,11 +2978,12 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"SignalPart\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12-\n" +
-	"\asignals\x18\x03 \x01(\v2\x13.tutti.wire.SignalsR\asignals\"\x80\x01\n" +
+	"\asignals\x18\x03 \x01(\v2\x13.tutti.wire.SignalsR\asignals\"\xb2\x01\n" +
 	"\aRelease\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12-\n" +
-	"\aoutcome\x18\x03 \x01(\x0e2\x13.tutti.wire.OutcomeR\aoutcome\x12\x1a\n" +
+	"\aoutcome\x18\x03 \x01(\x0e2\x13.tutti.wire.OutcomeR\aoutcome\x120\n" +
+	"\bfallback\x182 \x01(\v2\x14.tutti.wire.FallbackR\bfallback\x12\x1a\n" +
 	"\bhopeless\x18( \x01(\bR\bhopeless\"4\n" +
 	"\x06Forget\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
@@ -2865,7 +3019,7 @@ func file_tutti_wire_link_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_tutti_wire_link_proto_goTypes = []any{
 	(Phase)(0),            // 0: tutti.wire.Phase
 	(*ToChild)(nil),       // 1: tutti.wire.ToChild
@@ -2890,24 +3044,26 @@ var file_tutti_wire_link_proto_goTypes = []any{
 	(*Hold)(nil),          // 20: tutti.wire.Hold
 	(*Held)(nil),          // 21: tutti.wire.Held
 	(*Commit)(nil),        // 22: tutti.wire.Commit
-	(*Abort)(nil),         // 23: tutti.wire.Abort
-	(*Doubt)(nil),         // 24: tutti.wire.Doubt
-	(*Go)(nil),            // 25: tutti.wire.Go
-	(*Extend)(nil),        // 26: tutti.wire.Extend
-	(*SignalPart)(nil),    // 27: tutti.wire.SignalPart
-	(*Release)(nil),       // 28: tutti.wire.Release
-	(*Forget)(nil),        // 29: tutti.wire.Forget
-	(*Inventory)(nil),     // 30: tutti.wire.Inventory
-	(*Report)(nil),        // 31: tutti.wire.Report
-	(*Word_End)(nil),      // 32: tutti.wire.Word.End
-	(*Word_Probe)(nil),    // 33: tutti.wire.Word.Probe
-	(*tuttiv1.Piece)(nil), // 34: tutti.v1.Piece
-	(*Task)(nil),          // 35: tutti.wire.Task
-	(*Meeting)(nil),       // 36: tutti.wire.Meeting
-	(*Signals)(nil),       // 37: tutti.wire.Signals
-	(Outcome)(0),          // 38: tutti.wire.Outcome
-	(*RunStatus)(nil),     // 39: tutti.wire.RunStatus
-	(tuttiv1.State)(0),    // 40: tutti.v1.State
+	(*Fallback)(nil),      // 23: tutti.wire.Fallback
+	(*Settle)(nil),        // 24: tutti.wire.Settle
+	(*Abort)(nil),         // 25: tutti.wire.Abort
+	(*Doubt)(nil),         // 26: tutti.wire.Doubt
+	(*Go)(nil),            // 27: tutti.wire.Go
+	(*Extend)(nil),        // 28: tutti.wire.Extend
+	(*SignalPart)(nil),    // 29: tutti.wire.SignalPart
+	(*Release)(nil),       // 30: tutti.wire.Release
+	(*Forget)(nil),        // 31: tutti.wire.Forget
+	(*Inventory)(nil),     // 32: tutti.wire.Inventory
+	(*Report)(nil),        // 33: tutti.wire.Report
+	(*Word_End)(nil),      // 34: tutti.wire.Word.End
+	(*Word_Probe)(nil),    // 35: tutti.wire.Word.Probe
+	(*tuttiv1.Piece)(nil), // 36: tutti.v1.Piece
+	(*Task)(nil),          // 37: tutti.wire.Task
+	(*Meeting)(nil),       // 38: tutti.wire.Meeting
+	(*Signals)(nil),       // 39: tutti.wire.Signals
+	(Outcome)(0),          // 40: tutti.wire.Outcome
+	(*RunStatus)(nil),     // 41: tutti.wire.RunStatus
+	(tuttiv1.State)(0),    // 42: tutti.v1.State
 }
 var file_tutti_wire_link_proto_depIdxs = []int32{
 	5,  // 0: tutti.wire.ToChild.watch:type_name -> tutti.wire.Watch
@@ -2915,50 +3071,53 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	18, // 2: tutti.wire.ToChild.decline:type_name -> tutti.wire.Decline
 	20, // 3: tutti.wire.ToChild.hold:type_name -> tutti.wire.Hold
 	22, // 4: tutti.wire.ToChild.commit:type_name -> tutti.wire.Commit
-	23, // 5: tutti.wire.ToChild.abort:type_name -> tutti.wire.Abort
-	25, // 6: tutti.wire.ToChild.go:type_name -> tutti.wire.Go
-	26, // 7: tutti.wire.ToChild.extend:type_name -> tutti.wire.Extend
-	28, // 8: tutti.wire.ToChild.release:type_name -> tutti.wire.Release
-	29, // 9: tutti.wire.ToChild.forget:type_name -> tutti.wire.Forget
+	25, // 5: tutti.wire.ToChild.abort:type_name -> tutti.wire.Abort
+	27, // 6: tutti.wire.ToChild.go:type_name -> tutti.wire.Go
+	28, // 7: tutti.wire.ToChild.extend:type_name -> tutti.wire.Extend
+	30, // 8: tutti.wire.ToChild.release:type_name -> tutti.wire.Release
+	31, // 9: tutti.wire.ToChild.forget:type_name -> tutti.wire.Forget
 	11, // 10: tutti.wire.ToChild.withdraw:type_name -> tutti.wire.Withdraw
-	24, // 11: tutti.wire.ToChild.doubt:type_name -> tutti.wire.Doubt
+	26, // 11: tutti.wire.ToChild.doubt:type_name -> tutti.wire.Doubt
 	12, // 12: tutti.wire.ToChild.rank:type_name -> tutti.wire.Rank
-	13, // 13: tutti.wire.ToChild.word:type_name -> tutti.wire.Word
-	9,  // 14: tutti.wire.ToChild.aims:type_name -> tutti.wire.Aims
-	6,  // 15: tutti.wire.ToChild.watched:type_name -> tutti.wire.Watched
-	16, // 16: tutti.wire.ToChild.ask_estimates:type_name -> tutti.wire.AskEstimates
-	27, // 17: tutti.wire.ToChild.signal:type_name -> tutti.wire.SignalPart
-	30, // 18: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
-	15, // 19: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
-	19, // 20: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
-	21, // 21: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
-	31, // 22: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
-	13, // 23: tutti.wire.ToParent.word:type_name -> tutti.wire.Word
-	7,  // 24: tutti.wire.ToParent.survey:type_name -> tutti.wire.Survey
-	3,  // 25: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
-	17, // 26: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
-	34, // 27: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
-	4,  // 28: tutti.wire.Watch.part:type_name -> tutti.wire.Part
-	8,  // 29: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
-	10, // 30: tutti.wire.Aims.parts:type_name -> tutti.wire.Aim
-	32, // 31: tutti.wire.Word.end:type_name -> tutti.wire.Word.End
-	33, // 32: tutti.wire.Word.probe:type_name -> tutti.wire.Word.Probe
-	4,  // 33: tutti.wire.Ask.part:type_name -> tutti.wire.Part
-	15, // 34: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
-	4,  // 35: tutti.wire.Hold.part:type_name -> tutti.wire.Part
-	35, // 36: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
-	36, // 37: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
-	37, // 38: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
-	38, // 39: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
-	31, // 40: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
-	0,  // 41: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
-	39, // 42: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
-	40, // 43: tutti.wire.Word.End.state:type_name -> tutti.v1.State
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	24, // 13: tutti.wire.ToChild.settle:type_name -> tutti.wire.Settle
+	13, // 14: tutti.wire.ToChild.word:type_name -> tutti.wire.Word
+	9,  // 15: tutti.wire.ToChild.aims:type_name -> tutti.wire.Aims
+	6,  // 16: tutti.wire.ToChild.watched:type_name -> tutti.wire.Watched
+	16, // 17: tutti.wire.ToChild.ask_estimates:type_name -> tutti.wire.AskEstimates
+	29, // 18: tutti.wire.ToChild.signal:type_name -> tutti.wire.SignalPart
+	32, // 19: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
+	15, // 20: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
+	19, // 21: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
+	21, // 22: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
+	33, // 23: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
+	13, // 24: tutti.wire.ToParent.word:type_name -> tutti.wire.Word
+	7,  // 25: tutti.wire.ToParent.survey:type_name -> tutti.wire.Survey
+	3,  // 26: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
+	17, // 27: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
+	36, // 28: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
+	4,  // 29: tutti.wire.Watch.part:type_name -> tutti.wire.Part
+	8,  // 30: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
+	10, // 31: tutti.wire.Aims.parts:type_name -> tutti.wire.Aim
+	34, // 32: tutti.wire.Word.end:type_name -> tutti.wire.Word.End
+	35, // 33: tutti.wire.Word.probe:type_name -> tutti.wire.Word.Probe
+	4,  // 34: tutti.wire.Ask.part:type_name -> tutti.wire.Part
+	15, // 35: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
+	4,  // 36: tutti.wire.Hold.part:type_name -> tutti.wire.Part
+	37, // 37: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
+	23, // 38: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
+	38, // 39: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
+	39, // 40: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
+	40, // 41: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
+	23, // 42: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
+	33, // 43: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
+	0,  // 44: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
+	41, // 45: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
+	42, // 46: tutti.wire.Word.End.state:type_name -> tutti.v1.State
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_link_proto_init() }
@@ -2981,6 +3140,7 @@ func file_tutti_wire_link_proto_init() {
 		(*ToChild_Withdraw)(nil),
 		(*ToChild_Doubt)(nil),
 		(*ToChild_Rank)(nil),
+		(*ToChild_Settle)(nil),
 		(*ToChild_Word)(nil),
 		(*ToChild_Aims)(nil),
 		(*ToChild_Watched)(nil),
@@ -3004,7 +3164,7 @@ func file_tutti_wire_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_link_proto_rawDesc), len(file_tutti_wire_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,6 +27,8 @@ type book struct {
 	occupancy *occupancy
 
 	holds map[attemptID]*hold
+	// fallbacks has the holds that keep one, by job.
+	fallbacks map[uint64]*hold
 	// arming lists the holds that are due to be armed, and changed those that
 	// the parent is yet to hear about.
 	arming, changed []*hold
@@ -67,11 +69,12 @@ func (b *book) restore(saved []*rows.ChildHold, divided bool) {
 		}
 		if row.Phase == booked {
 			b.lay(h)
-			continue
+		} else {
+			for _, task := range row.Tasks {
+				b.followPiece(h, b.fleet.Run(h.runID(task)))
+			}
 		}
-		for _, task := range row.Tasks {
-			b.followPiece(h, b.fleet.Run(h.runID(task)))
-		}
+		b.restoreFallback(h)
 	}
 	if grown && divided {
 		b.rebook(nil, "nodes were added, and its own could not be kept")
@@ -84,9 +87,9 @@ func (b *book) lay(h *hold) {
 	b.planner.Lay(&h.Hold)
 	if h.Row.Committed != nil {
 		b.timers.Set(&h.arm, core.Time(h.Committed().From), func() { b.arming = append(b.arming, h) })
-	}
-	if tentative := h.Row.Tentative; tentative != nil {
-		b.timers.Set(&h.lapse, core.Time(tentative.Placed).Add(core.TentativeLife), func() {
+	} else {
+		// A move does not lapse, since its partners may have let go of the old start.
+		b.timers.Set(&h.lapse, core.Time(h.Row.Tentative.Placed).Add(core.TentativeLife), func() {
 			b.dropTentative(h, "it lapsed")
 			b.report(h)
 		})
@@ -112,7 +115,12 @@ func (b *book) place(m *wire.Hold) bool {
 	case h != nil:
 		moving = &h.Hold
 	}
-	take := b.planner.Choose(m.Part, moving, m.Start)
+	var take []int32
+	if m.FallsBack {
+		take = b.fallBack(m)
+	} else {
+		take = b.planner.Choose(m.Part, moving, m.Start)
+	}
 	if take == nil || core.Time(m.Start).Add(core.ArmLead) < now {
 		if moving != nil {
 			b.planner.MoveFailed(moving)
@@ -129,11 +137,14 @@ func (b *book) place(m *wire.Hold) bool {
 	return true
 }
 
-func (b *book) commit(h *hold, revision uint32) {
-	if row := h.Row; row.Tentative.GetRevision() == revision {
+func (b *book) commit(h *hold, m *wire.Commit) {
+	if row := h.Row; row.Tentative.GetRevision() == m.Revision {
+		b.dropFallback(m.Job)
+		b.keepFallback(h, m.Fallback)
 		b.witnessRelease(h, row.Committed, "it moved")
 		row.Committed, row.Tentative = row.Tentative, nil
 		b.lay(h)
+		b.layFallback(h)
 		b.save(h)
 		b.witness(h, row.Committed, &wire.Witness{Kind: wire.Witness_KIND_HOLD_COMMITTED})
 	}

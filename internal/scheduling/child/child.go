@@ -72,7 +72,7 @@ func New(env core.SchedulerEnv, s *site.Site, group int) *Child {
 	}
 	c.book = book{
 		env: env, timers: &c.timers, clock: &c.clock, fleet: c.fleet, planner: c.planner, occupancy: &c.occupancy,
-		holds: map[attemptID]*hold{},
+		holds: map[attemptID]*hold{}, fallbacks: map[uint64]*hold{},
 	}
 	c.link = link{env: env, timers: &c.timers, state: c.state, book: &c.book, planner: c.planner, lobby: c.lobby}
 	return c

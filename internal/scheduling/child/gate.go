@@ -111,6 +111,7 @@ func (b *book) holdChanged(h *hold) {
 		row.Phase = ended
 		b.save(h)
 	}
+	b.layFallback(h)
 }
 
 // noteNodes witnesses the armed nodes, and again if the fleet replaces one.
@@ -204,7 +205,7 @@ func (b *book) extend(m *wire.Extend) {
 }
 
 func (b *book) forget(m *wire.Forget) {
-	if h := b.find(m.Job, m.Attempt); h != nil && h.Row.Phase == ended {
+	if h := b.find(m.Job, m.Attempt); h != nil && h.Row.Phase == ended && h.Row.Fallback == nil {
 		for _, run := range h.runs {
 			b.fleet.Forget(run.ID)
 		}

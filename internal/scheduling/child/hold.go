@@ -37,7 +37,7 @@ type hold struct {
 	planner.Hold
 	id attemptID
 
-	lapse, arm timers.Timer
+	lapse, arm, fallbackEnd timers.Timer
 	// doubt fires at doubtUntil, if that is set.
 	doubt      timers.Timer
 	doubtUntil core.Time

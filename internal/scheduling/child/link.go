@@ -124,6 +124,8 @@ func (l *link) receive(m *wire.ToChild) {
 		l.commit(body.Commit)
 	case *wire.ToChild_Abort:
 		l.book.abort(body.Abort)
+	case *wire.ToChild_Settle:
+		l.book.dropFallback(body.Settle.Job)
 	case *wire.ToChild_Doubt:
 		l.book.doubt(body.Doubt)
 	case *wire.ToChild_Go:
@@ -153,7 +155,7 @@ func (l *link) answerHold(m *wire.Hold) {
 
 func (l *link) commit(m *wire.Commit) {
 	if h := l.book.find(m.Job, m.Attempt); h != nil {
-		l.book.commit(h, m.Revision)
+		l.book.commit(h, m)
 	} else {
 		l.reportUnknown(m.Job, m.Attempt, "its hold lapsed before the commit")
 	}
@@ -161,6 +163,7 @@ func (l *link) commit(m *wire.Commit) {
 
 func (l *link) release(m *wire.Release) {
 	if h := l.book.find(m.Job, m.Attempt); h != nil {
+		l.book.keepFallback(h, m.Fallback)
 		l.book.release(h, m.Outcome, "")
 	} else {
 		l.reportUnknown(m.Job, m.Attempt, "")

@@ -45,7 +45,7 @@ func (p *Parent) restart(w *workflow, why string) {
 		falseStarts++
 	}
 	w.row = &rows.ParentProgress{
-		Job: w.id, Attempt: w.row.Attempt + 1, FalseStarts: falseStarts, Reserved: 1,
+		Job: w.id, Attempt: w.row.Attempt + 1, FalseStarts: falseStarts, Reserved: 1, Fallback: w.row.Fallback,
 		History: w.row.History, NodeSeconds: w.used(), PieceSeconds: w.usedByPiece(), Ticket: w.row.Ticket, Priority: w.row.Priority,
 	}
 	w.phase, w.offered, w.rounds = due, 0, 0
@@ -134,6 +134,7 @@ func outcomeFor(state tuttiv1.State) wire.Outcome {
 // finish gives a workflow its final state, and moves it to the archive.
 func (p *Parent) finish(w *workflow, state tuttiv1.State, reason string, exitCode int32) {
 	p.dropRound(w)
+	p.dropFallback(w)
 	if w.offered > 0 {
 		p.leaveAttempt(w, outcomeFor(state))
 	}

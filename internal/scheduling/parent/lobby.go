@@ -87,6 +87,7 @@ func (p host) SetTicket(id uint64, ticket *rows.Ticket) {
 	}
 	if leaves {
 		p.dropRound(w)
+		p.dropFallback(w)
 		if w.decided() {
 			p.giveUp(w, "it was held")
 		}

@@ -15,7 +15,7 @@ func (p *Parent) sendRank(w *workflow, pt *part) {
 }
 
 func (w *workflow) commitMessage() *wire.ToChild {
-	commit := &wire.Commit{Job: w.id, Attempt: w.row.Attempt, Revision: w.row.Revision}
+	commit := &wire.Commit{Job: w.id, Attempt: w.row.Attempt, Revision: w.row.Revision, Fallback: w.row.Fallback}
 	return &wire.ToChild{Body: &wire.ToChild_Commit{Commit: commit}}
 }
 
@@ -27,6 +27,9 @@ func (p *Parent) sendAbort(w *workflow, pt *part, revision uint32) {
 
 func (p *Parent) sendRelease(l *link, job uint64, attempt uint32, outcome wire.Outcome) {
 	release := &wire.Release{Job: job, Attempt: attempt, Outcome: outcome}
+	if w := p.live[job]; w != nil {
+		release.Fallback = w.row.Fallback
+	}
 	p.send(l, &wire.ToChild{Body: &wire.ToChild_Release{Release: release}})
 }
 

@@ -13,6 +13,8 @@ import (
 // that already has a start, it is a move.
 type round struct {
 	*poll
+	// fallsBack is set if the round asks for the start from before a move, with no quotes.
+	fallsBack bool
 	// The rest is set once the holds are sent.
 	revision uint32
 	start    core.Time
@@ -55,6 +57,13 @@ func (p *Parent) beginRound(w *workflow) {
 	for _, pt := range w.parts {
 		pt.nudged = false
 	}
+	if p.mayFallBack(w) {
+		p.fallBack(w)
+		return
+	}
+	if !w.decided() {
+		p.dropFallback(w)
+	}
 	w.round = &round{poll: p.openPoll(w.parts, &wire.Ask{Firm: w.rounds > 0}, func(b *bid) {
 		b.part.nudged = b.quote.Turn && !w.decided()
 		p.wake(w)
@@ -91,6 +100,8 @@ func (p *Parent) sendHolds(w *workflow, r *round, start core.Time) {
 	send, slack := p.env.Advise, commitSlack
 	if w.decided() {
 		send, slack = p.env.Send, moveSlack
+	} else if r.fallsBack {
+		send = p.env.Send
 	}
 	if w.offered++; w.offered > w.row.Reserved {
 		w.row.Reserved, send = w.offered, p.env.Send
@@ -100,7 +111,7 @@ func (p *Parent) sendHolds(w *workflow, r *round, start core.Time) {
 	r.deadline = min(p.env.Now().Add(w.holdPatience()), start.Add(slack))
 	p.wakeAt(w, r.deadline)
 	for i, pt := range w.parts {
-		hold := &wire.Hold{Part: pt.wire, Attempt: w.row.Attempt, Revision: r.revision, Start: int64(start)}
+		hold := &wire.Hold{Part: pt.wire, Attempt: w.row.Attempt, Revision: r.revision, Start: int64(start), FallsBack: r.fallsBack}
 		if !w.decided() {
 			for _, piece := range pt.pieces {
 				hold.Tasks = append(hold.Tasks, p.task(w, piece))
@@ -134,6 +145,9 @@ func (p *Parent) weighHolds(w *workflow, r *round) {
 	case late || r.refused || r.answers == len(w.parts):
 		p.endRound(w, false)
 		w.phase = due
+		if r.fallsBack {
+			p.dropFallback(w)
+		}
 		if w.rounds%maxRounds == 0 {
 			p.pause(w, r.start)
 		}
@@ -164,6 +178,7 @@ func (p *Parent) commit(w *workflow, r *round) {
 		row := w.row
 		p.env.WhenSaved(func() { p.decisionSaved(w, row) })
 	}
+	w.row.Fallback = p.fallbackFor(w, r.start)
 	w.row.Stage = rows.ParentProgress_STAGE_COMMITTED
 	w.row.Revision, w.row.Start, w.row.Rounds = r.revision, int64(r.start), w.rounds
 	w.row.Reserved = r.revision + 1

@@ -58,6 +58,7 @@ func (p *Parent) passLowerHolds() {
 	}
 	for _, w := range raised {
 		if first < w.start() && p.env.Now() < lastMove(w.start()) && closedLink(w.parts) == nil {
+			p.dropFallback(w)
 			p.giveUp(w, "its priority was raised, so it may pass lower workflows")
 		}
 	}

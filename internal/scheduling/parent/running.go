@@ -18,6 +18,7 @@ func (p *Parent) stepRunning(w *workflow) {
 	p.sendSignals(w)
 	if w.row.Stage == rows.ParentProgress_STAGE_GO && !slices.ContainsFunc(runs, notStarted) {
 		w.row.Stage = rows.ParentProgress_STAGE_STARTED
+		p.dropFallback(w)
 		p.markStarted(w, runs)
 	}
 	switch v, bad := p.judge(w); {

@@ -30,6 +30,7 @@ type holds struct {
 	// booked lists the holds that are in base, and covered those of them that have
 	// spares for a shortfall. armed lists those that are about to turn into runs.
 	booked, covered, armed []*Hold
+	fallbacks              []fallback
 }
 
 // SpanOf returns the room that one of the hold's bookings takes.

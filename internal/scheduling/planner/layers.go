@@ -83,6 +83,7 @@ func (p *Planner) Vacate(take []int32, until int64) {
 // the old lots to the new. The caller must occupy its runs again, and then either Rebook
 // the holds or have them Inherit.
 func (p *Planner) Divide(count int, lots, heirs plan.Lots, closed []Span) {
+	p.loseFallbacks(math.MaxInt64)
 	p.layers = newLayers(count, lots, closed)
 	for _, pt := range slices.Clone(p.parts.pinned) {
 		p.become(pt, offered)

@@ -119,6 +119,7 @@ func (p *Planner) passIfDue(now core.Time) {
 		return
 	}
 	p.coverShortfalls(now)
+	p.yieldFallbacks(now)
 	p.yieldToPriority(now)
 	p.dirty = brief
 	p.pass.run(now, brief)

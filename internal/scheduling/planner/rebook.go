@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"tutti/internal/scheduling/plan"
@@ -14,6 +15,7 @@ import (
 // All keep to their own nodes before any looks elsewhere, so that a hold that was
 // not touched cannot lose its room to one that was.
 func (p *Planner) Rebook(heirs plan.Lots, inService []int32, changed, lost func(*Hold)) {
+	p.loseFallbacks(math.MaxInt64)
 	holds := slices.Clone(p.holds.booked)
 	slices.SortStableFunc(holds, byStart)
 	for _, h := range holds {

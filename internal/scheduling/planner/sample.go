@@ -26,6 +26,9 @@ func (p *pass) sample() *wire.Pass {
 	for _, h := range slices.Concat(p.planner.holds.booked, p.planner.holds.armed) {
 		spans = append(spans, h.spare...)
 	}
+	for _, f := range p.planner.holds.fallbacks {
+		spans = append(spans, f.spans...)
+	}
 	spans = append(spans, p.planner.host.Running()...)
 	for _, h := range p.planner.holds.booked {
 		spans = append(spans, h.spans...)

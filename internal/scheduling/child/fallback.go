@@ -1,0 +1,65 @@
+package child
+
+import (
+	"slices"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+)
+
+// A fallback is the booking that a hold had before a move, as in wire.Fallback. It outlives
+// its attempt, whose row is not forgotten until it is gone. A workflow has at most one.
+
+// keepFallback makes the hold's committed booking its fallback, if the parent names that one.
+func (b *book) keepFallback(h *hold, m *wire.Fallback) {
+	if committed := h.Row.Committed; m != nil && committed.GetStart() == m.Start && h.Row.Phase == booked {
+		b.dropFallback(h.id.job)
+		h.Row.Fallback, h.Row.FallbackUntil = committed, m.Until
+	}
+}
+
+// layFallback follows any change to a hold that may have one.
+func (b *book) layFallback(h *hold) {
+	if h.Row.Fallback == nil {
+		return
+	}
+	drop := func() { b.dropFallback(h.id.job) }
+	b.fallbacks[h.id.job] = h
+	b.timers.Set(&h.fallbackEnd, core.Time(h.Row.FallbackUntil), drop)
+	failed := h.Row.Phase > spent || h.anyRun(func(s *wire.RunStatus) bool { return s.GetOutcome() != 0 })
+	b.planner.KeepFallback(&h.Hold, !failed, drop)
+}
+
+// restoreFallback takes up a saved one, unless nodes of a new kind have been added since.
+func (b *book) restoreFallback(h *hold) {
+	if len(h.Row.Fallback.GetTake()) != len(b.planner.Capacity()) {
+		h.Row.Fallback = nil
+	}
+	b.layFallback(h)
+}
+
+func (b *book) dropFallback(job uint64) {
+	h := b.fallbacks[job]
+	if h == nil {
+		return
+	}
+	delete(b.fallbacks, job)
+	b.timers.Stop(&h.fallbackEnd)
+	b.planner.DropFallback(&h.Hold)
+	h.Row.Fallback, h.Row.FallbackUntil = nil, 0
+	b.save(h)
+	if h.Row.Phase == ended {
+		// The parent answers with the Forget that was put off.
+		b.report(h)
+	}
+}
+
+// fallBack returns the nodes that were kept for a start, or nil. They are not checked against
+// the plan, which may still count the failed attempt's own runs.
+func (b *book) fallBack(m *wire.Hold) []int32 {
+	h := b.fallbacks[m.Part.Job]
+	if h == nil || !h.released() || h.Row.Fallback.Start != m.Start {
+		return nil
+	}
+	return slices.Clone(h.Row.Fallback.Take)
+}

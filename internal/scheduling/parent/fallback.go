@@ -1,0 +1,53 @@
+package parent
+
+import (
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+)
+
+// No last message can complete a move on every cluster at once, so an outage may always
+// come between two of them. If the new start is further off than an outage that holds survive,
+// the move is completed afterwards. If it is nearer, the children keep the old room until the
+// pieces have started, and an attempt that misses the new start is followed by one at the old.
+const (
+	fallbackWithin = core.LinkLease + core.StartWindow + core.ArmLead
+	// fallbackLife counts from the new start, and frees the room within promise 1's 30 s.
+	fallbackLife = core.LinkLease + core.StartDeadline
+)
+
+// fallbackFor returns what a move leaves behind, or nil.
+func (p *Parent) fallbackFor(w *workflow, start core.Time) *wire.Fallback {
+	if !w.decided() || start.Sub(p.env.Now()) > fallbackWithin {
+		return nil
+	}
+	return &wire.Fallback{Start: w.row.Start, Until: int64(start.Add(fallbackLife))}
+}
+
+// mayFallBack reports whether a new attempt can still have the start from before a move.
+func (p *Parent) mayFallBack(w *workflow) bool {
+	f := w.row.Fallback
+	return !w.decided() && f != nil && p.env.Now() < min(core.Time(f.Until), core.Time(f.Start).Add(commitSlack))
+}
+
+// fallBack begins a round that needs no quotes.
+func (p *Parent) fallBack(w *workflow) {
+	w.round = &round{poll: &poll{}, fallsBack: true}
+	for _, pt := range w.parts {
+		// Every quote has left the room out.
+		w.round.bids = append(w.round.bids, bid{part: pt, quote: &wire.Quote{KeptUntil: int64(core.Never)}})
+	}
+	w.rounds++
+	p.sendHolds(w, w.round, core.Time(w.row.Fallback.Start))
+}
+
+// dropFallback frees the room from before a move. A child that does not hear does so by itself, later.
+func (p *Parent) dropFallback(w *workflow) {
+	if w.row.Fallback == nil {
+		return
+	}
+	w.row.Fallback = nil
+	p.save(w)
+	for _, pt := range w.parts {
+		p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Settle{Settle: &wire.Settle{Job: w.id}}})
+	}
+}

@@ -1,0 +1,61 @@
+package scenarios
+
+import (
+	"fmt"
+	"testing"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/lab/sim"
+	"tutti/internal/lab/trace"
+)
+
+// The workflow of moving is promised oldStart, and may move once a's job ends at freed.
+const (
+	freed    = 6.0
+	oldStart = 67.0
+)
+
+// moving has a workflow move to its begin time, or at once if that has passed. Long jobs
+// of a lower rank wait on both clusters, to take whatever it lets go.
+func moving(t *testing.T, begin float64) *stage {
+	s := newStage(t, 4, sim.Options{Full: true})
+	early := job("early", "bob", freed-1, on("a", 4))
+	early.Limit = oldStart - 8
+	s.send(1, early)
+	w := job("w", "wendy", 2, on("a", 4), on("b", 4))
+	w.Begin = &begin
+	s.send(2, w)
+	for _, cluster := range []string{"a", "b"} {
+		long := job("long-"+cluster, "bob", 10*minute, on(cluster, 4))
+		long.Priority = -1
+		s.send(3, long)
+	}
+	return s
+}
+
+// The outage begins at each millisecond of the move, and of the start if that follows at once.
+func TestAnOutageDuringAMoveKeepsTheNewStartOrTheOld(t *testing.T) {
+	run := 0
+	for _, victim := range groups[:3] {
+		for _, begin := range []float64{0, freed + 8, freed + 30} {
+			for after := 0.0; after < 16; after++ {
+				run++
+				kind := []string{trace.Isolate, trace.Kill, trace.Pause, trace.Isolate, trace.Isolate}[run%5]
+				length := []float64{3, 10, 20}[run%3]
+				t.Run(fmt.Sprintf("%s %s for %g s, %g ms into a move to %g", kind, victim, length, after, begin), func(t *testing.T) {
+					s := moving(t, begin)
+					s.RunUntil(freed - 1)
+					if start := s.shownStart("w", tuttiv1.State_STATE_PROMISED); start < oldStart-1 || start > oldStart+1 {
+						t.Fatalf("it was promised %.3f", start)
+					}
+					s.On(sim.Quote, func(sim.Sighting) {
+						s.At(s.Now()+after/1000, func() { s.Inject(fault(kind, victim, trace.AllReplicas, length)) })
+					})
+					r := s.finish(oldStart + 4)
+					r.wantCompleted("w")
+					r.wantNoHolds()
+				})
+			}
+		}
+	}
+}
