@@ -1,7 +1,7 @@
 version: "2"
 run:
   tests: true
-  build-tags: [browser]
+  build-tags: [mpi, browser]
   allow-parallel-runners: true
 linters:
   default: standard

@@ -87,12 +87,14 @@ func writeFile(t *testing.T, name, text string) string {
 	return path
 }
 
-func newSite(t *testing.T) *site {
+func newSite(t *testing.T) *site { return newSiteFrom(t, smallSite) }
+
+func newSiteFrom(t *testing.T, text string) *site {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
 	s := &site{T: t, ctx: ctx, work: t.TempDir()}
-	s.Site = must(launch.Up(ctx, launch.Options{Dir: t.TempDir(), SiteFile: writeFile(t, "site.toml", smallSite), Test: true}))(t)
+	s.Site = must(launch.Up(ctx, launch.Options{Dir: t.TempDir(), SiteFile: writeFile(t, "site.toml", text), Test: true}))(t)
 	t.Cleanup(func() {
 		crashes := s.Crashes()
 		check(t, s.Down())

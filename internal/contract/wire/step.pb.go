@@ -585,7 +585,9 @@ type Launch struct {
 	// Path is the caller's PATH, which env may leave out.
 	Path []byte `protobuf:"bytes,9,opt,name=path,proto3" json:"path,omitempty"`
 	// World is unset if the tasks are offered no PMI.
-	World         *World `protobuf:"bytes,10,opt,name=world,proto3" json:"world,omitempty"`
+	World *World `protobuf:"bytes,10,opt,name=world,proto3" json:"world,omitempty"`
+	// Crowded says that the tasks are mpirun's daemons, and that their nodes share hosts.
+	Crowded       bool `protobuf:"varint,11,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -681,6 +683,13 @@ func (x *Launch) GetWorld() *World {
 		return x.World
 	}
 	return nil
+}
+
+func (x *Launch) GetCrowded() bool {
+	if x != nil {
+		return x.Crowded
+	}
+	return false
 }
 
 // World is all of a step's tasks, as an MPI library sees them.
@@ -1504,7 +1513,7 @@ const file_tutti_wire_step_proto_rawDesc = "" +
 	"\x06signal\x18\x03 \x01(\x05H\x00R\x06signal\x12\x14\n" +
 	"\x04stop\x18\x04 \x01(\bH\x00R\x04stop\x12-\n" +
 	"\awire_up\x18\x05 \x01(\v2\x12.tutti.wire.WireUpH\x00R\x06wireUpB\x06\n" +
-	"\x04body\"\xae\x03\n" +
+	"\x04body\"\xc8\x03\n" +
 	"\x06Launch\x12/\n" +
 	"\x05tasks\x18\x01 \x03(\v2\x19.tutti.wire.Launch.MemberR\x05tasks\x12\x12\n" +
 	"\x04args\x18\x02 \x01(\fR\x04args\x12\x10\n" +
@@ -1517,7 +1526,8 @@ const file_tutti_wire_step_proto_rawDesc = "" +
 	"unbuffered\x12\x12\n" +
 	"\x04path\x18\t \x01(\fR\x04path\x12'\n" +
 	"\x05world\x18\n" +
-	" \x01(\v2\x11.tutti.wire.WorldR\x05world\x1aO\n" +
+	" \x01(\v2\x11.tutti.wire.WorldR\x05world\x12\x18\n" +
+	"\acrowded\x18\v \x01(\bR\acrowded\x1aO\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\x05R\x04rank\x12\x10\n" +
 	"\x03env\x18\x02 \x03(\tR\x03env\x12\x1f\n" +

@@ -24,22 +24,19 @@ var hostOptions = []string{"H", "host", "hosts", "hostlist", "f", "hostfile", "m
 
 func (w *words) startsDaemons() bool { return slices.Contains(daemons, filepath.Base(w.Args[0])) }
 
-// failLauncher sees to it that the user learns why mpirun's daemons were not started. Open MPI
-// throws srun's messages away, and MPICH would wait for the daemons for ever.
+// failLauncher sees to it that mpirun ends, and that the user learns why its daemons were not
+// started. Open MPI throws srun's messages away, and MPICH would wait for the daemons for ever.
 func failLauncher(cause error) {
-	launcher := os.Getppid()
-	program, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", launcher)) // One that is gone needs nothing.
-	switch name := filepath.Base(program); {
-	case strings.HasPrefix(name, "mpiexec"):
-		fmt.Fprintln(os.Stderr, "srun: stopping mpiexec")
-		_ = syscall.Kill(launcher, syscall.SIGTERM) // As above.
-	case name == "orterun" || name == "prte" || name == "prterun":
-		if ours, _ := os.Readlink("/proc/self/fd/2"); ours == os.DevNull {
-			if theirs, err := os.OpenFile(fmt.Sprintf("/proc/%d/fd/2", launcher), os.O_WRONLY|os.O_APPEND, 0); err == nil {
-				fmt.Fprintln(theirs, "srun: error:", cause)
-				theirs.Close()
-			}
+	program, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", os.Getppid())) // One that is gone needs nothing.
+	if ours, _ := os.Readlink("/proc/self/fd/2"); ours == os.DevNull {
+		script := fmt.Sprintf("/proc/%d/fd/2", jobenv.Count(os.Environ(), "SLURM_TASK_PID"))
+		if theirs, err := os.OpenFile(script, os.O_WRONLY|os.O_APPEND, 0); err == nil {
+			fmt.Fprintln(theirs, "srun: error:", cause)
+			theirs.Close()
 		}
+	} else if strings.HasPrefix(filepath.Base(program), "mpiexec") {
+		fmt.Fprintln(os.Stderr, "srun: stopping mpiexec:", cause)
+		_ = syscall.Kill(os.Getppid(), syscall.SIGTERM) // It may have just ended.
 	}
 }
 
@@ -49,7 +46,7 @@ func (w *words) serveLauncher(group *step.Group) error {
 	if !w.startsDaemons() {
 		return nil
 	}
-	w.MPI, w.GPUs = step.NoMPI, step.GPUs{}
+	w.MPI, w.GPUs = step.Daemons, step.GPUs{}
 	if _, groups := group.Piece(); groups < 2 {
 		return nil
 	}

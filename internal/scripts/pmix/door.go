@@ -13,10 +13,7 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"os"
 	"os/exec"
-	"path/filepath"
-	"strings"
 	"sync"
 	"time"
 
@@ -77,28 +74,9 @@ func (d *Door) Variables(rank int32) []string {
 	return env
 }
 
-// Defaults returns what a task is told unless its caller says otherwise. Open MPI 4 names
-// files in shared memory by host, so several nodes on one host need a folder each.
-func (d *Door) Defaults(rank int32) []string {
-	folder := d.folder(d.world.NodeOf[rank])
-	return []string{"OMPI_MCA_btl_vader_backing_directory=" + folder, "OMPI_MCA_osc_sm_backing_directory=" + folder}
-}
-
-// folder is made only if the node's server starts.
-func (d *Door) folder(node int32) string {
-	return folderPrefix(d.mark) + strings.TrimPrefix(step.PublicName(fmt.Sprint(d.world.Key, node)), "tutti")
-}
-
-func folderPrefix(mark string) string {
-	return jobenv.SharedMemory + strings.TrimPrefix(step.PublicName(mark), "tutti-")
-}
-
-// RemoveFolders removes what the servers of the job with this mark have left, if they were killed.
-func RemoveFolders(mark string) {
-	folders, _ := filepath.Glob(folderPrefix(mark) + "-*") // The pattern is sound.
-	for _, folder := range folders {
-		_ = os.RemoveAll(folder) // It is the owner's, who may have made it impossible to remove.
-	}
+// Folder returns a task's folder of shared memory, which is made only if its node's server starts.
+func (d *Door) Folder(rank int32) string {
+	return Folder(d.mark, fmt.Sprint(d.world.Key, d.world.NodeOf[rank]))
 }
 
 // Start starts a task, and lets it in.
@@ -106,7 +84,7 @@ func (d *Door) Start(rank int32, task *exec.Cmd) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if node := d.world.NodeOf[rank]; d.servers[node] == nil {
-		d.servers[node] = newServer(&wire.PmixOrder{World: d.world, Node: node, Folder: d.folder(node)}, task.Env, d.up)
+		d.servers[node] = newServer(&wire.PmixOrder{World: d.world, Node: node, Folder: d.Folder(rank)}, task.Env, d.up)
 	}
 	err := task.Start()
 	if err == nil {

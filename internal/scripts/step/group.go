@@ -95,6 +95,9 @@ func (g *Group) gone(err error) error {
 	return err
 }
 
+// loopback stands for every host that is on loopback.
+const loopback = "localhost"
+
 // hostOf returns the host of a node's agent.
 func (g *Group) hostOf(node int32) string {
 	roster := g.layout.Roster
@@ -103,7 +106,7 @@ func (g *Group) hostOf(node int32) string {
 		host = g.layout.Order.Setting.Host
 	}
 	if net.ParseIP(host).IsLoopback() {
-		return "localhost"
+		return loopback
 	}
 	return host
 }

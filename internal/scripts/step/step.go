@@ -79,7 +79,7 @@ func (j *Job) Run(parts ...*Part) (int, error) {
 	if err != nil {
 		return j.GiveUp(err)
 	}
-	defaults, common, world := mpiDefaults(parts[0].MPI, tasks), j.stepVariables(parts, tasks), worldOf(parts, tasks)
+	defaults, common, world := mpiDefaults(parts[0], tasks), j.stepVariables(parts, tasks), worldOf(parts, tasks)
 	for _, p := range parts {
 		if err := p.gather(tasks, p.variables(defaults, common), world); err != nil {
 			return 1, err
@@ -91,6 +91,7 @@ func (j *Job) Run(parts ...*Part) (int, error) {
 // gather makes a flock of the part's tasks on each agent.
 func (p *Part) gather(tasks []*task, env []string, world *wire.World) error {
 	roster := p.layout.Roster
+	_, crowded := hostsOf(tasks)
 	byDoor := map[int32]*flock{}
 	for _, t := range tasks {
 		if t.part != p {
@@ -99,7 +100,7 @@ func (p *Part) gather(tasks []*task, env []string, world *wire.World) error {
 		door := roster.Door[t.node]
 		if byDoor[door] == nil {
 			byDoor[door] = newFlock(p.wayTo(roster.Doors[door]), t.Node, p.Request, env)
-			byDoor[door].launch.World = world
+			byDoor[door].launch.World, byDoor[door].launch.Crowded = world, crowded && p.MPI == Daemons
 			p.flocks = append(p.flocks, byDoor[door])
 		}
 		f := byDoor[door]

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"tutti/internal/contract/wire"
+	"tutti/internal/scripts/jobenv"
 	"tutti/internal/text/hostlist"
 )
 
@@ -20,11 +21,13 @@ const (
 	RatherPMIx
 	// NoMPI offers neither.
 	NoMPI
+	// Daemons are mpirun's, and wire up their own ranks.
+	Daemons
 )
 
 // worldOf describes a step's tasks for their MPI library, unless they are to have none.
 func worldOf(parts []*Part, tasks []*task) *wire.World {
-	if parts[0].MPI == NoMPI {
+	if mpi := parts[0].MPI; mpi == NoMPI || mpi == Daemons {
 		return nil
 	}
 	names, _ := nodesOf(tasks)
@@ -36,22 +39,37 @@ func worldOf(parts []*Part, tasks []*task) *wire.World {
 	return world
 }
 
-// mpiDefaults are the libraries' settings that suit a step, unless its caller has others.
-func mpiDefaults(mpi MPI, tasks []*task) []string {
-	if mpi == NoMPI {
-		return nil
-	}
-	// MPICH 5 will not choose between the two.
-	env := entries{"MPIR_CVAR_PMI_VERSION=" + map[MPI]string{EitherPMI: "1", RatherPMIx: "x"}[mpi]}
-	nodes, hosts := 0, map[string]bool{}
+// hostsOf returns the hosts of a step's nodes, and whether any has several.
+func hostsOf(tasks []*task) (hosts map[string]bool, crowded bool) {
+	hosts = map[string]bool{}
 	for _, t := range tasks {
 		if t.local == 0 {
-			nodes, hosts[t.part.hostOf(t.node)] = nodes+1, true
+			host := t.part.hostOf(t.node)
+			hosts[host], crowded = true, crowded || hosts[host]
 		}
 	}
-	if len(hosts) < nodes {
-		// Open MPI 5 would ask the kernel for a route to another node, and take none to its own host for one.
+	return hosts, crowded
+}
+
+// mpiDefaults are the libraries' settings that suit a step, unless its caller has others.
+func mpiDefaults(first *Part, tasks []*task) []string {
+	var env entries
+	// MPICH 5 will not choose between PMI and PMIx.
+	switch first.MPI {
+	case EitherPMI:
+		env.set(1, "MPIR_CVAR_PMI_VERSION")
+	case RatherPMIx:
+		env.set("x", "MPIR_CVAR_PMI_VERSION")
+	case NoMPI:
+		return nil
+	}
+	hosts, crowded := hostsOf(tasks)
+	if crowded {
+		// Open MPI 5 would ask the kernel for a route to each node, and takes none to its own host.
 		env.set("weighted", "OMPI_MCA_reachable")
+	}
+	if crowded && len(hosts) == 1 && hosts[loopback] && jobenv.Value(first.Env, "OMPI_MCA_btl_tcp_if_exclude") == "" {
+		env.set("lo", "OMPI_MCA_btl_tcp_if_include")
 	}
 	return env
 }

@@ -28,7 +28,7 @@ type shepherd struct {
 	ranks   map[int]int32
 	inputs  []chan []byte
 	copying sync.WaitGroup
-	wireUp  *wireUp
+	wireUp  wireUp
 }
 
 type exit struct {
@@ -41,7 +41,7 @@ func tend() error {
 	terminated, wasTold := notifyShutdown(syscall.SIGTERM)
 	// Catching SIGPIPE outlives the caller, and unlike ignoring it is not inherited.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
-	s := &shepherd{link: step.NewLink(os.Stdin, os.Stdout), ranks: map[int]int32{}}
+	s := &shepherd{link: step.NewLink(os.Stdin, os.Stdout), ranks: map[int]int32{}, wireUp: noWireUp{}}
 	first := &wire.ToTasks{}
 	if err := s.link.Receive(first); errors.Is(err, io.EOF) {
 		return nil // The caller could not reach all of its nodes.

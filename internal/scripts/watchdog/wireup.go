@@ -1,6 +1,7 @@
 package watchdog
 
 import (
+	"crypto/rand"
 	"os"
 	"os/exec"
 	"slices"
@@ -11,52 +12,70 @@ import (
 	"tutti/internal/scripts/step"
 )
 
-// A wireUp offers a shepherd's tasks both PMI and PMIx, and each takes what its MPI library
-// speaks. A nil one offers nothing.
-type wireUp struct {
-	pmi  *pmi.Server
-	pmix *pmix.Door
+// A wireUp is what a shepherd does for its tasks' MPI library.
+type wireUp interface {
+	start(task *exec.Cmd, rank int32) error
+	// hear takes a message from the step's caller.
+	hear(*wire.WireUp)
+	// close follows the last task's end.
+	close()
 }
 
-func openWireUp(launch *wire.Launch, link *step.Link) (*wireUp, error) {
-	if launch.World == nil {
-		return nil, nil
+func openWireUp(launch *wire.Launch, link *step.Link) (wireUp, error) {
+	switch {
+	case launch.Crowded:
+		return crowdedDaemons{}, nil
+	case launch.World == nil:
+		return noWireUp{}, nil
 	}
 	up := func(news *wire.WireUp) { link.Send(&wire.FromTasks{Body: &wire.FromTasks_WireUp{WireUp: news}}) }
 	door, err := pmix.Open(launch.World, os.Getenv(step.MarkName), up)
 	if err != nil {
-		return nil, err
+		return noWireUp{}, err
 	}
-	return &wireUp{pmi: pmi.New(launch.World, len(launch.Tasks), up), pmix: door}, nil
+	return bothPMIs{pmi.New(launch.World, len(launch.Tasks), up), door}, nil
 }
 
-// start starts one task, which can then reach the others.
-func (w *wireUp) start(cmd *exec.Cmd, rank int32) error {
-	if w == nil {
-		return cmd.Start()
+type noWireUp struct{}
+
+func (noWireUp) start(task *exec.Cmd, _ int32) error { return task.Start() }
+func (noWireUp) hear(*wire.WireUp)                   {}
+func (noWireUp) close()                              {}
+
+// crowdedDaemons each get a folder of shared memory for their ranks, until the job ends.
+type crowdedDaemons struct{ noWireUp }
+
+func (crowdedDaemons) start(task *exec.Cmd, _ int32) error {
+	folder := pmix.Folder(os.Getenv(step.MarkName), rand.Text())
+	if err := os.Mkdir(folder, 0o700); err != nil {
+		return err
 	}
+	task.Env = append(pmix.UseFolder(folder), task.Env...)
+	return task.Start()
+}
+
+// bothPMIs offers each task PMI and PMIx, and it takes what its library speaks.
+type bothPMIs struct {
+	pmi  *pmi.Server
+	pmix *pmix.Door
+}
+
+func (w bothPMIs) start(task *exec.Cmd, rank int32) error {
 	socket, env, err := w.pmi.Attach(rank)
 	if err != nil {
 		return err
 	}
 	defer socket.Close()
-	cmd.ExtraFiles = append(make([]*os.File, pmi.Descriptor-inherited), socket)
-	cmd.Env = slices.Concat(w.pmix.Defaults(rank), cmd.Env, env, w.pmix.Variables(rank))
-	return w.pmix.Start(rank, cmd)
+	task.ExtraFiles = append(make([]*os.File, pmi.Descriptor-inherited), socket)
+	task.Env = slices.Concat(pmix.UseFolder(w.pmix.Folder(rank)), task.Env, env, w.pmix.Variables(rank))
+	return w.pmix.Start(rank, task)
 }
 
-func (w *wireUp) hear(news *wire.WireUp) {
-	if w == nil {
-		return
-	}
+func (w bothPMIs) hear(news *wire.WireUp) {
 	if fence := news.GetFence(); fence != nil {
 		w.pmi.Pass(fence)
 	}
 	w.pmix.Hear(news)
 }
 
-func (w *wireUp) close() {
-	if w != nil {
-		w.pmix.Close()
-	}
-}
+func (w bothPMIs) close() { w.pmix.Close() }
