@@ -61,6 +61,8 @@ var verbs = []verb{
 	{"audit", newAuditCommand},
 	{"version", newVersionCommand},
 	{"watchdog", newWatchdogCommand},
+	{"pilot", newPilotCommand},
+	{"reaper", newReaperCommand},
 	{"climate", newClimateCommand},
 }
 

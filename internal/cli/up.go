@@ -62,7 +62,9 @@ func describeUp(out io.Writer, s *launch.Site) error {
 	fmt.Fprintln(table, "SCHEDULER\tNODES\tREPLICAS")
 	for group, scheduler := range s.Admin.Schedulers {
 		nodes := "-"
-		if cluster := s.Config.Group(group); cluster != nil {
+		if cluster := s.Config.Group(group); cluster != nil && cluster.Slurm != nil {
+			nodes = "Slurm's"
+		} else if cluster != nil {
 			nodes = fmt.Sprint(len(cluster.Nodes))
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\n", scheduler.Name, nodes, strings.Join(scheduler.Addresses, " "))

@@ -80,7 +80,8 @@ func (c Class) String() string {
 // orderClasses puts the least scarce classes first: those without GPUs, and
 // then those whose work the most nodes could take over. So a class always comes
 // before one that has everything it has and more. Ties keep the file's order.
-func (c *Cluster) orderClasses() {
+// It returns each one's new number.
+func (c *Cluster) orderClasses() []int {
 	order := make([]int, len(c.Classes))
 	standIns := make([]int, len(c.Classes))
 	for i := range c.Classes {
@@ -94,7 +95,7 @@ func (c *Cluster) orderClasses() {
 	slices.SortStableFunc(order, func(a, b int) int {
 		return cmp.Or(min(c.Classes[a].GPUs, 1)-min(c.Classes[b].GPUs, 1), standIns[b]-standIns[a])
 	})
-	c.renumberClasses(order)
+	return c.renumberClasses(order)
 }
 
 // renumberClasses puts the classes in the given order, and returns each one's new number.

@@ -18,7 +18,7 @@ const (
 )
 
 func (r *reader) cluster(t tomlfile.Table, group int) *Cluster {
-	t.Allow("name", "replicas", "nodes", "nodes_per_agent", "agent_host", "agent")
+	t.Allow("name", "replicas", "nodes", "nodes_per_agent", "agent_host", "agent", "slurm")
 	t.Require("name")
 	c := &Cluster{Name: readName(t, "name"), Group: group, Replicas: r.replicas(t)}
 	// Names end up in paths and certificates, where case may not count.
@@ -30,11 +30,15 @@ func (r *reader) cluster(t tomlfile.Table, group int) *Cluster {
 		t.Fail("name", "there is already a cluster named %q", c.Name)
 	}
 	r.clusters[folded] = true
+	if t.Has("slurm") {
+		c.Slurm = readSlurm(t)
+		return c
+	}
 	for _, kind := range t.Tables("nodes") {
 		r.addNodes(kind, c)
 	}
 	if len(c.Nodes) == 0 {
-		t.Fail("nodes", "the cluster %q needs a [[cluster.nodes]] table", c.Name)
+		t.Fail("nodes", "the cluster %q needs a [[cluster.nodes]] table, or a [cluster.slurm] table if it keeps its own Slurm", c.Name)
 	}
 	if t.Err() != nil {
 		return c

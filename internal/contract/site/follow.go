@@ -46,6 +46,9 @@ func (c *Cluster) follow(was ClusterRoster) error {
 	if c.Layouts = was.Layouts; c.Layout() == last {
 		return nil
 	}
+	if (c.Slurm != nil) != (was.Nodes == "") {
+		return errors.New("a cluster cannot change between Slurm and Tutti's own agents: add it again under a new name")
+	}
 	known, err := c.followNodes(was)
 	if err == nil {
 		err = c.followClasses(was)

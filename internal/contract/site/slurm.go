@@ -1,6 +1,13 @@
 package site
 
-import "time"
+import (
+	"cmp"
+	"path"
+	"time"
+
+	"tutti/internal/text/tomlfile"
+	"tutti/internal/text/units"
+)
 
 // Slurm says how a bridge reaches the Slurm that runs a cluster.
 type Slurm struct {
@@ -15,4 +22,41 @@ type Slurm struct {
 	Program string
 	// Lead is how long before T nodes are reserved, or zero if Slurm's settings are to say.
 	Lead time.Duration
+}
+
+// maxLead bounds how long held nodes may stand idle before a start.
+const maxLead = 6 * time.Hour
+
+// readSlurm reads the [cluster.slurm] table of a cluster.
+func readSlurm(cluster tomlfile.Table) *Slurm {
+	for _, key := range []string{"nodes", "nodes_per_agent", "agent_host", "agent"} {
+		if cluster.Has(key) {
+			cluster.Fail(key, "a cluster with a [cluster.slurm] table has its nodes from Slurm, and no agents: remove %s", key)
+		}
+	}
+	t := cluster.Table("slurm")
+	t.Allow("conf", "partition", "commands", "program", "lead")
+	t.Require("conf")
+	readPath := func(key string) string {
+		text := t.Word(key)
+		if t.Has(key) && !path.IsAbs(text) {
+			t.Fail(key, "%s must be an absolute path, not %.80q", key, text)
+		}
+		return text
+	}
+	s := &Slurm{
+		Conf: readPath("conf"), Partition: readName(t, "partition"), Commands: cmp.Or(readPath("commands"), "/usr/bin"),
+		Program: readPath("program"), Lead: t.Duration("lead").Round(time.Second),
+	}
+	if t.Has("lead") && (s.Lead < 15*time.Second || s.Lead > maxLead) {
+		t.Fail("lead", "lead must be from 15s to %s", units.FormatDuration(maxLead))
+	}
+	return s
+}
+
+// ByScarcity returns classes in the order in which jobs take them, and each one's new place.
+func ByScarcity(classes []Class) (ordered []Class, moved []int) {
+	c := &Cluster{Classes: classes}
+	moved = c.orderClasses()
+	return c.Classes, moved
 }

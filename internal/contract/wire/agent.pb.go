@@ -566,7 +566,9 @@ type Setting struct {
 	// Host is where other programs reach the share's agent.
 	Host string `protobuf:"bytes,6,opt,name=host,proto3" json:"host,omitempty"`
 	// Gpus is how many the first node has.
-	Gpus          int32 `protobuf:"varint,50,opt,name=gpus,proto3" json:"gpus,omitempty"`
+	Gpus int32 `protobuf:"varint,50,opt,name=gpus,proto3" json:"gpus,omitempty"`
+	// BatchEnv is set by a pilot. It has what Slurm told its job, which the script is told too.
+	BatchEnv      []string `protobuf:"bytes,20,rep,name=batch_env,json=batchEnv,proto3" json:"batch_env,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -648,6 +650,13 @@ func (x *Setting) GetGpus() int32 {
 		return x.Gpus
 	}
 	return 0
+}
+
+func (x *Setting) GetBatchEnv() []string {
+	if x != nil {
+		return x.BatchEnv
+	}
+	return nil
 }
 
 // Door is where a share that stands by takes commands.
@@ -1589,7 +1598,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x06window\x18\x06 \x01(\v2\x12.tutti.wire.WindowR\x06window\x12\x14\n" +
 	"\x05lease\x18\a \x01(\x03R\x05lease\x12-\n" +
 	"\asetting\x18\b \x01(\v2\x13.tutti.wire.SettingR\asetting\x12\x14\n" +
-	"\x05fence\x18( \x01(\x03R\x05fence\"\xba\x01\n" +
+	"\x05fence\x18( \x01(\x03R\x05fence\"\xd7\x01\n" +
 	"\aSetting\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x14\n" +
@@ -1597,7 +1606,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\ameeting\x18\x04 \x01(\v2\x13.tutti.wire.MeetingR\ameeting\x12\x12\n" +
 	"\x04cpus\x18\x05 \x03(\x05R\x04cpus\x12\x12\n" +
 	"\x04host\x18\x06 \x01(\tR\x04host\x12\x12\n" +
-	"\x04gpus\x182 \x01(\x05R\x04gpus\"L\n" +
+	"\x04gpus\x182 \x01(\x05R\x04gpus\x12\x1b\n" +
+	"\tbatch_env\x18\x14 \x03(\tR\bbatchEnv\"L\n" +
 	"\x04Door\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +

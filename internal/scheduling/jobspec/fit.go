@@ -20,14 +20,18 @@ func checkFit(s *site.Site, pieces []*tuttiv1.Piece) error {
 		if c == nil {
 			return inPiece(pieces, i, fmt.Errorf("unknown cluster %.80q%s", piece.Cluster, suggest.Hint(piece.Cluster, s.ClusterNames())))
 		}
-		if err := Fits(c, piece); err != nil {
+		fits := Fits
+		if c.Slurm != nil {
+			fits = func(c *site.Cluster, piece *tuttiv1.Piece) error { return suitsBridge(c, piece, len(pieces)) }
+		}
+		if err := fits(c, piece); err != nil {
 			return inPiece(pieces, i, err)
 		}
 	}
 	for i, piece := range pieces {
 		same := func(other *tuttiv1.Piece) bool { return other.Cluster == piece.Cluster }
-		if !slices.ContainsFunc(pieces[:i], same) && slices.ContainsFunc(pieces[i+1:], same) {
-			if err := checkTogether(s.Cluster(piece.Cluster), pieces); err != nil {
+		if c := s.Cluster(piece.Cluster); c.Slurm == nil && !slices.ContainsFunc(pieces[:i], same) && slices.ContainsFunc(pieces[i+1:], same) {
+			if err := checkTogether(c, pieces); err != nil {
 				return err
 			}
 		}

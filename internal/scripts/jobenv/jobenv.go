@@ -46,6 +46,10 @@ func OfScript(order *wire.StartShare, owner *user.User) []string {
 		fmt.Sprint("TUTTI_PORT=", Port(order, 0)),
 	}
 	given := slices.DeleteFunc(slices.Clone(task.Script.Env), describesAnotherRun)
+	if batch := setting.GetBatchEnv(); batch != nil {
+		// The script is in a job of a real Slurm, which speaks for itself.
+		return Merge(defaults, given, own, ofArray(task), batch)
+	}
 	env := slices.Concat(defaults, throughSrun(order), given, own, ofJob(order, owner), ofNodes(order, given), ofGroups(order, given),
 		ofGPUs(int(setting.GetGpus()), given), ofArray(task))
 	return Merge(env, packNames(env))

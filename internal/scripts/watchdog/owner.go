@@ -2,6 +2,7 @@ package watchdog
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -56,11 +57,25 @@ func becomeOwner(task *wire.Task) (*user.User, error) {
 	if os.Geteuid() != 0 {
 		return nil, fmt.Errorf("the node's agent does not run as root, so it cannot run a script as %q", name)
 	}
+	ids, err := idsOf(owner, task.Gid)
+	if err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(syscall.Setgroups(ids[2:]), syscall.Setgid(ids[1]), syscall.Setuid(ids[0])); err != nil {
+		return nil, fmt.Errorf("cannot become %q: %w", name, err)
+	}
+	return owner, nil
+}
+
+// idsOf returns an account's user id, the group that it is to run in, and then all its groups.
+// It sets the account's group to that one.
+func idsOf(owner *user.User, gid *uint32) ([]int, error) {
+	name := owner.Username
 	groups, err := exec.Command("/usr/bin/id", "-G", "--", name).Output()
 	if err != nil {
 		return nil, fmt.Errorf("cannot list the groups of %q: %w", name, err)
 	}
-	owner.Gid = groupFor(task.Gid, owner.Gid, strings.Fields(string(groups)))
+	owner.Gid = groupFor(gid, owner.Gid, strings.Fields(string(groups)))
 	var ids []int
 	for _, text := range append([]string{owner.Uid, owner.Gid}, strings.Fields(string(groups))...) {
 		id, err := strconv.Atoi(text)
@@ -69,8 +84,25 @@ func becomeOwner(task *wire.Task) (*user.User, error) {
 		}
 		ids = append(ids, id)
 	}
-	if err := cmp.Or(syscall.Setgroups(ids[2:]), syscall.Setgid(ids[1]), syscall.Setuid(ids[0])); err != nil {
-		return nil, fmt.Errorf("cannot become %q: %w", name, err)
+	return ids, nil
+}
+
+// ErrNoAccount is returned by Credential for a name that the machine does not know.
+var ErrNoAccount = errors.New("no such account")
+
+// Credential returns what a process needs in order to run as a user, in a group if it is theirs.
+func Credential(name string, gid *uint32) (*syscall.Credential, error) {
+	owner, err := findOwner(name)
+	if err != nil {
+		return nil, ErrNoAccount
 	}
-	return owner, nil
+	ids, err := idsOf(owner, gid)
+	if err != nil {
+		return nil, err
+	}
+	credential := &syscall.Credential{Uid: uint32(ids[0]), Gid: uint32(ids[1])}
+	for _, id := range ids[2:] {
+		credential.Groups = append(credential.Groups, uint32(id))
+	}
+	return credential, nil
 }

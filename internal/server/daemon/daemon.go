@@ -17,6 +17,7 @@ import (
 	"tutti/internal/contract/pki"
 	"tutti/internal/contract/site"
 	"tutti/internal/scripts/watchdog"
+	"tutti/internal/server/slurmcli"
 	"tutti/internal/server/transport"
 	"tutti/internal/server/witness"
 	"tutti/internal/upkeep/folder"
@@ -53,6 +54,8 @@ type daemon struct {
 	witnesses  *witness.Writer
 	hooks      *hooks
 	monitor    *monitor // nil on an agent
+	// slurm is nil unless this is a replica of a bridge.
+	slurm *slurmcli.Client
 	// bootTime turns monotonic time into the true time of witnesses.
 	bootTime core.Time
 	// stop ends the process with an error.

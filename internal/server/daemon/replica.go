@@ -19,6 +19,7 @@ import (
 	"tutti/internal/contract/endpoint"
 	"tutti/internal/contract/wire"
 	"tutti/internal/replication/replica"
+	"tutti/internal/scheduling/bridge"
 	"tutti/internal/scheduling/child"
 	"tutti/internal/scheduling/parent"
 	"tutti/internal/server/gateway"
@@ -29,6 +30,9 @@ import (
 const reopenPause = time.Second
 
 func (d *daemon) runReplica(ctx context.Context) error {
+	if err := d.openSlurm(); err != nil {
+		return err
+	}
 	listener, err := net.Listen("tcp", cmp.Or(d.Listen, d.credential.Address(d.Addr)))
 	if errors.Is(err, syscall.EADDRINUSE) {
 		return fmt.Errorf("%w. Stop the program that has the port, which `ss -tanp` shows, or give %s's replicas other addresses in the site file",
@@ -42,6 +46,7 @@ func (d *daemon) runReplica(ctx context.Context) error {
 	api.Admin("POST "+endpoint.RevocationsPath, d.serveRevocations)
 	api.Admin("GET "+endpoint.BackupPath, d.serveBackup)
 	server := d.newServer(api)
+	d.admitPilots(server)
 	defer server.Close()
 	go func() {
 		// Closing it on the way out must not hide why the replica is stopping.
@@ -101,6 +106,9 @@ func (d *daemon) newScheduler(env core.SchedulerEnv) core.Scheduler {
 		p := parent.New(env, d.Site)
 		p.Observe(d.monitor.starts)
 		return p
+	}
+	if d.slurm != nil {
+		return bridge.New(env, d.Site, d.Addr.Group, d.slurm)
 	}
 	return child.New(env, d.Site, d.Addr.Group)
 }

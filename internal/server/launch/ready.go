@@ -178,7 +178,7 @@ func (s *Site) awaitAll(ctx context.Context, check func(*tuttiv1.StatusResponse)
 			wg.Go(func() {
 				err := s.awaitMembers(ctx, append(folder.Replicas(s.Config, group), folder.Agents(s.Config, group)...))
 				if err == nil {
-					_, err = s.probes.await(ctx, group, check)
+					_, err = s.probes.await(ctx, group, s.sparingSlurm(group, check))
 				}
 				if err != nil {
 					errs[group] = fmt.Errorf("%s: %w", s.Config.GroupName(group), err)
@@ -228,4 +228,14 @@ func nodesUp(status *tuttiv1.StatusResponse) error {
 		}
 	}
 	return nil
+}
+
+// sparingSlurm keeps a check from waiting for nodes that are Slurm's to bring up.
+func (s *Site) sparingSlurm(group int, check func(*tuttiv1.StatusResponse) error) func(*tuttiv1.StatusResponse) error {
+	return func(status *tuttiv1.StatusResponse) error {
+		if cluster := s.Config.Group(group); cluster != nil && cluster.Slurm != nil {
+			status.Classes = nil
+		}
+		return check(status)
+	}
 }

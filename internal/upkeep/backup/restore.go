@@ -108,6 +108,9 @@ func (b *Backup) Seed(config replica.Config) error {
 	group, counter, restore := config.Addr.Group, child.CounterKey, child.Restore
 	if group == core.ParentGroup {
 		counter, restore = parent.CounterKey, parent.Restore
+	} else if config.Site.Group(group).Slurm != nil {
+		// A bridge has only holds, which no restore keeps.
+		return replica.Init(config)
 	}
 	return replica.Restore(config, func(save func([]*wire.RowChange) error) error {
 		take := func(batch []*wire.RowChange) error {

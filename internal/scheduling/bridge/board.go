@@ -1,0 +1,157 @@
+package bridge
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/scheduling/plan"
+)
+
+// A span is a time in which a node is taken.
+type span struct{ from, until core.Time }
+
+// A board says when each named node is taken. Slurm reserves nodes by name, so counting
+// them, as a plan.Timeline does, would promise room that no set of nodes has.
+type board struct {
+	nodes   []Node
+	classes int
+	// now is the first instant that matters.
+	now   core.Time
+	taken [][]span
+}
+
+func newBoard(s *Survey, now core.Time) *board {
+	return &board{nodes: s.Nodes, classes: len(s.Classes), now: floor(now), taken: make([][]span, len(s.Nodes))}
+}
+
+func (b *board) take(nodes []int32, s span) {
+	if s.until <= b.now {
+		return
+	}
+	for _, n := range nodes {
+		at, _ := slices.BinarySearchFunc(b.taken[n], s.from, func(s span, from core.Time) int { return cmp.Compare(s.from, from) })
+		b.taken[n] = slices.Insert(b.taken[n], at, s)
+	}
+}
+
+// gaps calls visit with each time in which a node is free.
+func (b *board) gaps(n int, visit func(span)) {
+	if b.nodes[n].Down || b.nodes[n].Drained {
+		return
+	}
+	free := b.now
+	for _, s := range b.taken[n] {
+		if s.from > free {
+			visit(span{free, s.from})
+		}
+		free = max(free, s.until)
+	}
+	if free != core.Never {
+		visit(span{free, core.Never})
+	}
+}
+
+// freeSince returns when the gap that holds all of s begins, if a node has one.
+func (b *board) freeSince(n int, s span) (since core.Time, free bool) {
+	b.gaps(n, func(gap span) {
+		if gap.from <= max(s.from, b.now) && s.until <= gap.until {
+			since, free = gap.from, true
+		}
+	})
+	return since, free
+}
+
+// A step says that spans which begin from a time on, until the next step, leave some
+// nodes to choose from. There are none if the needs do not fit.
+type step struct {
+	from core.Time
+	room int32
+}
+
+// room returns the steps for spans of a length, from the first at which the needs fit.
+// It stops after so many, and then ends with a step that has no room.
+func (b *board) room(needs []plan.Need, notBefore core.Time, length time.Duration, most int) []step {
+	type change struct {
+		at        core.Time
+		class, by int32
+	}
+	suits := make([]bool, b.classes)
+	for _, need := range needs {
+		for _, class := range need.Classes {
+			suits[class] = true
+		}
+	}
+	var changes []change
+	for n, node := range b.nodes {
+		b.gaps(n, func(gap span) {
+			first, last := max(gap.from, notBefore), gap.until.Add(-length)
+			if suits[node.Class] && first <= last {
+				changes = append(changes, change{first, int32(node.Class), 1})
+				if gap.until != core.Never {
+					changes = append(changes, change{last + 1, int32(node.Class), -1})
+				}
+			}
+		})
+	}
+	slices.SortFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
+
+	var steps []step
+	var all, last int32
+	free := make([]int32, b.classes)
+	for i, c := range changes {
+		free[c.class] += c.by
+		all += c.by
+		if i+1 < len(changes) && changes[i+1].at == c.at {
+			continue
+		}
+		if len(steps) == most {
+			return append(steps, step{c.at, 0})
+		}
+		room := all
+		if _, fits := plan.Assign(needs, free); !fits {
+			room = 0
+		}
+		if room != last {
+			steps, last = append(steps, step{c.at, room}), room
+		}
+	}
+	return steps
+}
+
+// earliest returns the first time from which the needs fit for a length, or core.Never.
+func (b *board) earliest(needs []plan.Need, length time.Duration) core.Time {
+	if steps := b.room(needs, b.now, length, 1); len(steps) > 0 {
+		return steps[0].from
+	}
+	return core.Never
+}
+
+// choose returns each need's nodes for a span, or nil. It takes those that would stand
+// idle before it for the shortest time.
+func (b *board) choose(needs []plan.Need, s span) [][]int32 {
+	free, since := make([][]int32, b.classes), make([]core.Time, len(b.nodes))
+	for n, node := range b.nodes {
+		if at, ok := b.freeSince(n, s); ok {
+			free[node.Class], since[n] = append(free[node.Class], int32(n)), at
+		}
+	}
+	counts := make([]int32, b.classes)
+	for class, nodes := range free {
+		slices.SortStableFunc(nodes, func(m, n int32) int { return cmp.Compare(since[n], since[m]) })
+		counts[class] = int32(len(nodes))
+	}
+	takes, ok := plan.Assign(needs, counts)
+	if !ok {
+		return nil
+	}
+	chosen := make([][]int32, len(needs))
+	for i, take := range takes {
+		for class, count := range take {
+			chosen[i], free[class] = append(chosen[i], free[class][:count]...), free[class][count:]
+		}
+		slices.Sort(chosen[i])
+	}
+	return chosen
+}

@@ -1,0 +1,216 @@
+package bridge
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+)
+
+// The book has the holds. Messages, calls and surveys only note facts, and then each hold
+// takes whatever step its facts call for.
+type book struct {
+	*shared
+	line   *line
+	loaded []*rows.BridgeHold
+	holds  map[attemptID]*hold
+	// pilots has the pieces by their tokens.
+	pilots map[string]*piece
+	// barred has, by job, when a workflow whose hold was given up may have another.
+	barred map[uint64]core.Time
+}
+
+func (b *book) start() {
+	b.barred = map[uint64]core.Time{}
+	for _, row := range b.loaded {
+		b.wake(b.add(row))
+	}
+	b.loaded = nil
+}
+
+func (b *book) add(row *rows.BridgeHold) *hold {
+	h := &hold{
+		shared: b.shared, id: attemptID{row.Part.Job, row.Attempt}, row: row,
+		seen: map[uint32]core.Time{}, refused: map[uint32]error{},
+	}
+	b.holds[h.id] = h
+	b.followPieces(h)
+	if row.Phase < going {
+		b.line.partFor(row.Part)
+	}
+	return h
+}
+
+func (b *book) remove(h *hold) {
+	b.dropPieces(h)
+	b.timers.Stop(&h.timer)
+	delete(b.holds, h.id)
+	b.env.Delete(h.key())
+	b.changed = true
+}
+
+func (b *book) inOrder() []*hold {
+	return slices.SortedFunc(maps.Values(b.holds), func(g, h *hold) int { return cmp.Compare(g.key(), h.key()) })
+}
+
+// standing returns a workflow's hold that has not had go, or nil.
+func (b *book) standing(job uint64) *hold {
+	for _, h := range b.holds { //nolint:gocritic // a workflow has at most one
+		if h.id.job == job && h.row.Phase < going {
+			return h
+		}
+	}
+	return nil
+}
+
+// holdsAhead reports whether a user has a reservation that begins after some time.
+func (b *book) holdsAhead(user string, after core.Time) bool {
+	return slices.ContainsFunc(b.inOrder(), func(h *hold) bool {
+		return h.row.Part.User == user && slices.ContainsFunc(h.reservations(), func(r *reservation) bool { return core.Time(r.From) > after })
+	})
+}
+
+// board returns one with all that is running or reserved, but for one hold's, which may be nil.
+func (b *book) board(but *hold) *board {
+	board := b.view.board(b.env.Now(), func(label string) bool { return but != nil && but.owns(label) })
+	for _, h := range b.inOrder() {
+		for _, r := range h.reservations() {
+			if h != but && b.view.reservations[h.label(r)] == nil {
+				nodes, _ := b.view.find(r.Nodes...)
+				board.take(nodes, span{core.Time(r.From), core.Time(r.Until)})
+			}
+		}
+	}
+	return board
+}
+
+func (b *book) surveyed() {
+	now := b.env.Now()
+	maps.DeleteFunc(b.barred, func(_ uint64, until core.Time) bool { return now >= until })
+	for _, h := range b.inOrder() {
+		if b.trouble == "" && h.row.Phase < going {
+			b.inspect(h)
+		}
+		b.wake(h)
+	}
+}
+
+// wake has h take a step in this batch.
+func (b *book) wake(h *hold) { b.wakeAt(h, b.env.Now()) }
+
+func (b *book) wakeAt(h *hold, at core.Time) {
+	if b.holds[h.id] == h && (!h.timer.Pending() || at < h.due) {
+		h.due = at
+		b.timers.Set(&h.timer, at, func() { b.step(h) })
+	}
+}
+
+// reached reports whether at has come. If not, h is woken when it does.
+func (b *book) reached(h *hold, at core.Time) bool {
+	if b.env.Now() < at {
+		b.wakeAt(h, at)
+	}
+	return b.env.Now() >= at
+}
+
+func (b *book) step(h *hold) {
+	if t := h.row.Tentative; t != nil && b.reached(h, core.Time(t.Placed).Add(core.TentativeLife)) {
+		b.dropTentative(h)
+	}
+	switch {
+	case h.row.Phase == going:
+		b.stepGoing(h)
+	case h.row.Phase != ended && h.row.Committed != nil:
+		b.stepCommitted(h)
+	}
+	for _, p := range h.pieces {
+		p.passOrders()
+	}
+	if !h.owesHeld {
+		b.report(h)
+	}
+}
+
+// report tells the parent of a hold, unless it knows.
+func (b *book) report(h *hold) {
+	if r := h.describe(); !proto.Equal(r, h.reported) {
+		h.reported = proto.CloneOf(r)
+		b.send(&wire.ToParent{Body: &wire.ToParent_Report{Report: h.reported}})
+	}
+}
+
+func (b *book) reportUnknown(job uint64, attempt uint32, reason string) {
+	r := &wire.Report{Job: job, Attempt: attempt, Phase: wire.Phase_PHASE_ENDED, Reason: reason}
+	b.send(&wire.ToParent{Body: &wire.ToParent_Report{Report: r}})
+}
+
+func (b *book) inventory() *wire.Inventory {
+	inventory := &wire.Inventory{}
+	for _, h := range b.inOrder() {
+		h.owesHeld, h.reported = false, proto.CloneOf(h.describe())
+		inventory.Reports = append(inventory.Reports, h.reported)
+	}
+	return inventory
+}
+
+func (b *book) doubt(m *wire.Doubt) {
+	if h := b.holds[attemptID{m.Job, m.Attempt}]; h != nil {
+		h.doubtUntil = core.Time(m.Until)
+		b.wake(h)
+	}
+}
+
+// doubtAll gives a deadline to each hold that lacks one.
+func (b *book) doubtAll(until core.Time) {
+	for _, h := range b.inOrder() {
+		if h.doubtUntil == 0 && h.row.Phase < going {
+			h.doubtUntil = until
+			b.wake(h)
+		}
+	}
+}
+
+// expireAll gives up the holds that live on news from the parent. After go, leases see to that.
+func (b *book) expireAll(reason string) {
+	for _, h := range b.inOrder() {
+		if h.row.Phase < going {
+			b.giveUp(h, reason)
+		}
+	}
+}
+
+// giveUp ends an attempt that has not had go. No pilot of it was told to start, or will be.
+func (b *book) giveUp(h *hold, reason string) {
+	b.answerHold(h, false)
+	b.dropPieces(h)
+	row := h.row
+	row.Phase, row.Tentative, row.Tasks, row.Pieces, row.Reason = ended, nil, nil, nil, reason
+	h.save()
+	b.line.withdraw(h.id.job)
+	b.wake(h)
+}
+
+func (b *book) release(m *wire.Release) {
+	switch h := b.holds[attemptID{m.Job, m.Attempt}]; {
+	case h == nil:
+		b.reportUnknown(m.Job, m.Attempt, "")
+	case h.row.Phase < going:
+		b.giveUp(h, "")
+	default:
+		h.row.Kill, h.reported = cmp.Or(h.row.Kill, m.Outcome), nil
+		h.save()
+		b.wake(h)
+	}
+	b.line.withdraw(m.Job)
+}
+
+func (b *book) forget(m *wire.Forget) {
+	if h := b.holds[attemptID{m.Job, m.Attempt}]; h != nil && h.row.Phase == ended {
+		b.remove(h)
+	}
+}

@@ -1,0 +1,138 @@
+package bridge
+
+import (
+	"slices"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/plan"
+)
+
+// place makes a tentative booking. The parent hears yes once its reservation stands in Slurm.
+func (b *book) place(m *wire.Hold) {
+	h, placed := b.holds[attemptID{m.Part.Job, m.Attempt}], &booking{Revision: m.Revision, Start: m.Start, Placed: int64(b.env.Now())}
+	switch {
+	case b.obstacle() != "":
+	case h == nil && b.standing(m.Part.Job) == nil && len(m.Tasks) == len(m.Part.Pieces):
+		b.line.partFor(m.Part)
+		if placed.Reservation = b.reserveAtRank(m.Part, nil, core.Time(m.Start)); placed.Reservation != nil {
+			h = b.add(&rows.BridgeHold{Part: m.Part, Attempt: m.Attempt, Tasks: m.Tasks})
+			h.number(placed.Reservation)
+		}
+	case h == nil || !h.mayMove() || core.Time(m.Start) >= h.start():
+	case h.row.Phase == launched:
+		placed.Reservation = h.row.Committed.Reservation
+	default:
+		if placed.Reservation = b.reserveAtRank(m.Part, h, core.Time(m.Start)); placed.Reservation != nil {
+			h.number(placed.Reservation)
+		}
+	}
+	b.line.reconsider(m.Part.Job)
+	if placed.Reservation == nil {
+		b.sendHeld(&wire.Held{Job: m.Part.Job, Attempt: m.Attempt, Revision: m.Revision})
+		return
+	}
+	h.row.Tentative, h.owesHeld = placed, true
+	h.save()
+	if h.row.Phase == launched {
+		b.answerHold(h, true)
+	}
+	b.wake(h)
+}
+
+// number makes a reservation the hold's next.
+func (h *hold) number(r *reservation) {
+	h.row.Reservations++
+	r.Number = h.row.Reservations
+	nodes, _ := h.view.find(r.Nodes...)
+	for _, n := range nodes {
+		r.Overlap = r.Overlap || slices.ContainsFunc(h.view.claims[n], func(c claim) bool {
+			return h.owns(c.label) && c.from < core.Time(r.Until) && core.Time(r.From) < c.until
+		})
+	}
+}
+
+// reserveAtRank chooses nodes for a start that delay no higher job, or returns nil.
+func (b *book) reserveAtRank(spec *wire.Part, own *hold, start core.Time) *reservation {
+	if start.Sub(b.env.Now()) < b.view.Lead-core.TentativeLife {
+		return nil
+	}
+	board, higher, _ := b.line.boardAtRank(spec, own)
+	r := b.reserveOn(board, b.view.needs(spec), span{
+		floor(start.Add(-b.view.Lead)), ceil(start.Add(wholeMinutes(time.Duration(spec.Limit)) + tail)),
+	})
+	for _, w := range higher {
+		if r != nil && w.nodes != nil {
+			r.Higher = append(r.Higher, &rows.BridgeHold_Higher{Job: w.ID, Start: int64(max(w.start, board.now))})
+		}
+	}
+	return r
+}
+
+func (b *book) reserveOn(board *board, needs []plan.Need, s span) *reservation {
+	chosen := board.choose(needs, s)
+	if chosen == nil {
+		return nil
+	}
+	r := &reservation{From: int64(max(s.from, board.now)), Until: int64(s.until), Chosen: int64(b.env.Now())}
+	for _, nodes := range chosen {
+		r.Nodes = append(r.Nodes, b.view.names(nodes))
+	}
+	return r
+}
+
+// answerHold says what became of the tentative booking, if the parent is waiting to hear.
+func (b *book) answerHold(h *hold, ok bool) {
+	if h.owesHeld {
+		h.owesHeld = false
+		b.sendHeld(&wire.Held{Job: h.id.job, Attempt: h.id.attempt, Revision: h.row.Tentative.Revision, Ok: ok})
+	}
+}
+
+func (b *book) sendHeld(held *wire.Held) {
+	b.send(&wire.ToParent{Body: &wire.ToParent_Held{Held: held}})
+}
+
+func (b *book) commit(m *wire.Commit) {
+	h := b.holds[attemptID{m.Job, m.Attempt}]
+	if h == nil {
+		b.reportUnknown(m.Job, m.Attempt, "its hold lapsed before the commit")
+		return
+	}
+	if row := h.row; row.Tentative.GetRevision() == m.Revision {
+		row.Committed, row.Tentative, h.owesHeld = row.Tentative, nil, false
+		h.save()
+		b.line.reconsider(m.Job)
+	}
+	h.reported = nil
+	b.wake(h)
+}
+
+func (b *book) abort(m *wire.Abort) {
+	h := b.holds[attemptID{m.Job, m.Attempt}]
+	if h == nil || h.row.Phase >= going {
+		return
+	}
+	// A parent that lost its first decision takes a commit that it has not heard of as tentative.
+	if row := h.row; row.Kept == 0 && row.Committed.GetRevision() == m.Revision {
+		row.Tentative, row.Committed = row.Committed, nil
+	}
+	if h.row.Tentative.GetRevision() == m.Revision {
+		h.owesHeld = false
+		b.dropTentative(h)
+	}
+}
+
+func (b *book) dropTentative(h *hold) {
+	b.answerHold(h, false)
+	h.row.Tentative = nil
+	if h.row.Committed == nil {
+		b.remove(h)
+	} else {
+		h.save()
+		b.wake(h)
+	}
+	b.line.reconsider(h.id.job)
+}

@@ -1,0 +1,123 @@
+// Package bridge is the scheduler of a cluster that keeps its own Slurm. To the parent it
+// is a child like any other. It quotes from Slurm's own plan, holds nodes with
+// reservations, and runs each piece as a Slurm job of its owner's, called a pilot.
+//
+// Its rows are the truth. It surveys Slurm every second, and then makes what the rows call
+// for and removes what they do not. That is also the only repair, whatever was lost.
+package bridge
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/site"
+	"tutti/internal/contract/timers"
+)
+
+const (
+	stateKey   = core.Key("b")
+	tableHolds = 'r'
+)
+
+// A Bridge is the core.Scheduler of a Slurm cluster.
+type Bridge struct {
+	*shared
+	link  link
+	line  line
+	book  book
+	clerk clerk
+}
+
+// shared is what all of a bridge's parts use.
+type shared struct {
+	env     core.SchedulerEnv
+	site    *site.Site
+	cluster *site.Cluster
+	timers  timers.Queue
+	state   rows.BridgeState
+	// view is the last survey, or nil. It is in force until freshUntil.
+	view       *view
+	freshUntil core.Time
+	// trouble is why the survey after it failed, or "".
+	trouble string
+	// changed is set when there may be new errands in Slurm.
+	changed bool
+}
+
+var _ core.Scheduler = (*Bridge)(nil)
+
+// New returns the scheduler of a site's group, ready for Load.
+func New(env core.SchedulerEnv, s *site.Site, group int, slurm Slurm) *Bridge {
+	b := &Bridge{shared: &shared{env: env, site: s, cluster: s.Group(group)}}
+	b.book = book{shared: b.shared, line: &b.line, holds: map[attemptID]*hold{}, pilots: map[string]*piece{}}
+	b.line = line{shared: b.shared, book: &b.book, parts: map[uint64]*part{}, probes: map[string]*probe{}}
+	b.link = link{shared: b.shared, line: &b.line, book: &b.book}
+	b.clerk = clerk{shared: b.shared, slurm: slurm, line: &b.line, book: &b.book, surveyed: b.surveyed}
+	return b
+}
+
+// Load implements core.Scheduler.
+func (b *Bridge) Load(key core.Key, value []byte) error {
+	switch key.Table() {
+	case stateKey.Table():
+		return proto.Unmarshal(value, &b.state)
+	case tableHolds:
+		row := &rows.BridgeHold{}
+		b.book.loaded = append(b.book.loaded, row)
+		return proto.Unmarshal(value, row)
+	}
+	return fmt.Errorf("a bridge has no table %q", key.Table())
+}
+
+// Start implements core.Scheduler.
+func (b *Bridge) Start() {
+	b.book.start()
+	b.link.lost(cmp.Or(core.Time(b.state.LinkLost), b.env.Now()))
+}
+
+// Advance implements core.Machine.
+func (b *Bridge) Advance() core.Time {
+	b.timers.Run(b.env.Now())
+	next := b.line.advance()
+	return min(next, b.clerk.advance(), b.timers.Next())
+}
+
+// surveyed follows each survey, even one that failed.
+func (b *Bridge) surveyed() {
+	b.link.sendTraits()
+	b.book.surveyed()
+	b.line.surveyed()
+}
+
+// fresh reports whether Slurm has answered lately.
+func (s *shared) fresh() bool { return s.view != nil && s.trouble == "" && s.env.Now() < s.freshUntil }
+
+// obstacle says why no nodes can be held now, or returns "".
+func (s *shared) obstacle() string {
+	switch {
+	case s.trouble != "":
+		return "Slurm does not answer: " + s.trouble
+	case !s.fresh():
+		return "Slurm has yet to answer"
+	case len(s.view.Obstacles) > 0:
+		return s.view.Obstacles[0]
+	}
+	return ""
+}
+
+func (s *shared) saveState() { s.env.Put(stateKey, &s.state) }
+
+// inOrder returns a map's values, by their keys.
+func inOrder[K cmp.Ordered, V any](m map[K]V) []V {
+	values := make([]V, 0, len(m))
+	for _, key := range slices.Sorted(maps.Keys(m)) {
+		values = append(values, m[key])
+	}
+	return values
+}

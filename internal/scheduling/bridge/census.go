@@ -1,0 +1,70 @@
+package bridge
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+)
+
+// busy reports, for each node, whether a job is on it.
+func (v *view) busy() []bool {
+	busy := make([]bool, len(v.Nodes))
+	for _, j := range v.Jobs {
+		for _, n := range j.Nodes {
+			busy[n] = busy[n] || j.State == Running || j.State == Completing
+		}
+	}
+	return busy
+}
+
+// count adds Slurm's jobs and nodes to a status.
+func (v *view) count(status *tuttiv1.StatusResponse) {
+	if v.MaxLimit != 0 {
+		status.MaxLimit = min(status.MaxLimit, v.MaxLimit.Seconds())
+	}
+	for _, j := range v.Jobs {
+		if j.State == Running {
+			status.Running++
+		} else if j.State < Running && j.Label == "" {
+			status.Queued += int32(j.Count)
+		}
+	}
+	for _, class := range v.Classes {
+		status.Classes = append(status.Classes, &tuttiv1.NodeClass{Description: class.String(), Nodes: int32(class.Count), Attributes: class.Attributes()})
+	}
+	for n, busy := range v.busy() {
+		switch node, class := v.Nodes[n], status.Classes[v.Nodes[n].Class]; {
+		case busy:
+			class.Busy++
+		case node.Drained:
+			class.Drained++
+		case node.Down:
+			class.Down++
+		}
+	}
+}
+
+func (v *view) describeNodes() proto.Message {
+	type likeness struct {
+		Node
+		busy bool
+	}
+	var sets []likeness
+	members := map[likeness][]int32{}
+	for n, busy := range v.busy() {
+		set := likeness{v.Nodes[n], busy}
+		set.Name = ""
+		if members[set] == nil {
+			sets = append(sets, set)
+		}
+		members[set] = append(members[set], int32(n))
+	}
+	response := &tuttiv1.NodesResponse{}
+	for _, set := range sets {
+		response.Sets = append(response.Sets, &tuttiv1.NodeSet{
+			Names: v.names(members[set]), Count: int32(len(members[set])), Attributes: v.Classes[set.Class].Attributes(),
+			Busy: set.busy, Down: set.Down, Drained: set.Drained, Reason: set.Reason,
+		})
+	}
+	return response
+}

@@ -1,0 +1,122 @@
+package bridge
+
+import (
+	"maps"
+	"time"
+
+	"tutti/internal/contract/core"
+)
+
+// The clerk is the one who talks to Slurm. Each of its visits runs some errands and then
+// takes a survey, and none begins before the last has ended. So a view always shows what
+// came of every earlier errand.
+type clerk struct {
+	*shared
+	slurm    Slurm
+	line     *line
+	book     *book
+	surveyed func()
+
+	away bool
+	// back is when the last visit ended, and rest how long Slurm is then left alone at least.
+	back core.Time
+	rest time.Duration
+	// pulsed is when the holds were last kept alive, and pulseFailure what came of that.
+	pulsed       core.Time
+	pulseFailure error
+	// paused has when each errand that was run lately may be run again.
+	paused map[string]core.Time
+	// strays has since when each running job of the bridge's has been unwanted.
+	strays map[uint64]core.Time
+}
+
+// An errand is one change to Slurm.
+type errand struct {
+	name string
+	do   func(Slurm) error
+	// done, if set, takes the result on the loop.
+	done func(error)
+	// pause is how long to wait before another try, after a failure.
+	pause time.Duration
+}
+
+// advance begins a visit if one is due, and returns when the next will be.
+func (c *clerk) advance() core.Time {
+	if c.away {
+		return core.Never
+	}
+	now, due := c.env.Now(), c.back.Add(c.period())
+	var errands []errand
+	if (c.changed || now >= due) && c.view != nil && c.trouble == "" {
+		c.changed, errands = false, c.errands()
+	}
+	switch {
+	case len(errands) > 0:
+		// A leader that has been replaced would undo its successor's work, but can save nothing.
+		c.away = true
+		c.saveState()
+		c.env.WhenSaved(func() { c.visit(errands) })
+	case now >= due:
+		c.away = true
+		c.visit(nil)
+	default:
+		return due
+	}
+	c.freshUntil = min(c.freshUntil, now.Add(staleAfter+c.rest))
+	return core.Never
+}
+
+func (c *clerk) period() time.Duration {
+	if len(c.book.holds) == 0 && len(c.line.parts) == 0 && len(c.line.asks) == 0 && c.view != nil && !c.view.hasLeftovers() {
+		return max(idlePeriod, c.rest)
+	}
+	return max(busyPeriod, c.rest)
+}
+
+func (c *clerk) visit(errands []errand) {
+	slurm, results := c.slurm, make([]error, len(errands))
+	c.env.Background(func() {
+		for i, e := range errands {
+			results[i] = e.do(slurm)
+		}
+	}, func() { c.survey(errands, results) })
+}
+
+func (c *clerk) survey(errands []errand, results []error) {
+	slurm, name, began := c.slurm, c.cluster.Name, c.env.Now()
+	var v *view
+	var failure error
+	c.env.Background(func() {
+		var s *Survey
+		if s, failure = slurm.Survey(); failure == nil {
+			v = newView(s, name, began)
+		}
+	}, func() {
+		c.away, c.changed, c.back = false, true, c.env.Now()
+		c.settle(errands, results)
+		if failure != nil {
+			c.trouble, c.rest = failure.Error(), 0
+		} else {
+			// An answer that was held up, as by a restart, says nothing of the next.
+			c.view, c.trouble, c.rest = v, "", min(restFactor*c.back.Sub(began), pulsePeriod)
+			c.freshUntil = c.back.Add(idlePeriod + staleAfter)
+		}
+		c.surveyed()
+	})
+}
+
+func (c *clerk) settle(errands []errand, results []error) {
+	if c.paused == nil {
+		c.paused = map[string]core.Time{}
+	}
+	maps.DeleteFunc(c.paused, func(_ string, until core.Time) bool { return c.back >= until })
+	for i, e := range errands {
+		c.paused[e.name] = c.back.Add(busyPeriod / 2)
+		if results[i] != nil {
+			c.paused[e.name] = c.back.Add(max(e.pause, busyPeriod/2))
+		}
+		if e.done != nil {
+			e.done(results[i])
+		}
+	}
+}

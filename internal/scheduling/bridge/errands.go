@@ -1,0 +1,134 @@
+package bridge
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+)
+
+// probePause is the time between tries at a probe that Slurm has refused.
+const probePause = 30 * time.Second
+
+var pulseKey = jobKey{label: Pulse}
+
+// errands returns the next changes that would bring Slurm into line with the rows.
+func (c *clerk) errands() []errand {
+	var making []errand
+	wanted := map[jobKey]bool{}
+	for _, h := range c.book.inOrder() {
+		making = append(making, c.errandsFor(h, wanted)...)
+	}
+	for _, p := range c.line.wantedProbes() {
+		wanted[p.job.key()] = true
+		if j := c.view.jobs[p.job.key()]; (j == nil || j.State == Over) && len(c.view.Obstacles) == 0 {
+			making = append(making, submit(p.job, func(err error) { p.failure = err }, probePause))
+		}
+	}
+	wanted[pulseKey] = len(wanted) > 0 || c.view.hasMoreThanPulse()
+
+	var all []errand
+	if j := c.view.jobs[pulseKey]; wanted[pulseKey] && (j == nil || j.State == Over || c.env.Now() >= c.pulsed.Add(pulsePeriod)) {
+		all = append(all, c.pulse())
+	}
+	// What is unwanted may be in the way of what is wanted.
+	all = slices.Concat(all, c.removals(wanted), making)
+	all = slices.DeleteFunc(all, func(e errand) bool { return c.env.Now() < c.paused[e.name] })
+	return all[:min(len(all), maxErrands)]
+}
+
+func (c *clerk) pulse() errand {
+	now := c.env.Now()
+	return errand{
+		name: Pulse, pause: busyPeriod,
+		do: func(s Slurm) error { return s.KeepAlive(now.Add(pulseLife)) },
+		done: func(err error) {
+			if c.pulseFailure = err; err == nil {
+				c.pulsed = now
+			}
+		},
+	}
+}
+
+// errandsFor returns what a hold lacks in Slurm, and adds all that it needs to wanted.
+// A reservation is there with no user.
+func (c *clerk) errandsFor(h *hold, wanted map[jobKey]bool) (errands []errand) {
+	for _, r := range h.reservations() {
+		wanted[jobKey{label: h.label(r)}] = true
+		if c.view.reservations[h.label(r)] == nil && h.row.Phase < going {
+			errands = append(errands, reserve(h, r))
+		}
+	}
+	for _, p := range h.pieces {
+		if p.row.Status.Outcome != wire.Outcome_OUTCOME_UNSPECIFIED {
+			continue
+		}
+		wanted[p.key()] = true
+		switch j := p.job(); {
+		case j == nil && h.row.Phase == launched:
+			errands = append(errands, submit(p.pilot(), func(err error) { p.failure = err }, busyPeriod))
+		case j != nil && j.State == Running && p.endsTooSoon(j):
+			end := core.Time(h.row.Committed.Reservation.Until)
+			errands = append(errands, errand{name: "prolong " + j.Label, do: func(s Slurm) error { return s.Prolong(j.ID, end) }})
+		}
+	}
+	return errands
+}
+
+func reserve(h *hold, r *reservation) errand {
+	user, made := h.row.Part.User, Reservation{
+		Label: h.label(r), Names: strings.Join(r.Nodes, ","), Overlap: r.Overlap,
+		From: max(core.Time(r.From), floor(h.env.Now())), Until: core.Time(r.Until),
+	}
+	return errand{
+		name: "reserve " + made.Label,
+		do:   func(s Slurm) error { return s.Reserve(made, user) },
+		done: func(err error) { h.refused[r.Number] = err },
+	}
+}
+
+func submit(job Submission, done func(error), pause time.Duration) errand {
+	return errand{name: "submit " + job.Label, do: func(s Slurm) error { return s.Submit(job) }, done: done, pause: pause}
+}
+
+// removals returns the errands that remove what has a label and is not wanted. A pilot that
+// runs is first given time to exit, so that Slurm's accounts have its own exit code.
+func (c *clerk) removals(wanted map[jobKey]bool) (errands []errand) {
+	now, strays := c.env.Now(), map[uint64]core.Time{}
+	for _, j := range c.view.own {
+		if j.State >= Completing || wanted[j.key()] && c.view.jobs[j.key()] == j {
+			continue
+		}
+		if j.State == Running {
+			if strays[j.ID] = c.strays[j.ID]; strays[j.ID] == 0 {
+				strays[j.ID] = now
+			}
+		}
+		if j.State != Running || now >= strays[j.ID].Add(exitTime) {
+			errands = append(errands, errand{name: fmt.Sprint("cancel ", j.ID), do: func(s Slurm) error { return s.Cancel(j.ID, j.Label) }})
+		}
+	}
+	c.strays = strays
+	for _, r := range inOrder(c.view.reservations) {
+		if !wanted[jobKey{label: r.Label}] && !c.view.runsIn(r) {
+			errands = append(errands, errand{name: "unreserve " + r.Label, do: func(s Slurm) error { return s.Unreserve(r.Label) }})
+		}
+	}
+	return errands
+}
+
+// runsIn reports whether a pilot is running in a reservation, which Slurm then keeps.
+func (v *view) runsIn(r *Reservation) bool {
+	return slices.ContainsFunc(v.own, func(j *Job) bool { return j.State == Running && strings.HasPrefix(j.Label, r.Label+"-") })
+}
+
+func (v *view) hasMoreThanPulse() bool {
+	return len(v.reservations) > 0 || slices.ContainsFunc(v.own, func(j *Job) bool { return j.State < Completing && j.Label != Pulse })
+}
+
+func (v *view) hasLeftovers() bool {
+	return len(v.reservations) > 0 || slices.ContainsFunc(v.own, func(j *Job) bool { return j.State < Completing })
+}

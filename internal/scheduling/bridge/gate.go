@@ -1,0 +1,128 @@
+package bridge
+
+import (
+	"fmt"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// stepCommitted takes a hold from its commit to its gate.
+func (b *book) stepCommitted(h *hold) {
+	row := h.row
+	r := row.Committed.Reservation
+	if h.doubtUntil != 0 && b.reached(h, h.doubtUntil) {
+		b.giveUp(h, "a partner's cluster was out of reach for too long")
+		return
+	}
+	if why := b.troubleAtGate(h); why != "" {
+		b.bar(h, why)
+		return
+	}
+	if row.Phase == booked && row.Tentative == nil && b.reached(h, core.Time(r.From).Add(-launchAhead)) {
+		b.launch(h)
+	}
+	// Only a survey that began after the reservation was saved proves that no crash took it.
+	if seen := h.seen[r.Number]; row.Kept != row.Committed.Revision && seen != 0 && b.fresh() && (b.view.at >= seen.Add(SaveTime) || h.atGate()) {
+		row.Kept = row.Committed.Revision
+		h.save()
+	}
+	if !b.reached(h, h.start().Add(-core.ArmLead)) && h.atGate() {
+		b.line.due = append(b.line.due, h.id.job)
+	}
+}
+
+// troubleAtGate says why the start cannot be kept, or returns "".
+func (b *book) troubleAtGate(h *hold) string {
+	if b.view == nil {
+		return ""
+	}
+	for _, p := range h.pieces {
+		if word := p.row.LastWord; word != nil {
+			return "its Slurm job gave up: " + word.Detail
+		}
+		if j := p.job(); j != nil && j.State >= Completing {
+			return fmt.Sprintf("its Slurm job %d ended before the start, with exit code %d", j.ID, j.ExitCode)
+		}
+	}
+	// The parent gives up at the start deadline, and would have no better reason.
+	if h.atGate() && !b.reached(h, h.start().Add(core.StartWindow)) || !b.reached(h, h.start().Add(core.StartDeadline-callGap/4)) {
+		return ""
+	}
+	return h.lateness()
+}
+
+// lateness says what a hold was still waiting for at its start time.
+func (h *hold) lateness() string {
+	if why := h.obstacle(); why != "" {
+		return why
+	}
+	if err := h.refused[h.row.Committed.Reservation.Number]; err != nil {
+		return "Slurm refused its reservation: " + err.Error()
+	}
+	for _, p := range h.pieces {
+		switch j := p.job(); {
+		case j == nil && p.failure != nil:
+			return "Slurm refused its job: " + p.failure.Error()
+		case j != nil && j.State < Running:
+			return fmt.Sprintf("Slurm did not start its job %d in time (%s)", j.ID, j.Reason)
+		case j != nil && !p.atGate():
+			return fmt.Sprintf("its Slurm job %d did not come to the gate in time", j.ID)
+		}
+	}
+	return "go did not come in time"
+}
+
+// launch calls for the pieces' pilots.
+func (b *book) launch(h *hold) {
+	h.row.Phase = launched
+	for i, task := range h.row.Tasks {
+		h.row.Pieces = append(h.row.Pieces, &rows.BridgeHold_Piece{
+			Token:  fmt.Sprintf("%016x%016x", b.env.Random(), b.env.Random()),
+			Status: &wire.RunStatus{Piece: task.Piece, Nodes: h.row.Committed.Reservation.Nodes[i]},
+		})
+	}
+	b.followPieces(h)
+	h.save()
+}
+
+// pilot returns the job that is to run a piece.
+func (p *piece) pilot() Submission {
+	h := p.hold
+	task, spec := p.task(), h.row.Part
+	return Submission{
+		Label: p.key().label, User: spec.User, Account: spec.Account, Group: task.Gid, Comment: task.Name,
+		Size: spec.Pieces[p.index].Nodes, GPUs: spec.Pieces[p.index].Gpus, Limit: wholeMinutes(h.limit()),
+		Ticket:      &wire.PilotTicket{Token: p.row.Token, Job: h.id.job, HasScript: jobspec.RunsScript(task)},
+		Reservation: h.label(h.row.Committed.Reservation), Names: p.row.Status.Nodes,
+	}
+}
+
+func (b *book) goAhead(m *wire.Go) {
+	h := b.holds[attemptID{m.Job, m.Attempt}]
+	if h == nil || h.row.Phase != launched || h.row.Kept != m.Revision || h.row.Committed.Revision != m.Revision {
+		return
+	}
+	row := h.row
+	row.Phase, row.Tentative, row.Meeting = going, nil, m.Meeting
+	h.owesHeld, h.doubtUntil = false, 0
+	h.save()
+	b.line.withdraw(m.Job)
+	b.wake(h)
+}
+
+func (b *book) extend(m *wire.Extend) {
+	if h := b.holds[attemptID{m.Job, m.Attempt}]; h != nil {
+		h.lease = max(h.lease, m.Lease)
+		b.wake(h)
+	}
+}
+
+func (b *book) signal(m *wire.SignalPart) {
+	if h := b.holds[attemptID{m.Job, m.Attempt}]; h != nil {
+		h.signals = m.Signals
+		b.wake(h)
+	}
+}

@@ -1,0 +1,140 @@
+package bridge
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/timers"
+	"tutti/internal/contract/wire"
+)
+
+type (
+	booking     = rows.BridgeHold_Booking
+	reservation = rows.BridgeHold_Reservation
+)
+
+const (
+	booked   = rows.BridgeHold_PHASE_BOOKED
+	launched = rows.BridgeHold_PHASE_LAUNCHED
+	going    = rows.BridgeHold_PHASE_GOING
+	ended    = rows.BridgeHold_PHASE_ENDED
+)
+
+type attemptID struct {
+	job     uint64
+	attempt uint32
+}
+
+// A hold is one attempt of a workflow on this cluster, from its first tentative booking
+// until the parent has heard of its end.
+type hold struct {
+	*shared
+	id  attemptID
+	row *rows.BridgeHold
+	// pieces match row.Pieces.
+	pieces []*piece
+
+	// owesHeld is set while the parent waits to hear of the tentative booking.
+	owesHeld bool
+	// seen has, by number, since when each reservation is known to have stood in Slurm.
+	seen map[uint32]core.Time
+	// refused has Slurm's last reason for not making each.
+	refused    map[uint32]error
+	doubtUntil core.Time
+	// lease and signals are not saved, since the parent repeats them in each session.
+	lease   int64
+	signals *wire.Signals
+	// reported is what the parent last heard.
+	reported *wire.Report
+	// timer fires the next step at due.
+	timer timers.Timer
+	due   core.Time
+}
+
+func (h *hold) key() core.Key { return core.NumberKey(tableHolds, h.id.job, uint64(h.id.attempt)) }
+
+func (h *hold) save() {
+	h.env.Put(h.key(), h.row)
+	h.changed = true
+}
+
+// prefix begins the label of all that the attempt has in Slurm.
+func (h *hold) prefix() string { return fmt.Sprintf("%d-%d-", h.id.job, h.id.attempt) }
+
+func (h *hold) owns(label string) bool { return strings.HasPrefix(label, h.prefix()) }
+
+func (h *hold) label(r *reservation) string { return fmt.Sprint(h.prefix(), r.Number) }
+
+func (h *hold) start() core.Time { return core.Time(h.row.Committed.GetStart()) }
+
+func (h *hold) limit() time.Duration { return time.Duration(h.row.Part.Limit) }
+
+func (h *hold) size() (nodes int32) {
+	for _, piece := range h.row.Part.Pieces {
+		nodes += piece.Nodes
+	}
+	return nodes
+}
+
+// reservations returns those that Slurm should have.
+func (h *hold) reservations() []*reservation {
+	var all []*reservation
+	for _, b := range []*booking{h.row.Committed, h.row.Tentative} {
+		if b != nil && h.row.Phase != ended && (all == nil || all[0].Number != b.Reservation.Number) {
+			all = append(all, b.Reservation)
+		}
+	}
+	return all
+}
+
+// mayMove reports whether the start could be changed now.
+func (h *hold) mayMove() bool {
+	row := h.row
+	if row.Committed == nil || row.Tentative != nil || row.Part.FixedStart {
+		return false
+	}
+	return row.Phase == booked || h.atGate()
+}
+
+// atGate reports whether every piece could start at once, with Slurm there to serve it.
+func (h *hold) atGate() bool {
+	return h.row.Phase == launched && h.fresh() && !slices.ContainsFunc(h.pieces, func(p *piece) bool { return !p.atGate() })
+}
+
+func (h *hold) describe() *wire.Report {
+	row := h.row
+	r := &wire.Report{
+		Job: h.id.job, Attempt: h.id.attempt, Reason: row.Reason, Doubt: int64(h.doubtUntil),
+		Revision: row.Kept, Tentative: row.Tentative.GetRevision(),
+	}
+	switch {
+	case row.Phase == ended:
+		r.Phase = wire.Phase_PHASE_ENDED
+	case row.Phase == going:
+		r.Phase = wire.Phase_PHASE_GOING
+	case row.Kept != row.Committed.GetRevision():
+		// A commit counts only once a crash of Slurm could not undo it.
+		r.Phase, r.Tentative = phaseOf(row.Kept), row.Committed.Revision
+	case row.Tentative == nil && h.env.Now() >= h.start().Add(-core.ArmLead) && h.atGate():
+		r.Phase = wire.Phase_PHASE_READY
+	default:
+		r.Phase = phaseOf(row.Kept)
+	}
+	if r.Phase >= wire.Phase_PHASE_READY {
+		for _, p := range h.pieces {
+			r.Pieces = append(r.Pieces, p.describe())
+		}
+	}
+	return r
+}
+
+func phaseOf(kept uint32) wire.Phase {
+	if kept == 0 {
+		return wire.Phase_PHASE_UNSPECIFIED
+	}
+	return wire.Phase_PHASE_COMMITTED
+}

@@ -1,0 +1,139 @@
+package bridge
+
+import (
+	"fmt"
+	"slices"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/scheduling/plan"
+)
+
+// inspect compares a hold that has not had go with a new survey.
+func (b *book) inspect(h *hold) {
+	for _, r := range h.reservations() {
+		if b.view.reservations[h.label(r)] == nil {
+			delete(h.seen, r.Number)
+		} else if h.seen[r.Number] == 0 {
+			h.seen[r.Number] = b.env.Now()
+			delete(h.refused, r.Number)
+		}
+	}
+	if t := h.row.Tentative; t != nil {
+		if r := t.Reservation; h.refused[r.Number] != nil || h.flaw(r) != "" {
+			b.dropTentative(h)
+			b.report(h)
+		} else if h.seen[r.Number] != 0 {
+			b.answerHold(h, true)
+		}
+	}
+	if h.row.Committed == nil {
+		return
+	}
+	r := h.row.Committed.Reservation
+	if flaw := h.flaw(r); flaw != "" {
+		b.replaceNodes(h, flaw)
+	} else if delayed := b.delayedBy(h, r); delayed != 0 {
+		b.bar(h, fmt.Sprintf("its hold delayed Slurm's job %d, which ranks higher", delayed))
+	}
+}
+
+// flaw says why a reservation's nodes will not all be there for it, or returns "".
+func (h *hold) flaw(r *reservation) string {
+	v := h.view
+	nodes, all := v.find(r.Nodes...)
+	if !all {
+		return "one of its nodes has left the partition"
+	}
+	from := max(core.Time(r.From), floor(v.at))
+	for _, n := range nodes {
+		switch node := v.Nodes[n]; {
+		case node.Down:
+			return "its node " + node.Name + " is down"
+		case node.Drained && !h.atGate():
+			return "its node " + node.Name + " is drained"
+		case slices.ContainsFunc(v.claims[n], func(c claim) bool {
+			// A job that overruns is allowed for, until it is the reason for a late start.
+			return !h.owns(c.label) && c.from < core.Time(r.Until) && from < c.until
+		}):
+			return "its node " + node.Name + " has been taken"
+		}
+	}
+	return ""
+}
+
+// replaceNodes keeps a promised start on other nodes. Like a running job, it need not give
+// way to higher jobs for that, but it does if it can.
+func (b *book) replaceNodes(h *hold, flaw string) {
+	if h.row.Tentative != nil {
+		b.dropTentative(h)
+	}
+	old, needs := h.row.Committed.Reservation, b.view.needs(h.row.Part)
+	s := span{core.Time(old.From), core.Time(old.Until)}
+	atRank, _, _ := b.line.boardAtRank(h.row.Part, h)
+	r := b.reserveOn(atRank, needs, s)
+	if r == nil {
+		r = b.reserveOn(b.board(h), needs, s)
+	}
+	if r == nil || h.start().Sub(b.env.Now()) < leastLead {
+		b.giveUp(h, flaw)
+		return
+	}
+	h.number(r)
+	b.dropPieces(h)
+	h.row.Phase, h.row.Pieces, h.row.Committed.Reservation = booked, nil, r
+	h.save()
+}
+
+// bar gives a hold up, and keeps its workflow from another until backfill has had a pass.
+func (b *book) bar(h *hold, reason string) {
+	b.barred[h.id.job] = b.env.Now().Add(b.view.Cycle + staleAfter)
+	b.giveUp(h, reason)
+}
+
+// delayedBy returns a higher job that backfill has planned later because of a new
+// reservation, or zero. Plans also drift, so the job must have had room earlier without it.
+func (b *book) delayedBy(h *hold, r *reservation) uint64 {
+	v := b.view
+	if len(r.Higher) == 0 {
+		return 0
+	}
+	if v.at > core.Time(r.Chosen).Add(2*v.Cycle) {
+		r.Higher = nil
+		h.save()
+		return 0
+	}
+	was := make(map[uint64]core.Time, len(r.Higher))
+	for _, j := range slices.Backward(r.Higher) {
+		was[j.Job] = core.Time(j.Start)
+	}
+	for place, w := range v.queue {
+		start, higher := was[w.ID]
+		if higher && w.Nodes != nil && w.Start > start.Add(planGrain) {
+			without := v.earliestFor(b.board(h), place)
+			if without.Add(planGrain) < w.Start && without < v.earliestFor(b.board(nil), place) {
+				return w.ID
+			}
+		}
+		delete(was, w.ID)
+	}
+	return 0
+}
+
+// earliestFor returns when the job at a place in the queue could start on a board, behind
+// those before it, on nodes like the ones that it is planned on.
+func (v *view) earliestFor(b *board, place int) core.Time {
+	for _, w := range v.queue[:place] {
+		if w.nodes != nil {
+			from := max(w.start, b.now)
+			b.take(w.nodes, span{from, from.Add(w.Limit)})
+		}
+	}
+	w := v.queue[place]
+	need := plan.Need{Nodes: int32(len(w.Nodes))}
+	for _, n := range w.Nodes {
+		if class := int32(v.Nodes[n].Class); !slices.Contains(need.Classes, class) {
+			need.Classes = append(need.Classes, class)
+		}
+	}
+	return min(b.earliest([]plan.Need{need}, w.Limit), w.Start)
+}

@@ -1,0 +1,209 @@
+package bridge
+
+import (
+	"maps"
+	"slices"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+)
+
+// The line has the workflows' parts that wait for nodes, or hold some and may yet move. It
+// answers the parent's questions about them, and nudges when asking is worthwhile.
+type line struct {
+	*shared
+	book   *book
+	parts  map[uint64]*part
+	probes map[string]*probe
+	asks   []ask
+	// due has the jobs to look at before the next survey, and reviewed is the last that waited.
+	due      []uint64
+	reviewed uint64
+	quotes   uint64
+}
+
+// A part is a workflow's pieces on this cluster.
+type part struct {
+	spec *wire.Part
+	// told is set while the parent knows that asking is worthwhile.
+	told bool
+	// restUntil is when it may nudge again.
+	restUntil core.Time
+	// outlook is what the last look at it found.
+	outlook outlook
+	// openings were last sent at openingsAt, for its partners to reserve nodes by.
+	openings   []int64
+	openingsAt core.Time
+}
+
+// An ask is answered by its deadline, with whatever is known then.
+type ask struct {
+	*wire.Ask
+	deadline core.Time
+}
+
+// partFor returns a workflow's part, and lines it up if it is new.
+func (l *line) partFor(spec *wire.Part) *part {
+	pt := l.parts[spec.Job]
+	if pt == nil {
+		pt = &part{}
+		l.parts[spec.Job] = pt
+	}
+	l.useProbe(spec)
+	l.dropProbe(pt.spec)
+	pt.spec = spec
+	return pt
+}
+
+func (l *line) watch(spec *wire.Part) {
+	pt := l.partFor(spec)
+	pt.told, pt.openingsAt = false, 0
+	l.changed = true
+}
+
+// withdraw takes a part out of the line, unless it has a hold that may move.
+func (l *line) withdraw(job uint64) {
+	if pt := l.parts[job]; pt != nil && l.book.standing(job) == nil {
+		delete(l.parts, job)
+		l.dropProbe(pt.spec)
+		l.asks = slices.DeleteFunc(l.asks, func(a ask) bool { return a.Part.Job == job && !a.Dry })
+	}
+}
+
+// forgetParent follows the end of a session. The next one says again who waits.
+func (l *line) forgetParent() {
+	l.asks = nil
+	for _, pt := range inOrder(l.parts) {
+		pt.told = false
+		l.withdraw(pt.spec.Job)
+	}
+}
+
+func (l *line) ask(m *wire.Ask) {
+	if !m.Dry {
+		l.partFor(m.Part)
+	}
+	l.asks = append(l.asks, ask{m, l.env.Now().Add(askPatience)})
+	l.changed = true
+}
+
+func (l *line) decline(m *wire.Decline) {
+	if pt := l.parts[m.Job]; pt != nil && m.Apart && l.book.standing(m.Job) == nil {
+		pt.told, pt.restUntil = false, l.env.Now().Add(apartRest)
+	}
+}
+
+// reconsider has a part nudge again, when it has cause.
+func (l *line) reconsider(job uint64) {
+	if pt := l.parts[job]; pt != nil {
+		pt.told = false
+		l.due = append(l.due, job)
+	}
+}
+
+func (l *line) estimate(m *wire.AskEstimates) {
+	answer := &wire.Estimates{Id: m.Id}
+	for _, job := range m.Jobs {
+		if pt := l.parts[job]; pt != nil {
+			answer.Quotes = append(answer.Quotes, &wire.Quote{Job: job, Estimate: int64(pt.outlook.start), Reason: pt.outlook.reason})
+		}
+	}
+	l.advise(&wire.ToParent{Body: &wire.ToParent_Estimates{Estimates: answer}})
+}
+
+// surveyed lists the parts to look at: all that have holds, and the next of those that wait.
+func (l *line) surveyed() {
+	l.due = l.due[:0]
+	for _, h := range l.book.inOrder() {
+		l.due = append(l.due, h.id.job)
+	}
+	waiting := slices.Sorted(maps.Keys(l.parts))
+	first, _ := slices.BinarySearch(waiting, l.reviewed+1)
+	if len(waiting) <= maxReviews || first == len(waiting) {
+		first = 0
+	}
+	for _, job := range waiting[first:min(len(waiting), first+maxReviews)] {
+		if l.reviewed = job; l.book.standing(job) == nil {
+			l.due = append(l.due, job)
+		}
+	}
+}
+
+// advance does a batch of the planning that is due, and returns when there will be more.
+func (l *line) advance() core.Time {
+	now, next, budget := l.env.Now(), core.Never, batchReviews
+	l.asks = slices.DeleteFunc(l.asks, func(a ask) bool {
+		switch {
+		case now < a.deadline && l.awaitsSlurm(a.Ask):
+			next = min(next, a.deadline)
+			return false
+		case budget == 0:
+			next = now
+			return false
+		}
+		budget--
+		l.answer(a.Ask)
+		return true
+	})
+	for ; budget > 0 && len(l.due) > 0; l.due = l.due[1:] {
+		if pt := l.parts[l.due[0]]; pt != nil {
+			l.review(pt)
+			budget--
+		}
+	}
+	if len(l.due) > 0 {
+		return now
+	}
+	return next
+}
+
+// awaitsSlurm reports whether an ask would get a better answer after the next survey.
+func (l *line) awaitsSlurm(m *wire.Ask) bool {
+	if l.trouble != "" {
+		return false
+	}
+	return !l.fresh() || l.env.Now().Sub(l.view.at) > staleAfter || !m.Dry && l.awaitsProbe(m.Part)
+}
+
+func (l *line) answer(m *wire.Ask) {
+	o := l.look(m.Part)
+	l.quotes++
+	q := &wire.Quote{
+		Id: m.Id, Job: m.Part.Job, Serial: l.quotes, Estimate: int64(o.start), Reason: o.reason,
+		Turn: o.turn, Refused: o.refused,
+	}
+	for _, s := range o.steps {
+		if o.turn {
+			q.From, q.Room = append(q.From, int64(s.from)), append(q.Room, s.room)
+		}
+	}
+	l.advise(&wire.ToParent{Body: &wire.ToParent_Quote{Quote: q}})
+	if pt := l.parts[m.Part.Job]; pt != nil && !m.Dry {
+		pt.outlook, pt.told = o, q.Turn && l.book.standing(m.Part.Job) == nil
+		if q.Turn {
+			pt.restUntil = l.env.Now().Add(moveRest)
+		}
+	}
+}
+
+// review nudges for a part if the parent could do something for it.
+func (l *line) review(pt *part) {
+	h := l.book.standing(pt.spec.Job)
+	if h != nil && (pt.told || !h.mayMove()) {
+		return
+	}
+	now := l.env.Now()
+	pt.outlook = l.look(pt.spec)
+	nudge, worthwhile := &wire.Nudge{Job: pt.spec.Job}, pt.outlook.turn || pt.outlook.refused
+	if h != nil {
+		nudge.Revision = h.row.Committed.Revision
+		worthwhile = worthwhile && h.start().Sub(pt.outlook.start) >= core.MoveGain(h.start().Sub(now))
+	} else if edges := pt.outlook.openings(); now >= pt.openingsAt.Add(openingsPeriod) && (pt.openingsAt == 0 || !slices.Equal(edges, pt.openings)) {
+		pt.openings, pt.openingsAt = edges, now
+		l.send(&wire.ToParent{Body: &wire.ToParent_Survey{Survey: &wire.Survey{Parts: []*wire.Openings{{Job: pt.spec.Job, Edges: edges}}}}})
+	}
+	if worthwhile && !pt.told && now >= pt.restUntil {
+		pt.told = true
+		l.send(&wire.ToParent{Body: &wire.ToParent_Nudge{Nudge: nudge}})
+	}
+}

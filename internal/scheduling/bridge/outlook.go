@@ -1,0 +1,141 @@
+package bridge
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/plan"
+	"tutti/internal/text/units"
+)
+
+// An outlook is when a part could start.
+type outlook struct {
+	// turn is set if the part may hold nodes at any start for which its steps have room.
+	// Otherwise those are estimates. They are in terms of T.
+	turn  bool
+	steps []step
+	// start is the first of them, or zero.
+	start  core.Time
+	reason string
+	// refused is set if the part can never run.
+	refused bool
+}
+
+// openings returns the edges of the times at which there is room, as in wire.Openings.
+func (o outlook) openings() (edges []int64) {
+	for _, s := range o.steps {
+		if open := len(edges)%2 == 1; open != (s.room > 0) {
+			edges = append(edges, int64(s.from))
+		}
+	}
+	return edges
+}
+
+func (l *line) look(spec *wire.Part) outlook {
+	h := l.book.standing(spec.Job)
+	if h == nil {
+		return l.lookFromLine(spec)
+	}
+	stay := outlook{turn: true, steps: []step{{h.start(), h.size()}}, start: h.start()}
+	switch {
+	case !h.mayMove() || l.obstacle() != "":
+	case h.row.Phase == launched:
+		// The pilots wait at their gates, so the start may be any time.
+		stay.start = min(stay.start, max(l.env.Now().Add(core.ArmLead), core.Time(spec.Begin)))
+		stay.steps[0].from = stay.start
+	default:
+		if o := l.lookAtRank(spec, h); o.turn {
+			return o
+		}
+	}
+	return stay
+}
+
+// lookFromLine is look for a part that has no hold.
+func (l *line) lookFromLine(spec *wire.Part) outlook {
+	if why := l.obstacle(); why != "" {
+		return outlook{reason: why}
+	}
+	now, p := l.env.Now(), l.probes[probeFor(spec).Label]
+	err := l.view.admit(spec)
+	if err == nil && p != nil && l.probeJob(spec) == nil {
+		err = p.failure
+	}
+	if err != nil {
+		_, final := errors.AsType[Refusal](err)
+		return outlook{reason: err.Error(), refused: final && now.Sub(core.Time(spec.Submitted)) < refusalWindow}
+	}
+	o := l.lookAtRank(spec, nil)
+	wait := func(reason string) outlook { return outlook{steps: o.steps, start: o.start, reason: reason} }
+	switch {
+	case !o.turn:
+		return o
+	case l.parts[spec.Job] != nil && l.probeJob(spec) == nil:
+		return wait("Slurm has yet to give its owner's priority")
+	case now < l.book.barred[spec.Job]:
+		return wait("its last hold was given up, and Slurm has yet to plan without it")
+	case len(l.book.holds) >= maxHolds:
+		return wait(fmt.Sprintf("it holds nodes for %d workflows, which is the most", maxHolds))
+	case o.start > now.Add(l.view.Lead+l.site.Policy.Horizon) && l.book.holdsAhead(spec.User, now.Add(l.site.Policy.Horizon)):
+		// A reservation keeps its place whatever becomes of its owner's priority.
+		return wait("its owner already has nodes reserved far ahead")
+	}
+	return o
+}
+
+// lookAtRank finds the room that the higher jobs leave. That of the part's own hold counts.
+func (l *line) lookAtRank(spec *wire.Part, own *hold) outlook {
+	v := l.view
+	b, higher, planned := l.boardAtRank(spec, own)
+	first := max(b.now, ceil(core.Time(spec.Begin)).Add(-v.Lead))
+	steps := b.room(v.needs(spec), first, v.length(time.Duration(spec.Limit)), maxSteps)
+	if steps == nil {
+		return outlook{reason: "too few of its nodes are up"}
+	}
+	for i := range steps {
+		steps[i].from = steps[i].from.Add(v.Lead)
+	}
+	o := outlook{turn: planned, steps: steps, start: steps[0].from}
+	if len(higher) > 0 {
+		o.reason = "behind " + units.Count(len(higher), "job") + " in Slurm"
+	}
+	return o
+}
+
+// boardAtRank returns a board with all that a part must give way to, and the jobs among that.
+func (l *line) boardAtRank(spec *wire.Part, own *hold) (b *board, higher []waiter, allPlanned bool) {
+	b = l.book.board(own)
+	higher, allPlanned = l.view.higher(core.Time(spec.Submitted), l.probeJob(spec))
+	for _, w := range higher {
+		l.view.pencil(b, w)
+	}
+	return b, higher, allPlanned
+}
+
+func (v *view) needs(spec *wire.Part) []plan.Need {
+	needs := make([]plan.Need, len(spec.Pieces))
+	for i, piece := range spec.Pieces {
+		needs[i] = plan.Need{Nodes: piece.Nodes, Classes: v.cluster.Matching(piece)}
+	}
+	return needs
+}
+
+// admit refuses a part that Slurm would take and never start.
+func (v *view) admit(spec *wire.Part) error {
+	if limit := time.Duration(spec.Limit); v.MaxLimit != 0 && limit > v.MaxLimit {
+		return Refusal("its time limit is over the partition's, which is " + units.FormatDuration(v.MaxLimit))
+	}
+	for _, piece := range spec.Pieces {
+		if v.MaxNodes != 0 && int(piece.Nodes) > v.MaxNodes {
+			return Refusal("the partition takes no job of over " + units.Count(v.MaxNodes, "node"))
+		}
+	}
+	if err := jobspec.FitOn(v.cluster, spec.Pieces); err != nil {
+		return Refusal(err.Error())
+	}
+	return nil
+}

@@ -1,0 +1,194 @@
+package bridge
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/pilot"
+)
+
+// driftShare bounds how fast a pilot's clock falls behind site time: one part in this many.
+const driftShare = 1000
+
+// A piece is one of a hold's, and what is known of its pilot.
+type piece struct {
+	hold  *hold
+	index int
+	row   *rows.BridgeHold_Piece
+
+	// word is the pilot's last call, or nil. Heard is when that came, or else when this
+	// leader took the piece up.
+	word  *wire.PilotCall
+	heard core.Time
+	// waiting is that call, until it is answered.
+	waiting *core.Call
+	// offset is the least by which the pilot's clock is ahead of site time.
+	offset time.Duration
+	// failure is what came of the last try at submitting it.
+	failure error
+}
+
+func (b *book) followPieces(h *hold) {
+	for i, row := range h.row.Pieces {
+		p := &piece{hold: h, index: i, row: row, heard: b.env.Now()}
+		h.pieces, b.pilots[row.Token] = append(h.pieces, p), p
+	}
+}
+
+func (b *book) dropPieces(h *hold) {
+	for _, p := range h.pieces {
+		p.answer(&wire.PilotOrders{Dismissed: true})
+		delete(b.pilots, p.row.Token)
+	}
+	h.pieces = nil
+}
+
+func (p *piece) task() *wire.Task { return p.hold.row.Tasks[p.index] }
+
+func (p *piece) key() jobKey {
+	row := p.hold.row
+	return jobKey{fmt.Sprint(p.hold.label(row.Committed.Reservation), "-", p.row.Status.Piece), row.Part.User}
+}
+
+// job returns the pilot's job as Slurm last had it, or nil.
+func (p *piece) job() *Job {
+	if p.hold.view == nil {
+		return nil
+	}
+	return p.hold.view.jobs[p.key()]
+}
+
+func (p *piece) silence() time.Duration { return p.hold.env.Now().Sub(p.heard) }
+
+func (p *piece) atGate() bool {
+	j := p.job()
+	return p.word.GetReady() && p.silence() < callGap && p.row.LastWord == nil && j != nil && j.State == Running && !p.endsTooSoon(j)
+}
+
+// describe adds to the piece's status that it is out of touch, if it may be running.
+func (p *piece) describe() *wire.RunStatus {
+	status := p.row.Status
+	awaited := p.word == nil && p.silence() < callGap
+	if p.hold.row.Phase == going && status.Outcome == 0 && (p.word == nil || p.silence() >= core.SilenceShown-pilot.CallPeriod) {
+		status = proto.CloneOf(status)
+		status.Silence = &wire.Silence{Nodes: status.Nodes, Since: int64(p.heard), Awaited: awaited}
+	}
+	return status
+}
+
+// endsTooSoon reports whether the wait at the gate would eat into the piece's limit.
+func (p *piece) endsTooSoon(j *Job) bool { return j.End < p.hold.start().Add(p.hold.limit()+tail) }
+
+// servePilot takes a pilot's call. Its token is its only credential, and all that it says is
+// its owner's word.
+func (b *book) servePilot(call *core.Call, word *wire.PilotCall) {
+	p := b.pilots[word.Token]
+	if p == nil || !p.takes(word) {
+		b.env.Reply(call, &wire.PilotOrders{Dismissed: true}, nil)
+		return
+	}
+	p.answer(&wire.PilotOrders{})
+	now := b.env.Now()
+	offset := core.Time(word.Clock).Sub(now)
+	if word.Incarnation == p.word.GetIncarnation() {
+		// A call that was slow to come says less than the earlier ones did.
+		offset = max(offset, p.offset-p.silence()/driftShare)
+	}
+	p.waiting, p.heard, p.offset = call, now, offset
+	if word.Incarnation != p.word.GetIncarnation() || word.Clock >= p.word.GetClock() {
+		p.word = word
+		p.note()
+	}
+	b.wake(p.hold)
+}
+
+// takes reports whether a call is from the piece's pilot. Before go another may replace a
+// silent one, since a crash of Slurm may have lost the first.
+func (p *piece) takes(word *wire.PilotCall) bool {
+	known := p.row.Incarnation
+	return known == word.Incarnation || p.hold.row.Phase == launched && (known == 0 || p.silence() >= callGap)
+}
+
+// note saves what the pilot's last call has changed.
+func (p *piece) note() {
+	h, share, before := p.hold, p.word.Share, proto.CloneOf(p.row)
+	status := p.row.Status
+	switch {
+	case h.row.Phase == launched:
+		p.row.Incarnation, status.Lead, status.Port = p.word.Incarnation, short(p.word.Host), share.GetPort()
+	case status.Outcome == wire.Outcome_OUTCOME_UNSPECIFIED || status.Started == 0:
+		status.Output, status.Error = short(share.GetOutput()), short(share.GetError())
+		status.Lease = max(status.Lease, share.GetLease())
+		if share.GetRan() && status.Started == 0 {
+			status.Started = int64(p.siteTime(share.Started))
+		}
+	}
+	if share.GetPhase() == wire.ShareState_PHASE_ENDED && p.row.LastWord == nil {
+		word := &wire.RunStatus{
+			Outcome: cmp.Or(share.Outcome, wire.Outcome_OUTCOME_FAILED), ExitCode: share.ExitCode, Detail: short(share.Detail),
+			ScriptEnded: int64(p.siteTime(share.Ended)), ScriptUnstarted: !share.Ran, CostsTry: share.CostsTry,
+		}
+		if p.word.Swept {
+			word.Ended = word.ScriptEnded
+		}
+		p.row.LastWord = word
+	}
+	if !proto.Equal(before, p.row) {
+		h.save()
+	}
+}
+
+// siteTime converts a time in the piece's life from its pilot's clock.
+func (p *piece) siteTime(t int64) core.Time {
+	return min(max(core.Time(t).Add(-p.offset), p.hold.start()), p.hold.env.Now())
+}
+
+// short bounds a pilot's text.
+func short(text string) string {
+	return strings.ToValidUTF8(text[:min(len(text), jobspec.MaxPath)], "")
+}
+
+func (p *piece) answer(orders *wire.PilotOrders) {
+	if p.waiting != nil {
+		p.hold.env.Reply(p.waiting, orders, nil)
+		p.waiting = nil
+	}
+}
+
+// passOrders answers the pilot's call, if there is anything that it lacks.
+func (p *piece) passOrders() {
+	if p.waiting == nil {
+		return
+	}
+	h, row := p.hold, p.hold.row
+	switch kill := cmp.Or(p.row.Status.Outcome, row.Kill); {
+	case p.row.LastWord != nil || row.Phase == ended:
+		p.answer(&wire.PilotOrders{Dismissed: true})
+	case kill != wire.Outcome_OUTCOME_UNSPECIFIED:
+		if p.word.Kill == wire.Outcome_OUTCOME_UNSPECIFIED {
+			p.answer(&wire.PilotOrders{Kill: kill})
+		}
+	case row.Phase != going:
+	case p.word.Lease == 0:
+		opens := h.start().Add(p.offset)
+		p.answer(&wire.PilotOrders{Start: &wire.StartShare{
+			Job: h.id.job, Attempt: h.id.attempt, Task: p.task(), Lease: int64(core.LeaseStep),
+			Window: &wire.Window{Incarnation: p.row.Incarnation, Opens: int64(opens), Closes: int64(opens.Add(core.StartDeadline))},
+			Setting: &wire.Setting{
+				Cluster: h.cluster.Name, Nodes: p.row.Status.Nodes, Start: int64(h.start()), Meeting: row.Meeting, Host: p.row.Status.Lead,
+			},
+		}})
+	case p.word.Signals < h.signals.GetCount():
+		p.answer(&wire.PilotOrders{Signals: h.signals})
+	case p.word.Lease < h.lease:
+		p.answer(&wire.PilotOrders{Lease: h.lease})
+	}
+}

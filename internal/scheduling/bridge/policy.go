@@ -1,0 +1,74 @@
+package bridge
+
+import (
+	"time"
+
+	"tutti/internal/contract/core"
+)
+
+const (
+	// SaveTime is how long Slurm may take to save a change. A crash loses a younger one.
+	SaveTime = 6 * time.Second
+	// pulseLife is how long holds outlast the bridge, before Slurm's side begins to remove
+	// them, and pulsePeriod how often that is put off.
+	pulseLife   = 20 * time.Second
+	pulsePeriod = 4 * time.Second
+
+	// tail is how long after its limit a piece may still be running.
+	tail = core.StartWindow + core.KillGrace
+	// launchAhead is how long before its reservation begins a pilot is submitted.
+	launchAhead = 5 * time.Second
+	// leastLead is the least time in which a pilot comes to its gate on empty nodes.
+	leastLead = 10 * time.Second
+
+	// Slurm is surveyed every busyPeriod while there is any workflow, and otherwise every
+	// idlePeriod. If it is slow to answer, it gets restFactor times as long to itself.
+	busyPeriod = time.Second
+	idlePeriod = 10 * time.Second
+	restFactor = 10
+	// staleAfter is how much longer than usual Slurm may take to answer, before it counts as out of reach.
+	staleAfter = 2 * time.Second
+	// maxErrands bounds what is done between two surveys.
+	maxErrands = 16
+
+	// askPatience is how long a quote waits for Slurm.
+	askPatience = 800 * time.Millisecond
+	// A part does not nudge for moveRest after a round, or for apartRest after its
+	// quote had no start in common with its partners'.
+	moveRest  = 2 * time.Second
+	apartRest = 15 * time.Second
+	// openingsPeriod is the least time between two lists of one part's openings.
+	openingsPeriod = 5 * time.Second
+	// refusalWindow is how long after its submission a workflow may be failed for what it
+	// asks. Later it waits, since the cluster may become as it was.
+	refusalWindow = time.Minute
+
+	// maxHolds bounds the reservations, and maxProbes one user's jobs that show priorities.
+	maxHolds  = 128
+	maxProbes = 16
+	// maxGuesses is how many jobs the bridge plans itself, when backfill has yet to.
+	maxGuesses = 32
+	// planGrain is the least by which backfill's plan for a job really changes.
+	planGrain = time.Minute
+	// maxSteps bounds a quote.
+	maxSteps = 64
+	// Each survey is followed by at most maxReviews looks at waiting parts. A batch
+	// looks at batchReviews parts, so that it delays no heartbeat and no go.
+	maxReviews   = 256
+	batchReviews = 2
+
+	// A pilot that has not called for callGap is not at its gate. Once Slurm says that its
+	// job is over, silence for goneAfter means that nothing of it is left.
+	callGap   = 2 * time.Second
+	goneAfter = core.KillGrace + 3*time.Second
+	// exitTime is how long a pilot has to exit by itself, before its job is cancelled.
+	exitTime = 5 * time.Second
+)
+
+// wholeMinutes rounds a limit up as Slurm does.
+func wholeMinutes(d time.Duration) time.Duration { return (d + time.Minute - 1).Truncate(time.Minute) }
+
+// floor and ceil round to Slurm's whole seconds.
+func floor(t core.Time) core.Time { return t - t%core.Time(time.Second) }
+
+func ceil(t core.Time) core.Time { return floor(t.Add(time.Second - 1)) }

@@ -1,0 +1,104 @@
+package bridge
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/pilot"
+)
+
+// stepGoing follows the pieces to their ends. Their pilots mostly tell of those, and Slurm
+// does for a pilot that cannot.
+func (b *book) stepGoing(h *hold) {
+	for _, p := range h.pieces {
+		b.reached(h, p.heard.Add(callGap))
+		b.reached(h, p.heard.Add(core.SilenceShown-pilot.CallPeriod))
+		if p.row.Status.Outcome == wire.Outcome_OUTCOME_UNSPECIFIED {
+			b.judge(p)
+		}
+		if p.row.Status.Outcome != wire.Outcome_OUTCOME_UNSPECIFIED && p.row.Status.Ended == 0 {
+			b.awaitEmptyNodes(p)
+		}
+	}
+	if !slices.ContainsFunc(h.pieces, func(p *piece) bool { return p.row.Status.Ended == 0 }) {
+		h.row.Phase, h.row.Tasks = ended, nil
+		h.save()
+	}
+}
+
+// gone reports whether Slurm has said that the piece's job is over, or knows nothing of it.
+func (p *piece) gone() bool {
+	j := p.job()
+	return j != nil && j.State == Over || j == nil && p.hold.fresh()
+}
+
+// judge settles how a piece ended, if that is known.
+func (b *book) judge(p *piece) {
+	h, j, word := p.hold, p.job(), p.row.LastWord
+	verdict := &wire.RunStatus{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE}
+	switch {
+	case word != nil && (h.row.Kill != 0 || !mayBeSlurms(word.Outcome)):
+		verdict = word
+	case j != nil && j.Verdict != wire.Outcome_OUTCOME_UNSPECIFIED:
+		verdict.Outcome, verdict.ExitCode = cmp.Or(h.row.Kill, j.Verdict), word.GetExitCode()
+		verdict.Detail = fmt.Sprintf("Slurm ended its job %d (%s)", j.ID, j.Reason)
+	case word != nil:
+		if !p.gone() && !b.reached(h, core.Time(word.ScriptEnded).Add(exitTime)) {
+			return
+		}
+		verdict = word
+	case j != nil && j.State == Over:
+		verdict.Outcome, verdict.ExitCode = pilot.OutcomeOf(j.ExitCode)
+		verdict.Detail = fmt.Sprintf("its Slurm job %d ended with no word to the bridge", j.ID)
+	case p.gone():
+		// Slurm may have forgotten a job that is over, or lost one that still runs and can say so.
+		if p.word == nil && !b.reached(h, p.heard.Add(callGap)) {
+			return
+		}
+		verdict.Detail = "Slurm no longer knows its job"
+	case h.row.Kill != 0 && b.reached(h, p.heard.Add(exitTime)):
+		verdict.Outcome = h.row.Kill
+	case b.reached(h, p.heard.Add(b.site.Policy.NodeTimeout)):
+		verdict.Detail = "its Slurm job has stopped calling the bridge"
+	default:
+		return
+	}
+	status := p.row.Status
+	status.Outcome, status.ExitCode, status.Detail = verdict.Outcome, verdict.ExitCode, verdict.Detail
+	status.ScriptEnded, status.ScriptUnstarted = word.GetScriptEnded(), word.GetScriptUnstarted()
+	status.CostsTry = verdict.CostsTry || verdict.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE
+	if status.Started == 0 && word == nil && j != nil && j.State == Over && pilot.Ran(j.ExitCode) && j.Verdict == 0 {
+		status.Started = int64(h.start())
+	}
+	h.save()
+}
+
+// mayBeSlurms reports whether a pilot would give an outcome if Slurm had killed its script.
+func mayBeSlurms(outcome wire.Outcome) bool {
+	return outcome == wire.Outcome_OUTCOME_FAILED || outcome == wire.Outcome_OUTCOME_NODE_FAILURE
+}
+
+// awaitEmptyNodes ends a piece once nothing of it can be running. Slurm may give a job up
+// whose first node is only out of its reach, so the pilot must have fallen silent too.
+func (b *book) awaitEmptyNodes(p *piece) {
+	status, word := p.row.Status, p.row.LastWord
+	switch {
+	case word.GetEnded() != 0:
+		status.Ended = word.Ended
+	case p.gone() && (word != nil || b.reached(p.hold, p.heard.Add(goneAfter))):
+		status.Ended = int64(b.env.Now())
+		if j := p.job(); j != nil {
+			status.Ended = min(status.Ended, max(int64(j.End), status.Started))
+		}
+	default:
+		return
+	}
+	status.NodeSeconds = new(0.0)
+	if status.Started != 0 {
+		*status.NodeSeconds = float64(p.hold.row.Part.Pieces[p.index].Nodes) * core.Time(status.Ended).Sub(core.Time(status.Started)).Seconds()
+	}
+	p.hold.save()
+}

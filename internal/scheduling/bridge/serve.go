@@ -1,0 +1,67 @@
+package bridge
+
+import (
+	"slices"
+
+	"connectrpc.com/connect/v2"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// Serve implements core.Scheduler. The cluster's ordinary jobs are Slurm's, so it has none.
+func (b *Bridge) Serve(call *core.Call) {
+	switch request := call.Request.(type) {
+	case *wire.PilotCall:
+		b.book.servePilot(call, request)
+	case *tuttiv1.StatusRequest:
+		b.env.Reply(call, b.status(), nil)
+	case *tuttiv1.NodesRequest:
+		if !b.fresh() {
+			b.env.Reply(call, nil, connect.Errorf(connect.CodeUnavailable, "%s: %s", b.cluster.Name, b.obstacle()))
+		} else {
+			b.env.ReplyLater(call, b.view.describeNodes)
+		}
+	case *tuttiv1.ListRequest:
+		b.env.Reply(call, &tuttiv1.ListResponse{}, nil)
+	case *tuttiv1.DetailsRequest:
+		b.env.Reply(call, &tuttiv1.DetailsResponse{}, nil)
+	case *tuttiv1.HistoryRequest:
+		b.env.Reply(call, &tuttiv1.HistoryResponse{}, nil)
+	case *tuttiv1.ShareRequest:
+		b.env.Reply(call, &tuttiv1.ShareResponse{}, nil)
+	case *tuttiv1.SubmitRequest, *tuttiv1.PlanRequest:
+		b.env.Reply(call, nil, connect.NewError(connect.CodeInvalidArgument, jobspec.OnlyWorkflows(b.cluster).Error()))
+	case interface{ GetId() uint64 }:
+		b.env.Reply(call, nil, jobspec.NotFound(b.site, b.cluster.Group, request.GetId()))
+	default:
+		b.env.Reply(call, nil, connect.Errorf(connect.CodeFailedPrecondition, "%s keeps its own Slurm: use Slurm's scontrol for that", b.cluster.Name))
+	}
+}
+
+func (b *Bridge) status() *tuttiv1.StatusResponse {
+	status := &tuttiv1.StatusResponse{
+		Name: b.cluster.Name, Now: b.env.Now().Seconds(), MaxLimit: b.site.Policy.MaxLimit.Seconds(), Queued: int32(len(b.line.parts)),
+	}
+	for _, h := range b.book.inOrder() {
+		if h.row.Phase < going {
+			status.Held++
+			status.Queued--
+		}
+	}
+	if b.fresh() {
+		b.view.count(status)
+		status.Warnings = slices.Clone(b.view.Obstacles)
+	} else {
+		status.Warnings = []string{b.obstacle()}
+	}
+	if err := b.clerk.pulseFailure; err != nil && b.fresh() {
+		status.Warnings = append(status.Warnings, "its holds would outlast the bridge: "+err.Error())
+	}
+	if !b.link.up {
+		status.Warnings = append(status.Warnings, "the parent is out of reach, so no workflow can start here")
+	}
+	return status
+}

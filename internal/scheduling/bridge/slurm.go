@@ -1,0 +1,146 @@
+package bridge
+
+import (
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
+	"tutti/internal/contract/wire"
+)
+
+// Slurm is one cluster's scheduler, as a bridge uses it. Its methods block, so they are
+// called only as background work. One that fails may still have taken effect.
+//
+// What a bridge makes has a label, which stays its own for good. Everything else in
+// Slurm has none, and no method can touch it.
+type Slurm interface {
+	Survey() (*Survey, error)
+	// Reserve makes a reservation that only user may use.
+	Reserve(r Reservation, user string) error
+	Unreserve(label string) error
+	// Submit returns a [Refusal] if asking again would be no use.
+	Submit(s Submission) error
+	Cancel(job uint64, label string) error
+	// Prolong moves the end of a running job.
+	Prolong(job uint64, end core.Time) error
+	// KeepAlive has Slurm's side remove all that the bridge has made, unless it is called
+	// again by the given time. It keeps a job with the label [Pulse] for that.
+	KeepAlive(until core.Time) error
+}
+
+// Pulse labels the job that KeepAlive keeps.
+const Pulse = "pulse"
+
+// A Refusal is Slurm's reason for never taking a job.
+type Refusal string
+
+func (r Refusal) Error() string { return string(r) }
+
+// A Survey is what Slurm says of itself. Nodes are given by their places in Nodes, and
+// those outside the bridge's partition are left out. It never changes.
+type Survey struct {
+	Settings
+	Classes      []site.Class
+	Nodes        []Node
+	Jobs         []Job
+	Reservations []Reservation
+}
+
+// Settings are those of Slurm's that a bridge goes by.
+type Settings struct {
+	// Lead is how long after a job's limit the next job has surely started on its nodes.
+	Lead time.Duration
+	// Overrun is how much of that the first job itself may take.
+	Overrun time.Duration
+	// Cycle is the time between backfill passes.
+	Cycle time.Duration
+	// MaxLimit and MaxNodes bound a job, unless they are zero.
+	MaxLimit time.Duration
+	MaxNodes int
+	// ByArrival says that jobs rank by when they came. Otherwise a job gains
+	// AgeWeight of priority, evenly over MaxAge.
+	ByArrival bool
+	AgeWeight int64
+	MaxAge    time.Duration
+	// Obstacles say what keeps the bridge from holding nodes.
+	Obstacles []string
+}
+
+// A Node is one of the partition's.
+type Node struct {
+	Name  string
+	Class int
+	// Down and Drained nodes take no job, for Reason.
+	Down, Drained bool
+	Reason        string
+}
+
+// A JobState is where a Slurm job is in its life.
+type JobState uint8
+
+// The states are in the order in which a job has them.
+const (
+	// Deferred is pending for a reason other than the lack of nodes.
+	Deferred JobState = iota
+	Queued
+	Running
+	Completing
+	Over
+)
+
+// A Job is one of Slurm's. Only those with labels are listed once they are over.
+type Job struct {
+	ID    uint64
+	Label string
+	// User is set for a job with a label other than Pulse. Anyone can make up a label.
+	User     string
+	State    JobState
+	Priority int64
+	// Count is more than one for an array's pending tasks. Size is the nodes that each needs.
+	Count, Size int
+	Submitted   core.Time
+	Limit       time.Duration
+	// Start and Nodes are backfill's plan for a pending job, if it has one.
+	Start, End core.Time
+	Nodes      []int32
+	// Reason is Slurm's word for why the job waits or ended.
+	Reason string
+	// Verdict is set if Slurm itself ended the job, and otherwise ExitCode is the job's.
+	Verdict  wire.Outcome
+	ExitCode int32
+}
+
+// A jobKey tells one of the bridge's jobs from any that another user has named like it.
+type jobKey struct{ label, user string }
+
+func (j *Job) key() jobKey { return jobKey{j.Label, j.User} }
+
+func (s Submission) key() jobKey { return jobKey{s.Label, s.User} }
+
+// A Reservation keeps nodes from other jobs over [From, Until).
+type Reservation struct {
+	Label       string
+	From, Until core.Time
+	Nodes       []int32
+	// Names is a host list. It takes the place of Nodes in a reservation that is to be made.
+	Names string
+	// Overlap lets it be made beside another. Slurm then checks nothing.
+	Overlap bool
+}
+
+// A Submission is a job for Slurm to take as its owner's.
+type Submission struct {
+	Label         string
+	User, Account string
+	// Group is the one to run in, if the owner belongs to it.
+	Group *uint32
+	// Comment is the workflow's name.
+	Comment    string
+	Size, GPUs int32
+	Limit      time.Duration
+	// A pilot has a ticket, a reservation's label and a host list. A job without them
+	// never starts, and is only there to show its priority.
+	Ticket      *wire.PilotTicket
+	Reservation string
+	Names       string
+}

@@ -1,0 +1,214 @@
+package bridge
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
+	"tutti/internal/scheduling/plan"
+	"tutti/internal/text/hostlist"
+)
+
+// A view is a survey, sorted out for planning. It is made off the loop, and never changes.
+type view struct {
+	*Survey
+	// at is when the survey began.
+	at core.Time
+	// cluster has only a name and classes.
+	cluster *site.Cluster
+	places  map[string]int32
+	// claims has, for each node, the running jobs and reservations on it.
+	claims [][]claim
+	// queue has the jobs that wait for nodes, in Slurm's order. The first planned of them
+	// all have their plans, or can never start.
+	queue   []waiter
+	planned int
+	// own has the bridge's jobs. Jobs and reservations have the bridge's by label. Of two
+	// jobs with one label, one that runs is kept, or else one that is not over.
+	own          []*Job
+	jobs         map[jobKey]*Job
+	reservations map[string]*Reservation
+}
+
+// A claim is a running job's or a reservation's. The bridge's own have labels.
+type claim struct {
+	span
+	label string
+}
+
+// A waiter is a pending job, and where it is expected to run.
+type waiter struct {
+	*Job
+	start core.Time
+	nodes []int32
+}
+
+func newView(s *Survey, name string, at core.Time) *view {
+	v := &view{
+		Survey: s, at: at, cluster: &site.Cluster{Name: name, Classes: s.Classes},
+		places: make(map[string]int32, len(s.Nodes)), claims: make([][]claim, len(s.Nodes)),
+		jobs: map[jobKey]*Job{}, reservations: map[string]*Reservation{},
+	}
+	for n, node := range s.Nodes {
+		v.places[node.Name] = int32(n)
+	}
+	for i := range s.Reservations {
+		r := &s.Reservations[i]
+		v.claim(r.Nodes, claim{span{r.From, r.Until}, r.Label})
+		if r.Label != "" {
+			v.reservations[r.Label] = r
+		}
+	}
+	for i := range s.Jobs {
+		v.addJob(&s.Jobs[i])
+	}
+	slices.SortStableFunc(v.queue, func(a, b waiter) int {
+		return cmp.Or(cmp.Compare(b.Priority, a.Priority), cmp.Compare(a.ID, b.ID))
+	})
+	v.completePlan()
+	return v
+}
+
+func (v *view) claim(nodes []int32, c claim) {
+	for _, n := range nodes {
+		v.claims[n] = append(v.claims[n], c)
+	}
+}
+
+func (v *view) addJob(j *Job) {
+	if j.Label != "" {
+		v.own = append(v.own, j)
+		if other := v.jobs[j.key()]; other == nil || other.State == Over && j.State != Over || j.State == Running {
+			v.jobs[j.key()] = j
+		}
+	}
+	switch {
+	case j.State == Running:
+		v.claim(j.Nodes, claim{span{0, j.End}, j.Label})
+	case j.State == Completing && j.End.Add(v.Lead) < v.at:
+		// It is stuck, and may be for any time.
+		v.claim(j.Nodes, claim{span{0, core.Never}, j.Label})
+	case j.State == Queued && j.Label == "":
+		for task := range min(j.Count, maxGuesses+2) {
+			w := waiter{Job: j}
+			if task == 0 {
+				w.start, w.nodes = j.Start, j.Nodes
+			}
+			v.queue = append(v.queue, w)
+		}
+	}
+}
+
+// completePlan finds places for the first few jobs that backfill has not planned. Those
+// are mostly the ones that have come since its last pass.
+func (v *view) completePlan() {
+	b, guesses := v.board(v.at, nil), 0
+	for i := range v.queue {
+		w := &v.queue[i]
+		if w.nodes == nil {
+			if guesses++; guesses > maxGuesses {
+				return
+			}
+			needs := v.anyNodes(w.Size)
+			if w.start = b.earliest(needs, w.Limit); w.start != core.Never {
+				w.nodes = b.choose(needs, span{w.start, w.start.Add(w.Limit)})[0]
+			}
+		}
+		v.pencil(b, *w)
+		v.planned++
+	}
+}
+
+func (v *view) anyNodes(count int) []plan.Need {
+	need := plan.Need{Nodes: int32(count)}
+	for class := range v.Classes {
+		need.Classes = append(need.Classes, int32(class))
+	}
+	return []plan.Need{need}
+}
+
+// pencil puts a pending job on a board. It may start late, behind a job that overruns,
+// and would then have to wait out a reservation that followed it closely.
+func (v *view) pencil(b *board, w waiter) {
+	if w.nodes != nil {
+		from := max(w.start, b.now)
+		b.take(w.nodes, span{from, from.Add(w.Limit + v.Overrun)})
+	}
+}
+
+// board returns one with the claims, but for those that leave picks by their labels.
+func (v *view) board(now core.Time, leave func(label string) bool) *board {
+	b := newBoard(v.Survey, now)
+	for n, claims := range v.claims {
+		for _, c := range claims {
+			if c.label == "" || leave == nil || !leave(c.label) {
+				b.take([]int32{int32(n)}, c.span)
+			}
+		}
+	}
+	return b
+}
+
+// find returns the nodes of some host lists, and whether the partition still has them all.
+func (v *view) find(lists ...string) (nodes []int32, all bool) {
+	all = true
+	for _, list := range lists {
+		names, _ := hostlist.Expand(list) // The bridge wrote it.
+		for _, name := range names {
+			if n, ok := v.places[name]; ok {
+				nodes = append(nodes, n)
+			} else {
+				all = false
+			}
+		}
+	}
+	return nodes, all
+}
+
+func (v *view) names(nodes []int32) string {
+	names := make([]string, len(nodes))
+	for i, n := range nodes {
+		names[i] = v.Nodes[n].Name
+	}
+	return hostlist.Compress(names)
+}
+
+// higher returns the waiters that outrank a job which came at some time. The probe shows
+// the priority of such a job at no age. Without it, all of them may.
+func (v *view) higher(submitted core.Time, probe *Job) (higher []waiter, allPlanned bool) {
+	count := len(v.queue)
+	switch {
+	case v.ByArrival:
+		// An admin may have moved any job up or down, so both its place and its arrival count.
+		count = 0
+		for _, w := range v.queue {
+			if w.Submitted <= submitted {
+				count++
+			}
+		}
+	case probe != nil:
+		priority := probe.Priority
+		if v.MaxAge > 0 {
+			priority += int64(float64(v.AgeWeight) * min(1, float64(v.at.Sub(submitted))/float64(v.MaxAge)))
+		}
+		count, _ = slices.BinarySearchFunc(v.queue, priority, func(w waiter, priority int64) int {
+			if w.Priority > priority || w.Priority == priority && w.Submitted <= submitted {
+				return -1
+			}
+			return 1
+		})
+	}
+	higher = v.queue[:count:count]
+	for _, w := range v.queue[count:max(count, v.planned)] {
+		if v.ByArrival && w.Submitted <= submitted {
+			higher = append(higher, w)
+		}
+	}
+	return higher, count <= v.planned
+}
+
+// length is how long a reservation for a limit lasts. Its pilot may start as late as T,
+// and Slurm starts no job whose limit reaches into the next reservation.
+func (v *view) length(limit time.Duration) time.Duration { return v.Lead + wholeMinutes(limit) + tail }

@@ -1,0 +1,152 @@
+// Package pilot is the logic of the Slurm job that runs one piece for a bridge. It does no I/O.
+//
+// A pilot is an agent with one share. So it starts its piece within the window or never,
+// and stops it at its lease or limit, whatever becomes of the bridge.
+package pilot
+
+import (
+	"cmp"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
+)
+
+const (
+	// CallPeriod is the longest time between two calls.
+	CallPeriod = 500 * time.Millisecond
+	// Patience is how long a pilot keeps its nodes with nothing to run and no answer.
+	Patience = 20 * time.Second
+
+	share = 1
+)
+
+// Env is a pilot's view of the world. It has no sessions, so Send is not used.
+type Env interface {
+	core.Env
+	// Call sends the bridge a call, or loses it.
+	Call(call *wire.PilotCall)
+	// Ready reports whether every node of the job has answered lately.
+	Ready() bool
+	// Swept reports whether every node was found empty after the script's end.
+	Swept() bool
+}
+
+// A Pilot is called from one goroutine.
+type Pilot struct {
+	env   Env
+	agent *agent.Agent
+	arm   *wire.ArmShare
+	// word is the next call, but for its clock, and due is when it is to be made.
+	word *wire.PilotCall
+	due  core.Time
+	// answered is when the bridge last did.
+	answered core.Time
+	// failure is why the pilot cannot come to its gate, if it cannot.
+	failure   string
+	dismissed bool
+}
+
+// New returns the pilot on a job's first node, which others reach at host. Scripts may be
+// nil, as for [agent.New].
+func New(env Env, ticket *wire.PilotTicket, node, host string, scripts agent.Scripts) *Pilot {
+	p := &Pilot{
+		env: env, word: &wire.PilotCall{Token: ticket.Token, Host: host}, answered: env.Now(),
+		arm: &wire.ArmShare{Share: share, Job: ticket.Job, Nodes: []int32{0}, Patience: int64(Patience), WantsPort: ticket.HasScript},
+	}
+	cluster := &site.Cluster{Nodes: []site.Node{{Name: node, Agent: 1}}, Agents: []site.Agent{{Host: host, Nodes: []int{0}}}}
+	p.agent = agent.New(agentEnv{env, p}, cluster, 1, scripts)
+	p.agent.Connected(core.Peer{})
+	p.order(&wire.ToAgent{Body: &wire.ToAgent_Arm{Arm: p.arm}})
+	return p
+}
+
+// agentEnv gives the pilot what its agent sends.
+type agentEnv struct {
+	core.Env
+	pilot *Pilot
+}
+
+func (e agentEnv) Send(_ core.Peer, msg *wire.Message) {
+	p, report := e.pilot, msg.GetFromAgent()
+	p.word.Incarnation = cmp.Or(report.GetGreeting().GetIncarnation(), p.word.Incarnation)
+	for _, state := range report.Shares {
+		if state.Phase != p.word.Share.GetPhase() || state.Lease != p.word.Share.GetLease() {
+			p.due = 0
+		}
+		state.Detail = cmp.Or(p.failure, state.Detail)
+		p.word.Share = state
+	}
+}
+
+func (p *Pilot) order(order *wire.ToAgent) {
+	p.agent.Receive(core.Peer{}, &wire.Message{Body: &wire.Message_ToAgent{ToAgent: order}})
+}
+
+// Obey takes the bridge's answer to any call. Advance must follow.
+func (p *Pilot) Obey(orders *wire.PilotOrders) {
+	p.answered = p.env.Now()
+	switch {
+	case orders.Dismissed:
+		p.dismissed = true
+		p.Stop(wire.Outcome_OUTCOME_KILLED_ALONE)
+	case orders.Kill != wire.Outcome_OUTCOME_UNSPECIFIED:
+		p.Stop(orders.Kill)
+	case orders.Start != nil && p.word.Lease == 0:
+		start := orders.Start
+		start.Share, start.Nodes = share, p.arm.Nodes
+		p.word.Lease, p.due = start.Lease, 0
+		p.order(&wire.ToAgent{Body: &wire.ToAgent_Start{Start: start}})
+	case orders.Signals.GetCount() > p.word.Signals:
+		p.word.Signals, p.due = orders.Signals.Count, 0
+		p.order(&wire.ToAgent{Body: &wire.ToAgent_Signal{Signal: &wire.SignalShare{Share: share, Signals: orders.Signals}}})
+	case orders.Lease > p.word.Lease && p.word.Lease != 0:
+		p.word.Lease, p.due = orders.Lease, 0
+		p.order(&wire.ToAgent{Body: &wire.ToAgent_Extend{Extend: &wire.ExtendShare{Share: share, Lease: orders.Lease}}})
+	case p.word.Lease == 0:
+		p.order(&wire.ToAgent{Body: &wire.ToAgent_Arm{Arm: p.arm}})
+	}
+}
+
+// Stop ends the piece, or keeps it from starting. Advance must follow.
+func (p *Pilot) Stop(outcome wire.Outcome) {
+	if p.word.Kill == wire.Outcome_OUTCOME_UNSPECIFIED {
+		p.word.Kill, p.due = outcome, 0
+		p.order(&wire.ToAgent{Body: &wire.ToAgent_Kill{Kill: &wire.KillShare{Share: share, Outcome: outcome}}})
+	}
+}
+
+// Fail gives up a piece that has not had go. Advance must follow.
+func (p *Pilot) Fail(why string) {
+	if p.word.Lease == 0 {
+		p.failure = why
+		p.Stop(wire.Outcome_OUTCOME_NOT_STARTED)
+	}
+}
+
+// Recall has the next Advance make a call, as for a new connection.
+func (p *Pilot) Recall() { p.due = 0 }
+
+// Advance does what is due, and returns when there will be more.
+func (p *Pilot) Advance() core.Time {
+	next, now, w := p.agent.Advance(), p.env.Now(), p.word
+	if ready := p.env.Ready(); now >= p.due || ready != w.Ready {
+		w.Ready, p.due = ready, now.Add(CallPeriod)
+		p.env.Call(&wire.PilotCall{
+			Token: w.Token, Incarnation: w.Incarnation, Clock: int64(now), Ready: ready, Host: w.Host,
+			Share: w.Share, Swept: p.env.Swept(), Lease: w.Lease, Kill: w.Kill, Signals: w.Signals,
+		})
+	}
+	return min(next, p.due)
+}
+
+// Done reports whether the job should exit, and with what code.
+func (p *Pilot) Done() (code int32, done bool) {
+	state := p.word.Share
+	if state.GetPhase() != wire.ShareState_PHASE_ENDED {
+		return 0, false
+	}
+	return exitCode(state, p.dismissed), p.dismissed || p.env.Now() >= p.answered.Add(Patience)
+}

@@ -1,0 +1,60 @@
+// Package batchjob is what runs inside a Slurm job that a bridge has submitted: the pilot on
+// the first node, with the script's watchdog below it, and a guard on every node. All of them
+// run as the job's owner.
+package batchjob
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"tutti/internal/scheduling/pilot"
+	"tutti/internal/scripts/watchdog"
+)
+
+// Word is the program's verb for [Main].
+const Word = "pilot"
+
+// The roles that follow it. Each takes the folder in which the pilot keeps its script's record.
+const (
+	flyWord   = "run"
+	guardWord = "guard"
+	cleanWord = "clean"
+)
+
+// Script returns the job's batch script. The ticket is in it, and not among its arguments
+// or variables, because only the owner and Slurm's admins can read a script.
+func Script(program, ticket string) string {
+	return fmt.Sprintf(`#!/bin/sh
+# Tutti made this job. It waits for its workflow's other pieces, and then runs your script.
+tutti='%[1]s'
+trap : TERM INT HUP USR1 USR2
+dir=$(mktemp -d) || exit %[2]d
+"$tutti" %[3]s %[4]s "$dir" <<END
+%[6]s
+END
+code=$?
+"$tutti" %[3]s %[5]s "$dir"
+exit $code
+`, strings.ReplaceAll(program, "'", `'\''`), pilot.ExitLost, Word, flyWord, cleanWord, ticket)
+}
+
+// Main is the program's pilot verb, and returns its exit code. Its arguments come from this package.
+func Main(args []string) (int, error) {
+	if len(args) == 2 {
+		switch dir := args[1]; args[0] {
+		case flyWord:
+			return fly(dir)
+		case guardWord:
+			return 0, guard(dir)
+		case cleanWord:
+			return 0, clean(dir)
+		}
+	}
+	return pilot.ExitLost, errors.New("only a bridge starts a pilot")
+}
+
+// clean stops a script whose pilot has died. Its watchdog has a session of its own, where
+// Slurm may not find it.
+func clean(dir string) error { return errors.Join(watchdog.StopAll(dir), os.RemoveAll(dir)) }

@@ -1,0 +1,113 @@
+package batchjob
+
+import (
+	"crypto/rand"
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/pilot"
+	"tutti/internal/scripts/watchdog"
+)
+
+// A flight is the real pilot.Env.
+type flight struct {
+	core.Env // Its Send is never called.
+	pilot    *pilot.Pilot
+	phone    *phone
+	scripts  *guardedScripts // nil if the piece has no script
+	// events carries work for the loop from other goroutines.
+	events chan func()
+}
+
+// fly runs the pilot whose ticket is on standard input.
+func fly(dir string) (int, error) {
+	ticket := &wire.PilotTicket{}
+	data, err := io.ReadAll(base64.NewDecoder(base64.StdEncoding, os.Stdin))
+	if err == nil {
+		err = proto.Unmarshal(data, ticket)
+	}
+	f := &flight{events: make(chan func(), 64)}
+	if err == nil {
+		f.phone, err = newPhone(ticket)
+	}
+	if err != nil {
+		return pilot.ExitLost, fmt.Errorf("the ticket is damaged: %w", err)
+	}
+	node := os.Getenv("SLURMD_NODENAME")
+	host, err := addressOf(ticket.Commands, node)
+	if err == nil && ticket.HasScript {
+		f.scripts, err = openScripts(dir, ticket.Commands, f.post, func(why string) { f.pilot.Fail(why) })
+	}
+	if f.scripts != nil {
+		f.pilot = pilot.New(f, ticket, node, host, f.scripts)
+	} else {
+		f.pilot = pilot.New(f, ticket, node, host, nil)
+	}
+	if err != nil {
+		f.pilot.Fail(err.Error())
+	}
+	go f.phone.run(
+		func() { f.post(f.pilot.Recall) },
+		func(orders *wire.PilotOrders) { f.post(func() { f.pilot.Obey(orders) }) })
+	return f.run(), nil
+}
+
+func (f *flight) run() int {
+	ending := make(chan os.Signal, 1)
+	signal.Notify(ending, syscall.SIGTERM)
+	// Users send these to their whole job, and mean them for the script.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGINT, syscall.SIGHUP, syscall.SIGQUIT)
+	for {
+		due := f.pilot.Advance()
+		if code, done := f.pilot.Done(); done {
+			return int(code)
+		}
+		select {
+		case event := <-f.events:
+			event()
+		case <-ending:
+			f.pilot.Stop(wire.Outcome_OUTCOME_NODE_FAILURE)
+		case <-time.After(due.Sub(watchdog.Now())):
+		}
+	}
+}
+
+func (f *flight) post(event func()) { f.events <- event }
+
+// addressOf returns where Slurm reaches a node, which is where partners will too.
+func addressOf(commands, node string) (string, error) {
+	output, err := exec.Command(filepath.Join(commands, "sinfo"), "--noheader", "--all", "--Node", "--nodes="+node, "--format=%o").Output()
+	if addresses := strings.Fields(string(output)); len(addresses) > 0 {
+		return addresses[0], nil
+	}
+	return "", fmt.Errorf("sinfo on %s did not give the node's address: %w", node, err)
+}
+
+func (f *flight) Now() core.Time { return watchdog.Now() }
+
+func (f *flight) Witnessing() bool { return false }
+
+func (f *flight) Random() uint64 {
+	var bits [8]byte
+	_, _ = rand.Read(bits[:]) // It never fails.
+	return binary.BigEndian.Uint64(bits[:])
+}
+
+func (f *flight) Call(call *wire.PilotCall) { f.phone.call(call) }
+
+func (f *flight) Ready() bool { return f.scripts == nil || f.scripts.ready() }
+
+func (f *flight) Swept() bool { return f.scripts == nil || f.scripts.guards.allSwept() }

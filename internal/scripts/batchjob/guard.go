@@ -1,0 +1,91 @@
+package batchjob
+
+import (
+	"bufio"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/scripts/watchdog"
+)
+
+// guardNap bounds each wait, because Go's timers stop while the machine is suspended.
+const guardNap = 250 * time.Millisecond
+
+// guard kills the job's tasks on its node when it is told to, when its deadline passes, and
+// when the pilot is gone. Slurm does none of that while its controller is down, and takes
+// KillWait over it otherwise.
+func guard(dir string) error {
+	node := os.Getenv("SLURMD_NODENAME")
+	ending := make(chan os.Signal, 1)
+	signal.Notify(ending, syscall.SIGTERM)
+	signal.Ignore(syscall.SIGINT, syscall.SIGHUP, syscall.SIGQUIT, syscall.SIGPIPE)
+	orders := make(chan string)
+	go func() {
+		defer close(orders)
+		for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+			orders <- lines.Text()
+		}
+	}()
+	fmt.Println(node, hereWord, 0)
+	var mark core.Time
+	deadline, graceEnds := core.Never, core.Never
+	for watchdog.Now() < min(deadline, graceEnds) {
+		select {
+		case <-time.After(guardNap):
+		case <-ending:
+			graceEnds = min(graceEnds, watchdog.Now().Add(core.KillGrace))
+		case line, open := <-orders:
+			word, text, _ := strings.Cut(line, " ")
+			number, _ := strconv.ParseInt(text, 10, 64)
+			switch {
+			case !open && os.Getenv("SLURM_NODEID") == "0":
+				// The pilot may have died with the shell that would clean up after it.
+				_ = clean(dir) // The tasks must go all the same.
+				deadline = 0
+			case !open || word == sweepWord:
+				deadline = 0
+			case word == markWord:
+				mark = watchdog.Now()
+				fmt.Println(node, line)
+			case word == untilWord && watchdog.Now() < deadline:
+				deadline = mark + core.Time(number)
+				fmt.Println(node, line)
+			}
+		}
+	}
+	if err := emptyNode(node); err != nil {
+		return err
+	}
+	fmt.Println(node, sweepWord, 0)
+	return nil
+}
+
+// emptyNode kills the processes of the job's numbered steps but this one, until there are none.
+func emptyNode(node string) error {
+	scontrol := filepath.Join(os.Getenv(commandsName), "scontrol")
+	for ; ; time.Sleep(guardNap / 10) {
+		// It asks only the node's own step daemons. It fails if one of those has just ended.
+		output, err := exec.Command(scontrol, "listpids", os.Getenv("SLURM_JOB_ID"), node).Output()
+		if len(output) == 0 {
+			return fmt.Errorf("scontrol listpids: %w", err)
+		}
+		found := false
+		for line := range strings.Lines(string(output)) {
+			var pid, job, step int
+			if _, err := fmt.Sscan(line, &pid, &job, &step); err == nil && pid > 1 && strconv.Itoa(step) != os.Getenv("SLURM_STEP_ID") {
+				found = syscall.Kill(pid, syscall.SIGKILL) == nil || found
+			}
+		}
+		if !found {
+			return nil
+		}
+	}
+}

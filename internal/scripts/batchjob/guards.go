@@ -1,0 +1,164 @@
+package batchjob
+
+import (
+	"bufio"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/scripts/jobenv"
+	"tutti/internal/scripts/watchdog"
+)
+
+// The pilot and its guards talk in lines, over srun's own streams, which need no controller.
+// A guard begins by saying "here", and then answers each order by repeating it. Every line
+// has a word and a number, and a guard's begins with its node.
+const (
+	hereWord = "here"
+	// markWord has a guard count time from now. Its number tells marks apart.
+	markWord = "mark"
+	// untilWord gives the nanoseconds after the mark at which a guard empties its node.
+	untilWord = "until"
+	// sweepWord has it do that now.
+	sweepWord = "sweep"
+)
+
+const (
+	// markTime bounds how much later than the pilot's a guard's deadlines are.
+	markTime = 2 * time.Second
+	// At the gate, guards are given gateLease afresh each gatePeriod. They are ready if all
+	// have had it within gateSlack.
+	gateLease  = core.LeaseStep
+	gatePeriod = time.Second
+	gateSlack  = 3 * time.Second
+)
+
+// commandsName is the variable that gives a guard the folder of Slurm's commands.
+const commandsName = "TUTTI_SLURM_COMMANDS"
+
+// guards is the pilot's side of its guards. It is used only on the loop.
+type guards struct {
+	nodes  int
+	orders chan string
+	// said has, for each word, the number with which each node last said it.
+	said map[string]map[string]int64
+	// mark is when the last one was sent, and marked is set once all have had it in time.
+	mark   core.Time
+	marked bool
+	// until is the last deadline that was sent.
+	until core.Time
+	// lost is set once srun has ended.
+	lost bool
+}
+
+// startGuards runs a step on every node, which also gets their prologs out of the way before the start.
+func startGuards(dir, commands string, post func(func()), fail func(why string)) (*guards, error) {
+	program, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	g := &guards{nodes: jobenv.Count(os.Environ(), "SLURM_JOB_NUM_NODES"), orders: make(chan string, 1024), said: map[string]map[string]int64{}}
+	// With --overlap it takes nothing from the script's own steps.
+	srun := exec.Command(filepath.Join(commands, "srun"), "--overlap", fmt.Sprint("--nodes=", g.nodes), fmt.Sprint("--ntasks=", g.nodes),
+		"--ntasks-per-node=1", "--cpu-bind=none", "--mpi=none", "--wait=0", "--kill-on-bad-exit=0", "--job-name=tutti-guard",
+		program, Word, guardWord, dir)
+	var complaint strings.Builder
+	srun.Stderr, srun.Env = &complaint, append(os.Environ(), commandsName+"="+commands)
+	input, err := srun.StdinPipe()
+	if err != nil {
+		return nil, err
+	}
+	output, err := srun.StdoutPipe()
+	if err != nil {
+		return nil, err
+	}
+	if err := srun.Start(); err != nil {
+		return nil, err
+	}
+	go func() {
+		for order := range g.orders {
+			fmt.Fprintln(input, order)
+		}
+	}()
+	go func() {
+		for lines := bufio.NewScanner(output); lines.Scan(); {
+			line := lines.Text()
+			post(func() { g.hear(line) })
+		}
+		err := srun.Wait()
+		post(func() {
+			g.lost = true
+			fail(fmt.Sprintf("its guards ended (%v): %.300s", err, strings.Join(strings.Fields(complaint.String()), " ")))
+		})
+	}()
+	return g, nil
+}
+
+func (g *guards) hear(line string) {
+	var node, word string
+	var number int64
+	if _, err := fmt.Sscan(line, &node, &word, &number); err != nil {
+		return // A site's task prolog may print too.
+	}
+	if g.said[word] == nil {
+		g.said[word] = map[string]int64{}
+	}
+	g.said[word][node] = number
+}
+
+// least returns the least number with which every guard has said a word, or -1.
+func (g *guards) least(word string) int64 {
+	if len(g.said[word]) < g.nodes {
+		return -1
+	}
+	least := int64(core.Never)
+	for _, number := range g.said[word] {
+		least = min(least, number)
+	}
+	return least
+}
+
+// order drops a line if srun has stopped reading. The guards then keep the deadline that they have.
+func (g *guards) order(word string, number int64) {
+	select {
+	case g.orders <- fmt.Sprint(word, " ", number):
+	default:
+	}
+}
+
+// stayReady takes the guards' next step before the start, and reports whether they are ready for it.
+func (g *guards) stayReady() bool {
+	now := watchdog.Now()
+	switch {
+	case g.lost || g.least(hereWord) < 0:
+		return false
+	case !g.marked && now > g.mark.Add(markTime):
+		g.mark = now
+		g.order(markWord, int64(now))
+		return false
+	case g.least(markWord) != int64(g.mark):
+		return false
+	}
+	g.marked = true
+	if now.Add(gateLease) >= g.until.Add(gatePeriod) {
+		g.allow(now.Add(gateLease))
+	}
+	return g.allowed() >= now.Add(gateLease-gateSlack)
+}
+
+// allow puts the guards' deadline off to a time on the pilot's clock.
+func (g *guards) allow(until core.Time) {
+	g.until = max(g.until, until)
+	g.order(untilWord, int64(g.until-g.mark))
+}
+
+// allowed returns the deadline that every guard is known to have.
+func (g *guards) allowed() core.Time { return g.mark + core.Time(g.least(untilWord)) }
+
+func (g *guards) sweep() { g.order(sweepWord, 0) }
+
+func (g *guards) allSwept() bool { return g.least(sweepWord) >= 0 }

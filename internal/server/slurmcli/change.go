@@ -1,0 +1,121 @@
+package slurmcli
+
+import (
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/scheduling/bridge"
+	"tutti/internal/scripts/batchjob"
+	"tutti/internal/scripts/watchdog"
+)
+
+// Reserve implements bridge.Slurm.
+func (c *Client) Reserve(r bridge.Reservation, user string) error {
+	// In a name, a comma or a dash would mean something to Slurm.
+	owner, err := watchdog.Credential(user, nil)
+	if err != nil {
+		return err
+	}
+	// If all else fails, Slurm removes it within a minute of its having begun and having no job.
+	flags := "Flags=PURGE_COMP=00:00:05"
+	if r.Overlap {
+		flags += ",OVERLAP"
+	}
+	return c.tell("scontrol", "create", "reservation", "ReservationName="+c.prefix+r.Label, fmt.Sprint("Users=", owner.Uid),
+		"Nodes="+r.Names, "StartTime="+stamp(r.From), "EndTime="+stamp(r.Until), flags)
+}
+
+// Unreserve implements bridge.Slurm. Slurm keeps a reservation in which its user has queued
+// another job. That job is not the bridge's to cancel, so the reservation is made to end.
+func (c *Client) Unreserve(label string) error {
+	name := c.prefix + label
+	err := c.tell("scontrol", "delete", "ReservationName="+name)
+	if err == nil || !strings.Contains(err.Error(), "in use") {
+		return err
+	}
+	running, err := c.ask("squeue", "--noheader", "--all", "--reservation="+name, "--states=R,S,CF", "--format=%i")
+	if err != nil || running != "" {
+		return err
+	}
+	if c.tell("scontrol", "update", "ReservationName="+name, "EndTime=now") == nil {
+		return nil
+	}
+	return c.tell("scontrol", "update", "ReservationName="+name, "StartTime=now", "EndTime=now+1", "Flags+=IGNORE_JOBS")
+}
+
+// Submit implements bridge.Slurm.
+func (c *Client) Submit(s bridge.Submission) error {
+	owner, err := watchdog.Credential(s.User, s.Group)
+	if errors.Is(err, watchdog.ErrNoAccount) {
+		return bridge.Refusal(fmt.Sprintf("the bridge's machine has no account named %q", s.User))
+	} else if err != nil {
+		return err
+	}
+	cmd := c.sbatch(s.Label, fmt.Sprint("--nodes=", s.Size), fmt.Sprint("--time=", int64(s.Limit/time.Minute)), "--exclusive", "--mem=0")
+	cmd.as = owner
+	if s.Account != "" {
+		cmd.args = append(cmd.args, "--account="+s.Account)
+	}
+	if s.Ticket == nil {
+		cmd.args = append(cmd.args, "--begin=now+520weeks", "--comment=Shows Tutti your priority. It never starts.")
+	} else {
+		cmd.args = append(cmd.args, "--reservation="+c.prefix+s.Reservation, "--nodelist="+s.Names, "--comment="+s.Comment)
+		if s.GPUs > 0 {
+			cmd.args = append(cmd.args, fmt.Sprint("--gres=gpu:", s.GPUs))
+		}
+		ticket := proto.CloneOf(c.ticket)
+		proto.Merge(ticket, s.Ticket)
+		data, err := proto.Marshal(ticket)
+		if err != nil {
+			return err
+		}
+		cmd.input = batchjob.Script(c.Program, base64.StdEncoding.EncodeToString(data))
+	}
+	_, err = c.submit(cmd)
+	if err != nil && isFinal(err) {
+		return bridge.Refusal(err.Error())
+	}
+	return err
+}
+
+// isFinal reports whether sbatch would refuse the job later too.
+func isFinal(err error) bool {
+	return slices.ContainsFunc([]string{"Invalid account", "Invalid qos", "not permitted to use this partition", "Requested time limit is invalid"},
+		func(words string) bool { return strings.Contains(err.Error(), words) })
+}
+
+// sbatch returns the command that submits a job which does nothing.
+func (c *Client) sbatch(label string, args ...string) command {
+	args = append(args, "--parsable", "--job-name="+c.prefix+label, "--no-requeue", "--chdir=/", "--output=/dev/null")
+	if c.Partition != "" {
+		args = append(args, "--partition="+c.Partition)
+	}
+	return command{name: "sbatch", args: args, input: "#!/bin/sh\n"}
+}
+
+func (c *Client) submit(cmd command) (uint64, error) {
+	output, err := c.run(cmd)
+	if err != nil {
+		return 0, err
+	}
+	id, _, _ := strings.Cut(strings.TrimSpace(output), ";")
+	return strconv.ParseUint(id, 10, 64)
+}
+
+// Cancel implements bridge.Slurm. After a crash Slurm gives ids out again, so the name must match too.
+func (c *Client) Cancel(job uint64, label string) error {
+	return c.tell("scancel", "--name="+c.prefix+label, fmt.Sprint(job))
+}
+
+// Prolong implements bridge.Slurm.
+func (c *Client) Prolong(job uint64, end core.Time) error {
+	return c.tell("scontrol", "update", fmt.Sprint("JobId=", job), "EndTime="+stamp(end))
+}

@@ -1,0 +1,181 @@
+package slurmcli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"tutti/internal/scheduling/bridge"
+	"tutti/internal/text/units"
+)
+
+const (
+	// configLife is how long Slurm's settings are taken to stay as they were.
+	configLife = 30 * time.Second
+	// maxSkew is how far the controller's clock may be from the bridge's.
+	maxSkew = 5 * time.Second
+
+	// Slurm looks for jobs that have passed their limits every limitCheck.
+	limitCheck = 30 * time.Second
+	// Its settings do not say how long a prolog or an epilog takes, so scriptTime is allowed for one.
+	scriptTime = 15 * time.Second
+	// deferTime is allowed if jobs start only in periodic passes, and gateTime for the pilot.
+	deferTime = 15 * time.Second
+	gateTime  = 12 * time.Second
+)
+
+// config is what has been read of Slurm's settings.
+type config struct {
+	bridge.Settings
+	at        time.Time
+	partition string
+	// slurmUser is the account of the controller, which alone may set triggers.
+	slurmUser string
+}
+
+func (c *Client) readConfig() (*config, error) {
+	c.mu.Lock()
+	known := c.config
+	c.mu.Unlock()
+	if known != nil && time.Since(known.at) < configLife {
+		return known, nil
+	}
+	began := time.Now()
+	settings, err := c.ask("scontrol", "show", "config")
+	if err != nil {
+		return nil, err
+	}
+	answered := time.Now()
+	partitions, err := c.ask("scontrol", "--all", "--oneliner", "show", "partition")
+	if err != nil {
+		return nil, err
+	}
+	read := c.parseConfig(settings, partitions, began, answered)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.config = read
+	return read, nil
+}
+
+// parseConfig reads settings that were asked for at one time, and had come by another.
+func (c *Client) parseConfig(settings, partitions string, began, answered time.Time) *config {
+	all := record{}
+	for line := range strings.Lines(settings) {
+		if at, ok := strings.CutPrefix(line, "Configuration data as of "); ok {
+			all["now"] = at
+		} else if key, value, ok := strings.Cut(line, "="); ok {
+			all[strings.TrimSpace(key)] = strings.TrimSpace(value)
+		}
+	}
+	var partition record
+	var names []string
+	for line := range strings.Lines(partitions) {
+		r := pairs(line)
+		names = append(names, r["PartitionName"])
+		if r["PartitionName"] == c.Partition || c.Partition == "" && r["Default"] == "YES" {
+			partition = r
+		}
+	}
+	if overTime := partition["OverTimeLimit"]; overTime != "" && overTime != "NONE" {
+		all["OverTimeLimit"] = overTime
+	}
+	tuning := pairs(strings.ReplaceAll(strings.ReplaceAll(all.text("SchedulerParameters")+",", "defer,", "defer=1,"), ",", " "))
+	read := &config{at: answered, partition: partition["PartitionName"], Settings: bridge.Settings{
+		Cycle:    cmp.Or(tuning.seconds("bf_interval"), 30*time.Second),
+		MaxLimit: partition.limit("MaxTime"), MaxNodes: int(partition.number("MaxNodes")),
+		ByArrival: all["PriorityType"] == "priority/basic", AgeWeight: all.number("PriorityWeightAge"), MaxAge: all.limit("PriorityMaxAge"),
+	}}
+	read.slurmUser, _, _ = strings.Cut(all["SlurmUser"], "(")
+	read.Overrun, read.Lead = lead(all, tuning)
+	read.Lead = cmp.Or(c.Lead, read.Lead)
+	read.Overrun = min(read.Overrun, read.Lead)
+
+	lacks := func(wrong bool, format string, args ...any) {
+		if wrong {
+			read.Obstacles = append(read.Obstacles, fmt.Sprintf(format, args...))
+		}
+	}
+	lacks(all.number("SLURM_VERSION") < 22, "its Slurm is version %s, and a bridge needs 22.05 or later", all["SLURM_VERSION"])
+	lacks(partition == nil && c.Partition != "", "Slurm has no partition %q, only %s", c.Partition, strings.Join(names, ", "))
+	lacks(partition == nil && c.Partition == "", "Slurm has no default partition: give the site file one of %s", strings.Join(names, ", "))
+	lacks(partition != nil && partition["State"] != "UP", "Slurm's partition %s is %s, so it starts no job", read.partition, partition["State"])
+	lacks(partition["RootOnly"] == "YES", "Slurm's partition %s has RootOnly=YES, and pieces are their owners' jobs", read.partition)
+	lacks(all["SchedulerType"] != "sched/backfill" || tuning["bf_interval"] == "-1",
+		"Slurm makes no plan to quote from: set SchedulerType=sched/backfill, and a bf_interval other than -1")
+	lacks(all["OverTimeLimit"] == "UNLIMITED", "with OverTimeLimit=UNLIMITED no time is safe to promise: set a number of minutes")
+	now := time.Unix(all.number("now"), 0)
+	lacks(now.Before(began.Add(-maxSkew)) || now.After(answered.Add(maxSkew)),
+		"the controller's clock is %s from the bridge's: keep both in time with NTP", units.FormatDuration(now.Sub(began).Abs().Round(time.Second)))
+	return read
+}
+
+// lead adds up what comes between one job's limit and the next job's being at its gate.
+func lead(all, tuning record) (overrun, lead time.Duration) {
+	overrun = limitCheck + all.seconds("KillWait") + time.Duration(all.number("OverTimeLimit"))*time.Minute
+	if all.text("Epilog") != "" || all.text("Epilog[0]") != "" {
+		overrun += scriptTime
+	}
+	lead = overrun + max(3*time.Second, tuning.seconds("batch_sched_delay")) + gateTime
+	if all.text("Prolog") != "" || all.text("Prolog[0]") != "" {
+		// It runs on the first node for the job, and on the others for the first step.
+		lead += 2 * scriptTime
+	}
+	if tuning["defer"] != "" {
+		lead += deferTime
+	}
+	if all.text("ResumeProgram") != "" {
+		lead += all.seconds("ResumeTimeout")
+	}
+	return overrun, lead
+}
+
+// Check says all that would keep the bridge from working. A controller that is only down is
+// no reason not to start, since pieces may be running and need their leases.
+func (c *Client) Check() error {
+	var lacks []error
+	lack := func(format string, args ...any) { lacks = append(lacks, fmt.Errorf(format, args...)) }
+	if os.Geteuid() != 0 {
+		lack("the bridge must run as root, to make reservations and to submit each piece as its owner")
+	}
+	if _, err := os.ReadFile(c.Conf); err != nil {
+		lack("it cannot read Slurm's configuration: %w", err)
+	}
+	for _, name := range []string{"scontrol", "squeue", "sinfo", "sbatch", "scancel", "strigger", "srun"} {
+		if _, err := os.Stat(filepath.Join(c.Commands, name)); err != nil {
+			lack("Slurm's %s is not in %s: install Slurm's commands, or give their folder as commands in the site file", name, c.Commands)
+			break
+		}
+	}
+	if info, err := os.Stat(c.Program); err != nil || info.Mode()&1 == 0 {
+		lack("%s is not a program that everyone may run: pieces need tutti there, on the nodes and on the controller's machine", c.Program)
+	}
+	if strings.ContainsAny(c.Program+c.Conf+c.Commands, " \t") {
+		lack("Slurm's triggers take no path with a space in it, so %q, %q and %q may have none", c.Program, c.Conf, c.Commands)
+	}
+	if lacks != nil {
+		return errors.Join(lacks...)
+	}
+	config, err := c.readConfig()
+	if err != nil {
+		return nil //nolint:nilerr // The bridge's status warns of it.
+	}
+	for _, obstacle := range config.Obstacles {
+		lack("%s", obstacle)
+	}
+	if _, err := c.run(c.sbatch(bridge.Pulse, "--test-only", "--time=1")); err != nil && lacks == nil && isRefusalOfRoot(err) {
+		lack("Slurm takes no job from root, and the bridge needs one that is held, to show that it is alive: %w", err)
+	}
+	if _, err := c.slurmUser(config); err != nil {
+		lack("it cannot become SlurmUser, %s, who alone may set triggers: %w", config.slurmUser, err)
+	}
+	return errors.Join(lacks...)
+}
+
+// isRefusalOfRoot tells a lack of rights from a lack of nodes, for which --test-only fails too.
+func isRefusalOfRoot(err error) bool {
+	return isFinal(err) || strings.Contains(err.Error(), "Access/permission denied") || strings.Contains(err.Error(), "Invalid user")
+}

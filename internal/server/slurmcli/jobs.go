@@ -1,0 +1,91 @@
+package slurmcli
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"syscall"
+
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/bridge"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/text/units"
+)
+
+var jobFields = []string{
+	"JobID", "ArrayTaskID", "State", "PriorityLong", "SubmitTime", "StartTime", "EndTime", "TimeLimit", "NumNodes",
+	"NodeList", "SchedNodes", "Partition", "exit_code", "UserName", "Reason", "Name",
+}
+
+// forEver is what Slurm plans for a job that has no limit.
+const forEver = 365 * units.Day
+
+// manyTasks stands for the tasks of an array that has too many to print.
+const manyTasks = 1000
+
+// verdicts has the states of the jobs that Slurm itself has ended.
+var verdicts = map[string]wire.Outcome{
+	"CANCELLED": wire.Outcome_OUTCOME_CANCELLED, "TIMEOUT": wire.Outcome_OUTCOME_TIMEOUT, "DEADLINE": wire.Outcome_OUTCOME_TIMEOUT,
+	"OUT_OF_MEMORY": wire.Outcome_OUTCOME_FAILED, "NODE_FAIL": wire.Outcome_OUTCOME_NODE_FAILURE,
+	"BOOT_FAIL": wire.Outcome_OUTCOME_NODE_FAILURE, "PREEMPTED": wire.Outcome_OUTCOME_NODE_FAILURE,
+}
+
+// waitsForNodes has the beginnings of the reasons of jobs that only the lack of nodes holds back.
+var waitsForNodes = []string{"None", "Priority", "Resources", "ReqNodeNotAvail", "Nodes required"}
+
+// readJob reports whether a job is the bridge's, or has or wants nodes of its partition.
+func (c *Client) readJob(r record, partition string, places map[string]int32) (j bridge.Job, matters bool) {
+	j = bridge.Job{
+		ID: uint64(r.number("JobID")), Label: c.labelOf(r["Name"]), Priority: r.number("PriorityLong"), Count: 1, Size: int(r.number("NumNodes")),
+		Submitted: r.time("SubmitTime"), Limit: cmp.Or(r.limit("TimeLimit"), forEver), Start: r.time("StartTime"), End: r.time("EndTime"),
+		Reason: r["Reason"],
+	}
+	if j.Label != "" && (j.Label != bridge.Pulse || r["UserName"] != "root") {
+		j.User = r["UserName"]
+	}
+	switch state := r["State"]; {
+	case state == "PENDING":
+		readPending(r, &j, places)
+		// One that is planned elsewhere may be for several partitions.
+		here := r.text("SchedNodes") == "" && slices.Contains(strings.Split(r["Partition"], ","), partition)
+		return j, j.Label != "" || j.Nodes != nil || here
+	case state == "COMPLETING":
+		// This hides the state that is to follow, but for the reason.
+		j.State = bridge.Completing
+		if j.Reason == "NodeDown" {
+			j.Verdict = wire.Outcome_OUTCOME_NODE_FAILURE
+		}
+	case state == "COMPLETED" || state == "FAILED" || verdicts[state] != 0:
+		j.State, j.Verdict = bridge.Over, verdicts[state]
+		status := syscall.WaitStatus(r.number("exit_code"))
+		if j.ExitCode = int32(status.ExitStatus()); !status.Exited() {
+			j.ExitCode = 128 + int32(status&0x7f)
+		}
+		if j.Verdict != 0 {
+			j.Reason = state
+		}
+		return j, j.Label != ""
+	default:
+		j.State = bridge.Running
+		if j.End == 0 || state == "SUSPENDED" {
+			j.End = max(j.End, j.Start).Add(j.Limit)
+		}
+	}
+	j.Nodes = r.nodes("NodeList", places)
+	return j, j.Label != "" || j.Nodes != nil
+}
+
+func readPending(r record, j *bridge.Job, places map[string]int32) {
+	if j.Start != 0 {
+		j.Nodes = r.nodes("SchedNodes", places)
+	}
+	// A plan stays on show after its job has been held.
+	if j.Priority > 0 && (j.Nodes != nil || slices.ContainsFunc(waitsForNodes, func(reason string) bool { return strings.HasPrefix(j.Reason, reason) })) {
+		j.State = bridge.Queued
+	}
+	if tasks := r.text("ArrayTaskID"); tasks != "" {
+		tasks, _, _ = strings.Cut(tasks, "%")
+		indices, _ := jobspec.Indices(tasks)
+		j.Count = cmp.Or(len(indices), manyTasks)
+	}
+}

@@ -1,0 +1,67 @@
+package slurmcli
+
+import (
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tutti/internal/contract/site"
+	"tutti/internal/scheduling/bridge"
+)
+
+var nodeFields = []string{"NodeList", "StateLong", "CPUs", "Memory", "Disk", "Gres", "features_act", "Reason"}
+
+// gpuPattern matches "gpu:4" and "gpu:a100:4(S:0-1)" in a list of resources.
+var gpuPattern = regexp.MustCompile(`(?:^|,)gpu:(?:([^:,(]+):)?(\d+)(?:$|[,(])`)
+
+// addNodes fills in a survey's nodes and classes, and returns the nodes' places by name.
+func addNodes(s *bridge.Survey, records []record) map[string]int32 {
+	places, classes := make(map[string]int32, len(records)), map[string]int{}
+	var kinds []site.Class
+	for _, r := range records {
+		likeness := strings.Join([]string{r["CPUs"], r["Memory"], r["Disk"], r["Gres"], r["features_act"]}, " ")
+		class, known := classes[likeness]
+		if !known {
+			class, classes[likeness], kinds = len(kinds), len(kinds), append(kinds, readClass(r))
+		}
+		kinds[class].Count++
+		node := bridge.Node{Name: r["NodeList"], Class: class}
+		// A mark follows the state. A star says that the node does not respond.
+		switch state := strings.TrimRight(r["StateLong"], "*~#!%$@^-+"); {
+		case strings.HasPrefix(state, "drain"), strings.HasPrefix(state, "fail"):
+			node.Drained, node.Reason = true, r["Reason"]
+		case strings.Contains(r["StateLong"], "*"), !slices.Contains(usableStates, state):
+			node.Down = true
+		}
+		places[node.Name], s.Nodes = int32(len(s.Nodes)), append(s.Nodes, node)
+	}
+	var moved []int
+	s.Classes, moved = site.ByScarcity(kinds)
+	for i := range s.Nodes {
+		s.Nodes[i].Class = moved[s.Nodes[i].Class]
+	}
+	return places
+}
+
+var usableStates = []string{"idle", "allocated", "mixed", "completing", "planned", "reserved", "maint"}
+
+func readClass(r record) site.Class {
+	const mebibyte = 1 << 20
+	class := site.Class{CPUs: int(r.number("CPUs")), Memory: r.number("Memory") * mebibyte, Storage: r.number("Disk") * mebibyte}
+	for resource := range strings.SplitSeq(r.text("Gres"), ",") {
+		if match := gpuPattern.FindStringSubmatch(resource); match != nil {
+			count, _ := strconv.Atoi(match[2])
+			if class.GPUs == 0 {
+				class.GPUType = match[1]
+			} else if class.GPUType != match[1] {
+				class.GPUType = ""
+			}
+			class.GPUs += count
+		}
+	}
+	if features := r.text("features_act"); features != "" {
+		class.Features = slices.Sorted(strings.SplitSeq(features, ","))
+	}
+	return class
+}

@@ -1,0 +1,170 @@
+package slurmcli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
+	"tutti/internal/scheduling/bridge"
+	"tutti/internal/scripts/watchdog"
+)
+
+// Slurm never expires a future reservation, and a dead bridge removes nothing. So the bridge
+// keeps a held job, its pulse, whose comment is a time that it keeps putting off. A reaper
+// removes all that the bridge has made once that time has passed. Slurm's controller runs the
+// reaper itself, as a trigger, so it needs none of the bridge's machines.
+const (
+	// ReaperWord is the program's verb for [Reap].
+	ReaperWord = "reaper"
+	// The controller kills a trigger's program after five minutes, so reapers work in shifts that overlap.
+	reaperShift = 270 * time.Second
+	reaperGap   = 2 * time.Minute
+	// reaperPause is the time between two looks at a pulse that has stopped, and reaperGrace
+	// how long the bridge has to find a controller that has come back.
+	reaperPause = 2 * time.Second
+	reaperGrace = 10 * time.Second
+	// starterLabel is that of a job whose only use is to end, which pulls the trigger.
+	starterLabel = "reaper"
+)
+
+// KeepAlive implements bridge.Slurm.
+func (c *Client) KeepAlive(until core.Time) (err error) {
+	c.mu.Lock()
+	pulse, reaperAt := c.pulse, c.reaperAt
+	c.mu.Unlock()
+	deadline := fmt.Sprint(int64(until.Seconds()))
+	if pulse != 0 {
+		err = c.tell("scontrol", "update", fmt.Sprint("JobId=", pulse), "Comment="+deadline)
+	} else {
+		_, err = c.submit(c.sbatch(bridge.Pulse, "--hold", "--time=1", "--comment="+deadline))
+	}
+	// The last reaper will have left if it found no pulse.
+	if err != nil || pulse != 0 && time.Since(reaperAt) < reaperGap {
+		return err
+	}
+	if err = c.startReaper(); err != nil {
+		reaperAt = time.Time{}
+	} else {
+		reaperAt = time.Now()
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.reaperAt = reaperAt
+	return err
+}
+
+func (c *Client) startReaper() error {
+	config, err := c.readConfig()
+	if err != nil {
+		return err
+	}
+	as, err := c.slurmUser(config)
+	if err != nil {
+		return err
+	}
+	starter, err := c.submit(c.sbatch(starterLabel, "--hold", "--time=1"))
+	if err != nil {
+		return err
+	}
+	return errors.Join(c.reapAfter(starter, as), c.Cancel(starter, starterLabel))
+}
+
+func (c *Client) slurmUser(config *config) (*syscall.Credential, error) {
+	return watchdog.Credential(config.slurmUser, nil)
+}
+
+// reapAfter has a reaper run when a job ends.
+func (c *Client) reapAfter(job uint64, as *syscall.Credential) error {
+	program := strings.Join([]string{c.Program, ReaperWord, c.Conf, c.Commands, c.prefix}, " ")
+	_, err := c.run(command{name: "strigger", as: as, args: []string{"--set", fmt.Sprint("--jobid=", job), "--fini", "--program=" + program}})
+	return err
+}
+
+// Reap is the program's reaper verb. Its arguments come from this package, and Slurm adds one.
+func Reap(args []string) error {
+	if len(args) != 4 {
+		return errors.New("only Slurm starts a reaper")
+	}
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	c := &Client{Slurm: site.Slurm{Conf: args[0], Commands: args[1], Program: program}, prefix: args[2]}
+	var found *leftovers
+	for shiftEnds, stopped := time.Now().Add(reaperShift), false; time.Now().Before(shiftEnds); {
+		began := time.Now()
+		found, err = c.findLeftovers()
+		switch {
+		case err != nil || time.Since(began) > reaperPause:
+			stopped = false
+			time.Sleep(reaperGrace)
+		case time.Now().Before(found.deadline):
+			stopped = false
+			time.Sleep(min(time.Until(found.deadline), time.Until(shiftEnds)))
+		case len(found.reservations)+len(found.jobs) == 0:
+			return nil
+		case stopped:
+			c.sweep(found)
+			fallthrough
+		default:
+			stopped = true
+			time.Sleep(reaperPause)
+		}
+	}
+	if err != nil || time.Now().Before(found.deadline) {
+		return err
+	}
+	// A piece may run for days on the lease that it has, and its reservation cannot go before it.
+	for _, j := range found.jobs {
+		err = errors.Join(err, c.reapAfter(j.ID, nil))
+	}
+	return err
+}
+
+// leftovers are what a bridge has in Slurm, and the time in its pulse.
+type leftovers struct {
+	reservations []bridge.Reservation
+	jobs         []bridge.Job
+	deadline     time.Time
+}
+
+// findLeftovers reads the pulse last. A bridge renews that before it makes anything.
+func (c *Client) findLeftovers() (*leftovers, error) {
+	output, err := c.ask("scontrol", "--oneliner", "show", "reservation")
+	if err != nil {
+		return nil, err
+	}
+	found := &leftovers{reservations: c.readReservations(output, nil)}
+	records, err := c.list("squeue", []string{"JobID", "State", "UserName", "Name", "Comment"}, "--all")
+	for _, r := range records {
+		j := bridge.Job{ID: uint64(r.number("JobID")), Label: c.labelOf(r["Name"]), State: bridge.Running}
+		if r["State"] == "PENDING" {
+			j.State = bridge.Deferred
+		}
+		if deadline := time.Unix(r.number("Comment"), 0); j.Label == bridge.Pulse && r["UserName"] == "root" && deadline.After(found.deadline) {
+			found.deadline = deadline
+		}
+		if j.Label != "" {
+			found.jobs = append(found.jobs, j)
+		}
+	}
+	return found, err
+}
+
+// sweep removes what it can, and the next sweep tries the rest again. A pilot that runs is
+// left to its lease.
+func (c *Client) sweep(found *leftovers) {
+	for _, j := range found.jobs {
+		if j.State != bridge.Running {
+			_ = c.Cancel(j.ID, j.Label)
+		}
+	}
+	for _, r := range found.reservations {
+		_ = c.Unreserve(r.Label)
+	}
+}

@@ -1,0 +1,105 @@
+// Package slurmcli drives an unmodified Slurm through its own commands, for a bridge.
+//
+// No shell reads anything that a user wrote. Their text reaches a command only as the value
+// of an --option=, and is never taken for a field of what a command prints.
+package slurmcli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/bridge"
+)
+
+// commandTimeout outlasts the retries of a command whose controller is down.
+const commandTimeout = 20 * time.Second
+
+// A Client is one cluster's bridge.Slurm.
+type Client struct {
+	site.Slurm
+	// prefix begins the name of all that this bridge makes, and of nothing else.
+	prefix string
+	// ticket has what every pilot is told.
+	ticket *wire.PilotTicket
+
+	mu sync.Mutex
+	// config is the last that was read, or nil.
+	config *config
+	// pulse is the id of the job that KeepAlive keeps, or zero, and reaperAt when it last called for a reaper.
+	pulse    uint64
+	reaperAt time.Time
+}
+
+var _ bridge.Slurm = (*Client)(nil)
+
+// New returns the client of a cluster whose Program is set. Ticket has its bridge's group,
+// addresses and authority.
+func New(settings site.Slurm, ticket *wire.PilotTicket) *Client {
+	digest := sha256.Sum256(fmt.Append(bytes.Clone(ticket.Authority), ticket.Group))
+	ticket.Commands = settings.Commands
+	return &Client{Slurm: settings, prefix: fmt.Sprintf("tutti-%x-", digest[:4]), ticket: ticket}
+}
+
+// A command is one of Slurm's.
+type command struct {
+	name string
+	args []string
+	// as is who runs it, unless it is nil.
+	as    *syscall.Credential
+	input string
+}
+
+// run returns what a command printed. An error is the last line of its complaint.
+func (c *Client) run(cmd command) (string, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), commandTimeout)
+	defer cancel()
+	process := exec.CommandContext(ctx, filepath.Join(c.Commands, cmd.name), cmd.args...)
+	// Variables such as SQUEUE_STATES would change the answers, and a job inherits sbatch's.
+	process.Env = []string{"SLURM_CONF=" + c.Conf, "PATH=/usr/local/bin:/usr/bin:/bin"}
+	if cmd.name != "sbatch" {
+		process.Env = append(process.Env, "TZ=UTC", "SLURM_TIME_FORMAT=%s")
+	}
+	var complaint strings.Builder
+	process.Dir, process.Stdin, process.Stderr, process.WaitDelay = "/", strings.NewReader(cmd.input), &complaint, time.Second
+	process.SysProcAttr = &syscall.SysProcAttr{Credential: cmd.as}
+	output, err := process.Output()
+	if err == nil {
+		return string(output), nil
+	}
+	lines := strings.Split(strings.TrimSpace(complaint.String()), "\n")
+	cause := strings.TrimPrefix(lines[len(lines)-1], cmd.name+": error: ")
+	return "", fmt.Errorf("%s: %.300s", cmd.name, strings.ToValidUTF8(cmp.Or(cause, cmp.Or(ctx.Err(), err).Error()), "?"))
+}
+
+func (c *Client) ask(name string, args ...string) (string, error) {
+	return c.run(command{name: name, args: args})
+}
+
+func (c *Client) tell(name string, args ...string) error {
+	_, err := c.ask(name, args...)
+	return err
+}
+
+// stamp writes a time as the commands read it.
+func stamp(t core.Time) string { return time.Unix(0, int64(t)).UTC().Format("2006-01-02T15:04:05") }
+
+// labelOf returns the label in a name of this bridge's, or "".
+func (c *Client) labelOf(name string) string {
+	label, ours := strings.CutPrefix(name, c.prefix)
+	if !ours || strings.Trim(label, "abcdefghijklmnopqrstuvwxyz0123456789-") != "" {
+		return ""
+	}
+	return label
+}

@@ -1,0 +1,168 @@
+package slurmcli
+
+import (
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/scheduling/bridge"
+	"tutti/internal/text/hostlist"
+	"tutti/internal/text/units"
+)
+
+// Survey implements bridge.Slurm.
+func (c *Client) Survey() (*bridge.Survey, error) {
+	s, err := c.survey()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err != nil {
+		// It may come back with other settings, and without the reaper.
+		c.config, c.reaperAt = nil, time.Time{}
+		return nil, err
+	}
+	c.pulse = 0
+	for _, j := range s.Jobs {
+		if j.Label == bridge.Pulse && j.State < bridge.Running {
+			c.pulse = j.ID
+		}
+	}
+	return s, nil
+}
+
+func (c *Client) survey() (*bridge.Survey, error) {
+	config, err := c.readConfig()
+	if err != nil {
+		return nil, err
+	}
+	var nodes, jobs []record
+	var reservations string
+	var asking errgroup.Group
+	asking.Go(func() (err error) {
+		nodes, err = c.list("sinfo", nodeFields, "--Node", "--partition="+config.partition)
+		return err
+	})
+	asking.Go(func() (err error) {
+		jobs, err = c.list("squeue", jobFields, "--all", "--states=all")
+		return err
+	})
+	asking.Go(func() (err error) {
+		reservations, err = c.ask("scontrol", "--oneliner", "show", "reservation")
+		return err
+	})
+	if err := asking.Wait(); err != nil {
+		return nil, err
+	}
+	s := &bridge.Survey{Settings: config.Settings}
+	places := addNodes(s, nodes)
+	for _, r := range jobs {
+		if j, matters := c.readJob(r, config.partition, places); matters {
+			s.Jobs = append(s.Jobs, j)
+		}
+	}
+	s.Reservations = c.readReservations(reservations, places)
+	return s, nil
+}
+
+// A record is one job, node, partition or reservation, by the names of its fields.
+type record map[string]string
+
+// list runs squeue or sinfo. A job's name may hold anything, so fields end with a random word.
+func (c *Client) list(name string, fields []string, args ...string) ([]record, error) {
+	end := "|" + rand.Text()[:10]
+	output, err := c.ask(name, append(args, "--noheader", "--Format="+strings.Join(fields, ":"+end+",")+":"+end)...)
+	if err != nil {
+		return nil, err
+	}
+	values := strings.Split(output, end)
+	if values = values[:len(values)-1]; len(values)%len(fields) != 0 {
+		return nil, fmt.Errorf("%s printed %d fields, and each line should have %d", name, len(values), len(fields))
+	}
+	records := make([]record, 0, len(values)/len(fields))
+	for row := range slices.Chunk(values, len(fields)) {
+		r := make(record, len(fields))
+		for i, value := range row {
+			r[fields[i]] = strings.TrimSpace(value)
+		}
+		records = append(records, r)
+	}
+	return records, nil
+}
+
+// pairs reads one of scontrol's lines of Key=value.
+func pairs(line string) record {
+	r := record{}
+	for word := range strings.FieldsSeq(line) {
+		if key, value, ok := strings.Cut(word, "="); ok && r[key] == "" {
+			r[key] = value
+		}
+	}
+	return r
+}
+
+// text returns a field, or "" for the words by which Slurm says that there is none.
+func (r record) text(field string) string {
+	if value := r[field]; value != "(null)" && value != "N/A" && value != "n/a" {
+		return value
+	}
+	return ""
+}
+
+// number returns the number that a field begins with, or zero.
+func (r record) number(field string) int64 {
+	value := r[field]
+	n, _ := strconv.ParseInt(value[:len(value)-len(strings.TrimLeft(value, "0123456789"))], 10, 64)
+	return n
+}
+
+func (r record) seconds(field string) time.Duration {
+	return time.Duration(r.number(field)) * time.Second
+}
+
+func (r record) time(field string) core.Time { return core.Time(r.seconds(field)) }
+
+// limit returns a time limit, or zero if there is none.
+func (r record) limit(field string) time.Duration {
+	d, _ := units.ParseDuration(r[field])
+	return d
+}
+
+// nodes returns the places of those nodes in a host list that have one.
+func (r record) nodes(field string, places map[string]int32) (found []int32) {
+	names, _ := hostlist.Expand(r.text(field)) // Slurm writes no list that this cannot read.
+	for _, name := range names {
+		if n, ok := places[name]; ok {
+			found = append(found, n)
+		}
+	}
+	return found
+}
+
+// repeats has the periods of the reservations that come again. Slurm looks a week ahead for those.
+var repeats = map[string]time.Duration{
+	"HOURLY": time.Hour, "DAILY": units.Day, "WEEKDAY": units.Day, "WEEKEND": units.Day, "WEEKLY": 7 * units.Day,
+}
+
+func (c *Client) readReservations(output string, places map[string]int32) (all []bridge.Reservation) {
+	for line := range strings.Lines(output) {
+		r := pairs(line)
+		one := bridge.Reservation{
+			Label: c.labelOf(r["ReservationName"]), From: r.time("StartTime"), Until: r.time("EndTime"), Nodes: r.nodes("Nodes", places),
+		}
+		if one.Label == "" && one.Nodes == nil {
+			continue
+		}
+		all = append(all, one)
+		for flag := range strings.SplitSeq(r["Flags"], ",") {
+			for later := repeats[flag]; 0 < later && later <= 7*units.Day; later += repeats[flag] {
+				all = append(all, bridge.Reservation{From: one.From.Add(later), Until: one.Until.Add(later), Nodes: one.Nodes})
+			}
+		}
+	}
+	return all
+}
