@@ -62,7 +62,7 @@ func TestADrainedNodeFinishesItsJobAndTakesNoOther(t *testing.T) {
 	r.wantNodes("a[01-02] busy", "a[03-04] busy fan", "a05 fan", "a06 disk", "a[07-12]", "a[13-16]")
 	// The wide job keeps the other nodes for as long as the drain may be a short one.
 	r.until(700)
-	r.want(narrow, "pending", 806)
+	r.want(narrow, "pending", 855)
 	r.until(900)
 	r.want(first, "completed", 0)
 	r.wantOn(narrow, "a[01-02,07-16]")

@@ -25,8 +25,9 @@ const (
 type absences struct {
 	row   *rows.ChildAbsences
 	timer timers.Timer
-	// absent is by class, and nil if every count is zero.
+	// absent is by class, and nil if every count is zero. None is absent beyond until.
 	absent []int32
+	until  int64
 }
 
 // RestoreAbsences takes up what an earlier leader gave to Host.SaveAbsences.
@@ -57,7 +58,7 @@ func (p *Planner) noteCapacity(now core.Time) {
 	p.absences.absent = nil
 	p.timers.Stop(&p.absences.timer)
 	if len(row.Peaks) > 0 {
-		p.absences.absent = make([]int32, len(up))
+		p.absences.absent, p.absences.until = make([]int32, len(up)), row.Peaks[len(row.Peaks)-1].Until
 		for _, peak := range row.Peaks {
 			p.absences.absent[peak.Class] = max(p.absences.absent[peak.Class], peak.Nodes-up[peak.Class])
 		}
@@ -69,14 +70,15 @@ func (p *Planner) noteCapacity(now core.Time) {
 // loans are a sweep's account of the absent nodes, each of which one entry at a time may count on.
 type loans struct {
 	absent []int32
+	until  int64
 	free   *plan.Timeline
 }
 
-func newLoans(absent []int32) loans {
-	if absent == nil {
+func newLoans(a *absences) loans {
+	if a.absent == nil {
 		return loans{}
 	}
-	return loans{absent, plan.NewTimeline(absent)}
+	return loans{a.absent, a.until, plan.NewTimeline(a.absent)}
 }
 
 // A loan divides an entry's needs into absent nodes and others.
@@ -135,12 +137,20 @@ func (s *sweep) borrow(e *Entry, first, last int64, reserved Span) []Span {
 	if reserved.Take != nil {
 		last = min(last, reserved.From-1)
 	}
-	return s.reserveAlso(e, d.others, func() int64 {
-		at := s.earliestWith(d, e, first, last)
-		if at != NoRoom {
-			take, _ := s.loans.free.Take(d.absent, at, e.Length, nil)
-			s.loans.free.Reserve(at, at+e.Length, take)
+	hoped, more := s.reserveAlso(e, d.others, func() int64 { return s.earliestWith(d, e, first, last) }, reserved)
+	if hoped.Take == nil {
+		return nil
+	}
+	lent, _ := s.loans.free.Take(d.absent, hoped.From, e.Length, nil)
+	s.loans.free.Reserve(hoped.From, hoped.Until, lent)
+	// That start slips for as long as the nodes stay away, so nothing may be booked just behind it.
+	slip := Span{e.ID, hoped.Until, s.loans.until + e.Length, hoped.Take}
+	for _, behind := range slip.beyond(reserved) {
+		behind.Take = lesser(behind.Take, s.line.Free(behind.From, behind.Until, nil))
+		for lot, n := range behind.Take {
+			behind.Take[lot] = max(n, 0)
 		}
-		return at
-	}, reserved)
+		more = append(more, s.reserveIfSure(e, behind)...)
+	}
+	return more
 }

@@ -18,11 +18,16 @@ func (s Span) reserve(t *plan.Timeline) { t.Reserve(s.From, s.Until, s.Take) }
 
 func (s Span) release(t *plan.Timeline) { t.Release(s.From, s.Until, s.Take) }
 
+func (s Span) empty() bool { return s.From >= s.Until || Total(s.Take) == 0 }
+
 // beyond returns what s needs on top of spans that are its owner's already, so that
 // a workflow that is moving can start in either place.
 func (s Span) beyond(own ...Span) []Span {
-	spans := []Span{s}
+	spans := slices.DeleteFunc([]Span{s}, Span.empty)
 	for _, o := range own {
+		if o.empty() {
+			continue
+		}
 		var rest []Span
 		for _, s := range spans {
 			more := make([]int32, len(s.Take))
@@ -34,7 +39,7 @@ func (s Span) beyond(own ...Span) []Span {
 				Span{s.Job, max(s.From, o.From), min(s.Until, o.Until), more},
 				Span{s.Job, max(s.From, o.Until), s.Until, slices.Clone(s.Take)})
 		}
-		spans = slices.DeleteFunc(rest, func(s Span) bool { return s.From >= s.Until || Total(s.Take) == 0 })
+		spans = slices.DeleteFunc(rest, Span.empty)
 	}
 	return spans
 }

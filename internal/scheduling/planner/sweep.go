@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"slices"
 	"time"
 
 	"tutti/internal/scheduling/fairshare"
@@ -38,7 +37,7 @@ func (s *sweep) begin(layer *plan.Timeline, tree *fairshare.Tree[*Entry], now in
 // beginPlan begins a plan of all that waits.
 func (s *sweep) beginPlan(p *Planner, now int64) {
 	s.begin(p.padded, p.Tree, now)
-	s.loans, s.lineUp = newLoans(p.absences.absent), p.newLineUp()
+	s.loans, s.lineUp = newLoans(&p.absences), p.newLineUp()
 }
 
 // next returns the next entry, or nil after the last.
@@ -75,16 +74,20 @@ func (s *sweep) reserve(e *Entry, at int64) Span {
 }
 
 // reserveAlso keeps a second start for an entry, which may use the spans that it has. find
-// looks for that start while they are lifted. It returns the spans that this adds.
-func (s *sweep) reserveAlso(e *Entry, needs []plan.Need, find func() int64, own ...Span) (more []Span) {
-	own = slices.DeleteFunc(slices.Clone(own), func(o Span) bool { return o.Take == nil })
+// looks for that start while they are lifted. It returns the second span, and what that adds.
+func (s *sweep) reserveAlso(e *Entry, needs []plan.Need, find func() int64, own ...Span) (second Span, more []Span) {
 	line := &s.line.Timeline
 	swap(line, own, nil)
 	if at := find(); at != NoRoom {
-		take, _ := line.Take(needs, at, e.Length, nil)
-		more = Span{e.ID, at, at + e.Length, take}.beyond(own...)
+		second = Span{Job: e.ID, From: at, Until: at + e.Length}
+		second.Take, _ = line.Take(needs, at, e.Length, nil)
 	}
 	swap(line, nil, own)
-	swap(line, nil, more)
-	return more
+	return second, s.reserveIfSure(e, second.beyond(own...)...)
+}
+
+// reserveIfSure reserves spans for an entry, and returns them.
+func (s *sweep) reserveIfSure(_ *Entry, spans ...Span) []Span {
+	swap(&s.line.Timeline, nil, spans)
+	return spans
 }

@@ -125,12 +125,13 @@ func (p *pass) keepJoint(w waiter, own ...Span) {
 	if len(own) > 0 && w.from <= own[0].From {
 		return
 	}
-	p.keep(p.reserveAlso(w.Entry, w.Needs, func() int64 {
+	_, more := p.reserveAlso(w.Entry, w.Needs, func() int64 {
 		if at, ok := p.line.Earliest(w.Needs, max(w.from, w.NotBefore), p.lastStart(w.Entry), w.Length); ok {
 			return at
 		}
 		return NoRoom
-	}, own...))
+	}, own...)
+	p.keep(more)
 }
 
 // takeTurn finds where a waiting part would start as an ordinary job, and so whether its
