@@ -25,6 +25,8 @@ type Filter struct {
 	IDs []uint64
 	// Pieces sets the Piece of each ordinary job.
 	Pieces bool
+	// Partial lists a workflow as unknown, instead of failing, if one of its clusters is out of reach.
+	Partial bool
 }
 
 // List returns the unfinished jobs: workflows, and then each cluster's. The
@@ -125,7 +127,9 @@ func (c *Client) gather(ctx context.Context, names []string,
 }
 
 func (s *scheduler) list(ctx context.Context, filter Filter, ids []uint64) ([]*tuttiv1.Summary, error) {
-	response, err := call(ctx, s, reads, api.List, &tuttiv1.ListRequest{User: filter.User, SkipEstimates: filter.SkipEstimates, Ids: ids, Pieces: filter.Pieces})
+	response, err := call(ctx, s, reads, api.List, &tuttiv1.ListRequest{
+		User: filter.User, SkipEstimates: filter.SkipEstimates, Ids: ids, Pieces: filter.Pieces, Partial: filter.Partial,
+	})
 	return response.GetJobs(), err
 }
 

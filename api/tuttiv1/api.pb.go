@@ -2111,7 +2111,10 @@ type ListRequest struct {
 	// finished. An id that was never given out is left out. The limit is 1,000.
 	Ids []uint64 `protobuf:"varint,3,rep,packed,name=ids,proto3" json:"ids,omitempty"`
 	// Pieces sets each ordinary job's piece.
-	Pieces        bool `protobuf:"varint,10,opt,name=pieces,proto3" json:"pieces,omitempty"`
+	Pieces bool `protobuf:"varint,10,opt,name=pieces,proto3" json:"pieces,omitempty"`
+	// Partial lists a workflow as STATE_UNKNOWN if one of its clusters is out of reach.
+	// Without it, the whole listing is refused.
+	Partial       bool `protobuf:"varint,60,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2170,6 +2173,13 @@ func (x *ListRequest) GetIds() []uint64 {
 func (x *ListRequest) GetPieces() bool {
 	if x != nil {
 		return x.Pieces
+	}
+	return false
+}
+
+func (x *ListRequest) GetPartial() bool {
+	if x != nil {
+		return x.Partial
 	}
 	return false
 }
@@ -4112,13 +4122,14 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x0eskip_estimates\x18\x02 \x01(\bR\rskipEstimates\".\n" +
 	"\vGetResponse\x12\x1f\n" +
-	"\x03job\x18\x01 \x01(\v2\r.tutti.v1.JobR\x03job\"r\n" +
+	"\x03job\x18\x01 \x01(\v2\r.tutti.v1.JobR\x03job\"\x8c\x01\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12%\n" +
 	"\x0eskip_estimates\x18\x02 \x01(\bR\rskipEstimates\x12\x10\n" +
 	"\x03ids\x18\x03 \x03(\x04R\x03ids\x12\x16\n" +
 	"\x06pieces\x18\n" +
-	" \x01(\bR\x06pieces\"5\n" +
+	" \x01(\bR\x06pieces\x12\x18\n" +
+	"\apartial\x18< \x01(\bR\apartial\"5\n" +
 	"\fListResponse\x12%\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x11.tutti.v1.SummaryR\x04jobs\"\"\n" +
 	"\x0eDetailsRequest\x12\x10\n" +

@@ -9,8 +9,9 @@ import (
 	"math"
 	"net/http"
 	"slices"
-	"strconv"
 	"time"
+
+	"connectrpc.com/connect/v2"
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
@@ -35,18 +36,33 @@ type row struct {
 	Submitted float64 `json:"submitted"`
 	Start     float64 `json:"start"`
 	Reason    string  `json:"reason"`
+	Comment   string  `json:"comment,omitempty"`
+	// Likely and Latest are a queued job's forecast.
+	Likely float64 `json:"likely,omitempty"`
+	Latest float64 `json:"latest,omitempty"`
+	// Silent names the nodes that make the state unknown, and LastWord is when they were heard.
+	Silent   string  `json:"silent,omitempty"`
+	LastWord float64 `json:"last_word,omitempty"`
+	// Ends has the end of each piece of a workflow, or zero, once any has ended.
+	Ends []float64 `json:"ends,omitempty"`
 }
 
 // rowOf escapes characters that would reorder or hide the text around them.
 func rowOf(job *tuttiv1.Summary) row {
-	task := ""
+	r := row{
+		ID: job.Id, Name: term.Escape(job.Name), User: term.Escape(job.User), Account: term.Escape(job.Account),
+		State: jobspec.Word(job.State), Where: job.Where, Limit: job.Limit, Submitted: math.Floor(job.Submitted),
+		Start: math.Floor(job.Start*1000) / 1000, Reason: term.Escape(job.Reason), Comment: term.Escape(job.Comment),
+		Likely: math.Floor(job.Forecast.GetLikely()), Latest: math.Floor(job.Forecast.GetLatest()),
+		Silent: job.Silence.GetNodes(), LastWord: job.Silence.GetSince(),
+	}
 	if jobspec.IsTask(job) {
-		task = jobspec.Label(job)
+		r.Task = jobspec.Label(job)
 	}
-	return row{
-		job.Id, task, term.Escape(job.Name), term.Escape(job.User), term.Escape(job.Account), jobspec.Word(job.State), job.Where,
-		job.Limit, math.Floor(job.Submitted), math.Floor(job.Start*1000) / 1000, term.Escape(job.Reason),
+	for _, use := range job.Uses {
+		r.Ends = append(r.Ends, use.Ended)
 	}
+	return r
 }
 
 // A listing is all that is drawn of one scheduler.
@@ -62,7 +78,7 @@ func fetchListing(ctx context.Context, c *client.Client, name string) (l listing
 			return l, 0, err
 		}
 	}
-	jobs, err := c.List(ctx, client.Filter{Schedulers: []string{name}})
+	jobs, err := c.List(ctx, client.Filter{Schedulers: []string{name}, Partial: true})
 	if err != nil {
 		return l, 0, err
 	}
@@ -98,16 +114,19 @@ type detail struct {
 	Priority int32   `json:"priority"`
 	Restarts uint32  `json:"restarts"`
 	Ended    float64 `json:"ended"`
+	// ExitCode is set for a job that ended by itself.
+	ExitCode *int32  `json:"exit_code,omitempty"`
 	Pieces   []piece `json:"pieces"`
 	History  []event `json:"history"`
 }
 
 type piece struct {
-	Cluster string  `json:"cluster"`
-	Count   int32   `json:"count"`
-	Need    string  `json:"need"`
-	Nodes   string  `json:"nodes"`
-	Started float64 `json:"started"`
+	Cluster  string  `json:"cluster"`
+	Count    int32   `json:"count"`
+	Need     string  `json:"need"`
+	Nodes    string  `json:"nodes"`
+	Started  float64 `json:"started"`
+	ExitCode int32   `json:"exit_code"`
 }
 
 type event struct {
@@ -117,11 +136,14 @@ type event struct {
 }
 
 func detailOf(job *tuttiv1.Job) detail {
-	d := detail{rowOf(job.Summary), job.Spec.GetPriority(), jobspec.Restarts(job.Attempt, job.FalseStarts), job.Ended, []piece{}, []event{}}
+	d := detail{rowOf(job.Summary), job.Spec.GetPriority(), jobspec.Restarts(job.Attempt, job.FalseStarts), job.Ended, nil, []piece{}, []event{}}
+	if state := job.Summary.State; state == tuttiv1.State_STATE_COMPLETED || state == tuttiv1.State_STATE_FAILED {
+		d.ExitCode = &job.ExitCode
+	}
 	for i, asked := range job.Spec.GetPieces() {
 		p := piece{Cluster: asked.Cluster, Count: asked.Nodes, Need: term.Escape(site.Need(asked).String())}
 		if i < len(job.Runs) {
-			p.Nodes, p.Started = job.Runs[i].Nodes, job.Runs[i].Started
+			p.Nodes, p.Started, p.ExitCode = job.Runs[i].Nodes, job.Runs[i].Started, job.Runs[i].ExitCode
 		}
 		d.Pieces = append(d.Pieces, p)
 	}
@@ -132,14 +154,16 @@ func detailOf(job *tuttiv1.Job) detail {
 }
 
 func (s *Server) serveJob(w http.ResponseWriter, r *http.Request) {
-	id, err := strconv.ParseUint(r.PathValue("id"), 10, 64)
-	if err != nil {
-		http.Error(w, "that is not a job id", http.StatusBadRequest)
-		return
-	}
 	ctx, cancel := context.WithTimeoutCause(r.Context(), statusTimeout, errSilent)
 	defer cancel()
-	switch job, err := s.client.Get(ctx, id); {
+	var job *tuttiv1.Job
+	id, err := s.client.Resolve(ctx, r.PathValue("id"))
+	if err == nil {
+		job, err = s.client.Get(ctx, id)
+	}
+	switch failure, _ := errors.AsType[*client.Error](err); {
+	case failure != nil && failure.Code == connect.CodeInvalidArgument:
+		http.Error(w, "that is not a job id", http.StatusBadRequest)
 	case errors.Is(err, client.ErrRefused):
 		http.Error(w, err.Error(), http.StatusNotFound)
 	case err != nil:

@@ -42,10 +42,6 @@ func (s *Server) schedulers() []*scheduler {
 	for _, name := range append([]string{site.ParentName}, c.ClusterNames()...)[len(s.known):] {
 		each := &scheduler{name: name}
 		each.health.timeout, each.listing.timeout = statusTimeout, listingTimeout
-		if name == site.ParentName {
-			// It plans nothing, so delay means that it refuses, for want of a cluster.
-			each.listing.timeout = statusTimeout
-		}
 		each.health.call = func(ctx context.Context) (health, time.Duration, error) { return fetchHealth(ctx, c, name) }
 		each.listing.call = func(ctx context.Context) (listing, time.Duration, error) { return fetchListing(ctx, c, name) }
 		s.known = append(s.known, each)

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"sync"
 	"time"
+
+	"tutti/client"
 )
 
 // shortestRest is the least time between two calls of one kind to one scheduler.
@@ -40,6 +42,8 @@ type freshness struct {
 	Life float64 `json:"life"`
 	// Error is why the last call failed, if it did.
 	Error string `json:"error"`
+	// Refused says that the scheduler gave that as its answer.
+	Refused bool `json:"refused"`
 }
 
 // refresh starts a call if one is due. The channel is closed when the call in
@@ -78,7 +82,7 @@ func (s *source[T]) read() (T, freshness) {
 		f.Age = since(s.asked).Seconds()
 	}
 	if s.err != nil {
-		f.Error = s.err.Error()
+		f.Error, f.Refused = s.err.Error(), errors.Is(s.err, client.ErrRefused)
 	}
 	return s.value, f
 }

@@ -30,9 +30,12 @@ export function duration(seconds) {
   return parts.map((n, i) => (n && i <= first + 1 ? n + "dhms"[i] : "")).join("");
 }
 
+/** A queued job's likely start, or any other's start. @param {import("./site.js").Row} job */
+export const expected = (job) => job.likely ?? job.start;
+
 /** Marks an estimate with ~ and a promise with T=, as the commands do. @param {import("./site.js").Row} job */
 export function start(job) {
-  if (!job.start) return "–";
-  if (job.state === "pending" || job.state === "waiting") return `~${time(job.start, false)}`;
+  if (!expected(job)) return "–";
+  if (job.state === "pending" || job.state === "waiting") return `~${time(expected(job), false)}`;
   return (job.state === "promised" ? "T=" : "") + time(job.start);
 }

@@ -33,8 +33,9 @@ function rowsOf(scheduler) {
 
 function alerts() {
   if (site.lost) return ["This page is not live: tutti web does not answer. If it has stopped, run it again and open its new address."];
-  return site.schedulers.filter((each) => each.fault).map((each) =>
-    `${each === site.schedulers[0] ? "Workflows are" : `Jobs on ${each.told.name} are`} not current: ${each.fault}`);
+  const [parent] = site.schedulers;
+  return site.schedulers.filter((each) => each.fault).map((each) => each === parent ? `Workflows are not current: ${each.fault}.`
+    : `Jobs on ${each.told.name} are not current: ${each.fault}.${parent.fault ? "" : " The state of workflows that use it may be unknown."}`);
 }
 
 function totals() {

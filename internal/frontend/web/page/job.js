@@ -3,51 +3,83 @@
 import { byId, el, fill } from "./dom.js";
 import * as format from "./format.js";
 import { badge } from "./queue.js";
-import { get, Refusal, site } from "./site.js";
-import { choose, redraw, view } from "./view.js";
+import { get, labelOf, piecesOf, Refusal, site } from "./site.js";
+import { choose, isNamed, redraw, view } from "./view.js";
 
 /**
- * @typedef {{cluster: string, count: number, need: string, nodes: string, started: number}} Piece
- * @typedef {import("./site.js").Row & {priority: number, restarts: number, ended: number, pieces: Piece[],
+ * @typedef {{cluster: string, count: number, need: string, nodes: string, started: number, exit_code: number}} Piece
+ * @typedef {import("./site.js").Row & {priority: number, restarts: number, ended: number, exit_code?: number, pieces: Piece[],
  *   history: {at: number, text: string, start: number}[]}} Detail
  */
 
 const PERIOD_MS = 3000;
 const LIFE_MS = 8000;
 
-/** The last answer about a job, which is the job or the reason why not. */
-let last = { id: 0, at: 0, error: "", job: /** @type {Detail | null} */ (null) };
+/** The last answer about a job, and whether a later call has failed. A refusal takes the job's place. */
+let last = { id: "", at: 0, failed: false, refusal: "", job: /** @type {Detail | null} */ (null) };
 /** The one call in progress, if any. */
-let call = { id: 0, at: 0, over: true };
+let call = { id: "", at: 0, over: true };
+/** The id that the panel last showed. */
+let shown = "";
 
-/** @param {number} id */
+/** @param {string} id */
 async function ask(id) {
   call = { id, at: Date.now(), over: false };
   const mine = call;
   const answer = await get(`job/${id}`).then(
-    (job) => ({ job, error: "" }),
-    (error) => ({ job: null, error: error instanceof Refusal ? error.message : "tutti web does not answer" }),
+    (job) => ({ job, refusal: "" }),
+    (error) => (error instanceof Refusal && error.status < 500 ? { job: null, refusal: error.message } : null),
   );
   mine.over = true;
-  if (mine === call) last = { id, at: mine.at, ...answer };
+  if (mine !== call) return;
+  if (answer) last = { id, at: mine.at, failed: false, ...answer };
+  else last = last.id === id ? { ...last, failed: true } : { id, at: 0, failed: true, refusal: "", job: null };
   redraw();
+}
+
+/** Says who is to blame for a call that failed. @param {string} id */
+function outage(id) {
+  if (site.lost) return "tutti web does not answer";
+  const job = last.job ?? site.schedulers[0]?.jobs.find((each) => isNamed(each, id));
+  const own = site.schedulers[Number.parseInt(id) % 1000];
+  const used = site.schedulers.filter((each) => each === own || (job && piecesOf(job).some(({ name }) => name === each.told.name)));
+  const down = used.find((each) => each.fault);
+  return down ? `${down.title} is unavailable` : "its scheduler cannot tell its state just now";
+}
+
+/** @param {number} at */
+const fromNow = (at) => (at - site.now() >= 1 ? ` (in ${format.duration(at - site.now())})` : "");
+
+/** @param {Detail} job */
+function starts(job) {
+  if (job.state !== "pending" && job.state !== "waiting") {
+    return [["Start", job.start && format.start(job) + (job.state === "promised" ? `${fromNow(job.start)}, agreed` : "")]];
+  }
+  return [
+    ["Likely", job.likely && format.start(job) + fromNow(job.likely)],
+    ["Latest", job.latest && `${format.time(job.latest, false)}${fromNow(job.latest)}, for nine in ten such jobs`],
+    ["Reserved", job.start && `${format.time(job.start, false)}, if all jobs run to their limits and none arrives`],
+  ];
 }
 
 /** @param {Detail} job */
 function facts(job) {
-  const ahead = job.start - site.now();
-  const worth = job.state === "promised" ? ", agreed" : ", an estimate";
-  const waits = !job.ended && job.state !== "running";
+  const coupled = job.pieces.length > 1;
   return [
     ["User", job.account ? `${job.user} (${job.account})` : job.user],
+    ["Comment", job.comment],
     ["Priority", job.priority && `${job.priority}`],
     ["Restarts", job.restarts > 0 && `${job.restarts}`],
-    ["Start", job.start && format.start(job) + (waits ? `${ahead >= 1 ? ` (in ${format.duration(ahead)})` : ""}${worth}` : "")],
+    ["Silent", job.silent && job.silent + (job.last_word ? `, last heard at ${format.time(job.last_word)}` : "")],
+    ...starts(job),
     ["Limit", format.duration(job.limit)],
     ["Ended", job.ended && format.time(job.ended)],
-    ...job.pieces.map((piece) => [piece.cluster, [
+    ["Exit code", job.exit_code !== undefined && `${job.exit_code}`],
+    ...job.pieces.map((piece, i) => [piece.cluster, [
       format.count(piece.count, "node"), piece.need, piece.nodes,
-      job.pieces.length > 1 && piece.started && `started at T${piece.started < job.start ? "−" : "+"}${Math.abs(piece.started - job.start).toFixed(3)} s`,
+      coupled && piece.started && `started at T${piece.started < job.start ? "−" : "+"}${Math.abs(piece.started - job.start).toFixed(3)} s`,
+      job.ends?.[i] && `ended at ${format.time(job.ends[i])}`,
+      coupled && piece.exit_code && `exit code ${piece.exit_code}`,
     ].filter(Boolean).join(" · ")]),
   ].flatMap(([label, value]) => (value ? [el("dt", "", `${label}`), el("dd", "", `${value}`)] : []));
 }
@@ -57,23 +89,34 @@ function describe(job) {
   const history = job.history.map(({ at, text, start }) =>
     el("li", "", el("time", "", format.time(at)), el("span", "", start ? `${text}: T=${format.time(start)}` : text)));
   return [
-    el("h3", "", badge(job, !site.lost && Date.now() - last.at < LIFE_MS), el("span", "", job.name)),
+    el("h3", "", badge(job, !site.lost && !last.failed && Date.now() - last.at < LIFE_MS), el("span", "", job.name)),
     el("p", "reason", job.reason),
     el("dl", "", ...facts(job)),
     el("ol", "history", ...history),
   ];
 }
 
+/** @param {string} id */
+function body(id) {
+  if (last.id !== id) return [el("p", "", "Asking…")];
+  const was = last.job ? `. This is how it was at ${format.time(last.at / 1000 + site.offset)}.` : "";
+  return [el("p", "bad", last.failed ? `Not current: ${outage(id)}${was}` : last.refusal), ...(last.job ? describe(last.job) : [])];
+}
+
 export function renderJob() {
   const id = view.chosen;
   byId("job").hidden = !id;
+  if (id !== shown) {
+    shown = id;
+    fill(byId("job-body"));
+    byId("job").parentElement?.scrollTo(0, 0);
+  }
   if (!id || document.hidden) return;
   // Holding an arrow key down must not send a call for every row.
   const rested = Date.now() - call.at;
   if (call.id === id ? call.over && rested >= PERIOD_MS : call.over || rested >= 500) ask(id);
-  fill(byId("job-title"), `Job ${(last.id === id && last.job?.task) || id}`);
-  if (last.id !== id) fill(byId("job-body"), el("p", "", "Asking…"));
-  else fill(byId("job-body"), ...(last.job ? describe(last.job) : [el("p", "bad", last.error)]));
+  fill(byId("job-title"), `Job ${last.id === id && last.job ? labelOf(last.job) : id}`);
+  fill(byId("job-body"), ...body(id));
 }
 
-byId("close").onclick = () => choose(0);
+byId("close").onclick = () => choose("");

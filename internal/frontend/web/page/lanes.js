@@ -1,7 +1,7 @@
 // Turns the site's jobs into lanes of boxes.
 
 import { pack } from "./pack.js";
-import { site } from "./site.js";
+import { labelOf, piecesOf, site } from "./site.js";
 
 /**
  * @typedef {import("./site.js").Job} Job
@@ -11,16 +11,13 @@ import { site } from "./site.js";
  * @typedef {{cluster: import("./site.js").Scheduler, nodes: number, boxes: Box[], key: string}} Lane
  */
 
-/** @param {Job} job @param {string} cluster */
+/** Leaves out the pieces that have ended. @param {Job} job @param {string} cluster */
 function nodesOn(job, cluster) {
-  return job.where.split("+").reduce((sum, piece) => {
-    const [name, nodes] = piece.split(":");
-    return name === cluster ? sum + Number(nodes) : sum;
-  }, 0);
+  return piecesOf(job).reduce((sum, { name, nodes }, i) => (name === cluster && !job.ends?.[i] ? sum + nodes : sum), 0);
 }
 
 /**
- * A waiting workflow is left out, since its estimate reserves nothing.
+ * A waiting workflow is left out, since it holds no nodes.
  * @param {import("./site.js").Scheduler} cluster @param {number} until @param {number} now
  */
 function spansOf(cluster, until, now) {
@@ -32,7 +29,7 @@ function spansOf(cluster, until, now) {
     if (!nodes) continue;
     const whole = job.from !== cluster;
     const kind = whole && job.state === "running" ? "coupled" : job.state;
-    spans.push({ from: job.start, until: Math.max(job.start + job.limit, now + 0.001), nodes, whole, of: { kind, job, label: job.name || `${job.id}` } });
+    spans.push({ from: job.start, until: Math.max(job.start + job.limit, now + 0.001), nodes, whole, of: { kind, job, label: job.name || labelOf(job) } });
   }
   for (const { name, reason, count, from, until } of cluster.told.upkeep.windows ?? []) {
     const label = reason ? `${name}: ${reason}` : name;

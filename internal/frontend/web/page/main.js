@@ -17,7 +17,7 @@ matchMedia("(prefers-color-scheme: dark)").addEventListener("change", redraw);
 
 addEventListener("keydown", (event) => {
   const search = byId("search");
-  if (event.key === "Escape") choose(0);
+  if (event.key === "Escape") choose("");
   if (event.key === "/" && event.target !== search) {
     event.preventDefault();
     search.focus();

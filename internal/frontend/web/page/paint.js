@@ -8,7 +8,7 @@ import { site } from "./site.js";
  * @typedef {import("./lanes.js").Box} Box
  * @typedef {import("./site.js").Job} Job
  * @typedef {{x: number, y: number, w: number, h: number, sliver: boolean}} Rect
- * @typedef {{lanes: Lane[], from: number, span: number, chosen: number, matches: (job: Job) => boolean}} Scene
+ * @typedef {{lanes: Lane[], from: number, span: number, chosen: (job: Job) => boolean, matches: (job: Job) => boolean}} Scene
  */
 
 const AXIS = 24;
@@ -41,7 +41,7 @@ export class Frame {
     this.pen.textBaseline = "middle";
     /** @type {Record<string, string>} */
     this.colours = {};
-    for (const name of ["running", "pending", "coupled", "promised", "maintenance", "stale", "lane", "card", "line", "ink", "soft", "bad"]) {
+    for (const name of ["running", "pending", "coupled", "promised", "maintenance", "unknown", "stale", "lane", "card", "line", "ink", "soft", "bad"]) {
       for (const shade of ["", 0, 1, 2, 3]) {
         canvas.style.color = `color-mix(in srgb, var(--${name}), var(--card) ${Number(shade) * 9}%)`;
         this.colours[name + shade] = getComputedStyle(canvas).color;
@@ -122,7 +122,7 @@ export class Frame {
       if (box.until < scene.from || box.from > scene.from + scene.span) continue;
       const r = this.rect(i, box);
       const { job, kind } = box.span.of;
-      if (job?.id === scene.chosen) chosen.push(r);
+      if (job && scene.chosen(job)) chosen.push(r);
       if (r.sliver && (slivers >= SLIVERS || (job && !scene.matches(job)))) continue;
       if (r.sliver) slivers++;
       if (job && !scene.matches(job)) layers[0].push([box, r, "line"]);
@@ -171,7 +171,7 @@ export class Frame {
     });
     for (const [job, its] of pieces) {
       const [x, ys] = [this.x(job.start), [...its.values()].map((r) => r.y + r.h / 2)];
-      const chosen = job.id === scene.chosen;
+      const chosen = scene.chosen(job);
       const bold = chosen || (job.state === "promised" && scene.matches(job));
       pen.globalAlpha = bold ? 1 : scene.matches(job) ? 0.3 : 0.06;
       pen.fillStyle = !job.from.current ? colours.stale : chosen ? colours.ink : colours.coupled;

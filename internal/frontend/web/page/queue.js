@@ -2,25 +2,29 @@
 
 import { byId, el, fill } from "./dom.js";
 import * as format from "./format.js";
-import { site } from "./site.js";
+import { labelOf, site } from "./site.js";
 import { reveal } from "./timeline.js";
-import { choose, matches, redraw, view } from "./view.js";
+import { choose, ID, isNamed, matches, redraw, view } from "./view.js";
 
 /** @typedef {import("./site.js").Job} Job */
 
 /** The height of a row, as in the style sheet. */
 const ROW = 28;
 
-/** @type {{title: string, key: (job: Job) => number | string, show?: (job: Job) => Node | string}[]} */
+/**
+ * A column with a bound is as wide as its longest text, up to so many characters.
+ * @type {{title: string, key: (job: Job) => number | string, show?: (job: Job) => Node | string, width: string | number}[]}
+ */
 const columns = [
-  { title: "ID", key: (job) => job.id, show: (job) => job.task ?? `${job.id}` },
-  { title: "Name", key: (job) => job.name },
-  { title: "User", key: (job) => job.user },
-  { title: "State", key: (job) => job.state, show: (job) => badge(job, job.from.current) },
-  { title: "Where", key: (job) => job.where },
-  { title: "Limit", key: (job) => job.limit, show: (job) => format.duration(job.limit) },
-  { title: "Start", key: (job) => job.start || Infinity, show: format.start },
-  { title: "Reason", key: (job) => job.reason },
+  { title: "ID", key: (job) => job.id, show: labelOf, width: 26 },
+  { title: "Name", key: (job) => job.name, width: 40 },
+  { title: "User", key: (job) => job.user, width: 20 },
+  { title: "State", key: (job) => job.state, show: (job) => badge(job, job.from.current), width: "106px" },
+  { title: "Where", key: (job) => job.where, width: 48 },
+  { title: "Limit", key: (job) => job.limit, show: (job) => format.duration(job.limit), width: "58px" },
+  { title: "Start", key: (job) => format.expected(job) || Infinity, show: format.start, width: "122px" },
+  { title: "Latest", key: (job) => job.latest ?? Infinity, show: (job) => (job.latest ? format.time(job.latest, false) : ""), width: "84px" },
+  { title: "Reason", key: (job) => job.reason, width: "minmax(160px, 1fr)" },
 ];
 
 const [grid, rows] = [byId("grid"), byId("rows")];
@@ -44,16 +48,34 @@ function update() {
     Object.assign(sorted, { key: sortedKey, jobs: keyed.map(({ job }) => job) });
   }
   const foundKey = JSON.stringify([sortedKey, view.words, view.mine, view.workflows]);
-  if (found.key !== foundKey) Object.assign(found, { key: foundKey, jobs: sorted.jobs.filter(matches) });
+  if (found.key === foundKey) return;
+  Object.assign(found, { key: foundKey, jobs: sorted.jobs.filter(matches) });
+  grid.style.setProperty("--columns", columns.map(widthOf).join(" "));
+}
+
+const ruler = /** @type {CanvasRenderingContext2D} */ (document.createElement("canvas").getContext("2d"));
+
+/** Goes by all the jobs that match, so that scrolling moves no column. @param {(typeof columns)[number]} column */
+function widthOf({ title, key, show, width }) {
+  if (typeof width === "string") return width;
+  let longest = `${title} ↑`;
+  for (const job of found.jobs) {
+    const text = `${show?.(job) ?? key(job)}`;
+    if (text.length > longest.length) longest = text;
+  }
+  const { fontSize, fontFamily } = getComputedStyle(grid);
+  ruler.font = `${fontSize} ${fontFamily}`;
+  // The slack is for texts of the same length that have wider letters.
+  return `${Math.ceil(1.1 * ruler.measureText(longest.slice(0, width).replace(/\d/g, "0")).width) + 4}px`;
 }
 
 /** @param {Job} job @param {number} index */
 function rowOf(job, index) {
   const row = el("div", job.from.current ? "" : "old", ...columns.map(({ key, show }) => {
     const content = show?.(job) ?? `${key(job)}`;
-    return Object.assign(el("div", "", content), { role: "gridcell", title: show ? "" : content });
+    return Object.assign(el("div", "", content), { role: "gridcell", title: typeof content === "string" ? content : "" });
   }));
-  return Object.assign(row, { id: `job-${job.id}`, role: "row", ariaRowIndex: `${index + 2}`, ariaSelected: `${job.id === view.chosen}` });
+  return Object.assign(row, { id: `job-${job.id}`, role: "row", ariaRowIndex: `${index + 2}`, ariaSelected: `${isNamed(job, view.chosen)}` });
 }
 
 export function renderQueue() {
@@ -67,13 +89,13 @@ export function renderQueue() {
   const hint = idSought() ? "Press Enter to look that id up, in case the job has finished." : whole ? "No jobs." : "No jobs are known.";
   fill(rows, ...(jobs.length ? inSight : [el("p", "", hint)]));
   grid.ariaRowCount = `${jobs.length + 1}`;
-  grid.setAttribute("aria-activedescendant", `job-${view.chosen}`);
+  grid.setAttribute("aria-activedescendant", rows.querySelector("[aria-selected=true]")?.id ?? "");
   const total = format.count(sorted.jobs.length, "job");
   fill(byId("count"), jobs.length < sorted.jobs.length ? `${format.number(jobs.length)} of ${total}` : total, el("span", "bad", whole ? "" : ", not all current"));
   [...byId("head").children].forEach((cell, i) => (cell.ariaSort = i !== order.column ? null : order.sign > 0 ? "ascending" : "descending"));
 }
 
-const idSought = () => (/^\d{1,15}$/.test(search.value.trim()) ? Number(search.value) : 0);
+const idSought = () => (ID.test(search.value.trim()) ? search.value.trim() : "");
 
 function restart() {
   grid.scrollTop = 0;
@@ -86,7 +108,7 @@ function moveTo(index) {
   const job = found.jobs[index];
   if (!job) return;
   grid.scrollTop = Math.min(index * ROW, Math.max(grid.scrollTop, (index + 2) * ROW - grid.clientHeight));
-  choose(job.id);
+  choose(labelOf(job));
   reveal(job);
 }
 
@@ -113,8 +135,8 @@ search.onkeydown = (event) => {
   if (event.key !== "Enter" && event.key !== "ArrowDown") return;
   event.preventDefault();
   update();
-  const id = event.key === "Enter" ? idSought() : 0;
-  const index = id ? found.jobs.findIndex((job) => job.id === id) : 0;
+  const id = event.key === "Enter" ? idSought() : "";
+  const index = id ? found.jobs.findIndex((job) => isNamed(job, id)) : 0;
   if (index < 0) return choose(id);
   grid.focus();
   moveTo(index);
@@ -130,5 +152,5 @@ grid.onkeydown = (event) => {
   const step = { ArrowDown: 1, ArrowUp: -1, PageDown: page, PageUp: -page, End: Infinity, Home: -Infinity }[event.key];
   if (!step) return;
   event.preventDefault();
-  moveTo(found.jobs.findIndex((job) => job.id === view.chosen) + step);
+  moveTo(found.jobs.findIndex((job) => isNamed(job, view.chosen)) + step);
 };

@@ -3,9 +3,10 @@
 
 /**
  * @typedef {{id: number, task?: string, name: string, user: string, account: string, state: string, where: string,
- *   limit: number, submitted: number, start: number, reason: string}} Row
+ *   limit: number, submitted: number, start: number, reason: string, comment?: string, likely?: number, latest?: number,
+ *   silent?: string, last_word?: number, ends?: number[]}} Row
  * @typedef {Row & {from: Scheduler, text?: string}} Job
- * @typedef {{version: number, age: number, life: number, error: string}} Freshness
+ * @typedef {{version: number, age: number, life: number, error: string, refused: boolean}} Freshness
  * @typedef {{nodes?: number, busy?: number, down?: number}} NodeClass
  * @typedef {{offset: number, round_trip: number, leader?: number, term?: number, queued?: number,
  *   running?: number, held?: number, classes?: NodeClass[], warnings?: string[]}} Health
@@ -20,14 +21,26 @@ const TIMEOUT_MS = 5000;
 const seconds = () => Date.now() / 1000;
 
 /** A refusal by `tutti web`, as opposed to its silence. */
-export class Refusal extends Error {}
+export class Refusal extends Error {
+  /** @param {string} message @param {number} status */
+  constructor(message, status) {
+    super(message);
+    this.status = status;
+  }
+}
 
 /** @param {string} path @param {number} timeout */
 export async function get(path, timeout = TIMEOUT_MS) {
   const response = await fetch(path, { signal: AbortSignal.timeout(timeout) });
-  if (!response.ok) throw new Refusal((await response.text()).trim());
+  if (!response.ok) throw new Refusal((await response.text()).trim(), response.status);
   return response.json();
 }
+
+/** The names of a job's clusters and its nodes on each, piece by piece. @param {Row} job */
+export const piecesOf = (job) => job.where.split("+").map((piece) => piece.split(":")).map(([name, nodes]) => ({ name, nodes: Number(nodes) }));
+
+/** The id by which the commands name a job. @param {Row} job */
+export const labelOf = (job) => job.task ?? `${job.id}`;
 
 /** The parent, or one cluster. */
 export class Scheduler {
@@ -62,7 +75,12 @@ export class Scheduler {
 
   /** Why it is not current, or "" if an answer is only awaited. */
   get fault() {
-    return this.told.heard.error || this.told.listing.error;
+    const failed = [this.told.heard, this.told.listing].find((each) => each.error);
+    return !failed ? "" : failed.refused ? failed.error : `${this.title} does not answer`;
+  }
+
+  get title() {
+    return this === site.schedulers[0] ? "the parent scheduler" : this.told.name;
   }
 }
 

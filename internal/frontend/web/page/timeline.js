@@ -4,8 +4,8 @@ import { byId, el, fill } from "./dom.js";
 import * as format from "./format.js";
 import { lanesUntil } from "./lanes.js";
 import { Frame } from "./paint.js";
-import { site } from "./site.js";
-import { choose, matches, redraw, view } from "./view.js";
+import { labelOf, site } from "./site.js";
+import { choose, isNamed, matches, redraw, view } from "./view.js";
 
 const SPANS = [120, 600, 3600, 21600, 86400, 259200, 604800];
 /** The share of the width that lies before now. */
@@ -21,6 +21,8 @@ let shift = 0;
 let frame;
 /** Pixels dragged since the button went down. */
 let dragged = 0;
+/** Where the pointer rests on the plan, if it does. @type {PointerEvent | undefined} */
+let pointer;
 
 const shown = () => span || 3600;
 
@@ -46,8 +48,9 @@ function fittingSpan() {
   return usual ? (SPANS.find((each) => each >= usual) ?? SPANS[SPANS.length - 1]) : 0;
 }
 
-/** Brings a job's start into view. @param {import("./site.js").Job} job */
+/** Brings a job's box into view, if it has one. @param {import("./site.js").Job} job */
 export function reveal(job) {
+  if (!job.start || job.state === "waiting") return;
   const ahead = Math.max(0, job.start - site.now());
   if (span && (ahead < shift - span * PAST || ahead > shift + span * 0.8)) show(span, Math.max(0, ahead - span * 0.3));
 }
@@ -67,23 +70,26 @@ export function renderTimeline() {
   const from = site.now() + shift - shown() * PAST;
   fill(byId("lane-names"), ...site.schedulers.slice(1).map(laneName));
   [...byId("spans").children].forEach((button, i) => button.setAttribute("aria-pressed", `${SPANS[i] === shown() && !shift}`));
-  frame = new Frame(canvas, { lanes: lanesUntil(from + shown()), from, span: shown(), chosen: view.chosen, matches });
+  frame = new Frame(canvas, { lanes: lanesUntil(from + shown()), from, span: shown(), chosen: (job) => isNamed(job, view.chosen), matches });
   frame.paint();
+  byId("away").hidden = !shift;
+  fill(byId("shown"), `${format.day(from)} ${format.clock(from, false)} to ${format.day(from + shown())} ${format.clock(from + shown(), false)}`);
+  renderTip();
 }
 
-/** @param {PointerEvent} event */
-function hover(event) {
-  const box = frame?.boxAt(event.offsetX, event.offsetY);
+function renderTip() {
+  const { left, top } = canvas.getBoundingClientRect();
+  const box = pointer && frame?.boxAt(pointer.clientX - left, pointer.clientY - top);
   tip.hidden = !box;
   canvas.classList.toggle("pointing", Boolean(box?.span.of.job));
-  if (!box) return;
+  if (!pointer || !box) return;
   const { of: { job, label }, from, until, nodes } = box.span;
   const lines = job
-    ? [`${job.task ?? job.id} · ${job.user} · ${job.from.current ? "" : "was "}${job.state}`, `${job.where} · ${format.start(job)} for ${format.duration(job.limit)}`, job.reason]
+    ? [`${labelOf(job)} · ${job.user} · ${job.from.current ? "" : "was "}${job.state}`, `${job.where} · ${format.start(job)} for ${format.duration(job.limit)}`, job.reason]
     : [`Maintenance of ${format.count(nodes, "node")}`, `${format.time(from)} to ${format.time(until)}`];
   fill(tip, el("b", "", label), ...lines.map((line) => el("div", "", line)));
-  tip.style.left = `${Math.min(event.clientX + 14, innerWidth - tip.offsetWidth - 8)}px`;
-  tip.style.top = `${event.clientY + 14}px`;
+  tip.style.left = `${Math.min(pointer.clientX + 14, innerWidth - tip.offsetWidth - 8)}px`;
+  tip.style.top = `${pointer.clientY + 14}px`;
 }
 
 for (const each of SPANS) {
@@ -96,13 +102,21 @@ canvas.onpointerdown = (event) => {
   canvas.setPointerCapture(event.pointerId);
 };
 canvas.onpointermove = (event) => {
-  if (!event.buttons) return hover(event);
+  pointer = event.buttons ? undefined : event;
+  renderTip();
+  if (pointer) return;
   dragged += Math.abs(event.movementX);
-  tip.hidden = true;
   if (dragged > 3) show(shown(), shift - (event.movementX / canvas.clientWidth) * shown());
 };
-canvas.onpointerleave = () => (tip.hidden = true);
-canvas.onclick = (event) => dragged > 3 || choose(frame?.boxAt(event.offsetX, event.offsetY)?.span.of.job?.id ?? 0);
+canvas.onpointerleave = () => {
+  pointer = undefined;
+  renderTip();
+};
+canvas.onclick = (event) => {
+  const job = frame?.boxAt(event.offsetX, event.offsetY)?.span.of.job;
+  if (dragged <= 3) choose(job ? labelOf(job) : "");
+};
+byId("now").onclick = () => show(shown(), 0);
 canvas.onwheel = (event) => {
   if (!event.ctrlKey) return;
   event.preventDefault();
