@@ -76,14 +76,29 @@ func (c *Child) answerEstimates(m *wire.AskEstimates) {
 			entries = append(entries, e)
 		}
 	}
-	answer, session := &wire.Estimates{Id: m.Id}, c.link.session
-	c.withEstimates(entries, func(o outlook) {
+	c.estimateParts(entries, &wire.Estimates{Id: m.Id}, c.link.session)
+}
+
+// estimateParts adds to an answer, and sends it once it is whole. The parent cannot wait for a
+// long queue to be planned, so there it takes few enough entries at a time for rough estimates.
+func (c *Child) estimateParts(entries []*planner.Entry, answer *wire.Estimates, session uint64) {
+	count := len(entries)
+	if c.planner.Tree.Len() >= longQueue {
+		count = min(count, maxRough)
+	}
+	c.withEstimates(entries[:count], func(o outlook) {
 		c.env.Background(func() {
-			for _, e := range entries {
+			for _, e := range entries[:count] {
 				start, reason := o.of(e)
 				answer.Quotes = append(answer.Quotes, &wire.Quote{Job: e.ID, Estimate: int64(start), Reason: reason})
 			}
-		}, func() { c.link.adviseIn(session, &wire.ToParent{Body: &wire.ToParent_Estimates{Estimates: answer}}) })
+		}, func() {
+			if count < len(entries) {
+				c.estimateParts(entries[count:], answer, session)
+			} else {
+				c.link.adviseIn(session, &wire.ToParent{Body: &wire.ToParent_Estimates{Estimates: answer}})
+			}
+		})
 	})
 }
 

@@ -123,7 +123,20 @@ func (p *Parent) askSlice(s *survey) {
 		return
 	}
 	p.surveys[s.id] = s
-	p.timers.Set(&s.timer, p.env.Now().Add(surveyPatience), func() { p.endSlice(s) })
+	p.watchSlice(s, p.env.Now())
+}
+
+// watchSlice ends a slice once the links that it awaits have lost the session in which they were
+// asked, or have had their time.
+func (p *Parent) watchSlice(s *survey, asked core.Time) {
+	p.timers.Set(&s.timer, p.env.Now().Add(clockPeriod), func() {
+		mayAnswer := func(l *link) bool { return l.closedAt <= asked && l.open }
+		if p.env.Now() < asked.Add(surveyPatience) && slices.ContainsFunc(s.awaited, mayAnswer) {
+			p.watchSlice(s, asked)
+		} else {
+			p.endSlice(s)
+		}
+	})
 }
 
 func (p *Parent) estimated(l *link, m *wire.Estimates) {

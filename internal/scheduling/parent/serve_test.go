@@ -147,6 +147,17 @@ func TestListShowsOnlyTheEstimatesThatItAskedFor(t *testing.T) {
 	}
 }
 
+func TestListDoesNotWaitForASessionThatHasEnded(t *testing.T) {
+	r := waiting(t, spec("a", "b"))
+	answer := r.call("ann", &tuttiv1.ListRequest{})
+	r.estimate(a, &wire.Quote{Job: first, Estimate: at(700)})
+	r.cut(b)
+	r.until(since(int64(r.env.Time)) + 0.05)
+	if job := response[*tuttiv1.ListResponse](t, answer).Jobs[0]; job.Start != 0 {
+		t.Errorf("job = %v", job)
+	}
+}
+
 func TestPlanSavesNothing(t *testing.T) {
 	r := newRig(t)
 	answer := r.call("ann", &tuttiv1.PlanRequest{Spec: spec("a", "b")})
