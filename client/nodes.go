@@ -18,7 +18,7 @@ func (c *Client) Nodes(ctx context.Context, cluster string) (*tuttiv1.NodesRespo
 	return call(ctx, s, reads, api.Nodes, &tuttiv1.NodesRequest{})
 }
 
-// Drain stops giving some of a cluster's nodes to jobs, or resumes. It is for admins.
+// Drain stops giving some of a cluster's nodes to jobs, declares them dead, or resumes. It is for admins.
 func (c *Client) Drain(ctx context.Context, cluster string, request *tuttiv1.DrainRequest) error {
 	s, err := c.withNodes(ctx, cluster)
 	if err == nil {

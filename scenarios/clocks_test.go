@@ -59,7 +59,7 @@ func TestDriftingClockCostsNoStart(t *testing.T) {
 }
 
 // A cluster that boots out of the parent's reach, or with it, has only wall clocks to go by.
-func TestGuessedClockWritesOffNoRunningJob(t *testing.T) {
+func TestGuessedClockShortensNoFence(t *testing.T) {
 	const runtime = 25 * minute
 	for _, c := range []struct {
 		name string
@@ -91,7 +91,12 @@ func TestGuessedClockWritesOffNoRunningJob(t *testing.T) {
 			s.RunUntil(c.boot + 10)
 			agent := slices.Index([]string{"a[1-2]", "a[3-4]", "a[5-6]", "a[7-8]"}, s.get("j").Runs[0].Nodes)
 			s.Strike(fault(trace.Isolate, "a", trace.OneAgent, runtime), s.agentsOfA()[agent])
-			s.finish(c.boot + runtime + minute).wantUndisturbed("j")
+			cut := s.Now()
+			r := s.finish(c.boot + 2*runtime)
+			r.wantCompleted("j")
+			if runs := r.runs("j"); len(runs) != 2 || runs[1].Start < cut+11*minute {
+				t.Errorf("want a second attempt once the first is frozen, got %v", runs)
+			}
 		})
 	}
 }

@@ -143,17 +143,17 @@ func TestHoldIsReleasedThoughItsAgentsAreCutOffAtGo(t *testing.T) {
 	r.wantCompleted("w")
 }
 
-// Listings are refused while a start is in doubt, so one dead agent must not keep it so.
+// One dead agent keeps a start in doubt only if the workflow may have completed.
 func TestUnconfirmedStartIsSettledWithinThirtySeconds(t *testing.T) {
 	const start = 10
-	for _, runtime := range []float64{5, minute} {
+	for runtime, want := range map[float64]tuttiv1.State{5: tuttiv1.State_STATE_UNKNOWN, minute: tuttiv1.State_STATE_WAITING} {
 		t.Run(fmt.Sprint(runtime), func(t *testing.T) {
 			s := replicated(t)
 			s.book(start, runtime, 8)
 			s.At(start-0.001, func() { s.Strike(fault(trace.Kill, "a", trace.OneAgent, minute), s.agentsOfA()[0]) })
 			s.RunUntil(start + 30)
-			if jobs := ask[*tuttiv1.ListResponse](s, parent, &tuttiv1.ListRequest{}).Jobs; len(jobs) != 1 || jobs[0].State != tuttiv1.State_STATE_WAITING {
-				t.Errorf("want one waiting workflow, got %v", jobs)
+			if jobs := ask[*tuttiv1.ListResponse](s, parent, &tuttiv1.ListRequest{}).Jobs; len(jobs) != 1 || jobs[0].State != want {
+				t.Errorf("want one workflow in %v, got %v", want, jobs)
 			}
 			s.finish(3 * minute).wantCompleted("w")
 		})

@@ -19,7 +19,25 @@ first, and 'tutti nodes' shows it as draining until then. A workflow that can no
 longer start as promised negotiates again. This is for admins.`,
 		Example: `  tutti drain 'basalt[0001-0004]' --reason 'bad fans'`,
 	}
-	return asDrainVerb(cmd, false, "Drained", cmd.Flags().StringP("reason", "r", "", "say `why`, for everyone to see"))
+	return asDrainVerb(cmd, withReason(cmd, &tuttiv1.DrainRequest{}), "Drained")
+}
+
+func newDeadCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "dead NODES...",
+		Short: "Declare silent machines dead, which requeues their jobs at once",
+		Long: `Vouch that the machines of some silent nodes run nothing, as when they are switched
+off. Their jobs are requeued and may run again at once, with no wait for the node
+timeout or the fence. If a machine is only cut off, its job then runs twice at the
+same time. The nodes stay drained until they are resumed. This is for admins.`,
+		Example: `  tutti dead basalt0007 --reason 'power supply'`,
+	}
+	return asDrainVerb(cmd, withReason(cmd, &tuttiv1.DrainRequest{Dead: true}), "Declared dead")
+}
+
+func withReason(cmd *cobra.Command, request *tuttiv1.DrainRequest) *tuttiv1.DrainRequest {
+	cmd.Flags().StringVarP(&request.Reason, "reason", "r", "", "say `why`, for everyone to see")
+	return request
 }
 
 func newResumeCommand() *cobra.Command {
@@ -28,10 +46,10 @@ func newResumeCommand() *cobra.Command {
 		Short:   "Give drained nodes to jobs again",
 		Long:    "Put drained nodes back in service. Other nodes are left as they are. This is for admins.",
 		Example: `  tutti resume 'basalt[0001-0004]'`,
-	}, true, "Resumed", new(string))
+	}, &tuttiv1.DrainRequest{Resume: true}, "Resumed")
 }
 
-func asDrainVerb(cmd *cobra.Command, resume bool, done string, reason *string) *cobra.Command {
+func asDrainVerb(cmd *cobra.Command, request *tuttiv1.DrainRequest, done string) *cobra.Command {
 	return asAdminVerb(cmd, func(ctx context.Context, v *userVerb, args []string) error {
 		lists, err := v.locate(ctx, args)
 		if err != nil {
@@ -39,7 +57,8 @@ func asDrainVerb(cmd *cobra.Command, resume bool, done string, reason *string) *
 		}
 		changed := []nodeList{}
 		for _, list := range lists {
-			if err = v.Drain(ctx, list.Cluster, &tuttiv1.DrainRequest{Nodes: list.Nodes, Reason: *reason, Resume: resume}); err != nil {
+			request.Nodes = list.Nodes
+			if err = v.Drain(ctx, list.Cluster, request); err != nil {
 				break
 			}
 			if changed = append(changed, list); !v.json {

@@ -52,6 +52,7 @@ var verbs = []verb{
 	{"restore", newRestoreCommand},
 	{"slurm-links", newSlurmLinksCommand},
 	{"drain", newDrainCommand},
+	{"dead", newDeadCommand},
 	{"resume", newResumeCommand},
 	{"maintenance", newMaintenanceCommand},
 	{"gen", newGenCommand},

@@ -239,7 +239,9 @@ type ChildJob struct {
 	// Restored marks an attempt that was under way in a backup, so the job may have run since.
 	Restored bool `protobuf:"varint,32,opt,name=restored,proto3" json:"restored,omitempty"`
 	// Fence is set while its latest attempt, which was given up, may still be running.
-	Fence         int64 `protobuf:"varint,40,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence int64 `protobuf:"varint,40,opt,name=fence,proto3" json:"fence,omitempty"`
+	// Unheard then names the nodes.
+	Unheard       string `protobuf:"bytes,41,opt,name=unheard,proto3" json:"unheard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,6 +386,13 @@ func (x *ChildJob) GetFence() int64 {
 		return x.Fence
 	}
 	return 0
+}
+
+func (x *ChildJob) GetUnheard() string {
+	if x != nil {
+		return x.Unheard
+	}
+	return ""
 }
 
 // ChildUsage is one user's past usage under one account.
@@ -748,7 +757,7 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\x04Peak\x12\x14\n" +
 	"\x05class\x18\x01 \x01(\x05R\x05class\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\x12\x14\n" +
-	"\x05until\x18\x03 \x01(\x03R\x05until\"\xfb\x03\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\"\x95\x04\n" +
 	"\bChildJob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1d\n" +
@@ -767,7 +776,8 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\fnode_seconds\x18\x1e \x01(\x01R\vnodeSeconds\x12!\n" +
 	"\ffalse_starts\x18\x1f \x01(\rR\vfalseStarts\x12\x1a\n" +
 	"\brestored\x18  \x01(\bR\brestored\x12\x14\n" +
-	"\x05fence\x18( \x01(\x03R\x05fence\"m\n" +
+	"\x05fence\x18( \x01(\x03R\x05fence\x12\x18\n" +
+	"\aunheard\x18) \x01(\tR\aunheard\"m\n" +
 	"\n" +
 	"ChildUsage\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x12\n" +

@@ -550,8 +550,9 @@ type ParentLoss struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Job     uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
 	Attempt uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	// Runs has the latest status of each piece.
+	// Runs has the latest status of each piece, and groups its cluster.
 	Runs          []*wire.RunStatus `protobuf:"bytes,3,rep,name=runs,proto3" json:"runs,omitempty"`
+	Groups        []int32           `protobuf:"varint,4,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -603,6 +604,13 @@ func (x *ParentLoss) GetAttempt() uint32 {
 func (x *ParentLoss) GetRuns() []*wire.RunStatus {
 	if x != nil {
 		return x.Runs
+	}
+	return nil
+}
+
+func (x *ParentLoss) GetGroups() []int32 {
+	if x != nil {
+		return x.Groups
 	}
 	return nil
 }
@@ -723,12 +731,13 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\astarted\x18\x06 \x01(\x03R\astarted\x12\x14\n" +
 	"\x05ended\x18\a \x01(\x03R\x05ended\x12%\n" +
 	"\x05state\x18( \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x12\x1b\n" +
-	"\texit_code\x18) \x01(\x05R\bexitCode\"c\n" +
+	"\texit_code\x18) \x01(\x05R\bexitCode\"{\n" +
 	"\n" +
 	"ParentLoss\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12)\n" +
-	"\x04runs\x18\x03 \x03(\v2\x15.tutti.wire.RunStatusR\x04runsB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
+	"\x04runs\x18\x03 \x03(\v2\x15.tutti.wire.RunStatusR\x04runs\x12\x16\n" +
+	"\x06groups\x18\x04 \x03(\x05R\x06groupsB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
 
 var (
 	file_tutti_rows_parent_proto_rawDescOnce sync.Once

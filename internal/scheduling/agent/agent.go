@@ -2,8 +2,8 @@
 // many simulated ones. It does no I/O.
 //
 // An agent needs no scheduler to stay safe. It refuses busy nodes, enforces
-// start windows, leases and time limits on its own clock, and keeps each end
-// until a scheduler has saved it.
+// start windows, leases, fences and time limits on its own clock, and keeps each
+// end until a scheduler has saved it.
 package agent
 
 import (
@@ -114,6 +114,10 @@ func (a *Agent) Receive(_ core.Peer, msg *wire.Message) {
 		a.start(order.Start)
 	case *wire.ToAgent_Extend:
 		a.extend(order.Extend)
+	case *wire.ToAgent_Renew:
+		for _, renewal := range order.Renew.Renewals {
+			a.renew(renewal)
+		}
 	case *wire.ToAgent_Kill:
 		a.kill(order.Kill)
 	case *wire.ToAgent_Forget:
@@ -152,7 +156,7 @@ func (a *Agent) SetDown(nodeNames []string, down bool) {
 		n.down = down
 		a.changedNodes = append(a.changedNodes, n)
 		if down && n.share != nil {
-			a.stop(n.share, wire.Outcome_OUTCOME_NODE_FAILURE, "node "+name+" failed")
+			a.stop(n.share, &wire.KillShare{Share: n.share.state.Share, Outcome: wire.Outcome_OUTCOME_NODE_FAILURE}, "node "+name+" failed")
 		}
 	}
 }

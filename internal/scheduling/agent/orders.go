@@ -38,7 +38,7 @@ func (a *Agent) start(order *wire.StartShare) {
 		a.scripts.Start(order)
 		return
 	}
-	s.state.Lease = order.Lease
+	s.state.Lease, s.fence = order.Lease, FirstFence(order)
 	a.wakeAt(s, Opening(order))
 }
 
@@ -59,7 +59,7 @@ func (a *Agent) extend(order *wire.ExtendShare) {
 }
 
 func (a *Agent) kill(order *wire.KillShare) {
-	a.stop(a.claim(order.Share, 0, nil), order.Outcome, "")
+	a.stop(a.claim(order.Share, 0, nil), order, "")
 }
 
 func (a *Agent) forget(order *wire.ForgetShares) {

@@ -19,6 +19,7 @@ type Scripts interface {
 	Release(share uint64)
 	Start(order *wire.StartShare)
 	Extend(order *wire.ExtendShare)
+	Renew(renewal *wire.Renewal)
 	Kill(order *wire.KillShare)
 	// Introduce tells a script where its other nodes take commands.
 	Introduce(roster *wire.Roster)
@@ -63,6 +64,7 @@ func (a *Agent) hear(news *wire.ShareState) {
 	if news.Ran && !s.state.Ran {
 		a.begin(s, core.Time(news.Started))
 	}
+	a.hearFence(s, news)
 	if news.Phase == wire.ShareState_PHASE_ENDED {
 		s.state.ExitCode, s.state.Detail = news.ExitCode, cmp.Or(news.Detail, s.state.Detail)
 		s.state.CostsTry, s.state.Unfit = news.CostsTry, news.Unfit

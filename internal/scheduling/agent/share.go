@@ -19,8 +19,11 @@ type share struct {
 	// scripted shares belong to a watchdog, and have no timer.
 	scripted bool
 	timer    timers.Timer
-	changed  bool
-	hosts    string // nodes as a host list, once a witness has needed it
+	// fence is that of a share without a script, and thawed when it last went on.
+	fence   Fence
+	thawed  core.Time
+	changed bool
+	hosts   string // nodes as a host list, once a witness has needed it
 }
 
 func (s *share) snapshot() *wire.ShareState { return proto.CloneOf(s.state) }
@@ -28,11 +31,18 @@ func (s *share) snapshot() *wire.ShareState { return proto.CloneOf(s.state) }
 // fate returns how a running share without a script ends, if nothing changes.
 func (s *share) fate() (at core.Time, outcome wire.Outcome, exitCode int32) {
 	started, task := core.Time(s.state.Started), s.order.Task
-	at, outcome = Cutoff(s.order, started, s.state.Lease)
-	if runtime := core.Time(task.GetRuntime()); runtime <= at-started {
-		return started + runtime, Verdict(task.GetExitCode()), task.GetExitCode()
+	at, outcome = Cutoff(s.order, started, s.state, s.fence)
+	resumed := started + core.Time(s.state.FrozenFor)
+	if runtime := core.Time(task.GetRuntime()); s.state.FrozenAt == 0 && runtime <= at-resumed {
+		return resumed + runtime, Verdict(task.GetExitCode()), task.GetExitCode()
 	}
-	return at, outcome, 0
+	return max(at, s.thawed), outcome, 0
+}
+
+// freezesFirst reports whether such a share comes to its fence before its end.
+func (s *share) freezesFirst() bool {
+	end, _, _ := s.fate()
+	return s.state.FrozenAt == 0 && s.fence.At < end
 }
 
 func (a *Agent) wakeAt(s *share, at core.Time) {
@@ -44,6 +54,9 @@ func (a *Agent) wakeAt(s *share, at core.Time) {
 func (a *Agent) wake(s *share) {
 	now := a.env.Now()
 	switch {
+	case s.state.Ran && s.freezesFirst():
+		a.freeze(s, s.fence.At)
+		a.awaitEnd(s)
 	case s.state.Ran:
 		at, outcome, exitCode := s.fate()
 		s.state.ExitCode = exitCode
@@ -60,19 +73,22 @@ func (a *Agent) wake(s *share) {
 
 func (a *Agent) awaitEnd(s *share) {
 	at, _, _ := s.fate()
+	if s.freezesFirst() {
+		at = s.fence.At
+	}
 	a.wakeAt(s, at)
 }
 
 // stop ends a share before its time.
-func (a *Agent) stop(s *share, outcome wire.Outcome, detail string) {
+func (a *Agent) stop(s *share, order *wire.KillShare, detail string) {
 	switch {
 	case s.state.Phase == wire.ShareState_PHASE_ENDED:
 	case s.scripted:
 		s.state.Detail = detail
-		a.scripts.Kill(&wire.KillShare{Share: s.state.Share, Outcome: outcome})
+		a.scripts.Kill(order)
 	case s.state.Ran:
 		s.state.Detail = detail
-		a.end(s, a.env.Now(), outcome)
+		a.end(s, a.env.Now(), order.Outcome)
 	default:
 		a.refuse(s, detail)
 	}
@@ -92,6 +108,7 @@ func (a *Agent) begin(s *share, at core.Time) {
 
 func (a *Agent) end(s *share, at core.Time, outcome wire.Outcome) {
 	s.state.Phase, s.state.Ended, s.state.Outcome = wire.ShareState_PHASE_ENDED, int64(at), outcome
+	Unfreeze(s.state, at)
 	a.timers.Stop(&s.timer)
 	if s.state.Port != 0 {
 		a.scripts.Release(s.state.Share)

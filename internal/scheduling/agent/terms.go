@@ -2,9 +2,11 @@ package agent
 
 import (
 	"math"
+	"time"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // The terms of a start order, which bind simulated runs and watchdogs alike.
@@ -24,13 +26,26 @@ func Opening(order *wire.StartShare) core.Time {
 	return core.Time(order.Window.Opens)
 }
 
-// Cutoff returns when a share that is still running must be stopped, and why.
-func Cutoff(order *wire.StartShare, started core.Time, lease int64) (core.Time, wire.Outcome) {
-	limit, opens := started+core.Time(order.Task.GetLimit()), core.Time(order.Window.Opens)
-	if order.Lease != 0 && core.Time(lease) < limit-opens {
-		return opens + core.Time(lease), wire.Outcome_OUTCOME_KILLED_ALONE
+// Limit returns when a share that started at a time reaches its limit. One that does the work
+// makes up only the time that it was frozen itself, and one that stands by waits for the rest.
+func Limit(order *wire.StartShare, started core.Time, state *wire.ShareState, fence Fence) core.Time {
+	overtime := fence.Overtime
+	if order.Setting == nil || jobspec.RunsScript(order.Task) {
+		overtime = min(overtime, time.Duration(state.FrozenFor))
 	}
-	return limit, wire.Outcome_OUTCOME_TIMEOUT
+	return started.Add(time.Duration(order.Task.GetLimit()) + overtime)
+}
+
+// Cutoff returns when a share that has not ended must be stopped, and why. No limit ends a frozen one.
+func Cutoff(order *wire.StartShare, started core.Time, state *wire.ShareState, fence Fence) (core.Time, wire.Outcome) {
+	opens, lease := core.Time(order.Window.Opens), core.Time(state.Lease)
+	switch {
+	case order.Lease != 0 && lease < started+core.Time(order.Task.GetLimit())-opens:
+		return opens + lease, wire.Outcome_OUTCOME_KILLED_ALONE
+	case state.FrozenAt != 0:
+		return core.Never, wire.Outcome_OUTCOME_TIMEOUT
+	}
+	return Limit(order, started, state, fence), wire.Outcome_OUTCOME_TIMEOUT
 }
 
 // Verdict returns the outcome of a share that exits by itself.

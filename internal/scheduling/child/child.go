@@ -63,7 +63,7 @@ func New(env core.SchedulerEnv, s *site.Site, group int) *Child {
 		jobs:    newJobIndex(),
 		upkeep:  upkeep{calendar: &calendar{count: len(cluster.Classes)}},
 	}
-	c.fleet = fleet.New(env, cluster, listener{c})
+	c.fleet = fleet.New(env, cluster, s.Policy.NodeTimeout, listener{c})
 	c.lobby = lobby.New(env, &c.timers, s, group, host{c})
 	c.planner = planner.New(env, &c.timers, s, cluster, plannerHost{c})
 	c.occupancy = occupancy{
@@ -115,6 +115,9 @@ func (c *Child) Advance() core.Time {
 	c.planner.Age(now)
 	c.timers.Run(now)
 	c.countCapacity()
+	if c.fleet.Settled() {
+		c.fleet.Thaw(c.occupancy.allowOvertime)
+	}
 	c.book.armDue(now)
 	// Until the agents have reported in, the cluster looks smaller than it is,
 	// and a pass would let narrow jobs overtake wide ones. Nor is the queue whole

@@ -183,6 +183,13 @@ func (b *book) release(h *hold, outcome wire.Outcome, reason string) {
 }
 
 // goAhead passes on a repeat too, which may correct a hetjob's nodes.
+// abandon follows the release of an attempt whose silent nodes are not worth waiting for.
+func (b *book) abandon(h *hold) {
+	for _, run := range h.runs {
+		b.fleet.Abandon(run.ID)
+	}
+}
+
 func (b *book) goAhead(m *wire.Go) {
 	h := b.find(m.Job, m.Attempt)
 	if h == nil || h.Row.Phase != armed && h.Row.Phase != going || h.Row.Committed.Revision != m.Revision {

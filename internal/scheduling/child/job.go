@@ -40,7 +40,7 @@ func newJob(cluster *site.Cluster, row *rows.ChildJob) *job {
 	spec := row.Spec
 	j := &job{row: row, spec: spec}
 	j.ID, j.Priority, j.Submitted = row.Id, spec.Priority, core.Time(row.Submitted)
-	j.Describe(cluster, spec.Pieces, core.TimeOf(spec.Begin), j.limit(), j.limit()+core.KillGrace)
+	j.Describe(cluster, spec.Pieces, max(core.TimeOf(spec.Begin), core.Time(row.Fence)), j.limit(), j.limit()+core.KillGrace)
 	return j
 }
 
@@ -94,7 +94,7 @@ func (c *Child) script(row *rows.ChildJob) *tuttiv1.Script {
 func (c *Child) markRunning(j *job, run *fleet.Run, now core.Time) {
 	j.Dequeue()
 	j.row.State, j.row.Until = tuttiv1.State_STATE_RUNNING, int64(now)+j.Length
-	j.row.Run = &wire.RunStatus{Nodes: run.Status.GetNodes(), Started: int64(now)}
+	j.row.Run, j.row.Fence, j.row.Unheard = &wire.RunStatus{Nodes: run.Status.GetNodes(), Started: int64(now)}, 0, ""
 	c.saveJob(j)
 	c.followJob(j, run)
 }
@@ -116,6 +116,9 @@ func (c *Child) jobChanged(j *job, status *wire.RunStatus) {
 	}
 	c.occupancy.jobs--
 	c.fleet.Forget(j.runID())
+	if status.Fence != 0 {
+		row.Fence, row.Unheard = status.Fence, status.Unheard
+	}
 	switch state := jobspec.StateOf(status.Outcome); {
 	case row.State == tuttiv1.State_STATE_CANCELLED:
 	case state == tuttiv1.State_STATE_PENDING && j.spec.NoRequeue && j.mayHaveRun(status):
@@ -163,7 +166,7 @@ func (c *Child) requeue(j *job, status *wire.RunStatus) {
 	row.State, row.Until, row.Run, row.Restored = tuttiv1.State_STATE_PENDING, 0, nil, false
 	row.Attempt++
 	row.NodeSeconds += jobspec.Used(j.Nodes, status)
-	c.saveJob(j)
+	j = c.redescribe(j)
 	c.planner.Add(&j.Entry)
 	c.lobby.Requeued(j.ID)
 	if jobspec.CostsTry(status) {
@@ -173,7 +176,7 @@ func (c *Child) requeue(j *job, status *wire.RunStatus) {
 
 // cancelJob is final at once, though the nodes may take a moment to come free.
 func (c *Child) cancelJob(j *job, reason string) {
-	if j.row.State == tuttiv1.State_STATE_CANCELLED {
+	if jobspec.Finished(j.row.State) {
 		return
 	}
 	j.row.State, j.row.Ended, j.row.Reason = tuttiv1.State_STATE_CANCELLED, int64(c.env.Now()), reason
@@ -190,9 +193,16 @@ func (c *Child) cancelJob(j *job, reason string) {
 	c.archive(j)
 }
 
+// archive takes a finished job that has no nodes. It stays live for as long as it is fenced.
 func (c *Child) archive(j *job) {
-	c.env.Delete(core.NumberKey(tableJobs, j.ID))
 	archive.Put(c.env, j.ID, j.row)
+	if j.row.Fence != 0 {
+		j.row.Until = j.row.Fence
+		c.occupancy.jobs++
+		c.saveJob(j)
+		return
+	}
+	c.env.Delete(core.NumberKey(tableJobs, j.ID))
 	c.jobs.remove(j)
 	c.lobby.Ended(j.ID, j.forLobby())
 }

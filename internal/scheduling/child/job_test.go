@@ -4,8 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"connectrpc.com/connect/v2"
-
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/coretest"
@@ -150,17 +148,21 @@ func TestARunningJobNamesItsSilentNodes(t *testing.T) {
 	r := newRig(t)
 	id := r.submit(spec("u", 3, 100, 100))
 	r.Disconnected(agentPeer)
-	want := func(reason string) {
+	want := func(state tuttiv1.State, nodes string) {
 		t.Helper()
 		shown := call[*tuttiv1.GetResponse](r, &tuttiv1.GetRequest{Id: id}).Job.Summary
-		listed := call[*tuttiv1.ListResponse](r, &tuttiv1.ListRequest{}).Jobs[0]
-		if shown.State != tuttiv1.State_STATE_RUNNING || shown.Reason != reason || listed.Reason != reason {
-			t.Errorf("shown as %v, and listed as %v", shown, listed)
+		for _, s := range []*tuttiv1.Summary{shown, call[*tuttiv1.ListResponse](r, &tuttiv1.ListRequest{}).Jobs[0]} {
+			if s.State != state || s.Silence.GetNodes() != nodes || !strings.Contains(s.Reason, nodes) {
+				t.Errorf("it is %v, want %v", s, state)
+			}
 		}
 	}
-	want("no word from the agent of a[01-03]")
+	r.until(4.9)
+	want(tuttiv1.State_STATE_RUNNING, "")
+	r.until(5)
+	want(tuttiv1.State_STATE_UNKNOWN, "a[01-03]")
 	r.fleet.Kill(r.jobs.get(id).runID(), wire.Outcome_OUTCOME_COMPLETED)
-	want("it has ended, but there is no word from the agent of a[01-03]")
+	want(tuttiv1.State_STATE_UNKNOWN, "a[01-03]")
 }
 
 // orderUnheard submits a job whose start order never reaches the agent, and asks about it.
@@ -187,7 +189,7 @@ func TestAJobThatNeverRunsIsNotShownRunning(t *testing.T) {
 	}
 }
 
-func TestAnUnconfirmedStartIsSoonRefusedAndListedAsSuch(t *testing.T) {
+func TestAnUnconfirmedStartIsSoonShownAsUnknown(t *testing.T) {
 	r := newRig(t)
 	_, asked := r.orderUnheard()
 	listed := coretest.Call(r.Child, "admin", &tuttiv1.ListRequest{})
@@ -195,10 +197,10 @@ func TestAnUnconfirmedStartIsSoonRefusedAndListedAsSuch(t *testing.T) {
 		t.Fatalf("before the agent had heard of it, the listing was %v", listed.Response)
 	}
 	r.until(launchPatience.Seconds())
-	if connect.CodeOf(asked.Err) != connect.CodeUnavailable {
+	if got, _ := asked.Response.(*tuttiv1.GetResponse); got.GetJob().GetSummary().GetState() != tuttiv1.State_STATE_UNKNOWN {
 		t.Errorf("got %v, %v", asked.Response, asked.Err)
 	}
-	if got, _ := listed.Response.(*tuttiv1.ListResponse); len(got.GetJobs()) != 1 || !strings.Contains(got.Jobs[0].Reason, "not yet confirmed") {
+	if got, _ := listed.Response.(*tuttiv1.ListResponse); len(got.GetJobs()) != 1 || got.Jobs[0].State != tuttiv1.State_STATE_UNKNOWN || got.Jobs[0].Silence.Nodes != "a01" {
 		t.Errorf("listed %v, %v", got, listed.Err)
 	}
 }

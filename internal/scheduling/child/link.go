@@ -165,6 +165,9 @@ func (l *link) release(m *wire.Release) {
 	if h := l.book.find(m.Job, m.Attempt); h != nil {
 		l.book.keepFallback(h, m.Fallback)
 		l.book.release(h, m.Outcome, "")
+		if m.Hopeless {
+			l.book.abandon(h)
+		}
 	} else {
 		l.reportUnknown(m.Job, m.Attempt, "")
 	}

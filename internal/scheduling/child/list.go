@@ -21,8 +21,8 @@ func (c *Child) serveList(call *core.Call, request *tuttiv1.ListRequest) {
 		return
 	}
 	jobs, views := c.listed(request, ids)
-	// Each job is shown as it was at some moment of the call, so only those whose
-	// launch is under way need be looked at again.
+	// Each job is shown as it was at some moment of the call, so only those of which
+	// news is about to come need be looked at again.
 	waiting := 1
 	answer := func() {
 		if waiting--; waiting == 0 {
@@ -31,16 +31,16 @@ func (c *Child) serveList(call *core.Call, request *tuttiv1.ListRequest) {
 	}
 	add := func(j *job) {
 		if len(request.Ids) > 0 || !jobspec.Finished(j.row.State) {
-			views = append(views, c.viewOf(j.row, j))
+			views = append(views, c.viewOf(j.row, c.jobs.get(j.ID)))
 		}
 	}
 	c.inSlices(jobs, answer, func(j *job) {
-		if !c.launching(j) {
+		if !c.awaitsNews(j) {
 			add(j)
 			return
 		}
 		waiting++
-		c.afterLaunch(j, func() {
+		c.afterNews(j, func() {
 			add(j)
 			answer()
 		})

@@ -115,8 +115,11 @@ func (c *Child) Start() {
 		c.planner.Tree.Restore(c.planner.Tree.Member(row.Account, row.User), row.NodeSeconds, core.Time(row.At))
 	}
 	for _, id := range slices.Sorted(maps.Keys(c.loaded.launched)) {
-		j := c.loaded.launched[id]
-		c.followJob(j, c.fleet.Run(j.runID()))
+		if j := c.loaded.launched[id]; j.row.Fence != 0 {
+			c.occupancy.jobs++
+		} else {
+			c.followJob(j, c.fleet.Run(j.runID()))
+		}
 	}
 	c.book.restore(c.loaded.holds, c.lots != nil)
 	c.lobby.Start(slices.Sorted(maps.Keys(c.loaded.dependents)))

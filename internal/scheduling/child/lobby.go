@@ -82,3 +82,5 @@ func (c host) Tell(_ int, word *wire.Word) {
 		c.link.send(&wire.ToParent{Body: &wire.ToParent_Word{Word: word}})
 	}
 }
+
+func (c host) Silence(id uint64) *tuttiv1.Silence { return c.silenceOf(c.jobs.get(id)) }

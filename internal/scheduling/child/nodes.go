@@ -85,7 +85,7 @@ func (c *Child) asAdmin(call *core.Call, key string, change func() error) error 
 	return err
 }
 
-func (c *Child) serveDrain(call *core.Call, request *tuttiv1.DrainRequest) error {
+func (c *Child) answerDrain(call *core.Call, request *tuttiv1.DrainRequest) error {
 	err := c.asAdmin(call, request.Key, func() error { return c.drain(request, call.User) })
 	if err == nil {
 		c.env.Reply(call, &tuttiv1.DrainResponse{}, nil)
@@ -98,12 +98,16 @@ func (c *Child) drain(request *tuttiv1.DrainRequest, by string) error {
 		return err
 	}
 	nodes, err := c.fleet.Find(request.Nodes)
+	reason := "drained by " + by
+	if err == nil && request.Dead {
+		reason, err = "declared dead by "+by, c.declareDead(nodes)
+	}
 	switch {
 	case err != nil:
 	case request.Resume:
 		c.fleet.Drain(nodes, "")
 	default:
-		c.fleet.Drain(nodes, cmp.Or(request.Reason, "drained by "+by))
+		c.fleet.Drain(nodes, cmp.Or(request.Reason, reason))
 		c.countCapacity()
 		c.book.rebook(nil, "the nodes that it needed were drained")
 	}

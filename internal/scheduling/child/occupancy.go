@@ -22,7 +22,7 @@ type occupancy struct {
 	planner *planner.Planner
 
 	runs map[fleet.RunID]*occupant
-	// jobs counts the runs that are ordinary jobs.
+	// jobs counts the ordinary jobs that have runs, or have finished and are fenced.
 	jobs int
 	busy []int32
 	// endSum adds up, over busy nodes, the second at which each comes free.
@@ -43,7 +43,9 @@ type occupant struct {
 	// agent's script keeps the nodes for longer.
 	take       []int32
 	due, until core.Time
-	overdue    timers.Timer
+	// planned is what due was before any overtime.
+	planned core.Time
+	overdue timers.Timer
 }
 
 type listener struct{ *Child }
@@ -60,7 +62,7 @@ func (l listener) RunChanged(run *fleet.Run) {
 		l.occupancy.reserve(o, o.due)
 	}
 	o.changed()
-	l.noteLaunch(o)
+	l.noteNews(o)
 }
 
 // NodesDrained implements fleet.Listener.
@@ -75,7 +77,20 @@ func (y *occupancy) occupy(o *occupant, limit time.Duration, until core.Time) {
 	o.cost = fairshare.Cost(o.nodes, limit)
 	o.owner.Book(o.cost)
 	y.runs[o.run.ID] = o
-	y.reserve(o, until)
+	o.planned = until
+	y.reserve(o, until.Add(o.run.Overtime()))
+}
+
+// allowOvertime lets a run make up the time that it was frozen, as far as no hold or
+// maintenance window needs its nodes.
+func (y *occupancy) allowOvertime(run *fleet.Run, wanted time.Duration) time.Duration {
+	o := y.runs[run.ID]
+	from, latest := max(o.until, y.env.Now()), o.planned.Add(wanted)
+	until := min(latest, core.Time(y.planner.MayStay(o.take, int64(from), int64(latest))))
+	if until > o.due {
+		y.reserve(o, until)
+	}
+	return until.Sub(o.planned)
 }
 
 // reserve replaces the run's span in base with its present nodes.
@@ -110,10 +125,14 @@ func (y *occupancy) vacate(o *occupant) {
 	delete(y.runs, o.run.ID)
 	o.owner.Book(-o.cost)
 	if used := jobspec.Used(o.nodes, o.run.Status); used > 0 {
-		y.planner.Tree.Decay(y.env.Now()) // or the time before now would decay this too
-		o.owner.Spend(used)
-		y.saveUsage(o.owner)
+		y.spend(o.owner, used)
 	}
+}
+
+func (y *occupancy) spend(owner *planner.Member, nodeSeconds float64) {
+	y.planner.Tree.Decay(y.env.Now()) // or the time before now would decay this too
+	owner.Spend(nodeSeconds)
+	y.saveUsage(owner)
 }
 
 func (y *occupancy) count(o *occupant, sign int32) {

@@ -117,11 +117,8 @@ func (c *Child) serveGet(call *core.Call, request *tuttiv1.GetRequest) {
 		return
 	}
 	j := c.jobs.get(row.Id)
-	if c.launching(j) {
-		c.afterLaunch(j, func() { c.serveGet(call, request) })
-		return
-	} else if c.unconfirmed(j) {
-		c.env.Reply(call, nil, connect.Errorf(connect.CodeUnavailable, "job %d may or may not be running: %s", j.ID, c.viewOf(row, j).reason))
+	if c.awaitsNews(j) {
+		c.afterNews(j, func() { c.serveGet(call, request) })
 		return
 	}
 	v, job := c.viewOf(row, j), c.details(row, call)

@@ -36,6 +36,9 @@ type view struct {
 	used   float64
 	reason string
 	state  tuttiv1.State
+	// silence is set if the state is unknown, and fenced says why a queued job may not start.
+	silence *tuttiv1.Silence
+	fenced  string
 }
 
 func viewOfRow(row *rows.ChildJob) view {
@@ -45,15 +48,15 @@ func viewOfRow(row *rows.ChildJob) view {
 	}
 }
 
-// viewOf describes a row. With its job, the view can give an estimate, or say
-// what keeps the job from ending.
+// viewOf describes a row. With its job, the view can give an estimate.
 func (c *Child) viewOf(row *rows.ChildJob, j *job) view {
 	v := viewOfRow(row)
+	if row.Fence != 0 && row.State == tuttiv1.State_STATE_PENDING {
+		v.fenced = jobspec.Fenced(row.Unheard, core.Time(row.Fence))
+	}
 	switch {
-	case row.State == tuttiv1.State_STATE_RUNNING && j != nil:
-		if v.reason = c.fleet.Warning(j.runID()); v.reason == "" && c.unconfirmed(j) {
-			v.reason = "its start is ordered, and its nodes have not yet confirmed it"
-		}
+	case row.State == tuttiv1.State_STATE_RUNNING:
+		v.silence = c.silenceOf(c.jobs.get(row.Id))
 	case row.State != tuttiv1.State_STATE_PENDING, !lobby.Open(row.Ticket):
 	case j != nil:
 		v.queued = &j.Entry
@@ -75,6 +78,12 @@ func (v view) summary(o outlook) *tuttiv1.Summary {
 	if v.queued != nil {
 		start, reason := o.of(v.queued)
 		s.Start, s.Reason, s.Cause = start.Seconds(), reason, o.causeOf(v.queued, start, reason)
+	}
+	if v.fenced != "" {
+		s.Reason, s.Cause = v.fenced, tuttiv1.Cause_CAUSE_UNAVAILABLE
+	}
+	if v.silence != nil {
+		jobspec.ShowUnknown(s, v.silence)
 	}
 	lobby.Explain(s, v.ticket)
 	return s

@@ -221,7 +221,7 @@ func TestLeaseIsTheLeastAcknowledgedAndCostsFewWrites(t *testing.T) {
 	for range 99 {
 		extend()
 	}
-	if puts = w.env.puts - puts; puts > 4 {
+	if puts = w.env.puts - puts; puts > 3 {
 		t.Errorf("99 steps wrote %d rows", puts)
 	}
 	w.cut(w.hosts[1])
@@ -232,24 +232,31 @@ func TestLeaseIsTheLeastAcknowledgedAndCostsFewWrites(t *testing.T) {
 	w.failOver()
 	w.connect(w.hosts[0])
 	w.kill(job1)
-	w.pass(start.Add(100 * core.LeaseStep).Sub(w.now))
-	if w.status(job1).Ended != 0 {
-		t.Error("a new leader took it for dead within its lease")
+	w.pass(start.Add(usualFence).Sub(w.now))
+	if status := w.status(job1); status.Ended != 0 && status.Fence == 0 {
+		t.Error("a new leader took it for stopped within its lease and its fence")
 	}
 }
 
-func TestPieceOnASilentAgentIsDeadWithin30Seconds(t *testing.T) {
+func TestAnAbandonedPieceOnASilentAgentIsDeadWithin30Seconds(t *testing.T) {
 	w := newWorld(t, newCluster(1, 2, 1))
 	start := w.arm(oneHour, 2)
 	w.letGo()
 	w.pass(time.Second)
 	w.cut(w.hosts[0])
+	w.do(func(f *Fleet) {
+		f.Kill(job1, wire.Outcome_OUTCOME_KILLED_ALONE)
+		f.Abandon(job1)
+	})
 	w.pass(start.Add(core.LeaseStep + core.KillGrace).Sub(w.now))
 	if w.status(job1).Ended != 0 {
 		t.Error("it counts as ended within its grace")
 	}
 	w.pass(2 * time.Second)
 	w.wantEnded(job1, wire.Outcome_OUTCOME_KILLED_ALONE)
+	if w.status(job1).Fence != 0 {
+		t.Errorf("its lease is over, but it is %v", w.status(job1))
+	}
 }
 
 func TestAPieceThatIsKilledAloneSaysWhetherItStarted(t *testing.T) {

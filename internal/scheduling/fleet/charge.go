@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 )
 
@@ -20,7 +19,7 @@ func (f *Fleet) charge(s *share, lasted time.Duration) {
 		f.revise(r).Partial = true
 	}
 	if r.row.Scripted && s.row.Lead {
-		r.row.ScriptLasted = int64(lasted)
+		r.row.ScriptLasted = max(r.row.ScriptLasted, int64(lasted))
 		for _, kept := range r.kept {
 			f.chargeUpTo(kept, r.row.ScriptLasted)
 		}
@@ -37,10 +36,8 @@ func (f *Fleet) chargeUpTo(s *share, lasted int64) {
 }
 
 // lasted returns how long a share ran, given its agent's account of its end.
-func (s *share) lasted(end *wire.ShareState) (lasted time.Duration) {
-	if end.Ran {
-		lasted = time.Duration(end.Ended - end.Started)
-	}
+func (s *share) lasted(end *wire.ShareState) time.Duration {
+	lasted := ranFor(end)
 	if end.Outcome != wire.Outcome_OUTCOME_NOT_STARTED && s.row.Window.GetIncarnation() != s.agent.incarnation {
 		// If the machine restarted under the share, the account has no length.
 		return max(lasted, s.lastedInTouch())
@@ -49,7 +46,7 @@ func (s *share) lasted(end *wire.ShareState) (lasted time.Duration) {
 }
 
 // lastedInTouch returns how long a share is known to have run before its agent was lost.
-// What it may have run after that is free, since nobody should pay for a dead machine.
+// Only the agent's own word adds to that, since nobody should pay for a dead machine.
 func (s *share) lastedInTouch() time.Duration {
 	r := s.run
 	// A new leader takes every share of a started run for started, but a quick exit gives a start too.
@@ -57,7 +54,7 @@ func (s *share) lastedInTouch() time.Duration {
 		return 0
 	}
 	start := max(r.lastStart, core.Time(r.Status.Started))
-	return min(max(0, s.agent.lostAt.Sub(start)), time.Duration(r.row.Task.Limit))
+	return min(max(0, s.agent.lostAt.Sub(start)-time.Duration(r.row.Frozen)), time.Duration(r.row.Task.Limit))
 }
 
 // noteAlive dates a report by the agent's own clock, with room for drift, because it may
@@ -68,30 +65,4 @@ func (p *peer) noteAlive(report *wire.FromAgent, now core.Time) {
 		now = min(now, p.aliveAt.Add(gap+gap/100))
 	}
 	p.aliveAt = now
-}
-
-// touchKey names the FleetSilence row of no agent.
-var touchKey = core.NumberKey(silenceTable, 0)
-
-// noteTouch saves a time at which the agents that are not silent were all alive. If they
-// die together with this leader, the next can charge their runs until then.
-func (f *Fleet) noteTouch() {
-	if !f.Settled() || len(f.shares) == 0 {
-		return
-	}
-	since := f.env.Now()
-	for i := range f.agents {
-		if p := &f.agents[i]; p.state == present {
-			since = min(since, p.aliveAt)
-		}
-	}
-	f.touchNoted = true
-	f.env.Put(touchKey, &rows.FleetSilence{Since: int64(since)})
-}
-
-func (f *Fleet) dropTouch() {
-	if f.touchNoted && len(f.runs) == 0 {
-		f.touchNoted = false
-		f.env.Delete(touchKey)
-	}
 }

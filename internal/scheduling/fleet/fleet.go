@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
@@ -31,6 +32,8 @@ type Listener interface {
 	// called only at the end of Receive, Disconnected, Drain and Advance, and may call Launch,
 	// Arm, Go, Extend, Kill and Forget.
 	RunChanged(r *Run)
+	// RunCorrected takes its place once the run's end has been told. was is the status before.
+	RunCorrected(r *Run, was *wire.RunStatus)
 	// NodesDrained follows those calls if the fleet has drained nodes of its own accord.
 	NodesDrained()
 }
@@ -40,9 +43,10 @@ type Listener interface {
 //
 // Any method may set a timer or queue a change, so Advance must be called last.
 type Fleet struct {
-	env      core.SchedulerEnv
-	cluster  *site.Cluster
-	listener Listener
+	env         core.SchedulerEnv
+	cluster     *site.Cluster
+	listener    Listener
+	nodeTimeout time.Duration
 
 	pool    *pool
 	lots    plan.Lots
@@ -53,36 +57,31 @@ type Fleet struct {
 	shares  map[uint64]*share
 	taken   []int32 // by class, the nodes of the shares that are counted
 
-	// inReach counts the agents that are present, and unlinked is set while the
-	// parent is out of reach. The fleet was last alone at aloneAt.
-	unlinked bool
-	inReach  int
-	aloneAt  core.Time
-	// touchNoted is set while the row at touchKey exists.
-	touchNoted bool
-
+	vigil     vigil
 	lastShare uint64
 	awaited   int // agents that have neither reported nor been given up on
 	loaded    []*Run
 	changed   []*Run
+	thawing   []*Run
 	warnings  []string // nil when out of date
 
 	// newlyUnfit is set until the listener has been told of such nodes.
 	newlyUnfit bool
 	unfitTimer timers.Timer
 
-	timers                    timers.Queue
-	settleTimer, refreshTimer timers.Timer
+	timers                                timers.Queue
+	settleTimer, refreshTimer, vigilTimer timers.Timer
 }
 
 // New returns a fleet with no runs and no agent connected.
-func New(env core.SchedulerEnv, cluster *site.Cluster, l Listener) *Fleet {
+func New(env core.SchedulerEnv, cluster *site.Cluster, nodeTimeout time.Duration, l Listener) *Fleet {
 	classOf := make([]int32, len(cluster.Nodes))
 	for i, n := range cluster.Nodes {
 		classOf[i] = int32(n.Class)
 	}
 	f := &Fleet{
-		env: env, cluster: cluster, listener: l,
+		env: env, cluster: cluster, listener: l, nodeTimeout: nodeTimeout,
+		vigil:   vigil{row: &rows.FleetSilence{}},
 		pool:    newPool(cluster, classOf, len(cluster.Classes)),
 		agents:  make([]peer, len(cluster.Agents)),
 		runs:    map[RunID]*Run{},
@@ -104,7 +103,10 @@ func (f *Fleet) Start() {
 	for i := range f.agents {
 		f.agents[i].silentSince = now
 	}
+	f.startVigil()
 	for _, r := range f.loaded {
+		r.decidedAt = now
+		f.noteSilence(r)
 		f.reviewSoon(r)
 	}
 	f.loaded = nil
@@ -153,11 +155,25 @@ func (f *Fleet) finish() {
 		r := f.changed[i]
 		f.changed[i], r.queued = nil, false
 		if f.runs[r.ID] == r {
-			f.listener.RunChanged(r)
+			f.tell(r)
 		}
 	}
 	f.changed = f.changed[:0]
 	f.announceUnfit()
+}
+
+func (f *Fleet) tell(r *Run) {
+	was := r.toldEnd
+	if r.Status.Ended != 0 {
+		r.toldEnd = r.Status
+	}
+	switch {
+	case was == nil:
+		f.listener.RunChanged(r)
+	case was != r.Status:
+		f.listener.RunCorrected(r, was)
+		f.dropIfDone(r)
+	}
 }
 
 func (f *Fleet) notify(r *Run) {

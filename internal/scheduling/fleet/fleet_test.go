@@ -86,6 +86,7 @@ func TestEndsSurviveFailoverUntilForgotten(t *testing.T) {
 	w.launch(job1, &wire.Task{Limit: int64(time.Hour), Runtime: int64(time.Minute), ExitCode: 3}, 4)
 	w.pass(time.Second)
 	w.failOver()
+	w.do(func(f *Fleet) { f.SetLinked(false) })
 	w.pass(10 * time.Minute)
 	w.wantRunning(job1, "n[0-3]")
 	w.connectAll()
@@ -141,16 +142,16 @@ func TestLostNodeEndsTheRunEverywhere(t *testing.T) {
 	}
 }
 
-func TestSilenceNeitherKillsNorFrees(t *testing.T) {
+func TestSilenceNeitherKillsNorFreesWithinTheNodeTimeout(t *testing.T) {
 	w := newWorld(t, newCluster(2, 2, 1))
 	w.launch(job1, oneHour, 4)
 	w.pass(time.Second)
 	w.cut(w.hosts[1])
-	w.pass(30 * time.Minute)
+	w.pass(nodeTimeout / 2)
 	w.wantRunning(job1, "n[0-3]")
 
 	w.kill(job1)
-	w.pass(time.Minute)
+	w.pass(nodeTimeout / 2)
 	w.wantNodes(2, 2)
 	if w.status(job1).Ended != 0 {
 		t.Error("it counts as ended while it may be running")
@@ -161,15 +162,15 @@ func TestSilenceNeitherKillsNorFrees(t *testing.T) {
 	w.wantNodes(4, 0)
 }
 
-func TestRunOnASilentAgentEndsWellAfterItsLimit(t *testing.T) {
+func TestRunOnASilentAgentEndsAtTheNodeTimeout(t *testing.T) {
 	w := newWorld(t, newCluster(1, 2, 1))
 	w.launch(job1, oneHour, 2)
 	w.pass(time.Second)
 	w.cut(w.hosts[0])
-	w.pass(2*time.Hour + limitPatience)
+	w.pass(nodeTimeout)
 	w.wantRunning(job1, "n[0-1]")
 	w.wantNodes(0, 2)
-	w.pass(2 * time.Minute)
+	w.pass(5 * time.Second)
 	w.wantEnded(job1, wire.Outcome_OUTCOME_NODE_FAILURE)
 	w.wantNodes(0, 2)
 }

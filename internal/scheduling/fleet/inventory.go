@@ -26,10 +26,7 @@ func (f *Fleet) reconcile(p *peer, inventory *wire.FromAgent) {
 		return
 	}
 	returned := p.state == silent
-	if returned {
-		f.env.Delete(p.key())
-	}
-	f.setPresence(p, present)
+	f.welcome(p)
 	p.incarnation, p.strays = inventory.Greeting.Incarnation, nil
 	for _, n := range f.cluster.Agents[p.number-1].Nodes {
 		f.pool.nodes[n].down, f.pool.nodes[n].stray = false, false
@@ -50,7 +47,11 @@ func (f *Fleet) reconcile(p *peer, inventory *wire.FromAgent) {
 		s.asked = 0 // The inventory answers no order to arm.
 	}
 	f.hearAll(p, inventory.Shares)
+	f.reconcileLost(p, states)
 	for _, s := range shares {
+		if s.run.Status.Silence != nil {
+			f.reviewSoon(s.run)
+		}
 		if f.shares[s.row.Id] != s || s.row.Kept {
 			continue
 		}
@@ -94,7 +95,10 @@ func (f *Fleet) resume(s *share, phase wire.ShareState_Phase) {
 func (f *Fleet) restore(s *share) {
 	switch r := s.run; {
 	case s.mayStart() && (s.started || s.row.Window.Incarnation != s.agent.incarnation):
-		f.lose(s, wire.Outcome_OUTCOME_NODE_FAILURE, "the agent of "+f.hostList(s.row.Nodes)+" restarted")
+		f.lose(s, "the agent of "+f.hostList(s.row.Nodes)+" restarted")
+		if !r.row.Scripted {
+			f.revise(r).CostsTry = false // Simulated nodes die with every restart of their agent.
+		}
 	case r.decided():
 		f.retire(s)
 		f.noteUnstarted(s)

@@ -5,30 +5,40 @@ import (
 	"slices"
 	"time"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 )
 
-// A script may be using any of its run's nodes, by ssh if not by steps. When a run is
-// stopped, the other shares are empty at once while the script has its grace. So they
-// stay in the ledger, as kept, until the script has ended too.
+// A share that has ended may stay in the ledger, as kept, for two reasons:
+//  1. A script may be using any of its run's nodes, by ssh if not by steps. When a run is
+//     stopped, the other shares are empty at once while the script has its grace.
+//  2. An ordinary job is requeued only once all of its shares have ended. Lower jobs
+//     must not take its nodes one by one before that.
 
-// keptPatience is how long a silent agent's script keeps them. Without a bound, a job
-// whose first machine has died could not be cancelled to free the rest.
-const keptPatience = 30 * time.Second
+const (
+	// keptPatience is how long a silent agent's script keeps them. Without a bound, a job
+	// whose first machine has died could not be cancelled to free the rest.
+	keptPatience = 30 * time.Second
+	// stopPatience is how long they wait for shares that are in touch, and have been told to stop.
+	stopPatience = 2 * core.KillGrace
+)
 
-// keep takes back the nodes of a share that has been retired and judged, if the script
-// may still be using them. One that never started is in the script's node list all the
-// same, unless it has been swapped.
+// keep takes back the nodes of a share that has been retired and judged, if its run may still
+// need them. One that never started is in the script's node list all the same, unless it
+// has been swapped.
 func (f *Fleet) keep(s *share) {
 	r := s.run
 	swapped := !s.started && !r.decided() || slices.ContainsFunc(s.row.Nodes, func(n int32) bool { return f.pool.nodes[n].share != nil })
-	if swapped || s.row.Lead || f.env.Now() >= r.keptUntil() {
+	until := r.keptUntil()
+	if swapped || f.env.Now() >= until {
 		return
 	}
 	s.row.Kept = true
 	f.saveShare(f.enrolKept(r, s.row))
-	if r.lead.agent.state == silent {
+	if until != core.Never {
 		f.reviewSoon(r)
 	}
 }
@@ -43,7 +53,23 @@ func (f *Fleet) enrolKept(r *Run, row *rows.FleetShare) *share {
 }
 
 // keptUntil returns when the run's ended shares give up their nodes, as things stand.
-func (r *Run) keptUntil() core.Time {
+func (r *Run) keptUntil() core.Time { return max(r.keptForScript(), r.keptForRequeue()) }
+
+// keptForRequeue never reaches past the run's limit, up to which the plan has counted on it.
+func (r *Run) keptForRequeue() core.Time {
+	// A failure may yet turn out to be a silent node's.
+	mayRequeue := jobspec.StateOf(r.Status.Outcome) == tuttiv1.State_STATE_PENDING || r.Status.Outcome == wire.Outcome_OUTCOME_FAILED
+	limit := core.Time(r.row.Start + r.row.Task.Limit)
+	switch {
+	case r.leased() || !mayRequeue || len(r.shares) == len(r.kept):
+		return 0
+	case r.Status.Silence != nil:
+		return limit
+	}
+	return min(limit, r.decidedAt.Add(stopPatience))
+}
+
+func (r *Run) keptForScript() core.Time {
 	switch {
 	case !r.row.Scripted || r.lead == nil || !r.lead.mayStart():
 		return 0
@@ -56,7 +82,7 @@ func (r *Run) keptUntil() core.Time {
 // KeptUntil returns the time before which a script on a silent agent will not give up
 // the run's other nodes, whatever its limit. It is zero for any other run.
 func (r *Run) KeptUntil() core.Time {
-	if until := r.keptUntil(); until != core.Never && len(r.shares) > 1 {
+	if until := r.keptForScript(); until != core.Never && len(r.shares) > 1 {
 		return until
 	}
 	return 0

@@ -18,6 +18,7 @@ type stubborn struct {
 }
 
 func (s *stubborn) Adopt() []*wire.StartShare { return nil }
+func (s *stubborn) Renew(*wire.Renewal)       {}
 func (s *stubborn) Signal(*wire.SignalShare)  {}
 func (s *stubborn) Check(fit func())          { fit() }
 func (s *stubborn) Introduce(*wire.Roster)    {}

@@ -23,6 +23,9 @@ func (f *Fleet) sendStart(s *share) {
 		Share: s.row.Id, Job: r.ID.Job, Attempt: r.ID.Attempt, Nodes: s.row.Nodes,
 		Task: r.row.Task, Window: s.row.Window, Lease: r.wanted,
 	}
+	if r.row.Fence != 0 {
+		order.Fence = s.row.Window.Opens + r.row.FirstFence
+	}
 	if r.script != nil {
 		f.addScript(order, s)
 	}

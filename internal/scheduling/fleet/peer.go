@@ -23,9 +23,12 @@ type peer struct {
 	silentSince core.Time
 	// foundSilent is like silentSince, but a new leader does not count it afresh.
 	foundSilent core.Time
-	// aliveAt is when it sent its latest report. lostAt is what that was when it last
-	// fell silent, to this leader or an earlier one.
+	wave        *wave // while it is silent, if it was ever heard
+	// aliveAt is when it sent its latest report. lostAt is the time of its last word before
+	// it last fell silent, to this leader or an earlier one.
 	aliveAt, lostAt core.Time
+	// No fence of its shares rests on a reading that came after renewed.
+	renewed, renewDue core.Time
 	// misplaced says that its site file gives it other nodes than this one does.
 	misplaced   bool
 	incarnation uint64
@@ -33,6 +36,7 @@ type peer struct {
 	offset time.Duration
 	heard  core.Time
 	strays map[uint64]stray
+	lost   map[uint64]*share
 }
 
 // Connected notes a new session. Nothing changes until the agent's inventory comes.
@@ -55,6 +59,7 @@ func (f *Fleet) Receive(agent int, report *wire.FromAgent) {
 		}
 		f.hearAll(p, report.GetShares())
 	}
+	f.renewAgent(p)
 	f.finish()
 }
 
@@ -76,6 +81,9 @@ func (f *Fleet) hearAll(p *peer, states []*wire.ShareState) {
 		}
 		if state.Phase == wire.ShareState_PHASE_ENDED {
 			f.dropStray(p, state.Share)
+			if lost := p.lost[state.Share]; lost != nil {
+				f.hearLost(lost, state)
+			}
 			ended = append(ended, state.Share)
 		}
 	}
@@ -107,12 +115,11 @@ func (f *Fleet) markDown(p *peer, nodes []int32, down bool) {
 }
 
 func (f *Fleet) setPresence(p *peer, state presence) {
-	f.noteAlone()
 	if p.state == present {
-		f.inReach--
+		f.vigil.inReach--
 	}
 	if state == present {
-		f.inReach++
+		f.vigil.inReach++
 	}
 	if p.state == awaited {
 		f.awaited--
@@ -121,13 +128,35 @@ func (f *Fleet) setPresence(p *peer, state presence) {
 	f.pool.setOpen(p.number, state == present)
 }
 
+// welcome takes an agent whose inventory has come to be present.
+func (f *Fleet) welcome(p *peer) {
+	f.keepWatch()
+	if p.state == silent {
+		f.env.Delete(p.key())
+	}
+	if p.wave != nil {
+		f.weigh(p.wave)
+		p.wave.silent--
+	}
+	// The last session's renewal may have been lost with it.
+	p.wave, p.renewDue = nil, 0
+	f.setPresence(p, present)
+}
+
+// lastWordOf returns the latest time at which an agent was heard in this term.
+func (f *Fleet) lastWordOf(p *peer) core.Time {
+	return max(p.aliveAt, f.env.LastWord(core.Peer{Group: f.cluster.Group, Agent: p.number}))
+}
+
 func (f *Fleet) silence(p *peer) {
+	f.keepWatch()
 	if p.state == present {
-		p.lostAt = p.aliveAt
+		p.lostAt = f.lastWordOf(p)
 	}
 	f.setPresence(p, silent)
 	p.silentSince, p.foundSilent = f.env.Now(), f.env.Now()
-	f.env.Put(p.key(), &rows.FleetSilence{Agent: int32(p.number), Since: int64(p.lostAt), Found: int64(p.foundSilent)})
+	f.vigil.join(p)
+	f.env.Put(p.key(), &rows.FleetSilence{Agent: int32(p.number), Since: int64(p.lostAt), Found: int64(p.foundSilent), Renewed: int64(p.renewed)})
 	for _, s := range f.sharesOn(p) {
 		if !s.mayStart() {
 			f.setArmed(s, false)
@@ -146,7 +175,7 @@ func (f *Fleet) settle() {
 }
 
 // refreshClocks keeps readings of idle agents' clocks fresh, because the window
-// of an ordinary launch rests on the latest one.
+// of an ordinary launch rests on the latest one. So does each renewal of a fence.
 func (f *Fleet) refreshClocks() {
 	now := f.env.Now()
 	for i := range f.agents {
@@ -154,7 +183,6 @@ func (f *Fleet) refreshClocks() {
 			f.readClock(p)
 		}
 	}
-	f.noteTouch()
 	f.timers.Set(&f.refreshTimer, now.Add(clockRefresh/2), f.refreshClocks)
 }
 

@@ -7,11 +7,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
-	"tutti/internal/scheduling/jobspec"
 )
 
 // hear takes in an agent's account of a share. Progress must follow.
@@ -22,6 +20,7 @@ func (f *Fleet) hear(s *share, state *wire.ShareState) {
 		r.unstarted--
 		r.lastStart = max(r.lastStart, f.startTime(s, core.Time(state.Started)))
 	}
+	f.hearFrozen(s, state)
 	if state.Lease > s.lease {
 		if s.lease == r.Status.Lease {
 			r.atLeastLease--
@@ -47,6 +46,9 @@ func (f *Fleet) hear(s *share, state *wire.ShareState) {
 		f.retire(s)
 		f.charge(s, s.lasted(state))
 		f.judge(s, state)
+		if state.Outcome != wire.Outcome_OUTCOME_NOT_STARTED || r.decided() {
+			f.noteEnd(s, state.Outcome, f.siteTime(s.agent, core.Time(state.Ended)))
+		}
 		if !s.started && state.Outcome == wire.Outcome_OUTCOME_NOT_STARTED {
 			f.noteUnstarted(s)
 		}
@@ -80,11 +82,11 @@ func (f *Fleet) judge(s *share, end *wire.ShareState) {
 		f.revise(r).ExitCode = end.ExitCode
 	}
 	switch {
-	case script && f.completedBeforeLoss(s, end):
-		status := f.revise(r)
-		status.Outcome, status.Detail = end.Outcome, ""
+	case f.redeems(s, end):
+		f.redeem(s, end)
+	case r.decided() && end.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE:
+		f.blameNode(r, end.Detail)
 	case r.decided():
-		// An agent that has lost its account of a share cannot say that it never ran.
 		if end.Ran || end.Outcome != wire.Outcome_OUTCOME_NOT_STARTED {
 			f.admitStart(r)
 		}
@@ -103,18 +105,10 @@ func (f *Fleet) judge(s *share, end *wire.ShareState) {
 	}
 }
 
-// completedBeforeLoss reports whether a script was done before the nodes that stood by
-// for it were lost, although they have said so first. It must not run again.
-func (f *Fleet) completedBeforeLoss(lead *share, end *wire.ShareState) bool {
-	r := lead.run
-	lost := r.Status.Started != 0 && jobspec.StateOf(r.Status.Outcome) == tuttiv1.State_STATE_PENDING
-	return lost && end.Outcome == wire.Outcome_OUTCOME_COMPLETED && f.siteTime(lead.agent, core.Time(end.Ended)) < r.lastEnd
-}
-
 // decide gives a run its outcome, and ends all of its shares.
 func (f *Fleet) decide(r *Run, outcome wire.Outcome, detail string) {
 	status := f.revise(r)
-	status.Outcome, status.Detail, r.Ready = outcome, detail, r.Going
+	status.Outcome, status.Detail, r.Ready, r.decidedAt = outcome, detail, r.Going, f.env.Now()
 	status.CostsTry = status.CostsTry || outcome == wire.Outcome_OUTCOME_NODE_FAILURE
 	if r.lastStart != 0 || r.row.Ran || status.Started != 0 {
 		f.admitStart(r)
@@ -152,6 +146,9 @@ func (f *Fleet) admitStart(r *Run) {
 // noteUnstarted takes a retired share that is certain never to have started. If it had
 // the script, and no other has taken its place, then the script never will.
 func (f *Fleet) noteUnstarted(s *share) {
+	if s.run.decided() {
+		f.noteEnd(s, wire.Outcome_OUTCOME_NOT_STARTED, 0)
+	}
 	if r := s.run; r.row.Scripted && s.row.Lead && r.lead == nil {
 		f.revise(r).ScriptUnstarted = true
 	}
@@ -166,15 +163,17 @@ func (f *Fleet) progress(r *Run) {
 		f.passGate(r)
 	default:
 		if r.unstarted == 0 && r.Status.Started == 0 {
-			f.revise(r).Started = int64(r.lastStart)
+			f.noteStart(r)
 		}
 		f.noteLease(r)
 	}
 	if len(r.shares) == 0 && r.Status.Ended == 0 {
 		status := f.revise(r)
 		status.Ended = max(int64(cmp.Or(r.lastEnd, f.env.Now())), status.Started)
-		status.NodeSeconds = new(r.row.NodeSeconds)
-		f.timers.Stop(&r.timer)
+		status.NodeSeconds, status.Silence = new(r.row.NodeSeconds), nil
+		if len(r.lost) == 0 && status.Unheard == "" {
+			f.timers.Stop(&r.timer)
+		}
 		if r.script != nil {
 			r.script = nil
 			f.env.Delete(r.ID.key(scriptTable))

@@ -68,7 +68,10 @@ func (f *Fleet) loadRun(row *rows.FleetRun) error {
 		row: row, inherited: true, lease: row.LeaseBound, wanted: min(row.LeaseBound, int64(core.LeaseStep)),
 	}
 	f.runs[r.ID] = r
-	if r.Status.Ended == 0 {
+	if r.Status.Ended != 0 {
+		r.toldEnd = r.Status
+	}
+	if r.Status.Ended == 0 || r.Status.Unheard != "" {
 		f.loaded = append(f.loaded, r)
 	}
 	return nil
@@ -92,9 +95,13 @@ func (f *Fleet) loadShare(row *rows.FleetShare) error {
 		if n < 0 || int(n) >= len(f.cluster.Nodes) || !f.hosts(f.cluster.Nodes[row.Nodes[0]].Agent, n) {
 			return fmt.Errorf("the site file has changed the nodes on which job %d is running: put them back", row.Job)
 		}
-		if f.pool.nodes[n].share != nil {
+		if f.pool.nodes[n].share != nil && row.GivenUp == 0 {
 			return fmt.Errorf("node %s is saved as given to two runs", f.cluster.Nodes[n].Name)
 		}
+	}
+	if row.GivenUp != 0 {
+		f.loadLost(r, row)
+		return nil
 	}
 	if row.Kept {
 		f.enrolKept(r, row)
@@ -111,13 +118,13 @@ func (f *Fleet) loadShare(row *rows.FleetShare) error {
 func (f *Fleet) loadSilence(row *rows.FleetSilence) error {
 	switch {
 	case row.Agent == 0:
-		f.touchNoted = true
+		f.vigil.row, f.vigil.saved = row, true
 		for i := range f.agents {
-			f.agents[i].lostAt = core.Time(row.Since)
+			f.agents[i].lostAt, f.agents[i].renewed = core.Time(row.Since), core.Time(row.Renewed)
 		}
 	case 0 < row.Agent && int(row.Agent) <= len(f.agents):
 		p := &f.agents[row.Agent-1]
-		p.lostAt, p.foundSilent = core.Time(row.Since), core.Time(row.Found)
+		p.lostAt, p.foundSilent, p.renewed = core.Time(row.Since), core.Time(row.Found), core.Time(row.Renewed)
 		f.setPresence(p, silent)
 	}
 	return nil

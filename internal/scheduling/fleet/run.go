@@ -40,6 +40,7 @@ type Run struct {
 	script    *tuttiv1.Script
 	shares    []*share // those that have not ended, or are kept
 	kept      []*share // those that have ended before the script
+	lost      []*share // those that were given up on, and are not among shares
 	lead      *share   // the one with the first node, or nil once it has ended
 	inherited bool     // from an earlier leader
 	lease     int64    // the longest that any agent may have been sent
@@ -48,12 +49,14 @@ type Run struct {
 	// Counts of shares, so that one share's news costs the same in any run.
 	unarmed, unstarted, atLeastLease int
 	doors                            int
-	lastStart, lastEnd               core.Time
+	lastStart, lastEnd, decidedAt    core.Time
 
 	timer timers.Timer
 	// restUntil is the earliest that a change may prompt another review.
-	restUntil core.Time
-	queued    bool
+	restUntil       core.Time
+	queued, thawing bool
+	// toldEnd is the last status that the listener was given, once that had an end.
+	toldEnd *wire.RunStatus
 }
 
 func (r *Run) leased() bool  { return r.row.LeaseBound != 0 }
@@ -78,6 +81,9 @@ func (f *Fleet) Launch(id RunID, task *wire.Task, take []int32) (*Run, error) {
 		f.openWindow(s)
 		f.setArmed(s, true)
 		f.sendStart(s)
+	}
+	if r.row.Fence != 0 {
+		f.reviewAt(r, f.surelyStopped(r.lead))
 	}
 	return r, nil
 }
@@ -151,12 +157,24 @@ func (f *Fleet) Kill(id RunID, outcome wire.Outcome) {
 	f.decide(r, outcome, "")
 }
 
-// Forget drops a run that has ended. It ignores any other.
+// Forget drops a run that has ended, once no word can correct it. It ignores any other.
 func (f *Fleet) Forget(id RunID) {
-	if r := f.runs[id]; r != nil && r.Status.Ended != 0 {
-		delete(f.runs, id)
-		f.env.Delete(id.key(runTable))
-		f.dropTouch()
+	r := f.runs[id]
+	if r == nil || r.Status.Ended == 0 {
+		return
+	}
+	r.row.Forgotten = true
+	if r.Status.Unheard != "" {
+		f.save(r)
+	}
+	f.dropIfDone(r)
+}
+
+func (f *Fleet) dropIfDone(r *Run) {
+	if r.row.Forgotten && r.Status.Unheard == "" {
+		delete(f.runs, r.ID)
+		f.env.Delete(r.ID.key(runTable))
+		f.dropVigil()
 	}
 }
 
@@ -173,6 +191,9 @@ func (f *Fleet) create(id RunID, task *wire.Task, take []int32, start core.Time)
 	r := &Run{
 		ID: id, Take: make([]int32, len(take)), Status: &wire.RunStatus{Piece: id.Piece}, script: task.Script,
 		row: &rows.FleetRun{Job: id.Job, Attempt: id.Attempt, Piece: id.Piece, Task: task, Start: int64(start)},
+	}
+	if !f.env.Faultless() {
+		r.row.FirstFence, r.row.Fence = int64(f.nodeTimeout+firstMargin), int64(f.fence())
 	}
 	if r.script != nil {
 		// The other nodes are kept for the script for as long as it may run.

@@ -21,7 +21,8 @@ type share struct {
 	armed   bool
 	started bool
 	lease   int64 // as acknowledged
-	counted bool  // whether its nodes are in run.Take
+	frozen  bool
+	counted bool // whether its nodes are in run.Take
 	// door is set once a share of a run with a script is known to be running.
 	door *wire.Door
 

@@ -1,23 +1,25 @@
 package fleet
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 )
 
-const (
-	// A share that is surely dead may have finished well, and its agent may be
-	// about to say so. These are how long its run waits for that word, once its
-	// lease or its limit has passed, before it ends as a failure.
-	leasePatience = 10 * time.Second
-	limitPatience = 15 * time.Minute
-	// planPatience is how long the plan counts on a silent agent's busy nodes. If a
-	// blip took them out, a wide job would lose its reserved start to narrow ones.
-	planPatience = 10 * time.Second
-)
+// Silence raises three questions, each with its own clock:
+//  1. What are users told? Status.Silence says who is out of touch, and since when.
+//  2. When does a run stop waiting? At the site's node timeout, as vigil.go counts it.
+//  3. When may its job run again? Once the share has surely stopped, by fence.go.
+
+// planPatience is how long the plan counts on a silent agent's busy nodes. If a
+// blip took them out, a wide job would lose its reserved start to narrow ones.
+const planPatience = 10 * time.Second
 
 // A review looks at every share, and every agent that comes or goes asks for one.
 // So a run on more than manyShares agents rests between reviews, for about ten
@@ -34,10 +36,10 @@ func (f *Fleet) reviewAt(r *Run, at core.Time) {
 }
 
 // review does whatever the passing of time means for a run. A run whose agents
-// are all present has no timer once it has started.
+// are all present needs none once it has started.
 func (f *Fleet) review(r *Run) {
-	if len(r.shares) > manyShares {
-		r.restUntil = f.env.Now().Add(time.Duration(len(r.shares)) * restPerShare)
+	if shares := len(r.shares) + len(r.lost); shares > manyShares {
+		r.restUntil = f.env.Now().Add(time.Duration(shares) * restPerShare)
 	}
 	next := f.reviewArming(r)
 	for _, s := range slices.Clone(r.shares) {
@@ -45,21 +47,22 @@ func (f *Fleet) review(r *Run) {
 		case s.row.Kept:
 		case s.agent.state == silent:
 			next = min(next, f.reviewSilent(s))
-		case r.leased() && r.Status.Started == 0 && s.mayStart() && !s.started:
+		case s.unconfirmed():
 			next = min(next, f.reviewUnconfirmed(s))
 		}
 	}
+	f.noteSilence(r)
+	next = min(next, f.reviewLost(r))
 	f.progress(r)
 	if len(r.kept) > 0 {
 		next = min(next, r.keptUntil())
 	}
-	if next != core.Never && len(r.shares) > 0 && !r.timer.Pending() {
+	if next != core.Never && len(r.shares)+len(r.lost) > 0 && !r.timer.Pending() {
 		f.reviewAt(r, next)
 	}
 }
 
-// reviewSilent writes off a silent agent's share once it is surely dead, and
-// returns when to look again.
+// reviewSilent gives up on a silent agent's share once that is due, and returns when to look again.
 func (f *Fleet) reviewSilent(s *share) core.Time {
 	r, now := s.run, f.env.Now()
 	if !s.mayStart() {
@@ -69,93 +72,109 @@ func (f *Fleet) reviewSilent(s *share) core.Time {
 		}
 		return core.Never
 	}
-	dead, patience, outcome := f.surelyDead(r)
 	if s.row.Lead {
 		f.notify(r) // KeptUntil has changed.
 	}
-	if doubted := min(dead, s.agent.foundSilent.Add(planPatience)); !r.decided() && now < doubted {
-		return doubted
+	stopped, due := f.surelyStopped(s), f.waitFor(s.agent)
+	if r.pastCaring() {
+		due = min(due, stopped)
+	}
+	if now >= due {
+		f.giveUp(s, stopped, "the agent of "+f.hostList(s.row.Nodes)+" fell silent")
+		return core.Never
+	}
+	if doubted := min(stopped, s.agent.foundSilent.Add(planPatience)); !r.decided() && now < doubted {
+		return min(doubted, due)
 	}
 	f.uncount(s) // The plan should not count on these nodes coming back.
-	if now < dead {
-		return dead
-	}
-	if until := s.agent.silentSince.Add(patience); !r.decided() {
-		if outcome == wire.Outcome_OUTCOME_NODE_FAILURE {
-			until = max(until, dead.Add(patience))
-		}
-		if until = max(until, f.trustSilenceAt(dead)); now < until {
-			return until
-		}
-	}
-	f.lose(s, outcome, "the agent of "+f.hostList(s.row.Nodes)+" fell silent")
-	return core.Never
+	return due
 }
 
-// reviewUnconfirmed does the same for a piece's share of which an agent that is in touch
-// says nothing, as when its disk has hung. Its nodes stay out of use until it does.
+// pastCaring reports whether no word from a silent agent could change what becomes of the job.
+// Otherwise it may yet show that the script completed, or failed with all of its nodes alive.
+func (r *Run) pastCaring() bool {
+	outcome := r.Status.Outcome
+	return r.row.Hopeless || outcome == wire.Outcome_OUTCOME_CANCELLED || outcome == wire.Outcome_OUTCOME_COMPLETED
+}
+
+// unconfirmed reports whether the share has been told to start, and has not said how that went.
+func (s *share) unconfirmed() bool { return s.run.Status.Started == 0 && s.mayStart() && !s.started }
+
+// reviewUnconfirmed does the same for a share of which an agent that is in touch says
+// nothing, as when its disk has hung. Its nodes stay out of use until it does.
 func (f *Fleet) reviewUnconfirmed(s *share) core.Time {
-	dead, _, outcome := f.surelyDead(s.run)
-	now := f.env.Now()
-	if now < dead {
-		return dead
+	stopped, now := f.surelyStopped(s), f.env.Now()
+	if now < stopped {
+		return stopped
 	}
-	if s.agent.aliveAt < dead {
+	if s.agent.aliveAt < stopped {
 		// Only a report from after that shows that no word of the share is on its way.
 		f.readClock(s.agent)
 		return now.Add(time.Second)
 	}
 	f.disown(s.agent, s.row.Id, s.row.Job, s.row.Nodes, true)
-	f.lose(s, outcome, "the agent of "+f.hostList(s.row.Nodes)+" did not confirm the start")
+	detail := "the agent of " + f.hostList(s.row.Nodes) + " did not confirm the start"
+	if r := s.run; r.leased() && !r.decided() {
+		f.decide(r, wire.Outcome_OUTCOME_KILLED_ALONE, detail)
+	}
+	f.giveUp(s, stopped, detail)
+	f.killLost(s)
 	return core.Never
 }
 
-// SetLinked tells the fleet whether its scheduler is in touch with the parent.
-func (f *Fleet) SetLinked(linked bool) {
-	f.noteAlone()
-	f.unlinked = !linked
-}
-
-func (f *Fleet) noteAlone() {
-	if f.unlinked && f.inReach == 0 {
-		f.aloneAt = f.env.Now()
+// noteSilence brings Status.Silence up to date. It needs no saving: a new leader begins with it.
+func (f *Fleet) noteSilence(r *Run) {
+	var silence *wire.Silence
+	var nodes []int32
+	for _, s := range r.shares {
+		if s.row.Kept || !s.mayStart() || s.agent.state == present {
+			continue
+		}
+		if silence == nil {
+			silence = &wire.Silence{Since: int64(f.env.Now())}
+		}
+		silence.Since = min(silence.Since, int64(s.lastWord()))
+		if s.agent.state == awaited {
+			silence.Awaited = true
+		} else {
+			nodes = append(nodes, s.row.Nodes...)
+		}
+	}
+	if nodes != nil {
+		silence.Nodes = f.hostList(slices.Sorted(slices.Values(nodes)))
+	}
+	if !proto.Equal(silence, r.Status.Silence) {
+		r.Status = proto.CloneOf(r.Status)
+		r.Status.Silence = silence
+		f.notify(r)
 	}
 }
 
-// trustSilenceAt returns when silence says something about one agent. A scheduler
-// that hears no one is probably the one that is cut off, and the run may have
-// completed. Waiting costs nothing then, since there is no one to tell.
-func (f *Fleet) trustSilenceAt(dead core.Time) core.Time {
-	f.noteAlone()
-	return min(f.aloneAt.Add(leasePatience), dead.Add(limitPatience))
+// lastWord returns when an agent that is out of touch was last heard, as far as is known.
+// It was in touch when it was given the share, give or take the life of a session.
+func (s *share) lastWord() core.Time {
+	given := core.Time(s.run.row.Start).Add(-core.ArmLead)
+	if s.agent.lostAt < given.Add(-core.SilenceShown) {
+		return given
+	}
+	return s.agent.lostAt
 }
 
-// surelyDead returns when every agent will have ended the run by itself, how
-// long to wait for word of that, and the outcome if none comes.
-func (f *Fleet) surelyDead(r *Run) (core.Time, time.Duration, wire.Outcome) {
-	life := core.StartDeadline + time.Duration(r.row.Task.Limit)
-	patience, outcome := limitPatience, wire.Outcome_OUTCOME_NODE_FAILURE
-	// A piece that is not known to have started holds up listings, however short its limit.
-	if lease := time.Duration(r.lease); r.leased() && (lease < life || r.Status.Started == 0) {
-		life, patience, outcome = lease, leasePatience, wire.Outcome_OUTCOME_KILLED_ALONE
+// Unconfirmed gives the nodes of a run that have not said whether they started it.
+func (f *Fleet) Unconfirmed(r *Run) *tuttiv1.Silence {
+	var nodes []int32
+	since := core.Time(r.row.Start)
+	for _, s := range r.shares {
+		if !s.unconfirmed() {
+			continue
+		}
+		nodes = append(nodes, s.row.Nodes...)
+		if s.agent.state == present {
+			since = min(since, f.lastWordOf(s.agent))
+		} else {
+			since = min(since, s.lastWord())
+		}
 	}
-	// The slack covers a slow clock on the agent, and the time that a kill takes.
-	slack := time.Second + life/100
-	// However site time has jumped, a run from before that had started just after it.
-	start := max(core.Time(r.row.Start), f.env.SteadySince().Add(core.ArmLead))
-	return start.Add(life + core.KillGrace + slack), patience, outcome
-}
-
-// lose retires a share that may have run, and of which nothing is left.
-func (f *Fleet) lose(s *share, outcome wire.Outcome, detail string) {
-	r := s.run
-	r.lastEnd = f.env.Now()
-	f.retire(s)
-	f.charge(s, s.lastedInTouch())
-	if r.decided() {
-		f.admitStart(r)
-	} else {
-		f.decide(r, outcome, detail)
-	}
-	f.keep(s)
+	slices.Sort(nodes)
+	return &tuttiv1.Silence{Nodes: cmp.Or(f.hostList(nodes), r.Status.Nodes), Since: since.Seconds()}
 }

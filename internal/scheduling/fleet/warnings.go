@@ -42,26 +42,6 @@ func (f *Fleet) Warnings() []string {
 	return f.warnings
 }
 
-// Warning says which of a run's nodes have a silent agent, or returns "" if none has.
-func (f *Fleet) Warning(id RunID) string {
-	r := f.runs[id]
-	var unheard []int32
-	for _, s := range r.shares {
-		if s.agent.state == silent {
-			unheard = append(unheard, s.row.Nodes...)
-		}
-	}
-	if len(unheard) == 0 {
-		return ""
-	}
-	slices.Sort(unheard)
-	warning := "no word from the agent of " + f.shortList(unheard)
-	if r.decided() {
-		return "it has ended, but there is " + warning
-	}
-	return warning
-}
-
 func (f *Fleet) warn(nodes []int32, why string) {
 	if len(nodes) > 0 {
 		f.warnings = append(f.warnings, f.shortList(nodes)+": "+why)

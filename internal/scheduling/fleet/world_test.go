@@ -17,7 +17,10 @@ import (
 	"tutti/internal/scheduling/agent"
 )
 
-const epoch = core.Time(1_700_000_000 * time.Second)
+const (
+	epoch       = core.Time(1_700_000_000 * time.Second)
+	nodeTimeout = 2 * time.Minute
+)
 
 // newCluster has agents of equal size, whose nodes alternate between the classes.
 func newCluster(agents, nodesEach, classes int) *site.Cluster {
@@ -47,7 +50,9 @@ func (e *diskEnv) commit() {
 			delete(e.disk, key)
 		} else {
 			e.disk[key], _ = proto.Marshal(row)
-			e.puts++
+			if key != vigilKey { // It is written by the clock, whatever the runs do.
+				e.puts++
+			}
 		}
 	}
 	e.Rows = map[core.Key]proto.Message{}
@@ -108,8 +113,9 @@ func newWorld(t testing.TB, cluster *site.Cluster) *world {
 	return w
 }
 
-func (w *world) RunChanged(r *Run) { w.changed(r) }
-func (w *world) NodesDrained()     {}
+func (w *world) RunChanged(r *Run)                      { w.changed(r) }
+func (w *world) RunCorrected(r *Run, _ *wire.RunStatus) { w.changed(r) }
+func (w *world) NodesDrained()                          {}
 
 func (w *world) at(t core.Time, f func())        { w.timers.Set(new(timers.Timer), t, f) }
 func (w *world) after(d time.Duration, f func()) { w.at(w.now.Add(d), f) }
@@ -127,6 +133,7 @@ func (w *world) pass(d time.Duration) {
 func (w *world) do(f func(*Fleet)) {
 	w.env.Time = w.now
 	f(w.fleet)
+	w.fleet.Thaw(func(_ *Run, wanted time.Duration) time.Duration { return wanted })
 	w.timers.Set(&w.timer, w.fleet.Advance(), func() { w.do(func(*Fleet) {}) })
 	w.env.commit()
 	for _, sent := range w.env.Drain() {
@@ -219,7 +226,7 @@ func (w *world) failOver() {
 	for _, h := range w.hosts {
 		h.hangUp()
 	}
-	w.fleet = New(w.env, w.cluster, w)
+	w.fleet = New(w.env, w.cluster, nodeTimeout, w)
 	for _, key := range slices.Sorted(maps.Keys(w.env.disk)) {
 		if err := w.fleet.Load(key, w.env.disk[key]); err != nil || !Owns(key) {
 			w.Fatalf("loading %q: %v", key, err)

@@ -13,6 +13,9 @@ const maxHostList = 256 << 10
 
 // CheckDrain refuses a malformed request, without looking up its nodes.
 func CheckDrain(r *tuttiv1.DrainRequest) error {
+	if r.Dead && r.Resume {
+		return errors.New("nodes cannot be declared dead and resumed at once")
+	}
 	return cmp.Or(checkSize("the host list", len(r.Nodes), maxHostList), checkText("the reason", r.Reason, MaxName))
 }
 

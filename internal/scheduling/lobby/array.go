@@ -25,8 +25,9 @@ type array struct {
 	refill timers.Timer
 	// described spares a walk of the tasks for each question. Any change drops it.
 	described *tuttiv1.Job
-	// underway is one of the tasks that it found promised or running, or zero.
-	underway uint64
+	// underway has the tasks that it found promised or running, and waiting says that it found others unfinished.
+	underway []uint64
+	waiting  bool
 }
 
 // createArray gives the array the ticket's dependencies, and each task its hold.

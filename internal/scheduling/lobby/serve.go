@@ -1,6 +1,7 @@
 package lobby
 
 import (
+	"cmp"
 	"slices"
 
 	"connectrpc.com/connect/v2"
@@ -24,13 +25,36 @@ func (l *Lobby) Describe(id uint64) *tuttiv1.Job {
 	if a.described == nil {
 		a.described = l.describe(a)
 	}
-	return a.described
+	silence := l.silenceOf(a)
+	if silence == nil {
+		return a.described
+	}
+	job := proto.CloneOf(a.described)
+	jobspec.ShowUnknown(job.Summary, silence)
+	job.Summary.Reason += "; " + a.described.Summary.Reason
+	return job
+}
+
+// silenceOf says why a described array may have started or finished with nobody knowing, or returns nil.
+func (l *Lobby) silenceOf(a *array) (silence *tuttiv1.Silence) {
+	started := a.described.Summary.State == tuttiv1.State_STATE_RUNNING
+	if started && a.waiting {
+		return nil
+	}
+	for _, task := range a.underway {
+		of := l.host.Silence(task)
+		if of == nil && started {
+			return nil
+		}
+		silence = cmp.Or(silence, of)
+	}
+	return silence
 }
 
 // Underway returns one of an array's tasks that is promised or running, or zero.
 func (l *Lobby) Underway(id uint64) uint64 {
-	if a := l.arrays[id]; a != nil && l.Describe(id) != nil {
-		return a.underway
+	if a := l.arrays[id]; a != nil && l.Describe(id) != nil && len(a.underway) > 0 {
+		return a.underway[len(a.underway)-1]
 	}
 	return 0
 }
@@ -40,10 +64,12 @@ func (l *Lobby) describe(a *array) *tuttiv1.Job {
 	spec, tally := l.specOf(a), proto.CloneOf(a.row.Over)
 	s := jobspec.Summarize(id, spec, core.Time(a.row.Submitted).Seconds())
 	var next *Job
-	a.underway = 0
+	a.underway, a.waiting = nil, false
 	for task, job := range l.liveTasks(a) {
 		if job.State == tuttiv1.State_STATE_PROMISED || job.State == tuttiv1.State_STATE_RUNNING {
-			a.underway = task
+			a.underway = append(a.underway, task)
+		} else if !jobspec.Finished(job.State) {
+			a.waiting = true
 		}
 		// The task that is nearest to starting speaks for the rest.
 		if add(tally, job); !jobspec.Finished(job.State) && (next == nil || Open(job.Ticket) && !Open(next.Ticket)) {

@@ -17,8 +17,8 @@ func TestAWorkflowIsShownAsRunningWhileALonePieceIsStopped(t *testing.T) {
 			r := going(t)
 			r.until(104.1)
 			r.report(a, over(a, wire.Outcome_OUTCOME_NOT_STARTED, 104))
-			if answer := r.call("u", &tuttiv1.ListRequest{}); answer.Err == nil {
-				t.Errorf("nothing is known of piece 1, but the listing is %v", answer.Response)
+			if listed := response[*tuttiv1.ListResponse](t, r.call("u", &tuttiv1.ListRequest{})).Jobs[0]; listed.State != tuttiv1.State_STATE_UNKNOWN {
+				t.Errorf("nothing is known of piece 1, but it is listed as %v", listed)
 			}
 			r.report(b, reportIn(wire.Phase_PHASE_GOING, lone))
 			r.until(108)
@@ -53,7 +53,7 @@ func TestAWorkflowIsNotShownAsRunningOnceItsLonePieceIsDead(t *testing.T) {
 	r := going(t)
 	r.until(120.1)
 	r.report(b, reportIn(wire.Phase_PHASE_ENDED, &wire.RunStatus{Piece: 1, Started: at(100), Outcome: wire.Outcome_OUTCOME_KILLED_ALONE, Ended: at(120)}))
-	if answer := r.call("u", &tuttiv1.GetRequest{Id: first}); answer.Err == nil {
-		t.Errorf("it is %v", answer.Response.(*tuttiv1.GetResponse).Job.Summary)
+	if s := r.job().Summary; s.State != tuttiv1.State_STATE_UNKNOWN {
+		t.Errorf("it is %v", s)
 	}
 }

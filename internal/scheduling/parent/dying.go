@@ -1,6 +1,7 @@
 package parent
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -11,33 +12,46 @@ import (
 	"tutti/internal/scheduling/lobby"
 )
 
-// leaveLobby follows finish. A workflow that was cancelled after go is dying until
-// each child has said that nothing of it is left. Until then its dependents wait,
-// and it counts against its array's throttle.
+// leaveLobby follows finish. A workflow that was cancelled after go, or has a fence, is dying
+// until each child has said that nothing of it is left. Until then its dependents wait, and it
+// counts against its array's throttle.
 func (p *Parent) leaveLobby(w *workflow, exitCode int32) {
 	job := w.forLobby()
 	job.Ended, job.ExitCode = p.env.Now(), exitCode
-	var groups []int32
-	for _, pt := range w.parts {
-		if job.Begun && !pt.ended() {
-			groups = append(groups, int32(pt.link.cluster.Group))
-		}
-	}
+	attempt, groups := p.remains(w)
 	if groups == nil {
 		p.lobby.Ended(w.id, job)
 		return
 	}
 	p.dying[w.id] = &rows.ParentDying{
-		Job: w.id, Attempt: w.row.Attempt, Groups: groups,
+		Job: w.id, Attempt: attempt, Groups: groups, State: job.State, ExitCode: exitCode,
 		User: job.User, Ticket: job.Ticket, Started: int64(job.Started), Ended: int64(job.Ended),
 	}
 	p.env.Put(core.NumberKey(dyingTable, w.id), p.dying[w.id])
 }
 
+// remains returns the attempt of w that may be running, and the groups where it may.
+func (p *Parent) remains(w *workflow) (attempt uint32, groups []int32) {
+	if loss := p.fencedLoss(w.id); loss != nil {
+		for piece, run := range loss.Runs {
+			if fenced(run) {
+				groups = append(groups, loss.Groups[piece])
+			}
+		}
+		return loss.Attempt, groups
+	}
+	for _, pt := range w.parts {
+		if w.begun() && (!pt.ended() || slices.ContainsFunc(pt.report.Pieces, fenced)) {
+			groups = append(groups, int32(pt.link.cluster.Group))
+		}
+	}
+	return w.row.Attempt, groups
+}
+
 func dyingForLobby(d *rows.ParentDying) lobby.Job {
 	return lobby.Job{
-		User: d.User, Ticket: d.Ticket, State: tuttiv1.State_STATE_CANCELLED, Begun: true,
-		Started: core.Time(d.Started), Ended: core.Time(d.Ended),
+		User: d.User, Ticket: d.Ticket, State: cmp.Or(d.State, tuttiv1.State_STATE_CANCELLED), Begun: true,
+		Started: core.Time(d.Started), Ended: core.Time(d.Ended), ExitCode: d.ExitCode,
 	}
 }
 

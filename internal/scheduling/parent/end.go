@@ -31,10 +31,17 @@ func (p *Parent) giveUp(w *workflow, why string) {
 func (p *Parent) leaveAttempt(w *workflow, outcome wire.Outcome) {
 	for _, pt := range w.parts {
 		if pt.ended() {
-			p.sendForget(pt.link, w.id, w.row.Attempt)
+			p.forgetIfHeard(pt.link, w.id, w.row.Attempt, pt.report.Pieces)
 		} else {
 			p.sendRelease(pt.link, w.id, w.row.Attempt, outcome)
 		}
+	}
+}
+
+// forgetIfHeard lets a child forget an attempt that has ended, unless it may yet correct it.
+func (p *Parent) forgetIfHeard(l *link, job uint64, attempt uint32, pieces []*wire.RunStatus) {
+	if !slices.ContainsFunc(pieces, unheard) {
+		p.sendForget(l, job, attempt)
 	}
 }
 
@@ -66,11 +73,11 @@ func (p *Parent) stop(w *workflow, v verdict) {
 	p.stepStopping(w)
 }
 
-// stepStopping waits until the attempt is dead everywhere. Only then are all the
-// facts in, and only then may another attempt run.
+// stepStopping waits until the attempt has ended everywhere. Only then are all the facts in.
 func (p *Parent) stepStopping(w *workflow) {
 	if !w.every((*part).ended) {
 		p.releaseParts(w, outcomeFor(w.row.Culprit.State))
+		p.abandonIfHopeless(w)
 		return
 	}
 	if runs := w.runs(); w.row.State == tuttiv1.State_STATE_PROMISED && !slices.ContainsFunc(runs, notStarted) {
@@ -110,9 +117,32 @@ func (p *Parent) mayHaveRun(w *workflow) bool {
 // releaseParts ends what is left of an attempt, once for each session.
 func (p *Parent) releaseParts(w *workflow, outcome wire.Outcome) {
 	for _, pt := range w.parts {
-		if pt.link.open && !pt.ended() && pt.sent != orderedRelease {
+		if pt.link.open && !pt.ended() && pt.sent < orderedRelease {
 			pt.sent = orderedRelease
 			p.sendRelease(pt.link, w.id, w.row.Attempt, outcome)
+		}
+	}
+}
+
+// abandonIfHopeless spares an attempt the wait for its silent nodes, once another piece
+// is lost for good. A hetjob is lost only with its script.
+func (p *Parent) abandonIfHopeless(w *workflow) {
+	runs := w.runs()
+	if p.task(w, 0).Script.GetHetjob() {
+		runs = runs[:1]
+	}
+	lostForGood := func(run *wire.RunStatus) bool {
+		return run.GetEnded() != 0 && !unheard(run) && verdict{outcome: run.Outcome}.lost()
+	}
+	if v, bad := p.judge(w); !bad || !v.lost() || !slices.ContainsFunc(runs, lostForGood) {
+		return
+	}
+	for _, pt := range w.parts {
+		silent := slices.ContainsFunc(pt.report.GetPieces(), func(run *wire.RunStatus) bool { return run.Silence != nil })
+		if silent && pt.sent == orderedRelease {
+			pt.sent = orderedAbandon
+			release := &wire.Release{Job: w.id, Attempt: w.row.Attempt, Outcome: wire.Outcome_OUTCOME_KILLED_ALONE, Hopeless: true}
+			p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Release{Release: release}})
 		}
 	}
 }
@@ -175,19 +205,20 @@ func (p *Parent) pastOutcome(report *wire.Report) wire.Outcome {
 	return wire.Outcome_OUTCOME_KILLED_ALONE
 }
 
-// closeAttempt takes the last report of an attempt that is not current. A
-// cancelled workflow is archived before its pieces end, so their ends are added.
+// closeAttempt takes a report of the end of an attempt that is not current. A finished
+// workflow's last attempt may end, or be corrected, after it is archived.
 func (p *Parent) closeAttempt(l *link, report *wire.Report) {
 	if len(report.Pieces) > 0 {
+		p.correctLoss(report.Job, report.Attempt, report.Pieces)
 		if job := p.stored(report.Job); job.GetAttempt() == report.Attempt && len(job.GetRuns()) > 0 {
 			for _, run := range report.Pieces {
-				if job.Runs[run.Piece].GetEnded() == 0 {
-					job.Runs[run.Piece] = jobspec.PieceRun(job.Spec.Pieces[run.Piece].Nodes, run)
-				}
+				job.Runs[run.Piece] = jobspec.PieceRun(job.Spec.Pieces[run.Piece].Nodes, run)
 			}
 			archive.Put(p.env, report.Job, job)
 		}
 	}
-	p.sendForget(l, report.Job, report.Attempt)
-	p.gone(l, report.Job, report.Attempt)
+	p.forgetIfHeard(l, report.Job, report.Attempt, report.Pieces)
+	if !slices.ContainsFunc(report.Pieces, fenced) {
+		p.gone(l, report.Job, report.Attempt)
+	}
 }

@@ -25,6 +25,8 @@ type link struct {
 	// expected is until when clients wait for the closed link to open, because
 	// this leader or the child's is new.
 	expected core.Time
+	// settled is until when they wait for the open link's child to hear its agents.
+	settled core.Time
 	// parts holds the live workflows' parts on this cluster, by job.
 	parts map[uint64]*part
 	// traits is nil unless the child has said how it differs from Tutti's own.
@@ -123,6 +125,9 @@ func (p *Parent) reported(l *link, report *wire.Report) {
 			p.closeAttempt(l, report)
 		}
 		return
+	}
+	if len(p.parked) > 0 && slices.ContainsFunc(pt.report.GetPieces(), awaited) {
+		p.timers.Set(&p.unparking, p.env.Now(), p.unpark)
 	}
 	pt.report, pt.tentative = report, report.Tentative
 	// A child that is ready again has changed leader or agents, and lacks the go.

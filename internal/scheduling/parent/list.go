@@ -2,7 +2,6 @@ package parent
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -22,11 +21,11 @@ func (p *Parent) list(call *core.Call, request *tuttiv1.ListRequest) error {
 			return p.unreachable(call, l)
 		}
 	}
-	for _, id := range slices.Sorted(maps.Keys(p.starting)) {
-		if w := matching[id]; w != nil && p.startUnheard(w) {
-			return unheardError(id)
-		}
+	if p.anyAwaitsAgents(matching) {
+		p.parked = append(p.parked, call)
+		return nil
 	}
+	unknown := p.unknowns(matching)
 	everything := request.User == "" && len(request.Ids) == 0
 	if everything && p.listing != nil {
 		summaries = p.listing
@@ -44,6 +43,9 @@ func (p *Parent) list(call *core.Call, request *tuttiv1.ListRequest) error {
 			jobs := slices.Clone(summaries)
 			for i, o := range outlooks {
 				jobs[i] = o.shownWith(jobs[i])
+			}
+			for i, job := range jobs {
+				jobs[i] = cmp.Or(unknown[job.Id], job)
 			}
 			slices.SortFunc(jobs, func(a, b *tuttiv1.Summary) int { return cmp.Compare(a.Id, b.Id) })
 			return &tuttiv1.ListResponse{Jobs: jobs}

@@ -113,3 +113,10 @@ func (p host) Tell(group int, word *wire.Word) {
 		p.send(p.link(group), &wire.ToChild{Body: &wire.ToChild_Word{Word: word}})
 	}
 }
+
+func (p host) Silence(id uint64) *tuttiv1.Silence {
+	if w := p.live[id]; w != nil {
+		return p.silenceOf(w)
+	}
+	return nil
+}

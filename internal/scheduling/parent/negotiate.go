@@ -47,7 +47,7 @@ func (p *Parent) negotiate(w *workflow) {
 		p.weighQuotes(w, w.round)
 	}
 	wanted := w.phase == due || w.phase == idle && w.every(func(pt *part) bool { return pt.nudged })
-	if wanted && w.eligible() && p.reached(w, w.pausedUntil) && p.inStep(w) && w.every((*part).reconciled) && p.mayAsk(w) {
+	if wanted && w.eligible() && p.fencedLoss(w.id) == nil && p.reached(w, w.pausedUntil) && p.inStep(w) && w.every((*part).reconciled) && p.mayAsk(w) {
 		p.beginRound(w)
 	}
 }

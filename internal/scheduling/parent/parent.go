@@ -28,6 +28,7 @@ import (
 const (
 	counterTable    = 'c'
 	dyingTable      = 'd'
+	lossTable       = 'l'
 	submissionTable = 's'
 	progressTable   = 'w'
 	finishedTable   = 'W'
@@ -48,15 +49,17 @@ type Parent struct {
 	live   map[uint64]*workflow
 	byUser map[string]map[uint64]*workflow
 	counts map[tuttiv1.State]int32
-	// dying has the cancelled workflows that may still be running somewhere.
+	// dying has the finished workflows that may still be running somewhere.
 	dying map[uint64]*rows.ParentDying
+	// losses has, by job and in order, the requeued attempts of which word may yet come.
+	losses map[uint64][]*rows.ParentLoss
 	// lobby says which workflows may compete for nodes.
 	lobby *lobby.Lobby
 	// raised has the promised workflows whose priority the present call has raised.
 	raised []*workflow
 	// active has the workflows that did more than wait for their turn at their last
-	// step, and starting those of them that were starting.
-	active, starting map[uint64]bool
+	// step, and unsure those of them whose state may be unknown.
+	active, unsure map[uint64]bool
 	// listing caches every live summary. Any change drops it.
 	listing []*tuttiv1.Summary
 
@@ -65,8 +68,9 @@ type Parent struct {
 	surveys  map[uint64]*survey
 	lastPoll uint64
 
-	// parked holds the queries that wait for a link that is expected to open.
-	parked []*core.Call
+	// parked holds the queries that wait for a link that is expected to open, or for a child to hear its agents.
+	parked    []*core.Call
+	unparking timers.Timer
 }
 
 var (
@@ -77,16 +81,17 @@ var (
 // New returns a parent with no workflows.
 func New(env core.SchedulerEnv, s *site.Site) *Parent {
 	p := &Parent{
-		env:      env,
-		site:     s,
-		live:     map[uint64]*workflow{},
-		byUser:   map[string]map[uint64]*workflow{},
-		counts:   map[tuttiv1.State]int32{},
-		dying:    map[uint64]*rows.ParentDying{},
-		active:   map[uint64]bool{},
-		starting: map[uint64]bool{},
-		polls:    map[uint64]*poll{},
-		surveys:  map[uint64]*survey{},
+		env:     env,
+		site:    s,
+		live:    map[uint64]*workflow{},
+		byUser:  map[string]map[uint64]*workflow{},
+		counts:  map[tuttiv1.State]int32{},
+		dying:   map[uint64]*rows.ParentDying{},
+		active:  map[uint64]bool{},
+		losses:  map[uint64][]*rows.ParentLoss{},
+		unsure:  map[uint64]bool{},
+		polls:   map[uint64]*poll{},
+		surveys: map[uint64]*survey{},
 	}
 	p.lobby = lobby.New(env, &p.timers, s, core.ParentGroup, host{p})
 	for _, cluster := range s.Clusters {
@@ -104,6 +109,8 @@ func (p *Parent) Load(key core.Key, value []byte) error {
 	case dyingTable:
 		p.dying[key.Number()] = &rows.ParentDying{}
 		return proto.Unmarshal(value, p.dying[key.Number()])
+	case lossTable:
+		return p.loadLoss(value)
 	case counterTable:
 		return proto.Unmarshal(value, &p.counter)
 	case submissionTable:
@@ -163,6 +170,12 @@ func (p *Parent) Start() {
 		l.closedAt = p.env.Now()
 		p.expect(l)
 		p.aimWithout(l)
+	}
+	for _, id := range slices.Sorted(maps.Keys(p.losses)) {
+		if w := p.live[id]; w != nil {
+			p.applyFence(w)
+			p.show(w, core.Time(w.row.ShownStart), w.row.Reason)
+		}
 	}
 	var dependents []uint64
 	for id, w := range p.live { //nolint:gocritic // sorted below
@@ -228,7 +241,7 @@ func (p *Parent) step(w *workflow) {
 	}
 	p.answerSubmitters(w)
 	include(p.active, w.id, (w.decided() || w.phase.inRound() || len(w.submitters.calls) > 0) && p.live[w.id] == w)
-	include(p.starting, w.id, w.starting())
+	include(p.unsure, w.id, w.unsure() && p.live[w.id] == w)
 }
 
 func include(set map[uint64]bool, id uint64, in bool) {

@@ -52,4 +52,5 @@ const (
 	noOrder order = iota
 	orderedGo
 	orderedRelease
+	orderedAbandon
 )

@@ -10,6 +10,8 @@ import (
 const (
 	// openingTime is how long clients wait for a link after a change of leader.
 	openingTime = time.Second
+	// settlingTime is how long after that they wait for a child's new leader to hear its agents.
+	settlingTime = 2 * time.Second
 	// answerPatience is how long a submission or query waits for the children,
 	// before it is answered with what is known.
 	answerPatience = 1500 * time.Millisecond

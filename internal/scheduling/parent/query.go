@@ -2,7 +2,6 @@ package parent
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"connectrpc.com/connect/v2"
@@ -25,11 +24,6 @@ func (p *Parent) unreachable(call *core.Call, l *link) error {
 	return connect.NewError(connect.CodeUnavailable, l.outOfReach())
 }
 
-// starting reports whether w has had go, and is not known to have started.
-func (w *workflow) starting() bool {
-	return w.summary.State == tuttiv1.State_STATE_PROMISED && w.row.Stage >= rows.ParentProgress_STAGE_GO
-}
-
 // shownState is the saved state, unless the time to start is over and a lone piece is being stopped.
 func (p *Parent) shownState(w *workflow) tuttiv1.State {
 	stopping := w.row.State == tuttiv1.State_STATE_PROMISED && w.row.Stage == rows.ParentProgress_STAGE_STOPPING
@@ -44,26 +38,12 @@ func alive(run *wire.RunStatus) bool {
 	return run.GetEnded() == 0 && (!notStarted(run) || run.GetOutcome() != 0 && run.GetOutcome() != wire.Outcome_OUTCOME_NOT_STARTED)
 }
 
-// startUnheard reports whether w has started or never will, with no word of which.
-func (p *Parent) startUnheard(w *workflow) bool {
-	return w.starting() && p.env.Now() > w.start().Add(core.StartDeadline)
-}
-
-func unheardError(id uint64) error {
-	return connect.Errorf(connect.CodeUnavailable, "job %d was due to start, and some of its nodes have not said whether it did", id)
-}
-
 // doubt returns an error if the workflow, or one of the array's tasks, may have
 // started or ended without the parent knowing.
 func (p *Parent) doubt(id uint64) error {
 	if w := p.live[cmp.Or(p.lobby.Underway(id), id)]; w != nil && w.decided() {
 		if l := closedLink(w.parts); l != nil {
 			return connect.NewError(connect.CodeUnavailable, l.outOfReach())
-		}
-	}
-	for _, starting := range slices.Sorted(maps.Keys(p.starting)) {
-		if w := p.live[starting]; (starting == id || id != 0 && w.summary.ArrayId == id) && p.startUnheard(w) {
-			return unheardError(starting)
 		}
 	}
 	return nil
@@ -103,8 +83,9 @@ func (p *Parent) get(call *core.Call, id uint64, o *outlook) error {
 		if l := closedLink(w.parts); l != nil {
 			return p.unreachable(call, l)
 		}
-		if p.startUnheard(w) {
-			return unheardError(w.id)
+		if p.awaitsAgents(w) {
+			p.parked = append(p.parked, call)
+			return nil
 		}
 		if o == nil && w.queued() {
 			p.getWithEstimate(call, w)
@@ -155,7 +136,7 @@ func (p *Parent) explained(w *workflow) *tuttiv1.Summary {
 			summary.Cause = tuttiv1.Cause_CAUSE_UNAVAILABLE
 		}
 	}
-	return summary
+	return p.withSilence(w, summary)
 }
 
 func (p *Parent) status() *tuttiv1.StatusResponse {

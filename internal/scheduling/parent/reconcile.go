@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
 )
 
@@ -18,7 +19,8 @@ const (
 
 // reconcile opens a link, and brings the child into line with what is decided.
 func (p *Parent) reconcile(l *link, inventory *wire.Inventory) {
-	l.open, l.expected = true, 0
+	l.open, l.expected, l.settled = true, 0, p.env.Now().Add(settlingTime)
+	p.timers.Set(&timers.Timer{}, l.settled, p.unpark)
 	l.session++
 	current := map[uint64]*wire.Report{}
 	for _, report := range inventory.Reports {
@@ -34,6 +36,7 @@ func (p *Parent) reconcile(l *link, inventory *wire.Inventory) {
 	// The news may be old, and calls are answered from now on, so these cannot wait.
 	urgent := slices.AppendSeq(p.activeOn(l), maps.Keys(current))
 	p.reconcileParts(l, urgent, slices.Sorted(maps.Keys(l.parts)), current)
+	p.reconcileLosses(l, inventory)
 	p.reconcileDying(l, inventory)
 	p.lobby.Connected(l.cluster.Group)
 	p.repeatProbes(l)

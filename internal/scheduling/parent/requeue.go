@@ -17,7 +17,11 @@ func (p *Parent) requeue(w *workflow, v verdict) {
 	why := w.describe(v)
 	p.note(w, 0, "requeued: %s", why)
 	p.leaveAttempt(w, wire.Outcome_OUTCOME_KILLED_ALONE)
+	p.noteLoss(w)
 	p.restart(w, why)
+	if p.fencedLoss(w.id) != nil {
+		p.followFence(w)
+	}
 	p.lobby.Requeued(w.id)
 	if piece >= 0 {
 		p.lobby.LostTry(w.id, why)

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"connectrpc.com/connect/v2"
-	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
@@ -348,9 +347,9 @@ func TestAStartThatNobodyHasConfirmedIsNotShownAsPromised(t *testing.T) {
 	r := going(t)
 	r.report(a, running(a, core.LeaseStep))
 	r.until(104.1)
-	for _, request := range []proto.Message{&tuttiv1.GetRequest{Id: first}, &tuttiv1.ListRequest{}} {
-		if answer := r.call("admin", request); connect.CodeOf(answer.Err) != connect.CodeUnavailable {
-			t.Errorf("%T: %v, %v", request, answer.Response, answer.Err)
+	for _, s := range []*tuttiv1.Summary{r.job().Summary, response[*tuttiv1.ListResponse](t, r.call("admin", &tuttiv1.ListRequest{})).Jobs[0]} {
+		if s.State != tuttiv1.State_STATE_UNKNOWN || s.Silence.GetSince() != core.Time(at(100)).Seconds() {
+			t.Errorf("it is %v", s)
 		}
 	}
 	r.report(b, running(b, core.LeaseStep))

@@ -83,8 +83,6 @@ func (p *Parent) answerSubmitters(w *workflow) {
 		switch {
 		case unsure:
 			p.env.Reply(call, nil, connect.Errorf(connect.CodeUnavailable, "it is saved as job %d, but %s", w.id, l.outOfReach()))
-		case p.startUnheard(w):
-			p.env.Reply(call, nil, unheardError(w.id))
 		case i == 0 && (receipt == quoted || receipt == owed && summary.State == tuttiv1.State_STATE_PROMISED):
 			// A promise's decision is saved, and a new leader would find the children's commits
 			// in their inventories. Quotes prove that the submission is saved, and the estimate
@@ -106,6 +104,6 @@ func (p *Parent) awaitsNews(w *workflow) bool {
 	if l := closedLink(w.parts); l != nil {
 		return !p.reached(w, min(l.expected, w.submitters.answerBy))
 	}
-	busy := w.phase.inRound() || w.decided() && w.slowToCommit() == nil || w.phase == due && p.env.Now() >= w.pausedUntil
+	busy := w.phase.inRound() || w.decided() && w.slowToCommit() == nil || w.phase == due && p.env.Now() >= w.pausedUntil && p.fencedLoss(w.id) == nil
 	return busy && !p.reached(w, w.submitters.answerBy)
 }

@@ -86,8 +86,9 @@ func (w *workflow) verdictOn(piece int, run *wire.RunStatus, partEnded bool) ver
 	if v.outcome == wire.Outcome_OUTCOME_UNSPECIFIED && partEnded {
 		v.outcome = wire.Outcome_OUTCOME_NOT_STARTED
 	}
-	// Both of these are noticed only well after the partners could have felt them.
-	if v.outcome == wire.Outcome_OUTCOME_NODE_FAILURE || v.outcome == wire.Outcome_OUTCOME_NOT_STARTED {
+	// These are noticed only well after the partners could have felt them.
+	neverHeard := v.outcome == wire.Outcome_OUTCOME_KILLED_ALONE && notStarted(run) && run.Detail != ""
+	if v.outcome == wire.Outcome_OUTCOME_NODE_FAILURE || v.outcome == wire.Outcome_OUTCOME_NOT_STARTED || neverHeard {
 		v.at = 0
 	}
 	return v

@@ -127,7 +127,7 @@ func (p *Parent) evict(w *workflow) {
 	p.listing = nil
 	delete(p.live, w.id)
 	delete(p.active, w.id)
-	delete(p.starting, w.id)
+	delete(p.unsure, w.id)
 	p.freeSlot(w)
 	delete(p.byUser[w.spec.User], w.id)
 	if len(p.byUser[w.spec.User]) == 0 {
@@ -165,6 +165,8 @@ func (p *Parent) show(w *workflow, start core.Time, reason string) {
 			s.Nodes = append(s.Nodes, run.GetNodes())
 		}
 	case jobspec.Finished(s.State):
+	case p.fencedLoss(w.id) != nil:
+		s.Cause, s.Reason = tuttiv1.Cause_CAUSE_UNAVAILABLE, jobspec.Fenced(p.fenceOf(w.id))
 	case w.spec.Begin > s.Submitted && start <= core.TimeOf(w.spec.Begin):
 		s.Cause = tuttiv1.Cause_CAUSE_BEGIN
 	case s.State == tuttiv1.State_STATE_PROMISED:

@@ -3,6 +3,7 @@ package planner
 import (
 	"math"
 	"slices"
+	"sort"
 
 	"tutti/internal/scheduling/plan"
 )
@@ -133,4 +134,13 @@ func swap(t *plan.Timeline, old, fresh []Span) {
 	for _, s := range fresh {
 		s.reserve(t)
 	}
+}
+
+// MayStay returns how long, from a time and up to a latest, a run could keep its nodes
+// without taking them from a hold or a maintenance window.
+func (l *layers) MayStay(take []int32, from, latest int64) int64 {
+	return from + int64(sort.Search(int(max(0, latest-from)), func(more int) bool {
+		free := l.base.Free(from, from+int64(more)+1, nil)
+		return !slices.EqualFunc(take, free, func(taken, left int32) bool { return taken == 0 || taken <= left })
+	}))
 }

@@ -40,12 +40,6 @@ const (
 	formatVersion = 1
 )
 
-// A wish is all that an agent has asked of a watchdog since its start.
-type wish struct {
-	Lease int64
-	Kill  wire.Outcome
-}
-
 func (f folder) path(name string) string { return filepath.Join(string(f), name) }
 
 func (f folder) create(charge *rows.WatchdogCharge) error {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 // account but never a kill.
 type scribe struct {
 	folder   folder
+	charge   *rows.WatchdogCharge
 	accounts chan *rows.WatchdogAccount // holds the latest, until it is taken
 	done     chan struct{}              // closed once the end is recorded
 }
@@ -48,10 +50,22 @@ func (s *scribe) run(abandon func()) {
 		}
 		if unsaved != nil && (gone || s.save(unsaved) == nil) {
 			if unsaved.State.Phase == wire.ShareState_PHASE_ENDED {
+				if gone {
+					s.restore(unsaved)
+				}
 				return
 			}
 			unsaved = nil
 		}
+	}
+}
+
+// restore leaves the last account where the folder was, for the script's charge and outcome.
+// The charge comes last, since an agent takes a folder without one for rubbish.
+func (s *scribe) restore(account *rows.WatchdogAccount) {
+	_ = os.Mkdir(filepath.Dir(string(s.folder)), 0o700) // An agent may have made it again.
+	if os.Mkdir(string(s.folder), 0o700) == nil && s.save(account) == nil {
+		_ = s.folder.write(chargeFile, s.charge, true) // Without it, the script is charged to its last word.
 	}
 }
 

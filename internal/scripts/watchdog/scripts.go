@@ -22,6 +22,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
 )
 
 // Scripts implements agent.Scripts. Its methods are called from the agent's
@@ -64,25 +65,37 @@ func Open(dir string, background func(work, done func())) (*Scripts, error) {
 	if dir, err = filepath.EvalSymlinks(dir); err != nil {
 		return nil, err
 	}
-	entries, err := os.ReadDir(dir)
-	if err != nil {
-		return nil, err
-	}
 	s := &Scripts{
 		dir: dir, tmp: os.TempDir(), boot: string(boot), background: background, reserved: map[uint64]*net.TCPListener{},
 		wards: map[uint64]*ward{}, posted: make(chan struct{}, 1), closed: make(chan struct{}),
 	}
-	for _, entry := range entries {
-		if err := s.adopt(folder(filepath.Join(dir, entry.Name()))); err != nil {
-			return nil, errors.Join(err, s.Close())
-		}
+	if err := s.adoptAll(); err != nil {
+		return nil, errors.Join(err, s.Close())
 	}
 	// After a lost or old disk, a script may still be running that nothing here
 	// records. Its watchdog is stopping it, and until then the node is not empty.
 	for anyWatchdog(func(f folder) bool { return filepath.Dir(string(f)) == dir && !s.guards(f) }) {
 		time.Sleep(killRetry)
 	}
+	// Such a watchdog leaves its record again as it goes.
+	if err := s.adoptAll(); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
 	return s, nil
+}
+
+func (s *Scripts) adoptAll() error {
+	entries, err := os.ReadDir(s.dir)
+	known := map[folder]bool{}
+	for _, w := range s.wards {
+		known[w.folder] = true
+	}
+	for _, entry := range entries {
+		if f := folder(filepath.Join(s.dir, entry.Name())); !known[f] && err == nil {
+			err = s.adopt(f)
+		}
+	}
+	return err
 }
 
 func (s *Scripts) guards(f folder) bool {
@@ -141,9 +154,14 @@ func (s *Scripts) Extend(order *wire.ExtendShare) {
 	s.wards[order.Share].ask(wish{Lease: order.Lease})
 }
 
+// Renew puts a script's fence off, and thaws it if it is frozen.
+func (s *Scripts) Renew(renewal *wire.Renewal) {
+	s.wards[renewal.Share].ask(wish{Fence: agent.Granted(renewal)})
+}
+
 // Kill asks for a script to be stopped, or never started.
 func (s *Scripts) Kill(order *wire.KillShare) {
-	s.wards[order.Share].ask(wish{Kill: order.Outcome})
+	s.wards[order.Share].ask(wish{Kill: order.Outcome, AtOnce: order.AtOnce})
 }
 
 // Introduce leaves a roster for the script's watchdog.

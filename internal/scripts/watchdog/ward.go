@@ -1,8 +1,6 @@
 package watchdog
 
 import (
-	"cmp"
-	"encoding/binary"
 	"os"
 	"strings"
 	"sync"
@@ -83,7 +81,7 @@ func (w *ward) spawn(door *os.File) error {
 
 func (w *ward) ask(more wish) {
 	w.mu.Lock()
-	w.wish = wish{Lease: max(w.wish.Lease, more.Lease), Kill: cmp.Or(w.wish.Kill, more.Kill)}
+	w.wish = w.wish.with(more)
 	w.mu.Unlock()
 	nudge(w.wished)
 }
@@ -132,7 +130,7 @@ func (w *ward) follow() {
 				w.mu.Lock()
 				latest := w.wish
 				w.mu.Unlock()
-				_ = binary.Write(wishes, binary.NativeEndian, latest) // It fails only once the watchdog is gone.
+				_ = latest.write(wishes, w.charge.Order) // It fails only once the watchdog is gone.
 			case <-w.ended:
 				return
 			case <-w.scripts.closed:
@@ -164,7 +162,7 @@ func (w *ward) read() *rows.WatchdogAccount {
 		if state.Ran && state.Phase == wire.ShareState_PHASE_ENDED {
 			length = state.Ended - state.Started
 		}
-		account.Pid, state.Started, state.Ended = 0, now-length, now
+		account.Pid, state.Started, state.Ended, state.FrozenAt = 0, now-length, now, 0
 	}
 	return account
 }

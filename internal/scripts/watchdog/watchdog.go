@@ -1,7 +1,6 @@
 package watchdog
 
 import (
-	"encoding/binary"
 	"errors"
 	"io"
 	"os"
@@ -70,7 +69,8 @@ func Main(args []string) error {
 	}
 	w := &watchdog{
 		folder: f, order: charge.Order, door: handedDoor(charge), events: make(chan func()), tree: tree{cgroup(charge.Cgroup)},
-		scribe:    &scribe{folder: f, accounts: make(chan *rows.WatchdogAccount, 1), done: make(chan struct{})},
+		fence:     fence{Fence: agent.FirstFence(charge.Order)},
+		scribe:    &scribe{folder: f, charge: charge, accounts: make(chan *rows.WatchdogAccount, 1), done: make(chan struct{})},
 		signaller: newSignaller(f, charge.Order.Task),
 	}
 	if err := w.prepare(charge); err != nil {
@@ -96,6 +96,7 @@ type watchdog struct {
 
 	signaller *signaller
 
+	fence fence
 	tree  tree
 	child *os.Process
 	// wasTold reports whether the watchdog has been sent a signal to stop.
@@ -125,8 +126,8 @@ func (w *watchdog) prepare(charge *rows.WatchdogCharge) (err error) {
 	}
 	go func() {
 		for {
-			var next wish
-			if binary.Read(wishes, binary.NativeEndian, &next) != nil {
+			next, err := readWish(wishes, w.order)
+			if err != nil {
 				return
 			}
 			nudge(w.signaller.wished)
@@ -163,7 +164,7 @@ func (w *watchdog) step() core.Time {
 	switch now := Now(); {
 	case w.state.Phase == wire.ShareState_PHASE_ENDED:
 	case w.child != nil && w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED:
-		return min(w.warn(), w.enforce())
+		return min(w.enforce(), w.warn())
 	case w.child != nil && now < w.killAt:
 		return w.killAt
 	case w.child != nil:
@@ -181,33 +182,42 @@ func (w *watchdog) step() core.Time {
 	return 0
 }
 
-// enforce stops the script if its lease or limit has run out, and returns when that is.
+// enforce freezes the script at its fence, and stops it if its lease or limit has run out.
+// It returns when it must next look.
 func (w *watchdog) enforce() core.Time {
 	started := core.Time(w.order.Window.Closes)
 	if w.state.Ran {
 		started = core.Time(w.state.Started)
 	}
-	cutoff, outcome := agent.Cutoff(w.order, started, w.state.Lease)
-	if Now() >= cutoff {
-		w.stop(outcome, cutoff, "")
+	if cutoff, _ := agent.Cutoff(w.order, started, w.state, w.fence.Fence); w.fence.At < cutoff {
+		w.freezeIfDue()
 	}
-	return cutoff
+	cutoff, outcome := agent.Cutoff(w.order, started, w.state, w.fence.Fence)
+	if Now() >= cutoff {
+		w.stop(outcome, max(cutoff, w.fence.thawed), "")
+		return cutoff
+	}
+	return min(cutoff, w.keepFrozen())
 }
 
 // warn sends the warning of the limit if that is due, and returns when it next is.
 func (w *watchdog) warn() core.Time {
-	if !w.state.Ran {
+	if !w.state.Ran || w.state.FrozenAt != 0 {
 		return core.Never
 	}
 	started := core.Time(w.state.Started)
-	return w.signaller.warn(started, started+core.Time(w.order.Task.Limit))
+	return w.signaller.warn(started, agent.Limit(w.order, started, w.state, w.fence.Fence))
 }
 
 func (w *watchdog) grant(next wish) {
+	if next.AtOnce {
+		w.fence.At, w.killAt = min(w.fence.At, Now()), Now()
+	}
 	if next.Kill != wire.Outcome_OUTCOME_UNSPECIFIED {
 		w.stop(next.Kill, Now(), "")
 	}
 	w.enforce() // A lease that has run out stays so.
+	w.renew(next.Fence)
 	if next.Lease > w.state.Lease && w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED {
 		w.state.Lease = next.Lease
 		w.scribe.publish(w.account)
@@ -217,8 +227,12 @@ func (w *watchdog) grant(next wish) {
 // stop settles the verdict, unless that is done, and begins the grace as of the given time.
 func (w *watchdog) stop(verdict wire.Outcome, at core.Time, detail string) {
 	if w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED {
-		w.verdict, w.killAt, w.state.Detail = verdict, at.Add(core.KillGrace), detail
+		// No grace reaches past the fence, from which the job's next attempt may be running.
+		w.verdict, w.killAt, w.state.Detail = verdict, min(at.Add(core.KillGrace), w.fence.At), detail
 		w.desk.Close() // This comes first, so that a task that we end is never thought to have ended by itself.
+		if Now() >= w.fence.At {
+			return
+		}
 		if w.child != nil && standsBy(w.order) {
 			_ = w.child.Signal(syscall.SIGTERM) // It may have just ended.
 		}
@@ -237,6 +251,7 @@ func (w *watchdog) blame(verdict wire.Outcome, detail string) {
 
 func (w *watchdog) finish() {
 	w.state.Phase, w.state.Ended, w.state.Outcome = wire.ShareState_PHASE_ENDED, int64(Now()), w.verdict
+	agent.Unfreeze(w.state, core.Time(w.state.Ended))
 	if !w.state.Ran && w.verdict != wire.Outcome_OUTCOME_FAILED {
 		w.state.Outcome, w.state.ExitCode = wire.Outcome_OUTCOME_NOT_STARTED, 0
 	}

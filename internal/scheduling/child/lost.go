@@ -1,0 +1,143 @@
+package child
+
+import (
+	"slices"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/timers"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/fleet"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// An attempt can end without word from some of its nodes. Its job is then fenced for as long as
+// they may be running it: a requeued one may not start, and a finished one keeps its dependents
+// waiting. When they are heard from, the attempt is corrected.
+
+// deathPatience is how long an admin's word that a machine is dead waits for its session to end.
+const deathPatience = 3 * time.Second
+
+// RunCorrected implements fleet.Listener.
+func (l listener) RunCorrected(run *fleet.Run, was *wire.RunStatus) {
+	if h := l.book.find(run.ID.Job, run.ID.Attempt); h != nil {
+		part := h.Row.Part
+		l.chargeMore(part.Account, part.User, part.Pieces[slices.Index(h.runs, run)].Nodes, was, run.Status)
+		l.book.report(h)
+	} else if row := l.findJob(run.ID.Job); row != nil {
+		l.correctJob(row, run, was)
+	}
+}
+
+// chargeMore adds to an owner's usage what a correction adds to a run's, and returns that.
+func (c *Child) chargeMore(account, user string, nodes int32, was, is *wire.RunStatus) float64 {
+	more := jobspec.Used(nodes, is) - jobspec.Used(nodes, was)
+	if more > 0 {
+		c.occupancy.spend(c.planner.Tree.Member(account, user), more)
+		c.planner.Replan()
+	}
+	return more
+}
+
+func (c *Child) correctJob(row *rows.ChildJob, run *fleet.Run, was *wire.RunStatus) {
+	status, nodes := run.Status, row.Spec.Pieces[0].Nodes
+	more := c.chargeMore(row.Spec.Account, row.Spec.User, nodes, was, status)
+	if row.Attempt == run.ID.Attempt {
+		row.Run = status
+	} else {
+		row.NodeSeconds += more
+	}
+	if jobspec.Finished(row.State) {
+		archive.Put(c.env, row.Id, row)
+	}
+	j := c.jobs.get(row.Id)
+	if j == nil {
+		return
+	}
+	c.saveJob(j)
+	if was.Fence != 0 && row.Fence != 0 {
+		j = c.moveFence(j, status)
+	}
+	if status.Outcome == wire.Outcome_OUTCOME_COMPLETED && row.State == tuttiv1.State_STATE_PENDING && row.Attempt == run.ID.Attempt+1 {
+		c.undoRequeue(j, status)
+	}
+}
+
+// moveFence takes a job's fence from its lost attempt, and returns the job as it now is.
+func (c *Child) moveFence(j *job, lost *wire.RunStatus) *job {
+	row := j.row
+	if row.Fence == lost.Fence && row.Unheard == lost.Unheard {
+		return j
+	}
+	row.Fence, row.Unheard = lost.Fence, lost.Unheard
+	if row.Fence == 0 {
+		row.Unheard = ""
+	}
+	if jobspec.Finished(row.State) {
+		c.occupancy.jobs--
+		c.archive(j)
+		return j
+	}
+	if j.queued() {
+		c.planner.Remove(&j.Entry)
+	}
+	j = c.redescribe(j)
+	if j.queued() {
+		c.planner.Add(&j.Entry)
+		c.planner.Replan()
+	}
+	return j
+}
+
+// redescribe saves and replaces a job that is out of the queue, and whose earliest start has
+// changed. Snapshots may still be reading the old one.
+func (c *Child) redescribe(j *job) *job {
+	c.jobs.remove(j)
+	j = newJob(c.cluster, j.row)
+	c.addJob(j)
+	c.saveJob(j)
+	return j
+}
+
+// undoRequeue finishes a job whose last attempt has turned out to have completed.
+func (c *Child) undoRequeue(j *job, status *wire.RunStatus) {
+	row := j.row
+	if j.queued() {
+		c.planner.Remove(&j.Entry)
+	}
+	started := core.Time(status.Started).Seconds()
+	row.History = slices.DeleteFunc(row.History, func(event *tuttiv1.Event) bool { return event.At >= started })
+	row.Attempt--
+	row.NodeSeconds = max(0, row.NodeSeconds-jobspec.Used(j.Nodes, status))
+	row.State, row.Run, row.Ended = tuttiv1.State_STATE_COMPLETED, status, status.Ended
+	row.Reason = "word of that came after it had been requeued"
+	c.archive(j)
+}
+
+// serveDrain gives a machine that is said to be dead a moment, since one that has only
+// just died still seems to be in touch.
+func (c *Child) serveDrain(call *core.Call, request *tuttiv1.DrainRequest) error {
+	if !request.Dead || !call.Admin {
+		return c.answerDrain(call, request)
+	}
+	if nodes, err := c.fleet.Find(request.Nodes); err != nil || c.fleet.InTouch(nodes) == "" {
+		return c.answerDrain(call, request)
+	}
+	c.after(&timers.Timer{}, deathPatience, func() {
+		if err := c.answerDrain(call, request); err != nil {
+			c.env.Reply(call, nil, err)
+		}
+	})
+	return nil
+}
+
+func (c *Child) declareDead(nodes []int32) error {
+	if alive := c.fleet.InTouch(nodes); alive != "" {
+		return connect.Errorf(connect.CodeFailedPrecondition, "the agent of %s is in touch, so its machine is not dead", alive)
+	}
+	return c.fleet.DeclareDead(nodes)
+}

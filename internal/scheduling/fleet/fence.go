@@ -1,0 +1,173 @@
+package fleet
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
+)
+
+// A share is frozen at its fence, a deadline on its machine's own clock. The invariants:
+//  1. A renewal reaches a fixed time past a reading that the agent sent.
+//  2. Before it is sent, a saved row gives a time by which that reading had come.
+//  3. Only the shares of a run that has started are renewed, and none that is given up.
+//
+// So any leader can tell when a silent share has surely stopped.
+const (
+	// usualFence outlasts a ten-minute outage that begins just before a renewal is due.
+	usualFence = 12 * time.Minute
+	// A report is answered with a renewal if the last is renewEvery old. With a reading at
+	// least each clockRefresh, none is ever as old as oldestRenewal.
+	renewEvery    = 20 * time.Second
+	oldestRenewal = 2 * time.Minute
+	// renewAhead is how far ahead the saved time is put, which makes the writes few.
+	renewAhead = 30 * time.Second
+	// firstMargin is by how much the first fence outlasts the node timeout. It is short so
+	// that a job sent to a machine that had just died need not wait for the usual one.
+	firstMargin = 15 * time.Second
+	// overtimeStep rounds overtime up, so that shares that thaw one by one seldom raise it.
+	overtimeStep = 5 * time.Second
+)
+
+// fence returns how far a renewal reaches.
+func (f *Fleet) fence() time.Duration { return max(usualFence, f.nodeTimeout+oldestRenewal) }
+
+// surelyStopped returns when a share that hears no more will have ended, or be frozen.
+func (f *Fleet) surelyStopped(s *share) core.Time {
+	r := s.run
+	life := core.StartDeadline + time.Duration(r.row.Task.Limit)
+	if lease := time.Duration(r.lease); r.leased() && (lease < life || r.Status.Started == 0) {
+		life = lease
+	}
+	start := core.Time(r.row.Start)
+	dead := f.surelyAfter(start, life+r.Overtime()).Add(core.KillGrace)
+	switch {
+	case r.row.Fence == 0:
+		return dead
+	case r.Status.Started == 0:
+		return min(dead, f.surelyAfter(start, time.Duration(r.row.FirstFence)))
+	}
+	return min(dead, f.surelyAfter(max(start, s.agent.renewed), time.Duration(r.row.Fence)))
+}
+
+// surelyAfter returns a time by which an agent will have seen d pass since t, and acted on it.
+func (f *Fleet) surelyAfter(t core.Time, d time.Duration) core.Time {
+	// The slack covers a slow clock on the agent, and the time that a signal takes.
+	slack := time.Second + d/100
+	// However site time has jumped, what came before that had happened just after it.
+	return max(t, f.env.SteadySince().Add(core.ArmLead)).Add(d + slack)
+}
+
+// renewable reports whether the share should go on, and may need a renewal for that.
+func (s *share) renewable() bool {
+	r := s.run
+	outlastsFirst := core.StartDeadline+time.Duration(r.row.Task.Limit)+core.KillGrace >= time.Duration(r.row.FirstFence)
+	return r.row.Fence != 0 && outlastsFirst && r.Status.Started != 0 && !r.decided() && !s.row.Kept
+}
+
+// renewAgent renews an agent's shares, if that is due. An idle agent is sent nothing.
+func (f *Fleet) renewAgent(p *peer) {
+	if p.state != present || p.heard < p.renewDue || f.env.Faultless() {
+		return
+	}
+	p.renewDue = p.heard.Add(renewEvery)
+	var renewals []*wire.Renewal
+	for _, s := range f.sharesOn(p) {
+		// A frozen one waits for its overtime, without which it might thaw only to time out.
+		if s.renewable() && !s.frozen {
+			renewals = append(renewals, f.renewal(s))
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(p.strays)) {
+		if p.strays[id].going && p.lost[id] == nil && f.shares[id] == nil {
+			renewals = append(renewals, &wire.Renewal{Share: id, Fence: int64(p.reading().Add(f.fence()))})
+		}
+	}
+	f.sendRenewals(p, renewals...)
+}
+
+func (f *Fleet) renewShare(s *share) {
+	if s.renewable() && s.agent.state == present {
+		f.sendRenewals(s.agent, f.renewal(s))
+	}
+}
+
+// renewal returns one that must be sent in this batch, and sees to invariant 2.
+func (f *Fleet) renewal(s *share) *wire.Renewal {
+	p, row := s.agent, s.run.row
+	p.renewed = max(p.renewed, p.heard)
+	if saved := f.vigil.row; int64(p.renewed) > saved.Renewed {
+		saved.Renewed = int64(p.renewed.Add(renewAhead))
+		f.saveVigil()
+	}
+	return &wire.Renewal{Share: s.row.Id, Fence: int64(p.reading()) + row.Fence, Overtime: row.Overtime}
+}
+
+// reading returns the agent's clock in its latest report.
+func (p *peer) reading() core.Time { return p.heard.Add(p.offset) }
+
+func (f *Fleet) sendRenewals(p *peer, renewals ...*wire.Renewal) {
+	if len(renewals) > 0 {
+		f.send(p, &wire.ToAgent{Body: &wire.ToAgent_Renew{Renew: &wire.RenewFences{Renewals: renewals}}})
+	}
+}
+
+// noteStart follows the start of a run's last share, and replaces their first fences.
+func (f *Fleet) noteStart(r *Run) {
+	f.revise(r).Started = int64(r.lastStart)
+	for _, s := range r.shares {
+		if s.frozen {
+			f.thawSoon(r)
+		} else {
+			f.renewShare(s)
+		}
+	}
+}
+
+// hearFrozen notes whether a share is frozen, and for how long it has been.
+func (f *Fleet) hearFrozen(s *share, state *wire.ShareState) {
+	r, frozen := s.run, int64(agent.FrozenFor(state, s.agent.reading()))
+	s.frozen = state.FrozenAt != 0
+	if frozen > r.row.Frozen {
+		r.row.Frozen = frozen
+		f.save(r)
+	}
+	if s.frozen || frozen > r.row.Overtime {
+		f.thawSoon(r)
+	}
+}
+
+func (f *Fleet) thawSoon(r *Run) {
+	if !r.thawing {
+		r.thawing, f.thawing = true, append(f.thawing, r)
+	}
+}
+
+// Overtime returns how far past its limit the run may go on, for time that it spent frozen.
+func (r *Run) Overtime() time.Duration { return time.Duration(r.row.Overtime) }
+
+// Thaw lets frozen runs go on. allow says how much of the overtime that one wants it may have.
+func (f *Fleet) Thaw(allow func(r *Run, wanted time.Duration) time.Duration) {
+	thawing := f.thawing
+	f.thawing = nil
+	for _, r := range thawing {
+		if r.thawing = false; r.decided() {
+			continue
+		}
+		allowed := int64(allow(r, time.Duration(r.row.Frozen).Truncate(overtimeStep)+overtimeStep))
+		raised := allowed > r.row.Overtime
+		if raised {
+			r.row.Overtime = allowed
+			f.save(r)
+			f.notify(r)
+		}
+		for _, s := range r.shares {
+			if raised || s.frozen {
+				f.renewShare(s)
+			}
+		}
+	}
+}

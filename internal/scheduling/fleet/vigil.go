@@ -1,0 +1,159 @@
+package fleet
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+)
+
+// Silence counts against an agent only while a leader could have heard it. A group that has
+// no leader, is paused or is cut off hears nobody, and must not blame them all.
+const (
+	// vigilTick is how often a leader notes that it can hear, and blindSpot the longest
+	// gap in that after which silence is not counted afresh.
+	vigilTick = 2500 * time.Millisecond
+	blindSpot = 15 * time.Second
+	// reconnect is how long an agent may take to be heard, once it can be.
+	reconnect = 3 * time.Second
+	// waveGap is the longest time between agents that fall silent together, and leastWave the
+	// fewest of them that can put the leader itself in doubt.
+	waveGap   = 10 * time.Second
+	leastWave = 3
+)
+
+// vigilKey names the FleetSilence row of no agent.
+var vigilKey = core.NumberKey(silenceTable, 0)
+
+// A vigil is a group's record of its own hearing.
+type vigil struct {
+	// row is saved, if at all, for as long as there are runs.
+	row   *rows.FleetSilence
+	saved bool
+	// inReach counts the agents that are present, and unlinked is set while the parent is not.
+	inReach  int
+	unlinked bool
+	// heardBy is when the agents will have had time to find this leader.
+	heardBy core.Time
+	// wave is the latest.
+	wave *wave
+}
+
+// A wave is agents that fell silent together.
+type wave struct {
+	// silent counts those that still are. The latest was found at last.
+	silent int
+	last   core.Time
+	// suspected is when they were last most of the cluster.
+	suspected core.Time
+}
+
+// SetLinked tells the fleet whether its scheduler is in touch with the parent.
+func (f *Fleet) SetLinked(linked bool) {
+	f.keepWatch()
+	f.vigil.unlinked = !linked
+}
+
+// keepWatch brings the vigil up to date. It comes before any change to who is in touch.
+func (f *Fleet) keepWatch() {
+	v, now := &f.vigil, f.env.Now()
+	if now.Sub(core.Time(v.row.Watched)) > blindSpot {
+		v.row.Deaf = int64(now)
+	}
+	if v.unlinked && v.inReach == 0 {
+		v.heardBy = now.Add(reconnect)
+	} else {
+		v.row.Watched = int64(now)
+	}
+}
+
+// startVigil takes up an earlier leader's, whose clock may have been ahead of this one's.
+func (f *Fleet) startVigil() {
+	v, now := &f.vigil, f.env.Now()
+	var quiet []*peer
+	for i := range f.agents {
+		p := &f.agents[i]
+		p.foundSilent, p.renewed = min(p.foundSilent, now), min(p.renewed, now.Add(renewAhead))
+		if p.state == silent {
+			quiet = append(quiet, p)
+		}
+	}
+	slices.SortStableFunc(quiet, func(a, b *peer) int { return cmp.Compare(a.foundSilent, b.foundSilent) })
+	for _, p := range quiet {
+		v.join(p)
+	}
+	v.row.Deaf, v.row.Renewed = min(v.row.Deaf, int64(now)), min(v.row.Renewed, int64(now.Add(renewAhead)))
+	v.heardBy = now.Add(reconnect)
+	f.keepWatch()
+	if !f.env.Faultless() {
+		f.timers.Set(&f.vigilTimer, now.Add(vigilTick), f.tick)
+	}
+}
+
+// tick saves the vigil, and a time at which the agents that are not silent were all alive.
+// If they die together with this leader, the next takes that for their last word.
+func (f *Fleet) tick() {
+	v, now := &f.vigil, f.env.Now()
+	f.keepWatch()
+	f.timers.Set(&f.vigilTimer, now.Add(vigilTick), f.tick)
+	if len(f.shares) == 0 {
+		return
+	}
+	if f.Settled() {
+		since := now
+		for i := range f.agents {
+			if p := &f.agents[i]; p.state == present {
+				since = min(since, f.lastWordOf(p))
+			}
+		}
+		v.row.Since = int64(since)
+	}
+	f.saveVigil()
+}
+
+func (f *Fleet) saveVigil() {
+	row := f.vigil.row
+	f.vigil.saved = true
+	f.env.Put(vigilKey, &rows.FleetSilence{Since: row.Since, Renewed: row.Renewed, Watched: row.Watched, Deaf: row.Deaf})
+}
+
+func (f *Fleet) dropVigil() {
+	if f.vigil.saved && len(f.runs) == 0 {
+		f.vigil.saved, f.vigil.row.Renewed = false, 0
+		f.env.Delete(vigilKey)
+	}
+}
+
+// join adds an agent that has fallen silent to the latest wave, or begins one.
+func (v *vigil) join(p *peer) {
+	if p.lostAt == 0 {
+		return // It has never been heard.
+	}
+	if v.wave == nil || p.foundSilent.Sub(v.wave.last) > waveGap {
+		v.wave = &wave{}
+	}
+	p.wave = v.wave
+	p.wave.silent, p.wave.last = p.wave.silent+1, p.foundSilent
+}
+
+// weigh notes whether a wave, which may be nil, is most of a large cluster.
+func (f *Fleet) weigh(w *wave) {
+	if w != nil && w.silent >= leastWave && w.silent > f.vigil.inReach+f.awaited {
+		w.suspected = f.env.Now()
+	}
+}
+
+// waitFor returns until when a silent agent is waited for, as things stand.
+func (f *Fleet) waitFor(p *peer) core.Time {
+	f.keepWatch()
+	f.weigh(p.wave)
+	timeout := f.nodeTimeout + reconnect
+	due := max(p.foundSilent, core.Time(f.vigil.row.Deaf)).Add(timeout)
+	if p.wave != nil && p.wave.suspected != 0 {
+		// The fault is likelier this side of the network. Past the fence, waiting saves no work.
+		due = max(due, min(p.wave.suspected.Add(timeout), p.foundSilent.Add(f.fence())))
+	}
+	return max(due, f.vigil.heardBy)
+}

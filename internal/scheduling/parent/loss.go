@@ -1,0 +1,210 @@
+package parent
+
+import (
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// An attempt can end without word from some of its nodes. If it is requeued, it is kept as a
+// loss until they are heard from, and its children go on reporting it. The invariants:
+//  1. No round begins while a loss has a fence. So only the latest loss can have one.
+//  2. A loss's runs are counted in its workflow's use exactly as they are saved.
+
+func lossKey(loss *rows.ParentLoss) core.Key {
+	return core.NumberKey(lossTable, loss.Job, uint64(loss.Attempt))
+}
+
+func (p *Parent) loadLoss(value []byte) error {
+	loss := &rows.ParentLoss{}
+	err := proto.Unmarshal(value, loss)
+	p.losses[loss.Job] = append(p.losses[loss.Job], loss)
+	return err
+}
+
+func unheard(run *wire.RunStatus) bool { return run.GetUnheard() != "" }
+func fenced(run *wire.RunStatus) bool  { return run.GetFence() != 0 }
+
+// noteLoss keeps the current attempt, which has ended, if word of it may yet come.
+func (p *Parent) noteLoss(w *workflow) {
+	if !w.anyRun(unheard) {
+		return
+	}
+	loss := &rows.ParentLoss{Job: w.id, Attempt: w.row.Attempt}
+	for piece, run := range w.runs() {
+		if run == nil {
+			run = &wire.RunStatus{}
+		}
+		loss.Runs, loss.Groups = append(loss.Runs, run), append(loss.Groups, int32(p.site.Cluster(w.spec.Pieces[piece].Cluster).Group))
+	}
+	p.losses[w.id] = append(p.losses[w.id], loss)
+	p.env.Put(lossKey(loss), loss)
+}
+
+// fencedLoss returns the loss that may still be running, or nil.
+func (p *Parent) fencedLoss(job uint64) *rows.ParentLoss {
+	if losses := p.losses[job]; len(losses) > 0 && slices.ContainsFunc(losses[len(losses)-1].Runs, fenced) {
+		return losses[len(losses)-1]
+	}
+	return nil
+}
+
+// fenceOf returns where a workflow's last attempt may be running, and until when. That is zero if it is not.
+func (p *Parent) fenceOf(job uint64) (nodes string, until core.Time) {
+	for _, run := range p.fencedLoss(job).GetRuns() {
+		if core.Time(run.Fence) > until {
+			until, nodes = core.Time(run.Fence), run.Unheard
+		}
+	}
+	return nodes, until
+}
+
+// applyFence has w's parts begin no sooner than its fence, and reports whether that changes them.
+func (p *Parent) applyFence(w *workflow) (changed bool) {
+	begin := core.TimeOf(w.spec.Begin)
+	if _, fence := p.fenceOf(w.id); fence != 0 {
+		begin = max(begin, fence.Add(core.ArmLead))
+	}
+	for _, pt := range w.parts {
+		if pt.wire.Begin != int64(begin) {
+			pt.wire, changed = proto.CloneOf(pt.wire), true
+			pt.wire.Begin = int64(begin)
+		}
+	}
+	return changed
+}
+
+// followFence tells the children and the clients of a waiting workflow that its fence has moved.
+// The parts keep their places, and a reserved start from the fence on.
+func (p *Parent) followFence(w *workflow) {
+	p.show(w, 0, w.row.Reason)
+	if p.applyFence(w) && w.eligible() {
+		for _, pt := range w.parts {
+			pt.openings, pt.aim = openings{}, aim{}
+			p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Watch{Watch: &wire.Watch{Part: pt.wire}}})
+		}
+	}
+	w.hasten()
+	p.wake(w)
+}
+
+// correctLoss takes a cluster's latest word of some pieces of an attempt, if that is a loss.
+func (p *Parent) correctLoss(job uint64, attempt uint32, pieces []*wire.RunStatus) {
+	i := slices.IndexFunc(p.losses[job], func(loss *rows.ParentLoss) bool { return loss.Attempt == attempt })
+	if i < 0 {
+		return
+	}
+	loss, w := p.losses[job][i], p.live[job]
+	wasFenced := loss == p.fencedLoss(job)
+	for _, run := range pieces {
+		p.chargeMore(job, loss.Runs[run.Piece], run)
+		loss.Runs[run.Piece] = run
+	}
+	p.env.Put(lossKey(loss), loss)
+	redeemed := w != nil && !w.begun() && p.completed(w, loss.Runs)
+	if redeemed {
+		p.finishAs(w, loss)
+	}
+	if redeemed || !slices.ContainsFunc(loss.Runs, unheard) {
+		p.dropLoss(loss)
+	}
+	if w != nil && wasFenced && !redeemed {
+		p.followFence(w)
+	}
+}
+
+func (p *Parent) dropLoss(loss *rows.ParentLoss) {
+	p.env.Delete(lossKey(loss))
+	rest := slices.DeleteFunc(p.losses[loss.Job], func(other *rows.ParentLoss) bool { return other == loss })
+	p.losses[loss.Job] = rest
+	if len(rest) == 0 {
+		delete(p.losses, loss.Job)
+	}
+}
+
+// completed reports whether the pieces of an attempt that has ended did all that was asked.
+func (p *Parent) completed(w *workflow, runs []*wire.RunStatus) bool {
+	for piece, run := range runs {
+		if p.atFault(w, runs, w.verdictOn(piece, run, true)) {
+			return false
+		}
+	}
+	return true
+}
+
+// finishAs finishes a workflow that has not started again, as the loss that turned out to have completed.
+func (p *Parent) finishAs(w *workflow, loss *rows.ParentLoss) {
+	if w.decided() {
+		p.giveUp(w, "an earlier attempt had completed")
+	}
+	p.finish(w, tuttiv1.State_STATE_COMPLETED, "word of that came after it had been requeued", 0)
+	job := p.stored(w.id)
+	restarts := jobspec.Restarts(job.Attempt, job.FalseStarts)
+	job.Attempt, job.FalseStarts, job.Runs = loss.Attempt, loss.Attempt-min(max(restarts, 1), loss.Attempt), nil
+	for piece, run := range loss.Runs {
+		shown := jobspec.PieceRun(w.spec.Pieces[piece].Nodes, run)
+		addUse(job, piece, -shown.GetNodeSeconds())
+		job.Runs = append(job.Runs, shown)
+		if piece == 0 || shown.Started < job.Summary.Start {
+			job.Summary.Start = shown.Started
+		}
+	}
+	archive.Put(p.env, w.id, job)
+}
+
+// chargeMore adds to a workflow's earlier attempts what a correction adds to one of their pieces.
+func (p *Parent) chargeMore(id uint64, was, is *wire.RunStatus) {
+	piece := int(is.Piece)
+	more := func(spec *tuttiv1.JobSpec) float64 {
+		return jobspec.Used(spec.Pieces[piece].Nodes, is) - jobspec.Used(spec.Pieces[piece].Nodes, was)
+	}
+	if w := p.live[id]; w != nil {
+		w.row.PieceSeconds = append(w.row.PieceSeconds, make([]float64, len(w.spec.Pieces)-len(w.row.PieceSeconds))...)
+		w.row.PieceSeconds[piece] += more(w.spec)
+		w.row.NodeSeconds += more(w.spec)
+		p.save(w)
+	} else if job := p.stored(id); job != nil && more(job.Spec) != 0 {
+		addUse(job, piece, more(job.Spec))
+		archive.Put(p.env, id, job)
+	}
+}
+
+// addUse changes what a piece of an archived workflow used in its earlier attempts.
+func addUse(job *tuttiv1.Job, piece int, nodeSeconds float64) {
+	s := job.Summary
+	s.Uses = storedUses(job)
+	s.Uses[piece].NodeSeconds = max(0, s.Uses[piece].NodeSeconds+nodeSeconds)
+	s.NodeSeconds = max(0, s.NodeSeconds+nodeSeconds)
+}
+
+// reconcileLosses stops waiting for word of the pieces that a child no longer knows.
+func (p *Parent) reconcileLosses(l *link, inventory *wire.Inventory) {
+	known := map[core.Key]bool{}
+	for _, report := range inventory.Reports {
+		if p.losses[report.Job] != nil {
+			known[lossKey(&rows.ParentLoss{Job: report.Job, Attempt: report.Attempt})] = true
+		}
+	}
+	for _, job := range slices.Sorted(maps.Keys(p.losses)) {
+		for _, loss := range slices.Clone(p.losses[job]) {
+			var closed []*wire.RunStatus
+			for piece, run := range loss.Runs {
+				if int(loss.Groups[piece]) == l.cluster.Group && unheard(run) && !known[lossKey(loss)] {
+					run = proto.CloneOf(run)
+					run.Unheard, run.Fence = "", 0
+					closed = append(closed, run)
+				}
+			}
+			if closed != nil {
+				p.correctLoss(job, loss.Attempt, closed)
+			}
+		}
+	}
+}

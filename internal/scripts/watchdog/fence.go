@@ -1,0 +1,57 @@
+package watchdog
+
+import (
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
+)
+
+// refreeze is how often frozen processes are stopped again, in case any has been sent SIGCONT.
+const refreeze = 500 * time.Millisecond
+
+// A fence is the deadline at which a script is frozen, unless its scheduler has put it off.
+type fence struct {
+	agent.Fence
+	// thawed is when the script last went on, and checkAt when its processes are next stopped.
+	thawed, checkAt core.Time
+}
+
+// freezeIfDue counts the script as frozen from its fence on. If the watchdog is late, as after
+// a pause, the script has not been running either.
+func (w *watchdog) freezeIfDue() {
+	if w.state.FrozenAt == 0 && w.child != nil && w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED && Now() >= w.fence.At {
+		w.state.FrozenAt, w.fence.checkAt = int64(w.fence.At), 0
+		w.keepFrozen()
+		w.scribe.publish(w.account)
+	}
+}
+
+// keepFrozen stops a frozen script's processes, and returns when the fence next needs a look.
+func (w *watchdog) keepFrozen() core.Time {
+	if w.state.FrozenAt == 0 {
+		return w.fence.At
+	}
+	if now := Now(); now >= w.fence.checkAt {
+		w.fence.checkAt = now.Add(killRetry)
+		if w.tree.freeze() {
+			w.fence.checkAt = now.Add(refreeze)
+		}
+	}
+	return w.fence.checkAt
+}
+
+// renew puts the fence off, and thaws the script if that is now ahead of it.
+func (w *watchdog) renew(granted agent.Fence) {
+	if w.verdict != wire.Outcome_OUTCOME_UNSPECIFIED {
+		return
+	}
+	w.fence.Fence = w.fence.With(granted)
+	if now := Now(); w.state.FrozenAt != 0 && now < w.fence.At {
+		w.tree.thaw()
+		agent.Unfreeze(w.state, now)
+		w.fence.thawed = now
+		w.scribe.publish(w.account)
+	}
+}
