@@ -29,7 +29,8 @@ func newBenchCommand() *cobra.Command {
 		Use:   "bench --trace FILE --out DIR",
 		Short: "Play a trace against real processes",
 		Long: "Start a site, play a trace through the real client in real time, with its faults, and stop the site.\n" +
-			"Then audit the record and write a report. It fails if a promise was broken or a process crashed.",
+			"Then audit the record and write a report. It fails if a promise was broken or a process crashed,\n" +
+			"or if a site with no injected fault left requests unanswered or kept changing leader.",
 		Example: "  tutti gen --duration 2m --compress 60 --out short.jsonl && tutti bench --trace short.jsonl --out short",
 		Args:    cobra.NoArgs,
 	}
@@ -84,7 +85,7 @@ func (f *benchFlags) run(cmd *cobra.Command, traces *traceFlags) error {
 func (f *benchFlags) publish(cmd *cobra.Command, result *bench.Result) error {
 	summary := report.Summarize(result.Record, nil)
 	summary.Live, summary.Processes = true, result.Processes
-	return errors.Join(publish(cmd, f.Out, result.Record, summary), result.Trouble)
+	return errors.Join(publish(cmd, f.Out, result.Record, summary), result.Trouble, bench.CheckAnswers(result.Record))
 }
 
 func newBenchCompleteCommand(f *benchFlags) *cobra.Command {

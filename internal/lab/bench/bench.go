@@ -47,8 +47,8 @@ type Options struct {
 type Result struct {
 	Record    *record.Record
 	Processes []report.Role
-	// Trouble names processes that crashed, and a site that did not recover or
-	// give its final states.
+	// Trouble names processes that crashed, and a site that did not recover, did not
+	// give its final states, or kept changing leader with no fault.
 	Trouble error
 }
 
@@ -79,6 +79,7 @@ func Run(ctx context.Context, t *trace.Trace, o Options) (_ *Result, err error) 
 	p.faults, p.alongside = &injector{clock: p.clock, site: s, builder: p.builder, progress: o.Progress}, o.Alongside
 	var atZero reading
 	p.atZero = func() { atZero = measure(s) }
+	terms := p.terms(ctx)
 	if err := p.play(ctx, t); err != nil {
 		return nil, errors.Join(err, s.Crashes())
 	}
@@ -93,6 +94,8 @@ func Run(ctx context.Context, t *trace.Trace, o Options) (_ *Result, err error) 
 		if err := await(wait); err != nil {
 			result.Trouble = fmt.Errorf("after every fault had healed: %w", err)
 		}
+	} else {
+		result.Trouble = p.checkLeaders(terms, p.terms(ctx))
 	}
 	unread := p.builder.ReadFinals(asker{ctx, p})
 	if err := cutShort(ctx); err != nil {

@@ -100,7 +100,7 @@ func (f *finisher) addWitnesses(r *Record) {
 	for len(seen) > 0 && core.Time(seen[len(seen)-1].At) > f.closed {
 		seen = seen[:len(seen)-1]
 	}
-	r.Promises, r.Passes = f.promises(seen), f.passes(seen)
+	r.Promises, r.Passes, r.Halts = f.promises(seen), f.passes(seen), f.halts(seen)
 	shares := f.shares(seen)
 	r.Holds = f.holds(seen, shares)
 	r.Runs = f.runs(shares, r.Holds)
@@ -160,19 +160,6 @@ func (f *finisher) id(number uint64) string {
 
 func (f *finisher) cluster(group int32) string { return f.site.GroupName(int(group)) }
 
-func (f *finisher) describeSite() *Site {
-	s := &Site{Name: f.site.Name, Zero: int64(f.zero), HalfLife: f.site.Policy.HalfLife.Seconds()}
-	s.Uncoupled = slices.ContainsFunc(f.submitted, func(j *job) bool { return j.line.Whole != nil })
-	for _, c := range f.site.Clusters {
-		names := make([]string, len(c.Nodes))
-		for i, node := range c.Nodes {
-			names[i] = node.Name
-		}
-		s.Clusters = append(s.Clusters, Cluster{Name: c.Name, Nodes: len(names), Names: hostlist.Compress(names)})
-	}
-	return s
-}
-
 func (f *finisher) promises(seen []*wire.Witness) (lines []Promise) {
 	type commit struct {
 		job               uint64
@@ -192,6 +179,16 @@ func (f *finisher) promises(seen []*wire.Witness) (lines []Promise) {
 		})
 	}
 	return lines
+}
+
+func (f *finisher) halts(seen []*wire.Witness) (lines []Halt) {
+	for _, w := range seen {
+		if w.Kind == wire.Witness_KIND_JOB_HELD {
+			lines = append(lines, Halt{ID: f.id(w.Job), At: f.seconds(core.Time(w.At)), Reason: w.Reason})
+		}
+	}
+	// Each replica repeats the witness.
+	return slices.Compact(lines)
 }
 
 func (f *finisher) passes(seen []*wire.Witness) (lines []Pass) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect/v2"
 
@@ -21,8 +22,13 @@ type Exchange struct {
 
 // NotSent stands for a request that names a job whose submission gave no number.
 func NotSent(now core.Time) Exchange {
-	return Exchange{Sent: now, Replied: now, Err: connect.NewError(connect.CodeFailedPrecondition, "not sent: the submission gave no job number")}
+	return Exchange{Sent: now, Replied: now, Err: connect.NewError(connect.CodeFailedPrecondition, notSent)}
 }
+
+const notSent = "not sent: the submission gave no job number"
+
+// WasSent reports whether the query reached the point of being asked.
+func (q *Query) WasSent() bool { return !strings.Contains(q.Error, notSent) }
 
 type observation struct {
 	line *trace.Line
@@ -119,7 +125,7 @@ func StateWord(state tuttiv1.State) string { return cmp.Or(stateWords[state], Mi
 var stateWords = map[tuttiv1.State]string{
 	tuttiv1.State_STATE_PENDING: Pending, tuttiv1.State_STATE_WAITING: Pending, tuttiv1.State_STATE_PROMISED: Promised,
 	tuttiv1.State_STATE_RUNNING: Running, tuttiv1.State_STATE_COMPLETED: Completed, tuttiv1.State_STATE_FAILED: Failed,
-	tuttiv1.State_STATE_TIMEOUT: Timeout, tuttiv1.State_STATE_CANCELLED: Cancelled,
+	tuttiv1.State_STATE_TIMEOUT: Timeout, tuttiv1.State_STATE_CANCELLED: Cancelled, tuttiv1.State_STATE_UNKNOWN: Unknown,
 }
 
 // IsRefusal reports whether err shows that a request changed nothing.
@@ -154,7 +160,7 @@ func (f *finisher) addClients(r *Record) {
 
 	// An uncoupled workflow shows its first piece's answers, and the state of
 	// the piece that has got least far.
-	progress := []string{Missing, Pending, Promised, Running, Cancelled, Failed, Timeout, Completed}
+	progress := []string{Missing, Pending, Promised, Unknown, Running, Cancelled, Failed, Timeout, Completed}
 	states := map[string]int{}
 	for _, j := range f.submitted {
 		id, state := whole(j.line).ID, slices.Index(progress, cmp.Or(j.final, Missing))

@@ -26,6 +26,7 @@ func (r *Record) Write(w io.Writer) error {
 		writeLines(out, "promise", r.Promises),
 		writeLines(out, "hold", r.Holds),
 		writeLines(out, "run", r.Runs),
+		writeLines(out, "halt", r.Halts),
 		writeLines(out, "pass", r.Passes),
 		writeLines(out, "fault", r.Faults),
 		writeLines(out, "final", r.Finals),
@@ -91,6 +92,8 @@ func (r *Record) decoder(kind string) decoder {
 		return appendTo(&r.Holds)
 	case "run":
 		return appendTo(&r.Runs)
+	case "halt":
+		return appendTo(&r.Halts)
 	case "pass":
 		return appendTo(&r.Passes)
 	case "fault":

@@ -24,7 +24,7 @@ const (
 	OK       = "ok"
 )
 
-// The states of jobs and the outcomes of runs. Promised is a state too.
+// The states of jobs and the outcomes of runs. Promised and Unknown are states too.
 const (
 	Pending     = "pending"
 	Running     = "running"
@@ -48,6 +48,7 @@ type Record struct {
 	Promises []Promise
 	Holds    []Hold
 	Runs     []Run
+	Halts    []Halt
 	Passes   []Pass
 	Faults   []Fault
 	Finals   []Final
@@ -63,6 +64,10 @@ type Site struct {
 	Zero int64 `json:"zero_ns"`
 	// HalfLife is that of fair-share usage.
 	HalfLife float64 `json:"half_life,omitempty"`
+	// NodeTimeout is how long a cluster waits for silent nodes.
+	NodeTimeout float64 `json:"node_timeout,omitempty"`
+	// Accounts counts those of the site file.
+	Accounts int `json:"accounts,omitempty"`
 	// Uncoupled is set if workflows' pieces were played as ordinary jobs.
 	Uncoupled bool `json:"uncoupled,omitempty"`
 }
@@ -73,6 +78,14 @@ type Cluster struct {
 	Nodes int    `json:"nodes"`
 	// Names is the host list of its nodes.
 	Names string `json:"names"`
+	// Without Kinds, the nodes are taken to be alike.
+	Kinds []Kind `json:"kinds,omitempty"`
+}
+
+// A Kind is those of a cluster's nodes that are alike, and what each of them has.
+type Kind struct {
+	Names string `json:"names"`
+	trace.Piece
 }
 
 // Submit is a job's submission and its answer. An unknown answer's Replied is
@@ -202,9 +215,26 @@ type Run struct {
 	Restarts uint32 `json:"restarts,omitempty"`
 	// LastStart is when the last of the agents started, if that is after Start.
 	LastStart *float64 `json:"last_start,omitempty"`
+	// Frozen lists the times for which its agents had stopped it without killing it.
+	Frozen []Freeze `json:"frozen,omitempty"`
+	// Cleared is when a run that never went on after a freeze was killed. Its End is that freeze.
+	Cleared *float64 `json:"cleared,omitempty"`
 	// SiteAhead is how far site time was ahead of the true clock when the start was
 	// ordered. It is given only if the site could not have known the true time.
 	SiteAhead float64 `json:"site_ahead,omitempty"`
+}
+
+// A Freeze has no Until if the run never went on.
+type Freeze struct {
+	From  float64  `json:"from"`
+	Until *float64 `json:"until"`
+}
+
+// Halt is a scheduler's holding of a job whose tries kept being lost.
+type Halt struct {
+	ID     string  `json:"id"`
+	At     float64 `json:"at"`
+	Reason string  `json:"reason,omitempty"`
 }
 
 // Pass is a sampled planning pass.

@@ -24,9 +24,12 @@ type share struct {
 	// end is Never while it runs.
 	start, end core.Time
 	outcome    string
+	frozen     []Freeze
 	// Nothing else has its nodes from freeFrom to freeUntil, in the record's seconds.
 	freeFrom, freeUntil float64
 }
+
+func (s *share) isFrozen() bool { return len(s.frozen) > 0 && s.frozen[len(s.frozen)-1].Until == nil }
 
 // outcomes lists each word before those that it explains: when one agent loses a
 // node, the others are told to kill their shares.
@@ -52,8 +55,16 @@ func (f *finisher) shares(seen []*wire.Witness) (shares []*share) {
 		switch w.Kind {
 		case wire.Witness_KIND_RUN_STARTED:
 			if s := latest[key]; s == nil || s.end < at {
-				latest[key] = &share{key.part, w.Piece, w.Agent, w.Restarts, w.Nodes, at, core.Never, Running, math.Inf(-1), math.Inf(1)}
+				latest[key] = &share{key.part, w.Piece, w.Agent, w.Restarts, w.Nodes, at, core.Never, Running, nil, math.Inf(-1), math.Inf(1)}
 				shares = append(shares, latest[key])
+			}
+		case wire.Witness_KIND_RUN_FROZEN:
+			if s := latest[key]; s != nil && !s.isFrozen() {
+				s.frozen = append(s.frozen, Freeze{From: f.seconds(at)})
+			}
+		case wire.Witness_KIND_RUN_THAWED:
+			if s := latest[key]; s != nil && s.isFrozen() {
+				s.frozen[len(s.frozen)-1].Until = new(f.seconds(at))
 			}
 		case wire.Witness_KIND_RUN_ENDED:
 			if s := latest[key]; s != nil && s.end == core.Never {
@@ -140,6 +151,9 @@ func (f *finisher) runs(shares []*share, holds []Hold) (lines []Run) {
 // shares, or stretching any of them over another use of its nodes.
 func (f *finisher) together(group []*share, s *share) bool {
 	first := group[0]
+	if s.frozen != nil || first.frozen != nil {
+		return false
+	}
 	if s.start.Sub(first.start) > MergeWithin || s.end.Sub(first.end).Abs() > MergeWithin || f.seconds(first.start) < s.freeFrom {
 		return false
 	}
@@ -152,7 +166,7 @@ func (f *finisher) run(group []*share) Run {
 	first, last := group[0], group[len(group)-1]
 	r := Run{
 		ID: f.id(first.job), Attempt: first.attempt, Restarts: first.restarts, Cluster: f.cluster(first.group),
-		Nodes: first.nodes, Start: f.seconds(first.start), Piece: new(int(first.piece)),
+		Nodes: first.nodes, Start: f.seconds(first.start), Piece: new(int(first.piece)), Frozen: first.frozen,
 	}
 	if j := f.numbered[first.job]; j != nil && j.line.Whole != nil {
 		r.Piece = &j.line.Part
@@ -172,6 +186,9 @@ func (f *finisher) run(group []*share) Run {
 	}
 	if end != core.Never {
 		r.End = new(f.seconds(end))
+	}
+	if r.End != nil && first.isFrozen() {
+		r.End, r.Cleared = &first.frozen[len(first.frozen)-1].From, r.End
 	}
 	return r
 }

@@ -1,0 +1,37 @@
+package record
+
+import (
+	"slices"
+
+	"tutti/internal/contract/site"
+	"tutti/internal/lab/trace"
+	"tutti/internal/text/hostlist"
+)
+
+func (f *finisher) describeSite() *Site {
+	s := &Site{
+		Name: f.site.Name, Zero: int64(f.zero), Accounts: len(f.site.AccountNames()),
+		HalfLife: f.site.Policy.HalfLife.Seconds(), NodeTimeout: f.site.Policy.NodeTimeout.Seconds(),
+		Uncoupled: slices.ContainsFunc(f.submitted, func(j *job) bool { return j.line.Whole != nil }),
+	}
+	for _, c := range f.site.Clusters {
+		s.Clusters = append(s.Clusters, describeCluster(c))
+	}
+	return s
+}
+
+func describeCluster(c *site.Cluster) Cluster {
+	var names []string
+	byClass := make([][]string, len(c.Classes))
+	for _, node := range c.Nodes {
+		names, byClass[node.Class] = append(names, node.Name), append(byClass[node.Class], node.Name)
+	}
+	described := Cluster{Name: c.Name, Nodes: len(names), Names: hostlist.Compress(names)}
+	for i, class := range c.Classes {
+		described.Kinds = append(described.Kinds, Kind{hostlist.Compress(byClass[i]), trace.Piece{
+			Cluster: c.Name, Nodes: int32(class.Count), CPUs: int32(class.CPUs), Memory: trace.Size(class.Memory),
+			GPUs: int32(class.GPUs), GPUType: class.GPUType, Storage: trace.Size(class.Storage), Features: class.Features,
+		}})
+	}
+	return described
+}
