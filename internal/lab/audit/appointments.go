@@ -10,7 +10,7 @@ import (
 // countAppointments counts the promised starts that were kept, and those that
 // were missed or moved later.
 func (h *history) countAppointments() Appointments {
-	count := Appointments{FaultFree: !h.faults.during(-never, never, struck, nil)}
+	count := Appointments{}
 	var explained []string
 	broken := func(j *job, p *record.Promise, what string) {
 		count.Broken++
@@ -25,17 +25,18 @@ func (h *history) countAppointments() Appointments {
 		}
 	}
 	for _, j := range h.jobs {
-		for i, p := range j.promises {
+		binding := slices.DeleteFunc(slices.Clone(j.promises), func(p *record.Promise) bool { return slices.Contains(j.interrupted, p) })
+		for i, p := range binding {
 			var next *record.Promise
-			if i+1 < len(j.promises) {
-				next = j.promises[i+1]
+			if i+1 < len(binding) {
+				next = binding[i+1]
 			}
 			switch a := j.attempt(p.Attempt); {
 			case next != nil && next.Attempt == p.Attempt:
 				if next.Start > p.Start+blur {
 					broken(j, p, fmt.Sprint("which was moved to ", moment(next.Start)))
 				}
-			case a != nil && j.together(a):
+			case a != nil && j.together(a), len(j.interrupted) > 0 && j.startedBy(p.At, p.Start+window):
 				count.Kept++
 			case j.holdSent(p.At-blur) < p.Start+window:
 			case next != nil:
@@ -68,11 +69,36 @@ func (j *job) dropVoidDecisions() {
 	j.promises = slices.DeleteFunc(j.promises, func(p *record.Promise) bool { return void[p.Attempt] })
 }
 
+// findBrokenMoves finds each move that an outage met before every cluster had committed it. The old start then stands.
+func (h *history) findBrokenMoves(j *job) {
+	committed := func(hold *record.Hold) bool { return hold.Committed != nil }
+	for i, p := range j.promises {
+		if i == 0 || j.promises[i-1].Attempt != p.Attempt || !slices.ContainsFunc(j.holds, committed) {
+			continue
+		}
+		done := p.At
+		for _, hold := range j.holds {
+			if hold.Attempt == p.Attempt && hold.Revision == p.Revision {
+				done = max(done, or(hold.Committed, or(hold.Released, never)))
+			}
+		}
+		if h.faults.during(p.At-lag, done, down|cut, j.groups()) {
+			j.interrupted = append(j.interrupted, p)
+		}
+	}
+}
+
+func (j *job) startedBy(from, until float64) bool {
+	return slices.ContainsFunc(j.attempts, func(a *attempt) bool { return from <= a.firstStart && a.firstStart <= until && j.together(a) })
+}
+
 // cause returns the count under which a broken promise belongs.
 func (h *history) cause(count *Appointments, j *job, p *record.Promise) *int {
 	groups, due := j.groups(), p.Start+window
 	switch {
-	case h.faults.during(p.At-cleanUp, due, struck, groups):
+	case h.faults.during(p.Start-armLead-lag, due, down|cut, groups), h.faults.lasted(linkLease, p.At, due, down|cut, groups):
+		return &count.ByFault
+	case h.faults.during(p.At-lag, due, silent, groups):
 		return &count.ByFault
 	case h.faults.during(p.At-lag, due, nodeLost, groups):
 		return &count.ByNodeFailure

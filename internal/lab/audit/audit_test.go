@@ -217,8 +217,12 @@ func TestWhatThePromisesAllowPasses(t *testing.T) {
 		"slow answer": func(d draft) {
 			d.Queries = append(d.Queries, record.Query{ID: "two", Due: 40, Replied: 500, Answer: record.OK, State: record.Pending})
 		},
-		"shorter job backfills": func(d draft) { d.unstart("one", "a"); d.submit("two").Limit, d.Passes = 50, nil },
-		"later begin":           func(d draft) { d.unstart("one", "a"); d.submit("one").Begin, d.Passes = new(2000.0), nil },
+		"shorter job backfills": func(d draft) {
+			d.unstart("one", "a")
+			d.cancel("one", 95)
+			d.submit("two").Limit, d.Passes = 50, nil
+		},
+		"later begin": func(d draft) { d.unstart("one", "a"); d.submit("one").Begin, d.Passes = new(2000.0), nil },
 	} {
 		d := good()
 		change(d)
@@ -234,7 +238,7 @@ func TestSaysWhatItCouldNotCheck(t *testing.T) {
 		t.Errorf("a whole record was not wholly checked:\n%s", text)
 	}
 	d.strip()
-	if v := Check(d.Record).Promises[3]; v.Checked != 0 || len(v.Unchecked) != 2 {
+	if v := Check(d.Record).Promises[3]; v.Checked != 0 || len(v.Unchecked) != 3 {
 		t.Errorf("promise 4 without samples or jobs' sizes: %+v", v)
 	}
 }
@@ -289,7 +293,7 @@ func TestAppointments(t *testing.T) {
 		c.change(d)
 		report := Check(d.Record)
 		got := report.Appointments
-		got.FaultFree, got.Examples = false, nil
+		got.Examples = nil
 		if fmt.Sprint(got) != fmt.Sprint(c.want) || report.OK() != c.ok {
 			t.Errorf("%s: want %+v and OK = %v, got:\n%v", name, c.want, c.ok, report)
 		}

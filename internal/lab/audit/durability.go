@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"slices"
 
 	"tutti/internal/lab/record"
 )
@@ -86,10 +87,9 @@ func (h *history) checkCancel(v *Verdict, j *job) {
 		v.blame(j, "was cancelled at %v, but is %q at the end", moment(at), j.final)
 	}
 	for _, a := range j.attempts {
-		switch {
-		case h.late(a.firstStart, at, lag, down|cut|silent, j.groups):
+		if a.firstStart > at+lag && a.firstStart > h.faults.on(a.runs...).deadline(at, lag, down|cut|silent, j.groups()) {
 			v.blame(j, "was cancelled at %v, but started at %v", moment(at), moment(a.firstStart))
-		case h.late(a.lastEnd, at, cleanUp, down|cut|silent, j.groups):
+		} else if slices.ContainsFunc(a.runs, func(run *record.Run) bool { return h.outlives(j, run, at) }) {
 			v.blame(j, "was cancelled at %v, but ran until %v", moment(at), moment(a.lastEnd))
 		}
 	}

@@ -6,7 +6,6 @@ import (
 
 	"tutti/internal/lab/record"
 	"tutti/internal/lab/trace"
-	"tutti/internal/text/hostlist"
 )
 
 // A harm is a set of things that a fault may keep from working.
@@ -21,76 +20,118 @@ const (
 	silent
 	// failover marks an outage that ends by an election, with nothing to recover.
 	failover
-	// nodeLost is the instant at which nodes failed.
+	// nodeLost is the instant at which nodes failed, and their runs with them.
 	nodeLost
 	// struck is any process fault, even one that a group should ride out.
 	struck
+	// mute marks a silence in which surely no word came from the nodes.
+	mute
+	// paused marks one in which their machines stood still.
+	paused
 )
 
 // An outage is the time for which a fault did some harm to a group.
 type outage struct {
-	from, until float64
-	group       string // empty for the whole site
-	harm        harm
+	// From until on, nobody may still wait for silent nodes. They were back at back.
+	from, until, back float64
+	group             string // empty for the whole site
+	harm              harm
+	// nodes is nil if it may have struck any of the group's. It is sorted.
+	nodes []string
 }
 
 // faults say how much of a delay the record's faults excuse. They are in order of from.
 type faults []outage
 
-func newFaults(r *record.Record) (all faults) {
-	homes := nodeHomes(r.Site)
-	for i, f := range r.Faults {
+// sameHarm has the simulator's own faults that do no more harm than one of a trace.
+var sameHarm = map[string]string{"power_cut": trace.Kill, "shut_down": trace.Kill, "drift": trace.Skew}
+
+func (h *history) findOutages() (all faults) {
+	for i, f := range h.Faults {
 		if f.NodeDown == "" {
-			all = append(all, outage{f.At, f.At + f.For, f.Target, struck}, processOutage(r.Faults, i))
-			continue
-		}
-		names, _ := hostlist.Expand(f.NodeDown) // a bad list excuses nothing
-		for k, name := range names {
-			names[k] = homes[name]
-		}
-		for _, cluster := range slices.Compact(names) {
-			all = append(all, outage{f.At, f.At, cluster, nodeLost})
+			all = append(all, processOutages(h.Faults, i)...)
+		} else {
+			all = append(all, h.nodeOutages(f)...)
 		}
 	}
 	slices.SortStableFunc(all, func(a, b outage) int { return cmp.Compare(a.from, b.from) })
+	for i, o := range all {
+		if o.harm&mute != 0 {
+			all[i].until = min(o.until, h.waitEnds(all, o))
+		}
+	}
 	return all
 }
 
-// nodeHomes returns each node's cluster, if the record describes the site.
-func nodeHomes(site *record.Site) map[string]string {
-	homes := map[string]string{}
-	if site != nil {
-		for _, cluster := range site.Clusters {
-			names, _ := hostlist.Expand(cluster.Names)
-			for _, name := range names {
-				homes[name] = cluster.Name
-			}
+func (h *history) nodeOutages(f record.Fault) (all faults) {
+	byCluster := map[string][]string{}
+	for _, name := range expand(cmp.Or(f.Nodes, f.NodeDown)) { // a bad list excuses nothing
+		byCluster[h.homes[name]] = append(byCluster[h.homes[name]], name)
+	}
+	for cluster, names := range byCluster {
+		slices.Sort(names)
+		o := outage{from: f.At, until: f.At + f.For, back: f.At + f.For, group: cluster, nodes: names}
+		if f.Forever {
+			o.until, o.back = never, never
+		}
+		if f.How == "" {
+			all = append(all, o.loss())
+		} else {
+			all = append(all, o.ofAgents(f.How)...)
 		}
 	}
-	return homes
+	return all
 }
 
-// processOutage returns the harm that one fault may fairly do. A fault that
-// traces cannot hold, such as a simulator's lossy network, may do any.
-func processOutage(all []record.Fault, i int) outage {
-	f := all[i]
-	o := outage{f.At, f.At + f.For, f.Target, down | cut | silent}
+func (o outage) loss() outage {
+	o.until, o.harm = o.from, nodeLost
+	return o
+}
+
+// ofAgents returns the harm that a fault does to the agents that it strikes.
+func (o outage) ofAgents(fault string) faults {
+	o.harm = silent | struck
+	if o.nodes != nil && (fault == trace.Isolate || fault == trace.Pause || trace.Kills(fault)) {
+		o.harm |= mute
+	}
 	switch {
-	case f.Fault == trace.Skew:
-		o.harm = 0
-	case !slices.Contains(trace.Faults, f.Fault):
+	case fault == trace.Pause:
+		o.harm |= paused
+	case trace.Kills(fault):
+		return faults{o, o.loss()}
+	}
+	return faults{o}
+}
+
+// processOutages returns the harm that one fault may fairly do. A fault that
+// traces cannot hold, such as a simulator's lossy network, may do any.
+func processOutages(all []record.Fault, i int) faults {
+	f := all[i]
+	kind := cmp.Or(sameHarm[f.Fault], f.Fault)
+	whole := outage{from: f.At, until: f.At + f.For, back: f.At + f.For, group: f.Target, harm: struck}
+	o, agents := whole, whole
+	if f.Nodes != "" {
+		agents.nodes = slices.Sorted(slices.Values(expand(f.Nodes)))
+	}
+	switch {
+	case kind == trace.Skew:
+		return faults{whole}
 	case f.Who == trace.OneAgent:
-		o.harm = silent
-	case f.Who == trace.WholeCluster && f.Fault == trace.Isolate:
+		return agents.ofAgents(kind)
+	case !slices.Contains(trace.Faults, kind):
+		o.harm = down | cut | silent
+	case f.Who == trace.WholeCluster && kind == trace.Isolate:
 		o.harm = cut
-	case f.Who == trace.AllReplicas || f.Who == trace.Leader && !alone(all, i) || f.Who == trace.Follower && !alone(all, i):
+	case f.Who == trace.WholeCluster:
+		o.harm = down | cut
+		return append(faults{whole, o}, agents.ofAgents(kind)...)
+	case f.Who == trace.AllReplicas || !alone(all, i):
 		o.harm = down | cut
 	case f.Who == trace.Leader:
 		o.until, o.harm = f.At+min(f.For, lag), down|cut|failover
-	case f.Who == trace.Follower:
-		o.harm = 0
+		o.back = o.until
 	}
-	return o
+	return faults{whole, o}
 }
 
 // alone reports whether a fault's group has its other replicas throughout. One
@@ -98,7 +139,7 @@ func processOutage(all []record.Fault, i int) outage {
 func alone(all []record.Fault, i int) bool {
 	f := all[i]
 	for k, other := range all {
-		if k != i && other.NodeDown == "" && other.Fault != trace.Skew && other.Who != trace.OneAgent &&
+		if k != i && other.NodeDown == "" && cmp.Or(sameHarm[other.Fault], other.Fault) != trace.Skew && other.Who != trace.OneAgent &&
 			(other.Target == f.Target || other.Target == "") &&
 			other.At <= f.At+f.For+cleanUp && f.At <= other.At+other.For+cleanUp {
 			return false
@@ -107,8 +148,62 @@ func alone(all []record.Fault, i int) bool {
 	return true
 }
 
+// waitEnds returns when a cluster must have given up on silent nodes. A new leader may
+// count afresh, and one that loses most of a large cluster may wait for the fence.
+func (h *history) waitEnds(all faults, silence outage) float64 {
+	const smallCluster = 3
+	wait, lost := h.nodeTimeout, 0
+	for _, o := range all {
+		if o.harm&mute != 0 && o.group == silence.group && o.from <= silence.from+h.nodeTimeout && o.back >= silence.from {
+			lost += len(o.nodes)
+		}
+	}
+	if size := h.size(silence.group); size > smallCluster && 2*lost > size {
+		wait = max(wait, rerun-cleanUp)
+	}
+	due := silence.from + wait
+	for _, o := range all {
+		if o.from <= due && o.back+cleanUp >= silence.from && o.does(down, []string{silence.group}) {
+			due = max(due, o.back+lag+wait)
+		}
+	}
+	return due
+}
+
 func (o *outage) does(harm harm, groups []string) bool {
 	return o.harm&harm != 0 && (o.group == "" || groups == nil || slices.Contains(groups, o.group))
+}
+
+// strikes reports whether the outage may have struck any of a run's nodes.
+func (o *outage) strikes(run *record.Run) bool {
+	return o.does(silent|nodeLost, []string{run.Cluster}) && (o.nodes == nil || slices.ContainsFunc(expand(run.Nodes), func(node string) bool {
+		_, found := slices.BinarySearch(o.nodes, node)
+		return found
+	}))
+}
+
+// on leaves out the harm to nodes that none of the runs had.
+func (all faults) on(runs ...*record.Run) (some faults) {
+	for _, o := range all {
+		if !slices.ContainsFunc(runs, o.strikes) {
+			o.harm &^= silent | nodeLost | mute | paused
+		}
+		if o.harm&^struck != 0 {
+			some = append(some, o)
+		}
+	}
+	return some
+}
+
+// keeping is for word that must reach a run's own nodes, however long they are silent.
+func (all faults) keeping(run *record.Run) faults {
+	all = slices.Clone(all)
+	for i, o := range all {
+		if o.harm&silent != 0 && o.strikes(run) {
+			all[i].until = o.back
+		}
+	}
+	return all
 }
 
 // during reports whether any of the groups suffered the harm in [from, until].
@@ -125,6 +220,25 @@ func (all faults) during(from, until float64, harm harm, groups []string) bool {
 	return false
 }
 
+// lasted reports whether outages with the harm, and with too little time between them to
+// recover, lasted for some seconds by until and reached into [from, until].
+func (all faults) lasted(seconds, from, until float64, harm harm, groups []string) bool {
+	began, ended := -never, -never
+	for _, o := range all {
+		if o.from > until || !o.does(harm, groups) {
+			continue
+		}
+		if o.from > ended+lag {
+			began = o.from
+		}
+		ended = max(ended, o.back)
+		if ended+lag >= from && min(ended, until)-began >= seconds-reconnection {
+			return true
+		}
+	}
+	return false
+}
+
 // deadline returns when something must be done that became due at from, and may
 // take the allowance. If the harm gets in its way, it has cleanUp from the end of that.
 func (all faults) deadline(from, allowance float64, harm harm, groups []string) float64 {
@@ -133,17 +247,19 @@ func (all faults) deadline(from, allowance float64, harm harm, groups []string) 
 		if o.from > deadline {
 			break
 		}
-		if o.does(harm, groups) {
+		if o.until >= from-cleanUp && o.does(harm, groups) {
 			deadline = max(deadline, o.until+cleanUp)
 		}
 	}
 	return deadline
 }
 
-// late reports whether something that happened at done, or never, missed its deadline.
-func (h *history) late(done, from, allowance float64, harm harm, groups func() []string) bool {
-	done = min(done, h.closed)
-	return done > from+allowance && done > h.faults.deadline(from, allowance, harm, groups())
+// outlives reports whether a run went on for too long after news that should stop it. The
+// news comes from the nodes of the sources, if there are any.
+func (h *history) outlives(j *job, run *record.Run, news float64, sources ...*record.Run) bool {
+	end := min(endOf(run), h.closed)
+	return end > news+cleanUp &&
+		end > h.faults.on(append(sources, run)...).keeping(run).deadline(news, cleanUp, down|cut|silent, j.groups())
 }
 
 // groups returns the groups that a job depends on, or nil if any might be one.

@@ -36,10 +36,11 @@ func failAlone(d draft) {
 	d.Queries = nil
 }
 
-// passed adds a job that never starts, though "two" takes the same nodes at 50.1, and lets the caller gate it.
+// passed adds a job that is cancelled in the queue, though "two" takes the same nodes at 50.1, and lets the caller gate it.
 func passed(priority int32, gate func(d draft, s *record.Submit)) func(d draft) {
 	return func(d draft) {
 		d.addJob("early", "ann", 0.5, record.Pending, trace.Piece{Cluster: "a", Nodes: 2})
+		d.cancel("early", 95)
 		d.submit("early").Priority, d.submit("two").Job, d.Passes, d.Queries = priority, 99, nil, nil
 		gate(d, d.submit("early"))
 	}
@@ -64,6 +65,7 @@ func throttledBehind(id string) func(draft, *record.Submit) {
 func failsAfter(id string, fault float64, held bool) func(d draft) {
 	return func(d draft) {
 		d.submit(id).NoRequeue, d.submit(id).Held, d.final(id).State = true, &held, record.Failed
+		d.submit("last").Begin = &fault
 		d.fault(fault, trace.Kill, "a", trace.OneAgent, 5)
 		d.Queries, d.Passes = nil, nil
 	}

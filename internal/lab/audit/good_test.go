@@ -15,7 +15,7 @@ type draft struct{ *record.Record }
 
 // good returns a record that keeps every promise. On cluster a, "one" and "two"
 // run in turn, "gone" is cancelled in the queue, "stopped" is cancelled as it
-// runs and "last" never starts. Workflow "w" is promised 200, is moved to 100,
+// runs and "last" is not to begin yet. Workflow "w" is promised 200, is moved to 100,
 // and runs on a and b until 180.
 func good() draft {
 	d := draft{&record.Record{
@@ -27,6 +27,7 @@ func good() draft {
 	d.addJob("gone", "bob", 2, record.Cancelled, trace.Piece{Cluster: "a", Nodes: 8})
 	d.addJob("stopped", "bob", 3, record.Cancelled, trace.Piece{Cluster: "b", Nodes: 1})
 	d.addJob("last", "bob", 4, record.Pending, trace.Piece{Cluster: "a", Nodes: 8})
+	d.submit("last").Begin = new(2000.0)
 	d.addJob("w", "cat", 5, record.Completed, trace.Piece{Cluster: "a", Nodes: 4}, trace.Piece{Cluster: "b", Nodes: 2})
 	d.submit("w").Answer, d.submit("w").Start = record.Promised, new(200.0)
 	d.addRun("one", 1, "a[1-2]", 0.1, 50, record.Completed)
@@ -112,6 +113,11 @@ func (d draft) addRun(id string, attempt uint32, nodes string, start, end float6
 
 func (d draft) ask(id string, at float64, state string) {
 	d.Queries = append(d.Queries, record.Query{ID: id, Due: at, Replied: at + 0.1, Answer: record.OK, State: state})
+}
+
+func (d draft) cancel(id string, at float64) {
+	d.Cancels = append(d.Cancels, record.Cancel{ID: id, Due: at, Replied: at + 0.1, Answer: record.OK})
+	d.final(id).State = record.Cancelled
 }
 
 func (d draft) fault(at float64, fault, target, who string, length float64) {

@@ -11,6 +11,7 @@ import (
 // A history is a record arranged by job. The checks only read it.
 type history struct {
 	*record.Record
+	layout
 	jobs []*job
 	byID map[string]*job
 	// arrays has each array's tasks.
@@ -35,6 +36,8 @@ type job struct {
 	// promises are in order of commit, and attempts in order of number.
 	promises []*record.Promise
 	attempts []*attempt
+	// interrupted has the moves that an outage kept from reaching every cluster.
+	interrupted []*record.Promise
 
 	// mayFail is when a fault could first have failed a job that is not to be requeued, or never.
 	mayFail float64
@@ -55,7 +58,8 @@ type attempt struct {
 }
 
 func newHistory(r *record.Record) *history {
-	h := &history{Record: r, byID: make(map[string]*job, len(r.Submits)), faults: newFaults(r), closed: -never}
+	h := &history{Record: r, byID: make(map[string]*job, len(r.Submits)), layout: newLayout(r.Site), closed: -never}
+	h.faults = h.findOutages()
 	for i := range r.Submits {
 		j := h.job(r.Submits[i].ID)
 		j.submit, j.submits = &r.Submits[i], j.submits+1
@@ -72,8 +76,12 @@ func newHistory(r *record.Record) *history {
 			j.updates = append(j.updates, u)
 		}
 	}
+	for _, halt := range r.Halts {
+		j := h.job(halt.ID)
+		j.updates = append(j.updates, &record.Update{Sent: halt.At - lag, Replied: halt.At, Answer: record.OK, Held: new(true)})
+	}
 	for i := range r.Queries {
-		if q := &r.Queries[i]; q.ID != "" && q.Answer == record.OK {
+		if q := &r.Queries[i]; q.ID != "" && q.Answer == record.OK && q.State != record.Unknown {
 			j := h.job(q.ID)
 			j.answers = append(j.answers, q)
 		}
@@ -101,6 +109,7 @@ func newHistory(r *record.Record) *history {
 		j.arrange(r.Site != nil && r.Site.Uncoupled)
 		if len(r.Holds) > 0 {
 			j.dropVoidDecisions()
+			h.findBrokenMoves(j)
 		}
 		j.mayFail = h.firstLoss(j)
 	}

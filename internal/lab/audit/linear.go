@@ -64,7 +64,7 @@ func (h *history) calls(j *job) []call {
 	for _, q := range j.answers {
 		add(call{read, q.State, or(q.Sent, q.Due), q.Replied})
 	}
-	if j.final != "" {
+	if j.final != "" && j.final != record.Unknown {
 		from, until := h.finalsRead()
 		add(call{read, j.final, from, until})
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"tutti/internal/lab/record"
 	"tutti/internal/text/hostlist"
 )
 
@@ -31,7 +30,7 @@ func (h *history) checkNodes(v *Verdict) {
 	uses := make([]use, 0, len(h.Runs))
 	for i := range h.Runs {
 		run := &h.Runs[i]
-		uses = append(uses, use{run.ID, run.Cluster, run.Nodes, run.Attempt, false, run.Start, endOf(run)})
+		uses = append(uses, use{run.ID, run.Cluster, run.Nodes, run.Attempt, false, run.Start, or(run.Cleared, endOf(run))})
 	}
 	for _, hold := range h.Holds {
 		if hold.Armed != nil {
@@ -41,7 +40,7 @@ func (h *history) checkNodes(v *Verdict) {
 	v.Checked = len(uses)
 	v.Detail = fmt.Sprintf("%d runs, %d armed holds", len(h.Runs), len(uses)-len(h.Runs))
 	slices.SortStableFunc(uses, func(a, b use) int { return cmp.Compare(a.from, b.from) })
-	sweep := sweep{homes: nodeHomes(h.Site), nodes: map[[2]string]*[]*use{}}
+	sweep := sweep{homes: h.homes, nodes: map[[2]string]*[]*use{}}
 	for i := range uses {
 		sweep.add(v, &uses[i])
 	}
@@ -101,7 +100,7 @@ func (s *sweep) add(v *Verdict, u *use) {
 
 func (h *history) checkRunsOnce(v *Verdict, j *job) {
 	if !j.workflow { // a workflow's attempts are part of promise 1
-		checkAttemptsApart(v, j)
+		h.checkAttemptsApart(v, j)
 	}
 	for i, a := range j.attempts {
 		if a.excess {
@@ -111,12 +110,4 @@ func (h *history) checkRunsOnce(v *Verdict, j *job) {
 			v.blame(j, "completed at %v, and ran again at %v", moment(a.lastEnd), moment(j.attempts[i+1].firstStart))
 		}
 	}
-}
-
-// resultLost reports whether an attempt's end may never have reached its
-// scheduler, because an agent fell silent before it could pass the news on.
-func (h *history) resultLost(j *job, a *attempt) bool {
-	groups := j.groups()
-	heard := h.faults.deadline(a.lastEnd, lag, down, groups)
-	return h.faults.during(a.firstEnd-record.MergeWithin.Seconds(), heard, silent, groups)
 }

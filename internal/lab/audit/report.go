@@ -13,7 +13,9 @@ const maxExamples = 5
 // A Report is the outcome of an audit.
 type Report struct {
 	// Promises holds promises 1 to 5, in order.
-	Promises     [5]Verdict   `json:"promises"`
+	Promises [5]Verdict `json:"promises"`
+	// Recovery is about what node failures and outages cost.
+	Recovery     Verdict      `json:"recovery"`
 	Appointments Appointments `json:"appointments"`
 }
 
@@ -42,9 +44,6 @@ type Appointments struct {
 	// Unjudged ones may be due to priority, which the record does not give.
 	Unjudged    int `json:"unjudged"`
 	Unexplained int `json:"unexplained"`
-	// FaultFree is set if the record has no process faults. An unexplained
-	// broken appointment then fails the audit.
-	FaultFree bool `json:"fault_free"`
 	// Examples describes broken appointments, unexplained ones first.
 	Examples []string `json:"examples,omitempty"`
 }
@@ -53,7 +52,7 @@ type Appointments struct {
 func (v *Verdict) OK() bool { return v.Violations == 0 }
 
 // OK reports whether appointments were kept as well as the record's faults allow.
-func (a *Appointments) OK() bool { return !a.FaultFree || a.Unexplained == 0 }
+func (a *Appointments) OK() bool { return a.Unexplained == 0 }
 
 // OK reports whether the record passes.
 func (r *Report) OK() bool { return r.Err() == nil }
@@ -65,8 +64,11 @@ func (r *Report) Err() error {
 			return fmt.Errorf("promise %d is broken: %s", i+1, v.Examples[0])
 		}
 	}
+	if !r.Recovery.OK() {
+		return fmt.Errorf("a failure cost too much: %s", r.Recovery.Examples[0])
+	}
 	if !r.Appointments.OK() {
-		return fmt.Errorf("an appointment was broken without a fault: %s", r.Appointments.Examples[0])
+		return fmt.Errorf("an appointment was broken without cause: %s", r.Appointments.Examples[0])
 	}
 	return nil
 }
@@ -81,16 +83,22 @@ func (r *Report) String() string {
 			fmt.Fprintf(&b, "    %s%s\n", prefix, line)
 		}
 	}
-	for i, v := range r.Promises {
+	verdict := func(label string, v Verdict) {
 		word := "kept"
 		if !v.OK() {
 			word = "BROKEN"
 		} else if v.Checked == 0 {
 			word = "untested"
 		}
-		fmt.Fprintf(&b, "promise %d  %-18s %-8s  violations: %d  (%s)\n", i+1, v.Name, word, v.Violations, v.Detail)
+		fmt.Fprintf(&b, "%-9s  %-18s %-8s  violations: %d  (%s)\n", label, v.Name, word, v.Violations, v.Detail)
 		list("", v.Examples)
 		list("not checked: ", v.Unchecked)
+	}
+	for i, v := range r.Promises {
+		verdict(fmt.Sprint("promise ", i+1), v)
+	}
+	if r.Recovery.Checked+r.Recovery.Violations > 0 {
+		verdict("recovery", r.Recovery)
 	}
 	a := &r.Appointments
 	fmt.Fprintf(&b, "appointments: %d kept, %d broken", a.Kept, a.Broken)

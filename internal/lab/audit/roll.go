@@ -237,7 +237,7 @@ func (r *roll) checkEntries(pass *wire.Pass) error {
 // checkQueue looks for a queued job that the pass left out, although it went on
 // to one of lower priority, or to a later one of the same owner.
 func (r *roll) checkQueue(pass *wire.Pass) error {
-	if len(pass.Entries) == 0 || r.faults.during(r.now-cleanUp, r.now+lag, down|silent|nodeLost, []string{r.cluster}) {
+	if len(pass.Entries) == 0 {
 		return nil
 	}
 	planned, reached := make(map[uint64]bool, len(pass.Entries)), make([]uint64, len(r.queues))
@@ -252,7 +252,7 @@ func (r *roll) checkQueue(pass *wire.Pass) error {
 	lowest := pass.Entries[len(pass.Entries)-1].Priority
 	for _, j := range r.live {
 		queued := j.joined <= r.now-blur && j.left > r.now+lag
-		if queued && (j.priority > lowest || j.number < reached[j.queue]) && !planned[j.number] {
+		if queued && (j.priority > lowest || j.number < reached[j.queue]) && !planned[j.number] && !r.maybeSent(j.job, r.now) {
 			return fmt.Errorf("the queued job %q was left out, though jobs of lower rank were planned", j.id)
 		}
 	}

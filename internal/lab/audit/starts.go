@@ -23,7 +23,7 @@ func (h *history) checkStarts(v *Verdict) {
 			v.skip("pieces that were never held, since submit lines do not list pieces")
 		}
 		checkShown(v, j)
-		checkAttemptsApart(v, j)
+		h.checkAttemptsApart(v, j)
 		for _, a := range j.attempts {
 			if attempts++; !j.together(a) {
 				lone++
@@ -46,17 +46,6 @@ func checkShown(v *Verdict, j *job) {
 	shown := *j.submit.Start
 	if !slices.ContainsFunc(j.promises, func(p *record.Promise) bool { return math.Abs(p.Start-shown) <= 1 }) {
 		v.blame(j, "was promised a start at %v that the parent never committed", moment(shown))
-	}
-}
-
-func checkAttemptsApart(v *Verdict, j *job) {
-	for i, a := range j.attempts {
-		for _, later := range j.attempts[i+1:] {
-			if later.firstStart < a.lastEnd-blur {
-				v.blame(j, "began attempt %d at %v, while attempt %d ran until %v",
-					later.number, moment(later.firstStart), a.number, moment(a.lastEnd))
-			}
-		}
 	}
 }
 
@@ -86,22 +75,15 @@ func (h *history) checkAttempt(v *Verdict, j *job, a *attempt) {
 			v.blame(j, "started only in part at %v, and that part ran until %v", moment(a.firstStart), moment(a.lastEnd))
 		}
 	default:
-		broke := never
-		for _, run := range a.runs {
-			if run.Outcome != record.Completed {
-				broke = min(broke, endOf(run))
-			}
-		}
-		if h.late(a.lastEnd, broke, cleanUp, down|cut|silent, j.groups) {
-			v.blame(j, "lost a piece at %v, but a partner ran until %v", moment(broke), moment(a.lastEnd))
-		}
+		h.checkPartners(v, j, a)
 	}
 }
 
 func (h *history) checkHold(v *Verdict, j *job, hold *record.Hold) {
 	since, why := j.abandoned(hold)
 	released := or(hold.Released, never)
-	if h.late(released, max(since, hold.Placed), cleanUp, down, func() []string { return []string{hold.Cluster} }) {
+	due, held := max(since, hold.Placed), min(released, h.closed)
+	if held > due+cleanUp && held > h.faults.deadline(due, cleanUp, down, []string{hold.Cluster}) {
 		v.blame(j, "held %d nodes of %q until %v, though %s at %v (attempt %d, revision %d)",
 			hold.Count, hold.Cluster, moment(released), why, moment(since), hold.Attempt, hold.Revision)
 	}
@@ -119,6 +101,7 @@ func (j *job) abandoned(hold *record.Hold) (since float64, why string) {
 		switch {
 		case p.Attempt == hold.Attempt && p.Revision == hold.Revision:
 			since, why = p.Start, "its start came"
+		case slices.Contains(j.interrupted, p):
 		case p.Attempt > hold.Attempt || p.Attempt == hold.Attempt && p.Revision > hold.Revision:
 			earlier(p.At, "another start was agreed")
 		}

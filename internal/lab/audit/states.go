@@ -34,6 +34,8 @@ func (h *history) contradiction(j *job, state string, from, until float64) strin
 		return h.notWaiting(j, from, until)
 	case record.Cancelled, record.Missing:
 		return "" // only clients can say
+	case record.Unknown:
+		return "" // it is a refusal
 	}
 	return "there is no such state"
 }
@@ -55,9 +57,8 @@ func endedBy(until float64, outcomes ...string) func(*attempt) bool {
 	}
 }
 
-// notRunning allows for a scheduler that has ordered a start, or has not yet
-// heard of an end. A scheduler that is down or cut off has no such excuse while
-// that lasts: it, or the parent above it, must refuse to answer.
+// notRunning allows for the time that news takes. No fault excuses more: a scheduler that
+// has had no word of a job for that long must say that it does not know.
 func (h *history) notRunning(j *job, from, until float64) string {
 	if until+lag > h.closed && (len(j.attempts) == 0 || !j.attempts[len(j.attempts)-1].completed()) {
 		return ""
@@ -67,23 +68,28 @@ func (h *history) notRunning(j *job, from, until float64) string {
 		if a.firstStart > until+lag {
 			break
 		}
-		if a.lastEnd >= from-lag {
-			return ""
-		}
-		why = fmt.Sprint("it had ended at ", moment(a.lastEnd))
-	}
-	groups := j.groups()
-	if h.faults.during(from-cleanUp, until+lag, silent|nodeLost, groups) {
-		return ""
-	}
-	for _, o := range h.faults {
-		failing := from-lag <= o.from && o.from <= until+lag
-		recovering := o.until <= until && from <= o.until+cleanUp && o.harm&failover == 0
-		if (recovering || failing) && o.does(down|cut, groups) {
-			return ""
+		if a.lastEnd < from-lag-blur {
+			why = fmt.Sprint("it had ended at ", moment(a.lastEnd))
+		} else if why = h.unheard(a, from, until); why == "" {
+			break
 		}
 	}
 	return why
+}
+
+// unheard says why nobody can have known that an attempt ran, at any moment of [from, until], or returns "".
+func (h *history) unheard(a *attempt, from, until float64) string {
+	for _, o := range h.faults {
+		if o.from >= from-lag-blur {
+			break
+		}
+		if o.harm&mute != 0 && o.back > until && slices.ContainsFunc(a.runs, func(run *record.Run) bool {
+			return run.Start <= o.from && endOf(run) >= o.from && o.strikes(run)
+		}) {
+			return fmt.Sprint("one of its nodes had been silent since ", moment(o.from))
+		}
+	}
+	return ""
 }
 
 // notWaiting says why a job cannot have been waiting to start. An ordinary job
@@ -92,13 +98,13 @@ func (h *history) notWaiting(j *job, from, until float64) string {
 	for _, a := range j.attempts {
 		known := a.lastStart + blur
 		if j.workflow {
-			if a.short || a.has(record.KilledAlone) {
+			if !j.together(a) {
 				continue
 			}
-			known = h.faults.deadline(a.lastStart, lag, down|cut|silent, j.groups())
+			known = a.lastStart + lag
 		}
 		switch {
-		case from <= known:
+		case from <= known, h.mayBeGivenUp(j, a, until):
 		case until < a.firstEnd-record.MergeWithin.Seconds() || min(until, h.closed) == h.closed && a.firstEnd == never:
 			return fmt.Sprint("it had been running since ", moment(a.firstStart))
 		case a.completed() && !h.resultLost(j, a):

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
@@ -13,12 +14,12 @@ import (
 	"tutti/internal/lab/trace"
 )
 
-// What docs/scheduling.md allows a charge, in seconds.
+// What a charge is allowed, in seconds.
 const (
 	// rounding is by how much each node of a piece that started whole may be off.
 	rounding = 0.5
-	// free is how long before a lost agent was lost its charge may stop.
-	free = 90
+	// news is how long before its silence a machine's last word may have been.
+	news = 5
 	// finding is how long a scheduler takes to find an agent again.
 	finding = 3
 )
@@ -82,23 +83,31 @@ func (b bill) check(played *record.Record) error {
 	return nil
 }
 
-// owed bounds the charge for a run. It is never more than what ran, and is less only if the
-// agents' word of the end may have been lost.
+// owed bounds the charge for a run. It is never more than what ran, and is less only if an
+// agent died before it could tell of the end. It then counts up to its last word.
 func owed(played *record.Record, run record.Run, job record.Submit) (least, most float64) {
 	nodes, lastStart, firstEnd := float64(run.Count), *cmp.Or(run.LastStart, &run.Start), *run.End-record.MergeWithin.Seconds()
 	// A line may join agents, and only one of them is known to have run to its end.
 	least, most = (nodes-1)*max(0, firstEnd-lastStart)+*run.End-lastStart, nodes*(*run.End-run.Start)
-	for _, t := range troubles(played.Faults, run.Cluster) {
-		// Silence ends nothing before the first lease or the limit, and then the grace, have run out.
-		writtenOff := t.until > run.Start+min((core.LeaseStep-core.StartDeadline).Seconds(), job.Limit)+core.KillGrace.Seconds()
-		if t.from <= *run.End+finding && t.until >= firstEnd && (t.lastDeath >= run.Start || writtenOff) {
-			least = min(least, nodes*max(0, min(t.from, firstEnd)-lastStart-free))
+	for _, t := range troubles(slices.DeleteFunc(slices.Clone(played.Faults), func(f record.Fault) bool { return spares(f, run) }), run.Cluster) {
+		if t.from <= *cmp.Or(run.Cleared, run.End)+finding && t.until >= firstEnd && t.lastDeath >= run.Start {
+			least = min(least, nodes*max(0, min(t.from, firstEnd)-lastStart-news))
+		}
+	}
+	for _, freeze := range run.Frozen {
+		if freeze.Until != nil {
+			least, most = least-nodes*(*freeze.Until-freeze.From), most-nodes*(*freeze.Until-freeze.From)
 		}
 	}
 	if !startedWhole(played, run, job) {
 		return least*0.999 - 0.01, most*1.001 + 0.01
 	}
 	return least*0.999 - nodes*rounding, most*1.001 + nodes*rounding
+}
+
+// spares reports whether a fault struck only the agents of other nodes than a run's.
+func spares(f record.Fault, run record.Run) bool {
+	return (f.How != "" || f.Who == trace.OneAgent) && !strikes(f, run)
 }
 
 // startedWhole reports whether all the nodes of a run's piece ran.
@@ -127,7 +136,8 @@ var (
 // troubles takes faults in order of their starts.
 func troubles(faults []record.Fault, cluster string) (all []*trouble) {
 	for _, f := range faults {
-		if f.NodeDown != "" || f.Target != cluster && f.Target != "" || slices.Contains(harmless, f.Fault) {
+		elsewhere := f.Target != cluster && f.Target != "" || f.NodeDown != "" && !strings.HasPrefix(f.NodeDown, cluster)
+		if elsewhere || f.NodeDown != "" && f.How == "" || slices.Contains(harmless, f.Fault) {
 			continue
 		}
 		if len(all) == 0 || all[len(all)-1].until < f.At {
@@ -135,7 +145,7 @@ func troubles(faults []record.Fault, cluster string) (all []*trouble) {
 		}
 		t := all[len(all)-1]
 		t.until = max(t.until, f.At+f.For+finding)
-		if slices.Contains(deadly, f.Fault) && (f.Who == trace.OneAgent || f.Who == trace.WholeCluster) {
+		if f.How == trace.Die || slices.Contains(deadly, f.Fault) && (f.Who == trace.OneAgent || f.Who == trace.WholeCluster) {
 			t.lastDeath = f.At
 		}
 	}

@@ -62,50 +62,77 @@ type run struct {
 
 // Run plays one seed. Log may be nil, and changes nothing.
 func Run(seed uint64, log io.Writer) Result {
-	r := &run{dice: dice{rand.New(rand.NewPCG(seed, 1))}, aimed: map[sim.Step]int{}}
+	r := &run{dice: dice{rand.New(rand.NewPCG(seed, 1))}, roughness: 1, aimed: map[sim.Step]int{}}
 	result := Result{Seed: seed, Aimed: r.aimed}
-	if result.Record, result.Err = r.play(seed, log); result.Record != nil {
+	play := r.playFaults
+	switch {
+	case losesMachines(seed):
+		play = r.playMachines
+	case hasLongQueues(seed):
+		play = r.playQueues
+	}
+	result.Record, result.Err = play(seed, log)
+	if result.Record != nil {
 		result.Audit = audit.Check(result.Record)
 		result.Err = errors.Join(result.Audit.Err(), result.Err, r.checkAppointments(*result.Record))
 	}
 	return result
 }
 
-func (r *run) play(seed uint64, log io.Writer) (*record.Record, error) {
+// prepare takes the seed's site, and draws a trace for it.
+func (r *run) prepare(siteFile string, draw func() *trace.Trace, log io.Writer) (err error) {
+	r.site, err = site.Parse("site.toml", []byte(siteFile))
+	if err != nil {
+		return err
+	}
+	r.trace = draw()
+	if log == nil {
+		return nil
+	}
+	fmt.Fprintln(log, siteFile)
+	return r.trace.Write(log)
+}
+
+func (r *run) playFaults(seed uint64, log io.Writer) (*record.Record, error) {
 	r.roughness = r.Float64()
-	text := r.drawSite()
-	var err error
-	if r.site, err = site.Parse("site.toml", []byte(text)); err != nil {
-		return nil, err
-	}
-	if r.trace = r.drawTrace(); seed&gatedSeeds != 0 {
-		r.addGates(dice{rand.New(rand.NewPCG(seed, 2))})
-	}
-	if log != nil {
-		fmt.Fprintln(log, text)
-		if err := r.trace.Write(log); err != nil {
-			return nil, err
+	draw := func() *trace.Trace {
+		t := r.drawTrace()
+		if seed&gatedSeeds != 0 {
+			r.addGates(t, dice{rand.New(rand.NewPCG(seed, 2))})
 		}
+		return t
+	}
+	if err := r.prepare(r.drawSite(), draw, log); err != nil {
+		return nil, err
 	}
 	options := sim.Options{Seed: seed, Full: true, CheckEnvelopes: r.chance(0.05), Log: log}
 	if seed%2 == 0 {
 		options.LogBytes = 2 << 10
 	}
-	if r.sim, err = sim.New(r.site, r.trace, options); err != nil {
+	return r.play(options, func() {
+		r.planFaults(seed)
+		r.keptUp = seed&upkeepSeeds != 0
+		if r.keptUp {
+			r.planUpkeep(dice{rand.New(rand.NewPCG(seed, 3))})
+		}
+		if seed&severedSeeds != 0 && r.roughness >= oneLoss {
+			r.planSevering(dice{rand.New(rand.NewPCG(seed, 5))})
+		}
+		if spoilsLaunches(seed) && r.roughness >= oneLoss {
+			r.planSpoiledLaunches(dice{rand.New(rand.NewPCG(seed, 6))})
+		}
+	})
+}
+
+// play has plan lay the faults that are not in the trace. It then plays, heals and checks.
+func (r *run) play(options sim.Options, plan func()) (_ *record.Record, err error) {
+	r.sim, err = sim.New(r.site, r.trace, options)
+	if err != nil {
 		return nil, err
 	}
 	defer r.sim.Close()
 	idleRows := r.liveRows()
-	r.planFaults(seed)
-	if r.keptUp = seed&upkeepSeeds != 0; r.keptUp {
-		r.planUpkeep(dice{rand.New(rand.NewPCG(seed, 3))})
-	}
-	if seed&severedSeeds != 0 && r.roughness >= oneLoss {
-		r.planSevering(dice{rand.New(rand.NewPCG(seed, 5))})
-	}
-	if spoilsLaunches(seed) && r.roughness >= oneLoss {
-		r.planSpoiledLaunches(dice{rand.New(rand.NewPCG(seed, 6))})
-	}
+	plan()
 	r.sim.Start()
 	r.sim.RunUntil(r.trace.Stop)
 	r.sim.RunUntil(min(r.sim.FaultsEnd(), r.trace.Stop+overtime))

@@ -2,6 +2,7 @@ package explore
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"runtime"
 	"slices"
@@ -101,6 +102,30 @@ func TestFixedSeedsWithUpkeepKeepEveryPromise(t *testing.T) {
 	if min(changes, overlaps, broken) < 10 {
 		t.Errorf("the seeds had only %d changes, %d overlapping jobs and %d broken promises", changes, overlaps, broken)
 	}
+}
+
+func TestFixedSeedsWithLostMachinesKeepEveryPromise(t *testing.T) {
+	silences := map[string]bool{}
+	Many(t.Context(), machineSeeds, 8, runtime.GOMAXPROCS(0), func(result Result) {
+		if result.Err != nil {
+			t.Errorf("tutti explore --seed %d: %v", result.Seed, result.Err)
+			return
+		}
+		for _, fault := range result.Record.Faults {
+			silences[fmt.Sprint(fault.How, " ", fault.Forever)] = true
+		}
+	})
+	if !silences["die true"] || !silences["die false"] || !silences["isolate false"] || !silences["pause false"] {
+		t.Errorf("the seeds had only %v", silences)
+	}
+}
+
+func TestFixedSeedsWithLongQueuesKeepEveryPromise(t *testing.T) {
+	Many(t.Context(), queueSeeds, queueCount, runtime.GOMAXPROCS(0), func(result Result) {
+		if result.Err != nil {
+			t.Errorf("tutti explore --seed %d: %v", result.Seed, result.Err)
+		}
+	})
 }
 
 func TestSeedRepeatsExactlyWithOrWithoutALog(t *testing.T) {

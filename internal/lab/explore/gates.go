@@ -15,8 +15,7 @@ import (
 const gatedSeeds = 128
 
 // addGates has dice of its own, so the rest of the seed is as it would be without it.
-func (r *run) addGates(d dice) {
-	t := r.trace
+func (r *run) addGates(t *trace.Trace, d dice) {
 	arrays, dependents, holds := pick(d, 0, 0.2, 0.4), pick(d, 0, 0.3, 0.7), pick(d, 0, 0.2, 0.5)
 	priorities, once := pick(d, 0, 0.2, 0.5), pick(d, 0, 0, 0.3)
 	var earlier []*trace.Line
@@ -50,8 +49,7 @@ func (r *run) addGates(d dice) {
 	if r.roughness >= oneLoss && d.chance(0.2) {
 		t.Lines = slices.Concat(r.drawSlowDeath(d), t.Lines)
 	}
-	t.Lines = slices.DeleteFunc(t.Lines, func(line *trace.Line) bool { return line.At >= t.Stop })
-	slices.SortStableFunc(t.Lines, func(a, b *trace.Line) int { return cmp.Compare(a.At, b.At) })
+	*t = *inOrder(t.Lines, t.Stop)
 	for _, line := range t.Lines {
 		i := slices.IndexFunc(earlier, func(job *trace.Line) bool { return job.ID == line.Subject() })
 		if i >= 0 && earlier[i].Tasks > 0 && (line.Status != "" || d.chance(0.5)) {

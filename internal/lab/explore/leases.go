@@ -2,6 +2,7 @@ package explore
 
 import (
 	"fmt"
+	"slices"
 
 	"tutti/internal/lab/record"
 )
@@ -25,9 +26,17 @@ func checkLeases(played *record.Record) error {
 		}
 	}
 	for _, run := range played.Runs {
-		if first := firstBad[attempt{run.ID, run.Attempt}]; first.Outcome == record.KilledAlone && *run.End > *first.End+leaseGap {
+		if first := firstBad[attempt{run.ID, run.Attempt}]; first.Outcome == record.KilledAlone && *run.End > *first.End+leaseGap && !givenUp(played, run, *first.End) {
 			return fmt.Errorf("a lease of %s ran out on %s at %.3f, but it ran on %s until %.3f", run.ID, first.Nodes, *first.End, run.Nodes, *run.End)
 		}
 	}
 	return nil
+}
+
+// givenUp reports whether a run's machine had been silent for the node timeout at some time.
+// Its partners are then stopped by order, and not by their leases.
+func givenUp(played *record.Record, run record.Run, at float64) bool {
+	return slices.ContainsFunc(played.Faults, func(f record.Fault) bool {
+		return f.How != "" && strikes(f, run) && f.At+played.Site.NodeTimeout <= at && f.For >= played.Site.NodeTimeout
+	})
 }

@@ -18,6 +18,8 @@ const (
 	// recoveryTime is how many seconds a healed site has to clear what the
 	// faults left, beside the time that its jobs need.
 	recoveryTime = 60
+	// rerunTime is how many more it has if a machine never returns.
+	rerunTime = 15 * 60
 	// lookGap is the number of seconds between looks at a draining site.
 	lookGap = 3
 )
@@ -26,16 +28,18 @@ const (
 // time for the jobs to run one after another.
 func (r *run) drain(idleRows [][]core.Key) error {
 	deadline := max(r.sim.Now(), r.windowsEnd) + recoveryTime
+	if r.losesOneForGood() {
+		deadline += rerunTime
+	}
 	for _, line := range slices.Concat(r.trace.Lines, r.extra) {
 		if line.Kind() == trace.KindJob {
-			deadline += float64(max(1, line.Tasks)) * core.HoldLength(core.DurationOf(line.Limit)).Seconds()
+			// A job that ends early leaves its nodes to the next, but for a move that gains too little.
+			deadline += float64(max(1, line.Tasks)) * core.HoldLength(core.DurationOf(min(line.Limit, *line.Runtime+1500))).Seconds()
 		}
 	}
 	// If the simulation fails, Finish says why.
 	for r.sim.Err() == nil {
-		if r.trace.Gated() {
-			r.releaseHeld()
-		}
+		r.releaseHeld()
 		if r.keptUp {
 			r.resumeDrained()
 		}
@@ -64,10 +68,16 @@ func (r *run) checkIdle(idleRows [][]core.Key) error {
 		if err != nil {
 			return fmt.Errorf("%s does not answer: %w", name, err)
 		}
-		inUse := slices.ContainsFunc(status.Classes, func(c *tuttiv1.NodeClass) bool { return c.Busy+c.Down != 0 })
-		warned := slices.ContainsFunc(status.Warnings, func(warning string) bool { return !r.expected(group, warning) })
+		gone := r.goneForGood(group)
+		inUse := slices.ContainsFunc(status.Classes, func(c *tuttiv1.NodeClass) bool { return c.Busy != 0 || int(c.Down) != len(gone) })
+		warned := slices.ContainsFunc(status.Warnings, func(warning string) bool {
+			return !r.expected(group, warning) && (gone == nil || !strings.Contains(warning, "agent"))
+		})
 		if inUse || status.Queued != 0 || status.Running != 0 || status.Held != 0 || warned {
 			return fmt.Errorf("%s is not idle: %v", name, status)
+		}
+		if r.losesOneForGood() {
+			continue // rows wait for the report that would correct its charges
 		}
 		for _, key := range rows {
 			// Counters have no more to their keys than a table, and usage is kept by user.

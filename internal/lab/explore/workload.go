@@ -12,6 +12,9 @@ import (
 
 var users = []string{"ursula", "umberto", "uma"}
 
+// nodeTable takes a prefix, and the first and last number.
+const nodeTable = "\n[[cluster.nodes]]\nnames = \"%s[%d-%d]\"\ncpus = 8\nmemory = \"8G\"\n"
+
 // drawSite returns a site file with a few clusters of a few nodes.
 func (r *run) drawSite() string {
 	var text strings.Builder
@@ -20,10 +23,9 @@ func (r *run) drawSite() string {
 		plain, gpus := r.between(3, 8), pick(r.dice, 0, 0, 2, 3)
 		agents := pick(r.dice, 1, 2, 2, 3)
 		fmt.Fprintf(&text, "\n[[cluster]]\nname = %q\nnodes_per_agent = %d\n", name, (plain+gpus+agents-1)/agents)
-		const nodes = "\n[[cluster.nodes]]\nnames = \"%s[%d-%d]\"\ncpus = 8\nmemory = \"8G\"\n"
-		fmt.Fprintf(&text, nodes, name, 1, plain)
+		fmt.Fprintf(&text, nodeTable, name, 1, plain)
 		if gpus > 0 {
-			fmt.Fprintf(&text, nodes+"gpus = 1\n", name, plain+1, plain+gpus)
+			fmt.Fprintf(&text, nodeTable+"gpus = 1\n", name, plain+1, plain+gpus)
 		}
 	}
 	return text.String()
@@ -32,11 +34,7 @@ func (r *run) drawSite() string {
 // drawTrace returns jobs, cancels and queries that keep the site busy.
 func (r *run) drawTrace() *trace.Trace {
 	t := &trace.Trace{Stop: r.seconds(15, 45)}
-	add := func(line *trace.Line) {
-		if line.At < t.Stop {
-			t.Lines = append(t.Lines, line)
-		}
-	}
+	add := func(line *trace.Line) { t.Lines = append(t.Lines, line) }
 	jobs := r.between(6, 16)
 	r.longJobs, r.laterJobs = pick(r.dice, 0, 0.05, 0.2), 0.1
 	if r.besiegesGate() {
@@ -58,8 +56,14 @@ func (r *run) drawTrace() *trace.Trace {
 		}
 	}
 	add(&trace.Line{At: r.seconds(0, t.Stop), Queue: pick(r.dice, users...)})
-	slices.SortStableFunc(t.Lines, func(a, b *trace.Line) int { return cmp.Compare(a.At, b.At) })
-	return t
+	return inOrder(t.Lines, t.Stop)
+}
+
+// inOrder makes a trace of the lines that come before stop.
+func inOrder(lines []*trace.Line, stop float64) *trace.Trace {
+	lines = slices.DeleteFunc(lines, func(line *trace.Line) bool { return line.At >= stop })
+	slices.SortStableFunc(lines, func(a, b *trace.Line) int { return cmp.Compare(a.At, b.At) })
+	return &trace.Trace{Lines: lines, Stop: stop}
 }
 
 func (r *run) drawJob(id string, stop float64) *trace.Line {

@@ -1,0 +1,99 @@
+package audit
+
+import (
+	"cmp"
+	"slices"
+
+	"tutti/internal/lab/record"
+	"tutti/internal/lab/trace"
+)
+
+// A layout is what the record says of the site. Without a site line it knows no node.
+type layout struct {
+	// homes has each node's cluster, and kindOf its place in that cluster's kinds.
+	homes       map[string]string
+	kindOf      map[string]int
+	kinds       map[string][]record.Kind
+	nodeTimeout float64
+}
+
+func newLayout(site *record.Site) layout {
+	l := layout{homes: map[string]string{}, kindOf: map[string]int{}, kinds: map[string][]record.Kind{}, nodeTimeout: defaultNodeTimeout}
+	if site == nil {
+		return l
+	}
+	l.nodeTimeout = cmp.Or(site.NodeTimeout, l.nodeTimeout)
+	for _, cluster := range site.Clusters {
+		kinds := slices.Clone(cluster.Kinds)
+		if len(kinds) == 0 {
+			kinds = []record.Kind{{Names: cluster.Names}}
+		}
+		for i, kind := range kinds {
+			names := expand(kind.Names)
+			kinds[i].Nodes = int32(len(names))
+			for _, name := range names {
+				l.homes[name], l.kindOf[name] = cluster.Name, i
+			}
+		}
+		l.kinds[cluster.Name] = kinds
+	}
+	return l
+}
+
+func (l *layout) size(cluster string) (nodes int) {
+	for _, kind := range l.kinds[cluster] {
+		nodes += int(kind.Nodes)
+	}
+	return nodes
+}
+
+// A need is a job's nodes on one cluster.
+type need struct {
+	share
+	// suits tells for each kind of node whether it suits all the job's pieces there.
+	suits []bool
+	// total counts the nodes of those kinds.
+	total int
+}
+
+// needs returns nil unless the job's pieces on each cluster all take the same kinds of node.
+func (l *layout) needs(j *job) (all []need) {
+	for _, want := range j.wants() {
+		n := need{share: want}
+		for _, piece := range j.submit.Pieces {
+			if piece.Cluster != want.cluster {
+				continue
+			}
+			var suits []bool
+			n.total = 0
+			for _, kind := range l.kinds[want.cluster] {
+				suits = append(suits, meets(kind.Piece, piece))
+				if meets(kind.Piece, piece) {
+					n.total += int(kind.Nodes)
+				}
+			}
+			if n.suits != nil && !slices.Equal(n.suits, suits) || n.total < n.nodes {
+				return nil
+			}
+			n.suits = suits
+		}
+		all = append(all, n)
+	}
+	return all
+}
+
+func meets(node, piece trace.Piece) bool {
+	lacks := func(feature string) bool { return !slices.Contains(node.Features, feature) }
+	return node.CPUs >= piece.CPUs && node.Memory >= piece.Memory && node.GPUs >= piece.GPUs && node.Storage >= piece.Storage &&
+		(piece.GPUType == "" || piece.GPUType == node.GPUType) && !slices.ContainsFunc(piece.Features, lacks)
+}
+
+// suitable counts those of some nodes that a need could use.
+func (l *layout) suitable(n need, nodes []string) (count int) {
+	for _, node := range nodes {
+		if l.homes[node] == n.cluster && n.suits[l.kindOf[node]] {
+			count++
+		}
+	}
+	return count
+}

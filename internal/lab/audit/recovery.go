@@ -1,0 +1,207 @@
+package audit
+
+import (
+	"fmt"
+	"slices"
+
+	"tutti/internal/lab/record"
+)
+
+// checkRecovery checks what failures cost. No attempt is lost or frozen without cause,
+// the healthy nodes of a lost one are freed, and it runs again in time.
+func (h *history) checkRecovery(v *Verdict) {
+	for _, j := range h.jobs {
+		if j.uncoupled || j.submit == nil {
+			continue
+		}
+		for i, a := range j.attempts {
+			if !j.workflow {
+				h.checkPartners(v, j, a)
+			}
+			h.checkFreezes(v, j, a)
+			if a.has(record.NodeFailure, record.KilledAlone) {
+				v.Checked++
+				h.checkLoss(v, j, a)
+				h.checkRerun(v, j, a, j.attempts[i+1:])
+			}
+		}
+	}
+	for _, halt := range h.Halts {
+		if j := h.byID[halt.ID]; !h.faults.during(-never, halt.At, down|silent|nodeLost, j.groups()) {
+			v.blame(j, "was held at %v for its lost tries, though no node had failed", moment(halt.At))
+		}
+	}
+	v.Detail = fmt.Sprintf("%d lost attempts", v.Checked)
+}
+
+// firstBroken returns the first of an attempt's runs to end without completing, or nil.
+func (a *attempt) firstBroken() (first *record.Run) {
+	for _, run := range a.runs {
+		if run.End != nil && run.Outcome != record.Completed && (first == nil || *run.End < *first.End) {
+			first = run
+		}
+	}
+	return first
+}
+
+// checkPartners checks that the rest of an attempt stops once a part of it has broken,
+// or has been silent for the node timeout.
+func (h *history) checkPartners(v *Verdict, j *job, a *attempt) {
+	if len(a.runs) < 2 {
+		return
+	}
+	stop := func(source *record.Run, at float64, what string) bool {
+		i := slices.IndexFunc(a.runs, func(run *record.Run) bool { return h.outlives(j, run, at, source) })
+		if i >= 0 {
+			v.blame(j, "%s at %v, but a partner ran until %v", what, moment(at), moment(endOf(a.runs[i])))
+		}
+		return i >= 0
+	}
+	if first := a.firstBroken(); first != nil && stop(first, *first.End, "lost a piece") {
+		return
+	}
+	for _, o := range h.faults {
+		if o.harm&mute == 0 || o.back < o.until+cleanUp || o.from < a.lastStart {
+			continue
+		}
+		for _, run := range a.runs {
+			if o.from < endOf(run)-record.MergeWithin.Seconds() && o.strikes(run) && stop(run, o.from, "had a node fall silent") {
+				return
+			}
+		}
+	}
+}
+
+// mayBeGivenUp reports whether any of an attempt's nodes may have been silent for the node timeout by some time.
+// An outage of the schedulers is no such silence until it has outlasted the fence.
+func (h *history) mayBeGivenUp(j *job, a *attempt, by float64) bool {
+	own, groups := h.faults.on(a.runs...), j.groups()
+	return own.during(a.firstStart-lag, by, silent, groups) && own.lasted(h.nodeTimeout, a.firstStart, by, silent|down, groups) ||
+		own.lasted(longOutage, a.firstStart, by, down, groups)
+}
+
+func (h *history) checkLoss(v *Verdict, j *job, a *attempt) {
+	first := a.firstBroken()
+	if first == nil || a.short || j.workflow && !j.together(a) || a.has(record.Failed, record.Timeout) {
+		return
+	}
+	end := *first.End + record.MergeWithin.Seconds()
+	own, groups := h.faults.on(a.runs...), j.groups()
+	switch {
+	case j.cancelSent() < end, j.holdSent(a.firstStart-tooLate) < a.firstStart:
+	case own.during(a.firstStart-lag, end, nodeLost, groups), h.mayBeGivenUp(j, a, end):
+	case j.workflow && own.during(a.firstStart-lag, min(end, a.firstStart+young), down|cut|silent, groups):
+	case j.workflow && own.lasted(longOutage, a.firstStart, end, down|cut|silent, groups):
+	default:
+		v.blame(j, "lost attempt %d at %v, though no node had failed or been silent for long", a.number, moment(*first.End))
+	}
+}
+
+func (h *history) checkFreezes(v *Verdict, j *job, a *attempt) {
+	for _, run := range a.runs {
+		for _, freeze := range run.Frozen {
+			if !h.faults.on(run).lasted(longOutage, freeze.From, freeze.From, down|silent, []string{run.Cluster}) {
+				v.blame(j, "was frozen at %v, though its nodes had had word within ten minutes", moment(freeze.From))
+			}
+		}
+	}
+}
+
+// checkRerun is for a job that had the site to itself, as far as it needed it.
+func (h *history) checkRerun(v *Verdict, j *job, a *attempt, later []*attempt) {
+	lost, groups := -never, j.groups()
+	for _, o := range h.faults {
+		if o.from <= a.lastEnd && o.back >= a.firstStart && slices.ContainsFunc(a.runs, o.strikes) {
+			lost = max(lost, o.from)
+		}
+	}
+	due, again := lost+rerun, h.closed
+	if len(later) > 0 {
+		again = later[0].firstStart
+	}
+	if lost == -never || again <= due || !j.described() || j.submit.NoRequeue || j.gated() || j.cancelSent() < due ||
+		a.has(record.Failed, record.Timeout) || j.final == record.Completed && len(later) == 0 ||
+		h.faults.during(lost-cleanUp, due, down|cut, groups) || h.faults.during(lost+h.nodeTimeout+blur, due, nodeLost, groups) {
+		return
+	}
+	needs := h.needs(j)
+	if needs != nil && !slices.ContainsFunc(needs, func(n need) bool { return !h.hasRoom(j, n, due-2*cleanUp, due) }) {
+		v.blame(j, "lost a node at %v, and had not run again by %v, though there was room", moment(lost), moment(again))
+	}
+}
+
+// hasRoom reports whether enough nodes were up and unused throughout [from, until], and no other job wanted any.
+func (h *history) hasRoom(j *job, n need, from, until float64) bool {
+	if slices.ContainsFunc(h.Upkeep, func(u record.Upkeep) bool { return u.Cluster == n.cluster && u.Sent <= until }) {
+		return false
+	}
+	var taken []string
+	for _, o := range h.faults {
+		if o.from <= until && o.back+cleanUp >= from && o.does(silent|nodeLost, []string{n.cluster}) {
+			if o.nodes == nil {
+				return false
+			}
+			taken = append(taken, o.nodes...)
+		}
+	}
+	for _, other := range h.jobs {
+		if other == j || !other.described() || other.nodesOn(n.cluster) == 0 || other.sent() > until {
+			continue
+		}
+		if other.waitedAfter(from) {
+			return false
+		}
+		for _, a := range other.attempts {
+			for _, run := range a.runs {
+				if endOf(run) >= from {
+					taken = append(taken, expand(run.Nodes)...)
+				}
+			}
+		}
+	}
+	slices.Sort(taken)
+	return n.total-h.suitable(n, slices.Compact(taken)) >= n.nodes
+}
+
+// checkAttemptsApart checks that no attempt ran beside an earlier one. A machine that
+// was paused has a second to stop the old one when it wakes.
+func (h *history) checkAttemptsApart(v *Verdict, j *job) {
+	for i, a := range j.attempts {
+		for _, later := range j.attempts[i+1:] {
+			if later.firstStart < a.lastEnd-blur && slices.ContainsFunc(a.runs, func(run *record.Run) bool { return h.ranAfter(run, later.firstStart) }) {
+				v.blame(j, "began attempt %d at %v, while attempt %d ran until %v",
+					later.number, moment(later.firstStart), a.number, moment(a.lastEnd))
+			}
+		}
+	}
+}
+
+func (h *history) ranAfter(run *record.Run, at float64) bool {
+	const waking = 1
+	for _, o := range h.faults {
+		if o.harm&paused != 0 && o.from <= at && o.strikes(run) {
+			at = max(at, o.back+waking)
+		}
+	}
+	for _, freeze := range run.Frozen {
+		if freeze.From <= at+blur {
+			at = max(at, or(freeze.Until, never))
+		}
+	}
+	return at < endOf(run)-blur
+}
+
+// resultLost reports whether an attempt's end may never have reached its scheduler, because
+// an agent died before it could pass the news on, or was silent until it was given up.
+func (h *history) resultLost(j *job, a *attempt) bool {
+	return slices.ContainsFunc(a.runs, func(run *record.Run) bool {
+		own, groups, end := h.faults.on(run).keeping(run), []string{run.Cluster}, endOf(run)
+		heard := end + lag
+		for _, o := range own {
+			if o.from <= heard && o.does(down|silent, groups) {
+				heard = max(heard, o.until+lag)
+			}
+		}
+		return own.during(end-record.MergeWithin.Seconds(), heard, nodeLost, groups) || h.mayBeGivenUp(j, a, heard)
+	})
+}

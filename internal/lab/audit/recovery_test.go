@@ -1,0 +1,77 @@
+package audit
+
+import (
+	"strings"
+	"testing"
+
+	"tutti/internal/lab/record"
+	"tutti/internal/lab/trace"
+)
+
+// struckAt300 has a workflow run on a1 and b1 from 0. The machine of a1 fails at 300, the attempt
+// is given up at 425, and the next runs from 1020.
+func struckAt300(how string, length float64) draft {
+	d := draft{&record.Record{Site: good().Site, Stop: &record.Stop{At: 3000}}}
+	d.addJob("w", "ann", -1, record.Completed, trace.Piece{Cluster: "a", Nodes: 1}, trace.Piece{Cluster: "b", Nodes: 1})
+	d.submit("w").Answer, d.submit("w").Limit = record.Waiting, 9000
+	d.Promises = []record.Promise{{ID: "w", Attempt: 1}, {ID: "w", Attempt: 2, At: 900, Start: 1020}}
+	d.addRun("w", 1, "a1", 0, 300, record.NodeFailure)
+	d.addRun("w", 1, "b1", 0, 425, record.KilledAlone)
+	d.addRun("w", 2, "a2", 1020, 2000, record.Completed)
+	d.addRun("w", 2, "b1", 1020, 2000, record.Completed)
+	d.Faults = []record.Fault{{At: 300, NodeDown: "a1", Nodes: "a1", How: how, For: length}}
+	return d
+}
+
+func (d draft) rerunAt(at float64) {
+	d.Promises[1].Start, d.Runs[2].Start, d.Runs[3].Start = at, at, at
+}
+
+// An empty want means that the record must pass.
+func TestWhatASilentMachineMayCost(t *testing.T) {
+	firstEnds := func(a, b float64, outcome string) func(draft) {
+		return func(d draft) { d.end("w", "a", a, outcome); d.end("w", "b", b, outcome) }
+	}
+	for name, c := range map[string]struct {
+		how    string
+		length float64
+		want   string
+		change func(draft)
+	}{
+		"a death":           {trace.Die, 9000, "", func(draft) {}},
+		"a partner runs on": {trace.Die, 9000, "a partner ran until", func(d draft) { d.end("w", "b", 451, record.KilledAlone) }},
+		"a late rerun":      {trace.Die, 9000, "had not run again", func(d draft) { d.rerunAt(1201) }},
+		"a late rerun with no room": {trace.Die, 9000, "", func(d draft) {
+			d.rerunAt(1201)
+			d.Faults = append(d.Faults, record.Fault{NodeDown: "b[1-8]", At: -9, For: 1210})
+		}},
+		"unknown":                    {trace.Die, 9000, "", func(d draft) { d.ask("w", 306, record.Unknown) }},
+		"running for 5 s":            {trace.Die, 9000, "", func(d draft) { d.ask("w", 304.9, record.Running) }},
+		"running for longer":         {trace.Die, 9000, "silent since", func(d draft) { d.ask("w", 305.1, record.Running) }},
+		"pending too soon":           {trace.Isolate, 200, "had been running", func(d draft) { firstEnds(500, 425, record.KilledAlone)(d); d.ask("w", 400, record.Pending) }},
+		"a long cut":                 {trace.Isolate, 200, "", firstEnds(500, 425, record.KilledAlone)},
+		"a partner outlasts it":      {trace.Isolate, 200, "fall silent", firstEnds(500, 500, record.KilledAlone)},
+		"a short cut":                {trace.Isolate, 100, "no node had failed", firstEnds(400, 400, record.KilledAlone)},
+		"completed in a short cut":   {trace.Isolate, 100, "ran again", firstEnds(310, 310, record.Completed)},
+		"completed in a long cut":    {trace.Isolate, 200, "", firstEnds(310, 310, record.Completed)},
+		"no fence":                   {trace.Isolate, 900, "while attempt 1 ran", firstEnds(1200, 425, record.KilledAlone)},
+		"stopped as it wakes":        {trace.Pause, 900, "", firstEnds(1200.9, 425, record.KilledAlone)},
+		"not stopped as it wakes":    {trace.Pause, 900, "while attempt 1 ran", firstEnds(1201.1, 425, record.KilledAlone)},
+		"frozen at the fence":        {trace.Isolate, 900, "", frozenAt(930, nil)},
+		"frozen too soon":            {trace.Isolate, 900, "was frozen", frozenAt(800, nil)},
+		"thawed beside the next one": {trace.Isolate, 900, "while attempt 1 ran", frozenAt(930, new(1200.0))},
+	} {
+		d := struckAt300(c.how, c.length)
+		c.change(d)
+		if report := Check(d.Record); report.OK() != (c.want == "") || !strings.Contains(report.String(), c.want) {
+			t.Errorf("%s: want %q, got\n%v", name, c.want, report)
+		}
+	}
+}
+
+func frozenAt(from float64, until *float64) func(draft) {
+	return func(d draft) {
+		d.end("w", "a", 1201, record.KilledAlone)
+		d.Runs[0].Frozen = []record.Freeze{{From: from, Until: until}}
+	}
+}
