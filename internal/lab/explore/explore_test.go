@@ -106,7 +106,7 @@ func TestFixedSeedsWithUpkeepKeepEveryPromise(t *testing.T) {
 
 func TestFixedSeedsWithLostMachinesKeepEveryPromise(t *testing.T) {
 	silences := map[string]bool{}
-	Many(t.Context(), machineSeeds, 8, runtime.GOMAXPROCS(0), func(result Result) {
+	Many(t.Context(), machineSeeds, 16, runtime.GOMAXPROCS(0), func(result Result) {
 		if result.Err != nil {
 			t.Errorf("tutti explore --seed %d: %v", result.Seed, result.Err)
 			return
