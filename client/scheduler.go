@@ -24,7 +24,7 @@ const (
 	// same work twice.
 	patience = 200 * time.Millisecond
 	// probeGap is the time between two such questions to one replica.
-	probeGap = 50 * time.Millisecond
+	probeGap = 25 * time.Millisecond
 	// deadAfter is how long a connection or a probe may go without a sign of life.
 	deadAfter = 5 * time.Second
 )

@@ -32,6 +32,7 @@ type ReplicaMessage struct {
 	//	*ReplicaMessage_Fetch
 	//	*ReplicaMessage_Chunk
 	//	*ReplicaMessage_Resigned
+	//	*ReplicaMessage_Alive
 	Body isReplicaMessage_Body `protobuf_oneof:"body"`
 	// Least comes with a vote, which counts only for a candidate whose log
 	// reaches that far.
@@ -43,7 +44,9 @@ type ReplicaMessage struct {
 	// WriteTime is how long the sender's disk takes at the moment, in nanoseconds.
 	WriteTime int64 `protobuf:"varint,10,opt,name=write_time,json=writeTime,proto3" json:"write_time,omitempty"`
 	// Callers are the groups whose replicas or agents keep asking a follower for a session.
-	Callers       []uint32 `protobuf:"varint,11,rep,packed,name=callers,proto3" json:"callers,omitempty"`
+	Callers []uint32 `protobuf:"varint,11,rep,packed,name=callers,proto3" json:"callers,omitempty"`
+	// Brisk is a leader's word that it will send something more every 50 ms.
+	Brisk         bool `protobuf:"varint,13,opt,name=brisk,proto3" json:"brisk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -139,6 +142,15 @@ func (x *ReplicaMessage) GetResigned() uint64 {
 	return 0
 }
 
+func (x *ReplicaMessage) GetAlive() bool {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicaMessage_Alive); ok {
+			return x.Alive
+		}
+	}
+	return false
+}
+
 func (x *ReplicaMessage) GetLeast() *LogPosition {
 	if x != nil {
 		return x.Least
@@ -174,6 +186,13 @@ func (x *ReplicaMessage) GetCallers() []uint32 {
 	return nil
 }
 
+func (x *ReplicaMessage) GetBrisk() bool {
+	if x != nil {
+		return x.Brisk
+	}
+	return false
+}
+
 type isReplicaMessage_Body interface {
 	isReplicaMessage_Body()
 }
@@ -204,6 +223,11 @@ type ReplicaMessage_Resigned struct {
 	Resigned uint64 `protobuf:"varint,6,opt,name=resigned,proto3,oneof"`
 }
 
+type ReplicaMessage_Alive struct {
+	// Alive says only that the sender's process runs. No other field is set.
+	Alive bool `protobuf:"varint,12,opt,name=alive,proto3,oneof"`
+}
+
 func (*ReplicaMessage_Raft) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_Probe) isReplicaMessage_Body() {}
@@ -215,6 +239,8 @@ func (*ReplicaMessage_Fetch) isReplicaMessage_Body() {}
 func (*ReplicaMessage_Chunk) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_Resigned) isReplicaMessage_Body() {}
+
+func (*ReplicaMessage_Alive) isReplicaMessage_Body() {}
 
 // LogPosition names a log entry. Positions are ordered by term, then index.
 type LogPosition struct {
@@ -572,21 +598,23 @@ var File_tutti_wire_replica_proto protoreflect.FileDescriptor
 const file_tutti_wire_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x18tutti/wire/replica.proto\x12\n" +
-	"tutti.wire\"\xad\x03\n" +
+	"tutti.wire\"\xdb\x03\n" +
 	"\x0eReplicaMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x121\n" +
 	"\x05probe\x18\x02 \x01(\v2\x19.tutti.wire.RecoveryProbeH\x00R\x05probe\x124\n" +
 	"\x06report\x18\x03 \x01(\v2\x1a.tutti.wire.RecoveryReportH\x00R\x06report\x121\n" +
 	"\x05fetch\x18\x04 \x01(\v2\x19.tutti.wire.SnapshotFetchH\x00R\x05fetch\x121\n" +
 	"\x05chunk\x18\x05 \x01(\v2\x19.tutti.wire.SnapshotChunkH\x00R\x05chunk\x12\x1c\n" +
-	"\bresigned\x18\x06 \x01(\x04H\x00R\bresigned\x12-\n" +
+	"\bresigned\x18\x06 \x01(\x04H\x00R\bresigned\x12\x16\n" +
+	"\x05alive\x18\f \x01(\bH\x00R\x05alive\x12-\n" +
 	"\x05least\x18\a \x01(\v2\x17.tutti.wire.LogPositionR\x05least\x12\x12\n" +
 	"\x04full\x18\b \x01(\bR\x04full\x12\x14\n" +
 	"\x05stall\x18\t \x01(\x03R\x05stall\x12\x1d\n" +
 	"\n" +
 	"write_time\x18\n" +
 	" \x01(\x03R\twriteTime\x12\x18\n" +
-	"\acallers\x18\v \x03(\rR\acallersB\x06\n" +
+	"\acallers\x18\v \x03(\rR\acallers\x12\x14\n" +
+	"\x05brisk\x18\r \x01(\bR\x05briskB\x06\n" +
 	"\x04body\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
@@ -660,6 +688,7 @@ func file_tutti_wire_replica_proto_init() {
 		(*ReplicaMessage_Fetch)(nil),
 		(*ReplicaMessage_Chunk)(nil),
 		(*ReplicaMessage_Resigned)(nil),
+		(*ReplicaMessage_Alive)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -80,6 +80,9 @@ func (h *host) advance() core.Time {
 
 func (h *host) deliver(from core.Addr, segment *wire.Segment) {
 	if node := h.replica.node; node.Reign() == h.term && node.Backlog() < 4*maxBacklog {
+		if segment.Number != 0 {
+			node.Stir()
+		}
 		h.sessions.Deliver(from, segment)
 	}
 }
@@ -117,6 +120,7 @@ func (h *host) admit() {
 	if len(r.waiting) == 0 || r.node.Backlog() >= maxBacklog {
 		return
 	}
+	r.node.Stir()
 	full, until := r.node.OutOfSpace(), r.config.World.Mono().Add(batchTime)
 	for calls, bytes := 0, 0; len(r.waiting) > 0; calls++ {
 		if calls == batchCalls || bytes >= batchBytes || len(h.writes.batch) >= batchRows || calls > 0 && r.config.World.Mono() >= until {

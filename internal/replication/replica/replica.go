@@ -74,6 +74,9 @@ func Open(config Config) (*Replica, error) {
 // Leader returns the replica that is thought to lead, or 0.
 func (r *Replica) Leader() int { return r.node.Leader() }
 
+// Leads reports whether this replica has won the current term.
+func (r *Replica) Leads() bool { return r.node.Leads() }
+
 // Serving reports whether this replica leads and its scheduler has started.
 func (r *Replica) Serving() bool { return r.host != nil && r.host.sessions != nil }
 

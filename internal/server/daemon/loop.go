@@ -79,6 +79,9 @@ func (w *world) drive(ctx context.Context, process core.Process) error {
 		}
 	}
 	run := func(task func()) { task() }
+	replica, _ := process.(*servingReplica)
+	pulses := newStandIn(w.pulse)
+	defer pulses.end()
 	timer := time.NewTimer(0)
 	for {
 		var first delivery
@@ -94,6 +97,9 @@ func (w *world) drive(ctx context.Context, process core.Process) error {
 		case <-timer.C:
 		}
 		begun := time.Now()
+		if replica != nil && replica.Leads() {
+			pulses.begin()
+		}
 		if delivered {
 			deliver(first)
 		} else if task != nil {
@@ -103,6 +109,7 @@ func (w *world) drive(ctx context.Context, process core.Process) error {
 		drain(w.inbox.agents, deliver)
 		drain(w.tasks, run)
 		due, err := process.Advance()
+		pulses.end()
 		if err != nil {
 			return err
 		}

@@ -33,10 +33,24 @@ type election struct {
 	lastLeader uint64
 	// campaigned is when the last campaign began.
 	campaigned core.Time
+	// expected is when the leader's next message is due, if that is known. If the leader
+	// is brisk, latest is when it would be in doubt if it were not.
+	expected, latest core.Time
 }
 
-func (n *Node) hearLeader(leader uint64, stall time.Duration) {
-	n.election = election{due: n.now().Add(doubt + stall), doubts: 2, lastLeader: leader}
+func (n *Node) hearLeader(leader uint64, stall time.Duration, brisk bool) {
+	e := &n.election
+	if leader != e.lastLeader {
+		e.expected = 0
+	}
+	*e = election{due: n.now().Add(doubt + stall), doubts: 2, lastLeader: leader, expected: e.expected}
+	if !brisk {
+		n.expectPulse(beat + stall)
+		return
+	}
+	n.expectPulse(Pulse)
+	e.latest = e.due
+	n.awaitPulse()
 }
 
 // Suspect shortens the wait for a replica, if it is the leader. One that is alive
@@ -65,6 +79,15 @@ func (n *Node) outranks(m *raftpb.Message) bool {
 	theirs := &wire.LogPosition{Term: m.GetLogTerm(), Index: m.GetIndex()}
 	return m.GetType() == raftpb.MsgPreVote && n.raft.BasicStatus().RaftState == raft.StatePreCandidate &&
 		n.now().Sub(n.election.campaigned) < crossing && n.id < m.GetFrom() && !before(n.store.Last(), theirs)
+}
+
+// overtake has a replica campaign out of turn if the one whose turn it is has a shorter
+// log, and so cannot have its vote.
+func (n *Node) overtake(m *raftpb.Message) {
+	theirs := &wire.LogPosition{Term: m.GetLogTerm(), Index: m.GetIndex()}
+	if m.GetType() == raftpb.MsgPreVote && n.Leader() == 0 && n.election.campaigned == 0 && !n.disk.full && before(theirs, n.store.Last()) {
+		n.election.due = n.now()
+	}
 }
 
 // giveWay lets a replica that has been granted a pre-vote ask for the real one.
@@ -115,8 +138,9 @@ func (n *Node) elect() {
 	case n.now() < e.due:
 	case e.doubts > 1:
 		// If this replica has woken late, the leader may have stalled with it.
-		n.noteLapse(n.now().Sub(e.due))
-		e.doubts, e.due = 1, n.now().Add(n.grace())
+		n.lapses.note(n.now(), n.now().Sub(e.due))
+		n.delays.note(n.now(), n.now().Sub(e.due))
+		e.doubts, e.due = 1, n.now().Add(n.graceLeft())
 	case e.doubts == 1:
 		n.loseLeader()
 	case n.disk.writing || n.store.Empty() || before(n.store.Last(), n.least()):

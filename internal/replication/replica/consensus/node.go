@@ -52,8 +52,9 @@ type Node struct {
 	// recovery is nil once this replica's log is as good as the others' were.
 	recovery *recovery
 	election election
-	lapses   lapses
-	disk     disk
+	// delays has how late a leader's messages of any kind have been.
+	lapses, delays lapses
+	disk           disk
 	// download is the snapshot that is arriving, if any.
 	download *download
 	// reign is nil unless this replica leads.
@@ -74,8 +75,10 @@ type peer struct {
 	full      bool
 	writeTime time.Duration
 	callers   []uint32
-	// nextPulse is when its answer to a heartbeat may next draw an append.
-	nextPulse core.Time
+	// pulseDue is when a leader that has called itself brisk owes it a message.
+	pulseDue core.Time
+	// nextProbe is when its answer to a heartbeat may next draw an append.
+	nextProbe core.Time
 	// upload is the snapshot that it is being sent, if any.
 	upload *upload
 }
@@ -86,7 +89,7 @@ func New(config Config) *Node {
 	longAgo := n.now().Add(-silence)
 	for i := range config.Replicas {
 		if id := uint64(i + 1); id != n.id {
-			n.peers = append(n.peers, &peer{id: id, heard: longAgo, probed: longAgo})
+			n.peers = append(n.peers, &peer{id: id, heard: longAgo, probed: longAgo, pulseDue: core.Never})
 		}
 	}
 	n.disk.checked = longAgo
@@ -142,8 +145,12 @@ func (n *Node) Deliver(from int, msg *wire.ReplicaMessage) {
 	if p == nil {
 		return
 	}
+	if msg.GetAlive() {
+		n.hearPulse(p.id)
+		return
+	}
 	if quiet := n.now().Sub(p.heard); p.regular && msg.GetRaft() != nil && quiet < silence {
-		n.noteLapse(quiet)
+		n.lapses.note(n.now(), quiet)
 	}
 	p.regular, p.heard, p.full, p.writeTime = false, n.now(), msg.Full, time.Duration(msg.WriteTime)
 	p.callers = msg.Callers
@@ -176,6 +183,7 @@ func (n *Node) receive(m *raftpb.Message, wrapper *wire.ReplicaMessage) {
 			return
 		}
 		n.second()
+		n.overtake(m)
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
 		if !m.GetReject() && before(n.store.Last(), wrapper.Least) {
 			return
@@ -191,7 +199,7 @@ func (n *Node) receive(m *raftpb.Message, wrapper *wire.ReplicaMessage) {
 			return
 		}
 	case raftpb.MsgHeartbeatResp:
-		if n.reign != nil && !n.admitPulse(n.peer(m.GetFrom())) {
+		if n.reign != nil && !n.admitBeat(n.peer(m.GetFrom())) {
 			return
 		}
 	case raftpb.MsgSnap:
@@ -202,7 +210,7 @@ func (n *Node) receive(m *raftpb.Message, wrapper *wire.ReplicaMessage) {
 	kind := m.GetType()
 	leads := (kind == raftpb.MsgHeartbeat || kind == raftpb.MsgApp) && n.follows(m.GetFrom(), m.GetTerm())
 	if leads {
-		n.hearLeader(m.GetFrom(), time.Duration(wrapper.Stall))
+		n.hearLeader(m.GetFrom(), time.Duration(wrapper.Stall), wrapper.Brisk)
 	}
 	n.peer(m.GetFrom()).regular = leads && wrapper.Stall == 0 || n.reign != nil
 }
@@ -225,11 +233,20 @@ func (n *Node) send(to uint64, msg *wire.ReplicaMessage) {
 	}
 	msg.Full, msg.WriteTime = n.disk.full, int64(n.writeTime())
 	if n.reign != nil {
-		msg.Stall = int64(n.reign.stall)
+		msg.Stall, msg.Brisk = int64(n.reign.stall), n.reign.stall == 0 && n.now() < n.reign.tempo.briskUntil
 	} else {
 		msg.Callers = n.callers()
 	}
-	n.world.Send(core.Addr{Peer: n.config.Addr.Peer, Replica: int(to)}, &wire.Envelope{Body: &wire.Envelope_Replica{Replica: msg}})
+	if p := n.peer(to); msg.Brisk {
+		p.pulseDue = n.now().Add(Pulse)
+	} else if msg.GetRaft() != nil {
+		p.pulseDue = core.Never
+	}
+	n.world.Send(n.addr(to), &wire.Envelope{Body: &wire.Envelope_Replica{Replica: msg}})
+}
+
+func (n *Node) addr(id uint64) core.Addr {
+	return core.Addr{Peer: n.config.Addr.Peer, Replica: int(id)}
 }
 
 func (n *Node) sendRaft(m *raftpb.Message) {
@@ -260,7 +277,7 @@ func (n *Node) Advance() core.Time {
 	due = min(due, n.retryDownload())
 	n.drain()
 	if n.reign != nil {
-		return min(due, n.reign.nextBeat)
+		return min(due, n.reign.nextBeat, n.sendPulses())
 	}
 	return min(due, n.election.due)
 }

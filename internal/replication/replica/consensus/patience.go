@@ -32,15 +32,17 @@ func (l *lapses) turn(now core.Time) {
 	}
 }
 
-func (n *Node) noteLapse(length time.Duration) {
-	n.lapses.turn(n.now())
-	n.lapses.this = max(n.lapses.this, length)
+func (l *lapses) note(now core.Time, length time.Duration) {
+	l.turn(now)
+	l.this = max(l.this, length)
 }
 
-func (n *Node) grace() time.Duration {
-	n.lapses.turn(n.now())
-	return min(max(n.lapses.this, n.lapses.last, beat), doubt)
+func (l *lapses) longest(now core.Time) time.Duration {
+	l.turn(now)
+	return max(l.this, l.last)
 }
+
+func (n *Node) grace() time.Duration { return min(max(n.lapses.longest(n.now()), beat), doubt) }
 
 // quorumBeats is how many beats a leader lasts without hearing a majority.
 func quorumBeats(grace time.Duration) int { return int((doubt + 2*grace) / beat) }

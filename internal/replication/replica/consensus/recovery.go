@@ -132,7 +132,7 @@ func (n *Node) join() {
 	n.recovery.term = term
 	n.startRaft()
 	if leader != 0 {
-		n.hearLeader(leader, 0)
+		n.hearLeader(leader, 0, false)
 	} else {
 		n.loseLeader()
 	}

@@ -42,6 +42,7 @@ type reign struct {
 	slowBeats int
 	// lonelyBeats counts the latest beats in which no majority was heard.
 	lonelyBeats int
+	tempo       tempo
 }
 
 // Leads reports whether this replica has won the current term.
@@ -105,7 +106,7 @@ func (n *Node) noteRole() {
 		for _, p := range n.peers {
 			p.endUpload()
 		}
-		n.hearLeader(n.id, 0)
+		n.hearLeader(n.id, 0, false)
 		if len(n.peers) == 0 {
 			n.loseLeader()
 		}
@@ -173,18 +174,18 @@ func (n *Node) admitAck(m *raftpb.Message) bool {
 	return true
 }
 
-// admitPulse reports whether Raft may have a follower's answer to a heartbeat.
+// admitBeat reports whether Raft may have a follower's answer to a heartbeat.
 // Until the library knows where a follower's log ends, it meets each answer with
 // the same full append. One that wakes from a pause answers thousands at once,
 // since every read sends a heartbeat, and reading the log for each would take seconds.
-func (n *Node) admitPulse(p *peer) bool {
+func (n *Node) admitBeat(p *peer) bool {
 	if n.progress(p.id).State != tracker.StateProbe {
 		return true
 	}
-	if n.now() < p.nextPulse {
+	if n.now() < p.nextProbe {
 		return false
 	}
-	p.nextPulse = n.now().Add(beat / 2)
+	p.nextProbe = n.now().Add(beat / 2)
 	return true
 }
 
