@@ -41,12 +41,14 @@ func siteCommand() *cobra.Command {
 	command := &cobra.Command{Use: "site", Short: "Print the site file that load expects", Args: cobra.NoArgs}
 	replicas := command.Flags().StringSlice("replicas", nil, "the three hosts of every scheduler")
 	agents := command.Flags().StringSlice("agents", nil, "the hosts that agents are dealt round")
+	var layout record.Layout
+	command.Flags().BoolVar(&layout.OwnAgents, "own-agents", false, ownAgentsHelp)
 	grown := command.Flags().Bool("grown", false, "add nodes")
 	command.RunE = func(*cobra.Command, []string) error {
 		if len(*replicas) != 3 || len(*agents) == 0 {
 			return errors.New("give three hosts as --replicas, and at least one as --agents")
 		}
-		_, err := fmt.Print(record.SiteFile(func(group string, n int) string {
+		_, err := fmt.Print(layout.SiteFile(func(group string, n int) string {
 			return fmt.Sprint((*replicas)[n], ":", 7400+slices.Index(record.Groups, group))
 		}, *agents, *grown))
 		return err

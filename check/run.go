@@ -16,6 +16,8 @@ import (
 	"tutti/check/record"
 )
 
+const ownAgentsHelp = "give each node an agent of its own, as the plans machines and both do"
+
 // playFlags adds the flags that load and run share.
 func playFlags(command *cobra.Command) *load.Config {
 	config := new(load.Config)
@@ -23,6 +25,7 @@ func playFlags(command *cobra.Command) *load.Config {
 	command.Flags().StringVar(&config.Out, "out", "run", "a new folder for the record")
 	command.Flags().Uint64Var(&config.Seed, "seed", 1, "the seed of the users' choices, and of the faults")
 	command.Flags().DurationVar(&config.For, "for", 150*time.Second, "how long the users play")
+	command.Flags().BoolVar(&config.OwnAgents, "own-agents", false, ownAgentsHelp)
 	return config
 }
 
@@ -62,7 +65,7 @@ func loadCommand() *cobra.Command {
 func runCommand() *cobra.Command {
 	command := &cobra.Command{Use: "run", Short: "Start a site on this machine, load it, break it and judge it", Args: cobra.NoArgs}
 	config := playFlags(command)
-	name := command.Flags().String("plan", "any", "the faults: none, single, any, lone or outage")
+	name := command.Flags().String("plan", "any", "the faults: none, single, any, lone, outage, machines or both")
 	port := command.Flags().Int("port", 17400, "the first of 15 loopback ports for the replicas")
 	command.RunE = func(*cobra.Command, []string) error {
 		plan, ok := faults.Plans[*name]
@@ -72,7 +75,8 @@ func runCommand() *cobra.Command {
 		if err := complete(config); err != nil {
 			return err
 		}
-		site, err := faults.Start(command.Context(), config.Tutti, config.Out, *port)
+		config.OwnAgents = config.OwnAgents || *name == "machines" || *name == "both"
+		site, err := faults.Start(command.Context(), config.Tutti, config.Out, *port, config.Layout)
 		if err != nil {
 			return err
 		}
@@ -82,16 +86,17 @@ func runCommand() *cobra.Command {
 	return command
 }
 
-// play runs the users in a process of their own, so that their work does not delay the site's relays. Then it restores a backup.
+// play runs the users in a process of their own, so that their work does not delay the site's relays. Then it restores a backup,
+// unless a machine has died for good.
 func play(ctx context.Context, config *load.Config, site *faults.Site, plan faults.Plan) error {
 	users := exec.CommandContext(ctx, config.Program, "load", "--tutti", config.Tutti, "--dir", site.Dir, "--out", config.Out,
-		"--seed", fmt.Sprint(config.Seed), "--for", config.For.String())
+		"--seed", fmt.Sprint(config.Seed), "--for", config.For.String(), fmt.Sprint("--own-agents=", config.OwnAgents))
 	users.Stderr = os.Stderr
 	if err := users.Start(); err != nil {
 		return err
 	}
 	plan(ctx, site, config.Seed, config.For.Seconds())
-	if err := users.Wait(); err != nil {
+	if err := users.Wait(); err != nil || !site.Whole() {
 		return err
 	}
 	restore, err := site.Restore(config.Tutti)

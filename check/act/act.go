@@ -19,6 +19,8 @@ import (
 
 const (
 	beat = 100 * time.Millisecond
+	// stall is the shortest gap between beats, in seconds, that a busy machine does not explain.
+	stall = 3
 	// stopped is the exit code of a process that was sent SIGTERM.
 	stopped = 128 + int(syscall.SIGTERM)
 )
@@ -47,6 +49,9 @@ func Play(argument string) (int, error) {
 	if err := json.Unmarshal([]byte(argument), &part); err != nil {
 		return 0, err
 	}
+	if part.Again != 0 && os.Getenv("TUTTI_ATTEMPT") != "1" {
+		part.Seconds, part.Step = part.Again, min(part.Step, part.Again)
+	}
 	log, err := introduce(part)
 	if err != nil {
 		return 0, err
@@ -56,7 +61,7 @@ func Play(argument string) (int, error) {
 		step = make(chan int, 1)
 		go func() { step <- runStep(part) }()
 	}
-	var progress record.Progress
+	progress := record.Progress{Last: record.Now()}
 	beats, over := time.Tick(beat), time.After(record.Duration(part.Seconds))
 	for over != nil || step != nil && !part.Leave {
 		select {
@@ -65,17 +70,27 @@ func Play(argument string) (int, error) {
 			over = nil
 		case code := <-step:
 			progress.Step, step = &code, nil
+			if part.Follow && code != 0 {
+				over = nil
+			}
 		case <-terms:
 			progress.Term, terms = record.Now(), nil
 			if !part.Stubborn {
 				over, step = nil, nil
 			}
 		}
-		progress.Last = record.Now()
+		now := record.Now()
+		if now-progress.Last > stall {
+			progress.Stood += now - progress.Last
+		}
+		progress.Last = now
 		log.Add(progress)
 	}
 	if progress.Term != 0 {
 		return stopped, log.Close()
+	}
+	if part.Follow && *progress.Step != 0 {
+		return *progress.Step, log.Close()
 	}
 	progress.Exit = &part.Exit
 	log.Add(progress)

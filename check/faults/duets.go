@@ -20,10 +20,10 @@ func (l *lane) splitDuets() {
 		if other := duet.Clusters[1]; n%2 == 0 {
 			cutting.Go(func() {
 				record.Sleep(l.ctx, 0.5)
-				l.inflict(l.ctx, record.Fault{Kind: record.Cut, Procs: record.GPUAgents(other), Others: replicas(other), Note: "aimed at a duet"}, 32)
+				l.inflict(l.ctx, record.Fault{Kind: record.Cut, Procs: l.GPUAgents(other), Others: replicas(other), Note: "aimed at a duet"}, 32)
 			})
 		}
-		l.inflict(l.ctx, record.Fault{Kind: record.Freeze, Procs: record.GPUAgents(duet.Clusters[0]), Note: "aimed at a duet"}, 6)
+		l.inflict(l.ctx, record.Fault{Kind: record.Freeze, Procs: l.GPUAgents(duet.Clusters[0]), Note: "aimed at a duet"}, 6)
 		l.rest(1, 3)
 	}
 }

@@ -35,6 +35,14 @@ func (s *Site) begin(fault *record.Fault) (undo func()) {
 	switch fault.Kind {
 	case record.Cut:
 		return s.network.cut(fault)
+	case record.Die:
+		// The cut keeps back the closing of its connections.
+		heal := s.network.cut(&record.Fault{Procs: fault.Procs, Others: replicas(record.Groups...)})
+		each(func(p *process) error { return p.bringDown(record.Power) })
+		return func() {
+			heal()
+			each(func(p *process) error { return p.start(s.fail) })
+		}
 	case record.Pause:
 		each(func(p *process) error { return p.signal(syscall.SIGSTOP) })
 		return func() { each(func(p *process) error { return p.signal(syscall.SIGCONT) }) }

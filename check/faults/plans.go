@@ -33,6 +33,14 @@ var Plans = map[string]Plan{
 		s.lanes(ctx, seed, seconds-5, (*lane).breakReplica, (*lane).splitDuets)
 	},
 
+	// Machines die, some for good, and are cut off and paused. It needs an agent for each node.
+	"machines": func(ctx context.Context, s *Site, seed uint64, seconds float64) { s.loseMachines(ctx, seed, seconds) },
+
+	// Meanwhile one scheduler process fails at a time.
+	"both": func(ctx context.Context, s *Site, seed uint64, seconds float64) {
+		s.loseMachines(ctx, seed, seconds, (*lane).breakLeaders)
+	},
+
 	// After a little over two minutes, every scheduler is down for all but the last 30 s.
 	"outage": func(ctx context.Context, s *Site, _ uint64, seconds float64) {
 		const calm = 130
@@ -74,20 +82,24 @@ func (l *lane) between(low, high float64) float64 { return low + l.dice.Float64(
 
 func (l *lane) rest(low, high float64) { record.Sleep(l.ctx, l.between(low, high)) }
 
-// strike makes a fault, mostly within moments of a start that has been promised on a group.
+// strike makes a fault, aimed at a group's starts.
 func (l *lane) strike(group string, fault record.Fault, seconds float64) {
+	if l.aim(group) {
+		l.inflict(l.ctx, fault, seconds)
+	}
+}
+
+// aim mostly waits until within moments of a start that has been promised on a group. It reports whether the lane goes on.
+func (l *lane) aim(group string) bool {
 	lead, aimed := pick(l.dice, 2.1, 1, 0.3, 0.05, 0, -0.01, -0.05), l.dice.IntN(4) > 0
 	starts, _ := record.Lines[record.Start](filepath.Join(l.run, record.StartsFile)) // There is none until the users begin.
 	for _, start := range starts {
 		if wait := start.At - lead - record.Now(); aimed && wait > 0 && wait < 2 && (group == record.Parent || slices.Contains(start.Clusters, group)) {
 			record.Sleep(l.ctx, wait)
-			fault.Note = "aimed at T"
 			break
 		}
 	}
-	if l.ctx.Err() == nil {
-		l.inflict(l.ctx, fault, seconds)
-	}
+	return l.ctx.Err() == nil
 }
 
 func except(names []string, left ...string) []string {
@@ -106,12 +118,12 @@ func (l *lane) breakReplica() {
 	fault, seconds := record.Fault{Kind: kind, Procs: []string{victim}}, l.between(0.2, 2.5)
 	switch fault.Kind {
 	case record.Cut:
-		fault.Others, seconds = except(append(everyone(), record.Clients), victim), seconds+2
+		fault.Others, seconds = except(append(l.everyone(), record.Clients), victim), seconds+2
 	case "agents", "link":
 		if fault.Others = replicas(record.Parent); group == record.Parent {
 			fault.Others = replicas(pick(l.dice, record.Crowd...))
 		} else if fault.Kind == "agents" {
-			fault.Others = record.Agents(group)
+			fault.Others = l.Agents(group)
 		}
 		fault.Kind, fault.Procs, seconds = record.Cut, []string{l.leader(group)}, 8
 	}
@@ -132,7 +144,7 @@ func (l *lane) breakGroup() {
 	spared := pick(l.dice, "", l.leader(group))
 	fault := record.Fault{Kind: pick(l.dice, record.Kill, record.Kill, record.Pause, record.Cut), Procs: except(replicas(group), spared)}
 	if fault.Kind == record.Cut {
-		fault.Others = except(everyone(), fault.Procs...)
+		fault.Others = except(l.everyone(), fault.Procs...)
 	}
 	l.strike(group, fault, l.between(1, 8))
 	l.awaitReady(group)
@@ -143,7 +155,7 @@ func (l *lane) breakGroup() {
 func (l *lane) breakAgent() {
 	cluster := pick(l.dice, record.Crowd...)
 	kinds := []string{record.Kill, record.Watchdog, record.Pause, record.Power, record.Wipe, record.Cut, record.Rollback}
-	fault := record.Fault{Kind: kinds[l.turn%len(kinds)], Procs: []string{pick(l.dice, record.Agents(cluster)...)}}
+	fault := record.Fault{Kind: kinds[l.turn%len(kinds)], Procs: []string{pick(l.dice, l.Agents(cluster)...)}}
 	seconds := l.between(0.2, 7)
 	switch fault.Kind {
 	case record.Cut:
@@ -160,7 +172,7 @@ func (l *lane) breakClocks() {
 	group := pick(l.dice, record.Groups[:4]...)
 	procs := replicas(group)
 	if group != record.Parent {
-		procs = append(procs, record.Agents(group)...)
+		procs = append(procs, l.Agents(group)...)
 	}
 	l.inflict(l.ctx, record.Fault{Kind: record.Clock, Procs: procs, Seconds: pick(l.dice, -3600.0, -300, 300, 3600)}, l.between(10, 30))
 	l.rest(2, 5)
@@ -172,7 +184,7 @@ func (l *lane) longFaults() {
 	cluster := pick(l.dice, record.Crowd...)
 	l.strike(cluster, record.Fault{Kind: record.Cut, Procs: replicas(cluster), Others: replicas(record.Parent)}, 36)
 	l.rest(5, 10)
-	l.strike(cluster, record.Fault{Kind: record.Cut, Procs: []string{pick(l.dice, record.Agents(cluster)...)}, Others: replicas(cluster)}, 45)
+	l.strike(cluster, record.Fault{Kind: record.Cut, Procs: []string{pick(l.dice, l.Agents(cluster)...)}, Others: replicas(cluster)}, 45)
 	<-l.ctx.Done()
 }
 
@@ -180,7 +192,7 @@ func (l *lane) longFaults() {
 func (s *Site) powerCut(ctx context.Context, dice *rand.Rand) {
 	s.awaitReady(record.Groups...)
 	var all sync.WaitGroup
-	sound := everyone()
+	sound := s.everyone()
 	for _, group := range record.Groups {
 		bad := record.Fault{Kind: pick(dice, record.Wipe, record.Rollback), Procs: []string{pick(dice, record.Replicas(group)...)}}
 		sound = except(sound, bad.Procs...)

@@ -22,6 +22,7 @@ import (
 type Site struct {
 	// Dir is the site's folder.
 	Dir string
+	record.Layout
 
 	run       string
 	port      int
@@ -37,8 +38,8 @@ type Site struct {
 
 // Start makes a site in a run's folder, with replicas on loopback ports from port, and waits until it is up.
 // Each process has a site file of its own, whose addresses lead through relays that last as long as ctx.
-func Start(ctx context.Context, tutti, run string, port int) (_ *Site, err error) {
-	s := &Site{Dir: filepath.Join(run, "site"), run: run, port: port, processes: map[string]*process{}}
+func Start(ctx context.Context, tutti, run string, port int, layout record.Layout) (_ *Site, err error) {
+	s := &Site{Dir: filepath.Join(run, "site"), Layout: layout, run: run, port: port, processes: map[string]*process{}}
 	if s.log, err = record.Create(filepath.Join(run, record.FaultsFile)); err != nil {
 		return nil, err
 	}
@@ -47,7 +48,7 @@ func Start(ctx context.Context, tutti, run string, port int) (_ *Site, err error
 	if said, err := exec.Command(tutti, "init", "--site", file, "--dir", s.Dir).CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("tutti init: %w: %s", err, said)
 	}
-	for _, name := range everyone() {
+	for _, name := range s.everyone() {
 		p := &process{dir: filepath.Join(s.Dir, "processes", name)}
 		words, view := strings.Split(name, "-"), filepath.Join(s.Dir, name+".toml")
 		p.args = []string{tutti, words[1], words[0], words[2], "--dir", s.Dir, "--site", view, "--test-hooks"}
@@ -99,10 +100,10 @@ func replicas(groups ...string) (names []string) {
 	return names
 }
 
-func everyone() []string {
+func (s *Site) everyone() []string {
 	names := replicas(record.Groups...)
 	for _, cluster := range record.Clusters {
-		names = append(names, record.Agents(cluster)...)
+		names = append(names, s.Agents(cluster)...)
 	}
 	return names
 }
@@ -113,7 +114,7 @@ func (s *Site) address(replica string) string {
 }
 
 func (s *Site) writeView(ctx context.Context, path, viewer string) {
-	s.fail(os.WriteFile(path, []byte(record.SiteFile(func(group string, n int) string {
+	s.fail(os.WriteFile(path, []byte(s.SiteFile(func(group string, n int) string {
 		replica := record.Replicas(group)[n]
 		address, err := s.network.relay(ctx, viewer, replica, s.address(replica))
 		s.fail(err)

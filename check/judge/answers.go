@@ -13,11 +13,11 @@ var (
 	staysOver    = newRule(truthful, "a finished job stays finished, in one state")
 	notEarly     = newRule(truthful, "a job that is shown as completed has ended")
 	reallyQueued = newRule(truthful, "a job that is shown as queued is not running")
-	reallyRuns   = newRule(truthful, "a job that is shown as running ran within 5 s, if its agents are in touch")
+	reallyRuns   = newRule(truthful, "a job that is shown as running ran within 5 s")
 	realT        = newRule(truthful, "a T that is shown is in the history, and at most 4 s past")
 	noMinority   = newRule(truthful, "a group without a majority does not answer")
 	noGuess      = newRule(truthful, "the parent does not answer for a cluster that is out of reach")
-	settled      = newRule(truthful, "a workflow's status is refused for a silent agent only until 30 s after T")
+	settled      = newRule(truthful, "no silent agent keeps a job's status back")
 	wholeHistory = newRule(history, "no job is absent from both queue and history")
 	wholeSlurm   = newRule(slurm, "squeue, sacct and sinfo are whole")
 	failsCleanly = newRule(slurm, "a command that fails does so within 10 s, and prints nothing")
@@ -54,13 +54,11 @@ func (t *trial) judgeCall(call *record.Call) {
 // judgeDoubt is for a call that got no answer.
 func (t *trial) judgeDoubt(call *record.Call) {
 	j := t.byID[call.ID]
-	if call.Op != record.Get || call.Via != record.Go || j == nil || !j.Workflow() {
+	if call.Op != record.Get || call.Via != record.Go || j == nil || call.Patience < failover {
 		return
 	}
 	hindered := union(j.cut, t.during(frayed, j.Clusters()...), t.during(sluggish, append(j.Clusters(), record.Parent)...))
-	t.check(settled, hindered.touch(call.Sent, call.Back) || slices.ContainsFunc(j.end.History, func(event record.Event) bool {
-		return event.T != 0 && event.T <= call.Back && (call.Sent <= event.T+cleanup || hindered.touch(call.Sent-cleanup, call.Back))
-	}), "%v was not described at %.2f: %s", j, call.Sent, call.Error)
+	t.check(settled, hindered.touch(call.Sent, call.Back), "%v was not described at %.2f: %s", j, call.Sent, call.Error)
 }
 
 func (t *trial) judgeListing(call *record.Call) {
@@ -118,35 +116,59 @@ func (t *trial) judgeAnswer(call *record.Call) {
 		case record.Running:
 			t.check(reallyRuns, t.mayRun(j, call), "%v was running at %.2f, by %s", j, call.Sent, call.Op)
 			t.judgeReach(j, call)
+			t.judgeGuess(j, call)
+		case record.Unsure:
+			t.check(realDoubt, t.mayDoubt(j, call), "%v was unknown at %.2f, by %s", j, call.Sent, call.Op)
 		case record.Promised:
 			inHistory := slices.ContainsFunc(j.end.History, func(event record.Event) bool { return sameT(event.T, seen.T) })
 			t.check(realT, inHistory && call.Sent <= seen.T+doubt+slack, "%v was promised T=%.2f at %.2f, by %s", j, seen.T, call.Sent, call.Op)
 			t.judgeReach(j, call)
 			fallthrough
 		case record.Pending, record.Waiting:
-			t.check(reallyQueued, mayWait(j, call), "%v was %s at %.2f, by %s", j, seen.State, call.Sent, call.Op)
+			t.check(reallyQueued, t.mayWait(j, call), "%v was %s at %.2f, by %s", j, seen.State, call.Sent, call.Op)
 		}
 	}
 }
 
 func (t *trial) mayRun(j *job, call *record.Call) bool {
 	for _, a := range j.attempts {
-		if call.Back >= a.launch-slack && call.Sent <= j.late.deadline(a.to, window) {
+		if call.Back >= a.launch-slack && call.Sent <= a.to+window {
 			return true
 		}
 	}
-	// A start may have been ordered that left no note: it was cancelled at once, or a fault met it.
-	return j.late.touch(call.Sent, call.Back+window) || j.firstSent(record.Cancel) < call.Back+1 || t.notesLost(j, call.Sent)
+	// A start may just have been ordered that left no note: it was cancelled at once, or a fault met it.
+	unnoted := j.end.Attempts > len(j.attempts)
+	return unnoted && (j.cut.onsets(window).touch(call.Sent, call.Back+window) || t.justStruck(j, call.Sent-window-unnoticed, call.Back+window)) ||
+		j.firstSent(record.Cancel) < call.Back+1 || t.notesLost(j, call.Sent)
 }
 
-func mayWait(j *job, call *record.Call) bool {
+// justStruck reports whether a fault of an agent of a job's clusters began in some time.
+func (t *trial) justStruck(j *job, from, to float64) bool {
+	agents := t.agentsOf(j.Clusters())
+	return slices.ContainsFunc(t.faults, func(fault record.Fault) bool { return from <= fault.From && fault.From <= to && strikes(fault, agents) })
+}
+
+// mayDoubt reports whether a scheduler can have been without word of some of a job's nodes.
+func (t *trial) mayDoubt(j *job, call *record.Call) bool {
+	agents := t.agentsOf(j.Clusters())
+	if n := len(j.attempts); n > 0 && n >= j.end.Attempts {
+		agents = nil
+		for _, a := range j.attempts {
+			agents = append(agents, t.agentsIn(j, a)...)
+		}
+	}
+	return union(j.cut, t.during(shaken, j.Clusters()...), t.during(out, agents...), t.during(lost, agents...)).touch(call.Sent-window, call.Back)
+}
+
+// mayWait allows a job to wait beside an attempt that has been given up.
+func (t *trial) mayWait(j *job, call *record.Call) bool {
 	for _, a := range j.attempts {
 		for _, script := range a.scripts {
 			since := script.Start + blur
 			if j.Workflow() {
 				since = a.launch + doubt + slack
 			}
-			if since < call.Sent && call.Back < script.Last-blur {
+			if since < call.Sent && call.Back < script.Last-blur && call.Back < t.givenUp(j, a) {
 				return false
 			}
 		}

@@ -63,7 +63,7 @@ func (t *trial) excused(j *job, promise record.Event, lostAt float64) bool {
 // noGPUs reports whether a job needs GPUs on a cluster, and every agent that has them is out. No node can then fill its hold.
 func (t *trial) noGPUs(j *job, at float64) bool {
 	return slices.ContainsFunc(j.Pieces, func(piece record.Piece) bool {
-		return piece.GPUs > 0 && !slices.ContainsFunc(record.GPUAgents(piece.Cluster), func(agent string) bool { return !t.during(out, agent).touch(at, at) })
+		return piece.GPUs > 0 && !slices.ContainsFunc(t.GPUAgents(piece.Cluster), func(agent string) bool { return !t.during(out, agent).touch(at, at) })
 	})
 }
 
@@ -109,7 +109,7 @@ func (t *trial) hindrances(call *record.Call) spans {
 		all = union(all, t.betweenGroups(call.Ask.Group(), t.orders[call.Ask.After].Group()))
 	}
 	if o != nil {
-		return union(all, o.late, t.during(sluggish, o.Clusters()...))
+		return union(all, o.cut, t.during(frayed, append(t.agentsOf(o.Clusters()), o.Clusters()...)...), t.during(sluggish, o.Clusters()...))
 	}
 	if call.Op != record.Queue && call.Op != record.All {
 		return all
@@ -119,8 +119,7 @@ func (t *trial) hindrances(call *record.Call) spans {
 		clusters = record.Crowd
 		all = union(all, t.during(apart, clusters...), t.during(frayed, clusters...), t.during(sluggish, clusters...))
 	}
-	agents := t.agentsOf(clusters)
-	return union(all, t.during(out, agents...), t.during(frayed, agents...), t.during(lost, agents...))
+	return union(all, t.during(frayed, t.agentsOf(clusters)...))
 }
 
 // betweenGroups gives the times at which one scheduler may be slow to hear from another, through the parent.

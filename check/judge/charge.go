@@ -20,11 +20,8 @@ const leeway = 0.5
 // failover is the longest that a group may take to replace its leader.
 const failover = 2
 
-// firstLease is the lease that a piece starts with.
-const firstLease = 20
-
 // forgetful lists the faults that make an agent forget what it ran.
-var forgetful = []string{record.Power, record.Wipe, record.Rollback, record.Destroy}
+var forgetful = []string{record.Power, record.Die, record.Wipe, record.Rollback, record.Destroy}
 
 func (t *trial) judgeCharge(j *job) {
 	if !record.Finished(j.end.State) {
@@ -37,8 +34,7 @@ func (t *trial) judgeCharge(j *job) {
 	for _, a := range j.attempts {
 		for i, piece := range j.Pieces {
 			least += t.surelyUsed(j, a, i)
-			most += float64(piece.Nodes) * (j.late.deadline(lastUse(j, a, i), leeway) - a.launch + leeway)
-			most += t.keptWaiting(j, a, i)
+			most += t.mayHaveUsed(j, a, i, piece.Nodes) + t.keptWaiting(j, a, i)
 		}
 	}
 	// An attempt that left no note was stopped at once, unless a fault hid it.
@@ -61,13 +57,13 @@ func (t *trial) surelyUsed(j *job, a *attempt, piece int) (sum float64) {
 		life := span{note.Start, note.Last}
 		if j.Hetjob && j.completed(a) {
 			// A failing agent's nodes may have started later than the script.
-			if life.to = a.scripts[0].Last; !t.during(out, agentOf(note)).touch(a.launch, a.launch+doubt) {
+			if life.to = a.scripts[0].Last; !t.during(out, t.agentOf(note)).touch(a.launch, a.launch+doubt) {
 				life.from = a.scripts[0].Start
 			}
 		}
 		for _, node := range note.Nodes {
 			if note.Piece == piece {
-				used[node] = max(used[node], t.chargedUntil(j, a, node, life, note.Term != 0)-life.from-leeway)
+				used[node] = max(used[node], t.chargedUntil(j, a, note, node, life)-life.from-note.Stood-leeway)
 			}
 		}
 	}
@@ -77,58 +73,74 @@ func (t *trial) surelyUsed(j *job, a *attempt, piece int) (sum float64) {
 	return sum
 }
 
-// chargedUntil is the end of a process's life, unless a node's agent fell silent before it could tell of that end, and either
-// forgot it or said nothing until the attempt was given up for dead. That silence may be counted from 90 s early.
-func (t *trial) chargedUntil(j *job, a *attempt, node string, life span, stopped bool) float64 {
-	cluster, agent, _ := record.Locate(node)
-	dead := a.launch + j.Limit + grace
-	if j.Workflow() {
-		dead = min(dead, a.launch+firstLease+grace)
-	}
-	// A process's lease lasted until its SIGTERM, or else to its end, and its grace after that. None outlasts the limit.
-	if dead = max(dead, life.to+1); !stopped {
-		dead = max(dead, life.to+grace)
-	}
-	if t.frozenAtLimit(j, a, agent) {
-		dead = min(dead, a.launch+j.Limit+grace)
-	}
+// chargedUntil is the end of a process's life, unless the node's machine forgot that end before it could tell of it.
+// It then counts up to its last word. A script's other nodes may be freed while its own machine is silent.
+func (t *trial) chargedUntil(j *job, a *attempt, note *record.Note, node string, life span) float64 {
+	cluster, agent, _ := t.Locate(node)
 	// An attempt that was run again, or failed in its stead, may have ended unheard. An agent tells of it once its own tasks are dead too.
 	told := life.to + blur
 	if a != j.attempts[len(j.attempts)-1] || j.NoRequeue && j.end.State == record.Failed {
-		empty := max(life.to, a.lastTaskOn(agent))
+		empty := max(life.to, t.lastTaskOn(a, agent))
 		told = t.during(out, cluster).deadline(empty, 1+t.lateness(cluster, empty))
 	}
-	for _, silence := range t.during(out, agent) {
+	until := life.to
+	for _, silence := range union(t.during(out, agent), t.during(out, cluster)) {
 		forgot := slices.ContainsFunc(t.faults, func(fault record.Fault) bool {
 			return slices.Contains(forgetful, fault.Kind) && strikes(fault, []string{agent}) &&
 				silence.from <= fault.From && fault.To <= silence.to && life.from <= fault.To
 		})
-		givenUp := dead <= silence.to && life.from <= silence.to-recovery && (j.firstSent(record.Cancel) < silence.to ||
-			slices.ContainsFunc(j.end.History, func(event record.Event) bool { return dead-slack <= event.At && event.At <= silence.to }))
-		if forgot && silence.from <= told || givenUp && silence.from <= life.to+blur {
-			return silence.from - 90
+		if forgot && silence.from <= told && t.during(out, agent).touch(life.from, told) {
+			until = min(until, silence.from-window)
 		}
 	}
-	return life.to
+	for _, silence := range t.during(out, t.agentOf(note)) {
+		if agent != t.agentOf(note) && silence.from <= life.to && life.from <= silence.to {
+			until = min(until, max(silence.from, min(t.givenUp(j, a), j.firstSent(record.Cancel), t.firstStop(j, a))))
+		}
+	}
+	return until
 }
 
-// frozenAtLimit reports whether an agent's machine was paused when an attempt's limit and grace ran out, so that its processes could outlive them,
-// and still was at an event of the job's history that may be the giving up. A job that was cancelled before then has no more events,
-// so the pause must outlast the latest start's limit and grace.
-func (t *trial) frozenAtLimit(j *job, a *attempt, agent string) bool {
-	due := a.launch + j.Limit + grace
-	cancelled := j.end.State == record.Cancelled && j.end.Ended < due
-	return slices.ContainsFunc(t.during(frozen, agent), func(s span) bool {
-		thaw := s.to - recovery
-		return s.from <= due && (cancelled && due+window <= thaw ||
-			slices.ContainsFunc(j.end.History, func(event record.Event) bool { return due <= event.At && event.At <= thaw }))
-	})
+// firstStop is when a script of an attempt first came to a bad end, or a lease may have run out.
+func (t *trial) firstStop(j *job, a *attempt) float64 {
+	first := a.launch + j.Limit
+	if j.Workflow() && t.spoilt(j, a) {
+		return a.launch
+	}
+	for _, script := range a.scripts {
+		if script.Exit == nil || *script.Exit != 0 {
+			first = min(first, script.Last)
+		}
+	}
+	return first
+}
+
+// mayHaveUsed is the most charge for a piece. A node counts until its agent can be told to stop, or its machine dies.
+func (t *trial) mayHaveUsed(j *job, a *attempt, piece, nodes int) (sum float64) {
+	last := lastUse(j, a, piece)
+	i := slices.IndexFunc(a.scripts, func(script *record.Note) bool { return script.Piece == piece })
+	if i < 0 || j.Hetjob {
+		agents := t.agentsOf(j.Clusters())
+		return float64(nodes) * (union(j.late, t.waitedFor(agents...)).deadline(last, leeway) - a.launch + leeway)
+	}
+	lead := t.agentOf(a.scripts[i])
+	for _, node := range a.scripts[i].Nodes {
+		cluster, agent, _ := t.Locate(node)
+		until := union(t.during(out, cluster, agent), t.during(frayed, agent, lead), t.during(lost, lead), t.waitedFor(lead)).deadline(last, leeway)
+		for _, fault := range t.faults {
+			if fault.Kind == record.Die && fault.From > a.launch+doubt && strikes(fault, []string{agent}) {
+				until = min(until, fault.From+lag(fault))
+			}
+		}
+		sum += until - a.launch + leeway
+	}
+	return sum
 }
 
 // lastTaskOn is the last sign of life of an attempt's tasks on an agent, or 0.
-func (a *attempt) lastTaskOn(agent string) (last float64) {
+func (t *trial) lastTaskOn(a *attempt, agent string) (last float64) {
 	for _, task := range a.tasks {
-		if agentOf(task) == agent {
+		if t.agentOf(task) == agent {
 			last = max(last, task.Last)
 		}
 	}
@@ -139,7 +151,7 @@ func (a *attempt) lastTaskOn(agent string) (last float64) {
 func (t *trial) keptWaiting(j *job, a *attempt, piece int) (seconds float64) {
 	for _, script := range a.scripts {
 		for _, node := range script.Nodes {
-			if _, agent, _ := record.Locate(node); script.Piece == piece && agent != agentOf(script) {
+			if _, agent, _ := t.Locate(node); script.Piece == piece && agent != t.agentOf(script) {
 				seconds += t.lateness(j.Pieces[piece].Cluster, script.Last)
 			}
 		}

@@ -10,8 +10,8 @@ import (
 var (
 	oneJob      = newRule(exclusive, "no two jobs' scripts or tasks share a node")
 	oneAttempt  = newRule(exclusive, "attempts do not overlap, and each starts a script once")
-	notAgain    = newRule(exclusive, "a completed job runs again only if an agent was lost")
-	requeueOnly = newRule(scripts, "a job is requeued only for a failed node, a spoilt start or a lease")
+	notAgain    = newRule(exclusive, "a completed job runs again only if a machine died before it could say so, or was given up")
+	requeueOnly = newRule(scripts, "a job is requeued only for a failed or long silent node, a spoilt start or a lease")
 )
 
 const (
@@ -55,8 +55,8 @@ func (t *trial) judgeNodes() {
 
 // swapped reports whether a workflow's script may name a node that failed as it started, and was replaced.
 func (t *trial) swapped(j *job, note *record.Note, node string) bool {
-	_, agent, _ := record.Locate(node)
-	return j.Workflow() && agent != agentOf(note) &&
+	_, agent, _ := t.Locate(node)
+	return j.Workflow() && agent != t.agentOf(note) &&
 		union(t.during(out, agent), t.during(lost, agent)).touch(note.Launch-arming, note.Launch+doubt)
 }
 
@@ -66,9 +66,9 @@ func (t *trial) inTurn(node string, first, next tenancy) bool {
 		margin = blur
 	}
 	// A stopped job's other nodes are given up once its script's agent has been silent for 30 s.
-	_, agent, _ := record.Locate(node)
+	_, agent, _ := t.Locate(node)
 	return first.Last <= next.Start+margin ||
-		agent != agentOf(first.Note) && t.during(out, agentOf(first.Note)).cover(next.Start-cleanup+window, next.Start)
+		agent != t.agentOf(first.Note) && t.during(out, t.agentOf(first.Note)).cover(next.Start-cleanup+window, next.Start)
 }
 
 func (t *trial) judgeAttempts(j *job) {
@@ -80,7 +80,7 @@ func (t *trial) judgeAttempts(j *job) {
 		}
 		if i > 0 {
 			before := j.attempts[i-1]
-			t.check(oneAttempt, before.to <= a.from+blur, "%v attempt %d ran until %.2f, and the next from %.2f", j, before.number, before.to, a.from)
+			t.check(oneAttempt, !t.ranAfter(before, a.from), "%v attempt %d ran until %.2f, and the next from %.2f", j, before.number, before.to, a.from)
 		}
 	}
 }
@@ -94,18 +94,17 @@ func (t *trial) judgeRequeues(j *job) {
 		last := i == len(j.attempts)-1
 		t.check(requeueOnly, last || t.spoilt(j, a), "%v attempt %d, from %.2f to %.2f, was run again", j, a.number, a.from, a.to)
 		if j.completed(a) {
-			t.check(notAgain, last || t.unreported(j, a) || j.Workflow() && spoiltStart(j, a.launch), "%v completed at %.2f, and ran again", j, a.to)
+			t.check(notAgain, last || t.lostNode(j, a) || t.partlyStarted(j, a), "%v completed at %.2f, and ran again", j, a.to)
 		}
 	}
 }
 
 // spoilt reports whether a fault gave cause to abandon an attempt.
 func (t *trial) spoilt(j *job, a *attempt) bool {
-	agents := t.agentsIn(j, a)
-	if spoiltStart(j, a.launch) || t.during(lost, agents...).touch(a.launch, j.late.deadline(a.to, 1)) {
+	if t.lostNode(j, a) || t.partlyStarted(j, a) || !j.whole(a) && spoiltStart(j, a.launch) {
 		return true
 	}
-	silence := union(j.cut, t.during(out, agents...)).longer(shortLease)
+	silence := union(j.cut, t.waitedFor(t.agentsIn(j, a)...)).longer(shortLease)
 	return j.Workflow() && silence.touch(a.launch, min(a.to, a.launch+longLived))
 }
 
@@ -117,8 +116,15 @@ func spoiltStart(j *job, at float64) bool {
 	return j.late.touch(at, at+doubt)
 }
 
-// unreported reports whether an agent of an attempt failed before it could tell of the end.
-func (t *trial) unreported(j *job, a *attempt) bool {
-	agents := t.agentsIn(j, a)
-	return union(t.during(out, agents...), t.during(lost, agents...)).touch(a.launch, j.late.deadline(a.to, 1))
+// lostNode reports whether a machine of an attempt died before its end could be heard, or was silent until it was given up.
+func (t *trial) lostNode(j *job, a *attempt) bool {
+	return t.during(lost, t.agentsIn(j, a)...).touch(a.launch, t.endHeard(j, a)) || t.givenUp(j, a) != never
+}
+
+// partlyStarted reports whether a fault may have kept the start from a node on which nothing left a note.
+func (t *trial) partlyStarted(j *job, a *attempt) bool {
+	quiet := slices.DeleteFunc(t.agentsIn(j, a), func(agent string) bool {
+		return slices.ContainsFunc(a.notes(), func(note *record.Note) bool { return t.agentOf(note) == agent })
+	})
+	return len(quiet) > 0 && union(j.cut, t.onsets(quiet...)).touch(a.launch-arming, a.launch+slack)
 }

@@ -19,11 +19,11 @@ func TestOnlyStatedExcusesCoverALostStart(t *testing.T) {
 	}{
 		"a killed replica":               {false, faults{fault(record.Kill, 109, 115, a[:1], nil)}},
 		"one replica of each group":      {false, faults{fault(record.Power, 109, 115, []string{a[0], parent[0]}, nil)}},
-		"a replica cut from its agents":  {false, faults{fault(record.Cut, 105, 115, a[:1], record.Agents("a"))}},
+		"a replica cut from its agents":  {false, faults{fault(record.Cut, 105, 115, a[:1], grouped.Agents("a"))}},
 		"a replica cut from the parent":  {false, faults{fault(record.Cut, 105, 115, a[:1], parent)}},
 		"the parent's leader cut from a": {false, faults{fault(record.Cut, 105, 115, parent[:1], a)}},
 		"another cluster":                {false, faults{fault(record.Kill, 105, 115, append(record.Replicas("c"), "c-agent-1"), nil)}},
-		"a wrong clock":                  {false, faults{fault(record.Clock, 90, 115, append(record.Agents("a"), a...), nil)}},
+		"a wrong clock":                  {false, faults{fault(record.Clock, 90, 115, append(grouped.Agents("a"), a...), nil)}},
 		"a short outage before T":        {false, faults{fault(record.Kill, 95, 102, a, nil)}},
 		"an agent that was back in time": {false, faults{fault(record.Kill, 95, 102, []string{"a-agent-1"}, nil)}},
 		"an agent that was long gone":    {false, faults{fault(record.Kill, 90, 115, []string{"a-agent-1"}, nil)}},
@@ -49,7 +49,7 @@ func TestAgentsThatAreLongGoneCoverALostStartOnlyIfNoOtherWillDo(t *testing.T) {
 		gpus    int
 		gone    []string
 		excused bool
-	}{{1, record.GPUAgents("a"), true}, {0, record.GPUAgents("a"), false}, {1, record.GPUAgents("a")[:1], false}, {1, record.GPUAgents("b"), false}} {
+	}{{1, grouped.GPUAgents("a"), true}, {0, grouped.GPUAgents("a"), false}, {1, grouped.GPUAgents("a")[:1], false}, {1, grouped.GPUAgents("b"), false}} {
 		f := honest()
 		f.missStart()
 		f.ask("flow").Pieces[0].GPUs = test.gpus
@@ -72,25 +72,6 @@ func TestOnlyAFailedNodeCoversARequeue(t *testing.T) {
 		if excused := len(Judge(&f.Record).failures[requeueOnly]) == 0; excused != test.excused {
 			t.Errorf("%s of %s: excused is %v", test.kind, test.agent, excused)
 		}
-	}
-}
-
-func TestAnOutageDelaysNewsOnlyUntilItIsOver(t *testing.T) {
-	for at, excused := range map[float64]bool{122.9: true, 123.1: false} {
-		f := honest()
-		f.fault(record.Kill, 101, 120, record.Replicas("a")...)
-		f.see(at, plain, record.Running)
-		if got := len(Judge(&f.Record).failures[reallyRuns]) == 0; got != excused {
-			t.Errorf("running at %v: excused is %v", at, got)
-		}
-	}
-}
-
-func TestANodeIsFreeIfItsAgentIsSilentUntilTheAttemptIsGivenUp(t *testing.T) {
-	f := honest()
-	f.writeOff(109, 140)
-	if failures := Judge(&f.Record).failures[notUnder]; len(failures) > 0 {
-		t.Error(failures)
 	}
 }
 
@@ -161,9 +142,9 @@ func TestAnAgentTellsOfAnEndOnlyOnceItsOwnTasksAreDead(t *testing.T) {
 	}{{"a01", 107.5, true}, {"a01", 108.1, false}, {"a07", 107.5, false}} {
 		f := honest()
 		f.task(test.node, 107)
-		f.Notes[len(f.Notes)-1].Start = 106.9
 		f.fault(record.Wipe, test.wiped, 109, "a-agent-1")
 		f.run(plain, 2, 130, "a01")
+		f.end(plain).NodeSeconds = 4
 		if excused := len(Judge(&f.Record).failures[notUnder]) == 0; excused != test.excused {
 			t.Errorf("%+v: excused is %v", test, excused)
 		}
@@ -178,25 +159,6 @@ func TestACompletedRunIsChargedThoughNoSchedulerWasUpToHearOfItsEnd(t *testing.T
 	f.end(plain).NodeSeconds = 0
 	if len(Judge(&f.Record).failures[notUnder]) == 0 {
 		t.Error("the outage is an excuse")
-	}
-}
-
-// The job's limit and grace end at 165. It has a task until 180, and a window is booked at 175.
-func TestATaskThatIsFrozenPastItsLimitMayBeGivenUp(t *testing.T) {
-	for _, test := range []struct {
-		kind        string
-		ended       float64
-		free, quiet bool
-	}{{record.Freeze, 170, true, true}, {record.Freeze, 150, false, false}, {record.Freeze, 185, false, false}, {record.Pause, 170, false, false}} {
-		f := honest()
-		f.task("a01", 180)
-		f.fault(test.kind, 101.5, 180, "a-agent-1")
-		f.end(plain).Ended, f.end(plain).History = test.ended, []record.Event{{At: test.ended}}
-		f.upkeep(record.Book, 175, 176)
-		failures := Judge(&f.Record).failures
-		if free, quiet := len(failures[notUnder]) == 0, len(failures[reported]) == 0; free != test.free || quiet != test.quiet {
-			t.Errorf("%+v: free is %v, and quiet %v", test, free, quiet)
-		}
 	}
 }
 

@@ -17,6 +17,9 @@ const (
 	task1 = 5001
 )
 
+// grouped is the layout of a forged record, with six nodes to an agent.
+var grouped record.Layout
+
 // A forge makes a record, and alters it.
 type forge struct{ record.Record }
 

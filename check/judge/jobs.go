@@ -21,7 +21,7 @@ type order struct {
 	acked float64
 	jobs  []*job
 
-	// cut has the times at which a group that it needs was out or apart, and failing those at which an agent of its clusters was out or lost.
+	// cut has the times at which a group that it needs was out or apart, and failing those at which an agent of its clusters had just failed.
 	// Only they can cost a start. late adds all else that can delay news.
 	cut, failing, late spans
 }
@@ -44,6 +44,8 @@ type attempt struct {
 	// launch is the time that they were told, and span runs from the first start to the last sign of life.
 	launch float64
 	span
+	// silent has the times at which the agent of one of its live processes surely went unheard.
+	silent map[string]spans
 }
 
 func (a *attempt) notes() []*record.Note { return slices.Concat(a.scripts, a.tasks) }
@@ -65,22 +67,32 @@ func (j *job) completed(a *attempt) bool {
 	return j.whole(a) && !slices.ContainsFunc(a.scripts, func(n *record.Note) bool { return n.Exit == nil || *n.Exit != 0 })
 }
 
+func (w *weather) struck(agent string, from, to float64) bool {
+	return slices.ContainsFunc(w.faults, func(fault record.Fault) bool {
+		return from-notice <= fault.From && fault.From <= to && strikes(fault, []string{agent})
+	})
+}
+
 // agentsIn lists the agents that an attempt is known to have used, or else all that it may have.
 func (t *trial) agentsIn(j *job, a *attempt) (agents []string) {
-	if len(a.scripts) < len(j.Pieces) || j.Workflow() && j.failing.touch(a.launch-window, a.launch+window) {
-		return t.agentsOf(j.Clusters())
+	unnoted := len(a.scripts) < len(j.Pieces)
+	for _, agent := range t.agentsOf(j.Clusters()) {
+		// A node that failed as a workflow started may have left no note.
+		if unnoted || j.Workflow() && t.struck(agent, a.launch-window, a.launch+window) {
+			agents = append(agents, agent)
+		}
 	}
 	for _, note := range a.notes() {
 		for _, node := range note.Nodes {
-			_, agent, _ := record.Locate(node)
+			_, agent, _ := t.Locate(node)
 			agents = append(agents, agent)
 		}
 	}
 	return agents
 }
 
-func agentOf(note *record.Note) string {
-	_, agent, _ := record.Locate(note.Nodes[0])
+func (t *trial) agentOf(note *record.Note) string {
+	_, agent, _ := t.Locate(note.Nodes[0])
 	return agent
 }
 
@@ -147,6 +159,11 @@ func (t *trial) arrange(r *record.Record) {
 			j.add(note)
 		}
 	}
+	for _, j := range t.jobs {
+		for _, a := range j.attempts {
+			a.silent = t.silences(j, a)
+		}
+	}
 	for _, call := range t.all {
 		for _, seen := range call.Jobs {
 			if j := t.byID[seen.ID]; j != nil && record.Finished(seen.State) {
@@ -163,7 +180,7 @@ func (t *trial) newOrder(call *record.Call) *order {
 	if o.Workflow() {
 		o.cut, o.late = union(o.cut, t.during(apart, clusters...)), union(o.late, t.during(frayed, clusters...))
 	}
-	o.failing = union(t.during(out, agents...), t.during(lost, agents...))
+	o.failing = t.onsets(agents...)
 	o.late = union(o.late, o.cut, o.failing)
 	return o
 }

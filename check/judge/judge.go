@@ -1,4 +1,4 @@
-// Package judge holds a record against the promises of Tutti's manual.
+// Package judge holds a record against Tutti's promises.
 package judge
 
 import (
@@ -21,6 +21,8 @@ const (
 	slack = 0.5
 	// blur is how far the machines' clocks may be from each other, once their offsets are added.
 	blur = 0.1
+	// beat is the time between a process's signs of life.
+	beat = 0.1
 	// rounding is how far two figures for one start may differ. Scripts are told it to the millisecond.
 	rounding = 0.002
 )
@@ -43,6 +45,7 @@ const (
 	ranked       = "4. Rank order"
 	truthful     = "5. True answers"
 	appointments = "Appointments"
+	machines     = "Silent machines"
 	scripts      = "Scripts"
 	restarted    = "Restarts"
 	arrays       = "Arrays and dependencies"
@@ -56,7 +59,8 @@ const (
 )
 
 var promises = []string{
-	together, exclusive, durable, ranked, truthful, appointments, scripts, restarted, arrays, holds, upkeep, limits, history, slurm, steps, keeping,
+	together, exclusive, durable, ranked, truthful, appointments, machines, scripts, restarted,
+	arrays, holds, upkeep, limits, history, slurm, steps, keeping,
 }
 
 // A Verdict counts each rule's checks, and describes its failures.
@@ -88,12 +92,12 @@ func (v *Verdict) check(r *rule, ok bool, format string, args ...any) {
 
 // Judge applies every rule.
 func Judge(r *record.Record) *Verdict {
-	t := &trial{Verdict: &Verdict{checks: map[*rule]int{}, failures: map[*rule][]string{}}, weather: newWeather(r.Faults)}
+	t := &trial{Verdict: &Verdict{checks: map[*rule]int{}, failures: map[*rule][]string{}}, weather: newWeather(r.Layout, r.Faults)}
 	t.arrange(r)
 	for _, j := range t.jobs {
 		for _, apply := range []func(*job){
 			t.judgeStarts, t.judgePartners, t.judgeAttempts, t.judgeRequeues, t.judgeAppointments, t.judgeEnd,
-			t.judgeScripts, t.judgeRestarts, t.judgeSteps, t.judgeHolds, t.judgeDependency, t.judgeUpkeep, t.judgeCharge,
+			t.judgeScripts, t.judgeRestarts, t.judgeSteps, t.judgeHolds, t.judgeDependency, t.judgeUpkeep, t.judgeCharge, t.judgeSilence,
 		} {
 			apply(j)
 		}

@@ -110,7 +110,7 @@ func (j *job) stoppingAt(at float64) bool {
 	for _, a := range j.attempts {
 		dead = max(dead, a.to)
 	}
-	return j.end.State == record.Cancelled && at < j.late.told(dead)+window
+	return j.end.State == record.Cancelled && at < j.late.passed(dead)+window
 }
 
 // stage says whether a job may have been started by the end of a backup, surely ran all through it, and may have had its end decided.

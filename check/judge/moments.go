@@ -13,7 +13,7 @@ type moment struct {
 	cuts []record.Fault
 }
 
-var restarts = []string{record.Kill, record.Stop, record.Power, record.Wipe, record.Rollback, record.Destroy}
+var restarts = []string{record.Kill, record.Stop, record.Power, record.Die, record.Wipe, record.Rollback, record.Destroy}
 
 // moments goes through the stretches in which no fault begins or ends.
 // With waits, a replica that has restarted is down until it has had a second to hear from both of the others.

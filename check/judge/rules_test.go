@@ -104,6 +104,19 @@ var forgeries = []struct {
 		f.ask("next").After, f.try("next").Back = "flow", 83.1
 	}},
 
+	{notGuessed, func(f *forge) {
+		f.loseMachine(record.Die, record.Forever, 240, 900)
+		f.see(116.2, flow, record.Running)
+	}},
+	{realDoubt, func(f *forge) { f.fault(record.Kill, 90, 110, "a-agent-2"); f.see(101, plain, record.Unsure) }},
+	{givesUp, func(f *forge) { f.loseMachine(record.Cut, 400, 262, 410); f.Notes[2].Last = 400 }},
+	{runsSoon, func(f *forge) { f.loseMachine(record.Die, record.Forever, 240, 1012) }},
+	{runsSoon, func(f *forge) {
+		f.loseMachine(record.Die, record.Forever, 131, 161)
+		f.call(record.Declare, 130, "").Nodes = []string{"a02"}
+	}},
+	{neverStood, func(f *forge) { f.fault(record.Kill, 101, 700, record.Replicas("a")...); f.note(plain).Stood = 4 }},
+
 	{requeueOnly, func(f *forge) { f.note(plain).Exit = nil; f.run(plain, 2, 130, "a01") }},
 	{requeueOnly, func(f *forge) { f.note(plain).Attempt = 2 }},
 	{requeueOnly, func(f *forge) {

@@ -12,7 +12,7 @@ var (
 	notBefore   = newRule(scripts, "no job starts before its begin time")
 	withinLimit = newRule(scripts, "a script is dead once its limit and grace are over")
 	warned      = newRule(scripts, "a script that is stopped gets SIGTERM, and 5 s before SIGKILL")
-	stops       = newRule(scripts, "a cancelled job starts nothing new, and is dead within 30 s of when it can be told")
+	stops       = newRule(scripts, "a cancelled job starts nothing new, and is dead within 30 s of when its node can be reached")
 )
 
 func (t *trial) judgeScripts(j *job) {
@@ -21,19 +21,21 @@ func (t *trial) judgeScripts(j *job) {
 		if j.Begin != 0 {
 			t.check(notBefore, a.from >= j.Begin-slack, "%v started at %.2f, and was to begin at %.2f", j, a.from, j.Begin)
 		}
-		if cancelled != never {
-			told := j.late.told(cancelled)
-			t.check(stops, a.launch <= told+window && a.to <= told+cleanup, "%v was cancelled at %.2f, and ran from %.2f to %.2f", j, cancelled, a.from, a.to)
+		for _, note := range a.notes() {
+			if cancelled != never {
+				t.check(stops, a.launch <= j.cut.passed(cancelled)+window && note.Last <= t.stopBy(j, note, cancelled),
+					"%v was cancelled at %.2f, and ran on %s from %.2f to %.2f", j, cancelled, note.Nodes[0], note.Start, note.Last)
+			}
 		}
 		for _, script := range a.scripts {
 			piece := j.Pieces[script.Piece]
 			fit := !slices.ContainsFunc(script.Nodes, func(node string) bool {
-				cluster, _, gpus := record.Locate(node)
+				cluster, _, gpus := t.Locate(node)
 				return cluster != piece.Cluster || piece.GPUs > 0 && !gpus
 			})
 			t.check(rightNodes, fit && len(slices.Compact(slices.Sorted(slices.Values(script.Nodes)))) == piece.Nodes, "%v ran on %v", j, script.Nodes)
-			t.check(withinLimit, script.Last <= t.during(frozen, agentOf(script)).told(script.Start+j.Limit)+grace+1 ||
-				t.during(frozen, agentOf(script)).touch(script.Start+j.Limit, script.Last), "%v ran from %.2f to %.2f", j, script.Start, script.Last)
+			t.check(withinLimit, script.Last <= t.during(frozen, t.agentOf(script)).passed(script.Start+j.Limit)+script.Stood+grace+1 ||
+				t.during(frozen, t.agentOf(script)).touch(script.Start+j.Limit, script.Last), "%v ran from %.2f to %.2f", j, script.Start, script.Last)
 			t.judgeGrace(j, script, piece.Act)
 		}
 	}
@@ -41,8 +43,9 @@ func (t *trial) judgeScripts(j *job) {
 
 // judgeGrace allows a second for the signal to be noted, and for the last heartbeat.
 func (t *trial) judgeGrace(j *job, script *record.Note, act *record.Act) {
-	agent := agentOf(script)
-	if script.Exit != nil || act == nil || t.during(unnoted, agent).touch(script.Start, script.Start) ||
+	agent := t.agentOf(script)
+	fenced := t.during(out, agent).cover(script.Last-fence, script.Last)
+	if script.Exit != nil || act == nil || fenced || act.Follow && script.Step != nil || t.during(unnoted, agent).touch(script.Start, script.Start) ||
 		union(t.during(lost, agent), t.during(frozen, agent)).touch(script.Last-grace, script.Last+1) {
 		return
 	}
@@ -74,7 +77,7 @@ func (t *trial) judgeEnd(j *job) {
 	case record.Timeout:
 		agrees = some(func(script *record.Note) bool {
 			return script.Exit == nil && script.Last >= script.Launch+j.Limit-slack ||
-				t.during(frozen, agentOf(script)).touch(script.Last, script.Launch+j.Limit)
+				t.during(frozen, t.agentOf(script)).touch(script.Last, script.Launch+j.Limit)
 		})
 	case record.Cancelled:
 		met, decided := t.dependencyMet(j)

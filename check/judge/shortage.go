@@ -20,7 +20,7 @@ func (t *trial) shortOfGPUs(j *job, promise record.Event, lostAt float64) bool {
 	for cluster, need := range needs {
 		left, expected := 0, 0
 		for _, node := range record.NodesOf(cluster) {
-			if _, _, gpus := record.Locate(node); !gpus {
+			if _, _, gpus := t.Locate(node); !gpus {
 				continue
 			}
 			gone, foreseen := t.withheld(node, promise, lostAt)
@@ -41,12 +41,12 @@ func (t *trial) shortOfGPUs(j *job, promise record.Event, lostAt float64) bool {
 // withheld reports whether a node was on a silent agent, or was kept until T by the script of one.
 // That was foreseen if the silence could be known at the promise, or if the script's limit reached past T anyway.
 func (t *trial) withheld(node string, promise record.Event, at float64) (gone, foreseen bool) {
-	_, agent, _ := record.Locate(node)
+	_, agent, _ := t.Locate(node)
 	if since, silent := t.silentSince(agent, at); silent {
 		gone, foreseen = true, since+unnoticed < promise.At
 	}
 	if owner, script := t.lastScriptOn(node, at); script != nil {
-		since, silent := t.silentSince(agentOf(script), at)
+		since, silent := t.silentSince(t.agentOf(script), at)
 		if silent && since <= script.Last+blur && promise.T <= since+unnoticed+cleanup {
 			gone, foreseen = true, foreseen || since+unnoticed < promise.At || promise.T < script.Launch+owner.Limit
 		}

@@ -40,6 +40,14 @@ func (ss spans) longer(seconds float64) spans {
 	return slices.DeleteFunc(slices.Clone(ss), func(s span) bool { return s.to-s.from < seconds })
 }
 
+// onsets keeps the first seconds of each span.
+func (ss spans) onsets(seconds float64) (cut spans) {
+	for _, s := range ss {
+		cut = append(cut, span{s.from, min(s.to, s.from+seconds)})
+	}
+	return cut
+}
+
 // deadline is when something is due that takes some seconds from at, unless a span comes in its way. Then it is due at that span's end.
 func (ss spans) deadline(at, seconds float64) float64 {
 	due := at + seconds
@@ -51,5 +59,5 @@ func (ss spans) deadline(at, seconds float64) float64 {
 	return due
 }
 
-// told is when news from at can have arrived, if the spans stop it. Their ends allow for recovery, so told+n is n seconds after a heal.
-func (ss spans) told(at float64) float64 { return ss.deadline(at, recovery) - recovery }
+// passed is when word from at can have passed, if the spans stop it. Their ends allow for recovery, so passed+n is n seconds after a heal.
+func (ss spans) passed(at float64) float64 { return ss.deadline(at, recovery) - recovery }

@@ -32,14 +32,14 @@ func (t *trial) judgeTasks(j *job, script *record.Note, tasks []*record.Note) {
 	started := map[[2]int]bool{}
 	for _, task := range tasks {
 		rank := [2]int{task.Piece, task.Rank}
-		cluster, _, _ := record.Locate(task.Nodes[0])
+		cluster, _, _ := t.Locate(task.Nodes[0])
 		placed := task.Piece != script.Piece || slices.Contains(script.Nodes, task.Nodes[0]) ||
 			slices.ContainsFunc(script.Nodes, func(node string) bool { return t.swapped(j, script, node) })
 		t.check(rankOnce, !started[rank] && placed && cluster == j.Pieces[task.Piece].Cluster, "%v ran rank %d on %s", j, task.Rank, task.Nodes[0])
 		started[rank] = true
 		// Nothing can be killed on a machine that is paused. A SIGKILL that is overdue comes within 1 s of its waking.
-		due := t.between(agentOf(script), agentOf(task)).told(script.Last) + grace + 2
-		t.check(tasksDie, task.Last <= max(due, t.during(frozen, agentOf(task)).deadline(due, 0)-recovery+1),
+		due := t.between(t.agentOf(script), t.agentOf(task)).passed(script.Last) + grace + 2
+		t.check(tasksDie, task.Last <= max(due, t.during(frozen, t.agentOf(task)).deadline(due, 0)-recovery+1),
 			"%v lost its script at %.2f, and its task on %s at %.2f", j, script.Last, task.Nodes[0], task.Last)
 	}
 }

@@ -10,9 +10,9 @@ import (
 var (
 	nearT     = newRule(together, "a piece starts within 5 s of the latest T in the history")
 	loneDies  = newRule(together, "a piece that starts alone is dead within 30 s")
-	partners  = newRule(together, "the partners of an ended piece end within 30 s of when they can be told")
+	partners  = newRule(together, "the partners of an ended piece end within 30 s, if their schedulers are in reach")
 	holdsGo   = newRule(together, "a cluster that has lost the parent for 30 s holds nothing")
-	idle      = newRule(together, "in the end no node is held, busy or down")
+	idle      = newRule(together, "in the end no node is held, busy or down, but for those that died for good")
 	freshWord = newRule(scripts, "the pieces of an attempt share a rendezvous that no other has")
 	meeting   = newRule(scripts, "the pieces of an attempt are told one port from 20000 to 31999, and a lead for each piece")
 )
@@ -37,7 +37,7 @@ func (t *trial) judgeStarts(j *job) {
 		}
 		if !j.whole(a) && !t.notesLost(j, a.launch) {
 			for _, note := range a.notes() {
-				t.check(loneDies, note.Last <= t.during(frozen, agentOf(note)).deadline(a.launch, cleanup),
+				t.check(loneDies, note.Last <= t.during(frozen, t.agentOf(note)).deadline(a.launch, cleanup),
 					"%v piece %d was alone from %.2f to %.2f", j, note.Piece, a.launch, note.Last)
 			}
 		}
@@ -47,7 +47,7 @@ func (t *trial) judgeStarts(j *job) {
 // frozenInLaunch gives the freezes that may have caught a script between its launch and its note. An earlier one must keep it from starting late.
 func (t *trial) frozenInLaunch(script *record.Note) (all spans) {
 	for _, fault := range t.faults {
-		if fault.Kind == record.Freeze && slices.Contains(fault.Procs, agentOf(script)) && fault.From+lag(fault) >= script.Launch-blur {
+		if fault.Kind == record.Freeze && slices.Contains(fault.Procs, t.agentOf(script)) && fault.From+lag(fault) >= script.Launch-blur {
 			all = append(all, span{fault.From, fault.To + recovery})
 		}
 	}
@@ -59,14 +59,16 @@ func (t *trial) judgePartners(j *job) {
 		return
 	}
 	for _, a := range j.attempts {
-		ended := j.granted(record.Cancel)
-		for _, script := range a.scripts {
-			if script.Exit == nil || *script.Exit != 0 {
-				ended = min(ended, script.Last)
+		for _, note := range a.notes() {
+			due := t.stopBy(j, note, j.granted(record.Cancel))
+			for _, script := range a.scripts {
+				if script.Exit == nil || *script.Exit != 0 {
+					due = min(due, t.stopBy(j, note, script.Last, t.agentOf(script)))
+				}
 			}
-		}
-		if ended < a.to && !t.notesLost(j, a.launch) {
-			t.check(partners, a.to <= j.late.told(ended)+cleanup, "%v was ended at %.2f, and ran until %.2f", j, ended, a.to)
+			if due != never && !t.notesLost(j, a.launch) {
+				t.check(partners, note.Last <= due, "%v had to be dead by %.2f, and ran on %s until %.2f", j, due, note.Nodes[0], note.Last)
+			}
 		}
 	}
 }
@@ -82,9 +84,18 @@ func (t *trial) judgeRest() {
 	}
 	for _, cluster := range record.Clusters {
 		t.check(idle, slices.ContainsFunc(t.calls[record.Rest], func(call *record.Call) bool {
-			return call.Groups[0] == cluster && call.Outcome == record.OK && call.Held+call.Unfree == 0
+			return call.Groups[0] == cluster && call.Outcome == record.OK && call.Held == 0 && call.Unfree == t.goneForGood(cluster)
 		}), "%s was not found idle", cluster)
 	}
+}
+
+func (t *trial) goneForGood(cluster string) (nodes int) {
+	for _, node := range record.NodesOf(cluster) {
+		if _, agent, _ := t.Locate(node); t.during(out, agent).touch(record.Forever, record.Forever) {
+			nodes++
+		}
+	}
+	return nodes
 }
 
 func (t *trial) judgeRendezvous() {

@@ -31,9 +31,13 @@ const (
 	unnoted
 	// touched is a group with any fault.
 	touched
+	// shaken is a group that may have had no leader.
+	shaken
 	// surelyOut is a group that certainly had no majority, and surelyApart a cluster that the parent certainly could not reach.
 	surelyOut
 	surelyApart
+	// surelySilent is an agent that no replica can have heard.
+	surelySilent
 )
 
 type subject struct {
@@ -43,6 +47,7 @@ type subject struct {
 
 // weather says when each condition held. All but the sure ones include the time to recover.
 type weather struct {
+	record.Layout
 	when   map[subject]spans
 	agents map[string][]string
 	faults []record.Fault
@@ -70,10 +75,10 @@ func (w *weather) note(holds bool, c condition, name string, s span) {
 	}
 }
 
-func newWeather(faults []record.Fault) *weather {
-	w := &weather{when: map[subject]spans{}, agents: map[string][]string{}, faults: faults}
+func newWeather(layout record.Layout, faults []record.Fault) *weather {
+	w := &weather{Layout: layout, when: map[subject]spans{}, agents: map[string][]string{}, faults: faults}
 	for _, cluster := range record.Clusters {
-		w.agents[cluster] = record.Agents(cluster)
+		w.agents[cluster] = w.Agents(cluster)
 	}
 	var sure []record.Fault
 	for _, fault := range faults {
@@ -88,9 +93,31 @@ func newWeather(faults []record.Fault) *weather {
 		for _, group := range record.Groups {
 			w.note(len(m.working(group)) == 0, surelyOut, group, s)
 			w.note(m.hearers(m.running(group), m.running(record.Parent), 1) == 0 || len(m.working(group)) == 0, surelyApart, group, s)
+			for _, agent := range w.agents[group] {
+				w.note(m.down[agent] || m.hearers(record.Replicas(group), []string{agent}, 1) == 0, surelySilent, agent, s)
+			}
 		}
 	}
 	return w
+}
+
+func groupOf(proc string) string {
+	group, _, _ := strings.Cut(proc, "-")
+	return group
+}
+
+// onsets gives the times at which some agents had only just failed. One that has long been away is no excuse.
+func (w *weather) onsets(agents ...string) spans {
+	sets := []spans{w.during(lost, agents...)}
+	for _, agent := range agents {
+		sets = append(sets, w.during(out, agent).onsets(notice+recovery))
+	}
+	for _, fault := range w.faults {
+		if fault.Kind == record.Slow && strikes(fault, agents) {
+			sets = append(sets, spans{{fault.From, fault.To + recovery}})
+		}
+	}
+	return union(sets...)
 }
 
 func lag(fault record.Fault) float64 { return cmp.Or(fault.Lag, 2) }
@@ -102,6 +129,7 @@ func (w *weather) noteOwn(fault record.Fault) {
 		group, role, _ := strings.Cut(proc, "-")
 		if !strings.HasPrefix(role, "agent") {
 			w.note(true, touched, group, s)
+			w.note(slices.Contains(fault.Procs, proc) && fault.Kind != record.Clock, shaken, group, s)
 			w.note(fault.Kind == record.Slow, sluggish, group, s)
 			continue
 		}
@@ -112,8 +140,8 @@ func (w *weather) noteOwn(fault record.Fault) {
 		w.note(fault.Kind == record.Freeze, frozen, proc, s)
 		w.note(fault.NotesLost, unnoted, proc, span{0, fault.To})
 		switch fault.Kind {
-		case record.Power, record.Destroy, record.Watchdog:
-			w.note(true, lost, proc, s)
+		case record.Power, record.Die, record.Destroy, record.Watchdog:
+			w.note(true, lost, proc, span{s.from, min(s.to, s.from+notice)})
 		case record.Wipe, record.Rollback: // The agent offers no node until its old scripts have had their grace.
 			w.note(true, lost, proc, span{s.from, s.to + grace})
 		}
@@ -135,7 +163,7 @@ func (w *weather) noteShared(s span, m moment) {
 		for _, agent := range w.agents[group] {
 			hearers := m.hearers(working, []string{agent}, 1)
 			w.note(m.down[agent] || hearers < min(2, len(working)), out, agent, s)
-			w.note(hearers < len(working), frayed, agent, s)
+			w.note(hearers < len(working) && hearers >= min(2, len(working)), frayed, agent, s)
 		}
 	}
 }
@@ -143,7 +171,7 @@ func (w *weather) noteShared(s span, m moment) {
 // between gives the times at which no word could pass between two agents' machines.
 func (w *weather) between(a, b string) (all spans) {
 	for _, fault := range w.faults {
-		machine := fault.Kind == record.Power || fault.Kind == record.Destroy || fault.Kind == record.Freeze
+		machine := fault.Kind == record.Power || fault.Kind == record.Die || fault.Kind == record.Destroy || fault.Kind == record.Freeze
 		if severs(fault, a, b) || machine && (slices.Contains(fault.Procs, a) || slices.Contains(fault.Procs, b)) {
 			all = append(all, span{fault.From, fault.To + recovery})
 		}

@@ -32,7 +32,26 @@ func (p *player) orders(*rand.Rand) {
 		p.awaitEnd(add(2, "w", 0, 1, 5, 0.5), 20)
 		p.insist(p.admin, about(record.Cancel, record.Go, gate))
 		p.awaitEnd(long, (p.For + settling).Seconds())
+		if p.OwnAgents {
+			p.waitingRound(-round)
+		}
 	}
+}
+
+// waitingRound has a workflow wait for the small cluster, with a begin time too distant for a promise. A long
+// job would delay it, and so must let a short one of lower priority go first.
+func (p *player) waitingRound(round int) {
+	add := func(place, priority int, limit float64, ask record.Ask) accepted {
+		ask.Name, ask.Round, ask.Place, ask.Priority, ask.Limit = fmt.Sprintf("r%dp%d", round, place), round, place, priority, limit
+		ask.Pieces = append(ask.Pieces, record.Piece{Cluster: record.Rank, Nodes: 2, Act: &record.Act{Seconds: 0.1}})
+		return accepted{&ask, p.submit(p.admin, record.Go, &ask)}
+	}
+	waiting := add(3, 0, 10, record.Ask{Begin: record.Now() + 3000, Pieces: []record.Piece{{Cluster: "c", Nodes: 1, Act: &record.Act{}}}})
+	record.Sleep(p.playing, 1)
+	long := add(2, -1, 6000, record.Ask{})
+	p.awaitEnd(add(1, -2, 5, record.Ask{}), 20)
+	p.insist(p.admin, about(record.Cancel, record.Go, waiting))
+	p.awaitEnd(long, (p.For + settling).Seconds())
 }
 
 // awaitEnd follows a job to its end, but gives up after some seconds' worth of answers.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -96,8 +97,8 @@ func (p *player) viaSlurm(who *person, call *record.Call) {
 	command := map[string][]string{
 		record.Submit: {"sbatch", "--parsable"},
 		record.Cancel: {"scancel", fmt.Sprint(call.ID)},
-		record.Queue:  {"squeue", "-h", "-r", "-o", "%A|%T|%j"},
-		record.All:    {"sacct", "-a", "-n", "-P", "-X", "--array", "-S", "2000-01-01", "-o", "JobIDRaw,State,JobName"},
+		record.Queue:  {"squeue", "-h", "-r", "-o", "%A|%T|%r|%j"},
+		record.All:    {"sacct", "-a", "-n", "-P", "-X", "--array", "-S", "2000-01-01", "-o", "JobIDRaw,State,Reason,JobName"},
 		record.Nodes:  {"sinfo", "-h", "-N", "-o", "%N|%T"},
 	}[call.Op]
 	printed, code := p.run(who, call, script, filepath.Join(p.Out, "slurm", command[0]), command[1:]...)
@@ -115,6 +116,9 @@ func (p *player) viaSlurm(who *person, call *record.Call) {
 		case record.Submit:
 			call.Jobs = []record.Seen{{ID: id, Name: call.Name}}
 		default:
+			if slices.Contains(fields, "nodenotresponding") {
+				fields[1] = record.Unsure
+			}
 			call.Jobs = append(call.Jobs, record.Seen{ID: id, State: fields[1], Name: fields[len(fields)-1]})
 		}
 	}

@@ -86,8 +86,9 @@ func (p *player) askGo(ctx context.Context, c *client.Client, call *record.Call)
 		return one(c.Update(ctx, &tuttiv1.UpdateRequest{Id: call.ID, Held: new(call.Op == record.Hold), Key: key(call)}))
 	case record.Priority:
 		return one(c.Update(ctx, &tuttiv1.UpdateRequest{Id: call.ID, Priority: new(int32(raised)), Key: key(call)}))
-	case record.Drain, record.Resume:
-		return nil, c.Drain(ctx, call.Groups[0], &tuttiv1.DrainRequest{Nodes: nodes, Resume: call.Op == record.Resume, Key: key(call)})
+	case record.Drain, record.Resume, record.Declare:
+		request := &tuttiv1.DrainRequest{Nodes: nodes, Resume: call.Op == record.Resume, Dead: call.Op == record.Declare, Key: key(call)}
+		return nil, c.Drain(ctx, call.Groups[0], request)
 	case record.Book:
 		var err error
 		call.Overlapping, err = c.Maintain(ctx, call.Groups[0], &tuttiv1.MaintainRequest{

@@ -27,13 +27,14 @@ type Config struct {
 	Program, Notes string
 	Seed           uint64
 	For            time.Duration
+	record.Layout
 }
 
 // A player holds what the users share.
 type player struct {
 	Config
-	epoch         float64
-	calls, starts *record.Log
+	epoch                  float64
+	calls, starts, targets *record.Log
 	// me owns every script, so that the site needs only one account on its nodes.
 	admin, me, quota, hasty, storm *person
 	leavers                        [3]*person
@@ -70,7 +71,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := errors.Join(os.MkdirAll(filepath.Join(p.Out, record.NotesFolder), 0o755), p.openLogs(), p.enrol(), p.copyKeys()); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, p.calls.Close(), p.starts.Close()) }()
+	defer func() { err = errors.Join(err, p.calls.Close(), p.starts.Close(), p.targets.Close()) }()
 	var stop, giveUp context.CancelFunc
 	p.living, giveUp = context.WithTimeout(ctx, p.For+settling)
 	defer giveUp()
@@ -84,7 +85,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	for i, role := range []func(*rand.Rand){
 		p.crowd, p.marathon, p.orders, p.drains, p.windows, p.hoard, p.bursts, p.storms, p.polls, p.listings, p.surveys,
-		p.duets, p.revocations, p.backups, p.inquiries,
+		p.duets, p.revocations, p.backups, p.inquiries, p.veterans,
 	} {
 		p.tasks.Go(func() { role(rand.New(rand.NewPCG(p.Seed, uint64(i)))) })
 	}
@@ -100,11 +101,12 @@ func (p *player) openLogs() error {
 	if err := errors.Join(headErr, clockErr); err != nil {
 		return err
 	}
-	head.Add(record.Head{Clock: clock, Epoch: p.epoch})
-	var callsErr, startsErr error
+	head.Add(record.Head{Clock: clock, Epoch: p.epoch, Layout: p.Layout})
+	var callsErr, startsErr, targetsErr error
 	p.calls, callsErr = record.Create(filepath.Join(p.Out, record.CallsFile))
 	p.starts, startsErr = record.Create(filepath.Join(p.Out, record.StartsFile))
-	return errors.Join(head.Close(), callsErr, startsErr)
+	p.targets, targetsErr = record.Create(filepath.Join(p.Out, record.TargetsFile))
+	return errors.Join(head.Close(), callsErr, startsErr, targetsErr)
 }
 
 // enrol gives the users their credentials, and Slurm's commands.

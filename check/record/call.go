@@ -50,6 +50,7 @@ const (
 	Release  = "release"
 	Priority = "priority"
 	Drain    = "drain"
+	Declare  = "declare" // Drain, with the word that the nodes are dead
 	Resume   = "resume"
 	Book     = "book"
 	Nodes    = "nodes"
@@ -87,6 +88,7 @@ const (
 	Waiting   = "waiting"
 	Promised  = "promised"
 	Running   = "running"
+	Unsure    = "unknown"
 	Completed = "completed"
 	Failed    = "failed"
 	Timeout   = "timeout"
@@ -141,6 +143,10 @@ type Act struct {
 	// Step runs a task on each node for that many seconds. The script waits for it, unless it is to Leave it behind.
 	Step  float64 `json:"step,omitempty"`
 	Leave bool    `json:"leave,omitempty"`
+	// Follow has the script exit as its step did, if that fails.
+	Follow bool `json:"follow,omitempty"`
+	// Again, if set, takes the place of Seconds and Step in a restart.
+	Again float64 `json:"again,omitempty"`
 }
 
 // Workflow reports whether the job has several pieces.

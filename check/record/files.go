@@ -81,7 +81,7 @@ func Read(dir string) (*Record, error) {
 	calls, callsErr := Lines[Call](filepath.Join(dir, CallsFile))
 	notes, notesErr := readNotes(filepath.Join(dir, NotesFolder), known, head.Epoch)
 	faults, faultsErr := readFaults(dir, known)
-	r := &Record{Calls: calls, Notes: notes, Faults: faults}
+	r := &Record{Layout: head.Layout, Calls: calls, Notes: notes, Faults: faults}
 	return r, errors.Join(callsErr, notesErr, faultsErr, r.readRestored(filepath.Join(dir, RestoredFile)))
 }
 

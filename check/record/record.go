@@ -10,6 +10,7 @@ const (
 	CallsFile    = "calls.jsonl"
 	RestoredFile = "restored.jsonl"
 	StartsFile   = "starts.jsonl"
+	TargetsFile  = "targets.jsonl"
 	FaultsFile   = "faults.jsonl"
 	OffsetsFile  = "offsets.json"
 	NotesFolder  = "notes"
@@ -17,6 +18,7 @@ const (
 
 // A Record is all that is known of one run, on the clients' clock.
 type Record struct {
+	Layout
 	Calls  []Call
 	Notes  []Note
 	Faults []Fault
@@ -29,6 +31,18 @@ type Head struct {
 	Clock string `json:"clock"`
 	// Epoch is the Unix time at which that clock read zero.
 	Epoch float64 `json:"epoch"`
+	Layout
+}
+
+// A Target asks whoever makes faults to fail the machine of a long job's node.
+type Target struct {
+	At   float64 `json:"at"`
+	Kind string  `json:"kind"`
+	Node string  `json:"node"`
+	// Seconds is 0 if it is never to return.
+	Seconds float64 `json:"seconds"`
+	// Spare has all the job's nodes, which no other fault should strike.
+	Spare []string `json:"spare"`
 }
 
 // A Start tells whoever aims faults that a workflow is promised a start.
@@ -66,6 +80,8 @@ type Note struct {
 type Progress struct {
 	// Last is the last sign of life.
 	Last float64 `json:"last,omitempty"`
+	// Stood is how long it has gone without running, in gaps of over 3 s.
+	Stood float64 `json:"stood,omitempty"`
 	// Term is when SIGTERM came.
 	Term float64 `json:"term,omitempty"`
 	// Step is the exit code of the script's step, if it returned.
@@ -90,6 +106,9 @@ type Fault struct {
 	Note      string   `json:"note,omitempty"`
 }
 
+// Forever is the end of a fault that is never undone.
+const Forever = 1e12
+
 // The kinds of fault.
 const (
 	Kill     = "kill"
@@ -97,6 +116,7 @@ const (
 	Pause    = "pause"
 	Freeze   = "freeze"
 	Power    = "power"
+	Die      = "die"
 	Wipe     = "wipe"
 	Rollback = "rollback"
 	Destroy  = "destroy"
@@ -108,4 +128,4 @@ const (
 	Grow     = "grow"
 )
 
-var kinds = []string{Kill, Stop, Pause, Freeze, Power, Wipe, Rollback, Destroy, Watchdog, Cut, Clock, Delay, Slow, Grow}
+var kinds = []string{Kill, Stop, Pause, Freeze, Power, Die, Wipe, Rollback, Destroy, Watchdog, Cut, Clock, Delay, Slow, Grow}

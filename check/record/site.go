@@ -44,10 +44,19 @@ var (
 	nodeRange = regexp.MustCompile(`(\d+)(?:-(\d+))?`)
 )
 
+// A Layout says how the crowd's nodes are dealt to agents.
+type Layout struct {
+	// OwnAgents makes each node a machine of its own.
+	OwnAgents bool `json:"own_agents,omitempty"`
+}
+
 // shape gives a cluster's number of nodes, and of nodes for each agent.
-func shape(cluster string) (nodes, each int) {
-	if cluster == Rank {
+func (l Layout) shape(cluster string) (nodes, each int) {
+	switch {
+	case cluster == Rank:
 		return 2, 1
+	case l.OwnAgents:
+		return crowdNodes, 1
 	}
 	return crowdNodes, nodesPerAgent
 }
@@ -57,7 +66,7 @@ func Node(cluster string, n int) string { return fmt.Sprintf("%s%02d", cluster, 
 
 // NodesOf lists a cluster's nodes before any growth.
 func NodesOf(cluster string) (names []string) {
-	nodes, _ := shape(cluster)
+	nodes, _ := Layout{}.shape(cluster)
 	for n := range nodes {
 		names = append(names, Node(cluster, n+1))
 	}
@@ -65,10 +74,10 @@ func NodesOf(cluster string) (names []string) {
 }
 
 // Locate gives a node's cluster and agent, and whether it has GPUs.
-func Locate(node string) (cluster, agent string, gpus bool) {
+func (l Layout) Locate(node string) (cluster, agent string, gpus bool) {
 	parts := nodeName.FindStringSubmatch(node)
 	n, _ := strconv.Atoi(parts[2])
-	_, each := shape(parts[1])
+	_, each := l.shape(parts[1])
 	return parts[1], fmt.Sprintf("%s-agent-%d", parts[1], (n-1)/each+1), n >= firstGPUNode && n <= crowdNodes
 }
 
@@ -91,8 +100,8 @@ func Replicas(group string) []string {
 }
 
 // Agents names a cluster's agents before any growth.
-func Agents(cluster string) (names []string) {
-	nodes, each := shape(cluster)
+func (l Layout) Agents(cluster string) (names []string) {
+	nodes, each := l.shape(cluster)
 	for n := range nodes / each {
 		names = append(names, fmt.Sprintf("%s-agent-%d", cluster, n+1))
 	}
@@ -100,11 +109,14 @@ func Agents(cluster string) (names []string) {
 }
 
 // GPUAgents names the agents that have a cluster's GPUs.
-func GPUAgents(cluster string) []string { return Agents(cluster)[(firstGPUNode-1)/nodesPerAgent:] }
+func (l Layout) GPUAgents(cluster string) []string {
+	_, each := l.shape(cluster)
+	return l.Agents(cluster)[(firstGPUNode-1)/each:]
+}
 
 // SiteFile writes the site. address gives that of a group's nth replica, from 0, and
 // agents are dealt round the hosts. A grown site has one more agent in each of the crowd's clusters.
-func SiteFile(address func(group string, n int) string, hosts []string, grown bool) string {
+func (l Layout) SiteFile(address func(group string, n int) string, hosts []string, grown bool) string {
 	var file strings.Builder
 	add := func(format string, args ...any) { fmt.Fprintf(&file, format+"\n", args...) }
 	replicas := func(group string) {
@@ -122,7 +134,7 @@ func SiteFile(address func(group string, n int) string, hosts []string, grown bo
 		class := func(first, last, gpus int) {
 			add("\n[[cluster.nodes]]\nnames = \"%s[%02d-%02d]\"\ncpus = 4\nmemory = \"8G\"\ngpus = %d", cluster, first, last, gpus)
 		}
-		nodes, each := shape(cluster)
+		nodes, each := l.shape(cluster)
 		class(1, min(nodes, firstGPUNode-1), 0)
 		if cluster != Rank {
 			class(firstGPUNode, nodes, 1)

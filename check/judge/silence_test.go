@@ -1,0 +1,57 @@
+package judge
+
+import (
+	"testing"
+
+	"tutti/check/record"
+)
+
+// loseMachine has the machine of the workflow's first piece fail at 111. Its partner runs until stopped, and it runs again.
+func (f *forge) loseMachine(kind string, back, stopped, again float64) {
+	f.fault(kind, 111, back, "a-agent-1").Others = record.Replicas("a")
+	f.ask("flow").Limit, f.end(flow).Ended = 3600, again+2
+	f.Notes[2].Progress, f.Notes[3].Progress = record.Progress{Last: 111}, record.Progress{Term: stopped, Last: stopped}
+	f.run(flow, 2, again, "a20", "b01")
+}
+
+func TestWhatASilentMachineExcuses(t *testing.T) {
+	for name, test := range map[string]struct {
+		rule    *rule
+		excused bool
+		forge   func(f *forge)
+	}{
+		"a partner until the timeout":     {partners, true, func(f *forge) { f.loseMachine(record.Die, record.Forever, 260, 900) }},
+		"a partner for longer":            {partners, false, func(f *forge) { f.loseMachine(record.Die, record.Forever, 262, 900) }},
+		"a restart within 15 minutes":     {runsSoon, true, func(f *forge) { f.loseMachine(record.Die, record.Forever, 240, 1010) }},
+		"a requeue after a long silence":  {requeueOnly, true, func(f *forge) { f.fault(record.Pause, 101, 230, "a-agent-1"); f.run(plain, 2, 240, "a09") }},
+		"a requeue after a short one":     {requeueOnly, false, func(f *forge) { f.fault(record.Pause, 101, 210, "a-agent-1"); f.run(plain, 2, 240, "a09") }},
+		"a second run after a short one":  {notAgain, false, func(f *forge) { f.fault(record.Pause, 110.6, 180, "a-agent-1"); f.run(flow, 2, 190, "a02", "b01") }},
+		"a requeue beside a dead machine": {requeueOnly, false, func(f *forge) { f.fault(record.Die, 50, record.Forever, "a-agent-2"); f.run(plain, 2, 240, "a01") }},
+		"a stale answer after an outage": {reallyRuns, false, func(f *forge) {
+			f.fault(record.Kill, 101, 120, record.Replicas("a")...)
+			f.see(120.5, plain, record.Running)
+		}},
+		"no charge for a silent run": {notUnder, false, func(f *forge) { f.writeOff(109, 300) }},
+		"a charge to the last word": {notUnder, true, func(f *forge) {
+			f.note(plain).Last, f.end(plain).NodeSeconds = 150, 45
+			f.fault(record.Die, 150, record.Forever, "a-agent-1")
+		}},
+		"a charge that stops well before it": {notUnder, false, func(f *forge) {
+			f.note(plain).Last, f.end(plain).NodeSeconds = 150, 44
+			f.fault(record.Die, 150, record.Forever, "a-agent-1")
+		}},
+		"a charge past the death": {notOver, false, func(f *forge) {
+			f.note(plain).Last, f.end(plain).NodeSeconds = 150, 52
+			f.fault(record.Die, 150, record.Forever, "a-agent-1")
+		}},
+		"an old attempt as it wakes":  {oneAttempt, true, func(f *forge) { f.loseMachine(record.Freeze, 950, 240, 900); f.Notes[2].Last = 950.9 }},
+		"an old attempt for longer":   {oneAttempt, false, func(f *forge) { f.loseMachine(record.Freeze, 950, 240, 900); f.Notes[2].Last = 951.1 }},
+		"an old attempt behind a cut": {oneAttempt, false, func(f *forge) { f.loseMachine(record.Cut, 950, 240, 900); f.Notes[2].Last = 901 }},
+	} {
+		f := honest()
+		test.forge(f)
+		if failures := Judge(&f.Record).failures[test.rule]; (len(failures) == 0) != test.excused {
+			t.Errorf("%s: excused is not %v: %v", name, test.excused, failures)
+		}
+	}
+}
