@@ -67,6 +67,9 @@ func Start(ctx context.Context, tutti, run string, port int, layout record.Layou
 	if s.fail(err); s.failure() == nil {
 		s.awaitReady(record.Groups...)
 	}
+	if s.failure() == nil && s.OwnAgents {
+		record.Sleep(ctx, 10) // So many agents take a while to start.
+	}
 	if s.failure() != nil {
 		return nil, s.Stop()
 	}
