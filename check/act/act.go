@@ -56,6 +56,16 @@ func Play(argument string) (int, error) {
 	if err != nil {
 		return 0, err
 	}
+	if part.Stray {
+		if err := leaveStray(part); err != nil {
+			return 0, err
+		}
+	}
+	var world chan *record.World
+	if part.Task && part.MPI {
+		world = make(chan *record.World, 1)
+		go func() { world <- joinWorld() }()
+	}
 	var step chan int
 	if part.Step > 0 {
 		step = make(chan int, 1)
@@ -63,11 +73,13 @@ func Play(argument string) (int, error) {
 	}
 	progress := record.Progress{Last: record.Now()}
 	beats, over := time.Tick(beat), time.After(record.Duration(part.Seconds))
-	for over != nil || step != nil && !part.Leave {
+	for over != nil || world != nil || step != nil && !part.Leave {
 		select {
 		case <-beats:
 		case <-over:
 			over = nil
+		case progress.World = <-world:
+			world = nil
 		case code := <-step:
 			progress.Step, step = &code, nil
 			if part.Follow && code != 0 {
@@ -76,7 +88,7 @@ func Play(argument string) (int, error) {
 		case <-terms:
 			progress.Term, terms = record.Now(), nil
 			if !part.Stubborn {
-				over, step = nil, nil
+				over, step, world = nil, nil, nil
 			}
 		}
 		now := record.Now()
@@ -97,12 +109,13 @@ func Play(argument string) (int, error) {
 	return part.Exit, log.Close()
 }
 
+func number(variable string) float64 {
+	value, _ := strconv.ParseFloat(os.Getenv(variable), 64) // One that is missing is 0, which the judge will see.
+	return value
+}
+
 // introduce starts the note. Its name is random, since process ids come round again.
 func introduce(part Part) (*record.Log, error) {
-	number := func(name string) float64 {
-		value, _ := strconv.ParseFloat(os.Getenv(name), 64) // One that is missing is 0, which the judge will see.
-		return value
-	}
 	clock, err := record.ClockName()
 	if err != nil {
 		return nil, err
@@ -112,7 +125,10 @@ func introduce(part Part) (*record.Log, error) {
 		Index: int(number("TUTTI_ARRAY_INDEX")), Nodes: record.Expand(os.Getenv("TUTTI_NODES")),
 		Rendezvous: os.Getenv("TUTTI_RENDEZVOUS"), Launch: number("TUTTI_START"), Start: record.Now(),
 		Port: int(number("TUTTI_PORT")), Leads: strings.FieldsFunc(os.Getenv("TUTTI_LEADS"), func(r rune) bool { return r == ',' }),
-		RestartCount: os.Getenv("SLURM_RESTART_COUNT"),
+		RestartCount: os.Getenv("SLURM_RESTART_COUNT"), Devices: os.Getenv("CUDA_VISIBLE_DEVICES"),
+	}
+	if list := os.Getenv("SLURM_JOB_NODELIST_HET_GROUP_1"); part.Groups > 1 && list != "" {
+		note.SecondGroup = record.Expand(list)
 	}
 	if part.OwnOutput {
 		output, err := os.Stdout.Stat()
@@ -138,7 +154,7 @@ func introduce(part Part) (*record.Log, error) {
 
 // runStep runs one task on each node of the script's piece, or of every piece of a hetjob.
 func runStep(script Part) int {
-	task := Part{Act: record.Act{Seconds: script.Step, Stubborn: script.Stubborn}, Notes: script.Notes, Task: true}
+	task := Part{Act: record.Act{Seconds: script.Step, Stubborn: script.Stubborn, MPI: script.MPI}, Notes: script.Notes, Task: true}
 	command := []string{os.Args[0], "act", task.String()}
 	args := command
 	for range script.Groups - 1 {

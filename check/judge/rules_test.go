@@ -232,6 +232,18 @@ var forgeries = []struct {
 	{tasksDie, func(f *forge) { f.task("a01", 109.1) }},
 	{tasksDie, func(f *forge) { f.fault(record.Freeze, 106, 112, "a-agent-1"); f.task("a01", 113.1) }},
 	{tasksDie, func(f *forge) { f.fault(record.Freeze, 109.1, 112, "a-agent-1"); f.task("a01", 112) }},
+	{oneWorld, func(f *forge) {
+		f.spread()
+		f.ask("plain").Pieces[0].Act.MPI, f.note(plain).Step = true, new(0)
+		for _, node := range f.note(plain).Nodes {
+			f.task(node, 101)
+			f.Notes[len(f.Notes)-1].World = &record.World{Size: 1}
+		}
+	}},
+	{trueGroups, func(f *forge) {
+		f.ask("flow").Hetjob, f.note(flow).SecondGroup, f.Notes[3].Task = true, []string{"a02"}, true
+	}},
+	{ownGPUs, func(f *forge) { f.note(plain).Devices = "9" }},
 	{scriptOnce, func(f *forge) { f.ask("flow").Hetjob = true }},
 
 	{notServed, func(f *forge) { f.call(record.Revoke, 200, "leaver"); f.call(record.Queue, 200.1, "").User = "leaver" }},

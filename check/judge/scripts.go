@@ -9,6 +9,7 @@ import (
 var (
 	trueEnd     = newRule(truthful, "a job's final state and exit code agree with what its scripts did")
 	rightNodes  = newRule(scripts, "a script has the cluster, number and kind of nodes that it asked for")
+	ownGPUs     = newRule(scripts, "a script sees the GPUs of its node, and never those of the submitting shell")
 	notBefore   = newRule(scripts, "no job starts before its begin time")
 	withinLimit = newRule(scripts, "a script is dead once its limit and grace are over")
 	warned      = newRule(scripts, "a script that is stopped gets SIGTERM, and 5 s before SIGKILL")
@@ -34,6 +35,8 @@ func (t *trial) judgeScripts(j *job) {
 				return cluster != piece.Cluster || piece.GPUs > 0 && !gpus
 			})
 			t.check(rightNodes, fit && len(slices.Compact(slices.Sorted(slices.Values(script.Nodes)))) == piece.Nodes, "%v ran on %v", j, script.Nodes)
+			_, _, gpus := t.Locate(script.Nodes[0])
+			t.check(ownGPUs, gpus && script.Devices == "0" || !gpus && script.Devices == "", "%v saw GPUs %q on %s", j, script.Devices, script.Nodes[0])
 			t.check(withinLimit, script.Last <= t.during(frozen, t.agentOf(script)).passed(script.Start+j.Limit)+script.Stood+grace+1 ||
 				t.during(frozen, t.agentOf(script)).touch(script.Start+j.Limit, script.Last), "%v ran from %.2f to %.2f", j, script.Start, script.Last)
 			t.judgeGrace(j, script, piece.Act)

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 
 	"tutti/check/record"
@@ -10,6 +11,8 @@ var (
 	rankOnce   = newRule(steps, "no rank starts twice, or on a node that is not the job's")
 	wholeStep  = newRule(steps, "a step ends with 0 once each node's task has ended, unless a fault or a stop meets it")
 	tasksDie   = newRule(steps, "tasks are dead within 7 s of their script, or of the heal of a cut between them")
+	oneWorld   = newRule(steps, "the tasks of a step that succeeds met as one world, in the order of their groups")
+	trueGroups = newRule(steps, "a hetjob's script is told the nodes on which its other group runs")
 	scriptOnce = newRule(steps, "a hetjob's script runs once, in its first piece")
 )
 
@@ -17,6 +20,7 @@ func (t *trial) judgeSteps(j *job) {
 	for _, a := range j.attempts {
 		if j.Hetjob && !t.notesLost(j, a.launch) {
 			t.check(scriptOnce, len(a.scripts) == 1 && a.scripts[0].Piece == 0, "%v attempt %d ran %d scripts", j, a.number, len(a.scripts))
+			t.judgeGroups(j, a)
 		}
 		for _, script := range a.scripts {
 			tasks := slices.DeleteFunc(slices.Clone(a.tasks), func(task *record.Note) bool { return !j.Hetjob && task.Piece != script.Piece })
@@ -57,4 +61,28 @@ func (t *trial) judgeStepEnd(j *job, a *attempt, script *record.Note, tasks []*r
 	}
 	ended := !slices.ContainsFunc(tasks, func(task *record.Note) bool { return task.Exit == nil || task.Last > script.Last+blur })
 	t.check(wholeStep, ended && len(tasks) == want, "%v had a step that succeeded with %d of %d tasks", j, len(tasks), want)
+	if j.Pieces[script.Piece].Act.MPI {
+		t.judgeWorld(j, script, tasks)
+	}
+}
+
+func (t *trial) judgeWorld(j *job, script *record.Note, tasks []*record.Note) {
+	taken := map[int]bool{}
+	for _, task := range tasks {
+		world := cmp.Or(task.World, &record.World{})
+		first := task.Piece == script.Piece
+		t.check(oneWorld, world.Size == len(tasks) && !taken[world.Rank] && first == (world.Rank < len(script.Nodes)),
+			"%v had rank %d of %d on %s", j, world.Rank, world.Size, task.Nodes[0])
+		taken[world.Rank] = true
+	}
+}
+
+func (t *trial) judgeGroups(j *job, a *attempt) {
+	for _, script := range a.scripts {
+		for _, task := range a.tasks {
+			told := slices.Contains(script.SecondGroup, task.Nodes[0]) ||
+				slices.ContainsFunc(script.SecondGroup, func(node string) bool { return t.swapped(j, script, node) })
+			t.check(trueGroups, task.Piece == 0 || told, "%v was told of %v, and ran on %s", j, script.SecondGroup, task.Nodes[0])
+		}
+	}
 }

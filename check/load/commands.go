@@ -21,7 +21,7 @@ func (p *player) run(who *person, call *record.Call, input, program string, args
 	defer cancel()
 	var complaint bytes.Buffer
 	command := exec.CommandContext(ctx, program, args...)
-	command.Env = []string{"TUTTI_CREDENTIAL=" + who.credential, "HOME=" + p.Out, "PATH=/usr/bin:/bin"}
+	command.Env = []string{"TUTTI_CREDENTIAL=" + who.credential, "HOME=" + p.Out, "PATH=/usr/bin:/bin", "CUDA_VISIBLE_DEVICES=9"}
 	command.Dir, command.Stdin, command.Stderr = "/", strings.NewReader(input), &complaint
 	printed, err := command.Output()
 	if err != nil {

@@ -25,6 +25,11 @@ func (p *player) crowd(dice *rand.Rand) {
 			return
 		}
 		ask, via := p.invent(dice, fmt.Sprint("j", n))
+		for _, piece := range ask.Pieces {
+			if act := piece.Act; act != nil && p.OwnAgents {
+				act.MPI, act.Stray = act.Step > 0 && !act.Leave, act.Step == 0 && n%8 == 0
+			}
+		}
 		if via != record.Slurm && chance(dice, 30) {
 			hurried := submission(via, ask)
 			hurried.Patience = between(dice, 0.0003, 0.008)

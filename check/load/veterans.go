@@ -68,7 +68,7 @@ func (p *player) playVeteran(v veteran, home, away string, at float64) {
 	}
 	ask := &record.Ask{Name: v.name, Account: v.name, Limit: limit}
 	for i, nodes := range v.nodes {
-		act := &record.Act{Seconds: life, Step: life, Follow: true, Again: 3}
+		act := &record.Act{Seconds: life, Step: life, MPI: true, Follow: true, Again: 3}
 		ask.Pieces = append(ask.Pieces, record.Piece{Cluster: []string{home, away}[i], Nodes: nodes, Act: act})
 	}
 	job := accepted{ask, p.submit(p.admin, record.Go, ask)}

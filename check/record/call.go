@@ -143,6 +143,9 @@ type Act struct {
 	// Step runs a task on each node for that many seconds. The script waits for it, unless it is to Leave it behind.
 	Step  float64 `json:"step,omitempty"`
 	Leave bool    `json:"leave,omitempty"`
+	// MPI has the tasks meet as one world. Stray has the script leave a process behind, in a session of its own.
+	MPI   bool `json:"mpi,omitempty"`
+	Stray bool `json:"stray,omitempty"`
 	// Follow has the script exit as its step did, if that fails.
 	Follow bool `json:"follow,omitempty"`
 	// Again, if set, takes the place of Seconds and Step in a restart.

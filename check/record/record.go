@@ -70,6 +70,9 @@ type Note struct {
 	// RestartCount is SLURM_RESTART_COUNT, and Output the size that standard output had at the start.
 	RestartCount string `json:"restart_count,omitempty"`
 	Output       int64  `json:"output,omitempty"`
+	// Devices is CUDA_VISIBLE_DEVICES, and SecondGroup the nodes that a hetjob's script is told of for its group 1.
+	Devices     string   `json:"devices,omitempty"`
+	SecondGroup []string `json:"second_group,omitempty"`
 	// Launch is TUTTI_START. In a note's file it is a Unix time.
 	Launch float64 `json:"launch"`
 	Start  float64 `json:"start"`
@@ -84,10 +87,18 @@ type Progress struct {
 	Stood float64 `json:"stood,omitempty"`
 	// Term is when SIGTERM came.
 	Term float64 `json:"term,omitempty"`
+	// World is set once a task has met the others of its step.
+	World *World `json:"world,omitempty"`
 	// Step is the exit code of the script's step, if it returned.
 	Step *int `json:"step,omitempty"`
 	// Exit is set if the process came to its own end, and was not stopped.
 	Exit *int `json:"exit,omitempty"`
+}
+
+// A World is a task's place among those that it met.
+type World struct {
+	Rank int `json:"rank"`
+	Size int `json:"size"`
 }
 
 // A Fault is one thing that was done to the site. docs/checking.md lists the kinds.
