@@ -287,7 +287,7 @@ func (Signal_Target) EnumDescriptor() ([]byte, []int) {
 }
 
 // JobSpec asks for nodes. With one piece it is an ordinary job, and with more
-// it is a coupled workflow.
+// it is a coupled workflow. An ordinary job whose piece has `or` or max_nodes goes to the parent.
 type JobSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Key makes a retry safe: one user's submissions with one key make one job.
@@ -590,8 +590,18 @@ type Piece struct {
 	// Script runs on the piece's first node. Only its owner and admins see it.
 	Script *Script `protobuf:"bytes,9,opt,name=script,proto3" json:"script,omitempty"`
 	// Tasks and cpus_per_task are what Slurm's options asked for. They are only shown.
-	Tasks         int32 `protobuf:"varint,10,opt,name=tasks,proto3" json:"tasks,omitempty"`
-	CpusPerTask   int32 `protobuf:"varint,11,opt,name=cpus_per_task,json=cpusPerTask,proto3" json:"cpus_per_task,omitempty"`
+	Tasks       int32 `protobuf:"varint,10,opt,name=tasks,proto3" json:"tasks,omitempty"`
+	CpusPerTask int32 `protobuf:"varint,11,opt,name=cpus_per_task,json=cpusPerTask,proto3" json:"cpus_per_task,omitempty"`
+	// Or has pieces of which any one may run in this one's place. They have no `or` of their
+	// own. One that has no script, or no limit, has this piece's. If its script has nothing but
+	// env, that is laid over this piece's, and a bare NAME removes a variable.
+	Or []*Piece `protobuf:"bytes,80,rep,name=or,proto3" json:"or,omitempty"`
+	// MaxNodes, if it is above nodes, asks for as many up to this as are free at the start.
+	MaxNodes int32 `protobuf:"varint,81,opt,name=max_nodes,json=maxNodes,proto3" json:"max_nodes,omitempty"`
+	// Limit replaces the job's for this piece.
+	Limit float64 `protobuf:"fixed64,82,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Alternative is set in answers. It is 0 for the piece itself, and n for the nth of its `or`.
+	Alternative   int32 `protobuf:"varint,83,opt,name=alternative,proto3" json:"alternative,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -699,6 +709,34 @@ func (x *Piece) GetTasks() int32 {
 func (x *Piece) GetCpusPerTask() int32 {
 	if x != nil {
 		return x.CpusPerTask
+	}
+	return 0
+}
+
+func (x *Piece) GetOr() []*Piece {
+	if x != nil {
+		return x.Or
+	}
+	return nil
+}
+
+func (x *Piece) GetMaxNodes() int32 {
+	if x != nil {
+		return x.MaxNodes
+	}
+	return 0
+}
+
+func (x *Piece) GetLimit() float64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *Piece) GetAlternative() int32 {
+	if x != nil {
+		return x.Alternative
 	}
 	return 0
 }
@@ -1137,7 +1175,12 @@ type Summary struct {
 	// Piece is what an ordinary job asks for, less its script, if a listing wants it.
 	Piece *Piece `protobuf:"bytes,30,opt,name=piece,proto3" json:"piece,omitempty"`
 	// Uses has an entry for each piece of a workflow, once any has ended.
-	Uses          []*PieceUse `protobuf:"bytes,50,rep,name=uses,proto3" json:"uses,omitempty"`
+	Uses []*PieceUse `protobuf:"bytes,50,rep,name=uses,proto3" json:"uses,omitempty"`
+	// Choices is set if the scheduler chooses among alternatives or in a range, as
+	// "basalt:400-512+corvid:64|fenwick:128". Where is then its present choice.
+	Choices string `protobuf:"bytes,80,opt,name=choices,proto3" json:"choices,omitempty"`
+	// Earlier says where the earlier attempts of such a job used their part of node_seconds.
+	Earlier       []*ClusterUse `protobuf:"bytes,81,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1333,6 +1376,81 @@ func (x *Summary) GetUses() []*PieceUse {
 	return nil
 }
 
+func (x *Summary) GetChoices() string {
+	if x != nil {
+		return x.Choices
+	}
+	return ""
+}
+
+func (x *Summary) GetEarlier() []*ClusterUse {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
+}
+
+// ClusterUse is what one piece has used on one cluster.
+type ClusterUse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Piece         int32                  `protobuf:"varint,1,opt,name=piece,proto3" json:"piece,omitempty"`
+	Cluster       string                 `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	NodeSeconds   float64                `protobuf:"fixed64,3,opt,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterUse) Reset() {
+	*x = ClusterUse{}
+	mi := &file_tutti_v1_api_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterUse) ProtoMessage() {}
+
+func (x *ClusterUse) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterUse.ProtoReflect.Descriptor instead.
+func (*ClusterUse) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ClusterUse) GetPiece() int32 {
+	if x != nil {
+		return x.Piece
+	}
+	return 0
+}
+
+func (x *ClusterUse) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+func (x *ClusterUse) GetNodeSeconds() float64 {
+	if x != nil {
+		return x.NodeSeconds
+	}
+	return 0
+}
+
 // Forecast is when a job may be expected to start, going by the site's recent history.
 type Forecast struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1345,7 +1463,7 @@ type Forecast struct {
 
 func (x *Forecast) Reset() {
 	*x = Forecast{}
-	mi := &file_tutti_v1_api_proto_msgTypes[10]
+	mi := &file_tutti_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1475,7 @@ func (x *Forecast) String() string {
 func (*Forecast) ProtoMessage() {}
 
 func (x *Forecast) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[10]
+	mi := &file_tutti_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1488,7 @@ func (x *Forecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forecast.ProtoReflect.Descriptor instead.
 func (*Forecast) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Forecast) GetLikely() float64 {
@@ -1400,7 +1518,7 @@ type PieceUse struct {
 
 func (x *PieceUse) Reset() {
 	*x = PieceUse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[11]
+	mi := &file_tutti_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1530,7 @@ func (x *PieceUse) String() string {
 func (*PieceUse) ProtoMessage() {}
 
 func (x *PieceUse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[11]
+	mi := &file_tutti_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1543,7 @@ func (x *PieceUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceUse.ProtoReflect.Descriptor instead.
 func (*PieceUse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PieceUse) GetEnded() float64 {
@@ -1456,14 +1574,17 @@ type Job struct {
 	History []*Event    `protobuf:"bytes,7,rep,name=history,proto3" json:"history,omitempty"`
 	// FalseStarts counts the earlier attempts in which it is certain that no script ran. The
 	// other earlier ones are restarts, and a script's TUTTI_ATTEMPT is attempt less this.
-	FalseStarts   uint32 `protobuf:"varint,8,opt,name=false_starts,json=falseStarts,proto3" json:"false_starts,omitempty"`
+	FalseStarts uint32 `protobuf:"varint,8,opt,name=false_starts,json=falseStarts,proto3" json:"false_starts,omitempty"`
+	// Asked is set if the summary has choices. It has the pieces as they were submitted, less
+	// their scripts, and the spec has the present choice.
+	Asked         []*Piece `protobuf:"bytes,80,rep,name=asked,proto3" json:"asked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_tutti_v1_api_proto_msgTypes[12]
+	mi := &file_tutti_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1596,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[12]
+	mi := &file_tutti_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1609,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Job) GetSummary() *Summary {
@@ -1547,6 +1668,13 @@ func (x *Job) GetFalseStarts() uint32 {
 	return 0
 }
 
+func (x *Job) GetAsked() []*Piece {
+	if x != nil {
+		return x.Asked
+	}
+	return nil
+}
+
 // PieceRun is one piece's part in the current attempt.
 type PieceRun struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1567,7 +1695,7 @@ type PieceRun struct {
 
 func (x *PieceRun) Reset() {
 	*x = PieceRun{}
-	mi := &file_tutti_v1_api_proto_msgTypes[13]
+	mi := &file_tutti_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1707,7 @@ func (x *PieceRun) String() string {
 func (*PieceRun) ProtoMessage() {}
 
 func (x *PieceRun) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[13]
+	mi := &file_tutti_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1720,7 @@ func (x *PieceRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceRun.ProtoReflect.Descriptor instead.
 func (*PieceRun) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PieceRun) GetNodes() string {
@@ -1657,7 +1785,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_tutti_v1_api_proto_msgTypes[14]
+	mi := &file_tutti_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1797,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[14]
+	mi := &file_tutti_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1810,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Event) GetAt() float64 {
@@ -1715,7 +1843,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[15]
+	mi := &file_tutti_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1855,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[15]
+	mi := &file_tutti_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1868,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SubmitRequest) GetSpec() *JobSpec {
@@ -1759,7 +1887,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[16]
+	mi := &file_tutti_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1899,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[16]
+	mi := &file_tutti_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1912,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SubmitResponse) GetJob() *Summary {
@@ -1803,7 +1931,7 @@ type SubmitBatchRequest struct {
 
 func (x *SubmitBatchRequest) Reset() {
 	*x = SubmitBatchRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[17]
+	mi := &file_tutti_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1943,7 @@ func (x *SubmitBatchRequest) String() string {
 func (*SubmitBatchRequest) ProtoMessage() {}
 
 func (x *SubmitBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[17]
+	mi := &file_tutti_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1956,7 @@ func (x *SubmitBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchRequest.ProtoReflect.Descriptor instead.
 func (*SubmitBatchRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SubmitBatchRequest) GetSpecs() []*JobSpec {
@@ -1847,7 +1975,7 @@ type SubmitBatchResponse struct {
 
 func (x *SubmitBatchResponse) Reset() {
 	*x = SubmitBatchResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[18]
+	mi := &file_tutti_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +1987,7 @@ func (x *SubmitBatchResponse) String() string {
 func (*SubmitBatchResponse) ProtoMessage() {}
 
 func (x *SubmitBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[18]
+	mi := &file_tutti_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +2000,7 @@ func (x *SubmitBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchResponse.ProtoReflect.Descriptor instead.
 func (*SubmitBatchResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SubmitBatchResponse) GetResults() []*SubmitBatchResponse_Result {
@@ -1891,7 +2019,7 @@ type PlanRequest struct {
 
 func (x *PlanRequest) Reset() {
 	*x = PlanRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[19]
+	mi := &file_tutti_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +2031,7 @@ func (x *PlanRequest) String() string {
 func (*PlanRequest) ProtoMessage() {}
 
 func (x *PlanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[19]
+	mi := &file_tutti_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +2044,7 @@ func (x *PlanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRequest.ProtoReflect.Descriptor instead.
 func (*PlanRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PlanRequest) GetSpec() *JobSpec {
@@ -1934,7 +2062,9 @@ type PlanResponse struct {
 	Promisable bool   `protobuf:"varint,2,opt,name=promisable,proto3" json:"promisable,omitempty"`
 	Reason     string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Cause is set if a hold or a dependency would keep the job out of the queue.
-	Cause         Cause     `protobuf:"varint,4,opt,name=cause,proto3,enum=tutti.v1.Cause" json:"cause,omitempty"`
+	Cause Cause `protobuf:"varint,4,opt,name=cause,proto3,enum=tutti.v1.Cause" json:"cause,omitempty"`
+	// Where is the choice that would be made, if there is one to make.
+	Where         string    `protobuf:"bytes,80,opt,name=where,proto3" json:"where,omitempty"`
 	Forecast      *Forecast `protobuf:"bytes,60,opt,name=forecast,proto3" json:"forecast,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1942,7 +2072,7 @@ type PlanResponse struct {
 
 func (x *PlanResponse) Reset() {
 	*x = PlanResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[20]
+	mi := &file_tutti_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2084,7 @@ func (x *PlanResponse) String() string {
 func (*PlanResponse) ProtoMessage() {}
 
 func (x *PlanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[20]
+	mi := &file_tutti_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2097,7 @@ func (x *PlanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanResponse.ProtoReflect.Descriptor instead.
 func (*PlanResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PlanResponse) GetStart() float64 {
@@ -1998,6 +2128,13 @@ func (x *PlanResponse) GetCause() Cause {
 	return Cause_CAUSE_UNSPECIFIED
 }
 
+func (x *PlanResponse) GetWhere() string {
+	if x != nil {
+		return x.Where
+	}
+	return ""
+}
+
 func (x *PlanResponse) GetForecast() *Forecast {
 	if x != nil {
 		return x.Forecast
@@ -2016,7 +2153,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[21]
+	mi := &file_tutti_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2028,7 +2165,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[21]
+	mi := &file_tutti_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2041,7 +2178,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetRequest) GetId() uint64 {
@@ -2067,7 +2204,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[22]
+	mi := &file_tutti_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2216,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[22]
+	mi := &file_tutti_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2229,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetResponse) GetJob() *Job {
@@ -2121,7 +2258,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[23]
+	mi := &file_tutti_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2270,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[23]
+	mi := &file_tutti_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2283,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListRequest) GetUser() string {
@@ -2193,7 +2330,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[24]
+	mi := &file_tutti_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2205,7 +2342,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[24]
+	mi := &file_tutti_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2218,7 +2355,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListResponse) GetJobs() []*Summary {
@@ -2240,7 +2377,7 @@ type DetailsRequest struct {
 
 func (x *DetailsRequest) Reset() {
 	*x = DetailsRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	mi := &file_tutti_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2389,7 @@ func (x *DetailsRequest) String() string {
 func (*DetailsRequest) ProtoMessage() {}
 
 func (x *DetailsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	mi := &file_tutti_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2402,7 @@ func (x *DetailsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetailsRequest.ProtoReflect.Descriptor instead.
 func (*DetailsRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DetailsRequest) GetIds() []uint64 {
@@ -2285,7 +2422,7 @@ type DetailsResponse struct {
 
 func (x *DetailsResponse) Reset() {
 	*x = DetailsResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[26]
+	mi := &file_tutti_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2297,7 +2434,7 @@ func (x *DetailsResponse) String() string {
 func (*DetailsResponse) ProtoMessage() {}
 
 func (x *DetailsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[26]
+	mi := &file_tutti_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2310,7 +2447,7 @@ func (x *DetailsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetailsResponse.ProtoReflect.Descriptor instead.
 func (*DetailsResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DetailsResponse) GetJobs() []*Details {
@@ -2340,7 +2477,7 @@ type Details struct {
 
 func (x *Details) Reset() {
 	*x = Details{}
-	mi := &file_tutti_v1_api_proto_msgTypes[27]
+	mi := &file_tutti_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2352,7 +2489,7 @@ func (x *Details) String() string {
 func (*Details) ProtoMessage() {}
 
 func (x *Details) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[27]
+	mi := &file_tutti_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2365,7 +2502,7 @@ func (x *Details) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details.ProtoReflect.Descriptor instead.
 func (*Details) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Details) GetId() uint64 {
@@ -2448,7 +2585,7 @@ type Paths struct {
 
 func (x *Paths) Reset() {
 	*x = Paths{}
-	mi := &file_tutti_v1_api_proto_msgTypes[28]
+	mi := &file_tutti_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2460,7 +2597,7 @@ func (x *Paths) String() string {
 func (*Paths) ProtoMessage() {}
 
 func (x *Paths) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[28]
+	mi := &file_tutti_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2473,7 +2610,7 @@ func (x *Paths) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Paths.ProtoReflect.Descriptor instead.
 func (*Paths) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Paths) GetDir() string {
@@ -2527,7 +2664,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[29]
+	mi := &file_tutti_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2539,7 +2676,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[29]
+	mi := &file_tutti_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2552,7 +2689,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CancelRequest) GetId() uint64 {
@@ -2571,7 +2708,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[30]
+	mi := &file_tutti_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2583,7 +2720,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[30]
+	mi := &file_tutti_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2596,7 +2733,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CancelResponse) GetJob() *Summary {
@@ -2623,7 +2760,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[31]
+	mi := &file_tutti_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2635,7 +2772,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[31]
+	mi := &file_tutti_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2648,7 +2785,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *UpdateRequest) GetId() uint64 {
@@ -2695,7 +2832,7 @@ type UpdateResponse struct {
 
 func (x *UpdateResponse) Reset() {
 	*x = UpdateResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[32]
+	mi := &file_tutti_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2707,7 +2844,7 @@ func (x *UpdateResponse) String() string {
 func (*UpdateResponse) ProtoMessage() {}
 
 func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[32]
+	mi := &file_tutti_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2720,7 +2857,7 @@ func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateResponse.ProtoReflect.Descriptor instead.
 func (*UpdateResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *UpdateResponse) GetJob() *Summary {
@@ -2744,7 +2881,7 @@ type SignalRequest struct {
 
 func (x *SignalRequest) Reset() {
 	*x = SignalRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[33]
+	mi := &file_tutti_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2756,7 +2893,7 @@ func (x *SignalRequest) String() string {
 func (*SignalRequest) ProtoMessage() {}
 
 func (x *SignalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[33]
+	mi := &file_tutti_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2769,7 +2906,7 @@ func (x *SignalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalRequest.ProtoReflect.Descriptor instead.
 func (*SignalRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SignalRequest) GetId() uint64 {
@@ -2802,7 +2939,7 @@ type SignalResponse struct {
 
 func (x *SignalResponse) Reset() {
 	*x = SignalResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[34]
+	mi := &file_tutti_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2814,7 +2951,7 @@ func (x *SignalResponse) String() string {
 func (*SignalResponse) ProtoMessage() {}
 
 func (x *SignalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[34]
+	mi := &file_tutti_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2827,7 +2964,7 @@ func (x *SignalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalResponse.ProtoReflect.Descriptor instead.
 func (*SignalResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SignalResponse) GetJob() *Summary {
@@ -2853,7 +2990,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[35]
+	mi := &file_tutti_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +3002,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[35]
+	mi := &file_tutti_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +3015,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *HistoryRequest) GetUser() string {
@@ -2927,7 +3064,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[36]
+	mi := &file_tutti_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2939,7 +3076,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[36]
+	mi := &file_tutti_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2952,7 +3089,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *HistoryResponse) GetJobs() []*Summary {
@@ -2977,7 +3114,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[37]
+	mi := &file_tutti_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2989,7 +3126,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[37]
+	mi := &file_tutti_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3002,7 +3139,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 type NodesResponse struct {
@@ -3016,7 +3153,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[38]
+	mi := &file_tutti_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3028,7 +3165,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[38]
+	mi := &file_tutti_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3041,7 +3178,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *NodesResponse) GetSets() []*NodeSet {
@@ -3081,7 +3218,7 @@ type NodeSet struct {
 
 func (x *NodeSet) Reset() {
 	*x = NodeSet{}
-	mi := &file_tutti_v1_api_proto_msgTypes[39]
+	mi := &file_tutti_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3093,7 +3230,7 @@ func (x *NodeSet) String() string {
 func (*NodeSet) ProtoMessage() {}
 
 func (x *NodeSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[39]
+	mi := &file_tutti_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3106,7 +3243,7 @@ func (x *NodeSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSet.ProtoReflect.Descriptor instead.
 func (*NodeSet) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *NodeSet) GetNames() string {
@@ -3189,7 +3326,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[40]
+	mi := &file_tutti_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3201,7 +3338,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[40]
+	mi := &file_tutti_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3214,7 +3351,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DrainRequest) GetNodes() string {
@@ -3260,7 +3397,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[41]
+	mi := &file_tutti_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3272,7 +3409,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[41]
+	mi := &file_tutti_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3285,7 +3422,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 // Window is a time in which no job may use some nodes.
@@ -3304,7 +3441,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_tutti_v1_api_proto_msgTypes[42]
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3316,7 +3453,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[42]
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3329,7 +3466,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Window) GetName() string {
@@ -3380,7 +3517,7 @@ type MaintainRequest struct {
 
 func (x *MaintainRequest) Reset() {
 	*x = MaintainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	mi := &file_tutti_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3392,7 +3529,7 @@ func (x *MaintainRequest) String() string {
 func (*MaintainRequest) ProtoMessage() {}
 
 func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	mi := &file_tutti_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3405,7 +3542,7 @@ func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainRequest.ProtoReflect.Descriptor instead.
 func (*MaintainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *MaintainRequest) GetWindow() *Window {
@@ -3439,7 +3576,7 @@ type MaintainResponse struct {
 
 func (x *MaintainResponse) Reset() {
 	*x = MaintainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	mi := &file_tutti_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3451,7 +3588,7 @@ func (x *MaintainResponse) String() string {
 func (*MaintainResponse) ProtoMessage() {}
 
 func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	mi := &file_tutti_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3464,7 +3601,7 @@ func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainResponse.ProtoReflect.Descriptor instead.
 func (*MaintainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *MaintainResponse) GetOverlapping() []uint64 {
@@ -3482,7 +3619,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[45]
+	mi := &file_tutti_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3494,7 +3631,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[45]
+	mi := &file_tutti_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3507,7 +3644,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 type StatusResponse struct {
@@ -3531,7 +3668,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[46]
+	mi := &file_tutti_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3543,7 +3680,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[46]
+	mi := &file_tutti_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3556,7 +3693,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *StatusResponse) GetName() string {
@@ -3646,7 +3783,7 @@ type NodeClass struct {
 
 func (x *NodeClass) Reset() {
 	*x = NodeClass{}
-	mi := &file_tutti_v1_api_proto_msgTypes[47]
+	mi := &file_tutti_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3658,7 +3795,7 @@ func (x *NodeClass) String() string {
 func (*NodeClass) ProtoMessage() {}
 
 func (x *NodeClass) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[47]
+	mi := &file_tutti_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3671,7 +3808,7 @@ func (x *NodeClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeClass.ProtoReflect.Descriptor instead.
 func (*NodeClass) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *NodeClass) GetDescription() string {
@@ -3725,7 +3862,7 @@ type ShareRequest struct {
 
 func (x *ShareRequest) Reset() {
 	*x = ShareRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[48]
+	mi := &file_tutti_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3737,7 +3874,7 @@ func (x *ShareRequest) String() string {
 func (*ShareRequest) ProtoMessage() {}
 
 func (x *ShareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[48]
+	mi := &file_tutti_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3750,7 +3887,7 @@ func (x *ShareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRequest.ProtoReflect.Descriptor instead.
 func (*ShareRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ShareRequest) GetUser() string {
@@ -3769,7 +3906,7 @@ type ShareResponse struct {
 
 func (x *ShareResponse) Reset() {
 	*x = ShareResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[49]
+	mi := &file_tutti_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3781,7 +3918,7 @@ func (x *ShareResponse) String() string {
 func (*ShareResponse) ProtoMessage() {}
 
 func (x *ShareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[49]
+	mi := &file_tutti_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3794,7 +3931,7 @@ func (x *ShareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareResponse.ProtoReflect.Descriptor instead.
 func (*ShareResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ShareResponse) GetStandings() []*Standing {
@@ -3821,7 +3958,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tutti_v1_api_proto_msgTypes[50]
+	mi := &file_tutti_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3833,7 +3970,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[50]
+	mi := &file_tutti_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3846,7 +3983,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Standing) GetAccount() string {
@@ -3903,7 +4040,7 @@ type SubmitBatchResponse_Result struct {
 
 func (x *SubmitBatchResponse_Result) Reset() {
 	*x = SubmitBatchResponse_Result{}
-	mi := &file_tutti_v1_api_proto_msgTypes[51]
+	mi := &file_tutti_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3915,7 +4052,7 @@ func (x *SubmitBatchResponse_Result) String() string {
 func (*SubmitBatchResponse_Result) ProtoMessage() {}
 
 func (x *SubmitBatchResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[51]
+	mi := &file_tutti_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3928,7 +4065,7 @@ func (x *SubmitBatchResponse_Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchResponse_Result.ProtoReflect.Descriptor instead.
 func (*SubmitBatchResponse_Result) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{18, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *SubmitBatchResponse_Result) GetJob() *Summary {
@@ -3990,7 +4127,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_AFTER_OK\x10\x01\x12\x12\n" +
 	"\x0eKIND_AFTER_ANY\x10\x02\x12\x15\n" +
-	"\x11KIND_AFTER_NOT_OK\x10\x03\"\xac\x02\n" +
+	"\x11KIND_AFTER_NOT_OK\x10\x03\"\xa2\x03\n" +
 	"\x05Piece\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\x12\x12\n" +
@@ -4003,7 +4140,11 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x06script\x18\t \x01(\v2\x10.tutti.v1.ScriptR\x06script\x12\x14\n" +
 	"\x05tasks\x18\n" +
 	" \x01(\x05R\x05tasks\x12\"\n" +
-	"\rcpus_per_task\x18\v \x01(\x05R\vcpusPerTask\"\xb0\x03\n" +
+	"\rcpus_per_task\x18\v \x01(\x05R\vcpusPerTask\x12\x1f\n" +
+	"\x02or\x18P \x03(\v2\x0f.tutti.v1.PieceR\x02or\x12\x1b\n" +
+	"\tmax_nodes\x18Q \x01(\x05R\bmaxNodes\x12\x14\n" +
+	"\x05limit\x18R \x01(\x01R\x05limit\x12 \n" +
+	"\valternative\x18S \x01(\x05R\valternative\"\xb0\x03\n" +
 	"\x06Script\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x10\n" +
 	"\x03env\x18\x02 \x03(\tR\x03env\x12\x10\n" +
@@ -4040,7 +4181,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04soft\x18\x02 \x01(\x04R\x04soft\"5\n" +
 	"\aSilence\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x01R\x05since\"\xab\x05\n" +
+	"\x05since\x18\x02 \x01(\x01R\x05since\"\xf5\x05\n" +
 	"\aSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -4066,13 +4207,20 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\acomment\x18\x13 \x01(\tR\acomment\x12+\n" +
 	"\asilence\x18( \x01(\v2\x11.tutti.v1.SilenceR\asilence\x12%\n" +
 	"\x05piece\x18\x1e \x01(\v2\x0f.tutti.v1.PieceR\x05piece\x12&\n" +
-	"\x04uses\x182 \x03(\v2\x12.tutti.v1.PieceUseR\x04uses\":\n" +
+	"\x04uses\x182 \x03(\v2\x12.tutti.v1.PieceUseR\x04uses\x12\x18\n" +
+	"\achoices\x18P \x01(\tR\achoices\x12.\n" +
+	"\aearlier\x18Q \x03(\v2\x14.tutti.v1.ClusterUseR\aearlier\"_\n" +
+	"\n" +
+	"ClusterUse\x12\x14\n" +
+	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x18\n" +
+	"\acluster\x18\x02 \x01(\tR\acluster\x12!\n" +
+	"\fnode_seconds\x18\x03 \x01(\x01R\vnodeSeconds\":\n" +
 	"\bForecast\x12\x16\n" +
 	"\x06likely\x18\x01 \x01(\x01R\x06likely\x12\x16\n" +
 	"\x06latest\x18\x02 \x01(\x01R\x06latest\"C\n" +
 	"\bPieceUse\x12\x14\n" +
 	"\x05ended\x18\x01 \x01(\x01R\x05ended\x12!\n" +
-	"\fnode_seconds\x18\x02 \x01(\x01R\vnodeSeconds\"\x9c\x02\n" +
+	"\fnode_seconds\x18\x02 \x01(\x01R\vnodeSeconds\"\xc3\x02\n" +
 	"\x03Job\x12+\n" +
 	"\asummary\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\asummary\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x18\n" +
@@ -4081,7 +4229,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\texit_code\x18\x05 \x01(\x05R\bexitCode\x12&\n" +
 	"\x04runs\x18\x06 \x03(\v2\x12.tutti.v1.PieceRunR\x04runs\x12)\n" +
 	"\ahistory\x18\a \x03(\v2\x0f.tutti.v1.EventR\ahistory\x12!\n" +
-	"\ffalse_starts\x18\b \x01(\rR\vfalseStarts\"\xd4\x01\n" +
+	"\ffalse_starts\x18\b \x01(\rR\vfalseStarts\x12%\n" +
+	"\x05asked\x18P \x03(\v2\x0f.tutti.v1.PieceR\x05asked\"\xd4\x01\n" +
 	"\bPieceRun\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\x01R\astarted\x12\x14\n" +
@@ -4108,14 +4257,15 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\"4\n" +
 	"\vPlanRequest\x12%\n" +
-	"\x04spec\x18\x01 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\"\xb3\x01\n" +
+	"\x04spec\x18\x01 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\"\xc9\x01\n" +
 	"\fPlanResponse\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x01R\x05start\x12\x1e\n" +
 	"\n" +
 	"promisable\x18\x02 \x01(\bR\n" +
 	"promisable\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12%\n" +
-	"\x05cause\x18\x04 \x01(\x0e2\x0f.tutti.v1.CauseR\x05cause\x12.\n" +
+	"\x05cause\x18\x04 \x01(\x0e2\x0f.tutti.v1.CauseR\x05cause\x12\x14\n" +
+	"\x05where\x18P \x01(\tR\x05where\x12.\n" +
 	"\bforecast\x18< \x01(\v2\x12.tutti.v1.ForecastR\bforecast\"C\n" +
 	"\n" +
 	"GetRequest\x12\x0e\n" +
@@ -4304,7 +4454,7 @@ func file_tutti_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_tutti_v1_api_proto_goTypes = []any{
 	(State)(0),                         // 0: tutti.v1.State
 	(Cause)(0),                         // 1: tutti.v1.Cause
@@ -4320,48 +4470,49 @@ var file_tutti_v1_api_proto_goTypes = []any{
 	(*ResourceLimit)(nil),              // 11: tutti.v1.ResourceLimit
 	(*Silence)(nil),                    // 12: tutti.v1.Silence
 	(*Summary)(nil),                    // 13: tutti.v1.Summary
-	(*Forecast)(nil),                   // 14: tutti.v1.Forecast
-	(*PieceUse)(nil),                   // 15: tutti.v1.PieceUse
-	(*Job)(nil),                        // 16: tutti.v1.Job
-	(*PieceRun)(nil),                   // 17: tutti.v1.PieceRun
-	(*Event)(nil),                      // 18: tutti.v1.Event
-	(*SubmitRequest)(nil),              // 19: tutti.v1.SubmitRequest
-	(*SubmitResponse)(nil),             // 20: tutti.v1.SubmitResponse
-	(*SubmitBatchRequest)(nil),         // 21: tutti.v1.SubmitBatchRequest
-	(*SubmitBatchResponse)(nil),        // 22: tutti.v1.SubmitBatchResponse
-	(*PlanRequest)(nil),                // 23: tutti.v1.PlanRequest
-	(*PlanResponse)(nil),               // 24: tutti.v1.PlanResponse
-	(*GetRequest)(nil),                 // 25: tutti.v1.GetRequest
-	(*GetResponse)(nil),                // 26: tutti.v1.GetResponse
-	(*ListRequest)(nil),                // 27: tutti.v1.ListRequest
-	(*ListResponse)(nil),               // 28: tutti.v1.ListResponse
-	(*DetailsRequest)(nil),             // 29: tutti.v1.DetailsRequest
-	(*DetailsResponse)(nil),            // 30: tutti.v1.DetailsResponse
-	(*Details)(nil),                    // 31: tutti.v1.Details
-	(*Paths)(nil),                      // 32: tutti.v1.Paths
-	(*CancelRequest)(nil),              // 33: tutti.v1.CancelRequest
-	(*CancelResponse)(nil),             // 34: tutti.v1.CancelResponse
-	(*UpdateRequest)(nil),              // 35: tutti.v1.UpdateRequest
-	(*UpdateResponse)(nil),             // 36: tutti.v1.UpdateResponse
-	(*SignalRequest)(nil),              // 37: tutti.v1.SignalRequest
-	(*SignalResponse)(nil),             // 38: tutti.v1.SignalResponse
-	(*HistoryRequest)(nil),             // 39: tutti.v1.HistoryRequest
-	(*HistoryResponse)(nil),            // 40: tutti.v1.HistoryResponse
-	(*NodesRequest)(nil),               // 41: tutti.v1.NodesRequest
-	(*NodesResponse)(nil),              // 42: tutti.v1.NodesResponse
-	(*NodeSet)(nil),                    // 43: tutti.v1.NodeSet
-	(*DrainRequest)(nil),               // 44: tutti.v1.DrainRequest
-	(*DrainResponse)(nil),              // 45: tutti.v1.DrainResponse
-	(*Window)(nil),                     // 46: tutti.v1.Window
-	(*MaintainRequest)(nil),            // 47: tutti.v1.MaintainRequest
-	(*MaintainResponse)(nil),           // 48: tutti.v1.MaintainResponse
-	(*StatusRequest)(nil),              // 49: tutti.v1.StatusRequest
-	(*StatusResponse)(nil),             // 50: tutti.v1.StatusResponse
-	(*NodeClass)(nil),                  // 51: tutti.v1.NodeClass
-	(*ShareRequest)(nil),               // 52: tutti.v1.ShareRequest
-	(*ShareResponse)(nil),              // 53: tutti.v1.ShareResponse
-	(*Standing)(nil),                   // 54: tutti.v1.Standing
-	(*SubmitBatchResponse_Result)(nil), // 55: tutti.v1.SubmitBatchResponse.Result
+	(*ClusterUse)(nil),                 // 14: tutti.v1.ClusterUse
+	(*Forecast)(nil),                   // 15: tutti.v1.Forecast
+	(*PieceUse)(nil),                   // 16: tutti.v1.PieceUse
+	(*Job)(nil),                        // 17: tutti.v1.Job
+	(*PieceRun)(nil),                   // 18: tutti.v1.PieceRun
+	(*Event)(nil),                      // 19: tutti.v1.Event
+	(*SubmitRequest)(nil),              // 20: tutti.v1.SubmitRequest
+	(*SubmitResponse)(nil),             // 21: tutti.v1.SubmitResponse
+	(*SubmitBatchRequest)(nil),         // 22: tutti.v1.SubmitBatchRequest
+	(*SubmitBatchResponse)(nil),        // 23: tutti.v1.SubmitBatchResponse
+	(*PlanRequest)(nil),                // 24: tutti.v1.PlanRequest
+	(*PlanResponse)(nil),               // 25: tutti.v1.PlanResponse
+	(*GetRequest)(nil),                 // 26: tutti.v1.GetRequest
+	(*GetResponse)(nil),                // 27: tutti.v1.GetResponse
+	(*ListRequest)(nil),                // 28: tutti.v1.ListRequest
+	(*ListResponse)(nil),               // 29: tutti.v1.ListResponse
+	(*DetailsRequest)(nil),             // 30: tutti.v1.DetailsRequest
+	(*DetailsResponse)(nil),            // 31: tutti.v1.DetailsResponse
+	(*Details)(nil),                    // 32: tutti.v1.Details
+	(*Paths)(nil),                      // 33: tutti.v1.Paths
+	(*CancelRequest)(nil),              // 34: tutti.v1.CancelRequest
+	(*CancelResponse)(nil),             // 35: tutti.v1.CancelResponse
+	(*UpdateRequest)(nil),              // 36: tutti.v1.UpdateRequest
+	(*UpdateResponse)(nil),             // 37: tutti.v1.UpdateResponse
+	(*SignalRequest)(nil),              // 38: tutti.v1.SignalRequest
+	(*SignalResponse)(nil),             // 39: tutti.v1.SignalResponse
+	(*HistoryRequest)(nil),             // 40: tutti.v1.HistoryRequest
+	(*HistoryResponse)(nil),            // 41: tutti.v1.HistoryResponse
+	(*NodesRequest)(nil),               // 42: tutti.v1.NodesRequest
+	(*NodesResponse)(nil),              // 43: tutti.v1.NodesResponse
+	(*NodeSet)(nil),                    // 44: tutti.v1.NodeSet
+	(*DrainRequest)(nil),               // 45: tutti.v1.DrainRequest
+	(*DrainResponse)(nil),              // 46: tutti.v1.DrainResponse
+	(*Window)(nil),                     // 47: tutti.v1.Window
+	(*MaintainRequest)(nil),            // 48: tutti.v1.MaintainRequest
+	(*MaintainResponse)(nil),           // 49: tutti.v1.MaintainResponse
+	(*StatusRequest)(nil),              // 50: tutti.v1.StatusRequest
+	(*StatusResponse)(nil),             // 51: tutti.v1.StatusResponse
+	(*NodeClass)(nil),                  // 52: tutti.v1.NodeClass
+	(*ShareRequest)(nil),               // 53: tutti.v1.ShareRequest
+	(*ShareResponse)(nil),              // 54: tutti.v1.ShareResponse
+	(*Standing)(nil),                   // 55: tutti.v1.Standing
+	(*SubmitBatchResponse_Result)(nil), // 56: tutti.v1.SubmitBatchResponse.Result
 }
 var file_tutti_v1_api_proto_depIdxs = []int32{
 	7,  // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
@@ -4369,82 +4520,85 @@ var file_tutti_v1_api_proto_depIdxs = []int32{
 	6,  // 2: tutti.v1.JobSpec.after:type_name -> tutti.v1.Dependency
 	2,  // 3: tutti.v1.Dependency.kind:type_name -> tutti.v1.Dependency.Kind
 	8,  // 4: tutti.v1.Piece.script:type_name -> tutti.v1.Script
-	11, // 5: tutti.v1.Script.limits:type_name -> tutti.v1.ResourceLimit
-	10, // 6: tutti.v1.Script.warning:type_name -> tutti.v1.Warning
-	3,  // 7: tutti.v1.Signal.target:type_name -> tutti.v1.Signal.Target
-	9,  // 8: tutti.v1.Warning.signal:type_name -> tutti.v1.Signal
-	0,  // 9: tutti.v1.Summary.state:type_name -> tutti.v1.State
-	14, // 10: tutti.v1.Summary.forecast:type_name -> tutti.v1.Forecast
-	1,  // 11: tutti.v1.Summary.cause:type_name -> tutti.v1.Cause
-	12, // 12: tutti.v1.Summary.silence:type_name -> tutti.v1.Silence
-	7,  // 13: tutti.v1.Summary.piece:type_name -> tutti.v1.Piece
-	15, // 14: tutti.v1.Summary.uses:type_name -> tutti.v1.PieceUse
-	13, // 15: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
-	4,  // 16: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
-	17, // 17: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
-	18, // 18: tutti.v1.Job.history:type_name -> tutti.v1.Event
-	4,  // 19: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
-	13, // 20: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
-	4,  // 21: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
-	55, // 22: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
-	4,  // 23: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
-	1,  // 24: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
-	14, // 25: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
-	16, // 26: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
-	13, // 27: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
-	31, // 28: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
-	7,  // 29: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
-	32, // 30: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
-	5,  // 31: tutti.v1.Details.array:type_name -> tutti.v1.Array
-	6,  // 32: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
-	13, // 33: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
-	13, // 34: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
-	9,  // 35: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
-	13, // 36: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
-	13, // 37: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
-	43, // 38: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
-	46, // 39: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
-	7,  // 40: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
-	46, // 41: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
-	51, // 42: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
-	7,  // 43: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
-	54, // 44: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
-	13, // 45: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
-	19, // 46: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
-	21, // 47: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
-	23, // 48: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
-	25, // 49: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
-	27, // 50: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
-	29, // 51: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
-	33, // 52: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
-	49, // 53: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
-	52, // 54: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
-	35, // 55: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
-	37, // 56: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
-	39, // 57: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
-	41, // 58: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
-	44, // 59: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
-	47, // 60: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
-	20, // 61: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
-	22, // 62: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
-	24, // 63: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
-	26, // 64: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
-	28, // 65: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
-	30, // 66: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
-	34, // 67: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
-	50, // 68: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
-	53, // 69: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
-	36, // 70: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
-	38, // 71: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
-	40, // 72: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
-	42, // 73: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
-	45, // 74: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
-	48, // 75: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
-	61, // [61:76] is the sub-list for method output_type
-	46, // [46:61] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	7,  // 5: tutti.v1.Piece.or:type_name -> tutti.v1.Piece
+	11, // 6: tutti.v1.Script.limits:type_name -> tutti.v1.ResourceLimit
+	10, // 7: tutti.v1.Script.warning:type_name -> tutti.v1.Warning
+	3,  // 8: tutti.v1.Signal.target:type_name -> tutti.v1.Signal.Target
+	9,  // 9: tutti.v1.Warning.signal:type_name -> tutti.v1.Signal
+	0,  // 10: tutti.v1.Summary.state:type_name -> tutti.v1.State
+	15, // 11: tutti.v1.Summary.forecast:type_name -> tutti.v1.Forecast
+	1,  // 12: tutti.v1.Summary.cause:type_name -> tutti.v1.Cause
+	12, // 13: tutti.v1.Summary.silence:type_name -> tutti.v1.Silence
+	7,  // 14: tutti.v1.Summary.piece:type_name -> tutti.v1.Piece
+	16, // 15: tutti.v1.Summary.uses:type_name -> tutti.v1.PieceUse
+	14, // 16: tutti.v1.Summary.earlier:type_name -> tutti.v1.ClusterUse
+	13, // 17: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
+	4,  // 18: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
+	18, // 19: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
+	19, // 20: tutti.v1.Job.history:type_name -> tutti.v1.Event
+	7,  // 21: tutti.v1.Job.asked:type_name -> tutti.v1.Piece
+	4,  // 22: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
+	13, // 23: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
+	4,  // 24: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
+	56, // 25: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
+	4,  // 26: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
+	1,  // 27: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
+	15, // 28: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
+	17, // 29: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
+	13, // 30: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
+	32, // 31: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
+	7,  // 32: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
+	33, // 33: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
+	5,  // 34: tutti.v1.Details.array:type_name -> tutti.v1.Array
+	6,  // 35: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
+	13, // 36: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
+	13, // 37: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
+	9,  // 38: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
+	13, // 39: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
+	13, // 40: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
+	44, // 41: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
+	47, // 42: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
+	7,  // 43: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
+	47, // 44: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
+	52, // 45: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
+	7,  // 46: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
+	55, // 47: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
+	13, // 48: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
+	20, // 49: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
+	22, // 50: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
+	24, // 51: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
+	26, // 52: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
+	28, // 53: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
+	30, // 54: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
+	34, // 55: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
+	50, // 56: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
+	53, // 57: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
+	36, // 58: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
+	38, // 59: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
+	40, // 60: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
+	42, // 61: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
+	45, // 62: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
+	48, // 63: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
+	21, // 64: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
+	23, // 65: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
+	25, // 66: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
+	27, // 67: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
+	29, // 68: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
+	31, // 69: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
+	35, // 70: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
+	51, // 71: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
+	54, // 72: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
+	37, // 73: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
+	39, // 74: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
+	41, // 75: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
+	43, // 76: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
+	46, // 77: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
+	49, // 78: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
+	64, // [64:79] is the sub-list for method output_type
+	49, // [49:64] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_tutti_v1_api_proto_init() }
@@ -4454,15 +4608,15 @@ func file_tutti_v1_api_proto_init() {
 	}
 	file_tutti_v1_api_proto_msgTypes[0].OneofWrappers = []any{}
 	file_tutti_v1_api_proto_msgTypes[4].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[13].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[31].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[14].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_v1_api_proto_rawDesc), len(file_tutti_v1_api_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   52,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -230,7 +230,11 @@ type ParentProgress struct {
 	// Fallback is the start from before a move, which may have been an earlier attempt's.
 	Fallback *wire.Fallback `protobuf:"bytes,55,opt,name=fallback,proto3" json:"fallback,omitempty"`
 	// Signals are those that users have sent to this attempt.
-	Signals       *wire.Signals `protobuf:"bytes,70,opt,name=signals,proto3" json:"signals,omitempty"`
+	Signals *wire.Signals `protobuf:"bytes,70,opt,name=signals,proto3" json:"signals,omitempty"`
+	// Chosen has a piece, less its script, for each of a submission that leaves a choice.
+	Chosen []*tuttiv1.Piece `protobuf:"bytes,80,rep,name=chosen,proto3" json:"chosen,omitempty"`
+	// Earlier is as in a summary.
+	Earlier       []*tuttiv1.ClusterUse `protobuf:"bytes,81,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -433,6 +437,20 @@ func (x *ParentProgress) GetSignals() *wire.Signals {
 	return nil
 }
 
+func (x *ParentProgress) GetChosen() []*tuttiv1.Piece {
+	if x != nil {
+		return x.Chosen
+	}
+	return nil
+}
+
+func (x *ParentProgress) GetEarlier() []*tuttiv1.ClusterUse {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
+}
+
 // ParentDying is a finished workflow whose pieces may still be running.
 type ParentDying struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -551,8 +569,10 @@ type ParentLoss struct {
 	Job     uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
 	Attempt uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// Runs has the latest status of each piece, and groups its cluster.
-	Runs          []*wire.RunStatus `protobuf:"bytes,3,rep,name=runs,proto3" json:"runs,omitempty"`
-	Groups        []int32           `protobuf:"varint,4,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	Runs []*wire.RunStatus `protobuf:"bytes,3,rep,name=runs,proto3" json:"runs,omitempty"`
+	// Chosen is what the attempt's progress had.
+	Chosen        []*tuttiv1.Piece `protobuf:"bytes,80,rep,name=chosen,proto3" json:"chosen,omitempty"`
+	Groups        []int32          `protobuf:"varint,4,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -604,6 +624,13 @@ func (x *ParentLoss) GetAttempt() uint32 {
 func (x *ParentLoss) GetRuns() []*wire.RunStatus {
 	if x != nil {
 		return x.Runs
+	}
+	return nil
+}
+
+func (x *ParentLoss) GetChosen() []*tuttiv1.Piece {
+	if x != nil {
+		return x.Chosen
 	}
 	return nil
 }
@@ -681,7 +708,7 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\x10ParentSubmission\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1c\n" +
-	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\"\x92\b\n" +
+	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\"\xeb\b\n" +
 	"\x0eParentProgress\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x126\n" +
@@ -710,7 +737,9 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\rpiece_seconds\x183 \x03(\x01R\fpieceSeconds\x12!\n" +
 	"\ffalse_starts\x18\x1f \x01(\rR\vfalseStarts\x120\n" +
 	"\bfallback\x187 \x01(\v2\x14.tutti.wire.FallbackR\bfallback\x12-\n" +
-	"\asignals\x18F \x01(\v2\x13.tutti.wire.SignalsR\asignals\x1aF\n" +
+	"\asignals\x18F \x01(\v2\x13.tutti.wire.SignalsR\asignals\x12'\n" +
+	"\x06chosen\x18P \x03(\v2\x0f.tutti.v1.PieceR\x06chosen\x12.\n" +
+	"\aearlier\x18Q \x03(\v2\x14.tutti.v1.ClusterUseR\aearlier\x1aF\n" +
 	"\aCulprit\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12%\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x0f.tutti.v1.StateR\x05state\"a\n" +
@@ -731,12 +760,13 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\astarted\x18\x06 \x01(\x03R\astarted\x12\x14\n" +
 	"\x05ended\x18\a \x01(\x03R\x05ended\x12%\n" +
 	"\x05state\x18( \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x12\x1b\n" +
-	"\texit_code\x18) \x01(\x05R\bexitCode\"{\n" +
+	"\texit_code\x18) \x01(\x05R\bexitCode\"\xa4\x01\n" +
 	"\n" +
 	"ParentLoss\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12)\n" +
-	"\x04runs\x18\x03 \x03(\v2\x15.tutti.wire.RunStatusR\x04runs\x12\x16\n" +
+	"\x04runs\x18\x03 \x03(\v2\x15.tutti.wire.RunStatusR\x04runs\x12'\n" +
+	"\x06chosen\x18P \x03(\v2\x0f.tutti.v1.PieceR\x06chosen\x12\x16\n" +
 	"\x06groups\x18\x04 \x03(\x05R\x06groupsB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
 
 var (
@@ -768,7 +798,9 @@ var file_tutti_rows_parent_proto_goTypes = []any{
 	(*Ticket)(nil),                 // 11: tutti.rows.Ticket
 	(*wire.Fallback)(nil),          // 12: tutti.wire.Fallback
 	(*wire.Signals)(nil),           // 13: tutti.wire.Signals
-	(*wire.RunStatus)(nil),         // 14: tutti.wire.RunStatus
+	(*tuttiv1.Piece)(nil),          // 14: tutti.v1.Piece
+	(*tuttiv1.ClusterUse)(nil),     // 15: tutti.v1.ClusterUse
+	(*wire.RunStatus)(nil),         // 16: tutti.wire.RunStatus
 }
 var file_tutti_rows_parent_proto_depIdxs = []int32{
 	7,  // 0: tutti.rows.ParentSubmission.spec:type_name -> tutti.v1.JobSpec
@@ -780,15 +812,18 @@ var file_tutti_rows_parent_proto_depIdxs = []int32{
 	11, // 6: tutti.rows.ParentProgress.ticket:type_name -> tutti.rows.Ticket
 	12, // 7: tutti.rows.ParentProgress.fallback:type_name -> tutti.wire.Fallback
 	13, // 8: tutti.rows.ParentProgress.signals:type_name -> tutti.wire.Signals
-	11, // 9: tutti.rows.ParentDying.ticket:type_name -> tutti.rows.Ticket
-	9,  // 10: tutti.rows.ParentDying.state:type_name -> tutti.v1.State
-	14, // 11: tutti.rows.ParentLoss.runs:type_name -> tutti.wire.RunStatus
-	9,  // 12: tutti.rows.ParentProgress.Culprit.state:type_name -> tutti.v1.State
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	14, // 9: tutti.rows.ParentProgress.chosen:type_name -> tutti.v1.Piece
+	15, // 10: tutti.rows.ParentProgress.earlier:type_name -> tutti.v1.ClusterUse
+	11, // 11: tutti.rows.ParentDying.ticket:type_name -> tutti.rows.Ticket
+	9,  // 12: tutti.rows.ParentDying.state:type_name -> tutti.v1.State
+	16, // 13: tutti.rows.ParentLoss.runs:type_name -> tutti.wire.RunStatus
+	14, // 14: tutti.rows.ParentLoss.chosen:type_name -> tutti.v1.Piece
+	9,  // 15: tutti.rows.ParentProgress.Culprit.state:type_name -> tutti.v1.State
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_parent_proto_init() }

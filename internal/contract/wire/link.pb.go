@@ -710,7 +710,16 @@ type Part struct {
 	Limit      int64                  `protobuf:"varint,7,opt,name=limit,proto3" json:"limit,omitempty"`
 	FixedStart bool                   `protobuf:"varint,8,opt,name=fixed_start,json=fixedStart,proto3" json:"fixed_start,omitempty"`
 	// Pieces carry no scripts here.
-	Pieces        []*tuttiv1.Piece `protobuf:"bytes,9,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	Pieces []*tuttiv1.Piece `protobuf:"bytes,9,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	// CandidateOf marks another way in which that workflow could use the cluster. A candidate is
+	// watched, surveyed and asked about like any part, but it has no reserved start, does not count
+	// against its owner, and is never held: the Hold that follows its Quote has the workflow's id.
+	// Its own id lies just below that, so it ranks just ahead of the workflow's part.
+	CandidateOf uint64 `protobuf:"varint,80,opt,name=candidate_of,json=candidateOf,proto3" json:"candidate_of,omitempty"`
+	// Way numbers a workflow's parts and candidates on one cluster, with the preferred first.
+	Way uint32 `protobuf:"varint,81,opt,name=way,proto3" json:"way,omitempty"`
+	// AtOnce marks an ordinary job. Its turn comes only when it can start, and it gets no Aim.
+	AtOnce        bool `protobuf:"varint,82,opt,name=at_once,json=atOnce,proto3" json:"at_once,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -806,6 +815,27 @@ func (x *Part) GetPieces() []*tuttiv1.Piece {
 		return x.Pieces
 	}
 	return nil
+}
+
+func (x *Part) GetCandidateOf() uint64 {
+	if x != nil {
+		return x.CandidateOf
+	}
+	return 0
+}
+
+func (x *Part) GetWay() uint32 {
+	if x != nil {
+		return x.Way
+	}
+	return 0
+}
+
+func (x *Part) GetAtOnce() bool {
+	if x != nil {
+		return x.AtOnce
+	}
+	return false
 }
 
 // Watch gives a part its place in the child's queue. The child nudges when the
@@ -2855,7 +2885,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\boverhead\x18\x01 \x01(\x03R\boverhead\x12\x1d\n" +
 	"\n" +
 	"hold_delay\x18\x02 \x01(\x03R\tholdDelay\x12!\n" +
-	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\xf6\x01\n" +
+	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\xc4\x02\n" +
 	"\x04Part\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
@@ -2866,7 +2896,10 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x05limit\x18\a \x01(\x03R\x05limit\x12\x1f\n" +
 	"\vfixed_start\x18\b \x01(\bR\n" +
 	"fixedStart\x12'\n" +
-	"\x06pieces\x18\t \x03(\v2\x0f.tutti.v1.PieceR\x06pieces\"-\n" +
+	"\x06pieces\x18\t \x03(\v2\x0f.tutti.v1.PieceR\x06pieces\x12!\n" +
+	"\fcandidate_of\x18P \x01(\x04R\vcandidateOf\x12\x10\n" +
+	"\x03way\x18Q \x01(\rR\x03way\x12\x17\n" +
+	"\aat_once\x18R \x01(\bR\x06atOnce\"-\n" +
 	"\x05Watch\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\"\t\n" +
 	"\aWatched\"4\n" +

@@ -115,7 +115,10 @@ type Task struct {
 	// Gid is the script's, which its tasks need too.
 	Gid *uint32 `protobuf:"varint,50,opt,name=gid,proto3,oneof" json:"gid,omitempty"`
 	// Warning is the script's, for the shares that stand by for it.
-	Warning       *tuttiv1.Warning `protobuf:"bytes,70,opt,name=warning,proto3" json:"warning,omitempty"`
+	Warning *tuttiv1.Warning `protobuf:"bytes,70,opt,name=warning,proto3" json:"warning,omitempty"`
+	// Alternative is the piece's and where the job's, as in the API, if the job had a choice.
+	Alternative   int32  `protobuf:"varint,80,opt,name=alternative,proto3" json:"alternative,omitempty"`
+	Where         string `protobuf:"bytes,81,opt,name=where,proto3" json:"where,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -253,6 +256,20 @@ func (x *Task) GetWarning() *tuttiv1.Warning {
 		return x.Warning
 	}
 	return nil
+}
+
+func (x *Task) GetAlternative() int32 {
+	if x != nil {
+		return x.Alternative
+	}
+	return 0
+}
+
+func (x *Task) GetWhere() string {
+	if x != nil {
+		return x.Where
+	}
+	return ""
 }
 
 // Signals is the latest of the signals that users have sent to one attempt. Each
@@ -751,7 +768,7 @@ var File_tutti_wire_run_proto protoreflect.FileDescriptor
 const file_tutti_wire_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14tutti/wire/run.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xbd\x03\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xf5\x03\n" +
 	"\x04Task\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x14\n" +
@@ -769,7 +786,9 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x05sizes\x18\f \x03(\x05R\x05sizes\x12!\n" +
 	"\ffalse_starts\x18\r \x01(\rR\vfalseStarts\x12\x15\n" +
 	"\x03gid\x182 \x01(\rH\x00R\x03gid\x88\x01\x01\x12+\n" +
-	"\awarning\x18F \x01(\v2\x11.tutti.v1.WarningR\awarningB\x06\n" +
+	"\awarning\x18F \x01(\v2\x11.tutti.v1.WarningR\awarning\x12 \n" +
+	"\valternative\x18P \x01(\x05R\valternative\x12\x14\n" +
+	"\x05where\x18Q \x01(\tR\x05whereB\x06\n" +
 	"\x04_gid\"I\n" +
 	"\aSignals\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12(\n" +
