@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -72,9 +73,14 @@ func (c *Client) Cancel(ctx context.Context, id uint64) (*tuttiv1.Summary, error
 // Wait returns a job once it has finished, whether or not it succeeded. It rides
 // out failovers and partitions. If ctx ends first, the error is ErrUnavailable.
 func (c *Client) Wait(ctx context.Context, id uint64) (*tuttiv1.Job, error) {
+	return c.WaitUntil(ctx, id)
+}
+
+// WaitUntil is like Wait, but also returns once the job is in one of the states.
+func (c *Client) WaitUntil(ctx context.Context, id uint64, states ...tuttiv1.State) (*tuttiv1.Job, error) {
 	for began := time.Now(); ; {
 		job, err := c.Peek(ctx, id)
-		if err != nil || jobspec.Finished(job.GetSummary().GetState()) {
+		if state := job.GetSummary().GetState(); err != nil || jobspec.Finished(state) || slices.Contains(states, state) {
 			return job, err
 		}
 		sleep(ctx, min(10*time.Millisecond+time.Since(began)/16, 2*time.Second))

@@ -12,7 +12,7 @@ import (
 	"tutti/internal/scheduling/jobspec"
 )
 
-// Update holds or releases a job that has not started, or sets its priority. With
+// Update holds or releases a job that has not started, or sets its limit or priority. With
 // an array's id, it does so for every task. However often it is retried, it takes
 // effect once, and so do Drain and Maintain.
 func (c *Client) Update(ctx context.Context, request *tuttiv1.UpdateRequest) (*tuttiv1.Summary, error) {

@@ -146,3 +146,73 @@ func TestPageWithAFullQueue(t *testing.T) {
 		t.Errorf("a hidden page polled %d times", polls)
 	}
 }
+
+func TestPageFindsAndTellsJobsApart(t *testing.T) {
+	s := newSite(t)
+	sweep := plain("a-sweep-over-the-viscosity-of-mantle", 1, "ash")
+	sweep.Array, sweep.Runtime, sweep.ExitCode = &tuttiv1.Array{Indices: "5-6"}, new(0.01), 7
+	array := s.submit(sweep).Id
+	s.await(array, "the end", inState(tuttiv1.State_STATE_FAILED))
+	var ids []uint64
+	for _, user := range []string{"ann", "anna"} {
+		spec := plain("a-study-of-the-viscosity-by-"+user, 4, "ash")
+		spec.User, spec.Comment, spec.Limit = user, "grant-"+user+"-17", 3*86400
+		ids = append(ids, s.submit(spec).Id)
+	}
+	s.submit(plain("coupled", 1, "ash", "birch"))
+	p := s.openPage()
+	p.awaitText("#count", "3 jobs")
+	if cut := eval[string](p, `[...document.querySelectorAll("[role=gridcell]:not(:last-child)")]
+		.filter((cell) => cell.scrollWidth > cell.clientWidth).map((cell) => cell.textContent).join()`); cut != "" {
+		t.Errorf("these are cut short: %s", cut)
+	}
+
+	p.search(fmt.Sprint(array, "_6") + kb.Enter)
+	p.awaitText("#job-title", fmt.Sprint(array, "_6"))
+	p.awaitText("#job dl", "Exit code7")
+	p.search("user:ann")
+	p.awaitText("#count", "1 of 3 jobs")
+	p.search("grant-anna-17" + kb.Enter)
+	p.awaitText("#job dl", "Commentgrant-anna-17")
+
+	// Anna's job starts in three days, so the plan moves there, and says so.
+	p.do(chromedp.Click("#spans button:nth-child(3)"), chromedp.Click(`[aria-rowindex="2"]`))
+	p.awaitText("#away:not([hidden])", time.Now().Add(72*time.Hour).Format("Jan 2"))
+	p.do(chromedp.Click("#now"))
+	p.awaitText("#away[hidden]", "Back to now")
+
+	eval[bool](p, `document.querySelector("aside").style.maxHeight = "100px", document.querySelector("aside").scrollTop = 50, true`)
+	eval[bool](p, fmt.Sprintf(`location.hash = "#%d", true`, ids[0]))
+	p.awaitText("#job dl", "Commentgrant-ann-17")
+	if top := eval[int](p, `document.querySelector("aside").scrollTop`); top != 0 {
+		t.Errorf("the next job opened at %d pixels down", top)
+	}
+
+	at := eval[[2]float64](p, `{ const r = timeline.getBoundingClientRect(); [r.x + r.width / 2, r.y + 60] }`)
+	p.do(chromedp.MouseEvent("mouseMoved", at[0], at[1]))
+	p.awaitText("#tip", "ann · running")
+	must(s.client.Cancel(s.ctx, ids[0]))(s)
+	s.eventually("the tooltip to follow", func() bool { return !strings.Contains(p.text("#tip:not([hidden])"), "ann · running") })
+}
+
+func TestPageKeepsHealthyWorkflowsLiveWhileAClusterIsDown(t *testing.T) {
+	s := newSite(t)
+	cut := s.submit(plain("cut", 1, "ash", "birch"))
+	healthy := s.submit(plain("healthy", 1, "ash", "ash"))
+	p := s.openPage()
+	p.awaitText("#rows .badge", "running|running")
+	p.search("cut" + kb.Enter)
+	p.awaitText("#job .badge", "running")
+	p.search(kb.Backspace)
+
+	s.kill(birch, "all")
+	p.awaitText(fmt.Sprintf("#job-%d", cut.Id), "unknown")
+	p.awaitText("#job-body", "birch is unavailable")
+	p.awaitText("#job .badge", "was running")
+	p.awaitText("#alerts", "birch does not answer")
+	must(s.client.Cancel(s.ctx, healthy.Id))(s)
+	p.awaitText("#count", "1 job")
+	if text := p.text("#alerts, #job-body"); strings.Contains(text, "parent") || strings.Contains(text, "dial") {
+		t.Errorf("the page says %q", text)
+	}
+}

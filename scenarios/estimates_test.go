@@ -3,6 +3,7 @@ package scenarios
 import (
 	"fmt"
 	"math"
+	"strings"
 	"testing"
 
 	"tutti/api/tuttiv1"
@@ -98,4 +99,48 @@ func TestALongQueuesListingShowsAtOnceWhatWasDoneToAJobOrTheNodes(t *testing.T) 
 	ask[*tuttiv1.CancelResponse](s, "a", &tuttiv1.CancelRequest{Id: s.Number("j0")})
 	s.RunUntil(10.1)
 	s.wantListedStart(last, all, 0)
+}
+
+func TestAPromiseSaysWhatSetsItsStart(t *testing.T) {
+	urgent := job("urgent", "ursula", 50, on("b", 8))
+	urgent.Priority = 1
+	for want, before := range map[string][]*trace.Line{
+		"b sets T: it needs 8 nodes there, and running jobs may keep too many until then": {
+			job("x", "xi", 50, on("a", 8)), job("y", "yi", 100, on("b", 1)),
+		},
+		"b sets T: it needs 8 nodes there, and jobs that rank ahead or are already promised come first": {
+			job("x", "xi", 100, on("a", 8)), job("y", "yi", 80, on("b", 8)), urgent,
+		},
+		"its begin time sets T": nil,
+	} {
+		t.Run(want, func(t *testing.T) {
+			s := replicated(t)
+			for i, line := range before {
+				s.send(float64(i), line)
+			}
+			w := job("w", "wendy", hour, on("a", 8), on("b", 8))
+			w.Begin = new(40.0)
+			s.send(5, w)
+			s.RunUntil(6)
+			s.Inject(fault(trace.Kill, parent, trace.Leader, 5))
+			s.RunUntil(10)
+			if job := s.get("w").Summary; job.State != tuttiv1.State_STATE_PROMISED || job.Reason != want {
+				t.Errorf("got %v", job)
+			}
+		})
+	}
+}
+
+func TestAPartialListingKeepsTheWorkflowsOfHealthyClusters(t *testing.T) {
+	s := replicated(t)
+	s.send(0, job("healthy", "hal", hour, on("a", 1), on("c", 1)))
+	s.send(0, job("cut", "cat", hour, on("a", 1), on("b", 1)))
+	s.RunUntil(5)
+	s.Inject(fault(trace.Kill, "b", trace.AllReplicas, 60))
+	s.RunUntil(10)
+	partial := &tuttiv1.ListRequest{Partial: true}
+	healthy, cut := s.listed("healthy", partial), s.listed("cut", partial)
+	if healthy.State != tuttiv1.State_STATE_RUNNING || cut.State != tuttiv1.State_STATE_UNKNOWN || !strings.Contains(cut.Reason, "cluster b") {
+		t.Errorf("listed %v and %v", healthy, cut)
+	}
 }

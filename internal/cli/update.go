@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -37,6 +38,28 @@ func asHoldVerb(held bool, cmd *cobra.Command) *cobra.Command {
 	return asUserVerb(cmd, usualTimeout, func(ctx context.Context, v *userVerb, args []string) error {
 		return v.changeJobs(ctx, args, describeJob, func(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
 			return v.Update(ctx, &tuttiv1.UpdateRequest{Id: id, Held: &held})
+		})
+	})
+}
+
+func newLimitCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "limit --to DURATION ID...",
+		Short: "Change queued jobs' time limits",
+		Long: `Change the time limit of jobs that have not started, or of workflows that have not
+been promised a start. They keep their places in the queue, and a shorter limit fits
+more gaps. For an array, the tasks that have not started get the new limit.`,
+		Example: `  tutti limit --to 90m 17000 18001_4`,
+	}
+	var limit time.Duration
+	cmd.Flags().Var(durationFlag(&limit), "to", "the new limit, a `duration` such as 90m or 2h30m")
+	return asUserVerb(cmd, usualTimeout, func(ctx context.Context, v *userVerb, args []string) error {
+		if !cmd.Flags().Changed("to") {
+			return badInput(errors.New("give the new limit, as in: tutti limit --to 90m 17000"))
+		}
+		describe := func(job *tuttiv1.Summary) string { return describeJob(job) + "; limit " + showDuration(job.Limit) }
+		return v.changeJobs(ctx, args, describe, func(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
+			return v.Update(ctx, &tuttiv1.UpdateRequest{Id: id, Limit: new(limit.Seconds())})
 		})
 	})
 }

@@ -11,18 +11,48 @@ import (
 	"tutti/api/tuttiv1"
 )
 
+// A milestone is passed in any of its states, or once the job has finished.
+type milestone struct {
+	done   string
+	states []tuttiv1.State
+}
+
+var milestones = map[string]milestone{
+	"promise": {"been promised a start", []tuttiv1.State{tuttiv1.State_STATE_PROMISED, tuttiv1.State_STATE_RUNNING}},
+	"start":   {"started", []tuttiv1.State{tuttiv1.State_STATE_RUNNING}},
+	"end":     {done: "finished"},
+}
+
+// failure returns an error if the job ended badly, unless it had only to start and did.
+func (m milestone) failure(job *tuttiv1.Job) error {
+	if m.states != nil && job.Summary.Start != 0 {
+		return nil
+	}
+	return failureOfJob(job)
+}
+
 func newWaitCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "wait ID...",
-		Short: "Wait for jobs to finish",
+		Short: "Wait for jobs to finish, to start or to be promised a start",
 		Long: `Wait until every job has finished, through failovers and partitions. The exit code
 is 0 if they all completed. Otherwise it is that of the first one that did not:
 10 if it failed, 11 if it reached its time limit, and 12 if it was cancelled.
-Interrupting the wait leaves the jobs alone.`,
+Interrupting the wait leaves the jobs alone.
+
+With --for start, the wait ends when they have all started, and with --for promise
+when every workflow has an agreed start and every ordinary job has started. The exit
+code is then 0 unless one of them ended without starting.`,
 		Example: `  tutti wait 17000 && ./analyse
-  tutti wait 17000 18001 --timeout 2h`,
+  tutti wait 17000 18001 --timeout 2h
+  tutti wait 17000 --for promise --json | jq '.[0].start'`,
 	}
+	word := cmd.Flags().String("for", "end", "what to wait for: the `promise`, the start or the end")
 	return asUserVerb(cmd, 0, func(ctx context.Context, v *userVerb, args []string) error {
+		m, known := milestones[*word]
+		if !known {
+			return badInput(fmt.Errorf("--for takes promise, start or end, not %.40q", *word))
+		}
 		ctx, cancel := v.timed(ctx)
 		defer cancel()
 		ids, err := v.jobIDs(ctx, args)
@@ -30,9 +60,9 @@ Interrupting the wait leaves the jobs alone.`,
 			return err
 		}
 		jobs, err := forEachJob(ids, func(id uint64) (*tuttiv1.Job, error) {
-			job, err := v.Wait(ctx, id)
+			job, err := v.WaitUntil(ctx, id, m.states...)
 			if errors.Is(err, context.DeadlineExceeded) {
-				err = exitError{fmt.Errorf("not known to have finished: %w", context.Cause(ctx)), exitUnavailable}
+				err = exitError{fmt.Errorf("not known to have %s: %w", m.done, context.Cause(ctx)), exitUnavailable}
 			}
 			return job, err
 		})
@@ -41,10 +71,11 @@ Interrupting the wait leaves the jobs alone.`,
 			errs = append(errs, v.printJSON(eachAsJSON(jobs, finishedAsJSON)))
 		}
 		for _, job := range jobs {
-			if !v.json {
-				errs = append(errs, v.printSuccess(job))
+			failure := m.failure(job)
+			if failure == nil && !v.json {
+				_, failure = fmt.Fprintln(v.stdout, describeJob(job.Summary))
 			}
-			errs = append(errs, failureOfJob(job))
+			errs = append(errs, failure)
 		}
 		return errors.Join(errs...)
 	})

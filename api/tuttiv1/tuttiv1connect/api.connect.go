@@ -186,7 +186,7 @@ type SchedulerClient interface {
 	Status(context.Context, *tuttiv1.StatusRequest) (*tuttiv1.StatusResponse, error)
 	// Share gives fair-share standings on one cluster.
 	Share(context.Context, *tuttiv1.ShareRequest) (*tuttiv1.ShareResponse, error)
-	// Update holds or releases a job that has not started, or sets its priority.
+	// Update holds or releases a job that has not started, or sets its limit or priority.
 	Update(context.Context, *tuttiv1.UpdateRequest) (*tuttiv1.UpdateResponse, error)
 	// Signal sends a signal to a running job's processes. It answers once that is saved.
 	Signal(context.Context, *tuttiv1.SignalRequest) (*tuttiv1.SignalResponse, error)
@@ -226,7 +226,7 @@ type SchedulerHandler interface {
 	Status(context.Context, *tuttiv1.StatusRequest) (*tuttiv1.StatusResponse, error)
 	// Share gives fair-share standings on one cluster.
 	Share(context.Context, *tuttiv1.ShareRequest) (*tuttiv1.ShareResponse, error)
-	// Update holds or releases a job that has not started, or sets its priority.
+	// Update holds or releases a job that has not started, or sets its limit or priority.
 	Update(context.Context, *tuttiv1.UpdateRequest) (*tuttiv1.UpdateResponse, error)
 	// Signal sends a signal to a running job's processes. It answers once that is saved.
 	Signal(context.Context, *tuttiv1.SignalRequest) (*tuttiv1.SignalResponse, error)

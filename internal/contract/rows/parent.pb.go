@@ -221,6 +221,10 @@ type ParentProgress struct {
 	Ticket     *Ticket          `protobuf:"bytes,20,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// Priority replaces the submission's, if an admin has set it since.
 	Priority *int32 `protobuf:"varint,21,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
+	// Limit does the same for the time limit, unless it is zero.
+	Limit float64 `protobuf:"fixed64,60,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Why says what keeps the decided start from being sooner.
+	Why string `protobuf:"bytes,61,opt,name=why,proto3" json:"why,omitempty"`
 	// NodeSeconds is what earlier attempts used.
 	NodeSeconds float64 `protobuf:"fixed64,30,opt,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
 	// PieceSeconds is each piece's part of that. Rows of older versions lack some or all of it.
@@ -400,6 +404,20 @@ func (x *ParentProgress) GetPriority() int32 {
 		return *x.Priority
 	}
 	return 0
+}
+
+func (x *ParentProgress) GetLimit() float64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ParentProgress) GetWhy() string {
+	if x != nil {
+		return x.Why
+	}
+	return ""
 }
 
 func (x *ParentProgress) GetNodeSeconds() float64 {
@@ -708,7 +726,7 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\x10ParentSubmission\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1c\n" +
-	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\"\xeb\b\n" +
+	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\"\x93\t\n" +
 	"\x0eParentProgress\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x126\n" +
@@ -732,7 +750,9 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\x06reason\x18\x0e \x01(\tR\x06reason\x12)\n" +
 	"\ahistory\x18\x0f \x03(\v2\x0f.tutti.v1.EventR\ahistory\x12*\n" +
 	"\x06ticket\x18\x14 \x01(\v2\x12.tutti.rows.TicketR\x06ticket\x12\x1f\n" +
-	"\bpriority\x18\x15 \x01(\x05H\x00R\bpriority\x88\x01\x01\x12!\n" +
+	"\bpriority\x18\x15 \x01(\x05H\x00R\bpriority\x88\x01\x01\x12\x14\n" +
+	"\x05limit\x18< \x01(\x01R\x05limit\x12\x10\n" +
+	"\x03why\x18= \x01(\tR\x03why\x12!\n" +
 	"\fnode_seconds\x18\x1e \x01(\x01R\vnodeSeconds\x12#\n" +
 	"\rpiece_seconds\x183 \x03(\x01R\fpieceSeconds\x12!\n" +
 	"\ffalse_starts\x18\x1f \x01(\rR\vfalseStarts\x120\n" +

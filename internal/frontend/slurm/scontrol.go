@@ -19,7 +19,7 @@ import (
 	"tutti/internal/text/term"
 )
 
-const scontrolUses = "hold JOBS | release JOBS | show {job [JOB] | partition [NAME] | hostnames [LIST] | hostlist NAMES | config}"
+const scontrolUses = "hold JOBS | release JOBS | update JobId=JOBS TimeLimit=TIME | show {job [JOB] | partition [NAME] | hostnames [LIST] | hostlist NAMES | config}"
 
 func (c *command) scontrol(ctx context.Context) error {
 	var s selection
@@ -41,7 +41,11 @@ func (c *command) scontrol(ctx context.Context) error {
 	switch verb {
 	case "hold", "uhold", "release":
 		s.jobs = operands
-		return c.setHeld(ctx, &s, verb != "release")
+		return c.update(ctx, &s, func(_ context.Context, id uint64) (*tuttiv1.UpdateRequest, error) {
+			return &tuttiv1.UpdateRequest{Id: id, Held: proto.Bool(verb != "release")}, nil
+		})
+	case "update":
+		return c.updateLimits(ctx, &s, args[1:])
 	case "show job", "show jobs", "show jobid":
 		s.jobs, s.stateWords = operands, list{"all"}
 		return c.connected(ctx, func(ctx context.Context) error { return c.showJobs(ctx, &s, *oneLine) })
@@ -60,7 +64,8 @@ func (c *command) scontrol(ctx context.Context) error {
 	return errors.New("this scontrol is Tutti's, and knows only: " + scontrolUses)
 }
 
-func (c *command) setHeld(ctx context.Context, s *selection, held bool) error {
+// update makes a change to each of the selected jobs.
+func (c *command) update(ctx context.Context, s *selection, change func(context.Context, uint64) (*tuttiv1.UpdateRequest, error)) error {
 	if len(s.jobs) == 0 {
 		return errNoSuchJob
 	}
@@ -72,7 +77,10 @@ func (c *command) setHeld(ctx context.Context, s *selection, held bool) error {
 		return err
 	})
 	return cmp.Or(err, apply(ctx, batches, func(ctx context.Context, id uint64) error {
-		_, err := c.Update(ctx, &tuttiv1.UpdateRequest{Id: id, Held: proto.Bool(held)})
+		request, err := change(ctx, id)
+		if err == nil {
+			_, err = c.Update(ctx, request)
+		}
 		if notFound(err) {
 			return fmt.Errorf("Invalid job id specified for job %d", id) //nolint:staticcheck // Slurm's words
 		} else if err != nil && !errors.Is(err, client.ErrRefused) {

@@ -36,6 +36,7 @@ func (j *job) forLobby() lobby.Job {
 	row := j.row
 	return lobby.Job{
 		User: j.spec.User, Priority: j.Priority, Ticket: row.Ticket, State: row.State, Begun: row.Until != 0,
+		Booked: row.Until != 0, Limit: j.spec.Limit,
 		Started: core.Time(row.Run.GetStarted()), Ended: core.Time(row.Ended), ExitCode: row.Run.GetExitCode(),
 	}
 }
@@ -58,6 +59,19 @@ func (c host) SetPriority(id uint64, priority int32) {
 		j.spec = proto.CloneOf(j.spec)
 		j.row.Spec, j.spec.Priority, j.Priority = j.spec, priority, priority
 	})
+}
+
+func (c host) SetLimit(id uint64, limit float64) {
+	j := c.jobs.get(id)
+	if j.queued() {
+		c.planner.Remove(&j.Entry)
+	}
+	j.row.Spec = proto.CloneOf(j.spec)
+	j.row.Spec.Limit = limit
+	j = c.redescribe(j)
+	if j.queued() {
+		c.planner.Add(&j.Entry)
+	}
 }
 
 // change edits a job while it is out of the queue.

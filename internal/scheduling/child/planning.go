@@ -29,7 +29,12 @@ func (c plannerHost) SaveAbsences(row *rows.ChildAbsences) {
 	c.env.Put(CounterKey, c.state)
 }
 
-func (c plannerHost) Quote(q *wire.Quote) { c.link.sendQuote(q) }
+func (c plannerHost) Quote(q *wire.Quote) {
+	if e := c.planner.Part(q.Job); e != nil && q.Turn {
+		q.Reason = c.whyNotSooner(q, e)
+	}
+	c.link.sendQuote(q)
+}
 
 func (c plannerHost) RoughEstimate(e *planner.Entry) (core.Time, string) { return c.roughEstimate(e) }
 

@@ -113,13 +113,20 @@ func inPiece(pieces []*tuttiv1.Piece, i int, err error) error {
 // within is false for NaN.
 func within(x, least, most float64) bool { return least <= x && x <= most }
 
+// CheckLimit refuses a time limit that the site does not take.
+func CheckLimit(limit float64, maxLimit time.Duration) error {
+	if !within(limit, MinLimit.Seconds(), maxLimit.Seconds()) {
+		return fmt.Errorf("the time limit must be from %v to %s on this site, not %.12g seconds", MinLimit, units.FormatDuration(maxLimit), limit)
+	}
+	return nil
+}
+
 func checkNumbers(spec *tuttiv1.JobSpec, maxLimit time.Duration) error {
-	switch {
+	switch badLimit := CheckLimit(spec.Limit, maxLimit); {
 	case spec.Limit == 0:
 		return errors.New("the job needs a time limit")
-	case !within(spec.Limit, MinLimit.Seconds(), maxLimit.Seconds()):
-		return fmt.Errorf("the time limit must be from %v to %s on this site, not %.12g seconds",
-			MinLimit, units.FormatDuration(maxLimit), spec.Limit)
+	case badLimit != nil:
+		return badLimit
 	case !within(spec.GetRuntime(), 0, units.MaxDuration.Seconds()):
 		return fmt.Errorf("the runtime must be from zero to 50 years, not %.12g seconds", spec.GetRuntime())
 	case !within(spec.Begin, 0, latestBegin):

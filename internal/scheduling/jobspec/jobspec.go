@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
@@ -18,11 +19,7 @@ import (
 
 // Task returns what one piece of a checked spec does. It shares the script.
 func Task(spec *tuttiv1.JobSpec, piece int) *wire.Task {
-	limit := core.DurationOf(spec.Limit)
-	runtime := limit
-	if spec.Runtime != nil {
-		runtime = core.DurationOf(*spec.Runtime)
-	}
+	limit, runtime := Times(spec)
 	task := &wire.Task{
 		Piece: int32(piece), User: spec.User, Limit: int64(limit),
 		Script: spec.Pieces[piece].Script, Runtime: int64(runtime), ExitCode: spec.ExitCode,
@@ -38,6 +35,15 @@ func Task(spec *tuttiv1.JobSpec, piece int) *wire.Task {
 		}
 	}
 	return task
+}
+
+// Times returns a job's limit, and how long its pieces without a script run.
+func Times(spec *tuttiv1.JobSpec) (limit, runtime time.Duration) {
+	limit = core.DurationOf(spec.Limit)
+	if spec.Runtime == nil {
+		return limit, limit
+	}
+	return limit, core.DurationOf(*spec.Runtime)
 }
 
 // Where names the pieces' clusters and sizes, as "basalt:512+corvid:64".

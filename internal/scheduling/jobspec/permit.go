@@ -18,6 +18,9 @@ func MayUpdate(owner, user string, admin bool, request *tuttiv1.UpdateRequest) e
 	if request.Priority != nil && !admin {
 		return denied(onlyAdmins)
 	}
+	if request.Limit != nil {
+		return mayChange("change", owner, user, admin)
+	}
 	return mayChange("hold or release", owner, user, admin)
 }
 

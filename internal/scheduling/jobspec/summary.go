@@ -20,6 +20,9 @@ func Summarize(id uint64, spec *tuttiv1.JobSpec, submitted float64) *tuttiv1.Sum
 	}
 }
 
+// Expected returns a queued job's likely start, or failing that its Start.
+func Expected(job *tuttiv1.Summary) float64 { return cmp.Or(job.Forecast.GetLikely(), job.Start) }
+
 // IsTask reports whether a job is one of an array's.
 func IsTask(job *tuttiv1.Summary) bool { return job.ArrayId != 0 && job.ArrayId != job.Id }
 

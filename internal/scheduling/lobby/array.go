@@ -176,6 +176,9 @@ func (l *Lobby) Task(spec *tuttiv1.JobSpec, t *rows.Ticket, piece int) *wire.Tas
 		return jobspec.Task(spec, piece)
 	}
 	task := jobspec.Task(l.specOf(l.arrays[t.Array]), piece)
+	// A task's limit may have been changed by itself.
+	limit, runtime := jobspec.Times(spec)
+	task.Limit, task.Runtime = int64(limit), int64(runtime)
 	task.ArrayId, task.ArrayIndex = t.Array, t.Index
 	return task
 }

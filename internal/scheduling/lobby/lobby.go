@@ -53,7 +53,9 @@ type Host interface {
 	SetTicket(id uint64, ticket *rows.Ticket)
 	// SetPriority ranks an unfinished job afresh.
 	SetPriority(id uint64, priority int32)
-	// Note adds to an unfinished job's history, and goes before one of those two.
+	// SetLimit changes the time limit of a job that is not Booked.
+	SetLimit(id uint64, limit float64)
+	// Note adds to an unfinished job's history, and goes before one of those three.
 	Note(id uint64, text string)
 	// Cancel ends an unfinished job.
 	Cancel(id uint64, reason string)
@@ -72,7 +74,10 @@ type Job struct {
 	Ticket *rows.Ticket
 	State  tuttiv1.State
 	// Begun is set once it is too late to keep the job from starting.
-	Begun          bool
+	Begun bool
+	// Booked is set while it has nodes or a decided start, for the length of its Limit.
+	Booked         bool
+	Limit          float64
 	Started, Ended core.Time
 	ExitCode       int32
 }

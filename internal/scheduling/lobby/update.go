@@ -23,6 +23,10 @@ func (l *Lobby) update(call *core.Call, request *tuttiv1.UpdateRequest) error {
 	if err := jobspec.MayUpdate(owner, call.User, call.Admin, request); err != nil {
 		return err
 	}
+	relimited, err := l.toRelimit(request, ids)
+	if err != nil {
+		return err
+	}
 	if request.Held != nil {
 		var hold tuttiv1.Cause
 		if *request.Held && call.User == owner {
@@ -33,6 +37,9 @@ func (l *Lobby) update(call *core.Call, request *tuttiv1.UpdateRequest) error {
 		if err := l.setHolds(call, request.Id, ids, hold); err != nil {
 			return err
 		}
+	}
+	if request.Limit != nil {
+		l.setLimits(request.Id, relimited, *request.Limit, call.User)
 	}
 	for _, id := range ids {
 		if job, _ := l.host.Live(id); request.Priority != nil && job.Priority != *request.Priority {

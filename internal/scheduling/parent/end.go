@@ -53,7 +53,7 @@ func (p *Parent) restart(w *workflow, why string) {
 	}
 	w.row = &rows.ParentProgress{
 		Job: w.id, Attempt: w.row.Attempt + 1, FalseStarts: falseStarts, Reserved: 1, Fallback: w.row.Fallback,
-		History: w.row.History, NodeSeconds: w.used(), PieceSeconds: w.usedByPiece(), Ticket: w.row.Ticket, Priority: w.row.Priority,
+		History: w.row.History, NodeSeconds: w.used(), PieceSeconds: w.usedByPiece(), Ticket: w.row.Ticket, Priority: w.row.Priority, Limit: w.row.Limit,
 	}
 	w.phase, w.offered, w.rounds = due, 0, 0
 	// The pause keeps a child that ends every attempt from causing a busy loop.

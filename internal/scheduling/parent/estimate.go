@@ -15,9 +15,9 @@ import (
 // A waiting workflow's start changes with every job on its clusters, and the parent hears
 // of none of those. So it keeps no such start, and asks the children for each answer.
 
-// surveySlice is how many jobs of a listing are asked about at once, so that neither a
+// inquirySlice is how many jobs of a listing are asked about at once, so that neither a
 // batch nor a message grows with the queue.
-const surveySlice = 1024
+const inquirySlice = 1024
 
 // shownWith returns a copy of a waiting workflow's summary that has the outlook's start.
 // Any other summary is returned as it is.
@@ -71,8 +71,8 @@ func (p *Parent) getWithEstimate(call *core.Call, w *workflow) {
 	})
 }
 
-// A survey gathers outlooks for the workflows of a listing, a slice at a time.
-type survey struct {
+// An inquiry gathers outlooks for the workflows of a listing, a slice at a time.
+type inquiry struct {
 	summaries []*tuttiv1.Summary
 	// outlooks has one for each summary that has been dealt with.
 	outlooks []outlook
@@ -87,18 +87,18 @@ type survey struct {
 	silent []*link
 }
 
-// survey calls done with an outlook for each summary. That is empty for a workflow that is
+// inquire calls done with an outlook for each summary. That is empty for a workflow that is
 // not waiting, or if one of its clusters does not say in time.
-func (p *Parent) survey(summaries []*tuttiv1.Summary, done func([]outlook)) {
-	p.askSlice(&survey{summaries: summaries, outlooks: make([]outlook, 0, len(summaries)), done: done})
+func (p *Parent) inquire(summaries []*tuttiv1.Summary, done func([]outlook)) {
+	p.askSlice(&inquiry{summaries: summaries, outlooks: make([]outlook, 0, len(summaries)), done: done})
 }
 
-func (s *survey) slice() []*tuttiv1.Summary {
+func (s *inquiry) slice() []*tuttiv1.Summary {
 	rest := s.summaries[len(s.outlooks):]
-	return rest[:min(len(rest), surveySlice)]
+	return rest[:min(len(rest), inquirySlice)]
 }
 
-func (p *Parent) askSlice(s *survey) {
+func (p *Parent) askSlice(s *inquiry) {
 	p.lastPoll++
 	s.id, s.polls, s.awaited = p.lastPoll, map[uint64]*poll{}, nil
 	jobs := make([][]uint64, len(p.links))
@@ -122,16 +122,16 @@ func (p *Parent) askSlice(s *survey) {
 		p.endSlice(s)
 		return
 	}
-	p.surveys[s.id] = s
+	p.inquiries[s.id] = s
 	p.watchSlice(s, p.env.Now())
 }
 
 // watchSlice ends a slice once the links that it awaits have lost the session in which they were
 // asked, or have had their time.
-func (p *Parent) watchSlice(s *survey, asked core.Time) {
+func (p *Parent) watchSlice(s *inquiry, asked core.Time) {
 	p.timers.Set(&s.timer, p.env.Now().Add(clockPeriod), func() {
 		mayAnswer := func(l *link) bool { return l.closedAt <= asked && l.open }
-		if p.env.Now() < asked.Add(surveyPatience) && slices.ContainsFunc(s.awaited, mayAnswer) {
+		if p.env.Now() < asked.Add(inquiryPatience) && slices.ContainsFunc(s.awaited, mayAnswer) {
 			p.watchSlice(s, asked)
 		} else {
 			p.endSlice(s)
@@ -140,7 +140,7 @@ func (p *Parent) watchSlice(s *survey, asked core.Time) {
 }
 
 func (p *Parent) estimated(l *link, m *wire.Estimates) {
-	s := p.surveys[m.Id]
+	s := p.inquiries[m.Id]
 	if s == nil {
 		return
 	}
@@ -155,9 +155,9 @@ func (p *Parent) estimated(l *link, m *wire.Estimates) {
 	}
 }
 
-func (p *Parent) endSlice(s *survey) {
+func (p *Parent) endSlice(s *inquiry) {
 	p.timers.Stop(&s.timer)
-	delete(p.surveys, s.id)
+	delete(p.inquiries, s.id)
 	s.silent = append(s.silent, s.awaited...)
 	for _, summary := range s.slice() {
 		var o outlook

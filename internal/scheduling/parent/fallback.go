@@ -31,7 +31,7 @@ func (p *Parent) mayFallBack(w *workflow) bool {
 
 // fallBack begins a round that needs no quotes.
 func (p *Parent) fallBack(w *workflow) {
-	w.round = &round{poll: &poll{}, fallsBack: true}
+	w.round = &round{poll: &poll{}, fallsBack: true, why: "it keeps the T that it had before a move failed"}
 	for _, pt := range w.parts {
 		// Every quote has left the room out.
 		w.round.bids = append(w.round.bids, bid{part: pt, quote: &wire.Quote{KeptUntil: int64(core.Never)}})

@@ -105,7 +105,7 @@ func (p *Parent) promise(w *workflow) {
 	if w.phase == confirming {
 		w.phase = idle
 	}
-	p.announce(w, tuttiv1.State_STATE_PROMISED, w.start(), "")
+	p.announce(w, tuttiv1.State_STATE_PROMISED, w.start(), w.row.Why)
 }
 
 // openGate saves the attempt's one go. Later leaders repeat it word for word.

@@ -8,6 +8,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
+	"tutti/internal/scheduling/jobspec"
 )
 
 func (p *Parent) list(call *core.Call, request *tuttiv1.ListRequest) error {
@@ -16,8 +17,13 @@ func (p *Parent) list(call *core.Call, request *tuttiv1.ListRequest) error {
 		return err
 	}
 	matching, summaries := p.listed(request, ids)
+	var lost []lostLink
 	for _, l := range p.links {
-		if !l.open && l.needed(matching) {
+		switch {
+		case l.open || !l.needed(matching):
+		case request.Partial && p.env.Now() >= l.expected:
+			lost = append(lost, lostLink{l.cluster.Name, l.outOfReach(), l.closedAt})
+		default:
 			return p.unreachable(call, l)
 		}
 	}
@@ -45,7 +51,7 @@ func (p *Parent) list(call *core.Call, request *tuttiv1.ListRequest) error {
 				jobs[i] = o.shownWith(jobs[i])
 			}
 			for i, job := range jobs {
-				jobs[i] = cmp.Or(unknown[job.Id], job)
+				jobs[i] = beyond(lost, cmp.Or(unknown[job.Id], job))
 			}
 			slices.SortFunc(jobs, func(a, b *tuttiv1.Summary) int { return cmp.Compare(a.Id, b.Id) })
 			return &tuttiv1.ListResponse{Jobs: jobs}
@@ -54,9 +60,29 @@ func (p *Parent) list(call *core.Call, request *tuttiv1.ListRequest) error {
 	if request.SkipEstimates {
 		reply(nil)
 	} else {
-		p.survey(summaries, reply)
+		p.inquire(summaries, reply)
 	}
 	return nil
+}
+
+// A lostLink is a closed link, as other goroutines may read it.
+type lostLink struct {
+	cluster, reason string
+	since           core.Time
+}
+
+// beyond returns summary, or a copy whose state is unknown if the workflow needs a lost link.
+func beyond(lost []lostLink, summary *tuttiv1.Summary) *tuttiv1.Summary {
+	for _, l := range lost {
+		uses := slices.ContainsFunc(jobspec.Sizes(summary.Where), func(size jobspec.Size) bool { return size.Cluster == l.cluster })
+		if uses && !jobspec.Finished(summary.State) {
+			summary = proto.CloneOf(summary)
+			summary.State, summary.Reason = tuttiv1.State_STATE_UNKNOWN, l.reason
+			summary.Silence, summary.Forecast = &tuttiv1.Silence{Since: l.since.Seconds()}, nil
+			break
+		}
+	}
+	return summary
 }
 
 // listed returns the live workflows that a request names, and the finished ones.

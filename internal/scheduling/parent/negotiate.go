@@ -18,7 +18,9 @@ type round struct {
 	// The rest is set once the holds are sent.
 	revision uint32
 	start    core.Time
-	holds    []*sentHold
+	// why says what keeps the start from being sooner.
+	why   string
+	holds []*sentHold
 	// answers counts the children's answers to the holds, which are due by deadline.
 	answers  int
 	refused  bool
@@ -85,6 +87,7 @@ func (p *Parent) weighQuotes(w *workflow, r *round) {
 		p.aimByQuotes(w, r.bids)
 	}
 	if o.firm && (!w.decided() || worthMoving(now, w.start(), o.start)) {
+		r.why = o.reason
 		p.sendHolds(w, r, o.start)
 		return
 	}
@@ -181,7 +184,7 @@ func (p *Parent) commit(w *workflow, r *round) {
 	w.row.Fallback = p.fallbackFor(w, r.start)
 	w.row.Stage = rows.ParentProgress_STAGE_COMMITTED
 	w.row.Revision, w.row.Start, w.row.Rounds = r.revision, int64(r.start), w.rounds
-	w.row.Reserved = r.revision + 1
+	w.row.Reserved, w.row.Why = r.revision+1, r.why
 	p.save(w)
 	p.witnessPromise(w)
 	if p.observer != nil {

@@ -63,10 +63,10 @@ type Parent struct {
 	// listing caches every live summary. Any change drops it.
 	listing []*tuttiv1.Summary
 
-	pacer    pacer
-	polls    map[uint64]*poll
-	surveys  map[uint64]*survey
-	lastPoll uint64
+	pacer     pacer
+	polls     map[uint64]*poll
+	inquiries map[uint64]*inquiry
+	lastPoll  uint64
 
 	// parked holds the queries that wait for a link that is expected to open, or for a child to hear its agents.
 	parked    []*core.Call
@@ -81,17 +81,17 @@ var (
 // New returns a parent with no workflows.
 func New(env core.SchedulerEnv, s *site.Site) *Parent {
 	p := &Parent{
-		env:     env,
-		site:    s,
-		live:    map[uint64]*workflow{},
-		byUser:  map[string]map[uint64]*workflow{},
-		counts:  map[tuttiv1.State]int32{},
-		dying:   map[uint64]*rows.ParentDying{},
-		active:  map[uint64]bool{},
-		losses:  map[uint64][]*rows.ParentLoss{},
-		unsure:  map[uint64]bool{},
-		polls:   map[uint64]*poll{},
-		surveys: map[uint64]*survey{},
+		env:       env,
+		site:      s,
+		live:      map[uint64]*workflow{},
+		byUser:    map[string]map[uint64]*workflow{},
+		counts:    map[tuttiv1.State]int32{},
+		dying:     map[uint64]*rows.ParentDying{},
+		active:    map[uint64]bool{},
+		losses:    map[uint64][]*rows.ParentLoss{},
+		unsure:    map[uint64]bool{},
+		polls:     map[uint64]*poll{},
+		inquiries: map[uint64]*inquiry{},
 	}
 	p.lobby = lobby.New(env, &p.timers, s, core.ParentGroup, host{p})
 	for _, cluster := range s.Clusters {
@@ -159,7 +159,7 @@ func (p *Parent) loadProgress(value []byte) error {
 		return fmt.Errorf("workflow %d has progress but no submission", row.Job)
 	}
 	w.row, w.offered = row, row.Reserved
-	w.applyPriority()
+	w.applyChanges()
 	p.show(w, core.Time(row.ShownStart), row.Reason)
 	return nil
 }

@@ -15,8 +15,8 @@ const (
 	// answerPatience is how long a submission or query waits for the children,
 	// before it is answered with what is known.
 	answerPatience = 1500 * time.Millisecond
-	// surveyPatience is how long a listing waits for each slice of its estimates.
-	surveyPatience = 2500 * time.Millisecond
+	// inquiryPatience is how long a listing waits for each slice of its estimates.
+	inquiryPatience = 2500 * time.Millisecond
 	// planPatience is longer, because a plan has nothing to fall back on.
 	planPatience = 5 * time.Second
 

@@ -132,6 +132,7 @@ func (pl *poll) outlook(now core.Time) outlook {
 	}
 	if o.turn {
 		if o.start, o.firm = firstCommonStart(pl.bids, now); o.firm {
+			o.reason = pl.whatSets(o.start, now)
 			return o
 		}
 		o.reason = "its clusters have no free window in common yet"

@@ -1,6 +1,7 @@
 package parent
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -15,7 +16,7 @@ func (p host) SetPriority(id uint64, priority int32) {
 	}
 	w.row.Priority = &priority
 	p.save(w)
-	w.applyPriority()
+	w.applyChanges()
 	p.show(w, core.Time(w.row.ShownStart), w.summary.Reason)
 	// Quotes at the old rank must not turn into holds.
 	p.dropRound(w)
@@ -28,16 +29,28 @@ func (p host) SetPriority(id uint64, priority int32) {
 	p.wake(w)
 }
 
-// applyPriority replaces the spec and the parts' messages, which others may still read.
-func (w *workflow) applyPriority() {
-	if w.row.Priority == nil || *w.row.Priority == w.spec.Priority {
+// SetLimit has the workflow ask afresh. A child replaces a part that comes with another limit.
+func (p host) SetLimit(id uint64, limit float64) {
+	w := p.live[id]
+	p.dropRound(w)
+	p.dropFallback(w)
+	w.row.Limit = limit
+	w.applyChanges()
+	p.seek(w)
+}
+
+// applyChanges gives the row's priority and limit to the spec and the parts' messages. It
+// replaces those, since others may still read them.
+func (w *workflow) applyChanges() {
+	priority, limit := *cmp.Or(w.row.Priority, &w.spec.Priority), cmp.Or(w.row.Limit, w.spec.Limit)
+	if priority == w.spec.Priority && limit == w.spec.Limit {
 		return
 	}
 	w.spec = proto.CloneOf(w.spec)
-	w.spec.Priority = *w.row.Priority
+	w.spec.Priority, w.spec.Limit = priority, limit
 	for _, pt := range w.parts {
 		pt.wire = proto.CloneOf(pt.wire)
-		pt.wire.Priority = w.spec.Priority
+		pt.wire.Priority, pt.wire.Limit = priority, int64(w.limit())
 	}
 }
 

@@ -1,0 +1,75 @@
+package slurm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/client"
+	"tutti/internal/frontend/sbatch"
+	"tutti/internal/text/units"
+)
+
+// A limitChange sets a time limit, or with a sign adds to it or takes from it.
+type limitChange struct {
+	sign   float64
+	amount time.Duration
+}
+
+// parseUpdate reads the words of an update, such as JobId=17001 TimeLimit=+30.
+func parseUpdate(words []string) (jobs list, change limitChange, _ error) {
+	for _, word := range words {
+		key, value, _ := strings.Cut(word, "=")
+		// TimeLimit+=30 means TimeLimit=+30.
+		if bare := strings.TrimRight(key, "+-"); bare != key {
+			key, value = bare, key[len(bare):]+value
+		}
+		switch expanded(strings.ToLower(key), []string{"jobid", "timelimit"}) {
+		case "jobid":
+			jobs = append(jobs, splitList(value)...)
+		case "timelimit":
+			change.sign = map[string]float64{"+": 1, "-": -1}[value[:min(1, len(value))]]
+			if change.sign != 0 {
+				value = value[1:]
+			}
+			var err error
+			if change.amount, err = sbatch.ParseLimit(value); err != nil || change.sign != 0 && change.amount > units.MaxDuration {
+				return nil, change, fmt.Errorf("Invalid TimeLimit value %.40q", word) //nolint:staticcheck // Slurm's words
+			}
+		default:
+			return nil, change, fmt.Errorf("only a job's TimeLimit can be updated, not %.40q", key)
+		}
+	}
+	if change.amount == 0 {
+		return nil, change, errors.New("give the change, as in: scontrol update JobId=17001 TimeLimit=2:00:00")
+	}
+	return jobs, change, nil
+}
+
+func (c *command) updateLimits(ctx context.Context, s *selection, words []string) error {
+	jobs, change, err := parseUpdate(words)
+	if err != nil {
+		return err
+	}
+	s.jobs = jobs
+	return c.update(ctx, s, func(ctx context.Context, id uint64) (*tuttiv1.UpdateRequest, error) {
+		limit, err := change.limitFor(ctx, c.Client, id)
+		return &tuttiv1.UpdateRequest{Id: id, Limit: &limit}, err
+	})
+}
+
+func (change limitChange) limitFor(ctx context.Context, c *client.Client, id uint64) (float64, error) {
+	if change.sign == 0 && change.amount <= units.MaxDuration {
+		return change.amount.Seconds(), nil
+	}
+	job, err := c.Peek(ctx, id)
+	if err != nil || change.sign != 0 {
+		return job.GetSummary().GetLimit() + change.sign*change.amount.Seconds(), err
+	}
+	// UNLIMITED is the longest that the site allows.
+	status, err := c.Status(ctx, job.Spec.Pieces[0].Cluster)
+	return status.GetMaxLimit(), err
+}
