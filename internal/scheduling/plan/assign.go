@@ -155,16 +155,3 @@ func newDemand(needs []Need, classes int) demand {
 	}
 	return d
 }
-
-// surplus returns the free nodes of d's classes, less those that it needs.
-func (d *demand) surplus(free []int32) int32 {
-	sum := -d.nodes
-	for _, c := range d.classes {
-		sum += max(free[c], 0)
-	}
-	return sum
-}
-
-func (d *demand) fits(free []int32) bool {
-	return d.surplus(free) >= 0 && (d.split == nil || d.split.place(free))
-}

@@ -70,8 +70,8 @@ func (p problem) plan(pass *Pass, starts []int64) []int64 {
 func (p problem) scan(starts []int64) []int64 {
 	var times []int64
 	var free []int32
-	for at, when := (cursor{}), int64(0); when != Never; at, when = p.base.next(at) {
-		times, free = append(times, when), append(free, p.base.count(at, 0))
+	for at, when := (cursor{}), int64(0); when != Never; at, when = p.base.columns[0].next(at) {
+		times, free = append(times, when), append(free, p.base.columns[0].count(at))
 	}
 	for _, j := range p.queue {
 		nodes, first, end := j.needs[0].Nodes, 0, 0
@@ -120,7 +120,6 @@ func benchmarkPlan(b *testing.B, capacity ...int32) {
 			for b.Loop() {
 				p.plan(pass, starts)
 			}
-			b.ReportMetric(float64(pass.Steps()), "steps")
 		})
 	}
 }
@@ -149,7 +148,7 @@ func planned(jobs int) *Timeline {
 func BenchmarkReset(b *testing.B) {
 	for _, jobs := range []int{1500, 30000} {
 		base, pass := planned(jobs), &Pass{}
-		b.Run(fmt.Sprint(base.Steps(), "steps"), func(b *testing.B) {
+		b.Run(fmt.Sprint(jobs), func(b *testing.B) {
 			for b.Loop() {
 				pass.Reset(base, 1)
 			}
@@ -161,5 +160,33 @@ func BenchmarkRoom(b *testing.B) {
 	t := planned(24000)
 	for b.Loop() {
 		t.Room([]Need{{512, []int32{0}}}, 0, Never, int64(2*time.Hour))
+	}
+}
+
+// BenchmarkManyClasses plans on 6,000 nodes of many classes. Each job takes one class, or
+// one in three takes any.
+func BenchmarkManyClasses(b *testing.B) {
+	for _, classes := range []int{20, 250} {
+		for _, anyEvery := range []int{0, 3} {
+			b.Run(fmt.Sprint(classes, "/any", anyEvery), func(b *testing.B) {
+				size := int32(6000 / classes)
+				p, pass := newProblem(8000, 6000), &Pass{}
+				p.base = NewTimeline(slices.Repeat([]int32{size}, classes))
+				all := make([]int32, classes)
+				for i := range all {
+					all[i] = int32(i)
+				}
+				for i, j := range p.queue {
+					if need := &j.needs[0]; anyEvery != 0 && i%anyEvery == 0 {
+						need.Classes = all
+					} else {
+						need.Nodes, need.Classes = min(need.Nodes, size), all[i*7%classes:][:1]
+					}
+				}
+				for b.Loop() {
+					p.plan(pass, nil)
+				}
+			})
+		}
 	}
 }

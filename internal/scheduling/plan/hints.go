@@ -10,6 +10,7 @@ import (
 // are a Fenwick tree over size: entry i covers the sizes in (i - i&-i, i].
 type hints struct {
 	classes []int32
+	next    int32   // in the same bucket
 	tree    []stair // its length is one more than a power of two
 	touched []int32 // the entries that are not empty
 }

@@ -8,13 +8,26 @@ import "slices"
 // The zero Pass is ready for Reset.
 type Pass struct {
 	Timeline
-	hints []hints // one for each list of classes searched since Reset
+	// hints has an entry for each list of classes searched since Reset. Those that hash
+	// alike are chained from buckets, by their index plus one.
+	hints   []hints
+	buckets [256]int32
+	// Looks counts how often Find has looked at a class since Reset, as a measure of its work.
+	Looks int
 }
 
 // Reset makes p a copy of base from now on.
 func (p *Pass) Reset(base *Timeline, now int64) {
-	p.CopyFrom(base)
+	p.Borrow(base, now)
+	p.Detach()
+}
+
+// Borrow is Reset at less cost, if base does not change until p is done with or detached.
+func (p *Pass) Borrow(base *Timeline, now int64) {
+	p.borrow(base)
 	p.Trim(now)
+	p.forget()
+	p.Looks = 0
 }
 
 // CopyFrom is Timeline.CopyFrom, and forgets what searches have proved.
@@ -35,17 +48,21 @@ func (p *Pass) Resize(class int, delta int32) {
 	p.forget()
 }
 
-func (p *Pass) forget() { p.hints = p.hints[:0] }
+func (p *Pass) forget() {
+	p.hints = p.hints[:0]
+	clear(p.buckets[:])
+}
 
 // Find returns what Earliest would, beginning where earlier searches left off.
 func (p *Pass) Find(needs []Need, notBefore, notAfter, length int64) (start int64, ok bool) {
-	floor := p.starts[0]
+	floor := p.start
 	var known *hints
 	for _, need := range needs {
 		known = p.hintsFor(need.Classes)
 		floor = max(floor, known.floor(need.Nodes, length))
 	}
-	start = p.search(needs, max(floor, notBefore), notAfter, length)
+	start, looks := p.search(needs, max(floor, notBefore), notAfter, length)
+	p.Looks += looks
 	// A search that skipped ahead to notBefore proves nothing about the time before.
 	if len(needs) == 1 && notBefore <= floor && start > floor {
 		known.record(needs[0].Nodes, length, start)
@@ -54,13 +71,19 @@ func (p *Pass) Find(needs []Need, notBefore, notAfter, length int64) (start int6
 }
 
 func (p *Pass) hintsFor(classes []int32) *hints {
-	for i := range p.hints {
-		if slices.Equal(p.hints[i].classes, classes) {
-			return &p.hints[i]
+	var hash int32
+	for _, class := range classes {
+		hash = 31*hash + class + 1
+	}
+	bucket := &p.buckets[uint8(hash)]
+	for i := *bucket; i != 0; i = p.hints[i-1].next {
+		if slices.Equal(p.hints[i-1].classes, classes) {
+			return &p.hints[i-1]
 		}
 	}
 	p.hints = slices.Grow(p.hints, 1)[:len(p.hints)+1]
 	fresh := &p.hints[len(p.hints)-1]
 	fresh.reset(classes)
+	fresh.next, *bucket = *bucket, int32(len(p.hints))
 	return fresh
 }

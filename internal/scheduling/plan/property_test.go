@@ -115,7 +115,7 @@ func (tr *trial) change() {
 		var base Timeline
 		base.CopyFrom(&tr.pass.Timeline)
 		tr.pass.Reserve(tr.time(), Never, slices.Repeat([]int32{1}, tr.classes))
-		tr.pass.Reset(&base, tr.now)
+		tr.pass.Borrow(&base, tr.now)
 	case 3, 4:
 		take, _ := tr.oneClass(tr.random.Int32N(4))
 		from := max(0, tr.time()-tr.horizon/10)
@@ -160,18 +160,26 @@ func (tr *trial) ask() {
 }
 
 func (tr *trial) askWall() {
-	from, until, nodes := tr.time(), tr.time(), tr.random.Int32N(classNodes)
+	needs, _ := tr.needs()
+	from, until, classes := tr.time(), tr.time(), needs[0].Classes
 	want := int64(Never)
 	for at := from; at < until && want == Never; at++ {
-		var free int32
-		for _, n := range tr.want.Free(at, 1) {
-			free += max(n, 0)
-		}
-		if free < nodes {
+		free := tr.want.Free(at, 1)
+		if !slices.ContainsFunc(classes, func(class int32) bool { return free[class] > 0 }) {
 			want = at
 		}
 	}
-	tr.equal("Wall", tr.pass.Wall(from, until, nodes), want)
+	tr.equal("Wall", tr.pass.Wall(classes, from, until), want)
+}
+
+func (tr *trial) askOpenings() {
+	needs, same := tr.needs()
+	from, length := tr.time(), min(tr.length(), tr.horizon)
+	edges := tr.pass.Openings(needs, from, Never, length, 1<<20)
+	for at := from; at < from+200; at++ {
+		passed, _ := slices.BinarySearch(edges, at+1)
+		tr.equal("Openings", passed%2 == 1, reference.Spare(same, tr.want.Free(at, length)) >= 0)
+	}
 }
 
 func (tr *trial) askRoom() {
@@ -196,26 +204,30 @@ func (tr *trial) askRoom() {
 	tr.equal("Room", tr.pass.Room(needs, notBefore, notAfter, length), want)
 }
 
-// checkInvariants checks those that Timeline lists.
-func (tr *trial) checkInvariants() {
-	t := &tr.pass.Timeline
-	var described Timeline
-	described.CopyFrom(t)
-	for b := range described.blocks {
-		described.describe(b)
-	}
-	tr.equal("starts", t.starts, described.starts)
-	tr.equal("bounds", t.bounds, described.bounds)
-	for before := (cursor{}); ; {
-		at, when := t.next(before)
-		if when == Never {
-			return
+// checkInvariants checks those that column lists, and returns the most steps that any has.
+func (tr *trial) checkInvariants() (most int) {
+	tr.pass.Detach()
+	for _, c := range tr.pass.columns {
+		var described column
+		described.copyFrom(c)
+		for b := range described.blocks {
+			described.describe(b)
 		}
-		if when <= t.time(before) || t.repeats(at) {
-			tr.Fatalf("the step at %d is out of order, or repeats the one before", when)
+		tr.equal("starts", c.starts, described.starts)
+		tr.equal("bounds", c.bounds, described.bounds)
+		for before, steps := (cursor{}), 1; ; steps++ {
+			at, when := c.next(before)
+			if when == Never {
+				most = max(most, steps)
+				break
+			}
+			if when <= c.time(before) || c.repeats(at) {
+				tr.Fatalf("the step at %d is out of order, or repeats the one before", when)
+			}
+			before = at
 		}
-		before = at
 	}
+	return most
 }
 
 func TestAgreesWithReference(t *testing.T) {
@@ -232,6 +244,7 @@ func TestAgreesWithReference(t *testing.T) {
 				if i%40 == 0 {
 					tr.askWall()
 					tr.askRoom()
+					tr.askOpenings()
 					tr.checkInvariants()
 				}
 			}
@@ -239,8 +252,7 @@ func TestAgreesWithReference(t *testing.T) {
 				tr.release()
 				tr.ask()
 			}
-			tr.checkInvariants()
-			tr.equal("steps once all is released", tr.pass.Steps(), 1)
+			tr.equal("steps once all is released", tr.checkInvariants(), 1)
 		})
 	}
 }

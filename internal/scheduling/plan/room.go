@@ -1,6 +1,10 @@
 package plan
 
-import "math/bits"
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+)
 
 // A Step gives the room for starts from From until the next step.
 type Step struct {
@@ -8,57 +12,62 @@ type Step struct {
 	Room int32
 }
 
+// A change is what one class gives from a time on.
+type change struct {
+	at          int64
+	class, free int32
+}
+
 // Room returns how the needs fit for length, as a step function of the start.
 // The room is 0 where they do not fit, and after notAfter. Elsewhere it is their
 // nodes plus the spare ones: those that could be lost, from any of their classes,
 // without breaking the fit. Spare nodes are rounded down to a power of two, to
 // keep the steps few. The first step is at notBefore or the trimmed start.
-func (t *Timeline) Room(needs []Need, notBefore, notAfter, length int64) []Step {
-	d, free := newDemand(t.lots.Needs(needs), t.classes), t.counts(nil)
-	windows := make([]window, len(d.classes))
-	length = max(length, 1)
-	start := max(notBefore, t.starts[0])
-	var steps []Step
-	add := func(room int32) {
+func (t *Timeline) Room(needs []Need, notBefore, notAfter, length int64) (steps []Step) {
+	d, start := newDemand(t.lots.Needs(needs), len(t.columns)), max(notBefore, t.start)
+	var changes []change
+	for _, class := range d.classes {
+		changes = t.columns[class].appendWindows(changes, class, start, notAfter, max(length, 1))
+	}
+	add := func(at int64, room int32) {
 		if len(steps) == 0 || steps[len(steps)-1].Room != room {
-			steps = append(steps, Step{start, room})
+			steps = append(steps, Step{at, room})
 		}
 	}
-	head, enters := t.locate(start), start // the next step to enter the window, and its time
-	for start <= notAfter && start != Never {
-		for end := End(start, length); enters < end; {
-			after, ends := t.next(head)
-			for i, c := range d.classes {
-				windows[i].push(t.count(head, int(c)), ends)
-			}
-			head, enters = after, ends
-		}
-		change := End(notAfter, 1)
-		if enters != Never {
-			change = min(change, enters-length+1)
-		}
-		fresh := len(steps) == 0
-		for i, c := range d.classes {
-			low := windows[i].lowest(start)
-			fresh = fresh || free[c] != low.free
-			free[c], change = low.free, min(change, low.until)
-		}
-		if fresh {
-			add(d.room(free))
-		}
-		start = change
-	}
-	if start != Never || len(steps) == 0 {
-		add(0)
+	t.replay(&d, changes, func(at int64, free []int32, surplus int32) bool {
+		add(at, d.room(free, surplus))
+		return true
+	})
+	if end := max(start, End(notAfter, 1)); end != Never || len(steps) == 0 {
+		add(end, 0)
 	}
 	return steps
 }
 
-func (d *demand) room(free []int32) int32 {
-	if !d.fits(free) {
+// replay shows see, in order of time, what the classes give after the changes at each
+// time, and that less the demand's nodes. It stops if see returns false.
+func (t *Timeline) replay(d *demand, changes []change, see func(at int64, free []int32, surplus int32) bool) {
+	if len(d.classes) > 1 {
+		slices.SortFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
+	}
+	free, surplus := make([]int32, len(t.columns)), -d.nodes
+	for i, c := range changes {
+		surplus += max(c.free, 0) - free[c.class]
+		free[c.class] = max(c.free, 0)
+		if last := i+1 == len(changes) || changes[i+1].at > c.at; last && !see(c.at, free, surplus) {
+			return
+		}
+	}
+}
+
+func (d *demand) fits(free []int32, surplus int32) bool {
+	return surplus >= 0 && (d.split == nil || d.split.place(free))
+}
+
+func (d *demand) room(free []int32, spare int32) int32 {
+	if !d.fits(free, spare) {
 		return 0
 	}
-	spare := d.surplus(free)
 	if d.split != nil {
 		spare = d.split.spare()
 	}
@@ -66,6 +75,29 @@ func (d *demand) room(free []int32) int32 {
 		return d.nodes
 	}
 	return d.nodes + 1<<(bits.Len32(uint32(spare))-1)
+}
+
+// appendWindows describes the column's minimum over length, for starts from start to notAfter.
+func (c *column) appendWindows(changes []change, class int32, start, notAfter, length int64) []change {
+	var w window
+	first := len(changes)
+	head, enters := c.locate(start), start // the next step to enter the window, and its time
+	for start <= notAfter && start != Never {
+		for end := End(start, length); enters < end; {
+			after, ends := c.next(head)
+			w.push(c.count(head), ends)
+			head, enters = after, ends
+		}
+		low := w.lowest(start)
+		if len(changes) == first || changes[len(changes)-1].free != low.free {
+			changes = append(changes, change{start, class, low.free})
+		}
+		start = low.until
+		if enters != Never {
+			start = min(start, enters-length+1)
+		}
+	}
+	return changes
 }
 
 // A window is the minimum of one class over a sliding interval. It keeps only

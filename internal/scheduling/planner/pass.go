@@ -185,7 +185,7 @@ func (p *pass) review() {
 	if from >= until {
 		return
 	}
-	if wall := p.line.Wall(from, until, 1); wall < p.wall {
+	if wall := p.line.Wall(allOf(len(p.planner.capacity)), from, until); wall < p.wall {
 		p.wall = wall
 		p.planner.sieve.wallIn(wall - p.now)
 	}
@@ -203,4 +203,11 @@ func (p *pass) anyFitsNow() bool {
 		}
 	}
 	return false
+}
+
+func allOf(lots int) (all []int32) {
+	for lot := range lots {
+		all = append(all, int32(lot))
+	}
+	return all
 }
