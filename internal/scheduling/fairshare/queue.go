@@ -42,19 +42,22 @@ func compareOwn[T any](a, b *Item[T]) int {
 	return cmp.Compare(a.ID, b.ID)
 }
 
-// SetKind changes the kind of a queued item. It is safe during a walk, and it
-// copies nothing, because a detached walk never reads a kind.
+// SetKind changes the kind of a queued item. It is safe during a walk.
 func (item *Item[T]) SetKind(kind int32) {
-	q := &item.Owner.queue
-	b, i := q.find(item)
-	item.Kind, q.blocks[b].items[i].Kind = kind, kind
+	if item.Kind != kind {
+		item.Kind, item.queuedCopy().Kind = kind, kind
+	}
 }
 
 // SetFrom changes the From of a queued item.
 func (item *Item[T]) SetFrom(from int64) {
+	item.From, item.queuedCopy().From = from, from
+}
+
+func (item *Item[T]) queuedCopy() *Item[T] {
 	q := &item.Owner.queue
 	b, i := q.find(item)
-	item.From, q.own(b, item.Owner.tree.era).items[i].From = from, from
+	return &q.own(b, item.Owner.tree.era).items[i]
 }
 
 // Enqueue adds the item to its owner's queue.

@@ -65,6 +65,7 @@ func NewTree[T any](accounts []site.Account, halfLife time.Duration) *Tree[T] {
 		config:     map[string]site.Account{},
 		halfLife:   halfLife,
 	}
+	t.root.tree = t
 	for _, account := range accounts {
 		t.config[account.Name] = account
 	}

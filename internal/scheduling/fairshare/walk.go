@@ -15,15 +15,31 @@ type Walk[T any] struct {
 	// These two have room for the whole tree, so they never move.
 	cursors []cursor[T]
 	keys    []key
-	started bool
-	longest []int64
+	// started is set once an item has been yielded, and last is its rank. moveOn is set
+	// while the heaps still have it first.
+	started, moveOn bool
+	last            rank
+	longest         []int64
+
+	// Work counts the items that have been skipped, and heapWork for each turn of a heap.
+	// Once it reaches PauseAt, unless that is zero, Next returns nil instead of skipping more.
+	Work, PauseAt int
+
+	// Once the walk is narrowed, only[onlyAt:] is all that is left of it.
+	narrowed bool
+	only     []ranked[T]
+	onlyAt   int
+	below    *Walk[T]
 }
+
+const heapWork = 12
 
 // A cursor is a node's state in a walk. A member has items left, and then more
 // blocks. An account has a heap, whose first key has a cursor.
 type cursor[T any] struct {
 	node   *Node[T]
 	usage  float64
+	spent  int64 // the cost of the items that it has passed
 	shares float64
 	items  []Item[T]
 	blocks []block[T]
@@ -38,18 +54,40 @@ type key struct {
 }
 
 // Reset starts a walk of t, reusing the walk's memory.
-func (w *Walk[T]) Reset(t *Tree[T]) {
+func (w *Walk[T]) Reset(t *Tree[T]) { w.begin(&t.root) }
+
+func (w *Walk[T]) begin(top *Node[T]) {
+	t := top.tree
 	clear(w.cursors)
+	clear(w.only)
 	w.cursors, w.keys = slices.Grow(w.cursors[:0], 1+len(t.nodes)), slices.Grow(w.keys[:0], len(t.nodes))
-	w.tree, w.started, w.longest = t, false, nil
-	w.open(&t.root, false)
+	w.tree, w.started, w.moveOn, w.narrowed, w.longest, w.Work, w.PauseAt = t, false, false, false, nil, 0, 0
+	w.open(top, false)
 }
 
-// Detach follows Reset. The tree may then change while the walk goes on, on any
-// goroutine. Such a walk must not be given limits to Keep.
+// Detach lets the tree change while the walk goes on, on any goroutine.
 func (w *Walk[T]) Detach() {
-	w.cursors, w.keys = w.cursors[:0], w.keys[:0]
-	w.open(&w.tree.root, true)
+	if w.narrowed {
+		return
+	}
+	var slots []int
+	for i := range len(w.cursors) {
+		c := &w.cursors[i]
+		for k := range c.heap {
+			if slot := int(^c.heap[k].cursor); slot >= 0 {
+				c.heap[k].cursor = w.open(c.node.active[slot].node, true)
+				slots = append(slots, 2*slot+1, 2*slot+2)
+			}
+		}
+		for ; len(slots) > 0; slots = slots[1:] {
+			if slot := slots[0]; slot < len(c.node.active) {
+				below := c.node.active[slot]
+				c.heap = append(c.heap, key{below.rank, w.open(below.node, true)})
+				siftUp(c.heap, len(c.heap)-1)
+				slots = append(slots, 2*slot+1, 2*slot+2)
+			}
+		}
+	}
 	w.tree.era++
 }
 
@@ -108,19 +146,34 @@ func (w *Walk[T]) skips(item *Item[T]) bool {
 	return w.longest != nil && item.Length > w.longest[item.Kind]
 }
 
-// Next returns the next item, or nil after the last.
+// Next returns the next item. It returns nil after the last, and at a pause.
 func (w *Walk[T]) Next() *Item[T] {
+	if w.narrowed {
+		return w.nextOfOnly()
+	}
 	root := &w.cursors[0]
-	for ; len(root.heap) > 0; w.started = true {
-		if w.started {
+	for ; len(root.heap) > 0; w.moveOn = true {
+		if w.moveOn {
+			w.moveOn = false
 			w.advance(root, true)
+			if len(root.heap) == 0 {
+				break
+			}
 		}
-		if len(root.heap) > 0 && !w.skips(w.head(root)) {
-			w.started = true
-			return w.head(root)
+		if item := w.head(root); !w.skips(item) {
+			w.started, w.moveOn, w.last = true, true, root.heap[0].rank
+			return item
+		}
+		if w.Paused() {
+			break
 		}
 	}
 	return nil
+}
+
+// Paused reports whether Next has stopped for PauseAt, and has more to give.
+func (w *Walk[T]) Paused() bool {
+	return !w.narrowed && w.PauseAt != 0 && w.Work >= w.PauseAt && len(w.cursors[0].heap) > 0
 }
 
 func (w *Walk[T]) head(c *cursor[T]) *Item[T] {
@@ -133,36 +186,37 @@ func (w *Walk[T]) head(c *cursor[T]) *Item[T] {
 // skip moves a node at the top of the tree past the items that the walk skips.
 // Further down, that would charge the accounts above before their time.
 func (w *Walk[T]) skip(c *cursor[T]) {
-	for len(c.heap) > 0 && w.skips(w.head(c)) {
+	for len(c.heap) > 0 && w.skips(w.head(c)) && !w.Paused() {
 		w.advance(c, false)
 	}
-	for len(c.items) > 0 && w.skips(&c.items[0]) {
-		n, usage := 0, c.usage
+	for len(c.items) > 0 && w.skips(&c.items[0]) && !w.Paused() {
+		n, spent := 0, c.spent
 		for ; n < len(c.items) && w.skips(&c.items[n]); n++ {
-			usage += float64(c.items[n].Cost)
+			spent += c.items[n].Cost
 		}
-		c.items, c.usage = c.items[n:], usage
+		c.items, c.spent, w.Work = c.items[n:], spent, w.Work+n
 		c.nextBlock()
 	}
 }
 
 // advance charges the first item below c to every node on its path, and moves
 // past it.
-func (w *Walk[T]) advance(c *cursor[T], isRoot bool) (cost float64) {
+func (w *Walk[T]) advance(c *cursor[T], isRoot bool) (cost int64) {
 	if len(c.heap) == 0 {
-		cost, c.items = float64(c.items[0].Cost), c.items[1:]
-		c.usage += cost
+		cost, c.items = c.items[0].Cost, c.items[1:]
+		c.spent += cost
 		c.nextBlock()
 		return cost
 	}
+	w.Work += heapWork
 	first := &c.heap[0]
 	top := &w.cursors[first.cursor]
 	cost = w.advance(top, false)
 	if isRoot {
 		w.skip(top)
 	}
-	c.usage += cost
-	switch standing := top.usage / top.shares; {
+	c.spent += cost
+	switch standing := (top.usage + float64(top.spent)) / top.shares; {
 	case len(top.heap) > 0:
 		first.rank = top.heap[0].rank
 		first.standing = standing

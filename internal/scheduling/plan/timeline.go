@@ -80,17 +80,20 @@ func (t *Timeline) Reserve(from, until int64, take []int32) { t.add(from, until,
 // Release gives back what Reserve took, over all of its interval or a part.
 func (t *Timeline) Release(from, until int64, take []int32) { t.add(from, until, take, +1) }
 
+// Add changes one class's count over [from, until).
+func (t *Timeline) Add(class int32, from, until int64, delta int32) {
+	if from = max(from, t.start); from < until {
+		t.writable(int(class)).add(from, until, delta)
+	}
+}
+
 // Trim forgets everything before now. No search returns an earlier start.
 func (t *Timeline) Trim(now int64) { t.start = max(t.start, now) }
 
 func (t *Timeline) add(from, until int64, take []int32, sign int32) {
-	from = max(from, t.start)
-	if from >= until {
-		return
-	}
 	for class, n := range take {
 		if n != 0 {
-			t.writable(class).add(from, until, sign*n)
+			t.Add(int32(class), from, until, sign*n)
 		}
 	}
 }

@@ -81,6 +81,11 @@ func newLoans(a *absences) loans {
 	return loans{a.absent, a.until, plan.NewTimeline(a.absent)}
 }
 
+// serve reports whether a family could use any absent node.
+func (l loans) serve(f *family) bool {
+	return l.absent != nil && slices.ContainsFunc(f.classes, func(class int32) bool { return l.absent[class] > 0 })
+}
+
 // A loan divides an entry's needs into absent nodes and others.
 type loan struct {
 	absent, others []plan.Need
@@ -88,7 +93,7 @@ type loan struct {
 
 // divide gives an entry all the absent nodes that it could use.
 func (l loans) divide(e *Entry) (d loan) {
-	if l.absent == nil {
+	if !l.serve(e.family) {
 		return d
 	}
 	left := slices.Clone(l.absent)

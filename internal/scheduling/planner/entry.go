@@ -21,11 +21,13 @@ type Entry struct {
 	// Since is the version of the queue from which the entry has had its present place.
 	Since uint64
 
-	kind int32
+	family *family
 	// part is nil for an ordinary job.
 	part *part
-	// shape is set while the entry would start, or nudge, if it fitted now.
-	shape *shape
+	// While it is filed in the index, it is at slot in its band or, with none, among the others.
+	filed bool
+	slot  int32
+	band  *band
 	begin timers.Timer
 }
 

@@ -50,7 +50,7 @@ func (p *Planner) yieldFallbacks(now core.Time) {
 	if len(p.holds.fallbacks) == 0 {
 		return
 	}
-	top := p.Tree.TopPriority()
+	top := p.topDisplacer()
 	lowest := top
 	for _, f := range p.holds.fallbacks {
 		lowest = min(lowest, f.hold.Row.Part.Priority)

@@ -31,6 +31,8 @@ type holds struct {
 	// spares for a shortfall. armed lists those that are about to turn into runs.
 	booked, covered, armed []*Hold
 	fallbacks              []fallback
+	// No booked hold has a priority below floor.
+	floor int32
 }
 
 // SpanOf returns the room that one of the hold's bookings takes.
@@ -64,6 +66,7 @@ func (p *Planner) Book(h *Hold) {
 func (p *Planner) Lay(h *Hold) {
 	p.lift(h)
 	p.laySpans(h)
+	p.holds.floor = min(p.holds.floor, h.part.Priority)
 	if h.Row.Committed != nil {
 		if h.Row.Tentative == nil && !h.Row.Part.FixedStart {
 			h.movesUntil = h.Committed().From - int64(core.MoveGain(0))
@@ -89,7 +92,7 @@ func (p *Planner) lift(h *Hold) {
 	p.setSpans(h, nil)
 	p.setSpare(h, nil)
 	h.movesUntil = math.MinInt64
-	p.Replan()
+	p.ReplanSoon()
 }
 
 // Unbook takes a hold out of the plan. Its part waits again.
@@ -115,7 +118,7 @@ func (p *Planner) Arm(h *Hold) {
 func (p *Planner) Disarm(h *Hold) {
 	p.holds.armed = without(p.holds.armed, h)
 	p.setSpare(h, nil)
-	p.Replan()
+	p.ReplanSoon()
 }
 
 func without(holds []*Hold, h *Hold) []*Hold {
@@ -134,7 +137,7 @@ func (p *Planner) Choose(spec *wire.Part, h *Hold, start int64) []int32 {
 	}
 	take := p.chooseNodes(pt, start-int64(core.ArmLead))
 	p.become(pt, offered)
-	p.Replan()
+	p.ReplanSoon()
 	return take
 }
 

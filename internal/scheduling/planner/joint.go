@@ -23,13 +23,13 @@ func (p *Planner) Aim(m *wire.Aim) {
 		from -= int64(core.ArmLead)
 	}
 	pt.SetFrom(from)
-	pt.refreshKind()
+	p.refile(pt)
 	delete(p.parts.behind, pt.ID)
 	for _, job := range m.Behind {
 		if leader := p.parts.byJob[job]; leader != nil && leader.hold == nil {
 			p.parts.behind[pt.ID] = append(p.parts.behind[pt.ID], job)
 			leader.leads = true
-			leader.refreshKind()
+			p.refile(leader)
 		}
 	}
 	p.ReplanSoon()

@@ -85,7 +85,10 @@ func (p *Planner) Vacate(take []int32, until int64) {
 // the holds or have them Inherit.
 func (p *Planner) Divide(count int, lots, heirs plan.Lots, closed []Span) {
 	p.loseFallbacks(math.MaxInt64)
-	p.layers = newLayers(count, lots, closed)
+	p.layers, p.pace.long = newLayers(count, lots, closed), nil
+	for _, f := range p.index.families { //nolint:gocritic // each is by itself
+		f.divide(lots)
+	}
 	for _, pt := range slices.Clone(p.parts.pinned) {
 		p.become(pt, offered)
 	}

@@ -26,17 +26,14 @@ func (p *pass) visitHeld(pt *part) {
 	h := pt.hold
 	movable := h.movable(p.now)
 	if movable {
-		p.movers--
+		p.movable--
 	}
 	if claims := movable && (pt.state == watching || pt.state == offered); !claims && pt.state != asked {
 		return
 	}
 	held := h.spans[0]
 	wait := time.Duration(held.From - p.now)
-	first, last := max(p.now, pt.NotBefore), held.From
-	if p.wall < held.From {
-		last = p.lastStart(&pt.Entry)
-	}
+	first, last := max(p.now, pt.NotBefore), min(held.From, p.lastStart(pt.family))
 	if pt.state != asked && !p.mayFitEarlier(&pt.Entry, first, last, held.From) {
 		return
 	}
@@ -46,13 +43,12 @@ func (p *pass) visitHeld(pt *part) {
 	held.release(line)
 	swap(line, h.spare, nil)
 	var more []Span
-	at, ok := line.Earliest(pt.Needs, first, last, pt.Length)
-	if ok && movable && at < held.From {
-		p.take, _ = line.Take(pt.Needs, at, pt.Length, p.take[:0])
-		more = Span{pt.ID, at, at + pt.Length, p.take}.beyond(append([]Span{held}, h.spare...)...)
-	} else {
-		at = held.From
-	}
+	at := held.From
+	p.atWorst(pt.family, func() {
+		if earlier, ok := line.Earliest(pt.Needs, first, last, pt.Length); ok && movable && earlier < at {
+			at, more = earlier, p.spanAt(&pt.Entry, earlier).beyond(append([]Span{held}, h.spare...)...)
+		}
+	})
 	switch {
 	case pt.state == asked:
 		p.quoteAndPin(pt, at, max(at, last))
@@ -69,14 +65,33 @@ func (p *pass) visitHeld(pt *part) {
 	}
 }
 
-// anyHoldFitsNow reports whether a hold that has yet to nudge has room to start now.
+// findMovers lists the holds that have yet to nudge, and whose begin time has come.
+func (p *pass) findMovers() {
+	for _, h := range p.planner.holds.booked {
+		if !h.movable(p.now) {
+			continue
+		}
+		p.movable++
+		if h.part.state == watching && h.part.NotBefore <= p.now {
+			p.movers = append(p.movers, h)
+		}
+	}
+	p.work += len(p.planner.holds.booked)
+}
+
+// seeksMoves reports whether the pass is within the depth at which holds may move.
+func (p *pass) seeksMoves() bool {
+	return p.movable > 0 && p.ahead < moveDepth*p.frontWork && len(p.cuts) == 0
+}
+
+// anyHoldFitsNow reports whether one of the movers has room to start now.
 func (p *pass) anyHoldFitsNow() bool {
-	for ; p.movers > 0 && p.holdProbe < len(p.planner.holds.booked); p.holdProbe++ {
-		h := p.planner.holds.booked[p.holdProbe]
-		if pt := h.part; h.movable(p.now) && pt.state == watching && pt.NotBefore <= p.now &&
-			p.line.Fits(pt.Needs, p.now, min(pt.Length, h.spans[0].From-p.now)) {
+	for p.movable > 0 && len(p.movers) > 0 {
+		h := p.movers[len(p.movers)-1]
+		if pt := h.part; pt.state == watching && p.line.Fits(pt.Needs, p.now, min(pt.Length, h.spans[0].From-p.now)) {
 			return true
 		}
+		p.movers, p.work = p.movers[:len(p.movers)-1], p.work+lookWork
 	}
 	return false
 }

@@ -21,7 +21,7 @@ func (p *Planner) Requeue(h *Hold) {
 	pt := p.partFor(h.Row.Part)
 	if pt.hold == nil && h.Row.Committed != nil {
 		pt.SetFrom(h.Committed().From)
-		pt.refreshKind()
+		p.refile(pt)
 	}
 	p.Replan()
 }
@@ -62,7 +62,7 @@ func (p *Planner) Decline(m *wire.Decline) {
 	case pt.state == pinned:
 		p.become(pt, ripe)
 	}
-	p.Replan()
+	p.ReplanSoon()
 }
 
 // Part returns a workflow's entry, or nil if it is not in the queue.

@@ -2,6 +2,8 @@ package planner
 
 import (
 	"cmp"
+	"iter"
+	"math"
 	"slices"
 
 	"tutti/internal/contract/core"
@@ -12,18 +14,20 @@ import (
 // higher admin priority. It plans those entries as if the lower holds were not
 // there, and then sees which of the holds still fit.
 func (p *Planner) yieldToPriority(now core.Time) {
-	if len(p.holds.booked) == 0 {
+	top := p.topDisplacer()
+	if top <= p.holds.floor || len(p.holds.booked) == 0 {
 		return
 	}
 	lowest := slices.MinFunc(p.holds.booked, func(a, b *Hold) int { return cmp.Compare(a.part.Priority, b.part.Priority) }).part.Priority
-	if p.Tree.TopPriority() <= lowest {
+	p.holds.floor = lowest
+	if top <= lowest {
 		return
 	}
 	starts := p.startsAbove(lowest, now, p.base, nil)
 	p.dropSparesInTheWay(lowest, now, starts)
 	y := &p.yielding
 	y.begin(p.running, p.Tree, int64(now))
-	y.squeezed.CopyFrom(p.base)
+	y.squeezed.Borrow(p.base, int64(now))
 	upper, last := y.sortOut(p.holds.booked, lowest)
 
 	var losers []*Hold
@@ -35,7 +39,7 @@ func (p *Planner) yieldToPriority(now core.Time) {
 		}
 	}
 	clashes := false
-	for e := y.next(); e != nil && e.Priority > lowest; e = y.next() {
+	for e := range y.above(lowest) {
 		for ; len(upper) > 0 && e.Priority <= upper[0].part.Priority; upper = upper[1:] {
 			keep(upper[0])
 		}
@@ -57,6 +61,34 @@ func (p *Planner) yieldToPriority(now core.Time) {
 	}
 	for _, h := range losers {
 		p.host.Displace(h)
+	}
+}
+
+// topDisplacer returns the highest priority of any entry that could displace a hold.
+func (p *Planner) topDisplacer() int32 {
+	top := int32(math.MinInt32)
+	for priority := range p.index.jobs { //nolint:gocritic // a maximum
+		top = max(top, priority)
+	}
+	for _, pt := range p.parts.asks {
+		if pt.displaces() {
+			top = max(top, pt.Priority)
+		}
+	}
+	return top
+}
+
+// Only the first mostDisplacers entries of the queue displace holds. The rest do as they move up.
+const mostDisplacers = 512
+
+// above yields the first entries whose priority is above the given one.
+func (s *sweep) above(priority int32) iter.Seq[*Entry] {
+	return func(yield func(*Entry) bool) {
+		for range mostDisplacers {
+			if e := s.next(); e == nil || e.Priority <= priority || !yield(e) {
+				return
+			}
+		}
 	}
 }
 
@@ -82,7 +114,7 @@ func (p *Planner) startsAbove(priority int32, now core.Time, layer *plan.Timelin
 	for _, h := range gone {
 		swap(&s.line.Timeline, h.spans, nil)
 	}
-	for e := s.next(); e != nil && e.Priority > priority; e = s.next() {
+	for e := range s.above(priority) {
 		if e.displaces() {
 			starts = append(starts, s.reserve(e, s.earliest(e, 0, s.limit())).From)
 		}
@@ -96,7 +128,7 @@ type yielding struct {
 	// lowest lists the holds of the lowest priority that could yield.
 	lowest []*Hold
 	// squeezed is base with the higher entries laid on top, whether or not they fit.
-	squeezed plan.Timeline
+	squeezed plan.Pass
 }
 
 // sortOut returns the holds above the lowest priority, in order, and when the last
@@ -124,7 +156,7 @@ func byClaim(a, b *Hold) int {
 
 // squeeze lays s down, and reports whether that takes nodes that are not there.
 func (y *yielding) squeeze(s Span) bool {
-	s.reserve(&y.squeezed)
+	s.reserve(&y.squeezed.Timeline)
 	free := y.squeezed.Free(s.From, s.Until, nil)
 	for class, n := range s.Take {
 		if n > 0 && free[class] < 0 {

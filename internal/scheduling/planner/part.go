@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -72,6 +73,8 @@ type part struct {
 	leads bool
 
 	ask *wire.Ask
+	// found is a quote that a long pass made when it nudged, for an ask that no short one reaches.
+	found *foundQuote
 	// firm stops ordinary jobs from starting while the part is pinned.
 	firm bool
 	pin  []Span
@@ -103,16 +106,33 @@ func (pt *part) inLine() bool {
 	return pt.hold == nil && (pt.state == watching || pt.state == deferred || pt.state == offered)
 }
 
-// refreshKind tells passes when they may skip the part.
-func (pt *part) refreshKind() {
+// refile tells passes when they may skip the part.
+func (p *Planner) refile(pt *part) {
+	kind, from := pt.family.kindOf(pt.Nodes), pt.NotBefore
 	switch {
 	case pt.hold != nil || pt.state == asked || pt.state == pinned || pt.leads:
-		pt.SetKind(kindVisited)
-	case pt.inLine() || pt.From != plan.Never:
-		pt.SetKind(pt.kind)
+		kind, from = kindVisited, math.MinInt64
+	case pt.inLine():
+	case pt.From == plan.Never:
+		kind, from = kindIdle, plan.Never
 	default:
-		pt.SetKind(kindIdle)
+		from = max(from, pt.From)
 	}
+	pt.SetKind(kind)
+	p.retract(&pt.Entry)
+	if pt.state == watching && pt.hold == nil {
+		p.offer(&pt.Entry)
+	} else {
+		p.index.fileOther(&pt.Entry, from)
+	}
+}
+
+// mayMatter is false for a part that has its room already, and wants no more.
+func (pt *part) mayMatter(now int64) bool {
+	if pt.hold == nil || pt.state == asked {
+		return true
+	}
+	return pt.hold.movable(now) && (pt.state == watching || pt.state == offered)
 }
 
 // partFor returns a workflow's part, and queues it if it is new.
@@ -142,18 +162,13 @@ func (p *Planner) removePart(pt *part) {
 // become changes a part's state, and drops whatever the old state kept.
 func (p *Planner) become(pt *part, state partState) {
 	p.timers.Stop(&pt.timer)
-	p.retract(&pt.Entry)
 	if pt.state == pinned {
 		p.parts.pinned = slices.DeleteFunc(p.parts.pinned, func(other *part) bool { return other == pt })
 		pt.pin, pt.view, pt.firm = nil, nil, false
 	}
 	pt.state = state
-	pt.refreshKind()
+	p.refile(pt)
 	switch state {
-	case watching:
-		if pt.hold == nil {
-			p.offer(&pt.Entry)
-		}
 	case pinned:
 		p.parts.pinned = append(p.parts.pinned, pt)
 		fallthrough
@@ -167,7 +182,7 @@ func (p *Planner) become(pt *part, state partState) {
 func (p *Planner) becomeAfter(pt *part, d time.Duration, state partState) {
 	p.timers.Set(&pt.timer, p.env.Now().Add(d), func() {
 		p.become(pt, state)
-		p.Replan()
+		p.ReplanSoon()
 	})
 }
 

@@ -3,32 +3,32 @@ package planner
 import (
 	"math"
 	"slices"
-	"time"
 
 	"tutti/internal/contract/core"
-	"tutti/internal/scheduling/plan"
 )
 
-// A pass rests for restPerEntry, some ten times its cost, for each entry that it
-// visits beyond shortPass.
+// Work is counted and not timed, so that a simulation repeats. A unit takes about 10 ns.
 const (
-	shortPass    = 200
-	restPerEntry = 20 * time.Microsecond
-	longestRest  = 40 * time.Millisecond
+	passWork  = 500
+	visitWork = 60
+	lookWork  = 8
+	startWork = 1000
+	quoteWork = 300
+	// sliceWork is the most that a pass does at a time.
+	sliceWork = 300_000
 )
 
-// A pass gives entries, in rank order, the earliest start that fits, and starts
-// the ordinary jobs whose start is now. It starts exactly what planning the whole
-// queue would, but does far less:
-//
-//  1. Beyond the front of the queue, it stops once no candidate fits now and no
-//     quote is open. Room only shrinks, so none ever would.
-//  2. A wall is an instant at which no node is free. Nothing can run across it, so
-//     an entry that does not fit wholly before it cannot affect what starts now,
-//     and is skipped.
+// A pass gives entries, in rank order, the earliest start that fits, and starts the ordinary
+// jobs whose start is now. It starts exactly what planning the whole queue would, but does
+// far less. Past the front of the queue it leaves out entries that cannot matter, and it
+// stops once no candidate fits now and no ask is open.
 type pass struct {
 	sweep
 	planner *Planner
+	scope
+	// version is the queue's, as the pass has it.
+	version uint64
+	work    int
 
 	// The front of the queue is the first frontWork node-seconds, and ahead is
 	// the work that has been planned and still waits.
@@ -39,24 +39,19 @@ type pass struct {
 	oldest    uint64
 	// turnBy is the horizon, and beginBy the last begin time that can be promised.
 	turnBy, beginBy int64
-	// movers counts the holds that could move and have not been visited.
-	movers int
-	brief  bool
-	// roomNow is set if some entry would have started, but for those above it.
-	roomNow bool
 	// No ask before asks[answered] is open.
 	answered int
+	// movers are the holds that may yet have room to start now.
+	movers []*Hold
+	// movable counts the holds that could move and have not been visited.
+	movable int
 
-	// wall is the first wall found at or after wallFrom, or plan.Never.
-	wall, wallFrom int64
-	// No shape before shapes.list[probe] fits now.
-	probe int
-	// Nor does any hold before booked[holdProbe].
-	holdProbe int
-	// placed is the last reservation, if review has not seen it. open is what the
-	// last review found.
-	placed      Span
+	sieve   sieve
+	pruning pruning
+	// stale is set if room or asks have changed since the last review, and open is what that found.
 	stale, open bool
+	// unsure is set once the cuts hide whether something is due now.
+	unsure bool
 
 	starts []Start
 	// trail has a start, or a note, for each entry visited. extra has the spans
@@ -65,81 +60,138 @@ type pass struct {
 	extra []Span
 }
 
+// A scope is what a pass is for.
+type scope struct {
+	// brief stops as soon as every ask has its answer.
+	brief bool
+	// detached goes on in later batches, from a copy. It answers no ask, and moves no hold.
+	detached bool
+}
+
 // A visit is an entry's earliest start from a time on, or a note.
 type visit struct {
 	entry    *Entry
 	from, at int64
 }
 
-// run makes a pass. A brief one stops as soon as every ask has its answer.
-func (p *pass) run(now core.Time, brief bool) {
-	p.reset(now, brief)
-	p.roomNow = p.anyFitsNow()
-	for p.wanted() {
-		e := p.next()
-		if e == nil {
-			break
-		}
-		if e.part == nil {
-			p.trail = append(p.trail, p.visitJob(e))
-		} else {
-			before := p.ahead
-			p.trail = append(p.trail, p.visitPart(e.part))
-			if pt := e.part; pt.hold == nil && (pt.state == offered || pt.state == pinned) {
-				p.undecided, p.oldest = p.undecided+p.ahead-before, min(p.oldest, pt.ID)
-			}
-		}
+// An outcome is how a slice of a pass ended.
+type outcome int
+
+const (
+	finished outcome = iota
+	tooBold          // it must be made again with more caution
+	outOfWork
+)
+
+func newPass() *pass { return &pass{} }
+
+func (p *pass) begin(planner *Planner, now core.Time, brief bool, caution int) {
+	horizon := planner.policy.Horizon
+	p.planner, p.scope, p.version, p.work = planner, scope{brief: brief}, planner.version, passWork
+	p.beginPlan(planner, int64(now))
+	p.turnBy, p.beginBy = int64(now.Add(horizon)), int64(now.Add(planner.beginHorizon()))
+	p.ahead, p.frontWork = 0, horizon.Seconds()*float64(Total(planner.capacity))
+	p.undecided, p.oldest, p.answered, p.stale, p.unsure = 0, math.MaxUint64, 0, true, false
+	p.starts, p.trail, p.extra, p.movers = p.starts[:0], p.trail[:0], p.extra[:0], p.movers[:0]
+	// Starts that were just quoted are kept from everyone.
+	for _, pt := range planner.parts.pinned {
+		p.extra = append(p.extra, pt.pin...)
 	}
-	if len(p.starts) > 0 {
-		p.carryOut()
+	swap(&p.line.Timeline, nil, p.extra)
+	p.movable = 0
+	if !brief {
+		p.findMovers()
 	}
-	p.planner.dropAnsweredAsks()
+	planner.index.prune()
+	p.pruning.reset(&planner.index, caution)
+	p.walk.Keep(p.sieve.reset(&planner.index))
 }
 
-// carryOut launches the starts. Any that must wait are candidates again.
+// done counts all the work so far.
+func (p *pass) done() int { return p.work + p.walk.Work + lookWork*p.line.Looks }
+
+// run goes on until the pass has done so much work in all.
+func (p *pass) run(until int) outcome {
+	for p.wanted() {
+		if p.done() >= until {
+			return outOfWork
+		}
+		e := p.next()
+		switch {
+		case e != nil:
+			p.visit(e)
+		case !p.walk.Paused():
+			return finished
+		case p.detached:
+			p.walk.PauseAt = p.walk.Work + sliceWork/4
+		default:
+			p.narrow(fewEntries + p.walk.Work/rankWork)
+			if p.walk.PauseAt != 0 {
+				p.walk.PauseAt = min(p.walk.PauseAt, p.walk.Work+sliceWork/4)
+			}
+		}
+		if p.unsure {
+			return tooBold
+		}
+	}
+	return finished
+}
+
+func (p *pass) visit(e *Entry) {
+	p.work += visitWork + lookWork*len(e.family.lots)
+	var v visit
+	switch pt, before := e.part, p.ahead; {
+	case pt == nil:
+		v = p.visitJob(e)
+	case p.detached:
+		v = p.visitPartOfCopy(pt)
+	default:
+		v = p.visitPart(pt)
+		if pt.hold == nil && (pt.state == offered || pt.state == pinned) {
+			p.undecided, p.oldest = p.undecided+p.ahead-before, min(p.oldest, pt.ID)
+		}
+	}
+	if !p.unsure {
+		p.trail = append(p.trail, v)
+	}
+}
+
+// detach lets the pass go on after the queue and the plan have changed.
+func (p *pass) detach() {
+	p.detached, p.movers, p.movable = true, nil, 0
+	p.line.Detach()
+	p.walk.Detach()
+}
+
+// carryOut launches the starts so far. Any that must wait are candidates again.
 func (p *pass) carryOut() {
+	if p.detached {
+		p.starts = slices.DeleteFunc(p.starts, p.planner.overtaken)
+	}
 	left := p.starts
-	if frozen := slices.ContainsFunc(p.planner.parts.pinned, func(pt *part) bool { return pt.firm }); !frozen {
+	if frozen := slices.ContainsFunc(p.planner.parts.pinned, func(pt *part) bool { return pt.firm }); !frozen && len(left) > 0 {
 		sample := p.sample()
 		left = p.planner.host.Launch(p.starts)
 		if sample != nil && len(left) == 0 {
-			p.planner.sampler.witness(p.planner.env, sample)
+			sample()
 		}
 	}
 	for _, s := range left {
 		p.planner.offer(s.Entry)
 	}
+	p.starts = p.starts[:0]
 }
 
-func (p *pass) reset(now core.Time, brief bool) {
-	horizon := p.planner.policy.Horizon
-	p.now, p.turnBy = int64(now), int64(now.Add(horizon))
-	p.beginBy = int64(now.Add(p.planner.beginHorizon()))
-	p.ahead, p.frontWork = 0, horizon.Seconds()*float64(Total(p.planner.capacity))
-	p.undecided, p.oldest = 0, math.MaxUint64
-	p.wall, p.wallFrom, p.probe, p.stale = plan.Never, plan.Never, 0, true
-	p.starts, p.trail, p.extra = p.starts[:0], p.trail[:0], p.extra[:0]
-	p.beginPlan(p.planner, p.now)
-	// Starts that were just quoted are kept from everyone.
-	for _, pt := range p.planner.parts.pinned {
-		p.extra = append(p.extra, pt.pin...)
-	}
-	swap(&p.line.Timeline, nil, p.extra)
-	p.holdProbe = 0
-	p.planner.shapes.prune()
-	p.brief, p.answered, p.movers = brief, 0, 0
-	for i := 0; !brief && i < len(p.planner.holds.booked); i++ {
-		if p.planner.holds.booked[i].movable(p.now) {
-			p.movers++
+// overtaken reports whether a start that was planned on a copy no longer has its nodes.
+func (p *Planner) overtaken(s Start) bool {
+	now := int64(p.env.Now())
+	for lot, n := range s.Take {
+		if n > 0 && p.padded.Lowest(int32(lot), now, now+s.Entry.Length) < n {
+			p.offer(s.Entry)
+			return true
 		}
 	}
-	p.walk.Keep(p.planner.sieve.reset())
-}
-
-// rest returns how long to leave the loop to other work after this pass. It goes
-// by entries and not by the clock, so that a simulation repeats.
-func (p *pass) rest() time.Duration {
-	return min(time.Duration(max(0, len(p.trail)-shortPass))*restPerEntry, longestRest)
+	return false
 }
 
 // inFront reports whether a part that came next would be in the front of the queue.
@@ -148,7 +200,10 @@ func (p *pass) rest() time.Duration {
 // out of the front for ever, by being asked about together. So a part that is
 // asked about overlooks undecided parts if it is older than all of them.
 func (p *pass) inFront(pt *part) bool {
-	if pt.state == asked && pt.ID < p.oldest {
+	switch {
+	case len(p.cuts) > 0:
+		return false
+	case pt.state == asked && pt.ID < p.oldest:
 		return p.ahead-p.undecided < p.frontWork
 	}
 	return p.ahead < p.frontWork
@@ -156,13 +211,14 @@ func (p *pass) inFront(pt *part) bool {
 
 // wanted reports whether visiting more entries could change anything.
 func (p *pass) wanted() bool {
-	for p.answered < len(p.planner.parts.asks) && p.planner.parts.asks[p.answered].state != asked {
+	asks := p.planner.parts.asks
+	for p.answered < len(asks) && asks[p.answered].state != asked {
 		p.answered++
 	}
-	if p.brief && p.answered == len(p.planner.parts.asks) {
+	if p.brief && p.answered == len(asks) {
 		return false
 	}
-	if p.ahead < p.frontWork || p.movers > 0 && p.ahead < moveDepth*p.frontWork {
+	if p.ahead < p.frontWork || p.seeksMoves() {
 		return true
 	}
 	if p.stale {
@@ -172,42 +228,14 @@ func (p *pass) wanted() bool {
 	return p.open
 }
 
-// review takes stock after a reservation or an answer.
+// review takes stock, past the front of the queue, after a reservation or an answer.
 func (p *pass) review() {
-	exactTo, asking := p.reviewAsks()
-	if p.open = asking || p.anyFitsNow() || p.anyHoldFitsNow(); !p.open {
-		return
+	asking, inFront := false, false
+	if !p.detached {
+		asking, inFront = p.reviewAsks()
 	}
-	from, until := max(exactTo, p.placed.From), min(p.wall, p.placed.Until)
-	if exactTo < p.wallFrom {
-		p.wallFrom, from, until = exactTo, exactTo, p.wall
+	p.open = asking || !p.brief && (p.anyFitsNow() || p.anyHoldFitsNow())
+	if p.open && !inFront && len(p.cuts) == 0 {
+		p.beginPruning()
 	}
-	if from >= until {
-		return
-	}
-	if wall := p.line.Wall(allOf(len(p.planner.capacity)), from, until); wall < p.wall {
-		p.wall = wall
-		p.planner.sieve.wallIn(wall - p.now)
-	}
-}
-
-func (p *pass) anyFitsNow() bool {
-	var free int32
-	p.take = p.line.Free(p.now, p.now+1, p.take[:0])
-	for _, n := range p.take {
-		free += max(0, n)
-	}
-	for list := p.planner.shapes.list; p.probe < len(list) && list[p.probe].nodes <= free; p.probe++ {
-		if s := list[p.probe]; len(s.lengths) > 0 && p.line.Fits(s.needs, p.now, s.lengths[0]) {
-			return true
-		}
-	}
-	return false
-}
-
-func allOf(lots int) (all []int32) {
-	for lot := range lots {
-		all = append(all, int32(lot))
-	}
-	return all
 }

@@ -17,12 +17,6 @@ import (
 	"tutti/internal/scheduling/fairshare"
 )
 
-// How long a pass may be put off after a change that seldom starts anything.
-const (
-	soon        = 10 * time.Millisecond
-	afterStarts = time.Second
-)
-
 // A Host carries out what a planner decides.
 type Host interface {
 	// Launch starts jobs, and returns those that must wait for a later pass.
@@ -63,13 +57,7 @@ type Planner struct {
 	holds    holds
 	absences absences
 
-	// dirty is set when a pass might start something, and nextPass is when one may run.
-	dirty    bool
-	nextPass core.Time
-	// later asks for a pass at laterAt.
-	later    timers.Timer
-	laterAt  core.Time
-	pass     pass
+	pace     pace
 	yielding yielding
 	sampler  sampler
 	surveyor surveyor
@@ -80,6 +68,7 @@ type Planner struct {
 func New(env core.SchedulerEnv, timers *timers.Queue, s *site.Site, cluster *site.Cluster, host Host) *Planner {
 	p := &Planner{
 		env: env, timers: timers, host: host, policy: &s.Policy,
+		pace:     pace{quick: newPass()},
 		layers:   newLayers(len(cluster.Classes), nil, nil),
 		parts:    parts{byJob: map[uint64]*part{}, behind: map[uint64][]uint64{}},
 		absences: absences{row: &rows.ChildAbsences{}},
@@ -87,10 +76,8 @@ func New(env core.SchedulerEnv, timers *timers.Queue, s *site.Site, cluster *sit
 	p.Queue = &Queue{
 		Tree:    fairshare.NewTree[*Entry](s.Accounts, s.Policy.HalfLife),
 		cluster: cluster, planner: p,
-		shapes: shapeIndex{byKey: map[string]*shape{}},
-		sieve:  sieve{byClasses: map[string]int32{}},
+		index: index{families: map[string]*family{}, jobs: map[int32]int{}},
 	}
-	p.pass.planner = p
 	return p
 }
 
@@ -108,61 +95,6 @@ func (p *Planner) PlanIfDue(now core.Time) {
 	p.noteCapacity(now)
 	p.passIfDue(now)
 	p.surveyIfDue(now)
-}
-
-// passIfDue runs a pass if one is called for. A long pass is followed by a rest,
-// or each step of every agreement would queue behind another. Asks do not wait
-// for the rest to end: they get a pass that goes only as far as they need.
-func (p *Planner) passIfDue(now core.Time) {
-	brief := now < p.nextPass
-	if !p.dirty || brief && len(p.parts.asks) == 0 {
-		return
-	}
-	p.coverShortfalls(now)
-	p.yieldFallbacks(now)
-	p.yieldToPriority(now)
-	p.dirty = brief
-	p.pass.run(now, brief)
-	if brief {
-		return
-	}
-	p.nextPass = now.Add(p.pass.rest())
-	p.timers.Stop(&p.later)
-	// Starts and decay change the order, which may let a job into room that others kept.
-	switch {
-	case len(p.pass.starts) > 0:
-		p.replanIn(afterStarts)
-	case p.pass.roomNow:
-		p.replanIn(fairshare.DecayStep)
-	}
-}
-
-// NextPass returns when PlanIfDue next has work.
-func (p *Planner) NextPass(now core.Time) core.Time {
-	if !p.dirty {
-		return core.Never
-	}
-	return max(now, p.nextPass)
-}
-
-// Replan asks for a pass, at the end of this batch or of the present rest.
-func (p *Planner) Replan() {
-	p.dirty = true
-	p.version++
-}
-
-// ReplanSoon is Replan for a change that can start only other entries, and seldom does.
-// Many such changes share one pass.
-func (p *Planner) ReplanSoon() {
-	p.version++
-	p.replanIn(soon)
-}
-
-func (p *Planner) replanIn(d time.Duration) {
-	if at := p.env.Now().Add(d); !p.later.Pending() || at < p.laterAt {
-		p.laterAt = at
-		p.timers.Set(&p.later, at, func() { p.dirty = true })
-	}
 }
 
 // beginHorizon is how far ahead a workflow at the front may ask to begin. It is

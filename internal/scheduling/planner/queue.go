@@ -13,8 +13,7 @@ type Queue struct {
 
 	cluster *site.Cluster
 	planner *Planner
-	shapes  shapeIndex
-	sieve   sieve
+	index   index
 	// started is set once there is a clock. A follower loads its queue before that.
 	started bool
 	version uint64
@@ -28,12 +27,12 @@ func (q *Queue) Version() uint64 { return q.version }
 
 // Own gives a described entry its owner. It must come before Add.
 func (q *Queue) Own(e *Entry, account, user string) {
-	e.kind, e.Owner = q.sieve.kindOf(e.Needs), q.Tree.Member(account, user)
+	e.family, e.Owner = q.index.familyOf(e.Needs, q.planner.lots), q.Tree.Member(account, user)
 }
 
 // Add queues an entry. It asks for no pass.
 func (q *Queue) Add(e *Entry) {
-	e.Kind = e.kind
+	e.Kind = e.family.kindOf(e.Nodes)
 	e.Enqueue()
 	q.version++
 	e.Since = q.version
@@ -50,10 +49,12 @@ func (q *Queue) Remove(e *Entry) {
 // offer makes a queued entry a candidate to start, from its begin time on.
 func (q *Queue) offer(e *Entry) {
 	p, begin := q.planner, core.Time(e.NotBefore)
+	q.index.unfile(e)
 	if begin <= 0 || q.started && begin <= p.env.Now() {
-		q.shapes.add(e)
+		q.index.fileCandidate(e)
 		return
 	}
+	q.index.fileOther(e, e.NotBefore)
 	if turn := begin.Add(-p.beginHorizon()); e.part != nil && turn > p.env.Now() {
 		begin = turn
 	}
@@ -66,5 +67,5 @@ func (q *Queue) offer(e *Entry) {
 // retract undoes offer.
 func (q *Queue) retract(e *Entry) {
 	q.planner.timers.Stop(&e.begin)
-	q.shapes.remove(e)
+	q.index.unfile(e)
 }

@@ -18,7 +18,7 @@ func (p *Planner) Ask(m *wire.Ask) {
 		return
 	case m.Dry:
 		pt = p.newPart(m.Part)
-		pt.ID, pt.Cost, pt.From = math.MaxUint64-m.Id, 0, plan.Never
+		pt.ID, pt.Cost, pt.From = math.MaxUint64-m.Id, 1, plan.Never
 		p.Add(&pt.Entry)
 	case slices.ContainsFunc(p.holds.armed, func(h *Hold) bool { return h.Row.Part.Job == m.Part.Job }),
 		known != nil && known.hold != nil && known.hold.Row.Tentative != nil:
@@ -32,30 +32,65 @@ func (p *Planner) Ask(m *wire.Ask) {
 	}
 	p.become(pt, asked)
 	pt.ask = m
-	p.Replan()
+	p.ReplanSoon()
 }
 
 // reviewAsks answers the asks whose turn cannot have come, since the pass is past
-// the front of the queue and has left them no start within the horizon. For the
-// rest, it returns how far ahead the pass must stay exact.
-func (p *pass) reviewAsks() (exactTo int64, asking bool) {
-	exactTo = p.now
-	for _, pt := range p.planner.parts.asks {
+// the front of the queue and has left them no start within the horizon. It reports
+// whether any is still open, and whether any may yet be in the front.
+func (p *pass) reviewAsks() (asking, inFront bool) {
+	mayStart := false
+	for _, pt := range p.planner.parts.asks[p.answered:] {
 		switch {
 		case pt.state != asked:
 		case pt.hold != nil:
-			exactTo, asking = max(exactTo, pt.hold.Committed().From), true
+			asking = true
 		case p.inFront(pt):
-			return plan.Never, true
-		case asking && exactTo >= p.turnBy:
+			return true, true
+		case mayStart:
 			// One open ask keeps the pass going, so the others can wait.
+			if len(p.cuts) > 0 {
+				return true, false
+			}
 		case p.startsWithinHorizon(pt):
-			exactTo, asking = max(exactTo, p.turnBy), true
+			asking, mayStart = true, true
 		default:
-			p.putOff(pt, beyondWall)
+			p.putOff(pt, leftOut)
 		}
 	}
-	return exactTo, asking
+	return asking, false
+}
+
+// askedUpTo returns the last start that the answer to an ask must cover.
+func (p *pass) askedUpTo(pt *part) int64 {
+	if pt.hold != nil {
+		return pt.hold.Committed().From
+	}
+	return p.turnBy
+}
+
+// A foundQuote is good until a time.
+type foundQuote struct {
+	*wire.Quote
+	until core.Time
+}
+
+// putOffAsks answers the asks that the pass has not reached.
+func (p *pass) putOffAsks() {
+	for _, pt := range p.planner.parts.asks {
+		switch found := pt.found; {
+		case pt.state != asked:
+		case pt.hold != nil:
+			p.planner.host.Quote(&wire.Quote{Id: pt.ask.Id, Job: pt.spec.Job, Reason: "it is too far down the queue to move"})
+			p.planner.MoveFailed(pt.hold)
+		case found != nil && int64(found.until) > p.now:
+			pt.found = nil
+			p.sendQuote(pt, found.Quote)
+			p.planner.become(pt, offered)
+		default:
+			p.putOff(pt, leftOut)
+		}
+	}
 }
 
 func (p *pass) startsWithinHorizon(pt *part) bool {
@@ -69,34 +104,39 @@ func (p *pass) answer(pt *part, at int64) {
 	case !p.turnHasCome(pt, at):
 		p.putOff(pt, at)
 	case pt.ask.Dry:
-		p.planner.host.Quote(p.quoteFor(pt, at, p.lastStart(&pt.Entry)))
+		p.sendQuote(pt, p.roomFor(pt, at, p.lastStart(pt.family)))
 		p.planner.become(pt, ripe)
 	default:
-		p.quoteAndPin(pt, at, p.lastStart(&pt.Entry))
+		p.quoteAndPin(pt, at, p.lastStart(pt.family))
 	}
 	p.stale = true
 }
 
-// quoteFor lists the room that the pass has for spans that begin in [at, last].
-func (p *pass) quoteFor(pt *part, at, last int64) *wire.Quote {
-	p.planner.parts.quotes++
-	q := &wire.Quote{
-		Id: pt.ask.Id, Job: pt.spec.Job, Turn: true, Serial: p.planner.parts.quotes,
-		Estimate: pt.StartFor(at, p.now), KeptUntil: at + int64(core.ArmLead),
-	}
-	for _, step := range p.line.Room(pt.Needs, at, last, pt.Length) {
-		q.From, q.Room = append(q.From, pt.StartFor(step.From, p.now)), append(q.Room, step.Room)
-	}
+// roomFor lists the room that the pass is sure of, for spans that begin in [at, last].
+func (p *pass) roomFor(pt *part, at, last int64) *wire.Quote {
+	q := &wire.Quote{Job: pt.spec.Job, Turn: true, Estimate: pt.StartFor(at, p.now), KeptUntil: at + int64(core.ArmLead)}
+	p.atWorst(pt.family, func() {
+		for _, step := range p.line.Room(pt.Needs, at, last, pt.Length) {
+			q.From, q.Room = append(q.From, pt.StartFor(step.From, p.now)), append(q.Room, step.Room)
+		}
+	})
+	p.work += quoteWork
 	return q
 }
 
+func (p *pass) sendQuote(pt *part, q *wire.Quote) {
+	p.planner.parts.quotes++
+	q.Id, q.Serial = pt.ask.Id, p.planner.parts.quotes
+	p.planner.host.Quote(q)
+}
+
 func (p *pass) quoteAndPin(pt *part, at, last int64) {
-	p.planner.host.Quote(p.quoteFor(pt, at, last))
+	p.sendQuote(pt, p.roomFor(pt, at, last))
 	p.planner.become(pt, pinned)
 	pt.firm, p.stale = pt.ask.Firm, true
-	if slices.ContainsFunc(p.planner.lots.Needs(pt.Needs), func(n plan.Need) bool { return len(n.Classes) > 1 }) {
+	if len(pt.family.lots) > 1 {
 		pt.view = &plan.Timeline{}
-		pt.view.CopyFrom(&p.line.Timeline)
+		p.atWorst(pt.family, func() { pt.view.CopyFrom(&p.line.Timeline) })
 	}
 }
 
@@ -130,6 +170,7 @@ func (p *Planner) dropAnsweredAsks() {
 	for _, pt := range p.parts.asks {
 		if pt.ask.Dry {
 			pt.Dequeue()
+			p.retract(&pt.Entry)
 		}
 		pt.ask = nil
 	}

@@ -24,6 +24,7 @@ name = "a"
 names = "a[01-12]"
 cpus = 8
 memory = "8G"
+features = ["plain"]
 [[cluster.nodes]]
 names = "a[13-16]"
 cpus = 8
@@ -105,19 +106,19 @@ func (r *rig) until(seconds float64) {
 }
 
 // add queues a job, with no pass yet.
-func (r *rig) add(user string, piece *tuttiv1.Piece, begin core.Time, limit, runtime float64) *Entry {
+func (r *rig) add(account, user string, piece *tuttiv1.Piece, begin core.Time, limit, runtime float64) *Entry {
 	r.lastID++
 	e := &Entry{}
 	e.ID, e.Submitted, r.runtimes[r.lastID] = r.lastID, r.world.Time, core.DurationOf(runtime)
 	e.Describe(r.cluster, []*tuttiv1.Piece{piece}, begin, core.DurationOf(limit), core.DurationOf(limit)+core.KillGrace)
-	r.Own(e, "", user)
+	r.Own(e, account, user)
 	r.Add(e)
 	r.Replan()
 	return e
 }
 
 func (r *rig) submit(user string, nodes int32, limit, runtime float64) *Entry {
-	e := r.add(user, &tuttiv1.Piece{Nodes: nodes}, 0, limit, runtime)
+	e := r.add("", user, &tuttiv1.Piece{Nodes: nodes}, 0, limit, runtime)
 	r.Advance()
 	return e
 }

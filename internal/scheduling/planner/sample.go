@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/fairshare"
 	"tutti/internal/scheduling/plan"
 )
 
@@ -16,9 +16,14 @@ type sampler struct {
 	first, next int64
 }
 
-// sample describes the pass that has just been planned, or is nil if none is due.
-func (p *pass) sample() *wire.Pass {
-	if p.now < p.planner.sampler.next || !p.planner.env.Witnessing() {
+// mostSampled is how many entries a sample has at most.
+const mostSampled = 50_000
+
+// sample copies the pass that has just been planned, and returns a function that witnesses
+// it. That is nil if none is due. A brief pass that has left entries out may have missed starts.
+func (p *pass) sample() (witness func()) {
+	planner, now := p.planner, p.now
+	if now < planner.sampler.next || !planner.env.Witnessing() || p.detached || p.brief && len(p.cuts) > 0 {
 		return nil
 	}
 	sample := &wire.Pass{Now: p.now, Capacity: slices.Clone(p.planner.capacity)}
@@ -37,32 +42,43 @@ func (p *pass) sample() *wire.Pass {
 		sample.Spans = append(sample.Spans, &wire.Pass_Span{Job: s.Job, From: s.From, Until: s.Until, Take: s.Take})
 	}
 
-	p.walk.Reset(p.planner.Tree)
-	for trail := p.trail; len(trail) > 0; {
-		e := p.next()
-		v := visit{e, e.From, beyondWall}
+	walk, trail, lots := &fairshare.Walk[*Entry]{}, slices.Clone(p.trail), planner.lots
+	walk.Reset(planner.Tree)
+	walk.Detach()
+	return func() {
+		s := &planner.sampler
+		s.first, s.next = cmp.Or(s.first, now), plan.Never
+		planner.env.Background(func() { sample.Entries = describe(walk, trail, lots, now) }, func() {
+			planner.env.Witness(&wire.Witness{Kind: wire.Witness_KIND_PASS, At: now - int64(planner.env.Now()), Pass: sample})
+			gap := max(int64(time.Second), (now-s.first)/50)
+			s.next = now + gap*int64(1+(len(sample.Spans)+len(sample.Entries))/200)
+		})
+	}
+}
+
+// describe lists the entries that a pass visited, with those that it skipped between them.
+func describe(walk *fairshare.Walk[*Entry], trail []visit, lots plan.Lots, now int64) (entries []*wire.Pass_Entry) {
+	for len(trail) > 0 && len(entries) < mostSampled {
+		item := walk.Next()
+		e := item.Value
+		v := visit{e, item.From, leftOut}
 		if e == trail[0].entry {
 			v, trail = trail[0], trail[1:]
+		} else if item.Held {
+			continue
 		}
 		if v.at == unplanned || v.from == plan.Never {
 			continue
 		}
 		out := &wire.Pass_Entry{
-			Job: e.ID, Priority: e.Priority, Submitted: int64(e.Submitted), NotBefore: max(e.NotBefore, v.from), Length: e.Length,
-			Start: v.at, Started: v.at == p.now && e.part == nil, Part: e.part != nil,
+			Job: item.ID, Priority: item.Priority, Submitted: int64(item.Submitted), NotBefore: max(e.NotBefore, v.from), Length: item.Length,
+			Start: v.at, Started: v.at == now && e.part == nil, Part: e.part != nil,
 		}
-		out.Owner, out.Standing = p.walk.Standings()
-		for _, need := range p.planner.lots.Needs(e.Needs) {
+		out.Owner, out.Standing = walk.Standings()
+		for _, need := range lots.Needs(e.Needs) {
 			out.Needs = append(out.Needs, &wire.Pass_Need{Nodes: need.Nodes, Classes: need.Classes})
 		}
-		sample.Entries = append(sample.Entries, out)
+		entries = append(entries, out)
 	}
-	return sample
-}
-
-func (s *sampler) witness(env core.Env, sample *wire.Pass) {
-	env.Witness(&wire.Witness{Kind: wire.Witness_KIND_PASS, Pass: sample})
-	s.first = cmp.Or(s.first, sample.Now)
-	gap := max(int64(time.Second), (sample.Now-s.first)/50)
-	s.next = sample.Now + gap*int64(1+(len(sample.Spans)+len(sample.Entries))/200)
+	return entries
 }

@@ -26,6 +26,7 @@ func (p *Planner) Snapshot(now int64) *Snapshot {
 	s := &Snapshot{}
 	s.onWaiter = func(w waiter) Span { return s.reserveFrom(w.Entry, w.from) }
 	s.beginPlan(p, now)
+	s.line.Detach()
 	s.walk.Detach()
 	return s
 }

@@ -25,12 +25,13 @@ type sweep struct {
 	item   *fairshare.Item[*Entry]
 	loans  loans
 	lineUp lineUp
-	take   []int32
+	bounds
+	take []int32
 }
 
 func (s *sweep) begin(layer *plan.Timeline, tree *fairshare.Tree[*Entry], now int64) {
-	s.now = now
-	s.line.Reset(layer, now)
+	s.now, s.cuts, s.doubts = now, s.cuts[:0], s.doubts[:0]
+	s.line.Borrow(layer, now)
 	s.walk.Reset(tree)
 }
 
@@ -61,14 +62,19 @@ func (s *sweep) earliest(e *Entry, from, last int64) int64 {
 	return NoRoom
 }
 
-// reserve takes room for the entry at a start that earliest gave. The span's take is
-// good until the next call.
-func (s *sweep) reserve(e *Entry, at int64) Span {
+// spanAt returns the room that the entry would take at a start that earliest gave. The
+// span's take is good until the next call.
+func (s *sweep) spanAt(e *Entry, at int64) Span {
 	if at == NoRoom {
 		return Span{From: NoRoom}
 	}
 	s.take, _ = s.line.Take(e.Needs, at, e.Length, s.take[:0])
-	taken := Span{e.ID, at, at + e.Length, s.take}
+	return Span{e.ID, at, at + e.Length, s.take}
+}
+
+// reserve takes that room.
+func (s *sweep) reserve(e *Entry, at int64) Span {
+	taken := s.spanAt(e, at)
 	taken.reserve(&s.line.Timeline)
 	return taken
 }
@@ -84,10 +90,4 @@ func (s *sweep) reserveAlso(e *Entry, needs []plan.Need, find func() int64, own 
 	}
 	swap(line, nil, own)
 	return second, s.reserveIfSure(e, second.beyond(own...)...)
-}
-
-// reserveIfSure reserves spans for an entry, and returns them.
-func (s *sweep) reserveIfSure(_ *Entry, spans ...Span) []Span {
-	swap(&s.line.Timeline, nil, spans)
-	return spans
 }

@@ -9,46 +9,48 @@ import (
 
 // What a pass notes for an entry that it gives no reserved start, beside NoRoom.
 const (
-	beyondWall = -2 // it starts after the wall
-	unplanned  = -3 // a part that keeps no reserved start of its own
+	leftOut   = -2 // it does not surely start before the cuts
+	unplanned = -3 // a part that keeps no reserved start of its own
 )
 
 // overdue is how long after its joint start a part should no longer be waiting.
 const overdue = 30 * time.Second
 
-// lastStart is the latest start of e that the pass knows to be exact.
-func (p *pass) lastStart(e *Entry) int64 {
-	if p.wall == plan.Never {
-		return p.limit()
-	}
-	return p.wall - e.Length
-}
-
-// find returns e's earliest start from a time on, or a note.
+// find returns e's earliest start in the line from a time on, or a note.
 func (p *pass) find(e *Entry, from int64) int64 {
-	at := p.earliest(e, from, p.lastStart(e))
-	if at == NoRoom && p.wall != plan.Never {
-		return beyondWall
+	last := p.lastStart(e.family)
+	at := p.earliest(e, from, last)
+	if at == NoRoom && last != p.limit() {
+		return leftOut
 	}
 	return at
 }
 
-// place reserves the start that find gave. The span's take is good until the
-// pass next plans anything.
+// place reserves the start that find gave, if it is sure. Otherwise the span is from a note.
+// Its take is good until the pass next plans anything.
 func (p *pass) place(e *Entry, from, at int64) Span {
-	var reserved Span
+	reserved := Span{From: at}
 	if at >= 0 {
-		reserved = p.reserve(e, at)
-		p.placed, p.stale = reserved, true
+		reserved = p.spanAt(e, at)
+		if !p.sure(reserved) {
+			p.doubt(e, at)
+			reserved = Span{From: leftOut}
+		}
+	}
+	if reserved.Take != nil {
+		reserved.reserve(&p.line.Timeline)
+		p.stale = true
+		if len(p.cuts) > 0 {
+			p.pruneAfter(reserved)
+		}
 	}
 	from = max(from, e.NotBefore)
-	borrowed := p.borrow(e, from, p.lastStart(e), reserved)
-	p.keep(borrowed)
-	// An entry that absent nodes alone could serve says nothing of larger ones, which borrow.
-	if at == beyondWall && borrowed == nil && from <= p.now {
-		if d := p.loans.divide(e); e.Nodes == 1 || d.absent == nil || d.others != nil {
-			p.planner.sieve.missed(e)
-		}
+	mayBorrow := p.loans.serve(e.family)
+	if mayBorrow {
+		p.keep(p.borrow(e, from, p.lastStart(e.family), reserved))
+	}
+	if at == leftOut && from <= p.now && e.family.single && (!mayBorrow || e.Nodes == 1) {
+		p.sieve.limit(e.family, e.Nodes, e.Length-1)
 	}
 	return reserved
 }
@@ -70,13 +72,16 @@ func (p *pass) countAhead(e *Entry, at int64) {
 func (p *pass) visitJob(e *Entry) visit {
 	at := p.find(e, 0)
 	reserved := p.place(e, 0, at)
-	if at == p.now {
-		p.planner.retract(e)
-		p.starts = append(p.starts, Start{e, slices.Clone(reserved.Take)})
-	} else {
+	switch {
+	case at != p.now:
 		p.countAhead(e, at)
+	case reserved.Take == nil:
+		p.unsure = !p.brief
+	case e.filed && e.Since <= p.version: // or it has left the queue since the copy was made
+		p.planner.retract(e)
+		p.starts, p.work = append(p.starts, Start{e, slices.Clone(reserved.Take)}), p.work+startWork
 	}
-	return visit{e, 0, at}
+	return visit{e, 0, reserved.From}
 }
 
 // visitPart sees to a part's turn, and reserves it at its joint start.
@@ -92,8 +97,9 @@ func (p *pass) visitPart(pt *part) visit {
 	case pt.state == pinned && pt.pin != nil:
 		own = pt.pin
 	case pt.state == pinned || pt.state == offered:
-		v.at = at
-		if reserved := p.place(&pt.Entry, 0, at); at >= 0 {
+		reserved := p.place(&pt.Entry, 0, at)
+		v.at = reserved.From
+		if reserved.Take != nil {
 			reserved.Take = slices.Clone(reserved.Take)
 			own = []Span{reserved}
 		}
@@ -113,8 +119,7 @@ func (p *pass) visitPart(pt *part) visit {
 	case own != nil:
 		p.keepJoint(w, own...)
 	case v.at == unplanned && w.from != plan.Never:
-		v.from, v.at = w.from, p.find(w.Entry, w.from)
-		p.place(w.Entry, w.from, v.at)
+		v.from, v.at = w.from, p.place(w.Entry, w.from, p.find(w.Entry, w.from)).From
 	}
 	p.lineUp.pass(pt.ID, func(w waiter) { p.keepJoint(w) })
 	return v
@@ -126,7 +131,7 @@ func (p *pass) keepJoint(w waiter, own ...Span) {
 		return
 	}
 	_, more := p.reserveAlso(w.Entry, w.Needs, func() int64 {
-		if at, ok := p.line.Earliest(w.Needs, max(w.from, w.NotBefore), p.lastStart(w.Entry), w.Length); ok {
+		if at, ok := p.line.Earliest(w.Needs, max(w.from, w.NotBefore), p.lastStart(w.family), w.Length); ok {
 			return at
 		}
 		return NoRoom
@@ -145,15 +150,43 @@ func (p *pass) takeTurn(pt *part) (at int64) {
 		return unplanned
 	}
 	at = p.find(&pt.Entry, 0)
-	if pt.state == asked {
+	switch {
+	case p.turnHasCome(pt, at) && !p.sure(p.spanAt(&pt.Entry, at)):
+		p.unsure = pt.state == asked || pt.state == watching && at == p.now && !p.brief
+	case pt.state == asked:
 		p.answer(pt, at)
-	} else if pt.state == watching && p.turnHasCome(pt, at) && (!pt.apart || at == p.now || p.inFront(pt)) {
+	case p.worthANudge(pt, at):
 		p.planner.nudge(pt)
 	}
 	if pt.state == pinned || pt.state == offered || pt.inLine() && pt.wide {
 		p.countAhead(&pt.Entry, at)
 	}
 	return at
+}
+
+func (p *pass) worthANudge(pt *part, at int64) bool {
+	return pt.state == watching && p.turnHasCome(pt, at) && (!pt.apart || at == p.now || p.inFront(pt))
+}
+
+// visitPartOfCopy is visitPart for a detached pass. The part may have changed since, or gone.
+func (p *pass) visitPartOfCopy(pt *part) visit {
+	w := waiter{&pt.Entry, p.item.From}
+	if p.item.Held {
+		p.ahead += float64(pt.Cost)
+		return visit{w.Entry, 0, unplanned}
+	}
+	if pt.filed && pt.hold == nil && pt.state == watching {
+		if at := p.find(w.Entry, 0); p.worthANudge(pt, at) && p.sure(p.spanAt(w.Entry, at)) {
+			pt.found = &foundQuote{p.roomFor(pt, at, p.lastStart(pt.family)), p.planner.env.Now().Add(keepFor)}
+			p.planner.nudge(pt)
+			w.from = 0
+		}
+	}
+	if !p.lineUp.park(w) {
+		p.keepJoint(w)
+		p.lineUp.pass(pt.ID, func(w waiter) { p.keepJoint(w) })
+	}
+	return visit{w.Entry, 0, unplanned}
 }
 
 // turnHasCome says whether a part with the given earliest start may be booked.

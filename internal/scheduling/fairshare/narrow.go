@@ -1,0 +1,96 @@
+package fairshare
+
+import "slices"
+
+// A ranked item has its rank at the top of the tree.
+type ranked[T any] struct {
+	rank
+	item Item[T]
+}
+
+// Narrow makes a walk that is not detached yield only the given items from here on, as it would
+// have: in order, and not those that it has passed. That costs nothing for the items between
+// them. It gives up, and reports false, once it has done so much Work.
+func (w *Walk[T]) Narrow(items []*Item[T], work int) bool {
+	until := w.Work + work
+	w.only = w.only[:0]
+	for _, item := range items {
+		if r := w.rankOf(item); !w.started || w.last.before(&r) {
+			w.only = append(w.only, ranked[T]{r, *item})
+		}
+		if w.Work > until {
+			return false
+		}
+	}
+	slices.SortFunc(w.only, func(a, b ranked[T]) int {
+		if a.before(&b.rank) {
+			return -1
+		}
+		return 1
+	})
+	w.narrowed, w.onlyAt = true, 0
+	return true
+}
+
+func (w *Walk[T]) nextOfOnly() *Item[T] {
+	for w.onlyAt < len(w.only) {
+		item := &w.only[w.onlyAt].item
+		w.onlyAt++
+		if !w.skips(item) {
+			return item
+		}
+	}
+	return nil
+}
+
+// rankOf works out the rank that a walk gives a queued item at the top of the tree.
+func (w *Walk[T]) rankOf(item *Item[T]) rank {
+	n := item.Owner
+	ahead := n.queue.costBefore(item)
+	w.Work += heapWork + len(n.queue.blocks)/2
+	for {
+		r := item.rankAt((n.usage() + float64(ahead)) / n.shares)
+		if n.parent.parent == nil {
+			return r
+		}
+		w.Work += len(n.parent.active)
+		for _, sibling := range n.parent.active {
+			if sibling.node != n && sibling.before(&r) {
+				ahead += w.costAhead(sibling.node, &r)
+			}
+		}
+		n = n.parent
+	}
+}
+
+// costAhead sums the items below a node that come before a rank among its siblings.
+func (w *Walk[T]) costAhead(n *Node[T], r *rank) (cost int64) {
+	comesBefore := func(item *Item[T], spent int64) bool {
+		own := item.rankAt((n.usage() + float64(spent)) / n.shares)
+		return own.before(r)
+	}
+	if len(n.active) > 0 {
+		if w.below == nil {
+			w.below = &Walk[T]{}
+		}
+		w.below.begin(n)
+		for item := w.below.Next(); item != nil && comesBefore(item, cost); item = w.below.Next() {
+			cost += item.Cost
+		}
+		w.Work += w.below.Work
+		return cost
+	}
+	for _, k := range n.queue.blocks {
+		w.Work++
+		if last := &k.items[len(k.items)-1]; comesBefore(last, cost+k.cost-last.Cost) {
+			cost += k.cost
+			continue
+		}
+		for i := 0; comesBefore(&k.items[i], cost); i++ {
+			cost += k.items[i].Cost
+			w.Work++
+		}
+		break
+	}
+	return cost
+}

@@ -1,0 +1,127 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+
+	"tutti/internal/scheduling/plan"
+)
+
+// bounds say how far a sweep's line can be trusted, once it has begun to leave entries out.
+//
+// The line has only reservations that a plan of the whole queue would make too. So it has no
+// less room than that plan, and an entry's start in it is no later than the true one. The start
+// is the true one if the entry would take the same nodes whatever those left out have taken:
+//
+//  1. Each lot has a cut. An entry that cannot start before any of its lots' cuts is left out,
+//     so nothing is known of a lot from its cut on.
+//  2. An entry that starts before a cut, but not surely, is left out too. It is a doubt: it
+//     may take its nodes from any of its lots, at any time from that start on.
+type bounds struct {
+	// cuts is by lot, and empty until the sweep has begun to leave entries out.
+	cuts   []cut
+	doubts []doubt
+}
+
+// A cut is a wall if the lot has no node free in the instant before. Nothing can run across that,
+// so a wall puts no entry in doubt that uses only that lot.
+type cut struct {
+	at   int64
+	wall bool
+}
+
+type doubt struct {
+	from   int64
+	nodes  int32
+	family *family
+}
+
+// Beyond mostDoubts, the latest turns into cuts.
+const mostDoubts = 64
+
+func (b *bounds) lower(lot int32, to cut) {
+	if to.at < b.cuts[lot].at {
+		b.cuts[lot] = to
+	}
+}
+
+// reach returns the latest of a family's cuts, and whether all are walls.
+func (b *bounds) reach(f *family) (at int64, walls bool) {
+	if len(b.cuts) == 0 {
+		return plan.Never, false
+	}
+	walls = true
+	for _, lot := range f.lots {
+		at, walls = max(at, b.cuts[lot].at), walls && b.cuts[lot].wall
+	}
+	return at, walls
+}
+
+func (b *bounds) doubt(e *Entry, from int64) {
+	b.doubts = append(b.doubts, doubt{from, e.Nodes, e.family})
+	if len(b.doubts) <= mostDoubts {
+		return
+	}
+	latest := slices.MaxFunc(b.doubts, func(x, y doubt) int { return cmp.Compare(x.from, y.from) })
+	for _, lot := range latest.family.lots {
+		b.lower(lot, cut{at: latest.from})
+	}
+	b.doubts = slices.DeleteFunc(b.doubts, func(d doubt) bool { return d.from == latest.from && d.family == latest.family })
+}
+
+// sure reports whether a span, which is not in the line, has its nodes whatever was left out.
+func (s *sweep) sure(span Span) bool {
+	if len(s.cuts) == 0 {
+		return true
+	}
+	for lot, n := range span.Take {
+		if n == 0 {
+			continue
+		}
+		if span.Until > s.cuts[lot].at {
+			return false
+		}
+		from, needed := span.Until, n
+		for _, d := range s.doubts {
+			if d.from < span.Until && d.family.uses(int32(lot)) {
+				from, needed = min(from, d.from), needed+d.nodes
+			}
+		}
+		if needed > n && s.line.Lowest(int32(lot), max(from, span.From), span.Until) < needed {
+			return false
+		}
+	}
+	return true
+}
+
+// reserveIfSure reserves spans for an entry, and returns them. If any is not sure, the
+// entry is a doubt instead.
+func (s *sweep) reserveIfSure(e *Entry, spans ...Span) []Span {
+	if slices.ContainsFunc(spans, func(span Span) bool { return !s.sure(span) }) {
+		s.doubt(e, slices.MinFunc(spans, func(a, b Span) int { return cmp.Compare(a.From, b.From) }).From)
+		return nil
+	}
+	swap(&s.line.Timeline, nil, spans)
+	return spans
+}
+
+// atWorst runs look while the line has, on a family's lots, only the room that is sure.
+func (s *sweep) atWorst(f *family, look func()) {
+	// allNodes is more than any lot has.
+	const allNodes = 1 << 24
+	take := func(sign int32) {
+		for _, lot := range f.lots {
+			s.line.Add(lot, s.cuts[lot].at, plan.Never, sign*allNodes)
+			for _, d := range s.doubts {
+				if d.family.uses(lot) {
+					s.line.Add(lot, d.from, plan.Never, sign*d.nodes)
+				}
+			}
+		}
+	}
+	if len(s.cuts) > 0 {
+		take(-1)
+		defer take(1)
+	}
+	look()
+}

@@ -1,0 +1,255 @@
+package planner
+
+import (
+	"slices"
+
+	"tutti/internal/scheduling/fairshare"
+	"tutti/internal/scheduling/plan"
+)
+
+// Past the front of the queue, a pass cuts each lot's plan short, and leaves out the entries
+// that start after the cuts. No choice of cuts can give a wrong start. Early ones save work,
+// but may leave it unsure of a start that is due now. It then tries again with more caution.
+const (
+	// With no caution, a lot is cut at its first wall, and at once if nothing can start on it.
+	// With mostCaution, lots are cut only at a wall that they all share.
+	mostCaution = 5
+	// A lot is also cut each time that it has taken this many reservations, times four for
+	// each degree of caution.
+	cutEvery = 16
+	// A shared wall is looked for among up to fewLots.
+	fewLots = 16
+
+	// A walk is first narrowed to up to fewEntries. If more could matter, it goes on for
+	// firstLeg of work, and then twice that, and so on. Ranking an entry is taken as rankWork.
+	fewEntries = 32
+	firstLeg   = 1024
+	rankWork   = 32
+)
+
+// pruning is what a pass keeps in order to cut its plan short.
+type pruning struct {
+	caution int
+	// lots is empty until the pass is past the front.
+	lots []lotPlan
+	all  []int32
+	// No shape of families[i] with under smallest[i] nodes fits now, nor any of a family before next.
+	families []*family
+	smallest []int32
+	next     int
+	// leg is the work between tries at narrowing the walk.
+	leg   int
+	items []*fairshare.Item[*Entry]
+}
+
+type lotPlan struct {
+	// The lot is cut no earlier than exactTo, for an ask's sake, and unless that is at a wall,
+	// no earlier than wantedTo.
+	exactTo, wantedTo int64
+	wanted            bool
+	// latest is the latest start of the count of reservations since the lot was last cut.
+	count  int
+	latest int64
+}
+
+func (r *pruning) reset(x *index, caution int) {
+	r.caution, r.lots, r.next, r.leg = caution, r.lots[:0], 0, firstLeg
+	r.families = append(r.families[:0], x.active...)
+	r.smallest = slices.Grow(r.smallest[:0], len(x.active))[:len(x.active)]
+	clear(r.smallest)
+}
+
+// anyFitsNow reports whether any candidate has room now. Room only shrinks, so it never
+// looks again at one that had none.
+func (p *pass) anyFitsNow() bool {
+	for r := &p.pruning; r.next < len(r.families); r.next++ {
+		if p.fitsNow(r.next) != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// fitsNow returns a family's smallest shape with a candidate that may fit now, or nil.
+func (p *pass) fitsNow(family int) *shape {
+	f, smallest := p.pruning.families[family], &p.pruning.smallest[family]
+	tooLong := int64(plan.Never)
+	for _, s := range f.shapes[f.shapeFrom(*smallest):] {
+		*smallest = s.nodes
+		length := s.bands[0].shortest
+		if length >= tooLong {
+			continue
+		}
+		p.work += lookWork * len(f.lots)
+		switch {
+		case p.line.Fits(s.needs, p.now, length):
+			return s
+		case !f.single:
+		case !p.line.Fits(s.needs, p.now, 1):
+			tooLong = 0
+		default:
+			tooLong = length
+		}
+	}
+	*smallest++
+	return nil
+}
+
+// beginPruning makes the first cuts.
+func (p *pass) beginPruning() {
+	r := &p.pruning
+	r.all = r.all[:0]
+	for lot := range p.planner.capacity {
+		r.all, r.lots = append(r.all, int32(lot)), append(r.lots, lotPlan{exactTo: p.now, wantedTo: p.now})
+		p.cuts = append(p.cuts, cut{at: plan.Never})
+	}
+	want := func(f *family, from, length int64) {
+		for _, lot := range f.lots {
+			l := &r.lots[lot]
+			l.wanted, l.exactTo, l.wantedTo = true, max(l.exactTo, from), max(l.wantedTo, from+length)
+		}
+	}
+	for _, pt := range p.planner.parts.asks {
+		if pt.state == asked {
+			want(pt.family, p.askedUpTo(pt), pt.Length)
+		}
+	}
+	for i := r.next; i < len(r.families) && !p.brief; i++ {
+		if s := p.fitsNow(i); s != nil {
+			want(r.families[i], p.now, s.bands[0].shortest)
+		}
+	}
+	for _, h := range p.movers {
+		want(h.part.family, p.now, 0)
+	}
+	p.cutAtSharedWall(p.now, plan.Never)
+	for _, lot := range r.all {
+		switch {
+		case r.caution > 0:
+		case r.lots[lot].wanted:
+			p.cutAtWall(lot, p.now, plan.Never)
+		default:
+			p.lower(lot, cut{at: p.now})
+		}
+	}
+	p.narrow(fewEntries)
+}
+
+// pruneAfter makes the cuts that a new reservation allows.
+func (p *pass) pruneAfter(s Span) {
+	r := &p.pruning
+	p.cutAtSharedWall(s.From, s.Until)
+	for lot, n := range s.Take {
+		if n == 0 || r.caution == mostCaution {
+			continue
+		}
+		if r.caution == 0 {
+			p.cutAtWall(int32(lot), s.From, s.Until)
+		}
+		l := &r.lots[lot]
+		l.count, l.latest = l.count+1, max(l.latest, s.From)
+		if l.count < cutEvery<<(2*r.caution) {
+			continue
+		}
+		// The plan is dense well before its latest start, so few entries begin there.
+		if !p.cutAtWall(int32(lot), p.now+(l.latest-p.now)/2, l.latest+1) {
+			p.lower(int32(lot), cut{at: max(l.latest, l.wantedTo)})
+		}
+		l.count, l.latest = 0, 0
+	}
+}
+
+func (p *pass) cutAtWall(lot int32, from, until int64) bool {
+	wall := p.line.Wall(p.pruning.all[lot:lot+1], max(from, p.pruning.lots[lot].exactTo), min(until, p.cuts[lot].at))
+	if wall != plan.Never {
+		p.lower(lot, cut{wall + 1, true})
+	}
+	return wall != plan.Never
+}
+
+func (p *pass) cutAtSharedWall(from, until int64) {
+	r := &p.pruning
+	if len(r.all) > fewLots || r.caution == 0 {
+		return
+	}
+	var reach int64
+	for lot, l := range r.lots {
+		from, reach = max(from, l.exactTo), max(reach, p.cuts[lot].at)
+	}
+	if wall := p.line.Wall(r.all, from, min(until, reach)); wall != plan.Never {
+		for _, lot := range r.all {
+			p.lower(lot, cut{wall + 1, true})
+		}
+	}
+}
+
+// lastStart is the latest start of e that comes before a cut. It tells the sieve what the
+// cuts rule out for e's family.
+func (p *pass) lastStart(f *family) int64 {
+	reach, walls := p.reach(f)
+	switch {
+	case reach == plan.Never:
+		return p.limit()
+	case reach <= p.now:
+		p.sieve.limit(f, 1, 0)
+	case walls && len(f.lots) == 1:
+		p.sieve.limit(f, 1, reach-p.now)
+	}
+	return reach - 1
+}
+
+// narrow has the walk go straight to the entries that can start before the cuts, if there are
+// no more than most. Either way, the sieve learns of all the shapes that cannot.
+func (p *pass) narrow(most int) {
+	r := &p.pruning
+	r.items = r.items[:0]
+	var last int64
+	for _, f := range r.families {
+		lastStart := p.lastStart(f)
+		last = max(last, lastStart)
+		if lastStart >= p.now && len(r.items) <= most {
+			p.gather(f, lastStart, most)
+		}
+	}
+	for _, o := range p.planner.index.others {
+		if o.from > last || len(r.items) > most {
+			continue
+		}
+		if e := o.entry; e.Length <= p.sieve.longest[e.Kind] && (e.part == nil || e.part.mayMatter(p.now)) {
+			r.items = append(r.items, &e.Item)
+		}
+	}
+	p.work += len(p.planner.index.others) / 8
+	if len(r.items) <= most && p.walk.Narrow(r.items, most*rankWork*4) {
+		p.walk.PauseAt = 0
+		return
+	}
+	p.walk.PauseAt = p.walk.Work + r.leg
+	r.leg *= 2
+}
+
+// gather adds a family's candidates that may start by last to the items, until those are more than most.
+func (p *pass) gather(f *family, last int64, most int) {
+	r := &p.pruning
+	longest := int64(plan.Never)
+	for _, s := range f.shapes {
+		longest = min(longest, p.sieve.sizes(f, s.nodes)[0])
+		for _, b := range s.bands {
+			if b.shortest > longest {
+				break
+			}
+			if _, ok := p.line.Find(s.needs, p.now, last, b.shortest); !ok && !p.loans.serve(f) {
+				if f.single {
+					longest = b.shortest - 1
+					p.sieve.limit(f, s.nodes, longest)
+				}
+				break
+			}
+			for _, e := range b.entries {
+				if r.items = append(r.items, &e.Item); len(r.items) > most {
+					return
+				}
+			}
+		}
+	}
+}
