@@ -90,6 +90,10 @@ func workloadFlags(c *gen.Config) *pflag.FlagSet {
 	f.Float64Var(&c.Cancels, "cancels", c.Cancels, "the share of jobs that are cancelled")
 	f.Float64Var(&c.Begins, "begins", c.Begins, "the share of jobs with a begin time")
 	f.Float64Var(&c.Urgent, "urgent", c.Urgent, "the share of jobs with admin priority")
+	f.IntVar(&c.UrgentWorkflows, "urgent-workflows", c.UrgentWorkflows, "how many of the backlog's workflows have admin priority")
+	f.Float64Var(&c.Tied, "tied", c.Tied, "the share of the largest cluster's work that asks for one kind of node, with a skew")
+	f.IntVar(&c.IdleKinds, "idle-kinds", c.IdleKinds, "how many of its kinds no work is tied to")
+	f.Var(&c.Trickle, "trickle", "small jobs for those idle kinds, as in 30/m")
 	f.Var(&c.Faults, "faults", "random process faults, as in 4/m")
 	f.StringSliceVar(&c.FaultKinds, "fault-kinds", c.FaultKinds, "the faults to draw from")
 	f.StringVar(&c.KillLeader, "kill-leader", "", "kill the leader of this `SCHEDULER` (parent or a cluster) in mid-run")
@@ -99,6 +103,7 @@ func workloadFlags(c *gen.Config) *pflag.FlagSet {
 func newGenSiteCommand(sitePath, out *string) *cobra.Command {
 	var scale, compress float64
 	var federation bool
+	var kinds int
 	cmd := &cobra.Command{
 		Use:   "site",
 		Short: "Write a larger or smaller copy of a site's clusters",
@@ -110,6 +115,11 @@ func newGenSiteCommand(sitePath, out *string) *cobra.Command {
 			}
 			if !(scale > 0 && scale <= 100 && compress >= 1) {
 				return badInput(errors.New("--scale must be above 0 and at most 100, and --compress at least 1"))
+			}
+			if cmd.Flags().Changed("kinds") {
+				if s, err = gen.SplitKinds(s, kinds); err != nil {
+					return badInput(err)
+				}
 			}
 			text := gen.ScaledSite(s, scale)
 			if federation {
@@ -126,6 +136,7 @@ func newGenSiteCommand(sitePath, out *string) *cobra.Command {
 	}
 	cmd.Flags().Float64Var(&scale, "scale", 1, "multiply every cluster's nodes by this")
 	cmd.Flags().Float64Var(&compress, "compress", 1, "shorten the horizon and the half-life to suit a trace with this --compress")
+	cmd.Flags().IntVar(&kinds, "kinds", 0, "split the largest cluster into this many kinds of node")
 	cmd.Flags().BoolVar(&federation, "federation", false, "40 clusters with 250,000 nodes, 100,000 in the largest")
 	cmd.MarkFlagsMutuallyExclusive("scale", "federation")
 	return cmd

@@ -50,6 +50,14 @@ type Config struct {
 	// the share from which it never returns.
 	Silent, Forever float64
 
+	// Tied, unless it is Auto, is the share of the largest cluster's work that asks for one kind of
+	// node. None of that asks for the last IdleKinds, which get small jobs at the rate of Trickle.
+	Tied      float64
+	IdleKinds int
+	Trickle   Rate
+	// UrgentWorkflows is how many of the backlog's workflows have admin priority.
+	UrgentWorkflows int
+
 	FaultKinds []string
 	// KillLeader names a group whose leader is killed in mid-run.
 	KillLeader string
@@ -60,7 +68,7 @@ func Defaults() Config {
 	return Config{
 		Seed: 1, Duration: 24 * time.Hour, Compress: 1, Load: 1,
 		Users: Auto, Backlog: Auto, BacklogWorkflows: Auto, BacklogUsers: Auto, Ensembles: Auto, EnsembleSize: 1000,
-		Jobs: Auto, Workflows: Auto, Queries: Auto, NodeFailures: Auto,
+		Jobs: Auto, Workflows: Auto, Queries: Auto, NodeFailures: Auto, Tied: Auto,
 		Wide: 0.005, Cancels: 0.03, Begins: 0.02, Urgent: 0.002, FaultKinds: trace.Faults,
 	}
 }
@@ -91,7 +99,10 @@ func setAuto[T int | Rate](value *T, auto T) {
 
 // check takes a resolved config.
 func (c *Config) check(s *site.Site) error {
-	for _, share := range []float64{c.Wide, c.Cancels, c.Begins, c.Urgent, c.Silent, c.Forever} {
+	if c.IdleKinds > 0 && c.Tied == Auto {
+		c.Tied = 1
+	}
+	for _, share := range []float64{math.Abs(c.Tied), c.Wide, c.Cancels, c.Begins, c.Urgent, c.Silent, c.Forever} {
 		if !(share >= 0 && share <= 1) {
 			return fmt.Errorf("a share must be from 0 to 1, not %v", share)
 		}
@@ -115,12 +126,16 @@ func (c *Config) check(s *site.Site) error {
 		return errors.New("there must be from 1 to 1000000 users")
 	case c.BacklogUsers < 1 || c.BacklogUsers > c.Users:
 		return fmt.Errorf("the backlog must belong to from 1 to %d users", c.Users)
-	case min(c.Accounts, c.Backlog, c.BacklogWorkflows, c.Ensembles, c.EnsembleSize, c.Giant) < 0:
+	case min(c.Accounts, c.Backlog, c.BacklogWorkflows, c.Ensembles, c.EnsembleSize, c.Giant, c.IdleKinds, c.UrgentWorkflows) < 0:
 		return errors.New("a count cannot be negative")
 	case c.BacklogWorkflows > c.Backlog:
 		return errors.New("the backlog cannot hold more workflows than jobs")
 	case len(s.Clusters) < 2 && (c.Workflows > 0 || c.BacklogWorkflows+c.Ensembles+c.Giant > 0):
 		return errors.New("workflows need a site with two clusters or more")
+	case c.UrgentWorkflows > c.BacklogWorkflows:
+		return errors.New("the backlog cannot hold more urgent workflows than workflows")
+	case c.Trickle > 0 && c.IdleKinds == 0:
+		return errors.New("a trickle of jobs needs an idle kind")
 	case c.Faults > 0 && len(c.FaultKinds) == 0:
 		return errors.New("faults need at least one kind")
 	}

@@ -43,8 +43,13 @@ func Generate(s *site.Site, c Config) (*trace.Trace, error) {
 	if c.Giant > g.largest.nodes {
 		return nil, fmt.Errorf("the giant workflow needs %d nodes, but the largest cluster has %d", c.Giant, g.largest.nodes)
 	}
+	if largest := s.Cluster(g.largest.name); c.IdleKinds >= len(largest.Classes) {
+		return nil, fmt.Errorf("%s has %d kinds of node, and one must have work", largest.Name, len(largest.Classes))
+	} else if c.Tied >= 0 {
+		g.largest.tie(largest, c.Tied, c.IdleKinds)
+	}
 	lines := float64(c.Backlog) + float64(c.Ensembles)*float64(c.EnsembleSize) +
-		g.stop*float64(max(c.Jobs, 0)+c.Workflows+c.Queries+c.NodeFailures+c.Faults)
+		g.stop*float64(max(c.Jobs, 0)+c.Trickle+c.Workflows+c.Queries+c.NodeFailures+c.Faults)
 	if lines > MaxLines {
 		return nil, tooLong(lines)
 	}
@@ -53,6 +58,7 @@ func Generate(s *site.Site, c Config) (*trace.Trace, error) {
 		return nil, err
 	}
 	g.addBacklog()
+	g.addTrickle()
 	g.nameJobs()
 	return sorted(slices.Concat(g.jobs, g.cancels(), g.queries(), g.nodeFailures(), g.faults()), g.stop), nil
 }
@@ -201,8 +207,10 @@ func (g *generator) addBacklog() {
 	for end := first + g.Backlog - g.BacklogWorkflows; len(g.jobs) < end; {
 		g.addBatch(g.pools[g.pick(bySize)], -1, g.pick(g.queued), end-len(g.jobs))
 	}
-	for range g.BacklogWorkflows {
-		g.add(g.workflow(), -1, g.coupler(g.queued))
+	for i := range g.BacklogWorkflows {
+		if l := g.add(g.workflow(), -1, g.coupler(g.queued)); i < g.UrgentWorkflows {
+			l.Priority = 1
+		}
 	}
 	backlog := g.jobs[first:]
 	g.Shuffle(len(backlog), func(i, j int) { backlog[i], backlog[j] = backlog[j], backlog[i] })

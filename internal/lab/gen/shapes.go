@@ -25,10 +25,12 @@ type pool struct {
 	name  string
 	nodes int
 	gpus  bool
-	// asks[0] takes any node. The others each describe one class.
+	// asks[0] takes any node. The next each describe one class, and any more a feature.
 	asks    []trace.Piece
 	fits    []int
 	weights weights
+	// idle has the asks for the classes that no work is tied to.
+	idle []trace.Piece
 }
 
 func newPool(c *site.Cluster) *pool {
@@ -44,11 +46,7 @@ func newPool(c *site.Cluster) *pool {
 		p.asks = append(p.asks, ask)
 	}
 	for _, ask := range p.asks {
-		fit := 0
-		for _, class := range c.Matching(ask.Spec()) {
-			fit += c.Classes[class].Count
-		}
-		p.fits = append(p.fits, fit)
+		p.fits = append(p.fits, nodesFor(c, ask))
 	}
 	// Half the work takes any node, and so can fill whichever class has room.
 	p.weights = weigh(len(p.asks), func(i int) float64 {
@@ -58,6 +56,13 @@ func newPool(c *site.Cluster) *pool {
 		return float64(c.Classes[i-1].Count)
 	})
 	return p
+}
+
+func nodesFor(c *site.Cluster, ask trace.Piece) (nodes int) {
+	for _, class := range c.Matching(ask.Spec()) {
+		nodes += c.Classes[class].Count
+	}
+	return nodes
 }
 
 // piece draws a request for at most a quarter of the nodes that can meet it.
