@@ -301,7 +301,9 @@ type Pass struct {
 	// Spans are running jobs and holds.
 	Spans []*Pass_Span `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
 	// Entries are in rank order, as far as the pass went.
-	Entries       []*Pass_Entry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries []*Pass_Entry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Partial is set if the pass was for some classes only. An entry that it left out may be due.
+	Partial       bool `protobuf:"varint,5,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -362,6 +364,13 @@ func (x *Pass) GetEntries() []*Pass_Entry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *Pass) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
 }
 
 // Span is nodes of each class that are taken over [from, until).
@@ -656,12 +665,13 @@ const file_tutti_wire_witness_proto_rawDesc = "" +
 	"\tKIND_PASS\x10\b\x12\x13\n" +
 	"\x0fKIND_RUN_FROZEN\x10\x14\x12\x13\n" +
 	"\x0fKIND_RUN_THAWED\x10\x15\x12\x11\n" +
-	"\rKIND_JOB_HELD\x10F\"\xd3\x04\n" +
+	"\rKIND_JOB_HELD\x10F\"\xed\x04\n" +
 	"\x04Pass\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x03(\x05R\bcapacity\x12+\n" +
 	"\x05spans\x18\x03 \x03(\v2\x15.tutti.wire.Pass.SpanR\x05spans\x120\n" +
-	"\aentries\x18\x04 \x03(\v2\x16.tutti.wire.Pass.EntryR\aentries\x1aV\n" +
+	"\aentries\x18\x04 \x03(\v2\x16.tutti.wire.Pass.EntryR\aentries\x12\x18\n" +
+	"\apartial\x18\x05 \x01(\bR\apartial\x1aV\n" +
 	"\x04Span\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x14\n" +

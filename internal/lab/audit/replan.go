@@ -51,7 +51,7 @@ func replan(pass *wire.Pass) error {
 		switch due := start == pass.Now && !e.Part; {
 		case e.Started && !due:
 			return fmt.Errorf("job %d was started, but its earliest start is %s", e.Job, since(start))
-		case !e.Started && due:
+		case !e.Started && due && (e.Start != skipped || !pass.Partial):
 			return fmt.Errorf("job %d could start, but was not started", e.Job)
 		case e.Start != start && e.Start != skipped:
 			return fmt.Errorf("job %d was to start %s, but its earliest start is %s", e.Job, since(e.Start), since(start))

@@ -70,7 +70,7 @@ func (c *Child) submitJob(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket)
 	c.planner.Add(&j.Entry)
 	// A job that cannot start may still push a reserved start away from room that another fits.
 	if j.Priority != 0 || c.planner.FitsNow(&j.Entry, int64(now)) {
-		c.planner.Replan()
+		c.planner.ReplanFor(&j.Entry)
 	} else {
 		c.planner.ReplanSoon()
 	}

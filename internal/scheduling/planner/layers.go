@@ -77,7 +77,11 @@ func (p *Planner) Vacate(take []int32, until int64) {
 	for _, layer := range p.everyLayer() {
 		layer.Release(0, until, take)
 	}
-	p.Replan()
+	for lot, n := range take {
+		if n > 0 {
+			p.replanLot(int32(lot))
+		}
+	}
 }
 
 // Divide begins the timelines afresh, with count lots and no node up. heirs leads from
@@ -85,7 +89,8 @@ func (p *Planner) Vacate(take []int32, until int64) {
 // the holds or have them Inherit.
 func (p *Planner) Divide(count int, lots, heirs plan.Lots, closed []Span) {
 	p.loseFallbacks(math.MaxInt64)
-	p.layers, p.pace.long = newLayers(count, lots, closed), nil
+	p.layers = newLayers(count, lots, closed)
+	p.pace.divide(count)
 	for _, f := range p.index.families { //nolint:gocritic // each is by itself
 		f.divide(lots)
 	}

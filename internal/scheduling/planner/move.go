@@ -25,7 +25,7 @@ func (p *pass) visitHeld(pt *part) {
 	p.ahead += float64(pt.Cost)
 	h := pt.hold
 	movable := h.movable(p.now)
-	if movable {
+	if movable && pt.family.inFocus(p.focus) {
 		p.movable--
 	}
 	if claims := movable && (pt.state == watching || pt.state == offered); !claims && pt.state != asked {
@@ -68,7 +68,7 @@ func (p *pass) visitHeld(pt *part) {
 // findMovers lists the holds that have yet to nudge, and whose begin time has come.
 func (p *pass) findMovers() {
 	for _, h := range p.planner.holds.booked {
-		if !h.movable(p.now) {
+		if !h.movable(p.now) || !h.part.family.inFocus(p.focus) {
 			continue
 		}
 		p.movable++

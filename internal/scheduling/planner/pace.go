@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"time"
 
 	"tutti/internal/contract/core"
@@ -20,32 +21,36 @@ const (
 	loadShare = 4
 	burst     = 200 * time.Millisecond
 
-	// A pass that takes over cheapPass can be put off for putOffFactor times its cost, up to afterStarts.
-	cheapPass    = 30 * time.Microsecond
-	putOffFactor = 2000
-	afterStarts  = time.Second
+	// If a whole pass takes over cheapPass, one may be put off for putOffFactor times its cost, up to
+	// longestPutOff. If it takes over costlyPass, a change to some lots first gets a pass for those.
+	cheapPass     = 30 * time.Microsecond
+	costlyPass    = 200 * time.Microsecond
+	putOffFactor  = 4000
+	longestPutOff = 4 * time.Second
+	afterStarts   = time.Second
 
 	// A pass that needs more slices goes on from a copy for up to oldestCopy, or for as long as
 	// nothing changes. If it is given up, no other begins for copyRest.
 	oldestCopy = 100 * time.Millisecond
 	copyRest   = 400 * time.Millisecond
-
-	// Caution falls after this many passes in a row have had enough.
-	bolderAfter = 64
 )
 
 type pace struct {
-	// dirty is set when a pass might start something, and next is when one may run.
-	dirty bool
-	next  core.Time
+	// whole is set when a pass might start something on any lot, and focused when on those
+	// marked in focus. next is when such a pass may run.
+	whole, focused bool
+	focus          []bool
+	next           core.Time
 	// busyUntil is when the passes so far will have had only their share of the time.
 	busyUntil core.Time
-	lastCost  time.Duration
-	// later sets dirty at laterAt.
+	// wholeCost is a moving mean.
+	wholeCost time.Duration
+	// later sets whole at laterAt.
 	later   timers.Timer
 	laterAt core.Time
 
-	caution, sureInARow int
+	// caution is by lot.
+	caution []caution
 
 	// quick is the pass that each batch may use. long is one that goes on from a copy, or nil,
 	// and nextLong is when it, or another, may.
@@ -55,32 +60,56 @@ type pace struct {
 
 // Replan asks for a pass, at the end of this batch or of the present rest.
 func (p *Planner) Replan() {
-	p.pace.dirty = true
+	p.pace.whole = true
 	p.version++
 }
 
 // ReplanSoon is Replan for a change that seldom starts anything. Where passes are costly,
 // many such changes share one.
 func (p *Planner) ReplanSoon() {
-	if p.pace.lastCost <= cheapPass {
+	if p.pace.wholeCost <= cheapPass {
 		p.Replan()
 		return
 	}
 	p.version++
-	p.replanIn(min(putOffFactor*p.pace.lastCost, afterStarts))
+	p.replanIn(p.pace.patience())
+}
+
+func (c *pace) patience() time.Duration { return min(putOffFactor*c.wholeCost, longestPutOff) }
+
+// replanLot is Replan for a change to one lot. It may change ranks, and so any lot's starts.
+func (p *Planner) replanLot(lot int32) {
+	if p.pace.wholeCost <= costlyPass {
+		p.Replan()
+		return
+	}
+	p.pace.focused, p.pace.focus[lot] = true, true
+	p.ReplanSoon()
+}
+
+// ReplanFor follows an entry's coming or going.
+func (p *Planner) ReplanFor(e *Entry) {
+	for _, lot := range e.family.lots {
+		p.replanLot(lot)
+	}
+}
+
+// divide makes room for so many lots.
+func (c *pace) divide(lots int) {
+	c.focus, c.caution, c.long = make([]bool, lots), make([]caution, lots), nil
 }
 
 func (p *Planner) replanIn(d time.Duration) {
 	if c, at := &p.pace, p.env.Now().Add(d); !c.later.Pending() || at < c.laterAt {
 		c.laterAt = at
-		p.timers.Set(&c.later, at, func() { c.dirty = true })
+		p.timers.Set(&c.later, at, func() { c.whole = true })
 	}
 }
 
 // NextPass returns when PlanIfDue next has a pass to work on.
 func (p *Planner) NextPass(now core.Time) core.Time {
 	next := core.Never
-	if p.pace.dirty {
+	if p.pace.whole || p.pace.focused {
 		next = p.pace.next
 	}
 	if p.pace.long != nil {
@@ -93,52 +122,64 @@ func (p *Planner) NextPass(now core.Time) core.Time {
 // they get a pass that goes only as far as they need.
 func (p *Planner) passIfDue(now core.Time) {
 	c := &p.pace
-	switch whole := c.dirty && now >= c.next; {
-	case whole || len(p.parts.asks) > 0:
-		p.beginPass(now, !whole)
+	switch {
+	case c.whole && now >= c.next:
+		c.whole, c.focused = false, false
+		clear(c.focus)
+		p.timers.Stop(&c.later)
+		p.beginPass(now, scope{})
+	case c.focused && now >= c.next:
+		focus := slices.Clone(c.focus)
+		c.focused = false
+		clear(c.focus)
+		p.beginPass(now, scope{focus: focus})
+	case len(p.parts.asks) > 0:
+		p.beginPass(now, scope{brief: true, focus: make([]bool, len(c.focus))})
 	case c.long != nil && now >= c.nextLong:
 		p.resumePass(now)
 	}
 }
 
-func (p *Planner) beginPass(now core.Time, brief bool) {
+func (p *Planner) beginPass(now core.Time, s scope) {
 	c := &p.pace
 	p.coverShortfalls(now)
 	p.yieldFallbacks(now)
 	p.yieldToPriority(now)
-	if !brief {
-		c.dirty = false
-		p.timers.Stop(&c.later)
-	}
 	pass, work, end := c.quick, 0, tooBold
 	var roomNow, started bool
 	for end == tooBold && work < sliceWork {
-		pass.begin(p, now, brief, c.caution)
-		roomNow = !brief && pass.anyFitsNow()
+		pass.begin(p, now, s)
+		roomNow = pass.anyFitsNow()
 		end = pass.run(sliceWork - work)
-		c.note(end)
 		work, started = work+pass.done(), started || len(pass.starts) > 0
-		if end == outOfWork && !started && !brief && c.long == nil && now >= c.nextLong {
+		if end == outOfWork && !started && !s.brief && c.long == nil && now >= c.nextLong {
 			pass.detach()
 			c.quick, c.long, c.nextLong = newPass(), pass, now.Add(sliceWork*workTime)
 		}
 		pass.carryOut()
+	}
+	if end != tooBold {
+		pass.beBolder()
 	}
 	pass.putOffAsks()
 	p.dropAnsweredAsks()
 	// Starts and decay change the order, which may let a job into room that others kept.
 	switch {
 	case end == tooBold, end == outOfWork && started:
-		c.dirty = true
+		c.whole = true
 	case started:
-		p.replanIn(afterStarts)
+		p.replanIn(max(afterStarts, c.patience()))
 	case end == outOfWork && c.long != pass:
-		p.replanIn(copyRest)
+		p.replanIn(max(copyRest, c.patience()))
 	case roomNow:
 		p.replanIn(fairshare.DecayStep)
 	}
-	if !brief {
-		c.rest(now, time.Duration(work)*workTime)
+	cost := time.Duration(work) * workTime
+	if s.focus == nil {
+		c.wholeCost += (cost - c.wholeCost) / 4
+	}
+	if !s.brief {
+		c.rest(now, cost)
 	}
 }
 
@@ -151,7 +192,6 @@ func (p *Planner) resumePass(now core.Time) {
 	}
 	current := pass.version == p.version
 	end := pass.run(pass.done() + sliceWork)
-	c.note(end)
 	if len(pass.starts) > 0 {
 		pass.carryOut()
 		p.replanIn(afterStarts)
@@ -160,27 +200,13 @@ func (p *Planner) resumePass(now core.Time) {
 		// What it has changed itself is in its copy.
 		pass.version = p.version
 	}
-	c.nextLong, c.dirty = now.Add(sliceWork*workTime), c.dirty || end == tooBold
+	c.nextLong, c.whole = now.Add(sliceWork*workTime), c.whole || end == tooBold
 	if end != outOfWork {
 		c.long = nil
 	}
 }
 
-// note adapts the caution to how a pass ended.
-func (c *pace) note(end outcome) {
-	switch end {
-	case tooBold:
-		c.caution, c.sureInARow = min(c.caution+1, mostCaution), 0
-	case finished, outOfWork:
-		c.sureInARow++
-		if c.sureInARow >= bolderAfter || end == outOfWork && c.sureInARow >= bolderAfter/8 {
-			c.caution, c.sureInARow = max(c.caution-1, 0), 0
-		}
-	}
-}
-
 func (c *pace) rest(now core.Time, cost time.Duration) {
-	c.lastCost = cost
 	c.busyUntil = max(c.busyUntil, now.Add(-burst)).Add(loadShare * cost)
 	c.next = max(c.busyUntil, now.Add(min(10*(cost-shortPass), longestRest)))
 }

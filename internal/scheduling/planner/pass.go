@@ -64,6 +64,8 @@ type pass struct {
 type scope struct {
 	// brief stops as soon as every ask has its answer.
 	brief bool
+	// focus, unless it is nil, marks the lots on which the pass must find every start.
+	focus []bool
 	// detached goes on in later batches, from a copy. It answers no ask, and moves no hold.
 	detached bool
 }
@@ -85,9 +87,9 @@ const (
 
 func newPass() *pass { return &pass{} }
 
-func (p *pass) begin(planner *Planner, now core.Time, brief bool, caution int) {
+func (p *pass) begin(planner *Planner, now core.Time, s scope) {
 	horizon := planner.policy.Horizon
-	p.planner, p.scope, p.version, p.work = planner, scope{brief: brief}, planner.version, passWork
+	p.planner, p.scope, p.version, p.work = planner, s, planner.version, passWork
 	p.beginPlan(planner, int64(now))
 	p.turnBy, p.beginBy = int64(now.Add(horizon)), int64(now.Add(planner.beginHorizon()))
 	p.ahead, p.frontWork = 0, horizon.Seconds()*float64(Total(planner.capacity))
@@ -99,11 +101,11 @@ func (p *pass) begin(planner *Planner, now core.Time, brief bool, caution int) {
 	}
 	swap(&p.line.Timeline, nil, p.extra)
 	p.movable = 0
-	if !brief {
+	if !s.brief {
 		p.findMovers()
 	}
 	planner.index.prune()
-	p.pruning.reset(&planner.index, caution)
+	p.pruning.reset(&planner.index, s.focus)
 	p.walk.Keep(p.sieve.reset(&planner.index))
 }
 
@@ -234,7 +236,7 @@ func (p *pass) review() {
 	if !p.detached {
 		asking, inFront = p.reviewAsks()
 	}
-	p.open = asking || !p.brief && (p.anyFitsNow() || p.anyHoldFitsNow())
+	p.open = asking || p.anyFitsNow() || p.anyHoldFitsNow()
 	if p.open && !inFront && len(p.cuts) == 0 {
 		p.beginPruning()
 	}

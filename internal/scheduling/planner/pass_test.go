@@ -94,20 +94,23 @@ func TestAPassStartsWhatAFullPlanWouldWithAnyCaution(t *testing.T) {
 				l.add(r)
 			}
 			want, pass := r.fullPlanStarts(), newPass()
-			for caution := range mostCaution + 1 {
-				pass.begin(r.Planner, r.world.Time, false, caution)
+			for level := range uint8(mostCaution + 1) {
+				for lot := range r.pace.caution {
+					r.pace.caution[lot] = caution{own: level, others: max(level, 1) - 1 + level/mostCaution}
+				}
+				pass.begin(r.Planner, r.world.Time, scope{})
 				end := pass.run(1 << 40)
 				var got []string
 				for _, s := range pass.starts {
 					got = append(got, fmt.Sprint(s.Entry.ID, s.Take))
 					r.offer(s.Entry)
 				}
-				if end == tooBold && caution < mostCaution && len(got) <= len(want) {
+				if end == tooBold && level < mostCaution && len(got) <= len(want) {
 					tooBolds++
 					got = append(got, want[len(got):]...)
 				}
 				if !slices.Equal(got, want) {
-					t.Fatalf("seed %d, step %d, caution %d: started %v, want %v", seed, step, caution, got, want)
+					t.Fatalf("seed %d, step %d, caution %d: started %v, want %v", seed, step, level, got, want)
 				}
 				left := slices.IndexFunc(pass.trail, func(v visit) bool { return v.at == leftOut })
 				if left >= 0 && slices.ContainsFunc(pass.trail[left:], func(v visit) bool { return v.at == pass.now }) {

@@ -73,6 +73,7 @@ func New(env core.SchedulerEnv, timers *timers.Queue, s *site.Site, cluster *sit
 		parts:    parts{byJob: map[uint64]*part{}, behind: map[uint64][]uint64{}},
 		absences: absences{row: &rows.ChildAbsences{}},
 	}
+	p.pace.divide(len(cluster.Classes))
 	p.Queue = &Queue{
 		Tree:    fairshare.NewTree[*Entry](s.Accounts, s.Policy.HalfLife),
 		cluster: cluster, planner: p,

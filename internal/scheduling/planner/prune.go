@@ -11,10 +11,7 @@ import (
 // that start after the cuts. No choice of cuts can give a wrong start. Early ones save work,
 // but may leave it unsure of a start that is due now. It then tries again with more caution.
 const (
-	// With no caution, a lot is cut at its first wall, and at once if nothing can start on it.
-	// With mostCaution, lots are cut only at a wall that they all share.
-	mostCaution = 5
-	// A lot is also cut each time that it has taken this many reservations, times four for
+	// A lot is cut each time that it has taken this many reservations, times four for
 	// each degree of caution.
 	cutEvery = 16
 	// A shared wall is looked for among up to fewLots.
@@ -29,41 +26,66 @@ const (
 
 // pruning is what a pass keeps in order to cut its plan short.
 type pruning struct {
-	caution int
+	// others is the caution for lots that need no more themselves.
+	others uint8
 	// lots is empty until the pass is past the front.
 	lots []lotPlan
 	all  []int32
-	// No shape of families[i] with under smallest[i] nodes fits now, nor any of a family before next.
-	families []*family
-	smallest []int32
-	next     int
+	// active has every family in the queue. No candidate fits now of a family that is before
+	// hopes[next] or is not among them, or if it does, that is for another pass.
+	active []*family
+	hopes  []hope
+	next   int
+	// hopeOf gives the position of each active family among the hopes, or -1.
+	hopeOf []int32
 	// leg is the work between tries at narrowing the walk.
 	leg   int
 	items []*fairshare.Item[*Entry]
 }
 
+// A hope is a family that may have a candidate that fits now. None with under smallest nodes does.
+type hope struct {
+	*family
+	smallest int32
+	// counted is set while it keeps its lots open.
+	counted bool
+}
+
 type lotPlan struct {
+	caution uint8
 	// The lot is cut no earlier than exactTo, for an ask's sake, and unless that is at a wall,
 	// no earlier than wantedTo.
 	exactTo, wantedTo int64
 	wanted            bool
+	// open counts the hopes, asks and holds that may yet start on the lot.
+	open int32
 	// latest is the latest start of the count of reservations since the lot was last cut.
 	count  int
 	latest int64
 }
 
-func (r *pruning) reset(x *index, caution int) {
-	r.caution, r.lots, r.next, r.leg = caution, r.lots[:0], 0, firstLeg
-	r.families = append(r.families[:0], x.active...)
-	r.smallest = slices.Grow(r.smallest[:0], len(x.active))[:len(x.active)]
-	clear(r.smallest)
+// reset has hopes for the families that can use a lot in focus, or for all if that is nil.
+func (r *pruning) reset(x *index, focus []bool) {
+	r.others, r.lots, r.hopes, r.next, r.leg = 0, r.lots[:0], r.hopes[:0], 0, firstLeg
+	r.active = append(r.active[:0], x.active...)
+	r.hopeOf = slices.Grow(r.hopeOf[:0], len(x.families))[:len(x.families)]
+	for _, f := range r.active {
+		r.hopeOf[f.number] = -1
+		if f.inFocus(focus) {
+			r.hopeOf[f.number], r.hopes = int32(len(r.hopes)), append(r.hopes, hope{family: f})
+		}
+	}
+}
+
+func (f *family) inFocus(focus []bool) bool {
+	return focus == nil || slices.ContainsFunc(f.lots, func(lot int32) bool { return focus[lot] })
 }
 
 // anyFitsNow reports whether any candidate has room now. Room only shrinks, so it never
 // looks again at one that had none.
 func (p *pass) anyFitsNow() bool {
-	for r := &p.pruning; r.next < len(r.families); r.next++ {
-		if p.fitsNow(r.next) != nil {
+	for r := &p.pruning; r.next < len(r.hopes); r.next++ {
+		if p.fitsNow(&r.hopes[r.next]) != nil {
 			return true
 		}
 	}
@@ -71,8 +93,8 @@ func (p *pass) anyFitsNow() bool {
 }
 
 // fitsNow returns a family's smallest shape with a candidate that may fit now, or nil.
-func (p *pass) fitsNow(family int) *shape {
-	f, smallest := p.pruning.families[family], &p.pruning.smallest[family]
+func (p *pass) fitsNow(h *hope) *shape {
+	f, smallest := h.family, &h.smallest
 	tooLong := int64(plan.Never)
 	for _, s := range f.shapes[f.shapeFrom(*smallest):] {
 		*smallest = s.nodes
@@ -106,6 +128,7 @@ func (p *pass) beginPruning() {
 	want := func(f *family, from, length int64) {
 		for _, lot := range f.lots {
 			l := &r.lots[lot]
+			l.open++
 			l.wanted, l.exactTo, l.wantedTo = true, max(l.exactTo, from), max(l.wantedTo, from+length)
 		}
 	}
@@ -114,41 +137,67 @@ func (p *pass) beginPruning() {
 			want(pt.family, p.askedUpTo(pt), pt.Length)
 		}
 	}
-	for i := r.next; i < len(r.families) && !p.brief; i++ {
-		if s := p.fitsNow(i); s != nil {
-			want(r.families[i], p.now, s.bands[0].shortest)
+	for i := r.next; i < len(r.hopes); i++ {
+		if s := p.fitsNow(&r.hopes[i]); s != nil {
+			r.hopes[i].counted = true
+			want(r.hopes[i].family, p.now, s.bands[0].shortest)
 		}
 	}
 	for _, h := range p.movers {
 		want(h.part.family, p.now, 0)
 	}
-	p.cutAtSharedWall(p.now, plan.Never)
-	for _, lot := range r.all {
-		switch {
-		case r.caution > 0:
-		case r.lots[lot].wanted:
-			p.cutAtWall(lot, p.now, plan.Never)
-		default:
-			p.lower(lot, cut{at: p.now})
+	for lot, c := range p.planner.pace.caution {
+		if r.lots[lot].wanted {
+			r.lots[lot].caution, r.others = c.own, max(r.others, c.others)
 		}
 	}
+	for _, lot := range r.all {
+		l := &r.lots[lot]
+		l.caution = max(l.caution, r.others)
+		p.closeIfUnwanted(lot)
+		if l.caution == 0 {
+			p.cutAtWall(lot, p.now, plan.Never)
+		}
+	}
+	p.cutAtSharedWall(p.now, plan.Never)
 	p.narrow(fewEntries)
 }
 
+func (p *pass) closeIfUnwanted(lot int32) {
+	if p.pruning.lots[lot].open == 0 && p.pruning.others == 0 {
+		p.lower(lot, cut{at: p.now})
+	}
+}
+
+// giveUpHope lets go of a family's lots once none of its candidates fits now.
+func (p *pass) giveUpHope(h *hope) {
+	if !h.counted || p.fitsNow(h) != nil {
+		return
+	}
+	h.counted = false
+	for _, lot := range h.lots {
+		p.pruning.lots[lot].open--
+		p.closeIfUnwanted(lot)
+	}
+}
+
 // pruneAfter makes the cuts that a new reservation allows.
-func (p *pass) pruneAfter(s Span) {
+func (p *pass) pruneAfter(f *family, s Span) {
 	r := &p.pruning
+	if i := r.hopeOf[f.number]; i >= 0 {
+		p.giveUpHope(&r.hopes[i])
+	}
 	p.cutAtSharedWall(s.From, s.Until)
 	for lot, n := range s.Take {
-		if n == 0 || r.caution == mostCaution {
+		l := &r.lots[lot]
+		if n == 0 || l.caution == mostCaution {
 			continue
 		}
-		if r.caution == 0 {
+		if l.caution == 0 {
 			p.cutAtWall(int32(lot), s.From, s.Until)
 		}
-		l := &r.lots[lot]
 		l.count, l.latest = l.count+1, max(l.latest, s.From)
-		if l.count < cutEvery<<(2*r.caution) {
+		if l.count < cutEvery<<(2*l.caution) {
 			continue
 		}
 		// The plan is dense well before its latest start, so few entries begin there.
@@ -169,7 +218,7 @@ func (p *pass) cutAtWall(lot int32, from, until int64) bool {
 
 func (p *pass) cutAtSharedWall(from, until int64) {
 	r := &p.pruning
-	if len(r.all) > fewLots || r.caution == 0 {
+	if len(r.all) > fewLots || r.others == 0 {
 		return
 	}
 	var reach int64
@@ -203,8 +252,11 @@ func (p *pass) lastStart(f *family) int64 {
 func (p *pass) narrow(most int) {
 	r := &p.pruning
 	r.items = r.items[:0]
+	for i := range r.hopes {
+		p.giveUpHope(&r.hopes[i])
+	}
 	var last int64
-	for _, f := range r.families {
+	for _, f := range r.active {
 		lastStart := p.lastStart(f)
 		last = max(last, lastStart)
 		if lastStart >= p.now && len(r.items) <= most {

@@ -43,7 +43,7 @@ func (q *Queue) Add(e *Entry) {
 func (q *Queue) Remove(e *Entry) {
 	e.Dequeue()
 	q.retract(e)
-	q.planner.Replan()
+	q.planner.ReplanFor(e)
 }
 
 // offer makes a queued entry a candidate to start, from its begin time on.
@@ -60,7 +60,7 @@ func (q *Queue) offer(e *Entry) {
 	}
 	p.timers.Set(&e.begin, begin, func() {
 		q.offer(e)
-		p.Replan()
+		p.ReplanFor(e)
 	})
 }
 

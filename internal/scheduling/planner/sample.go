@@ -20,13 +20,13 @@ type sampler struct {
 const mostSampled = 50_000
 
 // sample copies the pass that has just been planned, and returns a function that witnesses
-// it. That is nil if none is due. A brief pass that has left entries out may have missed starts.
+// it. That is nil if none is due.
 func (p *pass) sample() (witness func()) {
 	planner, now := p.planner, p.now
-	if now < planner.sampler.next || !planner.env.Witnessing() || p.detached || p.brief && len(p.cuts) > 0 {
+	if now < planner.sampler.next || !planner.env.Witnessing() || p.detached {
 		return nil
 	}
-	sample := &wire.Pass{Now: p.now, Capacity: slices.Clone(p.planner.capacity)}
+	sample := &wire.Pass{Now: p.now, Capacity: slices.Clone(p.planner.capacity), Partial: p.focus != nil}
 	spans := slices.Concat(p.extra, p.planner.closed)
 	for _, h := range slices.Concat(p.planner.holds.booked, p.planner.holds.armed) {
 		spans = append(spans, h.spare...)

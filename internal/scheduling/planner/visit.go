@@ -41,7 +41,7 @@ func (p *pass) place(e *Entry, from, at int64) Span {
 		reserved.reserve(&p.line.Timeline)
 		p.stale = true
 		if len(p.cuts) > 0 {
-			p.pruneAfter(reserved)
+			p.pruneAfter(e.family, reserved)
 		}
 	}
 	from = max(from, e.NotBefore)
@@ -76,7 +76,9 @@ func (p *pass) visitJob(e *Entry) visit {
 	case at != p.now:
 		p.countAhead(e, at)
 	case reserved.Take == nil:
-		p.unsure = !p.brief
+		if e.family.inFocus(p.focus) {
+			p.beCautious(p.spanAt(e, at))
+		}
 	case e.filed && e.Since <= p.version: // or it has left the queue since the copy was made
 		p.planner.retract(e)
 		p.starts, p.work = append(p.starts, Start{e, slices.Clone(reserved.Take)}), p.work+startWork
@@ -152,7 +154,9 @@ func (p *pass) takeTurn(pt *part) (at int64) {
 	at = p.find(&pt.Entry, 0)
 	switch {
 	case p.turnHasCome(pt, at) && !p.sure(p.spanAt(&pt.Entry, at)):
-		p.unsure = pt.state == asked || pt.state == watching && at == p.now && !p.brief
+		if pt.state == asked || pt.state == watching && at == p.now && pt.family.inFocus(p.focus) {
+			p.beCautious(p.spanAt(&pt.Entry, at))
+		}
 	case pt.state == asked:
 		p.answer(pt, at)
 	case p.worthANudge(pt, at):
