@@ -210,6 +210,17 @@ func TestNoLowerWorkflowIsBookedJustBehindAJobThatAwaitsANode(t *testing.T) {
 	r.wantStart("low", 360, 370)
 }
 
+func TestNoLowerWorkflowIsBookedJustBehindThePartnerOfAPartThatAwaitsANode(t *testing.T) {
+	s := newStage(t, 8, sim.Options{})
+	s.send(0, &trace.Line{Upkeep: trace.Upkeep{Drain: "a1"}})
+	s.send(10, ranked(100, job("high", "hal", 60, on("a", 8), on("b", 8))))
+	s.send(20, job("low", "lou", day, on("b", 1), on("c", 1)))
+	s.send(300, &trace.Line{Upkeep: trace.Upkeep{Resume: "a1"}})
+	r := s.finish(hour)
+	r.wantStart("high", 300, 301)
+	r.wantStart("low", 360, 370)
+}
+
 func TestANodeThatStaysAwayDoesNotIdleItsCluster(t *testing.T) {
 	s := newStage(t, 8, sim.Options{})
 	s.send(0, job("running", "ron", 120, on("a", 1)))

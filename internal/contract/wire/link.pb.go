@@ -977,7 +977,9 @@ type Openings struct {
 	Edges []int64 `protobuf:"varint,2,rep,packed,name=edges,proto3" json:"edges,omitempty"`
 	// Rivals are the waiting workflows without whose reservations the part would have room
 	// at its Aim, if it has none.
-	Rivals        []uint64 `protobuf:"varint,3,rep,packed,name=rivals,proto3" json:"rivals,omitempty"`
+	Rivals []uint64 `protobuf:"varint,3,rep,packed,name=rivals,proto3" json:"rivals,omitempty"`
+	// SlipsUntil is set if the openings count on absent nodes, and is when those are given up for gone.
+	SlipsUntil    int64 `protobuf:"varint,4,opt,name=slips_until,json=slipsUntil,proto3" json:"slips_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1033,6 +1035,13 @@ func (x *Openings) GetRivals() []uint64 {
 	return nil
 }
 
+func (x *Openings) GetSlipsUntil() int64 {
+	if x != nil {
+		return x.SlipsUntil
+	}
+	return 0
+}
+
 // Aims tells waiting parts their workflows' joint starts. A child may ignore it.
 type Aims struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1085,7 +1094,9 @@ type Aim struct {
 	// Start is the first instant in all the parts' openings, or the largest int64 for none.
 	Start int64 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
 	// Behind has the part planned after these workflows' parts, even if it outranks them.
-	Behind        []uint64 `protobuf:"varint,3,rep,packed,name=behind,proto3" json:"behind,omitempty"`
+	Behind []uint64 `protobuf:"varint,3,rep,packed,name=behind,proto3" json:"behind,omitempty"`
+	// SlipsUntil is the latest of the parts'. The start may slip that far, so the part keeps room for it.
+	SlipsUntil    int64 `protobuf:"varint,4,opt,name=slips_until,json=slipsUntil,proto3" json:"slips_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1139,6 +1150,13 @@ func (x *Aim) GetBehind() []uint64 {
 		return x.Behind
 	}
 	return nil
+}
+
+func (x *Aim) GetSlipsUntil() int64 {
+	if x != nil {
+		return x.SlipsUntil
+	}
+	return 0
 }
 
 // Withdraw takes a part that has no hold out of the queue.
@@ -2904,17 +2922,21 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\"\t\n" +
 	"\aWatched\"4\n" +
 	"\x06Survey\x12*\n" +
-	"\x05parts\x18\x01 \x03(\v2\x14.tutti.wire.OpeningsR\x05parts\"J\n" +
+	"\x05parts\x18\x01 \x03(\v2\x14.tutti.wire.OpeningsR\x05parts\"k\n" +
 	"\bOpenings\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05edges\x18\x02 \x03(\x03R\x05edges\x12\x16\n" +
-	"\x06rivals\x18\x03 \x03(\x04R\x06rivals\"-\n" +
+	"\x06rivals\x18\x03 \x03(\x04R\x06rivals\x12\x1f\n" +
+	"\vslips_until\x18\x04 \x01(\x03R\n" +
+	"slipsUntil\"-\n" +
 	"\x04Aims\x12%\n" +
-	"\x05parts\x18\x01 \x03(\v2\x0f.tutti.wire.AimR\x05parts\"E\n" +
+	"\x05parts\x18\x01 \x03(\v2\x0f.tutti.wire.AimR\x05parts\"f\n" +
 	"\x03Aim\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x16\n" +
-	"\x06behind\x18\x03 \x03(\x04R\x06behind\"\x1c\n" +
+	"\x06behind\x18\x03 \x03(\x04R\x06behind\x12\x1f\n" +
+	"\vslips_until\x18\x04 \x01(\x03R\n" +
+	"slipsUntil\"\x1c\n" +
 	"\bWithdraw\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\"4\n" +
 	"\x04Rank\x12\x10\n" +

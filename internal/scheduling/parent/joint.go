@@ -21,13 +21,24 @@ const quoteLife = time.Minute
 type openings struct {
 	edges []int64
 	// From expires on, the edges say nothing. It is zero if they are not known.
-	expires core.Time
+	expires    core.Time
+	slipsUntil int64
 }
 
 // An aim is what a child is told of a waiting workflow.
 type aim struct {
-	start  core.Time
-	behind []uint64
+	start      core.Time
+	behind     []uint64
+	slipsUntil int64
+}
+
+// imminent is how near a joint start must be to count as now. Telling the children of each
+// step that it then takes would only lead to another survey.
+const imminent = 5 * time.Second
+
+func (a aim) differs(told aim, now core.Time) bool {
+	moved := a.start != told.start && (told.start == 0 || max(a.start, told.start) > now.Add(imminent))
+	return moved || a.slipsUntil != told.slipsUntil || !slices.Equal(a.behind, told.behind)
 }
 
 // surveyed takes a child's openings.
@@ -40,7 +51,7 @@ func (p *Parent) surveyed(l *link, survey *wire.Survey) {
 			continue
 		}
 		if !w.committed() {
-			pt.openings = openings{o.Edges, core.Never}
+			pt.openings = openings{o.Edges, core.Never, o.SlipsUntil}
 			p.noteRivals(w, pt, o.Rivals)
 			p.aim(w)
 		}
@@ -71,11 +82,14 @@ func (p *Parent) aim(w *workflow) {
 	if !known || w.committed() || !w.eligible() || p.live[w.id] != w {
 		return
 	}
-	a := aim{start, p.leadersOf(w)}
+	a := aim{start: start, behind: p.leadersOf(w)}
 	for _, pt := range w.parts {
-		if pt.link.open && pt.reconciled() && (pt.aim.start != a.start || !slices.Equal(pt.aim.behind, a.behind)) {
+		a.slipsUntil = max(a.slipsUntil, pt.openings.slipsUntil)
+	}
+	for _, pt := range w.parts {
+		if pt.link.open && pt.reconciled() && a.differs(pt.aim, p.env.Now()) {
 			pt.aim = a
-			pt.link.aims = append(pt.link.aims, &wire.Aim{Job: w.id, Start: int64(a.start), Behind: a.behind})
+			pt.link.aims = append(pt.link.aims, &wire.Aim{Job: w.id, Start: int64(a.start), Behind: a.behind, SlipsUntil: a.slipsUntil})
 		}
 	}
 }

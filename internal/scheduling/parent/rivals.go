@@ -73,7 +73,7 @@ func (p *Parent) noteRivals(w *workflow, pt *part, jobs []uint64) {
 	loser.behind = loser.behind.with(rival{winner.id, nil, until})
 	// The openings that the loser narrowed are void, and the next survey will have the right ones.
 	i := slices.IndexFunc(winner.pushedBy, func(r rival) bool { return r.job == loser.id })
-	winner.pushedBy[i].link.parts[winner.id].openings = openings{[]int64{0}, p.env.Now().Add(quoteLife)}
+	winner.pushedBy[i].link.parts[winner.id].openings = openings{edges: []int64{0}, expires: p.env.Now().Add(quoteLife)}
 	winner.pushedBy = slices.Delete(winner.pushedBy, i, i+1)
 	p.aim(winner)
 	p.aim(loser)

@@ -148,9 +148,13 @@ func (s *sweep) borrow(e *Entry, first, last int64, reserved Span) []Span {
 	}
 	lent, _ := s.loans.free.Take(d.absent, hoped.From, e.Length, nil)
 	s.loans.free.Reserve(hoped.From, hoped.Until, lent)
-	// That start slips for as long as the nodes stay away, so nothing may be booked just behind it.
-	slip := Span{e.ID, hoped.Until, s.loans.until + e.Length, hoped.Take}
-	for _, behind := range slip.beyond(reserved) {
+	return append(more, s.reserveSlip(e, hoped, s.loans.until, reserved)...)
+}
+
+// reserveSlip keeps what room there is for a start to slip until a time, beyond a span that the
+// entry has. It slips for as long as nodes stay away, so nothing may be booked just behind it.
+func (s *sweep) reserveSlip(e *Entry, start Span, until int64, own ...Span) (more []Span) {
+	for _, behind := range (Span{e.ID, start.Until, until + e.Length, slices.Clone(start.Take)}).beyond(own...) {
 		behind.Take = lesser(behind.Take, s.line.Free(behind.From, behind.Until, nil))
 		for lot, n := range behind.Take {
 			behind.Take[lot] = max(n, 0)

@@ -23,6 +23,7 @@ func (p *Planner) Aim(m *wire.Aim) {
 		from -= int64(core.ArmLead)
 	}
 	pt.SetFrom(from)
+	pt.slipsUntil = m.SlipsUntil
 	p.refile(pt)
 	delete(p.parts.behind, pt.ID)
 	for _, job := range m.Behind {

@@ -71,6 +71,8 @@ type part struct {
 	apart bool
 	// leads is set once another part has been told to stand behind this one.
 	leads bool
+	// slipsUntil is how far its joint start may slip, while a partner awaits absent nodes.
+	slipsUntil int64
 
 	ask *wire.Ask
 	// found is a quote that a long pass made when it nudged, for an ask that no short one reaches.

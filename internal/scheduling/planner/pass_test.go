@@ -83,6 +83,20 @@ func (l load) add(r *rig) {
 	}
 }
 
+// startsWith makes a pass, and returns what it would start.
+func (r *rig) startsWith(pass *pass, level uint8) (starts []string, end outcome) {
+	for lot := range r.pace.caution {
+		r.pace.caution[lot] = caution{own: level, others: max(level, 1) - 1 + level/mostCaution}
+	}
+	pass.begin(r.Planner, r.world.Time, scope{})
+	end = pass.run(1 << 40)
+	for _, s := range pass.starts {
+		starts = append(starts, fmt.Sprint(s.Entry.ID, s.Take))
+		r.offer(s.Entry)
+	}
+	return starts, end
+}
+
 func TestAPassStartsWhatAFullPlanWouldWithAnyCaution(t *testing.T) {
 	var deep, doubted, tooBolds, narrowed int
 	for seed := range uint64(240) {
@@ -95,16 +109,7 @@ func TestAPassStartsWhatAFullPlanWouldWithAnyCaution(t *testing.T) {
 			}
 			want, pass := r.fullPlanStarts(), newPass()
 			for level := range uint8(mostCaution + 1) {
-				for lot := range r.pace.caution {
-					r.pace.caution[lot] = caution{own: level, others: max(level, 1) - 1 + level/mostCaution}
-				}
-				pass.begin(r.Planner, r.world.Time, scope{})
-				end := pass.run(1 << 40)
-				var got []string
-				for _, s := range pass.starts {
-					got = append(got, fmt.Sprint(s.Entry.ID, s.Take))
-					r.offer(s.Entry)
-				}
+				got, end := r.startsWith(pass, level)
 				if end == tooBold && level < mostCaution && len(got) <= len(want) {
 					tooBolds++
 					got = append(got, want[len(got):]...)

@@ -94,7 +94,7 @@ func (s *Snapshot) openings(depth, waiting int) (found []*wire.Openings) {
 	var rivals []Span
 	planned := 0
 	s.onWaiter = func(w waiter) Span {
-		o := &wire.Openings{Job: w.ID, Edges: s.openingsOf(w.Entry)}
+		o := s.openingsOf(w.Entry)
 		// Deeper down, starts shift with every job that ends, and a circle does not last.
 		if planned < surveyDepths[0] && w.from != plan.Never && s.earliest(w.Entry, w.from, max(w.from, s.now)) == NoRoom {
 			o.Rivals = s.displacers(w, rivals[max(0, len(rivals)-rivalsKept):])
@@ -117,7 +117,8 @@ func (s *Snapshot) openings(depth, waiting int) (found []*wire.Openings) {
 }
 
 // openingsOf lists a part's possible starts. They count on absent nodes if it would.
-func (s *Snapshot) openingsOf(e *Entry) []int64 {
+func (s *Snapshot) openingsOf(e *Entry) *wire.Openings {
+	o := &wire.Openings{Job: e.ID}
 	first := max(s.now, e.NotBefore)
 	edges := s.line.Openings(e.Needs, first, s.limit(), e.Length, mostOpenings)
 	d, last := s.loans.divide(e), s.limit()
@@ -125,14 +126,14 @@ func (s *Snapshot) openingsOf(e *Entry) []int64 {
 		last = edges[0] - 1
 	}
 	if at := s.earliestWith(d, e, first, last); at != NoRoom {
-		edges = s.line.Openings(d.others, at, s.limit(), e.Length, mostOpenings)
+		edges, o.SlipsUntil = s.line.Openings(d.others, at, s.limit(), e.Length, mostOpenings), s.loans.until
 	} else if len(edges) == 0 && d.absent != nil && d.others == nil {
-		edges = []int64{first}
+		edges, o.SlipsUntil = []int64{first}, s.loans.until
 	}
-	for i, edge := range edges {
-		edges[i] = e.StartFor(edge, s.now)
+	for _, edge := range edges {
+		o.Edges = append(o.Edges, e.StartFor(edge, s.now))
 	}
-	return edges
+	return o
 }
 
 // displacers returns the waiting workflows whose reservations alone keep a part from its

@@ -121,7 +121,11 @@ func (p *pass) visitPart(pt *part) visit {
 	case own != nil:
 		p.keepJoint(w, own...)
 	case v.at == unplanned && w.from != plan.Never:
-		v.from, v.at = w.from, p.place(w.Entry, w.from, p.find(w.Entry, w.from)).From
+		reserved := p.place(w.Entry, w.from, p.find(w.Entry, w.from))
+		v.from, v.at = w.from, reserved.From
+		if reserved.Take != nil && pt.slipsUntil > reserved.From {
+			p.keep(p.reserveSlip(w.Entry, reserved, pt.slipsUntil))
+		}
 	}
 	p.lineUp.pass(pt.ID, func(w waiter) { p.keepJoint(w) })
 	return v
