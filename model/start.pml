@@ -29,7 +29,7 @@ byte now;
 #define READY     2
 #define GOING     3
 #define ENDED     4
-typedef Report { byte phase, revision, tentative, lease; bit started, completed }
+typedef Report { byte phase, revision, tentative, lease; bit lasting, started, completed }
 
 /*
  * A link is an ordered session, which may end at any moment. Reports need no
@@ -82,7 +82,7 @@ inline forget_sent(i) { sent_go[i] = 0; sent_release[i] = 0; sent_lease[i] = 0 }
 
 inline forget(i) {
 	forget_sent(i);
-	heard[i].phase = 0; heard[i].revision = 0; heard[i].tentative = 0;
+	heard[i].phase = 0; heard[i].revision = 0; heard[i].tentative = 0; heard[i].lasting = 0;
 	heard[i].lease = 0; heard[i].started = 0; heard[i].completed = 0
 }
 
@@ -92,7 +92,7 @@ inline leave() {
 }
 
 #define is_open(i)   open[i]
-#define holds(i)     (open[i] && heard[i].tentative == round)
+#define holds(i)     (open[i] && heard[i].tentative == round && (stage == OPEN || heard[i].lasting))
 #define committed(i) (heard[i].revision == decided)
 #define ended(i)     (heard[i].phase == ENDED)
 #define started(i)   heard[i].started
@@ -114,12 +114,21 @@ inline leave() {
 #define grant (shortest + LEASE < LIMIT -> shortest + LEASE : LIMIT)
 #endif
 
+#ifdef BUG_PROMISE_ON_UNSAVED_HOLD
+#define bound(i) (committed(i) || !shown && heard[i].tentative == decided)
+#else
+#define bound(i) (committed(i) || !shown && heard[i].tentative == decided && heard[i].lasting)
+#endif
+
+/* A child keeps a start, or else has given the attempt up for a cause of its own. */
+#define keeps(i) (child[i].revision == shown || child[i].tentative == shown && child[i].lasting || child[i].phase == ENDED)
+
 #ifdef BUG_PROMISE_BEFORE_COMMITS
 #define acknowledged true
 #elif defined(BUG_PROMISE_BEFORE_SAVED)
-#define acknowledged BOTH(committed)
+#define acknowledged BOTH(bound)
 #else
-#define acknowledged (BOTH(committed) && !unsaved)
+#define acknowledged (BOTH(bound) && !unsaved)
 #endif
 
 #ifdef BUG_MOVE_BEFORE_SAVED
@@ -156,7 +165,7 @@ end:
 	:: d_step { round -> end_round() }
 	:: d_step { stage == DECIDED && shown != decided && acknowledged ->
 		shown = decided;
-		assert(child[0].revision == shown && child[1].revision == shown) }
+		assert(BOTH(keeps)) }
 	:: d_step { stage == DECIDED && !unsaved && !round && BOTH(ready) && now <= T(decided) + DEADLINE -> stage = GO }
 	/* A cancel. Or giving up, which before go is allowed for any reason at all. */
 	:: d_step { before_go -> leave(); must_not_run = 1 }
@@ -188,10 +197,11 @@ inline reconcile(i) {
 #define me child[i]
 
 #define outdated(i) (heard[i].phase != me.phase || heard[i].revision != me.revision || \
-	heard[i].tentative != me.tentative || heard[i].lease != me.lease || heard[i].started != me.started)
+	heard[i].tentative != me.tentative || heard[i].lasting != me.lasting || \
+	 heard[i].lease != me.lease || heard[i].started != me.started)
 
 inline hear(i) {
-	heard[i].phase = me.phase; heard[i].revision = me.revision; heard[i].tentative = me.tentative;
+	heard[i].phase = me.phase; heard[i].revision = me.revision; heard[i].tentative = me.tentative; heard[i].lasting = me.lasting;
 	heard[i].lease = me.lease; heard[i].started = me.started; heard[i].completed = me.completed
 }
 
@@ -209,13 +219,15 @@ end:
 	od
 }
 
-inline give_up(i) { me.phase = ENDED; me.tentative = 0 }
+inline drop_tentative(i) { me.tentative = 0; me.lasting = 0 }
+
+inline give_up(i) { me.phase = ENDED; drop_tentative(i) }
 
 inline obey(i, kind, value) {
 	if
-	:: kind == hold && me.phase <= COMMITTED -> me.tentative = value
-	:: kind == commit && me.tentative == value -> me.phase = COMMITTED; me.revision = value; me.tentative = 0
-	:: kind == abort && me.tentative == value -> me.tentative = 0
+	:: kind == hold && me.phase <= COMMITTED -> me.tentative = value; me.lasting = 0
+	:: kind == commit && me.tentative == value -> me.phase = COMMITTED; me.revision = value; drop_tentative(i)
+	:: kind == abort && me.tentative == value -> drop_tentative(i)
 	:: kind == go && me.phase == READY -> me.phase = GOING
 	:: kind == extend && value > granted[i] ->
 		granted[i] = value
@@ -235,10 +247,11 @@ end:
 	do
 	:: d_step { nempty(down[i]) -> down[i]?kind, value; obey(i, kind, value); kind = 0; value = 0 }
 	:: d_step { me.phase == COMMITTED && now >= T(me.revision) - ARM_LEAD ->
-		me.phase = READY; me.tentative = 0 }
-	/* A hold lapses, is lost before it is saved, or yields to priority or to lost nodes. */
-	:: d_step { stormy && me.tentative -> me.tentative = 0 }
-	:: d_step { stormy && (me.phase == COMMITTED || me.phase == READY) -> give_up(i) }
+		me.phase = READY; drop_tentative(i) }
+	:: d_step { me.tentative && !me.lasting -> me.lasting = 1 }
+	/* A hold is lost before it is saved, or yields to priority, to lost nodes or to a long outage. */
+	:: d_step { stormy && me.tentative && !me.lasting -> drop_tentative(i) }
+	:: d_step { stormy && (me.lasting || me.phase == COMMITTED || me.phase == READY) -> give_up(i) }
 	od
 }
 

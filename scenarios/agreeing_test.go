@@ -12,23 +12,19 @@ import (
 	"tutti/internal/lab/trace"
 )
 
-// The submission, the holds and the children's commits are written in turn, and the
-// decision beside them. An estimate needs only the submission.
+// The submission and the holds are written in turn, and the decision beside the
+// holds. An estimate needs only the submission.
 func TestAnswersWaitForFewWrites(t *testing.T) {
 	const write = 0.1
 	for _, c := range []struct {
 		answer string
 		begin  float64
 		writes int
-	}{{record.Promised, 20, 3}, {record.Waiting, hour, 1}} {
+	}{{record.Promised, 20, 2}, {record.Waiting, hour, 1}} {
 		t.Run(c.answer, func(t *testing.T) {
 			s := replicated(t)
 			s.RunUntil(2)
-			for _, group := range groups {
-				slow := fault(sim.SlowDisk, group, trace.AllReplicas, minute)
-				slow.By = write
-				s.Inject(slow)
-			}
+			s.slowDisks(write)
 			s.RunUntil(3.5)
 			s.book(c.begin, 1, 8)
 			submit := s.finish(25).submit("w")
@@ -36,6 +32,14 @@ func TestAnswersWaitForFewWrites(t *testing.T) {
 				t.Errorf("%s after %.1f writes", submit.Answer, writes)
 			}
 		})
+	}
+}
+
+func (s *stage) slowDisks(write float64) {
+	for _, group := range groups {
+		slow := fault(sim.SlowDisk, group, trace.AllReplicas, minute)
+		slow.By = write
+		s.Inject(slow)
 	}
 }
 

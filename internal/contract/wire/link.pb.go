@@ -1325,6 +1325,10 @@ func (x *Word) GetProbe() *Word_Probe {
 // Ask requests a Quote, and watches the part if it is new. For a part with a
 // committed hold, it asks where the hold could move, and the hold's own nodes
 // count as room.
+//
+// A child that sends no Traits may be asked before the submission is saved, and that Ask
+// may overtake other messages. After a crash, a part with another submit time may then
+// come under the same number, and replaces the first.
 type Ask struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Id comes back in the Quote.
@@ -1790,8 +1794,8 @@ func (x *Nudge) GetRevision() uint32 {
 
 // Hold asks for a tentative hold at exactly start, and is answered by Held.
 // Beside a committed hold of the same attempt it is a move, and both stand
-// until Commit or Abort, or until the committed one is given up. Any other tentative hold
-// lapses by itself, with a Report.
+// until Commit or Abort. A tentative hold may lapse after 8 s, with a Report, unless a
+// Report has called it lasting. A move must be.
 type Hold struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Part    *Part                  `protobuf:"bytes,1,opt,name=part,proto3" json:"part,omitempty"`
@@ -1879,7 +1883,7 @@ func (x *Hold) GetFallsBack() bool {
 	return false
 }
 
-// Held answers a Hold. Unless that is a move, it may come before the hold is saved, and
+// Held answers a Hold. It may come before the hold is saved, and
 // overtake the child's other messages. If a crash then loses the hold, the next
 // Inventory lacks it. Each Quote that follows a yes has left the hold's nodes out.
 type Held struct {
@@ -2620,8 +2624,8 @@ func (x *Inventory) GetReports() []*Report {
 }
 
 // Report is the whole state of one attempt on one cluster. The child sends one
-// whenever that state changes, except that Held tells of a new tentative hold
-// and Abort has no answer.
+// whenever that state changes, once it is saved. It need not for a new tentative
+// hold, and Abort has no answer.
 type Report struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Job     uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -2637,7 +2641,10 @@ type Report struct {
 	// Reason says why the child gave the attempt up, if it did.
 	Reason string `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Doubt is the until of a Doubt that stands.
-	Doubt         int64 `protobuf:"varint,8,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	Doubt int64 `protobuf:"varint,8,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	// Lasting says that the tentative hold is as safe as a committed one, and lacks only
+	// the right to be armed. So its start can be promised a round trip sooner.
+	Lasting       bool `protobuf:"varint,50,opt,name=lasting,proto3" json:"lasting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2726,6 +2733,13 @@ func (x *Report) GetDoubt() int64 {
 		return x.Doubt
 	}
 	return 0
+}
+
+func (x *Report) GetLasting() bool {
+	if x != nil {
+		return x.Lasting
+	}
+	return false
 }
 
 // End says that nothing of a job or array runs, or ever will. Its state is
@@ -3044,7 +3058,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\"9\n" +
 	"\tInventory\x12,\n" +
-	"\areports\x18\x01 \x03(\v2\x12.tutti.wire.ReportR\areports\"\xf4\x01\n" +
+	"\areports\x18\x01 \x03(\v2\x12.tutti.wire.ReportR\areports\"\x8e\x02\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12'\n" +
@@ -3053,7 +3067,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\ttentative\x18\x05 \x01(\rR\ttentative\x12-\n" +
 	"\x06pieces\x18\x06 \x03(\v2\x15.tutti.wire.RunStatusR\x06pieces\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12\x14\n" +
-	"\x05doubt\x18\b \x01(\x03R\x05doubt*f\n" +
+	"\x05doubt\x18\b \x01(\x03R\x05doubt\x12\x18\n" +
+	"\alasting\x182 \x01(\bR\alasting*f\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fPHASE_COMMITTED\x10\x01\x12\x0f\n" +

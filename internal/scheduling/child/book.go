@@ -17,7 +17,7 @@ import (
 )
 
 // The book keeps the holds: it saves them, takes them through their phases as the parent
-// orders, and gives them up when they lapse. The planner finds them room.
+// orders, and gives them up when it has been gone too long. The planner finds them room.
 type book struct {
 	env       core.SchedulerEnv
 	timers    *timers.Queue
@@ -87,23 +87,17 @@ func (b *book) lay(h *hold) {
 	b.planner.Lay(&h.Hold)
 	if h.Row.Committed != nil {
 		b.timers.Set(&h.arm, core.Time(h.Committed().From), func() { b.arming = append(b.arming, h) })
-	} else {
-		// A move does not lapse, since its partners may have let go of the old start.
-		b.timers.Set(&h.lapse, core.Time(h.Row.Tentative.Placed).Add(core.TentativeLife), func() {
-			b.dropTentative(h, "it lapsed")
-			b.report(h)
-		})
 	}
 }
 
-// stopWaiting ends a booked hold's wait for its commit and for its lead.
+// stopWaiting ends a booked hold's wait for its lead.
 func (b *book) stopWaiting(h *hold) {
 	b.timers.Stop(&h.arm)
-	b.timers.Stop(&h.lapse)
 	b.arming = slices.DeleteFunc(b.arming, func(other *hold) bool { return other == h })
 }
 
-// place makes a tentative booking, if the nodes are free at exactly that time.
+// place makes a tentative booking, if the nodes are free at exactly that time. Like a
+// committed one, it lasts until the parent ends it or has been gone too long.
 func (b *book) place(m *wire.Hold) bool {
 	now, h := b.env.Now(), b.find(m.Part.Job, m.Attempt)
 	var moving *planner.Hold
@@ -133,6 +127,7 @@ func (b *book) place(m *wire.Hold) bool {
 	h.Row.Tentative = &planner.Booking{Revision: m.Revision, Start: m.Start, Take: take, Placed: int64(now)}
 	b.lay(h)
 	b.save(h)
+	b.report(h)
 	b.witness(h, h.Row.Tentative, &wire.Witness{Kind: wire.Witness_KIND_HOLD_PLACED})
 	return true
 }
@@ -153,12 +148,12 @@ func (b *book) commit(h *hold, m *wire.Commit) {
 
 func (b *book) abort(m *wire.Abort) {
 	if h := b.find(m.Job, m.Attempt); h != nil && h.Row.Tentative.GetRevision() == m.Revision {
-		b.dropTentative(h, "it was aborted")
+		b.dropTentative(h)
 	}
 }
 
-func (b *book) dropTentative(h *hold, why string) {
-	b.witnessRelease(h, h.Row.Tentative, why)
+func (b *book) dropTentative(h *hold) {
+	b.witnessRelease(h, h.Row.Tentative, "it was aborted")
 	h.Row.Tentative = nil
 	if h.Row.Committed == nil {
 		b.stopWaiting(h)
@@ -220,6 +215,7 @@ func (b *book) inventory() *wire.Inventory {
 func (b *book) save(h *hold) { b.env.Put(h.key(), h.Row) }
 
 func (b *book) delete(h *hold) {
+	h.unreported = false
 	b.timers.Stop(&h.doubt)
 	delete(b.holds, h.id)
 	b.env.Delete(h.key())

@@ -216,7 +216,6 @@ func (b *book) forget(m *wire.Forget) {
 		for _, run := range h.runs {
 			b.fleet.Forget(run.ID)
 		}
-		h.unreported = false
 		b.delete(h)
 	}
 }

@@ -87,7 +87,7 @@ func (h *hold) describe() *wire.Report {
 	row := h.Row
 	r := &wire.Report{
 		Job: h.id.job, Attempt: h.id.attempt, Reason: row.Reason, Doubt: int64(h.doubtUntil),
-		Revision: row.Committed.GetRevision(), Tentative: row.Tentative.GetRevision(),
+		Revision: row.Committed.GetRevision(), Tentative: row.Tentative.GetRevision(), Lasting: row.Tentative != nil,
 	}
 	switch {
 	case row.Phase == ended:

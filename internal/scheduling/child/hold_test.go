@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/coretest"
 	"tutti/internal/contract/wire"
 )
 
@@ -82,15 +83,15 @@ func TestAHoldYieldsOnlyToAdminPriority(t *testing.T) {
 	r.wantPhase(wire.Phase_PHASE_ENDED)
 }
 
-func TestAbandonedHoldsLapse(t *testing.T) {
+func TestAbandonedHoldsEndWithTheLinksLease(t *testing.T) {
 	r := newRig(t)
 	r.book(r.partOf(1000, "w", 7, time.Hour), 1, 60)
 	r.tryHold(r.partOf(2000, "w", 7, time.Hour), 1, 60)
 	half, whole := r.submit(spec("u", 9, 100, 1)), r.submit(spec("u", 16, 100, 100))
 	r.Disconnected(parent)
 	r.until(30)
-	r.want(half, "completed", 8)
-	r.want(whole, "running", 25)
+	r.want(half, "completed", 25)
+	r.want(whole, "running", 26)
 }
 
 func TestASpareNodeIsKeptForAWideHold(t *testing.T) {
@@ -249,16 +250,34 @@ func TestAGuessedClockArmsNothingUntilTheParentAgrees(t *testing.T) {
 	r.wantPhase(wire.Phase_PHASE_READY)
 }
 
-func TestOnlyAMoveIsAnsweredAfterTheDisk(t *testing.T) {
+func TestAHoldIsAnsweredAtOnceAndCalledLastingAfterTheDisk(t *testing.T) {
 	r := newRig(t)
 	p := r.partOf(1000, "w", 16, time.Minute)
 	for i, start := range []float64{500, 100} {
 		revision := uint32(i + 1)
 		hold := &wire.Hold{Part: p, Attempt: 1, Revision: revision, Start: at(start), Tasks: []*wire.Task{{}}}
 		r.Receive(parent, &wire.Message{Body: &wire.Message_ToChild{ToChild: &wire.ToChild{Body: &wire.ToChild_Hold{Hold: hold}}}})
-		if sent := r.host.Drain()[0]; !sent.Message.GetToParent().GetHeld().GetOk() || sent.Advice != (revision == 1) {
+		r.host.Settle(r.Child)
+		sent := r.host.Drain()
+		saved := slices.ContainsFunc(sent, func(s coretest.Sent) bool {
+			report := s.Message.GetToParent().GetReport()
+			return report.GetLasting() && report.Tentative == revision && !s.Advice
+		})
+		if !sent[0].Message.GetToParent().GetHeld().GetOk() || !sent[0].Advice || !saved {
 			t.Errorf("hold %d was answered with %v", revision, sent)
 		}
 		r.tell(&wire.ToChild{Body: &wire.ToChild_Commit{Commit: &wire.Commit{Job: p.Job, Attempt: 1, Revision: revision}}})
+	}
+}
+
+func TestAPartThatWasNeverSavedGivesWayToTheNextWithItsNumber(t *testing.T) {
+	r := newRig(t)
+	r.submit(spec("u", 12, 100, 100))
+	r.quote(r.partOf(1000, "w", 16, time.Minute))
+	r.until(1)
+	next := r.partOf(1000, "v", 4, time.Minute)
+	next.Submitted++
+	if q := r.quote(next); q.Estimate != at(1) {
+		t.Errorf("it was quoted %v", q)
 	}
 }

@@ -101,6 +101,7 @@ func (l *link) saveLoss(at core.Time) {
 func (l *link) receive(m *wire.ToChild) {
 	switch body := m.GetBody().(type) {
 	case *wire.ToChild_Watch:
+		l.renumber(body.Watch.Part)
 		l.planner.Watch(body.Watch.Part)
 	case *wire.ToChild_Watched:
 		l.timers.Stop(&l.awaiting)
@@ -115,6 +116,7 @@ func (l *link) receive(m *wire.ToChild) {
 	case *wire.ToChild_Word:
 		l.lobby.Receive(core.ParentGroup, body.Word)
 	case *wire.ToChild_Ask:
+		l.renumber(body.Ask.Part)
 		l.planner.Ask(body.Ask)
 	case *wire.ToChild_Decline:
 		l.planner.Decline(body.Decline)
@@ -141,23 +143,24 @@ func (l *link) receive(m *wire.ToChild) {
 	}
 }
 
-// answerHold waits for the disk only in a move. If a crash loses an attempt's first hold,
-// its Commit is never acknowledged, so nobody has been promised it. But the partners
-// of a lost move would already have let go of the start that was promised.
-func (l *link) answerHold(m *wire.Hold) {
-	send := l.env.Advise
-	if l.book.find(m.Part.Job, m.Attempt) != nil {
-		send = l.env.Send
+// renumber drops a waiting part whose submission was never saved, and whose number is another's now.
+func (l *link) renumber(part *wire.Part) {
+	if e := l.planner.Part(part.Job); e != nil && e.Submitted != core.Time(part.Submitted) {
+		l.planner.Withdraw(part.Job)
 	}
+}
+
+// answerHold does not wait for the disk. The report that follows does.
+func (l *link) answerHold(m *wire.Hold) {
 	held := &wire.Held{Job: m.Part.Job, Attempt: m.Attempt, Revision: m.Revision, Ok: l.book.place(m)}
-	send(parent, toParent(&wire.ToParent{Body: &wire.ToParent_Held{Held: held}}))
+	l.env.Advise(parent, toParent(&wire.ToParent{Body: &wire.ToParent_Held{Held: held}}))
 }
 
 func (l *link) commit(m *wire.Commit) {
 	if h := l.book.find(m.Job, m.Attempt); h != nil {
 		l.book.commit(h, m)
 	} else {
-		l.reportUnknown(m.Job, m.Attempt, "its hold lapsed before the commit")
+		l.reportUnknown(m.Job, m.Attempt, "its hold was lost before the commit")
 	}
 }
 

@@ -20,20 +20,31 @@ type sentHold struct {
 	// out: it lies within those that were kept for that quote, or was placed before them.
 	kept   bool
 	keptAs uint64
+	// withheld is set while the hold may be waiting for the parent's disk, so that an early ask would overtake it.
+	withheld bool
 }
 
 // recordHold adds the hold that follows b to its link's chain.
-func recordHold(b *bid, start core.Time) *sentHold {
+func recordHold(b *bid, start core.Time, withheld bool) *sentHold {
 	hold := &sentHold{
-		start:  start,
-		length: b.holdLength(),
-		nodes:  b.part.nodes(),
-		kept:   int64(start) <= b.quote.KeptUntil,
-		keptAs: b.quote.Serial,
+		start:    start,
+		length:   b.holdLength(),
+		nodes:    b.part.nodes(),
+		kept:     int64(start) <= b.quote.KeptUntil,
+		keptAs:   b.quote.Serial,
+		withheld: withheld,
 	}
 	l := b.part.link
 	l.lastHold.next, l.lastHold = hold, hold
+	l.passHolds()
 	return hold
+}
+
+// passHolds moves lastGone up to the first hold that may be withheld.
+func (l *link) passHolds() {
+	for l.lastGone.next != nil && !l.lastGone.next.withheld {
+		l.lastGone = l.lastGone.next
+	}
 }
 
 // placed notes the child's yes. No quote is held back, so those yet to come were made after it.

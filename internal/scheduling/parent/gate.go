@@ -20,7 +20,7 @@ func (p *Parent) stepCommitted(w *workflow) {
 	}
 	p.shareDoubt(w)
 	if w.row.Acknowledged != w.row.Revision {
-		if w.phase == saving || !w.every(func(pt *part) bool { return pt.report.GetRevision() == w.row.Revision }) {
+		if w.phase == saving || !w.every(w.confirmedBy) {
 			return
 		}
 		p.promise(w)
@@ -33,6 +33,17 @@ func (p *Parent) stepCommitted(w *workflow) {
 	if w.every((*part).ready) && p.inStep(w) {
 		p.openGate(w)
 	}
+}
+
+// confirmedBy reports whether a child is bound to the decided start. A move must also have
+// taken the place of the old one.
+func (w *workflow) confirmedBy(pt *part) bool {
+	return pt.report.GetRevision() == w.row.Revision || w.row.Acknowledged == 0 && pt.keeps(w.row.Revision)
+}
+
+// keeps reports whether the child has saved a tentative hold that is as safe as a committed one.
+func (pt *part) keeps(revision uint32) bool {
+	return pt.report.GetLasting() && pt.report.Tentative == revision
 }
 
 // shareDoubt passes on when the holds are due to be given up for a cluster that is
@@ -94,7 +105,7 @@ func (pt *part) lossOfHold() string {
 	return pt.name() + ": " + cmp.Or(pt.report.GetReason(), "the hold was lost")
 }
 
-// promise shows clients a start that every child has committed to.
+// promise shows clients a start that every child is bound to.
 func (p *Parent) promise(w *workflow) {
 	if w.row.Acknowledged == 0 {
 		p.note(w, w.start(), "promised")

@@ -34,8 +34,8 @@ type link struct {
 	// aims go out at the end of the batch. unaiming takes them back from the partners of a closed link.
 	aims     []*wire.Aim
 	unaiming timers.Timer
-	// lastHold ends the chain of holds sent to this child.
-	lastHold *sentHold
+	// lastHold ends the chain of holds sent to this child. All up to lastGone have left the parent.
+	lastHold, lastGone *sentHold
 	// lastSerial is that of the latest quote that had one.
 	lastSerial uint64
 	// stalled holds the jobs that wait for this child's clock to be in step.
@@ -129,7 +129,11 @@ func (p *Parent) reported(l *link, report *wire.Report) {
 	if len(p.parked) > 0 && slices.ContainsFunc(pt.report.GetPieces(), awaited) {
 		p.timers.Set(&p.unparking, p.env.Now(), p.unpark)
 	}
-	pt.report, pt.tentative = report, report.Tentative
+	pt.report = report
+	// A later hold's answer may have overtaken the report.
+	if report.Tentative == 0 || report.Tentative > pt.tentative {
+		pt.tentative = report.Tentative
+	}
 	// A child that is ready again has changed leader or agents, and lacks the go.
 	if pt.sent == orderedGo && pt.ready() {
 		pt.sent = noOrder

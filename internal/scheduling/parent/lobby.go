@@ -27,6 +27,9 @@ func (p host) Create(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket) {
 	if ticket.GetArray() == 0 {
 		w.submitters.receipt = owed
 	}
+	if ticket == nil && w.every((*part).takesEarlyAsks) {
+		w.phase = fresh
+	}
 	p.note(w, 0, "submitted")
 	p.seek(w)
 }

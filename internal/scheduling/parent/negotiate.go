@@ -48,13 +48,16 @@ func (p *Parent) negotiate(w *workflow) {
 	case w.phase == quoting && w.round.silent() == nil:
 		p.weighQuotes(w, w.round)
 	}
-	wanted := w.phase == due || w.phase == idle && w.every(func(pt *part) bool { return pt.nudged })
+	wanted := w.phase == due || w.phase == fresh || w.phase == idle && w.every(func(pt *part) bool { return pt.nudged })
 	if wanted && w.eligible() && p.fencedLoss(w.id) == nil && p.reached(w, w.pausedUntil) && p.inStep(w) && w.every((*part).reconciled) && p.mayAsk(w) {
 		p.beginRound(w)
+	} else if w.phase == fresh {
+		w.phase = due
 	}
 }
 
 func (p *Parent) beginRound(w *workflow) {
+	early := w.phase == fresh
 	w.phase = quoting
 	for _, pt := range w.parts {
 		pt.nudged = false
@@ -66,11 +69,32 @@ func (p *Parent) beginRound(w *workflow) {
 	if !w.decided() {
 		p.dropFallback(w)
 	}
-	w.round = &round{poll: p.openPoll(w.parts, &wire.Ask{Firm: w.rounds > 0}, func(b *bid) {
+	r := &round{poll: p.newPoll(w.parts, &wire.Ask{Firm: w.rounds > 0})}
+	r.heard = func(b *bid) {
 		b.part.nudged = b.quote.Turn && !w.decided()
-		p.wake(w)
-	})}
+		p.weighSoon(w, r)
+	}
+	w.round = r
 	w.rounds++
+	if !early {
+		p.ask(r.poll)
+		return
+	}
+	w.phase = filing
+	p.askEarly(r.poll)
+	p.env.WhenSaved(func() {
+		if w.round == r {
+			w.phase = quoting
+			p.weighSoon(w, r)
+		}
+	})
+}
+
+// weighSoon wakes w if its round has all that it waited for.
+func (p *Parent) weighSoon(w *workflow, r *round) {
+	if w.phase == quoting && r.silent() == nil {
+		p.wake(w)
+	}
 }
 
 func (p *Parent) weighQuotes(w *workflow, r *round) {
@@ -97,17 +121,20 @@ func (p *Parent) weighQuotes(w *workflow, r *round) {
 
 func (p *Parent) sendHolds(w *workflow, r *round, start core.Time) {
 	p.closePoll(r.poll)
-	// The quotes prove that all that was saved or sent about w before the asks has been
+	// By now all that was saved or sent about w before the asks has been
 	// saved and heard, and any later change that bears on a hold drops the round. So a
 	// hold need wait for the disk only to reserve its revision. Nobody waits for a move.
+	w.offered++
 	send, slack := p.env.Advise, commitSlack
-	if w.decided() {
-		send, slack = p.env.Send, moveSlack
-	} else if r.fallsBack {
+	withheld := w.decided() || r.fallsBack || w.offered > w.row.Reserved
+	if withheld {
 		send = p.env.Send
 	}
-	if w.offered++; w.offered > w.row.Reserved {
-		w.row.Reserved, send = w.offered, p.env.Send
+	if w.decided() {
+		slack = moveSlack
+	}
+	if w.offered > w.row.Reserved {
+		w.row.Reserved = w.offered
 		p.save(w)
 	}
 	w.phase, r.revision, r.start = holding, w.offered, start
@@ -120,7 +147,7 @@ func (p *Parent) sendHolds(w *workflow, r *round, start core.Time) {
 				hold.Tasks = append(hold.Tasks, p.task(w, piece))
 			}
 		}
-		r.holds = append(r.holds, recordHold(&r.bids[i], start))
+		r.holds = append(r.holds, recordHold(&r.bids[i], start, withheld))
 		pt.link.carry(send, &wire.ToChild{Body: &wire.ToChild_Hold{Hold: hold}})
 	}
 }
@@ -131,9 +158,11 @@ func (p *Parent) held(l *link, held *wire.Held) {
 		return
 	}
 	w.round.answers++
+	hold := w.round.holds[slices.Index(w.parts, pt)]
+	hold.withheld = false
 	if held.Ok {
 		pt.tentative = held.Revision
-		w.round.holds[slices.Index(w.parts, pt)].placed(l)
+		hold.placed(l)
 	} else {
 		w.round.refused = true
 	}
@@ -142,10 +171,12 @@ func (p *Parent) held(l *link, held *wire.Held) {
 
 func (p *Parent) weighHolds(w *workflow, r *round) {
 	late := p.reached(w, r.deadline)
+	// A crash may undo a first hold. But the partners of a lost move would have let go of a promised start.
+	placed := func(pt *part) bool { return pt.tentative == r.revision && (!w.decided() || pt.keeps(r.revision)) }
 	switch {
-	case !late && w.every(func(pt *part) bool { return pt.tentative == r.revision }):
+	case !late && w.every(placed):
 		p.commit(w, r)
-	case late || r.refused || r.answers == len(w.parts):
+	case late || r.refused || r.answers == len(w.parts) && !w.decided():
 		p.endRound(w, false)
 		w.phase = due
 		if r.fallsBack {
@@ -230,7 +261,7 @@ func (p *Parent) endRound(w *workflow, apart bool) {
 	for i, b := range r.bids {
 		switch {
 		case r.holds != nil:
-			r.holds[i].nodes = 0
+			r.holds[i].nodes, r.holds[i].withheld = 0, false
 			p.sendAbort(w, b.part, r.revision)
 		case b.quote == nil || b.quote.Turn:
 			b.part.nudged = b.part.nudged && !apart
@@ -244,5 +275,7 @@ func (p *Parent) dropRound(w *workflow) {
 	if w.phase.inRound() {
 		p.endRound(w, false)
 		w.phase, w.rounds = due, 0
+	} else if w.phase == fresh {
+		w.phase = due
 	}
 }

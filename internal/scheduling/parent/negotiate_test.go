@@ -199,6 +199,10 @@ func TestMoveIsShownOnceCommittedEverywhere(t *testing.T) {
 	r.expect("a hold 1.2 at 50, b hold 1.2 at 50")
 	r.answerHold(a, 2, true)
 	r.answerHold(b, 2, true)
+	saved := &wire.Report{Job: first, Attempt: 1, Revision: 1, Phase: wire.Phase_PHASE_COMMITTED, Tentative: 2, Lasting: true}
+	r.report(a, saved)
+	r.expect("")
+	r.report(b, saved)
 	r.expect("a commit 1.2, b commit 1.2")
 	moved := &wire.Report{Job: first, Attempt: 1, Revision: 2, Phase: wire.Phase_PHASE_COMMITTED}
 	r.report(a, moved)

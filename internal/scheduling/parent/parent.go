@@ -95,7 +95,8 @@ func New(env core.SchedulerEnv, s *site.Site) *Parent {
 	}
 	p.lobby = lobby.New(env, &p.timers, s, core.ParentGroup, host{p})
 	for _, cluster := range s.Clusters {
-		p.links = append(p.links, &link{cluster: cluster, parts: map[uint64]*part{}, lastHold: &sentHold{}})
+		none := &sentHold{}
+		p.links = append(p.links, &link{cluster: cluster, parts: map[uint64]*part{}, lastHold: none, lastGone: none})
 	}
 	return p
 }

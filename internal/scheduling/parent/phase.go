@@ -5,6 +5,7 @@ import "tutti/internal/contract/rows"
 // A phase is how far this leader has come in agreeing a start for a workflow, or a move
 // of one. It is not saved: the row's stage has what was decided, and a new leader is idle.
 //
+//	fresh → filing ─┐
 //	idle → due → quoting → holding → saving → confirming → idle
 //
 // Nudges take a workflow from idle straight to quoting. A round that ends undecided goes
@@ -16,18 +17,22 @@ const (
 	idle phase = iota
 	// due begins a round as soon as its pause, its links and the pacer allow.
 	due
+	// fresh is due, for a submission that no child has heard of and that may not be saved yet.
+	fresh
+	// filing has asked for quotes, and waits for the submission to be saved.
+	filing
 	// quoting waits for the round's quotes.
 	quoting
 	// holding waits for the answers to the round's holds.
 	holding
 	// saving waits for the attempt's first decision to be saved.
 	saving
-	// confirming waits for every child to commit that decision. No client has heard of it.
+	// confirming waits for every child to save its hold for good. No client has heard of it.
 	confirming
 )
 
 // inRound reports whether w.round is set.
-func (ph phase) inRound() bool { return ph == quoting || ph == holding }
+func (ph phase) inRound() bool { return ph == filing || ph == quoting || ph == holding }
 
 // hasten has an idle workflow begin a round without waiting for nudges.
 func (w *workflow) hasten() {

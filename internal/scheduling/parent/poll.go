@@ -28,21 +28,36 @@ type bid struct {
 	seen *sentHold
 }
 
-// openPoll sends a copy of question to each part.
-func (p *Parent) openPoll(parts []*part, question *wire.Ask, heard func(*bid)) *poll {
+// newPoll returns a poll whose heard the caller sets before it asks.
+func (p *Parent) newPoll(parts []*part, question *wire.Ask) *poll {
 	p.lastPoll++
-	pl := &poll{id: p.lastPoll, question: question, bids: make([]bid, len(parts)), heard: heard}
+	pl := &poll{id: p.lastPoll, question: question, bids: make([]bid, len(parts))}
 	p.polls[pl.id] = pl
 	for i, pt := range parts {
 		pl.bids[i] = bid{part: pt, seen: pt.link.lastHold}
-		p.sendAsk(pl, pt)
 	}
 	return pl
 }
 
-func (p *Parent) sendAsk(pl *poll, pt *part) {
+// ask sends a copy of the question to each part.
+func (p *Parent) ask(pl *poll) {
+	for _, b := range pl.bids {
+		pl.sendAsk(p.env.Send, b.part)
+	}
+}
+
+// askEarly is ask with no wait for the disk.
+func (p *Parent) askEarly(pl *poll) {
+	for i, b := range pl.bids {
+		b.part.link.passHolds()
+		pl.bids[i].seen = b.part.link.lastGone
+		pl.sendAsk(p.env.Advise, b.part)
+	}
+}
+
+func (pl *poll) sendAsk(send sender, pt *part) {
 	ask := &wire.Ask{Id: pl.id, Part: pt.wire, Firm: pl.question.Firm, Dry: pl.question.Dry, Precise: pl.question.Precise}
-	p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Ask{Ask: ask}})
+	pt.link.carry(send, &wire.ToChild{Body: &wire.ToChild_Ask{Ask: ask}})
 }
 
 // repeatProbes asks again what a link left unanswered when it closed. Rounds ended then.
@@ -51,7 +66,7 @@ func (p *Parent) repeatProbes(l *link) {
 		pl := p.polls[id]
 		for _, b := range pl.bids {
 			if pl.question.Dry && b.part.link == l && b.quote == nil {
-				p.sendAsk(pl, b.part)
+				pl.sendAsk(p.env.Send, b.part)
 			}
 		}
 	}
@@ -83,17 +98,18 @@ func (pl *poll) note(l *link, quote *wire.Quote) *bid {
 // probe asks when some parts could start, and changes nothing at the children.
 // It calls done once: when all have answered, or at the deadline.
 func (p *Parent) probe(parts []*part, deadline core.Time, done func(*poll)) {
-	var pl *poll
+	pl := p.newPoll(parts, &wire.Ask{Dry: true, Precise: true})
 	var timer timers.Timer
 	finish := func() {
 		p.closePoll(pl)
 		done(pl)
 	}
-	pl = p.openPoll(parts, &wire.Ask{Dry: true, Precise: true}, func(*bid) {
+	pl.heard = func(*bid) {
 		if pl.silent() == nil {
 			p.timers.Set(&timer, p.env.Now(), finish)
 		}
-	})
+	}
+	p.ask(pl)
 	p.timers.Set(&timer, deadline, finish)
 }
 

@@ -84,8 +84,8 @@ func (p *Parent) answerSubmitters(w *workflow) {
 		case unsure:
 			p.env.Reply(call, nil, connect.Errorf(connect.CodeUnavailable, "it is saved as job %d, but %s", w.id, l.outOfReach()))
 		case i == 0 && (receipt == quoted || receipt == owed && summary.State == tuttiv1.State_STATE_PROMISED):
-			// A promise's decision is saved, and a new leader would find the children's commits
-			// in their inventories. Quotes prove that the submission is saved, and the estimate
+			// A promise's decision is saved, and a new leader would find the children's holds
+			// in their inventories. Quotes are weighed only once the submission is saved, and the estimate
 			// binds nobody.
 			p.env.ReplyAtOnce(call, &tuttiv1.SubmitResponse{Job: summary})
 		default:

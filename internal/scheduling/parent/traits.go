@@ -43,3 +43,6 @@ func (pl *poll) refusal() string {
 	}
 	return ""
 }
+
+// takesEarlyAsks reports whether the child may be asked about a submission that is not saved yet.
+func (pt *part) takesEarlyAsks() bool { return pt.link.traits == nil }
