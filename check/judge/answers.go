@@ -132,7 +132,11 @@ func (t *trial) judgeAnswer(call *record.Call) {
 
 func (t *trial) mayRun(j *job, call *record.Call) bool {
 	for _, a := range j.attempts {
-		if call.Back >= a.launch-slack && call.Sent <= a.to+window {
+		over := a.to + window
+		if j.Hetjob {
+			over = j.cut.deadline(a.to, window) // Its other pieces run, and leave no note, until the parent stops them.
+		}
+		if call.Back >= a.launch-slack && call.Sent <= over {
 			return true
 		}
 	}

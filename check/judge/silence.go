@@ -25,12 +25,12 @@ const (
 )
 
 // waitedFor gives the times at which a scheduler may still be waiting for word from some agents.
-// A new leader may count a silence afresh.
+// After an outage, a silence may be counted afresh.
 func (w *weather) waitedFor(agents ...string) (all spans) {
 	for _, agent := range agents {
 		for _, s := range w.during(out, agent) {
 			due := s.from + nodeTimeout
-			for _, change := range w.during(shaken, groupOf(agent)) {
+			for _, change := range w.during(out, groupOf(agent)) {
 				if change.from <= due && change.to >= s.from {
 					due = max(due, change.to+nodeTimeout)
 				}

@@ -148,7 +148,7 @@ func alone(all []record.Fault, i int) bool {
 	return true
 }
 
-// waitEnds returns when a cluster must have given up on silent nodes. A new leader may
+// waitEnds returns when a cluster must have given up on silent nodes. After an outage a leader may
 // count afresh, and one that loses most of a large cluster may wait for the fence.
 func (h *history) waitEnds(all faults, silence outage) float64 {
 	const smallCluster = 3
@@ -163,7 +163,7 @@ func (h *history) waitEnds(all faults, silence outage) float64 {
 	}
 	due := silence.from + wait
 	for _, o := range all {
-		if o.from <= due && o.back+cleanUp >= silence.from && o.does(down, []string{silence.group}) {
+		if o.from <= due && o.back+cleanUp >= silence.from && o.does(down, []string{silence.group}) && o.harm&failover == 0 {
 			due = max(due, o.back+lag+wait)
 		}
 	}
