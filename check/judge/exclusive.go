@@ -105,7 +105,7 @@ func (t *trial) spoilt(j *job, a *attempt) bool {
 		return true
 	}
 	silence := union(j.cut, t.waitedFor(t.agentsIn(j, a)...)).longer(shortLease)
-	return j.Workflow() && silence.touch(a.launch, min(a.to, a.launch+longLived))
+	return j.Workflow() && (silence.touch(a.launch, min(a.to, a.launch+longLived)) || j.cut.longer(overlong).touch(a.launch, a.to))
 }
 
 // spoiltStart reports whether a fault may have kept a start from reaching every node in time.

@@ -33,6 +33,9 @@ func (t *trial) judgeRefusal(call *record.Call) {
 	switch call.Op {
 	case record.Hold, record.Release:
 		allowed = !slices.ContainsFunc(t.orders[call.Name].jobs, func(j *job) bool { return !j.tooLateFor(call) })
+	case record.Declare:
+		_, agent, _ := t.Locate(call.Nodes[0])
+		allowed = !t.when[subject{surelySilent, agent}].cover(call.Sent-window, call.Back)
 	case record.Clash:
 		allowed, code = true, "invalid_argument"
 	case record.Book:

@@ -20,6 +20,8 @@ const (
 	// A machine may freeze its jobs after fence with no word, and they run again within rerun.
 	fence = 600
 	rerun = 900
+	// An outage that lasts overlong, with its recovery, is longer than a job is promised to outlast.
+	overlong = fence + recovery + 2
 	// waking is how long a machine that was paused has to stop what is overdue.
 	waking = 1
 )
@@ -126,7 +128,7 @@ func (t *trial) judgeSilence(j *job) {
 
 func (t *trial) judgeStanding(j *job, note *record.Note) {
 	agent := t.agentOf(note)
-	unheard := union(t.during(out, agent), t.during(out, groupOf(agent))).longer(fence + recovery + 2)
+	unheard := union(t.during(out, agent), t.during(out, groupOf(agent))).longer(overlong)
 	t.check(neverStood, note.Stood == 0 || union(t.during(frozen, agent), unheard).touch(note.Start, note.Last),
 		"%v stood still for %.1f s on %s", j, note.Stood, note.Nodes[0])
 }

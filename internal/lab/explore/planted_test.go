@@ -38,7 +38,7 @@ var bugs = []bug{
 	{"a new session awaits nothing", "scheduling/lobby/watch.go", "if len(awaits) > 0 {", "if false {"},
 	{"a held workflow negotiates", "scheduling/parent/negotiate.go", "wanted && w.eligible() &&", "wanted &&"},
 	{"promised before the decision is saved", "scheduling/parent/gate.go", "if w.phase == saving || !w.every", "if !w.every"},
-	{"an estimate before the submission is saved", "scheduling/parent/serve.go", "|| w.estimated", "|| true"},
+	{"an estimate before the submission is saved", "scheduling/parent/submit.go", "(receipt == quoted ||", "(true ||"},
 	{"a move is held before it is saved", "scheduling/child/link.go", "send = l.env.Send", "send = l.env.Advise"},
 	{"a move is committed before it is saved", "scheduling/parent/negotiate.go", "send := p.env.Send", "send := p.env.Advise"},
 	{"an unsaved decision keeps its holds", "scheduling/parent/negotiate.go", "pt.report.GetRevision() == 0", "true"},
