@@ -161,5 +161,6 @@ func (s *sweep) reserveSlip(e *Entry, start Span, until int64, own ...Span) (mor
 		}
 		more = append(more, s.reserveIfSure(e, behind)...)
 	}
+	s.slips = s.slips || len(more) > 0
 	return more
 }

@@ -25,6 +25,8 @@ type sweep struct {
 	item   *fairshare.Item[*Entry]
 	loans  loans
 	lineUp lineUp
+	// slips is set once room has been kept for a start that may slip.
+	slips bool
 	bounds
 	take []int32
 }
@@ -38,7 +40,7 @@ func (s *sweep) begin(layer *plan.Timeline, tree *fairshare.Tree[*Entry], now in
 // beginPlan begins a plan of all that waits.
 func (s *sweep) beginPlan(p *Planner, now int64) {
 	s.begin(p.padded, p.Tree, now)
-	s.loans, s.lineUp = newLoans(&p.absences), p.newLineUp()
+	s.loans, s.slips, s.lineUp = newLoans(&p.absences), false, p.newLineUp()
 }
 
 // next returns the next entry, or nil after the last.

@@ -197,7 +197,11 @@ func (p *pass) visitPartOfCopy(pt *part) visit {
 	return visit{w.Entry, 0, unplanned}
 }
 
-// turnHasCome says whether a part with the given earliest start may be booked.
+// turnHasCome says whether a part with the given earliest start may be booked. Room that
+// is kept for a slip is likely to come free, so a start that could not then move waits to see.
 func (p *pass) turnHasCome(pt *part, at int64) bool {
+	if p.slips && pt.spec.FixedStart && at > max(p.now, pt.NotBefore) {
+		return false
+	}
 	return at >= 0 && pt.NotBefore <= p.beginBy && (at <= p.turnBy || p.inFront(pt))
 }
