@@ -105,11 +105,32 @@ func (t *trial) judgeGuess(j *job, call *record.Call) {
 	for _, a := range slices.Backward(j.attempts) {
 		if a.launch <= call.Back+window {
 			for agent, silent := range a.silent {
+				if t.beingStopped(j, a, agent, call) {
+					continue
+				}
 				t.check(notGuessed, !silent.cover(call.Sent-window, call.Back), "%v was running at %.2f, by %s, without word from %s", j, call.Sent, call.Op, agent)
 			}
 			return
 		}
 	}
+}
+
+// beingStopped reports whether an attempt may have been given up for a silent agent, and a process elsewhere had only just ended.
+func (t *trial) beingStopped(j *job, a *attempt, silent string, call *record.Call) bool {
+	declared, _ := t.declared(silent)
+	return min(t.givenUp(j, a), declared) <= call.Back && slices.ContainsFunc(a.notes(), func(note *record.Note) bool {
+		return t.agentOf(note) != silent && call.Sent <= note.Last+grace+leeway
+	})
+}
+
+// declared is when an admin asked for an agent's machine to be taken for dead, and when that was granted.
+func (t *trial) declared(agent string) (sent, granted float64) {
+	for _, call := range t.calls[record.Declare] {
+		if _, dead, _ := t.Locate(call.Nodes[0]); call.Outcome == record.OK && dead == agent {
+			return call.Sent, call.Back
+		}
+	}
+	return never, never
 }
 
 func (t *trial) judgeSilence(j *job) {
@@ -142,12 +163,8 @@ func (t *trial) judgeGivingUp(j *job, a *attempt, agent string, silence span) {
 }
 
 func (t *trial) judgeRerun(j *job, later []*attempt, agent string, silence span) {
-	due, again := j.cut.deadline(silence.from, rerun), j.end.Ended
-	for _, call := range t.calls[record.Declare] {
-		if _, dead, _ := t.Locate(call.Nodes[0]); call.Outcome == record.OK && dead == agent {
-			due = min(due, j.cut.deadline(call.Back, cleanup))
-		}
-	}
+	_, declared := t.declared(agent)
+	due, again := min(j.cut.deadline(silence.from, rerun), j.cut.deadline(declared, cleanup)), j.end.Ended
 	if len(later) > 0 {
 		again = later[0].from
 	}

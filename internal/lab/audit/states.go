@@ -83,7 +83,10 @@ func (h *history) unheard(a *attempt, from, until float64) string {
 		if o.from >= from-lag-blur {
 			break
 		}
-		if o.harm&mute != 0 && o.back > until && slices.ContainsFunc(a.runs, func(run *record.Run) bool {
+		// Once the attempt is given up, it runs for as long as its other nodes do.
+		stopping := until >= o.from+h.nodeTimeout-reconnection &&
+			slices.ContainsFunc(a.runs, func(run *record.Run) bool { return !o.strikes(run) && endOf(run) >= from-lag })
+		if o.harm&mute != 0 && o.back > until && !stopping && slices.ContainsFunc(a.runs, func(run *record.Run) bool {
 			return run.Start <= o.from && endOf(run) >= o.from && o.strikes(run)
 		}) {
 			return fmt.Sprint("one of its nodes had been silent since ", moment(o.from))
