@@ -89,9 +89,11 @@ func writeFile(t *testing.T, name, text string) string {
 
 func newSite(t *testing.T) *site { return newSiteFrom(t, smallSite) }
 
-func newSiteFrom(t *testing.T, text string) *site {
+func newSiteFrom(t *testing.T, text string) *site { return newSiteFor(t, text, 3*time.Minute) }
+
+func newSiteFor(t *testing.T, text string, life time.Duration) *site {
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), life)
 	t.Cleanup(cancel)
 	s := &site{T: t, ctx: ctx, work: t.TempDir()}
 	s.Site = must(launch.Up(ctx, launch.Options{Dir: t.TempDir(), SiteFile: writeFile(t, "site.toml", text), Test: true}))(t)

@@ -23,8 +23,8 @@ const (
 	usualPersistence = 15 * time.Minute
 )
 
-// keepAlive makes both ends of a quiet connection outlast a cut of Patience. Go's own gives up in half that.
-var keepAlive = net.KeepAliveConfig{Enable: true, Idle: probe, Interval: probe, Count: int(Patience/probe) + 1}
+// keepAlive makes both ends of a quiet connection outlast a cut of Endurance.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: probe, Interval: probe, Count: int(Endurance/probe) + 1}
 
 // Guard makes a door of a TCP listener, with a configuration from Lock.
 func Guard(listener net.Listener, lock *tls.Config) net.Listener {

@@ -84,7 +84,7 @@ func TestBothEndsOfAQuietStepOutlastACut(t *testing.T) {
 		interval, intervalErr := unix.GetsockoptInt(int(file.Fd()), unix.IPPROTO_TCP, unix.TCP_KEEPINTVL)
 		count, countErr := unix.GetsockoptInt(int(file.Fd()), unix.IPPROTO_TCP, unix.TCP_KEEPCNT)
 		// The cut may fall just before the first probe, and must heal before the last.
-		if outlasts := time.Duration((count-1)*interval) * time.Second; outlasts < Patience {
+		if outlasts := time.Duration((count-1)*interval) * time.Second; outlasts < Endurance {
 			t.Errorf("the %s outlasts a cut of only %v (%v, %v)", end, outlasts, intervalErr, countErr)
 		}
 		file.Close()

@@ -110,7 +110,7 @@ func (d *driver) catch(sig syscall.Signal) bool {
 }
 
 func (d *driver) connect() bool {
-	ctx, cancel := context.WithTimeout(context.Background(), Patience)
+	ctx, cancel := context.WithTimeout(context.Background(), Endurance)
 	defer cancel()
 	all, ctx := errgroup.WithContext(ctx)
 	for _, f := range d.flocks {

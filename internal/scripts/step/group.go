@@ -50,7 +50,7 @@ func (j *Job) Reach(piece int) (*Group, error) {
 }
 
 func (g *Group) enter() (err error) {
-	ctx, cancel := context.WithTimeout(context.Background(), Patience)
+	ctx, cancel := context.WithTimeout(context.Background(), Endurance)
 	defer cancel()
 	// The piece may be replacing its first node.
 	if g.desk, err = dial(ctx, net.Dialer{Control: giveUpSoon}, g.door, 2*core.StartWindow); err != nil {

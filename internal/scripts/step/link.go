@@ -34,7 +34,10 @@ const (
 	ShepherdWord = "tasks"
 	// Chunk is the most input or output in one message, and so the longest line that stays whole.
 	Chunk = 32 << 10
-	// Patience is how long a step waits for a node that does not answer.
+	// Endurance is how long a step waits for a node that does not answer. It outlasts the usual
+	// fence, so that a job is given up for a cut before its steps can fail for it.
+	Endurance = 15 * time.Minute
+	// Patience is how long it then waits for its job to be stopped, and a node for a caller to speak.
 	Patience = 5 * time.Minute
 
 	// largestMessage has room for the addresses of a million MPI ranks.

@@ -1,0 +1,121 @@
+package watchdog
+
+import (
+	"bytes"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
+)
+
+// ticking has a daemon that adds a line to a file until it is told to end.
+const ticking = `trap 'echo saved >note' TERM
+setsid sh -c 'echo $$ >>pids; until [ -e end ]; do echo >>ticks; sleep 0.02; done' &
+echo $$ >>pids; until [ -e end ]; do sleep 0.02; done`
+
+// startFenced starts the script, with a fence that it has time to get going before.
+func (r *rig) startFenced(in time.Duration) []int {
+	r.order.Fence = int64(Now().Add(in))
+	r.scripts.Start(r.order)
+	return r.pids(2)
+}
+
+func (r *rig) ticks() int { return strings.Count(r.file("ticks"), "\n") }
+
+func (r *rig) awaitFreeze() {
+	r.Helper()
+	r.await(func(s *wire.ShareState) bool { return s.FrozenAt != 0 })
+	r.eventually("it stands still", func() bool {
+		before := r.ticks()
+		time.Sleep(300 * time.Millisecond)
+		return r.ticks() == before
+	})
+}
+
+func (r *rig) renew(fence, overtime time.Duration) {
+	r.scripts.Renew(&wire.Renewal{Share: r.order.Share, Fence: int64(Now().Add(fence)), Overtime: int64(overtime)})
+}
+
+func TestAScriptIsFrozenAtItsFenceAndGoesOnWhenItIsRenewed(t *testing.T) {
+	r := newRig(t, ticking)
+	r.order.Task.Limit = int64(6 * time.Second)
+	r.startFenced(4 * time.Second)
+	r.scripts.Close()
+	r.open()
+	r.awaitFreeze()
+	frozen := r.ticks()
+	r.renew(-time.Second, 0) // It was long on its way.
+	time.Sleep(core.Time(r.state.Started+r.order.Task.Limit).Sub(Now()) + time.Second)
+	if r.ticks() != frozen {
+		t.Fatal("it ran past its fence")
+	}
+	if err := os.WriteFile(r.work+"/end", nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	thawed := Now()
+	r.renew(time.Hour, time.Hour)
+	if end := r.awaitEnd(wire.Outcome_OUTCOME_COMPLETED); end.FrozenAt != 0 || end.FrozenFor < int64(thawed)-r.order.Fence {
+		t.Errorf("it ended with %v", end)
+	}
+}
+
+func TestARenewedScriptIsNotFrozen(t *testing.T) {
+	r := newRig(t, "sleep 5")
+	r.order.Fence = int64(Now().Add(4 * time.Second))
+	r.scripts.Start(r.order)
+	r.renew(time.Hour, 0)
+	if end := r.awaitEnd(wire.Outcome_OUTCOME_COMPLETED); end.FrozenFor != 0 {
+		t.Errorf("it ended with %v", end)
+	}
+}
+
+func TestAFrozenScriptDiesWithoutRunningAgain(t *testing.T) {
+	r := newRig(t, ticking)
+	pids := r.startFenced(4 * time.Second)
+	r.awaitFreeze()
+	frozen := r.ticks()
+	r.kill()
+	r.awaitEnd(wire.Outcome_OUTCOME_CANCELLED)
+	r.wantGone(pids)
+	if r.ticks() != frozen || r.file("note") != "" {
+		t.Error("it ran past its fence")
+	}
+}
+
+func TestAMachineThatWakesPastItsFenceFreezesItsScript(t *testing.T) {
+	r := newRig(t, ticking)
+	machine := append(r.startFenced(4*time.Second), r.watchdogPid())
+	signal := func(sig syscall.Signal) {
+		for _, pid := range machine {
+			if err := syscall.Kill(pid, sig); err != nil {
+				t.Error(err)
+			}
+		}
+	}
+	signal(syscall.SIGSTOP)
+	time.Sleep(core.Time(r.order.Fence).Sub(Now()) + time.Second)
+	signal(syscall.SIGCONT)
+	r.awaitFreeze()
+	if r.state.FrozenAt != r.order.Fence {
+		t.Errorf("it is %v, want it frozen as of its fence", r.state)
+	}
+}
+
+func TestAWatchdogWithoutAFenceGetsWishesOfTheFirstSize(t *testing.T) {
+	whole := wish{Lease: 7, Kill: wire.Outcome_OUTCOME_CANCELLED, AtOnce: true, Fence: agent.Fence{At: 8, Overtime: 9}}
+	for fence, want := range map[int64]wish{0: {Lease: 7, Kill: whole.Kill}, 1: whole} {
+		var pipe bytes.Buffer
+		order := &wire.StartShare{Fence: fence}
+		if err := whole.write(&pipe, order); err != nil || fence == 0 && pipe.Len() != 12 {
+			t.Errorf("wrote %d bytes: %v", pipe.Len(), err)
+		}
+		if got, err := readWish(&pipe, order); err != nil || got != want || pipe.Len() > 0 {
+			t.Errorf("read %v, want %v: %v", got, want, err)
+		}
+	}
+}
