@@ -164,7 +164,7 @@ func TestAJobThatIsSentToADeadMachineRunsElsewhere(t *testing.T) {
 	must(s.Die(folder.Agents(s.Config, ash)[:2]...))(t)
 	var ids []uint64
 	for range 4 {
-		ids = append(ids, s.submit(s.spec(1, 12*time.Hour, "echo $TUTTI_JOB >> ran; sleep 1")).Id)
+		ids = append(ids, s.submit(s.spec(1, 12*time.Hour, "echo $TUTTI_JOB_ID >> ran; sleep 1")).Id)
 	}
 	for _, id := range ids {
 		s.finish(id, tuttiv1.State_STATE_COMPLETED)
@@ -196,7 +196,8 @@ func TestAScriptIsChargedThroughItsGraceThoughItsAgentIsWiped(t *testing.T) {
 	s.await(id, "the start", inState(tuttiv1.State_STATE_RUNNING))
 	must(s.client.Cancel(s.ctx, id))(t)
 	time.Sleep(time.Second)
-	revive := must(s.Wipe(m.agent))(t)
+	revive := must(s.Kill(m.agent))(t)
+	check(t, os.RemoveAll(s.Folder.Process(s.Config, m.agent).Data()))
 	check(t, revive())
 	ran := s.deathOfStubborn().Sub(began).Seconds()
 	job := s.await(id, "the end of the run", func(job *tuttiv1.Job) bool { return job.Runs[0].Ended != 0 })
