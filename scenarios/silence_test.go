@@ -442,3 +442,17 @@ func TestAnArrayIsUnknownIfItMayHaveFinished(t *testing.T) {
 		t.Errorf("it was %v", got)
 	}
 }
+
+// Heartbeats get through, but the report of the job's end does not.
+func TestAReportThatIsStuckIsASilence(t *testing.T) {
+	for name, pieces := range map[string][]trace.Piece{"job": {on("a", 1)}, "workflow": {on("a", 1), on("b", 1)}} {
+		t.Run(name, func(t *testing.T) {
+			s := machines(t)
+			s.send(5, job("j", "ann", 10, pieces...))
+			s.RunUntil(14)
+			s.Storm(sim.Weather{Loss: 1, Only: sim.RunEnded}, 30)
+			s.wantAt(20.1, "j", unknown)
+			s.wantAt(50, "j", completed)
+		})
+	}
+}

@@ -48,8 +48,11 @@ type Segment struct {
 	Messages []*Message `protobuf:"bytes,11,rep,name=messages,proto3" json:"messages,omitempty"`
 	// Fragment is part of the encoding of one large message, which goes on in the
 	// next segment if more is set.
-	Fragment      []byte `protobuf:"bytes,12,opt,name=fragment,proto3" json:"fragment,omitempty"`
-	More          bool   `protobuf:"varint,13,opt,name=more,proto3" json:"more,omitempty"`
+	Fragment []byte `protobuf:"bytes,12,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	More     bool   `protobuf:"varint,13,opt,name=more,proto3" json:"more,omitempty"`
+	// Owed is the highest number that has been sent and not acknowledged, or zero. Until that
+	// has arrived, this segment does not show that the sender has had nothing more to say.
+	Owed          uint64 `protobuf:"varint,40,opt,name=owed,proto3" json:"owed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,12 +178,19 @@ func (x *Segment) GetMore() bool {
 	return false
 }
 
+func (x *Segment) GetOwed() uint64 {
+	if x != nil {
+		return x.Owed
+	}
+	return 0
+}
+
 var File_tutti_wire_session_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_session_proto_rawDesc = "" +
 	"\n" +
 	"\x18tutti/wire/session.proto\x12\n" +
-	"tutti.wire\x1a\x18tutti/wire/message.proto\"\xb2\x02\n" +
+	"tutti.wire\x1a\x18tutti/wire/message.proto\"\xc6\x02\n" +
 	"\aSegment\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
@@ -195,7 +205,8 @@ const file_tutti_wire_session_proto_rawDesc = "" +
 	" \x01(\x04R\x06number\x12/\n" +
 	"\bmessages\x18\v \x03(\v2\x13.tutti.wire.MessageR\bmessages\x12\x1a\n" +
 	"\bfragment\x18\f \x01(\fR\bfragment\x12\x12\n" +
-	"\x04more\x18\r \x01(\bR\x04moreB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
+	"\x04more\x18\r \x01(\bR\x04more\x12\x12\n" +
+	"\x04owed\x18( \x01(\x04R\x04owedB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
 
 var (
 	file_tutti_wire_session_proto_rawDescOnce sync.Once

@@ -33,8 +33,8 @@ type link struct {
 	// that repeats it has been alive since then.
 	word    uint64
 	session *Session
-	// proof is that of the last session, once one has ended.
-	proof    *core.Time
+	// upToDate is that of the last session, once one has ended.
+	upToDate *core.Time
 	helloGap time.Duration
 	// hellos counts those sent since the last session.
 	hellos int
@@ -71,13 +71,14 @@ func (l *link) open(from core.Addr, segment *wire.Segment, now core.Time) {
 	}
 	l.addr = from
 	l.session = &Session{link: l, local: l.word, remote: segment.From, proof: core.Time(segment.Echo) - 1, answerAt: now}
+	l.session.upToDate = l.session.proof
 	l.word = l.table.newWord()
 	l.table.config.Handler.Connected(l.addr.Peer)
 	l.session.deliver(segment, now)
 }
 
 func (l *link) end() {
-	l.proof = new(l.session.proof)
+	l.upToDate = new(l.session.upToDate)
 	*l.session = Session{}
 	l.session = nil
 	l.table.expiries.Stop(&l.expiry)

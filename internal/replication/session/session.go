@@ -18,8 +18,9 @@ const (
 	// The wait before a segment or probe is repeated doubles between these.
 	leastRetry = 30 * time.Millisecond
 	mostRetry  = 120 * time.Millisecond
-	// stuck ends a session whose heartbeats get through while its data does not.
-	stuck = 5 * Timeout
+	// stuck ends a session whose heartbeats get through while its data does not. That
+	// is within the time that news may take.
+	stuck = 2 * Timeout
 )
 
 // A Session is one ordered stream in each direction.
@@ -31,6 +32,8 @@ type Session struct {
 	confirmed bool
 	// proof is when the latest segment that the peer has echoed was sent.
 	proof core.Time
+	// upToDate is the latest proof that came with no earlier message missing.
+	upToDate core.Time
 	// echo is the peer's latest send time, which arrived at heardAt.
 	echo, heardAt core.Time
 	roundTrip     time.Duration
@@ -76,6 +79,8 @@ func (s *Session) deliver(segment *wire.Segment, now core.Time) {
 	receive := func(msg *wire.Message) { l.table.config.Handler.Receive(l.addr.Peer, msg) }
 	if err := s.in.take(segment, receive); err != nil {
 		l.end()
+	} else if segment.Owed <= s.in.received {
+		s.upToDate = max(s.upToDate, core.Time(segment.Echo))
 	}
 }
 
@@ -122,6 +127,9 @@ func (s *Session) send(segment *wire.Segment, now core.Time) {
 	segment.From, segment.To, segment.Open = s.local, s.remote, true
 	segment.Echo, segment.Held = int64(s.echo), int64(now-s.heardAt)
 	segment.Ack = s.in.received
+	if len(s.out.flight) > 0 {
+		segment.Owed = s.out.acked + uint64(len(s.out.flight))
+	}
 	s.answerAt = core.Never
 	s.link.send(s.link.addr, segment, now)
 }

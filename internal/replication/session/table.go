@@ -91,13 +91,14 @@ func (t *Table) Session(peer core.Peer) *Session {
 	return nil
 }
 
-// Quiet returns how long ago a peer was last shown to be alive, if it ever was.
+// Quiet returns how long ago a peer was last shown to be alive with all of its messages
+// delivered, if it ever was.
 func (t *Table) Quiet(peer core.Peer) (time.Duration, bool) {
 	switch l := t.links[peer]; {
 	case l != nil && l.session != nil:
-		return t.now().Sub(l.session.proof), true
-	case l != nil && l.proof != nil:
-		return t.now().Sub(*l.proof), true
+		return t.now().Sub(l.session.upToDate), true
+	case l != nil && l.upToDate != nil:
+		return t.now().Sub(*l.upToDate), true
 	}
 	return 0, false
 }
