@@ -153,16 +153,39 @@ func TestARequeuedJobKeepsItsRankThroughItsFence(t *testing.T) {
 	}
 }
 
-func TestAPartnerThatFailsForWantOfADeadMachineIsNotBlamed(t *testing.T) {
-	s := machines(t)
-	w := job("w", "wendy", minute, on("a", 2), on("b", 2))
-	w.Exit, w.Limit = 1, hour
-	s.send(0, w)
-	s.RunUntil(50)
-	s.silence(trace.Die, s.nodeOf("w", 1), 0)
-	s.wantAt(100, "w", unknown)
-	s.wantAt(50+nodeTimeout+stopping, "w", waiting)
-	s.finish(16*minute).wantRerun("w", 10*minute, 16*minute)
+func TestWhatFailsForWantOfADeadMachineIsNotBlamedAndKeepsItsRank(t *testing.T) {
+	for name, pieces := range map[string][]trace.Piece{"job": {on("a", 3)}, "workflow": {on("a", 3), on("b", 4)}} {
+		for when, death := range map[string]float64{"at once": minute - 0.1, "once it is missed": 50} {
+			t.Run(name+" "+when, func(t *testing.T) {
+				s := machines(t)
+				high := job("high", "ann", minute, pieces...)
+				high.Exit, high.Limit, high.Priority = 1, hour, 10
+				s.send(0, high)
+				s.send(10, job("low", "bob", 24*hour, on("a", 2)))
+				s.send(10, job("lower", "bob", 24*hour, on(pieces[len(pieces)-1].Cluster, 2)))
+				s.RunUntil(death)
+				s.silence(trace.Die, s.nodeOf("high", 1), 0)
+				s.wantAt(100, "high", unknown)
+				s.finish(14*minute).wantRerun("high", 10*minute, 14*minute)
+			})
+		}
+	}
+}
+
+func TestAFailureStandsIfTheSilentMachineComesBack(t *testing.T) {
+	for name, pieces := range map[string][]trace.Piece{"job": {on("a", 3)}, "workflow": {on("a", 3), on("b", 4)}} {
+		t.Run(name, func(t *testing.T) {
+			s := machines(t)
+			j := job("j", "ann", minute, pieces...)
+			j.Exit, j.Limit = 1, hour
+			s.send(0, j)
+			s.send(10, job("next", "bob", minute, on(pieces[len(pieces)-1].Cluster, 4)))
+			s.RunUntil(50)
+			s.silence(trace.Isolate, s.nodeOf("j", 1), 100)
+			s.wantAt(155, "j", tuttiv1.State_STATE_FAILED)
+			s.finish(5*minute).wantStart("next", minute, 155)
+		})
+	}
 }
 
 func TestWhatCompletesDuringASilenceDoesNotRunAgain(t *testing.T) {
