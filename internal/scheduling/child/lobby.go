@@ -97,4 +97,11 @@ func (c host) Tell(_ int, word *wire.Word) {
 	}
 }
 
-func (c host) Silence(id uint64) *tuttiv1.Silence { return c.silenceOf(c.jobs.get(id)) }
+// Silence is for an array, which does not wait for news of each task's launch.
+func (c host) Silence(id uint64) *tuttiv1.Silence {
+	j := c.jobs.get(id)
+	if run := c.runOf(j); run != nil && c.env.Now() < patienceEnds(j) {
+		return nil
+	}
+	return c.silenceOf(j)
+}

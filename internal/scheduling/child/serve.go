@@ -28,7 +28,7 @@ func (c *Child) Serve(call *core.Call) {
 		err = c.serveCancel(call, request.Id)
 	case *tuttiv1.UpdateRequest:
 		if err = c.lobby.Update(call, request); err == nil {
-			c.env.Reply(call, &tuttiv1.UpdateResponse{Job: c.summaryOf(request.Id)}, nil)
+			c.replyWithSummary(call, request.Id, func(s *tuttiv1.Summary) proto.Message { return &tuttiv1.UpdateResponse{Job: s} })
 		}
 	case *tuttiv1.SignalRequest:
 		err = c.serveSignal(call, request)
@@ -62,9 +62,18 @@ func (c *Child) Serve(call *core.Call) {
 func (c *Child) serveSubmit(call *core.Call, spec *tuttiv1.JobSpec) error {
 	id, err := c.lobby.Submit(call, spec)
 	if id != 0 {
-		c.env.Reply(call, &tuttiv1.SubmitResponse{Job: c.summaryOf(id)}, nil)
+		c.replyWithSummary(call, id, func(s *tuttiv1.Summary) proto.Message { return &tuttiv1.SubmitResponse{Job: s} })
 	}
 	return err
+}
+
+// replyWithSummary answers a change to a job or an array, once no news of it is about to come.
+func (c *Child) replyWithSummary(call *core.Call, id uint64, build func(*tuttiv1.Summary) proto.Message) {
+	if j := c.jobs.get(id); c.awaitsNews(j) {
+		c.afterNews(j, func() { c.replyWithSummary(call, id, build) })
+		return
+	}
+	c.env.Reply(call, build(c.summaryOf(id)), nil)
 }
 
 // summaryOf describes a job or an array that exists, with no estimate.

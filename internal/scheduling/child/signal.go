@@ -1,6 +1,8 @@
 package child
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
@@ -14,7 +16,7 @@ func (c *Child) serveSignal(call *core.Call, request *tuttiv1.SignalRequest) err
 		c.fleet.Signal(j.runID(), jobspec.WithSignal(c.fleet.Signals(j.runID()), signal))
 	})
 	if err == nil {
-		c.env.Reply(call, &tuttiv1.SignalResponse{Job: c.summaryOf(request.Id)}, nil)
+		c.replyWithSummary(call, request.Id, func(s *tuttiv1.Summary) proto.Message { return &tuttiv1.SignalResponse{Job: s} })
 	}
 	return err
 }

@@ -178,3 +178,16 @@ func TestABlipAcrossAChangeOfLeaderLetsNoNarrowJobPastAWideOne(t *testing.T) {
 		t.Error("a job of 1,000 s was started ahead of one that is due at 25 s")
 	}
 }
+
+func TestARepeatedSubmissionWaitsForNewsOfTheLaunch(t *testing.T) {
+	r := newRig(t)
+	request := &tuttiv1.SubmitRequest{Spec: spec("u", 1, 100, 100)}
+	request.Spec.Key = "once"
+	coretest.Call(r.Child, "admin", request)
+	r.host.Settle(r.Child)
+	again := coretest.Call(r.Child, "admin", request)
+	r.settle()
+	if got, _ := again.Response.(*tuttiv1.SubmitResponse); got.GetJob().GetState() != tuttiv1.State_STATE_RUNNING {
+		t.Errorf("got %v, %v", got, again.Err)
+	}
+}
