@@ -2445,7 +2445,8 @@ func (x *SignalPart) GetSignals() *Signals {
 // Release ends an attempt in whatever phase it is: holds are dropped, and
 // pieces are killed with this outcome. A Report in PHASE_ENDED follows once
 // nothing of it can still run, even if the child never knew the attempt. With
-// OUTCOME_KILLED_ALONE the part waits again, and with any other it leaves the queue.
+// OUTCOME_KILLED_ALONE the part waits again. With OUTCOME_FAILED it may, until a Withdraw,
+// since the failure may be a silent node's. With any other it leaves the queue.
 type Release struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Job     uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`

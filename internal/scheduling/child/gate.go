@@ -95,7 +95,7 @@ func (b *book) refundUnstarted(h *hold, run *fleet.Run) {
 func (b *book) holdChanged(h *hold) {
 	b.report(h)
 	row := h.Row
-	if h.anyRun(func(s *wire.RunStatus) bool { return lost(s.GetOutcome()) }) {
+	if h.anyRun(func(s *wire.RunStatus) bool { return mayRetry(s.GetOutcome()) }) {
 		b.settlePlace(h, wire.Outcome_OUTCOME_NODE_FAILURE)
 	}
 	if !h.released() {
@@ -147,14 +147,15 @@ func (b *book) markReleased(h *hold, why string) {
 	b.save(h)
 }
 
-// lost reports whether an outcome is the site's doing, so that the workflow will try again.
-func lost(outcome wire.Outcome) bool {
-	return jobspec.StateOf(outcome) == tuttiv1.State_STATE_PENDING
+// mayRetry reports whether an outcome is the site's doing, so that the workflow will try again,
+// or is a failure, which may yet turn out to be that of a silent node.
+func mayRetry(outcome wire.Outcome) bool {
+	return jobspec.StateOf(outcome) == tuttiv1.State_STATE_PENDING || outcome == wire.Outcome_OUTCOME_FAILED
 }
 
 // settlePlace queues a lost attempt's part again before its nodes can go to lower jobs.
 func (b *book) settlePlace(h *hold, outcome wire.Outcome) {
-	if !h.placeSettled && lost(outcome) {
+	if !h.placeSettled && mayRetry(outcome) {
 		b.planner.Requeue(&h.Hold)
 	}
 	h.placeSettled = true

@@ -174,7 +174,7 @@ func (l *link) release(m *wire.Release) {
 	} else {
 		l.reportUnknown(m.Job, m.Attempt, "")
 	}
-	if m.Outcome != wire.Outcome_OUTCOME_KILLED_ALONE {
+	if m.Outcome != wire.Outcome_OUTCOME_KILLED_ALONE && m.Outcome != wire.Outcome_OUTCOME_FAILED {
 		l.planner.Withdraw(m.Job)
 	}
 }

@@ -86,6 +86,7 @@ type host struct {
 	pausedUntil core.Time
 	connected   bool
 	session     int
+	renewals    int
 	up, down    lane
 }
 
@@ -138,6 +139,9 @@ func (w *world) do(f func(*Fleet)) {
 	w.env.commit()
 	for _, sent := range w.env.Drain() {
 		h := w.hosts[sent.To.Agent-1]
+		if sent.Message.GetToAgent().GetRenew() != nil {
+			h.renewals++
+		}
 		w.carry(h, &h.down, func() { w.onHost(h, func() { h.agent.Receive(core.Peer{}, sent.Message) }) })
 	}
 }
