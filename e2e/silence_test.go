@@ -31,15 +31,15 @@ func machines(nodeTimeout string) string {
 // signs is a script's first line. It leaves its node, its process id and its watchdog's in a file.
 const signs = "echo $SLURMD_NODENAME $$ $PPID > at.${TUTTI_PIECE:-0}.$TUTTI_ATTEMPT\n"
 
-// A spot is where a script was seen to run.
+// A spot is where the first attempt of a script ran.
 type spot struct {
 	node  string
 	agent core.Addr
 	pids  pids
 }
 
-func (s *site) machineOf(piece, attempt int) spot {
-	words := strings.Fields(s.read(fmt.Sprintf("at.%d.%d", piece, attempt)))
+func (s *site) machineOf(piece int) spot {
+	words := strings.Fields(s.read(fmt.Sprintf("at.%d.1", piece)))
 	return spot{words[0], s.agentOf(words[0]), words[1:]}
 }
 
@@ -87,7 +87,7 @@ func TestAWorkflowLosesAMachine(t *testing.T) {
 	s := newSiteFrom(t, machines(nodeTimeout.String()))
 	script := signs + "[ $TUTTI_ATTEMPT = 2 ] || exec sleep 600"
 	id := s.submit(s.spec(2, 4*time.Hour, script, script)).Id
-	lost, partner := s.machineOf(0, 1), s.machineOf(1, 1)
+	lost, partner := s.machineOf(0), s.machineOf(1)
 	s.await(id, "the start", inState(tuttiv1.State_STATE_RUNNING))
 	time.Sleep(3 * time.Second)
 	died := s.die(lost)
@@ -146,7 +146,7 @@ func TestAScriptThatCompletesWhileItIsCutOffRunsOnce(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newSiteFrom(t, machines(c.nodeTimeout))
 			id := s.submit(s.spec(1, time.Hour, c.scripts...)).Id
-			m := s.machineOf(0, 1)
+			m := s.machineOf(0)
 			s.await(id, "the start", inState(tuttiv1.State_STATE_RUNNING))
 			heal := must(s.Isolate(m.agent))(t)
 			s.touch("end")
@@ -177,7 +177,7 @@ func TestAJobThatIsSentToADeadMachineRunsElsewhere(t *testing.T) {
 func TestAMachineThatWasWronglyDeclaredDeadKillsItsJobOnItsReturn(t *testing.T) {
 	s := newSiteFrom(t, machines("2m"))
 	id := s.submit(s.spec(1, time.Hour, signs+"[ $TUTTI_ATTEMPT = 2 ] && exit; trap 'echo saved > note' TERM; while :; do sleep 0.1; done")).Id
-	m := s.machineOf(0, 1)
+	m := s.machineOf(0)
 	heal := must(s.Isolate(m.agent))(t)
 	check(t, s.client.Drain(s.ctx, "ash", &tuttiv1.DrainRequest{Nodes: m.node, Dead: true}))
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)
@@ -191,7 +191,7 @@ func TestAMachineThatWasWronglyDeclaredDeadKillsItsJobOnItsReturn(t *testing.T) 
 func TestAScriptIsChargedThroughItsGraceThoughItsAgentIsWiped(t *testing.T) {
 	s := newSiteFrom(t, machines("2m"))
 	id := s.submit(s.spec(3, time.Hour, signs+stubborn)).Id
-	m, began := s.machineOf(0, 1), time.Now()
+	m, began := s.machineOf(0), time.Now()
 	s.read("pid")
 	s.await(id, "the start", inState(tuttiv1.State_STATE_RUNNING))
 	must(s.client.Cancel(s.ctx, id))(t)
@@ -226,7 +226,7 @@ func TestFenceKeepsTwoAttemptsApart(t *testing.T) {
 		t.Run(how, func(t *testing.T) {
 			s := newFenceSite(t)
 			id := s.submit(s.spec(1, time.Hour, ticks)).Id
-			m := s.machineOf(0, 1)
+			m := s.machineOf(0)
 			time.Sleep(time.Minute)
 			undo, struck := must(s.Apply(how, 0, m.agent))(t), time.Now()
 			if how == trace.Pause {
@@ -253,7 +253,7 @@ func TestFenceKeepsTwoAttemptsApart(t *testing.T) {
 func TestFenceCostsNoJobInAnOutage(t *testing.T) {
 	s := newFenceSite(t)
 	id := s.submit(s.spec(2, 14*time.Minute, ticks)).Id
-	s.machineOf(0, 1)
+	s.machineOf(0)
 	time.Sleep(time.Minute)
 	var restarts []launch.Undo
 	for group := range 3 {
