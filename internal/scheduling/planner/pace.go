@@ -49,8 +49,9 @@ type pace struct {
 	later   timers.Timer
 	laterAt core.Time
 
-	// caution is by lot.
+	// caution is by lot. retry is the least for a pass that follows one that was too bold.
 	caution []caution
+	retry   uint8
 
 	// quick is the pass that each batch may use. long is one that goes on from a copy, or nil,
 	// and nextLong is when it, or another, may.
@@ -159,6 +160,7 @@ func (p *Planner) beginPass(now core.Time, s scope) {
 		pass.carryOut()
 	}
 	if end != tooBold {
+		c.retry = 0
 		pass.beBolder()
 	}
 	pass.putOffAsks()

@@ -238,6 +238,6 @@ func (p *pass) review() {
 	}
 	p.open = asking || p.anyFitsNow() || p.anyHoldFitsNow()
 	if p.open && !inFront && len(p.cuts) == 0 {
-		p.beginPruning()
+		p.cutIfDue()
 	}
 }

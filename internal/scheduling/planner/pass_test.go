@@ -86,8 +86,9 @@ func (l load) add(r *rig) {
 // startsWith makes a pass, and returns what it would start.
 func (r *rig) startsWith(pass *pass, level uint8) (starts []string, end outcome) {
 	for lot := range r.pace.caution {
-		r.pace.caution[lot] = caution{own: level, others: max(level, 1) - 1 + level/mostCaution}
+		r.pace.caution[lot] = caution{degree: level}
 	}
+	r.pace.retry = 0
 	pass.begin(r.Planner, r.world.Time, scope{})
 	end = pass.run(1 << 40)
 	for _, s := range pass.starts {
@@ -108,7 +109,7 @@ func TestAPassStartsWhatAFullPlanWouldWithAnyCaution(t *testing.T) {
 				l.add(r)
 			}
 			want, pass := r.fullPlanStarts(), newPass()
-			for level := range uint8(mostCaution + 1) {
+			for _, level := range []uint8{0, 1, 2, mostCaution} {
 				got, end := r.startsWith(pass, level)
 				if end == tooBold && level < mostCaution && len(got) <= len(want) {
 					tooBolds++

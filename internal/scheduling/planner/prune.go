@@ -11,9 +11,8 @@ import (
 // that start after the cuts. No choice of cuts can give a wrong start. Early ones save work,
 // but may leave it unsure of a start that is due now. It then tries again with more caution.
 const (
-	// A lot is cut each time that it has taken this many reservations, times four for
-	// each degree of caution.
-	cutEvery = 16
+	// A lot with no wall is cut once it has taken this many reservations, and as many as were planned in full.
+	cutEvery = 128
 	// A shared wall is looked for among up to fewLots.
 	fewLots = 16
 
@@ -26,8 +25,11 @@ const (
 
 // pruning is what a pass keeps in order to cut its plan short.
 type pruning struct {
-	// others is the caution for lots that need no more themselves.
-	others uint8
+	// caution is the most that a wanted lot has. The first cuts came after cutAfter visits.
+	caution  uint8
+	cutAfter int
+	// byLot is set if each lot is cut by itself, and not only at walls that all share.
+	byLot bool
 	// lots is empty until the pass is past the front.
 	lots []lotPlan
 	all  []int32
@@ -52,7 +54,6 @@ type hope struct {
 }
 
 type lotPlan struct {
-	caution uint8
 	// The lot is cut no earlier than exactTo, for an ask's sake, and unless that is at a wall,
 	// no earlier than wantedTo.
 	exactTo, wantedTo int64
@@ -66,7 +67,7 @@ type lotPlan struct {
 
 // reset has hopes for the families that can use a lot in focus, or for all if that is nil.
 func (r *pruning) reset(x *index, focus []bool) {
-	r.others, r.lots, r.hopes, r.next, r.leg = 0, r.lots[:0], r.hopes[:0], 0, firstLeg
+	r.caution, r.lots, r.hopes, r.next, r.leg = 0, r.lots[:0], r.hopes[:0], 0, firstLeg
 	r.active = append(r.active[:0], x.active...)
 	r.hopeOf = slices.Grow(r.hopeOf[:0], len(x.families))[:len(x.families)]
 	for _, f := range r.active {
@@ -117,13 +118,12 @@ func (p *pass) fitsNow(h *hope) *shape {
 	return nil
 }
 
-// beginPruning makes the first cuts.
-func (p *pass) beginPruning() {
+// takeStock finds the lots on which something may yet start, and how cautious that makes the pass.
+func (p *pass) takeStock() {
 	r := &p.pruning
 	r.all = r.all[:0]
 	for lot := range p.planner.capacity {
 		r.all, r.lots = append(r.all, int32(lot)), append(r.lots, lotPlan{exactTo: p.now, wantedTo: p.now})
-		p.cuts = append(p.cuts, cut{at: plan.Never})
 	}
 	want := func(f *family, from, length int64) {
 		for _, lot := range f.lots {
@@ -146,25 +146,51 @@ func (p *pass) beginPruning() {
 	for _, h := range p.movers {
 		want(h.part.family, p.now, 0)
 	}
+	r.caution = p.planner.pace.retry
 	for lot, c := range p.planner.pace.caution {
 		if r.lots[lot].wanted {
-			r.lots[lot].caution, r.others = c.own, max(r.others, c.others)
+			r.caution = max(r.caution, c.degree)
 		}
 	}
+}
+
+// cutIfDue makes the first cuts, once the pass has been cautious for long enough, or
+// there is a wall that all lots share. No entry is in doubt behind that.
+func (p *pass) cutIfDue() {
+	r, from := &p.pruning, p.now
+	if len(r.lots) == 0 {
+		p.takeStock()
+	}
+	shared := cut{at: plan.Never}
+	if len(r.all) <= fewLots {
+		for _, l := range r.lots {
+			from = max(from, l.exactTo)
+		}
+		if wall := p.line.Wall(r.all, from, plan.Never); wall != plan.Never {
+			shared = cut{wall + 1, true}
+		}
+	}
+	r.byLot = len(p.trail) >= plannedInFull(r.caution)
+	if !r.byLot && shared.at == plan.Never {
+		return
+	}
+	r.cutAfter = len(p.trail)
+	for range r.all {
+		p.cuts = append(p.cuts, shared)
+	}
+	// A shared wall that is far off leaves much to plan, but cuts by lot could put entries in doubt.
+	r.byLot = r.byLot && (r.caution == 0 || shared.at == plan.Never)
 	for _, lot := range r.all {
-		l := &r.lots[lot]
-		l.caution = max(l.caution, r.others)
-		p.closeIfUnwanted(lot)
-		if l.caution == 0 {
+		if r.byLot {
+			p.closeIfUnwanted(lot)
 			p.cutAtWall(lot, p.now, plan.Never)
 		}
 	}
-	p.cutAtSharedWall(p.now, plan.Never)
 	p.narrow(fewEntries)
 }
 
 func (p *pass) closeIfUnwanted(lot int32) {
-	if p.pruning.lots[lot].open == 0 && p.pruning.others == 0 {
+	if p.pruning.lots[lot].open == 0 && p.pruning.byLot {
 		p.lower(lot, cut{at: p.now})
 	}
 }
@@ -184,20 +210,21 @@ func (p *pass) giveUpHope(h *hope) {
 // pruneAfter makes the cuts that a new reservation allows.
 func (p *pass) pruneAfter(f *family, s Span) {
 	r := &p.pruning
+	if !r.byLot {
+		p.cutAtSharedWall(s.From, s.Until)
+		return
+	}
 	if i := r.hopeOf[f.number]; i >= 0 {
 		p.giveUpHope(&r.hopes[i])
 	}
-	p.cutAtSharedWall(s.From, s.Until)
 	for lot, n := range s.Take {
 		l := &r.lots[lot]
-		if n == 0 || l.caution == mostCaution {
+		if n == 0 {
 			continue
 		}
-		if l.caution == 0 {
-			p.cutAtWall(int32(lot), s.From, s.Until)
-		}
+		p.cutAtWall(int32(lot), s.From, s.Until)
 		l.count, l.latest = l.count+1, max(l.latest, s.From)
-		if l.count < cutEvery<<(2*l.caution) {
+		if l.count < cutEvery+r.cutAfter {
 			continue
 		}
 		// The plan is dense well before its latest start, so few entries begin there.
@@ -218,14 +245,10 @@ func (p *pass) cutAtWall(lot int32, from, until int64) bool {
 
 func (p *pass) cutAtSharedWall(from, until int64) {
 	r := &p.pruning
-	if len(r.all) > fewLots || r.others == 0 {
-		return
+	for _, l := range r.lots {
+		from = max(from, l.exactTo)
 	}
-	var reach int64
-	for lot, l := range r.lots {
-		from, reach = max(from, l.exactTo), max(reach, p.cuts[lot].at)
-	}
-	if wall := p.line.Wall(r.all, from, min(until, reach)); wall != plan.Never {
+	if wall := p.line.Wall(r.all, from, min(until, p.cuts[0].at)); wall != plan.Never {
 		for _, lot := range r.all {
 			p.lower(lot, cut{wall + 1, true})
 		}
@@ -241,7 +264,7 @@ func (p *pass) lastStart(f *family) int64 {
 		return p.limit()
 	case reach <= p.now:
 		p.sieve.limit(f, 1, 0)
-	case walls && len(f.lots) == 1:
+	case walls && (len(f.lots) == 1 || !p.pruning.byLot):
 		p.sieve.limit(f, 1, reach-p.now)
 	}
 	return reach - 1
