@@ -15,7 +15,7 @@ const (
 	startWork = 1000
 	quoteWork = 300
 	// sliceWork is the most that a pass does at a time.
-	sliceWork = 300_000
+	sliceWork = 500_000
 )
 
 // A pass gives entries, in rank order, the earliest start that fits, and starts the ordinary

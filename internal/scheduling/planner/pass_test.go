@@ -164,7 +164,7 @@ func TestAJobForAnIdleKindCostsTheSameBehindAnyQueue(t *testing.T) {
 func TestAPassThatMustPlanALongQueueGoesOnInSlices(t *testing.T) {
 	r := newRig(t, twoKinds)
 	r.policy.Horizon = 1000 * time.Hour * 24 // so that all of the queue is its front
-	r.crowd(20_000)
+	r.crowd(40_000)
 	r.until(5)
 	e := r.add("", "u7", &tuttiv1.Piece{Nodes: 1, Gpus: 1}, 0, 5000, 5000)
 	slicesRun, before := 0, 0

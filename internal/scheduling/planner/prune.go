@@ -28,8 +28,7 @@ type pruning struct {
 	// caution is the most that a wanted lot has. The first cuts came after cutAfter visits.
 	caution  uint8
 	cutAfter int
-	// byLot is set if each lot is cut by itself, and not only at walls that all share.
-	byLot bool
+	style    style
 	// lots is empty until the pass is past the front.
 	lots []lotPlan
 	all  []int32
@@ -44,6 +43,18 @@ type pruning struct {
 	leg   int
 	items []*fairshare.Item[*Entry]
 }
+
+// A style is a way to choose cuts.
+type style int
+
+const (
+	// atSharedWalls puts no entry in doubt.
+	atSharedWalls style = iota
+	// byLot cuts each lot as early as it can. It suits entries that are tied to one lot.
+	byLot
+	// whereDense cuts all lots at about one time. Entries that span lots are then sure of any gap before it.
+	whereDense
+)
 
 // A hope is a family that may have a candidate that fits now. None with under smallest nodes does.
 type hope struct {
@@ -170,18 +181,27 @@ func (p *pass) cutIfDue() {
 			shared = cut{wall + 1, true}
 		}
 	}
-	r.byLot = len(p.trail) >= plannedInFull(r.caution)
-	if !r.byLot && shared.at == plan.Never {
+	due := len(p.trail) >= plannedInFull(r.caution)
+	if !due && shared.at == plan.Never {
 		return
 	}
-	r.cutAfter = len(p.trail)
+	r.cutAfter, r.style = len(p.trail), atSharedWalls
 	for range r.all {
 		p.cuts = append(p.cuts, shared)
 	}
-	// A shared wall that is far off leaves much to plan, but cuts by lot could put entries in doubt.
-	r.byLot = r.byLot && (r.caution == 0 || shared.at == plan.Never)
-	for _, lot := range r.all {
-		if r.byLot {
+	switch dense, spanning := p.denseUntil(); {
+	case !due || r.caution > 0 && shared.at != plan.Never:
+	case r.caution > 0 && spanning:
+		r.style = whereDense
+		for _, lot := range r.all {
+			at := max(dense, r.lots[lot].wantedTo)
+			if !p.cutAtWall(lot, at, at+(at-p.now)) {
+				p.lower(lot, cut{at: at})
+			}
+		}
+	default:
+		r.style = byLot
+		for _, lot := range r.all {
 			p.closeIfUnwanted(lot)
 			p.cutAtWall(lot, p.now, plan.Never)
 		}
@@ -189,8 +209,25 @@ func (p *pass) cutIfDue() {
 	p.narrow(fewEntries)
 }
 
+// denseUntil reports whether many of the latest entries could use several lots. If so, it returns
+// the median of their starts, before which few of the later ones will find room on any lot.
+func (p *pass) denseUntil() (at int64, spanning bool) {
+	latest := p.trail[len(p.trail)-min(len(p.trail)/2, 256):]
+	var starts []int64
+	for _, v := range latest {
+		if v.at > p.now && v.from == 0 && len(v.entry.family.lots) > 1 {
+			starts = append(starts, v.at)
+		}
+	}
+	if len(starts) <= len(latest)/16 {
+		return 0, false
+	}
+	slices.Sort(starts)
+	return starts[len(starts)/2], true
+}
+
 func (p *pass) closeIfUnwanted(lot int32) {
-	if p.pruning.lots[lot].open == 0 && p.pruning.byLot {
+	if p.pruning.lots[lot].open == 0 && p.pruning.style == byLot {
 		p.lower(lot, cut{at: p.now})
 	}
 }
@@ -210,8 +247,10 @@ func (p *pass) giveUpHope(h *hope) {
 // pruneAfter makes the cuts that a new reservation allows.
 func (p *pass) pruneAfter(f *family, s Span) {
 	r := &p.pruning
-	if !r.byLot {
+	if r.style == atSharedWalls {
 		p.cutAtSharedWall(s.From, s.Until)
+	}
+	if r.style != byLot {
 		return
 	}
 	if i := r.hopeOf[f.number]; i >= 0 {
@@ -264,7 +303,7 @@ func (p *pass) lastStart(f *family) int64 {
 		return p.limit()
 	case reach <= p.now:
 		p.sieve.limit(f, 1, 0)
-	case walls && (len(f.lots) == 1 || !p.pruning.byLot):
+	case walls && (len(f.lots) == 1 || p.pruning.style == atSharedWalls):
 		p.sieve.limit(f, 1, reach-p.now)
 	}
 	return reach - 1
