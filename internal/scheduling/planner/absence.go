@@ -119,9 +119,9 @@ func (s *sweep) earliestWith(d loan, e *Entry, first, last int64) int64 {
 		return NoRoom
 	}
 	for first = max(first, s.now+soonest); ; {
-		at, ok := s.line.Earliest(d.others, first, last, e.Length)
+		at, ok := s.loans.free.Earliest(d.absent, first, last, e.Length)
 		if ok {
-			first, ok = s.loans.free.Earliest(d.absent, at, last, e.Length)
+			first, ok = s.line.Earliest(d.others, at, last, e.Length)
 		}
 		switch {
 		case !ok:

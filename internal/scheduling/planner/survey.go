@@ -15,7 +15,7 @@ import (
 // openings. After a change, the first n entries are surveyed within surveyPerEntry for each
 // beyond cheapSurvey, where n is the next of surveyDepths, and all within longestSurveyGap.
 const (
-	surveyPerEntry    = 60 * time.Millisecond
+	surveyPerEntry    = 120 * time.Millisecond
 	cheapSurvey       = 64
 	shortestSurveyGap = 100 * time.Millisecond
 	longestSurveyGap  = 15 * time.Minute
@@ -29,7 +29,7 @@ const (
 	rivalsKept = 256
 )
 
-var surveyDepths = [...]int{512, 4096, math.MaxInt}
+var surveyDepths = [...]int{256, 2048, math.MaxInt}
 
 type surveyor struct {
 	// last has when each depth was last surveyed, and the queue's version then.
