@@ -11,17 +11,23 @@ import (
 )
 
 func newDemoCommand() *cobra.Command {
-	var stay bool
+	var stay, slurm bool
 	cmd := &cobra.Command{
 		Use:   "demo",
 		Short: "See a coupled workflow start on a busy site, with no set-up",
 		Long: `Demo starts Harrowgate in a temporary folder, fills its queues, runs the climate
 example on two clusters, and kills the parent's leader on the way. It then audits
-the run and cleans up. It fails if a promise was broken.`,
+the run and cleans up. It fails if a promise was broken.
+
+With --slurm it starts two small real Slurm clusters instead, and runs the example
+across them. That needs root, and Debian's slurm-wlm and munge.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 			defer stop()
+			if slurm {
+				return demo.RunOnSlurm(ctx, cmd.OutOrStdout())
+			}
 			options := demo.Options{Out: cmd.OutOrStdout()}
 			if stay {
 				options.Stay = cmd.InOrStdin()
@@ -30,5 +36,7 @@ the run and cleans up. It fails if a promise was broken.`,
 		},
 	}
 	cmd.Flags().BoolVar(&stay, "web", false, "open the live page, and keep the site running until you press Enter")
+	cmd.Flags().BoolVar(&slurm, "slurm", false, "run the example across two real Slurm clusters")
+	cmd.MarkFlagsMutuallyExclusive("web", "slurm")
 	return cmd
 }

@@ -24,6 +24,7 @@ type exploreFlags struct {
 	first, seeds, seed uint64
 	workers, failures  int
 	profile            string
+	slurm              bool
 }
 
 func newExploreCommand() *cobra.Command {
@@ -42,12 +43,16 @@ func newExploreCommand() *cobra.Command {
 	flags.Uint64Var(&f.seed, "seed", 0, "play only this seed, and print its site, trace and events")
 	flags.IntVar(&f.workers, "workers", runtime.GOMAXPROCS(0), "how many seeds to play at once")
 	flags.IntVar(&f.failures, "max-failures", 10, "stop after this many seeds have failed")
+	flags.BoolVar(&f.slurm, "slurm", false, "play sites whose clusters keep their own Slurm, against a model of it")
 	flags.StringVar(&f.profile, "cpu-profile", "", "write a Go CPU profile to `FILE`")
 	cmd.MarkFlagsMutuallyExclusive("seed", "seeds")
 	cmd.MarkFlagsMutuallyExclusive("seed", "first")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if f.seeds < 1 || f.workers < 1 || f.failures < 1 {
 			return badInput(errors.New("--seeds, --workers and --max-failures must be at least 1"))
+		}
+		if f.slurm {
+			f.first, f.seed = f.first|explore.BridgedSeeds, f.seed|explore.BridgedSeeds
 		}
 		stop, err := startProfile(f.profile)
 		if err != nil {
@@ -140,6 +145,8 @@ func (t *exploreTally) print(w io.Writer, took time.Duration) {
 		return strings.Join(words, ", ")
 	}
 	fmt.Fprintf(w, "%d seeds in %v, of which %d failed.\n", t.seeds, took.Round(100*time.Millisecond), t.failed)
-	fmt.Fprintf(w, "%d jobs. %d promised starts were kept, and %d given up.\n", t.jobs, t.kept, t.broken)
-	fmt.Fprintf(w, "Faults: %s.\nAimed at: %s.\n", counts(t.faults), counts(t.aimed))
+	if t.jobs > 0 {
+		fmt.Fprintf(w, "%d jobs. %d promised starts were kept, and %d given up.\nFaults: %s.\n", t.jobs, t.kept, t.broken, counts(t.faults))
+	}
+	fmt.Fprintf(w, "Aimed at: %s.\n", counts(t.aimed))
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"tutti/api/tuttiv1"
@@ -53,7 +54,14 @@ func (s *story) play(ctx context.Context, g *bench.Guest) error {
 	}
 	fmt.Fprintf(s.out, "\nSubmitted the climate workflow (%s) as job %d. The answer took %d ms: %s.\n",
 		summary.Where, summary.Id, time.Since(sent).Milliseconds(), jobspec.Word(summary.State))
-	job, err := s.follow(ctx, g, summary.Id)
+	return s.watch(ctx, g.Client(), summary.Id, func() {
+		g.Inject(&trace.Line{Fault: trace.Kill, Target: trace.Parent, Who: trace.Leader, For: outage.Seconds()})
+	})
+}
+
+// watch tells of the workflow until it has finished, and fails unless it has completed.
+func (s *story) watch(ctx context.Context, c *client.Client, id uint64, promised func()) error {
+	job, err := s.follow(ctx, c, id, promised)
 	if err != nil {
 		return fmt.Errorf("the climate workflow did not finish: %w", err)
 	}
@@ -104,10 +112,10 @@ func lineFor(spec *tuttiv1.JobSpec, user string) *trace.Line {
 }
 
 // follow tells the workflow's history as it happens, and returns it finished.
-// It kills the parent's leader once a start has been promised.
-func (s *story) follow(ctx context.Context, g *bench.Guest, id uint64) (*tuttiv1.Job, error) {
-	for killed := false; ; time.Sleep(pollPeriod) {
-		job, err := g.Client().Peek(ctx, id)
+// It calls promised once a start has been.
+func (s *story) follow(ctx context.Context, c *client.Client, id uint64, promised func()) (*tuttiv1.Job, error) {
+	for promised = sync.OnceFunc(promised); ; time.Sleep(pollPeriod) {
+		job, err := c.Peek(ctx, id)
 		if err != nil {
 			return nil, err
 		}
@@ -117,9 +125,8 @@ func (s *story) follow(ctx context.Context, g *bench.Guest, id uint64) (*tuttiv1
 		if jobspec.Finished(job.Summary.State) {
 			return job, nil
 		}
-		if s.start != 0 && !killed {
-			killed = true
-			g.Inject(&trace.Line{Fault: trace.Kill, Target: trace.Parent, Who: trace.Leader, For: outage.Seconds()})
+		if s.start != 0 {
+			promised()
 		}
 	}
 }
@@ -148,11 +155,15 @@ func (s *story) showRuns(job *tuttiv1.Job) error {
 		if err != nil {
 			return fmt.Errorf("%s: %w", job.Summary.Reason, err)
 		}
-		for line := range strings.Lines(string(output)) {
-			fmt.Fprintln(s.out, "  |", term.Escape(strings.TrimSpace(line)))
-		}
+		s.quote(string(output))
 	}
 	return nil
+}
+
+func (s *story) quote(text string) {
+	for line := range strings.Lines(text) {
+		fmt.Fprintln(s.out, "  |", term.Escape(strings.TrimRight(line, " \r\n")))
+	}
 }
 
 func clock(seconds float64) string {

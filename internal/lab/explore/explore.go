@@ -62,6 +62,9 @@ type run struct {
 
 // Run plays one seed. Log may be nil, and changes nothing.
 func Run(seed uint64, log io.Writer) Result {
+	if seed&BridgedSeeds != 0 {
+		return runBridged(seed, log)
+	}
 	r := &run{dice: dice{rand.New(rand.NewPCG(seed, 1))}, roughness: 1, aimed: map[sim.Step]int{}}
 	result := Result{Seed: seed, Aimed: r.aimed}
 	play := r.playFaults

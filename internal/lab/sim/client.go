@@ -63,18 +63,33 @@ func (r *request) try(target int) {
 	r.target = target
 	r.doubts++
 	r.retry(r.following(), hedgeAfter)
-	p := r.replicas[r.group][target-1]
+	addr := core.Addr{Peer: core.Peer{Group: r.group}, Replica: target}
+	r.CallReplica(addr, r.user, r.message, func(response proto.Message, err error) { r.answer(target, response, err) })
+}
+
+// CallReplica puts a request to one replica, in full mode. The answer may never come.
+func (s *Sim) CallReplica(addr core.Addr, user string, request proto.Message, done func(proto.Message, error)) {
+	f := s.full
+	p := f.process(addr)
 	reply := func(response proto.Message, err error) {
-		r.carry(p, nil, func() { r.answer(target, response, err) })
+		f.carry(p, nil, func() { done(response, err) })
 	}
-	r.carry(nil, p, func() {
+	f.carry(nil, p, func() {
 		l := p.life
 		if l == nil {
 			reply(nil, errRefused)
 			return
 		}
-		l.post(func() { l.replica.Serve(r.newCall(r.user, proto.Clone(r.message), reply)) })
+		l.post(func() { l.replica.Serve(s.newCall(user, proto.Clone(request), reply)) })
 	})
+}
+
+// Logf adds a line to the log, if there is one.
+func (s *Sim) Logf(format string, args ...any) { s.logf(format, args...) }
+
+// Call puts a request to a group as a client would, and calls done once. The record does not show it.
+func (s *Sim) Call(group int, user string, request proto.Message, done func(proto.Message, error)) {
+	s.backend.call(group, user, request, done)
 }
 
 var errRefused = errors.New("connection refused")

@@ -22,6 +22,7 @@ import (
 	"tutti/internal/contract/wire"
 	"tutti/internal/lab/record"
 	"tutti/internal/lab/trace"
+	"tutti/internal/scheduling/bridge"
 	"tutti/internal/scheduling/child"
 	"tutti/internal/scheduling/parent"
 )
@@ -41,6 +42,10 @@ type Options struct {
 	LogBytes uint64
 	// Log receives a line for each fault, request, message and witness.
 	Log io.Writer
+	// Slurms has, by group, the Slurm of each cluster that keeps one.
+	Slurms map[int]bridge.Slurm
+	// Witness, if set, is shown each witness.
+	Witness func(*wire.Witness)
 	// Progress is told the share of the trace that Play has played.
 	Progress func(share float64)
 }
@@ -151,10 +156,16 @@ func (s *Sim) newScheduler(env core.SchedulerEnv, group int) core.Scheduler {
 	if group == core.ParentGroup {
 		return parent.New(env, s.site)
 	}
+	if slurm := s.options.Slurms[group]; slurm != nil {
+		return bridge.New(env, s.site, group, slurm)
+	}
 	return child.New(env, s.site, group)
 }
 
 func (s *Sim) witness(w *wire.Witness) {
 	s.logWitness(w)
 	s.builder.Witness(w)
+	if s.options.Witness != nil {
+		s.options.Witness(w)
+	}
 }

@@ -23,10 +23,15 @@ type book struct {
 	pilots map[string]*piece
 	// barred has, by job, when a workflow whose hold was given up may have another.
 	barred map[uint64]core.Time
+	// exiting has until when each pilot that has told of its end is left to exit by itself, so
+	// that Slurm's accounts have its own exit code.
+	exiting map[jobKey]core.Time
+	// spared has, by job, the reservations of lost attempts, for the next to fall back on.
+	spared map[uint64]spare
 }
 
 func (b *book) start() {
-	b.barred = map[uint64]core.Time{}
+	b.barred, b.exiting, b.spared = map[uint64]core.Time{}, map[jobKey]core.Time{}, map[uint64]spare{}
 	for _, row := range b.loaded {
 		b.wake(b.add(row))
 	}
@@ -75,12 +80,12 @@ func (b *book) holdsAhead(user string, after core.Time) bool {
 	})
 }
 
-// board returns one with all that is running or reserved, but for one hold's, which may be nil.
-func (b *book) board(but *hold) *board {
-	board := b.view.board(b.env.Now(), func(label string) bool { return but != nil && but.owns(label) })
+// board returns one with all that is running or reserved, but for what one workflow has.
+func (b *book) board(but uint64) *board {
+	board := b.view.board(b.env.Now(), func(label string) bool { return owns(but, label) })
 	for _, h := range b.inOrder() {
 		for _, r := range h.reservations() {
-			if h != but && b.view.reservations[h.label(r)] == nil {
+			if h.id.job != but && b.view.reservations[h.label(r)] == nil {
 				nodes, _ := b.view.find(r.Nodes...)
 				board.take(nodes, span{core.Time(r.From), core.Time(r.Until)})
 			}
@@ -92,6 +97,8 @@ func (b *book) board(but *hold) *board {
 func (b *book) surveyed() {
 	now := b.env.Now()
 	maps.DeleteFunc(b.barred, func(_ uint64, until core.Time) bool { return now >= until })
+	maps.DeleteFunc(b.exiting, func(_ jobKey, until core.Time) bool { return now >= until })
+	maps.DeleteFunc(b.spared, func(_ uint64, s spare) bool { return now >= s.until })
 	for _, h := range b.inOrder() {
 		if b.trouble == "" && h.row.Phase < going {
 			b.inspect(h)
@@ -119,7 +126,7 @@ func (b *book) reached(h *hold, at core.Time) bool {
 }
 
 func (b *book) step(h *hold) {
-	if t := h.row.Tentative; t != nil && b.reached(h, core.Time(t.Placed).Add(core.TentativeLife)) {
+	if t := h.row.Tentative; t != nil && h.row.Committed == nil && b.reached(h, core.Time(t.Placed).Add(core.TentativeLife)) {
 		b.dropTentative(h)
 	}
 	switch {
@@ -188,6 +195,7 @@ func (b *book) expireAll(reason string) {
 func (b *book) giveUp(h *hold, reason string) {
 	b.answerHold(h, false)
 	b.dropPieces(h)
+	b.spare(h)
 	row := h.row
 	row.Phase, row.Tentative, row.Tasks, row.Pieces, row.Reason = ended, nil, nil, nil, reason
 	h.save()
@@ -200,11 +208,15 @@ func (b *book) release(m *wire.Release) {
 	case h == nil:
 		b.reportUnknown(m.Job, m.Attempt, "")
 	case h.row.Phase < going:
+		h.fallback = cmp.Or(m.Fallback, h.fallback)
 		b.giveUp(h, "")
 	default:
 		h.row.Kill, h.reported = cmp.Or(h.row.Kill, m.Outcome), nil
 		h.save()
 		b.wake(h)
+	}
+	if m.Outcome != wire.Outcome_OUTCOME_KILLED_ALONE {
+		b.settle(m.Job)
 	}
 	b.line.withdraw(m.Job)
 }

@@ -17,7 +17,7 @@ func (b *book) place(m *wire.Hold) {
 	case b.obstacle() != "":
 	case h == nil && b.standing(m.Part.Job) == nil && len(m.Tasks) == len(m.Part.Pieces):
 		b.line.partFor(m.Part)
-		if placed.Reservation = b.reserveAtRank(m.Part, nil, core.Time(m.Start)); placed.Reservation != nil {
+		if placed.Reservation = b.reserve(m); placed.Reservation != nil {
 			h = b.add(&rows.BridgeHold{Part: m.Part, Attempt: m.Attempt, Tasks: m.Tasks})
 			h.number(placed.Reservation)
 		}
@@ -25,7 +25,7 @@ func (b *book) place(m *wire.Hold) {
 	case h.row.Phase == launched:
 		placed.Reservation = h.row.Committed.Reservation
 	default:
-		if placed.Reservation = b.reserveAtRank(m.Part, h, core.Time(m.Start)); placed.Reservation != nil {
+		if placed.Reservation = b.reserve(m); placed.Reservation != nil {
 			h.number(placed.Reservation)
 		}
 	}
@@ -54,15 +54,20 @@ func (h *hold) number(r *reservation) {
 	}
 }
 
-// reserveAtRank chooses nodes for a start that delay no higher job, or returns nil.
-func (b *book) reserveAtRank(spec *wire.Part, own *hold, start core.Time) *reservation {
-	if start.Sub(b.env.Now()) < b.view.Lead-core.TentativeLife {
+// reserve chooses nodes for a hold, or returns nil. They delay no higher job, unless they
+// are for a start that was promised before.
+func (b *book) reserve(m *wire.Hold) *reservation {
+	spec, start := m.Part, core.Time(m.Start)
+	needs, left := b.view.needs(spec), start.Sub(b.env.Now())
+	s := span{floor(start.Add(-b.view.Lead)), ceil(start.Add(wholeMinutes(time.Duration(spec.Limit)) + tail))}
+	switch {
+	case m.FallsBack && left >= leastLead:
+		return b.reserveOn(b.board(spec.Job), needs, s)
+	case left < b.view.Lead-core.TentativeLife:
 		return nil
 	}
-	board, higher, _ := b.line.boardAtRank(spec, own)
-	r := b.reserveOn(board, b.view.needs(spec), span{
-		floor(start.Add(-b.view.Lead)), ceil(start.Add(wholeMinutes(time.Duration(spec.Limit)) + tail)),
-	})
+	board, higher, _ := b.line.boardAtRank(spec)
+	r := b.reserveOn(board, needs, s)
 	for _, w := range higher {
 		if r != nil && w.nodes != nil {
 			r.Higher = append(r.Higher, &rows.BridgeHold_Higher{Job: w.ID, Start: int64(max(w.start, board.now))})
@@ -104,6 +109,8 @@ func (b *book) commit(m *wire.Commit) {
 	if row := h.row; row.Tentative.GetRevision() == m.Revision {
 		row.Committed, row.Tentative, h.owesHeld = row.Tentative, nil, false
 		h.save()
+		b.settle(m.Job)
+		h.fallback = m.Fallback
 		b.line.reconsider(m.Job)
 	}
 	h.reported = nil

@@ -26,8 +26,6 @@ type clerk struct {
 	pulseFailure error
 	// paused has when each errand that was run lately may be run again.
 	paused map[string]core.Time
-	// strays has since when each running job of the bridge's has been unwanted.
-	strays map[uint64]core.Time
 }
 
 // An errand is one change to Slurm.

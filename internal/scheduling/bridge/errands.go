@@ -22,6 +22,9 @@ func (c *clerk) errands() []errand {
 	for _, h := range c.book.inOrder() {
 		making = append(making, c.errandsFor(h, wanted)...)
 	}
+	for _, s := range inOrder(c.book.spared) {
+		wanted[jobKey{label: s.label}] = true
+	}
 	for _, p := range c.line.wantedProbes() {
 		wanted[p.job.key()] = true
 		if j := c.view.jobs[p.job.key()]; (j == nil || j.State == Over) && len(c.view.Obstacles) == 0 {
@@ -72,7 +75,7 @@ func (c *clerk) errandsFor(h *hold, wanted map[jobKey]bool) (errands []errand) {
 			errands = append(errands, submit(p.pilot(), func(err error) { p.failure = err }, busyPeriod))
 		case j != nil && j.State == Running && p.endsTooSoon(j):
 			end := core.Time(h.row.Committed.Reservation.Until)
-			errands = append(errands, errand{name: "prolong " + j.Label, do: func(s Slurm) error { return s.Prolong(j.ID, end) }})
+			errands = append(errands, errand{name: "prolong " + j.Label, do: func(s Slurm) error { return s.Prolong(j.ID, j.Label, end) }})
 		}
 	}
 	return errands
@@ -94,35 +97,26 @@ func submit(job Submission, done func(error), pause time.Duration) errand {
 	return errand{name: "submit " + job.Label, do: func(s Slurm) error { return s.Submit(job) }, done: done, pause: pause}
 }
 
-// removals returns the errands that remove what has a label and is not wanted. A pilot that
-// runs is first given time to exit, so that Slurm's accounts have its own exit code.
+// removals returns the errands that remove what has a label and is not wanted.
 func (c *clerk) removals(wanted map[jobKey]bool) (errands []errand) {
-	now, strays := c.env.Now(), map[uint64]core.Time{}
+	var staying []string
 	for _, j := range c.view.own {
-		if j.State >= Completing || wanted[j.key()] && c.view.jobs[j.key()] == j {
-			continue
-		}
-		if j.State == Running {
-			if strays[j.ID] = c.strays[j.ID]; strays[j.ID] == 0 {
-				strays[j.ID] = now
-			}
-		}
-		if j.State != Running || now >= strays[j.ID].Add(exitTime) {
+		switch {
+		case j.State >= Completing:
+		case c.view.jobs[j.key()] == j && (wanted[j.key()] || c.book.exiting[j.key()] != 0):
+			staying = append(staying, j.Label)
+		default:
 			errands = append(errands, errand{name: fmt.Sprint("cancel ", j.ID), do: func(s Slurm) error { return s.Cancel(j.ID, j.Label) }})
 		}
 	}
-	c.strays = strays
 	for _, r := range inOrder(c.view.reservations) {
-		if !wanted[jobKey{label: r.Label}] && !c.view.runsIn(r) {
+		// Slurm keeps a reservation for as long as it has a job.
+		inUse := slices.ContainsFunc(staying, func(label string) bool { return strings.HasPrefix(label, r.Label+"-") })
+		if !wanted[jobKey{label: r.Label}] && !inUse {
 			errands = append(errands, errand{name: "unreserve " + r.Label, do: func(s Slurm) error { return s.Unreserve(r.Label) }})
 		}
 	}
 	return errands
-}
-
-// runsIn reports whether a pilot is running in a reservation, which Slurm then keeps.
-func (v *view) runsIn(r *Reservation) bool {
-	return slices.ContainsFunc(v.own, func(j *Job) bool { return j.State == Running && strings.HasPrefix(j.Label, r.Label+"-") })
 }
 
 func (v *view) hasMoreThanPulse() bool {

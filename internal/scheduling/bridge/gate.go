@@ -7,6 +7,7 @@ import (
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/pilot"
 )
 
 // stepCommitted takes a hold from its commit to its gate.
@@ -17,8 +18,14 @@ func (b *book) stepCommitted(h *hold) {
 		b.giveUp(h, "a partner's cluster was out of reach for too long")
 		return
 	}
-	if why := b.troubleAtGate(h); why != "" {
-		b.bar(h, why)
+	if why, passing := b.troubleAtGate(h); why != "" {
+		if passing && !h.relaunched {
+			h.relaunched = true
+			b.replaceNodes(h, why)
+			b.wake(h)
+		} else {
+			b.bar(h, why)
+		}
 		return
 	}
 	if row.Phase == booked && row.Tentative == nil && b.reached(h, core.Time(r.From).Add(-launchAhead)) {
@@ -34,24 +41,27 @@ func (b *book) stepCommitted(h *hold) {
 	}
 }
 
-// troubleAtGate says why the start cannot be kept, or returns "".
-func (b *book) troubleAtGate(h *hold) string {
-	if b.view == nil {
-		return ""
-	}
+// troubleAtGate says why the start cannot be kept as things are, or returns "". The trouble is
+// passing if an outage of the bridge could have caused it.
+func (b *book) troubleAtGate(h *hold) (why string, passing bool) {
 	for _, p := range h.pieces {
-		if word := p.row.LastWord; word != nil {
-			return "its Slurm job gave up: " + word.Detail
-		}
-		if j := p.job(); j != nil && j.State >= Completing {
-			return fmt.Sprintf("its Slurm job %d ended before the start, with exit code %d", j.ID, j.ExitCode)
+		switch j := p.job(); {
+		case p.row.LastWord != nil && p.row.LastWord.Detail != "":
+			return "its Slurm job gave up: " + p.row.LastWord.Detail, false
+		case j == nil || j.State != Over && j.Verdict == 0:
+		case j.Verdict != 0:
+			return fmt.Sprintf("Slurm ended its job %d before the start (%s)", j.ID, j.Reason), b.fresh()
+		case j.ExitCode == pilot.ExitLost:
+			return fmt.Sprintf("its Slurm job %d could not reach the bridge's replicas from %s", j.ID, p.row.Status.Nodes), b.fresh()
+		default:
+			return fmt.Sprintf("its Slurm job %d exited with code %d before the start: is tutti installed on %s?", j.ID, j.ExitCode, p.row.Status.Nodes), false
 		}
 	}
 	// The parent gives up at the start deadline, and would have no better reason.
 	if h.atGate() && !b.reached(h, h.start().Add(core.StartWindow)) || !b.reached(h, h.start().Add(core.StartDeadline-callGap/4)) {
-		return ""
+		return "", false
 	}
-	return h.lateness()
+	return h.lateness(), false
 }
 
 // lateness says what a hold was still waiting for at its start time.

@@ -48,6 +48,10 @@ type hold struct {
 	// lease and signals are not saved, since the parent repeats them in each session.
 	lease   int64
 	signals *wire.Signals
+	// relaunched is set once its pilots have been replaced for having ended too soon.
+	relaunched bool
+	// fallback is that of the last commit, until the parent settles it.
+	fallback *wire.Fallback
 	// reported is what the parent last heard.
 	reported *wire.Report
 	// timer fires the next step at due.
@@ -62,12 +66,15 @@ func (h *hold) save() {
 	h.changed = true
 }
 
-// prefix begins the label of all that the attempt has in Slurm.
-func (h *hold) prefix() string { return fmt.Sprintf("%d-%d-", h.id.job, h.id.attempt) }
+// owns reports whether a label is of any attempt of a workflow. What an earlier one has in
+// Slurm is on its way out.
+func owns(job uint64, label string) bool { return strings.HasPrefix(label, fmt.Sprint(job, "-")) }
 
-func (h *hold) owns(label string) bool { return strings.HasPrefix(label, h.prefix()) }
+func (h *hold) owns(label string) bool { return owns(h.id.job, label) }
 
-func (h *hold) label(r *reservation) string { return fmt.Sprint(h.prefix(), r.Number) }
+func (h *hold) label(r *reservation) string {
+	return fmt.Sprint(h.id.job, "-", h.id.attempt, "-", r.Number)
+}
 
 func (h *hold) start() core.Time { return core.Time(h.row.Committed.GetStart()) }
 

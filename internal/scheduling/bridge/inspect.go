@@ -69,10 +69,10 @@ func (b *book) replaceNodes(h *hold, flaw string) {
 	}
 	old, needs := h.row.Committed.Reservation, b.view.needs(h.row.Part)
 	s := span{core.Time(old.From), core.Time(old.Until)}
-	atRank, _, _ := b.line.boardAtRank(h.row.Part, h)
+	atRank, _, _ := b.line.boardAtRank(h.row.Part)
 	r := b.reserveOn(atRank, needs, s)
 	if r == nil {
-		r = b.reserveOn(b.board(h), needs, s)
+		r = b.reserveOn(b.board(h.id.job), needs, s)
 	}
 	if r == nil || h.start().Sub(b.env.Now()) < leastLead {
 		b.giveUp(h, flaw)
@@ -86,7 +86,9 @@ func (b *book) replaceNodes(h *hold, flaw string) {
 
 // bar gives a hold up, and keeps its workflow from another until backfill has had a pass.
 func (b *book) bar(h *hold, reason string) {
-	b.barred[h.id.job] = b.env.Now().Add(b.view.Cycle + staleAfter)
+	if b.view != nil {
+		b.barred[h.id.job] = b.env.Now().Add(b.view.Cycle + staleAfter)
+	}
 	b.giveUp(h, reason)
 }
 
@@ -109,8 +111,8 @@ func (b *book) delayedBy(h *hold, r *reservation) uint64 {
 	for place, w := range v.queue {
 		start, higher := was[w.ID]
 		if higher && w.Nodes != nil && w.Start > start.Add(planGrain) {
-			without := v.earliestFor(b.board(h), place)
-			if without.Add(planGrain) < w.Start && without < v.earliestFor(b.board(nil), place) {
+			without := v.earliestFor(b.board(h.id.job), place)
+			if without.Add(planGrain) < w.Start && without < v.earliestFor(b.board(0), place) {
 				return w.ID
 			}
 		}

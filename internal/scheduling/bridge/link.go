@@ -90,6 +90,8 @@ func (b *Bridge) Receive(_ core.Peer, msg *wire.Message) {
 		b.book.place(body.Hold)
 	case *wire.ToChild_Commit:
 		b.book.commit(body.Commit)
+	case *wire.ToChild_Settle:
+		b.book.settle(body.Settle.Job)
 	case *wire.ToChild_Abort:
 		b.book.abort(body.Abort)
 	case *wire.ToChild_Doubt:

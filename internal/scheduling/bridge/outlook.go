@@ -48,7 +48,7 @@ func (l *line) look(spec *wire.Part) outlook {
 		stay.start = min(stay.start, max(l.env.Now().Add(core.ArmLead), core.Time(spec.Begin)))
 		stay.steps[0].from = stay.start
 	default:
-		if o := l.lookAtRank(spec, h); o.turn {
+		if o := l.lookAtRank(spec); o.turn {
 			return o
 		}
 	}
@@ -69,7 +69,7 @@ func (l *line) lookFromLine(spec *wire.Part) outlook {
 		_, final := errors.AsType[Refusal](err)
 		return outlook{reason: err.Error(), refused: final && now.Sub(core.Time(spec.Submitted)) < refusalWindow}
 	}
-	o := l.lookAtRank(spec, nil)
+	o := l.lookAtRank(spec)
 	wait := func(reason string) outlook { return outlook{steps: o.steps, start: o.start, reason: reason} }
 	switch {
 	case !o.turn:
@@ -88,9 +88,9 @@ func (l *line) lookFromLine(spec *wire.Part) outlook {
 }
 
 // lookAtRank finds the room that the higher jobs leave. That of the part's own hold counts.
-func (l *line) lookAtRank(spec *wire.Part, own *hold) outlook {
+func (l *line) lookAtRank(spec *wire.Part) outlook {
 	v := l.view
-	b, higher, planned := l.boardAtRank(spec, own)
+	b, higher, planned := l.boardAtRank(spec)
 	first := max(b.now, ceil(core.Time(spec.Begin)).Add(-v.Lead))
 	steps := b.room(v.needs(spec), first, v.length(time.Duration(spec.Limit)), maxSteps)
 	if steps == nil {
@@ -107,8 +107,8 @@ func (l *line) lookAtRank(spec *wire.Part, own *hold) outlook {
 }
 
 // boardAtRank returns a board with all that a part must give way to, and the jobs among that.
-func (l *line) boardAtRank(spec *wire.Part, own *hold) (b *board, higher []waiter, allPlanned bool) {
-	b = l.book.board(own)
+func (l *line) boardAtRank(spec *wire.Part) (b *board, higher []waiter, allPlanned bool) {
+	b = l.book.board(spec.Job)
 	higher, allPlanned = l.view.higher(core.Time(spec.Submitted), l.probeJob(spec))
 	for _, w := range higher {
 		l.view.pencil(b, w)

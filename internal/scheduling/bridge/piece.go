@@ -76,8 +76,8 @@ func (p *piece) atGate() bool {
 // describe adds to the piece's status that it is out of touch, if it may be running.
 func (p *piece) describe() *wire.RunStatus {
 	status := p.row.Status
-	awaited := p.word == nil && p.silence() < callGap
-	if p.hold.row.Phase == going && status.Outcome == 0 && (p.word == nil || p.silence() >= core.SilenceShown-pilot.CallPeriod) {
+	awaited := p.word == nil && p.silence() < core.SilenceShown
+	if p.hold.row.Phase == going && status.Ended == 0 && (p.word == nil || p.silence() >= core.SilenceShown-pilot.CallPeriod) {
 		status = proto.CloneOf(status)
 		status.Silence = &wire.Silence{Nodes: status.Nodes, Since: int64(p.heard), Awaited: awaited}
 	}

@@ -11,7 +11,7 @@ const (
 	SaveTime = 6 * time.Second
 	// pulseLife is how long holds outlast the bridge, before Slurm's side begins to remove
 	// them, and pulsePeriod how often that is put off.
-	pulseLife   = 20 * time.Second
+	pulseLife   = 18 * time.Second
 	pulsePeriod = 4 * time.Second
 
 	// tail is how long after its limit a piece may still be running.

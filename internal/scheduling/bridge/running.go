@@ -14,7 +14,6 @@ import (
 // does for a pilot that cannot.
 func (b *book) stepGoing(h *hold) {
 	for _, p := range h.pieces {
-		b.reached(h, p.heard.Add(callGap))
 		b.reached(h, p.heard.Add(core.SilenceShown-pilot.CallPeriod))
 		if p.row.Status.Outcome == wire.Outcome_OUTCOME_UNSPECIFIED {
 			b.judge(p)
@@ -33,6 +32,11 @@ func (b *book) stepGoing(h *hold) {
 func (p *piece) gone() bool {
 	j := p.job()
 	return j != nil && j.State == Over || j == nil && p.hold.fresh()
+}
+
+// exited reports whether a job, which may be nil, is over because its script came to its end.
+func (j *Job) exited() bool {
+	return j != nil && j.State == Over && j.Verdict == 0 && j.ExitCode <= 128
 }
 
 // judge settles how a piece ended, if that is known.
@@ -69,8 +73,11 @@ func (b *book) judge(p *piece) {
 	status := p.row.Status
 	status.Outcome, status.ExitCode, status.Detail = verdict.Outcome, verdict.ExitCode, verdict.Detail
 	status.ScriptEnded, status.ScriptUnstarted = word.GetScriptEnded(), word.GetScriptUnstarted()
+	if word != nil {
+		b.exiting[p.key()] = b.env.Now().Add(exitTime)
+	}
 	status.CostsTry = verdict.CostsTry || verdict.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE
-	if status.Started == 0 && word == nil && j != nil && j.State == Over && pilot.Ran(j.ExitCode) && j.Verdict == 0 {
+	if status.Started == 0 && word == nil && j.exited() && pilot.Ran(j.ExitCode) {
 		status.Started = int64(h.start())
 	}
 	h.save()
@@ -88,7 +95,7 @@ func (b *book) awaitEmptyNodes(p *piece) {
 	switch {
 	case word.GetEnded() != 0:
 		status.Ended = word.Ended
-	case p.gone() && (word != nil || b.reached(p.hold, p.heard.Add(goneAfter))):
+	case p.gone() && (word != nil || p.job().exited() || b.reached(p.hold, p.heard.Add(goneAfter))):
 		status.Ended = int64(b.env.Now())
 		if j := p.job(); j != nil {
 			status.Ended = min(status.Ended, max(int64(j.End), status.Started))

@@ -22,7 +22,7 @@ type Slurm interface {
 	Submit(s Submission) error
 	Cancel(job uint64, label string) error
 	// Prolong moves the end of a running job.
-	Prolong(job uint64, end core.Time) error
+	Prolong(job uint64, label string, end core.Time) error
 	// KeepAlive has Slurm's side remove all that the bridge has made, unless it is called
 	// again by the given time. It keeps a job with the label [Pulse] for that.
 	KeepAlive(until core.Time) error

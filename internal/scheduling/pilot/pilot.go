@@ -19,6 +19,9 @@ const (
 	CallPeriod = 500 * time.Millisecond
 	// Patience is how long a pilot keeps its nodes with nothing to run and no answer.
 	Patience = 20 * time.Second
+	// firstPatience takes its place until the first answer, since Slurm may start a pilot
+	// long after its bridge has died.
+	firstPatience = 6 * time.Second
 
 	share = 1
 )
@@ -42,8 +45,8 @@ type Pilot struct {
 	// word is the next call, but for its clock, and due is when it is to be made.
 	word *wire.PilotCall
 	due  core.Time
-	// answered is when the bridge last did.
-	answered core.Time
+	// leaveAt is when it stops waiting for an answer.
+	leaveAt core.Time
 	// failure is why the pilot cannot come to its gate, if it cannot.
 	failure   string
 	dismissed bool
@@ -53,8 +56,8 @@ type Pilot struct {
 // nil, as for [agent.New].
 func New(env Env, ticket *wire.PilotTicket, node, host string, scripts agent.Scripts) *Pilot {
 	p := &Pilot{
-		env: env, word: &wire.PilotCall{Token: ticket.Token, Host: host}, answered: env.Now(),
-		arm: &wire.ArmShare{Share: share, Job: ticket.Job, Nodes: []int32{0}, Patience: int64(Patience), WantsPort: ticket.HasScript},
+		env: env, word: &wire.PilotCall{Token: ticket.Token, Host: host}, leaveAt: env.Now().Add(firstPatience),
+		arm: &wire.ArmShare{Share: share, Job: ticket.Job, Nodes: []int32{0}, Patience: int64(firstPatience), WantsPort: ticket.HasScript},
 	}
 	cluster := &site.Cluster{Nodes: []site.Node{{Name: node, Agent: 1}}, Agents: []site.Agent{{Host: host, Nodes: []int{0}}}}
 	p.agent = agent.New(agentEnv{env, p}, cluster, 1, scripts)
@@ -87,7 +90,7 @@ func (p *Pilot) order(order *wire.ToAgent) {
 
 // Obey takes the bridge's answer to any call. Advance must follow.
 func (p *Pilot) Obey(orders *wire.PilotOrders) {
-	p.answered = p.env.Now()
+	p.leaveAt, p.arm.Patience = p.env.Now().Add(Patience), int64(Patience)
 	switch {
 	case orders.Dismissed:
 		p.dismissed = true
@@ -116,6 +119,12 @@ func (p *Pilot) Stop(outcome wire.Outcome) {
 		p.word.Kill, p.due = outcome, 0
 		p.order(&wire.ToAgent{Body: &wire.ToAgent_Kill{Kill: &wire.KillShare{Share: share, Outcome: outcome}}})
 	}
+}
+
+// Terminate is Stop for a job that Slurm is ending. Before go it has nothing to tell.
+func (p *Pilot) Terminate() {
+	p.dismissed = p.dismissed || p.word.Lease == 0
+	p.Stop(wire.Outcome_OUTCOME_NODE_FAILURE)
 }
 
 // Fail gives up a piece that has not had go. Advance must follow.
@@ -148,5 +157,5 @@ func (p *Pilot) Done() (code int32, done bool) {
 	if state.GetPhase() != wire.ShareState_PHASE_ENDED {
 		return 0, false
 	}
-	return exitCode(state, p.dismissed), p.dismissed || p.env.Now() >= p.answered.Add(Patience)
+	return exitCode(state, p.dismissed), p.dismissed || p.env.Now() >= p.leaveAt
 }

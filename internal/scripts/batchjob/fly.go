@@ -79,7 +79,7 @@ func (f *flight) run() int {
 		case event := <-f.events:
 			event()
 		case <-ending:
-			f.pilot.Stop(wire.Outcome_OUTCOME_NODE_FAILURE)
+			f.pilot.Terminate()
 		case <-time.After(due.Sub(watchdog.Now())):
 		}
 	}

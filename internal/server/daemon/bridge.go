@@ -41,7 +41,7 @@ func (d *daemon) openSlurm() (err error) {
 		Group: int32(cluster.Group), Addresses: d.credential.Schedulers[cluster.Group].Addresses, Authority: d.credential.AuthorityCertificate(),
 	})
 	if err := d.slurm.Check(); err != nil {
-		return fmt.Errorf("the bridge to %s's Slurm cannot work:\n%w", cluster.Name, err)
+		return fmt.Errorf("the bridge to %s's Slurm cannot work: %w", cluster.Name, err)
 	}
 	return nil
 }

@@ -116,6 +116,18 @@ func (c *Client) Cancel(job uint64, label string) error {
 }
 
 // Prolong implements bridge.Slurm.
-func (c *Client) Prolong(job uint64, end core.Time) error {
-	return c.tell("scontrol", "update", fmt.Sprint("JobId=", job), "EndTime="+stamp(end))
+func (c *Client) Prolong(job uint64, label string, end core.Time) error {
+	return c.update(job, label, "EndTime="+stamp(end))
+}
+
+// update changes a job if it still has its label. Unlike scancel, scontrol cannot check that itself.
+func (c *Client) update(job uint64, label, change string) error {
+	name, err := c.ask("squeue", "--noheader", "--all", fmt.Sprint("--jobs=", job), "--format=%j")
+	if err != nil {
+		return err
+	}
+	if strings.TrimSpace(name) != c.prefix+label {
+		return fmt.Errorf("job %d is no longer the bridge's", job)
+	}
+	return c.tell("scontrol", "update", fmt.Sprint("JobId=", job), change)
 }

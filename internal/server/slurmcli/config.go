@@ -136,13 +136,19 @@ func lead(all, tuning record) (overrun, lead time.Duration) {
 // Check says all that would keep the bridge from working. A controller that is only down is
 // no reason not to start, since pieces may be running and need their leases.
 func (c *Client) Check() error {
-	var lacks []error
-	lack := func(format string, args ...any) { lacks = append(lacks, fmt.Errorf(format, args...)) }
+	if lacks := c.lacks(); lacks != nil {
+		return errors.New(strings.Join(lacks, "; "))
+	}
+	return nil
+}
+
+func (c *Client) lacks() (lacks []string) {
+	lack := func(format string, args ...any) { lacks = append(lacks, fmt.Sprintf(format, args...)) }
 	if os.Geteuid() != 0 {
 		lack("the bridge must run as root, to make reservations and to submit each piece as its owner")
 	}
 	if _, err := os.ReadFile(c.Conf); err != nil {
-		lack("it cannot read Slurm's configuration: %w", err)
+		lack("it cannot read Slurm's configuration: %v", err)
 	}
 	for _, name := range []string{"scontrol", "squeue", "sinfo", "sbatch", "scancel", "strigger", "srun"} {
 		if _, err := os.Stat(filepath.Join(c.Commands, name)); err != nil {
@@ -157,22 +163,20 @@ func (c *Client) Check() error {
 		lack("Slurm's triggers take no path with a space in it, so %q, %q and %q may have none", c.Program, c.Conf, c.Commands)
 	}
 	if lacks != nil {
-		return errors.Join(lacks...)
+		return lacks
 	}
 	config, err := c.readConfig()
 	if err != nil {
-		return nil //nolint:nilerr // The bridge's status warns of it.
+		return nil // The bridge's status warns of it.
 	}
-	for _, obstacle := range config.Obstacles {
-		lack("%s", obstacle)
-	}
+	lacks = append(lacks, config.Obstacles...)
 	if _, err := c.run(c.sbatch(bridge.Pulse, "--test-only", "--time=1")); err != nil && lacks == nil && isRefusalOfRoot(err) {
-		lack("Slurm takes no job from root, and the bridge needs one that is held, to show that it is alive: %w", err)
+		lack("Slurm takes no job from root, and the bridge needs one that is held, to show that it is alive: %v", err)
 	}
 	if _, err := c.slurmUser(config); err != nil {
-		lack("it cannot become SlurmUser, %s, who alone may set triggers: %w", config.slurmUser, err)
+		lack("it cannot become SlurmUser, %s, who alone may set triggers: %v", config.slurmUser, err)
 	}
-	return errors.Join(lacks...)
+	return lacks
 }
 
 // isRefusalOfRoot tells a lack of rights from a lack of nodes, for which --test-only fails too.

@@ -39,7 +39,7 @@ func (c *Client) KeepAlive(until core.Time) (err error) {
 	c.mu.Unlock()
 	deadline := fmt.Sprint(int64(until.Seconds()))
 	if pulse != 0 {
-		err = c.tell("scontrol", "update", fmt.Sprint("JobId=", pulse), "Comment="+deadline)
+		err = c.update(pulse, bridge.Pulse, "Comment="+deadline)
 	} else {
 		_, err = c.submit(c.sbatch(bridge.Pulse, "--hold", "--time=1", "--comment="+deadline))
 	}

@@ -126,9 +126,13 @@ func (r record) seconds(field string) time.Duration {
 
 func (r record) time(field string) core.Time { return core.Time(r.seconds(field)) }
 
-// limit returns a time limit, or zero if there is none.
+// limit returns a time limit, or zero if there is none. One under an hour may lack its hours.
 func (r record) limit(field string) time.Duration {
-	d, _ := units.ParseDuration(r[field])
+	text := r[field]
+	if strings.Count(text, ":") == 1 {
+		text = "0:" + text
+	}
+	d, _ := units.ParseDuration(text)
 	return d
 }
 

@@ -1,0 +1,155 @@
+package explore
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+)
+
+// newsTime is how long news of a start or an end may take.
+const newsTime = 5 * time.Second
+
+// A pieceRun is when some piece of an attempt really ran. A Tutti cluster has one for each agent.
+type pieceRun struct {
+	attempt     uint32
+	piece       int32
+	nodes       string
+	from, until core.Time
+	outcome     wire.Outcome
+}
+
+func (r *bridgedRun) fail(format string, args ...any) {
+	r.wrong = append(r.wrong, fmt.Errorf("at %.1f s: %s", r.sim.Now(), fmt.Sprintf(format, args...)))
+}
+
+// runsOf returns a workflow's runs, and the last start that was agreed for each attempt.
+func (r *bridgedRun) runsOf(id uint64) (runs []*pieceRun, starts map[uint32]*wire.Witness) {
+	starts = map[uint32]*wire.Witness{}
+	for _, w := range r.witnesses {
+		switch {
+		case w.Job != id:
+		case w.Kind == wire.Witness_KIND_PROMISE && w.Revision >= starts[w.Attempt].GetRevision():
+			starts[w.Attempt] = w
+		case w.Kind == wire.Witness_KIND_RUN_STARTED:
+			runs = append(runs, &pieceRun{attempt: w.Attempt, piece: w.Piece, nodes: w.Nodes, from: core.Time(w.At), until: core.Never})
+		case w.Kind == wire.Witness_KIND_RUN_ENDED:
+			for _, run := range runs {
+				if run.attempt == w.Attempt && run.piece == w.Piece && run.nodes == w.Nodes {
+					run.until, run.outcome = core.Time(w.At), w.Outcome
+				}
+			}
+		}
+	}
+	return runs, starts
+}
+
+// ranLately reports whether a label is that of a workflow with a piece that runs, or has just ended.
+func (r *bridgedRun) ranLately(label string) bool {
+	return slices.ContainsFunc(r.workflows, func(w *bridgedWorkflow) bool {
+		runs, _ := r.runsOf(w.id)
+		return strings.HasPrefix(label, fmt.Sprint(w.id, "-")) &&
+			slices.ContainsFunc(runs, func(run *pieceRun) bool { return run.until > r.clock.Now().Add(-newsTime) })
+	})
+}
+
+func (r *bridgedRun) checkReleased(w *bridgedWorkflow) {
+	for _, c := range r.slurms {
+		for _, left := range c.Leftovers() {
+			if strings.Contains(left, fmt.Sprint(" ", w.id, "-")) {
+				r.fail("%s still had the %s, 30 s after its workflow was cancelled", c.Name, left)
+			}
+		}
+	}
+}
+
+func (r *bridgedRun) checkNothingIsLeft() {
+	for _, c := range r.slurms {
+		if left := c.Leftovers(); left != nil {
+			r.fail("%s is left with %s", c.Name, strings.Join(left, ", "))
+		}
+		if rows := r.sim.LiveRows(c.group); len(rows) > 1 {
+			r.fail("%s's bridge is left with the rows %q", c.Name, rows)
+		}
+	}
+}
+
+func (r *bridgedRun) judge(w *bridgedWorkflow, final *tuttiv1.Job) {
+	runs, starts := r.runsOf(w.id)
+	completed := 0
+	for attempt := uint32(1); attempt <= final.Attempt; attempt++ {
+		own := slices.DeleteFunc(slices.Clone(runs), func(run *pieceRun) bool { return run.attempt != attempt })
+		if r.judgeAttempt(w, own, core.Time(starts[attempt].GetStart())) {
+			completed++
+		}
+	}
+	for _, a := range runs {
+		if slices.ContainsFunc(runs, func(b *pieceRun) bool { return a.attempt < b.attempt && b.from < a.until }) {
+			r.fail("workflow %d ran again while attempt %d was running", w.id, a.attempt)
+		}
+	}
+	switch state := final.Summary.State; {
+	case state == tuttiv1.State_STATE_CANCELLED && w.cancelled != 0:
+	case state != tuttiv1.State_STATE_COMPLETED || completed == 0:
+		r.fail("workflow %d ended as %v (%s), and completed %d times", w.id, state, final.Summary.Reason, completed)
+	case completed > 1:
+		r.fail("workflow %d completed %d times: %v", w.id, completed, final.History)
+	}
+	for _, event := range final.History {
+		if !r.rough && strings.HasPrefix(event.Text, "gave up") && !strings.Contains(event.Text, "which ranks higher") || !r.rough && strings.HasPrefix(event.Text, "requeued") {
+			r.fail("with no fault, workflow %d %s", w.id, event.Text)
+		}
+	}
+	r.judgeAnswers(w, runs)
+}
+
+// judgeAttempt applies promise 1, and reports whether every piece completed.
+func (r *bridgedRun) judgeAttempt(w *bridgedWorkflow, runs []*pieceRun, start core.Time) bool {
+	started, firstLoss := map[int32]bool{}, core.Never
+	for _, run := range runs {
+		started[run.piece] = true
+		if late := run.from.Sub(start); late.Abs() > core.StartWindow || !r.rough && late.Abs() > 100*time.Millisecond {
+			r.fail("piece %d of workflow %d started %v after T", run.piece, w.id, late)
+		}
+		if run.outcome != wire.Outcome_OUTCOME_COMPLETED {
+			firstLoss = min(firstLoss, run.until)
+		}
+		if w.cancelled != 0 && !r.rough && run.until > w.cancelled.Add(newsTime) {
+			r.fail("piece %d of workflow %d ran on after it was cancelled", run.piece, w.id)
+		}
+	}
+	together := len(started) == len(w.spec.Pieces)
+	for _, run := range runs {
+		if !together && run.until > start.Add(30*time.Second) {
+			r.fail("piece %d of workflow %d ran alone for %v", run.piece, w.id, run.until.Sub(start))
+		}
+	}
+	return together && firstLoss == core.Never
+}
+
+// judgeAnswers applies promise 5.
+func (r *bridgedRun) judgeAnswers(w *bridgedWorkflow, runs []*pieceRun) {
+	for _, a := range w.answers {
+		mayRun := slices.ContainsFunc(runs, func(run *pieceRun) bool { return run.from <= a.told && run.until > a.asked.Add(-newsTime) })
+		running := map[int32]bool{}
+		for _, run := range runs {
+			if run.from < a.asked.Add(-newsTime) && run.until > a.told {
+				running[run.piece] = true
+			}
+		}
+		switch a.state {
+		case tuttiv1.State_STATE_RUNNING:
+			if !mayRun {
+				r.fail("workflow %d was said to be running at %.1f s, and was not", w.id, a.told.Sub(r.sim.Zero()).Seconds())
+			}
+		case tuttiv1.State_STATE_WAITING, tuttiv1.State_STATE_PROMISED, tuttiv1.State_STATE_COMPLETED:
+			if len(running) == len(w.spec.Pieces) {
+				r.fail("workflow %d was said to be %v at %.1f s, and was running", w.id, a.state, a.told.Sub(r.sim.Zero()).Seconds())
+			}
+		}
+	}
+}

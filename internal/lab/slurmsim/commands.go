@@ -1,0 +1,196 @@
+package slurmsim
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/bridge"
+	"tutti/internal/text/hostlist"
+	"tutti/internal/text/units"
+)
+
+// Stranger is a user whom Slurm does not know.
+const Stranger = "no-such-user"
+
+var _ bridge.Slurm = (*Cluster)(nil)
+
+// command does something for the bridge, if it can reach the controller.
+func (c *Cluster) command(do func() error) error {
+	if !c.Up() || c.CutOff {
+		return errors.New("unable to contact slurm controller")
+	}
+	if err := do(); !c.Mute {
+		return err
+	}
+	return errors.New("socket timed out")
+}
+
+// Survey implements bridge.Slurm.
+func (c *Cluster) Survey() (*bridge.Survey, error) {
+	if err := c.command(func() error { return nil }); err != nil {
+		return nil, err
+	}
+	s := &bridge.Survey{
+		Settings: bridge.Settings{Lead: 75 * time.Second, Overrun: cycle + killWait, Cycle: cycle, MaxLimit: units.Day, ByArrival: c.Priorities == nil},
+		Classes:  []site.Class{{Count: c.Nodes, CPUs: 1, Memory: 1 << 20}},
+	}
+	for n, down := range c.down {
+		s.Nodes = append(s.Nodes, bridge.Node{Name: c.nodeName(int32(n)), Down: down})
+	}
+	for _, j := range c.jobs {
+		if j.State == bridge.Completing && j.Verdict != wire.Outcome_OUTCOME_NODE_FAILURE {
+			j.Verdict = 0
+		}
+		if j.State == bridge.Over {
+			j.Nodes = nil
+		}
+		if j.Label != "" || j.State != bridge.Over {
+			s.Jobs = append(s.Jobs, j.Job)
+		}
+	}
+	for _, r := range c.reservations {
+		s.Reservations = append(s.Reservations, bridge.Reservation{Label: r.Label, From: r.From, Until: r.Until, Nodes: r.Nodes})
+	}
+	return s, nil
+}
+
+func (c *Cluster) places(list string) (nodes []int32) {
+	names, _ := hostlist.Expand(list) // An empty result is refused.
+	for _, name := range names {
+		n, _ := strconv.Atoi(strings.TrimPrefix(name, c.Name))
+		nodes = append(nodes, int32(n-1))
+	}
+	return nodes
+}
+
+// Reserve implements bridge.Slurm.
+func (c *Cluster) Reserve(r bridge.Reservation, user string) error {
+	return c.command(func() error { return c.reserve(r.Label, r, user) })
+}
+
+// Book makes an admin's reservation.
+func (c *Cluster) Book(name, nodes string, from, until core.Time) error {
+	return c.reserve(name, bridge.Reservation{Names: nodes, From: from, Until: until}, "root")
+}
+
+func (c *Cluster) reserve(name string, r bridge.Reservation, user string) error {
+	r.Nodes = c.places(r.Names)
+	meets := func(nodes []int32) bool {
+		return !r.Overlap && slices.ContainsFunc(nodes, func(n int32) bool { return slices.Contains(r.Nodes, n) })
+	}
+	switch {
+	case c.reservationNamed(name) != nil:
+		return errors.New("duplicate reservation name")
+	case slices.ContainsFunc(c.jobs, func(j job) bool { return j.State == bridge.Running && j.End > r.From && meets(j.Nodes) }):
+		return errors.New("requested nodes are busy")
+	case slices.ContainsFunc(c.reservations, func(o reservation) bool { return !o.Overlap && o.From < r.Until && r.From < o.Until && meets(o.Nodes) }):
+		return errors.New("requested reservation overlaps with another reservation")
+	}
+	c.reservations = append(c.reservations, reservation{Reservation: r, name: name, user: user})
+	return nil
+}
+
+// Unreserve implements bridge.Slurm. Like the real one, it says nothing if a job runs in it.
+func (c *Cluster) Unreserve(label string) error {
+	return c.command(func() error {
+		switch r := c.reservationNamed(label); {
+		case r == nil:
+			return errors.New("requested reservation is invalid")
+		case !c.inUse(r):
+			c.reservations = slices.DeleteFunc(c.reservations, func(r reservation) bool { return r.name == label })
+		case !slices.ContainsFunc(c.jobs, func(j job) bool { return j.reservation == label && j.State == bridge.Running }):
+			r.From, r.Until = min(r.From, c.now()), c.now()
+		}
+		return nil
+	})
+}
+
+func (c *Cluster) add(j job) uint64 {
+	c.lastID++
+	c.serial++
+	j.ID, j.serial, j.Count, j.Submitted, j.Priority = c.lastID, c.serial, 1, c.now(), math.MaxUint32-int64(c.lastID)
+	if c.Priorities != nil {
+		j.Priority = c.Priorities[j.owner]
+	}
+	c.jobs = append(c.jobs, j)
+	return j.ID
+}
+
+// Run queues an ordinary job, and returns its id, or zero if the controller is down.
+func (c *Cluster) Run(user string, nodes int, limit time.Duration, program Program) uint64 {
+	if !c.Up() {
+		return 0
+	}
+	return c.add(job{Job: bridge.Job{State: bridge.Queued, Size: nodes, Limit: limit}, owner: user, program: program})
+}
+
+// Submit implements bridge.Slurm.
+func (c *Cluster) Submit(s bridge.Submission) error {
+	return c.command(func() error {
+		j := job{
+			Job:   bridge.Job{Label: s.Label, User: s.User, Size: int(s.Size), Limit: s.Limit},
+			owner: s.User, reservation: s.Reservation, named: c.places(s.Names),
+		}
+		switch r := c.reservationNamed(s.Reservation); {
+		case s.User == Stranger:
+			return bridge.Refusal("no such account")
+		case s.Ticket == nil:
+		case r == nil:
+			return errors.New("requested reservation is invalid")
+		case r.user != s.User:
+			return errors.New("access denied to requested reservation")
+		default:
+			j.program = c.Pilot(s.Ticket, c.nodeName(j.named[0]))
+		}
+		c.add(j)
+		return nil
+	})
+}
+
+func (c *Cluster) byID(id uint64) *job {
+	if i := slices.IndexFunc(c.jobs, func(j job) bool { return j.ID == id }); i >= 0 {
+		return &c.jobs[i]
+	}
+	return nil
+}
+
+// Cancel implements bridge.Slurm.
+func (c *Cluster) Cancel(id uint64, label string) error {
+	return c.command(func() error {
+		if j := c.byID(id); j != nil && j.Label == label {
+			c.end(j, wire.Outcome_OUTCOME_CANCELLED)
+		}
+		return nil
+	})
+}
+
+// Prolong implements bridge.Slurm.
+func (c *Cluster) Prolong(id uint64, label string, end core.Time) error {
+	return c.command(func() error {
+		j := c.byID(id)
+		if j == nil || j.Label != label || j.State != bridge.Running {
+			return fmt.Errorf("job %d is not running", id)
+		}
+		j.End = end
+		return nil
+	})
+}
+
+// KeepAlive implements bridge.Slurm.
+func (c *Cluster) KeepAlive(until core.Time) error {
+	return c.command(func() error {
+		if !slices.ContainsFunc(c.jobs, func(j job) bool { return j.Label == bridge.Pulse && j.State != bridge.Over }) {
+			c.add(job{Job: bridge.Job{Label: bridge.Pulse, Size: 1, Limit: time.Minute}})
+		}
+		c.deadline = until
+		return nil
+	})
+}

@@ -1,0 +1,220 @@
+package slurmsim
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/bridge"
+)
+
+// backfillDepth is how many jobs a pass plans.
+const backfillDepth = 500
+
+func (c *Cluster) bySerial(serial int) *job {
+	if i := slices.IndexFunc(c.jobs, func(j job) bool { return j.serial == serial }); i >= 0 {
+		return &c.jobs[i]
+	}
+	return nil
+}
+
+func (c *Cluster) taskOf(j *job) *task {
+	if i := slices.IndexFunc(c.tasks, func(t *task) bool { return t.serial == j.serial }); i >= 0 {
+		return c.tasks[i]
+	}
+	return nil
+}
+
+func (c *Cluster) reservationNamed(name string) *reservation {
+	if i := slices.IndexFunc(c.reservations, func(r reservation) bool { return r.name == name }); i >= 0 {
+		return &c.reservations[i]
+	}
+	return nil
+}
+
+// A use is a time in which some nodes are taken.
+type use struct {
+	from, until core.Time
+	nodes       []int32
+}
+
+// uses returns those of the running jobs and the reservations.
+func (c *Cluster) uses() (all []use) {
+	for _, j := range c.jobs {
+		if j.State == bridge.Running || j.State == bridge.Completing {
+			all = append(all, use{0, max(j.End, c.now().Add(time.Second)), j.Nodes})
+		}
+	}
+	for _, r := range c.reservations {
+		all = append(all, use{r.From, r.Until, r.Nodes})
+	}
+	return all
+}
+
+// fit returns the first nodes on which a job could run from a time on, or nil.
+func (c *Cluster) fit(j *job, from core.Time, uses []use) (nodes []int32) {
+	taken := slices.Clone(c.down)
+	for _, u := range uses {
+		for _, n := range u.nodes {
+			taken[n] = taken[n] || u.from < from.Add(j.Limit) && from < u.until
+		}
+	}
+	for n := range taken {
+		if !taken[n] {
+			if nodes = append(nodes, int32(n)); len(nodes) == j.Size {
+				return nodes
+			}
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) queue() (queue []*job) {
+	for i := range c.jobs {
+		if c.jobs[i].State == bridge.Queued {
+			queue = append(queue, &c.jobs[i])
+		}
+	}
+	slices.SortStableFunc(queue, func(a, b *job) int { return cmp.Compare(b.Priority, a.Priority) })
+	return queue
+}
+
+// startInOrder is the main scheduler. It starts the jobs of reservations, and then the others
+// until one does not fit.
+func (c *Cluster) startInOrder() {
+	for i := range c.jobs {
+		j := &c.jobs[i]
+		if r := c.reservationNamed(j.reservation); j.State == bridge.Deferred && r != nil && c.mayStartIn(j, r) {
+			c.start(j, j.named)
+		}
+	}
+	for _, j := range c.queue() {
+		nodes := c.fit(j, c.now(), c.uses())
+		if nodes == nil {
+			return
+		}
+		c.start(j, nodes)
+	}
+}
+
+func (c *Cluster) mayStartIn(j *job, r *reservation) bool {
+	now := c.now()
+	meets := func(nodes []int32) bool {
+		return slices.ContainsFunc(nodes, func(n int32) bool { return slices.Contains(j.named, n) })
+	}
+	return r.From <= now && now < r.Until && !slices.ContainsFunc(j.named, func(n int32) bool { return c.down[n] }) &&
+		!slices.ContainsFunc(c.jobs, func(other job) bool {
+			return (other.State == bridge.Running || other.State == bridge.Completing) && meets(other.Nodes)
+		}) &&
+		!slices.ContainsFunc(c.reservations, func(other reservation) bool {
+			return !r.Overlap && other.name != r.name && other.From < now.Add(j.Limit) && now < other.Until && meets(other.Nodes)
+		})
+}
+
+func (c *Cluster) backfill() {
+	uses, queue := c.uses(), c.queue()
+	for _, j := range queue[:min(len(queue), backfillDepth)] {
+		times := []core.Time{c.now()}
+		for _, u := range uses {
+			times = append(times, max(u.until, c.now()))
+		}
+		slices.Sort(times)
+		j.Start, j.Nodes = 0, nil
+		for _, at := range slices.Compact(times) {
+			if nodes := c.fit(j, at, uses); nodes != nil {
+				j.Start, j.Nodes, uses = at, nodes, append(uses, use{at, at.Add(j.Limit), nodes})
+				break
+			}
+		}
+		if j.Start == c.now() {
+			c.start(j, j.Nodes)
+		}
+	}
+}
+
+func (c *Cluster) start(j *job, nodes []int32) {
+	j.State, j.Nodes, j.Start, j.End = bridge.Running, nodes, c.now(), c.now().Add(j.Limit)
+	t := &task{serial: j.serial, nodes: nodes}
+	c.tasks = append(c.tasks, t)
+	t.stop = j.program(func(code int32) {
+		if !t.exited {
+			t.exited, t.code = true, code
+		}
+	})
+}
+
+// collect notes the ends of the programs that have exited.
+func (c *Cluster) collect() {
+	c.tasks = slices.DeleteFunc(c.tasks, func(t *task) bool {
+		if j := c.bySerial(t.serial); t.exited && j != nil && j.State >= bridge.Running {
+			if j.State == bridge.Running {
+				j.End = c.now()
+			}
+			j.State, j.ExitCode = bridge.Over, t.code
+		}
+		return t.exited
+	})
+	c.jobs = slices.DeleteFunc(c.jobs, func(j job) bool { return j.State == bridge.Over && c.now() > j.End.Add(minJobAge) })
+}
+
+// end has Slurm end a job for its own reasons.
+func (c *Cluster) end(j *job, verdict wire.Outcome) {
+	if j.State >= bridge.Completing {
+		return
+	}
+	j.End, j.Verdict = c.now(), verdict
+	t := c.taskOf(j)
+	if t == nil {
+		j.State, j.Nodes = bridge.Over, nil
+		return
+	}
+	j.State = bridge.Completing
+	t.stop(false)
+	c.Clock.After(killWait, func() { c.kill(t) })
+}
+
+func (c *Cluster) kill(t *task) {
+	if !t.exited {
+		t.exited, t.code = true, 128+9
+		t.stop(true)
+	}
+}
+
+func (c *Cluster) enforceLimits() {
+	for i := range c.jobs {
+		j := &c.jobs[i]
+		if r := c.reservationNamed(j.reservation); j.State == bridge.Running && (j.End <= c.now() || r != nil && r.Until < c.now()) {
+			c.end(j, wire.Outcome_OUTCOME_TIMEOUT)
+		}
+	}
+}
+
+func (c *Cluster) inUse(r *reservation) bool {
+	return slices.ContainsFunc(c.jobs, func(j job) bool { return j.reservation == r.name && j.State < bridge.Completing })
+}
+
+// purge removes the reservations that have ended, and the bridge's that stand empty.
+func (c *Cluster) purge() {
+	for i := range c.reservations {
+		if r := &c.reservations[i]; r.From > c.now() || c.inUse(r) {
+			r.idleSince = 0
+		} else {
+			r.idleSince = cmp.Or(r.idleSince, c.now())
+		}
+	}
+	c.reservations = slices.DeleteFunc(c.reservations, func(r reservation) bool {
+		return r.idleSince != 0 && (r.Until <= c.now() || r.Label != "" && r.idleSince < c.now())
+	})
+}
+
+// reap does what slurmcli's reaper does.
+func (c *Cluster) reap() {
+	for i := range c.jobs {
+		if j := &c.jobs[i]; j.Label != "" && j.State < bridge.Running {
+			c.end(j, wire.Outcome_OUTCOME_CANCELLED)
+		}
+	}
+	c.reservations = slices.DeleteFunc(c.reservations, func(r reservation) bool { return r.Label != "" && !c.inUse(&r) })
+}

@@ -1,0 +1,231 @@
+// Package slurmsim is a model of one Slurm cluster with default settings, in virtual time. It
+// has the habits that a bridge must live with: plans that are up to 30 s old, limits that are
+// checked every 30 s, reservations that ignore pending jobs, and a crash that undoes the last 5 s.
+//
+// A test in e2e holds it and a real Slurm to the same answers.
+package slurmsim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/bridge"
+)
+
+const (
+	cycle      = 30 * time.Second
+	killWait   = 30 * time.Second
+	savePeriod = 5 * time.Second
+	// minJobAge is how long a job is listed after its end.
+	minJobAge = 5 * time.Minute
+	// reaperDelay is how long after the pulse's deadline the reaper acts, and reaperGrace how
+	// long after the controller's return at the soonest.
+	reaperDelay = 2 * time.Second
+	reaperGrace = 10 * time.Second
+)
+
+// A Clock is virtual time.
+type Clock interface {
+	Now() core.Time
+	After(d time.Duration, event func())
+}
+
+// A Program is what a job runs. It calls exit once, when it ends. It returns what Slurm calls to
+// end it: first in a way that it may ignore, and then by force, after which exit is not needed.
+type Program func(exit func(code int32)) (stop func(force bool))
+
+// Sleep returns a program that takes some time. A stubborn one ends early only by force.
+func Sleep(clock Clock, d time.Duration, stubborn bool) Program {
+	return func(exit func(int32)) func(bool) {
+		clock.After(d, func() { exit(0) })
+		return func(bool) {
+			if !stubborn {
+				exit(143)
+			}
+		}
+	}
+}
+
+// Config describes a cluster.
+type Config struct {
+	Name  string
+	Nodes int
+	Clock Clock
+	Seed  uint64
+	// Priorities has the users'. If it is nil, jobs rank by arrival.
+	Priorities map[string]int64
+	// Pilot returns the program of a job with a ticket.
+	Pilot func(ticket *wire.PilotTicket, firstNode string) Program
+}
+
+// A Cluster is a bridge.Slurm, and what its other users and its faults can do.
+type Cluster struct {
+	Config
+	random *rand.Rand
+	state
+	// saved is what the controller would have after a crash.
+	saved state
+	// upSince is core.Never while the controller is down.
+	upSince core.Time
+	// CutOff keeps the bridge from Slurm, and Mute only keeps Slurm's answers from it.
+	CutOff, Mute bool
+	down         []bool
+	// tasks has what runs on the nodes, whether or not the controller knows of it.
+	tasks  []*task
+	serial int
+}
+
+// state is all that the controller knows.
+type state struct {
+	lastID       uint64
+	jobs         []job
+	reservations []reservation
+	// deadline is the time in the pulse.
+	deadline core.Time
+}
+
+type job struct {
+	bridge.Job
+	// serial is never given out again, as an id may be.
+	serial      int
+	owner       string
+	reservation string
+	named       []int32
+	program     Program
+}
+
+type reservation struct {
+	bridge.Reservation
+	name, user string
+	// idleSince is when it was found begun and without a job, or zero.
+	idleSince core.Time
+}
+
+// A task is a job's program on its nodes.
+type task struct {
+	serial int
+	nodes  []int32
+	stop   func(force bool)
+	// exited is set with code, until the controller hears.
+	exited bool
+	code   int32
+}
+
+// New returns a cluster that is up.
+func New(config Config) *Cluster {
+	c := &Cluster{Config: config, random: rand.New(rand.NewPCG(config.Seed, 9)), down: make([]bool, config.Nodes)}
+	c.tick(c.random.IntN(30))
+	return c
+}
+
+func (c *Cluster) now() core.Time {
+	now := c.Clock.Now()
+	return now - now%core.Time(time.Second)
+}
+
+func (c *Cluster) nodeName(n int32) string { return fmt.Sprint(c.Name, n+1) }
+
+// tick is one second of the controller's life.
+func (c *Cluster) tick(second int) {
+	c.Clock.After(time.Second, func() { c.tick(second + 1) })
+	if !c.Up() {
+		return
+	}
+	every := func(period time.Duration, offset int) bool { return (second+offset)%int(period/time.Second) == 0 }
+	c.collect()
+	if every(cycle, 11) {
+		c.enforceLimits()
+		c.purge()
+	}
+	if every(cycle, 0) {
+		c.backfill()
+	} else if c.random.IntN(2) == 0 || every(3*time.Second, 0) {
+		c.startInOrder()
+	}
+	if now := c.Clock.Now(); now > c.deadline.Add(reaperDelay) && now > c.upSince.Add(reaperGrace) {
+		c.reap()
+	}
+	if every(savePeriod, 0) {
+		c.saved = c.clone()
+	}
+}
+
+func (s state) clone() state {
+	s.jobs, s.reservations = slices.Clone(s.jobs), slices.Clone(s.reservations)
+	return s
+}
+
+// Up reports whether the controller is running.
+func (c *Cluster) Up() bool { return c.upSince != core.Never }
+
+// UpSince returns when the controller last came up, or core.Never.
+func (c *Cluster) UpSince() core.Time { return c.upSince }
+
+// Crash kills the controller. Jobs run on.
+func (c *Cluster) Crash() { c.state, c.upSince = c.saved.clone(), core.Never }
+
+// Pause stops the controller, which loses nothing.
+func (c *Cluster) Pause() { c.upSince = core.Never }
+
+// Resume brings the controller back. It kills what it has no record of starting, and gives up
+// the jobs whose ends it has lost.
+func (c *Cluster) Resume() {
+	if c.Up() {
+		return
+	}
+	c.upSince = c.Clock.Now()
+	for _, t := range c.tasks {
+		if j := c.bySerial(t.serial); j == nil || j.State < bridge.Running {
+			c.kill(t)
+		}
+	}
+	for i := range c.jobs {
+		if j := &c.jobs[i]; j.State >= bridge.Running && j.State != bridge.Over && c.taskOf(j) == nil {
+			j.State, j.End, j.Verdict = bridge.Over, c.now(), wire.Outcome_OUTCOME_NODE_FAILURE
+		}
+	}
+}
+
+// Fail takes a node down for a while, with the first process of any job on it. The controller
+// notices only after a delay.
+func (c *Cluster) Fail(node int, delay, outage time.Duration) {
+	n := int32(node)
+	for _, t := range c.tasks {
+		if t.nodes[0] == n && !t.exited {
+			t.stop(true)
+			t.stop = func(bool) {}
+		}
+	}
+	struck := slices.Clone(c.tasks)
+	c.Clock.After(delay, func() {
+		c.down[n] = true
+		for _, t := range c.tasks {
+			if j := c.bySerial(t.serial); j != nil && slices.Contains(t.nodes, n) {
+				c.end(j, wire.Outcome_OUTCOME_NODE_FAILURE)
+				if t.nodes[0] == n && slices.Contains(struck, t) {
+					c.kill(t)
+				}
+			}
+		}
+		c.Clock.After(outage, func() { c.down[n] = false })
+	})
+}
+
+// Leftovers lists the bridge's reservations, and its jobs that are not over.
+func (c *Cluster) Leftovers() (labels []string) {
+	for _, r := range c.reservations {
+		if r.Label != "" {
+			labels = append(labels, "reservation "+r.Label)
+		}
+	}
+	for _, j := range c.jobs {
+		if j.Label != "" && j.State != bridge.Over {
+			labels = append(labels, "job "+j.Label)
+		}
+	}
+	return labels
+}
