@@ -1,0 +1,68 @@
+# A pass whose cost follows what could start
+
+## The problem
+
+A pass skipped entries only behind an instant at which no node of any kind was free. One idle kind removes every such instant, and so do twenty busy
+ones. Every event then planned the whole queue on the loop that also sends heartbeats. Even with a wall, the walk read every queued item in order to skip it.
+
+## The roofline
+
+A start at the front needs the entries above it: 10 to 30 on Basalt, at about 0.5 µs each, and a copy of the classes that they touch, about 1 µs for each
+thousand running jobs. That is some 20 µs. With 250 kinds, an end on one kind needs that kind's first few jobs, and no more. A queued item is 72 bytes, so
+merely reading a million takes about 7 ms at 10 GB/s, which no pass can afford. Waiting parts near the front add 50 to 400 reservations.
+
+Plain Harrowgate is at 60 to 110 µs a pass, three to five times that floor. Most of the rest is opening users' queues. Tied kinds are at 0.5 to 1 ms, because a wide
+workflow that takes any node ties them together. Work that really spans kinds is at 2 to 5 ms.
+
+## Options
+
+**Plan connected kinds apart.** The first idea, and enough for tied jobs. Rejected on paper: one job that takes any node joins them all, and a real queue always has one.
+
+**Plan on a snapshot in the background.** It protects heartbeats, but a million jobs take seconds, and a start may rest on a state only 100 ms old.
+
+**Cut each lot by itself, and prove each start.** Chosen. The line holds only reservations that a whole plan would make too, so a start in it is never too late.
+It is the true start if the entry would take the same nodes whatever the entries that were left out have taken. An entry for which that is not sure is left out too,
+and remembered as a *doubt* of so many nodes from a time on. So cuts are a matter of speed alone, and a bad choice costs a second try. The test makes 9,600 passes
+with every kind of cut, and compares the starts and their nodes with the reference planner's. It passed at the first run and through each change of policy below.
+
+## What each change gained
+
+CPU in passes for one simulated hour, in seconds, on a busy machine. "20" and "250" are tied kinds with some idle. "Mixed" has 20, and 30% of the work spans them.
+
+| step | 20 | 250 | mixed |
+| --- | --- | --- | --- |
+| cuts, doubts, the index, one caution for the cluster | 53 | 147 | 31 |
+
+The later steps were timed by the pass, in µs:
+
+| step | 20 | 250 | mixed |
+| --- | --- | --- | --- |
+| the same | 4,000 | 6,500 | 4,500 |
+| a pass only for the lots that an event touched; close a lot once nothing fits on it | 1,300 | 2,200 | 4,200 |
+| caution plans a prefix in full, instead of more of each lot | 520 | 950 | 4,000, half of them unfinished |
+| cut all lots where the plan is dense, if many entries span them | 520 | not run | 2,400 |
+
+A step function for each class, by itself, on 8,000 jobs:
+
+| queue | one table | a column for each class |
+| --- | --- | --- |
+| one class, 24,000 jobs | 31 ms | 30 ms |
+| two classes, 24,000 jobs | 42 ms | **52 ms** |
+| 20 kinds, tied | 14 ms | 7.7 ms |
+| 250 kinds, tied | 36 ms | 7.2 ms |
+| 250 kinds, a third take any | 304 ms | 232 ms |
+
+Two classes lose the scan that kept both counts in registers. We took that, because a pass now also copies only the classes that it changes.
+
+## Wrong guesses
+
+- **That tied kinds would need no caution.** Printing each failure showed one cause for nearly all: a wide workflow that takes any node, among the first hundred entries.
+  Lots were closed before it came, although nothing above it had been left out. Planning more of every lot was the wrong cure, and planning a prefix was the right one.
+- **That the walk was the cost.** With kinds it was the sheer number of open lots: each kind that is draining looks as if something could start until its own first job is seen.
+  Only not looking at kinds that nothing has happened to cured that. The price is that a start which is due only to a change of rank may come 4 s late.
+- **That skipping far reservations by a horizon would be cheap.** On paper, day-long jobs at the front run across any useful horizon.
+
+## What is left
+
+With 250 kinds and a third of the jobs able to take any, one search costs about 50 µs, and a slice plans too few entries to reach a job that is deep in the queue. The
+pass then goes on from a copy for 100 ms. If that is not enough, and the queue keeps changing, such a gap stays empty. Nothing starts out of order.
