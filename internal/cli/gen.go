@@ -85,6 +85,7 @@ func workloadFlags(c *gen.Config) *pflag.FlagSet {
 	f.Float64Var(&c.Forever, "forever", c.Forever, "the share of failed or dead nodes that never return")
 	f.IntVar(&c.Ensembles, "ensembles", c.Ensembles, "how many ensembles there are, each submitted in 2 s (2 a day on Harrowgate)")
 	f.IntVar(&c.EnsembleSize, "ensemble-size", c.EnsembleSize, "workflows in each ensemble")
+	f.IntVar(&c.Pieces, "pieces", c.Pieces, "the fewest clusters that a workflow spans (2)")
 	f.IntVar(&c.Giant, "giant", c.Giant, "book one workflow of this many `NODES` for mid-run")
 	f.Float64Var(&c.Wide, "wide", c.Wide, "the share of workflows that take 512+64 or 256+32 nodes")
 	f.Float64Var(&c.Cancels, "cancels", c.Cancels, "the share of jobs that are cancelled")
@@ -103,7 +104,7 @@ func workloadFlags(c *gen.Config) *pflag.FlagSet {
 func newGenSiteCommand(sitePath, out *string) *cobra.Command {
 	var scale, compress float64
 	var federation bool
-	var kinds int
+	var kinds, clusters int
 	cmd := &cobra.Command{
 		Use:   "site",
 		Short: "Write a larger or smaller copy of a site's clusters",
@@ -122,7 +123,12 @@ func newGenSiteCommand(sitePath, out *string) *cobra.Command {
 				}
 			}
 			text := gen.ScaledSite(s, scale)
-			if federation {
+			switch {
+			case clusters < 0 || clusters > 100:
+				return badInput(errors.New("--clusters must be from 1 to 100"))
+			case clusters > 0:
+				text = gen.EqualClusters(s, clusters, int(scale*gen.Nodes(s)))
+			case federation:
 				text = gen.Federation(s)
 			}
 			if compress > 1 {
@@ -137,8 +143,10 @@ func newGenSiteCommand(sitePath, out *string) *cobra.Command {
 	cmd.Flags().Float64Var(&scale, "scale", 1, "multiply every cluster's nodes by this")
 	cmd.Flags().Float64Var(&compress, "compress", 1, "shorten the horizon and the half-life to suit a trace with this --compress")
 	cmd.Flags().IntVar(&kinds, "kinds", 0, "split the largest cluster into this many kinds of node")
+	cmd.Flags().IntVar(&clusters, "clusters", 0, "share the nodes equally among this many clusters")
 	cmd.Flags().BoolVar(&federation, "federation", false, "40 clusters with 250,000 nodes, 100,000 in the largest")
 	cmd.MarkFlagsMutuallyExclusive("scale", "federation")
+	cmd.MarkFlagsMutuallyExclusive("clusters", "federation")
 	return cmd
 }
 

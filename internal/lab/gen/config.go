@@ -42,6 +42,8 @@ type Config struct {
 	Ensembles, EnsembleSize int
 	// Giant is the size of one extra workflow that is booked for mid-run.
 	Giant int
+	// Pieces is the fewest clusters that a workflow spans, unless it is wide or in an ensemble.
+	Pieces int
 
 	Jobs, Workflows, Queries, NodeFailures, Faults Rate
 	// Wide is a share of workflows. The others are shares of all jobs.
@@ -75,10 +77,7 @@ func Defaults() Config {
 
 // resolve replaces each Auto but Jobs. The figures are Harrowgate's, by the node.
 func (c *Config) resolve(s *site.Site) {
-	nodes := 0.0
-	for _, cluster := range s.Clusters {
-		nodes += float64(len(cluster.Nodes))
-	}
+	nodes := Nodes(s)
 	const hour, day, year = 3600, 86400, 365 * 86400
 	coupled := float64(min(len(s.Clusters)-1, 1))
 	setAuto(&c.Users, max(8, min(int(nodes*0.18), 20_000)))
@@ -89,6 +88,14 @@ func (c *Config) resolve(s *site.Site) {
 	setAuto(&c.Workflows, Rate(coupled*nodes*0.03/hour*c.Compress))
 	setAuto(&c.Queries, Rate(nodes*0.003/hour*c.Compress))
 	setAuto(&c.NodeFailures, Rate(nodes/year*c.Compress))
+}
+
+// Nodes counts a site's nodes.
+func Nodes(s *site.Site) (nodes float64) {
+	for _, cluster := range s.Clusters {
+		nodes += float64(len(cluster.Nodes))
+	}
+	return nodes
 }
 
 func setAuto[T int | Rate](value *T, auto T) {
@@ -136,6 +143,8 @@ func (c *Config) check(s *site.Site) error {
 		return errors.New("the backlog cannot hold more urgent workflows than workflows")
 	case c.Trickle > 0 && c.IdleKinds == 0:
 		return errors.New("a trickle of jobs needs an idle kind")
+	case c.Pieces > len(s.Clusters):
+		return fmt.Errorf("a workflow cannot span %d clusters on a site with %d", c.Pieces, len(s.Clusters))
 	case c.Faults > 0 && len(c.FaultKinds) == 0:
 		return errors.New("faults need at least one kind")
 	}

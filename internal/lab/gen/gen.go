@@ -157,14 +157,11 @@ func (g *generator) addWorkflows() {
 // load exact, which a fixed rate would not do with so heavy a tail.
 func (g *generator) addOrdinary(otherLines float64) error {
 	const sample = 50_000
-	coupled, nodes := map[string]float64{}, 0.0
+	coupled, nodes := map[string]float64{}, Nodes(g.site)
 	for _, l := range g.jobs {
 		for _, piece := range l.Pieces {
 			coupled[piece.Cluster] += l.NodeSeconds(piece)
 		}
-	}
-	for _, p := range g.pools {
-		nodes += float64(p.nodes)
 	}
 	for _, p := range g.pools {
 		budget := g.Load*float64(p.nodes)*g.stop - coupled[p.name]

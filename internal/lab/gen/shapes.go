@@ -104,7 +104,7 @@ func (g *generator) workflow() shape {
 		return g.wide(256, 32)
 	}
 	pieces := []trace.Piece{g.piece(g.pools[g.pick(g.mains)], 0.72, 128)}
-	for len(pieces) < 2 || len(pieces) < min(3, len(g.pools)) && g.chance(0.15) {
+	for len(pieces) < max(2, g.Pieces) || len(pieces) < min(3, len(g.pools)) && g.chance(0.15) {
 		pieces = append(pieces, g.piece(g.partner(pieces, anyPool), 1.8, 16))
 	}
 	return shape{pieces, g.seconds(workflowLimits)}

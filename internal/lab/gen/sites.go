@@ -35,10 +35,26 @@ func Federation(s *site.Site) string {
 	out.WriteString("name = \"federation\"\n")
 	for i, size := range append(sizes, left) {
 		model := s.Clusters[i%len(s.Clusters)]
-		// Node names end in digits, so a letter tells the clusters apart.
-		writeCluster(&out, fmt.Sprintf("%s-%c%c", model.Name, 'a'+i/26, 'a'+i%26), model, size)
+		writeCluster(&out, copyName(model, i), model, size)
 	}
 	return out.String()
+}
+
+// EqualClusters returns a site file with so many clusters, which share the nodes equally.
+// They take the kinds of node of s's clusters in turn.
+func EqualClusters(s *site.Site, clusters, nodes int) string {
+	var out strings.Builder
+	out.WriteString("name = \"equal\"\n")
+	for i := range clusters {
+		model := s.Clusters[i%len(s.Clusters)]
+		writeCluster(&out, copyName(model, i), model, nodes/clusters)
+	}
+	return out.String()
+}
+
+// copyName names the ith cluster of a generated site. Node names end in digits, so letters tell the clusters apart.
+func copyName(model *site.Cluster, i int) string {
+	return fmt.Sprintf("%s-%c%c", model.Name, 'a'+i/26, 'a'+i%26)
 }
 
 // CompressedPolicy returns the end of a site file that suits a compressed trace:
