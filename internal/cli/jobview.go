@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -21,7 +22,7 @@ const (
 
 func startKind(job *tuttiv1.Summary) string {
 	switch {
-	case job.Start == 0:
+	case jobspec.Expected(job) == 0:
 		return ""
 	case job.State == tuttiv1.State_STATE_PENDING || job.State == tuttiv1.State_STATE_WAITING:
 		return startEstimate
@@ -36,7 +37,7 @@ func startKind(job *tuttiv1.Summary) string {
 func showStart(kind string, start float64) string {
 	switch kind {
 	case startEstimate:
-		return "~" + showTime(start)[:len("2006-01-02 15:04")]
+		return "~" + showMinute(start)
 	case startPromise:
 		return "T=" + showTime(start)
 	case startActual:
@@ -47,6 +48,14 @@ func showStart(kind string, start float64) string {
 
 func showTime(seconds float64) string {
 	return time.Unix(0, int64(core.TimeOf(seconds))).Format(time.DateTime)
+}
+
+// showMinute leaves out the seconds, and is "-" for no time.
+func showMinute(seconds float64) string {
+	if seconds == 0 {
+		return "-"
+	}
+	return showTime(seconds)[:len("2006-01-02 15:04")]
 }
 
 func showDuration(seconds float64) string { return units.FormatDuration(core.DurationOf(seconds)) }
@@ -74,13 +83,24 @@ func describeStart(kind string, start float64) string {
 	return showStart(kind, start)
 }
 
+// describeForecast gives both times of a forecast, unless they are in the same minute.
+func describeForecast(f *tuttiv1.Forecast) string {
+	text := describeStart(startEstimate, f.Likely)
+	if latest := showMinute(f.Latest); latest != showMinute(f.Likely) {
+		text += "; nine in ten such jobs start by " + latest
+	}
+	return text
+}
+
 // describeJob is one line about a job's state.
 func describeJob(job *tuttiv1.Summary) string {
 	line := fmt.Sprintf("Job %s: %s", jobspec.Label(job), jobspec.Word(job.State))
 	if rest, repeats := strings.CutPrefix(job.Reason, jobspec.Word(job.State)); repeats && jobspec.Finished(job.State) {
 		return line + term.Escape(rest)
 	}
-	if kind := startKind(job); kind == startEstimate || kind == startPromise {
+	if job.Forecast != nil {
+		line += ", start " + describeForecast(job.Forecast)
+	} else if kind := startKind(job); kind == startEstimate || kind == startPromise {
 		line += ", start " + describeStart(kind, job.Start)
 	}
 	if job.Reason != "" {
@@ -101,6 +121,8 @@ type summaryJSON struct {
 	Submitted  float64          `json:"submitted"`
 	Start      float64          `json:"start,omitempty"`
 	StartIs    string           `json:"start_is,omitempty"`
+	Likely     float64          `json:"likely,omitempty"`
+	Latest     float64          `json:"latest,omitempty"`
 	Reason     string           `json:"reason,omitempty"`
 	Silence    *tuttiv1.Silence `json:"silence,omitempty"`
 	Priority   int32            `json:"priority,omitempty"`
@@ -116,7 +138,8 @@ func summaryAsJSON(job *tuttiv1.Summary) summaryJSON {
 	}
 	return summaryJSON{
 		job.Id, job.Name, job.User, jobspec.Word(job.State), job.Where,
-		job.Limit, job.Submitted, job.Start, startKind(job), job.Reason, job.Silence,
+		job.Limit, job.Submitted, cmp.Or(job.Start, jobspec.Expected(job)), startKind(job),
+		job.Forecast.GetLikely(), job.Forecast.GetLatest(), job.Reason, job.Silence,
 		job.Priority, job.Comment, job.ArrayId, index,
 	}
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -41,15 +42,17 @@ func (v *userVerb) printPlan(ctx context.Context, spec *tuttiv1.JobSpec) error {
 	if v.json {
 		return v.printJSON(struct {
 			Start      float64 `json:"start,omitempty"`
+			Likely     float64 `json:"likely,omitempty"`
+			Latest     float64 `json:"latest,omitempty"`
 			Promisable bool    `json:"promisable"`
 			Reason     string  `json:"reason,omitempty"`
-		}{answer.Start, answer.Promisable, answer.Reason})
+		}{answer.Start, answer.Forecast.GetLikely(), answer.Forecast.GetLatest(), answer.Promisable, answer.Reason})
 	}
-	text := "No start can be estimated"
+	text, forecast := "No start can be estimated", cmp.Or(answer.Forecast, &tuttiv1.Forecast{Likely: answer.Start, Latest: answer.Start})
 	if answer.Start != 0 && spec.Array != nil {
-		text = "Its first task would start " + describeStart(startEstimate, answer.Start)
+		text = "Its first task would start " + describeForecast(forecast)
 	} else if answer.Start != 0 {
-		text = "Would start " + describeStart(startEstimate, answer.Start)
+		text = "Would start " + describeForecast(forecast)
 	}
 	if answer.Reason != "" {
 		text += "; " + term.Escape(answer.Reason)

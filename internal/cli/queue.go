@@ -18,8 +18,9 @@ func newQueueCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "queue",
 		Short: "List unfinished jobs",
-		Long: `List unfinished jobs, in the order of their starts. A start shown as "~" is an
-estimate, one shown as "T=" is a promise, and a plain one has happened.
+		Long: `List unfinished jobs, in the order of their starts. A start shown as "~" is the
+likely one, one shown as "T=" is a promise, and a plain one has happened. Nine in ten
+queued jobs start by the time under LATEST.
 
 The listing is whole, or the command fails and names the scheduler that did not
 answer. So a job that is not listed has finished.`,
@@ -51,14 +52,14 @@ answer. So a job that is not listed has finished.`,
 			return err
 		}
 		jobs = slices.DeleteFunc(jobs, kept.drops)
-		sortJobs(jobs, func(i int) (float64, uint64) { return cmp.Or(jobs[i].Start, math.MaxFloat64), jobs[i].Id })
+		sortJobs(jobs, func(i int) (float64, uint64) { return cmp.Or(jobspec.Expected(jobs[i]), math.MaxFloat64), jobs[i].Id })
 		if v.json {
 			return printJobsJSON(v.stdout, jobs, summaryAsJSON)
 		}
-		header := []string{"ID", "NAME", "USER", "STATE", "WHERE", "LIMIT", "START", "REASON"}
+		header := []string{"ID", "NAME", "USER", "STATE", "WHERE", "LIMIT", "START", "LATEST", "REASON"}
 		return printJobs(v.stdout, jobs, header, func(table *term.Table, job *tuttiv1.Summary) {
 			table.Add(jobspec.Label(job), cmp.Or(job.Name, "-"), job.User, jobspec.Word(job.State),
-				job.Where, showDuration(job.Limit), showStart(startKind(job), job.Start), job.Reason)
+				job.Where, showDuration(job.Limit), showStart(startKind(job), jobspec.Expected(job)), showMinute(job.Forecast.GetLatest()), job.Reason)
 		})
 	})
 }

@@ -78,10 +78,18 @@ func (s jobSheet) addFacts(job *tuttiv1.Job) {
 	s.addIf(spec.GetBegin() != 0, "Not before", showTime(spec.GetBegin()))
 	s.addIf(len(spec.GetAfter()) > 0, "After", jobspec.FormatAfter(spec.GetAfter()...))
 	s.addIf(spec.GetNoRequeue(), "Requeue", "no")
-	s.addIf(summary.Start != 0, "Start", describeStart(startKind(summary), summary.Start))
+	s.addStart(summary)
 	s.addIf(spec.GetFixedStart(), "Fixed start", "yes")
 	s.addIf(job.Ended != 0, "Ended", showTime(job.Ended))
 	s.addIf(exitOfJob(job) != nil, "Exit code", fmt.Sprint(job.ExitCode))
+}
+
+func (s jobSheet) addStart(job *tuttiv1.Summary) {
+	s.addIf(jobspec.Expected(job) != 0, "Start", describeStart(startKind(job), jobspec.Expected(job)))
+	if f := job.Forecast; f != nil {
+		s.Add("Latest", fmt.Sprintf("%s (%s), for nine in ten such jobs", showMinute(f.Latest), showFromNow(f.Latest)))
+		s.addIf(job.Start != 0, "Reserved", showMinute(job.Start)+", if all jobs run to their limits and none arrives")
+	}
 }
 
 func (s jobSheet) addPieces(job *tuttiv1.Job) {

@@ -224,8 +224,11 @@ func (r *row) end() float64 {
 	if ended := r.ended(); ended != 0 || r.Start == 0 {
 		return ended
 	}
-	return r.Start + r.Limit
+	return r.likelyStart() + r.Limit
 }
+
+// likelyStart is the start, or for a queued job the likely one.
+func (r *row) likelyStart() float64 { return jobspec.Expected(r.Summary) }
 
 func (r *row) hosts() string {
 	if r.piece >= len(r.Nodes) || r.started() == 0 && r.NodeSeconds == 0 {

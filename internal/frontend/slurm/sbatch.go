@@ -1,6 +1,7 @@
 package slurm
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -140,7 +141,7 @@ func (c *command) testOnly(ctx context.Context, spec *tuttiv1.JobSpec) error {
 	for _, size := range jobspec.Sizes(jobspec.Where(spec)) {
 		nodes, clusters = nodes+size.Nodes, append(clusters, size.Cluster)
 	}
-	fmt.Fprintf(c.stderr, "sbatch: Job 0 to start at %s using %d nodes in partition %s\n", moments("")(plan.Start), nodes, strings.Join(clusters, ","))
+	fmt.Fprintf(c.stderr, "sbatch: Job 0 to start at %s using %d nodes in partition %s\n", moments("")(cmp.Or(plan.Forecast.GetLikely(), plan.Start)), nodes, strings.Join(clusters, ","))
 	return nil
 }
 

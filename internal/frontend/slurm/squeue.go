@@ -128,8 +128,9 @@ func queueFields(exact bool) fields[row] {
 		measure("L TimeLeft", "TIME_LEFT", whole, func(r *row) float64 { return r.Limit - r.elapsed() }, briefly),
 		measure("V SubmitTime", "SUBMIT_TIME", 0, func(r *row) float64 { return r.Submitted }, moment),
 		measure("e EndTime", "END_TIME", needsEstimate, (*row).end, moment),
-		measure("S StartTime", "START_TIME", needsEstimate, func(r *row) float64 { return r.Start }, moment).
-			by(func(r *row) float64 { return cmp.Or(r.Start, math.MaxFloat64) }),
+		measure("S StartTime", "START_TIME", needsEstimate, (*row).likelyStart, moment).
+			by(func(r *row) float64 { return cmp.Or(r.likelyStart(), math.MaxFloat64) }),
+		measure("LatestStart", "LATEST_START", needsEstimate, func(r *row) float64 { return r.Forecast.GetLatest() }, moment),
 
 		word("E Dependency", "DEPENDENCY", needsAfter, (*row).dependencies),
 		word("Z WorkDir", "WORK_DIR", needsPaths|free, func(r *row) string { return cmp.Or(r.paths().GetDir(), null) }),
