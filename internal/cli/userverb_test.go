@@ -22,7 +22,8 @@ func scriptedJobs() []*tuttiv1.Summary {
 	start := float64(time.Date(2020, 3, 1, 12, 30, 45, 0, time.Local).Unix())
 	return []*tuttiv1.Summary{
 		{Id: 1000, State: tuttiv1.State_STATE_PROMISED, Where: "basalt:512+corvid:64", Start: start + 60},
-		{Id: 1001, State: tuttiv1.State_STATE_PENDING, Where: "basalt:1", Start: start + 120, Name: "\x1b[2J\u009b", Reason: "behind 3 jobs"},
+		{Id: 1001, State: tuttiv1.State_STATE_PENDING, Where: "basalt:1", Start: start + 120, Name: "\x1b[2J\u009b", Reason: "behind 3 jobs",
+			Forecast: &tuttiv1.Forecast{Likely: start + 90, Latest: start + 600}},
 		{Id: 1002, State: tuttiv1.State_STATE_RUNNING, Where: "corvid:1", Start: start},
 		{Id: 2001, State: tuttiv1.State_STATE_COMPLETED},
 		{Id: 3001, State: tuttiv1.State_STATE_FAILED},
@@ -83,7 +84,7 @@ func TestUserVerbs(t *testing.T) {
 		code int
 		want string
 	}{
-		{"submit -M basalt -t 1h", 0, "Job 1001: pending, start ~2020-03-01 12:32 (now), an estimate; behind 3 jobs\n"},
+		{"submit -M basalt -t 1h", 0, "Job 1001: pending, start ~2020-03-01 12:32 (now), an estimate; nine in ten such jobs start by 2020-03-01 12:40; behind 3 jobs\n"},
 		{"submit --piece basalt:1 --piece corvid:1 -t 1h", 0, "Job 1000: promised, start T=2020-03-01 12:31:45"},
 		{"submit -M basalt -t 1h --json", 0, `"start_is":"estimate"`},
 		{"submit -M basalt -t 1h -J fail --wait", 10, "Job 3001: failed; exit code 7"},
@@ -145,10 +146,10 @@ func TestUserVerbs(t *testing.T) {
 
 func TestQueueTellsEstimatesFromPromises(t *testing.T) {
 	useScriptedSite(t)
-	const want = `ID    NAME           USER  STATE     WHERE                 LIMIT  START                  REASON
-1002  -                    running   corvid:1              0s     2020-03-01 12:30:45
-1000  -                    promised  basalt:512+corvid:64  0s     T=2020-03-01 12:31:45
-1001  \x1b[2J\u009b        pending   basalt:1              0s     ~2020-03-01 12:32      behind 3 jobs
+	const want = `ID    NAME           USER  STATE     WHERE                 LIMIT  START                  LATEST            REASON
+1002  -                    running   corvid:1              0s     2020-03-01 12:30:45    -
+1000  -                    promised  basalt:512+corvid:64  0s     T=2020-03-01 12:31:45  -
+1001  \x1b[2J\u009b        pending   basalt:1              0s     ~2020-03-01 12:32      2020-03-01 12:40  behind 3 jobs
 `
 	if got, _ := runUserVerb("queue"); got != want {
 		t.Errorf("got\n%swant\n%s", got, want)
