@@ -19,12 +19,12 @@ const columns = [
   { title: "ID", key: (job) => job.id, show: labelOf, width: 26 },
   { title: "Name", key: (job) => job.name, width: 40 },
   { title: "User", key: (job) => job.user, width: 20 },
-  { title: "State", key: (job) => job.state, show: (job) => badge(job, job.from.current), width: "106px" },
+  { title: "State", key: (job) => job.state, show: (job) => badge(job, job.from.current), width: "100px" },
   { title: "Where", key: (job) => job.where, width: 48 },
-  { title: "Limit", key: (job) => job.limit, show: (job) => format.duration(job.limit), width: "58px" },
-  { title: "Start", key: (job) => format.expected(job) || Infinity, show: format.start, width: "122px" },
+  { title: "Limit", key: (job) => job.limit, show: (job) => format.duration(job.limit), width: "50px" },
+  { title: "Start", key: (job) => format.expected(job) || Infinity, show: format.start, width: "112px" },
   { title: "Latest", key: (job) => job.latest ?? Infinity, show: (job) => (job.latest ? format.time(job.latest, false) : ""), width: "84px" },
-  { title: "Reason", key: (job) => job.reason, width: "minmax(160px, 1fr)" },
+  { title: "Reason", key: (job) => job.reason, width: "minmax(100px, 1fr)" },
 ];
 
 const [grid, rows] = [byId("grid"), byId("rows")];
