@@ -22,7 +22,7 @@ linters:
     depguard:
       rules:
         cores:
-          files: ["**/internal/*/{agent,bridge,child,core,fairshare,fleet,history,jobspec,lobby,parent,pilot,plan,planner,timers}/**", "!$test"]
+          files: ["**/internal/*/{agent,bridge,child,core,fairshare,fleet,forecast,history,jobspec,lobby,parent,pilot,plan,planner,timers}/**", "!$test"]
           list-mode: strict
           allow: [
             bytes$, cmp$, container/heap$, crypto/sha256$, encoding/binary$, errors$, fmt$, hash/fnv$, iter$, maps$, math$, math/bits$,
@@ -31,7 +31,8 @@ linters:
             tutti/internal/contract/timers$, tutti/internal/contract/site$, tutti/internal/text/hostlist$, tutti/internal/text/suggest$,
             tutti/internal/text/term$, tutti/internal/text/units$, tutti/internal/scheduling/agent$, tutti/internal/scheduling/fairshare$,
             tutti/internal/scheduling/fleet$, tutti/internal/scheduling/history$, tutti/internal/scheduling/jobspec$,
-            tutti/internal/scheduling/lobby$, tutti/internal/scheduling/pilot$, tutti/internal/scheduling/plan$, tutti/internal/scheduling/planner$]
+            tutti/internal/scheduling/lobby$, tutti/internal/scheduling/pilot$, tutti/internal/scheduling/plan$, tutti/internal/scheduling/planner$,
+            tutti/internal/scheduling/forecast$]
         parent:
           files: ["**/internal/scheduling/parent/**", "!$test"]
           deny:
@@ -137,7 +138,7 @@ linters:
     rules:
       - linters: [forbidigo, gocritic]
         text: ^(use of|ruleguard)
-        path-except: ^internal/[a-z]+/(agent|bridge|child|core|fairshare|fleet|history|jobspec|lobby|parent|pilot|plan|planner|timers|clock|detour|replica|session|sim)/
+        path-except: ^internal/[a-z]+/(agent|bridge|child|core|fairshare|fleet|forecast|history|jobspec|lobby|parent|pilot|plan|planner|timers|clock|detour|replica|session|sim)/
       - linters: [forbidigo, gocritic]
         text: ^(use of|ruleguard)
         path: _test\.go$

@@ -34,9 +34,10 @@ type observation struct {
 	line *trace.Line
 	Exchange
 	// state and start are what a reply about one job showed.
-	state  tuttiv1.State
-	start  float64
-	listed int
+	state    tuttiv1.State
+	start    float64
+	forecast *tuttiv1.Forecast
+	listed   int
 }
 
 type job struct {
@@ -50,7 +51,7 @@ type job struct {
 
 // Submitted notes the answer to a job line. Reply is nil if there was an error.
 func (b *Builder) Submitted(line *trace.Line, e Exchange, reply *tuttiv1.Summary) {
-	j := &job{observation: observation{line: line, Exchange: e, state: reply.GetState(), start: reply.GetStart()}}
+	j := &job{observation: observation{line: line, Exchange: e, state: reply.GetState(), start: reply.GetStart(), forecast: reply.GetForecast()}}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.jobs[line.ID] = j
@@ -210,22 +211,26 @@ func (f *finisher) submit(j *job) Submit {
 	if s.Answer, s.Error = j.answer(); s.Answer != OK {
 		return s
 	}
-	var shown *float64
-	if j.start != 0 {
-		// The API's times are exact to about a microsecond.
-		shown = new(math.Round(f.seconds(core.TimeOf(j.start))*1e6) / 1e6)
-	}
+	shown, likely, latest := f.shown(j.start), f.shown(j.forecast.GetLikely()), f.shown(j.forecast.GetLatest())
 	switch {
 	case len(j.line.Pieces) == 1:
-		s.Answer, s.Estimate = Queued, shown
+		s.Answer, s.Estimate, s.Latest, s.Reserved = Queued, likely, latest, shown
 	case j.state == tuttiv1.State_STATE_WAITING || shown == nil:
-		s.Answer, s.Estimate = Waiting, shown
+		s.Answer, s.Estimate, s.Latest, s.Reserved = Waiting, likely, latest, shown
 	case j.state == tuttiv1.State_STATE_PROMISED:
 		s.Answer, s.Start = Promised, shown
 	default:
 		s.Answer, s.Start, s.Started = Promised, shown, shown
 	}
 	return s
+}
+
+// shown converts a time from the API, which is exact to about a microsecond, or returns nil for none.
+func (f *finisher) shown(seconds float64) *float64 {
+	if seconds == 0 {
+		return nil
+	}
+	return new(math.Round(f.seconds(core.TimeOf(seconds))*1e6) / 1e6)
 }
 
 // traceToPromises handles a retry that found its workflow already started, and

@@ -100,8 +100,10 @@ type Submit struct {
 
 	// Optional.
 	Sent *float64 `json:"sent,omitempty"`
-	// Estimate is the time shown with any other answer.
+	// Estimate and Latest are the forecast that came with any other answer, and Reserved the reserved start.
 	Estimate *float64 `json:"estimate,omitempty"`
+	Latest   *float64 `json:"latest,omitempty"`
+	Reserved *float64 `json:"reserved,omitempty"`
 	// Started is the time shown for a workflow that had started by the time of the
 	// answer. Start is then the promise that this start kept.
 	Started *float64 `json:"started,omitempty"`

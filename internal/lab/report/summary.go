@@ -24,11 +24,12 @@ type Summary struct {
 	BacklogLoad Seconds `json:"backlog_load"`
 	Faults      int     `json:"faults"`
 
-	Clusters   []Cluster  `json:"clusters"`
-	Waits      []Wait     `json:"waits"`
-	Agreements Agreements `json:"agreements"`
-	Latency    Latency    `json:"latency"`
-	Failovers  []Failover `json:"failovers,omitempty"`
+	Clusters   []Cluster   `json:"clusters"`
+	Waits      []Wait      `json:"waits"`
+	Agreements Agreements  `json:"agreements"`
+	Forecasts  []Forecasts `json:"forecasts"`
+	Latency    Latency     `json:"latency"`
+	Failovers  []Failover  `json:"failovers,omitempty"`
 	// Queued is the number of jobs that had not started, at even steps in time.
 	Queued []int `json:"queued"`
 
@@ -58,7 +59,7 @@ func Summarize(rec, uncoupled *record.Record) *Summary {
 		Site: rec.Site.Name, Duration: Seconds(r.stop), Compared: uncoupled != nil,
 		Answers: map[string]int{}, States: map[string]int{},
 		Clusters: r.clusters(), Waits: r.waits(), Agreements: r.agreements(), Latency: r.latency(), Queued: r.queued(),
-		Failovers: r.failovers(), Audit: audit.Check(rec),
+		Forecasts: r.forecasts(), Failovers: r.failovers(), Audit: audit.Check(rec),
 	}
 	s.Passed = s.Audit.OK()
 	first, last := never, -never

@@ -70,7 +70,7 @@ func (s *Summary) facts() []string {
 // tables leaves out those without figures.
 func (s *Summary) tables() []*table {
 	a, l := s.Agreements, s.Latency
-	all := []*table{s.clusterTable(), s.waitTable(), spreadTable("Start times", []namedSpread{
+	all := []*table{s.clusterTable(), s.waitTable(), s.forecastTable(), spreadTable("Start times", []namedSpread{
 		{"notice, from the first promise", a.Notice}, {"notice, from the last promise", a.LastNotice},
 		{"error of the first promise", a.PromiseError}, {"error of the estimate", a.EstimateError},
 	})}

@@ -42,6 +42,7 @@ type Child struct {
 	lobby      *lobby.Lobby
 	dispatcher dispatcher
 	estimator  estimator
+	forecaster forecaster
 }
 
 var (
@@ -66,8 +67,9 @@ func New(env core.SchedulerEnv, s *site.Site, group int) *Child {
 	c.fleet = fleet.New(env, cluster, s.Policy.NodeTimeout, listener{c})
 	c.lobby = lobby.New(env, &c.timers, s, group, host{c})
 	c.planner = planner.New(env, &c.timers, s, cluster, plannerHost{c})
+	c.forecaster = c.newForecaster()
 	c.occupancy = occupancy{
-		env: env, timers: &c.timers, planner: c.planner,
+		env: env, timers: &c.timers, planner: c.planner, forecaster: &c.forecaster,
 		runs: map[fleet.RunID]*occupant{}, busy: make([]int32, len(cluster.Classes)),
 	}
 	c.book = book{
@@ -131,6 +133,7 @@ func (c *Child) Advance() core.Time {
 	} else {
 		c.forgoPlan(now)
 	}
+	c.forecastArrivals()
 	next := c.fleet.Advance()
 	c.book.sendReports(c.link.sendReport)
 	c.link.noteParts(now)

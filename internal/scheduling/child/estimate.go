@@ -26,28 +26,31 @@ type outlook struct {
 	rough map[uint64]estimate
 }
 
+// An estimate is an entry's reserved start, or zero, why it waits, and its forecast.
 type estimate struct {
 	start  core.Time
 	reason string
+	prospect
 }
 
 // withEstimates calls use with an outlook for queued entries: at once if a recent
 // plan or a few rough estimates will do, and otherwise in a later batch.
 func (c *Child) withEstimates(entries []*planner.Entry, use func(outlook)) {
 	s := &c.estimator
-	o := outlook{now: c.env.Now(), plan: c.usablePlan(), rough: map[uint64]estimate{}}
+	o := outlook{now: c.env.Now(), plan: c.usablePlan()}
+	var unplanned []*planner.Entry
 	for _, e := range entries {
 		if o.plan != nil && e.Since <= o.plan.version {
 			continue
 		}
 		// A rough estimate takes no account of admin priority, or of agents that have yet to report.
-		if o.plan == nil && (c.planner.Tree.Len() < longQueue || !c.fleet.Settled()) || len(o.rough) == maxRough || e.Priority != 0 {
+		if o.plan == nil && (c.planner.Tree.Len() < longQueue || !c.fleet.Settled()) || len(unplanned) == maxRough || e.Priority != 0 {
 			s.waiting = append(s.waiting, use)
 			return
 		}
-		start, reason := c.roughEstimate(e)
-		o.rough[e.ID] = estimate{start, reason}
+		unplanned = append(unplanned, e)
 	}
+	o.rough = c.roughEstimates(unplanned)
 	if s.latest == nil && !s.running && len(s.waiting) == 0 {
 		s.waiting = append(s.waiting, func(outlook) {})
 	}
@@ -56,15 +59,15 @@ func (c *Child) withEstimates(entries []*planner.Entry, use func(outlook)) {
 
 // estimateExactly plans, in the background, as far as an entry that is queued
 // only for the moment.
-func (c *Child) estimateExactly(e *planner.Entry, use func(start core.Time, reason string)) {
+func (c *Child) estimateExactly(e *planner.Entry, use func(estimate)) {
 	now := c.env.Now()
 	p, fill := c.newPlan(now, e)
 	c.env.Background(fill, func() {
-		start, reason := outlook{now: now, plan: p}.of(e)
-		if start == now && !e.IsPart() {
-			reason = "there is room now"
+		est := outlook{now: now, plan: p}.of(e)
+		if est.start == now && !e.IsPart() {
+			est.reason = "there is room now"
 		}
-		use(start, reason)
+		use(est)
 	})
 }
 
@@ -89,8 +92,10 @@ func (c *Child) estimateParts(entries []*planner.Entry, answer *wire.Estimates, 
 	c.withEstimates(entries[:count], func(o outlook) {
 		c.env.Background(func() {
 			for _, e := range entries[:count] {
-				start, reason := o.of(e)
-				answer.Quotes = append(answer.Quotes, &wire.Quote{Job: e.ID, Estimate: int64(start), Reason: reason})
+				est := o.of(e)
+				answer.Quotes = append(answer.Quotes, &wire.Quote{
+					Job: e.ID, Estimate: int64(est.start), Reason: est.reason, Likely: int64(est.likely), Latest: int64(est.latest),
+				})
 			}
 		}, func() {
 			if count < len(entries) {
@@ -102,46 +107,59 @@ func (c *Child) estimateParts(entries []*planner.Entry, answer *wire.Estimates, 
 	})
 }
 
-// of returns an entry's estimated start, or zero, and why it waits.
-func (o outlook) of(e *planner.Entry) (core.Time, string) {
-	start, reason := o.spanOf(e)
-	if start != 0 {
-		start = core.Time(e.StartFor(int64(start), int64(o.now)))
+func (o outlook) of(e *planner.Entry) estimate {
+	est, rough := o.rough[e.ID]
+	if !rough {
+		est.start, est.reason = o.spanOf(e)
+		est.prospect = o.prospectOf(e, est.start)
 	}
-	return start, reason
+	if est.start != 0 {
+		est.start = core.Time(e.StartFor(int64(est.start), int64(o.now)))
+	}
+	return est
 }
 
-// spanOf is like of, but gives the time from which the entry would take nodes.
-func (o outlook) spanOf(e *planner.Entry) (core.Time, string) {
-	if rough, ok := o.rough[e.ID]; ok {
-		return rough.start, rough.reason
+// prospectOf forecasts for an entry that the plan would give nodes from a time on.
+func (o outlook) prospectOf(e *planner.Entry, from core.Time) prospect {
+	if from <= o.now {
+		return prospect{from, from}
 	}
+	p := o.plan
+	found := p.prospectOf(e, p.situationOf(e, p.slots[e.ID].place, p.rehearsed))
+	if found.likely == 0 {
+		return found
+	}
+	return prospect{max(found.likely, o.now), max(found.latest, o.now)}
+}
+
+// spanOf returns the time from which the plan would give an entry nodes, or zero, and why it waits.
+func (o outlook) spanOf(e *planner.Entry) (core.Time, string) {
 	if o.plan == nil {
 		return 0, "queued"
 	}
 	s, ok := o.plan.slots[e.ID]
-	start := max(o.now, core.Time(s.Start))
-	switch closed := o.plan.calendar.reasonToWaitUntil(s.Start); {
+	start := max(o.now, core.Time(s.start))
+	switch closed := o.plan.calendar.reasonToWaitUntil(s.start); {
 	case !ok:
 		return o.now, "starting"
-	case s.Start == planner.NoRoom && o.plan.calendar.doubtful:
+	case s.start == planner.NoRoom && o.plan.calendar.doubtful:
 		return 0, doubtReason
-	case s.Start == planner.NoRoom && e.Possible(o.plan.capacity):
+	case s.start == planner.NoRoom && e.Possible(o.plan.capacity):
 		return 0, "over a century of work ranks ahead of it"
-	case s.Start == planner.NoRoom:
+	case s.start == planner.NoRoom:
 		return 0, nodesDownReason(e, o.plan.drained)
-	case s.Start == e.NotBefore:
+	case s.start == e.NotBefore:
 		return start, beginReason
 	case e.IsPart() && start == o.now:
 		return start, "its turn has come"
 	case closed != "":
 		return start, closed
-	case s.Ahead == 0:
+	case s.behind == 0:
 		return start, "first in line, and " + nodesBusy
-	case s.Ahead == 1:
+	case s.behind == 1:
 		return start, "1 job ranks ahead of it"
 	}
-	return start, strconv.Itoa(int(s.Ahead)) + " jobs rank ahead of it"
+	return start, strconv.Itoa(int(s.behind)) + " jobs rank ahead of it"
 }
 
 const (
@@ -155,6 +173,22 @@ func nodesDownReason(e *planner.Entry, drained bool) string {
 		return fmt.Sprintf("%s or drained to find %d", nodesDown, e.Nodes)
 	}
 	return fmt.Sprintf("%s to find %d", nodesDown, e.Nodes)
+}
+
+func (c *Child) roughEstimates(entries []*planner.Entry) map[uint64]estimate {
+	if len(entries) == 0 {
+		return nil
+	}
+	estimates, k, rehearsed := map[uint64]estimate{}, c.conditions(), c.sparingRehearsal()
+	for _, e := range entries {
+		var est estimate
+		est.start, est.reason = c.roughEstimate(e)
+		if s := c.situationNow(k, e, rehearsed); s != nil {
+			est.prospect = k.prospectOf(e, s)
+		}
+		estimates[e.ID] = est
+	}
+	return estimates
 }
 
 // roughEstimate takes the cluster to work through everything that ranks ahead of

@@ -6,6 +6,7 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/timers"
+	"tutti/internal/scheduling/fairshare"
 	"tutti/internal/scheduling/planner"
 )
 
@@ -25,13 +26,20 @@ const (
 // A fullPlan is a plan of the whole queue. It is made in the background, and
 // never changes afterwards.
 type fullPlan struct {
-	at      core.Time
-	version uint64
-	// capacity is the nodes of each class that were up.
-	capacity []int32
+	*conditions
+	version  uint64
 	drained  bool
 	calendar *calendar
-	slots    map[uint64]planner.Slot
+	slots    map[uint64]slot
+	// rehearsed has the waits of the entries that a rehearsal reached.
+	rehearsed map[uint64]float64
+}
+
+// A slot is an entry's reserved start, or NoRoom, and how many entries it is behind.
+type slot struct {
+	start  int64
+	behind int32
+	place
 }
 
 // An estimator keeps a recent plan for as long as clients want estimates.
@@ -53,11 +61,11 @@ func (c *Child) usablePlan() *fullPlan {
 	s, now := &c.estimator, c.env.Now()
 	s.asked = now
 	switch p := s.latest; {
-	case p == nil || now.Sub(p.at) > oldestPlan:
+	case p == nil || now.Sub(p.now) > oldestPlan:
 		return nil
 	case p.version == c.planner.Version():
 		return p
-	case len(p.slots) <= smallQueue || now.Sub(p.at) > 2*s.period:
+	case len(p.slots) <= smallQueue || now.Sub(p.now) > 2*s.period:
 		return nil
 	case p.calendar != c.calendar || !slices.Equal(p.capacity, c.lots.ByClass(c.planner.Capacity())):
 		return nil
@@ -68,19 +76,22 @@ func (c *Child) usablePlan() *fullPlan {
 // newPlan copies the plan's inputs. The function that it returns may run on any goroutine,
 // and gives the plan its slots: those of the whole queue, or only that of the entry stop.
 func (c *Child) newPlan(now core.Time, stop *planner.Entry) (*fullPlan, func()) {
-	p := &fullPlan{
-		at: now, version: c.planner.Version(), capacity: slices.Clone(c.lots.ByClass(c.planner.Capacity())),
-		drained: c.fleet.AnyDrained(), calendar: c.calendar,
-	}
+	p := &fullPlan{conditions: c.conditions(), version: c.planner.Version(), drained: c.fleet.AnyDrained(), calendar: c.calendar}
+	p.now = now
+	rehearsal, _ := c.rehearsal()
 	snapshot, size := c.planner.Snapshot(int64(now)), c.planner.Tree.Len()
 	if stop != nil {
 		size = 1
 	}
 	return p, func() {
-		p.slots = make(map[uint64]planner.Slot, size)
-		for e, slot := range snapshot.Plan() {
-			if stop == nil || e == stop {
-				p.slots[e.ID] = slot
+		if rehearsal != nil {
+			p.rehearsed = rehearsal.Play()
+		}
+		p.slots = make(map[uint64]slot, size)
+		var tally fairshare.Tally[*planner.Entry]
+		for e, s := range snapshot.Plan() {
+			if at := (place{tally.Next(snapshot.Item()), snapshot.Item().Priority}); stop == nil || e == stop {
+				p.slots[e.ID] = slot{s.Start, s.Ahead, at}
 			}
 			if e == stop {
 				break
@@ -98,7 +109,7 @@ func (c *Child) refreshPlan(now core.Time) {
 		if !c.worthPlanningAhead(now) {
 			return
 		}
-		if due := s.latest.at.Add(s.period); now < due {
+		if due := s.latest.now.Add(s.period); now < due {
 			c.timers.Set(&s.timer, due, func() {})
 			return
 		}
@@ -110,7 +121,7 @@ func (c *Child) refreshPlan(now core.Time) {
 		s.latest, s.running = next, false
 		s.period = max(refreshEvery, 5*c.env.Now().Sub(now))
 		for _, use := range waiting {
-			use(outlook{now: next.at, plan: next})
+			use(outlook{now: next.now, plan: next})
 		}
 	})
 }

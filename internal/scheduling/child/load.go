@@ -15,14 +15,16 @@ import (
 
 // The child's tables. Packages fleet, lobby, history and jobspec have their own.
 const (
-	tableState   = 'c'
-	tableHolds   = 'h'
-	tableJobs    = 'j'
-	tableUsage   = 'u'
-	tableWindows = 'w'
-	tableArchive = 'J'
-	tableScripts = 'S'
-	tablePaths   = 'P'
+	tableState    = 'c'
+	tableForecast = 'f'
+	tableHabits   = 'g'
+	tableHolds    = 'h'
+	tableJobs     = 'j'
+	tableUsage    = 'u'
+	tableWindows  = 'w'
+	tableArchive  = 'J'
+	tableScripts  = 'S'
+	tablePaths    = 'P'
 )
 
 // loadedRows keeps the rows that make sense only once the fleet has started.
@@ -92,6 +94,10 @@ func (c *Child) loadRow(key core.Key, value []byte) error {
 		row, err := decodeHold(value)
 		c.loaded.holds = append(c.loaded.holds, row)
 		return err
+	case tableForecast:
+		return proto.Unmarshal(value, c.forecaster.loaded)
+	case tableHabits:
+		return c.loadHabits(value)
 	case tableWindows:
 		return c.loadWindow(value)
 	case tableUsage:
@@ -125,6 +131,7 @@ func (c *Child) Start() {
 	c.lobby.Start(slices.Sorted(maps.Keys(c.loaded.dependents)))
 	c.loaded = loadedRows{}
 	c.planner.Start()
+	c.forecaster.start()
 	if c.state.Absences != nil {
 		c.planner.RestoreAbsences(c.state.Absences)
 	}

@@ -23,6 +23,7 @@ func (c host) LastID() uint64 { return core.JobID(c.cluster.Group, c.state.Jobs)
 
 func (c host) Create(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket) {
 	c.submitJob(id, spec, ticket)
+	c.forecaster.arrive(c.jobs.get(id))
 }
 
 func (c host) Live(id uint64) (lobby.Job, bool) {
@@ -84,6 +85,7 @@ func (c *Child) change(j *job, edit func(*job)) {
 	if j.queued() {
 		c.planner.Add(&j.Entry)
 		c.planner.Replan()
+		c.forecaster.arrive(j)
 	}
 }
 

@@ -14,8 +14,8 @@ func TestALongListingYieldsAndMissesNoJob(t *testing.T) {
 	r := newRig(t)
 	var ids []uint64
 	for range 2*listSlice + 1 {
-		submitted := coretest.Call(r.Child, "ann", &tuttiv1.SubmitRequest{Spec: spec("ann", 1, 100, 100)})
-		ids = append(ids, submitted.Response.(*tuttiv1.SubmitResponse).Job.Id)
+		coretest.Call(r.Child, "ann", &tuttiv1.SubmitRequest{Spec: spec("ann", 1, 100, 100)})
+		ids = append(ids, host{r.Child}.LastID())
 	}
 	r.until(1)
 	answer := coretest.Call(r.Child, "ann", &tuttiv1.ListRequest{User: "ann", SkipEstimates: true})

@@ -17,9 +17,10 @@ import (
 
 // occupancy is the plan's account of the nodes that the fleet has given out.
 type occupancy struct {
-	env     core.SchedulerEnv
-	timers  *timers.Queue
-	planner *planner.Planner
+	env        core.SchedulerEnv
+	timers     *timers.Queue
+	planner    *planner.Planner
+	forecaster *forecaster
 
 	runs map[fleet.RunID]*occupant
 	// jobs counts the ordinary jobs that have runs, or have finished and are fenced.
@@ -77,6 +78,7 @@ func (y *occupancy) occupy(o *occupant, limit time.Duration, until core.Time) {
 	o.cost = fairshare.Cost(o.nodes, limit)
 	o.owner.Book(o.cost)
 	y.runs[o.run.ID] = o
+	y.forecaster.Started(o.run.ID.Job)
 	o.planned = until
 	y.reserve(o, until.Add(o.run.Overtime()))
 }
@@ -123,6 +125,7 @@ func (y *occupancy) vacate(o *occupant) {
 	y.unreserve(o)
 	y.timers.Stop(&o.overdue)
 	delete(y.runs, o.run.ID)
+	y.forecaster.ended(o, len(y.runs))
 	o.owner.Book(-o.cost)
 	if used := jobspec.Used(o.nodes, o.run.Status); used > 0 {
 		y.spend(o.owner, used)

@@ -30,8 +30,11 @@ func (c plannerHost) SaveAbsences(row *rows.ChildAbsences) {
 }
 
 func (c plannerHost) Quote(q *wire.Quote) {
-	if e := c.planner.Part(q.Job); e != nil && q.Turn {
-		q.Reason = c.whyNotSooner(q, e)
+	if e := c.planner.Part(q.Job); e != nil {
+		c.forecastQuote(q, e)
+		if q.Turn {
+			q.Reason = c.whyNotSooner(q, e)
+		}
 	}
 	c.link.sendQuote(q)
 }
@@ -39,7 +42,11 @@ func (c plannerHost) Quote(q *wire.Quote) {
 func (c plannerHost) RoughEstimate(e *planner.Entry) (core.Time, string) { return c.roughEstimate(e) }
 
 func (c plannerHost) QuoteLater(q *wire.Quote, e *planner.Entry, passing bool) {
-	answer := c.link.quoteLater(q)
+	send := c.link.quoteLater(q)
+	answer := func(est estimate) {
+		q.Likely, q.Latest = int64(est.likely), int64(est.latest)
+		send(est.start, est.reason)
+	}
 	if passing {
 		c.estimateExactly(e, answer)
 		return

@@ -61,7 +61,10 @@ func (c *Child) Serve(call *core.Call) {
 
 func (c *Child) serveSubmit(call *core.Call, spec *tuttiv1.JobSpec) error {
 	id, err := c.lobby.Submit(call, spec)
-	if id != 0 {
+	if a := c.forecaster.unanswered(id); a != nil {
+		// The batch's pass will show whether it waits.
+		a.call, a.summary = call, c.summaryOf(id)
+	} else if id != 0 {
 		c.replyWithSummary(call, id, func(s *tuttiv1.Summary) proto.Message { return &tuttiv1.SubmitResponse{Job: s} })
 	}
 	return err
@@ -94,8 +97,8 @@ func (c *Child) servePlan(call *core.Call, spec *tuttiv1.JobSpec) error {
 	j := newJob(c.cluster, &rows.ChildJob{Id: math.MaxUint64, Spec: spec, Submitted: int64(c.env.Now())})
 	c.planner.Own(&j.Entry, spec.Account, spec.User)
 	j.Enqueue()
-	c.estimateExactly(&j.Entry, func(start core.Time, reason string) {
-		c.env.Reply(call, &tuttiv1.PlanResponse{Start: start.Seconds(), Reason: reason}, nil)
+	c.estimateExactly(&j.Entry, func(est estimate) {
+		c.env.Reply(call, &tuttiv1.PlanResponse{Start: est.start.Seconds(), Reason: est.reason, Forecast: est.shown()}, nil)
 	})
 	j.Dequeue()
 	return nil

@@ -76,8 +76,8 @@ func (v view) summary(o outlook) *tuttiv1.Summary {
 		s.NodeSeconds = v.used + jobspec.Used(v.spec.Pieces[0].Nodes, v.run)
 	}
 	if v.queued != nil {
-		start, reason := o.of(v.queued)
-		s.Start, s.Reason, s.Cause = start.Seconds(), reason, o.causeOf(v.queued, start, reason)
+		est := o.of(v.queued)
+		s.Start, s.Reason, s.Cause, s.Forecast = est.start.Seconds(), est.reason, o.causeOf(v.queued, est.start, est.reason), est.shown()
 	}
 	if v.fenced != "" {
 		s.Reason, s.Cause = v.fenced, tuttiv1.Cause_CAUSE_UNAVAILABLE

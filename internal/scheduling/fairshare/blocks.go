@@ -101,6 +101,10 @@ func (q *queue[T]) remove(item *Item[T], era uint64) (first bool) {
 // costBefore sums the items that come before a queued one.
 func (q *queue[T]) costBefore(item *Item[T]) int64 {
 	b, i := q.find(item)
+	// A new item is at the far end of a queue that may be long.
+	if b == len(q.blocks)-1 {
+		return item.Owner.queued - costOf(q.blocks[b].items[i:])
+	}
 	cost := costOf(q.blocks[b].items[:i])
 	for _, k := range q.blocks[:b] {
 		cost += k.cost

@@ -67,6 +67,7 @@ func (item *Item[T]) Enqueue() {
 		member.rerank()
 	}
 	member.addQueued(item.Cost)
+	item.count(item.Cost)
 	member.tree.priorities[item.Priority]++
 }
 
@@ -77,6 +78,7 @@ func (item *Item[T]) Dequeue() {
 		member.rerank()
 	}
 	member.addQueued(-item.Cost)
+	item.count(-item.Cost)
 	if priorities[item.Priority]--; priorities[item.Priority] == 0 {
 		delete(priorities, item.Priority)
 	}

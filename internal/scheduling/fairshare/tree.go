@@ -26,6 +26,8 @@ type Tree[T any] struct {
 	// priorities counts the items, and era the walks that have been detached.
 	priorities map[int32]int
 	era        uint64
+	// work is the cost of the items of each priority.
+	work map[int32]int64
 }
 
 // noSlot is the slot of a node with no items below it.
@@ -48,6 +50,8 @@ type Node[T any] struct {
 	past   float64
 	booked int64
 	queued int64
+	// byLength divides what a member has queued.
+	byLength byLength
 
 	// A member has items, in its own order. An account has the nodes below it
 	// that have any. slot is the node's index among its parent's.
@@ -60,6 +64,7 @@ type Node[T any] struct {
 func NewTree[T any](accounts []site.Account, halfLife time.Duration) *Tree[T] {
 	t := &Tree[T]{
 		priorities: map[int32]int{},
+		work:       map[int32]int64{},
 		accounts:   map[string]*Node[T]{},
 		members:    map[[2]string]*Node[T]{},
 		config:     map[string]site.Account{},

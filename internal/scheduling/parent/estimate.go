@@ -26,12 +26,22 @@ func (o outlook) shownWith(summary *tuttiv1.Summary) *tuttiv1.Summary {
 		return summary
 	}
 	summary = proto.CloneOf(summary)
-	summary.Start = o.start.Seconds()
+	summary.Start, summary.Forecast = o.start.Seconds(), o.forecast()
 	if summary.Cause != tuttiv1.Cause_CAUSE_UNAVAILABLE {
 		summary.Reason = cmp.Or(o.reason, summary.Reason)
 	}
 	return summary
 }
+
+func (o outlook) forecast() *tuttiv1.Forecast {
+	if o.likely == 0 {
+		return nil
+	}
+	return &tuttiv1.Forecast{Likely: o.likely.Seconds(), Latest: o.latest.Seconds()}
+}
+
+// bookedFor is the outlook of a workflow whose start is being agreed.
+func bookedFor(start core.Time) outlook { return outlook{start: start, likely: start, latest: start} }
 
 // queued reports whether w waits in its clusters' queues, with no start on offer.
 func (w *workflow) queued() bool { return !w.decided() && w.phase != holding && w.eligible() }
@@ -41,9 +51,9 @@ func (w *workflow) queued() bool { return !w.decided() && w.phase != holding && 
 func (w *workflow) outlookOr(o outlook) outlook {
 	switch {
 	case w.decided():
-		return outlook{start: w.start()}
+		return bookedFor(w.start())
 	case w.phase == holding:
-		return outlook{start: w.round.start}
+		return bookedFor(w.round.start)
 	case !w.eligible():
 		return outlook{}
 	}

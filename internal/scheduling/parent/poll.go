@@ -130,6 +130,8 @@ type outlook struct {
 	turn, firm bool
 	start      core.Time
 	reason     string
+	// likely and latest are its forecast, or zero.
+	likely, latest core.Time
 }
 
 func (pl *poll) outlook(now core.Time) outlook {
@@ -148,16 +150,19 @@ func (pl *poll) outlook(now core.Time) outlook {
 	}
 	if o.turn {
 		if o.start, o.firm = firstCommonStart(pl.bids, now); o.firm {
-			o.reason = pl.whatSets(o.start, now)
+			o.likely, o.latest, o.reason = o.start, o.start, pl.whatSets(o.start, now)
 			return o
 		}
 		o.reason = "its clusters have no free window in common yet"
 	}
 	for _, b := range pl.bids {
+		// A workflow starts with its slowest part.
 		o.start = max(o.start, b.estimate())
+		o.likely = max(o.likely, cmp.Or(core.Time(b.quote.Likely), b.estimate()))
+		o.latest = max(o.latest, cmp.Or(core.Time(b.quote.Latest), b.estimate()))
 	}
 	if o.start == core.Never {
-		o.start = 0
+		o.start, o.likely, o.latest = 0, 0, 0
 	}
 	return o
 }

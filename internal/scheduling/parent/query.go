@@ -71,7 +71,7 @@ func (p *Parent) plan(call *core.Call, spec *tuttiv1.JobSpec) error {
 			return
 		}
 		o := pl.outlook(p.env.Now())
-		p.env.Reply(call, &tuttiv1.PlanResponse{Start: o.start.Seconds(), Promisable: o.firm, Reason: o.reason}, nil)
+		p.env.Reply(call, &tuttiv1.PlanResponse{Start: o.start.Seconds(), Forecast: o.forecast(), Promisable: o.firm, Reason: o.reason}, nil)
 	})
 	return nil
 }

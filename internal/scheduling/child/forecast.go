@@ -1,0 +1,192 @@
+package child
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/fairshare"
+	"tutti/internal/scheduling/forecast"
+	"tutti/internal/scheduling/plan"
+	"tutti/internal/scheduling/planner"
+)
+
+// conditions are the cluster at one moment, as forecasts need it. They never change, so any
+// goroutine may forecast from them.
+type conditions struct {
+	now     core.Time
+	model   *forecast.Model
+	cluster forecast.Cluster
+	// capacity is the nodes of each class that are up.
+	capacity []int32
+	// open has only the maintenance windows taken, and is nil if there are none.
+	open *plan.Timeline
+}
+
+func (c *Child) conditions() *conditions {
+	now, capacity := c.env.Now(), c.planner.Capacity()
+	up := planner.Total(capacity)
+	k := &conditions{
+		now: now, model: c.forecaster.Model(), capacity: slices.Clone(c.lots.ByClass(capacity)),
+		cluster: forecast.Cluster{
+			Nodes: float64(up), Idle: float64(max(0, up-planner.Total(c.occupancy.busy))),
+			Left: c.occupancy.workLeft(now), Use: c.forecaster.Use(),
+		},
+	}
+	if len(c.closed) > 0 {
+		k.open = plan.NewDividedTimeline(capacity, c.lots)
+		for _, window := range c.closed {
+			k.open.Reserve(window.From, window.Until, window.Take)
+		}
+	}
+	return k
+}
+
+// A place is where an entry stands in the queue.
+type place struct {
+	fairshare.Ahead
+	priority int32
+}
+
+// situationOf is for an entry that the nodes which are up can serve.
+func (k *conditions) situationOf(e *planner.Entry, at place, rehearsed map[uint64]float64) *forecast.Situation {
+	var share float64
+	for _, need := range e.Needs {
+		var eligible int32
+		for _, class := range need.Classes {
+			eligible += k.capacity[class]
+		}
+		share += float64(need.Nodes) / float64(eligible)
+	}
+	s := &forecast.Situation{
+		Cluster: k.cluster, Nodes: float64(e.Nodes), Eligible: float64(e.Nodes) / share, Limit: limitOf(e),
+		Lead: max(0, core.Time(e.NotBefore).Sub(k.now).Seconds()), Priority: at.priority, Part: e.IsPart(),
+		Ahead: float64(at.Work), Own: float64(at.Own), Alike: float64(at.Alike), Rehearsed: forecast.NotRehearsed,
+	}
+	if wait, ok := rehearsed[e.ID]; ok {
+		s.Rehearsed = wait
+	}
+	return s
+}
+
+func limitOf(e *planner.Entry) float64 { return float64(e.Cost) / float64(e.Nodes) }
+
+// A prospect is when an entry is likely to start, and by when nine in ten such do. It is zero
+// if there is no telling.
+type prospect struct{ likely, latest core.Time }
+
+func (k *conditions) prospectOf(e *planner.Entry, s *forecast.Situation) prospect {
+	startAfter := func(seconds float64) core.Time {
+		at, ok := max(int64(k.now.Add(core.DurationOf(seconds))), e.NotBefore), true
+		if k.open != nil {
+			at, ok = k.open.Earliest(e.Needs, at, at+int64(planner.PlanningLimit), e.Length)
+		}
+		if !ok {
+			return 0
+		}
+		return core.Time(e.StartFor(at, int64(k.now)))
+	}
+	likely, latest := k.model.Waits(s)
+	if p := (prospect{startAfter(likely), startAfter(latest)}); p.latest != 0 {
+		return p
+	}
+	return prospect{}
+}
+
+func (p prospect) shown() *tuttiv1.Forecast {
+	if p.likely == 0 {
+		return nil
+	}
+	return &tuttiv1.Forecast{Likely: p.likely.Seconds(), Latest: p.latest.Seconds()}
+}
+
+// situationNow returns where an entry stands, or nil if it is not queued or has too few nodes up.
+// It does not walk the queue beyond a rehearsal.
+func (c *Child) situationNow(k *conditions, e *planner.Entry, rehearsed func() map[uint64]float64) *forecast.Situation {
+	if !e.Queued() || !e.Possible(k.capacity) {
+		return nil
+	}
+	return k.situationOf(e, place{e.Ahead(), e.Priority}, rehearsed())
+}
+
+// An arrival is an ordinary job that has joined the queue in this batch.
+type arrival struct {
+	job *job
+	// call, if it is set, is the submission, which awaits summary.
+	call    *core.Call
+	summary *tuttiv1.Summary
+}
+
+func (f *forecaster) arrive(j *job) {
+	if j.queued() {
+		f.arrivals = append(f.arrivals, arrival{job: j})
+	}
+}
+
+// unanswered returns the last arrival, if it is that job's and has no call yet.
+func (f *forecaster) unanswered(id uint64) *arrival {
+	if last := len(f.arrivals) - 1; last >= 0 && f.arrivals[last].job.ID == id && f.arrivals[last].call == nil {
+		return &f.arrivals[last]
+	}
+	return nil
+}
+
+// forecastArrivals ends a batch. It answers the submissions, and learns from some of the jobs that wait.
+func (c *Child) forecastArrivals() {
+	f := &c.forecaster
+	if len(f.arrivals) > 0 {
+		k, rehearsed := c.conditions(), c.sparingRehearsal()
+		for _, a := range f.arrivals {
+			c.forecastArrival(k, a, rehearsed)
+		}
+		clear(f.arrivals)
+		f.arrivals = f.arrivals[:0]
+	}
+	f.known = c.planner.Version()
+	f.Advance()
+}
+
+func (c *Child) forecastArrival(k *conditions, a arrival, rehearsed func() map[uint64]float64) {
+	e, running := &a.job.Entry, a.job.row.Until != 0
+	waits := !running && c.fleet.Settled()
+	follow := waits && c.forecaster.Wants()
+	var s *forecast.Situation
+	if follow || waits && a.call != nil {
+		s = c.situationNow(k, e, rehearsed)
+	}
+	if follow && s != nil {
+		c.forecaster.Follow(e.ID, s)
+	}
+	if a.call == nil {
+		return
+	}
+	c.env.ReplyLater(a.call, func() proto.Message {
+		if running {
+			a.summary.Forecast = prospect{k.now, k.now}.shown()
+		} else if s != nil {
+			a.summary.Forecast = k.prospectOf(e, s).shown()
+		}
+		return &tuttiv1.SubmitResponse{Job: a.summary}
+	})
+}
+
+// forecastQuote adds a forecast to the quote for a waiting part, unless its start is near.
+func (c *Child) forecastQuote(q *wire.Quote, e *planner.Entry) {
+	near := q.Turn && core.Time(q.Estimate) <= c.env.Now().Add(c.site.Policy.Horizon)
+	if q.Estimate == 0 || near || e.Held {
+		return
+	}
+	k := c.conditions()
+	s := c.situationNow(k, e, c.sparingRehearsal())
+	if s == nil {
+		return
+	}
+	if arrived := e.Since > c.forecaster.known; arrived && !q.Turn && c.forecaster.Wants() {
+		c.forecaster.Follow(e.ID, s)
+	}
+	p := k.prospectOf(e, s)
+	q.Likely, q.Latest = int64(p.likely), int64(p.latest)
+}

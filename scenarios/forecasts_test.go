@@ -1,0 +1,35 @@
+package scenarios
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/lab/trace"
+)
+
+func TestAWaitingWorkflowHasOneForecastWhereverItIsAskedFor(t *testing.T) {
+	s := replicated(t)
+	for i := range 4 {
+		s.send(float64(i), job(fmt.Sprint("j", i), "wendy", 2*hour, on("a", 8)))
+	}
+	s.send(4, job("short", "sam", 600, on("b", 8)))
+	s.RunUntil(5)
+	spec := &tuttiv1.JobSpec{User: "wendy", Limit: hour, Pieces: []*tuttiv1.Piece{{Cluster: "a", Nodes: 8}, {Cluster: "b", Nodes: 8}}}
+	forecasts := map[string]*tuttiv1.Forecast{"plan": ask[*tuttiv1.PlanResponse](s, parent, &tuttiv1.PlanRequest{Spec: spec}).Forecast}
+	submitted := ask[*tuttiv1.SubmitResponse](s, parent, &tuttiv1.SubmitRequest{Spec: spec}).Job
+	forecasts["submission"] = submitted.Forecast
+	for _, group := range []string{"a", parent} {
+		s.Inject(fault(trace.Kill, group, trace.Leader, 5))
+		s.RunUntil(s.Now() + 8)
+		forecasts["status after "+group] = ask[*tuttiv1.GetResponse](s, parent, &tuttiv1.GetRequest{Id: submitted.Id}).Job.Summary.Forecast
+		forecasts["listing after "+group] = ask[*tuttiv1.ListResponse](s, parent, &tuttiv1.ListRequest{}).Jobs[0].Forecast
+	}
+	// A site with no history takes jobs to use half their limits, where the reserved start is 8 h off.
+	for source, f := range forecasts {
+		if likely := f.GetLikely() - s.Zero().Seconds(); math.Abs(likely-4*hour) > 5*minute || f.Latest < f.Likely+2*hour {
+			t.Errorf("the %s gives %.0f s: %v", source, likely, f)
+		}
+	}
+}
