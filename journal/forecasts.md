@@ -77,11 +77,17 @@ not built: the latest of the parts' forecasts meets the aim, and leaves the pare
 
 No input says how long a job has waited or what is behind it. So samples are taken only on arrival, and serve for listings too.
 
+On the real code the latest of the parts' 90th percentiles held for 90 to 98% of workflows on five seeds (11, 12 and 701 to 703), and for
+96% of those outside ensembles. A part now gives its 84th. Whole ensembles meet or miss a bound together, so seeds still differ by several points.
+
 ## Keeping it out of the plan
 
 Usage decays in steps, at whatever moment a batch runs. So even an idle timer could shift a rank. The learner has no timer, and its
 own dice. It works at the end of batches that would run anyway, and saves one row, with the samples in it, at most every 100 s when full.
 A row for each sample would have lost nothing in a failover, but would have added writes to the path of a quote.
+
+Rehearsals were first played for every quote on any cluster with under 256 runs, and took 4% of a simulation's time, mostly for parts that
+were far beyond them. Now the front of the queue is walked first, and planned only as far as the job that asks.
 
 ## Listings
 

@@ -179,7 +179,7 @@ func (c *Child) roughEstimates(entries []*planner.Entry) map[uint64]estimate {
 	if len(entries) == 0 {
 		return nil
 	}
-	estimates, k, rehearsed := map[uint64]estimate{}, c.conditions(), c.sparingRehearsal()
+	estimates, k, rehearsed := map[uint64]estimate{}, c.conditions(), c.rehearse(entries...)
 	for _, e := range entries {
 		var est estimate
 		est.start, est.reason = c.roughEstimate(e)

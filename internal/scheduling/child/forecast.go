@@ -104,12 +104,12 @@ func (p prospect) shown() *tuttiv1.Forecast {
 }
 
 // situationNow returns where an entry stands, or nil if it is not queued or has too few nodes up.
-// It does not walk the queue beyond a rehearsal.
-func (c *Child) situationNow(k *conditions, e *planner.Entry, rehearsed func() map[uint64]float64) *forecast.Situation {
+// It does not walk the queue.
+func (c *Child) situationNow(k *conditions, e *planner.Entry, rehearsed map[uint64]float64) *forecast.Situation {
 	if !e.Queued() || !e.Possible(k.capacity) {
 		return nil
 	}
-	return k.situationOf(e, place{e.Ahead(), e.Priority}, rehearsed())
+	return k.situationOf(e, place{e.Ahead(), e.Priority}, rehearsed)
 }
 
 // An arrival is an ordinary job that has joined the queue in this batch.
@@ -138,7 +138,13 @@ func (f *forecaster) unanswered(id uint64) *arrival {
 func (c *Child) forecastArrivals() {
 	f := &c.forecaster
 	if len(f.arrivals) > 0 {
-		k, rehearsed := c.conditions(), c.sparingRehearsal()
+		var waiting []*planner.Entry
+		for _, a := range f.arrivals[:min(len(f.arrivals), forecast.MaxQueued)] {
+			if a.job.queued() {
+				waiting = append(waiting, &a.job.Entry)
+			}
+		}
+		k, rehearsed := c.conditions(), c.rehearse(waiting...)
 		for _, a := range f.arrivals {
 			c.forecastArrival(k, a, rehearsed)
 		}
@@ -149,7 +155,7 @@ func (c *Child) forecastArrivals() {
 	f.Advance()
 }
 
-func (c *Child) forecastArrival(k *conditions, a arrival, rehearsed func() map[uint64]float64) {
+func (c *Child) forecastArrival(k *conditions, a arrival, rehearsed map[uint64]float64) {
 	e, running := &a.job.Entry, a.job.row.Until != 0
 	waits := !running && c.fleet.Settled()
 	follow := waits && c.forecaster.Wants()
@@ -180,7 +186,7 @@ func (c *Child) forecastQuote(q *wire.Quote, e *planner.Entry) {
 		return
 	}
 	k := c.conditions()
-	s := c.situationNow(k, e, c.sparingRehearsal())
+	s := c.situationNow(k, e, c.rehearse(e))
 	if s == nil {
 		return
 	}

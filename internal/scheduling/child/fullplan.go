@@ -7,6 +7,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/timers"
 	"tutti/internal/scheduling/fairshare"
+	"tutti/internal/scheduling/forecast"
 	"tutti/internal/scheduling/planner"
 )
 
@@ -78,7 +79,10 @@ func (c *Child) usablePlan() *fullPlan {
 func (c *Child) newPlan(now core.Time, stop *planner.Entry) (*fullPlan, func()) {
 	p := &fullPlan{conditions: c.conditions(), version: c.planner.Version(), drained: c.fleet.AnyDrained(), calendar: c.calendar}
 	p.now = now
-	rehearsal, _ := c.rehearsal()
+	var rehearsal *forecast.Rehearsal
+	if front := c.front(); len(front) > 0 {
+		rehearsal = c.rehearsalOf(front)
+	}
 	snapshot, size := c.planner.Snapshot(int64(now)), c.planner.Tree.Len()
 	if stop != nil {
 		size = 1

@@ -1,6 +1,7 @@
 package child
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -18,6 +19,8 @@ import (
 const (
 	rehearsalRest   = 100 * time.Microsecond
 	rehearsalCredit = time.Second
+	// Walking past so many entries costs as much as rehearsing one.
+	walkedForOne = 10
 )
 
 // A forecaster keeps what a cluster has learned about its waits and its users.
@@ -33,6 +36,7 @@ type forecaster struct {
 	known    uint64
 
 	walk     fairshare.Walk[*planner.Entry]
+	front    []*planner.Entry
 	restedAt core.Time
 }
 
@@ -73,55 +77,68 @@ func (f *forecaster) ended(o *occupant, others int) {
 		return
 	}
 	f.Ran(run)
-	if others < 2*forecast.MaxRehearsed {
+	if others < 2*forecast.MaxRunning {
 		habits, owner := f.habits[o.owner].With(run), o.owner
 		f.habits[owner] = habits
 		f.env.Put(core.TextKey(tableHabits, owner.Account, owner.User), &rows.ChildHabits{Account: owner.Account, User: owner.User, Runs: habits.Pack()})
 	}
 }
 
-// rehearsal sets up a rehearsal of the front of the queue, and returns how many jobs it has. It
-// returns nil on a cluster with too many runs.
-func (c *Child) rehearsal() (*forecast.Rehearsal, int) {
-	f, now := &c.forecaster, c.env.Now()
-	if len(c.occupancy.runs) >= forecast.MaxRehearsed {
-		return nil, 0
+// front returns the entries that a rehearsal would have, which are none on a cluster with many runs.
+// The list is good until the next call.
+func (c *Child) front() []*planner.Entry {
+	f := &c.forecaster
+	clear(f.front)
+	f.front = f.front[:0]
+	if len(c.occupancy.runs) > forecast.MaxRunning {
+		return nil
 	}
-	var running []forecast.Running
-	for _, o := range c.occupancy.inOrder() {
-		// A run that is past its limit, or on a silent node, keeps the nodes for as long as the plan says.
-		if run := o.shape(0); o.until == o.due && run.Limit > 0 {
-			run.Lasted = max(0, run.Limit-float32(o.due.Sub(now.Add(core.KillGrace)).Seconds()))
-			running = append(running, forecast.Running{Run: run, Habits: f.habits[o.owner], Take: append([]int32(nil), o.take...), Until: int64(o.until)})
-		}
-	}
-	var queued []forecast.Queued
 	f.walk.Reset(c.planner.Tree)
-	for range forecast.MaxRehearsed - len(c.occupancy.runs) {
+	for range forecast.MaxQueued {
 		item := f.walk.Next()
 		if item == nil {
 			break
 		}
-		if e := item.Value; !item.Held {
-			run := forecast.Run{Nodes: float32(e.Nodes), Limit: float32(limitOf(e))}
-			queued = append(queued, forecast.Queued{Run: run, Habits: f.habits[e.Owner], Job: e.ID, Needs: e.Needs, NotBefore: e.NotBefore})
+		if !item.Held {
+			f.front = append(f.front, item.Value)
 		}
 	}
-	return forecast.NewRehearsal(c.planner.Taken(), now, f.Use(), running, queued), len(running) + len(queued)
+	return f.front
 }
 
-// sparingRehearsal returns a function that gives the waits in a rehearsal of the queue as it is.
-// That is played at the first call, unless too many have been lately.
-func (c *Child) sparingRehearsal() func() map[uint64]float64 {
-	var waits map[uint64]float64
-	return func() map[uint64]float64 {
-		f, now := &c.forecaster, c.env.Now()
-		if waits != nil || f.restedAt > now.Add(rehearsalCredit) {
-			return waits
+func (c *Child) rehearsalOf(front []*planner.Entry) *forecast.Rehearsal {
+	f, now := &c.forecaster, c.env.Now()
+	running, queued := make([]forecast.Running, 0, len(c.occupancy.runs)), make([]forecast.Queued, len(front))
+	for _, o := range c.occupancy.inOrder() {
+		// A run on a silent node keeps the nodes for as long as the plan says.
+		if run := o.shape(0); o.until == o.due && run.Limit > 0 {
+			run.Lasted = max(0, run.Limit-float32(o.due.Sub(now.Add(core.KillGrace)).Seconds()))
+			running = append(running, forecast.Running{Run: run, Habits: f.habits[o.owner], Take: slices.Clone(o.take), Until: int64(o.until)})
 		}
-		if r, jobs := c.rehearsal(); r != nil {
-			f.restedAt, waits = max(f.restedAt, now).Add(time.Duration(jobs)*rehearsalRest), r.Play()
-		}
-		return waits
 	}
+	for i, e := range front {
+		run := forecast.Run{Nodes: float32(e.Nodes), Limit: float32(limitOf(e))}
+		queued[i] = forecast.Queued{Run: run, Habits: f.habits[e.Owner], Job: e.ID, Needs: e.Needs, NotBefore: e.NotBefore}
+	}
+	return forecast.NewRehearsal(c.planner.Taken(), now, f.Use(), running, queued)
+}
+
+// rehearse returns the waits in a rehearsal of the queue as far as the last of some entries. There
+// are none if those are all far back, or if too many rehearsals have been played lately.
+func (c *Child) rehearse(entries ...*planner.Entry) map[uint64]float64 {
+	f, now := &c.forecaster, c.env.Now()
+	if len(entries) == 0 || f.restedAt > now.Add(rehearsalCredit) {
+		return nil
+	}
+	front := c.front()
+	work := len(front) / walkedForOne
+	for len(front) > 0 && !slices.Contains(entries, front[len(front)-1]) {
+		front = front[:len(front)-1]
+	}
+	var waits map[uint64]float64
+	if len(front) > 0 {
+		work, waits = work+len(front)+len(c.occupancy.runs), c.rehearsalOf(front).Play()
+	}
+	f.restedAt = max(f.restedAt, now).Add(time.Duration(work) * rehearsalRest)
+	return waits
 }

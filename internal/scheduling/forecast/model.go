@@ -90,6 +90,10 @@ func (w *weights) shift(h *hidden, band int) float64 {
 
 func hazard(band int, shift float64) float64 { return firstHazards[band] * math.Exp(min(shift, 12)) }
 
+// A workflow takes the latest of its parts' times, though each part has learned from whole
+// workflows' waits. So a part's bound is its 84th percentile, which makes the workflow's its 90th.
+var partLatest = -math.Log(1 - 0.84)
+
 // Waits returns the seconds within which half of such jobs start, and nine in ten. They count
 // from now, and so include the lead.
 func (m *Model) Waits(s *Situation) (likely, latest float64) {
@@ -103,6 +107,9 @@ func (m *Model) Waits(s *Situation) (likely, latest float64) {
 		}
 		miss := edges[band] + (edges[band+1]-edges[band])*min(1, (total-passed)/here)
 		return min(s.Lead+max(0, (guess+blur)*math.Exp(miss)-blur), longestWait)
+	}
+	if s.Part {
+		return reach(math.Ln2), reach(partLatest)
 	}
 	return reach(math.Ln2), reach(math.Ln10)
 }

@@ -7,9 +7,12 @@ import (
 	"tutti/internal/scheduling/plan"
 )
 
-// MaxRehearsed bounds a rehearsal's runs and queued jobs together. Among more, their errors
-// average out, and the work ahead guesses as well.
-const MaxRehearsed = 256
+// A rehearsal has at most MaxRunning runs and MaxQueued jobs from the queue. Among more, the
+// errors in their runtimes average out, and the work ahead guesses as well.
+const (
+	MaxRunning = 100
+	MaxQueued  = 200
+)
 
 // A Rehearsal plans the front of the queue as a pass would, but with the runtimes that owners'
 // habits suggest in place of limits. It is set up on the scheduler's goroutine, and played on any.
