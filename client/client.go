@@ -16,6 +16,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/pki"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/text/suggest"
 )
 
@@ -102,7 +103,7 @@ func (c *Client) route(ctx context.Context) func(*tuttiv1.JobSpec) *scheduler {
 	byName := map[string]*scheduler{}
 	return func(spec *tuttiv1.JobSpec) *scheduler {
 		parent, pieces := c.schedulers()[core.ParentGroup], spec.GetPieces()
-		if len(pieces) != 1 {
+		if jobspec.ForParent(spec) {
 			return parent
 		}
 		name := pieces[0].GetCluster()

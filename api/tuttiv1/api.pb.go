@@ -1180,7 +1180,9 @@ type Summary struct {
 	// "basalt:400-512+corvid:64|fenwick:128". Where is then its present choice.
 	Choices string `protobuf:"bytes,80,opt,name=choices,proto3" json:"choices,omitempty"`
 	// Earlier says where the earlier attempts of such a job used their part of node_seconds.
-	Earlier       []*ClusterUse `protobuf:"bytes,81,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	Earlier []*ClusterUse `protobuf:"bytes,81,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	// Limits has each piece's time limit, if they differ. Limit is then the longest.
+	Limits        []float64 `protobuf:"fixed64,82,rep,packed,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1386,6 +1388,13 @@ func (x *Summary) GetChoices() string {
 func (x *Summary) GetEarlier() []*ClusterUse {
 	if x != nil {
 		return x.Earlier
+	}
+	return nil
+}
+
+func (x *Summary) GetLimits() []float64 {
+	if x != nil {
+		return x.Limits
 	}
 	return nil
 }
@@ -4181,7 +4190,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04soft\x18\x02 \x01(\x04R\x04soft\"5\n" +
 	"\aSilence\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x01R\x05since\"\xf5\x05\n" +
+	"\x05since\x18\x02 \x01(\x01R\x05since\"\x8d\x06\n" +
 	"\aSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -4209,7 +4218,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x05piece\x18\x1e \x01(\v2\x0f.tutti.v1.PieceR\x05piece\x12&\n" +
 	"\x04uses\x182 \x03(\v2\x12.tutti.v1.PieceUseR\x04uses\x12\x18\n" +
 	"\achoices\x18P \x01(\tR\achoices\x12.\n" +
-	"\aearlier\x18Q \x03(\v2\x14.tutti.v1.ClusterUseR\aearlier\"_\n" +
+	"\aearlier\x18Q \x03(\v2\x14.tutti.v1.ClusterUseR\aearlier\x12\x16\n" +
+	"\x06limits\x18R \x03(\x01R\x06limits\"_\n" +
 	"\n" +
 	"ClusterUse\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x18\n" +

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -38,7 +39,7 @@ func withOfflineCheck(cmd *cobra.Command, flags *specFlags, check *bool) *cobra.
 			return err
 		}
 		group := core.ParentGroup
-		if c := s.Cluster(spec.Pieces[0].Cluster); c != nil && len(spec.Pieces) == 1 {
+		if c := s.Cluster(spec.Pieces[0].Cluster); c != nil && !jobspec.ForParent(spec) {
 			group = c.Group
 		}
 		// Without a credential there is no user, so the job is checked as an admin's.
@@ -81,15 +82,12 @@ type checkedJSON struct {
 func (v *userVerb) printChecked(spec *tuttiv1.JobSpec) error {
 	script := spec.Pieces[0].Script
 	job := checkedJSON{
-		Name: spec.Name, Limit: spec.Limit, Account: spec.Account, Begin: spec.Begin, Held: spec.Held, NoRequeue: spec.NoRequeue,
+		Name: spec.Name, Limit: cmp.Or(spec.Limit, jobspec.LongestLimit(spec)), Account: spec.Account, Begin: spec.Begin, Held: spec.Held, NoRequeue: spec.NoRequeue,
 		Array: jobspec.FormatArray(spec.Array), After: jobspec.FormatAfter(spec.After...), Comment: spec.Comment,
 		Dir: script.GetDir(), Output: script.GetOutput(), Error: script.GetError(), Input: script.GetInput(),
 	}
 	for _, p := range spec.Pieces {
-		job.Pieces = append(job.Pieces, trace.Piece{
-			Cluster: p.Cluster, Nodes: p.Nodes, CPUs: p.Cpus, Memory: trace.Size(p.Memory),
-			GPUs: p.Gpus, GPUType: p.GpuType, Storage: trace.Size(p.Storage), Features: p.Features,
-		})
+		job.Pieces = append(job.Pieces, trace.PieceOf(p))
 	}
 	if v.json {
 		return v.printJSON(job)

@@ -31,6 +31,8 @@ func newGenCommand() *cobra.Command {
 	cmd.PersistentFlags().StringVarP(&out, "out", "o", "", "the `FILE` to write, compressed if it ends in .gz (default: standard output)")
 	cmd.Flags().Uint64Var(&config.Seed, "seed", config.Seed, "the same seed gives the same trace")
 	cmd.Flags().StringVar(&logPath, "swf", "", "convert this `FILE`, a log in the Standard Workload Format")
+	workflows := cmd.Flags().Float64("alternatives", 0, "the share of workflows in which one piece may also run on another cluster")
+	jobs := cmd.Flags().Float64("job-alternatives", 0, "the same for ordinary jobs")
 	model, logFlags := workloadFlags(&config), addTraceFlags(cmd)
 	cmd.Flags().AddFlagSet(model)
 	build := func(s *site.Site) (*trace.Trace, error) {
@@ -56,10 +58,14 @@ func newGenCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if !(min(*workflows, *jobs) >= 0 && max(*workflows, *jobs) <= 1) {
+			return badInput(errors.New("the shares with alternatives must be from 0 to 1"))
+		}
 		t, err := build(s)
 		if err != nil {
 			return badInput(err)
 		}
+		gen.AddAlternatives(s, t, *workflows, *jobs, config.Seed)
 		fmt.Fprintln(cmd.ErrOrStderr(), gen.Describe(s, t))
 		return writeOut(cmd, out, t.Write)
 	}

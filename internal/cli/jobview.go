@@ -117,6 +117,7 @@ type summaryJSON struct {
 	User       string           `json:"user"`
 	State      string           `json:"state"`
 	Where      string           `json:"where"`
+	Choices    string           `json:"choices,omitempty"`
 	Limit      float64          `json:"limit"`
 	Submitted  float64          `json:"submitted"`
 	Start      float64          `json:"start,omitempty"`
@@ -137,7 +138,7 @@ func summaryAsJSON(job *tuttiv1.Summary) summaryJSON {
 		index = &job.ArrayIndex
 	}
 	return summaryJSON{
-		job.Id, job.Name, job.User, jobspec.Word(job.State), job.Where,
+		job.Id, job.Name, job.User, jobspec.Word(job.State), job.Where, job.Choices,
 		job.Limit, job.Submitted, cmp.Or(job.Start, jobspec.Expected(job)), startKind(job),
 		job.Forecast.GetLikely(), job.Forecast.GetLatest(), job.Reason, job.Silence,
 		job.Priority, job.Comment, job.ArrayId, index,
@@ -151,13 +152,14 @@ type jobJSON struct {
 	Ended    float64             `json:"ended,omitempty"`
 	ExitCode *int32              `json:"exit_code,omitempty"`
 	Spec     *tuttiv1.JobSpec    `json:"spec"`
+	Asked    []*tuttiv1.Piece    `json:"asked,omitempty"`
 	Runs     []*tuttiv1.PieceRun `json:"runs,omitempty"`
 	History  []*tuttiv1.Event    `json:"history,omitempty"`
 }
 
 func jobAsJSON(job *tuttiv1.Job) jobJSON {
 	restarts := jobspec.Restarts(job.Attempt, job.FalseStarts)
-	return jobJSON{summaryAsJSON(job.Summary), job.Attempt, restarts, job.Ended, exitOfJob(job), job.Spec, job.Runs, job.History}
+	return jobJSON{summaryAsJSON(job.Summary), job.Attempt, restarts, job.Ended, exitOfJob(job), job.Spec, job.Asked, job.Runs, job.History}
 }
 
 // exitOfJob is nil unless the job ended by itself.

@@ -46,13 +46,17 @@ func (v *userVerb) printPlan(ctx context.Context, spec *tuttiv1.JobSpec) error {
 			Latest     float64 `json:"latest,omitempty"`
 			Promisable bool    `json:"promisable"`
 			Reason     string  `json:"reason,omitempty"`
-		}{answer.Start, answer.Forecast.GetLikely(), answer.Forecast.GetLatest(), answer.Promisable, answer.Reason})
+			Where      string  `json:"where,omitempty"`
+		}{answer.Start, answer.Forecast.GetLikely(), answer.Forecast.GetLatest(), answer.Promisable, answer.Reason, answer.Where})
 	}
 	text, forecast := "No start can be estimated", cmp.Or(answer.Forecast, &tuttiv1.Forecast{Likely: answer.Start, Latest: answer.Start})
 	if answer.Start != 0 && spec.Array != nil {
 		text = "Its first task would start " + describeForecast(forecast)
 	} else if answer.Start != 0 {
 		text = "Would start " + describeForecast(forecast)
+	}
+	if answer.Start != 0 && answer.Where != "" {
+		text += ", on " + answer.Where
 	}
 	if answer.Reason != "" {
 		text += "; " + term.Escape(answer.Reason)

@@ -59,7 +59,7 @@ answer. So a job that is not listed has finished.`,
 		header := []string{"ID", "NAME", "USER", "STATE", "WHERE", "LIMIT", "START", "LATEST", "REASON"}
 		return printJobs(v.stdout, jobs, header, func(table *term.Table, job *tuttiv1.Summary) {
 			table.Add(jobspec.Label(job), cmp.Or(job.Name, "-"), job.User, jobspec.Word(job.State),
-				job.Where, showDuration(job.Limit), showStart(startKind(job), jobspec.Expected(job)), showMinute(job.Forecast.GetLatest()), job.Reason)
+				jobspec.Place(job), showDuration(job.Limit), showStart(startKind(job), jobspec.Expected(job)), showMinute(job.Forecast.GetLatest()), job.Reason)
 		})
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/frontend/jobfile"
 	"tutti/internal/frontend/sbatch"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scripts/jobenv"
 	"tutti/internal/text/term"
 )
@@ -45,7 +46,7 @@ func (f *specFlags) fromScript(v *userVerb, s sbatch.Site, args []string) (*tutt
 			return nil, err
 		}
 		f.slurm = *job
-		for _, piece := range job.Spec.Pieces {
+		for piece := range jobspec.EveryOption(job.Spec.Pieces) {
 			piece.GpuType = cmp.Or(f.piece.GpuType, piece.GpuType)
 		}
 		nameFile(job.Spec, text, name)
@@ -58,7 +59,7 @@ func (f *specFlags) fromScript(v *userVerb, s sbatch.Site, args []string) (*tutt
 		if err != nil {
 			return nil, err
 		}
-		limit, f.piece.Cluster = job.Spec.Limit, job.Spec.Pieces[0].Cluster
+		limit, f.piece.Cluster = job.Spec.Limit, cmp.Or(f.piece.Cluster, job.Spec.Pieces[0].Cluster)
 	}
 	spec, err := f.fromFlags(s, text, true, args[1:]...)
 	if err == nil && name != "" {
@@ -106,7 +107,7 @@ func (f *specFlags) asSbatch() (args []string) {
 		flag, option string
 		value        any
 	}{
-		{"cluster", "clusters", p.Cluster}, {"nodes", "nodes", p.Nodes}, {"cpus", "mincpus", p.Cpus},
+		{"cluster", "clusters", p.Cluster}, {"nodes", "nodes", jobspec.NodesOf(&tuttiv1.Piece{Nodes: f.nodes.Least, MaxNodes: f.nodes.Most})}, {"cpus", "mincpus", p.Cpus},
 		{"memory", "mem", fmt.Sprint(p.Memory, "B")}, {"storage", "tmp", fmt.Sprint(p.Storage, "B")},
 		{"gpus", "gpus-per-node", strings.TrimPrefix(fmt.Sprint(p.GpuType, ":", p.Gpus), ":")}, {"gpus", "gpus", 0},
 		{"feature", "constraint", strings.Join(p.Features, "&")},

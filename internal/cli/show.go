@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -73,6 +74,7 @@ func (s jobSheet) addFacts(job *tuttiv1.Job) {
 	s.addIf(summary.Silence != nil, "Last word", showTime(summary.Silence.GetSince())+" from "+summary.Silence.GetNodes())
 	restarts := jobspec.Restarts(job.Attempt, job.FalseStarts)
 	s.addIf(restarts > 0, "Restarts", fmt.Sprint(restarts))
+	s.addIf(summary.Choices != "", "Choices", summary.Choices)
 	s.Add("Limit", showDuration(summary.Limit))
 	s.Add("Submitted", showTime(summary.Submitted))
 	s.addIf(spec.GetBegin() != 0, "Not before", showTime(spec.GetBegin()))
@@ -94,12 +96,15 @@ func (s jobSheet) addStart(job *tuttiv1.Summary) {
 
 func (s jobSheet) addPieces(job *tuttiv1.Job) {
 	for i, piece := range job.GetSpec().GetPieces() {
-		what := units.Count(int(piece.Nodes), "node") + " of " + piece.Cluster
-		if need := site.Need(piece).String(); need != "" {
-			what += ", with at least " + need
-		}
 		s.Add("", "")
-		s.Add(fmt.Sprint("Piece ", i), what)
+		s.Add(fmt.Sprint("Piece ", i), describeOption(job.Spec, piece))
+		others := piece.Or
+		if i < len(job.Asked) && jobspec.Undecided(job.Summary) {
+			others = slices.Delete(jobspec.Options(job.Asked[i]), int(piece.Alternative), int(piece.Alternative)+1)
+		}
+		for _, other := range others {
+			s.Add("  or", describeOption(job.Spec, other))
+		}
 		s.addIf(piece.Script.GetDir() != "", "  Folder", piece.Script.GetDir())
 		if warning := piece.Script.GetWarning(); warning != nil {
 			s.Add("  Warning", jobspec.DescribeSignal(warning.Signal)+", "+showDuration(warning.Before)+" before the limit")
@@ -114,6 +119,20 @@ func (s jobSheet) addPieces(job *tuttiv1.Job) {
 			s.addIf(run.Error != "", "  Errors", run.Error)
 		}
 	}
+}
+
+func describeOption(spec *tuttiv1.JobSpec, option *tuttiv1.Piece) string {
+	what := units.Count(int(option.Nodes), "node") + " of " + option.Cluster
+	if jobspec.HasRange(option) {
+		what = fmt.Sprintf("%d to %d nodes of %s", option.Nodes, option.MaxNodes, option.Cluster)
+	}
+	if need := site.Need(option).String(); need != "" {
+		what += ", with at least " + need
+	}
+	if limit := jobspec.LimitOf(spec, option); limit != spec.Limit {
+		what += ", for " + showDuration(limit)
+	}
+	return what
 }
 
 func (s jobSheet) addHistory(events []*tuttiv1.Event) {

@@ -59,14 +59,14 @@ func (s *sieve) drops(job *tuttiv1.Summary) bool {
 		if name == site.ParentName {
 			return strings.Contains(job.Where, "+")
 		}
-		for piece, size := range jobspec.Sizes(job.Where) {
+		for piece := range jobspec.Sizes(job.Where) {
 			// A piece that has ended before its workflow is in none of the queue's states.
 			over := !s.finished && len(s.states) > 0 && piece < len(job.Uses) && job.Uses[piece].Ended != 0
-			if size.Cluster == name && !over {
+			if slices.Contains(jobspec.ClustersIn(jobspec.Place(job), piece), name) && !over {
 				return true
 			}
 		}
-		return false
+		return s.finished && slices.ContainsFunc(job.Earlier, func(use *tuttiv1.ClusterUse) bool { return use.Cluster == name })
 	}
 	return len(s.states) > 0 && !slices.Contains(s.states, job.State) || len(s.clusters) > 0 && !slices.ContainsFunc(s.clusters, uses)
 }

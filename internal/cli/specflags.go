@@ -29,6 +29,7 @@ type specFlags struct {
 	job tuttiv1.JobSpec
 	// piece is the only piece of an ordinary job.
 	piece                   tuttiv1.Piece
+	nodes                   jobfile.Nodes
 	runtime                 float64
 	pieces, env, after      []string
 	command, output, folder string
@@ -49,17 +50,17 @@ func addSpecFlags(set *pflag.FlagSet) *specFlags {
 		d, err := units.ParseDuration(text)
 		return d.Seconds(), err
 	}
-	f.piece.Nodes = 1
+	f.nodes.Least = 1
 	set.VarP(typedFlag[float64]{&f.job.Limit, seconds, nil}, "limit", "t", "the time limit, a `duration` such as 90m, 2h30m, 7d or 1-12:00:00")
-	set.StringVarP(&f.piece.Cluster, "cluster", "M", "", "the `cluster` of an ordinary job")
-	set.VarP(count(&f.piece.Nodes), "nodes", "N", "the `count` of whole nodes (default 1)")
+	set.StringVarP(&f.piece.Cluster, "cluster", "M", "", "the `cluster` of an ordinary job, or several with commas for whichever starts it first")
+	set.VarP(typedFlag[jobfile.Nodes]{&f.nodes, jobfile.ParseNodes, nil}, "nodes", "N", "the `count` of whole nodes, or a range such as 4-16 (default 1)")
 	set.Var(count(&f.piece.Cpus), "cpus", "the least `count` of CPUs on each node")
 	set.Var(size(&f.piece.Memory), "memory", "the least memory on each node, a `size` such as 512G")
 	set.Var(count(&f.piece.Gpus), "gpus", "the least `count` of GPUs on each node")
 	set.StringVar(&f.piece.GpuType, "gpu-type", "", "the `type` of those GPUs")
 	set.Var(size(&f.piece.Storage), "storage", "the least local storage on each node, a `size`")
 	set.StringSliceVar(&f.piece.Features, "feature", nil, "a `feature` that each node must have; may be repeated")
-	set.StringArrayVar(&f.pieces, "piece", nil, "one `piece` of a workflow, as corvid:64[,gpus=4][,script=FILE]...; repeat it")
+	set.StringArrayVar(&f.pieces, "piece", nil, "one `piece` of a workflow, as corvid:64[,gpus=4][,script=FILE][,or=fenwick:128]...; repeat it")
 	set.StringVar(&f.command, "command", "", "shell `commands` to run, in place of a script")
 	set.StringVarP(&f.job.Name, "name", "J", "", "the job's `name` (default: that of its file)")
 	set.StringVarP(&f.output, "output", "o", "", "the `file` for the script's output")
@@ -109,7 +110,7 @@ func (f *specFlags) specFor(v *userVerb, s sbatch.Site, args []string) (spec *tu
 	}
 	if _, remote := errors.AsType[*client.Error](err); remote {
 		return nil, err
-	} else if err == nil && spec.Limit == 0 {
+	} else if err == nil && jobspec.LongestLimit(spec) == 0 {
 		err = errors.New("the job needs a time limit, such as --limit 2h")
 	}
 	return spec, badInput(err)
@@ -142,8 +143,7 @@ func (f *specFlags) fromFlags(s sbatch.Site, text string, scripted bool, args ..
 		if f.piece.Cluster == "" && len(s.Clusters) > 1 {
 			return nil, fmt.Errorf("choose a cluster with --cluster: %s", strings.Join(s.Clusters, ", "))
 		}
-		f.piece.Cluster = cmp.Or(f.piece.Cluster, s.Clusters[0])
-		pieces = append(pieces, &f.piece)
+		pieces = append(pieces, f.onlyPiece(cmp.Or(f.piece.Cluster, s.Clusters[0])))
 	}
 	for _, piece := range pieces {
 		if scripted && piece.Script == nil {
@@ -151,6 +151,20 @@ func (f *specFlags) fromFlags(s sbatch.Site, text string, scripted bool, args ..
 		}
 	}
 	return &tuttiv1.JobSpec{Pieces: pieces}, nil
+}
+
+// onlyPiece returns an ordinary job's piece, with an alternative for each cluster after the first.
+func (f *specFlags) onlyPiece(clusters string) (piece *tuttiv1.Piece) {
+	for cluster := range strings.SplitSeq(clusters, ",") {
+		option := proto.CloneOf(&f.piece)
+		option.Cluster, option.Nodes, option.MaxNodes = strings.TrimSpace(cluster), f.nodes.Least, f.nodes.Most
+		if piece == nil {
+			piece = option
+		} else {
+			piece.Or = append(piece.Or, option)
+		}
+	}
+	return piece
 }
 
 // givenPieces returns those of --piece.
@@ -193,7 +207,8 @@ func (f *specFlags) override(spec *tuttiv1.JobSpec) {
 // placeScripts gives each script its folder, output file and environment.
 func (f *specFlags) placeScripts(v *userVerb, spec *tuttiv1.JobSpec) error {
 	scripted := func(piece *tuttiv1.Piece) bool { return piece.Script != nil }
-	if !slices.ContainsFunc(spec.Pieces, scripted) {
+	options := slices.Collect(jobspec.EveryOption(spec.Pieces))
+	if !slices.ContainsFunc(options, scripted) {
 		return f.forbid("a job that has no script", "output", "chdir", "env", "signal")
 	}
 	if !slices.ContainsFunc(spec.Pieces, func(piece *tuttiv1.Piece) bool { return !scripted(piece) }) {
@@ -206,8 +221,8 @@ func (f *specFlags) placeScripts(v *userVerb, spec *tuttiv1.JobSpec) error {
 		return err
 	}
 	folder, inherited := jobenv.Within(here, f.folder), f.inherited(v, spec.User)
-	for _, piece := range spec.Pieces {
-		if script := piece.Script; script != nil {
+	for _, piece := range options {
+		if script := piece.Script; script != nil && (slices.Contains(spec.Pieces, piece) || !jobspec.OnlyEnv(script)) {
 			// Only a script whose directives were read has patterns yet, and its --export has been applied.
 			if !script.Patterns && !script.Hetjob {
 				script.Env = slices.Concat(inherited, script.Env)

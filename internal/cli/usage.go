@@ -89,17 +89,17 @@ func addUp(jobs []*tuttiv1.Summary, by string, clusters []string) []usageJSON {
 	var counted []payer
 	for _, job := range jobs {
 		counted = counted[:0]
-		for piece, size := range jobspec.Sizes(job.Where) {
-			if len(clusters) > 0 && !slices.Contains(clusters, size.Cluster) {
+		for _, use := range jobspec.UsesByCluster(job) {
+			if len(clusters) > 0 && !slices.Contains(clusters, use.Cluster) {
 				continue
 			}
-			p := payerOf(job, size.Cluster, by)
+			p := payerOf(job, use.Cluster, by)
 			sum := totals[p]
 			if !slices.Contains(counted, p) {
 				counted = append(counted, p)
 				sum.Jobs++
 			}
-			totals[p] = usageJSON{p.cluster, p.account, p.user, sum.Jobs, sum.NodeHours + jobspec.UsedBy(job, piece)/3600}
+			totals[p] = usageJSON{p.cluster, p.account, p.user, sum.Jobs, sum.NodeHours + use.NodeSeconds/3600}
 		}
 	}
 	sorted := slices.AppendSeq([]usageJSON{}, maps.Values(totals))

@@ -719,7 +719,9 @@ type Part struct {
 	// Way numbers a workflow's parts and candidates on one cluster, with the preferred first.
 	Way uint32 `protobuf:"varint,81,opt,name=way,proto3" json:"way,omitempty"`
 	// AtOnce marks an ordinary job. Its turn comes only when it can start, and it gets no Aim.
-	AtOnce        bool `protobuf:"varint,82,opt,name=at_once,json=atOnce,proto3" json:"at_once,omitempty"`
+	AtOnce bool `protobuf:"varint,82,opt,name=at_once,json=atOnce,proto3" json:"at_once,omitempty"`
+	// Limits has each piece's, if some are shorter than limit. A child may keep all for the longest.
+	Limits        []int64 `protobuf:"varint,83,rep,packed,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -836,6 +838,13 @@ func (x *Part) GetAtOnce() bool {
 		return x.AtOnce
 	}
 	return false
+}
+
+func (x *Part) GetLimits() []int64 {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
 }
 
 // Watch gives a part its place in the child's queue. The child nudges when the
@@ -2918,7 +2927,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\boverhead\x18\x01 \x01(\x03R\boverhead\x12\x1d\n" +
 	"\n" +
 	"hold_delay\x18\x02 \x01(\x03R\tholdDelay\x12!\n" +
-	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\xc4\x02\n" +
+	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\xdc\x02\n" +
 	"\x04Part\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
@@ -2932,7 +2941,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x06pieces\x18\t \x03(\v2\x0f.tutti.v1.PieceR\x06pieces\x12!\n" +
 	"\fcandidate_of\x18P \x01(\x04R\vcandidateOf\x12\x10\n" +
 	"\x03way\x18Q \x01(\rR\x03way\x12\x17\n" +
-	"\aat_once\x18R \x01(\bR\x06atOnce\"-\n" +
+	"\aat_once\x18R \x01(\bR\x06atOnce\x12\x16\n" +
+	"\x06limits\x18S \x03(\x03R\x06limits\"-\n" +
 	"\x05Watch\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\"\t\n" +
 	"\aWatched\"4\n" +

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/text/suggest"
@@ -12,25 +13,52 @@ import (
 )
 
 // ParsePiece reads "CLUSTER:NODES", followed by any settings, as in
-// "corvid:64,gpus=4,script=ocean.sh".
+// "corvid:64,gpus=4,script=ocean.sh". The setting or=CLUSTER:NODES begins an alternative,
+// and those after it are the alternative's.
 func ParsePiece(text string) (*tuttiv1.Piece, error) {
 	fields := strings.Split(text, ",")
-	cluster, nodes, ok := strings.Cut(fields[0], ":")
+	piece, err := parsePlace(fields[0])
+	for option, rest := piece, fields[1:]; err == nil && len(rest) > 0; rest = rest[1:] {
+		key, value, _ := strings.Cut(rest[0], "=")
+		if key = strings.TrimSpace(key); key == "or" {
+			option, err = parsePlace(value)
+			piece.Or = append(piece.Or, option)
+		} else {
+			err = set(option, key, strings.TrimSpace(value))
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return piece, nil
+}
+
+func parsePlace(text string) (*tuttiv1.Piece, error) {
+	cluster, nodes, ok := strings.Cut(text, ":")
 	if !ok {
 		return nil, errors.New("a piece starts with CLUSTER:NODES, as in basalt:512")
 	}
-	piece := &tuttiv1.Piece{Cluster: strings.TrimSpace(cluster)}
-	var err error
-	if piece.Nodes, err = ParseCount(nodes); err != nil {
-		return nil, err
+	r, err := ParseNodes(nodes)
+	return &tuttiv1.Piece{Cluster: strings.TrimSpace(cluster), Nodes: r.Least, MaxNodes: r.Most}, err
+}
+
+// Nodes is a number of nodes, or a range. Most is zero for a number.
+type Nodes struct{ Least, Most int32 }
+
+// ParseNodes reads "4" or "4-16".
+func ParseNodes(text string) (n Nodes, err error) {
+	least, most, ranged := strings.Cut(text, "-")
+	if !ranged || strings.TrimSpace(least) == "" {
+		n.Least, err = ParseCount(text)
+		return n, err
 	}
-	for _, field := range fields[1:] {
-		key, value, _ := strings.Cut(field, "=")
-		if err := set(piece, strings.TrimSpace(key), strings.TrimSpace(value)); err != nil {
-			return nil, err
-		}
+	if n.Least, err = ParseCount(least); err == nil {
+		n.Most, err = ParseCount(most)
 	}
-	return piece, nil
+	if err == nil && n.Most < n.Least {
+		err = fmt.Errorf("the range %.40q ends below its start", text)
+	}
+	return n, err
 }
 
 func set(piece *tuttiv1.Piece, key, value string) (err error) {
@@ -47,11 +75,17 @@ func set(piece *tuttiv1.Piece, key, value string) (err error) {
 		piece.Storage, err = units.ParseSize(value)
 	case "feature":
 		piece.Features = append(piece.Features, value)
+	case "limit":
+		var limit time.Duration
+		limit, err = units.ParseDuration(value)
+		if piece.Limit = limit.Seconds(); err == nil && limit == 0 {
+			err = errors.New("a limit must be above 0")
+		}
 	case "script":
 		piece.Script = &tuttiv1.Script{}
 		piece.Script.Text, err = LoadScript(value)
 	default:
-		known := []string{"cpus", "memory", "gpus", "gpu_type", "storage", "feature", "script"}
+		known := []string{"cpus", "memory", "gpus", "gpu_type", "storage", "feature", "script", "limit", "or"}
 		return fmt.Errorf("unknown setting %.40q%s", key, suggest.Hint(key, known))
 	}
 	if value == "" {

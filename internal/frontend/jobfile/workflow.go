@@ -15,14 +15,15 @@ import (
 	"tutti/internal/text/units"
 )
 
+// Beside these, the job and each piece may have a limit.
 var jobKeys = []string{
-	"name", "limit", "begin", "fixed_start", "account", "user", "priority", "key", "runtime", "exit_code",
+	"name", "begin", "fixed_start", "account", "user", "priority", "key", "runtime", "exit_code",
 	"array", "after", "hold", "comment", "no_requeue", "piece",
 }
 
 var pieceKeys = []string{
 	"cluster", "nodes", "cpus", "memory", "gpus", "gpu_type", "storage", "features", "script", "command", "dir", "output", "env",
-	"signal",
+	"signal", "max_nodes", "or",
 }
 
 // Load reads a workflow file. Its scripts and folders are relative to the file.
@@ -41,7 +42,7 @@ func Load(path string) (*tuttiv1.JobSpec, error) {
 		return nil, err
 	}
 	refuseKeys(top, pieceKeys, "belongs below a [[piece]] line, because each piece has its own")
-	top.Allow(jobKeys...)
+	top.Allow(append(jobKeys, "limit")...)
 	spec := &tuttiv1.JobSpec{
 		Name: top.Word("name"), Key: top.Word("key"), User: top.Word("user"), Account: top.Word("account"),
 		Priority: int32(top.Int("priority", math.MinInt32, math.MaxInt32)),
@@ -54,7 +55,12 @@ func Load(path string) (*tuttiv1.JobSpec, error) {
 		spec.Runtime = new(top.Duration("runtime").Seconds())
 	}
 	for _, t := range top.Tables("piece") {
-		spec.Pieces = append(spec.Pieces, readPiece(t, base))
+		piece := readPiece(t, base)
+		for _, other := range t.Tables("or") {
+			refuseKeys(other, []string{"or"}, "belongs to the piece: give each alternative a [[piece.or]] table")
+			piece.Or = append(piece.Or, readPiece(other, base))
+		}
+		spec.Pieces = append(spec.Pieces, piece)
 	}
 	if len(spec.Pieces) == 0 {
 		top.Fail("piece", "a workflow file needs a [[piece]] table")
@@ -86,10 +92,11 @@ func refuseKeys(t tomlfile.Table, keys []string, why string) {
 
 func readPiece(t tomlfile.Table, base string) *tuttiv1.Piece {
 	refuseKeys(t, jobKeys, "belongs above the first [[piece]], because it applies to the whole job")
-	t.Allow(pieceKeys...)
+	t.Allow(append(pieceKeys, "limit")...)
 	t.Require("cluster", "nodes")
 	return &tuttiv1.Piece{
 		Cluster: t.Word("cluster"), Nodes: int32(t.Int("nodes", 1, math.MaxInt32)),
+		MaxNodes: int32(t.Int("max_nodes", 1, math.MaxInt32)), Limit: t.Duration("limit").Seconds(),
 		Cpus: int32(t.Int("cpus", 0, math.MaxInt32)), Memory: t.Size("memory"),
 		Gpus: int32(t.Int("gpus", 0, math.MaxInt32)), GpuType: t.Word("gpu_type"),
 		Storage: t.Size("storage"), Features: t.Words("features"), Script: readScript(t, base),

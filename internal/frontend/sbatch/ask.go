@@ -13,6 +13,8 @@ type ask struct {
 	nodes []span
 	// least and most bound the number of nodes.
 	least, most int64
+	// widest is how many the part would take if they were free, if that may be more than it needs.
+	widest int64
 
 	tasks, tasksPerNode, cpusPerTask, cpusPerNode int64
 	gpus, gpusPerNode, gpusPerTask, cpusPerGPU    int64
@@ -144,6 +146,9 @@ func (r *reader) bound(p part, a *ask) {
 	if total := cmp.Or(a.tasks, a.gpus); total > 0 {
 		a.most = min(a.most, total)
 	}
+	if p.has("nodes") && !p.has("use-min-nodes") {
+		a.widest = min(a.most, maxCount)
+	}
 	// A total and an amount for each node settle it between them, and so does having no total.
 	settled := a.tasks == 0 && a.gpus == 0
 	for _, each := range []struct {
@@ -155,6 +160,7 @@ func (r *reader) bound(p part, a *ask) {
 			continue
 		}
 		need := ceil(each.total, each.perNode)
+		a.widest = 0
 		if a.least, settled = a.allowedFrom(max(a.least, need)), true; a.least > a.most {
 			r.reject(each.setting, "%s would need %d nodes, which --nodes or --ntasks does not allow", units.Count(int(each.total), each.noun), need)
 		}

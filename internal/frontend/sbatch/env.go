@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scripts/jobenv"
 )
 
@@ -89,8 +90,9 @@ func splitExport(text string) (items []string) {
 }
 
 // variables describes one part. Like Slurm, it leaves out what was not asked for.
-func (a *ask) variables(p part, piece *tuttiv1.Piece) []string {
-	env := []string{"SLURM_CLUSTER_NAME=" + piece.Cluster, "SLURM_JOB_PARTITION=" + piece.Cluster}
+func (o placement) variables(p part) []string {
+	a, piece := &o.ask, o.Piece
+	env := []string{"SLURM_CLUSTER_NAME=" + piece.Cluster, "SLURM_JOB_PARTITION=" + cmp.Or(o.partition, piece.Cluster)}
 	if partitions := list(p["partition"].value); len(partitions) == 1 {
 		env[1] = "SLURM_JOB_PARTITION=" + partitions[0]
 	}
@@ -132,6 +134,9 @@ var repeated = []string{
 
 // tasksOn returns the number of tasks that the options give a piece, or zero.
 func (a *ask) tasksOn(piece *tuttiv1.Piece) int64 {
+	if jobspec.HasRange(piece) {
+		return a.tasks
+	}
 	return cmp.Or(a.tasks, times(a.tasksPerNode, int64(piece.Nodes)))
 }
 

@@ -17,6 +17,8 @@ var generalPartitions = []string{"batch", "compute", "cpu", "debug", "default", 
 type choice struct {
 	ask
 	cluster string
+	// partition is the one that stands for a kind of node, if any does.
+	partition string
 	// guessed is set if the partition names nothing that the site has.
 	guessed bool
 }
@@ -64,7 +66,7 @@ func (r *reader) choices(a ask, clusters, partitions []string, named bool) iter.
 		some := false
 		for _, partition := range partitions {
 			for _, cluster := range clusters {
-				c, ok := narrow(choice{ask: a, cluster: cluster}, partition, r.describe(cluster).Classes)
+				c, ok := narrow(choice{ask: a, cluster: cluster, partition: partition}, partition, r.describe(cluster).Classes)
 				if some = some || ok; ok && !yield(c) {
 					return
 				}
@@ -77,7 +79,7 @@ func (r *reader) choices(a ask, clusters, partitions []string, named bool) iter.
 		// An unknown partition is harmless only if it cannot have been meant to choose the cluster.
 		if len(partitions) == 0 || !some && (named || len(clusters) == 1) {
 			for _, cluster := range clusters {
-				if !yield(choice{a, cluster, len(partitions) > 0}) {
+				if !yield(choice{ask: a, cluster: cluster, guessed: len(partitions) > 0}) {
 					return
 				}
 			}

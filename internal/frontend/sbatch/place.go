@@ -10,78 +10,106 @@ import (
 	"tutti/internal/contract/site"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/text/suggest"
-	"tutti/internal/text/units"
 )
 
 // maxMisses bounds the reasons that are given for a job that fits nowhere.
 const maxMisses = 8
 
-// place makes whole nodes of a part, on the first of its clusters that has them.
-func (r *reader) place(p part, a ask) *tuttiv1.Piece {
+// place makes whole nodes of a part, in each way that its options name. There is at least one,
+// even after an error.
+func (r *reader) place(p part, a ask) []placement {
 	clusters, partitions := r.clusters(p)
 	constraints := [][]string{nil}
 	if p.has("constraint") {
 		constraints = value(r, p, "constraint", parseConstraint)
 	}
 	if r.err != nil {
-		return &tuttiv1.Piece{}
+		return nowhere(a)
 	}
-	var piece *tuttiv1.Piece
-	if len(clusters) == 1 && len(partitions) == 0 && len(constraints) == 1 && a.least == a.most && !r.Site.Free {
+	if len(clusters) == 1 && len(partitions) == 0 && len(constraints) == 1 && a.least == a.most && len(a.nodes) == 1 && a.nodes[0].step == 1 && !r.Site.Free {
 		// With nothing to choose, the site is not asked, and the scheduler does the checking.
 		a.features = constraints[0]
-		piece = a.on(a.least)
-		piece.Cluster = clusters[0]
-	} else {
-		piece = r.choose(p, r.choices(a, clusters, partitions, p.has("clusters")), constraints)
-		if r.err != nil && !p.has("clusters") && r.recount() {
-			r.err = nil
-			return r.place(p, a)
-		}
+		only := placement{a.on(a.least), choice{ask: a}}
+		only.Cluster = clusters[0]
+		return only.sizes(nil)
+	}
+	named := p.has("clusters") || p.has("partition") && len(partitions) == 0
+	if named && len(clusters) > 1 && r.Site.Glance != nil {
+		clusters = r.inReach(clusters)
+	}
+	several := named && len(clusters) > 1 || len(partitions) > 1 || len(constraints) > 1
+	found := r.choose(p, r.choices(a, clusters, partitions, p.has("clusters")), constraints, named, several)
+	if r.err != nil && !p.has("clusters") && r.recount() {
+		r.err = nil
+		return r.place(p, a)
+	} else if r.err != nil {
+		return nowhere(a)
+	}
+	var all []placement
+	for _, f := range found {
+		all = append(all, f.sizes(r.describe(f.Cluster).Cluster)...)
 	}
 	if len(clusters) > 1 && !p.has("clusters") && !p.has("partition") {
-		r.warn("", "no cluster is named, so the job goes to %s, the first that suits it; choose one with -M", piece.Cluster)
+		r.warn("", "no cluster is named, so the job goes to %s, the first that suits it; choose one with -M", all[0].Cluster)
 	}
-	if p.has("nodes") && !p.has("use-min-nodes") && (len(a.nodes) > 1 || a.nodes[0].first < a.nodes[0].last) {
-		r.warn(p["nodes"].at, "%s gives %s, even if more are free", p["nodes"], units.Count(int(piece.Nodes), "node"))
-	}
-	return piece
+	return distinct(all)
 }
 
-// choose takes the first choice that fits, but passes over one that would spend
-// nodes with GPUs on a job that wants none, if a later one would not.
-func (r *reader) choose(p part, choices iter.Seq[choice], constraints [][]string) *tuttiv1.Piece {
-	var best *tuttiv1.Piece
-	var guessed bool
+func nowhere(a ask) []placement { return []placement{{&tuttiv1.Piece{}, choice{ask: a}}} }
+
+// choose takes a choice that fits for each partition and constraint, and for each cluster if
+// they are named. That is the first, but it passes over one that would spend nodes with GPUs
+// on a job that wants none, if a later one would not. Those that would come last.
+func (r *reader) choose(p part, choices iter.Seq[choice], constraints [][]string, named, several bool) []placement {
+	type found struct {
+		placement
+		constraint int
+		wasteful   bool
+	}
+	var best []found
 	var misses []error
 	var blamed setting
-search:
 	for c := range choices {
 		cluster, own := r.describe(c.cluster).Cluster, c.features
-		for _, features := range constraints {
+		for n, features := range constraints {
 			c.features = slices.Concat(features, own)
 			piece, class := c.fit(cluster)
-			piece.Cluster = c.cluster
-			switch {
-			case class == nil:
+			if piece.Cluster = c.cluster; class == nil {
 				misses, blamed = append(misses, jobspec.Fits(cluster, piece)), cmp.Or(blamed, p.blame(cluster, piece))
-			case class.GPUs == 0 || piece.Gpus > 0:
-				best, guessed = piece, c.guessed
-				break search
-			case best == nil:
-				best, guessed = piece, c.guessed
+				continue
+			}
+			f := found{placement{piece, c}, n, class.GPUs > 0 && piece.Gpus == 0}
+			switch i := slices.IndexFunc(best, func(b found) bool {
+				return b.constraint == n && b.partition == c.partition && (!named || b.cluster == c.cluster)
+			}); {
+			case i < 0:
+				best = append(best, f)
+			case best[i].wasteful && !f.wasteful:
+				best[i] = f
 			}
 		}
+		if !several && len(best) > 0 && !best[0].wasteful {
+			break
+		}
 	}
+	var first, last []placement
+	for _, f := range best {
+		if f.wasteful {
+			last = append(last, f.placement)
+		} else {
+			first = append(first, f.placement)
+		}
+	}
+	first = append(first, last...)
 	switch partition := p["partition"]; {
 	case best == nil && len(misses) == 0:
 		r.reject(partition, "the site has no such cluster, feature or GPU type%s", suggest.Hint(partition.value, r.Site.Clusters))
 	case best == nil:
 		r.reject(blamed, "%w", errors.Join(misses[:min(len(misses), maxMisses)]...))
-	case guessed:
-		r.warn(partition.at, "%s names no cluster, feature or GPU type, so the job takes any nodes of %s that suit it", partition, best.Cluster)
+	case first[0].guessed:
+		r.warn(partition.at, "%s names no cluster, feature or GPU type, so the job takes any nodes of %s that suit it", partition, first[0].Cluster)
 	}
-	return cmp.Or(best, &tuttiv1.Piece{})
+	return first
 }
 
 // blame returns the setting that most likely keeps a piece from fitting.

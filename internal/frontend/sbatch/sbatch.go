@@ -69,7 +69,7 @@ func Read(request Request) (*Job, error) {
 	whole := r.whole(parts)
 	spec := r.spec(whole, parts, filepath.Base(name))
 	r.addPieces(spec, whole, parts, script)
-	spec.Limit = r.limit(parts, spec.Pieces[0].Cluster).Seconds()
+	spec.Limit = r.limit(parts, spec.Pieces).Seconds()
 	if r.err != nil {
 		return nil, r.err
 	}

@@ -55,7 +55,13 @@ func mustRead(t *testing.T, r Request) *Job {
 func outline(spec *tuttiv1.JobSpec) string {
 	var pieces []string
 	for _, p := range spec.Pieces {
-		pieces = append(pieces, strings.TrimSuffix(fmt.Sprintf("%s:%d (%s)", p.Cluster, p.Nodes, site.Need(p)), " ()"))
+		var options []string
+		for _, o := range jobspec.Options(p) {
+			options = append(options, strings.TrimSuffix(fmt.Sprintf("%s:%s (%s)", o.Cluster, jobspec.NodesOf(o), site.Need(o)), " ()"))
+		}
+		if pieces = append(pieces, strings.Join(options, " | ")); p.Limit != 0 {
+			pieces[len(pieces)-1] += " for " + units.FormatDuration(core.DurationOf(p.Limit))
+		}
 	}
 	return units.FormatDuration(core.DurationOf(spec.Limit)) + " " + strings.Join(pieces, " + ")
 }

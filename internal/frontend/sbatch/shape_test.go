@@ -1,10 +1,13 @@
 package sbatch
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"tutti/internal/contract/site"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scripts/jobenv"
 )
 
 func TestWholeNodes(t *testing.T) {
@@ -17,8 +20,11 @@ func TestWholeNodes(t *testing.T) {
 		{"-N 3 -n 10 -c 2", "1h corvid:3 (8 CPUs)", ""},
 		{"-n 10 --ntasks-per-node=4", "1h corvid:3 (4 CPUs)", ""},
 		{"-N 4 -n 2", "1h corvid:2", "lowered from 4 to 2"},
-		{"-N 2-8", "1h corvid:2", "gives 2 nodes"},
-		{"-N 1-9:4 -n 129", "1h corvid:5 (26 CPUs)", "gives 5 nodes"},
+		{"-N 2-8", "1h corvid:2-8", ""},
+		{"-N 2-8 --use-min-nodes", "1h corvid:2", ""},
+		{"-N 2-8 -n 4", "1h corvid:2-4 (2 CPUs)", ""},
+		{"-N 1-8 -n 8 --ntasks-per-node 4", "1h corvid:2 (4 CPUs)", ""},
+		{"-N 1-9:4 -n 129", "1h corvid:9 (15 CPUs) | corvid:5 (26 CPUs)", ""},
 		{"-N 8,4,2 -n 129 --use-min-nodes", "1h corvid:4 (33 CPUs)", ""},
 		{"--mem=1500K", "1h corvid:1 (2M memory)", ""},
 		{"--mem=1.5G --mincpus=3", "1h corvid:1 (3 CPUs, 1536M memory)", ""},
@@ -50,7 +56,7 @@ func TestChoiceOfCluster(t *testing.T) {
 		{"--mem=1T", "1h fenwick:1 (1T memory)", unnamed},
 		{"--tmp=1T -C 'x|(nvme&nvme)'", "1h tern:1 (1T storage, nvme, nvme)", unnamed},
 		{"-M tern,fenwick -N 900", "1h fenwick:900", ""},
-		{"-M corvid,tern", "1h tern:1", ""},
+		{"-M corvid,tern", "1h tern:1 | corvid:1", ""},
 		{"-p tern", "1h tern:1", ""},
 		{"-M all -p tern", "1h tern:1", ""},
 		{"-p gpu", "1h corvid:1", ""},
@@ -79,13 +85,42 @@ nodes = [{names = "c[1-4]", cpus = 8, memory = "8G"}, {names = "g1", cpus = 8, m
 	}
 }
 
+func TestListsGiveAlternatives(t *testing.T) {
+	checkReadings(t, "-t 60", []reading{
+		{"-M basalt,fenwick -N 2", "1h basalt:2 | fenwick:2", ""},
+		{"-p fenwick,basalt,fenwick", "1h fenwick:1 | basalt:1", ""},
+		{"-M corvid,basalt", "1h basalt:1 | corvid:1", ""},
+		{"-M basalt,corvid --gpus 4", "1h corvid:1 (4 GPUs)", ""},
+		{"-M basalt,fenwick -N 2-4\nhetjob\n-M tern", "1h basalt:2-4 | fenwick:2-4 + tern:1", ""},
+	})
+	job := mustRead(t, request("-t 1 -M basalt,fenwick"+strings.Repeat("\nhetjob", 7)))
+	if n := len(jobspec.Combinations(job.Spec.Pieces)); n != jobspec.MaxCombinations || len(job.Warnings) != 1 {
+		t.Errorf("8 parts with 2 clusters each give %d combinations, and the warnings %q", n, job.Warnings)
+	}
+}
+
+func TestEachAlternativeHasItsOwnVariables(t *testing.T) {
+	asked := mustRead(t, request("-t 1 -M basalt\nhetjob\n-M basalt,fenwick -N 2,4 --ntasks-per-node 3")).Spec
+	for _, combination := range jobspec.Combinations(asked.Pieces) {
+		spec := jobspec.Chosen(asked, combination)
+		got := spec.Pieces[1]
+		for piece, name := range []string{"%s_HET_GROUP_1", "%s"} {
+			value := func(of string) string { return jobenv.Value(spec.Pieces[piece].Script.Env, fmt.Sprintf(name, of)) }
+			if value("SLURM_JOB_PARTITION") != got.Cluster || value("SLURM_NTASKS") != fmt.Sprint(3*got.Nodes) {
+				t.Errorf("on %s, piece %d has %q", jobspec.Where(spec), piece, spec.Pieces[piece].Script.Env)
+			}
+		}
+	}
+}
+
 func TestHetjobs(t *testing.T) {
 	checkReadings(t, "-t 60 -M basalt -N 4", []reading{
 		{"hetjob\n-M corvid -N 2 --gres=gpu:4", "1h basalt:4 + corvid:2 (4 GPUs)", ""},
 		{"packjob -p tern", "1h basalt:4 + tern:1", ""},
 		{"-c 2 --mem=5G\nhetjob", "1h basalt:4 (2 CPUs, 5G memory) + basalt:1 (5G memory)", ""},
 		{"--mem=5G\nhetjob\n--mem-per-cpu=1G\nhetjob", "1h basalt:4 (5G memory) + basalt:1 (1G memory) + basalt:1 (5G memory)", ""},
-		{"hetjob\n-t 90", "1h30m basalt:4 + basalt:1", "get the longest"},
+		{"hetjob\n-t 90", "1h30m basalt:4 for 1h + basalt:1", ""},
+		{"hetjob\n-t 10\nhetjob", "1h basalt:4 + basalt:1 for 10m + basalt:1 for 10m", ""},
 		{"hetjob\n-o out", "1h basalt:4 + basalt:1", "from its first part"},
 		{"-J hetjob", "1h basalt:4", ""},
 	})

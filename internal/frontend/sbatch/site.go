@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"tutti/client"
@@ -19,6 +20,8 @@ type Site struct {
 	// Describe is called at most once for a cluster. It is not called for a job
 	// that fixes its cluster, its nodes and its time limit.
 	Describe func(cluster string) (Cluster, error)
+	// Glance, if set, is Describe for one of several clusters, which gives up sooner. Any goroutine may call it.
+	Glance func(cluster string) (Cluster, error)
 	// Free is set if Describe costs nothing, so that every job may as well be checked against it.
 	Free bool
 	// Resolve reads the name of a job or of an array's task, such as 123 or 123_4.
@@ -48,19 +51,28 @@ func FromFile(s *site.Site) Site {
 	}
 }
 
+// glancePatience outlasts a change of leader.
+const glancePatience = 3 * time.Second
+
 // Live returns the site that a client calls.
 func Live(ctx context.Context, c *client.Client) Site {
+	describe := func(ctx context.Context, name string) (Cluster, error) {
+		status, err := c.Status(ctx, name)
+		cluster := Cluster{&site.Cluster{Name: name}, core.DurationOf(status.GetMaxLimit())}
+		for _, nodes := range status.GetClasses() {
+			class := site.Need(nodes.Attributes)
+			class.Count = int(nodes.Nodes)
+			cluster.Classes = append(cluster.Classes, class)
+		}
+		return cluster, err
+	}
 	return Site{
 		Clusters: c.ClusterNames(),
-		Describe: func(name string) (Cluster, error) {
-			status, err := c.Status(ctx, name)
-			cluster := Cluster{&site.Cluster{Name: name}, core.DurationOf(status.GetMaxLimit())}
-			for _, nodes := range status.GetClasses() {
-				class := site.Need(nodes.Attributes)
-				class.Count = int(nodes.Nodes)
-				cluster.Classes = append(cluster.Classes, class)
-			}
-			return cluster, err
+		Describe: func(name string) (Cluster, error) { return describe(ctx, name) },
+		Glance: func(name string) (Cluster, error) {
+			ctx, cancel := context.WithTimeout(ctx, glancePatience)
+			defer cancel()
+			return describe(ctx, name)
 		},
 		Resolve: func(name string) (uint64, error) { return c.Resolve(ctx, name) },
 		Recount: func() []string { return c.AllClusters(ctx) },
@@ -81,6 +93,30 @@ func (r *reader) recount() bool {
 		r.Site.Clusters, r.Site.Recount = r.Site.Recount(), nil
 	}
 	return len(r.Site.Clusters) > known
+}
+
+// inReach leaves out the clusters that cannot be described, as Slurm does, unless none can.
+func (r *reader) inReach(clusters []string) (reached []string) {
+	descriptions, errs := make([]Cluster, len(clusters)), make([]error, len(clusters))
+	var asking sync.WaitGroup
+	for i, name := range clusters {
+		if known, ok := r.described[name]; ok {
+			descriptions[i] = known
+		} else {
+			asking.Go(func() { descriptions[i], errs[i] = r.Site.Glance(name) })
+		}
+	}
+	if asking.Wait(); !slices.Contains(errs, nil) {
+		return clusters
+	}
+	for i, name := range clusters {
+		if errs[i] != nil {
+			r.warn("", "%s is left out, because it did not answer: %v", name, errs[i])
+		} else {
+			r.described[name], reached = descriptions[i], append(reached, name)
+		}
+	}
+	return reached
 }
 
 // describe returns an empty cluster after an error.

@@ -76,19 +76,24 @@ func (r *reader) spec(whole part, parts []part, name string) *tuttiv1.JobSpec {
 	return spec
 }
 
-// limit returns the longest of the parts' limits.
-func (r *reader) limit(parts []part, cluster string) time.Duration {
-	var limit time.Duration
+// limit returns the longest of the parts' limits, and gives the pieces any that are shorter.
+// As in Slurm, a part without one has that of the part before.
+func (r *reader) limit(parts []part, pieces []*tuttiv1.Piece) time.Duration {
+	var limit, own time.Duration
 	var top setting
-	for _, p := range parts {
-		own := value(r, p, "time", ParseLimit)
-		if own != 0 && limit != 0 && own != limit {
-			r.warn(p["time"].at, "the parts differ in --time, and all of them get the longest")
-		}
-		if own > limit {
+	limits := make([]time.Duration, len(parts))
+	for i, p := range parts {
+		own = cmp.Or(value(r, p, "time", ParseLimit), own)
+		if limits[i] = own; own > limit {
 			limit, top = own, p["time"]
 		}
 	}
+	for i, own := range limits {
+		if own < limit && len(r.Pieces) == 0 {
+			pieces[i].Limit = own.Seconds()
+		}
+	}
+	cluster := pieces[0].Cluster
 	switch limit {
 	case 0:
 		limit = min(defaultLimit, r.describe(cluster).MaxLimit)
@@ -116,14 +121,26 @@ func (r *reader) addPieces(spec *tuttiv1.JobSpec, whole part, parts []part, scri
 		}
 		return
 	}
+	placements := make([][]placement, len(parts))
+	for i, p := range parts {
+		a := r.ask(p)
+		if placements[i] = nowhere(a); r.err == nil {
+			placements[i] = r.place(p, a)
+		}
+	}
+	r.trim(placements)
 	variables := make([][]string, len(parts))
 	for i, p := range parts {
-		a, piece := r.ask(p), &tuttiv1.Piece{}
-		if r.err == nil {
-			piece = r.place(p, a)
+		first, group := placements[i][0], i
+		if len(parts) == 1 {
+			group = -1
 		}
-		piece.Tasks, piece.CpusPerTask = int32(min(a.tasksOn(piece), maxCount)), int32(a.cpusPerTask)
-		spec.Pieces, variables[i] = append(spec.Pieces, piece), a.variables(p, piece)
+		spec.Pieces, variables[i] = append(spec.Pieces, first.Piece), first.variables(p)
+		for n, o := range placements[i] {
+			if o.Tasks, o.CpusPerTask = int32(min(o.tasksOn(o.Piece), maxCount)), int32(o.cpusPerTask); n > 0 {
+				first.Or = append(first.Or, alternative(o.Piece, variables[i], o.variables(p), group))
+			}
+		}
 	}
 	groups := hetVariables(parts, variables)
 	for i, piece := range spec.Pieces {

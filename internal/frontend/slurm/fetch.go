@@ -49,6 +49,22 @@ func only(words list) string {
 	return words[0]
 }
 
+// sectionOf returns the cluster under which a row is listed, or "" if it is on none that is wanted.
+// A job with a choice is found by its id under any of its clusters, since sbatch has named one of them.
+func (s *selection) sectionOf(r *row) string {
+	if s.scope.admits(r.cluster) {
+		return r.cluster
+	}
+	if r.Choices == "" || len(s.references) == 0 && !jobspec.Undecided(r.Summary) {
+		return ""
+	}
+	others := jobspec.ClustersIn(r.Choices, r.piece)
+	if i := slices.IndexFunc(others, s.scope.admits); i >= 0 {
+		return others[i]
+	}
+	return ""
+}
+
 // rows returns a row for each selected piece for which keep is true.
 func (s *selection) rows(c *command, jobs []*tuttiv1.Summary, keep func(*row) bool) []*row {
 	rows, store := make([]*row, 0, len(jobs)), make([]row, 0, len(jobs))
@@ -56,7 +72,8 @@ func (s *selection) rows(c *command, jobs []*tuttiv1.Summary, keep func(*row) bo
 		sizes := jobspec.Sizes(job.Where)
 		for i, size := range sizes {
 			store = append(store, row{Summary: job, cluster: size.Cluster, size: size.Nodes, piece: i, pieces: len(sizes), now: float64(c.now.Unix())})
-			if r := &store[len(store)-1]; s.admits(r) && keep(r) {
+			r := &store[len(store)-1]
+			if r.section = s.sectionOf(r); s.admits(r) && keep(r) {
 				rows = append(rows, r)
 			}
 		}

@@ -48,7 +48,7 @@ func (r *row) record(w *records, moment func(float64) string) {
 	eligible := moment(max(r.Submitted, r.details.GetBegin()))
 	w.line("JobState", r.state().long, "Reason", r.reason(), "Dependency", r.dependencies())
 	w.line("Requeue", requeue, "Restarts", strconv.Itoa(int(r.restarts())), "BatchFlag", "1", "Reboot", "0", "ExitCode", r.exitStatus())
-	w.line("RunTime", fully(r.elapsed()), "TimeLimit", fully(r.Limit), "TimeMin", "N/A")
+	w.line("RunTime", fully(r.elapsed()), "TimeLimit", fully(r.limit()), "TimeMin", "N/A")
 	w.line("SubmitTime", moment(r.Submitted), "EligibleTime", eligible)
 	w.line("AccrueTime", eligible)
 	w.line("StartTime", moment(r.likelyStart()), "EndTime", moment(r.end()), "Deadline", "N/A")
@@ -91,7 +91,7 @@ func (r *row) recordNames(w *records) {
 
 func (r *row) recordNodes(w *records) {
 	request, allocated := r.request(), null
-	w.line("Partition", r.cluster)
+	w.line("Partition", r.partition())
 	w.line("ReqNodeList", null, "ExcNodeList", null)
 	w.line("NodeList", r.hosts())
 	if r.hosts() != "" {

@@ -15,8 +15,9 @@ import (
 // A row is a line of a listing: a job, a piece of a workflow, or an array's queued tasks.
 type row struct {
 	*tuttiv1.Summary
-	cluster string
-	size    int
+	// section is the cluster under which it is listed.
+	cluster, section string
+	size             int
 	// piece counts from 0, and pieces is over 1 in a workflow.
 	piece, pieces int
 	// tasks holds the indices of the tasks that the row stands for, if it is folded.
@@ -224,7 +225,22 @@ func (r *row) end() float64 {
 	if ended := r.ended(); ended != 0 || r.Start == 0 {
 		return ended
 	}
-	return r.likelyStart() + r.Limit
+	return r.likelyStart() + r.limit()
+}
+
+func (r *row) limit() float64 {
+	if r.piece < len(r.Limits) {
+		return r.Limits[r.piece]
+	}
+	return r.Limit
+}
+
+// partition lists the clusters on which the row's piece may yet run, as Slurm does partitions.
+func (r *row) partition() string {
+	if jobspec.Undecided(r.Summary) {
+		return strings.Join(jobspec.ClustersIn(r.Choices, r.piece), ",")
+	}
+	return r.cluster
 }
 
 // likelyStart is the start, or for a queued job the likely one.

@@ -173,7 +173,7 @@ func accountingFields(unit string) fields[row] {
 		word("Group", "", 0, func(r *row) string { return identify(r.User).group }).wide(9),
 		word("Account", "", free, func(r *row) string { return r.Account }),
 		word("Comment", "", free, func(r *row) string { return r.Comment }).wide(14),
-		word("Partition", "", 0, func(r *row) string { return r.cluster }),
+		word("Partition", "", 0, (*row).partition),
 		word("Cluster", "", 0, func(r *row) string { return r.cluster }),
 		word("State", "", 0, func(r *row) string { return r.state().long }),
 		word("Reason", "", needsEstimate, (*row).reason).wide(22),
@@ -200,8 +200,8 @@ func accountingFields(unit string) fields[row] {
 		measure("ElapsedRaw", "", whole, (*row).elapsed, integer),
 		measure("CPUTime", "", whole|needsCPUs, cpuTime, fully),
 		measure("CPUTimeRAW", "", whole|needsCPUs, cpuTime, integer),
-		measure("Timelimit Time", "", whole, func(r *row) float64 { return r.Limit }, fully),
-		measure("TimelimitRaw", "", whole, func(r *row) float64 { return math.Ceil(r.Limit / 60) }, integer),
+		measure("Timelimit Time", "", whole, func(r *row) float64 { return r.limit() }, fully),
+		measure("TimelimitRaw", "", whole, func(r *row) float64 { return math.Ceil(r.limit() / 60) }, integer),
 	}
 	// Tutti measures no use of memory or processors, and has no steps.
 	for name := range strings.FieldsSeq(`MaxRSS MaxRSSNode MaxRSSTask AveRSS MaxVMSize AveVMSize MaxPages AvePages MinCPU AveCPU TotalCPU

@@ -90,7 +90,7 @@ func (u untimed) Read(buffer []byte) (int, error) {
 }
 
 func (c *command) announce(job *sbatch.Job, submitted *tuttiv1.Summary) {
-	switch cluster := job.Spec.Pieces[0].Cluster; {
+	switch cluster := jobspec.Sizes(cmp.Or(submitted.Where, jobspec.Where(job.Spec)))[0].Cluster; {
 	case job.Parsable && job.NamedCluster:
 		c.printf("%d;%s\n", submitted.Id, cluster)
 	case job.Parsable:
@@ -138,7 +138,7 @@ func (c *command) testOnly(ctx context.Context, spec *tuttiv1.JobSpec) error {
 	}
 	var nodes int
 	var clusters []string
-	for _, size := range jobspec.Sizes(jobspec.Where(spec)) {
+	for _, size := range jobspec.Sizes(cmp.Or(plan.Where, jobspec.Where(spec))) {
 		nodes, clusters = nodes+size.Nodes, append(clusters, size.Cluster)
 	}
 	fmt.Fprintf(c.stderr, "sbatch: Job 0 to start at %s using %d nodes in partition %s\n", moments("")(cmp.Or(plan.Forecast.GetLikely(), plan.Start)), nodes, strings.Join(clusters, ","))

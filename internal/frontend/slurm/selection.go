@@ -167,7 +167,7 @@ func hostSet(lists list) (map[string]bool, error) {
 
 // admits applies every filter but that of states, which commands read in different ways.
 func (s *selection) admits(r *row) bool {
-	if !s.scope.admits(r.cluster) || !s.users.admits(r.User) || !s.names.admits(r.Name) || !s.accounts.admits(r.Account) {
+	if r.section == "" || !s.users.admits(r.User) || !s.names.admits(r.Name) || !s.accounts.admits(r.Account) {
 		return false
 	}
 	if s.hosts != nil {

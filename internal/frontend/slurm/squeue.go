@@ -66,7 +66,7 @@ func (c *command) squeue(ctx context.Context) error {
 			rows = slices.DeleteFunc(rows, (*row).outlived)
 		}
 		if err == nil {
-			sections(c, &s.scope, l, order.sorted(rows), func(r *row) string { return r.cluster })
+			sections(c, &s.scope, l, order.sorted(rows), func(r *row) string { return r.section })
 		}
 		return err
 	})
@@ -111,7 +111,7 @@ func queueFields(exact bool) fields[row] {
 		word("G GroupID", "GROUP", whole, func(r *row) string { return identify(r.User).gid }),
 		word("a Account", "ACCOUNT", free, func(r *row) string { return cmp.Or(r.Account, null) }),
 		word("k Comment", "COMMENT", free, func(r *row) string { return cmp.Or(r.Comment, null) }),
-		word("P Partition", "PARTITION", 0, func(r *row) string { return r.cluster }),
+		word("P Partition", "PARTITION", 0, (*row).partition),
 		word("Cluster", "CLUSTER", 0, func(r *row) string { return r.cluster }),
 		word("t StateCompact", "ST", 0, func(r *row) string { return r.state().short }),
 		word("T State", "STATE", 0, func(r *row) string { return r.state().long }),
@@ -124,8 +124,8 @@ func queueFields(exact bool) fields[row] {
 		count("p Q Priority PriorityLong", "PRIORITY", 0, func(r *row) int { return int(r.Priority) }),
 		count("exit_code", "EXIT_CODE", 0, func(r *row) int { return r.exitCode() << 8 }),
 		measure("M TimeUsed", "TIME", whole, (*row).elapsed, briefly),
-		measure("l TimeLimit", "TIME_LIMIT", whole, func(r *row) float64 { return r.Limit }, briefly),
-		measure("L TimeLeft", "TIME_LEFT", whole, func(r *row) float64 { return r.Limit - r.elapsed() }, briefly),
+		measure("l TimeLimit", "TIME_LIMIT", whole, func(r *row) float64 { return r.limit() }, briefly),
+		measure("L TimeLeft", "TIME_LEFT", whole, func(r *row) float64 { return r.limit() - r.elapsed() }, briefly),
 		measure("V SubmitTime", "SUBMIT_TIME", 0, func(r *row) float64 { return r.Submitted }, moment),
 		measure("e EndTime", "END_TIME", needsEstimate, (*row).end, moment),
 		measure("S StartTime", "START_TIME", needsEstimate, (*row).likelyStart, moment).

@@ -59,6 +59,10 @@ func (j *job) dropVoidDecisions() {
 	void := map[uint32]bool{}
 	for i, p := range j.promises {
 		first := i == 0 || j.promises[i-1].Attempt != p.Attempt
+		if j.chooses() {
+			void[p.Attempt] = void[p.Attempt] || first && !j.couldTake(j.heldAt(p.Attempt, p.Revision), true)
+			continue
+		}
 		for _, piece := range j.submit.Pieces {
 			held := func(h *record.Hold) bool {
 				return h.Cluster == piece.Cluster && h.Attempt == p.Attempt && h.Revision == p.Revision

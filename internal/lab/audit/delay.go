@@ -46,7 +46,7 @@ func (h *history) checkDelays(v *Verdict) (judged int) {
 			if due := h.reservedBy(lines, high, low); h.crowdsOut(line, high, low, due) && h.outranks(line, high, low.job, low.Start) {
 				delayed[high] = true
 				v.violate("%q started at %v, and took nodes until %v that %q, which ranks higher, needed by %v",
-					low.ID, moment(low.Start), moment(low.Start+low.job.submit.Limit), high.id, moment(due))
+					low.ID, moment(low.Start), moment(low.Start+low.job.shortest(low.Run)), high.id, moment(due))
 			}
 		}
 	}
@@ -92,7 +92,7 @@ func (h *history) reservedBy(lines map[string]*timeline, high *job, low *tenant)
 		return never
 	}
 	room, blocked := max(now, or(high.submit.Begin, now)), 0.0
-	block := func(length float64) { blocked += length + high.submit.Limit + 2*padding }
+	block := func(length float64) { blocked += length + high.longest(nil) + 2*padding }
 	for _, n := range needs {
 		line := lines[n.cluster]
 		room = max(room, h.roomAt(line, n, low))
@@ -102,7 +102,7 @@ func (h *history) reservedBy(lines map[string]*timeline, high *job, low *tenant)
 		}
 		for _, other := range front {
 			if other != high && other != low.job && slices.Max(other.priorities(-never, never)) >= high.submit.Priority {
-				block(other.submit.Limit)
+				block(other.longest(nil))
 			}
 		}
 		for _, s := range line.holds.at(now) {
@@ -133,7 +133,7 @@ func (h *history) roomAt(line *timeline, n need, low *tenant) float64 {
 		}
 	}
 	end := func(t *tenant) float64 {
-		return max(t.Start+t.job.submit.Limit, min(endOf(t.Run), low.Start)) + t.frozenFor()
+		return max(t.Start+t.job.longest(t.Run), min(endOf(t.Run), low.Start)) + t.frozenFor()
 	}
 	slices.SortFunc(ahead, func(a, b *tenant) int { return cmp.Compare(end(b), end(a)) })
 	if free < n.nodes {
@@ -210,14 +210,14 @@ func (h *history) resumed(drain *record.Upkeep, node string) float64 {
 
 // crowdsOut reports whether low, with the jobs that were running, leaves high too few nodes at some time.
 func (h *history) crowdsOut(line *timeline, high *job, low *tenant, at float64) bool {
-	if low.Start+low.job.submit.Limit <= at {
+	if low.Start+low.job.shortest(low.Run) <= at {
 		return false
 	}
 	needs := h.needs(high)
 	n := needs[slices.IndexFunc(needs, func(n need) bool { return n.cluster == line.cluster })]
 	free := n.total
 	for _, s := range line.runs.at(low.Start) {
-		if t := s.item; t.order <= low.order && endOf(t.Run) >= low.Start && t.Start+t.job.submit.Limit > at {
+		if t := s.item; t.order <= low.order && endOf(t.Run) >= low.Start && t.Start+t.job.shortest(t.Run) > at {
 			free -= h.suitable(n, t.nodes())
 		}
 	}
@@ -242,7 +242,7 @@ func (h *history) outranks(line *timeline, high, low *job, now float64) bool {
 	front, _ := line.front(now)
 	for _, other := range front {
 		if other != high && !other.workflow && other.submit.User == high.submit.User {
-			ours.most += other.nodesOn(line.cluster) * math.Ceil(other.submit.Limit)
+			ours.most += other.nodesOn(line.cluster) * math.Ceil(other.longest(nil))
 		}
 	}
 	return known && alsoKnown && (ours.most < theirs.least || ours.most == 0 && earlier)

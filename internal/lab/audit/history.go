@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tutti/internal/lab/record"
+	"tutti/internal/lab/trace"
 	"tutti/internal/text/hostlist"
 )
 
@@ -153,7 +154,7 @@ func (j *job) arrange(uncoupled bool) {
 	})
 	j.workflow = len(j.promises) > 0 || len(j.holds) > 0
 	if s := j.submit; s != nil {
-		j.workflow = j.workflow || len(s.Pieces) > 1 || s.Answer == record.Promised || s.Answer == record.Waiting
+		j.workflow = j.workflow || trace.ForParent(s.Pieces) || s.Answer == record.Promised || s.Answer == record.Waiting
 	}
 	if j.workflow && uncoupled {
 		j.workflow, j.uncoupled = false, true
@@ -169,7 +170,8 @@ type share struct {
 	nodes   int
 }
 
-// wants returns the job's nodes on each cluster, as far as the record shows them.
+// wants returns the job's nodes on each cluster, as far as the record shows them. With a
+// choice, that is the most that it could have there.
 func (j *job) wants() (shares []share) {
 	add := func(cluster string, nodes int32, combine func(a, b int) int) {
 		if i := slices.IndexFunc(shares, func(s share) bool { return s.cluster == cluster }); i >= 0 {
@@ -177,6 +179,14 @@ func (j *job) wants() (shares []share) {
 		} else {
 			shares = append(shares, share{cluster, int(nodes)})
 		}
+	}
+	if j.chooses() {
+		for piece := range j.submit.Pieces {
+			for _, option := range j.options(piece) {
+				add(option.Cluster, j.mostOn(option.Cluster), func(a, _ int) int { return a })
+			}
+		}
+		return shares
 	}
 	if j.described() {
 		for _, piece := range j.submit.Pieces {
@@ -197,13 +207,12 @@ func (j *job) wants() (shares []share) {
 
 // measure compares what an attempt started with what the job wants.
 func (j *job) measure(a *attempt) {
+	if j.chooses() {
+		j.measureChoice(a)
+		return
+	}
 	for _, want := range j.wants() {
-		started := 0
-		for _, run := range a.runs {
-			if run.Cluster == want.cluster {
-				started += nodesOf(run)
-			}
-		}
+		started := a.nodesOn(want.cluster)
 		a.short = a.short || started < want.nodes
 		a.excess = a.excess || started > want.nodes && j.described()
 	}

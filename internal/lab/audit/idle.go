@@ -86,7 +86,7 @@ func (h *history) rankedQueue(line *timeline, now float64) (ranked []*job) {
 	for i := nextInRank(waiting, standings); i >= 0; i = nextInRank(waiting, standings) {
 		j := waiting[i]
 		nodes, used := j.nodesOn(line.cluster), standings[j.submit.User]
-		standings[j.submit.User] = usage{used.least + nodes*math.Floor(j.submit.Limit), used.most + nodes*math.Ceil(j.submit.Limit)}
+		standings[j.submit.User] = usage{used.least + nodes*math.Floor(j.longest(nil)), used.most + nodes*math.Ceil(j.longest(nil))}
 		ranked, waiting = append(ranked, j), slices.Delete(waiting, i, i+1)
 	}
 	return ranked
@@ -126,11 +126,11 @@ func (h *history) firstToStart(line *timeline, queue []*job, now, pad float64) *
 	plan := reference.New([]int32{int32(h.size(line.cluster))})
 	for _, s := range line.runs.at(now) {
 		if t := s.item; endOf(t.Run) > now {
-			plan.Reserve(0, max(1, nanoseconds(t.Start+t.job.submit.Limit+pad-now)), []int32{int32(nodesOf(t.Run))})
+			plan.Reserve(0, max(1, nanoseconds(t.Start+t.job.longest(t.Run)+pad-now)), []int32{int32(nodesOf(t.Run))})
 		}
 	}
 	for _, j := range queue {
-		nodes, length := int32(j.nodesOn(line.cluster)), nanoseconds(j.submit.Limit+pad)
+		nodes, length := int32(j.nodesOn(line.cluster)), nanoseconds(j.longest(nil)+pad)
 		start := plan.Earliest([]reference.Need{{Nodes: nodes, Classes: []int32{0}}}, max(0, nanoseconds(or(j.submit.Begin, now)-now)), length)
 		switch start {
 		case 0:

@@ -57,7 +57,11 @@ type need struct {
 }
 
 // needs returns nil unless the job's pieces on each cluster all take the same kinds of node.
+// It is nil for a job with a choice too.
 func (l *layout) needs(j *job) (all []need) {
+	if j.chooses() {
+		return nil
+	}
 	for _, want := range j.wants() {
 		n := need{share: want}
 		for _, piece := range j.submit.Pieces {

@@ -31,7 +31,7 @@ func (h *history) checkOrder(v *Verdict) {
 		}
 	}
 	gated := h.checkGates(v)
-	v.Checked = entries + starts + gated + h.checkDelays(v) + h.checkIdleness(v)
+	v.Checked = entries + starts + gated + h.checkDelays(v) + h.checkIdleness(v) + h.checkChoicesTaken(v)
 	v.Detail = fmt.Sprintf("%d starts, %d jobs in %d recomputed passes", starts, entries, len(h.Passes))
 	if gated > 0 {
 		v.Detail += fmt.Sprintf(", %d jobs that were held, dependent or throttled", gated)
@@ -49,7 +49,7 @@ type waiter struct {
 func (h *history) shapes(v *Verdict) (shapes [][]*waiter) {
 	index := map[string]int{}
 	for _, j := range h.jobs {
-		if !j.acknowledged() || j.workflow || j.uncoupled || len(j.priorities(-never, never)) > 1 {
+		if !j.acknowledged() || j.workflow || j.uncoupled || len(j.priorities(-never, never)) > 1 || j.longest(nil) != j.submit.Limit {
 			continue
 		}
 		if !j.described() || j.submit.Job == 0 {

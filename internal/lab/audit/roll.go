@@ -87,6 +87,9 @@ func (h *history) newRoll(cluster string) *roll {
 func (j *job) sent() float64 { return or(j.submit.Sent, j.submit.Due) }
 
 func (j *job) nodesOn(cluster string) (nodes float64) {
+	if j.chooses() {
+		return float64(j.mostOn(cluster))
+	}
 	for _, piece := range j.submit.Pieces {
 		if piece.Cluster == cluster {
 			nodes += float64(piece.Nodes)
@@ -145,7 +148,8 @@ func (r *roll) charge(users map[string]usage, j *job) {
 		return
 	}
 	u, nodes := users[j.submit.User], j.nodesOn(r.cluster)
-	full := nodes * math.Ceil(j.submit.Limit)
+	shortest, longest := j.limits(nil)
+	full := nodes * math.Ceil(longest)
 	inFull := j.workflow
 	for _, a := range j.attempts {
 		if a.firstStart > r.now+lag {
@@ -156,12 +160,16 @@ func (r *roll) charge(users map[string]usage, j *job) {
 		if a.lastEnd < r.now+lag {
 			u.most += nodes * (a.lastEnd - a.firstStart + lag)
 		}
+		ran := nodes
+		if j.chooses() {
+			ran = float64(a.nodesOn(r.cluster))
+		}
 		switch {
 		case a.short || a.lastStart > r.now-lag:
 		case a.firstEnd > r.now+lag && !j.uncoupled:
-			u.least += full
+			u.least += ran * math.Ceil(shortest)
 		case a.completed() && !r.resultLost(j, a):
-			u.least += nodes * max(0, min(a.firstEnd-a.lastStart, j.submit.Limit)-lag) * r.decay(r.now-a.firstEnd+2*decayStep)
+			u.least += ran * max(0, min(a.firstEnd-a.lastStart, shortest)-lag) * r.decay(r.now-a.firstEnd+2*decayStep)
 		}
 	}
 	if (inFull || j.uncoupled) && j.over() >= r.now-cleanUp {
@@ -225,7 +233,7 @@ func (r *roll) checkEntries(pass *wire.Pass) error {
 			return fmt.Errorf("job %d has priority %d, but was given %d", e.Job, e.Priority, j.priorities(r.now, r.now))
 		case j.surelyHeld(r.heard(j), r.now+blur):
 			return fmt.Errorf("job %d is planned, although it is held", e.Job)
-		case time.Duration(e.Length).Seconds() < j.submit.Limit:
+		case time.Duration(e.Length).Seconds() < j.shortest(nil):
 			return fmt.Errorf("job %d is planned for less than its limit", e.Job)
 		case !j.workflow && e.Needs[0].Nodes != j.submit.Pieces[0].Nodes:
 			return fmt.Errorf("job %d is planned on %d nodes, but asked for %d", e.Job, e.Needs[0].Nodes, j.submit.Pieces[0].Nodes)

@@ -22,6 +22,9 @@ func (h *history) checkStarts(v *Verdict) {
 		if !j.described() {
 			v.skip("pieces that were never held, since submit lines do not list pieces")
 		}
+		if j.chooses() {
+			h.checkChoice(v, j)
+		}
 		checkShown(v, j)
 		h.checkAttemptsApart(v, j)
 		for _, a := range j.attempts {
@@ -109,7 +112,7 @@ func (j *job) abandoned(hold *record.Hold) (since float64, why string) {
 	earlier(j.cancelled(), "it was cancelled")
 	lastHeld := map[string]float64{}
 	for _, other := range j.holds {
-		if other.Attempt == hold.Attempt && other.Cluster != hold.Cluster {
+		if other.Attempt == hold.Attempt && other.Cluster != hold.Cluster && j.partners(hold, other.Cluster) {
 			if last, ok := lastHeld[other.Cluster]; !ok || or(other.Released, never) > last {
 				lastHeld[other.Cluster] = or(other.Released, never)
 			}

@@ -79,7 +79,7 @@ func (h *history) checkKeptClear(v *Verdict, u *record.Upkeep, node string, run 
 	}
 	from, reach := or(u.Begin, never)-run.SiteAhead, endOf(run)
 	if j.described() {
-		reach = run.Start + j.submit.Limit
+		reach = run.Start + j.shortest(run)
 	}
 	switch {
 	case reach <= from || run.Start >= from+u.For-clockSlack:

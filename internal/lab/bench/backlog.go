@@ -53,7 +53,7 @@ func (p *player) loadBacklog(ctx context.Context, lines []*trace.Line) {
 func nextBatch(lines []*trace.Line, first int) []*trace.Line {
 	end := first + 1
 	for lines[first].Kind() == trace.KindJob && end < min(len(lines), first+maxBatch) && lines[end].Kind() == trace.KindJob {
-		if (len(lines[end].Pieces) > 1) != (len(lines[end-1].Pieces) > 1) && end-first >= first/disorder {
+		if trace.ForParent(lines[end].Pieces) != trace.ForParent(lines[end-1].Pieces) && end-first >= first/disorder {
 			break
 		}
 		end++

@@ -118,7 +118,7 @@ func startedWhole(played *record.Record, run record.Run, job record.Submit) bool
 			nodes += other.Count
 		}
 	}
-	return nodes >= int(job.Pieces[*run.Piece].Nodes)
+	return slices.ContainsFunc(job.Pieces[*run.Piece].Options(), func(p trace.Piece) bool { return p.Cluster == run.Cluster && nodes >= int(p.Nodes) })
 }
 
 // A trouble is a stretch of faults that may have kept a cluster from hearing its agents.

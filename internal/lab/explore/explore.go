@@ -39,6 +39,7 @@ type Result struct {
 // A run is one seed as it is played.
 type run struct {
 	dice
+	seed  uint64
 	site  *site.Site
 	trace *trace.Trace
 	sim   *sim.Sim
@@ -65,7 +66,7 @@ func Run(seed uint64, log io.Writer) Result {
 	if seed&BridgedSeeds != 0 {
 		return runBridged(seed, log)
 	}
-	r := &run{dice: dice{rand.New(rand.NewPCG(seed, 1))}, roughness: 1, aimed: map[sim.Step]int{}}
+	r := &run{dice: dice{rand.New(rand.NewPCG(seed, 1))}, seed: seed, roughness: 1, aimed: map[sim.Step]int{}}
 	result := Result{Seed: seed, Aimed: r.aimed}
 	play := r.playFaults
 	switch {
@@ -89,6 +90,9 @@ func (r *run) prepare(siteFile string, draw func() *trace.Trace, log io.Writer) 
 		return err
 	}
 	r.trace = draw()
+	if r.seed&choiceSeeds != 0 {
+		r.addChoices(r.trace, dice{rand.New(rand.NewPCG(r.seed, 7))})
+	}
 	if log == nil {
 		return nil
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tutti/internal/lab/record"
+	"tutti/internal/lab/trace"
 )
 
 // checkRestarts holds what each run was told of earlier ones against what ran. The count
@@ -39,21 +40,20 @@ func checkRestarts(played *record.Record) error {
 // mayHideRun reports whether an attempt's start may have been ordered from an agent that
 // then could not say what came of it. The attempt was over by until.
 func mayHideRun(played *record.Record, job record.Submit, attempt uint32, until float64) bool {
-	troubled := false
-	for _, piece := range job.Pieces {
-		var from float64
-		if len(job.Pieces) > 1 {
-			i := slices.IndexFunc(played.Holds, func(h record.Hold) bool {
-				return h.ID == job.ID && h.Attempt == attempt && h.Cluster == piece.Cluster && h.Armed != nil
-			})
-			if i < 0 {
-				return false
-			}
-			from = *played.Holds[i].Armed
-		}
-		troubled = troubled || slices.ContainsFunc(troubles(played.Faults, piece.Cluster), func(t *trouble) bool {
-			return t.from <= until && t.until >= from
-		})
+	troubled := func(cluster string, from float64) bool {
+		return slices.ContainsFunc(troubles(played.Faults, cluster), func(t *trouble) bool { return t.from <= until && t.until >= from })
 	}
-	return troubled
+	if !trace.ForParent(job.Pieces) {
+		return troubled(job.Pieces[0].Cluster, 0)
+	}
+	armed := slices.DeleteFunc(slices.Clone(played.Holds), func(h record.Hold) bool { return h.ID != job.ID || h.Attempt != attempt || h.Armed == nil })
+	for _, piece := range job.Pieces {
+		isArmed := func(option trace.Piece) bool {
+			return slices.ContainsFunc(armed, func(h record.Hold) bool { return h.Cluster == option.Cluster })
+		}
+		if !slices.ContainsFunc(piece.Options(), isArmed) {
+			return false
+		}
+	}
+	return slices.ContainsFunc(armed, func(h record.Hold) bool { return troubled(h.Cluster, *h.Armed) })
 }

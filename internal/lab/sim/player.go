@@ -34,7 +34,7 @@ func (s *Sim) Start() {
 		s.at(s.now, func() { s.Send(line) })
 		// The first lines, which may start at once, are taken one at a time. Later
 		// ordinary jobs share a batch, which spares a planning pass for each.
-		if i < backlogSingly || i%backlogBatch == 0 || i+1 == len(backlog) || len(line.Pieces) != 1 || len(backlog[i+1].Pieces) != 1 {
+		if i < backlogSingly || i%backlogBatch == 0 || i+1 == len(backlog) || !forCluster(line) || !forCluster(backlog[i+1]) {
 			s.run(s.now+1, nil)
 		}
 	}
@@ -265,3 +265,5 @@ func (s *Sim) newKey() string {
 	s.keys++
 	return strconv.Itoa(s.keys)
 }
+
+func forCluster(l *trace.Line) bool { return len(l.Pieces) == 1 && !trace.HasChoice(l.Pieces) }

@@ -1,6 +1,7 @@
 package trace
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -87,12 +88,19 @@ func (c *checker) job(l *Line) error {
 	case len(l.Pieces) == 0:
 		return errors.New("a job needs at least one piece")
 	}
-	for _, p := range l.Pieces {
-		if err := oneOf("cluster", p.Cluster, c.clusters); err != nil {
+	return c.pieces(l.Pieces)
+}
+
+func (c *checker) pieces(pieces []Piece) error {
+	for _, p := range pieces {
+		if err := cmp.Or(oneOf("cluster", p.Cluster, c.clusters), c.pieces(p.Or)); err != nil {
 			return err
 		}
 		if p.Nodes < 1 {
 			return errors.New(`a piece needs "nodes" of 1 or more`)
+		}
+		if p.Limit < 0 || p.Limit > MaxSeconds {
+			return fmt.Errorf(`a piece's "limit" must be from 0 to %.0f s`, MaxSeconds)
 		}
 	}
 	return nil

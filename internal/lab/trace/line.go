@@ -3,8 +3,10 @@
 package trace
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
@@ -120,7 +122,29 @@ type Piece struct {
 	GPUType  string   `json:"gpu_type,omitempty"`
 	Storage  Size     `json:"storage,omitempty"`
 	Features []string `json:"features,omitempty"`
+	// MaxNodes makes a range of Nodes, and Limit replaces the job's.
+	MaxNodes int32   `json:"max_nodes,omitempty"`
+	Limit    float64 `json:"limit,omitempty"`
+	// Or has pieces of which any one may run in this one's place.
+	Or []Piece `json:"or,omitempty"`
 }
+
+// Options returns the piece, without its alternatives, and then those. Each has the piece's limit unless it has its own.
+func (p Piece) Options() []Piece {
+	options := append([]Piece{p}, p.Or...)
+	for i := range options {
+		options[i].Or, options[i].Limit = nil, cmp.Or(options[i].Limit, p.Limit)
+	}
+	return options
+}
+
+// HasChoice reports whether any piece has alternatives or a range.
+func HasChoice(pieces []Piece) bool {
+	return slices.ContainsFunc(pieces, func(p Piece) bool { return len(p.Or) > 0 || p.MaxNodes > p.Nodes })
+}
+
+// ForParent reports whether a job with these pieces is the parent's.
+func ForParent(pieces []Piece) bool { return len(pieces) > 1 || HasChoice(pieces) }
 
 // Size is bytes. A file gives it as text such as "512G", or as a number of bytes.
 type Size int64
@@ -165,7 +189,7 @@ func (l *Line) Subject() string { return l.Cancel + l.Status + l.Update }
 
 // NodeSeconds returns the work of one of a job line's pieces.
 func (l *Line) NodeSeconds(p Piece) float64 {
-	return float64(max(1, l.Tasks)) * float64(p.Nodes) * min(*l.Runtime, l.Limit)
+	return float64(max(1, l.Tasks)) * float64(p.Nodes) * min(*l.Runtime, cmp.Or(p.Limit, l.Limit))
 }
 
 // Due returns the line's time on a clock on which the trace's zero is zero.
@@ -193,8 +217,24 @@ func (l *Line) Spec(zero core.Time) *tuttiv1.JobSpec {
 
 // Spec returns the piece as the API takes it.
 func (p Piece) Spec() *tuttiv1.Piece {
-	return &tuttiv1.Piece{
-		Cluster: p.Cluster, Nodes: p.Nodes, Cpus: p.CPUs, Memory: int64(p.Memory),
+	piece := &tuttiv1.Piece{
+		Cluster: p.Cluster, Nodes: p.Nodes, MaxNodes: p.MaxNodes, Limit: p.Limit, Cpus: p.CPUs, Memory: int64(p.Memory),
 		Gpus: p.GPUs, GpuType: p.GPUType, Storage: int64(p.Storage), Features: p.Features,
 	}
+	for _, other := range p.Or {
+		piece.Or = append(piece.Or, other.Spec())
+	}
+	return piece
+}
+
+// PieceOf is the inverse of Spec.
+func PieceOf(p *tuttiv1.Piece) Piece {
+	piece := Piece{
+		Cluster: p.Cluster, Nodes: p.Nodes, MaxNodes: p.MaxNodes, Limit: p.Limit, CPUs: p.Cpus, Memory: Size(p.Memory),
+		GPUs: p.Gpus, GPUType: p.GpuType, Storage: Size(p.Storage), Features: p.Features,
+	}
+	for _, other := range p.Or {
+		piece.Or = append(piece.Or, PieceOf(other))
+	}
+	return piece
 }

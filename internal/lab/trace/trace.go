@@ -37,13 +37,13 @@ func (t *Trace) Coupled() bool {
 	return slices.ContainsFunc(t.Lines, func(l *Line) bool { return len(l.Pieces) > 1 })
 }
 
-// Uncoupled returns the trace with each workflow's pieces as ordinary jobs. A
-// workflow's cancel goes to every piece, and its status queries are dropped. The
+// Uncoupled returns the trace with each workflow's pieces as ordinary jobs, and
+// with no alternatives or ranges. A workflow's cancel goes to every piece, and its status queries are dropped. The
 // trace must not be [Trace.Gated].
 func (t *Trace) Uncoupled() *Trace {
 	workflows := map[string]*Line{}
 	for _, l := range t.Lines {
-		if len(l.Pieces) > 1 {
+		if ForParent(l.Pieces) {
 			workflows[l.ID] = l
 		}
 	}
@@ -63,7 +63,9 @@ func (t *Trace) Uncoupled() *Trace {
 			id := fmt.Sprintf("%s#piece%d", whole.ID, i)
 			switch l.Kind() {
 			case KindJob:
-				part.ID, part.Pieces, part.FixedStart = id, whole.Pieces[i:i+1], false
+				piece := whole.Pieces[i]
+				piece.Or, piece.MaxNodes = nil, 0
+				part.ID, part.Pieces, part.FixedStart = id, []Piece{piece}, false
 			case KindCancel:
 				part.Cancel = id
 			default:
@@ -79,12 +81,12 @@ func (t *Trace) Uncoupled() *Trace {
 // The trace must have been checked against the site.
 func (l *Line) Group(s *site.Site) int {
 	switch {
-	case len(l.Pieces) == 1:
+	case len(l.Pieces) == 1 && !HasChoice(l.Pieces):
 		return s.Cluster(l.Pieces[0].Cluster).Group
 	case l.Hosts() != "":
 		cluster, _ := home(s, l.Hosts())
 		return cluster.Group
-	case len(l.Pieces) > 1 || l.Target == Parent:
+	case len(l.Pieces) > 0 || l.Target == Parent:
 		return core.ParentGroup
 	}
 	return s.Cluster(l.Target).Group

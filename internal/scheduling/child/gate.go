@@ -77,7 +77,11 @@ func (b *book) followPiece(h *hold, run *fleet.Run) {
 	}
 	if run.Status.GetEnded() == 0 {
 		o := &occupant{run: run, owner: b.planner.Tree.Member(spec.Account, spec.User), nodes: nodes, changed: func() { b.holdChanged(h) }}
-		b.occupancy.occupy(o, time.Duration(spec.Limit), core.Time(h.Committed().Until))
+		limit := spec.Limit
+		if len(spec.Limits) > 0 {
+			limit = spec.Limits[len(h.runs)-1]
+		}
+		b.occupancy.occupy(o, time.Duration(limit), core.Time(h.Committed().Until-(spec.Limit-limit)))
 		b.refundUnstarted(h, run)
 	}
 }

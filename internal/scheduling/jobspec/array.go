@@ -106,9 +106,7 @@ func TaskID(array uint64, place int) uint64 { return array + uint64(place+1)*cor
 func TaskSpec(spec *tuttiv1.JobSpec) *tuttiv1.JobSpec {
 	task := proto.CloneOf(spec)
 	task.Key, task.Array, task.After = "", nil, nil
-	for _, piece := range task.Pieces {
-		piece.Script = nil
-	}
+	dropScripts(task.Pieces...)
 	return task
 }
 
@@ -134,9 +132,14 @@ func checkArray(spec *tuttiv1.JobSpec) error {
 // scriptBytes is the size of what the pieces that have scripts are sent.
 func scriptBytes(spec *tuttiv1.JobSpec) (bytes int) {
 	for i, piece := range spec.Pieces {
+		most := 0
 		if piece.Script != nil {
-			bytes += proto.Size(Task(spec, i))
+			most = proto.Size(Task(spec, i))
 		}
+		for _, other := range piece.Or {
+			most = max(most, proto.Size(other.Script))
+		}
+		bytes += most
 	}
 	return bytes
 }

@@ -9,11 +9,11 @@ import (
 
 // suitsBridge takes the place of Fits for a cluster that keeps its own Slurm. Only its bridge
 // knows its nodes, and checks them with [FitOn].
-func suitsBridge(c *site.Cluster, piece *tuttiv1.Piece, pieces int) error {
+func suitsBridge(c *site.Cluster, pieces int, hetjob bool) error {
 	switch {
 	case pieces == 1:
 		return OnlyWorkflows(c)
-	case piece.Script.GetHetjob():
+	case hetjob:
 		return fmt.Errorf("%s keeps its own Slurm, whose srun cannot reach a hetjob's other pieces: give each piece its own script, in a workflow file", c.Name)
 	}
 	return nil

@@ -58,18 +58,19 @@ func Check(s *site.Site, group int, spec *tuttiv1.JobSpec, user string, admin bo
 			return err
 		}
 	}
-	if err := checkFit(s, spec.Pieces); err != nil {
+	if err := checkChoices(s, spec.Pieces); err != nil {
 		return connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
 	owner := core.ParentGroup
-	if len(spec.Pieces) == 1 {
+	if !ForParent(spec) {
 		owner = s.Cluster(spec.Pieces[0].Cluster).Group
 	}
 	if owner != group {
 		return connect.Errorf(connect.CodeInvalidArgument,
-			"send this job to the scheduler %q, not %q: workflows go to the parent, and ordinary jobs to their cluster",
+			"send this job to the scheduler %q, not %q: workflows and jobs with a choice of nodes go to the parent, and other jobs to their cluster",
 			s.GroupName(owner), s.GroupName(group))
 	}
+	tidy(spec)
 	spec.User = cmp.Or(spec.User, user)
 	spec.Account = cmp.Or(spec.Account, s.HomeAccount(spec.User))
 	return nil
@@ -92,12 +93,12 @@ func checkForm(s *site.Site, spec *tuttiv1.JobSpec) error {
 		return err
 	}
 	for i, piece := range spec.Pieces {
-		if err := checkPiece(piece); err != nil {
+		if err := checkOptions(piece, s.Policy.MaxLimit); err != nil {
 			return inPiece(spec.Pieces, i, err)
 		}
-		if piece.Script.GetHetjob() != spec.Pieces[0].Script.GetHetjob() {
-			return errors.New("hetjob must be set on the script of every piece, or of none")
-		}
+	}
+	if err := cmp.Or(checkHetjob(spec.Pieces), checkCombinations(spec.Pieces)); err != nil {
+		return err
 	}
 	return cmp.Or(checkSize("the job", proto.Size(spec), MaxSize), checkArray(spec))
 }
@@ -123,9 +124,9 @@ func CheckLimit(limit float64, maxLimit time.Duration) error {
 
 func checkNumbers(spec *tuttiv1.JobSpec, maxLimit time.Duration) error {
 	switch badLimit := CheckLimit(spec.Limit, maxLimit); {
-	case spec.Limit == 0:
+	case spec.Limit == 0 && slices.ContainsFunc(spec.Pieces, func(piece *tuttiv1.Piece) bool { return piece.GetLimit() == 0 }):
 		return errors.New("the job needs a time limit")
-	case badLimit != nil:
+	case spec.Limit != 0 && badLimit != nil:
 		return badLimit
 	case !within(spec.GetRuntime(), 0, units.MaxDuration.Seconds()):
 		return fmt.Errorf("the runtime must be from zero to 50 years, not %.12g seconds", spec.GetRuntime())
@@ -147,8 +148,6 @@ func checkPiece(piece *tuttiv1.Piece) error {
 		return errors.New("tasks and cpus_per_task cannot be negative")
 	case len(piece.Features) > MaxFeatures:
 		return fmt.Errorf("it names %d features, over the limit of %d", len(piece.Features), MaxFeatures)
-	case piece.Script != nil:
-		return checkScript(piece.Script)
 	}
 	return nil
 }
@@ -166,17 +165,10 @@ func checkScript(script *tuttiv1.Script) error {
 	if slices.ContainsFunc(script.Args, func(arg string) bool { return strings.ContainsRune(arg, 0) }) {
 		return errors.New("one of the script's arguments contains a NUL byte")
 	}
-	size := 0
-	for _, entry := range script.Env {
-		if strings.IndexByte(entry, '=') < 1 || strings.ContainsRune(entry, 0) {
-			return fmt.Errorf("the environment entry %.40q is not NAME=value", entry)
-		}
-		size += len(entry)
-	}
 	return cmp.Or(
 		checkSize("the script", len(script.Text), MaxScript),
 		checkSize("the list of arguments", len(strings.Join(script.Args, " "))+1, MaxArgs),
-		checkSize("the environment", size, MaxEnv),
+		checkEnv(script.Env, false),
 		checkText("the working folder", script.Dir, MaxPath),
 		checkText("the output file", script.Output, MaxPath),
 		checkText("the error file", script.Error, MaxPath),
@@ -185,6 +177,18 @@ func checkScript(script *tuttiv1.Script) error {
 		checkUmaskAndLimits(script),
 		checkWarning(script.Warning),
 	)
+}
+
+// checkEnv takes entries that are only a name if bare is set.
+func checkEnv(env []string, bare bool) error {
+	size := 0
+	for _, entry := range env {
+		if name, _, valued := strings.Cut(entry, "="); name == "" || !valued && !bare || strings.ContainsRune(entry, 0) {
+			return fmt.Errorf("the environment entry %.40q is not NAME=value", entry)
+		}
+		size += len(entry)
+	}
+	return checkSize("the environment", size, MaxEnv)
 }
 
 func checkSize(what string, size, limit int) error {

@@ -35,7 +35,7 @@ func digested(spec *tuttiv1.JobSpec, now core.Time) *rows.UsedKey {
 	var environments []byte
 	settings := proto.CloneOf(spec)
 	settings.Key, settings.Comment, settings.Begin = "", "", 0
-	for _, piece := range settings.Pieces {
+	for piece := range EveryOption(settings.Pieces) {
 		slices.Sort(piece.Features)
 		if script := piece.Script; script != nil {
 			environments = append(appendEnvironment(environments, script.Env), 0)
@@ -73,7 +73,7 @@ func digest(data []byte) uint64 {
 // difference names what sets a spec apart from the job that its key made, or returns "".
 func difference(first *rows.UsedKey, spec *tuttiv1.JobSpec, now core.Time) string {
 	switch again := digested(spec, now); {
-	case first.Digest != 0 && first.Digest == format3Digest(spec):
+	case first.Digest != 0 && first.Digest == format3Digest(spec) && !HasChoice(spec.Pieces):
 	case first.Settings != again.Settings:
 		return "script or settings"
 	case first.Environment != again.Environment:

@@ -13,21 +13,20 @@ import (
 	"tutti/internal/text/units"
 )
 
-// checkFit refuses pieces that could not run even on an idle site.
-func checkFit(s *site.Site, pieces []*tuttiv1.Piece) error {
-	for i, piece := range pieces {
-		c := s.Cluster(piece.Cluster)
-		if c == nil {
-			return inPiece(pieces, i, fmt.Errorf("unknown cluster %.80q%s", piece.Cluster, suggest.Hint(piece.Cluster, s.ClusterNames())))
-		}
-		fits := Fits
-		if c.Slurm != nil {
-			fits = func(c *site.Cluster, piece *tuttiv1.Piece) error { return suitsBridge(c, piece, len(pieces)) }
-		}
-		if err := fits(c, piece); err != nil {
-			return inPiece(pieces, i, err)
-		}
+// checkFit refuses an option of one of so many pieces that could not run even on an idle site.
+func checkFit(s *site.Site, option *tuttiv1.Piece, pieces int, hetjob bool) error {
+	switch c := s.Cluster(option.Cluster); {
+	case c == nil:
+		return fmt.Errorf("unknown cluster %.80q%s", option.Cluster, suggest.Hint(option.Cluster, s.ClusterNames()))
+	case c.Slurm != nil:
+		return suitsBridge(c, pieces, hetjob)
+	default:
+		return Fits(c, option)
 	}
+}
+
+// checkShared refuses pieces that each fit, if those of some cluster do not all at once.
+func checkShared(s *site.Site, pieces []*tuttiv1.Piece) error {
 	for i, piece := range pieces {
 		same := func(other *tuttiv1.Piece) bool { return other.Cluster == piece.Cluster }
 		if c := s.Cluster(piece.Cluster); c.Slurm == nil && !slices.ContainsFunc(pieces[:i], same) && slices.ContainsFunc(pieces[i+1:], same) {

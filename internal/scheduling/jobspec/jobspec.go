@@ -19,7 +19,7 @@ import (
 
 // Task returns what one piece of a checked spec does. It shares the script.
 func Task(spec *tuttiv1.JobSpec, piece int) *wire.Task {
-	limit, runtime := Times(spec)
+	limit, runtime := Times(spec, piece)
 	task := &wire.Task{
 		Piece: int32(piece), User: spec.User, Limit: int64(limit),
 		Script: spec.Pieces[piece].Script, Runtime: int64(runtime), ExitCode: spec.ExitCode,
@@ -38,8 +38,8 @@ func Task(spec *tuttiv1.JobSpec, piece int) *wire.Task {
 }
 
 // Times returns a job's limit, and how long its pieces without a script run.
-func Times(spec *tuttiv1.JobSpec) (limit, runtime time.Duration) {
-	limit = core.DurationOf(spec.Limit)
+func Times(spec *tuttiv1.JobSpec, piece int) (limit, runtime time.Duration) {
+	limit = core.DurationOf(LimitOf(spec, spec.Pieces[piece]))
 	if spec.Runtime == nil {
 		return limit, limit
 	}
@@ -58,13 +58,19 @@ func Where(spec *tuttiv1.JobSpec) string {
 	return string(text)
 }
 
-// WithoutScript returns piece itself if it has no script, and otherwise a copy without.
+// WithoutScript returns piece itself if no option of it has a script, and otherwise a copy without.
 func WithoutScript(piece *tuttiv1.Piece) *tuttiv1.Piece {
-	if piece.Script != nil {
+	if piece.Script != nil || len(piece.Or) > 0 {
 		piece = proto.CloneOf(piece)
-		piece.Script = nil
+		dropScripts(piece)
 	}
 	return piece
+}
+
+func dropScripts(pieces ...*tuttiv1.Piece) {
+	for option := range EveryOption(pieces) {
+		option.Script = nil
+	}
 }
 
 // Paths returns a script's folder and files.
@@ -83,9 +89,7 @@ func ShownTo(spec *tuttiv1.JobSpec, user string, admin bool) *tuttiv1.JobSpec {
 	}
 	shown := proto.CloneOf(spec)
 	shown.Key = ""
-	for _, piece := range shown.Pieces {
-		piece.Script = nil
-	}
+	dropScripts(shown.Pieces...)
 	return shown
 }
 

@@ -3,6 +3,7 @@ package jobspec
 import (
 	"cmp"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -16,8 +17,19 @@ import (
 func Summarize(id uint64, spec *tuttiv1.JobSpec, submitted float64) *tuttiv1.Summary {
 	return &tuttiv1.Summary{
 		Id: id, Name: spec.Name, User: spec.User, Account: spec.Account, Priority: spec.Priority,
-		Comment: spec.Comment, Where: Where(spec), Limit: spec.Limit, Submitted: submitted,
+		Comment: spec.Comment, Where: Where(spec), Choices: Choices(spec.Pieces), Limit: spec.Limit, Submitted: submitted,
+		Limits: Limits(spec, spec.Pieces),
 	}
+}
+
+// Limits returns the time limit of each of some of a job's pieces, or nil if they are equal.
+func Limits(spec *tuttiv1.JobSpec, pieces []*tuttiv1.Piece) (limits []float64) {
+	if slices.ContainsFunc(pieces, func(piece *tuttiv1.Piece) bool { return LimitOf(spec, piece) != LimitOf(spec, pieces[0]) }) {
+		for _, piece := range pieces {
+			limits = append(limits, LimitOf(spec, piece))
+		}
+	}
+	return limits
 }
 
 // Expected returns a queued job's likely start, or failing that its Start.

@@ -165,9 +165,19 @@ func (l *Lobby) specOf(a *array) *tuttiv1.JobSpec {
 func (l *Lobby) WithScripts(spec *tuttiv1.JobSpec, array uint64) *tuttiv1.JobSpec {
 	if array != 0 {
 		spec = proto.CloneOf(spec)
-		spec.Pieces = l.specOf(l.find(array)).Pieces
+		for i, piece := range like(l.specOf(l.find(array)), spec).Pieces {
+			spec.Pieces[i].Script = piece.Script
+		}
 	}
 	return spec
+}
+
+// like returns an array's spec, with the choice that was made for one of its tasks.
+func like(array, task *tuttiv1.JobSpec) *tuttiv1.JobSpec {
+	if !jobspec.HasChoice(array.Pieces) {
+		return array
+	}
+	return jobspec.Chosen(array, task.Pieces)
 }
 
 // Task is jobspec.Task for a live job that may belong to an array.
@@ -175,9 +185,9 @@ func (l *Lobby) Task(spec *tuttiv1.JobSpec, t *rows.Ticket, piece int) *wire.Tas
 	if t.GetArray() == 0 {
 		return jobspec.Task(spec, piece)
 	}
-	task := jobspec.Task(l.specOf(l.arrays[t.Array]), piece)
+	task := jobspec.Task(like(l.specOf(l.arrays[t.Array]), spec), piece)
 	// A task's limit may have been changed by itself.
-	limit, runtime := jobspec.Times(spec)
+	limit, runtime := jobspec.Times(spec, piece)
 	task.Limit, task.Runtime = int64(limit), int64(runtime)
 	task.ArrayId, task.ArrayIndex = t.Array, t.Index
 	return task

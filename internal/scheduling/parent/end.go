@@ -53,7 +53,8 @@ func (p *Parent) restart(w *workflow, why string) {
 	}
 	w.row = &rows.ParentProgress{
 		Job: w.id, Attempt: w.row.Attempt + 1, FalseStarts: falseStarts, Reserved: 1, Fallback: w.row.Fallback,
-		History: w.row.History, NodeSeconds: w.used(), PieceSeconds: w.usedByPiece(), Ticket: w.row.Ticket, Priority: w.row.Priority, Limit: w.row.Limit,
+		History: w.row.History, NodeSeconds: w.used(), PieceSeconds: w.usedByPiece(), Earlier: w.usedByCluster(),
+		Ticket: w.row.Ticket, Priority: w.row.Priority, Limit: w.row.Limit, Chosen: w.row.Chosen,
 	}
 	w.phase, w.offered, w.rounds = due, 0, 0
 	// The pause keeps a child that ends every attempt from causing a busy loop.
@@ -187,7 +188,7 @@ func (p *Parent) finish(w *workflow, state tuttiv1.State, reason string, exitCod
 	job := w.job()
 	job.Ended, job.ExitCode = p.env.Now().Seconds(), exitCode
 	job.Summary = proto.CloneOf(job.Summary)
-	job.Summary.NodeSeconds, job.Summary.Uses = w.row.NodeSeconds, w.earlierUses()
+	job.Summary.NodeSeconds, job.Summary.Uses, job.Summary.Earlier = w.row.NodeSeconds, w.earlierUses(), w.row.Earlier
 	archive.Put(p.env, w.id, job)
 	p.env.Delete(core.NumberKey(submissionTable, w.id))
 	p.env.Delete(core.NumberKey(progressTable, w.id))
@@ -209,10 +210,13 @@ func (p *Parent) pastOutcome(report *wire.Report) wire.Outcome {
 // workflow's last attempt may end, or be corrected, after it is archived.
 func (p *Parent) closeAttempt(l *link, report *wire.Report) {
 	if len(report.Pieces) > 0 {
-		p.correctLoss(report.Job, report.Attempt, report.Pieces)
+		p.correctLoss(l, report.Job, report.Attempt, report.Pieces)
 		if job := p.stored(report.Job); job.GetAttempt() == report.Attempt && len(job.GetRuns()) > 0 {
 			for _, run := range report.Pieces {
-				job.Runs[run.Piece] = jobspec.PieceRun(job.Spec.Pieces[run.Piece].Nodes, run)
+				// A hold that was never decided on may have been on another of the piece's clusters.
+				if piece := job.Spec.Pieces[run.Piece]; piece.Cluster == l.cluster.Name {
+					job.Runs[run.Piece] = jobspec.PieceRun(piece.Nodes, run)
+				}
 			}
 			archive.Put(p.env, report.Job, job)
 		}

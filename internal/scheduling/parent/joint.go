@@ -44,10 +44,10 @@ func (a aim) differs(told aim, now core.Time) bool {
 // surveyed takes a child's openings.
 func (p *Parent) surveyed(l *link, survey *wire.Survey) {
 	for _, o := range survey.Parts {
-		w, pt := p.find(l, o.Job)
+		w, pt := p.findWay(l, o.Job)
 		if w == nil || !w.eligible() || w.row.Stage == rows.ParentProgress_STAGE_STARTED && pt.runsOn() {
 			// A child queues a part again by itself when an attempt fails, which may cross its end.
-			p.send(l, &wire.ToChild{Body: &wire.ToChild_Withdraw{Withdraw: &wire.Withdraw{Job: o.Job}}})
+			p.withdraw(l, o.Job)
 			continue
 		}
 		if !w.committed() {
@@ -78,8 +78,11 @@ func (p *Parent) aimByQuotes(w *workflow, bids []bid) {
 
 // aim tells the children of a change to w's joint start.
 func (p *Parent) aim(w *workflow) {
-	start, known := p.jointStart(w)
-	if !known || w.committed() || !w.eligible() || p.live[w.id] != w {
+	if w.menu != nil {
+		p.wake(w) // Another combination may now be the best.
+	}
+	start, known := p.jointStart(w.parts)
+	if !known || w.ordinary() || w.committed() || !w.eligible() || p.live[w.id] != w {
 		return
 	}
 	a := aim{start: start, behind: p.leadersOf(w)}
@@ -95,10 +98,10 @@ func (p *Parent) aim(w *workflow) {
 }
 
 // jointStart returns core.Never for a workflow that cannot start as things are.
-func (p *Parent) jointStart(w *workflow) (start core.Time, known bool) {
+func (p *Parent) jointStart(parts []*part) (start core.Time, known bool) {
 	now := p.env.Now()
 	known = true
-	for _, pt := range w.parts {
+	for _, pt := range parts {
 		l := pt.link
 		switch {
 		case !l.open && now >= l.closedAt.Add(core.LinkLease):
@@ -111,8 +114,8 @@ func (p *Parent) jointStart(w *workflow) (start core.Time, known bool) {
 	}
 	// Each part in turn moves the start to its next opening, until all have let it stand.
 	start = now
-	for i, agreed := 0, 0; known && agreed < len(w.parts) && start != core.Never; i++ {
-		next := w.parts[i%len(w.parts)].openings.next(start)
+	for i, agreed := 0, 0; known && agreed < len(parts) && start != core.Never; i++ {
+		next := parts[i%len(parts)].openings.next(start)
 		if next != start {
 			start, agreed = next, 0
 		}

@@ -20,7 +20,7 @@ func (p *Parent) extendLeases(w *workflow, runs []*wire.RunStatus) {
 		shortest = min(shortest, leaseOf(run, whole))
 	}
 	grant := min(shortest+core.LeaseStep, whole)
-	if p.env.Faultless() {
+	if p.env.Faultless() || w.ordinary() {
 		grant = whole
 	}
 	for _, pt := range w.parts {
@@ -43,7 +43,7 @@ func (p *Parent) extendLeases(w *workflow, runs []*wire.RunStatus) {
 // leaseOf returns the lease that a started piece is known to hold. Run is nil
 // if a new leader has not yet heard from the piece's cluster.
 func leaseOf(run *wire.RunStatus, whole time.Duration) time.Duration {
-	if run.GetOutcome() == wire.Outcome_OUTCOME_COMPLETED {
+	if run.GetOutcome() == wire.Outcome_OUTCOME_COMPLETED || run.GetOutcome() == wire.Outcome_OUTCOME_TIMEOUT {
 		return whole
 	}
 	return max(core.LeaseStep, time.Duration(run.GetLease()))

@@ -29,6 +29,8 @@ type link struct {
 	settled core.Time
 	// parts holds the live workflows' parts on this cluster, by job.
 	parts map[uint64]*part
+	// ways holds all those of the workflows that have a choice, whether or not they are chosen.
+	ways map[uint64][]*part
 	// traits is nil unless the child has said how it differs from Tutti's own.
 	traits *wire.Traits
 	// aims go out at the end of the batch. unaiming takes them back from the partners of a closed link.
@@ -95,8 +97,8 @@ func (p *Parent) Receive(peer core.Peer, msg *wire.Message) {
 	case *wire.ToParent_Estimates:
 		p.estimated(l, body.Estimates)
 	case *wire.ToParent_Nudge:
-		if w, pt := p.find(l, body.Nudge.Job); w != nil && body.Nudge.Revision == w.row.Revision {
-			pt.nudged = true
+		if w, pt := p.findWay(l, body.Nudge.Job); w != nil && body.Nudge.Revision == w.row.Revision {
+			w.noteNudge(pt)
 			p.wake(w)
 		}
 	case *wire.ToParent_Survey:
@@ -164,6 +166,11 @@ func (p *Parent) strayClock(w *workflow) *link {
 // inStep reports whether all of w's links are in step.
 func (p *Parent) inStep(w *workflow) bool {
 	return w.every(func(pt *part) bool { return p.linkInStep(w, pt.link) })
+}
+
+// reachable reports whether a round may begin with some parts of w.
+func (p *Parent) reachable(w *workflow, parts []*part) bool {
+	return every(parts, func(pt *part) bool { return p.linkInStep(w, pt.link) && pt.reconciled() })
 }
 
 // linkInStep reports whether a child can be reached, and agrees with the parent

@@ -27,7 +27,7 @@ func (p host) Create(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket) {
 	if ticket.GetArray() == 0 {
 		w.submitters.receipt = owed
 	}
-	if ticket == nil && w.every((*part).takesEarlyAsks) {
+	if ticket == nil && w.menu == nil && w.every((*part).takesEarlyAsks) {
 		w.phase = fresh
 	}
 	p.note(w, 0, "submitted")
@@ -50,6 +50,9 @@ func (w *workflow) eligible() bool { return lobby.Open(w.row.Ticket) }
 func (p *Parent) task(w *workflow, piece int) *wire.Task {
 	task := p.lobby.Task(w.spec, w.row.Ticket, piece)
 	task.FalseStarts = w.row.FalseStarts
+	if w.menu != nil {
+		task.Alternative, task.Where = w.spec.Pieces[piece].Alternative, w.summary.Where
+	}
 	return task
 }
 
@@ -97,6 +100,7 @@ func (p host) SetTicket(id uint64, ticket *rows.Ticket) {
 		for _, pt := range w.parts {
 			p.sendWithdraw(w, pt)
 		}
+		p.syncCandidates(w)
 	}
 	p.seek(w)
 	if leaves {

@@ -37,7 +37,7 @@ func (p *Parent) noteLoss(w *workflow) {
 	if !w.anyRun(unheard) {
 		return
 	}
-	loss := &rows.ParentLoss{Job: w.id, Attempt: w.row.Attempt}
+	loss := &rows.ParentLoss{Job: w.id, Attempt: w.row.Attempt, Chosen: w.row.Chosen}
 	for piece, run := range w.runs() {
 		if run == nil {
 			run = &wire.RunStatus{}
@@ -72,7 +72,7 @@ func (p *Parent) applyFence(w *workflow) (changed bool) {
 	if _, fence := p.fenceOf(w.id); fence != 0 {
 		begin = max(begin, fence.Add(core.ArmLead))
 	}
-	for _, pt := range w.parts {
+	for _, pt := range w.ways() {
 		if pt.wire.Begin != int64(begin) {
 			pt.wire, changed = proto.CloneOf(pt.wire), true
 			pt.wire.Begin = int64(begin)
@@ -88,7 +88,7 @@ func (p *Parent) followFence(w *workflow) {
 	if p.applyFence(w) && w.eligible() {
 		for _, pt := range w.parts {
 			pt.openings, pt.aim = openings{}, aim{}
-			p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Watch{Watch: &wire.Watch{Part: pt.wire}}})
+			p.sendWatch(pt)
 		}
 	}
 	w.hasten()
@@ -96,15 +96,15 @@ func (p *Parent) followFence(w *workflow) {
 }
 
 // correctLoss takes a cluster's latest word of some pieces of an attempt, if that is a loss.
-func (p *Parent) correctLoss(job uint64, attempt uint32, pieces []*wire.RunStatus) {
+func (p *Parent) correctLoss(l *link, job uint64, attempt uint32, pieces []*wire.RunStatus) {
 	i := slices.IndexFunc(p.losses[job], func(loss *rows.ParentLoss) bool { return loss.Attempt == attempt })
-	if i < 0 {
+	if i < 0 || int(p.losses[job][i].Groups[pieces[0].Piece]) != l.cluster.Group {
 		return
 	}
 	loss, w := p.losses[job][i], p.live[job]
 	wasFenced := loss == p.fencedLoss(job)
 	for _, run := range pieces {
-		p.chargeMore(job, loss.Runs[run.Piece], run)
+		p.chargeMore(loss, run)
 		loss.Runs[run.Piece] = run
 	}
 	p.env.Put(lossKey(loss), loss)
@@ -144,13 +144,17 @@ func (p *Parent) finishAs(w *workflow, loss *rows.ParentLoss) {
 	if w.decided() {
 		p.giveUp(w, "an earlier attempt had completed")
 	}
+	if w.menu != nil {
+		p.dropRound(w)
+		p.take(w, loss.Chosen)
+	}
 	p.finish(w, tuttiv1.State_STATE_COMPLETED, "word of that came after it had been requeued", 0)
 	job := p.stored(w.id)
 	restarts := jobspec.Restarts(job.Attempt, job.FalseStarts)
 	job.Attempt, job.FalseStarts, job.Runs = loss.Attempt, loss.Attempt-min(max(restarts, 1), loss.Attempt), nil
 	for piece, run := range loss.Runs {
 		shown := jobspec.PieceRun(w.spec.Pieces[piece].Nodes, run)
-		addUse(job, piece, -shown.GetNodeSeconds())
+		addUse(job, piece, w.spec.Pieces[piece].Cluster, -shown.GetNodeSeconds())
 		job.Runs = append(job.Runs, shown)
 		if piece == 0 || shown.Started < job.Summary.Start {
 			job.Summary.Start = shown.Started
@@ -160,25 +164,36 @@ func (p *Parent) finishAs(w *workflow, loss *rows.ParentLoss) {
 }
 
 // chargeMore adds to a workflow's earlier attempts what a correction adds to one of their pieces.
-func (p *Parent) chargeMore(id uint64, was, is *wire.RunStatus) {
-	piece := int(is.Piece)
+func (p *Parent) chargeMore(loss *rows.ParentLoss, is *wire.RunStatus) {
+	id, piece := loss.Job, int(is.Piece)
+	cluster := p.site.GroupName(int(loss.Groups[piece]))
 	more := func(spec *tuttiv1.JobSpec) float64 {
-		return jobspec.Used(spec.Pieces[piece].Nodes, is) - jobspec.Used(spec.Pieces[piece].Nodes, was)
+		nodes := spec.Pieces[piece].Nodes
+		if loss.Chosen != nil {
+			nodes = loss.Chosen[piece].Nodes
+		}
+		return jobspec.Used(nodes, is) - jobspec.Used(nodes, loss.Runs[piece])
 	}
 	if w := p.live[id]; w != nil {
 		w.row.PieceSeconds = append(w.row.PieceSeconds, make([]float64, len(w.spec.Pieces)-len(w.row.PieceSeconds))...)
 		w.row.PieceSeconds[piece] += more(w.spec)
 		w.row.NodeSeconds += more(w.spec)
+		if w.menu != nil {
+			w.row.Earlier = noteEarlier(w.row.Earlier, piece, cluster, more(w.spec))
+		}
 		p.save(w)
 	} else if job := p.stored(id); job != nil && more(job.Spec) != 0 {
-		addUse(job, piece, more(job.Spec))
+		addUse(job, piece, cluster, more(job.Spec))
 		archive.Put(p.env, id, job)
 	}
 }
 
 // addUse changes what a piece of an archived workflow used in its earlier attempts.
-func addUse(job *tuttiv1.Job, piece int, nodeSeconds float64) {
+func addUse(job *tuttiv1.Job, piece int, cluster string, nodeSeconds float64) {
 	s := job.Summary
+	if s.Choices != "" {
+		s.Earlier = noteEarlier(s.Earlier, piece, cluster, nodeSeconds)
+	}
 	s.Uses = storedUses(job)
 	s.Uses[piece].NodeSeconds = max(0, s.Uses[piece].NodeSeconds+nodeSeconds)
 	s.NodeSeconds = max(0, s.NodeSeconds+nodeSeconds)
@@ -203,7 +218,7 @@ func (p *Parent) reconcileLosses(l *link, inventory *wire.Inventory) {
 				}
 			}
 			if closed != nil {
-				p.correctLoss(job, loss.Attempt, closed)
+				p.correctLoss(l, job, loss.Attempt, closed)
 			}
 		}
 	}

@@ -2,12 +2,18 @@ package parent
 
 import "tutti/internal/contract/wire"
 
-func (p *Parent) sendDecline(w *workflow, pt *part, apart bool) {
-	p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Decline{Decline: &wire.Decline{Job: w.id, Apart: apart}}})
+func (p *Parent) sendDecline(pt *part, apart bool) {
+	p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Decline{Decline: &wire.Decline{Job: pt.known().Job, Apart: apart}}})
 }
 
-func (p *Parent) sendWithdraw(w *workflow, pt *part) {
-	p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Withdraw{Withdraw: &wire.Withdraw{Job: w.id}}})
+func (p *Parent) sendWatch(pt *part) {
+	p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Watch{Watch: &wire.Watch{Part: pt.known()}}})
+}
+
+func (p *Parent) sendWithdraw(w *workflow, pt *part) { p.withdraw(pt.link, w.id) }
+
+func (p *Parent) withdraw(l *link, job uint64) {
+	p.send(l, &wire.ToChild{Body: &wire.ToChild_Withdraw{Withdraw: &wire.Withdraw{Job: job}}})
 }
 
 func (p *Parent) sendRank(w *workflow, pt *part) {

@@ -37,6 +37,7 @@ func (p *Parent) stepOpen(w *workflow) {
 		p.giveUp(w, "the parent scheduler changed leader while it was agreeing a start")
 		return
 	}
+	p.reconsider(w)
 	p.negotiate(w)
 }
 
@@ -48,18 +49,17 @@ func (p *Parent) negotiate(w *workflow) {
 	case w.phase == quoting && w.round.silent() == nil:
 		p.weighQuotes(w, w.round)
 	}
-	wanted := w.phase == due || w.phase == fresh || w.phase == idle && w.every(func(pt *part) bool { return pt.nudged })
-	if wanted && w.eligible() && p.fencedLoss(w.id) == nil && p.reached(w, w.pausedUntil) && p.inStep(w) && w.every((*part).reconciled) && p.mayAsk(w) {
-		p.beginRound(w)
+	if parts := p.partsToAsk(w); parts != nil && p.reached(w, w.pausedUntil) && p.reachable(w, parts) && p.mayAsk(w) {
+		p.beginRound(w, parts)
 	} else if w.phase == fresh {
 		w.phase = due
 	}
 }
 
-func (p *Parent) beginRound(w *workflow) {
+func (p *Parent) beginRound(w *workflow, parts []*part) {
 	early := w.phase == fresh
 	w.phase = quoting
-	for _, pt := range w.parts {
+	for _, pt := range parts {
 		pt.nudged = false
 	}
 	if p.mayFallBack(w) {
@@ -69,7 +69,7 @@ func (p *Parent) beginRound(w *workflow) {
 	if !w.decided() {
 		p.dropFallback(w)
 	}
-	r := &round{poll: p.newPoll(w.parts, &wire.Ask{Firm: w.rounds > 0})}
+	r := &round{poll: p.newPoll(parts, &wire.Ask{Firm: w.rounds > 0})}
 	r.heard = func(b *bid) {
 		b.part.nudged = b.quote.Turn && !w.decided()
 		p.weighSoon(w, r)
@@ -101,10 +101,18 @@ func (p *Parent) weighQuotes(w *workflow, r *round) {
 	now := p.env.Now()
 	if why := r.refusal(); why != "" && !w.decided() {
 		p.endRound(w, false)
-		p.finish(w, tuttiv1.State_STATE_FAILED, why, 0)
+		if p.hasOthers(w, r, why) {
+			p.wake(w)
+		} else {
+			p.finish(w, tuttiv1.State_STATE_FAILED, why, 0)
+		}
 		return
 	}
 	o := r.outlook(now)
+	apart := o.turn && !o.firm && !w.ordinary()
+	if passOver := p.noteQuotes(w, r, o); passOver {
+		o.firm = false
+	}
 	if !w.decided() && !o.firm {
 		p.announce(w, tuttiv1.State_STATE_WAITING, o.start, o.reason)
 		w.submitters.estimated(o)
@@ -115,7 +123,7 @@ func (p *Parent) weighQuotes(w *workflow, r *round) {
 		p.sendHolds(w, r, o.start)
 		return
 	}
-	p.endRound(w, o.turn && !o.firm)
+	p.endRound(w, apart)
 	w.rounds = 0
 }
 
@@ -126,7 +134,8 @@ func (p *Parent) sendHolds(w *workflow, r *round, start core.Time) {
 	// hold need wait for the disk only to reserve its revision. Nobody waits for a move.
 	w.offered++
 	send, slack := p.env.Advise, commitSlack
-	withheld := w.decided() || r.fallsBack || w.offered > w.row.Reserved
+	chosen := p.book(w, r, start)
+	withheld := w.decided() || r.fallsBack || chosen || w.offered > w.row.Reserved
 	if withheld {
 		send = p.env.Send
 	}
@@ -265,7 +274,7 @@ func (p *Parent) endRound(w *workflow, apart bool) {
 			p.sendAbort(w, b.part, r.revision)
 		case b.quote == nil || b.quote.Turn:
 			b.part.nudged = b.part.nudged && !apart
-			p.sendDecline(w, b.part, apart)
+			p.sendDecline(b.part, apart)
 		}
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/timers"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/lobby"
 )
 
@@ -96,7 +97,7 @@ func New(env core.SchedulerEnv, s *site.Site) *Parent {
 	p.lobby = lobby.New(env, &p.timers, s, core.ParentGroup, host{p})
 	for _, cluster := range s.Clusters {
 		none := &sentHold{}
-		p.links = append(p.links, &link{cluster: cluster, parts: map[uint64]*part{}, lastHold: none, lastGone: none})
+		p.links = append(p.links, &link{cluster: cluster, parts: map[uint64]*part{}, ways: map[uint64][]*part{}, lastHold: none, lastGone: none})
 	}
 	return p
 }
@@ -141,7 +142,7 @@ func (p *Parent) loadSubmission(value []byte) error {
 	if err := proto.Unmarshal(value, submission); err != nil {
 		return err
 	}
-	for _, piece := range submission.Spec.Pieces {
+	for piece := range jobspec.EveryOption(submission.Spec.Pieces) {
 		if p.site.Cluster(piece.Cluster) == nil {
 			return fmt.Errorf("workflow %d needs cluster %q, which is not in the site file", submission.Job, piece.Cluster)
 		}
@@ -160,6 +161,7 @@ func (p *Parent) loadProgress(value []byte) error {
 		return fmt.Errorf("workflow %d has progress but no submission", row.Job)
 	}
 	w.row, w.offered = row, row.Reserved
+	w.applyChoice()
 	w.applyChanges()
 	p.show(w, core.Time(row.ShownStart), row.Reason)
 	return nil
@@ -237,7 +239,8 @@ func (p *Parent) step(w *workflow) {
 	if (w.summary.State != p.shownState(w) || slices.Contains(w.summary.Nodes, "") || !w.showsEnds()) && p.live[w.id] == w {
 		p.show(w, core.Time(w.row.ShownStart), w.summary.Reason)
 	}
-	if !w.phase.inRound() {
+	p.syncCandidates(w)
+	if !w.phase.inRound() && !w.comparing() {
 		p.freeSlot(w)
 	}
 	p.answerSubmitters(w)

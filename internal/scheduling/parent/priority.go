@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/scheduling/jobspec"
 )
 
 func (p host) SetPriority(id uint64, priority int32) {
@@ -40,17 +41,27 @@ func (p host) SetLimit(id uint64, limit float64) {
 }
 
 // applyChanges gives the row's priority and limit to the spec and the parts' messages. It
-// replaces those, since others may still read them.
+// replaces those, since others may still read them. A new limit is every piece's.
 func (w *workflow) applyChanges() {
-	priority, limit := *cmp.Or(w.row.Priority, &w.spec.Priority), cmp.Or(w.row.Limit, w.spec.Limit)
-	if priority == w.spec.Priority && limit == w.spec.Limit {
+	priority := *cmp.Or(w.row.Priority, &w.spec.Priority)
+	if priority == w.spec.Priority && w.row.Limit == 0 {
 		return
 	}
-	w.spec = proto.CloneOf(w.spec)
-	w.spec.Priority, w.spec.Limit = priority, limit
-	for _, pt := range w.parts {
+	w.asked = proto.CloneOf(w.asked)
+	w.asked.Priority = priority
+	if w.row.Limit != 0 {
+		w.asked.Limit = w.row.Limit
+		for option := range jobspec.EveryOption(w.asked.Pieces) {
+			option.Limit = 0
+		}
+	}
+	w.applyChoice()
+	for _, pt := range w.ways() {
 		pt.wire = proto.CloneOf(pt.wire)
-		pt.wire.Priority, pt.wire.Limit = priority, int64(w.limit())
+		pt.wire.Priority = priority
+		if w.row.Limit != 0 {
+			pt.wire.Limit, pt.wire.Limits = int64(w.limit()), nil
+		}
 	}
 }
 

@@ -61,7 +61,11 @@ func (p *Parent) plan(call *core.Call, spec *tuttiv1.JobSpec) error {
 	if queues, err := p.lobby.Plan(call, spec); !queues {
 		return err
 	}
-	parts := p.splitParts(0, spec, p.env.Now())
+	if m := p.newMenu(0, spec, p.env.Now()); m != nil {
+		p.planChoice(call, spec, m)
+		return nil
+	}
+	parts := p.splitParts(0, spec, spec.Pieces, p.env.Now())
 	if l := closedLink(parts); l != nil {
 		return p.unreachable(call, l)
 	}
@@ -117,6 +121,11 @@ func (p *Parent) lookUp(id uint64) *tuttiv1.Job {
 
 func (w *workflow) job() *tuttiv1.Job {
 	job := &tuttiv1.Job{Summary: w.summary, Spec: w.spec, Attempt: w.row.Attempt, FalseStarts: w.row.FalseStarts, History: slices.Clone(w.row.History)}
+	if w.menu != nil {
+		for _, piece := range w.asked.Pieces {
+			job.Asked = append(job.Asked, jobspec.WithoutScript(piece))
+		}
+	}
 	runs := w.runs()
 	if w.row.Stage >= rows.ParentProgress_STAGE_GO || slices.ContainsFunc(runs, func(run *wire.RunStatus) bool { return run != nil }) {
 		for piece, run := range runs {

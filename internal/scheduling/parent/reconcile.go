@@ -35,7 +35,9 @@ func (p *Parent) reconcile(l *link, inventory *wire.Inventory) {
 	}
 	// The news may be old, and calls are answered from now on, so these cannot wait.
 	urgent := slices.AppendSeq(p.activeOn(l), maps.Keys(current))
-	p.reconcileParts(l, urgent, slices.Sorted(maps.Keys(l.parts)), current)
+	all := slices.AppendSeq(slices.Collect(maps.Keys(l.parts)), maps.Keys(l.ways))
+	slices.Sort(all)
+	p.reconcileParts(l, urgent, slices.Compact(all), current)
 	p.reconcileLosses(l, inventory)
 	p.reconcileDying(l, inventory)
 	p.lobby.Connected(l.cluster.Group)
@@ -47,10 +49,13 @@ func (p *Parent) reconcile(l *link, inventory *wire.Inventory) {
 func (p *Parent) reconcileParts(l *link, urgent, rest []uint64, reports map[uint64]*wire.Report) {
 	count := min(len(rest), reconcileSlice)
 	for _, id := range slices.Sorted(slices.Values(append(urgent, rest[:count]...))) {
+		stale := l.reconcileWays(id)
 		if w, pt := p.find(l, id); w != nil && !pt.reconciled() {
-			pt.session = l.session
+			pt.session, stale = l.session, true
 			p.reconcilePart(w, pt, reports[id])
-			p.step(w)
+		}
+		if stale {
+			p.step(p.live[id])
 		}
 	}
 	if count < len(rest) {
@@ -66,7 +71,7 @@ func (pt *part) reconciled() bool { return pt.session == pt.link.session }
 
 // activeOn lists, in order, the active workflows that have a part on a link.
 func (p *Parent) activeOn(l *link) []uint64 {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(p.active)), func(id uint64) bool { return l.parts[id] == nil })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(p.active)), func(id uint64) bool { return l.parts[id] == nil && l.ways[id] == nil })
 }
 
 // reconcilePart takes a part's entry in an inventory, which is nil if the child
@@ -96,7 +101,7 @@ func (p *Parent) reconcilePart(w *workflow, pt *part, report *wire.Report) {
 		if w.row.ShownStart == 0 {
 			w.hasten()
 		}
-		p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Watch{Watch: &wire.Watch{Part: pt.wire}}})
+		p.sendWatch(pt)
 		p.aim(w)
 	}
 }

@@ -66,3 +66,29 @@ func storedUses(job *tuttiv1.Job) []*tuttiv1.PieceUse {
 	}
 	return uses
 }
+
+// usedByCluster says where the attempts of a workflow with a choice used their nodes.
+func (w *workflow) usedByCluster() []*tuttiv1.ClusterUse {
+	if w.menu == nil {
+		return nil
+	}
+	uses := w.row.Earlier
+	for piece, run := range w.runs() {
+		uses = noteEarlier(uses, piece, w.spec.Pieces[piece].Cluster, jobspec.Used(w.spec.Pieces[piece].Nodes, run))
+	}
+	return uses
+}
+
+// noteEarlier adds to what a piece used on a cluster.
+func noteEarlier(uses []*tuttiv1.ClusterUse, piece int, cluster string, nodeSeconds float64) []*tuttiv1.ClusterUse {
+	if nodeSeconds == 0 {
+		return uses
+	}
+	uses = slices.Clone(uses)
+	i := slices.IndexFunc(uses, func(use *tuttiv1.ClusterUse) bool { return int(use.Piece) == piece && use.Cluster == cluster })
+	if i < 0 {
+		i, uses = len(uses), append(uses, nil)
+	}
+	uses[i] = &tuttiv1.ClusterUse{Piece: int32(piece), Cluster: cluster, NodeSeconds: uses[i].GetNodeSeconds() + nodeSeconds}
+	return uses
+}

@@ -62,7 +62,14 @@ func (p *Parent) judge(w *workflow) (first verdict, bad bool) {
 
 // atFault reports whether a piece is known to have ended badly.
 func (p *Parent) atFault(w *workflow, runs []*wire.RunStatus, v verdict) bool {
-	return v.outcome != wire.Outcome_OUTCOME_UNSPECIFIED && v.outcome != wire.Outcome_OUTCOME_COMPLETED && !p.outlivedScript(w, runs, v.run)
+	return v.outcome != wire.Outcome_OUTCOME_UNSPECIFIED && v.outcome != wire.Outcome_OUTCOME_COMPLETED &&
+		!p.outlivedScript(w, runs, v.run) && !p.hadItsTime(w, v)
+}
+
+// hadItsTime marks a piece of a hetjob that has reached a limit shorter than the script's. As in
+// Slurm, the others go on.
+func (p *Parent) hadItsTime(w *workflow, v verdict) bool {
+	return v.outcome == wire.Outcome_OUTCOME_TIMEOUT && p.task(w, 0).Script.GetHetjob() && p.task(w, v.piece).Limit < p.task(w, 0).Limit
 }
 
 // scriptCompleted reports whether w is a hetjob whose one script has completed.

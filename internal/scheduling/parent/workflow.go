@@ -16,10 +16,12 @@ import (
 
 // A workflow is an unfinished coupled job.
 type workflow struct {
-	id        uint64
-	spec      *tuttiv1.JobSpec
-	submitted core.Time
-	parts     []*part
+	id uint64
+	// asked is the job as it stands submitted. It is also the spec, unless there is a menu.
+	asked, spec *tuttiv1.JobSpec
+	menu        *menu
+	submitted   core.Time
+	parts       []*part
 	// row changes only in a batch that calls save.
 	row *rows.ParentProgress
 	// summary is replaced and never changed, so other goroutines may read it.
@@ -61,6 +63,7 @@ type part struct {
 	// openings outlive a session, but not a commit.
 	openings openings
 	partState
+	candidacy
 }
 
 // partState is what has been heard and said about a part's current attempt.
@@ -81,9 +84,9 @@ type partState struct {
 }
 
 // splitParts groups a workflow's pieces by cluster.
-func (p *Parent) splitParts(id uint64, spec *tuttiv1.JobSpec, submitted core.Time) []*part {
+func (p *Parent) splitParts(id uint64, spec *tuttiv1.JobSpec, pieces []*tuttiv1.Piece, submitted core.Time) []*part {
 	var parts []*part
-	for index, piece := range spec.Pieces {
+	for index, piece := range pieces {
 		l := p.link(p.site.Cluster(piece.Cluster).Group)
 		i := slices.IndexFunc(parts, func(pt *part) bool { return pt.link == l })
 		if i < 0 {
@@ -95,27 +98,41 @@ func (p *Parent) splitParts(id uint64, spec *tuttiv1.JobSpec, submitted core.Tim
 				Priority:   spec.Priority,
 				Submitted:  int64(submitted),
 				Begin:      int64(core.TimeOf(spec.Begin)),
-				Limit:      int64(core.DurationOf(spec.Limit)),
+				AtOnce:     len(pieces) == 1,
 				FixedStart: spec.FixedStart,
 			}})
 		}
 		parts[i].pieces = append(parts[i].pieces, index)
+		parts[i].wire.Limit = max(parts[i].wire.Limit, int64(core.DurationOf(jobspec.LimitOf(spec, piece))))
 		parts[i].wire.Pieces = append(parts[i].wire.Pieces, jobspec.WithoutScript(piece))
+	}
+	for _, pt := range parts {
+		for _, limit := range jobspec.Limits(spec, pt.wire.Pieces) {
+			pt.wire.Limits = append(pt.wire.Limits, int64(core.DurationOf(limit)))
+		}
 	}
 	return parts
 }
 
 // admit adds a workflow to the indexes. The caller gives it a row and shows it.
 func (p *Parent) admit(s *rows.ParentSubmission) *workflow {
-	w := &workflow{id: s.Job, spec: s.Spec, submitted: core.Time(s.Submitted)}
-	w.parts = p.splitParts(w.id, w.spec, w.submitted)
+	w := &workflow{id: s.Job, asked: s.Spec, submitted: core.Time(s.Submitted)}
+	if w.menu = p.newMenu(w.id, w.asked, w.submitted); w.menu == nil {
+		w.parts = p.splitParts(w.id, w.asked, w.asked.Pieces, w.submitted)
+	}
+	w.applyChoice()
 	p.live[w.id] = w
 	if p.byUser[w.spec.User] == nil {
 		p.byUser[w.spec.User] = map[uint64]*workflow{}
 	}
 	p.byUser[w.spec.User][w.id] = w
 	for _, pt := range w.parts {
-		pt.session, pt.link.parts[w.id] = pt.link.session, pt
+		pt.link.parts[w.id] = pt
+	}
+	for _, pt := range w.ways() {
+		if pt.session = pt.link.session; w.menu != nil {
+			pt.link.ways[w.id] = append(pt.link.ways[w.id], pt)
+		}
 	}
 	return w
 }
@@ -133,8 +150,10 @@ func (p *Parent) evict(w *workflow) {
 	if len(p.byUser[w.spec.User]) == 0 {
 		delete(p.byUser, w.spec.User)
 	}
-	for _, pt := range w.parts {
+	for _, pt := range w.ways() {
 		delete(pt.link.parts, w.id)
+		delete(pt.link.ways, w.id)
+		p.dropCandidate(pt)
 	}
 }
 
@@ -157,7 +176,7 @@ func (p *Parent) show(w *workflow, start core.Time, reason string) {
 	p.listing = nil
 	s := jobspec.Summarize(w.id, w.spec, w.submitted.Seconds())
 	s.State, s.Start, s.Reason = p.shownState(w), start.Seconds(), reason
-	s.Uses = w.ends()
+	s.Uses, s.Choices = w.ends(), jobspec.Choices(w.asked.Pieces)
 	p.counts[s.State]++
 	switch {
 	case s.State == tuttiv1.State_STATE_RUNNING:
@@ -200,8 +219,10 @@ func (w *workflow) start() core.Time { return core.Time(w.row.Start) }
 
 func (w *workflow) limit() time.Duration { return core.DurationOf(w.spec.Limit) }
 
-func (w *workflow) every(test func(*part) bool) bool {
-	return !slices.ContainsFunc(w.parts, func(pt *part) bool { return !test(pt) })
+func (w *workflow) every(test func(*part) bool) bool { return every(w.parts, test) }
+
+func every[T any](list []T, test func(T) bool) bool {
+	return !slices.ContainsFunc(list, func(item T) bool { return !test(item) })
 }
 
 // runs returns what is known of each piece. An entry is nil if nothing is.

@@ -23,7 +23,12 @@ type change struct {
 // nodes plus the spare ones: those that could be lost, from any of their classes,
 // without breaking the fit. Spare nodes are rounded down to a power of two, to
 // keep the steps few. The first step is at notBefore or the trimmed start.
-func (t *Timeline) Room(needs []Need, notBefore, notAfter, length int64) (steps []Step) {
+func (t *Timeline) Room(needs []Need, notBefore, notAfter, length int64) []Step {
+	return t.RoomFor(needs, 0, notBefore, notAfter, length)
+}
+
+// RoomFor is Room for needs that could use so many spare nodes, up to which it does not round.
+func (t *Timeline) RoomFor(needs []Need, wanted int32, notBefore, notAfter, length int64) (steps []Step) {
 	d, start := newDemand(t.lots.Needs(needs), len(t.columns)), max(notBefore, t.start)
 	var changes []change
 	for _, class := range d.classes {
@@ -35,7 +40,7 @@ func (t *Timeline) Room(needs []Need, notBefore, notAfter, length int64) (steps 
 		}
 	}
 	t.replay(&d, changes, func(at int64, free []int32, surplus int32) bool {
-		add(at, d.room(free, surplus))
+		add(at, d.room(free, surplus, wanted))
 		return true
 	})
 	if end := max(start, End(notAfter, 1)); end != Never || len(steps) == 0 {
@@ -64,7 +69,7 @@ func (d *demand) fits(free []int32, surplus int32) bool {
 	return surplus >= 0 && (d.split == nil || d.split.place(free))
 }
 
-func (d *demand) room(free []int32, spare int32) int32 {
+func (d *demand) room(free []int32, spare, wanted int32) int32 {
 	if !d.fits(free, spare) {
 		return 0
 	}
@@ -74,7 +79,7 @@ func (d *demand) room(free []int32, spare int32) int32 {
 	if spare == 0 {
 		return d.nodes
 	}
-	return d.nodes + 1<<(bits.Len32(uint32(spare))-1)
+	return d.nodes + max(min(spare, wanted), 1<<(bits.Len32(uint32(spare))-1))
 }
 
 // appendWindows describes the column's minimum over length, for starts from start to notAfter.

@@ -101,7 +101,7 @@ func (x *index) count(e *Entry) {
 	}
 	f.entries++
 	e.filed = true
-	if e.part == nil {
+	if e.isJob() {
 		x.jobs[e.Priority]++
 	}
 }
@@ -143,7 +143,7 @@ func (x *index) unfile(e *Entry) {
 	f, b := e.family, e.band
 	f.entries--
 	e.filed, e.band = false, nil
-	if e.part == nil {
+	if e.isJob() {
 		x.jobs[e.Priority]--
 		if x.jobs[e.Priority] == 0 {
 			delete(x.jobs, e.Priority)

@@ -131,17 +131,19 @@ func without(holds []*Hold, h *Hold) []*Hold {
 // The quote has kept the start clear of higher jobs' reserved starts, so it is
 // refused only for nodes that are really taken.
 func (p *Planner) Choose(spec *wire.Part, h *Hold, start int64) []int32 {
+	view := p.quotedView(spec)
 	pt := p.partFor(spec)
 	if pt.hold != h {
 		return nil
 	}
-	take := p.chooseNodes(pt, start-int64(core.ArmLead))
+	take := p.chooseNodes(pt, view, start-int64(core.ArmLead))
+	p.singleOut(pt)
 	p.become(pt, offered)
 	p.ReplanSoon()
 	return take
 }
 
-func (p *Planner) chooseNodes(pt *part, from int64) []int32 {
+func (p *Planner) chooseNodes(pt *part, view *plan.Timeline, from int64) []int32 {
 	until := from + pt.Length
 	from = max(from, int64(p.env.Now()))
 	if pt.hold != nil {
@@ -150,8 +152,8 @@ func (p *Planner) chooseNodes(pt *part, from int64) []int32 {
 		defer held.reserve(p.base)
 	}
 	needs, free := p.lots.Needs(pt.Needs), p.base.Free(from, until, nil)
-	if pt.view != nil {
-		if take := takeFrom(needs, lesser(pt.view.Free(from, until, nil), free)); take != nil {
+	if view != nil {
+		if take := takeFrom(needs, lesser(view.Free(from, until, nil), free)); take != nil {
 			return take
 		}
 	}

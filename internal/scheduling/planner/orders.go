@@ -11,7 +11,9 @@ import (
 
 // Watch gives a part its place in the queue.
 func (p *Planner) Watch(spec *wire.Part) {
-	p.become(p.partFor(spec), watching)
+	pt := p.partFor(spec)
+	p.become(pt, watching)
+	p.recount(pt)
 	p.Replan()
 }
 
@@ -19,7 +21,7 @@ func (p *Planner) Watch(spec *wire.Part) {
 // Until the parent says otherwise, it is reserved from the start that it had.
 func (p *Planner) Requeue(h *Hold) {
 	pt := p.partFor(h.Row.Part)
-	if pt.hold == nil && h.Row.Committed != nil {
+	if pt.hold == nil && h.Row.Committed != nil && !pt.spec.AtOnce {
 		pt.SetFrom(h.Committed().From)
 		p.refile(pt)
 	}
@@ -32,9 +34,11 @@ func (p *Planner) Rank(m *wire.Rank) *Hold {
 	if pt == nil || pt.Priority == m.Priority {
 		return nil
 	}
+	p.retract(&pt.Entry)
 	pt.Dequeue()
 	pt.Priority = m.Priority
 	pt.Enqueue()
+	p.refile(pt)
 	p.Replan()
 	pt.Since = p.version
 	return pt.hold
@@ -62,6 +66,7 @@ func (p *Planner) Decline(m *wire.Decline) {
 	case pt.state == pinned:
 		p.become(pt, ripe)
 	}
+	p.recount(pt)
 	p.ReplanSoon()
 }
 

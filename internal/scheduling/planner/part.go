@@ -52,6 +52,9 @@ type parts struct {
 	linked          bool
 	// behind has, for a few parts, those that they are planned after.
 	behind map[uint64][]uint64
+	// alternatives has those of each workflow that has any. foundAt is when one last had a long pass's quote.
+	alternatives map[uint64][]*part
+	foundAt      int64
 }
 
 // A part is a workflow's place in this cluster's queue. It keeps that place with
@@ -99,7 +102,7 @@ func (p *Planner) newPart(spec *wire.Part) *part {
 		}
 		share += float64(need.Nodes) / float64(eligible)
 	}
-	pt.wide = share*wideShare >= 1
+	pt.wide = share*wideShare >= 1 || spec.AtOnce
 	return pt
 }
 
@@ -140,13 +143,14 @@ func (pt *part) mayMatter(now int64) bool {
 // partFor returns a workflow's part, and queues it if it is new.
 func (p *Planner) partFor(spec *wire.Part) *part {
 	pt := p.parts.byJob[spec.Job]
-	if pt != nil && pt.hold == nil && (pt.spec.Begin != spec.Begin || pt.spec.Limit != spec.Limit) {
+	if pt != nil && pt.hold == nil && !pt.describes(spec) {
 		p.removePart(pt)
 		pt = nil
 	}
 	if pt == nil {
 		pt = p.newPart(spec)
 		p.parts.byJob[pt.ID] = pt
+		p.enlist(pt)
 		p.Add(&pt.Entry)
 	}
 	pt.session = p.parts.session
@@ -159,6 +163,7 @@ func (p *Planner) removePart(pt *part) {
 	p.parts.asks, pt.ask = slices.DeleteFunc(p.parts.asks, func(other *part) bool { return other == pt }), nil
 	delete(p.parts.byJob, pt.ID)
 	delete(p.parts.behind, pt.ID)
+	p.delist(pt)
 }
 
 // become changes a part's state, and drops whatever the old state kept.
@@ -184,6 +189,7 @@ func (p *Planner) become(pt *part, state partState) {
 func (p *Planner) becomeAfter(pt *part, d time.Duration, state partState) {
 	p.timers.Set(&pt.timer, p.env.Now().Add(d), func() {
 		p.become(pt, state)
+		p.recount(pt)
 		p.ReplanSoon()
 	})
 }

@@ -58,6 +58,8 @@ type pass struct {
 	// that are neither in padded nor an entry's reserved start.
 	trail []visit
 	extra []Span
+	// lastKept is what the latest part that nudged keeps.
+	lastKept []Span
 }
 
 // A scope is what a pass is for.
@@ -100,7 +102,7 @@ func (p *pass) begin(planner *Planner, now core.Time, s scope) {
 		p.extra = append(p.extra, pt.pin...)
 	}
 	swap(&p.line.Timeline, nil, p.extra)
-	p.movable = 0
+	p.movable, p.lastKept = 0, nil
 	if !s.brief {
 		p.findMovers()
 	}

@@ -70,7 +70,7 @@ func New(env core.SchedulerEnv, timers *timers.Queue, s *site.Site, cluster *sit
 		env: env, timers: timers, host: host, policy: &s.Policy,
 		pace:     pace{quick: newPass()},
 		layers:   newLayers(len(cluster.Classes), nil, nil),
-		parts:    parts{byJob: map[uint64]*part{}, behind: map[uint64][]uint64{}},
+		parts:    parts{byJob: map[uint64]*part{}, behind: map[uint64][]uint64{}, alternatives: map[uint64][]*part{}},
 		absences: absences{row: &rows.ChildAbsences{}},
 	}
 	p.pace.divide(len(cluster.Classes))

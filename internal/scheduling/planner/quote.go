@@ -32,6 +32,10 @@ func (p *Planner) Ask(m *wire.Ask) {
 	}
 	p.become(pt, asked)
 	pt.ask = m
+	if !m.Dry {
+		p.recount(pt)
+		p.singleOut(pt)
+	}
 	p.ReplanSoon()
 }
 
@@ -83,8 +87,11 @@ func (p *pass) putOffAsks() {
 		case pt.hold != nil:
 			p.planner.host.Quote(&wire.Quote{Id: pt.ask.Id, Job: pt.spec.Job, Reason: "it is too far down the queue to move"})
 			p.planner.MoveFailed(pt.hold)
-		case found != nil && int64(found.until) > p.now:
-			pt.found = nil
+		// That pass did not count an owner's other alternatives against this one.
+		case found != nil && int64(found.until) > p.now && (!pt.isAlternative() || p.now > p.planner.parts.foundAt+int64(keepFor)):
+			if pt.found = nil; pt.isAlternative() {
+				p.planner.parts.foundAt = p.now
+			}
 			p.sendQuote(pt, found.Quote)
 			p.planner.become(pt, offered)
 		default:
@@ -116,7 +123,7 @@ func (p *pass) answer(pt *part, at int64) {
 func (p *pass) roomFor(pt *part, at, last int64) *wire.Quote {
 	q := &wire.Quote{Job: pt.spec.Job, Turn: true, Estimate: pt.StartFor(at, p.now), KeptUntil: at + int64(core.ArmLead)}
 	p.atWorst(pt.family, func() {
-		for _, step := range p.line.Room(pt.Needs, at, last, pt.Length) {
+		for _, step := range p.line.RoomFor(pt.Needs, pt.extra(), at, last, pt.Length) {
 			q.From, q.Room = append(q.From, pt.StartFor(step.From, p.now)), append(q.Room, step.Room)
 		}
 	})

@@ -103,7 +103,8 @@ func (p *pass) visitPart(pt *part) visit {
 		v.at = reserved.From
 		if reserved.Take != nil {
 			reserved.Take = slices.Clone(reserved.Take)
-			own = []Span{reserved}
+			own = append([]Span{reserved}, p.keepExtra(pt, at)...)
+			p.lastKept = own
 		}
 		if pt.state == pinned {
 			pt.pin = own
@@ -117,9 +118,12 @@ func (p *pass) visitPart(pt *part) visit {
 	if p.lineUp.park(w) {
 		return v
 	}
-	switch {
+	switch shared := p.keptByAlternative(pt); {
+	case own != nil && w.from <= own[0].From:
 	case own != nil:
 		p.keepJoint(w, own...)
+	case shared != nil:
+		p.keepJoint(w, shared...)
 	case v.at == unplanned && w.from != plan.Never:
 		reserved := p.place(w.Entry, w.from, p.find(w.Entry, w.from))
 		v.from, v.at = w.from, reserved.From
@@ -133,9 +137,6 @@ func (p *pass) visitPart(pt *part) visit {
 
 // keepJoint reserves a part's joint start beside the spans that it has.
 func (p *pass) keepJoint(w waiter, own ...Span) {
-	if len(own) > 0 && w.from <= own[0].From {
-		return
-	}
 	_, more := p.reserveAlso(w.Entry, w.Needs, func() int64 {
 		if at, ok := p.line.Earliest(w.Needs, max(w.from, w.NotBefore), p.lastStart(w.family), w.Length); ok {
 			return at
@@ -163,11 +164,12 @@ func (p *pass) takeTurn(pt *part) (at int64) {
 		}
 	case pt.state == asked:
 		p.answer(pt, at)
-	case p.worthANudge(pt, at):
+	case p.worthANudge(pt, at) && !p.standsBack(pt, at):
 		p.planner.nudge(pt)
 	}
 	if pt.state == pinned || pt.state == offered || pt.inLine() && pt.wide {
 		p.countAhead(&pt.Entry, at)
+		p.ahead += float64(pt.fullCost() - pt.Cost) // of an alternative
 	}
 	return at
 }
@@ -184,7 +186,7 @@ func (p *pass) visitPartOfCopy(pt *part) visit {
 		return visit{w.Entry, 0, unplanned}
 	}
 	if pt.filed && pt.hold == nil && pt.state == watching {
-		if at := p.find(w.Entry, 0); p.worthANudge(pt, at) && p.sure(p.spanAt(w.Entry, at)) {
+		if at := p.find(w.Entry, 0); p.worthANudge(pt, at) && !p.standsBack(pt, at) && p.sure(p.spanAt(w.Entry, at)) {
 			pt.found = &foundQuote{p.roomFor(pt, at, p.lastStart(pt.family)), p.planner.env.Now().Add(keepFor)}
 			p.planner.nudge(pt)
 			w.from = 0
@@ -200,7 +202,7 @@ func (p *pass) visitPartOfCopy(pt *part) visit {
 // turnHasCome says whether a part with the given earliest start may be booked. Room that
 // is kept for a slip is likely to come free, so a start that could not then move waits to see.
 func (p *pass) turnHasCome(pt *part, at int64) bool {
-	if p.slips && pt.spec.FixedStart && at > max(p.now, pt.NotBefore) {
+	if pt.spec.AtOnce && at > p.now || p.slips && pt.spec.FixedStart && at > max(p.now, pt.NotBefore) {
 		return false
 	}
 	return at >= 0 && pt.NotBefore <= p.beginBy && (at <= p.turnBy || p.inFront(pt))

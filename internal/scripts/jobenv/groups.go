@@ -8,11 +8,12 @@ import (
 	"tutti/internal/scheduling/jobspec"
 )
 
-const groupMark = "_HET_GROUP_"
+const groupMark = jobspec.GroupMark
 
-// InGroup turns an entry into the one that says the same of a hetjob's group.
+// InGroup turns an entry, or a name, into the one that says the same of a hetjob's group.
 func InGroup(entry string, group int) string {
-	return strings.Replace(entry, "=", fmt.Sprint(groupMark, group, "="), 1)
+	name, _, _ := strings.Cut(entry, "=")
+	return fmt.Sprint(name, groupMark, group, entry[len(name):])
 }
 
 // ofGroups describes the pieces of a workflow. Only a hetjob is told the others' nodes.

@@ -45,6 +45,9 @@ func OfScript(order *wire.StartShare, owner *user.User) []string {
 		"TUTTI_RENDEZVOUS=" + rendezvous(order),
 		fmt.Sprint("TUTTI_PORT=", Port(order, 0)),
 	}
+	if task.Where != "" {
+		own = append(own, "TUTTI_WHERE="+task.Where, fmt.Sprint("TUTTI_ALTERNATIVE=", task.Alternative))
+	}
 	given := slices.DeleteFunc(slices.Clone(task.Script.Env), describesAnotherRun)
 	if batch := setting.GetBatchEnv(); batch != nil {
 		// The script is in a job of a real Slurm, which speaks for itself.
@@ -78,7 +81,7 @@ func Port(order *wire.StartShare, piece int) int {
 // describesAnotherRun matches the entries that only some runs have.
 func describesAnotherRun(entry string) bool {
 	return PicksGPUs(entry) || WiresUp(entry) || slices.ContainsFunc([]string{
-		"TUTTI_ARRAY_ID=", "TUTTI_ARRAY_INDEX=", "TUTTI_NODE=", "TUTTI_RANK=", "TUTTI_TASKS=",
+		"TUTTI_ARRAY_ID=", "TUTTI_ARRAY_INDEX=", "TUTTI_NODE=", "TUTTI_RANK=", "TUTTI_TASKS=", "TUTTI_WHERE=", "TUTTI_ALTERNATIVE=",
 		"SLURM_ARRAY_", "SLURM_STEP", "SLURM_HET_SIZE=", "SLURM_PACK_SIZE=", "SLURM_RESTART_COUNT=", "SLURM_JOB_ACCOUNT=",
 	}, func(prefix string) bool { return strings.HasPrefix(entry, prefix) })
 }

@@ -51,18 +51,20 @@ func ofCPUs(cpus []int32, asked func(name string) int) []string {
 		return nil
 	}
 	tasks := slices.Clone(cpus)
+	var env []string
 	switch total, each := asked("SLURM_NTASKS"), asked("SLURM_NTASKS_PER_NODE"); {
 	case total > 0:
 		tasks = Spread(total, len(cpus))
 	case each > 0:
-		tasks = Spread(each*len(cpus), len(cpus))
+		// With a range of nodes, the total is known only now.
+		tasks, env = Spread(each*len(cpus), len(cpus)), []string{fmt.Sprint("SLURM_NTASKS=", each*len(cpus)), fmt.Sprint("SLURM_NPROCS=", each*len(cpus))}
 	default:
 		perTask := int32(max(1, asked("SLURM_CPUS_PER_TASK")))
 		for i := range tasks {
 			tasks[i] = max(1, cpus[i]/perTask)
 		}
 	}
-	return []string{"SLURM_JOB_CPUS_PER_NODE=" + Runs(cpus), "SLURM_TASKS_PER_NODE=" + Runs(tasks)}
+	return append(env, "SLURM_JOB_CPUS_PER_NODE="+Runs(cpus), "SLURM_TASKS_PER_NODE="+Runs(tasks))
 }
 
 func ofArray(task *wire.Task) []string {

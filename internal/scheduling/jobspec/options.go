@@ -1,0 +1,126 @@
+package jobspec
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/site"
+)
+
+// checkOptions checks a piece and its alternatives.
+func checkOptions(piece *tuttiv1.Piece, maxLimit time.Duration) error {
+	if n := len(piece.GetOr()); n > MaxAlternatives {
+		return fmt.Errorf("it has %d alternatives, over the limit of %d", n, MaxAlternatives)
+	}
+	for n, option := range Options(piece) {
+		err := checkPiece(option)
+		switch script := option.GetScript(); {
+		case err != nil:
+		case option.MaxNodes != 0 && option.MaxNodes < option.Nodes:
+			err = fmt.Errorf("the range of nodes %d-%d ends below its start", option.Nodes, option.MaxNodes)
+		case n > 0 && len(option.Or) > 0:
+			err = errors.New("it has alternatives of its own; list them all under the piece")
+		case script == nil:
+		case n == 0 || !OnlyEnv(script):
+			err = checkScript(script)
+		case piece.Script == nil:
+			err = errors.New("it sets variables, and the piece has no script to give them to")
+		default:
+			err = checkEnv(script.Env, true)
+		}
+		if err == nil && option.Limit != 0 {
+			err = CheckLimit(option.Limit, maxLimit)
+		}
+		if err != nil {
+			return inOption(n, err)
+		}
+	}
+	return nil
+}
+
+func inOption(n int, err error) error {
+	if n == 0 {
+		return err
+	}
+	return fmt.Errorf("alternative %d: %w", n, err)
+}
+
+func checkCombinations(pieces []*tuttiv1.Piece) error {
+	count := 1
+	for _, piece := range pieces {
+		if count *= 1 + len(piece.Or); count > MaxCombinations {
+			return fmt.Errorf("the pieces' alternatives make over %d combinations, which is the limit", MaxCombinations)
+		}
+	}
+	return nil
+}
+
+func checkHetjob(pieces []*tuttiv1.Piece) error {
+	for _, piece := range pieces {
+		for n, option := range Options(piece) {
+			inherits := n > 0 && (option.Script == nil || OnlyEnv(option.Script))
+			if !inherits && option.Script.GetHetjob() != pieces[0].Script.GetHetjob() {
+				return errors.New("hetjob must be set on the script of every piece, or of none")
+			}
+		}
+	}
+	return nil
+}
+
+// LongestLimit returns the longest time limit that any piece could have, or zero if one has none.
+func LongestLimit(spec *tuttiv1.JobSpec) (longest float64) {
+	for _, piece := range spec.Pieces {
+		if LimitOf(spec, piece) == 0 {
+			return 0
+		}
+		for _, option := range Options(piece) {
+			longest = max(longest, cmp.Or(option.Limit, piece.Limit, spec.Limit))
+		}
+	}
+	return longest
+}
+
+// checkChoices refuses options that could not run even on an idle site, and pieces of which
+// no combination could.
+func checkChoices(s *site.Site, pieces []*tuttiv1.Piece) error {
+	for i, piece := range pieces {
+		for n, option := range Options(piece) {
+			if err := checkFit(s, option, len(pieces), cmp.Or(option.Script.GetHetjob(), piece.Script.GetHetjob())); err != nil {
+				return inPiece(pieces, i, inOption(n, err))
+			}
+		}
+	}
+	if !HasChoice(pieces) {
+		return checkShared(s, pieces)
+	}
+	combinations := Combinations(pieces)
+	if slices.ContainsFunc(combinations, func(c []*tuttiv1.Piece) bool { return checkShared(s, c) == nil }) {
+		return nil
+	}
+	return checkShared(s, combinations[0])
+}
+
+// tidy gives equal jobs one form. With no choice to make, the job's limit is its longest
+// piece's, and only shorter ones keep their own.
+func tidy(spec *tuttiv1.JobSpec) {
+	for option := range EveryOption(spec.Pieces) {
+		if option.Alternative = 0; !HasRange(option) {
+			option.MaxNodes = 0
+		}
+	}
+	longest := LongestLimit(spec)
+	if HasChoice(spec.Pieces) {
+		spec.Limit = cmp.Or(spec.Limit, longest)
+		return
+	}
+	for _, piece := range spec.Pieces {
+		if piece.Limit = LimitOf(spec, piece); piece.Limit == longest {
+			piece.Limit = 0
+		}
+	}
+	spec.Limit = longest
+}

@@ -1,0 +1,240 @@
+package parent
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// A waiting workflow is reserved as the combination that would start first. Any other is asked
+// about when all its parts' turns have come, and is booked unless a third would start well before.
+
+const (
+	// settleFor bounds how often surveys move a workflow from one queue to another.
+	settleFor = 30 * time.Second
+	// quotedLife is how long a combination's quotes count, and so how often one that lost is asked again.
+	quotedLife = 30 * time.Second
+)
+
+// startOf returns when a combination would start, by its quotes and its parts' openings.
+func (p *Parent) startOf(c *combination) (start core.Time, known bool) {
+	if c.refusal != "" {
+		return core.Never, true
+	}
+	start, known = p.jointStart(c.parts)
+	switch {
+	case p.env.Now() >= c.expires:
+	case !known:
+		return cmp.Or(c.quoted.start, core.Never), true
+	case c.quoted.firm:
+		start = max(start, c.quoted.start)
+	}
+	return start, known
+}
+
+// earliest returns the one of some combinations that is known to start first, or nil. An earlier
+// one in the list is preferred unless the difference is too small to move a start for.
+func (p *Parent) earliest(combinations []*combination) (best *combination, start core.Time) {
+	start = core.Never
+	for _, c := range combinations {
+		if at, known := p.startOf(c); known && start.Sub(at) >= core.MoveGain(0) {
+			best, start = c, at
+		}
+	}
+	return best, start
+}
+
+// beaten reports whether another combination would start usefully sooner than c at start.
+func (p *Parent) beaten(w *workflow, c *combination, start core.Time) bool {
+	if knob == "first" {
+		return false
+	}
+	best, at := p.earliest(w.menu.combinations)
+	return best != nil && best != c && worthMoving(p.env.Now(), start, at)
+}
+
+// reconsider has a workflow that merely waits reserved as its best combination.
+func (p *Parent) reconsider(w *workflow) {
+	m := w.menu
+	if m == nil || w.row.Chosen == nil || w.phase.inRound() || !w.eligible() || p.mayFallBack(w) {
+		return
+	}
+	best := m.present
+	start, known := p.startOf(m.present)
+	if first, at := p.earliest(m.combinations); first != nil && first != best && known && worthMoving(p.env.Now(), start, at) && knob != "stay" {
+		rest := settleFor
+		if start == core.Never {
+			rest = retryPause
+		}
+		if p.reached(w, m.changed.Add(rest)) {
+			best = first
+		}
+	}
+	sameRange := func(a, b *tuttiv1.Piece) bool { return a.MaxNodes == b.MaxNodes }
+	if best == m.present && slices.EqualFunc(w.row.Chosen, best.pieces, sameRange) {
+		return
+	}
+	m.changed = p.env.Now()
+	before := w.parts
+	p.take(w, best.pieces)
+	for _, pt := range w.parts {
+		if !slices.Contains(before, pt) || jobspec.HasChoice(pt.ranged) {
+			p.dropCandidate(pt)
+			pt.nudged = false
+			p.sendWatch(pt)
+		}
+	}
+	p.aim(w)
+}
+
+// partsToAsk returns the parts for which a round is called for, or nil.
+func (p *Parent) partsToAsk(w *workflow) []*part {
+	m := w.menu
+	switch {
+	case w.phase != due && w.phase != fresh && w.phase != idle, !w.eligible(), p.live[w.id] != w, p.fencedLoss(w.id) != nil:
+		return nil
+	case m == nil || w.decided() || p.mayFallBack(w):
+		if w.phase != idle || w.every(nudged) {
+			return w.parts
+		}
+		return nil
+	case m.comparison != nil:
+		return nil
+	}
+	ready := p.readyCombination(w)
+	if w.phase == idle && ready == nil {
+		return nil
+	}
+	// An ordinary job that a cluster has room for has nothing to gain by asking around.
+	unsure := slices.ContainsFunc(m.combinations, func(c *combination) bool { _, known := p.startOf(c); return !known })
+	if unsure && len(m.combinations) > 1 && (ready == nil || !w.ordinary()) {
+		p.compare(w)
+		return nil
+	}
+	if w.row.Chosen == nil {
+		best, _ := p.earliest(m.combinations)
+		m.changed = p.env.Now()
+		p.take(w, cmp.Or(best, m.present).pieces)
+	}
+	if ready == nil || w.phase == due && p.reachable(w, w.parts) {
+		return w.parts
+	}
+	return ready.parts
+}
+
+func nudged(pt *part) bool { return pt.nudged }
+
+// readyCombination returns the best of those whose parts have all nudged, or nil.
+func (p *Parent) readyCombination(w *workflow) *combination {
+	var ready []*combination
+	for _, c := range w.menu.combinations {
+		if c.refusal != "" || !every(c.parts, nudged) || !p.reachable(w, c.parts) || knob == "stay" && c != w.menu.present {
+			continue
+		}
+		start, _ := p.startOf(c)
+		if w.ordinary() || !c.quoted.turn || !p.beaten(w, c, start) || p.reached(w, c.expires) {
+			ready = append(ready, c)
+		}
+	}
+	if len(ready) == 0 {
+		return nil
+	}
+	best, _ := p.earliest(ready)
+	if best == nil || w.ordinary() {
+		return ready[0]
+	}
+	return best
+}
+
+// noteNudge takes a part's nudge, after which what was quoted for it is out of date.
+func (w *workflow) noteNudge(pt *part) {
+	pt.nudged = true
+	if w.menu == nil {
+		return
+	}
+	for _, c := range w.menu.combinations {
+		if !c.quoted.turn && slices.Contains(c.parts, pt) {
+			c.expires = 0
+		}
+	}
+}
+
+// combinationAsked returns the combination that a round is about.
+func (m *menu) combinationAsked(r *round) *combination {
+	asked := func(c *combination) bool {
+		return slices.EqualFunc(c.parts, r.bids, func(pt *part, b bid) bool { return pt == b.part })
+	}
+	return m.combinations[slices.IndexFunc(m.combinations, asked)]
+}
+
+// hasOthers notes that a child has refused the round's combination, and reports whether any is left.
+func (p *Parent) hasOthers(w *workflow, r *round, refusal string) bool {
+	if w.menu == nil {
+		return false
+	}
+	w.menu.combinationAsked(r).refusal = refusal
+	return slices.ContainsFunc(w.menu.combinations, func(c *combination) bool { return c.refusal == "" })
+}
+
+// noteQuotes keeps what a round's quotes came to, and reports whether its start should be passed over.
+func (p *Parent) noteQuotes(w *workflow, r *round, o outlook) (passOver bool) {
+	if w.menu == nil || w.decided() {
+		return false
+	}
+	c, now := w.menu.combinationAsked(r), p.env.Now()
+	c.quoted, c.expires = o, now.Add(quotedLife)
+	if w.ordinary() {
+		// Holds that its quote did not know of have taken the room. A later start would be a promise.
+		return o.start > now.Add(core.StartWindow)
+	}
+	return p.beaten(w, c, o.start)
+}
+
+// book makes the round's combination the present one, with its ranges' sizes for a start.
+// It reports whether that changes anything.
+func (p *Parent) book(w *workflow, r *round, start core.Time) (changed bool) {
+	if w.menu == nil || w.decided() || r.fallsBack {
+		return false
+	}
+	c := w.menu.combinationAsked(r)
+	if c == w.menu.present && !jobspec.HasChoice(c.pieces) {
+		return false
+	}
+	// More nodes would make a distant start harder to move earlier.
+	grow := w.asked.FixedStart || start.Sub(p.env.Now()) <= p.site.Policy.Horizon
+	chosen := slices.Clone(c.pieces)
+	for i := range r.bids {
+		b := &r.bids[i]
+		spare := b.spareAt(start)
+		for _, piece := range b.part.pieces {
+			if !jobspec.HasRange(chosen[piece]) {
+				continue
+			}
+			sized := proto.CloneOf(chosen[piece])
+			if grow {
+				more := min(spare, sized.MaxNodes-sized.Nodes)
+				sized.Nodes, spare = sized.Nodes+more, spare-more
+			}
+			sized.MaxNodes, chosen[piece] = 0, sized
+		}
+	}
+	p.take(w, chosen)
+	return true
+}
+
+// spareAt returns how many more nodes than its own a part could have at a start that suits it.
+func (b *bid) spareAt(start core.Time) int32 {
+	spare := -b.part.nodes()
+	for _, c := range b.appendChanges(nil, 0) {
+		if c.at <= start {
+			spare += c.room
+		}
+	}
+	return max(spare, 0)
+}

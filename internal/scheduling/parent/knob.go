@@ -1,0 +1,5 @@
+package parent
+
+import "os"
+
+var knob = os.Getenv("CHOOSE")
