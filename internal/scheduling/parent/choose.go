@@ -52,9 +52,6 @@ func (p *Parent) earliest(combinations []*combination) (best *combination, start
 
 // beaten reports whether another combination would start usefully sooner than c at start.
 func (p *Parent) beaten(w *workflow, c *combination, start core.Time) bool {
-	if knob == "first" {
-		return false
-	}
 	best, at := p.earliest(w.menu.combinations)
 	return best != nil && best != c && worthMoving(p.env.Now(), start, at)
 }
@@ -67,7 +64,7 @@ func (p *Parent) reconsider(w *workflow) {
 	}
 	best := m.present
 	start, known := p.startOf(m.present)
-	if first, at := p.earliest(m.combinations); first != nil && first != best && known && worthMoving(p.env.Now(), start, at) && knob != "stay" {
+	if first, at := p.earliest(m.combinations); first != nil && first != best && known && worthMoving(p.env.Now(), start, at) {
 		rest := settleFor
 		if start == core.Never {
 			rest = retryPause
@@ -134,7 +131,7 @@ func nudged(pt *part) bool { return pt.nudged }
 func (p *Parent) readyCombination(w *workflow) *combination {
 	var ready []*combination
 	for _, c := range w.menu.combinations {
-		if c.refusal != "" || !every(c.parts, nudged) || !p.reachable(w, c.parts) || knob == "stay" && c != w.menu.present {
+		if c.refusal != "" || !every(c.parts, nudged) || !p.reachable(w, c.parts) {
 			continue
 		}
 		start, _ := p.startOf(c)

@@ -1,5 +1,0 @@
-package parent
-
-import "os"
-
-var knob = os.Getenv("CHOOSE")
