@@ -89,7 +89,7 @@ func alternative(piece *tuttiv1.Piece, first, own []string, group int) *tuttiv1.
 			changes = append(changes, entry)
 		}
 	}
-	for i := range len(changes) {
+	for i := range changes {
 		if group >= 0 {
 			changes = append(changes, jobenv.InGroup(changes[i], group))
 		}

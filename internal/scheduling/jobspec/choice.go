@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"tutti/api/tuttiv1"
 )
@@ -83,7 +82,7 @@ func Combinations(pieces []*tuttiv1.Piece) [][]*tuttiv1.Piece {
 
 // optionOf returns a piece's nth option as a piece by itself, without its script.
 func optionOf(piece *tuttiv1.Piece, n int32) *tuttiv1.Piece {
-	option := shallowCopy(Options(piece)[n])
+	option := proto.CloneOf(Options(piece)[n])
 	option.Or, option.Script, option.Alternative, option.Limit = nil, nil, n, cmp.Or(option.Limit, piece.Limit)
 	return option
 }
@@ -95,7 +94,7 @@ func Chosen(asked *tuttiv1.JobSpec, combination []*tuttiv1.Piece) *tuttiv1.JobSp
 	if len(combination) == 0 {
 		return asked
 	}
-	spec := shallowCopy(asked)
+	spec := proto.CloneOf(asked)
 	spec.Pieces, spec.Limit = nil, 0
 	for i, chosen := range combination {
 		piece := optionOf(asked.Pieces[i], chosen.Alternative)
@@ -129,8 +128,7 @@ func scriptOf(pieces, combination []*tuttiv1.Piece, piece int) *tuttiv1.Script {
 	if len(changes) == 0 {
 		return script
 	}
-	script = shallowCopy(script)
-	script.Env = slices.Clone(script.Env)
+	script = proto.CloneOf(script)
 	for _, change := range changes {
 		if strings.Contains(change, "=") {
 			script.Env = append(script.Env, change)
@@ -144,16 +142,6 @@ func scriptOf(pieces, combination []*tuttiv1.Piece, piece int) *tuttiv1.Script {
 func ofOwnGroup(entry string) bool {
 	name, _, _ := strings.Cut(entry, "=")
 	return !strings.Contains(name, GroupMark)
-}
-
-// shallowCopy shares the message's lists and messages, which may be replaced but not changed.
-func shallowCopy[M proto.Message](m M) M {
-	copied := m.ProtoReflect().New()
-	m.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
-		copied.Set(field, value)
-		return true
-	})
-	return copied.Interface().(M)
 }
 
 // Choices names the pieces' options, as "basalt:400-512+corvid:64|fenwick:128", or is empty

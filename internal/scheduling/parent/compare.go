@@ -97,7 +97,8 @@ func (p *Parent) planChoice(call *core.Call, spec *tuttiv1.JobSpec, m *menu) {
 		}
 		o := best.quoted
 		p.env.Reply(call, &tuttiv1.PlanResponse{
-			Start: o.start.Seconds(), Promisable: o.firm, Reason: o.reason, Where: jobspec.Where(jobspec.Chosen(spec, best.pieces)),
+			Start: o.start.Seconds(), Forecast: o.forecast(), Promisable: o.firm, Reason: o.reason,
+			Where: jobspec.Where(jobspec.Chosen(spec, best.pieces)),
 		}, nil)
 	})
 }
