@@ -104,7 +104,16 @@ func (r *bridgedRun) judge(w *bridgedWorkflow, final *tuttiv1.Job) {
 			r.fail("with no fault, workflow %d %s", w.id, event.Text)
 		}
 	}
+	// No job in these seeds makes a pilot so late that nothing is gained.
+	moved := slices.ContainsFunc(final.History, func(event *tuttiv1.Event) bool { return strings.HasPrefix(event.Text, "moved") })
+	if !r.rough && !moved && completed > 0 && !w.spec.FixedStart && w.spec.Begin == 0 && r.allOnSlurm(w) {
+		r.fail("workflow %d was not brought forward at its gates", w.id)
+	}
 	r.judgeAnswers(w, runs)
+}
+
+func (r *bridgedRun) allOnSlurm(w *bridgedWorkflow) bool {
+	return !slices.ContainsFunc(w.spec.Pieces, func(piece *tuttiv1.Piece) bool { return r.site.Cluster(piece.Cluster).Slurm == nil })
 }
 
 // judgeAttempt applies promise 1, and reports whether every piece completed.

@@ -117,6 +117,8 @@ func (h *hold) describe() *wire.Report {
 	r := &wire.Report{
 		Job: h.id.job, Attempt: h.id.attempt, Reason: row.Reason, Doubt: int64(h.doubtUntil),
 		Revision: row.Kept, Tentative: row.Tentative.GetRevision(),
+		// A first hold is not, since the parent would promise it before Slurm had saved it.
+		Lasting: row.Tentative != nil && row.Committed != nil,
 	}
 	switch {
 	case row.Phase == ended:
