@@ -41,8 +41,8 @@ type Door struct {
 	listener *net.TCPListener
 
 	mu sync.Mutex
-	// pids has the tasks that have started, by rank, and servers has their nodes'.
-	pids    map[int32]int
+	// pids waits for each task's process id, by rank, and servers has their nodes'.
+	pids    map[int32]func() int
 	servers map[int32]*server
 }
 
@@ -54,7 +54,7 @@ func Open(world *wire.World, mark string, up func(*wire.WireUp)) (*Door, error) 
 	}
 	d := &Door{
 		world: world, names: jobenv.NodeNames(world.Nodes), mark: mark, up: up, listener: listener,
-		pids: map[int32]int{}, servers: map[int32]*server{},
+		pids: map[int32]func() int{}, servers: map[int32]*server{},
 	}
 	go d.serve()
 	return d, nil
@@ -81,14 +81,17 @@ func (d *Door) Folder(rank int32) string {
 
 // Start starts a task, and lets it in.
 func (d *Door) Start(rank int32, task *exec.Cmd) error {
+	node, started := d.world.NodeOf[rank], make(chan int, 1)
+	defer close(started)
 	d.mu.Lock()
-	defer d.mu.Unlock()
-	if node := d.world.NodeOf[rank]; d.servers[node] == nil {
+	if d.servers[node] == nil {
 		d.servers[node] = newServer(&wire.PmixOrder{World: d.world, Node: node, Folder: d.Folder(rank)}, task.Env, d.up)
 	}
+	d.pids[rank] = sync.OnceValue(func() int { return <-started })
+	d.mu.Unlock()
 	err := task.Start()
 	if err == nil {
-		d.pids[rank] = task.Process.Pid
+		started <- task.Process.Pid
 	}
 	return err
 }
@@ -140,7 +143,7 @@ func (d *Door) admit(conn *net.TCPConn, rank int32, greeting []byte) {
 	if node == nil {
 		return
 	}
-	server, err := node.dial(pid)
+	server, err := node.dial(pid())
 	if err != nil {
 		d.up(step.Abort(rank, 1, fmt.Sprint("cannot be wired up: ", err)))
 		// Open MPI would take a closed connection to mean that it is the only rank.
@@ -151,13 +154,13 @@ func (d *Door) admit(conn *net.TCPConn, rank int32, greeting []byte) {
 }
 
 // find returns a task's server and process id, if it is one of the door's.
-func (d *Door) find(rank int32) (*server, int) {
+func (d *Door) find(rank int32) (*server, func() int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if pid, ours := d.pids[rank]; ours {
 		return d.servers[d.world.NodeOf[rank]], pid
 	}
-	return nil, 0
+	return nil, nil
 }
 
 // Hear passes a message from the step's caller to the servers that it concerns.

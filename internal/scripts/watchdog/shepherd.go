@@ -24,11 +24,12 @@ const inputBacklog = 2048
 // all that its tasks made is gone, and stops them if its caller goes.
 type shepherd struct {
 	link *step.Link
-	// ranks has the tasks that are running, by process id.
-	ranks   map[int]int32
-	inputs  []chan []byte
-	copying sync.WaitGroup
-	wireUp  wireUp
+	// ranks has the tasks that are running, by process id. Starting guards it and inputs until all have started.
+	ranks    map[int]int32
+	inputs   []chan []byte
+	starting sync.Mutex
+	copying  sync.WaitGroup
+	wireUp   wireUp
 }
 
 type exit struct {

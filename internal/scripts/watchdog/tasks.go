@@ -7,8 +7,12 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
+	"sync"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"tutti/internal/contract/wire"
 	"tutti/internal/scripts/jobenv"
@@ -22,7 +26,6 @@ func (s *shepherd) start(launch *wire.Launch) error {
 		return err
 	}
 	syscall.Umask(int(launch.Umask))
-	resetSignals()
 	path, args, env, err := command(launch)
 	if err != nil {
 		return err
@@ -36,7 +39,8 @@ func (s *shepherd) start(launch *wire.Launch) error {
 	}
 	defer jobenv.CurrentLimits().Apply()
 	limitsOf(launch).Apply()
-	for _, task := range launch.Tasks {
+	growFileTable(filesFor(launch))
+	startEach(launch.Tasks, func(task *wire.Launch_Member) {
 		cmd := &exec.Cmd{Path: path, Args: args, Env: slices.Concat(env, task.Env, []string{"PWD=" + dir})}
 		if err := s.startTask(cmd, task, launch.Unbuffered); err != nil {
 			s.copying.Go(func() {
@@ -44,17 +48,56 @@ func (s *shepherd) start(launch *wire.Launch) error {
 				s.link.Send(&wire.FromTasks{Rank: task.Rank, Body: &wire.FromTasks_ExitCode{ExitCode: step.NotStarted}})
 			})
 		}
-	}
+	})
 	return nil
+}
+
+// starters is how many tasks are started at once. Each start waits for its child to get a CPU.
+const starters = 8
+
+// startEach calls start for every task, on threads that then stay. The kernel kills a task when its thread ends.
+func startEach(tasks []*wire.Launch_Member, start func(*wire.Launch_Member)) {
+	queue := make(chan *wire.Launch_Member)
+	var starting sync.WaitGroup
+	for range min(starters, len(tasks)) {
+		starting.Add(1)
+		go func() {
+			runtime.LockOSThread()
+			resetSignals()
+			for task := range queue {
+				start(task)
+			}
+			starting.Done()
+			select {}
+		}()
+	}
+	for _, task := range tasks {
+		queue <- task
+	}
+	close(queue)
+	starting.Wait()
+}
+
+// filesFor returns the most descriptors that a shepherd may need.
+func filesFor(launch *wire.Launch) int {
+	const each, besides = 12, 40
+	return each*len(launch.Tasks) + besides
+}
+
+// growFileTable makes room for descriptors all at once. In a process with threads, each
+// doubling of their table stops whoever needs one until every CPU has passed through the kernel.
+func growFileTable(files int) {
+	if high, err := unix.FcntlInt(0, unix.F_DUPFD_CLOEXEC, files-1); err == nil {
+		syscall.Close(high)
+	}
 }
 
 // limitsOf returns the tasks' limits. They get them from the shepherd, which must meanwhile be
 // able to open their pipes and sockets.
 func limitsOf(launch *wire.Launch) jobenv.Limits {
-	const filesPerTask, filesBesides = 12, 64
 	limits := jobenv.Limits(launch.Limits)
 	if files, given := limits[syscall.RLIMIT_NOFILE]; given {
-		limits[syscall.RLIMIT_NOFILE] = max(files, uint64(filesPerTask*len(launch.Tasks)+filesBesides))
+		limits[syscall.RLIMIT_NOFILE] = max(files, uint64(filesFor(launch)))
 	}
 	return limits
 }
@@ -89,7 +132,9 @@ func (s *shepherd) startTask(cmd *exec.Cmd, task *wire.Launch_Member, unbuffered
 			return err
 		}
 		input := make(chan []byte, inputBacklog)
+		s.starting.Lock()
 		s.inputs = append(s.inputs, input)
+		s.starting.Unlock()
 		go func() {
 			for data := <-input; len(data) > 0; data = <-input {
 				_, _ = stdin.Write(data) // A task need not read it all.
@@ -100,7 +145,9 @@ func (s *shepherd) startTask(cmd *exec.Cmd, task *wire.Launch_Member, unbuffered
 	if err := s.wireUp.start(cmd, task.Rank); err != nil {
 		return err
 	}
+	s.starting.Lock()
 	s.ranks[cmd.Process.Pid] = task.Rank
+	s.starting.Unlock()
 	s.copying.Go(func() {
 		copyLines(stdout.Read, unbuffered, func(data []byte) {
 			s.link.Send(&wire.FromTasks{Rank: task.Rank, Body: &wire.FromTasks_Output{Output: data}})
