@@ -122,13 +122,13 @@ func (x *Errand) GetBody() isErrand_Body {
 	return nil
 }
 
-func (x *Errand) GetTasks() bool {
+func (x *Errand) GetTasks() int32 {
 	if x != nil {
 		if x, ok := x.Body.(*Errand_Tasks); ok {
 			return x.Tasks
 		}
 	}
-	return false
+	return 0
 }
 
 func (x *Errand) GetDesk() bool {
@@ -154,8 +154,8 @@ type isErrand_Body interface {
 }
 
 type Errand_Tasks struct {
-	// Tasks asks for a shepherd.
-	Tasks bool `protobuf:"varint,1,opt,name=tasks,proto3,oneof"`
+	// Tasks asks for a shepherd, with room for so many.
+	Tasks int32 `protobuf:"varint,1,opt,name=tasks,proto3,oneof"`
 }
 
 type Errand_Desk struct {
@@ -1483,7 +1483,7 @@ const file_tutti_wire_step_proto_rawDesc = "" +
 	"\x15tutti/wire/step.proto\x12\n" +
 	"tutti.wire\x1a\x16tutti/wire/agent.proto\"j\n" +
 	"\x06Errand\x12\x16\n" +
-	"\x05tasks\x18\x01 \x01(\bH\x00R\x05tasks\x12\x14\n" +
+	"\x05tasks\x18\x01 \x01(\x05H\x00R\x05tasks\x12\x14\n" +
 	"\x04desk\x18\x02 \x01(\bH\x00R\x04desk\x12*\n" +
 	"\x06onward\x18\x03 \x01(\v2\x10.tutti.wire.DoorH\x00R\x06onwardB\x06\n" +
 	"\x04body\"7\n" +

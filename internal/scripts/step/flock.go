@@ -36,7 +36,7 @@ func newFlock(way []*wire.Door, name string, r *Request, env []string) *flock {
 // connect reaches a shepherd, and starts no task.
 func (f *flock) connect(ctx context.Context) error {
 	if len(f.way) == 0 {
-		shepherd := Shepherd(os.Environ())
+		shepherd := Shepherd(os.Environ(), len(f.launch.Tasks))
 		out, outErr := shepherd.StdinPipe()
 		in, inErr := shepherd.StdoutPipe()
 		if err := cmp.Or(outErr, inErr); err != nil {
@@ -58,7 +58,7 @@ func (f *flock) connect(ctx context.Context) error {
 			return err
 		}
 	}
-	f.link.Send(&wire.Errand{Body: &wire.Errand_Tasks{Tasks: true}})
+	f.link.Send(&wire.Errand{Body: &wire.Errand_Tasks{Tasks: int32(len(f.launch.Tasks))}})
 	return nil
 }
 

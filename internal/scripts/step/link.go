@@ -121,10 +121,21 @@ func Self(args ...string) *exec.Cmd {
 
 // Shepherd returns a command that runs tasks. Its environment must have the mark.
 // In a group of its own, it is spared when its caller's group is signalled.
-func Shepherd(env []string) *exec.Cmd {
+func Shepherd(env []string, tasks int) *exec.Cmd {
 	cmd := Self("watchdog", ShepherdWord)
 	cmd.Env, cmd.Stderr, cmd.SysProcAttr = env, os.Stderr, &syscall.SysProcAttr{Setpgid: true}
+	// Each time that a process with threads outgrows its table of descriptors, the kernel stops it for tens of
+	// milliseconds. One high descriptor, set before it has threads, makes the table large enough at no such cost.
+	if files := min(uint64(FilesFor(tasks)), jobenv.CurrentLimits()[syscall.RLIMIT_NOFILE]/2); files > 64 {
+		cmd.ExtraFiles = append(make([]*os.File, files), os.Stderr)
+	}
 	return cmd
+}
+
+// FilesFor returns the most descriptors that a shepherd needs for so many tasks.
+func FilesFor(tasks int) int {
+	const each, besides = 12, 40
+	return each*min(max(tasks, 0), MaxPerAgent) + besides
 }
 
 // PublicName turns a secret into a name for what anyone can list. A mark is such a

@@ -126,7 +126,7 @@ func (r *rig) launch(door *wire.Door, args ...string) *step.Link {
 		r.Fatal(err)
 	}
 	link := step.NewLink(conn, conn)
-	link.Send(&wire.Errand{Body: &wire.Errand_Tasks{Tasks: true}})
+	link.Send(&wire.Errand{Body: &wire.Errand_Tasks{Tasks: 1}})
 	link.Send(&wire.ToTasks{Body: &wire.ToTasks_Launch{Launch: &wire.Launch{
 		Tasks: []*wire.Launch_Member{{}}, Args: []byte(strings.Join(args, "\x00") + "\x00"), Dir: []byte(r.work),
 	}}})

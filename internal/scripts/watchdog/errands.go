@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"os/exec"
 	"strings"
 
 	"tutti/internal/contract/wire"
@@ -31,7 +32,7 @@ func receive(ctx context.Context, conn net.Conn, env []string) {
 		defer cancel()
 		next, err = step.Dial(patience, body.Onward)
 	default:
-		attend(conn, link, env)
+		attend(conn, link, step.Shepherd(env, int(errand.GetTasks())))
 		return
 	}
 	if err != nil {
@@ -43,8 +44,7 @@ func receive(ctx context.Context, conn net.Conn, env []string) {
 }
 
 // attend joins a caller to a new shepherd, until that exits.
-func attend(conn net.Conn, link *step.Link, env []string) {
-	shepherd := step.Shepherd(env)
+func attend(conn net.Conn, link *step.Link, shepherd *exec.Cmd) {
 	shepherd.Stdout = conn
 	orders, err := shepherd.StdinPipe()
 	if err == nil {

@@ -80,7 +80,7 @@ func TestALateLauncherSaysThatNothingStarted(t *testing.T) {
 
 // With no watchdog at its mark, a shepherd is where it would be if the stop came as it started.
 func TestATaskThatStartsAsItsJobIsStoppedGetsSIGTERM(t *testing.T) {
-	shepherd := step.Shepherd([]string{step.MarkName + "=" + t.TempDir()})
+	shepherd := step.Shepherd([]string{step.MarkName + "=" + t.TempDir()}, 1)
 	orders, inErr := shepherd.StdinPipe()
 	said, outErr := shepherd.StdoutPipe()
 	if err := cmp.Or(inErr, outErr, shepherd.Start()); err != nil {

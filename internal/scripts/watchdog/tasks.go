@@ -12,8 +12,6 @@ import (
 	"sync"
 	"syscall"
 
-	"golang.org/x/sys/unix"
-
 	"tutti/internal/contract/wire"
 	"tutti/internal/scripts/jobenv"
 	"tutti/internal/scripts/step"
@@ -39,7 +37,6 @@ func (s *shepherd) start(launch *wire.Launch) error {
 	}
 	defer jobenv.CurrentLimits().Apply()
 	limitsOf(launch).Apply()
-	growFileTable(filesFor(launch))
 	startEach(launch.Tasks, func(task *wire.Launch_Member) {
 		cmd := &exec.Cmd{Path: path, Args: args, Env: slices.Concat(env, task.Env, []string{"PWD=" + dir})}
 		if err := s.startTask(cmd, task, launch.Unbuffered); err != nil {
@@ -78,26 +75,12 @@ func startEach(tasks []*wire.Launch_Member, start func(*wire.Launch_Member)) {
 	starting.Wait()
 }
 
-// filesFor returns the most descriptors that a shepherd may need.
-func filesFor(launch *wire.Launch) int {
-	const each, besides = 12, 40
-	return each*len(launch.Tasks) + besides
-}
-
-// growFileTable makes room for descriptors all at once. In a process with threads, each
-// doubling of their table stops whoever needs one until every CPU has passed through the kernel.
-func growFileTable(files int) {
-	if high, err := unix.FcntlInt(0, unix.F_DUPFD_CLOEXEC, files-1); err == nil {
-		syscall.Close(high)
-	}
-}
-
 // limitsOf returns the tasks' limits. They get them from the shepherd, which must meanwhile be
 // able to open their pipes and sockets.
 func limitsOf(launch *wire.Launch) jobenv.Limits {
 	limits := jobenv.Limits(launch.Limits)
 	if files, given := limits[syscall.RLIMIT_NOFILE]; given {
-		limits[syscall.RLIMIT_NOFILE] = max(files, uint64(filesFor(launch)))
+		limits[syscall.RLIMIT_NOFILE] = max(files, uint64(step.FilesFor(len(launch.Tasks))))
 	}
 	return limits
 }
