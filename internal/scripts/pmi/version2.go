@@ -61,7 +61,7 @@ func (c *client) readFrame() (map[string]string, error) {
 
 func parseFrame(body string) map[string]string {
 	fields := map[string]string{}
-	for text := range strings.SplitSeq(strings.NewReplacer("\x00", "", ";;", "\x00").Replace(body), ";") {
+	for text := range strings.SplitSeq(strings.ReplaceAll(strings.ReplaceAll(body, "\x00", ""), ";;", "\x00"), ";") {
 		key, value, _ := strings.Cut(strings.ReplaceAll(text, "\x00", ";"), "=")
 		fields[key] = value
 	}

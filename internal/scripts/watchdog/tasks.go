@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"syscall"
@@ -23,6 +24,9 @@ func (s *shepherd) start(launch *wire.Launch) error {
 	if err := cmp.Or(becomeSubreaper(), os.Chdir(dir)); err != nil {
 		return err
 	}
+	// Its threads and its collector would compete with the tasks for the node's CPUs.
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), starters))
+	debug.SetGCPercent(800)
 	syscall.Umask(int(launch.Umask))
 	path, args, env, err := command(launch)
 	if err != nil {
