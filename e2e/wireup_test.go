@@ -5,6 +5,12 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/lab/trace"
+	"tutti/internal/upkeep/folder"
 )
 
 // These tests need no MPI library: their ranks are scripts that speak for one.
@@ -67,4 +73,28 @@ func TestARankThatCannotBeWiredUpNeverRunsAlone(t *testing.T) {
 	}
 	// A caller that lacks the step's key is sent away, and troubles nobody.
 	s.wantPrinted("-p ash", map[string]string{`LD_LIBRARY_PATH=$PWD srun ./pmix tutti-guess; echo $?`: "alone\n0"})
+}
+
+// Steps that run at once, while schedulers and agents die, must never hear each other's ranks.
+func TestWorldsStayApartWhateverFails(t *testing.T) {
+	s := newSite(t).withRanks()
+	const script = `for i in 1 2 3 4; do
+		until [ -e end ]; do srun --overlap -n5 env TUTTI_NODE=$i ./pmi : --overlap -n6 env TUTTI_NODE=$i ./pmi >out$i &&
+			[ $(grep -c "meets $i$" out$i) = 11 ] && echo $i >>steps || echo "world $i printed $(cat out$i)"; done &
+		done; wait`
+	spec := s.stepSpec(time.Hour, script, script)
+	spec.Pieces[0].Script.Hetjob, spec.Pieces[1].Script.Hetjob = true, true
+	id := s.submit(spec).Id
+	progress := func() { s.tasks("steps", len(s.tasks("steps", 1))+8) }
+	progress()
+	for _, victims := range [][]core.Addr{folder.Agents(s.Config, ash), folder.Agents(s.Config, birch), must(s.Select(s.ctx, birch, trace.Leader, 0))(t)} {
+		restart := must(s.Kill(victims...))(t)
+		s.tasks("steps", len(s.tasks("steps", 1))+1)
+		check(t, restart())
+		progress()
+	}
+	s.touch("end")
+	if job := s.finish(id, tuttiv1.State_STATE_COMPLETED); job.Attempt != 1 || s.outputOf(job) != "" {
+		t.Errorf("attempt %d printed %q", job.Attempt, s.outputOf(job))
+	}
 }

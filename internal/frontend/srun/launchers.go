@@ -1,9 +1,11 @@
 package srun
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -58,33 +60,45 @@ func (w *words) serveLauncher(group *step.Group) error {
 	if err != nil {
 		return err
 	}
-	if err := staysInGroup(line, jobenv.Count(group.Environment, "SLURM_NTASKS")); err != nil {
+	if err := staysInGroup(line[min(1, len(line)):], cmp.Or(jobenv.Count(group.Environment, "SLURM_NTASKS"), group.CPUs())); err != nil {
 		return fmt.Errorf("mpirun has only het group 0's nodes, and %w. `srun ./first : ./second` makes one MPI world of all the groups", err)
 	}
 	return nil
 }
 
-// staysInGroup refuses an mpirun line that is meant for more het groups than the first, which has
-// so many tasks, or zero if it does not say. A line that names its hosts means what it says.
-func staysInGroup(line []string, tasks int) error {
-	ranks := 0
-	for i, word := range line {
-		switch name := optionName(word); {
+// staysInGroup refuses arguments of mpirun that are meant for more het groups than the first,
+// which has room for so many ranks. Those that name their hosts mean what they say.
+func staysInGroup(args []string, room int) error {
+	ranks, programs := 0, 1
+	// What follows a program, up to a colon, is that program's.
+	for i, ours := 0, true; i < len(args); i++ {
+		switch name := optionName(args[i]); {
+		case args[i] == ":":
+			programs, ours = programs+1, true
+		case !ours:
 		case slices.Contains(hostOptions, name):
 			return nil
-		case (name == "n" || name == "np") && ranks == 0 && i+1 < len(line):
-			ranks, _ = strconv.Atoi(line[i+1]) // Mpirun has read it.
+		case name == "configfile" || name == "app":
+			programs++
+		case (name == "n" || name == "np") && i+1 < len(args):
+			ranks, _ = strconv.Atoi(args[i+1]) // Mpirun has read it.
+		case name == "":
+			ours = !isProgram(args[i])
 		}
 	}
 	switch {
-	case slices.ContainsFunc(line, func(word string) bool {
-		return word == ":" || optionName(word) == "configfile" || optionName(word) == "app"
-	}):
+	case programs > 1:
 		return errors.New("would start all of its programs there; name those nodes with -host if you mean that")
-	case tasks > 0 && ranks > tasks:
-		return fmt.Errorf("would start %d ranks there, where the job asked for %d", ranks, tasks)
+	case ranks > room:
+		return fmt.Errorf("would start %d ranks there, where the job asked for %d", ranks, room)
 	}
 	return nil
+}
+
+func isProgram(word string) bool {
+	_, onPath := exec.LookPath(word)
+	_, here := exec.LookPath("./" + word)
+	return onPath == nil || here == nil
 }
 
 // optionName returns a word without its dashes and value, or nothing if it is no option.

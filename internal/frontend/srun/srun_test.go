@@ -83,3 +83,18 @@ func FuzzParse(f *testing.F) {
 		_, _ = assign([]*words{w}, 0, 2)
 	})
 }
+
+func TestMpirunKeepsToTheFirstGroup(t *testing.T) {
+	for line, want := range map[string]string{
+		"-np 4 sh -n 99":                   "<nil>",
+		"-host a1 -n 1 sh : -n 1 sh":       "<nil>",
+		"-x A=1 --hostfile=list -np 99 sh": "<nil>",
+		"-np 5 sh":                         "5 ranks",
+		"-n 1 sh -f input : -n 1 sh":       "all of its programs",
+		"-configfile models":               "all of its programs",
+	} {
+		if got := fmt.Sprint(staysInGroup(strings.Fields(line), 4)); !strings.Contains(got, want) {
+			t.Errorf("%q gives %s, want %s", line, got, want)
+		}
+	}
+}

@@ -27,6 +27,14 @@ type Group struct {
 // Job returns the id of the group's job.
 func (g *Group) Job() uint64 { return g.layout.Order.Job }
 
+// CPUs returns how many the group's nodes have in all.
+func (g *Group) CPUs() (total int) {
+	for _, cpus := range g.layout.Roster.Cpus {
+		total += int(cpus)
+	}
+	return total
+}
+
 // Piece returns the index of the group's piece, and how many pieces its script can
 // reach: all from the first piece of a hetjob, and otherwise none.
 func (g *Group) Piece() (piece, reachable int) {
