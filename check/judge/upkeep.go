@@ -43,7 +43,7 @@ func (t *trial) judgeUse(j *job, a *attempt, note *record.Note, call *record.Cal
 		t.check(notDrained, already || a.from > t.resumed(call)-blur, "%v started on %v at %.2f, after %s at %.2f", j, note.Nodes, a.from, call.Name, call.Back)
 		return
 	}
-	outside := a.launch >= call.Until-slack || a.launch+j.Limit+grace <= call.From+slack
+	outside := a.launch >= call.Until-slack || a.from >= call.Until || a.launch+j.Limit+grace <= call.From+slack
 	t.check(notInWindow, already || outside, "%v started on %v at %.2f, and %s is from %.2f", j, note.Nodes, a.launch, call.Name, call.From)
 	givenUp := t.givenUp(j, a) < call.Back
 	if already && !givenUp && note.Last > max(call.From+slack, call.Back) && note.Start < call.Until-slack {
