@@ -222,6 +222,7 @@ func newFenceSite(t *testing.T) *site {
 }
 
 func TestFenceKeepsTwoAttemptsApart(t *testing.T) {
+	t.Parallel()
 	for _, how := range []string{trace.Isolate, trace.Pause} {
 		t.Run(how, func(t *testing.T) {
 			s := newFenceSite(t)
@@ -234,14 +235,15 @@ func TestFenceKeepsTwoAttemptsApart(t *testing.T) {
 			}
 			second := s.ticksOf(2)[0]
 			s.within("the second attempt", struck, second, 15*time.Minute)
-			woke := time.Now()
+			waking := time.Now()
 			m.pids.signal(s, syscall.SIGCONT)
+			awake := time.Now()
 			time.Sleep(5 * time.Second)
 			check(t, undo())
 			s.deathOf(m.pids)
 			for _, tick := range s.ticksOf(1) {
-				if tick.After(second) && (tick.Before(woke) || tick.After(woke.Add(time.Second))) {
-					t.Fatalf("the first attempt ran %v after the second had started", tick.Sub(second))
+				if tick.After(second) && (how != trace.Pause || tick.Before(waking) || tick.After(awake.Add(time.Second))) {
+					t.Errorf("the first attempt ran %v after the second had started; it woke after %v to %v", tick.Sub(second), waking.Sub(second), awake.Sub(second))
 				}
 			}
 			s.touch("end")

@@ -479,3 +479,16 @@ func TestAReportThatIsStuckIsASilence(t *testing.T) {
 		})
 	}
 }
+
+func TestSilenceIsCountedAfreshAfterAnOutage(t *testing.T) {
+	for _, how := range []string{trace.Kill, trace.Pause, trace.Isolate} {
+		t.Run(how, func(t *testing.T) {
+			s := machines(t)
+			s.send(0, job("j", "ann", 10*minute, on("a", 1)))
+			s.RunUntil(minute)
+			s.silence(trace.Isolate, s.nodeOf("j", 0), 7*minute+30)
+			s.send(2*minute, fault(how, "a", trace.AllReplicas, 5*minute))
+			s.finish(11 * minute).wantUndisturbed("j")
+		})
+	}
+}

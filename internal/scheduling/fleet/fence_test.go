@@ -151,3 +151,22 @@ func TestAScriptThatFailsIsBlamedOnlyIfItsOtherMachineWasUnharmed(t *testing.T) 
 		})
 	}
 }
+
+func TestTheFenceOfARunThatWasFrozenAllowsForItsOvertime(t *testing.T) {
+	w := newWorld(t, newCluster(1, 1, 1))
+	w.launch(job1, &wire.Task{Limit: int64(20 * time.Minute), Runtime: int64(time.Hour)}, 1)
+	w.pass(time.Second)
+	w.do(func(f *Fleet) { f.SetLinked(false) })
+	w.cut(w.hosts[0])
+	w.pass(30 * time.Minute)
+	w.do(func(f *Fleet) { f.SetLinked(true) })
+	w.connectAll()
+	w.pass(time.Second)
+	w.cut(w.hosts[0])
+	// It was frozen after 12 minutes, so it has 8 left.
+	limit := w.now.Add(8 * time.Minute)
+	w.pass(3 * time.Minute)
+	if fence := core.Time(w.status(job1).Fence); fence < limit || fence > limit.Add(time.Minute) {
+		t.Errorf("its fence is %v after its limit", fence.Sub(limit))
+	}
+}

@@ -119,3 +119,31 @@ func TestAWatchdogWithoutAFenceGetsWishesOfTheFirstSize(t *testing.T) {
 		}
 	}
 }
+
+func TestAScriptThatDiesWithItsWatchdogRanUntilThen(t *testing.T) {
+	for name, rebooted := range map[string]bool{"same boot": false, "new boot": true} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, "echo $$ >pids; exec sleep 100")
+			r.scripts.Start(r.order)
+			started := core.Time(r.await(func(s *wire.ShareState) bool { return s.Ran }).Started)
+			f, watchdog := r.scripts.wards[r.order.Share].folder, r.watchdogPid()
+			r.eventually("it has run for a while", func() bool { return f.lastPulse() > started.Add(time.Second) })
+			r.scripts.Close()
+			if err := syscall.Kill(watchdog, syscall.SIGKILL); err != nil {
+				t.Fatal(err)
+			}
+			r.eventually("the watchdog is dead", func() bool { return !alive(watchdog) })
+			lived := Now().Sub(started)
+			if charge, err := f.charge(); rebooted && err == nil {
+				charge.Boot = "another"
+				_ = f.write(chargeFile, charge, false)
+			}
+			time.Sleep(2 * pulseEvery)
+			r.open()
+			end := r.awaitEnd(wire.Outcome_OUTCOME_NODE_FAILURE)
+			if ran := time.Duration(end.Ended - end.Started); ran < time.Second || ran > lived {
+				t.Errorf("it lived for up to %v, and is said to have run for %v", lived, ran)
+			}
+		})
+	}
+}

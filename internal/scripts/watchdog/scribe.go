@@ -38,7 +38,9 @@ func (s *scribe) publish(account *rows.WatchdogAccount) {
 func (s *scribe) run(abandon func()) {
 	defer close(s.done)
 	var unsaved *rows.WatchdogAccount
+	pulse := newPulse(s.folder)
 	for {
+		pulse.beat()
 		select {
 		case unsaved = <-s.accounts:
 		case <-time.After(longestNap):

@@ -9,8 +9,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scripts/step"
 )
@@ -157,14 +159,23 @@ func (w *ward) relay() bool {
 func (w *ward) read() *rows.WatchdogAccount {
 	account := w.folder.account(w.charge.Order.Share)
 	if state := account.State; w.charge.Boot != w.scripts.boot {
-		// Its times and process numbers mean nothing now, but a run that ended is charged by its length.
+		// Its times and process numbers mean nothing now, but a run is charged by its length.
+		if state.Phase != wire.ShareState_PHASE_ENDED {
+			setEnd(state, w.folder.lastPulse())
+		}
 		now, length := int64(Now()), int64(0)
-		if state.Ran && state.Phase == wire.ShareState_PHASE_ENDED {
+		if state.Ran {
 			length = state.Ended - state.Started
 		}
-		account.Pid, state.Started, state.Ended, state.FrozenAt = 0, now-length, now, 0
+		account.Pid, state.Started, state.Ended = 0, now-length, now
 	}
 	return account
+}
+
+// setEnd gives an end to a script whose watchdog recorded none.
+func setEnd(state *wire.ShareState, at core.Time) {
+	state.Ended = max(state.Started, int64(at))
+	agent.Unfreeze(state, core.Time(state.Ended))
 }
 
 // conclude posts the end of a script whose watchdog is gone.
@@ -178,7 +189,10 @@ func (w *ward) conclude() {
 	if state.Phase != wire.ShareState_PHASE_ENDED {
 		killOrphans(w.charge, account)
 		removeScratch(w.charge)
-		state.Phase, state.Ended = wire.ShareState_PHASE_ENDED, int64(Now())
+		if w.charge.Boot == w.scripts.boot {
+			setEnd(state, w.folder.diedAt())
+		}
+		state.Phase = wire.ShareState_PHASE_ENDED
 		state.Outcome, state.Detail = wire.Outcome_OUTCOME_NODE_FAILURE, "the script's watchdog was killed, or its machine restarted"
 		_ = w.folder.write(accountFile, account, false) // If it is lost, the next agent concludes the same.
 	}
