@@ -65,6 +65,7 @@ reported them a second later. The manual then excused only an agent that never r
 
 We changed the manual and not the code. The attempt is lost to its owner either way, and is run again. To add it later, the cluster would keep a debt for
 every share of a dead machine, for ever, and the parent would amend finished jobs, so that two reports of one month could differ. The error is always in the user's favour.
+We later [took that back](silent-machines.md#when-to-stop-waiting).
 
 ## A script that ends just before a power cut
 
