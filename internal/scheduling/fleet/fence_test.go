@@ -170,3 +170,27 @@ func TestTheFenceOfARunThatWasFrozenAllowsForItsOvertime(t *testing.T) {
 		t.Errorf("its fence is %v after its limit", fence.Sub(limit))
 	}
 }
+
+// The script is over, and only a node that stood by for it has yet to stop.
+func TestARunStaysUnknownFromTheEndOfASilenceUntilItsOwn(t *testing.T) {
+	for name, silence := range map[string]time.Duration{"heard again": time.Minute, "given up": time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			w, script := withStubborn(t)
+			w.launch(job1, &wire.Task{Limit: int64(time.Hour), Script: &tuttiv1.Script{Text: "true"}}, 4)
+			w.pass(time.Second)
+			w.cut(w.hosts[0])
+			script.end(w, wire.Outcome_OUTCOME_COMPLETED)
+			w.after(silence, w.connectAll)
+			w.pass(30 * time.Second)
+			w.changed = func(r *Run) {
+				if r.Status.Ended == 0 && jobspec.Unknown(r.Status, w.now) == nil {
+					t.Errorf("it would be shown as running: %v", r.Status)
+				}
+			}
+			w.pass(3 * time.Minute)
+			if w.status(job1).Ended == 0 {
+				t.Errorf("it is %v", w.status(job1))
+			}
+		})
+	}
+}

@@ -52,6 +52,8 @@ type Run struct {
 	lastStart, lastEnd, decidedAt    core.Time
 
 	timer timers.Timer
+	// unknownUntil is how long a silence that is over still shows, if the run is being stopped.
+	unknownUntil core.Time
 	// restUntil is the earliest that a change may prompt another review.
 	restUntil       core.Time
 	queued, thawing bool

@@ -51,8 +51,7 @@ func (f *Fleet) review(r *Run) {
 			next = min(next, f.reviewUnconfirmed(s))
 		}
 	}
-	f.noteSilence(r)
-	next = min(next, f.reviewLost(r))
+	next = min(next, f.noteSilence(r), f.reviewLost(r))
 	f.progress(r)
 	if len(r.kept) > 0 {
 		next = min(next, r.keptUntil())
@@ -122,9 +121,28 @@ func (f *Fleet) reviewUnconfirmed(s *share) core.Time {
 	return core.Never
 }
 
-// noteSilence brings Status.Silence up to date. It needs no saving: a new leader begins with it.
-func (f *Fleet) noteSilence(r *Run) {
-	var silence *wire.Silence
+// noteSilence brings Status.Silence up to date, and returns when to look again. It needs no
+// saving: a new leader begins with it.
+func (f *Fleet) noteSilence(r *Run) core.Time {
+	silence, was, next := f.silenceOf(r), r.Status.Silence, core.Never
+	switch now := f.env.Now(); {
+	case silence != nil:
+		r.unknownUntil = 0
+	case was != nil && r.decided() && (r.unknownUntil == 0 || now < r.unknownUntil):
+		// It may have been over for long, and must not be shown as running while the rest of it stops.
+		r.unknownUntil = cmp.Or(r.unknownUntil, now.Add(stopPatience))
+		silence, next = &wire.Silence{Nodes: was.Nodes, Since: was.Since}, r.unknownUntil
+	}
+	if !proto.Equal(silence, was) {
+		r.Status = proto.CloneOf(r.Status)
+		r.Status.Silence = silence
+		f.notify(r)
+	}
+	return next
+}
+
+// silenceOf describes the run's shares that are out of touch, or returns nil if none is.
+func (f *Fleet) silenceOf(r *Run) (silence *wire.Silence) {
 	var nodes []int32
 	for _, s := range r.shares {
 		if s.row.Kept || !s.mayStart() || s.agent.state == present {
@@ -143,11 +161,7 @@ func (f *Fleet) noteSilence(r *Run) {
 	if nodes != nil {
 		silence.Nodes = f.hostList(slices.Sorted(slices.Values(nodes)))
 	}
-	if !proto.Equal(silence, r.Status.Silence) {
-		r.Status = proto.CloneOf(r.Status)
-		r.Status.Silence = silence
-		f.notify(r)
-	}
+	return silence
 }
 
 // lastWord returns when an agent that is out of touch was last heard, as far as is known.

@@ -17,7 +17,7 @@ import (
 
 // unsure reports whether w's state may be unknown, now or before its next step.
 func (w *workflow) unsure() bool {
-	return w.starting() || w.anyRun(func(run *wire.RunStatus) bool { return run.Silence != nil })
+	return w.starting() || w.anyRun(func(run *wire.RunStatus) bool { return run.Silence != nil || run.ScriptEnded != 0 })
 }
 
 func (w *workflow) anyRun(test func(*wire.RunStatus) bool) bool {
@@ -40,8 +40,15 @@ func (p *Parent) silenceOf(w *workflow) (silence *tuttiv1.Silence) {
 		now = core.Never
 	}
 	overdue := w.starting() && p.env.Now() > w.start().Add(core.StartDeadline)
-	for _, run := range w.runs() {
+	runs := w.runs()
+	// A hetjob is over with its script, even if word of that has been slow to reach its other pieces.
+	over := core.Time(runs[0].GetScriptEnded())
+	lingers := over != 0 && p.env.Now().Sub(over) >= core.SilenceShown && p.task(w, 0).Script.GetHetjob()
+	for _, run := range runs {
 		of := jobspec.Unknown(run, now)
+		if of == nil && lingers && run.GetEnded() == 0 {
+			of = &tuttiv1.Silence{Nodes: run.GetNodes(), Since: over.Seconds()}
+		}
 		if of == nil && overdue && notStarted(run) && run.GetEnded() == 0 {
 			of = &tuttiv1.Silence{Nodes: run.GetNodes(), Since: w.start().Seconds()}
 		}
