@@ -80,10 +80,16 @@ func (f *Fleet) passGate(r *Run) {
 		r.Going, r.row.Going = true, true
 		f.save(r)
 		f.notify(r)
-		for _, s := range r.shares {
+		f.startAll(r)
+	}
+}
+
+func (f *Fleet) startAll(r *Run) {
+	f.forShares(r, urgent, func(s *share) {
+		if !r.decided() {
 			f.sendStart(s)
 		}
-	}
+	})
 }
 
 const lostLead = "the node at which its partners were to meet it was lost"
@@ -110,15 +116,18 @@ func (f *Fleet) reviewArming(r *Run) core.Time {
 	case r.unarmed == 0:
 		return r.deadline()
 	}
-	var stalled []*share
+	var stalled, unasked []*share
 	for _, s := range r.shares {
 		switch {
 		case s.armed || s.agent.state == awaited:
 		case s.agent.state == silent || s.asked != 0 && now.Sub(s.asked) >= worstTrip:
 			stalled = append(stalled, s)
-		case s.asked == 0:
-			f.sendArm(s)
+		case s.asked == 0 && !r.asking:
+			unasked = append(unasked, s)
 		}
+	}
+	if unasked != nil {
+		f.armAll(r, unasked)
 	}
 	f.swapStalled(r, stalled)
 	return min(now.Add(armingRetry), r.deadline())

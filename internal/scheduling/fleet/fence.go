@@ -118,13 +118,13 @@ func (f *Fleet) sendRenewals(p *peer, renewals ...*wire.Renewal) {
 // noteStart follows the start of a run's last share, and replaces their first fences.
 func (f *Fleet) noteStart(r *Run) {
 	f.revise(r).Started = int64(r.lastStart)
-	for _, s := range r.shares {
+	f.forShares(r, brisk, func(s *share) {
 		if s.frozen {
 			f.thawSoon(r)
 		} else {
 			f.renewShare(s)
 		}
-	}
+	})
 }
 
 // hearFrozen notes whether a share is frozen, and for how long it has been.
@@ -164,10 +164,10 @@ func (f *Fleet) Thaw(allow func(r *Run, wanted time.Duration) time.Duration) {
 			f.save(r)
 			f.notify(r)
 		}
-		for _, s := range r.shares {
+		f.forShares(r, urgent, func(s *share) {
 			if raised || s.frozen {
 				f.renewShare(s)
 			}
-		}
+		})
 	}
 }

@@ -22,6 +22,9 @@ import (
 const (
 	// settleTime is how long a new leader waits for agents before it plans.
 	settleTime = 1500 * time.Millisecond
+	// In a large cluster it goes on for up to longestSettling, while they come less than settlingGap apart.
+	longestSettling = 4 * time.Second
+	settlingGap     = 200 * time.Millisecond
 	// clockRefresh bounds the age, and so the drift, of a reading of an agent's clock.
 	clockRefresh = time.Minute
 )
@@ -58,12 +61,16 @@ type Fleet struct {
 	taken   []int32 // by class, the nodes of the shares that are counted
 
 	vigil     vigil
+	fanouts   [len(restAfterSlice)]fanoutQueue
 	lastShare uint64
 	awaited   int // agents that have neither reported nor been given up on
 	loaded    []*Run
 	changed   []*Run
 	thawing   []*Run
 	warnings  []string // nil when out of date
+
+	// welcomedAt is when an agent's inventory last came.
+	welcomedAt core.Time
 
 	// newlyUnfit is set until the listener has been told of such nodes.
 	newlyUnfit bool
@@ -111,7 +118,7 @@ func (f *Fleet) Start() {
 	}
 	f.loaded = nil
 	f.checkUnfitSoon()
-	f.timers.Set(&f.settleTimer, now.Add(settleTime), f.settle)
+	f.timers.Set(&f.settleTimer, now.Add(settleTime), func() { f.settle(now.Add(longestSettling)) })
 	if !f.env.Faultless() {
 		f.refreshClocks()
 	}
@@ -119,8 +126,9 @@ func (f *Fleet) Start() {
 
 // Advance does what is due, and returns when there is next anything to do.
 func (f *Fleet) Advance() core.Time {
+	f.advanceFanouts()
 	f.finish()
-	return f.timers.Next()
+	return min(f.timers.Next(), f.nextFanout())
 }
 
 // Settled reports whether every agent that was not known to be silent has

@@ -139,7 +139,7 @@ func (f *Fleet) welcome(p *peer) {
 		p.wave.silent--
 	}
 	// The last session's renewal may have been lost with it.
-	p.wave, p.renewDue = nil, 0
+	p.wave, p.renewDue, f.welcomedAt = nil, 0, p.heard
 	f.setPresence(p, present)
 }
 
@@ -166,23 +166,27 @@ func (f *Fleet) silence(p *peer) {
 }
 
 // settle gives up on the agents that have not reported to this leader.
-func (f *Fleet) settle() {
-	for i := range f.agents {
-		if p := &f.agents[i]; p.state == awaited {
+func (f *Fleet) settle(latest core.Time) {
+	if again := min(latest, f.welcomedAt.Add(settlingGap)); len(f.agents) > fanoutSlice && again > f.env.Now() {
+		f.timers.Set(&f.settleTimer, again, func() { f.settle(latest) })
+		return
+	}
+	f.forAgents(urgent, func(p *peer) {
+		if p.state == awaited {
 			f.silence(p)
 		}
-	}
+	}, nil)
 }
 
 // refreshClocks keeps readings of idle agents' clocks fresh, because the window
 // of an ordinary launch rests on the latest one. So does each renewal of a fence.
 func (f *Fleet) refreshClocks() {
 	now := f.env.Now()
-	for i := range f.agents {
-		if p := &f.agents[i]; now.Sub(p.heard) >= clockRefresh/2 {
+	f.forAgents(brisk, func(p *peer) {
+		if now.Sub(p.heard) >= clockRefresh/2 {
 			f.readClock(p)
 		}
-	}
+	}, nil)
 	f.timers.Set(&f.refreshTimer, now.Add(clockRefresh/2), f.refreshClocks)
 }
 

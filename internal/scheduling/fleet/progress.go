@@ -113,11 +113,11 @@ func (f *Fleet) decide(r *Run, outcome wire.Outcome, detail string) {
 	if r.lastStart != 0 || r.row.Ran || status.Started != 0 {
 		f.admitStart(r)
 	}
-	for _, s := range r.shares {
+	f.forShares(r, urgent, func(s *share) {
 		if !s.row.Kept {
 			f.sendKill(s.agent, s.row.Id, r.killedAs())
 		}
-	}
+	})
 	if slices.ContainsFunc(r.shares, func(s *share) bool { return s.agent.state != present }) {
 		f.reviewSoon(r)
 	}

@@ -57,6 +57,8 @@ type Run struct {
 	// restUntil is the earliest that a change may prompt another review.
 	restUntil       core.Time
 	queued, thawing bool
+	// asking is set while orders to arm wait for their turns.
+	asking bool
 	// toldEnd is the last status that the listener was given, once that had an end.
 	toldEnd *wire.RunStatus
 }
@@ -82,8 +84,8 @@ func (f *Fleet) Launch(id RunID, task *wire.Task, take []int32) (*Run, error) {
 	for _, s := range r.shares {
 		f.openWindow(s)
 		f.setArmed(s, true)
-		f.sendStart(s)
 	}
+	f.startAll(r)
 	if r.row.Fence != 0 {
 		f.reviewAt(r, f.surelyStopped(r.lead))
 	}
@@ -98,9 +100,7 @@ func (f *Fleet) Arm(id RunID, task *wire.Task, take []int32, start core.Time) (*
 		return nil, err
 	}
 	r.lease, r.wanted, r.row.LeaseBound = int64(core.LeaseStep), int64(core.LeaseStep), int64(core.LeaseStep)
-	for _, s := range r.shares {
-		f.sendArm(s)
-	}
+	f.armAll(r, slices.Clone(r.shares))
 	f.reviewAt(r, min(f.env.Now().Add(worstTrip), r.deadline()))
 	return r, nil
 }
@@ -139,9 +139,15 @@ func (f *Fleet) Extend(id RunID, lease time.Duration) {
 		r.row.LeaseBound = max(r.wanted, min(r.wanted, math.MaxInt64/factor)*factor)
 		f.save(r)
 	}
-	for _, s := range r.shares {
-		f.sendLease(s)
+	pace := brisk
+	if core.Time(r.row.Start+r.Status.Lease).Sub(f.env.Now()) > ampleLease {
+		pace = leisurely
 	}
+	f.forShares(r, pace, func(s *share) {
+		if !r.decided() {
+			f.sendLease(s)
+		}
+	})
 }
 
 // Kill ends a run with an outcome, unless it has one. A run that is not Going is

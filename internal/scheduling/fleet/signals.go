@@ -13,9 +13,7 @@ func (f *Fleet) Signal(id RunID, signals *wire.Signals) {
 	}
 	r.row.Signals = signals
 	f.save(r)
-	for _, s := range r.shares {
-		f.sendSignals(s)
-	}
+	f.forShares(r, urgent, f.sendSignals)
 }
 
 // Signals returns those that a run has been given, or nil.

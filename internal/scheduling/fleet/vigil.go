@@ -101,16 +101,21 @@ func (f *Fleet) tick() {
 	if len(f.shares) == 0 {
 		return
 	}
-	if f.Settled() {
-		since := now
-		for i := range f.agents {
-			if p := &f.agents[i]; p.state == present {
-				since = min(since, f.lastWordOf(p))
-			}
-		}
-		v.row.Since = int64(since)
+	if !f.Settled() {
+		f.saveVigil()
+		return
 	}
-	f.saveVigil()
+	since := now
+	f.forAgents(urgent, func(p *peer) {
+		if p.state == present {
+			since = min(since, f.lastWordOf(p))
+		}
+	}, func() {
+		if len(f.shares) > 0 {
+			v.row.Since = int64(since)
+			f.saveVigil()
+		}
+	})
 }
 
 func (f *Fleet) saveVigil() {
