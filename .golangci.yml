@@ -41,14 +41,14 @@ linters:
             - {pkg: tutti/internal/scheduling/fleet, desc: *link}
             - {pkg: tutti/internal/scheduling/plan, desc: *link}
         process:
-          files: ["**/internal/*/{clock,detour,replica,session}/**", "!$test"]
+          files: ["**/internal/*/{clock,detour,relay,replica,session}/**", "!$test"]
           list-mode: strict
           allow: [
             bytes$, cmp$, encoding/binary$, errors$, fmt$, io, log$, log/slog$, maps$, math$, slices$, strconv$, strings$, sync, time$,
             connectrpc.com/connect/v2$, github.com/cockroachdb/pebble/v2, go.etcd.io/raft/v3, google.golang.org/protobuf,
             tutti/api/tuttiv1$, tutti/internal/contract/rows$, tutti/internal/contract/wire$, tutti/internal/contract/core$,
             tutti/internal/contract/timers$, tutti/internal/contract/site$, tutti/internal/replication/clock$,
-            tutti/internal/replication/detour$, tutti/internal/replication/replica/, tutti/internal/replication/session$]
+            tutti/internal/replication/detour$, tutti/internal/replication/relay$, tutti/internal/replication/replica/, tutti/internal/replication/session$]
         basics:
           files: ["**/internal/*/{endpoint,hostlist,jsonl,pki,site,suggest,term,textfile,tomlfile,units}/**", "!$test"]
           list-mode: lax
@@ -138,7 +138,7 @@ linters:
     rules:
       - linters: [forbidigo, gocritic]
         text: ^(use of|ruleguard)
-        path-except: ^internal/[a-z]+/(agent|bridge|child|core|fairshare|fleet|forecast|history|jobspec|lobby|parent|pilot|plan|planner|timers|clock|detour|replica|session|sim)/
+        path-except: ^internal/[a-z]+/(agent|bridge|child|core|fairshare|fleet|forecast|history|jobspec|lobby|parent|pilot|plan|planner|timers|clock|detour|relay|replica|session|sim)/
       - linters: [forbidigo, gocritic]
         text: ^(use of|ruleguard)
         path: _test\.go$

@@ -37,6 +37,7 @@ func newBenchCommand() *cobra.Command {
 	cmd.PersistentFlags().StringVar(&f.SiteFile, "site", "", "the site `FILE` (default: Harrowgate)")
 	cmd.PersistentFlags().StringVar(&f.Out, "out", "", "the `DIR` for the record, the report and the logs")
 	cmd.Flags().StringVar(&f.trace, "trace", "", "the trace `FILE`")
+	cmd.Flags().IntVar(&f.AgentsPerProcess, "agents-per-process", 1, "host `N` agents in each process, so that very many fit on one machine")
 	cmd.Flags().BoolVar(&f.Keep, "keep", false, "keep the site's folder, with its disks and witness files")
 	cmd.Flags().StringVar(&f.credential, "attach", "", "play on a new site that is already running, with this admin credential `FILE`")
 	traces := addTraceFlags(cmd)
@@ -48,6 +49,9 @@ func newBenchCommand() *cobra.Command {
 func (f *benchFlags) run(cmd *cobra.Command, traces *traceFlags) error {
 	if f.trace == "" || f.Out == "" {
 		return badInput(errors.New("bench needs --trace FILE and --out DIR"))
+	}
+	if f.AgentsPerProcess < 1 {
+		return badInput(errors.New("--agents-per-process must be at least 1"))
 	}
 	s, err := siteOrHarrowgate(f.SiteFile)
 	if err != nil {

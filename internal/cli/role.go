@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"os"
@@ -42,10 +44,18 @@ func runAsRole(cmd *cobra.Command, members role, config *daemon.Config) {
 				io.Writer
 			}{cmd.InOrStdin(), cmd.OutOrStdout()}
 		}
+		run := daemon.Run
+		if through := cmd.Flags().Lookup("through"); through != nil && through.Changed {
+			last, err := findMember(config.Site, cmd.Name(), members, args[0], through.Value.String())
+			if err != nil || last.Agent < config.Addr.Agent {
+				return badInput(cmp.Or(err, fmt.Errorf("--through must be at least %d", config.Addr.Agent)))
+			}
+			run = func(ctx context.Context, config daemon.Config) error { return daemon.RunMany(ctx, config, last.Agent) }
+		}
 		daemon.Tune(config.Addr)
 		ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
 		defer stop()
-		return daemon.Run(ctx, *config)
+		return run(ctx, *config)
 	}
 }
 

@@ -18,7 +18,7 @@ const (
 )
 
 func (r *reader) cluster(t tomlfile.Table, group int) *Cluster {
-	t.Allow("name", "replicas", "nodes", "nodes_per_agent", "agent_host", "agent", "slurm")
+	t.Allow("name", "replicas", "nodes", "nodes_per_agent", "agent_host", "agents_per_relay", "agent", "slurm")
 	t.Require("name")
 	c := &Cluster{Name: readName(t, "name"), Group: group, Replicas: r.replicas(t)}
 	// Names end up in paths and certificates, where case may not count.
@@ -49,6 +49,7 @@ func (r *reader) cluster(t tomlfile.Table, group int) *Cluster {
 	} else {
 		c.blockAgents(t)
 	}
+	c.readRelays(t)
 	return c
 }
 

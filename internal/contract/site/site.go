@@ -78,6 +78,8 @@ type Cluster struct {
 	Slurm *Slurm
 
 	division division
+	// perRelay is agents_per_relay, or zero.
+	perRelay int
 	// scarcity indexes Classes, least scarce first, or is nil if they are in that order.
 	scarcity []int
 }

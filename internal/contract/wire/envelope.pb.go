@@ -32,6 +32,9 @@ type Envelope struct {
 	//	*Envelope_Segment
 	//	*Envelope_Revocations
 	//	*Envelope_Detour
+	//	*Envelope_Relayed
+	//	*Envelope_Join
+	//	*Envelope_Directory
 	Body isEnvelope_Body `protobuf_oneof:"body"`
 	// Copied is set if the envelope has been sent by detours as well.
 	Copied        *Copied `protobuf:"bytes,6,opt,name=copied,proto3" json:"copied,omitempty"`
@@ -119,6 +122,33 @@ func (x *Envelope) GetDetour() *Detour {
 	return nil
 }
 
+func (x *Envelope) GetRelayed() *Relayed {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_Relayed); ok {
+			return x.Relayed
+		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetJoin() *Join {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_Join); ok {
+			return x.Join
+		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetDirectory() *Directory {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_Directory); ok {
+			return x.Directory
+		}
+	}
+	return nil
+}
+
 func (x *Envelope) GetCopied() *Copied {
 	if x != nil {
 		return x.Copied
@@ -150,6 +180,20 @@ type Envelope_Detour struct {
 	Detour *Detour `protobuf:"bytes,5,opt,name=detour,proto3,oneof"`
 }
 
+type Envelope_Relayed struct {
+	// Relayed passes between a replica and a relay, or a relay and an agent.
+	Relayed *Relayed `protobuf:"bytes,7,opt,name=relayed,proto3,oneof"`
+}
+
+type Envelope_Join struct {
+	// Join and directory are for the transport itself.
+	Join *Join `protobuf:"bytes,8,opt,name=join,proto3,oneof"`
+}
+
+type Envelope_Directory struct {
+	Directory *Directory `protobuf:"bytes,9,opt,name=directory,proto3,oneof"`
+}
+
 func (*Envelope_Replica) isEnvelope_Body() {}
 
 func (*Envelope_Segment) isEnvelope_Body() {}
@@ -157,6 +201,12 @@ func (*Envelope_Segment) isEnvelope_Body() {}
 func (*Envelope_Revocations) isEnvelope_Body() {}
 
 func (*Envelope_Detour) isEnvelope_Body() {}
+
+func (*Envelope_Relayed) isEnvelope_Body() {}
+
+func (*Envelope_Join) isEnvelope_Body() {}
+
+func (*Envelope_Directory) isEnvelope_Body() {}
 
 // Detour passes through one replica of the sender's or the receiver's group.
 type Detour struct {
@@ -340,13 +390,16 @@ var File_tutti_wire_envelope_proto protoreflect.FileDescriptor
 const file_tutti_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x19tutti/wire/envelope.proto\x12\n" +
-	"tutti.wire\x1a\x16tutti/wire/clock.proto\x1a\x18tutti/wire/replica.proto\x1a\x1btutti/wire/revocation.proto\x1a\x18tutti/wire/session.proto\"\xbb\x02\n" +
+	"tutti.wire\x1a\x16tutti/wire/clock.proto\x1a\x16tutti/wire/relay.proto\x1a\x18tutti/wire/replica.proto\x1a\x1btutti/wire/revocation.proto\x1a\x18tutti/wire/session.proto\"\xcb\x03\n" +
 	"\bEnvelope\x12'\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x11.tutti.wire.StampR\x05stamp\x126\n" +
 	"\areplica\x18\x02 \x01(\v2\x1a.tutti.wire.ReplicaMessageH\x00R\areplica\x12/\n" +
 	"\asegment\x18\x03 \x01(\v2\x13.tutti.wire.SegmentH\x00R\asegment\x12;\n" +
 	"\vrevocations\x18\x04 \x01(\v2\x17.tutti.wire.RevocationsH\x00R\vrevocations\x12,\n" +
-	"\x06detour\x18\x05 \x01(\v2\x12.tutti.wire.DetourH\x00R\x06detour\x12*\n" +
+	"\x06detour\x18\x05 \x01(\v2\x12.tutti.wire.DetourH\x00R\x06detour\x12/\n" +
+	"\arelayed\x18\a \x01(\v2\x13.tutti.wire.RelayedH\x00R\arelayed\x12&\n" +
+	"\x04join\x18\b \x01(\v2\x10.tutti.wire.JoinH\x00R\x04join\x125\n" +
+	"\tdirectory\x18\t \x01(\v2\x15.tutti.wire.DirectoryH\x00R\tdirectory\x12*\n" +
 	"\x06copied\x18\x06 \x01(\v2\x12.tutti.wire.CopiedR\x06copiedB\x06\n" +
 	"\x04body\"\x88\x01\n" +
 	"\x06Detour\x12'\n" +
@@ -383,22 +436,28 @@ var file_tutti_wire_envelope_proto_goTypes = []any{
 	(*ReplicaMessage)(nil), // 5: tutti.wire.ReplicaMessage
 	(*Segment)(nil),        // 6: tutti.wire.Segment
 	(*Revocations)(nil),    // 7: tutti.wire.Revocations
+	(*Relayed)(nil),        // 8: tutti.wire.Relayed
+	(*Join)(nil),           // 9: tutti.wire.Join
+	(*Directory)(nil),      // 10: tutti.wire.Directory
 }
 var file_tutti_wire_envelope_proto_depIdxs = []int32{
-	4, // 0: tutti.wire.Envelope.stamp:type_name -> tutti.wire.Stamp
-	5, // 1: tutti.wire.Envelope.replica:type_name -> tutti.wire.ReplicaMessage
-	6, // 2: tutti.wire.Envelope.segment:type_name -> tutti.wire.Segment
-	7, // 3: tutti.wire.Envelope.revocations:type_name -> tutti.wire.Revocations
-	1, // 4: tutti.wire.Envelope.detour:type_name -> tutti.wire.Detour
-	3, // 5: tutti.wire.Envelope.copied:type_name -> tutti.wire.Copied
-	2, // 6: tutti.wire.Detour.from:type_name -> tutti.wire.Address
-	2, // 7: tutti.wire.Detour.to:type_name -> tutti.wire.Address
-	0, // 8: tutti.wire.Detour.envelope:type_name -> tutti.wire.Envelope
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	4,  // 0: tutti.wire.Envelope.stamp:type_name -> tutti.wire.Stamp
+	5,  // 1: tutti.wire.Envelope.replica:type_name -> tutti.wire.ReplicaMessage
+	6,  // 2: tutti.wire.Envelope.segment:type_name -> tutti.wire.Segment
+	7,  // 3: tutti.wire.Envelope.revocations:type_name -> tutti.wire.Revocations
+	1,  // 4: tutti.wire.Envelope.detour:type_name -> tutti.wire.Detour
+	8,  // 5: tutti.wire.Envelope.relayed:type_name -> tutti.wire.Relayed
+	9,  // 6: tutti.wire.Envelope.join:type_name -> tutti.wire.Join
+	10, // 7: tutti.wire.Envelope.directory:type_name -> tutti.wire.Directory
+	3,  // 8: tutti.wire.Envelope.copied:type_name -> tutti.wire.Copied
+	2,  // 9: tutti.wire.Detour.from:type_name -> tutti.wire.Address
+	2,  // 10: tutti.wire.Detour.to:type_name -> tutti.wire.Address
+	0,  // 11: tutti.wire.Detour.envelope:type_name -> tutti.wire.Envelope
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_envelope_proto_init() }
@@ -407,6 +466,7 @@ func file_tutti_wire_envelope_proto_init() {
 		return
 	}
 	file_tutti_wire_clock_proto_init()
+	file_tutti_wire_relay_proto_init()
 	file_tutti_wire_replica_proto_init()
 	file_tutti_wire_revocation_proto_init()
 	file_tutti_wire_session_proto_init()
@@ -415,6 +475,9 @@ func file_tutti_wire_envelope_proto_init() {
 		(*Envelope_Segment)(nil),
 		(*Envelope_Revocations)(nil),
 		(*Envelope_Detour)(nil),
+		(*Envelope_Relayed)(nil),
+		(*Envelope_Join)(nil),
+		(*Envelope_Directory)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

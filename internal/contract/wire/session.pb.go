@@ -50,6 +50,8 @@ type Segment struct {
 	// next segment if more is set.
 	Fragment []byte `protobuf:"bytes,12,opt,name=fragment,proto3" json:"fragment,omitempty"`
 	More     bool   `protobuf:"varint,13,opt,name=more,proto3" json:"more,omitempty"`
+	// Wall is the wall clock of an agent whose session goes through relays.
+	Wall int64 `protobuf:"varint,14,opt,name=wall,proto3" json:"wall,omitempty"`
 	// Owed is the highest number that has been sent and not acknowledged, or zero. Until that
 	// has arrived, this segment does not show that the sender has had nothing more to say.
 	Owed          uint64 `protobuf:"varint,40,opt,name=owed,proto3" json:"owed,omitempty"`
@@ -178,6 +180,13 @@ func (x *Segment) GetMore() bool {
 	return false
 }
 
+func (x *Segment) GetWall() int64 {
+	if x != nil {
+		return x.Wall
+	}
+	return 0
+}
+
 func (x *Segment) GetOwed() uint64 {
 	if x != nil {
 		return x.Owed
@@ -190,7 +199,7 @@ var File_tutti_wire_session_proto protoreflect.FileDescriptor
 const file_tutti_wire_session_proto_rawDesc = "" +
 	"\n" +
 	"\x18tutti/wire/session.proto\x12\n" +
-	"tutti.wire\x1a\x18tutti/wire/message.proto\"\xc6\x02\n" +
+	"tutti.wire\x1a\x18tutti/wire/message.proto\"\xda\x02\n" +
 	"\aSegment\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
@@ -206,6 +215,7 @@ const file_tutti_wire_session_proto_rawDesc = "" +
 	"\bmessages\x18\v \x03(\v2\x13.tutti.wire.MessageR\bmessages\x12\x1a\n" +
 	"\bfragment\x18\f \x01(\fR\bfragment\x12\x12\n" +
 	"\x04more\x18\r \x01(\bR\x04more\x12\x12\n" +
+	"\x04wall\x18\x0e \x01(\x03R\x04wall\x12\x12\n" +
 	"\x04owed\x18( \x01(\x04R\x04owedB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
 
 var (

@@ -35,6 +35,8 @@ type Options struct {
 	SiteFile, Binary string
 	// Out is an existing folder. The site's disks are inside it during the run.
 	Out string
+	// AgentsPerProcess is launch.Options's.
+	AgentsPerProcess int
 	// Keep leaves the site's folder behind.
 	Keep     bool
 	Progress io.Writer
@@ -60,12 +62,12 @@ func Run(ctx context.Context, t *trace.Trace, o Options) (_ *Result, err error) 
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, tidy(dir, o)) }()
-	s, err := launch.Up(ctx, launch.Options{Dir: dir, SiteFile: o.SiteFile, Binary: o.Binary, Test: true, Disposable: true})
+	s, err := launch.Up(ctx, launch.Options{Dir: dir, SiteFile: o.SiteFile, Binary: o.Binary, Test: true, Disposable: true, AgentsPerProcess: o.AgentsPerProcess})
 	if err != nil {
 		return nil, cmp.Or(cutShort(ctx), err)
 	}
 	defer func() { err = errors.Join(err, s.Down()) }()
-	fmt.Fprintf(o.Progress, "Started %d processes in %s.\n", len(s.Addrs()), dir)
+	fmt.Fprintf(o.Progress, "Started %d processes in %s.\n", len(s.Usage()), dir)
 
 	bootTime, err := s.BootTime()
 	if err != nil {

@@ -74,6 +74,8 @@ func Run(seed uint64, log io.Writer) Result {
 		play = r.playMachines
 	case hasLongQueues(seed):
 		play = r.playQueues
+	case hasRelays(seed):
+		play = r.playRelays
 	}
 	result.Record, result.Err = play(seed, log)
 	if result.Record != nil {

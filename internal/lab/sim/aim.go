@@ -3,6 +3,7 @@ package sim
 import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/replication/detour"
 )
 
 // A Step is a point in the protocol, known by the message that marks it.
@@ -46,6 +47,36 @@ type Sighting struct {
 	// Step is empty for a message that marks none.
 	Step    Step
 	Message *wire.Message
+	// Relay is the agent to which it is handed on its way, if any. That may be its own agent.
+	Relay core.Addr
+}
+
+// sightings returns the messages that begin their way in an envelope.
+func sightings(from, to core.Addr, envelope *wire.Envelope) (seen []Sighting) {
+	if d := envelope.GetDetour(); d != nil {
+		from, to = detour.Ends(d)
+		envelope = d.Envelope
+	}
+	see := func(segment *wire.Segment, way Sighting) {
+		for _, way.Message = range segment.GetMessages() {
+			way.Step = stepOf(way.Message)
+			seen = append(seen, way)
+		}
+	}
+	see(envelope.GetSegment(), Sighting{From: from, To: to})
+	relayed := envelope.GetRelayed()
+	for _, parcel := range relayed.GetParcels() {
+		agent := core.Addr{Peer: core.Peer{Group: from.Group, Agent: int(parcel.Agent)}}
+		switch {
+		case from.Agent == 0:
+			see(parcel.Segment, Sighting{From: from, To: agent, Relay: to})
+		case relayed.Up:
+			see(parcel.Segment, Sighting{From: from, To: core.Addr{Peer: core.Peer{Group: from.Group}, Replica: int(relayed.Replica)}, Relay: to})
+		case to.Agent == 0 && from == agent:
+			see(parcel.Segment, Sighting{From: from, To: to, Relay: from})
+		}
+	}
+	return seen
 }
 
 // Watch shows watcher every message, in full mode. If it returns true, the

@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/wire"
-	"tutti/internal/replication/detour"
 )
 
 // A sound network delivers in order, and takes this long.
@@ -75,16 +74,7 @@ func (f *full) lost(from, to *process, seen ...Sighting) bool {
 }
 
 func (f *full) send(from, to *process, envelope *wire.Envelope) {
-	seen := make([]Sighting, 0, 4)
-	writer, reader, segment := from.addr, to.addr, envelope.GetSegment()
-	if d := envelope.GetDetour(); d != nil {
-		writer, reader = detour.Ends(d)
-		segment = d.Envelope.GetSegment()
-	}
-	for _, msg := range segment.GetMessages() {
-		seen = append(seen, Sighting{From: writer, To: reader, Step: stepOf(msg), Message: msg})
-	}
-	if f.lost(from, to, seen...) {
+	if f.lost(from, to, sightings(from.addr, to.addr, envelope)...) {
 		return
 	}
 	var original *wire.Envelope

@@ -14,6 +14,8 @@ const (
 	wrong = time.Second
 	// agentsNamed bounds the warnings about agents.
 	agentsNamed = 5
+	// relayedLife is how long such a warning lasts behind relays, where an agent is read once a minute.
+	relayedLife = 90 * time.Second
 )
 
 // An agentError is how far ahead an agent's wall clock was at some moment.
@@ -49,7 +51,11 @@ func (c *Clock) Warnings() []string {
 			warn("replica", s.addr.Replica, r.wall-own)
 		}
 	}
-	maps.DeleteFunc(c.wrongAgents, func(_ int, e agentError) bool { return now.Sub(e.at) > readingLife })
+	life := readingLife
+	if cluster := c.Site.Group(c.Addr.Group); cluster != nil && cluster.Relayed() {
+		life = relayedLife
+	}
+	maps.DeleteFunc(c.wrongAgents, func(_ int, e agentError) bool { return now.Sub(e.at) > life })
 	agents := slices.Sorted(maps.Keys(c.wrongAgents))
 	for _, number := range agents[:min(len(agents), agentsNamed)] {
 		warn("agent", number, c.wrongAgents[number].ahead)

@@ -73,17 +73,29 @@ func (h *host) advance() core.Time {
 	h.scheduler.Start()
 	h.sessions = session.NewTable(session.Config{
 		Site: r.config.Site, Addr: r.config.Addr, Term: h.term, World: r.router, Handler: h.scheduler, Doubt: r.router.Doubt,
+		Wall: r.clock.Observe,
 	})
 	r.config.Log.Info("serving", "term", h.term, "rows", h.rest.rows)
 	return h.runBatch()
 }
 
-func (h *host) deliver(from core.Addr, segment *wire.Segment) {
-	if node := h.replica.node; node.Reign() == h.term && node.Backlog() < 4*maxBacklog {
-		if segment.Number != 0 {
-			node.Stir()
-		}
-		h.sessions.Deliver(from, segment)
+// forSessions reports whether an envelope is for a leader's sessions.
+func forSessions(envelope *wire.Envelope) bool {
+	return envelope.GetSegment() != nil || envelope.GetRelayed() != nil
+}
+
+func (h *host) deliver(from core.Addr, envelope *wire.Envelope) {
+	node := h.replica.node
+	if node.Reign() != h.term || node.Backlog() >= 4*maxBacklog {
+		return
+	}
+	if envelope.GetSegment().GetNumber() != 0 || len(envelope.GetRelayed().GetParcels()) > 0 {
+		node.Stir()
+	}
+	if relayed := envelope.GetRelayed(); relayed != nil {
+		h.sessions.DeliverRelayed(from, relayed)
+	} else {
+		h.sessions.Deliver(from, envelope.GetSegment())
 	}
 }
 
@@ -97,7 +109,9 @@ func (h *host) runBatch() core.Time {
 	h.enrol()
 	// After a pause, no call may be answered as if the peers were still in touch.
 	h.sessions.Expire()
-	h.admit()
+	if !h.sessions.Behind() {
+		h.admit()
+	}
 	due := h.scheduler.Advance()
 	if r.store.Err() != nil {
 		return core.Never

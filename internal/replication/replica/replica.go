@@ -89,7 +89,7 @@ func (r *Replica) Deliver(neighbour core.Addr, envelope *wire.Envelope) {
 	if r.closed {
 		return
 	}
-	if neighbour.Peer != r.config.Addr.Peer && cmp.Or(envelope.GetDetour().GetEnvelope(), envelope).GetSegment() != nil {
+	if neighbour.Peer != r.config.Addr.Peer && forSessions(cmp.Or(envelope.GetDetour().GetEnvelope(), envelope)) {
 		r.node.HearGroup(neighbour.Group)
 	}
 	from, envelope := r.router.Receive(neighbour, envelope)
@@ -97,8 +97,8 @@ func (r *Replica) Deliver(neighbour core.Addr, envelope *wire.Envelope) {
 	if msg := envelope.GetReplica(); msg != nil && from.Peer == r.config.Addr.Peer {
 		r.node.Deliver(from.Replica, msg)
 	}
-	if segment := envelope.GetSegment(); segment != nil && r.Serving() {
-		r.host.deliver(from, segment)
+	if forSessions(envelope) && r.Serving() {
+		r.host.deliver(from, envelope)
 	}
 }
 

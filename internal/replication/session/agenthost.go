@@ -30,6 +30,8 @@ func (h *agentHost) Deliver(from core.Addr, envelope *wire.Envelope) {
 	from, envelope = h.router.Receive(from, envelope)
 	if segment := envelope.GetSegment(); segment != nil {
 		h.table.Deliver(from, segment)
+	} else if relayed := envelope.GetRelayed(); relayed != nil {
+		h.table.DeliverRelayed(from, relayed)
 	}
 }
 

@@ -33,6 +33,10 @@ type link struct {
 	// that repeats it has been alive since then.
 	word    uint64
 	session *Session
+	// relayed says that the latest session went, or the next is to go, through relays.
+	relayed bool
+	// ready is set while a relayed link is in its table's list.
+	ready bool
 	// upToDate is that of the last session, once one has ended.
 	upToDate *core.Time
 	helloGap time.Duration
@@ -44,7 +48,7 @@ type link struct {
 	onExpiry, onFlush func()
 }
 
-func (l *link) deliver(from core.Addr, segment *wire.Segment, now core.Time) {
+func (l *link) deliver(from core.Addr, segment *wire.Segment, relayed bool, now core.Time) {
 	if segment.Term < l.term {
 		return
 	}
@@ -59,17 +63,17 @@ func (l *link) deliver(from core.Addr, segment *wire.Segment, now core.Time) {
 		}
 	case segment.To == 0:
 		// A hello may be an old one, so it ends nothing until it is confirmed.
-		l.send(from, &wire.Segment{From: l.word, To: segment.From, Echo: segment.Sent}, now)
+		l.send(from, &wire.Segment{From: l.word, To: segment.From, Echo: segment.Sent}, relayed, now)
 	case segment.To == l.word && now.Sub(core.Time(segment.Echo)) < Timeout:
-		l.open(from, segment, now)
+		l.open(from, segment, relayed, now)
 	}
 }
 
-func (l *link) open(from core.Addr, segment *wire.Segment, now core.Time) {
+func (l *link) open(from core.Addr, segment *wire.Segment, relayed bool, now core.Time) {
 	if l.session != nil {
 		l.end()
 	}
-	l.addr = from
+	l.addr, l.relayed = from, relayed
 	l.session = &Session{link: l, local: l.word, remote: segment.From, proof: core.Time(segment.Echo) - 1, answerAt: now}
 	l.session.upToDate = l.session.proof
 	l.word = l.table.newWord()
@@ -83,6 +87,9 @@ func (l *link) end() {
 	l.session = nil
 	l.table.expiries.Stop(&l.expiry)
 	l.greet()
+	if l.relayed && l.table.hub != nil {
+		l.table.hub.Closed(l.addr.Agent)
+	}
 	l.table.config.Handler.Disconnected(l.addr.Peer)
 }
 
@@ -93,14 +100,23 @@ func (l *link) greet() {
 }
 
 // wake has the next Flush visit the link.
-func (l *link) wake() { l.table.flushes.Set(&l.nextFlush, 0, l.onFlush) }
+func (l *link) wake() {
+	if l.relayed {
+		l.table.enlist(l)
+	} else {
+		l.table.flushes.Set(&l.nextFlush, 0, l.onFlush)
+	}
+}
 
 // flush sends what is due.
 func (l *link) flush() {
 	now := l.table.now()
-	if l.session != nil {
+	switch {
+	case l.relayed:
+		l.table.enlist(l)
+	case l.session != nil:
 		l.table.flushes.Set(&l.nextFlush, l.session.flush(now), l.onFlush)
-	} else {
+	default:
 		l.table.flushes.Set(&l.nextFlush, l.hello(now), l.onFlush)
 	}
 }
@@ -109,10 +125,10 @@ func (l *link) flush() {
 func (l *link) hello(now core.Time) core.Time {
 	config := &l.table.config
 	if l.addr.Agent != 0 {
-		l.send(l.addr, &wire.Segment{From: l.word}, now)
+		l.send(l.addr, &wire.Segment{From: l.word}, false, now)
 	} else {
 		for i := range config.Site.Replicas(l.addr.Group) {
-			l.send(core.Addr{Peer: l.addr.Peer, Replica: i + 1}, &wire.Segment{From: l.word}, now)
+			l.send(core.Addr{Peer: l.addr.Peer, Replica: i + 1}, &wire.Segment{From: l.word}, false, now)
 		}
 	}
 	l.hellos++
@@ -130,9 +146,13 @@ func (l *link) drives() bool {
 	return l.addr.Agent != 0 || l.table.config.Addr.Group == core.ParentGroup
 }
 
-func (l *link) send(to core.Addr, segment *wire.Segment, now core.Time) {
+func (l *link) send(to core.Addr, segment *wire.Segment, relayed bool, now core.Time) {
 	config := &l.table.config
 	segment.Term, segment.Sent = config.Term, int64(now)
+	if relayed {
+		l.carry(to, segment)
+		return
+	}
 	envelope := &wire.Envelope{Body: &wire.Envelope_Segment{Segment: segment}}
 	if config.Addr.Agent != 0 && segment.Number == 0 {
 		// The leader checks its agents' wall clocks, which it never asks for.

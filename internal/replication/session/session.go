@@ -5,6 +5,7 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/replication/relay"
 )
 
 const (
@@ -68,14 +69,20 @@ func (s *Session) deliver(segment *wire.Segment, now core.Time) {
 		s.proof, s.retries = echo, 0
 	}
 	s.out.acknowledge(segment.Ack, now)
-	l.table.expiries.Set(&l.expiry, s.expiresAt(), l.onExpiry)
+	if !l.relayed {
+		l.table.expiries.Set(&l.expiry, s.expiresAt(), l.onExpiry)
+	}
+	stale := l.relayed && delay(segment, now) >= relay.Timeout
 	switch {
-	case segment.Probe:
+	case segment.Probe, stale:
 		s.answerAt = now
 	case segment.Number != 0:
-		s.answerAt = min(s.answerAt, now.Add(ackDelay))
+		s.answerAt = min(s.answerAt, now.Add(l.ackDelay()))
 	}
 	l.wake()
+	if stale {
+		return
+	}
 	receive := func(msg *wire.Message) { l.table.config.Handler.Receive(l.addr.Peer, msg) }
 	if err := s.in.take(segment, receive); err != nil {
 		l.end()
@@ -105,10 +112,18 @@ func (s *Session) flush(now core.Time) core.Time {
 	return max(now+1, min(s.answerAt, s.nextProbe(), s.out.retryAt(s.retry())))
 }
 
-func (s *Session) expiresAt() core.Time { return min(s.proof.Add(Timeout), s.out.stuckAt()) }
+func (s *Session) expiresAt() core.Time {
+	if s.link.relayed {
+		return min(s.relayedLife(), s.out.stuckAt())
+	}
+	return min(s.proof.Add(Timeout), s.out.stuckAt())
+}
 
 // retry returns how long to wait for an answer.
 func (s *Session) retry() time.Duration {
+	if s.link.relayed {
+		return s.link.table.carrier.Patience() << min(s.retries/2, mostDoublings)
+	}
 	return 2*s.roundTrip + min(leastRetry<<min(s.retries, 8), mostRetry)
 }
 
@@ -116,6 +131,10 @@ func (s *Session) nextProbe() core.Time {
 	switch {
 	case !s.confirmed:
 		return s.probeAt
+	case s.link.relayed && s.link.drives():
+		return core.Never
+	case s.link.relayed:
+		return max(s.probeAt, s.proof.Add(relayedPatience))
 	case s.link.drives():
 		return max(s.probeAt, s.proof.Add(heartbeat))
 	default:
@@ -126,10 +145,7 @@ func (s *Session) nextProbe() core.Time {
 func (s *Session) send(segment *wire.Segment, now core.Time) {
 	segment.From, segment.To, segment.Open = s.local, s.remote, true
 	segment.Echo, segment.Held = int64(s.echo), int64(now-s.heardAt)
-	segment.Ack = s.in.received
-	if len(s.out.flight) > 0 {
-		segment.Owed = s.out.acked + uint64(len(s.out.flight))
-	}
+	segment.Ack, segment.Owed = s.in.received, s.out.owed()
 	s.answerAt = core.Never
-	s.link.send(s.link.addr, segment, now)
+	s.link.send(s.link.addr, segment, s.link.relayed, now)
 }

@@ -69,6 +69,19 @@ func (o *outbox) timeOut(now core.Time) {
 	o.flight[0].sentAt = now
 }
 
+// owed returns the number of the last chunk in flight, or zero.
+func (o *outbox) owed() uint64 {
+	if len(o.flight) == 0 {
+		return 0
+	}
+	return o.acked + uint64(len(o.flight))
+}
+
+// repeatAll repeats every chunk that is in flight.
+func (o *outbox) repeatAll() {
+	o.resend, o.resendEnd, o.suspect = o.acked+1, o.acked+uint64(len(o.flight))+1, 0
+}
+
 func (o *outbox) retryAt(wait time.Duration) core.Time {
 	if len(o.flight) == 0 {
 		return core.Never

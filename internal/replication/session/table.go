@@ -4,7 +4,8 @@
 //
 // A session lives only while its peer keeps echoing recent segments. So it
 // ends soon after a cut in either direction, and a process that wakes from a
-// pause ends it before it delivers anything stale.
+// pause ends it before it delivers anything stale. In a large cluster an agent's
+// session goes through relays, whose beats take the place of those echoes.
 package session
 
 import (
@@ -14,6 +15,7 @@ import (
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
+	"tutti/internal/replication/relay"
 )
 
 // Timeout is how long a session lasts without proof that both directions work.
@@ -36,6 +38,8 @@ type Config struct {
 	Handler Handler
 	// Doubt is told of a peer that leaves this end's segments unanswered.
 	Doubt func(peer core.Addr)
+	// Wall is given readings of the wall clocks of agents that are behind relays.
+	Wall func(agent core.Addr, stamp *wire.Stamp)
 }
 
 // A Table holds the sessions of one leader for one term, or of one run of an
@@ -48,6 +52,13 @@ type Table struct {
 	links  map[core.Peer]*link
 	// expiries has a timer for each open session, and flushes one for each link.
 	expiries, flushes timers.Queue
+
+	// carrier is the hub or the member, if there is either.
+	carrier carrier
+	hub     *relay.Hub
+	member  *relay.Member
+	// ready lists the relayed links that have something to do.
+	ready []*link
 }
 
 // NewTable returns a table that announces itself to its peers at the first Flush.
@@ -55,12 +66,17 @@ func NewTable(config Config) *Table {
 	t := &Table{config: config, links: map[core.Peer]*link{}}
 	self := config.Addr.Peer
 	switch {
+	case self.Agent != 0 && config.Site.Group(self.Group).Relayed():
+		t.becomeMember()
 	case self.Agent != 0:
 		t.add(core.Peer{Group: self.Group})
 	case self.Group == core.ParentGroup:
 		for _, cluster := range config.Site.Clusters {
 			t.add(core.Peer{Group: cluster.Group})
 		}
+	case config.Site.Group(self.Group).Relayed():
+		t.add(core.Peer{Group: core.ParentGroup})
+		t.becomeHub()
 	default:
 		t.add(core.Peer{Group: core.ParentGroup})
 		for i := range config.Site.Group(self.Group).Agents {
@@ -70,11 +86,13 @@ func NewTable(config Config) *Table {
 	return t
 }
 
-func (t *Table) add(peer core.Peer) {
+func (t *Table) add(peer core.Peer) { t.newLink(peer).greet() }
+
+func (t *Table) newLink(peer core.Peer) *link {
 	l := &link{table: t, addr: core.Addr{Peer: peer}, word: t.newWord()}
 	l.onExpiry, l.onFlush = l.end, l.flush
 	t.links[peer] = l
-	l.greet()
+	return l
 }
 
 // newWord returns a name for a session. Zero means none.
@@ -95,6 +113,9 @@ func (t *Table) Session(peer core.Peer) *Session {
 // delivered, if it ever was.
 func (t *Table) Quiet(peer core.Peer) (time.Duration, bool) {
 	switch l := t.links[peer]; {
+	case l != nil && l.relayed && t.hub != nil:
+		proof := t.hub.Proof(peer.Agent)
+		return t.now().Sub(proof), proof != 0
 	case l != nil && l.session != nil:
 		return t.now().Sub(l.session.upToDate), true
 	case l != nil && l.upToDate != nil:
@@ -105,17 +126,26 @@ func (t *Table) Quiet(peer core.Peer) (time.Duration, bool) {
 
 // Deliver takes a segment from the network.
 func (t *Table) Deliver(from core.Addr, segment *wire.Segment) {
-	if l := t.links[from.Peer]; l != nil {
-		l.deliver(from, segment, t.now())
+	if l := t.linkTo(from.Peer); l != nil && t.member == nil {
+		l.deliver(from, segment, false, t.now())
 	}
 }
 
 // Expire ends the sessions whose time is up.
-func (t *Table) Expire() { t.expiries.Run(t.now()) }
+func (t *Table) Expire() {
+	t.expiries.Run(t.now())
+	if t.hub != nil {
+		t.hub.Expire()
+	}
+}
+
+// Behind reports whether Expire has left some for later, as it does when there are thousands.
+func (t *Table) Behind() bool { return t.hub != nil && t.hub.Behind() }
 
 // Flush sends whatever is due, and returns the World.Mono time at which the
 // table next needs Expire and Flush.
 func (t *Table) Flush() core.Time {
 	t.flushes.Run(t.now())
-	return min(t.flushes.Next(), t.expiries.Next())
+	next := t.flushRelayed()
+	return min(next, t.flushes.Next(), t.expiries.Next())
 }

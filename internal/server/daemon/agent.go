@@ -13,6 +13,9 @@ import (
 
 func (d *daemon) runAgent(ctx context.Context) error {
 	w := d.newWorld()
+	if d.guest {
+		return d.driveAgent(ctx, w, nil)
+	}
 	scripts, err := watchdog.Open(d.home.Data(), w.Background)
 	if err != nil {
 		return err
@@ -26,6 +29,10 @@ func (d *daemon) runAgent(ctx context.Context) error {
 	} else {
 		scripts.Links = d.Folder.Links()
 	}
+	return d.driveAgent(ctx, w, scripts)
+}
+
+func (d *daemon) driveAgent(ctx context.Context, w *world, scripts agent.Scripts) error {
 	var machine *agent.Agent
 	process := session.NewAgentHost(w, d.Site, d.Addr.Group, d.Addr.Agent, func(env core.Env) core.Machine {
 		machine = agent.New(env, d.Site.Group(d.Addr.Group), d.Addr.Agent, scripts)
@@ -36,6 +43,9 @@ func (d *daemon) runAgent(ctx context.Context) error {
 		machine.SetDown(down, true)
 		go func() {
 			d.stop(d.hooks.follow(func(f *Faults) {
+				if slices.Equal(down, f.Down) {
+					return
+				}
 				mended := without(down, f.Down)
 				down = f.Down
 				w.post(func() {

@@ -40,6 +40,9 @@ type Config struct {
 	WitnessDir string
 	// Hooks, if set, is where a test sends [Faults]. The process stops when it ends.
 	Hooks io.ReadWriter
+
+	// guest is set for an agent that shares its process, and so runs no scripts.
+	guest bool
 }
 
 // A daemon is what replicas and agents have in common.
@@ -102,6 +105,13 @@ func Run(ctx context.Context, config Config) error {
 	return nil
 }
 
+func (d *daemon) batchSize() int {
+	if d.Addr.Agent != 0 {
+		return agentBatch
+	}
+	return batchSize
+}
+
 func (d *daemon) loadCredential() (err error) {
 	if d.credential, err = pki.Load(d.home.Credential()); err != nil {
 		return fmt.Errorf("%s needs the folder that `tutti init` made for it: %w", d.home.Name(), err)
@@ -131,7 +141,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	d.inbox = newInbox()
+	d.inbox = newInbox(d.batchSize())
 	if d.Hooks != nil {
 		d.log.Warn("fault hooks are on: this site is for tests")
 		d.hooks = newHooks(d.Hooks)
@@ -139,9 +149,12 @@ func (d *daemon) run(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	d.network = transport.New(transport.Config{
+	d.network, err = transport.New(transport.Config{
 		Site: d.Site, Credential: d.credential, Deliver: d.inbox.deliver, HungUp: d.inbox.hungUp, Learned: d.learned, Log: d.log,
 	})
+	if err != nil {
+		return err
+	}
 	defer d.network.Close()
 	defer d.inbox.close()
 	if d.Addr.Agent != 0 {

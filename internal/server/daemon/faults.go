@@ -23,6 +23,8 @@ type Faults struct {
 	Islands [][]core.Addr
 	// Down names an agent's failed nodes.
 	Down []string
+	// Paused stops the loop of an agent that shares its process, and so cannot be sent a signal.
+	Paused bool
 }
 
 func (f *Faults) cutsOff(peer core.Addr) bool {

@@ -15,11 +15,25 @@ type hooks struct {
 	in      *json.Decoder
 	out     io.Writer
 	current atomic.Pointer[Faults]
+	// changed is signalled when current is.
+	changed chan struct{}
 }
 
 var noFaults Faults
 
-func newHooks(pipe io.ReadWriter) *hooks { return &hooks{in: json.NewDecoder(pipe), out: pipe} }
+func newHooks(pipe io.ReadWriter) *hooks {
+	return &hooks{in: json.NewDecoder(pipe), out: pipe, changed: make(chan struct{}, 1)}
+}
+
+// awaitResume returns once the loop is not paused, or ctx has ended.
+func (h *hooks) awaitResume(ctx context.Context) {
+	for h.faults().Paused && ctx.Err() == nil {
+		select {
+		case <-h.changed:
+		case <-ctx.Done():
+		}
+	}
+}
 
 func (h *hooks) faults() *Faults {
 	if h == nil {
@@ -37,6 +51,10 @@ func (h *hooks) next() error {
 		return err
 	}
 	h.current.Store(faults)
+	select {
+	case h.changed <- struct{}{}:
+	default:
+	}
 	return nil
 }
 

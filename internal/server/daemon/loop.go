@@ -11,6 +11,8 @@ import (
 const (
 	// batchSize bounds what one batch takes from each source.
 	batchSize = 1024
+	// agentBatch takes its place on an agent.
+	agentBatch = 64
 	// maxSleep bounds the error of Go's timers, which stop while a machine sleeps.
 	maxSleep = time.Second
 	// slowBatch is long enough to put heartbeats at risk.
@@ -32,10 +34,10 @@ type inbox struct {
 	closed chan struct{}
 }
 
-func newInbox() *inbox {
+func newInbox(size int) *inbox {
 	return &inbox{
-		replicas: make(chan delivery, batchSize),
-		agents:   make(chan delivery, batchSize),
+		replicas: make(chan delivery, size),
+		agents:   make(chan delivery, size),
 		calls:    make(chan struct{}, 1),
 		closed:   make(chan struct{}),
 	}
@@ -49,6 +51,15 @@ func (in *inbox) deliver(from core.Addr, envelope *wire.Envelope) {
 	select {
 	case queue <- delivery{from, envelope}:
 	case <-in.closed:
+	}
+}
+
+// drainAgents takes about a batch of what agents have sent, which one relay's envelope may have hundreds of.
+func (in *inbox) drainAgents(take func(delivery)) {
+	for left, room := len(in.agents), 2*batchSize; left > 0 && room > 0; left-- {
+		d := <-in.agents
+		room -= 1 + len(d.envelope.GetRelayed().GetParcels())
+		take(d)
 	}
 }
 
@@ -96,6 +107,10 @@ func (w *world) drive(ctx context.Context, process core.Process) error {
 		case <-w.inbox.calls:
 		case <-timer.C:
 		}
+		w.hooks.awaitResume(ctx)
+		if ctx.Err() != nil {
+			return nil
+		}
 		begun := time.Now()
 		if replica != nil && replica.Leads() {
 			pulses.begin()
@@ -106,7 +121,7 @@ func (w *world) drive(ctx context.Context, process core.Process) error {
 			task()
 		}
 		drain(w.inbox.replicas, deliver)
-		drain(w.inbox.agents, deliver)
+		w.inbox.drainAgents(deliver)
 		drain(w.tasks, run)
 		due, err := process.Advance()
 		pulses.end()

@@ -77,9 +77,11 @@ func (d *daemon) runReplica(ctx context.Context) error {
 func (d *daemon) newServer(api http.Handler) *http.Server {
 	server := apiServer(d.hooks.isolating(api), readPatience)
 	server.TLSConfig = d.credential.ServerTLS()
-	server.TLSConfig.NextProtos = []string{transport.Protocol, "h2", "http/1.1"}
+	server.TLSConfig.NextProtos = []string{transport.Protocol, transport.MemberProtocol, "h2", "http/1.1"}
+	server.TLSConfig.GetConfigForClient = d.network.Admit
+	accept := func(_ *http.Server, conn *tls.Conn, _ http.Handler) { d.network.Accept(conn) }
 	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
-		transport.Protocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) { d.network.Accept(conn) },
+		transport.Protocol: accept, transport.MemberProtocol: accept,
 	}
 	server.ErrorLog = log.New(&sparseLog{log: d.log}, "", 0)
 	return server

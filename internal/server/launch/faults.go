@@ -177,6 +177,9 @@ func (p *process) resume() error {
 	if p.pauses--; p.pauses > 0 {
 		return nil
 	}
+	if p.host != nil {
+		return p.host.update(p)
+	}
 	return p.signal(syscall.SIGCONT)
 }
 

@@ -45,6 +45,9 @@ func (p *process) hook(fault *daemon.Faults, on bool) error {
 	if on {
 		p.hooked = append(p.hooked, fault)
 	}
+	if p.host != nil {
+		return p.host.update(p)
+	}
 	if !p.running() {
 		return nil
 	}
@@ -76,9 +79,9 @@ func attachHooks(cmd *exec.Cmd) (*hookPipe, io.Closer, error) {
 }
 
 // send leaves errors to await and to Site.Crashes.
-func (h *hookPipe) send(faults daemon.Faults) {
+func (h *hookPipe) send(order any) {
 	_ = h.file.SetDeadline(time.Now().Add(30 * time.Second))
-	_ = json.NewEncoder(h.file).Encode(faults)
+	_ = json.NewEncoder(h.file).Encode(order)
 	h.unconfirmed++
 }
 

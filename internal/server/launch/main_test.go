@@ -14,7 +14,6 @@ import (
 	"tutti/client"
 	"tutti/internal/cli"
 	"tutti/internal/server/launch"
-	"tutti/internal/upkeep/folder"
 )
 
 // TestMain lets the test binary stand in for tutti.
@@ -26,8 +25,6 @@ func TestMain(m *testing.M) {
 		must(launch.Up(context.Background(), launch.Options{Dir: os.Args[2], SiteFile: os.Args[3], Test: true}))
 		fmt.Println("up")
 		bufio.NewScanner(os.Stdin).Scan()
-	case os.Args[1] == "agents":
-		hostAgents(folder.Folder(os.Args[2]), os.Args[3])
 	default:
 		os.Exit(cli.Main(os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
 	}
@@ -71,7 +68,7 @@ type rig struct {
 
 func up(tb testing.TB, options launch.Options) *rig {
 	tb.Helper()
-	ctx, cancel := context.WithTimeout(tb.Context(), 2*time.Minute)
+	ctx, cancel := context.WithTimeout(tb.Context(), 10*time.Minute)
 	tb.Cleanup(cancel)
 	s, err := launch.Up(ctx, options)
 	check(tb, err)

@@ -24,6 +24,10 @@ type process struct {
 	site   *Site
 	addr   core.Addr
 	folder folder.Process
+	// host is nil unless it is an agent that shares a process. Its life is then the host's.
+	host *host
+	// through is the last agent that it runs, if it is such a host.
+	through int
 
 	mu sync.Mutex
 	// life is nil from when the launcher kills the process until it restarts it.
@@ -47,7 +51,7 @@ type life struct {
 }
 
 func newProcess(s *Site, addr core.Addr) *process {
-	return &process{site: s, addr: addr, folder: s.Folder.Process(s.Config, addr), hooked: hookedFaults{{Skew: s.options.WallOffset}}}
+	return &process{site: s, addr: addr, host: s.hostOf(addr), folder: s.Folder.Process(s.Config, addr), hooked: hookedFaults{{Skew: s.options.WallOffset}}}
 }
 
 func (p *process) locked(act func(*process) error) error {
@@ -63,6 +67,9 @@ func (p *process) command() *exec.Cmd {
 		role, number = "agent", p.addr.Agent
 	}
 	args := []string{role, s.Config.GroupName(p.addr.Group), strconv.Itoa(number), "--dir", string(s.Folder)}
+	if p.through != 0 {
+		args = append(args, "--through", strconv.Itoa(p.through))
+	}
 	if s.options.Test {
 		args = append(args, "--test-hooks", "--witness", s.witnessDir())
 	}
@@ -89,9 +96,24 @@ func (p *process) start() error {
 	if p.life != nil || p.retired {
 		return nil
 	}
-	log, err := p.folder.OpenLog()
+	if p.host != nil {
+		return p.host.admit(p)
+	}
+	l, err := p.spawn()
 	if err != nil {
 		return err
+	}
+	p.life = l
+	if l.hooks != nil {
+		l.hooks.send(p.hooked.faults())
+	}
+	return nil
+}
+
+func (p *process) spawn() (*life, error) {
+	log, err := p.folder.OpenLog()
+	if err != nil {
+		return nil, err
 	}
 	defer log.Close()
 	l := &life{cmd: p.command(), ended: make(chan struct{})}
@@ -99,20 +121,16 @@ func (p *process) start() error {
 	if p.site.options.Test {
 		var theirs io.Closer
 		if l.hooks, theirs, err = attachHooks(l.cmd); err != nil {
-			return err
+			return nil, err
 		}
 		defer theirs.Close()
 	}
 	started := make(chan error)
 	go l.run(started)
 	if err := <-started; err != nil {
-		return fmt.Errorf("cannot start %s: %w", p.folder.Name(), err)
+		return nil, fmt.Errorf("cannot start %s: %w", p.folder.Name(), err)
 	}
-	p.life = l
-	if l.hooks != nil {
-		l.hooks.send(p.hooked.faults())
-	}
-	return nil
+	return l, nil
 }
 
 func (l *life) run(started chan<- error) {
@@ -155,6 +173,10 @@ func (p *process) kill() error {
 	if p.life == nil {
 		return nil
 	}
+	if p.host != nil {
+		p.life = nil
+		return p.host.dismiss(p)
+	}
 	p.crash, p.past = p.crashed(), p.usage()
 	if err := p.signal(syscall.SIGKILL); err != nil {
 		return err
@@ -166,11 +188,17 @@ func (p *process) kill() error {
 
 func (p *process) retire() error {
 	p.retired = true
+	if p.host != nil {
+		return p.host.locked((*process).retire)
+	}
 	return p.kill()
 }
 
 // freeze returns once every thread of the process has stopped.
 func (p *process) freeze() error {
+	if p.host != nil {
+		return p.host.update(p)
+	}
 	if err := p.signal(syscall.SIGSTOP); err != nil || !p.running() {
 		return err
 	}
@@ -188,6 +216,9 @@ func (p *process) freeze() error {
 // crashed describes the first time that the process ended without being killed
 // by the launcher, or returns nil.
 func (p *process) crashed() error {
+	if p.host != nil {
+		return p.host.crashed(p)
+	}
 	if p.crash != nil || p.life == nil || !p.life.over() {
 		return p.crash
 	}

@@ -33,6 +33,8 @@ type Options struct {
 	Test bool
 	// Disposable means that the site will never be resumed, so it leaves no claim on its ports.
 	Disposable bool
+	// AgentsPerProcess, if it is over 1, has that many of a test's agents share each process.
+	AgentsPerProcess int
 	// WallOffset is added to every wall clock of a test, from its start. Site time
 	// may disagree with them, so Up does not wait for warnings to pass.
 	WallOffset time.Duration
@@ -57,7 +59,9 @@ type Site struct {
 
 	options   Options
 	processes map[core.Addr]*process
-	probes    *probes
+	// hosts has the processes that agents share, by the first agent of each.
+	hosts  map[core.Addr]*host
+	probes *probes
 	// held is the folder's lock and the reservation of its ports.
 	held     []io.Closer
 	downOnce sync.Once
@@ -74,7 +78,7 @@ func Up(ctx context.Context, options Options) (*Site, error) {
 	}
 	options.Binary = cmp.Or(options.Binary, self)
 	options.Attached = options.Attached || options.Test
-	s := &Site{Folder: folder.Folder(dir), options: options, processes: map[core.Addr]*process{}}
+	s := &Site{Folder: folder.Folder(dir), options: options, processes: map[core.Addr]*process{}, hosts: map[core.Addr]*host{}}
 	err := s.prepare(ctx)
 	if err == nil {
 		err = s.start(ctx)

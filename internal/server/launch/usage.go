@@ -19,11 +19,17 @@ type Usage struct {
 	Memory, PeakMemory int64
 }
 
-// Usage measures every process. It works after Down too.
+// Usage measures every process, and names one that agents share by the first of them.
+// It works after Down too.
 func (s *Site) Usage() []Usage {
 	var all []Usage
 	for _, addr := range s.Addrs() {
 		p := s.processes[addr]
+		if p.host != nil && p.host.addr != addr {
+			continue
+		} else if p.host != nil {
+			p = p.host.process
+		}
 		p.mu.Lock()
 		all = append(all, p.usage())
 		p.mu.Unlock()

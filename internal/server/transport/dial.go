@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"net"
 	"time"
 
+	"tutti/internal/contract/pki"
 	"tutti/internal/contract/site"
 )
 
@@ -37,7 +39,7 @@ func (t *Transport) keepDialling(l *link) {
 	complain := func(connected bool, err error) {
 		if !complaints[connected] && t.ctx.Err() == nil {
 			complaints[connected] = true
-			t.Log.Warn("cannot reach a peer", "peer", l.name, "address", address, "error", err)
+			t.Log.Warn("cannot reach a peer", "peer", t.name(l), "address", address, "error", err)
 		}
 	}
 	for {
@@ -46,7 +48,7 @@ func (t *Transport) keepDialling(l *link) {
 			return
 		}
 		pause := t.redialPause()
-		if conn, err := t.handshake(l, raw); err != nil {
+		if conn, err := t.handshake(l, raw, Protocol); err != nil {
 			raw.Close()
 			complain(true, err)
 			pause += refusedPause
@@ -71,7 +73,11 @@ func (t *Transport) redialPause() time.Duration {
 }
 
 func agentsRedial(c *site.Cluster) time.Duration {
-	return max(redialEvery, time.Duration(len(c.Agents))*redialPerAgent)
+	dialling := len(c.Agents)
+	if c.Relayed() {
+		dialling = dialling * len(c.BlockOf(1).Relays) / c.BlockSize()
+	}
+	return max(redialEvery, time.Duration(dialling)*redialPerAgent)
 }
 
 // AgentsReturn is how long a cluster's agents take to find a replica that has restarted.
@@ -122,19 +128,26 @@ func (t *Transport) connect(address string, failed func(error)) net.Conn {
 	}
 }
 
-func (t *Transport) handshake(l *link, raw net.Conn) (*tls.Conn, error) {
+func (t *Transport) handshake(l *link, raw net.Conn, protocol string) (*connection, error) {
 	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { raw.Close() })()
-	if err := detectDeath(raw.(*net.TCPConn)); err != nil {
+	if err := t.detectDeath(l, raw.(*net.TCPConn)); err != nil {
 		return nil, err
 	}
+	c := &connection{}
 	config := t.Credential.ReplicaTLS(l.peer)
-	config.NextProtos = []string{Protocol}
-	conn := tls.Client(raw, config)
-	if _, err := io.ReadFull(conn, make([]byte, 1)); err != nil {
+	if l.peer.Agent != 0 {
+		config = t.Credential.RelayTLS(l.peer, func(id pki.Identity) { c.id = id })
+	}
+	config.NextProtos = []string{protocol}
+	c.Conn = tls.Client(raw, config)
+	_, err := io.ReadFull(c, make([]byte, 1))
+	if err != nil {
 		return nil, fmt.Errorf("it did not accept this process: %w", err)
 	}
-	_, err := t.identify(conn)
-	return conn, err
+	if l.peer.Agent == 0 {
+		c.id, err = pki.Peer(new(c.ConnectionState()))
+	}
+	return c, cmp.Or(err, t.Credential.Revoked.Check(c.id))
 }

@@ -9,7 +9,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/replication/session"
 )
 
 // MaxFrame is the largest encoded envelope. A frame is its length in four bytes,
@@ -18,6 +20,8 @@ const MaxFrame = 128 << 20
 
 const (
 	headerSize = 4
+	// maxMemberFrame is the largest between a relay and an agent. It has room for one full segment.
+	maxMemberFrame = session.SegmentBytes * 3 / 2
 	// writeSize is how much is gathered before a write, if more is waiting.
 	writeSize = 64 << 10
 	// maxPooled keeps a rare huge frame from pinning its buffer.
@@ -34,12 +38,12 @@ func giveBack(buffer *[]byte) {
 }
 
 // write sends a batch in as few writes as it can.
-func (t *Transport) write(out io.Writer, batch []*wire.Envelope) error {
+func (t *Transport) write(to core.Addr, out io.Writer, batch []*wire.Envelope) error {
 	buffer := buffers.Get().(*[]byte)
 	defer giveBack(buffer)
 	*buffer = (*buffer)[:0]
 	for i, envelope := range batch {
-		if longer, err := appendFrame(*buffer, envelope); err != nil {
+		if longer, err := appendFrame(*buffer, t.seal(to, envelope)); err != nil {
 			t.Log.Error("dropped an envelope", "error", err)
 		} else {
 			*buffer = longer
@@ -62,35 +66,38 @@ func appendFrame(buffer []byte, envelope *wire.Envelope) ([]byte, error) {
 	}
 	size := len(buffer) - start
 	binary.BigEndian.PutUint32(buffer[start-headerSize:], uint32(size))
-	return buffer, checkSize(size)
+	return buffer, checkSize(size, MaxFrame)
 }
 
-func checkSize(size int) error {
-	if size > MaxFrame {
-		return fmt.Errorf("a frame of %d bytes is over the limit of %d", size, MaxFrame)
+func checkSize(size, limit int) error {
+	if size > limit {
+		return fmt.Errorf("a frame of %d bytes is over the limit of %d", size, limit)
 	}
 	return nil
 }
 
 // read delivers a peer's envelopes until the connection ends. TLS buffers in.
-func (t *Transport) read(l *link, in io.Reader) error {
-	header := make([]byte, headerSize)
+func (t *Transport) read(l *link, in *connection) error {
+	header, limit := make([]byte, headerSize), MaxFrame
+	if t.self.Agent != 0 && l.peer.Agent != 0 {
+		limit = maxMemberFrame
+	}
 	for {
 		if _, err := io.ReadFull(in, header); err != nil {
 			return err
 		}
-		envelope, err := readEnvelope(in, int(binary.BigEndian.Uint32(header)))
+		envelope, err := readEnvelope(in, int(binary.BigEndian.Uint32(header)), limit)
 		if err != nil {
 			return err
 		}
-		if err := t.deliver(l.peer, envelope); err != nil {
+		if err := t.deliver(l, in, envelope); err != nil {
 			return err
 		}
 	}
 }
 
-func readEnvelope(in io.Reader, size int) (*wire.Envelope, error) {
-	if err := checkSize(size); err != nil {
+func readEnvelope(in io.Reader, size, limit int) (*wire.Envelope, error) {
+	if err := checkSize(size, limit); err != nil {
 		return nil, err
 	}
 	buffer := buffers.Get().(*[]byte)

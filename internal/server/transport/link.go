@@ -6,11 +6,13 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/pki"
 	"tutti/internal/contract/wire"
 )
 
@@ -19,6 +21,10 @@ const (
 	maxQueued = 4096
 	// deadAfter is how long a peer's kernel may leave data or a probe unanswered.
 	deadAfter = 3 * time.Second
+	// The kernel probes a connection that has been idle for probeIdle. In a cluster with relays, where
+	// each agent has spare ones that are always idle, it waits for spareIdle.
+	probeIdle = time.Second
+	spareIdle = 30 * time.Second
 	// lingerFor bounds how long Close waits for envelopes to be written.
 	lingerFor = 100 * time.Millisecond
 )
@@ -26,8 +32,11 @@ const (
 // A link is the way to one peer.
 type link struct {
 	peer core.Addr
-	name string
 	pool pool
+	// nudge wakes the link's dialler, if this process has one.
+	nudge chan struct{}
+	// keys are those shared with a peer beyond relays, once there are any.
+	keys atomic.Pointer[sharedKeys]
 
 	mu sync.Mutex
 	// conn is nil while the peer is out of reach, and queue is then empty.
@@ -40,7 +49,11 @@ type link struct {
 
 type connection struct {
 	*tls.Conn
-	end context.CancelCauseFunc
+	id pki.Identity
+	// visit marks one between a replica and an agent that is no relay. Its end is no news.
+	visit bool
+	ctx   context.Context
+	end   context.CancelCauseFunc
 }
 
 func (l *link) send(envelope *wire.Envelope) {
@@ -75,14 +88,21 @@ func (l *link) sending() bool {
 func (t *Transport) attach(l *link, c *connection) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if _, err := t.identify(c.Conn); err != nil {
+	if err := t.Credential.Revoked.Check(c.id); err != nil {
 		return err
 	}
 	if l.conn != nil {
 		l.conn.end(nil)
 	}
 	l.conn, l.queue = c, nil
-	l.tell(t.Credential.Revoked.All())
+	t.tell(l, t.Credential.Revoked.All())
+	switch {
+	case t.member == nil:
+	case l.peer.Agent == 0:
+		l.enqueue(t.join(c.Conn))
+	case t.member.relay != nil:
+		t.tellDirectory(l)
+	}
 	return nil
 }
 
@@ -97,27 +117,28 @@ func (l *link) detach(c *connection) bool {
 	return true
 }
 
-// serve makes conn the link's connection, and reads it until it ends.
-func (t *Transport) serve(l *link, conn *tls.Conn) {
-	ctx, end := context.WithCancelCause(t.ctx)
+// serve makes c the link's connection, and reads it until it ends.
+func (t *Transport) serve(l *link, c *connection) {
+	c.ctx, c.end = context.WithCancelCause(t.ctx)
 	// Closing the socket itself spares a farewell to a peer that may be stuck.
-	context.AfterFunc(ctx, func() { conn.NetConn().Close() })
-	c := &connection{conn, end}
+	context.AfterFunc(c.ctx, func() { c.NetConn().Close() })
 	if err := t.attach(l, c); err != nil {
-		end(err)
+		c.end(err)
 		return
 	}
-	t.Log.Info("connected", "peer", l.name)
-	end(t.read(l, conn))
-	if l.detach(c) && t.ctx.Err() == nil {
+	if !c.visit {
+		t.Log.Info("connected", "peer", t.name(l))
+	}
+	c.end(t.read(l, c))
+	if l.detach(c) && t.ctx.Err() == nil && !c.visit {
 		t.HungUp(l.peer)
-		t.Log.Warn("disconnected", "peer", l.name, "error", context.Cause(ctx))
+		t.Log.Warn("disconnected", "peer", t.name(l), "error", context.Cause(c.ctx))
 	}
 }
 
 // detectDeath has the kernel watch the connection, which costs this process
 // nothing however many agents are idle.
-func detectDeath(conn *net.TCPConn) error {
+func (t *Transport) detectDeath(l *link, conn *net.TCPConn) error {
 	raw, err := conn.SyscallConn()
 	if err != nil {
 		return err
@@ -125,6 +146,10 @@ func detectDeath(conn *net.TCPConn) error {
 	controlErr := raw.Control(func(fd uintptr) {
 		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(deadAfter.Milliseconds()))
 	})
+	idle := probeIdle
+	if t.self.Agent+l.peer.Agent != 0 && t.cluster.Relayed() {
+		idle = spareIdle
+	}
 	return errors.Join(controlErr, err,
-		conn.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second}))
+		conn.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: idle, Interval: time.Second}))
 }

@@ -1,26 +1,14 @@
 package transport
 
 import (
-	"crypto/tls"
 	"slices"
 
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/pki"
 	"tutti/internal/contract/wire"
 )
 
 // Revocations spread from peer to peer. A connection opens with all that each end
 // knows, so a replica has heard them before it has recovered, even on an empty disk.
-
-// identify returns who is at the other end, unless their credential is revoked.
-func (t *Transport) identify(conn *tls.Conn) (pki.Identity, error) {
-	state := conn.ConnectionState()
-	id, err := pki.Peer(&state)
-	if err == nil {
-		err = t.Credential.Revoked.Check(id)
-	}
-	return id, err
-}
 
 // Spread acts on revocations that have just been merged into the credential's: it
 // hangs up on their holders, and tells the other peers.
@@ -28,13 +16,16 @@ func (t *Transport) Spread(news []*wire.Revocation) {
 	if len(news) == 0 {
 		return
 	}
+	for _, r := range news {
+		t.forgetKeys(r)
+	}
 	for _, l := range t.links {
 		l.mu.Lock()
 		if l.conn != nil {
-			if _, err := t.identify(l.conn.Conn); err != nil {
+			if err := t.Credential.Revoked.Check(l.conn.id); err != nil {
 				l.conn.end(err)
 			} else {
-				l.tell(news)
+				t.tell(l, news)
 			}
 		}
 		l.mu.Unlock()
@@ -42,25 +33,30 @@ func (t *Transport) Spread(news []*wire.Revocation) {
 	t.Learned()
 }
 
+// forgetKeys drops those that were shared with a revoked process. A replica then derives
+// others, and an agent asks for them.
+func (t *Transport) forgetKeys(r *wire.Revocation) {
+	l := t.links[core.Addr{Peer: core.Peer{Group: int(r.Group), Agent: int(r.Agent)}, Replica: int(r.Replica)}]
+	if l == nil || r.User != "" {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.keys.Store(nil)
+	l.wakeDialler()
+}
+
 // tell queues revocations, however long the queue is. The link is locked.
-func (l *link) tell(revocations []*wire.Revocation) {
-	if l.peer.Agent != 0 {
-		// An agent meets only its own cluster's replicas.
+func (t *Transport) tell(l *link, revocations []*wire.Revocation) {
+	if l.peer.Agent != 0 && len(revocations) > 0 {
+		// An agent meets only its own cluster's replicas, and the agents of its block.
+		block := t.cluster.BlockOf(l.peer.Agent)
 		revocations = slices.DeleteFunc(slices.Clone(revocations), func(r *wire.Revocation) bool {
-			return r.Replica == 0 || int(r.Group) != l.peer.Group
+			met := r.Replica != 0 || t.cluster.Relayed() && block.Has(int(r.Agent))
+			return int(r.Group) != l.peer.Group || !met
 		})
 	}
 	if len(revocations) > 0 {
 		l.enqueue(&wire.Envelope{Body: &wire.Envelope_Revocations{Revocations: &wire.Revocations{All: revocations}}})
 	}
-}
-
-func (t *Transport) deliver(from core.Addr, envelope *wire.Envelope) error {
-	if envelope.GetRevocations() == nil {
-		t.Deliver(from, envelope)
-		return nil
-	}
-	news, err := t.Credential.Revoked.Merge(envelope.GetRevocations().All)
-	t.Spread(news)
-	return err
 }

@@ -4,6 +4,8 @@
 // envelope's sender is the identity in that connection's certificate. Delivery is
 // at most once, and envelopes for a peer that is out of reach are dropped: Raft
 // and sessions repeat what matters.
+//
+// What a relay carries between a replica and an agent is also sealed from end to end.
 package transport
 
 import (
@@ -46,24 +48,48 @@ type Config struct {
 type Transport struct {
 	Config
 	self core.Addr
+	// cluster is nil for the parent.
+	cluster *site.Cluster
 	// links has an entry for each process that this one may talk to, and no other.
 	links   map[core.Addr]*link
 	ctx     context.Context
 	cancel  context.CancelFunc
 	dialers sync.WaitGroup
+
+	relays addressBook
+	// secret and crowd are a replica's. It derives its agents' keys from the secret.
+	secret []byte
+	crowd  crowd
+	// member is nil unless this is an agent of a cluster that has relays.
+	member *member
 }
 
 // New starts dialling those peers that do not dial this process.
-func New(config Config) *Transport {
-	t := &Transport{Config: config, self: config.Credential.Addr, links: map[core.Addr]*link{}}
+func New(config Config) (*Transport, error) {
+	self := config.Credential.Addr
+	secret, err := config.Credential.Secret("keys for agents")
+	if err != nil {
+		return nil, err
+	}
+	t := &Transport{Config: config, self: self, cluster: config.Site.Group(self.Group), links: map[core.Addr]*link{}, secret: secret}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	if self.Agent != 0 && t.cluster.Relayed() {
+		t.member = &member{block: t.cluster.BlockOf(self.Agent), issuers: map[int]uint64{}, held: map[int]uint64{}}
+		if t.member.block.IsRelay(self.Agent) {
+			t.member.relay = &relayPort{}
+		}
+	}
 	var replicas, agents []*link
-	for _, peer := range folder.Addrs(config.Site) {
-		if !dials(t.self, peer) && !dials(peer, t.self) {
+	for _, peer := range t.candidates() {
+		if !t.dials(self, peer) && !t.dials(peer, self) {
 			continue
 		}
-		l := &link{peer: peer, name: folder.Name(config.Site, peer)}
-		if t.links[peer] = l; peer.Agent == 0 {
+		l := &link{peer: peer}
+		if t.dials(self, peer) {
+			l.nudge = make(chan struct{}, 1)
+		}
+		t.links[peer] = l
+		if peer.Agent == 0 {
 			replicas = append(replicas, l)
 		} else {
 			agents = append(agents, l)
@@ -71,21 +97,41 @@ func New(config Config) *Transport {
 	}
 	t.startPool(replicas)
 	t.startPool(agents)
+	if t.member != nil {
+		t.startMember()
+		return t, nil
+	}
 	for peer, l := range t.links {
-		if dials(t.self, peer) {
+		if t.dials(self, peer) {
 			t.dialers.Go(func() { t.keepDialling(l) })
 		}
 	}
-	return t
+	return t, nil
 }
 
-// dials reports whether from opens a connection to to. Agents dial their
-// cluster's replicas, those dial the parent's, and within a group the higher
-// number dials the lower. No other pair may talk.
-func dials(from, to core.Addr) bool {
+// candidates lists the processes among which this one's peers are.
+func (t *Transport) candidates() (addrs []core.Addr) {
+	for group := range len(t.Site.Clusters) + 1 {
+		addrs = append(addrs, folder.Replicas(t.Site, group)...)
+	}
+	if t.self.Agent == 0 {
+		return append(addrs, folder.Agents(t.Site, t.self.Group)...)
+	}
+	if t.member != nil {
+		for agent := t.member.block.First; agent <= t.member.block.Last; agent++ {
+			addrs = append(addrs, t.agent(agent))
+		}
+	}
+	return addrs
+}
+
+// dials reports whether from may open a connection to to. Agents dial their cluster's
+// replicas and their block's relays, and a cluster's replicas dial the parent's. Among
+// replicas, or relays, the higher number dials the lower. No other pair may talk.
+func (t *Transport) dials(from, to core.Addr) bool {
 	switch {
 	case to.Agent != 0:
-		return false
+		return from.Agent != 0 && t.member.block.IsRelay(to.Agent) && (from.Agent > to.Agent || !t.member.block.IsRelay(from.Agent))
 	case from.Group == to.Group:
 		return from.Agent != 0 || from.Replica > to.Replica
 	default:
@@ -93,30 +139,67 @@ func dials(from, to core.Addr) bool {
 	}
 }
 
+func (t *Transport) name(l *link) string { return folder.Name(t.Site, l.peer) }
+
 // Send queues an envelope, or drops it. It never blocks.
 func (t *Transport) Send(to core.Addr, envelope *wire.Envelope) {
-	if l := t.links[to]; l != nil {
-		l.send(envelope)
+	l := t.links[to]
+	if l == nil {
+		return
 	}
+	if t.member != nil && t.member.relay == nil && to.Agent == 0 {
+		t.sendsToReplicas()
+	}
+	l.send(envelope)
 }
 
-// Accept serves a connection that has negotiated Protocol, until it ends.
+// Accept serves a connection that has negotiated Protocol or MemberProtocol, until it ends.
 func (t *Transport) Accept(conn *tls.Conn) {
-	id, err := t.identify(conn)
+	state := conn.ConnectionState()
+	id, err := pki.Peer(&state)
+	if err == nil {
+		err = t.Credential.Revoked.Check(id)
+	}
 	l := t.links[id.Addr]
-	if err == nil && (id.IsUser() || l == nil || !dials(id.Addr, t.self)) {
+	if err == nil && (id.IsUser() || l == nil || !t.dials(id.Addr, t.self)) {
 		err = errors.New("its credential is not that of a process which dials this one")
 	}
 	if err == nil {
 		_, err = conn.Write([]byte{welcome})
-		err = errors.Join(err, detectDeath(conn.NetConn().(*net.TCPConn)))
+		err = errors.Join(err, t.detectDeath(l, conn.NetConn().(*net.TCPConn)))
 	}
 	if err != nil {
 		t.Log.Warn("refused a peer", "identity", id, "from", conn.RemoteAddr(), "error", err)
 		conn.Close()
 		return
 	}
-	t.serve(l, conn)
+	c := &connection{Conn: conn, id: id, visit: t.self.Agent == 0 && state.NegotiatedProtocol == MemberProtocol}
+	if c.visit {
+		defer t.countVisit(conn)()
+	}
+	t.serve(l, c)
+}
+
+// deliver takes an envelope from a link's connection.
+func (t *Transport) deliver(l *link, c *connection, envelope *wire.Envelope) error {
+	switch body := envelope.Body.(type) {
+	case *wire.Envelope_Revocations:
+		news, err := t.Credential.Revoked.Merge(body.Revocations.GetAll())
+		t.Spread(news)
+		return err
+	case *wire.Envelope_Join:
+		if t.self.Agent == 0 && l.peer.Agent != 0 {
+			t.welcomeAgent(l, body.Join)
+		}
+	case *wire.Envelope_Directory:
+		if t.member != nil {
+			return t.learn(l, c, body.Directory)
+		}
+	default:
+		t.open(l.peer, envelope)
+		t.Deliver(l.peer, envelope)
+	}
+	return nil
 }
 
 // Close ends every connection. It gives what is queued a moment to leave, so

@@ -77,7 +77,9 @@ func accept(listener net.Listener, running *atomic.Pointer[Transport]) {
 		go func() {
 			defer raw.Close()
 			if t := running.Load(); t != nil {
-				if conn := tls.Server(raw, t.Credential.ServerTLS()); conn.Handshake() == nil {
+				config := t.Credential.ServerTLS()
+				config.NextProtos, config.GetConfigForClient = []string{Protocol, MemberProtocol}, t.Admit
+				if conn := tls.Server(raw, config); conn.Handshake() == nil {
 					t.Accept(conn)
 				}
 			}
@@ -90,10 +92,11 @@ func (n *network) credential(addr core.Addr) *pki.Credential {
 }
 
 func (n *network) startWith(addr core.Addr, deliver func(core.Addr, *wire.Envelope)) *Transport {
-	t := New(Config{
+	t := must(New(Config{
 		Site: n.site, Credential: n.credential(addr), Deliver: deliver, Log: slog.New(slog.DiscardHandler),
-		HungUp: func(peer core.Addr) { n.hungUp.Store([2]core.Addr{addr, peer}, true) },
-	})
+		HungUp:  func(peer core.Addr) { n.hungUp.Store([2]core.Addr{addr, peer}, true) },
+		Learned: func() {},
+	}))
 	n.tb.Cleanup(t.Close)
 	if addr.Replica != 0 {
 		n.running[addr].Store(t)

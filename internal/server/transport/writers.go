@@ -51,7 +51,7 @@ func (t *Transport) flush(l *link) {
 	l.mu.Unlock()
 
 	if len(batch) > 0 {
-		if err := t.write(conn, batch); err != nil {
+		if err := t.write(l.peer, conn, batch); err != nil {
 			conn.end(err)
 		}
 		clear(batch)

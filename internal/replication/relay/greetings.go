@@ -1,0 +1,74 @@
+package relay
+
+import "tutti/internal/contract/core"
+
+// A new leader, or one whose network has mended, finds all its agents without a session.
+// It greets only as many as are getting through, so that opening sessions cannot keep it
+// too busy to hold them open.
+const (
+	mostGreeted       = 8192
+	greetingsPerBatch = 1024
+	// A greeting keeps its place for this many times the hub's patience.
+	greetingPatience = 3
+)
+
+type greetings struct {
+	// waiting lists the agents that are queued, and sent those that were greeted, oldest first.
+	waiting []int
+	sent    []greeting
+	// open counts the agents that are greeted.
+	open int
+}
+
+type greeting struct {
+	agent int
+	at    core.Time
+}
+
+// enqueue notes an agent that has answered by some relay, and has no session.
+func (h *Hub) enqueue(number, via int) {
+	a := &h.agents[number]
+	if a.standing == present {
+		h.Sessions.Drop(h.addr(number).Peer)
+	}
+	if a.standing == awaited || a.standing == absent {
+		a.via = int32(via)
+		h.stand(a, queued)
+		h.greetings.waiting = append(h.greetings.waiting, number)
+	}
+}
+
+func (h *Hub) greet() {
+	g, now := &h.greetings, h.Network.Mono()
+	for ; len(g.sent) > 0; g.sent = g.sent[1:] {
+		oldest := g.sent[0]
+		if a := &h.agents[oldest.agent]; a.standing == greeted && a.since == oldest.at {
+			if now < h.overdue(oldest) {
+				break
+			}
+			// Beats by every way now look for it.
+			h.stand(a, awaited)
+		}
+	}
+	for range min(len(g.waiting), greetingsPerBatch, mostGreeted-g.open) {
+		number := g.waiting[0]
+		g.waiting = g.waiting[1:]
+		if a := &h.agents[number]; a.standing == queued {
+			h.stand(a, greeted)
+			g.sent = append(g.sent, greeting{number, a.since})
+			h.Sessions.Greet(h.addr(number).Peer)
+		}
+	}
+}
+
+func (h *Hub) overdue(g greeting) core.Time { return g.at.Add(greetingPatience * h.Patience()) }
+
+func (h *Hub) nextGreeting() core.Time {
+	switch g := &h.greetings; {
+	case len(g.waiting) > 0 && g.open < mostGreeted:
+		return h.Network.Mono()
+	case len(g.sent) > 0:
+		return h.overdue(g.sent[0])
+	}
+	return core.Never
+}

@@ -1,0 +1,244 @@
+package transport
+
+import (
+	"crypto/tls"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
+	"tutti/internal/contract/wire"
+)
+
+// This is an agent's part in a cluster that has relays. It stays connected to its block's
+// relays. It visits a replica to get a key, and while its process has anything to send there.
+
+const (
+	// rejoinPerAgent spreads the tries of a whole cluster, so that a replica has about 10,000 a second.
+	rejoinPerAgent = 100 * time.Microsecond
+	// settling is how long an agent that has learnt of its relays gives them before it turns to the replicas.
+	settling = 3 * time.Second
+	// visitLasts is how long it then stays after its last word to any.
+	visitLasts = 10 * time.Second
+	// mostRelayPause is the longest mean time between tries to reach a relay at one address.
+	mostRelayPause = 4 * time.Second
+)
+
+var errVisitOver = errors.New("the visit is over")
+
+// A member is an agent's state in such a cluster.
+type member struct {
+	block site.Block
+	// relay is nil unless this agent is one.
+	relay *relayPort
+
+	mu sync.Mutex
+	// By replica, issuers has the one that is current, and held that of this agent's key.
+	issuers, held map[int]uint64
+	// settledAt is zero until a replica has told it of its relays.
+	settledAt, visitUntil time.Time
+}
+
+// startMember begins dialling for an agent of a cluster that has relays.
+func (t *Transport) startMember() {
+	for peer, l := range t.links {
+		switch {
+		case !t.dials(t.self, peer):
+		case peer.Agent != 0:
+			t.dialers.Go(func() { t.keepAttached(l) })
+		case t.member.relay != nil:
+			t.dialers.Go(func() { t.keepDialling(l) })
+		default:
+			t.dialers.Go(func() { t.keepVisiting(l) })
+		}
+	}
+}
+
+func around(mean time.Duration) time.Duration { return mean/2 + rand.N(mean) }
+
+// rest reports whether the transport is still open after some time, or after a link's next nudge.
+func (t *Transport) rest(d time.Duration, nudge <-chan struct{}) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-t.ctx.Done():
+		return false
+	case <-timer.C:
+	case <-nudge:
+	}
+	return true
+}
+
+func (l *link) wakeDialler() {
+	select {
+	case l.nudge <- struct{}{}:
+	default:
+	}
+}
+
+// attempt dials a peer once, and serves the connection until it ends.
+func (t *Transport) attempt(l *link, address string) error {
+	raw, err := (&net.Dialer{Timeout: connectTimeout, KeepAlive: -1}).DialContext(t.ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	c, err := t.handshake(l, raw, MemberProtocol)
+	if err != nil {
+		raw.Close()
+		return err
+	}
+	c.visit = l.peer.Agent == 0
+	t.serve(l, c)
+	return nil
+}
+
+// keepAttached keeps a connection to a relay.
+func (t *Transport) keepAttached(l *link) {
+	pause, failed := redialEvery, false
+	for wait := time.Duration(0); t.rest(wait, l.nudge); {
+		address := t.relays.get(l.peer.Agent)
+		if address == "" {
+			wait = time.Duration(core.Never)
+			continue
+		}
+		err := t.attempt(l, address)
+		if err == nil {
+			pause = redialEvery
+		} else if !failed && t.ctx.Err() == nil {
+			t.Log.Warn("cannot reach a relay", "peer", t.name(l), "address", address, "error", err)
+		}
+		wait, pause, failed = around(pause), min(2*pause, mostRelayPause), err != nil
+	}
+}
+
+// keepVisiting dials a replica whenever there is a reason to.
+func (t *Transport) keepVisiting(l *link) {
+	most := max(refusedPause, time.Duration(len(t.cluster.Agents))*rejoinPerAgent)
+	pause, failed := most/4, false
+	for wait := rand.N(most / 16); t.rest(wait, nil); {
+		if !t.member.hasReason(l) && t.relays.list(t.member.block.Relays) != nil {
+			t.rest(time.Duration(core.Never), l.nudge)
+			wait, pause = 0, most/4
+			continue
+		}
+		address := t.Credential.Address(l.peer)
+		err := t.attempt(l, address)
+		if err != nil && !failed && t.ctx.Err() == nil {
+			t.Log.Warn("cannot reach a peer", "peer", t.name(l), "address", address, "error", err)
+		}
+		wait, pause, failed = around(pause), min(2*pause, most), err != nil
+	}
+}
+
+func (m *member) hasReason(l *link) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return l.keys.Load() == nil || m.held[l.peer.Replica] != m.issuers[l.peer.Replica] || time.Now().Before(m.visitUntil)
+}
+
+// sendsToReplicas notes that the process wants the direct way. It visits every replica, since any may lead next.
+func (t *Transport) sendsToReplicas() {
+	m, now := t.member, time.Now()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.settledAt.IsZero() || now.Before(m.settledAt) {
+		return
+	}
+	m.visitUntil = now.Add(visitLasts)
+	for i := range t.cluster.Replicas {
+		t.links[t.replica(i+1)].wakeDialler()
+	}
+}
+
+func (t *Transport) replica(number int) core.Addr {
+	return core.Addr{Peer: core.Peer{Group: t.self.Group}, Replica: number}
+}
+
+// join returns the first thing that an agent says to a replica.
+func (t *Transport) join(conn *tls.Conn) *wire.Envelope {
+	join := &wire.Join{}
+	if t.member.relay != nil {
+		join.Address = t.listenBeside(conn)
+	}
+	return &wire.Envelope{Body: &wire.Envelope_Join{Join: join}}
+}
+
+// learn takes a directory from a replica, or from a relay, which has no key to give.
+func (t *Transport) learn(l *link, c *connection, d *wire.Directory) error {
+	m, replica := t.member, t.links[t.replica(int(d.Replica))]
+	if replica == nil || l != replica && (m.relay != nil || !m.block.IsRelay(l.peer.Agent)) {
+		return nil
+	}
+	news := false
+	for _, entry := range d.Relays {
+		if relay := t.links[t.agent(int(entry.Agent))]; m.block.IsRelay(int(entry.Agent)) && t.relays.set(int(entry.Agent), entry.Address) {
+			news = true
+			if relay != nil {
+				relay.wakeDialler()
+			}
+		}
+	}
+	keyed := l == replica && d.Key != nil
+	if keyed {
+		keys, err := newSharedKeys(d.Key)
+		if err != nil {
+			return err
+		}
+		if err := t.holdKeys(l, c, keys); err != nil {
+			return err
+		}
+	}
+	news = m.noteIssuer(d, keyed) || news
+	switch {
+	case m.relay != nil && news:
+		t.passOnDirectory()
+	case m.relay != nil:
+	case keyed:
+		t.leaveWhenDone(c)
+	case news:
+		replica.wakeDialler()
+	}
+	return nil
+}
+
+// holdKeys refuses those of a replica that has just been revoked.
+func (t *Transport) holdKeys(l *link, c *connection, keys *sharedKeys) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	err := t.Credential.Revoked.Check(c.id)
+	if err == nil {
+		l.keys.Store(keys)
+	}
+	return err
+}
+
+// noteIssuer reports whether a directory's is news.
+func (m *member) noteIssuer(d *wire.Directory, keyed bool) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	replica := int(d.Replica)
+	news := m.issuers[replica] != d.Issuer
+	m.issuers[replica] = d.Issuer
+	if keyed {
+		m.held[replica] = d.Issuer
+	}
+	if m.settledAt.IsZero() {
+		m.settledAt = time.Now().Add(settling)
+	}
+	return news
+}
+
+// leaveWhenDone ends a visit to a replica once the process has no more to send there.
+func (t *Transport) leaveWhenDone(c *connection) {
+	t.member.mu.Lock()
+	left := time.Until(t.member.visitUntil)
+	t.member.mu.Unlock()
+	if left <= 0 {
+		c.end(errVisitOver)
+	} else if c.ctx.Err() == nil {
+		time.AfterFunc(left, func() { t.leaveWhenDone(c) })
+	}
+}
