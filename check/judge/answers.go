@@ -184,7 +184,11 @@ func (t *trial) judgeReach(j *job, call *record.Call) {
 	if !j.Workflow() {
 		return
 	}
-	for _, cluster := range j.Clusters() {
+	for _, piece := range j.Pieces {
+		cluster := piece.Cluster
+		if piece.Or != "" {
+			continue
+		}
 		if gone := t.when[subject{surelyApart, cluster}]; len(gone) > 0 {
 			t.check(noGuess, !gone.cover(call.Sent-window, call.Back), "%v was described at %.2f, without %s", j, call.Sent, cluster)
 		}

@@ -151,8 +151,8 @@ func (t *trial) lastTaskOn(a *attempt, agent string) (last float64) {
 func (t *trial) keptWaiting(j *job, a *attempt, piece int) (seconds float64) {
 	for _, script := range a.scripts {
 		for _, node := range script.Nodes {
-			if _, agent, _ := t.Locate(node); script.Piece == piece && agent != t.agentOf(script) {
-				seconds += t.lateness(j.Pieces[piece].Cluster, script.Last)
+			if cluster, agent, _ := t.Locate(node); script.Piece == piece && agent != t.agentOf(script) {
+				seconds += t.lateness(cluster, script.Last)
 			}
 		}
 	}

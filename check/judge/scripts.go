@@ -32,7 +32,7 @@ func (t *trial) judgeScripts(j *job) {
 			piece := j.Pieces[script.Piece]
 			fit := !slices.ContainsFunc(script.Nodes, func(node string) bool {
 				cluster, _, gpus := t.Locate(node)
-				return cluster != piece.Cluster || piece.GPUs > 0 && !gpus
+				return !piece.Allows(cluster) || piece.GPUs > 0 && !gpus
 			})
 			t.check(rightNodes, fit && len(slices.Compact(slices.Sorted(slices.Values(script.Nodes)))) == piece.Nodes, "%v ran on %v", j, script.Nodes)
 			_, _, gpus := t.Locate(script.Nodes[0])

@@ -39,7 +39,7 @@ func (t *trial) judgeTasks(j *job, script *record.Note, tasks []*record.Note) {
 		cluster, _, _ := t.Locate(task.Nodes[0])
 		placed := task.Piece != script.Piece || slices.Contains(script.Nodes, task.Nodes[0]) ||
 			slices.ContainsFunc(script.Nodes, func(node string) bool { return t.swapped(j, script, node) })
-		t.check(rankOnce, !started[rank] && placed && cluster == j.Pieces[task.Piece].Cluster, "%v ran rank %d on %s", j, task.Rank, task.Nodes[0])
+		t.check(rankOnce, !started[rank] && placed && j.Pieces[task.Piece].Allows(cluster), "%v ran rank %d on %s", j, task.Rank, task.Nodes[0])
 		started[rank] = true
 		// Nothing can be killed on a machine that is paused. A SIGKILL that is overdue comes within 1 s of its waking.
 		due := t.between(t.agentOf(script), t.agentOf(task)).passed(script.Last) + grace + 2

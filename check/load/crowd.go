@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 
 	"tutti/check/record"
@@ -25,10 +26,8 @@ func (p *player) crowd(dice *rand.Rand) {
 			return
 		}
 		ask, via := p.invent(dice, fmt.Sprint("j", n))
-		for _, piece := range ask.Pieces {
-			if act := piece.Act; act != nil && p.OwnAgents {
-				act.MPI, act.Stray = act.Step > 0 && !act.Leave, act.Step == 0 && n%8 == 0
-			}
+		if p.OwnAgents {
+			enrich(ask, n)
 		}
 		if via != record.Slurm && chance(dice, 30) {
 			hurried := submission(via, ask)
@@ -53,6 +52,18 @@ func (p *player) crowd(dice *rand.Rand) {
 			p.call(p.me, clash)
 		}
 	})
+}
+
+// enrich gives the nth job MPI steps, a stray process or a choice of cluster.
+func enrich(ask *record.Ask, n int) {
+	for _, piece := range ask.Pieces {
+		if act := piece.Act; act != nil {
+			act.MPI, act.Stray = act.Step > 0 && !act.Leave, act.Step == 0 && n%8 == 0
+		}
+	}
+	if last := &ask.Pieces[len(ask.Pieces)-1]; ask.Workflow() && !ask.Hetjob && last.GPUs == 0 && n%3 == 0 {
+		last.Or = record.Crowd[(slices.Index(record.Crowd, last.Cluster)+1)%len(record.Crowd)]
+	}
 }
 
 // someJob picks one of the last jobs that the crowd submitted.

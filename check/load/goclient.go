@@ -123,6 +123,9 @@ func (p *player) spec(ask *record.Ask) *tuttiv1.JobSpec {
 	}
 	for _, piece := range ask.Pieces {
 		sent := &tuttiv1.Piece{Cluster: piece.Cluster, Nodes: int32(piece.Nodes), Gpus: int32(piece.GPUs)}
+		if piece.Or != "" {
+			sent.Or = []*tuttiv1.Piece{{Cluster: piece.Or, Nodes: sent.Nodes}}
+		}
 		if piece.Act != nil {
 			sent.Script = &tuttiv1.Script{Text: p.command(ask, piece), Dir: "/", Output: p.output(), Append: true}
 		}

@@ -132,7 +132,12 @@ type Piece struct {
 	Nodes   int    `json:"nodes"`
 	GPUs    int    `json:"gpus,omitempty"`
 	Act     *Act   `json:"act,omitempty"`
+	// Or names another cluster on which the same piece may run in its place.
+	Or string `json:"or,omitempty"`
 }
+
+// Allows reports whether the piece may run on a cluster.
+func (p Piece) Allows(cluster string) bool { return cluster == p.Cluster || cluster == p.Or }
 
 // An Act is what a script does.
 type Act struct {
@@ -163,11 +168,13 @@ func (a *Ask) Group() string {
 	return a.Pieces[0].Cluster
 }
 
-// Clusters lists the pieces' clusters, each once.
+// Clusters lists those on which the pieces may run, each once.
 func (a *Ask) Clusters() (names []string) {
 	for _, piece := range a.Pieces {
-		if !slices.Contains(names, piece.Cluster) {
-			names = append(names, piece.Cluster)
+		for _, name := range []string{piece.Cluster, piece.Or} {
+			if name != "" && !slices.Contains(names, name) {
+				names = append(names, name)
+			}
 		}
 	}
 	return names

@@ -9,6 +9,7 @@ import (
 
 	"tutti/internal/contract/wire"
 	"tutti/internal/lab/record"
+	"tutti/internal/lab/trace"
 )
 
 // A roll follows one cluster's jobs and usage through time, from what clients and
@@ -228,7 +229,7 @@ func (r *roll) checkEntries(pass *wire.Pass) error {
 	for _, e := range pass.Entries {
 		j := r.numbered[e.Job]
 		switch {
-		case j == nil:
+		case j == nil, r.isUnsaved(j, e, pass):
 		case !slices.Contains(j.priorities(r.heard(j), r.now+blur), e.Priority):
 			return fmt.Errorf("job %d has priority %d, but was given %d", e.Job, e.Priority, j.priorities(r.now, r.now))
 		case j.surelyHeld(r.heard(j), r.now+blur):
@@ -240,6 +241,13 @@ func (r *roll) checkEntries(pass *wire.Pass) error {
 		}
 	}
 	return nil
+}
+
+// isUnsaved reports whether an entry is a part from before j was sent. A parent that fails before it
+// has saved a workflow gives its number to another.
+func (r *roll) isUnsaved(j *job, e *wire.Pass_Entry, pass *wire.Pass) bool {
+	submitted := r.now + time.Duration(e.Submitted-pass.Now).Seconds()
+	return e.Part && submitted < j.sent() && r.faults.during(submitted-lag, j.submit.Replied, down|cut, []string{trace.Parent})
 }
 
 // checkQueue looks for a queued job that the pass left out, although it went on
