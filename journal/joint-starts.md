@@ -22,7 +22,8 @@ The openings of a deep part need a whole plan, so they come from a snapshot, in 
 | --- | --- |
 | 30 ms; 512, 4,096, all within 5 min | 3.2 s |
 | 60 ms; 512, 4,096, all within 15 min | 1.6 s |
-| **120 ms; 256, 2,048, all within 15 min** | see `docs/performance.md` for the whole hour |
+| 120 ms; 256, 2,048, all within 15 min | not timed there; 1.9 s on twelve small clusters, whose whole hour had cost 0.7 s |
+| **250 ms for 256, and 500 ms for all within 15 min** | a third of that |
 
 Until a survey has a new part, the estimate in its first quote stands in. Waiting for the survey would have had its partner reserved at its own
 earliest start for minutes. In a short queue, or for admin priority, the rough estimate can be far too late, so there the parent does wait.

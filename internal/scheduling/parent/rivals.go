@@ -54,15 +54,16 @@ func (p *Parent) leadersOf(w *workflow) (jobs []uint64) {
 
 // noteRivals takes the workflows that have pushed w from its joint start on a part's cluster.
 func (p *Parent) noteRivals(w *workflow, pt *part, jobs []uint64) {
-	if len(jobs) == 0 {
-		return
-	}
-	until := p.env.Now().Add(rivalMemory)
+	until, news := p.env.Now().Add(rivalMemory), false
 	for _, job := range jobs {
 		// Giving way to a leader is the order itself.
 		if !slices.Contains(pt.aim.behind, job) {
+			news = news || !slices.ContainsFunc(w.pushedBy, func(r rival) bool { return r.job == job && r.until > p.env.Now() })
 			w.pushedBy = w.pushedBy.with(rival{job, pt.link, until})
 		}
+	}
+	if !news {
+		return
 	}
 	circle := p.circleThrough(w)
 	if circle == nil {

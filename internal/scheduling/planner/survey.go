@@ -12,13 +12,14 @@ import (
 )
 
 // A survey plans a snapshot in the background, and tells the parent each waiting part's
-// openings. After a change, the first n entries are surveyed within surveyPerEntry for each
-// beyond cheapSurvey, where n is the next of surveyDepths, and all within longestSurveyGap.
+// openings. After a change, a survey of some depth follows within that depth's time for each
+// entry beyond cheapSurvey, but no sooner than shortestSurveyGap and no later than longestSurveyGap.
 const (
-	surveyPerEntry    = 120 * time.Millisecond
 	cheapSurvey       = 64
 	shortestSurveyGap = 100 * time.Millisecond
 	longestSurveyGap  = 15 * time.Minute
+	// frontDepth is the depth of the shallow survey.
+	frontDepth = 256
 
 	// mostOpenings bounds one part's list, and openingsSlice the parts in one message.
 	mostOpenings  = 32
@@ -29,7 +30,10 @@ const (
 	rivalsKept = 256
 )
 
-var surveyDepths = [...]int{256, 2048, math.MaxInt}
+var surveyDepths = [...]struct {
+	entries  int
+	perEntry time.Duration
+}{{frontDepth, 250 * time.Millisecond}, {math.MaxInt, 500 * time.Millisecond}}
 
 type surveyor struct {
 	// last has when each depth was last surveyed, and the queue's version then.
@@ -43,7 +47,7 @@ type surveyor struct {
 
 // surveysSoon reports whether a part that is past the front will be in the next survey.
 func (p *Planner) surveysSoon(pt *part) bool {
-	return pt.Priority > 0 || p.Tree.Len() <= surveyDepths[0]
+	return pt.Priority > 0 || p.Tree.Len() <= frontDepth
 }
 
 func (p *Planner) surveyIfDue(now core.Time) {
@@ -56,7 +60,7 @@ func (p *Planner) surveyIfDue(now core.Time) {
 		if v.last[level].version == p.version {
 			continue
 		}
-		gap := min(max(time.Duration(min(depth, entries)-cheapSurvey)*surveyPerEntry, shortestSurveyGap), longestSurveyGap)
+		gap := min(max(time.Duration(min(depth.entries, entries)-cheapSurvey)*depth.perEntry, shortestSurveyGap), longestSurveyGap)
 		if next = min(next, v.last[level].at.Add(gap)); next <= now {
 			p.survey(now, level)
 			return
@@ -86,7 +90,7 @@ func (p *Planner) survey(now core.Time, level int) {
 		found = found[count:]
 		p.env.Background(func() {}, send)
 	}
-	p.env.Background(func() { found = snapshot.openings(surveyDepths[level], waiting) }, send)
+	p.env.Background(func() { found = snapshot.openings(surveyDepths[level].entries, waiting) }, send)
 }
 
 // openings plans so many entries, or as far as the last of so many waiting parts.
@@ -96,7 +100,7 @@ func (s *Snapshot) openings(depth, waiting int) (found []*wire.Openings) {
 	s.onWaiter = func(w waiter) Span {
 		o := s.openingsOf(w.Entry)
 		// Deeper down, starts shift with every job that ends, and a circle does not last.
-		if planned < surveyDepths[0] && w.from != plan.Never && s.earliest(w.Entry, w.from, max(w.from, s.now)) == NoRoom {
+		if planned < frontDepth && w.from != plan.Never && s.earliest(w.Entry, w.from, max(w.from, s.now)) == NoRoom {
 			o.Rivals = s.displacers(w, rivals[max(0, len(rivals)-rivalsKept):])
 		}
 		found = append(found, o)
