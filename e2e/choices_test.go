@@ -47,7 +47,7 @@ func TestAHetjobsGroupEndsAtItsOwnLimit(t *testing.T) {
 #SBATCH -p ash -t 1
 #SBATCH hetjob
 #SBATCH -p birch -t 1s
-until squeue -h -o %T | grep -q COMPLETING; do sleep 0.2; done
-squeue -h -o %l | xargs`)
-	s.converse(exchange{"sbatch -Q -W -o out het.sh; echo $? $(cat out)", "0 1:00 0:01"})
+until sacct -nXP -o State | grep -q COMPLETING; do sleep 0.2; done
+sacct -nXP -o Timelimit | xargs`)
+	s.converse(exchange{"sbatch -Q -W -o out het.sh; echo $? $(cat out)", "0 00:01:00 00:00:01"})
 }

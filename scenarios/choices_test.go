@@ -187,3 +187,39 @@ func TestAJobWithAChoiceOutlivesTheParent(t *testing.T) {
 	s.Inject(fault(trace.Kill, parent, trace.AllReplicas, 120))
 	s.finish(140).wantOneAttempt("j")
 }
+
+// promisedOnA has w promised a start on a and c, well after b comes free.
+func promisedOnA(t *testing.T) *stage {
+	s := replicated(t)
+	s.send(0, job("onA", "u1", 1000, on("a", 8)))
+	s.send(0, limited(7200, job("onB", "u1", 50, on("b", 8))))
+	s.send(1, job("w", "u2", 10, on("c", 2), either(on("a", 8), on("b", 6))))
+	s.RunUntil(40)
+	if shown := s.get("w").Summary; shown.State != tuttiv1.State_STATE_PROMISED || shown.Where != "c:2+a:8" {
+		t.Fatalf("it is shown as %v", shown)
+	}
+	return s
+}
+
+func TestTheChoiceStaysOpenWhileAWorkflowIsPromised(t *testing.T) {
+	r := promisedOnA(t).finish(120)
+	r.wantPlace("w", 50, "c:2+b:6")
+	r.wantAppointmentsKept()
+	r.wantNoHolds()
+}
+
+func TestAChangeOfClusterKeepsThePromiseThroughAFailover(t *testing.T) {
+	for _, step := range []sim.Step{sim.Move, sim.Held, sim.Commit} {
+		for _, group := range groups {
+			t.Run(fmt.Sprint(step, " ", group), func(t *testing.T) {
+				s := promisedOnA(t)
+				s.atStep(step, fault(trace.Kill, group, trace.Leader, 5))
+				r := s.finish(200)
+				r.wantStart("w", 50, 130)
+				r.wantOneAttempt("w")
+				r.wantAppointmentsKept()
+				r.wantNoHolds()
+			})
+		}
+	}
+}

@@ -1971,7 +1971,9 @@ type Commit struct {
 	Attempt  uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Revision uint32                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Fallback replaces any that the workflow has.
-	Fallback      *Fallback `protobuf:"bytes,50,opt,name=fallback,proto3" json:"fallback,omitempty"`
+	Fallback *Fallback `protobuf:"bytes,50,opt,name=fallback,proto3" json:"fallback,omitempty"`
+	// Tasks, if there are any, replace the hold's, since a move may have changed its partners.
+	Tasks         []*Task `protobuf:"bytes,80,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2030,6 +2032,13 @@ func (x *Commit) GetRevision() uint32 {
 func (x *Commit) GetFallback() *Fallback {
 	if x != nil {
 		return x.Fallback
+	}
+	return nil
+}
+
+func (x *Commit) GetTasks() []*Task {
+	if x != nil {
+		return x.Tasks
 	}
 	return nil
 }
@@ -3026,12 +3035,13 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\rR\brevision\x12\x0e\n" +
-	"\x02ok\x18\x04 \x01(\bR\x02ok\"\x82\x01\n" +
+	"\x02ok\x18\x04 \x01(\bR\x02ok\"\xaa\x01\n" +
 	"\x06Commit\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\rR\brevision\x120\n" +
-	"\bfallback\x182 \x01(\v2\x14.tutti.wire.FallbackR\bfallback\"6\n" +
+	"\bfallback\x182 \x01(\v2\x14.tutti.wire.FallbackR\bfallback\x12&\n" +
+	"\x05tasks\x18P \x03(\v2\x10.tutti.wire.TaskR\x05tasks\"6\n" +
 	"\bFallback\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\"\x1a\n" +
@@ -3186,19 +3196,20 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	4,  // 36: tutti.wire.Hold.part:type_name -> tutti.wire.Part
 	37, // 37: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
 	23, // 38: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
-	38, // 39: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
-	39, // 40: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
-	40, // 41: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
-	23, // 42: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
-	33, // 43: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
-	0,  // 44: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
-	41, // 45: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
-	42, // 46: tutti.wire.Word.End.state:type_name -> tutti.v1.State
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	37, // 39: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
+	38, // 40: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
+	39, // 41: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
+	40, // 42: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
+	23, // 43: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
+	33, // 44: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
+	0,  // 45: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
+	41, // 46: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
+	42, // 47: tutti.wire.Word.End.state:type_name -> tutti.v1.State
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_link_proto_init() }

@@ -138,6 +138,9 @@ func (b *book) commit(h *hold, m *wire.Commit) {
 		b.keepFallback(h, m.Fallback)
 		b.witnessRelease(h, row.Committed, "it moved")
 		row.Committed, row.Tentative = row.Tentative, nil
+		if len(m.Tasks) > 0 {
+			row.Tasks = m.Tasks
+		}
 		b.lay(h)
 		b.layFallback(h)
 		b.save(h)

@@ -100,7 +100,7 @@ func (p *Parent) partsToAsk(w *workflow) []*part {
 		if w.phase != idle || w.every(nudged) {
 			return w.parts
 		}
-		return nil
+		return p.partsToSwapTo(w)
 	case m.comparison != nil:
 		return nil
 	}
@@ -181,11 +181,13 @@ func (p *Parent) hasOthers(w *workflow, r *round, refusal string) bool {
 
 // noteQuotes keeps what a round's quotes came to, and reports whether its start should be passed over.
 func (p *Parent) noteQuotes(w *workflow, r *round, o outlook) (passOver bool) {
-	if w.menu == nil || w.decided() {
+	if w.menu == nil {
 		return false
 	}
 	c, now := w.menu.combinationAsked(r), p.env.Now()
-	c.quoted, c.expires = o, now.Add(quotedLife)
+	if c.quoted, c.expires = o, now.Add(quotedLife); w.decided() {
+		return false
+	}
 	if w.ordinary() {
 		// Holds that its quote did not know of have taken the room. A later start would be a promise.
 		return o.start > now.Add(core.StartWindow)

@@ -50,7 +50,7 @@ func (p *Parent) surveyed(l *link, survey *wire.Survey) {
 			p.withdraw(l, o.Job)
 			continue
 		}
-		if !w.committed() {
+		if !w.committed() || pt.candidate.GetJob() == o.Job {
 			pt.openings = openings{o.Edges, core.Never, o.SlipsUntil}
 			p.noteRivals(w, pt, o.Rivals)
 			p.aim(w)

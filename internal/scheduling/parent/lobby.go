@@ -5,6 +5,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/lobby"
 )
 
@@ -48,12 +49,19 @@ func (w *workflow) eligible() bool { return lobby.Open(w.row.Ticket) }
 
 // task returns what a piece does. The spec of an array's task has no scripts of its own.
 func (p *Parent) task(w *workflow, piece int) *wire.Task {
-	task := p.lobby.Task(w.spec, w.row.Ticket, piece)
-	task.FalseStarts = w.row.FalseStarts
-	if w.menu != nil {
-		task.Alternative, task.Where = w.spec.Pieces[piece].Alternative, w.summary.Where
+	return p.lobby.Task(w.spec, w.row.Ticket, piece)
+}
+
+// tasks returns what a part's pieces do if w runs as spec.
+func (p *Parent) tasks(w *workflow, spec *tuttiv1.JobSpec, pt *part) (tasks []*wire.Task) {
+	for _, piece := range pt.pieces {
+		task := p.lobby.Task(spec, w.row.Ticket, piece)
+		if task.FalseStarts = w.row.FalseStarts; w.menu != nil {
+			task.Alternative, task.Where = spec.Pieces[piece].Alternative, jobspec.Where(spec)
+		}
+		tasks = append(tasks, task)
 	}
-	return task
+	return tasks
 }
 
 func (p host) Live(id uint64) (lobby.Job, bool) {

@@ -163,9 +163,11 @@ func (p *Parent) syncCandidates(w *workflow) {
 	if w.menu == nil {
 		return
 	}
-	open := p.live[w.id] == w && w.eligible() && !w.decided() && w.row.Chosen != nil
+	open := p.live[w.id] == w && w.eligible() && w.row.Chosen != nil
+	swapping := p.maySwap(w) || w.phase.inRound()
 	for _, pt := range w.menu.ways {
-		wanted := open && pt.link.open && pt.reconciled() && !slices.Contains(w.parts, pt)
+		wanted := open && pt.link.open && pt.reconciled() && !slices.Contains(w.parts, pt) &&
+			(!w.decided() || swapping && w.mayJoin(pt))
 		if pt.candidate != nil && (!wanted || pt.basis != pt.wire) {
 			p.dropCandidate(pt)
 			pt.openings, pt.nudged = openings{}, false

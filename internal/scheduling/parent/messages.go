@@ -20,8 +20,11 @@ func (p *Parent) sendRank(w *workflow, pt *part) {
 	p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Rank{Rank: &wire.Rank{Job: w.id, Priority: w.spec.Priority}}})
 }
 
-func (w *workflow) commitMessage() *wire.ToChild {
+func (p *Parent) commitMessage(w *workflow, pt *part) *wire.ToChild {
 	commit := &wire.Commit{Job: w.id, Attempt: w.row.Attempt, Revision: w.row.Revision, Fallback: w.row.Fallback}
+	if w.menu != nil && w.row.Acknowledged != 0 {
+		commit.Tasks = p.tasks(w, w.spec, pt)
+	}
 	return &wire.ToChild{Body: &wire.ToChild_Commit{Commit: commit}}
 }
 

@@ -71,7 +71,7 @@ func (p *Parent) beginRound(w *workflow, parts []*part) {
 	}
 	r := &round{poll: p.newPoll(parts, &wire.Ask{Firm: w.rounds > 0})}
 	r.heard = func(b *bid) {
-		b.part.nudged = b.quote.Turn && !w.decided()
+		b.part.nudged = b.quote.Turn && (!w.decided() || w.swaps(r))
 		p.weighSoon(w, r)
 	}
 	w.round = r
@@ -108,7 +108,11 @@ func (p *Parent) weighQuotes(w *workflow, r *round) {
 		}
 		return
 	}
-	o := r.outlook(now)
+	first := now
+	if w.swaps(r) {
+		first = now.Add(swapLead)
+	}
+	o := r.outlook(first)
 	apart := o.turn && !o.firm && !w.ordinary()
 	if passOver := p.noteQuotes(w, r, o); passOver {
 		o.firm = false
@@ -149,12 +153,13 @@ func (p *Parent) sendHolds(w *workflow, r *round, start core.Time) {
 	w.phase, r.revision, r.start = holding, w.offered, start
 	r.deadline = min(p.env.Now().Add(w.holdPatience()), start.Add(slack))
 	p.wakeAt(w, r.deadline)
-	for i, pt := range w.parts {
+	for i, b := range r.bids {
+		pt := b.part
 		hold := &wire.Hold{Part: pt.wire, Attempt: w.row.Attempt, Revision: r.revision, Start: int64(start), FallsBack: r.fallsBack}
 		if !w.decided() {
-			for _, piece := range pt.pieces {
-				hold.Tasks = append(hold.Tasks, p.task(w, piece))
-			}
+			hold.Tasks = p.tasks(w, w.spec, pt)
+		} else if !slices.Contains(w.parts, pt) {
+			p.join(w, r, pt, hold)
 		}
 		r.holds = append(r.holds, recordHold(&r.bids[i], start, withheld))
 		pt.link.carry(send, &wire.ToChild{Body: &wire.ToChild_Hold{Hold: hold}})
@@ -167,7 +172,7 @@ func (p *Parent) held(l *link, held *wire.Held) {
 		return
 	}
 	w.round.answers++
-	hold := w.round.holds[slices.Index(w.parts, pt)]
+	hold := w.round.holds[slices.IndexFunc(w.round.bids, func(b bid) bool { return b.part == pt })]
 	hold.withheld = false
 	if held.Ok {
 		pt.tentative = held.Revision
@@ -181,9 +186,9 @@ func (p *Parent) held(l *link, held *wire.Held) {
 func (p *Parent) weighHolds(w *workflow, r *round) {
 	late := p.reached(w, r.deadline)
 	// A crash may undo a first hold. But the partners of a lost move would have let go of a promised start.
-	placed := func(pt *part) bool { return pt.tentative == r.revision && (!w.decided() || pt.keeps(r.revision)) }
+	placed := func(b bid) bool { return b.part.tentative == r.revision && (!w.decided() || b.part.keeps(r.revision)) }
 	switch {
-	case !late && w.every(placed):
+	case !late && every(r.bids, placed):
 		p.commit(w, r)
 	case late || r.refused || r.answers == len(w.parts) && !w.decided():
 		p.endRound(w, false)
@@ -222,6 +227,9 @@ func (p *Parent) commit(w *workflow, r *round) {
 		p.env.WhenSaved(func() { p.decisionSaved(w, row) })
 	}
 	w.row.Fallback = p.fallbackFor(w, r.start)
+	if w.swaps(r) {
+		p.swap(w, r)
+	}
 	w.row.Stage = rows.ParentProgress_STAGE_COMMITTED
 	w.row.Revision, w.row.Start, w.row.Rounds = r.revision, int64(r.start), w.rounds
 	w.row.Reserved, w.row.Why = r.revision+1, r.why
@@ -233,7 +241,7 @@ func (p *Parent) commit(w *workflow, r *round) {
 	w.round, w.rounds = nil, 0
 	for _, pt := range w.parts {
 		pt.nudged, pt.openings, pt.aim = false, openings{}, aim{}
-		pt.link.carry(send, w.commitMessage())
+		pt.link.carry(send, p.commitMessage(w, pt))
 	}
 	p.wake(w)
 }
@@ -272,6 +280,9 @@ func (p *Parent) endRound(w *workflow, apart bool) {
 		case r.holds != nil:
 			r.holds[i].nodes, r.holds[i].withheld = 0, false
 			p.sendAbort(w, b.part, r.revision)
+			if !slices.Contains(w.parts, b.part) {
+				p.turnAway(w, b.part)
+			}
 		case b.quote == nil || b.quote.Turn:
 			b.part.nudged = b.part.nudged && !apart
 			p.sendDecline(b.part, apart)

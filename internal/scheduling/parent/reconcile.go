@@ -86,7 +86,7 @@ func (p *Parent) reconcilePart(w *workflow, pt *part, report *wire.Report) {
 	case w.row.Revision:
 		// The leader that decided may have died before anyone heard of it.
 		p.witnessPromise(w)
-		p.send(pt.link, w.commitMessage())
+		p.send(pt.link, p.commitMessage(w, pt))
 	default:
 		p.sendAbort(w, pt, pt.tentative)
 	}

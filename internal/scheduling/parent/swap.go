@@ -1,0 +1,106 @@
+package parent
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// A swap is a move to another combination. The parts that both have are moved as usual. The
+// others join with a first hold, and those that they replace are released once the move is saved.
+//
+// A part that joins has no old start to fall back on. So a swap is never to a start that is near
+// enough to need one, and an ordinary move may follow it at once.
+const swapLead = fallbackWithin + holdPatience + core.MaxClockError
+
+// maySwap reports whether a workflow has a start that another combination could still improve on.
+func (p *Parent) maySwap(w *workflow) bool {
+	now := p.env.Now()
+	return w.menu != nil && w.committed() && !w.asked.FixedStart && worthMoving(now, w.start(), now.Add(swapLead))
+}
+
+// mayJoin reports whether a part could be added to a start that has been decided.
+func (w *workflow) mayJoin(pt *part) bool {
+	shares := func(other *part) bool { return other.link == pt.link }
+	return pt.link.traits == nil && !slices.ContainsFunc(w.parts, shares)
+}
+
+// joiners returns those of some parts that w does not have.
+func (w *workflow) joiners(parts []*part) []*part {
+	return slices.DeleteFunc(slices.Clone(parts), func(pt *part) bool { return slices.Contains(w.parts, pt) })
+}
+
+// swaps reports whether a round is a swap.
+func (w *workflow) swaps(r *round) bool {
+	return w.decided() && slices.ContainsFunc(r.bids, func(b bid) bool { return !slices.Contains(w.parts, b.part) })
+}
+
+// partsToSwapTo returns those of the best combination that is worth asking about, or nil.
+func (p *Parent) partsToSwapTo(w *workflow) (best []*part) {
+	if !p.maySwap(w) || w.slowToCommit() != nil || !p.reachable(w, w.parts) {
+		return nil
+	}
+	bestStart := core.Never
+	for _, c := range w.menu.combinations {
+		joiners := w.joiners(c.parts)
+		if len(joiners) == 0 || !every(joiners, w.mayJoin) || !every(c.parts, nudged) {
+			continue
+		}
+		// A bridge would not take the tasks that come with the commit.
+		plain := every(c.parts, func(pt *part) bool { return pt.link.traits == nil })
+		start, known := p.jointStart(joiners)
+		if plain && known && start < bestStart && worthMoving(p.env.Now(), w.start(), start) && p.reached(w, c.expires) {
+			best, bestStart = c.parts, start
+		}
+	}
+	return best
+}
+
+// swapChoice returns the pieces that a swap would give w. Those that join have their least sizes.
+func (w *workflow) swapChoice(r *round) []*tuttiv1.Piece {
+	c, chosen := w.menu.combinationAsked(r), slices.Clone(w.row.Chosen)
+	for _, pt := range w.joiners(c.parts) {
+		for _, piece := range pt.pieces {
+			chosen[piece] = proto.CloneOf(c.pieces[piece])
+			chosen[piece].MaxNodes = 0
+		}
+	}
+	return chosen
+}
+
+// join completes the hold of a part that a swap adds, and has the child's answers reach the part.
+func (p *Parent) join(w *workflow, r *round, pt *part, hold *wire.Hold) {
+	chosen := w.swapChoice(r)
+	hold.Part, hold.Tasks = proto.CloneOf(pt.wire), p.tasks(w, jobspec.Chosen(w.asked, chosen), pt)
+	for i, piece := range pt.pieces {
+		hold.Part.Pieces[i] = chosen[piece]
+	}
+	pt.link.parts[w.id] = pt
+}
+
+// turnAway undoes join, once the hold has been aborted.
+func (p *Parent) turnAway(w *workflow, pt *part) {
+	if pt.ended() {
+		p.sendForget(pt.link, w.id, w.row.Attempt)
+	}
+	p.sendWithdraw(w, pt)
+	delete(pt.link.parts, w.id)
+	pt.partState = partState{}
+}
+
+// swap is called as a swap is decided.
+func (p *Parent) swap(w *workflow, r *round) {
+	staying := w.menu.combinationAsked(r).parts
+	for _, pt := range w.parts {
+		if !slices.Contains(staying, pt) {
+			p.sendRelease(pt.link, w.id, w.row.Attempt, wire.Outcome_OUTCOME_KILLED_ALONE)
+		}
+	}
+	p.take(w, w.swapChoice(r))
+	p.note(w, 0, "changed to %s, which can start sooner", w.summary.Where)
+}
