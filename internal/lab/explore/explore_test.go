@@ -128,6 +128,28 @@ func TestFixedSeedsWithLongQueuesKeepEveryPromise(t *testing.T) {
 	})
 }
 
+func TestFixedSeedsWithChoicesKeepEveryPromise(t *testing.T) {
+	elsewhere := 0
+	for first, count := range map[uint64]uint64{1: 24, gatedSeeds: 16, machineSeeds: 4, queueSeeds: queueCount} {
+		Many(t.Context(), choiceSeeds+first, count, runtime.GOMAXPROCS(0), func(result Result) {
+			if result.Err != nil {
+				t.Errorf("tutti explore --seed %d: %v", result.Seed, result.Err)
+				return
+			}
+			for _, submit := range result.Record.Submits {
+				for _, run := range result.Record.Runs {
+					if run.ID == submit.ID && run.Cluster != submit.Pieces[*run.Piece].Cluster {
+						elsewhere++
+					}
+				}
+			}
+		})
+	}
+	if elsewhere < 50 {
+		t.Errorf("only %d runs were on an alternative's cluster", elsewhere)
+	}
+}
+
 func TestSeedRepeatsExactlyWithOrWithoutALog(t *testing.T) {
 	for seed := range uint64(12) {
 		seed += seed / 8 * gatedSeeds

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -40,15 +41,31 @@ func (c codec) UnmarshalRead(_ context.Context, in io.Reader, request any) error
 		return err
 	}
 	message := request.(proto.Message)
-	if n := c.count(data.Bytes(), message.ProtoReflect().Descriptor()); n > endpoint.MaxMessages {
+	if n := c.count(data.Bytes(), message.ProtoReflect().Descriptor()); n >= tooDeep {
+		return errors.New("the request has alternatives within alternatives")
+	} else if n > endpoint.MaxMessages {
 		return fmt.Errorf("the request has %d jobs, pieces and scripts, and the limit is %d", n, endpoint.MaxMessages)
 	}
 	return c.decode(data.Bytes(), message)
 }
 
+// A piece may hold pieces, so a request could nest deeply enough to use up the stack. One that is
+// deeper than mostDepth counts as tooDeep, which no request has bytes enough to reach otherwise.
+const (
+	mostDepth = 16
+	tooDeep   = 1 << 30
+)
+
 // countBinary stops at malformed data, as the decoder will.
-func countBinary(data []byte, kind protoreflect.MessageDescriptor) (n int) {
-	for len(data) > 0 {
+func countBinary(data []byte, kind protoreflect.MessageDescriptor) int {
+	return countWithin(data, kind, mostDepth)
+}
+
+func countWithin(data []byte, kind protoreflect.MessageDescriptor, depth int) (n int) {
+	if depth == 0 {
+		return tooDeep
+	}
+	for len(data) > 0 && n < tooDeep {
 		number, wireType, length := protowire.ConsumeField(data)
 		if length < 0 {
 			break
@@ -56,7 +73,7 @@ func countBinary(data []byte, kind protoreflect.MessageDescriptor) (n int) {
 		if field := kind.Fields().ByNumber(number); wireType == protowire.BytesType && field != nil && field.Message() != nil {
 			_, _, tag := protowire.ConsumeTag(data)
 			inner, _ := protowire.ConsumeBytes(data[tag:])
-			n += 1 + countBinary(inner, field.Message())
+			n += 1 + countWithin(inner, field.Message(), depth-1)
 		}
 		data = data[length:]
 	}
