@@ -66,7 +66,7 @@ func (p *Parent) noteComparison(m *menu, done *comparison) {
 		if pt := pl.silent(); pt != nil {
 			c.quoted.reason = pt.link.outOfReach()
 		} else {
-			c.quoted = pl.outlook(now)
+			c.quoted, c.refusal = pl.outlook(now), pl.refusal()
 		}
 	}
 }
