@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/scheduling/plan"
 )
 
@@ -199,11 +200,16 @@ func (p *pass) visitPartOfCopy(pt *part) visit {
 	return visit{w.Entry, 0, unplanned}
 }
 
-// turnHasCome says whether a part with the given earliest start may be booked. Room that
-// is kept for a slip is likely to come free, so a start that could not then move waits to see.
-func (p *pass) turnHasCome(pt *part, at int64) bool {
-	if pt.spec.AtOnce && at > p.now || p.slips && pt.spec.FixedStart && at > max(p.now, pt.NotBefore) {
-		return false
+// lastOffered is the latest start that a part may be booked for. Room that is kept for a slip is
+// likely to come free, so a start that could not then move is offered only if it is soon.
+func (p *pass) lastOffered(pt *part) int64 {
+	if p.slips && pt.spec.FixedStart {
+		return max(p.now+int64(time.Minute), pt.NotBefore+int64(core.ArmLead))
 	}
-	return at >= 0 && pt.NotBefore <= p.beginBy && (at <= p.turnBy || p.inFront(pt))
+	return plan.Never
+}
+
+// turnHasCome says whether a part with the given earliest start may be booked.
+func (p *pass) turnHasCome(pt *part, at int64) bool {
+	return at >= 0 && at <= p.lastOffered(pt) && pt.NotBefore <= p.beginBy && (at <= p.turnBy || p.inFront(pt))
 }
