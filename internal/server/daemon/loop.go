@@ -112,6 +112,7 @@ func (w *world) drive(ctx context.Context, process core.Process) error {
 			return nil
 		}
 		begun := time.Now()
+		w.quick.catchUp(leastSleep)
 		if replica != nil && replica.Leads() {
 			pulses.begin()
 		}

@@ -31,5 +31,8 @@ func Tune(addr core.Addr) {
 	if os.Getenv("GOGC") == "" {
 		heapFloor = make([]byte, floor)
 		debug.SetGCPercent(heapGrowth)
+		if addr.Group == core.ParentGroup {
+			go paceCollector()
+		}
 	}
 }

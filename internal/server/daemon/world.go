@@ -20,10 +20,12 @@ type world struct {
 	tasks chan func()
 	// over is closed when the loop has ended.
 	over chan struct{}
+	// quick is a replica's clock, which each batch corrects.
+	quick *quickClock
 }
 
 func (d *daemon) newWorld() *world {
-	return &world{daemon: d, tasks: make(chan func(), batchSize), over: make(chan struct{})}
+	return &world{daemon: d, tasks: make(chan func(), batchSize), over: make(chan struct{}), quick: newQuickClock()}
 }
 
 func bootID() (uint64, error) {
@@ -33,7 +35,12 @@ func bootID() (uint64, error) {
 }
 
 // Mono is the watchdogs' clock, since an agent hands its deadlines on to them.
-func (w *world) Mono() core.Time { return watchdog.Now() }
+func (w *world) Mono() core.Time {
+	if w.Addr.Agent != 0 {
+		return watchdog.Now()
+	}
+	return w.quick.now()
+}
 
 func (w *world) Boot() uint64 { return w.boot + w.hooks.faults().Boots }
 

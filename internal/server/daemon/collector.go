@@ -1,0 +1,38 @@
+package daemon
+
+import (
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	// collectionGap is the least time between collections that a busy parent aims for.
+	collectionGap = 2 * time.Second
+	// mostGarbage bounds the memory that it spends on that.
+	mostGarbage = 512 << 20
+)
+
+// paceCollector lets garbage build up further while it is made fast. Each collection visits
+// every waiting workflow, so at a fixed heapGrowth a flood of submissions spends a third of
+// its time on them. It never returns.
+func paceCollector() {
+	const period = 100 * time.Millisecond
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	var before, perPeriod uint64
+	percent := heapGrowth
+	for range time.Tick(period) {
+		metrics.Read(samples)
+		allocated, live := samples[0].Value.Uint64(), samples[1].Value.Uint64()
+		if before != 0 {
+			perPeriod = (3*perPeriod + allocated - before) / 4
+		}
+		before = allocated
+		garbage := min(perPeriod*uint64(collectionGap/period), mostGarbage)
+		// A change stops the world, so small ones are not made.
+		if want := max(heapGrowth, int(100*garbage/max(live, 1))); want > percent*3/2 || want < percent*2/3 || want == heapGrowth && percent != want {
+			percent = want
+			debug.SetGCPercent(percent)
+		}
+	}
+}
