@@ -122,3 +122,30 @@ A caller needs to know whether a failed submission may have made a job. Our firs
   has no such error. Now a try is harmless exactly if it never got a connection.
 - It counted a follower's redirect as a doubt, because a deposed leader answers in the same way. So a full disk was
   reported as an unknown outcome whenever the first try met a follower. Replicas now say when no scheduler saw the call.
+
+## Half a second
+
+The slowest answer was 0.76 to 0.83 s when every leader was cut off at 400 workflows a second. Of that, 0.58 s was silence and the wait for a turn, and
+the election, the load, the links and the promise together took under 0.2 s. So only a shorter silence could reach 0.5 s. It was long because
+a follower could not tell a leader in a long batch from a dead machine.
+
+| Option | Verdict |
+| --- | --- |
+| A shorter fixed silence | Any batch of 0.2 s would cost an election. Not tried |
+| Ask the kernel whether the leader's machine still acknowledges | No load can fool it, but it misses a paused process and anything behind a proxy, and the simulator cannot play it. Not tried |
+| Heartbeats twice as often, always | It doubles the idle cost of 41 groups, to save time where nobody waits. Not tried |
+| A pulse every 50 ms while the leader has steady work, sent by another goroutine during a long batch | Chosen. Under load the appends are the pulses, so it adds almost no messages |
+
+A follower doubts after 150 ms and gives up 50 ms later, or after about three times the latest that a pulse has recently been. Pulses alone never keep a leader
+longer than the old rule would, so a stuck loop is still replaced. At peak the two followers' logs often differ, and the shorter one's turn may come first. The other
+now campaigns as soon as it is asked for that vote, which saves 150 ms.
+
+On a quiet 32-core machine, old and new ran in turn on three new seeds. The starved runs are `sustained` with the whole site on one core, and `sustained-far` on two.
+
+| | 37c61f1 | with pulses |
+| --- | --- | --- |
+| slowest answer, `cut-off-far` | 835, 760, 774 ms | 403, 398, 405 ms |
+| needless elections in 9 runs on one core | 6 | 4 |
+| in 9 runs on two cores | 0 | 0 |
+
+The price: if a busy leader's whole process or machine freezes for 0.2 to 0.55 s with no warning, it is now replaced, where it was waited for. That costs about as long as the freeze.

@@ -65,14 +65,31 @@ A model that had not written them found four faults in them within minutes, afte
 - A new leader counted the 10 s afresh. The first cure had it not wait at all, and another model showed that a blip across a change of leader then let a narrow job past. The moment is now saved.
 - The plan noticed a change to a run's nodes by their total, which had been enough while they could only fall.
 
-## Still open: a move that an outage interrupts
+## A move that an outage interrupts
 
 All three scheduler machines were cut apart for 10.1 s, and two workflows whose T was 11 and 21 s after the heal lost their start, with "the hold was lost".
-Holds are not logged, so the cause is inferred from the code and the timing. The parent had saved a move, and the cluster had saved its tentative booking but
-not the commit. That booking lapsed after 8 s. The cluster then reported the old revision, and the parent gave up, since its partner may have let the old T go.
+The parent had saved a move, and the cluster had saved its tentative booking but not the commit. That booking lapsed after 8 s, when its partner had let the old T go.
 
-Letting a move's tentative booking last as long as the link's lease would save the cases in which the new T is still ahead. If the new T falls within the outage,
-the old one survives only if no cluster has committed, and the parent would have to find that out and go back. Neither has been built.
+A sweep of the outage's start, length, kind and victim lost the start in 35 of 144 cases. Most of those had the new T inside the outage, since most moves are to
+this very moment. No protocol can commit on two clusters at once, so some window is left by any design that frees the old room before the pieces have started.
+
+| Option | Verdict |
+| --- | --- |
+| A move's tentative booking lasts as long as the link's lease | Kept. It is enough when the new T is over 32 s away, since any outage that reaches that far ends the holds anyway |
+| A third phase, which frees the old room once all have committed | It only moves the window to the third message. Not built |
+| Go back to the old T within the attempt | An armed run would have to be armed again under the same name, and a record would show a T that moved later. Not built |
+| Keep the old room as a second hold | It would refuse other holds, and need its own rules for priority and drains. Not built |
+| Keep it like spare nodes until the start, and go back with a new attempt | Chosen. It needs no quotes, and ends by itself 29 s after the new T |
+
+With both, none of 1,155 cases lost the start. We feared that the kept room would cost waits where jobs are short. With jobs 60 times shorter than
+real ones, 32 s stands for half an hour, and two seeds of five minutes gave:
+
+| | with the fallback | without |
+| --- | --- | --- |
+| new workflows' mean wait | 40 s, 45 s | 39 s, 46 s |
+| Basalt busy | 97.7%, 98.4% | 97.5%, 98.8% |
+
+The room is given up for a drain, a maintenance window or a higher admin priority, as the old T itself could have been.
 
 ## An audit that failed for its own clock
 

@@ -35,6 +35,27 @@ func TestAnswersWaitForFewWrites(t *testing.T) {
 	}
 }
 
+// The submission is saved during the first round trip, and the holds during the second.
+func TestAPromiseTakesTwoRoundTripsAndOneMoreWrite(t *testing.T) {
+	const roundTrip, write = 0.1, 0.03
+	for answer, c := range map[string]struct{ begin, want float64 }{
+		record.Promised: {20, 2*roundTrip + write}, record.Waiting: {hour, roundTrip},
+	} {
+		t.Run(answer, func(t *testing.T) {
+			s := replicated(t)
+			s.Storm(sim.Weather{Distance: core.DurationOf(roundTrip / 2)}, minute)
+			s.RunUntil(2)
+			s.slowDisks(write)
+			s.RunUntil(3.5)
+			s.book(c.begin, 1, 8)
+			submit := s.finish(25).submit("w")
+			if took := submit.Replied - submit.Due; submit.Answer != answer || took < c.want || took > c.want+write/2 {
+				t.Errorf("%s after %.3f s, want %.3f", submit.Answer, took, c.want)
+			}
+		})
+	}
+}
+
 func (s *stage) slowDisks(write float64) {
 	for _, group := range groups {
 		slow := fault(sim.SlowDisk, group, trace.AllReplicas, minute)

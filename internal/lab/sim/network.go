@@ -22,6 +22,8 @@ type Weather struct {
 	Loss, Repeat, Late float64
 	// Delay is the most that a late envelope or a repeat is held up for.
 	Delay time.Duration
+	// Distance is added to each envelope between two groups.
+	Distance time.Duration
 	// Jitter is the most that any envelope is held up for.
 	Jitter time.Duration
 	// Only, if it is set, limits the loss to what carries that step.
@@ -109,6 +111,9 @@ func (f *full) send(from, to *process, envelope *wire.Envelope) {
 			at = at.Add(f.draw(0, w.Delay))
 		}
 		at = at.Add(f.draw(0, w.Jitter))
+		if from.addr.Group != to.addr.Group {
+			at = at.Add(w.Distance)
+		}
 	}
 	f.at(at, arrive)
 }
