@@ -22,6 +22,63 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Chore_Kind int32
+
+const (
+	Chore_KIND_UNSPECIFIED Chore_Kind = 0
+	// The tasks are made, with the change's hold.
+	Chore_KIND_CREATE Chore_Kind = 1
+	// The array's dependencies have been met.
+	Chore_KIND_RESEAT Chore_Kind = 2
+	Chore_KIND_CHANGE Chore_Kind = 3
+	Chore_KIND_CANCEL Chore_Kind = 4
+)
+
+// Enum value maps for Chore_Kind.
+var (
+	Chore_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_CREATE",
+		2: "KIND_RESEAT",
+		3: "KIND_CHANGE",
+		4: "KIND_CANCEL",
+	}
+	Chore_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"KIND_CREATE":      1,
+		"KIND_RESEAT":      2,
+		"KIND_CHANGE":      3,
+		"KIND_CANCEL":      4,
+	}
+)
+
+func (x Chore_Kind) Enum() *Chore_Kind {
+	p := new(Chore_Kind)
+	*p = x
+	return p
+}
+
+func (x Chore_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Chore_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_tutti_rows_lobby_proto_enumTypes[0].Descriptor()
+}
+
+func (Chore_Kind) Type() protoreflect.EnumType {
+	return &file_tutti_rows_lobby_proto_enumTypes[0]
+}
+
+func (x Chore_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Chore_Kind.Descriptor instead.
+func (Chore_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{2, 0}
+}
+
 // Ticket is what may keep a job out of the queue. It is saved in the job's own
 // row. A job that was never held, has no dependency and is no task has none.
 type Ticket struct {
@@ -131,7 +188,9 @@ type LobbyArray struct {
 	// After lists the dependencies that are not yet met.
 	After []*tuttiv1.Dependency `protobuf:"bytes,5,rep,name=after,proto3" json:"after,omitempty"`
 	// Over sums up the tasks that have ended for good.
-	Over          *Tally `protobuf:"bytes,6,opt,name=over,proto3" json:"over,omitempty"`
+	Over *Tally `protobuf:"bytes,6,opt,name=over,proto3" json:"over,omitempty"`
+	// Chores have yet to be done to all the tasks, in this order.
+	Chores        []*Chore `protobuf:"bytes,7,rep,name=chores,proto3" json:"chores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,6 +267,162 @@ func (x *LobbyArray) GetOver() *Tally {
 	return nil
 }
 
+func (x *LobbyArray) GetChores() []*Chore {
+	if x != nil {
+		return x.Chores
+	}
+	return nil
+}
+
+// Chore is something to do to every task of an array.
+type Chore struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  Chore_Kind             `protobuf:"varint,1,opt,name=kind,proto3,enum=tutti.rows.Chore_Kind" json:"kind,omitempty"`
+	// Done counts the tasks that it has been done to.
+	Done   int32   `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
+	Change *Change `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
+	// Reason is that of a cancellation.
+	Reason        string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Chore) Reset() {
+	*x = Chore{}
+	mi := &file_tutti_rows_lobby_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Chore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Chore) ProtoMessage() {}
+
+func (x *Chore) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_lobby_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Chore.ProtoReflect.Descriptor instead.
+func (*Chore) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Chore) GetKind() Chore_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Chore_KIND_UNSPECIFIED
+}
+
+func (x *Chore) GetDone() int32 {
+	if x != nil {
+		return x.Done
+	}
+	return 0
+}
+
+func (x *Chore) GetChange() *Change {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *Chore) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+// Change is an update that has been allowed.
+type Change struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	By    string                 `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"`
+	// A hold of CAUSE_UNSPECIFIED is a release. Only an admin's ends an admin's hold.
+	Hold          *tuttiv1.Cause `protobuf:"varint,2,opt,name=hold,proto3,enum=tutti.v1.Cause,oneof" json:"hold,omitempty"`
+	Admin         bool           `protobuf:"varint,3,opt,name=admin,proto3" json:"admin,omitempty"`
+	Priority      *int32         `protobuf:"varint,4,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
+	Limit         *float64       `protobuf:"fixed64,5,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_tutti_rows_lobby_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_lobby_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Change) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *Change) GetHold() tuttiv1.Cause {
+	if x != nil && x.Hold != nil {
+		return *x.Hold
+	}
+	return tuttiv1.Cause(0)
+}
+
+func (x *Change) GetAdmin() bool {
+	if x != nil {
+		return x.Admin
+	}
+	return false
+}
+
+func (x *Change) GetPriority() int32 {
+	if x != nil && x.Priority != nil {
+		return *x.Priority
+	}
+	return 0
+}
+
+func (x *Change) GetLimit() float64 {
+	if x != nil && x.Limit != nil {
+		return *x.Limit
+	}
+	return 0
+}
+
 // Tally sums up some of an array's tasks.
 type Tally struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -223,7 +438,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_tutti_rows_lobby_proto_msgTypes[2]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -235,7 +450,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_lobby_proto_msgTypes[2]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -248,7 +463,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{2}
+	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Tally) GetCounts() []int32 {
@@ -292,7 +507,7 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\x05after\x18\x04 \x03(\v2\x14.tutti.v1.DependencyR\x05after\x12)\n" +
 	"\aoutside\x18\x05 \x01(\x0e2\x0f.tutti.v1.CauseR\aoutside\x12\x14\n" +
 	"\x05tries\x18F \x01(\rR\x05tries\x12\x19\n" +
-	"\blast_try\x18G \x01(\tR\alastTry\"\xbf\x01\n" +
+	"\blast_try\x18G \x01(\tR\alastTry\"\xea\x01\n" +
 	"\n" +
 	"LobbyArray\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -300,7 +515,28 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\bthrottle\x18\x03 \x01(\x05R\bthrottle\x12\x1c\n" +
 	"\tsubmitted\x18\x04 \x01(\x03R\tsubmitted\x12*\n" +
 	"\x05after\x18\x05 \x03(\v2\x14.tutti.v1.DependencyR\x05after\x12%\n" +
-	"\x04over\x18\x06 \x01(\v2\x11.tutti.rows.TallyR\x04over\"l\n" +
+	"\x04over\x18\x06 \x01(\v2\x11.tutti.rows.TallyR\x04over\x12)\n" +
+	"\x06chores\x18\a \x03(\v2\x11.tutti.rows.ChoreR\x06chores\"\xed\x01\n" +
+	"\x05Chore\x12*\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x16.tutti.rows.Chore.KindR\x04kind\x12\x12\n" +
+	"\x04done\x18\x02 \x01(\x05R\x04done\x12*\n" +
+	"\x06change\x18\x03 \x01(\v2\x12.tutti.rows.ChangeR\x06change\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"`\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\vKIND_CREATE\x10\x01\x12\x0f\n" +
+	"\vKIND_RESEAT\x10\x02\x12\x0f\n" +
+	"\vKIND_CHANGE\x10\x03\x12\x0f\n" +
+	"\vKIND_CANCEL\x10\x04\"\xb4\x01\n" +
+	"\x06Change\x12\x0e\n" +
+	"\x02by\x18\x01 \x01(\tR\x02by\x12(\n" +
+	"\x04hold\x18\x02 \x01(\x0e2\x0f.tutti.v1.CauseH\x00R\x04hold\x88\x01\x01\x12\x14\n" +
+	"\x05admin\x18\x03 \x01(\bR\x05admin\x12\x1f\n" +
+	"\bpriority\x18\x04 \x01(\x05H\x01R\bpriority\x88\x01\x01\x12\x19\n" +
+	"\x05limit\x18\x05 \x01(\x01H\x02R\x05limit\x88\x01\x01B\a\n" +
+	"\x05_holdB\v\n" +
+	"\t_priorityB\b\n" +
+	"\x06_limit\"l\n" +
 	"\x05Tally\x12\x16\n" +
 	"\x06counts\x18\x01 \x03(\x05R\x06counts\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\x03R\astarted\x12\x14\n" +
@@ -319,25 +555,33 @@ func file_tutti_rows_lobby_proto_rawDescGZIP() []byte {
 	return file_tutti_rows_lobby_proto_rawDescData
 }
 
-var file_tutti_rows_lobby_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_tutti_rows_lobby_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_tutti_rows_lobby_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_tutti_rows_lobby_proto_goTypes = []any{
-	(*Ticket)(nil),             // 0: tutti.rows.Ticket
-	(*LobbyArray)(nil),         // 1: tutti.rows.LobbyArray
-	(*Tally)(nil),              // 2: tutti.rows.Tally
-	(tuttiv1.Cause)(0),         // 3: tutti.v1.Cause
-	(*tuttiv1.Dependency)(nil), // 4: tutti.v1.Dependency
+	(Chore_Kind)(0),            // 0: tutti.rows.Chore.Kind
+	(*Ticket)(nil),             // 1: tutti.rows.Ticket
+	(*LobbyArray)(nil),         // 2: tutti.rows.LobbyArray
+	(*Chore)(nil),              // 3: tutti.rows.Chore
+	(*Change)(nil),             // 4: tutti.rows.Change
+	(*Tally)(nil),              // 5: tutti.rows.Tally
+	(tuttiv1.Cause)(0),         // 6: tutti.v1.Cause
+	(*tuttiv1.Dependency)(nil), // 7: tutti.v1.Dependency
 }
 var file_tutti_rows_lobby_proto_depIdxs = []int32{
-	3, // 0: tutti.rows.Ticket.hold:type_name -> tutti.v1.Cause
-	4, // 1: tutti.rows.Ticket.after:type_name -> tutti.v1.Dependency
-	3, // 2: tutti.rows.Ticket.outside:type_name -> tutti.v1.Cause
-	4, // 3: tutti.rows.LobbyArray.after:type_name -> tutti.v1.Dependency
-	2, // 4: tutti.rows.LobbyArray.over:type_name -> tutti.rows.Tally
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 0: tutti.rows.Ticket.hold:type_name -> tutti.v1.Cause
+	7, // 1: tutti.rows.Ticket.after:type_name -> tutti.v1.Dependency
+	6, // 2: tutti.rows.Ticket.outside:type_name -> tutti.v1.Cause
+	7, // 3: tutti.rows.LobbyArray.after:type_name -> tutti.v1.Dependency
+	5, // 4: tutti.rows.LobbyArray.over:type_name -> tutti.rows.Tally
+	3, // 5: tutti.rows.LobbyArray.chores:type_name -> tutti.rows.Chore
+	0, // 6: tutti.rows.Chore.kind:type_name -> tutti.rows.Chore.Kind
+	4, // 7: tutti.rows.Chore.change:type_name -> tutti.rows.Change
+	6, // 8: tutti.rows.Change.hold:type_name -> tutti.v1.Cause
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_lobby_proto_init() }
@@ -345,18 +589,20 @@ func file_tutti_rows_lobby_proto_init() {
 	if File_tutti_rows_lobby_proto != nil {
 		return
 	}
+	file_tutti_rows_lobby_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_lobby_proto_rawDesc), len(file_tutti_rows_lobby_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   3,
+			NumEnums:      1,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_tutti_rows_lobby_proto_goTypes,
 		DependencyIndexes: file_tutti_rows_lobby_proto_depIdxs,
+		EnumInfos:         file_tutti_rows_lobby_proto_enumTypes,
 		MessageInfos:      file_tutti_rows_lobby_proto_msgTypes,
 	}.Build()
 	File_tutti_rows_lobby_proto = out.File

@@ -23,7 +23,7 @@ const (
 	batchCalls = 512
 	batchBytes = 1 << 20
 	batchRows  = 8192
-	batchTime  = 20 * time.Millisecond
+	batchTime  = 5 * time.Millisecond
 	// startPerRow is a generous guess at how long Start and the first Advance
 	// take, which cannot be sliced.
 	startPerRow = 10 * time.Microsecond

@@ -50,11 +50,10 @@ func (c *Child) addJob(j *job) {
 }
 
 // submitJob saves a checked spec, and queues it if the ticket is open.
-func (c *Child) submitJob(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket) {
-	now := c.env.Now()
+func (c *Child) submitJob(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket, submitted core.Time) {
 	row := &rows.ChildJob{
 		Id: id, Spec: spec, Ticket: ticket,
-		Submitted: int64(now), State: tuttiv1.State_STATE_PENDING, Attempt: 1,
+		Submitted: int64(submitted), State: tuttiv1.State_STATE_PENDING, Attempt: 1,
 	}
 	if script := spec.Pieces[0].Script; script != nil {
 		c.env.Put(core.NumberKey(tableScripts, row.Id), script)
@@ -69,7 +68,7 @@ func (c *Child) submitJob(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket)
 	}
 	c.planner.Add(&j.Entry)
 	// A job that cannot start may still push a reserved start away from room that another fits.
-	if j.Priority != 0 || c.planner.FitsNow(&j.Entry, int64(now)) {
+	if j.Priority != 0 || c.planner.FitsNow(&j.Entry, int64(c.env.Now())) {
 		c.planner.ReplanFor(&j.Entry)
 	} else {
 		c.planner.ReplanSoon()

@@ -21,8 +21,8 @@ func (c host) NewID() uint64 {
 
 func (c host) LastID() uint64 { return core.JobID(c.cluster.Group, c.state.Jobs) }
 
-func (c host) Create(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket) {
-	c.submitJob(id, spec, ticket)
+func (c host) Create(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket, submitted core.Time) {
+	c.submitJob(id, spec, ticket, submitted)
 	c.forecaster.arrive(c.jobs.get(id))
 }
 

@@ -222,5 +222,9 @@ func TestEndsThatComeTogetherAreCrossedOffTogether(t *testing.T) {
 		last = r.submit(proto.CloneOf(barrier))
 	}
 	r.wantCode(0, "ann", &tuttiv1.CancelRequest{Id: array})
-	r.want(last, "running", 0)
+	// The tasks end in four slices. One at a time, they would take over 600 pauses of 1 ms.
+	r.until(0.004)
+	if got := r.summary(last); got.State != tuttiv1.State_STATE_RUNNING {
+		t.Errorf("the last is %v", got)
+	}
 }

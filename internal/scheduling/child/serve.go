@@ -27,9 +27,9 @@ func (c *Child) Serve(call *core.Call) {
 	case *tuttiv1.CancelRequest:
 		err = c.serveCancel(call, request.Id)
 	case *tuttiv1.UpdateRequest:
-		if err = c.lobby.Update(call, request); err == nil {
+		err = c.lobby.Update(call, request, func() {
 			c.replyWithSummary(call, request.Id, func(s *tuttiv1.Summary) proto.Message { return &tuttiv1.UpdateResponse{Job: s} })
-		}
+		})
 	case *tuttiv1.SignalRequest:
 		err = c.serveSignal(call, request)
 	case *tuttiv1.ListRequest:
@@ -72,8 +72,12 @@ func (c *Child) serveSubmit(call *core.Call, spec *tuttiv1.JobSpec) error {
 
 // replyWithSummary answers a change to a job or an array, once no news of it is about to come.
 func (c *Child) replyWithSummary(call *core.Call, id uint64, build func(*tuttiv1.Summary) proto.Message) {
+	again := func() { c.replyWithSummary(call, id, build) }
+	if c.lobby.Busy(id, again) {
+		return
+	}
 	if j := c.jobs.get(id); c.awaitsNews(j) {
-		c.afterNews(j, func() { c.replyWithSummary(call, id, build) })
+		c.afterNews(j, again)
 		return
 	}
 	c.env.Reply(call, build(c.summaryOf(id)), nil)

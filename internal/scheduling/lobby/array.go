@@ -23,6 +23,9 @@ type array struct {
 	// No task before the place next could be let in.
 	next   int
 	refill timers.Timer
+	// indices are those of tasks that are being created, and waiters wait for the last chore.
+	indices []uint32
+	waiters []func()
 	// described spares a walk of the tasks for each question. Any change drops it.
 	described *tuttiv1.Job
 	// underway has the tasks that it found promised or running, and waiting says that it found others unfinished.
@@ -39,13 +42,10 @@ func (l *Lobby) createArray(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticke
 	}}
 	l.arrays[id] = a
 	l.env.Put(core.NumberKey(specTable, id), spec)
-	l.save(a)
-	task := jobspec.TaskSpec(spec)
-	for _, index := range indices {
-		t := &rows.Ticket{Array: id, Index: index, Hold: ticket.Hold}
-		a.seat(t)
-		l.host.Create(l.host.NewID(), task, t)
+	for range indices {
+		l.host.NewID()
 	}
+	l.assign(a, &rows.Chore{Kind: rows.Chore_KIND_CREATE, Change: &rows.Change{Hold: &ticket.Hold}})
 }
 
 func (l *Lobby) save(a *array) {
@@ -94,9 +94,14 @@ func (l *Lobby) reseat(a *array, id uint64, job Job) {
 	l.host.SetTicket(id, t)
 }
 
-// fill lets in as many tasks as the throttle allows, lowest index first.
+// fill lets in as many tasks as the throttle allows, lowest index first. A chore puts that off until its end.
 func (l *Lobby) fill(a *array) {
-	for ; len(a.row.After) == 0 && !a.full() && a.next < int(a.row.Tasks); a.next++ {
+	until := a.inside + tasksPerSlice
+	for ; len(a.row.After) == 0 && len(a.row.Chores) == 0 && !a.full() && a.next < int(a.row.Tasks); a.next++ {
+		if a.inside == until {
+			l.timers.Set(&a.refill, l.env.Now().Add(endsPause), func() { l.fill(a) })
+			return
+		}
 		id := jobspec.TaskID(a.row.Id, a.next)
 		if job, live := l.host.Live(id); live && job.Ticket.Outside != 0 && job.Ticket.Hold == 0 {
 			l.reseat(a, id, job)
@@ -128,6 +133,7 @@ func (l *Lobby) taskEnded(a *array, job Job) {
 		return
 	}
 	l.timers.Stop(&a.refill)
+	a.row.Chores = nil
 	delete(l.arrays, a.row.Id)
 	l.env.Delete(core.NumberKey(arrayTable, a.row.Id))
 	l.env.Put(core.NumberKey(finishedTable, a.row.Id), a.row)
@@ -135,10 +141,8 @@ func (l *Lobby) taskEnded(a *array, job Job) {
 }
 
 func (l *Lobby) cancelArray(a *array, reason string) {
-	for id, job := range l.liveTasks(a) {
-		if !jobspec.Finished(job.State) {
-			l.host.Cancel(id, reason)
-		}
+	if l.arrays[a.row.Id] == a && !a.has(rows.Chore_KIND_CANCEL) {
+		l.assign(a, &rows.Chore{Kind: rows.Chore_KIND_CANCEL, Reason: reason})
 	}
 }
 

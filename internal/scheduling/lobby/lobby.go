@@ -38,7 +38,7 @@ type Host interface {
 	NewID() uint64
 	LastID() uint64
 	// Create saves a job, which joins the queue if the ticket is open.
-	Create(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket)
+	Create(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket, submitted core.Time)
 	// Live describes a job that has not ended for good. A cancelled job is live for
 	// as long as any of it may be running.
 	Live(id uint64) (Job, bool)
@@ -91,6 +91,7 @@ type Lobby struct {
 	host   Host
 
 	arrays map[uint64]*array
+	chores chores
 	// watches has an entry for each job, anywhere, whose end is awaited here.
 	watches map[uint64]*watch
 	// ends lists the watches whose end is yet to be passed on.
@@ -129,6 +130,9 @@ func (l *Lobby) Start(dependents []uint64) {
 			if job.Ticket.Outside == 0 {
 				a.inside++
 			}
+		}
+		if len(a.row.Chores) > 0 {
+			l.lineUp(a)
 		}
 		if a.inside < a.row.Tasks-finished(a.row.Over) {
 			l.fillSoon(a)

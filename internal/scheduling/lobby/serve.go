@@ -99,6 +99,9 @@ func (l *Lobby) describe(a *array) *tuttiv1.Job {
 
 // Get answers a call about an id that is not a job's, and so may be an array's.
 func (l *Lobby) Get(call *core.Call, id uint64) error {
+	if l.Busy(id, func() { l.host.Serve(call) }) {
+		return nil
+	}
 	job := l.Describe(id)
 	if job == nil {
 		return jobspec.NotFound(l.site, l.group, id)
@@ -121,7 +124,10 @@ func (l *Lobby) Cancel(call *core.Call, id uint64) error {
 		return err
 	}
 	l.cancelArray(a, "cancelled by "+call.User)
-	l.env.Reply(call, &tuttiv1.CancelResponse{Job: l.Describe(id).Summary}, nil)
+	reply := func() { l.env.Reply(call, &tuttiv1.CancelResponse{Job: l.Describe(id).Summary}, nil) }
+	if !l.Busy(id, reply) {
+		reply()
+	}
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 )
@@ -76,11 +77,10 @@ func (l *Lobby) settleArray(a *array) (work int) {
 		return work + int(a.row.Tasks)
 	case len(rest) < len(a.row.After):
 		a.row.After = rest
-		if l.save(a); len(rest) == 0 {
-			for id, job := range l.liveTasks(a) {
-				l.reseat(a, id, job)
-				work++
-			}
+		l.save(a)
+		if len(rest) == 0 {
+			l.assign(a, &rows.Chore{Kind: rows.Chore_KIND_RESEAT})
+			work += int(a.row.Tasks)
 		}
 	}
 	return work

@@ -11,7 +11,8 @@ import (
 )
 
 // Submit saves a spec as a job or an array, unless its key has made one already, and
-// returns the id. With no id and no error, the lobby has taken the call over.
+// returns the id. With no id and no error, the lobby has taken the call over. The answer
+// must wait while the id is Busy.
 func (l *Lobby) Submit(call *core.Call, spec *tuttiv1.JobSpec) (uint64, error) {
 	if ok, err := l.vet(call, spec); !ok {
 		return 0, err
@@ -58,7 +59,7 @@ func (l *Lobby) Plan(call *core.Call, spec *tuttiv1.JobSpec) (queues bool, err e
 }
 
 func (l *Lobby) overQuota(spec *tuttiv1.JobSpec) error {
-	return jobspec.OverQuota(l.site, l.group, spec, l.host.Unfinished(spec.User))
+	return jobspec.OverQuota(l.site, l.group, spec, l.unfinished(spec.User))
 }
 
 // ticketFor returns nil for a plain job.
@@ -76,7 +77,7 @@ func (l *Lobby) ticketFor(spec *tuttiv1.JobSpec) *rows.Ticket {
 func (l *Lobby) create(spec *tuttiv1.JobSpec) uint64 {
 	id, ticket := l.host.NewID(), l.ticketFor(spec)
 	if spec.Array == nil {
-		l.host.Create(id, spec, ticket)
+		l.host.Create(id, spec, ticket, l.env.Now())
 	} else {
 		l.createArray(id, spec, ticket)
 	}

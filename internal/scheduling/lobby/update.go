@@ -1,18 +1,28 @@
 package lobby
 
 import (
+	"cmp"
 	"fmt"
 
 	"connectrpc.com/connect/v2"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/text/units"
 )
 
-// Update changes a job, or an array's tasks, or changes nothing and says why.
-func (l *Lobby) Update(call *core.Call, request *tuttiv1.UpdateRequest) error {
-	return jobspec.ChangeOnce(l.env, call, request.Key, func() error { return l.update(call, request) })
+// Update changes a job or an array's tasks and then calls done, or changes nothing and says why.
+func (l *Lobby) Update(call *core.Call, request *tuttiv1.UpdateRequest, done func()) error {
+	if l.Busy(request.Id, func() { l.host.Serve(call) }) {
+		return nil
+	}
+	err := jobspec.ChangeOnce(l.env, call, request.Key, func() error { return l.update(call, request) })
+	if err == nil && !l.Busy(request.Id, done) {
+		done()
+	}
+	return err
 }
 
 func (l *Lobby) update(call *core.Call, request *tuttiv1.UpdateRequest) error {
@@ -23,31 +33,50 @@ func (l *Lobby) update(call *core.Call, request *tuttiv1.UpdateRequest) error {
 	if err := jobspec.MayUpdate(owner, call.User, call.Admin, request); err != nil {
 		return err
 	}
-	relimited, err := l.toRelimit(request, ids)
-	if err != nil {
+	change := &rows.Change{By: call.User, Admin: call.Admin, Hold: holdOf(request, call.User == owner), Priority: request.Priority, Limit: request.Limit}
+	if err := cmp.Or(l.checkLimit(request, ids), l.checkHold(change, request.Id, ids)); err != nil {
 		return err
 	}
-	if request.Held != nil {
-		var hold tuttiv1.Cause
-		if *request.Held && call.User == owner {
-			hold = tuttiv1.Cause_CAUSE_HELD
-		} else if *request.Held {
-			hold = tuttiv1.Cause_CAUSE_HELD_BY_ADMIN
-		}
-		if err := l.setHolds(call, request.Id, ids, hold); err != nil {
-			return err
-		}
-	}
-	if request.Limit != nil {
-		l.setLimits(request.Id, relimited, *request.Limit, call.User)
-	}
-	for _, id := range ids {
-		if job, _ := l.host.Live(id); request.Priority != nil && job.Priority != *request.Priority {
-			l.host.Note(id, fmt.Sprintf("priority set to %d by %s", *request.Priority, call.User))
-			l.host.SetPriority(id, *request.Priority)
+	if a := l.arrays[request.Id]; a != nil {
+		l.setArrayLimit(a, request.Limit)
+		l.assign(a, &rows.Chore{Kind: rows.Chore_KIND_CHANGE, Change: change})
+	} else if len(ids) > 0 {
+		job, _ := l.host.Live(request.Id)
+		l.change(request.Id, change)
+		if a := l.arrays[job.Ticket.GetArray()]; a != nil {
+			l.fill(a)
 		}
 	}
 	return nil
+}
+
+func holdOf(request *tuttiv1.UpdateRequest, byOwner bool) *tuttiv1.Cause {
+	switch {
+	case request.Held == nil:
+		return nil
+	case !*request.Held:
+		return tuttiv1.Cause_CAUSE_UNSPECIFIED.Enum()
+	case byOwner:
+		return tuttiv1.Cause_CAUSE_HELD.Enum()
+	}
+	return tuttiv1.Cause_CAUSE_HELD_BY_ADMIN.Enum()
+}
+
+// change applies to an unfinished job what of c is news to it. Its array then needs filling.
+func (l *Lobby) change(id uint64, c *rows.Change) {
+	job, _ := l.host.Live(id)
+	was := job.Ticket.GetHold()
+	if c.Hold != nil && was != *c.Hold && (was != tuttiv1.Cause_CAUSE_HELD_BY_ADMIN || *c.Hold == 0 && c.Admin) {
+		l.setHold(id, *c.Hold, c.By)
+	}
+	if c.Limit != nil && !job.Booked && job.Limit != *c.Limit {
+		l.host.Note(id, fmt.Sprintf("limit set to %s by %s", units.FormatDuration(core.DurationOf(*c.Limit)), c.By))
+		l.host.SetLimit(id, *c.Limit)
+	}
+	if c.Priority != nil && job.Priority != *c.Priority {
+		l.host.Note(id, fmt.Sprintf("priority set to %d by %s", *c.Priority, c.By))
+		l.host.SetPriority(id, *c.Priority)
+	}
 }
 
 // targets returns the owner of a job or array, or "", and the unfinished jobs that
@@ -70,38 +99,29 @@ func (l *Lobby) targets(id uint64) (owner string, ids []uint64) {
 	return l.specOf(a).User, ids
 }
 
-// setHolds holds the jobs, or releases them if hold is zero. One that has begun is held
+// checkHold refuses to end an admin's hold for anyone else. A job that has begun is held
 // only from its next attempt, so a hold is refused if they all have.
-func (l *Lobby) setHolds(call *core.Call, named uint64, ids []uint64, hold tuttiv1.Cause) error {
-	var changing []uint64
+func (l *Lobby) checkHold(c *rows.Change, named uint64, ids []uint64) error {
+	if c.Hold == nil {
+		return nil
+	}
 	late := 0
 	for _, id := range ids {
 		job, _ := l.host.Live(id)
 		if job.Begun {
 			late++
 		}
-		switch was := job.Ticket.GetHold(); {
-		case was == tuttiv1.Cause_CAUSE_HELD_BY_ADMIN && hold == 0 && !call.Admin:
+		if job.Ticket.GetHold() == tuttiv1.Cause_CAUSE_HELD_BY_ADMIN && *c.Hold == 0 && !c.Admin {
 			return connect.Errorf(connect.CodePermissionDenied, "an admin holds job %d, so only an admin may release it", id)
-		case was != hold && (hold == 0 || was != tuttiv1.Cause_CAUSE_HELD_BY_ADMIN):
-			changing = append(changing, id)
 		}
 	}
-	if hold != 0 && late == len(ids) {
+	if *c.Hold != 0 && late == len(ids) {
 		return connect.Errorf(connect.CodeFailedPrecondition, "job %d is starting, running or finished, so it is too late to hold it", named)
-	}
-	var a *array
-	for _, id := range changing {
-		a = l.setHold(id, hold, call.User)
-	}
-	if a != nil {
-		l.fill(a)
 	}
 	return nil
 }
 
-// setHold returns the job's array, if it has one, which then needs filling.
-func (l *Lobby) setHold(id uint64, hold tuttiv1.Cause, by string) *array {
+func (l *Lobby) setHold(id uint64, hold tuttiv1.Cause, by string) {
 	job, _ := l.host.Live(id)
 	t, a := revised(job.Ticket), l.arrays[job.Ticket.GetArray()]
 	if t.Hold = hold; hold == 0 {
@@ -112,9 +132,8 @@ func (l *Lobby) setHold(id uint64, hold tuttiv1.Cause, by string) *array {
 	}
 	if a == nil {
 		l.host.SetTicket(id, t)
-		return nil
+		return
 	}
 	job.Ticket = t
 	l.reseat(a, id, job)
-	return a
 }

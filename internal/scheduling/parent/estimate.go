@@ -97,10 +97,10 @@ type inquiry struct {
 	silent []*link
 }
 
-// inquire calls done with an outlook for each summary. That is empty for a workflow that is
+// inquire calls done with an outlook for each summary, appended to room. That is empty for a workflow that is
 // not waiting, or if one of its clusters does not say in time.
-func (p *Parent) inquire(summaries []*tuttiv1.Summary, done func([]outlook)) {
-	p.askSlice(&inquiry{summaries: summaries, outlooks: make([]outlook, 0, len(summaries)), done: done})
+func (p *Parent) inquire(summaries []*tuttiv1.Summary, room []outlook, done func([]outlook)) {
+	p.askSlice(&inquiry{summaries: summaries, outlooks: room, done: done})
 }
 
 func (s *inquiry) slice() []*tuttiv1.Summary {

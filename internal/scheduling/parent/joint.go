@@ -1,7 +1,6 @@
 package parent
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -138,21 +137,9 @@ func (o openings) next(from core.Time) core.Time {
 
 // aimWithout has the partners of a cluster that stays out of reach stop keeping nodes for its workflows.
 func (p *Parent) aimWithout(l *link) {
-	var next func(ids []uint64)
-	next = func(ids []uint64) {
-		count := min(len(ids), reconcileSlice)
-		for _, id := range ids[:count] {
-			if w := p.live[id]; w != nil {
-				p.aim(w)
-			}
-		}
-		if count < len(ids) {
-			p.timers.Set(&l.unaiming, p.env.Now().Add(reconcilePause), func() { next(ids[count:]) })
-		}
-	}
 	p.timers.Set(&l.unaiming, l.closedAt.Add(core.LinkLease), func() {
 		if !l.open {
-			next(slices.Sorted(maps.Keys(l.parts)))
+			p.walk(l, func(id uint64) { p.aim(p.live[id]) }, func() {})
 		}
 	})
 }

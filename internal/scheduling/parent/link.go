@@ -19,9 +19,8 @@ type link struct {
 	// open lasts from a session's inventory to its end, which was at closedAt.
 	open     bool
 	closedAt core.Time
-	// session counts the inventories. reconciling is pending while the last is being applied.
-	session     uint64
-	reconciling timers.Timer
+	// session counts the inventories.
+	session uint64
 	// expected is until when clients wait for the closed link to open, because
 	// this leader or the child's is new.
 	expected core.Time
@@ -36,6 +35,8 @@ type link struct {
 	// aims go out at the end of the batch. unaiming takes them back from the partners of a closed link.
 	aims     []*wire.Aim
 	unaiming timers.Timer
+	// workflows has every live one that may use this cluster.
+	workflows idSet
 	// lastHold ends the chain of holds sent to this child. All up to lastGone have left the parent.
 	lastHold, lastGone *sentHold
 	// lastSerial is that of the latest quote that had one.
@@ -75,7 +76,7 @@ func (p *Parent) Disconnected(peer core.Peer) {
 
 func (p *Parent) markClosed(l *link) {
 	l.open, l.closedAt = false, p.env.Now()
-	p.timers.Stop(&l.reconciling)
+	p.endWalk(l)
 	p.aimWithout(l)
 	for _, id := range p.activeOn(l) {
 		w := p.live[id]

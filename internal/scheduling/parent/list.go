@@ -4,19 +4,24 @@ import (
 	"cmp"
 	"slices"
 
+	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
+	"tutti/internal/scheduling/history"
 	"tutti/internal/scheduling/jobspec"
 )
+
+// shortListing is the most workflows that are gathered on the parent's own goroutine.
+const shortListing = 4096
 
 func (p *Parent) list(call *core.Call, request *tuttiv1.ListRequest) error {
 	ids, err := p.lobby.Expand(request.Ids)
 	if err != nil {
 		return err
 	}
-	matching, summaries := p.listed(request, ids)
+	matching, others := p.listed(request, ids)
 	var lost []lostLink
 	for _, l := range p.links {
 		switch {
@@ -31,38 +36,88 @@ func (p *Parent) list(call *core.Call, request *tuttiv1.ListRequest) error {
 		p.parked = append(p.parked, call)
 		return nil
 	}
-	unknown := p.unknowns(matching)
-	everything := request.User == "" && len(request.Ids) == 0
-	if everything && p.listing != nil {
-		summaries = p.listing
-	} else {
-		summaries = slices.Grow(summaries, len(matching))
-		for _, w := range matching { //nolint:gocritic // sorted below
-			summaries = append(summaries, w.summary)
+	ls := &listing{call: call, request: request, lost: lost, unknown: p.unknowns(matching), others: others}
+	if len(matching) <= shortListing {
+		for _, w := range matching { //nolint:gocritic // sorted in the end
+			ls.live = append(ls.live, w.summary)
+		}
+		p.estimate(ls)
+		return nil
+	}
+	pages := p.roll.copy()
+	p.env.Background(func() { ls.gather(pages, ids) }, func() { p.estimate(ls) })
+	return nil
+}
+
+// A listing is an answer that is being made. It shows the live workflows as they were when it began.
+type listing struct {
+	call    *core.Call
+	request *tuttiv1.ListRequest
+	lost    []lostLink
+	unknown map[uint64]*tuttiv1.Summary
+	live    []*tuttiv1.Summary
+	// others are the ids that were named and were not live.
+	others []uint64
+	// outlooks has room for one for each of live, and is filled unless estimates are skipped.
+	outlooks []outlook
+}
+
+// gather finds a long listing's live workflows, on any goroutine.
+func (ls *listing) gather(pages []*page, ids []uint64) {
+	for summary := range summariesOn(pages) {
+		if _, named := slices.BinarySearch(ids, summary.Id); (named || len(ls.request.Ids) == 0) && ls.admits(summary.User) {
+			ls.live = append(ls.live, summary)
 		}
 	}
-	if everything {
-		p.listing = summaries
+	if !ls.request.SkipEstimates {
+		ls.outlooks = make([]outlook, 0, len(ls.live))
 	}
-	reply := func(outlooks []outlook) {
-		p.env.ReplyLater(call, func() proto.Message {
-			jobs := slices.Clone(summaries)
-			for i, o := range outlooks {
-				jobs[i] = o.shownWith(jobs[i])
+}
+
+func (ls *listing) admits(user string) bool { return ls.request.User == "" || ls.request.User == user }
+
+func (p *Parent) estimate(ls *listing) {
+	if ls.request.SkipEstimates {
+		p.answer(ls)
+		return
+	}
+	p.inquire(ls.live, ls.outlooks, func(outlooks []outlook) {
+		ls.outlooks = outlooks
+		p.answer(ls)
+	})
+}
+
+func (p *Parent) answer(ls *listing) {
+	if len(ls.others) == 0 {
+		p.env.ReplyLater(ls.call, func() proto.Message { return ls.response(nil) })
+		return
+	}
+	p.env.ReplyFromArchive(ls.call, func(from core.Archive) (proto.Message, error) {
+		var finished []*tuttiv1.Summary
+		err := history.Pick(from, finishedTable, ls.others, func(_ uint64, value []byte) error {
+			summary, err := archive.Summarize(value)
+			if err == nil && ls.admits(summary.User) {
+				finished = append(finished, summary)
 			}
-			for i, job := range jobs {
-				jobs[i] = beyond(lost, cmp.Or(unknown[job.Id], job))
-			}
-			slices.SortFunc(jobs, func(a, b *tuttiv1.Summary) int { return cmp.Compare(a.Id, b.Id) })
-			return &tuttiv1.ListResponse{Jobs: jobs}
+			return err
 		})
+		if err != nil {
+			return nil, connect.Errorf(connect.CodeUnavailable, "the finished workflows cannot be read: %v", err)
+		}
+		return ls.response(finished), nil
+	})
+}
+
+func (ls *listing) response(finished []*tuttiv1.Summary) *tuttiv1.ListResponse {
+	jobs := slices.Concat(ls.live, finished)
+	for i, o := range ls.outlooks {
+		jobs[i] = o.shownWith(jobs[i])
 	}
-	if request.SkipEstimates {
-		reply(nil)
-	} else {
-		p.inquire(summaries, reply)
+	for i, job := range jobs {
+		jobs[i] = beyond(ls.lost, cmp.Or(ls.unknown[job.Id], job))
 	}
-	return nil
+	slices.SortFunc(jobs, func(a, b *tuttiv1.Summary) int { return cmp.Compare(a.Id, b.Id) })
+	return &tuttiv1.ListResponse{Jobs: jobs}
 }
 
 // A lostLink is a closed link, as other goroutines may read it.
@@ -85,8 +140,8 @@ func beyond(lost []lostLink, summary *tuttiv1.Summary) *tuttiv1.Summary {
 	return summary
 }
 
-// listed returns the live workflows that a request names, and the finished ones.
-func (p *Parent) listed(request *tuttiv1.ListRequest, ids []uint64) (live map[uint64]*workflow, finished []*tuttiv1.Summary) {
+// listed returns the live workflows that a request names, and the other ids.
+func (p *Parent) listed(request *tuttiv1.ListRequest, ids []uint64) (live map[uint64]*workflow, others []uint64) {
 	switch {
 	case len(request.Ids) > 0:
 	case request.User != "":
@@ -95,23 +150,27 @@ func (p *Parent) listed(request *tuttiv1.ListRequest, ids []uint64) (live map[ui
 		return p.live, nil
 	}
 	live = map[uint64]*workflow{}
-	owned := func(user string) bool { return request.User == "" || request.User == user }
 	for _, id := range ids {
-		if w := p.live[id]; w != nil {
-			if owned(w.spec.User) {
-				live[id] = w
-			}
-		} else if job := p.finished(id); job != nil && owned(job.Spec.User) {
-			finished = append(finished, job.Summary)
+		if w := p.live[id]; w == nil {
+			others = append(others, id)
+		} else if request.User == "" || request.User == w.spec.User {
+			live[id] = w
 		}
 	}
-	return live, finished
+	return live, others
 }
 
 // needed reports whether any of the workflows has a part on l.
 func (l *link) needed(workflows map[uint64]*workflow) bool {
-	for id := range workflows { //nolint:gocritic // any will do
-		if l.parts[id] != nil {
+	if len(l.parts) < len(workflows) {
+		return meet(l.parts, workflows)
+	}
+	return meet(workflows, l.parts)
+}
+
+func meet[A, B any](few map[uint64]*A, many map[uint64]*B) bool {
+	for id := range few { //nolint:gocritic // any will do
+		if many[id] != nil {
 			return true
 		}
 	}

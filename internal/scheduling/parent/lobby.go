@@ -20,8 +20,8 @@ func (p host) NewID() uint64 {
 
 func (p host) LastID() uint64 { return core.JobID(core.ParentGroup, p.counter.Last) }
 
-func (p host) Create(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket) {
-	submission := &rows.ParentSubmission{Job: id, Spec: spec, Submitted: int64(p.env.Now())}
+func (p host) Create(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket, submitted core.Time) {
+	submission := &rows.ParentSubmission{Job: id, Spec: spec, Submitted: int64(submitted)}
 	p.env.Put(core.NumberKey(submissionTable, id), submission)
 	w := p.admit(submission)
 	w.row = &rows.ParentProgress{Job: id, Attempt: 1, Reserved: 1, Ticket: ticket}

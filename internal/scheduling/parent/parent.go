@@ -56,13 +56,14 @@ type Parent struct {
 	losses map[uint64][]*rows.ParentLoss
 	// lobby says which workflows may compete for nodes.
 	lobby *lobby.Lobby
-	// raised has the promised workflows whose priority the present call has raised.
-	raised []*workflow
+	// raised has the promised workflows whose priority the present call or slice has raised.
+	raised  []*workflow
+	passing timers.Timer
 	// active has the workflows that did more than wait for their turn at their last
 	// step, and unsure those of them whose state may be unknown.
 	active, unsure map[uint64]bool
-	// listing caches every live summary. Any change drops it.
-	listing []*tuttiv1.Summary
+	roll           roll
+	walks          walks
 
 	pacer     pacer
 	polls     map[uint64]*poll

@@ -14,6 +14,7 @@ func (p host) SetPriority(id uint64, priority int32) {
 	w := p.live[id]
 	if priority > w.spec.Priority && w.committed() && !w.spec.FixedStart {
 		p.raised = append(p.raised, w)
+		p.timers.Set(&p.passing, p.env.Now(), p.passLowerHolds)
 	}
 	w.row.Priority = &priority
 	p.save(w)
@@ -74,14 +75,18 @@ func (p *Parent) passLowerHolds() {
 		return
 	}
 	first := core.Never
-	for _, w := range p.live { //nolint:gocritic // a minimum
+	array := raised[0].row.Ticket.GetArray()
+	for id := range p.active { //nolint:gocritic // a minimum
+		w := p.live[id]
 		shares := func(pt *part) bool { return pt.link.parts[raised[0].id] != nil }
-		if w.committed() && w.spec.Priority < raised[0].spec.Priority && slices.ContainsFunc(w.parts, shares) {
+		// The rest of its own array is about to be raised too.
+		lower := w.spec.Priority < raised[0].spec.Priority && (array == 0 || w.row.Ticket.GetArray() != array)
+		if w.committed() && lower && slices.ContainsFunc(w.parts, shares) {
 			first = min(first, w.start())
 		}
 	}
 	for _, w := range raised {
-		if first < w.start() && p.env.Now() < lastMove(w.start()) && closedLink(w.parts) == nil {
+		if p.live[w.id] == w && w.committed() && first < w.start() && p.env.Now() < lastMove(w.start()) && closedLink(w.parts) == nil {
 			p.dropFallback(w)
 			p.giveUp(w, "its priority was raised, so it may pass lower workflows")
 		}

@@ -3,18 +3,10 @@ package parent
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
-)
-
-// Workflows that merely wait are reconciled reconcileSlice at a time. A million in one
-// batch would outlast the session, and the next session would begin the same work.
-const (
-	reconcileSlice = 4096
-	reconcilePause = time.Millisecond
 )
 
 // reconcile opens a link, and brings the child into line with what is decided.
@@ -35,9 +27,12 @@ func (p *Parent) reconcile(l *link, inventory *wire.Inventory) {
 	}
 	// The news may be old, and calls are answered from now on, so these cannot wait.
 	urgent := slices.AppendSeq(p.activeOn(l), maps.Keys(current))
-	all := slices.AppendSeq(slices.Collect(maps.Keys(l.parts)), maps.Keys(l.ways))
-	slices.Sort(all)
-	p.reconcileParts(l, urgent, slices.Compact(all), current)
+	for _, id := range slices.Sorted(slices.Values(urgent)) {
+		p.reconcileWorkflow(l, id, current[id])
+	}
+	p.walk(l, func(id uint64) { p.reconcileWorkflow(l, id, nil) }, func() {
+		p.send(l, &wire.ToChild{Body: &wire.ToChild_Watched{Watched: &wire.Watched{}}})
+	})
 	p.reconcileLosses(l, inventory)
 	p.reconcileDying(l, inventory)
 	p.lobby.Connected(l.cluster.Group)
@@ -45,23 +40,15 @@ func (p *Parent) reconcile(l *link, inventory *wire.Inventory) {
 	p.unpark()
 }
 
-// reconcileParts takes the urgent workflows and a slice of the rest, in order of their ids.
-func (p *Parent) reconcileParts(l *link, urgent, rest []uint64, reports map[uint64]*wire.Report) {
-	count := min(len(rest), reconcileSlice)
-	for _, id := range slices.Sorted(slices.Values(append(urgent, rest[:count]...))) {
-		stale := l.reconcileWays(id)
-		if w, pt := p.find(l, id); w != nil && !pt.reconciled() {
-			pt.session, stale = l.session, true
-			p.reconcilePart(w, pt, reports[id])
-		}
-		if stale {
-			p.step(p.live[id])
-		}
+// reconcileWorkflow applies the link's inventory to a workflow, unless that has been done.
+func (p *Parent) reconcileWorkflow(l *link, id uint64, report *wire.Report) {
+	stale := l.reconcileWays(id)
+	if w, pt := p.find(l, id); w != nil && !pt.reconciled() {
+		pt.session, stale = l.session, true
+		p.reconcilePart(w, pt, report)
 	}
-	if count < len(rest) {
-		p.timers.Set(&l.reconciling, p.env.Now().Add(reconcilePause), func() { p.reconcileParts(l, nil, rest[count:], nil) })
-	} else {
-		p.send(l, &wire.ToChild{Body: &wire.ToChild_Watched{Watched: &wire.Watched{}}})
+	if stale {
+		p.step(p.live[id])
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 func TestALongQueueIsReconciledInSlicesAfterWhatIsUnderWay(t *testing.T) {
-	const tasks = 2*reconcileSlice + 1
+	const tasks = 2*walkSlice + 1
 	r, ensemble := newRig(t), spec("a", "b")
 	ensemble.Array, ensemble.Held = &tuttiv1.Array{Indices: fmt.Sprint("1-", tasks)}, true
 	r.submit(ensemble)
@@ -33,13 +33,13 @@ func TestALongQueueIsReconciledInSlicesAfterWhatIsUnderWay(t *testing.T) {
 	r.open(b)
 	r.cut(b)
 	r.until(1)
-	wantSent("in a short session", map[string]int{"withdraw": reconcileSlice})
+	wantSent("in a short session", map[string]int{"withdraw": walkSlice})
 
 	r.open(b, &wire.Report{Job: holding, Attempt: 1, Tentative: 1})
 	r.call("ann", &tuttiv1.UpdateRequest{Id: last, Held: new(false)})
-	wantSent("at first", map[string]int{"withdraw": reconcileSlice + 1, "abort 1.1": 1})
-	r.until(1 + core.Time(reconcilePause).Seconds())
-	wantSent("after a pause", map[string]int{"withdraw": reconcileSlice})
+	wantSent("at first", map[string]int{"withdraw": walkSlice + 1, "abort 1.1": 1})
+	r.until(1 + core.Time(walkPause).Seconds())
+	wantSent("after a pause", map[string]int{"withdraw": walkSlice})
 	r.until(2)
 	wantSent("in the end", map[string]int{"watch": 1, "ask": 1})
 	if r.call("ann", &tuttiv1.CancelRequest{Id: first}); len(r.active) > 0 {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
@@ -50,15 +51,22 @@ func (p *Parent) Serve(call *core.Call) {
 // update is never parked like a query: served again without a key, it could be refused
 // after it had taken effect. The client repeats it instead, and knows that it may have.
 func (p *Parent) update(call *core.Call, request *tuttiv1.UpdateRequest) error {
-	if err := p.lobby.Update(call, request); err != nil {
-		return err
+	return p.lobby.Update(call, request, func() {
+		p.passLowerHolds()
+		p.replyWithSummary(call, request.Id, func(s *tuttiv1.Summary) proto.Message { return &tuttiv1.UpdateResponse{Job: s} })
+	})
+}
+
+// replyWithSummary answers a change to a workflow or an array, once it is complete.
+func (p *Parent) replyWithSummary(call *core.Call, id uint64, build func(*tuttiv1.Summary) proto.Message) {
+	if p.lobby.Busy(id, func() { p.replyWithSummary(call, id, build) }) {
+		return
 	}
-	p.passLowerHolds()
-	err := p.doubt(request.Id)
-	if err == nil {
-		p.env.Reply(call, &tuttiv1.UpdateResponse{Job: p.summaryOf(request.Id)}, nil)
+	if err := p.doubt(id); err != nil {
+		p.env.Reply(call, nil, err)
+		return
 	}
-	return err
+	p.env.Reply(call, build(p.summaryOf(id)), nil)
 }
 
 // summaryOf describes a workflow or an array that exists.

@@ -2,6 +2,7 @@ package parent
 
 import (
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
@@ -45,10 +46,8 @@ func (p *Parent) submit(call *core.Call, spec *tuttiv1.JobSpec) error {
 	}
 	w := p.live[id]
 	if w == nil {
-		if err = p.doubt(id); err == nil {
-			p.env.Reply(call, &tuttiv1.SubmitResponse{Job: p.summaryOf(id)}, nil)
-		}
-		return err
+		p.replyWithSummary(call, id, func(s *tuttiv1.Summary) proto.Message { return &tuttiv1.SubmitResponse{Job: s} })
+		return nil
 	}
 	s := &w.submitters
 	if len(s.calls) == 0 {

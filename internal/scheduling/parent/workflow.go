@@ -130,6 +130,7 @@ func (p *Parent) admit(s *rows.ParentSubmission) *workflow {
 		pt.link.parts[w.id] = pt
 	}
 	for _, pt := range w.ways() {
+		pt.link.workflows.add(w.id)
 		if pt.session = pt.link.session; w.menu != nil {
 			pt.link.ways[w.id] = append(pt.link.ways[w.id], pt)
 		}
@@ -141,7 +142,7 @@ func (p *Parent) admit(s *rows.ParentSubmission) *workflow {
 func (p *Parent) evict(w *workflow) {
 	p.timers.Stop(&w.timer)
 	p.counts[w.summary.State]--
-	p.listing = nil
+	p.roll.set(w.id, nil)
 	delete(p.live, w.id)
 	delete(p.active, w.id)
 	delete(p.unsure, w.id)
@@ -153,6 +154,7 @@ func (p *Parent) evict(w *workflow) {
 	for _, pt := range w.ways() {
 		delete(pt.link.parts, w.id)
 		delete(pt.link.ways, w.id)
+		pt.link.workflows.remove(w.id)
 		p.dropCandidate(pt)
 	}
 }
@@ -173,7 +175,6 @@ func (p *Parent) show(w *workflow, start core.Time, reason string) {
 	if w.summary != nil {
 		p.counts[w.summary.State]--
 	}
-	p.listing = nil
 	s := jobspec.Summarize(w.id, w.spec, w.submitted.Seconds())
 	s.State, s.Start, s.Reason = p.shownState(w), start.Seconds(), reason
 	s.Uses, s.Choices = w.ends(), jobspec.Choices(w.asked.Pieces)
@@ -199,6 +200,9 @@ func (p *Parent) show(w *workflow, start core.Time, reason string) {
 	lobby.Explain(s, w.row.Ticket)
 	p.lobby.Changed(w.row.Ticket)
 	w.summary = s
+	if p.live[w.id] == w {
+		p.roll.set(w.id, s)
+	}
 }
 
 // note adds to the history. The oldest event after the submission makes way.
