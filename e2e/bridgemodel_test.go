@@ -35,7 +35,7 @@ func (s *subject) note(what string, value any) {
 }
 
 func (s *subject) in(seconds int) core.Time {
-	return s.now() - s.now()%core.Time(time.Second) + core.Time(seconds)*core.Time(time.Second)
+	return (s.now()/core.Time(time.Second) + core.Time(seconds)) * core.Time(time.Second)
 }
 
 func (s *subject) reserve(what, label, nodes string, from, until core.Time, overlap bool) {
@@ -81,8 +81,11 @@ func (s *subject) examine() {
 	s.reserve("just after another", "c", "ash1", later(60), later(61), false)
 	s.reserve("over one with overlap", "d", "ash2", later(70), later(71), true)
 	s.reserve("over one with overlap", "e", "ash2", later(70), later(71), false)
-	delayed := s.await("", 3, func(j bridge.Job) bool { return j.Start > planned.Start.Add(time.Minute) })
-	s.note("the next pass plans behind them", delayed.Start >= later(61) && delayed.Start <= later(63))
+	s.run(3, 20, 1)
+	long := s.await("", 3, func(j bridge.Job) bool { return j.Limit == 20*time.Minute && j.Nodes != nil })
+	s.note("a job that would reach them is planned behind them", long.Start >= later(60))
+	short := s.await("", 3, func(j bridge.Job) bool { return j.ID == planned.ID })
+	s.note("one that would not if it began now is still planned into them", short.Start.Sub(planned.Start).Abs() <= time.Minute)
 
 	s.note("a stranger's job", s.Submit(bridge.Submission{Label: "rank", User: slurmsim.Stranger, Size: 1, Limit: time.Minute}) != nil)
 	check(s, s.Submit(bridge.Submission{Label: "rank", User: owner, Size: 1, Limit: time.Minute}))

@@ -84,14 +84,14 @@ func (c *Cluster) Book(name, nodes string, from, until core.Time) error {
 func (c *Cluster) reserve(name string, r bridge.Reservation, user string) error {
 	r.Nodes = c.places(r.Names)
 	meets := func(nodes []int32) bool {
-		return !r.Overlap && slices.ContainsFunc(nodes, func(n int32) bool { return slices.Contains(r.Nodes, n) })
+		return slices.ContainsFunc(nodes, func(n int32) bool { return slices.Contains(r.Nodes, n) })
 	}
 	switch {
 	case c.reservationNamed(name) != nil:
 		return errors.New("duplicate reservation name")
 	case slices.ContainsFunc(c.jobs, func(j job) bool { return j.State == bridge.Running && j.End > r.From && meets(j.Nodes) }):
 		return errors.New("requested nodes are busy")
-	case slices.ContainsFunc(c.reservations, func(o reservation) bool { return !o.Overlap && o.From < r.Until && r.From < o.Until && meets(o.Nodes) }):
+	case !r.Overlap && slices.ContainsFunc(c.reservations, func(o reservation) bool { return !o.Overlap && o.From < r.Until && r.From < o.Until && meets(o.Nodes) }):
 		return errors.New("requested reservation overlaps with another reservation")
 	}
 	c.reservations = append(c.reservations, reservation{Reservation: r, name: name, user: user})

@@ -40,13 +40,16 @@ type use struct {
 	nodes       []int32
 }
 
-// uses returns those of the running jobs and the reservations.
-func (c *Cluster) uses() (all []use) {
+func (c *Cluster) running() (all []use) {
 	for _, j := range c.jobs {
 		if j.State == bridge.Running || j.State == bridge.Completing {
 			all = append(all, use{0, max(j.End, c.now().Add(time.Second)), j.Nodes})
 		}
 	}
+	return all
+}
+
+func (c *Cluster) reserved() (all []use) {
 	for _, r := range c.reservations {
 		all = append(all, use{r.From, r.Until, r.Nodes})
 	}
@@ -91,7 +94,7 @@ func (c *Cluster) startInOrder() {
 		}
 	}
 	for _, j := range c.queue() {
-		nodes := c.fit(j, c.now(), c.uses())
+		nodes := c.fit(j, c.now(), append(c.running(), c.reserved()...))
 		if nodes == nil {
 			return
 		}
@@ -114,24 +117,46 @@ func (c *Cluster) mayStartIn(j *job, r *reservation) bool {
 }
 
 func (c *Cluster) backfill() {
-	uses, queue := c.uses(), c.queue()
+	var plans []use
+	queue := c.queue()
 	for _, j := range queue[:min(len(queue), backfillDepth)] {
-		times := []core.Time{c.now()}
-		for _, u := range uses {
-			times = append(times, max(u.until, c.now()))
+		if j.Start, j.Nodes = c.plan(j, plans); j.Start == c.now() {
+			c.start(j, j.Nodes)
+		} else if j.Nodes != nil {
+			plans = append(plans, use{j.Start, j.Start.Add(j.Limit), j.Nodes})
 		}
-		slices.Sort(times)
-		j.Start, j.Nodes = 0, nil
-		for _, at := range slices.Compact(times) {
-			if nodes := c.fit(j, at, uses); nodes != nil {
-				j.Start, j.Nodes, uses = at, nodes, append(uses, use{at, at.Add(j.Limit), nodes})
+	}
+}
+
+// plan finds a job's start behind the higher jobs' plans. Like Slurm, it heeds the reservations
+// that stand in the way of the time that it tries, and then waits for running jobs with no
+// thought for others. So a plan may run into a reservation, though no job starts into one.
+func (c *Cluster) plan(j *job, plans []use) (core.Time, []int32) {
+	tries := []core.Time{c.now()}
+	for _, u := range slices.Concat(plans, c.reserved()) {
+		tries = append(tries, max(u.until, c.now()))
+	}
+	slices.Sort(tries)
+	for _, try := range slices.Compact(tries) {
+		uses, starts := c.running(), []core.Time{try}
+		for _, u := range uses {
+			starts = append(starts, max(u.until, try))
+		}
+		for _, u := range slices.Concat(plans, c.reserved()) {
+			if u.from < try.Add(j.Limit) && try < u.until {
+				uses = append(uses, use{0, core.Never, u.nodes})
+			}
+		}
+		slices.Sort(starts)
+		for _, at := range starts {
+			if nodes := c.fit(j, at, uses); nodes != nil && slices.Equal(nodes, c.fit(j, at, append(uses, plans...))) {
+				return at, nodes
+			} else if nodes != nil {
 				break
 			}
 		}
-		if j.Start == c.now() {
-			c.start(j, j.Nodes)
-		}
 	}
+	return 0, nil
 }
 
 func (c *Cluster) start(j *job, nodes []int32) {

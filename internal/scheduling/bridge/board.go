@@ -63,6 +63,14 @@ func (b *board) freeSince(n int, s span) (since core.Time, free bool) {
 	return since, free
 }
 
+// free reports whether no node among some is taken or out of use in a span.
+func (b *board) free(nodes []int32, s span) bool {
+	return !slices.ContainsFunc(nodes, func(n int32) bool {
+		_, free := b.freeSince(int(n), s)
+		return !free
+	})
+}
+
 // A step says that spans which begin from a time on, until the next step, leave some
 // nodes to choose from. There are none if the needs do not fit.
 type step struct {

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"tutti/internal/contract/core"
-	"tutti/internal/scheduling/plan"
 )
 
 // inspect compares a hold that has not had go with a new survey.
@@ -87,55 +86,42 @@ func (b *book) replaceNodes(h *hold, flaw string) {
 // bar gives a hold up, and keeps its workflow from another until backfill has had a pass.
 func (b *book) bar(h *hold, reason string) {
 	if b.view != nil {
-		b.barred[h.id.job] = b.env.Now().Add(b.view.Cycle + staleAfter)
+		b.barred[h.id.job] = b.env.Now().Add(b.view.Cycle + passTime)
 	}
 	b.giveUp(h, reason)
 }
 
-// delayedBy returns a higher job that backfill has planned later because of a new
-// reservation, or zero. Plans also drift, so the job must have had room earlier without it.
+// delayedBy returns a higher job that backfill's next pass has planned later because of a new
+// reservation, or zero. Plans also drift, so the job must be able to keep its old start without
+// the reservation, and not with it.
 func (b *book) delayedBy(h *hold, r *reservation) uint64 {
 	v := b.view
 	if len(r.Higher) == 0 {
 		return 0
 	}
-	if v.at > core.Time(r.Chosen).Add(2*v.Cycle) {
+	if v.at > core.Time(r.Chosen).Add(v.Cycle+passTime) {
 		r.Higher = nil
 		h.save()
 		return 0
 	}
-	was := make(map[uint64]core.Time, len(r.Higher))
+	due := make(map[uint64]core.Time, len(r.Higher))
 	for _, j := range slices.Backward(r.Higher) {
-		was[j.Job] = core.Time(j.Start)
+		due[j.Job] = core.Time(j.Start).Add(planGrain)
 	}
 	for place, w := range v.queue {
-		start, higher := was[w.ID]
-		if higher && w.Nodes != nil && w.Start > start.Add(planGrain) {
-			without := v.earliestFor(b.board(h.id.job), place)
-			if without.Add(planGrain) < w.Start && without < v.earliestFor(b.board(0), place) {
-				return w.ID
-			}
+		by, higher := due[w.ID]
+		delete(due, w.ID)
+		if higher && w.Nodes != nil && w.Start > by && v.earliestFor(b.board(h.id.job), place) <= by && v.earliestFor(b.board(0), place) > by {
+			return w.ID
 		}
-		delete(was, w.ID)
 	}
 	return 0
 }
 
-// earliestFor returns when the job at a place in the queue could start on a board, behind
-// those before it, on nodes like the ones that it is planned on.
+// earliestFor returns when the job at a place in the queue could start on a board, behind those before it.
 func (v *view) earliestFor(b *board, place int) core.Time {
 	for _, w := range v.queue[:place] {
-		if w.nodes != nil {
-			from := max(w.start, b.now)
-			b.take(w.nodes, span{from, from.Add(w.Limit)})
-		}
+		b.take(w.nodes, w.expected(b.now))
 	}
-	w := v.queue[place]
-	need := plan.Need{Nodes: int32(len(w.Nodes))}
-	for _, n := range w.Nodes {
-		if class := int32(v.Nodes[n].Class); !slices.Contains(need.Classes, class) {
-			need.Classes = append(need.Classes, class)
-		}
-	}
-	return min(b.earliest([]plan.Need{need}, w.Limit), w.Start)
+	return b.earliest(v.needsOf(v.queue[place].Job), v.queue[place].Limit)
 }

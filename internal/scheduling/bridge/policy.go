@@ -46,8 +46,10 @@ const (
 	// maxHolds bounds the reservations, and maxProbes one user's jobs that show priorities.
 	maxHolds  = 128
 	maxProbes = 16
-	// maxGuesses is how many jobs the bridge plans itself, when backfill has yet to.
+	// The bridge makes its own plans for the first maxGuesses jobs, and for as many more that lack a sound one.
 	maxGuesses = 32
+	// passTime is allowed for a backfill pass, and the survey that shows it.
+	passTime = 10 * time.Second
 	// planGrain is the least by which backfill's plan for a job really changes.
 	planGrain = time.Minute
 	// maxSteps bounds a quote.

@@ -124,7 +124,7 @@ type Reservation struct {
 	Nodes       []int32
 	// Names is a host list. It takes the place of Nodes in a reservation that is to be made.
 	Names string
-	// Overlap lets it be made beside another. Slurm then checks nothing.
+	// Overlap lets it be made beside another. Slurm then checks it only against running jobs.
 	Overlap bool
 }
 

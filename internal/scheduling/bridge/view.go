@@ -91,7 +91,7 @@ func (v *view) addJob(j *Job) {
 		// It is stuck, and may be for any time.
 		v.claim(j.Nodes, claim{span{0, core.Never}, j.Label})
 	case j.State == Queued && j.Label == "":
-		for task := range min(j.Count, maxGuesses+2) {
+		for task := range min(j.Count, 2*maxGuesses+2) {
 			w := waiter{Job: j}
 			if task == 0 {
 				w.start, w.nodes = j.Start, j.Nodes
@@ -101,40 +101,55 @@ func (v *view) addJob(j *Job) {
 	}
 }
 
-// completePlan finds places for the first few jobs that backfill has not planned. Those
-// are mostly the ones that have come since its last pass.
+// completePlan says where each job is expected, as far as it can. Backfill's plan is up to a
+// cycle old, so the first jobs may be due much sooner and the last may have no plan. It also
+// plans jobs into any reservation that is further off than they are long.
 func (v *view) completePlan() {
 	b, guesses := v.board(v.at, nil), 0
 	for i := range v.queue {
 		w := &v.queue[i]
-		if w.nodes == nil {
-			if guesses++; guesses > maxGuesses {
-				return
+		sound := w.nodes != nil && b.free(w.nodes, w.expected(b.now))
+		switch {
+		case i < maxGuesses || !sound && guesses < 2*maxGuesses:
+			guesses++
+			needs := v.needsOf(w.Job)
+			if start := b.earliest(needs, w.Limit); start == core.Never {
+				w.start, w.nodes = 0, nil
+			} else if !sound || start.Add(v.Cycle) < w.start {
+				w.start, w.nodes = start, b.choose(needs, w.from(start))[0]
 			}
-			needs := v.anyNodes(w.Size)
-			if w.start = b.earliest(needs, w.Limit); w.start != core.Never {
-				w.nodes = b.choose(needs, span{w.start, w.start.Add(w.Limit)})[0]
-			}
+		case w.nodes == nil:
+			return
 		}
-		v.pencil(b, *w)
+		b.take(w.nodes, w.expected(b.now))
 		v.planned++
 	}
 }
 
-func (v *view) anyNodes(count int) []plan.Need {
-	need := plan.Need{Nodes: int32(count)}
+// expected is when a waiter is expected on its nodes.
+func (w *waiter) expected(now core.Time) span { return w.from(max(w.start, now)) }
+
+func (j *Job) from(start core.Time) span { return span{start, start.Add(j.Limit)} }
+
+// needsOf guesses that a job needs nodes like those that backfill has planned it on, or else any.
+func (v *view) needsOf(j *Job) []plan.Need {
+	need := plan.Need{Nodes: int32(j.Size)}
 	for class := range v.Classes {
-		need.Classes = append(need.Classes, int32(class))
+		if j.Nodes == nil || slices.ContainsFunc(j.Nodes, func(n int32) bool { return v.Nodes[n].Class == class }) {
+			need.Classes = append(need.Classes, int32(class))
+		}
 	}
 	return []plan.Need{need}
 }
 
-// pencil puts a pending job on a board. It may start late, behind a job that overruns,
-// and would then have to wait out a reservation that followed it closely.
+// pencil puts a pending job on a board, both where it is expected and where backfill has it,
+// since only Slurm knows all that it needs. It may start late, behind a job that overruns, and
+// would then have to wait out a reservation that followed it closely.
 func (v *view) pencil(b *board, w waiter) {
-	if w.nodes != nil {
-		from := max(w.start, b.now)
-		b.take(w.nodes, span{from, from.Add(w.Limit + v.Overrun)})
+	late := func(s span) span { return span{s.from, s.until.Add(v.Overrun)} }
+	b.take(w.nodes, late(w.expected(b.now)))
+	if w.start != w.Start || !slices.Equal(w.nodes, w.Nodes) {
+		b.take(w.Nodes, late(w.from(max(w.Start, b.now))))
 	}
 }
 
