@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
 )
 
@@ -31,5 +32,36 @@ func TestAWaitingWorkflowHasOneForecastWhereverItIsAskedFor(t *testing.T) {
 		if likely := f.GetLikely() - s.Zero().Seconds(); math.Abs(likely-4*hour) > 5*minute || f.Latest < f.Likely+2*hour {
 			t.Errorf("the %s gives %.0f s: %v", source, likely, f)
 		}
+	}
+}
+
+func TestThePlanOfAWorkflowBehindOneJobHasABound(t *testing.T) {
+	s := newStage(t, 8, sim.Options{})
+	s.send(0, job("running", "wendy", 2*hour, on("a", 8)))
+	s.send(1, job("queued", "wendy", 2*hour, on("a", 4)))
+	s.RunUntil(5)
+	spec := &tuttiv1.JobSpec{User: "wendy", Limit: hour, Begin: s.Zero().Seconds() + hour, Pieces: []*tuttiv1.Piece{{Cluster: "a", Nodes: 8}, {Cluster: "b", Nodes: 8}}}
+	for _, user := range []string{"wendy", "newcomer"} {
+		spec.User = user
+		if plan := ask[*tuttiv1.PlanResponse](s, parent, &tuttiv1.PlanRequest{Spec: spec}); plan.Forecast.Likely >= plan.Start || plan.Forecast.Latest <= plan.Forecast.Likely {
+			t.Errorf("%s is told %v", user, plan)
+		}
+	}
+}
+
+// With so many runs there is no rehearsal, and a job's limit weighs heavily.
+func TestAPlanOnALargeClusterAgreesWithTheSubmission(t *testing.T) {
+	var backlog []*trace.Line
+	for i := range 600 {
+		backlog = append(backlog, job(fmt.Sprint("j", i), "wendy", 10*hour, on("a", 1)))
+		backlog[i].At = -1
+	}
+	s := newStage(t, 200, sim.Options{}, backlog...)
+	s.RunUntil(5)
+	spec := &tuttiv1.JobSpec{User: "wendy", Limit: 3 * hour, Pieces: []*tuttiv1.Piece{{Cluster: "a", Nodes: 8}, {Cluster: "b", Nodes: 8}}}
+	planned := ask[*tuttiv1.PlanResponse](s, parent, &tuttiv1.PlanRequest{Spec: spec}).Forecast
+	submitted := ask[*tuttiv1.SubmitResponse](s, parent, &tuttiv1.SubmitRequest{Spec: spec}).Job.Forecast
+	if math.Abs(planned.Likely-submitted.Likely) > 5*minute {
+		t.Errorf("planned %v, submitted %v", planned, submitted)
 	}
 }

@@ -46,6 +46,7 @@ func newSimCommand() *cobra.Command {
 	flags.BoolVar(&f.uncoupled, "uncoupled", false, "play each piece of a workflow as an ordinary job")
 	flags.BoolVar(&f.noCompare, "no-compare", false, "skip the uncoupled run that the report compares with")
 	flags.BoolVar(&f.options.Full, "full", false, "run Raft, storage, sessions and clocks even without process faults")
+	flags.BoolVar(&f.options.Reserved, "reserved", false, "also ask for each ordinary job's reserved start, to compare with its forecast")
 	flags.BoolVar(&f.events, "events", false, "print every fault, request, message and witness")
 	flags.StringVar(&f.profile, "cpu-profile", "", "write a Go CPU profile to `FILE`")
 	traces := addTraceFlags(cmd)

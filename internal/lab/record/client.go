@@ -63,6 +63,13 @@ func (b *Builder) Submitted(line *trace.Line, e Exchange, reply *tuttiv1.Summary
 	b.name(j, reply.GetId())
 }
 
+// Reserved notes the reserved start that an ordinary job was shown just after its submission.
+func (b *Builder) Reserved(id string, reply *tuttiv1.Summary) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.jobs[id].start = reply.GetStart()
+}
+
 // Name matches a job number to a submitted line whose reply was lost. It
 // ignores an id that was not submitted.
 func (b *Builder) Name(id string, number uint64) {

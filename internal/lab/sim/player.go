@@ -93,6 +93,11 @@ func (s *Sim) sendWhenNumbered(line *trace.Line) {
 func (s *Sim) submit(line *trace.Line) {
 	answered := func(r *tuttiv1.SubmitResponse, e record.Exchange) {
 		s.builder.Submitted(line, e, r.GetJob())
+		if s.options.Reserved && line.At >= 0 && r.GetJob().GetState() == tuttiv1.State_STATE_PENDING {
+			exchange(s, line.Group(s.site), line.User, &tuttiv1.GetRequest{Id: r.Job.Id}, func(r *tuttiv1.GetResponse, _ record.Exchange) {
+				s.builder.Reserved(line.ID, r.GetJob().GetSummary())
+			})
+		}
 		waiting := s.unanswered[line.ID]
 		delete(s.unanswered, line.ID)
 		for _, other := range waiting {

@@ -36,6 +36,8 @@ type Options struct {
 	// Full runs replicas, sessions and clocks even if the trace has no process
 	// fault or silent node failure. Scripted faults need it.
 	Full bool
+	// Reserved asks for each ordinary job's reserved start after its submission, which plans the whole queue.
+	Reserved bool
 	// CheckEnvelopes fails the run if a process changes an envelope that it has sent.
 	CheckEnvelopes bool
 	// LogBytes is replica.Config.LogBytes. A few KiB makes followers fetch snapshots.

@@ -1,7 +1,9 @@
 package child
 
 import (
+	"math"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -72,7 +74,15 @@ func (k *conditions) situationOf(e *planner.Entry, at place, rehearsed map[uint6
 	return s
 }
 
-func limitOf(e *planner.Entry) float64 { return float64(e.Cost) / float64(e.Nodes) }
+// limitOf returns an entry's limit in whole seconds. It cannot go by the cost, since a part that
+// is only planned, or is an alternative, has none.
+func limitOf(e *planner.Entry) float64 {
+	overhead := core.KillGrace
+	if e.IsPart() {
+		overhead = core.HoldLength(0)
+	}
+	return math.Ceil((time.Duration(e.Length) - overhead).Seconds())
+}
 
 // A prospect is when an entry is likely to start, and by when nine in ten such do. It is zero
 // if there is no telling.
@@ -190,7 +200,7 @@ func (c *Child) forecastQuote(q *wire.Quote, e *planner.Entry) {
 	if s == nil {
 		return
 	}
-	if arrived := e.Since > c.forecaster.known; arrived && !q.Turn && c.forecaster.Wants() {
+	if arrived := e.Since > c.forecaster.known; arrived && !q.Turn && e.Cost > 0 && c.forecaster.Wants() {
 		c.forecaster.Follow(e.ID, s)
 	}
 	p := k.prospectOf(e, s)

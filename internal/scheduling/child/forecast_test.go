@@ -1,10 +1,12 @@
 package child
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
@@ -83,5 +85,26 @@ func TestNoForecastLiesInAMaintenanceWindowOrWithoutNodes(t *testing.T) {
 	r.until(90_001)
 	if job := call[*tuttiv1.GetResponse](r, &tuttiv1.GetRequest{Id: second.Id}).Job.Summary; job.Forecast != nil {
 		t.Errorf("a job with too few nodes is %v", job)
+	}
+}
+
+// This is all that a forecast adds to a submission, on the loop and off it. The last job is far
+// beyond any rehearsal.
+func BenchmarkTheForecastOfASubmission(b *testing.B) {
+	for _, queued := range []int{10_000, 1_000_000} {
+		b.Run(fmt.Sprint(queued), func(b *testing.B) {
+			r := newRig(&testing.T{})
+			var j *job
+			for i := range queued {
+				j = newJob(r.cluster, &rows.ChildJob{Id: core.JobID(1, uint64(i+1)), Spec: spec(fmt.Sprint("u", i%2*(i%2000)), 1, 3600, 1)})
+				r.addJob(j)
+				r.planner.Add(&j.Entry)
+			}
+			for b.Loop() {
+				r.host.Time += core.Time(100 * time.Microsecond)
+				k := r.conditions()
+				k.prospectOf(&j.Entry, r.situationNow(k, &j.Entry, r.rehearse(&j.Entry)))
+			}
+		})
 	}
 }

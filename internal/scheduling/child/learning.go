@@ -118,7 +118,7 @@ func (c *Child) rehearsalOf(front []*planner.Entry) *forecast.Rehearsal {
 	}
 	for i, e := range front {
 		run := forecast.Run{Nodes: float32(e.Nodes), Limit: float32(limitOf(e))}
-		queued[i] = forecast.Queued{Run: run, Habits: f.habits[e.Owner], Job: e.ID, Needs: e.Needs, NotBefore: e.NotBefore}
+		queued[i] = forecast.Queued{Run: run, Habits: f.habits[e.Owner], Job: e.ID, Needs: e.Needs, NotBefore: e.NotBefore, Passing: e.Cost == 0}
 	}
 	return forecast.NewRehearsal(c.planner.Taken(), now, f.Use(), running, queued)
 }

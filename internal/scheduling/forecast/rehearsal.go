@@ -39,6 +39,8 @@ type Queued struct {
 	Job       uint64
 	Needs     []plan.Need
 	NotBefore int64
+	// Passing is set for one that is only asked about, and so takes no nodes from the rest.
+	Passing bool
 }
 
 // NewRehearsal copies taken, in which the running jobs have their nodes. The queued are in order of rank.
@@ -60,10 +62,14 @@ func (r *Rehearsal) Play() map[uint64]float64 {
 	var take []int32
 	for _, job := range r.queued {
 		from, length := max(r.now, job.NotBefore), rest(job.Run, job.Habits)
-		if at, ok := r.line.Find(job.Needs, from, r.now+int64(longestWait*time.Second), length); ok {
+		at, ok := r.line.Find(job.Needs, from, r.now+int64(longestWait*time.Second), length)
+		if !ok {
+			continue
+		}
+		waits[job.Job] = time.Duration(at - from).Seconds()
+		if !job.Passing {
 			take, _ = r.line.Take(job.Needs, at, length, take)
 			r.line.Reserve(at, at+length, take)
-			waits[job.Job] = time.Duration(at - from).Seconds()
 		}
 	}
 	return waits

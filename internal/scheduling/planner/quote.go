@@ -166,7 +166,7 @@ func (p *pass) putOff(pt *part, at int64) {
 		return
 	}
 	p.planner.become(pt, ripe)
-	if !pt.ask.Precise || at >= 0 {
+	if !pt.ask.Precise {
 		p.planner.host.Quote(q)
 		return
 	}
