@@ -26,6 +26,7 @@ func playFlags(command *cobra.Command) *load.Config {
 	command.Flags().Uint64Var(&config.Seed, "seed", 1, "the seed of the users' choices, and of the faults")
 	command.Flags().DurationVar(&config.For, "for", 150*time.Second, "how long the users play")
 	command.Flags().BoolVar(&config.OwnAgents, "own-agents", false, ownAgentsHelp)
+	command.Flags().BoolVar(&config.Relays, "relays", false, "have one cluster's agents go through relays, in the plans machines and both")
 	return config
 }
 
@@ -90,7 +91,8 @@ func runCommand() *cobra.Command {
 // unless a machine has died for good.
 func play(ctx context.Context, config *load.Config, site *faults.Site, plan faults.Plan) error {
 	users := exec.CommandContext(ctx, config.Program, "load", "--tutti", config.Tutti, "--dir", site.Dir, "--out", config.Out,
-		"--seed", fmt.Sprint(config.Seed), "--for", config.For.String(), fmt.Sprint("--own-agents=", config.OwnAgents))
+		"--seed", fmt.Sprint(config.Seed), "--for", config.For.String(),
+		fmt.Sprint("--own-agents=", config.OwnAgents), fmt.Sprint("--relays=", config.Relays))
 	users.Stderr = os.Stderr
 	if err := users.Start(); err != nil {
 		return err

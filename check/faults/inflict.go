@@ -36,10 +36,9 @@ func (s *Site) begin(fault *record.Fault) (undo func()) {
 	case record.Cut:
 		return s.network.cut(fault)
 	case record.Die:
-		// The cut keeps back the closing of its connections. It returns with an empty disk, because an
-		// agent that found its old folder without a new boot would think that only watchdogs had died.
+		// The cut keeps back the closing of its connections.
 		heal := s.network.cut(&record.Fault{Procs: fault.Procs, Others: replicas(record.Groups...)})
-		each(func(p *process) error { return errors.Join(p.bringDown(record.Power), replace(p.data(), "")) })
+		each(func(p *process) error { return p.bringDown(record.Power) })
 		return func() {
 			heal()
 			each(func(p *process) error { return p.start(s.fail) })

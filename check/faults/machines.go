@@ -49,7 +49,10 @@ type machines struct {
 func (m *machines) strike(target record.Target) {
 	cluster, agent, _ := m.Locate(target.Node)
 	fault := record.Fault{Kind: target.Kind, Procs: []string{agent}}
-	if fault.Kind == record.Cut {
+	switch {
+	case fault.Kind == record.Cut && m.Relays && cluster == record.Relayed:
+		fault.Kind = record.Pause // It would get round the cut through a relay.
+	case fault.Kind == record.Cut:
 		fault.Others = replicas(cluster)
 	}
 	if target.Seconds != 0 {

@@ -13,6 +13,8 @@ const (
 	Clients = "clients"
 	// Rank is a cluster of two nodes, on which orders are worked out in advance.
 	Rank = "rank"
+	// Relayed is the cluster that may have relays.
+	Relayed = "c"
 
 	// Quota is a user with few jobs, Hasty one with a low rate, and Storm one who lists without pause.
 	Quota   = "quota"
@@ -48,6 +50,8 @@ var (
 type Layout struct {
 	// OwnAgents makes each node a machine of its own.
 	OwnAgents bool `json:"own_agents,omitempty"`
+	// Relays has the agents of Relayed go through each other.
+	Relays bool `json:"relays,omitempty"`
 }
 
 // shape gives a cluster's number of nodes, and of nodes for each agent.
@@ -131,6 +135,9 @@ func (l Layout) SiteFile(address func(group string, n int) string, hosts []strin
 	for _, cluster := range Clusters {
 		add("\n[[cluster]]\nname = %q", cluster)
 		replicas(cluster)
+		if l.Relays && cluster == Relayed {
+			add("agents_per_relay = 4")
+		}
 		class := func(first, last, gpus int) {
 			add("\n[[cluster.nodes]]\nnames = \"%s[%02d-%02d]\"\ncpus = 4\nmemory = \"8G\"\ngpus = %d", cluster, first, last, gpus)
 		}

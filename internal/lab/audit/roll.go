@@ -167,6 +167,7 @@ func (r *roll) charge(users map[string]usage, j *job) {
 		}
 		switch {
 		case a.short || a.lastStart > r.now-lag:
+		case r.faults.during(a.firstStart, r.now, silent, []string{r.cluster}) && r.mayBeGivenUp(j, a, r.now+lag):
 		case a.firstEnd > r.now+lag && !j.uncoupled:
 			u.least += ran * math.Ceil(shortest)
 		case a.completed() && !r.resultLost(j, a):

@@ -33,10 +33,13 @@ func checkLeases(played *record.Record) error {
 	return nil
 }
 
-// givenUp reports whether a run's machine had been silent for the node timeout at some time.
-// Its partners are then stopped by order, and not by their leases.
+// givenUp reports whether a machine of a run's attempt had been silent for the node timeout at some time.
+// The others are then stopped by order, and not by their leases.
 func givenUp(played *record.Record, run record.Run, at float64) bool {
 	return slices.ContainsFunc(played.Faults, func(f record.Fault) bool {
-		return f.How != "" && strikes(f, run) && f.At+played.Site.NodeTimeout <= at && f.For >= played.Site.NodeTimeout
+		struck := func(other record.Run) bool {
+			return other.ID == run.ID && other.Attempt == run.Attempt && strikes(f, other)
+		}
+		return f.How != "" && slices.ContainsFunc(played.Runs, struck) && f.At+played.Site.NodeTimeout <= at && f.For >= played.Site.NodeTimeout
 	})
 }
