@@ -37,7 +37,9 @@ func TestAChangeToALargeArrayIsWholeOrAbsent(t *testing.T) {
 				interrupt()
 				spec := &tuttiv1.JobSpec{Key: "k", Limit: 1, Begin: s.Zero().Seconds() + hour, Pieces: pieces, Array: &tuttiv1.Array{Indices: fmt.Sprint("1-", tasks), Throttle: 3}}
 				id := ask[*tuttiv1.SubmitResponse](s, group, &tuttiv1.SubmitRequest{Spec: spec}).Job.Id
-				want(id, func(job *tuttiv1.Summary) bool { return (job.Cause == tuttiv1.Cause_CAUSE_THROTTLE) == (job.ArrayIndex > 3) })
+				want(id, func(job *tuttiv1.Summary) bool {
+					return (job.Cause == tuttiv1.Cause_CAUSE_THROTTLE) == (job.ArrayIndex > 3)
+				})
 				interrupt()
 				ask[*tuttiv1.UpdateResponse](s, group, &tuttiv1.UpdateRequest{Id: id, Key: "h", Held: new(true), Priority: new(int32(2))})
 				want(id, func(job *tuttiv1.Summary) bool { return job.Cause == tuttiv1.Cause_CAUSE_HELD && job.Priority == 2 })

@@ -149,6 +149,9 @@ func (r *Replica) Advance() (core.Time, error) {
 	} else if !r.node.Leads() {
 		r.dismiss(r.node.Leader())
 	}
+	if h := cmp.Or(r.host, r.standby); h != nil && h.lags() {
+		due = r.config.World.Mono()
+	}
 	if err := r.store.Err(); err != nil {
 		r.dismiss(0)
 		return core.Never, err

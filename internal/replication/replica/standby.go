@@ -5,6 +5,10 @@ import (
 	"tutti/internal/contract/wire"
 )
 
+// followRows bounds the rows that a standby takes in one batch. Until that ends the leader
+// has no answer to its appends, and so can commit nothing.
+const followRows = 512
+
 // standby is a host's state before its scheduler starts. A replica that does not
 // lead keeps the scheduler's largest tables loaded, and passes on each change to
 // them. Once elected, it has only the other tables to load.
@@ -36,15 +40,23 @@ func (h *host) follow() bool {
 	if h.replica.outdated || !h.followed.done() {
 		return false
 	}
-	for _, batch := range h.applied {
-		if batch.index > h.followed.view.Index() {
-			h.replay(batch.changes)
+	for left := followRows; len(h.applied) > 0 && left > 0; {
+		batch := &h.applied[0]
+		if batch.index <= h.followed.view.Index() {
+			batch.changes = nil
+		}
+		count := min(left, len(batch.changes))
+		h.replay(batch.changes[:count])
+		batch.changes, left = batch.changes[count:], left-count
+		if len(batch.changes) == 0 {
+			h.applied[0], h.applied = appliedBatch{}, h.applied[1:]
 		}
 	}
-	clear(h.applied)
-	h.applied = h.applied[:0]
-	return true
+	return len(h.applied) == 0
 }
+
+// lags reports whether follow has more that it could do at once.
+func (h *host) lags() bool { return !h.replica.outdated && h.followed.done() && len(h.applied) > 0 }
 
 func (h *host) replay(changes []*wire.RowChange) {
 	follower, ok := h.scheduler.(core.Follower)
