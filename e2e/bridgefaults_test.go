@@ -80,6 +80,9 @@ func TestBridgeHoldsGoWithEveryReplicaDead(t *testing.T) {
 	// This one's pilots are at their gates.
 	near := s.promise(s.workflow(stamp, stamp), time.Minute)
 	s.eventually("a pilot", func() bool { return s.slurm(ash, "squeue", "--noheader", "--states=R") != "" })
+	s.eventually("the reaper", func() bool {
+		return strings.Contains(s.slurm(ash, "squeue", "--noheader", "--Format=admin_comment"), "watched")
+	})
 	killed := time.Now()
 	undos := []func() error{s.kill(ash, trace.AllReplicas), s.kill(birch, trace.AllReplicas)}
 	s.within("the release", killed, s.nothingLeft(), aloneLimit)

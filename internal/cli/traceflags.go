@@ -64,5 +64,13 @@ func siteOrHarrowgate(path string) (*site.Site, error) {
 		return site.Harrowgate(), nil
 	}
 	s, err := site.Load(path)
-	return s, badInput(err)
+	if err != nil {
+		return nil, badInput(err)
+	}
+	for _, c := range s.Clusters {
+		if c.Slurm != nil {
+			return nil, badInput(fmt.Errorf("%s keeps its own Slurm, and a trace needs the nodes of every cluster: list them in a copy of the site file", c.Name))
+		}
+	}
+	return s, nil
 }

@@ -19,6 +19,8 @@ type book struct {
 	line   *line
 	loaded []*rows.BridgeHold
 	holds  map[attemptID]*hold
+	// standing has, by job, the holds that have not had go or ended. A workflow has at most one.
+	standing map[uint64]*hold
 	// pilots has the pieces by their tokens.
 	pilots map[string]*piece
 	// barred has, by job, when a workflow whose hold was given up may have another.
@@ -46,12 +48,16 @@ func (b *book) add(row *rows.BridgeHold) *hold {
 	b.holds[h.id] = h
 	b.followPieces(h)
 	if row.Phase < going {
+		b.standing[h.id.job] = h
 		b.line.partFor(row.Part)
 	}
 	return h
 }
 
 func (b *book) remove(h *hold) {
+	if h.row.Phase < going {
+		delete(b.standing, h.id.job)
+	}
 	b.dropPieces(h)
 	b.timers.Stop(&h.timer)
 	delete(b.holds, h.id)
@@ -60,22 +66,14 @@ func (b *book) remove(h *hold) {
 }
 
 func (b *book) inOrder() []*hold {
-	return slices.SortedFunc(maps.Values(b.holds), func(g, h *hold) int { return cmp.Compare(g.key(), h.key()) })
-}
-
-// standing returns a workflow's hold that has not had go, or nil.
-func (b *book) standing(job uint64) *hold {
-	for _, h := range b.holds { //nolint:gocritic // a workflow has at most one
-		if h.id.job == job && h.row.Phase < going {
-			return h
-		}
-	}
-	return nil
+	return slices.SortedFunc(maps.Values(b.holds), func(g, h *hold) int {
+		return cmp.Or(cmp.Compare(g.id.job, h.id.job), cmp.Compare(g.id.attempt, h.id.attempt))
+	})
 }
 
 // holdsAhead reports whether a user has a reservation that begins after some time.
 func (b *book) holdsAhead(user string, after core.Time) bool {
-	return slices.ContainsFunc(b.inOrder(), func(h *hold) bool {
+	return slices.ContainsFunc(inOrder(b.standing), func(h *hold) bool {
 		return h.row.Part.User == user && slices.ContainsFunc(h.reservations(), func(r *reservation) bool { return core.Time(r.From) > after })
 	})
 }
@@ -83,7 +81,7 @@ func (b *book) holdsAhead(user string, after core.Time) bool {
 // board returns one with all that is running or reserved, but for what one workflow has.
 func (b *book) board(but uint64) *board {
 	board := b.view.board(b.env.Now(), func(label string) bool { return owns(but, label) })
-	for _, h := range b.inOrder() {
+	for _, h := range inOrder(b.standing) {
 		for _, r := range h.reservations() {
 			if h.id.job != but && b.view.reservations[h.label(r)] == nil {
 				nodes, _ := b.view.find(r.Nodes...)
@@ -174,8 +172,8 @@ func (b *book) doubt(m *wire.Doubt) {
 
 // doubtAll gives a deadline to each hold that lacks one.
 func (b *book) doubtAll(until core.Time) {
-	for _, h := range b.inOrder() {
-		if h.doubtUntil == 0 && h.row.Phase < going {
+	for _, h := range inOrder(b.standing) {
+		if h.doubtUntil == 0 {
 			h.doubtUntil = until
 			b.wake(h)
 		}
@@ -184,10 +182,8 @@ func (b *book) doubtAll(until core.Time) {
 
 // expireAll gives up the holds that live on news from the parent. After go, leases see to that.
 func (b *book) expireAll(reason string) {
-	for _, h := range b.inOrder() {
-		if h.row.Phase < going {
-			b.giveUp(h, reason)
-		}
+	for _, h := range inOrder(b.standing) {
+		b.giveUp(h, reason)
 	}
 }
 
@@ -199,6 +195,7 @@ func (b *book) giveUp(h *hold, reason string) {
 	row := h.row
 	row.Phase, row.Tentative, row.Tasks, row.Pieces, row.Reason = ended, nil, nil, nil, reason
 	h.save()
+	delete(b.standing, h.id.job)
 	b.line.withdraw(h.id.job)
 	b.wake(h)
 }

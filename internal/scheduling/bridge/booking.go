@@ -15,8 +15,7 @@ func (b *book) place(m *wire.Hold) {
 	h, placed := b.holds[attemptID{m.Part.Job, m.Attempt}], &booking{Revision: m.Revision, Start: m.Start, Placed: int64(b.env.Now())}
 	switch {
 	case b.obstacle() != "":
-	case h == nil && b.standing(m.Part.Job) == nil && len(m.Tasks) == len(m.Part.Pieces):
-		b.line.partFor(m.Part)
+	case h == nil && b.standing[m.Part.Job] == nil && len(b.standing) < maxHolds && len(m.Tasks) == len(m.Part.Pieces):
 		if placed.Reservation = b.reserve(m); placed.Reservation != nil {
 			h = b.add(&rows.BridgeHold{Part: m.Part, Attempt: m.Attempt, Tasks: m.Tasks})
 			h.number(placed.Reservation)

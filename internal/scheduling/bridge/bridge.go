@@ -55,7 +55,7 @@ var _ core.Scheduler = (*Bridge)(nil)
 // New returns the scheduler of a site's group, ready for Load.
 func New(env core.SchedulerEnv, s *site.Site, group int, slurm Slurm) *Bridge {
 	b := &Bridge{shared: &shared{env: env, site: s, cluster: s.Group(group)}}
-	b.book = book{shared: b.shared, line: &b.line, holds: map[attemptID]*hold{}, pilots: map[string]*piece{}}
+	b.book = book{shared: b.shared, line: &b.line, holds: map[attemptID]*hold{}, standing: map[uint64]*hold{}, pilots: map[string]*piece{}}
 	b.line = line{shared: b.shared, book: &b.book, parts: map[uint64]*part{}, probes: map[string]*probe{}}
 	b.link = link{shared: b.shared, line: &b.line, book: &b.book}
 	b.clerk = clerk{shared: b.shared, slurm: slurm, line: &b.line, book: &b.book, surveyed: b.surveyed}

@@ -99,20 +99,19 @@ func submit(job Submission, done func(error), pause time.Duration) errand {
 
 // removals returns the errands that remove what has a label and is not wanted.
 func (c *clerk) removals(wanted map[jobKey]bool) (errands []errand) {
-	var staying []string
+	inUse := map[string]bool{}
 	for _, j := range c.view.own {
 		switch {
 		case j.State >= Completing:
 		case c.view.jobs[j.key()] == j && (wanted[j.key()] || c.book.exiting[j.key()] != 0):
-			staying = append(staying, j.Label)
+			// Slurm keeps a reservation for as long as it has a job, whose label adds a piece to its own.
+			inUse[j.Label[:max(0, strings.LastIndex(j.Label, "-"))]] = true
 		default:
 			errands = append(errands, errand{name: fmt.Sprint("cancel ", j.ID), do: func(s Slurm) error { return s.Cancel(j.ID, j.Label) }})
 		}
 	}
 	for _, r := range inOrder(c.view.reservations) {
-		// Slurm keeps a reservation for as long as it has a job.
-		inUse := slices.ContainsFunc(staying, func(label string) bool { return strings.HasPrefix(label, r.Label+"-") })
-		if !wanted[jobKey{label: r.Label}] && !inUse {
+		if !wanted[jobKey{label: r.Label}] && !inUse[r.Label] {
 			errands = append(errands, errand{name: "unreserve " + r.Label, do: func(s Slurm) error { return s.Unreserve(r.Label) }})
 		}
 	}

@@ -19,7 +19,7 @@ func (b *book) spare(h *hold) {
 }
 
 func (b *book) settle(job uint64) {
-	if h := b.standing(job); h != nil {
+	if h := b.standing[job]; h != nil {
 		h.fallback = nil
 	}
 	delete(b.spared, job)

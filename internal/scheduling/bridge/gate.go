@@ -119,6 +119,7 @@ func (b *book) goAhead(m *wire.Go) {
 	row.Phase, row.Tentative, row.Meeting = going, nil, m.Meeting
 	h.owesHeld, h.doubtUntil = false, 0
 	h.save()
+	delete(b.standing, m.Job)
 	b.line.withdraw(m.Job)
 	b.wake(h)
 }

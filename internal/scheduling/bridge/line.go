@@ -16,10 +16,12 @@ type line struct {
 	parts  map[uint64]*part
 	probes map[string]*probe
 	asks   []ask
-	// due has the jobs to look at before the next survey, and reviewed is the last that waited.
-	due      []uint64
-	reviewed uint64
-	quotes   uint64
+	// order has the parts as they came, and some that have left. Next goes round it.
+	order []*part
+	next  int
+	// due has the jobs to look at before the next survey.
+	due    []uint64
+	quotes uint64
 }
 
 // A part is a workflow's pieces on this cluster.
@@ -47,7 +49,7 @@ func (l *line) partFor(spec *wire.Part) *part {
 	pt := l.parts[spec.Job]
 	if pt == nil {
 		pt = &part{}
-		l.parts[spec.Job] = pt
+		l.parts[spec.Job], l.order = pt, append(l.order, pt)
 	}
 	l.useProbe(spec)
 	l.dropProbe(pt.spec)
@@ -63,7 +65,7 @@ func (l *line) watch(spec *wire.Part) {
 
 // withdraw takes a part out of the line, unless it has a hold that may move.
 func (l *line) withdraw(job uint64) {
-	if pt := l.parts[job]; pt != nil && l.book.standing(job) == nil {
+	if pt := l.parts[job]; pt != nil && l.book.standing[job] == nil {
 		delete(l.parts, job)
 		l.dropProbe(pt.spec)
 		l.asks = slices.DeleteFunc(l.asks, func(a ask) bool { return a.Part.Job == job && !a.Dry })
@@ -73,9 +75,9 @@ func (l *line) withdraw(job uint64) {
 // forgetParent follows the end of a session. The next one says again who waits.
 func (l *line) forgetParent() {
 	l.asks = nil
-	for _, pt := range inOrder(l.parts) {
-		pt.told = false
-		l.withdraw(pt.spec.Job)
+	l.parts, l.probes, l.order, l.changed = map[uint64]*part{}, map[string]*probe{}, nil, true
+	for _, h := range inOrder(l.book.standing) {
+		l.partFor(h.row.Part)
 	}
 }
 
@@ -88,7 +90,7 @@ func (l *line) ask(m *wire.Ask) {
 }
 
 func (l *line) decline(m *wire.Decline) {
-	if pt := l.parts[m.Job]; pt != nil && m.Apart && l.book.standing(m.Job) == nil {
+	if pt := l.parts[m.Job]; pt != nil && m.Apart && l.book.standing[m.Job] == nil {
 		pt.told, pt.restUntil = false, l.env.Now().Add(apartRest)
 	}
 }
@@ -111,22 +113,34 @@ func (l *line) estimate(m *wire.AskEstimates) {
 	l.advise(&wire.ToParent{Body: &wire.ToParent_Estimates{Estimates: answer}})
 }
 
-// surveyed lists the parts to look at: all that have holds, and the next of those that wait.
+// surveyed lists the parts to look at: all that have holds, the first that the parent waits to
+// hear about, and the next few of all that wait.
 func (l *line) surveyed() {
-	l.due = l.due[:0]
-	for _, h := range l.book.inOrder() {
-		l.due = append(l.due, h.id.job)
+	l.due = slices.AppendSeq(l.due[:0], maps.Keys(l.book.standing))
+	slices.Sort(l.due)
+	if len(l.order) > 2*len(l.parts) {
+		l.order = slices.DeleteFunc(l.order, func(pt *part) bool { return l.parts[pt.spec.Job] != pt })
 	}
-	waiting := slices.Sorted(maps.Keys(l.parts))
-	first, _ := slices.BinarySearch(waiting, l.reviewed+1)
-	if len(waiting) <= maxReviews || first == len(waiting) {
-		first = 0
+	if l.view == nil {
+		return
 	}
-	for _, job := range waiting[first:min(len(waiting), first+maxReviews)] {
-		if l.reviewed = job; l.book.standing(job) == nil {
-			l.due = append(l.due, job)
+	share := max(leastReviews, reviewWork/(1+len(l.view.Nodes)+len(l.view.Jobs))) / 2
+	left := share
+	for _, pt := range l.order[:min(len(l.order), reviewWork/leastReviews)] {
+		if left > 0 && !pt.told && l.waits(pt) {
+			l.due, left = append(l.due, pt.spec.Job), left-1
 		}
 	}
+	for range min(share, len(l.order)) {
+		l.next = (l.next + 1) % len(l.order)
+		if pt := l.order[l.next]; l.waits(pt) && !slices.Contains(l.due, pt.spec.Job) {
+			l.due = append(l.due, pt.spec.Job)
+		}
+	}
+}
+
+func (l *line) waits(pt *part) bool {
+	return l.parts[pt.spec.Job] == pt && l.book.standing[pt.spec.Job] == nil
 }
 
 // advance does a batch of the planning that is due, and returns when there will be more.
@@ -179,7 +193,7 @@ func (l *line) answer(m *wire.Ask) {
 	}
 	l.advise(&wire.ToParent{Body: &wire.ToParent_Quote{Quote: q}})
 	if pt := l.parts[m.Part.Job]; pt != nil && !m.Dry {
-		pt.outlook, pt.told = o, q.Turn && l.book.standing(m.Part.Job) == nil
+		pt.outlook, pt.told = o, q.Turn && l.book.standing[m.Part.Job] == nil
 		if q.Turn {
 			pt.restUntil = l.env.Now().Add(moveRest)
 		}
@@ -188,7 +202,7 @@ func (l *line) answer(m *wire.Ask) {
 
 // review nudges for a part if the parent could do something for it.
 func (l *line) review(pt *part) {
-	h := l.book.standing(pt.spec.Job)
+	h := l.book.standing[pt.spec.Job]
 	if h != nil && (pt.told || !h.mayMove()) {
 		return
 	}

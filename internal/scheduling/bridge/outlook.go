@@ -36,7 +36,7 @@ func (o outlook) openings() (edges []int64) {
 }
 
 func (l *line) look(spec *wire.Part) outlook {
-	h := l.book.standing(spec.Job)
+	h := l.book.standing[spec.Job]
 	if h == nil {
 		return l.lookFromLine(spec)
 	}
@@ -78,7 +78,7 @@ func (l *line) lookFromLine(spec *wire.Part) outlook {
 		return wait("Slurm has yet to give its owner's priority")
 	case now < l.book.barred[spec.Job]:
 		return wait("its last hold was given up, and Slurm has yet to plan without it")
-	case len(l.book.holds) >= maxHolds:
+	case len(l.book.standing) >= maxHolds:
 		return wait(fmt.Sprintf("it holds nodes for %d workflows, which is the most", maxHolds))
 	case o.start > now.Add(l.view.Lead+l.site.Policy.Horizon) && l.book.holdsAhead(spec.User, now.Add(l.site.Policy.Horizon)):
 		// A reservation keeps its place whatever becomes of its owner's priority.

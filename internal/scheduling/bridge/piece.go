@@ -91,7 +91,7 @@ func (p *piece) endsTooSoon(j *Job) bool { return j.End < p.hold.start().Add(p.h
 // its owner's word.
 func (b *book) servePilot(call *core.Call, word *wire.PilotCall) {
 	p := b.pilots[word.Token]
-	if p == nil || !p.takes(word) {
+	if p == nil || word.Incarnation == 0 || !p.takes(word) {
 		b.env.Reply(call, &wire.PilotOrders{Dismissed: true}, nil)
 		return
 	}
@@ -122,19 +122,23 @@ func (p *piece) note() {
 	h, share, before := p.hold, p.word.Share, proto.CloneOf(p.row)
 	status := p.row.Status
 	switch {
-	case h.row.Phase == launched:
+	case p.row.Incarnation != p.word.Incarnation:
 		p.row.Incarnation, status.Lead, status.Port = p.word.Incarnation, short(p.word.Host), share.GetPort()
-	case status.Outcome == wire.Outcome_OUTCOME_UNSPECIFIED || status.Started == 0:
-		status.Output, status.Error = short(share.GetOutput()), short(share.GetError())
-		status.Lease = max(status.Lease, share.GetLease())
+	case h.row.Phase == going && status.Ended == 0:
+		// Each can change only so often, whatever the pilot says.
+		status.Output, status.Error = cmp.Or(status.Output, short(share.GetOutput())), cmp.Or(status.Error, short(share.GetError()))
+		status.Lease = max(status.Lease, min(share.GetLease(), max(h.lease, int64(core.LeaseStep))))
 		if share.GetRan() && status.Started == 0 {
 			status.Started = int64(p.siteTime(share.Started))
 		}
 	}
 	if share.GetPhase() == wire.ShareState_PHASE_ENDED && p.row.LastWord == nil {
 		word := &wire.RunStatus{
-			Outcome: cmp.Or(share.Outcome, wire.Outcome_OUTCOME_FAILED), ExitCode: share.ExitCode, Detail: short(share.Detail),
-			ScriptEnded: int64(p.siteTime(share.Ended)), ScriptUnstarted: !share.Ran, CostsTry: share.CostsTry,
+			Outcome: share.Outcome, ExitCode: share.ExitCode, Detail: short(share.Detail),
+			ScriptEnded: max(int64(p.siteTime(share.Ended)), status.Started), ScriptUnstarted: !share.Ran, CostsTry: share.CostsTry,
+		}
+		if word.Outcome < wire.Outcome_OUTCOME_COMPLETED || word.Outcome > wire.Outcome_OUTCOME_NOT_STARTED {
+			word.Outcome = wire.Outcome_OUTCOME_FAILED
 		}
 		if p.word.Swept {
 			word.Ended = word.ScriptEnded

@@ -43,7 +43,7 @@ const (
 	// asks. Later it waits, since the cluster may become as it was.
 	refusalWindow = time.Minute
 
-	// maxHolds bounds the reservations, and maxProbes one user's jobs that show priorities.
+	// maxHolds bounds the holds that wait for their starts, and maxProbes one user's jobs that show priorities.
 	maxHolds  = 128
 	maxProbes = 16
 	// The bridge makes its own plans for the first maxGuesses jobs, and for as many more that lack a sound one.
@@ -54,9 +54,11 @@ const (
 	planGrain = time.Minute
 	// maxSteps bounds a quote.
 	maxSteps = 64
-	// Each survey is followed by at most maxReviews looks at waiting parts. A batch
-	// looks at batchReviews parts, so that it delays no heartbeat and no go.
-	maxReviews   = 256
+	// A look at a part costs as much as there are nodes and jobs. After each survey, waiting
+	// parts get reviewWork of that, and at least leastReviews looks. A batch has batchReviews,
+	// so that it delays no heartbeat and no go.
+	reviewWork   = 50_000
+	leastReviews = 8
 	batchReviews = 2
 
 	// A pilot that has not called for callGap is not at its gate. Once Slurm says that its

@@ -43,13 +43,8 @@ func (b *Bridge) Serve(call *core.Call) {
 
 func (b *Bridge) status() *tuttiv1.StatusResponse {
 	status := &tuttiv1.StatusResponse{
-		Name: b.cluster.Name, Now: b.env.Now().Seconds(), MaxLimit: b.site.Policy.MaxLimit.Seconds(), Queued: int32(len(b.line.parts)),
-	}
-	for _, h := range b.book.inOrder() {
-		if h.row.Phase < going {
-			status.Held++
-			status.Queued--
-		}
+		Name: b.cluster.Name, Now: b.env.Now().Seconds(), MaxLimit: b.site.Policy.MaxLimit.Seconds(),
+		Queued: int32(len(b.line.parts) - len(b.book.standing)), Held: int32(len(b.book.standing)),
 	}
 	if b.fresh() {
 		b.view.count(status)

@@ -63,6 +63,7 @@ func New(env Env, ticket *wire.PilotTicket, node, host string, scripts agent.Scr
 	p.agent = agent.New(agentEnv{env, p}, cluster, 1, scripts)
 	p.agent.Connected(core.Peer{})
 	p.order(&wire.ToAgent{Body: &wire.ToAgent_Arm{Arm: p.arm}})
+	p.agent.Advance()
 	return p
 }
 

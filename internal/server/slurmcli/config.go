@@ -32,6 +32,7 @@ const (
 type config struct {
 	bridge.Settings
 	at        time.Time
+	booted    string
 	partition string
 	// slurmUser is the account of the controller, which alone may set triggers.
 	slurmUser string
@@ -57,6 +58,10 @@ func (c *Client) readConfig() (*config, error) {
 	read := c.parseConfig(settings, partitions, began, answered)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if known != nil && known.booted != read.booted {
+		// A service manager ends the reaper with the controller.
+		c.reaperAt = time.Time{}
+	}
 	c.config = read
 	return read, nil
 }
@@ -84,7 +89,7 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 		all["OverTimeLimit"] = overTime
 	}
 	tuning := pairs(strings.ReplaceAll(strings.ReplaceAll(all.text("SchedulerParameters")+",", "defer,", "defer=1,"), ",", " "))
-	read := &config{at: answered, partition: partition["PartitionName"], Settings: bridge.Settings{
+	read := &config{at: answered, booted: all["BOOT_TIME"], partition: partition["PartitionName"], Settings: bridge.Settings{
 		Cycle:    cmp.Or(tuning.seconds("bf_interval"), 30*time.Second),
 		MaxLimit: partition.limit("MaxTime"), MaxNodes: int(partition.number("MaxNodes")),
 		ByArrival: all["PriorityType"] == "priority/basic", AgeWeight: all.number("PriorityWeightAge"), MaxAge: all.limit("PriorityMaxAge"),

@@ -28,6 +28,9 @@ const (
 	// how long the bridge has to find a controller that has come back.
 	reaperPause = 2 * time.Second
 	reaperGrace = 10 * time.Second
+	// A reaper writes its signature on the pulse, within reaperDue of being called for.
+	signature = "watched"
+	reaperDue = 45 * time.Second
 	// starterLabel is that of a job whose only use is to end, which pulls the trigger.
 	starterLabel = "reaper"
 )
@@ -44,8 +47,10 @@ func (c *Client) KeepAlive(until core.Time) (err error) {
 		_, err = c.submit(c.sbatch(bridge.Pulse, "--hold", "--time=1", "--comment="+deadline))
 	}
 	// The last reaper will have left if it found no pulse.
-	if err != nil || pulse != 0 && time.Since(reaperAt) < reaperGap {
+	if err != nil {
 		return err
+	} else if pulse != 0 && time.Since(reaperAt) < reaperGap {
+		return c.checkReaper(pulse, reaperAt)
 	}
 	if err = c.startReaper(); err != nil {
 		reaperAt = time.Time{}
@@ -55,6 +60,18 @@ func (c *Client) KeepAlive(until core.Time) (err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.reaperAt = reaperAt
+	return err
+}
+
+// checkReaper complains if no reaper has signed the pulse, well after one was called for.
+func (c *Client) checkReaper(pulse uint64, reaperAt time.Time) error {
+	if time.Since(reaperAt) < reaperDue {
+		return nil
+	}
+	records, err := c.list("squeue", []string{"admin_comment"}, "--all", fmt.Sprint("--jobs=", pulse))
+	if err == nil && (len(records) != 1 || records[0]["admin_comment"] != signature) {
+		err = fmt.Errorf("Slurm's controller has run no reaper: it needs %s, and Slurm's commands in %s", c.Program, c.Commands)
+	}
 	return err
 }
 
@@ -105,6 +122,9 @@ func Reap(args []string) error {
 			time.Sleep(reaperGrace)
 		case time.Now().Before(found.deadline):
 			stopped = false
+			if !found.signed {
+				_ = c.update(found.pulse, bridge.Pulse, "AdminComment="+signature) // The next look tries again.
+			}
 			time.Sleep(min(time.Until(found.deadline), time.Until(shiftEnds)))
 		case len(found.reservations)+len(found.jobs) == 0:
 			return nil
@@ -126,11 +146,13 @@ func Reap(args []string) error {
 	return err
 }
 
-// leftovers are what a bridge has in Slurm, and the time in its pulse.
+// leftovers are what a bridge has in Slurm, and what its pulse says.
 type leftovers struct {
 	reservations []bridge.Reservation
 	jobs         []bridge.Job
+	pulse        uint64
 	deadline     time.Time
+	signed       bool
 }
 
 // findLeftovers reads the pulse last. A bridge renews that before it makes anything.
@@ -140,14 +162,14 @@ func (c *Client) findLeftovers() (*leftovers, error) {
 		return nil, err
 	}
 	found := &leftovers{reservations: c.readReservations(output, nil)}
-	records, err := c.list("squeue", []string{"JobID", "State", "UserName", "Name", "Comment"}, "--all")
+	records, err := c.list("squeue", []string{"JobID", "State", "UserName", "Name", "Comment", "admin_comment"}, "--all")
 	for _, r := range records {
 		j := bridge.Job{ID: uint64(r.number("JobID")), Label: c.labelOf(r["Name"]), State: bridge.Running}
 		if r["State"] == "PENDING" {
 			j.State = bridge.Deferred
 		}
 		if deadline := time.Unix(r.number("Comment"), 0); j.Label == bridge.Pulse && r["UserName"] == "root" && deadline.After(found.deadline) {
-			found.deadline = deadline
+			found.pulse, found.deadline, found.signed = j.ID, deadline, r["admin_comment"] == signature
 		}
 		if j.Label != "" {
 			found.jobs = append(found.jobs, j)

@@ -1,0 +1,119 @@
+package bridge
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"tutti/internal/contract/wire"
+)
+
+func TestCommitIsReportedOnceSlurmHasSavedIt(t *testing.T) {
+	r := newRig(t, running(1, 600, 0, 1, 2, 3))
+	r.commit(partOf(1000, 2), 675)
+	r.wantDone("reserve 1000-1-1 n[0-1] from 600")
+	r.until(4)
+	// A crash loses it, so the count begins again.
+	r.slurm.state.Reservations = nil
+	r.until(10)
+	r.wantDone("reserve 1000-1-1 n[0-1] from 600")
+	if report := r.report(); report.Revision != 0 || report.Tentative != 1 || report.Lasting {
+		t.Fatalf("5 s after the repair, the report is %v", report)
+	}
+	r.until(12)
+	if report := r.report(); report.Revision != 1 || report.Phase != wire.Phase_PHASE_COMMITTED {
+		t.Fatalf("7 s after the repair, the report is %v", report)
+	}
+}
+
+func TestHoldThatSlurmRefusesIsRefused(t *testing.T) {
+	r := newRig(t)
+	r.slurm.refusal = errors.New("requested nodes are busy")
+	if r.hold(partOf(1000, 2), 75) || last(r, (*wire.ToParent).GetHeld) == nil || len(r.book.holds) > 0 {
+		t.Errorf("the parent heard %v", r.heard)
+	}
+}
+
+func TestHoldGoesIfItDelaysAHigherJob(t *testing.T) {
+	r := newRig(t, running(1, 600, 0, 1), running(2, 200, 2, 3), pending(3, 2, 900, 200, 2, 3), pending(4, 2, 3600, 600, 0, 1))
+	r.commit(partOf(1000, 2), 1100+60+75)
+	r.wantDone("reserve 1000-1-1 n[2-3] from 1160")
+	r.until(29)
+	// The next pass gives the first job other nodes, and the second cannot have those that are held.
+	*r.slurm.job(3), *r.slurm.job(4) = pending(3, 2, 900, 200, 0, 1), pending(4, 2, 3600, 1100, 0, 1)
+	r.slurm.job(1).End, r.slurm.job(2).End = at(200), at(600)
+	r.until(31)
+	if report := r.report(); report.Phase != wire.Phase_PHASE_ENDED || !strings.Contains(report.Reason, "job 4") {
+		t.Fatalf("the report is %v", report)
+	}
+	r.wantDone("unreserve 1000-1-1")
+	if q := r.quote(partOf(1000, 2)); q.Turn {
+		t.Error("it was offered another hold before Slurm had planned without the first")
+	}
+}
+
+func TestHoldStaysIfAHigherJobIsDelayedByAnother(t *testing.T) {
+	r := newRig(t, running(1, 600, 0, 1, 2, 3), pending(3, 2, 3600, 600, 0, 1))
+	r.commit(partOf(1000, 2), 675)
+	// An admin takes every node from just after the hold.
+	r.slurm.state.Reservations = append(r.slurm.state.Reservations, Reservation{From: at(750), Until: at(800), Nodes: []int32{0, 1, 2, 3}})
+	r.slurm.job(3).Start = at(800)
+	r.until(31)
+	if report := r.report(); report.Phase != wire.Phase_PHASE_COMMITTED {
+		t.Fatalf("the report is %v", report)
+	}
+}
+
+func TestDownNodeIsReplacedAndTheStartIsKept(t *testing.T) {
+	r := newRig(t, running(1, 600, 0, 1, 2, 3))
+	r.commit(partOf(1000, 3), 675)
+	r.until(10)
+	r.wantDone("reserve 1000-1-1 n[0-2] from 600")
+	r.slurm.state.Nodes[1].Down = true
+	r.until(12)
+	r.wantDone("unreserve 1000-1-1, reserve 1000-1-2 n[0,2-3] from 600")
+	if report := r.report(); report.Phase != wire.Phase_PHASE_COMMITTED {
+		t.Fatalf("the report is %v", report)
+	}
+	r.slurm.state.Nodes[0].Drained = true
+	r.until(14)
+	if report := r.report(); report.Reason != "its node n0 is drained" {
+		t.Fatalf("with no node to spare, the report is %v", report)
+	}
+}
+
+func TestOnlyWhatHasALabelAndNoUseIsRemoved(t *testing.T) {
+	r := newRig(t, running(1, 600, 0), pending(2, 4, 60, 600, 0, 1, 2, 3))
+	r.commit(partOf(1000, 1), 75)
+	r.wantDone("reserve 1000-1-1 n1 from 0, submit 1000-1-1-0")
+	r.slurm.state.Reservations = append(r.slurm.state.Reservations,
+		Reservation{From: at(5000), Until: at(6000), Nodes: []int32{3}}, Reservation{Label: "7000-1-1", From: at(900), Until: at(1000), Nodes: []int32{3}})
+	r.slurm.state.Jobs = append(r.slurm.state.Jobs,
+		Job{ID: 50, Label: "7000-1-1-0", User: "ann"}, Job{ID: 51, Label: "1000-1-1-0", User: "eve", State: Running, End: at(60), Nodes: []int32{2}})
+	r.until(3)
+	r.wantDone("cancel 50, cancel 51, unreserve 7000-1-1")
+}
+
+func TestLeaderThatCannotSaveChangesNothing(t *testing.T) {
+	r := newRig(t)
+	r.env.DiskStalled = true
+	r.slurm.state.Reservations = []Reservation{{Label: "7000-1-1", From: at(900), Until: at(1000), Nodes: []int32{3}}}
+	r.until(60)
+	r.wantDone("")
+	r.env.DiskStalled = false
+	r.until(61)
+	r.wantDone("unreserve 7000-1-1")
+}
+
+func TestHoldOutlivesItsLinkOnlyByTheLease(t *testing.T) {
+	r := newRig(t, running(1, 600, 0, 1, 2, 3))
+	r.commit(partOf(1000, 2), 675)
+	r.Disconnected(parent)
+	r.until(20)
+	r.Bridge = New(r.env, r.site, 1, r.slurm)
+	r.env.Restart(t, r.Bridge)
+	r.until(24)
+	r.wantDone("reserve 1000-1-1 n[0-1] from 600")
+	r.until(25)
+	r.wantDone("unreserve 1000-1-1")
+}

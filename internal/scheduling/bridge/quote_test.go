@@ -1,0 +1,86 @@
+package bridge
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"tutti/internal/contract/wire"
+)
+
+func TestQuoteFollowsHigherJobsAndPassesLowerOnes(t *testing.T) {
+	lower := pending(3, 4, 3600, 1200, 0, 1, 2, 3)
+	lower.Submitted = at(1)
+	r := newRig(t, running(1, 600, 0, 1, 2, 3), pending(2, 4, 600, 600, 0, 1, 2, 3), lower)
+	// The higher job may start a minute late, and the lead follows its end.
+	r.wantQuote(partOf(1000, 2), true, 1200+60+75)
+}
+
+func TestQuoteBackfillsOnlyWhereTheLeadFitsToo(t *testing.T) {
+	for gap, start := range map[float64]float64{145: 75, 144: 144 + 600 + 60 + 75} {
+		r := newRig(t, running(1, gap, 0, 1), pending(2, 4, 600, gap, 0, 1, 2, 3))
+		r.wantQuote(partOf(1000, 2), true, start)
+	}
+}
+
+func TestQuoteLeavesAHigherJobTheNodesThatHaveJustComeFree(t *testing.T) {
+	r := newRig(t, pending(2, 4, 600, 3000, 0, 1, 2, 3))
+	r.wantQuote(partOf(1000, 1), true, 600+60+75)
+}
+
+func TestQuoteAllowsForAJobThatBackfillHasPlannedIntoAReservation(t *testing.T) {
+	r := newRig(t, running(1, 600, 0, 1, 2, 3), pending(2, 4, 300, 600, 0, 1, 2, 3))
+	r.slurm.state.Reservations = []Reservation{{From: at(700), Until: at(1000), Nodes: []int32{0, 1, 2, 3}}}
+	r.until(10)
+	r.wantQuote(partOf(1000, 4), true, 1300+60+75)
+}
+
+func TestTurnWaitsUntilEveryHigherJobHasAPlan(t *testing.T) {
+	array := pending(2, 1, 60, 0)
+	array.Count = 3000
+	r := newRig(t, array)
+	if q := r.quote(partOf(1000, 1)); q.Turn || !strings.Contains(q.Reason, "in Slurm") {
+		t.Fatalf("behind 3,000 tasks, the quote is %v", q)
+	}
+	r.until(5)
+	if last(r, (*wire.ToParent).GetNudge) != nil {
+		t.Fatal("it nudged before its turn")
+	}
+	r.slurm.job(2).Count = 5
+	r.until(7)
+	if last(r, (*wire.ToParent).GetNudge) == nil {
+		t.Fatal("it did not nudge when its turn came")
+	}
+}
+
+func TestRankIsTheOwnersPriorityAndThePartsAge(t *testing.T) {
+	for waited, start := range map[float64]float64{0: 1200 + 60 + 75, 49: 1200 + 60 + 75, 51: 600 + 75} {
+		rival := pending(2, 4, 600, 600, 0, 1, 2, 3)
+		rival.Priority = probePriority + 500
+		r := newRig(t, running(1, 600, 0, 1, 2, 3), rival)
+		r.slurm.state.ByArrival, r.slurm.state.AgeWeight, r.slurm.state.MaxAge = false, 1000, 100*time.Hour
+		part := partOf(1000, 2)
+		part.Submitted = int64(at(-3600 * waited))
+		r.wantQuote(part, true, start)
+	}
+}
+
+func TestOneOwnerHasOnlyOneReservationFarAhead(t *testing.T) {
+	r := newRig(t, running(1, 3600, 0, 1, 2, 3))
+	r.commit(partOf(1000, 1), 3675)
+	r.wantQuote(partOf(2000, 1), false, 3675)
+	other := partOf(3000, 1)
+	other.User = "bob"
+	r.wantQuote(other, true, 3675)
+}
+
+func TestOnlyANewWorkflowIsRefused(t *testing.T) {
+	r := newRig(t)
+	if q := r.quote(partOf(1000, 5)); !q.Refused || !strings.Contains(q.Reason, "a has 4") {
+		t.Errorf("a new part that is too wide got %v", q)
+	}
+	r.until(61)
+	if q := r.quote(partOf(1000, 5)); q.Refused || q.Turn {
+		t.Errorf("an old one got %v", q)
+	}
+}

@@ -1,0 +1,132 @@
+package slurmcli
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"tutti/internal/contract/site"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/bridge"
+)
+
+const usualSettings = `KillWait                = 30 sec
+OverTimeLimit           = 0 min
+Epilog                  = (null)
+Prolog                  = (null)
+PriorityType            = priority/basic
+SchedulerParameters     = (null)
+SchedulerType           = sched/backfill
+SlurmUser               = slurm(64030)
+SLURM_VERSION           = 22.05.8
+`
+
+const usualPartition = "PartitionName=batch Default=YES MaxNodes=UNLIMITED MaxTime=1-00:00:00 RootOnly=NO OverTimeLimit=NONE State=UP\n"
+
+func parse(c *Client, settings, partitions string) *config {
+	now := time.Now()
+	return c.parseConfig(fmt.Sprint("Configuration data as of ", now.Unix(), "\n", usualSettings, settings), partitions, now, now)
+}
+
+func TestLeadFollowsFromSlurmsSettings(t *testing.T) {
+	for settings, want := range map[string]int{
+		"":                      75,
+		"KillWait = 120 sec":    165,
+		"OverTimeLimit = 2 min": 195,
+		"Prolog = /etc/slurm/prolog\nEpilog[0] = /etc/slurm/epilog":      120,
+		"SchedulerParameters = bf_continue,defer,batch_sched_delay=20":   107,
+		"ResumeProgram = /usr/local/bin/wake\nResumeTimeout = 600 sec\n": 675,
+	} {
+		if read := parse(&Client{}, settings, usualPartition); read.Lead != time.Duration(want)*time.Second || read.Obstacles != nil {
+			t.Errorf("with %q the lead is %v, want %d s; the obstacles are %q", settings, read.Lead, want, read.Obstacles)
+		}
+	}
+}
+
+func TestEachObstacleIsNamed(t *testing.T) {
+	for _, test := range []struct{ settings, partitions, want string }{
+		{"SLURM_VERSION = 21.08.5", usualPartition, "22.05 or later"},
+		{"SchedulerParameters = bf_interval=-1", usualPartition, "makes no plan"},
+		{"", strings.Replace(usualPartition, "NONE", "UNLIMITED", 1), "OverTimeLimit"},
+		{"", strings.Replace(usualPartition, "Default=YES", "Default=NO", 1), "give the site file one of batch"},
+		{"", strings.Replace(usualPartition, "UP", "DRAIN", 1), "is DRAIN"},
+		{"Configuration data as of 1000", usualPartition, "NTP"},
+	} {
+		if got := parse(&Client{}, test.settings, test.partitions).Obstacles; len(got) != 1 || !strings.Contains(got[0], test.want) {
+			t.Errorf("the obstacles are %q, want one with %q", got, test.want)
+		}
+	}
+}
+
+func TestCheckNamesAllThatTheMachineLacks(t *testing.T) {
+	dir := t.TempDir()
+	err := New(site.Slurm{Conf: dir + "/slurm.conf", Commands: dir, Program: dir + "/my tutti"}, &wire.PilotTicket{}).Check()
+	for _, want := range []string{"cannot read Slurm's configuration", "scontrol is not in", "not a program", "no path with a space"} {
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("the error lacks %q: %v", want, err)
+		}
+	}
+}
+
+// canned returns a client whose commands print some text, in which each ¦ ends a field.
+func canned(t *testing.T, nodes, jobs, reservations string) *Client {
+	dir := t.TempDir()
+	c := New(site.Slurm{Conf: dir + "/slurm.conf", Commands: dir}, &wire.PilotTicket{})
+	c.config = parse(c, "", usualPartition)
+	for name, text := range map[string]string{"sinfo": nodes, "squeue": jobs, "scontrol": reservations} {
+		script := "#!/bin/sh\nfor last; do :; done\nsed \"s/¦/${last##*:}/g\" <<'END'\n" + strings.ReplaceAll(text, "OURS-", c.prefix) + "\nEND\n"
+		if err := os.WriteFile(filepath.Join(dir, name), []byte(script), 0o700); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return c
+}
+
+func TestSurveyReadsWhatSlurmPrints(t *testing.T) {
+	s, err := canned(t, `g1¦mixed¦64¦512000¦0¦gpu:a100:4(S:0-1,3),shard:8¦nvme,ib¦none¦
+n1¦idle~¦32¦1024¦0¦(null)¦(null)¦none¦
+n2¦idle*¦32¦1024¦0¦(null)¦(null)¦Not responding¦
+n3¦draining¦32¦1024¦0¦(null)¦(null)¦bad | disk¦`, `1¦N/A¦RUNNING¦9¦100¦110¦710¦10:00¦2¦n[1,3]¦(null)¦batch¦0¦ann¦None¦x
+2|N/A|RUNNING|OURS-1000-1-1-0¦
+3¦4-9:2%2¦PENDING¦8¦100¦710¦N/A¦1-02:00:00¦1¦¦g1¦batch,long¦0¦bob¦Resources¦array¦
+4¦N/A¦PENDING¦7¦100¦N/A¦N/A¦UNLIMITED¦1¦¦(null)¦batch¦0¦bob¦Dependency¦later¦
+5¦N/A¦PENDING¦7¦100¦N/A¦N/A¦5:00¦1¦¦(null)¦other¦0¦bob¦Priority¦elsewhere¦
+6¦N/A¦FAILED¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦768¦ann¦NonZeroExitCode¦OURS-1000-1-1-0¦
+7¦N/A¦NODE_FAIL¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦9¦ann¦NodeDown¦OURS-2000-1-1-0¦
+8¦N/A¦COMPLETED¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦0¦ann¦None¦OURS-$(id)¦`,
+		`ReservationName=OURS-1000-1-1 StartTime=100 EndTime=200 Nodes=n1 Flags=SPEC_NODES,PURGE_COMP=00:00:05
+ReservationName=weekly StartTime=300 EndTime=400 Nodes=g1,x7 Flags=MAINT,WEEKLY
+ReservationName=licences StartTime=300 EndTime=400 Nodes=(null) Flags=ANY_NODES`).Survey()
+	if err != nil {
+		t.Fatal(err)
+	}
+	var lines []string
+	for _, n := range s.Nodes {
+		lines = append(lines, fmt.Sprintf("%s: %v; down %v, drained %q", n.Name, s.Classes[n.Class], n.Down, n.Reason))
+	}
+	for _, j := range s.Jobs {
+		state := []string{bridge.Deferred: "deferred", bridge.Queued: "queued", bridge.Running: "running", bridge.Over: "over"}[j.State]
+		lines = append(lines, fmt.Sprintf("%d %q: %s, %d of %v on %v; %d, %d", j.ID, j.Label, state, j.Count, j.Limit, j.Nodes, j.Verdict, j.ExitCode))
+	}
+	for _, r := range s.Reservations {
+		lines = append(lines, fmt.Sprintf("%q: %v from %g", r.Label, r.Nodes, r.From.Seconds()))
+	}
+	const want = `g1: 64 CPUs, 500G memory, 4 a100 GPUs, ib, nvme; down false, drained ""
+n1: 32 CPUs, 1G memory; down false, drained ""
+n2: 32 CPUs, 1G memory; down true, drained ""
+n3: 32 CPUs, 1G memory; down false, drained "bad | disk"
+1 "": running, 1 of 10m0s on [1 3]; 0, 0
+3 "": queued, 3 of 26h0m0s on [0]; 0, 0
+4 "": deferred, 1 of 8760h0m0s on []; 0, 0
+6 "1000-1-1-0": over, 1 of 5m0s on []; 0, 3
+7 "2000-1-1-0": over, 1 of 5m0s on []; 5, 137
+"1000-1-1": [1] from 100
+"": [0] from 300
+"": [0] from 605100`
+	if got := strings.Join(lines, "\n"); got != want {
+		t.Errorf("the survey has\n%s\nwant\n%s", got, want)
+	}
+}
