@@ -200,6 +200,20 @@ func TestBridgeRefusesWhatSlurmCouldNeverRun(t *testing.T) {
 	s.nothingLeft()
 }
 
+func TestBridgeIsPassedOverByAnSbatchThatNamesNoCluster(t *testing.T) {
+	s := newBridgedSite(t, true)
+	sbatch := filepath.Join(s.work, "sbatch")
+	check(t, os.Symlink("tutti", sbatch))
+	cmd := exec.Command(sbatch, "--time=1", "--wrap=echo $TUTTI_CLUSTER > where")
+	cmd.Dir, cmd.Env = s.work, []string{"TUTTI_CREDENTIAL=" + s.Folder.Credential()}
+	if output, err := cmd.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	if where := s.read("where"); where != "birch" {
+		t.Errorf("it ran on %s", where)
+	}
+}
+
 func TestBridgeNamesEachSettingThatItLacks(t *testing.T) {
 	t.Parallel()
 	c := startSlurm(t, "ash", "SchedulerType=sched/builtin", "OverTimeLimit=UNLIMITED")

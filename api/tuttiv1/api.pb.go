@@ -3670,7 +3670,9 @@ type StatusResponse struct {
 	// Warnings name replicas that are down, wrong clocks and lost links.
 	Warnings []string `protobuf:"bytes,9,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// MaxLimit is the longest time limit that a cluster takes.
-	MaxLimit      float64 `protobuf:"fixed64,20,opt,name=max_limit,json=maxLimit,proto3" json:"max_limit,omitempty"`
+	MaxLimit float64 `protobuf:"fixed64,20,opt,name=max_limit,json=maxLimit,proto3" json:"max_limit,omitempty"`
+	// KeepsSlurm marks a cluster that its own Slurm runs. It takes only pieces of workflows.
+	KeepsSlurm    bool `protobuf:"varint,21,opt,name=keeps_slurm,json=keepsSlurm,proto3" json:"keeps_slurm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3773,6 +3775,13 @@ func (x *StatusResponse) GetMaxLimit() float64 {
 		return x.MaxLimit
 	}
 	return 0
+}
+
+func (x *StatusResponse) GetKeepsSlurm() bool {
+	if x != nil {
+		return x.KeepsSlurm
+	}
+	return false
 }
 
 // NodeClass counts the nodes that have the same attributes.
@@ -4379,7 +4388,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x03key\x18\x03 \x01(\tR\x03key\"4\n" +
 	"\x10MaintainResponse\x12 \n" +
 	"\voverlapping\x18\x01 \x03(\x04R\voverlapping\"\x0f\n" +
-	"\rStatusRequest\"\x90\x02\n" +
+	"\rStatusRequest\"\xb1\x02\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x01R\x03now\x12\x16\n" +
@@ -4390,7 +4399,9 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04held\x18\a \x01(\x05R\x04held\x12-\n" +
 	"\aclasses\x18\b \x03(\v2\x13.tutti.v1.NodeClassR\aclasses\x12\x1a\n" +
 	"\bwarnings\x18\t \x03(\tR\bwarnings\x12\x1b\n" +
-	"\tmax_limit\x18\x14 \x01(\x01R\bmaxLimit\"\xb6\x01\n" +
+	"\tmax_limit\x18\x14 \x01(\x01R\bmaxLimit\x12\x1f\n" +
+	"\vkeeps_slurm\x18\x15 \x01(\bR\n" +
+	"keepsSlurm\"\xb6\x01\n" +
 	"\tNodeClass\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\x12\x12\n" +

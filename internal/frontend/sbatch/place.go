@@ -71,6 +71,10 @@ func (r *reader) choose(p part, choices iter.Seq[choice], constraints [][]string
 	var blamed setting
 	for c := range choices {
 		cluster, own := r.describe(c.cluster).Cluster, c.features
+		if cluster.Slurm != nil {
+			misses = append(misses, jobspec.OnlyWorkflows(cluster))
+			continue
+		}
 		for n, features := range constraints {
 			c.features = slices.Concat(features, own)
 			piece, class := c.fit(cluster)

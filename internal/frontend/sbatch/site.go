@@ -59,6 +59,9 @@ func Live(ctx context.Context, c *client.Client) Site {
 	describe := func(ctx context.Context, name string) (Cluster, error) {
 		status, err := c.Status(ctx, name)
 		cluster := Cluster{&site.Cluster{Name: name}, core.DurationOf(status.GetMaxLimit())}
+		if status.GetKeepsSlurm() {
+			cluster.Slurm = &site.Slurm{}
+		}
 		for _, nodes := range status.GetClasses() {
 			class := site.Need(nodes.Attributes)
 			class.Count = int(nodes.Nodes)

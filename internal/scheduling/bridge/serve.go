@@ -43,7 +43,7 @@ func (b *Bridge) Serve(call *core.Call) {
 
 func (b *Bridge) status() *tuttiv1.StatusResponse {
 	status := &tuttiv1.StatusResponse{
-		Name: b.cluster.Name, Now: b.env.Now().Seconds(), MaxLimit: b.site.Policy.MaxLimit.Seconds(),
+		Name: b.cluster.Name, KeepsSlurm: true, Now: b.env.Now().Seconds(), MaxLimit: b.site.Policy.MaxLimit.Seconds(),
 		Queued: int32(len(b.line.parts) - len(b.book.standing)), Held: int32(len(b.book.standing)),
 	}
 	if b.fresh() {

@@ -1,0 +1,65 @@
+# A bridge in front of Slurm
+
+No centre will replace every cluster's scheduler to try a new one, so a child had to work through Slurm's own commands. Earlier
+experiments had tried each step by hand, and none of them together. All of this is on Slurm 22.05.8.
+
+## The shape
+
+**A child of its own, not the old one with a Slurm fleet.** The old child counts nodes and owns the order. Here nodes have names
+and the order is Slurm's, so only `plan.Assign`, the agent and the watchdog were any use. The pilot *is* an agent with one share, which
+gave it the window, the lease, the port and signals for nothing.
+
+**Rows are the truth, and one loop brings Slurm into line.** The other way was a sequence of commands for each step, with a repair
+for each place where a crash could fall. With the loop there is no repair code: a lost reservation is one that is wanted and
+missing. Each visit to Slurm first saves a row, because a deposed leader would otherwise delete its successor's reservations as strays.
+
+**The parent needed less than was expected.** The plan was for each link to state its lead, and whether it can freeze or move. But the lead is
+already in the quote, a child that cannot freeze ignores the flag, and bringing T forward is an ordinary move whose room begins in 2 s.
+What was left is how long a hold is, how long answers take, and a way to refuse.
+
+**The pilot asks for the piece's own limit**, and the bridge prolongs it. Asking for lead + limit fails for the commonest limit of all, the
+partition's maximum. It would also lengthen each reservation by a second lead, since Slurm starts no job that would reach into the next one.
+
+## Holds that outlive the bridge
+
+| Option | Result |
+| --- | --- |
+| A process beside each replica | Dies with the machines, and is cut off with them. |
+| A `--begin` job | Needs a free node. |
+| `strigger --time` on a cancelled job, renewed | Refused: a trigger cannot be set on a job that is over. It was my first design. |
+| `strigger --fini`, renewed | Fires 15 to 30 s after it is set, and costs a job for each renewal. |
+| `strigger --fini` starts a reaper that watches a deadline in a held job's comment | One job every two minutes. Holds went 21 s after all replicas were killed. Chosen. |
+
+The explorer then found a hold that lasted 42 s. Slurm started a pilot just before the reaper would have cancelled it, and the pilot waited its full
+20 s for a bridge. One that has never had an answer now waits 6 s, and a hold may replace its pilots once.
+
+## Holds that delay higher jobs
+
+The rule is that such a hold goes. On the model, with three clusters of 40 nodes and ten jobs waiting on each, the first version gave up
+so many promises that the rule was useless. Testing the model against Slurm showed part of the reason: **backfill's plan ignores any
+reservation that is further off than the job is long.** A five-minute job stayed planned into a reservation ten minutes away. The model now does the same.
+
+Starts given up among 80 workflows, and their mean wait. The slower piece as a plain job waited 83 to 89 s, and 308 to 323 s.
+
+| Version | Jobs of 1 to 3 min | Jobs of 4 to 12 min |
+| --- | --- | --- |
+| Slurm's plan, mended where it meets a reservation; blame any delay that the hold adds to | 24, 95 s | 136, 281 s |
+| and no holes among the higher jobs' plans, unless they begin now | 9, 104 s | 126, 341 s |
+| and on blame, try other nodes for the same T | 22, 100 s | 139, 304 s |
+| blame only in the next pass, and only if the hold alone explains the delay | 10, 90 s | 77, 291 s |
+| plan the first 32 jobs afresh, in place of Slurm's plan | 1, 108 s | 91, 345 s |
+| both of the last two | 1, 105 s | 5, 322 s |
+| both, with half of each higher job's limit as padding | 0, 108 s | 2, 336 s |
+| both, keeping clear of Slurm's plan as well (chosen) | 4, 112 s | 8, 344 s |
+
+I guessed that holes in the plan were the cause, and they were not. The bridge looks every second and backfill every 30, so it took nodes that had just
+come free from under jobs whose plans were stale. That is also why its first waits were *shorter* than a plain job's. The two versions with fewer losses
+throw Slurm's plan away, and only Slurm knows that a job needs certain nodes. Padding by the limit would waste hours on real jobs.
+
+## What the tests found
+
+- A limit under an hour prints as `2:00`, which our duration reader refuses as ambiguous. The demo promised a start in a year.
+- `OVERLAP` turns off Slurm's check against reservations, but not against running jobs. The model had both off.
+- `scontrol listpids` finds nothing without the node's name, if one machine has several nodes.
+- A change to the parent made moves wait for a word that the bridge did not send. Every test passed, since no promise was broken. Calm seeds now demand that T is brought forward.
+- A job that Slurm kills looks to its pilot like a script that failed. So a failure waits up to 5 s for Slurm's own verdict.
