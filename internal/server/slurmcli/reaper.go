@@ -70,7 +70,7 @@ func (c *Client) checkReaper(pulse uint64, reaperAt time.Time) error {
 	}
 	records, err := c.list("squeue", []string{"admin_comment"}, "--all", fmt.Sprint("--jobs=", pulse))
 	if err == nil && (len(records) != 1 || records[0]["admin_comment"] != signature) {
-		err = fmt.Errorf("Slurm's controller has run no reaper: it needs %s, and Slurm's commands in %s", c.Program, c.Commands)
+		err = fmt.Errorf("the controller has run no reaper: it needs %s, and Slurm's commands in %s", c.Program, c.Commands)
 	}
 	return err
 }
