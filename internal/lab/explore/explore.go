@@ -92,7 +92,7 @@ func (r *run) prepare(siteFile string, draw func() *trace.Trace, log io.Writer) 
 		return err
 	}
 	r.trace = draw()
-	if r.seed&choiceSeeds != 0 {
+	if r.seed&choiceSeeds != 0 && !hasRelays(r.seed) {
 		r.addChoices(r.trace, dice{rand.New(rand.NewPCG(r.seed, 7))})
 	}
 	if log == nil {

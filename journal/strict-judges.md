@@ -1,0 +1,74 @@
+# Making the judges as strict as the promises
+
+The audit, the explorer and the outside check all passed a scheduler that showed dead jobs as running for hours, ran completed jobs again, and let a
+job of priority 0 delay a workflow of priority 100 by a day. They had been written from the manual, and each time that one failed, the manual had gained an
+exception and the rule an excuse. The rules below are model-made, by a model that wrote none of the code that they judge.
+
+## What is promised, and who checks it
+
+| Promise | Audit and explorer | Outside check |
+| --- | --- | --- |
+| 1. A joint start within 5 s or none; lone pieces and holds gone in 30 s | yes | yes, but for holds that nobody can see |
+| 2. One job on a node; never two attempts at once; a woken machine stops the old one in 1 s | yes | yes |
+| 3. Acknowledged work survives; a reused key is refused; a restore reuses no id | the first | yes |
+| 4. Rank order; no lower job delays a higher one; a job whose start is now starts | samples, and from outside | like jobs, and two orders worked out in advance |
+| 4. A waiting workflow is reserved at a joint start that is fresh and no later than it need be | the first 64 of a queue | one waiting workflow |
+| 4. A job keeps its place through 10 minutes without a node | yes | no |
+| 5. No wrong answer; unknown after 5 s of silence; no silent job blocks a listing | yes | yes |
+| Given up at the node timeout, never as the user's fault; the rest stopped in 30 s | yes | yes |
+| Runs again within 15 minutes, or at once if the machine is declared dead | the first | yes |
+| A shorter silence costs nothing; a completed script does not run again | yes | yes |
+| Ten minutes of outage stop and freeze nothing | yes | yes |
+| Charges reach a dead machine's last word, and later reports correct them | explorer | yes |
+| An outage during a move leaves the old T | yes | only by chance |
+| A job is held after a few lost tries | only that it had cause | no |
+| One MPI world; a hetjob's node lists; a job's own GPUs; nothing outlives its job | no | yes, with PMI-1 and a stray process |
+| Nodes that cannot launch, signals, what a script inherits, bulk commands, stale estimates, charges by cluster, real MPI libraries | no | no: only their authors' tests |
+
+## Failing a machine without a word
+
+A trace's `node_down` was reported at once by a living agent. It gained `how` and `forever`, and not a new kind of `fault`, because a process fault cannot name its
+victim, and other tools already read `node_down`. On real processes, a dead agent is stopped and not killed: a kill closes its connections, which is a word.
+
+`tutti gen` makes silent failures only if asked. They need full mode, which pays for every heartbeat, so a default day on a large site would no longer be playable.
+
+A run that is frozen and then killed has its `end` at the freeze. The other choice, the time of the kill, would show two attempts at once to any tool that does not
+know of freezing. The audit keeps its nodes taken until `cleared`.
+
+## The order, from outside
+
+The audit replanned the scheduler's own samples. A job that the scheduler had dropped from its plan was not in them, so all four faults of order passed.
+
+| Way | Why not, or why |
+| --- | --- |
+| Replan every start from the record | It must copy fair-share, kinds, spares and ties exactly. One tie that falls the other way changes the rest of the plan, and blames a sound run |
+| Blame a higher job's late start, in hindsight | Jobs end early, so legal backfill often delays a real start. Only reserved starts are promised |
+| Bound the reserved start from above (chosen) | After running jobs leave room, each other job or hold can block at most its own length plus the higher job's, wherever it lies. That needs no order among the others, and holds across clusters |
+
+The bound is loose by those lengths, so it misses short delays. The faults that users meet cost hours. A job that waits while it could start needs the true order, so
+that is planned in full, but only where the order is certain, and three times with different margins.
+
+Nine records of 37c61f1, with their samples removed, now fail, and are the audit's test data. Two real logs of 28,000 and 38,000 jobs pass, with and without coupling,
+and the audit of half a day of Harrowgate went from 5.3 to 6.5 s of CPU (one run each, on a busy machine).
+
+I expected the explorer's seeds to exercise this. None of 3,000 did: limits of under 90 s are within the bound's margins. So 96 seeds in 1,024 now have
+limits of up to a day. They take 2 ms each, and 12 of the first 768 failed. After the planner's first fix, 5 of 2,976 still did: three lower workflows that booked
+over a job which awaited an absent node, and two chains of absences.
+
+## Rules that were wrong as I first wrote them
+
+Each failed on a sound run, and was changed. None is looser than the rule that it replaced in 37c61f1, except the last.
+
+| Rule | Change |
+| --- | --- |
+| A short absence is counted node by node | Absences that overlap count from the first. Otherwise a large cluster could idle for ever behind one wide job |
+| A partner that is killed alone marks a lease's end | Not if a machine of the attempt had been silent for the node timeout |
+| No row is left at the end | Rows may wait for a machine that never returns |
+| A job is not running while one of its nodes is silent | It may be, once it has been given up, while its other nodes are being stopped |
+| A hetjob ends with its script | Its other pieces run until the parent can stop them |
+| A running job counts in full against its owner | Not once it may have been given up |
+| A sampled part belongs to the job that has its number | Not if it is from before that job was sent, and the parent failed in between |
+| A start is outside a window if its T is | Also if it really began after the window, as when a node is swapped at the last moment |
+
+For an hour a dead machine came back with an empty disk, because on one host it cannot have a new boot, and it was charged until its return. The watchdog now leaves a
+pulse, so the disk is kept again.
