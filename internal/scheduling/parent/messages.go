@@ -13,7 +13,12 @@ func (p *Parent) sendWatch(pt *part) {
 func (p *Parent) sendWithdraw(w *workflow, pt *part) { p.withdraw(pt.link, w.id) }
 
 func (p *Parent) withdraw(l *link, job uint64) {
-	p.send(l, &wire.ToChild{Body: &wire.ToChild_Withdraw{Withdraw: &wire.Withdraw{Job: job}}})
+	send := p.env.Send
+	if job > (host{p}).LastID() {
+		// The submission was never saved, and the next one's early Ask must not come first.
+		send = p.env.Advise
+	}
+	l.carry(send, &wire.ToChild{Body: &wire.ToChild_Withdraw{Withdraw: &wire.Withdraw{Job: job}}})
 }
 
 func (p *Parent) sendRank(w *workflow, pt *part) {

@@ -139,3 +139,11 @@ func TestHoldThatOvertookAnAskIsCountedOnce(t *testing.T) {
 		t.Errorf("the parent sent %s", got)
 	}
 }
+
+func TestAnEarlyAskCannotOvertakeTheWithdrawalOfAPartThatWasNeverSaved(t *testing.T) {
+	r := newRig(t)
+	r.hear(a, &wire.ToParent{Body: &wire.ToParent_Survey{Survey: &wire.Survey{Parts: []*wire.Openings{{Job: first}}}}})
+	r.submit(spec("a", "b"))
+	r.expect("a withdraw, a ask, b ask")
+	r.wantAdvice(true)
+}
