@@ -51,6 +51,8 @@ func runAsRole(cmd *cobra.Command, members role, config *daemon.Config) {
 				return badInput(cmp.Or(err, fmt.Errorf("--through must be at least %d", config.Addr.Agent)))
 			}
 			run = func(ctx context.Context, config daemon.Config) error { return daemon.RunMany(ctx, config, last.Agent) }
+		} else if config.Addr.Agent != 0 {
+			config.Site = config.Site.ForAgent(config.Addr.Peer)
 		}
 		daemon.Tune(config.Addr)
 		ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
