@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"syscall"
@@ -32,6 +33,7 @@ func runAsRole(cmd *cobra.Command, members role, config *daemon.Config) {
 	cmd.Flag("test-hooks").Hidden = true
 	cmd.Args = cobra.ExactArgs(2)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		daemon.Tune(cmd.Name() == "agent", args[0] == site.ParentName)
 		if config.Folder, config.Site, err = flags.readNumbered(); err != nil {
 			return err
 		}
@@ -54,7 +56,8 @@ func runAsRole(cmd *cobra.Command, members role, config *daemon.Config) {
 		} else if config.Addr.Agent != 0 {
 			config.Site = config.Site.ForAgent(config.Addr.Peer)
 		}
-		daemon.Tune(config.Addr)
+		// Reading the file of a large site leaves more garbage than an agent will ever need.
+		debug.FreeOSMemory()
 		ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
 		defer stop()
 		return run(ctx, *config)

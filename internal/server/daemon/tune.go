@@ -4,8 +4,6 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-
-	"tutti/internal/contract/core"
 )
 
 // heapFloor is never touched, so it takes no memory. The collector counts it as
@@ -17,21 +15,20 @@ const heapGrowth = 40
 
 // Tune fits the Go runtime to a process that may share its machine with hundreds
 // of others, whose idle threads would spin against each other. It leaves alone
-// what GOMAXPROCS and GOGC set.
-func Tune(addr core.Addr) {
+// what GOMAXPROCS and GOGC set. It comes before the site file is read, while the
+// heap has pages that were never touched.
+func Tune(agent, parent bool) {
 	threads, floor := 8, 24<<20
-	if addr.Agent != 0 {
+	if agent {
 		threads, floor = 2, 8<<20
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(threads, runtime.GOMAXPROCS(0)))
 	}
-	// Reading the file of a large site leaves more garbage than an agent will ever need.
-	debug.FreeOSMemory()
 	if os.Getenv("GOGC") == "" {
 		heapFloor = make([]byte, floor)
 		debug.SetGCPercent(heapGrowth)
-		if addr.Group == core.ParentGroup {
+		if parent {
 			go paceCollector()
 		}
 	}
