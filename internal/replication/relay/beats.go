@@ -18,8 +18,6 @@ const (
 	homingEvery = 8
 	// keptBeats is how many of a block's beats can still be answered.
 	keptBeats = 8
-	// mostLag bounds what one slow relay can do to the hub's patience.
-	mostLag = 2 * time.Second
 	// dropsPerBatch keeps the loss of a whole cluster from holding up the leader's loop.
 	dropsPerBatch = 1024
 )
@@ -100,6 +98,7 @@ func (h *Hub) beat(b *block, now core.Time) {
 	}
 	b.count, b.answered = b.count+1, 0
 	*b.latest() = beat{nonce: h.Network.Random(), at: now, timed: b.home}
+	h.load.sentBeat(now)
 	b.nextAt = h.onTick(now.Add(beatPeriod - tick + 1))
 	if b.count == 1 {
 		// All blocks have their first at once, and the later ones in turn.
@@ -174,7 +173,7 @@ func (h *Hub) answerCalls(b *block, relay int, callers []uint32) {
 	case len(callers) == 0:
 	case b.count == 0:
 		h.wake(b)
-	default:
+	case h.Patience() < beatPeriod:
 		h.ask(b, relay, callers)
 	}
 }
@@ -187,8 +186,9 @@ func (h *Hub) hearAnswers(b *block, via int, answers *wire.Answers, carries func
 	sent := &b.beats[i]
 	if sent.timed == via {
 		sent.timed = 0
-		h.lag += (min(h.Network.Mono().Sub(sent.at), mostLag) - h.lag) / 8
+		h.load.timeBeat(h.Network.Mono().Sub(sent.at))
 	}
+	h.load.answeredBeat(sent.at)
 	if sent == b.latest() && b.answered != b.home {
 		b.answered = via
 	}

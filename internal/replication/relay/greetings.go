@@ -1,13 +1,21 @@
 package relay
 
-import "tutti/internal/contract/core"
+import (
+	"time"
+
+	"tutti/internal/contract/core"
+)
 
 // A new leader, or one whose network has mended, finds all its agents without a session.
 // It greets only as many as are getting through, so that opening sessions cannot keep it
 // too busy to hold them open.
 const (
-	mostGreeted       = 8192
 	greetingsPerBatch = 1024
+	// The window bounds the greetings that are open. It gains a place for each that is
+	// over within promptGreeting, and loses one for each that is not.
+	leastWindow    = 16
+	mostWindow     = 8192
+	promptGreeting = time.Second
 	// A greeting keeps its place for this many times the hub's patience.
 	greetingPatience = 3
 )
@@ -17,7 +25,19 @@ type greetings struct {
 	waiting []int
 	sent    []greeting
 	// open counts the agents that are greeted.
-	open int
+	open, window int
+	// most is the widest that the window gets. It begins so.
+	most int
+}
+
+// finish takes a greeting that has succeeded, or been given up.
+func (g *greetings) finish(prompt bool) {
+	g.open--
+	if prompt {
+		g.window = min(g.window+1, g.most)
+	} else {
+		g.window = max(g.window-1, leastWindow)
+	}
 }
 
 type greeting struct {
@@ -50,7 +70,7 @@ func (h *Hub) greet() {
 			h.stand(a, awaited)
 		}
 	}
-	for range min(len(g.waiting), greetingsPerBatch, mostGreeted-g.open) {
+	for range min(len(g.waiting), greetingsPerBatch, g.window-g.open) {
 		number := g.waiting[0]
 		g.waiting = g.waiting[1:]
 		if a := &h.agents[number]; a.standing == queued {
@@ -61,11 +81,13 @@ func (h *Hub) greet() {
 	}
 }
 
-func (h *Hub) overdue(g greeting) core.Time { return g.at.Add(greetingPatience * h.Patience()) }
+func (h *Hub) overdue(g greeting) core.Time {
+	return g.at.Add(min(greetingPatience*h.Patience(), Timeout))
+}
 
 func (h *Hub) nextGreeting() core.Time {
 	switch g := &h.greetings; {
-	case len(g.waiting) > 0 && g.open < mostGreeted:
+	case len(g.waiting) > 0 && g.open < g.window:
 		return h.Network.Mono()
 	case len(g.sent) > 0:
 		return h.overdue(g.sent[0])

@@ -9,12 +9,8 @@ import (
 	"tutti/internal/contract/wire"
 )
 
-const (
-	// leastPatience is how long an answer is awaited when nothing is slow.
-	leastPatience = 150 * time.Millisecond
-	// triesBeforeDetour is how many relays fail to carry a segment before the leader doubts its own links.
-	triesBeforeDetour = 2
-)
+// triesBeforeDetour is how many relays fail to carry a segment before the leader doubts its own links.
+const triesBeforeDetour = 2
 
 // HubConfig describes a leader.
 type HubConfig struct {
@@ -38,9 +34,8 @@ type Hub struct {
 	// visits has a timer for each block that has a beat.
 	visits    timers.Queue
 	greetings greetings
-	// lag is how long the answers to a beat have lately been taking.
-	lag   time.Duration
-	begun core.Time
+	load      gauge
+	begun     core.Time
 	// dropped counts the sessions that this batch has ended.
 	dropped int
 
@@ -77,6 +72,9 @@ func NewHub(config HubConfig) *Hub {
 		HubConfig: config, agents: make([]agent, len(config.Cluster.Agents)+1),
 		begun: config.Network.Mono(), bundles: map[int][]*wire.Parcel{},
 	}
+	h.load = newGauge(len(config.Cluster.Agents), h.begun)
+	h.greetings.most = min(mostWindow, max(leastWindow, len(config.Cluster.Agents)))
+	h.greetings.window = h.greetings.most
 	for _, layout := range config.Cluster.Blocks() {
 		b := &block{Block: layout, home: layout.Relays[0]}
 		b.onVisit = func() { h.visit(b) }
@@ -94,7 +92,7 @@ func (h *Hub) addr(agent int) core.Addr { return agentAddr(h.Cluster.Group, agen
 
 // Patience returns how long it takes to be sure that an answer is overdue. It grows
 // with the load, so that a leader which is behind does not add to its own work.
-func (h *Hub) Patience() time.Duration { return leastPatience + 2*h.lag }
+func (h *Hub) Patience() time.Duration { return h.load.patience(h.Network.Mono()) }
 
 // Proof returns the latest time at which an agent was alive and in session, or zero.
 func (h *Hub) Proof(agent int) core.Time { return h.agents[agent].proof }
@@ -139,6 +137,7 @@ func (h *Hub) take(number, via int, segment *wire.Segment) {
 	a := &h.agents[number]
 	if receipt.Fresh {
 		a.via = int32(via)
+		h.load.heardSegment()
 	}
 	if receipt.Proof != 0 {
 		a.proof, a.received = max(a.proof, receipt.Proof), receipt.Received
@@ -149,17 +148,24 @@ func (h *Hub) take(number, via int, segment *wire.Segment) {
 }
 
 func (h *Hub) stand(a *agent, s standing) {
+	now := h.Network.Mono()
 	if a.standing == greeted {
-		h.greetings.open--
+		h.greetings.finish(s == present && now.Sub(a.since) < promptGreeting)
 	}
 	if s == greeted {
 		h.greetings.open++
 	}
-	a.standing, a.since = s, h.Network.Mono()
+	a.standing, a.since = s, now
 }
 
 // Carry queues a segment for an agent. Each try that has gone unanswered moves on to another relay.
 func (h *Hub) Carry(to core.Addr, segment *wire.Segment, tries int) {
+	if tries > 0 {
+		earned := h.load.takeRepeat(h.Network.Mono())
+		if !earned {
+			return
+		}
+	}
 	via := int(h.agents[to.Agent].via)
 	if tries >= triesBeforeDetour {
 		h.Doubt(h.addr(via))

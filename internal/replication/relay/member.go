@@ -18,7 +18,7 @@ const (
 	// Relays that take note may still be of no use. So an agent that has long had no session
 	// calls the replicas itself a few times, the more seldom the more agents may be doing so.
 	leastShunned    = 10 * time.Second
-	shunnedPerAgent = 10 * time.Millisecond
+	shunnedPerAgent = 100 * time.Millisecond
 	directSpell     = 3
 	// memberPatience allows for a leader that hears from every agent at once, as at a start.
 	memberPatience = time.Second
