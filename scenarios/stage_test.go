@@ -46,6 +46,11 @@ func newStage(t *testing.T, nodes int, options sim.Options, backlog ...*trace.Li
 	if err != nil {
 		t.Fatal(err)
 	}
+	return stageOf(t, config, options, backlog...)
+}
+
+func stageOf(t *testing.T, config *site.Site, options sim.Options, backlog ...*trace.Line) *stage {
+	var err error
 	s := &stage{t: t, trace: &trace.Trace{Lines: backlog}}
 	if s.Sim, err = sim.New(config, s.trace, options); err != nil {
 		t.Fatal(err)

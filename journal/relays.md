@@ -1,0 +1,73 @@
+# An agent on each of 100,000 nodes
+
+## The problem
+
+Every agent dialled every replica, and the leader probed each 2.5 times a second. With 6,000 agents, `BenchmarkFailoverAtT` showed an idle
+leader at 1.3 cores on a busy machine, and others had measured 0.9 to 1.0 on a quiet one. 18,000 had collapsed while idle, and had not recovered.
+
+Two demands pull against each other. The leader's load is to follow events. And a relay, which is any node that a user might break
+out of, must not be able to say that a machine is alive when it is not: `unknown`, the node timeout and charges all rest on that.
+
+## The roofline
+
+| Work | Least possible | Budget |
+| --- | --- | --- |
+| liveness that a relay cannot forge | one check for each agent, at least every 4 s, or else signatures that add up | 2.5 µs an agent each second |
+| a start on 99,000 | five messages and two rows for each agent, on one loop | 30 µs an agent, from T − 2 s to T + 1 s |
+| the same after a failover at T − 2 s | ten messages | about 50 µs an agent, up to T + 4 s |
+| a boot | 300,000 handshakes with replicas, at about 0.5 ms each there | 60 s |
+
+A packet through the kernel and TLS costs 20 to 40 µs, so one for each agent is out of the question, even once. A hash costs 0.3 µs, and a
+message that is already in memory 2 to 3 µs. So packets must be for blocks, and the rest may stay with each agent. That settled most of what follows.
+
+## Options
+
+Only the chosen ones were built. The figures for the others are estimates.
+
+| Question | Option | Verdict |
+| --- | --- | --- |
+| Who holds the sessions? | Each relay, which sums up its block for the leader | Truly no work for each idle node. But the relay is believed, and has state to rebuild when it fails just before T |
+| | The leader and each agent, through relays that only bundle | **Chosen.** `fleet` and `agent` keep their protocol and its proofs, and any relay can carry any segment |
+| How is liveness proved? | A signature from each agent | 60 µs to check, or 6 cores |
+| | Signatures that add up (BLS) | One pairing for each block, 0.5 cores in all, and a millisecond on each agent, which is all its budget |
+| | Tags XORed together, with a bitmap | A tenth of the bytes, and the same hashing. One bad agent silences its whole block |
+| | A hash chain | Shows that it was alive some time, and not when |
+| | A tag from each agent, listed | **Chosen.** 14 bytes and one HMAC, off the loop |
+| Where do keys come from? | TLS from end to end, through the relay | A new leader would need 100,000 handshakes within 2 s |
+| | A key exchange with each replica, kept in memory | A replica that restarts has none for 20 s, and may be elected |
+| | One secret for the cluster | It must be shared out, and replaced when a replica is revoked |
+| | Derived from the replica's own key, and fetched once by TLS | **Chosen.** No state, and no key exchange of our own |
+| How deep? | Two or more levels | For 100,000, one level leaves 391 relays. Each more would add a timeout to every repair |
+| Who relays? | Machines set aside | A layout to make by hand |
+| | Agents that the leader appoints | An appointment must reach agents by the tree that it repairs |
+| | Fixed places in each block | **Chosen.** Both ends know the spares, and are connected to them already |
+| Which port? | A fixed one | A setting, and a job could take it first. The replicas pass on whichever the kernel gave |
+| Who picks the way? | Each agent, on missing a beat | 1.7 s at best. It is kept as the last resort |
+| | The leader, whenever it repeats something | **Chosen.** 150 ms, and an agent simply answers by the way that it was asked |
+
+So the idle leader's work does still grow with the nodes, by one hash each second. We know of no way round that which leaves relays untrusted.
+
+Small clusters keep their direct sessions. A beat each second finds a death in 3 s, where probes take 2, and a relay adds 2 ms and needs a port.
+
+## Details that mattered
+
+- **An answer says how much the agent has sent.** Otherwise a relay could pass on answers, keep back a report of an end, and have a finished job shown
+  as running. The first version did not, and the explorer found that with seed 31 once we gave every cluster relays.
+- **An answer without a session has a tag too.** Unsigned, it would let a spare relay have any session of its block opened afresh each second.
+- **An agent's side of a session does not expire every few seconds,** since a beat proves nothing to it. Each segment shows its own greatest
+  age instead, from the time that it echoes, and one that took 3 s is refused.
+- **The leader acknowledges after 400 ms.** Most reports lead to an order within that, which saves two messages in seven.
+- **Spare connections are probed every 30 s.** At the usual second, the kernel's probes alone would have taken most of the leader's 5,000 packets.
+- **The fleet gives orders in slices of 512.** Leases were the surprise: the parent extends them every 200 ms, which on 99,000 agents is more than a whole loop.
+
+## What failed
+
+**The first version collapsed in its own test of overload.** It greeted 8,192 agents at a time, and waited longer when answers to beats were slow.
+We gave 1,280 agents a link of 500 segments a second, and sent too much for 5 s. Two minutes later no session was open. Repeats had
+queued 45 s of traffic, and the leader's patience had not grown at all, because it was learnt only from answers, and none came while their beats were still remembered.
+Now patience also grows while nobody answers, repeats have a budget that answers refill, and the window for greetings follows their delay.
+
+**An agent that joined before its relays never learnt where they were.** A test of the transport hung one time in three. It now visits again until it knows of one.
+
+**The first benchmark of a lost relay failed, and rightly.** The relay's own node was in the workflow. No tree helps a start that loses one of its nodes after go.
+We thought of giving relays' nodes out last, but that would break up every contiguous piece. So the benchmark drains the relay that it strikes.
