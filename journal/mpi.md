@@ -65,3 +65,30 @@ some programs never finalize and all their ranks end together. `srun` returns th
 - **A step that mixed libraries** completed one fence with both kinds of data. Fences are now kept apart by protocol.
 
 Separate hosts were four namespaces on a bridge, each with its own network, name, processes and `/dev/shm`. Five libraries ran across them under `srun`, and four under `mpirun`.
+
+## Starting 1,024 ranks
+
+The aim was half the time of Slurm 22.05's `srun --mpi=pmi2`. All runs are `benchmarks/mpi-start`, on an idle 32-core machine that plays 16 nodes of 64 ranks. Each figure
+is the time until the last rank is ready, in ms, and each of the three is a round's median. The two sides took turns.
+
+| ranks | Tutti | Slurm |
+| --- | --- | --- |
+| 1,024 of a bare PMI-2 client | 175, 196, 177 | 393, 384, 377 |
+| 32 of MPICH 4.0, one for each core | 492, 516, 484 | 621, 613, 600 |
+| 1,024 of MPICH 4.0, one run a round, before the last two changes below | 40,800, 42,200, 42,000 | 43,200, 42,600, 38,300 |
+
+So the launcher's own time is 0.46 of Slurm's, and with a real MPICH the aim is missed: its ranks spin while they wait, 32 to a core, and no launcher matters. Starting 1,024
+empty programs from 16 `xargs` takes 80 to 100 ms, which is the floor.
+
+| change | 1,024 ranks | 64 on one node |
+| --- | --- | --- |
+| tasks started one by one | 307, 318, 295 | 201, 205, 208 |
+| only eight at a time | 299, 271, 272 | 171, 179, 183 |
+| only the table of descriptors grown once | 252, 238, 239 | 126, 123, 128 |
+| both | 242, 245, 251 | 102, 99, 106 |
+| the table grown before the shepherd has threads, on another machine | 235, 206, 232 | 67, 67, 70 |
+| and eight threads, with less collecting | 247, 176, 211 | 49, 45, 45 |
+| the same with two threads | 198, 199, 218 | 81, 83, 84 |
+
+We had guessed that forking in turn was the cost. Most of it was the kernel: a process with threads waits for every CPU each time that its table of descriptors doubles.
+The last two rows of the first column are within the noise, so the second column decided, as a real node runs one shepherd.
