@@ -216,3 +216,16 @@ func TestPageKeepsHealthyWorkflowsLiveWhileAClusterIsDown(t *testing.T) {
 		t.Errorf("the page says %q", text)
 	}
 }
+
+func TestPageNamesASilentNode(t *testing.T) {
+	s := newSite(t)
+	s.submit(plain("quiet", 4, "birch"))
+	p := s.openPage()
+	p.awaitText("#rows .badge", "running")
+	p.search("quiet" + kb.Enter)
+	s.kill(birch, "agent")
+	p.awaitText("#rows .badge", "unknown")
+	p.awaitText("#job dl", "Silentbirch")
+	p.awaitText("#job dl", "last heard at")
+	s.eventually("the box to be marked", func() bool { return p.shows("unknown", 0.55, 1) })
+}

@@ -80,6 +80,12 @@ No input says how long a job has waited or what is behind it. So samples are tak
 On the real code the latest of the parts' 90th percentiles held for 90 to 98% of workflows on five seeds (11, 12 and 701 to 703), and for
 96% of those outside ensembles. A part now gives its 84th. Whole ensembles meet or miss a bound together, so seeds still differ by several points.
 
+On five new seeds it then held for 79.5, 93, 94, 95 and 95%. No percentile would have saved the first: whole ensembles were far later than their bounds.
+
+The claim that samples from arrivals serve for listings is only partly true. Workflows that are still listed hours later started by their
+likely time in 85% of cases. Sampling jobs again as they age is the obvious cure, and was not tried: it needs each one's like work ahead,
+which only a walk of the queue gives.
+
 ## Keeping it out of the plan
 
 Usage decays in steps, at whatever moment a batch runs. So even an idle timer could shift a rank. The learner has no timer, and its
@@ -88,6 +94,13 @@ A row for each sample would have lost nothing in a failover, but would have adde
 
 Rehearsals were first played for every quote on any cluster with under 256 runs, and took 4% of a simulation's time, mostly for parts that
 were far beyond them. Now the front of the queue is walked first, and planned only as far as the job that asks.
+
+With the forecasts compiled out, seed 801 gave the same 520,119 lines of record, but for the forecasts themselves. On real processes, the
+four children's leaders used 3.6 to 4.1 cores with forecasts and 3.2 to 4.0 without, at 5,000 submissions a second. With 200 workflows and
+200 queries a second it was 1.08 to 1.12 and 1.08 to 1.11. Those are three alternate runs each, on a busy machine.
+
+`tutti plan` at first gave a workflow 12 minutes where its submission was told 15 hours. A part that is only planned has no cost, and its
+limit was worked out from that.
 
 ## Listings
 

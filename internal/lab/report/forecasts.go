@@ -96,8 +96,12 @@ func (s *Summary) forecastTable() *table {
 		return a.Error.P50.String() + ", " + percent(a.Near, 0)
 	}
 	for _, f := range s.Forecasts {
+		held := "-"
+		if f.Bounds > 0 {
+			held = percent(f.Held, 1)
+		}
 		if f.Count > 0 {
-			t.add(f.Kind, f.Count, f.Unstarted, both(f.Started), both(f.All), both(f.Reserved), percent(f.Held, 1))
+			t.add(f.Kind, f.Count, f.Unstarted, both(f.Started), both(f.All), both(f.Reserved), held)
 		}
 	}
 	return t

@@ -139,7 +139,7 @@ export class Frame {
   paintBox(box, r, kind) {
     const { pen, colours } = this;
     // Neighbours differ a little in shade, since most are too thin for a border.
-    const shade = box.span.whole ? 0 : Math.imul(box.span.of.job?.id ?? 0, 0x9e3779b1) >>> 30;
+    const shade = box.span.whole || kind === "unknown" ? 0 : Math.imul(box.span.of.job?.id ?? 0, 0x9e3779b1) >>> 30;
     pen.fillStyle = colours[kind + shade];
     pen.fillRect(r.x, r.y, r.w, r.h);
     if (kind === "promised") {
