@@ -47,6 +47,17 @@ func TestWhatHasBeenLearnedChangesNoStart(t *testing.T) {
 	}
 }
 
+func TestANewLeaderKeepsTheModel(t *testing.T) {
+	r := newRig(t)
+	untrained := *r.forecaster.Model()
+	r.busy(func(uint64) {})
+	learned := *r.forecaster.Model()
+	r.lead(r.site)
+	if got := *r.forecaster.Model(); got == untrained || got != learned {
+		t.Errorf("untrained: %v; as it was: %v", got == untrained, got == learned)
+	}
+}
+
 func TestForecastsGoByTheOwnersHabitsThroughAChangeOfLeader(t *testing.T) {
 	r := newRig(t)
 	for i := range 3 {
