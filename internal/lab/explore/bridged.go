@@ -96,6 +96,9 @@ func (r *bridgedRun) play(seed uint64, log io.Writer) error {
 	for i := range r.between(1, 6) {
 		r.planWorkflow(i)
 	}
+	if seed&choiceSeeds != 0 {
+		r.addChoices(dice{rand.New(rand.NewPCG(seed, 7))})
+	}
 	if r.rough = r.chance(0.85); r.rough {
 		r.planFaults()
 	}

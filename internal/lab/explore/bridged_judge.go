@@ -9,6 +9,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // newsTime is how long news of a start or an end may take.
@@ -113,7 +114,7 @@ func (r *bridgedRun) judge(w *bridgedWorkflow, final *tuttiv1.Job) {
 }
 
 func (r *bridgedRun) allOnSlurm(w *bridgedWorkflow) bool {
-	return !slices.ContainsFunc(w.spec.Pieces, func(piece *tuttiv1.Piece) bool { return r.site.Cluster(piece.Cluster).Slurm == nil })
+	return !slices.ContainsFunc(slices.Collect(jobspec.EveryOption(w.spec.Pieces)), func(piece *tuttiv1.Piece) bool { return r.site.Cluster(piece.Cluster).Slurm == nil })
 }
 
 // judgeAttempt applies promise 1, and reports whether every piece completed.

@@ -1,6 +1,9 @@
 package explore
 
-import "tutti/internal/lab/trace"
+import (
+	"tutti/api/tuttiv1"
+	"tutti/internal/lab/trace"
+)
 
 // choiceSeeds is a bit of the seed. With it, jobs gain alternatives, ranges of nodes and limits of their own.
 const choiceSeeds = 1 << 20
@@ -37,4 +40,17 @@ func (r *run) vary(job *trace.Line, piece trace.Piece) trace.Piece {
 		piece.Limit = r.seconds(*job.Runtime+0.01, job.Limit)
 	}
 	return piece
+}
+
+func (r *bridgedRun) addChoices(d dice) {
+	for _, w := range r.workflows {
+		for _, piece := range w.spec.Pieces {
+			if d.chance(0.5) {
+				piece.Or = []*tuttiv1.Piece{{Cluster: pick(d, r.site.Clusters...).Name, Nodes: int32(d.between(1, 4))}}
+			}
+			if d.chance(0.25) {
+				piece.MaxNodes = piece.Nodes + int32(d.between(1, 6))
+			}
+		}
+	}
 }
