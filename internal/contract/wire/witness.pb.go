@@ -25,7 +25,7 @@ type Witness_Kind int32
 
 const (
 	Witness_KIND_UNSPECIFIED Witness_Kind = 0
-	// The parent committed a start: revision, start, rounds.
+	// The parent committed a start: revision, start, rounds, and where if there was a choice.
 	Witness_KIND_PROMISE Witness_Kind = 1
 	// A child placed a tentative hold: revision, count, from, until.
 	Witness_KIND_HOLD_PLACED Witness_Kind = 2
@@ -133,6 +133,7 @@ type Witness struct {
 	Reason        string  `protobuf:"bytes,16,opt,name=reason,proto3" json:"reason,omitempty"`
 	Pass          *Pass   `protobuf:"bytes,17,opt,name=pass,proto3" json:"pass,omitempty"`
 	Restarts      uint32  `protobuf:"varint,18,opt,name=restarts,proto3" json:"restarts,omitempty"`
+	Where         string  `protobuf:"bytes,80,opt,name=where,proto3" json:"where,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,6 +292,13 @@ func (x *Witness) GetRestarts() uint32 {
 		return x.Restarts
 	}
 	return 0
+}
+
+func (x *Witness) GetWhere() string {
+	if x != nil {
+		return x.Where
+	}
+	return ""
 }
 
 // Pass holds the inputs of one planning pass and what the child made of them.
@@ -632,7 +640,7 @@ var File_tutti_wire_witness_proto protoreflect.FileDescriptor
 const file_tutti_wire_witness_proto_rawDesc = "" +
 	"\n" +
 	"\x18tutti/wire/witness.proto\x12\n" +
-	"tutti.wire\x1a\x14tutti/wire/run.proto\"\xe1\x05\n" +
+	"tutti.wire\x1a\x14tutti/wire/run.proto\"\xf7\x05\n" +
 	"\aWitness\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.tutti.wire.Witness.KindR\x04kind\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x14\n" +
@@ -652,7 +660,8 @@ const file_tutti_wire_witness_proto_rawDesc = "" +
 	"\aoutcome\x18\x0f \x01(\x0e2\x13.tutti.wire.OutcomeR\aoutcome\x12\x16\n" +
 	"\x06reason\x18\x10 \x01(\tR\x06reason\x12$\n" +
 	"\x04pass\x18\x11 \x01(\v2\x10.tutti.wire.PassR\x04pass\x12\x1a\n" +
-	"\brestarts\x18\x12 \x01(\rR\brestarts\"\x80\x02\n" +
+	"\brestarts\x18\x12 \x01(\rR\brestarts\x12\x14\n" +
+	"\x05where\x18P \x01(\tR\x05where\"\x80\x02\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_PROMISE\x10\x01\x12\x14\n" +

@@ -60,7 +60,7 @@ func (j *job) dropVoidDecisions() {
 	for i, p := range j.promises {
 		first := i == 0 || j.promises[i-1].Attempt != p.Attempt
 		if j.chooses() {
-			void[p.Attempt] = void[p.Attempt] || first && !j.couldTake(j.heldAt(p.Attempt, p.Revision), true)
+			void[p.Attempt] = void[p.Attempt] || first && !j.wasHeld(p)
 			continue
 		}
 		for _, piece := range j.submit.Pieces {

@@ -3,6 +3,8 @@ package audit
 import (
 	"cmp"
 	"slices"
+	"strconv"
+	"strings"
 
 	"tutti/internal/lab/record"
 	"tutti/internal/lab/trace"
@@ -120,12 +122,36 @@ func (j *job) heldAt(attempt, revision uint32) func(cluster string) int {
 	}
 }
 
-// measureChoice is measure for a job with a choice. What was held says which sizes were chosen.
+// chosenBy returns the nodes of each cluster that a promise says were chosen. If it does not say,
+// they are those that were held.
+func (j *job) chosenBy(p *record.Promise) func(cluster string) int {
+	if p.Where == "" {
+		return j.heldAt(p.Attempt, p.Revision)
+	}
+	nodes := map[string]int{}
+	for piece := range strings.SplitSeq(p.Where, "+") {
+		cluster, count, _ := strings.Cut(piece, ":")
+		n, _ := strconv.Atoi(count) // none is then less than any combination has
+		nodes[cluster] += n
+	}
+	return func(cluster string) int { return nodes[cluster] }
+}
+
+// wasHeld reports whether every cluster saved a hold for its part of a promise.
+func (j *job) wasHeld(p *record.Promise) bool {
+	held, chosen := j.heldAt(p.Attempt, p.Revision), j.chosenBy(p)
+	lacks := func(s share) bool { return chosen(s.cluster) > 0 && held(s.cluster) == 0 }
+	return !slices.ContainsFunc(j.wants(), lacks) && (p.Where != "" || j.couldTake(held, true))
+}
+
+// measureChoice is measure for a job with a choice. It must have all that was chosen, and no more.
 func (j *job) measureChoice(a *attempt) {
 	a.short, a.excess = !j.couldTake(a.nodesOn, true), !j.couldTake(a.nodesOn, false)
 	if p := j.promise(a.number); p != nil {
-		held := j.heldAt(p.Attempt, p.Revision)
-		a.short = a.short || slices.ContainsFunc(j.wants(), func(s share) bool { return a.nodesOn(s.cluster) < held(s.cluster) })
+		chosen := j.chosenBy(p)
+		for _, s := range j.wants() {
+			a.short, a.excess = a.short || a.nodesOn(s.cluster) < chosen(s.cluster), a.excess || a.nodesOn(s.cluster) > chosen(s.cluster)
+		}
 	}
 }
 
@@ -222,4 +248,25 @@ func fixed(combination []trace.Piece) []trace.Piece {
 // partners reports whether a cluster is in the combination that a hold is part of.
 func (j *job) partners(hold *record.Hold, cluster string) bool {
 	return !j.chooses() || j.heldAt(hold.Attempt, hold.Revision)(cluster) > 0
+}
+
+// delayed reports whether low left high too few nodes at a time by which its start was surely reserved.
+// The record does not show which combination that was for, so it must be so for each of them.
+func (h *history) delayed(lines map[string]*timeline, high *job, low *tenant) (due float64, harmed bool) {
+	if !high.chooses() {
+		due = h.reservedBy(lines, high, low)
+		return due, h.crowdsOut(lines[low.Cluster], high, low, due)
+	}
+	for _, combination := range high.combinations() {
+		as, submit := *high, *high.submit
+		as.submit, submit.Pieces = &submit, fixed(combination)
+		if as.nodesOn(low.Cluster) == 0 {
+			return never, false
+		}
+		at, crowded := h.delayed(lines, &as, low)
+		if due = max(due, at); !crowded {
+			return never, false
+		}
+	}
+	return due, true
 }

@@ -43,7 +43,7 @@ func (h *history) checkDelays(v *Verdict) (judged int) {
 			}
 			judged++
 			budget -= len(line.runs.live) + len(front)
-			if due := h.reservedBy(lines, high, low); h.crowdsOut(line, high, low, due) && h.outranks(line, high, low.job, low.Start) {
+			if due, harmed := h.delayed(lines, high, low); harmed && h.outranks(line, high, low.job, low.Start) {
 				delayed[high] = true
 				v.violate("%q started at %v, and took nodes until %v that %q, which ranks higher, needed by %v",
 					low.ID, moment(low.Start), moment(low.Start+low.job.shortest(low.Run)), high.id, moment(due))

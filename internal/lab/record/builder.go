@@ -175,7 +175,7 @@ func (f *finisher) promises(seen []*wire.Witness) (lines []Promise) {
 		known[key] = true
 		lines = append(lines, Promise{
 			ID: f.id(w.Job), Attempt: w.Attempt, At: f.seconds(core.Time(w.At)),
-			Start: f.seconds(core.Time(w.Start)), Revision: w.Revision, Rounds: w.Rounds,
+			Start: f.seconds(core.Time(w.Start)), Revision: w.Revision, Rounds: w.Rounds, Where: w.Where,
 		})
 	}
 	return lines

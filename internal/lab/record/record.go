@@ -174,6 +174,8 @@ type Promise struct {
 	// Optional.
 	Revision uint32 `json:"revision,omitempty"`
 	Rounds   int32  `json:"rounds,omitempty"`
+	// Where is what was chosen for a job with a choice, as "basalt:512+fenwick:128".
+	Where string `json:"where,omitempty"`
 }
 
 // Hold is one cluster's booking for one revision of an attempt. While a move is

@@ -258,16 +258,16 @@ func (p *Parent) decisionSaved(w *workflow, row *rows.ParentProgress) {
 }
 
 func (p *Parent) witnessPromise(w *workflow) {
-	if p.env.Witnessing() {
-		p.env.Witness(&wire.Witness{
-			Kind:     wire.Witness_KIND_PROMISE,
-			Job:      w.id,
-			Attempt:  w.row.Attempt,
-			Revision: w.row.Revision,
-			Start:    w.row.Start,
-			Rounds:   w.row.Rounds,
-		})
+	if !p.env.Witnessing() {
+		return
 	}
+	seen := &wire.Witness{
+		Kind: wire.Witness_KIND_PROMISE, Job: w.id, Attempt: w.row.Attempt, Revision: w.row.Revision, Start: w.row.Start, Rounds: w.row.Rounds,
+	}
+	if w.menu != nil {
+		seen.Where = w.summary.Where
+	}
+	p.env.Witness(seen)
 }
 
 // endRound gives back whatever the children keep for an undecided round.
