@@ -64,6 +64,11 @@ func TestTheChoiceStaysOpenWhileAJobWaits(t *testing.T) {
 	s.send(0, limited(7200, job("onB", "u1", 600, on("b", 8))))
 	s.send(1, job("j", "u2", 100, either(on("a", 8), on("b", 8))))
 	s.send(2, job("low", "u2", 100, on("b", 1)))
+	s.RunUntil(0.5)
+	spec := job("plan", "u2", 100, either(on("a", 8), on("b", 8))).Spec(s.Zero())
+	if plan := ask[*tuttiv1.PlanResponse](s, parent, &tuttiv1.PlanRequest{Spec: spec}); plan.Promisable || plan.Where != "a:8" {
+		t.Fatalf("an ordinary job, whose turn comes only when it can start, has the plan %v", plan)
+	}
 	s.RunUntil(100)
 	if shown := s.get("j").Summary; shown.State != waiting || shown.Where != "a:8" || shown.Choices != "a:8|b:8" {
 		t.Errorf("it is shown as %v", shown)

@@ -200,9 +200,13 @@ func (p *pass) visitPartOfCopy(pt *part) visit {
 	return visit{w.Entry, 0, unplanned}
 }
 
-// lastOffered is the latest start that a part may be booked for. Room that is kept for a slip is
-// likely to come free, so a start that could not then move is offered only if it is soon.
+// lastOffered is the latest start that a part may be booked for. An ordinary job books nothing ahead.
+// Room that is kept for a slip is likely to come free, so a start that could not then move is offered
+// only if it is soon.
 func (p *pass) lastOffered(pt *part) int64 {
+	if pt.spec.AtOnce {
+		return p.now
+	}
 	if p.slips && pt.spec.FixedStart {
 		return max(p.now+int64(time.Minute), pt.NotBefore+int64(core.ArmLead))
 	}
