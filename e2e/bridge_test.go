@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -139,6 +140,21 @@ func TestBridgeRunsAPieceAsItsOwnersSlurmJob(t *testing.T) {
 		if got, want := s.read(fmt.Sprint("said-", group-1)), fmt.Sprintf("%s %s %s1 %s2 %s", owner, id, name, name, spec.Name); got != want {
 			t.Errorf("the script said %q, want %q", got, want)
 		}
+	}
+}
+
+func TestBridgePassesSignalsAndWarningsToSlurmsTasks(t *testing.T) {
+	s := newBridgedSite(t, true)
+	spec := s.workflow(`srun sh -c 'for signal in USR1 USR2; do trap "echo > $signal-$SLURM_PROCID" $signal; done
+echo > up-$SLURM_PROCID; while :; do sleep 0.1; done'`, "true")
+	spec.Pieces[0].Script.Warning = &tuttiv1.Warning{Signal: &tuttiv1.Signal{Number: int32(syscall.SIGUSR2)}, Before: spec.Limit - 15}
+	id := s.submit(spec).Id
+	s.read("up-0")
+	s.read("up-1")
+	s.await(id, "the start", inState(tuttiv1.State_STATE_RUNNING))
+	must(s.client.Signal(s.ctx, &tuttiv1.SignalRequest{Id: id, Signal: &tuttiv1.Signal{Number: int32(syscall.SIGUSR1)}}))(t)
+	for _, name := range []string{"USR1-0", "USR1-1", "USR2-0", "USR2-1"} {
+		s.read(name)
 	}
 }
 

@@ -63,7 +63,7 @@ func (b *bench) measureStarts() error {
 }
 
 func report(title string, trials []*trial) {
-	var skews, lateness, waits, plainWaits, answers []float64
+	var skews, lateness, waits, plainWaits, answers, promises []float64
 	var onTime, uneven, kept int
 	var lost []string
 	for _, t := range trials {
@@ -79,14 +79,15 @@ func report(title string, trials []*trial) {
 		}
 		if t.twin != nil && t.twin.starts[1] != nil {
 			plainWaits = append(plainWaits, max(t.twin.starts[0][0], t.twin.starts[1][0])-t.twin.submitted)
-			answers, lost = append(answers, t.answer), append(lost, t.lost...)
+			answers, promises, lost = append(answers, t.answer), append(promises, t.promise), append(lost, t.lost...)
 			kept += 1 - min(1, len(t.lost))
 		}
 	}
 	fmt.Printf("\n%s\n  both within 5 s of T: %d of %d\n  one piece without the other: %d\n", title, onTime, len(trials), uneven)
 	fmt.Printf("  skew: %s\n  after T: %s\n  mean wait: %.1f s\n", spread(skews), spread(lateness), mean(waits))
 	if plainWaits != nil {
-		fmt.Printf("  mean wait of the slower piece as a plain job: %.1f s\n  answer: %s\n  no start given up: %d\n", mean(plainWaits), spread(answers), kept)
+		fmt.Printf("  mean wait of the slower piece as a plain job: %.1f s\n  answer: %s\n  promise: %s\n  no start given up: %d\n",
+			mean(plainWaits), spread(answers), spread(promises), kept)
 	}
 	for _, why := range lost {
 		fmt.Println("   ", why)

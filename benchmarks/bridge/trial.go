@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -21,9 +22,9 @@ type trial struct {
 	// submitted and target are in seconds since the epoch, and so are the pieces' starts.
 	submitted, target float64
 	starts            [2][]float64
-	// answer is how long Tutti took to answer, and lost says why each start was given up.
-	answer float64
-	lost   []string
+	// answer and promise are how long Tutti took over those, and lost says why each start was given up.
+	answer, promise float64
+	lost            []string
 	// twin is the same pieces as plain jobs, submitted just before.
 	twin *trial
 }
@@ -96,7 +97,7 @@ func (b *bench) withTutti(t *trial) error {
 	}
 	for _, event := range job.History {
 		if event.Start != 0 {
-			t.target = event.Start
+			t.target, t.promise = event.Start, cmp.Or(t.promise, event.At-t.submitted)
 		} else if strings.HasPrefix(event.Text, "gave up") || strings.HasPrefix(event.Text, "requeued") {
 			t.lost = append(t.lost, event.Text)
 		}

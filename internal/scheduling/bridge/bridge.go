@@ -46,8 +46,8 @@ type shared struct {
 	freshUntil core.Time
 	// trouble is why the survey after it failed, or "".
 	trouble string
-	// changed is set when there may be new errands in Slurm.
-	changed bool
+	// changed is set when there may be new errands in Slurm, and hurry when a promise waits for the next survey.
+	changed, hurry bool
 }
 
 var _ core.Scheduler = (*Bridge)(nil)

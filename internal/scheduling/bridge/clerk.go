@@ -54,7 +54,7 @@ func (c *clerk) advance() core.Time {
 		c.away = true
 		c.saveState()
 		c.env.WhenSaved(func() { c.visit(errands) })
-	case now >= due:
+	case now >= due || c.hurry:
 		c.away = true
 		c.visit(nil)
 	default:
@@ -90,7 +90,7 @@ func (c *clerk) survey(errands []errand, results []error) {
 			v = newView(s, name, began)
 		}
 	}, func() {
-		c.away, c.changed, c.back = false, true, c.env.Now()
+		c.away, c.changed, c.hurry, c.back = false, true, false, c.env.Now()
 		c.settle(errands, results)
 		if failure != nil {
 			c.trouble, c.rest = failure.Error(), 0

@@ -32,9 +32,13 @@ func (b *book) stepCommitted(h *hold) {
 		b.launch(h)
 	}
 	// Only a survey that began after the reservation was saved proves that no crash took it.
-	if seen := h.seen[r.Number]; row.Kept != row.Committed.Revision && seen != 0 && b.fresh() && (b.view.at >= seen.Add(SaveTime) || h.atGate()) {
+	switch seen := h.seen[r.Number]; {
+	case row.Kept == row.Committed.Revision || seen == 0 || !b.fresh():
+	case b.view.at >= seen.Add(SaveTime) || h.atGate():
 		row.Kept = row.Committed.Revision
 		h.save()
+	case b.reached(h, seen.Add(SaveTime)):
+		b.hurry = true
 	}
 	if !b.reached(h, h.start().Add(-core.ArmLead)) && h.atGate() {
 		b.line.due = append(b.line.due, h.id.job)

@@ -20,9 +20,9 @@ func TestCommitIsReportedOnceSlurmHasSavedIt(t *testing.T) {
 	if report := r.report(); report.Revision != 0 || report.Tentative != 1 || report.Lasting {
 		t.Fatalf("5 s after the repair, the report is %v", report)
 	}
-	r.until(12)
+	r.until(11)
 	if report := r.report(); report.Revision != 1 || report.Phase != wire.Phase_PHASE_COMMITTED {
-		t.Fatalf("7 s after the repair, the report is %v", report)
+		t.Fatalf("6 s after the repair, the report is %v", report)
 	}
 }
 

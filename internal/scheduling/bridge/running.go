@@ -76,7 +76,7 @@ func (b *book) judge(p *piece) {
 	if word != nil {
 		b.exiting[p.key()] = b.env.Now().Add(exitTime)
 	}
-	status.CostsTry = verdict.CostsTry || verdict.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE
+	status.CostsTry = verdict.CostsTry || verdict.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE && (word != nil || !j.exited())
 	if status.Started == 0 && word == nil && j.exited() && pilot.Ran(j.ExitCode) {
 		status.Started = int64(h.start())
 	}

@@ -52,6 +52,8 @@ func guard(dir string) error {
 				deadline = 0
 			case !open || word == sweepWord:
 				deadline = 0
+			case word == signalWord:
+				_, _ = signalTasks(node, syscall.Signal(number)) // Only the lease depends on the guard.
 			case word == markWord:
 				mark = watchdog.Now()
 				fmt.Println(node, line)
@@ -68,24 +70,26 @@ func guard(dir string) error {
 	return nil
 }
 
-// emptyNode kills the processes of the job's numbered steps but this one, until there are none.
 func emptyNode(node string) error {
-	scontrol := filepath.Join(os.Getenv(commandsName), "scontrol")
 	for ; ; time.Sleep(guardNap / 10) {
-		// It asks only the node's own step daemons. It fails if one of those has just ended.
-		output, err := exec.Command(scontrol, "listpids", os.Getenv("SLURM_JOB_ID"), node).Output()
-		if len(output) == 0 {
-			return fmt.Errorf("scontrol listpids: %w", err)
-		}
-		found := false
-		for line := range strings.Lines(string(output)) {
-			var pid, job, step int
-			if _, err := fmt.Sscan(line, &pid, &job, &step); err == nil && pid > 1 && strconv.Itoa(step) != os.Getenv("SLURM_STEP_ID") {
-				found = syscall.Kill(pid, syscall.SIGKILL) == nil || found
-			}
-		}
-		if !found {
-			return nil
+		if found, err := signalTasks(node, syscall.SIGKILL); !found {
+			return err
 		}
 	}
+}
+
+// signalTasks signals the processes of the job's numbered steps but this one, and reports whether there were any.
+func signalTasks(node string, signal syscall.Signal) (found bool, err error) {
+	// It asks only the node's own step daemons. It also fails if one of those has just ended.
+	output, err := exec.Command(filepath.Join(os.Getenv(commandsName), "scontrol"), "listpids", os.Getenv("SLURM_JOB_ID"), node).Output()
+	if len(output) == 0 {
+		return false, fmt.Errorf("scontrol listpids: %w", err)
+	}
+	for line := range strings.Lines(string(output)) {
+		var pid, job, step int
+		if _, err := fmt.Sscan(line, &pid, &job, &step); err == nil && pid > 1 && strconv.Itoa(step) != os.Getenv("SLURM_STEP_ID") {
+			found = syscall.Kill(pid, signal) == nil || found
+		}
+	}
+	return found, nil
 }

@@ -25,6 +25,8 @@ const (
 	untilWord = "until"
 	// sweepWord has it do that now.
 	sweepWord = "sweep"
+	// signalWord has it send the tasks a signal. It has no answer.
+	signalWord = "signal"
 )
 
 const (

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scripts/jobenv"
@@ -28,6 +29,10 @@ type guardedScripts struct {
 	opens core.Time
 	// state is the watchdog's last word, and told the last that was passed on.
 	state, told *wire.ShareState
+	// signals counts those that the guards have had. Warning is nil once they have had that.
+	signals uint32
+	warning *tuttiv1.Warning
+	limit   time.Duration
 	// sweepBy is set once the script has ended.
 	sweepBy core.Time
 }
@@ -55,6 +60,7 @@ func (s *guardedScripts) ready() bool { return s.opens != 0 || s.guards.stayRead
 
 func (s *guardedScripts) Start(order *wire.StartShare) {
 	s.opens = core.Time(order.Window.Opens)
+	s.warning, s.limit = order.Task.Script.GetWarning(), time.Duration(order.Task.Limit)
 	s.guards.allow(s.deadline(order.Lease))
 	order.Setting.BatchEnv = batchEnv(order, s.commands)
 	s.Scripts.Start(order)
@@ -63,6 +69,20 @@ func (s *guardedScripts) Start(order *wire.StartShare) {
 func (s *guardedScripts) Extend(order *wire.ExtendShare) {
 	s.guards.allow(s.deadline(order.Lease))
 	s.Scripts.Extend(order)
+}
+
+func (s *guardedScripts) Signal(order *wire.SignalShare) {
+	for _, signal := range watchdog.Unsent(order.Signals, s.signals) {
+		s.signalTasks(signal)
+	}
+	s.signals = max(s.signals, order.Signals.Count)
+	s.Scripts.Signal(order)
+}
+
+func (s *guardedScripts) signalTasks(signal *tuttiv1.Signal) {
+	if signal.GetTarget() != tuttiv1.Signal_TARGET_SCRIPT {
+		s.guards.order(signalWord, int64(signal.GetNumber()))
+	}
 }
 
 // deadline is when the watchdog has surely killed a script whose lease has run out.
@@ -76,6 +96,10 @@ func (s *guardedScripts) News() []*wire.ShareState {
 	}
 	if s.state == nil {
 		return nil
+	}
+	if started := core.Time(s.state.Started); s.state.Ran && s.warning != nil && watchdog.Now() >= watchdog.WarningDue(s.warning, started, started.Add(s.limit)) {
+		s.signalTasks(s.warning.Signal)
+		s.warning = nil
 	}
 	if s.state.Phase == wire.ShareState_PHASE_ENDED && s.sweepBy == 0 {
 		s.sweepBy = watchdog.Now().Add(sweepTime)

@@ -51,7 +51,7 @@ func (s *signaller) run(first *os.Process) {
 			if s.folder.read(signalsFile, sent) != nil || sent.Count <= delivered {
 				continue
 			}
-			for _, signal := range sent.Latest[max(0, len(sent.Latest)-int(sent.Count-delivered)):] {
+			for _, signal := range Unsent(sent, delivered) {
 				s.deliver(signal, first)
 			}
 			delivered = sent.Count
@@ -64,13 +64,23 @@ func (s *signaller) warn(started, limit core.Time) core.Time {
 	if s.warning == nil {
 		return core.Never
 	}
-	due := max(limit.Add(-core.DurationOf(s.warning.Before)), started.Add(min(soonestWarning, limit.Sub(started)/2)))
+	due := WarningDue(s.warning, started, limit)
 	if Now() < due {
 		return due
 	}
 	s.warnings <- s.warning.Signal
 	s.warning = nil
 	return core.Never
+}
+
+// WarningDue returns when to warn a script with this start and limit.
+func WarningDue(warning *tuttiv1.Warning, started, limit core.Time) core.Time {
+	return max(limit.Add(-core.DurationOf(warning.Before)), started.Add(min(soonestWarning, limit.Sub(started)/2)))
+}
+
+// Unsent returns those of the signals that come after so many.
+func Unsent(signals *wire.Signals, sent uint32) []*tuttiv1.Signal {
+	return signals.Latest[max(0, len(signals.Latest)-int(max(signals.Count, sent)-sent)):]
 }
 
 // deliver spares Tutti's own processes. So srun passes on no second copy, and the step goes on.
