@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -18,6 +17,7 @@ import (
 
 	"tutti/internal/contract/wire"
 	"tutti/internal/scripts/jobenv"
+	"tutti/internal/scripts/lineage"
 	"tutti/internal/scripts/pmix/loopback"
 	"tutti/internal/scripts/step"
 )
@@ -124,24 +124,17 @@ func (s *server) close() { close(s.closed) }
 
 // libraryOf returns the libpmix that a process or one below it has loaded, if any. A centre
 // has many MPI modules, each with its own, and that one is sure to suit its client.
-func libraryOf(pid int) string {
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		return ""
-	}
-	maps, _ := process.ProcMaps() // One that has ended has none.
-	for _, m := range maps {
-		if strings.HasPrefix(filepath.Base(m.Pathname), systemLibrary) && !strings.HasSuffix(m.Pathname, "(deleted)") {
-			return m.Pathname
+func libraryOf(task int) string {
+	below, _ := lineage.Below(task) // Without them, the node's own library serves.
+	for _, pid := range append([]int{task}, below...) {
+		process, err := procfs.NewProc(pid)
+		if err != nil {
+			continue
 		}
-	}
-	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid)) // The pattern is sound.
-	for _, list := range lists {
-		children, _ := os.ReadFile(list) // As above.
-		for word := range strings.FieldsSeq(string(children)) {
-			child, _ := strconv.Atoi(word) // The kernel wrote it.
-			if library := libraryOf(child); library != "" {
-				return library
+		maps, _ := process.ProcMaps() // One that has ended has none.
+		for _, m := range maps {
+			if strings.HasPrefix(filepath.Base(m.Pathname), systemLibrary) && !strings.HasSuffix(m.Pathname, "(deleted)") {
+				return m.Pathname
 			}
 		}
 	}

@@ -29,6 +29,7 @@ type shepherd struct {
 	inputs   []chan []byte
 	starting sync.Mutex
 	copying  sync.WaitGroup
+	tree     tree
 	wireUp   wireUp
 }
 
@@ -91,7 +92,7 @@ func (s *shepherd) watch(orders <-chan *wire.ToTasks, terminated <-chan os.Signa
 	stop := func(signalled bool) {
 		if kill == nil {
 			if kill = time.After(core.KillGrace); !signalled {
-				tree{}.signal(syscall.SIGTERM)
+				s.tree.signal(syscall.SIGTERM)
 			}
 		}
 	}
@@ -121,7 +122,7 @@ func (s *shepherd) watch(orders <-chan *wire.ToTasks, terminated <-chan os.Signa
 		case <-tidy:
 			stop(false)
 		case <-kill:
-			tree{}.kill()
+			s.tree.kill()
 			kill = time.After(killRetry)
 		}
 	}

@@ -21,6 +21,9 @@ import (
 // treeWord makes the test program a subreaper above a command, which it freezes, thaws and kills on request.
 const treeWord = "tree"
 
+// stray asks for a SIGCONT that the tree knows nothing of.
+const stray = "stray"
+
 func keepTree(group cgroup, args []string) error {
 	cmd := exec.Command(args[0], args[1:]...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
@@ -29,10 +32,14 @@ func keepTree(group cgroup, args []string) error {
 	}
 	exits := make(chan exit, 1<<20)
 	go reapAll(exits)
-	processes := tree{group}
+	processes := tree{cgroup: group}
 	for requests := bufio.NewScanner(os.Stdin); requests.Scan(); fmt.Println("done") {
 		if requests.Text() == "thaw" {
 			processes.thaw()
+			continue
+		}
+		if requests.Text() == stray {
+			processes.signal(syscall.SIGCONT)
 			continue
 		}
 		for !processes.freeze() {
@@ -86,8 +93,11 @@ func TestFrozenProcessesDoNothingUntilTheyAreThawedOrKilled(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
-			for range 3 {
-				ask("thaw")
+			for _, wake := range []string{"thaw", "thaw", "thaw", stray, stray} {
+				if wake == stray && group != "" {
+					break // SIGCONT does not wake a frozen group.
+				}
+				ask(wake)
 				r.awaitHops(20)
 				ask("freeze")
 				before := len(r.file("hops"))

@@ -68,7 +68,7 @@ func Main(args []string) error {
 		return launch(charge)
 	}
 	w := &watchdog{
-		folder: f, order: charge.Order, door: handedDoor(charge), events: make(chan func()), tree: tree{cgroup(charge.Cgroup)},
+		folder: f, order: charge.Order, door: handedDoor(charge), events: make(chan func()), tree: tree{cgroup: cgroup(charge.Cgroup)},
 		fence:     fence{Fence: agent.FirstFence(charge.Order)},
 		scribe:    &scribe{folder: f, charge: charge, accounts: make(chan *rows.WatchdogAccount, 1), done: make(chan struct{})},
 		signaller: newSignaller(f, charge.Order.Task),

@@ -1,0 +1,34 @@
+// Package lineage finds the processes below one, without reading all of the machine's.
+package lineage
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+)
+
+// most is how many processes are followed, so that those that keep forking cannot lead a search on for ever.
+const most = 4096
+
+// Below lists a process's descendants, parents first, if the kernel keeps lists of children.
+// It may miss any while one of them starts or ends.
+func Below(pid int) (pids []int, known bool) {
+	if _, err := os.Stat("/proc/thread-self/children"); err != nil {
+		return nil, false
+	}
+	pids, seen := []int{pid}, map[int]bool{pid: true}
+	for i := 0; i < len(pids) && i < most; i++ {
+		lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pids[i])) // The pattern is sound.
+		for _, list := range lists {
+			children, _ := os.ReadFile(list) // A thread that has ended has none.
+			for word := range strings.FieldsSeq(string(children)) {
+				if child, _ := strconv.Atoi(word); !seen[child] { // The kernel wrote it.
+					pids, seen[child] = append(pids, child), true
+				}
+			}
+		}
+	}
+	return pids[1:], true
+}
