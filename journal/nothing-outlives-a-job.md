@@ -50,6 +50,15 @@ It gives up by itself after 12 s. The bomb is held to 200 processes. Each is one
 | eight of those | outlived it | 634 ms | reported empty while they ran | 462 ms |
 | a bomb | 315 ms past the grace | 434 ms | reported empty while it ran | 259 ms |
 
+## Ordinary jobs paid for the sweep
+
+The outside check then found killed jobs that ended 0.7 to 3.3 s late, and were charged for it: every kill swept the whole machine twice. Now a kill first follows
+the kernel's lists of children. Those can miss a process, so the sweep follows after 50 ms if any new one has appeared, and after 1 s in any case. A
+freeze still sweeps until all have stopped, and later only checks that the same processes are still stopped. SIGTERM and the thaw still read every process, as they are sent once.
+
+With 1,100 processes and a load of 55 on 32 cores, twelve scripts that ignore SIGTERM ended 282 to 1,320 ms past their grace before, and 8 to 19 ms after.
+The two builds took turns, three times.
+
 ## Whose control group
 
 A group that is writable is not thereby ours: root can write to all of them. systemd marks a delegated one with an extended attribute, so
