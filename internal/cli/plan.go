@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -56,7 +57,7 @@ func (v *userVerb) printPlan(ctx context.Context, spec *tuttiv1.JobSpec) error {
 		text = "Would start " + describeForecast(forecast)
 	}
 	if answer.Start != 0 && answer.Where != "" {
-		text += ", on " + answer.Where
+		text = strings.Replace(text, " start ", " start on "+answer.Where+", ", 1)
 	}
 	if answer.Reason != "" {
 		text += "; " + term.Escape(answer.Reason)
