@@ -130,7 +130,7 @@ func TestFixedSeedsWithLongQueuesKeepEveryPromise(t *testing.T) {
 
 func TestFixedSeedsWithChoicesKeepEveryPromise(t *testing.T) {
 	elsewhere := 0
-	for first, count := range map[uint64]uint64{1: 24, gatedSeeds: 16, machineSeeds: 4, queueSeeds: queueCount} {
+	for first, count := range map[uint64]uint64{1: 24, gatedSeeds: 16, machineSeeds: 4, queueSeeds: queueCount, 5332: 1} {
 		Many(t.Context(), choiceSeeds+first, count, runtime.GOMAXPROCS(0), func(result Result) {
 			if result.Err != nil {
 				t.Errorf("tutti explore --seed %d: %v", result.Seed, result.Err)

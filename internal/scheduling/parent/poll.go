@@ -26,6 +26,8 @@ type bid struct {
 	quote *wire.Quote
 	// seen is the last hold that was sent before the question. Later ones may overtake it.
 	seen *sentHold
+	// session is the link's when the poll began.
+	session uint64
 }
 
 // newPoll returns a poll whose heard the caller sets before it asks.
@@ -34,7 +36,7 @@ func (p *Parent) newPoll(parts []*part, question *wire.Ask) *poll {
 	pl := &poll{id: p.lastPoll, question: question, bids: make([]bid, len(parts))}
 	p.polls[pl.id] = pl
 	for i, pt := range parts {
-		pl.bids[i] = bid{part: pt, seen: pt.link.lastHold}
+		pl.bids[i] = bid{part: pt, seen: pt.link.lastHold, session: pt.link.session}
 	}
 	return pl
 }
@@ -65,7 +67,7 @@ func (p *Parent) repeatProbes(l *link) {
 	for _, id := range slices.Sorted(maps.Keys(p.polls)) {
 		pl := p.polls[id]
 		for _, b := range pl.bids {
-			if pl.question.Dry && b.part.link == l && b.quote == nil {
+			if pl.question.Dry && b.part.link == l && b.quote == nil && b.session != l.session {
 				pl.sendAsk(p.env.Send, b.part)
 			}
 		}
