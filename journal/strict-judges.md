@@ -72,3 +72,29 @@ Each failed on a sound run, and was changed. None is looser than the rule that i
 
 For an hour a dead machine came back with an empty disk, because on one host it cannot have a new boot, and it was charged until its return. The watchdog now leaves a
 pulse, so the disk is kept again.
+
+## Runs of the outside check
+
+Each had an 8-core virtual machine to itself, and default settings. None was repeated on one commit. With an agent for each node, the machine was about 80% busy.
+Each is judged by the rules of its hour, less those that the table above withdraws.
+
+| Commit | Plan, seed, seconds | Jobs | Faults | Failed |
+| --- | --- | --- | --- | --- |
+| 37c61f1 | `machines`, 1, 480 | 7,345 | 30 | 73,929 wrong answers, 4 jobs that never finished, 19 partners left running, 4 late reruns, 2 charges, 3 slow answers |
+| 02e0556 | `single`, 911, 150 | 3,056 | 28 | 10 listings of 2.5 s; 2 hetjobs that outlived their scripts by 5 s |
+| 02e0556 | `any`, 913, 150 | 2,734 | 56 | 67 wrong answers, 8 slow ones and 6 kept back, all near silent agents |
+| 02e0556 | `lone`, 915, 150 | 2,630 | 40 | 11,920 wrong answers, 28 slow ones and 25 kept back; 6 charges |
+| 3aeb97d | `any`, 913, 150 | 2,712 | 55 | `unknown` to 54 repeated submissions |
+| 3aeb97d | `lone`, 915, 150 | 2,729 | 40 | the same |
+| 3aeb97d | `both`, 2, 480 | 6,751 | 41 | the same, 162 times; 7 late kills; 2 dead machines charged until their return |
+| 3aeb97d | `machines`, 1, 1,140 | 17,658 | 76 | the same, 454 times; 28 overcharges; 4 jobs `running` for a moment as a silence ended |
+| 06bc871 | `single`, 911, 150 | 2,967 | 28 | `unknown` to repeated submissions |
+| 06bc871 | `machines`, 4, 480 | 7,701 | 35 | the same; 22 overcharges; 2 such moments |
+| 06bc871 | `outage` with own agents, 3, 1,000 | 2,728 | 1 | the same; 3 overcharges; 1 such moment; 107 slow answers, 6 that timed out and some `sinfo`s of 11 s, at a load of 120 |
+| 944ef14 | `any`, 913, 150 | 2,324 | 53 | 3 late kills; 1 such moment; a plan that took 2.19 s |
+| 944ef14 | `lone`, 915, 150 | 2,620 | 43 | 1 late kill; 2 such moments |
+| 944ef14 | `both`, 6, 480 | 7,436 | 38 | 7 late kills; 1 such moment |
+| 944ef14 | `machines`, 5, 1,140 | | | lost: I gave the machines back before it had been judged |
+| c4a5c08 | `machines`, 7, 480 | 7,691 | 32 | 8 late kills |
+| b86f724 | `single`, 911, 150 | 2,989 | 28 | 2 late kills |
+| b86f724 | `both` with relays, 8, 480 | 7,318 | 45 | 5 late kills; a workflow `running` for 0.2 s as its dead machine returned |

@@ -118,7 +118,7 @@ func (t *trial) judgeAnswer(call *record.Call) {
 			t.judgeReach(j, call)
 			t.judgeGuess(j, call)
 		case record.Unsure:
-			t.check(realDoubt, t.mayDoubt(j, call), "%v was unknown at %.2f, by %s", j, call.Sent, call.Op)
+			t.check(realDoubt, j.doubts().touch(call.Sent-window, call.Back), "%v was unknown at %.2f, by %s", j, call.Sent, call.Op)
 		case record.Promised:
 			inHistory := slices.ContainsFunc(j.end.History, func(event record.Event) bool { return sameT(event.T, seen.T) })
 			t.check(realT, inHistory && call.Sent <= seen.T+doubt+slack, "%v was promised T=%.2f at %.2f, by %s", j, seen.T, call.Sent, call.Op)
@@ -152,8 +152,8 @@ func (t *trial) justStruck(j *job, from, to float64) bool {
 	return slices.ContainsFunc(t.faults, func(fault record.Fault) bool { return from <= fault.From && fault.From <= to && strikes(fault, agents) })
 }
 
-// mayDoubt reports whether a scheduler can have been without word of some of a job's nodes.
-func (t *trial) mayDoubt(j *job, call *record.Call) bool {
+// doubts gives the times at which a scheduler can have been without word of some of a job's nodes.
+func (t *trial) doubts(j *job) spans {
 	agents := t.agentsOf(j.Clusters())
 	if n := len(j.attempts); n > 0 && n >= j.end.Attempts {
 		agents = nil
@@ -161,7 +161,7 @@ func (t *trial) mayDoubt(j *job, call *record.Call) bool {
 			agents = append(agents, t.agentsIn(j, a)...)
 		}
 	}
-	return union(j.cut, t.during(shaken, j.Clusters()...), t.during(out, agents...), t.during(lost, agents...)).touch(call.Sent-window, call.Back)
+	return union(j.cut, t.during(shaken, j.Clusters()...), t.during(out, agents...), t.during(lost, agents...))
 }
 
 // mayWait allows a job to wait beside an attempt that has been given up.
@@ -172,7 +172,7 @@ func (t *trial) mayWait(j *job, call *record.Call) bool {
 			if j.Workflow() {
 				since = a.launch + doubt + slack
 			}
-			if since < call.Sent && call.Back < script.Last-blur && call.Back < t.givenUp(j, a) {
+			if since < call.Sent && call.Back < script.Last-blur && call.Back < a.givenUp() {
 				return false
 			}
 		}

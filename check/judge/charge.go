@@ -95,7 +95,7 @@ func (t *trial) chargedUntil(j *job, a *attempt, note *record.Note, node string,
 	}
 	for _, silence := range t.during(out, t.agentOf(note)) {
 		if agent != t.agentOf(note) && silence.from <= life.to && life.from <= silence.to {
-			until = min(until, max(silence.from, min(t.givenUp(j, a), j.firstSent(record.Cancel), t.firstStop(j, a))))
+			until = min(until, max(silence.from, min(a.givenUp(), j.firstSent(record.Cancel), t.firstStop(j, a))))
 		}
 	}
 	return until

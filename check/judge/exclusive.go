@@ -118,7 +118,7 @@ func spoiltStart(j *job, at float64) bool {
 
 // lostNode reports whether a machine of an attempt died before its end could be heard, or was silent until it was given up.
 func (t *trial) lostNode(j *job, a *attempt) bool {
-	return t.during(lost, t.agentsIn(j, a)...).touch(a.launch, t.endHeard(j, a)) || t.givenUp(j, a) != never
+	return t.during(lost, t.agentsIn(j, a)...).touch(a.launch, t.endHeard(j, a)) || a.givenUp() != never
 }
 
 // partlyStarted reports whether a fault may have kept the start from a node on which nothing left a note.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	"tutti/check/record"
 )
@@ -33,6 +34,8 @@ type job struct {
 	attempts []*attempt
 	// seenFinished is when a client was first told that it had finished.
 	seenFinished float64
+	// doubts is asked for by every answer, and so is worked out once.
+	doubts func() spans
 }
 
 func (j *job) String() string { return fmt.Sprintf("job %d (%s)", j.end.ID, j.Name) }
@@ -45,7 +48,8 @@ type attempt struct {
 	launch float64
 	span
 	// silent has the times at which the agent of one of its live processes surely went unheard.
-	silent map[string]spans
+	silent  map[string]spans
+	givenUp func() float64
 }
 
 func (a *attempt) notes() []*record.Note { return slices.Concat(a.scripts, a.tasks) }
@@ -160,8 +164,9 @@ func (t *trial) arrange(r *record.Record) {
 		}
 	}
 	for _, j := range t.jobs {
+		j.doubts = sync.OnceValue(func() spans { return t.doubts(j) })
 		for _, a := range j.attempts {
-			a.silent = t.silences(j, a)
+			a.silent, a.givenUp = t.silences(j, a), sync.OnceValue(func() float64 { return t.givenUp(j, a) })
 		}
 	}
 	for _, call := range t.all {

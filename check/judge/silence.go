@@ -118,7 +118,7 @@ func (t *trial) judgeGuess(j *job, call *record.Call) {
 // beingStopped reports whether an attempt may have been given up for a silent agent, and a process elsewhere had only just ended.
 func (t *trial) beingStopped(j *job, a *attempt, silent string, call *record.Call) bool {
 	declared, _ := t.declared(silent)
-	return min(t.givenUp(j, a), declared) <= call.Back && slices.ContainsFunc(a.notes(), func(note *record.Note) bool {
+	return min(a.givenUp(), declared) <= call.Back && slices.ContainsFunc(a.notes(), func(note *record.Note) bool {
 		return t.agentOf(note) != silent && call.Sent <= note.Last+grace+leeway
 	})
 }

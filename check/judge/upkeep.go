@@ -45,7 +45,7 @@ func (t *trial) judgeUse(j *job, a *attempt, note *record.Note, call *record.Cal
 	}
 	outside := a.launch >= call.Until-slack || a.from >= call.Until || a.launch+j.Limit+grace <= call.From+slack
 	t.check(notInWindow, already || outside, "%v started on %v at %.2f, and %s is from %.2f", j, note.Nodes, a.launch, call.Name, call.From)
-	givenUp := t.givenUp(j, a) < call.Back
+	givenUp := a.givenUp() < call.Back
 	if already && !givenUp && note.Last > max(call.From+slack, call.Back) && note.Start < call.Until-slack {
 		t.check(reported, slices.Contains(call.Overlapping, j.end.ID), "%v ran until %.2f, and %s is from %.2f", j, note.Last, call.Name, call.From)
 	}

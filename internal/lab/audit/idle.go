@@ -126,7 +126,11 @@ func (h *history) firstToStart(line *timeline, queue []*job, now, pad float64) *
 	plan := reference.New([]int32{int32(h.size(line.cluster))})
 	for _, s := range line.runs.at(now) {
 		if t := s.item; endOf(t.Run) > now {
-			plan.Reserve(0, max(1, nanoseconds(t.Start+t.job.longest(t.Run)+pad-now)), []int32{int32(nodesOf(t.Run))})
+			end := t.Start + t.job.longest(t.Run) + pad
+			if t.job.workflow {
+				end += window // It keeps the time in which it might have started late.
+			}
+			plan.Reserve(0, max(1, nanoseconds(end-now)), []int32{int32(nodesOf(t.Run))})
 		}
 	}
 	for _, j := range queue {
