@@ -139,8 +139,7 @@ func (p *Parent) abandonIfHopeless(w *workflow) {
 		return
 	}
 	for _, pt := range w.parts {
-		silent := slices.ContainsFunc(pt.report.GetPieces(), func(run *wire.RunStatus) bool { return run.Silence != nil })
-		if silent && pt.sent == orderedRelease {
+		if pt.silent() && pt.sent == orderedRelease {
 			pt.sent = orderedAbandon
 			release := &wire.Release{Job: w.id, Attempt: w.row.Attempt, Outcome: wire.Outcome_OUTCOME_KILLED_ALONE, Hopeless: true}
 			p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Release{Release: release}})
@@ -169,9 +168,11 @@ func (p *Parent) finish(w *workflow, state tuttiv1.State, reason string, exitCod
 	if w.offered > 0 {
 		p.leaveAttempt(w, outcomeFor(state))
 	}
+	smooth := state == tuttiv1.State_STATE_COMPLETED && w.row.Stage != rows.ParentProgress_STAGE_STOPPING &&
+		!w.anyRun(func(run *wire.RunStatus) bool { return run.Outcome != wire.Outcome_OUTCOME_COMPLETED })
 	for _, pt := range w.parts {
 		// A child that has lost an attempt queues the part again. One that had a Release does not.
-		if !w.decided() || pt.ended() && state != tuttiv1.State_STATE_COMPLETED {
+		if !w.decided() || pt.ended() && !smooth {
 			p.sendWithdraw(w, pt)
 		}
 	}

@@ -129,9 +129,7 @@ func (p *Parent) reported(l *link, report *wire.Report) {
 		}
 		return
 	}
-	if len(p.parked) > 0 && slices.ContainsFunc(pt.report.GetPieces(), awaited) {
-		p.timers.Set(&p.unparking, p.env.Now(), p.unpark)
-	}
+	wasSilent := pt.silent()
 	pt.report = report
 	// A later hold's answer may have overtaken the report.
 	if report.Tentative == 0 || report.Tentative > pt.tentative {
@@ -141,7 +139,15 @@ func (p *Parent) reported(l *link, report *wire.Report) {
 	if pt.sent == orderedGo && pt.ready() {
 		pt.sent = noOrder
 	}
-	p.wake(w)
+	if !wasSilent {
+		p.wake(w)
+		return
+	}
+	// The news may be old, so no call may be answered before it has been acted on.
+	p.step(w)
+	if len(p.parked) > 0 {
+		p.timers.Set(&p.unparking, p.env.Now(), p.unpark)
+	}
 }
 
 // closedLink returns the first closed link that the parts need, or nil.

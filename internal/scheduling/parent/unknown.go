@@ -20,6 +20,11 @@ func (w *workflow) unsure() bool {
 	return w.starting() || w.anyRun(func(run *wire.RunStatus) bool { return run.Silence != nil || run.ScriptEnded != 0 })
 }
 
+// silent reports whether some nodes of the part's pieces are out of touch.
+func (pt *part) silent() bool {
+	return slices.ContainsFunc(pt.report.GetPieces(), func(run *wire.RunStatus) bool { return run.Silence != nil })
+}
+
 func (w *workflow) anyRun(test func(*wire.RunStatus) bool) bool {
 	return !w.every(func(pt *part) bool { return !slices.ContainsFunc(pt.report.GetPieces(), test) })
 }
