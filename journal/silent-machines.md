@@ -38,6 +38,10 @@ job flicker. Questions wait for the agents, which takes at most the 1.5 s that p
 - Heartbeats can get through while a report does not. A job of 1.1 s was charged 5.4 s, and shown as running until the session was found stuck,
   after 10 s. A segment now says what it still owes, and a stuck session ends after 4 s.
 
+The outside check found a third kind, three times over. As a silence ended, a job that had been over for long was `running` for up to 0.4 s:
+while its other nodes were told to stop, between a report and the parent's step, and in a new agent's first inventory, before it had found its
+watchdog dead. Each place now has the news before it drops the silence.
+
 ## When to stop waiting
 
 | option | against it |
@@ -96,7 +100,7 @@ again, and renews every share. We left that, since it is well inside the 4 s tha
 Ten bugs were planted, one at a time. Eight failed a test. The two that did not were "never count afresh", which the rule on losing most agents
 hid, and "leave overtime out of the bound", which needs a second silence after a thaw. Each now has a test that it fails.
 
-`go test ./e2e -run TestFence -fence` waits out real fences. A job on a machine that was cut off, or paused, ran again after 12 min 12 s.
+`go test ./e2e -run TestFence -fence` waits out real fences. A job on a machine that was cut off, or paused, ran again after 12 min 8 s to 12 min 12 s.
 In the first run the paused script seemed to write 3.5 s after its successor had started. The test had taken the time before it sent the signals
 that woke it, on an overloaded machine. We could not show that it stalled there. In 48 wakes at a load average of over 200, no script
-wrote later than 10 ms after waking. The test now times both sides of the signals.
+wrote later than 10 ms after waking. The test now times both sides of the signals, and passed.

@@ -140,7 +140,12 @@ func TestAScriptThatDiesWithItsWatchdogRanUntilThen(t *testing.T) {
 			}
 			time.Sleep(2 * pulseEvery)
 			r.open()
-			end := r.awaitEnd(wire.Outcome_OUTCOME_NODE_FAILURE)
+			// The agent's first inventory rests on this.
+			news := r.scripts.News()
+			end := news[len(news)-1]
+			if end.Outcome != wire.Outcome_OUTCOME_NODE_FAILURE {
+				t.Fatalf("the new agent first hears %v", end)
+			}
 			if ran := time.Duration(end.Ended - end.Started); ran < time.Second || ran > lived {
 				t.Errorf("it lived for up to %v, and is said to have run for %v", lived, ran)
 			}

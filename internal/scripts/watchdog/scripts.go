@@ -25,6 +25,9 @@ import (
 	"tutti/internal/scheduling/agent"
 )
 
+// orphanPatience is how long a new agent waits for what dead watchdogs have left to be killed.
+const orphanPatience = 30 * time.Second
+
 // Scripts implements agent.Scripts. Its methods are called from the agent's
 // goroutine, whose clock must be [Now].
 type Scripts struct {
@@ -81,7 +84,24 @@ func Open(dir string, background func(work, done func())) (*Scripts, error) {
 	if err := s.adoptAll(); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
+	s.awaitDead()
 	return s, nil
+}
+
+// awaitDead keeps the agent's first report from calling a script running that died with its
+// watchdog. Orphans that cannot be killed must not keep the agent from its other work.
+func (s *Scripts) awaitDead() {
+	timeout := time.After(orphanPatience)
+	for _, w := range s.wards {
+		if !w.died() {
+			continue
+		}
+		select {
+		case <-w.concluded:
+		case <-timeout:
+			return
+		}
+	}
 }
 
 func (s *Scripts) adoptAll() error {

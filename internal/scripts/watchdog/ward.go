@@ -23,8 +23,9 @@ type ward struct {
 	folder  folder
 	charge  *rows.WatchdogCharge
 
-	leaving chan struct{} // closed once the latest file is written
-	ended   chan struct{} // closed once the watchdog is gone
+	leaving   chan struct{} // closed once the latest file is written
+	ended     chan struct{} // closed once the watchdog is gone
+	concluded chan struct{} // closed once its end has been posted
 
 	mu     sync.Mutex
 	wish   wish
@@ -32,7 +33,7 @@ type ward struct {
 }
 
 func (s *Scripts) newWard(f folder, charge *rows.WatchdogCharge) *ward {
-	w := &ward{scripts: s, folder: f, charge: charge, wished: make(chan struct{}, 1), ended: make(chan struct{})}
+	w := &ward{scripts: s, folder: f, charge: charge, wished: make(chan struct{}, 1), ended: make(chan struct{}), concluded: make(chan struct{})}
 	s.wards[charge.Order.Share] = w
 	return w
 }
@@ -172,6 +173,13 @@ func (w *ward) read() *rows.WatchdogAccount {
 	return account
 }
 
+// died reports whether a watchdog that an earlier agent started is known to be gone.
+func (w *ward) died() bool {
+	account := w.read()
+	p, err := statOf(int(account.Pid))
+	return w.charge.Boot != w.scripts.boot || account.Pid != 0 && (err != nil || p.dead() || p.start != account.PidStart)
+}
+
 // setEnd gives an end to a script whose watchdog recorded none.
 func setEnd(state *wire.ShareState, at core.Time) {
 	state.Ended = max(state.Started, int64(at))
@@ -181,6 +189,7 @@ func setEnd(state *wire.ShareState, at core.Time) {
 // conclude posts the end of a script whose watchdog is gone.
 func (w *ward) conclude() {
 	close(w.ended)
+	defer close(w.concluded)
 	if w.scripts.isClosed() {
 		return
 	}
