@@ -221,6 +221,28 @@ func TestNoLowerWorkflowIsBookedJustBehindThePartnerOfAPartThatAwaitsANode(t *te
 	r.wantStart("low", 360, 370)
 }
 
+func TestAFixedStartIsNotPromisedBehindAJobThatAwaitsANode(t *testing.T) {
+	s := newStage(t, 8, sim.Options{})
+	s.send(0, job("on a", "ron", 100, on("a", 1)))
+	s.send(0, job("on b", "ron", 90, on("b", 8)))
+	s.send(1, &trace.Line{Upkeep: trace.Upkeep{Drain: "a1"}})
+	s.send(10, ranked(100, job("high", "hal", 60, on("a", 8))))
+	fixed := job("fixed", "fay", 30, on("a", 1), on("b", 1))
+	fixed.FixedStart = true
+	s.send(20, fixed)
+	s.send(50, &trace.Line{Upkeep: trace.Upkeep{Resume: "a1"}})
+	s.finish(hour).wantStart("fixed", 160, 180)
+}
+
+func TestAWorkflowThatWasRaisedWhileItRanKeepsItsNewPlace(t *testing.T) {
+	s := newStage(t, 8, sim.Options{})
+	s.send(0, job("w", "wendy", 600, on("a", 8), on("b", 8)))
+	s.send(10, ranked(1, job("middle", "mo", day, on("a", 1))))
+	s.send(50, &trace.Line{Update: "w", Priority: 2})
+	s.At(100, func() { s.Inject(nodeDown("a3", 60)) })
+	s.finish(hour).wantStart("middle", 760, 780)
+}
+
 func TestANodeThatStaysAwayDoesNotIdleItsCluster(t *testing.T) {
 	s := newStage(t, 8, sim.Options{})
 	s.send(0, job("running", "ron", 120, on("a", 1)))

@@ -1216,9 +1216,11 @@ func (x *Withdraw) GetJob() uint64 {
 // Rank gives a part that the child queues or holds a new priority. It is repeated
 // in each session.
 type Rank struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Priority      int32                  `protobuf:"varint,2,opt,name=priority,proto3" json:"priority,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Job      uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Priority int32                  `protobuf:"varint,2,opt,name=priority,proto3" json:"priority,omitempty"`
+	// Attempt is the current one. If it is running, its part has this priority should it wait again.
+	Attempt       uint32 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1263,6 +1265,13 @@ func (x *Rank) GetJob() uint64 {
 func (x *Rank) GetPriority() int32 {
 	if x != nil {
 		return x.Priority
+	}
+	return 0
+}
+
+func (x *Rank) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
 	}
 	return 0
 }
@@ -2972,10 +2981,11 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\vslips_until\x18\x04 \x01(\x03R\n" +
 	"slipsUntil\"\x1c\n" +
 	"\bWithdraw\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\x04R\x03job\"4\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\"N\n" +
 	"\x04Rank\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1a\n" +
-	"\bpriority\x18\x02 \x01(\x05R\bpriority\"\xa9\x02\n" +
+	"\bpriority\x18\x02 \x01(\x05R\bpriority\x12\x18\n" +
+	"\aattempt\x18\x03 \x01(\rR\aattempt\"\xa9\x02\n" +
 	"\x04Word\x12\x16\n" +
 	"\x06awaits\x18\x01 \x03(\x04R\x06awaits\x12&\n" +
 	"\x03end\x18\x02 \x01(\v2\x14.tutti.wire.Word.EndR\x03end\x12,\n" +

@@ -170,11 +170,17 @@ func (b *book) dropTentative(h *hold) {
 }
 
 func (b *book) rank(m *wire.Rank) {
+	h := b.find(m.Job, m.Attempt)
 	if room := b.planner.Rank(m); room != nil {
-		h := b.of(room)
-		h.Row.Part = proto.CloneOf(h.Row.Part)
-		h.Row.Part.Priority = m.Priority
-		b.save(h)
+		h = b.of(room)
+	}
+	if h == nil || h.Row.Part.Priority == m.Priority {
+		return
+	}
+	h.Row.Part = proto.CloneOf(h.Row.Part)
+	h.Row.Part.Priority = m.Priority
+	b.save(h)
+	if h.Row.Phase == booked {
 		b.lay(h)
 	}
 }

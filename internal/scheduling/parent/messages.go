@@ -22,7 +22,8 @@ func (p *Parent) withdraw(l *link, job uint64) {
 }
 
 func (p *Parent) sendRank(w *workflow, pt *part) {
-	p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Rank{Rank: &wire.Rank{Job: w.id, Priority: w.spec.Priority}}})
+	rank := &wire.Rank{Job: w.id, Attempt: w.row.Attempt, Priority: w.spec.Priority}
+	p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Rank{Rank: rank}})
 }
 
 func (p *Parent) commitMessage(w *workflow, pt *part) *wire.ToChild {

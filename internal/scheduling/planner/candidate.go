@@ -36,7 +36,8 @@ func (e *Entry) isJob() bool {
 // describes reports whether spec asks for what the part does.
 func (pt *part) describes(spec *wire.Part) bool {
 	sameSize := func(a, b *tuttiv1.Piece) bool { return a.Nodes == b.Nodes && a.MaxNodes == b.MaxNodes }
-	return pt.spec.Begin == spec.Begin && pt.spec.Limit == spec.Limit && pt.spec.Way == spec.Way &&
+	return pt.spec.Submitted == spec.Submitted && pt.Priority == spec.Priority && pt.spec.Begin == spec.Begin &&
+		pt.spec.Limit == spec.Limit && pt.spec.Way == spec.Way &&
 		slices.EqualFunc(pt.spec.Pieces, spec.Pieces, sameSize)
 }
 

@@ -20,7 +20,10 @@ func (p *Planner) Watch(spec *wire.Part) {
 // Requeue has the part of an attempt that failed wait again, so that it never loses its place.
 // Until the parent says otherwise, it is reserved from the start that it had.
 func (p *Planner) Requeue(h *Hold) {
-	pt := p.partFor(h.Row.Part)
+	pt := p.parts.byJob[h.Row.Part.Job]
+	if pt == nil {
+		pt = p.partFor(h.Row.Part)
+	}
 	if pt.hold == nil && h.Row.Committed != nil && !pt.spec.AtOnce {
 		pt.SetFrom(h.Committed().From)
 		p.refile(pt)

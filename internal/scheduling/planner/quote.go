@@ -122,6 +122,9 @@ func (p *pass) answer(pt *part, at int64) {
 // roomFor lists the room that the pass is sure of, for spans that begin in [at, last].
 func (p *pass) roomFor(pt *part, at, last int64) *wire.Quote {
 	q := &wire.Quote{Job: pt.spec.Job, Turn: true, Estimate: pt.StartFor(at, p.now), KeptUntil: at + int64(core.ArmLead)}
+	if pt.spec.FixedStart && !pt.spec.AtOnce {
+		last = min(last, p.lastOffered(pt))
+	}
 	p.atWorst(pt.family, func() {
 		for _, step := range p.line.RoomFor(pt.Needs, pt.extra(), at, last, pt.Length) {
 			q.From, q.Room = append(q.From, pt.StartFor(step.From, p.now)), append(q.Room, step.Room)
