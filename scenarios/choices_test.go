@@ -228,3 +228,17 @@ func TestAChangeOfClusterKeepsThePromiseThroughAFailover(t *testing.T) {
 		}
 	}
 }
+
+// A cluster queues the part of a failed attempt again, until the parent says that the job is over.
+func TestAnUrgentJobThatHasFailedTakesNoNodesFromAHold(t *testing.T) {
+	s := newStage(t, 8, sim.Options{})
+	urgent := ranked(1, limited(1000, job("urgent", "u1", 100, upTo(on("a", 7), 8))))
+	urgent.Exit = 1
+	s.send(0, urgent)
+	w := job("w", "u2", 10, on("a", 8), on("b", 1))
+	w.Begin = new(500.0)
+	s.send(1, w)
+	r := s.finish(600)
+	r.wantStart("w", 499.9, 501)
+	r.wantAppointmentsKept()
+}

@@ -190,7 +190,10 @@ func (p *Parent) noteQuotes(w *workflow, r *round, o outlook) (passOver bool) {
 	}
 	if w.ordinary() {
 		// Holds that its quote did not know of have taken the room. A later start would be a promise.
-		return o.start > now.Add(core.StartWindow)
+		if passOver = o.firm && o.start > now.Add(core.StartWindow); passOver {
+			w.pausedUntil = now.Add(clockPeriod)
+		}
+		return passOver
 	}
 	return p.beaten(w, c, o.start)
 }

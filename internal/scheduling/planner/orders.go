@@ -23,6 +23,7 @@ func (p *Planner) Requeue(h *Hold) {
 	pt := p.parts.byJob[h.Row.Part.Job]
 	if pt == nil {
 		pt = p.partFor(h.Row.Part)
+		pt.presumed = true
 	}
 	if pt.hold == nil && h.Row.Committed != nil && !pt.spec.AtOnce {
 		pt.SetFrom(h.Committed().From)

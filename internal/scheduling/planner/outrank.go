@@ -183,5 +183,5 @@ func (p *Planner) stillFits(held Span, now core.Time) bool {
 // part that is still waiting for its partners is not.
 func (e *Entry) displaces() bool {
 	pt := e.part
-	return pt == nil || pt.hold == nil && (e.isJob() || pt.state == asked && !pt.ask.Dry)
+	return pt == nil || pt.hold == nil && (e.isJob() && !pt.presumed || pt.state == asked && !pt.ask.Dry)
 }

@@ -72,6 +72,8 @@ type part struct {
 	// apart is set once quotes have had no start in common. A gap within the
 	// horizon has then proved too little, and is no longer worth a nudge.
 	apart bool
+	// presumed is set while the part is queued only in case its workflow is requeued.
+	presumed bool
 	// leads is set once another part has been told to stand behind this one.
 	leads bool
 	// slipsUntil is how far its joint start may slip, while a partner awaits absent nodes.
@@ -153,7 +155,7 @@ func (p *Planner) partFor(spec *wire.Part) *part {
 		p.enlist(pt)
 		p.Add(&pt.Entry)
 	}
-	pt.session = p.parts.session
+	pt.session, pt.presumed = p.parts.session, false
 	return pt
 }
 
