@@ -38,7 +38,7 @@ func (h *history) countAppointments() Appointments {
 				}
 			case a != nil && j.together(a), len(j.interrupted) > 0 && j.startedBy(p.At, p.Start+window):
 				count.Kept++
-			case j.holdSent(p.At-blur) < p.Start+window:
+			case j.holdSent(p.At-blur) < p.Start+window, h.settledLate(j, p):
 			case next != nil:
 				broken(j, p, fmt.Sprint("which was given up for ", moment(next.Start)))
 			case p.Start+window < min(h.closed, j.cancelSent()):
@@ -90,6 +90,16 @@ func (h *history) findBrokenMoves(j *job) {
 			j.interrupted = append(j.interrupted, p)
 		}
 	}
+}
+
+// settledLate reports whether a promise became needless, because word came that an attempt
+// which had been given up had come to its own end.
+func (h *history) settledLate(j *job, p *record.Promise) bool {
+	if len(j.attempts) == 0 || j.unfinished() {
+		return false
+	}
+	last := j.attempts[len(j.attempts)-1]
+	return last.number < p.Attempt && (last.completed() || last.has(record.Failed, record.Timeout)) && h.mayBeGivenUp(j, last, p.At)
 }
 
 func (j *job) startedBy(from, until float64) bool {

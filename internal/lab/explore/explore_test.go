@@ -120,6 +120,20 @@ func TestFixedSeedsWithLostMachinesKeepEveryPromise(t *testing.T) {
 	}
 }
 
+func TestFixedSeedsThatOutlastAFenceKeepEveryPromise(t *testing.T) {
+	frozen := false
+	Many(t.Context(), fenceSeeds, 4, runtime.GOMAXPROCS(0), func(result Result) {
+		if result.Err != nil {
+			t.Errorf("tutti explore --seed %d: %v", result.Seed, result.Err)
+			return
+		}
+		frozen = frozen || slices.ContainsFunc(result.Record.Runs, func(run record.Run) bool { return run.Frozen != nil })
+	})
+	if !frozen {
+		t.Error("no run was frozen")
+	}
+}
+
 func TestFixedSeedsWithLongQueuesKeepEveryPromise(t *testing.T) {
 	Many(t.Context(), queueSeeds, queueCount, runtime.GOMAXPROCS(0), func(result Result) {
 		if result.Err != nil {

@@ -17,6 +17,7 @@ const (
 	seedCycle    = 1024
 	machineSeeds = 640
 	machineCount = 32
+	fenceSeeds   = machineSeeds + 24
 )
 
 func losesMachines(seed uint64) bool { return (seed-machineSeeds)%seedCycle < machineCount }
@@ -28,7 +29,30 @@ func (r *run) playMachines(seed uint64, log io.Writer) (*record.Record, error) {
 	if err := r.prepare(r.drawMachines(), r.drawFailures, log); err != nil {
 		return nil, err
 	}
-	return r.play(sim.Options{Seed: seed, Full: true, Log: log}, func() {})
+	return r.play(sim.Options{Seed: seed, Full: true, Log: log}, func() {
+		if seed%seedCycle >= fenceSeeds {
+			r.planFence()
+		}
+	})
+}
+
+// planFence adds a job that outlives its machine's fence. Chance alone too seldom does.
+func (r *run) planFence() {
+	job := &trace.Line{ID: "fenced", User: users[0], Priority: 1, Limit: 4 * 3600, Runtime: new(1300.0)}
+	for _, cluster := range r.site.Clusters[:r.between(1, 2)] {
+		job.Pieces = append(job.Pieces, trace.Piece{Cluster: cluster.Name, Nodes: 1})
+	}
+	r.extra, r.trace.Stop = append(r.extra, job), max(r.trace.Stop, 1200)
+	r.sim.At(0, func() { r.sim.Send(job) })
+	silence := &trace.Line{How: pick(r.dice, trace.Isolate, trace.Isolate, trace.Pause), For: r.seconds(750, 950)}
+	age := r.seconds(30, 200)
+	r.sim.Watch(func(seen sim.Sighting) bool {
+		if silence.NodeDown == "" && seen.Message.GetToAgent().GetStart().GetTask().GetName() == job.ID {
+			silence.NodeDown = r.site.Group(seen.To.Group).Nodes[seen.To.Agent-1].Name
+			r.sim.At(r.sim.Now()+age, func() { r.sim.Inject(silence) })
+		}
+		return false
+	})
 }
 
 // drawMachines returns a site file with an agent for each node.
