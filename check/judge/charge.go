@@ -34,7 +34,7 @@ func (t *trial) judgeCharge(j *job) {
 	for _, a := range j.attempts {
 		for i, piece := range j.Pieces {
 			least += t.surelyUsed(j, a, i)
-			most += t.mayHaveUsed(j, a, i, piece.Nodes) + t.keptWaiting(j, a, i)
+			most += t.mayHaveUsed(j, a, i, piece.Nodes) + t.keptWaiting(a, i)
 		}
 	}
 	// An attempt that left no note was stopped at once, unless a fault hid it.
@@ -148,7 +148,7 @@ func (t *trial) lastTaskOn(a *attempt, agent string) (last float64) {
 }
 
 // keptWaiting is what a late scheduler can add to a piece: the nodes of other agents than the script's are held until they are told of its end.
-func (t *trial) keptWaiting(j *job, a *attempt, piece int) (seconds float64) {
+func (t *trial) keptWaiting(a *attempt, piece int) (seconds float64) {
 	for _, script := range a.scripts {
 		for _, node := range script.Nodes {
 			if cluster, agent, _ := t.Locate(node); script.Piece == piece && agent != t.agentOf(script) {

@@ -105,7 +105,7 @@ func (t *trial) judgeGuess(j *job, call *record.Call) {
 	for _, a := range slices.Backward(j.attempts) {
 		if a.launch <= call.Back+window {
 			for agent, silent := range a.silent {
-				if t.beingStopped(j, a, agent, call) {
+				if t.beingStopped(a, agent, call) {
 					continue
 				}
 				t.check(notGuessed, !silent.cover(call.Sent-window, call.Back), "%v was running at %.2f, by %s, without word from %s", j, call.Sent, call.Op, agent)
@@ -116,7 +116,7 @@ func (t *trial) judgeGuess(j *job, call *record.Call) {
 }
 
 // beingStopped reports whether an attempt may have been given up for a silent agent, and a process elsewhere had only just ended.
-func (t *trial) beingStopped(j *job, a *attempt, silent string, call *record.Call) bool {
+func (t *trial) beingStopped(a *attempt, silent string, call *record.Call) bool {
 	declared, _ := t.declared(silent)
 	return min(a.givenUp(), declared) <= call.Back && slices.ContainsFunc(a.notes(), func(note *record.Note) bool {
 		return t.agentOf(note) != silent && call.Sent <= note.Last+grace+leeway
