@@ -93,7 +93,7 @@ users are held back by their share of the cluster that the *other* piece needs, 
   gain in a saturated site comes from asking whichever cluster's turn comes.
 - **A start of "never" was allowed to change the choice at once.** A cluster whose clock is astray says never only for a part that has been aimed, so
   each combination looked better while it was not the present one, and the parent spun. Every change now waits at least half a second.
-- **A comparison that began as a session opened was sent twice**, and two entries with one id broke the child's queue. The explorer found it once in 5,000 seeds.
+- **A comparison that began as a session opened was sent twice**, and two entries with one id broke the child's queue. The explorer found it twice in 6,000 seeds.
 - **A failed job displaced a hold.** A child queues the part of a failed attempt in case it is requeued. That was harmless until such a
   part, being an ordinary job, could use its priority.
 - **The audit took a lost decision for a promise**, because the one hold that was saved made up another of the job's combinations. A promise's line now says
