@@ -63,3 +63,7 @@ throw Slurm's plan away, and only Slurm knows that a job needs certain nodes. Pa
 - `scontrol listpids` finds nothing without the node's name, if one machine has several nodes.
 - A change to the parent made moves wait for a word that the bridge did not send. Every test passed, since no promise was broken. Calm seeds now demand that T is brought forward.
 - A job that Slurm kills looks to its pilot like a script that failed. So a failure waits up to 5 s for Slurm's own verdict.
+- Ten faults of 35 s were struck at each of four steps on real Slurm. No piece ran alone, but in 7 of the 40 cases an ended job was
+  still `COMPLETING` after 30 s. Three were ours: a guard's step ended while the controller was down, and Slurm reports that again only after a minute. A guard
+  now waits for the controller. In the other four a `slurmd` was down when the job ended, and the job stayed 76 s. A plain job stayed 82 s, and `scancel` did not
+  help. Those four still fail the test.

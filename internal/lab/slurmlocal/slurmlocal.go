@@ -9,13 +9,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	mathrand "math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -132,16 +133,25 @@ MailProg=/bin/true
 NodeName=NAME[1-%d] NodeHostname=localhost NodeAddr=127.0.0.1 Port=[%d-%d] CPUs=1
 PartitionName=batch Default=YES Nodes=ALL OverSubscribe=EXCLUSIVE MaxTime=24:00:00
 `, port, nodes, port+1, port+nodes))
+	// From version 24 slurmd wants control groups unless it is told otherwise, in words that 22 refuses.
+	var cgroups string
+	if version, _ := exec.Command(filepath.Join(daemons, "slurmd"), "-V").Output(); !regexp.MustCompile(` 2[23]\.`).Match(version) {
+		cgroups = "CgroupPlugin=disabled\n"
+	}
 	return errors.Join(
+		os.WriteFile(c.path("cgroup.conf"), []byte(cgroups), 0o644),
 		os.Chmod(c.dir, 0o755),
 		os.WriteFile(c.Conf, []byte(text+strings.Join(settings, "\n")+"\n"), 0o644),
 		os.WriteFile(c.path("key"), []byte(rand.Text()+rand.Text()), 0o600))
 }
 
+// portsTried keeps this process's clusters apart, even while a daemon of one is down.
+var portsTried atomic.Int64
+
 // freePorts returns the first of some consecutive ports that are free now.
 func freePorts(count int) int {
 	for {
-		first := firstPort + mathrand.IntN(lastPort-firstPort-count)
+		first := firstPort + (os.Getpid()*97+int(portsTried.Add(int64(count)))-count)%(lastPort-firstPort)
 		var held []io.Closer
 		for port := first; port < first+count; port++ {
 			if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err == nil {
