@@ -33,7 +33,7 @@ func runAsRole(cmd *cobra.Command, members role, config *daemon.Config) {
 	cmd.Flag("test-hooks").Hidden = true
 	cmd.Args = cobra.ExactArgs(2)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		daemon.Tune(cmd.Name() == "agent", args[0] == site.ParentName)
+		daemon.Tune(cmd.Name() == "agent")
 		if config.Folder, config.Site, err = flags.readNumbered(); err != nil {
 			return err
 		}
@@ -58,6 +58,7 @@ func runAsRole(cmd *cobra.Command, members role, config *daemon.Config) {
 		}
 		// Reading the file of a large site leaves more garbage than an agent will ever need.
 		debug.FreeOSMemory()
+		daemon.Pace(config.Site, config.Addr)
 		ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
 		defer stop()
 		return run(ctx, *config)

@@ -10,10 +10,8 @@ import (
 // A Timer is one deadline. The zero Timer is stopped. It must not be copied
 // while it is set.
 type Timer struct {
-	at    core.Time
-	order uint64
-	slot  int // index in the heap plus one, or zero when stopped
-	fire  func()
+	slot int // index in the heap plus one, or zero when stopped
+	fire func()
 }
 
 // Pending reports whether the timer is set.
@@ -29,12 +27,13 @@ type Queue struct {
 // Set makes t call fire at the given time, in place of what it was to do.
 func (q *Queue) Set(t *Timer, at core.Time, fire func()) {
 	q.sets++
-	t.at, t.order, t.fire = at, q.sets, fire
-	if t.Pending() {
-		heap.Fix(&q.heap, t.slot-1)
-	} else {
-		heap.Push(&q.heap, t)
+	t.fire = fire
+	if !t.Pending() {
+		q.heap = append(q.heap, entry{})
+		t.slot = len(q.heap)
 	}
+	q.heap[t.slot-1] = entry{at, q.sets, t}
+	heap.Fix(&q.heap, t.slot-1)
 }
 
 // Stop cancels t, if it is set.
@@ -59,7 +58,14 @@ func (q *Queue) Run(now core.Time) {
 	}
 }
 
-type byTime []*Timer
+// An entry holds its own keys, so that comparing two fetches no timer.
+type entry struct {
+	at    core.Time
+	order uint64
+	timer *Timer
+}
+
+type byTime []entry
 
 func (h byTime) Len() int { return len(h) }
 
@@ -72,19 +78,16 @@ func (h byTime) Less(i, j int) bool {
 
 func (h byTime) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]
-	h[i].slot, h[j].slot = i+1, j+1
+	h[i].timer.slot, h[j].timer.slot = i+1, j+1
 }
 
-func (h *byTime) Push(x any) {
-	t := x.(*Timer)
-	*h = append(*h, t)
-	t.slot = len(*h)
-}
+// Push is never called, since an entry would be copied to the garbage collector's heap on the way.
+func (h *byTime) Push(any) { panic("timers: Set adds entries") }
 
 func (h *byTime) Pop() any {
 	last := len(*h) - 1
-	t := (*h)[last]
-	(*h)[last], t.slot = nil, 0
+	t := (*h)[last].timer
+	(*h)[last], t.slot = entry{}, 0
 	*h = (*h)[:last]
 	return t
 }

@@ -13,6 +13,8 @@ const (
 	leastPatience = 150 * time.Millisecond
 	// mostLag bounds what one slow relay can do to that.
 	mostLag = 2 * time.Second
+	// firstLagPerAgent allows for a new leader's first beat, which all blocks answer at once.
+	firstLagPerAgent = 2 * time.Microsecond
 	// A repeat is earned by answersPerRepeat fresh segments, and each agent earns one in repeatPeriod.
 	answersPerRepeat = 4
 	repeatPeriod     = 20 * time.Second
@@ -34,7 +36,7 @@ type gauge struct {
 
 func newGauge(agents int, now core.Time) gauge {
 	g := gauge{unansweredSince: core.Never, agents: float64(max(agents, leastAgents)), earnedAt: now}
-	g.repeats = g.mostRepeats()
+	g.repeats, g.lag = g.mostRepeats(), time.Duration(agents)*firstLagPerAgent
 	return g
 }
 

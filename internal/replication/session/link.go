@@ -133,7 +133,7 @@ func (l *link) hello(now core.Time) core.Time {
 	}
 	l.hellos++
 	gap, last := l.helloGap, lastHelloGap
-	if config.Addr.Agent != 0 || l.addr.Agent != 0 && len(l.table.links) > manyLinks {
+	if config.Addr.Agent != 0 || l.addr.Agent != 0 && len(l.table.links.agents) > manyLinks {
 		last = slowHelloGap
 	}
 	l.helloGap = min(2*gap, last)

@@ -48,7 +48,7 @@ func (t *Table) becomeMember() {
 
 // linkTo returns the link to a peer, or nil if it is none. A hub's links are made as they are needed.
 func (t *Table) linkTo(peer core.Peer) *link {
-	l, self := t.links[peer], t.config.Addr
+	l, self := t.links.get(peer), t.config.Addr
 	if l == nil && t.hub != nil && peer.Group == self.Group && peer.Agent > 0 && peer.Agent <= len(t.hub.Cluster.Agents) {
 		l = t.newLink(peer)
 		l.relayed = true
@@ -71,7 +71,7 @@ func (t *Table) DeliverRelayed(from core.Addr, r *wire.Relayed) {
 		}
 		t.hub.Deliver(from.Agent, r)
 	case from.Agent == 0 && r.Beat != nil:
-		if l := t.links[from.Peer]; l.session == nil || l.term < r.Beat.Term {
+		if l := t.links.get(from.Peer); l.session == nil || l.term < r.Beat.Term {
 			l.send(from, &wire.Segment{From: l.word}, false, t.now())
 		}
 	}
@@ -180,7 +180,7 @@ func (t relayedSessions) Take(from core.Addr, segment *wire.Segment) relay.Recei
 }
 
 func (t relayedSessions) Resend(peer core.Peer) {
-	l := t.links[peer]
+	l := t.links.get(peer)
 	if s := l.session; s != nil {
 		s.retries = 0
 		s.out.repeatAll()
@@ -197,13 +197,13 @@ func (t relayedSessions) Greet(agent core.Peer) {
 }
 
 func (t relayedSessions) Drop(agent core.Peer) {
-	if l := t.links[agent]; l.session != nil && l.relayed {
+	if l := t.links.get(agent); l.session != nil && l.relayed {
 		l.end()
 	}
 }
 
 func (t relayedSessions) InSession(term uint64) (owed uint64, ok bool) {
-	l := t.links[core.Peer{Group: t.config.Addr.Group}]
+	l := t.links.get(core.Peer{Group: t.config.Addr.Group})
 	if l.session == nil || !l.session.confirmed || l.term != term {
 		return 0, false
 	}

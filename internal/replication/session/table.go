@@ -49,7 +49,7 @@ type Config struct {
 // machine's Advance, then Flush. Only Deliver and Expire call the handler.
 type Table struct {
 	config Config
-	links  map[core.Peer]*link
+	links  links
 	// expiries has a timer for each open session, and flushes one for each link.
 	expiries, flushes timers.Queue
 
@@ -61,9 +61,36 @@ type Table struct {
 	ready []*link
 }
 
+// links holds a table's links to schedulers by their groups, and to its own agents by their numbers.
+type links struct {
+	group              int
+	schedulers, agents []*link
+}
+
+func (ls *links) place(peer core.Peer) (list *[]*link, index int) {
+	if peer.Agent == 0 {
+		return &ls.schedulers, peer.Group
+	}
+	return &ls.agents, peer.Agent
+}
+
+func (ls *links) get(peer core.Peer) *link {
+	list, i := ls.place(peer)
+	if i < 0 || i >= len(*list) || peer.Agent != 0 && peer.Group != ls.group {
+		return nil
+	}
+	return (*list)[i]
+}
+
+func (ls *links) set(peer core.Peer, l *link) {
+	list, i := ls.place(peer)
+	*list = append(*list, make([]*link, max(0, i+1-len(*list)))...)
+	(*list)[i] = l
+}
+
 // NewTable returns a table that announces itself to its peers at the first Flush.
 func NewTable(config Config) *Table {
-	t := &Table{config: config, links: map[core.Peer]*link{}}
+	t := &Table{config: config, links: links{group: config.Addr.Group}}
 	self := config.Addr.Peer
 	switch {
 	case self.Agent != 0 && config.Site.Group(self.Group).Relayed():
@@ -91,7 +118,7 @@ func (t *Table) add(peer core.Peer) { t.newLink(peer).greet() }
 func (t *Table) newLink(peer core.Peer) *link {
 	l := &link{table: t, addr: core.Addr{Peer: peer}, word: t.newWord()}
 	l.onExpiry, l.onFlush = l.end, l.flush
-	t.links[peer] = l
+	t.links.set(peer, l)
 	return l
 }
 
@@ -103,7 +130,7 @@ func (t *Table) now() core.Time { return t.config.World.Mono() }
 // Session returns the open session with peer, or nil. A host that holds a
 // message back keeps this with it, so that it cannot enter a later session.
 func (t *Table) Session(peer core.Peer) *Session {
-	if l := t.links[peer]; l != nil {
+	if l := t.links.get(peer); l != nil {
 		return l.session
 	}
 	return nil
@@ -112,7 +139,7 @@ func (t *Table) Session(peer core.Peer) *Session {
 // Quiet returns how long ago a peer was last shown to be alive with all of its messages
 // delivered, if it ever was.
 func (t *Table) Quiet(peer core.Peer) (time.Duration, bool) {
-	switch l := t.links[peer]; {
+	switch l := t.links.get(peer); {
 	case l != nil && l.relayed && t.hub != nil:
 		proof := t.hub.Proof(peer.Agent)
 		return t.now().Sub(proof), proof != 0

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// collectionGap is the least time between collections that a busy parent aims for.
+	// collectionGap is the least time between collections that a busy parent, or the leader of a large cluster, aims for.
 	collectionGap = 2 * time.Second
 	// mostGarbage bounds the memory that it spends on that.
 	mostGarbage = 512 << 20

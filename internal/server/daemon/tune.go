@@ -4,6 +4,9 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
 )
 
 // heapFloor is never touched, so it takes no memory. The collector counts it as
@@ -17,7 +20,7 @@ const heapGrowth = 40
 // of others, whose idle threads would spin against each other. It leaves alone
 // what GOMAXPROCS and GOGC set. It comes before the site file is read, while the
 // heap has pages that were never touched.
-func Tune(agent, parent bool) {
+func Tune(agent bool) {
 	threads, floor := 8, 24<<20
 	if agent {
 		threads, floor = 2, 8<<20
@@ -28,8 +31,13 @@ func Tune(agent, parent bool) {
 	if os.Getenv("GOGC") == "" {
 		heapFloor = make([]byte, floor)
 		debug.SetGCPercent(heapGrowth)
-		if parent {
-			go paceCollector()
-		}
+	}
+}
+
+// Pace follows Tune, once it is known what the process is.
+func Pace(s *site.Site, addr core.Addr) {
+	cluster := s.Group(addr.Group)
+	if os.Getenv("GOGC") == "" && addr.Agent == 0 && (cluster == nil || cluster.Relayed()) {
+		go paceCollector()
 	}
 }

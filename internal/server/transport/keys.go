@@ -4,12 +4,9 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
-	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"hash"
-	"sync"
 
 	"tutti/internal/contract/wire"
 )
@@ -29,10 +26,7 @@ var toAgent, toReplica = direction("to the agent"), direction("to the replica")
 // sharedKeys are known to one replica and one agent. Any goroutine may use them.
 type sharedKeys struct {
 	parcels cipher.AEAD
-
-	mu      sync.Mutex
-	answers hash.Hash
-	scratch [sha256.Size]byte
+	answers [keySize / 2]byte
 }
 
 // deriveKey returns the key that a replica gives to an agent. The replica need not remember
@@ -51,19 +45,31 @@ func newSharedKeys(key []byte) (*sharedKeys, error) {
 		return nil, err
 	}
 	parcels, err := cipher.NewGCMWithRandomNonce(block)
-	return &sharedKeys{parcels: parcels, answers: hmac.New(sha256.New, key[keySize/2:])}, err
+	return &sharedKeys{parcels: parcels, answers: [keySize / 2]byte(key[keySize/2:])}, err
 }
 
-// tag returns the tag of the i-th of some answers.
-func (k *sharedKeys) tag(answers *wire.Answers, i int) (tag [tagSize]byte) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	text := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(k.scratch[:0], answers.Term), answers.Nonce)
-	text = binary.BigEndian.AppendUint64(text, answers.Owed[i])
+// tag returns the tag of the i-th of some answers, which is their HMAC-SHA256. The state that
+// crypto/hmac keeps for a key is spread over memory, and fetching it took most of an idle leader's time.
+func (k *sharedKeys) tag(answers *wire.Answers, i int) [tagSize]byte {
+	var buffer [sha256.BlockSize + sha256.Size]byte
+	padded := func(with byte) []byte {
+		clear(buffer[copy(buffer[:], k.answers[:]):])
+		for j := range sha256.BlockSize {
+			buffer[j] ^= with
+		}
+		return buffer[:sha256.BlockSize]
+	}
+	inner := sha256.Sum256(appendAnswer(padded(0x36), answers, i))
+	outer := sha256.Sum256(append(padded(0x5c), inner[:]...))
+	return [tagSize]byte(outer[:])
+}
+
+func appendAnswer(text []byte, answers *wire.Answers, i int) []byte {
+	for _, number := range [...]uint64{answers.Term, answers.Nonce, answers.Owed[i]} {
+		text = binary.BigEndian.AppendUint64(text, number)
+	}
 	if answers.InSession {
 		text = append(text, 1)
 	}
-	k.answers.Reset()
-	k.answers.Write(text)
-	return [tagSize]byte(k.answers.Sum(k.scratch[:0]))
+	return text
 }

@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"crypto/hmac"
+	"crypto/sha256"
 	"crypto/tls"
 	"net"
 	"slices"
@@ -241,6 +243,17 @@ func TestARelayTakesOnlyItsOwnBlock(t *testing.T) {
 		conn.Close()
 		if (err == nil) != (name == "its own") {
 			t.Errorf("%s got %v", name, err)
+		}
+	}
+}
+
+func TestATagIsAnHMAC(t *testing.T) {
+	key, answers := deriveKey([]byte("a secret"), 3, 0), answer(3).Answers[0]
+	for _, answers.InSession = range []bool{true, false} {
+		mac := hmac.New(sha256.New, key[keySize/2:])
+		mac.Write(appendAnswer(nil, answers, 0))
+		if tag := must(newSharedKeys(key)).tag(answers, 0); !hmac.Equal(tag[:], mac.Sum(nil)[:tagSize]) {
+			t.Errorf("the tag of %v is %x", answers, tag)
 		}
 	}
 }

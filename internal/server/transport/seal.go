@@ -24,7 +24,7 @@ func (t *Transport) keysFor(replica int, agent uint32) *sharedKeys {
 	} else if t.self.Agent != int(agent) {
 		return nil
 	}
-	l := t.links[peer]
+	l := t.linkTo(peer)
 	if l == nil {
 		return nil
 	}
@@ -37,6 +37,13 @@ func (t *Transport) keysFor(replica int, agent uint32) *sharedKeys {
 		l.keys.Store(keys)
 	}
 	return keys
+}
+
+// deriveAll spares a replica that work for when it has just been elected.
+func (t *Transport) deriveAll() {
+	for _, l := range t.agents {
+		t.keysFor(t.self.Replica, uint32(l.peer.Agent))
+	}
 }
 
 func (t *Transport) keyOf(agent core.Addr) []byte {

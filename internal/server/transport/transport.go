@@ -51,7 +51,9 @@ type Transport struct {
 	// cluster is nil for the parent.
 	cluster *site.Cluster
 	// links has an entry for each process that this one may talk to, and no other.
-	links   map[core.Addr]*link
+	links map[core.Addr]*link
+	// agents has a replica's links to its agents again, in order, which is quicker.
+	agents  []*link
 	ctx     context.Context
 	cancel  context.CancelFunc
 	dialers sync.WaitGroup
@@ -97,6 +99,12 @@ func New(config Config) (*Transport, error) {
 	}
 	t.startPool(replicas)
 	t.startPool(agents)
+	if self.Agent == 0 {
+		t.agents = agents
+	}
+	if self.Agent == 0 && t.cluster != nil && t.cluster.Relayed() {
+		go t.deriveAll()
+	}
 	if t.member != nil {
 		t.startMember()
 		return t, nil
@@ -139,11 +147,19 @@ func (t *Transport) dials(from, to core.Addr) bool {
 	}
 }
 
+// linkTo returns nil for a process that this one may not talk to.
+func (t *Transport) linkTo(peer core.Addr) *link {
+	if i := peer.Agent - 1; i >= 0 && i < len(t.agents) && t.agents[i].peer == peer {
+		return t.agents[i]
+	}
+	return t.links[peer]
+}
+
 func (t *Transport) name(l *link) string { return folder.Name(t.Site, l.peer) }
 
 // Send queues an envelope, or drops it. It never blocks.
 func (t *Transport) Send(to core.Addr, envelope *wire.Envelope) {
-	l := t.links[to]
+	l := t.linkTo(to)
 	if l == nil {
 		return
 	}
