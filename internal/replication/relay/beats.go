@@ -102,7 +102,7 @@ func (h *Hub) beat(b *block, now core.Time) {
 	b.nextAt = h.onTick(now.Add(beatPeriod - tick + 1))
 	if b.count == 1 {
 		// All blocks have their first at once, and the later ones in turn.
-		b.nextAt = h.onTick(now.Add(beatPeriod/2 + time.Duration(b.Index)*tick%beatPeriod))
+		b.nextAt = h.onTick(now.Add(beatPeriod/4 + time.Duration(b.Index)*tick%beatPeriod))
 	}
 
 	homing, seeker := moved || b.count%homingEvery == 0, b.home
@@ -173,7 +173,7 @@ func (h *Hub) answerCalls(b *block, relay int, callers []uint32) {
 	case len(callers) == 0:
 	case b.count == 0:
 		h.wake(b)
-	case h.Patience() < beatPeriod:
+	case h.Patience() < promptGreeting:
 		h.ask(b, relay, callers)
 	}
 }

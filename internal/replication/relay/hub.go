@@ -158,7 +158,8 @@ func (h *Hub) stand(a *agent, s standing) {
 	a.standing, a.since = s, now
 }
 
-// Carry queues a segment for an agent. Each try that has gone unanswered moves on to another relay.
+// Carry queues a segment for an agent. Each try that has gone unanswered moves on to another relay,
+// and after the last to the agent itself.
 func (h *Hub) Carry(to core.Addr, segment *wire.Segment, tries int) {
 	if tries > 0 {
 		earned := h.load.takeRepeat(h.Network.Mono())
@@ -171,7 +172,11 @@ func (h *Hub) Carry(to core.Addr, segment *wire.Segment, tries int) {
 		h.Doubt(h.addr(via))
 	}
 	relays := h.blockOf(to.Agent).Relays
-	via = after(relays, via, tries%(len(relays)+1))
+	if places := tries % (len(relays) + 1); places < len(relays) {
+		via = after(relays, via, places)
+	} else {
+		via = to.Agent
+	}
 	bundle, listed := h.bundles[via]
 	if !listed {
 		h.bundled = append(h.bundled, via)

@@ -13,6 +13,8 @@ const (
 	leastPatience = 150 * time.Millisecond
 	// mostLag bounds what one slow relay can do to that.
 	mostLag = 2 * time.Second
+	// Patience also grows once nobody at all has answered for leastDeaf.
+	leastDeaf = time.Second
 	// firstLagPerAgent allows for a new leader's first beat, which all blocks answer at once.
 	firstLagPerAgent = 2 * time.Microsecond
 	// A repeat is earned by answersPerRepeat fresh segments, and each agent earns one in repeatPeriod.
@@ -45,7 +47,7 @@ func (g *gauge) mostRepeats() float64 { return max(g.agents/8, 2*mostParcels) }
 
 func (g *gauge) patience(now core.Time) time.Duration {
 	deaf := now.Sub(min(now, g.unansweredSince))
-	return leastPatience + 2*g.lag + min(max(0, deaf-beatPeriod), mostLag)
+	return leastPatience + 2*g.lag + min(max(0, deaf-leastDeaf), mostLag)
 }
 
 func (g *gauge) sentBeat(now core.Time) {

@@ -11,7 +11,7 @@ import (
 const (
 	// An agent that has had no beat for beatOverdue calls its relays. It does so again
 	// after callGap, or after recallGap, at first, if none has taken note.
-	beatOverdue = 1700 * time.Millisecond
+	beatOverdue = beatPeriod + 500*time.Millisecond
 	callGap     = time.Second
 	recallGap   = 200 * time.Millisecond
 	quickCalls  = 5

@@ -25,7 +25,7 @@ import (
 
 const (
 	// beatPeriod is the time between a block's beats.
-	beatPeriod = time.Second
+	beatPeriod = Timeout / 2
 	// Timeout is how long a session lasts without proof that its agent is alive.
 	Timeout = 3 * time.Second
 	// mostParcels bounds an envelope.

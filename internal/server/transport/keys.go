@@ -1,10 +1,12 @@
 package transport
 
 import (
+	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
 	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
 
@@ -22,6 +24,8 @@ const (
 type direction []byte
 
 var toAgent, toReplica = direction("to the agent"), direction("to the replica")
+
+var innerPad, outerPad = bytes.Repeat([]byte{0x36}, sha256.BlockSize), bytes.Repeat([]byte{0x5c}, sha256.BlockSize)
 
 // sharedKeys are known to one replica and one agent. Any goroutine may use them.
 type sharedKeys struct {
@@ -52,15 +56,13 @@ func newSharedKeys(key []byte) (*sharedKeys, error) {
 // crypto/hmac keeps for a key is spread over memory, and fetching it took most of an idle leader's time.
 func (k *sharedKeys) tag(answers *wire.Answers, i int) [tagSize]byte {
 	var buffer [sha256.BlockSize + sha256.Size]byte
-	padded := func(with byte) []byte {
-		clear(buffer[copy(buffer[:], k.answers[:]):])
-		for j := range sha256.BlockSize {
-			buffer[j] ^= with
-		}
+	padded := func(pad []byte) []byte {
+		copy(buffer[:], pad)
+		subtle.XORBytes(buffer[:], pad, k.answers[:])
 		return buffer[:sha256.BlockSize]
 	}
-	inner := sha256.Sum256(appendAnswer(padded(0x36), answers, i))
-	outer := sha256.Sum256(append(padded(0x5c), inner[:]...))
+	inner := sha256.Sum256(appendAnswer(padded(innerPad), answers, i))
+	outer := sha256.Sum256(append(padded(outerPad), inner[:]...))
 	return [tagSize]byte(outer[:])
 }
 
