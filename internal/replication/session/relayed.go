@@ -11,7 +11,7 @@ import (
 // A session that goes through relays has no heartbeat of its own. The hub ends the leader's
 // side when the agent falls silent. Each side refuses a segment that was long on its way.
 const (
-	// An agent probes a leader that has said nothing for relayedPatience. A leader that has
+	// An agent probes a leader that has said nothing for relayedPatience, or up to twice that. A leader that has
 	// the session reads its clock more often than that.
 	relayedPatience = 2 * time.Minute
 	// hubAckDelay is long because most reports lead to an order, which takes the acknowledgement along.
@@ -147,7 +147,12 @@ func (s *Session) relayedLife() core.Time {
 	case s.link.drives():
 		return core.Never
 	}
-	return s.proof.Add(relayedPatience + stuck)
+	return s.relayedProbe().Add(stuck)
+}
+
+// relayedProbe returns when an agent probes. Its session's word keeps it from doing so with all the others.
+func (s *Session) relayedProbe() core.Time {
+	return s.proof.Add(relayedPatience + time.Duration(s.local%uint64(relayedPatience)))
 }
 
 // delay returns the most that a segment can have taken to arrive.

@@ -134,7 +134,7 @@ func (s *Session) nextProbe() core.Time {
 	case s.link.relayed && s.link.drives():
 		return core.Never
 	case s.link.relayed:
-		return max(s.probeAt, s.proof.Add(relayedPatience))
+		return max(s.probeAt, s.relayedProbe())
 	case s.link.drives():
 		return max(s.probeAt, s.proof.Add(heartbeat))
 	default:
