@@ -6,19 +6,23 @@ import (
 	"tutti/internal/contract/site"
 )
 
-// A pool knows which nodes are free, and picks them so that a run spans few
-// agents. Each operation costs the same whatever the size of the cluster.
+// A pool knows which nodes are free, and picks ones that lie together in the site
+// file's order. An operation's cost grows only with the logarithm of the cluster's size.
 type pool struct {
 	nodes []node
 	bins  [][]*bin // by agent number, less one
 	// shelves[lot][k] lists the open bins whose free count has k bits.
 	shelves [][32][]*bin
 	free    []int32 // by lot, in open bins
+	// order[lot] lists a lot's nodes as the site file does, and stretches[lot] has those that are free.
+	order     [][]int32
+	stretches []stretches
 }
 
 type node struct {
-	bin  *bin
-	slot int // its index in bin.nodes
+	bin   *bin
+	slot  int // its index in bin.nodes
+	place int // its index in its lot's order
 	use
 }
 
@@ -49,6 +53,7 @@ func newPool(cluster *site.Cluster, lotOf []int32, lots int) *pool {
 		bins:    make([][]*bin, len(cluster.Agents)),
 		shelves: make([][32][]*bin, lots),
 		free:    make([]int32, lots),
+		order:   make([][]int32, lots),
 	}
 	for i, n := range cluster.Nodes {
 		b := p.binOf(n.Agent, int(lotOf[i]))
@@ -59,8 +64,11 @@ func newPool(cluster *site.Cluster, lotOf []int32, lots int) *pool {
 		if len(b.nodes)%64 == 0 {
 			b.empty = append(b.empty, 0)
 		}
-		p.nodes[i] = node{bin: b, slot: len(b.nodes)}
-		b.nodes = append(b.nodes, int32(i))
+		p.nodes[i] = node{bin: b, slot: len(b.nodes), place: len(p.order[b.lot])}
+		b.nodes, p.order[b.lot] = append(b.nodes, int32(i)), append(p.order[b.lot], int32(i))
+	}
+	for _, nodes := range p.order {
+		p.stretches = append(p.stretches, newStretches(len(nodes)))
 	}
 	return p
 }
@@ -80,19 +88,31 @@ func (p *pool) setOpen(agent int, open bool) {
 		p.unshelve(b)
 		b.open = open
 		p.shelve(b)
+		for _, i := range b.nodes {
+			p.mark(&p.nodes[i])
+		}
 	}
 }
+
+func (n *node) isEmpty() bool { return n.bin.empty[n.slot/64]&(1<<(n.slot%64)) != 0 }
+
+// mark tells its lot's stretches whether a node is free.
+func (p *pool) mark(n *node) { p.stretches[n.bin.lot].mark(n.place, n.bin.open && n.isEmpty()) }
 
 // update must follow each change to a node.
 func (p *pool) update(i int32) {
 	n := &p.nodes[i]
-	b, bit := n.bin, uint64(1)<<(n.slot%64)
-	empty := n.share == nil && !n.down && !n.stray && n.drained == ""
-	if empty == (b.empty[n.slot/64]&bit != 0) {
+	p.setEmpty(n, n.share == nil && !n.down && !n.stray && n.drained == "")
+}
+
+func (p *pool) setEmpty(n *node, empty bool) {
+	if empty == n.isEmpty() {
 		return
 	}
+	b := n.bin
 	p.unshelve(b)
-	b.empty[n.slot/64] ^= bit
+	b.empty[n.slot/64] ^= 1 << (n.slot % 64)
+	p.mark(n)
 	if empty {
 		b.count++
 	} else {
@@ -143,10 +163,25 @@ func (p *pool) pick(take []int32, preferred int) []int32 {
 			}
 		}
 		for len(picked) < goal {
-			picked = p.drain(p.bestBin(lot, goal-len(picked)), picked, goal)
+			picked = p.pickTogether(lot, picked, goal)
 		}
 	}
 	return picked
+}
+
+// pickTogether moves to picked the first stretch that brings it to goal nodes, or else the
+// longest. An agent of many nodes goes first if it has as many to give, because each agent
+// costs a run its own orders.
+func (p *pool) pickTogether(lot int, picked []int32, goal int) []int32 {
+	n := min(goal-len(picked), p.stretches[lot].longest())
+	if b := p.bestBin(lot, goal-len(picked)); len(b.nodes) > 1 && int(b.count) >= n {
+		return p.drain(b, picked, goal)
+	}
+	together := p.order[lot][p.stretches[lot].first(n):][:n]
+	for _, i := range together {
+		p.setEmpty(&p.nodes[i], false)
+	}
+	return append(picked, together...)
 }
 
 // bestBin returns about the smallest bin that holds n nodes, which leaves whole
@@ -171,9 +206,11 @@ func (p *pool) drain(b *bin, picked []int32, goal int) []int32 {
 			w++
 			continue
 		}
-		picked = append(picked, b.nodes[w*64+bits.TrailingZeros64(b.empty[w])])
+		i := b.nodes[w*64+bits.TrailingZeros64(b.empty[w])]
+		picked = append(picked, i)
 		b.empty[w] &= b.empty[w] - 1
 		b.count--
+		p.mark(&p.nodes[i])
 	}
 	p.shelve(b)
 	return picked
