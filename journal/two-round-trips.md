@@ -1,0 +1,76 @@
+# What a promise cannot do without
+
+## The roofline
+
+Let C be the round trip to the client, R that between the parent and a cluster, and W a write to a majority: one round trip within a group and one sync.
+
+- The submission must be saved before any answer, and before any node is held under its number.
+- T depends on every cluster, so each must be heard before any can hold exactly T. That is one R, and telling them is another.
+- Each child's hold and the parent's decision must be saved before `promised`. They can be saved side by side.
+
+So an estimate needs C + max(W, R), and a promise C + max(W, R) + R + W. The planning in between is about 20 µs for a light user's quote, if
+nothing else is on the child's loop. With a sync of 0.3 ms:
+
+| | floor for a promise | what 37c61f1 waited for |
+| --- | --- | --- |
+| everything 2 ms apart | 8.6 ms | C + 3 R + 2 W, and part of a third W: 13 to 15 ms |
+| clusters 40 ms away | 84 ms | 127 to 129 ms |
+
+For the rate, every workflow passes through the parent's one loop. It must be checked and digested, have its key looked up, have three rows encoded and
+one again, and send and take two messages for each cluster. A profile puts those at about 45 µs, which is 22,000 a second. HTTP/2 costs twice that,
+but on other cores. The memory that it keeps is about 2.3 KB a workflow.
+
+## Two round trips
+
+The third trip was there because a hold might be unsaved, and lapsed after 8 s where a committed one lasts 25.
+
+| Option | Verdict |
+| --- | --- |
+| Send the commit with the hold | A refusal on one cluster would leave a committed, perhaps armed hold on another, and cost an attempt. Not built |
+| Save the offer while the holds are out, and let a new leader take it as decided | We designed this first. Then we saw that the decision is already saved beside the holds, since "held" does not wait for the disk |
+| A hold lasts as long as a committed one, and the child reports when it is saved | Chosen. The commit still follows at once, but nobody waits for its answer |
+
+`promised` means what it did: the decision and every hold are on a majority of disks, and outlive the same outages. A child says so of each hold, so one in front of
+Slurm, which cannot, is still waited for. The price is that a partition which catches a round under way strands its holds for 25 s, and not 8.
+
+## Asking before the submission is saved
+
+We had turned this down twice, because a crash can give one number to two workflows. But only a hold does harm under a wrong number, and holds can wait for the
+save at no cost. A waiting part is replaced when one with another submit time comes. It takes a W off both answers.
+
+Two things needed care, and we foresaw only the first.
+
+- An early ask overtakes the holds of moves, which wait for the disk. The parent now counts those as unseen by the quote, until they are answered.
+- A new leader that hears of a part which it does not know withdraws it, and that message waited for the disk. The next submission took the same number, its ask
+  overtook the withdrawal, and the workflow then waited for ever. Our 3,500 explorer seeds missed it, and seed 27,679 of a longer run found it. Such a withdrawal now goes at once.
+
+## One round trip
+
+A quote that also holds would give C + W + R + W, about 47 ms at 40 ms. The ask could not go early, so it gains only where R is well over W. The child must choose what to
+hold before it knows T. We measured, from the quotes of simulated runs, what it would have to choose:
+
+| of first answers | `agree-far` | three hours at the real pace |
+| --- | --- | --- |
+| promises whose clusters all had the same earliest start | 5% | 43% |
+| how far past its earliest start a cluster must hold, median and p90 | 1.5 and 5.6 limits | 0.02 and 0.4 limits, or 19 min |
+| promises that no unbroken range would have covered | 23% | 0.2% |
+| rounds in which some cluster would save a hold in vain | 12% | 39% |
+
+While it stands, such a hold hides several times its own room from every other quote, and at 400 a second there are 16 of them. That would give later starts to
+save 37 ms of an answer, and the wait comes first. We did not build it. Holding only the earliest start would do no harm, and would serve a quiet site.
+
+## Work that grew with the queue
+
+| In one batch | Before | Now |
+| --- | --- | --- |
+| Creating, holding, raising or cancelling an array of 20,000 | 75 to 280 ms | 256 tasks a batch. The work is saved with the array, and a new leader finishes it |
+| A listing of every workflow | one step for each | one pointer for each 128. The pages are copied when they next change |
+| A listing of finished tasks by id | one read of the disk for each | on another goroutine |
+| A new session | a sort of all its workflows, and then 4,096 a batch for each link | 1,024 a batch for all links together |
+| A follower loading what its leader changed | all that had come | 512 rows a batch |
+| Calls | 20 ms of them | 5 ms |
+
+An array's change could have been left half done for the client to repeat, which needs no new row. But a client that gives up would then leave half an array held.
+Slices wait for the disk when four are unsaved, or a go would queue behind megabytes of tasks.
+
+A new leader still looks at every workflow and task once before it serves, and announces that stall. A new session still takes all promised and running workflows at once.
