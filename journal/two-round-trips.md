@@ -8,8 +8,8 @@ Let C be the round trip to the client, R that between the parent and a cluster, 
 - T depends on every cluster, so each must be heard before any can hold exactly T. That is one R, and telling them is another.
 - Each child's hold and the parent's decision must be saved before `promised`. They can be saved side by side.
 
-So an estimate needs C + max(W, R), and a promise C + max(W, R) + R + W. The planning in between is about 20 µs for a light user's quote, if
-nothing else is on the child's loop. With a sync of 0.3 ms:
+So an estimate needs C + max(W, R), and a promise C + max(W, R) + R + W. That leaves out planning, and any wait for a loop.
+With a sync of 0.3 ms:
 
 | | floor for a promise | what 37c61f1 waited for |
 | --- | --- | --- |
@@ -54,7 +54,7 @@ hold before it knows T. We measured, from the quotes of simulated runs, what it 
 | promises whose clusters all had the same earliest start | 5% | 43% |
 | how far past its earliest start a cluster must hold, median and p90 | 1.5 and 5.6 limits | 0.02 and 0.4 limits, or 19 min |
 | promises that no unbroken range would have covered | 23% | 0.2% |
-| rounds in which some cluster would save a hold in vain | 12% | 39% |
+| of rounds in which any turn had come, those that would save a hold in vain | 12% | 39% |
 
 While it stands, such a hold hides several times its own room from every other quote, and at 400 a second there are 16 of them. That would give later starts to
 save 37 ms of an answer, and the wait comes first. We did not build it. Holding only the earliest start would do no harm, and would serve a quiet site.

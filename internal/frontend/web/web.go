@@ -61,7 +61,7 @@ func Start(c *client.Client, port uint16) (*Server, error) {
 	mux.HandleFunc("GET /{token}/{file...}", func(w http.ResponseWriter, r *http.Request) {
 		http.ServeFileFS(w, r, page, path.Join("page", r.PathValue("file")))
 	})
-	s.http = &http.Server{Handler: s.guard(mux), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 64 << 10}
+	s.http = &http.Server{Handler: s.guard(mux), ReadTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 64 << 10}
 	go s.http.Serve(listener) //nolint:errcheck // it returns when Close is called
 	return s, nil
 }

@@ -281,3 +281,10 @@ func TestAPartThatWasNeverSavedGivesWayToTheNextWithItsNumber(t *testing.T) {
 		t.Errorf("it was quoted %v", q)
 	}
 }
+
+// It may have been promised, and its commit may be held up by an outage.
+func TestALastingHoldHasItsSpareNodeToo(t *testing.T) {
+	r := newRig(t)
+	r.tryHold(r.partOf(1000, "w", 8, time.Minute), 1, 20)
+	r.want(r.submit(spec("u", 8, 100, 100)), "pending", 25)
+}

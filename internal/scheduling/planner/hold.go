@@ -78,9 +78,7 @@ func (p *Planner) Lay(h *Hold) {
 func (p *Planner) laySpans(h *Hold) {
 	bookings := h.Bookings()
 	spans := []Span{h.SpanOf(bookings[0])}
-	if h.Row.Committed != nil {
-		p.setSpare(h, spareFor(spans[0]))
-	}
+	p.setSpare(h, spareFor(spans[0]))
 	for _, move := range bookings[1:] {
 		spans = append(spans, h.SpanOf(move).beyond(spans[0])...)
 	}
