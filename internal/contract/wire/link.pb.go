@@ -1358,7 +1358,10 @@ type Ask struct {
 	// Dry asks about a workflow that is not submitted. The child keeps nothing.
 	Dry bool `protobuf:"varint,4,opt,name=dry,proto3" json:"dry,omitempty"`
 	// Precise asks for the estimate of a full plan, which takes longer.
-	Precise       bool `protobuf:"varint,5,opt,name=precise,proto3" json:"precise,omitempty"`
+	Precise bool `protobuf:"varint,5,opt,name=precise,proto3" json:"precise,omitempty"`
+	// Reach asks that a start within this time count as the part's turn, though it is past the
+	// site's horizon. A child may ignore it.
+	Reach         int64 `protobuf:"varint,6,opt,name=reach,proto3" json:"reach,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1426,6 +1429,13 @@ func (x *Ask) GetPrecise() bool {
 		return x.Precise
 	}
 	return false
+}
+
+func (x *Ask) GetReach() int64 {
+	if x != nil {
+		return x.Reach
+	}
+	return 0
 }
 
 // Quote says when a part could start, at its rank.
@@ -2998,13 +3008,14 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\x04R\x03job\x12\x1a\n" +
 	"\banswered\x18\x04 \x01(\bR\banswered\x12\x12\n" +
-	"\x04last\x18\x05 \x01(\x04R\x04last\"{\n" +
+	"\x04last\x18\x05 \x01(\x04R\x04last\"\x91\x01\n" +
 	"\x03Ask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x04part\x18\x02 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x12\n" +
 	"\x04firm\x18\x03 \x01(\bR\x04firm\x12\x10\n" +
 	"\x03dry\x18\x04 \x01(\bR\x03dry\x12\x18\n" +
-	"\aprecise\x18\x05 \x01(\bR\aprecise\"\xb6\x02\n" +
+	"\aprecise\x18\x05 \x01(\bR\aprecise\x12\x14\n" +
+	"\x05reach\x18\x06 \x01(\x03R\x05reach\"\xb6\x02\n" +
 	"\x05Quote\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x12\n" +

@@ -53,6 +53,7 @@ func (p *Parent) surveyed(l *link, survey *wire.Survey) {
 			pt.openings = openings{o.Edges, core.Never, o.SlipsUntil}
 			p.noteRivals(w, pt, o.Rivals)
 			p.aim(w)
+			p.askIfInReach(w)
 		}
 	}
 }

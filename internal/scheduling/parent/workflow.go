@@ -47,6 +47,9 @@ type workflow struct {
 	// pushedBy and behind are for finding and breaking circles.
 	pushedBy, behind rivals
 
+	// nextReach is when a round may next be begun because the joint start is within reach.
+	nextReach core.Time
+
 	submitters submitters
 	// askers wait for a fresh estimate.
 	askers []*core.Call

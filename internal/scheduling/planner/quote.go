@@ -70,7 +70,7 @@ func (p *pass) askedUpTo(pt *part) int64 {
 	if pt.hold != nil {
 		return pt.hold.Committed().From
 	}
-	return p.turnBy
+	return p.horizonOf(pt)
 }
 
 // A foundQuote is good until a time.
@@ -101,7 +101,7 @@ func (p *pass) putOffAsks() {
 }
 
 func (p *pass) startsWithinHorizon(pt *part) bool {
-	_, ok := p.line.Find(pt.Needs, max(p.now, pt.NotBefore), p.turnBy, pt.Length)
+	_, ok := p.line.Find(pt.Needs, max(p.now, pt.NotBefore), p.horizonOf(pt), pt.Length)
 	return ok
 }
 

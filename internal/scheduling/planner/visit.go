@@ -213,7 +213,29 @@ func (p *pass) lastOffered(pt *part) int64 {
 	return plan.Never
 }
 
+// horizonOf returns the latest start that gives a part its turn, wherever it is in the queue. An
+// ask may reach further while little is booked, so that a flood cannot book far ahead of newcomers.
+func (p *pass) horizonOf(pt *part) int64 {
+	if pt.state != asked || pt.ask.Reach == 0 || !p.littleIsBooked() {
+		return p.turnBy
+	}
+	return max(p.turnBy, p.now+pt.ask.Reach)
+}
+
+func (p *pass) littleIsBooked() bool {
+	var work float64
+	for _, pt := range p.planner.parts.pinned {
+		work += float64(pt.Cost)
+	}
+	for _, h := range p.planner.holds.booked {
+		if work += float64(h.part.Cost); work >= p.frontWork {
+			break
+		}
+	}
+	return work < p.frontWork
+}
+
 // turnHasCome says whether a part with the given earliest start may be booked.
 func (p *pass) turnHasCome(pt *part, at int64) bool {
-	return at >= 0 && at <= p.lastOffered(pt) && pt.NotBefore <= p.beginBy && (at <= p.turnBy || p.inFront(pt))
+	return at >= 0 && at <= p.lastOffered(pt) && pt.NotBefore <= p.beginBy && (at <= p.horizonOf(pt) || p.inFront(pt))
 }
