@@ -8,9 +8,12 @@ import (
 
 // Alone, a small piece starts in the first gap that comes up. Together, the pieces need gaps at
 // one moment, and while they wait for a joint start later arrivals keep pushing it back. So a
-// narrow workflow is promised its joint start from further off, and the more so the more parts
-// it has. A wide one is not: its holds would idle nodes when the jobs before them end early.
+// narrow workflow on many clusters is promised its joint start from further off. A wide one is
+// not: its holds would idle nodes when the jobs before them end early.
 const (
+	// With fewer than reachFrom parts, waits are already near those of ordinary jobs. Reach would
+	// cut them by a tenth more, but can cost over a point of utilisation: see journal/many-parts.md.
+	reachFrom = 4
 	// reachPerPart is in horizons, for each part but one.
 	reachPerPart = 12
 	// A part is narrow if it needs at most 1/narrowShare of its cluster.
@@ -21,6 +24,9 @@ const (
 
 // reachOf returns how far ahead w may be promised a start, if its joint start is within that, or zero.
 func (p *Parent) reachOf(w *workflow) time.Duration {
+	if len(w.parts) < reachFrom {
+		return 0
+	}
 	reach, start := time.Duration(reachPerPart*(len(w.parts)-1))*p.site.Policy.Horizon, w.parts[0].aim.start
 	narrow := w.every(func(pt *part) bool { return int(pt.nodes())*narrowShare <= len(pt.link.cluster.Nodes) })
 	// A start that cannot move would keep the lateness of an estimate by limits.
