@@ -57,7 +57,7 @@ over a job which awaited an absent node, and two chains of absences.
 
 ## Rules that were wrong as I first wrote them
 
-Each failed on a sound run, and was changed. None is looser than the rule that it replaced in 37c61f1, except the last.
+Each failed on a sound run, and was changed. Those on usage, sampled parts, rows, leases, appointments and windows are looser than in 37c61f1.
 
 | Rule | Change |
 | --- | --- |
@@ -68,6 +68,8 @@ Each failed on a sound run, and was changed. None is looser than the rule that i
 | A hetjob ends with its script | Its other pieces run until the parent can stop them |
 | A running job counts in full against its owner | Not once it may have been given up |
 | A sampled part belongs to the job that has its number | Not if it is from before that job was sent, and the parent failed in between |
+| Nothing is frozen within ten minutes | An attempt that never started whole may be |
+| Every promise is an appointment | Not one that late word of a completed attempt made needless |
 | A start is outside a window if its T is | Also if it really began after the window, as when a node is swapped at the last moment |
 
 For an hour a dead machine came back with an empty disk, because on one host it cannot have a new boot, and it was charged until its return. The watchdog now leaves a

@@ -73,7 +73,8 @@ func (j *job) dropVoidDecisions() {
 	j.promises = slices.DeleteFunc(j.promises, func(p *record.Promise) bool { return void[p.Attempt] })
 }
 
-// findBrokenMoves finds each move that an outage met before every cluster had committed it. The old start then stands.
+// findBrokenMoves finds each move that an outage met before every cluster had committed it, or before
+// its start if that was near. The old start then stands.
 func (h *history) findBrokenMoves(j *job) {
 	committed := func(hold *record.Hold) bool { return hold.Committed != nil }
 	for i, p := range j.promises {
@@ -85,6 +86,9 @@ func (h *history) findBrokenMoves(j *job) {
 			if hold.Attempt == p.Attempt && hold.Revision == p.Revision {
 				done = max(done, or(hold.Committed, or(hold.Released, never)))
 			}
+		}
+		if p == j.promise(p.Attempt) && p.Start <= p.At+linkLease {
+			done = max(done, p.Start)
 		}
 		if h.faults.during(p.At-lag, done, down|cut, j.groups()) {
 			j.interrupted = append(j.interrupted, p)

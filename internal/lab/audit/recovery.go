@@ -97,7 +97,11 @@ func (h *history) checkLoss(v *Verdict, j *job, a *attempt) {
 	}
 }
 
+// checkFreezes leaves out an attempt that never started whole, which is lost in any case.
 func (h *history) checkFreezes(v *Verdict, j *job, a *attempt) {
+	if a.short {
+		return
+	}
 	for _, run := range a.runs {
 		for _, freeze := range run.Frozen {
 			if !h.faults.on(run).lasted(longOutage, freeze.From, freeze.From, down|silent, []string{run.Cluster}) {
