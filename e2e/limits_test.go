@@ -23,6 +23,9 @@ wide = { max_jobs = 5 }
 slow = { max_rate = 2 }
 `
 
+// forecastFields matches the part of a job's JSON that is worked out anew for each answer.
+var forecastFields = regexp.MustCompile(`"(start|likely|latest)":[0-9.]+,|"start_is":"estimate",`)
+
 func TestAFullQuotaIsAQuickRefusalThatLosesNothing(t *testing.T) {
 	t.Parallel()
 	sh := newShell(t)
@@ -36,7 +39,7 @@ func TestAFullQuotaIsAQuickRefusalThatLosesNothing(t *testing.T) {
 	first := job(0, "--key", "first", "--json")
 	job(0, "--array", "1-2")
 	sh.shows(job(1, "--key", "late"), `3 unfinished jobs on ash.*limit of 3`)
-	if again := job(0, "--key", "first", "--json"); again != first {
+	if again := job(0, "--key", "first", "--json"); forecastFields.ReplaceAllString(again, "") != forecastFields.ReplaceAllString(first, "") {
 		t.Errorf("a retry gave %s, not %s", again, first)
 	}
 	job(0, "--piece", "birch:1")

@@ -128,6 +128,8 @@ type arrival struct {
 	// call, if it is set, is the submission, which awaits summary.
 	call    *core.Call
 	summary *tuttiv1.Summary
+	// retry is set if the job came earlier, under the same key. It teaches the model nothing new.
+	retry bool
 }
 
 func (f *forecaster) arrive(j *job) {
@@ -168,7 +170,7 @@ func (c *Child) forecastArrivals() {
 func (c *Child) forecastArrival(k *conditions, a arrival, rehearsed map[uint64]float64) {
 	e, running := &a.job.Entry, a.job.row.Until != 0
 	waits := !running && c.fleet.Settled()
-	follow := waits && c.forecaster.Wants()
+	follow := waits && !a.retry && c.forecaster.Wants()
 	var s *forecast.Situation
 	if follow || waits && a.call != nil {
 		s = c.situationNow(k, e, rehearsed)

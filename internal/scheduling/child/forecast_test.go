@@ -65,7 +65,9 @@ func TestForecastsGoByTheOwnersHabitsThroughAChangeOfLeader(t *testing.T) {
 		r.until(float64(601 * (i + 1)))
 	}
 	r.submit(spec("hasty", 16, 36_000, 600))
-	submitted := call[*tuttiv1.SubmitResponse](r, &tuttiv1.SubmitRequest{Spec: spec("next", 16, 100, 100)}).Job
+	next := spec("next", 16, 100, 100)
+	next.Key = "once"
+	submitted := call[*tuttiv1.SubmitResponse](r, &tuttiv1.SubmitRequest{Spec: next}).Job
 	wantLikely := func(what string, f *tuttiv1.Forecast, want float64) {
 		t.Helper()
 		if math.Abs(f.GetLikely()-zero.Seconds()-want) > 10 || f.Latest < f.Likely {
@@ -73,6 +75,7 @@ func TestForecastsGoByTheOwnersHabitsThroughAChangeOfLeader(t *testing.T) {
 		}
 	}
 	wantLikely("the submission", submitted.Forecast, 2403)
+	wantLikely("its retry", call[*tuttiv1.SubmitResponse](r, &tuttiv1.SubmitRequest{Spec: next}).Job.Forecast, 2403)
 	r.until(2000)
 	r.lead(r.site)
 	r.want(submitted.Id, "pending", 1803+36_005)

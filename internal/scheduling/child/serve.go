@@ -64,6 +64,8 @@ func (c *Child) serveSubmit(call *core.Call, spec *tuttiv1.JobSpec) error {
 	if a := c.forecaster.unanswered(id); a != nil {
 		// The batch's pass will show whether it waits.
 		a.call, a.summary = call, c.summaryOf(id)
+	} else if j := c.jobs.get(id); j != nil && j.queued() {
+		c.forecaster.arrivals = append(c.forecaster.arrivals, arrival{job: j, call: call, summary: c.summaryOf(id), retry: true})
 	} else if id != 0 {
 		c.replyWithSummary(call, id, func(s *tuttiv1.Summary) proto.Message { return &tuttiv1.SubmitResponse{Job: s} })
 	}
