@@ -318,7 +318,10 @@ type JobSpec struct {
 	// Comment is the owner's own note.
 	Comment string `protobuf:"bytes,15,opt,name=comment,proto3" json:"comment,omitempty"`
 	// NoRequeue makes a job fail where it would otherwise be run a second time.
-	NoRequeue     bool `protobuf:"varint,16,opt,name=no_requeue,json=noRequeue,proto3" json:"no_requeue,omitempty"`
+	NoRequeue bool `protobuf:"varint,16,opt,name=no_requeue,json=noRequeue,proto3" json:"no_requeue,omitempty"`
+	// Book asks for a start at exactly begin, for an account that has the right. The job goes to the
+	// parent. Submit promises it, or fails with FailedPrecondition if its nodes are not free then.
+	Book          bool `protobuf:"varint,90,opt,name=book,proto3" json:"book,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -461,6 +464,13 @@ func (x *JobSpec) GetComment() string {
 func (x *JobSpec) GetNoRequeue() bool {
 	if x != nil {
 		return x.NoRequeue
+	}
+	return false
+}
+
+func (x *JobSpec) GetBook() bool {
+	if x != nil {
+		return x.Book
 	}
 	return false
 }
@@ -4111,7 +4121,7 @@ var File_tutti_v1_api_proto protoreflect.FileDescriptor
 
 const file_tutti_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x12tutti/v1/api.proto\x12\btutti.v1\"\xd7\x03\n" +
+	"\x12tutti/v1/api.proto\x12\btutti.v1\"\xeb\x03\n" +
 	"\aJobSpec\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -4131,7 +4141,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04held\x18\x0e \x01(\bR\x04held\x12\x18\n" +
 	"\acomment\x18\x0f \x01(\tR\acomment\x12\x1d\n" +
 	"\n" +
-	"no_requeue\x18\x10 \x01(\bR\tnoRequeueB\n" +
+	"no_requeue\x18\x10 \x01(\bR\tnoRequeue\x12\x12\n" +
+	"\x04book\x18Z \x01(\bR\x04bookB\n" +
 	"\n" +
 	"\b_runtime\"=\n" +
 	"\x05Array\x12\x18\n" +

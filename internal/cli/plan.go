@@ -62,8 +62,10 @@ func (v *userVerb) printPlan(ctx context.Context, spec *tuttiv1.JobSpec) error {
 	if answer.Reason != "" {
 		text += "; " + term.Escape(answer.Reason)
 	}
-	if workflow := len(spec.Pieces) > 1; workflow && answer.Promisable {
+	if workflow := len(spec.Pieces) > 1; (workflow || spec.Book) && answer.Promisable {
 		text += "\nSubmitted now, it would be promised a start."
+	} else if spec.Book {
+		text += "\nSubmitted now, the booking would be refused."
 	} else if workflow && answer.Cause == 0 {
 		text += "\nSubmitted now, it would wait for a promise."
 	}

@@ -81,6 +81,7 @@ func (s jobSheet) addFacts(job *tuttiv1.Job) {
 	s.addIf(len(spec.GetAfter()) > 0, "After", jobspec.FormatAfter(spec.GetAfter()...))
 	s.addIf(spec.GetNoRequeue(), "Requeue", "no")
 	s.addStart(summary)
+	s.addIf(spec.GetBook(), "Booking", "yes")
 	s.addIf(spec.GetFixedStart(), "Fixed start", "yes")
 	s.addIf(job.Ended != 0, "Ended", showTime(job.Ended))
 	s.addIf(exitOfJob(job) != nil, "Exit code", fmt.Sprint(job.ExitCode))

@@ -61,3 +61,10 @@ func HoldLength(limit time.Duration) time.Duration {
 // MoveGain is the least that makes it worth moving a start which is wait away. A child
 // nudges for no less, and the parent agrees to no less.
 func MoveGain(wait time.Duration) time.Duration { return max(5*time.Second, wait/10) }
+
+// A booking asks for its start with BookingPriority. If it loses its holds it has KeptPriority,
+// so that nothing takes that start.
+const (
+	BookingPriority = 1
+	KeptPriority    = 1<<31 - 1
+)

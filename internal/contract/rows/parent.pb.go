@@ -238,7 +238,9 @@ type ParentProgress struct {
 	// Chosen has a piece, less its script, for each of a submission that leaves a choice.
 	Chosen []*tuttiv1.Piece `protobuf:"bytes,80,rep,name=chosen,proto3" json:"chosen,omitempty"`
 	// Earlier is as in a summary.
-	Earlier       []*tuttiv1.ClusterUse `protobuf:"bytes,81,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	Earlier []*tuttiv1.ClusterUse `protobuf:"bytes,81,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	// Accepted marks a booking whose start an earlier attempt decided.
+	Accepted      bool `protobuf:"varint,90,opt,name=accepted,proto3" json:"accepted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -467,6 +469,13 @@ func (x *ParentProgress) GetEarlier() []*tuttiv1.ClusterUse {
 		return x.Earlier
 	}
 	return nil
+}
+
+func (x *ParentProgress) GetAccepted() bool {
+	if x != nil {
+		return x.Accepted
+	}
+	return false
 }
 
 // ParentDying is a finished workflow whose pieces may still be running.
@@ -726,7 +735,7 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\x10ParentSubmission\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1c\n" +
-	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\"\x93\t\n" +
+	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\"\xaf\t\n" +
 	"\x0eParentProgress\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x126\n" +
@@ -759,7 +768,8 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\bfallback\x187 \x01(\v2\x14.tutti.wire.FallbackR\bfallback\x12-\n" +
 	"\asignals\x18F \x01(\v2\x13.tutti.wire.SignalsR\asignals\x12'\n" +
 	"\x06chosen\x18P \x03(\v2\x0f.tutti.v1.PieceR\x06chosen\x12.\n" +
-	"\aearlier\x18Q \x03(\v2\x14.tutti.v1.ClusterUseR\aearlier\x1aF\n" +
+	"\aearlier\x18Q \x03(\v2\x14.tutti.v1.ClusterUseR\aearlier\x12\x1a\n" +
+	"\baccepted\x18Z \x01(\bR\baccepted\x1aF\n" +
 	"\aCulprit\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12%\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x0f.tutti.v1.StateR\x05state\"a\n" +

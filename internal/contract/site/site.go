@@ -51,6 +51,8 @@ type Account struct {
 	Users map[string]float64
 	// Open lets anyone use the account, and not only its members.
 	Open bool
+	// BookingNodeHours is the most that its unfinished bookings may add up to.
+	BookingNodeHours int
 }
 
 // A Replica is one process of a scheduler group.

@@ -721,7 +721,11 @@ type Part struct {
 	// AtOnce marks an ordinary job. Its turn comes only when it can start, and it gets no Aim.
 	AtOnce bool `protobuf:"varint,82,opt,name=at_once,json=atOnce,proto3" json:"at_once,omitempty"`
 	// Limits has each piece's, if some are shorter than limit. A child may keep all for the longest.
-	Limits        []int64 `protobuf:"varint,83,rep,packed,name=limits,proto3" json:"limits,omitempty"`
+	Limits []int64 `protobuf:"varint,83,rep,packed,name=limits,proto3" json:"limits,omitempty"`
+	// Booked marks a part that starts at begin or never, however far ahead. Its turn has come if it fits
+	// then, and its hold never yields. Without a hold it stays reserved from then, through any outage,
+	// until that time has passed, it is withdrawn, or a Watched comes in a session that has not mentioned it.
+	Booked        bool `protobuf:"varint,90,opt,name=booked,proto3" json:"booked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -845,6 +849,13 @@ func (x *Part) GetLimits() []int64 {
 		return x.Limits
 	}
 	return nil
+}
+
+func (x *Part) GetBooked() bool {
+	if x != nil {
+		return x.Booked
+	}
+	return false
 }
 
 // Watch gives a part its place in the child's queue. The child nudges when the
@@ -2955,7 +2966,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\boverhead\x18\x01 \x01(\x03R\boverhead\x12\x1d\n" +
 	"\n" +
 	"hold_delay\x18\x02 \x01(\x03R\tholdDelay\x12!\n" +
-	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\xdc\x02\n" +
+	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\xf4\x02\n" +
 	"\x04Part\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
@@ -2970,7 +2981,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\fcandidate_of\x18P \x01(\x04R\vcandidateOf\x12\x10\n" +
 	"\x03way\x18Q \x01(\rR\x03way\x12\x17\n" +
 	"\aat_once\x18R \x01(\bR\x06atOnce\x12\x16\n" +
-	"\x06limits\x18S \x03(\x03R\x06limits\"-\n" +
+	"\x06limits\x18S \x03(\x03R\x06limits\x12\x16\n" +
+	"\x06booked\x18Z \x01(\bR\x06booked\"-\n" +
 	"\x05Watch\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\"\t\n" +
 	"\aWatched\"4\n" +

@@ -17,7 +17,7 @@ import (
 
 // Beside these, the job and each piece may have a limit.
 var jobKeys = []string{
-	"name", "begin", "fixed_start", "account", "user", "priority", "key", "runtime", "exit_code",
+	"name", "begin", "fixed_start", "book", "account", "user", "priority", "key", "runtime", "exit_code",
 	"array", "after", "hold", "comment", "no_requeue", "piece",
 }
 
@@ -47,7 +47,7 @@ func Load(path string) (*tuttiv1.JobSpec, error) {
 		Name: top.Word("name"), Key: top.Word("key"), User: top.Word("user"), Account: top.Word("account"),
 		Priority: int32(top.Int("priority", math.MinInt32, math.MaxInt32)),
 		Limit:    top.Duration("limit").Seconds(), Begin: tomlfile.Parsed(top, "begin", ParseBegin),
-		FixedStart: top.Bool("fixed_start"), ExitCode: int32(top.Int("exit_code", 0, 255)),
+		FixedStart: top.Bool("fixed_start"), Book: top.Bool("book"), ExitCode: int32(top.Int("exit_code", 0, 255)),
 		Array: tomlfile.Parsed(top, "array", jobspec.ParseArray), After: tomlfile.Parsed(top, "after", jobspec.ParseAfter),
 		Held: top.Bool("hold"), Comment: top.Word("comment"), NoRequeue: top.Bool("no_requeue"),
 	}

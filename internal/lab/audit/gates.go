@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/lab/record"
 )
 
@@ -179,6 +180,9 @@ func (j *job) priorities(from, until float64) (possible []int32) {
 	}
 	if !replaced(-never) {
 		possible = append(possible, j.submit.Priority)
+	}
+	if j.keepsBooking(until) {
+		possible = append(possible, core.KeptPriority)
 	}
 	for _, u := range j.updates {
 		if u.Priority != nil && u.Sent <= until && (u.Answer == record.Unknown || !replaced(u.Replied)) {

@@ -23,8 +23,11 @@ func (h *history) checkIdleness(v *Verdict) (planned int) {
 		if len(h.kinds[cluster]) > 1 || slices.ContainsFunc(h.Upkeep, keptUp) {
 			continue
 		}
-		idled := map[*job]bool{}
+		idled, bookings := map[*job]bool{}, h.bookingsOn(cluster)
 		for _, now := range h.lulls(cluster) {
+			if slices.ContainsFunc(bookings, func(j *job) bool { return h.endUnheard(j, now) }) {
+				continue
+			}
 			queue := h.rankedQueue(line, now)
 			planned += min(1, len(queue))
 			// The plan must not hang on a tie between two times.

@@ -215,6 +215,9 @@ func (f *finisher) submit(j *job) Submit {
 		User: l.User, Account: l.Account, Priority: l.Priority, Begin: l.Begin, Limit: l.Limit, Pieces: l.Pieces,
 		NoRequeue: l.NoRequeue, Array: j.array, Gates: l.Gates,
 	}
+	if l.Book {
+		s.Book, s.Priority, s.NoRequeue = true, max(l.Priority, core.BookingPriority), true
+	}
 	if s.Answer, s.Error = j.answer(); s.Answer != OK {
 		return s
 	}

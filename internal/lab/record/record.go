@@ -117,6 +117,8 @@ type Submit struct {
 	Limit     float64       `json:"limit,omitempty"`
 	Pieces    []trace.Piece `json:"pieces,omitempty"`
 	NoRequeue bool          `json:"no_requeue,omitempty"`
+	// Book marks a booking, whose start is Begin.
+	Book bool `json:"book,omitempty"`
 	// Array is the id of a task's array, which has no line of its own.
 	Array string `json:"array,omitempty"`
 	trace.Gates

@@ -271,4 +271,6 @@ func (s *Sim) newKey() string {
 	return strconv.Itoa(s.keys)
 }
 
-func forCluster(l *trace.Line) bool { return len(l.Pieces) == 1 && !trace.HasChoice(l.Pieces) }
+func forCluster(l *trace.Line) bool {
+	return len(l.Pieces) == 1 && !trace.HasChoice(l.Pieces) && !l.Book
+}

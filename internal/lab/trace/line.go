@@ -77,9 +77,11 @@ type Line struct {
 	Runtime  *float64 `json:"runtime,omitempty"`
 	Exit     int32    `json:"exit,omitempty"`
 	// FixedStart keeps a workflow's promised start from moving earlier.
-	FixedStart bool    `json:"fixed_start,omitempty"`
-	Pieces     []Piece `json:"pieces,omitempty"`
-	NoRequeue  bool    `json:"no_requeue,omitempty"`
+	FixedStart bool `json:"fixed_start,omitempty"`
+	// Book asks for a firm start at Begin.
+	Book      bool    `json:"book,omitempty"`
+	Pieces    []Piece `json:"pieces,omitempty"`
+	NoRequeue bool    `json:"no_requeue,omitempty"`
 	Gates
 
 	Cancel string `json:"cancel,omitempty"`
@@ -200,7 +202,7 @@ func (l *Line) Due(zero core.Time) core.Time { return zero.Add(core.DurationOf(l
 func (l *Line) Spec(zero core.Time) *tuttiv1.JobSpec {
 	spec := &tuttiv1.JobSpec{
 		Key: l.ID, Name: l.ID, User: l.User, Account: l.Account, Priority: l.Priority,
-		Limit: l.Limit, Runtime: l.Runtime, ExitCode: l.Exit, FixedStart: l.FixedStart,
+		Limit: l.Limit, Runtime: l.Runtime, ExitCode: l.Exit, FixedStart: l.FixedStart, Book: l.Book,
 		Held: l.StartsHeld(), NoRequeue: l.NoRequeue,
 	}
 	if l.Tasks > 0 {

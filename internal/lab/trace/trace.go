@@ -65,7 +65,7 @@ func (t *Trace) Uncoupled() *Trace {
 			case KindJob:
 				piece := whole.Pieces[i]
 				piece.Or, piece.MaxNodes = nil, 0
-				part.ID, part.Pieces, part.FixedStart = id, []Piece{piece}, false
+				part.ID, part.Pieces, part.FixedStart, part.Book = id, []Piece{piece}, false, false
 			case KindCancel:
 				part.Cancel = id
 			default:
@@ -81,7 +81,7 @@ func (t *Trace) Uncoupled() *Trace {
 // The trace must have been checked against the site.
 func (l *Line) Group(s *site.Site) int {
 	switch {
-	case len(l.Pieces) == 1 && !HasChoice(l.Pieces):
+	case len(l.Pieces) == 1 && !HasChoice(l.Pieces) && !l.Book:
 		return s.Cluster(l.Pieces[0].Cluster).Group
 	case l.Hosts() != "":
 		cluster, _ := home(s, l.Hosts())

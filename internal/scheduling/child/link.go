@@ -105,6 +105,7 @@ func (l *link) receive(m *wire.ToChild) {
 		l.planner.Watch(body.Watch.Part)
 	case *wire.ToChild_Watched:
 		l.timers.Stop(&l.awaiting)
+		l.planner.WithdrawUnmentionedBookings()
 	case *wire.ToChild_Aims:
 		for _, aim := range body.Aims.Parts {
 			l.planner.Aim(aim)

@@ -9,12 +9,14 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/fleet"
 	"tutti/internal/scheduling/lobby"
 )
 
 // The child's tables. Packages fleet, lobby, history and jobspec have their own.
 const (
+	tableBookings = 'b'
 	tableState    = 'c'
 	tableForecast = 'f'
 	tableHabits   = 'g'
@@ -32,6 +34,7 @@ type loadedRows struct {
 	launched   map[uint64]*job
 	dependents map[uint64]bool
 	holds      []*rows.ChildHold
+	bookings   []*wire.Part
 	usage      []*rows.ChildUsage
 	windows    []window
 }
@@ -94,6 +97,10 @@ func (c *Child) loadRow(key core.Key, value []byte) error {
 		row, err := decodeHold(value)
 		c.loaded.holds = append(c.loaded.holds, row)
 		return err
+	case tableBookings:
+		part := &wire.Part{}
+		c.loaded.bookings = append(c.loaded.bookings, part)
+		return proto.Unmarshal(value, part)
 	case tableForecast:
 		return proto.Unmarshal(value, c.forecaster.loaded)
 	case tableHabits:
@@ -128,6 +135,9 @@ func (c *Child) Start() {
 		}
 	}
 	c.book.restore(c.loaded.holds, c.lots != nil)
+	for _, part := range c.loaded.bookings {
+		c.planner.RestoreBooking(part)
+	}
 	c.lobby.Start(slices.Sorted(maps.Keys(c.loaded.dependents)))
 	c.loaded = loadedRows{}
 	c.planner.Start()

@@ -29,6 +29,12 @@ func (c plannerHost) SaveAbsences(row *rows.ChildAbsences) {
 	c.env.Put(CounterKey, c.state)
 }
 
+func (c plannerHost) SaveBooking(part *wire.Part) {
+	c.env.Put(core.NumberKey(tableBookings, part.Job), part)
+}
+
+func (c plannerHost) DeleteBooking(job uint64) { c.env.Delete(core.NumberKey(tableBookings, job)) }
+
 func (c plannerHost) Quote(q *wire.Quote) {
 	if e := c.planner.Part(q.Job); e != nil {
 		c.forecastQuote(q, e)

@@ -67,7 +67,7 @@ func Check(s *site.Site, group int, spec *tuttiv1.JobSpec, user string, admin bo
 	}
 	if owner != group {
 		return connect.Errorf(connect.CodeInvalidArgument,
-			"send this job to the scheduler %q, not %q: workflows and jobs with a choice of nodes go to the parent, and other jobs to their cluster",
+			"send this job to the scheduler %q, not %q: workflows, bookings and jobs with a choice of nodes go to the parent, and other jobs to their cluster",
 			s.GroupName(owner), s.GroupName(group))
 	}
 	tidy(spec)
@@ -97,7 +97,7 @@ func checkForm(s *site.Site, spec *tuttiv1.JobSpec) error {
 			return inPiece(spec.Pieces, i, err)
 		}
 	}
-	if err := cmp.Or(checkHetjob(spec.Pieces), checkCombinations(spec.Pieces)); err != nil {
+	if err := cmp.Or(checkHetjob(spec.Pieces), checkCombinations(spec.Pieces), checkBooking(s, spec)); err != nil {
 		return err
 	}
 	return cmp.Or(checkSize("the job", proto.Size(spec), MaxSize), checkArray(spec))

@@ -73,7 +73,7 @@ func digest(data []byte) uint64 {
 // difference names what sets a spec apart from the job that its key made, or returns "".
 func difference(first *rows.UsedKey, spec *tuttiv1.JobSpec, now core.Time) string {
 	switch again := digested(spec, now); {
-	case first.Digest != 0 && first.Digest == format3Digest(spec) && !HasChoice(spec.Pieces):
+	case first.Digest != 0 && first.Digest == format3Digest(spec) && !HasChoice(spec.Pieces) && !spec.Book:
 	case first.Settings != again.Settings:
 		return "script or settings"
 	case first.Environment != again.Environment:

@@ -84,6 +84,9 @@ type Job struct {
 
 // A Lobby belongs to one scheduler.
 type Lobby struct {
+	// MayBook returns what keeps a checked booking out, or nil. Only the parent is sent any.
+	MayBook func(*tuttiv1.JobSpec) error
+
 	env    core.SchedulerEnv
 	timers *timers.Queue
 	site   *site.Site

@@ -21,7 +21,7 @@ func (l *Lobby) Submit(call *core.Call, spec *tuttiv1.JobSpec) (uint64, error) {
 		l.timers.Set(&timers.Timer{}, l.env.Now().Add(wait), func() { l.host.Serve(call) })
 		return 0, nil
 	}
-	return jobspec.Once(l.env, spec, l.overQuota(spec), l.create)
+	return jobspec.Once(l.env, spec, l.refusal(spec), l.create)
 }
 
 // numberWait returns how long it is until a checked spec's ids may be given out.
@@ -40,7 +40,7 @@ func (l *Lobby) Plan(call *core.Call, spec *tuttiv1.JobSpec) (queues bool, err e
 	if ok, err := l.vet(call, spec); !ok {
 		return false, err
 	}
-	if err := l.overQuota(spec); err != nil {
+	if err := l.refusal(spec); err != nil {
 		return false, err
 	}
 	ticket := l.ticketFor(spec)
@@ -58,8 +58,13 @@ func (l *Lobby) Plan(call *core.Call, spec *tuttiv1.JobSpec) (queues bool, err e
 	return false, nil
 }
 
-func (l *Lobby) overQuota(spec *tuttiv1.JobSpec) error {
-	return jobspec.OverQuota(l.site, l.group, spec, l.unfinished(spec.User))
+// refusal returns what keeps a checked spec from becoming a new job, or nil.
+func (l *Lobby) refusal(spec *tuttiv1.JobSpec) error {
+	err := jobspec.OverQuota(l.site, l.group, spec, l.unfinished(spec.User))
+	if err == nil && spec.Book {
+		return l.MayBook(spec)
+	}
+	return err
 }
 
 // ticketFor returns nil for a plain job.
@@ -77,7 +82,7 @@ func (l *Lobby) ticketFor(spec *tuttiv1.JobSpec) *rows.Ticket {
 func (l *Lobby) create(spec *tuttiv1.JobSpec) uint64 {
 	id, ticket := l.host.NewID(), l.ticketFor(spec)
 	if spec.Array == nil {
-		l.host.Create(id, spec, ticket, l.env.Now())
+		l.host.Create(id, jobspec.AsBooked(spec), ticket, l.env.Now())
 	} else {
 		l.createArray(id, spec, ticket)
 	}

@@ -54,7 +54,7 @@ func (p *Parent) restart(w *workflow, why string) {
 	w.row = &rows.ParentProgress{
 		Job: w.id, Attempt: w.row.Attempt + 1, FalseStarts: falseStarts, Reserved: 1, Fallback: w.row.Fallback,
 		History: w.row.History, NodeSeconds: w.used(), PieceSeconds: w.usedByPiece(), Earlier: w.usedByCluster(),
-		Ticket: w.row.Ticket, Priority: w.row.Priority, Limit: w.row.Limit, Chosen: w.row.Chosen,
+		Ticket: w.row.Ticket, Priority: w.row.Priority, Limit: w.row.Limit, Chosen: w.row.Chosen, Accepted: w.accepted(),
 	}
 	w.phase, w.offered, w.rounds = due, 0, 0
 	// The pause keeps a child that ends every attempt from causing a busy loop.
@@ -62,6 +62,7 @@ func (p *Parent) restart(w *workflow, why string) {
 	for _, pt := range w.parts {
 		pt.partState = partState{}
 	}
+	p.keepBooking(w)
 	p.announce(w, tuttiv1.State_STATE_WAITING, 0, why)
 	p.wake(w)
 }

@@ -88,7 +88,7 @@ func (w *workflow) ways() []*part {
 }
 
 // ordinary reports whether w is at the parent only for the sake of its choice.
-func (w *workflow) ordinary() bool { return len(w.asked.Pieces) == 1 }
+func (w *workflow) ordinary() bool { return len(w.asked.Pieces) == 1 && !w.asked.Book }
 
 // combinationOf returns the combination that has the same options as some chosen pieces.
 func (m *menu) combinationOf(chosen []*tuttiv1.Piece) *combination {

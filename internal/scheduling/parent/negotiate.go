@@ -113,6 +113,12 @@ func (p *Parent) weighQuotes(w *workflow, r *round) {
 		first = now.Add(swapLead)
 	}
 	o := r.outlook(first)
+	if why := w.missesBooking(r.poll, o); why != "" && w.applying() {
+		p.finish(w, tuttiv1.State_STATE_FAILED, notBooked+why, 0)
+		return
+	} else if why != "" {
+		o.firm, o.reason = false, why
+	}
 	apart := o.turn && !o.firm && !w.ordinary()
 	if passOver := p.noteQuotes(w, r, o); passOver {
 		o.firm = false

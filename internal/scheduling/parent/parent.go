@@ -50,6 +50,8 @@ type Parent struct {
 	live   map[uint64]*workflow
 	byUser map[string]map[uint64]*workflow
 	counts map[tuttiv1.State]int32
+	// bookings has the unfinished ones by account.
+	bookings map[string][]*workflow
 	// dying has the finished workflows that may still be running somewhere.
 	dying map[uint64]*rows.ParentDying
 	// losses has, by job and in order, the requeued attempts of which word may yet come.
@@ -87,6 +89,7 @@ func New(env core.SchedulerEnv, s *site.Site) *Parent {
 		site:      s,
 		live:      map[uint64]*workflow{},
 		byUser:    map[string]map[uint64]*workflow{},
+		bookings:  map[string][]*workflow{},
 		counts:    map[tuttiv1.State]int32{},
 		dying:     map[uint64]*rows.ParentDying{},
 		active:    map[uint64]bool{},
@@ -96,6 +99,7 @@ func New(env core.SchedulerEnv, s *site.Site) *Parent {
 		inquiries: map[uint64]*inquiry{},
 	}
 	p.lobby = lobby.New(env, &p.timers, s, core.ParentGroup, host{p})
+	p.lobby.MayBook = p.mayBook
 	for _, cluster := range s.Clusters {
 		none := &sentHold{}
 		p.links = append(p.links, &link{cluster: cluster, parts: map[uint64]*part{}, ways: map[uint64][]*part{}, lastHold: none, lastGone: none})
@@ -164,6 +168,7 @@ func (p *Parent) loadProgress(value []byte) error {
 	w.row, w.offered = row, row.Reserved
 	w.applyChoice()
 	w.applyChanges()
+	w.rankAsAccepted()
 	p.show(w, core.Time(row.ShownStart), row.Reason)
 	return nil
 }
@@ -183,7 +188,7 @@ func (p *Parent) Start() {
 	}
 	var dependents []uint64
 	for id, w := range p.live { //nolint:gocritic // sorted below
-		if w.decided() {
+		if w.decided() || w.spec.Book {
 			p.active[id] = true
 		} else if len(w.row.Ticket.GetAfter()) > 0 {
 			dependents = append(dependents, id)
@@ -228,7 +233,11 @@ func (p *Parent) reached(w *workflow, at core.Time) bool {
 func (p *Parent) step(w *workflow) {
 	switch w.row.Stage {
 	case rows.ParentProgress_STAGE_OPEN:
-		p.stepOpen(w)
+		if why := p.lapsed(w); why != "" {
+			p.finish(w, tuttiv1.State_STATE_FAILED, why, 0)
+		} else {
+			p.stepOpen(w)
+		}
 	case rows.ParentProgress_STAGE_COMMITTED:
 		p.stepCommitted(w)
 	case rows.ParentProgress_STAGE_GO, rows.ParentProgress_STAGE_STARTED:
@@ -245,7 +254,7 @@ func (p *Parent) step(w *workflow) {
 		p.freeSlot(w)
 	}
 	p.answerSubmitters(w)
-	include(p.active, w.id, (w.decided() || w.phase.inRound() || len(w.submitters.calls) > 0) && p.live[w.id] == w)
+	include(p.active, w.id, (w.decided() || w.spec.Book || w.phase.inRound() || len(w.submitters.calls) > 0) && p.live[w.id] == w)
 	include(p.unsure, w.id, w.unsure() && p.live[w.id] == w)
 }
 

@@ -65,7 +65,7 @@ func (p *Parent) plan(call *core.Call, spec *tuttiv1.JobSpec) error {
 		p.planChoice(call, spec, m)
 		return nil
 	}
-	parts := p.splitParts(0, spec, spec.Pieces, p.env.Now())
+	parts := p.splitParts(0, jobspec.AsBooked(spec), spec.Pieces, p.env.Now())
 	if l := closedLink(parts); l != nil {
 		return p.unreachable(call, l)
 	}

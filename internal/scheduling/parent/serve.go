@@ -51,6 +51,9 @@ func (p *Parent) Serve(call *core.Call) {
 // update is never parked like a query: served again without a key, it could be refused
 // after it had taken effect. The client repeats it instead, and knows that it may have.
 func (p *Parent) update(call *core.Call, request *tuttiv1.UpdateRequest) error {
+	if w := p.live[request.Id]; w != nil && w.spec.Book {
+		return connect.Errorf(connect.CodeFailedPrecondition, "job %d is a booking, which cannot be changed or held: cancel it, and book again", w.id)
+	}
 	return p.lobby.Update(call, request, func() {
 		p.passLowerHolds()
 		p.replyWithSummary(call, request.Id, func(s *tuttiv1.Summary) proto.Message { return &tuttiv1.UpdateResponse{Job: s} })

@@ -46,6 +46,9 @@ func (p *Parent) submit(call *core.Call, spec *tuttiv1.JobSpec) error {
 	}
 	w := p.live[id]
 	if w == nil {
+		if err := refusalOf(p.finished(id).GetSummary()); err != nil {
+			return err
+		}
 		p.replyWithSummary(call, id, func(s *tuttiv1.Summary) proto.Message { return &tuttiv1.SubmitResponse{Job: s} })
 		return nil
 	}
@@ -79,7 +82,9 @@ func (p *Parent) answerSubmitters(w *workflow) {
 		return
 	}
 	for i, call := range s.calls {
-		switch {
+		switch refusal := refusalOf(summary); {
+		case refusal != nil:
+			p.env.Reply(call, nil, refusal)
 		case unsure:
 			p.env.Reply(call, nil, connect.Errorf(connect.CodeUnavailable, "it is saved as job %d, but %s", w.id, l.outOfReach()))
 		case i == 0 && (receipt == quoted || receipt == owed && summary.State == tuttiv1.State_STATE_PROMISED):
@@ -99,6 +104,9 @@ func (p *Parent) answerSubmitters(w *workflow) {
 func (p *Parent) awaitsNews(w *workflow) bool {
 	if w.row.State != tuttiv1.State_STATE_WAITING || !w.eligible() {
 		return false
+	}
+	if w.applying() {
+		return true
 	}
 	if l := closedLink(w.parts); l != nil {
 		return !p.reached(w, min(l.expected, w.submitters.answerBy))

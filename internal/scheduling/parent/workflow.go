@@ -101,7 +101,8 @@ func (p *Parent) splitParts(id uint64, spec *tuttiv1.JobSpec, pieces []*tuttiv1.
 				Priority:   spec.Priority,
 				Submitted:  int64(submitted),
 				Begin:      int64(core.TimeOf(spec.Begin)),
-				AtOnce:     len(pieces) == 1,
+				AtOnce:     len(pieces) == 1 && !spec.Book,
+				Booked:     spec.Book,
 				FixedStart: spec.FixedStart,
 			}})
 		}
@@ -125,6 +126,9 @@ func (p *Parent) admit(s *rows.ParentSubmission) *workflow {
 	}
 	w.applyChoice()
 	p.live[w.id] = w
+	if w.spec.Book {
+		p.bookings[w.spec.Account] = append(p.bookings[w.spec.Account], w)
+	}
 	if p.byUser[w.spec.User] == nil {
 		p.byUser[w.spec.User] = map[uint64]*workflow{}
 	}
@@ -147,6 +151,9 @@ func (p *Parent) evict(w *workflow) {
 	p.counts[w.summary.State]--
 	p.roll.set(w.id, nil)
 	delete(p.live, w.id)
+	if w.spec.Book {
+		p.bookings[w.spec.Account] = slices.DeleteFunc(p.bookings[w.spec.Account], func(other *workflow) bool { return other == w })
+	}
 	delete(p.active, w.id)
 	delete(p.unsure, w.id)
 	p.freeSlot(w)

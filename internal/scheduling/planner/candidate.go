@@ -43,6 +43,9 @@ func (pt *part) describes(spec *wire.Part) bool {
 
 // enlist follows newPart for a part that is about to be queued, and delist undoes it.
 func (p *Planner) enlist(pt *part) {
+	if pt.spec.Booked {
+		p.reserveBooking(pt)
+	}
 	if pt.isAlternative() {
 		pt.Cost, pt.From, pt.wide = 1, plan.Never, false
 		p.parts.alternatives[pt.spec.CandidateOf] = append(p.parts.alternatives[pt.spec.CandidateOf], pt)
@@ -50,6 +53,9 @@ func (p *Planner) enlist(pt *part) {
 }
 
 func (p *Planner) delist(pt *part) {
+	if pt.spec.Booked {
+		p.dropBooking(pt)
+	}
 	if job := pt.spec.CandidateOf; job != 0 {
 		p.parts.alternatives[job] = slices.DeleteFunc(p.parts.alternatives[job], func(other *part) bool { return other == pt })
 		if len(p.parts.alternatives[job]) == 0 {
@@ -58,7 +64,12 @@ func (p *Planner) delist(pt *part) {
 	}
 }
 
-func (pt *part) fullCost() int64 { return fairshare.Cost(pt.Nodes, time.Duration(pt.spec.Limit)) }
+func (pt *part) fullCost() int64 {
+	if pt.spec.Booked {
+		return 1
+	}
+	return fairshare.Cost(pt.Nodes, time.Duration(pt.spec.Limit))
+}
 
 // recount follows a change of state, but must not be called during a pass.
 func (p *Planner) recount(pt *part) {

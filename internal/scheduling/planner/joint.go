@@ -15,7 +15,7 @@ import (
 // Aim takes a waiting part's joint start.
 func (p *Planner) Aim(m *wire.Aim) {
 	pt := p.parts.byJob[m.Job]
-	if pt == nil {
+	if pt == nil || pt.spec.Booked {
 		return
 	}
 	from := m.Start

@@ -22,7 +22,7 @@ func (p *Planner) Watch(spec *wire.Part) {
 func (p *Planner) Requeue(h *Hold) {
 	pt := p.parts.byJob[h.Row.Part.Job]
 	if pt == nil {
-		pt = p.partFor(h.Row.Part)
+		pt = p.partFor(asRequeued(h.Row.Part))
 		pt.presumed = true
 	}
 	if pt.hold == nil && h.Row.Committed != nil && !pt.spec.AtOnce {
@@ -105,15 +105,19 @@ func (p *Planner) ParentLost() {
 	p.dropAnsweredAsks()
 }
 
-// WithdrawUnmentioned withdraws the parts that only older sessions mentioned.
+// WithdrawUnmentioned withdraws the parts that only older sessions mentioned, but for bookings.
 func (p *Planner) WithdrawUnmentioned() { p.withdrawBefore(p.parts.session) }
 
-// WithdrawAll withdraws every part that has no hold.
+// WithdrawAll withdraws every part that has no hold, but for bookings.
 func (p *Planner) WithdrawAll() { p.withdrawBefore(p.parts.session + 1) }
 
 func (p *Planner) withdrawBefore(session uint64) {
+	p.withdrawIf(func(pt *part) bool { return pt.session < session && !pt.spec.Booked })
+}
+
+func (p *Planner) withdrawIf(test func(*part) bool) {
 	for _, job := range slices.Sorted(maps.Keys(p.parts.byJob)) {
-		if p.parts.byJob[job].session < session {
+		if test(p.parts.byJob[job]) {
 			p.Withdraw(job)
 		}
 	}

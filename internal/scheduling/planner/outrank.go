@@ -133,12 +133,15 @@ type yielding struct {
 
 // sortOut returns the holds above the lowest priority, in order, and when the last
 // of all ends. It leaves out those that are being decided, until they have been.
+// Bookings never yield, so it lays those in the line.
 func (y *yielding) sortOut(booked []*Hold, lowest int32) (upper []*Hold, last int64) {
 	y.lowest = y.lowest[:0]
 	for _, h := range booked {
 		switch {
 		case h.Row.Tentative != nil:
 			continue
+		case h.Row.Part.Booked:
+			h.Committed().reserve(&y.line.Timeline)
 		case h.part.Priority > lowest:
 			upper = append(upper, h)
 		default:
@@ -180,8 +183,8 @@ func (p *Planner) stillFits(held Span, now core.Time) bool {
 }
 
 // displaces reports whether the entry is ready to take nodes from a lower hold. A
-// part that is still waiting for its partners is not.
+// part that is still waiting for its partners is not, nor is a booking, which may yet be refused.
 func (e *Entry) displaces() bool {
 	pt := e.part
-	return pt == nil || pt.hold == nil && (e.isJob() && !pt.presumed || pt.state == asked && !pt.ask.Dry)
+	return pt == nil || pt.hold == nil && !pt.spec.Booked && (e.isJob() && !pt.presumed || pt.state == asked && !pt.ask.Dry)
 }

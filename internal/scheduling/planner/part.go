@@ -47,6 +47,8 @@ type parts struct {
 	byJob map[uint64]*part
 	// asks await a pass, and pinned parts await the parent's decision.
 	asks, pinned []*part
+	// bookings are the booked parts, with holds or without.
+	bookings []*part
 	// quotes counts the quotes whose turn had come, and session the parent's sessions.
 	quotes, session uint64
 	linked          bool
@@ -66,6 +68,8 @@ type part struct {
 	hold  *Hold
 	state partState
 	timer timers.Timer
+	// lapse takes a booked part out of the queue once its start has passed.
+	lapse *timers.Timer
 	// session is the parent's session that last mentioned the part.
 	session uint64
 

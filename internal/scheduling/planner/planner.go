@@ -36,6 +36,9 @@ type Host interface {
 	Running() []Span
 	// SaveAbsences keeps a row for the next leader.
 	SaveAbsences(*rows.ChildAbsences)
+	// SaveBooking keeps a booked part for the next leader, until DeleteBooking.
+	SaveBooking(*wire.Part)
+	DeleteBooking(job uint64)
 }
 
 // A Start is an ordinary job whose reserved start is now, and its nodes of each lot.

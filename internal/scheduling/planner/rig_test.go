@@ -86,6 +86,8 @@ func (r *rig) RoughEstimate(*Entry) (core.Time, string)   { return 0, "" }
 func (r *rig) QuoteLater(q *wire.Quote, _ *Entry, _ bool) { r.Quote(q) }
 func (r *rig) Survey(*wire.Survey)                        {}
 func (r *rig) SaveAbsences(*rows.ChildAbsences)           {}
+func (r *rig) SaveBooking(*wire.Part)                     {}
+func (r *rig) DeleteBooking(uint64)                       {}
 func (r *rig) Running() []Span                            { return r.runs }
 
 func at(seconds float64) int64 { return int64(zero.Add(core.DurationOf(seconds))) }

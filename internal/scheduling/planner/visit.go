@@ -97,6 +97,10 @@ func (p *pass) visitPart(pt *part) visit {
 	// While the parent is deciding, the part also keeps its own earliest start.
 	var own []Span
 	switch at := p.takeTurn(pt); {
+	case p.isShort(pt):
+		p.keepWhatIsLeft(pt)
+		p.lineUp.pass(pt.ID, func(w waiter) { p.keepJoint(w) })
+		return v
 	case pt.state == pinned && pt.pin != nil:
 		own = pt.pin
 	case pt.state == pinned || pt.state == offered:
@@ -207,6 +211,9 @@ func (p *pass) lastOffered(pt *part) int64 {
 	if pt.spec.AtOnce {
 		return p.now
 	}
+	if pt.spec.Booked {
+		return max(p.now, pt.NotBefore)
+	}
 	if p.slips && pt.spec.FixedStart {
 		return max(p.now+int64(time.Minute), pt.NotBefore+int64(core.ArmLead))
 	}
@@ -216,6 +223,9 @@ func (p *pass) lastOffered(pt *part) int64 {
 // horizonOf returns the latest start that gives a part its turn, wherever it is in the queue. An
 // ask may reach further while little is booked, so that a flood cannot book far ahead of newcomers.
 func (p *pass) horizonOf(pt *part) int64 {
+	if pt.spec.Booked {
+		return p.lastOffered(pt)
+	}
 	if pt.state != asked || pt.ask.Reach == 0 || !p.littleIsBooked() {
 		return p.turnBy
 	}
@@ -237,5 +247,5 @@ func (p *pass) littleIsBooked() bool {
 
 // turnHasCome says whether a part with the given earliest start may be booked.
 func (p *pass) turnHasCome(pt *part, at int64) bool {
-	return at >= 0 && at <= p.lastOffered(pt) && pt.NotBefore <= p.beginBy && (at <= p.horizonOf(pt) || p.inFront(pt))
+	return at >= 0 && at <= p.lastOffered(pt) && (pt.NotBefore <= p.beginBy || pt.spec.Booked) && (at <= p.horizonOf(pt) || p.inFront(pt))
 }

@@ -1,0 +1,72 @@
+package jobspec
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
+)
+
+// maxBookingDays is how far ahead a start may be booked.
+const maxBookingDays = 366
+
+// checkBooking refuses a booking whose start or nodes could not be settled at once.
+func checkBooking(s *site.Site, spec *tuttiv1.JobSpec) error {
+	switch {
+	case !spec.Book:
+		return nil
+	case spec.Begin == 0:
+		return errors.New("a booking needs a begin time, which is its start")
+	case spec.Array != nil || len(spec.After) > 0 || spec.Held:
+		return errors.New("a booking cannot be an array, wait for other jobs or be held")
+	case HasChoice(spec.Pieces):
+		return errors.New("a booking cannot have alternatives or a range of nodes")
+	}
+	for _, piece := range spec.Pieces {
+		if c := s.Cluster(piece.Cluster); c != nil && c.Slurm != nil {
+			return fmt.Errorf("%s keeps its own Slurm, so a start cannot be booked there", c.Name)
+		}
+	}
+	return nil
+}
+
+// MayBook refuses a checked booking unless its account, which has so many node-hours booked, may add it.
+func MayBook(s *site.Site, spec *tuttiv1.JobSpec, booked float64, now core.Time) error {
+	account, lead := s.Account(spec.Account), core.TimeOf(spec.Begin).Sub(now)
+	switch {
+	case account == nil:
+		return denied("a booking needs an account to which an admin has given booking_node_hours")
+	case account.BookingNodeHours == 0:
+		return denied("the account %q may not book a start: an admin has given it no booking_node_hours", account.Name)
+	case lead <= 0 || lead > maxBookingDays*24*time.Hour:
+		return connect.Errorf(connect.CodeInvalidArgument, "a booking's begin time must be in the next %d days", maxBookingDays)
+	case booked+NodeHours(spec) > float64(account.BookingNodeHours):
+		return connect.Errorf(connect.CodeFailedPrecondition,
+			"the account %q has %.6g node-hours booked, and %.6g more would pass its allowance of %d (booking_node_hours); nothing was submitted",
+			account.Name, booked, NodeHours(spec), account.BookingNodeHours)
+	}
+	return nil
+}
+
+// NodeHours returns what a job without a choice uses if it runs to its limits.
+func NodeHours(spec *tuttiv1.JobSpec) (hours float64) {
+	for _, piece := range spec.Pieces {
+		hours += float64(piece.Nodes) * LimitOf(spec, piece) / time.Hour.Seconds()
+	}
+	return hours
+}
+
+// AsBooked returns a copy of a booking with all that booking implies, and any other spec itself.
+func AsBooked(spec *tuttiv1.JobSpec) *tuttiv1.JobSpec {
+	if spec.Book {
+		spec = proto.CloneOf(spec)
+		spec.Priority, spec.FixedStart, spec.NoRequeue = max(spec.Priority, core.BookingPriority), true, true
+	}
+	return spec
+}

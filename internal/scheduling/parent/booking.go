@@ -1,0 +1,98 @@
+package parent
+
+import (
+	"strings"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// A booking is a workflow that starts at its begin time or never. It is accepted when that start
+// is first decided. Until then any obstacle ends it, and from then on only the passing of the start.
+
+const (
+	// bookingPatience is how long the children have to accept a booking.
+	bookingPatience = 5 * time.Second
+	// notBooked starts the reason of a booking that was refused.
+	notBooked = "not booked: "
+)
+
+func (w *workflow) bookedStart() core.Time { return core.TimeOf(w.spec.Begin) }
+
+func (w *workflow) accepted() bool { return w.spec.Book && (w.row.Accepted || w.decided()) }
+
+// applying reports whether w is a booking that is yet to be accepted or refused.
+func (w *workflow) applying() bool { return w.spec.Book && !w.accepted() }
+
+// mayBook returns what keeps a checked booking from being submitted, or nil.
+func (p *Parent) mayBook(spec *tuttiv1.JobSpec) error {
+	var booked float64
+	for _, w := range p.bookings[spec.Account] {
+		booked += jobspec.NodeHours(w.spec)
+	}
+	if err := jobspec.MayBook(p.site, spec, booked, p.env.Now()); err != nil {
+		return err
+	}
+	if l := closedLink(p.splitParts(0, spec, spec.Pieces, 0)); l != nil {
+		return connect.NewError(connect.CodeUnavailable, notBooked+l.outOfReach())
+	}
+	return nil
+}
+
+// lapsed returns why a booking without holds must end. If it need not, it is woken when it must.
+func (p *Parent) lapsed(w *workflow) string {
+	switch {
+	case w.applying() && p.reached(w, w.submitted.Add(bookingPatience)):
+		return notBooked + "its clusters did not agree to it in time"
+	case w.accepted() && p.reached(w, w.bookedStart()):
+		return "it missed its booked start: " + w.row.Reason
+	}
+	return ""
+}
+
+// missesBooking says why quotes do not give a booking its start. It is empty if they do, and for other workflows.
+func (w *workflow) missesBooking(pl *poll, o outlook) string {
+	if !w.spec.Book || o.firm && o.start == w.bookedStart() {
+		return ""
+	}
+	where := "its clusters have"
+	for _, b := range pl.bids {
+		if !b.quote.Turn {
+			where = b.part.name() + " has"
+		}
+	}
+	return where + " too few nodes free from that time until its limit; they are out of service, or go to running, promised or higher-priority jobs"
+}
+
+// refusalOf returns the error for a booking that was refused, and nil for any other job.
+func refusalOf(s *tuttiv1.Summary) error {
+	if s.GetState() == tuttiv1.State_STATE_FAILED && strings.HasPrefix(s.Reason, notBooked) {
+		return connect.NewError(connect.CodeFailedPrecondition, s.Reason)
+	}
+	return nil
+}
+
+// rankAsAccepted puts the parts of an accepted booking that has lost its holds ahead of all others.
+func (w *workflow) rankAsAccepted() {
+	if w.row.Accepted {
+		for _, pt := range w.parts {
+			pt.wire = proto.CloneOf(pt.wire)
+			pt.wire.Priority = core.KeptPriority
+		}
+	}
+}
+
+// keepBooking tells the children in reach that an accepted booking still wants its start.
+func (p *Parent) keepBooking(w *workflow) {
+	if w.row.Accepted {
+		w.rankAsAccepted()
+		for _, pt := range w.parts {
+			p.sendWatch(pt)
+		}
+	}
+}

@@ -1,0 +1,83 @@
+package planner
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/timers"
+	"tutti/internal/contract/wire"
+)
+
+// A booked part starts at its begin time or never. While it has no hold it is reserved from then,
+// whatever has become of the parent and its partners, and the host keeps it for the next leader.
+// It may be days away, so it counts as no work ahead of others, nor against its owner.
+
+// reserveBooking follows newPart for a booked part that is about to be queued.
+func (p *Planner) reserveBooking(pt *part) {
+	pt.Cost, pt.From = 1, pt.NotBefore
+	p.parts.bookings = append(p.parts.bookings, pt)
+	p.host.SaveBooking(pt.spec)
+	pt.lapse = &timers.Timer{}
+	p.timers.Set(pt.lapse, core.Time(pt.spec.Begin).Add(core.StartDeadline), func() { p.Withdraw(pt.ID) })
+}
+
+// dropBooking undoes reserveBooking.
+func (p *Planner) dropBooking(pt *part) {
+	p.timers.Stop(pt.lapse)
+	p.parts.bookings = slices.DeleteFunc(p.parts.bookings, func(other *part) bool { return other == pt })
+	p.host.DeleteBooking(pt.ID)
+}
+
+// RestoreBooking queues a part that an earlier leader saved, unless its hold has done that.
+func (p *Planner) RestoreBooking(spec *wire.Part) { p.partFor(spec) }
+
+// WithdrawUnmentionedBookings must wait until the parent has named all its parts, however long that takes.
+func (p *Planner) WithdrawUnmentionedBookings() {
+	p.withdrawIf(func(pt *part) bool { return pt.spec.Booked && pt.session < p.parts.session })
+}
+
+// asRequeued returns the part that waits once its hold is lost. Nothing may pass a booking then.
+func asRequeued(spec *wire.Part) *wire.Part {
+	if spec.Booked {
+		spec = proto.CloneOf(spec)
+		spec.Priority = core.KeptPriority
+	}
+	return spec
+}
+
+// dropSparesOnBookings gives up the spares that are all that keeps a booking from its start.
+func (p *Planner) dropSparesOnBookings(now core.Time) {
+	for _, pt := range p.parts.bookings {
+		from := max(int64(now), pt.NotBefore)
+		if pt.hold != nil || p.padded.Fits(pt.Needs, from, pt.Length) || !p.base.Fits(pt.Needs, from, pt.Length) {
+			continue
+		}
+		for _, h := range p.holds.booked {
+			if slices.ContainsFunc(h.spare, func(s Span) bool { return s.From < from+pt.Length && from < s.Until }) {
+				p.setSpare(h, nil)
+			}
+		}
+	}
+}
+
+// isShort reports whether the part is an accepted booking that has no room at its start.
+func (p *pass) isShort(pt *part) bool {
+	return pt.spec.Booked && pt.Priority == core.KeptPriority && pt.pin == nil && !p.line.Fits(pt.Needs, p.lastOffered(pt), pt.Length)
+}
+
+// keepWhatIsLeft keeps all the nodes that a short booking could use at its start, since the rest may return in time.
+func (p *pass) keepWhatIsLeft(pt *part) {
+	from := p.lastOffered(pt)
+	free := p.line.Free(from, from+pt.Length, nil)
+	left := Span{pt.ID, from, from + pt.Length, make([]int32, len(free))}
+	for _, need := range p.planner.lots.Needs(pt.Needs) {
+		for _, lot := range need.Classes {
+			n := min(need.Nodes, max(0, free[lot]-left.Take[lot]))
+			need.Nodes, left.Take[lot] = need.Nodes-n, left.Take[lot]+n
+		}
+	}
+	left.reserve(&p.line.Timeline)
+	p.keep([]Span{left})
+}

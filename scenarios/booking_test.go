@@ -1,0 +1,220 @@
+package scenarios
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect/v2"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
+	"tutti/internal/lab/record"
+	"tutti/internal/lab/sim"
+	"tutti/internal/lab/trace"
+)
+
+// bookingStage has clusters of 8 nodes. Bea's account may book 40 node-hours, and Nick's none.
+func bookingStage(t *testing.T, options sim.Options) *stage { return bookingStageOf(t, 8, options) }
+
+func bookingStageOf(t *testing.T, nodes int, options sim.Options) *stage {
+	t.Parallel()
+	text := "name = 'stage'\n[policy]\nhorizon = '10s'\n" +
+		"[[account]]\nname = 'beam'\nusers = ['bea', 'bo']\nbooking_node_hours = 40\n[[account]]\nname = 'plain'\nusers = ['nick']\n"
+	for _, name := range groups[1:] {
+		text += fmt.Sprintf("[[cluster]]\nname = '%[1]s'\nnodes_per_agent = 2\n[[cluster.nodes]]\nnames = '%[1]s[1-%[2]d]'\n"+
+			"cpus = 1\nmemory = '1G'\n", name, nodes)
+	}
+	config, err := site.Parse("stage.toml", []byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return stageOf(t, config, options)
+}
+
+func booking(id, user string, start, runtime float64, pieces ...trace.Piece) *trace.Line {
+	line := job(id, user, runtime, pieces...)
+	line.Begin, line.Book = &start, true
+	return line
+}
+
+func (s *stage) wantRefused(line *trace.Line, code connect.Code, words string) {
+	s.t.Helper()
+	_, err := sim.Ask[*tuttiv1.SubmitResponse](s.Sim, core.ParentGroup, &tuttiv1.SubmitRequest{Spec: line.Spec(s.Zero())})
+	if connect.CodeOf(err) != code || !strings.Contains(fmt.Sprint(err), words) {
+		s.t.Errorf("%s was answered with %v, want %v and %q", line.ID, err, code, words)
+	}
+}
+
+func TestABookingDaysAheadIsPromisedAtOnceAndKept(t *testing.T) {
+	const start = 50 * hour
+	s := bookingStage(t, sim.Options{})
+	s.stream("a", 10*minute, 3*hour, 60*hour)
+	s.stream("b", 10*minute, 3*hour, 60*hour)
+	s.send(hour, booking("both", "bea", start, hour, on("a", 8), on("b", 8)))
+	s.send(hour, booking("alone", "bo", start+5*hour, hour, on("a", 8)))
+	urgent := job("urgent", "uma", 2*hour, on("a", 8))
+	urgent.Priority = 9
+	s.send(start-hour, urgent)
+	unbooked := job("unbooked", "bea", hour, on("b", 1), on("c", 1))
+	unbooked.Begin, unbooked.FixedStart = new(start+9*hour), true
+	s.send(hour, unbooked)
+	r := s.finish(100 * hour)
+	if both, other := r.submit("both"), r.submit("unbooked"); both.Answer != record.Promised || other.Answer != record.Waiting {
+		t.Errorf("the booking was answered %q, and a plain begin time %q", both.Answer, other.Answer)
+	}
+	r.wantStart("both", start-0.1, start+1)
+	r.wantStart("alone", start+5*hour-0.1, start+5*hour+1)
+	r.wantUndisturbed("both", "alone", "urgent")
+	r.wantAppointmentsKept()
+}
+
+func TestABookingIsRefusedWithTheReason(t *testing.T) {
+	s := bookingStage(t, sim.Options{})
+	s.send(0, job("long", "lee", 10*hour, on("c", 8)))
+	s.send(0, booking("first", "bea", 24*hour, 2*hour, on("a", 8), on("b", 8)))
+	s.RunUntil(10)
+	s.wantRefused(booking("no right", "nick", hour, 60, on("a", 1)), connect.CodePermissionDenied, "booking_node_hours")
+	s.wantRefused(booking("no account", "ned", hour, 60, on("a", 1)), connect.CodePermissionDenied, "needs an account")
+	s.wantRefused(booking("past", "bea", 1, 60, on("a", 1)), connect.CodeInvalidArgument, "next 366 days")
+	s.wantRefused(booking("too much", "bo", 48*hour, hour, on("a", 8)), connect.CodeFailedPrecondition, "allowance of 40")
+	s.wantRefused(booking("clash", "bo", 25*hour, 60, on("c", 1), on("b", 1)), connect.CodeFailedPrecondition, "b has too few nodes")
+	for range 2 { // The second is a retry with the same key.
+		s.wantRefused(booking("busy", "bo", hour, 60, on("a", 1), on("c", 1)), connect.CodeFailedPrecondition, "c has too few nodes")
+	}
+	unbooked := booking("first", "bea", 24*hour, 2*hour, on("a", 8), on("b", 8)).Spec(s.Zero())
+	unbooked.Book = false
+	if _, err := sim.Ask[*tuttiv1.SubmitResponse](s.Sim, core.ParentGroup, &tuttiv1.SubmitRequest{Spec: unbooked}); err == nil {
+		t.Error("a booking's key was taken for a job that is no booking")
+	}
+	if _, err := sim.Ask[*tuttiv1.UpdateResponse](s.Sim, core.ParentGroup, &tuttiv1.UpdateRequest{Id: s.Number("first"), Held: new(true)}); err == nil {
+		t.Error("a booking was held")
+	}
+	// A cancel gives back the allowance and the nodes.
+	s.send(20, &trace.Line{Cancel: "first"})
+	s.send(30, booking("second", "bo", 24*hour, 2*hour, on("a", 8), on("b", 8)))
+	s.RunUntil(40)
+	if start := s.shownStart("second", tuttiv1.State_STATE_PROMISED); start != 24*hour {
+		t.Errorf("it was promised %.3f", start)
+	}
+}
+
+// Each outage drops the holds, and meanwhile jobs come that would run past the booked start.
+func TestABookedStartOutlastsAnOutage(t *testing.T) {
+	const start = 300.0
+	parentDown, partnerCut := fault(trace.Kill, parent, trace.AllReplicas, 200), fault(trace.Isolate, "b", trace.WholeCluster, 200)
+	for name, faults := range map[string]map[float64]trace.Line{
+		"parent":                    {10: *parentDown},
+		"partner":                   {10: *partnerCut},
+		"parent and child's leader": {10: *parentDown, 60: *fault(trace.Kill, "a", trace.Leader, 20)},
+		"parent and whole child":    {10: *parentDown, 20: *fault(trace.Kill, "a", trace.AllReplicas, 60)},
+		"partner and both leaders":  {10: *partnerCut, 60: *fault(trace.Kill, "a", trace.Leader, 20), 80: *fault(trace.Kill, parent, trace.Leader, 20)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := bookingStage(t, sim.Options{Full: true})
+			s.send(1, booking("booked", "bea", start, 20, on("a", 8), on("b", 8)))
+			for at, line := range faults {
+				s.send(at, &line)
+			}
+			for i := range 24 {
+				s.send(5+10*float64(i), job(fmt.Sprint("long-", i), "lee", 300, on("a", 1)))
+			}
+			urgent := job("urgent", "uma", 300, on("a", 1))
+			urgent.Priority = 9
+			s.send(120, urgent)
+			s.send(130, job("short", "sam", 30, on("a", 2)))
+			s.RunUntil(start + 1)
+			if attempt := s.get("booked").Attempt; attempt < 2 {
+				t.Errorf("it is in attempt %d, so it never lost its holds", attempt)
+			}
+			r := s.finish(start + 40)
+			r.wantStart("booked", start-0.1, start+1)
+			r.wantStart("short", 130, 135)
+			r.wantUndisturbed("booked")
+		})
+	}
+}
+
+func TestABookingThatMissesItsStartFailsAndFreesItsNodes(t *testing.T) {
+	s := bookingStage(t, sim.Options{Full: true})
+	s.send(1, booking("booked", "bea", 80, 20, on("a", 8), on("b", 8)))
+	s.send(10, fault(trace.Kill, parent, trace.AllReplicas, 100))
+	s.send(50, job("long", "lee", 300, on("a", 8)))
+	s.RunUntil(130)
+	if got := s.get("booked").Summary; got.State != tuttiv1.State_STATE_FAILED || !strings.Contains(got.Reason, "missed its booked start") {
+		t.Errorf("it is %v", got)
+	}
+	r := s.finish(140)
+	r.wantStart("long", 80, 86)
+	r.wantNoHolds()
+}
+
+func TestABookingCancelledInAnOutageFreesItsNodes(t *testing.T) {
+	s := bookingStage(t, sim.Options{Full: true})
+	s.send(1, booking("booked", "bea", 200, 20, on("a", 8), on("b", 8)))
+	s.send(10, fault(trace.Isolate, "b", trace.WholeCluster, 80))
+	s.send(5, job("on a", "lee", 300, on("a", 8)))
+	s.send(5, job("on b", "lee", 300, on("b", 8)))
+	s.send(60, &trace.Line{Cancel: "booked"})
+	r := s.finish(120)
+	r.wantStart("on a", 60, 62)
+	r.wantStart("on b", 90, 100)
+}
+
+// Each seed has a long queue, and outages in any order and overlap that end before the first booked start.
+func TestBookedStartsOutlastOutagesUnderLoad(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s, dice := bookingStage(t, sim.Options{Full: true}), rand.New(rand.NewPCG(seed, 0))
+			s.send(1, booking("wide", "bea", 200, 10, on("a", 8), on("b", 5)))
+			s.send(1, booking("narrow", "bo", 205, 10, on("b", 3), on("c", 4)))
+			for i := range 150 {
+				line := job(fmt.Sprint("load-", i), fmt.Sprint("sam", i%5), 1+300*dice.Float64()*dice.Float64(), on(groups[1+i%3], 1+dice.Int32N(4)))
+				if i%4 == 0 {
+					line.Pieces = append(line.Pieces, on(groups[1+(i+1)%3], 1+dice.Int32N(4)))
+				}
+				line.Priority = dice.Int32N(12) / 5
+				s.send(2+190*dice.Float64(), line)
+			}
+			for range 5 {
+				kind, who := []string{trace.Kill, trace.Pause, trace.Isolate}[dice.IntN(3)], []string{trace.Leader, trace.AllReplicas}[dice.IntN(2)]
+				s.send(5+100*dice.Float64(), fault(kind, groups[dice.IntN(4)], who, 1+70*dice.Float64()))
+			}
+			r := s.finish(230)
+			r.wantStart("wide", 199.9, 201)
+			r.wantStart("narrow", 204.9, 206)
+			r.wantUndisturbed("wide", "narrow")
+		})
+	}
+}
+
+// The wide booking's spare is one of the two nodes that the narrow one needs again after the outage.
+func TestASpareDoesNotCostABookingItsStart(t *testing.T) {
+	s := bookingStageOf(t, 10, sim.Options{Full: true})
+	s.send(1, booking("narrow", "bo", 100, 10, on("a", 2), on("c", 1)))
+	s.send(2, booking("wide", "bea", 100, 10, on("a", 8), on("b", 1)))
+	s.send(10, fault(trace.Isolate, "c", trace.WholeCluster, 50))
+	r := s.finish(130)
+	r.wantStart("narrow", 99.9, 101)
+	r.wantUndisturbed("wide", "narrow")
+}
+
+func TestABookingIsPromisedAtOnceBehindALongQueue(t *testing.T) {
+	const start = 30 * hour
+	s := bookingStage(t, sim.Options{})
+	for i := range 3000 {
+		line := job(fmt.Sprint("queued-", i), fmt.Sprint("sam", i%7), hour+float64(i), on("a", int32(1+i%5)))
+		if i < 10 {
+			line.Priority = 5
+		}
+		s.send(0, line)
+	}
+	s.send(10, booking("booked", "bea", start, hour, on("a", 8), on("b", 1)))
+	r := s.finish(start + 2*hour)
+	if submit := r.submit("booked"); submit.Answer != record.Promised || submit.Replied > 10.1 {
+		t.Errorf("it was answered %q at %.3f", submit.Answer, submit.Replied)
+	}
+	r.wantStart("booked", start-0.1, start+1)
+}
