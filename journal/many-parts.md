@@ -46,3 +46,6 @@ from 0.63 to 1.06 points, past the limit. So it applies from four parts on.
 The mean loss on these small clusters is about 0.3 points more than at 37c61f1, and the cluster that has most of the wide pieces loses 2.4 to 4.2, where it lost 2.1.
 We were sure that joint starts were the cause. They are not: without them the loss was 0.56 and 0.63. Nor did it go without fallbacks (0.61, 0.76), without spares (0.55, 0.66),
 or with overdue joint starts dropped (0.61, 0.61). With no passes put off and no loans for absent nodes it was 0.45 and 0.64. Runs differ by about 0.1 by chance.
+
+Part of the worst cluster's figure is its reference. It is 92.2% busy, where it was 92.7%, while its uncoupled run rose from 94.8% to 95.7%. It has 42 pieces that each want a third of it.
+Over all twelve, the coupled runs are 0.2 to 0.4 points less busy than at 37c61f1, and the uncoupled ones are the same to about 0.1.
