@@ -15,6 +15,8 @@ const (
 	callGap     = time.Second
 	recallGap   = 200 * time.Millisecond
 	quickCalls  = 5
+	// A relay that is merely busy must not send its block to shake hands with every replica.
+	callsBeforeDirect = 2
 	// Relays that take note may still be of no use. So an agent that has long had no session
 	// calls the replicas itself a few times, the more seldom the more agents may be doing so.
 	leastShunned    = 10 * time.Second
@@ -151,12 +153,12 @@ func (m *Member) Flush() core.Time {
 	return min(m.callAt, m.shunnedAt, m.forwarder.flush())
 }
 
-// call asks for a beat through the relays, and directly too if they took no note of the last call.
+// call asks for a beat through the relays, and directly too if they took no note of the last ones.
 func (m *Member) call(now core.Time) {
 	for _, relay := range m.block.Relays {
 		m.callVia(relay)
 	}
-	if m.unnoted > 0 {
+	if m.unnoted >= callsBeforeDirect {
 		m.callVia(m.self)
 	}
 	m.unnoted++
