@@ -31,3 +31,25 @@ and the old replicas refused the data.
 
 The job without a script was not charged for the 40 s before the upgrade, because format 2 does not say when an agent was last alive.
 We left that, and the changelog says it.
+
+# Steps through the upgrade to format 4
+
+## The problem
+
+Sites of each earlier version, with work in every state, were stopped in both ways and opened with the fourth. Nothing stored was lost, and each
+promised start was kept to 0.03 s. But a script that had run on failed at its next `srun` on another agent, with `chdir : no such file or directory`.
+Its `srun` was the new program, and opened with an errand. The watchdog there was still the old one, and took that for an empty launch. No fixture
+could show it, since a fixture has no processes.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Leave the errand out for an old watchdog | Three lines, but hetjobs, PMI and the granting of GPUs have changed too. Each would need its old code kept |
+| Requeue such scripts at the upgrade | Loses work that the manual says runs on |
+| Have `srun` run `/proc/PID/exe` of its watchdog | A user may not open that of root's process |
+| Have the agent copy the old program to a file | Needs a place that is not `noexec`, and clearing up |
+| Have the agent hand `srun` a descriptor of the old program | Chosen. It knows nothing of any version's messages, so it serves later upgrades too. The job keeps the behaviour that it was written for |
+
+With that, scripts, hetjobs and an unprivileged user's step that began while the agents were down all completed in their first attempt, from the second and third versions.
+The first had no steps. An old watchdog still ignores `tutti signal`, although the command succeeds.

@@ -235,8 +235,10 @@ type Layout struct {
 	// Refusal, if set, stands for all the rest.
 	Refusal string `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// Order has no more of the script than its hetjob field.
-	Order         *StartShare `protobuf:"bytes,2,opt,name=order,proto3" json:"order,omitempty"`
-	Roster        *Roster     `protobuf:"bytes,3,opt,name=roster,proto3" json:"roster,omitempty"`
+	Order  *StartShare `protobuf:"bytes,2,opt,name=order,proto3" json:"order,omitempty"`
+	Roster *Roster     `protobuf:"bytes,3,opt,name=roster,proto3" json:"roster,omitempty"`
+	// Version is that of this protocol, as the watchdog speaks it.
+	Version       int32 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -290,6 +292,13 @@ func (x *Layout) GetRoster() *Roster {
 		return x.Roster
 	}
 	return nil
+}
+
+func (x *Layout) GetVersion() int32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 // Claim asks the watchdog for CPUs and GPUs, until the connection closes. Nodes are
@@ -1489,11 +1498,12 @@ const file_tutti_wire_step_proto_rawDesc = "" +
 	"\x04body\"7\n" +
 	"\tReception\x12\x18\n" +
 	"\atrouble\x18\x01 \x01(\tR\atrouble\x12\x10\n" +
-	"\x03env\x18\x02 \x01(\fR\x03env\"|\n" +
+	"\x03env\x18\x02 \x01(\fR\x03env\"\x96\x01\n" +
 	"\x06Layout\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12,\n" +
 	"\x05order\x18\x02 \x01(\v2\x16.tutti.wire.StartShareR\x05order\x12*\n" +
-	"\x06roster\x18\x03 \x01(\v2\x12.tutti.wire.RosterR\x06roster\"\x8d\x01\n" +
+	"\x06roster\x18\x03 \x01(\v2\x12.tutti.wire.RosterR\x06roster\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x05R\aversion\"\x8d\x01\n" +
 	"\x05Claim\x12\x12\n" +
 	"\x04cpus\x18\x01 \x03(\x05R\x04cpus\x12\x1e\n" +
 	"\n" +

@@ -61,10 +61,10 @@ func ask(ctx context.Context, conn net.Conn, link *Link, errand *wire.Errand) (*
 }
 
 // DialDesk reaches the watchdog with this mark.
-func DialDesk(mark string) (net.Conn, error) {
+func DialDesk(mark string) (*net.UnixConn, error) {
 	for ; ; time.Sleep(time.Second) {
 		// The desk's queue is full when thousands of steps wait.
-		if desk, err := net.Dial("unix", Desk(mark).Name); !errors.Is(err, syscall.EAGAIN) {
+		if desk, err := net.DialUnix("unix", nil, Desk(mark)); !errors.Is(err, syscall.EAGAIN) {
 			return desk, err
 		}
 	}

@@ -65,7 +65,13 @@ func (j *Job) Join() (*Group, error) {
 		return nil, fmt.Errorf("the job is ending, or its script runs on another machine: %w", err)
 	}
 	j.own = &Group{Environment: os.Environ(), desk: desk, link: NewLink(desk, desk)}
-	return j.own, j.own.readLayout()
+	if err := j.own.readLayout(); err != nil {
+		return nil, err
+	}
+	if j.own.layout.Version != Version {
+		return nil, j.handOver(mark, desk)
+	}
+	return j.own, nil
 }
 
 // Run runs one step, whose parts are in the order of their groups. It returns the highest

@@ -81,7 +81,7 @@ func openDesk(f folder, charge *rows.WatchdogCharge) (io.Closer, error) {
 func (d *desk) serve(conn *net.UnixConn) {
 	defer conn.Close()
 	link := step.NewLink(conn, conn)
-	if d.order.Task.GetScript() == nil || !isOurs(callerOf(conn)) {
+	if caller, err := step.PeerOf(conn); err != nil || d.order.Task.GetScript() == nil || !isOurs(caller) {
 		link.Send(&wire.Layout{Refusal: "only a job's script, and the processes that it starts on its own node, can run commands on the job's nodes"})
 		return
 	}
@@ -104,20 +104,6 @@ func (d *desk) serve(conn *net.UnixConn) {
 	}
 }
 
-// callerOf returns the process that made a connection, or zeros.
-func callerOf(conn *net.UnixConn) (caller syscall.Ucred) {
-	raw, err := conn.SyscallConn()
-	if err != nil {
-		return caller
-	}
-	_ = raw.Control(func(fd uintptr) { // If it fails, caller stays zero.
-		if found, err := syscall.GetsockoptUcred(int(fd), syscall.SOL_SOCKET, syscall.SO_PEERCRED); err == nil {
-			caller = *found
-		}
-	})
-	return caller
-}
-
 func (d *desk) awaitLayout() *wire.Layout {
 	order := proto.CloneOf(d.order)
 	order.Task.Script = &tuttiv1.Script{Hetjob: order.Task.Script.Hetjob}
@@ -130,7 +116,7 @@ func (d *desk) awaitLayout() *wire.Layout {
 		time.Sleep(rosterPoll)
 	}
 	d.used = make([]int32, len(roster.Cpus))
-	return &wire.Layout{Order: order, Roster: roster}
+	return &wire.Layout{Order: order, Roster: roster, Version: step.Version}
 }
 
 // enter queues a claim, unless it is malformed.

@@ -135,6 +135,7 @@ func (s *Scripts) adopt(f folder) error {
 	s.adopted = append(s.adopted, charge.Order)
 	if w.relay() {
 		go w.follow()
+		go w.lendProgram()
 	} else {
 		w.conclude()
 	}
