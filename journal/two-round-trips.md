@@ -17,8 +17,8 @@ With a sync of 0.3 ms:
 | clusters 40 ms away | 84 ms | 127 to 129 ms |
 
 For the rate, every workflow passes through the parent's one loop. It must be checked and digested, have its key looked up, have three rows encoded and
-one again, and send and take two messages for each cluster. A profile puts those at about 45 µs, which is 22,000 a second. HTTP/2 costs twice that,
-but on other cores. The memory that it keeps is about 2.3 KB a workflow.
+one again, and send and take two messages for each cluster. With Raft's share, a profile on a crowded machine puts those at 63 µs, which is 16,000 a second.
+HTTP/2 costs more than that again, but on other cores.
 
 ## Two round trips
 
@@ -58,6 +58,29 @@ hold before it knows T. We measured, from the quotes of simulated runs, what it 
 
 While it stands, such a hold hides several times its own room from every other quote, and at 400 a second there are 16 of them. That would give later starts to
 save 37 ms of an answer, and the wait comes first. We did not build it. Holding only the earliest start would do no harm, and would serve a quiet site.
+
+## Where it ended
+
+On a quiet 32-core machine, old and new ran in turn on three new seeds. `APART` adds the delays with a relay on loopback. Times are p50/p99 in ms.
+
+| `benchmarks/harrowgate` | 37c61f1 | now | floor |
+| --- | --- | --- | --- |
+| promised, `APART=2 ensemble-far` | 27/41, 26/35, 26/38 | 18/28, 18/30, 18/27 | 8.6 |
+| waiting, the same | 13/19, 13/19, 13/19 | 10/17, 10/17, 10/16 | 4.3 |
+| promised, `APART=40 agree-far` | 137/142, 137/144, 137/142 | 92/99, 91/97, 92/100 | 84 |
+| promised, `RATE=2000 peak-far`, 35% of all | 31/65, 31/59, 28/58 | 23/45, 24/47, 23/49 | |
+| all, `RATE=6400 peak`, on other seeds | not run | 4/13, 6/23, 10/24 | |
+| all, `RATE=12800 peak` | 15/123, 12/70, 13/74 | 13/259, 17/83, 16/138 | |
+
+A promise is 7 to 9 ms above its floor at either distance. We take that to be the waits for five turns of two loops, and for a write that is already under way.
+At 12,800 a second the parent's loop is nearly full, and **the new code is slower than the old**. Joint starts and forecasts have added work for each workflow
+on both sides, which is our guess at the cause. So 16,000 is out of reach without taking the digest, the key's lookup and the encoding off the loop.
+
+| Also tried | Result | Kept |
+| --- | --- | --- |
+| Reading the time without a system call | It had been 13% of the parent's loop | yes |
+| Collecting at most every 2 s, with up to 512 MiB of garbage | At 12,800 a second, 10% less CPU. But p99 was 868, 78 and 104 ms against 63, 283 and 105, so no gain is shown there | yes, for the CPU, and since large clusters' leaders use it too |
+| A child saves news of a hold before it runs a pass | 19/28, 18/28, 18/30 against the first row above | no |
 
 ## Work that grew with the queue
 
