@@ -100,7 +100,9 @@ func PeerOf(conn *net.UnixConn) (peer syscall.Ucred, err error) {
 		return peer, err
 	}
 	var found *syscall.Ucred
-	closed := raw.Control(func(fd uintptr) { found, err = syscall.GetsockoptUcred(int(fd), syscall.SOL_SOCKET, syscall.SO_PEERCRED) })
+	closed := raw.Control(func(fd uintptr) {
+		found, err = syscall.GetsockoptUcred(int(fd), syscall.SOL_SOCKET, syscall.SO_PEERCRED)
+	})
 	if err = errors.Join(closed, err); err != nil {
 		return peer, err
 	}
