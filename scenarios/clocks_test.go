@@ -59,7 +59,7 @@ func TestDriftingClockCostsNoStart(t *testing.T) {
 }
 
 // A cluster that boots out of the parent's reach, or with it, has only wall clocks to go by.
-func TestGuessedClockShortensNoFence(t *testing.T) {
+func TestGuessedClockShortensNoTimeoutOrFence(t *testing.T) {
 	const runtime = 25 * minute
 	for _, c := range []struct {
 		name string
@@ -72,8 +72,8 @@ func TestGuessedClockShortensNoFence(t *testing.T) {
 		{"agreed by the whole site", hour, 10, 1, []string{parent, "b", "c"}},
 		{"slow at the start", -hour, 30 * minute, 30*minute + 5, nil},
 	} {
-		t.Run(c.name, func(t *testing.T) {
-			s := replicated(t)
+		cutOff := func(t *testing.T, length float64) (s *stage, cut float64) {
+			s = replicated(t)
 			for _, group := range append(c.others, "a") {
 				skew := fault(trace.Skew, group, trace.AllReplicas, 2*hour)
 				skew.By = c.by
@@ -90,8 +90,17 @@ func TestGuessedClockShortensNoFence(t *testing.T) {
 			}
 			s.RunUntil(c.boot + 10)
 			agent := slices.Index([]string{"a[1-2]", "a[3-4]", "a[5-6]", "a[7-8]"}, s.get("j").Runs[0].Nodes)
-			s.Strike(fault(trace.Isolate, "a", trace.OneAgent, runtime), s.agentsOfA()[agent])
-			cut := s.Now()
+			s.Strike(fault(trace.Isolate, "a", trace.OneAgent, length), s.agentsOfA()[agent])
+			return s, s.Now()
+		}
+		t.Run(c.name+", within the node timeout", func(t *testing.T) {
+			s, cut := cutOff(t, 115)
+			if runs := s.finish(cut + 3*minute).runs("j"); len(runs) != 1 || runs[0].End != nil {
+				t.Errorf("want the first attempt to run on, got %v", runs)
+			}
+		})
+		t.Run(c.name, func(t *testing.T) {
+			s, cut := cutOff(t, runtime)
 			r := s.finish(c.boot + 2*runtime)
 			r.wantCompleted("j")
 			if runs := r.runs("j"); len(runs) != 2 || runs[1].Start < cut+11*minute {

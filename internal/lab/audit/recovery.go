@@ -73,11 +73,10 @@ func (h *history) checkPartners(v *Verdict, j *job, a *attempt) {
 }
 
 // mayBeGivenUp reports whether any of an attempt's nodes may have been silent for the node timeout by some time.
-// An outage of the schedulers is no such silence until it has outlasted the fence.
+// An outage of the schedulers is no such silence, but a long one may outlast a workflow's lease.
 func (h *history) mayBeGivenUp(j *job, a *attempt, by float64) bool {
 	own, groups := h.faults.on(a.runs...), j.groups()
-	return own.during(a.firstStart-lag, by, silent, groups) && own.lasted(h.nodeTimeout, a.firstStart, by, silent|down, groups) ||
-		own.lasted(longOutage, a.firstStart, by, down, groups)
+	return own.lasted(h.nodeTimeout, a.firstStart, by, silent, groups) || j.workflow && own.lasted(longOutage, a.firstStart, by, down, groups)
 }
 
 func (h *history) checkLoss(v *Verdict, j *job, a *attempt) {

@@ -75,3 +75,59 @@ func frozenAt(from float64, until *float64) func(draft) {
 		d.Runs[0].Frozen = []record.Freeze{{From: from, Until: until}}
 	}
 }
+
+func TestAnOutageIsNoCauseToGiveUpAJob(t *testing.T) {
+	outage := func(length float64) func(draft) {
+		return func(d draft) { d.fault(300, trace.Kill, "a", trace.AllReplicas, length) }
+	}
+	for name, c := range map[string]struct {
+		blamed bool
+		end    float64
+		strike func(draft)
+	}{
+		"a long outage":  {true, 1000, outage(690)},
+		"a long silence": {false, 500, func(d draft) { d.Faults = []record.Fault{{At: 300, NodeDown: "a1", How: trace.Isolate, For: 200}} }},
+		"an outage and then a short silence": {true, 500, func(d draft) {
+			outage(190)(d)
+			d.Faults = append(d.Faults, record.Fault{At: 490, NodeDown: "a1", How: trace.Isolate, For: 10})
+		}},
+	} {
+		d := draft{&record.Record{Site: good().Site, Stop: &record.Stop{At: 3000}}}
+		d.addJob("j", "ann", -1, record.Completed, trace.Piece{Cluster: "a", Nodes: 1})
+		d.submit("j").Limit = 9000
+		d.addRun("j", 1, "a1", 0, c.end, record.NodeFailure)
+		d.addRun("j", 2, "a2", 1020, 2000, record.Completed)
+		c.strike(d)
+		if v := Check(d.Record).Recovery; v.OK() == c.blamed {
+			t.Errorf("%s: got %+v", name, v)
+		}
+	}
+}
+
+// "w" moves from 200 to 100 as the parent's leader is killed, and starts at 100.
+func TestTheOldHoldsOfAnInterruptedMoveGoOnceItHasStarted(t *testing.T) {
+	for released, blamed := range map[float64]bool{129: false, 190: true} {
+		d := good()
+		d.fault(d.Promises[1].At, trace.Kill, trace.Parent, trace.Leader, 1)
+		for i := range d.Holds {
+			if hold := &d.Holds[i]; hold.Revision == d.Promises[0].Revision {
+				hold.Committed, hold.Released = &hold.Placed, &released
+			}
+		}
+		if v := Check(d.Record).Promises[0]; v.OK() == blamed {
+			t.Errorf("released at %v: got %+v", released, v)
+		}
+	}
+}
+
+// "two" overtakes "early" at 50.1.
+func TestOnlyARecentFailoverExcusesOvertaking(t *testing.T) {
+	for at, blamed := range map[float64]bool{5: true, 45: false} {
+		d := good()
+		passed(1, func(draft, *record.Submit) {})(d)
+		d.fault(at, trace.Kill, "a", trace.Leader, 1)
+		if v := Check(d.Record).Promises[3]; v.OK() == blamed {
+			t.Errorf("at %v: got %+v", at, v)
+		}
+	}
+}

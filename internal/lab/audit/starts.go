@@ -105,6 +105,9 @@ func (j *job) abandoned(hold *record.Hold) (since float64, why string) {
 		case p.Attempt == hold.Attempt && p.Revision == hold.Revision:
 			since, why = p.Start, "its start came"
 		case slices.Contains(j.interrupted, p):
+			if a := j.attempt(p.Attempt); p.Attempt == hold.Attempt && a != nil && j.together(a) {
+				earlier(a.lastStart, "its workflow started")
+			}
 		case p.Attempt > hold.Attempt || p.Attempt == hold.Attempt && p.Revision > hold.Revision:
 			earlier(p.At, "another start was agreed")
 		}

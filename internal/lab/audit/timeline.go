@@ -209,7 +209,8 @@ func (h *history) neverFitted(t *timeline, j *job, now float64) bool {
 // maybeSent reports whether a job that has not run may have been sent to nodes that
 // failed, so that it was out of the queue or had to wait for their fence.
 func (h *history) maybeSent(j *job, now float64) bool {
+	groups := j.groups()
 	return (len(j.attempts) == 0 || j.attempts[0].number > 1) &&
-		h.faults.during(now-rerun, now+lag, down|silent|nodeLost, j.groups()) &&
+		(h.faults.during(now-cleanUp, now+lag, down|nodeLost, groups) || h.faults.during(now-h.nodeTimeout-cleanUp, now+lag, silent, groups)) &&
 		(!j.workflow || slices.ContainsFunc(j.holds, func(hold *record.Hold) bool { return or(hold.Armed, never) < now+lag }))
 }

@@ -111,14 +111,15 @@ func TestBenchPlaysJobsAndFaults(t *testing.T) {
 	}
 }
 
+// Both of a's machines die, as its job may be on either.
 func TestBenchKillsMachinesWithoutAWord(t *testing.T) {
 	t.Parallel()
 	out := t.TempDir()
 	lines := `{"at":-1,"id":"lost","user":"u","limit":900,"runtime":900,"pieces":[{"cluster":"a","nodes":1}]}
 {"at":-1,"id":"back","user":"u","limit":900,"runtime":900,"pieces":[{"cluster":"b","nodes":1}]}
-{"at":6,"node_down":"a[1-4]","how":"die","forever":true}
-{"at":6,"node_down":"b1","how":"die","for":1}
-{"at":14,"stop":true}`
+{"at":2,"node_down":"a[1-4]","how":"die","forever":true}
+{"at":2,"node_down":"b1","how":"die","for":1}
+{"at":8,"stop":true}`
 	tutti(t, 0, "bench", "--site", write(t, "site.toml", siteText), "--trace", write(t, "t.jsonl", lines), "--out", out)
 	rec, err := record.Load(filepath.Join(out, record.File))
 	if err != nil {

@@ -22,6 +22,8 @@ const (
 	rerunTime = 15 * 60
 	// lookGap is the number of seconds between looks at a draining site.
 	lookGap = 3
+	// lossTable has the parent's records of attempts that were given up.
+	lossTable = 'l'
 )
 
 // drain runs a healed site until it is as idle as it was at the start. It allows
@@ -76,13 +78,12 @@ func (r *run) checkIdle(idleRows [][]core.Key) error {
 		if inUse || status.Queued != 0 || status.Running != 0 || status.Held != 0 || warned {
 			return fmt.Errorf("%s is not idle: %v", name, status)
 		}
-		if r.losesOneForGood() {
-			continue // rows wait for the report that would correct its charges
-		}
 		for _, key := range rows {
 			// Counters have no more to their keys than a table, and usage is kept by user.
 			usage := slices.ContainsFunc(users, func(user string) bool { return strings.Contains(string(key), user) })
-			if len(key) > 1 && !usage && !slices.Contains(idleRows[group], key) {
+			// Some rows wait for the report of a machine that is gone, which would correct its charges.
+			awaiting := gone != nil || r.losesOneForGood() && group == core.ParentGroup && key.Table() == lossTable
+			if len(key) > 1 && !usage && !awaiting && !slices.Contains(idleRows[group], key) {
 				return fmt.Errorf("%s still has the row %c %x", name, key.Table(), string(key[1:]))
 			}
 		}

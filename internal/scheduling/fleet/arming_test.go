@@ -217,12 +217,15 @@ func TestLeaseIsTheLeastAcknowledgedAndCostsFewWrites(t *testing.T) {
 		w.pass(250 * time.Millisecond)
 		return time.Duration(w.status(job1).Lease)
 	}
-	puts := w.env.puts
+	puts, vigilPuts := w.env.puts, w.env.vigilPuts
 	for range 99 {
 		extend()
 	}
 	if puts = w.env.puts - puts; puts > 3 {
 		t.Errorf("99 steps wrote %d rows", puts)
+	}
+	if vigilPuts = w.env.vigilPuts - vigilPuts; vigilPuts > 10 {
+		t.Errorf("the vigil was written %d times in 25 s", vigilPuts)
 	}
 	w.cut(w.hosts[1])
 	if got := extend(); got != 100*core.LeaseStep {

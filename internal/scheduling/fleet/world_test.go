@@ -38,7 +38,8 @@ func newCluster(agents, nodesEach, classes int) *site.Cluster {
 type diskEnv struct {
 	*coretest.Env
 	disk map[core.Key][]byte
-	puts int
+	// puts counts the rows that were written, but for the vigil's, which the clock writes whatever the runs do.
+	puts, vigilPuts int
 }
 
 func (e *diskEnv) Put(key core.Key, row proto.Message) { e.Rows[key] = row }
@@ -50,7 +51,9 @@ func (e *diskEnv) commit() {
 			delete(e.disk, key)
 		} else {
 			e.disk[key], _ = proto.Marshal(row)
-			if key != vigilKey { // It is written by the clock, whatever the runs do.
+			if key == vigilKey {
+				e.vigilPuts++
+			} else {
 				e.puts++
 			}
 		}

@@ -68,7 +68,11 @@ type rig struct {
 
 func up(tb testing.TB, options launch.Options) *rig {
 	tb.Helper()
-	ctx, cancel := context.WithTimeout(tb.Context(), 10*time.Minute)
+	life := 2 * time.Minute
+	if _, benchmark := tb.(*testing.B); benchmark {
+		life = 10 * time.Minute
+	}
+	ctx, cancel := context.WithTimeout(tb.Context(), life)
 	tb.Cleanup(cancel)
 	s, err := launch.Up(ctx, options)
 	check(tb, err)
