@@ -73,7 +73,7 @@ func (j *job) dropVoidDecisions() {
 	j.promises = slices.DeleteFunc(j.promises, func(p *record.Promise) bool { return void[p.Attempt] })
 }
 
-// findBrokenMoves finds each move that an outage met before every cluster had committed it, or before
+// findBrokenMoves finds each move that an outage met before every cluster had committed it, or just before
 // its start if that was near. The old start then stands.
 func (h *history) findBrokenMoves(j *job) {
 	committed := func(hold *record.Hold) bool { return hold.Committed != nil }
@@ -87,10 +87,8 @@ func (h *history) findBrokenMoves(j *job) {
 				done = max(done, or(hold.Committed, or(hold.Released, never)))
 			}
 		}
-		if p == j.promise(p.Attempt) && p.Start <= p.At+linkLease {
-			done = max(done, p.Start)
-		}
-		if h.faults.during(p.At-lag, done, down|cut, j.groups()) {
+		near := p == j.promise(p.Attempt) && p.Start <= p.At+linkLease
+		if h.faults.during(p.At-lag, done, down|cut, j.groups()) || near && h.faults.during(p.Start-armLead-lag, p.Start, down|cut, j.groups()) {
 			j.interrupted = append(j.interrupted, p)
 		}
 	}

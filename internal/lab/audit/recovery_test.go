@@ -131,3 +131,26 @@ func TestOnlyARecentFailoverExcusesOvertaking(t *testing.T) {
 		}
 	}
 }
+
+// "w" moves at 77 from 200 to 100, and starts only at 200.
+func TestAFailoverWellBeforeANearStartLeavesItBinding(t *testing.T) {
+	for at, blamed := range map[float64]bool{80: true, 96: false} {
+		d := good()
+		d.Promises[1].At = 77
+		for i := range d.Holds {
+			d.Holds[i].Committed = &d.Holds[i].Placed
+		}
+		d.unstart("w", "a", "b")
+		d.Promises = append(d.Promises, record.Promise{ID: "w", Attempt: 2, Revision: 1, At: 106, Start: 200})
+		for _, hold := range d.Holds[:2] {
+			hold.Attempt = 2
+			d.Holds = append(d.Holds, hold)
+		}
+		d.addRun("w", 2, "a[1-4]", 200, 280, record.Completed)
+		d.addRun("w", 2, "b[1-2]", 200, 280, record.Completed)
+		d.fault(at, trace.Kill, trace.Parent, trace.Leader, 1)
+		if count := Check(d.Record).Appointments; count.OK() == blamed {
+			t.Errorf("at %v: got %+v", at, count)
+		}
+	}
+}
