@@ -156,8 +156,7 @@ func TestARestartThatCannotBeRolledChangesNothing(t *testing.T) {
 	sh, s := newOperatedSite(t, smallSite)
 	before := s.pids()
 	for want, text := range map[string]string{
-		"ash4 is gone":                   strings.Replace(smallSite, "ash[1-4]", "ash[1-3,5]", 1),
-		"ash1 had 4 CPUs.*now has 8":     strings.Replace(smallSite, "cpus = 4", "cpus = 8", 1),
+		"nodes_per_agent cannot change":  strings.Replace(smallSite, "[[cluster.nodes]]", "nodes_per_agent = 3\n[[cluster.nodes]]", 1),
 		"cluster 1 was ash and is now e": strings.Replace(smallSite, "[[cluster]]", elm+"[[cluster]]", 1),
 		"had 3 replicas and now has 5":   smallSite + "[parent]\nreplicas = 5\n",
 	} {

@@ -71,3 +71,13 @@ In a trial, stopping only the processes kept a running script alive across it.
 
 The trial also showed a replica that refused its folder saying only `http: Server closed`. The server's goroutine won a race
 to give the cause of stopping.
+
+## Removing and changing nodes
+
+At 100,000 nodes hardware changes every week, and both edits were refused. Renumbering the nodes would have meant rewriting shares,
+holds and every agent's greeting, and moving the relays' blocks. So a removed node keeps its position, class and agent in the roster, and the
+fleet treats it as drained for good. A changed node moves to another class, and a class that is left empty stays. No stored number changes its
+meaning, and an agent's greeting has no attributes in it, so no agent restarts. The holds are fitted again once, by the first leader with the new file.
+
+Retiring a changed node and adding it afresh would have needed only one mechanism, but would put two positions on one machine, and so
+possibly two jobs. The cost of our way is that the roster never shrinks, and empty classes count toward the limit on kinds of node.

@@ -65,7 +65,7 @@ func describeUp(out io.Writer, s *launch.Site) error {
 		if cluster := s.Config.Group(group); cluster != nil && cluster.Slurm != nil {
 			nodes = "Slurm's"
 		} else if cluster != nil {
-			nodes = fmt.Sprint(len(cluster.Nodes))
+			nodes = fmt.Sprint(cluster.Size())
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\n", scheduler.Name, nodes, strings.Join(scheduler.Addresses, " "))
 	}

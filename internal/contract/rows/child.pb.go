@@ -96,8 +96,10 @@ type ChildState struct {
 	LinkLost int64 `protobuf:"varint,2,opt,name=link_lost,json=linkLost,proto3" json:"link_lost,omitempty"`
 	// PartsWait is set if workflows without a hold were lately in the queue. They are not
 	// saved here, so a new leader gives the parent a moment to name them.
-	PartsWait     bool           `protobuf:"varint,3,opt,name=parts_wait,json=partsWait,proto3" json:"parts_wait,omitempty"`
-	Absences      *ChildAbsences `protobuf:"bytes,4,opt,name=absences,proto3" json:"absences,omitempty"`
+	PartsWait bool           `protobuf:"varint,3,opt,name=parts_wait,json=partsWait,proto3" json:"parts_wait,omitempty"`
+	Absences  *ChildAbsences `protobuf:"bytes,4,opt,name=absences,proto3" json:"absences,omitempty"`
+	// Layouts counts the layouts that the cluster had had when the holds were last fitted to its nodes.
+	Layouts       int32 `protobuf:"varint,90,opt,name=layouts,proto3" json:"layouts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,6 +160,13 @@ func (x *ChildState) GetAbsences() *ChildAbsences {
 		return x.Absences
 	}
 	return nil
+}
+
+func (x *ChildState) GetLayouts() int32 {
+	if x != nil {
+		return x.Layouts
+	}
+	return 0
 }
 
 // ChildAbsences says how many nodes of each class are up, and how many lately were.
@@ -743,14 +752,15 @@ var File_tutti_rows_child_proto protoreflect.FileDescriptor
 const file_tutti_rows_child_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/child.proto\x12\n" +
-	"tutti.rows\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\x93\x01\n" +
+	"tutti.rows\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\xad\x01\n" +
 	"\n" +
 	"ChildState\x12\x12\n" +
 	"\x04jobs\x18\x01 \x01(\x04R\x04jobs\x12\x1b\n" +
 	"\tlink_lost\x18\x02 \x01(\x03R\blinkLost\x12\x1d\n" +
 	"\n" +
 	"parts_wait\x18\x03 \x01(\bR\tpartsWait\x125\n" +
-	"\babsences\x18\x04 \x01(\v2\x19.tutti.rows.ChildAbsencesR\babsences\"\x9f\x01\n" +
+	"\babsences\x18\x04 \x01(\v2\x19.tutti.rows.ChildAbsencesR\babsences\x12\x18\n" +
+	"\alayouts\x18Z \x01(\x05R\alayouts\"\x9f\x01\n" +
 	"\rChildAbsences\x12\x0e\n" +
 	"\x02up\x18\x01 \x03(\x05R\x02up\x124\n" +
 	"\x05peaks\x18\x02 \x03(\v2\x1e.tutti.rows.ChildAbsences.PeakR\x05peaks\x1aH\n" +

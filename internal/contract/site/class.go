@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"tutti/api/tuttiv1"
@@ -75,6 +76,35 @@ func (c Class) String() string {
 		parts = append(parts, units.FormatSize(c.Storage)+" storage")
 	}
 	return strings.Join(append(parts, c.Features...), ", ")
+}
+
+// parseClass is the inverse of String, for a roster. The roster's digest shows any damage.
+func parseClass(text string) (c Class) {
+	for part := range strings.SplitSeq(text, ", ") {
+		words := strings.Split(part, " ")
+		switch unit := strings.TrimSuffix(words[len(words)-1], "s"); {
+		case len(words) == 1:
+			c.Features = append(c.Features, part)
+		case unit == "CPU":
+			c.CPUs, _ = strconv.Atoi(words[0])
+		case unit == "memory":
+			c.Memory, _ = units.ParseSize(words[0])
+		case unit == "storage":
+			c.Storage, _ = units.ParseSize(words[0])
+		default:
+			c.GPUs, _ = strconv.Atoi(words[0])
+			c.GPUType = strings.Join(words[1:len(words)-1], " ")
+		}
+	}
+	return c
+}
+
+// Size counts the cluster's nodes, less those that have been removed.
+func (c *Cluster) Size() (nodes int) {
+	for i := range c.Classes {
+		nodes += c.Classes[i].Count
+	}
+	return nodes
 }
 
 // orderClasses puts the least scarce classes first: those without GPUs, and

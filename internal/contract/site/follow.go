@@ -12,7 +12,7 @@ import (
 var errDamagedRoster = errors.New("the roster has been edited or damaged")
 
 // Follow renumbers a freshly parsed site so that all that is in the roster keeps
-// its number, and what is new comes after. It refuses any change but an addition.
+// its number, and what is new comes after. Nodes may be added, removed or given other attributes.
 func (s *Site) Follow(r Roster) error {
 	if len(s.Clusters) < len(r.Clusters) {
 		return fmt.Errorf("it had %d clusters and now has %d", len(r.Clusters), len(s.Clusters))
@@ -49,23 +49,26 @@ func (c *Cluster) follow(was ClusterRoster) error {
 	if (c.Slurm != nil) != (was.Nodes == "") {
 		return errors.New("a cluster cannot change between Slurm and Tutti's own agents: add it again under a new name")
 	}
-	known, err := c.followNodes(was)
+	old, err := c.followNodes(was)
 	if err == nil {
-		err = c.followClasses(was)
+		err = c.followClasses(was, old)
 	}
 	if err == nil {
-		err = c.followAgents(was, known)
+		err = c.followAgents(was, len(old))
 	}
 	if err != nil {
 		return err
 	}
-	if layout(c.Classes[:len(was.Classes)], c.Nodes[:known]) != last {
-		return errors.New("the old nodes' attributes or agents are not as they were")
+	for i := range old {
+		old[i].Agent = c.Nodes[i].Agent
 	}
-	if known < len(c.Nodes) {
-		c.Layouts = append(slices.Clip(c.Layouts), c.Layout())
+	if layout(c.Classes[:len(was.Classes)], old) != last {
+		return errDamagedRoster
 	}
-	return nil
+	if now := c.Layout(); now != last {
+		c.Layouts = append(slices.Clip(c.Layouts), now)
+	}
+	return c.checkRelays()
 }
 
 // inOrder returns 0 to n-1, with those in first coming first, or nil if they repeat.
@@ -93,13 +96,13 @@ func (c *Cluster) finder() func(list string) ([]int, error) {
 	}
 	return func(list string) (found []int, _ error) {
 		names, err := hostlist.Expand(list)
-		if err != nil || len(names) == 0 {
+		if err != nil {
 			return nil, errDamagedRoster
 		}
 		for _, name := range names {
 			i, ok := numbers[name]
 			if !ok {
-				return nil, fmt.Errorf("%s is gone, but a node cannot be removed: drain it instead", name)
+				return nil, errDamagedRoster
 			}
 			found = append(found, i)
 		}
@@ -107,35 +110,68 @@ func (c *Cluster) finder() func(list string) ([]int, error) {
 	}
 }
 
-// followNodes puts the roster's nodes first, and returns how many they are.
-func (c *Cluster) followNodes(was ClusterRoster) (int, error) {
-	known, err := c.finder()(was.Nodes)
-	order := inOrder(known, len(c.Nodes))
-	if err != nil || order == nil {
-		return 0, cmp.Or(err, errDamagedRoster)
+// followNodes puts the roster's nodes first, those that the file lacks included. It returns
+// them as the roster has them, but for their classes and agents.
+func (c *Cluster) followNodes(was ClusterRoster) (old []Node, _ error) {
+	names, err := hostlist.Expand(was.Nodes)
+	if err != nil {
+		return nil, errDamagedRoster
 	}
-	nodes := make([]Node, len(order))
-	for to, from := range order {
-		nodes[to] = c.Nodes[from]
+	inFile := make(map[string]Node, len(c.Nodes))
+	for _, n := range c.Nodes {
+		inFile[n.Name] = n
+	}
+	nodes := make([]Node, 0, len(c.Nodes))
+	for _, name := range names {
+		n, stays := inFile[name]
+		n.Name, n.Removed = name, !stays
+		nodes, old = append(nodes, n), append(old, Node{Name: name})
+		delete(inFile, name)
+	}
+	for _, n := range c.Nodes {
+		if _, fresh := inFile[n.Name]; fresh {
+			nodes = append(nodes, n)
+		}
 	}
 	c.Nodes = nodes
-	return len(known), nil
+	if was.Removed == "" {
+		return old, nil
+	}
+	removed, err := c.finder()(was.Removed)
+	if err != nil || len(removed) == 0 || slices.Max(removed) >= len(old) {
+		return nil, errDamagedRoster
+	}
+	for _, i := range removed {
+		old[i].Removed = true
+	}
+	return old, nil
 }
 
-func (c *Cluster) followClasses(was ClusterRoster) error {
+// followClasses puts the roster's classes first, and gives the old nodes theirs. One that the
+// file lacks stays with no nodes, because holds count by class.
+func (c *Cluster) followClasses(was ClusterRoster, old []Node) error {
 	var known []int
 	find := c.finder()
-	for _, class := range was.Classes {
+	for number, class := range was.Classes {
+		index := slices.IndexFunc(c.Classes, func(now Class) bool { return now.String() == class.Each })
+		if index < 0 {
+			index, c.Classes = len(c.Classes), append(c.Classes, parseClass(class.Each))
+		}
+		if known = append(known, index); class.Nodes == "" {
+			continue
+		}
 		nodes, err := find(class.Nodes)
-		if err != nil {
-			return err
+		if err != nil || len(nodes) == 0 || slices.Max(nodes) >= len(old) {
+			return errDamagedRoster
 		}
 		for _, i := range nodes {
-			if now := c.Classes[c.Nodes[i].Class].String(); now != class.Each {
-				return fmt.Errorf("%s had %s, and now has %s", c.Nodes[i].Name, class.Each, now)
+			if old[i].Class = number; c.Nodes[i].Removed {
+				c.Nodes[i].Class = index
 			}
 		}
-		known = append(known, c.Nodes[nodes[0]].Class)
+	}
+	if len(c.Classes) > MaxClasses {
+		return fmt.Errorf("with those that it has had before, it would have more than %d kinds of node", MaxClasses)
 	}
 	order := inOrder(known, len(c.Classes))
 	if order == nil {
@@ -155,39 +191,52 @@ func (c *Cluster) followAgents(was ClusterRoster, known int) error {
 	}
 	find, inFile := c.finder(), c.Agents
 	c.Agents = nil
+	// tables counts the old agents that are still listed. One whose nodes have all gone is not.
+	tables := 0
 	for i, list := range was.Agents {
 		nodes, err := find(list)
-		if err != nil {
-			return err
+		if err != nil || len(nodes) == 0 {
+			return errDamagedRoster
 		}
-		c.Agents = append(c.Agents, Agent{})
+		c.Agents = append(c.Agents, Agent{Host: loopback})
+		if c.anyStays(nodes) {
+			tables++
+		}
 		for _, n := range nodes {
-			if listed && c.Nodes[n].Agent != i+1 {
-				return fmt.Errorf("agent %d had %s, and must keep exactly those", i+1, list)
+			if listed && !c.Nodes[n].Removed {
+				if c.Nodes[n].Agent != tables {
+					return fmt.Errorf("agent %d had %s, and must keep those that stay", i+1, list)
+				}
+				c.Agents[i].Host = inFile[tables-1].Host
 			}
 			c.giveToLastAgent(n)
 		}
 	}
 	if listed {
-		return c.followListedAgents(inFile, known)
+		return c.followListedAgents(inFile, tables, known)
 	}
 	fresh := len(c.Nodes) - known
 	c.divide(known, cmp.Or(c.division.size, evenly(fresh, 1)))
 	return c.nameHosts()
 }
 
-// followListedAgents takes the file's agents, once the old ones have their nodes.
-func (c *Cluster) followListedAgents(inFile []Agent, known int) error {
-	old := len(c.Agents)
-	c.Agents = append(c.Agents, make([]Agent, len(inFile)-old)...)
-	for i, n := range c.Nodes[known:] {
-		if n.Agent <= old {
+// followListedAgents takes the file's agents after the first so many, once the old ones have their nodes.
+func (c *Cluster) followListedAgents(inFile []Agent, tables, known int) error {
+	unlisted := len(c.Agents) - tables
+	for _, agent := range inFile[tables:] {
+		c.Agents = append(c.Agents, Agent{Host: agent.Host})
+	}
+	for i := known; i < len(c.Nodes); i++ {
+		n := &c.Nodes[i]
+		if n.Agent <= tables {
 			return fmt.Errorf("agent %d cannot take on %s: give new nodes a new [[cluster.agent]] table, after the others", n.Agent, n.Name)
 		}
-		c.Agents[n.Agent-1].Nodes = append(c.Agents[n.Agent-1].Nodes, known+i)
-	}
-	for i := range c.Agents {
-		c.Agents[i].Host = inFile[i].Host
+		n.Agent += unlisted
+		c.Agents[n.Agent-1].Nodes = append(c.Agents[n.Agent-1].Nodes, i)
 	}
 	return nil
+}
+
+func (c *Cluster) anyStays(nodes []int) bool {
+	return slices.ContainsFunc(nodes, func(i int) bool { return !c.Nodes[i].Removed })
 }

@@ -83,7 +83,7 @@ func checkGrown(t *testing.T, before, after *Site) {
 	}
 }
 
-func TestOnlyAdditionsAreFollowed(t *testing.T) {
+func TestAgentsKeepTheirNodes(t *testing.T) {
 	agents := func(lists ...string) (text string) {
 		for i, list := range lists {
 			text += fmt.Sprintf("[[cluster.agent]]\nnodes = %q\nhost = \"h%d\"\n", list, i+1)
@@ -93,13 +93,10 @@ func TestOnlyAdditionsAreFollowed(t *testing.T) {
 	s, _ := followed(table("n[1-4]", 1), nil)
 	roster := s.Roster()
 	for text, want := range map[string]string{
-		table("n[1-3]", 1):                                       "n4 is gone",
-		table("n[1-3]", 1) + table("n4", 2):                      "n4 had 1 CPU, 1G memory, and now has 2 CPUs",
-		"nodes_per_agent = 1\n" + table("n[1-4]", 1):             "nodes_per_agent cannot change",
-		table("n[1-4]", 1) + agents("n[1-4]"):                    "agent 2 had n[3-4]",
-		table("n[1-5]", 1) + agents("n[1-2]", "n[3-5]"):          "agent 2 cannot take on n5",
-		table("n[1-5]", 1) + agents("n5", "n[1-2]", "n[3-4]"):    "agent 1 had n[1-2]",
-		strings.Replace(table("n[1-4]", 1), "1G", "1048577K", 1): "have changed",
+		"nodes_per_agent = 1\n" + table("n[1-4]", 1):          "nodes_per_agent cannot change",
+		table("n[1-4]", 1) + agents("n[1-4]"):                 "agent 2 had n[3-4]",
+		table("n[1-5]", 1) + agents("n[1-2]", "n[3-5]"):       "agent 2 cannot take on n5",
+		table("n[1-5]", 1) + agents("n5", "n[1-2]", "n[3-4]"): "agent 1 had n[1-2]",
 	} {
 		if _, err := followed(text, &roster); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
@@ -116,5 +113,67 @@ func TestOnlyAdditionsAreFollowed(t *testing.T) {
 	roster.Clusters[0].Nodes = "n[2,1,3-4]"
 	if _, err := followed(table("n[1-5]", 1), &roster); err == nil {
 		t.Error("an edited roster was followed")
+	}
+}
+
+func TestNoNumberChangesAsNodesGoChangeAndReturn(t *testing.T) {
+	kinds := []string{"", "", "gpus = 1\n", "gpus = 4\ngpu_type = 'a100'\nstorage = '1025K'\nfeatures = ['ib', 'memory']\n"}
+	for seed := range uint64(200) {
+		dice := rand.New(rand.NewPCG(seed, 0))
+		before := &Cluster{}
+		var roster *Roster
+		for step := range 8 {
+			text, agents, want := "nodes_per_agent = 2\n", "", map[string]int{}
+			for i := range 4 + step {
+				if name := fmt.Sprint("n", i); i == 3+step || step == 0 || seed%2 == 0 && dice.IntN(3) > 0 || seed%2 == 1 && dice.IntN(2) > 0 {
+					want[name] = 1 + dice.IntN(2)
+					text += table(name, want[name]) + kinds[dice.IntN(len(kinds))]
+					agents += fmt.Sprintf("[[cluster.agent]]\nnodes = %q\nhost = %[1]q\n", name)
+				}
+			}
+			if seed%2 == 1 {
+				text = strings.TrimPrefix(text, "nodes_per_agent = 2\n") + agents
+			}
+			s, err := followed(text, roster)
+			if err != nil {
+				t.Fatalf("seed %d: %v", seed, err)
+			}
+			c := s.Clusters[0]
+			checkChanged(t, before, c, want)
+			before, roster = c, new(s.Roster())
+			if again, err := followed(text, roster); err != nil || !reflect.DeepEqual(again.Roster(), *roster) {
+				t.Fatalf("seed %d: %+v is read again as %+v, %v", seed, c, again.Clusters[0], err)
+			}
+		}
+	}
+}
+
+// checkChanged takes the CPUs of each node that is in the file.
+func checkChanged(t *testing.T, was, now *Cluster, cpus map[string]int) {
+	t.Helper()
+	samePlace := func(a, b Node) bool { return a.Name == b.Name && a.Agent == b.Agent }
+	sameKind := func(a, b Class) bool { return a.String() == b.String() }
+	if !slices.EqualFunc(was.Nodes, now.Nodes[:len(was.Nodes)], samePlace) || !slices.EqualFunc(was.Classes, now.Classes[:len(was.Classes)], sameKind) ||
+		now.Size() != len(cpus) || !slices.Equal(was.Layouts, now.Layouts[:len(was.Layouts)]) {
+		t.Fatalf("%+v became %+v", was, now)
+	}
+	for i, n := range now.Nodes {
+		agent := now.Agents[n.Agent-1]
+		rightly := n.Removed == (cpus[n.Name] == 0) && slices.Contains(agent.Nodes, i)
+		if !rightly || !n.Removed && (now.Classes[n.Class].CPUs != cpus[n.Name] || now.division.listed && agent.Host != n.Name) {
+			t.Fatalf("%+v is wrong in %+v", n, now)
+		}
+	}
+}
+
+func TestABlockKeepsARelay(t *testing.T) {
+	const head = "nodes_per_agent = 1\nagents_per_relay = 4\n"
+	s, _ := followed(head+table("n[1-8]", 1), nil)
+	roster := s.Roster()
+	if _, err := followed(head+table("n[3,5-8]", 1), &roster); err == nil || !strings.Contains(err.Error(), "agents 1 to 4 would have no relay") {
+		t.Errorf("got %v", err)
+	}
+	if _, err := followed(head+table("n[7-8]", 1), &roster); err != nil {
+		t.Error(err)
 	}
 }

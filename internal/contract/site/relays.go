@@ -2,6 +2,7 @@ package site
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"tutti/internal/text/tomlfile"
@@ -62,4 +63,17 @@ func (c *Cluster) Blocks() []Block {
 		blocks = append(blocks, c.BlockOf(first))
 	}
 	return blocks
+}
+
+// checkRelays refuses the removal of all the relays that some agent needs.
+func (c *Cluster) checkRelays() error {
+	stays := func(agent Agent) bool { return c.anyStays(agent.Nodes) }
+	for _, b := range c.Blocks() {
+		served := slices.ContainsFunc(b.Relays, func(relay int) bool { return stays(c.Agents[relay-1]) })
+		if c.Relayed() && !served && slices.ContainsFunc(c.Agents[b.First-1:b.Last], stays) {
+			return fmt.Errorf("agents %d to %d would have no relay left: keep %s in the file, with its agent running",
+				b.First, b.Last, c.Nodes[c.Agents[b.First-1].Nodes[0]].Name)
+		}
+	}
+	return nil
 }

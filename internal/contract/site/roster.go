@@ -24,7 +24,8 @@ type ClusterRoster struct {
 	// other clusters' are in every credential.
 	Addresses     []string `toml:"addresses,omitempty"`
 	NodesPerAgent int      `toml:"nodes_per_agent,omitempty"`
-	// Nodes, and each of Agents, is a host list.
+	// Nodes, Removed and each of Agents is a host list. Nodes has the removed ones too.
+	Removed string        `toml:"removed,omitempty"`
 	Nodes   string        `toml:"nodes"`
 	Agents  []string      `toml:"agents,multiline"`
 	Classes []ClassRoster `toml:"class"`
@@ -49,12 +50,15 @@ func (s *Site) Roster() Roster {
 				entry.Addresses = append(entry.Addresses, replica.Address)
 			}
 		}
-		var all []string
+		var all, removed []string
 		byClass, byAgent := make([][]string, len(c.Classes)), make([][]string, len(c.Agents))
 		for _, n := range c.Nodes {
 			all, byClass[n.Class], byAgent[n.Agent-1] = append(all, n.Name), append(byClass[n.Class], n.Name), append(byAgent[n.Agent-1], n.Name)
+			if n.Removed {
+				removed = append(removed, n.Name)
+			}
 		}
-		entry.Nodes = hostlist.Compress(all)
+		entry.Nodes, entry.Removed = hostlist.Compress(all), hostlist.Compress(removed)
 		for i, names := range byClass {
 			entry.Classes = append(entry.Classes, ClassRoster{hostlist.Compress(names), c.Classes[i].String()})
 		}
@@ -76,6 +80,9 @@ func layout(classes []Class, nodes []Node) string {
 	}
 	for _, n := range nodes {
 		fmt.Fprintln(hash, n.Name, n.Class, n.Agent)
+		if n.Removed {
+			fmt.Fprintln(hash, "removed")
+		}
 	}
 	return fmt.Sprintf("%x", hash.Sum(nil)[:8])
 }
@@ -91,8 +98,8 @@ func (s *Site) Layouts() (latest []string) {
 	return latest
 }
 
-// Covers reports whether the site is the one that had these layouts, or has grown
-// from it. If so, every number of that site means the same in this one.
+// Covers reports whether the site is the one that had these layouts, or has come
+// from it by changes. If so, every number of that site means the same in this one.
 func (s *Site) Covers(layouts []string) bool {
 	for i, past := range layouts {
 		if i >= len(s.Clusters) || !slices.Contains(s.Clusters[i].Layouts, past) {

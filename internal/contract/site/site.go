@@ -72,7 +72,7 @@ type Cluster struct {
 	Nodes   []Node
 	// Agents[i] is agent number i+1.
 	Agents []Agent
-	// Layouts holds the Layout after each growth, oldest first, and Added says that the
+	// Layouts holds the Layout after each change, oldest first, and Added says that the
 	// site was created without the cluster. [Site.Follow] sets them.
 	Layouts []string
 	Added   bool
@@ -104,6 +104,9 @@ type Node struct {
 	Class int
 	// Agent is the number of the node's agent, from 1.
 	Agent int
+	// Removed marks a node that has left the site file. It keeps its number and its agent,
+	// since stored rows name those, but is in no class's Count.
+	Removed bool
 }
 
 // An Agent is a process that starts and watches jobs on some nodes.

@@ -138,6 +138,7 @@ func (c *Child) Start() {
 	for _, part := range c.loaded.bookings {
 		c.planner.RestoreBooking(part)
 	}
+	c.followLayout()
 	c.lobby.Start(slices.Sorted(maps.Keys(c.loaded.dependents)))
 	c.loaded = loadedRows{}
 	c.planner.Start()
@@ -151,4 +152,13 @@ func (c *Child) Start() {
 	}
 	c.parentLost(now)
 	c.planner.Replan()
+}
+
+// followLayout fits the holds to the nodes, if those have changed since that was last done.
+func (c *Child) followLayout() {
+	if layouts := int32(len(c.cluster.Layouts)); layouts > max(1, c.state.Layouts) {
+		c.state.Layouts = layouts
+		c.env.Put(CounterKey, c.state)
+		c.book.rebook(nil, "the nodes that it needed were removed or changed")
+	}
 }

@@ -19,6 +19,7 @@ func (c *Child) Measure(gauge core.Gauge) {
 	nodes := map[string]float64{}
 	for i := range c.cluster.Nodes {
 		switch n := c.fleet.State(i); {
+		case c.cluster.Nodes[i].Removed:
 		case n.Drained != "":
 			nodes["drained"]++
 		case n.Down:

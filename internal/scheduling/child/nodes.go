@@ -57,6 +57,9 @@ func describeNodes(cluster *site.Cluster, states []fleet.NodeState, windows []wi
 	var sets []likeness
 	names := map[likeness][]string{}
 	for i, node := range cluster.Nodes {
+		if node.Removed {
+			continue
+		}
 		set := likeness{states[i], node.Class, closedBy[i]}
 		if names[set] == nil {
 			sets = append(sets, set)

@@ -173,6 +173,9 @@ func (c *Child) status() *tuttiv1.StatusResponse {
 	for rank := range c.cluster.Classes {
 		i := c.cluster.ByScarcity(rank)
 		class := c.cluster.Classes[i]
+		if class.Count == 0 {
+			continue
+		}
 		status.Classes = append(status.Classes, &tuttiv1.NodeClass{
 			Description: class.String(), Nodes: int32(class.Count), Busy: c.fleet.Busy()[i], Down: down[i], Drained: drained[i],
 			Attributes: class.Attributes(),

@@ -96,6 +96,11 @@ func New(env core.SchedulerEnv, cluster *site.Cluster, nodeTimeout time.Duration
 		taken:   make([]int32, len(cluster.Classes)),
 		awaited: len(cluster.Agents),
 	}
+	for i, n := range cluster.Nodes {
+		if n.Removed {
+			f.pool.nodes[i].drained = removedReason
+		}
+	}
 	for i := range f.agents {
 		f.agents[i].number = i + 1
 	}

@@ -112,7 +112,9 @@ func (f *Fleet) count(s *share, counted bool) {
 	}
 	take := slices.Clone(s.run.Take)
 	for _, n := range s.row.Nodes {
-		f.taken[f.cluster.Nodes[n].Class] += step
+		if node := &f.cluster.Nodes[n]; !node.Removed {
+			f.taken[node.Class] += step
+		}
 		if node := &f.pool.nodes[n]; node.drained == "" {
 			take[node.bin.lot] += step
 		}

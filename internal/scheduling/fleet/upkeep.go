@@ -13,6 +13,9 @@ import (
 	"tutti/internal/text/hostlist"
 )
 
+// removedReason keeps a node that has left the site file drained. It is not saved, or listed among the drained.
+const removedReason = "removed from the site file"
+
 // Find returns the nodes in a host list, in order and once each.
 func (f *Fleet) Find(list string) ([]int32, error) {
 	names, err := hostlist.Expand(list)
@@ -72,6 +75,7 @@ func (f *Fleet) loadDrain(row *rows.FleetDrain) error {
 }
 
 func (f *Fleet) setDrained(nodes []int32, reason string) {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(i int32) bool { return f.cluster.Nodes[i].Removed })
 	var counted []*share
 	for _, i := range nodes {
 		if s := f.pool.nodes[i].share; s != nil && s.counted {
@@ -92,8 +96,10 @@ func (f *Fleet) setDrained(nodes []int32, reason string) {
 	f.drained = slices.DeleteFunc(f.drained, func(i int32) bool { return f.pool.nodes[i].drained == "" })
 }
 
-// AnyDrained reports whether any node is drained.
-func (f *Fleet) AnyDrained() bool { return len(f.drained) > 0 }
+// AnyDrained reports whether any node is drained, as a removed one is.
+func (f *Fleet) AnyDrained() bool {
+	return len(f.drained) > 0 || f.cluster.Size() < len(f.cluster.Nodes)
+}
 
 // Drained returns, for each class, the drained nodes that are not busy.
 func (f *Fleet) Drained() []int32 {

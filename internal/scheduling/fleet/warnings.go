@@ -13,6 +13,7 @@ func (f *Fleet) Warnings() []string {
 	var failed, unheard, misplaced, unknown []int32
 	for i, n := range f.cluster.Nodes {
 		switch p := &f.agents[n.Agent-1]; {
+		case n.Removed:
 		case p.misplaced:
 			misplaced = append(misplaced, int32(i))
 		case p.state == silent:

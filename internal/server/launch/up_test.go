@@ -53,7 +53,7 @@ func TestUpDownAndResume(t *testing.T) {
 	expect(t, 0, "Stopped 6 processes", "down", "--dir", dir)
 	expect(t, 0, "Stopped 0 processes", "down", "--dir", dir)
 	expect(t, 1, "nodes or agents of a have changed", "up", "--dir", dir,
-		"--site", siteFile(t, strings.Replace(smallSite, "1-4", "2-5", 1)))
+		"--site", siteFile(t, smallSite+"nodes_per_agent = 3\n"))
 	expect(t, 0, "has resumed", "up", "--dir", dir, "--site", siteFile(t, smallSite+"[policy]\nhorizon = \"1h\"\n"))
 	expect(t, 0, "pending", "show", "1001", "--dir", dir, "--timeout", "1m")
 }

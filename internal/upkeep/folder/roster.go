@@ -42,7 +42,7 @@ func (f Folder) saveRoster(s *site.Site) error {
 }
 
 // Number gives a freshly read site the numbers in the folder's roster. It refuses
-// one that has more than the roster, because only a [Revision] gives out numbers.
+// one that differs from the roster, because only a [Revision] gives out numbers.
 func (f Folder) Number(s *site.Site) error {
 	roster, err := f.roster(s)
 	if err != nil {
@@ -53,10 +53,10 @@ func (f Folder) Number(s *site.Site) error {
 	}
 	for i, c := range s.Clusters {
 		if i >= len(roster.Clusters) || !slices.Equal(c.Layouts, roster.Clusters[i].Layouts) {
-			return fmt.Errorf("the site file has nodes of %s that are not in %s: %s", c.Name, f.RosterFile(), growHint)
+			return fmt.Errorf("the site file has nodes of %s, or changes to them, that are not in %s: %s", c.Name, f.RosterFile(), growHint)
 		}
 	}
 	return nil
 }
 
-const growHint = "to add to a site, give its new file to `tutti grow --site`, and copy both site.toml and roster.toml to other machines"
+const growHint = "to change a site, give its new file to `tutti grow --site`, and copy both site.toml and roster.toml to other machines"
