@@ -99,3 +99,14 @@ func TestEveryNodeOfAKindCanChange(t *testing.T) {
 		s.finish(job.Id, tuttiv1.State_STATE_COMPLETED)
 	}
 }
+
+func TestARelayCanBeRemoved(t *testing.T) {
+	relayed := strings.Replace(smallSite, "[[cluster.nodes]]", "nodes_per_agent = 1\nagents_per_relay = 4\n[[cluster.nodes]]", 1)
+	sh, s := newOperatedSite(t, relayed)
+	sh.run(0, "restart", "--site", writeFile(t, "new.toml", strings.Replace(relayed, "ash[1-4]", "ash[3-4]", 1)))
+	s.terminate("ash-agent-1")
+	s.terminate("ash-agent-2")
+	if job := s.finish(s.submit(simulated(2, 0, "ash", "birch")).Id, tuttiv1.State_STATE_COMPLETED); job.Runs[0].Nodes != "ash[3-4]" {
+		t.Errorf("it ran on %s", job.Runs[0].Nodes)
+	}
+}

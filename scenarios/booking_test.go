@@ -218,3 +218,29 @@ func TestABookingIsPromisedAtOnceBehindALongQueue(t *testing.T) {
 	}
 	r.wantStart("booked", start-0.1, start+1)
 }
+
+func TestABookingWaitsForNodesThatAreOutOfService(t *testing.T) {
+	for name, out := range map[string]func(*stage){
+		"failed": func(s *stage) { s.send(10, nodeDown("a[1-3]", 100)) },
+		"failed in an outage": func(s *stage) {
+			s.send(10, fault(trace.Kill, parent, trace.AllReplicas, 60))
+			s.send(50, nodeDown("a[1-3]", 60))
+		},
+		"drained": func(s *stage) {
+			s.send(10, &trace.Line{Upkeep: trace.Upkeep{Drain: "a[1-3]"}})
+			s.send(110, &trace.Line{Upkeep: trace.Upkeep{Resume: "a[1-3]"}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := bookingStage(t, sim.Options{Full: true})
+			s.send(1, booking("booked", "bea", 150, 20, on("a", 8), on("b", 8)))
+			out(s)
+			for i := range 14 {
+				s.send(5+10*float64(i), job(fmt.Sprint("long-", i), "lee", 300, on(groups[1+i%2], 1)))
+			}
+			r := s.finish(180)
+			r.wantStart("booked", 149.9, 151)
+			r.wantUndisturbed("booked")
+		})
+	}
+}
