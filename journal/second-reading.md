@@ -59,6 +59,7 @@ full of MPICH and Open MPI jobs, half of them hetjobs. Each rank left a daemon b
 | 1 | 14 machines, 4 agents, 2 leaders | 99 | 14 | 141 | none |
 | 2 | 13 agents, 9 leaders | 117 | 0 | 150 | none |
 | 3 | 16 machines, 4 agents, 6 leaders | 102 | 16 | 143 | none |
+| 4 | 13 machines, 2 agents, 1 leader | 102 | 13 | 162 | none |
 
 A machine was killed at once, stopped for 3 or 13 s and then killed, or shut down. Its kernel was the host's, so its connections were reset in the end.
 In another job, eight signals and one `--signal` each reached each task once, while a leader or an agent was killed during each of the eight.
