@@ -42,18 +42,18 @@ Only the chosen ones were built. The figures for the others are estimates.
 | | Agents that the leader appoints | An appointment must reach agents by the tree that it repairs |
 | | Fixed places in each block | **Chosen.** Both ends know the spares, and are connected to them already |
 | Which port? | A fixed one | A setting, and a job could take it first. The replicas pass on whichever the kernel gave |
-| Who picks the way? | Each agent, on missing a beat | 1.7 s at best. It is kept as the last resort |
+| Who picks the way? | Each agent, on missing a beat | 2 s at best. It is kept as the last resort |
 | | The leader, whenever it repeats something | **Chosen.** 150 ms, and an agent simply answers by the way that it was asked |
 
-So the idle leader's work does still grow with the nodes, by one hash each second. We know of no way round that which leaves relays untrusted.
+So the idle leader's work does still grow with the nodes, by one HMAC for each at every beat. We know of no way round that which leaves relays untrusted.
 
-Small clusters keep their direct sessions. A beat each second finds a death in 3 s, where probes take 2, and a relay adds 2 ms and needs a port.
+Small clusters keep their direct sessions. Beats find a death in 3 s, where probes take 2, and a relay adds 2 ms and needs a port.
 
 ## Details that mattered
 
 - **An answer says how much the agent has sent.** Otherwise a relay could pass on answers, keep back a report of an end, and have a finished job shown
-  as running. The first version did not, and the explorer found that with seed 31 once we gave every cluster relays.
-- **An answer without a session has a tag too.** Unsigned, it would let a spare relay have any session of its block opened afresh each second.
+  as running. The first version did not. Direct sessions had the same fault, which the explorer found in both.
+- **An answer without a session has a tag too.** Unsigned, it would let a spare relay have any session of its block opened afresh at every beat.
 - **An agent's side of a session does not expire every few seconds,** since a beat proves nothing to it. Each segment shows its own greatest
   age instead, from the time that it echoes, and one that took 3 s is refused.
 - **The leader acknowledges after 400 ms.** Most reports lead to an order within that, which saves two messages in seven.
@@ -71,3 +71,48 @@ Now patience also grows while nobody answers, repeats have a budget that answers
 
 **The first benchmark of a lost relay failed, and rightly.** The relay's own node was in the workflow. No tree helps a start that loses one of its nodes after go.
 We thought of giving relays' nodes out last, but that would break up every contiguous piece. So the benchmark drains the relay that it strikes.
+
+## On 28 machines
+
+Three machines of 8 cores had the schedulers, and 25 more had 4,096 agents each, about 1,000 to a process. Their network goes through tunnels, with
+packets of up to 60 kB, and their speeds differ. Each figure is from one run, unless it lists several.
+
+| Version, at 100,000 agents | Idle leader, with 100,000 jobs queued | Last of 99,000 starts, after T | The same with the leader killed at T − 2 s |
+| --- | --- | --- | --- |
+| first | 0.45 cores | 1.17 s, and 0.64 s with a relay paused | 3.48 s |
+| slices for maps, keys in one piece, timers that hold their own times, fewer collections | 0.33 and 0.36 | not run | not run |
+| and a beat every 1.5 s, from 1 s | not run | 0.78 s | lost |
+| and 400 ms for a relay to answer a call, from 200 | 0.21 | not run | 1.88, 1.62 and 1.96 s |
+
+**We had guessed 0.3 µs for a tag, and it took 1.6.** The hash was a small part of that. The rest was cache misses, in a map of links and in the several objects that
+`crypto/hmac` keeps for a key. The tag is now two calls of `sha256.Sum256` on a key that lies in one piece, and a test holds it against `crypto/hmac`.
+The changes of the second row were made together, so we cannot say what each gained.
+
+**The lost start.** The new leader served after 0.3 s, but had too few nodes to arm until T + 2.2 s. The replicas' logs showed agents from one machine being turned away
+from handshakes at that time. That run mixed the new leader with agents that still called their relays after 1.7 s. We take it that they called, that relays in the same
+crowded processes needed over 200 ms to take note, and that thousands then dialled three replicas each. We did not reproduce it. Agents now call after 2 s, and give their relays twice as long.
+
+**The slower beat broke two of our tests.** With all three relays gone, an order had waited for the next beat to find the direct way, and now tries that itself.
+And on the slow link, agents that had been quiet for equally long all probed at once, and lost their sessions. Their probes are now spread.
+
+| Other runs at 100,000, all of the third version but as noted | Result |
+| --- | --- |
+| leader paused or cut off at T − 2 s, or killed at T | all started, by T + 2.2, 2.8 and 1.9 s |
+| a relay killed or cut off at T − 2 s, or paused at T | all started, by T + 1.1, 0.6 and 0 s |
+| everything started at once (first, second and last version) | all up after 57, 59 and 49 s. In the second, a replica had 8,600 descriptors for a time |
+| 500 agents frozen for 12 s (first) | their job was unknown after 4.3 s, and running 0.8 s after they woke |
+| 10,240 frozen for 15 s (first) | all back 4 s after they woke. A small workflow ran meanwhile |
+| the schedulers' links held to 3 Mbit/s for 20 s (second) | no answers meanwhile. All nodes were up 4 s later, and no job was lost |
+
+With 6,000 and 25,000 agents, starts were within 20 ms of T, also with the leader killed 2 s before.
+
+## What runs out next
+
+**The leader's one loop, at a wide start.** It spends about 25 µs on each agent between arming and the last start, so we estimate that 120,000 nodes is about the most that start by T + 1 s,
+and perhaps 170,000 the most that start at all after a failover. Naming 99,000 nodes and saving their rows is still one batch, of 220 to 500 ms, and many others then take 20 to 50 ms.
+Slicing it needs a run that is saved with only some of its shares. The larger gain would be one row for each block, in place of one for each share, which is written twice.
+
+Memory follows: the leader peaked at just under 1 GB in these starts, and rests at 700 MB.
+
+An agent holds 10 to 16 MB of its own, and 23 MB of its program's pages count as resident too. It used 0.05 to 0.06% of a core on one machine, and 0.09 to 0.11% on these.
+We did not run the federation with an agent for each node, nor 30,000 agents on one machine.

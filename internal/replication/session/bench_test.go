@@ -8,11 +8,11 @@ import (
 	"tutti/internal/contract/core"
 )
 
-// BenchmarkIdleSecond times one second of heartbeats between a leader and 6,000
-// agents: both ends, and the test's network.
+// BenchmarkIdleSecond times one second of heartbeats between a leader and the most
+// agents that have no relays: both ends, and the test's network.
 func BenchmarkIdleSecond(b *testing.B) {
-	const agents = 6000
-	n := newNetwork(b, strings.Replace(testSite, "a[1-2]", "a[1-6000]", 1), 1)
+	const agents = 1000
+	n := newNetwork(b, strings.Replace(testSite, "a[1-2]", "a[1-1000]", 1), 1)
 	leader := n.start(replica(childPeer, 1), 1)
 	for i := range agents {
 		n.start(core.Addr{Peer: core.Peer{Group: 1, Agent: i + 1}}, 0)

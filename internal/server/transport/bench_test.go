@@ -51,7 +51,7 @@ func BenchmarkReturn(b *testing.B) {
 	}
 }
 
-// BenchmarkAgents times one envelope to each of 6,000 agents and back. Its memory
+// BenchmarkAgents times one envelope to each of 1,000 agents and back. Its memory
 // figure covers both ends of a connection.
 func BenchmarkAgents(b *testing.B) {
 	n := newNetwork(b, `name = "test"
@@ -59,7 +59,7 @@ func BenchmarkAgents(b *testing.B) {
 name = "a"
 replicas = 1
 nodes_per_agent = 1
-nodes = [{names = "a[1-6000]", cpus = 1, memory = "1G"}]`)
+nodes = [{names = "a[1-1000]", cpus = 1, memory = "1G"}]`)
 	var replies sync.WaitGroup
 	before := liveBytes()
 	leader := n.startWith(replica(1, 1), func(core.Addr, *wire.Envelope) { replies.Done() })
