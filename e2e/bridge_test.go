@@ -58,13 +58,7 @@ func newBridgedSite(t *testing.T, mixed bool, settings ...string) *bridgedSite {
 			text += s.slurms[group].SiteTable() + fmt.Sprintf("program = %q\n", filepath.Join(s.work, "tutti"))
 		}
 	}
-	s.Site = must(launch.Up(ctx, launch.Options{Dir: t.TempDir(), SiteFile: writeFile(t, "site.toml", text), Test: true}))(t)
-	t.Cleanup(func() {
-		crashes := s.Crashes()
-		check(t, s.Down())
-		check(t, crashes)
-	})
-	s.client = s.open(s.Folder.Credential())
+	s.up(text)
 	return s
 }
 

@@ -96,14 +96,20 @@ func newSiteFor(t *testing.T, text string, life time.Duration) *site {
 	ctx, cancel := context.WithTimeout(t.Context(), life)
 	t.Cleanup(cancel)
 	s := &site{T: t, ctx: ctx, work: t.TempDir()}
-	s.Site = must(launch.Up(ctx, launch.Options{Dir: t.TempDir(), SiteFile: writeFile(t, "site.toml", text), Test: true}))(t)
+	s.up(text)
+	return s
+}
+
+// up starts the site of this file, until the test ends.
+func (s *site) up(text string) {
+	t := s.T
+	s.Site = must(launch.Up(s.ctx, launch.Options{Dir: t.TempDir(), SiteFile: writeFile(t, "site.toml", text), Test: true}))(t)
 	t.Cleanup(func() {
 		crashes := s.Crashes()
 		check(t, s.Down())
 		check(t, crashes)
 	})
 	s.client = s.open(s.Folder.Credential())
-	return s
 }
 
 func (s *site) open(credential string) *client.Client {

@@ -22,7 +22,7 @@ workflow that takes any node ties them together. Work that really spans kinds is
 
 **Cut each lot by itself, and prove each start.** Chosen. The line holds only reservations that a whole plan would make too, so a start in it is never too late.
 It is the true start if the entry would take the same nodes whatever the entries that were left out have taken. An entry for which that is not sure is left out too,
-and remembered as a *doubt* of so many nodes from a time on. So cuts are a matter of speed alone, and a bad choice costs a second try. The test makes 9,600 passes
+and remembered as a *risk* of so many nodes from a time on. So cuts are a matter of speed alone, and a bad choice costs a second try. The test makes 9,600 passes
 with every kind of cut, and compares the starts and their nodes with the reference planner's. It passed at the first run and through each change of policy below.
 
 ## What each change gained
@@ -31,7 +31,7 @@ CPU in passes for one simulated hour, in seconds, on a busy machine. "20" and "2
 
 | step | 20 | 250 | mixed |
 | --- | --- | --- | --- |
-| cuts, doubts, the index, one caution for the cluster | 53 | 147 | 31 |
+| cuts, risks, the index, one caution for the cluster | 53 | 147 | 31 |
 
 The later steps were timed by the pass, in µs:
 

@@ -46,14 +46,14 @@ type calendar struct {
 	count int
 	// closed has a span for each window, which takes all of each of its lots.
 	closed []planner.Span
-	// doubtful closes the windows' nodes at all times, since the time is not known.
-	doubtful bool
+	// unsure closes the windows' nodes at all times, since the time is not known.
+	unsure bool
 }
 
 // newCalendar numbers lots by class, and then with the earliest window first. So a
 // job that ends in time takes the nodes that are about to close, and leaves the
 // others to jobs that do not.
-func newCalendar(cluster *site.Cluster, windows []window, doubtful bool) *calendar {
+func newCalendar(cluster *site.Cluster, windows []window, unsure bool) *calendar {
 	type mark struct {
 		class int
 		in    uint64
@@ -74,7 +74,7 @@ func newCalendar(cluster *site.Cluster, windows []window, doubtful bool) *calend
 	slices.SortFunc(lots, order)
 	lots = slices.Compact(lots)
 
-	cal := &calendar{windows: windows, lotOf: make([]int32, len(marks)), count: len(lots), doubtful: doubtful}
+	cal := &calendar{windows: windows, lotOf: make([]int32, len(marks)), count: len(lots), unsure: unsure}
 	for i, m := range marks {
 		lot, _ := slices.BinarySearchFunc(lots, m, order)
 		cal.lotOf[i] = int32(lot)
@@ -91,7 +91,7 @@ func newCalendar(cluster *site.Cluster, windows []window, doubtful bool) *calend
 			take[cal.lotOf[node]]++
 		}
 		closed := planner.Span{From: w.from(), Until: w.until(), Take: take}
-		if doubtful {
+		if unsure {
 			closed.From, closed.Until = 0, plan.Never
 		}
 		cal.closed = append(cal.closed, closed)
@@ -118,7 +118,7 @@ func (cal *calendar) windowNamed(name string) int {
 	return slices.IndexFunc(cal.windows, func(w window) bool { return w.Name == name })
 }
 
-const doubtReason = "nodes with maintenance booked take no jobs until the parent confirms the time"
+const unsureReason = "nodes with maintenance booked take no jobs until the parent confirms the time"
 
 // reasonToWaitUntil explains a start at the end of a window, and is empty for any other.
 func (cal *calendar) reasonToWaitUntil(start int64) string {

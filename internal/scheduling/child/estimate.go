@@ -142,8 +142,8 @@ func (o outlook) spanOf(e *planner.Entry) (core.Time, string) {
 	switch closed := o.plan.calendar.reasonToWaitUntil(s.start); {
 	case !ok:
 		return o.now, "starting"
-	case s.start == planner.NoRoom && o.plan.calendar.doubtful:
-		return 0, doubtReason
+	case s.start == planner.NoRoom && o.plan.calendar.unsure:
+		return 0, unsureReason
 	case s.start == planner.NoRoom && e.Possible(o.plan.capacity):
 		return 0, "over a century of work ranks ahead of it"
 	case s.start == planner.NoRoom:

@@ -24,7 +24,7 @@ func (b *book) armDue(now core.Time) {
 		deadline := core.Time(h.Row.Committed.Start).Add(armBy)
 		if now >= deadline {
 			b.giveUp(h, "its nodes were not free at the start time")
-		} else if b.clock.doubtful() {
+		} else if b.clock.unsure() {
 			// It could be far too early, and no go would come before the clocks agree.
 			b.timers.Set(&h.arm, min(deadline, now.Add(guessPoll)), func() {})
 		} else if takes := b.nodesToArm(h, now); takes != nil {

@@ -26,14 +26,14 @@ type clockCheck struct {
 	seen bool
 }
 
-// doubtful reports whether the time could be anything, for all that this leader knows.
-func (k *clockCheck) doubtful() bool {
+// unsure reports whether the time could be anything, for all that this leader knows.
+func (k *clockCheck) unsure() bool {
 	k.seen = k.seen || !k.env.Guessing() || k.env.InStep(core.ParentGroup)
 	return !k.seen
 }
 
 func (c *Child) calendarOf(windows []window) *calendar {
-	return newCalendar(c.cluster, windows, len(windows) > 0 && c.clock.doubtful())
+	return newCalendar(c.cluster, windows, len(windows) > 0 && c.clock.unsure())
 }
 
 func (c *Child) newWindow(row *tuttiv1.Window) (window, error) {
@@ -80,7 +80,7 @@ func (c *Child) tendLater() {
 	for _, w := range c.windows {
 		next = min(next, core.Time(w.until()))
 	}
-	if next != core.Never && (c.doubtful || next <= now && c.env.Guessing()) {
+	if next != core.Never && (c.unsure || next <= now && c.env.Guessing()) {
 		next = now.Add(guessPoll)
 	}
 	if c.timers.Stop(&c.tending); next != core.Never {
@@ -106,7 +106,7 @@ func (c *Child) dropWindows(drop func(window) bool) {
 			kept = append(kept, w)
 		}
 	}
-	if len(kept) == len(c.windows) && (!c.doubtful || c.clock.doubtful()) {
+	if len(kept) == len(c.windows) && (!c.unsure || c.clock.unsure()) {
 		return
 	}
 	heirs := c.adopt(c.calendarOf(kept))

@@ -179,7 +179,7 @@ func TestAGuessedClockNeitherOpensAWindowsNodesNorEndsIt(t *testing.T) {
 	narrow, wide := r.submit(spec("u", 8, 1, 1)), r.submit(spec("u", 16, 1, 1))
 	r.until(310)
 	r.wantOn(narrow, "a[09-16]")
-	if got := call[*tuttiv1.GetResponse](r, &tuttiv1.GetRequest{Id: wide}).Job.Summary.Reason; got != doubtReason {
+	if got := call[*tuttiv1.GetResponse](r, &tuttiv1.GetRequest{Id: wide}).Job.Summary.Reason; got != unsureReason {
 		t.Errorf("the reason is %q", got)
 	}
 	r.host.OutOfStep = nil

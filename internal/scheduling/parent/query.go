@@ -38,9 +38,9 @@ func alive(run *wire.RunStatus) bool {
 	return run.GetEnded() == 0 && (!notStarted(run) || run.GetOutcome() != 0 && run.GetOutcome() != wire.Outcome_OUTCOME_NOT_STARTED)
 }
 
-// doubt returns an error if the workflow, or one of the array's tasks, may have
+// checkReach returns an error if the workflow, or one of the array's tasks, may have
 // started or ended without the parent knowing.
-func (p *Parent) doubt(id uint64) error {
+func (p *Parent) checkReach(id uint64) error {
 	if w := p.live[cmp.Or(p.lobby.Underway(id), id)]; w != nil && w.decided() {
 		if l := closedLink(w.parts); l != nil {
 			return connect.NewError(connect.CodeUnavailable, l.outOfReach())
@@ -98,7 +98,7 @@ func (p *Parent) get(call *core.Call, id uint64, o *outlook) error {
 	}
 	job := p.lookUp(id)
 	if job == nil {
-		if err := p.doubt(id); err != nil {
+		if err := p.checkReach(id); err != nil {
 			return err
 		}
 		return p.lobby.Get(call, id)

@@ -65,7 +65,7 @@ func (p *Parent) replyWithSummary(call *core.Call, id uint64, build func(*tuttiv
 	if p.lobby.Busy(id, func() { p.replyWithSummary(call, id, build) }) {
 		return
 	}
-	if err := p.doubt(id); err != nil {
+	if err := p.checkReach(id); err != nil {
 		p.env.Reply(call, nil, err)
 		return
 	}

@@ -16,7 +16,7 @@ func (p *Parent) signal(call *core.Call, request *tuttiv1.SignalRequest) error {
 		p.sendSignals(w)
 	})
 	if err == nil {
-		err = p.doubt(request.Id)
+		err = p.checkReach(request.Id)
 	}
 	if err == nil {
 		p.env.Reply(call, &tuttiv1.SignalResponse{Job: p.summaryOf(request.Id)}, nil)

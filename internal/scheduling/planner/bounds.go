@@ -15,29 +15,29 @@ import (
 //
 //  1. Each lot has a cut. An entry that cannot start before any of its lots' cuts is left out,
 //     so nothing is known of a lot from its cut on.
-//  2. An entry that starts before a cut, but not surely, is left out too. It is a doubt: it
+//  2. An entry that starts before a cut, but not surely, is left out too. It is a risk: it
 //     may take its nodes from any of its lots, at any time from that start on.
 type bounds struct {
 	// cuts is by lot, and empty until the sweep has begun to leave entries out.
-	cuts   []cut
-	doubts []doubt
+	cuts  []cut
+	risks []risk
 }
 
 // A cut is a wall if the lot has no node free in the instant before. Nothing can run across that,
-// so a wall puts no entry in doubt that uses only that lot.
+// so an entry that uses only that lot is no risk.
 type cut struct {
 	at   int64
 	wall bool
 }
 
-type doubt struct {
+type risk struct {
 	from   int64
 	nodes  int32
 	family *family
 }
 
-// Beyond mostDoubts, the latest turns into cuts.
-const mostDoubts = 64
+// Beyond mostRisks, the latest turns into cuts.
+const mostRisks = 64
 
 func (b *bounds) lower(lot int32, to cut) {
 	if to.at < b.cuts[lot].at {
@@ -57,16 +57,16 @@ func (b *bounds) reach(f *family) (at int64, walls bool) {
 	return at, walls
 }
 
-func (b *bounds) doubt(e *Entry, from int64) {
-	b.doubts = append(b.doubts, doubt{from, e.Nodes, e.family})
-	if len(b.doubts) <= mostDoubts {
+func (b *bounds) addRisk(e *Entry, from int64) {
+	b.risks = append(b.risks, risk{from, e.Nodes, e.family})
+	if len(b.risks) <= mostRisks {
 		return
 	}
-	latest := slices.MaxFunc(b.doubts, func(x, y doubt) int { return cmp.Compare(x.from, y.from) })
+	latest := slices.MaxFunc(b.risks, func(x, y risk) int { return cmp.Compare(x.from, y.from) })
 	for _, lot := range latest.family.lots {
 		b.lower(lot, cut{at: latest.from})
 	}
-	b.doubts = slices.DeleteFunc(b.doubts, func(d doubt) bool { return d.from == latest.from && d.family == latest.family })
+	b.risks = slices.DeleteFunc(b.risks, func(r risk) bool { return r.from == latest.from && r.family == latest.family })
 }
 
 // sure reports whether a span, which is not in the line, has its nodes whatever was left out.
@@ -82,9 +82,9 @@ func (s *sweep) sure(span Span) bool {
 			return false
 		}
 		from, needed := span.Until, n
-		for _, d := range s.doubts {
-			if d.from < span.Until && d.family.uses(int32(lot)) {
-				from, needed = min(from, d.from), needed+d.nodes
+		for _, r := range s.risks {
+			if r.from < span.Until && r.family.uses(int32(lot)) {
+				from, needed = min(from, r.from), needed+r.nodes
 			}
 		}
 		if needed > n && s.line.Lowest(int32(lot), max(from, span.From), span.Until) < needed {
@@ -95,10 +95,10 @@ func (s *sweep) sure(span Span) bool {
 }
 
 // reserveIfSure reserves spans for an entry, and returns them. If any is not sure, the
-// entry is a doubt instead.
+// entry is a risk instead.
 func (s *sweep) reserveIfSure(e *Entry, spans ...Span) []Span {
 	if slices.ContainsFunc(spans, func(span Span) bool { return !s.sure(span) }) {
-		s.doubt(e, slices.MinFunc(spans, func(a, b Span) int { return cmp.Compare(a.From, b.From) }).From)
+		s.addRisk(e, slices.MinFunc(spans, func(a, b Span) int { return cmp.Compare(a.From, b.From) }).From)
 		return nil
 	}
 	swap(&s.line.Timeline, nil, spans)
@@ -112,9 +112,9 @@ func (s *sweep) atWorst(f *family, look func()) {
 	take := func(sign int32) {
 		for _, lot := range f.lots {
 			s.line.Add(lot, s.cuts[lot].at, plan.Never, sign*allNodes)
-			for _, d := range s.doubts {
-				if d.family.uses(lot) {
-					s.line.Add(lot, d.from, plan.Never, sign*d.nodes)
+			for _, r := range s.risks {
+				if r.family.uses(lot) {
+					s.line.Add(lot, r.from, plan.Never, sign*r.nodes)
 				}
 			}
 		}

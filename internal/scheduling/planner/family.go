@@ -10,8 +10,8 @@ import (
 )
 
 // An index sums up the queue, so that a pass can tell which entries could matter without
-// going through them. A candidate is an entry that would start, or nudge, if it fitted now.
-// Candidates are filed by family, shape and length, and all other entries by a time.
+// going through them. A contender is an entry that would start, or nudge, if it fitted now.
+// Contenders are filed by family, shape and length, and all other entries by a time.
 type index struct {
 	families map[string]*family
 	// active has every family with an entry, and perhaps some that have just lost their last.
@@ -36,7 +36,7 @@ type family struct {
 	shapes []*shape
 }
 
-// A shape is a family's candidates that have the same needs.
+// A shape is a family's contenders that have the same needs.
 type shape struct {
 	needs []plan.Need
 	nodes int32
@@ -44,7 +44,7 @@ type shape struct {
 	bands []*band
 }
 
-// A band is a shape's candidates whose lengths are within a sixteenth of each other.
+// A band is a shape's contenders whose lengths are within a sixteenth of each other.
 type band struct {
 	shape *shape
 	key   uint16
@@ -53,7 +53,7 @@ type band struct {
 	entries  []*Entry
 }
 
-// An other is an entry that is not a candidate, and the earliest that it could take nodes.
+// An other is an entry that is not a contender, and the earliest that it could take nodes.
 type other struct {
 	from  int64
 	entry *Entry
@@ -106,8 +106,8 @@ func (x *index) count(e *Entry) {
 	}
 }
 
-// fileCandidate and fileOther take an entry that is not filed.
-func (x *index) fileCandidate(e *Entry) {
+// fileContender and fileOther take an entry that is not filed.
+func (x *index) fileContender(e *Entry) {
 	x.count(e)
 	f := e.family
 	i := f.shapeFrom(e.Nodes)

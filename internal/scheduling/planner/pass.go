@@ -21,7 +21,7 @@ const (
 // A pass gives entries, in rank order, the earliest start that fits, and starts the ordinary
 // jobs whose start is now. It starts exactly what planning the whole queue would, but does
 // far less. Past the front of the queue it leaves out entries that cannot matter, and it
-// stops once no candidate fits now and no ask is open.
+// stops once no contender fits now and no ask is open.
 type pass struct {
 	sweep
 	planner *Planner
@@ -167,7 +167,7 @@ func (p *pass) detach() {
 	p.walk.Detach()
 }
 
-// carryOut launches the starts so far. Any that must wait are candidates again.
+// carryOut launches the starts so far. Any that must wait are contenders again.
 func (p *pass) carryOut() {
 	if p.detached {
 		p.starts = slices.DeleteFunc(p.starts, p.planner.overtaken)

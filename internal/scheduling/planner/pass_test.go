@@ -99,7 +99,7 @@ func (r *rig) startsWith(pass *pass, level uint8) (starts []string, end outcome)
 }
 
 func TestAPassStartsWhatAFullPlanWouldWithAnyCaution(t *testing.T) {
-	var deep, doubted, tooBolds, narrowed int
+	var deep, risked, tooBolds, narrowed int
 	for seed := range uint64(240) {
 		l := load{Rand: rand.New(rand.NewPCG(seed, 1)), accounts: [][]string{{""}, {"", "x", "y", "top"}}[seed%2]}
 		l.kinds, l.looseEvery = []int{1, 2, 3, 6, 20}[l.IntN(5)], []int{2, 5, 30, 1000}[l.IntN(4)]
@@ -121,7 +121,7 @@ func TestAPassStartsWhatAFullPlanWouldWithAnyCaution(t *testing.T) {
 				left := slices.IndexFunc(pass.trail, func(v visit) bool { return v.at == leftOut })
 				if left >= 0 && slices.ContainsFunc(pass.trail[left:], func(v visit) bool { return v.at == pass.now }) {
 					deep++
-					doubted += min(1, len(pass.doubts))
+					risked += min(1, len(pass.risks))
 				}
 				if len(pass.pruning.items) > 0 && pass.walk.PauseAt == 0 {
 					narrowed++
@@ -130,9 +130,9 @@ func TestAPassStartsWhatAFullPlanWouldWithAnyCaution(t *testing.T) {
 			r.until(float64(step+1) * 40)
 		}
 	}
-	if min(deep, doubted, tooBolds, narrowed) < 50 {
-		t.Errorf("%d passes started a job after leaving one out, %d of them with doubts; %d were too bold, and %d narrowed",
-			deep, doubted, tooBolds, narrowed)
+	if min(deep, risked, tooBolds, narrowed) < 50 {
+		t.Errorf("%d passes started a job after leaving one out, %d of them with risks; %d were too bold, and %d narrowed",
+			deep, risked, tooBolds, narrowed)
 	}
 }
 

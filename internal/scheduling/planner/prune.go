@@ -32,7 +32,7 @@ type pruning struct {
 	// lots is empty until the pass is past the front.
 	lots []lotPlan
 	all  []int32
-	// active has every family in the queue. No candidate fits now of a family that is before
+	// active has every family in the queue. No contender fits now of a family that is before
 	// hopes[next] or is not among them, or if it does, that is for another pass.
 	active []*family
 	hopes  []hope
@@ -48,7 +48,7 @@ type pruning struct {
 type style int
 
 const (
-	// atSharedWalls puts no entry in doubt.
+	// atSharedWalls makes no entry a risk.
 	atSharedWalls style = iota
 	// byLot cuts each lot as early as it can. It suits entries that are tied to one lot.
 	byLot
@@ -56,7 +56,7 @@ const (
 	whereDense
 )
 
-// A hope is a family that may have a candidate that fits now. None with under smallest nodes does.
+// A hope is a family that may have a contender that fits now. None with under smallest nodes does.
 type hope struct {
 	*family
 	smallest int32
@@ -93,7 +93,7 @@ func (f *family) inFocus(focus []bool) bool {
 	return focus == nil || slices.ContainsFunc(f.lots, func(lot int32) bool { return focus[lot] })
 }
 
-// anyFitsNow reports whether any candidate has room now. Room only shrinks, so it never
+// anyFitsNow reports whether any contender has room now. Room only shrinks, so it never
 // looks again at one that had none.
 func (p *pass) anyFitsNow() bool {
 	for r := &p.pruning; r.next < len(r.hopes); r.next++ {
@@ -104,7 +104,7 @@ func (p *pass) anyFitsNow() bool {
 	return false
 }
 
-// fitsNow returns a family's smallest shape with a candidate that may fit now, or nil.
+// fitsNow returns a family's smallest shape with a contender that may fit now, or nil.
 func (p *pass) fitsNow(h *hope) *shape {
 	f, smallest := h.family, &h.smallest
 	tooLong := int64(plan.Never)
@@ -166,7 +166,7 @@ func (p *pass) takeStock() {
 }
 
 // cutIfDue makes the first cuts, once the pass has been cautious for long enough, or
-// there is a wall that all lots share. No entry is in doubt behind that.
+// there is a wall that all lots share. No entry is a risk behind that.
 func (p *pass) cutIfDue() {
 	r, from := &p.pruning, p.now
 	if len(r.lots) == 0 {
@@ -232,7 +232,7 @@ func (p *pass) closeIfUnwanted(lot int32) {
 	}
 }
 
-// giveUpHope lets go of a family's lots once none of its candidates fits now.
+// giveUpHope lets go of a family's lots once none of its contenders fits now.
 func (p *pass) giveUpHope(h *hope) {
 	if !h.counted || p.fitsNow(h) != nil {
 		return
@@ -342,7 +342,7 @@ func (p *pass) narrow(most int) {
 	r.leg *= 2
 }
 
-// gather adds a family's candidates that may start by last to the items, until those are more than most.
+// gather adds a family's contenders that may start by last to the items, until those are more than most.
 func (p *pass) gather(f *family, last int64, most int) {
 	r := &p.pruning
 	longest := int64(plan.Never)

@@ -46,12 +46,12 @@ func (q *Queue) Remove(e *Entry) {
 	q.planner.ReplanFor(e)
 }
 
-// offer makes a queued entry a candidate to start, from its begin time on.
+// offer makes a queued entry a contender, from its begin time on.
 func (q *Queue) offer(e *Entry) {
 	p, begin := q.planner, core.Time(e.NotBefore)
 	q.index.unfile(e)
 	if begin <= 0 || q.started && begin <= p.env.Now() {
-		q.index.fileCandidate(e)
+		q.index.fileContender(e)
 		return
 	}
 	q.index.fileOther(e, e.NotBefore)

@@ -34,7 +34,7 @@ func (p *pass) place(e *Entry, from, at int64) Span {
 	if at >= 0 {
 		reserved = p.spanAt(e, at)
 		if !p.sure(reserved) {
-			p.doubt(e, at)
+			p.addRisk(e, at)
 			reserved = Span{From: leftOut}
 		}
 	}

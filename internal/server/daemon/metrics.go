@@ -30,44 +30,44 @@ var gauges = map[string]struct{ label, help string }{
 	"cluster_linked":            {"cluster", "Whether the parent is in touch with a cluster."},
 }
 
-// A survey is a collector of the gauges, which takes them from the loop.
-type survey struct {
+// A collector takes the gauges from the loop.
+type collector struct {
 	monitor *monitor
 	descs   map[string]*prometheus.Desc
 }
 
-func newSurvey(m *monitor) survey {
-	s := survey{m, map[string]*prometheus.Desc{}}
+func newCollector(m *monitor) collector {
+	c := collector{m, map[string]*prometheus.Desc{}}
 	for name, g := range gauges {
 		var labels []string
 		if g.label != "" {
 			labels = []string{g.label}
 		}
-		s.descs[name] = prometheus.NewDesc(metricPrefix+name, g.help, labels, nil)
+		c.descs[name] = prometheus.NewDesc(metricPrefix+name, g.help, labels, nil)
 	}
-	s.descs[healthy] = prometheus.NewDesc(metricPrefix+healthy, "Whether /health would answer 200.", nil, nil)
-	return s
+	c.descs[healthy] = prometheus.NewDesc(metricPrefix+healthy, "Whether /health would answer 200.", nil, nil)
+	return c
 }
 
 const healthy = "healthy"
 
 // Describe implements prometheus.Collector.
-func (s survey) Describe(out chan<- *prometheus.Desc) {
-	for _, desc := range s.descs {
+func (c collector) Describe(out chan<- *prometheus.Desc) {
+	for _, desc := range c.descs {
 		out <- desc
 	}
 }
 
 // Collect implements prometheus.Collector. A loop that is stuck gives no figures
 // but that, and never old ones.
-func (s survey) Collect(out chan<- prometheus.Metric) {
-	figures, err := s.monitor.examine(true)
+func (c collector) Collect(out chan<- prometheus.Metric) {
+	figures, err := c.monitor.examine(true)
 	figures = append(figures, figure{name: healthy})
 	if err == nil {
 		figures[len(figures)-1].value = 1
 	}
 	for _, f := range figures {
-		out <- prometheus.MustNewConstMetric(s.descs[f.name], prometheus.GaugeValue, f.value, f.label...)
+		out <- prometheus.MustNewConstMetric(c.descs[f.name], prometheus.GaugeValue, f.value, f.label...)
 	}
 }
 

@@ -41,7 +41,7 @@ func (d *daemon) newMonitor(api *gateway.Gateway) *monitor {
 	registry := prometheus.NewRegistry()
 	labelled := prometheus.WrapRegistererWith(
 		prometheus.Labels{"scheduler": d.Site.GroupName(d.Addr.Group), "replica": strconv.Itoa(d.Addr.Replica)}, registry)
-	labelled.MustRegister(newSurvey(m), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	labelled.MustRegister(newCollector(m), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	labelled.MustRegister(api.Metrics()...)
 	if d.Addr.Group == core.ParentGroup {
 		m.starts = newStarts(labelled)
