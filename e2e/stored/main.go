@@ -39,6 +39,8 @@ type record struct {
 	Written time.Time
 	// Jobs holds each tuttiv1.Job.
 	Jobs []json.RawMessage
+	// Requests holds each tuttiv1.JobSpec as it was submitted, by key. Formats 1 to 3 have none.
+	Requests map[string]json.RawMessage
 	// Usage is the node-seconds of pastUser, by cluster.
 	Usage map[string]float64
 	// Upkeep holds the result of upkeepOf, by cluster.
@@ -47,11 +49,12 @@ type record struct {
 
 // A stage is a site that the program under test is running.
 type stage struct {
-	ctx     context.Context
-	program string
-	dir     folder.Folder
-	client  *client.Client
-	jobs    []uint64
+	ctx      context.Context
+	program  string
+	dir      folder.Folder
+	client   *client.Client
+	jobs     []uint64
+	requests map[string]json.RawMessage
 }
 
 func must[T any](value T, err error) T {
@@ -70,11 +73,11 @@ func main() {
 	if len(os.Args) != 3 {
 		log.Fatal("usage: stored PROGRAM FIXTURE.zip")
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
+	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
 	defer cancel()
 	temp := must(os.MkdirTemp("", "stored"))
 	defer os.RemoveAll(temp)
-	s := &stage{ctx: ctx, program: os.Args[1], dir: folder.Folder(filepath.Join(temp, "site"))}
+	s := &stage{ctx: ctx, program: os.Args[1], dir: folder.Folder(filepath.Join(temp, "site")), requests: map[string]json.RawMessage{}}
 	siteFile, credential := filepath.Join(temp, "site.toml"), filepath.Join(temp, "operator.pem")
 	check(os.WriteFile(siteFile, []byte(siteText), 0o600))
 	s.run("up", "--site", siteFile)
@@ -106,7 +109,7 @@ func (s *stage) signal(signal syscall.Signal, wanted func(folder.Process) bool) 
 }
 
 func (s *stage) record() record {
-	said := record{Written: time.Now().UTC(), Usage: map[string]float64{}, Upkeep: map[string]json.RawMessage{}}
+	said := record{Written: time.Now().UTC(), Requests: s.requests, Usage: map[string]float64{}, Upkeep: map[string]json.RawMessage{}}
 	for _, id := range s.jobs {
 		said.Jobs = append(said.Jobs, must(protojson.Marshal(must(s.client.Peek(s.ctx, id)))))
 	}

@@ -7,6 +7,8 @@ import (
 	"syscall"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protojson"
+
 	"tutti/api/tuttiv1"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/upkeep/folder"
@@ -19,10 +21,12 @@ const siteText = `name = "stored"
 [policy]
 horizon = "3650d"
 half_life = "3650d"
+node_timeout = "15s"
 
 [[account]]
 name = "physics"
 users = ["ann", "cy"]
+booking_node_hours = 100
 
 [[cluster]]
 name = "ash"
@@ -43,6 +47,26 @@ replicas = 1
 names = "birch[1-4]"
 cpus = 4
 memory = "8G"
+
+[[cluster]]
+name = "cedar"
+replicas = 1
+nodes_per_agent = 2
+[[cluster.nodes]]
+names = "cedar[1-2]"
+cpus = 4
+memory = "8G"
+features = ["first"]
+[[cluster.nodes]]
+names = "cedar[3-4]"
+cpus = 4
+memory = "8G"
+features = ["second"]
+[[cluster.nodes]]
+names = "cedar[5-8]"
+cpus = 4
+memory = "8G"
+features = ["spare"]
 `
 
 // pastUser has only finished jobs, so that only decay changes the usage.
@@ -104,9 +128,13 @@ func (s *stage) play() {
 	})
 	s.playGates(requeued)
 	s.playLateHold()
+	s.playChoices(gpus[0])
+	s.playWishes(requeued)
 	s.playUpkeep()
+	s.playGivenUp()
 	// A leader with runs saves twice a minute that its agents are alive.
 	time.Sleep(35 * time.Second)
+	s.playUnknown()
 }
 
 // playGates leaves arrays, and jobs that are held or wait for one that is running.
@@ -146,10 +174,11 @@ func (s *stage) submitArray(state string, job *spec) (tasks []uint64) {
 	return tasks
 }
 
-// playUpkeep adds a class that comes first in the file, and drains and books nodes.
+// playUpkeep adds a class that comes first in the file, removes a node, and drains and books nodes.
 func (s *stage) playUpkeep() {
 	const first = `names = "gpu[1-2]"`
 	grown := strings.Replace(siteText, first, "names = \"tiny[1-2]\"\ncpus = 1\nmemory = \"1G\"\n[[cluster.nodes]]\n"+first, 1)
+	grown = strings.Replace(grown, "cedar[5-8]", "cedar[5-7]", 1)
 	check(os.WriteFile(s.dir.SiteFile(), []byte(grown), 0o600))
 	s.run("restart")
 	check(s.client.Drain(s.ctx, "ash", &tuttiv1.DrainRequest{Nodes: "tiny2", Reason: "a noisy fan"}))
@@ -161,6 +190,7 @@ func (s *stage) playUpkeep() {
 // submit returns once the job is in the given state.
 func (s *stage) submit(state string, job *spec) uint64 {
 	job.Name, job.Key = fmt.Sprint("job ", len(s.jobs)), fmt.Sprint("key-", len(s.jobs))
+	s.requests[job.Key] = must(protojson.Marshal(job))
 	id := must(s.client.Submit(s.ctx, job)).Id
 	s.jobs = append(s.jobs, id)
 	s.await(id, state, 0)

@@ -52,6 +52,7 @@ func TestEveryFixtureOpensWhole(t *testing.T) {
 				check(protojson.Unmarshal(text, job))
 				jobs = append(jobs, job)
 				checkJob(ctx, t, c, job)
+				checkKey(ctx, t, c, job, said.Requests[job.Spec.Key])
 			}
 			checkListings(ctx, t, c, jobs)
 			for cluster, want := range said.Usage {
@@ -93,11 +94,14 @@ func resume(ctx context.Context, t *testing.T, path string) (said record, _ *cli
 	return said, c
 }
 
-// checkJob compares a job with its record. One that was running lost its agents
+// checkJob compares a job with its record. One that was running or unknown lost its agents
 // in the power cut, and so must be running again as its next attempt, unless it was held.
 func checkJob(ctx context.Context, t *testing.T, c *client.Client, stored *tuttiv1.Job) {
 	want := proto.CloneOf(stored)
 	switch summary := want.Summary; summary.State {
+	case tuttiv1.State_STATE_UNKNOWN:
+		summary.State, summary.Silence, summary.Reason, summary.Cause = tuttiv1.State_STATE_RUNNING, nil, "", 0
+		fallthrough
 	case tuttiv1.State_STATE_RUNNING:
 		want.Attempt, want.Runs, summary.Start, summary.Nodes = want.Attempt+1, nil, 0, nil
 		// The time of a start is known better once the run has ended.
@@ -106,7 +110,7 @@ func checkJob(ctx context.Context, t *testing.T, c *client.Client, stored *tutti
 			summary.State, summary.Cause = tuttiv1.State_STATE_PENDING, tuttiv1.Cause_CAUSE_HELD_BY_ADMIN
 		}
 	case tuttiv1.State_STATE_PENDING, tuttiv1.State_STATE_WAITING:
-		summary.Start, summary.Reason, summary.Cause = 0, "", 0
+		summary.Start, summary.Forecast, summary.Reason, summary.Cause = 0, nil, "", 0
 	}
 	got := must(c.Peek(ctx, want.Summary.Id))
 	for got.Attempt <= want.Attempt && want.Attempt > stored.Attempt && !holds(got, want) && ctx.Err() == nil {
@@ -118,10 +122,19 @@ func checkJob(ctx context.Context, t *testing.T, c *client.Client, stored *tutti
 	}
 	checkDetails(ctx, t, c, want)
 	checkCharges(t, got)
-	if want.Summary.ArrayId == 0 {
-		if again := must(c.Submit(ctx, want.Spec)); again.Id != want.Summary.Id {
-			t.Errorf("the key of job %d made job %d", want.Summary.Id, again.Id)
-		}
+}
+
+// checkKey repeats a job's submission. Without a record of that, the job's spec stands for it.
+func checkKey(ctx context.Context, t *testing.T, c *client.Client, job *tuttiv1.Job, submitted json.RawMessage) {
+	if job.Summary.ArrayId != 0 {
+		return
+	}
+	request := proto.CloneOf(job.Spec)
+	if submitted != nil {
+		check(protojson.Unmarshal(submitted, request))
+	}
+	if again := must(c.Submit(ctx, request)); again.Id != job.Summary.Id {
+		t.Errorf("the key of job %d made job %d", job.Summary.Id, again.Id)
 	}
 }
 
