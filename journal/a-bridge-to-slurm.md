@@ -67,3 +67,6 @@ throw Slurm's plan away, and only Slurm knows that a job needs certain nodes. Pa
   still `COMPLETING` after 30 s. Three were ours: a guard's step ended while the controller was down, and Slurm reports that again only after a minute. A guard
   now waits for the controller. In the other four a `slurmd` was down when the job ended, and the job stayed 76 s. A plain job stayed 82 s, and `scancel` did not
   help. Those four still fail the test.
+- Three seeds in 1,500 new ones failed after 2,000 had passed. In one, T was brought forward 2 s after the pilot started, a crash of the controller lost the job, and the
+  bridge was down when the piece completed, so the workflow ran twice. T now waits until Slurm has saved the pilots, which adds about 5 s to a start. In the others a
+  bridge that had lost the parent kept a probe, and a reservation to fall back on, for over 30 s.

@@ -185,6 +185,8 @@ func (b *book) expireAll(reason string) {
 	for _, h := range inOrder(b.standing) {
 		b.giveUp(h, reason)
 	}
+	clear(b.spared)
+	b.changed = true
 }
 
 // giveUp ends an attempt that has not had go. No pilot of it was told to start, or will be.

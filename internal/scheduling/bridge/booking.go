@@ -140,5 +140,9 @@ func (b *book) dropTentative(h *hold) {
 		h.save()
 		b.wake(h)
 	}
+	if b.state.LinkLost != 0 {
+		// Only the next session can say whether it still waits.
+		b.line.withdraw(h.id.job)
+	}
 	b.line.reconsider(h.id.job)
 }

@@ -104,7 +104,10 @@ func (h *hold) mayMove() bool {
 	if row.Committed == nil || row.Tentative != nil || row.Part.FixedStart {
 		return false
 	}
-	return row.Phase == booked || h.atGate()
+	// A crash of Slurm would kill a pilot that it had not saved, and lose what became of it.
+	return row.Phase == booked || h.atGate() && !slices.ContainsFunc(h.pieces, func(p *piece) bool {
+		return p.seen == 0 || h.view.at < p.seen.Add(SaveTime)
+	})
 }
 
 // atGate reports whether every piece could start at once, with Slurm there to serve it.

@@ -17,6 +17,13 @@ func (b *book) inspect(h *hold) {
 			delete(h.refused, r.Number)
 		}
 	}
+	for _, p := range h.pieces {
+		if j := p.job(); j == nil || j.State != Running {
+			p.seen = 0
+		} else if p.seen == 0 {
+			p.seen = b.env.Now()
+		}
+	}
 	if t := h.row.Tentative; t != nil {
 		if r := t.Reservation; h.refused[r.Number] != nil || h.flaw(r) != "" {
 			b.dropTentative(h)

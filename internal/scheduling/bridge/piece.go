@@ -32,6 +32,8 @@ type piece struct {
 	waiting *core.Call
 	// offset is the least by which the pilot's clock is ahead of site time.
 	offset time.Duration
+	// seen is since when its job is known to have been running, or zero.
+	seen core.Time
 	// failure is what came of the last try at submitting it.
 	failure error
 }
