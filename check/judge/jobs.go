@@ -79,7 +79,7 @@ func (w *weather) struck(agent string, from, to float64) bool {
 
 // agentsIn lists the agents that an attempt is known to have used, or else all that it may have.
 func (t *trial) agentsIn(j *job, a *attempt) (agents []string) {
-	unnoted := len(a.scripts) < len(j.Pieces)
+	unnoted := len(a.scripts) < len(j.Pieces) && (len(a.scripts) == 0 || a.scripts[0].SecondGroup == nil)
 	for _, agent := range t.agentsOf(j.Clusters()) {
 		// A node that failed as a workflow started may have left no note.
 		if unnoted || j.Workflow() && t.struck(agent, a.launch-window, a.launch+window) {
@@ -87,7 +87,7 @@ func (t *trial) agentsIn(j *job, a *attempt) (agents []string) {
 		}
 	}
 	for _, note := range a.notes() {
-		for _, node := range note.Nodes {
+		for _, node := range slices.Concat(note.Nodes, note.SecondGroup) {
 			_, agent, _ := t.Locate(node)
 			agents = append(agents, agent)
 		}

@@ -14,19 +14,32 @@ func (f *forge) loseMachine(kind string, back, stopped, again float64) {
 	f.run(flow, 2, again, "a20", "b01")
 }
 
+// rerunHetjob has the workflow be a hetjob on a02 and b01, which runs again after an agent has died.
+func rerunHetjob(dead string) func(*forge) {
+	return func(f *forge) {
+		f.erase(flow, 1)
+		f.ask("flow").Hetjob, f.ask("flow").Pieces[1].Act = true, nil
+		f.note(flow).SecondGroup, f.note(flow).Last = []string{"b01"}, 130
+		f.fault(record.Die, 125, 135, dead)
+		f.run(flow, 2, 140, "a02")
+	}
+}
+
 func TestWhatASilentMachineExcuses(t *testing.T) {
 	for name, test := range map[string]struct {
 		rule    *rule
 		excused bool
 		forge   func(f *forge)
 	}{
-		"a partner until the timeout":     {partners, true, func(f *forge) { f.loseMachine(record.Die, record.Forever, 260, 900) }},
-		"a partner for longer":            {partners, false, func(f *forge) { f.loseMachine(record.Die, record.Forever, 262, 900) }},
-		"a restart within 15 minutes":     {runsSoon, true, func(f *forge) { f.loseMachine(record.Die, record.Forever, 240, 1010) }},
-		"a requeue after a long silence":  {requeueOnly, true, func(f *forge) { f.fault(record.Pause, 101, 230, "a-agent-1"); f.run(plain, 2, 240, "a09") }},
-		"a requeue after a short one":     {requeueOnly, false, func(f *forge) { f.fault(record.Pause, 101, 210, "a-agent-1"); f.run(plain, 2, 240, "a09") }},
-		"a second run after a short one":  {notAgain, false, func(f *forge) { f.fault(record.Pause, 110.6, 180, "a-agent-1"); f.run(flow, 2, 190, "a02", "b01") }},
-		"a requeue beside a dead machine": {requeueOnly, false, func(f *forge) { f.fault(record.Die, 50, record.Forever, "a-agent-2"); f.run(plain, 2, 240, "a01") }},
+		"a partner until the timeout":        {partners, true, func(f *forge) { f.loseMachine(record.Die, record.Forever, 260, 900) }},
+		"a partner for longer":               {partners, false, func(f *forge) { f.loseMachine(record.Die, record.Forever, 262, 900) }},
+		"a restart within 15 minutes":        {runsSoon, true, func(f *forge) { f.loseMachine(record.Die, record.Forever, 240, 1010) }},
+		"a requeue after a long silence":     {requeueOnly, true, func(f *forge) { f.fault(record.Pause, 101, 230, "a-agent-1"); f.run(plain, 2, 240, "a09") }},
+		"a requeue after a short one":        {requeueOnly, false, func(f *forge) { f.fault(record.Pause, 101, 210, "a-agent-1"); f.run(plain, 2, 240, "a09") }},
+		"a second run after a short one":     {notAgain, false, func(f *forge) { f.fault(record.Pause, 110.6, 180, "a-agent-1"); f.run(flow, 2, 190, "a02", "b01") }},
+		"a requeue beside a dead machine":    {requeueOnly, false, func(f *forge) { f.fault(record.Die, 50, record.Forever, "a-agent-2"); f.run(plain, 2, 240, "a01") }},
+		"a hetjob that lost its other group": {notAgain, true, rerunHetjob("b-agent-1")},
+		"a hetjob beside a death":            {notAgain, false, rerunHetjob("b-agent-2")},
 		"a stale answer after an outage": {reallyRuns, false, func(f *forge) {
 			f.fault(record.Kill, 101, 120, record.Replicas("a")...)
 			f.see(120.5, plain, record.Running)
