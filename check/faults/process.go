@@ -100,7 +100,12 @@ func (p *process) data() string { return filepath.Join(p.dir, "data") }
 
 // replace gives one folder the contents of another, or none if from is empty.
 func replace(folder, from string) error {
-	err := errors.Join(os.RemoveAll(folder), os.Mkdir(folder, 0o700))
+	// Watchdogs go on writing to an agent's folder, so it is moved away before it is emptied.
+	aside := fmt.Sprint(folder, ".", record.Now())
+	err := os.Rename(folder, aside)
+	if err == nil || errors.Is(err, os.ErrNotExist) {
+		err = errors.Join(os.RemoveAll(aside), os.MkdirAll(folder, 0o700))
+	}
 	if err != nil || from == "" {
 		return err
 	}
