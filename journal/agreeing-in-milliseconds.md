@@ -7,7 +7,7 @@ waited for five Raft commits in a row: the submission, the holds, the decision, 
 that all had acknowledged. We expected those commits to be the cost.
 
 Unless a figure says otherwise, it is one 20 s run on a 32-core virtual machine that other work kept at a load of 60 to 100.
-Such runs rank designs that differ by a factor of two, and no finer. [performance.md](../docs/performance.md) has the
+Such runs rank designs that differ by a factor of two, and no finer. [figures-at-format-3.md](figures-at-format-3.md) has the
 repeated ones.
 
 ## First, a load that has promised answers

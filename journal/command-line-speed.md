@@ -75,7 +75,7 @@ parking threads an eighth. Package initialisers are 12%, the runtime's own start
 service's descriptors 2%. An empty Go program takes about 3 ms, and half of Slurm's `scancel` is 2.5 ms. So no Go program can meet the
 target for one short command, and the question was how much can be had cleanly.
 
-The first three rows are from `benchmarks/slurm-commands`, as in [the figures](../docs/performance.md#other-commands). The rest are from 100
+The first three rows are from `benchmarks/slurm-commands`, as in [the figures](figures-at-format-3.md#other-commands). The rest are from 100
 alternating runs on a crowded machine.
 
 | Option | Result | Verdict |

@@ -1,7 +1,7 @@
 # Scaling to the federation
 
 40 clusters, 250,000 nodes and a million queued jobs, on one 32-core machine: 259 processes. The largest child has
-100,000 nodes and 400,000 jobs. `benchmarks/federation` plays the loads, and [performance.md](../docs/performance.md) has the
+100,000 nodes and 400,000 jobs. `benchmarks/federation` plays the loads, and [figures-at-format-3.md](figures-at-format-3.md) has the
 current figures. "Crowded" below means that the machine had a load of 60 to 130 from other work.
 
 ## What was not a problem

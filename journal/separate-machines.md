@@ -10,7 +10,7 @@ everyone at once. The plan was Harrowgate with each replica on its own machine, 
 For over an hour no machines could be had. Five came at the end, with time for one run of 250 s: three machines with one replica
 of every group, one for agents and one for the client. It had power loss of one machine and of all three, partitions both ways and
 one way, a pause, wall clocks 300 s fast and 400 s slow, and a destroyed machine. The audit passed the first time.
-[performance.md](../docs/performance.md#on-separate-machines) has the figures.
+[The figures at format 3](figures-at-format-3.md#on-separate-machines) has the results.
 
 That run says less than it might. Its faults struck all five groups and came under 30 s apart, so the audit excused delays
 generously. Power loss dropped unsynced writes and we gave each restart a new boot id, but the monotonic clock ran on. A
