@@ -233,7 +233,7 @@ type ParentProgress struct {
 	FalseStarts uint32 `protobuf:"varint,31,opt,name=false_starts,json=falseStarts,proto3" json:"false_starts,omitempty"`
 	// Fallback is the start from before a move, which may have been an earlier attempt's.
 	Fallback *wire.Fallback `protobuf:"bytes,55,opt,name=fallback,proto3" json:"fallback,omitempty"`
-	// Signals are those that users have sent to this attempt.
+	// Signals are those that users have sent to this attempt. It is set from go on, except in formats 1 to 3.
 	Signals *wire.Signals `protobuf:"bytes,70,opt,name=signals,proto3" json:"signals,omitempty"`
 	// Chosen has a piece, less its script, for each of a submission that leaves a choice.
 	Chosen []*tuttiv1.Piece `protobuf:"bytes,80,rep,name=chosen,proto3" json:"chosen,omitempty"`

@@ -28,7 +28,9 @@ func (c host) Create(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket, subm
 
 func (c host) Live(id uint64) (lobby.Job, bool) {
 	if j := c.jobs.get(id); j != nil {
-		return j.forLobby(), true
+		job := j.forLobby()
+		job.Deaf = job.Begun && c.fleet.Deaf(j.runID())
+		return job, true
 	}
 	return lobby.Job{}, false
 }

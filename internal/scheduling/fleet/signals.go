@@ -24,6 +24,12 @@ func (f *Fleet) Signals(id RunID) *wire.Signals {
 	return nil
 }
 
+// Deaf reports whether a run began in format 3 or earlier, which had neither signals nor fences.
+func (f *Fleet) Deaf(id RunID) bool {
+	r := f.runs[id]
+	return r != nil && r.row.Fence == 0 && !f.env.Faultless()
+}
+
 func (f *Fleet) sendSignals(s *share) {
 	if r := s.run; r.row.Signals != nil && r.script != nil && s.mayStart() {
 		order := &wire.SignalShare{Share: s.row.Id, Signals: r.row.Signals}

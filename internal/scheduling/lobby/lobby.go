@@ -75,6 +75,8 @@ type Job struct {
 	State  tuttiv1.State
 	// Begun is set once it is too late to keep the job from starting.
 	Begun bool
+	// Deaf is set if it began in format 3 or earlier, whose watchdogs deliver no signal.
+	Deaf bool
 	// Booked is set while it has nodes or a decided start, for the length of its Limit.
 	Booked         bool
 	Limit          float64

@@ -31,6 +31,11 @@ func (l *Lobby) Signal(call *core.Call, request *tuttiv1.SignalRequest, send fun
 		if len(begun) == 0 && len(unfinished) > 0 {
 			return connect.Errorf(connect.CodeFailedPrecondition, "job %d is not running, so it has no process to signal", request.Id)
 		}
+		for _, id := range begun {
+			if job, _ := l.host.Live(id); job.Deaf {
+				return connect.Errorf(connect.CodeFailedPrecondition, "job %d began before the site was upgraded, so no signal can reach it", id)
+			}
+		}
 		// Only its known fields are kept.
 		signal := &tuttiv1.Signal{Number: request.Signal.Number, Target: request.Signal.Target}
 		for _, id := range begun {

@@ -121,7 +121,7 @@ func (p *Parent) promise(w *workflow) {
 
 // openGate saves the attempt's one go. Later leaders repeat it word for word.
 func (p *Parent) openGate(w *workflow) {
-	w.row.Stage = rows.ParentProgress_STAGE_GO
+	w.row.Stage, w.row.Signals = rows.ParentProgress_STAGE_GO, &wire.Signals{}
 	w.row.Rendezvous = fmt.Sprintf("%016x%016x", p.env.Random(), p.env.Random())
 	for _, run := range w.runs() {
 		w.row.Leads, w.row.Ports = append(w.row.Leads, run.GetLead()), append(w.row.Ports, run.GetPort())

@@ -1,0 +1,35 @@
+package parent
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+)
+
+func TestASignalIsRefusedOnlyIfTheAttemptBeganInAnOlderFormat(t *testing.T) {
+	for _, older := range []bool{false, true} {
+		r, key, row := started(t), core.NumberKey(progressTable, first), &rows.ParentProgress{}
+		if value, err := proto.Marshal(r.env.Rows[key]); err != nil || proto.Unmarshal(value, row) != nil {
+			t.Fatal(value, err)
+		}
+		if older {
+			row.Signals = nil
+		}
+		r.env.Put(key, row)
+		r.failOver()
+		r.open(1, running(1, time.Minute))
+		r.open(2, running(2, time.Minute))
+		request := &tuttiv1.SignalRequest{Id: first, Signal: &tuttiv1.Signal{Number: int32(syscall.SIGUSR1)}}
+		err := r.call(r.live[first].spec.User, request).Err
+		if refused := err != nil && strings.Contains(err.Error(), "before the site was upgraded"); refused != older || !older && err != nil {
+			t.Errorf("with older = %v, the answer is %v", older, err)
+		}
+	}
+}
