@@ -1,0 +1,61 @@
+# Timing format 4 against the releases before it
+
+These are the runs behind [the performance page](../docs/performance.md). None was repeated or left out. The machine had 32 AMD EPYC cores and
+ran nothing else. Old and new ran in turn, with the new commit's scripts and generator, on seeds 831, 832 and 833 in that order.
+
+## 37c61f1 and b2b036e
+
+Times are p50/p99 in ms. The host withheld 0.9 to 4.5 core-seconds from a run. Every run on real processes passed its own version's audit, and had no needless election.
+
+| load and figure | 37c61f1 | b2b036e |
+| --- | --- | --- |
+| `agree-far`, promised (347 to 404 a run) | 7.6/13.5, 8.3/15.1, 8.2/14.2 | 6.2/11.5, 6.0/12.1, 5.9/16.1 |
+| waiting | 5.0/8.2, 5.1/9.1, 5.2/9.9 | 4.6/8.2, 4.0/9.6, 4.5/12.4 |
+| gap between starts (83 to 186 a run) | 0.3/4.4, 0.4/6.0, 0.2/4.1 | 0.8/5.8, 1.0/6.1, 2.2/9.0 |
+| an end to the next start | 47/1,866, 40/6,853, 46/3,280 | 138/2,871, 48/7,518, 42/3,639 |
+| `sustained-far`, all | 8.2/22.2, 9.7/26.0, 10.8/35.4 | 8.0/26.4, 6.9/21.3, 7.8/22.2 |
+| promised | 11.2/24.0, 14.2/27.9, 15.2/38.1 | 10.7/28.2, 8.9/25.7, 10.9/24.5 |
+| a Basalt replica's peak, MB | 117, 114, 115 | 125, 125, 128 |
+| `failover-far`, slowest | 413, 396, 421 | 278, 270, 288 |
+| `status`, a job | 1.5/4.3, 1.5/4.2, 1.7/4.5 | 1.6/5.2, 1.5/4.3, 1.4/4.2 |
+| a user's jobs | 1.9/5.1, 2.0/5.4, 2.2/6.2 | 2.1/6.7, 2.0/5.9, 1.9/6.9 |
+| `RATE=6400 peak`, all | 6.1/15.6, 5.9/14.4, 6.2/14.3 | 11.8/40.5, 5.7/32.5, 14.0/39.6 |
+| `RATE=2000 peak-far`, all | 15.8/48.1, 13.6/46.5, 14.4/48.2 | 15.0/43.2, 12.3/39.1, 14.2/44.6 |
+| promised (36 to 42% of all) | 29.7/51.6, 24.4/51.6, 26.2/52.6 | 25.8/46.3, 19.9/42.9, 25.5/48.3 |
+| `hundred`, workflows | 144/715, 86/484, 15/233 | 3.0/8.9, 3.0/9.0, 2.9/9.5 |
+| status | 93/614, 8.1/426, 2.5/369 | 1.8/12.5, 2.0/11.6, 1.9/9.4 |
+| T to all running | 1,102/1,477, 197/1,356, 20/467 | 10.8/23.0, 13.2/21.4, 14.6/22.5 |
+| appointments kept, with none broken | 131, 122, 89 | 89, 95, 75 |
+
+The simulated hours ran five at once, and were stopped after 35 s. Figures are CPU seconds, or the share of the trace that was done after about 30 s.
+
+| load | 37c61f1 | b2b036e |
+| --- | --- | --- |
+| `cpu-plain` | 3.6, 4.5, 3.4 | 5.1, 5.7, 5.2 |
+| `cpu-idle` | 72%, 88%, 72% | 6.5, 6.2, 6.8 |
+| `cpu-20` | 17%, 23%, 17% | 11.4, 13.0, 13.9 |
+| `cpu-mixed` | 56%, 71%, 78% | 28.1, 22.4, 20.5 |
+| `cpu-urgent` | 8.3, 6.8, 9.5 | 17.6, 15.8, 13.5 |
+
+Four things got worse, and we did not look for the causes: the plain hour, the hour with urgent workflows, the tail at 6,400 a second, and the gap between starts.
+`hundred` also kept fewer appointments in each run, so fewer workflows started in it.
+
+## The uncoupled comparison
+
+Seeds 721 to 725, three days each, written by 37c61f1's generator. Every audit passed.
+
+| measure | 37c61f1 | a6b8b6a |
+| --- | --- | --- |
+| workflows' mean wait, h | 5.24, 4.72, 4.49, 4.04, 3.94 | 4.93, 5.39, 4.57, 4.24, 3.93 |
+| over the slowest uncoupled piece's | 1.08, 1.00, 1.02, 1.01, 1.13 | 1.06, 1.18, 1.00, 1.05, 1.06 |
+| the same at p95 | 1.04, 0.85, 1.05, 1.00, 1.15 | 1.00, 1.09, 1.02, 1.01, 1.03 |
+| mean, from 256 nodes (105 to 121 a run) | 1.03, 0.98, 1.02, 1.01, 1.01 | 1.15, 1.10, 1.02, 1.01, 1.11 |
+| points lost: Basalt | 0.74, -0.04, 0.58, 0.50, 0.44 | 0.57, 0.45, 0.44, 0.45, 0.47 |
+| Corvid | 0.50, 0.33, 0.38, 0.14, 0.26 | 0.34, 0.63, 0.21, 0.58, 0.65 |
+| Fenwick | 0.18, -0.20, 0.48, 0.31, -0.34 | -0.45, 0.63, -0.13, -0.35, 0.39 |
+| Tern | -0.26, -0.36, -0.18, -0.08, -0.12 | 0.16, -0.13, 0.04, -0.14, 0.22 |
+| promises withdrawn, of about 26,400 | 38, 38, 42, 29, 47 | 31, 28, 22, 36, 44 |
+| CPU seconds for both sides, on a crowded machine | 153, 160, 139, 133, 142 | 354, 339, 310, 323, 312 |
+
+The overall ratios differ by less than the seeds do, so they show no gain. Wide workflows did worse on three seeds, and better on none. The report does not
+show ensembles or the 512 + 64 example by themselves.
