@@ -106,6 +106,9 @@ And on the slow link, agents that had been quiet for equally long all probed at 
 
 With 6,000 and 25,000 agents, starts were within 20 ms of T, also with the leader killed 2 s before.
 
+On one quiet machine of 32 cores, `BenchmarkManyAgents` with 30,000 agents and no queue gave an idle leader 0.07 cores, and a peak of 672 MB. The last of 29,700 nodes
+started at T + 0.15 s, and at T + 0.10 s with the leader killed at T − 2 s. While that workflow's leases grew, the leader used 0.8 cores. This too was one run.
+
 ## What runs out next
 
 **The leader's one loop, at a wide start.** It spends about 25 µs on each agent between arming and the last start, so we estimate that 120,000 nodes is about the most that start by T + 1 s,
@@ -115,4 +118,4 @@ Slicing it needs a run that is saved with only some of its shares. The larger ga
 Memory follows: the leader peaked at just under 1 GB in these starts, and rests at 700 MB.
 
 An agent holds 10 to 16 MB of its own, and 23 MB of its program's pages count as resident too. It used 0.05 to 0.06% of a core on one machine, and 0.09 to 0.11% on these.
-We did not run the federation with an agent for each node, nor 30,000 agents on one machine.
+We did not run the federation with an agent for each node.
