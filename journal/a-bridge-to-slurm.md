@@ -70,3 +70,9 @@ throw Slurm's plan away, and only Slurm knows that a job needs certain nodes. Pa
 - Three seeds in 1,500 new ones failed after 2,000 had passed. In one, T was brought forward 2 s after the pilot started, a crash of the controller lost the job, and the
   bridge was down when the piece completed, so the workflow ran twice. T now waits until Slurm has saved the pilots, which adds about 5 s to a start. In the others a
   bridge that had lost the parent kept a probe, and a reservation to fall back on, for over 30 s.
+
+## On real clusters
+
+`benchmarks/bridge` ran three times, with 316 workflows in all. Every one started within 0.12 s of its last T, and one had lost an earlier T to a higher job.
+The model had led me to expect 5 to 10% of those, so its backfill moves jobs about more than Slurm's does. On two Slurm clusters the mean wait was 1.17 and 1.15
+times a plain job's before T waited for the pilots to be saved, and 1.21 times in a shorter run after.
