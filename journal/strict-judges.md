@@ -100,3 +100,23 @@ Each is judged by the rules of its hour, less those that the table above withdra
 | c4a5c08 | `machines`, 7, 480 | 7,691 | 32 | 8 late kills |
 | b86f724 | `single`, 911, 150 | 2,989 | 28 | 2 late kills |
 | b86f724 | `both` with relays, 8, 480 | 7,318 | 45 | 5 late kills; a workflow `running` for 0.2 s as its dead machine returned |
+| 1eead00 | `single`, 911, 150 | 3,040 | 28 | none |
+| 1eead00 | `any`, 913, 150 | 2,643 | 54 | no rule; the run failed, because the check's own wipe raced with a watchdog |
+| 1eead00 | `lone`, 915, 150 | 2,691 | 41 | none |
+| 1eead00 | `outage`, 916, 760 | 3,147 | 1 | none |
+| 1eead00 | `machines`, 7, 480 | 7,386 | 35 | none |
+| 1eead00 | `both` with relays, 8, 480 | 7,478 | 40 | none |
+| 1eead00 | `machines`, 5, 1,140 | 16,819 | 76 | one array over its throttle, 3 times |
+| 1eead00 | `any`, 914, 150 | | | stopped after a minute, to free its machine for a newer commit |
+| 69afabe | `any`, 913, 150 | 2,725 | 57 | none |
+| 69afabe | `lone`, 915, 150 | 2,589 | 39 | none |
+| 69afabe | `both` with relays, 9, 480 | 7,952 | 41 | none |
+
+Two failures are open, and no rule was changed for them.
+
+- **The throttle.** A machine that the array had used was paused for 188 s, and the other tasks started 125 s into that, when a task there would have been given up. I infer
+  that the rule counts a paused process as alive, long past its limit. I did not read that task's own note.
+- **Seed 306296** of the explorer, one of 14,000 on those two commits. Nodes failed after a move, the new start was lost, and the parent went back to the old T, which
+  could not be filled either. The audit finds no cause after that last promise. Either the parent should not promise it, or the audit should look back to the first.
+
+Ten bugs were planted in silences, joint starts, absences and moves. A missing fence went unseen in 464 seeds, so 8 seeds in 1,024 now aim at it. All ten are caught.
