@@ -40,6 +40,23 @@ The simulated hours ran five at once, and were stopped after 35 s. Figures are C
 Four things got worse, and we did not look for the causes: the plain hour, the hour with urgent workflows, the tail at 6,400 a second, and the gap between starts.
 `hundred` also kept fewer appointments in each run, so fewer workflows started in it.
 
+## `baseline` and 69afabe
+
+| load and figure | `baseline` | 69afabe |
+| --- | --- | --- |
+| `agree-far`, promised | 72/108, 67/103, 84/121 | 6.2/14.6, 6.7/14.2, 5.8/13.8 |
+| waiting | 24/38, 23/39, 26/48 | 4.8/8.5, 4.4/9.1, 4.3/10.3 |
+| gap between starts | 15.6/29.8, 12.2/24.8, 13.0/47.1 | 0.9/5.3, 0.8/6.6, 2.1/7.8 |
+| an end to the next start | 375/3,250, 118/2,747, 35/4,467 | 60/1,925, 31/5,020, 61/1,437 |
+| `sustained-far`, all | 111/211, 107/198, 100/238 | 8.0/23.4, 8.1/22.2, 7.7/25.0 |
+| promised | 127/217, 134/207, 138/242 | 10.5/25.1, 11.1/24.1, 10.2/27.1 |
+| `failover-far`, slowest | 1,512, 1,442, 1,374 | 293, 276, 277 |
+
+The p99 of a promise moved by 2 ms between our two sets, which is all that it had seemed to gain on 37c61f1. The median's gain, from 8 ms to 6, holds in both.
+
+`benchmarks/federation 25x` ran once, at 69afabe with seed 833, and had no old run beside it. The host withheld 8 core-seconds. The backlog loaded in 25 s, and the site used 20 cores.
+Workflows took 18/202, promises 44/299, a status 7/254 and a listing 30/594, or 5.2 s at worst. The gap between starts was 11/72, and T to all running 64/291. The driver itself lagged by 1/44.
+
 ## The uncoupled comparison
 
 Seeds 721 to 725, three days each, written by 37c61f1's generator. Every audit passed.
@@ -57,5 +74,8 @@ Seeds 721 to 725, three days each, written by 37c61f1's generator. Every audit p
 | promises withdrawn, of about 26,400 | 38, 38, 42, 29, 47 | 31, 28, 22, 36, 44 |
 | CPU seconds for both sides, on a crowded machine | 153, 160, 139, 133, 142 | 354, 339, 310, 323, 312 |
 
-The overall ratios differ by less than the seeds do, so they show no gain. Wide workflows did worse on three seeds, and better on none. The report does not
+On the same traces `baseline` has mean ratios of 1.13, 1.18, 1.07, 1.14 and 1.13, and from 256 nodes 1.01, 1.06, 1.00, 1.02 and 1.09. At p95 it has 1.07, 0.98, 1.07,
+1.07 and 1.13. It costs Basalt 0.44, 0.09, 0.46, 0.44 and 0.50 points, and Corvid up to 0.67.
+
+The overall ratios in the table differ by less than the seeds do, so they show no gain. Wide workflows did worse on three seeds, and better on none. The report does not
 show ensembles or the 512 + 64 example by themselves.
