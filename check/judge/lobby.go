@@ -19,11 +19,15 @@ func (t *trial) judgeArray(o *order) {
 		return
 	}
 	t.check(wholeArray, len(o.jobs) == o.Tasks, "%s has %d of %d tasks", o.Name, len(o.jobs), o.Tasks)
-	var lives []span
+	type life struct {
+		*attempt
+		givenUp float64
+	}
+	var lives []life
 	for _, j := range o.jobs {
 		told := j.end.ID == j.end.Array+1000*uint64(j.end.Index+1)
 		for _, a := range j.attempts {
-			lives = append(lives, a.span)
+			lives = append(lives, life{a, t.givenUp(j, a)})
 			told = told && !slices.ContainsFunc(a.scripts, func(script *record.Note) bool { return script.Index != j.end.Index })
 		}
 		t.check(wholeArray, told, "%v has index %d", j, j.end.Index)
@@ -31,7 +35,9 @@ func (t *trial) judgeArray(o *order) {
 	for i := 0; i < len(lives) && o.Throttle > 0; i++ {
 		live := 1
 		for k, other := range lives {
-			if k != i && other.from <= lives[i].from && lives[i].from < other.to-blur {
+			at := lives[i].from
+			// A task that was given up on a paused machine is not alive in the moment in which that wakes.
+			if k != i && other.from <= at && at < other.to-blur && (at < other.givenUp || t.ranAfter(other.attempt, at)) {
 				live++
 			}
 		}
