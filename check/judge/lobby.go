@@ -21,13 +21,13 @@ func (t *trial) judgeArray(o *order) {
 	t.check(wholeArray, len(o.jobs) == o.Tasks, "%s has %d of %d tasks", o.Name, len(o.jobs), o.Tasks)
 	type life struct {
 		*attempt
-		givenUp float64
+		fenced float64
 	}
 	var lives []life
 	for _, j := range o.jobs {
 		told := j.end.ID == j.end.Array+1000*uint64(j.end.Index+1)
 		for _, a := range j.attempts {
-			lives = append(lives, life{a, t.givenUp(j, a)})
+			lives = append(lives, life{a, t.fenced(j, a)})
 			told = told && !slices.ContainsFunc(a.scripts, func(script *record.Note) bool { return script.Index != j.end.Index })
 		}
 		t.check(wholeArray, told, "%v has index %d", j, j.end.Index)
@@ -36,13 +36,19 @@ func (t *trial) judgeArray(o *order) {
 		live := 1
 		for k, other := range lives {
 			at := lives[i].from
-			// A task that was given up on a paused machine is not alive in the moment in which that wakes.
-			if k != i && other.from <= at && at < other.to-blur && (at < other.givenUp || t.ranAfter(other.attempt, at)) {
+			// A task past its fence on a paused machine is not alive in the moment in which that wakes.
+			if k != i && other.from <= at && at < other.to-blur && (at < other.fenced || t.ranAfter(other.attempt, at)) {
 				live++
 			}
 		}
 		t.check(throttled, live <= o.Throttle, "%s had %d tasks alive at %.2f", o.Name, live, lives[i].from)
 	}
+}
+
+// fenced is the first moment at which an attempt may have been given up, with its limit or its fence behind it, or never.
+func (t *trial) fenced(j *job, a *attempt) float64 {
+	givenUp := t.givenUp(j, a)
+	return max(givenUp, min(a.launch+j.Limit, givenUp-nodeTimeout+fence))
 }
 
 // dependencyMet says whether the job that j awaits has ended, and in a way that meets the dependency.

@@ -25,6 +25,16 @@ func rerunHetjob(dead string) func(*forge) {
 	}
 }
 
+// overtake has the machine of an array's first task fail at 121. The second task starts beside it, with a throttle of 1.
+func overtake(kind string, limit, second, back, last float64) func(*forge) {
+	return func(f *forge) {
+		f.ask("array").Throttle, f.ask("array").Limit, f.note(task0).Last = 1, limit, last
+		f.fault(kind, 121, back, "a-agent-1").Others = record.Replicas("a")
+		f.erase(task1, 0)
+		f.run(task1, 1, second, "a09")
+	}
+}
+
 func TestWhatASilentMachineExcuses(t *testing.T) {
 	for name, test := range map[string]struct {
 		rule    *rule
@@ -60,6 +70,15 @@ func TestWhatASilentMachineExcuses(t *testing.T) {
 		"an old attempt as it wakes":  {oneAttempt, true, func(f *forge) { f.loseMachine(record.Freeze, 950, 240, 900); f.Notes[2].Last = 950.9 }},
 		"an old attempt for longer":   {oneAttempt, false, func(f *forge) { f.loseMachine(record.Freeze, 950, 240, 900); f.Notes[2].Last = 951.1 }},
 		"an old attempt behind a cut": {oneAttempt, false, func(f *forge) { f.loseMachine(record.Cut, 950, 240, 900); f.Notes[2].Last = 901 }},
+
+		"a task that wakes past its limit":   {throttled, true, overtake(record.Freeze, 60, 246, 309, 309.9)},
+		"a task that wakes past its fence":   {throttled, true, overtake(record.Freeze, 3600, 850, 900, 900.9)},
+		"a task that wakes within both":      {throttled, false, overtake(record.Freeze, 3600, 246, 309, 309.9)},
+		"a task that wakes and runs on":      {throttled, false, overtake(record.Freeze, 60, 246, 309, 310.1)},
+		"a task behind a cut":                {throttled, false, overtake(record.Cut, 60, 246, 309, 246.5)},
+		"a task whose agent alone is paused": {throttled, false, overtake(record.Pause, 60, 246, 309, 246.5)},
+		"a task in a short pause":            {throttled, false, overtake(record.Freeze, 60, 230, 235, 235.5)},
+		"a task early in a long pause":       {throttled, false, overtake(record.Freeze, 60, 230, 309, 309.5)},
 	} {
 		f := honest()
 		test.forge(f)
