@@ -14,7 +14,7 @@ func (h *history) countAppointments() Appointments {
 	var explained []string
 	broken := func(j *job, p *record.Promise, what string) {
 		count.Broken++
-		cause := h.cause(&count, j, p)
+		cause := h.cause(&count, j, j.firstMade(p))
 		*cause++
 		examples := &explained
 		if cause == &count.Unexplained {
@@ -106,6 +106,20 @@ func (h *history) settledLate(j *job, p *record.Promise) bool {
 
 func (j *job) startedBy(from, until float64) bool {
 	return slices.ContainsFunc(j.attempts, func(a *attempt) bool { return from <= a.firstStart && a.firstStart <= until && j.together(a) })
+}
+
+// firstMade returns the promise that p goes back to, if a move from the same start has just failed, and otherwise p.
+// The two are one appointment, so what happened since the first may have broken it.
+func (j *job) firstMade(p *record.Promise) *record.Promise {
+	i := slices.Index(j.promises, p)
+	if i < 2 {
+		return p
+	}
+	old, move := j.promises[i-2], j.promises[i-1]
+	if old.Start == p.Start && old.Attempt == move.Attempt && move.Attempt < p.Attempt {
+		return old
+	}
+	return p
 }
 
 // cause returns the count under which a broken promise belongs.
