@@ -112,7 +112,7 @@ Each is judged by the rules of its hour, less those that the table above withdra
 | 69afabe | `lone`, 915, 150 | 2,589 | 39 | none |
 | 69afabe | `both` with relays, 9, 480 | 7,952 | 41 | none |
 
-Two failures are open, and no rule was changed for them.
+Two failures were left after those runs.
 
 - **The throttle.** A machine that the array had used was paused for 188 s, and the other tasks started 125 s into that. The record is lost and the long run was not
   repeated, so the cause is inferred. In four trials on real processes (machine or only its agent paused, with and without requeue), no other task started until the old
@@ -120,7 +120,10 @@ Two failures are open, and no rule was changed for them.
   counted as alive throughout. The rule now excuses that second. A second reader, a model, found the first version too loose: it excused any task that was given up, though
   the second is promised only past the fence. Now the task's limit or fence must have passed too; the check's arrays have limits of at most 60 s. Forged records show
   that it still fails a task that runs behind a cut or a paused agent, runs on after waking, wakes within limit and fence, or is overtaken before the node timeout.
-- **Seed 306296** of the explorer, one of 14,000 on those two commits. Nodes failed after a move, the new start was lost, and the parent went back to the old T, which
-  could not be filled either. The audit finds no cause after that last promise. Either the parent should not promise it, or the audit should look back to the first.
+- **Seed 306296** of the explorer, one of 14,000 on those two commits. A node failed after a move, the new start was lost, and the parent went back to the old T, for
+  which the same node was still missing. The audit looked for a cause only after that last promise. A second reader, a model that wrote neither the parent nor the change, found the
+  parent right: the old T was already promised, and the node might have returned. The first new rule looked back to the first promise for every cause, and was too loose. It
+  excused a renewed start by an outage, a silence or a node failure that was long over, and counted this very seed as near a fault. Now it looks back only for nodes
+  that were lost since the first promise and were still away 7 s before T. Seven cases in `TestAppointments` hold both directions, and the first rule fails three.
 
 Ten bugs were planted in silences, joint starts, absences and moves. A missing fence went unseen in 464 seeds, so 8 seeds in 1,024 now aim at it. All ten are caught.

@@ -14,7 +14,7 @@ func (h *history) countAppointments() Appointments {
 	var explained []string
 	broken := func(j *job, p *record.Promise, what string) {
 		count.Broken++
-		cause := h.cause(&count, j, j.firstMade(p))
+		cause := h.cause(&count, j, p)
 		*cause++
 		examples := &explained
 		if cause == &count.Unexplained {
@@ -109,7 +109,7 @@ func (j *job) startedBy(from, until float64) bool {
 }
 
 // firstMade returns the promise that p goes back to, if a move from the same start has just failed, and otherwise p.
-// The two are one appointment, so what happened since the first may have broken it.
+// The two are one appointment.
 func (j *job) firstMade(p *record.Promise) *record.Promise {
 	i := slices.Index(j.promises, p)
 	if i < 2 {
@@ -122,6 +122,15 @@ func (j *job) firstMade(p *record.Promise) *record.Promise {
 	return p
 }
 
+// stillLacksNodes reports whether p goes back to an earlier promise, and nodes that were lost since that one
+// were not back in time for the start. Whatever else came between the two excuses nothing.
+func (h *history) stillLacksNodes(j *job, p *record.Promise) bool {
+	first, groups := j.firstMade(p), j.groups()
+	return slices.ContainsFunc(h.faults, func(o outage) bool {
+		return o.does(nodeLost, groups) && first.At-lag <= o.from && o.from <= p.At && o.back >= p.Start-armLead-lag
+	})
+}
+
 // cause returns the count under which a broken promise belongs.
 func (h *history) cause(count *Appointments, j *job, p *record.Promise) *int {
 	groups, due := j.groups(), p.Start+window
@@ -130,7 +139,7 @@ func (h *history) cause(count *Appointments, j *job, p *record.Promise) *int {
 		return &count.ByFault
 	case h.faults.during(p.At-lag, due, silent, groups):
 		return &count.ByFault
-	case h.faults.during(p.At-lag, due, nodeLost, groups):
+	case h.faults.during(p.At-lag, due, nodeLost, groups), h.stillLacksNodes(j, p):
 		return &count.ByNodeFailure
 	case h.tookNodes(p.At-lag, due, groups):
 		return &count.ByUpkeep

@@ -243,8 +243,25 @@ func TestSaysWhatItCouldNotCheck(t *testing.T) {
 	}
 }
 
+// missAgain misses the move to 100, and then the start that is promised at 104. The first promise was for 200.
+func missAgain(start float64, faults ...record.Fault) func(draft) {
+	return func(d draft) {
+		d.unstart("w", "a", "b")
+		d.Faults = faults
+		d.Promises = append(d.Promises, record.Promise{ID: "w", Attempt: 2, Revision: 1, At: 104, Start: start})
+		for _, hold := range d.Holds[:2] {
+			hold.Attempt, hold.Placed, hold.Released = 2, 103.9, new(start+4)
+			d.Holds = append(d.Holds, hold)
+		}
+	}
+}
+
 func TestAppointments(t *testing.T) {
 	miss := func(d draft) { d.unstart("w", "a", "b") }
+	lost := func(nodes string, at, until float64) record.Fault {
+		return record.Fault{At: at, NodeDown: nodes, For: until - at}
+	}
+	onlyTheMove := Appointments{Broken: 2, ByNodeFailure: 1, Unexplained: 1}
 	for name, c := range map[string]struct {
 		change func(d draft)
 		want   Appointments
@@ -285,6 +302,21 @@ func TestAppointments(t *testing.T) {
 		"node lost afterwards": {
 			func(d draft) { miss(d); d.Faults = []record.Fault{{At: 200, NodeDown: "b[1-7]", For: 60}} },
 			Appointments{Broken: 1, Unexplained: 1}, false,
+		},
+		"gone back to, with the nodes still lost":  {missAgain(200, lost("b[1-7]", 90, 300)), Appointments{Broken: 2, ByNodeFailure: 2}, true},
+		"gone back to, with the nodes back":        {missAgain(200, lost("b[1-7]", 90, 150)), onlyTheMove, false},
+		"another start, with the nodes still lost": {missAgain(210, lost("b[1-7]", 90, 300)), onlyTheMove, false},
+		"gone back to, and missed for no cause":    {missAgain(200), Appointments{Broken: 2, Unexplained: 2}, false},
+		"gone back to, with nodes lost before the first promise": {
+			missAgain(200, lost("a8", 0, 300)), Appointments{Broken: 2, Unexplained: 2}, false,
+		},
+		"gone back to after an outage": {
+			missAgain(200, record.Fault{At: 66, Fault: trace.Kill, Target: "b", Who: trace.AllReplicas, For: 30}),
+			Appointments{Broken: 2, ByFault: 1, Unexplained: 1}, false,
+		},
+		"gone back to after a silence": {
+			missAgain(200, record.Fault{At: 90, Fault: trace.Pause, Target: "b", Who: trace.OneAgent, For: 3}),
+			Appointments{Broken: 2, ByFault: 1, Unexplained: 1}, false,
 		},
 		"fault":         {func(d draft) { miss(d); d.fault(99, trace.Kill, "b", trace.Leader, 9) }, Appointments{Broken: 1, ByFault: 1}, true},
 		"no priorities": {func(d draft) { miss(d); d.strip() }, Appointments{Broken: 1, Unjudged: 1}, true},
