@@ -27,7 +27,7 @@ func (t *trial) judgeArray(o *order) {
 	for _, j := range o.jobs {
 		told := j.end.ID == j.end.Array+1000*uint64(j.end.Index+1)
 		for _, a := range j.attempts {
-			lives = append(lives, life{a, t.fenced(j, a)})
+			lives = append(lives, life{a, a.fenced(j.Limit)})
 			told = told && !slices.ContainsFunc(a.scripts, func(script *record.Note) bool { return script.Index != j.end.Index })
 		}
 		t.check(wholeArray, told, "%v has index %d", j, j.end.Index)
@@ -46,9 +46,9 @@ func (t *trial) judgeArray(o *order) {
 }
 
 // fenced is the first moment at which an attempt may have been given up, with its limit or its fence behind it, or never.
-func (t *trial) fenced(j *job, a *attempt) float64 {
-	givenUp := t.givenUp(j, a)
-	return max(givenUp, min(a.launch+j.Limit, givenUp-nodeTimeout+fence))
+func (a *attempt) fenced(limit float64) float64 {
+	givenUp := a.givenUp()
+	return max(givenUp, min(a.launch+limit, givenUp-nodeTimeout+fence))
 }
 
 // dependencyMet says whether the job that j awaits has ended, and in a way that meets the dependency.
