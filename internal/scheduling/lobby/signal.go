@@ -1,8 +1,6 @@
 package lobby
 
 import (
-	"slices"
-
 	"connectrpc.com/connect/v2"
 
 	"tutti/api/tuttiv1"
@@ -24,17 +22,17 @@ func (l *Lobby) Signal(call *core.Call, request *tuttiv1.SignalRequest, send fun
 		if err := jobspec.MaySignal(owner, call.User, call.Admin); err != nil {
 			return err
 		}
-		begun := slices.DeleteFunc(slices.Clone(unfinished), func(id uint64) bool {
-			job, _ := l.host.Live(id)
-			return !job.Begun
-		})
+		var begun []uint64
+		for _, id := range unfinished {
+			switch job, _ := l.host.Live(id); {
+			case job.Deaf:
+				return connect.Errorf(connect.CodeFailedPrecondition, "job %d began before the site was upgraded, so no signal can reach it", id)
+			case job.Begun:
+				begun = append(begun, id)
+			}
+		}
 		if len(begun) == 0 && len(unfinished) > 0 {
 			return connect.Errorf(connect.CodeFailedPrecondition, "job %d is not running, so it has no process to signal", request.Id)
-		}
-		for _, id := range begun {
-			if job, _ := l.host.Live(id); job.Deaf {
-				return connect.Errorf(connect.CodeFailedPrecondition, "job %d began before the site was upgraded, so no signal can reach it", id)
-			}
 		}
 		// Only its known fields are kept.
 		signal := &tuttiv1.Signal{Number: request.Signal.Number, Target: request.Signal.Target}
