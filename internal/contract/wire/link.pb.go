@@ -2689,7 +2689,7 @@ type Report struct {
 	Pieces []*RunStatus `protobuf:"bytes,6,rep,name=pieces,proto3" json:"pieces,omitempty"`
 	// Reason says why the child gave the attempt up, if it did.
 	Reason string `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
-	// Doubt is the until of a Doubt that stands.
+	// Doubt, in an Inventory, is the until of a Doubt that stands.
 	Doubt int64 `protobuf:"varint,8,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	// Lasting says that the tentative hold is as safe as a committed one, and lacks only
 	// the right to be armed. So its start can be promised a round trip sooner.

@@ -10,15 +10,16 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/uplink"
 )
 
-// The book has the holds. Messages, calls and surveys only note facts, and then each hold
+// The book is the uplink.Book. Messages, calls and surveys only note facts, and then each hold
 // takes whatever step its facts call for.
 type book struct {
 	*shared
 	line   *line
 	loaded []*rows.BridgeHold
-	holds  map[attemptID]*hold
+	holds  map[uplink.Attempt]*hold
 	// standing has, by job, the holds that have not had go or ended. A workflow has at most one.
 	standing map[uint64]*hold
 	// pilots has the pieces by their tokens.
@@ -40,23 +41,29 @@ func (b *book) start() {
 	b.loaded = nil
 }
 
+// find returns a hold, or nil.
+func (b *book) find(job uint64, attempt uint32) *hold {
+	return b.holds[uplink.Attempt{Job: job, Number: attempt}]
+}
+
 func (b *book) add(row *rows.BridgeHold) *hold {
 	h := &hold{
-		shared: b.shared, id: attemptID{row.Part.Job, row.Attempt}, row: row,
+		shared: b.shared, id: uplink.Attempt{Job: row.Part.Job, Number: row.Attempt}, row: row,
 		seen: map[uint32]core.Time{}, refused: map[uint32]error{},
 	}
 	b.holds[h.id] = h
 	b.followPieces(h)
 	if row.Phase < going {
-		b.standing[h.id.job] = h
+		b.standing[h.id.Job] = h
 		b.line.partFor(row.Part)
+		b.link.Tie(h.id, func(reason string) { b.giveUp(h, reason) })
 	}
 	return h
 }
 
 func (b *book) remove(h *hold) {
 	if h.row.Phase < going {
-		delete(b.standing, h.id.job)
+		b.leave(h)
 	}
 	b.dropPieces(h)
 	b.timers.Stop(&h.timer)
@@ -66,9 +73,7 @@ func (b *book) remove(h *hold) {
 }
 
 func (b *book) inOrder() []*hold {
-	return slices.SortedFunc(maps.Values(b.holds), func(g, h *hold) int {
-		return cmp.Or(cmp.Compare(g.id.job, h.id.job), cmp.Compare(g.id.attempt, h.id.attempt))
-	})
+	return slices.SortedFunc(maps.Values(b.holds), func(g, h *hold) int { return g.id.Compare(h.id) })
 }
 
 // holdsAhead reports whether a user has a reservation that begins after some time.
@@ -83,7 +88,7 @@ func (b *book) board(but uint64) *board {
 	board := b.view.board(b.env.Now(), func(label string) bool { return owns(but, label) })
 	for _, h := range inOrder(b.standing) {
 		for _, r := range h.reservations() {
-			if h.id.job != but && b.view.reservations[h.label(r)] == nil {
+			if h.id.Job != but && b.view.reservations[h.label(r)] == nil {
 				nodes, _ := b.view.find(r.Nodes...)
 				board.take(nodes, span{core.Time(r.From), core.Time(r.Until)})
 			}
@@ -145,48 +150,22 @@ func (b *book) step(h *hold) {
 func (b *book) report(h *hold) {
 	if r := h.describe(); !proto.Equal(r, h.reported) {
 		h.reported = proto.CloneOf(r)
-		b.send(&wire.ToParent{Body: &wire.ToParent_Report{Report: h.reported}})
+		b.link.Report(h.reported)
 	}
 }
 
-func (b *book) reportUnknown(job uint64, attempt uint32, reason string) {
-	r := &wire.Report{Job: job, Attempt: attempt, Phase: wire.Phase_PHASE_ENDED, Reason: reason}
-	b.send(&wire.ToParent{Body: &wire.ToParent_Report{Report: r}})
-}
-
-func (b *book) inventory() *wire.Inventory {
-	inventory := &wire.Inventory{}
+func (b *book) Inventory() (reports []*wire.Report) {
 	for _, h := range b.inOrder() {
 		h.owesHeld, h.reported = false, proto.CloneOf(h.describe())
-		inventory.Reports = append(inventory.Reports, h.reported)
+		reports = append(reports, proto.CloneOf(h.reported))
 	}
-	return inventory
+	return reports
 }
 
-func (b *book) doubt(m *wire.Doubt) {
-	if h := b.holds[attemptID{m.Job, m.Attempt}]; h != nil {
-		h.doubtUntil = core.Time(m.Until)
-		b.wake(h)
-	}
-}
-
-// doubtAll gives a deadline to each hold that lacks one.
-func (b *book) doubtAll(until core.Time) {
-	for _, h := range inOrder(b.standing) {
-		if h.doubtUntil == 0 {
-			h.doubtUntil = until
-			b.wake(h)
-		}
-	}
-}
-
-// expireAll gives up the holds that live on news from the parent. After go, leases see to that.
-func (b *book) expireAll(reason string) {
-	for _, h := range inOrder(b.standing) {
-		b.giveUp(h, reason)
-	}
-	clear(b.spared)
-	b.changed = true
+// leave is for a hold that has had go, or has ended without.
+func (b *book) leave(h *hold) {
+	delete(b.standing, h.id.Job)
+	b.link.Untie(h.id)
 }
 
 // giveUp ends an attempt that has not had go. No pilot of it was told to start, or will be.
@@ -197,15 +176,15 @@ func (b *book) giveUp(h *hold, reason string) {
 	row := h.row
 	row.Phase, row.Tentative, row.Tasks, row.Pieces, row.Reason = ended, nil, nil, nil, reason
 	h.save()
-	delete(b.standing, h.id.job)
-	b.line.withdraw(h.id.job)
+	b.leave(h)
+	b.line.Withdraw(h.id.Job)
 	b.wake(h)
 }
 
-func (b *book) release(m *wire.Release) {
-	switch h := b.holds[attemptID{m.Job, m.Attempt}]; {
+func (b *book) Release(m *wire.Release) (found bool) {
+	h := b.find(m.Job, m.Attempt)
+	switch {
 	case h == nil:
-		b.reportUnknown(m.Job, m.Attempt, "")
 	case h.row.Phase < going:
 		h.fallback = cmp.Or(m.Fallback, h.fallback)
 		b.giveUp(h, "")
@@ -215,13 +194,14 @@ func (b *book) release(m *wire.Release) {
 		b.wake(h)
 	}
 	if m.Outcome != wire.Outcome_OUTCOME_KILLED_ALONE {
-		b.settle(m.Job)
+		b.Settle(m.Job)
 	}
-	b.line.withdraw(m.Job)
+	b.line.Withdraw(m.Job)
+	return h != nil
 }
 
-func (b *book) forget(m *wire.Forget) {
-	if h := b.holds[attemptID{m.Job, m.Attempt}]; h != nil && h.row.Phase == ended {
+func (b *book) Forget(m *wire.Forget) {
+	if h := b.find(m.Job, m.Attempt); h != nil && h.row.Phase == ended {
 		b.remove(h)
 	}
 }

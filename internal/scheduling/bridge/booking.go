@@ -10,9 +10,9 @@ import (
 	"tutti/internal/scheduling/plan"
 )
 
-// place makes a tentative booking. The parent hears yes once its reservation stands in Slurm.
-func (b *book) place(m *wire.Hold) {
-	h, placed := b.holds[attemptID{m.Part.Job, m.Attempt}], &booking{Revision: m.Revision, Start: m.Start, Placed: int64(b.env.Now())}
+// Hold makes a tentative booking. The parent hears yes once its reservation stands in Slurm.
+func (b *book) Hold(m *wire.Hold) {
+	h, placed := b.find(m.Part.Job, m.Attempt), &booking{Revision: m.Revision, Start: m.Start, Placed: int64(b.env.Now())}
 	switch {
 	case b.obstacle() != "":
 	case h == nil && b.standing[m.Part.Job] == nil && len(b.standing) < maxHolds && len(m.Tasks) == len(m.Part.Pieces):
@@ -91,33 +91,33 @@ func (b *book) reserveOn(board *board, needs []plan.Need, s span) *reservation {
 func (b *book) answerHold(h *hold, ok bool) {
 	if h.owesHeld {
 		h.owesHeld = false
-		b.sendHeld(&wire.Held{Job: h.id.job, Attempt: h.id.attempt, Revision: h.row.Tentative.Revision, Ok: ok})
+		b.sendHeld(&wire.Held{Job: h.id.Job, Attempt: h.id.Number, Revision: h.row.Tentative.Revision, Ok: ok})
 	}
 }
 
 func (b *book) sendHeld(held *wire.Held) {
-	b.send(&wire.ToParent{Body: &wire.ToParent_Held{Held: held}})
+	b.link.Send(&wire.ToParent{Body: &wire.ToParent_Held{Held: held}})
 }
 
-func (b *book) commit(m *wire.Commit) {
-	h := b.holds[attemptID{m.Job, m.Attempt}]
+func (b *book) Commit(m *wire.Commit) (found bool) {
+	h := b.find(m.Job, m.Attempt)
 	if h == nil {
-		b.reportUnknown(m.Job, m.Attempt, "its hold lapsed before the commit")
-		return
+		return false
 	}
 	if row := h.row; row.Tentative.GetRevision() == m.Revision {
 		row.Committed, row.Tentative, h.owesHeld = row.Tentative, nil, false
 		h.save()
-		b.settle(m.Job)
+		b.Settle(m.Job)
 		h.fallback = m.Fallback
 		b.line.reconsider(m.Job)
 	}
 	h.reported = nil
 	b.wake(h)
+	return true
 }
 
-func (b *book) abort(m *wire.Abort) {
-	h := b.holds[attemptID{m.Job, m.Attempt}]
+func (b *book) Abort(m *wire.Abort) {
+	h := b.find(m.Job, m.Attempt)
 	if h == nil || h.row.Phase >= going {
 		return
 	}
@@ -140,9 +140,9 @@ func (b *book) dropTentative(h *hold) {
 		h.save()
 		b.wake(h)
 	}
-	if b.state.LinkLost != 0 {
+	if !b.link.Up() {
 		// Only the next session can say whether it still waits.
-		b.line.withdraw(h.id.job)
+		b.line.Withdraw(h.id.Job)
 	}
-	b.line.reconsider(h.id.job)
+	b.line.reconsider(h.id.Job)
 }

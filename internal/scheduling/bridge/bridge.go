@@ -18,6 +18,8 @@ import (
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/timers"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/uplink"
 )
 
 const (
@@ -28,10 +30,11 @@ const (
 // A Bridge is the core.Scheduler of a Slurm cluster.
 type Bridge struct {
 	*shared
-	link  link
 	line  line
 	book  book
 	clerk clerk
+	// traits is what this session has been told.
+	traits *wire.Traits
 }
 
 // shared is what all of a bridge's parts use.
@@ -40,6 +43,7 @@ type shared struct {
 	site    *site.Site
 	cluster *site.Cluster
 	timers  timers.Queue
+	link    *uplink.Link
 	state   rows.BridgeState
 	// view is the last survey, or nil. It is in force until freshUntil.
 	view       *view
@@ -55,9 +59,9 @@ var _ core.Scheduler = (*Bridge)(nil)
 // New returns the scheduler of a site's group, ready for Load.
 func New(env core.SchedulerEnv, s *site.Site, group int, slurm Slurm) *Bridge {
 	b := &Bridge{shared: &shared{env: env, site: s, cluster: s.Group(group)}}
-	b.book = book{shared: b.shared, line: &b.line, holds: map[attemptID]*hold{}, standing: map[uint64]*hold{}, pilots: map[string]*piece{}}
+	b.book = book{shared: b.shared, line: &b.line, holds: map[uplink.Attempt]*hold{}, standing: map[uint64]*hold{}, pilots: map[string]*piece{}}
 	b.line = line{shared: b.shared, book: &b.book, parts: map[uint64]*part{}, probes: map[string]*probe{}}
-	b.link = link{shared: b.shared, line: &b.line, book: &b.book}
+	b.link = uplink.New(env, &b.timers, &b.line, &b.book)
 	b.clerk = clerk{shared: b.shared, slurm: slurm, line: &b.line, book: &b.book, surveyed: b.surveyed}
 	return b
 }
@@ -78,7 +82,7 @@ func (b *Bridge) Load(key core.Key, value []byte) error {
 // Start implements core.Scheduler.
 func (b *Bridge) Start() {
 	b.book.start()
-	b.link.lost(cmp.Or(core.Time(b.state.LinkLost), b.env.Now()))
+	b.parentLost(cmp.Or(core.Time(b.state.LinkLost), b.env.Now()))
 }
 
 // Advance implements core.Machine.
@@ -90,7 +94,7 @@ func (b *Bridge) Advance() core.Time {
 
 // surveyed follows each survey, even one that failed.
 func (b *Bridge) surveyed() {
-	b.link.sendTraits()
+	b.sendTraits()
 	b.book.surveyed()
 	b.line.surveyed()
 }

@@ -14,11 +14,11 @@ type spare struct {
 // spare keeps the reservation of a hold that is being given up, if the parent may ask for it.
 func (b *book) spare(h *hold) {
 	if h.fallback != nil && h.row.Committed != nil {
-		b.spared[h.id.job] = spare{h.label(h.row.Committed.Reservation), core.Time(h.fallback.Until)}
+		b.spared[h.id.Job] = spare{h.label(h.row.Committed.Reservation), core.Time(h.fallback.Until)}
 	}
 }
 
-func (b *book) settle(job uint64) {
+func (b *book) Settle(job uint64) {
 	if h := b.standing[job]; h != nil {
 		h.fallback = nil
 	}

@@ -14,10 +14,6 @@ import (
 func (b *book) stepCommitted(h *hold) {
 	row := h.row
 	r := row.Committed.Reservation
-	if h.doubtUntil != 0 && b.reached(h, h.doubtUntil) {
-		b.giveUp(h, "a partner's cluster was out of reach for too long")
-		return
-	}
 	if why, passing := b.troubleAtGate(h); why != "" {
 		if passing && !h.relaunched {
 			h.relaunched = true
@@ -41,7 +37,7 @@ func (b *book) stepCommitted(h *hold) {
 		b.hurry = true
 	}
 	if !b.reached(h, h.start().Add(-core.ArmLead)) && h.atGate() {
-		b.line.due = append(b.line.due, h.id.job)
+		b.line.due = append(b.line.due, h.id.Job)
 	}
 }
 
@@ -109,34 +105,34 @@ func (p *piece) pilot() Submission {
 	return Submission{
 		Label: p.key().label, User: spec.User, Account: spec.Account, Group: task.Gid, Comment: task.Name,
 		Size: spec.Pieces[p.index].Nodes, GPUs: spec.Pieces[p.index].Gpus, Limit: wholeMinutes(h.limit()),
-		Ticket:      &wire.PilotTicket{Token: p.row.Token, Job: h.id.job, HasScript: jobspec.RunsScript(task)},
+		Ticket:      &wire.PilotTicket{Token: p.row.Token, Job: h.id.Job, HasScript: jobspec.RunsScript(task)},
 		Reservation: h.label(h.row.Committed.Reservation), Names: p.row.Status.Nodes,
 	}
 }
 
-func (b *book) goAhead(m *wire.Go) {
-	h := b.holds[attemptID{m.Job, m.Attempt}]
+func (b *book) Go(m *wire.Go) {
+	h := b.find(m.Job, m.Attempt)
 	if h == nil || h.row.Phase != launched || h.row.Kept != m.Revision || h.row.Committed.Revision != m.Revision {
 		return
 	}
 	row := h.row
 	row.Phase, row.Tentative, row.Meeting = going, nil, m.Meeting
-	h.owesHeld, h.doubtUntil = false, 0
+	h.owesHeld = false
 	h.save()
-	delete(b.standing, m.Job)
-	b.line.withdraw(m.Job)
+	b.leave(h)
+	b.line.Withdraw(m.Job)
 	b.wake(h)
 }
 
-func (b *book) extend(m *wire.Extend) {
-	if h := b.holds[attemptID{m.Job, m.Attempt}]; h != nil {
+func (b *book) Extend(m *wire.Extend) {
+	if h := b.find(m.Job, m.Attempt); h != nil {
 		h.lease = max(h.lease, m.Lease)
 		b.wake(h)
 	}
 }
 
-func (b *book) signal(m *wire.SignalPart) {
-	if h := b.holds[attemptID{m.Job, m.Attempt}]; h != nil {
+func (b *book) Signal(m *wire.SignalPart) {
+	if h := b.find(m.Job, m.Attempt); h != nil {
 		h.signals = m.Signals
 		b.wake(h)
 	}

@@ -10,6 +10,7 @@ import (
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/uplink"
 )
 
 type (
@@ -24,16 +25,11 @@ const (
 	ended    = rows.BridgeHold_PHASE_ENDED
 )
 
-type attemptID struct {
-	job     uint64
-	attempt uint32
-}
-
 // A hold is one attempt of a workflow on this cluster, from its first tentative booking
 // until the parent has heard of its end.
 type hold struct {
 	*shared
-	id  attemptID
+	id  uplink.Attempt
 	row *rows.BridgeHold
 	// pieces match row.Pieces.
 	pieces []*piece
@@ -43,8 +39,7 @@ type hold struct {
 	// seen has, by number, since when each reservation is known to have stood in Slurm.
 	seen map[uint32]core.Time
 	// refused has Slurm's last reason for not making each.
-	refused    map[uint32]error
-	doubtUntil core.Time
+	refused map[uint32]error
 	// lease and signals are not saved, since the parent repeats them in each session.
 	lease   int64
 	signals *wire.Signals
@@ -59,7 +54,7 @@ type hold struct {
 	due   core.Time
 }
 
-func (h *hold) key() core.Key { return core.NumberKey(tableHolds, h.id.job, uint64(h.id.attempt)) }
+func (h *hold) key() core.Key { return core.NumberKey(tableHolds, h.id.Job, uint64(h.id.Number)) }
 
 func (h *hold) save() {
 	h.env.Put(h.key(), h.row)
@@ -70,10 +65,10 @@ func (h *hold) save() {
 // Slurm is on its way out.
 func owns(job uint64, label string) bool { return strings.HasPrefix(label, fmt.Sprint(job, "-")) }
 
-func (h *hold) owns(label string) bool { return owns(h.id.job, label) }
+func (h *hold) owns(label string) bool { return owns(h.id.Job, label) }
 
 func (h *hold) label(r *reservation) string {
-	return fmt.Sprint(h.id.job, "-", h.id.attempt, "-", r.Number)
+	return fmt.Sprint(h.id.Job, "-", h.id.Number, "-", r.Number)
 }
 
 func (h *hold) start() core.Time { return core.Time(h.row.Committed.GetStart()) }
@@ -118,7 +113,7 @@ func (h *hold) atGate() bool {
 func (h *hold) describe() *wire.Report {
 	row := h.row
 	r := &wire.Report{
-		Job: h.id.job, Attempt: h.id.attempt, Reason: row.Reason, Doubt: int64(h.doubtUntil),
+		Job: h.id.Job, Attempt: h.id.Number, Reason: row.Reason,
 		Revision: row.Kept, Tentative: row.Tentative.GetRevision(),
 		// A first hold is not, since the parent would promise it before Slurm had saved it.
 		Lasting: row.Tentative != nil && row.Committed != nil,

@@ -78,7 +78,7 @@ func (b *book) replaceNodes(h *hold, flaw string) {
 	atRank, _, _ := b.line.boardAtRank(h.row.Part)
 	r := b.reserveOn(atRank, needs, s)
 	if r == nil {
-		r = b.reserveOn(b.board(h.id.job), needs, s)
+		r = b.reserveOn(b.board(h.id.Job), needs, s)
 	}
 	if r == nil || h.start().Sub(b.env.Now()) < leastLead {
 		b.giveUp(h, flaw)
@@ -93,7 +93,7 @@ func (b *book) replaceNodes(h *hold, flaw string) {
 // bar gives a hold up, and keeps its workflow from another until backfill has had a pass.
 func (b *book) bar(h *hold, reason string) {
 	if b.view != nil {
-		b.barred[h.id.job] = b.env.Now().Add(b.view.Cycle + passTime)
+		b.barred[h.id.Job] = b.env.Now().Add(b.view.Cycle + passTime)
 	}
 	b.giveUp(h, reason)
 }
@@ -118,7 +118,7 @@ func (b *book) delayedBy(h *hold, r *reservation) uint64 {
 	for place, w := range v.queue {
 		by, higher := due[w.ID]
 		delete(due, w.ID)
-		if higher && w.Nodes != nil && w.Start > by && v.earliestFor(b.board(h.id.job), place) <= by && v.earliestFor(b.board(0), place) > by {
+		if higher && w.Nodes != nil && w.Start > by && v.earliestFor(b.board(h.id.Job), place) <= by && v.earliestFor(b.board(0), place) > by {
 			return w.ID
 		}
 	}

@@ -8,8 +8,8 @@ import (
 	"tutti/internal/contract/wire"
 )
 
-// The line has the workflows' parts that wait for nodes, or hold some and may yet move. It
-// answers the parent's questions about them, and nudges when asking is worthwhile.
+// The line is the uplink.Queue. It has the parts that wait for nodes, or hold some and may yet move.
+// It answers the parent's questions about them, and nudges when asking is worthwhile.
 type line struct {
 	*shared
 	book   *book
@@ -57,14 +57,14 @@ func (l *line) partFor(spec *wire.Part) *part {
 	return pt
 }
 
-func (l *line) watch(spec *wire.Part) {
+func (l *line) Watch(spec *wire.Part) {
 	pt := l.partFor(spec)
 	pt.told, pt.openingsAt = false, 0
 	l.changed = true
 }
 
-// withdraw takes a part out of the line, unless it has a hold that may move.
-func (l *line) withdraw(job uint64) {
+// Withdraw takes a part out of the line, unless it has a hold that may move.
+func (l *line) Withdraw(job uint64) {
 	if pt := l.parts[job]; pt != nil && l.book.standing[job] == nil {
 		delete(l.parts, job)
 		l.dropProbe(pt.spec)
@@ -81,7 +81,7 @@ func (l *line) forgetParent() {
 	}
 }
 
-func (l *line) ask(m *wire.Ask) {
+func (l *line) Ask(m *wire.Ask) {
 	if !m.Dry {
 		l.partFor(m.Part)
 	}
@@ -89,7 +89,7 @@ func (l *line) ask(m *wire.Ask) {
 	l.changed = true
 }
 
-func (l *line) decline(m *wire.Decline) {
+func (l *line) Decline(m *wire.Decline) {
 	if pt := l.parts[m.Job]; pt != nil && m.Apart && l.book.standing[m.Job] == nil {
 		pt.told, pt.restUntil = false, l.env.Now().Add(apartRest)
 	}
@@ -103,14 +103,14 @@ func (l *line) reconsider(job uint64) {
 	}
 }
 
-func (l *line) estimate(m *wire.AskEstimates) {
+func (l *line) AskEstimates(m *wire.AskEstimates) {
 	answer := &wire.Estimates{Id: m.Id}
 	for _, job := range m.Jobs {
 		if pt := l.parts[job]; pt != nil {
 			answer.Quotes = append(answer.Quotes, &wire.Quote{Job: job, Estimate: int64(pt.outlook.start), Reason: pt.outlook.reason})
 		}
 	}
-	l.advise(&wire.ToParent{Body: &wire.ToParent_Estimates{Estimates: answer}})
+	l.link.Advise(&wire.ToParent{Body: &wire.ToParent_Estimates{Estimates: answer}})
 }
 
 // surveyed lists the parts to look at: all that have holds, the first that the parent waits to
@@ -191,7 +191,7 @@ func (l *line) answer(m *wire.Ask) {
 			q.From, q.Room = append(q.From, int64(s.from)), append(q.Room, s.room)
 		}
 	}
-	l.advise(&wire.ToParent{Body: &wire.ToParent_Quote{Quote: q}})
+	l.link.Advise(&wire.ToParent{Body: &wire.ToParent_Quote{Quote: q}})
 	if pt := l.parts[m.Part.Job]; pt != nil && !m.Dry {
 		pt.outlook, pt.told = o, q.Turn && l.book.standing[m.Part.Job] == nil
 		if q.Turn {
@@ -214,10 +214,10 @@ func (l *line) review(pt *part) {
 		worthwhile = worthwhile && h.start().Sub(pt.outlook.start) >= core.MoveGain(h.start().Sub(now))
 	} else if edges := pt.outlook.openings(); now >= pt.openingsAt.Add(openingsPeriod) && (pt.openingsAt == 0 || !slices.Equal(edges, pt.openings)) {
 		pt.openings, pt.openingsAt = edges, now
-		l.send(&wire.ToParent{Body: &wire.ToParent_Survey{Survey: &wire.Survey{Parts: []*wire.Openings{{Job: pt.spec.Job, Edges: edges}}}}})
+		l.link.Send(&wire.ToParent{Body: &wire.ToParent_Survey{Survey: &wire.Survey{Parts: []*wire.Openings{{Job: pt.spec.Job, Edges: edges}}}}})
 	}
 	if worthwhile && !pt.told && now >= pt.restUntil {
 		pt.told = true
-		l.send(&wire.ToParent{Body: &wire.ToParent_Nudge{Nudge: nudge}})
+		l.link.Send(&wire.ToParent{Body: &wire.ToParent_Nudge{Nudge: nudge}})
 	}
 }

@@ -186,7 +186,7 @@ func (p *piece) passOrders() {
 	case p.word.Lease == 0:
 		opens := h.start().Add(p.offset)
 		p.answer(&wire.PilotOrders{Start: &wire.StartShare{
-			Job: h.id.job, Attempt: h.id.attempt, Task: p.task(), Lease: int64(core.LeaseStep),
+			Job: h.id.Job, Attempt: h.id.Number, Task: p.task(), Lease: int64(core.LeaseStep),
 			Window: &wire.Window{Incarnation: p.row.Incarnation, Opens: int64(opens), Closes: int64(opens.Add(core.StartDeadline))},
 			Setting: &wire.Setting{
 				Cluster: h.cluster.Name, Nodes: p.row.Status.Nodes, Start: int64(h.start()), Meeting: row.Meeting, Host: p.row.Status.Lead,

@@ -16,6 +16,8 @@ import (
 	"tutti/internal/text/hostlist"
 )
 
+var parent = core.Peer{Group: core.ParentGroup}
+
 const zero = core.Time(1_800_000_000 * time.Second)
 
 func at(seconds float64) core.Time { return zero.Add(core.DurationOf(seconds)) }

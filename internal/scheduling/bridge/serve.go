@@ -55,7 +55,7 @@ func (b *Bridge) status() *tuttiv1.StatusResponse {
 	if err := b.clerk.pulseFailure; err != nil && b.fresh() {
 		status.Warnings = append(status.Warnings, "its holds would outlast the bridge: "+err.Error())
 	}
-	if !b.link.up {
+	if !b.link.Up() {
 		status.Warnings = append(status.Warnings, "the parent is out of reach, so no workflow can start here")
 	}
 	return status

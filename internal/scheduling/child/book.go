@@ -1,7 +1,6 @@
 package child
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -14,10 +13,11 @@ import (
 	"tutti/internal/scheduling/fleet"
 	"tutti/internal/scheduling/plan"
 	"tutti/internal/scheduling/planner"
+	"tutti/internal/scheduling/uplink"
 )
 
-// The book keeps the holds: it saves them, takes them through their phases as the parent
-// orders, and gives them up when it has been gone too long. The planner finds them room.
+// The book is the uplink.Book. It saves the holds, and takes them through their phases as the
+// parent orders. The planner finds them room.
 type book struct {
 	env       core.SchedulerEnv
 	timers    *timers.Queue
@@ -25,8 +25,9 @@ type book struct {
 	fleet     *fleet.Fleet
 	planner   *planner.Planner
 	occupancy *occupancy
+	link      *uplink.Link
 
-	holds map[attemptID]*hold
+	holds map[uplink.Attempt]*hold
 	// fallbacks has the holds that keep one, by job.
 	fallbacks map[uint64]*hold
 	// arming lists the holds that are due to be armed, and changed those that
@@ -35,21 +36,18 @@ type book struct {
 }
 
 // find returns a hold, or nil.
-func (b *book) find(job uint64, attempt uint32) *hold { return b.holds[attemptID{job, attempt}] }
+func (b *book) find(job uint64, attempt uint32) *hold {
+	return b.holds[uplink.Attempt{Job: job, Number: attempt}]
+}
 
 func (b *book) of(room *planner.Hold) *hold { return b.find(room.Row.Part.Job, room.Row.Attempt) }
 
-// standing lists the holds that have not been released.
-func (b *book) standing() (holds []*hold) {
-	for _, room := range slices.Concat(b.planner.Booked(), b.planner.Armed()) {
-		holds = append(holds, b.of(room))
-	}
-	return holds
-}
-
 func (b *book) add(row *rows.ChildHold) *hold {
-	h := &hold{id: attemptID{row.Part.Job, row.Attempt}, Hold: planner.Hold{Row: row}}
+	h := &hold{id: uplink.Attempt{Job: row.Part.Job, Number: row.Attempt}, Hold: planner.Hold{Row: row}}
 	b.holds[h.id] = h
+	if row.Phase < going {
+		b.link.Tie(h.id, func(reason string) { b.giveUp(h, reason) })
+	}
 	if row.Phase == booked {
 		b.planner.Book(&h.Hold)
 	}
@@ -96,6 +94,12 @@ func (b *book) stopWaiting(h *hold) {
 	b.arming = slices.DeleteFunc(b.arming, func(other *hold) bool { return other == h })
 }
 
+// Hold does not wait for the disk to answer. The report that follows does.
+func (b *book) Hold(m *wire.Hold) {
+	held := &wire.Held{Job: m.Part.Job, Attempt: m.Attempt, Revision: m.Revision, Ok: b.place(m)}
+	b.link.Advise(&wire.ToParent{Body: &wire.ToParent_Held{Held: held}})
+}
+
 // place makes a tentative booking, if the nodes are free at exactly that time. Like a
 // committed one, it lasts until the parent ends it or has been gone too long.
 func (b *book) place(m *wire.Hold) bool {
@@ -132,7 +136,11 @@ func (b *book) place(m *wire.Hold) bool {
 	return true
 }
 
-func (b *book) commit(h *hold, m *wire.Commit) {
+func (b *book) Commit(m *wire.Commit) (found bool) {
+	h := b.find(m.Job, m.Attempt)
+	if h == nil {
+		return false
+	}
 	if row := h.Row; row.Tentative.GetRevision() == m.Revision {
 		b.dropFallback(m.Job)
 		b.keepFallback(h, m.Fallback)
@@ -147,9 +155,10 @@ func (b *book) commit(h *hold, m *wire.Commit) {
 		b.witness(h, row.Committed, &wire.Witness{Kind: wire.Witness_KIND_HOLD_COMMITTED})
 	}
 	b.report(h)
+	return true
 }
 
-func (b *book) abort(m *wire.Abort) {
+func (b *book) Abort(m *wire.Abort) {
 	if h := b.find(m.Job, m.Attempt); h != nil && h.Row.Tentative.GetRevision() == m.Revision {
 		b.dropTentative(h)
 	}
@@ -169,7 +178,7 @@ func (b *book) dropTentative(h *hold) {
 	b.save(h)
 }
 
-func (b *book) rank(m *wire.Rank) {
+func (b *book) Rank(m *wire.Rank) {
 	h := b.find(m.Job, m.Attempt)
 	if room := b.planner.Rank(m); room != nil {
 		h = b.of(room)
@@ -202,30 +211,29 @@ func (b *book) report(h *hold) {
 }
 
 // sendReports describes each hold that has changed since the last call.
-func (b *book) sendReports(send func(*wire.Report)) {
+func (b *book) sendReports() {
 	for _, h := range b.changed {
 		if h.unreported {
 			h.unreported = false
-			send(h.describe())
+			b.link.Report(h.describe())
 		}
 	}
 	clear(b.changed)
 	b.changed = b.changed[:0]
 }
 
-func (b *book) inventory() *wire.Inventory {
-	inventory := &wire.Inventory{}
-	for _, h := range slices.SortedFunc(maps.Values(b.holds), func(x, y *hold) int { return cmp.Compare(x.key(), y.key()) }) {
-		inventory.Reports = append(inventory.Reports, h.describe())
+func (b *book) Inventory() (reports []*wire.Report) {
+	for _, id := range slices.SortedFunc(maps.Keys(b.holds), uplink.Attempt.Compare) {
+		reports = append(reports, b.holds[id].describe())
 	}
-	return inventory
+	return reports
 }
 
 func (b *book) save(h *hold) { b.env.Put(h.key(), h.Row) }
 
 func (b *book) delete(h *hold) {
 	h.unreported = false
-	b.timers.Stop(&h.doubt)
+	b.link.Untie(h.id)
 	delete(b.holds, h.id)
 	b.env.Delete(h.key())
 }
@@ -233,7 +241,7 @@ func (b *book) delete(h *hold) {
 func (b *book) witness(h *hold, booking *planner.Booking, w *wire.Witness) {
 	if booking != nil && b.env.Witnessing() {
 		s := h.SpanOf(booking)
-		w.Job, w.Attempt, w.Revision = h.id.job, h.id.attempt, booking.Revision
+		w.Job, w.Attempt, w.Revision = h.id.Job, h.id.Number, booking.Revision
 		w.Count, w.From, w.Until = planner.Total(booking.Take), max(s.From, booking.Placed), s.Until
 		b.env.Witness(w)
 	}

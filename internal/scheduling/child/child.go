@@ -17,6 +17,7 @@ import (
 	"tutti/internal/scheduling/fleet"
 	"tutti/internal/scheduling/lobby"
 	"tutti/internal/scheduling/planner"
+	"tutti/internal/scheduling/uplink"
 )
 
 // A Child is the core.Scheduler of a cluster. It serves clients and keeps the ordinary jobs
@@ -74,9 +75,10 @@ func New(env core.SchedulerEnv, s *site.Site, group int) *Child {
 	}
 	c.book = book{
 		env: env, timers: &c.timers, clock: &c.clock, fleet: c.fleet, planner: c.planner, occupancy: &c.occupancy,
-		holds: map[attemptID]*hold{}, fallbacks: map[uint64]*hold{},
+		holds: map[uplink.Attempt]*hold{}, fallbacks: map[uint64]*hold{},
 	}
-	c.link = link{env: env, timers: &c.timers, state: c.state, book: &c.book, planner: c.planner, lobby: c.lobby}
+	c.book.link = uplink.New(env, &c.timers, &c.link, &c.book)
+	c.link = link{Link: c.book.link, env: env, timers: &c.timers, state: c.state, planner: c.planner, lobby: c.lobby, estimate: c.answerEstimates}
 	return c
 }
 
@@ -103,10 +105,8 @@ func (c *Child) Disconnected(peer core.Peer) {
 func (c *Child) Receive(peer core.Peer, msg *wire.Message) {
 	if peer.Agent != 0 {
 		c.fleet.Receive(peer.Agent, msg.GetFromAgent())
-	} else if ask := msg.GetToChild().GetAskEstimates(); ask != nil {
-		c.answerEstimates(ask)
 	} else {
-		c.link.receive(msg.GetToChild())
+		c.link.Receive(msg.GetToChild())
 	}
 }
 
@@ -135,7 +135,7 @@ func (c *Child) Advance() core.Time {
 	}
 	c.forecastArrivals()
 	next := c.fleet.Advance()
-	c.book.sendReports(c.link.sendReport)
+	c.book.sendReports()
 	c.link.noteParts(now)
 	if mayPlan {
 		next = min(next, c.planner.NextPass(now))

@@ -13,7 +13,7 @@ import (
 // keepFallback makes the hold's committed booking its fallback, if the parent names that one.
 func (b *book) keepFallback(h *hold, m *wire.Fallback) {
 	if committed := h.Row.Committed; m != nil && committed.GetStart() == m.Start && h.Row.Phase == booked {
-		b.dropFallback(h.id.job)
+		b.dropFallback(h.id.Job)
 		h.Row.Fallback, h.Row.FallbackUntil = committed, m.Until
 	}
 }
@@ -23,8 +23,8 @@ func (b *book) layFallback(h *hold) {
 	if h.Row.Fallback == nil {
 		return
 	}
-	drop := func() { b.dropFallback(h.id.job) }
-	b.fallbacks[h.id.job] = h
+	drop := func() { b.dropFallback(h.id.Job) }
+	b.fallbacks[h.id.Job] = h
 	b.timers.Set(&h.fallbackEnd, core.Time(h.Row.FallbackUntil), drop)
 	failed := h.Row.Phase > spent || h.anyRun(func(s *wire.RunStatus) bool { return s.GetOutcome() != 0 })
 	b.planner.KeepFallback(&h.Hold, !failed, drop)
@@ -37,6 +37,8 @@ func (b *book) restoreFallback(h *hold) {
 	}
 	b.layFallback(h)
 }
+
+func (b *book) Settle(job uint64) { b.dropFallback(job) }
 
 func (b *book) dropFallback(job uint64) {
 	h := b.fallbacks[job]

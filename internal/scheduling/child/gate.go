@@ -144,7 +144,7 @@ func (b *book) markReleased(h *hold, why string) {
 		return
 	}
 	b.timers.Stop(&h.lapse)
-	b.timers.Stop(&h.doubt)
+	b.link.Untie(h.id)
 	b.planner.Disarm(&h.Hold)
 	b.witnessRelease(h, h.Row.Committed, why)
 	b.witnessRelease(h, h.Row.Tentative, why)
@@ -187,7 +187,21 @@ func (b *book) release(h *hold, outcome wire.Outcome, reason string) {
 	b.holdChanged(h)
 }
 
-// goAhead passes on a repeat too, which may correct a hetjob's nodes.
+func (b *book) Release(m *wire.Release) (found bool) {
+	h := b.find(m.Job, m.Attempt)
+	if h != nil {
+		b.keepFallback(h, m.Fallback)
+		b.release(h, m.Outcome, "")
+		if m.Hopeless {
+			b.abandon(h)
+		}
+	}
+	if m.Outcome != wire.Outcome_OUTCOME_KILLED_ALONE && m.Outcome != wire.Outcome_OUTCOME_FAILED {
+		b.planner.Withdraw(m.Job)
+	}
+	return h != nil
+}
+
 // abandon follows the release of an attempt whose silent nodes are not worth waiting for.
 func (b *book) abandon(h *hold) {
 	for _, run := range h.runs {
@@ -195,12 +209,14 @@ func (b *book) abandon(h *hold) {
 	}
 }
 
-func (b *book) goAhead(m *wire.Go) {
+// Go passes on a repeat too, which may correct a hetjob's nodes.
+func (b *book) Go(m *wire.Go) {
 	h := b.find(m.Job, m.Attempt)
 	if h == nil || h.Row.Phase != armed && h.Row.Phase != going || h.Row.Committed.Revision != m.Revision {
 		return
 	}
 	h.Row.Phase = going
+	b.link.Untie(h.id)
 	for _, run := range h.runs {
 		b.fleet.Go(run.ID, m.Meeting)
 	}
@@ -208,7 +224,7 @@ func (b *book) goAhead(m *wire.Go) {
 	b.report(h)
 }
 
-func (b *book) extend(m *wire.Extend) {
+func (b *book) Extend(m *wire.Extend) {
 	if h := b.find(m.Job, m.Attempt); h != nil {
 		for _, run := range h.runs {
 			b.fleet.Extend(run.ID, time.Duration(m.Lease))
@@ -216,7 +232,7 @@ func (b *book) extend(m *wire.Extend) {
 	}
 }
 
-func (b *book) forget(m *wire.Forget) {
+func (b *book) Forget(m *wire.Forget) {
 	if h := b.find(m.Job, m.Attempt); h != nil && h.Row.Phase == ended && h.Row.Fallback == nil {
 		for _, run := range h.runs {
 			b.fleet.Forget(run.ID)

@@ -11,6 +11,7 @@ import (
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/fleet"
 	"tutti/internal/scheduling/planner"
+	"tutti/internal/scheduling/uplink"
 )
 
 // A hold's phases, which only ever go on:
@@ -26,21 +27,13 @@ const (
 	ended     = rows.ChildHold_PHASE_ENDED
 )
 
-type attemptID struct {
-	job     uint64
-	attempt uint32
-}
-
 // A hold is one attempt of a workflow on this cluster, from its first tentative
 // booking until the parent has heard of its end. Once it is armed, it has runs.
 type hold struct {
 	planner.Hold
-	id attemptID
+	id uplink.Attempt
 
 	lapse, arm, fallbackEnd timers.Timer
-	// doubt fires at doubtUntil, if that is set.
-	doubt      timers.Timer
-	doubtUntil core.Time
 
 	runs []*fleet.Run
 	// nodes is the host list that was last witnessed.
@@ -70,10 +63,10 @@ func decodeHold(value []byte) (*rows.ChildHold, error) {
 	return row, err
 }
 
-func (h *hold) key() core.Key { return core.NumberKey(tableHolds, h.id.job, uint64(h.id.attempt)) }
+func (h *hold) key() core.Key { return core.NumberKey(tableHolds, h.id.Job, uint64(h.id.Number)) }
 
 func (h *hold) runID(task *wire.Task) fleet.RunID {
-	return fleet.RunID{Job: h.id.job, Attempt: h.id.attempt, Piece: task.Piece}
+	return fleet.RunID{Job: h.id.Job, Attempt: h.id.Number, Piece: task.Piece}
 }
 
 // released reports whether the hold has been given up, or has turned into runs.
@@ -86,7 +79,7 @@ func (h *hold) anyRun(test func(*wire.RunStatus) bool) bool {
 func (h *hold) describe() *wire.Report {
 	row := h.Row
 	r := &wire.Report{
-		Job: h.id.job, Attempt: h.id.attempt, Reason: row.Reason, Doubt: int64(h.doubtUntil),
+		Job: h.id.Job, Attempt: h.id.Number, Reason: row.Reason,
 		Revision: row.Committed.GetRevision(), Tentative: row.Tentative.GetRevision(), Lasting: row.Tentative != nil,
 	}
 	switch {

@@ -162,7 +162,7 @@ func TestAQuoteThatOutlastsItsSessionIsNotSent(t *testing.T) {
 			dry := &wire.ToChild{Body: &wire.ToChild_Ask{Ask: &wire.Ask{Id: 1, Part: r.partOf(job, "u", 4, time.Minute), Dry: true, Precise: true}}}
 			isQuote := func(m *wire.ToParent) bool { return m.GetQuote() != nil }
 
-			r.link.receive(dry)
+			r.link.Receive(dry)
 			r.Advance()
 			r.host.Drain()
 			r.Disconnected(parent)

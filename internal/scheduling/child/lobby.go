@@ -96,8 +96,8 @@ func (c host) Note(id uint64, text string) { c.note(c.jobs.get(id), text) }
 func (c host) Cancel(id uint64, reason string) { c.cancelJob(c.jobs.get(id), reason) }
 
 func (c host) Tell(_ int, word *wire.Word) {
-	if c.link.up {
-		c.link.send(&wire.ToParent{Body: &wire.ToParent_Word{Word: word}})
+	if c.link.Up() {
+		c.link.Send(&wire.ToParent{Body: &wire.ToParent_Word{Word: word}})
 	}
 }
 

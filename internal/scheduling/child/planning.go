@@ -17,11 +17,11 @@ func (c plannerHost) Displace(room *planner.Hold) {
 }
 
 func (c plannerHost) Nudge(nudge *wire.Nudge) {
-	c.link.send(&wire.ToParent{Body: &wire.ToParent_Nudge{Nudge: nudge}})
+	c.link.Send(&wire.ToParent{Body: &wire.ToParent_Nudge{Nudge: nudge}})
 }
 
 func (c plannerHost) Survey(s *wire.Survey) {
-	c.link.send(&wire.ToParent{Body: &wire.ToParent_Survey{Survey: s}})
+	c.link.Send(&wire.ToParent{Body: &wire.ToParent_Survey{Survey: s}})
 }
 
 func (c plannerHost) SaveAbsences(row *rows.ChildAbsences) {

@@ -13,7 +13,10 @@ import (
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/uplink"
 )
+
+var parent = core.Peer{Group: core.ParentGroup}
 
 const (
 	zero = core.Time(1_800_000_000 * time.Second)
@@ -97,7 +100,7 @@ func (r *rig) settle() core.Time {
 func (r *rig) endDoubts(inventory *wire.Inventory) {
 	for _, report := range inventory.GetReports() {
 		if report.Doubt != 0 && !r.partnerLost {
-			r.link.receive(&wire.ToChild{Body: &wire.ToChild_Doubt{Doubt: &wire.Doubt{Job: report.Job, Attempt: report.Attempt}}})
+			r.link.Receive(&wire.ToChild{Body: &wire.ToChild_Doubt{Doubt: &wire.Doubt{Job: report.Job, Attempt: report.Attempt}}})
 		}
 	}
 }
@@ -185,7 +188,7 @@ func (r *rig) nudged() bool {
 
 func (r *rig) wantPhase(phase wire.Phase) {
 	r.Helper()
-	if got := r.Child.book.holds[attemptID{1000, 1}].describe(); got.Phase != phase {
+	if got := r.Child.book.holds[uplink.Attempt{Job: 1000, Number: 1}].describe(); got.Phase != phase {
 		r.Fatalf("report = %v, want %v", got, phase)
 	}
 }

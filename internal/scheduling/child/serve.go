@@ -181,7 +181,7 @@ func (c *Child) status() *tuttiv1.StatusResponse {
 			Attributes: class.Attributes(),
 		})
 	}
-	if !c.link.up {
+	if !c.link.Up() {
 		status.Warnings = append(status.Warnings, "the parent is out of reach, so no workflow can start here")
 	}
 	return status

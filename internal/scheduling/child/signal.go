@@ -21,7 +21,7 @@ func (c *Child) serveSignal(call *core.Call, request *tuttiv1.SignalRequest) err
 	return err
 }
 
-func (b *book) signal(m *wire.SignalPart) {
+func (b *book) Signal(m *wire.SignalPart) {
 	if h := b.find(m.Job, m.Attempt); h != nil {
 		for _, run := range h.runs {
 			b.fleet.Signal(run.ID, m.Signals)

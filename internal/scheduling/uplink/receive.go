@@ -1,0 +1,91 @@
+package uplink
+
+import (
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+)
+
+// A Queue has the parts that wait. Its methods take the messages of the same names.
+type Queue interface {
+	Watch(part *wire.Part)
+	Watched()
+	Withdraw(job uint64)
+	Aim(aim *wire.Aim)
+	Ask(m *wire.Ask)
+	AskEstimates(m *wire.AskEstimates)
+	Decline(m *wire.Decline)
+	Word(m *wire.Word)
+	// Expire follows the end of the link's lease, once the holds have been given up.
+	Expire()
+}
+
+// A Book has the holds. Its methods take the messages of the same names, and those with a
+// result report whether there is such a hold.
+type Book interface {
+	Hold(m *wire.Hold)
+	Commit(m *wire.Commit) (found bool)
+	Abort(m *wire.Abort)
+	Settle(job uint64)
+	Rank(m *wire.Rank)
+	Go(m *wire.Go)
+	Extend(m *wire.Extend)
+	Signal(m *wire.SignalPart)
+	Release(m *wire.Release) (found bool)
+	Forget(m *wire.Forget)
+	// Inventory describes every hold, in a fixed order.
+	Inventory() []*wire.Report
+}
+
+// Receive takes a message from the parent.
+func (l *Link) Receive(m *wire.ToChild) {
+	switch body := m.GetBody().(type) {
+	case *wire.ToChild_Watch:
+		l.queue.Watch(body.Watch.Part)
+	case *wire.ToChild_Watched:
+		l.queue.Watched()
+	case *wire.ToChild_Withdraw:
+		l.queue.Withdraw(body.Withdraw.Job)
+	case *wire.ToChild_Aims:
+		for _, aim := range body.Aims.Parts {
+			l.queue.Aim(aim)
+		}
+	case *wire.ToChild_Ask:
+		l.queue.Ask(body.Ask)
+	case *wire.ToChild_AskEstimates:
+		l.queue.AskEstimates(body.AskEstimates)
+	case *wire.ToChild_Decline:
+		l.queue.Decline(body.Decline)
+	case *wire.ToChild_Word:
+		l.queue.Word(body.Word)
+	case *wire.ToChild_Hold:
+		l.book.Hold(body.Hold)
+	case *wire.ToChild_Commit:
+		if !l.book.Commit(body.Commit) {
+			l.reportMissing(body.Commit.Job, body.Commit.Attempt, "its hold was lost before the commit")
+		}
+	case *wire.ToChild_Abort:
+		l.book.Abort(body.Abort)
+	case *wire.ToChild_Settle:
+		l.book.Settle(body.Settle.Job)
+	case *wire.ToChild_Rank:
+		l.book.Rank(body.Rank)
+	case *wire.ToChild_Doubt:
+		l.doubt(Attempt{body.Doubt.Job, body.Doubt.Attempt}, core.Time(body.Doubt.Until))
+	case *wire.ToChild_Go:
+		l.book.Go(body.Go)
+	case *wire.ToChild_Extend:
+		l.book.Extend(body.Extend)
+	case *wire.ToChild_Signal:
+		l.book.Signal(body.Signal)
+	case *wire.ToChild_Release:
+		if !l.book.Release(body.Release) {
+			l.reportMissing(body.Release.Job, body.Release.Attempt, "")
+		}
+	case *wire.ToChild_Forget:
+		l.book.Forget(body.Forget)
+	}
+}
+
+func (l *Link) reportMissing(job uint64, attempt uint32, reason string) {
+	l.Report(&wire.Report{Job: job, Attempt: attempt, Phase: wire.Phase_PHASE_ENDED, Reason: reason})
+}
