@@ -9,13 +9,15 @@ type run struct {
 	*record.Record
 	stop float64
 	// jobs leaves out those that were refused.
-	jobs []*job
-	byID map[string]*job
+	jobs      []*job
+	byID      map[string]*job
+	ensembles []ensemble
 }
 
 type job struct {
 	*record.Submit
-	nodes int
+	nodes      int
+	inEnsemble bool
 	// starts holds each piece's first start, or never.
 	starts []float64
 	// cancelled is when its cancel was due, or never.
@@ -25,9 +27,9 @@ type job struct {
 }
 
 func index(rec *record.Record) *run {
-	r := &run{Record: rec, stop: rec.Stop.At, byID: map[string]*job{}}
+	r := &run{Record: rec, stop: rec.Stop.At, byID: map[string]*job{}, ensembles: ensemblesOf(rec.Submits)}
 	for i := range rec.Submits {
-		j := &job{Submit: &rec.Submits[i], cancelled: never}
+		j := &job{Submit: &rec.Submits[i], inEnsemble: r.inEnsemble(&rec.Submits[i]), cancelled: never}
 		if j.Answer == record.Refused {
 			continue
 		}

@@ -10,10 +10,6 @@ import (
 	"tutti/internal/text/hostlist"
 )
 
-// An ensemble lasts while one user submits ensembleSize workflows in every
-// ensembleSeconds. The window is short, so that it barely outlasts the burst.
-const ensembleSize, ensembleSeconds = 100, 0.4
-
 // Latency covers what was due after zero. Each request counts from when it was
 // due, and as infinite if it was refused or not answered.
 type Latency struct {
@@ -62,7 +58,6 @@ func (r *run) latency() Latency {
 			samples[s] = append(samples[s], value)
 		}
 	}
-	ensembles := r.ensembles()
 	for _, s := range r.Submits {
 		value := took(s.Due, s.Replied, s.Answer)
 		add(&l.Lag, s.Due, *s.Sent-s.Due)
@@ -77,12 +72,12 @@ func (r *run) latency() Latency {
 		case record.Waiting:
 			add(&l.Waiting, s.Due, value)
 		}
-		during := func(e ensemble) bool { return e.from <= s.Due && s.Due <= e.until }
-		if slices.ContainsFunc(ensembles, func(e ensemble) bool { return during(e) && e.user == s.User }) {
+		during := func(e ensemble) bool { return e.covers(s.Due) }
+		if r.inEnsemble(&s) {
 			add(&l.Ensemble, s.Due, value)
-		} else if slices.ContainsFunc(ensembles, during) {
+		} else if slices.ContainsFunc(r.ensembles, during) {
 			add(&l.Beside, s.Due, value)
-			if !slices.ContainsFunc(ensembles, func(e ensemble) bool { return during(e) && meet(e.pieces, s.Pieces) }) {
+			if !slices.ContainsFunc(r.ensembles, func(e ensemble) bool { return during(e) && meet(e.pieces, s.Pieces) }) {
 				add(&l.Avoiding, s.Due, value)
 			}
 		}
@@ -109,38 +104,11 @@ func (r *run) latency() Latency {
 
 type adder func(s *Spread, at, value float64)
 
-type ensemble struct {
-	user        string
-	from, until float64
-	pieces      []trace.Piece
-}
-
 // meet reports whether two workflows share a cluster.
 func meet(a, b []trace.Piece) bool {
 	return slices.ContainsFunc(a, func(x trace.Piece) bool {
 		return slices.ContainsFunc(b, func(y trace.Piece) bool { return x.Cluster == y.Cluster })
 	})
-}
-
-func (r *run) ensembles() (found []ensemble) {
-	dues, open := map[string][]float64{}, map[string]int{}
-	for _, s := range r.Submits {
-		if len(s.Pieces) < 2 || s.Due < 0 {
-			continue
-		}
-		dues[s.User] = append(dues[s.User], s.Due)
-		own := dues[s.User]
-		if len(own) < ensembleSize || s.Due-own[len(own)-ensembleSize] > ensembleSeconds {
-			continue
-		}
-		from := own[len(own)-ensembleSize]
-		if i, ok := open[s.User]; ok && found[i].until >= from {
-			found[i].until = s.Due
-		} else {
-			open[s.User], found = len(found), append(found, ensemble{s.User, from, s.Due, s.Pieces})
-		}
-	}
-	return found
 }
 
 func (r *run) jointStarts(j *job, l *Latency, add adder) {

@@ -86,7 +86,7 @@ func points[T int | float64](values []T, bottom, top float64) string {
 
 // bars returns the rows of each kind that has jobs.
 func (s *Summary) bars() (kinds [][]bar) {
-	for rows := range slices.Chunk(s.Waits, len(sizes)) {
+	for rows := range slices.Chunk(s.Waits, len(groups)) {
 		var bars []bar
 		var longest Seconds
 		for _, w := range rows {

@@ -59,7 +59,7 @@ func TestFigures(t *testing.T) {
 		"mean wait":                             {float64(workflows.Wait.Mean), (30 + 20 + 70) / 3.0},
 		"ratio to the slowest uncoupled piece":  {workflows.MeanRatio, (30 + 20 + 70) / (10 + 20 + 30.0)},
 		"unstarted":                             {float64(workflows.Unstarted), 1},
-		"ordinary p95, from zero":               {float64(s.Waits[len(sizes)].Wait.P95), 22},
+		"ordinary p95, from zero":               {float64(s.Waits[len(groups)].Wait.P95), 22},
 		"queued at the end":                     {float64(s.Queued[steps-1]), 1},
 		"promised at once":                      {a.AtOnce, 1 / 3.0},
 		"rounds":                                {a.MeanRounds, 2},
@@ -91,7 +91,7 @@ func TestAFailoverCountsOnlyWhatNeededThatScheduler(t *testing.T) {
 	}
 }
 
-func TestEnsembleLatencyIsApart(t *testing.T) {
+func TestEnsemblesAreMeasuredApart(t *testing.T) {
 	r := example()
 	for i := range 1000 {
 		s := submit("e", 50+float64(i)/500, 53, record.Waiting, "a", "b")
@@ -103,8 +103,12 @@ func TestEnsembleLatencyIsApart(t *testing.T) {
 		}
 		r.Submits = append(r.Submits, s)
 	}
-	if l := Summarize(r, nil).Latency; l.Ensemble.Count != 990 || l.Beside.Count != 10 || l.Avoiding.Count != 2 {
+	s := Summarize(r, nil)
+	if l := s.Latency; l.Ensemble.Count != 990 || l.Beside.Count != 10 || l.Avoiding.Count != 2 {
 		t.Errorf("got %+v, %+v and %+v", l.Ensemble, l.Beside, l.Avoiding)
+	}
+	if w := s.Waits[len(groups)-1]; w.Size != "in ensembles" || w.Unstarted != 990 || w.Wait.Max != 50 {
+		t.Errorf("got %+v", w)
 	}
 }
 

@@ -2,7 +2,6 @@ package report
 
 import (
 	"fmt"
-	"math"
 
 	"tutti/internal/lab/trace"
 )
@@ -12,9 +11,9 @@ import (
 type Wait struct {
 	// Kind is "workflows" or "ordinary".
 	Kind string `json:"kind"`
-	// Size is "all", a range of the nodes in all pieces together, or "new" for
-	// jobs due after zero. A backlog that never starts waits equally long in any
-	// run, and so pulls the other rows' ratios toward 1.
+	// Size is "all", a range of the nodes in all pieces together, "in ensembles", or
+	// "new" for jobs due after zero. A backlog that never starts waits equally long in
+	// any run, and so pulls the other rows' ratios toward 1.
 	Size      string `json:"size"`
 	Unstarted int    `json:"unstarted"`
 	Wait      Spread `json:"wait"`
@@ -29,37 +28,35 @@ func (w *Wait) compare(uncoupled Spread) {
 	w.Uncoupled, w.MeanRatio, w.P95Ratio = &uncoupled, share(w.Wait.Mean, uncoupled.Mean), share(w.Wait.P95, uncoupled.P95)
 }
 
-type sizeRange struct {
-	least, most int
-	onlyNew     bool
+// A group is the jobs in one row of each kind.
+type group struct {
+	name string
+	has  func(*job) bool
 }
 
-var sizes = []sizeRange{
-	{1, math.MaxInt, false}, {1, 3, false}, {4, 31, false}, {32, trace.WideNodes - 1, false},
-	{trace.WideNodes, math.MaxInt, false}, {1, math.MaxInt, true},
+var groups = []group{
+	{"all", func(*job) bool { return true }},
+	between(1, 3), between(4, 31), between(32, trace.WideNodes-1), atLeast(trace.WideNodes), atLeast(2 * trace.WideNodes),
+	{"new", func(j *job) bool { return j.Due >= 0 }},
+	{"in ensembles", func(j *job) bool { return j.inEnsemble }},
 }
 
-func (s sizeRange) String() string {
-	switch {
-	case s.onlyNew:
-		return "new"
-	case s.most < math.MaxInt:
-		return fmt.Sprintf("%d-%d", s.least, s.most)
-	case s.least > 1:
-		return fmt.Sprintf("%d+", s.least)
-	}
-	return "all"
+func between(least, most int) group {
+	return group{fmt.Sprintf("%d-%d", least, most), func(j *job) bool { return least <= j.nodes && j.nodes <= most }}
+}
+
+func atLeast(nodes int) group {
+	return group{fmt.Sprintf("%d+", nodes), func(j *job) bool { return j.nodes >= nodes }}
 }
 
 // waits always returns the same rows, so that two runs' rows line up.
 func (r *run) waits() (rows []Wait) {
 	for _, kind := range []string{"workflows", "ordinary"} {
-		for _, size := range sizes {
-			row := Wait{Kind: kind, Size: size.String()}
+		for _, g := range groups {
+			row := Wait{Kind: kind, Size: g.name}
 			var waits []float64
 			for _, j := range r.jobs {
-				if j.coupled() != (kind == "workflows") || j.nodes < size.least || j.nodes > size.most ||
-					size.onlyNew && j.Due < 0 || j.eligible() >= min(r.stop, j.cancelled) {
+				if j.coupled() != (kind == "workflows") || !g.has(j) || j.eligible() >= min(r.stop, j.cancelled) {
 					continue
 				}
 				if waits = append(waits, max(0, r.waitEnd(j)-j.eligible())); r.waitEnd(j) == r.stop {
