@@ -46,7 +46,7 @@ func (h *history) checkDelays(v *Verdict) (judged int) {
 			if due, harmed := h.delayed(lines, high, low); harmed && h.outranks(line, high, low.job, low.Start) {
 				delayed[high] = true
 				v.violate("%q started at %v, and took nodes until %v that %q, which ranks higher, needed by %v",
-					low.ID, moment(low.Start), moment(low.Start+low.job.shortest(low.Run)), high.id, moment(due))
+					low.ID, moment(low.Start), moment(low.Start+low.shortest), high.id, moment(due))
 			}
 		}
 	}
@@ -126,25 +126,23 @@ func (h *history) reservedBy(lines map[string]*timeline, high *job, low *tenant)
 func (h *history) roomAt(line *timeline, n need, low *tenant) float64 {
 	gone, room := h.absences(n.cluster, low.Start)
 	free := n.total - h.suitable(n, gone)
-	var ahead []*tenant
-	for _, s := range line.runs.at(low.Start) {
-		if t := s.item; t.order < low.order && t.job != low.job {
-			ahead = append(ahead, t)
-		}
-	}
-	end := func(t *tenant) float64 {
-		return max(t.Start+t.job.longest(t.Run), min(endOf(t.Run), low.Start)) + t.frozenFor()
-	}
-	slices.SortFunc(ahead, func(a, b *tenant) int { return cmp.Compare(end(b), end(a)) })
 	if free < n.nodes {
 		return never
 	}
-	for _, t := range ahead {
-		if free -= h.suitable(n, t.nodes()); free < n.nodes {
-			return max(room, end(t)+padding)
+	for _, t := range line.lastToEnd(low.Start) {
+		if t.order >= low.order || t.job == low.job {
+			continue
+		}
+		if free -= h.takenBy(t, n); free < n.nodes {
+			return max(room, t.latestEnd(low.Start)+padding)
 		}
 	}
 	return room
+}
+
+// latestEnd returns by when a plan that is made now must expect the run's nodes back.
+func (t *tenant) latestEnd(now float64) float64 {
+	return max(t.Start+t.longest, min(endOf(t.Run), now)) + t.frozenFor()
 }
 
 func (t *tenant) frozenFor() (seconds float64) {
@@ -210,15 +208,15 @@ func (h *history) resumed(drain *record.Upkeep, node string) float64 {
 
 // crowdsOut reports whether low, with the jobs that were running, leaves high too few nodes at some time.
 func (h *history) crowdsOut(line *timeline, high *job, low *tenant, at float64) bool {
-	if low.Start+low.job.shortest(low.Run) <= at {
+	if low.Start+low.shortest <= at {
 		return false
 	}
 	needs := h.needs(high)
 	n := needs[slices.IndexFunc(needs, func(n need) bool { return n.cluster == line.cluster })]
 	free := n.total
 	for _, s := range line.runs.at(low.Start) {
-		if t := s.item; t.order <= low.order && endOf(t.Run) >= low.Start && t.Start+t.job.shortest(t.Run) > at {
-			free -= h.suitable(n, t.nodes())
+		if t := s.item; t.order <= low.order && endOf(t.Run) >= low.Start && t.Start+t.shortest > at {
+			free -= h.takenBy(t, n)
 		}
 	}
 	return free < n.nodes

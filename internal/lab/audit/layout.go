@@ -93,10 +93,24 @@ func meets(node, piece trace.Piece) bool {
 }
 
 // suitable counts those of some nodes that a need could use.
-func (l *layout) suitable(n need, nodes []string) (count int) {
+func (l *layout) suitable(n need, nodes []string) int { return n.among(l.byKind(n.cluster, nodes)) }
+
+// byKind counts those of some nodes that are of each of a cluster's kinds.
+func (l *layout) byKind(cluster string, nodes []string) []int {
+	counts := make([]int, len(l.kinds[cluster]))
 	for _, node := range nodes {
-		if l.homes[node] == n.cluster && n.suits[l.kindOf[node]] {
-			count++
+		if l.homes[node] == cluster {
+			counts[l.kindOf[node]]++
+		}
+	}
+	return counts
+}
+
+// among adds up the counts of the kinds that suit.
+func (n need) among(byKind []int) (count int) {
+	for kind, nodes := range byKind {
+		if n.suits[kind] {
+			count += nodes
 		}
 	}
 	return count

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 	"time"
@@ -41,8 +42,9 @@ func replan(pass *wire.Pass) error {
 			return nil
 		}
 		e, needs := entries[0], needsOf(entries[0])
-		start := plan.Earliest(needs, max(pass.Now, e.NotBefore, earlier.floor(e)), e.Length)
-		earlier.note(e, pass.Now, start)
+		key := keyOf(needs)
+		start := plan.Earliest(needs, max(pass.Now, e.NotBefore, earlier.floor(key, e)), e.Length)
+		earlier.note(key, e, pass.Now, start)
 		if start == reference.Never || e.Start == noStart && start-pass.Now > century {
 			start = noStart
 		} else {
@@ -65,9 +67,21 @@ type precedents map[string][]precedent
 
 type precedent struct{ length, start int64 }
 
-func (p precedents) floor(e *wire.Pass_Entry) int64 {
+// keyOf returns a text that differs for each list of needs.
+func keyOf(needs []reference.Need) string {
+	var key []byte
+	for _, need := range needs {
+		key = binary.AppendVarint(binary.AppendVarint(key, int64(need.Nodes)), int64(len(need.Classes)))
+		for _, class := range need.Classes {
+			key = binary.AppendVarint(key, int64(class))
+		}
+	}
+	return string(key)
+}
+
+func (p precedents) floor(key string, e *wire.Pass_Entry) int64 {
 	floor := int64(math.MinInt64)
-	for _, earlier := range p[fmt.Sprint(needsOf(e))] {
+	for _, earlier := range p[key] {
 		if earlier.length <= e.Length {
 			floor = max(floor, earlier.start)
 		}
@@ -75,8 +89,8 @@ func (p precedents) floor(e *wire.Pass_Entry) int64 {
 	return floor
 }
 
-func (p precedents) note(e *wire.Pass_Entry, now, start int64) {
-	if key := fmt.Sprint(needsOf(e)); e.NotBefore <= now && start != reference.Never {
+func (p precedents) note(key string, e *wire.Pass_Entry, now, start int64) {
+	if e.NotBefore <= now && start != reference.Never {
 		p[key] = append(p[key][max(0, len(p[key])-100):], precedent{e.Length, start})
 	}
 }

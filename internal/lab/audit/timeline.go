@@ -56,6 +56,9 @@ type timeline struct {
 	queues map[int32]*parade[*job]
 	levels []int32 // the highest first
 	usage  *roll
+	// ending is what lastToEnd returned for endingAt.
+	ending   []*tenant
+	endingAt float64
 }
 
 // A tenant is a run with its job.
@@ -64,14 +67,30 @@ type tenant struct {
 	job *job
 	// order is its place among all starts.
 	order int
-	names []string
+	// Its limit is between shortest and longest.
+	shortest, longest float64
+	// byKind counts its nodes, once that is needed.
+	byKind []int
 }
 
-func (t *tenant) nodes() []string {
-	if t.names == nil {
-		t.names = expand(t.Nodes)
+// takenBy counts those of a run's nodes that a need on its cluster could use.
+func (l *layout) takenBy(t *tenant, n need) (count int) {
+	if t.byKind == nil {
+		t.byKind = l.byKind(t.Cluster, expand(t.Nodes))
 	}
-	return t.names
+	return n.among(t.byKind)
+}
+
+// lastToEnd returns the runs that matter now, with the latest end first.
+func (t *timeline) lastToEnd(now float64) []*tenant {
+	if t.ending == nil || t.endingAt != now {
+		t.ending, t.endingAt = t.ending[:0], now
+		for _, s := range t.runs.at(now) {
+			t.ending = append(t.ending, s.item)
+		}
+		slices.SortFunc(t.ending, func(a, b *tenant) int { return cmp.Compare(b.latestEnd(now), a.latestEnd(now)) })
+	}
+	return t.ending
 }
 
 // newTimelines also returns all runs, in order of start. It returns nil if the record
@@ -91,7 +110,8 @@ func (h *history) newTimelines() (lines map[string]*timeline, starts []*tenant) 
 		h.enter(lines, j)
 		for _, a := range j.attempts {
 			for _, run := range a.runs {
-				starts = append(starts, &tenant{Run: run, job: j})
+				shortest, longest := j.limits(run)
+				starts = append(starts, &tenant{Run: run, job: j, shortest: shortest, longest: longest})
 			}
 		}
 	}
