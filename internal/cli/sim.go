@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"runtime/pprof"
 	"time"
 
@@ -54,6 +55,9 @@ func newSimCommand() *cobra.Command {
 	return cmd
 }
 
+// simHeapFloor is memory that is never touched. The collector counts it as live, and so runs less often.
+const simHeapFloor = 256 << 20
+
 func (f *simFlags) run(cmd *cobra.Command, traces *traceFlags) error {
 	if f.trace == "" || f.out == "" {
 		return badInput(errors.New("sim needs --trace FILE and --out DIR"))
@@ -79,6 +83,7 @@ func (f *simFlags) run(cmd *cobra.Command, traces *traceFlags) error {
 		return err
 	}
 	defer stop()
+	defer runtime.KeepAlive(make([]byte, simHeapFloor))
 	played, uncoupled, err := f.play(cmd, s, t)
 	if err != nil {
 		return err
