@@ -36,28 +36,28 @@ const noSlot = -1
 // A Node is an account, or a member: one user under one account. A user who
 // names no account is a member at the top of the tree.
 type Node[T any] struct {
-	// Account is the account itself, or the one that a member is under.
-	Account string
-	// User is empty for an account.
-	User string
-
-	tree   *Tree[T]
-	parent *Node[T]
+	// What a walk reads comes first, so that it lies together.
 	shares float64
-
 	// Usage is in node-seconds, and includes everything below the node. Past
 	// usage decays. Booked usage is that of running jobs, in full.
 	past   float64
 	booked int64
 	queued int64
-	// byLength divides what a member has queued.
-	byLength byLength
 
 	// A member has items, in its own order. An account has the nodes below it
 	// that have any. slot is the node's index among its parent's.
 	queue  queue[T]
 	active contenders[T]
 	slot   int
+
+	tree   *Tree[T]
+	parent *Node[T]
+	// Account is the account itself, or the one that a member is under.
+	Account string
+	// User is empty for an account.
+	User string
+	// byLength divides what a member has queued.
+	byLength byLength
 }
 
 // NewTree returns an empty tree.

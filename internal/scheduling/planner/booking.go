@@ -64,7 +64,7 @@ func (p *Planner) dropSparesOnBookings(now core.Time) {
 
 // isShort reports whether the part is an accepted booking that has no room at its start.
 func (p *pass) isShort(pt *part) bool {
-	return pt.spec.Booked && pt.Priority == core.KeptPriority && pt.pin == nil && !p.line.Fits(pt.Needs, p.lastOffered(pt), pt.Length)
+	return pt.Priority == core.KeptPriority && pt.spec.Booked && pt.pin == nil && !p.line.Fits(pt.Needs, p.lastOffered(pt), pt.Length)
 }
 
 // keepWhatIsLeft keeps all the nodes that a short booking could use at its start, since the rest may return in time.

@@ -17,7 +17,9 @@ type Entry struct {
 	fairshare.Item[*Entry]
 	NotBefore int64
 	Needs     []plan.Need
-	Nodes     int32
+	// oneNeed is the memory of most entries' Needs, which a pass then finds without a cache miss.
+	oneNeed [1]plan.Need
+	Nodes   int32
 	// Since is the version of the queue from which the entry has had its present place.
 	Since uint64
 
@@ -37,9 +39,9 @@ type Member = fairshare.Node[*Entry]
 // Describe says what the entry needs: the pieces' nodes for length, of which limit counts
 // against its owner. Any goroutine may call it.
 func (e *Entry) Describe(cluster *site.Cluster, pieces []*tuttiv1.Piece, notBefore core.Time, limit, length time.Duration) {
-	e.Value, e.NotBefore, e.Length, e.Needs = e, int64(notBefore), int64(length), make([]plan.Need, len(pieces))
-	for i, piece := range pieces {
-		e.Needs[i] = plan.Need{Nodes: piece.Nodes, Classes: cluster.Matching(piece)}
+	e.Value, e.NotBefore, e.Length, e.Needs = e, int64(notBefore), int64(length), e.oneNeed[:0]
+	for _, piece := range pieces {
+		e.Needs = append(e.Needs, plan.Need{Nodes: piece.Nodes, Classes: cluster.Matching(piece)})
 		e.Nodes += piece.Nodes
 	}
 	e.Cost = fairshare.Cost(e.Nodes, limit)

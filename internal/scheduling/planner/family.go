@@ -26,6 +26,8 @@ type index struct {
 type family struct {
 	number  int
 	classes []int32
+	// byNeed has each need's classes. The entries all share these lists.
+	byNeed [][]int32
 	// lots are those of the classes, in order of number.
 	lots []int32
 	// single is set if its entries have one need each.
@@ -72,7 +74,7 @@ func (x *index) familyOf(needs []plan.Need, lots plan.Lots) *family {
 	if f == nil {
 		f = &family{number: len(x.families), single: len(needs) == 1}
 		for _, need := range needs {
-			f.classes = append(f.classes, need.Classes...)
+			f.classes, f.byNeed = append(f.classes, need.Classes...), append(f.byNeed, need.Classes)
 		}
 		f.divide(lots)
 		x.families[string(x.key)] = f

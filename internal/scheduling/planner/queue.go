@@ -28,6 +28,9 @@ func (q *Queue) Version() uint64 { return q.version }
 // Own gives a described entry its owner. It must come before Add.
 func (q *Queue) Own(e *Entry, account, user string) {
 	e.family, e.Owner = q.index.familyOf(e.Needs, q.planner.lots), q.Tree.Member(account, user)
+	for i, classes := range e.family.byNeed {
+		e.Needs[i].Classes = classes
+	}
 }
 
 // Add queues an entry. It asks for no pass.
