@@ -87,14 +87,14 @@ func (c *Client) named(ctx context.Context, name string) (*scheduler, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, deadAfter/2)
 	defer cancel()
-	doubt := ""
+	caveat := ""
 	if c.refresh(ctx) != nil {
-		doubt = " (the site could not be asked whether it is new)"
+		caveat = " (the site could not be asked whether it is new)"
 	}
 	if s := c.first(wanted); s != nil {
 		return s, nil
 	}
-	return nil, refusal(connect.CodeInvalidArgument, "unknown cluster %.80q%s%s", name, doubt, suggest.Hint(name, c.ClusterNames()))
+	return nil, refusal(connect.CodeInvalidArgument, "unknown cluster %.80q%s%s", name, caveat, suggest.Hint(name, c.ClusterNames()))
 }
 
 // route returns a function that gives the scheduler for each of some jobs. It leaves

@@ -77,7 +77,7 @@ func (s *scheduler) replica(i int) api {
 	return stub
 }
 
-// direct returns a context for a call that a follower must not relay.
+// direct returns a context for a call that a follower must not forward.
 func direct(ctx context.Context) (context.Context, *connect.CallInfo) {
 	ctx, info := connect.NewClientContext(ctx)
 	info.RequestHeader().Set(endpoint.ForwardHeader, endpoint.ForwardNo)

@@ -1,4 +1,4 @@
-// Delay relays TCP connections on one machine as if they crossed a network.
+// Delay forwards TCP connections on one machine as if they crossed a network.
 //
 //	delay ROUND_TRIP,LISTEN,TARGET...
 package main
@@ -25,12 +25,12 @@ func main() {
 		if err != nil {
 			log.Fatal(err)
 		}
-		go relay(listener, words[2], roundTrip/2)
+		go forward(listener, words[2], roundTrip/2)
 	}
 	select {}
 }
 
-func relay(listener net.Listener, target string, delay time.Duration) {
+func forward(listener net.Listener, target string, delay time.Duration) {
 	for {
 		near, err := listener.Accept()
 		if err != nil {

@@ -21,55 +21,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type Pedigree_Trust int32
+type Origin_Trust int32
 
 const (
 	// The replica's own wall clock. It is still asking others.
-	Pedigree_TRUST_UNSPECIFIED Pedigree_Trust = 0
+	Origin_TRUST_UNSPECIFIED Origin_Trust = 0
 	// The wall clocks of its group.
-	Pedigree_TRUST_GUESSED Pedigree_Trust = 1
+	Origin_TRUST_GUESSED Origin_Trust = 1
 	// A majority of groups.
-	Pedigree_TRUST_AGREED Pedigree_Trust = 2
+	Origin_TRUST_AGREED Origin_Trust = 2
 )
 
-// Enum value maps for Pedigree_Trust.
+// Enum value maps for Origin_Trust.
 var (
-	Pedigree_Trust_name = map[int32]string{
+	Origin_Trust_name = map[int32]string{
 		0: "TRUST_UNSPECIFIED",
 		1: "TRUST_GUESSED",
 		2: "TRUST_AGREED",
 	}
-	Pedigree_Trust_value = map[string]int32{
+	Origin_Trust_value = map[string]int32{
 		"TRUST_UNSPECIFIED": 0,
 		"TRUST_GUESSED":     1,
 		"TRUST_AGREED":      2,
 	}
 )
 
-func (x Pedigree_Trust) Enum() *Pedigree_Trust {
-	p := new(Pedigree_Trust)
+func (x Origin_Trust) Enum() *Origin_Trust {
+	p := new(Origin_Trust)
 	*p = x
 	return p
 }
 
-func (x Pedigree_Trust) String() string {
+func (x Origin_Trust) String() string {
 	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
 }
 
-func (Pedigree_Trust) Descriptor() protoreflect.EnumDescriptor {
+func (Origin_Trust) Descriptor() protoreflect.EnumDescriptor {
 	return file_tutti_wire_clock_proto_enumTypes[0].Descriptor()
 }
 
-func (Pedigree_Trust) Type() protoreflect.EnumType {
+func (Origin_Trust) Type() protoreflect.EnumType {
 	return &file_tutti_wire_clock_proto_enumTypes[0]
 }
 
-func (x Pedigree_Trust) Number() protoreflect.EnumNumber {
+func (x Origin_Trust) Number() protoreflect.EnumNumber {
 	return protoreflect.EnumNumber(x)
 }
 
-// Deprecated: Use Pedigree_Trust.Descriptor instead.
-func (Pedigree_Trust) EnumDescriptor() ([]byte, []int) {
+// Deprecated: Use Origin_Trust.Descriptor instead.
+func (Origin_Trust) EnumDescriptor() ([]byte, []int) {
 	return file_tutti_wire_clock_proto_rawDescGZIP(), []int{1, 0}
 }
 
@@ -128,10 +128,10 @@ func (Reference_Basis) EnumDescriptor() ([]byte, []int) {
 
 // Stamp is a reading of the sender's clocks. An agent's has only wall.
 type Stamp struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Wall     int64                  `protobuf:"varint,1,opt,name=wall,proto3" json:"wall,omitempty"`
-	Site     int64                  `protobuf:"varint,2,opt,name=site,proto3" json:"site,omitempty"`
-	Pedigree *Pedigree              `protobuf:"bytes,3,opt,name=pedigree,proto3" json:"pedigree,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Wall   int64                  `protobuf:"varint,1,opt,name=wall,proto3" json:"wall,omitempty"`
+	Site   int64                  `protobuf:"varint,2,opt,name=site,proto3" json:"site,omitempty"`
+	Origin *Origin                `protobuf:"bytes,3,opt,name=origin,proto3" json:"origin,omitempty"`
 	// Leading says that the sender leads its group.
 	Leading bool `protobuf:"varint,4,opt,name=leading,proto3" json:"leading,omitempty"`
 	// Epoch changes whenever the sender restarts, steps or sees a new leader.
@@ -192,9 +192,9 @@ func (x *Stamp) GetSite() int64 {
 	return 0
 }
 
-func (x *Stamp) GetPedigree() *Pedigree {
+func (x *Stamp) GetOrigin() *Origin {
 	if x != nil {
-		return x.Pedigree
+		return x.Origin
 	}
 	return nil
 }
@@ -248,11 +248,11 @@ func (x *Stamp) GetGroupWall() int64 {
 	return 0
 }
 
-// Pedigree says where a site time came from. Within a group, higher trust wins,
+// Origin says where a site time came from. Within a group, higher trust wins,
 // and then more steps.
-type Pedigree struct {
+type Origin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Trust Pedigree_Trust         `protobuf:"varint,1,opt,name=trust,proto3,enum=tutti.wire.Pedigree_Trust" json:"trust,omitempty"`
+	Trust Origin_Trust           `protobuf:"varint,1,opt,name=trust,proto3,enum=tutti.wire.Origin_Trust" json:"trust,omitempty"`
 	// Steps counts the jumps that leaders have made, and moved is their sum. A
 	// group votes with its own guess, even while it keeps another's.
 	Steps uint64 `protobuf:"varint,2,opt,name=steps,proto3" json:"steps,omitempty"`
@@ -266,20 +266,20 @@ type Pedigree struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Pedigree) Reset() {
-	*x = Pedigree{}
+func (x *Origin) Reset() {
+	*x = Origin{}
 	mi := &file_tutti_wire_clock_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Pedigree) String() string {
+func (x *Origin) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Pedigree) ProtoMessage() {}
+func (*Origin) ProtoMessage() {}
 
-func (x *Pedigree) ProtoReflect() protoreflect.Message {
+func (x *Origin) ProtoReflect() protoreflect.Message {
 	mi := &file_tutti_wire_clock_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -291,40 +291,40 @@ func (x *Pedigree) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Pedigree.ProtoReflect.Descriptor instead.
-func (*Pedigree) Descriptor() ([]byte, []int) {
+// Deprecated: Use Origin.ProtoReflect.Descriptor instead.
+func (*Origin) Descriptor() ([]byte, []int) {
 	return file_tutti_wire_clock_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Pedigree) GetTrust() Pedigree_Trust {
+func (x *Origin) GetTrust() Origin_Trust {
 	if x != nil {
 		return x.Trust
 	}
-	return Pedigree_TRUST_UNSPECIFIED
+	return Origin_TRUST_UNSPECIFIED
 }
 
-func (x *Pedigree) GetSteps() uint64 {
+func (x *Origin) GetSteps() uint64 {
 	if x != nil {
 		return x.Steps
 	}
 	return 0
 }
 
-func (x *Pedigree) GetMoved() int64 {
+func (x *Origin) GetMoved() int64 {
 	if x != nil {
 		return x.Moved
 	}
 	return 0
 }
 
-func (x *Pedigree) GetFloored() bool {
+func (x *Origin) GetFloored() bool {
 	if x != nil {
 		return x.Floored
 	}
 	return false
 }
 
-func (x *Pedigree) GetSince() int64 {
+func (x *Origin) GetSince() int64 {
 	if x != nil {
 		return x.Since
 	}
@@ -447,7 +447,7 @@ type SavedClock struct {
 	Mono          int64                  `protobuf:"varint,2,opt,name=mono,proto3" json:"mono,omitempty"`
 	Wall          int64                  `protobuf:"varint,3,opt,name=wall,proto3" json:"wall,omitempty"`
 	Site          int64                  `protobuf:"varint,4,opt,name=site,proto3" json:"site,omitempty"`
-	Pedigree      *Pedigree              `protobuf:"bytes,5,opt,name=pedigree,proto3" json:"pedigree,omitempty"`
+	Origin        *Origin                `protobuf:"bytes,5,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -510,9 +510,9 @@ func (x *SavedClock) GetSite() int64 {
 	return 0
 }
 
-func (x *SavedClock) GetPedigree() *Pedigree {
+func (x *SavedClock) GetOrigin() *Origin {
 	if x != nil {
-		return x.Pedigree
+		return x.Origin
 	}
 	return nil
 }
@@ -522,11 +522,11 @@ var File_tutti_wire_clock_proto protoreflect.FileDescriptor
 const file_tutti_wire_clock_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/clock.proto\x12\n" +
-	"tutti.wire\"\xe3\x02\n" +
+	"tutti.wire\"\xdd\x02\n" +
 	"\x05Stamp\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x12\n" +
-	"\x04site\x18\x02 \x01(\x03R\x04site\x120\n" +
-	"\bpedigree\x18\x03 \x01(\v2\x14.tutti.wire.PedigreeR\bpedigree\x12\x18\n" +
+	"\x04site\x18\x02 \x01(\x03R\x04site\x12*\n" +
+	"\x06origin\x18\x03 \x01(\v2\x12.tutti.wire.OriginR\x06origin\x12\x18\n" +
 	"\aleading\x18\x04 \x01(\bR\aleading\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x06R\x05epoch\x12&\n" +
 	"\x04sent\x18\x06 \x01(\v2\x12.tutti.wire.MomentR\x04sent\x12\x12\n" +
@@ -536,9 +536,9 @@ const file_tutti_wire_clock_proto_rawDesc = "" +
 	"\n" +
 	"group_wall\x18\n" +
 	" \x01(\x03H\x00R\tgroupWall\x88\x01\x01B\r\n" +
-	"\v_group_wall\"\xdd\x01\n" +
-	"\bPedigree\x120\n" +
-	"\x05trust\x18\x01 \x01(\x0e2\x1a.tutti.wire.Pedigree.TrustR\x05trust\x12\x14\n" +
+	"\v_group_wall\"\xd9\x01\n" +
+	"\x06Origin\x12.\n" +
+	"\x05trust\x18\x01 \x01(\x0e2\x18.tutti.wire.Origin.TrustR\x05trust\x12\x14\n" +
 	"\x05steps\x18\x02 \x01(\x04R\x05steps\x12\x14\n" +
 	"\x05moved\x18\x03 \x01(\x03R\x05moved\x12\x18\n" +
 	"\afloored\x18\x04 \x01(\bR\afloored\x12\x14\n" +
@@ -557,14 +557,14 @@ const file_tutti_wire_clock_proto_rawDesc = "" +
 	"\x11BASIS_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fBASIS_LIKELY\x10\x01\x12\x0e\n" +
 	"\n" +
-	"BASIS_FIRM\x10\x02\"\x8e\x01\n" +
+	"BASIS_FIRM\x10\x02\"\x88\x01\n" +
 	"\n" +
 	"SavedClock\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x12\n" +
 	"\x04mono\x18\x02 \x01(\x03R\x04mono\x12\x12\n" +
 	"\x04wall\x18\x03 \x01(\x03R\x04wall\x12\x12\n" +
-	"\x04site\x18\x04 \x01(\x03R\x04site\x120\n" +
-	"\bpedigree\x18\x05 \x01(\v2\x14.tutti.wire.PedigreeR\bpedigreeB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
+	"\x04site\x18\x04 \x01(\x03R\x04site\x12*\n" +
+	"\x06origin\x18\x05 \x01(\v2\x12.tutti.wire.OriginR\x06originB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
 
 var (
 	file_tutti_wire_clock_proto_rawDescOnce sync.Once
@@ -581,22 +581,22 @@ func file_tutti_wire_clock_proto_rawDescGZIP() []byte {
 var file_tutti_wire_clock_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_tutti_wire_clock_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_tutti_wire_clock_proto_goTypes = []any{
-	(Pedigree_Trust)(0),  // 0: tutti.wire.Pedigree.Trust
+	(Origin_Trust)(0),    // 0: tutti.wire.Origin.Trust
 	(Reference_Basis)(0), // 1: tutti.wire.Reference.Basis
 	(*Stamp)(nil),        // 2: tutti.wire.Stamp
-	(*Pedigree)(nil),     // 3: tutti.wire.Pedigree
+	(*Origin)(nil),       // 3: tutti.wire.Origin
 	(*Moment)(nil),       // 4: tutti.wire.Moment
 	(*Reference)(nil),    // 5: tutti.wire.Reference
 	(*SavedClock)(nil),   // 6: tutti.wire.SavedClock
 }
 var file_tutti_wire_clock_proto_depIdxs = []int32{
-	3, // 0: tutti.wire.Stamp.pedigree:type_name -> tutti.wire.Pedigree
+	3, // 0: tutti.wire.Stamp.origin:type_name -> tutti.wire.Origin
 	4, // 1: tutti.wire.Stamp.sent:type_name -> tutti.wire.Moment
 	4, // 2: tutti.wire.Stamp.answers:type_name -> tutti.wire.Moment
 	5, // 3: tutti.wire.Stamp.reference:type_name -> tutti.wire.Reference
-	0, // 4: tutti.wire.Pedigree.trust:type_name -> tutti.wire.Pedigree.Trust
+	0, // 4: tutti.wire.Origin.trust:type_name -> tutti.wire.Origin.Trust
 	1, // 5: tutti.wire.Reference.basis:type_name -> tutti.wire.Reference.Basis
-	3, // 6: tutti.wire.SavedClock.pedigree:type_name -> tutti.wire.Pedigree
+	3, // 6: tutti.wire.SavedClock.origin:type_name -> tutti.wire.Origin
 	7, // [7:7] is the sub-list for method output_type
 	7, // [7:7] is the sub-list for method input_type
 	7, // [7:7] is the sub-list for extension type_name

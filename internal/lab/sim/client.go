@@ -41,8 +41,8 @@ type request struct {
 	// target is the replica that was tried last.
 	target int
 	pause  time.Duration
-	// doubts counts the tries that may have had an effect.
-	doubts int
+	// unsure counts the tries that may have had an effect.
+	unsure int
 	// failure is the latest reason that there is no answer.
 	failure error
 }
@@ -61,7 +61,7 @@ func (r *request) try(target int) {
 		return
 	}
 	r.target = target
-	r.doubts++
+	r.unsure++
 	r.retry(r.following(), hedgeAfter)
 	addr := core.Addr{Peer: core.Peer{Group: r.group}, Replica: target}
 	r.CallReplica(addr, r.user, r.message, func(response proto.Message, err error) { r.answer(target, response, err) })
@@ -106,7 +106,7 @@ func (r *request) answer(from int, response proto.Message, err error) {
 	}
 	elsewhere, notLeader := errors.AsType[*core.NotLeaderError](err)
 	switch code := connect.CodeOf(err); {
-	case (code == connect.CodeResourceExhausted || code == connect.CodeFailedPrecondition) && r.doubts > 1:
+	case (code == connect.CodeResourceExhausted || code == connect.CodeFailedPrecondition) && r.unsure > 1:
 		// Other refusals would have met every try. A lack of room, or a job's start, may be new.
 		r.finish(nil, connect.NewError(connect.CodeUnavailable, err.Error()))
 		return
@@ -115,7 +115,7 @@ func (r *request) answer(from int, response proto.Message, err error) {
 		r.finish(response, err)
 		return
 	case notLeader && elsewhere.Unseen || errors.Is(err, errRefused):
-		r.doubts--
+		r.unsure--
 	}
 	r.failure = err
 	if from != r.target {

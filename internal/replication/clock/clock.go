@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	asking  = wire.Pedigree_TRUST_UNSPECIFIED
-	guessed = wire.Pedigree_TRUST_GUESSED
-	agreed  = wire.Pedigree_TRUST_AGREED
+	asking  = wire.Origin_TRUST_UNSPECIFIED
+	guessed = wire.Origin_TRUST_GUESSED
+	agreed  = wire.Origin_TRUST_AGREED
 )
 
 const (
@@ -42,9 +42,9 @@ type Config struct {
 type Clock struct {
 	Config
 	offset offset
-	// pedigree is replaced, never changed, because stamps point to it.
-	pedigree *wire.Pedigree
-	epoch    uint64
+	// origin is replaced, never changed, because stamps point to it.
+	origin *wire.Origin
+	epoch  uint64
 	// floor is the latest time saved before this run, below which it never guesses.
 	floor core.Time
 	// agreedFloor is floor if that time was agreed. Wall clocks that read earlier at the start are wrong.
@@ -62,8 +62,8 @@ type Clock struct {
 	startedAt     core.Time
 	// untiedAt is when the parent's leader last heard a majority, or no other group.
 	untiedAt core.Time
-	// wallsDoubtedAt is when the wall clocks last did not all call site time wrong.
-	wallsDoubtedAt core.Time
+	// wallsSplitAt is when the wall clocks last did not all call site time wrong.
+	wallsSplitAt core.Time
 	// wrongAgents holds the agents whose latest stamp was off.
 	wrongAgents map[int]agentError
 }
@@ -79,7 +79,7 @@ func New(config Config) *Clock {
 		if saved.Boot == world.Boot() {
 			c.offset.set(time.Duration(saved.Site - saved.Mono))
 			if now.Sub(core.Time(saved.Mono)) < savedLife {
-				c.pedigree = saved.Pedigree
+				c.origin = saved.Origin
 			}
 		} else {
 			c.guessAfterBoot(saved, now)
@@ -94,13 +94,13 @@ func New(config Config) *Clock {
 // and one that was known to be wrong still is.
 func (c *Clock) guessAfterBoot(saved *wire.SavedClock, now core.Time) {
 	guess, floored := c.World.Wall()+core.Time(saved.Site-saved.Wall), false
-	if saved.Pedigree.GetTrust() == agreed {
+	if saved.Origin.GetTrust() == agreed {
 		c.agreedFloor = c.floor
 	} else {
-		guess, floored = guess-core.Time(saved.Pedigree.GetMoved()), saved.Pedigree.GetFloored()
+		guess, floored = guess-core.Time(saved.Origin.GetMoved()), saved.Origin.GetFloored()
 	}
 	c.offset.set(max(guess, c.floor).Sub(now))
-	c.pedigree = &wire.Pedigree{Floored: floored || guess < c.floor}
+	c.origin = &wire.Origin{Floored: floored || guess < c.floor}
 }
 
 // Now returns site time. While this replica leads and is Ready, it never goes
@@ -124,7 +124,7 @@ func (c *Clock) SetLeader(replica int) {
 	if replica == c.leader {
 		return
 	}
-	c.leader, c.stepped, c.untiedAt, c.wallsDoubtedAt = replica, false, c.World.Mono(), c.World.Mono()
+	c.leader, c.stepped, c.untiedAt, c.wallsSplitAt = replica, false, c.World.Mono(), c.World.Mono()
 	c.changed()
 }
 
@@ -145,13 +145,13 @@ func (c *Clock) Advance() core.Time {
 
 // Ready reports whether a scheduler may start. After a machine boots, it is
 // false until the clock has heard from most of its group.
-func (c *Clock) Ready() bool { return c.pedigree.GetTrust() != asking }
+func (c *Clock) Ready() bool { return c.origin.GetTrust() != asking }
 
 // Guessing reports whether site time has yet to be agreed with the other groups.
-func (c *Clock) Guessing() bool { return c.pedigree.GetTrust() != agreed }
+func (c *Clock) Guessing() bool { return c.origin.GetTrust() != agreed }
 
 // SteadySince returns the site time from which it has not jumped, nor been lost in a boot.
-func (c *Clock) SteadySince() core.Time { return core.Time(c.pedigree.GetSince()) }
+func (c *Clock) SteadySince() core.Time { return core.Time(c.origin.GetSince()) }
 
 // Stepped reports, once, that site time has jumped while this replica led,
 // because most groups showed it to be wrong. The scheduler must be discarded.
@@ -172,7 +172,7 @@ func (c *Clock) Checkpoint() []byte {
 	// A message of numbers always encodes.
 	data, _ := proto.Marshal(&wire.SavedClock{
 		Boot: c.World.Boot(), Mono: int64(now), Wall: int64(c.World.Wall()),
-		Site: int64(now.Add(c.offset.at(now))), Pedigree: c.pedigree,
+		Site: int64(now.Add(c.offset.at(now))), Origin: c.origin,
 	})
 	return data
 }
@@ -185,7 +185,7 @@ func (c *Clock) InStep(group int) bool {
 	}
 	now := c.World.Mono()
 	r := c.leaderOf(group, now)
-	return r != nil && (r.site-c.offset.at(now)).Abs()+r.doubt(now) <= core.MaxClockError
+	return r != nil && (r.site-c.offset.at(now)).Abs()+r.uncertainty(now) <= core.MaxClockError
 }
 
 // changed has the clock tell others of a new role or time, by asking them.

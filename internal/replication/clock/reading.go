@@ -37,10 +37,10 @@ type reading struct {
 	measuredAt core.Time
 }
 
-func (r *reading) trust() wire.Pedigree_Trust { return r.stamp.Pedigree.GetTrust() }
+func (r *reading) trust() wire.Origin_Trust { return r.stamp.Origin.GetTrust() }
 
-// doubt bounds the error of r.site.
-func (r *reading) doubt(now core.Time) time.Duration {
+// uncertainty bounds the error of r.site.
+func (r *reading) uncertainty(now core.Time) time.Duration {
 	return r.halfTrip + now.Sub(r.measuredAt)/time.Duration(parting)
 }
 
@@ -128,7 +128,7 @@ func (c *Clock) read(s *source, stamp *wire.Stamp, asked, now core.Time) {
 		halfTrip: trip / 2, measuredAt: now,
 	}
 	// A slow exchange says less than an earlier quick one that it agrees with.
-	if old != nil && old.doubt(now) < r.halfTrip && (old.mono-r.mono).Abs() <= r.halfTrip {
+	if old != nil && old.uncertainty(now) < r.halfTrip && (old.mono-r.mono).Abs() <= r.halfTrip {
 		r.mono, r.halfTrip, r.measuredAt = old.mono, old.halfTrip, old.measuredAt
 	}
 	r.site = r.mono + time.Duration(stamp.Site-stamp.Sent.GetMono())
@@ -171,7 +171,7 @@ func (c *Clock) stamp(now core.Time) *wire.Stamp {
 	stamp := &wire.Stamp{
 		Sent: &wire.Moment{Boot: c.World.Boot(), Mono: int64(now)},
 		Wall: int64(c.World.Wall()), Site: int64(now.Add(c.offset.at(now))),
-		Pedigree: c.pedigree, Leading: c.leading(), Epoch: c.epoch,
+		Origin: c.origin, Leading: c.leading(), Epoch: c.epoch,
 	}
 	if c.leading() {
 		if wall, ok := c.groupWall(now); ok {

@@ -21,14 +21,14 @@ const (
 
 // A reference is a time to keep, as an offset from the monotonic clock.
 type reference struct {
-	offset, doubt time.Duration
-	basis         wire.Reference_Basis
+	offset, uncertainty time.Duration
+	basis               wire.Reference_Basis
 }
 
 // steer acts on the readings.
 func (c *Clock) steer(now core.Time) {
 	if mate := c.betterMate(now); mate != nil {
-		c.adopt(mate.site, mate.stamp.Pedigree, now)
+		c.adopt(mate.site, mate.stamp.Origin, now)
 	}
 	switch {
 	case !c.Ready():
@@ -39,39 +39,39 @@ func (c *Clock) steer(now core.Time) {
 		}
 	case c.leader != 0:
 		r := c.sources[c.Addr.Group][c.leader-1].fresh(now)
-		if r != nil && r.stamp.Leading && compare(r.stamp.Pedigree, c.pedigree) >= 0 {
-			c.adopt(r.site, r.stamp.Pedigree, now)
+		if r != nil && r.stamp.Leading && compare(r.stamp.Origin, c.origin) >= 0 {
+			c.adopt(r.site, r.stamp.Origin, now)
 		}
 	}
 }
 
-func compare(a, b *wire.Pedigree) int {
+func compare(a, b *wire.Origin) int {
 	return cmp.Or(cmp.Compare(a.GetTrust(), b.GetTrust()), cmp.Compare(a.GetSteps(), b.GetSteps()))
 }
 
-// betterMate returns the reading in the group with the best pedigree, if that is
+// betterMate returns the reading in the group with the best origin, if that is
 // better than this clock's.
 func (c *Clock) betterMate(now core.Time) *reading {
 	var best *reading
-	pedigree := c.pedigree
+	origin := c.origin
 	for _, s := range c.sources[c.Addr.Group] {
-		if r := s.fresh(now); r != nil && compare(r.stamp.Pedigree, pedigree) > 0 {
-			best, pedigree = r, r.stamp.Pedigree
+		if r := s.fresh(now); r != nil && compare(r.stamp.Origin, origin) > 0 {
+			best, origin = r, r.stamp.Origin
 		}
 	}
 	return best
 }
 
 // adopt takes a time. A serving leader keeps its own if that is close enough.
-func (c *Clock) adopt(to time.Duration, pedigree *wire.Pedigree, now core.Time) {
+func (c *Clock) adopt(to time.Duration, origin *wire.Origin, now core.Time) {
 	jump := (to - c.offset.at(now)).Abs() > agreement
 	serving := c.leading() && c.Ready()
 	if jump || !serving {
 		c.offset.set(to)
 	}
-	if jump || compare(pedigree, c.pedigree) != 0 {
+	if jump || compare(origin, c.origin) != 0 {
 		c.stepped = c.stepped || serving && jump
-		c.pedigree = pedigree
+		c.origin = origin
 		c.changed()
 	}
 }
@@ -85,18 +85,18 @@ func (c *Clock) guess(now core.Time) {
 		for _, s := range sources {
 			switch r := s.fresh(now); {
 			case s.addr == c.Addr:
-				mates.add(c.offset.at(now), c.pedigree)
+				mates.add(c.offset.at(now), c.origin)
 			case r == nil:
 				silent++
 			case group == c.Addr.Group:
-				mates.add(r.site, r.stamp.Pedigree)
+				mates.add(r.site, r.stamp.Origin)
 			case r.trust() == agreed:
 				others = append(others, r.site)
 			}
 		}
 	}
 	if to, ok := majority(others, max(len(others), 2)); ok {
-		c.adopt(to, &wire.Pedigree{Trust: agreed, Since: int64(now.Add(to))}, now)
+		c.adopt(to, &wire.Origin{Trust: agreed, Since: int64(now.Add(to))}, now)
 		return
 	}
 	size := len(c.sources[c.Addr.Group])
@@ -108,7 +108,7 @@ func (c *Clock) guess(now core.Time) {
 		return
 	}
 	to := max(median(mates.best()), c.floor.Sub(now))
-	c.adopt(to, &wire.Pedigree{Trust: guessed, Floored: len(mates.sound) == 0, Since: int64(now.Add(to))}, now)
+	c.adopt(to, &wire.Origin{Trust: guessed, Floored: len(mates.sound) == 0, Since: int64(now.Add(to))}, now)
 }
 
 // reference returns the time that this leader should keep.
@@ -120,15 +120,15 @@ func (c *Clock) reference(now core.Time) (reference, bool) {
 	if r == nil || r.stamp.Reference == nil {
 		return reference{}, false
 	}
-	return reference{time.Duration(r.stamp.Reference.Offset), r.doubt(now), r.stamp.Reference.Basis}, true
+	return reference{time.Duration(r.stamp.Reference.Offset), r.uncertainty(now), r.stamp.Reference.Basis}, true
 }
 
 func (c *Clock) follow(ref reference, now core.Time) {
 	ahead := ref.offset - c.offset.at(now)
-	distance := ahead.Abs() - ref.doubt
+	distance := ahead.Abs() - ref.uncertainty
 	firm := ref.basis == wire.Reference_BASIS_FIRM
-	if c.pedigree.Trust == guessed || firm && distance > lost {
-		next := proto.CloneOf(c.pedigree)
+	if c.origin.Trust == guessed || firm && distance > lost {
+		next := proto.CloneOf(c.origin)
 		if ref.basis != wire.Reference_BASIS_UNSPECIFIED {
 			next.Trust = agreed
 		}

@@ -26,8 +26,8 @@ const (
 // guesses holds votes, with those that are known to be wrong set apart.
 type guesses struct{ sound, floored []time.Duration }
 
-func (g *guesses) add(vote time.Duration, pedigree *wire.Pedigree) {
-	if pedigree.GetFloored() && pedigree.Trust != agreed {
+func (g *guesses) add(vote time.Duration, origin *wire.Origin) {
+	if origin.GetFloored() && origin.Trust != agreed {
 		g.floored = append(g.floored, vote)
 	} else {
 		g.sound = append(g.sound, vote)
@@ -50,23 +50,23 @@ type ballot struct {
 	agreed, walls []time.Duration
 }
 
-func (b *ballot) add(site time.Duration, pedigree *wire.Pedigree) {
-	if pedigree.Trust == agreed {
+func (b *ballot) add(site time.Duration, origin *wire.Origin) {
+	if origin.Trust == agreed {
 		b.agreed = append(b.agreed, site)
 	} else {
-		site -= time.Duration(pedigree.Moved)
+		site -= time.Duration(origin.Moved)
 	}
-	b.all.add(site, pedigree)
+	b.all.add(site, origin)
 }
 
 func (c *Clock) poll(now core.Time) (b ballot) {
-	b.add(c.offset.at(now), c.pedigree)
+	b.add(c.offset.at(now), c.origin)
 	if wall, ok := c.groupWall(now); ok {
 		b.walls = append(b.walls, wall)
 	}
 	for _, cluster := range c.Site.Clusters {
 		if r := c.leaderOf(cluster.Group, now); r != nil {
-			b.add(r.site, r.stamp.Pedigree)
+			b.add(r.site, r.stamp.Origin)
 			if wall := r.stamp.GroupWall; wall != nil {
 				b.walls = append(b.walls, r.site+time.Duration(*wall-r.stamp.Site))
 			}
@@ -101,11 +101,11 @@ func (c *Clock) findReference(now core.Time) (reference, bool) {
 		return reference{offset: median(most)}, 2*len(most) > groups || tied >= absentWait || tied >= tieWait && b.all.count() == groups
 	}
 	if len(largest(b.walls)) < groups || (wall-ref.offset).Abs() < agreement {
-		c.wallsDoubtedAt = now
+		c.wallsSplitAt = now
 	}
 	if wallsAgree {
 		most := lean
-		if now.Sub(c.wallsDoubtedAt) >= unanimousWait && (wall-ref.offset).Abs() <= lost {
+		if now.Sub(c.wallsSplitAt) >= unanimousWait && (wall-ref.offset).Abs() <= lost {
 			most = 2 * far
 		}
 		ref.offset += min(max(wall-ref.offset, -most), most)

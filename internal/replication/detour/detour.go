@@ -2,7 +2,7 @@
 // by sending copies of their envelopes through a replica that reaches both. It
 // does no I/O, and adds nothing to an envelope while its link works.
 //
-// An end is deaf from when it has reason to doubt the link until it next hears
+// An end is deaf from when it has reason to suspect the link until it next hears
 // the other end directly. Both ends send copies while either is deaf, so a link
 // that has failed in only one direction is bridged too.
 package detour
@@ -24,7 +24,7 @@ type Router struct {
 	core.World
 	site *site.Site
 	self core.Addr
-	// links has an entry for each link that has ever been in doubt.
+	// links has an entry for each link that has ever been suspected.
 	links map[core.Addr]*link
 }
 
@@ -42,8 +42,8 @@ func New(world core.World, s *site.Site, self core.Addr) *Router {
 	return &Router{World: world, site: s, self: self, links: map[core.Addr]*link{}}
 }
 
-// Doubt says that a peer has left several questions unanswered.
-func (r *Router) Doubt(peer core.Addr) { r.link(peer).deaf = true }
+// Suspect says that a peer has left several questions unanswered.
+func (r *Router) Suspect(peer core.Addr) { r.link(peer).deaf = true }
 
 func (r *Router) link(peer core.Addr) *link {
 	l := r.links[peer]

@@ -100,7 +100,7 @@ func TestAFailedLinkIsBridgedUntilItMends(t *testing.T) {
 				}
 				return parcels
 			}
-			n.at(pair[0]).Doubt(pair[1])
+			n.at(pair[0]).Suspect(pair[1])
 			for range 3 {
 				exchange()
 			}
@@ -118,7 +118,7 @@ func TestASenderThatHasBootedIsHeard(t *testing.T) {
 	n.cut[[2]core.Addr{leader, agent}] = true
 	for _, n.now = range []core.Time{1 << 40, 1 << 30, 1 << 41} {
 		delete(n.routers, leader)
-		n.at(leader).Doubt(agent)
+		n.at(leader).Suspect(agent)
 		if read, _ := n.say(t, leader, agent); read != 1 {
 			t.Errorf("with its clock at %d, the sender was read %d times", n.now, read)
 		}

@@ -147,14 +147,14 @@ func (h *Hub) repeat(b *block, now core.Time) bool {
 	}
 	for _, relay := range b.Relays {
 		if b.answered == 0 {
-			h.Doubt(h.addr(relay))
+			h.Suspect(h.addr(relay))
 		}
 		h.ask(b, relay, missing)
 	}
 	direct := wrap(&wire.Relayed{Beat: &wire.Beat{Term: h.Term, Nonce: b.latest().nonce}})
 	for _, number := range missing {
 		if int(number) == int(h.agents[number].via) {
-			h.Doubt(h.addr(int(number)))
+			h.Suspect(h.addr(int(number)))
 		}
 		if !b.IsRelay(int(number)) {
 			h.Network.Send(h.addr(int(number)), direct)

@@ -9,7 +9,7 @@ import (
 	"tutti/internal/contract/wire"
 )
 
-// triesBeforeDetour is how many relays fail to carry a segment before the leader doubts its own links.
+// triesBeforeDetour is how many relays fail to carry a segment before the leader suspects its own links.
 const triesBeforeDetour = 2
 
 // HubConfig describes a leader.
@@ -18,8 +18,8 @@ type HubConfig struct {
 	Term     uint64
 	Network  Network
 	Sessions Sessions
-	// Doubt is told of a relay that leaves the leader unanswered.
-	Doubt func(relay core.Addr)
+	// Suspect is told of a relay that leaves the leader unanswered.
+	Suspect func(relay core.Addr)
 }
 
 // A Hub is a leader's end of its relays, for one term.
@@ -169,7 +169,7 @@ func (h *Hub) Carry(to core.Addr, segment *wire.Segment, tries int) {
 	}
 	via := int(h.agents[to.Agent].via)
 	if tries >= triesBeforeDetour {
-		h.Doubt(h.addr(via))
+		h.Suspect(h.addr(via))
 	}
 	relays := h.blockOf(to.Agent).Relays
 	if places := tries % (len(relays) + 1); places < len(relays) {

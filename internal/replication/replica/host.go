@@ -72,7 +72,7 @@ func (h *host) advance() core.Time {
 	defer r.node.ExpectStall(0)
 	h.scheduler.Start()
 	h.sessions = session.NewTable(session.Config{
-		Site: r.config.Site, Addr: r.config.Addr, Term: h.term, World: r.router, Handler: h.scheduler, Doubt: r.router.Doubt,
+		Site: r.config.Site, Addr: r.config.Addr, Term: h.term, World: r.router, Handler: h.scheduler, Suspect: r.router.Suspect,
 		Wall: r.clock.Observe,
 	})
 	r.config.Log.Info("serving", "term", h.term, "rows", h.rest.rows)
@@ -86,7 +86,7 @@ func forSessions(envelope *wire.Envelope) bool {
 
 func (h *host) deliver(from core.Addr, envelope *wire.Envelope) {
 	node := h.replica.node
-	if node.Reign() != h.term || node.Backlog() >= 4*maxBacklog {
+	if node.LeaderTerm() != h.term || node.Backlog() >= 4*maxBacklog {
 		return
 	}
 	if envelope.GetSegment().GetNumber() != 0 || len(envelope.GetRelayed().GetParcels()) > 0 {

@@ -47,7 +47,7 @@ func (r *Replica) watchLayouts(changes []*wire.RowChange) {
 // standAside keeps an outdated replica from running a scheduler. It may win an
 // election all the same, since its log may be the only one that the others lack.
 func (r *Replica) standAside() {
-	if r.node.Reign() != 0 {
+	if r.node.LeaderTerm() != 0 {
 		r.node.Resign(errOutdated.Error())
 	}
 	r.dismiss(r.node.Leader())

@@ -113,7 +113,7 @@ func (h *host) WhenSaved(done func()) { h.outputs.notices.open = append(h.output
 
 // Reply implements core.SchedulerEnv.
 func (h *host) Reply(call *core.Call, response proto.Message, err error) {
-	if status, ok := response.(*tuttiv1.StatusResponse); ok && err == nil && h.replica.node.Reign() == h.term {
+	if status, ok := response.(*tuttiv1.StatusResponse); ok && err == nil && h.replica.node.LeaderTerm() == h.term {
 		status.Leader, status.Term = int32(h.replica.config.Addr.Replica), h.term
 		status.Warnings = slices.Concat(status.Warnings, h.replica.node.Warnings(h.groupName()), h.replica.clock.Warnings())
 	}

@@ -136,7 +136,7 @@ func (r *Replica) Advance() (core.Time, error) {
 	if r.clock.Stepped() && r.host != nil {
 		r.node.Resign("site time has jumped")
 	}
-	if r.host != nil && r.host.term != r.node.Reign() {
+	if r.host != nil && r.host.term != r.node.LeaderTerm() {
 		r.dismiss(r.node.Leader())
 	}
 	if r.outdated {
@@ -159,7 +159,7 @@ func (r *Replica) Advance() (core.Time, error) {
 	return due, nil
 }
 
-// standBy keeps a scheduler ready, and makes it the leader's once this replica reigns.
+// standBy keeps a scheduler ready, and makes it the leader's once this replica leads.
 func (r *Replica) standBy() {
 	if r.standby == nil {
 		r.standby = newHost(r)
@@ -168,7 +168,7 @@ func (r *Replica) standBy() {
 		}
 	}
 	r.standby.follow()
-	if term := r.node.Reign(); term != 0 && r.clock.Ready() {
+	if term := r.node.LeaderTerm(); term != 0 && r.clock.Ready() {
 		r.host, r.standby = r.standby, nil
 		r.host.term = term
 		r.node.SaveRows()

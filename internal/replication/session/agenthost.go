@@ -21,7 +21,7 @@ func NewAgentHost(world core.World, s *site.Site, group, number int, newMachine 
 	h := &agentHost{World: world, peer: core.Peer{Group: group, Agent: number}}
 	addr := core.Addr{Peer: h.peer}
 	h.router = detour.New(world, s, addr)
-	h.table = NewTable(Config{Site: s, Addr: addr, World: h.router, Handler: h, Doubt: h.router.Doubt})
+	h.table = NewTable(Config{Site: s, Addr: addr, World: h.router, Handler: h, Suspect: h.router.Suspect})
 	h.machine = newMachine(h)
 	return h
 }

@@ -97,7 +97,7 @@ type end struct {
 // start replaces whatever ran at addr.
 func (n *network) start(addr core.Addr, term uint64) *end {
 	e := &end{net: n, addr: addr, open: map[core.Peer]bool{}}
-	e.table = NewTable(Config{Site: n.site, Addr: addr, Term: term, World: e, Handler: e, Doubt: func(core.Addr) {}})
+	e.table = NewTable(Config{Site: n.site, Addr: addr, Term: term, World: e, Handler: e, Suspect: func(core.Addr) {}})
 	n.ends[addr] = e
 	e.advance()
 	return e

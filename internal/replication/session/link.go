@@ -19,7 +19,7 @@ const (
 )
 
 // triesBeforeDetour is how many probes, repeats or hellos in a row go unanswered,
-// which takes about 200 ms, before the link itself is doubted.
+// which takes about 200 ms, before the link itself is suspected.
 const triesBeforeDetour = 3
 
 // A link is what a table knows of one peer, across sessions.
@@ -158,9 +158,9 @@ func (l *link) send(to core.Addr, segment *wire.Segment, relayed bool, now core.
 		// The leader checks its agents' wall clocks, which it never asks for.
 		envelope.Stamp = &wire.Stamp{Wall: int64(config.World.Wall())}
 	}
-	// Only the driving end doubts, or thousands of agents would add to a busy leader's load.
+	// Only the driving end suspects, or thousands of agents would add to a busy leader's load.
 	if l.drives() && l.unanswered() >= triesBeforeDetour {
-		config.Doubt(to)
+		config.Suspect(to)
 	}
 	config.World.Send(to, envelope)
 }

@@ -34,7 +34,7 @@ type carrier interface {
 func (t *Table) becomeHub() {
 	c := &t.config
 	t.hub = relay.NewHub(relay.HubConfig{
-		Cluster: c.Site.Group(c.Addr.Group), Term: c.Term, Network: c.World, Sessions: relayedSessions{t}, Doubt: c.Doubt,
+		Cluster: c.Site.Group(c.Addr.Group), Term: c.Term, Network: c.World, Sessions: relayedSessions{t}, Suspect: c.Suspect,
 	})
 	t.carrier = t.hub
 }

@@ -63,7 +63,7 @@ func newTree(t testing.TB, agents int, settings string) *tree {
 
 func (tr *tree) start(s *site.Site, addr core.Addr, term uint64) *node {
 	n := &node{&end{net: tr.network, addr: addr, open: map[core.Peer]bool{}}, tr}
-	n.table = NewTable(Config{Site: s, Addr: addr, Term: term, World: n, Handler: n, Doubt: func(core.Addr) {}})
+	n.table = NewTable(Config{Site: s, Addr: addr, Term: term, World: n, Handler: n, Suspect: func(core.Addr) {}})
 	tr.nodes[addr] = n
 	n.wake()
 	return n

@@ -36,8 +36,8 @@ type Config struct {
 	Term    uint64
 	World   core.World
 	Handler Handler
-	// Doubt is told of a peer that leaves this end's segments unanswered.
-	Doubt func(peer core.Addr)
+	// Suspect is told of a peer that leaves this end's segments unanswered.
+	Suspect func(peer core.Addr)
 	// Wall is given readings of the wall clocks of agents that are behind relays.
 	Wall func(agent core.Addr, stamp *wire.Stamp)
 }

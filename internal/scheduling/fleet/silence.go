@@ -82,8 +82,8 @@ func (f *Fleet) reviewSilent(s *share) core.Time {
 		f.giveUp(s, stopped, "the agent of "+f.hostList(s.row.Nodes)+" fell silent")
 		return core.Never
 	}
-	if doubted := min(stopped, s.agent.foundSilent.Add(planPatience)); !r.decided() && now < doubted {
-		return min(doubted, due)
+	if suspected := min(stopped, s.agent.foundSilent.Add(planPatience)); !r.decided() && now < suspected {
+		return min(suspected, due)
 	}
 	f.uncount(s) // The plan should not count on these nodes coming back.
 	return due

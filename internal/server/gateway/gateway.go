@@ -49,10 +49,10 @@ type Gateway struct {
 	longListings sync.Map
 	mux          *http.ServeMux
 	errors       *connecthttp.ErrorWriter
-	// relays[i] leads to replica i+1.
-	relays    []*httputil.ReverseProxy
-	leader    atomic.Int32
-	recovered atomic.Bool
+	// forwarders[i] leads to replica i+1.
+	forwarders []*httputil.ReverseProxy
+	leader     atomic.Int32
+	recovered  atomic.Bool
 }
 
 // New returns the gateway of the replica whose credential is given. It calls
@@ -69,7 +69,7 @@ func New(credential *pki.Credential, policy *site.Policy, log *slog.Logger, wake
 		mux:        http.NewServeMux(),
 		errors:     connecthttp.NewErrorWriter(),
 	}
-	g.relays = g.newRelays()
+	g.forwarders = g.newForwarders()
 	server := connect.NewServer()
 	tuttiv1connect.RegisterSchedulerHandler(server, service{g})
 	connecthttp.Mount(g.mux, server,
@@ -110,7 +110,7 @@ func visitOf(ctx context.Context) *visit { return ctx.Value(visitKey{}).(*visit)
 
 // ServeHTTP refuses what it can before it reads a request's body.
 func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	caller, relayed, err := g.authenticate(r)
+	caller, forwarded, err := g.authenticate(r)
 	if err != nil {
 		g.refuse(w, r, err)
 		return
@@ -137,7 +137,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer end()
 	v := &visit{caller: caller, over: over}
 	r = r.WithContext(context.WithValue(r.Context(), visitKey{}, v))
-	if relayed || !g.relay(w, r) {
+	if forwarded || !g.forward(w, r) {
 		g.serveHere(w, r, caller)
 	}
 }
@@ -156,15 +156,15 @@ func (g *Gateway) serveHere(w http.ResponseWriter, r *http.Request, caller pki.I
 }
 
 // authenticate returns the user behind a request, and whether another replica of
-// this group relayed it. No other process may use the API.
-func (g *Gateway) authenticate(r *http.Request) (caller pki.Identity, relayed bool, err error) {
+// this group forwarded it. No other process may use the API.
+func (g *Gateway) authenticate(r *http.Request) (caller pki.Identity, forwarded bool, err error) {
 	caller, err = pki.Peer(r.TLS)
 	if err == nil {
 		err = g.credential.Revoked.Check(caller)
 	}
-	if relayed = err == nil && !caller.IsUser() && caller.Addr.Peer == g.credential.Addr.Peer; relayed {
-		// A follower that relays a call may not have heard what this replica has.
-		caller = relayedCaller(r.Header)
+	if forwarded = err == nil && !caller.IsUser() && caller.Addr.Peer == g.credential.Addr.Peer; forwarded {
+		// A follower that forwards a call may not have heard what this replica has.
+		caller = forwardedCaller(r.Header)
 		err = g.credential.Revoked.Check(caller)
 	}
 	switch {
@@ -176,7 +176,7 @@ func (g *Gateway) authenticate(r *http.Request) (caller pki.Identity, relayed bo
 	case time.Now().After(r.TLS.PeerCertificates[0].NotAfter):
 		return caller, false, connect.NewError(connect.CodeUnauthenticated, "the credential has expired: ask an admin for a new one")
 	}
-	return caller, relayed, nil
+	return caller, forwarded, nil
 }
 
 func (g *Gateway) refuse(w http.ResponseWriter, r *http.Request, err error) {

@@ -18,7 +18,7 @@ const (
 )
 
 // Propose appends a batch to the log, and returns its last index. If the store's
-// Applied reaches that index while Reign is unchanged, the batch is committed.
+// Applied reaches that index while LeaderTerm is unchanged, the batch is committed.
 func (n *Node) Propose(batch *rows.ReplicaBatch) uint64 {
 	encoded, err := proto.Marshal(batch)
 	n.store.Fail(err)
@@ -29,7 +29,7 @@ func (n *Node) Propose(batch *rows.ReplicaBatch) uint64 {
 		if more = len(encoded) > 0; more {
 			data[0] = moreFollows
 		}
-		n.reign.backlog += len(data)
+		n.leadership.backlog += len(data)
 		n.store.Fail(n.raft.Propose(data))
 	}
 	n.drain()
@@ -40,9 +40,9 @@ func (n *Node) apply(entry *raftpb.Entry) {
 	if n.store.Err() != nil {
 		return
 	}
-	if n.reign != nil && entry.GetTerm() == n.reign.term {
-		n.reign.established = true
-		n.reign.backlog -= len(entry.Data)
+	if n.leadership != nil && entry.GetTerm() == n.leadership.term {
+		n.leadership.established = true
+		n.leadership.backlog -= len(entry.Data)
 	}
 	var encoded []byte
 	switch data := entry.Data; {

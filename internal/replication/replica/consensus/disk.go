@@ -59,9 +59,9 @@ func (n *Node) carryOut(ready raft.Ready) {
 			n.sendRaft(m)
 		}
 	}
-	if count := len(ready.ReadStates); count > 0 && n.reign != nil {
-		if ticket := ready.ReadStates[count-1].RequestCtx; binary.BigEndian.Uint64(ticket) == n.reign.term {
-			n.reign.confirmed = binary.BigEndian.Uint64(ticket[8:])
+	if count := len(ready.ReadStates); count > 0 && n.leadership != nil {
+		if ticket := ready.ReadStates[count-1].RequestCtx; binary.BigEndian.Uint64(ticket) == n.leadership.term {
+			n.leadership.confirmed = binary.BigEndian.Uint64(ticket[8:])
 		}
 	}
 }
@@ -146,7 +146,7 @@ func (n *Node) compact() {
 	if size <= n.config.LogBytes {
 		return
 	}
-	if n.reign != nil && size <= patience*n.config.LogBytes {
+	if n.leadership != nil && size <= patience*n.config.LogBytes {
 		for _, p := range n.peers {
 			if p.upload != nil {
 				upTo = min(upTo, p.upload.view.Index())

@@ -26,15 +26,15 @@ const (
 // on crypto/rand, so only leaders are ticked.
 type election struct {
 	due core.Time
-	// doubts is 2 until the leader is in doubt, 1 in its period of grace, and 0 once it is given up.
-	doubts int
+	// patience is 2 until the leader is suspected, 1 in its period of grace, and 0 once it is given up.
+	patience int
 	// failures counts campaigns that passed the pre-vote and then timed out.
 	failures   int
 	lastLeader uint64
 	// campaigned is when the last campaign began.
 	campaigned core.Time
 	// expected is when the leader's next message is due, if that is known. If the leader
-	// is brisk, latest is when it would be in doubt if it were not.
+	// is brisk, latest is when it would be suspected if it were not.
 	expected, latest core.Time
 }
 
@@ -43,7 +43,7 @@ func (n *Node) hearLeader(leader uint64, stall time.Duration, brisk bool) {
 	if leader != e.lastLeader {
 		e.expected = 0
 	}
-	*e = election{due: n.now().Add(doubt + stall), doubts: 2, lastLeader: leader, expected: e.expected}
+	*e = election{due: n.now().Add(suspectAfter + stall), patience: 2, lastLeader: leader, expected: e.expected}
 	if !brisk {
 		n.expectPulse(beat + stall)
 		return
@@ -54,21 +54,21 @@ func (n *Node) hearLeader(leader uint64, stall time.Duration, brisk bool) {
 }
 
 // Suspect shortens the wait for a replica, if it is the leader. One that is alive
-// still has time to connect again and send a heartbeat, unless it was already in doubt.
+// still has time to connect again and send a heartbeat, unless it was already suspected.
 func (n *Node) Suspect(replica int) {
 	switch e := &n.election; {
 	case n.Leader() != replica:
-	case e.doubts == 1 && n.now().Sub(n.peer(uint64(replica)).heard) >= doubt:
+	case e.patience == 1 && n.now().Sub(n.peer(uint64(replica)).heard) >= suspectAfter:
 		e.due = n.now()
-	case e.doubts > 0:
-		e.doubts, e.due = 1, min(e.due, n.now().Add(5*beat/2))
+	case e.patience > 0:
+		e.patience, e.due = 1, min(e.due, n.now().Add(5*beat/2))
 	}
 }
 
 // second frees this replica to vote for one that has given up on the leader, if it has
-// doubts itself. Often only one follower learns of a closed connection.
+// suspects it itself. Often only one follower learns of a closed connection.
 func (n *Node) second() {
-	if n.election.doubts == 1 && n.reign == nil {
+	if n.election.patience == 1 && n.leadership == nil {
 		n.store.Fail(n.raft.ForgetLeader())
 	}
 }
@@ -96,7 +96,7 @@ func (n *Node) giveWay() { n.election.due = max(n.election.due, n.now().Add(cros
 // loseLeader frees this replica to vote, and has it campaign in its turn.
 func (n *Node) loseLeader() {
 	n.store.Fail(n.raft.ForgetLeader())
-	n.election.doubts, n.election.due = 0, n.now().Add(n.turn())
+	n.election.patience, n.election.due = 0, n.now().Add(n.turn())
 }
 
 // awaitResult gives time to an election in which this replica has voted. The
@@ -107,7 +107,7 @@ func (n *Node) awaitResult() {
 	n.election.lastLeader = 0
 	backoff := ballot<<min(n.election.failures, 4) - ballot
 	wait := ballot + backoff + n.upTo(backoff) + 2*n.disk.cost + n.turn()
-	if due := n.now().Add(wait); n.election.doubts == 0 || due > n.election.due {
+	if due := n.now().Add(wait); n.election.patience == 0 || due > n.election.due {
 		n.election.due = due
 	}
 }
@@ -136,12 +136,12 @@ func (n *Node) elect() {
 	e := &n.election
 	switch {
 	case n.now() < e.due:
-	case e.doubts > 1:
+	case e.patience > 1:
 		// If this replica has woken late, the leader may have stalled with it.
 		n.lapses.note(n.now(), n.now().Sub(e.due))
 		n.delays.note(n.now(), n.now().Sub(e.due))
-		e.doubts, e.due = 1, n.now().Add(n.graceLeft())
-	case e.doubts == 1:
+		e.patience, e.due = 1, n.now().Add(n.graceLeft())
+	case e.patience == 1:
 		n.loseLeader()
 	case n.disk.writing || n.store.Empty() || before(n.store.Last(), n.least()):
 		e.due = n.now().Add(stagger / 8)

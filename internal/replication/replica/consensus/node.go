@@ -57,8 +57,8 @@ type Node struct {
 	disk           disk
 	// download is the snapshot that is arriving, if any.
 	download *download
-	// reign is nil unless this replica leads.
-	reign *reign
+	// leadership is nil unless this replica leads.
+	leadership *leadership
 	// fragments is the start of a batch whose last entry is not yet applied.
 	fragments []byte
 	// calls is indexed by group.
@@ -104,7 +104,7 @@ func (n *Node) startRaft() {
 		Storage:            n.store,
 		Applied:            n.store.Applied(),
 		HeartbeatTick:      1,
-		ElectionTick:       quorumBeats(doubt),
+		ElectionTick:       quorumBeats(suspectAfter),
 		CheckQuorum:        true,
 		PreVote:            true,
 		AsyncStorageWrites: true,
@@ -195,11 +195,11 @@ func (n *Node) receive(m *raftpb.Message, wrapper *wire.ReplicaMessage) {
 			m.Commit = nil
 		}
 	case raftpb.MsgAppResp:
-		if n.reign != nil && m.GetTerm() == n.reign.term && !n.admitAck(m) {
+		if n.leadership != nil && m.GetTerm() == n.leadership.term && !n.admitAck(m) {
 			return
 		}
 	case raftpb.MsgHeartbeatResp:
-		if n.reign != nil && !n.admitBeat(n.peer(m.GetFrom())) {
+		if n.leadership != nil && !n.admitBeat(n.peer(m.GetFrom())) {
 			return
 		}
 	case raftpb.MsgSnap:
@@ -212,7 +212,7 @@ func (n *Node) receive(m *raftpb.Message, wrapper *wire.ReplicaMessage) {
 	if leads {
 		n.hearLeader(m.GetFrom(), time.Duration(wrapper.Stall), wrapper.Brisk)
 	}
-	n.peer(m.GetFrom()).regular = leads && wrapper.Stall == 0 || n.reign != nil
+	n.peer(m.GetFrom()).regular = leads && wrapper.Stall == 0 || n.leadership != nil
 }
 
 // step ignores Raft's errors, which say only that it dropped the message.
@@ -232,8 +232,8 @@ func (n *Node) send(to uint64, msg *wire.ReplicaMessage) {
 		return
 	}
 	msg.Full, msg.WriteTime = n.disk.full, int64(n.writeTime())
-	if n.reign != nil {
-		msg.Stall, msg.Brisk = int64(n.reign.stall), n.reign.stall == 0 && n.now() < n.reign.tempo.briskUntil
+	if n.leadership != nil {
+		msg.Stall, msg.Brisk = int64(n.leadership.stall), n.leadership.stall == 0 && n.now() < n.leadership.tempo.briskUntil
 	} else {
 		msg.Callers = n.callers()
 	}
@@ -269,15 +269,15 @@ func (n *Node) Advance() core.Time {
 		return due
 	}
 	n.drain()
-	if n.reign != nil {
+	if n.leadership != nil {
 		n.lead()
 	} else {
 		n.elect()
 	}
 	due = min(due, n.retryDownload())
 	n.drain()
-	if n.reign != nil {
-		return min(due, n.reign.nextBeat, n.sendPulses())
+	if n.leadership != nil {
+		return min(due, n.leadership.nextBeat, n.sendPulses())
 	}
 	return min(due, n.election.due)
 }

@@ -137,7 +137,7 @@ func TestALeaderCommitsOnlyWhatItsOwnDiskHas(t *testing.T) {
 	if s.raft.BasicStatus().GetCommit() == 2 {
 		t.Error("it committed before the sync")
 	}
-	if s.sync(); s.Reign() != 2 {
+	if s.sync(); s.LeaderTerm() != 2 {
 		t.Error("it never committed")
 	}
 }

@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// doubt is the silence after which a leader is in doubt. It then has a period
-	// of grace, which is as long as the longest recent lapse, up to another doubt.
-	doubt = 450 * time.Millisecond
+	// suspectAfter is the silence after which a leader is suspected. It then has a period
+	// of grace, which is as long as the longest recent lapse, up to another suspectAfter.
+	suspectAfter = 450 * time.Millisecond
 	// Lapses are recent if they are from this era or the last.
 	era = 30 * time.Second
 )
@@ -42,7 +42,7 @@ func (l *lapses) longest(now core.Time) time.Duration {
 	return max(l.this, l.last)
 }
 
-func (n *Node) grace() time.Duration { return min(max(n.lapses.longest(n.now()), beat), doubt) }
+func (n *Node) grace() time.Duration { return min(max(n.lapses.longest(n.now()), beat), suspectAfter) }
 
 // quorumBeats is how many beats a leader lasts without hearing a majority.
-func quorumBeats(grace time.Duration) int { return int((doubt + 2*grace) / beat) }
+func quorumBeats(grace time.Duration) int { return int((suspectAfter + 2*grace) / beat) }

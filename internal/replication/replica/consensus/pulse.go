@@ -13,8 +13,8 @@ import (
 const (
 	// Pulse is the longest that a brisk leader means to be silent.
 	Pulse = beat / 2
-	// briskDoubt takes the place of doubt, and Pulse that of the least grace.
-	briskDoubt = 3 * Pulse
+	// briskSuspectAfter takes the place of suspectAfter, and Pulse that of the least grace.
+	briskSuspectAfter = 3 * Pulse
 	// A leader is brisk for briskFor after briskWork pieces of work within a second.
 	briskWork = 8
 	briskFor  = 3 * time.Second
@@ -28,7 +28,7 @@ type tempo struct {
 
 // Stir says that the leader has been given work.
 func (n *Node) Stir() {
-	t, now := &n.reign.tempo, n.now()
+	t, now := &n.leadership.tempo, n.now()
 	if now.Sub(t.since) > time.Second {
 		t.count, t.since = 0, now
 	}
@@ -65,10 +65,10 @@ func (n *Node) expectPulse(within time.Duration) {
 	e.expected = n.now().Add(within)
 }
 
-// hearPulse puts off doubts, but no further than they would be for a leader that is not brisk.
+// hearPulse puts off suspicion, but no further than it would be for a leader that is not brisk.
 func (n *Node) hearPulse(from uint64) {
 	e := &n.election
-	if n.reign != nil || e.doubts == 0 || e.lastLeader != from {
+	if n.leadership != nil || e.patience == 0 || e.lastLeader != from {
 		return
 	}
 	if e.latest == 0 {
@@ -76,23 +76,23 @@ func (n *Node) hearPulse(from uint64) {
 		return
 	}
 	n.expectPulse(Pulse)
-	e.doubts = 2
+	e.patience = 2
 	n.awaitPulse()
 }
 
-// awaitPulse sets when a brisk leader is in doubt, which is later if its pulses have been late.
+// awaitPulse sets when a brisk leader is suspected, which is later if its pulses have been late.
 func (n *Node) awaitPulse() {
 	e := &n.election
-	e.due = n.now().Add(max(briskDoubt, Pulse+2*n.delays.longest(n.now())))
+	e.due = n.now().Add(max(briskSuspectAfter, Pulse+2*n.delays.longest(n.now())))
 	if e.due >= e.latest {
 		e.due, e.latest = max(e.latest, n.now()), 0
 	}
 }
 
-// graceLeft returns how much longer a leader that is in doubt is waited for.
+// graceLeft returns how much longer a leader that is suspected is waited for.
 func (n *Node) graceLeft() time.Duration {
 	if n.election.latest == 0 {
 		return n.grace()
 	}
-	return min(max(Pulse, n.delays.longest(n.now())), doubt)
+	return min(max(Pulse, n.delays.longest(n.now())), suspectAfter)
 }

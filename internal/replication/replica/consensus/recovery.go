@@ -146,7 +146,7 @@ func (n *Node) answerProbe(p *peer, probe *wire.RecoveryProbe) {
 	// The store has the term and entries of every message that has been sent.
 	term, _ := n.store.Vote()
 	n.send(p.id, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Report{Report: &wire.RecoveryReport{
-		Nonce: probe.Nonce, Term: term, Last: n.store.Last(), Leading: n.reign != nil,
+		Nonce: probe.Nonce, Term: term, Last: n.store.Last(), Leading: n.leadership != nil,
 	}}})
 	justStarted := !n.recovering(p)
 	p.probed = n.now()
@@ -155,7 +155,7 @@ func (n *Node) answerProbe(p *peer, probe *wire.RecoveryProbe) {
 		if justStarted {
 			n.probe(p)
 		}
-	case n.reign != nil:
+	case n.leadership != nil:
 		// A follower that seems to have everything is sent nothing, and so could
 		// not show that it has lost it.
 		if n.progress(p.id).Match == n.store.Last().GetIndex() {

@@ -43,7 +43,7 @@ type download struct {
 func (d *download) index() uint64 { return d.offer.Snapshot.GetMetadata().GetIndex() }
 
 func (n *Node) startUpload(offer *raftpb.Message) {
-	if n.reign == nil || offer.GetTerm() != n.reign.term {
+	if n.leadership == nil || offer.GetTerm() != n.leadership.term {
 		return
 	}
 	p := n.peer(offer.GetTo())

@@ -24,12 +24,12 @@ const (
 )
 
 const (
-	// electionWait is how long a request that is to be relayed waits for a leader.
+	// electionWait is how long a request that is to be forwarded waits for a leader.
 	electionWait = 2 * time.Second
 	electionPoll = 10 * time.Millisecond
 )
 
-func (g *Gateway) newRelays() []*httputil.ReverseProxy {
+func (g *Gateway) newForwarders() []*httputil.ReverseProxy {
 	group := g.credential.Addr.Group
 	transport := &http.Transport{
 		TLSClientConfig:       g.credential.ClientTLS(group),
@@ -41,9 +41,9 @@ func (g *Gateway) newRelays() []*httputil.ReverseProxy {
 		DialContext:           (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
 		IdleConnTimeout:       10 * time.Second,
 	}
-	var relays []*httputil.ReverseProxy
+	var forwarders []*httputil.ReverseProxy
 	for _, address := range g.credential.Schedulers[group].Addresses {
-		relays = append(relays, &httputil.ReverseProxy{
+		forwarders = append(forwarders, &httputil.ReverseProxy{
 			Transport: transport,
 			Rewrite: func(r *httputil.ProxyRequest) {
 				r.SetURL(&url.URL{Scheme: "https", Host: address})
@@ -57,18 +57,18 @@ func (g *Gateway) newRelays() []*httputil.ReverseProxy {
 			},
 		})
 	}
-	return relays
+	return forwarders
 }
 
-func relayedCaller(header http.Header) pki.Identity {
+func forwardedCaller(header http.Header) pki.Identity {
 	user, _ := url.QueryUnescape(header.Get(userHeader)) // An error leaves no user.
 	generation, _ := strconv.ParseUint(header.Get(generationHeader), 10, 64)
 	return pki.Identity{User: user, Admin: header.Get(adminHeader) == "true", Generation: generation}
 }
 
-// relay passes a call to the leader, if that is another replica, so that a client
+// forward passes a call to the leader, if that is another replica, so that a client
 // as simple as curl may ask any. It reports whether it did.
-func (g *Gateway) relay(w http.ResponseWriter, r *http.Request) bool {
+func (g *Gateway) forward(w http.ResponseWriter, r *http.Request) bool {
 	if r.Header.Get(endpoint.ForwardHeader) == endpoint.ForwardNo ||
 		!strings.HasPrefix(r.URL.Path, "/"+tuttiv1connect.SchedulerName+"/") {
 		return false
@@ -80,6 +80,6 @@ func (g *Gateway) relay(w http.ResponseWriter, r *http.Request) bool {
 	if leader == 0 || leader == g.credential.Addr.Replica {
 		return false
 	}
-	g.relays[leader-1].ServeHTTP(w, r)
+	g.forwarders[leader-1].ServeHTTP(w, r)
 	return true
 }

@@ -26,8 +26,8 @@ const (
 	fullMargin = 50 * time.Millisecond
 )
 
-// A reign is one term as leader.
-type reign struct {
+// A leadership is one term as leader.
+type leadership struct {
 	term            uint64
 	began, nextBeat core.Time
 	// established is set once every earlier term's entries are applied.
@@ -46,47 +46,47 @@ type reign struct {
 }
 
 // Leads reports whether this replica has won the current term.
-func (n *Node) Leads() bool { return n.reign != nil }
+func (n *Node) Leads() bool { return n.leadership != nil }
 
-// Reign returns the term in which this replica leads, once it has applied all
+// LeaderTerm returns the term in which this replica leads, once it has applied all
 // that earlier leaders committed. Otherwise it returns 0, and Propose, Confirm,
 // Confirmed, Backlog and ExpectStall must not be called. It is up to date after
 // Advance.
-func (n *Node) Reign() uint64 {
-	if n.reign == nil || !n.reign.established {
+func (n *Node) LeaderTerm() uint64 {
+	if n.leadership == nil || !n.leadership.established {
 		return 0
 	}
-	return n.reign.term
+	return n.leadership.term
 }
 
 // Backlog returns the size of the batches that are not yet committed.
-func (n *Node) Backlog() int { return n.reign.backlog }
+func (n *Node) Backlog() int { return n.leadership.backlog }
 
 // Confirm asks a majority whether this replica still leads. The answer is yes
 // when Confirmed reaches the ticket that it returns.
 func (n *Node) Confirm() uint64 {
-	n.reign.asked++
-	n.raft.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, n.reign.term), n.reign.asked))
+	n.leadership.asked++
+	n.raft.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, n.leadership.term), n.leadership.asked))
 	n.drain()
-	return n.reign.asked
+	return n.leadership.asked
 }
 
 // Confirmed returns the latest ticket that a majority has answered.
-func (n *Node) Confirmed() uint64 { return n.reign.confirmed }
+func (n *Node) Confirmed() uint64 { return n.leadership.confirmed }
 
 // ExpectStall tells the followers, in each message from now on, to wait that
 // much longer for the next.
 func (n *Node) ExpectStall(stall time.Duration) {
-	n.reign.stall = stall
+	n.leadership.stall = stall
 	n.Confirm()
 }
 
-// Resign ends a reign, and has the followers elect a leader at once.
+// Resign ends this replica's leadership, and has the followers elect a leader at once.
 func (n *Node) Resign(reason string) {
-	if n.reign == nil {
+	if n.leadership == nil {
 		return
 	}
-	term := n.reign.term
+	term := n.leadership.term
 	n.config.Log.Info("resigning as leader", "term", term, "reason", reason)
 	for _, p := range n.peers {
 		n.send(p.id, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Resigned{Resigned: term}})
@@ -96,13 +96,13 @@ func (n *Node) Resign(reason string) {
 	n.noteRole()
 }
 
-// noteRole starts or ends the reign to match Raft.
+// noteRole starts or ends the leadership to match Raft.
 func (n *Node) noteRole() {
 	status := n.raft.BasicStatus()
 	leads := status.RaftState == raft.StateLeader
-	if n.reign != nil && (!leads || status.GetTerm() != n.reign.term) {
-		n.config.Log.Info("no longer the leader", "term", n.reign.term)
-		n.reign = nil
+	if n.leadership != nil && (!leads || status.GetTerm() != n.leadership.term) {
+		n.config.Log.Info("no longer the leader", "term", n.leadership.term)
+		n.leadership = nil
 		for _, p := range n.peers {
 			p.endUpload()
 		}
@@ -111,34 +111,34 @@ func (n *Node) noteRole() {
 			n.loseLeader()
 		}
 	}
-	if leads && n.reign == nil {
+	if leads && n.leadership == nil {
 		n.config.Log.Info("elected leader", "term", status.GetTerm())
-		n.reign = &reign{term: status.GetTerm(), began: n.now(), nextBeat: n.now().Add(beat)}
+		n.leadership = &leadership{term: status.GetTerm(), began: n.now(), nextBeat: n.now().Add(beat)}
 	}
 }
 
 // lead ticks at most once however late it is, so that a leader that was stalled
 // hears its followers before it counts them.
 func (n *Node) lead() {
-	if n.now() < n.reign.nextBeat {
+	if n.now() < n.leadership.nextBeat {
 		return
 	}
-	if n.reign.lonelyBeats++; n.heardMajority(n.reign.nextBeat.Add(-beat)) {
-		n.reign.lonelyBeats = 0
+	if n.leadership.lonelyBeats++; n.heardMajority(n.leadership.nextBeat.Add(-beat)) {
+		n.leadership.lonelyBeats = 0
 	}
-	n.reign.nextBeat = n.now().Add(beat)
+	n.leadership.nextBeat = n.now().Add(beat)
 	if !n.replaceable((n.writeTime() - slowMargin) / slowFactor) {
-		n.reign.slowBeats = 0
+		n.leadership.slowBeats = 0
 	} else if n.disk.writing {
-		n.reign.slowBeats++
+		n.leadership.slowBeats++
 	}
 	switch {
-	case n.reign.lonelyBeats >= quorumBeats(n.grace()):
+	case n.leadership.lonelyBeats >= quorumBeats(n.grace()):
 		// The library would take up to twice as long, and not tell followers that still hear it.
 		n.Resign("it cannot hear a majority")
 	case n.disk.full && n.replaceable(n.writeTime()+fullMargin):
 		n.Resign("its disk is nearly full")
-	case n.reign.slowBeats >= slowBeats:
+	case n.leadership.slowBeats >= slowBeats:
 		n.Resign("its disk is far slower than the others'")
 	case n.stranded():
 		n.Resign("only the other replicas can hear its agents or another scheduler")
@@ -168,7 +168,7 @@ func (n *Node) admitAck(m *raftpb.Message) bool {
 	}
 	// Recovery relies on whatever is committed being on its leader's disk.
 	if before(n.store.SavedLast(), &wire.LogPosition{Term: m.GetTerm(), Index: m.GetIndex()}) {
-		n.reign.earlyAcks = append(n.reign.earlyAcks, m)
+		n.leadership.earlyAcks = append(n.leadership.earlyAcks, m)
 		return false
 	}
 	return true
@@ -190,11 +190,11 @@ func (n *Node) admitBeat(p *peer) bool {
 }
 
 func (n *Node) releaseAcks() {
-	if n.reign == nil {
+	if n.leadership == nil {
 		return
 	}
-	acks := n.reign.earlyAcks
-	n.reign.earlyAcks = nil
+	acks := n.leadership.earlyAcks
+	n.leadership.earlyAcks = nil
 	for _, m := range acks {
 		if n.admitAck(m) {
 			n.step(m)
@@ -259,7 +259,7 @@ func (n *Node) Warnings(group string) (warnings []string) {
 		warn(n.id, full)
 	}
 	for _, p := range n.peers {
-		switch quiet := n.now().Sub(max(p.heard, n.reign.began)); {
+		switch quiet := n.now().Sub(max(p.heard, n.leadership.began)); {
 		case quiet >= silence:
 			warn(p.id, fmt.Sprintf("is down or cut off: silent for %s", quiet.Truncate(time.Second)))
 		case n.recovering(p):
