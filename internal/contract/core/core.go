@@ -1,9 +1,9 @@
 // Package core is the contract between the scheduling logic, which does no I/O,
 // and the two drivers that run it: real processes and the simulator.
 //
-// There are two layers. A [Machine] is the logic of a parent, child or agent: a
+// There are two layers. A [StateMachine] is the logic of a parent, child or agent: a
 // sequential program that sees ordered sessions and a table of rows. A
-// [Process] wraps a machine with sessions and, for a scheduler, replication,
+// [Process] wraps a state machine with sessions and, for a scheduler, replication,
 // and sees only a lossy network, a disk and its own clocks.
 package core
 
@@ -13,13 +13,13 @@ import (
 	"tutti/internal/contract/wire"
 )
 
-// A Machine is called from one goroutine. It reads no clock but Env.Now, and
+// A StateMachine is called from one goroutine. It reads no clock but Env.Now, and
 // nothing that it does depends on map order.
-type Machine interface {
+type StateMachine interface {
 	// Connected opens a session. Whatever was sent in an earlier one may have
 	// been lost, and the peer may have restarted or changed leader.
 	Connected(peer Peer)
-	// Receive delivers a session's messages once each, in order. The machine
+	// Receive delivers a session's messages once each, in order. The state machine
 	// must not change them.
 	Receive(peer Peer, msg *wire.Message)
 	// Disconnected ends a session. It always comes between two Connected calls.
@@ -29,7 +29,7 @@ type Machine interface {
 	Advance() Time
 }
 
-// Env is a machine's view of the world.
+// Env is a state machine's view of the world.
 type Env interface {
 	// Now is site time for a scheduler, and the monotonic clock for an agent.
 	// It never goes back.
@@ -45,7 +45,7 @@ type Env interface {
 	Random() uint64
 }
 
-// A Scheduler is the machine of a parent or child. It runs only on the leader
+// A Scheduler is the state machine of a parent or child. It runs only on the leader
 // of its group, and is discarded when that replica stops leading.
 //
 // It changes its rows as it goes. Its host holds back every message, reply and
@@ -53,7 +53,7 @@ type Env interface {
 // of a state that a crash could undo, except through Advise and ReplyAtOnce. The
 // changes of one batch, up to the end of Advance, are saved together or not at all.
 type Scheduler interface {
-	Machine
+	StateMachine
 	// Load is called for each live row, in key order, before Start.
 	Load(key Key, value []byte) error
 	// Start is called once, after the last Load and before any other call.

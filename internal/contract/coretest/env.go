@@ -12,7 +12,7 @@ import (
 	"tutti/internal/contract/wire"
 )
 
-// Sent is a message that a machine sent.
+// Sent is a message that a state machine sent.
 type Sent struct {
 	To      core.Peer
 	Message *wire.Message
@@ -53,7 +53,7 @@ func (e *Env) Drain() []Sent {
 
 // Settle finishes background work and advances m until it has nothing due. It
 // returns when m is next due.
-func (e *Env) Settle(m core.Machine) core.Time {
+func (e *Env) Settle(m core.StateMachine) core.Time {
 	for {
 		done := e.done
 		if e.done = nil; !e.DiskStalled {

@@ -13,7 +13,7 @@ import (
 // directLatency is the time that any message takes in direct mode.
 const directLatency = 200 * time.Microsecond
 
-// direct wires machines straight to each other. Nothing in it can fail, so it
+// direct wires state machines straight to each other. Nothing in it can fail, so it
 // needs no replicas, sessions or clocks, and idle time costs nothing.
 type direct struct {
 	sim *Sim
@@ -29,12 +29,12 @@ type letter struct {
 	msg      *wire.Message
 }
 
-// A host is one machine's core.SchedulerEnv.
+// A host is one state machine's core.SchedulerEnv.
 type host struct {
 	*direct
 	*actor
-	peer    core.Peer
-	machine core.Machine
+	peer         core.Peer
+	stateMachine core.StateMachine
 	// No scheduler is ever loaded, so only archived rows are kept. They are
 	// encoded when the batch ends.
 	changed map[core.Key]proto.Message
@@ -61,7 +61,7 @@ func (d *direct) newHost(peer core.Peer) *host {
 func (d *direct) start() {
 	for group, hosts := range d.hosts {
 		scheduler := d.sim.newScheduler(hosts[0], group)
-		hosts[0].machine = scheduler
+		hosts[0].stateMachine = scheduler
 		scheduler.Start()
 	}
 	for _, cluster := range d.sim.site.Clusters {
@@ -69,7 +69,7 @@ func (d *direct) start() {
 		connectHosts(d.hosts[core.ParentGroup][0], child)
 		for i := range cluster.Agents {
 			h := d.newHost(core.Peer{Group: cluster.Group, Agent: i + 1})
-			h.machine = agent.New(h, cluster, i+1, nil)
+			h.stateMachine = agent.New(h, cluster, i+1, nil)
 			d.hosts[cluster.Group] = append(d.hosts[cluster.Group], h)
 			connectHosts(child, h)
 		}
@@ -77,15 +77,15 @@ func (d *direct) start() {
 }
 
 func connectHosts(a, b *host) {
-	a.machine.Connected(b.peer)
-	b.machine.Connected(a.peer)
+	a.stateMachine.Connected(b.peer)
+	b.stateMachine.Connected(a.peer)
 	a.wake()
 	b.wake()
 }
 
 func (d *direct) call(group int, user string, request proto.Message, done func(proto.Message, error)) {
 	h := d.hosts[group][0]
-	h.machine.(core.Scheduler).Serve(d.sim.newCall(user, request, func(response proto.Message, err error) {
+	h.stateMachine.(core.Scheduler).Serve(d.sim.newCall(user, request, func(response proto.Message, err error) {
 		// The answer may lead to another call, which must not enter this one.
 		d.sim.delay(0, func() { done(response, err) })
 	}))
@@ -94,7 +94,7 @@ func (d *direct) call(group int, user string, request proto.Message, done func(p
 
 func (d *direct) setDown(peer core.Peer, nodes []string, down bool) {
 	h := d.hosts[peer.Group][peer.Agent]
-	h.machine.(*agent.Agent).SetDown(nodes, down)
+	h.stateMachine.(*agent.Agent).SetDown(nodes, down)
 	h.wake()
 }
 
@@ -104,13 +104,13 @@ func (d *direct) deliver(post *[]letter) {
 	}
 	for _, l := range *post {
 		d.sim.logMessage(l.from.peer, core.Addr{Peer: l.to.peer}, l.msg)
-		l.to.machine.Receive(l.from.peer, l.msg)
+		l.to.stateMachine.Receive(l.from.peer, l.msg)
 		l.to.wake()
 	}
 }
 
 func (h *host) endBatch() core.Time {
-	due := h.machine.Advance()
+	due := h.stateMachine.Advance()
 	h.save()
 	return due
 }

@@ -43,7 +43,7 @@ func (s *Sim) logWitness(w *wire.Witness) {
 	}
 }
 
-// logMessage tells of a message that a machine receives.
+// logMessage tells of a message that a state machine receives.
 func (s *Sim) logMessage(from core.Peer, to core.Addr, msg *wire.Message) {
 	if s.options.Log != nil {
 		s.logf("%s <- %s: %v", s.name(to), s.name(core.Addr{Peer: from}), msg)

@@ -19,46 +19,46 @@ func (s *Sim) LiveRows(group int) []core.Key {
 	return nil
 }
 
-func (l *life) newAgent(env core.Env) core.Machine {
+func (l *life) newAgent(env core.Env) core.StateMachine {
 	l.agent = agent.New(env, l.sim.site.Group(l.addr.Group), l.addr.Agent, nil)
-	return loggedMachine{l.agent, l}
+	return loggedStateMachine{l.agent, l}
 }
 
 func (l *life) newScheduler(env core.SchedulerEnv) core.Scheduler {
 	l.rows = map[core.Key]bool{}
 	scheduler := l.sim.newScheduler(&observedEnv{SchedulerEnv: env, life: l}, l.addr.Group)
-	return observedScheduler{loggedMachine{scheduler, l}, scheduler}
+	return observedScheduler{loggedStateMachine{scheduler, l}, scheduler}
 }
 
-// loggedMachine logs what a machine is told.
-type loggedMachine struct {
-	core.Machine
+// loggedStateMachine logs what a state machine is told.
+type loggedStateMachine struct {
+	core.StateMachine
 	life *life
 }
 
-func (m loggedMachine) Connected(peer core.Peer) {
+func (m loggedStateMachine) Connected(peer core.Peer) {
 	m.logSession("opens", peer)
-	m.Machine.Connected(peer)
+	m.StateMachine.Connected(peer)
 }
 
-func (m loggedMachine) Disconnected(peer core.Peer) {
+func (m loggedStateMachine) Disconnected(peer core.Peer) {
 	m.logSession("ends", peer)
-	m.Machine.Disconnected(peer)
+	m.StateMachine.Disconnected(peer)
 }
 
-func (m loggedMachine) Receive(peer core.Peer, msg *wire.Message) {
+func (m loggedStateMachine) Receive(peer core.Peer, msg *wire.Message) {
 	m.life.sim.logMessage(peer, m.life.addr, msg)
-	m.Machine.Receive(peer, msg)
+	m.StateMachine.Receive(peer, msg)
 }
 
-func (m loggedMachine) logSession(verb string, peer core.Peer) {
+func (m loggedStateMachine) logSession(verb string, peer core.Peer) {
 	sim := m.life.sim
 	sim.logf("%s %s a session with %s", m.life.actor.name, verb, sim.name(core.Addr{Peer: peer}))
 }
 
 // observedScheduler and observedEnv keep the list of a leader's live rows.
 type observedScheduler struct {
-	loggedMachine
+	loggedStateMachine
 	scheduler core.Scheduler
 }
 

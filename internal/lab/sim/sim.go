@@ -1,7 +1,7 @@
 // Package sim runs the real parent, child and agent code in virtual time. The
 // same site, trace and seed give the same record.
 //
-// Without process faults, the machines are wired straight to each other. With
+// Without process faults, the state machines are wired straight to each other. With
 // them, every replica runs its real Raft, storage, sessions and clock, over a
 // simulated network and disks.
 //

@@ -7,22 +7,22 @@ import (
 	"tutti/internal/replication/detour"
 )
 
-// agentHost is the process around an agent's machine, and that machine's Env.
+// agentHost is the process around an agent's state machine, and that state machine's Env.
 type agentHost struct {
 	core.World
-	peer    core.Peer
-	router  *detour.Router
-	table   *Table
-	machine core.Machine
+	peer         core.Peer
+	router       *detour.Router
+	table        *Table
+	stateMachine core.StateMachine
 }
 
-// NewAgentHost returns the process of a cluster's agent. It calls newMachine once.
-func NewAgentHost(world core.World, s *site.Site, group, number int, newMachine func(core.Env) core.Machine) core.Process {
+// NewAgentHost returns the process of a cluster's agent. It calls newStateMachine once.
+func NewAgentHost(world core.World, s *site.Site, group, number int, newStateMachine func(core.Env) core.StateMachine) core.Process {
 	h := &agentHost{World: world, peer: core.Peer{Group: group, Agent: number}}
 	addr := core.Addr{Peer: h.peer}
 	h.router = detour.New(world, s, addr)
 	h.table = NewTable(Config{Site: s, Addr: addr, World: h.router, Handler: h, Suspect: h.router.Suspect})
-	h.machine = newMachine(h)
+	h.stateMachine = newStateMachine(h)
 	return h
 }
 
@@ -37,13 +37,13 @@ func (h *agentHost) Deliver(from core.Addr, envelope *wire.Envelope) {
 
 func (h *agentHost) Advance() (core.Time, error) {
 	h.table.Expire()
-	next := h.machine.Advance()
+	next := h.stateMachine.Advance()
 	return min(next, h.table.Flush()), nil
 }
 
-func (h *agentHost) Connected(peer core.Peer)                  { h.machine.Connected(peer) }
-func (h *agentHost) Receive(peer core.Peer, msg *wire.Message) { h.machine.Receive(peer, msg) }
-func (h *agentHost) Disconnected(peer core.Peer)               { h.machine.Disconnected(peer) }
+func (h *agentHost) Connected(peer core.Peer)                  { h.stateMachine.Connected(peer) }
+func (h *agentHost) Receive(peer core.Peer, msg *wire.Message) { h.stateMachine.Receive(peer, msg) }
+func (h *agentHost) Disconnected(peer core.Peer)               { h.stateMachine.Disconnected(peer) }
 
 func (h *agentHost) Now() core.Time { return h.Mono() }
 

@@ -21,7 +21,7 @@ import (
 // Timeout is how long a session lasts without proof that both directions work.
 const Timeout = 2 * time.Second
 
-// A Handler is the part of a core.Machine that sessions call.
+// A Handler is the part of a core.StateMachine that sessions call.
 type Handler interface {
 	Connected(peer core.Peer)
 	Receive(peer core.Peer, msg *wire.Message)
@@ -46,7 +46,7 @@ type Config struct {
 // agent. To end them all, drop the table.
 //
 // In each batch, its host calls Deliver for each segment, then Expire, then the
-// machine's Advance, then Flush. Only Deliver and Expire call the handler.
+// state machine's Advance, then Flush. Only Deliver and Expire call the handler.
 type Table struct {
 	config Config
 	links  links

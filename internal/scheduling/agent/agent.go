@@ -18,7 +18,7 @@ import (
 	"tutti/internal/contract/wire"
 )
 
-// An Agent is a core.Machine. Its invariants:
+// An Agent is a core.StateMachine. Its invariants:
 //  1. A node has at most one share, and that share has not ended.
 //  2. A share is forgotten only on the scheduler's order, so it cannot be started twice.
 //  3. Whatever fell due is done before any order is read, so an order cannot undo it.

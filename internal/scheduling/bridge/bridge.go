@@ -85,7 +85,7 @@ func (b *Bridge) Start() {
 	b.parentLost(cmp.Or(core.Time(b.state.LinkLost), b.env.Now()))
 }
 
-// Advance implements core.Machine.
+// Advance implements core.StateMachine.
 func (b *Bridge) Advance() core.Time {
 	b.timers.Run(b.env.Now())
 	next := b.line.advance()

@@ -82,7 +82,7 @@ func New(env core.SchedulerEnv, s *site.Site, group int) *Child {
 	return c
 }
 
-// Connected implements core.Machine.
+// Connected implements core.StateMachine.
 func (c *Child) Connected(peer core.Peer) {
 	if peer.Agent != 0 {
 		c.fleet.Connected(peer.Agent)
@@ -92,7 +92,7 @@ func (c *Child) Connected(peer core.Peer) {
 	}
 }
 
-// Disconnected implements core.Machine.
+// Disconnected implements core.StateMachine.
 func (c *Child) Disconnected(peer core.Peer) {
 	if peer.Agent != 0 {
 		c.fleet.Disconnected(peer.Agent)
@@ -101,7 +101,7 @@ func (c *Child) Disconnected(peer core.Peer) {
 	}
 }
 
-// Receive implements core.Machine.
+// Receive implements core.StateMachine.
 func (c *Child) Receive(peer core.Peer, msg *wire.Message) {
 	if peer.Agent != 0 {
 		c.fleet.Receive(peer.Agent, msg.GetFromAgent())
@@ -110,7 +110,7 @@ func (c *Child) Receive(peer core.Peer, msg *wire.Message) {
 	}
 }
 
-// Advance implements core.Machine.
+// Advance implements core.StateMachine.
 func (c *Child) Advance() core.Time {
 	now := c.env.Now()
 	c.fleet.Advance()

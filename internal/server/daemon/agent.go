@@ -33,14 +33,14 @@ func (d *daemon) runAgent(ctx context.Context) error {
 }
 
 func (d *daemon) driveAgent(ctx context.Context, w *world, scripts agent.Scripts) error {
-	var machine *agent.Agent
-	process := session.NewAgentHost(w, d.Site, d.Addr.Group, d.Addr.Agent, func(env core.Env) core.Machine {
-		machine = agent.New(env, d.Site.Group(d.Addr.Group), d.Addr.Agent, scripts)
-		return machine
+	var stateMachine *agent.Agent
+	process := session.NewAgentHost(w, d.Site, d.Addr.Group, d.Addr.Agent, func(env core.Env) core.StateMachine {
+		stateMachine = agent.New(env, d.Site.Group(d.Addr.Group), d.Addr.Agent, scripts)
+		return stateMachine
 	})
 	if d.hooks != nil {
 		down := d.hooks.faults().Down
-		machine.SetDown(down, true)
+		stateMachine.SetDown(down, true)
 		go func() {
 			d.stop(d.hooks.follow(func(f *Faults) {
 				if slices.Equal(down, f.Down) {
@@ -49,8 +49,8 @@ func (d *daemon) driveAgent(ctx context.Context, w *world, scripts agent.Scripts
 				mended := without(down, f.Down)
 				down = f.Down
 				w.post(func() {
-					machine.SetDown(mended, false)
-					machine.SetDown(f.Down, true)
+					stateMachine.SetDown(mended, false)
+					stateMachine.SetDown(f.Down, true)
 				})
 			}))
 		}()
