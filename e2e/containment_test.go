@@ -44,7 +44,7 @@ func heldAfterTries(job *tuttiv1.Job) bool {
 
 func TestAJobThatKillsItsOwnNodeIsHeldAndGetsFreshTriesAtEachRelease(t *testing.T) {
 	s := newSite(t)
-	// A task's parent is its shepherd, whose parent stands by for the script.
+	// A task's parent is its supervisor, whose parent stands by for the script.
 	id := s.submit(s.stepSpec(time.Minute, `echo >>runs; srun -w ash4 sh -c 'kill $(cut -d" " -f4 /proc/$PPID/stat)'; sleep 50`)).Id
 	for round := 1; round <= 2; round++ {
 		job := s.await(id, "the hold", heldAfterTries)

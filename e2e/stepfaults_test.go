@@ -191,7 +191,7 @@ func TestAScriptKnowsOfANodeThatWasSwappedAfterGo(t *testing.T) {
 	}
 }
 
-// The script's agent hears of the other's door from a leader that did not start the job.
+// The script's agent hears of the other's endpoint from a leader that did not start the job.
 func TestAStepWaitsForNodesThatStartAcrossAFailover(t *testing.T) {
 	s := newSite(t)
 	promise := s.promise(s.stepSpec(time.Hour, `echo >up; srun printenv TUTTI_NODE | sort | xargs`, "true"), 4*time.Second)

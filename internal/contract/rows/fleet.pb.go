@@ -588,8 +588,8 @@ func (x *FleetDrain) GetReason() string {
 	return ""
 }
 
-// WatchdogCharge is the file that tells a watchdog what to run.
-type WatchdogCharge struct {
+// WatchdogSpec is the file that tells a watchdog what to run.
+type WatchdogSpec struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Order   *wire.StartShare       `protobuf:"bytes,2,opt,name=order,proto3" json:"order,omitempty"`
@@ -600,28 +600,28 @@ type WatchdogCharge struct {
 	Scratch string `protobuf:"bytes,4,opt,name=scratch,proto3" json:"scratch,omitempty"`
 	// Links is the folder with Slurm's commands for the script's PATH, if there is one.
 	Links string `protobuf:"bytes,5,opt,name=links,proto3" json:"links,omitempty"`
-	// HasDoor says that the watchdog inherits a socket that already listens.
-	HasDoor bool `protobuf:"varint,6,opt,name=has_door,json=hasDoor,proto3" json:"has_door,omitempty"`
+	// HasEndpoint says that the watchdog inherits a socket that already listens.
+	HasEndpoint bool `protobuf:"varint,6,opt,name=has_endpoint,json=hasEndpoint,proto3" json:"has_endpoint,omitempty"`
 	// Cgroup is the folder of the control group to make for the script, if it is to have one.
 	Cgroup        string `protobuf:"bytes,10,opt,name=cgroup,proto3" json:"cgroup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *WatchdogCharge) Reset() {
-	*x = WatchdogCharge{}
+func (x *WatchdogSpec) Reset() {
+	*x = WatchdogSpec{}
 	mi := &file_tutti_rows_fleet_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *WatchdogCharge) String() string {
+func (x *WatchdogSpec) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*WatchdogCharge) ProtoMessage() {}
+func (*WatchdogSpec) ProtoMessage() {}
 
-func (x *WatchdogCharge) ProtoReflect() protoreflect.Message {
+func (x *WatchdogSpec) ProtoReflect() protoreflect.Message {
 	mi := &file_tutti_rows_fleet_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -633,54 +633,54 @@ func (x *WatchdogCharge) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use WatchdogCharge.ProtoReflect.Descriptor instead.
-func (*WatchdogCharge) Descriptor() ([]byte, []int) {
+// Deprecated: Use WatchdogSpec.ProtoReflect.Descriptor instead.
+func (*WatchdogSpec) Descriptor() ([]byte, []int) {
 	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *WatchdogCharge) GetVersion() uint32 {
+func (x *WatchdogSpec) GetVersion() uint32 {
 	if x != nil {
 		return x.Version
 	}
 	return 0
 }
 
-func (x *WatchdogCharge) GetOrder() *wire.StartShare {
+func (x *WatchdogSpec) GetOrder() *wire.StartShare {
 	if x != nil {
 		return x.Order
 	}
 	return nil
 }
 
-func (x *WatchdogCharge) GetBoot() string {
+func (x *WatchdogSpec) GetBoot() string {
 	if x != nil {
 		return x.Boot
 	}
 	return ""
 }
 
-func (x *WatchdogCharge) GetScratch() string {
+func (x *WatchdogSpec) GetScratch() string {
 	if x != nil {
 		return x.Scratch
 	}
 	return ""
 }
 
-func (x *WatchdogCharge) GetLinks() string {
+func (x *WatchdogSpec) GetLinks() string {
 	if x != nil {
 		return x.Links
 	}
 	return ""
 }
 
-func (x *WatchdogCharge) GetHasDoor() bool {
+func (x *WatchdogSpec) GetHasEndpoint() bool {
 	if x != nil {
-		return x.HasDoor
+		return x.HasEndpoint
 	}
 	return false
 }
 
-func (x *WatchdogCharge) GetCgroup() string {
+func (x *WatchdogSpec) GetCgroup() string {
 	if x != nil {
 		return x.Cgroup
 	}
@@ -808,14 +808,14 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"FleetDrain\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xcf\x01\n" +
-	"\x0eWatchdogCharge\x12\x18\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xd5\x01\n" +
+	"\fWatchdogSpec\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12,\n" +
 	"\x05order\x18\x02 \x01(\v2\x16.tutti.wire.StartShareR\x05order\x12\x12\n" +
 	"\x04boot\x18\x03 \x01(\tR\x04boot\x12\x18\n" +
 	"\ascratch\x18\x04 \x01(\tR\ascratch\x12\x14\n" +
-	"\x05links\x18\x05 \x01(\tR\x05links\x12\x19\n" +
-	"\bhas_door\x18\x06 \x01(\bR\ahasDoor\x12\x16\n" +
+	"\x05links\x18\x05 \x01(\tR\x05links\x12!\n" +
+	"\fhas_endpoint\x18\x06 \x01(\bR\vhasEndpoint\x12\x16\n" +
 	"\x06cgroup\x18\n" +
 	" \x01(\tR\x06cgroup\"n\n" +
 	"\x0fWatchdogAccount\x12,\n" +
@@ -842,7 +842,7 @@ var file_tutti_rows_fleet_proto_goTypes = []any{
 	(*FleetShare)(nil),      // 2: tutti.rows.FleetShare
 	(*FleetSilence)(nil),    // 3: tutti.rows.FleetSilence
 	(*FleetDrain)(nil),      // 4: tutti.rows.FleetDrain
-	(*WatchdogCharge)(nil),  // 5: tutti.rows.WatchdogCharge
+	(*WatchdogSpec)(nil),    // 5: tutti.rows.WatchdogSpec
 	(*WatchdogAccount)(nil), // 6: tutti.rows.WatchdogAccount
 	(*wire.Task)(nil),       // 7: tutti.wire.Task
 	(*wire.Meeting)(nil),    // 8: tutti.wire.Meeting
@@ -860,7 +860,7 @@ var file_tutti_rows_fleet_proto_depIdxs = []int32{
 	10, // 3: tutti.rows.FleetRun.signals:type_name -> tutti.wire.Signals
 	11, // 4: tutti.rows.FleetScript.script:type_name -> tutti.v1.Script
 	12, // 5: tutti.rows.FleetShare.window:type_name -> tutti.wire.Window
-	13, // 6: tutti.rows.WatchdogCharge.order:type_name -> tutti.wire.StartShare
+	13, // 6: tutti.rows.WatchdogSpec.order:type_name -> tutti.wire.StartShare
 	14, // 7: tutti.rows.WatchdogAccount.state:type_name -> tutti.wire.ShareState
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type

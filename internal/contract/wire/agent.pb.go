@@ -659,8 +659,8 @@ func (x *Setting) GetBatchEnv() []string {
 	return nil
 }
 
-// Door is where a share that stands by takes commands.
-type Door struct {
+// Endpoint is where a share that stands by takes commands.
+type Endpoint struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	// Key is a secret that the share made up.
@@ -671,20 +671,20 @@ type Door struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Door) Reset() {
-	*x = Door{}
+func (x *Endpoint) Reset() {
+	*x = Endpoint{}
 	mi := &file_tutti_wire_agent_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Door) String() string {
+func (x *Endpoint) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Door) ProtoMessage() {}
+func (*Endpoint) ProtoMessage() {}
 
-func (x *Door) ProtoReflect() protoreflect.Message {
+func (x *Endpoint) ProtoReflect() protoreflect.Message {
 	mi := &file_tutti_wire_agent_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -696,26 +696,26 @@ func (x *Door) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Door.ProtoReflect.Descriptor instead.
-func (*Door) Descriptor() ([]byte, []int) {
+// Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
+func (*Endpoint) Descriptor() ([]byte, []int) {
 	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Door) GetAddress() string {
+func (x *Endpoint) GetAddress() string {
 	if x != nil {
 		return x.Address
 	}
 	return ""
 }
 
-func (x *Door) GetKey() string {
+func (x *Endpoint) GetKey() string {
 	if x != nil {
 		return x.Key
 	}
 	return ""
 }
 
-func (x *Door) GetTrouble() string {
+func (x *Endpoint) GetTrouble() string {
 	if x != nil {
 		return x.Trouble
 	}
@@ -723,17 +723,17 @@ func (x *Door) GetTrouble() string {
 }
 
 // Roster tells the share with the script about the others, once all have started.
-// One without doors only corrects the setting's nodes, after a swap.
+// One without endpoints only corrects the setting's nodes, after a swap.
 type Roster struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Share uint64                 `protobuf:"fixed64,1,opt,name=share,proto3" json:"share,omitempty"`
 	// Nodes is a host list, with the script's nodes first.
 	Nodes string `protobuf:"bytes,2,opt,name=nodes,proto3" json:"nodes,omitempty"`
-	// Cpus and door have an entry for each node. Door is a position in doors.
-	Cpus []int32 `protobuf:"varint,3,rep,packed,name=cpus,proto3" json:"cpus,omitempty"`
-	Door []int32 `protobuf:"varint,4,rep,packed,name=door,proto3" json:"door,omitempty"`
-	// The first of the doors is empty, and stands for the script's own share.
-	Doors []*Door `protobuf:"bytes,5,rep,name=doors,proto3" json:"doors,omitempty"`
+	// Cpus and endpoint have an entry for each node. Endpoint is a position in endpoints.
+	Cpus     []int32 `protobuf:"varint,3,rep,packed,name=cpus,proto3" json:"cpus,omitempty"`
+	Endpoint []int32 `protobuf:"varint,4,rep,packed,name=endpoint,proto3" json:"endpoint,omitempty"`
+	// The first of the endpoints is empty, and stands for the script's own share.
+	Endpoints []*Endpoint `protobuf:"bytes,5,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
 	// Groups corrects those of the setting's meeting.
 	Groups        []*NodeList `protobuf:"bytes,50,rep,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -791,16 +791,16 @@ func (x *Roster) GetCpus() []int32 {
 	return nil
 }
 
-func (x *Roster) GetDoor() []int32 {
+func (x *Roster) GetEndpoint() []int32 {
 	if x != nil {
-		return x.Door
+		return x.Endpoint
 	}
 	return nil
 }
 
-func (x *Roster) GetDoors() []*Door {
+func (x *Roster) GetEndpoints() []*Endpoint {
 	if x != nil {
-		return x.Doors
+		return x.Endpoints
 	}
 	return nil
 }
@@ -1363,12 +1363,12 @@ type ShareState struct {
 	Started int64 `protobuf:"varint,6,opt,name=started,proto3" json:"started,omitempty"`
 	Ended   int64 `protobuf:"varint,7,opt,name=ended,proto3" json:"ended,omitempty"`
 	// Lease is the one that is being enforced.
-	Lease    int64   `protobuf:"varint,8,opt,name=lease,proto3" json:"lease,omitempty"`
-	Outcome  Outcome `protobuf:"varint,9,opt,name=outcome,proto3,enum=tutti.wire.Outcome" json:"outcome,omitempty"`
-	ExitCode int32   `protobuf:"varint,10,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
-	Output   string  `protobuf:"bytes,11,opt,name=output,proto3" json:"output,omitempty"`
-	Detail   string  `protobuf:"bytes,12,opt,name=detail,proto3" json:"detail,omitempty"`
-	Door     *Door   `protobuf:"bytes,13,opt,name=door,proto3" json:"door,omitempty"`
+	Lease    int64     `protobuf:"varint,8,opt,name=lease,proto3" json:"lease,omitempty"`
+	Outcome  Outcome   `protobuf:"varint,9,opt,name=outcome,proto3,enum=tutti.wire.Outcome" json:"outcome,omitempty"`
+	ExitCode int32     `protobuf:"varint,10,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	Output   string    `protobuf:"bytes,11,opt,name=output,proto3" json:"output,omitempty"`
+	Detail   string    `protobuf:"bytes,12,opt,name=detail,proto3" json:"detail,omitempty"`
+	Endpoint *Endpoint `protobuf:"bytes,13,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
 	// Error names the file for standard error, if it has its own.
 	Error string `protobuf:"bytes,14,opt,name=error,proto3" json:"error,omitempty"`
 	// Port is the one that was found when the share was armed, or zero.
@@ -1500,9 +1500,9 @@ func (x *ShareState) GetDetail() string {
 	return ""
 }
 
-func (x *ShareState) GetDoor() *Door {
+func (x *ShareState) GetEndpoint() *Endpoint {
 	if x != nil {
-		return x.Door
+		return x.Endpoint
 	}
 	return nil
 }
@@ -1607,17 +1607,17 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x04cpus\x18\x05 \x03(\x05R\x04cpus\x12\x12\n" +
 	"\x04host\x18\x06 \x01(\tR\x04host\x12\x12\n" +
 	"\x04gpus\x182 \x01(\x05R\x04gpus\x12\x1b\n" +
-	"\tbatch_env\x18\x14 \x03(\tR\bbatchEnv\"L\n" +
-	"\x04Door\x12\x18\n" +
+	"\tbatch_env\x18\x14 \x03(\tR\bbatchEnv\"P\n" +
+	"\bEndpoint\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
-	"\atrouble\x18\x03 \x01(\tR\atrouble\"\xb2\x01\n" +
+	"\atrouble\x18\x03 \x01(\tR\atrouble\"\xc6\x01\n" +
 	"\x06Roster\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
-	"\x04cpus\x18\x03 \x03(\x05R\x04cpus\x12\x12\n" +
-	"\x04door\x18\x04 \x03(\x05R\x04door\x12&\n" +
-	"\x05doors\x18\x05 \x03(\v2\x10.tutti.wire.DoorR\x05doors\x12,\n" +
+	"\x04cpus\x18\x03 \x03(\x05R\x04cpus\x12\x1a\n" +
+	"\bendpoint\x18\x04 \x03(\x05R\bendpoint\x122\n" +
+	"\tendpoints\x18\x05 \x03(\v2\x14.tutti.wire.EndpointR\tendpoints\x12,\n" +
 	"\x06groups\x182 \x03(\v2\x14.tutti.wire.NodeListR\x06groups\"9\n" +
 	"\vExtendShare\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x14\n" +
@@ -1648,7 +1648,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\asignals\x18\x02 \x01(\v2\x13.tutti.wire.SignalsR\asignals\"D\n" +
 	"\bGreeting\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
-	"\x06layout\x18\x02 \x01(\x06R\x06layout\"\xfc\x04\n" +
+	"\x06layout\x18\x02 \x01(\x06R\x06layout\"\x88\x05\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -1663,8 +1663,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\texit_code\x18\n" +
 	" \x01(\x05R\bexitCode\x12\x16\n" +
 	"\x06output\x18\v \x01(\tR\x06output\x12\x16\n" +
-	"\x06detail\x18\f \x01(\tR\x06detail\x12$\n" +
-	"\x04door\x18\r \x01(\v2\x10.tutti.wire.DoorR\x04door\x12\x14\n" +
+	"\x06detail\x18\f \x01(\tR\x06detail\x120\n" +
+	"\bendpoint\x18\r \x01(\v2\x14.tutti.wire.EndpointR\bendpoint\x12\x14\n" +
 	"\x05error\x18\x0e \x01(\tR\x05error\x12\x12\n" +
 	"\x04port\x18\x0f \x01(\x05R\x04port\x12\x12\n" +
 	"\x04told\x182 \x01(\x06R\x04told\x12\x1b\n" +
@@ -1700,7 +1700,7 @@ var file_tutti_wire_agent_proto_goTypes = []any{
 	(*Window)(nil),        // 3: tutti.wire.Window
 	(*StartShare)(nil),    // 4: tutti.wire.StartShare
 	(*Setting)(nil),       // 5: tutti.wire.Setting
-	(*Door)(nil),          // 6: tutti.wire.Door
+	(*Endpoint)(nil),      // 6: tutti.wire.Endpoint
 	(*Roster)(nil),        // 7: tutti.wire.Roster
 	(*ExtendShare)(nil),   // 8: tutti.wire.ExtendShare
 	(*RenewFences)(nil),   // 9: tutti.wire.RenewFences
@@ -1734,7 +1734,7 @@ var file_tutti_wire_agent_proto_depIdxs = []int32{
 	3,  // 11: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
 	5,  // 12: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
 	20, // 13: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
-	6,  // 14: tutti.wire.Roster.doors:type_name -> tutti.wire.Door
+	6,  // 14: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
 	21, // 15: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
 	10, // 16: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
 	22, // 17: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
@@ -1743,7 +1743,7 @@ var file_tutti_wire_agent_proto_depIdxs = []int32{
 	23, // 20: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
 	0,  // 21: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
 	22, // 22: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
-	6,  // 23: tutti.wire.ShareState.door:type_name -> tutti.wire.Door
+	6,  // 23: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
 	24, // [24:24] is the sub-list for method output_type
 	24, // [24:24] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name

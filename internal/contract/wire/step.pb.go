@@ -71,14 +71,14 @@ func (WireUp_Protocol) EnumDescriptor() ([]byte, []int) {
 	return file_tutti_wire_step_proto_rawDescGZIP(), []int{8, 0}
 }
 
-// Errand is the first message to a door. Unless it is for tasks, a Reception
+// Errand is the first message to an endpoint. Unless it is for tasks, a Reception
 // answers it, and the connection then leads on to where it names.
 type Errand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Errand_Tasks
-	//	*Errand_Desk
+	//	*Errand_Allocator
 	//	*Errand_Onward
 	Body          isErrand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -131,16 +131,16 @@ func (x *Errand) GetTasks() int32 {
 	return 0
 }
 
-func (x *Errand) GetDesk() bool {
+func (x *Errand) GetAllocator() bool {
 	if x != nil {
-		if x, ok := x.Body.(*Errand_Desk); ok {
-			return x.Desk
+		if x, ok := x.Body.(*Errand_Allocator); ok {
+			return x.Allocator
 		}
 	}
 	return false
 }
 
-func (x *Errand) GetOnward() *Door {
+func (x *Errand) GetOnward() *Endpoint {
 	if x != nil {
 		if x, ok := x.Body.(*Errand_Onward); ok {
 			return x.Onward
@@ -154,23 +154,23 @@ type isErrand_Body interface {
 }
 
 type Errand_Tasks struct {
-	// Tasks asks for a shepherd, with room for so many.
+	// Tasks asks for a supervisor, with room for so many.
 	Tasks int32 `protobuf:"varint,1,opt,name=tasks,proto3,oneof"`
 }
 
-type Errand_Desk struct {
-	// Desk asks a hetjob's piece for its watchdog.
-	Desk bool `protobuf:"varint,2,opt,name=desk,proto3,oneof"`
+type Errand_Allocator struct {
+	// Allocator asks a hetjob's piece for its watchdog.
+	Allocator bool `protobuf:"varint,2,opt,name=allocator,proto3,oneof"`
 }
 
 type Errand_Onward struct {
-	// Onward asks it for another of its doors, which piece 0 need not reach itself.
-	Onward *Door `protobuf:"bytes,3,opt,name=onward,proto3,oneof"`
+	// Onward asks it for another of its endpoints, which piece 0 need not reach itself.
+	Onward *Endpoint `protobuf:"bytes,3,opt,name=onward,proto3,oneof"`
 }
 
 func (*Errand_Tasks) isErrand_Body() {}
 
-func (*Errand_Desk) isErrand_Body() {}
+func (*Errand_Allocator) isErrand_Body() {}
 
 func (*Errand_Onward) isErrand_Body() {}
 
@@ -445,7 +445,7 @@ func (x *Grant) GetGpus() []int32 {
 	return nil
 }
 
-// ToTasks goes to a shepherd. The first has the launch. The end of the
+// ToTasks goes to a supervisor. The first has the launch. The end of the
 // connection stops the tasks.
 type ToTasks struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -774,7 +774,7 @@ func (x *World) GetPrograms() []int32 {
 }
 
 // WireUp is what ranks need of each other to become one world. A step's caller
-// is the hub. The same messages pass between a shepherd and its PMIx servers.
+// is the hub. The same messages pass between a supervisor and its PMIx servers.
 type WireUp struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Rank is the one that speaks, or one on its node. In an answer, it is the one that asked.
@@ -784,7 +784,7 @@ type WireUp struct {
 	//	*WireUp_Joined
 	//	*WireUp_Left
 	//	*WireUp_Abort_
-	//	*WireUp_Fence_
+	//	*WireUp_Barrier_
 	//	*WireUp_Fetch_
 	//	*WireUp_Answer
 	Body          isWireUp_Body `protobuf_oneof:"body"`
@@ -863,10 +863,10 @@ func (x *WireUp) GetAbort() *WireUp_Abort {
 	return nil
 }
 
-func (x *WireUp) GetFence() *WireUp_Fence {
+func (x *WireUp) GetBarrier() *WireUp_Barrier {
 	if x != nil {
-		if x, ok := x.Body.(*WireUp_Fence_); ok {
-			return x.Fence
+		if x, ok := x.Body.(*WireUp_Barrier_); ok {
+			return x.Barrier
 		}
 	}
 	return nil
@@ -907,8 +907,8 @@ type WireUp_Abort_ struct {
 	Abort *WireUp_Abort `protobuf:"bytes,4,opt,name=abort,proto3,oneof"`
 }
 
-type WireUp_Fence_ struct {
-	Fence *WireUp_Fence `protobuf:"bytes,5,opt,name=fence,proto3,oneof"`
+type WireUp_Barrier_ struct {
+	Barrier *WireUp_Barrier `protobuf:"bytes,5,opt,name=barrier,proto3,oneof"`
 }
 
 type WireUp_Fetch_ struct {
@@ -925,7 +925,7 @@ func (*WireUp_Left) isWireUp_Body() {}
 
 func (*WireUp_Abort_) isWireUp_Body() {}
 
-func (*WireUp_Fence_) isWireUp_Body() {}
+func (*WireUp_Barrier_) isWireUp_Body() {}
 
 func (*WireUp_Fetch_) isWireUp_Body() {}
 
@@ -1064,7 +1064,7 @@ func (x *PmixReady) GetSignature() string {
 	return ""
 }
 
-// FromTasks comes from a shepherd.
+// FromTasks comes from a supervisor.
 type FromTasks struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Rank  int32                  `protobuf:"varint,1,opt,name=rank,proto3" json:"rank,omitempty"`
@@ -1352,9 +1352,9 @@ func (x *WireUp_Abort) GetCause() string {
 	return ""
 }
 
-// Fence goes up for some of the ranks that wait at it, and comes down with the
+// Barrier goes up for some of the ranks that wait at it, and comes down with the
 // data of all, joined in any order.
-type WireUp_Fence struct {
+type WireUp_Barrier struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Ranks are those that must reach it, in order. None stands for all.
 	Ranks []int32 `protobuf:"varint,1,rep,packed,name=ranks,proto3" json:"ranks,omitempty"`
@@ -1365,20 +1365,20 @@ type WireUp_Fence struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *WireUp_Fence) Reset() {
-	*x = WireUp_Fence{}
+func (x *WireUp_Barrier) Reset() {
+	*x = WireUp_Barrier{}
 	mi := &file_tutti_wire_step_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *WireUp_Fence) String() string {
+func (x *WireUp_Barrier) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*WireUp_Fence) ProtoMessage() {}
+func (*WireUp_Barrier) ProtoMessage() {}
 
-func (x *WireUp_Fence) ProtoReflect() protoreflect.Message {
+func (x *WireUp_Barrier) ProtoReflect() protoreflect.Message {
 	mi := &file_tutti_wire_step_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1390,26 +1390,26 @@ func (x *WireUp_Fence) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use WireUp_Fence.ProtoReflect.Descriptor instead.
-func (*WireUp_Fence) Descriptor() ([]byte, []int) {
+// Deprecated: Use WireUp_Barrier.ProtoReflect.Descriptor instead.
+func (*WireUp_Barrier) Descriptor() ([]byte, []int) {
 	return file_tutti_wire_step_proto_rawDescGZIP(), []int{8, 1}
 }
 
-func (x *WireUp_Fence) GetRanks() []int32 {
+func (x *WireUp_Barrier) GetRanks() []int32 {
 	if x != nil {
 		return x.Ranks
 	}
 	return nil
 }
 
-func (x *WireUp_Fence) GetArrived() int32 {
+func (x *WireUp_Barrier) GetArrived() int32 {
 	if x != nil {
 		return x.Arrived
 	}
 	return 0
 }
 
-func (x *WireUp_Fence) GetData() []byte {
+func (x *WireUp_Barrier) GetData() []byte {
 	if x != nil {
 		return x.Data
 	}
@@ -1490,11 +1490,11 @@ var File_tutti_wire_step_proto protoreflect.FileDescriptor
 const file_tutti_wire_step_proto_rawDesc = "" +
 	"\n" +
 	"\x15tutti/wire/step.proto\x12\n" +
-	"tutti.wire\x1a\x16tutti/wire/agent.proto\"j\n" +
+	"tutti.wire\x1a\x16tutti/wire/agent.proto\"x\n" +
 	"\x06Errand\x12\x16\n" +
-	"\x05tasks\x18\x01 \x01(\x05H\x00R\x05tasks\x12\x14\n" +
-	"\x04desk\x18\x02 \x01(\bH\x00R\x04desk\x12*\n" +
-	"\x06onward\x18\x03 \x01(\v2\x10.tutti.wire.DoorH\x00R\x06onwardB\x06\n" +
+	"\x05tasks\x18\x01 \x01(\x05H\x00R\x05tasks\x12\x1e\n" +
+	"\tallocator\x18\x02 \x01(\bH\x00R\tallocator\x12.\n" +
+	"\x06onward\x18\x03 \x01(\v2\x14.tutti.wire.EndpointH\x00R\x06onwardB\x06\n" +
 	"\x04body\"7\n" +
 	"\tReception\x12\x18\n" +
 	"\atrouble\x18\x01 \x01(\tR\atrouble\x12\x10\n" +
@@ -1550,19 +1550,19 @@ const file_tutti_wire_step_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x17\n" +
 	"\anode_of\x18\x03 \x03(\x05R\x06nodeOf\x12\x1a\n" +
-	"\bprograms\x18\x04 \x03(\x05R\bprograms\"\xe9\x04\n" +
+	"\bprograms\x18\x04 \x03(\x05R\bprograms\"\xf1\x04\n" +
 	"\x06WireUp\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\x05R\x04rank\x125\n" +
 	"\x06joined\x18\x02 \x01(\x0e2\x1b.tutti.wire.WireUp.ProtocolH\x00R\x06joined\x12\x14\n" +
 	"\x04left\x18\x03 \x01(\bH\x00R\x04left\x120\n" +
-	"\x05abort\x18\x04 \x01(\v2\x18.tutti.wire.WireUp.AbortH\x00R\x05abort\x120\n" +
-	"\x05fence\x18\x05 \x01(\v2\x18.tutti.wire.WireUp.FenceH\x00R\x05fence\x120\n" +
+	"\x05abort\x18\x04 \x01(\v2\x18.tutti.wire.WireUp.AbortH\x00R\x05abort\x126\n" +
+	"\abarrier\x18\x05 \x01(\v2\x1a.tutti.wire.WireUp.BarrierH\x00R\abarrier\x120\n" +
 	"\x05fetch\x18\x06 \x01(\v2\x18.tutti.wire.WireUp.FetchH\x00R\x05fetch\x122\n" +
 	"\x06answer\x18\a \x01(\v2\x18.tutti.wire.WireUp.FetchH\x00R\x06answer\x1a1\n" +
 	"\x05Abort\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\x05R\x04code\x12\x14\n" +
-	"\x05cause\x18\x02 \x01(\tR\x05cause\x1aK\n" +
-	"\x05Fence\x12\x14\n" +
+	"\x05cause\x18\x02 \x01(\tR\x05cause\x1aM\n" +
+	"\aBarrier\x12\x14\n" +
 	"\x05ranks\x18\x01 \x03(\x05R\x05ranks\x12\x18\n" +
 	"\aarrived\x18\x02 \x01(\x05R\aarrived\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x1aa\n" +
@@ -1612,30 +1612,30 @@ func file_tutti_wire_step_proto_rawDescGZIP() []byte {
 var file_tutti_wire_step_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_tutti_wire_step_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_tutti_wire_step_proto_goTypes = []any{
-	(WireUp_Protocol)(0),  // 0: tutti.wire.WireUp.Protocol
-	(*Errand)(nil),        // 1: tutti.wire.Errand
-	(*Reception)(nil),     // 2: tutti.wire.Reception
-	(*Layout)(nil),        // 3: tutti.wire.Layout
-	(*Claim)(nil),         // 4: tutti.wire.Claim
-	(*Grant)(nil),         // 5: tutti.wire.Grant
-	(*ToTasks)(nil),       // 6: tutti.wire.ToTasks
-	(*Launch)(nil),        // 7: tutti.wire.Launch
-	(*World)(nil),         // 8: tutti.wire.World
-	(*WireUp)(nil),        // 9: tutti.wire.WireUp
-	(*PmixOrder)(nil),     // 10: tutti.wire.PmixOrder
-	(*PmixReady)(nil),     // 11: tutti.wire.PmixReady
-	(*FromTasks)(nil),     // 12: tutti.wire.FromTasks
-	(*Launch_Member)(nil), // 13: tutti.wire.Launch.Member
-	nil,                   // 14: tutti.wire.Launch.LimitsEntry
-	(*WireUp_Abort)(nil),  // 15: tutti.wire.WireUp.Abort
-	(*WireUp_Fence)(nil),  // 16: tutti.wire.WireUp.Fence
-	(*WireUp_Fetch)(nil),  // 17: tutti.wire.WireUp.Fetch
-	(*Door)(nil),          // 18: tutti.wire.Door
-	(*StartShare)(nil),    // 19: tutti.wire.StartShare
-	(*Roster)(nil),        // 20: tutti.wire.Roster
+	(WireUp_Protocol)(0),   // 0: tutti.wire.WireUp.Protocol
+	(*Errand)(nil),         // 1: tutti.wire.Errand
+	(*Reception)(nil),      // 2: tutti.wire.Reception
+	(*Layout)(nil),         // 3: tutti.wire.Layout
+	(*Claim)(nil),          // 4: tutti.wire.Claim
+	(*Grant)(nil),          // 5: tutti.wire.Grant
+	(*ToTasks)(nil),        // 6: tutti.wire.ToTasks
+	(*Launch)(nil),         // 7: tutti.wire.Launch
+	(*World)(nil),          // 8: tutti.wire.World
+	(*WireUp)(nil),         // 9: tutti.wire.WireUp
+	(*PmixOrder)(nil),      // 10: tutti.wire.PmixOrder
+	(*PmixReady)(nil),      // 11: tutti.wire.PmixReady
+	(*FromTasks)(nil),      // 12: tutti.wire.FromTasks
+	(*Launch_Member)(nil),  // 13: tutti.wire.Launch.Member
+	nil,                    // 14: tutti.wire.Launch.LimitsEntry
+	(*WireUp_Abort)(nil),   // 15: tutti.wire.WireUp.Abort
+	(*WireUp_Barrier)(nil), // 16: tutti.wire.WireUp.Barrier
+	(*WireUp_Fetch)(nil),   // 17: tutti.wire.WireUp.Fetch
+	(*Endpoint)(nil),       // 18: tutti.wire.Endpoint
+	(*StartShare)(nil),     // 19: tutti.wire.StartShare
+	(*Roster)(nil),         // 20: tutti.wire.Roster
 }
 var file_tutti_wire_step_proto_depIdxs = []int32{
-	18, // 0: tutti.wire.Errand.onward:type_name -> tutti.wire.Door
+	18, // 0: tutti.wire.Errand.onward:type_name -> tutti.wire.Endpoint
 	19, // 1: tutti.wire.Layout.order:type_name -> tutti.wire.StartShare
 	20, // 2: tutti.wire.Layout.roster:type_name -> tutti.wire.Roster
 	7,  // 3: tutti.wire.ToTasks.launch:type_name -> tutti.wire.Launch
@@ -1645,7 +1645,7 @@ var file_tutti_wire_step_proto_depIdxs = []int32{
 	8,  // 7: tutti.wire.Launch.world:type_name -> tutti.wire.World
 	0,  // 8: tutti.wire.WireUp.joined:type_name -> tutti.wire.WireUp.Protocol
 	15, // 9: tutti.wire.WireUp.abort:type_name -> tutti.wire.WireUp.Abort
-	16, // 10: tutti.wire.WireUp.fence:type_name -> tutti.wire.WireUp.Fence
+	16, // 10: tutti.wire.WireUp.barrier:type_name -> tutti.wire.WireUp.Barrier
 	17, // 11: tutti.wire.WireUp.fetch:type_name -> tutti.wire.WireUp.Fetch
 	17, // 12: tutti.wire.WireUp.answer:type_name -> tutti.wire.WireUp.Fetch
 	8,  // 13: tutti.wire.PmixOrder.world:type_name -> tutti.wire.World
@@ -1665,7 +1665,7 @@ func file_tutti_wire_step_proto_init() {
 	file_tutti_wire_agent_proto_init()
 	file_tutti_wire_step_proto_msgTypes[0].OneofWrappers = []any{
 		(*Errand_Tasks)(nil),
-		(*Errand_Desk)(nil),
+		(*Errand_Allocator)(nil),
 		(*Errand_Onward)(nil),
 	}
 	file_tutti_wire_step_proto_msgTypes[5].OneofWrappers = []any{
@@ -1679,7 +1679,7 @@ func file_tutti_wire_step_proto_init() {
 		(*WireUp_Joined)(nil),
 		(*WireUp_Left)(nil),
 		(*WireUp_Abort_)(nil),
-		(*WireUp_Fence_)(nil),
+		(*WireUp_Barrier_)(nil),
 		(*WireUp_Fetch_)(nil),
 		(*WireUp_Answer)(nil),
 	}

@@ -59,7 +59,7 @@ func (a *Agent) hear(news *wire.ShareState) {
 	if s == nil || s.state.Phase == wire.ShareState_PHASE_ENDED {
 		return
 	}
-	s.state.Lease, s.state.Output, s.state.Error, s.state.Door = news.Lease, news.Output, news.Error, news.Door
+	s.state.Lease, s.state.Output, s.state.Error, s.state.Endpoint = news.Lease, news.Output, news.Error, news.Endpoint
 	s.state.Told = news.Told
 	if news.Ran && !s.state.Ran {
 		a.begin(s, core.Time(news.Started))

@@ -9,7 +9,7 @@ import (
 	"tutti/internal/contract/wire"
 )
 
-// Connected implements core.Machine.
+// Connected implements core.StateMachine.
 func (b *Bridge) Connected(core.Peer) {
 	b.traits, b.state.LinkLost = nil, 0
 	b.saveState()
@@ -17,10 +17,10 @@ func (b *Bridge) Connected(core.Peer) {
 	b.sendTraits()
 }
 
-// Disconnected implements core.Machine.
+// Disconnected implements core.StateMachine.
 func (b *Bridge) Disconnected(core.Peer) { b.parentLost(b.env.Now()) }
 
-// Receive implements core.Machine.
+// Receive implements core.StateMachine.
 func (b *Bridge) Receive(_ core.Peer, msg *wire.Message) { b.link.Receive(msg.GetToChild()) }
 
 func (b *Bridge) parentLost(since core.Time) {

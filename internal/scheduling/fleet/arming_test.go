@@ -159,7 +159,7 @@ func TestSlowRoundTripIsTriedAgainAndThenAccepted(t *testing.T) {
 	}
 }
 
-func TestArmingFindsAPortAndKeepsOnlyAHetjobsDoor(t *testing.T) {
+func TestArmingFindsAPortAndKeepsOnlyAHetjobsEndpoint(t *testing.T) {
 	for _, c := range []struct {
 		piece, kept int32
 		hetjob      bool

@@ -9,7 +9,7 @@ import (
 	"tutti/internal/scheduling/agent"
 )
 
-// rebooted says what ward.conclude says when the unsynced account is lost.
+// rebooted says what handle.conclude says when the unsynced account is lost.
 type rebooted struct{ stubborn }
 
 func (r *rebooted) Adopt() []*wire.StartShare { return []*wire.StartShare{{Share: r.share}} }

@@ -28,7 +28,7 @@ func (f *Fleet) hear(s *share, state *wire.ShareState) {
 		s.lease = state.Lease
 	}
 	if r.script != nil && state.Phase == wire.ShareState_PHASE_RUNNING {
-		f.hearDoor(s, state.Door)
+		f.hearEndpoint(s, state.Endpoint)
 	}
 	if state.Output != "" && state.Output != r.Status.Output {
 		status := f.revise(r)

@@ -48,7 +48,7 @@ type Run struct {
 
 	// Counts of shares, so that one share's news costs the same in any run.
 	unarmed, unstarted, atLeastLease int
-	doors                            int
+	endpoints                        int
 	lastStart, lastEnd, decidedAt    core.Time
 
 	timer timers.Timer

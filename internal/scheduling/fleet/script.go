@@ -38,38 +38,38 @@ func (f *Fleet) correctGroups(r *Run, groups []*wire.NodeList) {
 	f.sendRoster(r)
 }
 
-// hearDoor notes that a share is running, and where it takes its script's commands.
-// Doors are not saved, because a new leader hears them from the agents.
-func (f *Fleet) hearDoor(s *share, door *wire.Door) {
-	if s.door == nil {
-		s.door = cmp.Or(door, &wire.Door{Trouble: "its agent runs no commands for this job"})
-		if s.run.doors++; s.run.doors >= len(s.run.shares) {
+// hearEndpoint notes that a share is running, and where it takes its script's commands.
+// Endpoints are not saved, because a new leader hears them from the agents.
+func (f *Fleet) hearEndpoint(s *share, endpoint *wire.Endpoint) {
+	if s.endpoint == nil {
+		s.endpoint = cmp.Or(endpoint, &wire.Endpoint{Trouble: "its agent runs no commands for this job"})
+		if s.run.endpoints++; s.run.endpoints >= len(s.run.shares) {
 			f.sendRoster(s.run)
 		}
 	}
 }
 
-// sendRoster tells the script of its nodes as they now are. It adds their doors once
+// sendRoster tells the script of its nodes as they now are. It adds their endpoints once
 // all are running, after which none can be swapped.
 func (f *Fleet) sendRoster(r *Run) {
 	if r.script == nil || !r.Going || r.decided() {
 		return
 	}
 	lead, nodes, groups := r.lead, r.nodes(), r.row.Meeting.GetGroups()
-	if len(r.shares) < 2 && (groups == nil || lead.door != nil) {
+	if len(r.shares) < 2 && (groups == nil || lead.endpoint != nil) {
 		return
 	}
 	roster := &wire.Roster{Share: lead.row.Id, Nodes: f.hostList(nodes), Cpus: f.cpus(nodes), Groups: groups}
-	if !slices.ContainsFunc(r.shares, func(s *share) bool { return s.door == nil }) {
+	if !slices.ContainsFunc(r.shares, func(s *share) bool { return s.endpoint == nil }) {
 		places := map[*share]int32{lead: 0}
-		roster.Doors = []*wire.Door{{}}
+		roster.Endpoints = []*wire.Endpoint{{}}
 		for _, s := range r.shares {
 			if s != lead {
-				places[s], roster.Doors = int32(len(roster.Doors)), append(roster.Doors, s.door)
+				places[s], roster.Endpoints = int32(len(roster.Endpoints)), append(roster.Endpoints, s.endpoint)
 			}
 		}
 		for _, n := range nodes {
-			roster.Door = append(roster.Door, places[f.pool.nodes[n].share])
+			roster.Endpoint = append(roster.Endpoint, places[f.pool.nodes[n].share])
 		}
 	}
 	f.send(lead.agent, &wire.ToAgent{Body: &wire.ToAgent_Roster{Roster: roster}})

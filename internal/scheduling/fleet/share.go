@@ -23,8 +23,8 @@ type share struct {
 	lease   int64 // as acknowledged
 	frozen  bool
 	counted bool // whether its nodes are in run.Take
-	// door is set once a share of a run with a script is known to be running.
-	door *wire.Door
+	// endpoint is set once a share of a run with a script is known to be running.
+	endpoint *wire.Endpoint
 
 	asked core.Time // when the unanswered order to arm was sent, or zero
 	tries int

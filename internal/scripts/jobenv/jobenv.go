@@ -59,7 +59,7 @@ func OfScript(order *wire.StartShare, owner *user.User) []string {
 }
 
 // rendezvous returns the word that programs may show to a stranger. In a hetjob
-// the scheduler's word opens the other pieces' doors, so they get a digest of it.
+// the scheduler's word opens the other pieces' endpoints, so they get a digest of it.
 func rendezvous(order *wire.StartShare) string {
 	word := order.Setting.GetMeeting().GetRendezvous()
 	if order.Task.Script.GetHetjob() {

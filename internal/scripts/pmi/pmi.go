@@ -2,7 +2,7 @@
 // and each other's addresses.
 //
 // One server has one agent's tasks of a step. Each task inherits a socket of its own, so
-// nobody else can reach the server. What the tasks put is sent on at each fence, and comes
+// nobody else can reach the server. What the tasks put is sent on at each barrier, and comes
 // back with what all the others put. So every get is answered on the spot.
 package pmi
 
@@ -30,13 +30,13 @@ type Server struct {
 	up    func(*wire.WireUp)
 
 	mu sync.Mutex
-	// changed tells of a fence that has been passed, or of a node's new attribute.
+	// changed tells of a barrier that has been passed, or of a node's new attribute.
 	changed *sync.Cond
 	values  map[string]string
-	// fresh has the keys and values that have been put since the last fence.
-	fresh           []string
-	waiting, fences int
-	attributes      map[attribute]string
+	// fresh has the keys and values that have been put since the last barrier.
+	fresh             []string
+	waiting, barriers int
+	attributes        map[attribute]string
 }
 
 // An attribute is a value that only one node's tasks share.
@@ -83,17 +83,17 @@ func hungUp(err error) bool {
 	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET)
 }
 
-// Pass lets the tasks past the fence at which they all wait. It ignores any other.
-func (s *Server) Pass(fence *wire.WireUp_Fence) {
+// Pass lets the tasks past the barrier at which they all wait. It ignores any other.
+func (s *Server) Pass(barrier *wire.WireUp_Barrier) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.waiting < s.tasks {
 		return
 	}
-	for words := step.Words(fence.Data); len(words) > 1; words = words[2:] {
+	for words := step.Words(barrier.Data); len(words) > 1; words = words[2:] {
 		s.values[words[0]] = words[1]
 	}
-	s.waiting, s.fences = 0, s.fences+1
+	s.waiting, s.barriers = 0, s.barriers+1
 	s.changed.Broadcast()
 }
 
@@ -126,16 +126,16 @@ func (c *client) get(key string) (string, bool) {
 	return value, found
 }
 
-// fence returns once every rank of the world has called it.
-func (c *client) fence() {
+// barrier returns once every rank of the world has called it.
+func (c *client) barrier() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.waiting++; c.waiting == c.tasks {
-		arrival := &wire.WireUp_Fence{Arrived: int32(c.tasks), Data: step.JoinWords(c.fresh)}
+		arrival := &wire.WireUp_Barrier{Arrived: int32(c.tasks), Data: step.JoinWords(c.fresh)}
 		c.fresh = nil
-		go c.up(&wire.WireUp{Rank: c.rank, Body: &wire.WireUp_Fence_{Fence: arrival}})
+		go c.up(&wire.WireUp{Rank: c.rank, Body: &wire.WireUp_Barrier_{Barrier: arrival}})
 	}
-	for passed := c.fences; c.fences == passed; {
+	for passed := c.barriers; c.barriers == passed; {
 		c.changed.Wait()
 	}
 }
@@ -164,9 +164,9 @@ func (c *client) ring(left, right string) (fromLeft, fromRight string) {
 	key := func(side string, rank int32) string { return fmt.Sprint("ring ", side, (rank+size)%size) }
 	c.put(key("left", c.rank), left)
 	c.put(key("right", c.rank), right)
-	c.fence()
+	c.barrier()
 	fromLeft, _ = c.get(key("right", c.rank-1))
 	fromRight, _ = c.get(key("left", c.rank+1))
-	c.fence() // Nobody may begin another ring until all have read this one.
+	c.barrier() // Nobody may begin another ring until all have read this one.
 	return fromLeft, fromRight
 }

@@ -52,8 +52,8 @@ func TestAMappingPlacesEveryRank(t *testing.T) {
 func talk(text string) (string, error) {
 	var s *Server
 	s = New(&wire.World{Key: "key", NodeOf: []int32{0}, Programs: []int32{1}}, 1, func(news *wire.WireUp) {
-		if fence := news.GetFence(); fence != nil {
-			s.Pass(fence)
+		if barrier := news.GetBarrier(); barrier != nil {
+			s.Pass(barrier)
 		}
 	})
 	var replies strings.Builder

@@ -89,7 +89,7 @@ func (c *client) answerLine(request map[string]string) (reply string, err error)
 		}
 		return "get_result rc=-1 msg=no_such_key value=unknown", nil
 	case "barrier_in":
-		c.fence()
+		c.barrier()
 		return "barrier_out rc=0", nil
 	case "finalize":
 		c.leave()

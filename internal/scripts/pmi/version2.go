@@ -102,7 +102,7 @@ func (c *client) answerFrame(request map[string]string) (string, error) {
 	case "kvs-get":
 		return lookedUp(c.get(key)), nil
 	case "kvs-fence":
-		c.fence()
+		c.barrier()
 	case "ring":
 		left, right := c.ring(request["ring-left"], request["ring-right"])
 		return success + field("ring-count", c.rank) + field("ring-left", left) + field("ring-right", right), nil

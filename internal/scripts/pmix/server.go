@@ -25,7 +25,7 @@ import (
 // systemLibrary is the name of every libpmix since version 2.
 const systemLibrary = "libpmix.so.2"
 
-// A server is the process that runs libpmix for one node, as its door sees it.
+// A server is the process that runs libpmix for one node, as its proxy sees it.
 type server struct {
 	order *wire.PmixOrder
 	env   []string
@@ -89,7 +89,7 @@ func (s *server) start(task int) error {
 	}
 	close(s.started)
 	go s.follow(in)
-	return cmd.Process.Release() // The shepherd reaps it.
+	return cmd.Process.Release() // The supervisor reaps it.
 }
 
 // follow passes on what the server says.
@@ -105,7 +105,7 @@ func (s *server) follow(in io.Closer) {
 	}
 }
 
-// send drops a fence that cannot concern the server. A fetch waits for it to start.
+// send drops a barrier that cannot concern the server. A fetch waits for it to start.
 func (s *server) send(news *wire.WireUp) {
 	if news.GetFetch() != nil {
 		select {

@@ -26,7 +26,7 @@ const (
 // keepAlive makes both ends of a quiet connection outlast a cut of Endurance.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: probe, Interval: probe, Count: int(Endurance/probe) + 1}
 
-// Guard makes a door of a TCP listener, with a configuration from Lock.
+// Guard makes an endpoint of a TCP listener, with a configuration from Lock.
 func Guard(listener net.Listener, lock *tls.Config) net.Listener {
 	return tls.NewListener(enduringListener{listener}, lock)
 }
@@ -41,7 +41,7 @@ func (l enduringListener) Accept() (net.Conn, error) {
 	return conn, err
 }
 
-// knock tries a door once.
+// knock tries an endpoint once.
 func knock(ctx context.Context, dialer net.Dialer, address string, lock *tls.Config) (net.Conn, error) {
 	plain, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {

@@ -69,8 +69,8 @@ func TestBothEndsKeepTryingBrisklyThroughACut(t *testing.T) {
 	// By default the kernel gives up after 15 tries, which at the usual pace take 15 minutes.
 	const tries = 18
 	t.Parallel()
-	door, accepted := openDoor(t)
-	caller, err := dial(t.Context(), net.Dialer{}, door, 0)
+	endpoint, accepted := openEndpoint(t)
+	caller, err := dial(t.Context(), net.Dialer{}, endpoint, 0)
 	if err != nil {
 		t.Fatal(err)
 	}

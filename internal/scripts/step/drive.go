@@ -29,12 +29,12 @@ const (
 // A driver follows the tasks of one step.
 type driver struct {
 	*Job
-	parts   []*Part
-	tasks   []*task
-	flocks  []*flock
-	streams *streams
-	hub     *hub
-	stop    func()
+	parts    []*Part
+	tasks    []*task
+	taskSets []*taskSet
+	streams  *streams
+	hub      *hub
+	stop     func()
 
 	mu     sync.Mutex
 	codes  []int // by rank
@@ -54,10 +54,10 @@ func (j *Job) drive(parts []*Part, tasks []*task) (int, error) {
 	}
 	d := &driver{Job: j, parts: parts, tasks: tasks, streams: streams, codes: make([]int, len(tasks))}
 	for _, p := range parts {
-		d.flocks = append(d.flocks, p.flocks...)
+		d.taskSets = append(d.taskSets, p.taskSets...)
 	}
-	d.stop = sync.OnceFunc(func() { tell(d.flocks, &wire.ToTasks{Body: &wire.ToTasks_Stop{Stop: true}}) })
-	d.hub = newHub(tasks, d.flocks, d.collapsed, j.Warn)
+	d.stop = sync.OnceFunc(func() { tell(d.taskSets, &wire.ToTasks{Body: &wire.ToTasks_Stop{Stop: true}}) })
+	d.hub = newHub(tasks, d.taskSets, d.collapsed, j.Warn)
 	return d.conclude(d.connect())
 }
 
@@ -113,7 +113,7 @@ func (d *driver) connect() bool {
 	ctx, cancel := context.WithTimeout(context.Background(), Endurance)
 	defer cancel()
 	all, ctx := errgroup.WithContext(ctx)
-	for _, f := range d.flocks {
+	for _, f := range d.taskSets {
 		all.Go(func() error {
 			if err := f.connect(ctx); err != nil {
 				return fmt.Errorf("cannot run tasks on %s: %w", f.name, err)
@@ -129,11 +129,11 @@ func (d *driver) connect() bool {
 func (d *driver) run(signals <-chan os.Signal) {
 	d.launched = true
 	var launching, following sync.WaitGroup
-	for _, f := range d.flocks {
+	for _, f := range d.taskSets {
 		launching.Go(func() { f.link.Send(&wire.ToTasks{Body: &wire.ToTasks_Launch{Launch: f.launch}}) })
 	}
 	launching.Wait()
-	for _, f := range d.flocks {
+	for _, f := range d.taskSets {
 		following.Go(func() {
 			if err := f.follow(d.hear); err != nil {
 				d.fail(fmt.Errorf("%s: %w", f.name, err), NotStarted)
@@ -167,7 +167,7 @@ func (d *driver) run(signals <-chan os.Signal) {
 				giveUp = time.After(2 * core.KillGrace)
 				time.AfterFunc(notice, d.stop)
 			} else if d.caught == 0 {
-				tell(d.flocks, &wire.ToTasks{Body: &wire.ToTasks_Signal{Signal: int32(sig)}})
+				tell(d.taskSets, &wire.ToTasks{Body: &wire.ToTasks_Signal{Signal: int32(sig)}})
 			}
 		}
 	}
@@ -183,15 +183,15 @@ func shortestLimit(parts []*Part) (limit time.Duration) {
 }
 
 // tell sends an order, and does not wait.
-func tell(flocks []*flock, order *wire.ToTasks) {
-	links := make([]*Link, len(flocks))
-	for i, f := range flocks {
+func tell(taskSets []*taskSet, order *wire.ToTasks) {
+	links := make([]*Link, len(taskSets))
+	for i, f := range taskSets {
 		links[i] = f.link
 	}
 	sendAll(links, order)
 }
 
-func (d *driver) hear(from *flock, news *wire.FromTasks) {
+func (d *driver) hear(from *taskSet, news *wire.FromTasks) {
 	if news.Rank < 0 || int(news.Rank) >= len(d.codes) {
 		return
 	}

@@ -16,12 +16,12 @@ type Group struct {
 	// Environment is the caller's, or in another group what a script there would be told.
 	Environment []string
 
-	// door is nil in the caller's own group. In another, everything goes through it.
-	door   *wire.Door
-	desk   net.Conn
-	link   *Link
-	layout *wire.Layout
-	names  []string
+	// endpoint is nil in the caller's own group. In another, everything goes through it.
+	endpoint  *wire.Endpoint
+	allocator net.Conn
+	link      *Link
+	layout    *wire.Layout
+	names     []string
 }
 
 // Job returns the id of the group's job.
@@ -50,7 +50,7 @@ func (j *Job) Reach(piece int) (*Group, error) {
 	if own, _ := j.own.Piece(); piece == own {
 		return j.own, nil
 	}
-	g := &Group{door: DoorOfPiece(j.own.layout.Order, piece)}
+	g := &Group{endpoint: EndpointOfPiece(j.own.layout.Order, piece)}
 	if err := g.enter(); err != nil {
 		return nil, fmt.Errorf("cannot run tasks in het group %d: %w", piece, err)
 	}
@@ -61,11 +61,11 @@ func (g *Group) enter() (err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), Endurance)
 	defer cancel()
 	// The piece may be replacing its first node.
-	if g.desk, err = dial(ctx, net.Dialer{Control: giveUpSoon}, g.door, 2*core.StartWindow); err != nil {
+	if g.allocator, err = dial(ctx, net.Dialer{Control: giveUpSoon}, g.endpoint, 2*core.StartWindow); err != nil {
 		return err
 	}
-	g.link = NewLink(g.desk, g.desk)
-	reception, err := ask(ctx, g.desk, g.link, &wire.Errand{Body: &wire.Errand_Desk{Desk: true}})
+	g.link = NewLink(g.allocator, g.allocator)
+	reception, err := ask(ctx, g.allocator, g.link, &wire.Errand{Body: &wire.Errand_Allocator{Allocator: true}})
 	if err != nil {
 		return err
 	}
@@ -97,7 +97,7 @@ func (g *Group) await(claim *wire.Claim) (*wire.Grant, error) {
 
 // gone marks the loss of another group's watchdog as that of a node.
 func (g *Group) gone(err error) error {
-	if g.door != nil {
+	if g.endpoint != nil {
 		return lostError{err}
 	}
 	return err
@@ -109,7 +109,7 @@ const loopback = "localhost"
 // hostOf returns the host of a node's agent.
 func (g *Group) hostOf(node int32) string {
 	roster := g.layout.Roster
-	host, _, err := net.SplitHostPort(roster.Doors[roster.Door[node]].Address)
+	host, _, err := net.SplitHostPort(roster.Endpoints[roster.Endpoint[node]].Address)
 	if err != nil {
 		host = g.layout.Order.Setting.Host
 	}
@@ -119,13 +119,13 @@ func (g *Group) hostOf(node int32) string {
 	return host
 }
 
-// wayTo lists the doors that lead to one in the group's roster.
-func (g *Group) wayTo(door *wire.Door) (way []*wire.Door) {
-	if g.door != nil {
-		way = append(way, g.door)
+// wayTo lists the endpoints that lead to one in the group's roster.
+func (g *Group) wayTo(endpoint *wire.Endpoint) (way []*wire.Endpoint) {
+	if g.endpoint != nil {
+		way = append(way, g.endpoint)
 	}
-	if door.Address != "" || door.Trouble != "" {
-		way = append(way, door)
+	if endpoint.Address != "" || endpoint.Trouble != "" {
+		way = append(way, endpoint)
 	}
 	return way
 }

@@ -14,15 +14,15 @@ import (
 // absenceNoted is how long ranks wait in MPI_Init before the user is told for whom.
 const absenceNoted = time.Minute
 
-// A hub joins the wire-up of a step's agents. It holds their fences, passes on their
+// A hub joins the wire-up of a step's agents. It holds their barriers, passes on their
 // fetches, and notices when the world can no longer be whole.
 type hub struct {
 	ranks     []member
 	collapsed func(*collapse)
 	warn      func(string)
 
-	mu     sync.Mutex
-	fences map[string]*fence // by their protocol, and the ranks that they wait for
+	mu       sync.Mutex
+	barriers map[string]*barrier // by their protocol, and the ranks that they wait for
 	// first is the first rank to have joined, and worlds the most times that any has.
 	// A task may run one MPI program after another.
 	first   *member
@@ -33,7 +33,7 @@ type hub struct {
 // A member is one rank's part in wire-up.
 type member struct {
 	*task
-	flock    *flock
+	taskSet  *taskSet
 	protocol wire.WireUp_Protocol
 	// joins and leaves count its calls of MPI_Init and MPI_Finalize.
 	joins, leaves int
@@ -41,10 +41,10 @@ type member struct {
 	code *int
 }
 
-type fence struct {
-	arrived int
-	data    []byte
-	flocks  []*flock
+type barrier struct {
+	arrived  int
+	data     []byte
+	taskSets []*taskSet
 }
 
 // A collapse is the end of an MPI world, and its step's exit code.
@@ -53,11 +53,11 @@ type collapse struct {
 	code  int
 }
 
-func newHub(tasks []*task, flocks []*flock, collapsed func(*collapse), warn func(string)) *hub {
-	h := &hub{ranks: make([]member, len(tasks)), collapsed: collapsed, warn: warn, fences: map[string]*fence{}, running: len(tasks)}
-	for _, f := range flocks {
+func newHub(tasks []*task, taskSets []*taskSet, collapsed func(*collapse), warn func(string)) *hub {
+	h := &hub{ranks: make([]member, len(tasks)), collapsed: collapsed, warn: warn, barriers: map[string]*barrier{}, running: len(tasks)}
+	for _, f := range taskSets {
 		for _, m := range f.launch.Tasks {
-			h.ranks[m.Rank] = member{task: tasks[m.Rank], flock: f}
+			h.ranks[m.Rank] = member{task: tasks[m.Rank], taskSet: f}
 		}
 	}
 	return h
@@ -65,7 +65,7 @@ func newHub(tasks []*task, flocks []*flock, collapsed func(*collapse), warn func
 
 func (h *hub) has(rank int32) bool { return rank >= 0 && int(rank) < len(h.ranks) }
 
-func (h *hub) hear(from *flock, news *wire.WireUp) {
+func (h *hub) hear(from *taskSet, news *wire.WireUp) {
 	if !h.has(news.Rank) {
 		return
 	}
@@ -78,31 +78,31 @@ func (h *hub) hear(from *flock, news *wire.WireUp) {
 		m.leaves = m.joins
 	case *wire.WireUp_Abort_:
 		h.collapsed(&collapse{fmt.Errorf("%s %s", m, body.Abort.Cause), cmp.Or(int(uint8(body.Abort.Code)), 1)})
-	case *wire.WireUp_Fence_:
-		h.arrive(from, m.protocol, body.Fence)
+	case *wire.WireUp_Barrier_:
+		h.arrive(from, m.protocol, body.Barrier)
 	case *wire.WireUp_Fetch_:
 		if h.has(body.Fetch.Owner) {
-			pass(news, h.ranks[body.Fetch.Owner].flock)
+			pass(news, h.ranks[body.Fetch.Owner].taskSet)
 		}
 	case *wire.WireUp_Answer:
-		pass(news, m.flock)
+		pass(news, m.taskSet)
 	}
 }
 
-func pass(news *wire.WireUp, to ...*flock) {
+func pass(news *wire.WireUp, to ...*taskSet) {
 	tell(to, &wire.ToTasks{Body: &wire.ToTasks_WireUp{WireUp: news}})
 }
 
-func (h *hub) arrive(from *flock, protocol wire.WireUp_Protocol, at *wire.WireUp_Fence) {
+func (h *hub) arrive(from *taskSet, protocol wire.WireUp_Protocol, at *wire.WireUp_Barrier) {
 	name := fmt.Sprint(protocol, at.Ranks)
-	f := cmp.Or(h.fences[name], &fence{})
-	h.fences[name], f.arrived, f.data = f, f.arrived+int(at.Arrived), append(f.data, at.Data...)
-	if !slices.Contains(f.flocks, from) {
-		f.flocks = append(f.flocks, from)
+	f := cmp.Or(h.barriers[name], &barrier{})
+	h.barriers[name], f.arrived, f.data = f, f.arrived+int(at.Arrived), append(f.data, at.Data...)
+	if !slices.Contains(f.taskSets, from) {
+		f.taskSets = append(f.taskSets, from)
 	}
 	if f.arrived >= cmp.Or(len(at.Ranks), len(h.ranks)) {
-		delete(h.fences, name)
-		pass(&wire.WireUp{Body: &wire.WireUp_Fence_{Fence: &wire.WireUp_Fence{Ranks: at.Ranks, Data: f.data}}}, f.flocks...)
+		delete(h.barriers, name)
+		pass(&wire.WireUp{Body: &wire.WireUp_Barrier_{Barrier: &wire.WireUp_Barrier{Ranks: at.Ranks, Data: f.data}}}, f.taskSets...)
 	}
 }
 

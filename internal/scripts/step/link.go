@@ -30,8 +30,8 @@ import (
 const (
 	// MarkName is the variable that names a process's watchdog.
 	MarkName = "TUTTI_RUN"
-	// ShepherdWord makes the watchdog verb run one agent's tasks of a step.
-	ShepherdWord = "tasks"
+	// SupervisorWord makes the watchdog verb run one agent's tasks of a step.
+	SupervisorWord = "tasks"
 	// Chunk is the most input or output in one message, and so the longest line that stays whole.
 	Chunk = 32 << 10
 	// Endurance is how long a step waits for a node that does not answer. It outlasts the usual
@@ -119,10 +119,10 @@ func Self(args ...string) *exec.Cmd {
 	return &exec.Cmd{Path: "/proc/self/exe", Args: append([]string{"tutti"}, args...), Env: []string{}, Dir: "/"}
 }
 
-// Shepherd returns a command that runs tasks. Its environment must have the mark.
+// Supervisor returns a command that runs tasks. Its environment must have the mark.
 // In a group of its own, it is spared when its caller's group is signalled.
-func Shepherd(env []string, tasks int) *exec.Cmd {
-	cmd := Self("watchdog", ShepherdWord)
+func Supervisor(env []string, tasks int) *exec.Cmd {
+	cmd := Self("watchdog", SupervisorWord)
 	cmd.Env, cmd.Stderr, cmd.SysProcAttr = env, os.Stderr, &syscall.SysProcAttr{Setpgid: true}
 	// Each time that a process with threads outgrows its table of descriptors, the kernel stops it for tens of
 	// milliseconds. One high descriptor, set before it has threads, makes the table large enough at no such cost.
@@ -132,7 +132,7 @@ func Shepherd(env []string, tasks int) *exec.Cmd {
 	return cmd
 }
 
-// FilesFor returns the most descriptors that a shepherd needs for so many tasks.
+// FilesFor returns the most descriptors that a supervisor needs for so many tasks.
 func FilesFor(tasks int) int {
 	const each, besides = 12, 40
 	return each*min(max(tasks, 0), MaxPerAgent) + besides
@@ -144,29 +144,31 @@ func PublicName(secret string) string {
 	return fmt.Sprintf("tutti-%.16x", sha256.Sum256([]byte(secret)))
 }
 
-// Desk returns the address at which the watchdog with this mark listens.
-func Desk(mark string) *net.UnixAddr { return &net.UnixAddr{Net: "unix", Name: "@" + PublicName(mark)} }
+// Allocator returns the address at which the watchdog with this mark listens.
+func Allocator(mark string) *net.UnixAddr {
+	return &net.UnixAddr{Net: "unix", Name: "@" + PublicName(mark)}
+}
 
 // Stopping reports whether a watchdog has begun to stop its processes, or is gone.
 func Stopping(mark string) bool {
-	conn, err := net.DialUnix("unix", nil, Desk(mark))
+	conn, err := net.DialUnix("unix", nil, Allocator(mark))
 	if err == nil {
 		conn.Close()
 	}
 	return errors.Is(err, syscall.ECONNREFUSED)
 }
 
-// DoorOfPiece returns where a piece of a hetjob, other than the first, takes commands.
-func DoorOfPiece(order *wire.StartShare, piece int) *wire.Door {
+// EndpointOfPiece returns where a piece of a hetjob, other than the first, takes commands.
+func EndpointOfPiece(order *wire.StartShare, piece int) *wire.Endpoint {
 	meeting := order.Setting.Meeting
-	return &wire.Door{
+	return &wire.Endpoint{
 		Address: net.JoinHostPort(meeting.Leads[piece], strconv.Itoa(jobenv.Port(order, piece))),
 		Key:     meeting.Rendezvous + strconv.Itoa(piece),
 	}
 }
 
 // Lock returns a configuration with which each end of a connection proves that it
-// has a door's key. Both derive one key pair from it, and accept no other.
+// has an endpoint's key. Both derive one key pair from it, and accept no other.
 func Lock(key string) (*tls.Config, error) {
 	seed := sha256.Sum256([]byte("door " + key))
 	private := ed25519.NewKeyFromSeed(seed[:])

@@ -1,7 +1,7 @@
 // Package step runs a command, from within a script, as tasks on the script's nodes.
 //
 // The caller learns from its watchdog where the nodes are, and talks straight to
-// a shepherd process on each of their agents. A launch is sent once and never
+// a supervisor process on each of their agents. A launch is sent once and never
 // again, so no task can run twice. No scheduler or agent carries any of it.
 package step
 
@@ -37,7 +37,7 @@ type Request struct {
 type Part struct {
 	*Group
 	*Request
-	flocks []*flock
+	taskSets []*taskSet
 }
 
 // A Job is the running piece that this process belongs to.
@@ -60,16 +60,16 @@ func (j *Job) Join() (*Group, error) {
 	if mark == "" {
 		return nil, errors.New("this works only inside a job's script; put the command in one, and submit that")
 	}
-	desk, err := DialDesk(mark)
+	allocator, err := DialAllocator(mark)
 	if err != nil {
 		return nil, fmt.Errorf("the job is ending, or its script runs on another machine: %w", err)
 	}
-	j.own = &Group{Environment: os.Environ(), desk: desk, link: NewLink(desk, desk)}
+	j.own = &Group{Environment: os.Environ(), allocator: allocator, link: NewLink(allocator, allocator)}
 	if err := j.own.readLayout(); err != nil {
 		return nil, err
 	}
 	if j.own.layout.Version != Version {
-		return nil, j.handOver(mark, desk)
+		return nil, j.handOver(mark, allocator)
 	}
 	return j.own, nil
 }
@@ -77,9 +77,9 @@ func (j *Job) Join() (*Group, error) {
 // Run runs one step, whose parts are in the order of their groups. It returns the highest
 // of the tasks' exit codes, and an error unless that is zero.
 func (j *Job) Run(parts ...*Part) (int, error) {
-	defer j.own.desk.Close()
+	defer j.own.allocator.Close()
 	for _, p := range parts {
-		defer p.desk.Close()
+		defer p.allocator.Close()
 	}
 	tasks, err := j.placeAll(parts)
 	if err != nil {
@@ -94,22 +94,22 @@ func (j *Job) Run(parts ...*Part) (int, error) {
 	return j.drive(parts, tasks)
 }
 
-// gather makes a flock of the part's tasks on each agent.
+// gather makes a task set of the part's tasks on each agent.
 func (p *Part) gather(tasks []*task, env []string, world *wire.World) error {
 	roster := p.layout.Roster
 	_, crowded := hostsOf(tasks)
-	byDoor := map[int32]*flock{}
+	byEndpoint := map[int32]*taskSet{}
 	for _, t := range tasks {
 		if t.part != p {
 			continue
 		}
-		door := roster.Door[t.node]
-		if byDoor[door] == nil {
-			byDoor[door] = newFlock(p.wayTo(roster.Doors[door]), t.Node, p.Request, env)
-			byDoor[door].launch.World, byDoor[door].launch.Crowded = world, crowded && p.MPI == Daemons
-			p.flocks = append(p.flocks, byDoor[door])
+		endpoint := roster.Endpoint[t.node]
+		if byEndpoint[endpoint] == nil {
+			byEndpoint[endpoint] = newTaskSet(p.wayTo(roster.Endpoints[endpoint]), t.Node, p.Request, env)
+			byEndpoint[endpoint].launch.World, byEndpoint[endpoint].launch.Crowded = world, crowded && p.MPI == Daemons
+			p.taskSets = append(p.taskSets, byEndpoint[endpoint])
 		}
-		f := byDoor[door]
+		f := byEndpoint[endpoint]
 		f.launch.Tasks = append(f.launch.Tasks, &wire.Launch_Member{Rank: int32(t.Rank), Env: t.variables()})
 		if len(f.launch.Tasks) > MaxPerAgent {
 			return fmt.Errorf("this would start more than %d tasks on the machine of %s, which is the limit; "+

@@ -31,7 +31,7 @@ func TestShapes(t *testing.T) {
 	}
 }
 
-func TestADoorOpensOnlyToItsKey(t *testing.T) {
+func TestAnEndpointOpensOnlyToItsKey(t *testing.T) {
 	lock := func(key string) *tls.Config {
 		config, err := Lock(key)
 		if err != nil {
@@ -39,13 +39,13 @@ func TestADoorOpensOnlyToItsKey(t *testing.T) {
 		}
 		return config
 	}
-	door, err := tls.Listen("tcp", "127.0.0.1:0", lock("right"))
+	endpoint, err := tls.Listen("tcp", "127.0.0.1:0", lock("right"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer door.Close()
+	defer endpoint.Close()
 	go func() {
-		for conn, err := door.Accept(); err == nil; conn, err = door.Accept() {
+		for conn, err := endpoint.Accept(); err == nil; conn, err = endpoint.Accept() {
 			fmt.Fprint(conn, "in")
 			conn.Close()
 		}
@@ -54,7 +54,7 @@ func TestADoorOpensOnlyToItsKey(t *testing.T) {
 	careless.VerifyConnection, keyless.VerifyConnection, keyless.Certificates = nil, nil, nil
 	for name, config := range map[string]*tls.Config{"right": lock("right"), "wrong": lock("wrong"), "careless": careless, "keyless": keyless} {
 		var heard []byte
-		conn, err := tls.Dial("tcp", door.Addr().String(), config)
+		conn, err := tls.Dial("tcp", endpoint.Addr().String(), config)
 		if err == nil {
 			heard, _ = io.ReadAll(conn)
 			conn.Close()
@@ -67,8 +67,8 @@ func TestADoorOpensOnlyToItsKey(t *testing.T) {
 	}
 }
 
-func TestADesksAddressHidesItsMark(t *testing.T) {
-	if name := Desk("secret").Name; strings.Contains(name, "secret") || name == Desk("other").Name {
+func TestAnAllocatorsAddressHidesItsMark(t *testing.T) {
+	if name := Allocator("secret").Name; strings.Contains(name, "secret") || name == Allocator("other").Name {
 		t.Errorf("the address is %q", name)
 	}
 }

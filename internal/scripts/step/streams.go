@@ -18,8 +18,8 @@ import (
 // streams are the standard files of a step's tasks. The caller opens them all, so
 // they need exist only on the script's node.
 type streams struct {
-	// readers has the flocks that each input goes to.
-	readers map[io.Reader][]*flock
+	// readers has the task sets that each input goes to.
+	readers map[io.Reader][]*taskSet
 	// outputs and errors are by rank.
 	outputs, errors []*sink
 	// width is that of a label, or zero for none.
@@ -35,7 +35,7 @@ type sink struct {
 }
 
 func (j *Job) openStreams(parts []*Part, tasks []*task) (*streams, error) {
-	s := &streams{readers: map[io.Reader][]*flock{}}
+	s := &streams{readers: map[io.Reader][]*taskSet{}}
 	if slices.ContainsFunc(parts, func(p *Part) bool { return p.Label }) {
 		s.width = len(strconv.Itoa(len(tasks) - 1))
 	}
@@ -97,7 +97,7 @@ func (j *Job) openInput(s *streams, r *Part, tasks []*task) (err error) {
 		}
 		input, err = os.Open(name)
 	}
-	for _, f := range r.flocks {
+	for _, f := range r.taskSets {
 		reads := false
 		for _, member := range f.launch.Tasks {
 			member.ReadsInput = notRank != nil || int(member.Rank) == only
@@ -110,7 +110,7 @@ func (j *Job) openInput(s *streams, r *Part, tasks []*task) (err error) {
 	return err
 }
 
-// write passes on any output in a shepherd's news.
+// write passes on any output in a supervisor's news.
 func (s *streams) write(news *wire.FromTasks) error {
 	to, data := s.outputs[news.Rank], news.GetOutput()
 	if len(data) == 0 {

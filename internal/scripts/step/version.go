@@ -20,7 +20,7 @@ const Version = 1
 // lendPoll is how often a caller looks for an agent that is restarting.
 const lendPoll = 200 * time.Millisecond
 
-func lender(mark string) *net.UnixAddr { return Desk("program of " + mark) }
+func lender(mark string) *net.UnixAddr { return Allocator("program of " + mark) }
 
 // Lend hands program to every caller of the script with this mark, until the result is closed.
 // It then closes program.
@@ -72,12 +72,12 @@ func Borrow(mark string, watchdogsUser uint32) (*os.File, error) {
 }
 
 // handOver runs this command again as the program of the script's watchdog. It returns only if it cannot.
-func (j *Job) handOver(mark string, desk *net.UnixConn) error {
-	watchdog, err := PeerOf(desk)
+func (j *Job) handOver(mark string, allocator *net.UnixConn) error {
+	watchdog, err := PeerOf(allocator)
 	if err != nil {
 		return err
 	}
-	desk.Close()
+	allocator.Close()
 	program, err := Borrow(mark, watchdog.Uid)
 	if err != nil {
 		j.Warn("this job began under another version of tutti, so the step waits for its node's agent to restart")

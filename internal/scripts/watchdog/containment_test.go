@@ -111,13 +111,13 @@ func TestAShutdownNeverTellsAStepsCallerThatItsTasksAreDone(t *testing.T) {
 	r.awaitEnd(wire.Outcome_OUTCOME_NODE_FAILURE)
 }
 
-// launch starts one task behind a door, in the rig's working folder.
-func (r *rig) launch(door *wire.Door, args ...string) *step.Link {
-	config, err := step.Lock(door.Key)
+// launch starts one task behind an endpoint, in the rig's working folder.
+func (r *rig) launch(endpoint *wire.Endpoint, args ...string) *step.Link {
+	config, err := step.Lock(endpoint.Key)
 	if err != nil {
 		r.Fatal(err)
 	}
-	conn, err := tls.Dial("tcp", door.Address, config)
+	conn, err := tls.Dial("tcp", endpoint.Address, config)
 	if err == nil {
 		r.Cleanup(func() { conn.Close() })
 		err = conn.SetDeadline(time.Now().Add(patience))

@@ -126,7 +126,7 @@ func TestAScriptThatDiesWithItsWatchdogRanUntilThen(t *testing.T) {
 			r := newRig(t, "echo $$ >pids; exec sleep 100")
 			r.scripts.Start(r.order)
 			started := core.Time(r.await(func(s *wire.ShareState) bool { return s.Ran }).Started)
-			f, watchdog := r.scripts.wards[r.order.Share].folder, r.watchdogPid()
+			f, watchdog := r.scripts.handles[r.order.Share].folder, r.watchdogPid()
 			r.eventually("it has run for a while", func() bool { return f.lastPulse() > started.Add(time.Second) })
 			r.scripts.Close()
 			if err := syscall.Kill(watchdog, syscall.SIGKILL); err != nil {
@@ -134,9 +134,9 @@ func TestAScriptThatDiesWithItsWatchdogRanUntilThen(t *testing.T) {
 			}
 			r.eventually("the watchdog is dead", func() bool { return !alive(watchdog) })
 			lived := Now().Sub(started)
-			if charge, err := f.charge(); rebooted && err == nil {
-				charge.Boot = "another"
-				_ = f.write(chargeFile, charge, false)
+			if spec, err := f.spec(); rebooted && err == nil {
+				spec.Boot = "another"
+				_ = f.write(specFile, spec, false)
 			}
 			time.Sleep(2 * pulseEvery)
 			r.open()

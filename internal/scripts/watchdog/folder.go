@@ -19,8 +19,8 @@ import (
 type folder string
 
 const (
-	// chargeFile is written once, before the watchdog starts.
-	chargeFile = "charge"
+	// specFile is written once, before the watchdog starts.
+	specFile = "charge"
 	// accountFile is replaced by the watchdog at each change.
 	accountFile = "account"
 	// rosterFile is written by the agent, once the script's other shares have started.
@@ -42,7 +42,7 @@ const (
 
 func (f folder) path(name string) string { return filepath.Join(string(f), name) }
 
-func (f folder) create(charge *rows.WatchdogCharge) error {
+func (f folder) create(spec *rows.WatchdogSpec) error {
 	if err := os.Mkdir(string(f), 0o700); err != nil {
 		return err
 	}
@@ -51,21 +51,21 @@ func (f folder) create(charge *rows.WatchdogCharge) error {
 			return &os.PathError{Op: "mkfifo", Path: f.path(name), Err: err}
 		}
 	}
-	if err := f.write(chargeFile, charge, true); err != nil {
+	if err := f.write(specFile, spec, true); err != nil {
 		return err
 	}
 	return syncPath(filepath.Dir(string(f)))
 }
 
-func (f folder) charge() (*rows.WatchdogCharge, error) {
-	charge := &rows.WatchdogCharge{}
-	if err := f.read(chargeFile, charge); err != nil {
+func (f folder) spec() (*rows.WatchdogSpec, error) {
+	spec := &rows.WatchdogSpec{}
+	if err := f.read(specFile, spec); err != nil {
 		return nil, err
 	}
-	if charge.Version != formatVersion {
-		return nil, fmt.Errorf("%s has format %d, and this program reads format %d", f.path(chargeFile), charge.Version, formatVersion)
+	if spec.Version != formatVersion {
+		return nil, fmt.Errorf("%s has format %d, and this program reads format %d", f.path(specFile), spec.Version, formatVersion)
 	}
-	return charge, nil
+	return spec, nil
 }
 
 // account returns what the watchdog last said. Only its last word is synced, so

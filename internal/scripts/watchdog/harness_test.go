@@ -162,4 +162,4 @@ func (r *rig) wantGone(pids []int) {
 	}
 }
 
-func (r *rig) watchdogPid() int { return int(r.scripts.wards[r.order.Share].read().Pid) }
+func (r *rig) watchdogPid() int { return int(r.scripts.handles[r.order.Share].read().Pid) }

@@ -21,17 +21,17 @@ import (
 )
 
 // execScript turns this process into the script's program, with what its submitter passed on.
-func execScript(charge *rows.WatchdogCharge, owner *user.User, dir string, program []string, file string) error {
-	script := charge.Order.Task.Script
+func execScript(spec *rows.WatchdogSpec, owner *user.User, dir string, program []string, file string) error {
+	script := spec.Order.Task.Script
 	cannotRun := func(err error) error { return fmt.Errorf("cannot run the script with %.200q: %w", program[0], err) }
 	if err := unix.Access(program[0], unix.X_OK); err != nil {
 		return cannotRun(err)
 	}
-	env, err := scriptEnvironment(charge, owner, dir, program)
+	env, err := scriptEnvironment(spec, owner, dir, program)
 	if err != nil {
 		return err
 	}
-	if err := begin(charge.Order); err != nil {
+	if err := begin(spec.Order); err != nil {
 		return err
 	}
 	if script.Login {
@@ -39,8 +39,8 @@ func execScript(charge *rows.WatchdogCharge, owner *user.User, dir string, progr
 		if err := syscall.Close(inherited); err != nil {
 			return err
 		}
-		script.Env = append(loginEnvironment(charge, owner), script.Env...)
-		if env, err = scriptEnvironment(charge, owner, dir, program); err != nil {
+		script.Env = append(loginEnvironment(spec, owner), script.Env...)
+		if env, err = scriptEnvironment(spec, owner, dir, program); err != nil {
 			return startedError{err}
 		}
 	}
@@ -56,12 +56,12 @@ func execScript(charge *rows.WatchdogCharge, owner *user.User, dir string, progr
 // A startedError came after the watchdog had been told of the start, so it goes to the job's output.
 type startedError struct{ error }
 
-func scriptEnvironment(charge *rows.WatchdogCharge, owner *user.User, dir string, program []string) ([]string, error) {
-	env, err := jobenv.WithTempDir(environment(charge, owner, dir))
+func scriptEnvironment(spec *rows.WatchdogSpec, owner *user.User, dir string, program []string) ([]string, error) {
+	env, err := jobenv.WithTempDir(environment(spec, owner, dir))
 	if err != nil {
 		warn(err)
 	}
-	if env, err = outlastProfile(charge, program, env); err != nil {
+	if env, err = outlastProfile(spec, program, env); err != nil {
 		return nil, fmt.Errorf("%w: %w", errUnsaved, err)
 	}
 	return env, nil
@@ -72,7 +72,7 @@ func warn(err error) { fmt.Fprintln(os.Stderr, "tutti: warning:", err) }
 
 // loginEnvironment returns the variables of the owner's login shell. If that fails, the
 // script runs without them, as it would after a broken profile.
-func loginEnvironment(charge *rows.WatchdogCharge, owner *user.User) []string {
+func loginEnvironment(spec *rows.WatchdogSpec, owner *user.User) []string {
 	shell := "/bin/sh"
 	if fields := passwdEntry(owner.Username); fields != nil {
 		shell = cmp.Or(strings.TrimSpace(fields[6]), shell)
@@ -80,12 +80,12 @@ func loginEnvironment(charge *rows.WatchdogCharge, owner *user.User) []string {
 	// A profile may print anything before the mark. The dash makes a login shell of any kind.
 	cmd := &exec.Cmd{
 		Path: shell, Args: []string{"-" + filepath.Base(shell), "-c", "/bin/echo $" + step.MarkName + "; /usr/bin/env -0"},
-		Env: append(jobenv.OfOwner(owner), "SHELL="+shell, mark(charge)),
+		Env: append(jobenv.OfOwner(owner), "SHELL="+shell, mark(spec)),
 		// A profile may leave a daemon with the pipe open.
 		WaitDelay: 100 * time.Millisecond,
 	}
 	output, err := cmd.Output()
-	_, entries, found := strings.Cut(string(output), filepath.Base(charge.Scratch)+"\n")
+	_, entries, found := strings.Cut(string(output), filepath.Base(spec.Scratch)+"\n")
 	if !found {
 		warn(fmt.Errorf("the login shell %s gave no environment: %w", shell, cmp.Or(err, os.ErrNotExist)))
 	}

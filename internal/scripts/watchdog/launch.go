@@ -29,14 +29,14 @@ var (
 // is a process of its own so that it has nothing but the owner's rights when it
 // opens the owner's paths, and so that a hung file system cannot hold up the
 // watchdog. It tells the watchdog how it went on a pipe that exec closes.
-func launch(charge *rows.WatchdogCharge) error {
-	takeBrand(charge)
+func launch(spec *rows.WatchdogSpec) error {
+	takeBrand(spec)
 	become := becomeScript
-	if standsBy(charge.Order) {
+	if standsBy(spec.Order) {
 		become = standBy
 	}
-	launcher.watch(charge.Order.Window)
-	err := become(charge)
+	launcher.watch(spec.Order.Window)
+	err := become(spec)
 	launcher.finish()
 	if _, late := errors.AsType[startedError](err); late || err == nil {
 		return err
@@ -62,16 +62,16 @@ func tell(word *wire.ShareState) error {
 	return err
 }
 
-func becomeScript(charge *rows.WatchdogCharge) error {
-	order := charge.Order
+func becomeScript(spec *rows.WatchdogSpec) error {
+	order := spec.Order
 	owner, err := becomeOwner(order.Task)
 	if err != nil {
 		return err
 	}
-	launcher.enter("saving the script in %s", filepath.Dir(charge.Scratch))
+	launcher.enter("saving the script in %s", filepath.Dir(spec.Scratch))
 	text := clean(order.Task.Script.Text)
-	file := filepath.Join(charge.Scratch, "script")
-	if err := os.Mkdir(charge.Scratch, 0o700); err != nil {
+	file := filepath.Join(spec.Scratch, "script")
+	if err := os.Mkdir(spec.Scratch, 0o700); err != nil {
 		return fmt.Errorf("%w: %w", errUnsaved, err)
 	}
 	if err := os.WriteFile(file, []byte(text), 0o700); err != nil {
@@ -87,7 +87,7 @@ func becomeScript(charge *rows.WatchdogCharge) error {
 		return err
 	}
 	launcher.enter("setting up its environment")
-	return execScript(charge, owner, dir, interpreter(text), file)
+	return execScript(spec, owner, dir, interpreter(text), file)
 }
 
 // begin is the last step before anything of the owner's can run.
@@ -103,9 +103,9 @@ func begin(order *wire.StartShare) error {
 	return tell(&wire.ShareState{Started: int64(now), Told: jobspec.Told(order)})
 }
 
-func removeScratch(charge *rows.WatchdogCharge) {
-	_ = os.RemoveAll(charge.Scratch) // It is the owner's, who may have made it impossible to remove.
-	pmix.RemoveFolders(filepath.Base(charge.Scratch))
+func removeScratch(spec *rows.WatchdogSpec) {
+	_ = os.RemoveAll(spec.Scratch) // It is the owner's, who may have made it impossible to remove.
+	pmix.RemoveFolders(filepath.Base(spec.Scratch))
 }
 
 // dieWithWatchdog must follow the change of user, which would undo it.

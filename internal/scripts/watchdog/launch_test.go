@@ -119,7 +119,7 @@ func TestAHetjobsPieceWhosePortIsTakenSaysSo(t *testing.T) {
 	r.order.Setting.Meeting = &wire.Meeting{Leads: []string{"127.0.0.1", "127.0.0.1"}}
 	for {
 		r.order.Setting.Meeting.Rendezvous = rand.Text()
-		if taken, err := net.Listen("tcp", step.DoorOfPiece(r.order, 1).Address); err == nil {
+		if taken, err := net.Listen("tcp", step.EndpointOfPiece(r.order, 1).Address); err == nil {
 			t.Cleanup(func() { taken.Close() })
 			break
 		} else if !errors.Is(err, syscall.EADDRINUSE) {

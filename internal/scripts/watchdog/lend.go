@@ -10,8 +10,8 @@ import (
 
 // lendProgram lets the steps of an adopted script run its watchdog's program, as [step.Version]
 // explains, until the watchdog is gone or the agent closes. If it cannot, those steps say so.
-func (w *ward) lendProgram() {
-	if standsBy(w.charge.Order) {
+func (w *handle) lendProgram() {
+	if standsBy(w.spec.Order) {
 		return
 	}
 	program, err := os.Open(fmt.Sprint("/proc/", w.read().Pid, "/exe"))
@@ -23,7 +23,7 @@ func (w *ward) lendProgram() {
 		program.Close()
 		return
 	}
-	loan, err := step.Lend(filepath.Base(w.charge.Scratch), program)
+	loan, err := step.Lend(filepath.Base(w.spec.Scratch), program)
 	if err != nil {
 		return
 	}

@@ -14,7 +14,7 @@ func TestARestartedAgentLendsTheWatchdogsProgram(t *testing.T) {
 	r := newRig(t, "sleep 600")
 	r.scripts.Start(r.order)
 	r.await(func(s *wire.ShareState) bool { return s.Phase == wire.ShareState_PHASE_RUNNING })
-	mark, me := filepath.Base(r.scripts.wards[r.order.Share].charge.Scratch), uint32(os.Getuid())
+	mark, me := filepath.Base(r.scripts.handles[r.order.Share].spec.Scratch), uint32(os.Getuid())
 	r.scripts.Close()
 	r.open()
 

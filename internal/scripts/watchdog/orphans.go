@@ -15,25 +15,25 @@ import (
 
 // brand is a script's own value for the limit on file locks, which Linux does not enforce.
 // Unlike a session or an environment, it stays with a process that turns into a daemon.
-func brand(charge *rows.WatchdogCharge) uint64 {
+func brand(spec *rows.WatchdogSpec) uint64 {
 	digest := fnv.New64a()
-	digest.Write([]byte(charge.Scratch))
+	digest.Write([]byte(spec.Scratch))
 	return digest.Sum64()>>2 | 1<<62
 }
 
 // takeBrand brands this process, and all that it makes.
-func takeBrand(charge *rows.WatchdogCharge) {
+func takeBrand(spec *rows.WatchdogSpec) {
 	// It fails where the site has set a hard limit, and the other marks remain.
-	_ = unix.Setrlimit(unix.RLIMIT_LOCKS, &unix.Rlimit{Cur: brand(charge), Max: unix.RLIM_INFINITY})
+	_ = unix.Setrlimit(unix.RLIMIT_LOCKS, &unix.Rlimit{Cur: brand(spec), Max: unix.RLIM_INFINITY})
 }
 
 // killOrphans kills what is left of a script whose watchdog died, and returns once nothing is.
 // With their subreaper gone, its processes are those in its control group, those with its
 // brand, and those of its owner that are in the watchdog's session or carry its mark.
-func killOrphans(charge *rows.WatchdogCharge, account *rows.WatchdogAccount) {
-	cgroup(charge.Cgroup).remove()
-	owner, _ := findOwner(charge.Order.Task.GetUser()) // Without one, the brand must do.
-	branded := fmt.Append(nil, " ", brand(charge), " ")
+func killOrphans(spec *rows.WatchdogSpec, account *rows.WatchdogAccount) {
+	cgroup(spec.Cgroup).remove()
+	owner, _ := findOwner(spec.Order.Task.GetUser()) // Without one, the brand must do.
+	branded := fmt.Append(nil, " ", brand(spec), " ")
 	for ; ; time.Sleep(killRetry) {
 		session := int(account.Pid)
 		if leader, err := statOf(session); err == nil && leader.start != account.PidStart {
@@ -44,7 +44,7 @@ func killOrphans(charge *rows.WatchdogCharge, account *rows.WatchdogAccount) {
 			if bytes.Contains(limits, branded) {
 				return true
 			}
-			return owner != nil && userOf(p.pid) == owner.Uid && (session != 0 && p.session == session || hasInEnvironment(p.pid, mark(charge)))
+			return owner != nil && userOf(p.pid) == owner.Uid && (session != 0 && p.session == session || hasInEnvironment(p.pid, mark(spec)))
 		}}
 		if empty := orphans.kill(); empty {
 			return

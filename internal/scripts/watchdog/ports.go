@@ -33,9 +33,9 @@ func (s *Scripts) Release(share uint64) {
 	}
 }
 
-// takeDoor ends a share's reservation. It returns the socket, so that nobody else can bind its
+// takeEndpoint ends a share's reservation. It returns the socket, so that nobody else can bind its
 // port in between, unless the partners were told that of a share which this one replaces.
-func (s *Scripts) takeDoor(order *wire.StartShare) *os.File {
+func (s *Scripts) takeEndpoint(order *wire.StartShare) *os.File {
 	defer s.Release(order.Share)
 	listener := s.reserved[order.Share]
 	if listener == nil || portOf(listener) != jobenv.Port(order, int(order.Task.Piece)) {
@@ -45,9 +45,9 @@ func (s *Scripts) takeDoor(order *wire.StartShare) *os.File {
 	return socket
 }
 
-// handedDoor returns the socket that this process's parent has passed on, or nil.
-func handedDoor(charge *rows.WatchdogCharge) *os.File {
-	if !charge.HasDoor {
+// handedEndpoint returns the socket that this process's parent has passed on, or nil.
+func handedEndpoint(spec *rows.WatchdogSpec) *os.File {
+	if !spec.HasEndpoint {
 		return nil
 	}
 	return os.NewFile(inherited+1, "door")

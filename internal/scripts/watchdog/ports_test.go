@@ -37,14 +37,14 @@ func isFree(port int) bool {
 	return err == nil
 }
 
-func (r *rig) wantDoorOpen() {
+func (r *rig) wantEndpointOpen() {
 	r.Helper()
-	door := step.DoorOfPiece(r.order, 1)
-	config, err := step.Lock(door.Key)
+	endpoint := step.EndpointOfPiece(r.order, 1)
+	config, err := step.Lock(endpoint.Key)
 	if err != nil {
 		r.Fatal(err)
 	}
-	conn, err := tls.Dial("tcp", door.Address, config)
+	conn, err := tls.Dial("tcp", endpoint.Address, config)
 	if err != nil {
 		r.Fatal(err)
 	}
@@ -62,7 +62,7 @@ func TestAHetjobsPortIsNeverFreeBetweenArmingAndItsEnd(t *testing.T) {
 		}
 		return r.await(func(*wire.ShareState) bool { return true }).Ran
 	})
-	r.wantDoorOpen()
+	r.wantEndpointOpen()
 	r.scripts.Kill(&wire.KillShare{Share: r.order.Share, Outcome: wire.Outcome_OUTCOME_COMPLETED})
 	r.awaitEnd(wire.Outcome_OUTCOME_COMPLETED)
 	r.eventually("the port is free", func() bool { return isFree(port) })
@@ -78,7 +78,7 @@ func TestAShareThatReplacesAnotherListensWhereItsPartnersExpect(t *testing.T) {
 	r.order.Share++
 	r.scripts.Start(r.order)
 	r.await(func(s *wire.ShareState) bool { return s.Ran })
-	r.wantDoorOpen()
+	r.wantEndpointOpen()
 }
 
 func TestAScriptIsToldThePortThatWasFound(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 // account but never a kill.
 type scribe struct {
 	folder   folder
-	charge   *rows.WatchdogCharge
+	spec     *rows.WatchdogSpec
 	accounts chan *rows.WatchdogAccount // holds the latest, until it is taken
 	done     chan struct{}              // closed once the end is recorded
 }
@@ -45,7 +45,7 @@ func (s *scribe) run(abandon func()) {
 		case unsaved = <-s.accounts:
 		case <-time.After(longestNap):
 		}
-		_, err := os.Stat(s.folder.path(chargeFile))
+		_, err := os.Stat(s.folder.path(specFile))
 		gone := errors.Is(err, fs.ErrNotExist)
 		if gone {
 			abandon()
@@ -63,11 +63,11 @@ func (s *scribe) run(abandon func()) {
 }
 
 // restore leaves the last account where the folder was, for the script's charge and outcome.
-// The charge comes last, since an agent takes a folder without one for rubbish.
+// The spec comes last, since an agent takes a folder without one for rubbish.
 func (s *scribe) restore(account *rows.WatchdogAccount) {
 	_ = os.Mkdir(filepath.Dir(string(s.folder)), 0o700) // An agent may have made it again.
 	if os.Mkdir(string(s.folder), 0o700) == nil && s.save(account) == nil {
-		_ = s.folder.write(chargeFile, s.charge, true) // Without it, the script is charged to its last word.
+		_ = s.folder.write(specFile, s.spec, true) // Without it, the script is charged to its last word.
 	}
 }
 

@@ -37,30 +37,30 @@ func interpreter(text string) []string {
 }
 
 // mark is the entry in a script's environment by which its processes can be found.
-func mark(charge *rows.WatchdogCharge) string {
-	return step.MarkName + "=" + filepath.Base(charge.Scratch)
+func mark(spec *rows.WatchdogSpec) string {
+	return step.MarkName + "=" + filepath.Base(spec.Scratch)
 }
 
 // environment returns what the script's own process starts with.
-func environment(charge *rows.WatchdogCharge, owner *user.User, dir string) []string {
-	return jobenv.Merge(jobenv.WithCommands(jobenv.OfScript(charge.Order, owner), charge.Links), []string{
-		"PWD=" + dir, fmt.Sprint("SLURM_TASK_PID=", os.Getpid()), mark(charge),
+func environment(spec *rows.WatchdogSpec, owner *user.User, dir string) []string {
+	return jobenv.Merge(jobenv.WithCommands(jobenv.OfScript(spec.Order, owner), spec.Links), []string{
+		"PWD=" + dir, fmt.Sprint("SLURM_TASK_PID=", os.Getpid()), mark(spec),
 	})
 }
 
 // outlastProfile keeps Slurm's commands on the PATH of a script that starts with
 // "#!/bin/bash -l", whose profile may set PATH afresh. Bash reads BASH_ENV after it.
-func outlastProfile(charge *rows.WatchdogCharge, program, env []string) ([]string, error) {
+func outlastProfile(spec *rows.WatchdogSpec, program, env []string) ([]string, error) {
 	option := program[len(program)-1]
-	if charge.Links == "" || filepath.Base(program[0]) != "bash" || !strings.HasPrefix(option, "-") || !strings.Contains(option, "l") {
+	if spec.Links == "" || filepath.Base(program[0]) != "bash" || !strings.HasPrefix(option, "-") || !strings.Contains(option, "l") {
 		return env, nil
 	}
 	const text = `PATH=$TUTTI_LINKS:$PATH BASH_ENV=$TUTTI_BASH_ENV
 unset TUTTI_LINKS TUTTI_BASH_ENV
 [ ! -r "$BASH_ENV" ] || . "$BASH_ENV"
 `
-	file := filepath.Join(charge.Scratch, "bash-env")
+	file := filepath.Join(spec.Scratch, "bash-env")
 	return jobenv.Merge(env, []string{
-		"TUTTI_LINKS=" + jobenv.Commands(env, charge.Links), "TUTTI_BASH_ENV=" + jobenv.Value(env, "BASH_ENV"), "BASH_ENV=" + file,
+		"TUTTI_LINKS=" + jobenv.Commands(env, spec.Links), "TUTTI_BASH_ENV=" + jobenv.Value(env, "BASH_ENV"), "BASH_ENV=" + file,
 	}), os.WriteFile(file, []byte(text), 0o600)
 }

@@ -39,7 +39,7 @@ type Scripts struct {
 	cgroup     cgroup // the one above all scripts', if any
 	background func(work, done func())
 	adopted    []*wire.StartShare
-	wards      map[uint64]*ward
+	handles    map[uint64]*handle
 	reserved   map[uint64]*net.TCPListener
 	listening  bool
 	checks     singleflight.Group
@@ -70,7 +70,7 @@ func Open(dir string, background func(work, done func())) (*Scripts, error) {
 	}
 	s := &Scripts{
 		dir: dir, tmp: os.TempDir(), boot: string(boot), background: background, reserved: map[uint64]*net.TCPListener{},
-		wards: map[uint64]*ward{}, posted: make(chan struct{}, 1), closed: make(chan struct{}),
+		handles: map[uint64]*handle{}, posted: make(chan struct{}, 1), closed: make(chan struct{}),
 	}
 	if err := s.adoptAll(); err != nil {
 		return nil, errors.Join(err, s.Close())
@@ -92,7 +92,7 @@ func Open(dir string, background func(work, done func())) (*Scripts, error) {
 // watchdog. Orphans that cannot be killed must not keep the agent from its other work.
 func (s *Scripts) awaitDead() {
 	timeout := time.After(orphanPatience)
-	for _, w := range s.wards {
+	for _, w := range s.handles {
 		if !w.died() {
 			continue
 		}
@@ -107,7 +107,7 @@ func (s *Scripts) awaitDead() {
 func (s *Scripts) adoptAll() error {
 	entries, err := os.ReadDir(s.dir)
 	known := map[folder]bool{}
-	for _, w := range s.wards {
+	for _, w := range s.handles {
 		known[w.folder] = true
 	}
 	for _, entry := range entries {
@@ -119,11 +119,11 @@ func (s *Scripts) adoptAll() error {
 }
 
 func (s *Scripts) guards(f folder) bool {
-	return slices.ContainsFunc(s.adopted, func(order *wire.StartShare) bool { return s.wards[order.Share].folder == f })
+	return slices.ContainsFunc(s.adopted, func(order *wire.StartShare) bool { return s.handles[order.Share].folder == f })
 }
 
 func (s *Scripts) adopt(f folder) error {
-	charge, err := f.charge()
+	spec, err := f.spec()
 	if errors.Is(err, fs.ErrNotExist) {
 		// It was being made or removed, so it has no watchdog.
 		return os.RemoveAll(string(f))
@@ -131,9 +131,9 @@ func (s *Scripts) adopt(f folder) error {
 	if err != nil {
 		return err
 	}
-	w := s.newWard(f, charge)
-	s.adopted = append(s.adopted, charge.Order)
-	if w.relay() {
+	w := s.newHandle(f, spec)
+	s.adopted = append(s.adopted, spec.Order)
+	if w.passOn() {
 		go w.follow()
 		go w.lendProgram()
 	} else {
@@ -162,54 +162,54 @@ func (s *Scripts) Adopt() []*wire.StartShare { return s.adopted }
 
 // Start gives a script to a new watchdog.
 func (s *Scripts) Start(order *wire.StartShare) {
-	door, name := s.takeDoor(order), "tutti-script-"+rand.Text()
-	charge := &rows.WatchdogCharge{
-		Version: formatVersion, Order: withFreePort(order), Boot: s.boot, Links: s.Links, HasDoor: door != nil,
+	endpoint, name := s.takeEndpoint(order), "tutti-script-"+rand.Text()
+	spec := &rows.WatchdogSpec{
+		Version: formatVersion, Order: withFreePort(order), Boot: s.boot, Links: s.Links, HasEndpoint: endpoint != nil,
 		Scratch: filepath.Join(s.tmp, name), Cgroup: string(s.cgroup.child(name)),
 	}
-	go s.newWard(folder(filepath.Join(s.dir, fmt.Sprintf("%016x", order.Share))), charge).start(door)
+	go s.newHandle(folder(filepath.Join(s.dir, fmt.Sprintf("%016x", order.Share))), spec).start(endpoint)
 }
 
 // Extend passes a lease on. News tells when the watchdog has it.
 func (s *Scripts) Extend(order *wire.ExtendShare) {
-	s.wards[order.Share].ask(wish{Lease: order.Lease})
+	s.handles[order.Share].ask(wish{Lease: order.Lease})
 }
 
 // Renew puts a script's fence off, and thaws it if it is frozen.
 func (s *Scripts) Renew(renewal *wire.Renewal) {
-	s.wards[renewal.Share].ask(wish{Fence: agent.Granted(renewal)})
+	s.handles[renewal.Share].ask(wish{Fence: agent.Granted(renewal)})
 }
 
 // Kill asks for a script to be stopped, or never started.
 func (s *Scripts) Kill(order *wire.KillShare) {
-	s.wards[order.Share].ask(wish{Kill: order.Outcome, AtOnce: order.AtOnce})
+	s.handles[order.Share].ask(wish{Kill: order.Outcome, AtOnce: order.AtOnce})
 }
 
 // Introduce leaves a roster for the script's watchdog.
 func (s *Scripts) Introduce(roster *wire.Roster) {
 	name := rosterFile
-	if len(roster.Doors) == 0 {
+	if len(roster.Endpoints) == 0 {
 		name = swapFile
 	}
-	s.wards[roster.Share].leave(name, roster)
+	s.handles[roster.Share].leave(name, roster)
 }
 
 // Signal leaves users' signals for the script's watchdog.
 func (s *Scripts) Signal(order *wire.SignalShare) {
-	s.wards[order.Share].leave(signalsFile, order.Signals)
+	s.handles[order.Share].leave(signalsFile, order.Signals)
 }
 
 // Forget removes the record of a script that has ended.
 func (s *Scripts) Forget(share uint64) {
-	f := s.wards[share].folder
-	delete(s.wards, share)
+	f := s.handles[share].folder
+	delete(s.handles, share)
 	// A record that is left behind is reported, and forgotten, after the next restart.
 	s.background(func() { _ = os.RemoveAll(string(f)) }, func() {})
 }
 
 // News returns the states that scripts have reached since the last call.
 func (s *Scripts) News() []*wire.ShareState {
-	if !s.listening && len(s.wards) > 0 {
+	if !s.listening && len(s.handles) > 0 {
 		s.listening = true
 		s.background(func() {
 			select {
@@ -265,7 +265,7 @@ func StopAll(dir string) error {
 	defer s.Close()
 	left := slices.Clone(s.adopted)
 	for _, order := range left {
-		if w := s.wards[order.Share]; w.read().State.Phase != wire.ShareState_PHASE_ENDED {
+		if w := s.handles[order.Share]; w.read().State.Phase != wire.ShareState_PHASE_ENDED {
 			_ = w.folder.write(stoppedFile, &wire.ShareState{}, true) // Without it, the job uses up a try.
 		}
 		s.Kill(&wire.KillShare{Share: order.Share, Outcome: wire.Outcome_OUTCOME_NODE_FAILURE})

@@ -53,7 +53,7 @@ func flushSignals() {
 	}
 }
 
-// awaitStopping gives a watchdog time to heed the signal that its shepherd has had too, if its
+// awaitStopping gives a watchdog time to heed the signal that its supervisor has had too, if its
 // machine is shutting down. The step's caller must not then be told that its tasks are done.
 func awaitStopping(mark string) {
 	for deadline := Now().Add(core.KillGrace); !step.Stopping(mark) && Now() < deadline; {

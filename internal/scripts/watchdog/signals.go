@@ -97,7 +97,7 @@ func (s *signaller) deliver(signal *tuttiv1.Signal, first *os.Process) {
 	inStep := map[int]bool{}
 	for _, p := range descendants() {
 		role := roleOf(p.pid)
-		inStep[p.pid] = inStep[p.parent] || role == shepherdRole
+		inStep[p.pid] = inStep[p.parent] || role == supervisorRole
 		if role == ownersRole && (inStep[p.pid] || target == tuttiv1.Signal_TARGET_ALL) {
 			chosen = append(chosen, p.pid)
 		}
@@ -112,7 +112,7 @@ type role int
 
 const (
 	ownersRole role = iota
-	shepherdRole
+	supervisorRole
 	helperRole // it calls or serves a step
 )
 
@@ -123,8 +123,8 @@ func roleOf(pid int) role {
 	}
 	args = append(args, "", "", "")
 	switch program, verb := filepath.Base(args[0]), args[1]; {
-	case program == "tutti" && verb == "watchdog" && args[2] == step.ShepherdWord:
-		return shepherdRole
+	case program == "tutti" && verb == "watchdog" && args[2] == step.SupervisorWord:
+		return supervisorRole
 	case program == "srun", program == "tutti-pmix", isTutti(pid, program) && slices.Contains([]string{"watchdog", "run"}, verb):
 		return helperRole
 	}

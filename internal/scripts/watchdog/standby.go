@@ -28,20 +28,20 @@ const strangers = 1024
 // runs elsewhere: on another of the piece's agents, or in piece 0 of a hetjob.
 func standsBy(order *wire.StartShare) bool { return !jobspec.RunsScript(order.Task) }
 
-// standBy opens a door, and starts a shepherd for each caller that has its key.
+// standBy opens an endpoint, and starts a supervisor for each caller that has its key.
 // It returns once the watchdog has stopped the share, and their output has left.
-// A door that cannot be opened fails only the commands, as a script may run none.
-func standBy(charge *rows.WatchdogCharge) error {
-	order := charge.Order
+// An endpoint that cannot be opened fails only the commands, as a script may run none.
+func standBy(spec *rows.WatchdogSpec) error {
+	order := spec.Order
 	ctx, cancel := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer cancel()
-	listener, door, env, err := openDoor(charge)
+	listener, endpoint, env, err := openEndpoint(spec)
 	if err != nil && order.Task.Script != nil {
 		return err // Piece 0 could not learn of the trouble.
 	} else if err != nil {
-		door = &wire.Door{Trouble: strings.ToValidUTF8(err.Error(), "?")}
+		endpoint = &wire.Endpoint{Trouble: strings.ToValidUTF8(err.Error(), "?")}
 	}
-	if err := cmp.Or(tell(&wire.ShareState{Door: door}), begin(order)); err != nil {
+	if err := cmp.Or(tell(&wire.ShareState{Endpoint: endpoint}), begin(order)); err != nil {
 		return err // The pipe is still open, to say why.
 	}
 	if err := syscall.Close(inherited); err != nil {
@@ -76,24 +76,24 @@ func standBy(charge *rows.WatchdogCharge) error {
 	return nil
 }
 
-// openDoor becomes the owner and listens. It also returns the shepherds' environment.
-func openDoor(charge *rows.WatchdogCharge) (net.Listener, *wire.Door, []string, error) {
-	order := charge.Order
+// openEndpoint becomes the owner and listens. It also returns the supervisors' environment.
+func openEndpoint(spec *rows.WatchdogSpec) (net.Listener, *wire.Endpoint, []string, error) {
+	order := spec.Order
 	owner, err := becomeOwner(order.Task)
 	if err != nil {
 		return nil, nil, nil, err
 	}
 	host, port := order.Setting.Host, 0
-	door, env := &wire.Door{Key: rand.Text()}, []string{mark(charge)}
+	endpoint, env := &wire.Endpoint{Key: rand.Text()}, []string{mark(spec)}
 	if piece := int(order.Task.Piece); order.Task.Script != nil {
-		door, env, port = step.DoorOfPiece(order, piece), environment(charge, owner, "/"), jobenv.Port(order, piece)
+		endpoint, env, port = step.EndpointOfPiece(order, piece), environment(spec, owner, "/"), jobenv.Port(order, piece)
 	}
-	config, err := step.Lock(door.Key)
+	config, err := step.Lock(endpoint.Key)
 	if err != nil {
 		return nil, nil, nil, err
 	}
 	var listener net.Listener
-	if socket := handedDoor(charge); socket != nil {
+	if socket := handedEndpoint(spec); socket != nil {
 		defer socket.Close()
 		listener, err = net.FileListener(socket)
 	} else {
@@ -102,6 +102,6 @@ func openDoor(charge *rows.WatchdogCharge) (net.Listener, *wire.Door, []string, 
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	door.Address = net.JoinHostPort(host, strconv.Itoa(portOf(listener)))
-	return step.Guard(listener, config), door, env, nil
+	endpoint.Address = net.JoinHostPort(host, strconv.Itoa(portOf(listener)))
+	return step.Guard(listener, config), endpoint, env, nil
 }

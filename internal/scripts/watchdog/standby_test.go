@@ -18,11 +18,11 @@ import (
 	"tutti/internal/scripts/step"
 )
 
-// standBy makes the rig's share one without the script, and returns its door.
-func (r *rig) standBy() *wire.Door {
+// standBy makes the rig's share one without the script, and returns its endpoint.
+func (r *rig) standBy() *wire.Endpoint {
 	r.order.Task.Script, r.order.Setting = nil, &wire.Setting{Host: "127.0.0.1"}
 	r.scripts.Start(r.order)
-	return r.await(func(s *wire.ShareState) bool { return s.Ran }).Door
+	return r.await(func(s *wire.ShareState) bool { return s.Ran }).Endpoint
 }
 
 func TestTasksRunAsTheOwner(t *testing.T) {
@@ -42,8 +42,8 @@ func TestTasksRunAsTheOwner(t *testing.T) {
 func TestNodesAreKeptEvenIfTheyCanRunNoTasks(t *testing.T) {
 	r := newRig(t, "")
 	r.order.Task.User = "no-such-user"
-	if door := r.standBy(); door.Address != "" || !strings.Contains(door.Trouble, "no account") {
-		t.Errorf("the door is %v", door)
+	if endpoint := r.standBy(); endpoint.Address != "" || !strings.Contains(endpoint.Trouble, "no account") {
+		t.Errorf("the door is %v", endpoint)
 	}
 	r.scripts.Kill(&wire.KillShare{Share: r.order.Share, Outcome: wire.Outcome_OUTCOME_COMPLETED})
 	if end := r.awaitEnd(wire.Outcome_OUTCOME_COMPLETED); end.ExitCode != 0 {
@@ -61,7 +61,7 @@ func TestALateLauncherSaysThatNothingStarted(t *testing.T) {
 		}
 		run := folder(filepath.Join(t.TempDir(), "run"))
 		said, say, err := os.Pipe()
-		if err := cmp.Or(err, run.create(&rows.WatchdogCharge{Version: formatVersion, Order: r.order, Scratch: string(run) + "-scratch"})); err != nil {
+		if err := cmp.Or(err, run.create(&rows.WatchdogSpec{Version: formatVersion, Order: r.order, Scratch: string(run) + "-scratch"})); err != nil {
 			t.Fatal(err)
 		}
 		// The shell stands in for the watchdog, which leads the launcher's session.
@@ -78,19 +78,19 @@ func TestALateLauncherSaysThatNothingStarted(t *testing.T) {
 	}
 }
 
-// With no watchdog at its mark, a shepherd is where it would be if the stop came as it started.
+// With no watchdog at its mark, a supervisor is where it would be if the stop came as it started.
 func TestATaskThatStartsAsItsJobIsStoppedGetsSIGTERM(t *testing.T) {
-	shepherd := step.Shepherd([]string{step.MarkName + "=" + t.TempDir()}, 1)
-	orders, inErr := shepherd.StdinPipe()
-	said, outErr := shepherd.StdoutPipe()
-	if err := cmp.Or(inErr, outErr, shepherd.Start()); err != nil {
+	supervisor := step.Supervisor([]string{step.MarkName + "=" + t.TempDir()}, 1)
+	orders, inErr := supervisor.StdinPipe()
+	said, outErr := supervisor.StdoutPipe()
+	if err := cmp.Or(inErr, outErr, supervisor.Start()); err != nil {
 		t.Fatal(err)
 	}
 	link, news := step.NewLink(said, orders), &wire.FromTasks{}
 	link.Send(&wire.ToTasks{Body: &wire.ToTasks_Launch{Launch: &wire.Launch{
 		Tasks: []*wire.Launch_Member{{}}, Args: []byte("/bin/sleep\x0010\x00"), Dir: []byte("/"),
 	}}})
-	if err := cmp.Or(link.Receive(news), shepherd.Wait()); err != nil || news.GetExitCode() != 128+int32(syscall.SIGTERM) {
+	if err := cmp.Or(link.Receive(news), supervisor.Wait()); err != nil || news.GetExitCode() != 128+int32(syscall.SIGTERM) {
 		t.Errorf("the task ended with %v, %v", news, err)
 	}
 }

@@ -19,7 +19,7 @@ import (
 )
 
 // start starts the tasks. One that cannot be started has exit code 127.
-func (s *shepherd) start(launch *wire.Launch) error {
+func (s *supervisor) start(launch *wire.Launch) error {
 	dir := string(launch.GetDir())
 	if err := cmp.Or(becomeSubreaper(), os.Chdir(dir)); err != nil {
 		return err
@@ -79,7 +79,7 @@ func startEach(tasks []*wire.Launch_Member, start func(*wire.Launch_Member)) {
 	starting.Wait()
 }
 
-// limitsOf returns the tasks' limits. They get them from the shepherd, which must meanwhile be
+// limitsOf returns the tasks' limits. They get them from the supervisor, which must meanwhile be
 // able to open their pipes and sockets.
 func limitsOf(launch *wire.Launch) jobenv.Limits {
 	limits := jobenv.Limits(launch.Limits)
@@ -106,7 +106,7 @@ func command(launch *wire.Launch) (path string, args, env []string, err error) {
 	return path, args, env, err
 }
 
-func (s *shepherd) startTask(cmd *exec.Cmd, task *wire.Launch_Member, unbuffered bool) error {
+func (s *supervisor) startTask(cmd *exec.Cmd, task *wire.Launch_Member, unbuffered bool) error {
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	stdout, outErr := cmd.StdoutPipe()
 	stderr, errErr := cmd.StderrPipe()

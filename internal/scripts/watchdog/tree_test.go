@@ -147,7 +147,7 @@ func TestAScriptsCgroupGoesWithAllThatIsInIt(t *testing.T) {
 			r.order.Task.Script.Text = "#!/bin/bash\nulimit -x 100; env -i perl hop.pl; echo $$ >pids; sleep 100"
 			r.scripts.cgroup = ownCgroup(t)
 			r.scripts.Start(r.order)
-			group := cgroup(r.scripts.wards[r.order.Share].charge.Cgroup)
+			group := cgroup(r.scripts.handles[r.order.Share].spec.Cgroup)
 			if script := r.pids(1)[0]; cgroupOf(script) != group {
 				t.Errorf("the script is in %s, want %s", cgroupOf(script), group)
 			}

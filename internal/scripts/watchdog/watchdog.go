@@ -48,36 +48,36 @@ func Main(args []string) error {
 		return err
 	}
 	switch args[0] {
-	case step.ShepherdWord:
+	case step.SupervisorWord:
 		return tend()
 	case pmix.ServerWord:
 		return pmix.Main()
 	}
 	f := folder(args[0])
-	charge, err := f.charge()
+	spec, err := f.spec()
 	if err != nil {
 		return err
 	}
 	if len(args) > 1 && args[1] == launchWord {
-		if swapped, setting := (&wire.Roster{}), charge.Order.Setting; f.read(swapFile, swapped) == nil {
+		if swapped, setting := (&wire.Roster{}), spec.Order.Setting; f.read(swapFile, swapped) == nil {
 			setting.Nodes, setting.Cpus = swapped.Nodes, swapped.Cpus
 			if swapped.Groups != nil {
 				setting.Meeting.Groups = swapped.Groups
 			}
 		}
-		return launch(charge)
+		return launch(spec)
 	}
 	w := &watchdog{
-		folder: f, order: charge.Order, door: handedDoor(charge), events: make(chan func()), tree: tree{cgroup: cgroup(charge.Cgroup)},
-		fence:     fence{Fence: agent.FirstFence(charge.Order)},
-		scribe:    &scribe{folder: f, charge: charge, accounts: make(chan *rows.WatchdogAccount, 1), done: make(chan struct{})},
-		signaller: newSignaller(f, charge.Order.Task),
+		folder: f, order: spec.Order, endpoint: handedEndpoint(spec), events: make(chan func()), tree: tree{cgroup: cgroup(spec.Cgroup)},
+		fence:     fence{Fence: agent.FirstFence(spec.Order)},
+		scribe:    &scribe{folder: f, spec: spec, accounts: make(chan *rows.WatchdogAccount, 1), done: make(chan struct{})},
+		signaller: newSignaller(f, spec.Order.Task),
 	}
-	if err := w.prepare(charge); err != nil {
+	if err := w.prepare(spec); err != nil {
 		return err
 	}
 	w.run()
-	removeScratch(charge)
+	removeScratch(spec)
 	<-w.scribe.done
 	return nil
 }
@@ -85,14 +85,14 @@ func Main(args []string) error {
 // A watchdog is the process above a script. As a subreaper it stays above every
 // process that the script makes, so the script has ended when it has no children.
 type watchdog struct {
-	folder  folder
-	scribe  *scribe
-	desk    io.Closer
-	door    *os.File // for the launcher, or nil
-	order   *wire.StartShare
-	account *rows.WatchdogAccount
-	state   *wire.ShareState // account.State
-	events  chan func()
+	folder    folder
+	scribe    *scribe
+	allocator io.Closer
+	endpoint  *os.File // for the launcher, or nil
+	order     *wire.StartShare
+	account   *rows.WatchdogAccount
+	state     *wire.ShareState // account.State
+	events    chan func()
 
 	signaller *signaller
 
@@ -106,11 +106,11 @@ type watchdog struct {
 	killAt  core.Time
 }
 
-func (w *watchdog) prepare(charge *rows.WatchdogCharge) (err error) {
+func (w *watchdog) prepare(spec *rows.WatchdogSpec) (err error) {
 	if err := becomeSubreaper(); err != nil {
 		return err
 	}
-	if w.desk, err = openDesk(w.folder, charge); err != nil {
+	if w.allocator, err = openAllocator(w.folder, spec); err != nil {
 		return err
 	}
 	if err := syscall.SetNonblock(inherited, true); err != nil {
@@ -229,7 +229,7 @@ func (w *watchdog) stop(verdict wire.Outcome, at core.Time, detail string) {
 	if w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED {
 		// No grace reaches past the fence, from which the job's next attempt may be running.
 		w.verdict, w.killAt, w.state.Detail = verdict, min(at.Add(core.KillGrace), w.fence.At), detail
-		w.desk.Close() // This comes first, so that a task that we end is never thought to have ended by itself.
+		w.allocator.Close() // This comes first, so that a task that we end is never thought to have ended by itself.
 		if Now() >= w.fence.At {
 			return
 		}
@@ -259,13 +259,13 @@ func (w *watchdog) finish() {
 
 // spawn starts the launcher, which turns into the script.
 func (w *watchdog) spawn() {
-	defer w.door.Close()
+	defer w.endpoint.Close()
 	cmd := step.Self("watchdog", string(w.folder), launchWord)
 	said, say, err := os.Pipe()
 	if err == nil {
 		defer say.Close()
 		// In a group of its own, the script can signal that group and spare the watchdog.
-		cmd.ExtraFiles, cmd.SysProcAttr = []*os.File{say, w.door}, &syscall.SysProcAttr{Setpgid: true}
+		cmd.ExtraFiles, cmd.SysProcAttr = []*os.File{say, w.endpoint}, &syscall.SysProcAttr{Setpgid: true}
 		err = w.tree.cgroup.start(cmd)
 	}
 	if err != nil {
@@ -299,7 +299,7 @@ func (w *watchdog) reap(script int, said io.Reader) {
 }
 
 func (w *watchdog) launched(word *wire.ShareState) {
-	w.state.Output, w.state.Error, w.state.Door = word.Output, word.Error, word.Door
+	w.state.Output, w.state.Error, w.state.Endpoint = word.Output, word.Error, word.Endpoint
 	if word.Outcome != wire.Outcome_OUTCOME_UNSPECIFIED {
 		w.state.ExitCode, w.state.CostsTry = word.ExitCode, word.CostsTry && w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED
 		w.blame(word.Outcome, word.Detail)

@@ -198,11 +198,11 @@ func TestAnAgentWithAnEmptyDiskWaitsForItsOldScripts(t *testing.T) {
 
 // reboot opens the scripts as if the account had been written before the machine restarted.
 func (r *rig) reboot(account *rows.WatchdogAccount) *wire.ShareState {
-	w := r.scripts.wards[r.order.Share]
+	w := r.scripts.handles[r.order.Share]
 	r.scripts.Close()
-	charge := proto.CloneOf(w.charge)
-	charge.Boot = "another"
-	if err := errors.Join(w.folder.write(chargeFile, charge, false), w.folder.write(accountFile, account, false)); err != nil {
+	spec := proto.CloneOf(w.spec)
+	spec.Boot = "another"
+	if err := errors.Join(w.folder.write(specFile, spec, false), w.folder.write(accountFile, account, false)); err != nil {
 		r.Fatal(err)
 	}
 	r.open()

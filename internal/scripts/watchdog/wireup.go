@@ -12,7 +12,7 @@ import (
 	"tutti/internal/scripts/step"
 )
 
-// A wireUp is what a shepherd does for its tasks' MPI library.
+// A wireUp is what a supervisor does for its tasks' MPI library.
 type wireUp interface {
 	start(task *exec.Cmd, rank int32) error
 	// hear takes a message from the step's caller.
@@ -29,11 +29,11 @@ func openWireUp(launch *wire.Launch, link *step.Link) (wireUp, error) {
 		return noWireUp{}, nil
 	}
 	up := func(news *wire.WireUp) { link.Send(&wire.FromTasks{Body: &wire.FromTasks_WireUp{WireUp: news}}) }
-	door, err := pmix.Open(launch.World, os.Getenv(step.MarkName), up)
+	proxy, err := pmix.Open(launch.World, os.Getenv(step.MarkName), up)
 	if err != nil {
 		return noWireUp{}, err
 	}
-	return bothPMIs{pmi.New(launch.World, len(launch.Tasks), up), door}, nil
+	return bothPMIs{pmi.New(launch.World, len(launch.Tasks), up), proxy}, nil
 }
 
 type noWireUp struct{}
@@ -57,7 +57,7 @@ func (crowdedDaemons) start(task *exec.Cmd, _ int32) error {
 // bothPMIs offers each task PMI and PMIx, and it takes what its library speaks.
 type bothPMIs struct {
 	pmi  *pmi.Server
-	pmix *pmix.Door
+	pmix *pmix.Proxy
 }
 
 func (w bothPMIs) start(task *exec.Cmd, rank int32) error {
@@ -72,7 +72,7 @@ func (w bothPMIs) start(task *exec.Cmd, rank int32) error {
 }
 
 func (w bothPMIs) hear(news *wire.WireUp) {
-	if fence := news.GetFence(); fence != nil {
+	if fence := news.GetBarrier(); fence != nil {
 		w.pmi.Pass(fence)
 	}
 	w.pmix.Hear(news)

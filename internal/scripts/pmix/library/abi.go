@@ -92,9 +92,9 @@ func (b *infos) pin(p unsafe.Pointer) uintptr {
 
 // A module is a pmix_server_module_t: the functions that libpmix calls. It refuses what has none.
 type module struct {
-	connected, finalized, abort, fence, fetch uintptr
-	_                                         [14]uintptr
-	jobControl                                uintptr
+	connected, finalized, abort, barrier, fetch uintptr
+	_                                           [14]uintptr
+	jobControl                                  uintptr
 	// The rest has room for what later versions add.
 	_ [64]uintptr
 }

@@ -25,7 +25,7 @@ type host struct {
 	fetched, released uintptr
 
 	mu sync.Mutex
-	// waiting has the library's fences by their ranks, and its fetches by their tickets.
+	// waiting has the library's barriers by their ranks, and its fetches by their tickets.
 	waiting map[any]callback
 	// asked has other nodes' fetches, and lent has the data that the library is reading.
 	asked   sync.Map
@@ -53,8 +53,8 @@ func (h *host) newModule() *module {
 			say(step.Abort(int32(p.rank), int(code), step.Aborted(int(code))))
 			return success
 		}),
-		fence: purego.NewCallback(h.fence),
-		fetch: purego.NewCallback(h.ask),
+		barrier: purego.NewCallback(h.barrier),
+		fetch:   purego.NewCallback(h.ask),
 		// libpmix itself removes the files that ranks name, but only for a host that has this.
 		jobControl: purego.NewCallback(func() status { return notSupported }),
 	}
@@ -87,8 +87,8 @@ func (h *host) await(name any, then callback) {
 	h.waiting[name] = then
 }
 
-// fence is called once all of this node's ranks that take part have reached one.
-func (h *host) fence(first *proc, n uint64, _, _ uintptr, data *byte, size uint64, function, callbackData uintptr) status {
+// barrier is called once all of this node's ranks that take part have reached one.
+func (h *host) barrier(first *proc, n uint64, _, _ uintptr, data *byte, size uint64, function, callbackData uintptr) status {
 	var ranks []int32
 	everyone := false
 	for _, p := range unsafe.Slice(first, n) {
@@ -101,18 +101,18 @@ func (h *host) fence(first *proc, n uint64, _, _ uintptr, data *byte, size uint6
 	if ranks = slices.Compact(ranks); everyone {
 		ranks = nil
 	}
-	fence := &wire.WireUp_Fence{Ranks: ranks, Data: unsafe.Slice(data, size)}
+	barrier := &wire.WireUp_Barrier{Ranks: ranks, Data: unsafe.Slice(data, size)}
 	for rank, node := range h.order.World.NodeOf {
 		if _, listed := slices.BinarySearch(ranks, int32(rank)); node == h.order.Node && (everyone || listed) {
-			fence.Arrived++
+			barrier.Arrived++
 		}
 	}
 	h.await(fmt.Sprint(ranks), callback{function, callbackData})
-	h.link.Send(&wire.WireUp{Rank: h.speaker(), Body: &wire.WireUp_Fence_{Fence: fence}})
+	h.link.Send(&wire.WireUp{Rank: h.speaker(), Body: &wire.WireUp_Barrier_{Barrier: barrier}})
 	return success
 }
 
-// ask is called for the data of another node's rank, if no fence has brought it.
+// ask is called for the data of another node's rank, if no barrier has brought it.
 func (h *host) ask(owner *proc, _, _, function, callbackData uintptr) status {
 	if !h.inWorld(owner) || owner.rank == everyRank {
 		return notSupported
@@ -134,8 +134,8 @@ func (h *host) answer(outcome status, data *byte, size, ticket uint64) {
 
 func (h *host) hear(news *wire.WireUp) {
 	switch body := news.Body.(type) {
-	case *wire.WireUp_Fence_:
-		h.deliver(fmt.Sprint(body.Fence.Ranks), success, body.Fence.Data)
+	case *wire.WireUp_Barrier_:
+		h.deliver(fmt.Sprint(body.Barrier.Ranks), success, body.Barrier.Data)
 	case *wire.WireUp_Answer:
 		h.deliver(body.Answer.Ticket, body.Answer.Status, body.Answer.Data)
 	case *wire.WireUp_Fetch_:

@@ -37,7 +37,7 @@ func Serve() error {
 	}
 	if err := os.Mkdir(order.Folder, 0o700); err != nil {
 		link.Send(&wire.PmixReady{Trouble: err.Error()})
-		return nil //nolint:nilerr // The door tells the user.
+		return nil //nolint:nilerr // The proxy tells the user.
 	}
 	defer os.RemoveAll(order.Folder)
 	h := &host{link: link, order: order, waiting: map[any]callback{}}

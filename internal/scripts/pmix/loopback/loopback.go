@@ -1,4 +1,4 @@
-// Package loopback has what a PMIx door and its servers agree on about their connections.
+// Package loopback has what a PMIx proxy and its servers agree on about their connections.
 package loopback
 
 import (
@@ -13,7 +13,7 @@ const ServerName = "tutti-server"
 // Sign makes a TCP socket sign each packet with a key, and drop any that is not signed with it.
 //
 // libpmix listens where any account can connect, takes a caller's word for who it is, and
-// serves nobody while one caller is silent. This keeps all but the door from reaching it.
+// serves nobody while one caller is silent. This keeps all but the proxy from reaching it.
 func Sign(socket int, key string) error {
 	anyPeer := unix.TCPMD5Sig{Flags: unix.TCP_MD5SIG_FLAG_PREFIX}
 	anyPeer.Addr.Family = unix.AF_INET

@@ -22,9 +22,9 @@ import (
 // rosterPoll is how often a step that is early looks for the roster.
 const rosterPoll = 2 * time.Millisecond
 
-// A desk is where a script's processes learn where its nodes are, and take turns
+// An allocator is where a script's processes learn where its nodes are, and take turns
 // at their CPUs and GPUs. It is open until the watchdog begins to stop the script.
-type desk struct {
+type allocator struct {
 	folder folder
 	order  *wire.StartShare
 	layout func() *wire.Layout
@@ -47,8 +47,8 @@ type turn struct {
 	gpus    []gpu
 }
 
-func openDesk(f folder, charge *rows.WatchdogCharge) (io.Closer, error) {
-	listener, err := net.ListenUnix("unix", step.Desk(filepath.Base(charge.Scratch)))
+func openAllocator(f folder, spec *rows.WatchdogSpec) (io.Closer, error) {
+	listener, err := net.ListenUnix("unix", step.Allocator(filepath.Base(spec.Scratch)))
 	if err != nil {
 		return nil, err
 	}
@@ -56,8 +56,8 @@ func openDesk(f folder, charge *rows.WatchdogCharge) (io.Closer, error) {
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
 		return nil, err
 	}
-	d := &desk{folder: f, order: charge.Order, gpus: map[gpu]bool{}}
-	d.layout = sync.OnceValue(d.awaitLayout)
+	a := &allocator{folder: f, order: spec.Order, gpus: map[gpu]bool{}}
+	a.layout = sync.OnceValue(a.awaitLayout)
 	// Steps must leave the watchdog the descriptors that it needs to stop them.
 	seats := make(chan struct{}, files.Cur/2)
 	go func() {
@@ -69,7 +69,7 @@ func openDesk(f folder, charge *rows.WatchdogCharge) (io.Closer, error) {
 			}
 			go func() {
 				if err == nil {
-					d.serve(conn)
+					a.serve(conn)
 				}
 				<-seats
 			}()
@@ -78,19 +78,19 @@ func openDesk(f folder, charge *rows.WatchdogCharge) (io.Closer, error) {
 	return listener, nil
 }
 
-func (d *desk) serve(conn *net.UnixConn) {
+func (a *allocator) serve(conn *net.UnixConn) {
 	defer conn.Close()
 	link := step.NewLink(conn, conn)
-	if caller, err := step.PeerOf(conn); err != nil || d.order.Task.GetScript() == nil || !isOurs(caller) {
+	if caller, err := step.PeerOf(conn); err != nil || a.order.Task.GetScript() == nil || !isOurs(caller) {
 		link.Send(&wire.Layout{Refusal: "only a job's script, and the processes that it starts on its own node, can run commands on the job's nodes"})
 		return
 	}
-	link.Send(d.layout())
+	link.Send(a.layout())
 	t := &turn{Claim: &wire.Claim{}, granted: make(chan struct{})}
-	if link.Receive(t.Claim) != nil || !d.enter(t) {
+	if link.Receive(t.Claim) != nil || !a.enter(t) {
 		return
 	}
-	defer d.leave(t)
+	defer a.leave(t)
 	gone := make(chan struct{})
 	go func() {
 		_, _ = io.Copy(io.Discard, conn) // However it ends, the step is over.
@@ -104,53 +104,53 @@ func (d *desk) serve(conn *net.UnixConn) {
 	}
 }
 
-func (d *desk) awaitLayout() *wire.Layout {
-	order := proto.CloneOf(d.order)
+func (a *allocator) awaitLayout() *wire.Layout {
+	order := proto.CloneOf(a.order)
 	order.Task.Script = &tuttiv1.Script{Hetjob: order.Task.Script.Hetjob}
 	setting := order.Setting
-	roster := &wire.Roster{Nodes: setting.Nodes, Cpus: setting.Cpus, Door: make([]int32, len(order.Nodes)), Doors: []*wire.Door{{}}}
+	roster := &wire.Roster{Nodes: setting.Nodes, Cpus: setting.Cpus, Endpoint: make([]int32, len(order.Nodes)), Endpoints: []*wire.Endpoint{{}}}
 	if len(setting.Cpus) == 0 {
 		return &wire.Layout{Refusal: "this cluster's scheduler is too old to run commands on a job's nodes"}
 	}
-	for len(setting.Cpus) > len(order.Nodes) && d.folder.read(rosterFile, roster) != nil {
+	for len(setting.Cpus) > len(order.Nodes) && a.folder.read(rosterFile, roster) != nil {
 		time.Sleep(rosterPoll)
 	}
-	d.used = make([]int32, len(roster.Cpus))
+	a.used = make([]int32, len(roster.Cpus))
 	return &wire.Layout{Order: order, Roster: roster, Version: step.Version}
 }
 
 // enter queues a claim, unless it is malformed.
-func (d *desk) enter(t *turn) bool {
+func (a *allocator) enter(t *turn) bool {
 	if t.Required < 0 || int(t.Required) > len(t.Cpus) || len(t.Cpus) > len(t.Candidates) || len(t.Gpus) > 0 && len(t.Gpus) != len(t.Cpus) ||
-		slices.ContainsFunc(t.Candidates, func(n int32) bool { return n < 0 || int(n) >= len(d.used) }) {
+		slices.ContainsFunc(t.Candidates, func(n int32) bool { return n < 0 || int(n) >= len(a.used) }) {
 		return false
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if !d.admit(t) {
-		d.waiting = append(d.waiting, t)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !a.admit(t) {
+		a.waiting = append(a.waiting, t)
 	}
 	return true
 }
 
 // leave gives a step's CPUs and GPUs to the oldest claims that they can meet.
-func (d *desk) leave(t *turn) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
+func (a *allocator) leave(t *turn) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	for i, n := range t.grant.GetNodes() {
-		d.used[n] -= t.Cpus[i]
+		a.used[n] -= t.Cpus[i]
 	}
 	for _, g := range t.gpus {
-		delete(d.gpus, g)
+		delete(a.gpus, g)
 	}
-	d.waiting = slices.DeleteFunc(d.waiting, func(next *turn) bool { return next == t || d.admit(next) })
+	a.waiting = slices.DeleteFunc(a.waiting, func(next *turn) bool { return next == t || a.admit(next) })
 }
 
 // admit grants a claim if there is room, on the least used nodes. A step that
 // wants more CPUs than a node has may have it to itself.
-func (d *desk) admit(t *turn) bool {
-	cpus := d.layout().Roster.Cpus
-	byUse := func(a, b int32) int { return cmp.Compare(d.used[a], d.used[b]) }
+func (a *allocator) admit(t *turn) bool {
+	cpus := a.layout().Roster.Cpus
+	byUse := func(m, n int32) int { return cmp.Compare(a.used[m], a.used[n]) }
 	rest := slices.Clone(t.Candidates)
 	slices.SortStableFunc(rest[:t.Required], byUse)
 	slices.SortStableFunc(rest[t.Required:], byUse)
@@ -160,8 +160,8 @@ func (d *desk) admit(t *turn) bool {
 		if len(nodes) == len(t.Cpus) {
 			break
 		}
-		free, enough := d.freeGPUs(t, len(nodes), n)
-		if need := t.Cpus[len(nodes)]; enough && (need == 0 || d.used[n] == 0 || d.used[n]+need <= cpus[n]) {
+		free, enough := a.freeGPUs(t, len(nodes), n)
+		if need := t.Cpus[len(nodes)]; enough && (need == 0 || a.used[n] == 0 || a.used[n]+need <= cpus[n]) {
 			nodes, gpus = append(nodes, n), append(gpus, free...)
 		} else if place < int(t.Required) {
 			return false
@@ -171,24 +171,24 @@ func (d *desk) admit(t *turn) bool {
 		return false
 	}
 	for i, n := range nodes {
-		d.used[n] += t.Cpus[i]
+		a.used[n] += t.Cpus[i]
 	}
-	t.grant, t.gpus = &wire.Grant{Step: d.steps, Nodes: nodes}, gpus
+	t.grant, t.gpus = &wire.Grant{Step: a.steps, Nodes: nodes}, gpus
 	for _, g := range gpus {
-		d.gpus[g], t.grant.Gpus = true, append(t.grant.Gpus, g.device)
+		a.gpus[g], t.grant.Gpus = true, append(t.grant.Gpus, g.device)
 	}
-	d.steps++
+	a.steps++
 	close(t.granted)
 	return true
 }
 
 // freeGPUs finds on a node the GPUs that one entry of a claim wants.
-func (d *desk) freeGPUs(t *turn, entry int, node int32) (free []gpu, enough bool) {
+func (a *allocator) freeGPUs(t *turn, entry int, node int32) (free []gpu, enough bool) {
 	if len(t.Gpus) == 0 {
 		return nil, true
 	}
 	for device := range t.GpusOnNode {
-		if g := (gpu{node, device}); len(free) < int(t.Gpus[entry]) && !d.gpus[g] {
+		if g := (gpu{node, device}); len(free) < int(t.Gpus[entry]) && !a.gpus[g] {
 			free = append(free, g)
 		}
 	}

@@ -19,10 +19,10 @@ import (
 // before it holds up the others.
 const inputBacklog = 2048
 
-// A shepherd is the process above one step's tasks on one agent. It has the owner's
+// A supervisor is the process above one step's tasks on one agent. It has the owner's
 // rights, and is itself below a watchdog, so the job's terms bind it. It stays until
 // all that its tasks made is gone, and stops them if its caller goes.
-type shepherd struct {
+type supervisor struct {
 	link *step.Link
 	// ranks has the tasks that are running, by process id. Starting guards it and inputs until all have started.
 	ranks    map[int]int32
@@ -43,7 +43,7 @@ func tend() error {
 	terminated, wasTold := notifyShutdown(syscall.SIGTERM)
 	// Catching SIGPIPE outlives the caller, and unlike ignoring it is not inherited.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
-	s := &shepherd{link: step.NewLink(os.Stdin, os.Stdout), ranks: map[int]int32{}, wireUp: noWireUp{}}
+	s := &supervisor{link: step.NewLink(os.Stdin, os.Stdout), ranks: map[int]int32{}, wireUp: noWireUp{}}
 	first := &wire.ToTasks{}
 	if err := s.link.Receive(first); errors.Is(err, io.EOF) {
 		return nil // The caller could not reach all of its nodes.
@@ -71,7 +71,7 @@ func tend() error {
 	return nil
 }
 
-func (s *shepherd) listen(orders chan<- *wire.ToTasks) {
+func (s *supervisor) listen(orders chan<- *wire.ToTasks) {
 	defer close(orders)
 	for {
 		order := &wire.ToTasks{}
@@ -84,7 +84,7 @@ func (s *shepherd) listen(orders chan<- *wire.ToTasks) {
 
 // watch returns once no process is left. It never waits for the caller. Late says that the
 // job was already being stopped when the tasks had started, so its SIGTERM may have missed them.
-func (s *shepherd) watch(orders <-chan *wire.ToTasks, terminated <-chan os.Signal, late bool) {
+func (s *supervisor) watch(orders <-chan *wire.ToTasks, terminated <-chan os.Signal, late bool) {
 	exits := make(chan exit)
 	go reapAll(exits)
 	var kill, tidy <-chan time.Time
@@ -140,7 +140,7 @@ func reapAll(exits chan<- exit) {
 	}
 }
 
-func (s *shepherd) report(ended exit) {
+func (s *supervisor) report(ended exit) {
 	if rank, ok := s.ranks[ended.pid]; ok {
 		delete(s.ranks, ended.pid)
 		s.copying.Go(func() {
@@ -149,7 +149,7 @@ func (s *shepherd) report(ended exit) {
 	}
 }
 
-func (s *shepherd) obey(order *wire.ToTasks) {
+func (s *supervisor) obey(order *wire.ToTasks) {
 	switch body := order.GetBody().(type) {
 	case *wire.ToTasks_Signal:
 		for pid := range s.ranks {

@@ -17,11 +17,11 @@ import (
 	"tutti/internal/scripts/step"
 )
 
-// A ward is one watchdog, as its agent sees it.
-type ward struct {
+// A handle is one watchdog, as its agent sees it.
+type handle struct {
 	scripts *Scripts
 	folder  folder
-	charge  *rows.WatchdogCharge
+	spec    *rows.WatchdogSpec
 
 	leaving   chan struct{} // closed once the latest file is written
 	ended     chan struct{} // closed once the watchdog is gone
@@ -32,17 +32,17 @@ type ward struct {
 	wished chan struct{} // holds a token when wish has changed
 }
 
-func (s *Scripts) newWard(f folder, charge *rows.WatchdogCharge) *ward {
-	w := &ward{scripts: s, folder: f, charge: charge, wished: make(chan struct{}, 1), ended: make(chan struct{}), concluded: make(chan struct{})}
-	s.wards[charge.Order.Share] = w
+func (s *Scripts) newHandle(f folder, spec *rows.WatchdogSpec) *handle {
+	w := &handle{scripts: s, folder: f, spec: spec, wished: make(chan struct{}, 1), ended: make(chan struct{}), concluded: make(chan struct{})}
+	s.handles[spec.Order.Share] = w
 	return w
 }
 
-// start hands the door, which may be nil, to a new watchdog.
-func (w *ward) start(door *os.File) {
-	if err := w.spawn(door); err != nil {
+// start hands the endpoint, which may be nil, to a new watchdog.
+func (w *handle) start(endpoint *os.File) {
+	if err := w.spawn(endpoint); err != nil {
 		state := setback("the agent could not start a watchdog: " + err.Error())
-		state.Share, state.Phase, state.Ended = w.charge.Order.Share, wire.ShareState_PHASE_ENDED, int64(Now())
+		state.Share, state.Phase, state.Ended = w.spec.Order.Share, wire.ShareState_PHASE_ENDED, int64(Now())
 		close(w.ended)
 		w.scripts.blameMachine(state)
 		w.scripts.post(state)
@@ -61,9 +61,9 @@ func setback(detail string) *wire.ShareState {
 	return &wire.ShareState{Outcome: wire.Outcome_OUTCOME_NOT_STARTED, CostsTry: true, Detail: strings.ToValidUTF8(detail, "?")}
 }
 
-func (w *ward) spawn(door *os.File) error {
-	defer door.Close()
-	if err := w.folder.create(w.charge); err != nil {
+func (w *handle) spawn(endpoint *os.File) error {
+	defer endpoint.Close()
+	if err := w.folder.create(w.spec); err != nil {
 		return err
 	}
 	// The watchdog inherits its end of the bell, so there is no moment at which
@@ -74,7 +74,7 @@ func (w *ward) spawn(door *os.File) error {
 	}
 	defer bell.Close()
 	cmd := step.Self("watchdog", string(w.folder))
-	cmd.ExtraFiles, cmd.SysProcAttr = []*os.File{bell, door}, &syscall.SysProcAttr{Setsid: true}
+	cmd.ExtraFiles, cmd.SysProcAttr = []*os.File{bell, endpoint}, &syscall.SysProcAttr{Setsid: true}
 	if err := cmd.Start(); err != nil {
 		return err
 	}
@@ -82,7 +82,7 @@ func (w *ward) spawn(door *os.File) error {
 	return nil
 }
 
-func (w *ward) ask(more wish) {
+func (w *handle) ask(more wish) {
 	w.mu.Lock()
 	w.wish = w.wish.with(more)
 	w.mu.Unlock()
@@ -91,7 +91,7 @@ func (w *ward) ask(more wish) {
 
 // leave writes a file for the watchdog, once the one before it is written, and wakes the
 // watchdog. It waits for the folder to be made, and for a full disk to clear.
-func (w *ward) leave(name string, m proto.Message) {
+func (w *handle) leave(name string, m proto.Message) {
 	before, done := w.leaving, make(chan struct{})
 	w.leaving = done
 	go func() {
@@ -112,7 +112,7 @@ func (w *ward) leave(name string, m proto.Message) {
 
 // follow passes wishes down and news up, until the watchdog is gone or the
 // agent closes. A watchdog whose pipes cannot be opened is dealt with as gone.
-func (w *ward) follow() {
+func (w *handle) follow() {
 	defer w.conclude()
 	bell, err := os.OpenFile(w.folder.path(bellPipe), os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err != nil {
@@ -133,7 +133,7 @@ func (w *ward) follow() {
 				w.mu.Lock()
 				latest := w.wish
 				w.mu.Unlock()
-				_ = latest.write(wishes, w.charge.Order) // It fails only once the watchdog is gone.
+				_ = latest.write(wishes, w.spec.Order) // It fails only once the watchdog is gone.
 			case <-w.ended:
 				return
 			case <-w.scripts.closed:
@@ -142,13 +142,13 @@ func (w *ward) follow() {
 		}
 	}()
 	for rings := make([]byte, 512); err == nil; _, err = bell.Read(rings) {
-		w.relay()
+		w.passOn()
 	}
 }
 
-// relay posts the watchdog's account, and reports whether it did. An end is
+// passOn posts the watchdog's account, and reports whether it did. An end is
 // left for conclude, which also clears up.
-func (w *ward) relay() bool {
+func (w *handle) passOn() bool {
 	state := w.read().State
 	if state.Phase == wire.ShareState_PHASE_ENDED {
 		return false
@@ -157,9 +157,9 @@ func (w *ward) relay() bool {
 	return true
 }
 
-func (w *ward) read() *rows.WatchdogAccount {
-	account := w.folder.account(w.charge.Order.Share)
-	if state := account.State; w.charge.Boot != w.scripts.boot {
+func (w *handle) read() *rows.WatchdogAccount {
+	account := w.folder.account(w.spec.Order.Share)
+	if state := account.State; w.spec.Boot != w.scripts.boot {
 		// Its times and process numbers mean nothing now, but a run is charged by its length.
 		if state.Phase != wire.ShareState_PHASE_ENDED {
 			setEnd(state, w.folder.lastPulse())
@@ -174,10 +174,10 @@ func (w *ward) read() *rows.WatchdogAccount {
 }
 
 // died reports whether a watchdog that an earlier agent started is known to be gone.
-func (w *ward) died() bool {
+func (w *handle) died() bool {
 	account := w.read()
 	p, err := statOf(int(account.Pid))
-	return w.charge.Boot != w.scripts.boot || account.Pid != 0 && (err != nil || p.dead() || p.start != account.PidStart)
+	return w.spec.Boot != w.scripts.boot || account.Pid != 0 && (err != nil || p.dead() || p.start != account.PidStart)
 }
 
 // setEnd gives an end to a script whose watchdog recorded none.
@@ -187,7 +187,7 @@ func setEnd(state *wire.ShareState, at core.Time) {
 }
 
 // conclude posts the end of a script whose watchdog is gone.
-func (w *ward) conclude() {
+func (w *handle) conclude() {
 	close(w.ended)
 	defer close(w.concluded)
 	if w.scripts.isClosed() {
@@ -196,9 +196,9 @@ func (w *ward) conclude() {
 	account := w.read()
 	state := account.State
 	if state.Phase != wire.ShareState_PHASE_ENDED {
-		killOrphans(w.charge, account)
-		removeScratch(w.charge)
-		if w.charge.Boot == w.scripts.boot {
+		killOrphans(w.spec, account)
+		removeScratch(w.spec)
+		if w.spec.Boot == w.scripts.boot {
 			setEnd(state, w.folder.diedAt())
 		}
 		state.Phase = wire.ShareState_PHASE_ENDED

@@ -10,25 +10,25 @@ import (
 	"tutti/internal/contract/wire"
 )
 
-// redial is the pause before a door is tried again.
+// redial is the pause before an endpoint is tried again.
 const redial = 50 * time.Millisecond
 
 // A lostError is a node that is out of reach, or on which the job is being stopped.
 type lostError struct{ error }
 
-// Dial tries a door that has been open until it opens, is known to be shut, or ctx ends.
-func Dial(ctx context.Context, door *wire.Door) (net.Conn, error) {
-	return dial(ctx, net.Dialer{Control: giveUpSoon}, door, 0)
+// Dial tries an endpoint that has been open until it opens, is known to be shut, or ctx ends.
+func Dial(ctx context.Context, endpoint *wire.Endpoint) (net.Conn, error) {
+	return dial(ctx, net.Dialer{Control: giveUpSoon}, endpoint, 0)
 }
 
-// dial is Dial for a door that may take until late to open.
-func dial(ctx context.Context, dialer net.Dialer, door *wire.Door, late time.Duration) (net.Conn, error) {
-	config, err := Lock(door.Key)
+// dial is Dial for an endpoint that may take until late to open.
+func dial(ctx context.Context, dialer net.Dialer, endpoint *wire.Endpoint, late time.Duration) (net.Conn, error) {
+	config, err := Lock(endpoint.Key)
 	if err != nil {
 		return nil, err
 	}
 	for began := time.Now(); ; time.Sleep(redial) {
-		conn, err := knock(ctx, dialer, door.Address, config)
+		conn, err := knock(ctx, dialer, endpoint.Address, config)
 		if err == nil {
 			return conn, nil
 		}
@@ -46,7 +46,7 @@ func outOfReach(err error) bool {
 	return errors.Is(err, syscall.ETIMEDOUT) || errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ENETUNREACH)
 }
 
-// ask has a door lead a connection on.
+// ask has an endpoint lead a connection on.
 func ask(ctx context.Context, conn net.Conn, link *Link, errand *wire.Errand) (*wire.Reception, error) {
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	reception := &wire.Reception{}
@@ -60,12 +60,12 @@ func ask(ctx context.Context, conn net.Conn, link *Link, errand *wire.Errand) (*
 	return reception, nil
 }
 
-// DialDesk reaches the watchdog with this mark.
-func DialDesk(mark string) (*net.UnixConn, error) {
+// DialAllocator reaches the watchdog with this mark.
+func DialAllocator(mark string) (*net.UnixConn, error) {
 	for ; ; time.Sleep(time.Second) {
-		// The desk's queue is full when thousands of steps wait.
-		if desk, err := net.DialUnix("unix", nil, Desk(mark)); !errors.Is(err, syscall.EAGAIN) {
-			return desk, err
+		// The allocator's queue is full when thousands of steps wait.
+		if allocator, err := net.DialUnix("unix", nil, Allocator(mark)); !errors.Is(err, syscall.EAGAIN) {
+			return allocator, err
 		}
 	}
 }

@@ -14,8 +14,8 @@ import (
 	"tutti/internal/contract/wire"
 )
 
-// openDoor returns a door that takes one caller, and the door's end of that connection.
-func openDoor(t *testing.T) (*wire.Door, <-chan net.Conn) {
+// openEndpoint returns an endpoint that takes one caller, and the endpoint's end of that connection.
+func openEndpoint(t *testing.T) (*wire.Endpoint, <-chan net.Conn) {
 	t.Helper()
 	lock, err := Lock("key")
 	if err != nil {
@@ -25,16 +25,16 @@ func openDoor(t *testing.T) (*wire.Door, <-chan net.Conn) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	door := Guard(listener, lock)
-	t.Cleanup(func() { door.Close() })
+	endpoint := Guard(listener, lock)
+	t.Cleanup(func() { endpoint.Close() })
 	accepted := make(chan net.Conn, 1)
 	go func() {
 		defer close(accepted)
-		if conn, err := door.Accept(); err == nil && conn.(*tls.Conn).Handshake() == nil {
+		if conn, err := endpoint.Accept(); err == nil && conn.(*tls.Conn).Handshake() == nil {
 			accepted <- conn
 		}
 	}()
-	return &wire.Door{Address: door.Addr().String(), Key: "key"}, accepted
+	return &wire.Endpoint{Address: endpoint.Addr().String(), Key: "key"}, accepted
 }
 
 // failing returns a dialer whose first tries fail with cause.
@@ -52,8 +52,8 @@ func TestAStepWaitsForANodeThatIsOutOfReach(t *testing.T) {
 		syscall.ETIMEDOUT: true, syscall.EHOSTUNREACH: true, syscall.ENETUNREACH: true, &net.DNSError{IsTimeout: true}: true,
 		syscall.ECONNREFUSED: false, &net.DNSError{IsNotFound: true}: false,
 	} {
-		door, _ := openDoor(t)
-		conn, err := dial(t.Context(), failing(2, cause), door, 0)
+		endpoint, _ := openEndpoint(t)
+		conn, err := dial(t.Context(), failing(2, cause), endpoint, 0)
 		if err == nil {
 			conn.Close()
 		}
@@ -62,17 +62,17 @@ func TestAStepWaitsForANodeThatIsOutOfReach(t *testing.T) {
 		}
 	}
 
-	door, _ := openDoor(t)
+	endpoint, _ := openEndpoint(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*redial)
 	defer cancel()
-	if _, err := dial(ctx, failing(100, syscall.EHOSTUNREACH), door, 0); err == nil {
+	if _, err := dial(ctx, failing(100, syscall.EHOSTUNREACH), endpoint, 0); err == nil {
 		t.Error("the dial outlasted its patience")
 	}
 }
 
 func TestBothEndsOfAQuietStepOutlastACut(t *testing.T) {
-	door, accepted := openDoor(t)
-	caller, err := Dial(t.Context(), door)
+	endpoint, accepted := openEndpoint(t)
+	caller, err := Dial(t.Context(), endpoint)
 	if err != nil {
 		t.Fatal(err)
 	}

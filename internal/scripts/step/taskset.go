@@ -1,0 +1,107 @@
+package step
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"os"
+
+	"tutti/internal/contract/wire"
+	"tutti/internal/scripts/jobenv"
+)
+
+// A taskSet is one agent's tasks, as the step's caller sees them.
+type taskSet struct {
+	// way has the endpoints that lead to its supervisor: none on the caller's own agent, and
+	// two beyond the first agent of another het group.
+	way    []*wire.Endpoint
+	name   string // that of its first node
+	launch *wire.Launch
+
+	link  *Link
+	close func() error
+	// more holds a token when its supervisor wants more input, and ended is closed once it is gone.
+	more, ended chan struct{}
+}
+
+func newTaskSet(way []*wire.Endpoint, name string, r *Request, env []string) *taskSet {
+	launch := &wire.Launch{
+		Args: JoinWords(r.Args), Env: JoinWords(env), Path: []byte(r.Path), Dir: []byte(r.Dir),
+		Unbuffered: r.Unbuffered, Umask: int32(jobenv.Self().Umask), Limits: jobenv.Self().Limits,
+	}
+	return &taskSet{way: way, name: name, launch: launch, more: make(chan struct{}, 1), ended: make(chan struct{})}
+}
+
+// connect reaches a supervisor, and starts no task.
+func (s *taskSet) connect(ctx context.Context) error {
+	if len(s.way) == 0 {
+		supervisor := Supervisor(os.Environ(), len(s.launch.Tasks))
+		out, outErr := supervisor.StdinPipe()
+		in, inErr := supervisor.StdoutPipe()
+		if err := cmp.Or(outErr, inErr); err != nil {
+			return err
+		}
+		s.link, s.close = NewLink(in, out), out.Close
+		return supervisor.Start()
+	}
+	if trouble := s.way[len(s.way)-1].Trouble; trouble != "" {
+		return errors.New(trouble)
+	}
+	conn, err := Dial(ctx, s.way[0])
+	if err != nil {
+		return err
+	}
+	s.link, s.close = NewLink(conn, conn), conn.Close
+	for _, endpoint := range s.way[1:] {
+		if _, err := ask(ctx, conn, s.link, &wire.Errand{Body: &wire.Errand_Onward{Onward: endpoint}}); err != nil {
+			return err
+		}
+	}
+	s.link.Send(&wire.Errand{Body: &wire.Errand_Tasks{Tasks: int32(len(s.launch.Tasks))}})
+	return nil
+}
+
+// follow passes on the news of the tasks, until the last.
+func (s *taskSet) follow(hear func(*taskSet, *wire.FromTasks)) error {
+	defer close(s.ended)
+	defer s.close() //nolint:errcheck // Everything has been read.
+	for {
+		news := &wire.FromTasks{}
+		if err := s.link.Receive(news); errors.Is(err, io.EOF) {
+			return lostError{errors.New("its tasks were stopped")}
+		} else if err != nil {
+			return lostError{err}
+		}
+		switch body := news.Body.(type) {
+		case *wire.FromTasks_Done:
+			return nil
+		case *wire.FromTasks_Refusal:
+			return errors.New(body.Refusal)
+		case *wire.FromTasks_WantsInput:
+			s.more <- struct{}{}
+		default:
+			hear(s, news)
+		}
+	}
+}
+
+// feed copies input to the task sets, no faster than the slowest takes it.
+func feed(input io.Reader, taskSets []*taskSet) {
+	buffer := make([]byte, Chunk)
+	for len(taskSets) > 0 {
+		n, _ := io.ReadAtLeast(input, buffer, 1) // An error ends the input, as it does for a program that reads it.
+		for _, s := range taskSets {
+			s.link.Send(&wire.ToTasks{Body: &wire.ToTasks_Input{Input: buffer[:n]}})
+		}
+		if n == 0 {
+			return
+		}
+		for _, s := range taskSets {
+			select {
+			case <-s.more:
+			case <-s.ended:
+			}
+		}
+	}
+}
