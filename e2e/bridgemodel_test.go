@@ -46,7 +46,7 @@ func (s *subject) reserve(what, label, nodes string, from, until core.Time, over
 func (s *subject) await(label string, size int, test func(bridge.Job) bool) bridge.Job {
 	s.Helper()
 	for range 180 {
-		jobs := must(s.Survey())(s).Jobs
+		jobs := must(s.Scan())(s).Jobs
 		if i := slices.IndexFunc(jobs, func(j bridge.Job) bool { return j.Label == label && j.Size == size && test(j) }); i >= 0 {
 			return jobs[i]
 		}
@@ -62,8 +62,8 @@ func is(state bridge.JobState) func(bridge.Job) bool {
 
 // examine goes through all that a bridge takes for granted.
 func (s *subject) examine() {
-	survey := must(s.Survey())(s)
-	s.note("the settings", fmt.Sprintf("%+v %+v %+v", survey.Settings, survey.Classes, survey.Nodes))
+	scan := must(s.Scan())(s)
+	s.note("the settings", fmt.Sprintf("%+v %+v %+v", scan.Settings, scan.Classes, scan.Nodes))
 
 	s.run(2, 10, 600)
 	running := s.await("", 2, is(bridge.Running))
@@ -101,7 +101,7 @@ func (s *subject) examine() {
 	s.note("removing what is not there", s.Unreserve("z") == nil)
 	check(s, s.Unreserve("b"))
 	var labels []string
-	for _, r := range must(s.Survey())(s).Reservations {
+	for _, r := range must(s.Scan())(s).Reservations {
 		labels = append(labels, r.Label)
 	}
 	s.note("what is left", slices.Sorted(slices.Values(labels)))
@@ -119,7 +119,7 @@ func (s *subject) examinePilot() {
 	check(s, s.Prolong(job.ID, "p-0", from.Add(3*time.Minute)))
 	s.note("it is prolonged", s.await("p-0", 1, is(bridge.Running)).End.Sub(from))
 	check(s, s.Unreserve("p"))
-	s.note("its reservation stays", slices.ContainsFunc(must(s.Survey())(s).Reservations, func(r bridge.Reservation) bool {
+	s.note("its reservation stays", slices.ContainsFunc(must(s.Scan())(s).Reservations, func(r bridge.Reservation) bool {
 		return r.Label == "p" && r.Until == from.Add(3*time.Minute)
 	}))
 	over := s.await("p-0", 1, is(bridge.Over))

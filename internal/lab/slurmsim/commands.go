@@ -33,12 +33,12 @@ func (c *Cluster) command(do func() error) error {
 	return errors.New("socket timed out")
 }
 
-// Survey implements bridge.Slurm.
-func (c *Cluster) Survey() (*bridge.Survey, error) {
+// Scan implements bridge.Slurm.
+func (c *Cluster) Scan() (*bridge.Scan, error) {
 	if err := c.command(func() error { return nil }); err != nil {
 		return nil, err
 	}
-	s := &bridge.Survey{
+	s := &bridge.Scan{
 		Settings: bridge.Settings{Lead: 75 * time.Second, Overrun: cycle + killWait, Cycle: cycle, MaxLimit: units.Day, ByArrival: c.Priorities == nil},
 		Classes:  []site.Class{{Count: c.Nodes, CPUs: 1, Memory: 1 << 20}},
 	}

@@ -10,11 +10,11 @@ import (
 	"tutti/internal/contract/site"
 )
 
-// largeSurvey has 10,000 busy nodes and 3,000 pending jobs, of which backfill has planned 500.
-func largeSurvey() *Survey {
+// largeScan has 10,000 busy nodes and 3,000 pending jobs, of which backfill has planned 500.
+func largeScan() *Scan {
 	const nodes, size = 10_000, 20
 	random := rand.New(rand.NewPCG(1, 1))
-	s := &Survey{Settings: Settings{Lead: 75 * time.Second, ByArrival: true}, Classes: []site.Class{{Count: nodes}}}
+	s := &Scan{Settings: Settings{Lead: 75 * time.Second, ByArrival: true}, Classes: []site.Class{{Count: nodes}}}
 	var waiting []Job
 	for first := int32(0); first < nodes; first += size {
 		var own []int32
@@ -31,9 +31,9 @@ func largeSurvey() *Survey {
 	return s
 }
 
-// BenchmarkView times what follows each survey, off the loop.
+// BenchmarkView times what follows each scan, off the loop.
 func BenchmarkView(b *testing.B) {
-	for s := largeSurvey(); b.Loop(); {
+	for s := largeScan(); b.Loop(); {
 		newView(s, "a", zero)
 	}
 }
@@ -41,7 +41,7 @@ func BenchmarkView(b *testing.B) {
 // BenchmarkLook times one quote, on the loop.
 func BenchmarkLook(b *testing.B) {
 	bridge := New(coretest.NewEnv(zero), &site.Site{}, 1, nil)
-	bridge.view = newView(largeSurvey(), "a", zero)
+	bridge.view = newView(largeScan(), "a", zero)
 	for part := partOf(1000, 64); b.Loop(); {
 		bridge.line.lookAtRank(part)
 	}

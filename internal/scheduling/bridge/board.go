@@ -22,7 +22,7 @@ type board struct {
 	taken [][]span
 }
 
-func newBoard(s *Survey, now core.Time) *board {
+func newBoard(s *Scan, now core.Time) *board {
 	return &board{nodes: s.Nodes, classes: len(s.Classes), now: floor(now), taken: make([][]span, len(s.Nodes))}
 }
 

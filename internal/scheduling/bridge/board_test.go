@@ -13,11 +13,11 @@ import (
 func TestRoomAndChoiceAgreeWithTryingEverySecond(t *testing.T) {
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		survey := &Survey{Classes: make([]site.Class, 2)}
+		scan := &Scan{Classes: make([]site.Class, 2)}
 		for range 6 {
-			survey.Nodes = append(survey.Nodes, Node{Class: random.IntN(2), Down: random.IntN(10) == 0})
+			scan.Nodes = append(scan.Nodes, Node{Class: random.IntN(2), Down: random.IntN(10) == 0})
 		}
-		b, taken := newBoard(survey, zero), make([][]span, len(survey.Nodes))
+		b, taken := newBoard(scan, zero), make([][]span, len(scan.Nodes))
 		for range random.IntN(15) {
 			n, from := random.Int32N(6), float64(random.IntN(40)-5)
 			s := span{at(from), at(from + float64(1+random.IntN(10)))}
@@ -31,7 +31,7 @@ func TestRoomAndChoiceAgreeWithTryingEverySecond(t *testing.T) {
 			want := span{at(float64(second)), at(float64(second)).Add(length)}
 			var free []int32
 			var all, scarce int32
-			for n, node := range survey.Nodes {
+			for n, node := range scan.Nodes {
 				if !node.Down && !slices.ContainsFunc(taken[n], func(s span) bool { return s.from < want.until && want.from < s.until }) {
 					free, all, scarce = append(free, int32(n)), all+1, scarce+int32(node.Class)
 				}

@@ -13,7 +13,7 @@ import (
 	"tutti/internal/scheduling/uplink"
 )
 
-// The book is the uplink.Book. Messages, calls and surveys only note facts, and then each hold
+// The book is the uplink.Book. Messages, calls and scans only note facts, and then each hold
 // takes whatever step its facts call for.
 type book struct {
 	*shared
@@ -97,7 +97,7 @@ func (b *book) board(but uint64) *board {
 	return board
 }
 
-func (b *book) surveyed() {
+func (b *book) scanned() {
 	now := b.env.Now()
 	maps.DeleteFunc(b.barred, func(_ uint64, until core.Time) bool { return now >= until })
 	maps.DeleteFunc(b.exiting, func(_ jobKey, until core.Time) bool { return now >= until })

@@ -2,7 +2,7 @@
 // is a child like any other. It quotes from Slurm's own plan, holds nodes with
 // reservations, and runs each piece as a Slurm job of its owner's, called a pilot.
 //
-// Its rows are the truth. It surveys Slurm every second, and then makes what the rows call
+// Its rows are the truth. It scans Slurm every second, and then makes what the rows call
 // for and removes what they do not. That is also the only repair, whatever was lost.
 package bridge
 
@@ -45,12 +45,12 @@ type shared struct {
 	timers  timers.Queue
 	link    *uplink.Link
 	state   rows.BridgeState
-	// view is the last survey, or nil. It is in force until freshUntil.
+	// view is the last scan, or nil. It is in force until freshUntil.
 	view       *view
 	freshUntil core.Time
-	// trouble is why the survey after it failed, or "".
+	// trouble is why the scan after it failed, or "".
 	trouble string
-	// changed is set when there may be new errands in Slurm, and hurry when a promise waits for the next survey.
+	// changed is set when there may be new errands in Slurm, and hurry when a promise waits for the next scan.
 	changed, hurry bool
 }
 
@@ -62,7 +62,7 @@ func New(env core.SchedulerEnv, s *site.Site, group int, slurm Slurm) *Bridge {
 	b.book = book{shared: b.shared, line: &b.line, holds: map[uplink.Attempt]*hold{}, standing: map[uint64]*hold{}, pilots: map[string]*piece{}}
 	b.line = line{shared: b.shared, book: &b.book, parts: map[uint64]*part{}, probes: map[string]*probe{}}
 	b.link = uplink.New(env, &b.timers, &b.line, &b.book)
-	b.clerk = clerk{shared: b.shared, slurm: slurm, line: &b.line, book: &b.book, surveyed: b.surveyed}
+	b.clerk = clerk{shared: b.shared, slurm: slurm, line: &b.line, book: &b.book, scanned: b.scanned}
 	return b
 }
 
@@ -92,11 +92,11 @@ func (b *Bridge) Advance() core.Time {
 	return min(next, b.clerk.advance(), b.timers.Next())
 }
 
-// surveyed follows each survey, even one that failed.
-func (b *Bridge) surveyed() {
+// scanned follows each scan, even one that failed.
+func (b *Bridge) scanned() {
 	b.sendTraits()
-	b.book.surveyed()
-	b.line.surveyed()
+	b.book.scanned()
+	b.line.scanned()
 }
 
 // fresh reports whether Slurm has answered lately.

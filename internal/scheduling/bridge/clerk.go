@@ -8,14 +8,14 @@ import (
 )
 
 // The clerk is the one who talks to Slurm. Each of its visits runs some errands and then
-// takes a survey, and none begins before the last has ended. So a view always shows what
+// takes a scan, and none begins before the last has ended. So a view always shows what
 // came of every earlier errand.
 type clerk struct {
 	*shared
-	slurm    Slurm
-	line     *line
-	book     *book
-	surveyed func()
+	slurm   Slurm
+	line    *line
+	book    *book
+	scanned func()
 
 	away bool
 	// back is when the last visit ended, and rest how long Slurm is then left alone at least.
@@ -77,16 +77,16 @@ func (c *clerk) visit(errands []errand) {
 		for i, e := range errands {
 			results[i] = e.do(slurm)
 		}
-	}, func() { c.survey(errands, results) })
+	}, func() { c.scan(errands, results) })
 }
 
-func (c *clerk) survey(errands []errand, results []error) {
+func (c *clerk) scan(errands []errand, results []error) {
 	slurm, name, began := c.slurm, c.cluster.Name, c.env.Now()
 	var v *view
 	var failure error
 	c.env.Background(func() {
-		var s *Survey
-		if s, failure = slurm.Survey(); failure == nil {
+		var s *Scan
+		if s, failure = slurm.Scan(); failure == nil {
 			v = newView(s, name, began)
 		}
 	}, func() {
@@ -99,7 +99,7 @@ func (c *clerk) survey(errands []errand, results []error) {
 			c.view, c.trouble, c.rest = v, "", min(restFactor*c.back.Sub(began), pulsePeriod)
 			c.freshUntil = c.back.Add(idlePeriod + staleAfter)
 		}
-		c.surveyed()
+		c.scanned()
 	})
 }
 

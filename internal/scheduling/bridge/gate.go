@@ -27,7 +27,7 @@ func (b *book) stepCommitted(h *hold) {
 	if row.Phase == booked && row.Tentative == nil && b.reached(h, core.Time(r.From).Add(-launchAhead)) {
 		b.launch(h)
 	}
-	// Only a survey that began after the reservation was saved proves that no crash took it.
+	// Only a scan that began after the reservation was saved proves that no crash took it.
 	switch seen := h.seen[r.Number]; {
 	case row.Kept == row.Committed.Revision || seen == 0 || !b.fresh():
 	case b.view.at >= seen.Add(SaveTime) || h.atGate():

@@ -7,7 +7,7 @@ import (
 	"tutti/internal/contract/core"
 )
 
-// inspect compares a hold that has not had go with a new survey.
+// inspect compares a hold that has not had go with a new scan.
 func (b *book) inspect(h *hold) {
 	for _, r := range h.reservations() {
 		if b.view.reservations[h.label(r)] == nil {

@@ -19,7 +19,7 @@ type line struct {
 	// order has the parts as they came, and some that have left. Next goes round it.
 	order []*part
 	next  int
-	// due has the jobs to look at before the next survey.
+	// due has the jobs to look at before the next scan.
 	due    []uint64
 	quotes uint64
 }
@@ -113,9 +113,9 @@ func (l *line) AskEstimates(m *wire.AskEstimates) {
 	l.link.Advise(&wire.ToParent{Body: &wire.ToParent_Estimates{Estimates: answer}})
 }
 
-// surveyed lists the parts to look at: all that have holds, the first that the parent waits to
+// scanned lists the parts to look at: all that have holds, the first that the parent waits to
 // hear about, and the next few of all that wait.
-func (l *line) surveyed() {
+func (l *line) scanned() {
 	l.due = slices.AppendSeq(l.due[:0], maps.Keys(l.book.standing))
 	slices.Sort(l.due)
 	if len(l.order) > 2*len(l.parts) {
@@ -171,7 +171,7 @@ func (l *line) advance() core.Time {
 	return next
 }
 
-// awaitsSlurm reports whether an ask would get a better answer after the next survey.
+// awaitsSlurm reports whether an ask would get a better answer after the next scan.
 func (l *line) awaitsSlurm(m *wire.Ask) bool {
 	if l.trouble != "" {
 		return false

@@ -21,14 +21,14 @@ const (
 	// leastLead is the least time in which a pilot comes to its gate on empty nodes.
 	leastLead = 10 * time.Second
 
-	// Slurm is surveyed every busyPeriod while there is any workflow, and otherwise every
+	// Slurm is scanned every busyPeriod while there is any workflow, and otherwise every
 	// idlePeriod. If it is slow to answer, it gets restFactor times as long to itself.
 	busyPeriod = time.Second
 	idlePeriod = 10 * time.Second
 	restFactor = 10
 	// staleAfter is how much longer than usual Slurm may take to answer, before it counts as out of reach.
 	staleAfter = 2 * time.Second
-	// maxErrands bounds what is done between two surveys.
+	// maxErrands bounds what is done between two scans.
 	maxErrands = 16
 
 	// askPatience is how long a quote waits for Slurm.
@@ -48,13 +48,13 @@ const (
 	maxProbes = 16
 	// The bridge makes its own plans for the first maxGuesses jobs, and for as many more that lack a sound one.
 	maxGuesses = 32
-	// passTime is allowed for a backfill pass, and the survey that shows it.
+	// passTime is allowed for a backfill pass, and the scan that shows it.
 	passTime = 10 * time.Second
 	// planGrain is the least by which backfill's plan for a job really changes.
 	planGrain = time.Minute
 	// maxSteps bounds a quote.
 	maxSteps = 64
-	// A look at a part costs as much as there are nodes and jobs. After each survey, waiting
+	// A look at a part costs as much as there are nodes and jobs. After each scan, waiting
 	// parts get reviewWork of that, and at least leastReviews looks. A batch has batchReviews,
 	// so that it delays no heartbeat and no go.
 	reviewWork   = 50_000

@@ -24,17 +24,17 @@ func at(seconds float64) core.Time { return zero.Add(core.DurationOf(seconds)) }
 
 // A stillSlurm changes only as the bridge or the test changes it.
 type stillSlurm struct {
-	state Survey
+	state Scan
 	// refusal is what Reserve returns.
 	refusal error
 	// did lists the changes that it was asked for, but for the pulse and probes.
 	did []string
 }
 
-func (s *stillSlurm) Survey() (*Survey, error) {
-	survey := s.state
-	survey.Nodes, survey.Jobs, survey.Reservations = slices.Clone(s.state.Nodes), slices.Clone(s.state.Jobs), slices.Clone(s.state.Reservations)
-	return &survey, nil
+func (s *stillSlurm) Scan() (*Scan, error) {
+	scan := s.state
+	scan.Nodes, scan.Jobs, scan.Reservations = slices.Clone(s.state.Nodes), slices.Clone(s.state.Jobs), slices.Clone(s.state.Reservations)
+	return &scan, nil
 }
 
 func (s *stillSlurm) Reserve(r Reservation, _ string) error {
@@ -101,7 +101,7 @@ func newRig(t *testing.T, jobs ...Job) *rig {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r := &rig{T: t, env: coretest.NewEnv(zero), slurm: &stillSlurm{state: Survey{
+	r := &rig{T: t, env: coretest.NewEnv(zero), slurm: &stillSlurm{state: Scan{
 		Settings: Settings{Lead: 75 * time.Second, Overrun: time.Minute, Cycle: 30 * time.Second, ByArrival: true},
 		Classes:  []site.Class{{Count: 4, CPUs: 1}}, Nodes: []Node{{Name: "n0"}, {Name: "n1"}, {Name: "n2"}, {Name: "n3"}}, Jobs: jobs,
 	}}}

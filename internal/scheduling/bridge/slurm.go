@@ -14,7 +14,7 @@ import (
 // What a bridge makes has a label, which stays its own for good. Everything else in
 // Slurm has none, and no method can touch it.
 type Slurm interface {
-	Survey() (*Survey, error)
+	Scan() (*Scan, error)
 	// Reserve makes a reservation that only user may use.
 	Reserve(r Reservation, user string) error
 	Unreserve(label string) error
@@ -36,9 +36,9 @@ type Refusal string
 
 func (r Refusal) Error() string { return string(r) }
 
-// A Survey is what Slurm says of itself. Nodes are given by their places in Nodes, and
+// A Scan is what Slurm says of itself. Nodes are given by their places in Nodes, and
 // those outside the bridge's partition are left out. It never changes.
-type Survey struct {
+type Scan struct {
 	Settings
 	Classes      []site.Class
 	Nodes        []Node

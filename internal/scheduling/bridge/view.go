@@ -11,10 +11,10 @@ import (
 	"tutti/internal/text/hostlist"
 )
 
-// A view is a survey, sorted out for planning. It is made off the loop, and never changes.
+// A view is a scan, sorted out for planning. It is made off the loop, and never changes.
 type view struct {
-	*Survey
-	// at is when the survey began.
+	*Scan
+	// at is when the scan began.
 	at core.Time
 	// cluster has only a name and classes.
 	cluster *site.Cluster
@@ -45,9 +45,9 @@ type waiter struct {
 	nodes []int32
 }
 
-func newView(s *Survey, name string, at core.Time) *view {
+func newView(s *Scan, name string, at core.Time) *view {
 	v := &view{
-		Survey: s, at: at, cluster: &site.Cluster{Name: name, Classes: s.Classes},
+		Scan: s, at: at, cluster: &site.Cluster{Name: name, Classes: s.Classes},
 		places: make(map[string]int32, len(s.Nodes)), claims: make([][]claim, len(s.Nodes)),
 		jobs: map[jobKey]*Job{}, reservations: map[string]*Reservation{},
 	}
@@ -155,7 +155,7 @@ func (v *view) pencil(b *board, w waiter) {
 
 // board returns one with the claims, but for those that leave picks by their labels.
 func (v *view) board(now core.Time, leave func(label string) bool) *board {
-	b := newBoard(v.Survey, now)
+	b := newBoard(v.Scan, now)
 	for n, claims := range v.claims {
 		for _, c := range claims {
 			if c.label == "" || leave == nil || !leave(c.label) {

@@ -15,8 +15,8 @@ var nodeFields = []string{"NodeList", "StateLong", "CPUs", "Memory", "Disk", "Gr
 // gpuPattern matches "gpu:4" and "gpu:a100:4(S:0-1)" in a list of resources.
 var gpuPattern = regexp.MustCompile(`(?:^|,)gpu:(?:([^:,(]+):)?(\d+)(?:$|[,(])`)
 
-// addNodes fills in a survey's nodes and classes, and returns the nodes' places by name.
-func addNodes(s *bridge.Survey, records []record) map[string]int32 {
+// addNodes fills in a scan's nodes and classes, and returns the nodes' places by name.
+func addNodes(s *bridge.Scan, records []record) map[string]int32 {
 	places, classes := make(map[string]int32, len(records)), map[string]int{}
 	var kinds []site.Class
 	for _, r := range records {

@@ -85,7 +85,7 @@ func canned(t *testing.T, nodes, jobs, reservations string) *Client {
 	return c
 }
 
-func TestSurveyReadsWhatSlurmPrints(t *testing.T) {
+func TestScanReadsWhatSlurmPrints(t *testing.T) {
 	s, err := canned(t, `g1¦mixed¦64¦512000¦0¦gpu:a100:4(S:0-1,3),shard:8¦nvme,ib¦none¦
 n1¦idle~¦32¦1024¦0¦(null)¦(null)¦none¦
 n2¦idle*¦32¦1024¦0¦(null)¦(null)¦Not responding¦
@@ -99,7 +99,7 @@ n3¦draining¦32¦1024¦0¦(null)¦(null)¦bad | disk¦`, `1¦N/A¦RUNNING¦9¦1
 8¦N/A¦COMPLETED¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦0¦ann¦None¦OURS-$(id)¦`,
 		`ReservationName=OURS-1000-1-1 StartTime=100 EndTime=200 Nodes=n1 Flags=SPEC_NODES,PURGE_COMP=00:00:05
 ReservationName=weekly StartTime=300 EndTime=400 Nodes=g1,x7 Flags=MAINT,WEEKLY
-ReservationName=licences StartTime=300 EndTime=400 Nodes=(null) Flags=ANY_NODES`).Survey()
+ReservationName=licences StartTime=300 EndTime=400 Nodes=(null) Flags=ANY_NODES`).Scan()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -127,6 +127,6 @@ n3: 32 CPUs, 1G memory; down false, drained "bad | disk"
 "": [0] from 300
 "": [0] from 605100`
 	if got := strings.Join(lines, "\n"); got != want {
-		t.Errorf("the survey has\n%s\nwant\n%s", got, want)
+		t.Errorf("the scan has\n%s\nwant\n%s", got, want)
 	}
 }

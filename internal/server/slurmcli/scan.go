@@ -16,9 +16,9 @@ import (
 	"tutti/internal/text/units"
 )
 
-// Survey implements bridge.Slurm.
-func (c *Client) Survey() (*bridge.Survey, error) {
-	s, err := c.survey()
+// Scan implements bridge.Slurm.
+func (c *Client) Scan() (*bridge.Scan, error) {
+	s, err := c.scan()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err != nil {
@@ -35,7 +35,7 @@ func (c *Client) Survey() (*bridge.Survey, error) {
 	return s, nil
 }
 
-func (c *Client) survey() (*bridge.Survey, error) {
+func (c *Client) scan() (*bridge.Scan, error) {
 	config, err := c.readConfig()
 	if err != nil {
 		return nil, err
@@ -58,7 +58,7 @@ func (c *Client) survey() (*bridge.Survey, error) {
 	if err := asking.Wait(); err != nil {
 		return nil, err
 	}
-	s := &bridge.Survey{Settings: config.Settings}
+	s := &bridge.Scan{Settings: config.Settings}
 	places := addNodes(s, nodes)
 	for _, r := range jobs {
 		if j, matters := c.readJob(r, config.partition, places); matters {
