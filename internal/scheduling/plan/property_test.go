@@ -159,7 +159,7 @@ func (tr *trial) ask() {
 	tr.equal("Take's verdict", ok, reference.Spare(same, free) >= 0)
 }
 
-func (tr *trial) askWall() {
+func (tr *trial) askBlockage() {
 	needs, _ := tr.needs()
 	from, until, classes := tr.time(), tr.time(), needs[0].Classes
 	want := int64(Never)
@@ -169,7 +169,7 @@ func (tr *trial) askWall() {
 			want = at
 		}
 	}
-	tr.equal("Wall", tr.pass.Wall(classes, from, until), want)
+	tr.equal("Wall", tr.pass.Blockage(classes, from, until), want)
 }
 
 func (tr *trial) askOpenings() {
@@ -242,7 +242,7 @@ func TestAgreesWithReference(t *testing.T) {
 				tr.planJob()
 				tr.ask()
 				if i%40 == 0 {
-					tr.askWall()
+					tr.askBlockage()
 					tr.askRoom()
 					tr.askOpenings()
 					tr.checkInvariants()

@@ -64,9 +64,9 @@ func (t *Timeline) Take(needs []Need, at, length int64, out []int32) ([]int32, b
 	return out, ok
 }
 
-// Wall returns the first instant in [from, until) at which none of the classes has a
+// Blockage returns the first instant in [from, until) at which none of the classes has a
 // node free, or Never.
-func (t *Timeline) Wall(classes []int32, from, until int64) int64 {
+func (t *Timeline) Blockage(classes []int32, from, until int64) int64 {
 	from = max(from, t.start)
 	for i, agreed := 0, 0; from < until; i++ {
 		c := t.columns[classes[i%len(classes)]]

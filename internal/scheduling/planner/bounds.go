@@ -13,21 +13,21 @@ import (
 // less room than that plan, and an entry's start in it is no later than the true one. The start
 // is the true one if the entry would take the same nodes whatever those left out have taken:
 //
-//  1. Each lot has a cut. An entry that cannot start before any of its lots' cuts is left out,
-//     so nothing is known of a lot from its cut on.
-//  2. An entry that starts before a cut, but not surely, is left out too. It is a risk: it
+//  1. Each lot has a cutoff. An entry that cannot start before any of its lots' cutoffs is left out,
+//     so nothing is known of a lot from its cutoff on.
+//  2. An entry that starts before a cutoff, but not surely, is left out too. It is a risk: it
 //     may take its nodes from any of its lots, at any time from that start on.
 type bounds struct {
-	// cuts is by lot, and empty until the sweep has begun to leave entries out.
-	cuts  []cut
-	risks []risk
+	// cutoffs is by lot, and empty until the sweep has begun to leave entries out.
+	cutoffs []cutoff
+	risks   []risk
 }
 
-// A cut is a wall if the lot has no node free in the instant before. Nothing can run across that,
+// A cutoff is a blockage if the lot has no node free in the instant before. Nothing can run across that,
 // so an entry that uses only that lot is no risk.
-type cut struct {
-	at   int64
-	wall bool
+type cutoff struct {
+	at       int64
+	blockage bool
 }
 
 type risk struct {
@@ -36,25 +36,25 @@ type risk struct {
 	family *family
 }
 
-// Beyond mostRisks, the latest turns into cuts.
+// Beyond mostRisks, the latest turns into cutoffs.
 const mostRisks = 64
 
-func (b *bounds) lower(lot int32, to cut) {
-	if to.at < b.cuts[lot].at {
-		b.cuts[lot] = to
+func (b *bounds) lower(lot int32, to cutoff) {
+	if to.at < b.cutoffs[lot].at {
+		b.cutoffs[lot] = to
 	}
 }
 
-// reach returns the latest of a family's cuts, and whether all are walls.
-func (b *bounds) reach(f *family) (at int64, walls bool) {
-	if len(b.cuts) == 0 {
+// reach returns the latest of a family's cutoffs, and whether all are blockages.
+func (b *bounds) reach(f *family) (at int64, blockages bool) {
+	if len(b.cutoffs) == 0 {
 		return plan.Never, false
 	}
-	walls = true
+	blockages = true
 	for _, lot := range f.lots {
-		at, walls = max(at, b.cuts[lot].at), walls && b.cuts[lot].wall
+		at, blockages = max(at, b.cutoffs[lot].at), blockages && b.cutoffs[lot].blockage
 	}
-	return at, walls
+	return at, blockages
 }
 
 func (b *bounds) addRisk(e *Entry, from int64) {
@@ -64,21 +64,21 @@ func (b *bounds) addRisk(e *Entry, from int64) {
 	}
 	latest := slices.MaxFunc(b.risks, func(x, y risk) int { return cmp.Compare(x.from, y.from) })
 	for _, lot := range latest.family.lots {
-		b.lower(lot, cut{at: latest.from})
+		b.lower(lot, cutoff{at: latest.from})
 	}
 	b.risks = slices.DeleteFunc(b.risks, func(r risk) bool { return r.from == latest.from && r.family == latest.family })
 }
 
 // sure reports whether a span, which is not in the line, has its nodes whatever was left out.
 func (s *sweep) sure(span Span) bool {
-	if len(s.cuts) == 0 {
+	if len(s.cutoffs) == 0 {
 		return true
 	}
 	for lot, n := range span.Take {
 		if n == 0 {
 			continue
 		}
-		if span.Until > s.cuts[lot].at {
+		if span.Until > s.cutoffs[lot].at {
 			return false
 		}
 		from, needed := span.Until, n
@@ -111,7 +111,7 @@ func (s *sweep) atWorst(f *family, look func()) {
 	const allNodes = 1 << 24
 	take := func(sign int32) {
 		for _, lot := range f.lots {
-			s.line.Add(lot, s.cuts[lot].at, plan.Never, sign*allNodes)
+			s.line.Add(lot, s.cutoffs[lot].at, plan.Never, sign*allNodes)
 			for _, r := range s.risks {
 				if r.family.uses(lot) {
 					s.line.Add(lot, r.from, plan.Never, sign*r.nodes)
@@ -119,7 +119,7 @@ func (s *sweep) atWorst(f *family, look func()) {
 			}
 		}
 	}
-	if len(s.cuts) > 0 {
+	if len(s.cutoffs) > 0 {
 		take(-1)
 		defer take(1)
 	}

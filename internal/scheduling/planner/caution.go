@@ -4,7 +4,7 @@ import "math"
 
 // Caution says how many entries a pass plans in full before it cuts any lot's plan short: none,
 // then firstCautious, and twice as many for each degree more. With mostCaution, it cuts only
-// at a wall that all lots share. Each lot learns what it takes to be sure of a start on it.
+// at a blockage that all lots share. Each lot learns what it takes to be sure of a start on it.
 const (
 	firstCautious = 48
 	mostCaution   = 9

@@ -81,7 +81,7 @@ func (p *pass) findMovers() {
 
 // seeksMoves reports whether the pass is within the depth at which holds may move.
 func (p *pass) seeksMoves() bool {
-	return p.movable > 0 && p.ahead < moveDepth*p.frontWork && len(p.cuts) == 0
+	return p.movable > 0 && p.ahead < moveDepth*p.frontWork && len(p.cutoffs) == 0
 }
 
 // anyHoldFitsNow reports whether one of the movers has room to start now.

@@ -68,7 +68,7 @@ func (p *Planner) Decline(m *wire.Decline) {
 		p.become(pt, resting)
 		p.becomeAfter(pt, apartRest, watching)
 	case pt.state == pinned:
-		p.become(pt, ripe)
+		p.become(pt, awaitingPartners)
 	}
 	p.recount(pt)
 	p.ReplanSoon()
@@ -100,7 +100,7 @@ func (p *Planner) ParentConnected() {
 func (p *Planner) ParentLost() {
 	p.parts.linked = false
 	for _, pt := range p.parts.asks {
-		p.become(pt, ripe)
+		p.become(pt, awaitingPartners)
 	}
 	p.dropAnsweredAsks()
 }

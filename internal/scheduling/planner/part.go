@@ -26,9 +26,9 @@ const (
 	// deferred has just been put off. It is like watching but does not nudge yet,
 	// which bounds how often a workflow is asked about.
 	deferred
-	// ripe has had its turn, and waits for its partners to have theirs.
-	ripe
-	// resting is like ripe, but goes back to watching after a while.
+	// awaitingPartners has had its turn, and waits for its partners to have theirs.
+	awaitingPartners
+	// resting is like awaitingPartners, but goes back to watching after a while.
 	resting
 )
 
@@ -164,7 +164,7 @@ func (p *Planner) partFor(spec *wire.Part) *part {
 }
 
 func (p *Planner) removePart(pt *part) {
-	p.become(pt, ripe)
+	p.become(pt, awaitingPartners)
 	p.Remove(&pt.Entry)
 	p.parts.asks, pt.ask = slices.DeleteFunc(p.parts.asks, func(other *part) bool { return other == pt }), nil
 	delete(p.parts.byJob, pt.ID)
@@ -186,7 +186,7 @@ func (p *Planner) become(pt *part, state partState) {
 		p.parts.pinned = append(p.parts.pinned, pt)
 		fallthrough
 	case offered:
-		p.becomeAfter(pt, keepFor, ripe)
+		p.becomeAfter(pt, keepFor, awaitingPartners)
 	case deferred:
 		p.becomeAfter(pt, keepFor, watching)
 	}

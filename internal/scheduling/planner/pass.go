@@ -46,11 +46,11 @@ type pass struct {
 	// movable counts the holds that could move and have not been visited.
 	movable int
 
-	sieve   sieve
+	skips   skipTable
 	pruning pruning
 	// stale is set if room or asks have changed since the last review, and open is what that found.
 	stale, open bool
-	// unsure is set once the cuts hide whether something is due now.
+	// unsure is set once the cutoffs hide whether something is due now.
 	unsure bool
 
 	starts []Start
@@ -108,7 +108,7 @@ func (p *pass) begin(planner *Planner, now core.Time, s scope) {
 	}
 	planner.index.prune()
 	p.pruning.reset(&planner.index, s.focus)
-	p.walk.Keep(p.sieve.reset(&planner.index))
+	p.walk.Keep(p.skips.reset(&planner.index))
 }
 
 // done counts all the work so far.
@@ -205,7 +205,7 @@ func (p *Planner) overtaken(s Start) bool {
 // asked about overlooks undecided parts if it is older than all of them.
 func (p *pass) inFront(pt *part) bool {
 	switch {
-	case len(p.cuts) > 0:
+	case len(p.cutoffs) > 0:
 		return false
 	case pt.state == asked && pt.ID < p.oldest:
 		return p.ahead-p.undecided < p.frontWork
@@ -239,7 +239,7 @@ func (p *pass) review() {
 		asking, inFront = p.reviewAsks()
 	}
 	p.open = asking || p.anyFitsNow() || p.anyHoldFitsNow()
-	if p.open && !inFront && len(p.cuts) == 0 {
+	if p.open && !inFront && len(p.cutoffs) == 0 {
 		p.cutIfDue()
 	}
 }

@@ -8,12 +8,12 @@ import (
 )
 
 // Past the front of the queue, a pass cuts each lot's plan short, and leaves out the entries
-// that start after the cuts. No choice of cuts can give a wrong start. Early ones save work,
+// that start after the cutoffs. No choice of cutoffs can give a wrong start. Early ones save work,
 // but may leave it unsure of a start that is due now. It then tries again with more caution.
 const (
-	// A lot with no wall is cut once it has taken this many reservations, and as many as were planned in full.
+	// A lot with no blockage is cut once it has taken this many reservations, and as many as were planned in full.
 	cutEvery = 128
-	// A shared wall is looked for among up to fewLots.
+	// A shared blockage is looked for among up to fewLots.
 	fewLots = 16
 
 	// A walk is first narrowed to up to fewEntries. If more could matter, it goes on for
@@ -25,7 +25,7 @@ const (
 
 // pruning is what a pass keeps in order to cut its plan short.
 type pruning struct {
-	// caution is the most that a wanted lot has. The first cuts came after cutAfter visits.
+	// caution is the most that a wanted lot has. The first cutoffs came after cutAfter visits.
 	caution  uint8
 	cutAfter int
 	style    style
@@ -44,12 +44,12 @@ type pruning struct {
 	items []*fairshare.Item[*Entry]
 }
 
-// A style is a way to choose cuts.
+// A style is a way to choose cutoffs.
 type style int
 
 const (
-	// atSharedWalls makes no entry a risk.
-	atSharedWalls style = iota
+	// atSharedBlockages makes no entry a risk.
+	atSharedBlockages style = iota
 	// byLot cuts each lot as early as it can. It suits entries that are tied to one lot.
 	byLot
 	// whereDense cuts all lots at about one time. Entries that span lots are then sure of any gap before it.
@@ -65,7 +65,7 @@ type hope struct {
 }
 
 type lotPlan struct {
-	// The lot is cut no earlier than exactTo, for an ask's sake, and unless that is at a wall,
+	// The lot is cut no earlier than exactTo, for an ask's sake, and unless that is at a blockage,
 	// no earlier than wantedTo.
 	exactTo, wantedTo int64
 	wanted            bool
@@ -165,29 +165,29 @@ func (p *pass) takeStock() {
 	}
 }
 
-// cutIfDue makes the first cuts, once the pass has been cautious for long enough, or
-// there is a wall that all lots share. No entry is a risk behind that.
+// cutIfDue makes the first cutoffs, once the pass has been cautious for long enough, or
+// there is a blockage that all lots share. No entry is a risk behind that.
 func (p *pass) cutIfDue() {
 	r, from := &p.pruning, p.now
 	if len(r.lots) == 0 {
 		p.takeStock()
 	}
-	shared := cut{at: plan.Never}
+	shared := cutoff{at: plan.Never}
 	if len(r.all) <= fewLots {
 		for _, l := range r.lots {
 			from = max(from, l.exactTo)
 		}
-		if wall := p.line.Wall(r.all, from, plan.Never); wall != plan.Never {
-			shared = cut{wall + 1, true}
+		if blockage := p.line.Blockage(r.all, from, plan.Never); blockage != plan.Never {
+			shared = cutoff{blockage + 1, true}
 		}
 	}
 	due := len(p.trail) >= plannedInFull(r.caution)
 	if !due && shared.at == plan.Never {
 		return
 	}
-	r.cutAfter, r.style = len(p.trail), atSharedWalls
+	r.cutAfter, r.style = len(p.trail), atSharedBlockages
 	for range r.all {
-		p.cuts = append(p.cuts, shared)
+		p.cutoffs = append(p.cutoffs, shared)
 	}
 	switch dense, spanning := p.denseUntil(); {
 	case !due || r.caution > 0 && shared.at != plan.Never:
@@ -195,15 +195,15 @@ func (p *pass) cutIfDue() {
 		r.style = whereDense
 		for _, lot := range r.all {
 			at := max(dense, r.lots[lot].wantedTo)
-			if !p.cutAtWall(lot, at, at+(at-p.now)) {
-				p.lower(lot, cut{at: at})
+			if !p.cutAtBlockage(lot, at, at+(at-p.now)) {
+				p.lower(lot, cutoff{at: at})
 			}
 		}
 	default:
 		r.style = byLot
 		for _, lot := range r.all {
 			p.closeIfUnwanted(lot)
-			p.cutAtWall(lot, p.now, plan.Never)
+			p.cutAtBlockage(lot, p.now, plan.Never)
 		}
 	}
 	p.narrow(fewEntries)
@@ -228,7 +228,7 @@ func (p *pass) denseUntil() (at int64, spanning bool) {
 
 func (p *pass) closeIfUnwanted(lot int32) {
 	if p.pruning.lots[lot].open == 0 && p.pruning.style == byLot {
-		p.lower(lot, cut{at: p.now})
+		p.lower(lot, cutoff{at: p.now})
 	}
 }
 
@@ -244,11 +244,11 @@ func (p *pass) giveUpHope(h *hope) {
 	}
 }
 
-// pruneAfter makes the cuts that a new reservation allows.
+// pruneAfter makes the cutoffs that a new reservation allows.
 func (p *pass) pruneAfter(f *family, s Span) {
 	r := &p.pruning
-	if r.style == atSharedWalls {
-		p.cutAtSharedWall(s.From, s.Until)
+	if r.style == atSharedBlockages {
+		p.cutAtSharedBlockage(s.From, s.Until)
 	}
 	if r.style != byLot {
 		return
@@ -261,56 +261,56 @@ func (p *pass) pruneAfter(f *family, s Span) {
 		if n == 0 {
 			continue
 		}
-		p.cutAtWall(int32(lot), s.From, s.Until)
+		p.cutAtBlockage(int32(lot), s.From, s.Until)
 		l.count, l.latest = l.count+1, max(l.latest, s.From)
 		if l.count < cutEvery+r.cutAfter {
 			continue
 		}
 		// The plan is dense well before its latest start, so few entries begin there.
-		if !p.cutAtWall(int32(lot), p.now+(l.latest-p.now)/2, l.latest+1) {
-			p.lower(int32(lot), cut{at: max(l.latest, l.wantedTo)})
+		if !p.cutAtBlockage(int32(lot), p.now+(l.latest-p.now)/2, l.latest+1) {
+			p.lower(int32(lot), cutoff{at: max(l.latest, l.wantedTo)})
 		}
 		l.count, l.latest = 0, 0
 	}
 }
 
-func (p *pass) cutAtWall(lot int32, from, until int64) bool {
-	wall := p.line.Wall(p.pruning.all[lot:lot+1], max(from, p.pruning.lots[lot].exactTo), min(until, p.cuts[lot].at))
-	if wall != plan.Never {
-		p.lower(lot, cut{wall + 1, true})
+func (p *pass) cutAtBlockage(lot int32, from, until int64) bool {
+	blockage := p.line.Blockage(p.pruning.all[lot:lot+1], max(from, p.pruning.lots[lot].exactTo), min(until, p.cutoffs[lot].at))
+	if blockage != plan.Never {
+		p.lower(lot, cutoff{blockage + 1, true})
 	}
-	return wall != plan.Never
+	return blockage != plan.Never
 }
 
-func (p *pass) cutAtSharedWall(from, until int64) {
+func (p *pass) cutAtSharedBlockage(from, until int64) {
 	r := &p.pruning
 	for _, l := range r.lots {
 		from = max(from, l.exactTo)
 	}
-	if wall := p.line.Wall(r.all, from, min(until, p.cuts[0].at)); wall != plan.Never {
+	if blockage := p.line.Blockage(r.all, from, min(until, p.cutoffs[0].at)); blockage != plan.Never {
 		for _, lot := range r.all {
-			p.lower(lot, cut{wall + 1, true})
+			p.lower(lot, cutoff{blockage + 1, true})
 		}
 	}
 }
 
-// lastStart is the latest start of e that comes before a cut. It tells the sieve what the
-// cuts rule out for e's family.
+// lastStart is the latest start of e that comes before a cutoff. It tells the skip table what the
+// cutoffs rule out for e's family.
 func (p *pass) lastStart(f *family) int64 {
-	reach, walls := p.reach(f)
+	reach, blockages := p.reach(f)
 	switch {
 	case reach == plan.Never:
 		return p.limit()
 	case reach <= p.now:
-		p.sieve.limit(f, 1, 0)
-	case walls && (len(f.lots) == 1 || p.pruning.style == atSharedWalls):
-		p.sieve.limit(f, 1, reach-p.now)
+		p.skips.limit(f, 1, 0)
+	case blockages && (len(f.lots) == 1 || p.pruning.style == atSharedBlockages):
+		p.skips.limit(f, 1, reach-p.now)
 	}
 	return reach - 1
 }
 
-// narrow has the walk go straight to the entries that can start before the cuts, if there are
-// no more than most. Either way, the sieve learns of all the shapes that cannot.
+// narrow has the walk go straight to the entries that can start before the cutoffs, if there are
+// no more than most. Either way, the skip table learns of all the shapes that cannot.
 func (p *pass) narrow(most int) {
 	r := &p.pruning
 	r.items = r.items[:0]
@@ -329,7 +329,7 @@ func (p *pass) narrow(most int) {
 		if o.from > last || len(r.items) > most {
 			continue
 		}
-		if e := o.entry; e.Length <= p.sieve.longest[e.Kind] && (e.part == nil || e.part.mayMatter(p.now)) {
+		if e := o.entry; e.Length <= p.skips.longest[e.Kind] && (e.part == nil || e.part.mayMatter(p.now)) {
 			r.items = append(r.items, &e.Item)
 		}
 	}
@@ -347,7 +347,7 @@ func (p *pass) gather(f *family, last int64, most int) {
 	r := &p.pruning
 	longest := int64(plan.Never)
 	for _, s := range f.shapes {
-		longest = min(longest, p.sieve.sizes(f, s.nodes)[0])
+		longest = min(longest, p.skips.sizes(f, s.nodes)[0])
 		for _, b := range s.bands {
 			if b.shortest > longest {
 				break
@@ -355,7 +355,7 @@ func (p *pass) gather(f *family, last int64, most int) {
 			if _, ok := p.line.Find(s.needs, p.now, last, b.shortest); !ok && !p.loans.serve(f) {
 				if f.single {
 					longest = b.shortest - 1
-					p.sieve.limit(f, s.nodes, longest)
+					p.skips.limit(f, s.nodes, longest)
 				}
 				break
 			}

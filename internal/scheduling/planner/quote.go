@@ -53,7 +53,7 @@ func (p *pass) reviewAsks() (asking, inFront bool) {
 			return true, true
 		case mayStart:
 			// One open ask keeps the pass going, so the others can wait.
-			if len(p.cuts) > 0 {
+			if len(p.cutoffs) > 0 {
 				return true, false
 			}
 		case p.startsWithinHorizon(pt):
@@ -112,7 +112,7 @@ func (p *pass) answer(pt *part, at int64) {
 		p.putOff(pt, at)
 	case pt.ask.Dry:
 		p.sendQuote(pt, p.roomFor(pt, at, p.lastStart(pt.family)))
-		p.planner.become(pt, ripe)
+		p.planner.become(pt, awaitingPartners)
 	default:
 		p.quoteAndPin(pt, at, p.lastStart(pt.family))
 	}
@@ -168,7 +168,7 @@ func (p *pass) putOff(pt *part, at int64) {
 		p.planner.host.Quote(q)
 		return
 	}
-	p.planner.become(pt, ripe)
+	p.planner.become(pt, awaitingPartners)
 	if !pt.ask.Precise {
 		p.planner.host.Quote(q)
 		return

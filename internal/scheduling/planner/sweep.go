@@ -32,7 +32,7 @@ type sweep struct {
 }
 
 func (s *sweep) begin(layer *plan.Timeline, tree *fairshare.Tree[*Entry], now int64) {
-	s.now, s.cuts, s.risks = now, s.cuts[:0], s.risks[:0]
+	s.now, s.cutoffs, s.risks = now, s.cutoffs[:0], s.risks[:0]
 	s.line.Borrow(layer, now)
 	s.walk.Reset(tree)
 }

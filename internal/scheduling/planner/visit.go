@@ -10,7 +10,7 @@ import (
 
 // What a pass notes for an entry that it gives no reserved start, beside NoRoom.
 const (
-	leftOut   = -2 // it does not surely start before the cuts
+	leftOut   = -2 // it does not surely start before the cutoffs
 	unplanned = -3 // a part that keeps no reserved start of its own
 )
 
@@ -41,7 +41,7 @@ func (p *pass) place(e *Entry, from, at int64) Span {
 	if reserved.Take != nil {
 		reserved.reserve(&p.line.Timeline)
 		p.stale = true
-		if len(p.cuts) > 0 {
+		if len(p.cutoffs) > 0 {
 			p.pruneAfter(e.family, reserved)
 		}
 	}
@@ -51,7 +51,7 @@ func (p *pass) place(e *Entry, from, at int64) Span {
 		p.keep(p.borrow(e, from, p.lastStart(e.family), reserved))
 	}
 	if at == leftOut && from <= p.now && e.family.single && (!mayBorrow || e.Nodes == 1) {
-		p.sieve.limit(e.family, e.Nodes, e.Length-1)
+		p.skips.limit(e.family, e.Nodes, e.Length-1)
 	}
 	return reserved
 }

@@ -19,11 +19,11 @@ func (f *family) kindOf(nodes int32) int32 {
 	return firstKind + int32(f.number)*sizeKinds + min(nodes, sizeKinds) - 1
 }
 
-// A sieve holds the longest entry of each kind that a pass may still need to see. It
-// learns from those that cannot start before the cuts: nor can a larger or longer one.
-type sieve struct{ longest []int64 }
+// A skipTable holds the longest entry of each kind that a pass may still need to see. It
+// learns from those that cannot start before the cutoffs: nor can a larger or longer one.
+type skipTable struct{ longest []int64 }
 
-func (s *sieve) reset(x *index) []int64 {
+func (s *skipTable) reset(x *index) []int64 {
 	kinds := firstKind + len(x.families)*sizeKinds
 	s.longest = slices.Grow(s.longest[:0], kinds)[:kinds]
 	s.longest[kindIdle], s.longest[kindVisited] = 0, plan.Never
@@ -37,12 +37,12 @@ func (s *sieve) reset(x *index) []int64 {
 }
 
 // sizes returns the limits for a family's entries of at least so many nodes.
-func (s *sieve) sizes(f *family, nodes int32) []int64 {
+func (s *skipTable) sizes(f *family, nodes int32) []int64 {
 	return s.longest[f.kindOf(nodes) : f.kindOf(sizeKinds)+1]
 }
 
 // limit skips a family's entries that have at least so many nodes, and are longer than length.
-func (s *sieve) limit(f *family, nodes int32, length int64) {
+func (s *skipTable) limit(f *family, nodes int32, length int64) {
 	if nodes > sizeKinds {
 		return
 	}
