@@ -22,11 +22,11 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Phase only moves forward, except that a hold which changes nodes is booked again.
+// Phase only moves forward, except that a hold which changes nodes is placed again.
 type BridgeHold_Phase int32
 
 const (
-	BridgeHold_PHASE_BOOKED BridgeHold_Phase = 0
+	BridgeHold_PHASE_PLACED BridgeHold_Phase = 0
 	// The pieces are to have pilots, so the reservation no longer moves.
 	BridgeHold_PHASE_LAUNCHED BridgeHold_Phase = 1
 	// The pilots may have been told to start.
@@ -37,13 +37,13 @@ const (
 // Enum value maps for BridgeHold_Phase.
 var (
 	BridgeHold_Phase_name = map[int32]string{
-		0: "PHASE_BOOKED",
+		0: "PHASE_PLACED",
 		1: "PHASE_LAUNCHED",
 		2: "PHASE_GOING",
 		3: "PHASE_ENDED",
 	}
 	BridgeHold_Phase_value = map[string]int32{
-		"PHASE_BOOKED":   0,
+		"PHASE_PLACED":   0,
 		"PHASE_LAUNCHED": 1,
 		"PHASE_GOING":    2,
 		"PHASE_ENDED":    3,
@@ -131,8 +131,8 @@ type BridgeHold struct {
 	Attempt   uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Tasks     []*wire.Task           `protobuf:"bytes,3,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	Phase     BridgeHold_Phase       `protobuf:"varint,4,opt,name=phase,proto3,enum=tutti.rows.BridgeHold_Phase" json:"phase,omitempty"`
-	Committed *BridgeHold_Booking    `protobuf:"bytes,5,opt,name=committed,proto3" json:"committed,omitempty"`
-	Tentative *BridgeHold_Booking    `protobuf:"bytes,6,opt,name=tentative,proto3" json:"tentative,omitempty"`
+	Committed *BridgeHold_Claim      `protobuf:"bytes,5,opt,name=committed,proto3" json:"committed,omitempty"`
+	Tentative *BridgeHold_Claim      `protobuf:"bytes,6,opt,name=tentative,proto3" json:"tentative,omitempty"`
 	// Kept is the last committed revision whose reservation Slurm has had time to save.
 	Kept uint32 `protobuf:"varint,7,opt,name=kept,proto3" json:"kept,omitempty"`
 	// Reservations counts those that the attempt has had.
@@ -201,17 +201,17 @@ func (x *BridgeHold) GetPhase() BridgeHold_Phase {
 	if x != nil {
 		return x.Phase
 	}
-	return BridgeHold_PHASE_BOOKED
+	return BridgeHold_PHASE_PLACED
 }
 
-func (x *BridgeHold) GetCommitted() *BridgeHold_Booking {
+func (x *BridgeHold) GetCommitted() *BridgeHold_Claim {
 	if x != nil {
 		return x.Committed
 	}
 	return nil
 }
 
-func (x *BridgeHold) GetTentative() *BridgeHold_Booking {
+func (x *BridgeHold) GetTentative() *BridgeHold_Claim {
 	if x != nil {
 		return x.Tentative
 	}
@@ -409,8 +409,8 @@ func (x *BridgeHold_Higher) GetStart() int64 {
 	return 0
 }
 
-// Booking is a start. One that was brought forward at the gate keeps its reservation.
-type BridgeHold_Booking struct {
+// Claim is a start. One that was brought forward at the gate keeps its reservation.
+type BridgeHold_Claim struct {
 	state         protoimpl.MessageState  `protogen:"open.v1"`
 	Revision      uint32                  `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	Start         int64                   `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
@@ -420,20 +420,20 @@ type BridgeHold_Booking struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *BridgeHold_Booking) Reset() {
-	*x = BridgeHold_Booking{}
+func (x *BridgeHold_Claim) Reset() {
+	*x = BridgeHold_Claim{}
 	mi := &file_tutti_rows_bridge_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *BridgeHold_Booking) String() string {
+func (x *BridgeHold_Claim) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*BridgeHold_Booking) ProtoMessage() {}
+func (*BridgeHold_Claim) ProtoMessage() {}
 
-func (x *BridgeHold_Booking) ProtoReflect() protoreflect.Message {
+func (x *BridgeHold_Claim) ProtoReflect() protoreflect.Message {
 	mi := &file_tutti_rows_bridge_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -445,33 +445,33 @@ func (x *BridgeHold_Booking) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use BridgeHold_Booking.ProtoReflect.Descriptor instead.
-func (*BridgeHold_Booking) Descriptor() ([]byte, []int) {
+// Deprecated: Use BridgeHold_Claim.ProtoReflect.Descriptor instead.
+func (*BridgeHold_Claim) Descriptor() ([]byte, []int) {
 	return file_tutti_rows_bridge_proto_rawDescGZIP(), []int{1, 2}
 }
 
-func (x *BridgeHold_Booking) GetRevision() uint32 {
+func (x *BridgeHold_Claim) GetRevision() uint32 {
 	if x != nil {
 		return x.Revision
 	}
 	return 0
 }
 
-func (x *BridgeHold_Booking) GetStart() int64 {
+func (x *BridgeHold_Claim) GetStart() int64 {
 	if x != nil {
 		return x.Start
 	}
 	return 0
 }
 
-func (x *BridgeHold_Booking) GetPlaced() int64 {
+func (x *BridgeHold_Claim) GetPlaced() int64 {
 	if x != nil {
 		return x.Placed
 	}
 	return 0
 }
 
-func (x *BridgeHold_Booking) GetReservation() *BridgeHold_Reservation {
+func (x *BridgeHold_Claim) GetReservation() *BridgeHold_Reservation {
 	if x != nil {
 		return x.Reservation
 	}
@@ -556,15 +556,15 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\x17tutti/rows/bridge.proto\x12\n" +
 	"tutti.rows\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"*\n" +
 	"\vBridgeState\x12\x1b\n" +
-	"\tlink_lost\x18\x01 \x01(\x03R\blinkLost\"\x97\t\n" +
+	"\tlink_lost\x18\x01 \x01(\x03R\blinkLost\"\x91\t\n" +
 	"\n" +
 	"BridgeHold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12&\n" +
 	"\x05tasks\x18\x03 \x03(\v2\x10.tutti.wire.TaskR\x05tasks\x122\n" +
-	"\x05phase\x18\x04 \x01(\x0e2\x1c.tutti.rows.BridgeHold.PhaseR\x05phase\x12<\n" +
-	"\tcommitted\x18\x05 \x01(\v2\x1e.tutti.rows.BridgeHold.BookingR\tcommitted\x12<\n" +
-	"\ttentative\x18\x06 \x01(\v2\x1e.tutti.rows.BridgeHold.BookingR\ttentative\x12\x12\n" +
+	"\x05phase\x18\x04 \x01(\x0e2\x1c.tutti.rows.BridgeHold.PhaseR\x05phase\x12:\n" +
+	"\tcommitted\x18\x05 \x01(\v2\x1c.tutti.rows.BridgeHold.ClaimR\tcommitted\x12:\n" +
+	"\ttentative\x18\x06 \x01(\v2\x1c.tutti.rows.BridgeHold.ClaimR\ttentative\x12\x12\n" +
 	"\x04kept\x18\a \x01(\rR\x04kept\x12\"\n" +
 	"\freservations\x18\b \x01(\rR\freservations\x124\n" +
 	"\x06pieces\x18\t \x03(\v2\x1c.tutti.rows.BridgeHold.PieceR\x06pieces\x12-\n" +
@@ -582,8 +582,8 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\x06higher\x18\a \x03(\v2\x1d.tutti.rows.BridgeHold.HigherR\x06higher\x1a0\n" +
 	"\x06Higher\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
-	"\x05start\x18\x02 \x01(\x03R\x05start\x1a\x99\x01\n" +
-	"\aBooking\x12\x1a\n" +
+	"\x05start\x18\x02 \x01(\x03R\x05start\x1a\x97\x01\n" +
+	"\x05Claim\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x16\n" +
 	"\x06placed\x18\x03 \x01(\x03R\x06placed\x12D\n" +
@@ -594,7 +594,7 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\x06status\x18\x03 \x01(\v2\x15.tutti.wire.RunStatusR\x06status\x122\n" +
 	"\tlast_word\x18\x04 \x01(\v2\x15.tutti.wire.RunStatusR\blastWord\"O\n" +
 	"\x05Phase\x12\x10\n" +
-	"\fPHASE_BOOKED\x10\x00\x12\x12\n" +
+	"\fPHASE_PLACED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_LAUNCHED\x10\x01\x12\x0f\n" +
 	"\vPHASE_GOING\x10\x02\x12\x0f\n" +
 	"\vPHASE_ENDED\x10\x03B\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
@@ -619,7 +619,7 @@ var file_tutti_rows_bridge_proto_goTypes = []any{
 	(*BridgeHold)(nil),             // 2: tutti.rows.BridgeHold
 	(*BridgeHold_Reservation)(nil), // 3: tutti.rows.BridgeHold.Reservation
 	(*BridgeHold_Higher)(nil),      // 4: tutti.rows.BridgeHold.Higher
-	(*BridgeHold_Booking)(nil),     // 5: tutti.rows.BridgeHold.Booking
+	(*BridgeHold_Claim)(nil),       // 5: tutti.rows.BridgeHold.Claim
 	(*BridgeHold_Piece)(nil),       // 6: tutti.rows.BridgeHold.Piece
 	(*wire.Part)(nil),              // 7: tutti.wire.Part
 	(*wire.Task)(nil),              // 8: tutti.wire.Task
@@ -631,13 +631,13 @@ var file_tutti_rows_bridge_proto_depIdxs = []int32{
 	7,  // 0: tutti.rows.BridgeHold.part:type_name -> tutti.wire.Part
 	8,  // 1: tutti.rows.BridgeHold.tasks:type_name -> tutti.wire.Task
 	0,  // 2: tutti.rows.BridgeHold.phase:type_name -> tutti.rows.BridgeHold.Phase
-	5,  // 3: tutti.rows.BridgeHold.committed:type_name -> tutti.rows.BridgeHold.Booking
-	5,  // 4: tutti.rows.BridgeHold.tentative:type_name -> tutti.rows.BridgeHold.Booking
+	5,  // 3: tutti.rows.BridgeHold.committed:type_name -> tutti.rows.BridgeHold.Claim
+	5,  // 4: tutti.rows.BridgeHold.tentative:type_name -> tutti.rows.BridgeHold.Claim
 	6,  // 5: tutti.rows.BridgeHold.pieces:type_name -> tutti.rows.BridgeHold.Piece
 	9,  // 6: tutti.rows.BridgeHold.meeting:type_name -> tutti.wire.Meeting
 	10, // 7: tutti.rows.BridgeHold.kill:type_name -> tutti.wire.Outcome
 	4,  // 8: tutti.rows.BridgeHold.Reservation.higher:type_name -> tutti.rows.BridgeHold.Higher
-	3,  // 9: tutti.rows.BridgeHold.Booking.reservation:type_name -> tutti.rows.BridgeHold.Reservation
+	3,  // 9: tutti.rows.BridgeHold.Claim.reservation:type_name -> tutti.rows.BridgeHold.Reservation
 	11, // 10: tutti.rows.BridgeHold.Piece.status:type_name -> tutti.wire.RunStatus
 	11, // 11: tutti.rows.BridgeHold.Piece.last_word:type_name -> tutti.wire.RunStatus
 	12, // [12:12] is the sub-list for method output_type

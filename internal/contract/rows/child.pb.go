@@ -28,7 +28,7 @@ type ChildHold_Phase int32
 
 const (
 	// Its nodes are counted in the plan, and not yet named.
-	ChildHold_PHASE_BOOKED ChildHold_Phase = 0
+	ChildHold_PHASE_PLACED ChildHold_Phase = 0
 	// Its pieces have named nodes.
 	ChildHold_PHASE_ARMED ChildHold_Phase = 1
 	// Go has come.
@@ -44,7 +44,7 @@ const (
 // Enum value maps for ChildHold_Phase.
 var (
 	ChildHold_Phase_name = map[int32]string{
-		0: "PHASE_BOOKED",
+		0: "PHASE_PLACED",
 		1: "PHASE_ARMED",
 		2: "PHASE_GOING",
 		3: "PHASE_SPENT",
@@ -52,7 +52,7 @@ var (
 		5: "PHASE_ENDED",
 	}
 	ChildHold_Phase_value = map[string]int32{
-		"PHASE_BOOKED":    0,
+		"PHASE_PLACED":    0,
 		"PHASE_ARMED":     1,
 		"PHASE_GOING":     2,
 		"PHASE_SPENT":     3,
@@ -479,8 +479,8 @@ type ChildHold struct {
 	Part      *wire.Part             `protobuf:"bytes,1,opt,name=part,proto3" json:"part,omitempty"`
 	Attempt   uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Tasks     []*wire.Task           `protobuf:"bytes,3,rep,name=tasks,proto3" json:"tasks,omitempty"`
-	Committed *ChildHold_Booking     `protobuf:"bytes,4,opt,name=committed,proto3" json:"committed,omitempty"`
-	Tentative *ChildHold_Booking     `protobuf:"bytes,5,opt,name=tentative,proto3" json:"tentative,omitempty"`
+	Committed *ChildHold_Claim       `protobuf:"bytes,4,opt,name=committed,proto3" json:"committed,omitempty"`
+	Tentative *ChildHold_Claim       `protobuf:"bytes,5,opt,name=tentative,proto3" json:"tentative,omitempty"`
 	// Formats 1 to 3 have these flags in place of a phase.
 	OldArmed    bool            `protobuf:"varint,6,opt,name=old_armed,json=oldArmed,proto3" json:"old_armed,omitempty"`
 	OldGoing    bool            `protobuf:"varint,7,opt,name=old_going,json=oldGoing,proto3" json:"old_going,omitempty"`
@@ -488,9 +488,9 @@ type ChildHold struct {
 	OldEnded    bool            `protobuf:"varint,9,opt,name=old_ended,json=oldEnded,proto3" json:"old_ended,omitempty"`
 	Reason      string          `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
 	Phase       ChildHold_Phase `protobuf:"varint,11,opt,name=phase,proto3,enum=tutti.rows.ChildHold_Phase" json:"phase,omitempty"`
-	// Fallback is the booking from before a move, which is kept until fallback_until.
-	Fallback      *ChildHold_Booking `protobuf:"bytes,50,opt,name=fallback,proto3" json:"fallback,omitempty"`
-	FallbackUntil int64              `protobuf:"varint,51,opt,name=fallback_until,json=fallbackUntil,proto3" json:"fallback_until,omitempty"`
+	// Fallback is the claim from before a move, which is kept until fallback_until.
+	Fallback      *ChildHold_Claim `protobuf:"bytes,50,opt,name=fallback,proto3" json:"fallback,omitempty"`
+	FallbackUntil int64            `protobuf:"varint,51,opt,name=fallback_until,json=fallbackUntil,proto3" json:"fallback_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -546,14 +546,14 @@ func (x *ChildHold) GetTasks() []*wire.Task {
 	return nil
 }
 
-func (x *ChildHold) GetCommitted() *ChildHold_Booking {
+func (x *ChildHold) GetCommitted() *ChildHold_Claim {
 	if x != nil {
 		return x.Committed
 	}
 	return nil
 }
 
-func (x *ChildHold) GetTentative() *ChildHold_Booking {
+func (x *ChildHold) GetTentative() *ChildHold_Claim {
 	if x != nil {
 		return x.Tentative
 	}
@@ -599,10 +599,10 @@ func (x *ChildHold) GetPhase() ChildHold_Phase {
 	if x != nil {
 		return x.Phase
 	}
-	return ChildHold_PHASE_BOOKED
+	return ChildHold_PHASE_PLACED
 }
 
-func (x *ChildHold) GetFallback() *ChildHold_Booking {
+func (x *ChildHold) GetFallback() *ChildHold_Claim {
 	if x != nil {
 		return x.Fallback
 	}
@@ -677,9 +677,9 @@ func (x *ChildAbsences_Peak) GetUntil() int64 {
 	return 0
 }
 
-// Booking is nodes of each lot, held for a start. A lot is a class, unless a
+// Claim is nodes of each lot, held for a start. A lot is a class, unless a
 // maintenance window divides that.
-type ChildHold_Booking struct {
+type ChildHold_Claim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Revision      uint32                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	Start         int64                  `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
@@ -689,20 +689,20 @@ type ChildHold_Booking struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ChildHold_Booking) Reset() {
-	*x = ChildHold_Booking{}
+func (x *ChildHold_Claim) Reset() {
+	*x = ChildHold_Claim{}
 	mi := &file_tutti_rows_child_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ChildHold_Booking) String() string {
+func (x *ChildHold_Claim) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ChildHold_Booking) ProtoMessage() {}
+func (*ChildHold_Claim) ProtoMessage() {}
 
-func (x *ChildHold_Booking) ProtoReflect() protoreflect.Message {
+func (x *ChildHold_Claim) ProtoReflect() protoreflect.Message {
 	mi := &file_tutti_rows_child_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -714,33 +714,33 @@ func (x *ChildHold_Booking) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ChildHold_Booking.ProtoReflect.Descriptor instead.
-func (*ChildHold_Booking) Descriptor() ([]byte, []int) {
+// Deprecated: Use ChildHold_Claim.ProtoReflect.Descriptor instead.
+func (*ChildHold_Claim) Descriptor() ([]byte, []int) {
 	return file_tutti_rows_child_proto_rawDescGZIP(), []int{4, 0}
 }
 
-func (x *ChildHold_Booking) GetRevision() uint32 {
+func (x *ChildHold_Claim) GetRevision() uint32 {
 	if x != nil {
 		return x.Revision
 	}
 	return 0
 }
 
-func (x *ChildHold_Booking) GetStart() int64 {
+func (x *ChildHold_Claim) GetStart() int64 {
 	if x != nil {
 		return x.Start
 	}
 	return 0
 }
 
-func (x *ChildHold_Booking) GetTake() []int32 {
+func (x *ChildHold_Claim) GetTake() []int32 {
 	if x != nil {
 		return x.Take
 	}
 	return nil
 }
 
-func (x *ChildHold_Booking) GetPlaced() int64 {
+func (x *ChildHold_Claim) GetPlaced() int64 {
 	if x != nil {
 		return x.Placed
 	}
@@ -793,29 +793,29 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12!\n" +
 	"\fnode_seconds\x18\x03 \x01(\x01R\vnodeSeconds\x12\x0e\n" +
-	"\x02at\x18\x04 \x01(\x03R\x02at\"\xf1\x05\n" +
+	"\x02at\x18\x04 \x01(\x03R\x02at\"\xe9\x05\n" +
 	"\tChildHold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12&\n" +
-	"\x05tasks\x18\x03 \x03(\v2\x10.tutti.wire.TaskR\x05tasks\x12;\n" +
-	"\tcommitted\x18\x04 \x01(\v2\x1d.tutti.rows.ChildHold.BookingR\tcommitted\x12;\n" +
-	"\ttentative\x18\x05 \x01(\v2\x1d.tutti.rows.ChildHold.BookingR\ttentative\x12\x1b\n" +
+	"\x05tasks\x18\x03 \x03(\v2\x10.tutti.wire.TaskR\x05tasks\x129\n" +
+	"\tcommitted\x18\x04 \x01(\v2\x1b.tutti.rows.ChildHold.ClaimR\tcommitted\x129\n" +
+	"\ttentative\x18\x05 \x01(\v2\x1b.tutti.rows.ChildHold.ClaimR\ttentative\x12\x1b\n" +
 	"\told_armed\x18\x06 \x01(\bR\boldArmed\x12\x1b\n" +
 	"\told_going\x18\a \x01(\bR\boldGoing\x12!\n" +
 	"\fold_released\x18\b \x01(\bR\voldReleased\x12\x1b\n" +
 	"\told_ended\x18\t \x01(\bR\boldEnded\x12\x16\n" +
 	"\x06reason\x18\n" +
 	" \x01(\tR\x06reason\x121\n" +
-	"\x05phase\x18\v \x01(\x0e2\x1b.tutti.rows.ChildHold.PhaseR\x05phase\x129\n" +
-	"\bfallback\x182 \x01(\v2\x1d.tutti.rows.ChildHold.BookingR\bfallback\x12%\n" +
-	"\x0efallback_until\x183 \x01(\x03R\rfallbackUntil\x1ag\n" +
-	"\aBooking\x12\x1a\n" +
+	"\x05phase\x18\v \x01(\x0e2\x1b.tutti.rows.ChildHold.PhaseR\x05phase\x127\n" +
+	"\bfallback\x182 \x01(\v2\x1b.tutti.rows.ChildHold.ClaimR\bfallback\x12%\n" +
+	"\x0efallback_until\x183 \x01(\x03R\rfallbackUntil\x1ae\n" +
+	"\x05Claim\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x12\n" +
 	"\x04take\x18\x03 \x03(\x05R\x04take\x12\x16\n" +
 	"\x06placed\x18\x04 \x01(\x03R\x06placed\"r\n" +
 	"\x05Phase\x12\x10\n" +
-	"\fPHASE_BOOKED\x10\x00\x12\x0f\n" +
+	"\fPHASE_PLACED\x10\x00\x12\x0f\n" +
 	"\vPHASE_ARMED\x10\x01\x12\x0f\n" +
 	"\vPHASE_GOING\x10\x02\x12\x0f\n" +
 	"\vPHASE_SPENT\x10\x03\x12\x13\n" +
@@ -844,7 +844,7 @@ var file_tutti_rows_child_proto_goTypes = []any{
 	(*ChildUsage)(nil),         // 4: tutti.rows.ChildUsage
 	(*ChildHold)(nil),          // 5: tutti.rows.ChildHold
 	(*ChildAbsences_Peak)(nil), // 6: tutti.rows.ChildAbsences.Peak
-	(*ChildHold_Booking)(nil),  // 7: tutti.rows.ChildHold.Booking
+	(*ChildHold_Claim)(nil),    // 7: tutti.rows.ChildHold.Claim
 	(*tuttiv1.JobSpec)(nil),    // 8: tutti.v1.JobSpec
 	(tuttiv1.State)(0),         // 9: tutti.v1.State
 	(*wire.RunStatus)(nil),     // 10: tutti.wire.RunStatus
@@ -863,10 +863,10 @@ var file_tutti_rows_child_proto_depIdxs = []int32{
 	12, // 6: tutti.rows.ChildJob.ticket:type_name -> tutti.rows.Ticket
 	13, // 7: tutti.rows.ChildHold.part:type_name -> tutti.wire.Part
 	14, // 8: tutti.rows.ChildHold.tasks:type_name -> tutti.wire.Task
-	7,  // 9: tutti.rows.ChildHold.committed:type_name -> tutti.rows.ChildHold.Booking
-	7,  // 10: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Booking
+	7,  // 9: tutti.rows.ChildHold.committed:type_name -> tutti.rows.ChildHold.Claim
+	7,  // 10: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Claim
 	0,  // 11: tutti.rows.ChildHold.phase:type_name -> tutti.rows.ChildHold.Phase
-	7,  // 12: tutti.rows.ChildHold.fallback:type_name -> tutti.rows.ChildHold.Booking
+	7,  // 12: tutti.rows.ChildHold.fallback:type_name -> tutti.rows.ChildHold.Claim
 	13, // [13:13] is the sub-list for method output_type
 	13, // [13:13] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name

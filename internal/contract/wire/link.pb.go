@@ -698,7 +698,7 @@ func (x *Traits) GetCommitDelay() int64 {
 	return 0
 }
 
-// Part is a workflow's pieces on one cluster, which are booked together.
+// Part is a workflow's pieces on one cluster, which are held together.
 type Part struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Job        uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`

@@ -24,7 +24,7 @@ func (b *book) stepCommitted(h *hold) {
 		}
 		return
 	}
-	if row.Phase == booked && row.Tentative == nil && b.reached(h, core.Time(r.From).Add(-launchAhead)) {
+	if row.Phase == placed && row.Tentative == nil && b.reached(h, core.Time(r.From).Add(-launchAhead)) {
 		b.launch(h)
 	}
 	// Only a scan that began after the reservation was saved proves that no crash took it.

@@ -14,18 +14,18 @@ import (
 )
 
 type (
-	booking     = rows.BridgeHold_Booking
+	claim       = rows.BridgeHold_Claim
 	reservation = rows.BridgeHold_Reservation
 )
 
 const (
-	booked   = rows.BridgeHold_PHASE_BOOKED
+	placed   = rows.BridgeHold_PHASE_PLACED
 	launched = rows.BridgeHold_PHASE_LAUNCHED
 	going    = rows.BridgeHold_PHASE_GOING
 	ended    = rows.BridgeHold_PHASE_ENDED
 )
 
-// A hold is one attempt of a workflow on this cluster, from its first tentative booking
+// A hold is one attempt of a workflow on this cluster, from its first tentative claim
 // until the parent has heard of its end.
 type hold struct {
 	*shared
@@ -34,7 +34,7 @@ type hold struct {
 	// pieces match row.Pieces.
 	pieces []*piece
 
-	// owesHeld is set while the parent waits to hear of the tentative booking.
+	// owesHeld is set while the parent waits to hear of the tentative claim.
 	owesHeld bool
 	// seen has, by number, since when each reservation is known to have stood in Slurm.
 	seen map[uint32]core.Time
@@ -85,7 +85,7 @@ func (h *hold) size() (nodes int32) {
 // reservations returns those that Slurm should have.
 func (h *hold) reservations() []*reservation {
 	var all []*reservation
-	for _, b := range []*booking{h.row.Committed, h.row.Tentative} {
+	for _, b := range []*claim{h.row.Committed, h.row.Tentative} {
 		if b != nil && h.row.Phase != ended && (all == nil || all[0].Number != b.Reservation.Number) {
 			all = append(all, b.Reservation)
 		}
@@ -100,7 +100,7 @@ func (h *hold) mayMove() bool {
 		return false
 	}
 	// A crash of Slurm would kill a pilot that it had not saved, and lose what became of it.
-	return row.Phase == booked || h.atGate() && !slices.ContainsFunc(h.pieces, func(p *piece) bool {
+	return row.Phase == placed || h.atGate() && !slices.ContainsFunc(h.pieces, func(p *piece) bool {
 		return p.seen == 0 || h.view.at < p.seen.Add(SaveTime)
 	})
 }

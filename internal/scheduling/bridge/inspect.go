@@ -57,7 +57,7 @@ func (h *hold) flaw(r *reservation) string {
 			return "its node " + node.Name + " is down"
 		case node.Drained && !h.atGate():
 			return "its node " + node.Name + " is drained"
-		case slices.ContainsFunc(v.claims[n], func(c claim) bool {
+		case slices.ContainsFunc(v.occupancies[n], func(c occupancy) bool {
 			// A job that overruns is allowed for, until it is the reason for a late start.
 			return !h.owns(c.label) && c.from < core.Time(r.Until) && from < c.until
 		}):
@@ -86,7 +86,7 @@ func (b *book) replaceNodes(h *hold, flaw string) {
 	}
 	h.number(r)
 	b.dropPieces(h)
-	h.row.Phase, h.row.Pieces, h.row.Committed.Reservation = booked, nil, r
+	h.row.Phase, h.row.Pieces, h.row.Committed.Reservation = placed, nil, r
 	h.save()
 }
 

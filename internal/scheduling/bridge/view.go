@@ -19,8 +19,8 @@ type view struct {
 	// cluster has only a name and classes.
 	cluster *site.Cluster
 	places  map[string]int32
-	// claims has, for each node, the running jobs and reservations on it.
-	claims [][]claim
+	// occupancies has, for each node, the running jobs and reservations on it.
+	occupancies [][]occupancy
 	// queue has the jobs that wait for nodes, in Slurm's order. The first planned of them
 	// all have their plans, or can never start.
 	queue   []waiter
@@ -32,8 +32,8 @@ type view struct {
 	reservations map[string]*Reservation
 }
 
-// A claim is a running job's or a reservation's. The bridge's own have labels.
-type claim struct {
+// An occupancy is a running job's or a reservation's. The bridge's own have labels.
+type occupancy struct {
 	span
 	label string
 }
@@ -48,7 +48,7 @@ type waiter struct {
 func newView(s *Scan, name string, at core.Time) *view {
 	v := &view{
 		Scan: s, at: at, cluster: &site.Cluster{Name: name, Classes: s.Classes},
-		places: make(map[string]int32, len(s.Nodes)), claims: make([][]claim, len(s.Nodes)),
+		places: make(map[string]int32, len(s.Nodes)), occupancies: make([][]occupancy, len(s.Nodes)),
 		jobs: map[jobKey]*Job{}, reservations: map[string]*Reservation{},
 	}
 	for n, node := range s.Nodes {
@@ -56,7 +56,7 @@ func newView(s *Scan, name string, at core.Time) *view {
 	}
 	for i := range s.Reservations {
 		r := &s.Reservations[i]
-		v.claim(r.Nodes, claim{span{r.From, r.Until}, r.Label})
+		v.occupy(r.Nodes, occupancy{span{r.From, r.Until}, r.Label})
 		if r.Label != "" {
 			v.reservations[r.Label] = r
 		}
@@ -71,9 +71,9 @@ func newView(s *Scan, name string, at core.Time) *view {
 	return v
 }
 
-func (v *view) claim(nodes []int32, c claim) {
+func (v *view) occupy(nodes []int32, c occupancy) {
 	for _, n := range nodes {
-		v.claims[n] = append(v.claims[n], c)
+		v.occupancies[n] = append(v.occupancies[n], c)
 	}
 }
 
@@ -86,10 +86,10 @@ func (v *view) addJob(j *Job) {
 	}
 	switch {
 	case j.State == Running:
-		v.claim(j.Nodes, claim{span{0, j.End}, j.Label})
+		v.occupy(j.Nodes, occupancy{span{0, j.End}, j.Label})
 	case j.State == Completing && j.End.Add(v.Lead) < v.at:
 		// It is stuck, and may be for any time.
-		v.claim(j.Nodes, claim{span{0, core.Never}, j.Label})
+		v.occupy(j.Nodes, occupancy{span{0, core.Never}, j.Label})
 	case j.State == Queued && j.Label == "":
 		for task := range min(j.Count, 2*maxGuesses+2) {
 			w := waiter{Job: j}
@@ -153,11 +153,11 @@ func (v *view) pencil(b *board, w waiter) {
 	}
 }
 
-// board returns one with the claims, but for those that leave picks by their labels.
+// board returns one with the occupancies, but for those that leave picks by their labels.
 func (v *view) board(now core.Time, leave func(label string) bool) *board {
 	b := newBoard(v.Scan, now)
-	for n, claims := range v.claims {
-		for _, c := range claims {
+	for n, occupancies := range v.occupancies {
+		for _, c := range occupancies {
 			if c.label == "" || leave == nil || !leave(c.label) {
 				b.take([]int32{int32(n)}, c.span)
 			}

@@ -48,8 +48,8 @@ func (b *book) add(row *rows.ChildHold) *hold {
 	if row.Phase < going {
 		b.link.Tie(h.id, func(reason string) { b.giveUp(h, reason) })
 	}
-	if row.Phase == booked {
-		b.planner.Book(&h.Hold)
+	if row.Phase == placed {
+		b.planner.AddHold(&h.Hold)
 	}
 	return h
 }
@@ -60,12 +60,12 @@ func (b *book) restore(saved []*rows.ChildHold, divided bool) {
 	grown := false
 	for _, row := range saved {
 		h := b.add(row)
-		for _, booking := range h.Bookings() {
-			if more := len(b.planner.Capacity()) - len(booking.Take); more > 0 {
-				booking.Take, grown = append(booking.Take, make([]int32, more)...), true
+		for _, claim := range h.Claims() {
+			if more := len(b.planner.Capacity()) - len(claim.Take); more > 0 {
+				claim.Take, grown = append(claim.Take, make([]int32, more)...), true
 			}
 		}
-		if row.Phase == booked {
+		if row.Phase == placed {
 			b.lay(h)
 		} else {
 			for _, task := range row.Tasks {
@@ -79,7 +79,7 @@ func (b *book) restore(saved []*rows.ChildHold, divided bool) {
 	}
 }
 
-// lay makes the plan and the timers agree with the hold's bookings.
+// lay makes the plan and the timers agree with the hold's claims.
 func (b *book) lay(h *hold) {
 	b.stopWaiting(h)
 	b.planner.Lay(&h.Hold)
@@ -88,7 +88,7 @@ func (b *book) lay(h *hold) {
 	}
 }
 
-// stopWaiting ends a booked hold's wait for its lead.
+// stopWaiting ends a placed hold's wait for its lead.
 func (b *book) stopWaiting(h *hold) {
 	b.timers.Stop(&h.arm)
 	b.arming = slices.DeleteFunc(b.arming, func(other *hold) bool { return other == h })
@@ -100,7 +100,7 @@ func (b *book) Hold(m *wire.Hold) {
 	b.link.Advise(&wire.ToParent{Body: &wire.ToParent_Held{Held: held}})
 }
 
-// place makes a tentative booking, if the nodes are free at exactly that time. Like a
+// place makes a tentative claim, if the nodes are free at exactly that time. Like a
 // committed one, it lasts until the parent ends it or has been gone too long.
 func (b *book) place(m *wire.Hold) bool {
 	now, h := b.env.Now(), b.find(m.Part.Job, m.Attempt)
@@ -108,7 +108,7 @@ func (b *book) place(m *wire.Hold) bool {
 	switch {
 	case h == nil && len(m.Tasks) != len(m.Part.Pieces):
 		return false
-	case h != nil && (h.Row.Phase != booked || h.Row.Tentative != nil || m.Start >= h.Row.Committed.Start):
+	case h != nil && (h.Row.Phase != placed || h.Row.Tentative != nil || m.Start >= h.Row.Committed.Start):
 		return false
 	case h != nil:
 		moving = &h.Hold
@@ -128,7 +128,7 @@ func (b *book) place(m *wire.Hold) bool {
 	if h == nil {
 		h = b.add(&rows.ChildHold{Part: m.Part, Attempt: m.Attempt, Tasks: m.Tasks})
 	}
-	h.Row.Tentative = &planner.Booking{Revision: m.Revision, Start: m.Start, Take: take, Placed: int64(now)}
+	h.Row.Tentative = &planner.Claim{Revision: m.Revision, Start: m.Start, Take: take, Placed: int64(now)}
 	b.lay(h)
 	b.save(h)
 	b.report(h)
@@ -189,7 +189,7 @@ func (b *book) Rank(m *wire.Rank) {
 	h.Row.Part = proto.CloneOf(h.Row.Part)
 	h.Row.Part.Priority = m.Priority
 	b.save(h)
-	if h.Row.Phase == booked {
+	if h.Row.Phase == placed {
 		b.lay(h)
 	}
 }
@@ -238,15 +238,15 @@ func (b *book) delete(h *hold) {
 	b.env.Delete(h.key())
 }
 
-func (b *book) witness(h *hold, booking *planner.Booking, w *wire.Witness) {
-	if booking != nil && b.env.Witnessing() {
-		s := h.SpanOf(booking)
-		w.Job, w.Attempt, w.Revision = h.id.Job, h.id.Number, booking.Revision
-		w.Count, w.From, w.Until = planner.Total(booking.Take), max(s.From, booking.Placed), s.Until
+func (b *book) witness(h *hold, claim *planner.Claim, w *wire.Witness) {
+	if claim != nil && b.env.Witnessing() {
+		s := h.SpanOf(claim)
+		w.Job, w.Attempt, w.Revision = h.id.Job, h.id.Number, claim.Revision
+		w.Count, w.From, w.Until = planner.Total(claim.Take), max(s.From, claim.Placed), s.Until
 		b.env.Witness(w)
 	}
 }
 
-func (b *book) witnessRelease(h *hold, booking *planner.Booking, why string) {
-	b.witness(h, booking, &wire.Witness{Kind: wire.Witness_KIND_HOLD_RELEASED, Reason: why})
+func (b *book) witnessRelease(h *hold, claim *planner.Claim, why string) {
+	b.witness(h, claim, &wire.Witness{Kind: wire.Witness_KIND_HOLD_RELEASED, Reason: why})
 }

@@ -7,12 +7,12 @@ import (
 	"tutti/internal/contract/wire"
 )
 
-// A fallback is the booking that a hold had before a move, as in wire.Fallback. It outlives
+// A fallback is the claim that a hold had before a move, as in wire.Fallback. It outlives
 // its attempt, whose row is not forgotten until it is gone. A workflow has at most one.
 
-// keepFallback makes the hold's committed booking its fallback, if the parent names that one.
+// keepFallback makes the hold's committed claim its fallback, if the parent names that one.
 func (b *book) keepFallback(h *hold, m *wire.Fallback) {
-	if committed := h.Row.Committed; m != nil && committed.GetStart() == m.Start && h.Row.Phase == booked {
+	if committed := h.Row.Committed; m != nil && committed.GetStart() == m.Start && h.Row.Phase == placed {
 		b.dropFallback(h.id.Job)
 		h.Row.Fallback, h.Row.FallbackUntil = committed, m.Until
 	}

@@ -90,7 +90,7 @@ func (b *book) followPiece(h *hold, run *fleet.Run) {
 // back in the queue before the agents have confirmed that, and would count twice.
 func (b *book) refundUnstarted(h *hold, run *fleet.Run) {
 	if o := b.occupancy.runs[run.ID]; o != nil && h.Row.Phase == abandoned {
-		o.owner.Book(-o.cost)
+		o.owner.AddRunning(-o.cost)
 		o.cost = 0
 	}
 }
@@ -136,7 +136,7 @@ func (b *book) noteNodes(h *hold) {
 // markReleased ends the hold itself. Its runs may go on.
 func (b *book) markReleased(h *hold, why string) {
 	switch h.Row.Phase {
-	case booked, armed:
+	case placed, armed:
 		h.Row.Phase = abandoned
 	case going:
 		h.Row.Phase = spent
@@ -173,7 +173,7 @@ func (b *book) release(h *hold, outcome wire.Outcome, reason string) {
 	row, was := h.Row, h.Row.Phase
 	b.markReleased(h, cmp.Or(reason, "the parent released it"))
 	row.Tentative, row.Reason = nil, cmp.Or(row.Reason, reason)
-	if was == booked {
+	if was == placed {
 		b.stopWaiting(h)
 		b.planner.Retire(&h.Hold)
 		row.Tasks = nil

@@ -16,10 +16,10 @@ import (
 
 // A hold's phases, which only ever go on:
 //
-//	booked ─> armed ─> going ─> spent ─────> ended
+//	placed ─> armed ─> going ─> spent ─────> ended
 //	   └────────┴─────────────> abandoned ─────┘
 const (
-	booked    = rows.ChildHold_PHASE_BOOKED
+	placed    = rows.ChildHold_PHASE_PLACED
 	armed     = rows.ChildHold_PHASE_ARMED
 	going     = rows.ChildHold_PHASE_GOING
 	spent     = rows.ChildHold_PHASE_SPENT
@@ -28,7 +28,7 @@ const (
 )
 
 // A hold is one attempt of a workflow on this cluster, from its first tentative
-// booking until the parent has heard of its end. Once it is armed, it has runs.
+// claim until the parent has heard of its end. Once it is armed, it has runs.
 type hold struct {
 	planner.Hold
 	id uplink.Attempt

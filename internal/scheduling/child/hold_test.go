@@ -120,8 +120,8 @@ func TestASpareNodeGivesWayToAdminPriority(t *testing.T) {
 	urgent.Priority = 1
 	id := r.submit(urgent)
 	r.want(id, "pending", 105)
-	if q := r.quote(r.partOf(1000, "w", 4, time.Minute)); q.Estimate < at(3717) || len(r.planner.Booked()) != 2 {
-		t.Errorf("quote = %v, beside %d holds", q, len(r.planner.Booked()))
+	if q := r.quote(r.partOf(1000, "w", 4, time.Minute)); q.Estimate < at(3717) || len(r.planner.Placed()) != 2 {
+		t.Errorf("quote = %v, beside %d holds", q, len(r.planner.Placed()))
 	}
 }
 

@@ -39,7 +39,7 @@ func (j *job) forLobby() lobby.Job {
 	row := j.row
 	return lobby.Job{
 		User: j.spec.User, Priority: j.Priority, Ticket: row.Ticket, State: row.State, Begun: row.Until != 0,
-		Booked: row.Until != 0, Limit: j.spec.Limit,
+		Placed: row.Until != 0, Limit: j.spec.Limit,
 		Started: core.Time(row.Run.GetStarted()), Ended: core.Time(row.Ended), ExitCode: row.Run.GetExitCode(),
 	}
 }

@@ -76,7 +76,7 @@ func (l listener) NodesDrained() {
 // owner.
 func (y *occupancy) occupy(o *occupant, limit time.Duration, until core.Time) {
 	o.cost = fairshare.Cost(o.nodes, limit)
-	o.owner.Book(o.cost)
+	o.owner.AddRunning(o.cost)
 	y.runs[o.run.ID] = o
 	y.forecaster.Started(o.run.ID.Job)
 	o.planned = until
@@ -126,7 +126,7 @@ func (y *occupancy) vacate(o *occupant) {
 	y.timers.Stop(&o.overdue)
 	delete(y.runs, o.run.ID)
 	y.forecaster.ended(o, len(y.runs))
-	o.owner.Book(-o.cost)
+	o.owner.AddRunning(-o.cost)
 	if used := jobspec.Used(o.nodes, o.run.Status); used > 0 {
 		y.spend(o.owner, used)
 	}

@@ -166,7 +166,7 @@ func (c *Child) status() *tuttiv1.StatusResponse {
 		Name: c.cluster.Name, Now: c.env.Now().Seconds(), Warnings: c.fleet.Warnings(),
 		Queued:   int32(c.jobs.count - c.occupancy.jobs + c.planner.Waiting()),
 		Running:  int32(len(c.occupancy.runs)),
-		Held:     int32(len(c.planner.Booked())),
+		Held:     int32(len(c.planner.Placed())),
 		MaxLimit: c.site.Policy.MaxLimit.Seconds(),
 	}
 	down, drained := c.fleet.Down(), c.fleet.Drained()

@@ -110,7 +110,7 @@ func (c *Child) dropWindows(drop func(window) bool) {
 		return
 	}
 	heirs := c.adopt(c.calendarOf(kept))
-	for _, room := range c.planner.Booked() {
+	for _, room := range c.planner.Placed() {
 		c.planner.Inherit(room, heirs)
 		c.book.save(c.book.of(room))
 	}

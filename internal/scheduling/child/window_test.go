@@ -164,8 +164,8 @@ func TestAHoldThatLosesItsNodesIsReleasedAtOnce(t *testing.T) {
 		r.book(r.partOf(2000, "w", 6, time.Minute), 1, 50)
 		call[proto.Message](r, request)
 		r.wantPhase(wire.Phase_PHASE_ENDED)
-		if len(r.planner.Booked()) != 1 {
-			t.Errorf("after %v, %d holds are left", request, len(r.planner.Booked()))
+		if len(r.planner.Placed()) != 1 {
+			t.Errorf("after %v, %d holds are left", request, len(r.planner.Placed()))
 		}
 	}
 }
@@ -232,7 +232,7 @@ func TestAHoldOutlivesNodesBeingAddedBesideAWindow(t *testing.T) {
 		t.Fatal(err)
 	}
 	r.lead(grown)
-	if take := r.planner.Booked()[0].Row.Committed.Take; !slices.Equal(take, []int32{0, 2, 2}) && !slices.Equal(take, []int32{0, 0, 4}) {
+	if take := r.planner.Placed()[0].Row.Committed.Take; !slices.Equal(take, []int32{0, 2, 2}) && !slices.Equal(take, []int32{0, 0, 4}) {
 		t.Errorf("the hold takes %v", take)
 	}
 	r.until(99)

@@ -49,7 +49,7 @@ func (w *Walk[T]) rankOf(item *Item[T]) rank {
 	ahead := n.queue.costBefore(item)
 	w.Work += heapWork + len(n.queue.blocks)/2
 	for {
-		r := item.rankAt((n.usage() + float64(ahead)) / n.shares)
+		r := item.rankAt((n.usage() + float64(ahead)) / n.weight)
 		if n.parent.parent == nil {
 			return r
 		}
@@ -66,7 +66,7 @@ func (w *Walk[T]) rankOf(item *Item[T]) rank {
 // costAhead sums the items below a node that come before a rank among its siblings.
 func (w *Walk[T]) costAhead(n *Node[T], r *rank) (cost int64) {
 	comesBefore := func(item *Item[T], spent int64) bool {
-		own := item.rankAt((n.usage() + float64(spent)) / n.shares)
+		own := item.rankAt((n.usage() + float64(spent)) / n.weight)
 		return own.before(r)
 	}
 	if len(n.active) > 0 {

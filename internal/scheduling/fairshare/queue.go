@@ -116,10 +116,10 @@ func (item *Item[T]) WorkAhead() float64 {
 	member := item.Owner
 	ahead := float64(member.queue.costBefore(item))
 	for n := member; n.parent != nil; n = n.parent {
-		standing := (n.usage() + ahead) / n.shares
+		standing := (n.usage() + ahead) / n.weight
 		for _, sibling := range n.parent.active {
 			if lead := standing - sibling.standing; lead > 0 && sibling.node != n {
-				ahead += min(lead*sibling.node.shares, float64(sibling.node.queued))
+				ahead += min(lead*sibling.node.weight, float64(sibling.node.queued))
 			}
 		}
 	}

@@ -65,7 +65,7 @@ func (n *Node[T]) idle() bool { return n.queue.empty() && len(n.active) == 0 }
 
 // rank is for a node that is not idle.
 func (n *Node[T]) rank() rank {
-	standing := n.usage() / n.shares
+	standing := n.usage() / n.weight
 	if len(n.active) == 0 {
 		return n.queue.blocks[0].items[0].rankAt(standing)
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // Standings describes every member that the site file lists or that has jobs or
-// usage, in the order in which their next jobs would rank. The shares divide the
+// usage, in the order in which their next jobs would rank. The weights divide the
 // cluster among those members. Members whose usage puts them level have the same rank.
 func (t *Tree[T]) Standings() []*tuttiv1.Standing {
 	type row struct {
@@ -17,7 +17,7 @@ func (t *Tree[T]) Standings() []*tuttiv1.Standing {
 		levels []float64
 	}
 	members := t.claimants()
-	held, sharesBelow := map[*Node[T]]float64{}, map[*Node[T]]float64{}
+	held, weightBelow := map[*Node[T]]float64{}, map[*Node[T]]float64{}
 	rows := make([]row, len(members))
 	for i, member := range members {
 		cost, waiting := member.queue.sumUp()
@@ -26,7 +26,7 @@ func (t *Tree[T]) Standings() []*tuttiv1.Standing {
 		}
 		for n := member; n.parent != nil; n = n.parent {
 			if _, counted := held[n]; !counted {
-				sharesBelow[n.parent] += n.shares
+				weightBelow[n.parent] += n.weight
 			}
 			held[n] += cost
 		}
@@ -34,9 +34,9 @@ func (t *Tree[T]) Standings() []*tuttiv1.Standing {
 	for i, member := range members {
 		r := &rows[i]
 		for n := member; n.parent != nil; n = n.parent {
-			r.Share *= n.shares / sharesBelow[n.parent]
+			r.Share *= n.weight / weightBelow[n.parent]
 			// Without trailing zeros, members at different depths can be level.
-			if level := (n.usage() + held[n]) / n.shares; level > 0 {
+			if level := (n.usage() + held[n]) / n.weight; level > 0 {
 				r.levels = append(r.levels, level)
 			}
 		}

@@ -1,5 +1,5 @@
 // Package fairshare ranks a cluster's queue: by admin priority, then by usage
-// for each share over a tree of accounts and users, then by submit time.
+// for each unit of weight over a tree of accounts and users, then by submit time.
 package fairshare
 
 import (
@@ -37,12 +37,12 @@ const noSlot = -1
 // names no account is a member at the top of the tree.
 type Node[T any] struct {
 	// What a walk reads comes first, so that it lies together.
-	shares float64
+	weight float64
 	// Usage is in node-seconds, and includes everything below the node. Past
-	// usage decays. Booked usage is that of running jobs, in full.
-	past   float64
-	booked int64
-	queued int64
+	// usage decays. Running usage is that of running jobs, in full.
+	past    float64
+	running int64
+	queued  int64
 
 	// A member has items, in its own order. An account has the nodes below it
 	// that have any. slot is the node's index among its parent's.
@@ -101,11 +101,11 @@ func (t *Tree[T]) account(name string) *Node[T] {
 	return node
 }
 
-func (t *Tree[T]) grow(parent *Node[T], account, user string, shares float64) *Node[T] {
-	if shares == 0 {
-		shares = 1
+func (t *Tree[T]) grow(parent *Node[T], account, user string, weight float64) *Node[T] {
+	if weight == 0 {
+		weight = 1
 	}
-	node := &Node[T]{Account: account, User: user, tree: t, parent: parent, shares: shares, slot: noSlot}
+	node := &Node[T]{Account: account, User: user, tree: t, parent: parent, weight: weight, slot: noSlot}
 	t.nodes = append(t.nodes, node)
 	return node
 }
@@ -135,11 +135,11 @@ func (t *Tree[T]) Restore(member *Node[T], past float64, at core.Time) {
 	member.Spend(past * t.factor(at, t.decayedAt))
 }
 
-// Book counts a running job's whole cost against a member. A negative cost
+// AddRunning counts a running job's whole cost against a member. A negative cost
 // gives it back.
-func (n *Node[T]) Book(cost int64) {
+func (n *Node[T]) AddRunning(cost int64) {
 	for above := n; above != nil; above = above.parent {
-		above.booked += cost
+		above.running += cost
 	}
 	n.rerank()
 }
@@ -152,7 +152,7 @@ func (n *Node[T]) Spend(used float64) {
 	n.rerank()
 }
 
-func (n *Node[T]) usage() float64 { return n.past + float64(n.booked) }
+func (n *Node[T]) usage() float64 { return n.past + float64(n.running) }
 
 // Cost returns the node-seconds that a job counts for until it ends.
 func Cost(nodes int32, limit time.Duration) int64 {

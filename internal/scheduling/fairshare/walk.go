@@ -40,7 +40,7 @@ type cursor[T any] struct {
 	node   *Node[T]
 	usage  float64
 	spent  int64 // the cost of the items that it has passed
-	shares float64
+	weight float64
 	items  []Item[T]
 	blocks []block[T]
 	heap   []key
@@ -94,7 +94,7 @@ func (w *Walk[T]) Detach() {
 // open returns a new cursor for n. If whole is set, it opens everything below.
 func (w *Walk[T]) open(n *Node[T], whole bool) int32 {
 	index, first := len(w.cursors), len(w.keys)
-	w.cursors = append(w.cursors, cursor[T]{node: n, usage: n.usage(), shares: n.shares, blocks: n.queue.blocks})
+	w.cursors = append(w.cursors, cursor[T]{node: n, usage: n.usage(), weight: n.weight, blocks: n.queue.blocks})
 	c := &w.cursors[index]
 	w.keys = w.keys[:first+len(n.active)]
 	c.heap = w.keys[first:first]
@@ -216,7 +216,7 @@ func (w *Walk[T]) advance(c *cursor[T], isRoot bool) (cost int64) {
 		w.skip(top)
 	}
 	c.spent += cost
-	switch standing := (top.usage + float64(top.spent)) / top.shares; {
+	switch standing := (top.usage + float64(top.spent)) / top.weight; {
 	case len(top.heap) > 0:
 		first.rank = top.heap[0].rank
 		first.standing = standing
@@ -232,7 +232,7 @@ func (w *Walk[T]) advance(c *cursor[T], isRoot bool) (cost int64) {
 }
 
 // Standings returns, for the item that Next last returned, its owner's path from
-// the top of the tree and the usage for each share at each step of it.
+// the top of the tree and the usage for each unit of weight at each step of it.
 func (w *Walk[T]) Standings() (path []string, standings []float64) {
 	for c := &w.cursors[0]; len(c.heap) > 0; {
 		k := c.heap[0]

@@ -50,7 +50,7 @@ func slowOrder(t *Tree[struct{}], items []*item) (ids []uint64) {
 				continue
 			}
 			if it := best(below); it != nil {
-				k := it.rankAt((below.usage() + charged[below]) / below.shares)
+				k := it.rankAt((below.usage() + charged[below]) / below.weight)
 				if first == nil || k.before(&firstKey) {
 					first, firstKey = it, k
 				}
@@ -79,7 +79,7 @@ func TestWalkMatchesASearchOfTheWholeTree(t *testing.T) {
 			it := &item{ID: id, Priority: int32(r.IntN(8) / 7), Submitted: core.Time(r.IntN(20)), Cost: r.Int64N(40), Length: int64(id % 3), Held: r.IntN(9) == 0, Owner: owner}
 			it.Enqueue()
 			if id%20 == 19 {
-				owner.Book(r.Int64N(50))
+				owner.AddRunning(r.Int64N(50))
 				tree.Decay(core.Time(id * uint64(time.Minute)))
 			}
 			items = append(items, it)
@@ -179,7 +179,7 @@ func TestUsageHalvesAndSurvivesARestart(t *testing.T) {
 	restarted := NewTree[struct{}](accounts, time.Hour)
 	restarted.Decay(core.Time(2 * time.Hour))
 	restarted.Restore(restarted.Member("climate", "a"), past, at)
-	restarted.Member("climate", "b").Book(50)
+	restarted.Member("climate", "b").AddRunning(50)
 	restarted.Decay(core.Time(3 * time.Hour))
 	standings := restarted.Standings()
 	if a := standings[0]; a.User != "a" || math.Abs(a.Usage-200) > 1e-9 || a.Share != 0.8 {

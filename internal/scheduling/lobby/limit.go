@@ -9,7 +9,7 @@ import (
 	"tutti/internal/scheduling/jobspec"
 )
 
-// checkLimit refuses a new limit if all the jobs are booked. The plan counts on their limits, so those stay.
+// checkLimit refuses a new limit if all the jobs are placed. The plan counts on their limits, so those stay.
 func (l *Lobby) checkLimit(request *tuttiv1.UpdateRequest, ids []uint64) error {
 	if request.Limit == nil {
 		return nil
@@ -17,17 +17,17 @@ func (l *Lobby) checkLimit(request *tuttiv1.UpdateRequest, ids []uint64) error {
 	if err := jobspec.CheckLimit(*request.Limit, l.site.Policy.MaxLimit); err != nil {
 		return connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
-	booked, why := 0, "is starting, running or finished, so it is too late to change its limit"
+	placed, why := 0, "is starting, running or finished, so it is too late to change its limit"
 	for _, id := range ids {
 		job, _ := l.host.Live(id)
-		if job.Booked {
-			booked++
+		if job.Placed {
+			placed++
 		}
-		if job.Booked && !job.Begun {
+		if job.Placed && !job.Begun {
 			why = "has been promised a start for its present limit; to give that up, hold it, change the limit and release it"
 		}
 	}
-	if booked == len(ids) {
+	if placed == len(ids) {
 		return connect.Errorf(connect.CodeFailedPrecondition, "job %d %s", request.Id, why)
 	}
 	return nil

@@ -53,7 +53,7 @@ type Host interface {
 	SetTicket(id uint64, ticket *rows.Ticket)
 	// SetPriority ranks an unfinished job afresh.
 	SetPriority(id uint64, priority int32)
-	// SetLimit changes the time limit of a job that is not Booked.
+	// SetLimit changes the time limit of a job that is not Placed.
 	SetLimit(id uint64, limit float64)
 	// Note adds to an unfinished job's history, and goes before one of those three.
 	Note(id uint64, text string)
@@ -77,8 +77,8 @@ type Job struct {
 	Begun bool
 	// Deaf is set if it began in format 3 or earlier, whose watchdogs deliver no signal.
 	Deaf bool
-	// Booked is set while it has nodes or a decided start, for the length of its Limit.
-	Booked         bool
+	// Placed is set while it has nodes or a decided start, for the length of its Limit.
+	Placed         bool
 	Limit          float64
 	Started, Ended core.Time
 	ExitCode       int32

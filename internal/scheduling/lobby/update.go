@@ -69,7 +69,7 @@ func (l *Lobby) change(id uint64, c *rows.Change) {
 	if c.Hold != nil && was != *c.Hold && (was != tuttiv1.Cause_CAUSE_HELD_BY_ADMIN || *c.Hold == 0 && c.Admin) {
 		l.setHold(id, *c.Hold, c.By)
 	}
-	if c.Limit != nil && !job.Booked && job.Limit != *c.Limit {
+	if c.Limit != nil && !job.Placed && job.Limit != *c.Limit {
 		l.host.Note(id, fmt.Sprintf("limit set to %s by %s", units.FormatDuration(core.DurationOf(*c.Limit)), c.By))
 		l.host.SetLimit(id, *c.Limit)
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // A waiting workflow is reserved as the combination that would start first. Any other is asked
-// about when all its parts' turns have come, and is booked unless a third would start well before.
+// about when all its parts' turns have come, and gets holds unless a third would start well before.
 
 const (
 	// settleFor bounds how often surveys move a workflow from one queue to another.

@@ -40,20 +40,20 @@ func (o outlook) forecast() *tuttiv1.Forecast {
 	return &tuttiv1.Forecast{Likely: o.likely.Seconds(), Latest: o.latest.Seconds()}
 }
 
-// bookedFor is the outlook of a workflow whose start is being agreed.
-func bookedFor(start core.Time) outlook { return outlook{start: start, likely: start, latest: start} }
+// agreeingOn is the outlook of a workflow whose start is being agreed.
+func agreeingOn(start core.Time) outlook { return outlook{start: start, likely: start, latest: start} }
 
 // queued reports whether w waits in its clusters' queues, with no start on offer.
 func (w *workflow) queued() bool { return !w.decided() && w.phase != holding && w.eligible() }
 
-// outlookOr returns the start that w is being booked for, if any, and otherwise o. The
+// outlookOr returns the start that w is being agreed for, if any, and otherwise o. The
 // children's estimates would count its own holds against it.
 func (w *workflow) outlookOr(o outlook) outlook {
 	switch {
 	case w.decided():
-		return bookedFor(w.start())
+		return agreeingOn(w.start())
 	case w.phase == holding:
-		return bookedFor(w.round.start)
+		return agreeingOn(w.round.start)
 	case !w.eligible():
 		return outlook{}
 	}

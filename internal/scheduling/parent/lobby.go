@@ -77,7 +77,7 @@ func (p host) Live(id uint64) (lobby.Job, bool) {
 func (w *workflow) forLobby() lobby.Job {
 	job := lobby.Job{
 		User: w.spec.User, Priority: w.spec.Priority, Ticket: w.row.Ticket, State: w.row.State,
-		Begun: w.begun(), Deaf: w.begun() && w.row.Signals == nil, Booked: w.decided(), Limit: w.spec.Limit,
+		Begun: w.begun(), Deaf: w.begun() && w.row.Signals == nil, Placed: w.decided(), Limit: w.spec.Limit,
 	}
 	if job.State >= tuttiv1.State_STATE_RUNNING {
 		job.Started = core.Time(w.row.ShownStart)

@@ -21,7 +21,7 @@ type menu struct {
 	ways         []*part
 	combinations []*combination
 	present      *combination
-	// changed is when the present one was last changed for a reason other than a booking.
+	// changed is when the present one was last changed for a reason other than a hold.
 	changed core.Time
 	// comparison is nil unless every way is being asked for an estimate.
 	comparison *comparison

@@ -38,7 +38,7 @@ func TestStartIsTheFirstInstantInEveryQuote(t *testing.T) {
 	r.expect("a hold 1.1 at 90, b hold 1.1 at 90, c hold 1.1 at 90")
 }
 
-func TestPiecesOnOneClusterAreBookedTogetherAndScriptsTravelOnlyInTasks(t *testing.T) {
+func TestPiecesOnOneClusterAreHeldTogetherAndScriptsTravelOnlyInTasks(t *testing.T) {
 	r := newRig(t)
 	s := spec("a", "b", "a")
 	s.Pieces[2].Script = &tuttiv1.Script{Text: "true", Dir: "/"}

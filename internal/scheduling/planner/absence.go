@@ -152,7 +152,7 @@ func (s *sweep) borrow(e *Entry, first, last int64, reserved Span) []Span {
 }
 
 // reserveSlip keeps what room there is for a start to slip until a time, beyond a span that the
-// entry has. It slips for as long as nodes stay away, so nothing may be booked just behind it.
+// entry has. It slips for as long as nodes stay away, so no hold may be placed just behind it.
 func (s *sweep) reserveSlip(e *Entry, start Span, until int64, own ...Span) (more []Span) {
 	for _, behind := range (Span{e.ID, start.Until, until + e.Length, slices.Clone(start.Take)}).beyond(own...) {
 		behind.Take = lesser(behind.Take, s.line.Free(behind.From, behind.Until, nil))

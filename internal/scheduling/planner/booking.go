@@ -54,7 +54,7 @@ func (p *Planner) dropSparesOnBookings(now core.Time) {
 		if pt.hold != nil || p.padded.Fits(pt.Needs, from, pt.Length) || !p.base.Fits(pt.Needs, from, pt.Length) {
 			continue
 		}
-		for _, h := range p.holds.booked {
+		for _, h := range p.holds.placed {
 			if slices.ContainsFunc(h.spare, func(s Span) bool { return s.From < from+pt.Length && from < s.Until }) {
 				p.setSpare(h, nil)
 			}

@@ -15,7 +15,7 @@ type fallback struct {
 	lost func()
 }
 
-// KeepFallback lays down the room of a hold's fallback booking. While its committed booking
+// KeepFallback lays down the room of a hold's fallback claim. While its committed claim
 // is sure to stay taken, only what lies beyond that is needed.
 func (p *Planner) KeepFallback(h *Hold, besideCommitted bool, lost func()) {
 	p.DropFallback(h)

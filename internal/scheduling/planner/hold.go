@@ -11,13 +11,13 @@ import (
 	"tutti/internal/scheduling/plan"
 )
 
-// A Booking is nodes of each lot, held for a start.
-type Booking = rows.ChildHold_Booking
+// A Claim is nodes of each lot, held for a start.
+type Claim = rows.ChildHold_Claim
 
 // A Hold is the room that one attempt of a workflow has in the plan. Until it is armed,
 // it has a part in the queue and spans in base. From then on it has only spares.
 type Hold struct {
-	// Row belongs to the caller. The planner changes only which lots its bookings take.
+	// Row belongs to the caller. The planner changes only which lots its claims take.
 	Row *rows.ChildHold
 
 	part         *part
@@ -27,42 +27,42 @@ type Hold struct {
 }
 
 type holds struct {
-	// booked lists the holds that are in base, and covered those of them that have
+	// placed lists the holds that are in base, and covered those of them that have
 	// spares for a shortfall. armed lists those that are about to turn into runs.
-	booked, covered, armed []*Hold
+	placed, covered, armed []*Hold
 	fallbacks              []fallback
-	// No booked hold has a priority below floor.
+	// No placed hold has a priority below floor.
 	floor int32
 }
 
-// SpanOf returns the room that one of the hold's bookings takes.
-func (h *Hold) SpanOf(b *Booking) Span {
+// SpanOf returns the room that one of the hold's claims takes.
+func (h *Hold) SpanOf(b *Claim) Span {
 	from := b.GetStart() - int64(core.ArmLead)
 	return Span{h.Row.Part.Job, from, from + int64(core.HoldLength(time.Duration(h.Row.Part.Limit))), b.GetTake()}
 }
 
-// Committed returns the span of the committed booking.
+// Committed returns the span of the committed claim.
 func (h *Hold) Committed() Span { return h.SpanOf(h.Row.Committed) }
 
-// Bookings returns those that there are, with the committed one first.
-func (h *Hold) Bookings() []*Booking {
-	return slices.DeleteFunc([]*Booking{h.Row.Committed, h.Row.Tentative}, func(b *Booking) bool { return b == nil })
+// Claims returns those that there are, with the committed one first.
+func (h *Hold) Claims() []*Claim {
+	return slices.DeleteFunc([]*Claim{h.Row.Committed, h.Row.Tentative}, func(b *Claim) bool { return b == nil })
 }
 
-// Booked lists the holds that are not yet armed. The caller must not change it.
-func (p *Planner) Booked() []*Hold { return p.holds.booked }
+// Placed lists the holds that are not yet armed. The caller must not change it.
+func (p *Planner) Placed() []*Hold { return p.holds.placed }
 
 // Armed lists the holds that are armed, and have not been released.
 func (p *Planner) Armed() []*Hold { return p.holds.armed }
 
-// Book gives a new hold its part's place in the queue. Lay follows.
-func (p *Planner) Book(h *Hold) {
+// AddHold gives a new hold its part's place in the queue. Lay follows.
+func (p *Planner) AddHold(h *Hold) {
 	h.part = p.partFor(h.Row.Part)
 	p.setHold(h.part, h)
-	p.holds.booked = append(p.holds.booked, h)
+	p.holds.placed = append(p.holds.placed, h)
 }
 
-// Lay makes the plan agree with the hold's bookings.
+// Lay makes the plan agree with the hold's claims.
 func (p *Planner) Lay(h *Hold) {
 	p.lift(h)
 	p.laySpans(h)
@@ -76,10 +76,10 @@ func (p *Planner) Lay(h *Hold) {
 }
 
 func (p *Planner) laySpans(h *Hold) {
-	bookings := h.Bookings()
-	spans := []Span{h.SpanOf(bookings[0])}
+	claims := h.Claims()
+	spans := []Span{h.SpanOf(claims[0])}
 	p.setSpare(h, spareFor(spans[0]))
-	for _, move := range bookings[1:] {
+	for _, move := range claims[1:] {
 		spans = append(spans, h.SpanOf(move).beyond(spans[0])...)
 	}
 	p.setSpans(h, spans)
@@ -102,7 +102,7 @@ func (p *Planner) Retire(h *Hold) { p.removePart(p.unbook(h)) }
 func (p *Planner) unbook(h *Hold) *part {
 	pt := h.part
 	p.lift(h)
-	p.holds.booked, h.part = without(p.holds.booked, h), nil
+	p.holds.placed, h.part = without(p.holds.placed, h), nil
 	return pt
 }
 
@@ -159,7 +159,7 @@ func (p *Planner) chooseNodes(pt *part, view *plan.Timeline, from int64) []int32
 }
 
 // NodesToArm splits a hold's nodes among its pieces, given the idle nodes of each lot. If
-// some have failed, it takes others that nothing else has booked. It returns nil if too few are left.
+// some have failed, it takes others that nothing else has claimed. It returns nil if too few are left.
 func (p *Planner) NodesToArm(h *Hold, idle []int32, now core.Time) [][]int32 {
 	held, needs := h.Committed(), p.lots.Needs(h.part.Needs)
 	if takes, ok := plan.Assign(needs, lesser(slices.Clone(held.Take), idle)); ok {

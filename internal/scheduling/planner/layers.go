@@ -97,7 +97,7 @@ func (p *Planner) Divide(count int, lots, heirs plan.Lots, closed []Span) {
 	for _, pt := range slices.Clone(p.parts.pinned) {
 		p.become(pt, offered)
 	}
-	for _, h := range p.holds.booked {
+	for _, h := range p.holds.placed {
 		h.spans, h.spare = nil, nil
 	}
 	for _, h := range p.holds.armed {
@@ -111,7 +111,7 @@ func (p *Planner) Divide(count int, lots, heirs plan.Lots, closed []Span) {
 // the runs that it waits for have left it enough others.
 func (p *Planner) IdleForHolds(now int64) (idle int32) {
 	lastStart := int64(math.MinInt64)
-	for _, h := range p.holds.booked {
+	for _, h := range p.holds.placed {
 		lastStart = max(lastStart, h.spans[0].From)
 	}
 	until := max(now, lastStart) + 1

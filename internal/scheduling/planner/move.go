@@ -67,7 +67,7 @@ func (p *pass) visitHeld(pt *part) {
 
 // findMovers lists the holds that have yet to nudge, and whose begin time has come.
 func (p *pass) findMovers() {
-	for _, h := range p.planner.holds.booked {
+	for _, h := range p.planner.holds.placed {
 		if !h.movable(p.now) || !h.part.family.inFocus(p.focus) {
 			continue
 		}
@@ -76,7 +76,7 @@ func (p *pass) findMovers() {
 			p.movers = append(p.movers, h)
 		}
 	}
-	p.work += len(p.planner.holds.booked)
+	p.work += len(p.planner.holds.placed)
 }
 
 // seeksMoves reports whether the pass is within the depth at which holds may move.

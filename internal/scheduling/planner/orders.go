@@ -83,14 +83,14 @@ func (p *Planner) Part(job uint64) *Entry {
 }
 
 // Waiting counts the parts that have no hold.
-func (p *Planner) Waiting() int { return len(p.parts.byJob) - len(p.holds.booked) }
+func (p *Planner) Waiting() int { return len(p.parts.byJob) - len(p.holds.placed) }
 
 // ParentConnected begins a session. Nudges may have been lost with the last one.
 func (p *Planner) ParentConnected() {
 	p.parts.session++
 	p.parts.linked = true
 	clear(p.surveyor.last[:])
-	for _, h := range p.holds.booked {
+	for _, h := range p.holds.placed {
 		p.become(h.part, watching)
 	}
 	p.Replan()

@@ -15,10 +15,10 @@ import (
 // there, and then sees which of the holds still fit.
 func (p *Planner) yieldToPriority(now core.Time) {
 	top := p.topDisplacer()
-	if top <= p.holds.floor || len(p.holds.booked) == 0 {
+	if top <= p.holds.floor || len(p.holds.placed) == 0 {
 		return
 	}
-	lowest := slices.MinFunc(p.holds.booked, func(a, b *Hold) int { return cmp.Compare(a.part.Priority, b.part.Priority) }).part.Priority
+	lowest := slices.MinFunc(p.holds.placed, func(a, b *Hold) int { return cmp.Compare(a.part.Priority, b.part.Priority) }).part.Priority
 	p.holds.floor = lowest
 	if top <= lowest {
 		return
@@ -28,7 +28,7 @@ func (p *Planner) yieldToPriority(now core.Time) {
 	y := &p.yielding
 	y.begin(p.running, p.Tree, int64(now))
 	y.squeezed.Borrow(p.base, int64(now))
-	upper, last := y.sortOut(p.holds.booked, lowest)
+	upper, last := y.sortOut(p.holds.placed, lowest)
 
 	var losers []*Hold
 	keep := func(h *Hold) {
@@ -99,7 +99,7 @@ func (p *Planner) dropSparesInTheWay(lowest int32, now core.Time, withoutSpares 
 	if slices.Equal(p.startsAbove(lowest, now, p.padded, nil), withoutSpares) {
 		return
 	}
-	for _, h := range p.holds.booked {
+	for _, h := range p.holds.placed {
 		if h.part.Priority < p.Tree.TopPriority() {
 			p.setSpare(h, nil)
 		}
@@ -134,9 +134,9 @@ type yielding struct {
 // sortOut returns the holds above the lowest priority, in order, and when the last
 // of all ends. It leaves out those that are being decided, until they have been.
 // Bookings never yield, so it lays those in the line.
-func (y *yielding) sortOut(booked []*Hold, lowest int32) (upper []*Hold, last int64) {
+func (y *yielding) sortOut(placed []*Hold, lowest int32) (upper []*Hold, last int64) {
 	y.lowest = y.lowest[:0]
-	for _, h := range booked {
+	for _, h := range placed {
 		switch {
 		case h.Row.Tentative != nil:
 			continue

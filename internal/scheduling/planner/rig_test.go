@@ -66,13 +66,13 @@ func (r *rig) Launch(starts []Start) []Start {
 		e := s.Entry
 		run := Span{e.ID, int64(now), int64(now) + e.Length, s.Take}
 		e.Dequeue()
-		e.Owner.Book(e.Cost)
+		e.Owner.AddRunning(e.Cost)
 		r.Occupy(run.Take, run.Until)
 		r.runs, r.started[e.ID] = append(r.runs, run), now
 		r.clock.Set(&timers.Timer{}, now.Add(r.runtimes[e.ID]), func() {
 			r.runs = slices.DeleteFunc(r.runs, func(s Span) bool { return s.Job == e.ID })
 			r.Vacate(run.Take, run.Until)
-			e.Owner.Book(-e.Cost)
+			e.Owner.AddRunning(-e.Cost)
 			e.Owner.Spend(float64(e.Nodes) * r.runtimes[e.ID].Seconds())
 		})
 	}
@@ -142,8 +142,8 @@ func (r *rig) hold(spec *wire.Part, start float64) *Hold {
 	if take == nil {
 		r.Fatalf("the hold at %g was refused", start)
 	}
-	h := &Hold{Row: &rows.ChildHold{Part: spec, Committed: &Booking{Revision: 1, Start: at(start), Take: take}}}
-	r.Book(h)
+	h := &Hold{Row: &rows.ChildHold{Part: spec, Committed: &Claim{Revision: 1, Start: at(start), Take: take}}}
+	r.AddHold(h)
 	r.Lay(h)
 	r.Advance()
 	return h

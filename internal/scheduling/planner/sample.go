@@ -28,14 +28,14 @@ func (p *pass) sample() (witness func()) {
 	}
 	sample := &wire.Pass{Now: p.now, Capacity: slices.Clone(p.planner.capacity), Partial: p.focus != nil}
 	spans := slices.Concat(p.extra, p.planner.closed)
-	for _, h := range slices.Concat(p.planner.holds.booked, p.planner.holds.armed) {
+	for _, h := range slices.Concat(p.planner.holds.placed, p.planner.holds.armed) {
 		spans = append(spans, h.spare...)
 	}
 	for _, f := range p.planner.holds.fallbacks {
 		spans = append(spans, f.spans...)
 	}
 	spans = append(spans, p.planner.host.Running()...)
-	for _, h := range p.planner.holds.booked {
+	for _, h := range p.planner.holds.placed {
 		spans = append(spans, h.spans...)
 	}
 	for _, s := range spans {

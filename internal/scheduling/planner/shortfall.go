@@ -9,8 +9,8 @@ import (
 )
 
 // A hold counts nodes of certain lots. If those fail, it may be armed with others that
-// nothing has booked, so new work must leave it enough of them. They are kept as spares,
-// and not booked, because the failed nodes may return and others may not be free yet.
+// nothing has claimed, so new work must leave it enough of them. They are kept as spares,
+// and not claimed, because the failed nodes may return and others may not be free yet.
 
 // coverShortfalls gives each hold that would be short at its start the spares to make that up.
 func (p *Planner) coverShortfalls(now core.Time) {
@@ -37,13 +37,13 @@ func (p *Planner) coverShortfalls(now core.Time) {
 	}
 }
 
-// shortHolds returns, in order of start, the committed holds that begin while a lot is overbooked.
+// shortHolds returns, in order of start, the committed holds that begin while a lot is oversubscribed.
 func (p *Planner) shortHolds(now int64) (short []*Hold) {
 	free := p.base.Free(now, now+int64(PlanningLimit), nil)
 	if len(free) == 1 || slices.Min(free) >= 0 {
 		return nil
 	}
-	for _, h := range p.holds.booked {
+	for _, h := range p.holds.placed {
 		if h.Row.Committed != nil {
 			from := max(now, h.Committed().From)
 			if free = p.base.Free(from, from+1, free); slices.Min(free) < 0 {
@@ -56,7 +56,7 @@ func (p *Planner) shortHolds(now int64) (short []*Hold) {
 }
 
 // takeInstead returns what a hold can be sure of, and the lots that it wants if it is short
-// of its own. It prefers nodes that nothing has booked to those that may yet come free.
+// of its own. It prefers nodes that nothing has claimed to those that may yet come free.
 func (p *Planner) takeInstead(line *plan.Timeline, h *Hold, held Span) (sure, wanted []int32) {
 	own, missing := slices.Clone(held.Take), int32(0)
 	for lot, free := range line.Free(held.From, held.From+1, nil) {

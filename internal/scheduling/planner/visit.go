@@ -204,7 +204,7 @@ func (p *pass) visitPartOfCopy(pt *part) visit {
 	return visit{w.Entry, 0, unplanned}
 }
 
-// lastOffered is the latest start that a part may be booked for. An ordinary job books nothing ahead.
+// lastOffered is the latest start that a part may be held for. An ordinary job holds nothing ahead.
 // Room that is kept for a slip is likely to come free, so a start that could not then move is offered
 // only if it is soon.
 func (p *pass) lastOffered(pt *part) int64 {
@@ -221,23 +221,23 @@ func (p *pass) lastOffered(pt *part) int64 {
 }
 
 // horizonOf returns the latest start that gives a part its turn, wherever it is in the queue. An
-// ask may reach further while little is booked, so that a flood cannot book far ahead of newcomers.
+// ask may reach further while little is held, so that a flood cannot hold nodes far ahead of newcomers.
 func (p *pass) horizonOf(pt *part) int64 {
 	if pt.spec.Booked {
 		return p.lastOffered(pt)
 	}
-	if pt.state != asked || pt.ask.Reach == 0 || !p.littleIsBooked() {
+	if pt.state != asked || pt.ask.Reach == 0 || !p.littleIsHeld() {
 		return p.turnBy
 	}
 	return max(p.turnBy, p.now+pt.ask.Reach)
 }
 
-func (p *pass) littleIsBooked() bool {
+func (p *pass) littleIsHeld() bool {
 	var work float64
 	for _, pt := range p.planner.parts.pinned {
 		work += float64(pt.Cost)
 	}
-	for _, h := range p.planner.holds.booked {
+	for _, h := range p.planner.holds.placed {
 		if work += float64(h.part.Cost); work >= p.frontWork {
 			break
 		}
@@ -245,7 +245,7 @@ func (p *pass) littleIsBooked() bool {
 	return work < p.frontWork
 }
 
-// turnHasCome says whether a part with the given earliest start may be booked.
+// turnHasCome says whether a part with the given earliest start may have a hold.
 func (p *pass) turnHasCome(pt *part, at int64) bool {
 	return at >= 0 && at <= p.lastOffered(pt) && (pt.NotBefore <= p.beginBy || pt.spec.Booked) && (at <= p.horizonOf(pt) || p.inFront(pt))
 }

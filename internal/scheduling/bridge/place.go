@@ -10,30 +10,30 @@ import (
 	"tutti/internal/scheduling/plan"
 )
 
-// Hold makes a tentative booking. The parent hears yes once its reservation stands in Slurm.
+// Hold makes a tentative claim. The parent hears yes once its reservation stands in Slurm.
 func (b *book) Hold(m *wire.Hold) {
-	h, placed := b.find(m.Part.Job, m.Attempt), &booking{Revision: m.Revision, Start: m.Start, Placed: int64(b.env.Now())}
+	h, made := b.find(m.Part.Job, m.Attempt), &claim{Revision: m.Revision, Start: m.Start, Placed: int64(b.env.Now())}
 	switch {
 	case b.obstacle() != "":
 	case h == nil && b.standing[m.Part.Job] == nil && len(b.standing) < maxHolds && len(m.Tasks) == len(m.Part.Pieces):
-		if placed.Reservation = b.reserve(m); placed.Reservation != nil {
+		if made.Reservation = b.reserve(m); made.Reservation != nil {
 			h = b.add(&rows.BridgeHold{Part: m.Part, Attempt: m.Attempt, Tasks: m.Tasks})
-			h.number(placed.Reservation)
+			h.number(made.Reservation)
 		}
 	case h == nil || !h.mayMove() || core.Time(m.Start) >= h.start():
 	case h.row.Phase == launched:
-		placed.Reservation = h.row.Committed.Reservation
+		made.Reservation = h.row.Committed.Reservation
 	default:
-		if placed.Reservation = b.reserve(m); placed.Reservation != nil {
-			h.number(placed.Reservation)
+		if made.Reservation = b.reserve(m); made.Reservation != nil {
+			h.number(made.Reservation)
 		}
 	}
 	b.line.reconsider(m.Part.Job)
-	if placed.Reservation == nil {
+	if made.Reservation == nil {
 		b.sendHeld(&wire.Held{Job: m.Part.Job, Attempt: m.Attempt, Revision: m.Revision})
 		return
 	}
-	h.row.Tentative, h.owesHeld = placed, true
+	h.row.Tentative, h.owesHeld = made, true
 	h.save()
 	if h.row.Phase == launched {
 		b.answerHold(h, true)
@@ -47,7 +47,7 @@ func (h *hold) number(r *reservation) {
 	r.Number = h.row.Reservations
 	nodes, _ := h.view.find(r.Nodes...)
 	for _, n := range nodes {
-		r.Overlap = r.Overlap || slices.ContainsFunc(h.view.claims[n], func(c claim) bool {
+		r.Overlap = r.Overlap || slices.ContainsFunc(h.view.occupancies[n], func(c occupancy) bool {
 			return h.owns(c.label) && c.from < core.Time(r.Until) && core.Time(r.From) < c.until
 		})
 	}
@@ -87,7 +87,7 @@ func (b *book) reserveOn(board *board, needs []plan.Need, s span) *reservation {
 	return r
 }
 
-// answerHold says what became of the tentative booking, if the parent is waiting to hear.
+// answerHold says what became of the tentative claim, if the parent is waiting to hear.
 func (b *book) answerHold(h *hold, ok bool) {
 	if h.owesHeld {
 		h.owesHeld = false

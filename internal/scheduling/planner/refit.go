@@ -16,7 +16,7 @@ import (
 // not touched cannot lose its room to one that was.
 func (p *Planner) Rebook(heirs plan.Lots, inService []int32, changed, lost func(*Hold)) {
 	p.loseFallbacks(math.MaxInt64)
-	holds := slices.Clone(p.holds.booked)
+	holds := slices.Clone(p.holds.placed)
 	slices.SortStableFunc(holds, byStart)
 	for _, h := range holds {
 		p.setSpans(h, nil)
@@ -26,7 +26,7 @@ func (p *Planner) Rebook(heirs plan.Lots, inService []int32, changed, lost func(
 		down[lot] -= up
 	}
 	holds = slices.DeleteFunc(holds, func(h *Hold) bool {
-		return p.refit(h, down, changed, func(b *Booking) (needs []plan.Need) {
+		return p.refit(h, down, changed, func(b *Claim) (needs []plan.Need) {
 			for lot, n := range b.Take {
 				if n > 0 {
 					needs = append(needs, plan.Need{Nodes: n, Classes: []int32{int32(lot)}})
@@ -36,20 +36,20 @@ func (p *Planner) Rebook(heirs plan.Lots, inService []int32, changed, lost func(
 		})
 	})
 	for _, h := range holds {
-		if !p.refit(h, down, changed, func(*Booking) []plan.Need { return p.lots.Needs(h.part.Needs) }) {
+		if !p.refit(h, down, changed, func(*Claim) []plan.Need { return p.lots.Needs(h.part.Needs) }) {
 			lost(h)
 		}
 	}
 	p.Replan()
 }
 
-func byStart(a, b *Hold) int { return cmp.Compare(a.Bookings()[0].Start, b.Bookings()[0].Start) }
+func byStart(a, b *Hold) int { return cmp.Compare(a.Claims()[0].Start, b.Claims()[0].Start) }
 
 // refit lays a hold down at its own times, if there is room for its needs by lot.
 // It counts on nodes that are down if it must, since they may return in time.
-func (p *Planner) refit(h *Hold, down []int32, changed func(*Hold), needs func(*Booking) []plan.Need) bool {
+func (p *Planner) refit(h *Hold, down []int32, changed func(*Hold), needs func(*Claim) []plan.Need) bool {
 	var takes [][]int32
-	for _, b := range h.Bookings() {
+	for _, b := range h.Claims() {
 		s := h.SpanOf(b)
 		free := p.base.Free(max(s.From, int64(p.env.Now())), s.Until, nil)
 		take := takeFrom(needs(b), free)
@@ -65,7 +65,7 @@ func (p *Planner) refit(h *Hold, down []int32, changed func(*Hold), needs func(*
 		takes = append(takes, take)
 	}
 	moved := false
-	for i, b := range h.Bookings() {
+	for i, b := range h.Claims() {
 		moved, b.Take = moved || !slices.Equal(b.Take, takes[i]), takes[i]
 	}
 	p.laySpans(h)
@@ -77,7 +77,7 @@ func (p *Planner) refit(h *Hold, down []int32, changed func(*Hold), needs func(*
 
 // Inherit lays a hold down again after lots have been joined, which costs it nothing.
 func (p *Planner) Inherit(h *Hold, heirs plan.Lots) {
-	for _, b := range h.Bookings() {
+	for _, b := range h.Claims() {
 		b.Take = bequeath(b.Take, heirs, len(p.capacity))
 	}
 	p.laySpans(h)
