@@ -7,7 +7,7 @@
  * safeguard out of the design.
  */
 
-#define ARM_LEAD 1
+#define ARM_AHEAD 1
 #define DEADLINE 1  /* how long after T an agent may start a piece */
 #define LEASE    2  /* the first lease, and the step by which leases grow */
 #define LIMIT    5  /* a piece completes this long after T */
@@ -151,7 +151,7 @@ inline leave() {
 
 #define before_go (stage == OPEN || stage == DECIDED && !unsaved)
 #define after_go  (stage == GO || stage == STARTED)
-#define may_offer (stage == OPEN && BOTH(committed) || stage == DECIDED && shown == decided && now < T(decided) - ARM_LEAD)
+#define may_offer (stage == OPEN && BOTH(committed) || stage == DECIDED && shown == decided && now < T(decided) - ARM_AHEAD)
 
 active proctype Parent() {
 end:
@@ -246,7 +246,7 @@ proctype Child(bit i) {
 end:
 	do
 	:: d_step { nempty(down[i]) -> down[i]?kind, value; obey(i, kind, value); kind = 0; value = 0 }
-	:: d_step { me.phase == COMMITTED && now >= T(me.revision) - ARM_LEAD ->
+	:: d_step { me.phase == COMMITTED && now >= T(me.revision) - ARM_AHEAD ->
 		me.phase = READY; drop_tentative(i) }
 	:: d_step { me.tentative && !me.lasting -> me.lasting = 1 }
 	/* A hold is lost before it is saved, or yields to priority, to lost nodes or to a long outage. */

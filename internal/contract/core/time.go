@@ -15,8 +15,8 @@ const Never Time = math.MaxInt64
 // StartDeadline + MaxClockError + an arming round trip <= StartWindow, and
 // LeaseStep + KillGrace + StartWindow <= 30 s.
 const (
-	// ArmLead is how long before T a hold's nodes are named and armed.
-	ArmLead = 2 * time.Second
+	// ArmAhead is how long before T a hold's nodes are named and armed.
+	ArmAhead = 2 * time.Second
 	// StartDeadline is how long after T an agent may still start a piece.
 	StartDeadline = 4 * time.Second
 	// StartWindow is how long after T a hold lasts if nothing has started.
@@ -53,9 +53,9 @@ func DurationOf(seconds float64) time.Duration {
 	return time.Duration(math.Round(seconds*1e6)) * time.Microsecond
 }
 
-// HoldLength is how long a hold occupies its nodes, from ArmLead before T.
+// HoldLength is how long a hold occupies its nodes, from ArmAhead before T.
 func HoldLength(limit time.Duration) time.Duration {
-	return ArmLead + StartWindow + limit + KillGrace
+	return ArmAhead + StartWindow + limit + KillGrace
 }
 
 // MoveGain is the least that makes it worth moving a start which is wait away. A child

@@ -20,12 +20,12 @@ type Slurm struct {
 	// Program is the path of tutti on the nodes and the controller's machine, or empty
 	// if that is the bridge's own.
 	Program string
-	// Lead is how long before T nodes are reserved, or zero if Slurm's settings are to say.
-	Lead time.Duration
+	// LeadTime is how long before T nodes are reserved, or zero if Slurm's settings are to say.
+	LeadTime time.Duration
 }
 
-// maxLead bounds how long held nodes may stand idle before a start.
-const maxLead = 6 * time.Hour
+// maxLeadTime bounds how long held nodes may stand idle before a start.
+const maxLeadTime = 6 * time.Hour
 
 // readSlurm reads the [cluster.slurm] table of a cluster.
 func readSlurm(cluster tomlfile.Table) *Slurm {
@@ -46,10 +46,10 @@ func readSlurm(cluster tomlfile.Table) *Slurm {
 	}
 	s := &Slurm{
 		Conf: readPath("conf"), Partition: readName(t, "partition"), Commands: cmp.Or(readPath("commands"), "/usr/bin"),
-		Program: readPath("program"), Lead: t.Duration("lead").Round(time.Second),
+		Program: readPath("program"), LeadTime: t.Duration("lead").Round(time.Second),
 	}
-	if t.Has("lead") && (s.Lead < 15*time.Second || s.Lead > maxLead) {
-		t.Fail("lead", "lead must be from 15s to %s", units.FormatDuration(maxLead))
+	if t.Has("lead") && (s.LeadTime < 15*time.Second || s.LeadTime > maxLeadTime) {
+		t.Fail("lead", "lead must be from 15s to %s", units.FormatDuration(maxLeadTime))
 	}
 	return s
 }

@@ -13,7 +13,7 @@ func TestSlurmClusterNeedsOnlyItsConfiguration(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if got, want := *s.Cluster("a").Slurm, (Slurm{Conf: "/etc/slurm/slurm.conf", Commands: "/usr/bin", Lead: 2 * time.Minute}); got != want {
+	if got, want := *s.Cluster("a").Slurm, (Slurm{Conf: "/etc/slurm/slurm.conf", Commands: "/usr/bin", LeadTime: 2 * time.Minute}); got != want {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }

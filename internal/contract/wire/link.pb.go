@@ -635,10 +635,10 @@ func (*ToParent_Estimates) isToParent_Body() {}
 // Traits says how a child differs from Tutti's own, which sends none. It may follow the
 // Inventory at any time, and stands until the next Traits. Nothing else needs saying: a
 // child that cannot stop other jobs from starting ignores Ask.firm, one that cannot move
-// a hold does not nudge for it, and its quotes allow for the lead that it needs before T.
+// a hold does not nudge for it, and its quotes allow for the lead time that it needs before T.
 type Traits struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Overhead is the most by which a hold outlasts its part's limit, the lead included.
+	// Overhead is the most by which a hold outlasts its part's limit, the lead time included.
 	Overhead int64 `protobuf:"varint,1,opt,name=overhead,proto3" json:"overhead,omitempty"`
 	// HoldDelay is how long a Held may take, and commit_delay how long the Report of a Commit.
 	HoldDelay     int64 `protobuf:"varint,2,opt,name=hold_delay,json=holdDelay,proto3" json:"hold_delay,omitempty"`

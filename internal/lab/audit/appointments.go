@@ -88,7 +88,7 @@ func (h *history) findBrokenMoves(j *job) {
 			}
 		}
 		near := p == j.promise(p.Attempt) && p.Start <= p.At+linkLease
-		if h.faults.during(p.At-lag, done, down|cut, j.groups()) || near && h.faults.during(p.Start-armLead-lag, p.Start, down|cut, j.groups()) {
+		if h.faults.during(p.At-lag, done, down|cut, j.groups()) || near && h.faults.during(p.Start-armAhead-lag, p.Start, down|cut, j.groups()) {
 			j.interrupted = append(j.interrupted, p)
 		}
 	}
@@ -127,7 +127,7 @@ func (j *job) firstMade(p *record.Promise) *record.Promise {
 func (h *history) stillLacksNodes(j *job, p *record.Promise) bool {
 	first, groups := j.firstMade(p), j.groups()
 	return slices.ContainsFunc(h.faults, func(o outage) bool {
-		return o.does(nodeLost, groups) && first.At-lag <= o.from && o.from <= p.At && o.back >= p.Start-armLead-lag
+		return o.does(nodeLost, groups) && first.At-lag <= o.from && o.from <= p.At && o.back >= p.Start-armAhead-lag
 	})
 }
 
@@ -135,7 +135,7 @@ func (h *history) stillLacksNodes(j *job, p *record.Promise) bool {
 func (h *history) cause(count *Appointments, j *job, p *record.Promise) *int {
 	groups, due := j.groups(), p.Start+window
 	switch {
-	case h.faults.during(p.Start-armLead-lag, due, down|cut, groups), h.faults.lasted(linkLease, p.At, due, down|cut, groups):
+	case h.faults.during(p.Start-armAhead-lag, due, down|cut, groups), h.faults.lasted(linkLease, p.At, due, down|cut, groups):
 		return &count.ByFault
 	case h.faults.during(p.At-lag, due, silent, groups):
 		return &count.ByFault

@@ -7,8 +7,8 @@ import (
 	"tutti/internal/text/hostlist"
 )
 
-// armLead is how long before its start a workflow has its nodes, and so counts as running.
-const armLead = 2
+// armAhead is how long before its start a workflow has its nodes, and so counts as running.
+const armAhead = 2
 
 // checkUpkeep checks that no job is given nodes that an admin was told are drained,
 // or are in a window that its limit reaches.
@@ -69,7 +69,7 @@ func (h *history) checkKeptClear(v *Verdict, u *record.Upkeep, node string, run 
 	// A start that was ordered before the answer may come a little after it.
 	afterwards := run.Start > u.Replied+lag
 	if j.workflow {
-		afterwards = run.Start > u.Replied+lag+armLead
+		afterwards = run.Start > u.Replied+lag+armAhead
 	}
 	if u.Drain != "" {
 		if afterwards {

@@ -132,7 +132,7 @@ func (r *run) jointStarts(j *job, l *Latency, add adder) {
 			add(&l.Late, first, last-p.Start)
 		}
 	}
-	immediate := j.Start != nil && j.Begin == nil && *j.Start <= j.Replied+core.ArmLead.Seconds()
+	immediate := j.Start != nil && j.Begin == nil && *j.Start <= j.Replied+core.ArmAhead.Seconds()
 	if immediate && (running != never || *j.Start+core.StartWindow.Seconds() < min(r.stop, j.cancelled)) {
 		add(&l.ToRunning, j.Due, running-j.Due)
 	}

@@ -39,7 +39,7 @@ func (c *Cluster) Scan() (*bridge.Scan, error) {
 		return nil, err
 	}
 	s := &bridge.Scan{
-		Settings: bridge.Settings{Lead: 75 * time.Second, Overrun: cycle + killWait, Cycle: cycle, MaxLimit: units.Day, ByArrival: c.Priorities == nil},
+		Settings: bridge.Settings{LeadTime: 75 * time.Second, Overrun: cycle + killWait, Cycle: cycle, MaxLimit: units.Day, ByArrival: c.Priorities == nil},
 		Classes:  []site.Class{{Count: c.Nodes, CPUs: 1, Memory: 1 << 20}},
 	}
 	for n, down := range c.down {

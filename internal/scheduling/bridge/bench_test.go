@@ -14,7 +14,7 @@ import (
 func largeScan() *Scan {
 	const nodes, size = 10_000, 20
 	random := rand.New(rand.NewPCG(1, 1))
-	s := &Scan{Settings: Settings{Lead: 75 * time.Second, ByArrival: true}, Classes: []site.Class{{Count: nodes}}}
+	s := &Scan{Settings: Settings{LeadTime: 75 * time.Second, ByArrival: true}, Classes: []site.Class{{Count: nodes}}}
 	var waiting []Job
 	for first := int32(0); first < nodes; first += size {
 		var own []int32

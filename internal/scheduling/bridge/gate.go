@@ -36,7 +36,7 @@ func (b *book) stepCommitted(h *hold) {
 	case b.reached(h, seen.Add(SaveTime)):
 		b.hurry = true
 	}
-	if !b.reached(h, h.start().Add(-core.ArmLead)) && h.atGate() {
+	if !b.reached(h, h.start().Add(-core.ArmAhead)) && h.atGate() {
 		b.line.due = append(b.line.due, h.id.Job)
 	}
 }

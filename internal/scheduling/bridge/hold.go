@@ -126,7 +126,7 @@ func (h *hold) describe() *wire.Report {
 	case row.Kept != row.Committed.GetRevision():
 		// A commit counts only once a crash of Slurm could not undo it.
 		r.Phase, r.Tentative = phaseOf(row.Kept), row.Committed.Revision
-	case row.Tentative == nil && h.env.Now() >= h.start().Add(-core.ArmLead) && h.atGate():
+	case row.Tentative == nil && h.env.Now() >= h.start().Add(-core.ArmAhead) && h.atGate():
 		r.Phase = wire.Phase_PHASE_READY
 	default:
 		r.Phase = phaseOf(row.Kept)

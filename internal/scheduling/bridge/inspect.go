@@ -80,7 +80,7 @@ func (b *book) replaceNodes(h *hold, flaw string) {
 	if r == nil {
 		r = b.reserveOn(b.board(h.id.Job), needs, s)
 	}
-	if r == nil || h.start().Sub(b.env.Now()) < leastLead {
+	if r == nil || h.start().Sub(b.env.Now()) < leastLeadTime {
 		b.giveUp(h, flaw)
 		return
 	}

@@ -35,7 +35,7 @@ func (b *Bridge) sendTraits() {
 		return
 	}
 	traits := &wire.Traits{
-		Overhead:  int64(b.view.Lead + time.Minute + tail),
+		Overhead:  int64(b.view.LeadTime + time.Minute + tail),
 		HoldDelay: int64(core.TentativeLife), CommitDelay: int64(SaveTime),
 	}
 	if !proto.Equal(traits, b.traits) {

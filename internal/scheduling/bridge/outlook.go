@@ -45,7 +45,7 @@ func (l *line) look(spec *wire.Part) outlook {
 	case !h.mayMove() || l.obstacle() != "":
 	case h.row.Phase == launched:
 		// The pilots wait at their gates, so the start may be any time.
-		stay.start = min(stay.start, max(l.env.Now().Add(core.ArmLead), core.Time(spec.Begin)))
+		stay.start = min(stay.start, max(l.env.Now().Add(core.ArmAhead), core.Time(spec.Begin)))
 		stay.steps[0].from = stay.start
 	default:
 		if o := l.lookAtRank(spec); o.turn {
@@ -80,7 +80,7 @@ func (l *line) lookFromLine(spec *wire.Part) outlook {
 		return wait("its last hold was given up, and Slurm has yet to plan without it")
 	case len(l.book.standing) >= maxHolds:
 		return wait(fmt.Sprintf("it holds nodes for %d workflows, which is the most", maxHolds))
-	case o.start > now.Add(l.view.Lead+l.site.Policy.Horizon) && l.book.holdsAhead(spec.User, now.Add(l.site.Policy.Horizon)):
+	case o.start > now.Add(l.view.LeadTime+l.site.Policy.Horizon) && l.book.holdsAhead(spec.User, now.Add(l.site.Policy.Horizon)):
 		// A reservation keeps its place whatever becomes of its owner's priority.
 		return wait("its owner already has nodes reserved far ahead")
 	}
@@ -91,13 +91,13 @@ func (l *line) lookFromLine(spec *wire.Part) outlook {
 func (l *line) lookAtRank(spec *wire.Part) outlook {
 	v := l.view
 	b, higher, planned := l.boardAtRank(spec)
-	first := max(b.now, ceil(core.Time(spec.Begin)).Add(-v.Lead))
+	first := max(b.now, ceil(core.Time(spec.Begin)).Add(-v.LeadTime))
 	steps := b.room(v.needs(spec), first, v.length(time.Duration(spec.Limit)), maxSteps)
 	if steps == nil {
 		return outlook{reason: "too few of its nodes are up"}
 	}
 	for i := range steps {
-		steps[i].from = steps[i].from.Add(v.Lead)
+		steps[i].from = steps[i].from.Add(v.LeadTime)
 	}
 	o := outlook{turn: planned, steps: steps, start: steps[0].from}
 	if len(higher) > 0 {

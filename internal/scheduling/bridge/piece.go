@@ -15,8 +15,8 @@ import (
 	"tutti/internal/scheduling/pilot"
 )
 
-// driftShare bounds how fast a pilot's clock falls behind site time: one part in this many.
-const driftShare = 1000
+// driftDivisor bounds how fast a pilot's clock falls behind site time: one part in this many.
+const driftDivisor = 1000
 
 // A piece is one of a hold's, and what is known of its pilot.
 type piece struct {
@@ -102,7 +102,7 @@ func (b *book) servePilot(call *core.Call, word *wire.PilotCall) {
 	offset := core.Time(word.Clock).Sub(now)
 	if word.Incarnation == p.word.GetIncarnation() {
 		// A call that was slow to come says less than the earlier ones did.
-		offset = max(offset, p.offset-p.silence()/driftShare)
+		offset = max(offset, p.offset-p.silence()/driftDivisor)
 	}
 	p.waiting, p.heard, p.offset = call, now, offset
 	if word.Incarnation != p.word.GetIncarnation() || word.Clock >= p.word.GetClock() {

@@ -58,11 +58,11 @@ func (h *hold) number(r *reservation) {
 func (b *book) reserve(m *wire.Hold) *reservation {
 	spec, start := m.Part, core.Time(m.Start)
 	needs, left := b.view.needs(spec), start.Sub(b.env.Now())
-	s := span{floor(start.Add(-b.view.Lead)), ceil(start.Add(wholeMinutes(time.Duration(spec.Limit)) + tail))}
+	s := span{floor(start.Add(-b.view.LeadTime)), ceil(start.Add(wholeMinutes(time.Duration(spec.Limit)) + tail))}
 	switch {
-	case m.FallsBack && left >= leastLead:
+	case m.FallsBack && left >= leastLeadTime:
 		return b.reserveOn(b.board(spec.Job), needs, s)
-	case left < b.view.Lead-core.TentativeLife:
+	case left < b.view.LeadTime-core.TentativeLife:
 		return nil
 	}
 	board, higher, _ := b.line.boardAtRank(spec)

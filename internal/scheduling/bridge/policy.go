@@ -18,8 +18,8 @@ const (
 	tail = core.StartWindow + core.KillGrace
 	// launchAhead is how long before its reservation begins a pilot is submitted.
 	launchAhead = 5 * time.Second
-	// leastLead is the least time in which a pilot comes to its gate on empty nodes.
-	leastLead = 10 * time.Second
+	// leastLeadTime is the least time in which a pilot comes to its gate on empty nodes.
+	leastLeadTime = 10 * time.Second
 
 	// Slurm is scanned every busyPeriod while there is any workflow, and otherwise every
 	// idlePeriod. If it is slow to answer, it gets restFactor times as long to itself.

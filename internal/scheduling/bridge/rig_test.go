@@ -102,7 +102,7 @@ func newRig(t *testing.T, jobs ...Job) *rig {
 		t.Fatal(err)
 	}
 	r := &rig{T: t, env: coretest.NewEnv(zero), slurm: &stillSlurm{state: Scan{
-		Settings: Settings{Lead: 75 * time.Second, Overrun: time.Minute, Cycle: 30 * time.Second, ByArrival: true},
+		Settings: Settings{LeadTime: 75 * time.Second, Overrun: time.Minute, Cycle: 30 * time.Second, ByArrival: true},
 		Classes:  []site.Class{{Count: 4, CPUs: 1}}, Nodes: []Node{{Name: "n0"}, {Name: "n1"}, {Name: "n2"}, {Name: "n3"}}, Jobs: jobs,
 	}}}
 	r.Bridge = New(r.env, s, 1, r.slurm)

@@ -48,8 +48,8 @@ type Scan struct {
 
 // Settings are those of Slurm's that a bridge goes by.
 type Settings struct {
-	// Lead is how long after a job's limit the next job has surely started on its nodes.
-	Lead time.Duration
+	// LeadTime is how long after a job's limit the next job has surely started on its nodes.
+	LeadTime time.Duration
 	// Overrun is how much of that the first job itself may take.
 	Overrun time.Duration
 	// Cycle is the time between backfill passes.

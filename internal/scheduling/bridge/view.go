@@ -87,7 +87,7 @@ func (v *view) addJob(j *Job) {
 	switch {
 	case j.State == Running:
 		v.occupy(j.Nodes, occupancy{span{0, j.End}, j.Label})
-	case j.State == Completing && j.End.Add(v.Lead) < v.at:
+	case j.State == Completing && j.End.Add(v.LeadTime) < v.at:
 		// It is stuck, and may be for any time.
 		v.occupy(j.Nodes, occupancy{span{0, core.Never}, j.Label})
 	case j.State == Queued && j.Label == "":
@@ -226,4 +226,6 @@ func (v *view) higher(submitted core.Time, probe *Job) (higher []waiter, allPlan
 
 // length is how long a reservation for a limit lasts. Its pilot may start as late as T,
 // and Slurm starts no job whose limit reaches into the next reservation.
-func (v *view) length(limit time.Duration) time.Duration { return v.Lead + wholeMinutes(limit) + tail }
+func (v *view) length(limit time.Duration) time.Duration {
+	return v.LeadTime + wholeMinutes(limit) + tail
+}

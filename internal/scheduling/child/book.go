@@ -88,7 +88,7 @@ func (b *book) lay(h *hold) {
 	}
 }
 
-// stopWaiting ends a placed hold's wait for its lead.
+// stopWaiting ends a placed hold's wait for its lead time.
 func (b *book) stopWaiting(h *hold) {
 	b.timers.Stop(&h.arm)
 	b.arming = slices.DeleteFunc(b.arming, func(other *hold) bool { return other == h })
@@ -119,7 +119,7 @@ func (b *book) place(m *wire.Hold) bool {
 	} else {
 		take = b.planner.Choose(m.Part, moving, m.Start)
 	}
-	if take == nil || core.Time(m.Start).Add(core.ArmLead) < now {
+	if take == nil || core.Time(m.Start).Add(core.ArmAhead) < now {
 		if moving != nil {
 			b.planner.MoveFailed(moving)
 		}

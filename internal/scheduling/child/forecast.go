@@ -65,7 +65,7 @@ func (k *conditions) situationOf(e *planner.Entry, at place, rehearsed map[uint6
 	}
 	s := &forecast.Situation{
 		Cluster: k.cluster, Nodes: float64(e.Nodes), Eligible: float64(e.Nodes) / share, Limit: limitOf(e),
-		Lead: max(0, core.Time(e.NotBefore).Sub(k.now).Seconds()), Priority: at.priority, Part: e.IsPart(),
+		LeadTime: max(0, core.Time(e.NotBefore).Sub(k.now).Seconds()), Priority: at.priority, Part: e.IsPart(),
 		Ahead: float64(at.Work), Own: float64(at.Own), Alike: float64(at.Alike), Rehearsed: forecast.NotRehearsed,
 	}
 	if wait, ok := rehearsed[e.ID]; ok {

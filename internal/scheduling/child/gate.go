@@ -17,7 +17,7 @@ import (
 // and go to cross the link before the start deadline.
 const armBy = core.StartDeadline - 500*time.Millisecond
 
-// armDue names nodes for the holds whose lead has begun. A hold that is short of
+// armDue names nodes for the holds whose lead time has begun. A hold that is short of
 // nodes, or in the middle of a move, is tried again in each batch.
 func (b *book) armDue(now core.Time) {
 	for _, h := range slices.Clone(b.arming) {

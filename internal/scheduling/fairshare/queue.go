@@ -118,8 +118,8 @@ func (item *Item[T]) WorkAhead() float64 {
 	for n := member; n.parent != nil; n = n.parent {
 		standing := (n.usage() + ahead) / n.weight
 		for _, sibling := range n.parent.active {
-			if lead := standing - sibling.standing; lead > 0 && sibling.node != n {
-				ahead += min(lead*sibling.node.weight, float64(sibling.node.queued))
+			if gap := standing - sibling.standing; gap > 0 && sibling.node != n {
+				ahead += min(gap*sibling.node.weight, float64(sibling.node.queued))
 			}
 		}
 	}

@@ -14,7 +14,7 @@ const (
 	// goodTrip is the longest round trip that is accepted at the first try.
 	goodTrip = 400 * time.Millisecond
 	// worstTrip is the longest that ever is. A start that is this early is still
-	// inside core.ArmLead, so a slow disk or link need not stop every workflow.
+	// inside core.ArmAhead, so a slow disk or link need not stop every workflow.
 	worstTrip = 3 * goodTrip
 	// armingRetry is how often a run that is short of nodes looks for spares.
 	armingRetry = 100 * time.Millisecond

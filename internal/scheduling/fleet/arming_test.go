@@ -10,10 +10,10 @@ import (
 	"tutti/internal/scheduling/agent"
 )
 
-// arm arms job1 for ArmLead from now, and returns that time.
+// arm arms job1 for ArmAhead from now, and returns that time.
 func (w *world) arm(task *wire.Task, take ...int32) core.Time {
 	w.Helper()
-	start := w.now.Add(core.ArmLead)
+	start := w.now.Add(core.ArmAhead)
 	w.do(func(f *Fleet) {
 		if _, err := f.Arm(job1, task, take, start); err != nil {
 			w.Fatal(err)
@@ -89,7 +89,7 @@ func TestStalledAgentIsSwappedAndItsNodesWaitForItsWord(t *testing.T) {
 func TestPieceNeverStartsShortOrWithoutGo(t *testing.T) {
 	for name, fault := range map[string]func(*world){
 		"no go":       func(*world) {},
-		"late go":     func(w *world) { w.after(core.ArmLead+core.StartDeadline, func() { w.letGo() }) },
+		"late go":     func(w *world) { w.after(core.ArmAhead+core.StartDeadline, func() { w.letGo() }) },
 		"killed":      func(w *world) { w.kill(job1); w.letGo() },
 		"node fails":  func(w *world) { w.setDown(0, true); w.pass(10 * time.Millisecond); w.letGo() },
 		"agent drops": func(w *world) { w.cut(w.hosts[0]); w.letGo() },
@@ -167,7 +167,7 @@ func TestArmingFindsAPortAndKeepsOnlyAHetjobsEndpoint(t *testing.T) {
 		w, script := withStubborn(t)
 		id, task := RunID{Job: 1000, Attempt: 1, Piece: c.piece}, &wire.Task{Piece: c.piece, Script: &tuttiv1.Script{Hetjob: c.hetjob}}
 		w.do(func(f *Fleet) {
-			if _, err := f.Arm(id, task, []int32{4}, w.now.Add(core.ArmLead)); err != nil {
+			if _, err := f.Arm(id, task, []int32{4}, w.now.Add(core.ArmAhead)); err != nil {
 				t.Fatal(err)
 			}
 		})
@@ -264,8 +264,8 @@ func TestAnAbandonedPieceOnASilentAgentIsDeadWithin30Seconds(t *testing.T) {
 
 func TestAPieceThatIsKilledAloneSaysWhetherItStarted(t *testing.T) {
 	for after, want := range map[time.Duration]wire.Outcome{
-		100 * time.Millisecond:     wire.Outcome_OUTCOME_NOT_STARTED,
-		core.ArmLead + time.Second: wire.Outcome_OUTCOME_KILLED_ALONE,
+		100 * time.Millisecond:      wire.Outcome_OUTCOME_NOT_STARTED,
+		core.ArmAhead + time.Second: wire.Outcome_OUTCOME_KILLED_ALONE,
 	} {
 		w := newWorld(t, newCluster(2, 2, 1))
 		w.arm(oneHour, 4)

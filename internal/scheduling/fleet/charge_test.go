@@ -52,7 +52,7 @@ func TestARunIsChargedForWhatEachShareRan(t *testing.T) {
 			start := w.arm(tenMinutes, 4)
 			w.letGo()
 			w.at(start.Add(-time.Second), func() { w.cut(other) })
-			w.pass(core.ArmLead + 2*time.Second)
+			w.pass(core.ArmAhead + 2*time.Second)
 			w.kill(job1)
 			w.pass(5 * time.Second)
 		}, 2*2 + 2*7},

@@ -58,7 +58,7 @@ func (f *Fleet) surelyAfter(t core.Time, d time.Duration) core.Time {
 	// The slack covers a slow clock on the agent, and the time that a signal takes.
 	slack := time.Second + d/100
 	// However site time has jumped, what came before that had happened just after it.
-	return max(t, f.env.SteadySince().Add(core.ArmLead)).Add(d + slack)
+	return max(t, f.env.SteadySince().Add(core.ArmAhead)).Add(d + slack)
 }
 
 // renewable reports whether the share should go on, and may need a renewal for that.

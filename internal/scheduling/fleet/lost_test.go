@@ -22,7 +22,7 @@ func TestAScriptWhoseAccountIsLostMayHaveRun(t *testing.T) {
 	w.cut(w.hosts[1])
 	w.do(func(f *Fleet) { f.Go(job1, nil) })
 	w.after(1500*time.Microsecond, func() { w.cut(h) }) // The order arrives, and the news does not.
-	w.pass(core.ArmLead + time.Second)
+	w.pass(core.ArmAhead + time.Second)
 	if script.share == 0 {
 		t.Fatal("the script never started")
 	}

@@ -118,7 +118,7 @@ func (s *storm) work(f *Fleet) {
 	}
 	var err error
 	if c.piece = s.rand.IntN(2) == 0; c.piece {
-		c.start = s.now.Add(core.ArmLead - s.upTo(3*time.Second))
+		c.start = s.now.Add(core.ArmAhead - s.upTo(3*time.Second))
 		_, err = f.Arm(c.id, task, take, c.start)
 		s.after(s.upTo(time.Duration(1+s.rand.IntN(8))*time.Second), func() {
 			if err == nil {

@@ -167,7 +167,7 @@ func (f *Fleet) silenceOf(r *Run) (silence *wire.Silence) {
 // lastWord returns when an agent that is out of touch was last heard, as far as is known.
 // It was in touch when it was given the share, give or take the life of a session.
 func (s *share) lastWord() core.Time {
-	given := core.Time(s.run.row.Start).Add(-core.ArmLead)
+	given := core.Time(s.run.row.Start).Add(-core.ArmAhead)
 	if s.agent.lostAt < given.Add(-core.SilenceShown) {
 		return given
 	}

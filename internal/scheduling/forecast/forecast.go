@@ -24,7 +24,7 @@ const (
 	eventsPerCourse = 16
 	// What has been learned is saved after a rest of saveRest for each sample.
 	saveRest = 50 * time.Millisecond
-	// useRate is the weight of the last run in the mean share of their limits that runs use.
+	// useRate is the weight of the last run in the mean fraction of their limits that runs use.
 	useRate = 1.0 / 64
 )
 
@@ -66,7 +66,7 @@ func (l *Learner) Restore(row *rows.ChildForecast) {
 // Model returns the present model, which never changes.
 func (l *Learner) Model() *Model { return l.model }
 
-// Use returns the share of its limit that a run has lately used.
+// Use returns the fraction of its limit that a run has lately used.
 func (l *Learner) Use() float64 { return l.use }
 
 // Ran notes a run's end.
@@ -80,7 +80,7 @@ func (l *Learner) Wants() bool { return l.memory.wants(l.env.Now()) }
 // Follow takes a job's wait as a sample.
 func (l *Learner) Follow(job uint64, s *Situation) {
 	now := l.env.Now()
-	l.memory.add(sample{job: job, inputs: s.inputs(), guess: s.guess(), taken: now, from: now.Add(core.DurationOf(s.Lead)), seen: now})
+	l.memory.add(sample{job: job, inputs: s.inputs(), guess: s.guess(), taken: now, from: now.Add(core.DurationOf(s.LeadTime)), seen: now})
 	l.events++
 }
 

@@ -86,7 +86,7 @@ func TestANewSiteGoesByTheGuess(t *testing.T) {
 		t.Errorf("a guess of an hour gave %.0f s and %.0f s", likely, latest)
 	}
 	s := guessed(1, 0)
-	s.Lead = 7200
+	s.LeadTime = 7200
 	if likely, _ = untrained().Waits(s); math.Abs(likely-7200) > 0.1 {
 		t.Errorf("a job with room at its begin time waits %.1f s", likely)
 	}
@@ -178,10 +178,10 @@ func TestExtremeSituationsGiveOrderedFiniteWaits(t *testing.T) {
 	for job := range uint64(5000) {
 		s := &Situation{
 			Cluster: Cluster{Nodes: pick(1, 250_000), Idle: pick(0, 1), Left: pick(0, 1e15), Use: pick(1e-9, 1)},
-			Nodes:   1, Eligible: 1, Limit: pick(0.001, 1.5e9), Lead: pick(0, 2e9), Priority: int32(pick(math.MinInt32, 0, math.MaxInt32)),
+			Nodes:   1, Eligible: 1, Limit: pick(0.001, 1.5e9), LeadTime: pick(0, 2e9), Priority: int32(pick(math.MinInt32, 0, math.MaxInt32)),
 			Ahead: pick(0, 1e19), Own: pick(0, 1e19), Alike: pick(0, 1e19), Rehearsed: pick(NotRehearsed, 0, longestWait),
 		}
-		if likely, latest := w.Model().Waits(s); !(s.Lead <= likely && likely <= latest && latest <= longestWait) {
+		if likely, latest := w.Model().Waits(s); !(s.LeadTime <= likely && likely <= latest && latest <= longestWait) {
 			t.Fatalf("%+v gave %v and %v", s, likely, latest)
 		}
 		w.env.Time += core.TimeOf(pick(0, 3000))

@@ -56,7 +56,7 @@ func newMemory() memory { return memory{open: map[uint64]int{}, dice: newDice()}
 
 func (m *memory) wants(now core.Time) bool {
 	m.recent, m.last = 1+m.recent*math.Exp(-max(0, now.Sub(m.last).Seconds())/burstTime.Seconds()), now
-	return m.dice.share()*m.recent <= burst
+	return m.dice.fraction()*m.recent <= burst
 }
 
 func (m *memory) add(s sample) {
@@ -108,7 +108,7 @@ func (m *memory) draw(count int, now core.Time, queued func(uint64) bool) []less
 	for tries := 0; len(lessons) < count && tries < 20*count; tries++ {
 		s, span := pick(), now.Sub(pick().taken).Seconds()+time.Hour.Seconds()
 		m.visit(s, now, queued)
-		since := now.Seconds() + lookBack*span*math.Log(m.dice.share())
+		since := now.Seconds() + lookBack*span*math.Log(m.dice.fraction())
 		if s.seen.Seconds() < since || s.fate != started && s.seen <= s.from {
 			continue
 		}
@@ -159,10 +159,10 @@ type dice struct{ state uint64 }
 
 func newDice() dice { return dice{1} }
 
-// share returns a number above 0 and below 1.
-func (d *dice) share() float64 {
+// fraction returns a number above 0 and below 1.
+func (d *dice) fraction() float64 {
 	d.state = d.state*6364136223846793005 + 1442695040888963407
 	return (float64(d.state>>32) + 0.5) / (1 << 32)
 }
 
-func (d *dice) below(n int) int { return int(d.share() * float64(n)) }
+func (d *dice) below(n int) int { return int(d.fraction() * float64(n)) }

@@ -53,7 +53,7 @@ type Model struct{ weights weights }
 func untrained() *Model {
 	m, d := &Model{}, newDice()
 	for i := range firstBand {
-		m.weights[i] = float32((2*d.share() - 1) * math.Sqrt(3.0/inputCount))
+		m.weights[i] = float32((2*d.fraction() - 1) * math.Sqrt(3.0/inputCount))
 	}
 	return m
 }
@@ -95,18 +95,18 @@ func hazard(band int, shift float64) float64 { return firstHazards[band] * math.
 var partLatest = -math.Log(1 - 0.84)
 
 // Waits returns the seconds within which half of such jobs start, and nine in ten. They count
-// from now, and so include the lead.
+// from now, and so include the lead time.
 func (m *Model) Waits(s *Situation) (likely, latest float64) {
 	in, guess := s.inputs(), s.guess()
 	h := m.weights.hidden(&in)
 	band, passed, here := 0, 0.0, hazard(0, m.weights.shift(&h, 0))
-	// The share that still waits is the exponential of minus the hazards so far.
+	// The fraction that still waits is the exponential of minus the hazards so far.
 	reach := func(total float64) float64 {
 		for ; passed+here < total && band+1 < bandCount; here = hazard(band, m.weights.shift(&h, band)) {
 			band, passed = band+1, passed+here
 		}
 		miss := edges[band] + (edges[band+1]-edges[band])*min(1, (total-passed)/here)
-		return min(s.Lead+max(0, (guess+blur)*math.Exp(miss)-blur), longestWait)
+		return min(s.LeadTime+max(0, (guess+blur)*math.Exp(miss)-blur), longestWait)
 	}
 	if s.Part {
 		return reach(math.Ln2), reach(partLatest)

@@ -8,7 +8,7 @@ type Cluster struct {
 	Nodes, Idle float64
 	// Left is the node-seconds that runs may still use.
 	Left float64
-	// Use is the share of its limit that a run has lately used.
+	// Use is the fraction of its limit that a run has lately used.
 	Use float64
 }
 
@@ -18,8 +18,8 @@ type Situation struct {
 	Cluster Cluster
 	// The job needs Nodes of the Eligible ones that are up, for up to Limit seconds.
 	Nodes, Eligible, Limit float64
-	// Lead is the seconds until its begin time. Its wait counts from then.
-	Lead     float64
+	// LeadTime is the seconds until its begin time. Its wait counts from then.
+	LeadTime float64
 	Priority int32
 	// Part is set for a workflow's part, which also waits for its partners.
 	Part bool
@@ -38,8 +38,8 @@ const NotRehearsed = -1
 const (
 	// overtaking allows for the jobs that will arrive and go first.
 	overtaking = 1.5
-	// A job is short enough for backfill if its limit is under this share of what runs have left.
-	backfillShare = 0.2
+	// A job is short enough for backfill if its limit is under this fraction of what runs have left.
+	backfillFraction = 0.2
 	// sharing slows an owner's run of jobs, for the turns that other owners take.
 	sharing = 4
 )
@@ -48,7 +48,7 @@ const (
 func (c Cluster) left() float64 { return max(1, c.Left/c.Nodes) }
 
 // length is the job's limit as a multiple of what backfill can easily place.
-func (s *Situation) length() float64 { return s.Limit / (backfillShare * s.Cluster.left()) }
+func (s *Situation) length() float64 { return s.Limit / (backfillFraction * s.Cluster.left()) }
 
 // others is the seconds that the cluster needs for the work ahead that is not alike.
 func (s *Situation) others() float64 {
@@ -71,7 +71,7 @@ func (s *Situation) guess() float64 {
 		return s.Rehearsed
 	}
 	wait, _ := s.byWorkAhead()
-	return max(0, wait-s.Lead)
+	return max(0, wait-s.LeadTime)
 }
 
 const inputCount = 16
@@ -83,7 +83,7 @@ type inputs [inputCount]float32
 func (s *Situation) inputs() (in inputs) {
 	c := &s.Cluster
 	span := func(seconds float64) float64 { return math.Log1p(seconds/blur) / 4 }
-	var rehearsed, part, alikeShare float64
+	var rehearsed, part, alikeFraction float64
 	if s.Part {
 		part = 1
 	}
@@ -91,11 +91,11 @@ func (s *Situation) inputs() (in inputs) {
 		rehearsed = 1
 	} else {
 		wait, alike := s.byWorkAhead()
-		alikeShare = alike / (wait + 1)
+		alikeFraction = alike / (wait + 1)
 	}
 	for i, value := range [inputCount]float64{
-		span(s.guess()) - 1, rehearsed, alikeShare,
-		part, float64(max(-1, min(s.Priority, 1))), span(s.Lead),
+		span(s.guess()) - 1, rehearsed, alikeFraction,
+		part, float64(max(-1, min(s.Priority, 1))), span(s.LeadTime),
 		math.Log(s.Nodes) / 3, math.Log(s.Nodes/s.Eligible)/4 + 1, math.Log(s.Eligible / c.Nodes), math.Log1p(c.Idle/s.Nodes) / 3,
 		span(s.Limit) - 1, max(-1, min(math.Log(s.length())/2, 1)), span(c.left()) - 1,
 		span(s.Ahead/c.Nodes) - 1, span(10*s.Own/c.Nodes) - 0.5, span(30*s.Alike/c.Nodes) - 0.5,

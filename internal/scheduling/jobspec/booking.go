@@ -38,13 +38,13 @@ func checkBooking(s *site.Site, spec *tuttiv1.JobSpec) error {
 
 // MayBook refuses a checked booking unless its account, which has so many node-hours booked, may add it.
 func MayBook(s *site.Site, spec *tuttiv1.JobSpec, booked float64, now core.Time) error {
-	account, lead := s.Account(spec.Account), core.TimeOf(spec.Begin).Sub(now)
+	account, leadTime := s.Account(spec.Account), core.TimeOf(spec.Begin).Sub(now)
 	switch {
 	case account == nil:
 		return denied("a booking needs an account to which an admin has given booking_node_hours")
 	case account.BookingNodeHours == 0:
 		return denied("the account %q may not book a start: an admin has given it no booking_node_hours", account.Name)
-	case lead <= 0 || lead > maxBookingDays*24*time.Hour:
+	case leadTime <= 0 || leadTime > maxBookingDays*24*time.Hour:
 		return connect.Errorf(connect.CodeInvalidArgument, "a booking's begin time must be in the next %d days", maxBookingDays)
 	case booked+NodeHours(spec) > float64(account.BookingNodeHours):
 		return connect.Errorf(connect.CodeFailedPrecondition,

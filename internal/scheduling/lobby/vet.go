@@ -80,17 +80,17 @@ func (l *Lobby) probed(m *wire.Word_Probe) {
 		l.answered(m)
 	default:
 		if m.Job > l.host.LastID() {
-			l.confirmLead(m.Job)
+			l.confirmLeadership(m.Job)
 		}
 		answer := &wire.Word_Probe{From: m.From, Token: m.Token, Job: m.Job, Answered: true, Last: l.host.LastID()}
 		l.host.Tell(l.toward(int(m.From)), &wire.Word{Probe: answer})
 	}
 }
 
-// confirmLead goes before word that an id was never given out, which a leader that
+// confirmLeadership goes before word that an id was never given out, which a leader that
 // has been replaced could believe wrongly. Deleting a row that is not there holds
 // the word back until a majority has taken a write.
-func (l *Lobby) confirmLead(id uint64) { l.env.Delete(core.NumberKey(arrayTable, id)) }
+func (l *Lobby) confirmLeadership(id uint64) { l.env.Delete(core.NumberKey(arrayTable, id)) }
 
 func (l *Lobby) answered(m *wire.Word_Probe) {
 	owner := core.GroupOf(m.Job)

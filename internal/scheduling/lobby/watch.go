@@ -39,7 +39,7 @@ func (l *Lobby) outcome(id uint64) (state tuttiv1.State, over bool) {
 	if a := l.find(id); a != nil {
 		return worst(a.row.Over), true
 	}
-	l.confirmLead(id)
+	l.confirmLeadership(id)
 	return 0, true
 }
 

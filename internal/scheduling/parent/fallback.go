@@ -10,7 +10,7 @@ import (
 // the move is completed afterwards. If it is nearer, the children keep the old room until the
 // pieces have started, and an attempt that misses the new start is followed by one at the old.
 const (
-	fallbackWithin = core.LinkLease + core.StartWindow + core.ArmLead
+	fallbackWithin = core.LinkLease + core.StartWindow + core.ArmAhead
 	// fallbackLife counts from the new start, and frees the room within promise 1's 30 s.
 	fallbackLife = core.LinkLease + core.StartDeadline
 )

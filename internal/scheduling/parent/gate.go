@@ -18,7 +18,7 @@ func (p *Parent) stepCommitted(w *workflow) {
 		p.giveUp(w, trouble)
 		return
 	}
-	p.shareDoubt(w)
+	p.spreadDoubt(w)
 	if w.row.Acknowledged != w.row.Revision {
 		if w.phase == saving || !w.every(w.confirmedBy) {
 			return
@@ -46,9 +46,9 @@ func (pt *part) keeps(revision uint32) bool {
 	return pt.report.GetLasting() && pt.report.Tentative == revision
 }
 
-// shareDoubt passes on when the holds are due to be given up for a cluster that is
+// spreadDoubt passes on when the holds are due to be given up for a cluster that is
 // out of reach. Otherwise losing the parent as well would start their lease afresh.
-func (p *Parent) shareDoubt(w *workflow) {
+func (p *Parent) spreadDoubt(w *workflow) {
 	until := core.Never
 	for _, pt := range w.parts {
 		if l := pt.link; !l.open {

@@ -70,7 +70,7 @@ func (p *Parent) fenceOf(job uint64) (nodes string, until core.Time) {
 func (p *Parent) applyFence(w *workflow) (changed bool) {
 	begin := core.TimeOf(w.spec.Begin)
 	if _, fence := p.fenceOf(w.id); fence != 0 {
-		begin = max(begin, fence.Add(core.ArmLead))
+		begin = max(begin, fence.Add(core.ArmAhead))
 	}
 	for _, pt := range w.ways() {
 		if pt.wire.Begin != int64(begin) {

@@ -110,7 +110,7 @@ func (p *Parent) weighQuotes(w *workflow, r *round) {
 	}
 	first := now
 	if w.swaps(r) {
-		first = now.Add(swapLead)
+		first = now.Add(swapAhead)
 	}
 	o := r.outlook(first)
 	if why := w.missesBooking(r.poll, o); why != "" && w.applying() {

@@ -51,5 +51,5 @@ func worthMoving(now, current, earlier core.Time) bool {
 
 // lastMove returns the time from which a start no longer moves.
 func lastMove(start core.Time) core.Time {
-	return start.Add(-core.ArmLead - moveFreeze)
+	return start.Add(-core.ArmAhead - moveFreeze)
 }

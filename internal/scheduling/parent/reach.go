@@ -16,8 +16,8 @@ const (
 	reachFrom = 4
 	// reachPerPart is in horizons, for each part but one.
 	reachPerPart = 12
-	// A part is narrow if it needs at most 1/narrowShare of its cluster.
-	narrowShare = 32
+	// A part is narrow if it needs at most 1/narrowDivisor of its cluster.
+	narrowDivisor = 32
 	// reachPause is the least time between two rounds that are begun for this reason.
 	reachPause = 30 * time.Second
 )
@@ -28,7 +28,7 @@ func (p *Parent) reachOf(w *workflow) time.Duration {
 		return 0
 	}
 	reach, start := time.Duration(reachPerPart*(len(w.parts)-1))*p.site.Policy.Horizon, w.parts[0].aim.start
-	narrow := w.every(func(pt *part) bool { return int(pt.nodes())*narrowShare <= pt.link.cluster.Size() })
+	narrow := w.every(func(pt *part) bool { return int(pt.nodes())*narrowDivisor <= pt.link.cluster.Size() })
 	// A start that cannot move would keep the lateness of an estimate by limits.
 	if !narrow || w.decided() || w.spec.FixedStart || start == 0 || start > p.env.Now().Add(reach) ||
 		core.TimeOf(w.spec.Begin) > p.env.Now().Add(p.site.Policy.Horizon) {

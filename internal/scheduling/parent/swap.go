@@ -16,12 +16,12 @@ import (
 //
 // A part that joins has no old start to fall back on. So a swap is never to a start that is near
 // enough to need one, and an ordinary move may follow it at once.
-const swapLead = fallbackWithin + holdPatience + core.MaxClockError
+const swapAhead = fallbackWithin + holdPatience + core.MaxClockError
 
 // maySwap reports whether a workflow has a start that another combination could still improve on.
 func (p *Parent) maySwap(w *workflow) bool {
 	now := p.env.Now()
-	return w.menu != nil && w.committed() && !w.asked.FixedStart && worthMoving(now, w.start(), now.Add(swapLead))
+	return w.menu != nil && w.committed() && !w.asked.FixedStart && worthMoving(now, w.start(), now.Add(swapAhead))
 }
 
 // mayJoin reports whether a part could be added to a start that has been decided.

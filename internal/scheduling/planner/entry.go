@@ -63,7 +63,7 @@ func (e *Entry) StartFor(at, now int64) int64 {
 		return at
 	}
 	if at > now {
-		at += int64(core.ArmLead)
+		at += int64(core.ArmAhead)
 	}
 	return max(at, e.part.spec.Begin)
 }

@@ -37,7 +37,7 @@ type holds struct {
 
 // SpanOf returns the room that one of the hold's claims takes.
 func (h *Hold) SpanOf(b *Claim) Span {
-	from := b.GetStart() - int64(core.ArmLead)
+	from := b.GetStart() - int64(core.ArmAhead)
 	return Span{h.Row.Part.Job, from, from + int64(core.HoldLength(time.Duration(h.Row.Part.Limit))), b.GetTake()}
 }
 
@@ -134,7 +134,7 @@ func (p *Planner) Choose(spec *wire.Part, h *Hold, start int64) []int32 {
 	if pt.hold != h {
 		return nil
 	}
-	take := p.chooseNodes(pt, view, start-int64(core.ArmLead))
+	take := p.chooseNodes(pt, view, start-int64(core.ArmAhead))
 	p.singleOut(pt)
 	p.become(pt, offered)
 	p.ReplanSoon()

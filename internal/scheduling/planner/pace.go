@@ -17,9 +17,9 @@ const (
 	// each step of every agreement would queue behind another.
 	shortPass   = 200 * time.Microsecond
 	longestRest = 40 * time.Millisecond
-	// Passes take one part in loadShare of the time, but for a burst.
-	loadShare = 4
-	burst     = 200 * time.Millisecond
+	// Passes take one part in loadDivisor of the time, but for a burst.
+	loadDivisor = 4
+	burst       = 200 * time.Millisecond
 
 	// If a whole pass takes over cheapPass, one may be put off for putOffFactor times its cost, up to
 	// longestPutOff. If it takes over costlyPass, a change to some lots first gets a pass for those.
@@ -210,6 +210,6 @@ func (p *Planner) resumePass(now core.Time) {
 }
 
 func (c *pace) rest(now core.Time, cost time.Duration) {
-	c.busyUntil = max(c.busyUntil, now.Add(-burst)).Add(loadShare * cost)
+	c.busyUntil = max(c.busyUntil, now.Add(-burst)).Add(loadDivisor * cost)
 	c.next = max(c.busyUntil, now.Add(min(10*(cost-shortPass), longestRest)))
 }

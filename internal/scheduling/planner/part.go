@@ -37,9 +37,9 @@ const (
 	keepFor = time.Second
 	// apartRest is how long a part rests when the quotes had no start in common.
 	apartRest = 30 * time.Second
-	// A part is wide if it needs 1/wideShare of the nodes that can serve it. Only then does it
+	// A part is wide if it needs 1/wideDivisor of the nodes that can serve it. Only then does it
 	// count as work ahead of others before its turn.
-	wideShare = 64
+	wideDivisor = 64
 )
 
 // parts are the workflows in the queue.
@@ -98,17 +98,17 @@ func (p *Planner) newPart(spec *wire.Part) *part {
 	limit := time.Duration(spec.Limit)
 	pt := &part{spec: spec}
 	pt.part, pt.ID, pt.Priority, pt.Submitted = pt, spec.Job, spec.Priority, core.Time(spec.Submitted)
-	pt.Describe(p.cluster, spec.Pieces, core.Time(spec.Begin).Add(-core.ArmLead), limit, core.HoldLength(limit))
+	pt.Describe(p.cluster, spec.Pieces, core.Time(spec.Begin).Add(-core.ArmAhead), limit, core.HoldLength(limit))
 	p.Own(&pt.Entry, spec.Account, spec.User)
-	var share float64
+	var fraction float64
 	for _, need := range pt.Needs {
 		eligible := 0
 		for _, class := range need.Classes {
 			eligible += p.cluster.Classes[class].Count
 		}
-		share += float64(need.Nodes) / float64(eligible)
+		fraction += float64(need.Nodes) / float64(eligible)
 	}
-	pt.wide = share*wideShare >= 1 || spec.AtOnce
+	pt.wide = fraction*wideDivisor >= 1 || spec.AtOnce
 	return pt
 }
 

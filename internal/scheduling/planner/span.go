@@ -58,5 +58,5 @@ func spareFor(held Span) []Span {
 	}
 	take := make([]int32, len(held.Take))
 	take[slices.Index(held.Take, slices.Max(held.Take))] = 1 + nodes/spareEach
-	return []Span{{held.Job, held.From, held.From + int64(core.ArmLead+core.StartWindow), take}}
+	return []Span{{held.Job, held.From, held.From + int64(core.ArmAhead+core.StartWindow), take}}
 }

@@ -125,7 +125,7 @@ func BenchmarkManyAgents(b *testing.B) {
 	})
 	for _, victim := range []string{"leader", "relay"} {
 		for _, fault := range []string{"kill", "pause", "isolate"} {
-			for _, lead := range []time.Duration{core.ArmLead + 50*time.Millisecond, core.ArmLead - 50*time.Millisecond, 0} {
+			for _, lead := range []time.Duration{core.ArmAhead + 50*time.Millisecond, core.ArmAhead - 50*time.Millisecond, 0} {
 				run(fmt.Sprint(fault, "/", victim, "/", lead), func(b *testing.B, r *rig) {
 					addr := leader()
 					if victim == "relay" {

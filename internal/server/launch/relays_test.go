@@ -19,7 +19,7 @@ func TestStartsGoOnThroughLostRelays(t *testing.T) {
 				r.spare(agentOfA(relay))
 			}
 			w := r.promiseWide(16 - len(relays))
-			time.Sleep(time.Until(w.at) - core.ArmLead - 50*time.Millisecond)
+			time.Sleep(time.Until(w.at) - core.ArmAhead - 50*time.Millisecond)
 			undo := must(r.Apply(name, 0, victims...))
 			w.await()
 			check(t, undo())

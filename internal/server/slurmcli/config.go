@@ -95,9 +95,9 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 		ByArrival: all["PriorityType"] == "priority/basic", AgeWeight: all.number("PriorityWeightAge"), MaxAge: all.limit("PriorityMaxAge"),
 	}}
 	read.slurmUser, _, _ = strings.Cut(all["SlurmUser"], "(")
-	read.Overrun, read.Lead = lead(all, tuning)
-	read.Lead = cmp.Or(c.Lead, read.Lead)
-	read.Overrun = min(read.Overrun, read.Lead)
+	read.Overrun, read.LeadTime = leadTime(all, tuning)
+	read.LeadTime = cmp.Or(c.LeadTime, read.LeadTime)
+	read.Overrun = min(read.Overrun, read.LeadTime)
 
 	lacks := func(wrong bool, format string, args ...any) {
 		if wrong {
@@ -118,24 +118,24 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 	return read
 }
 
-// lead adds up what comes between one job's limit and the next job's being at its gate.
-func lead(all, tuning record) (overrun, lead time.Duration) {
+// leadTime adds up what comes between one job's limit and the next job's being at its gate.
+func leadTime(all, tuning record) (overrun, leadTime time.Duration) {
 	overrun = limitCheck + all.seconds("KillWait") + time.Duration(all.number("OverTimeLimit"))*time.Minute
 	if all.text("Epilog") != "" || all.text("Epilog[0]") != "" {
 		overrun += scriptTime
 	}
-	lead = overrun + max(3*time.Second, tuning.seconds("batch_sched_delay")) + gateTime
+	leadTime = overrun + max(3*time.Second, tuning.seconds("batch_sched_delay")) + gateTime
 	if all.text("Prolog") != "" || all.text("Prolog[0]") != "" {
 		// It runs on the first node for the job, and on the others for the first step.
-		lead += 2 * scriptTime
+		leadTime += 2 * scriptTime
 	}
 	if tuning["defer"] != "" {
-		lead += deferTime
+		leadTime += deferTime
 	}
 	if all.text("ResumeProgram") != "" {
-		lead += all.seconds("ResumeTimeout")
+		leadTime += all.seconds("ResumeTimeout")
 	}
-	return overrun, lead
+	return overrun, leadTime
 }
 
 // Check says all that would keep the bridge from working. A controller that is only down is

@@ -40,8 +40,8 @@ func TestLeadFollowsFromSlurmsSettings(t *testing.T) {
 		"SchedulerParameters = bf_continue,defer,batch_sched_delay=20":   107,
 		"ResumeProgram = /usr/local/bin/wake\nResumeTimeout = 600 sec\n": 675,
 	} {
-		if read := parse(&Client{}, settings, usualPartition); read.Lead != time.Duration(want)*time.Second || read.Obstacles != nil {
-			t.Errorf("with %q the lead is %v, want %d s; the obstacles are %q", settings, read.Lead, want, read.Obstacles)
+		if read := parse(&Client{}, settings, usualPartition); read.LeadTime != time.Duration(want)*time.Second || read.Obstacles != nil {
+			t.Errorf("with %q the lead is %v, want %d s; the obstacles are %q", settings, read.LeadTime, want, read.Obstacles)
 		}
 	}
 }

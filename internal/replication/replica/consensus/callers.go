@@ -17,8 +17,8 @@ const (
 	callTime = 3 * time.Second
 	// callGap is the longest pause within one call. An agent calls once a second.
 	callGap = 1500 * time.Millisecond
-	// leastLeadership bounds how often the lead moves if no replica hears every group.
-	leastLeadership = 10 * time.Second
+	// leastLeadTimeership bounds how often the lead moves if no replica hears every group.
+	leastLeadTimeership = 10 * time.Second
 )
 
 // A call is an unbroken run of segments from one group.
@@ -48,7 +48,7 @@ func (n *Node) callers() (groups []uint32) {
 
 // stranded reports whether a majority hear a group that this leader does not.
 func (n *Node) stranded() bool {
-	if n.now().Sub(n.leadership.began) < leastLeadership {
+	if n.now().Sub(n.leadership.began) < leastLeadTimeership {
 		return false
 	}
 	return slices.ContainsFunc(n.peers, func(p *peer) bool { return slices.ContainsFunc(p.callers, n.onlyOthersHear) })
