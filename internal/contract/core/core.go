@@ -122,9 +122,9 @@ type SchedulerEnv interface {
 	// SteadySince is when site time here last jumped, or was found again after a boot.
 	// An earlier time may be less long ago than it seems, by any amount.
 	SteadySince() Time
-	// LastWord is the latest time at which a session showed the peer to be alive, with
+	// LastHeard is the latest time at which a session showed the peer to be alive, with
 	// nothing more to say. It is zero if this leader has had none with it.
-	LastWord(peer Peer) Time
+	LastHeard(peer Peer) Time
 	// Faultless reports that this is a simulation in which no process, link or
 	// clock can fail, so that leases may be granted whole.
 	Faultless() bool

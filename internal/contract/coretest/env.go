@@ -28,8 +28,8 @@ type Env struct {
 	Witnesses []*wire.Witness
 	Rows      map[core.Key]proto.Message
 	OutOfStep map[int]bool
-	// LastWords is what LastWord returns.
-	LastWords map[core.Peer]core.Time
+	// HeardAt is what LastHeard returns.
+	HeardAt map[core.Peer]core.Time
 	// Guessed is what Guessing returns.
 	Guessed bool
 	// DiskStalled puts off the calls that WhenSaved owes.
@@ -190,8 +190,8 @@ func (e *Env) Guessing() bool { return e.Guessed }
 // SteadySince implements core.SchedulerEnv.
 func (e *Env) SteadySince() core.Time { return 0 }
 
-// LastWord implements core.SchedulerEnv.
-func (e *Env) LastWord(peer core.Peer) core.Time { return e.LastWords[peer] }
+// LastHeard implements core.SchedulerEnv.
+func (e *Env) LastHeard(peer core.Peer) core.Time { return e.HeardAt[peer] }
 
 // Faultless implements core.SchedulerEnv.
 func (e *Env) Faultless() bool { return false }

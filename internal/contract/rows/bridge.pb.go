@@ -485,8 +485,8 @@ type BridgeHold_Piece struct {
 	// Incarnation is the only pilot that may be told to start.
 	Incarnation uint64          `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Status      *wire.RunStatus `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
-	// LastWord is the pilot's account of the end, which Slurm's may yet correct.
-	LastWord      *wire.RunStatus `protobuf:"bytes,4,opt,name=last_word,json=lastWord,proto3" json:"last_word,omitempty"`
+	// Ending is the pilot's account of the end, which Slurm's may yet correct.
+	Ending        *wire.RunStatus `protobuf:"bytes,4,opt,name=ending,proto3" json:"ending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -542,9 +542,9 @@ func (x *BridgeHold_Piece) GetStatus() *wire.RunStatus {
 	return nil
 }
 
-func (x *BridgeHold_Piece) GetLastWord() *wire.RunStatus {
+func (x *BridgeHold_Piece) GetEnding() *wire.RunStatus {
 	if x != nil {
-		return x.LastWord
+		return x.Ending
 	}
 	return nil
 }
@@ -556,7 +556,7 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\x17tutti/rows/bridge.proto\x12\n" +
 	"tutti.rows\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"*\n" +
 	"\vBridgeState\x12\x1b\n" +
-	"\tlink_lost\x18\x01 \x01(\x03R\blinkLost\"\x91\t\n" +
+	"\tlink_lost\x18\x01 \x01(\x03R\blinkLost\"\x8c\t\n" +
 	"\n" +
 	"BridgeHold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
@@ -587,12 +587,12 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x16\n" +
 	"\x06placed\x18\x03 \x01(\x03R\x06placed\x12D\n" +
-	"\vreservation\x18\x04 \x01(\v2\".tutti.rows.BridgeHold.ReservationR\vreservation\x1a\xa2\x01\n" +
+	"\vreservation\x18\x04 \x01(\v2\".tutti.rows.BridgeHold.ReservationR\vreservation\x1a\x9d\x01\n" +
 	"\x05Piece\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12-\n" +
-	"\x06status\x18\x03 \x01(\v2\x15.tutti.wire.RunStatusR\x06status\x122\n" +
-	"\tlast_word\x18\x04 \x01(\v2\x15.tutti.wire.RunStatusR\blastWord\"O\n" +
+	"\x06status\x18\x03 \x01(\v2\x15.tutti.wire.RunStatusR\x06status\x12-\n" +
+	"\x06ending\x18\x04 \x01(\v2\x15.tutti.wire.RunStatusR\x06ending\"O\n" +
 	"\x05Phase\x12\x10\n" +
 	"\fPHASE_PLACED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_LAUNCHED\x10\x01\x12\x0f\n" +
@@ -639,7 +639,7 @@ var file_tutti_rows_bridge_proto_depIdxs = []int32{
 	4,  // 8: tutti.rows.BridgeHold.Reservation.higher:type_name -> tutti.rows.BridgeHold.Higher
 	3,  // 9: tutti.rows.BridgeHold.Claim.reservation:type_name -> tutti.rows.BridgeHold.Reservation
 	11, // 10: tutti.rows.BridgeHold.Piece.status:type_name -> tutti.wire.RunStatus
-	11, // 11: tutti.rows.BridgeHold.Piece.last_word:type_name -> tutti.wire.RunStatus
+	11, // 11: tutti.rows.BridgeHold.Piece.ending:type_name -> tutti.wire.RunStatus
 	12, // [12:12] is the sub-list for method output_type
 	12, // [12:12] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name

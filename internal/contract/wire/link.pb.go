@@ -101,7 +101,7 @@ type ToChild struct {
 	//	*ToChild_Doubt
 	//	*ToChild_Rank
 	//	*ToChild_Settle
-	//	*ToChild_Word
+	//	*ToChild_JobNews
 	//	*ToChild_Aims
 	//	*ToChild_Watched
 	//	*ToChild_AskEstimates
@@ -274,10 +274,10 @@ func (x *ToChild) GetSettle() *Settle {
 	return nil
 }
 
-func (x *ToChild) GetWord() *Word {
+func (x *ToChild) GetJobNews() *JobNews {
 	if x != nil {
-		if x, ok := x.Body.(*ToChild_Word); ok {
-			return x.Word
+		if x, ok := x.Body.(*ToChild_JobNews); ok {
+			return x.JobNews
 		}
 	}
 	return nil
@@ -379,8 +379,8 @@ type ToChild_Settle struct {
 	Settle *Settle `protobuf:"bytes,50,opt,name=settle,proto3,oneof"`
 }
 
-type ToChild_Word struct {
-	Word *Word `protobuf:"bytes,14,opt,name=word,proto3,oneof"`
+type ToChild_JobNews struct {
+	JobNews *JobNews `protobuf:"bytes,14,opt,name=job_news,json=jobNews,proto3,oneof"`
 }
 
 type ToChild_Aims struct {
@@ -427,7 +427,7 @@ func (*ToChild_Rank) isToChild_Body() {}
 
 func (*ToChild_Settle) isToChild_Body() {}
 
-func (*ToChild_Word) isToChild_Body() {}
+func (*ToChild_JobNews) isToChild_Body() {}
 
 func (*ToChild_Aims) isToChild_Body() {}
 
@@ -447,7 +447,7 @@ type ToParent struct {
 	//	*ToParent_Nudge
 	//	*ToParent_Held
 	//	*ToParent_Report
-	//	*ToParent_Word
+	//	*ToParent_JobNews
 	//	*ToParent_Survey
 	//	*ToParent_Traits
 	//	*ToParent_Estimates
@@ -538,10 +538,10 @@ func (x *ToParent) GetReport() *Report {
 	return nil
 }
 
-func (x *ToParent) GetWord() *Word {
+func (x *ToParent) GetJobNews() *JobNews {
 	if x != nil {
-		if x, ok := x.Body.(*ToParent_Word); ok {
-			return x.Word
+		if x, ok := x.Body.(*ToParent_JobNews); ok {
+			return x.JobNews
 		}
 	}
 	return nil
@@ -598,8 +598,8 @@ type ToParent_Report struct {
 	Report *Report `protobuf:"bytes,5,opt,name=report,proto3,oneof"`
 }
 
-type ToParent_Word struct {
-	Word *Word `protobuf:"bytes,6,opt,name=word,proto3,oneof"`
+type ToParent_JobNews struct {
+	JobNews *JobNews `protobuf:"bytes,6,opt,name=job_news,json=jobNews,proto3,oneof"`
 }
 
 type ToParent_Survey struct {
@@ -624,7 +624,7 @@ func (*ToParent_Held) isToParent_Body() {}
 
 func (*ToParent_Report) isToParent_Body() {}
 
-func (*ToParent_Word) isToParent_Body() {}
+func (*ToParent_JobNews) isToParent_Body() {}
 
 func (*ToParent_Survey) isToParent_Body() {}
 
@@ -1287,33 +1287,33 @@ func (x *Rank) GetAttempt() uint32 {
 	return 0
 }
 
-// Word is what schedulers tell each other about jobs that others depend on. It
+// JobNews is what schedulers tell each other about jobs that others depend on. It
 // goes either way, and the parent passes it on between children.
-type Word struct {
+type JobNews struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Awaits asks for each job's End, now or when it comes. Each side repeats what
 	// it still awaits in every session.
-	Awaits        []uint64    `protobuf:"varint,1,rep,packed,name=awaits,proto3" json:"awaits,omitempty"`
-	End           *Word_End   `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
-	Probe         *Word_Probe `protobuf:"bytes,3,opt,name=probe,proto3" json:"probe,omitempty"`
+	Awaits        []uint64       `protobuf:"varint,1,rep,packed,name=awaits,proto3" json:"awaits,omitempty"`
+	End           *JobNews_End   `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	Probe         *JobNews_Probe `protobuf:"bytes,3,opt,name=probe,proto3" json:"probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Word) Reset() {
-	*x = Word{}
+func (x *JobNews) Reset() {
+	*x = JobNews{}
 	mi := &file_tutti_wire_link_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Word) String() string {
+func (x *JobNews) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Word) ProtoMessage() {}
+func (*JobNews) ProtoMessage() {}
 
-func (x *Word) ProtoReflect() protoreflect.Message {
+func (x *JobNews) ProtoReflect() protoreflect.Message {
 	mi := &file_tutti_wire_link_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1325,26 +1325,26 @@ func (x *Word) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Word.ProtoReflect.Descriptor instead.
-func (*Word) Descriptor() ([]byte, []int) {
+// Deprecated: Use JobNews.ProtoReflect.Descriptor instead.
+func (*JobNews) Descriptor() ([]byte, []int) {
 	return file_tutti_wire_link_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *Word) GetAwaits() []uint64 {
+func (x *JobNews) GetAwaits() []uint64 {
 	if x != nil {
 		return x.Awaits
 	}
 	return nil
 }
 
-func (x *Word) GetEnd() *Word_End {
+func (x *JobNews) GetEnd() *JobNews_End {
 	if x != nil {
 		return x.End
 	}
 	return nil
 }
 
-func (x *Word) GetProbe() *Word_Probe {
+func (x *JobNews) GetProbe() *JobNews_Probe {
 	if x != nil {
 		return x.Probe
 	}
@@ -2793,7 +2793,7 @@ func (x *Report) GetLasting() bool {
 
 // End says that nothing of a job or array runs, or ever will. Its state is
 // unspecified if the id was never given out.
-type Word_End struct {
+type JobNews_End struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
 	State         tuttiv1.State          `protobuf:"varint,2,opt,name=state,proto3,enum=tutti.v1.State" json:"state,omitempty"`
@@ -2801,20 +2801,20 @@ type Word_End struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Word_End) Reset() {
-	*x = Word_End{}
+func (x *JobNews_End) Reset() {
+	*x = JobNews_End{}
 	mi := &file_tutti_wire_link_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Word_End) String() string {
+func (x *JobNews_End) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Word_End) ProtoMessage() {}
+func (*JobNews_End) ProtoMessage() {}
 
-func (x *Word_End) ProtoReflect() protoreflect.Message {
+func (x *JobNews_End) ProtoReflect() protoreflect.Message {
 	mi := &file_tutti_wire_link_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2826,19 +2826,19 @@ func (x *Word_End) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Word_End.ProtoReflect.Descriptor instead.
-func (*Word_End) Descriptor() ([]byte, []int) {
+// Deprecated: Use JobNews_End.ProtoReflect.Descriptor instead.
+func (*JobNews_End) Descriptor() ([]byte, []int) {
 	return file_tutti_wire_link_proto_rawDescGZIP(), []int{12, 0}
 }
 
-func (x *Word_End) GetJob() uint64 {
+func (x *JobNews_End) GetJob() uint64 {
 	if x != nil {
 		return x.Job
 	}
 	return 0
 }
 
-func (x *Word_End) GetState() tuttiv1.State {
+func (x *JobNews_End) GetState() tuttiv1.State {
 	if x != nil {
 		return x.State
 	}
@@ -2847,7 +2847,7 @@ func (x *Word_End) GetState() tuttiv1.State {
 
 // Probe asks a job's scheduler whether the id has been given out, and comes
 // back to the group that it is from with the last one that has.
-type Word_Probe struct {
+type JobNews_Probe struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          int32                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
 	Token         uint64                 `protobuf:"fixed64,2,opt,name=token,proto3" json:"token,omitempty"`
@@ -2858,20 +2858,20 @@ type Word_Probe struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Word_Probe) Reset() {
-	*x = Word_Probe{}
+func (x *JobNews_Probe) Reset() {
+	*x = JobNews_Probe{}
 	mi := &file_tutti_wire_link_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Word_Probe) String() string {
+func (x *JobNews_Probe) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Word_Probe) ProtoMessage() {}
+func (*JobNews_Probe) ProtoMessage() {}
 
-func (x *Word_Probe) ProtoReflect() protoreflect.Message {
+func (x *JobNews_Probe) ProtoReflect() protoreflect.Message {
 	mi := &file_tutti_wire_link_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2883,40 +2883,40 @@ func (x *Word_Probe) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Word_Probe.ProtoReflect.Descriptor instead.
-func (*Word_Probe) Descriptor() ([]byte, []int) {
+// Deprecated: Use JobNews_Probe.ProtoReflect.Descriptor instead.
+func (*JobNews_Probe) Descriptor() ([]byte, []int) {
 	return file_tutti_wire_link_proto_rawDescGZIP(), []int{12, 1}
 }
 
-func (x *Word_Probe) GetFrom() int32 {
+func (x *JobNews_Probe) GetFrom() int32 {
 	if x != nil {
 		return x.From
 	}
 	return 0
 }
 
-func (x *Word_Probe) GetToken() uint64 {
+func (x *JobNews_Probe) GetToken() uint64 {
 	if x != nil {
 		return x.Token
 	}
 	return 0
 }
 
-func (x *Word_Probe) GetJob() uint64 {
+func (x *JobNews_Probe) GetJob() uint64 {
 	if x != nil {
 		return x.Job
 	}
 	return 0
 }
 
-func (x *Word_Probe) GetAnswered() bool {
+func (x *JobNews_Probe) GetAnswered() bool {
 	if x != nil {
 		return x.Answered
 	}
 	return false
 }
 
-func (x *Word_Probe) GetLast() uint64 {
+func (x *JobNews_Probe) GetLast() uint64 {
 	if x != nil {
 		return x.Last
 	}
@@ -2928,7 +2928,7 @@ var File_tutti_wire_link_proto protoreflect.FileDescriptor
 const file_tutti_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"\x15tutti/wire/link.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x14tutti/wire/run.proto\"\xeb\x06\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x14tutti/wire/run.proto\"\xf5\x06\n" +
 	"\aToChild\x12)\n" +
 	"\x05watch\x18\x01 \x01(\v2\x11.tutti.wire.WatchH\x00R\x05watch\x12#\n" +
 	"\x03ask\x18\x02 \x01(\v2\x0f.tutti.wire.AskH\x00R\x03ask\x12/\n" +
@@ -2944,20 +2944,20 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\bwithdraw\x18\v \x01(\v2\x14.tutti.wire.WithdrawH\x00R\bwithdraw\x12)\n" +
 	"\x05doubt\x18\f \x01(\v2\x11.tutti.wire.DoubtH\x00R\x05doubt\x12&\n" +
 	"\x04rank\x18\r \x01(\v2\x10.tutti.wire.RankH\x00R\x04rank\x12,\n" +
-	"\x06settle\x182 \x01(\v2\x12.tutti.wire.SettleH\x00R\x06settle\x12&\n" +
-	"\x04word\x18\x0e \x01(\v2\x10.tutti.wire.WordH\x00R\x04word\x12&\n" +
+	"\x06settle\x182 \x01(\v2\x12.tutti.wire.SettleH\x00R\x06settle\x120\n" +
+	"\bjob_news\x18\x0e \x01(\v2\x13.tutti.wire.JobNewsH\x00R\ajobNews\x12&\n" +
 	"\x04aims\x18\x0f \x01(\v2\x10.tutti.wire.AimsH\x00R\x04aims\x12/\n" +
 	"\awatched\x18\x10 \x01(\v2\x13.tutti.wire.WatchedH\x00R\awatched\x12?\n" +
 	"\rask_estimates\x18< \x01(\v2\x18.tutti.wire.AskEstimatesH\x00R\faskEstimates\x120\n" +
 	"\x06signal\x18F \x01(\v2\x16.tutti.wire.SignalPartH\x00R\x06signalB\x06\n" +
-	"\x04body\"\xb0\x03\n" +
+	"\x04body\"\xba\x03\n" +
 	"\bToParent\x125\n" +
 	"\tinventory\x18\x01 \x01(\v2\x15.tutti.wire.InventoryH\x00R\tinventory\x12)\n" +
 	"\x05quote\x18\x02 \x01(\v2\x11.tutti.wire.QuoteH\x00R\x05quote\x12)\n" +
 	"\x05nudge\x18\x03 \x01(\v2\x11.tutti.wire.NudgeH\x00R\x05nudge\x12&\n" +
 	"\x04held\x18\x04 \x01(\v2\x10.tutti.wire.HeldH\x00R\x04held\x12,\n" +
-	"\x06report\x18\x05 \x01(\v2\x12.tutti.wire.ReportH\x00R\x06report\x12&\n" +
-	"\x04word\x18\x06 \x01(\v2\x10.tutti.wire.WordH\x00R\x04word\x12,\n" +
+	"\x06report\x18\x05 \x01(\v2\x12.tutti.wire.ReportH\x00R\x06report\x120\n" +
+	"\bjob_news\x18\x06 \x01(\v2\x13.tutti.wire.JobNewsH\x00R\ajobNews\x12,\n" +
 	"\x06survey\x18\a \x01(\v2\x12.tutti.wire.SurveyH\x00R\x06survey\x12,\n" +
 	"\x06traits\x18\x14 \x01(\v2\x12.tutti.wire.TraitsH\x00R\x06traits\x125\n" +
 	"\testimates\x18< \x01(\v2\x15.tutti.wire.EstimatesH\x00R\testimatesB\x06\n" +
@@ -3007,11 +3007,11 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04Rank\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x05R\bpriority\x12\x18\n" +
-	"\aattempt\x18\x03 \x01(\rR\aattempt\"\xa9\x02\n" +
-	"\x04Word\x12\x16\n" +
-	"\x06awaits\x18\x01 \x03(\x04R\x06awaits\x12&\n" +
-	"\x03end\x18\x02 \x01(\v2\x14.tutti.wire.Word.EndR\x03end\x12,\n" +
-	"\x05probe\x18\x03 \x01(\v2\x16.tutti.wire.Word.ProbeR\x05probe\x1a>\n" +
+	"\aattempt\x18\x03 \x01(\rR\aattempt\"\xb2\x02\n" +
+	"\aJobNews\x12\x16\n" +
+	"\x06awaits\x18\x01 \x03(\x04R\x06awaits\x12)\n" +
+	"\x03end\x18\x02 \x01(\v2\x17.tutti.wire.JobNews.EndR\x03end\x12/\n" +
+	"\x05probe\x18\x03 \x01(\v2\x19.tutti.wire.JobNews.ProbeR\x05probe\x1a>\n" +
 	"\x03End\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12%\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x1as\n" +
@@ -3158,7 +3158,7 @@ var file_tutti_wire_link_proto_goTypes = []any{
 	(*Aim)(nil),           // 10: tutti.wire.Aim
 	(*Withdraw)(nil),      // 11: tutti.wire.Withdraw
 	(*Rank)(nil),          // 12: tutti.wire.Rank
-	(*Word)(nil),          // 13: tutti.wire.Word
+	(*JobNews)(nil),       // 13: tutti.wire.JobNews
 	(*Ask)(nil),           // 14: tutti.wire.Ask
 	(*Quote)(nil),         // 15: tutti.wire.Quote
 	(*AskEstimates)(nil),  // 16: tutti.wire.AskEstimates
@@ -3179,8 +3179,8 @@ var file_tutti_wire_link_proto_goTypes = []any{
 	(*Forget)(nil),        // 31: tutti.wire.Forget
 	(*Inventory)(nil),     // 32: tutti.wire.Inventory
 	(*Report)(nil),        // 33: tutti.wire.Report
-	(*Word_End)(nil),      // 34: tutti.wire.Word.End
-	(*Word_Probe)(nil),    // 35: tutti.wire.Word.Probe
+	(*JobNews_End)(nil),   // 34: tutti.wire.JobNews.End
+	(*JobNews_Probe)(nil), // 35: tutti.wire.JobNews.Probe
 	(*tuttiv1.Piece)(nil), // 36: tutti.v1.Piece
 	(*Task)(nil),          // 37: tutti.wire.Task
 	(*Meeting)(nil),       // 38: tutti.wire.Meeting
@@ -3204,7 +3204,7 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	26, // 11: tutti.wire.ToChild.doubt:type_name -> tutti.wire.Doubt
 	12, // 12: tutti.wire.ToChild.rank:type_name -> tutti.wire.Rank
 	24, // 13: tutti.wire.ToChild.settle:type_name -> tutti.wire.Settle
-	13, // 14: tutti.wire.ToChild.word:type_name -> tutti.wire.Word
+	13, // 14: tutti.wire.ToChild.job_news:type_name -> tutti.wire.JobNews
 	9,  // 15: tutti.wire.ToChild.aims:type_name -> tutti.wire.Aims
 	6,  // 16: tutti.wire.ToChild.watched:type_name -> tutti.wire.Watched
 	16, // 17: tutti.wire.ToChild.ask_estimates:type_name -> tutti.wire.AskEstimates
@@ -3214,7 +3214,7 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	19, // 21: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
 	21, // 22: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
 	33, // 23: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
-	13, // 24: tutti.wire.ToParent.word:type_name -> tutti.wire.Word
+	13, // 24: tutti.wire.ToParent.job_news:type_name -> tutti.wire.JobNews
 	7,  // 25: tutti.wire.ToParent.survey:type_name -> tutti.wire.Survey
 	3,  // 26: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
 	17, // 27: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
@@ -3222,8 +3222,8 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	4,  // 29: tutti.wire.Watch.part:type_name -> tutti.wire.Part
 	8,  // 30: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
 	10, // 31: tutti.wire.Aims.parts:type_name -> tutti.wire.Aim
-	34, // 32: tutti.wire.Word.end:type_name -> tutti.wire.Word.End
-	35, // 33: tutti.wire.Word.probe:type_name -> tutti.wire.Word.Probe
+	34, // 32: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
+	35, // 33: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
 	4,  // 34: tutti.wire.Ask.part:type_name -> tutti.wire.Part
 	15, // 35: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
 	4,  // 36: tutti.wire.Hold.part:type_name -> tutti.wire.Part
@@ -3237,7 +3237,7 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	33, // 44: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
 	0,  // 45: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
 	41, // 46: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
-	42, // 47: tutti.wire.Word.End.state:type_name -> tutti.v1.State
+	42, // 47: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
 	48, // [48:48] is the sub-list for method output_type
 	48, // [48:48] is the sub-list for method input_type
 	48, // [48:48] is the sub-list for extension type_name
@@ -3266,7 +3266,7 @@ func file_tutti_wire_link_proto_init() {
 		(*ToChild_Doubt)(nil),
 		(*ToChild_Rank)(nil),
 		(*ToChild_Settle)(nil),
-		(*ToChild_Word)(nil),
+		(*ToChild_JobNews)(nil),
 		(*ToChild_Aims)(nil),
 		(*ToChild_Watched)(nil),
 		(*ToChild_AskEstimates)(nil),
@@ -3278,7 +3278,7 @@ func file_tutti_wire_link_proto_init() {
 		(*ToParent_Nudge)(nil),
 		(*ToParent_Held)(nil),
 		(*ToParent_Report)(nil),
-		(*ToParent_Word)(nil),
+		(*ToParent_JobNews)(nil),
 		(*ToParent_Survey)(nil),
 		(*ToParent_Traits)(nil),
 		(*ToParent_Estimates)(nil),

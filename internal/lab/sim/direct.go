@@ -200,7 +200,7 @@ func (h *host) Guessing() bool   { return false }
 
 func (h *host) SteadySince() core.Time { return 0 }
 
-func (h *host) LastWord(core.Peer) core.Time { return h.sim.now }
+func (h *host) LastHeard(core.Peer) core.Time { return h.sim.now }
 
 func (h *host) Faultless() bool { return true }
 

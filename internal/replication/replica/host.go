@@ -183,8 +183,8 @@ func (h *host) Guessing() bool { return h.replica.clock.Guessing() }
 // SteadySince implements core.SchedulerEnv.
 func (h *host) SteadySince() core.Time { return h.replica.clock.SteadySince() }
 
-// LastWord implements core.SchedulerEnv.
-func (h *host) LastWord(peer core.Peer) core.Time {
+// LastHeard implements core.SchedulerEnv.
+func (h *host) LastHeard(peer core.Peer) core.Time {
 	if h.sessions == nil {
 		return 0
 	}

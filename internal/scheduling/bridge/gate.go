@@ -46,8 +46,8 @@ func (b *book) stepCommitted(h *hold) {
 func (b *book) troubleAtGate(h *hold) (why string, passing bool) {
 	for _, p := range h.pieces {
 		switch j := p.job(); {
-		case p.row.LastWord != nil && p.row.LastWord.Detail != "":
-			return "its Slurm job gave up: " + p.row.LastWord.Detail, false
+		case p.row.Ending != nil && p.row.Ending.Detail != "":
+			return "its Slurm job gave up: " + p.row.Ending.Detail, false
 		case j == nil || j.State != Over && j.Verdict == 0:
 		case j.Verdict != 0:
 			return fmt.Sprintf("Slurm ended its job %d before the start (%s)", j.ID, j.Reason), b.fresh()

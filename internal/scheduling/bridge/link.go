@@ -51,14 +51,14 @@ func (l *line) Aim(*wire.Aim) {}
 // Rank has none either, since the order here is Slurm's.
 func (b *book) Rank(*wire.Rank) {}
 
-// Word says of every id that it was never given out. A bridge has no jobs of its own.
-func (l *line) Word(word *wire.Word) {
-	tell := func(w *wire.Word) { l.link.Send(&wire.ToParent{Body: &wire.ToParent_Word{Word: w}}) }
-	for _, job := range word.Awaits {
-		tell(&wire.Word{End: &wire.Word_End{Job: job}})
+// JobNews says of every id that it was never given out. A bridge has no jobs of its own.
+func (l *line) JobNews(news *wire.JobNews) {
+	tell := func(w *wire.JobNews) { l.link.Send(&wire.ToParent{Body: &wire.ToParent_JobNews{JobNews: w}}) }
+	for _, job := range news.Awaits {
+		tell(&wire.JobNews{End: &wire.JobNews_End{Job: job}})
 	}
-	if p := word.Probe; p != nil {
-		tell(&wire.Word{Probe: &wire.Word_Probe{From: p.From, Token: p.Token, Job: p.Job, Answered: true}})
+	if p := news.Probe; p != nil {
+		tell(&wire.JobNews{Probe: &wire.JobNews_Probe{From: p.From, Token: p.Token, Job: p.Job, Answered: true}})
 	}
 }
 

@@ -24,10 +24,10 @@ type piece struct {
 	index int
 	row   *rows.BridgeHold_Piece
 
-	// word is the pilot's last call, or nil. Heard is when that came, or else when this
+	// latest is the pilot's last call, or nil. Heard is when that came, or else when this
 	// leader took the piece up.
-	word  *wire.PilotCall
-	heard core.Time
+	latest *wire.PilotCall
+	heard  core.Time
 	// waiting is that call, until it is answered.
 	waiting *core.Call
 	// offset is the least by which the pilot's clock is ahead of site time.
@@ -72,14 +72,14 @@ func (p *piece) silence() time.Duration { return p.hold.env.Now().Sub(p.heard) }
 
 func (p *piece) atGate() bool {
 	j := p.job()
-	return p.word.GetReady() && p.silence() < callGap && p.row.LastWord == nil && j != nil && j.State == Running && !p.endsTooSoon(j)
+	return p.latest.GetReady() && p.silence() < callGap && p.row.Ending == nil && j != nil && j.State == Running && !p.endsTooSoon(j)
 }
 
 // describe adds to the piece's status that it is out of touch, if it may be running.
 func (p *piece) describe() *wire.RunStatus {
 	status := p.row.Status
-	awaited := p.word == nil && p.silence() < core.SilenceShown
-	if p.hold.row.Phase == going && status.Ended == 0 && (p.word == nil || p.silence() >= core.SilenceShown-pilot.CallPeriod) {
+	awaited := p.latest == nil && p.silence() < core.SilenceShown
+	if p.hold.row.Phase == going && status.Ended == 0 && (p.latest == nil || p.silence() >= core.SilenceShown-pilot.CallPeriod) {
 		status = proto.CloneOf(status)
 		status.Silence = &wire.Silence{Nodes: status.Nodes, Since: int64(p.heard), Awaited: awaited}
 	}
@@ -91,22 +91,22 @@ func (p *piece) endsTooSoon(j *Job) bool { return j.End < p.hold.start().Add(p.h
 
 // servePilot takes a pilot's call. Its token is its only credential, and all that it says is
 // its owner's word.
-func (b *book) servePilot(call *core.Call, word *wire.PilotCall) {
-	p := b.pilots[word.Token]
-	if p == nil || word.Incarnation == 0 || !p.takes(word) {
+func (b *book) servePilot(call *core.Call, m *wire.PilotCall) {
+	p := b.pilots[m.Token]
+	if p == nil || m.Incarnation == 0 || !p.takes(m) {
 		b.env.Reply(call, &wire.PilotOrders{Dismissed: true}, nil)
 		return
 	}
 	p.answer(&wire.PilotOrders{})
 	now := b.env.Now()
-	offset := core.Time(word.Clock).Sub(now)
-	if word.Incarnation == p.word.GetIncarnation() {
+	offset := core.Time(m.Clock).Sub(now)
+	if m.Incarnation == p.latest.GetIncarnation() {
 		// A call that was slow to come says less than the earlier ones did.
 		offset = max(offset, p.offset-p.silence()/driftDivisor)
 	}
 	p.waiting, p.heard, p.offset = call, now, offset
-	if word.Incarnation != p.word.GetIncarnation() || word.Clock >= p.word.GetClock() {
-		p.word = word
+	if m.Incarnation != p.latest.GetIncarnation() || m.Clock >= p.latest.GetClock() {
+		p.latest = m
 		p.note()
 	}
 	b.wake(p.hold)
@@ -114,18 +114,18 @@ func (b *book) servePilot(call *core.Call, word *wire.PilotCall) {
 
 // takes reports whether a call is from the piece's pilot. Before go another may replace a
 // silent one, since a crash of Slurm may have lost the first.
-func (p *piece) takes(word *wire.PilotCall) bool {
+func (p *piece) takes(m *wire.PilotCall) bool {
 	known := p.row.Incarnation
-	return known == word.Incarnation || p.hold.row.Phase == launched && (known == 0 || p.silence() >= callGap)
+	return known == m.Incarnation || p.hold.row.Phase == launched && (known == 0 || p.silence() >= callGap)
 }
 
 // note saves what the pilot's last call has changed.
 func (p *piece) note() {
-	h, share, before := p.hold, p.word.Share, proto.CloneOf(p.row)
+	h, share, before := p.hold, p.latest.Share, proto.CloneOf(p.row)
 	status := p.row.Status
 	switch {
-	case p.row.Incarnation != p.word.Incarnation:
-		p.row.Incarnation, status.Lead, status.Port = p.word.Incarnation, short(p.word.Host), share.GetPort()
+	case p.row.Incarnation != p.latest.Incarnation:
+		p.row.Incarnation, status.Lead, status.Port = p.latest.Incarnation, short(p.latest.Host), share.GetPort()
 	case h.row.Phase == going && status.Ended == 0:
 		// Each can change only so often, whatever the pilot says.
 		status.Output, status.Error = cmp.Or(status.Output, short(share.GetOutput())), cmp.Or(status.Error, short(share.GetError()))
@@ -134,18 +134,18 @@ func (p *piece) note() {
 			status.Started = int64(p.siteTime(share.Started))
 		}
 	}
-	if share.GetPhase() == wire.ShareState_PHASE_ENDED && p.row.LastWord == nil {
-		word := &wire.RunStatus{
+	if share.GetPhase() == wire.ShareState_PHASE_ENDED && p.row.Ending == nil {
+		ending := &wire.RunStatus{
 			Outcome: share.Outcome, ExitCode: share.ExitCode, Detail: short(share.Detail),
 			ScriptEnded: max(int64(p.siteTime(share.Ended)), status.Started), ScriptUnstarted: !share.Ran, CostsTry: share.CostsTry,
 		}
-		if word.Outcome < wire.Outcome_OUTCOME_COMPLETED || word.Outcome > wire.Outcome_OUTCOME_NOT_STARTED {
-			word.Outcome = wire.Outcome_OUTCOME_FAILED
+		if ending.Outcome < wire.Outcome_OUTCOME_COMPLETED || ending.Outcome > wire.Outcome_OUTCOME_NOT_STARTED {
+			ending.Outcome = wire.Outcome_OUTCOME_FAILED
 		}
-		if p.word.Swept {
-			word.Ended = word.ScriptEnded
+		if p.latest.Swept {
+			ending.Ended = ending.ScriptEnded
 		}
-		p.row.LastWord = word
+		p.row.Ending = ending
 	}
 	if !proto.Equal(before, p.row) {
 		h.save()
@@ -176,14 +176,14 @@ func (p *piece) passOrders() {
 	}
 	h, row := p.hold, p.hold.row
 	switch kill := cmp.Or(p.row.Status.Outcome, row.Kill); {
-	case p.row.LastWord != nil || row.Phase == ended:
+	case p.row.Ending != nil || row.Phase == ended:
 		p.answer(&wire.PilotOrders{Dismissed: true})
 	case kill != wire.Outcome_OUTCOME_UNSPECIFIED:
-		if p.word.Kill == wire.Outcome_OUTCOME_UNSPECIFIED {
+		if p.latest.Kill == wire.Outcome_OUTCOME_UNSPECIFIED {
 			p.answer(&wire.PilotOrders{Kill: kill})
 		}
 	case row.Phase != going:
-	case p.word.Lease == 0:
+	case p.latest.Lease == 0:
 		opens := h.start().Add(p.offset)
 		p.answer(&wire.PilotOrders{Start: &wire.StartShare{
 			Job: h.id.Job, Attempt: h.id.Number, Task: p.task(), Lease: int64(core.LeaseStep),
@@ -192,9 +192,9 @@ func (p *piece) passOrders() {
 				Cluster: h.cluster.Name, Nodes: p.row.Status.Nodes, Start: int64(h.start()), Meeting: row.Meeting, Host: p.row.Status.Lead,
 			},
 		}})
-	case p.word.Signals < h.signals.GetCount():
+	case p.latest.Signals < h.signals.GetCount():
 		p.answer(&wire.PilotOrders{Signals: h.signals})
-	case p.word.Lease < h.lease:
+	case p.latest.Lease < h.lease:
 		p.answer(&wire.PilotOrders{Lease: h.lease})
 	}
 }

@@ -41,25 +41,25 @@ func (j *Job) exited() bool {
 
 // judge settles how a piece ended, if that is known.
 func (b *book) judge(p *piece) {
-	h, j, word := p.hold, p.job(), p.row.LastWord
+	h, j, ending := p.hold, p.job(), p.row.Ending
 	verdict := &wire.RunStatus{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE}
 	switch {
-	case word != nil && (h.row.Kill != 0 || !mayBeSlurms(word.Outcome)):
-		verdict = word
+	case ending != nil && (h.row.Kill != 0 || !mayBeSlurms(ending.Outcome)):
+		verdict = ending
 	case j != nil && j.Verdict != wire.Outcome_OUTCOME_UNSPECIFIED:
-		verdict.Outcome, verdict.ExitCode = cmp.Or(h.row.Kill, j.Verdict), word.GetExitCode()
+		verdict.Outcome, verdict.ExitCode = cmp.Or(h.row.Kill, j.Verdict), ending.GetExitCode()
 		verdict.Detail = fmt.Sprintf("Slurm ended its job %d (%s)", j.ID, j.Reason)
-	case word != nil:
-		if !p.gone() && !b.reached(h, core.Time(word.ScriptEnded).Add(exitTime)) {
+	case ending != nil:
+		if !p.gone() && !b.reached(h, core.Time(ending.ScriptEnded).Add(exitTime)) {
 			return
 		}
-		verdict = word
+		verdict = ending
 	case j != nil && j.State == Over:
 		verdict.Outcome, verdict.ExitCode = pilot.OutcomeOf(j.ExitCode)
 		verdict.Detail = fmt.Sprintf("its Slurm job %d ended with no word to the bridge", j.ID)
 	case p.gone():
 		// Slurm may have forgotten a job that is over, or lost one that still runs and can say so.
-		if p.word == nil && !b.reached(h, p.heard.Add(callGap)) {
+		if p.latest == nil && !b.reached(h, p.heard.Add(callGap)) {
 			return
 		}
 		verdict.Detail = "Slurm no longer knows its job"
@@ -72,12 +72,12 @@ func (b *book) judge(p *piece) {
 	}
 	status := p.row.Status
 	status.Outcome, status.ExitCode, status.Detail = verdict.Outcome, verdict.ExitCode, verdict.Detail
-	status.ScriptEnded, status.ScriptUnstarted = word.GetScriptEnded(), word.GetScriptUnstarted()
-	if word != nil {
+	status.ScriptEnded, status.ScriptUnstarted = ending.GetScriptEnded(), ending.GetScriptUnstarted()
+	if ending != nil {
 		b.exiting[p.key()] = b.env.Now().Add(exitTime)
 	}
-	status.CostsTry = verdict.CostsTry || verdict.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE && (word != nil || !j.exited())
-	if status.Started == 0 && word == nil && j.exited() && pilot.Ran(j.ExitCode) {
+	status.CostsTry = verdict.CostsTry || verdict.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE && (ending != nil || !j.exited())
+	if status.Started == 0 && ending == nil && j.exited() && pilot.Ran(j.ExitCode) {
 		status.Started = int64(h.start())
 	}
 	h.save()
@@ -91,11 +91,11 @@ func mayBeSlurms(outcome wire.Outcome) bool {
 // awaitEmptyNodes ends a piece once nothing of it can be running. Slurm may give a job up
 // whose first node is only out of its reach, so the pilot must have fallen silent too.
 func (b *book) awaitEmptyNodes(p *piece) {
-	status, word := p.row.Status, p.row.LastWord
+	status, ending := p.row.Status, p.row.Ending
 	switch {
-	case word.GetEnded() != 0:
-		status.Ended = word.Ended
-	case p.gone() && (word != nil || p.job().exited() || b.reached(p.hold, p.heard.Add(goneAfter))):
+	case ending.GetEnded() != 0:
+		status.Ended = ending.Ended
+	case p.gone() && (ending != nil || p.job().exited() || b.reached(p.hold, p.heard.Add(goneAfter))):
 		status.Ended = int64(b.env.Now())
 		if j := p.job(); j != nil {
 			status.Ended = min(status.Ended, max(int64(j.End), status.Started))

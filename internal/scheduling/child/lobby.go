@@ -95,9 +95,9 @@ func (c host) Note(id uint64, text string) { c.note(c.jobs.get(id), text) }
 
 func (c host) Cancel(id uint64, reason string) { c.cancelJob(c.jobs.get(id), reason) }
 
-func (c host) Tell(_ int, word *wire.Word) {
+func (c host) Tell(_ int, news *wire.JobNews) {
 	if c.link.Up() {
-		c.link.Send(&wire.ToParent{Body: &wire.ToParent_Word{Word: word}})
+		c.link.Send(&wire.ToParent{Body: &wire.ToParent_JobNews{JobNews: news}})
 	}
 }
 

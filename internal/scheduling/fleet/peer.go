@@ -143,15 +143,15 @@ func (f *Fleet) welcome(p *peer) {
 	f.setPresence(p, present)
 }
 
-// lastWordOf returns the latest time at which an agent was heard in this term.
-func (f *Fleet) lastWordOf(p *peer) core.Time {
-	return max(p.aliveAt, f.env.LastWord(core.Peer{Group: f.cluster.Group, Agent: p.number}))
+// lastHeardFrom returns the latest time at which an agent was heard in this term.
+func (f *Fleet) lastHeardFrom(p *peer) core.Time {
+	return max(p.aliveAt, f.env.LastHeard(core.Peer{Group: f.cluster.Group, Agent: p.number}))
 }
 
 func (f *Fleet) silence(p *peer) {
 	f.keepWatch()
 	if p.state == present {
-		p.lostAt = f.lastWordOf(p)
+		p.lostAt = f.lastHeardFrom(p)
 	}
 	f.setPresence(p, silent)
 	p.silentSince, p.foundSilent = f.env.Now(), f.env.Now()

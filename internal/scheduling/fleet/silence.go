@@ -151,7 +151,7 @@ func (f *Fleet) silenceOf(r *Run) (silence *wire.Silence) {
 		if silence == nil {
 			silence = &wire.Silence{Since: int64(f.env.Now())}
 		}
-		silence.Since = min(silence.Since, int64(s.lastWord()))
+		silence.Since = min(silence.Since, int64(s.lastHeard()))
 		if s.agent.state == awaited {
 			silence.Awaited = true
 		} else {
@@ -164,9 +164,9 @@ func (f *Fleet) silenceOf(r *Run) (silence *wire.Silence) {
 	return silence
 }
 
-// lastWord returns when an agent that is out of touch was last heard, as far as is known.
+// lastHeard returns when an agent that is out of touch was last heard, as far as is known.
 // It was in touch when it was given the share, give or take the life of a session.
-func (s *share) lastWord() core.Time {
+func (s *share) lastHeard() core.Time {
 	given := core.Time(s.run.row.Start).Add(-core.ArmAhead)
 	if s.agent.lostAt < given.Add(-core.SilenceShown) {
 		return given
@@ -184,9 +184,9 @@ func (f *Fleet) Unconfirmed(r *Run) *tuttiv1.Silence {
 		}
 		nodes = append(nodes, s.row.Nodes...)
 		if s.agent.state == present {
-			since = min(since, f.lastWordOf(s.agent))
+			since = min(since, f.lastHeardFrom(s.agent))
 		} else {
-			since = min(since, s.lastWord())
+			since = min(since, s.lastHeard())
 		}
 	}
 	slices.Sort(nodes)

@@ -108,7 +108,7 @@ func (f *Fleet) tick() {
 	since := now
 	f.forAgents(urgent, func(p *peer) {
 		if p.state == present {
-			since = min(since, f.lastWordOf(p))
+			since = min(since, f.lastHeardFrom(p))
 		}
 	}, func() {
 		if len(f.shares) > 0 {

@@ -59,9 +59,9 @@ type Host interface {
 	Note(id uint64, text string)
 	// Cancel ends an unfinished job.
 	Cancel(id uint64, reason string)
-	// Tell sends word to a neighbour, if there is a session. A child's only
+	// Tell sends news to a neighbour, if there is a session. A child's only
 	// neighbour is the parent.
-	Tell(group int, word *wire.Word)
+	Tell(group int, news *wire.JobNews)
 	// Serve takes a call again.
 	Serve(call *core.Call)
 }

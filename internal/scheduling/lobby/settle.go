@@ -25,7 +25,7 @@ func (l *Lobby) ended(id uint64, state tuttiv1.State) {
 	if w == nil || w.end != nil {
 		return
 	}
-	w.end = &wire.Word_End{Job: id, State: state}
+	w.end = &wire.JobNews_End{Job: id, State: state}
 	if l.ends = append(l.ends, w); len(l.ends) == 1 {
 		l.timers.Set(&l.drain, l.env.Now(), l.passOnEnds)
 	}
@@ -36,7 +36,7 @@ func (l *Lobby) passOnEnds() {
 	for done := 0; len(l.ends) > 0 && done < jobsPerBatch; {
 		switch w := l.ends[0]; {
 		case len(w.groups) > 0:
-			l.host.Tell(w.groups[0], &wire.Word{End: w.end})
+			l.host.Tell(w.groups[0], &wire.JobNews{End: w.end})
 			w.groups, done = w.groups[1:], done+1
 		case len(w.dependents) > 0:
 			done += l.settle(w.dependents[0])

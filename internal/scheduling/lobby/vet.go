@@ -57,7 +57,7 @@ func (l *Lobby) probe(call *core.Call, id uint64) {
 	ask = func() {
 		if l.env.Now() < deadline {
 			l.timers.Set(&p.timer, l.env.Now().Add(probeGap), ask)
-			l.host.Tell(l.toward(owner), &wire.Word{Probe: &wire.Word_Probe{From: int32(l.group), Token: token, Job: id}})
+			l.host.Tell(l.toward(owner), &wire.JobNews{Probe: &wire.JobNews_Probe{From: int32(l.group), Token: token, Job: id}})
 			return
 		}
 		delete(l.probes, token)
@@ -68,31 +68,31 @@ func (l *Lobby) probe(call *core.Call, id uint64) {
 }
 
 // probed answers a probe, takes its answer, or passes either on.
-func (l *Lobby) probed(m *wire.Word_Probe) {
+func (l *Lobby) probed(m *wire.JobNews_Probe) {
 	to := core.GroupOf(m.Job)
 	if m.Answered {
 		to = int(m.From)
 	}
 	switch {
 	case to != l.group:
-		l.host.Tell(l.toward(to), &wire.Word{Probe: m})
+		l.host.Tell(l.toward(to), &wire.JobNews{Probe: m})
 	case m.Answered:
 		l.answered(m)
 	default:
 		if m.Job > l.host.LastID() {
 			l.confirmLeadership(m.Job)
 		}
-		answer := &wire.Word_Probe{From: m.From, Token: m.Token, Job: m.Job, Answered: true, Last: l.host.LastID()}
-		l.host.Tell(l.toward(int(m.From)), &wire.Word{Probe: answer})
+		answer := &wire.JobNews_Probe{From: m.From, Token: m.Token, Job: m.Job, Answered: true, Last: l.host.LastID()}
+		l.host.Tell(l.toward(int(m.From)), &wire.JobNews{Probe: answer})
 	}
 }
 
-// confirmLeadership goes before word that an id was never given out, which a leader that
+// confirmLeadership goes before news that an id was never given out, which a leader that
 // has been replaced could believe wrongly. Deleting a row that is not there holds
-// the word back until a majority has taken a write.
+// the news back until a majority has taken a write.
 func (l *Lobby) confirmLeadership(id uint64) { l.env.Delete(core.NumberKey(arrayTable, id)) }
 
-func (l *Lobby) answered(m *wire.Word_Probe) {
+func (l *Lobby) answered(m *wire.JobNews_Probe) {
 	owner := core.GroupOf(m.Job)
 	l.known[owner] = max(l.known[owner], m.Last)
 	p := l.probes[m.Token]

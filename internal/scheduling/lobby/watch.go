@@ -16,7 +16,7 @@ type watch struct {
 	// groups are neighbours.
 	groups []int
 	// end is set once the job has ended. The watch goes when all have been told.
-	end *wire.Word_End
+	end *wire.JobNews_End
 }
 
 // toward returns the neighbour that leads to another group.
@@ -66,7 +66,7 @@ func (l *Lobby) watchFor(id uint64) *watch {
 	w := &watch{}
 	l.watches[id] = w
 	if owner := core.GroupOf(id); owner != l.group {
-		l.host.Tell(l.toward(owner), &wire.Word{Awaits: []uint64{id}})
+		l.host.Tell(l.toward(owner), &wire.JobNews{Awaits: []uint64{id}})
 	} else if state, over := l.outcome(id); over {
 		l.ended(id, state)
 	}
@@ -79,21 +79,21 @@ func (l *Lobby) Connected(neighbour int) {
 		return core.GroupOf(id) == l.group || l.toward(core.GroupOf(id)) != neighbour
 	})
 	if len(awaits) > 0 {
-		l.host.Tell(neighbour, &wire.Word{Awaits: awaits})
+		l.host.Tell(neighbour, &wire.JobNews{Awaits: awaits})
 	}
 }
 
-// Receive takes a neighbour's word.
-func (l *Lobby) Receive(neighbour int, word *wire.Word) {
-	for _, id := range word.Awaits {
+// Receive takes a neighbour's news.
+func (l *Lobby) Receive(neighbour int, news *wire.JobNews) {
+	for _, id := range news.Awaits {
 		if w := l.watchFor(id); !slices.Contains(w.groups, neighbour) {
 			w.groups = append(w.groups, neighbour)
 		}
 	}
-	if end := word.End; end != nil {
+	if end := news.End; end != nil {
 		l.ended(end.Job, end.State)
 	}
-	if word.Probe != nil {
-		l.probed(word.Probe)
+	if news.Probe != nil {
+		l.probed(news.Probe)
 	}
 }

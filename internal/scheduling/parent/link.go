@@ -108,8 +108,8 @@ func (p *Parent) Receive(peer core.Peer, msg *wire.Message) {
 		p.held(l, body.Held)
 	case *wire.ToParent_Report:
 		p.reported(l, body.Report)
-	case *wire.ToParent_Word:
-		p.lobby.Receive(peer.Group, body.Word)
+	case *wire.ToParent_JobNews:
+		p.lobby.Receive(peer.Group, body.JobNews)
 	}
 }
 

@@ -122,10 +122,10 @@ func (p host) Cancel(id uint64, reason string) {
 	p.finish(p.live[id], tuttiv1.State_STATE_CANCELLED, reason, 0)
 }
 
-func (p host) Tell(group int, word *wire.Word) {
+func (p host) Tell(group int, news *wire.JobNews) {
 	// While a cluster is being added, a child may know of it before the parent does.
 	if group <= len(p.links) {
-		p.send(p.link(group), &wire.ToChild{Body: &wire.ToChild_Word{Word: word}})
+		p.send(p.link(group), &wire.ToChild{Body: &wire.ToChild_JobNews{JobNews: news}})
 	}
 }
 

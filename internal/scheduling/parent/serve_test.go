@@ -196,9 +196,9 @@ func TestADependencyIsAskedAboutUntilItsLinkOpens(t *testing.T) {
 	r.open(a)
 	r.until(0.45)
 	for _, sent := range r.env.Drain() {
-		if probe := sent.Message.GetToChild().GetWord().GetProbe(); probe != nil {
+		if probe := sent.Message.GetToChild().GetJobNews().GetProbe(); probe != nil {
 			probe.Answered, probe.Last = true, probe.Job
-			r.hear(a, &wire.ToParent{Body: &wire.ToParent_Word{Word: &wire.Word{Probe: probe}}})
+			r.hear(a, &wire.ToParent{Body: &wire.ToParent_JobNews{JobNews: &wire.JobNews{Probe: probe}}})
 		}
 	}
 	response[*tuttiv1.SubmitResponse](t, answer)

@@ -42,8 +42,8 @@ type Pilot struct {
 	env   Env
 	agent *agent.Agent
 	arm   *wire.ArmShare
-	// word is the next call, but for its clock, and due is when it is to be made.
-	word *wire.PilotCall
+	// next is the next call, but for its clock, and due is when it is to be made.
+	next *wire.PilotCall
 	due  core.Time
 	// leaveAt is when it stops waiting for an answer.
 	leaveAt core.Time
@@ -56,7 +56,7 @@ type Pilot struct {
 // nil, as for [agent.New].
 func New(env Env, ticket *wire.PilotTicket, node, host string, scripts agent.Scripts) *Pilot {
 	p := &Pilot{
-		env: env, word: &wire.PilotCall{Token: ticket.Token, Host: host}, leaveAt: env.Now().Add(firstPatience),
+		env: env, next: &wire.PilotCall{Token: ticket.Token, Host: host}, leaveAt: env.Now().Add(firstPatience),
 		arm: &wire.ArmShare{Share: share, Job: ticket.Job, Nodes: []int32{0}, Patience: int64(firstPatience), WantsPort: ticket.HasScript},
 	}
 	cluster := &site.Cluster{Nodes: []site.Node{{Name: node, Agent: 1}}, Agents: []site.Agent{{Host: host, Nodes: []int{0}}}}
@@ -75,13 +75,13 @@ type agentEnv struct {
 
 func (e agentEnv) Send(_ core.Peer, msg *wire.Message) {
 	p, report := e.pilot, msg.GetFromAgent()
-	p.word.Incarnation = cmp.Or(report.GetGreeting().GetIncarnation(), p.word.Incarnation)
+	p.next.Incarnation = cmp.Or(report.GetGreeting().GetIncarnation(), p.next.Incarnation)
 	for _, state := range report.Shares {
-		if state.Phase != p.word.Share.GetPhase() || state.Lease != p.word.Share.GetLease() {
+		if state.Phase != p.next.Share.GetPhase() || state.Lease != p.next.Share.GetLease() {
 			p.due = 0
 		}
 		state.Detail = cmp.Or(p.failure, state.Detail)
-		p.word.Share = state
+		p.next.Share = state
 	}
 }
 
@@ -98,39 +98,39 @@ func (p *Pilot) Obey(orders *wire.PilotOrders) {
 		p.Stop(wire.Outcome_OUTCOME_KILLED_ALONE)
 	case orders.Kill != wire.Outcome_OUTCOME_UNSPECIFIED:
 		p.Stop(orders.Kill)
-	case orders.Start != nil && p.word.Lease == 0:
+	case orders.Start != nil && p.next.Lease == 0:
 		start := orders.Start
 		start.Share, start.Nodes = share, p.arm.Nodes
-		p.word.Lease, p.due = start.Lease, 0
+		p.next.Lease, p.due = start.Lease, 0
 		p.order(&wire.ToAgent{Body: &wire.ToAgent_Start{Start: start}})
-	case orders.Signals.GetCount() > p.word.Signals:
-		p.word.Signals, p.due = orders.Signals.Count, 0
+	case orders.Signals.GetCount() > p.next.Signals:
+		p.next.Signals, p.due = orders.Signals.Count, 0
 		p.order(&wire.ToAgent{Body: &wire.ToAgent_Signal{Signal: &wire.SignalShare{Share: share, Signals: orders.Signals}}})
-	case orders.Lease > p.word.Lease && p.word.Lease != 0:
-		p.word.Lease, p.due = orders.Lease, 0
+	case orders.Lease > p.next.Lease && p.next.Lease != 0:
+		p.next.Lease, p.due = orders.Lease, 0
 		p.order(&wire.ToAgent{Body: &wire.ToAgent_Extend{Extend: &wire.ExtendShare{Share: share, Lease: orders.Lease}}})
-	case p.word.Lease == 0:
+	case p.next.Lease == 0:
 		p.order(&wire.ToAgent{Body: &wire.ToAgent_Arm{Arm: p.arm}})
 	}
 }
 
 // Stop ends the piece, or keeps it from starting. Advance must follow.
 func (p *Pilot) Stop(outcome wire.Outcome) {
-	if p.word.Kill == wire.Outcome_OUTCOME_UNSPECIFIED {
-		p.word.Kill, p.due = outcome, 0
+	if p.next.Kill == wire.Outcome_OUTCOME_UNSPECIFIED {
+		p.next.Kill, p.due = outcome, 0
 		p.order(&wire.ToAgent{Body: &wire.ToAgent_Kill{Kill: &wire.KillShare{Share: share, Outcome: outcome}}})
 	}
 }
 
 // Terminate is Stop for a job that Slurm is ending. Before go it has nothing to tell.
 func (p *Pilot) Terminate() {
-	p.dismissed = p.dismissed || p.word.Lease == 0
+	p.dismissed = p.dismissed || p.next.Lease == 0
 	p.Stop(wire.Outcome_OUTCOME_NODE_FAILURE)
 }
 
 // Fail gives up a piece that has not had go. Advance must follow.
 func (p *Pilot) Fail(why string) {
-	if p.word.Lease == 0 {
+	if p.next.Lease == 0 {
 		p.failure = why
 		p.Stop(wire.Outcome_OUTCOME_NOT_STARTED)
 	}
@@ -141,7 +141,7 @@ func (p *Pilot) Recall() { p.due = 0 }
 
 // Advance does what is due, and returns when there will be more.
 func (p *Pilot) Advance() core.Time {
-	next, now, w := p.agent.Advance(), p.env.Now(), p.word
+	next, now, w := p.agent.Advance(), p.env.Now(), p.next
 	if ready := p.env.Ready(); now >= p.due || ready != w.Ready {
 		w.Ready, p.due = ready, now.Add(CallPeriod)
 		p.env.Call(&wire.PilotCall{
@@ -154,7 +154,7 @@ func (p *Pilot) Advance() core.Time {
 
 // Done reports whether the job should exit, and with what code.
 func (p *Pilot) Done() (code int32, done bool) {
-	state := p.word.Share
+	state := p.next.Share
 	if state.GetPhase() != wire.ShareState_PHASE_ENDED {
 		return 0, false
 	}

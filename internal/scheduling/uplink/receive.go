@@ -14,7 +14,7 @@ type Queue interface {
 	Ask(m *wire.Ask)
 	AskEstimates(m *wire.AskEstimates)
 	Decline(m *wire.Decline)
-	Word(m *wire.Word)
+	JobNews(m *wire.JobNews)
 	// Expire follows the end of the link's lease, once the holds have been given up.
 	Expire()
 }
@@ -55,8 +55,8 @@ func (l *Link) Receive(m *wire.ToChild) {
 		l.queue.AskEstimates(body.AskEstimates)
 	case *wire.ToChild_Decline:
 		l.queue.Decline(body.Decline)
-	case *wire.ToChild_Word:
-		l.queue.Word(body.Word)
+	case *wire.ToChild_JobNews:
+		l.queue.JobNews(body.JobNews)
 	case *wire.ToChild_Hold:
 		l.book.Hold(body.Hold)
 	case *wire.ToChild_Commit:
