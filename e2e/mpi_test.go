@@ -133,9 +133,9 @@ func TestRealMPILaunchersKeepToTheirGroup(t *testing.T) {
 func TestRealMPIServerTakesNoCallerButItsDoor(t *testing.T) {
 	s := newSite(t)
 	s.compile([]string{"mpicc.openmpi"}, "testdata/world.c", "world")
-	id := s.submit(s.stepSpec(time.Minute, `srun -n1 sh -c 'echo $PPID >shepherd; exec ./world wait'`)).Id
+	id := s.submit(s.stepSpec(time.Minute, `srun -n1 sh -c 'echo $PPID >supervisor; exec ./world wait'`)).Id
 	s.awaitRanks()
-	ports := portsOfServersBelow(s, must(strconv.Atoi(s.read("shepherd")))(t))
+	ports := portsOfServersBelow(s, must(strconv.Atoi(s.read("supervisor")))(t))
 	if len(ports) != 1 {
 		t.Fatalf("the step's PMIx servers listen on %v", ports)
 	}
@@ -147,11 +147,11 @@ func TestRealMPIServerTakesNoCallerButItsDoor(t *testing.T) {
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)
 }
 
-func portsOfServersBelow(s *site, shepherd int) (ports []uint64) {
+func portsOfServersBelow(s *site, supervisor int) (ports []uint64) {
 	sockets := must(must(procfs.NewDefaultFS())(s).NetTCP())(s) //nolint:staticcheck // It is slow, but needs no other module.
 	for _, p := range must(procfs.AllProcs())(s) {
 		stat, _ := p.Stat() // One that has ended is no server.
-		if args, _ := p.CmdLine(); stat.PPID != shepherd || !slices.Contains(args, pmix.ServerWord) {
+		if args, _ := p.CmdLine(); stat.PPID != supervisor || !slices.Contains(args, pmix.ServerWord) {
 			continue
 		}
 		files := must(p.FileDescriptorTargets())(s)

@@ -91,7 +91,7 @@ pieces and attempts. The list is whole, or the command fails.`,
 		Args: cobra.NoArgs,
 	}
 	wanted := addHistoryFlags(cmd, "1d")
-	kept := addSieve(cmd, true)
+	kept := addFilter(cmd, true)
 	return asUserVerb(cmd, historyTimeout, func(ctx context.Context, v *userVerb, _ []string) error {
 		if err := kept.parse(); err != nil {
 			return err

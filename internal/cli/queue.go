@@ -33,7 +33,7 @@ answer. So a job that is not listed has finished.`,
 	flags := cmd.Flags()
 	flags.StringVarP(&filter.User, "user", "u", "", "only the jobs of this `user`")
 	mine := flags.Bool("me", false, "only your own jobs")
-	kept := addSieve(cmd, false)
+	kept := addFilter(cmd, false)
 	flags.BoolVar(&filter.SkipEstimates, "no-estimates", false, "leave estimates out, which spares the scheduler")
 	cmd.MarkFlagsMutuallyExclusive("user", "me")
 	return asUserVerb(cmd, usualTimeout, func(ctx context.Context, v *userVerb, _ []string) error {

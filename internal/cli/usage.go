@@ -42,7 +42,7 @@ each cluster counts only its own pieces of a workflow.`,
 		if !slices.Contains([]string{"", "user", "account", "cluster"}, *by) {
 			return badInput(fmt.Errorf("--by is user, account or cluster, not %.40q", *by))
 		}
-		wanted.search.Schedulers = (&sieve{clusters: *clusters}).schedulers()
+		wanted.search.Schedulers = (&filter{clusters: *clusters}).schedulers()
 		jobs, err := wanted.jobs(ctx, v)
 		if err != nil {
 			return err
