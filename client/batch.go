@@ -58,7 +58,8 @@ type entry struct {
 func chunkLength(queue []entry) int {
 	bytes := 0
 	for i, e := range queue {
-		if bytes += proto.Size(e.spec); i == chunkSpecs || i > 0 && bytes > chunkBytes {
+		bytes += proto.Size(e.spec)
+		if i == chunkSpecs || i > 0 && bytes > chunkBytes {
 			return i
 		}
 	}
@@ -94,7 +95,8 @@ func (s *scheduler) submitChunk(ctx context.Context, open []entry) {
 func (s *scheduler) settle(sent []entry, results []*tuttiv1.SubmitBatchResponse_Result) (open []entry, gravest error) {
 	var full error
 	for i, result := range results {
-		if *sent[i].result = (Result{Job: result.Job}); result.Job != nil {
+		*sent[i].result = (Result{Job: result.Job})
+		if result.Job != nil {
 			continue
 		}
 		code := connect.CodeUnknown
@@ -108,7 +110,8 @@ func (s *scheduler) settle(sent []entry, results []*tuttiv1.SubmitBatchResponse_
 			}
 			continue
 		}
-		if open = append(open, sent[i]); gravest == nil || !v.harmless {
+		open = append(open, sent[i])
+		if gravest == nil || !v.harmless {
 			gravest = stated{err}
 		}
 	}

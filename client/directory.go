@@ -94,10 +94,12 @@ func (s *scheduler) repeatFrom(ctx context.Context, first int, fetch func(ctx co
 	for replica := first; ; replica = (replica + 1) % len(s.addresses) {
 		try, cancel := context.WithTimeout(ctx, deadAfter)
 		err := fetch(try, s.addresses[replica])
-		if cancel(); err == nil {
+		cancel()
+		if err == nil {
 			return nil
 		}
-		if sleep(ctx, probeGap); ctx.Err() != nil {
+		sleep(ctx, probeGap)
+		if ctx.Err() != nil {
 			return &Error{
 				Kind: ErrUnavailable, Code: connect.CodeUnavailable, Scheduler: s.name, cause: ctx.Err(),
 				Message: "the site has clusters that are newer than the credential: " + err.Error(),

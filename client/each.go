@@ -36,7 +36,8 @@ func askAll[T any](ctx context.Context, clusters []string, ask func(context.Cont
 	var all sync.WaitGroup
 	for i, cluster := range clusters {
 		all.Go(func() {
-			if lists[i], errs[i] = ask(ctx, cluster); errs[i] != nil {
+			lists[i], errs[i] = ask(ctx, cluster)
+			if errs[i] != nil {
 				lists[i] = nil
 			}
 		})

@@ -139,7 +139,8 @@ func (s *scheduler) history(ctx context.Context, search Search) (jobs []*tuttiv1
 		if err != nil {
 			return nil, err
 		}
-		if jobs = append(jobs, page.Jobs...); len(page.NextPage) == 0 {
+		jobs = append(jobs, page.Jobs...)
+		if len(page.NextPage) == 0 {
 			return jobs, nil
 		}
 		request = search.request()

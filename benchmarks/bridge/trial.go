@@ -128,7 +128,8 @@ func (b *bench) withReservations(t *trial) error {
 		}
 	}
 	for t.target = float64(time.Now().Unix() + 60); !reserve(0) || !reserve(1); t.target += 15 {
-		if release(); b.ctx.Err() != nil {
+		release()
+		if b.ctx.Err() != nil {
 			return b.ctx.Err()
 		}
 	}

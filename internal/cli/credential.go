@@ -99,7 +99,8 @@ func (f credentialFlags) issue(authority *pki.Authority, s *site.Site, name stri
 func findProcess(s *site.Site, name string) (core.Addr, error) {
 	var names []string
 	for _, addr := range folder.Addrs(s) {
-		if names = append(names, folder.Name(s, addr)); names[len(names)-1] == name {
+		names = append(names, folder.Name(s, addr))
+		if names[len(names)-1] == name {
 			return addr, nil
 		}
 	}

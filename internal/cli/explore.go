@@ -116,7 +116,8 @@ type exploreTally struct {
 }
 
 func (t *exploreTally) add(result explore.Result) {
-	if t.seeds++; t.seeds == 1 {
+	t.seeds++
+	if t.seeds == 1 {
 		t.faults, t.aimed = map[string]int{}, map[string]int{}
 	}
 	if result.Err != nil {

@@ -56,7 +56,8 @@ func (h *historyFlags) jobs(ctx context.Context, v *userVerb) ([]*tuttiv1.Summar
 		}
 		until = float64(end.UnixMilli()) / 1000
 	}
-	if h.search.Since = float64(since.UnixMilli()) / 1000; h.mine {
+	h.search.Since = float64(since.UnixMilli()) / 1000
+	if h.mine {
 		h.search.User = v.User()
 	}
 	defer term.Gather()()

@@ -56,7 +56,8 @@ func (e *Env) Drain() []Sent {
 func (e *Env) Settle(m core.StateMachine) core.Time {
 	for {
 		done := e.done
-		if e.done = nil; !e.DiskStalled {
+		e.done = nil
+		if !e.DiskStalled {
 			done, e.saved = append(done, e.saved...), nil
 		}
 		for _, f := range done {

@@ -18,7 +18,8 @@ const CredentialFile = "credential.pem"
 
 // Dir returns the site's folder: dir if it is set, else $TUTTI_DIR, else ~/.tutti.
 func Dir(dir string) (string, error) {
-	if dir = cmp.Or(dir, os.Getenv(DirEnv)); dir != "" {
+	dir = cmp.Or(dir, os.Getenv(DirEnv))
+	if dir != "" {
 		return filepath.Abs(dir)
 	}
 	home, err := os.UserHomeDir()

@@ -52,7 +52,8 @@ func (s *Site) checkAncestors(t tomlfile.Table, a *Account) {
 			t.Fail("parent", "the account %q is its own ancestor", a.Name)
 			return
 		}
-		if depth++; depth > MaxAccountDepth {
+		depth++
+		if depth > MaxAccountDepth {
 			t.Fail("parent", "the accounts above %q form a cycle, or are over %d deep", a.Name, MaxAccountDepth)
 			return
 		}

@@ -50,7 +50,8 @@ type file struct {
 // learn takes in a job's files.
 func (p *printer) learn(job *tuttiv1.Job) error {
 	summary, pieces := job.Summary, job.Spec.GetPieces()
-	if p.latest = summary; p.Piece >= len(pieces) {
+	p.latest = summary
+	if p.Piece >= len(pieces) {
 		return fmt.Errorf("%w: those of job %d are numbered from 0 to %d", ErrNoSuchPiece, summary.Id, len(pieces)-1)
 	}
 	p.several = p.several || p.Piece < 0 && len(pieces) > 1 && !pieces[0].Script.GetHetjob()
@@ -75,7 +76,8 @@ func (p *printer) add(path string, to io.Writer, whole *tuttiv1.Job) {
 		f = &file{path: path, to: to, foreign: job.User != p.me, writers: map[uint64]bool{}}
 		p.byPath[path], p.files = f, append(p.files, f)
 	}
-	if f.settled, f.writers[job.Id] = false, true; jobspec.Finished(job.State) && !dying(whole) {
+	f.settled, f.writers[job.Id] = false, true
+	if jobspec.Finished(job.State) && !dying(whole) {
 		delete(f.writers, job.Id)
 	}
 }
@@ -101,7 +103,8 @@ func (p *printer) copyAll(last bool) error {
 // copy opens the file afresh each time, which is when NFS looks for changes.
 func (p *printer) copy(f *file) error {
 	in, size, err := openRegular(f.path)
-	if f.err = err; in == nil {
+	f.err = err
+	if in == nil {
 		return nil
 	}
 	defer in.Close()

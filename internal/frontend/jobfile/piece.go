@@ -20,7 +20,8 @@ func ParsePiece(text string) (*tuttiv1.Piece, error) {
 	piece, err := parsePlace(fields[0])
 	for option, rest := piece, fields[1:]; err == nil && len(rest) > 0; rest = rest[1:] {
 		key, value, _ := strings.Cut(rest[0], "=")
-		if key = strings.TrimSpace(key); key == "or" {
+		key = strings.TrimSpace(key)
+		if key == "or" {
 			option, err = parsePlace(value)
 			piece.Or = append(piece.Or, option)
 		} else {
@@ -78,7 +79,8 @@ func set(piece *tuttiv1.Piece, key, value string) (err error) {
 	case "limit":
 		var limit time.Duration
 		limit, err = units.ParseDuration(value)
-		if piece.Limit = limit.Seconds(); err == nil && limit == 0 {
+		piece.Limit = limit.Seconds()
+		if err == nil && limit == 0 {
 			err = errors.New("a limit must be above 0")
 		}
 	case "script":

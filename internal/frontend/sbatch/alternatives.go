@@ -35,7 +35,8 @@ func (least placement) sizes(cluster *site.Cluster) []placement {
 	var larger []placement
 	for n := a.allowedFrom(int64(least.Nodes) + 1); n <= a.widest; n = a.allowedFrom(n + 1) {
 		piece := a.on(n)
-		if piece.Cluster = least.Cluster; jobspec.Fits(cluster, piece) != nil {
+		piece.Cluster = least.Cluster
+		if jobspec.Fits(cluster, piece) != nil {
 			break
 		}
 		larger = append(larger, placement{piece, least.choice})
@@ -60,7 +61,8 @@ func (r *reader) trim(parts [][]placement) {
 	for {
 		most, combinations := 0, 1
 		for i, options := range parts {
-			if combinations = min(combinations*len(options), jobspec.MaxCombinations+1); len(options) >= len(parts[most]) {
+			combinations = min(combinations*len(options), jobspec.MaxCombinations+1)
+			if len(options) >= len(parts[most]) {
 				most = i
 			}
 		}

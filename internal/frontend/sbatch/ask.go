@@ -52,7 +52,8 @@ func (r *reader) ask(p part) ask {
 // gpus returns the count in an option, and notes its type.
 func (r *reader) gpus(p part, a *ask, name string, parse func(string) (gpus, error)) int64 {
 	g := value(r, p, name, parse)
-	if a.gpuType = cmp.Or(a.gpuType, g.kind); g.kind != "" && g.kind != a.gpuType {
+	a.gpuType = cmp.Or(a.gpuType, g.kind)
+	if g.kind != "" && g.kind != a.gpuType {
 		r.reject(p[name], "another option asks for %.40q, and a node has GPUs of one type", a.gpuType)
 	}
 	return g.count
@@ -101,7 +102,8 @@ func (r *reader) sockets(p part, a *ask) {
 		}
 	}
 	perSocket := r.gpus(p, a, "gpus-per-socket", parseGPUs)
-	if a.gpusPerNode = max(a.gpusPerNode, times(perSocket, sockets)); perSocket > 0 && sockets == 0 {
+	a.gpusPerNode = max(a.gpusPerNode, times(perSocket, sockets))
+	if perSocket > 0 && sockets == 0 {
 		r.reject(p["gpus-per-socket"], "it needs --sockets-per-node")
 	}
 }
@@ -161,7 +163,8 @@ func (r *reader) bound(p part, a *ask) {
 		}
 		need := ceil(each.total, each.perNode)
 		a.widest = 0
-		if a.least, settled = a.allowedFrom(max(a.least, need)), true; a.least > a.most {
+		a.least, settled = a.allowedFrom(max(a.least, need)), true
+		if a.least > a.most {
 			r.reject(each.setting, "%s would need %d nodes, which --nodes or --ntasks does not allow", units.Count(int(each.total), each.noun), need)
 		}
 	}

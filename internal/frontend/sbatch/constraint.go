@@ -45,7 +45,8 @@ func parseTerms(text string) ([][]string, error) {
 		default:
 			return nil, errConstraint
 		}
-		if text = rest; len(choices) > maxChoices || len(choices[0]) > jobspec.MaxFeatures {
+		text = rest
+		if len(choices) > maxChoices || len(choices[0]) > jobspec.MaxFeatures {
 			return nil, errors.New("it names too many features")
 		}
 	}

@@ -119,7 +119,8 @@ func (s *scanner) short(at, letters string) {
 			return
 		}
 		value := ""
-		if letters = letters[1:]; o.takes != nothing {
+		letters = letters[1:]
+		if o.takes != nothing {
 			value, letters = letters, ""
 		}
 		if value == "" && (o.takes == amount || o.takes == text) {

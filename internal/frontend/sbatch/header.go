@@ -135,7 +135,8 @@ func (r *reader) split(line, at string) []word {
 		case closing != "":
 			current.WriteRune(c)
 		case closers(c) != "":
-			if started, closing = true, closers(c); c > unicode.MaxASCII {
+			started, closing = true, closers(c)
+			if c > unicode.MaxASCII {
 				r.warn(at, "%c is read as a plain quote", c)
 			}
 		case c == '#':

@@ -33,7 +33,8 @@ func (r *reader) clusters(p part) (clusters, partitions []string) {
 		}
 	}
 	r.lookFor(append(list(given.value), list(partition.value)...)...)
-	if clusters = list(given.value); len(clusters) == 0 || given.value == "all" {
+	clusters = list(given.value)
+	if len(clusters) == 0 || given.value == "all" {
 		clusters = r.Site.Clusters
 	}
 	for _, name := range clusters {
@@ -67,7 +68,8 @@ func (r *reader) choices(a ask, clusters, partitions []string, named bool) iter.
 		for _, partition := range partitions {
 			for _, cluster := range clusters {
 				c, ok := narrow(choice{ask: a, cluster: cluster, partition: partition}, partition, r.describe(cluster).Classes)
-				if some = some || ok; ok && !yield(c) {
+				some = some || ok
+				if ok && !yield(c) {
 					return
 				}
 			}
@@ -103,7 +105,8 @@ func narrow(c choice, partition string, classes []site.Class) (choice, bool) {
 	case count(site.Class{GPUType: partition}) > 0 && cmp.Or(c.gpuType, partition) == partition:
 		c.gpuType = partition
 	case withGPUs > 0 && strings.Contains(strings.ToLower(partition), "gpu"):
-		if c.guessed = partition != "gpu"; withGPUs < len(classes) {
+		c.guessed = partition != "gpu"
+		if withGPUs < len(classes) {
 			c.gpusPerNode = max(c.gpusPerNode, 1)
 		}
 	default:

@@ -78,7 +78,8 @@ func (r *reader) choose(p part, choices iter.Seq[choice], constraints [][]string
 		for n, features := range constraints {
 			c.features = slices.Concat(features, own)
 			piece, class := c.fit(cluster)
-			if piece.Cluster = c.cluster; class == nil {
+			piece.Cluster = c.cluster
+			if class == nil {
 				misses, blamed = append(misses, jobspec.Fits(cluster, piece)), cmp.Or(blamed, p.blame(cluster, piece))
 				continue
 			}

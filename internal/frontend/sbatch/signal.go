@@ -19,7 +19,8 @@ func (r *reader) signals(parts []part) []*tuttiv1.Warning {
 		if own.GetSignal().GetTarget() != tuttiv1.Signal_TARGET_SCRIPT {
 			continue
 		}
-		if warnings[0] = cmp.Or(warnings[0], own); !proto.Equal(warnings[0], own) {
+		warnings[0] = cmp.Or(warnings[0], own)
+		if !proto.Equal(warnings[0], own) {
 			r.warn(p["signal"].at, "%s is ignored, because the script runs in the first part, which has another", p["signal"])
 		}
 	}

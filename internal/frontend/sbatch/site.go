@@ -109,7 +109,8 @@ func (r *reader) inReach(clusters []string) (reached []string) {
 			asking.Go(func() { descriptions[i], errs[i] = r.Site.Glance(name) })
 		}
 	}
-	if asking.Wait(); !slices.Contains(errs, nil) {
+	asking.Wait()
+	if !slices.Contains(errs, nil) {
 		return clusters
 	}
 	for i, name := range clusters {

@@ -142,7 +142,8 @@ func parseGres(text string) (g gpus, err error) {
 	for _, item := range list(text) {
 		item = strings.TrimPrefix(strings.TrimPrefix(item, "gres/"), "gres:")
 		name, rest, counted := strings.Cut(item, ":")
-		switch name = strings.ToLower(name); {
+		name = strings.ToLower(name)
+		switch {
 		case name == "none" || strings.HasSuffix(item, ":0"):
 		case name != "gpu":
 			return g, fmt.Errorf("the only generic resource is gpu, not %.40q; ask for local storage with --tmp", name)
@@ -166,7 +167,8 @@ func list(text string) []string {
 
 func parseArray(text string) (*tuttiv1.Array, error) {
 	indices, throttle, throttled := strings.Cut(strings.NewReplacer("[", "", "]", "").Replace(text), "%")
-	if indices = strings.TrimSuffix(indices, ","); throttled {
+	indices = strings.TrimSuffix(indices, ",")
+	if throttled {
 		indices += "%" + throttle
 	}
 	return jobspec.ParseArray(indices)
@@ -179,7 +181,8 @@ func (r *reader) parseAfter(text string) ([]*tuttiv1.Dependency, error) {
 		if strings.EqualFold(item, "singleton") {
 			return nil, errors.New("a job cannot wait for others by name; give afterany and their ids")
 		}
-		if items[i] = strings.ReplaceAll(item, "_*", ""); !strings.Contains(item, ":") {
+		items[i] = strings.ReplaceAll(item, "_*", "")
+		if !strings.Contains(item, ":") {
 			items[i] = "afterany:" + items[i]
 		}
 	}

@@ -55,7 +55,8 @@ func (c *command) countCPUs(ctx context.Context, rows []*row) error {
 	nodes, err := c.nodes(ctx, clusters)
 	byName, least := make(map[string]int, len(nodes)), map[string]int{}
 	for _, n := range nodes {
-		if byName[n.name] = n.cpus(); least[n.cluster] == 0 || n.cpus() < least[n.cluster] {
+		byName[n.name] = n.cpus()
+		if least[n.cluster] == 0 || n.cpus() < least[n.cluster] {
 			least[n.cluster] = n.cpus()
 		}
 	}

@@ -31,7 +31,8 @@ func (s *selection) fetchOnce(ctx context.Context, c *command, how reach) ([]*tu
 		// An id that matches no filter must not be taken for one that was never given out.
 		filter.User = ""
 	}
-	if filter.IDs = s.ids(); len(filter.IDs) > 0 || !how.finished {
+	filter.IDs = s.ids()
+	if len(filter.IDs) > 0 || !how.finished {
 		return c.List(ctx, filter)
 	}
 	return c.Jobs(ctx, client.Search{
@@ -73,7 +74,8 @@ func (s *selection) rows(c *command, jobs []*tuttiv1.Summary, keep func(*row) bo
 		for i, size := range sizes {
 			store = append(store, row{Summary: job, cluster: size.Cluster, size: size.Nodes, piece: i, pieces: len(sizes), now: float64(c.now.Unix())})
 			r := &store[len(store)-1]
-			if r.section = s.sectionOf(r); s.admits(r) && keep(r) {
+			r.section = s.sectionOf(r)
+			if s.admits(r) && keep(r) {
 				rows = append(rows, r)
 			}
 		}

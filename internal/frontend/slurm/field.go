@@ -163,7 +163,8 @@ func (key sortKey[T]) values(rows []*T) []float64 {
 	}
 	values := make([]float64, len(rows))
 	for i, r := range rows {
-		if values[i] = order(r); key.descending {
+		values[i] = order(r)
+		if key.descending {
 			values[i] = -values[i]
 		}
 	}

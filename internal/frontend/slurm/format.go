@@ -103,7 +103,8 @@ func queueLayout[T any](c *command, s queueStyle, all fields[T], usual string) (
 	if err != nil {
 		return nil, err
 	}
-	if l.headless = s.headless; s.long && !s.headless {
+	l.headless = s.headless
+	if s.long && !s.headless {
 		c.printf("%s\n", c.now.Format("Mon Jan 02 15:04:05 2006"))
 	}
 	return l, nil
@@ -142,7 +143,8 @@ func (all fields[T]) ruled(s ruledStyle, usual string) (l *layout[T], err error)
 				return nil, fmt.Errorf("the width in %.40q is not a number up to %d", item, maxWidth)
 			}
 		}
-		if c.width, c.right = max(width, -width), width > 0; !l.ruled {
+		c.width, c.right = max(width, -width), width > 0
+		if !l.ruled {
 			c.width, c.suffix, l.delimiter = 0, s.delimiter, s.delimiter
 		}
 		l.columns = append(l.columns, c)

@@ -100,7 +100,8 @@ func (l *layout[T]) prepare(rows []*T) {
 	for i := range l.columns {
 		c := &l.columns[i]
 		// Spaces in the last field displace no other.
-		if c.reserved = separators; i == len(l.columns)-1 {
+		c.reserved = separators
+		if i == len(l.columns)-1 {
 			c.reserved = strings.ReplaceAll(separators, " ", "")
 		}
 		if c.fitted {
@@ -137,7 +138,8 @@ func (l *layout[T]) line(text []byte, values bool, cell func(*column[T]) string)
 
 func firstRunes(text string, n int) string {
 	for i := range text {
-		if n--; n < 0 {
+		n--
+		if n < 0 {
 			return text[:i]
 		}
 	}

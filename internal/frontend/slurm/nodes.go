@@ -72,7 +72,8 @@ func (g *group) hosts() string {
 // tally sums an amount over the allocated, the idle, the other and all nodes.
 func (g *group) tally(amount func(node) int) (allocated, idle, other, total int) {
 	for _, n := range g.members {
-		switch total += amount(n); {
+		total += amount(n)
+		switch {
 		case n.Busy && !n.Down:
 			allocated += amount(n)
 		case n.rank() == len(nodeStates)-1:

@@ -31,7 +31,8 @@ func (w *records) line(pairs ...string) {
 }
 
 func (w *records) end() {
-	if w.text, w.open = append(w.text, '\n'), false; !w.oneLine {
+	w.text, w.open = append(w.text, '\n'), false
+	if !w.oneLine {
 		w.text = append(w.text, '\n')
 	}
 }

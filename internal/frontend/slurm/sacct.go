@@ -36,7 +36,8 @@ func (c *command) sacct(ctx context.Context) error {
 	if err := c.parse(""); err != nil {
 		return err
 	}
-	if *unit = strings.ToUpper(*unit); *exact {
+	*unit = strings.ToUpper(*unit)
+	if *exact {
 		*unit = cmp.Or(*unit, "M")
 	}
 	if len(*unit) > 1 || !strings.Contains(memoryUnits, *unit) {
@@ -105,7 +106,8 @@ func periodOf(s *selection, from, until string, now time.Time) (p period, err er
 		p.from = read("today")
 	}
 	// The site's clock may be ahead of this one, and a new job must not be missed.
-	if p.until = math.Inf(1); !strings.EqualFold(until, "now") {
+	p.until = math.Inf(1)
+	if !strings.EqualFold(until, "now") {
 		p.until = read(until) + 1
 	}
 	return p, err

@@ -92,7 +92,8 @@ func parseReference(word string) (id uint64, ref reference, ok bool) {
 	word, piece, isPiece := strings.Cut(word, "+")
 	word, tasks, isTask := strings.Cut(word, "_")
 	id, err := jobspec.ParseID(word)
-	if ref.piece = -1; err == nil && isPiece {
+	ref.piece = -1
+	if err == nil && isPiece {
 		var n uint64
 		n, err = strconv.ParseUint(piece, 10, 8)
 		ref.piece = int(n)

@@ -98,7 +98,8 @@ func nodeFilter(nodeLists, states list) (func(node) bool, error) {
 		if rank < 0 && name != "mix" && name != "mixed" {
 			return nil, fmt.Errorf("the node state %.40q is not idle, alloc, mix, drain, draining, drained, down, unknown or maint", word)
 		}
-		if ranks = append(ranks, rank); name == "drain" {
+		ranks = append(ranks, rank)
+		if name == "drain" {
 			ranks = append(ranks, rank-1)
 		}
 	}

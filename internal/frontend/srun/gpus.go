@@ -46,9 +46,11 @@ func (w *words) readGPUs() error {
 	if g.PerTask > 0 && g.TasksPer > 0 {
 		return errors.New("--ntasks-per-gpu does not go with --gpus-per-task")
 	}
-	if g.None = g.None && !g.Asks(); w.Tasks+w.PerNode == 0 && g.PerTask+g.TasksPer > 0 {
+	g.None = g.None && !g.Asks()
+	if w.Tasks+w.PerNode == 0 && g.PerTask+g.TasksPer > 0 {
 		tasksFor := func(gpus int) int { return min(gpus*max(1, g.TasksPer)/max(1, g.PerTask), mostGPUs) }
-		if w.Tasks = tasksFor(g.Total); w.Tasks == 0 {
+		w.Tasks = tasksFor(g.Total)
+		if w.Tasks == 0 {
 			w.PerNode = tasksFor(g.PerNode)
 		}
 	}

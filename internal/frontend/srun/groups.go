@@ -19,7 +19,8 @@ func parseLines(args []string) (lines []*words, err error) {
 	var common []string
 	for more := true; more; {
 		end := slices.Index(args, ":")
-		if more = end >= 0; !more {
+		more = end >= 0
+		if !more {
 			end = len(args)
 		}
 		w, err := parseOptions(slices.Concat(common, args[:end]))
@@ -38,7 +39,8 @@ func parseLines(args []string) (lines []*words, err error) {
 		if len(w.Args) > 0 {
 			command = w.Args
 		}
-		if w.Args = command; len(command) == 0 {
+		w.Args = command
+		if len(command) == 0 {
 			return nil, errNoCommand
 		}
 		if w.MPI != lines[0].MPI {

@@ -102,7 +102,8 @@ func (o option) define(flags *pflag.FlagSet, w *words, text string) {
 		return nil
 	})
 	flag := flags.Lookup(name)
-	if flag.Hidden = true; !strings.HasSuffix(text, "=") {
+	flag.Hidden = true
+	if !strings.HasSuffix(text, "=") {
 		flag.NoOptDefVal = present
 	}
 }

@@ -122,10 +122,12 @@ func (w *words) readNodes() (err error) {
 
 func (w *words) readModes() (err error) {
 	order := sbatch.OrderOf(w.distribution)
-	if w.Cyclic = order == "cyclic"; !slices.Contains(sbatch.Orders, order) {
+	w.Cyclic = order == "cyclic"
+	if !slices.Contains(sbatch.Orders, order) {
 		return fmt.Errorf("--distribution=%.40q cannot be honoured: give block or cyclic", w.distribution)
 	}
-	if w.Append = w.openMode == "append"; !slices.Contains([]string{"", "append", "truncate"}, w.openMode) {
+	w.Append = w.openMode == "append"
+	if !slices.Contains([]string{"", "append", "truncate"}, w.openMode) {
 		return fmt.Errorf("--open-mode=%.40q is neither append nor truncate", w.openMode)
 	}
 	w.Overlap = w.Overlap || slices.ContainsFunc([]string{"overcommit", "oversubscribe", "external-launcher"}, w.flags.Changed) ||

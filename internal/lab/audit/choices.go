@@ -264,7 +264,8 @@ func (h *history) delayed(lines map[string]*timeline, high *job, low *tenant) (d
 			return never, false
 		}
 		at, crowded := h.delayed(lines, &as, low)
-		if due = max(due, at); !crowded {
+		due = max(due, at)
+		if !crowded {
 			return never, false
 		}
 	}

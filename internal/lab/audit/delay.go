@@ -133,7 +133,8 @@ func (h *history) roomAt(line *timeline, n need, low *tenant) float64 {
 		if t.order >= low.order || t.job == low.job {
 			continue
 		}
-		if free -= h.takenBy(t, n); free < n.nodes {
+		free -= h.takenBy(t, n)
+		if free < n.nodes {
 			return max(room, t.latestEnd(low.Start)+padding)
 		}
 	}

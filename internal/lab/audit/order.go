@@ -103,7 +103,8 @@ func (h *history) checkPriorities(v *Verdict, alike []*waiter) {
 		levels = append(levels, w.Priority)
 	}
 	slices.Sort(levels)
-	if levels = slices.Compact(levels); len(levels) == 1 {
+	levels = slices.Compact(levels)
+	if len(levels) == 1 {
 		return
 	}
 	byReady := slices.SortedStableFunc(slices.Values(alike), func(a, b *waiter) int { return cmp.Compare(a.ready, b.ready) })

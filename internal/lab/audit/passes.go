@@ -27,7 +27,8 @@ func (h *history) checkPasses(v *Verdict) (entries int) {
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for i, sample := range samples {
 		entries += len(sample.Plan.GetEntries())
-		if seen[i] = wellFormed(sample.Plan); seen[i] != nil {
+		seen[i] = wellFormed(sample.Plan)
+		if seen[i] != nil {
 			continue
 		}
 		workers.Go(func() error {

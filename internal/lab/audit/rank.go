@@ -26,7 +26,8 @@ func inRankOrder(entries []*wire.Pass_Entry) error {
 					return fmt.Errorf("job %d ranks before job %d, %s", at.last.Job, e.Job, why)
 				}
 			}
-			if at.last = e; level == len(e.Owner) {
+			at.last = e
+			if level == len(e.Owner) {
 				break
 			}
 			if at.below == nil {

@@ -112,7 +112,8 @@ func (r *Report) String() string {
 }
 
 func (v *Verdict) violate(format string, args ...any) {
-	if v.Violations++; len(v.Examples) < maxExamples {
+	v.Violations++
+	if len(v.Examples) < maxExamples {
 		v.Examples = append(v.Examples, fmt.Sprintf(format, args...))
 	}
 }

@@ -39,7 +39,8 @@ func (p *player) loadBacklog(ctx context.Context, lines []*trace.Line) {
 		} else {
 			p.send(ctx, batch[0])
 		}
-		if done += len(batch); time.Since(shown) > progressGap || done == len(lines) {
+		done += len(batch)
+		if time.Since(shown) > progressGap || done == len(lines) {
 			shown = time.Now()
 			fmt.Fprintf(p.progress, "Sent %d of the backlog's %d lines in %.1f s.\n", done, len(lines), time.Since(began).Seconds())
 		}

@@ -129,7 +129,8 @@ func (p *player) play(ctx context.Context, t *trace.Trace) error {
 			p.send(ctx, l)
 		}
 	}
-	if p.stopped = p.zero.Add(core.DurationOf(t.Stop)); !p.sleepUntil(playing, p.stopped) {
+	p.stopped = p.zero.Add(core.DurationOf(t.Stop))
+	if !p.sleepUntil(playing, p.stopped) {
 		p.stopped = p.now()
 	}
 	stop()

@@ -167,7 +167,8 @@ func (a asker) Get(numbers []uint64) ([]*tuttiv1.Summary, error) {
 	for i, number := range numbers {
 		calls.Go(func() error {
 			job, e := exchange(ctx, a.player, changeWait, number, a.client().Peek)
-			if jobs[i] = job.GetSummary(); e.Err != nil && connect.CodeOf(e.Err) != connect.CodeNotFound {
+			jobs[i] = job.GetSummary()
+			if e.Err != nil && connect.CodeOf(e.Err) != connect.CodeNotFound {
 				return e.Err
 			}
 			return nil

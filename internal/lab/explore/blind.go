@@ -42,8 +42,10 @@ func findBlindness(faults []record.Fault, groups int) *blindness {
 			if f.Fault != trace.Skew || f.Who == trace.OneAgent || f.At+f.For < cut.At-savedEvery {
 				continue
 			}
-			if b.most += math.Abs(f.By); f.At <= booted {
-				if skewed[f.Target]++; whole(f) || skewed[f.Target] > 1 {
+			b.most += math.Abs(f.By)
+			if f.At <= booted {
+				skewed[f.Target]++
+				if whole(f) || skewed[f.Target] > 1 {
 					wrong[f.Target] = true
 				}
 			}

@@ -99,7 +99,8 @@ func (r *bridgedRun) play(seed uint64, log io.Writer) error {
 	if seed&choiceSeeds != 0 {
 		r.addChoices(dice{rand.New(rand.NewPCG(seed, 7))})
 	}
-	if r.rough = r.chance(0.85); r.rough {
+	r.rough = r.chance(0.85)
+	if r.rough {
 		r.planFaults()
 	}
 	r.sim.RunUntil(bridgedArrivals + 100)
@@ -226,7 +227,8 @@ func (r *bridgedRun) poll(w *bridgedWorkflow) {
 	r.sim.Call(core.ParentGroup, "admin", &tuttiv1.GetRequest{Id: w.id, SkipEstimates: true}, func(answer proto.Message, err error) {
 		if err == nil {
 			state := answer.(*tuttiv1.GetResponse).Job.Summary.State
-			if w.answers = append(w.answers, bridgedAnswer{asked, r.clock.Now(), state}); jobspec.Finished(state) {
+			w.answers = append(w.answers, bridgedAnswer{asked, r.clock.Now(), state})
+			if jobspec.Finished(state) {
 				return
 			}
 		}

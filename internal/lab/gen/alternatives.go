@@ -25,7 +25,8 @@ func AddAlternatives(s *site.Site, t *trace.Trace, workflows, jobs float64, seed
 			share = jobs
 		}
 		if given[shared] == nil {
-			if given[shared] = l.Pieces; d.chance(share) {
+			given[shared] = l.Pieces
+			if d.chance(share) {
 				given[shared] = d.withAlternative(s, l.Pieces)
 			}
 		}

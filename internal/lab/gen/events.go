@@ -89,7 +89,8 @@ func (g *generator) faults() (lines []*trace.Line) {
 		}
 		l := &trace.Line{At: milli(at), Fault: g.FaultKinds[g.IntN(len(g.FaultKinds))], For: milli(g.spread(1, 40))}
 		// Every workflow needs the parent, so it takes more than its share.
-		if l.Target = ready[g.IntN(len(ready))]; g.chance(0.25) {
+		l.Target = ready[g.IntN(len(ready))]
+		if g.chance(0.25) {
 			l.Target = ready[len(ready)-1]
 		}
 		whos := []string{trace.Leader, trace.Leader, trace.Follower, trace.AllReplicas, trace.OneAgent, trace.WholeCluster}
@@ -101,7 +102,8 @@ func (g *generator) faults() (lines []*trace.Line) {
 		case l.Target == trace.Parent:
 			whos = whos[:4]
 		}
-		if l.Who = whos[g.IntN(len(whos))]; l.Fault == trace.Skew {
+		l.Who = whos[g.IntN(len(whos))]
+		if l.Fault == trace.Skew {
 			l.By = []float64{-300, -10, -2, 2, 10, 300}[g.IntN(6)]
 		}
 		if len(g.site.Replicas(l.Group(g.site))) >= 3 || l.Who != trace.Follower && len(whos) > 3 {

@@ -29,7 +29,8 @@ func (b *Builder) ReadFinals(ask Asker) error {
 				continue
 			}
 			read[j.Id] = true
-			if b.Name(j.Name, cmp.Or(j.ArrayId, j.Id)); j.ArrayId == 0 {
+			b.Name(j.Name, cmp.Or(j.ArrayId, j.Id))
+			if j.ArrayId == 0 {
 				b.Final(j.Name, j.State)
 			} else if j.ArrayId != j.Id {
 				b.Final(trace.TaskName(j.Name, int(j.ArrayIndex)), j.State)

@@ -180,7 +180,8 @@ func (f *finisher) run(group []*share) Run {
 		end, outcome = max(end, s.end), min(outcome, slices.Index(outcomes, s.outcome))
 		names = append(names, expand(s.nodes)...)
 	}
-	if r.Count, r.Outcome = len(names), outcomes[outcome]; len(group) > 1 {
+	r.Count, r.Outcome = len(names), outcomes[outcome]
+	if len(group) > 1 {
 		slices.Sort(names)
 		r.Nodes = hostlist.Compress(names)
 	}

@@ -38,7 +38,8 @@ func (r *run) agreements() Agreements {
 	var notice, lastNotice, promiseError, estimateError []float64
 	for _, j := range r.jobs {
 		if j.coupled() && j.Due >= 0 {
-			if timed++; j.Answer == record.Promised {
+			timed++
+			if j.Answer == record.Promised {
 				atOnce++
 			}
 		}
@@ -60,7 +61,8 @@ func (r *run) agreements() Agreements {
 				a.Withdrawn++
 			}
 		}
-		if moves, a.MaxMoves = moves+moved, max(a.MaxMoves, moved); start == never {
+		moves, a.MaxMoves = moves+moved, max(a.MaxMoves, moved)
+		if start == never {
 			continue
 		}
 		notice, lastNotice = append(notice, start-j.promises[0].At), append(lastNotice, start-last.At)

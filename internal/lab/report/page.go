@@ -90,7 +90,8 @@ func (s *Summary) bars() (kinds [][]bar) {
 		var bars []bar
 		var longest Seconds
 		for _, w := range rows {
-			if longest = max(longest, w.Wait.Mean); w.Uncoupled != nil {
+			longest = max(longest, w.Wait.Mean)
+			if w.Uncoupled != nil {
 				longest = max(longest, w.Uncoupled.Mean)
 			}
 		}

@@ -59,7 +59,8 @@ func spreadOf(values []float64) Spread {
 	}
 	slices.Sort(values)
 	for _, v := range values {
-		if s.Mean += Seconds(v / float64(s.Count)); v == never {
+		s.Mean += Seconds(v / float64(s.Count))
+		if v == never {
 			s.Failed++
 		}
 	}

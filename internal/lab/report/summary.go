@@ -64,7 +64,8 @@ func Summarize(rec, uncoupled *record.Record) *Summary {
 	s.Passed = s.Audit.OK()
 	first, last := never, -never
 	for _, submit := range rec.Submits {
-		if s.Answers[submit.Answer]++; s.Trouble == "" {
+		s.Answers[submit.Answer]++
+		if s.Trouble == "" {
 			s.Trouble = submit.Error
 		}
 		if submit.Due < 0 {

@@ -59,7 +59,8 @@ func (r *run) waits() (rows []Wait) {
 				if j.coupled() != (kind == "workflows") || !g.has(j) || j.eligible() >= min(r.stop, j.cancelled) {
 					continue
 				}
-				if waits = append(waits, max(0, r.waitEnd(j)-j.eligible())); r.waitEnd(j) == r.stop {
+				waits = append(waits, max(0, r.waitEnd(j)-j.eligible()))
+				if r.waitEnd(j) == r.stop {
 					row.Unstarted++
 				}
 			}

@@ -98,7 +98,8 @@ func (l *loop) advanceTouched() {
 	l.spare = touched
 	for _, a := range touched {
 		a.touched = false
-		if l.rounds++; l.rounds > maxRounds {
+		l.rounds++
+		if l.rounds > maxRounds {
 			l.fail("%s keeps working while no time passes", a.name)
 			break
 		}

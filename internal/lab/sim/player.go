@@ -147,7 +147,8 @@ func (s *Sim) list(line *trace.Line) {
 			if failure == nil {
 				failure = e.Err
 			}
-			if left--; left == 0 {
+			left--
+			if left == 0 {
 				e.Err = failure
 				s.builder.Listed(line, e, jobs)
 			}

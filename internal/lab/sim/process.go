@@ -101,7 +101,8 @@ func (p *process) start() {
 func (p *process) kill() {
 	p.downs++
 	l := p.life
-	if p.life = nil; p.disk != nil {
+	p.life = nil
+	if p.disk != nil {
 		p.disk.crash()
 	} else if l != nil {
 		p.sim.builder.AgentKilled(p.addr.Peer, p.sim.now)
@@ -120,7 +121,8 @@ func (p *process) shutDown() {
 }
 
 func (p *process) revive() {
-	if p.downs--; p.downs == 0 {
+	p.downs--
+	if p.downs == 0 {
 		p.sim.logf("%s starts", p.actor.name)
 		p.start()
 	}
@@ -137,7 +139,8 @@ func (p *process) exit(err error) {
 }
 
 func (p *process) resume() {
-	if p.pauses--; p.pauses > 0 || p.life == nil {
+	p.pauses--
+	if p.pauses > 0 || p.life == nil {
 		return
 	}
 	l := p.life

@@ -58,7 +58,8 @@ func Load(path string, s *site.Site, o Options) (*trace.Trace, *Notes, error) {
 			t.Lines = append(t.Lines, line)
 		}
 	}
-	if c.Notes.Jobs = len(t.Lines); len(t.Lines) == 0 {
+	c.Notes.Jobs = len(t.Lines)
+	if len(t.Lines) == 0 {
 		return nil, nil, fmt.Errorf("%s: no line gives a job that %s can run%s", path, c.home.Name, c.Skipped.describe("skipped"))
 	}
 	first, longest := t.Lines[0].At, 0.0
@@ -67,7 +68,8 @@ func Load(path string, s *site.Site, o Options) (*trace.Trace, *Notes, error) {
 		longest = max(longest, line.Limit)
 	}
 	// The last jobs need time to wait, and then to run.
-	if t.Stop = t.Lines[len(t.Lines)-1].At + 2*longest; t.Stop > trace.MaxSeconds {
+	t.Stop = t.Lines[len(t.Lines)-1].At + 2*longest
+	if t.Stop > trace.MaxSeconds {
 		return nil, nil, fmt.Errorf("%s: the submit times span more than %.0f s", path, trace.MaxSeconds)
 	}
 	return t, c.Notes, nil

@@ -54,7 +54,8 @@ func parse(path string, notes *Notes) (*log, error) {
 		}
 		data, _, _ := strings.Cut(string(text), ";")
 		e, fault := parseEntry(strings.Fields(data))
-		if e.line = number; fault != "" {
+		e.line = number
+		if fault != "" {
 			notes.Skipped.add(fault, number)
 		} else {
 			l.entries = append(l.entries, e)

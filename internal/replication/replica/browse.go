@@ -26,7 +26,8 @@ func (h *host) browse() {
 		var err error
 		view := r.store.View()
 		r.config.World.Background(func() { response, err = b.read(view) }, func() {
-			if view.Close(); !h.closed {
+			view.Close()
+			if !h.closed {
 				h.outputs.give(replyOf(b.call, response, err))
 			}
 		})

@@ -64,7 +64,8 @@ func Open(config Config) (*Replica, error) {
 			Log: config.Log, TrustDisk: config.TrustDisk, LogBytes: cmp.Or(config.LogBytes, defaultLogBytes),
 		}),
 	}
-	if r.readLayouts(); r.outdated {
+	r.readLayouts()
+	if r.outdated {
 		return nil, errors.Join(errOutdated, data.Close())
 	}
 	data.Watch(watcher{r})

@@ -33,7 +33,8 @@ func (h *host) follows(table byte) bool {
 // follow reports whether the followed tables are as the store has applied them.
 func (h *host) follow() bool {
 	if h.followed == nil && h.replica.store.SavedApplied() >= h.since {
-		if h.replica.readLayouts(); !h.replica.outdated {
+		h.replica.readLayouts()
+		if !h.replica.outdated {
 			h.followed = h.load(true)
 		}
 	}
@@ -62,7 +63,8 @@ func (h *host) replay(changes []*wire.RowChange) {
 	follower, ok := h.scheduler.(core.Follower)
 	for _, change := range changes {
 		if ok && follower.Follows(change.Key[0]) {
-			if follower.Unload(core.Key(change.Key)); !change.Remove {
+			follower.Unload(core.Key(change.Key))
+			if !change.Remove {
 				h.loadRow(change, h.decode(change))
 			}
 		}

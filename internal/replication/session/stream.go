@@ -98,7 +98,8 @@ func (o *outbox) stuckAt() core.Time {
 
 // next returns a chunk to send now, or nil.
 func (o *outbox) next(now core.Time) *chunk {
-	if o.resend = max(o.resend, o.acked+1); o.resend < o.resendEnd {
+	o.resend = max(o.resend, o.acked+1)
+	if o.resend < o.resendEnd {
 		c := o.flight[o.resend-o.acked-1]
 		o.resend++
 		c.sentAt = now
@@ -143,7 +144,8 @@ func (o *outbox) cut() *chunk {
 	}
 	c.bytes = min(len(o.rest), SegmentBytes)
 	c.fragment, o.rest = o.rest[:c.bytes], o.rest[c.bytes:]
-	if c.more = len(o.rest) > 0; !c.more {
+	c.more = len(o.rest) > 0
+	if !c.more {
 		o.rest = nil
 	}
 	return c

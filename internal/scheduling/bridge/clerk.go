@@ -86,7 +86,8 @@ func (c *clerk) scan(errands []errand, results []error) {
 	var failure error
 	c.env.Background(func() {
 		var s *Scan
-		if s, failure = slurm.Scan(); failure == nil {
+		s, failure = slurm.Scan()
+		if failure == nil {
 			v = newView(s, name, began)
 		}
 	}, func() {

@@ -16,7 +16,8 @@ func (b *book) Hold(m *wire.Hold) {
 	switch {
 	case b.obstacle() != "":
 	case h == nil && b.standing[m.Part.Job] == nil && len(b.standing) < maxHolds && len(m.Tasks) == len(m.Part.Pieces):
-		if made.Reservation = b.reserve(m); made.Reservation != nil {
+		made.Reservation = b.reserve(m)
+		if made.Reservation != nil {
 			h = b.add(&rows.BridgeHold{Part: m.Part, Attempt: m.Attempt, Tasks: m.Tasks})
 			h.number(made.Reservation)
 		}
@@ -24,7 +25,8 @@ func (b *book) Hold(m *wire.Hold) {
 	case h.row.Phase == launched:
 		made.Reservation = h.row.Committed.Reservation
 	default:
-		if made.Reservation = b.reserve(m); made.Reservation != nil {
+		made.Reservation = b.reserve(m)
+		if made.Reservation != nil {
 			h.number(made.Reservation)
 		}
 	}

@@ -44,7 +44,8 @@ func (l *line) dropProbe(spec *wire.Part) {
 		return
 	}
 	p := l.probes[probeFor(spec).Label]
-	if p.parts--; p.parts == 0 {
+	p.parts--
+	if p.parts == 0 {
 		delete(l.probes, p.job.Label)
 		l.changed = true
 	}

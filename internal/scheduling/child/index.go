@@ -74,12 +74,14 @@ func (x *jobIndex) add(j *job) {
 func (x *jobIndex) remove(j *job) {
 	number, offset := pageOf(j.ID)
 	p, own := x.pages[number], x.byUser[j.spec.User]
-	if p[offset] = nil; *p == (page{}) {
+	p[offset] = nil
+	if *p == (page{}) {
 		delete(x.pages, number)
 	}
 	jobs, last := *own, len(*own)-1
 	jobs[j.index], jobs[last].index = jobs[last], j.index
-	if jobs[last], *own = nil, jobs[:last]; last == 0 {
+	jobs[last], *own = nil, jobs[:last]
+	if last == 0 {
 		delete(x.byUser, j.spec.User)
 	}
 	x.count--

@@ -63,7 +63,8 @@ func (c *Child) submitJob(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket,
 	}
 	j := newJob(c.cluster, row)
 	c.addJob(j)
-	if c.saveJob(j); !j.queued() {
+	c.saveJob(j)
+	if !j.queued() {
 		return
 	}
 	c.planner.Add(&j.Entry)

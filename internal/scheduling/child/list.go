@@ -25,7 +25,8 @@ func (c *Child) serveList(call *core.Call, request *tuttiv1.ListRequest) {
 	// news is about to come need be looked at again.
 	waiting := 1
 	answer := func() {
-		if waiting--; waiting == 0 {
+		waiting--
+		if waiting == 0 {
 			c.describe(call, views, request.SkipEstimates, func(o outlook) proto.Message { return listing(views, o, request.Pieces) })
 		}
 	}
@@ -59,7 +60,8 @@ func (c *Child) inSlices(jobs []*job, done func(), visit func(*job)) {
 		for _, j := range jobs[:count] {
 			visit(j)
 		}
-		if jobs = jobs[count:]; len(jobs) > 0 {
+		jobs = jobs[count:]
+		if len(jobs) > 0 {
 			c.env.Background(func() {}, next)
 		} else {
 			done()

@@ -53,7 +53,8 @@ func (c *Child) Decode(key core.Key, value []byte) func() error {
 	}
 	j := newJob(c.cluster, row)
 	return func() error {
-		switch c.addJob(j); {
+		c.addJob(j)
+		switch {
 		case j.queued():
 			c.planner.Add(&j.Entry)
 		case row.Until != 0:

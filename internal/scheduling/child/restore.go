@@ -31,7 +31,8 @@ func Restore(key core.Key, value []byte, skip uint64) (_ []byte, keep bool, err 
 		if err := proto.Unmarshal(value, row); err != nil {
 			return nil, false, err
 		}
-		if row.Restored = row.Until != 0; !row.Restored {
+		row.Restored = row.Until != 0
+		if !row.Restored {
 			row.Attempt++
 		}
 		value, err = proto.Marshal(row)

@@ -83,7 +83,8 @@ func (c *Child) tendLater() {
 	if next != core.Never && (c.unsure || next <= now && c.env.Guessing()) {
 		next = now.Add(guessPoll)
 	}
-	if c.timers.Stop(&c.tending); next != core.Never {
+	c.timers.Stop(&c.tending)
+	if next != core.Never {
 		c.timers.Set(&c.tending, next, c.tend)
 	}
 }

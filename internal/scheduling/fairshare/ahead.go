@@ -27,7 +27,8 @@ func (b *byLength) upTo(length int64) (cost int64) {
 func (item *Item[T]) count(cost int64) {
 	item.Owner.byLength[doubling(item.Length)] += cost
 	work := item.Owner.tree.work
-	if work[item.Priority] += cost; work[item.Priority] == 0 {
+	work[item.Priority] += cost
+	if work[item.Priority] == 0 {
 		delete(work, item.Priority)
 	}
 }
@@ -63,7 +64,8 @@ type ownTally struct {
 func (t *Tally[T]) Next(item *Item[T]) Ahead {
 	own := t.own[item.Owner]
 	if own == nil {
-		if own = (&ownTally{}); t.own == nil {
+		own = (&ownTally{})
+		if t.own == nil {
 			t.own = map[*Node[T]]*ownTally{}
 		}
 		t.own[item.Owner] = own

@@ -46,7 +46,8 @@ func (q *queue[T]) holds(item *Item[T], b, i int) bool {
 
 // find is search for an item that must be there.
 func (q *queue[T]) find(item *Item[T]) (b, i int) {
-	if b, i = q.search(item); !q.holds(item, b, i) {
+	b, i = q.search(item)
+	if !q.holds(item, b, i) {
 		panic("fairshare: the item is not queued")
 	}
 	return b, i
@@ -92,7 +93,8 @@ func (q *queue[T]) insert(item *Item[T], era uint64) (first bool) {
 func (q *queue[T]) remove(item *Item[T], era uint64) (first bool) {
 	b, i := q.find(item)
 	k := q.own(b, era)
-	if k.items, k.cost = slices.Delete(k.items, i, i+1), k.cost-item.Cost; len(k.items) == 0 {
+	k.items, k.cost = slices.Delete(k.items, i, i+1), k.cost-item.Cost
+	if len(k.items) == 0 {
 		q.blocks = slices.Delete(q.blocks, b, b+1)
 	}
 	return b == 0 && i == 0

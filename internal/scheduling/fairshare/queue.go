@@ -79,7 +79,8 @@ func (item *Item[T]) Dequeue() {
 	}
 	member.addQueued(-item.Cost)
 	item.count(-item.Cost)
-	if priorities[item.Priority]--; priorities[item.Priority] == 0 {
+	priorities[item.Priority]--
+	if priorities[item.Priority] == 0 {
 		delete(priorities, item.Priority)
 	}
 }

@@ -154,7 +154,8 @@ func (f *Fleet) Thaw(allow func(r *Run, wanted time.Duration) time.Duration) {
 	thawing := f.thawing
 	f.thawing = nil
 	for _, r := range thawing {
-		if r.thawing = false; r.decided() {
+		r.thawing = false
+		if r.decided() {
 			continue
 		}
 		allowed := int64(allow(r, time.Duration(r.row.Frozen).Truncate(overtimeStep)+overtimeStep))

@@ -190,7 +190,8 @@ func (p *pool) bestBin(lot, n int) *bin {
 	var largest *bin
 	for _, shelf := range p.shelves[lot][1:] {
 		if len(shelf) > 0 {
-			if largest = shelf[len(shelf)-1]; int(largest.count) >= n {
+			largest = shelf[len(shelf)-1]
+			if int(largest.count) >= n {
 				break
 			}
 		}

@@ -118,7 +118,8 @@ func (f *Fleet) Go(id RunID, meeting *wire.Meeting) {
 	case r.Going:
 		return
 	}
-	if r.row.Meeting = meeting; meeting == nil {
+	r.row.Meeting = meeting
+	if meeting == nil {
 		r.row.Meeting = &wire.Meeting{}
 	}
 	f.save(r)

@@ -43,7 +43,8 @@ func (f *Fleet) correctGroups(r *Run, groups []*wire.NodeList) {
 func (f *Fleet) hearEndpoint(s *share, endpoint *wire.Endpoint) {
 	if s.endpoint == nil {
 		s.endpoint = cmp.Or(endpoint, &wire.Endpoint{Trouble: "its agent runs no commands for this job"})
-		if s.run.endpoints++; s.run.endpoints >= len(s.run.shares) {
+		s.run.endpoints++
+		if s.run.endpoints >= len(s.run.shares) {
 			f.sendRoster(s.run)
 		}
 	}

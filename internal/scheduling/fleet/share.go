@@ -107,7 +107,8 @@ func (f *Fleet) assign(s, owner *share) {
 // count adds a share's nodes to its run's Take, or removes them.
 func (f *Fleet) count(s *share, counted bool) {
 	step := int32(-1)
-	if s.counted = counted; counted {
+	s.counted = counted
+	if counted {
 		step = 1
 	}
 	take := slices.Clone(s.run.Take)

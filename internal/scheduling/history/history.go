@@ -113,7 +113,8 @@ func (s *search) visit(key, value []byte) bool {
 		}
 	}
 	var job *tuttiv1.Summary
-	if job, s.err = s.Summarize(value); s.err == nil && job.Ended >= s.request.Since && jobspec.Matches(s.request, job) {
+	job, s.err = s.Summarize(value)
+	if s.err == nil && job.Ended >= s.request.Since && jobspec.Matches(s.request, job) {
 		s.page.Jobs = append(s.page.Jobs, job)
 	}
 	return s.err == nil

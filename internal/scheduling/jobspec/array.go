@@ -88,7 +88,8 @@ func parseRange(text string) (first, last, step uint64, err error) {
 	last, step = first, 1
 	if ranged {
 		to, by, stepped := strings.Cut(rest, ":")
-		if last = number(to); stepped {
+		last = number(to)
+		if stepped {
 			step = number(by)
 		}
 	}

@@ -52,7 +52,8 @@ func inOption(n int, err error) error {
 func checkCombinations(pieces []*tuttiv1.Piece) error {
 	count := 1
 	for _, piece := range pieces {
-		if count *= 1 + len(piece.Or); count > MaxCombinations {
+		count *= 1 + len(piece.Or)
+		if count > MaxCombinations {
 			return fmt.Errorf("the pieces' alternatives make over %d combinations, which is the limit", MaxCombinations)
 		}
 	}
@@ -108,7 +109,8 @@ func checkChoices(s *site.Site, pieces []*tuttiv1.Piece) error {
 // piece's, and only shorter ones keep their own.
 func tidy(spec *tuttiv1.JobSpec) {
 	for option := range EveryOption(spec.Pieces) {
-		if option.Alternative = 0; !HasRange(option) {
+		option.Alternative = 0
+		if !HasRange(option) {
 			option.MaxNodes = 0
 		}
 	}
@@ -118,7 +120,8 @@ func tidy(spec *tuttiv1.JobSpec) {
 		return
 	}
 	for _, piece := range spec.Pieces {
-		if piece.Limit = LimitOf(spec, piece); piece.Limit == longest {
+		piece.Limit = LimitOf(spec, piece)
+		if piece.Limit == longest {
 			piece.Limit = 0
 		}
 	}

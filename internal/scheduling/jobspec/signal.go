@@ -55,7 +55,8 @@ func ParseWarning(text string) (*tuttiv1.Warning, error) {
 		if !slices.Contains([]string{"B", "R", "BR", "RB"}, flags) {
 			return nil, errors.New("give [B:]signal[@seconds], as in B:USR1@300")
 		}
-		if text = rest; flags != "R" {
+		text = rest
+		if flags != "R" {
 			warning.Signal.Target = tuttiv1.Signal_TARGET_SCRIPT
 		}
 	}

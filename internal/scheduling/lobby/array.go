@@ -127,7 +127,8 @@ func (l *Lobby) taskEnded(a *array, job Job) {
 	if job.Ticket.Outside == 0 {
 		a.inside--
 	}
-	if add(a.row.Over, job); finished(a.row.Over) < a.row.Tasks {
+	add(a.row.Over, job)
+	if finished(a.row.Over) < a.row.Tasks {
 		l.save(a)
 		l.fillSoon(a)
 		return

@@ -104,7 +104,8 @@ func (q *inquiry) keep(id uint64, f Facts) error {
 	for _, run := range q.found[id].runs {
 		q.kept += len(run.Output) + len(run.Error)
 	}
-	if q.kept += proto.Size(q.found[id].Details); q.kept > maxDetails {
+	q.kept += proto.Size(q.found[id].Details)
+	if q.kept > maxDetails {
 		return errTooLong
 	}
 	return nil

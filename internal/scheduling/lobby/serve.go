@@ -72,7 +72,8 @@ func (l *Lobby) describe(a *array) *tuttiv1.Job {
 			a.waiting = true
 		}
 		// The task that is nearest to starting speaks for the rest.
-		if add(tally, job); !jobspec.Finished(job.State) && (next == nil || Open(job.Ticket) && !Open(next.Ticket)) {
+		add(tally, job)
+		if !jobspec.Finished(job.State) && (next == nil || Open(job.Ticket) && !Open(next.Ticket)) {
 			next = new(job)
 		}
 	}
@@ -144,7 +145,8 @@ func (l *Lobby) Expand(ids []uint64) ([]uint64, error) {
 			jobs = append(jobs, id)
 			continue
 		}
-		if tasks += int(a.row.Tasks); tasks > maxExpanded {
+		tasks += int(a.row.Tasks)
+		if tasks > maxExpanded {
 			return nil, connect.Errorf(connect.CodeInvalidArgument, "these arrays have over %d tasks in all: ask about fewer at a time", maxExpanded)
 		}
 		for place := range int(a.row.Tasks) {

@@ -26,7 +26,8 @@ func (l *Lobby) ended(id uint64, state tuttiv1.State) {
 		return
 	}
 	w.end = &wire.JobNews_End{Job: id, State: state}
-	if l.ends = append(l.ends, w); len(l.ends) == 1 {
+	l.ends = append(l.ends, w)
+	if len(l.ends) == 1 {
 		l.timers.Set(&l.drain, l.env.Now(), l.passOnEnds)
 	}
 }

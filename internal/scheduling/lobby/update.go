@@ -124,7 +124,8 @@ func (l *Lobby) checkHold(c *rows.Change, named uint64, ids []uint64) error {
 func (l *Lobby) setHold(id uint64, hold tuttiv1.Cause, by string) {
 	job, _ := l.host.Live(id)
 	t, a := revised(job.Ticket), l.arrays[job.Ticket.GetArray()]
-	if t.Hold = hold; hold == 0 {
+	t.Hold = hold
+	if hold == 0 {
 		t.Tries, t.LastTry = 0, ""
 		l.host.Note(id, "released by "+by)
 	} else {

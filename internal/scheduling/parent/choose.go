@@ -185,12 +185,14 @@ func (p *Parent) noteQuotes(w *workflow, r *round, o outlook) (passOver bool) {
 		return false
 	}
 	c, now := w.menu.combinationAsked(r), p.env.Now()
-	if c.quoted, c.expires = o, now.Add(quotedLife); w.decided() {
+	c.quoted, c.expires = o, now.Add(quotedLife)
+	if w.decided() {
 		return false
 	}
 	if w.ordinary() {
 		// Holds that its quote did not know of have taken the room. A later start would be a promise.
-		if passOver = o.firm && o.start > now.Add(core.StartWindow); passOver {
+		passOver = o.firm && o.start > now.Add(core.StartWindow)
+		if passOver {
 			w.pausedUntil = now.Add(clockPeriod)
 		}
 		return passOver

@@ -63,7 +63,8 @@ func (w *workflow) outlookOr(o outlook) outlook {
 // getWithEstimate answers call after asking the children afresh. Calls that
 // arrive meanwhile share the answer, so polling costs the children little.
 func (p *Parent) getWithEstimate(call *core.Call, w *workflow) {
-	if w.askers = append(w.askers, call); len(w.askers) > 1 {
+	w.askers = append(w.askers, call)
+	if len(w.askers) > 1 {
 		return
 	}
 	p.probe(w.parts, p.env.Now().Add(answerPatience), func(pl *poll) {

@@ -56,7 +56,8 @@ func (p *Parent) task(w *workflow, piece int) *wire.Task {
 func (p *Parent) tasks(w *workflow, spec *tuttiv1.JobSpec, pt *part) (tasks []*wire.Task) {
 	for _, piece := range pt.pieces {
 		task := p.lobby.Task(spec, w.row.Ticket, piece)
-		if task.FalseStarts = w.row.FalseStarts; w.menu != nil {
+		task.FalseStarts = w.row.FalseStarts
+		if w.menu != nil {
 			task.Alternative, task.Where = spec.Pieces[piece].Alternative, jobspec.Where(spec)
 		}
 		tasks = append(tasks, task)

@@ -71,7 +71,8 @@ func (w *workflow) applyChanges() {
 // promised a later start than a lower one on any of its clusters agrees a new start.
 func (p *Parent) passLowerHolds() {
 	raised := p.raised
-	if p.raised = nil; len(raised) == 0 {
+	p.raised = nil
+	if len(raised) == 0 {
 		return
 	}
 	first := core.Never

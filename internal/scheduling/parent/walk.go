@@ -48,7 +48,8 @@ func (p *Parent) walkOn() {
 	ws := &p.walks
 	for len(ws.line) > 0 && ws.spent < walkSlice {
 		w := ws.line[0]
-		if w.after = w.link.workflows.after(w.after); w.after == 0 {
+		w.after = w.link.workflows.after(w.after)
+		if w.after == 0 {
 			ws.line = ws.line[1:]
 			w.done()
 			continue

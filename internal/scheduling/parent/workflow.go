@@ -121,7 +121,8 @@ func (p *Parent) splitParts(id uint64, spec *tuttiv1.JobSpec, pieces []*tuttiv1.
 // admit adds a workflow to the indexes. The caller gives it a row and shows it.
 func (p *Parent) admit(s *rows.ParentSubmission) *workflow {
 	w := &workflow{id: s.Job, asked: s.Spec, submitted: core.Time(s.Submitted)}
-	if w.menu = p.newMenu(w.id, w.asked, w.submitted); w.menu == nil {
+	w.menu = p.newMenu(w.id, w.asked, w.submitted)
+	if w.menu == nil {
 		w.parts = p.splitParts(w.id, w.asked, w.asked.Pieces, w.submitted)
 	}
 	w.applyChoice()
@@ -138,7 +139,8 @@ func (p *Parent) admit(s *rows.ParentSubmission) *workflow {
 	}
 	for _, pt := range w.ways() {
 		pt.link.workflows.add(w.id)
-		if pt.session = pt.link.session; w.menu != nil {
+		pt.session = pt.link.session
+		if w.menu != nil {
 			pt.link.ways[w.id] = append(pt.link.ways[w.id], pt)
 		}
 	}

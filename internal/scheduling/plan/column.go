@@ -118,7 +118,8 @@ func (c *column) search(nodes int32, notBefore, notAfter, length int64) int64 {
 	for at := c.locate(start); start <= notAfter && start != Never; {
 		var opens int64
 		at, opens = c.firstWith(nodes, at, notAfter)
-		if start = max(start, opens); start > notAfter || start == Never {
+		start = max(start, opens)
+		if start > notAfter || start == Never {
 			break
 		}
 		clash, ok := c.lastWithout(nodes, at, c.seek(at, End(start, length)-1))

@@ -29,7 +29,8 @@ func (c *column) locate(when int64) cursor {
 func (c *column) seek(from cursor, when int64) cursor {
 	b := from.block
 	for b+1 < len(c.starts) && c.starts[b+1] <= when {
-		if b++; b == from.block+8 {
+		b++
+		if b == from.block+8 {
 			return c.within(b+lastAtMost(c.starts[b:], when), when)
 		}
 	}

@@ -39,7 +39,8 @@ func (t *Timeline) firstClash(d *demand, start int64) int64 {
 				break
 			}
 		}
-		if always += max(0, changes[len(changes)-1].free); always >= d.nodes && d.split == nil {
+		always += max(0, changes[len(changes)-1].free)
+		if always >= d.nodes && d.split == nil {
 			return Never
 		}
 	}

@@ -32,7 +32,8 @@ func (t *Timeline) Fits(needs []Need, at, length int64) bool {
 	}
 	need := t.lots.Needs(needs)[0]
 	for _, class := range need.Classes {
-		if need.Nodes -= max(0, t.Lowest(class, at, End(at, length))); need.Nodes <= 0 {
+		need.Nodes -= max(0, t.Lowest(class, at, End(at, length)))
+		if need.Nodes <= 0 {
 			return true
 		}
 	}
@@ -49,7 +50,8 @@ func (t *Timeline) Take(needs []Need, at, length int64, out []int32) ([]int32, b
 		want := needs[0].Nodes
 		for _, class := range needs[0].Classes {
 			out[class] = min(want, max(t.Lowest(class, at, End(at, length)), 0))
-			if want -= out[class]; want == 0 {
+			want -= out[class]
+			if want == 0 {
 				break
 			}
 		}
@@ -73,7 +75,8 @@ func (t *Timeline) Blockage(classes []int32, from, until int64) int64 {
 		if _, full := c.firstWithout(1, c.locate(from), until); full > from {
 			from, agreed = full, 0
 		}
-		if agreed++; agreed == len(classes) {
+		agreed++
+		if agreed == len(classes) {
 			return from
 		}
 	}

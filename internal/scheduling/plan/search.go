@@ -38,7 +38,8 @@ func (t *Timeline) search(needs []Need, notBefore, notAfter, length int64) (star
 		for _, class := range d.classes {
 			looks++
 			free[class] = max(0, t.columns[class].lowest(start, End(start, length)))
-			if lacking -= free[class]; lacking <= 0 && d.split == nil {
+			lacking -= free[class]
+			if lacking <= 0 && d.split == nil {
 				return start, looks
 			}
 		}
@@ -61,7 +62,8 @@ func (t *Timeline) search(needs []Need, notBefore, notAfter, length int64) (star
 			i := slices.Index(rises, start)
 			class, c := d.classes[i], t.columns[d.classes[i]]
 			gives := c.lowest(start, End(start, length))
-			if lacking -= gives - free[class]; lacking <= 0 {
+			lacking -= gives - free[class]
+			if lacking <= 0 {
 				break
 			}
 			free[class], rises[i] = gives, c.search(gives+1, start, notAfter, length)

@@ -82,7 +82,8 @@ func (t *Timeline) Release(from, until int64, take []int32) { t.add(from, until,
 
 // Add changes one class's count over [from, until).
 func (t *Timeline) Add(class int32, from, until int64, delta int32) {
-	if from = max(from, t.start); from < until {
+	from = max(from, t.start)
+	if from < until {
 		t.writable(int(class)).add(from, until, delta)
 	}
 }

@@ -153,7 +153,8 @@ func (p *pass) keepExtra(pt *part, at int64) (spans []Span) {
 			more[0].Nodes = int32(n) + 1
 			return !p.line.Fits(more, at, pt.Length)
 		})
-		if more[0].Nodes = int32(most); most > 0 {
+		more[0].Nodes = int32(most)
+		if most > 0 {
 			s := Span{Job: pt.ID, From: at, Until: at + pt.Length}
 			s.Take, _ = p.line.Take(more, at, pt.Length, nil)
 			s.reserve(&p.line.Timeline)

@@ -360,7 +360,8 @@ func (p *pass) gather(f *family, last int64, most int) {
 				break
 			}
 			for _, e := range b.entries {
-				if r.items = append(r.items, &e.Item); len(r.items) > most {
+				r.items = append(r.items, &e.Item)
+				if len(r.items) > most {
 					return
 				}
 			}

@@ -89,7 +89,8 @@ func (p *pass) putOffAsks() {
 			p.planner.MoveFailed(pt.hold)
 		// That pass did not count an owner's other alternatives against this one.
 		case found != nil && int64(found.until) > p.now && (!pt.isAlternative() || p.now > p.planner.parts.foundAt+int64(keepFor)):
-			if pt.found = nil; pt.isAlternative() {
+			pt.found = nil
+			if pt.isAlternative() {
 				p.planner.parts.foundAt = p.now
 			}
 			p.sendQuote(pt, found.Quote)

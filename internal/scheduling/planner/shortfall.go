@@ -29,7 +29,8 @@ func (p *Planner) coverShortfalls(now core.Time) {
 		held := h.Committed()
 		held.From = max(held.From, int64(now))
 		sure, wanted := held, held
-		if sure.Take, wanted.Take = p.takeInstead(&line.Timeline, h, held); wanted.Take != nil {
+		sure.Take, wanted.Take = p.takeInstead(&line.Timeline, h, held)
+		if wanted.Take != nil {
 			swap(&line.Timeline, []Span{held}, []Span{sure})
 			p.setSpare(h, append(spareFor(h.Committed()), wanted.beyond(held)...))
 			p.holds.covered = append(p.holds.covered, h)
@@ -46,7 +47,8 @@ func (p *Planner) shortHolds(now int64) (short []*Hold) {
 	for _, h := range p.holds.placed {
 		if h.Row.Committed != nil {
 			from := max(now, h.Committed().From)
-			if free = p.base.Free(from, from+1, free); slices.Min(free) < 0 {
+			free = p.base.Free(from, from+1, free)
+			if slices.Min(free) < 0 {
 				short = append(short, h)
 			}
 		}

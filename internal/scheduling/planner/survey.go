@@ -61,7 +61,8 @@ func (p *Planner) surveyIfDue(now core.Time) {
 			continue
 		}
 		gap := min(max(time.Duration(min(depth.entries, entries)-cheapSurvey)*depth.perEntry, shortestSurveyGap), longestSurveyGap)
-		if next = min(next, v.last[level].at.Add(gap)); next <= now {
+		next = min(next, v.last[level].at.Add(gap))
+		if next <= now {
 			p.survey(now, level)
 			return
 		}

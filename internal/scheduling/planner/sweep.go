@@ -45,7 +45,8 @@ func (s *sweep) beginPlan(p *Planner, now int64) {
 
 // next returns the next entry, or nil after the last.
 func (s *sweep) next() *Entry {
-	if s.item = s.walk.Next(); s.item == nil {
+	s.item = s.walk.Next()
+	if s.item == nil {
 		return nil
 	}
 	return s.item.Value

@@ -238,7 +238,8 @@ func (p *pass) littleIsHeld() bool {
 		work += float64(pt.Cost)
 	}
 	for _, h := range p.planner.holds.placed {
-		if work += float64(h.part.Cost); work >= p.frontWork {
+		work += float64(h.part.Cost)
+		if work >= p.frontWork {
 			break
 		}
 	}

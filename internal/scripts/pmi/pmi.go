@@ -130,7 +130,8 @@ func (c *client) get(key string) (string, bool) {
 func (c *client) barrier() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.waiting++; c.waiting == c.tasks {
+	c.waiting++
+	if c.waiting == c.tasks {
 		arrival := &wire.WireUp_Barrier{Arrived: int32(c.tasks), Data: step.JoinWords(c.fresh)}
 		c.fresh = nil
 		go c.up(&wire.WireUp{Rank: c.rank, Body: &wire.WireUp_Barrier_{Barrier: arrival}})

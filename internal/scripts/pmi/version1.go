@@ -55,7 +55,8 @@ func parseLine(line string) map[string]string {
 	fields := map[string]string{}
 	for rest := strings.ReplaceAll(strings.TrimSuffix(line, "\n"), "\x00", ""); rest != ""; {
 		var key string
-		if key, rest, _ = strings.Cut(strings.TrimLeft(rest, " "), "="); key == "value" || key == "message" {
+		key, rest, _ = strings.Cut(strings.TrimLeft(rest, " "), "=")
+		if key == "value" || key == "message" {
 			fields[key], rest = rest, ""
 		} else {
 			fields[key], rest, _ = strings.Cut(rest, " ")

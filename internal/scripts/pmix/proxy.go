@@ -110,7 +110,8 @@ func (p *Proxy) serve() {
 		go func() {
 			defer conn.Close()
 			rank, greeting, known := p.greet(conn)
-			if <-unknown; known {
+			<-unknown
+			if known {
 				p.admit(conn, rank, greeting)
 			}
 		}()

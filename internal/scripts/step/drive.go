@@ -252,10 +252,12 @@ func (d *driver) verdict() (int, error) {
 	}
 	worst, failed := d.least, 0
 	for rank, code := range d.codes {
-		if worst = max(worst, code); code == 0 {
+		worst = max(worst, code)
+		if code == 0 {
 			continue
 		}
-		if failed++; failed <= failuresShown {
+		failed++
+		if failed <= failuresShown {
 			d.errs = append(d.errs, fmt.Errorf("%s exited with code %d", d.tasks[rank], code))
 		}
 	}

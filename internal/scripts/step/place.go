@@ -88,7 +88,8 @@ func (s *Shape) claim(names []string) (*wire.Claim, []int32, error) {
 	case tasks > nodes*MaxPerAgent:
 		return nil, nil, fmt.Errorf("%d tasks on %d nodes is over the limit of %d on each", tasks, nodes, MaxPerAgent)
 	}
-	if nodes = min(nodes, tasks); nodes < included {
+	nodes = min(nodes, tasks)
+	if nodes < included {
 		candidates, included = candidates[:included], 0
 	}
 	counts := jobenv.Spread(tasks, nodes)
@@ -146,7 +147,8 @@ func (j *Job) placeAll(parts []*Part) (tasks []*task, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if tasks = append(tasks, placed...); p.Group == j.own {
+		tasks = append(tasks, placed...)
+		if p.Group == j.own {
 			number = numberThere
 		}
 	}

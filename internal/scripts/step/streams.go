@@ -137,7 +137,8 @@ func (to *sink) label(data []byte, rank int32, width int) (labelled []byte) {
 			}
 			labelled = fmt.Appendf(labelled, "%*d: ", width, rank)
 		}
-		if labelled, to.open = append(labelled, line...), rank; line[len(line)-1] == '\n' {
+		labelled, to.open = append(labelled, line...), rank
+		if line[len(line)-1] == '\n' {
 			to.open = -1
 		}
 	}

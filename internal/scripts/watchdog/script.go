@@ -27,7 +27,8 @@ func clean(text string) string {
 func interpreter(text string) []string {
 	line, _, _ := strings.Cut(text, "\n")
 	line, ok := strings.CutPrefix(line, "#!")
-	if line = strings.TrimSpace(line); !ok || line == "" {
+	line = strings.TrimSpace(line)
+	if !ok || line == "" {
 		return []string{"/bin/sh"}
 	}
 	if gap := strings.IndexAny(line, " \t"); gap >= 0 {

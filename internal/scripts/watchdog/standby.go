@@ -67,7 +67,8 @@ func standBy(spec *rows.WatchdogSpec) error {
 			brief, cancel := context.WithTimeout(ctx, step.Patience)
 			err := conn.(*tls.Conn).HandshakeContext(brief)
 			cancel()
-			if <-unknown; err == nil {
+			<-unknown
+			if err == nil {
 				receive(ctx, conn, env)
 			}
 		})

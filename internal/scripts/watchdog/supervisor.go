@@ -91,7 +91,8 @@ func (s *supervisor) watch(orders <-chan *wire.ToTasks, terminated <-chan os.Sig
 	// Many programs give up their own cleaning at a second SIGTERM, so there is one.
 	stop := func(signalled bool) {
 		if kill == nil {
-			if kill = time.After(core.KillGrace); !signalled {
+			kill = time.After(core.KillGrace)
+			if !signalled {
 				s.tree.signal(syscall.SIGTERM)
 			}
 		}
@@ -105,7 +106,8 @@ func (s *supervisor) watch(orders <-chan *wire.ToTasks, terminated <-chan os.Sig
 			if !more {
 				return
 			}
-			if s.report(ended); len(s.ranks) == 0 && tidy == nil {
+			s.report(ended)
+			if len(s.ranks) == 0 && tidy == nil {
 				s.wireUp.close()
 				tidy = time.After(killRetry) // Looking for leftovers is slow, and there are seldom any.
 			}

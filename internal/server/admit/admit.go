@@ -171,7 +171,8 @@ func (q *Queue) Take(calls []*core.Call, limit int) []*core.Call {
 		l := q.turns[0]
 		q.turns = q.turns[1:]
 		q.dropStale(l, oldest)
-		if l.inTurn = len(l.requests) > 0; !l.inTurn {
+		l.inTurn = len(l.requests) > 0
+		if !l.inTurn {
 			continue
 		}
 		q.turns = append(q.turns, l)
@@ -181,7 +182,8 @@ func (q *Queue) Take(calls []*core.Call, limit int) []*core.Call {
 		}
 		r := l.requests[0]
 		calls = append(calls, r.Calls[r.taken])
-		if r.taken++; r.taken == len(r.Calls) {
+		r.taken++
+		if r.taken == len(r.Calls) {
 			l.requests[0], l.requests = nil, l.requests[1:]
 		}
 		q.count(r.User, -1, 1)

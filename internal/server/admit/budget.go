@@ -31,7 +31,8 @@ func (b *Budget) Return(user string, size int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.free += size
-	if b.used[user] -= size; b.used[user] == 0 {
+	b.used[user] -= size
+	if b.used[user] == 0 {
 		delete(b.used, user)
 	}
 }

@@ -99,7 +99,8 @@ func countJSON(data []byte, _ protoreflect.MessageDescriptor) int {
 // decodeJSON takes what people type. An unknown key is refused, since it is most
 // likely a misspelt wish that the job would otherwise run without.
 func decodeJSON(data []byte, request proto.Message) error {
-	if data = bytes.TrimSpace(bytes.TrimPrefix(data, []byte("\ufeff"))); len(data) == 0 {
+	data = bytes.TrimSpace(bytes.TrimPrefix(data, []byte("\ufeff")))
+	if len(data) == 0 {
 		return nil
 	}
 	return protojson.Unmarshal(data, request)

@@ -76,7 +76,8 @@ func (g *Gateway) unserved(answers []answer, header *connect.Header) (err error)
 	unseen := true
 	for _, a := range answers {
 		notLeader, ok := errors.AsType[*core.NotLeaderError](a.err)
-		if unseen = unseen && ok && notLeader.Unseen; ok {
+		unseen = unseen && ok && notLeader.Unseen
+		if ok {
 			last = notLeader
 		} else if a.err != nil && connect.CodeOf(a.err) == connect.CodeUnavailable {
 			err = a.err

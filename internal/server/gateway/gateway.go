@@ -162,7 +162,8 @@ func (g *Gateway) authenticate(r *http.Request) (caller pki.Identity, forwarded 
 	if err == nil {
 		err = g.credential.Revoked.Check(caller)
 	}
-	if forwarded = err == nil && !caller.IsUser() && caller.Addr.Peer == g.credential.Addr.Peer; forwarded {
+	forwarded = err == nil && !caller.IsUser() && caller.Addr.Peer == g.credential.Addr.Peer
+	if forwarded {
 		// A follower that forwards a call may not have heard what this replica has.
 		caller = forwardedCaller(r.Header)
 		err = g.credential.Revoked.Check(caller)

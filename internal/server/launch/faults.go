@@ -174,7 +174,8 @@ func (p *process) pause() error {
 }
 
 func (p *process) resume() error {
-	if p.pauses--; p.pauses > 0 {
+	p.pauses--
+	if p.pauses > 0 {
 		return nil
 	}
 	if p.host != nil {

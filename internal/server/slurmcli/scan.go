@@ -80,7 +80,8 @@ func (c *Client) list(name string, fields []string, args ...string) ([]record, e
 		return nil, err
 	}
 	values := strings.Split(output, end)
-	if values = values[:len(values)-1]; len(values)%len(fields) != 0 {
+	values = values[:len(values)-1]
+	if len(values)%len(fields) != 0 {
 		return nil, fmt.Errorf("%s printed %d fields, and each line should have %d", name, len(values), len(fields))
 	}
 	records := make([]record, 0, len(values)/len(fields))

@@ -65,12 +65,14 @@ func (t *Transport) seal(to core.Addr, envelope *wire.Envelope) *wire.Envelope {
 	sealed := &wire.Relayed{Replica: r.Replica, Beat: r.Beat, Callers: r.Callers, Noted: r.Noted, Up: r.Up}
 	sealed.Parcels = make([]*wire.Parcel, 0, len(r.Parcels))
 	for _, parcel := range r.Parcels {
-		if parcel = t.sealParcel(replica, parcel); parcel != nil {
+		parcel = t.sealParcel(replica, parcel)
+		if parcel != nil {
 			sealed.Parcels = append(sealed.Parcels, parcel)
 		}
 	}
 	for _, answers := range r.Answers {
-		if answers = t.tagAnswer(replica, answers); answers != nil {
+		answers = t.tagAnswer(replica, answers)
+		if answers != nil {
 			sealed.Answers = append(sealed.Answers, answers)
 		}
 	}

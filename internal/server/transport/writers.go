@@ -60,7 +60,8 @@ func (t *Transport) flush(l *link) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.spare = batch[:0]
-	if l.busy = len(l.queue) > 0; l.busy {
+	l.busy = len(l.queue) > 0
+	if l.busy {
 		l.pool <- l
 	}
 }

@@ -61,7 +61,8 @@ func appendRanges(list []byte, names []string) []byte {
 		if run > 1 {
 			list = append(append(list, '-'), split(names[run-1]).digits...)
 		}
-		if names = names[run:]; len(names) > 0 {
+		names = names[run:]
+		if len(names) > 0 {
 			list = append(list, ',')
 		}
 	}

@@ -85,10 +85,12 @@ func expandPattern(pattern string, room int) ([]string, error) {
 			rest = after
 		}
 		numbers, digits := measure(spans)
-		if count *= numbers; count > room {
+		count *= numbers
+		if count > room {
 			return nil, errTooMany
 		}
-		if length += len(text) + digits; length > MaxName {
+		length += len(text) + digits
+		if length > MaxName {
 			return nil, errTooLong
 		}
 		parts, pattern = append(parts, part{text, spans}), rest

@@ -104,7 +104,8 @@ func Decode[T any](path string, decode func(text []byte) (T, error), use func(nu
 		return nil
 	}
 	err := Scan(path, func(number int, text []byte) error {
-		if batch = append(batch, pending[T]{number: number, text: bytes.Clone(text)}); len(batch) < batchLines {
+		batch = append(batch, pending[T]{number: number, text: bytes.Clone(text)})
+		if len(batch) < batchLines {
 			return nil
 		}
 		return flush()

@@ -34,7 +34,8 @@ func (c Caller) Each(ctx context.Context, replicas []core.Addr, path string, bod
 	for i, replica := range replicas {
 		all.Go(func() {
 			answer, err := c.Do(ctx, replica, path, body)
-			if errs[i] = err; err != nil {
+			errs[i] = err
+			if err != nil {
 				return
 			}
 			defer answer.Close()

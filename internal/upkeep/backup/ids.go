@@ -41,7 +41,8 @@ func (m mark) reach(now time.Time) uint64 {
 
 // passMark raises the number from which every scheduler goes on.
 func (b *Backup) passMark(m mark, now time.Time) error {
-	switch b.next = max(b.next, m.reach(now)); {
+	b.next = max(b.next, m.reach(now))
+	switch {
 	case now.Before(m.At):
 		return fmt.Errorf("is dated %s, which is still to come by this machine's clock. Set the clock: new job ids depend on it", m.At.Format(time.RFC3339))
 	case numberAt(now) == 0 || b.next > jobspec.MaxNumber && m.Last <= jobspec.MaxNumber:

@@ -26,7 +26,8 @@ func (n *Node) Propose(batch *rows.ReplicaBatch) uint64 {
 		size := min(len(encoded), messageBytes)
 		data := append(append(make([]byte, 0, 1+size), lastFragment), encoded[:size]...)
 		encoded = encoded[size:]
-		if more = len(encoded) > 0; more {
+		more = len(encoded) > 0
+		if more {
 			data[0] = moreFollows
 		}
 		n.leadership.backlog += len(data)

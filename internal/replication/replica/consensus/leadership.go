@@ -123,7 +123,8 @@ func (n *Node) lead() {
 	if n.now() < n.leadership.nextBeat {
 		return
 	}
-	if n.leadership.lonelyBeats++; n.heardMajority(n.leadership.nextBeat.Add(-beat)) {
+	n.leadership.lonelyBeats++
+	if n.heardMajority(n.leadership.nextBeat.Add(-beat)) {
 		n.leadership.lonelyBeats = 0
 	}
 	n.leadership.nextBeat = n.now().Add(beat)

@@ -32,7 +32,8 @@ func (n *Node) Stir() {
 	if now.Sub(t.since) > time.Second {
 		t.count, t.since = 0, now
 	}
-	if t.count++; t.count >= briskWork {
+	t.count++
+	if t.count >= briskWork {
 		t.briskUntil = now.Add(briskFor)
 	}
 }

@@ -39,7 +39,8 @@ func (s *Store) checkChain() error {
 	}
 	// A gap at the very start leaves one key, but takes the identity with it.
 	named, err := read(s.db, []byte{identityKey}, func([]byte) error { return nil })
-	if s.Fail(errors.Join(err, iter.Close())); s.Err() != nil {
+	s.Fail(errors.Join(err, iter.Close()))
+	if s.Err() != nil {
 		return s.Err()
 	}
 	if ends > 1 || !named && s.state.Last != nil {

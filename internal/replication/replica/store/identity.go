@@ -21,7 +21,8 @@ func (s *Store) claim(identity *rows.ReplicaIdentity) error {
 	want, have := proto.CloneOf(identity), &rows.ReplicaIdentity{}
 	want.Format = Format
 	found, err := readMessage(s.db, []byte{identityKey}, have)
-	if s.Fail(err); s.Err() != nil {
+	s.Fail(err)
+	if s.Err() != nil {
 		return s.Err()
 	}
 	if found {

@@ -142,7 +142,8 @@ func (s *Store) Entries(from, to, maxBytes uint64) ([]*raftpb.Entry, error) {
 	var bytes uint64
 	for index := from; index < to; index++ {
 		e := s.entry(index).Entry
-		if bytes += sizeOf(e); bytes > maxBytes && index > from {
+		bytes += sizeOf(e)
+		if bytes > maxBytes && index > from {
 			break
 		}
 		entries = append(entries, e)

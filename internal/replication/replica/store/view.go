@@ -64,7 +64,8 @@ func (v *View) ReadRange(from, before []byte, maxBytes int) (found []*wire.RowCh
 	}
 	last = true
 	err = v.Scan(core.Key(from), core.Key(before), func(key, value []byte) bool {
-		if last = maxBytes > 0; last {
+		last = maxBytes > 0
+		if last {
 			found = append(found, &wire.RowChange{Key: keep(key), Value: keep(value)})
 			maxBytes -= len(key) + len(value) + rowOverhead
 		}

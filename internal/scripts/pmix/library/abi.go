@@ -63,7 +63,8 @@ func (b *infos) of(pairs ...any) (made []info) {
 		copy(i.key[:], pairs[0].(string))
 		switch value := pairs[1].(type) {
 		case bool:
-			if i.kind = boolKind; value {
+			i.kind = boolKind
+			if value {
 				i.value[0] = 1
 			}
 		case uint16:

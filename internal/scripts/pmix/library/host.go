@@ -98,7 +98,8 @@ func (h *host) barrier(first *proc, n uint64, _, _ uintptr, data *byte, size uin
 		ranks, everyone = append(ranks, int32(p.rank)), everyone || p.rank == everyRank
 	}
 	slices.Sort(ranks)
-	if ranks = slices.Compact(ranks); everyone {
+	ranks = slices.Compact(ranks)
+	if everyone {
 		ranks = nil
 	}
 	barrier := &wire.WireUp_Barrier{Ranks: ranks, Data: unsafe.Slice(data, size)}

@@ -21,7 +21,8 @@ func (h *host) register() error {
 	ranksOn := make([][]string, len(names))
 	var local []int32
 	for rank, node := range world.NodeOf {
-		if ranksOn[node] = append(ranksOn[node], strconv.Itoa(rank)); node == h.order.Node {
+		ranksOn[node] = append(ranksOn[node], strconv.Itoa(rank))
+		if node == h.order.Node {
 			local = append(local, int32(rank))
 		}
 	}
