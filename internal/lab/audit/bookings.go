@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"math"
 	"slices"
 
 	"tutti/internal/lab/record"
@@ -13,9 +14,57 @@ func (j *job) keepsBooking(by float64) bool {
 	return j.isBooking() && slices.ContainsFunc(j.holds, func(h *record.Hold) bool { return h.Placed <= by })
 }
 
-// missedBooking reports whether the job is a booking whose start had come by a time, with no run.
-func (j *job) missedBooking(by float64) bool {
-	return j.isBooking() && *j.submit.Begin <= by+blur && len(j.attempts) == 0
+// granted reports whether a booking's owner was told that it stands, or a start was agreed for it.
+func (j *job) granted() bool { return j.acknowledged() || len(j.promises) > 0 }
+
+// onlyRefused reports whether all that is left of a booking is its refusal, which the history keeps for retries.
+func (j *job) onlyRefused() bool {
+	return j.isBooking() && j.final == record.Failed && !j.granted() && len(j.attempts) == 0
+}
+
+// missedBooking reports whether a booking had cause to fail by a time, with no run. One whose answer
+// was lost may have been refused. Any other needs a fault that kept it from its start.
+func (h *history) missedBooking(j *job, by float64) bool {
+	return j.isBooking() && len(j.attempts) == 0 && (!j.granted() || *j.submit.Begin <= by+blur && h.keptFromStart(j))
+}
+
+// keptFromStart reports whether a booking's schedulers or nodes were away when it was to be armed or
+// started. Nothing that was over by then excuses it, however long it lasted, and no other job does.
+func (h *history) keptFromStart(j *job) bool {
+	from, until, groups := *j.submit.Begin-armAhead-lag, *j.submit.Begin+window, j.groups()
+	return slices.ContainsFunc(h.faults, func(o outage) bool {
+		return o.does(down|cut|silent|nodeLost, groups) && o.from <= until && o.back >= from
+	}) || slices.ContainsFunc(h.Upkeep, func(u record.Upkeep) bool {
+		return slices.Contains(groups, u.Cluster) && h.takesNodes(u, from, until+j.submit.Limit+cleanUp)
+	})
+}
+
+// takesNodes reports whether a drain or window may have been in force at some time in [from, until].
+func (h *history) takesNodes(u record.Upkeep, from, until float64) bool {
+	if u.Resume != "" || u.Remove || u.Answer == record.Refused || u.Sent > until {
+		return false
+	}
+	if u.Begin != nil && (*u.Begin > until || *u.Begin+u.For < from) {
+		return false
+	}
+	return u.Answer == record.Unknown || !slices.ContainsFunc(h.Upkeep, func(undo record.Upkeep) bool {
+		undoes := u.Drain != "" && undo.Resume == u.Drain || undo.Remove && undo.ID == u.ID && undo.Maintenance == u.Maintenance
+		return undoes && undo.Answer == record.OK && u.Replied < undo.Sent && undo.Replied < from
+	})
+}
+
+// checkBooking checks that a booking starts when it was booked for, and at no other time.
+func (h *history) checkBooking(v *Verdict, j *job) {
+	start := *j.submit.Begin
+	for _, p := range j.promises {
+		if math.Abs(p.Start-start) > blur {
+			v.blame(j, "was booked for %v, but promised %v", moment(start), moment(p.Start))
+		}
+	}
+	started := slices.ContainsFunc(j.attempts, j.together)
+	if j.granted() && !started && start+window < min(h.closed, j.cancelSent()) && !h.keptFromStart(j) {
+		v.blame(j, "was booked for %v, and did not start then", moment(start))
+	}
 }
 
 func (h *history) bookingsOn(cluster string) (bookings []*job) {

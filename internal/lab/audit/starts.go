@@ -25,6 +25,9 @@ func (h *history) checkStarts(v *Verdict) {
 		if j.chooses() {
 			h.checkChoice(v, j)
 		}
+		if j.isBooking() {
+			h.checkBooking(v, j)
+		}
 		checkShown(v, j)
 		h.checkAttemptsApart(v, j)
 		for _, a := range j.attempts {

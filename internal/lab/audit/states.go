@@ -17,7 +17,7 @@ func (h *history) contradiction(j *job, state string, from, until float64) strin
 			return a.completed() && a.lastEnd <= until+blur || a.lastEnd == never && until == never
 		})
 	case record.Failed:
-		if j.mayFail < until || j.missedBooking(until) {
+		if j.mayFail < until || h.missedBooking(j, until) {
 			return ""
 		}
 		return unless("no run had failed", j.attempts, endedBy(until, record.Failed, record.NodeFailure, record.KilledAlone))

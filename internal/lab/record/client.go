@@ -223,7 +223,7 @@ func (f *finisher) submit(j *job) Submit {
 	}
 	shown, likely, latest := f.shown(j.start), f.shown(j.forecast.GetLikely()), f.shown(j.forecast.GetLatest())
 	switch {
-	case len(j.line.Pieces) == 1:
+	case len(j.line.Pieces) == 1 && !l.Book:
 		s.Answer, s.Estimate, s.Latest, s.Reserved = Queued, likely, latest, shown
 	case j.state == tuttiv1.State_STATE_WAITING || shown == nil:
 		s.Answer, s.Estimate, s.Latest, s.Reserved = Waiting, likely, latest, shown

@@ -1,0 +1,70 @@
+package audit
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"tutti/internal/lab/record"
+	"tutti/internal/lab/trace"
+)
+
+// missed is the good record, with a booking for 500 that lost its hold at 330 and failed.
+func missed() draft {
+	d := good()
+	d.addJob("booked", "bea", 300, record.Failed, trace.Piece{Cluster: "b", Nodes: 8})
+	s := d.submit("booked")
+	s.Book, s.Begin, s.Answer, s.Start, s.Priority, s.NoRequeue = true, new(500.0), record.Promised, new(500.0), 1, true
+	d.Promises = append(d.Promises, record.Promise{ID: "booked", Attempt: 1, Revision: 1, At: 300.05, Start: 500})
+	d.Holds = append(d.Holds, record.Hold{ID: "booked", Attempt: 1, Revision: 1, Cluster: "b", Count: 8, Placed: 300, Released: new(330.0)})
+	return d
+}
+
+func TestOnlyAFaultAtItsStartExcusesAMissedBooking(t *testing.T) {
+	outage := func(target string, seconds float64) func(draft) {
+		return func(d draft) {
+			d.Faults = append(d.Faults, record.Fault{At: 305, For: seconds, Fault: trace.Kill, Target: target, Who: trace.AllReplicas})
+		}
+	}
+	upkeep := func(lines ...trace.Upkeep) func(draft) {
+		return func(d draft) {
+			for i, line := range lines {
+				at := 330 + 10*float64(i)
+				d.Upkeep = append(d.Upkeep, record.Upkeep{Upkeep: line, Cluster: "b", Due: at, Sent: at, Replied: at, Answer: record.OK})
+			}
+		}
+	}
+	for name, c := range map[string]struct {
+		cause   func(draft)
+		excused bool
+	}{
+		"nothing":                  {func(draft) {}, false},
+		"an outage that was over":  {outage(trace.Parent, 150), false},
+		"another cluster's outage": {outage("a", 300), false},
+		"a drain that was undone":  {upkeep(trace.Upkeep{Drain: "b1"}, trace.Upkeep{Resume: "b1"}), false},
+		"an outage":                {outage(trace.Parent, 300), true},
+		"a drain":                  {upkeep(trace.Upkeep{Drain: "b1"}), true},
+	} {
+		d := missed()
+		c.cause(d)
+		if report := Check(d.Record); report.OK() != c.excused || strings.Contains(report.String(), "was booked for") == c.excused {
+			t.Errorf("after %s:\n%v", name, report)
+		}
+	}
+}
+
+func TestARefusedBookingMayOnlyBeInTheHistory(t *testing.T) {
+	d := missed()
+	d.submit("booked").Answer, d.submit("booked").Start = record.Refused, nil
+	if report := Check(d.Record); !strings.Contains(report.String(), "was refused, but exists") {
+		t.Errorf("it was promised a start:\n%v", report)
+	}
+	d.Promises = slices.DeleteFunc(d.Promises, func(p record.Promise) bool { return p.ID == "booked" })
+	if report := Check(d.Record); !report.OK() {
+		t.Error(report)
+	}
+	d.Finals[len(d.Finals)-1].State = record.Pending
+	if report := Check(d.Record); !strings.Contains(report.String(), "was refused, but exists") {
+		t.Errorf("it still waits:\n%v", report)
+	}
+}
