@@ -74,7 +74,7 @@ func (b bill) check(played *record.Record) error {
 		}
 		charged[submit.User] += got
 	}
-	for _, user := range users {
+	for _, user := range everyone {
 		// Usage has decayed for minutes, of a half-life of days.
 		if math.Abs(b.users[user]-charged[user]) > 0.01*charged[user] {
 			return fmt.Errorf("%s is charged %.1f node-seconds, but fair-share counts %.1f", user, charged[user], b.users[user])

@@ -87,6 +87,9 @@ func Run(seed uint64, log io.Writer) Result {
 
 // prepare takes the seed's site, and draws a trace for it.
 func (r *run) prepare(siteFile string, draw func() *trace.Trace, log io.Writer) (err error) {
+	if r.hasBookings() {
+		siteFile += bookerAccount
+	}
 	r.site, err = site.Parse("site.toml", []byte(siteFile))
 	if err != nil {
 		return err
@@ -94,6 +97,9 @@ func (r *run) prepare(siteFile string, draw func() *trace.Trace, log io.Writer) 
 	r.trace = draw()
 	if r.seed&choiceSeeds != 0 && !hasRelays(r.seed) {
 		r.addChoices(r.trace, dice{rand.New(rand.NewPCG(r.seed, 7))})
+	}
+	if r.hasBookings() {
+		r.addBookings(r.trace, dice{rand.New(rand.NewPCG(r.seed, 8))})
 	}
 	if log == nil {
 		return nil
@@ -126,6 +132,9 @@ func (r *run) playFaults(seed uint64, log io.Writer) (*record.Record, error) {
 		}
 		if seed&severedSeeds != 0 && r.roughness >= oneLoss {
 			r.planSevering(dice{rand.New(rand.NewPCG(seed, 5))})
+		}
+		if r.hasBookings() && r.roughness >= oneLoss {
+			r.planLongOutages(dice{rand.New(rand.NewPCG(seed, 9))})
 		}
 		if spoilsLaunches(seed) && r.roughness >= oneLoss {
 			r.planSpoiledLaunches(dice{rand.New(rand.NewPCG(seed, 6))})

@@ -55,6 +55,27 @@ func TestFixedSeedsWithGatesKeepEveryPromise(t *testing.T) {
 	}
 }
 
+func TestFixedSeedsWithBookingsKeepEveryPromise(t *testing.T) {
+	var refused, regained int
+	Many(t.Context(), bookingSeeds, 40, runtime.GOMAXPROCS(0), func(result Result) {
+		if result.Err != nil {
+			t.Errorf("tutti explore --seed %d: %v", result.Seed, result.Err)
+			return
+		}
+		for _, submit := range result.Record.Submits {
+			if submit.Book && submit.Answer == record.Refused {
+				refused++
+			}
+			if submit.Book && slices.ContainsFunc(result.Record.Runs, func(run record.Run) bool { return run.ID == submit.ID && run.Attempt > 1 }) {
+				regained++
+			}
+		}
+	})
+	if min(refused, regained) < 3 {
+		t.Errorf("only %d bookings were refused, and %d started after losing their holds", refused, regained)
+	}
+}
+
 func TestFixedSeedsWithLostLinksKeepEveryPromise(t *testing.T) {
 	severed := 0
 	Many(t.Context(), severedSeeds, 40, runtime.GOMAXPROCS(0), func(result Result) {

@@ -61,6 +61,8 @@ var bugs = []bug{
 	{"a joint start is an hour late", "scheduling/planner/joint.go", "from -= int64(core.ArmLead)", "from += int64(1800 * core.ArmLead)"},
 	{"an absent node is gone at once", "scheduling/planner/absence.go", "ShortAbsence = 12 * time.Minute", "ShortAbsence = time.Second"},
 	{"a move keeps no old room", "scheduling/parent/fallback.go", "if !w.decided() || start.Sub", "if true || start.Sub"},
+	{"a booking that waits is not saved", "scheduling/planner/booking.go", "p.host.SaveBooking(pt.spec)", ""},
+	{"a short booking keeps nothing", "scheduling/planner/booking.go", "return pt.spec.Booked && pt.Priority", "return false && pt.Priority"},
 	{"sessions deliver out of order", "replication/session/stream.go", "if segment.Number > in.received+1 {", "if false {"},
 }
 

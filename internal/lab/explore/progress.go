@@ -34,6 +34,10 @@ func (r *run) drain(idleRows [][]core.Key) error {
 		deadline += rerunTime
 	}
 	for _, line := range slices.Concat(r.trace.Lines, r.extra) {
+		if line.Book {
+			// Jobs that would run past its start wait for it.
+			deadline += max(0, *line.Begin-r.healedAt)
+		}
 		if line.Kind() == trace.KindJob {
 			// A job that ends early leaves its nodes to the next, but for a move that gains too little.
 			deadline += float64(max(1, line.Tasks)) * core.HoldLength(core.DurationOf(min(line.Limit, *line.Runtime+1500))).Seconds()
@@ -80,7 +84,7 @@ func (r *run) checkIdle(idleRows [][]core.Key) error {
 		}
 		for _, key := range rows {
 			// Counters have no more to their keys than a table, and usage is kept by user.
-			usage := slices.ContainsFunc(users, func(user string) bool { return strings.Contains(string(key), user) })
+			usage := slices.ContainsFunc(everyone, func(user string) bool { return strings.Contains(string(key), user) })
 			// Some rows wait for the report of a machine that is gone, which would correct its charges.
 			awaiting := gone != nil || r.losesOneForGood() && group == core.ParentGroup && key.Table() == lossTable
 			if len(key) > 1 && !usage && !awaiting && !slices.Contains(idleRows[group], key) {
@@ -131,7 +135,7 @@ func (r *run) checkEnds(played *record.Record) error {
 			allowed[submit.ID] = append(allowed[submit.ID], record.Missing)
 		}
 		sent := !strings.Contains(submit.Error, "not sent")
-		if submit.Answer == record.Refused && sent && !slices.Contains(r.kinds, sim.CrowdedDisk) && !slices.Contains(r.kinds, sim.FullDisk) {
+		if submit.Answer == record.Refused && sent && !fairlyRefused(played, submit) && !slices.Contains(r.kinds, sim.CrowdedDisk) && !slices.Contains(r.kinds, sim.FullDisk) {
 			return fmt.Errorf("%s was refused: %s", submit.ID, submit.Error)
 		}
 	}

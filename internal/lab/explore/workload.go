@@ -12,6 +12,9 @@ import (
 
 var users = []string{"ursula", "umberto", "uma"}
 
+// everyone also has the user who only books.
+var everyone = append([]string{booker}, users...)
+
 // nodeTable takes a prefix, and the first and last number.
 const nodeTable = "\n[[cluster.nodes]]\nnames = \"%s[%d-%d]\"\ncpus = 8\nmemory = \"8G\"\n"
 

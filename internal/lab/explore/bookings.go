@@ -1,0 +1,78 @@
+package explore
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"tutti/internal/lab/record"
+	"tutti/internal/lab/trace"
+)
+
+// bookingSeeds is a bit of the seed. With it, one more user books firm starts.
+const bookingSeeds = 4096
+
+const (
+	booker = "bea"
+	// bookerAccount has an allowance that no seed uses up.
+	bookerAccount = "\n[[account]]\nname = \"beam\"\nusers = [\"" + booker + "\"]\nbooking_node_hours = 100000\n"
+)
+
+func (r *run) hasBookings() bool { return r.seed&bookingSeeds != 0 && !hasRelays(r.seed) }
+
+// addBookings gives each booking the shape of one of the trace's jobs, and rivals that would run past its start.
+func (r *run) addBookings(t *trace.Trace, d dice) {
+	jobs := slices.DeleteFunc(slices.Clone(t.Lines), func(l *trace.Line) bool { return l.Kind() != trace.KindJob })
+	like := func(id, user string, at float64) *trace.Line {
+		model := pick(d, jobs...)
+		line := &trace.Line{At: at, ID: id, User: user, Limit: model.Limit, Runtime: model.Runtime, Exit: model.Exit}
+		for _, piece := range model.Pieces {
+			piece.Or, piece.MaxNodes, piece.Limit = nil, 0, 0
+			line.Pieces = append(line.Pieces, piece)
+		}
+		return line
+	}
+	// Starts lie among the jobs' ends, or the faults'.
+	arrivals, reach := max(1, jobs[len(jobs)-1].At), t.Stop+2*overtime
+	if hasLongQueues(r.seed) {
+		reach = t.Stop / 2
+	}
+	for i := range d.between(1, 3) {
+		at := pick(d, d.seconds(0, 1), d.seconds(0, arrivals))
+		booking := like(fmt.Sprint("b", i+1), booker, at)
+		booking.Book, booking.Begin = true, new(at+pick(d, d.scale(0.5, reach), d.seconds(reach/2, reach), d.seconds(reach/2, reach)))
+		t.Lines = append(t.Lines, booking, &trace.Line{At: d.seconds(at, t.Stop), Status: booking.ID})
+		if d.chance(0.15) {
+			t.Lines = append(t.Lines, &trace.Line{At: d.seconds(at, *booking.Begin), Cancel: booking.ID})
+		}
+		for n := range d.between(0, 3) {
+			rival := like(fmt.Sprintf("r%d-%d", i+1, n+1), pick(d, users...), d.seconds(at, min(t.Stop, *booking.Begin)))
+			if *rival.Runtime <= rival.Limit {
+				rival.Limit = max(rival.Limit, min(*booking.Begin-rival.At+10, 86400))
+			}
+			rival.Priority = pick[int32](d, 0, 0, 1, 3)
+			t.Lines = append(t.Lines, rival)
+		}
+	}
+	if hasLongQueues(r.seed) {
+		t.Stop += reach + 12*86400
+	}
+	*t = *inOrder(t.Lines, t.Stop)
+}
+
+// planLongOutages lays outages that last long enough to drop holds. Few others do.
+func (r *run) planLongOutages(d dice) {
+	for range d.between(0, 2) {
+		outage := &trace.Line{
+			Fault: pick(d, trace.Kill, trace.Pause, trace.Isolate), For: d.seconds(24, overtime),
+			Target: r.site.GroupName(d.IntN(len(r.site.Clusters) + 1)), Who: pick(d, trace.AllReplicas, trace.AllReplicas, trace.WholeCluster),
+		}
+		r.sim.At(d.seconds(0, r.trace.Stop), func() { r.sim.Inject(outage) })
+	}
+}
+
+// fairlyRefused reports whether a booking was refused for a reason that the seed may have given.
+func fairlyRefused(played *record.Record, submit record.Submit) bool {
+	faulty := slices.ContainsFunc(played.Faults, func(f record.Fault) bool { return f.At <= submit.Replied })
+	return submit.Book && (faulty || strings.Contains(submit.Error, "too few nodes"))
+}
