@@ -85,6 +85,7 @@ func workloadFlags(c *gen.Config) *pflag.FlagSet {
 	f.IntVar(&c.BacklogWorkflows, "backlog-workflows", c.BacklogWorkflows, "how many of those are workflows (1 in 40)")
 	f.Var(&c.Jobs, "jobs", "ordinary jobs, as in 13000/s; auto follows --load")
 	f.Var(&c.Workflows, "workflows", "workflows, as in 400/s; auto is 300/h on Harrowgate")
+	f.Var(&c.Bookings, "bookings", "bookings, as in 6/h, by the site's accounts that may book")
 	f.Var(&c.Queries, "queries", "status queries and listings; auto is 30/h on Harrowgate")
 	f.Var(&c.NodeFailures, "node-failures", "node failures; auto is one a year for each node")
 	f.Float64Var(&c.Silent, "silent", c.Silent, "the share of node failures in which the machine dies, is cut off or is paused without a word")

@@ -45,7 +45,7 @@ type Config struct {
 	// Pieces is the fewest clusters that a workflow spans, unless it is wide or in an ensemble.
 	Pieces int
 
-	Jobs, Workflows, Queries, NodeFailures, Faults Rate
+	Jobs, Workflows, Bookings, Queries, NodeFailures, Faults Rate
 	// Wide is a share of workflows. The others are shares of all jobs.
 	Wide, Cancels, Begins, Urgent float64
 	// Silent is the share of node failures in which a machine says nothing, and Forever

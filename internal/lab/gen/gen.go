@@ -49,7 +49,7 @@ func Generate(s *site.Site, c Config) (*trace.Trace, error) {
 		g.largest.tie(largest, c.Tied, c.IdleKinds)
 	}
 	lines := float64(c.Backlog) + float64(c.Ensembles)*float64(c.EnsembleSize) +
-		g.stop*float64(max(c.Jobs, 0)+c.Trickle+c.Workflows+c.Queries+c.NodeFailures+c.Faults)
+		g.stop*float64(max(c.Jobs, 0)+c.Trickle+c.Workflows+c.Bookings+c.Queries+c.NodeFailures+c.Faults)
 	if lines > MaxLines {
 		return nil, tooLong(lines)
 	}
@@ -59,6 +59,9 @@ func Generate(s *site.Site, c Config) (*trace.Trace, error) {
 	}
 	g.addBacklog()
 	g.addTrickle()
+	if err := g.addBookings(); err != nil {
+		return nil, err
+	}
 	g.nameJobs()
 	return sorted(slices.Concat(g.jobs, g.cancels(), g.queries(), g.nodeFailures(), g.faults()), g.stop), nil
 }

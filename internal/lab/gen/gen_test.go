@@ -168,3 +168,24 @@ func TestScaledSites(t *testing.T) {
 		t.Errorf("%d clusters with %d nodes", len(federation.Clusters), nodes)
 	}
 }
+
+func TestBookingsComeFromTheAccountsThatMayBook(t *testing.T) {
+	c := Defaults()
+	c.Bookings = 0.01
+	if _, err := Generate(site.Harrowgate(), c); err == nil {
+		t.Error("made bookings for a site where nobody may book")
+	}
+	s := parse(t, site.HarrowgateTOML+"[[account]]\nname = 'plain'\n[[account]]\nname = 'beam'\nusers = ['bea']\nbooking_node_hours = 1000\n")
+	bookings := 0
+	for _, l := range generate(t, s, func(c *Config) { c.Duration, c.Backlog, c.Bookings = time.Hour, 0, 0.01 }).Lines {
+		if !l.Book {
+			continue
+		}
+		if bookings++; l.User != "bea" || l.Account != "beam" || *l.Begin <= l.At {
+			t.Errorf("got %+v", l)
+		}
+	}
+	if bookings < 20 || bookings > 55 {
+		t.Errorf("got %d bookings in an hour", bookings)
+	}
+}
