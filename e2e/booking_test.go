@@ -19,6 +19,8 @@ func TestAnAccountWithTheRightBooksAStartDaysAhead(t *testing.T) {
 	file := writeFile(t, "night.toml", "book = true\nbegin = '+4d'\nlimit = '1h'\naccount = 'beam'\n"+
 		"[[piece]]\ncluster = 'ash'\nnodes = 1\n[[piece]]\ncluster = 'birch'\nnodes = 1\n")
 	sh.shows(sh.run(0, "submit", file), `promised`)
+	script := writeFile(t, "night.sh", "#!/bin/sh\n#SBATCH --book --begin=now+5days\n#SBATCH -A beam -M ash -t 60\ntrue\n")
+	sh.shows(sh.run(0, "submit", script), `promised`)
 
 	// Bookings are no work ahead of a workflow that could start now.
 	sh.run(0, "submit", "--piece", "ash:4", "--piece", "birch:1", "-t", "1m", "--runtime", "0.1s", "--wait")

@@ -12,7 +12,7 @@ import (
 
 // samples has a use of each honoured option: its value, and then any options that it needs.
 var samples = map[string]string{
-	"account": "=lab", "begin": "=2027-04-01", "chdir": "=sub", "clusters": "=basalt", "comment": "=note", "constraint": "=nvme -M tern",
+	"account": "=lab", "begin": "=2027-04-01", "book": " --begin=2027-04-01", "chdir": "=sub", "clusters": "=basalt", "comment": "=note", "constraint": "=nvme -M tern",
 	"cores-per-socket": "=4", "cpus-per-gpu": "=2 -G2", "cpus-per-task": "=3", "dependency": "=afterok:1001", "error": "=err",
 	"distribution": "=cyclic:block", "gpu-bind": "=per_task:1 -G2",
 	"exclusive": "", "export": "=A=1", "extra-node-info": "=2:4", "get-user-env": "", "gpus": "=6", "gpus-per-node": "=2",

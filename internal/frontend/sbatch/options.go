@@ -48,7 +48,7 @@ const (
 )
 
 // options has every option of Slurm 24.11's sbatch, so that an abbreviation is
-// ambiguous here only if it is there.
+// ambiguous here only if it is there. Only --book is Tutti's own.
 var options = []option{
 	{name: "account", short: 'A', takes: text, variable: "SBATCH_ACCOUNT"},
 	{name: "acctg-freq", takes: text, variable: "SBATCH_ACCTG_FREQ", ignored: noProfiles},
@@ -57,6 +57,7 @@ var options = []option{
 	{name: "bb", takes: text, variable: "SBATCH_BURST_BUFFER", refused: noBuffers},
 	{name: "bbf", takes: text, refused: noBuffers},
 	{name: "begin", short: 'b', takes: amount},
+	{name: "book"},
 	{name: "chdir", short: 'D', takes: text},
 	{name: "cluster", takes: amount, variable: "SLURM_CLUSTERS", means: "clusters"},
 	{name: "cluster-constraint", takes: text, refused: "clusters have no features; use --clusters"},
@@ -137,7 +138,7 @@ var options = []option{
 	{name: "quiet", short: 'Q'},
 	{name: "reboot", refused: "Tutti restarts no nodes"},
 	{name: "requeue", variable: "SBATCH_REQUEUE"},
-	{name: "reservation", takes: text, variable: "SBATCH_RESERVATION", refused: "Tutti has no reservations for jobs"},
+	{name: "reservation", takes: text, variable: "SBATCH_RESERVATION", refused: "Tutti has no reservations for jobs; for a firm start, use --book with --begin"},
 	{name: "resv-ports", takes: optional, ignored: "Tutti reserves no ports"},
 	{name: "segment", takes: amount, ignored: noTopology},
 	{name: "signal", takes: text, variable: "SBATCH_SIGNAL"},

@@ -50,7 +50,7 @@ func (r *reader) whole(parts []part) part {
 func (r *reader) spec(whole part, parts []part, name string) *tuttiv1.JobSpec {
 	spec := &tuttiv1.JobSpec{
 		Name: cmp.Or(whole["job-name"].value, name), Account: whole["account"].value, Comment: whole["comment"].value,
-		Held: whole.has("hold"), Array: value(r, whole, "array", parseArray),
+		Held: whole.has("hold"), Book: whole.has("book"), Array: value(r, whole, "array", parseArray),
 	}
 	if spec.Array != nil && len(parts) > 1 {
 		r.reject(whole["array"], "a hetjob cannot be an array")
