@@ -22,7 +22,7 @@ linters:
     depguard:
       rules:
         cores:
-          files: ["**/internal/*/{agent,bridge,child,core,fairshare,fleet,forecast,history,jobspec,lobby,parent,pilot,plan,planner,timers}/**", "!$test"]
+          files: ["**/internal/scheduling/**", "**/internal/contract/{core,timers}/**", "!$test"]
           list-mode: strict
           allow: [
             bytes$, cmp$, container/heap$, crypto/sha256$, encoding/binary$, errors$, fmt$, hash/fnv$, iter$, maps$, math$, math/bits$,
@@ -41,7 +41,7 @@ linters:
             - {pkg: tutti/internal/scheduling/fleet, desc: *link}
             - {pkg: tutti/internal/scheduling/plan, desc: *link}
         process:
-          files: ["**/internal/*/{clock,detour,relay,replica,session}/**", "!$test"]
+          files: ["**/internal/replication/**", "!$test"]
           list-mode: strict
           allow: [
             bytes$, cmp$, encoding/binary$, errors$, fmt$, io, log$, log/slog$, maps$, math$, slices$, strconv$, strings$, sync, time$,
@@ -50,7 +50,7 @@ linters:
             tutti/internal/contract/timers$, tutti/internal/contract/site$, tutti/internal/replication/clock$,
             tutti/internal/replication/detour$, tutti/internal/replication/relay$, tutti/internal/replication/replica/, tutti/internal/replication/session$]
         basics:
-          files: ["**/internal/*/{endpoint,hostlist,jsonl,pki,site,suggest,term,textfile,tomlfile,units}/**", "!$test"]
+          files: ["**/internal/text/**", "**/internal/contract/{endpoint,pki,site}/**", "!$test"]
           list-mode: lax
           allow: [
             tutti/internal/contract/wire$, tutti/internal/contract/core$, tutti/internal/text/hostlist$, tutti/internal/text/suggest$,
@@ -67,7 +67,7 @@ linters:
           deny:
             - {pkg: tutti/internal, desc: other programs link the client}
         front-ends:
-          files: ["**/internal/*/{follow,jobfile,sbatch,slurm,srun,web}/**", "!$test"]
+          files: ["**/internal/frontend/**", "!$test"]
           list-mode: lax
           allow: [
             tutti/internal/contract/site$, tutti/internal/text/hostlist$, tutti/internal/text/suggest$, tutti/internal/text/term$,
@@ -138,7 +138,7 @@ linters:
     rules:
       - linters: [forbidigo, gocritic]
         text: ^(use of|ruleguard)
-        path-except: ^internal/[a-z]+/(agent|bridge|child|core|fairshare|fleet|forecast|history|jobspec|lobby|parent|pilot|plan|planner|timers|clock|detour|relay|replica|session|sim)/
+        path-except: ^internal/(scheduling|replication|contract/(core|timers)|lab/sim)/
       - linters: [forbidigo, gocritic]
         text: ^(use of|ruleguard)
         path: _test\.go$
