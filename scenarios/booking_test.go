@@ -244,3 +244,18 @@ func TestABookingWaitsForNodesThatAreOutOfService(t *testing.T) {
 		})
 	}
 }
+
+// The start is decided on b's word, but b never saves its hold.
+func TestABookingThatAClusterNeverSavedIsRefused(t *testing.T) {
+	s := bookingStage(t, sim.Options{Full: true})
+	s.RunUntil(2)
+	s.On(sim.Hold, func(sim.Sighting) { s.loseFollowers(2) })
+	s.send(3, booking("booked", "bea", 200, 20, on("a", 8), on("b", 8)))
+	s.send(3.05, fault(trace.Kill, "b", trace.AllReplicas, 60))
+	s.send(4, job("long", "lee", 300, on("a", 8)))
+	r := s.finish(100)
+	if submit := r.submit("booked"); !strings.Contains(submit.Error, "not booked") || submit.Replied > 8.5 {
+		t.Errorf("it was answered %q (%s) at %.3f", submit.Answer, submit.Error, submit.Replied)
+	}
+	r.wantStart("long", 8, 9)
+}

@@ -239,7 +239,7 @@ type ParentProgress struct {
 	Chosen []*tuttiv1.Piece `protobuf:"bytes,80,rep,name=chosen,proto3" json:"chosen,omitempty"`
 	// Earlier is as in a summary.
 	Earlier []*tuttiv1.ClusterUse `protobuf:"bytes,81,rep,name=earlier,proto3" json:"earlier,omitempty"`
-	// Accepted marks a booking whose start an earlier attempt decided.
+	// Accepted marks a booking whose start an earlier attempt promised.
 	Accepted      bool `protobuf:"varint,90,opt,name=accepted,proto3" json:"accepted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -14,18 +14,22 @@ func (j *job) keepsBooking(by float64) bool {
 	return j.isBooking() && slices.ContainsFunc(j.holds, func(h *record.Hold) bool { return h.Placed <= by })
 }
 
-// granted reports whether a booking's owner was told that it stands, or a start was agreed for it.
-func (j *job) granted() bool { return j.acknowledged() || len(j.promises) > 0 }
+// granted reports whether a booking's owner was told that it stands, or a start was agreed for it
+// with no outage to keep the parent from hearing that its clusters were bound.
+func (h *history) granted(j *job) bool {
+	return j.acknowledged() || slices.ContainsFunc(j.answers, func(q *record.Query) bool { return q.State == record.Promised }) ||
+		slices.ContainsFunc(j.promises, func(p *record.Promise) bool { return !h.faults.during(j.sent()-lag, p.At+lag, down|cut, j.groups()) })
+}
 
 // onlyRefused reports whether all that is left of a booking is its refusal, which the history keeps for retries.
-func (j *job) onlyRefused() bool {
-	return j.isBooking() && j.final == record.Failed && !j.granted() && len(j.attempts) == 0
+func (h *history) onlyRefused(j *job) bool {
+	return j.isBooking() && j.final == record.Failed && !h.granted(j) && len(j.attempts) == 0
 }
 
 // missedBooking reports whether a booking had cause to fail by a time, with no run. One whose answer
 // was lost may have been refused. Any other needs a fault that kept it from its start.
 func (h *history) missedBooking(j *job, by float64) bool {
-	return j.isBooking() && len(j.attempts) == 0 && (!j.granted() || *j.submit.Begin <= by+blur && h.keptFromStart(j))
+	return j.isBooking() && len(j.attempts) == 0 && (!h.granted(j) || *j.submit.Begin <= by+blur && h.keptFromStart(j))
 }
 
 // keptFromStart reports whether a booking's schedulers or nodes were away when it was to be armed or
@@ -62,7 +66,7 @@ func (h *history) checkBooking(v *Verdict, j *job) {
 		}
 	}
 	started := slices.ContainsFunc(j.attempts, j.together)
-	if j.granted() && !started && start+window < min(h.closed, j.cancelSent()) && !h.keptFromStart(j) {
+	if h.granted(j) && !started && start+window < min(h.closed, j.cancelSent()) && !h.keptFromStart(j) {
 		v.blame(j, "was booked for %v, and did not start then", moment(start))
 	}
 }

@@ -48,7 +48,7 @@ func (h *history) checkKept(v *Verdict, j *job) {
 	case j.submits > 1:
 		v.blame(j, "has %d submit lines", j.submits)
 	case j.submit.Answer == record.Refused:
-		if j.exists() && !j.onlyRefused() {
+		if j.exists() && !h.onlyRefused(j) {
 			v.blame(j, "was refused, but exists")
 		}
 	case len(h.Finals) == 0:

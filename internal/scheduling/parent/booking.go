@@ -13,7 +13,8 @@ import (
 )
 
 // A booking is a workflow that starts at its begin time or never. It is accepted when that start
-// is first decided. Until then any obstacle ends it, and from then on only the passing of the start.
+// is first promised, which takes every cluster's saved hold. Until then any obstacle ends it, and from
+// then on only the passing of the start.
 
 const (
 	// bookingPatience is how long the children have to accept a booking.
@@ -24,7 +25,9 @@ const (
 
 func (w *workflow) bookedStart() core.Time { return core.TimeOf(w.spec.Begin) }
 
-func (w *workflow) accepted() bool { return w.spec.Book && (w.row.Accepted || w.decided()) }
+func (w *workflow) accepted() bool {
+	return w.spec.Book && (w.row.Accepted || w.row.Acknowledged != 0)
+}
 
 // applying reports whether w is a booking that is yet to be accepted or refused.
 func (w *workflow) applying() bool { return w.spec.Book && !w.accepted() }
@@ -44,7 +47,7 @@ func (p *Parent) mayBook(spec *tuttiv1.JobSpec) error {
 	return nil
 }
 
-// lapsed returns why a booking without holds must end. If it need not, it is woken when it must.
+// lapsed returns why a booking that has no promise must end. If it need not, it is woken when it must.
 func (p *Parent) lapsed(w *workflow) string {
 	switch {
 	case w.applying() && p.reached(w, w.submitted.Add(bookingPatience)):
@@ -53,6 +56,16 @@ func (p *Parent) lapsed(w *workflow) string {
 		return "it missed its booked start: " + w.row.Reason
 	}
 	return ""
+}
+
+// refuseIfLate ends a booking whose start was decided, if its clusters have not confirmed that in time.
+func (p *Parent) refuseIfLate(w *workflow) {
+	if !w.applying() {
+		return
+	}
+	if why := p.lapsed(w); why != "" {
+		p.finish(w, tuttiv1.State_STATE_FAILED, why, 0)
+	}
 }
 
 // missesBooking says why quotes do not give a booking its start. It is empty if they do, and for other workflows.

@@ -21,6 +21,7 @@ func (p *Parent) stepCommitted(w *workflow) {
 	p.spreadDoubt(w)
 	if w.row.Acknowledged != w.row.Revision {
 		if w.phase == saving || !w.every(w.confirmedBy) {
+			p.refuseIfLate(w)
 			return
 		}
 		p.promise(w)

@@ -87,10 +87,10 @@ func (p *Parent) answerSubmitters(w *workflow) {
 			p.env.Reply(call, nil, refusal)
 		case unsure:
 			p.env.Reply(call, nil, connect.Errorf(connect.CodeUnavailable, "it is saved as job %d, but %s", w.id, l.outOfReach()))
-		case i == 0 && (receipt == quoted || receipt == owed && summary.State == tuttiv1.State_STATE_PROMISED):
+		case i == 0 && !w.spec.Book && (receipt == quoted || receipt == owed && summary.State == tuttiv1.State_STATE_PROMISED):
 			// A promise's decision is saved, and a new leader would find the children's holds
 			// in their inventories. Quotes are weighed only once the submission is saved, and the estimate
-			// binds nobody.
+			// binds nobody. A booking outlives its holds, so its acceptance must be saved first.
 			p.env.ReplyAtOnce(call, &tuttiv1.SubmitResponse{Job: summary})
 		default:
 			p.env.Reply(call, &tuttiv1.SubmitResponse{Job: summary}, nil)
