@@ -687,8 +687,8 @@ func (x *WatchdogSpec) GetCgroup() string {
 	return ""
 }
 
-// WatchdogAccount is the file in which a watchdog says how its script is doing.
-type WatchdogAccount struct {
+// WatchdogReport is the file in which a watchdog says how its script is doing.
+type WatchdogReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State *wire.ShareState       `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	// Pid and its start, in clock ticks, identify the watchdog and its session.
@@ -698,20 +698,20 @@ type WatchdogAccount struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *WatchdogAccount) Reset() {
-	*x = WatchdogAccount{}
+func (x *WatchdogReport) Reset() {
+	*x = WatchdogReport{}
 	mi := &file_tutti_rows_fleet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *WatchdogAccount) String() string {
+func (x *WatchdogReport) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*WatchdogAccount) ProtoMessage() {}
+func (*WatchdogReport) ProtoMessage() {}
 
-func (x *WatchdogAccount) ProtoReflect() protoreflect.Message {
+func (x *WatchdogReport) ProtoReflect() protoreflect.Message {
 	mi := &file_tutti_rows_fleet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -723,26 +723,26 @@ func (x *WatchdogAccount) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use WatchdogAccount.ProtoReflect.Descriptor instead.
-func (*WatchdogAccount) Descriptor() ([]byte, []int) {
+// Deprecated: Use WatchdogReport.ProtoReflect.Descriptor instead.
+func (*WatchdogReport) Descriptor() ([]byte, []int) {
 	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *WatchdogAccount) GetState() *wire.ShareState {
+func (x *WatchdogReport) GetState() *wire.ShareState {
 	if x != nil {
 		return x.State
 	}
 	return nil
 }
 
-func (x *WatchdogAccount) GetPid() int32 {
+func (x *WatchdogReport) GetPid() int32 {
 	if x != nil {
 		return x.Pid
 	}
 	return 0
 }
 
-func (x *WatchdogAccount) GetPidStart() uint64 {
+func (x *WatchdogReport) GetPidStart() uint64 {
 	if x != nil {
 		return x.PidStart
 	}
@@ -817,8 +817,8 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x05links\x18\x05 \x01(\tR\x05links\x12!\n" +
 	"\fhas_endpoint\x18\x06 \x01(\bR\vhasEndpoint\x12\x16\n" +
 	"\x06cgroup\x18\n" +
-	" \x01(\tR\x06cgroup\"n\n" +
-	"\x0fWatchdogAccount\x12,\n" +
+	" \x01(\tR\x06cgroup\"m\n" +
+	"\x0eWatchdogReport\x12,\n" +
 	"\x05state\x18\x01 \x01(\v2\x16.tutti.wire.ShareStateR\x05state\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x05R\x03pid\x12\x1b\n" +
 	"\tpid_start\x18\x03 \x01(\x04R\bpidStartB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
@@ -843,7 +843,7 @@ var file_tutti_rows_fleet_proto_goTypes = []any{
 	(*FleetSilence)(nil),    // 3: tutti.rows.FleetSilence
 	(*FleetDrain)(nil),      // 4: tutti.rows.FleetDrain
 	(*WatchdogSpec)(nil),    // 5: tutti.rows.WatchdogSpec
-	(*WatchdogAccount)(nil), // 6: tutti.rows.WatchdogAccount
+	(*WatchdogReport)(nil),  // 6: tutti.rows.WatchdogReport
 	(*wire.Task)(nil),       // 7: tutti.wire.Task
 	(*wire.Meeting)(nil),    // 8: tutti.wire.Meeting
 	(*wire.RunStatus)(nil),  // 9: tutti.wire.RunStatus
@@ -861,7 +861,7 @@ var file_tutti_rows_fleet_proto_depIdxs = []int32{
 	11, // 4: tutti.rows.FleetScript.script:type_name -> tutti.v1.Script
 	12, // 5: tutti.rows.FleetShare.window:type_name -> tutti.wire.Window
 	13, // 6: tutti.rows.WatchdogSpec.order:type_name -> tutti.wire.StartShare
-	14, // 7: tutti.rows.WatchdogAccount.state:type_name -> tutti.wire.ShareState
+	14, // 7: tutti.rows.WatchdogReport.state:type_name -> tutti.wire.ShareState
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name

@@ -24,7 +24,7 @@ func (w *watchdog) freezeIfDue() {
 	if w.state.FrozenAt == 0 && w.child != nil && w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED && Now() >= w.fence.At {
 		w.state.FrozenAt, w.fence.checkAt = int64(w.fence.At), 0
 		w.keepFrozen()
-		w.scribe.publish(w.account)
+		w.recorder.publish(w.report)
 	}
 }
 
@@ -52,6 +52,6 @@ func (w *watchdog) renew(granted agent.Fence) {
 		w.tree.thaw()
 		agent.Unfreeze(w.state, now)
 		w.fence.thawed = now
-		w.scribe.publish(w.account)
+		w.recorder.publish(w.report)
 	}
 }

@@ -106,15 +106,15 @@ func TestAMachineThatWakesPastItsFenceFreezesItsScript(t *testing.T) {
 	}
 }
 
-func TestAWatchdogWithoutAFenceGetsWishesOfTheFirstSize(t *testing.T) {
-	whole := wish{Lease: 7, Kill: wire.Outcome_OUTCOME_CANCELLED, AtOnce: true, Fence: agent.Fence{At: 8, Overtime: 9}}
-	for fence, want := range map[int64]wish{0: {Lease: 7, Kill: whole.Kill}, 1: whole} {
+func TestAWatchdogWithoutAFenceGetsRequestsOfTheFirstSize(t *testing.T) {
+	whole := request{Lease: 7, Kill: wire.Outcome_OUTCOME_CANCELLED, AtOnce: true, Fence: agent.Fence{At: 8, Overtime: 9}}
+	for fence, want := range map[int64]request{0: {Lease: 7, Kill: whole.Kill}, 1: whole} {
 		var pipe bytes.Buffer
 		order := &wire.StartShare{Fence: fence}
 		if err := whole.write(&pipe, order); err != nil || fence == 0 && pipe.Len() != 12 {
 			t.Errorf("wrote %d bytes: %v", pipe.Len(), err)
 		}
-		if got, err := readWish(&pipe, order); err != nil || got != want || pipe.Len() > 0 {
+		if got, err := readRequest(&pipe, order); err != nil || got != want || pipe.Len() > 0 {
 			t.Errorf("read %v, want %v: %v", got, want, err)
 		}
 	}
@@ -127,7 +127,7 @@ func TestAScriptThatDiesWithItsWatchdogRanUntilThen(t *testing.T) {
 			r.scripts.Start(r.order)
 			started := core.Time(r.await(func(s *wire.ShareState) bool { return s.Ran }).Started)
 			f, watchdog := r.scripts.handles[r.order.Share].folder, r.watchdogPid()
-			r.eventually("it has run for a while", func() bool { return f.lastPulse() > started.Add(time.Second) })
+			r.eventually("it has run for a while", func() bool { return f.lastHeartbeat() > started.Add(time.Second) })
 			r.scripts.Close()
 			if err := syscall.Kill(watchdog, syscall.SIGKILL); err != nil {
 				t.Fatal(err)
@@ -138,7 +138,7 @@ func TestAScriptThatDiesWithItsWatchdogRanUntilThen(t *testing.T) {
 				spec.Boot = "another"
 				_ = f.write(specFile, spec, false)
 			}
-			time.Sleep(2 * pulseEvery)
+			time.Sleep(2 * heartbeatEvery)
 			r.open()
 			// The agent's first inventory rests on this.
 			news := r.scripts.News()

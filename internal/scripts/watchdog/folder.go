@@ -21,8 +21,8 @@ type folder string
 const (
 	// specFile is written once, before the watchdog starts.
 	specFile = "charge"
-	// accountFile is replaced by the watchdog at each change.
-	accountFile = "account"
+	// reportFile is replaced by the watchdog at each change.
+	reportFile = "account"
 	// rosterFile is written by the agent, once the script's other shares have started.
 	rosterFile = "roster"
 	// swapFile is written by the agent if some of the script's other nodes have been replaced.
@@ -31,10 +31,10 @@ const (
 	signalsFile = "signals"
 	// stoppedFile says that the script was stopped on purpose, while its agent was down.
 	stoppedFile = "stopped"
-	// wishesPipe is a FIFO that carries wishes to the watchdog.
-	wishesPipe = "wishes"
+	// requestsPipe is a FIFO that carries requests to the watchdog.
+	requestsPipe = "wishes"
 	// bellPipe is a FIFO that only the watchdog writes. A byte says that the
-	// account has changed, and the end of the file that the watchdog is gone.
+	// report has changed, and the end of the file that the watchdog is gone.
 	bellPipe = "bell"
 
 	formatVersion = 1
@@ -46,7 +46,7 @@ func (f folder) create(spec *rows.WatchdogSpec) error {
 	if err := os.Mkdir(string(f), 0o700); err != nil {
 		return err
 	}
-	for _, name := range []string{wishesPipe, bellPipe} {
+	for _, name := range []string{requestsPipe, bellPipe} {
 		if err := unix.Mkfifo(f.path(name), 0o600); err != nil {
 			return &os.PathError{Op: "mkfifo", Path: f.path(name), Err: err}
 		}
@@ -68,14 +68,14 @@ func (f folder) spec() (*rows.WatchdogSpec, error) {
 	return spec, nil
 }
 
-// account returns what the watchdog last said. Only its last word is synced, so
-// an account that cannot be read is one of a script that was not seen to end.
-func (f folder) account(share uint64) *rows.WatchdogAccount {
-	account := &rows.WatchdogAccount{}
-	if err := f.read(accountFile, account); err != nil || account.State == nil {
-		return &rows.WatchdogAccount{State: &wire.ShareState{Share: share, Phase: wire.ShareState_PHASE_WAITING}}
+// report returns what the watchdog last said. Only its last word is synced, so
+// a report that cannot be read is one of a script that was not seen to end.
+func (f folder) report(share uint64) *rows.WatchdogReport {
+	report := &rows.WatchdogReport{}
+	if err := f.read(reportFile, report); err != nil || report.State == nil {
+		return &rows.WatchdogReport{State: &wire.ShareState{Share: share, Phase: wire.ShareState_PHASE_WAITING}}
 	}
-	return account
+	return report
 }
 
 func (f folder) read(name string, m proto.Message) error {

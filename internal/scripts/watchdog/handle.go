@@ -27,13 +27,13 @@ type handle struct {
 	ended     chan struct{} // closed once the watchdog is gone
 	concluded chan struct{} // closed once its end has been posted
 
-	mu     sync.Mutex
-	wish   wish
-	wished chan struct{} // holds a token when wish has changed
+	mu      sync.Mutex
+	request request
+	asked   chan struct{} // holds a token when request has changed
 }
 
 func (s *Scripts) newHandle(f folder, spec *rows.WatchdogSpec) *handle {
-	w := &handle{scripts: s, folder: f, spec: spec, wished: make(chan struct{}, 1), ended: make(chan struct{}), concluded: make(chan struct{})}
+	w := &handle{scripts: s, folder: f, spec: spec, asked: make(chan struct{}, 1), ended: make(chan struct{}), concluded: make(chan struct{})}
 	s.handles[spec.Order.Share] = w
 	return w
 }
@@ -78,15 +78,15 @@ func (w *handle) spawn(endpoint *os.File) error {
 	if err := cmd.Start(); err != nil {
 		return err
 	}
-	go cmd.Wait() //nolint:errcheck // This only reaps it. Its account says how it went.
+	go cmd.Wait() //nolint:errcheck // This only reaps it. Its report says how it went.
 	return nil
 }
 
-func (w *handle) ask(more wish) {
+func (w *handle) ask(more request) {
 	w.mu.Lock()
-	w.wish = w.wish.with(more)
+	w.request = w.request.with(more)
 	w.mu.Unlock()
-	nudge(w.wished)
+	nudge(w.asked)
 }
 
 // leave writes a file for the watchdog, once the one before it is written, and wakes the
@@ -106,11 +106,11 @@ func (w *handle) leave(name string, m proto.Message) {
 			case <-time.After(killRetry):
 			}
 		}
-		nudge(w.wished)
+		nudge(w.asked)
 	}()
 }
 
-// follow passes wishes down and news up, until the watchdog is gone or the
+// follow passes requests down and news up, until the watchdog is gone or the
 // agent closes. A watchdog whose pipes cannot be opened is dealt with as gone.
 func (w *handle) follow() {
 	defer w.conclude()
@@ -119,21 +119,21 @@ func (w *handle) follow() {
 		return
 	}
 	defer bell.Close()
-	wishes, err := os.OpenFile(w.folder.path(wishesPipe), os.O_RDWR, 0)
+	requests, err := os.OpenFile(w.folder.path(requestsPipe), os.O_RDWR, 0)
 	if err != nil {
 		return
 	}
-	defer wishes.Close()
+	defer requests.Close()
 
 	go func() {
 		defer bell.Close()
 		for {
 			select {
-			case <-w.wished:
+			case <-w.asked:
 				w.mu.Lock()
-				latest := w.wish
+				latest := w.request
 				w.mu.Unlock()
-				_ = latest.write(wishes, w.spec.Order) // It fails only once the watchdog is gone.
+				_ = latest.write(requests, w.spec.Order) // It fails only once the watchdog is gone.
 			case <-w.ended:
 				return
 			case <-w.scripts.closed:
@@ -146,7 +146,7 @@ func (w *handle) follow() {
 	}
 }
 
-// passOn posts the watchdog's account, and reports whether it did. An end is
+// passOn posts the watchdog's report, and reports whether it did. An end is
 // left for conclude, which also clears up.
 func (w *handle) passOn() bool {
 	state := w.read().State
@@ -157,27 +157,27 @@ func (w *handle) passOn() bool {
 	return true
 }
 
-func (w *handle) read() *rows.WatchdogAccount {
-	account := w.folder.account(w.spec.Order.Share)
-	if state := account.State; w.spec.Boot != w.scripts.boot {
+func (w *handle) read() *rows.WatchdogReport {
+	report := w.folder.report(w.spec.Order.Share)
+	if state := report.State; w.spec.Boot != w.scripts.boot {
 		// Its times and process numbers mean nothing now, but a run is charged by its length.
 		if state.Phase != wire.ShareState_PHASE_ENDED {
-			setEnd(state, w.folder.lastPulse())
+			setEnd(state, w.folder.lastHeartbeat())
 		}
 		now, length := int64(Now()), int64(0)
 		if state.Ran {
 			length = state.Ended - state.Started
 		}
-		account.Pid, state.Started, state.Ended = 0, now-length, now
+		report.Pid, state.Started, state.Ended = 0, now-length, now
 	}
-	return account
+	return report
 }
 
 // died reports whether a watchdog that an earlier agent started is known to be gone.
 func (w *handle) died() bool {
-	account := w.read()
-	p, err := statOf(int(account.Pid))
-	return w.spec.Boot != w.scripts.boot || account.Pid != 0 && (err != nil || p.dead() || p.start != account.PidStart)
+	report := w.read()
+	p, err := statOf(int(report.Pid))
+	return w.spec.Boot != w.scripts.boot || report.Pid != 0 && (err != nil || p.dead() || p.start != report.PidStart)
 }
 
 // setEnd gives an end to a script whose watchdog recorded none.
@@ -193,17 +193,17 @@ func (w *handle) conclude() {
 	if w.scripts.isClosed() {
 		return
 	}
-	account := w.read()
-	state := account.State
+	report := w.read()
+	state := report.State
 	if state.Phase != wire.ShareState_PHASE_ENDED {
-		killOrphans(w.spec, account)
+		killOrphans(w.spec, report)
 		removeScratch(w.spec)
 		if w.spec.Boot == w.scripts.boot {
 			setEnd(state, w.folder.diedAt())
 		}
 		state.Phase = wire.ShareState_PHASE_ENDED
 		state.Outcome, state.Detail = wire.Outcome_OUTCOME_NODE_FAILURE, "the script's watchdog was killed, or its machine restarted"
-		_ = w.folder.write(accountFile, account, false) // If it is lost, the next agent concludes the same.
+		_ = w.folder.write(reportFile, report, false) // If it is lost, the next agent concludes the same.
 	}
 	if state.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE && w.folder.read(stoppedFile, &wire.ShareState{}) == nil {
 		state.Detail = jobspec.StoppedWithAgent

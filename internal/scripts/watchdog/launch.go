@@ -30,7 +30,7 @@ var (
 // opens the owner's paths, and so that a hung file system cannot hold up the
 // watchdog. It tells the watchdog how it went on a pipe that exec closes.
 func launch(spec *rows.WatchdogSpec) error {
-	takeBrand(spec)
+	takeTag(spec)
 	become := becomeScript
 	if standsBy(spec.Order) {
 		become = standBy

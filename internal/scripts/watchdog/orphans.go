@@ -13,35 +13,35 @@ import (
 	"tutti/internal/contract/rows"
 )
 
-// brand is a script's own value for the limit on file locks, which Linux does not enforce.
+// tag is a script's own value for the limit on file locks, which Linux does not enforce.
 // Unlike a session or an environment, it stays with a process that turns into a daemon.
-func brand(spec *rows.WatchdogSpec) uint64 {
+func tag(spec *rows.WatchdogSpec) uint64 {
 	digest := fnv.New64a()
 	digest.Write([]byte(spec.Scratch))
 	return digest.Sum64()>>2 | 1<<62
 }
 
-// takeBrand brands this process, and all that it makes.
-func takeBrand(spec *rows.WatchdogSpec) {
+// takeTag brands this process, and all that it makes.
+func takeTag(spec *rows.WatchdogSpec) {
 	// It fails where the site has set a hard limit, and the other marks remain.
-	_ = unix.Setrlimit(unix.RLIMIT_LOCKS, &unix.Rlimit{Cur: brand(spec), Max: unix.RLIM_INFINITY})
+	_ = unix.Setrlimit(unix.RLIMIT_LOCKS, &unix.Rlimit{Cur: tag(spec), Max: unix.RLIM_INFINITY})
 }
 
 // killOrphans kills what is left of a script whose watchdog died, and returns once nothing is.
 // With their subreaper gone, its processes are those in its control group, those with its
-// brand, and those of its owner that are in the watchdog's session or carry its mark.
-func killOrphans(spec *rows.WatchdogSpec, account *rows.WatchdogAccount) {
+// tag, and those of its owner that are in the watchdog's session or carry its mark.
+func killOrphans(spec *rows.WatchdogSpec, report *rows.WatchdogReport) {
 	cgroup(spec.Cgroup).remove()
-	owner, _ := findOwner(spec.Order.Task.GetUser()) // Without one, the brand must do.
-	branded := fmt.Append(nil, " ", brand(spec), " ")
+	owner, _ := findOwner(spec.Order.Task.GetUser()) // Without one, the tag must do.
+	tagged := fmt.Append(nil, " ", tag(spec), " ")
 	for ; ; time.Sleep(killRetry) {
-		session := int(account.Pid)
-		if leader, err := statOf(session); err == nil && leader.start != account.PidStart {
+		session := int(report.Pid)
+		if leader, err := statOf(session); err == nil && leader.start != report.PidStart {
 			session = 0 // The id has gone to a stranger.
 		}
 		orphans := sweep{member: func(p stat) bool {
 			limits, _ := readProc(fmt.Sprint(p.pid, "/limits")) // One that has ended has none.
-			if bytes.Contains(limits, branded) {
+			if bytes.Contains(limits, tagged) {
 				return true
 			}
 			return owner != nil && userOf(p.pid) == owner.Uid && (session != 0 && p.session == session || hasInEnvironment(p.pid, mark(spec)))

@@ -172,17 +172,17 @@ func (s *Scripts) Start(order *wire.StartShare) {
 
 // Extend passes a lease on. News tells when the watchdog has it.
 func (s *Scripts) Extend(order *wire.ExtendShare) {
-	s.handles[order.Share].ask(wish{Lease: order.Lease})
+	s.handles[order.Share].ask(request{Lease: order.Lease})
 }
 
 // Renew puts a script's fence off, and thaws it if it is frozen.
 func (s *Scripts) Renew(renewal *wire.Renewal) {
-	s.handles[renewal.Share].ask(wish{Fence: agent.Granted(renewal)})
+	s.handles[renewal.Share].ask(request{Fence: agent.Granted(renewal)})
 }
 
 // Kill asks for a script to be stopped, or never started.
 func (s *Scripts) Kill(order *wire.KillShare) {
-	s.handles[order.Share].ask(wish{Kill: order.Outcome, AtOnce: order.AtOnce})
+	s.handles[order.Share].ask(request{Kill: order.Outcome, AtOnce: order.AtOnce})
 }
 
 // Introduce leaves a roster for the script's watchdog.

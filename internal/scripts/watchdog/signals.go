@@ -26,8 +26,8 @@ const soonestWarning = 2 * time.Second
 type signaller struct {
 	folder   folder
 	scripted bool
-	// wished holds a token when the agent may have left more signals.
-	wished   chan struct{}
+	// asked holds a token when the agent may have left more signals.
+	asked    chan struct{}
 	warnings chan *tuttiv1.Signal
 	// warning is nil once it has been put in warnings.
 	warning *tuttiv1.Warning
@@ -35,7 +35,7 @@ type signaller struct {
 
 func newSignaller(f folder, task *wire.Task) *signaller {
 	return &signaller{
-		folder: f, scripted: jobspec.RunsScript(task), wished: make(chan struct{}, 1), warnings: make(chan *tuttiv1.Signal, 1),
+		folder: f, scripted: jobspec.RunsScript(task), asked: make(chan struct{}, 1), warnings: make(chan *tuttiv1.Signal, 1),
 		warning: cmp.Or(task.GetWarning(), task.GetScript().GetWarning()),
 	}
 }
@@ -46,7 +46,7 @@ func (s *signaller) run(first *os.Process) {
 		select {
 		case warning := <-s.warnings:
 			s.deliver(warning, first)
-		case <-s.wished:
+		case <-s.asked:
 			sent := &wire.Signals{}
 			if s.folder.read(signalsFile, sent) != nil || sent.Count <= delivered {
 				continue

@@ -142,7 +142,7 @@ func TestAScriptsCgroupGoesWithAllThatIsInIt(t *testing.T) {
 		"cancelled": wire.Outcome_OUTCOME_CANCELLED, "watchdog killed": wire.Outcome_OUTCOME_NODE_FAILURE,
 	} {
 		t.Run(name, func(t *testing.T) {
-			// Without its brand, only the group can find the process once the watchdog is dead.
+			// Without its tag, only the group can find the process once the watchdog is dead.
 			r := newHoppingRig(t, "")
 			r.order.Task.Script.Text = "#!/bin/bash\nulimit -x 100; env -i perl hop.pl; echo $$ >pids; sleep 100"
 			r.scripts.cgroup = ownCgroup(t)

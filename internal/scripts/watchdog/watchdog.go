@@ -70,7 +70,7 @@ func Main(args []string) error {
 	w := &watchdog{
 		folder: f, order: spec.Order, endpoint: handedEndpoint(spec), events: make(chan func()), tree: tree{cgroup: cgroup(spec.Cgroup)},
 		fence:     fence{Fence: agent.FirstFence(spec.Order)},
-		scribe:    &scribe{folder: f, spec: spec, accounts: make(chan *rows.WatchdogAccount, 1), done: make(chan struct{})},
+		recorder:  &recorder{folder: f, spec: spec, reports: make(chan *rows.WatchdogReport, 1), done: make(chan struct{})},
 		signaller: newSignaller(f, spec.Order.Task),
 	}
 	if err := w.prepare(spec); err != nil {
@@ -78,7 +78,7 @@ func Main(args []string) error {
 	}
 	w.run()
 	removeScratch(spec)
-	<-w.scribe.done
+	<-w.recorder.done
 	return nil
 }
 
@@ -86,12 +86,12 @@ func Main(args []string) error {
 // process that the script makes, so the script has ended when it has no children.
 type watchdog struct {
 	folder    folder
-	scribe    *scribe
+	recorder  *recorder
 	allocator io.Closer
 	endpoint  *os.File // for the launcher, or nil
 	order     *wire.StartShare
-	account   *rows.WatchdogAccount
-	state     *wire.ShareState // account.State
+	report    *rows.WatchdogReport
+	state     *wire.ShareState // report.State
 	events    chan func()
 
 	signaller *signaller
@@ -120,31 +120,31 @@ func (w *watchdog) prepare(spec *rows.WatchdogSpec) (err error) {
 	if err != nil {
 		return err
 	}
-	wishes, err := os.OpenFile(w.folder.path(wishesPipe), os.O_RDWR, 0)
+	requests, err := os.OpenFile(w.folder.path(requestsPipe), os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
 	go func() {
 		for {
-			next, err := readWish(wishes, w.order)
+			next, err := readRequest(requests, w.order)
 			if err != nil {
 				return
 			}
-			nudge(w.signaller.wished)
+			nudge(w.signaller.asked)
 			w.events <- func() { w.grant(next) }
 		}
 	}()
 	w.state = &wire.ShareState{Share: w.order.Share, Phase: wire.ShareState_PHASE_WAITING, Lease: w.order.Lease}
-	w.account = &rows.WatchdogAccount{State: w.state, Pid: int32(self.pid), PidStart: self.start}
+	w.report = &rows.WatchdogReport{State: w.state, Pid: int32(self.pid), PidStart: self.start}
 	// Nothing starts until the agent could find what is left of it.
-	return w.scribe.save(w.account)
+	return w.recorder.save(w.report)
 }
 
 func (w *watchdog) run() {
 	var told <-chan os.Signal
 	told, w.wasTold = notifyShutdown(syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP)
 	abandoned := make(chan struct{}, 1)
-	go w.scribe.run(func() { nudge(abandoned) })
+	go w.recorder.run(func() { nudge(abandoned) })
 	for due := w.step(); w.state.Phase != wire.ShareState_PHASE_ENDED; due = w.step() {
 		select {
 		case event := <-w.events:
@@ -156,7 +156,7 @@ func (w *watchdog) run() {
 		case <-time.After(min(due.Sub(Now()), longestNap)):
 		}
 	}
-	w.scribe.publish(w.account)
+	w.recorder.publish(w.report)
 }
 
 // step does what is due, and returns when there is next anything to do.
@@ -209,7 +209,7 @@ func (w *watchdog) warn() core.Time {
 	return w.signaller.warn(started, agent.Limit(w.order, started, w.state, w.fence.Fence))
 }
 
-func (w *watchdog) grant(next wish) {
+func (w *watchdog) grant(next request) {
 	if next.AtOnce {
 		w.fence.At, w.killAt = min(w.fence.At, Now()), Now()
 	}
@@ -220,7 +220,7 @@ func (w *watchdog) grant(next wish) {
 	w.renew(next.Fence)
 	if next.Lease > w.state.Lease && w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED {
 		w.state.Lease = next.Lease
-		w.scribe.publish(w.account)
+		w.recorder.publish(w.report)
 	}
 }
 
@@ -278,12 +278,12 @@ func (w *watchdog) spawn() {
 
 // reap turns the life of the script's processes into events, in order.
 func (w *watchdog) reap(script int, said io.Reader) {
-	word := &wire.ShareState{}
+	news := &wire.ShareState{}
 	data, err := io.ReadAll(said)
-	if err != nil || proto.Unmarshal(data, word) != nil || word.Started == 0 && word.Detail == "" {
-		word = setback("the script's launcher died")
+	if err != nil || proto.Unmarshal(data, news) != nil || news.Started == 0 && news.Detail == "" {
+		news = setback("the script's launcher died")
 	}
-	w.events <- func() { w.launched(word) }
+	w.events <- func() { w.launched(news) }
 	for {
 		var status syscall.WaitStatus
 		switch pid, err := syscall.Wait4(-1, &status, syscall.WALL, nil); {
@@ -298,17 +298,17 @@ func (w *watchdog) reap(script int, said io.Reader) {
 	}
 }
 
-func (w *watchdog) launched(word *wire.ShareState) {
-	w.state.Output, w.state.Error, w.state.Endpoint = word.Output, word.Error, word.Endpoint
-	if word.Outcome != wire.Outcome_OUTCOME_UNSPECIFIED {
-		w.state.ExitCode, w.state.CostsTry = word.ExitCode, word.CostsTry && w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED
-		w.blame(word.Outcome, word.Detail)
+func (w *watchdog) launched(news *wire.ShareState) {
+	w.state.Output, w.state.Error, w.state.Endpoint = news.Output, news.Error, news.Endpoint
+	if news.Outcome != wire.Outcome_OUTCOME_UNSPECIFIED {
+		w.state.ExitCode, w.state.CostsTry = news.ExitCode, news.CostsTry && w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED
+		w.blame(news.Outcome, news.Detail)
 		return
 	}
-	w.state.Phase, w.state.Ran, w.state.Started = wire.ShareState_PHASE_RUNNING, true, word.Started
-	w.state.Told = word.Told
+	w.state.Phase, w.state.Ran, w.state.Started = wire.ShareState_PHASE_RUNNING, true, news.Started
+	w.state.Told = news.Told
 	go w.signaller.run(w.child)
-	w.scribe.publish(w.account)
+	w.recorder.publish(w.report)
 }
 
 func (w *watchdog) exited(status syscall.WaitStatus) {

@@ -196,13 +196,13 @@ func TestAnAgentWithAnEmptyDiskWaitsForItsOldScripts(t *testing.T) {
 	r.wantGone(pids)
 }
 
-// reboot opens the scripts as if the account had been written before the machine restarted.
-func (r *rig) reboot(account *rows.WatchdogAccount) *wire.ShareState {
+// reboot opens the scripts as if the report had been written before the machine restarted.
+func (r *rig) reboot(report *rows.WatchdogReport) *wire.ShareState {
 	w := r.scripts.handles[r.order.Share]
 	r.scripts.Close()
 	spec := proto.CloneOf(w.spec)
 	spec.Boot = "another"
-	if err := errors.Join(w.folder.write(specFile, spec, false), w.folder.write(accountFile, account, false)); err != nil {
+	if err := errors.Join(w.folder.write(specFile, spec, false), w.folder.write(reportFile, report, false)); err != nil {
 		r.Fatal(err)
 	}
 	r.open()
@@ -223,7 +223,7 @@ func TestARestartOfTheMachineKeepsTheLengthOfARunThatHadEnded(t *testing.T) {
 			r := newRig(t, "true")
 			test.saved.Share = r.run(wire.Outcome_OUTCOME_COMPLETED).Share
 			before := int64(Now())
-			end := r.reboot(&rows.WatchdogAccount{State: test.saved})
+			end := r.reboot(&rows.WatchdogReport{State: test.saved})
 			after := int64(Now())
 			if extra := end.Ended - end.Started - test.want; end.Ended < before || end.Ended > after || extra < 0 || extra > after-before {
 				t.Errorf("between %d and %d the script is said to have ended as %v, want a length of %d", before, after, end, test.want)

@@ -14,35 +14,35 @@ import (
 	"tutti/internal/contract/wire"
 )
 
-// A scribe does a watchdog's disk work, so that a slow or full disk can delay an
-// account but never a kill.
-type scribe struct {
-	folder   folder
-	spec     *rows.WatchdogSpec
-	accounts chan *rows.WatchdogAccount // holds the latest, until it is taken
-	done     chan struct{}              // closed once the end is recorded
+// A recorder does a watchdog's disk work, so that a slow or full disk can delay a
+// report but never a kill.
+type recorder struct {
+	folder  folder
+	spec    *rows.WatchdogSpec
+	reports chan *rows.WatchdogReport // holds the latest, until it is taken
+	done    chan struct{}             // closed once the end is recorded
 }
 
-// publish replaces any account that is still waiting. It never blocks.
-func (s *scribe) publish(account *rows.WatchdogAccount) {
+// publish replaces any report that is still waiting. It never blocks.
+func (s *recorder) publish(report *rows.WatchdogReport) {
 	select {
-	case <-s.accounts:
+	case <-s.reports:
 	default:
 	}
-	s.accounts <- proto.CloneOf(account)
+	s.reports <- proto.CloneOf(report)
 }
 
-// run saves accounts until the last. It waits out a full disk, because without
+// run saves reports until the last. It waits out a full disk, because without
 // that record a finished job would run again. If the folder goes, no agent knows
 // of the script and its node would be given to another, so run calls abandon.
-func (s *scribe) run(abandon func()) {
+func (s *recorder) run(abandon func()) {
 	defer close(s.done)
-	var unsaved *rows.WatchdogAccount
-	pulse := newPulse(s.folder)
+	var unsaved *rows.WatchdogReport
+	heartbeat := newHeartbeat(s.folder)
 	for {
-		pulse.beat()
+		heartbeat.beat()
 		select {
-		case unsaved = <-s.accounts:
+		case unsaved = <-s.reports:
 		case <-time.After(longestNap):
 		}
 		_, err := os.Stat(s.folder.path(specFile))
@@ -62,17 +62,17 @@ func (s *scribe) run(abandon func()) {
 	}
 }
 
-// restore leaves the last account where the folder was, for the script's charge and outcome.
+// restore leaves the last report where the folder was, for the script's charge and outcome.
 // The spec comes last, since an agent takes a folder without one for rubbish.
-func (s *scribe) restore(account *rows.WatchdogAccount) {
+func (s *recorder) restore(report *rows.WatchdogReport) {
 	_ = os.Mkdir(filepath.Dir(string(s.folder)), 0o700) // An agent may have made it again.
-	if os.Mkdir(string(s.folder), 0o700) == nil && s.save(account) == nil {
+	if os.Mkdir(string(s.folder), 0o700) == nil && s.save(report) == nil {
 		_ = s.folder.write(specFile, s.spec, true) // Without it, the script is charged to its last word.
 	}
 }
 
-func (s *scribe) save(account *rows.WatchdogAccount) error {
-	err := s.folder.write(accountFile, account, account.State.Phase == wire.ShareState_PHASE_ENDED)
+func (s *recorder) save(report *rows.WatchdogReport) error {
+	err := s.folder.write(reportFile, report, report.State.Phase == wire.ShareState_PHASE_ENDED)
 	if err == nil {
 		_, _ = syscall.Write(inherited, []byte{0}) // A full pipe is a bell that is already ringing.
 	}

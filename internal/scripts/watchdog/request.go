@@ -9,8 +9,8 @@ import (
 	"tutti/internal/scheduling/agent"
 )
 
-// A wish is all that an agent has asked of a watchdog since its start.
-type wish struct {
+// A request is all that an agent has asked of a watchdog since its start.
+type request struct {
 	Lease int64
 	Kill  wire.Outcome
 	// The rest goes only to the watchdog of a share with a fence.
@@ -18,20 +18,20 @@ type wish struct {
 	Fence  agent.Fence
 }
 
-func (w wish) with(more wish) wish {
-	return wish{max(w.Lease, more.Lease), cmp.Or(w.Kill, more.Kill), w.AtOnce || more.AtOnce, w.Fence.With(more.Fence)}
+func (w request) with(more request) request {
+	return request{max(w.Lease, more.Lease), cmp.Or(w.Kill, more.Kill), w.AtOnce || more.AtOnce, w.Fence.With(more.Fence)}
 }
 
-// sizeFor returns how much of a wish is sent. A watchdog may outlive the version that started
+// sizeFor returns how much of a request is sent. A watchdog may outlive the version that started
 // it, and one whose order has no fence may not know of any.
 func sizeFor(order *wire.StartShare) int {
 	if order.Fence == 0 {
-		return binary.Size(wish{}.Lease) + binary.Size(wish{}.Kill)
+		return binary.Size(request{}.Lease) + binary.Size(request{}.Kill)
 	}
-	return binary.Size(wish{})
+	return binary.Size(request{})
 }
 
-func (w wish) write(to io.Writer, order *wire.StartShare) error {
+func (w request) write(to io.Writer, order *wire.StartShare) error {
 	data, err := binary.Append(nil, binary.NativeEndian, w)
 	if err == nil {
 		_, err = to.Write(data[:sizeFor(order)])
@@ -39,7 +39,7 @@ func (w wish) write(to io.Writer, order *wire.StartShare) error {
 	return err
 }
 
-func readWish(from io.Reader, order *wire.StartShare) (w wish, err error) {
+func readRequest(from io.Reader, order *wire.StartShare) (w request, err error) {
 	data := make([]byte, binary.Size(w))
 	if _, err = io.ReadFull(from, data[:sizeFor(order)]); err == nil {
 		_, err = binary.Decode(data, binary.NativeEndian, &w)
