@@ -31,8 +31,8 @@ const (
 
 // Options says where a benchmark runs.
 type Options struct {
-	// SiteFile defaults to Harrowgate, and Binary to the running program.
-	SiteFile, Binary string
+	// SiteFile defaults to Harrowgate.
+	SiteFile string
 	// Out is an existing folder. The site's disks are inside it during the run.
 	Out string
 	// AgentsPerProcess is launch.Options's.
@@ -62,7 +62,7 @@ func Run(ctx context.Context, t *trace.Trace, o Options) (_ *Result, err error) 
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, tidy(dir, o)) }()
-	s, err := launch.Up(ctx, launch.Options{Dir: dir, SiteFile: o.SiteFile, Binary: o.Binary, Test: true, Disposable: true, AgentsPerProcess: o.AgentsPerProcess})
+	s, err := launch.Up(ctx, launch.Options{Dir: dir, SiteFile: o.SiteFile, Test: true, Disposable: true, AgentsPerProcess: o.AgentsPerProcess})
 	if err != nil {
 		return nil, cmp.Or(cutShort(ctx), err)
 	}

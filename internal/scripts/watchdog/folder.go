@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
-	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 )
@@ -114,14 +113,4 @@ func syncPath(path string) error {
 		return err
 	}
 	return cmp.Or(file.Sync(), file.Close())
-}
-
-// Now reads CLOCK_BOOTTIME, the clock of every time in an order. It never steps,
-// and it runs while the machine is suspended.
-func Now() core.Time {
-	var t unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &t); err != nil {
-		panic("reading CLOCK_BOOTTIME: " + err.Error())
-	}
-	return core.Time(t.Nano())
 }

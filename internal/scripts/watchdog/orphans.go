@@ -21,7 +21,7 @@ func tag(spec *rows.WatchdogSpec) uint64 {
 	return digest.Sum64()>>2 | 1<<62
 }
 
-// takeTag brands this process, and all that it makes.
+// takeTag tags this process, and all that it makes.
 func takeTag(spec *rows.WatchdogSpec) {
 	// It fails where the site has set a hard limit, and the other marks remain.
 	_ = unix.Setrlimit(unix.RLIMIT_LOCKS, &unix.Rlimit{Cur: tag(spec), Max: unix.RLIM_INFINITY})

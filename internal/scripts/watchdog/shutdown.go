@@ -1,13 +1,18 @@
 package watchdog
 
 import (
+	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 	"os/signal"
+	"slices"
 	"strconv"
 	"syscall"
 	"time"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
 	"tutti/internal/scripts/step"
 )
 
@@ -59,4 +64,38 @@ func awaitStopping(mark string) {
 	for deadline := Now().Add(core.KillGrace); !step.Stopping(mark) && Now() < deadline; {
 		time.Sleep(killRetry)
 	}
+}
+
+// StopAll ends the scripts that are recorded in dir, whose agent must not be
+// running, and waits for them. The next agent reports that their node failed.
+func StopAll(dir string) error {
+	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	s, err := Open(dir, nil)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	left := slices.Clone(s.adopted)
+	for _, order := range left {
+		if w := s.handles[order.Share]; w.read().State.Phase != wire.ShareState_PHASE_ENDED {
+			_ = w.folder.write(stoppedFile, &wire.ShareState{}, true) // Without it, the job uses up a try.
+		}
+		s.Kill(&wire.KillShare{Share: order.Share, Outcome: wire.Outcome_OUTCOME_NODE_FAILURE})
+	}
+	timeout := time.After(3 * core.KillGrace)
+	for len(left) > 0 {
+		select {
+		case <-timeout:
+			return fmt.Errorf("the script of job %d could not be stopped; see %s", left[0].Job, dir)
+		case <-s.posted:
+		}
+		for _, state := range s.takeNews() {
+			left = slices.DeleteFunc(left, func(order *wire.StartShare) bool {
+				return order.Share == state.Share && state.Phase == wire.ShareState_PHASE_ENDED
+			})
+		}
+	}
+	return nil
 }

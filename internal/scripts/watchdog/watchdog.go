@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"runtime"
 	"syscall"
 	"time"
 
@@ -14,7 +13,6 @@ import (
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
-	"tutti/internal/scripts/pmix"
 	"tutti/internal/scripts/step"
 )
 
@@ -25,62 +23,7 @@ const (
 	longestNap = 250 * time.Millisecond
 	// killRetry is how often SIGKILL is repeated, for processes that fork as they die.
 	killRetry = 20 * time.Millisecond
-
-	launchWord = "launch"
-	// stopWord is for the service manager, which stops an agent's scripts as its machine shuts down.
-	stopWord = "stop"
 )
-
-// Main is the program's watchdog verb. Its arguments come from this package.
-func Main(args []string) error {
-	if len(args) == 0 {
-		return errors.New("only an agent starts a watchdog")
-	}
-	if args[0] == checkWord {
-		return nil
-	}
-	if len(args) == 2 && args[0] == stopWord {
-		return StopAll(args[1])
-	}
-	// The kernel ties a child to the thread, not the process, that it is to die with.
-	runtime.LockOSThread()
-	if err := sealDescriptors(); err != nil {
-		return err
-	}
-	switch args[0] {
-	case step.SupervisorWord:
-		return tend()
-	case pmix.ServerWord:
-		return pmix.Main()
-	}
-	f := folder(args[0])
-	spec, err := f.spec()
-	if err != nil {
-		return err
-	}
-	if len(args) > 1 && args[1] == launchWord {
-		if swapped, setting := (&wire.Roster{}), spec.Order.Setting; f.read(swapFile, swapped) == nil {
-			setting.Nodes, setting.Cpus = swapped.Nodes, swapped.Cpus
-			if swapped.Groups != nil {
-				setting.Meeting.Groups = swapped.Groups
-			}
-		}
-		return launch(spec)
-	}
-	w := &watchdog{
-		folder: f, order: spec.Order, endpoint: handedEndpoint(spec), events: make(chan func()), tree: tree{cgroup: cgroup(spec.Cgroup)},
-		fence:     fence{Fence: agent.FirstFence(spec.Order)},
-		recorder:  &recorder{folder: f, spec: spec, reports: make(chan *rows.WatchdogReport, 1), done: make(chan struct{})},
-		signaller: newSignaller(f, spec.Order.Task),
-	}
-	if err := w.prepare(spec); err != nil {
-		return err
-	}
-	w.run()
-	removeScratch(spec)
-	<-w.recorder.done
-	return nil
-}
 
 // A watchdog is the process above a script. As a subreaper it stays above every
 // process that the script makes, so the script has ended when it has no children.
