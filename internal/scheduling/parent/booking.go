@@ -68,6 +68,14 @@ func (p *Parent) refuseIfLate(w *workflow) {
 	}
 }
 
+// bookedStart returns a booking's start, if every quote has it. Holds that were sent since are not counted
+// against the quotes, as for other workflows: they may be on other nodes, and a booking has no later start to try.
+func (pl *poll) bookedStart(now core.Time) (core.Time, bool) {
+	part := pl.bids[0].part.wire
+	start := core.Time(part.Begin)
+	return start, part.Booked && start >= now && every(pl.bids, func(b bid) bool { return b.estimate() == start })
+}
+
 // missesBooking says why quotes do not give a booking its start. It is empty if they do, and for other workflows.
 func (w *workflow) missesBooking(pl *poll, o outlook) string {
 	if !w.spec.Book || o.firm && o.start == w.bookedStart() {

@@ -151,7 +151,9 @@ func (pl *poll) outlook(now core.Time) outlook {
 		o.reason = binding.part.name() + ": " + binding.quote.Reason
 	}
 	if o.turn {
-		o.start, o.firm = firstCommonStart(pl.bids, now)
+		if o.start, o.firm = pl.bookedStart(now); !o.firm {
+			o.start, o.firm = firstCommonStart(pl.bids, now)
+		}
 		if o.firm {
 			o.likely, o.latest, o.reason = o.start, o.start, pl.whatSets(o.start, now)
 			return o
