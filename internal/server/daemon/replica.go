@@ -50,7 +50,7 @@ func (d *daemon) runReplica(ctx context.Context) error {
 	defer server.Close()
 	go func() {
 		// Closing it on the way out must not hide why the replica is stopping.
-		if err := server.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
+		if err := server.ServeTLS(d.network.Guard(listener), "", ""); !errors.Is(err, http.ErrServerClosed) {
 			d.stop(err)
 		}
 	}()

@@ -1,15 +1,9 @@
 package transport
 
 import (
-	"context"
 	"crypto/sha256"
-	"crypto/tls"
 	"encoding/binary"
-	"errors"
-	"slices"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
@@ -22,16 +16,8 @@ import (
 // replicas. It lets a busy replica turn them away before it has done any work.
 const MemberProtocol = Protocol + "-member"
 
-const (
-	// mostHandshakes is how many members a replica shakes hands with at a time.
-	mostHandshakes = 512
-	// mostVisitors is how many may stay connected because no relay serves them.
-	mostVisitors = 16384
-	// briefVisit is how long any more may stay.
-	briefVisit = time.Second
-	// maxAddress is more than any IP address and port take.
-	maxAddress = 128
-)
+// maxAddress is more than any IP address and port take.
+const maxAddress = 128
 
 // An addressBook has where relays listen, by their numbers.
 type addressBook struct {
@@ -66,32 +52,6 @@ func (b *addressBook) list(relays []int) (list []*wire.RelayAddress) {
 		}
 	}
 	return list
-}
-
-// A crowd counts the members that a replica is dealing with.
-type crowd struct{ shaking, visiting atomic.Int32 }
-
-var errCrowded = errors.New("too many agents are joining at once, and this one will try again")
-
-// Admit is a server's GetConfigForClient. When a whole cluster boots, it keeps room for
-// users, replicas and relays.
-func (t *Transport) Admit(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	if !slices.Contains(hello.SupportedProtos, MemberProtocol) {
-		return nil, nil
-	}
-	context.AfterFunc(hello.Context(), func() { t.crowd.shaking.Add(-1) })
-	if t.crowd.shaking.Add(1) > mostHandshakes {
-		return nil, errCrowded
-	}
-	return nil, nil
-}
-
-// countVisit returns what ends a member's visit to a replica.
-func (t *Transport) countVisit(conn *tls.Conn) (leave func()) {
-	if t.crowd.visiting.Add(1) > mostVisitors {
-		_ = conn.SetReadDeadline(time.Now().Add(briefVisit)) // It fails only if the visit is over.
-	}
-	return func() { t.crowd.visiting.Add(-1) }
 }
 
 // welcomeAgent answers a Join, and tells those of a block who are connected of a relay that has moved.

@@ -17,9 +17,8 @@ import (
 // relays. It visits a replica to get a key, and while its process has anything to send there.
 
 const (
-	// rejoinPerAgent spreads the tries of a whole cluster, so that a replica has about 10,000 a second.
-	rejoinPerAgent = 100 * time.Microsecond
 	// settling is how long an agent that has learnt of its relays gives them before it turns to the replicas.
+	// It gives them a round of its rota if that is longer, since they are busy while their blocks boot.
 	settling = 3 * time.Second
 	// visitLasts is how long it then stays after its last word to any.
 	visitLasts = 10 * time.Second
@@ -34,6 +33,7 @@ type member struct {
 	block site.Block
 	// relay is nil unless this agent is one.
 	relay *relayPort
+	rota  *rota
 
 	mu sync.Mutex
 	// By replica, issuers has the one that is current, and held that of this agent's key.
@@ -81,18 +81,28 @@ func (l *link) wakeDialler() {
 
 // attempt dials a peer once, and serves the connection until it ends.
 func (t *Transport) attempt(l *link, address string) error {
+	c, err := t.dialOnce(l, address)
+	visit := l.peer.Agent == 0
+	if visit {
+		t.member.rota.noteTry(err)
+	}
+	if err == nil {
+		c.visit = visit
+		t.serve(l, c)
+	}
+	return err
+}
+
+func (t *Transport) dialOnce(l *link, address string) (*connection, error) {
 	raw, err := (&net.Dialer{Timeout: connectTimeout, KeepAlive: -1}).DialContext(t.ctx, "tcp", address)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	c, err := t.handshake(l, raw, MemberProtocol)
 	if err != nil {
 		raw.Close()
-		return err
 	}
-	c.visit = l.peer.Agent == 0
-	t.serve(l, c)
-	return nil
+	return c, err
 }
 
 // keepAttached keeps a connection to a relay.
@@ -116,20 +126,22 @@ func (t *Transport) keepAttached(l *link) {
 
 // keepVisiting dials a replica whenever there is a reason to.
 func (t *Transport) keepVisiting(l *link) {
-	most := max(refusedPause, time.Duration(len(t.cluster.Agents))*rejoinPerAgent)
-	pause, failed := most/4, false
-	for wait := rand.N(most / 16); t.rest(wait, nil); {
-		if !t.member.hasReason(l) && t.relays.list(t.member.block.Relays) != nil {
+	m, address := t.member, t.Credential.Address(l.peer)
+	t.rest(m.rota.firstTry((t.self.Agent+l.peer.Replica)%len(t.cluster.Replicas)), m.rota.letIn)
+	for again, failed := false, false; t.ctx.Err() == nil; {
+		if !m.hasReason(l) && t.relays.list(m.block.Relays) != nil {
 			t.rest(time.Duration(core.Never), l.nudge)
-			wait, pause = 0, most/4
+			again = false
 			continue
 		}
-		address := t.Credential.Address(l.peer)
+		if (again || m.rota.turnedAway.Load()) && !t.rest(m.rota.untilTurn(), nil) {
+			return
+		}
 		err := t.attempt(l, address)
 		if err != nil && !failed && t.ctx.Err() == nil {
 			t.Log.Warn("cannot reach a peer", "peer", t.name(l), "address", address, "error", err)
 		}
-		wait, pause, failed = around(pause), min(2*pause, most), err != nil
+		again, failed = true, err != nil
 	}
 }
 
@@ -226,7 +238,7 @@ func (m *member) noteIssuer(d *wire.Directory, keyed bool) bool {
 		m.held[replica] = d.Issuer
 	}
 	if m.settledAt.IsZero() {
-		m.settledAt = time.Now().Add(settling)
+		m.settledAt = time.Now().Add(max(settling, m.rota.round))
 	}
 	return news
 }

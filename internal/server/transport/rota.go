@@ -1,0 +1,52 @@
+package transport
+
+import (
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// roundPerAgent sets the length of a rota's round, so that a replica has about 3,300 tries a second.
+const roundPerAgent = 300 * time.Microsecond
+
+// A rota says when an agent that is no relay may dial the replicas.
+//
+// The agent cannot tell whether it is starting alone or with its whole cluster. So it tries one
+// replica soon, and the others at once if that lets it in. After a failure it waits for its own
+// instant in each round. A try that is turned away costs the network half as much as one that
+// succeeds, so trying more often would only make a boot slower.
+type rota struct {
+	round time.Duration
+	// turn is an instant in the past, a whole number of rounds before each of the agent's.
+	turn time.Time
+	// letIn is closed by the first handshake that succeeds.
+	letIn     chan struct{}
+	closeOnce sync.Once
+	// turnedAway says that the last try failed, with whichever replica.
+	turnedAway atomic.Bool
+}
+
+func newRota(agents int) *rota {
+	round := max(refusedPause, time.Duration(agents)*roundPerAgent)
+	return &rota{round: round, turn: time.Now().Add(-rand.N(round)), letIn: make(chan struct{})}
+}
+
+// firstTry returns how long to wait before trying a replica that has some others before it.
+func (r *rota) firstTry(before int) time.Duration {
+	return time.Duration(before)*r.round/6 + rand.N(r.round/16)
+}
+
+func (r *rota) untilTurn() time.Duration { return r.round - time.Since(r.turn)%r.round }
+
+// noteTry takes the outcome of a try. A port that is closed says nothing of a crowd.
+func (r *rota) noteTry(err error) {
+	if !errors.Is(err, syscall.ECONNREFUSED) {
+		r.turnedAway.Store(err != nil)
+	}
+	if err == nil {
+		r.closeOnce.Do(func() { close(r.letIn) })
+	}
+}
