@@ -58,6 +58,9 @@ func runAsRole(cmd *cobra.Command, members role, config *daemon.Config) {
 		}
 		// Reading the file of a large site leaves more garbage than an agent will ever need.
 		debug.FreeOSMemory()
+		if config.Addr.Agent != 0 {
+			daemon.ShedCode()
+		}
 		daemon.Pace(config.Site, config.Addr)
 		ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
 		defer stop()

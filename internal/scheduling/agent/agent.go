@@ -144,6 +144,9 @@ func (a *Agent) Advance() core.Time {
 	return a.timers.Next()
 }
 
+// Empty reports whether the agent has no work, not even any that has ended.
+func (a *Agent) Empty() bool { return len(a.shares) == 0 }
+
 // SetDown fails or restores simulated nodes, and ignores other agents' nodes.
 // A share that loses a node ends. Advance must follow.
 func (a *Agent) SetDown(nodeNames []string, down bool) {

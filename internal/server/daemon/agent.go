@@ -38,6 +38,7 @@ func (d *daemon) driveAgent(ctx context.Context, w *world, scripts agent.Scripts
 		stateMachine = agent.New(env, d.Site.Group(d.Addr.Group), d.Addr.Agent, scripts)
 		return stateMachine
 	})
+	w.mayOversleep = stateMachine.Empty
 	if d.hooks != nil {
 		down := d.hooks.faults().Down
 		stateMachine.SetDown(down, true)

@@ -132,7 +132,11 @@ func (w *world) drive(ctx context.Context, process core.Process) error {
 		if took := time.Since(begun); took > slowBatch {
 			w.log.Warn("a batch was slow", "took", took)
 		}
-		timer.Reset(min(due.Sub(w.Mono()), maxSleep))
+		sleep := due.Sub(w.Mono())
+		if w.mayOversleep == nil || !w.mayOversleep() {
+			sleep = min(sleep, maxSleep)
+		}
+		timer.Reset(sleep)
 	}
 }
 

@@ -22,6 +22,8 @@ type world struct {
 	over chan struct{}
 	// quick is a replica's clock, which each batch corrects.
 	quick *quickClock
+	// mayOversleep, if set, reports whether the process has no deadline that must be kept.
+	mayOversleep func() bool
 }
 
 func (d *daemon) newWorld() *world {
