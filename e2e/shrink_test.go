@@ -110,3 +110,58 @@ func TestARelayCanBeRemoved(t *testing.T) {
 		t.Errorf("it ran on %s", job.Runs[0].Nodes)
 	}
 }
+
+func TestUpLeavesARemovedNodesAgentStopped(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	sh.run(0, "down")
+	sh.run(0, "up", "--site", writeFile(t, "new.toml", changedSite))
+	sh.shows(sh.run(1, "up"), "its site is running")
+	sh.shows(sh.run(0, "restart"), "started 0 more")
+	if pids := s.pids(); pids["ash-agent-1"] != 0 || pids["ash-agent-2"] == 0 {
+		t.Errorf("the processes are %v", pids)
+	}
+	s.finish(s.submit(simulated(2, 0, "ash", "birch")).Id, tuttiv1.State_STATE_COMPLETED)
+}
+
+// Without that agent's word, the job would wait for the node timeout and the fence.
+func TestUpStartsARemovedNodesAgentForTheJobThatWasOnIt(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	job := s.onFirstTwoNodes(sh)
+	sh.run(0, "down")
+	sh.run(0, "up", "--site", writeFile(t, "new.toml", changedSite))
+	s.await(job.Summary.Id, "a start on the other nodes", runningOn("ash[3-4]"))
+
+	sh.run(0, "down")
+	sh.run(0, "up")
+	if pid := s.pids()["ash-agent-1"]; pid != 0 {
+		t.Errorf("the agent was started again, as process %d", pid)
+	}
+}
+
+func TestARemovedNodeCanBeDeclaredDead(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	job := s.onFirstTwoNodes(sh)
+	sh.run(0, "restart", "--site", writeFile(t, "new.toml", changedSite))
+	sh.shows(sh.run(1, "dead", "ash[1-2]"), "is in touch")
+
+	s.terminate("ash-agent-1")
+	s.await(job.Summary.Id, "silence", inState(tuttiv1.State_STATE_UNKNOWN))
+	sh.shows(sh.run(2, "dead", "ash[1-2,9]"), `no node "ash9"`)
+	sh.shows(sh.run(0, "dead", "ash[1-2]"), "Declared dead")
+	s.await(job.Summary.Id, "a start on the other nodes", runningOn("ash[3-4]"))
+	if shown := sh.run(0, "nodes"); strings.Contains(shown, "ash[1") {
+		t.Errorf("the nodes are shown as\n%s", shown)
+	}
+}
+
+func (s *site) onFirstTwoNodes(sh *shell) *tuttiv1.Job {
+	sh.run(0, "drain", "ash[3-4]")
+	defer sh.run(0, "resume", "ash[3-4]")
+	return s.running(simulated(2, time.Hour, "ash"))
+}
+
+func runningOn(nodes string) func(*tuttiv1.Job) bool {
+	return func(job *tuttiv1.Job) bool {
+		return job.Summary.State == tuttiv1.State_STATE_RUNNING && job.Runs[0].Nodes == nodes
+	}
+}

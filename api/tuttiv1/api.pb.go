@@ -3164,8 +3164,12 @@ func (*NodesRequest) Descriptor() ([]byte, []int) {
 type NodesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sets cover each node once.
-	Sets          []*NodeSet `protobuf:"bytes,1,rep,name=sets,proto3" json:"sets,omitempty"`
-	Windows       []*Window  `protobuf:"bytes,2,rep,name=windows,proto3" json:"windows,omitempty"`
+	Sets    []*NodeSet `protobuf:"bytes,1,rep,name=sets,proto3" json:"sets,omitempty"`
+	Windows []*Window  `protobuf:"bytes,2,rep,name=windows,proto3" json:"windows,omitempty"`
+	// Removed is a host list of the nodes that have left the site file, which are in no set.
+	// RemovedBusy has those of them on which a job may still be.
+	Removed       string `protobuf:"bytes,3,opt,name=removed,proto3" json:"removed,omitempty"`
+	RemovedBusy   string `protobuf:"bytes,4,opt,name=removed_busy,json=removedBusy,proto3" json:"removed_busy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3212,6 +3216,20 @@ func (x *NodesResponse) GetWindows() []*Window {
 		return x.Windows
 	}
 	return nil
+}
+
+func (x *NodesResponse) GetRemoved() string {
+	if x != nil {
+		return x.Removed
+	}
+	return ""
+}
+
+func (x *NodesResponse) GetRemovedBusy() string {
+	if x != nil {
+		return x.RemovedBusy
+	}
+	return ""
 }
 
 // NodeSet is nodes with the same attributes and state.
@@ -4364,10 +4382,12 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x0fHistoryResponse\x12%\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x11.tutti.v1.SummaryR\x04jobs\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\x0e\n" +
-	"\fNodesRequest\"b\n" +
+	"\fNodesRequest\"\x9f\x01\n" +
 	"\rNodesResponse\x12%\n" +
 	"\x04sets\x18\x01 \x03(\v2\x11.tutti.v1.NodeSetR\x04sets\x12*\n" +
-	"\awindows\x18\x02 \x03(\v2\x10.tutti.v1.WindowR\awindows\"\xf2\x01\n" +
+	"\awindows\x18\x02 \x03(\v2\x10.tutti.v1.WindowR\awindows\x12\x18\n" +
+	"\aremoved\x18\x03 \x01(\tR\aremoved\x12!\n" +
+	"\fremoved_busy\x18\x04 \x01(\tR\vremovedBusy\"\xf2\x01\n" +
 	"\aNodeSet\x12\x14\n" +
 	"\x05names\x18\x01 \x01(\tR\x05names\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x05R\x05count\x12/\n" +

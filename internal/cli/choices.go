@@ -52,7 +52,8 @@ func pieceStarts(ctx context.Context, c *client.Client) (choices []string) {
 
 func nodeNames(ctx context.Context, c *client.Client) []string {
 	names, _ := client.Each(ctx, c, clusterNames(ctx, c), func(ctx context.Context, cluster string) ([]string, error) {
-		return namesOfNodes(ctx, c, cluster)
+		nodes, err := c.Nodes(ctx, cluster)
+		return namesOfNodes(nodes), err
 	})
 	return names
 }

@@ -29,7 +29,8 @@ func newDeadCommand() *cobra.Command {
 		Long: `Vouch that the machines of some silent nodes run nothing, as when they are switched
 off. Their jobs are requeued and may run again at once, with no wait for the node
 timeout or the fence. If a machine is only cut off, its job then runs twice at the
-same time. The nodes stay drained until they are resumed. This is for admins.`,
+same time. The nodes stay drained until they are resumed. Nodes that have been removed
+from the site file may be named too. This is for admins.`,
 		Example: `  tutti dead basalt0007 --reason 'power supply'`,
 	}
 	return asDrainVerb(cmd, withReason(cmd, &tuttiv1.DrainRequest{Dead: true}), "Declared dead")
@@ -51,7 +52,7 @@ func newResumeCommand() *cobra.Command {
 
 func asDrainVerb(cmd *cobra.Command, request *tuttiv1.DrainRequest, done string) *cobra.Command {
 	return asAdminVerb(cmd, func(ctx context.Context, v *userVerb, args []string) error {
-		lists, err := v.locate(ctx, args)
+		lists, err := v.locate(ctx, args, request.Dead)
 		if err != nil {
 			return err
 		}

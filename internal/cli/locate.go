@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 
+	"tutti/api/tuttiv1"
 	"tutti/client"
 	"tutti/internal/text/hostlist"
 	"tutti/internal/text/suggest"
@@ -21,50 +22,79 @@ type nodeList struct {
 	Nodes   string `json:"nodes"`
 }
 
-// namesOfNodes lists all of a cluster's.
-func namesOfNodes(ctx context.Context, c *client.Client, cluster string) (all []string, _ error) {
-	nodes, err := c.Nodes(ctx, cluster)
+// namesOfNodes lists all that a cluster has.
+func namesOfNodes(nodes *tuttiv1.NodesResponse) (all []string) {
 	for _, set := range nodes.GetSets() {
 		names, _ := hostlist.Expand(set.Names) // the scheduler wrote it
 		all = append(all, names...)
 	}
-	return all, err
+	return all
 }
 
-// locate splits host lists by cluster. It waits only for the clusters that it needs.
-func (v *userVerb) locate(ctx context.Context, lists []string) ([]nodeList, error) {
+// A nodeSearch finds the clusters of some nodes.
+type nodeSearch struct {
+	missing   map[string]bool
+	clusterOf map[string]string
+}
+
+func (s nodeSearch) lookIn(cluster string, names []string) {
+	for _, name := range names {
+		if s.missing[name] {
+			s.clusterOf[name] = cluster
+			delete(s.missing, name)
+		}
+	}
+}
+
+// lists keeps the order in which the nodes were named, and has each once.
+func (s nodeSearch) lists(names []string) (lists []nodeList) {
+	byCluster := map[string][]string{}
+	for _, name := range names {
+		if cluster, ok := s.clusterOf[name]; ok {
+			byCluster[cluster] = append(byCluster[cluster], name)
+			delete(s.clusterOf, name)
+		}
+	}
+	for _, cluster := range slices.Sorted(maps.Keys(byCluster)) {
+		lists = append(lists, nodeList{cluster, hostlist.Compress(byCluster[cluster])})
+	}
+	return lists
+}
+
+// locate splits host lists by cluster. It waits only for the clusters that it needs. If removedToo
+// is set, it looks last among the nodes that have left the site file.
+func (v *userVerb) locate(ctx context.Context, lists []string, removedToo bool) ([]nodeList, error) {
 	names, err := hostlist.Expand(strings.Join(lists, ","))
 	if len(names) == 0 {
 		return nil, badInput(cmp.Or(err, errors.New("give a host list, such as basalt[0001-0004]")))
 	}
-	missing := map[string]bool{}
+	search, removed := nodeSearch{map[string]bool{}, map[string]string{}}, map[string][]string{}
 	for _, name := range names {
-		missing[name] = true
+		search.missing[name] = true
 	}
 	ctx, enough := context.WithCancel(ctx)
 	defer enough()
 	var mu sync.Mutex
-	var found []nodeList
 	known, err := client.Each(ctx, v.Client, nil, func(ctx context.Context, cluster string) ([]string, error) {
-		all, err := namesOfNodes(ctx, v.Client, cluster)
+		nodes, err := v.Nodes(ctx, cluster)
+		all := namesOfNodes(nodes)
 		mu.Lock()
 		defer mu.Unlock()
-		if here := slices.DeleteFunc(slices.Clone(all), func(name string) bool { return !missing[name] }); len(here) > 0 {
-			slices.Sort(here)
-			found = append(found, nodeList{cluster, hostlist.Compress(here)})
-			for _, name := range here {
-				delete(missing, name)
-			}
-		}
-		if len(missing) == 0 {
+		removed[cluster], _ = hostlist.Expand(nodes.GetRemoved()) // the scheduler wrote it
+		if search.lookIn(cluster, all); len(search.missing) == 0 {
 			enough()
 		}
 		return all, err
 	})
-	if len(missing) == 0 {
-		slices.SortFunc(found, func(a, b nodeList) int { return strings.Compare(a.Cluster, b.Cluster) })
-		return found, nil
+	// A cluster that has not answered may have taken over a removed node.
+	if removedToo && err == nil {
+		for _, cluster := range slices.Sorted(maps.Keys(removed)) {
+			search.lookIn(cluster, removed[cluster])
+		}
 	}
-	name := slices.Min(slices.Collect(maps.Keys(missing)))
+	if len(search.missing) == 0 {
+		return search.lists(names), nil
+	}
+	name := slices.Min(slices.Collect(maps.Keys(search.missing)))
 	return nil, cmp.Or(err, badInput(fmt.Errorf("there is no node %q%s", name, suggest.Hint(name, known))))
 }

@@ -68,7 +68,7 @@ are listed, and left running. This is for admins.`,
 		w.Name, w.Until = args[0], cmp.Or(w.Until, w.From+length.Seconds())
 		lists := eachAsJSON(*clusters, func(cluster string) nodeList { return nodeList{Cluster: cluster} })
 		if len(lists) == 0 {
-			if lists, err = v.locate(ctx, *nodes); err != nil {
+			if lists, err = v.locate(ctx, *nodes, false); err != nil {
 				return err
 			}
 		}

@@ -237,6 +237,9 @@ func (c *Cluster) followListedAgents(inFile []Agent, tables, known int) error {
 	return nil
 }
 
+// Vacant reports whether all of an agent's nodes have been removed.
+func (c *Cluster) Vacant(agent int) bool { return !c.anyStays(c.Agents[agent-1].Nodes) }
+
 func (c *Cluster) anyStays(nodes []int) bool {
 	return slices.ContainsFunc(nodes, func(i int) bool { return !c.Nodes[i].Removed })
 }

@@ -56,8 +56,12 @@ func describeNodes(cluster *site.Cluster, states []fleet.NodeState, windows []wi
 	}
 	var sets []likeness
 	names := map[likeness][]string{}
+	var removed, removedBusy []string
 	for i, node := range cluster.Nodes {
 		if node.Removed {
+			if removed = append(removed, node.Name); states[i].Busy {
+				removedBusy = append(removedBusy, node.Name)
+			}
 			continue
 		}
 		set := likeness{states[i], node.Class, closedBy[i]}
@@ -66,6 +70,7 @@ func describeNodes(cluster *site.Cluster, states []fleet.NodeState, windows []wi
 		}
 		names[set] = append(names[set], node.Name)
 	}
+	response.Removed, response.RemovedBusy = hostlist.Compress(removed), hostlist.Compress(removedBusy)
 	for _, set := range sets {
 		response.Sets = append(response.Sets, &tuttiv1.NodeSet{
 			Names: hostlist.Compress(names[set]), Count: int32(len(names[set])),

@@ -182,7 +182,7 @@ func (f *Fleet) DeclareDead(nodes []int32) error {
 	var others []int32
 	for _, number := range numbers {
 		for _, n := range f.cluster.Agents[number-1].Nodes {
-			if _, named := slices.BinarySearch(nodes, int32(n)); !named {
+			if _, named := slices.BinarySearch(nodes, int32(n)); !named && !f.cluster.Nodes[n].Removed {
 				others = append(others, int32(n))
 			}
 		}

@@ -155,10 +155,11 @@ type NodeState struct {
 	Drained string
 }
 
-// State describes a node.
+// State describes a node. A removed one also counts as busy while its agent owes word of a run that was given up.
 func (f *Fleet) State(i int) NodeState {
-	n := &f.pool.nodes[i]
-	return NodeState{n.share != nil || n.stray, n.down || !n.bin.open, f.agents[f.cluster.Nodes[i].Agent-1].state == awaited, n.drained}
+	n, p := &f.pool.nodes[i], &f.agents[f.cluster.Nodes[i].Agent-1]
+	busy := n.share != nil || n.stray || f.cluster.Nodes[i].Removed && len(p.lost) > 0
+	return NodeState{busy, n.down || !n.bin.open, p.state == awaited, n.drained}
 }
 
 // RunOn returns the run that has a node, or nil.

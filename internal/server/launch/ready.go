@@ -176,7 +176,7 @@ func (s *Site) awaitAll(ctx context.Context, check func(*tuttiv1.StatusResponse)
 		var wg sync.WaitGroup
 		for group := range errs {
 			wg.Go(func() {
-				err := s.awaitMembers(ctx, append(folder.Replicas(s.Config, group), folder.Agents(s.Config, group)...))
+				err := s.awaitMembers(ctx, s.wantedIn(group))
 				if err == nil {
 					_, err = s.probes.await(ctx, group, s.sparingSlurm(group, check))
 				}

@@ -160,25 +160,29 @@ func (s *Site) reopen(ctx context.Context, text []byte) error {
 	return s.each(s.Addrs(), (*process).renew)
 }
 
-// findStopped counts a process whose credential is revoked as stopped.
 func (s *Site) findStopped() error {
-	for _, addr := range folder.Addrs(s.Config) {
-		p := newProcess(s, addr)
-		pid, err := p.folder.Holder()
-		if err != nil {
+	for _, addr := range s.wanted() {
+		if err := s.claimIfStopped(addr); err != nil {
 			return err
-		}
-		if pid == 0 || p.folder.Revoked(s.Authority) {
-			s.processes[addr] = p
 		}
 	}
 	return nil
 }
 
+// claimIfStopped makes a process one to start, if it is not running or its credential is revoked.
+func (s *Site) claimIfStopped(addr core.Addr) error {
+	p := newProcess(s, addr)
+	pid, err := p.folder.Holder()
+	if err == nil && (pid == 0 || p.folder.Revoked(s.Authority)) {
+		s.processes[addr] = p
+	}
+	return err
+}
+
 // checkJoinable refuses to join running processes unless that only fills their
 // gaps: all must have the same site file, and a test must own every one.
 func (s *Site) checkJoinable(text []byte, grown bool) error {
-	if len(s.processes) == len(folder.Addrs(s.Config)) {
+	if len(s.processes) == len(s.wanted()) {
 		return nil
 	}
 	old, err := os.ReadFile(s.Folder.SiteFile())
@@ -193,10 +197,16 @@ func (s *Site) start(ctx context.Context) error {
 	if s.options.Test && s.options.WallOffset == 0 {
 		await = s.AwaitReady
 	}
+	settle := func() error {
+		if err := await(ctx); err != nil {
+			return err
+		}
+		return s.startVacant(ctx)
+	}
 	err := s.each(s.Addrs(), (*process).start)
 	if err == nil && s.options.Restart != nil {
 		if err = s.roll(ctx); err == nil {
-			err = await(ctx)
+			err = settle()
 		}
 		if err != nil {
 			return fmt.Errorf("the restart has stopped short, and can be run again: %w", err)
@@ -204,7 +214,7 @@ func (s *Site) start(ctx context.Context) error {
 		return nil
 	}
 	if err == nil {
-		err = await(ctx)
+		err = settle()
 	}
 	if err != nil {
 		return errors.Join(fmt.Errorf("the site did not start: %w", err), s.each(s.Addrs(), (*process).retire))
