@@ -90,8 +90,23 @@ func (c *column) addToSteps(first, end cursor, delta int32) {
 }
 
 // lowest returns the minimum over [from, until).
-func (c *column) lowest(from, until int64) int32 {
-	first, last := c.span(from, until)
+func (c *column) lowest(from, until int64) int32 { return c.lowestFrom(c.locate(from), from, until) }
+
+// gives is lowest, but never under zero. On a busy cluster the first step mostly shows that.
+func (c *column) gives(from, until int64) int32 {
+	first := c.locate(from)
+	if c.count(first) <= 0 {
+		return 0
+	}
+	return max(0, c.lowestFrom(first, from, until))
+}
+
+// lowestFrom is lowest, given the step that holds from.
+func (c *column) lowestFrom(first cursor, from, until int64) int32 {
+	last := first
+	if until > from {
+		last = c.seek(first, until-1)
+	}
 	low := int32(math.MaxInt32)
 	for b := first.block + 1; b < last.block; b++ {
 		low = min(low, c.bounds[b].low)

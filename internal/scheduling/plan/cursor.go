@@ -42,15 +42,6 @@ func (c *column) within(b int, when int64) cursor {
 	return cursor{b, lastAtMost(blk.times[:blk.steps], when)}
 }
 
-// span returns the first and last steps of [from, until).
-func (c *column) span(from, until int64) (first, last cursor) {
-	first = c.locate(from)
-	if until <= from {
-		return first, first
-	}
-	return first, c.seek(first, until-1)
-}
-
 // part returns which of block b's steps, [lo, hi), lie from first to last.
 func (c *column) part(b int, first, last cursor) (lo, hi int) {
 	if b == first.block {
@@ -67,10 +58,17 @@ func lastAtMost(sorted []int64, limit int64) int {
 	at := 0
 	for n := len(sorted); n > 1; {
 		half := n / 2
-		if sorted[at+half] <= limit {
-			at += half
-		}
+		at += half & maskOf(sorted[at+half] <= limit)
 		n -= half
 	}
 	return at
+}
+
+// maskOf returns all ones or none. It takes the place of a branch that would go wrong half the time.
+func maskOf(set bool) int {
+	var bit int
+	if set {
+		bit = 1
+	}
+	return -bit
 }

@@ -15,6 +15,11 @@ func (t *Timeline) Lowest(class int32, from, until int64) int32 {
 	return t.columns[class].lowest(max(from, t.start), until)
 }
 
+// gives returns how many nodes of one class are free from at for length.
+func (t *Timeline) gives(class int32, at, length int64) int32 {
+	return t.columns[class].gives(max(at, t.start), End(at, length))
+}
+
 // Free returns each class's Lowest. It reuses out's memory.
 func (t *Timeline) Free(from, until int64, out []int32) []int32 {
 	out = t.counts(out)
@@ -32,7 +37,7 @@ func (t *Timeline) Fits(needs []Need, at, length int64) bool {
 	}
 	need := t.lots.Needs(needs)[0]
 	for _, class := range need.Classes {
-		need.Nodes -= max(0, t.Lowest(class, at, End(at, length)))
+		need.Nodes -= t.gives(class, at, length)
 		if need.Nodes <= 0 {
 			return true
 		}
@@ -49,7 +54,7 @@ func (t *Timeline) Take(needs []Need, at, length int64, out []int32) ([]int32, b
 	if len(needs) == 1 {
 		want := needs[0].Nodes
 		for _, class := range needs[0].Classes {
-			out[class] = min(want, max(t.Lowest(class, at, End(at, length)), 0))
+			out[class] = min(want, t.gives(class, at, length))
 			want -= out[class]
 			if want == 0 {
 				break

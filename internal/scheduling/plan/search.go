@@ -37,7 +37,7 @@ func (t *Timeline) search(needs []Need, notBefore, notAfter, length int64) (star
 		lacking := d.nodes
 		for _, class := range d.classes {
 			looks++
-			free[class] = max(0, t.columns[class].lowest(start, End(start, length)))
+			free[class] = t.columns[class].gives(start, End(start, length))
 			lacking -= free[class]
 			if lacking <= 0 && d.split == nil {
 				return start, looks

@@ -39,6 +39,13 @@ func (t *Timeline) CopyFrom(src *Timeline) {
 	t.Detach()
 }
 
+// Clone returns a copy.
+func (t *Timeline) Clone() *Timeline {
+	clone := &Timeline{}
+	clone.CopyFrom(t)
+	return clone
+}
+
 // borrow makes t equal to src for as long as src does not change. Each class is copied
 // only when t first changes it.
 func (t *Timeline) borrow(src *Timeline) {
