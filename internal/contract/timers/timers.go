@@ -52,10 +52,21 @@ func (q *Queue) Next() core.Time {
 }
 
 // Run fires every timer that is due, including those that are set meanwhile.
-func (q *Queue) Run(now core.Time) {
-	for len(q.heap) > 0 && q.heap[0].at <= now {
+func (q *Queue) Run(now core.Time) { q.RunWhile(now, func() bool { return true }) }
+
+// RunWhile is Run, but leaves the rest for later once more reports false.
+func (q *Queue) RunWhile(now core.Time, more func() bool) {
+	for len(q.heap) > 0 && q.heap[0].at <= now && more() {
 		heap.Pop(&q.heap).(*Timer).fire()
 	}
+}
+
+// RunSome is Run for at most so many timers.
+func (q *Queue) RunSome(now core.Time, most int) {
+	q.RunWhile(now, func() bool {
+		most--
+		return most >= 0
+	})
 }
 
 // An entry holds its own keys, so that comparing two fetches no timer.
