@@ -13,6 +13,9 @@ const (
 	batchSize = 1024
 	// agentBatch takes its place on an agent.
 	agentBatch = 64
+	// agentTime bounds the time that a batch spends on agents' messages. Saving and sending
+	// what follows from them takes about as long again.
+	agentTime = 4 * time.Millisecond
 	// maxSleep bounds the error of Go's timers, which stop while a machine sleeps.
 	maxSleep = time.Second
 	// slowBatch is long enough to put heartbeats at risk.
@@ -54,12 +57,11 @@ func (in *inbox) deliver(from core.Addr, envelope *wire.Envelope) {
 	}
 }
 
-// drainAgents takes about a batch of what agents have sent, which one relay's envelope may have hundreds of.
+// drainAgents takes what agents have sent, for up to agentTime. One relay's envelope may have hundreds of messages.
 func (in *inbox) drainAgents(take func(delivery)) {
-	for left, room := len(in.agents), 2*batchSize; left > 0 && room > 0; left-- {
-		d := <-in.agents
-		room -= 1 + len(d.envelope.GetRelayed().GetParcels())
-		take(d)
+	begun := time.Now()
+	for left := len(in.agents); left > 0 && time.Since(begun) < agentTime; left-- {
+		take(<-in.agents)
 	}
 }
 
