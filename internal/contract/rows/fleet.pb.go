@@ -330,8 +330,10 @@ type FleetShare struct {
 	Charged int64 `protobuf:"varint,30,opt,name=charged,proto3" json:"charged,omitempty"`
 	// GivenUp is when its run stopped waiting for word of it. Fence is then set for as long as
 	// it may still be running, and says until when.
-	GivenUp       int64 `protobuf:"varint,40,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
-	Fence         int64 `protobuf:"varint,41,opt,name=fence,proto3" json:"fence,omitempty"`
+	GivenUp int64 `protobuf:"varint,40,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	Fence   int64 `protobuf:"varint,41,opt,name=fence,proto3" json:"fence,omitempty"`
+	// Bundle marks nodes of many agents, which have yet to be split into shares. No agent has been told of them.
+	Bundle        bool `protobuf:"varint,50,opt,name=bundle,proto3" json:"bundle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -441,6 +443,13 @@ func (x *FleetShare) GetFence() int64 {
 		return x.Fence
 	}
 	return 0
+}
+
+func (x *FleetShare) GetBundle() bool {
+	if x != nil {
+		return x.Bundle
+	}
+	return false
 }
 
 // FleetSilence marks an agent that a new leader need not wait for.
@@ -784,7 +793,7 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05piece\x18\x03 \x01(\x05R\x05piece\x12(\n" +
-	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\x93\x02\n" +
+	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\xab\x02\n" +
 	"\n" +
 	"FleetShare\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
@@ -797,7 +806,8 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x04kept\x18\b \x01(\bR\x04kept\x12\x18\n" +
 	"\acharged\x18\x1e \x01(\x03R\acharged\x12\x19\n" +
 	"\bgiven_up\x18( \x01(\x03R\agivenUp\x12\x14\n" +
-	"\x05fence\x18) \x01(\x03R\x05fence\"\x98\x01\n" +
+	"\x05fence\x18) \x01(\x03R\x05fence\x12\x16\n" +
+	"\x06bundle\x182 \x01(\bR\x06bundle\"\x98\x01\n" +
 	"\fFleetSilence\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\x05R\x05agent\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x14\n" +

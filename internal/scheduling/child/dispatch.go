@@ -16,7 +16,7 @@ import (
 
 // A launch copies its script to the log and to an agent, and one short command can
 // make an array that fills the cluster. So starts wait, in order, while scriptsInFlight
-// bytes are on their way, and a pass looks again after dispatchPause.
+// bytes are on their way, or the batch has named enough nodes. A pass looks again after dispatchPause.
 const (
 	scriptsInFlight = 8 << 20
 	dispatchPause   = 10 * time.Millisecond
@@ -49,7 +49,7 @@ func (c *Child) dispatch(starts []planner.Start) (left []planner.Start) {
 	now := c.env.Now()
 	bytes := c.dispatcher.inFlight(now)
 	for i, s := range starts {
-		if bytes >= scriptsInFlight {
+		if bytes >= scriptsInFlight || !c.fleet.MayName() {
 			c.after(&c.dispatcher.timer, dispatchPause, c.planner.Replan)
 			return append(left, starts[i:]...)
 		}

@@ -129,30 +129,30 @@ func (f *Fleet) reviewArming(r *Run) core.Time {
 	if unasked != nil {
 		f.armAll(r, unasked)
 	}
-	f.swapStalled(r, stalled)
+	if f.swapStalled(r, stalled) == f.slice {
+		return now
+	}
 	return min(now.Add(armingRetry), r.deadline())
 }
 
-// swapStalled replaces as many shares as it can, on agents that are not stalled.
-func (f *Fleet) swapStalled(r *Run, stalled []*share) {
+// swapStalled replaces as many shares as it can, up to a slice, on agents that are not stalled.
+func (f *Fleet) swapStalled(r *Run, stalled []*share) (swapped int) {
 	for _, s := range stalled {
 		f.pool.setOpen(s.agent.number, false)
 	}
-	swapped := false
 	for _, s := range stalled {
-		if f.pool.covers(f.byLot(s)) {
+		if swapped < f.slice && f.pool.covers(f.byLot(s)) {
 			f.disown(s.agent, s.row.Id, s.row.Job, s.row.Nodes, false)
 			f.retire(s)
 			f.replace(s)
-			swapped = true
+			swapped++
 		}
 	}
 	for _, s := range stalled {
 		f.pool.setOpen(s.agent.number, s.agent.state == present)
 	}
-	if swapped {
-		f.rename(r)
-	}
+	f.effort.steps += swapped
+	return swapped
 }
 
 // swapEnded replaces a retired share that never started, if there is time and room.
@@ -165,20 +165,28 @@ func (f *Fleet) swapEnded(s *share, end *wire.ShareState) bool {
 		return false
 	}
 	f.replace(s)
-	f.rename(r)
 	f.reviewSoon(r)
 	return true
 }
 
+// replace has the run renamed before the batch ends, and so before the new shares can be armed.
 func (f *Fleet) replace(old *share) {
-	for _, s := range f.place(old.run, f.byLot(old), old.agent.number, old.row.Lead) {
+	r := old.run
+	for _, s := range f.place(r, f.byLot(old), old.agent.number, old.row.Lead) {
 		f.sendArm(s)
+	}
+	if !r.renamed {
+		r.renamed, f.renamed = true, append(f.renamed, r)
 	}
 }
 
 func (f *Fleet) rename(r *Run) {
+	r.renamed = false
+	if r.Status.Ended != 0 {
+		return
+	}
 	f.name(r, f.revise(r))
-	if leadMoved(r) {
+	if leadMoved(r) && !r.decided() {
 		f.decide(r, wire.Outcome_OUTCOME_NOT_STARTED, lostLead)
 	}
 	f.sendRoster(r)

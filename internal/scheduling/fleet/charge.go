@@ -18,20 +18,23 @@ func (f *Fleet) charge(s *share, lasted time.Duration) {
 	if lasted == 0 && s.mayStart() && !r.row.Scripted && !r.Status.Partial {
 		f.revise(r).Partial = true
 	}
+	used := r.row.NodeSeconds
 	if r.row.Scripted && s.row.Lead {
 		r.row.ScriptLasted = max(r.row.ScriptLasted, int64(lasted))
 		for _, kept := range r.kept {
-			f.chargeUpTo(kept, r.row.ScriptLasted)
+			kept.chargeUpTo(r.row.ScriptLasted)
 		}
 	}
-	f.chargeUpTo(s, max(int64(lasted), r.row.ScriptLasted))
+	s.chargeUpTo(max(int64(lasted), r.row.ScriptLasted))
+	if r.row.NodeSeconds != used {
+		f.save(r)
+	}
 }
 
-func (f *Fleet) chargeUpTo(s *share, lasted int64) {
+func (s *share) chargeUpTo(lasted int64) {
 	if more := time.Duration(lasted - s.row.Charged); more > 0 {
 		s.row.Charged = lasted
 		s.run.row.NodeSeconds += float64(len(s.row.Nodes)) * more.Seconds()
-		f.save(s.run)
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/plan"
+	"tutti/internal/text/hostlist"
 )
 
 const (
@@ -32,7 +33,7 @@ const (
 // A Listener hears of changes to runs.
 type Listener interface {
 	// RunChanged says that Ready, Going, Status, Take or KeptUntil may have changed. It is
-	// called only at the end of Receive, Disconnected, Drain and Advance, and may call Launch,
+	// called only at the end of Receive, Disconnected, Drain, CatchUp and Advance, and may call Launch,
 	// Arm, Go, Extend, Kill and Forget.
 	RunChanged(r *Run)
 	// RunCorrected takes its place once the run's end has been told. was is the status before.
@@ -52,6 +53,7 @@ type Fleet struct {
 	nodeTimeout time.Duration
 
 	pool    *pool
+	names   hostlist.Table
 	lots    plan.Lots
 	drained []int32          // the nodes that are
 	named   map[string]int32 // nil until it is needed
@@ -59,6 +61,14 @@ type Fleet struct {
 	runs    map[RunID]*Run
 	shares  map[uint64]*share
 	taken   []int32 // by class, the nodes of the shares that are counted
+
+	// slice is usualSlice, except in tests.
+	slice  int
+	effort effort
+	// bundled lists the runs that have bundles, and renamed those whose nodes have changed in this batch.
+	bundled, renamed []*Run
+	// releasing counts the runs whose kept shares are being retired.
+	releasing int
 
 	vigil     vigil
 	fanouts   [len(restAfterSlice)]fanoutQueue
@@ -82,12 +92,13 @@ type Fleet struct {
 
 // New returns a fleet with no runs and no agent connected.
 func New(env core.SchedulerEnv, cluster *site.Cluster, nodeTimeout time.Duration, l Listener) *Fleet {
-	classOf := make([]int32, len(cluster.Nodes))
+	classOf, names := make([]int32, len(cluster.Nodes)), make([]string, len(cluster.Nodes))
 	for i, n := range cluster.Nodes {
-		classOf[i] = int32(n.Class)
+		classOf[i], names[i] = int32(n.Class), n.Name
 	}
 	f := &Fleet{
-		env: env, cluster: cluster, listener: l, nodeTimeout: nodeTimeout,
+		env: env, cluster: cluster, listener: l, nodeTimeout: nodeTimeout, slice: usualSlice,
+		names:   hostlist.NewTable(names),
 		vigil:   vigil{row: &rows.FleetSilence{}},
 		pool:    newPool(cluster, classOf, len(cluster.Classes)),
 		agents:  make([]peer, len(cluster.Agents)),
@@ -129,12 +140,31 @@ func (f *Fleet) Start() {
 	}
 }
 
-// Advance does what is due, and returns when there is next anything to do.
+// CatchUp brings the runs up to date, as far as the present batch has time.
+func (f *Fleet) CatchUp() {
+	for f.finish(); len(f.renamed) > 0; f.finish() {
+		for _, r := range f.renamed {
+			f.rename(r)
+		}
+		f.renamed = nil
+	}
+}
+
+// Advance ends a batch, and returns when there is next anything to do.
 func (f *Fleet) Advance() core.Time {
+	f.splitBundles()
 	f.advanceFanouts()
-	f.finish()
+	f.CatchUp()
+	f.effort = effort{}
+	if len(f.bundled) > 0 {
+		return f.env.Now()
+	}
 	return min(f.timers.Next(), f.nextFanout())
 }
+
+// Releasing reports whether some nodes are free that a run is in the middle of giving back. They
+// must not go to a lower job before the run has ended, and its own job has been requeued.
+func (f *Fleet) Releasing() bool { return f.releasing > 0 }
 
 // Settled reports whether every agent that was not known to be silent has
 // reported to this leader, or has had long enough. Until then Free is too low.
@@ -163,7 +193,7 @@ func (f *Fleet) Run(id RunID) *Run { return f.runs[id] }
 // finish fires timers before it tells the listener anything, so that a run that
 // needs a spare node has the first pick.
 func (f *Fleet) finish() {
-	f.timers.Run(f.env.Now())
+	f.timers.RunWhile(f.env.Now(), f.mayStep)
 	for i := 0; i < len(f.changed); i++ { //nolint:intrange // The listener may add more.
 		r := f.changed[i]
 		f.changed[i], r.queued = nil, false

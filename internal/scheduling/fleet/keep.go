@@ -61,7 +61,7 @@ func (r *Run) keptForRequeue() core.Time {
 	mayRequeue := jobspec.StateOf(r.Status.Outcome) == tuttiv1.State_STATE_PENDING || r.Status.Outcome == wire.Outcome_OUTCOME_FAILED
 	limit := core.Time(r.row.Start + r.row.Task.Limit)
 	switch {
-	case r.leased() || !mayRequeue || len(r.shares) == len(r.kept):
+	case r.leased() || !mayRequeue || r.size() == len(r.kept):
 		return 0
 	case r.Status.Silence != nil:
 		return limit
@@ -90,10 +90,17 @@ func (r *Run) KeptUntil() core.Time {
 
 // releaseKept retires the kept shares, once their time has come.
 func (f *Fleet) releaseKept(r *Run) {
-	if f.env.Now() >= r.keptUntil() {
-		for _, s := range r.kept {
-			f.retire(s)
-		}
-		r.kept = nil
+	if len(r.kept) == 0 || r.releasing || f.env.Now() < r.keptUntil() {
+		return
 	}
+	r.releasing = true
+	f.releasing++
+	f.fanOut(urgent, &fanout{count: len(r.kept), step: func(int) {
+		f.retire(r.kept[0])
+		r.kept = r.kept[1:]
+	}, done: func() {
+		r.releasing = false
+		f.releasing--
+		f.progress(r)
+	}})
 }

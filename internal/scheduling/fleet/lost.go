@@ -64,6 +64,7 @@ func (f *Fleet) enrolLost(s *share) {
 	if s.agent.lost == nil {
 		s.agent.lost = map[uint64]*share{}
 	}
+	s.place = len(s.run.lost)
 	s.agent.lost[s.row.Id], s.run.lost = s, append(s.run.lost, s)
 }
 
@@ -84,7 +85,7 @@ func lostOn(p *peer) (shares []*share) {
 func (f *Fleet) reviewLost(r *Run) core.Time {
 	now, steady := int64(f.env.Now()), int64(f.env.SteadySince())
 	var nodes []int32
-	fence, next := int64(0), core.Never
+	fence, next, lifted := int64(0), core.Never, 0
 	for _, s := range r.lost {
 		row := s.row
 		if row.Fence != 0 && steady > row.GivenUp {
@@ -92,18 +93,21 @@ func (f *Fleet) reviewLost(r *Run) core.Time {
 			row.GivenUp, row.Fence = steady, row.Fence+steady-row.GivenUp
 			f.saveShare(s)
 		}
-		if row.Fence > now {
+		switch {
+		case row.Fence == 0:
+		case row.Fence > now || lifted == f.slice:
 			fence, next = max(fence, row.Fence), min(next, core.Time(row.Fence))
-		} else {
+		default:
 			f.liftFence(s)
+			lifted++
 		}
 		nodes = append(nodes, row.Nodes...)
 	}
+	f.effort.steps += lifted
 	if nodes == nil && r.Status.Unheard == "" {
 		return next
 	}
-	slices.Sort(nodes)
-	if unheard := f.hostList(nodes); unheard != r.Status.Unheard || fence != r.Status.Fence {
+	if unheard := f.hostList(f.inOrder(nodes)); unheard != r.Status.Unheard || fence != r.Status.Fence {
 		status := f.revise(r)
 		status.Unheard, status.Fence = unheard, fence
 	}
@@ -138,7 +142,7 @@ func (f *Fleet) reconcileLost(p *peer, states map[uint64]*wire.ShareState) {
 func (f *Fleet) hearLost(s *share, end *wire.ShareState) {
 	r := s.run
 	delete(s.agent.lost, s.row.Id)
-	r.lost = slices.DeleteFunc(r.lost, func(other *share) bool { return other == s })
+	r.lost = without(r.lost, s)
 	s.row.GivenUp, s.row.Fence = 0, 0
 	f.env.Delete(s.key())
 

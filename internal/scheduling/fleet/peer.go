@@ -167,7 +167,7 @@ func (f *Fleet) silence(p *peer) {
 
 // settle gives up on the agents that have not reported to this leader.
 func (f *Fleet) settle(latest core.Time) {
-	if again := min(latest, f.welcomedAt.Add(settlingGap)); len(f.agents) > fanoutSlice && again > f.env.Now() {
+	if again := min(latest, f.welcomedAt.Add(settlingGap)); len(f.agents) > usualSlice && again > f.env.Now() {
 		f.timers.Set(&f.settleTimer, again, func() { f.settle(latest) })
 		return
 	}

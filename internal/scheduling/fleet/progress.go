@@ -91,7 +91,7 @@ func (f *Fleet) judge(s *share, end *wire.ShareState) {
 			f.admitStart(r)
 		}
 	case end.Outcome == wire.Outcome_OUTCOME_NOT_STARTED && f.swapEnded(s, end):
-	case ranOut && !script && len(r.shares) > 0:
+	case ranOut && !script && r.size() > 0:
 		// A run without a script completes, or times out, only if all of its shares do.
 	case end.Outcome == wire.Outcome_OUTCOME_TIMEOUT && r.row.Scripted && !script:
 		// Only the script's own agent knows whether it finished in time.
@@ -167,7 +167,7 @@ func (f *Fleet) progress(r *Run) {
 		}
 		f.noteLease(r)
 	}
-	if len(r.shares) == 0 && r.Status.Ended == 0 {
+	if r.size() == 0 && r.Status.Ended == 0 {
 		status := f.revise(r)
 		status.Ended = max(int64(cmp.Or(r.lastEnd, f.env.Now())), status.Started)
 		status.NodeSeconds, status.Silence = new(r.row.NodeSeconds), nil

@@ -41,10 +41,14 @@ type claim struct {
 
 func (s *storm) upTo(d time.Duration) time.Duration { return time.Duration(s.rand.Int64N(int64(d))) }
 
-func playStorm(t *testing.T, seed uint64) *storm {
+func playStorm(t *testing.T, seed uint64, sliced bool) *storm {
 	r := rand.New(rand.NewPCG(seed, 0))
 	s := &storm{world: newWorld(t, newCluster(2+r.IntN(6), 2+r.IntN(6), 1+r.IntN(2))), rand: r}
 	s.changed = s.note
+	if sliced {
+		s.slice, s.rest = 1+int(seed%2), 30*time.Millisecond
+		s.fleet.slice = s.slice
+	}
 	slow := r.IntN(20)
 	s.delay = func() time.Duration {
 		if r.IntN(100) < slow {
@@ -221,11 +225,16 @@ func (s *storm) check(c *claim, stays []*stay) {
 	must(len(stays) == c.nodes || c.status.GetStarted() == 0 || c.scripted, "started short")
 }
 
-func TestRandomFaults(t *testing.T) {
+func TestRandomFaults(t *testing.T) { playStorms(t, false) }
+
+// Small slices, far apart, put faults in the middle of what is otherwise done at once.
+func TestRandomFaultsBetweenSlices(t *testing.T) { playStorms(t, true) }
+
+func playStorms(t *testing.T, sliced bool) {
 	outcomes := map[wire.Outcome]int{}
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			s := playStorm(t, seed)
+			s := playStorm(t, seed, sliced)
 			stays := s.stays()
 			for _, c := range s.claims {
 				s.check(c, stays[c.id.Job])
@@ -239,7 +248,7 @@ func TestRandomFaults(t *testing.T) {
 
 func TestSameSeedSameHistory(t *testing.T) {
 	for seed := range uint64(10) {
-		a, b := playStorm(t, seed).seen, playStorm(t, seed).seen
+		a, b := playStorm(t, seed, false).seen, playStorm(t, seed, false).seen
 		if len(a) == 0 || !slices.EqualFunc(a, b, func(x, y *wire.Witness) bool { return proto.Equal(x, y) }) {
 			t.Errorf("seed %d gave two histories, or none", seed)
 		}

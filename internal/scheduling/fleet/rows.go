@@ -92,7 +92,7 @@ func (f *Fleet) loadShare(row *rows.FleetShare) error {
 		return fmt.Errorf("a share of job %d is saved without its run or its nodes", row.Job)
 	}
 	for _, n := range row.Nodes {
-		if n < 0 || int(n) >= len(f.cluster.Nodes) || !f.hosts(f.cluster.Nodes[row.Nodes[0]].Agent, n) {
+		if n < 0 || int(n) >= len(f.cluster.Nodes) || !row.Bundle && !f.hosts(f.agentOf(row.Nodes[0]), n) {
 			return fmt.Errorf("the site file has changed the nodes on which job %d is running: put them back", row.Job)
 		}
 		if f.pool.nodes[n].share != nil && row.GivenUp == 0 {
@@ -101,6 +101,10 @@ func (f *Fleet) loadShare(row *rows.FleetShare) error {
 	}
 	if row.GivenUp != 0 {
 		f.loadLost(r, row)
+		return nil
+	}
+	if row.Bundle {
+		f.enrolBundle(r, row)
 		return nil
 	}
 	if row.Kept {

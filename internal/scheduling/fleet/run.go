@@ -39,6 +39,7 @@ type Run struct {
 	row       *rows.FleetRun
 	script    *tuttiv1.Script
 	shares    []*share // those that have not ended, or are kept
+	bundles   []*share // nodes that have yet to be split into shares
 	kept      []*share // those that have ended before the script
 	lost      []*share // those that were given up on, and are not among shares
 	lead      *share   // the one with the first node, or nil once it has ended
@@ -59,12 +60,19 @@ type Run struct {
 	queued, thawing bool
 	// asking is set while orders to arm wait for their turns.
 	asking bool
+	// renamed is set while the run is in the fleet's list, and releasing while its kept shares are being retired.
+	renamed, releasing bool
+	// reviews counts those that have begun.
+	reviews int
 	// toldEnd is the last status that the listener was given, once that had an end.
 	toldEnd *wire.RunStatus
 }
 
 func (r *Run) leased() bool  { return r.row.LeaseBound != 0 }
 func (r *Run) decided() bool { return r.Status.Outcome != wire.Outcome_OUTCOME_UNSPECIFIED }
+
+// size counts the shares and bundles that are left.
+func (r *Run) size() int { return len(r.shares) + len(r.bundles) }
 
 // deadline is the last moment at which the run may start.
 func (r *Run) deadline() core.Time { return core.Time(r.row.Start).Add(core.StartDeadline) }

@@ -23,7 +23,7 @@ func (f *Fleet) addScript(order *wire.StartShare, s *share) {
 	order.Task.Script, order.Task.Runtime = r.script, 0
 	setting := order.Setting
 	setting.Cluster, setting.Start, setting.Meeting = f.cluster.Name, r.row.Start, r.row.Meeting
-	setting.Nodes, setting.Cpus = r.Status.Nodes, f.cpus(r.nodes())
+	setting.Nodes, setting.Cpus = r.Status.Nodes, f.cpus(f.nodesIn(r))
 	setting.Gpus = int32(f.cluster.Classes[f.cluster.Nodes[s.row.Nodes[0]].Class].GPUs)
 }
 
@@ -44,7 +44,7 @@ func (f *Fleet) hearEndpoint(s *share, endpoint *wire.Endpoint) {
 	if s.endpoint == nil {
 		s.endpoint = cmp.Or(endpoint, &wire.Endpoint{Trouble: "its agent runs no commands for this job"})
 		s.run.endpoints++
-		if s.run.endpoints >= len(s.run.shares) {
+		if s.run.endpoints >= s.run.size() {
 			f.sendRoster(s.run)
 		}
 	}
@@ -56,21 +56,23 @@ func (f *Fleet) sendRoster(r *Run) {
 	if r.script == nil || !r.Going || r.decided() {
 		return
 	}
-	lead, nodes, groups := r.lead, r.nodes(), r.row.Meeting.GetGroups()
-	if len(r.shares) < 2 && (groups == nil || lead.endpoint != nil) {
+	lead, groups := r.lead, r.row.Meeting.GetGroups()
+	if r.size() < 2 && (groups == nil || lead.endpoint != nil) {
 		return
 	}
+	nodes := f.nodesIn(r)
 	roster := &wire.Roster{Share: lead.row.Id, Nodes: f.hostList(nodes), Cpus: f.cpus(nodes), Groups: groups}
-	if !slices.ContainsFunc(r.shares, func(s *share) bool { return s.endpoint == nil }) {
-		places := map[*share]int32{lead: 0}
-		roster.Endpoints = []*wire.Endpoint{{}}
+	if len(r.bundles) == 0 && !slices.ContainsFunc(r.shares, func(s *share) bool { return s.endpoint == nil }) {
+		places := make([]int32, len(r.shares))
+		roster.Endpoints = append(make([]*wire.Endpoint, 0, len(r.shares)), &wire.Endpoint{})
 		for _, s := range r.shares {
 			if s != lead {
-				places[s], roster.Endpoints = int32(len(roster.Endpoints)), append(roster.Endpoints, s.endpoint)
+				places[s.place], roster.Endpoints = int32(len(roster.Endpoints)), append(roster.Endpoints, s.endpoint)
 			}
 		}
-		for _, n := range nodes {
-			roster.Endpoint = append(roster.Endpoint, places[f.pool.nodes[n].share])
+		roster.Endpoint = make([]int32, len(nodes))
+		for i, n := range nodes {
+			roster.Endpoint[i] = places[f.pool.nodes[n].share.place]
 		}
 	}
 	f.send(lead.agent, &wire.ToAgent{Body: &wire.ToAgent_Roster{Roster: roster}})

@@ -7,7 +7,6 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
-	"tutti/internal/text/hostlist"
 )
 
 // A share is some nodes of a run, on one agent.
@@ -15,7 +14,7 @@ type share struct {
 	row   *rows.FleetShare
 	run   *Run
 	agent *peer
-	place int // its index in run.shares
+	place int // its index in run.shares or, once it is lost, in run.lost
 
 	// armed says that it has a window, and that its agent was last known to keep its nodes.
 	armed   bool
@@ -33,24 +32,19 @@ type share struct {
 // mayStart reports whether any leader may have told the share to start.
 func (s *share) mayStart() bool { return s.run.Going && s.row.Window != nil }
 
-// place picks free nodes for a run, and returns the shares that they make. If
-// lead is set, one of them leads: the preferred agent's, or else the first.
+// place picks free nodes for a run, and returns the shares that they make, beside any bundles.
+// If lead is set, one of them leads: the preferred agent's, or else the first.
 func (f *Fleet) place(r *Run, take []int32, preferred int, lead bool) []*share {
-	agentOf := func(n int32) int { return f.cluster.Nodes[n].Agent }
-	picked := f.pool.pick(take, preferred)
-	slices.SortFunc(picked, func(a, b int32) int { return cmp.Or(agentOf(a)-agentOf(b), int(a-b)) })
-	first := len(r.shares)
-	for len(picked) > 0 {
-		n := 1
-		for n < len(picked) && agentOf(picked[n]) == agentOf(picked[0]) {
-			n++
-		}
-		f.lastShare++
-		row := &rows.FleetShare{Id: f.lastShare, Job: r.ID.Job, Attempt: r.ID.Attempt, Piece: r.ID.Piece, Nodes: picked[:n:n]}
-		f.saveShare(f.enrol(r, row))
-		picked = picked[n:]
+	picked := f.inOrder(f.pool.pick(take, preferred))
+	slices.SortFunc(picked, func(a, b int32) int { return cmp.Or(f.agentOf(a)-f.agentOf(b), int(a-b)) })
+	first, rest := f.cutAfter(picked, f.slice)
+	made := f.enrolEach(r, first)
+	for len(rest) > 0 {
+		first, rest = f.cutAfter(rest, f.slice)
+		row := f.newRow(r, first)
+		row.Bundle = true
+		f.saveShare(f.enrolBundle(r, row))
 	}
-	made := r.shares[first:]
 	if lead {
 		r.lead = made[max(0, slices.IndexFunc(made, func(s *share) bool { return s.agent.number == preferred }))]
 		r.lead.row.Lead = true
@@ -58,10 +52,40 @@ func (f *Fleet) place(r *Run, take []int32, preferred int, lead bool) []*share {
 	return made
 }
 
+func (f *Fleet) agentOf(node int32) int { return f.cluster.Nodes[node].Agent }
+
+// cutAfter cuts nodes, which are in order of agent, after those of so many agents.
+func (f *Fleet) cutAfter(nodes []int32, agents int) (first, rest []int32) {
+	n := 0
+	for ; n < len(nodes) && agents > 0; n++ {
+		if n+1 == len(nodes) || f.agentOf(nodes[n+1]) != f.agentOf(nodes[n]) {
+			agents--
+		}
+	}
+	return nodes[:n:n], nodes[n:]
+}
+
+// enrolEach makes and saves a share for each agent of some nodes, which are in order of agent.
+func (f *Fleet) enrolEach(r *Run, nodes []int32) []*share {
+	before := len(r.shares)
+	for len(nodes) > 0 {
+		var own []int32
+		own, nodes = f.cutAfter(nodes, 1)
+		f.saveShare(f.enrol(r, f.newRow(r, own)))
+		f.effort.named++
+	}
+	return r.shares[before:]
+}
+
+func (f *Fleet) newRow(r *Run, nodes []int32) *rows.FleetShare {
+	f.lastShare++
+	return &rows.FleetShare{Id: f.lastShare, Job: r.ID.Job, Attempt: r.ID.Attempt, Piece: r.ID.Piece, Nodes: nodes}
+}
+
 // enrol enters a share in the ledger.
 func (f *Fleet) enrol(r *Run, row *rows.FleetShare) *share {
 	s := &share{
-		row: row, run: r, agent: &f.agents[f.cluster.Nodes[row.Nodes[0]].Agent-1],
+		row: row, run: r, agent: &f.agents[f.agentOf(row.Nodes[0])-1],
 		place: len(r.shares), started: r.Status.Started != 0 || row.Kept, lease: r.Status.Lease,
 	}
 	f.shares[row.Id], r.shares = s, append(r.shares, s)
@@ -78,9 +102,7 @@ func (f *Fleet) enrol(r *Run, row *rows.FleetShare) *share {
 // retire takes a share out of the ledger.
 func (f *Fleet) retire(s *share) {
 	r := s.run
-	last := r.shares[len(r.shares)-1]
-	r.shares[s.place], last.place = last, s.place
-	r.shares = r.shares[:len(r.shares)-1]
+	r.shares = without(r.shares, s)
 	if r.lead == s {
 		r.lead = nil
 	}
@@ -95,6 +117,13 @@ func (f *Fleet) retire(s *share) {
 	f.uncount(s)
 	delete(f.shares, s.row.Id)
 	f.env.Delete(s.key())
+}
+
+// without puts the last of a list in a share's place.
+func without(shares []*share, s *share) []*share {
+	last := shares[len(shares)-1]
+	shares[s.place], last.place = last, s.place
+	return shares[:len(shares)-1]
 }
 
 func (f *Fleet) assign(s, owner *share) {
@@ -139,45 +168,11 @@ func (f *Fleet) byLot(s *share) []int32 {
 	return take
 }
 
-// name writes the run's nodes, with the lead first, into its new status.
-func (f *Fleet) name(r *Run, status *wire.RunStatus) {
-	if r.lead != nil {
-		status.Lead = f.cluster.Agents[r.lead.agent.number-1].Host
-	}
-	nodes := r.nodes()
-	status.Nodes = f.hostList(nodes)
-	if r.script.GetHetjob() {
-		status.Cpus = f.cpus(nodes)
-	}
-}
-
-// nodes lists the nodes of the run's shares, with the lead's first.
-func (r *Run) nodes() []int32 {
-	var lead, others []int32
-	for _, s := range r.shares {
-		if s.row.Lead {
-			lead = s.row.Nodes
-		} else {
-			others = append(others, s.row.Nodes...)
-		}
-	}
-	slices.Sort(others)
-	return slices.Concat(lead, others)
-}
-
-func (f *Fleet) hostList(nodes []int32) string {
-	names := make([]string, len(nodes))
-	for i, n := range nodes {
-		names[i] = f.cluster.Nodes[n].Name
-	}
-	return hostlist.Compress(names)
-}
-
 // sharesOn returns an agent's shares, in the order of their nodes.
 func (f *Fleet) sharesOn(p *peer) []*share {
 	var shares []*share
 	for _, n := range f.cluster.Agents[p.number-1].Nodes {
-		if s := f.pool.nodes[n].share; s != nil && int(s.row.Nodes[0]) == n {
+		if s := f.pool.nodes[n].share; s != nil && s.agent == p && int(s.row.Nodes[0]) == n {
 			shares = append(shares, s)
 		}
 	}

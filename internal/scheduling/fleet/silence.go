@@ -2,7 +2,6 @@ package fleet
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -38,25 +37,51 @@ func (f *Fleet) reviewAt(r *Run, at core.Time) {
 // review does whatever the passing of time means for a run. A run whose agents
 // are all present needs none once it has started.
 func (f *Fleet) review(r *Run) {
-	if shares := len(r.shares) + len(r.lost); shares > manyShares {
+	shares := len(r.shares) + len(r.lost)
+	if shares > manyShares {
 		r.restUntil = f.env.Now().Add(time.Duration(shares) * restPerShare)
 	}
-	next := f.reviewArming(r)
-	for _, s := range slices.Clone(r.shares) {
-		switch {
-		case s.row.Kept:
-		case s.agent.state == silent:
-			next = min(next, f.reviewSilent(s))
-		case s.unconfirmed():
-			next = min(next, f.reviewUnconfirmed(s))
+	f.effort.steps += 1 + shares/looksPerStep
+	r.reviews++
+	next, this := f.reviewArming(r), r.reviews
+	var troubled []*share
+	for _, s := range r.shares {
+		if s.agent.state == silent || s.unconfirmed() {
+			troubled = append(troubled, s)
 		}
 	}
+	o := over(troubled, func(s *share) { next = min(next, f.reviewShare(s)) })
+	o.done = func() {
+		if r.reviews == this {
+			f.endReview(r, next)
+		}
+	}
+	if !f.atOnce(len(troubled)) {
+		f.noteSilence(r)
+	}
+	f.fanOut(urgent, o)
+}
+
+// reviewShare returns when to look again.
+func (f *Fleet) reviewShare(s *share) core.Time {
+	switch {
+	case s.row.Kept:
+	case s.agent.state == silent:
+		return f.reviewSilent(s)
+	case s.unconfirmed():
+		return f.reviewUnconfirmed(s)
+	}
+	return core.Never
+}
+
+// endReview sums up what has become of a run's shares, of which some need another look at next.
+func (f *Fleet) endReview(r *Run, next core.Time) {
 	next = min(next, f.noteSilence(r), f.reviewLost(r))
 	f.progress(r)
-	if len(r.kept) > 0 {
+	if len(r.kept) > 0 && !r.releasing {
 		next = min(next, r.keptUntil())
 	}
-	if next != core.Never && len(r.shares)+len(r.lost) > 0 && !r.timer.Pending() {
+	if next != core.Never && r.size()+len(r.lost) > 0 && !r.timer.Pending() {
 		f.reviewAt(r, next)
 	}
 }
@@ -159,7 +184,7 @@ func (f *Fleet) silenceOf(r *Run) (silence *wire.Silence) {
 		}
 	}
 	if nodes != nil {
-		silence.Nodes = f.hostList(slices.Sorted(slices.Values(nodes)))
+		silence.Nodes = f.hostList(f.inOrder(nodes))
 	}
 	return silence
 }
@@ -189,6 +214,5 @@ func (f *Fleet) Unconfirmed(r *Run) *tuttiv1.Silence {
 			since = min(since, s.lastHeard())
 		}
 	}
-	slices.Sort(nodes)
-	return &tuttiv1.Silence{Nodes: cmp.Or(f.hostList(nodes), r.Status.Nodes), Since: since.Seconds()}
+	return &tuttiv1.Silence{Nodes: cmp.Or(f.hostList(f.inOrder(nodes)), r.Status.Nodes), Since: since.Seconds()}
 }

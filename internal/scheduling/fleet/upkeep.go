@@ -116,7 +116,11 @@ func (f *Fleet) Drained() []int32 {
 // given to Launch and Arm are by those lots from then on. Listeners are not told.
 func (f *Fleet) Divide(lotOf []int32, count int, lots plan.Lots) {
 	old := f.pool
-	f.pool, f.lots = newPool(f.cluster, lotOf, count), lots
+	f.lots = lots
+	if slices.EqualFunc(old.nodes, lotOf, func(n node, lot int32) bool { return n.bin.lot == int(lot) }) && count == len(old.free) {
+		return
+	}
+	f.pool = newPool(f.cluster, lotOf, count)
 	for i := range f.pool.nodes {
 		f.pool.nodes[i].use = old.nodes[i].use
 		f.pool.update(int32(i))
@@ -127,7 +131,7 @@ func (f *Fleet) Divide(lotOf []int32, count int, lots plan.Lots) {
 	clear(f.taken)
 	for _, r := range f.runs { //nolint:gocritic // sums
 		r.Take = make([]int32, count)
-		for _, s := range r.shares {
+		for _, s := range slices.Concat(r.shares, r.bundles) {
 			if s.counted {
 				f.count(s, true)
 			}

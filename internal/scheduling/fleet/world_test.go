@@ -71,6 +71,9 @@ type world struct {
 	fleet   *Fleet
 	timer   timers.Timer
 	hosts   []*host
+	// slice is each leader's, and rest the least time before it goes on by itself.
+	slice int
+	rest  time.Duration
 	// delay is how long the next message takes.
 	delay func() time.Duration
 	// changed is the listener.
@@ -101,7 +104,7 @@ type lane struct {
 
 func newWorld(t testing.TB, cluster *site.Cluster) *world {
 	w := &world{
-		TB: t, cluster: cluster, now: epoch,
+		TB: t, cluster: cluster, now: epoch, slice: usualSlice,
 		env:     &diskEnv{Env: coretest.NewEnv(epoch), disk: map[core.Key][]byte{}},
 		delay:   func() time.Duration { return time.Millisecond },
 		changed: func(*Run) {},
@@ -138,7 +141,7 @@ func (w *world) do(f func(*Fleet)) {
 	w.env.Time = w.now
 	f(w.fleet)
 	w.fleet.Thaw(func(_ *Run, wanted time.Duration) time.Duration { return wanted })
-	w.timers.Set(&w.timer, w.fleet.Advance(), func() { w.do(func(*Fleet) {}) })
+	w.timers.Set(&w.timer, max(w.fleet.Advance(), w.now.Add(w.rest)), func() { w.do(func(*Fleet) {}) })
 	w.env.commit()
 	for _, sent := range w.env.Drain() {
 		h := w.hosts[sent.To.Agent-1]
@@ -234,6 +237,7 @@ func (w *world) failOver() {
 		h.hangUp()
 	}
 	w.fleet = New(w.env, w.cluster, nodeTimeout, w)
+	w.fleet.slice = w.slice
 	for _, key := range slices.Sorted(maps.Keys(w.env.disk)) {
 		if err := w.fleet.Load(key, w.env.disk[key]); err != nil || !Owns(key) {
 			w.Fatalf("loading %q: %v", key, err)
