@@ -1,6 +1,7 @@
 package child
 
 import (
+	"container/list"
 	"maps"
 	"slices"
 
@@ -30,9 +31,11 @@ type book struct {
 	holds map[uplink.Attempt]*hold
 	// fallbacks has the holds that keep one, by job.
 	fallbacks map[uint64]*hold
-	// arming lists the holds that are due to be armed, and changed those that
-	// the parent is yet to hear about.
-	arming, changed []*hold
+	// arming lists the holds that are due to be armed, and armMore is set while some wait for a batch.
+	arming  list.List
+	armMore timers.Timer
+	// changed lists the holds that the parent is yet to hear about.
+	changed []*hold
 }
 
 // find returns a hold, or nil.
@@ -84,14 +87,17 @@ func (b *book) lay(h *hold) {
 	b.stopWaiting(h)
 	b.planner.Lay(&h.Hold)
 	if h.Row.Committed != nil {
-		b.timers.Set(&h.arm, core.Time(h.Committed().From), func() { b.arming = append(b.arming, h) })
+		b.timers.Set(&h.arm, core.Time(h.Committed().From), func() { h.inLine = b.arming.PushBack(h) })
 	}
 }
 
 // stopWaiting ends a placed hold's wait for its lead time.
 func (b *book) stopWaiting(h *hold) {
 	b.timers.Stop(&h.arm)
-	b.arming = slices.DeleteFunc(b.arming, func(other *hold) bool { return other == h })
+	if h.inLine != nil {
+		b.arming.Remove(h.inLine)
+		h.inLine = nil
+	}
 }
 
 // Hold does not wait for the disk to answer. The report that follows does.

@@ -20,6 +20,9 @@ import (
 	"tutti/internal/scheduling/uplink"
 )
 
+// timersInBatch is the most that one batch fires.
+const timersInBatch = 1024
+
 // A Child is the core.Scheduler of a cluster. It serves clients and keeps the ordinary jobs
 // itself. The link talks to the parent, the book keeps the holds, and the planner the queue.
 type Child struct {
@@ -113,19 +116,15 @@ func (c *Child) Receive(peer core.Peer, msg *wire.Message) {
 // Advance implements core.StateMachine.
 func (c *Child) Advance() core.Time {
 	now := c.env.Now()
-	c.fleet.Advance()
+	c.fleet.CatchUp()
 	c.planner.Age(now)
-	c.timers.Run(now)
+	c.timers.RunSome(now, timersInBatch)
 	c.countCapacity()
 	if c.fleet.Settled() {
 		c.fleet.Thaw(c.occupancy.allowOvertime)
 	}
 	c.book.armDue(now)
-	// Until the agents have reported in, the cluster looks smaller than it is,
-	// and a pass would let narrow jobs overtake wide ones. Nor is the queue whole
-	// until the parent has named its parts.
-	mayPlan := c.fleet.Settled() && !c.link.awaiting.Pending()
-	if mayPlan {
+	if c.mayPlan() && c.timers.Next() > now {
 		c.planner.PlanIfDue(now)
 	}
 	if c.fleet.Settled() {
@@ -137,10 +136,16 @@ func (c *Child) Advance() core.Time {
 	next := c.fleet.Advance()
 	c.book.sendReports()
 	c.link.noteParts(now)
-	if mayPlan {
+	if c.mayPlan() {
 		next = min(next, c.planner.NextPass(now))
 	}
-	return min(next, c.timers.Next())
+	return min(next, c.timers.Next(), c.planner.NextBegin())
+}
+
+// mayPlan reports whether a pass would see the cluster and the queue whole. Until the agents
+// have reported in, the cluster looks smaller than it is, and narrow jobs would overtake wide ones.
+func (c *Child) mayPlan() bool {
+	return c.fleet.Settled() && !c.fleet.Releasing() && !c.link.awaiting.Pending()
 }
 
 func (c *Child) parentLost(since core.Time) {

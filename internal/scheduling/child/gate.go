@@ -2,7 +2,6 @@ package child
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 	"time"
 
@@ -17,21 +16,38 @@ import (
 // and go to cross the link before the start deadline.
 const armBy = core.StartDeadline - 500*time.Millisecond
 
+// A batch tries to arm at most armsInBatch holds. The rest have their turns after armPause.
+const (
+	armsInBatch = 128
+	armPause    = time.Millisecond
+)
+
 // armDue names nodes for the holds whose lead time has begun. A hold that is short of
-// nodes, or in the middle of a move, is tried again in each batch.
+// nodes, or in the middle of a move, goes to the back of the line and is tried again.
 func (b *book) armDue(now core.Time) {
-	for _, h := range slices.Clone(b.arming) {
-		deadline := core.Time(h.Row.Committed.Start).Add(armBy)
-		if now >= deadline {
-			b.giveUp(h, "its nodes were not free at the start time")
-		} else if b.clock.unsure() {
-			// It could be far too early, and no go would come before the clocks agree.
-			b.timers.Set(&h.arm, min(deadline, now.Add(guessPoll)), func() {})
-		} else if takes := b.nodesToArm(h, now); takes != nil {
-			b.armHold(h, takes)
-		} else if !h.arm.Pending() {
-			b.timers.Set(&h.arm, deadline, func() {})
-		}
+	left := b.arming.Len()
+	for tried := 0; left > 0 && tried < armsInBatch && b.fleet.MayName(); tried++ {
+		first := b.arming.Front()
+		b.arming.MoveToBack(first)
+		b.tryToArm(first.Value.(*hold), now)
+		left = min(left-1, b.arming.Len())
+	}
+	if left > 0 {
+		b.timers.Set(&b.armMore, now.Add(armPause), func() {})
+	}
+}
+
+func (b *book) tryToArm(h *hold, now core.Time) {
+	deadline := core.Time(h.Row.Committed.Start).Add(armBy)
+	if now >= deadline {
+		b.giveUp(h, "its nodes were not free at the start time")
+	} else if b.clock.unsure() {
+		// It could be far too early, and no go would come before the clocks agree.
+		b.timers.Set(&h.arm, min(deadline, now.Add(guessPoll)), func() {})
+	} else if takes := b.nodesToArm(h, now); takes != nil {
+		b.armHold(h, takes)
+	} else if !h.arm.Pending() {
+		b.timers.Set(&h.arm, deadline, func() {})
 	}
 }
 

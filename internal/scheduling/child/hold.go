@@ -1,6 +1,7 @@
 package child
 
 import (
+	"container/list"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -34,6 +35,9 @@ type hold struct {
 	id uplink.Attempt
 
 	lapse, arm, fallbackEnd timers.Timer
+
+	// inLine is its place among those that are due to be armed, or nil.
+	inLine *list.Element
 
 	runs []*fleet.Run
 	// nodes is the host list that was last witnessed.

@@ -38,22 +38,26 @@ func (x *jobIndex) get(id uint64) *job {
 	return nil
 }
 
-// of returns a user's jobs, in no particular order, or for "" everyone's in order of id.
+// of returns a user's jobs, in no particular order.
 func (x *jobIndex) of(user string) []*job {
 	if own := x.byUser[user]; own != nil {
 		return *own
-	} else if user != "" {
-		return nil
 	}
-	all := make([]*job, 0, x.count)
-	for _, number := range slices.Sorted(maps.Keys(x.pages)) {
-		for _, j := range x.pages[number] {
+	return nil
+}
+
+// pageNumbers lists the pages that have jobs, in order.
+func (x *jobIndex) pageNumbers() []uint64 { return slices.Sorted(maps.Keys(x.pages)) }
+
+// eachOn visits a page's jobs, if it still has any.
+func (x *jobIndex) eachOn(number uint64, visit func(*job)) {
+	if p := x.pages[number]; p != nil {
+		for _, j := range p {
 			if j != nil {
-				all = append(all, j)
+				visit(j)
 			}
 		}
 	}
-	return all
 }
 
 func (x *jobIndex) add(j *job) {

@@ -110,14 +110,8 @@ func (c *Child) servePlan(call *core.Call, spec *tuttiv1.JobSpec) error {
 	return nil
 }
 
-// describe answers with the jobs as they are now, once their estimates are known.
-func (c *Child) describe(call *core.Call, views []view, skipEstimates bool, build func(outlook) proto.Message) {
-	var queued []*planner.Entry
-	for _, v := range views {
-		if v.queued != nil && !skipEstimates {
-			queued = append(queued, v.queued)
-		}
-	}
+// describe answers once the estimates of some queued entries are known.
+func (c *Child) describe(call *core.Call, queued []*planner.Entry, build func(outlook) proto.Message) {
 	reply := func(o outlook) { c.env.ReplyLater(call, func() proto.Message { return build(o) }) }
 	if len(queued) == 0 {
 		reply(outlook{now: c.env.Now()})
@@ -140,7 +134,11 @@ func (c *Child) serveGet(call *core.Call, request *tuttiv1.GetRequest) {
 		return
 	}
 	v, job := c.viewOf(row, j), c.details(row, call)
-	c.describe(call, []view{v}, request.SkipEstimates, func(o outlook) proto.Message {
+	var queued []*planner.Entry
+	if v.queued != nil && !request.SkipEstimates {
+		queued = append(queued, v.queued)
+	}
+	c.describe(call, queued, func(o outlook) proto.Message {
 		job.Summary = v.summary(o)
 		return &tuttiv1.GetResponse{Job: job}
 	})

@@ -32,6 +32,8 @@ type view struct {
 	ticket    *rows.Ticket
 	submitted core.Time
 	ended     core.Time
+	// since is the queued entry's Since.
+	since uint64
 	// used is the node-seconds of earlier attempts.
 	used   float64
 	reason string
@@ -59,7 +61,7 @@ func (c *Child) viewOf(row *rows.ChildJob, j *job) view {
 		v.silence = c.silenceOf(c.jobs.get(row.Id))
 	case row.State != tuttiv1.State_STATE_PENDING, !lobby.Open(row.Ticket):
 	case j != nil:
-		v.queued = &j.Entry
+		v.queued, v.since = &j.Entry, j.Since
 	default:
 		v.reason = "queued"
 	}

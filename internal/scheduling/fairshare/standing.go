@@ -76,6 +76,11 @@ func (t *Tree[T]) claimants() (members []*Node[T]) {
 // sumUp returns the cost of the held items, and how many others there are.
 func (q *queue[T]) sumUp() (held float64, waiting int32) {
 	for _, k := range q.blocks {
+		// Held items come first among those of their priority.
+		if first := &k.items[0]; !first.Held && first.Priority == k.items[len(k.items)-1].Priority {
+			waiting += int32(len(k.items))
+			continue
+		}
 		for i := range k.items {
 			if k.items[i].Held {
 				held += float64(k.items[i].Cost)

@@ -35,7 +35,11 @@ func (p *Planner) RestoreBooking(spec *wire.Part) { p.partFor(spec) }
 
 // WithdrawUnmentionedBookings must wait until the parent has named all its parts, however long that takes.
 func (p *Planner) WithdrawUnmentionedBookings() {
-	p.withdrawIf(func(pt *part) bool { return pt.spec.Booked && pt.session < p.parts.session })
+	for _, pt := range slices.Clone(p.parts.bookings) {
+		if pt.session < p.parts.session {
+			p.Withdraw(pt.ID)
+		}
+	}
 }
 
 // asRequeued returns the part that waits once its hold is lost. Nothing may pass a booking then.

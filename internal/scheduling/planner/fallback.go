@@ -55,7 +55,14 @@ func (p *Planner) yieldFallbacks(now core.Time) {
 	for _, f := range p.holds.fallbacks {
 		lowest = min(lowest, f.hold.Row.Part.Priority)
 	}
-	if lowest < top && !slices.Equal(p.startsAbove(lowest, now, p.padded, nil), p.startsAbove(lowest, now, p.base, nil)) {
-		p.loseFallbacks(int64(top))
+	t := &p.trials.ofFallbacks
+	if lowest == top || !t.open(p, lowest, now) {
+		return
 	}
+	var inTheWay bool
+	t.run(p, func() { inTheWay = !slices.Equal(t.starts(t.padded, nil), t.starts(t.base, nil)) }, func() {
+		if inTheWay {
+			p.loseFallbacks(int64(top))
+		}
+	})
 }

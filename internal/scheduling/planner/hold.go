@@ -24,6 +24,8 @@ type Hold struct {
 	spans, spare []Span
 	// movesUntil is the time from which the start can no longer come earlier.
 	movesUntil int64
+	// slot is its index in the list of placed holds, or of armed ones.
+	slot int
 }
 
 type holds struct {
@@ -33,6 +35,8 @@ type holds struct {
 	fallbacks              []fallback
 	// No placed hold has a priority below floor.
 	floor int32
+	// scratch is memory that coverShortfalls reuses.
+	scratch plan.Timeline
 }
 
 // SpanOf returns the room that one of the hold's claims takes.
@@ -59,7 +63,7 @@ func (p *Planner) Armed() []*Hold { return p.holds.armed }
 func (p *Planner) AddHold(h *Hold) {
 	h.part = p.partFor(h.Row.Part)
 	p.setHold(h.part, h)
-	p.holds.placed = append(p.holds.placed, h)
+	p.holds.placed = with(p.holds.placed, h)
 }
 
 // Lay makes the plan agree with the hold's claims.
@@ -108,7 +112,7 @@ func (p *Planner) unbook(h *Hold) *part {
 
 // Arm keeps spares for a retired hold whose nodes have been named, until Disarm.
 func (p *Planner) Arm(h *Hold) {
-	p.holds.armed = append(p.holds.armed, h)
+	p.holds.armed = with(p.holds.armed, h)
 	p.setSpare(h, spareFor(h.Committed()))
 }
 
@@ -119,8 +123,19 @@ func (p *Planner) Disarm(h *Hold) {
 	p.ReplanSoon()
 }
 
+func with(holds []*Hold, h *Hold) []*Hold {
+	h.slot = len(holds)
+	return append(holds, h)
+}
+
+// without puts the last of a list in a hold's place, if it has one there.
 func without(holds []*Hold, h *Hold) []*Hold {
-	return slices.DeleteFunc(holds, func(other *Hold) bool { return other == h })
+	last := len(holds) - 1
+	if h.slot > last || holds[h.slot] != h {
+		return holds
+	}
+	holds[h.slot], holds[last].slot = holds[last], h.slot
+	return slices.Delete(holds, last, last+1)
 }
 
 // Choose returns the lots for a part to start at a time, or nil if it has no room then.

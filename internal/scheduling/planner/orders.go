@@ -1,8 +1,7 @@
 package planner
 
 import (
-	"maps"
-	"slices"
+	"time"
 
 	"tutti/internal/contract/wire"
 )
@@ -111,14 +110,22 @@ func (p *Planner) WithdrawUnmentioned() { p.withdrawBefore(p.parts.session) }
 // WithdrawAll withdraws every part that has no hold, but for bookings.
 func (p *Planner) WithdrawAll() { p.withdrawBefore(p.parts.session + 1) }
 
+// withdrawBefore goes on in later batches if there are many.
 func (p *Planner) withdrawBefore(session uint64) {
-	p.withdrawIf(func(pt *part) bool { return pt.session < session && !pt.spec.Booked })
-}
-
-func (p *Planner) withdrawIf(test func(*part) bool) {
-	for _, job := range slices.Sorted(maps.Keys(p.parts.byJob)) {
-		if test(p.parts.byJob[job]) {
-			p.Withdraw(job)
+	var stale []*part
+	for at := p.parts.byMention.Front(); at != nil && len(stale) < entriesInBatch; at = at.Next() {
+		pt := at.Value.(*part)
+		if pt.session >= session {
+			break
 		}
+		if pt.hold == nil && !pt.spec.Booked {
+			stale = append(stale, pt)
+		}
+	}
+	for _, pt := range stale {
+		p.removePart(pt)
+	}
+	if len(stale) == entriesInBatch {
+		p.timers.Set(&p.parts.withdrawal, p.env.Now().Add(time.Millisecond), func() { p.withdrawBefore(session) })
 	}
 }

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"container/list"
 	"math"
 	"slices"
 	"time"
@@ -45,6 +46,9 @@ const (
 // parts are the workflows in the queue.
 type parts struct {
 	byJob map[uint64]*part
+	// byMention has them in order of session, and withdrawal is set while stale ones wait for a batch.
+	byMention  list.List
+	withdrawal timers.Timer
 	// asks await a pass, and pinned parts await the parent's decision.
 	asks, pinned []*part
 	// bookings are the booked parts, with holds or without.
@@ -72,6 +76,7 @@ type part struct {
 	lapse *timers.Timer
 	// session is the parent's session that last mentioned the part.
 	session uint64
+	mention *list.Element
 
 	// apart is set once quotes have had no start in common. A gap within the
 	// horizon has then proved too little, and is no longer worth a nudge.
@@ -155,10 +160,11 @@ func (p *Planner) partFor(spec *wire.Part) *part {
 	}
 	if pt == nil {
 		pt = p.newPart(spec)
-		p.parts.byJob[pt.ID] = pt
+		p.parts.byJob[pt.ID], pt.mention = pt, p.parts.byMention.PushBack(pt)
 		p.enlist(pt)
 		p.Add(&pt.Entry)
 	}
+	p.parts.byMention.MoveToBack(pt.mention)
 	pt.session, pt.presumed = p.parts.session, false
 	return pt
 }
@@ -168,6 +174,7 @@ func (p *Planner) removePart(pt *part) {
 	p.Remove(&pt.Entry)
 	p.parts.asks, pt.ask = slices.DeleteFunc(p.parts.asks, func(other *part) bool { return other == pt }), nil
 	delete(p.parts.byJob, pt.ID)
+	p.parts.byMention.Remove(pt.mention)
 	delete(p.parts.behind, pt.ID)
 	p.delist(pt)
 }

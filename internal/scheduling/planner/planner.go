@@ -61,7 +61,7 @@ type Planner struct {
 	absences absences
 
 	pace     pace
-	yielding yielding
+	trials   struct{ ofHolds, ofFallbacks trial }
 	sampler  sampler
 	surveyor surveyor
 }
@@ -85,12 +85,16 @@ func New(env core.SchedulerEnv, timers *timers.Queue, s *site.Site, cluster *sit
 	return p
 }
 
-// Age forgets the past, and lets usage decay.
+// entriesInBatch is how many entries a batch lets begin, or withdraws.
+const entriesInBatch = 1024
+
+// Age forgets the past, lets usage decay, and lets entries begin.
 func (p *Planner) Age(now core.Time) {
 	for _, layer := range p.everyLayer() {
 		layer.Trim(int64(now))
 	}
 	p.Tree.Decay(now)
+	p.begins.RunSome(now, entriesInBatch)
 }
 
 // PlanIfDue runs a pass and a survey, if they are called for. It must wait until it is

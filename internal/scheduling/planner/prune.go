@@ -21,6 +21,8 @@ const (
 	fewEntries = 32
 	firstLeg   = 1024
 	rankWork   = 32
+	// It is not narrowed if that means looking at over mostLooks entries that are not contenders.
+	mostLooks = 1 << 15
 )
 
 // pruning is what a pass keeps in order to cut its plan short.
@@ -325,16 +327,21 @@ func (p *pass) narrow(most int) {
 			p.gather(f, lastStart, most)
 		}
 	}
+	looks := 0
 	for _, o := range p.planner.index.others {
-		if o.from > last || len(r.items) > most {
+		if o.from > last {
 			continue
+		}
+		looks++
+		if len(r.items) > most || looks > mostLooks {
+			break
 		}
 		if e := o.entry; e.Length <= p.skips.longest[e.Kind] && (e.part == nil || e.part.mayMatter(p.now)) {
 			r.items = append(r.items, &e.Item)
 		}
 	}
-	p.work += len(p.planner.index.others) / 8
-	if len(r.items) <= most && p.walk.Narrow(r.items, most*rankWork*4) {
+	p.work += len(p.planner.index.others)/8 + looks
+	if len(r.items) <= most && looks <= mostLooks && p.walk.Narrow(r.items, most*rankWork*4) {
 		p.walk.PauseAt = 0
 		return
 	}

@@ -3,6 +3,7 @@ package planner
 import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/site"
+	"tutti/internal/contract/timers"
 	"tutti/internal/scheduling/fairshare"
 )
 
@@ -14,6 +15,8 @@ type Queue struct {
 	cluster *site.Cluster
 	planner *Planner
 	index   index
+	// begins has the entries' timers. Very many may be due together, so they delay no others.
+	begins timers.Queue
 	// started is set once there is a clock. A follower loads its queue before that.
 	started bool
 	version uint64
@@ -61,14 +64,18 @@ func (q *Queue) offer(e *Entry) {
 	if turn := begin.Add(-p.beginHorizon()); e.part != nil && turn > p.env.Now() {
 		begin = turn
 	}
-	p.timers.Set(&e.begin, begin, func() {
+	q.begins.Set(&e.begin, begin, func() {
 		q.offer(e)
 		p.ReplanFor(e)
 	})
 }
 
+// NextBegin returns when Age next has an entry to make a contender. Until then a pass that
+// comes to the entry still starts it, so none is overtaken meanwhile.
+func (q *Queue) NextBegin() core.Time { return q.begins.Next() }
+
 // retract undoes offer.
 func (q *Queue) retract(e *Entry) {
-	q.planner.timers.Stop(&e.begin)
+	q.begins.Stop(&e.begin)
 	q.index.unfile(e)
 }

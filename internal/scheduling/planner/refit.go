@@ -43,7 +43,10 @@ func (p *Planner) Rebook(heirs plan.Lots, inService []int32, changed, lost func(
 	p.Replan()
 }
 
-func byStart(a, b *Hold) int { return cmp.Compare(a.Claims()[0].Start, b.Claims()[0].Start) }
+// byStart puts the older workflow first, of two with one start.
+func byStart(a, b *Hold) int {
+	return cmp.Or(cmp.Compare(a.Claims()[0].Start, b.Claims()[0].Start), cmp.Compare(a.Row.Part.Job, b.Row.Part.Job))
+}
 
 // refit lays a hold down at its own times, if there is room for its needs by lot.
 // It counts on nodes that are down if it must, since they may return in time.

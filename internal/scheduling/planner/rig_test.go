@@ -98,7 +98,7 @@ func (r *rig) Advance() core.Time {
 	r.Age(now)
 	r.clock.Run(now)
 	r.PlanIfDue(now)
-	return min(r.NextPass(now), r.clock.Next())
+	return min(r.NextPass(now), r.NextBegin(), r.clock.Next())
 }
 
 func (r *rig) until(seconds float64) {

@@ -20,7 +20,7 @@ func (p *Planner) coverShortfalls(now core.Time) {
 		}
 	}
 	p.holds.covered = nil
-	short, line := p.shortHolds(int64(now)), &p.yielding.line
+	short, line := p.shortHolds(int64(now)), &p.holds.scratch
 	if len(short) == 0 {
 		return
 	}
@@ -29,9 +29,9 @@ func (p *Planner) coverShortfalls(now core.Time) {
 		held := h.Committed()
 		held.From = max(held.From, int64(now))
 		sure, wanted := held, held
-		sure.Take, wanted.Take = p.takeInstead(&line.Timeline, h, held)
+		sure.Take, wanted.Take = p.takeInstead(line, h, held)
 		if wanted.Take != nil {
-			swap(&line.Timeline, []Span{held}, []Span{sure})
+			swap(line, []Span{held}, []Span{sure})
 			p.setSpare(h, append(spareFor(h.Committed()), wanted.beyond(held)...))
 			p.holds.covered = append(p.holds.covered, h)
 		}
