@@ -25,7 +25,7 @@ linters:
           files: ["**/internal/scheduling/**", "**/internal/contract/{core,timers}/**", "!$test"]
           list-mode: strict
           allow: [
-            bytes$, cmp$, container/heap$, crypto/sha256$, encoding/binary$, errors$, fmt$, hash/fnv$, iter$, maps$, math$, math/bits$,
+            bytes$, cmp$, container/heap$, container/list$, crypto/sha256$, encoding/binary$, errors$, fmt$, hash/fnv$, iter$, maps$, math$, math/bits$,
             path$, slices$, sort$, strconv$, strings$, time$, unicode, connectrpc.com/connect/v2$, google.golang.org/protobuf/proto$,
             tutti/api/tuttiv1$, tutti/internal/contract/rows$, tutti/internal/contract/wire$, tutti/internal/contract/core$,
             tutti/internal/contract/timers$, tutti/internal/contract/site$, tutti/internal/text/hostlist$, tutti/internal/text/suggest$,

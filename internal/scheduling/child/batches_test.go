@@ -261,3 +261,22 @@ func playManyKinds(t testing.TB, size int, mark func(*stage, string)) {
 	s.pass(10 * time.Second)
 	mark(s, "urgent")
 }
+
+// So many jobs that span kinds are tried against the holds in the background.
+func TestAHoldYieldsToACrowdWithAPriority(t *testing.T) {
+	const kinds = 250
+	s := newStage(t, kinds, kinds)
+	s.submit(1, longJob(kinds))
+	s.promise(1000, kinds, s.host.Time.Add(2*time.Hour))
+	s.promise(2000, kinds, s.host.Time.Add(200*time.Hour))
+	s.pass(time.Second)
+	s.submit(100, func(i int) *tuttiv1.JobSpec {
+		job := longJob(100)(i)
+		job.Priority = 1
+		return job
+	})
+	s.pass(5 * time.Second)
+	if near, far := s.reports[1000].Phase, s.reports[2000].Phase; near != wire.Phase_PHASE_ENDED || far != wire.Phase_PHASE_COMMITTED {
+		t.Errorf("the hold in their way is in %v, and the one behind them in %v", near, far)
+	}
+}

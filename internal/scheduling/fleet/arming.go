@@ -129,14 +129,14 @@ func (f *Fleet) reviewArming(r *Run) core.Time {
 	if unasked != nil {
 		f.armAll(r, unasked)
 	}
-	if f.swapStalled(r, stalled) == f.slice {
+	if f.swapStalled(stalled) == f.slice {
 		return now
 	}
 	return min(now.Add(armingRetry), r.deadline())
 }
 
 // swapStalled replaces as many shares as it can, up to a slice, on agents that are not stalled.
-func (f *Fleet) swapStalled(r *Run, stalled []*share) (swapped int) {
+func (f *Fleet) swapStalled(stalled []*share) (swapped int) {
 	for _, s := range stalled {
 		f.pool.setOpen(s.agent.number, false)
 	}
