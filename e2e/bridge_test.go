@@ -44,18 +44,27 @@ func openFolder(t *testing.T) string {
 	return dir
 }
 
-func newBridgedSite(t *testing.T, mixed bool, settings ...string) *bridgedSite {
-	t.Parallel()
+// emptyBridgedSite has nothing running yet.
+func emptyBridgedSite(t *testing.T) *bridgedSite {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	t.Cleanup(cancel)
-	s := &bridgedSite{site: &site{T: t, ctx: ctx, work: openFolder(t)}, slurms: map[int]*slurmlocal.Cluster{}}
-	text := "name = 'bridged'\n"
+	return &bridgedSite{site: &site{T: t, ctx: ctx, work: openFolder(t)}, slurms: map[int]*slurmlocal.Cluster{}}
+}
+
+// table returns a Slurm cluster's part of the site file.
+func (s *bridgedSite) table(group int) string {
+	return s.slurms[group].SiteTable() + fmt.Sprintf("program = %q\n", filepath.Join(s.work, "tutti"))
+}
+
+func newBridgedSite(t *testing.T, mixed bool, settings ...string) *bridgedSite {
+	t.Parallel()
+	s, text := emptyBridgedSite(t), "name = 'bridged'\n"
 	for group, name := range []string{ash: "ash", birch: "birch"} {
 		if group == birch && mixed {
 			text += "[[cluster]]\nname = 'birch'\n[[cluster.nodes]]\nnames = 'birch[1-3]'\ncpus = 1\nmemory = '1G'\n"
 		} else if name != "" {
 			s.slurms[group] = startSlurm(t, name, settings...)
-			text += s.slurms[group].SiteTable() + fmt.Sprintf("program = %q\n", filepath.Join(s.work, "tutti"))
+			text += s.table(group)
 		}
 	}
 	s.up(text)

@@ -42,8 +42,7 @@ func strikeGroup(group int, how func(*launch.Site, ...core.Addr) (launch.Undo, e
 	}
 }
 
-// TestEachFaultAtEachStepOnSlurm takes a quarter of an hour, so it is run by hand. On one
-// machine, Slurm's daemons cannot be cut off but by pausing them.
+// TestEachFaultAtEachStepOnSlurm takes two minutes for each of its 60 cases, so it is run by hand.
 func TestEachFaultAtEachStepOnSlurm(t *testing.T) {
 	faults := map[string]func(*bridgedSite) launch.Undo{
 		"slurmctld is killed": strikeDaemon(slurmlocal.Controller, syscall.SIGKILL),
@@ -54,7 +53,7 @@ func TestEachFaultAtEachStepOnSlurm(t *testing.T) {
 	for name, group := range map[string]int{"the bridge": ash, "the parent": parent} {
 		faults[name+" is killed"] = strikeGroup(group, (*launch.Site).Kill)
 		faults[name+" is paused"] = strikeGroup(group, (*launch.Site).Pause)
-		faults[name+" is cut off"] = strikeGroup(group, (*launch.Site).Isolate)
+		faults[name+" is cut off from all but Slurm"] = strikeGroup(group, (*launch.Site).Isolate)
 	}
 	near := func(job *tuttiv1.Job) bool {
 		return job.Summary.Start != 0 && time.Until(timeOf(job.Summary.Start)) < 3*time.Second
@@ -67,11 +66,21 @@ func TestEachFaultAtEachStepOnSlurm(t *testing.T) {
 			time.Sleep(time.Until(timeOf(s.await(id, "a near start", near).Summary.Start)))
 		},
 	}
-	for fault, strike := range faults {
-		for step, reach := range steps {
+	cuts := map[string]string{
+		"slurmctld": slurmlocal.Controller, "a slurmd": "ash2", "the first node": "ash1", "the bridge": "ash", "the parent": "parent",
+	}
+	for step, reach := range steps {
+		for fault, strike := range faults {
 			t.Run(fault+" at the "+step, func(t *testing.T) {
 				s := newBridgedSite(t, false)
 				s.playOutage(reach, strike)
+			})
+		}
+		for victim, host := range cuts {
+			t.Run(victim+"'s cable is pulled at the "+step, func(t *testing.T) {
+				if n := newNetwork(t); n != nil {
+					n.bridgedSite().playOutage(reach, func(*bridgedSite) launch.Undo { return n.cut(host) })
+				}
 			})
 		}
 	}

@@ -64,6 +64,8 @@ type site struct {
 	client *client.Client
 	// work is the folder in which scripts run.
 	work string
+	// binary, if it is set, starts the site's processes in this program's place.
+	binary string
 }
 
 func must[T any](value T, err error) func(testing.TB) T {
@@ -103,7 +105,7 @@ func newSiteFor(t *testing.T, text string, life time.Duration) *site {
 // up starts the site of this file, until the test ends.
 func (s *site) up(text string) {
 	t := s.T
-	s.Site = must(launch.Up(s.ctx, launch.Options{Dir: t.TempDir(), SiteFile: writeFile(t, "site.toml", text), Test: true}))(t)
+	s.Site = must(launch.Up(s.ctx, launch.Options{Dir: t.TempDir(), SiteFile: writeFile(t, "site.toml", text), Binary: s.binary, Test: true}))(t)
 	t.Cleanup(func() {
 		crashes := s.Crashes()
 		check(t, s.Down())

@@ -45,8 +45,13 @@ type Cluster struct {
 	// Conf is the path of its slurm.conf.
 	Conf    string
 	dir     string
+	hosts   Hosts
 	running map[string]*exec.Cmd
 }
+
+// Hosts gives each of a cluster's daemons a network of its own. It returns the daemon's address,
+// and the beginning of a command that runs a program there.
+type Hosts func(daemon string) (address string, enter []string)
 
 // Check says what this machine lacks for running a cluster.
 func Check() error {
@@ -63,12 +68,18 @@ func Check() error {
 
 // Start starts a cluster in a folder of its own, and waits for its nodes. Each setting is a
 // line for slurm.conf.
-func Start(ctx context.Context, name string, nodes int, settings ...string) (_ *Cluster, err error) {
+func Start(ctx context.Context, name string, nodes int, settings ...string) (*Cluster, error) {
+	loopback := func(string) (string, []string) { return "127.0.0.1", nil }
+	return StartOn(ctx, loopback, name, nodes, append(settings, "CommunicationParameters=NoInAddrAny,NoCtldInAddrAny")...)
+}
+
+// StartOn is Start for daemons that are to be cut off from each other.
+func StartOn(ctx context.Context, hosts Hosts, name string, nodes int, settings ...string) (_ *Cluster, err error) {
 	dir, err := os.MkdirTemp("", "tutti-slurm-")
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{Name: name, Conf: filepath.Join(dir, "slurm.conf"), dir: dir, running: map[string]*exec.Cmd{}}
+	c := &Cluster{Name: name, Conf: filepath.Join(dir, "slurm.conf"), dir: dir, hosts: hosts, running: map[string]*exec.Cmd{}}
 	defer func() {
 		if err != nil {
 			log, _ := os.ReadFile(c.path("log")) // There may be none yet.
@@ -80,7 +91,7 @@ func Start(ctx context.Context, name string, nodes int, settings ...string) (_ *
 	if err := c.configure(nodes, settings); err != nil {
 		return nil, err
 	}
-	err = c.spawn("munged", "munged", "--foreground", "--key-file="+c.path("key"), "--socket="+c.path("munge"),
+	err = c.spawn("munged", nil, "munged", "--foreground", "--key-file="+c.path("key"), "--socket="+c.path("munge"),
 		"--pid-file="+c.path("munged.pid"), "--seed-file="+c.path("seed"))
 	if err != nil {
 		return nil, err
@@ -115,11 +126,15 @@ func (c *Cluster) path(name string) string { return filepath.Join(c.dir, name) }
 
 func (c *Cluster) configure(nodes int, settings []string) error {
 	port := freePorts(nodes + 1)
+	controller, _ := c.hosts(Controller)
+	addresses := make([]string, nodes)
+	for n := range addresses {
+		addresses[n], _ = c.hosts(fmt.Sprint(c.Name, n+1))
+	}
 	text := strings.NewReplacer("NAME", c.Name, "DIR", c.dir).Replace(fmt.Sprintf(`ClusterName=NAME
 SlurmUser=root
-SlurmctldHost=localhost(127.0.0.1)
+SlurmctldHost=localhost(%s)
 SlurmctldPort=%d
-CommunicationParameters=NoInAddrAny,NoCtldInAddrAny
 AuthInfo=socket=DIR/munge
 StateSaveLocation=DIR/state
 SlurmctldPidFile=DIR/slurmctld.pid
@@ -130,9 +145,9 @@ ProctrackType=proctrack/linuxproc
 SelectType=select/cons_tres
 ReturnToService=2
 MailProg=/bin/true
-NodeName=NAME[1-%d] NodeHostname=localhost NodeAddr=127.0.0.1 Port=[%d-%d] CPUs=1
+NodeName=NAME[1-%d] NodeHostname=localhost NodeAddr=%s Port=[%d-%d] CPUs=1
 PartitionName=batch Default=YES Nodes=ALL OverSubscribe=EXCLUSIVE MaxTime=24:00:00
-`, port, nodes, port+1, port+nodes))
+`, controller, port, nodes, strings.Join(addresses, ","), port+1, port+nodes))
 	// From version 24 slurmd wants control groups unless it is told otherwise, in words that 22 refuses.
 	var cgroups string
 	if version, _ := exec.Command(filepath.Join(daemons, "slurmd"), "-V").Output(); !regexp.MustCompile(` 2[23]\.`).Match(version) {
@@ -174,13 +189,14 @@ func (c *Cluster) env() []string {
 	return []string{c.mark(), "PATH=" + daemons + ":" + Commands + ":/bin"}
 }
 
-func (c *Cluster) spawn(name, program string, args ...string) error {
+func (c *Cluster) spawn(name string, enter []string, program string, args ...string) error {
 	log, err := os.OpenFile(c.path("log"), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
 	defer log.Close()
-	cmd := exec.Command(filepath.Join(daemons, program), args...)
+	words := slices.Concat(enter, []string{filepath.Join(daemons, program)}, args)
+	cmd := exec.Command(words[0], words[1:]...)
 	cmd.Env, cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = c.env(), c.dir, log, log, &syscall.SysProcAttr{Setsid: true}
 	if err := cmd.Start(); err != nil {
 		return err
@@ -191,10 +207,11 @@ func (c *Cluster) spawn(name, program string, args ...string) error {
 
 // Revive starts a daemon that is not running.
 func (c *Cluster) Revive(name string) error {
+	_, enter := c.hosts(name)
 	if name == Controller {
-		return c.spawn(name, Controller, "-D")
+		return c.spawn(name, enter, Controller, "-D")
 	}
-	return c.spawn(name, "slurmd", "-D", "-N", name)
+	return c.spawn(name, enter, "slurmd", "-D", "-N", name)
 }
 
 // Signal signals a daemon. After SIGKILL it waits for its end.
