@@ -20,7 +20,7 @@ import (
 )
 
 // owner is an account that every Debian has, with no rights in Slurm.
-const owner = "nobody"
+const owner = "games"
 
 // A bridgedSite is a site whose ash, and maybe birch, keep a real Slurm of three nodes.
 type bridgedSite struct {

@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"fmt"
 	"strconv"
 	"strings"
 	"syscall"
@@ -119,10 +120,56 @@ func TestBridgeLearnsFromSlurmOfAnEndThatItMissed(t *testing.T) {
 	s.eventually("the pilot to leave", func() bool { return s.slurm(ash, "squeue", "--noheader", "--states=R") == "" })
 	check(t, undo())
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)
-	if runs := s.read("runs-0"); runs != "ran" {
-		t.Errorf("the piece said %q", runs)
-	}
+	s.wantOneRun()
+}
+
+// missEnd has ash's bridge away from before a workflow's end until Slurm has forgotten its piece.
+// Meanwhile the partition is in the given state. In DRAIN it takes no job, and so no receipt.
+func (s *bridgedSite) missEnd(ending, partition string) (id uint64) {
+	script := "echo ran >> runs-$TUTTI_PIECE; while [ ! -e enough ]; do sleep 0.1; done; "
+	id = s.submit(s.workflow(script+ending, script)).Id
+	s.await(id, "the start", inState(tuttiv1.State_STATE_RUNNING))
+	pilot := s.slurm(ash, "squeue", "--noheader", "--states=R", "--format=%j")
+	undo := s.kill(ash, trace.AllReplicas)
+	s.slurm(ash, "scontrol", "update", "PartitionName=batch", "State="+partition)
+	s.touch("enough")
+	s.eventually("Slurm to forget the job", func() bool { return s.slurm(ash, "squeue", "--noheader", "--states=all", "--name="+pilot) == "" })
+	s.slurm(ash, "scontrol", "update", "PartitionName=batch", "State=UP")
+	check(s, undo())
+	return id
+}
+
+func (s *bridgedSite) wantOneRun() {
 	s.nothingLeft()
+	if runs := s.read("runs-0") + " " + s.read("runs-1"); runs != "ran ran" {
+		s.Errorf("the pieces said %q", runs)
+	}
+}
+
+func TestBridgeLearnsOfAnEndThatSlurmHasForgotten(t *testing.T) {
+	for code, want := range map[int32]tuttiv1.State{0: tuttiv1.State_STATE_COMPLETED, 75: tuttiv1.State_STATE_FAILED} {
+		t.Run(want.String(), func(t *testing.T) {
+			s := newBridgedSite(t, false, "MinJobAge=2")
+			if job := s.finish(s.missEnd(fmt.Sprint("exit ", code), "UP"), want); job.ExitCode != code {
+				t.Errorf("the exit code is %d", job.ExitCode)
+			}
+			s.wantOneRun()
+		})
+	}
+}
+
+func TestBridgeHoldsAWorkflowWhoseEndNobodyKnows(t *testing.T) {
+	s := newBridgedSite(t, false, "MinJobAge=2")
+	id := s.missEnd("true", "DRAIN")
+	var job *tuttiv1.Job
+	s.eventually("a hold", func() bool {
+		job, _ = s.client.Peek(s.ctx, id) // It is refused until the bridge is back.
+		return job.GetAttempt() > 1
+	})
+	if job.Summary.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES || !strings.Contains(job.Summary.Reason, "may have completed") {
+		t.Errorf("it is %v", job.Summary)
+	}
+	s.wantOneRun()
 }
 
 func TestBridgeFollowsWhatEndsAPiecesJob(t *testing.T) {

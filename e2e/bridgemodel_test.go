@@ -16,6 +16,7 @@ import (
 	"tutti/internal/lab/slurmlocal"
 	"tutti/internal/lab/slurmsim"
 	"tutti/internal/scheduling/bridge"
+	"tutti/internal/scheduling/pilot"
 	"tutti/internal/server/slurmcli"
 )
 
@@ -108,11 +109,11 @@ func (s *subject) examine() {
 }
 
 func (s *subject) examinePilot() {
-	pilot := bridge.Submission{Label: "p-0", User: owner, Size: 1, Limit: time.Minute, Ticket: &wire.PilotTicket{}, Reservation: "p", Names: "ash3"}
-	s.note("a pilot with no reservation", s.Submit(pilot) == nil)
+	sub := bridge.Submission{Label: "p-0", User: owner, Size: 1, Limit: time.Minute, Ticket: &wire.PilotTicket{}, Reservation: "p", Names: "ash3"}
+	s.note("a pilot with no reservation", s.Submit(sub) == nil)
 	from := s.in(10)
 	s.reserve("on an idle node", "p", "ash3", from, from.Add(3*time.Minute), false)
-	check(s, s.Submit(pilot))
+	check(s, s.Submit(sub))
 	s.await("p-0", 1, is(bridge.Deferred))
 	job := s.await("p-0", 1, is(bridge.Running))
 	s.note("a pilot starts in its reservation", fmt.Sprint(job.Nodes, job.Start >= from && job.Start < from.Add(15*time.Second)))
@@ -130,7 +131,7 @@ func (s *subject) examinePilot() {
 func TestBridgeModelAnswersAsSlurmDoes(t *testing.T) {
 	t.Parallel()
 	clock := slurmsim.NewTime(core.Time(time.Now().UnixNano()))
-	sim := slurmsim.New(slurmsim.Config{Name: "ash", Nodes: 3, Clock: clock, Pilot: func(*wire.PilotTicket, string) slurmsim.Program {
+	sim := slurmsim.New(slurmsim.Config{Name: "ash", Nodes: 3, Clock: clock, Pilot: func(*wire.PilotTicket, string, func(*wire.PilotReceipt) pilot.Filing) slurmsim.Program {
 		return func(exit func(int32)) func(bool) {
 			clock.After(10*time.Second, func() { exit(7) })
 			return func(bool) {}
@@ -142,7 +143,7 @@ func TestBridgeModelAnswersAsSlurmDoes(t *testing.T) {
 	}}
 	model.examine()
 
-	cluster, program := startSlurm(t, "ash"), openFolder(t)+"/pilot"
+	cluster, program := startSlurm(t, "ash", "PriorityType=priority/basic"), openFolder(t)+"/pilot"
 	check(t, os.WriteFile(program, []byte("#!/bin/sh\n[ $2 = clean ] || sleep 10\nexit 7\n"), 0o755))
 	actual := &subject{
 		T: t, Slurm: slurmcli.New(sitefile.Slurm{Conf: cluster.Conf, Commands: slurmlocal.Commands, Program: program}, &wire.PilotTicket{}),

@@ -119,7 +119,8 @@ const (
 	Cause_CAUSE_THROTTLE Cause = 7
 	// Too many nodes are down or drained, or a cluster is out of reach.
 	Cause_CAUSE_UNAVAILABLE Cause = 8
-	// It was held after too many tries that came to nothing. Its owner may release it.
+	// It was held after too many tries that came to nothing, or after one that may have
+	// completed. Its owner may release it.
 	Cause_CAUSE_HELD_AFTER_TRIES Cause = 9
 )
 

@@ -319,6 +319,61 @@ func (x *PilotOrders) GetSignals() *Signals {
 	return nil
 }
 
+// PilotReceipt says how a piece ended, to a bridge that did not answer then. Slurm soon
+// forgets a job that is over, so the pilot leaves this as the comment of a held job.
+type PilotReceipt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Share's times count from T.
+	Share         *ShareState `protobuf:"bytes,1,opt,name=share,proto3" json:"share,omitempty"`
+	Swept         bool        `protobuf:"varint,2,opt,name=swept,proto3" json:"swept,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PilotReceipt) Reset() {
+	*x = PilotReceipt{}
+	mi := &file_tutti_wire_pilot_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PilotReceipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PilotReceipt) ProtoMessage() {}
+
+func (x *PilotReceipt) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_pilot_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PilotReceipt.ProtoReflect.Descriptor instead.
+func (*PilotReceipt) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_pilot_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PilotReceipt) GetShare() *ShareState {
+	if x != nil {
+		return x.Share
+	}
+	return nil
+}
+
+func (x *PilotReceipt) GetSwept() bool {
+	if x != nil {
+		return x.Swept
+	}
+	return false
+}
+
 var File_tutti_wire_pilot_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_pilot_proto_rawDesc = "" +
@@ -351,7 +406,10 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\x05lease\x18\x02 \x01(\x03R\x05lease\x12'\n" +
 	"\x04kill\x18\x03 \x01(\x0e2\x13.tutti.wire.OutcomeR\x04kill\x12\x1c\n" +
 	"\tdismissed\x18\x04 \x01(\bR\tdismissed\x12-\n" +
-	"\asignals\x18\x05 \x01(\v2\x13.tutti.wire.SignalsR\asignalsB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
+	"\asignals\x18\x05 \x01(\v2\x13.tutti.wire.SignalsR\asignals\"R\n" +
+	"\fPilotReceipt\x12,\n" +
+	"\x05share\x18\x01 \x01(\v2\x16.tutti.wire.ShareStateR\x05share\x12\x14\n" +
+	"\x05swept\x18\x02 \x01(\bR\x05sweptB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
 
 var (
 	file_tutti_wire_pilot_proto_rawDescOnce sync.Once
@@ -365,27 +423,29 @@ func file_tutti_wire_pilot_proto_rawDescGZIP() []byte {
 	return file_tutti_wire_pilot_proto_rawDescData
 }
 
-var file_tutti_wire_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_tutti_wire_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_tutti_wire_pilot_proto_goTypes = []any{
-	(*PilotTicket)(nil), // 0: tutti.wire.PilotTicket
-	(*PilotCall)(nil),   // 1: tutti.wire.PilotCall
-	(*PilotOrders)(nil), // 2: tutti.wire.PilotOrders
-	(*ShareState)(nil),  // 3: tutti.wire.ShareState
-	(Outcome)(0),        // 4: tutti.wire.Outcome
-	(*StartShare)(nil),  // 5: tutti.wire.StartShare
-	(*Signals)(nil),     // 6: tutti.wire.Signals
+	(*PilotTicket)(nil),  // 0: tutti.wire.PilotTicket
+	(*PilotCall)(nil),    // 1: tutti.wire.PilotCall
+	(*PilotOrders)(nil),  // 2: tutti.wire.PilotOrders
+	(*PilotReceipt)(nil), // 3: tutti.wire.PilotReceipt
+	(*ShareState)(nil),   // 4: tutti.wire.ShareState
+	(Outcome)(0),         // 5: tutti.wire.Outcome
+	(*StartShare)(nil),   // 6: tutti.wire.StartShare
+	(*Signals)(nil),      // 7: tutti.wire.Signals
 }
 var file_tutti_wire_pilot_proto_depIdxs = []int32{
-	3, // 0: tutti.wire.PilotCall.share:type_name -> tutti.wire.ShareState
-	4, // 1: tutti.wire.PilotCall.kill:type_name -> tutti.wire.Outcome
-	5, // 2: tutti.wire.PilotOrders.start:type_name -> tutti.wire.StartShare
-	4, // 3: tutti.wire.PilotOrders.kill:type_name -> tutti.wire.Outcome
-	6, // 4: tutti.wire.PilotOrders.signals:type_name -> tutti.wire.Signals
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 0: tutti.wire.PilotCall.share:type_name -> tutti.wire.ShareState
+	5, // 1: tutti.wire.PilotCall.kill:type_name -> tutti.wire.Outcome
+	6, // 2: tutti.wire.PilotOrders.start:type_name -> tutti.wire.StartShare
+	5, // 3: tutti.wire.PilotOrders.kill:type_name -> tutti.wire.Outcome
+	7, // 4: tutti.wire.PilotOrders.signals:type_name -> tutti.wire.Signals
+	4, // 5: tutti.wire.PilotReceipt.share:type_name -> tutti.wire.ShareState
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_pilot_proto_init() }
@@ -401,7 +461,7 @@ func file_tutti_wire_pilot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_pilot_proto_rawDesc), len(file_tutti_wire_pilot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -497,6 +497,8 @@ type RunStatus struct {
 	// CostsTry says that the run lost a node, or that its launch went wrong on a sound one.
 	// A job is held after a few of those, since it may be their cause.
 	CostsTry bool `protobuf:"varint,70,opt,name=costs_try,json=costsTry,proto3" json:"costs_try,omitempty"`
+	// Untold says of a node failure that nobody can tell how the run ended. It may have completed.
+	Untold bool `protobuf:"varint,71,opt,name=untold,proto3" json:"untold,omitempty"`
 	// Silence is set while some nodes that may be running it are out of touch.
 	Silence *Silence `protobuf:"bytes,40,opt,name=silence,proto3" json:"silence,omitempty"`
 	// Unheard names the nodes that were given up on. Until they are heard from, even a run that
@@ -679,6 +681,13 @@ func (x *RunStatus) GetCostsTry() bool {
 	return false
 }
 
+func (x *RunStatus) GetUntold() bool {
+	if x != nil {
+		return x.Untold
+	}
+	return false
+}
+
 func (x *RunStatus) GetSilence() *Silence {
 	if x != nil {
 		return x.Silence
@@ -802,7 +811,7 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x06groups\x18\x04 \x03(\v2\x14.tutti.wire.NodeListR\x06groups\"4\n" +
 	"\bNodeList\x12\x14\n" +
 	"\x05names\x18\x01 \x01(\tR\x05names\x12\x12\n" +
-	"\x04cpus\x18\x02 \x03(\x05R\x04cpus\"\x94\x05\n" +
+	"\x04cpus\x18\x02 \x03(\x05R\x04cpus\"\xac\x05\n" +
 	"\tRunStatus\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
@@ -824,7 +833,8 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x10script_unstarted\x18! \x01(\bR\x0fscriptUnstarted\x12\x12\n" +
 	"\x04cpus\x182 \x03(\x05R\x04cpus\x12\x12\n" +
 	"\x04told\x183 \x01(\x06R\x04told\x12\x1b\n" +
-	"\tcosts_try\x18F \x01(\bR\bcostsTry\x12-\n" +
+	"\tcosts_try\x18F \x01(\bR\bcostsTry\x12\x16\n" +
+	"\x06untold\x18G \x01(\bR\x06untold\x12-\n" +
 	"\asilence\x18( \x01(\v2\x13.tutti.wire.SilenceR\asilence\x12\x18\n" +
 	"\aunheard\x18) \x01(\tR\aunheard\x12\x14\n" +
 	"\x05fence\x18* \x01(\x03R\x05fenceB\x0f\n" +

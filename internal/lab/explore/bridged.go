@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -40,9 +41,12 @@ type bridgedRun struct {
 	slurms []*slurmCluster
 	aimed  map[sim.Step]int
 	// rough is set if the seed has faults.
-	rough     bool
-	workflows []*bridgedWorkflow
-	witnesses []*wire.Witness
+	rough bool
+	// outageEnds is when its long outage does, in seconds. mayLoseEnds is set if Slurm may have lost a receipt.
+	outageEnds  float64
+	mayLoseEnds bool
+	workflows   []*bridgedWorkflow
+	witnesses   []*wire.Witness
 	// unanswered counts the submissions and cancellations that are yet to succeed.
 	unanswered int
 	wrong      []error
@@ -102,8 +106,10 @@ func (r *bridgedRun) play(seed uint64, log io.Writer) error {
 	r.rough = r.chance(0.85)
 	if r.rough {
 		r.planFaults()
+		r.planLongOutage(dice{rand.New(rand.NewPCG(seed, 8))})
 	}
 	r.sim.RunUntil(bridgedArrivals + 100)
+	r.sim.RunUntil(max(r.sim.Now(), r.outageEnds))
 	r.sim.Heal()
 	finals, err := r.drain()
 	if err = errors.Join(r.sim.Err(), err); err != nil {
@@ -205,6 +211,18 @@ func (r *bridgedRun) cancel(w *bridgedWorkflow) {
 	})
 }
 
+// decide does what the owner of a workflow that may have completed would, having looked at its output.
+func (r *bridgedRun) decide(w *bridgedWorkflow, job *tuttiv1.Job) {
+	if !r.mayLoseEnds {
+		r.fail("workflow %d's end was lost for no reason: %v", w.id, job.History)
+	}
+	if r.completions(w, job) > 0 {
+		r.cancel(w)
+	} else {
+		r.insist(&tuttiv1.UpdateRequest{Id: w.id, Held: new(false)}, func(proto.Message) {})
+	}
+}
+
 // insist repeats a request to the parent until it succeeds.
 func (r *bridgedRun) insist(request proto.Message, done func(proto.Message)) {
 	r.unanswered++
@@ -246,6 +264,8 @@ func (r *bridgedRun) drain() (finals []*tuttiv1.Job, err error) {
 			return nil, fmt.Errorf("workflow %d never finished: %v (%w)", w.id, summary, err)
 		case summary.GetCause() == tuttiv1.Cause_CAUSE_HELD || summary.GetCause() == tuttiv1.Cause_CAUSE_HELD_BY_ADMIN:
 			r.insist(&tuttiv1.UpdateRequest{Id: w.id, Held: new(false)}, func(proto.Message) {})
+		case strings.Contains(summary.GetReason(), "may have completed"):
+			r.decide(w, answer.Job)
 		case jobspec.Finished(summary.GetState()) && len(finals) < len(r.workflows):
 			finals = append(finals, answer.Job)
 		}

@@ -8,6 +8,7 @@ import (
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
 	"tutti/internal/scheduling/bridge"
+	"tutti/internal/scheduling/pilot"
 )
 
 // linkSteps are those that a bridge takes part in.
@@ -27,6 +28,31 @@ func (r *bridgedRun) planFaults() {
 	for range r.between(0, 2) {
 		r.sim.At(r.seconds(0, bridgedArrivals), func() { r.strike(r.sim.Pick(r.IntN(len(r.site.Clusters)+1), trace.Leader)[0]) })
 	}
+}
+
+// planLongOutage may keep a bridge from a running piece until that has ended, and until Slurm
+// has forgotten it or the node timeout has passed.
+func (r *bridgedRun) planLongOutage(d dice) {
+	if !d.chance(0.4) {
+		return
+	}
+	c, seconds, lag, kill := pick(d, r.slurms...), d.seconds(60, 400), d.scale(0.1, 30), d.chance(0.5)
+	c.MinJobAge, c.RefuseReceipts = pick(d, c.MinJobAge, 10*time.Second), d.chance(0.25)
+	r.mayLoseEnds = c.RefuseReceipts
+	strike := func() {
+		if r.sim.Now() > bridgedArrivals+30 {
+			return
+		}
+		r.outageEnds = r.sim.Now() + seconds
+		if kill {
+			r.sim.Inject(&trace.Line{Fault: trace.Kill, For: seconds, Target: c.Name, Who: trace.AllReplicas})
+			return
+		}
+		r.sim.Logf("FAULT %s's bridge is cut off from Slurm and its pilots for %.0f s", c.Name, seconds)
+		c.CutOff, c.pilots.CutOff = true, true
+		r.clock.After(core.DurationOf(seconds), func() { c.CutOff, c.pilots.CutOff = false, false })
+	}
+	r.sim.On(sim.Started, func(sim.Sighting) { r.sim.At(r.sim.Now()+lag, strike) })
 }
 
 // strike hits a replica, its group, or a Slurm cluster.
@@ -61,6 +87,7 @@ func (r *bridgedRun) strikeSlurm(c *slurmCluster, outage time.Duration) {
 	}
 	kind := pick(r.dice, "crash", "crash", "crash", "pause", "cut", "pilots' cut", "node", "node")
 	r.sim.Logf("FAULT %s strikes %s's Slurm for %v", kind, c.Name, outage)
+	r.mayLoseEnds = r.mayLoseEnds || kind == "crash" || kind == "node"
 	switch kind {
 	case "crash":
 		c.Crash()
@@ -79,13 +106,13 @@ func (r *bridgedRun) strikeSlurm(c *slurmCluster, outage time.Duration) {
 
 // checkReaped demands that a bridge which has been down for 30 s has no holds, if its controller
 // has been up. A piece that runs keeps its job and its reservation. A bridge that is only
-// cut off from the parent and its pilots keeps its pulse, which holds no node.
+// cut off from the parent and its pilots keeps its pulse. That holds no node, and nor does a receipt.
 func (r *bridgedRun) checkReaped(c *slurmCluster, alive bool) {
 	if c.UpSince() > r.clock.Now().Add(-30*time.Second) {
 		return
 	}
 	for _, left := range c.Leftovers() {
-		if _, label, _ := strings.Cut(left, " "); !r.ranLately(label) && (!alive || label != bridge.Pulse) {
+		if _, label, _ := strings.Cut(left, " "); !r.ranLately(label) && !strings.HasSuffix(label, pilot.ReceiptSuffix) && (!alive || label != bridge.Pulse) {
 			r.fail("%s still had the %s, 30 s after its bridge went down", c.Name, left)
 		}
 	}

@@ -79,26 +79,32 @@ func (r *bridgedRun) checkNothingIsLeft() {
 	}
 }
 
-func (r *bridgedRun) judge(w *bridgedWorkflow, final *tuttiv1.Job) {
+// completions judges each attempt so far, and counts those in which every piece completed.
+func (r *bridgedRun) completions(w *bridgedWorkflow, job *tuttiv1.Job) (completed int) {
 	runs, starts := r.runsOf(w.id)
-	completed := 0
-	for attempt := uint32(1); attempt <= final.Attempt; attempt++ {
+	for attempt := uint32(1); attempt <= job.Attempt; attempt++ {
 		own := slices.DeleteFunc(slices.Clone(runs), func(run *pieceRun) bool { return run.attempt != attempt })
 		if r.judgeAttempt(w, own, core.Time(starts[attempt].GetStart())) {
 			completed++
 		}
 	}
+	return completed
+}
+
+func (r *bridgedRun) judge(w *bridgedWorkflow, final *tuttiv1.Job) {
+	runs, _ := r.runsOf(w.id)
+	completed := r.completions(w, final)
 	for _, a := range runs {
 		if slices.ContainsFunc(runs, func(b *pieceRun) bool { return a.attempt < b.attempt && b.from < a.until }) {
 			r.fail("workflow %d ran again while attempt %d was running", w.id, a.attempt)
 		}
 	}
 	switch state := final.Summary.State; {
+	case completed > 1:
+		r.fail("workflow %d completed %d times: %v", w.id, completed, final.History)
 	case state == tuttiv1.State_STATE_CANCELLED && w.cancelled != 0:
 	case state != tuttiv1.State_STATE_COMPLETED || completed == 0:
 		r.fail("workflow %d ended as %v (%s), and completed %d times", w.id, state, final.Summary.Reason, completed)
-	case completed > 1:
-		r.fail("workflow %d completed %d times: %v", w.id, completed, final.History)
 	}
 	for _, event := range final.History {
 		if !r.rough && strings.HasPrefix(event.Text, "gave up") && !strings.Contains(event.Text, "which ranks higher") || !r.rough && strings.HasPrefix(event.Text, "requeued") {

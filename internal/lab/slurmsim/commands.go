@@ -13,6 +13,7 @@ import (
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/bridge"
+	"tutti/internal/scheduling/pilot"
 	"tutti/internal/text/hostlist"
 	"tutti/internal/text/units"
 )
@@ -148,11 +149,28 @@ func (c *Cluster) Submit(s bridge.Submission) error {
 		case r.user != s.User:
 			return errors.New("access denied to requested reservation")
 		default:
-			j.program = c.Pilot(s.Ticket, c.nodeName(j.named[0]))
+			j.program = c.Pilot(s.Ticket, c.nodeName(j.named[0]), func(receipt *wire.PilotReceipt) pilot.Filing { return c.file(s, receipt) })
 		}
 		c.add(j)
 		return nil
 	})
+}
+
+// file does what a pilot's fileReceipt does.
+func (c *Cluster) file(s bridge.Submission, receipt *wire.PilotReceipt) pilot.Filing {
+	label := s.Label + pilot.ReceiptSuffix
+	switch i := slices.IndexFunc(c.jobs, func(j job) bool { return j.Label == label }); {
+	case !c.Up():
+		return pilot.NoAnswer
+	case i >= 0 && c.jobs[i].State == bridge.Over:
+		return pilot.Taken
+	case i >= 0:
+		return pilot.Found
+	case c.RefuseReceipts:
+		return pilot.Refused
+	}
+	c.add(job{Job: bridge.Job{Label: label, User: s.User, Size: int(s.Size), Limit: time.Minute, Receipt: receipt}, owner: s.User})
+	return pilot.Made
 }
 
 func (c *Cluster) byID(id uint64) *job {

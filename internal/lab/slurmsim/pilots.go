@@ -34,6 +34,7 @@ type flight struct {
 	*Pilots
 	pilot *pilot.Pilot
 	exit  func(int32)
+	file  func(*wire.PilotReceipt) pilot.Filing
 	// Its clock is ahead of the true one, and its guards are ready at readyAt.
 	ahead   time.Duration
 	readyAt core.Time
@@ -47,9 +48,9 @@ type flight struct {
 }
 
 // Program is a Config's Pilot.
-func (p *Pilots) Program(ticket *wire.PilotTicket, node string) Program {
+func (p *Pilots) Program(ticket *wire.PilotTicket, node string, file func(*wire.PilotReceipt) pilot.Filing) Program {
 	return func(exit func(int32)) func(bool) {
-		f := &flight{Pilots: p, exit: exit, ahead: time.Duration(p.Random.Int64N(int64(time.Hour))), replica: 1}
+		f := &flight{Pilots: p, exit: exit, file: file, ahead: time.Duration(p.Random.Int64N(int64(time.Hour))), replica: 1}
 		f.heard, f.readyAt = f.Now(), f.Now().Add(time.Duration(p.Random.Int64N(int64(time.Second))))
 		f.pilot = pilot.New(f, ticket, node, node, nil)
 		f.advance()
@@ -107,6 +108,15 @@ func (f *flight) Call(call *wire.PilotCall) {
 		default:
 			f.heard = f.Now()
 			f.pilot.Obey(proto.Clone(answer).(*wire.PilotOrders))
+			f.advance()
+		}
+	})
+}
+
+func (f *flight) File(receipt *wire.PilotReceipt) {
+	f.Clock.After(50*time.Millisecond, func() {
+		if !f.over {
+			f.pilot.Filed(f.file(receipt))
 			f.advance()
 		}
 	})

@@ -181,7 +181,7 @@ func (c *Cluster) collect() {
 		}
 		return t.exited
 	})
-	c.jobs = slices.DeleteFunc(c.jobs, func(j job) bool { return j.State == bridge.Over && c.now() > j.End.Add(minJobAge) })
+	c.jobs = slices.DeleteFunc(c.jobs, func(j job) bool { return j.State == bridge.Over && c.now() > j.End.Add(c.MinJobAge) })
 }
 
 // end has Slurm end a job for its own reasons.
@@ -237,7 +237,7 @@ func (c *Cluster) purge() {
 // reap does what slurmcli's reaper does.
 func (c *Cluster) reap() {
 	for i := range c.jobs {
-		if j := &c.jobs[i]; j.Label != "" && j.State < bridge.Running {
+		if j := &c.jobs[i]; j.Label != "" && j.Receipt == nil && j.State < bridge.Running {
 			c.end(j, wire.Outcome_OUTCOME_CANCELLED)
 		}
 	}

@@ -6,6 +6,7 @@
 package slurmsim
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -14,14 +15,13 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/bridge"
+	"tutti/internal/scheduling/pilot"
 )
 
 const (
 	cycle      = 30 * time.Second
 	killWait   = 30 * time.Second
 	savePeriod = 5 * time.Second
-	// minJobAge is how long a job is listed after its end.
-	minJobAge = 5 * time.Minute
 	// reaperDelay is how long after the pulse's deadline the reaper acts, and reaperGrace how
 	// long after the controller's return at the soonest.
 	reaperDelay = 2 * time.Second
@@ -58,8 +58,12 @@ type Config struct {
 	Seed  uint64
 	// Priorities has the users'. If it is nil, jobs rank by arrival.
 	Priorities map[string]int64
-	// Pilot returns the program of a job with a ticket.
-	Pilot func(ticket *wire.PilotTicket, firstNode string) Program
+	// MinJobAge is how long a job is listed after its end. The default is Slurm's, 5 minutes.
+	MinJobAge time.Duration
+	// RefuseReceipts has it take no job from a node.
+	RefuseReceipts bool
+	// Pilot returns the program of a job with a ticket. File is one try at leaving its receipt.
+	Pilot func(ticket *wire.PilotTicket, firstNode string, file func(*wire.PilotReceipt) pilot.Filing) Program
 }
 
 // A Cluster is a bridge.Slurm, and what its other users and its faults can do.
@@ -117,6 +121,7 @@ type task struct {
 
 // New returns a cluster that is up.
 func New(config Config) *Cluster {
+	config.MinJobAge = cmp.Or(config.MinJobAge, 5*time.Minute)
 	c := &Cluster{Config: config, random: rand.New(rand.NewPCG(config.Seed, 9)), down: make([]bool, config.Nodes)}
 	c.tick(c.random.IntN(30))
 	return c

@@ -66,6 +66,9 @@ func (c *clerk) errandsFor(h *hold, wanted map[jobKey]bool) (errands []errand) {
 		}
 	}
 	for _, p := range h.pieces {
+		if h.row.Phase == going && p.row.Ending == nil {
+			wanted[p.receiptKey()] = true
+		}
 		if p.row.Status.Outcome != wire.Outcome_OUTCOME_UNSPECIFIED {
 			continue
 		}

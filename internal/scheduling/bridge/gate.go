@@ -30,10 +30,10 @@ func (b *book) stepCommitted(h *hold) {
 	// Only a scan that began after the reservation was saved proves that no crash took it.
 	switch seen := h.seen[r.Number]; {
 	case row.Kept == row.Committed.Revision || seen == 0 || !b.fresh():
-	case b.view.at >= seen.Add(SaveTime) || h.atGate():
+	case b.view.at >= seen.Add(saveTime) || h.atGate():
 		row.Kept = row.Committed.Revision
 		h.save()
-	case b.reached(h, seen.Add(SaveTime)):
+	case b.reached(h, seen.Add(saveTime)):
 		b.hurry = true
 	}
 	if !b.reached(h, h.start().Add(-core.ArmAhead)) && h.atGate() {

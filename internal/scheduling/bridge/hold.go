@@ -101,7 +101,7 @@ func (h *hold) mayMove() bool {
 	}
 	// A crash of Slurm would kill a pilot that it had not saved, and lose what became of it.
 	return row.Phase == placed || h.atGate() && !slices.ContainsFunc(h.pieces, func(p *piece) bool {
-		return p.seen == 0 || h.view.at < p.seen.Add(SaveTime)
+		return p.seen == 0 || h.view.at < p.seen.Add(saveTime)
 	})
 }
 

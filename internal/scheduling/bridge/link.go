@@ -36,7 +36,7 @@ func (b *Bridge) sendTraits() {
 	}
 	traits := &wire.Traits{
 		Overhead:  int64(b.view.LeadTime + time.Minute + tail),
-		HoldDelay: int64(core.TentativeLife), CommitDelay: int64(SaveTime),
+		HoldDelay: int64(core.TentativeLife), CommitDelay: int64(saveTime),
 	}
 	if !proto.Equal(traits, b.traits) {
 		b.traits = traits

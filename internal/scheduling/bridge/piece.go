@@ -60,12 +60,20 @@ func (p *piece) key() jobKey {
 	return jobKey{fmt.Sprint(p.hold.label(row.Committed.Reservation), "-", p.row.Status.Piece), row.Part.User}
 }
 
+func (p *piece) receiptKey() jobKey {
+	key := p.key()
+	key.label += pilot.ReceiptSuffix
+	return key
+}
+
 // job returns the pilot's job as Slurm last had it, or nil.
-func (p *piece) job() *Job {
-	if p.hold.view == nil {
+func (p *piece) job() *Job { return p.hold.ownJob(p.key()) }
+
+func (s *shared) ownJob(key jobKey) *Job {
+	if s.view == nil {
 		return nil
 	}
-	return p.hold.view.jobs[p.key()]
+	return s.view.jobs[key]
 }
 
 func (p *piece) silence() time.Duration { return p.hold.env.Now().Sub(p.heard) }
@@ -130,31 +138,51 @@ func (p *piece) note() {
 		// Each can change only so often, whatever the pilot says.
 		status.Output, status.Error = cmp.Or(status.Output, short(share.GetOutput())), cmp.Or(status.Error, short(share.GetError()))
 		status.Lease = max(status.Lease, min(share.GetLease(), max(h.lease, int64(core.LeaseStep))))
-		if share.GetRan() && status.Started == 0 {
-			status.Started = int64(p.siteTime(share.Started))
-		}
+		p.noteStart(share, p.offset)
 	}
-	if share.GetPhase() == wire.ShareState_PHASE_ENDED && p.row.Ending == nil {
-		ending := &wire.RunStatus{
-			Outcome: share.Outcome, ExitCode: share.ExitCode, Detail: short(share.Detail),
-			ScriptEnded: max(int64(p.siteTime(share.Ended)), status.Started), ScriptUnstarted: !share.Ran, CostsTry: share.CostsTry,
-		}
-		if ending.Outcome < wire.Outcome_OUTCOME_COMPLETED || ending.Outcome > wire.Outcome_OUTCOME_NOT_STARTED {
-			ending.Outcome = wire.Outcome_OUTCOME_FAILED
-		}
-		if p.latest.Swept {
-			ending.Ended = ending.ScriptEnded
-		}
-		p.row.Ending = ending
-	}
+	p.noteEnd(share, p.latest.Swept, p.offset)
 	if !proto.Equal(before, p.row) {
 		h.save()
 	}
 }
 
-// siteTime converts a time in the piece's life from its pilot's clock.
-func (p *piece) siteTime(t int64) core.Time {
-	return min(max(core.Time(t).Add(-p.offset), p.hold.start()), p.hold.env.Now())
+// readReceipt takes the ending from the pilot's receipt, if it has left one.
+func (p *piece) readReceipt() {
+	if j := p.hold.ownJob(p.receiptKey()); j != nil && j.Receipt != nil && p.row.Ending == nil {
+		offset := core.Time(0).Sub(p.hold.start())
+		p.noteStart(j.Receipt.Share, offset)
+		p.noteEnd(j.Receipt.Share, j.Receipt.Swept, offset)
+		p.hold.save()
+	}
+}
+
+// noteStart and noteEnd take a share whose times are ahead of site time by an offset.
+func (p *piece) noteStart(share *wire.ShareState, offset time.Duration) {
+	if status := p.row.Status; share.GetRan() && status.Started == 0 {
+		status.Started = p.siteTime(share.Started, offset)
+	}
+}
+
+func (p *piece) noteEnd(share *wire.ShareState, swept bool, offset time.Duration) {
+	if share.GetPhase() != wire.ShareState_PHASE_ENDED || p.row.Ending != nil {
+		return
+	}
+	ending := &wire.RunStatus{
+		Outcome: share.Outcome, ExitCode: share.ExitCode, Detail: short(share.Detail),
+		ScriptEnded: max(p.siteTime(share.Ended, offset), p.row.Status.Started), ScriptUnstarted: !share.Ran, CostsTry: share.CostsTry,
+	}
+	if ending.Outcome < wire.Outcome_OUTCOME_COMPLETED || ending.Outcome > wire.Outcome_OUTCOME_NOT_STARTED {
+		ending.Outcome = wire.Outcome_OUTCOME_FAILED
+	}
+	if swept {
+		ending.Ended = ending.ScriptEnded
+	}
+	p.row.Ending = ending
+}
+
+// siteTime converts a time in the piece's life.
+func (p *piece) siteTime(t int64, offset time.Duration) int64 {
+	return int64(min(max(core.Time(t).Add(-offset), p.hold.start()), p.hold.env.Now()))
 }
 
 // short bounds a pilot's text.

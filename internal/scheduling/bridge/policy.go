@@ -4,11 +4,11 @@ import (
 	"time"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/scheduling/pilot"
 )
 
 const (
-	// SaveTime is how long Slurm may take to save a change. A crash loses a younger one.
-	SaveTime = 6 * time.Second
+	saveTime = pilot.SaveTime
 	// pulseLife is how long holds outlast the bridge, before Slurm's side begins to remove
 	// them, and pulsePeriod how often that is put off.
 	pulseLife   = 18 * time.Second

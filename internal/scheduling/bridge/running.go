@@ -15,10 +15,15 @@ import (
 func (b *book) stepGoing(h *hold) {
 	for _, p := range h.pieces {
 		b.reached(h, p.heard.Add(core.SilenceShown-pilot.CallPeriod))
-		if p.row.Status.Outcome == wire.Outcome_OUTCOME_UNSPECIFIED {
+		if p.row.Status.Ended != 0 {
+			continue
+		}
+		p.readReceipt()
+		// A piece that was given up for its silence may turn out to have completed.
+		if outcome := p.row.Status.Outcome; outcome == wire.Outcome_OUTCOME_UNSPECIFIED || outcome != wire.Outcome_OUTCOME_COMPLETED && p.completed() {
 			b.judge(p)
 		}
-		if p.row.Status.Outcome != wire.Outcome_OUTCOME_UNSPECIFIED && p.row.Status.Ended == 0 {
+		if p.row.Status.Outcome != wire.Outcome_OUTCOME_UNSPECIFIED {
 			b.awaitEmptyNodes(p)
 		}
 	}
@@ -32,6 +37,15 @@ func (b *book) stepGoing(h *hold) {
 func (p *piece) gone() bool {
 	j := p.job()
 	return j != nil && j.State == Over || j == nil && p.hold.fresh()
+}
+
+// completed reports whether the pilot has said so, by word or else by its exit code.
+func (p *piece) completed() bool {
+	if ending := p.row.Ending; ending != nil {
+		return ending.Outcome == wire.Outcome_OUTCOME_COMPLETED
+	}
+	j := p.job()
+	return j.exited() && j.ExitCode == 0
 }
 
 // exited reports whether a job, which may be nil, is over because its script came to its end.
@@ -99,6 +113,8 @@ func (b *book) awaitEmptyNodes(p *piece) {
 		status.Ended = int64(b.env.Now())
 		if j := p.job(); j != nil {
 			status.Ended = min(status.Ended, max(int64(j.End), status.Started))
+		} else if ending == nil && (status.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE || status.Outcome == wire.Outcome_OUTCOME_KILLED_ALONE) {
+			status.Outcome, status.Untold = wire.Outcome_OUTCOME_NODE_FAILURE, true
 		}
 	default:
 		return

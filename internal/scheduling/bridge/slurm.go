@@ -108,6 +108,8 @@ type Job struct {
 	// Verdict is set if Slurm itself ended the job, and otherwise ExitCode is the job's.
 	Verdict  wire.Outcome
 	ExitCode int32
+	// Receipt is set if the job is one that a pilot has left.
+	Receipt *wire.PilotReceipt
 }
 
 // A jobKey tells one of the bridge's jobs from any that another user has named like it.

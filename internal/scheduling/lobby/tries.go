@@ -18,22 +18,45 @@ func (l *Lobby) LostTry(id uint64, how string) {
 	t := revised(job.Ticket)
 	t.Tries, t.LastTry = t.Tries+1, how
 	if t.Tries >= MaxTries && t.Hold == 0 {
-		t.Hold = tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES
-		l.host.Note(id, fmt.Sprintf("held after %d tries", t.Tries))
-		if l.env.Witnessing() {
-			l.env.Witness(&wire.Witness{Kind: wire.Witness_KIND_JOB_HELD, Job: id, Reason: how})
-		}
+		l.holdAfterTry(id, t, fmt.Sprintf("held after %d tries", t.Tries))
 	}
+	l.saveTries(id, t)
+}
+
+func (l *Lobby) saveTries(id uint64, t *rows.Ticket) {
 	a := l.arrays[t.Array]
 	if a == nil || t.Hold == 0 {
 		l.host.SetTicket(id, t)
 		return
 	}
+	job, _ := l.host.Live(id)
 	job.Ticket = t
 	l.reseat(a, id, job)
 	l.fillSoon(a)
 }
 
+// Untold follows Requeued if the attempt may have completed. Only its owner can tell whether to run it again.
+func (l *Lobby) Untold(id uint64, how string) {
+	job, _ := l.host.Live(id)
+	t := revised(job.Ticket)
+	t.Tries, t.LastTry = 0, how
+	if t.Hold == 0 {
+		l.holdAfterTry(id, t, "held, since it may have completed")
+	}
+	l.saveTries(id, t)
+}
+
+func (l *Lobby) holdAfterTry(id uint64, t *rows.Ticket, note string) {
+	t.Hold = tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES
+	l.host.Note(id, note)
+	if l.env.Witnessing() {
+		l.env.Witness(&wire.Witness{Kind: wire.Witness_KIND_JOB_HELD, Job: id, Reason: t.LastTry})
+	}
+}
+
 func heldAfterTries(t *rows.Ticket) string {
+	if t.Tries == 0 {
+		return "it may have completed, so it is held: release it to run it again, or cancel it; " + t.LastTry
+	}
 	return fmt.Sprintf("it is held after %d tries, until it is released; in the last, %s", t.Tries, t.LastTry)
 }

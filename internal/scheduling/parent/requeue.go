@@ -23,7 +23,16 @@ func (p *Parent) requeue(w *workflow, v verdict) {
 		p.followFence(w)
 	}
 	p.lobby.Requeued(w.id)
-	if piece >= 0 {
+	if mayHaveCompleted(runs) {
+		p.lobby.Untold(w.id, why)
+	} else if piece >= 0 {
 		p.lobby.LostTry(w.id, why)
 	}
+}
+
+// mayHaveCompleted reports whether no piece of an attempt is known to have fallen short.
+func mayHaveCompleted(runs []*wire.RunStatus) bool {
+	return slices.ContainsFunc(runs, (*wire.RunStatus).GetUntold) && !slices.ContainsFunc(runs, func(run *wire.RunStatus) bool {
+		return !run.GetUntold() && run.GetOutcome() != wire.Outcome_OUTCOME_COMPLETED
+	})
 }

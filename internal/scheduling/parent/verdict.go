@@ -114,6 +114,8 @@ func (w *workflow) describe(v verdict) string {
 	case wire.Outcome_OUTCOME_NODE_FAILURE:
 		if what = "lost a node"; v.piece == w.misinformed(w.runs()) {
 			what = "was told of a node that was then replaced"
+		} else if v.run.GetUntold() {
+			what = "left no word of how it ended"
 		}
 	case wire.Outcome_OUTCOME_KILLED_ALONE:
 		if what = "lost touch with its partners"; v.run.GetScriptUnstarted() {

@@ -35,6 +35,8 @@ type Env interface {
 	Ready() bool
 	// Swept reports whether every node was found empty after the script's end.
 	Swept() bool
+	// File submits a receipt, unless Slurm has it already. Pilot.Filed follows later.
+	File(receipt *wire.PilotReceipt)
 }
 
 // A Pilot is called from one goroutine.
@@ -45,8 +47,11 @@ type Pilot struct {
 	// next is the next call, but for its clock, and due is when it is to be made.
 	next *wire.PilotCall
 	due  core.Time
-	// leaveAt is when it stops waiting for an answer.
-	leaveAt core.Time
+	// answered is when the bridge last answered, and leaveAt when the pilot stops waiting for that.
+	answered, leaveAt core.Time
+	// opens is T by its own clock, or zero before go.
+	opens   core.Time
+	receipt receipt
 	// failure is why the pilot cannot come to its gate, if it cannot.
 	failure   string
 	dismissed bool
@@ -91,7 +96,8 @@ func (p *Pilot) order(order *wire.ToAgent) {
 
 // Obey takes the bridge's answer to any call. Advance must follow.
 func (p *Pilot) Obey(orders *wire.PilotOrders) {
-	p.leaveAt, p.arm.Patience = p.env.Now().Add(Patience), int64(Patience)
+	p.answered = p.env.Now()
+	p.leaveAt, p.arm.Patience = p.answered.Add(Patience), int64(Patience)
 	switch {
 	case orders.Dismissed:
 		p.dismissed = true
@@ -101,7 +107,7 @@ func (p *Pilot) Obey(orders *wire.PilotOrders) {
 	case orders.Start != nil && p.next.Lease == 0:
 		start := orders.Start
 		start.Share, start.Nodes = share, p.arm.Nodes
-		p.next.Lease, p.due = start.Lease, 0
+		p.next.Lease, p.due, p.opens = start.Lease, 0, core.Time(start.Window.Opens)
 		p.order(&wire.ToAgent{Body: &wire.ToAgent_Start{Start: start}})
 	case orders.Signals.GetCount() > p.next.Signals:
 		p.next.Signals, p.due = orders.Signals.Count, 0
@@ -149,7 +155,7 @@ func (p *Pilot) Advance() core.Time {
 			Share: w.Share, Swept: p.env.Swept(), Lease: w.Lease, Kill: w.Kill, Signals: w.Signals,
 		})
 	}
-	return min(next, p.due)
+	return min(next, p.due, p.advanceReceipt())
 }
 
 // Done reports whether the job should exit, and with what code.
@@ -158,5 +164,6 @@ func (p *Pilot) Done() (code int32, done bool) {
 	if state.GetPhase() != wire.ShareState_PHASE_ENDED {
 		return 0, false
 	}
-	return exitCode(state, p.dismissed), p.dismissed || p.env.Now() >= p.leaveAt
+	told := p.dismissed || p.receipt.kept
+	return exitCode(state, told), told || p.env.Now() >= p.leaveAt && !p.owesReceipt()
 }

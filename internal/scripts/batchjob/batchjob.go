@@ -24,17 +24,20 @@ const (
 )
 
 // Script returns the job's batch script. The ticket is in it, and not among its arguments
-// or variables, because only the owner and Slurm's admins can read a script.
+// or variables, because only the owner and Slurm's admins can read a script. It passes SIGTERM
+// on, because newer versions of Slurm signal only the script itself.
 func Script(program, ticket string) string {
 	return fmt.Sprintf(`#!/bin/sh
 # Tutti made this job. It waits for its workflow's other pieces, and then runs your script.
 tutti='%[1]s'
 trap : TERM INT HUP USR1 USR2
 dir=$(mktemp -d) || exit %[2]d
-"$tutti" %[3]s %[4]s "$dir" <<END
+"$tutti" %[3]s %[4]s "$dir" <<END &
 %[6]s
 END
-code=$?
+pilot=$!
+trap 'kill -TERM $pilot' TERM
+while wait $pilot; code=$?; kill -0 $pilot; do :; done
 "$tutti" %[3]s %[5]s "$dir"
 exit $code
 `, strings.ReplaceAll(program, "'", `'\''`), pilot.ExitLost, Word, flyWord, cleanWord, ticket)

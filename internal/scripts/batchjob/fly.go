@@ -27,6 +27,7 @@ type flight struct {
 	core.Env // Its Send is never called.
 	pilot    *pilot.Pilot
 	phone    *phone
+	commands string
 	scripts  *guardedScripts // nil if the piece has no script
 	// events carries work for the loop from other goroutines.
 	events chan func()
@@ -39,7 +40,7 @@ func fly(dir string) (int, error) {
 	if err == nil {
 		err = proto.Unmarshal(data, ticket)
 	}
-	f := &flight{events: make(chan func(), 64)}
+	f := &flight{commands: ticket.Commands, events: make(chan func(), 64)}
 	if err == nil {
 		f.phone, err = newPhone(ticket)
 	}
@@ -107,6 +108,13 @@ func (f *flight) Random() uint64 {
 }
 
 func (f *flight) Call(call *wire.PilotCall) { f.phone.call(call) }
+
+func (f *flight) File(receipt *wire.PilotReceipt) {
+	go func() {
+		result := fileReceipt(f.commands, receipt)
+		f.post(func() { f.pilot.Filed(result) })
+	}()
+}
 
 func (f *flight) Ready() bool { return f.scripts == nil || f.scripts.ready() }
 

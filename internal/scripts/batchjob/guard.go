@@ -67,20 +67,16 @@ func guard(dir string) error {
 		return err
 	}
 	fmt.Println(node, sweepWord, 0)
-	// Slurm reports a step's end again only a minute after it has failed to, and keeps the nodes till then.
-	for graceEnds == core.Never && len(ending) == 0 && !controllerIsUp() {
-		time.Sleep(guardNap)
+	// It stays until Slurm ends the job. A controller or a slurmd that is away then finds the step
+	// when it is back, and ends it at once. With no step to find, Slurm keeps the node for a minute more.
+	if graceEnds == core.Never {
+		<-ending
 	}
 	return nil
 }
 
-func controllerIsUp() bool {
-	output, _ := scontrol("ping") // Only what it prints tells.
-	return strings.Contains(string(output), " is UP")
-}
-
-func scontrol(args ...string) ([]byte, error) {
-	return exec.Command(filepath.Join(os.Getenv(commandsName), "scontrol"), args...).Output()
+func scontrol(commands string, args ...string) ([]byte, error) {
+	return exec.Command(filepath.Join(commands, "scontrol"), args...).Output()
 }
 
 func emptyNode(node string) error {
@@ -94,7 +90,7 @@ func emptyNode(node string) error {
 // signalTasks signals the processes of the job's numbered steps but this one, and reports whether there were any.
 func signalTasks(node string, signal syscall.Signal) (found bool, err error) {
 	// It asks only the node's own step daemons. It also fails if one of those has just ended.
-	output, err := scontrol("listpids", os.Getenv("SLURM_JOB_ID"), node)
+	output, err := scontrol(os.Getenv(commandsName), "listpids", os.Getenv("SLURM_JOB_ID"), node)
 	if len(output) == 0 {
 		return false, fmt.Errorf("scontrol listpids: %w", err)
 	}

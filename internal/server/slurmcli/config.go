@@ -92,8 +92,11 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 	read := &config{at: answered, booted: all["BOOT_TIME"], partition: partition["PartitionName"], Settings: bridge.Settings{
 		Cycle:    cmp.Or(tuning.seconds("bf_interval"), 30*time.Second),
 		MaxLimit: partition.limit("MaxTime"), MaxNodes: int(partition.number("MaxNodes")),
-		ByArrival: all["PriorityType"] == "priority/basic", AgeWeight: all.number("PriorityWeightAge"), MaxAge: all.limit("PriorityMaxAge"),
+		ByArrival: all["PriorityType"] == "priority/basic",
 	}}
+	if !read.ByArrival {
+		read.AgeWeight, read.MaxAge = all.number("PriorityWeightAge"), all.limit("PriorityMaxAge")
+	}
 	read.slurmUser, _, _ = strings.Cut(all["SlurmUser"], "(")
 	read.Overrun, read.LeadTime = leadTime(all, tuning)
 	read.LeadTime = cmp.Or(c.LeadTime, read.LeadTime)

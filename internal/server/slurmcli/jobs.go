@@ -3,18 +3,22 @@ package slurmcli
 import (
 	"cmp"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
+
+	"google.golang.org/protobuf/encoding/protojson"
 
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/bridge"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/pilot"
 	"tutti/internal/text/units"
 )
 
 var jobFields = []string{
 	"JobID", "ArrayTaskID", "State", "PriorityLong", "SubmitTime", "StartTime", "EndTime", "TimeLimit", "NumNodes",
-	"NodeList", "SchedNodes", "Partition", "exit_code", "UserName", "Reason", "Name",
+	"NodeList", "SchedNodes", "Partition", "exit_code", "UserName", "Reason", "Name", "Comment",
 }
 
 // forEver is what Slurm plans for a job that has no limit.
@@ -43,6 +47,9 @@ func (c *Client) readJob(r record, partition string, places map[string]int32) (j
 	if j.Label != "" && (j.Label != bridge.Pulse || r["UserName"] != "root") {
 		j.User = r["UserName"]
 	}
+	if receipt := (&wire.PilotReceipt{}); isReceipt(j.Label) && protojson.Unmarshal([]byte(r["Comment"]), receipt) == nil {
+		j.Receipt = receipt
+	}
 	switch state := r["State"]; {
 	case state == "PENDING":
 		readPending(r, &j, places)
@@ -57,10 +64,7 @@ func (c *Client) readJob(r record, partition string, places map[string]int32) (j
 		}
 	case state == "COMPLETED" || state == "FAILED" || verdicts[state] != 0:
 		j.State, j.Verdict = bridge.Over, verdicts[state]
-		status := syscall.WaitStatus(r.number("exit_code"))
-		if j.ExitCode = int32(status.ExitStatus()); !status.Exited() {
-			j.ExitCode = 128 + int32(status&0x7f)
-		}
+		j.ExitCode = r.exitCode()
 		if j.Verdict != 0 {
 			j.Reason = state
 		}
@@ -75,6 +79,8 @@ func (c *Client) readJob(r record, partition string, places map[string]int32) (j
 	return j, j.Label != "" || j.Nodes != nil
 }
 
+func isReceipt(label string) bool { return strings.HasSuffix(label, pilot.ReceiptSuffix) }
+
 func readPending(r record, j *bridge.Job, places map[string]int32) {
 	if j.Start != 0 {
 		j.Nodes = r.nodes("SchedNodes", places)
@@ -88,4 +94,17 @@ func readPending(r record, j *bridge.Job, places map[string]int32) {
 		indices, _ := jobspec.Indices(tasks)
 		j.Count = cmp.Or(len(indices), manyTasks)
 	}
+}
+
+// exitCode returns a job's as a shell would. Newer versions print "status:signal", and older ones what wait gave.
+func (r record) exitCode() int32 {
+	status := syscall.WaitStatus(r.number("exit_code"))
+	if _, signal, both := strings.Cut(r["exit_code"], ":"); both {
+		number, _ := strconv.Atoi(signal)
+		status = status<<8 | syscall.WaitStatus(number)
+	}
+	if status.Exited() {
+		return int32(status.ExitStatus())
+	}
+	return 128 + int32(status&0x7f)
 }

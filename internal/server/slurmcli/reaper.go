@@ -171,7 +171,8 @@ func (c *Client) findLeftovers() (*leftovers, error) {
 		if deadline := time.Unix(r.number("Comment"), 0); j.Label == bridge.Pulse && r["UserName"] == "root" && deadline.After(found.deadline) {
 			found.pulse, found.deadline, found.signed = j.ID, deadline, r["admin_comment"] == signature
 		}
-		if j.Label != "" {
+		// A receipt holds no node, and is for the bridge to find when it is back.
+		if j.Label != "" && !isReceipt(j.Label) {
 			found.jobs = append(found.jobs, j)
 		}
 	}

@@ -1,0 +1,58 @@
+package batchjob
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/pilot"
+)
+
+// fileReceipt submits a job that never starts, with a receipt as its comment, unless Slurm has one.
+func fileReceipt(commands string, receipt *wire.PilotReceipt) pilot.Filing {
+	run := func(name string, args ...string) ([]byte, error) {
+		cmd := exec.Command(filepath.Join(commands, name), args...)
+		// The job's own variables would change what these commands do.
+		cmd.Env, cmd.Dir, cmd.Stdin = []string{}, "/", strings.NewReader("#!/bin/sh\n")
+		if conf, set := os.LookupEnv("SLURM_CONF"); set {
+			cmd.Env = []string{"SLURM_CONF=" + conf}
+		}
+		return cmd.Output()
+	}
+	name := os.Getenv("SLURM_JOB_NAME") + pilot.ReceiptSuffix
+	switch states, err := run("squeue", "--noheader", "--all", "--states=all", fmt.Sprint("--user=", os.Getuid()), "--name="+name, "--format=%T"); {
+	case err != nil:
+		return pilot.NoAnswer
+	case strings.Contains(string(states), "PENDING"):
+		return pilot.Found
+	case len(states) > 0:
+		return pilot.Taken
+	}
+	text, err := protojson.Marshal(receipt)
+	if err != nil {
+		return pilot.Refused
+	}
+	args := []string{
+		"--hold", "--begin=now+520weeks", "--time=1", "--no-requeue", "--output=/dev/null", "--job-name=" + name,
+		"--nodes=" + os.Getenv("SLURM_JOB_NUM_NODES"), "--partition=" + os.Getenv("SLURM_JOB_PARTITION"), "--comment=" + string(text),
+	}
+	if account := os.Getenv("SLURM_JOB_ACCOUNT"); account != "" {
+		args = append(args, "--account="+account)
+	}
+	if _, err := run("sbatch", args...); err == nil {
+		return pilot.Made
+	} else if controllerIsUp(commands) {
+		return pilot.Refused
+	}
+	return pilot.NoAnswer
+}
+
+func controllerIsUp(commands string) bool {
+	output, _ := scontrol(commands, "ping") // Only what it prints tells.
+	return strings.Contains(string(output), " is UP")
+}
