@@ -216,16 +216,29 @@ func TestBridgeRefusesWhatSlurmCouldNeverRun(t *testing.T) {
 	if _, err := s.client.Submit(s.ctx, s.workflow("true")); err == nil || !strings.Contains(err.Error(), "sbatch") {
 		t.Errorf("an ordinary job got %v", err)
 	}
+	booking := s.workflow("true", "true")
+	booking.Book, booking.Begin = true, float64(time.Now().Add(time.Hour).Unix())
+	if _, err := s.client.Submit(s.ctx, booking); err == nil || !strings.Contains(err.Error(), "cannot be booked there") {
+		t.Errorf("a booking got %v", err)
+	}
+	for _, size := range []string{"--nodes=1 --time=1", "--ntasks=1"} {
+		script := writeFile(t, "job.sh", "#!/bin/sh\n#SBATCH -M birch "+size+"\n#SBATCH hetjob\n#SBATCH -M ash "+size+"\nsrun true\n")
+		if output, err := s.tuttisSbatch(script); err == nil || !strings.Contains(string(output), "each piece has its own script") {
+			t.Errorf("a hetjob got %v: %s", err, output)
+		}
+	}
 	s.nothingLeft()
+}
+
+func (s *bridgedSite) tuttisSbatch(args ...string) ([]byte, error) {
+	cmd := exec.Command(filepath.Join(s.work, "tutti"), args...)
+	cmd.Args[0], cmd.Dir, cmd.Env = "sbatch", s.work, []string{"TUTTI_CREDENTIAL=" + s.Folder.Credential()}
+	return cmd.CombinedOutput()
 }
 
 func TestBridgeIsPassedOverByAnSbatchThatNamesNoCluster(t *testing.T) {
 	s := newBridgedSite(t, true)
-	sbatch := filepath.Join(s.work, "sbatch")
-	check(t, os.Symlink("tutti", sbatch))
-	cmd := exec.Command(sbatch, "--time=1", "--wrap=echo $TUTTI_CLUSTER > where")
-	cmd.Dir, cmd.Env = s.work, []string{"TUTTI_CREDENTIAL=" + s.Folder.Credential()}
-	if output, err := cmd.CombinedOutput(); err != nil {
+	if output, err := s.tuttisSbatch("--time=1", "--wrap=echo $TUTTI_CLUSTER > where"); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
 	if where := s.read("where"); where != "birch" {

@@ -30,7 +30,7 @@ func checkBooking(s *site.Site, spec *tuttiv1.JobSpec) error {
 	}
 	for _, piece := range spec.Pieces {
 		if c := s.Cluster(piece.Cluster); c != nil && c.Slurm != nil {
-			return fmt.Errorf("%s keeps its own Slurm, so a start cannot be booked there", c.Name)
+			return fmt.Errorf("%s keeps its own Slurm, so a start cannot be booked there: ask its admin for a reservation, or submit with a begin time and no booking", c.Name)
 		}
 	}
 	return nil

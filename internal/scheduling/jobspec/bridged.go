@@ -10,18 +10,16 @@ import (
 // suitsBridge takes the place of Fits for a cluster that keeps its own Slurm. Only its bridge
 // knows its nodes, and checks them with [FitOn].
 func suitsBridge(c *site.Cluster, pieces int, hetjob bool) error {
-	switch {
-	case pieces == 1:
+	if pieces == 1 || hetjob {
 		return OnlyWorkflows(c)
-	case hetjob:
-		return fmt.Errorf("%s keeps its own Slurm, whose srun cannot reach a hetjob's other pieces: give each piece its own script, in a workflow file", c.Name)
 	}
 	return nil
 }
 
-// OnlyWorkflows is the refusal of an ordinary job on a cluster that keeps its own Slurm.
+// OnlyWorkflows is the refusal of an ordinary job or a hetjob on a cluster that keeps its own Slurm.
+// That Slurm's srun could not reach a hetjob's other pieces.
 func OnlyWorkflows(c *site.Cluster) error {
-	return fmt.Errorf("%s keeps its own Slurm: give an ordinary job to that Slurm's sbatch", c.Name)
+	return fmt.Errorf("%s keeps its own Slurm: give an ordinary job or a hetjob to that Slurm's sbatch, or span clusters with a workflow file, in which each piece has its own script", c.Name)
 }
 
 // FitOn refuses pieces that could not all run at once on an idle cluster.
