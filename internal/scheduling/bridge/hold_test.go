@@ -52,6 +52,19 @@ func TestHoldGoesIfItDelaysAHigherJob(t *testing.T) {
 	}
 }
 
+func TestHoldGoesIfAHigherJobTurnsOutToNeedItsNodes(t *testing.T) {
+	r := newRig(t, running(1, 600, 0, 1, 2, 3), pending(3, 1, 3600, 0))
+	r.commit(partOf(1000, 3), 675)
+	r.wantDone("reserve 1000-1-1 n[1-3] from 600")
+	r.slurm.job(1).Nodes = []int32{1, 2, 3}
+	*r.slurm.job(3) = pending(3, 1, 3600, 780, 3)
+	r.slurm.job(3).Named = true
+	r.until(2)
+	if report := r.report(); report.Phase != wire.Phase_PHASE_ENDED || !strings.Contains(report.Reason, "job 3") {
+		t.Fatalf("the report is %v", report)
+	}
+}
+
 func TestHoldStaysIfAHigherJobIsDelayedByAnother(t *testing.T) {
 	r := newRig(t, running(1, 600, 0, 1, 2, 3), pending(3, 2, 3600, 600, 0, 1))
 	r.commit(partOf(1000, 2), 675)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
 )
 
 // inspect compares a hold that has not had go with a new scan.
@@ -111,14 +112,23 @@ func (b *book) delayedBy(h *hold, r *reservation) uint64 {
 		h.save()
 		return 0
 	}
-	due := make(map[uint64]core.Time, len(r.Higher))
+	before := make(map[uint64]*rows.BridgeHold_Higher, len(r.Higher))
 	for _, j := range slices.Backward(r.Higher) {
-		due[j.Job] = core.Time(j.Start).Add(planGrain)
+		before[j.Job] = j
 	}
 	for place, w := range v.queue {
-		by, higher := due[w.ID]
-		delete(due, w.ID)
-		if higher && w.Nodes != nil && w.Start > by && v.earliestFor(b.board(h.id.Job), place) <= by && v.earliestFor(b.board(0), place) > by {
+		was := before[w.ID]
+		delete(before, w.ID)
+		due := core.Time(was.GetStart())
+		if was == nil || w.Nodes == nil || w.Start <= due.Add(planGrain) {
+			continue
+		}
+		without := v.earliestFor(b.board(h.id.Job), place)
+		if was.Guessed && (w.Named || len(v.needsOf(w.Job)[0].Classes) < len(v.Classes)) {
+			// The guess was that any nodes would do, so it could never have started then.
+			due = max(due, min(without, w.Start))
+		}
+		if by := due.Add(planGrain); w.Start > by && without <= by && v.earliestFor(b.board(0), place) > by {
 			return w.ID
 		}
 	}
@@ -130,5 +140,11 @@ func (v *view) earliestFor(b *board, place int) core.Time {
 	for _, w := range v.queue[:place] {
 		b.take(w.nodes, w.expected(b.now))
 	}
-	return b.earliest(v.needsOf(v.queue[place].Job), v.queue[place].Limit)
+	j := v.queue[place].Job
+	for n := range int32(len(v.Nodes)) {
+		if j.Named && !slices.Contains(j.Nodes, n) {
+			b.take([]int32{n}, span{0, core.Never})
+		}
+	}
+	return b.earliest(v.needsOf(j), j.Limit)
 }

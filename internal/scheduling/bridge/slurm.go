@@ -103,6 +103,8 @@ type Job struct {
 	// Start and Nodes are backfill's plan for a pending job, if it has one.
 	Start, End core.Time
 	Nodes      []int32
+	// Named is set if a pending job asks for nodes, or rules some out, by their names.
+	Named bool
 	// Reason is Slurm's word for why the job waits or ended.
 	Reason string
 	// Verdict is set if Slurm itself ended the job, and otherwise ExitCode is the job's.

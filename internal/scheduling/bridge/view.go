@@ -115,7 +115,7 @@ func (v *view) completePlan() {
 			needs := v.needsOf(w.Job)
 			if start := b.earliest(needs, w.Limit); start == core.Never {
 				w.start, w.nodes = 0, nil
-			} else if !sound || start.Add(v.Cycle) < w.start {
+			} else if !sound || !w.Named && start.Add(v.Cycle) < w.start {
 				w.start, w.nodes = start, b.choose(needs, w.from(start))[0]
 			}
 		case w.nodes == nil:

@@ -18,7 +18,7 @@ import (
 
 var jobFields = []string{
 	"JobID", "ArrayTaskID", "State", "PriorityLong", "SubmitTime", "StartTime", "EndTime", "TimeLimit", "NumNodes",
-	"NodeList", "SchedNodes", "Partition", "exit_code", "UserName", "Reason", "Name", "Comment",
+	"NodeList", "SchedNodes", "Partition", "exit_code", "UserName", "Reason", "Name", "Comment", "ReqNodes", "ExcNodes",
 }
 
 // forEver is what Slurm plans for a job that has no limit.
@@ -82,6 +82,7 @@ func (c *Client) readJob(r record, partition string, places map[string]int32) (j
 func isReceipt(label string) bool { return strings.HasSuffix(label, pilot.ReceiptSuffix) }
 
 func readPending(r record, j *bridge.Job, places map[string]int32) {
+	j.Named = r.text("ReqNodes")+r.text("ExcNodes") != ""
 	if j.Start != 0 {
 		j.Nodes = r.nodes("SchedNodes", places)
 	}

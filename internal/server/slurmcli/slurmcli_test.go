@@ -90,13 +90,14 @@ func TestScanReadsWhatSlurmPrints(t *testing.T) {
 n1¦idle~¦32¦1024¦0¦(null)¦(null)¦none¦
 n2¦idle*¦32¦1024¦0¦(null)¦(null)¦Not responding¦
 n3¦draining¦32¦1024¦0¦(null)¦(null)¦bad | disk¦`, `1¦N/A¦RUNNING¦9¦100¦110¦710¦10:00¦2¦n[1,3]¦(null)¦batch¦0¦ann¦None¦x
-2|N/A|RUNNING|OURS-1000-1-1-0¦
-3¦4-9:2%2¦PENDING¦8¦100¦710¦N/A¦1-02:00:00¦1¦¦g1¦batch,long¦0¦bob¦Resources¦array¦
-4¦N/A¦PENDING¦7¦100¦N/A¦N/A¦UNLIMITED¦1¦¦(null)¦batch¦0¦bob¦Dependency¦later¦
-5¦N/A¦PENDING¦7¦100¦N/A¦N/A¦5:00¦1¦¦(null)¦other¦0¦bob¦Priority¦elsewhere¦
-6¦N/A¦FAILED¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦768¦ann¦NonZeroExitCode¦OURS-1000-1-1-0¦
-7¦N/A¦NODE_FAIL¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦9¦ann¦NodeDown¦OURS-2000-1-1-0¦
-8¦N/A¦COMPLETED¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦0¦ann¦None¦OURS-$(id)¦`,
+2|N/A|RUNNING|OURS-1000-1-1-0¦(null)¦¦¦
+3¦4-9:2%2¦PENDING¦8¦100¦710¦N/A¦1-02:00:00¦1¦¦g1¦batch,long¦0¦bob¦Resources¦array¦(null)¦g1¦¦
+4¦N/A¦PENDING¦7¦100¦N/A¦N/A¦UNLIMITED¦1¦¦(null)¦batch¦0¦bob¦Dependency¦later¦(null)¦¦¦
+5¦N/A¦PENDING¦7¦100¦N/A¦N/A¦5:00¦1¦¦(null)¦other¦0¦bob¦Priority¦elsewhere¦(null)¦¦¦
+6¦N/A¦FAILED¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦768¦ann¦NonZeroExitCode¦OURS-1000-1-1-0¦(null)¦¦¦
+7¦N/A¦NODE_FAIL¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦9¦ann¦NodeDown¦OURS-2000-1-1-0¦(null)¦¦¦
+8¦N/A¦COMPLETED¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦0¦ann¦None¦OURS-$(id)¦(null)¦¦¦
+9¦N/A¦PENDING¦0¦100¦N/A¦N/A¦1:00¦1¦¦(null)¦batch¦0:0¦ann¦JobHeldUser¦OURS-3000-1-1-0-end¦{"share":{"exitCode":4}}¦¦¦`,
 		`ReservationName=OURS-1000-1-1 StartTime=100 EndTime=200 Nodes=n1 Flags=SPEC_NODES,PURGE_COMP=00:00:05
 ReservationName=weekly StartTime=300 EndTime=400 Nodes=g1,x7 Flags=MAINT,WEEKLY
 ReservationName=licences StartTime=300 EndTime=400 Nodes=(null) Flags=ANY_NODES`).Scan()
@@ -110,6 +111,9 @@ ReservationName=licences StartTime=300 EndTime=400 Nodes=(null) Flags=ANY_NODES`
 	for _, j := range s.Jobs {
 		state := []string{bridge.Deferred: "deferred", bridge.Queued: "queued", bridge.Running: "running", bridge.Over: "over"}[j.State]
 		lines = append(lines, fmt.Sprintf("%d %q: %s, %d of %v on %v; %d, %d", j.ID, j.Label, state, j.Count, j.Limit, j.Nodes, j.Verdict, j.ExitCode))
+		if j.Named || j.Receipt != nil {
+			lines = append(lines, fmt.Sprintf("  names nodes: %v; tells of code %d", j.Named, j.Receipt.GetShare().GetExitCode()))
+		}
 	}
 	for _, r := range s.Reservations {
 		lines = append(lines, fmt.Sprintf("%q: %v from %g", r.Label, r.Nodes, r.From.Seconds()))
@@ -120,13 +124,24 @@ n2: 32 CPUs, 1G memory; down true, drained ""
 n3: 32 CPUs, 1G memory; down false, drained "bad | disk"
 1 "": running, 1 of 10m0s on [1 3]; 0, 0
 3 "": queued, 3 of 26h0m0s on [0]; 0, 0
+  names nodes: true; tells of code 0
 4 "": deferred, 1 of 8760h0m0s on []; 0, 0
 6 "1000-1-1-0": over, 1 of 5m0s on []; 0, 3
 7 "2000-1-1-0": over, 1 of 5m0s on []; 5, 137
+9 "3000-1-1-0-end": deferred, 1 of 1m0s on []; 0, 0
+  names nodes: false; tells of code 4
 "1000-1-1": [1] from 100
 "": [0] from 300
 "": [0] from 605100`
 	if got := strings.Join(lines, "\n"); got != want {
 		t.Errorf("the scan has\n%s\nwant\n%s", got, want)
+	}
+}
+
+func TestExitCodeIsReadAsEachVersionPrintsIt(t *testing.T) {
+	for text, want := range map[string]int32{"0": 0, "1792": 7, "9": 137, "0:0": 0, "7:0": 7, "255:0": 255, "0:9": 137} {
+		if got := (record{"exit_code": text}).exitCode(); got != want {
+			t.Errorf("%q is read as %d, want %d", text, got, want)
+		}
 	}
 }
