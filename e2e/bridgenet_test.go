@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -50,7 +51,7 @@ func newNetwork(t *testing.T) *network {
 
 // ip runs some of that program's commands, at the switch or on the host that enter leads to.
 func ip(enter []string, commands ...string) error {
-	words := append(enter[:len(enter):len(enter)], "ip", "-batch", "-")
+	words := slices.Concat(enter, []string{"ip", "-batch", "-"})
 	cmd := exec.Command(words[0], words[1:]...)
 	cmd.Stdin = strings.NewReader(strings.Join(commands, "\n"))
 	if output, err := cmd.CombinedOutput(); err != nil {

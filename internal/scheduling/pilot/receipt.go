@@ -26,8 +26,9 @@ type Filing uint8
 const (
 	// NoAnswer means that the controller is out of reach.
 	NoAnswer Filing = iota
-	// Made and Found mean that Slurm has the receipt.
+	// Made means that Slurm has just taken the receipt.
 	Made
+	// Found means that it had it already.
 	Found
 	// Taken means that it has been cancelled, as the bridge does once it has read it.
 	Taken
