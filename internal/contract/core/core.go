@@ -102,9 +102,9 @@ type SchedulerEnv interface {
 	WhenSaved(done func())
 	// Reply answers a call, once. Errors are Connect errors with a code.
 	Reply(call *Call, response proto.Message, err error)
-	// ReplyAtOnce is Reply with no wait for the disk. The response must rest only on
+	// ReplyAtOnce is ReplyLater with no wait for the disk. The response must rest only on
 	// changes that were made after the call came, and are known to be saved.
-	ReplyAtOnce(call *Call, response proto.Message)
+	ReplyAtOnce(call *Call, build func() proto.Message)
 	// ReplyLater is Reply for a large response. The host calls build on any
 	// goroutine, so it may read only data that never changes.
 	ReplyLater(call *Call, build func() proto.Message)
@@ -136,6 +136,8 @@ type Call struct {
 	Admin bool
 	// Request is a tuttiv1 request. A batch arrives as separate submissions.
 	Request proto.Message
+	// Prepared belongs to package jobspec, which keeps there what a driver has had it work out off the loop.
+	Prepared any
 	// Done belongs to the driver, and must not block. The host calls it once.
 	// Build, if there is no error, gives the response on any goroutine.
 	Done func(build func() proto.Message, err error)

@@ -161,7 +161,7 @@ func (e *Env) Reply(call *core.Call, response proto.Message, err error) {
 }
 
 // ReplyAtOnce implements core.SchedulerEnv.
-func (e *Env) ReplyAtOnce(call *core.Call, response proto.Message) { e.Reply(call, response, nil) }
+func (e *Env) ReplyAtOnce(call *core.Call, build func() proto.Message) { call.Done(build, nil) }
 
 // ReplyLater implements core.SchedulerEnv.
 func (e *Env) ReplyLater(call *core.Call, build func() proto.Message) { call.Done(build, nil) }

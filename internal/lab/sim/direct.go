@@ -172,7 +172,7 @@ func (h *host) Reply(call *core.Call, response proto.Message, err error) {
 	call.Done(func() proto.Message { return response }, err)
 }
 
-func (h *host) ReplyAtOnce(call *core.Call, response proto.Message) { h.Reply(call, response, nil) }
+func (h *host) ReplyAtOnce(call *core.Call, build func() proto.Message) { call.Done(build, nil) }
 
 func (h *host) ReplyLater(call *core.Call, build func() proto.Message) { call.Done(build, nil) }
 

@@ -121,8 +121,8 @@ func (h *host) Reply(call *core.Call, response proto.Message, err error) {
 }
 
 // ReplyAtOnce implements core.SchedulerEnv.
-func (h *host) ReplyAtOnce(call *core.Call, response proto.Message) {
-	h.outputs.give(replyOf(call, response, nil))
+func (h *host) ReplyAtOnce(call *core.Call, build func() proto.Message) {
+	h.outputs.give(reply{call: call, build: build})
 }
 
 // ReplyLater implements core.SchedulerEnv.

@@ -115,7 +115,7 @@ func TestALongQueueAnswersBeforeItIsPlanned(t *testing.T) {
 	r.submit(spec("busy", 16, 100, 100))
 	var last uint64
 	for range longQueue {
-		last, _ = r.lobby.Submit(&core.Call{Admin: true}, spec("busy", 16, 100, 100))
+		last, _ = r.lobby.Submit(&core.Call{Admin: true, Request: &tuttiv1.SubmitRequest{Spec: spec("busy", 16, 100, 100)}})
 	}
 	first := call[*tuttiv1.GetResponse](r, &tuttiv1.GetRequest{Id: last}).Job.Summary
 	if !strings.HasPrefix(first.Reason, "about ") || first.Start < zero.Seconds()+100*longQueue {

@@ -19,7 +19,7 @@ func (c *Child) Serve(call *core.Call) {
 	var err error
 	switch request := call.Request.(type) {
 	case *tuttiv1.SubmitRequest:
-		err = c.serveSubmit(call, request.Spec)
+		err = c.serveSubmit(call)
 	case *tuttiv1.PlanRequest:
 		err = c.servePlan(call, request.Spec)
 	case *tuttiv1.GetRequest:
@@ -59,8 +59,8 @@ func (c *Child) Serve(call *core.Call) {
 	}
 }
 
-func (c *Child) serveSubmit(call *core.Call, spec *tuttiv1.JobSpec) error {
-	id, err := c.lobby.Submit(call, spec)
+func (c *Child) serveSubmit(call *core.Call) error {
+	id, err := c.lobby.Submit(call)
 	if a := c.forecaster.unanswered(id); a != nil {
 		// The batch's pass will show whether it waits.
 		a.call, a.summary = call, c.summaryOf(id)

@@ -68,7 +68,7 @@ func TestAnAlternativeInheritsWhatItLacks(t *testing.T) {
 }
 
 func TestAKeyCoversTheChoices(t *testing.T) {
-	first := digested(withChoice(), 0)
+	first := digested(withChoice())
 	for want, change := range map[string]func(*tuttiv1.Piece){
 		"":                   func(o *tuttiv1.Piece) { o.Script.Env = append(o.Script.Env, "SHLVL=3") },
 		"environment":        func(o *tuttiv1.Piece) { o.Script.Env[1] = "C=3" },
@@ -76,7 +76,7 @@ func TestAKeyCoversTheChoices(t *testing.T) {
 	} {
 		spec := withChoice()
 		change(spec.Pieces[0].Or[0])
-		if got := difference(first, spec, 0); got != want {
+		if got := difference(first, digested(spec), spec); got != want {
 			t.Errorf("the difference is %q, want %q", got, want)
 		}
 	}

@@ -13,7 +13,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/site"
 )
@@ -31,7 +30,7 @@ var incidental = []string{
 
 // digested returns what a key remembers of its job. It covers every field but those that
 // only describe the job, so a field that is added later is covered too.
-func digested(spec *tuttiv1.JobSpec, now core.Time) *rows.UsedKey {
+func digested(spec *tuttiv1.JobSpec) *rows.UsedKey {
 	var environments []byte
 	settings := proto.CloneOf(spec)
 	settings.Key, settings.Comment, settings.Begin = "", "", 0
@@ -43,11 +42,7 @@ func digested(spec *tuttiv1.JobSpec, now core.Time) *rows.UsedKey {
 		}
 	}
 	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(settings) // the spec has been checked
-	used := &rows.UsedKey{Settings: digest(encoded), Environment: digest(environments)}
-	if spec.Begin != 0 {
-		used.Begin, used.At = spec.Begin, now.Seconds()
-	}
-	return used
+	return &rows.UsedKey{Settings: digest(encoded), Environment: digest(environments)}
 }
 
 // appendEnvironment adds each variable's last entry, in order of name.
@@ -71,8 +66,8 @@ func digest(data []byte) uint64 {
 }
 
 // difference names what sets a spec apart from the job that its key made, or returns "".
-func difference(first *rows.UsedKey, spec *tuttiv1.JobSpec, now core.Time) string {
-	switch again := digested(spec, now); {
+func difference(first, again *rows.UsedKey, spec *tuttiv1.JobSpec) string {
+	switch {
 	case first.Digest != 0 && first.Digest == format3Digest(spec) && !HasChoice(spec.Pieces) && !spec.Book:
 	case first.Settings != again.Settings:
 		return "script or settings"

@@ -14,27 +14,36 @@ import (
 // keyTable is the archive of used keys, in the parent and in every child.
 const keyTable = 'K'
 
-// Once returns the job that a checked spec's key has made, and calls create if
+// Once returns the job that the submission's key has made, and calls create if
 // there is none, unless a new job would meet a refusal.
-func Once(env core.SchedulerEnv, spec *tuttiv1.JobSpec, refusal error, create func(*tuttiv1.JobSpec) uint64) (uint64, error) {
-	key, used := core.TextKey(keyTable, spec.User, spec.Key), &rows.UsedKey{}
+func (s *Submission) Once(env core.SchedulerEnv, refusal error, create func(*tuttiv1.JobSpec) uint64) (uint64, error) {
+	spec, used := s.Spec, &rows.UsedKey{}
 	switch {
-	case spec.Key != "" && env.Get(key, used):
+	case spec.Key != "" && env.Get(s.row, used):
 	case refusal != nil:
 		return 0, refusal
 	case spec.Key == "":
 		return create(spec), nil
 	default:
-		used = digested(spec, env.Now())
+		used = s.usedAt(env.Now())
 		used.Job = create(spec)
-		env.Put(key, used)
+		env.Put(s.row, used)
 		return used.Job, nil
 	}
-	if what := difference(used, spec, env.Now()); what != "" {
+	if what := difference(used, s.usedAt(env.Now()), spec); what != "" {
 		return 0, connect.Errorf(connect.CodeInvalidArgument,
 			"the key %q belongs to job %d, which is a different job: it differs in its %s; nothing was submitted", spec.Key, used.Job, what)
 	}
 	return used.Job, nil
+}
+
+// usedAt returns what the key would remember if it made a job now.
+func (s *Submission) usedAt(now core.Time) *rows.UsedKey {
+	used := &rows.UsedKey{Settings: s.digests.Settings, Environment: s.digests.Environment}
+	if s.Spec.Begin != 0 {
+		used.Begin, used.At = s.Spec.Begin, now.Seconds()
+	}
+	return used
 }
 
 // ChangeOnce calls change, unless the caller has sent an equal request with this key

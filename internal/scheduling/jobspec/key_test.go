@@ -29,13 +29,13 @@ func again(t *testing.T, later time.Duration, change func(*spec)) error {
 	t.Helper()
 	env, made := coretest.NewEnv(core.TimeOf(keyedAt)), uint64(0)
 	create := func(*spec) uint64 { made++; return made }
-	if _, err := Once(env, keyedJob(), nil, create); err != nil {
+	if _, err := newSubmission(keyedJob()).Once(env, nil, create); err != nil {
 		t.Fatal(err)
 	}
 	env.Time = env.Time.Add(later)
 	second := keyedJob()
 	change(second)
-	id, err := Once(env, second, nil, create)
+	id, err := newSubmission(second).Once(env, nil, create)
 	if made != 1 || err == nil && id != 1 {
 		t.Errorf("the key made %d jobs, and then named job %d", made, id)
 	}
@@ -130,8 +130,8 @@ func TestStoredKeysKeepTheirMeaning(t *testing.T) {
 		env, other := coretest.NewEnv(core.TimeOf(keyedAt)), keyedJob()
 		env.Put(core.TextKey(keyTable, "ann", "k"), used)
 		other.Limit++
-		id, err := Once(env, keyedJob(), nil, nil)
-		if _, refusal := Once(env, other, nil, nil); id != 1001 || err != nil || refusal == nil {
+		id, err := newSubmission(keyedJob()).Once(env, nil, nil)
+		if _, refusal := newSubmission(other).Once(env, nil, nil); id != 1001 || err != nil || refusal == nil {
 			t.Errorf("%s: a retry got %d, %v, and another job %v", name, id, err, refusal)
 		}
 	}

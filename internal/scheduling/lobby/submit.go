@@ -10,10 +10,15 @@ import (
 	"tutti/internal/scheduling/jobspec"
 )
 
-// Submit saves a spec as a job or an array, unless its key has made one already, and
+// Submit saves a SubmitRequest's spec as a job or an array, unless its key has made one already, and
 // returns the id. With no id and no error, the lobby has taken the call over. The answer
 // must wait while the id is Busy.
-func (l *Lobby) Submit(call *core.Call, spec *tuttiv1.JobSpec) (uint64, error) {
+func (l *Lobby) Submit(call *core.Call) (uint64, error) {
+	submission, err := jobspec.Prepare(l.site, l.group, call)
+	if err != nil {
+		return 0, err
+	}
+	spec := submission.Spec
 	if ok, err := l.vet(call, spec); !ok {
 		return 0, err
 	}
@@ -21,7 +26,7 @@ func (l *Lobby) Submit(call *core.Call, spec *tuttiv1.JobSpec) (uint64, error) {
 		l.timers.Set(&timers.Timer{}, l.env.Now().Add(wait), func() { l.host.Serve(call) })
 		return 0, nil
 	}
-	return jobspec.Once(l.env, spec, l.refusal(spec), l.create)
+	return submission.Once(l.env, l.refusal(spec), l.create)
 }
 
 // numberWait returns how long it is until a checked spec's ids may be given out.
@@ -37,6 +42,9 @@ func (l *Lobby) numberWait(spec *tuttiv1.JobSpec) time.Duration {
 // Plan checks a spec as Submit would, and reports whether it would join the queue at
 // once. If not, and there is no error, the lobby has taken the call over.
 func (l *Lobby) Plan(call *core.Call, spec *tuttiv1.JobSpec) (queues bool, err error) {
+	if err := jobspec.Check(l.site, l.group, spec, call.User, call.Admin); err != nil {
+		return false, err
+	}
 	if ok, err := l.vet(call, spec); !ok {
 		return false, err
 	}

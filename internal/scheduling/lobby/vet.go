@@ -9,7 +9,6 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
-	"tutti/internal/scheduling/jobspec"
 )
 
 const (
@@ -25,13 +24,10 @@ type probe struct {
 	timer timers.Timer
 }
 
-// vet reports whether a spec is sound, and every job that it depends on is known to
+// vet reports whether every job that a checked spec depends on is known to
 // exist. If it has to ask another scheduler, it takes the call over: it refuses it,
 // or has the host serve it again once that scheduler has answered.
 func (l *Lobby) vet(call *core.Call, spec *tuttiv1.JobSpec) (ok bool, err error) {
-	if err := jobspec.Check(l.site, l.group, spec, call.User, call.Admin); err != nil {
-		return false, err
-	}
 	for _, d := range spec.After {
 		switch owner := core.GroupOf(d.Job); {
 		case d.Job < core.MaxGroups, l.site.GroupName(owner) == "", owner == l.group && d.Job > l.host.LastID():

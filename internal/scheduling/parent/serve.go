@@ -17,7 +17,7 @@ func (p *Parent) Serve(call *core.Call) {
 	var err error
 	switch request := call.Request.(type) {
 	case *tuttiv1.SubmitRequest:
-		err = p.submit(call, request.Spec)
+		err = p.submit(call)
 	case *tuttiv1.CancelRequest:
 		err = p.cancel(call, request.Id)
 	case *tuttiv1.UpdateRequest:

@@ -39,8 +39,8 @@ func (s *submitters) estimated(o outlook) {
 	}
 }
 
-func (p *Parent) submit(call *core.Call, spec *tuttiv1.JobSpec) error {
-	id, err := p.lobby.Submit(call, spec)
+func (p *Parent) submit(call *core.Call) error {
+	id, err := p.lobby.Submit(call)
 	if id == 0 {
 		return err
 	}
@@ -73,7 +73,8 @@ func (p *Parent) answerSubmitters(w *workflow) {
 	if len(s.calls) == 0 || p.awaitsNews(w) {
 		return
 	}
-	summary, l := w.outlookOr(s.outlook).shownWith(p.explained(w)), closedLink(w.parts)
+	summary, o, l := p.explained(w), w.outlookOr(s.outlook), closedLink(w.parts)
+	response := func() proto.Message { return &tuttiv1.SubmitResponse{Job: o.shownWith(summary)} }
 	// A retry is a query too. Only a cluster knows whether a piece has started or ended.
 	// An earlier leader may have told of a promise that it did not live to save.
 	begun := summary.State != tuttiv1.State_STATE_WAITING || w.decided() && receipt == settled
@@ -91,9 +92,9 @@ func (p *Parent) answerSubmitters(w *workflow) {
 			// A promise's decision is saved, and a new leader would find the children's holds
 			// in their inventories. Quotes are weighed only once the submission is saved, and the estimate
 			// binds nobody. A booking outlives its holds, so its acceptance must be saved first.
-			p.env.ReplyAtOnce(call, &tuttiv1.SubmitResponse{Job: summary})
+			p.env.ReplyAtOnce(call, response)
 		default:
-			p.env.Reply(call, &tuttiv1.SubmitResponse{Job: summary}, nil)
+			p.env.ReplyLater(call, response)
 		}
 	}
 	*s = submitters{}

@@ -41,7 +41,7 @@ func (d *daemon) runReplica(ctx context.Context) error {
 		return err
 	}
 	d.log.Info("listening", "address", listener.Addr())
-	api := gateway.New(d.credential, &d.Site.Policy, d.log, d.inbox.wake)
+	api := gateway.New(d.credential, d.Site, d.log, d.inbox.wake)
 	d.monitor = d.newMonitor(api)
 	api.Admin("POST "+endpoint.RevocationsPath, d.serveRevocations)
 	api.Admin("GET "+endpoint.BackupPath, d.serveBackup)

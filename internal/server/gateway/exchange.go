@@ -9,8 +9,10 @@ import (
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/endpoint"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/server/admit"
 )
 
@@ -50,6 +52,9 @@ func (g *Gateway) exchange(ctx context.Context, l *lane, owner string, requests 
 			}
 		}
 		calls[i] = &core.Call{User: v.caller.User, Admin: v.caller.Admin, Request: request, Done: done}
+		if _, submits := request.(*tuttiv1.SubmitRequest); submits {
+			_, _ = jobspec.Prepare(g.site, g.credential.Addr.Group, calls[i]) // A refusal is the leader's to give.
+		}
 	}
 	l.Add(&admit.Request{Context: ctx, User: user, Calls: calls, Shed: func() { served <- false }})
 	select {

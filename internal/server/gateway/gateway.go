@@ -37,7 +37,7 @@ const (
 // ServerTLS of its credential.
 type Gateway struct {
 	credential *pki.Credential
-	policy     *site.Policy
+	site       *site.Site
 	log        *slog.Logger
 	lanes      lanes
 	rates      admit.Rates
@@ -57,10 +57,10 @@ type Gateway struct {
 
 // New returns the gateway of the replica whose credential is given. It calls
 // wake, which must not block, whenever Take may have calls to give.
-func New(credential *pki.Credential, policy *site.Policy, log *slog.Logger, wake func()) *Gateway {
+func New(credential *pki.Credential, s *site.Site, log *slog.Logger, wake func()) *Gateway {
 	g := &Gateway{
 		credential: credential,
-		policy:     policy,
+		site:       s,
 		log:        log,
 		metrics:    newMetrics(),
 		monitored:  map[string]bool{},
@@ -145,7 +145,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // serveHere serves a request that is not passed on. Only a leader counts calls.
 func (g *Gateway) serveHere(w http.ResponseWriter, r *http.Request, caller pki.Identity) {
 	if latency := g.metrics.byPath[r.URL.Path]; latency != nil && int(g.leader.Load()) == g.credential.Addr.Replica {
-		if limit := g.policy.MaxRate(caller.User, caller.Admin); limit > 0 && !g.rates.Allow(caller.User, limit) {
+		if limit := g.site.Policy.MaxRate(caller.User, caller.Admin); limit > 0 && !g.rates.Allow(caller.User, limit) {
 			g.putOff(w, r, byRate, tooFast(caller.User, limit))
 			return
 		}

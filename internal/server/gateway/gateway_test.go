@@ -35,8 +35,8 @@ func must[T any](value T, err error) T {
 }
 
 var (
-	quiet  = slog.New(slog.DiscardHandler)
-	policy = must(site.Parse("site.toml", []byte(site.HarrowgateTOML+"[policy.users]\nslow = { max_rate = 2 }"))).Policy
+	quiet      = slog.New(slog.DiscardHandler)
+	harrowgate = must(site.Parse("site.toml", []byte(site.HarrowgateTOML+"[policy.users]\nslow = { max_rate = 2 }")))
 )
 
 // A group is the two gateways of a parent, whose replica 1 leads.
@@ -57,7 +57,7 @@ func newGroup(t *testing.T, serve func(*core.Call)) *group {
 	follow := func(call *core.Call) { call.Done(nil, &core.NotLeaderError{Leader: 1, Unseen: true}) }
 	for i, serve := range []func(*core.Call){serve, follow} {
 		credential, wake := g.process(core.Addr{Replica: i + 1}), make(chan struct{}, 1)
-		api := gateway.New(credential, &policy, quiet, func() {
+		api := gateway.New(credential, harrowgate, quiet, func() {
 			select {
 			case wake <- struct{}{}:
 			default:
@@ -263,7 +263,7 @@ func TestCredentialExpiresOnAnOpenConnection(t *testing.T) {
 	request.TLS.PeerCertificates = append(request.TLS.PeerCertificates, expired)
 	request.TLS.VerifiedChains = append(request.TLS.VerifiedChains, request.TLS.PeerCertificates)
 	response := httptest.NewRecorder()
-	gateway.New(g.process(core.Addr{Replica: 1}), &policy, quiet, func() {}).ServeHTTP(response, request)
+	gateway.New(g.process(core.Addr{Replica: 1}), harrowgate, quiet, func() {}).ServeHTTP(response, request)
 	if response.Code != http.StatusUnauthorized {
 		t.Errorf("got %d %s", response.Code, response.Body)
 	}
