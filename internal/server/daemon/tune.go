@@ -16,6 +16,9 @@ var heapFloor []byte //nolint:unused // It only has to exist.
 // heapGrowth is the garbage, as a percentage of the live heap, that starts a collection.
 const heapGrowth = 40
 
+// parentThreads leaves the parent's loop a thread at its highest rate, when HTTP/2 and the collector take eight.
+const parentThreads = 16
+
 // Tune fits the Go runtime to a process that may share its machine with hundreds
 // of others, whose idle threads would spin against each other. It leaves alone
 // what GOMAXPROCS and GOGC set. It comes before the site file is read, while the
@@ -37,6 +40,10 @@ func Tune(agent bool) {
 // Pace follows Tune, once it is known what the process is.
 func Pace(s *site.Site, addr core.Addr) {
 	cluster := s.Group(addr.Group)
+	if os.Getenv("GOMAXPROCS") == "" && cluster == nil {
+		runtime.SetDefaultGOMAXPROCS()
+		runtime.GOMAXPROCS(min(parentThreads, runtime.GOMAXPROCS(0)))
+	}
 	if os.Getenv("GOGC") == "" && addr.Agent == 0 && (cluster == nil || cluster.Relayed()) {
 		go paceCollector()
 	}
