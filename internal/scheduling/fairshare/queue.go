@@ -106,7 +106,9 @@ func (t *Tree[T]) TopPriority() int32 {
 
 func (n *Node[T]) addQueued(cost int64) {
 	for ; n != nil; n = n.parent {
-		n.queued += cost
+		if n.queued += cost; n.parent != nil && n.slot != noSlot {
+			n.parent.active[n.slot].queued = float64(n.queued)
+		}
 	}
 }
 
@@ -118,9 +120,10 @@ func (item *Item[T]) WorkAhead() float64 {
 	ahead := float64(member.queue.costBefore(item))
 	for n := member; n.parent != nil; n = n.parent {
 		standing := (n.usage() + ahead) / n.weight
-		for _, sibling := range n.parent.active {
-			if gap := standing - sibling.standing; gap > 0 && sibling.node != n {
-				ahead += min(gap*sibling.node.weight, float64(sibling.node.queued))
+		for i := range n.parent.active {
+			sibling := &n.parent.active[i]
+			if work := (standing - sibling.standing) * sibling.weight; work > 0 && i != n.slot {
+				ahead += min(work, sibling.queued)
 			}
 		}
 	}

@@ -38,6 +38,8 @@ type contenders[T any] []contender[T]
 type contender[T any] struct {
 	rank
 	node *Node[T]
+	// These two are the node's. WorkAhead reads every contender's, and so follows no pointer.
+	weight, queued float64
 }
 
 func (h contenders[T]) Len() int           { return len(h) }
@@ -51,7 +53,7 @@ func (h contenders[T]) Swap(i, j int) {
 func (h *contenders[T]) Push(node any) {
 	n, _ := node.(*Node[T])
 	n.slot = len(*h)
-	*h = append(*h, contender[T]{n.rank(), n})
+	*h = append(*h, contender[T]{n.rank(), n, n.weight, float64(n.queued)})
 }
 
 func (h *contenders[T]) Pop() any {
