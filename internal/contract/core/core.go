@@ -71,7 +71,7 @@ type Follower interface {
 	Follows(table byte) bool
 	// Unload forgets a row, if it was loaded.
 	Unload(key Key)
-	// Followed counts the jobs that those tables hold. Start may look at each.
+	// Followed counts the jobs in those tables that Start may look at.
 	Followed() int
 }
 

@@ -63,7 +63,7 @@ func New(env core.SchedulerEnv, s *site.Site, group int) *Child {
 		site:    s,
 		cluster: cluster,
 		clock:   clockCheck{env: env},
-		loaded:  loadedRows{launched: map[uint64]*job{}, dependents: map[uint64]bool{}},
+		loaded:  loadedRows{launched: map[uint64]*job{}},
 		state:   &rows.ChildState{},
 		jobs:    newJobIndex(),
 		upkeep:  upkeep{calendar: &calendar{count: len(cluster.Classes)}},

@@ -31,12 +31,11 @@ const (
 
 // loadedRows keeps the rows that make sense only once the fleet has started.
 type loadedRows struct {
-	launched   map[uint64]*job
-	dependents map[uint64]bool
-	holds      []*rows.ChildHold
-	bookings   []*wire.Part
-	usage      []*rows.ChildUsage
-	windows    []window
+	launched map[uint64]*job
+	holds    []*rows.ChildHold
+	bookings []*wire.Part
+	usage    []*rows.ChildUsage
+	windows  []window
 }
 
 // Load implements core.Scheduler.
@@ -54,13 +53,12 @@ func (c *Child) Decode(key core.Key, value []byte) func() error {
 	j := newJob(c.cluster, row)
 	return func() error {
 		c.addJob(j)
+		c.lobby.Loaded(j.ID, row.Ticket)
 		switch {
 		case j.queued():
 			c.planner.Add(&j.Entry)
 		case row.Until != 0:
 			c.loaded.launched[j.ID] = j
-		case len(row.Ticket.After) > 0:
-			c.loaded.dependents[j.ID] = true
 		}
 		return nil
 	}
@@ -79,7 +77,7 @@ func (c *Child) Unload(key core.Key) {
 			c.planner.Remove(&j.Entry)
 		}
 		delete(c.loaded.launched, j.ID)
-		delete(c.loaded.dependents, j.ID)
+		c.lobby.Unloaded(j.ID, j.row.Ticket)
 		c.jobs.remove(j)
 	}
 }
@@ -140,7 +138,7 @@ func (c *Child) Start() {
 		c.planner.RestoreBooking(part)
 	}
 	c.followLayout()
-	c.lobby.Start(slices.Sorted(maps.Keys(c.loaded.dependents)))
+	c.lobby.Start()
 	c.loaded = loadedRows{}
 	c.planner.Start()
 	c.forecaster.start()

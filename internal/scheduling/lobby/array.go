@@ -96,9 +96,9 @@ func (l *Lobby) reseat(a *array, id uint64, job Job) {
 
 // fill lets in as many tasks as the throttle allows, lowest index first. A chore puts that off until its end.
 func (l *Lobby) fill(a *array) {
-	until := a.inside + tasksPerSlice
+	until, last := a.inside+tasksPerSlice, a.next+4*tasksPerSlice
 	for ; len(a.row.After) == 0 && len(a.row.Chores) == 0 && !a.full() && a.next < int(a.row.Tasks); a.next++ {
-		if a.inside == until {
+		if a.inside == until || a.next == last {
 			l.timers.Set(&a.refill, l.env.Now().Add(endsPause), func() { l.fill(a) })
 			return
 		}

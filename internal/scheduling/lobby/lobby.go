@@ -95,6 +95,7 @@ type Lobby struct {
 	group  int
 	host   Host
 
+	census census
 	arrays map[uint64]*array
 	chores chores
 	// watches has an entry for each job, anywhere, whose end is awaited here.
@@ -112,6 +113,7 @@ type Lobby struct {
 func New(env core.SchedulerEnv, queue *timers.Queue, s *site.Site, group int, host Host) *Lobby {
 	return &Lobby{
 		env: env, timers: queue, site: s, group: group, host: host,
+		census: census{dependents: map[uint64]bool{}, inside: map[uint64]int32{}},
 		arrays: map[uint64]*array{}, watches: map[uint64]*watch{}, known: map[int]uint64{}, probes: map[uint64]*probe{},
 	}
 }
@@ -126,16 +128,11 @@ func (l *Lobby) Load(key core.Key, value []byte) error {
 	return proto.Unmarshal(value, a.row)
 }
 
-// Start follows the last Load. Dependents lists, in order, the host's jobs that
-// have unmet dependencies.
-func (l *Lobby) Start(dependents []uint64) {
+// Start follows the last Load.
+func (l *Lobby) Start() {
 	for _, id := range slices.Sorted(maps.Keys(l.arrays)) {
 		a := l.arrays[id]
-		for _, job := range l.liveTasks(a) {
-			if job.Ticket.Outside == 0 {
-				a.inside++
-			}
-		}
+		a.inside += l.census.inside[id]
 		if len(a.row.Chores) > 0 {
 			l.lineUp(a)
 		}
@@ -144,10 +141,11 @@ func (l *Lobby) Start(dependents []uint64) {
 		}
 		l.awaitAll(id, a.row.After)
 	}
-	for _, id := range dependents {
+	for _, id := range slices.Sorted(maps.Keys(l.census.dependents)) {
 		job, _ := l.host.Live(id)
-		l.awaitAll(id, job.Ticket.After)
+		l.awaitAll(id, job.Ticket.GetAfter())
 	}
+	l.census = census{}
 }
 
 // Requeued is called when an attempt that had begun is over, and the job is back in

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
@@ -46,6 +48,16 @@ func (p *Parent) remains(w *workflow) (attempt uint32, groups []int32) {
 		}
 	}
 	return w.row.Attempt, groups
+}
+
+func (p *Parent) loadDying(id uint64, value []byte) error {
+	d := &rows.ParentDying{}
+	if err := proto.Unmarshal(value, d); err != nil {
+		return err
+	}
+	p.dying[id] = d
+	p.lobby.Loaded(id, d.Ticket)
+	return nil
 }
 
 func dyingForLobby(d *rows.ParentDying) lobby.Job {

@@ -66,6 +66,7 @@ type Parent struct {
 	active, unsure map[uint64]bool
 	roll           roll
 	walks          walks
+	steps          steps
 
 	pacer     pacer
 	polls     map[uint64]*poll
@@ -114,8 +115,7 @@ func (p *Parent) Load(key core.Key, value []byte) error {
 	}
 	switch key.Table() {
 	case dyingTable:
-		p.dying[key.Number()] = &rows.ParentDying{}
-		return proto.Unmarshal(value, p.dying[key.Number()])
+		return p.loadDying(key.Number(), value)
 	case lossTable:
 		return p.loadLoss(value)
 	case counterTable:
@@ -132,12 +132,13 @@ func (p *Parent) Load(key core.Key, value []byte) error {
 func (p *Parent) Follows(table byte) bool { return table == submissionTable || table == progressTable }
 
 // Followed implements core.Follower.
-func (p *Parent) Followed() int { return len(p.live) }
+func (p *Parent) Followed() int { return len(p.active) }
 
 // Unload implements core.Follower. Progress is replaced whole by the next Load, or
 // else goes with its submission.
 func (p *Parent) Unload(key core.Key) {
 	if w := p.live[key.Number()]; w != nil && key.Table() == submissionTable {
+		p.lobby.Unloaded(w.id, w.row.GetTicket())
 		p.evict(w)
 	}
 }
@@ -165,11 +166,14 @@ func (p *Parent) loadProgress(value []byte) error {
 	if w == nil {
 		return fmt.Errorf("workflow %d has progress but no submission", row.Job)
 	}
+	p.lobby.Unloaded(w.id, w.row.GetTicket())
+	p.lobby.Loaded(w.id, row.Ticket)
 	w.row, w.offered = row, row.Reserved
 	w.applyChoice()
 	w.applyChanges()
 	w.rankAsAccepted()
 	p.show(w, core.Time(row.ShownStart), row.Reason)
+	include(p.active, w.id, w.decided() || w.spec.Book)
 	return nil
 }
 
@@ -186,82 +190,8 @@ func (p *Parent) Start() {
 			p.show(w, core.Time(w.row.ShownStart), w.row.Reason)
 		}
 	}
-	var dependents []uint64
-	for id, w := range p.live { //nolint:gocritic // sorted below
-		if w.decided() || w.spec.Book {
-			p.active[id] = true
-		} else if len(w.row.Ticket.GetAfter()) > 0 {
-			dependents = append(dependents, id)
-		}
-	}
 	for _, id := range slices.Sorted(maps.Keys(p.active)) {
 		p.wake(p.live[id])
 	}
-	slices.Sort(dependents)
-	p.lobby.Start(dependents)
-}
-
-// Advance runs what is due, and returns when more will be.
-func (p *Parent) Advance() core.Time {
-	p.timers.Run(p.env.Now())
-	p.sendAims()
-	return p.timers.Next()
-}
-
-// wake has w take a step in this batch. Workflows step in the order of waking.
-func (p *Parent) wake(w *workflow) {
-	p.wakeAt(w, p.env.Now())
-}
-
-// wakeAt has w take a step no later than at. A needless step does no harm.
-func (p *Parent) wakeAt(w *workflow, at core.Time) {
-	if !w.timer.Pending() || at < w.due {
-		w.due = at
-		p.timers.Set(&w.timer, at, func() { p.step(w) })
-	}
-}
-
-// reached reports whether at has come. If not, w is woken when it does.
-func (p *Parent) reached(w *workflow, at core.Time) bool {
-	if p.env.Now() >= at {
-		return true
-	}
-	p.wakeAt(w, at)
-	return false
-}
-
-func (p *Parent) step(w *workflow) {
-	switch w.row.Stage {
-	case rows.ParentProgress_STAGE_OPEN:
-		if why := p.lapsed(w); why != "" {
-			p.finish(w, tuttiv1.State_STATE_FAILED, why, 0)
-		} else {
-			p.stepOpen(w)
-		}
-	case rows.ParentProgress_STAGE_COMMITTED:
-		p.stepCommitted(w)
-	case rows.ParentProgress_STAGE_GO, rows.ParentProgress_STAGE_STARTED:
-		p.stepRunning(w)
-	case rows.ParentProgress_STAGE_STOPPING:
-		p.stepStopping(w)
-	}
-	// The children's reports tell of a lone piece, of one that has ended, and tell a new leader the nodes.
-	if (w.summary.State != p.shownState(w) || slices.Contains(w.summary.Nodes, "") || !w.showsEnds()) && p.live[w.id] == w {
-		p.show(w, core.Time(w.row.ShownStart), w.summary.Reason)
-	}
-	p.syncCandidates(w)
-	if !w.phase.inRound() && !w.comparing() {
-		p.freeSlot(w)
-	}
-	p.answerSubmitters(w)
-	include(p.active, w.id, (w.decided() || w.spec.Book || w.phase.inRound() || len(w.submitters.calls) > 0) && p.live[w.id] == w)
-	include(p.unsure, w.id, w.unsure() && p.live[w.id] == w)
-}
-
-func include(set map[uint64]bool, id uint64, in bool) {
-	if in {
-		set[id] = true
-	} else {
-		delete(set, id)
-	}
+	p.lobby.Start()
 }

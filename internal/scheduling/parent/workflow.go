@@ -29,6 +29,8 @@ type workflow struct {
 	// timer, if it is pending, fires the next step at due.
 	timer timers.Timer
 	due   core.Time
+	// awaitsStep is set while it is in the line of steps.
+	awaitsStep bool
 
 	phase phase
 	// round is the round of quotes and holds in progress, or nil.

@@ -1,0 +1,35 @@
+package lobby
+
+import "tutti/internal/contract/rows"
+
+// A census is what a new leader needs from the tickets of all jobs. It is kept as their rows are
+// loaded, so that Start need not look at a million of them.
+type census struct {
+	// dependents are the jobs that have unmet dependencies.
+	dependents map[uint64]bool
+	// inside counts each array's tasks that have been let in.
+	inside map[uint64]int32
+}
+
+// Loaded is called, before Start, with the ticket of each live job. That may be nil.
+func (l *Lobby) Loaded(id uint64, t *rows.Ticket) {
+	if len(t.GetAfter()) > 0 {
+		l.census.dependents[id] = true
+	}
+	l.census.count(t, 1)
+}
+
+// Unloaded undoes Loaded.
+func (l *Lobby) Unloaded(id uint64, t *rows.Ticket) {
+	delete(l.census.dependents, id)
+	l.census.count(t, -1)
+}
+
+func (c census) count(t *rows.Ticket, n int32) {
+	if t.GetArray() == 0 || t.Outside != 0 {
+		return
+	}
+	if c.inside[t.Array] += n; c.inside[t.Array] == 0 {
+		delete(c.inside, t.Array)
+	}
+}

@@ -1,0 +1,119 @@
+package parent
+
+import (
+	"slices"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+)
+
+// One batch may bring the quotes of thousands of workflows. It takes only stepSlice of the steps
+// that can wait, so that a go or a lease is never far behind. Those of a workflow that starts
+// within pressingWithin cannot.
+const (
+	stepSlice      = 256
+	pressingWithin = core.ArmAhead + time.Second
+)
+
+// steps has the woken workflows that wait for a later batch, oldest first.
+type steps struct {
+	line []*workflow
+	// spent counts the steps of this batch that could have waited.
+	spent int
+}
+
+// Advance runs what is due, and returns when more will be.
+func (p *Parent) Advance() core.Time {
+	s := &p.steps
+	for s.spent = 0; s.spent < stepSlice && len(s.line) > 0; s.spent++ {
+		w := s.line[0]
+		s.line[0], s.line, w.awaitsStep = nil, s.line[1:], false
+		if p.live[w.id] == w {
+			p.step(w)
+		}
+	}
+	p.timers.Run(p.env.Now())
+	p.sendAims()
+	if len(s.line) > 0 {
+		return p.env.Now()
+	}
+	return p.timers.Next()
+}
+
+// wake has w take a step, in this batch unless that is crowded. Workflows step in the order of waking.
+func (p *Parent) wake(w *workflow) {
+	p.wakeAt(w, p.env.Now())
+}
+
+// wakeAt has w woken no later than at. A needless step does no harm.
+func (p *Parent) wakeAt(w *workflow, at core.Time) {
+	if !w.timer.Pending() || at < w.due {
+		w.due = at
+		p.timers.Set(&w.timer, at, func() { p.stepInTurn(w) })
+	}
+}
+
+// reached reports whether at has come. If not, w is woken when it does.
+func (p *Parent) reached(w *workflow, at core.Time) bool {
+	if p.env.Now() >= at {
+		return true
+	}
+	p.wakeAt(w, at)
+	return false
+}
+
+func (p *Parent) stepInTurn(w *workflow) {
+	switch s := &p.steps; {
+	case p.pressing(w):
+		p.step(w)
+	case s.spent < stepSlice:
+		s.spent++
+		p.step(w)
+	case !w.awaitsStep:
+		s.line, w.awaitsStep = append(s.line, w), true
+	}
+}
+
+// pressing reports whether w's step cannot wait. A fresh workflow's must share a batch with
+// its submission, and the host bounds those.
+func (p *Parent) pressing(w *workflow) bool {
+	return w.phase == fresh || w.decided() && w.start().Sub(p.env.Now()) <= pressingWithin || w.begun()
+}
+
+func (p *Parent) step(w *workflow) {
+	switch w.row.Stage {
+	case rows.ParentProgress_STAGE_OPEN:
+		if why := p.lapsed(w); why != "" {
+			p.finish(w, tuttiv1.State_STATE_FAILED, why, 0)
+		} else {
+			p.stepOpen(w)
+		}
+	case rows.ParentProgress_STAGE_COMMITTED:
+		p.stepCommitted(w)
+	case rows.ParentProgress_STAGE_GO, rows.ParentProgress_STAGE_STARTED:
+		p.stepRunning(w)
+	case rows.ParentProgress_STAGE_STOPPING:
+		p.stepStopping(w)
+	}
+	// The children's reports tell of a lone piece, of one that has ended, and tell a new leader the nodes.
+	if (w.summary.State != p.shownState(w) || slices.Contains(w.summary.Nodes, "") || !w.showsEnds()) && p.live[w.id] == w {
+		p.show(w, core.Time(w.row.ShownStart), w.summary.Reason)
+	}
+	p.syncCandidates(w)
+	if !w.phase.inRound() && !w.comparing() {
+		p.freeSlot(w)
+	}
+	p.answerSubmitters(w)
+	include(p.active, w.id, (w.decided() || w.spec.Book || w.phase.inRound() || len(w.submitters.calls) > 0) && p.live[w.id] == w)
+	include(p.unsure, w.id, w.unsure() && p.live[w.id] == w)
+}
+
+func include(set map[uint64]bool, id uint64, in bool) {
+	if in {
+		set[id] = true
+	} else {
+		delete(set, id)
+	}
+}
