@@ -8,8 +8,11 @@ import (
 	"net/http/httptest"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 func TestOnlyAHalfSentRequestTimesOut(t *testing.T) {
@@ -45,5 +48,41 @@ func TestOnlyAHalfSentRequestTimesOut(t *testing.T) {
 				t.Errorf("want one timeout and one slow answer, got %v and %v", first, second)
 			}
 		})
+	}
+}
+
+// The transport is set up as the client's is.
+func TestAClientIsNotHeldToOneConnectionsStreams(t *testing.T) {
+	const calls = 3*streamsPerConnection + 1
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var open atomic.Int32
+	all := make(chan struct{})
+	server := httptest.NewUnstartedServer(nil)
+	server.Config, server.EnableHTTP2 = apiServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		if open.Add(1) == calls {
+			close(all)
+		}
+		select {
+		case <-all:
+		case <-ctx.Done():
+		}
+	}), time.Minute), true
+	server.StartTLS()
+	defer server.Close()
+	server.Client().Transport.(*http.Transport).MaxConnsPerHost = 1
+	var group errgroup.Group
+	for range calls {
+		group.Go(func() error {
+			request, _ := http.NewRequestWithContext(ctx, http.MethodGet, server.URL, nil)
+			response, err := server.Client().Do(request)
+			if err != nil {
+				return err
+			}
+			return response.Body.Close()
+		})
+	}
+	if err := group.Wait(); err != nil {
+		t.Errorf("with %d calls open at once: %v", open.Load(), err)
 	}
 }
