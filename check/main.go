@@ -29,7 +29,7 @@ func main() {
 		os.Exit(code)
 	}
 	root := &cobra.Command{Use: "check", Short: "Check Tutti's promises from outside. See docs/checking.md.", SilenceUsage: true}
-	root.AddCommand(runCommand(), siteCommand(), loadCommand(), nowCommand(), judgeCommand())
+	root.AddCommand(runCommand(), siteCommand(), mixCommand(), loadCommand(), nowCommand(), judgeCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	if stop(); err != nil {
@@ -43,17 +43,31 @@ func siteCommand() *cobra.Command {
 	agents := command.Flags().StringSlice("agents", nil, "the hosts that agents are dealt round")
 	var layout record.Layout
 	command.Flags().BoolVar(&layout.OwnAgents, "own-agents", false, ownAgentsHelp)
+	command.Flags().BoolVar(&layout.Mixed, "mixed", false, mixedHelp)
+	slurmConf := command.Flags().String("slurm-conf", "", "the slurm.conf of a mixed site")
 	grown := command.Flags().Bool("grown", false, "add nodes")
 	command.RunE = func(*cobra.Command, []string) error {
 		if len(*replicas) != 3 || len(*agents) == 0 {
 			return errors.New("give three hosts as --replicas, and at least one as --agents")
 		}
 		_, err := fmt.Print(layout.SiteFile(func(group string, n int) string {
-			return fmt.Sprint((*replicas)[n], ":", 7400+slices.Index(record.Groups, group))
-		}, *agents, *grown))
+			return fmt.Sprint((*replicas)[n], ":", 7400+slices.Index(layout.Schedulers(), group))
+		}, *agents, *slurmConf, *grown))
 		return err
 	}
 	return command
+}
+
+func mixCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "mix FOLDER CONTROLLER NODE...", Args: cobra.MinimumNArgs(3),
+		Short: "Build a mixed site's MPI programs beside this one, and print a slurm.conf for these hosts that keeps its files in FOLDER",
+		RunE: func(_ *cobra.Command, args []string) error {
+			fmt.Print(record.SlurmConf(args[0], args[1], args[2:], 7420))
+			self, err := os.Executable()
+			return errors.Join(err, act.BuildRanks(self))
+		},
+	}
 }
 
 func nowCommand() *cobra.Command {

@@ -11,12 +11,15 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tutti/check/act"
 	"tutti/check/faults"
 	"tutti/check/load"
 	"tutti/check/record"
 )
 
-const ownAgentsHelp = "give each node an agent of its own, as the plans machines and both do"
+const ownAgentsHelp = "give each node an agent of its own, as the plans machines, both and mixed do"
+
+const mixedHelp = "add a real Slurm, many kinds of node, real MPI programs and bookings, as the plan mixed does"
 
 // playFlags adds the flags that load and run share.
 func playFlags(command *cobra.Command) *load.Config {
@@ -27,6 +30,7 @@ func playFlags(command *cobra.Command) *load.Config {
 	command.Flags().DurationVar(&config.For, "for", 150*time.Second, "how long the users play")
 	command.Flags().BoolVar(&config.OwnAgents, "own-agents", false, ownAgentsHelp)
 	command.Flags().BoolVar(&config.Relays, "relays", false, "have one cluster's agents go through relays, in the plans machines and both")
+	command.Flags().BoolVar(&config.Mixed, "mixed", false, mixedHelp)
 	return config
 }
 
@@ -54,6 +58,7 @@ func loadCommand() *cobra.Command {
 	command.Flags().StringVar(&config.Site, "dir", ".", "the site's folder, with its authority")
 	command.Flags().StringVar(&config.Notes, "notes", "", "the folder on each node for scripts' notes (default: notes in --out)")
 	command.Flags().StringVar(&config.Program, "program", "", "this program's path on the nodes (default: as here)")
+	command.Flags().StringVar(&config.SlurmConf, "slurm-conf", "", "the slurm.conf of a mixed site")
 	command.RunE = func(*cobra.Command, []string) error {
 		if err := complete(config); err != nil {
 			return err
@@ -66,8 +71,8 @@ func loadCommand() *cobra.Command {
 func runCommand() *cobra.Command {
 	command := &cobra.Command{Use: "run", Short: "Start a site on this machine, load it, break it and judge it", Args: cobra.NoArgs}
 	config := playFlags(command)
-	name := command.Flags().String("plan", "any", "the faults: none, single, any, lone, outage, machines or both")
-	port := command.Flags().Int("port", 17400, "the first of 15 loopback ports for the replicas")
+	name := command.Flags().String("plan", "any", "the faults: none, single, any, lone, outage, machines, both or mixed")
+	port := command.Flags().Int("port", 17400, "the first of 33 loopback ports for the replicas and Slurm")
 	command.RunE = func(*cobra.Command, []string) error {
 		plan, ok := faults.Plans[*name]
 		if !ok {
@@ -76,7 +81,13 @@ func runCommand() *cobra.Command {
 		if err := complete(config); err != nil {
 			return err
 		}
-		config.OwnAgents = config.OwnAgents || *name == "machines" || *name == "both"
+		config.Mixed = config.Mixed || *name == "mixed"
+		config.OwnAgents = config.OwnAgents || config.Mixed || *name == "machines" || *name == "both"
+		if config.Mixed {
+			if err := act.BuildRanks(config.Program); err != nil {
+				return err
+			}
+		}
 		site, err := faults.Start(command.Context(), config.Tutti, config.Out, *port, config.Layout)
 		if err != nil {
 			return err
@@ -88,17 +99,17 @@ func runCommand() *cobra.Command {
 }
 
 // play runs the users in a process of their own, so that their work does not delay the site's relays. Then it restores a backup,
-// unless a machine has died for good.
+// unless a machine has died for good or the site is mixed.
 func play(ctx context.Context, config *load.Config, site *faults.Site, plan faults.Plan) error {
 	users := exec.CommandContext(ctx, config.Program, "load", "--tutti", config.Tutti, "--dir", site.Dir, "--out", config.Out,
-		"--seed", fmt.Sprint(config.Seed), "--for", config.For.String(),
+		"--seed", fmt.Sprint(config.Seed), "--for", config.For.String(), fmt.Sprint("--mixed=", config.Mixed), "--slurm-conf", site.SlurmConf(),
 		fmt.Sprint("--own-agents=", config.OwnAgents), fmt.Sprint("--relays=", config.Relays))
 	users.Stderr = os.Stderr
 	if err := users.Start(); err != nil {
 		return err
 	}
 	plan(ctx, site, config.Seed, config.For.Seconds())
-	if err := users.Wait(); err != nil || !site.Whole() {
+	if err := users.Wait(); err != nil || !site.Whole() || config.Mixed {
 		return err
 	}
 	restore, err := site.Restore(config.Tutti)

@@ -33,6 +33,8 @@ type Part struct {
 	Groups    int  `json:"groups,omitempty"`
 	Task      bool `json:"task,omitempty"`
 	OwnOutput bool `json:"own_output,omitempty"`
+	// Native is set in a job that is given to Slurm itself.
+	Native bool `json:"native,omitempty"`
 }
 
 // String gives the argument.
@@ -64,7 +66,7 @@ func Play(argument string) (int, error) {
 	var world chan *record.World
 	if part.Task && part.MPI {
 		world = make(chan *record.World, 1)
-		go func() { world <- joinWorld() }()
+		go func() { world <- joinWorld(part) }()
 	}
 	var step chan int
 	if part.Step > 0 {
@@ -79,7 +81,10 @@ func Play(argument string) (int, error) {
 		case <-over:
 			over = nil
 		case progress.World = <-world:
-			world = nil
+			if world = nil; progress.World == nil && part.Library != "" && !part.Stubborn {
+				// It fails as its rank has, but a SIGTERM that ended the rank has time to be noted.
+				over, part.Exit = time.After(3*beat), 1
+			}
 		case code := <-step:
 			progress.Step, step = &code, nil
 			if part.Follow && code != 0 {
@@ -101,7 +106,7 @@ func Play(argument string) (int, error) {
 	if progress.Term != 0 {
 		return stopped, log.Close()
 	}
-	if part.Follow && *progress.Step != 0 {
+	if part.Follow && progress.Step != nil && *progress.Step != 0 {
 		return *progress.Step, log.Close()
 	}
 	progress.Exit = &part.Exit
@@ -142,6 +147,12 @@ func introduce(part Part) (*record.Log, error) {
 	if part.Task {
 		note.Task, note.Rank, note.Nodes = true, int(number("TUTTI_RANK")), record.Expand(os.Getenv("TUTTI_NODE"))
 	}
+	if part.Task && os.Getenv("TUTTI_CLUSTER") == record.Bridged {
+		note.Rank, note.Nodes = int(number("SLURM_PROCID")), []string{os.Getenv("SLURMD_NODENAME")}
+	}
+	if part.Native {
+		note.Native, note.Job, note.Nodes = true, uint64(number("SLURM_JOB_ID")), record.Expand(os.Getenv("SLURM_JOB_NODELIST"))
+	}
 	if err := os.MkdirAll(part.Notes, 0o755); err != nil {
 		return nil, err
 	}
@@ -154,7 +165,7 @@ func introduce(part Part) (*record.Log, error) {
 
 // runStep runs one task on each node of the script's piece, or of every piece of a hetjob.
 func runStep(script Part) int {
-	task := Part{Act: record.Act{Seconds: script.Step, Stubborn: script.Stubborn, MPI: script.MPI}, Notes: script.Notes, Task: true}
+	task := Part{Act: record.Act{Seconds: script.Step, Stubborn: script.Stubborn, MPI: script.MPI, Library: script.Library}, Notes: script.Notes, Task: true}
 	command := []string{os.Args[0], "act", task.String()}
 	args := command
 	for range script.Groups - 1 {

@@ -14,7 +14,10 @@ import (
 
 // joinWorld meets the step's other tasks through PMI-1, as MPI_Init does, and leaves again.
 // It returns nil if they could not meet.
-func joinWorld() *record.World {
+func joinWorld(task Part) *record.World {
+	if task.Library != "" {
+		return runRank(task)
+	}
 	fd, err := strconv.Atoi(os.Getenv("PMI_FD"))
 	if err != nil {
 		return nil

@@ -41,6 +41,11 @@ var Plans = map[string]Plan{
 		s.loseMachines(ctx, seed, seconds, (*lane).breakLeaders)
 	},
 
+	// Meanwhile Slurm and its bridge fail too. It needs a mixed site.
+	"mixed": func(ctx context.Context, s *Site, seed uint64, seconds float64) {
+		s.loseMachines(ctx, seed, seconds, (*lane).breakLeaders, (*lane).breakSlurm)
+	},
+
 	// After a little over two minutes, every scheduler is down for all but the last 30 s.
 	"outage": func(ctx context.Context, s *Site, _ uint64, seconds float64) {
 		const calm = 130

@@ -18,9 +18,9 @@ import (
 
 // A process is a replica or an agent.
 type process struct {
-	// dir is its folder in the site's, and args its command.
-	dir  string
-	args []string
+	// dir is its folder in the site's, and args its command. Without env, it has the check's environment.
+	dir       string
+	args, env []string
 
 	mu      sync.Mutex
 	running *os.Process
@@ -40,7 +40,7 @@ func (p *process) start(died func(error)) error {
 	}
 	defer complaints.Close()
 	command := exec.Command(p.args[0], p.args[1:]...)
-	command.Stderr, command.SysProcAttr = complaints, &syscall.SysProcAttr{Setsid: true}
+	command.Env, command.Stderr, command.SysProcAttr = p.env, complaints, &syscall.SysProcAttr{Setsid: true}
 	if p.hooks, err = command.StdinPipe(); err != nil {
 		return err
 	}

@@ -21,16 +21,16 @@ func (s *Site) Restore(tutti string) (record.Call, error) {
 			restore.Name = call.Name
 		}
 	}
-	for _, p := range s.processes {
-		s.fail(p.end(syscall.SIGTERM))
+	for _, name := range s.everyone() {
+		s.fail(s.processes[name].end(syscall.SIGTERM))
 	}
 	restore.Sent = record.Now()
 	if said, err := exec.Command(tutti, "restore", filepath.Join(s.run, restore.Name), "--dir", s.Dir).CombinedOutput(); err != nil {
 		return restore, fmt.Errorf("tutti restore: %w: %s", err, said)
 	}
 	restore.Back = record.Now()
-	for _, p := range s.processes {
-		s.fail(p.start(s.fail))
+	for _, name := range s.everyone() {
+		s.fail(s.processes[name].start(s.fail))
 	}
 	s.awaitReady(record.Groups...)
 	return restore, nil

@@ -43,10 +43,15 @@ func Start(ctx context.Context, tutti, run string, port int, layout record.Layou
 	if s.log, err = record.Create(filepath.Join(run, record.FaultsFile)); err != nil {
 		return nil, err
 	}
+	if s.Mixed {
+		if s.fail(s.startSlurm(ctx)); s.failure() != nil {
+			return nil, s.Stop()
+		}
+	}
 	file := filepath.Join(run, "site.toml")
 	s.writeView(ctx, file, record.Clients)
 	if said, err := exec.Command(tutti, "init", "--site", file, "--dir", s.Dir).CombinedOutput(); err != nil {
-		return nil, fmt.Errorf("tutti init: %w: %s", err, said)
+		return nil, errors.Join(fmt.Errorf("tutti init: %w: %s", err, said), s.Stop())
 	}
 	for _, name := range s.everyone() {
 		p := &process{dir: filepath.Join(s.Dir, "processes", name)}
@@ -65,7 +70,7 @@ func Start(ctx context.Context, tutti, run string, port int, layout record.Layou
 	s.fail(err)
 	s.web, err = record.WebClient(credential)
 	if s.fail(err); s.failure() == nil {
-		s.awaitReady(record.Groups...)
+		s.awaitReady(s.Schedulers()...)
 	}
 	if s.failure() == nil && s.OwnAgents {
 		record.Sleep(ctx, 10) // So many agents take a while to start.
@@ -78,6 +83,9 @@ func Start(ctx context.Context, tutti, run string, port int, layout record.Layou
 
 // Stop ends the site's processes and scripts. It reports all that went wrong with them, or with the faults.
 func (s *Site) Stop() error {
+	if s.Mixed {
+		_, _ = s.slurm("scancel", "--partition", "batch", "--signal", "KILL", "--full") // Any job would outlive its slurmd.
+	}
 	for _, p := range s.processes {
 		s.fail(errors.Join(p.end(syscall.SIGKILL), p.signalWatchdogs(syscall.SIGKILL, true)))
 	}
@@ -104,7 +112,7 @@ func replicas(groups ...string) (names []string) {
 }
 
 func (s *Site) everyone() []string {
-	names := replicas(record.Groups...)
+	names := replicas(s.Schedulers()...)
 	for _, cluster := range record.Clusters {
 		names = append(names, s.Agents(cluster)...)
 	}
@@ -113,7 +121,7 @@ func (s *Site) everyone() []string {
 
 // address is where a replica really listens.
 func (s *Site) address(replica string) string {
-	return fmt.Sprint("127.0.0.1:", s.port+slices.Index(replicas(record.Groups...), replica))
+	return fmt.Sprint("127.0.0.1:", s.port+slices.Index(replicas(s.Schedulers()...), replica))
 }
 
 func (s *Site) writeView(ctx context.Context, path, viewer string) {
@@ -122,7 +130,7 @@ func (s *Site) writeView(ctx context.Context, path, viewer string) {
 		address, err := s.network.relay(ctx, viewer, replica, s.address(replica))
 		s.fail(err)
 		return address
-	}, []string{"127.0.0.1"}, false)), 0o644))
+	}, []string{"127.0.0.1"}, s.SlurmConf(), false)), 0o644))
 }
 
 // awaitReady waits until the groups' replicas have caught up, which they must do by themselves.

@@ -10,6 +10,7 @@ import (
 var (
 	kept     = newRule(appointments, "T is kept or moves earlier, unless a stated excuse applies")
 	pinned   = newRule(appointments, "a fixed start does not move")
+	booked   = newRule(appointments, "a booking is promised its begin time, and no other")
 	finishes = newRule(appointments, "every job finishes once the faults are over")
 	prompt   = newRule(appointments, "an answer takes under 2 s, through a lost replica or a storm of listings")
 )
@@ -27,6 +28,9 @@ func (t *trial) judgeAppointments(j *job) {
 	for i, promise := range events {
 		if promise.T == 0 {
 			continue
+		}
+		if j.Book {
+			t.check(booked, sameT(promise.T, j.Begin), "%v was booked for %.3f, and promised %.3f", j, j.Begin, promise.T)
 		}
 		// The promise stands until the next event, unless it is missed first.
 		until, next := promise.T, record.Event{}
@@ -51,10 +55,16 @@ func (t *trial) judgeAppointments(j *job) {
 	}
 }
 
+// turnedDown reports whether a job is a booking that was never promised, and whose owner was told so.
+func (j *job) turnedDown() bool {
+	return j.Book && j.end.State == record.Failed && j.calls[record.Submit][0].Outcome != record.OK &&
+		!slices.ContainsFunc(j.end.History, func(event record.Event) bool { return event.T != 0 })
+}
+
 // excused reports whether the manual allows a promise to be lost at some time.
 func (t *trial) excused(j *job, promise record.Event, lostAt float64) bool {
 	atT := lostAt >= promise.T-arming-slack
-	return j.withdrawn(promise, lostAt) || t.notesLost(j, promise.T) || t.noGPUs(j, lostAt) ||
+	return j.withdrawn(promise, lostAt) || t.notesLost(j, promise.T) || t.noGPUs(j, lostAt) || t.lostBySlurm(j, promise, lostAt) ||
 		atT && (j.cut.touch(promise.T-arming, promise.T+window) || t.newlyFailing(j, promise.T-arming, promise.T+window)) ||
 		t.newlyFailing(j, lostAt-1, lostAt+slack) ||
 		j.cut.longer(linkLease).touch(lostAt, lostAt) || atT && t.shortOfGPUs(j, promise, lostAt)
@@ -116,7 +126,7 @@ func (t *trial) hindrances(call *record.Call) spans {
 	}
 	clusters := call.Groups
 	if slices.Contains(clusters, record.Parent) {
-		clusters = record.Crowd
+		clusters = slices.DeleteFunc(slices.Clone(t.Schedulers()[1:]), func(name string) bool { return name == record.Rank })
 		all = union(all, t.during(apart, clusters...), t.during(frayed, clusters...), t.during(sluggish, clusters...))
 	}
 	return union(all, t.during(frayed, t.agentsOf(clusters)...))

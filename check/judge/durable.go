@@ -41,7 +41,7 @@ func (t *trial) judgeSubmission(o *order) {
 			there := slices.ContainsFunc(o.jobs, func(j *job) bool { return j.end.ID == id || j.end.Array == id })
 			t.check(survives, there, "%s was job %d at %.2f", o.Name, id, try.Back)
 		} else if try.Outcome != record.Unknown {
-			t.check(unchanged, len(o.jobs) == 0 || o.madeDespite(try), "%s was %s at %.2f, but is a job", o.Name, try.Outcome, try.Back)
+			t.check(unchanged, len(o.jobs) == 0 || o.madeDespite(try) || o.jobs[0].turnedDown(), "%s was %s at %.2f, but is a job", o.Name, try.Outcome, try.Back)
 		}
 	}
 }

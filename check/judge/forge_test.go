@@ -91,6 +91,12 @@ func (f *forge) task(node string, last float64) {
 	})
 }
 
+// native adds a job of Slurm's own, which runs for 2 s.
+func (f *forge) native(start float64, node string) *record.Note {
+	f.Natives = append(f.Natives, record.Note{Job: 7, Nodes: []string{node}, Start: start, Progress: record.Progress{Last: start + 2, Exit: new(0)}})
+	return &f.Natives[len(f.Natives)-1]
+}
+
 func (f *forge) try(name string) *record.Call {
 	return &f.Calls[slices.IndexFunc(f.Calls, func(call record.Call) bool { return call.Op == record.Submit && call.Name == name })]
 }

@@ -56,6 +56,7 @@ const (
 	slurm        = "Slurm's commands"
 	steps        = "Steps and hetjobs"
 	keeping      = "Revocation and restore"
+	bridged      = "A cluster with its own Slurm"
 )
 
 var promises = []string{
@@ -68,6 +69,8 @@ type Verdict struct {
 	checks   map[*rule]int
 	failures map[*rule][]string
 	summary  string
+	// promises are those that the site makes.
+	promises []string
 }
 
 // A trial is a record, arranged for the rules.
@@ -93,6 +96,9 @@ func (v *Verdict) check(r *rule, ok bool, format string, args ...any) {
 // Judge applies every rule.
 func Judge(r *record.Record) *Verdict {
 	t := &trial{Verdict: &Verdict{checks: map[*rule]int{}, failures: map[*rule][]string{}}, weather: newWeather(r.Layout, r.Faults)}
+	if t.promises = promises; r.Mixed {
+		t.promises = append(slices.Clone(promises), bridged)
+	}
 	t.arrange(r)
 	for _, j := range t.jobs {
 		for _, apply := range []func(*job){
@@ -113,6 +119,8 @@ func Judge(r *record.Record) *Verdict {
 	for _, apply := range []func(){t.judgeNodes, t.judgeRendezvous, t.judgeRest, t.judgeRank, t.judgeRounds, t.judgeRate, t.judgeUsage, t.judgeRevocations} {
 		apply()
 	}
+	t.judgeInspections()
+	t.judgeNatives(r.Natives)
 	if r.Restored != nil {
 		t.judgeRestore(r.Restored)
 	}
@@ -127,7 +135,7 @@ func (v *Verdict) Report(out io.Writer, most int) (passed bool) {
 	fmt.Fprintf(out, "%s\n\n", v.summary)
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "PROMISE\tCHECKS\tFAILED")
-	for _, promise := range promises {
+	for _, promise := range v.promises {
 		checks, failed, lines := 0, 0, ""
 		for _, r := range rules {
 			if r.promise == promise {

@@ -29,7 +29,7 @@ func (t *trial) judgeRefusal(call *record.Call) {
 	if call.Outcome != record.Refused || t.revoking(call) {
 		return
 	}
-	allowed, code := call.Op == record.Submit && call.User == record.Quota, "failed_precondition"
+	allowed, code := call.Op == record.Submit && (call.User == record.Quota || call.Ask != nil && call.Ask.Book), "failed_precondition"
 	switch call.Op {
 	case record.Hold, record.Release:
 		allowed = !slices.ContainsFunc(t.orders[call.Name].jobs, func(j *job) bool { return !j.tooLateFor(call) })

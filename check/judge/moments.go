@@ -57,7 +57,7 @@ func (m *moment) add(fault record.Fault, recovered map[string]float64) {
 }
 
 func (m *moment) addWaiting(s span, recovered map[string]float64) {
-	for _, group := range record.Groups {
+	for _, group := range (record.Layout{Mixed: true}).Schedulers() {
 		running := m.running(group)
 		for _, replica := range running {
 			if s.from < recovered[replica] && m.hearers(running, []string{replica}, 1) < 3 {

@@ -21,12 +21,13 @@ func (t *trial) judgeRank() {
 	type likeness struct {
 		cluster     string
 		nodes, gpus int
+		needs       record.Kind
 		limit       float64
 	}
 	alike := map[likeness][]*job{}
 	for _, j := range t.jobs {
 		if piece := j.Pieces[0]; j.plain() {
-			like := likeness{piece.Cluster, piece.Nodes, piece.GPUs, j.Limit}
+			like := likeness{piece.Cluster, piece.Nodes, piece.GPUs, piece.Needs, j.Limit}
 			alike[like] = append(alike[like], j)
 		}
 	}

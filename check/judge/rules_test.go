@@ -246,6 +246,27 @@ var forgeries = []struct {
 	{ownGPUs, func(f *forge) { f.note(plain).Devices = "9" }},
 	{scriptOnce, func(f *forge) { f.ask("flow").Hetjob = true }},
 
+	{slurmLetsGo, func(f *forge) {
+		f.see(113, flow, record.Completed)
+		f.call(record.Inspect, 143.1, "").Holders = []uint64{flow}
+	}},
+	{slurmLetsGo, func(f *forge) {
+		f.Mixed = true
+		f.fault(record.Kill, 40, 100, record.Replicas(record.Bridged)...)
+		f.call(record.Inspect, 71, "").Holders = []uint64{flow}
+	}},
+	{leftAlone, func(f *forge) { f.native(90, "s01").Exit = nil }},
+	{leftAlone, func(f *forge) { f.note(flow).Nodes = []string{"s01"}; f.native(111, "s01") }},
+	{booked, func(f *forge) { f.ask("flow").Book, f.ask("flow").Begin = true, 109 }},
+	{trueEnd, func(f *forge) { f.ask("flow").Book, f.end(flow).State = true, record.Failed }},
+	{rightNodes, func(f *forge) { f.Mixed, f.ask("plain").Pieces[0].Needs.CPUs = true, 16 }},
+	{kept, func(f *forge) { f.missStart(); f.fault(record.Kill, 100, 112, record.Controller) }},
+	{kept, func(f *forge) {
+		f.missStart()
+		f.ask("flow").Pieces[1].Or = record.Bridged
+		f.fault(record.Kill, 60, 85, record.Controller)
+	}},
+
 	{notServed, func(f *forge) { f.call(record.Revoke, 200, "leaver"); f.call(record.Queue, 200.1, "").User = "leaver" }},
 	{backedUp, func(f *forge) { after := f.restore(); after.erase(next, 0); after.Calls = after.Calls[:1] }},
 	{backedUp, func(f *forge) { f.restore(); f.try("next").Sent = 106 }},

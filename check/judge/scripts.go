@@ -32,7 +32,7 @@ func (t *trial) judgeScripts(j *job) {
 			piece := j.Pieces[script.Piece]
 			fit := !slices.ContainsFunc(script.Nodes, func(node string) bool {
 				cluster, _, gpus := t.Locate(node)
-				return !piece.Allows(cluster) || piece.GPUs > 0 && !gpus
+				return !piece.Allows(cluster) || piece.GPUs > 0 && !gpus || !t.KindOf(node).Meets(piece.Needs)
 			})
 			t.check(rightNodes, fit && len(slices.Compact(slices.Sorted(slices.Values(script.Nodes)))) == piece.Nodes, "%v ran on %v", j, script.Nodes)
 			_, _, gpus := t.Locate(script.Nodes[0])
@@ -76,7 +76,7 @@ func (t *trial) judgeEnd(j *job) {
 		agrees = some(func(script *record.Note) bool {
 			return script.Exit != nil && *script.Exit != 0 && *script.Exit == j.end.Exit
 		}) ||
-			j.NoRequeue && t.wouldRequeue(j, last)
+			j.NoRequeue && t.wouldRequeue(j, last) || j.turnedDown()
 	case record.Timeout:
 		agrees = some(func(script *record.Note) bool {
 			return script.Exit == nil && script.Last >= script.Launch+j.Limit-slack ||

@@ -54,7 +54,7 @@ func (t *trial) judgeStepEnd(j *job, a *attempt, script *record.Note, tasks []*r
 		want += j.Pieces[1].Nodes
 	}
 	if *script.Step != 0 {
-		stopped := script.Term != 0 || j.firstSent(record.Cancel) < script.Last || t.spoilt(j, a) ||
+		stopped := script.Term != 0 || j.firstSent(record.Cancel) < script.Last || t.spoilt(j, a) || t.slurmFailing(j).touch(script.Start, script.Last) ||
 			slices.ContainsFunc(tasks, func(task *record.Note) bool { return task.Term != 0 }) && j.end.State != record.Completed
 		t.check(wholeStep, stopped, "%v had a step that ended with %d", j, *script.Step)
 		return

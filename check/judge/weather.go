@@ -33,6 +33,8 @@ const (
 	touched
 	// shaken is a group that may have had no leader.
 	shaken
+	// unruled is a bridged cluster whose controller is down or out of reach.
+	unruled
 	// surelyOut is a group that certainly had no majority, and surelyApart a cluster that the parent certainly could not reach.
 	surelyOut
 	surelyApart
@@ -77,7 +79,7 @@ func (w *weather) note(holds bool, c condition, name string, s span) {
 
 func newWeather(layout record.Layout, faults []record.Fault) *weather {
 	w := &weather{Layout: layout, when: map[subject]spans{}, agents: map[string][]string{}, faults: faults}
-	for _, cluster := range record.Clusters {
+	for _, cluster := range w.Schedulers()[1:] {
 		w.agents[cluster] = w.Agents(cluster)
 	}
 	var sure []record.Fault
@@ -90,7 +92,7 @@ func newWeather(layout record.Layout, faults []record.Fault) *weather {
 		w.noteShared(span{s.from, s.to + recovery}, m)
 	}
 	for s, m := range moments(sure, false) {
-		for _, group := range record.Groups {
+		for _, group := range w.Schedulers() {
 			w.note(len(m.working(group)) == 0, surelyOut, group, s)
 			w.note(m.hearers(m.running(group), m.running(record.Parent), 1) == 0 || len(m.working(group)) == 0, surelyApart, group, s)
 			for _, agent := range w.agents[group] {
@@ -127,6 +129,11 @@ func (w *weather) noteOwn(fault record.Fault) {
 	s := span{fault.From, fault.To + recovery}
 	for _, proc := range slices.Concat(fault.Procs, fault.Others) {
 		group, role, _ := strings.Cut(proc, "-")
+		if strings.HasPrefix(role, "slurm") {
+			w.note(proc == record.Controller, unruled, group, s)
+			w.note(true, out, proc, s)
+			continue
+		}
 		if !strings.HasPrefix(role, "agent") {
 			w.note(true, touched, group, s)
 			w.note(slices.Contains(fault.Procs, proc) && fault.Kind != record.Clock, shaken, group, s)
@@ -151,7 +158,7 @@ func (w *weather) noteOwn(fault record.Fault) {
 // noteShared notes what the faults of one moment do together.
 func (w *weather) noteShared(s span, m moment) {
 	parent := m.working(record.Parent)
-	for _, group := range record.Groups {
+	for _, group := range w.Schedulers() {
 		working := m.working(group)
 		w.note(len(working) == 0, out, group, s)
 		w.note(m.hearers(working, []string{record.Clients}, 1) < len(working), sluggish, group, s)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"tutti/check/act"
 	"tutti/check/record"
 )
 
@@ -28,6 +29,9 @@ func (p *player) crowd(dice *rand.Rand) {
 		ask, via := p.invent(dice, fmt.Sprint("j", n))
 		if p.OwnAgents {
 			enrich(ask, n)
+		}
+		if p.Mixed {
+			mix(dice, ask, via)
 		}
 		if via != record.Slurm && chance(dice, 30) {
 			hurried := submission(via, ask)
@@ -63,6 +67,20 @@ func enrich(ask *record.Ask, n int) {
 	}
 	if last := &ask.Pieces[len(ask.Pieces)-1]; ask.Workflow() && !ask.Hetjob && last.GPUs == 0 && n%3 == 0 {
 		last.Or = record.Crowd[(slices.Index(record.Crowd, last.Cluster)+1)%len(record.Crowd)]
+	}
+}
+
+// mix gives a job real MPI programs, and pieces that only some kinds of node can take.
+func mix(dice *rand.Rand, ask *record.Ask, via string) {
+	for i := range ask.Pieces {
+		piece := &ask.Pieces[i]
+		if piece.Act != nil && piece.Act.MPI && chance(dice, 50) {
+			piece.Act.Library = pick(dice, act.Libraries...)
+		}
+		if (via == record.Go || via == record.HTTPS) && piece.GPUs == 0 && chance(dice, 50) {
+			piece.Needs = pick(dice, record.Kind{CPUs: 8}, record.Kind{CPUs: 16}, record.Kind{GiB: 16}, record.Kind{GiB: 32},
+				record.Kind{NVMe: true}, record.Kind{CPUs: 8, GiB: 16}, record.Kind{GiB: 16, NVMe: true})
+		}
 	}
 }
 
@@ -214,6 +232,16 @@ func (p *player) duets(dice *rand.Rand) {
 			p.insist(p.me, about(record.Cancel, record.Go, job))
 		})
 	}
+}
+
+// bookings books starts in the near future.
+func (p *player) bookings(dice *rand.Rand) {
+	p.every(dice, 3, func(dice *rand.Rand, n int) {
+		p.submit(p.me, record.Go, &record.Ask{
+			Name: fmt.Sprint("booking", n), Account: record.Booker, Book: true, NoRequeue: true, Limit: 8,
+			Begin: record.Now() + between(dice, 15, 60), Pieces: []record.Piece{somePiece(dice), somePiece(dice)},
+		})
+	})
 }
 
 // marathon keeps one workflow running from first to last, on nothing but its leases. Another has holds on every cluster for as long.

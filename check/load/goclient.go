@@ -108,7 +108,7 @@ func (p *player) askGo(ctx context.Context, c *client.Client, call *record.Call)
 func (p *player) spec(ask *record.Ask) *tuttiv1.JobSpec {
 	spec := &tuttiv1.JobSpec{
 		Key: ask.Name, Name: ask.Name, Account: ask.Account, Priority: int32(ask.Priority), Limit: ask.Limit,
-		FixedStart: ask.Fixed, Held: ask.Held, NoRequeue: ask.NoRequeue,
+		FixedStart: ask.Fixed, Held: ask.Held, NoRequeue: ask.NoRequeue, Book: ask.Book,
 	}
 	if ask.Begin != 0 {
 		spec.Begin = ask.Begin + p.epoch
@@ -122,9 +122,9 @@ func (p *player) spec(ask *record.Ask) *tuttiv1.JobSpec {
 		}[ask.AfterKind]}}
 	}
 	for _, piece := range ask.Pieces {
-		sent := &tuttiv1.Piece{Cluster: piece.Cluster, Nodes: int32(piece.Nodes), Gpus: int32(piece.GPUs)}
+		sent := shapeOn(piece.Cluster, piece)
 		if piece.Or != "" {
-			sent.Or = []*tuttiv1.Piece{{Cluster: piece.Or, Nodes: sent.Nodes}}
+			sent.Or = []*tuttiv1.Piece{shapeOn(piece.Or, piece)}
 		}
 		if piece.Act != nil {
 			sent.Script = &tuttiv1.Script{Text: p.command(ask, piece), Dir: "/", Output: p.output(), Append: true}
@@ -135,6 +135,16 @@ func (p *player) spec(ask *record.Ask) *tuttiv1.JobSpec {
 		spec.Pieces = append(spec.Pieces, sent)
 	}
 	return spec
+}
+
+func shapeOn(cluster string, piece record.Piece) *tuttiv1.Piece {
+	shape := &tuttiv1.Piece{
+		Cluster: cluster, Nodes: int32(piece.Nodes), Gpus: int32(piece.GPUs), Cpus: int32(piece.Needs.CPUs), Memory: int64(piece.Needs.GiB) << 30,
+	}
+	if piece.Needs.NVMe {
+		shape.Features = []string{"nvme"}
+	}
+	return shape
 }
 
 // command is a piece's script.

@@ -25,8 +25,10 @@ type Config struct {
 	Out string
 	// Program is this program, and Notes the folder for scripts' notes, as the nodes see them.
 	Program, Notes string
-	Seed           uint64
-	For            time.Duration
+	// SlurmConf is the bridged cluster's slurm.conf.
+	SlurmConf string
+	Seed      uint64
+	For       time.Duration
 	record.Layout
 }
 
@@ -83,14 +85,20 @@ func Run(ctx context.Context, config Config) (err error) {
 	}) == 0 {
 		return errors.New("the site took no job")
 	}
-	for i, role := range []func(*rand.Rand){
+	roles := []func(*rand.Rand){
 		p.crowd, p.marathon, p.orders, p.drains, p.windows, p.hoard, p.bursts, p.storms, p.polls, p.listings, p.surveys,
 		p.duets, p.revocations, p.backups, p.inquiries, p.veterans,
-	} {
+	}
+	if p.Mixed {
+		roles = append(roles, p.bridged, p.natives, p.inspections, p.bookings)
+	}
+	for i, role := range roles {
 		p.tasks.Go(func() { role(rand.New(rand.NewPCG(p.Seed, uint64(i)))) })
 	}
 	p.tasks.Wait()
-	p.settle()
+	if p.settle(); p.Mixed {
+		p.settleSlurm()
+	}
 	p.living = ctx
 	return p.readEnds()
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"tutti/check/act"
 	"tutti/check/record"
 )
 
@@ -68,8 +69,11 @@ func (p *player) playVeteran(v veteran, home, away string, at float64) {
 	}
 	ask := &record.Ask{Name: v.name, Account: v.name, Limit: limit}
 	for i, nodes := range v.nodes {
-		act := &record.Act{Seconds: life, Step: life, MPI: true, Follow: true, Again: 3}
-		ask.Pieces = append(ask.Pieces, record.Piece{Cluster: []string{home, away}[i], Nodes: nodes, Act: act})
+		script := &record.Act{Seconds: life, Step: life, MPI: true, Follow: true, Again: 3}
+		if p.Mixed {
+			script.Library = act.Libraries[(len(v.name)+i)%2]
+		}
+		ask.Pieces = append(ask.Pieces, record.Piece{Cluster: []string{home, away}[i], Nodes: nodes, Act: script})
 	}
 	job := accepted{ask, p.submit(p.admin, record.Go, ask)}
 	pieces := p.awaitNodes(job)

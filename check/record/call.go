@@ -31,6 +31,7 @@ type Call struct {
 	Ballast     int      `json:"ballast,omitempty"`
 	Drained     []string `json:"drained,omitempty"`
 	Overlapping []uint64 `json:"overlapping,omitempty"`
+	Holders     []uint64 `json:"holders,omitempty"`
 	Held        int      `json:"held,omitempty"`
 	Unfree      int      `json:"unfree,omitempty"`
 	NodeSeconds float64  `json:"node_seconds,omitempty"`
@@ -61,6 +62,7 @@ const (
 	Final    = "final" // Get, once all is over
 	Rest     = "rest"  // Status, once all is over
 	Usage    = "usage"
+	Inspect  = "inspect" // Holders are the workflows for which Slurm has a reservation or a pilot
 	Revoke   = "revoke"  // Name is the user
 	Backup   = "backup"  // Name is the file, in the run's folder
 	Restore  = "restore" // likewise
@@ -72,6 +74,8 @@ const (
 	HTTPS = "https"
 	CLI   = "cli"
 	Slurm = "slurm"
+	// Native is a command of the real Slurm, and not of Tutti's that stand in for them.
+	Native = "native"
 )
 
 // What a client is told.
@@ -111,6 +115,7 @@ type Ask struct {
 	Fixed     bool    `json:"fixed,omitempty"`
 	Held      bool    `json:"held,omitempty"`
 	NoRequeue bool    `json:"no_requeue,omitempty"`
+	Book      bool    `json:"book,omitempty"`
 	Hetjob    bool    `json:"hetjob,omitempty"`
 	// OwnOutput gives the script a file of its own, which is not empty beforehand and is not opened to append.
 	OwnOutput bool `json:"own_output,omitempty"`
@@ -131,6 +136,7 @@ type Piece struct {
 	Cluster string `json:"cluster"`
 	Nodes   int    `json:"nodes"`
 	GPUs    int    `json:"gpus,omitempty"`
+	Needs   Kind   `json:"needs,omitzero"`
 	Act     *Act   `json:"act,omitempty"`
 	// Or names another cluster on which the same piece may run in its place.
 	Or string `json:"or,omitempty"`
@@ -151,6 +157,8 @@ type Act struct {
 	// MPI has the tasks meet as one world. Stray has the script leave a process behind, in a session of its own.
 	MPI   bool `json:"mpi,omitempty"`
 	Stray bool `json:"stray,omitempty"`
+	// Library has them do so in a real MPI program, built with it.
+	Library string `json:"library,omitempty"`
 	// Follow has the script exit as its step did, if that fails.
 	Follow bool `json:"follow,omitempty"`
 	// Again, if set, takes the place of Seconds and Step in a restart.

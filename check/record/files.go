@@ -81,7 +81,14 @@ func Read(dir string) (*Record, error) {
 	calls, callsErr := Lines[Call](filepath.Join(dir, CallsFile))
 	notes, notesErr := readNotes(filepath.Join(dir, NotesFolder), known, head.Epoch)
 	faults, faultsErr := readFaults(dir, known)
-	r := &Record{Layout: head.Layout, Calls: calls, Notes: notes, Faults: faults}
+	r := &Record{Layout: head.Layout, Calls: calls, Faults: faults}
+	for _, note := range notes {
+		if note.Native {
+			r.Natives = append(r.Natives, note)
+		} else {
+			r.Notes = append(r.Notes, note)
+		}
+	}
 	return r, errors.Join(callsErr, notesErr, faultsErr, r.readRestored(filepath.Join(dir, RestoredFile)))
 }
 

@@ -22,6 +22,8 @@ type Record struct {
 	Calls  []Call
 	Notes  []Note
 	Faults []Fault
+	// Natives are the notes of jobs that were given to Slurm itself.
+	Natives []Note
 	// Restored is what followed a restore, if there was one. That is its first call.
 	Restored *Record
 }
@@ -62,6 +64,7 @@ type Note struct {
 	Piece      int      `json:"piece"`
 	Index      int      `json:"index"`
 	Task       bool     `json:"task,omitempty"`
+	Native     bool     `json:"native,omitempty"`
 	Rank       int      `json:"rank,omitempty"`
 	Nodes      []string `json:"nodes"`
 	Rendezvous string   `json:"rendezvous,omitempty"`

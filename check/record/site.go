@@ -37,7 +37,7 @@ var (
 	Crowd = []string{"a", "b", "c"}
 	// Clusters lists all clusters.
 	Clusters = []string{"a", "b", "c", Rank}
-	// Groups lists all schedulers by their numbers.
+	// Groups lists the schedulers that list jobs, by their numbers.
 	Groups = []string{Parent, "a", "b", "c", Rank}
 	// Accounts are open to all.
 	Accounts = []string{"red", "green", "blue"}
@@ -52,6 +52,8 @@ type Layout struct {
 	OwnAgents bool `json:"own_agents,omitempty"`
 	// Relays has the agents of Relayed go through each other.
 	Relays bool `json:"relays,omitempty"`
+	// Mixed adds a cluster that keeps its own Slurm, many kinds of node, real MPI programs and bookings.
+	Mixed bool `json:"mixed,omitempty"`
 }
 
 // shape gives a cluster's number of nodes, and of nodes for each agent.
@@ -59,6 +61,8 @@ func (l Layout) shape(cluster string) (nodes, each int) {
 	switch {
 	case cluster == Rank:
 		return 2, 1
+	case cluster == Bridged:
+		return bridgedNodes, 1
 	case l.OwnAgents:
 		return crowdNodes, 1
 	}
@@ -79,10 +83,15 @@ func NodesOf(cluster string) (names []string) {
 
 // Locate gives a node's cluster and agent, and whether it has GPUs.
 func (l Layout) Locate(node string) (cluster, agent string, gpus bool) {
+	cluster, n := splitNode(node)
+	_, each := l.shape(cluster)
+	return cluster, fmt.Sprintf("%s-agent-%d", cluster, (n-1)/each+1), n >= firstGPUNode && n <= crowdNodes
+}
+
+func splitNode(node string) (cluster string, n int) {
 	parts := nodeName.FindStringSubmatch(node)
-	n, _ := strconv.Atoi(parts[2])
-	_, each := l.shape(parts[1])
-	return parts[1], fmt.Sprintf("%s-agent-%d", parts[1], (n-1)/each+1), n >= firstGPUNode && n <= crowdNodes
+	n, _ = strconv.Atoi(parts[2])
+	return parts[1], n
 }
 
 // Expand lists the nodes of one cluster's host list.
@@ -120,7 +129,7 @@ func (l Layout) GPUAgents(cluster string) []string {
 
 // SiteFile writes the site. address gives that of a group's nth replica, from 0, and
 // agents are dealt round the hosts. A grown site has one more agent in each of the crowd's clusters.
-func (l Layout) SiteFile(address func(group string, n int) string, hosts []string, grown bool) string {
+func (l Layout) SiteFile(address func(group string, n int) string, hosts []string, slurmConf string, grown bool) string {
 	var file strings.Builder
 	add := func(format string, args ...any) { fmt.Fprintf(&file, format+"\n", args...) }
 	replicas := func(group string) {
@@ -130,29 +139,42 @@ func (l Layout) SiteFile(address func(group string, n int) string, hosts []strin
 	for _, account := range Accounts {
 		add("\n[[account]]\nname = %q\nopen = true", account)
 	}
+	if l.Mixed {
+		add("\n[[account]]\nname = %q\nopen = true\nbooking_node_hours = 100", Booker)
+	}
 	add("\n[parent]")
 	replicas(Parent)
+	dealt := 0
 	for _, cluster := range Clusters {
 		add("\n[[cluster]]\nname = %q", cluster)
 		replicas(cluster)
 		if l.Relays && cluster == Relayed {
 			add("agents_per_relay = 4")
 		}
-		class := func(first, last, gpus int) {
-			add("\n[[cluster.nodes]]\nnames = \"%s[%02d-%02d]\"\ncpus = 4\nmemory = \"8G\"\ngpus = %d", cluster, first, last, gpus)
-		}
 		nodes, each := l.shape(cluster)
-		class(1, min(nodes, firstGPUNode-1), 0)
-		if cluster != Rank {
-			class(firstGPUNode, nodes, 1)
-			if grown {
-				class(nodes+1, nodes+each, 0)
-				nodes += each
+		if grown && cluster != Rank {
+			nodes += each
+		}
+		for n := range nodes {
+			node := Node(cluster, n+1)
+			kind := l.KindOf(node)
+			add("\n[[cluster.nodes]]\nnames = %q\ncpus = %d\nmemory = \"%dG\"", node, kind.CPUs, kind.GiB)
+			if _, _, gpus := l.Locate(node); gpus {
+				add("gpus = 1")
+			}
+			if kind.NVMe {
+				add(`features = ["nvme"]`)
 			}
 		}
 		for n := range nodes / each {
-			add("\n[[cluster.agent]]\nnodes = \"%s[%02d-%02d]\"\nhost = %q", cluster, n*each+1, (n+1)*each, hosts[n%len(hosts)])
+			add("\n[[cluster.agent]]\nnodes = \"%s[%02d-%02d]\"\nhost = %q", cluster, n*each+1, (n+1)*each, hosts[(dealt+n)%len(hosts)])
 		}
+		dealt += len(l.Agents(cluster))
+	}
+	if l.Mixed {
+		add("\n[[cluster]]\nname = %q", Bridged)
+		replicas(Bridged)
+		add("[cluster.slurm]\nconf = %q", slurmConf)
 	}
 	return file.String()
 }

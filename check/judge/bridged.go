@@ -1,0 +1,82 @@
+package judge
+
+import (
+	"slices"
+
+	"tutti/check/record"
+)
+
+var (
+	slurmLetsGo = newRule(bridged, "Slurm keeps nothing for a workflow 30 s after it has ended, or after the bridge has lost the parent")
+	leftAlone   = newRule(bridged, "Slurm's own jobs run to their ends, and share no node with a piece")
+)
+
+const (
+	// reaped is how long Slurm keeps a hold without the bridge.
+	reaped = 20
+	// slurmNotices is the longest that Slurm, as the check sets it up, takes to give up on a node.
+	slurmNotices = 100
+)
+
+// slurmFailing gives the times at which a job's Slurm had no controller, or had a dead slurmd that it may have counted on.
+// Keeping T and starting tasks rest on both.
+func (t *trial) slurmFailing(j *job) spans {
+	if !slices.Contains(j.Clusters(), record.Bridged) {
+		return nil
+	}
+	all := t.during(unruled, record.Bridged)
+	for n := range record.NodesOf(record.Bridged) {
+		all = union(all, t.during(out, record.Slurmd(n+1)).onsets(slurmNotices))
+	}
+	return all
+}
+
+// lostBySlurm reports whether a promise stood while Slurm failed, or while the bridge was away for long enough to be reaped.
+func (t *trial) lostBySlurm(j *job, promise record.Event, lostAt float64) bool {
+	return t.slurmFailing(j).touch(promise.At, lostAt+window) ||
+		slices.Contains(j.Clusters(), record.Bridged) && t.during(apart, record.Bridged).longer(reaped).touch(promise.At, lostAt)
+}
+
+// judgeInspections allows what the page on Slurm clusters does: a release needs the controller, and a running piece keeps its nodes.
+func (t *trial) judgeInspections() {
+	for _, call := range t.calls[record.Inspect] {
+		since := call.Sent - cleanup
+		if call.Outcome != record.OK || t.during(unruled, record.Bridged).touch(since, call.Back) {
+			continue
+		}
+		for _, id := range call.Holders {
+			j := t.byID[id]
+			wanted := j != nil && j.seenFinished > since && !t.during(surelyApart, record.Bridged).cover(since, call.Back)
+			running := j != nil && slices.ContainsFunc(j.attempts, func(a *attempt) bool { return a.launch <= call.Back && since <= a.to })
+			t.check(slurmLetsGo, wanted || running, "Slurm had a reservation or a pilot for workflow %d at %.2f", id, call.Sent)
+		}
+	}
+}
+
+func (t *trial) judgeNatives(natives []record.Note) {
+	for _, native := range natives {
+		var agents []string
+		for _, node := range native.Nodes {
+			_, agent, _ := t.Locate(node)
+			agents = append(agents, agent)
+		}
+		// A controller that crashes forgets its last starts, and a node that Slurm has given up on may still be running.
+		if union(t.during(out, agents...), t.during(unruled, record.Bridged)).touch(native.Start, native.Last+grace) {
+			continue
+		}
+		t.check(leftAlone, native.Exit != nil, "Slurm's job %d was stopped at %.2f", native.Job, native.Last)
+		for _, j := range t.jobs {
+			for _, a := range j.attempts {
+				if a.from < native.Last && native.Start < a.to {
+					t.check(leftAlone, !slices.ContainsFunc(a.notes(), func(note *record.Note) bool { return sharedNode(note, &native) }),
+						"Slurm's job %d had %v from %.2f to %.2f, beside %v", native.Job, native.Nodes, native.Start, native.Last, j)
+				}
+			}
+		}
+	}
+}
+
+func sharedNode(a, b *record.Note) bool {
+	return a.Start+blur < b.Last && b.Start+blur < a.Last &&
+		slices.ContainsFunc(a.Nodes, func(node string) bool { return slices.Contains(b.Nodes, node) })
+}
