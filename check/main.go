@@ -50,9 +50,13 @@ func siteCommand() *cobra.Command {
 		if len(*replicas) != 3 || len(*agents) == 0 {
 			return errors.New("give three hosts as --replicas, and at least one as --agents")
 		}
+		size := record.Original
+		if *grown {
+			size = record.Grown
+		}
 		_, err := fmt.Print(layout.SiteFile(func(group string, n int) string {
 			return fmt.Sprint((*replicas)[n], ":", 7400+slices.Index(layout.Schedulers(), group))
-		}, *agents, *slurmConf, *grown))
+		}, *agents, *slurmConf, size))
 		return err
 	}
 	return command

@@ -112,7 +112,7 @@ func play(ctx context.Context, config *load.Config, site *faults.Site, plan faul
 	if err := users.Wait(); err != nil || !site.Whole() || config.Mixed {
 		return err
 	}
-	restore, err := site.Restore(config.Tutti)
+	restore, err := site.Restore()
 	if err != nil {
 		return err
 	}

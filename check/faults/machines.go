@@ -23,6 +23,11 @@ func (s *Site) loseMachines(ctx context.Context, seed uint64, seconds float64, m
 	s.fail(err)
 	m := &machines{Site: s, until: ctx, dead: map[string]int{}}
 	defer m.faults.Wait()
+	if s.Mixed {
+		for _, node := range record.Removed { // Their agents could not start again.
+			m.taken.Store(node, true)
+		}
+	}
 	for _, target := range targets {
 		for _, node := range target.Spare {
 			m.taken.Store(node, true)

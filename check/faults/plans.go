@@ -41,9 +41,9 @@ var Plans = map[string]Plan{
 		s.loseMachines(ctx, seed, seconds, (*lane).breakLeaders)
 	},
 
-	// Meanwhile Slurm and its bridge fail too. It needs a mixed site.
+	// Meanwhile Slurm and its bridge fail too, and nodes are removed. It needs a mixed site.
 	"mixed": func(ctx context.Context, s *Site, seed uint64, seconds float64) {
-		s.loseMachines(ctx, seed, seconds, (*lane).breakLeaders, (*lane).breakSlurm)
+		s.loseMachines(ctx, seed, seconds, outsideRestarts((*lane).breakLeaders), outsideRestarts((*lane).breakSlurm), (*lane).removeNodes)
 	},
 
 	// After a little over two minutes, every scheduler is down for all but the last 30 s.

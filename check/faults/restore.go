@@ -10,7 +10,7 @@ import (
 )
 
 // Restore stops the site, takes it back to the last backup that the users made, and starts it again.
-func (s *Site) Restore(tutti string) (record.Call, error) {
+func (s *Site) Restore() (record.Call, error) {
 	calls, err := record.Lines[record.Call](filepath.Join(s.run, record.CallsFile))
 	if err != nil {
 		return record.Call{}, err
@@ -25,7 +25,7 @@ func (s *Site) Restore(tutti string) (record.Call, error) {
 		s.fail(s.processes[name].end(syscall.SIGTERM))
 	}
 	restore.Sent = record.Now()
-	if said, err := exec.Command(tutti, "restore", filepath.Join(s.run, restore.Name), "--dir", s.Dir).CombinedOutput(); err != nil {
+	if said, err := exec.Command(s.tutti, "restore", filepath.Join(s.run, restore.Name), "--dir", s.Dir).CombinedOutput(); err != nil {
 		return restore, fmt.Errorf("tutti restore: %w: %s", err, said)
 	}
 	restore.Back = record.Now()

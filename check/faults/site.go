@@ -24,13 +24,17 @@ type Site struct {
 	Dir string
 	record.Layout
 
-	run       string
-	port      int
-	processes map[string]*process
-	network   network
-	client    *client.Client
-	web       *http.Client
-	log       *record.Log
+	tutti, run string
+	port       int
+	processes  map[string]*process
+	network    network
+	client     *client.Client
+	web        *http.Client
+	log        *record.Log
+
+	// relayed has the address at which a process reaches a replica. restarting is held for a rolling restart.
+	relayed    map[[2]string]string
+	restarting sync.RWMutex
 
 	mu   sync.Mutex
 	errs []error
@@ -39,7 +43,8 @@ type Site struct {
 // Start makes a site in a run's folder, with replicas on loopback ports from port, and waits until it is up.
 // Each process has a site file of its own, whose addresses lead through relays that last as long as ctx.
 func Start(ctx context.Context, tutti, run string, port int, layout record.Layout) (_ *Site, err error) {
-	s := &Site{Dir: filepath.Join(run, "site"), Layout: layout, run: run, port: port, processes: map[string]*process{}}
+	s := &Site{Dir: filepath.Join(run, "site"), Layout: layout, tutti: tutti, run: run, port: port}
+	s.processes, s.relayed = map[string]*process{}, map[[2]string]string{}
 	if s.log, err = record.Create(filepath.Join(run, record.FaultsFile)); err != nil {
 		return nil, err
 	}
@@ -49,19 +54,19 @@ func Start(ctx context.Context, tutti, run string, port int, layout record.Layou
 		}
 	}
 	file := filepath.Join(run, "site.toml")
-	s.writeView(ctx, file, record.Clients)
+	s.writeView(ctx, file, record.Clients, record.Original)
 	if said, err := exec.Command(tutti, "init", "--site", file, "--dir", s.Dir).CombinedOutput(); err != nil {
 		return nil, errors.Join(fmt.Errorf("tutti init: %w: %s", err, said), s.Stop())
 	}
 	for _, name := range s.everyone() {
 		p := &process{dir: filepath.Join(s.Dir, "processes", name)}
-		words, view := strings.Split(name, "-"), filepath.Join(s.Dir, name+".toml")
+		words, view := strings.Split(name, "-"), s.view(name)
 		p.args = []string{tutti, words[1], words[0], words[2], "--dir", s.Dir, "--site", view, "--test-hooks"}
 		if words[1] == "replica" {
 			p.args = append(p.args, "--listen", s.address(name))
 		}
 		s.processes[name] = p
-		s.writeView(ctx, view, name)
+		s.writeView(ctx, view, name, record.Original)
 		s.fail(replace(p.data()+".old", p.data()))
 		s.fail(p.start(s.fail))
 	}
@@ -124,13 +129,22 @@ func (s *Site) address(replica string) string {
 	return fmt.Sprint("127.0.0.1:", s.port+slices.Index(replicas(s.Schedulers()...), replica))
 }
 
-func (s *Site) writeView(ctx context.Context, path, viewer string) {
-	s.fail(os.WriteFile(path, []byte(s.SiteFile(func(group string, n int) string {
+// view is the path of a process's own site file.
+func (s *Site) view(name string) string { return filepath.Join(s.Dir, name+".toml") }
+
+// writeView makes the relays that it needs, the first time.
+func (s *Site) writeView(ctx context.Context, path, viewer string, size record.Size) {
+	text := s.SiteFile(func(group string, n int) string {
 		replica := record.Replicas(group)[n]
-		address, err := s.network.relay(ctx, viewer, replica, s.address(replica))
-		s.fail(err)
-		return address
-	}, []string{"127.0.0.1"}, s.SlurmConf(), false)), 0o644))
+		link := [2]string{viewer, replica}
+		if s.relayed[link] == "" {
+			address, err := s.network.relay(ctx, viewer, replica, s.address(replica))
+			s.relayed[link] = address
+			s.fail(err)
+		}
+		return s.relayed[link]
+	}, []string{"127.0.0.1"}, s.SlurmConf(), size)
+	s.fail(os.WriteFile(path, []byte(text), 0o644))
 }
 
 // awaitReady waits until the groups' replicas have caught up, which they must do by themselves.

@@ -267,6 +267,13 @@ var forgeries = []struct {
 		f.fault(record.Kill, 60, 85, record.Controller)
 	}},
 
+	{reallyGone, func(f *forge) { f.fault(record.Remove, 90, 99); f.note(plain).Nodes = record.Removed[:1] }},
+	{reallyGone, func(f *forge) {
+		f.fault(record.Remove, 90, 99)
+		call := f.call(record.Nodes, 100, "")
+		call.Groups, call.Nodes = []string{"c"}, record.NodesOf("c")
+	}},
+
 	{notServed, func(f *forge) { f.call(record.Revoke, 200, "leaver"); f.call(record.Queue, 200.1, "").User = "leaver" }},
 	{backedUp, func(f *forge) { after := f.restore(); after.erase(next, 0); after.Calls = after.Calls[:1] }},
 	{backedUp, func(f *forge) { f.restore(); f.try("next").Sent = 106 }},

@@ -10,6 +10,7 @@ var (
 	notDrained   = newRule(upkeep, "no job starts on a drained node")
 	shownDrained = newRule(upkeep, "a drained node is listed as such")
 	notInWindow  = newRule(upkeep, "no job starts with a limit that reaches into a window")
+	reallyGone   = newRule(upkeep, "a node that has been removed gets no further job, and is not listed")
 	reported     = newRule(upkeep, "a job that runs into a window was reported")
 )
 
@@ -23,7 +24,26 @@ func (t *trial) resumed(drain *record.Call) float64 {
 	return never
 }
 
+// removal is the time in which some nodes were taken out of the site.
+func (w *weather) removal() span {
+	for _, fault := range w.faults {
+		if fault.Kind == record.Remove {
+			return span{fault.From, fault.To}
+		}
+	}
+	return span{never, never}
+}
+
+func removed(node string) bool { return slices.Contains(record.Removed, node) }
+
 func (t *trial) judgeUpkeep(j *job) {
+	for _, a := range j.attempts {
+		for _, note := range a.notes() {
+			if a.launch > t.removal().to {
+				t.check(reallyGone, !slices.ContainsFunc(note.Nodes, removed), "%v started on %v at %.2f", j, note.Nodes, a.launch)
+			}
+		}
+	}
 	for _, call := range slices.Concat(t.calls[record.Drain], t.calls[record.Book]) {
 		for _, a := range j.attempts {
 			for _, note := range a.notes() {
@@ -58,7 +78,11 @@ func (t *trial) judgeNodeListing(call *record.Call) {
 	}
 	for _, cluster := range call.Groups {
 		for _, node := range record.NodesOf(cluster) {
-			t.check(r, slices.Contains(call.Nodes, node), "the listing at %.2f lacks %s", call.Sent, node)
+			if listed := slices.Contains(call.Nodes, node); !removed(node) || call.Back < t.removal().from {
+				t.check(r, listed, "the listing at %.2f lacks %s", call.Sent, node)
+			} else if call.Sent > t.removal().to {
+				t.check(reallyGone, !listed, "the listing at %.2f has %s", call.Sent, node)
+			}
 		}
 	}
 	for _, drain := range t.calls[record.Drain] {

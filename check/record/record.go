@@ -140,6 +140,7 @@ const (
 	Delay    = "delay"
 	Slow     = "slow"
 	Grow     = "grow"
+	Remove   = "remove"
 )
 
-var kinds = []string{Kill, Stop, Pause, Freeze, Power, Die, Wipe, Rollback, Destroy, Watchdog, Cut, Clock, Delay, Slow, Grow}
+var kinds = []string{Kill, Stop, Pause, Freeze, Power, Die, Wipe, Rollback, Destroy, Watchdog, Cut, Clock, Delay, Slow, Grow, Remove}

@@ -127,9 +127,22 @@ func (l Layout) GPUAgents(cluster string) []string {
 	return l.Agents(cluster)[(firstGPUNode-1)/each:]
 }
 
+// A Size is the state of a site's file.
+type Size int
+
+// A grown site has one more agent in each of the crowd's clusters, and a shrunk one lacks the nodes in Removed.
+const (
+	Original Size = iota
+	Grown
+	Shrunk
+)
+
+// Removed lists the nodes that a mixed site may lose.
+var Removed = []string{"c47", "c48"}
+
 // SiteFile writes the site. address gives that of a group's nth replica, from 0, and
-// agents are dealt round the hosts. A grown site has one more agent in each of the crowd's clusters.
-func (l Layout) SiteFile(address func(group string, n int) string, hosts []string, slurmConf string, grown bool) string {
+// agents are dealt round the hosts.
+func (l Layout) SiteFile(address func(group string, n int) string, hosts []string, slurmConf string, size Size) string {
 	var file strings.Builder
 	add := func(format string, args ...any) { fmt.Fprintf(&file, format+"\n", args...) }
 	replicas := func(group string) {
@@ -152,8 +165,10 @@ func (l Layout) SiteFile(address func(group string, n int) string, hosts []strin
 			add("agents_per_relay = 4")
 		}
 		nodes, each := l.shape(cluster)
-		if grown && cluster != Rank {
+		if size == Grown && cluster != Rank {
 			nodes += each
+		} else if size == Shrunk && cluster == Relayed {
+			nodes -= len(Removed)
 		}
 		for n := range nodes {
 			node := Node(cluster, n+1)
