@@ -51,7 +51,10 @@ func (s *Site) begin(fault *record.Fault) (undo func()) {
 			each(func(p *process) error { return errors.Join(p.signal(signal), p.signalWatchdogs(signal, true)) })
 		}
 		all(syscall.SIGSTOP)
-		return func() { all(syscall.SIGCONT) }
+		// A second sweep finds the scripts that were being started during the first.
+		var again sync.WaitGroup
+		again.Go(func() { all(syscall.SIGSTOP) })
+		return func() { again.Wait(); all(syscall.SIGCONT) }
 	case record.Clock:
 		each(func(p *process) error { p.setSkew(fault.Seconds); return nil })
 		return func() { each(func(p *process) error { p.setSkew(0); return nil }) }
