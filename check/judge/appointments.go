@@ -24,7 +24,7 @@ const (
 
 func (t *trial) judgeAppointments(j *job) {
 	t.check(finishes, record.Finished(j.end.State), "%v is still %s: %s", j, j.end.State, j.end.Reason)
-	events := j.end.History
+	events := j.withoutChanges()
 	for i, promise := range events {
 		if promise.T == 0 {
 			continue
@@ -53,6 +53,17 @@ func (t *trial) judgeAppointments(j *job) {
 		}
 		t.check(kept, met || excused, "%v was promised T=%.2f at %.2f, and then at %.2f: %s", j, promise.T, promise.At, next.At, next.Text)
 	}
+}
+
+// withoutChanges gives a job's history, less each change of alternative that is at once followed by its T.
+func (j *job) withoutChanges() (events []record.Event) {
+	all := j.end.History
+	for i, event := range all {
+		if !strings.HasPrefix(event.Text, "changed to ") || i+1 == len(all) || all[i+1].T == 0 || all[i+1].At > event.At+slack {
+			events = append(events, event)
+		}
+	}
+	return events
 }
 
 // turnedDown reports whether a job is a booking that was never promised, and whose owner was told so.

@@ -187,3 +187,21 @@ func TestOnlyAJobThatWasBeingStoppedMayLackItsEndAfterARestore(t *testing.T) {
 		}
 	}
 }
+
+func TestAChangeOfAlternativeMustKeepOrImproveT(t *testing.T) {
+	for _, c := range []struct {
+		name                string
+		first, changed, set float64
+		sound               bool
+	}{
+		{"to an earlier T", 200, 95, 95.01, true},
+		{"to a later T", 105, 95, 95.01, false},
+		{"with no T for a while", 200, 95, 97, false},
+	} {
+		f := honest()
+		f.end(flow).History = []record.Event{{At: 91, T: c.first}, {At: c.changed, Text: "changed to a:1+b:1"}, {At: c.set, T: 110}, {At: 110}}
+		if failures := Judge(&f.Record).failures[kept]; (len(failures) == 0) != c.sound {
+			t.Errorf("%s: %v", c.name, failures)
+		}
+	}
+}
