@@ -97,5 +97,15 @@ func (t *trial) wouldRequeue(j *job, last *attempt) bool {
 	if j.Workflow() {
 		return slices.ContainsFunc(j.end.History, func(event record.Event) bool { return event.T != 0 && spoiltStart(j, event.T) })
 	}
-	return j.late.touch(j.end.Ended-window, j.end.Ended)
+	return j.late.touch(j.end.Ended-window, j.end.Ended) || t.sentToSilence(j)
+}
+
+// sentToSilence reports whether a job ended just as a machine was given up, and was unknown from when that fell silent.
+func (t *trial) sentToSilence(j *job) bool {
+	return slices.ContainsFunc(t.agentsOf(j.Clusters()), func(agent string) bool {
+		return slices.ContainsFunc(t.waitedFor(agent), func(s span) bool {
+			return s.from-unnoticed <= j.seenUnknown && j.seenUnknown <= s.from+notice &&
+				s.from+nodeTimeout-unnoticed <= j.end.Ended && j.end.Ended <= s.to+cleanup && s.to-s.from >= nodeTimeout
+		})
+	})
 }

@@ -87,3 +87,26 @@ func TestWhatASilentMachineExcuses(t *testing.T) {
 		}
 	}
 }
+
+func TestAJobSentToASilentMachineMayFailOnceThatIsGivenUp(t *testing.T) {
+	for _, c := range []struct {
+		name                      string
+		unknown, ended, silentFor float64
+		sound                     bool
+	}{
+		{"at the node timeout", 101, 224, 140, true},
+		{"before it", 101, 210, 140, false},
+		{"long after it", 101, 260, 300, false},
+		{"after a shorter silence", 101, 224, 100, false},
+		{"though it was not unknown from the start of the silence", 150, 224, 140, false},
+	} {
+		f := honest()
+		f.erase(plain, 0)
+		f.fault(record.Freeze, 100, 100+c.silentFor, "a-agent-8")
+		f.see(c.unknown, plain, record.Unsure)
+		f.ask("plain").NoRequeue, f.end(plain).State, f.end(plain).Ended = true, record.Failed, c.ended
+		if failures := Judge(&f.Record).failures[trueEnd]; (len(failures) == 0) != c.sound {
+			t.Errorf("%s: %v", c.name, failures)
+		}
+	}
+}
