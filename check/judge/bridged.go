@@ -44,11 +44,16 @@ func (t *trial) judgeInspections() {
 		if call.Outcome != record.OK || t.during(unruled, record.Bridged).touch(since, call.Back) {
 			continue
 		}
-		for _, id := range call.Holders {
+		holders := call.Holders
+		// A receipt holds no node, and waits for a bridge that is away.
+		if !t.during(apart, record.Bridged).touch(since, call.Back) {
+			holders = slices.Concat(holders, call.Receipts)
+		}
+		for _, id := range holders {
 			j := t.byID[id]
 			wanted := j != nil && j.seenFinished > since && !t.during(surelyApart, record.Bridged).cover(since, call.Back)
 			running := j != nil && slices.ContainsFunc(j.attempts, func(a *attempt) bool { return a.launch <= call.Back && since <= a.to })
-			t.check(slurmLetsGo, wanted || running, "Slurm had a reservation or a pilot for workflow %d at %.2f", id, call.Sent)
+			t.check(slurmLetsGo, wanted || running, "Slurm had a reservation or a job for workflow %d at %.2f", id, call.Sent)
 		}
 	}
 }

@@ -255,6 +255,10 @@ var forgeries = []struct {
 		f.fault(record.Kill, 40, 100, record.Replicas(record.Bridged)...)
 		f.call(record.Inspect, 71, "").Holders = []uint64{flow}
 	}},
+	{slurmLetsGo, func(f *forge) {
+		f.see(113, flow, record.Completed)
+		f.call(record.Inspect, 143.1, "").Receipts = []uint64{flow}
+	}},
 	{leftAlone, func(f *forge) { f.native(90, "s01").Exit = nil }},
 	{leftAlone, func(f *forge) { f.note(flow).Nodes = []string{"s01"}; f.native(111, "s01") }},
 	{booked, func(f *forge) { f.ask("flow").Book, f.ask("flow").Begin = true, 109 }},

@@ -79,10 +79,10 @@ func (p *player) natives(dice *rand.Rand) {
 	})
 }
 
-// label finds the workflow in the name of a reservation or a pilot.
-var label = regexp.MustCompile(`\btutti-[^-\s]+-(\d+)-\d+-\d+`)
+// label finds the workflow in the name of a reservation, a pilot or its receipt.
+var label = regexp.MustCompile(`\btutti-[^-\s]+-(\d+)-\d+-\d+(-\d+-end)?`)
 
-// inspect asks Slurm for which workflows it has a reservation or a pilot.
+// inspect asks Slurm for which workflows it has any of those.
 func (p *player) inspect() record.Call {
 	call := record.Call{Op: record.Inspect, Via: record.Native, Outcome: record.OK, Sent: record.Now()}
 	for _, command := range [][]string{{"scontrol", "show", "reservations"}, {"squeue", "-h", "-t", "PD,R", "-o", "%j"}} {
@@ -92,7 +92,11 @@ func (p *player) inspect() record.Call {
 		}
 		for _, found := range label.FindAllStringSubmatch(printed, -1) {
 			id, _ := strconv.ParseUint(found[1], 10, 64) // The judge knows no job 0.
-			call.Holders = append(call.Holders, id)
+			if found[2] == "" {
+				call.Holders = append(call.Holders, id)
+			} else {
+				call.Receipts = append(call.Receipts, id)
+			}
 		}
 	}
 	call.Back = record.Now()
@@ -109,7 +113,7 @@ func (p *player) inspections(*rand.Rand) {
 // settleSlurm waits until Slurm has had the time to let go of everything, or has done so.
 func (p *player) settleSlurm() {
 	for until := record.Now() + 35; record.Now() < until && record.Sleep(p.living, 1); {
-		if call := p.inspect(); call.Outcome == record.OK && len(call.Holders) == 0 {
+		if call := p.inspect(); call.Outcome == record.OK && len(call.Holders)+len(call.Receipts) == 0 {
 			return
 		}
 	}

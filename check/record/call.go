@@ -32,6 +32,7 @@ type Call struct {
 	Drained     []string `json:"drained,omitempty"`
 	Overlapping []uint64 `json:"overlapping,omitempty"`
 	Holders     []uint64 `json:"holders,omitempty"`
+	Receipts    []uint64 `json:"receipts,omitempty"`
 	Held        int      `json:"held,omitempty"`
 	Unfree      int      `json:"unfree,omitempty"`
 	NodeSeconds float64  `json:"node_seconds,omitempty"`
@@ -62,7 +63,7 @@ const (
 	Final    = "final" // Get, once all is over
 	Rest     = "rest"  // Status, once all is over
 	Usage    = "usage"
-	Inspect  = "inspect" // Holders are the workflows for which Slurm has a reservation or a pilot
+	Inspect  = "inspect" // Holders are the workflows for which Slurm has a reservation or a pilot, and Receipts the rest
 	Revoke   = "revoke"  // Name is the user
 	Backup   = "backup"  // Name is the file, in the run's folder
 	Restore  = "restore" // likewise
