@@ -27,13 +27,13 @@ var bugs = []bug{
 	{"requeue beside a live attempt", "scheduling/parent/end.go", "if !w.every((*part).ended) {", "if !slices.ContainsFunc(w.parts, (*part).ended) {"},
 	{"backfill ignores reservations", "scheduling/planner/sweep.go", "taken.reserve(&s.line.Timeline)", "if at == s.now {\ntaken.reserve(&s.line.Timeline)\n}"},
 	{"priority is reversed", "scheduling/fairshare/queue.go", "cmp.Compare(b.Priority, a.Priority)", "cmp.Compare(a.Priority, b.Priority)"},
-	{"holds outlive their link", "scheduling/child/link.go", "since.Add(core.LinkLease)", "since.Add(100*core.LinkLease)"},
+	{"holds outlive their link", "scheduling/uplink/uplink.go", "since.Add(core.LinkLease)", "since.Add(100*core.LinkLease)"},
 	{"drained nodes are given out", "scheduling/fleet/pool.go", ` && n.drained == ""`, ""},
 	{"a window's nodes are counted with the rest", "scheduling/child/calendar.go", "marks[node].in |= bit(i)", "marks[node].in |= 0 * bit(i)"},
 	{"a new leader forgets the windows", "scheduling/child/window.go", "c.loaded.windows = append(c.loaded.windows, w)", "w.Until = w.From\nc.loaded.windows = append(c.loaded.windows, w)"},
-	{"holds ignore a new window", "scheduling/planner/rebook.go", "free[lot] += n", "free[lot] += n + 100"},
+	{"holds ignore a new window", "scheduling/planner/refit.go", "free[lot] += n", "free[lot] += n + 100"},
 	{"site time is the wall clock", "replication/clock/clock.go", "return now.Add(c.offset.at(now))", "return now - now + c.World.Wall()"},
-	{"a new leader forgets the throttle", "scheduling/lobby/lobby.go", "if job.Ticket.Outside == 0 {", "if job.Ticket.Outside < 0 {"},
+	{"a new leader forgets the throttle", "scheduling/lobby/lobby.go", "a.inside += l.census.inside[id]", "a.inside += 0"},
 	{"dependents do not wait for the dying", "scheduling/parent/dying.go", "if groups == nil {", "if true {"},
 	{"a new session awaits nothing", "scheduling/lobby/watch.go", "if len(awaits) > 0 {", "if false {"},
 	{"a held workflow negotiates", "scheduling/parent/choose.go", "idle, !w.eligible(),", "idle,"},
@@ -58,11 +58,11 @@ var bugs = []bug{
 	{"a silent job is shown as running", "scheduling/child/unknown.go", "jobspec.Unknown(run.Status, c.env.Now())", "jobspec.Unknown(run.Status, 0)"},
 	{"a silent workflow is shown as running", "scheduling/parent/unknown.go", "of := jobspec.Unknown(run, now)", "of := jobspec.Unknown(run, now-now)"},
 	{"a waiting workflow reserves nothing", "scheduling/planner/joint.go", "from := m.Start", "from := int64(plan.Never)"},
-	{"a joint start is an hour late", "scheduling/planner/joint.go", "from -= int64(core.ArmLead)", "from += int64(1800 * core.ArmLead)"},
+	{"a joint start is an hour late", "scheduling/planner/joint.go", "from -= int64(core.ArmAhead)", "from += int64(1800 * core.ArmAhead)"},
 	{"an absent node is gone at once", "scheduling/planner/absence.go", "ShortAbsence = 12 * time.Minute", "ShortAbsence = time.Second"},
 	{"a move keeps no old room", "scheduling/parent/fallback.go", "if !w.decided() || start.Sub", "if true || start.Sub"},
 	{"a booking that waits is not saved", "scheduling/planner/booking.go", "p.host.SaveBooking(pt.spec)", ""},
-	{"a short booking keeps nothing", "scheduling/planner/booking.go", "return pt.spec.Booked && pt.Priority", "return false && pt.Priority"},
+	{"a short booking keeps nothing", "scheduling/planner/booking.go", "pt.spec.Booked && pt.pin == nil", "false && pt.pin == nil"},
 	{"sessions deliver out of order", "replication/session/stream.go", "if segment.Number > in.received+1 {", "if false {"},
 }
 
@@ -86,6 +86,29 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 }
 
+// TestEveryBugFitsTheCode is quick, so that a change to a line in the list is noticed at once.
+func TestEveryBugFitsTheCode(t *testing.T) {
+	for _, b := range bugs {
+		t.Run(b.name, func(t *testing.T) { b.plant(t) })
+	}
+}
+
+// plant returns the path of the bug's file, and its text with the bug.
+func (b bug) plant(t *testing.T) (path, broken string) {
+	path, err := filepath.Abs(filepath.Join("../..", b.file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	source, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if n := strings.Count(string(source), b.sound); n != 1 {
+		t.Fatalf("%s has %q %d times: plant the bug afresh", b.file, b.sound, n)
+	}
+	return path, strings.Replace(string(source), b.sound, b.broken, 1)
+}
+
 func (b bug) build(t *testing.T) (program string) {
 	check := func(err error) {
 		t.Helper()
@@ -93,16 +116,10 @@ func (b bug) build(t *testing.T) (program string) {
 			t.Fatal(err)
 		}
 	}
-	path, err := filepath.Abs(filepath.Join("../..", b.file))
-	check(err)
-	source, err := os.ReadFile(path)
-	check(err)
-	if n := strings.Count(string(source), b.sound); n != 1 {
-		t.Fatalf("%s has %q %d times: plant the bug afresh", b.file, b.sound, n)
-	}
+	path, source := b.plant(t)
 	dir := t.TempDir()
 	broken, overlay, program := filepath.Join(dir, "broken.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "tutti")
-	check(os.WriteFile(broken, []byte(strings.Replace(string(source), b.sound, b.broken, 1)), 0o600))
+	check(os.WriteFile(broken, []byte(source), 0o600))
 	replacement, err := json.Marshal(map[string]map[string]string{"Replace": {path: broken}})
 	check(err)
 	check(os.WriteFile(overlay, replacement, 0o600))
