@@ -138,6 +138,9 @@ func (o outlook) spanOf(e *planner.Entry) (core.Time, string) {
 		return 0, "queued"
 	}
 	s, ok := o.plan.slots[e.ID]
+	if s.start == planner.Unplanned {
+		s.start = o.plan.roughStart(e, s.place)
+	}
 	start := max(o.now, core.Time(s.start))
 	switch closed := o.plan.calendar.reasonToWaitUntil(s.start); {
 	case !ok:
@@ -191,6 +194,11 @@ func (c *Child) roughEstimates(entries []*planner.Entry) map[uint64]estimate {
 	return estimates
 }
 
+// afterWork returns when so many nodes will have done some node-seconds of work.
+func afterWork(now core.Time, work, nodes float64) core.Time {
+	return now.Add(core.DurationOf(min(work/nodes, planner.PlanningLimit.Seconds())))
+}
+
 // roughEstimate takes the cluster to work through everything that ranks ahead of
 // a queued entry with no node idle. It costs microseconds however long the queue.
 func (c *Child) roughEstimate(e *planner.Entry) (core.Time, string) {
@@ -202,8 +210,7 @@ func (c *Child) roughEstimate(e *planner.Entry) (core.Time, string) {
 		return 0, nodesDownReason(e, c.fleet.AnyDrained())
 	}
 	now, ahead := c.env.Now(), e.WorkAhead()
-	wait := (ahead + c.occupancy.workLeft(now)) / float64(planner.Total(c.planner.Capacity()))
-	start := now.Add(core.DurationOf(min(wait, planner.PlanningLimit.Seconds())))
+	start := afterWork(now, ahead+c.occupancy.workLeft(now), float64(planner.Total(c.planner.Capacity())))
 	closed := ""
 	if len(c.windows) > 0 {
 		// Starts that are over a century away stay as they are.

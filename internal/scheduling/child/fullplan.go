@@ -20,6 +20,8 @@ const (
 	interestFor  = 30 * time.Second
 	// No plan is shown once it is oldestPlan old, however long the next one takes.
 	oldestPlan = 5 * time.Second
+	// planLooks keeps a plan to a second or two. Only a long queue of jobs that span many kinds needs more.
+	planLooks = 4 << 20
 	// settlePatience is how long after a leader starts questions wait for its agents.
 	settlePatience = 400 * time.Millisecond
 )
@@ -36,11 +38,26 @@ type fullPlan struct {
 	rehearsed map[uint64]float64
 }
 
-// A slot is an entry's reserved start, or NoRoom, and how many entries it is behind.
+// A slot is an entry's reserved start, NoRoom or Unplanned, and how many entries it is behind.
 type slot struct {
 	start  int64
 	behind int32
 	place
+}
+
+// roughStart stands in for the reserved start of an entry that the plan had no time for.
+func (p *fullPlan) roughStart(e *planner.Entry, at place) int64 {
+	if !e.Possible(p.capacity) {
+		return planner.NoRoom
+	}
+	start := max(int64(afterWork(p.now, float64(at.Work)+p.cluster.Left, p.cluster.Nodes)), e.NotBefore)
+	if p.open == nil {
+		return start
+	}
+	if start, ok := p.open.Earliest(e.Needs, start, start+int64(planner.PlanningLimit), e.Length); ok {
+		return start
+	}
+	return planner.NoRoom
 }
 
 // An estimator keeps a recent plan for as long as clients want estimates.
@@ -93,7 +110,7 @@ func (c *Child) newPlan(now core.Time, stop *planner.Entry) (*fullPlan, func()) 
 		}
 		p.slots = make(map[uint64]slot, size)
 		var tally fairshare.Tally[*planner.Entry]
-		for e, s := range snapshot.Plan() {
+		for e, s := range snapshot.Plan(planLooks) {
 			if at := (place{tally.Next(snapshot.Item()), snapshot.Item().Priority}); stop == nil || e == stop {
 				p.slots[e.ID] = slot{s.Start, s.Ahead, at}
 			}

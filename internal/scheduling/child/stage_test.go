@@ -39,9 +39,10 @@ type stage struct {
 	agents []*stageAgent
 	// wakes has the agents' timers.
 	wakes timers.Queue
-	// reports has the latest about each workflow.
-	reports map[uint64]*wire.Report
-	most    effort
+	// reports and openings have the latest about each workflow.
+	reports  map[uint64]*wire.Report
+	openings map[uint64][]int64
+	most     effort
 }
 
 // An effort is what a batch took: its thread's CPU time, with the encoding of its rows and messages.
@@ -99,7 +100,8 @@ func newStage(t testing.TB, nodes, kinds int) *stage {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &stage{TB: t, host: &stageHost{Env: coretest.NewEnv(zero), disk: map[core.Key][]byte{}}, reports: map[uint64]*wire.Report{}}
+	s := &stage{TB: t, host: &stageHost{Env: coretest.NewEnv(zero), disk: map[core.Key][]byte{}}}
+	s.reports, s.openings = map[uint64]*wire.Report{}, map[uint64][]int64{}
 	for i := range nodes {
 		env := coretest.NewEnv(zero)
 		s.agents = append(s.agents, &stageAgent{Agent: agent.New(env, layout.Group(1), i+1, nil), env: env, peer: core.Peer{Group: 1, Agent: i + 1}})
@@ -220,6 +222,9 @@ func (s *stage) endBatch(values map[core.Key][]byte, sent []coretest.Sent) {
 			continue
 		}
 		news := m.Message.GetToParent()
+		for _, o := range news.GetSurvey().GetParts() {
+			s.openings[o.Job] = o.Edges
+		}
 		for _, r := range append(news.GetInventory().GetReports(), news.GetReport()) {
 			if r != nil {
 				s.hear(r)

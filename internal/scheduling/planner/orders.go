@@ -88,7 +88,7 @@ func (p *Planner) Waiting() int { return len(p.parts.byJob) - len(p.holds.placed
 func (p *Planner) ParentConnected() {
 	p.parts.session++
 	p.parts.linked = true
-	clear(p.surveyor.last[:])
+	p.surveyor.forget()
 	for _, h := range p.holds.placed {
 		p.become(h.part, watching)
 	}

@@ -77,6 +77,8 @@ type part struct {
 	// session is the parent's session that last mentioned the part.
 	session uint64
 	mention *list.Element
+	// survey numbers the latest that has told of it.
+	survey uint64
 
 	// apart is set once quotes have had no start in common. A gap within the
 	// horizon has then proved too little, and is no longer worth a nudge.

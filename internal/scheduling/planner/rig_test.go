@@ -44,6 +44,7 @@ type rig struct {
 	runs     []Span
 	started  map[uint64]core.Time
 	quotes   []*wire.Quote
+	surveys  []*wire.Survey
 }
 
 func newRig(t *testing.T, siteFile string) *rig {
@@ -84,7 +85,7 @@ func (r *rig) Nudge(*wire.Nudge)                          {}
 func (r *rig) Quote(q *wire.Quote)                        { r.quotes = append(r.quotes, q) }
 func (r *rig) RoughEstimate(*Entry) (core.Time, string)   { return 0, "" }
 func (r *rig) QuoteLater(q *wire.Quote, _ *Entry, _ bool) { r.Quote(q) }
-func (r *rig) Survey(*wire.Survey)                        {}
+func (r *rig) Survey(s *wire.Survey)                      { r.surveys = append(r.surveys, s) }
 func (r *rig) SaveAbsences(*rows.ChildAbsences)           {}
 func (r *rig) SaveBooking(*wire.Part)                     {}
 func (r *rig) DeleteBooking(uint64)                       {}

@@ -14,7 +14,10 @@ type Snapshot struct {
 	onWaiter func(waiter) Span
 }
 
-// A Slot is an entry's reserved start, or NoRoom, and how many entries reserve before it.
+// Unplanned stands for the start of an entry that a plan had no time for.
+const Unplanned = -2
+
+// A Slot is an entry's reserved start, NoRoom or Unplanned, and how many entries reserve before it.
 // A part that reserves nothing has its earliest start.
 type Slot struct {
 	Start int64
@@ -31,14 +34,17 @@ func (p *Planner) Snapshot(now int64) *Snapshot {
 	return s
 }
 
-// Plan yields each entry with its slot, in order of rank.
-func (s *Snapshot) Plan() iter.Seq2[*Entry, Slot] {
+// Plan yields each entry with its slot, in order of rank. Once it has looked at a lot so many
+// times, which take 50 to 500 ns each, the rest are Unplanned.
+func (s *Snapshot) Plan(looks int) iter.Seq2[*Entry, Slot] {
 	return func(yield func(*Entry, Slot) bool) {
 		var ahead int32
 		for e := s.next(); e != nil; e = s.next() {
-			reserved := s.reserveNext(e)
-			slot := Slot{reserved.From, ahead}
-			if reserved.Take != nil {
+			slot := Slot{Unplanned, ahead}
+			if s.line.Looks >= looks {
+				ahead++
+			} else if reserved := s.reserveNext(e); reserved.Take != nil {
+				slot.Start = reserved.From
 				ahead++
 			} else {
 				slot.Start = s.earliest(e, 0, s.limit())

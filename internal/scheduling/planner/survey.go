@@ -14,11 +14,13 @@ import (
 // A survey plans a snapshot in the background, and tells the parent each waiting part's
 // openings. After a change, a survey of some depth follows within that depth's time for each
 // entry beyond cheapSurvey, but no sooner than shortestSurveyGap and no later than longestSurveyGap.
+// One that is slow runs for only one part in surveyDivisor of the time.
 const (
 	cheapSurvey       = 64
 	shortestSurveyGap = 100 * time.Millisecond
 	longestSurveyGap  = 15 * time.Minute
-	// frontDepth is the depth of the shallow survey.
+	surveyDivisor     = 5
+	// frontDepth is the depth of the shallowest survey.
 	frontDepth = 256
 
 	// mostOpenings bounds one part's list, and openingsSlice the parts in one message.
@@ -30,19 +32,41 @@ const (
 	rivalsKept = 256
 )
 
-var surveyDepths = [...]struct {
+type surveyDepth struct {
 	entries  int
 	perEntry time.Duration
-}{{frontDepth, 250 * time.Millisecond}, {math.MaxInt, 500 * time.Millisecond}}
+}
+
+var (
+	// Planning an entry takes a few microseconds, so these use under 1% of a core together.
+	surveyDepths = [...]surveyDepth{
+		{frontDepth, 5 * time.Millisecond}, {2048, time.Millisecond}, {16_384, 500 * time.Microsecond}, {math.MaxInt, 500 * time.Microsecond},
+	}
+	// A direct simulation plays an hour in seconds, and the usual surveys would take longer than all the
+	// rest. Its joint starts are so much the older: see journal/joint-starts.md.
+	simulatedDepths = []surveyDepth{{frontDepth, 250 * time.Millisecond}, {math.MaxInt, 500 * time.Millisecond}}
+)
 
 type surveyor struct {
-	// last has when each depth was last surveyed, and the queue's version then.
-	last [len(surveyDepths)]struct {
-		at      core.Time
-		version uint64
-	}
+	levels [len(surveyDepths)]surveyLevel
+	// begun counts the surveys.
+	begun uint64
+	timer timers.Timer
+}
+
+// A surveyLevel has when one depth was last surveyed, the queue's version then, and how long that took.
+type surveyLevel struct {
+	at      core.Time
+	version uint64
+	took    time.Duration
 	running bool
-	timer   timers.Timer
+}
+
+// forget has every depth surveyed as soon as may be.
+func (v *surveyor) forget() {
+	for i := range v.levels {
+		v.levels[i] = surveyLevel{running: v.levels[i].running}
+	}
 }
 
 // surveysSoon reports whether a part that is past the front will be in the next survey.
@@ -51,20 +75,26 @@ func (p *Planner) surveysSoon(pt *part) bool {
 }
 
 func (p *Planner) surveyIfDue(now core.Time) {
-	v := &p.surveyor
-	if v.running || !p.parts.linked || p.Waiting() == 0 {
+	if !p.parts.linked || p.Waiting() == 0 {
 		return
 	}
-	entries, next := p.Tree.Len(), core.Never
-	for level, depth := range slices.Backward(surveyDepths[:]) {
-		if v.last[level].version == p.version {
-			continue
-		}
+	depths := surveyDepths[:]
+	if p.env.Faultless() {
+		depths = simulatedDepths
+	}
+	v, entries, next := &p.surveyor, p.Tree.Len(), core.Never
+	for level, depth := range depths {
+		last := &v.levels[level]
 		gap := min(max(time.Duration(min(depth.entries, entries)-cheapSurvey)*depth.perEntry, shortestSurveyGap), longestSurveyGap)
-		next = min(next, v.last[level].at.Add(gap))
-		if next <= now {
-			p.survey(now, level)
-			return
+		switch due := last.at.Add(max(gap, surveyDivisor*last.took)); {
+		case last.running || last.version == p.version:
+		case due <= now:
+			p.survey(now, last, depth.entries)
+		default:
+			next = min(next, due)
+		}
+		if entries <= depth.entries {
+			break
 		}
 	}
 	if next != core.Never {
@@ -72,26 +102,37 @@ func (p *Planner) surveyIfDue(now core.Time) {
 	}
 }
 
-func (p *Planner) survey(now core.Time, level int) {
-	v := &p.surveyor
-	for i := range level + 1 {
-		v.last[i].at, v.last[i].version = now, p.version
-	}
-	v.running = true
-	session, waiting, snapshot := p.parts.session, p.Waiting(), p.Snapshot(int64(now))
+func (p *Planner) survey(now core.Time, level *surveyLevel, depth int) {
+	p.surveyor.begun++
+	*level = surveyLevel{at: now, version: p.version, running: true}
+	number, session, waiting, snapshot := p.surveyor.begun, p.parts.session, p.Waiting(), p.Snapshot(int64(now))
 	var found []*wire.Openings
 	var send func()
 	send = func() {
 		if len(found) == 0 || session != p.parts.session {
-			v.running = false
+			level.took, level.running = p.env.Now().Sub(now), false
 			return
 		}
 		count := min(len(found), openingsSlice)
-		p.host.Survey(&wire.Survey{Parts: found[:count]})
+		p.report(number, found[:count])
 		found = found[count:]
 		p.env.Background(func() {}, send)
 	}
-	p.env.Background(func() { found = snapshot.openings(surveyDepths[level].entries, waiting) }, send)
+	p.env.Background(func() { found = snapshot.openings(depth, waiting) }, send)
+}
+
+// report sends some of a survey's openings, but for parts of which a later survey has already told.
+func (p *Planner) report(survey uint64, found []*wire.Openings) {
+	m := &wire.Survey{}
+	for _, o := range found {
+		pt := p.parts.byJob[o.Job]
+		if pt != nil && pt.survey < survey {
+			pt.survey, m.Parts = survey, append(m.Parts, o)
+		}
+	}
+	if len(m.Parts) > 0 {
+		p.host.Survey(m)
+	}
 }
 
 // openings plans so many entries, or as far as the last of so many waiting parts.
@@ -112,7 +153,7 @@ func (s *Snapshot) openings(depth, waiting int) (found []*wire.Openings) {
 		}
 		return reserved
 	}
-	for range s.Plan() {
+	for range s.Plan(math.MaxInt) {
 		planned++
 		if planned == depth || len(found) == waiting {
 			break
