@@ -21,7 +21,7 @@ meaning of each word stayed, and the others were renamed. No byte on a wire or a
 | a pass's cut and wall | cutoff, blockage | a network's cut, and the wall clock |
 | ripe, sieve | `awaitingPartners`, skip table | |
 | `Word`, `LastWord` | `JobNews`, `LastHeard` | |
-| reign, pedigree | leadership, origin | |
+| reign, pedigree, vigil | leadership, origin, hearing | |
 | ward, scribe, wish, brand | handle, recorder, request, tag | |
 | desk, door, shepherd, flock | allocator, endpoint (for PMIx, proxy), supervisor, task set | |
 

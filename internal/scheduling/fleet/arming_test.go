@@ -217,15 +217,15 @@ func TestLeaseIsTheLeastAcknowledgedAndCostsFewWrites(t *testing.T) {
 		w.pass(250 * time.Millisecond)
 		return time.Duration(w.status(job1).Lease)
 	}
-	puts, vigilPuts := w.env.puts, w.env.vigilPuts
+	puts, hearingPuts := w.env.puts, w.env.hearingPuts
 	for range 99 {
 		extend()
 	}
 	if puts = w.env.puts - puts; puts > 3 {
 		t.Errorf("99 steps wrote %d rows", puts)
 	}
-	if vigilPuts = w.env.vigilPuts - vigilPuts; vigilPuts > 10 {
-		t.Errorf("the vigil was written %d times in 25 s", vigilPuts)
+	if hearingPuts = w.env.hearingPuts - hearingPuts; hearingPuts > 10 {
+		t.Errorf("the record of hearing was written %d times in 25 s", hearingPuts)
 	}
 	w.cut(w.hosts[1])
 	if got := extend(); got != 100*core.LeaseStep {

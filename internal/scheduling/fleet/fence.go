@@ -99,9 +99,9 @@ func (f *Fleet) renewShare(s *share) {
 func (f *Fleet) renewal(s *share) *wire.Renewal {
 	p, row := s.agent, s.run.row
 	p.renewed = max(p.renewed, p.heard)
-	if saved := f.vigil.row; int64(p.renewed) > saved.Renewed {
+	if saved := f.hearing.row; int64(p.renewed) > saved.Renewed {
 		saved.Renewed = int64(p.renewed.Add(renewAhead))
-		f.saveVigil()
+		f.saveHearing()
 	}
 	return &wire.Renewal{Share: s.row.Id, Fence: int64(p.reading()) + row.Fence, Overtime: row.Overtime}
 }

@@ -70,7 +70,7 @@ type Fleet struct {
 	// releasing counts the runs whose kept shares are being retired.
 	releasing int
 
-	vigil     vigil
+	hearing   hearing
 	fanouts   [len(restAfterSlice)]fanoutQueue
 	lastShare uint64
 	awaited   int // agents that have neither reported nor been given up on
@@ -86,8 +86,8 @@ type Fleet struct {
 	newlyUnfit bool
 	unfitTimer timers.Timer
 
-	timers                                timers.Queue
-	settleTimer, refreshTimer, vigilTimer timers.Timer
+	timers                                  timers.Queue
+	settleTimer, refreshTimer, hearingTimer timers.Timer
 }
 
 // New returns a fleet with no runs and no agent connected.
@@ -99,7 +99,7 @@ func New(env core.SchedulerEnv, cluster *site.Cluster, nodeTimeout time.Duration
 	f := &Fleet{
 		env: env, cluster: cluster, listener: l, nodeTimeout: nodeTimeout, slice: usualSlice,
 		names:   hostlist.NewTable(names),
-		vigil:   vigil{row: &rows.FleetSilence{}},
+		hearing: hearing{row: &rows.FleetSilence{}},
 		pool:    newPool(cluster, classOf, len(cluster.Classes)),
 		agents:  make([]peer, len(cluster.Agents)),
 		runs:    map[RunID]*Run{},
@@ -126,7 +126,7 @@ func (f *Fleet) Start() {
 	for i := range f.agents {
 		f.agents[i].silentSince = now
 	}
-	f.startVigil()
+	f.startHearing()
 	for _, r := range f.loaded {
 		r.decidedAt = now
 		f.noteSilence(r)

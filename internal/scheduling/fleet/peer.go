@@ -116,10 +116,10 @@ func (f *Fleet) markDown(p *peer, nodes []int32, down bool) {
 
 func (f *Fleet) setPresence(p *peer, state presence) {
 	if p.state == present {
-		f.vigil.inReach--
+		f.hearing.inReach--
 	}
 	if state == present {
-		f.vigil.inReach++
+		f.hearing.inReach++
 	}
 	if p.state == awaited {
 		f.awaited--
@@ -155,7 +155,7 @@ func (f *Fleet) silence(p *peer) {
 	}
 	f.setPresence(p, silent)
 	p.silentSince, p.foundSilent = f.env.Now(), f.env.Now()
-	f.vigil.join(p)
+	f.hearing.join(p)
 	f.env.Put(p.key(), &rows.FleetSilence{Agent: int32(p.number), Since: int64(p.lostAt), Found: int64(p.foundSilent), Renewed: int64(p.renewed)})
 	for _, s := range f.sharesOn(p) {
 		if !s.mayStart() {

@@ -122,7 +122,7 @@ func (f *Fleet) loadShare(row *rows.FleetShare) error {
 func (f *Fleet) loadSilence(row *rows.FleetSilence) error {
 	switch {
 	case row.Agent == 0:
-		f.vigil.row, f.vigil.saved = row, true
+		f.hearing.row, f.hearing.saved = row, true
 		for i := range f.agents {
 			f.agents[i].lostAt, f.agents[i].renewed = core.Time(row.Since), core.Time(row.Renewed)
 		}

@@ -191,7 +191,7 @@ func (f *Fleet) dropIfDone(r *Run) {
 	if r.row.Forgotten && r.Status.Unheard == "" {
 		delete(f.runs, r.ID)
 		f.env.Delete(r.ID.key(runTable))
-		f.dropVigil()
+		f.dropHearing()
 	}
 }
 

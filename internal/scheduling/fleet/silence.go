@@ -13,7 +13,7 @@ import (
 
 // Silence raises three questions, each with its own clock:
 //  1. What are users told? Status.Silence says who is out of touch, and since when.
-//  2. When does a run stop waiting? At the site's node timeout, as vigil.go counts it.
+//  2. When does a run stop waiting? At the site's node timeout, as hearing.go counts it.
 //  3. When may its job run again? Once the share has surely stopped, by fence.go.
 
 // planPatience is how long the plan counts on a silent agent's busy nodes. If a

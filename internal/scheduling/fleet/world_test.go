@@ -38,8 +38,8 @@ func newCluster(agents, nodesEach, classes int) *site.Cluster {
 type diskEnv struct {
 	*coretest.Env
 	disk map[core.Key][]byte
-	// puts counts the rows that were written, but for the vigil's, which the clock writes whatever the runs do.
-	puts, vigilPuts int
+	// puts counts the rows that were written, but for the record of hearing, which the clock writes whatever the runs do.
+	puts, hearingPuts int
 }
 
 func (e *diskEnv) Put(key core.Key, row proto.Message) { e.Rows[key] = row }
@@ -51,8 +51,8 @@ func (e *diskEnv) commit() {
 			delete(e.disk, key)
 		} else {
 			e.disk[key], _ = proto.Marshal(row)
-			if key == vigilKey {
-				e.vigilPuts++
+			if key == hearingKey {
+				e.hearingPuts++
 			} else {
 				e.puts++
 			}

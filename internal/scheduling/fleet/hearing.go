@@ -12,10 +12,10 @@ import (
 // Silence counts against an agent only while a leader could have heard it. A group that has
 // no leader, is paused or is cut off hears nobody, and must not blame them all.
 const (
-	// vigilTick is how often a leader notes that it can hear, and blindSpot the longest
+	// hearingTick is how often a leader notes that it can hear, and blindSpot the longest
 	// gap in that after which silence is not counted afresh.
-	vigilTick = 2500 * time.Millisecond
-	blindSpot = 15 * time.Second
+	hearingTick = 2500 * time.Millisecond
+	blindSpot   = 15 * time.Second
 	// reconnect is how long an agent may take to be heard, once it can be.
 	reconnect = 3 * time.Second
 	// waveGap is the longest time between agents that fall silent together, and leastWave the
@@ -24,11 +24,11 @@ const (
 	leastWave = 3
 )
 
-// vigilKey names the FleetSilence row of no agent.
-var vigilKey = core.NumberKey(silenceTable, 0)
+// hearingKey names the FleetSilence row of no agent.
+var hearingKey = core.NumberKey(silenceTable, 0)
 
-// A vigil is a group's record of its own hearing.
-type vigil struct {
+// hearing is a group's record of whether it could hear its agents.
+type hearing struct {
 	// row is saved, if at all, for as long as there are runs.
 	row   *rows.FleetSilence
 	saved bool
@@ -53,12 +53,12 @@ type wave struct {
 // SetLinked tells the fleet whether its scheduler is in touch with the parent.
 func (f *Fleet) SetLinked(linked bool) {
 	f.keepWatch()
-	f.vigil.unlinked = !linked
+	f.hearing.unlinked = !linked
 }
 
-// keepWatch brings the vigil up to date. It comes before any change to who is in touch.
+// keepWatch brings the record of hearing up to date. It comes before any change to who is in touch.
 func (f *Fleet) keepWatch() {
-	v, now := &f.vigil, f.env.Now()
+	v, now := &f.hearing, f.env.Now()
 	if now.Sub(core.Time(v.row.Watched)) > blindSpot {
 		v.row.Deaf = int64(now)
 	}
@@ -69,9 +69,9 @@ func (f *Fleet) keepWatch() {
 	}
 }
 
-// startVigil takes up an earlier leader's, whose clock may have been ahead of this one's.
-func (f *Fleet) startVigil() {
-	v, now := &f.vigil, f.env.Now()
+// startHearing takes up an earlier leader's record, whose clock may have been ahead of this one's.
+func (f *Fleet) startHearing() {
+	v, now := &f.hearing, f.env.Now()
 	var quiet []*peer
 	for i := range f.agents {
 		p := &f.agents[i]
@@ -88,21 +88,21 @@ func (f *Fleet) startVigil() {
 	v.heardBy = now.Add(reconnect)
 	f.keepWatch()
 	if !f.env.Faultless() {
-		f.timers.Set(&f.vigilTimer, now.Add(vigilTick), f.tick)
+		f.timers.Set(&f.hearingTimer, now.Add(hearingTick), f.tick)
 	}
 }
 
-// tick saves the vigil, and a time at which the agents that are not silent were all alive.
+// tick saves the record of hearing, and a time at which the agents that are not silent were all alive.
 // If they die together with this leader, the next takes that for their last word.
 func (f *Fleet) tick() {
-	v, now := &f.vigil, f.env.Now()
+	v, now := &f.hearing, f.env.Now()
 	f.keepWatch()
-	f.timers.Set(&f.vigilTimer, now.Add(vigilTick), f.tick)
+	f.timers.Set(&f.hearingTimer, now.Add(hearingTick), f.tick)
 	if len(f.shares) == 0 {
 		return
 	}
 	if !f.Settled() {
-		f.saveVigil()
+		f.saveHearing()
 		return
 	}
 	since := now
@@ -113,26 +113,26 @@ func (f *Fleet) tick() {
 	}, func() {
 		if len(f.shares) > 0 {
 			v.row.Since = int64(since)
-			f.saveVigil()
+			f.saveHearing()
 		}
 	})
 }
 
-func (f *Fleet) saveVigil() {
-	row := f.vigil.row
-	f.vigil.saved = true
-	f.env.Put(vigilKey, &rows.FleetSilence{Since: row.Since, Renewed: row.Renewed, Watched: row.Watched, Deaf: row.Deaf})
+func (f *Fleet) saveHearing() {
+	row := f.hearing.row
+	f.hearing.saved = true
+	f.env.Put(hearingKey, &rows.FleetSilence{Since: row.Since, Renewed: row.Renewed, Watched: row.Watched, Deaf: row.Deaf})
 }
 
-func (f *Fleet) dropVigil() {
-	if f.vigil.saved && len(f.runs) == 0 {
-		f.vigil.saved, f.vigil.row.Renewed = false, 0
-		f.env.Delete(vigilKey)
+func (f *Fleet) dropHearing() {
+	if f.hearing.saved && len(f.runs) == 0 {
+		f.hearing.saved, f.hearing.row.Renewed = false, 0
+		f.env.Delete(hearingKey)
 	}
 }
 
 // join adds an agent that has fallen silent to the latest wave, or begins one.
-func (v *vigil) join(p *peer) {
+func (v *hearing) join(p *peer) {
 	if p.lostAt == 0 {
 		return // It has never been heard.
 	}
@@ -145,7 +145,7 @@ func (v *vigil) join(p *peer) {
 
 // weigh notes whether a wave, which may be nil, is most of a large cluster.
 func (f *Fleet) weigh(w *wave) {
-	if w != nil && w.silent >= leastWave && w.silent > f.vigil.inReach+f.awaited {
+	if w != nil && w.silent >= leastWave && w.silent > f.hearing.inReach+f.awaited {
 		w.suspected = f.env.Now()
 	}
 }
@@ -155,10 +155,10 @@ func (f *Fleet) waitFor(p *peer) core.Time {
 	f.keepWatch()
 	f.weigh(p.wave)
 	timeout := f.nodeTimeout + reconnect
-	due := max(p.foundSilent, core.Time(f.vigil.row.Deaf)).Add(timeout)
+	due := max(p.foundSilent, core.Time(f.hearing.row.Deaf)).Add(timeout)
 	if p.wave != nil && p.wave.suspected != 0 {
 		// The fault is likelier this side of the network. Past the fence, waiting saves no work.
 		due = max(due, min(p.wave.suspected.Add(timeout), p.foundSilent.Add(f.fence())))
 	}
-	return max(due, f.vigil.heardBy)
+	return max(due, f.hearing.heardBy)
 }
