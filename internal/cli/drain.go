@@ -62,7 +62,8 @@ func asDrainVerb(cmd *cobra.Command, request *tuttiv1.DrainRequest, done string)
 			if err = v.Drain(ctx, list.Cluster, request); err != nil {
 				break
 			}
-			if changed = append(changed, list); !v.json {
+			changed = append(changed, list)
+			if !v.json {
 				fmt.Fprintf(v.stdout, "%s %s on %s\n", done, list.Nodes, list.Cluster)
 			}
 		}

@@ -81,7 +81,8 @@ func (v *userVerb) locate(ctx context.Context, lists []string, removedToo bool) 
 		mu.Lock()
 		defer mu.Unlock()
 		removed[cluster], _ = hostlist.Expand(nodes.GetRemoved()) // the scheduler wrote it
-		if search.lookIn(cluster, all); len(search.missing) == 0 {
+		search.lookIn(cluster, all)
+		if len(search.missing) == 0 {
 			enough()
 		}
 		return all, err

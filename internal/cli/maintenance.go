@@ -130,7 +130,8 @@ func (v *userVerb) maintain(ctx context.Context, windows []windowJSON, remove bo
 		if w.Overlapping, err = v.Maintain(ctx, w.Cluster, &tuttiv1.MaintainRequest{Window: window, Remove: remove}); err != nil {
 			break
 		}
-		if changed = append(changed, w); v.json {
+		changed = append(changed, w)
+		if v.json {
 			continue
 		}
 		fmt.Fprintf(v.stdout, "%s %s on %s, from %s for %s\n", done, term.Escape(w.Name), cmp.Or(w.Nodes, "all of "+w.Cluster),

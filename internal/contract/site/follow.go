@@ -22,7 +22,8 @@ func (s *Site) Follow(r Roster) error {
 		if c.Name != was.Name {
 			return fmt.Errorf("cluster %d was %s and is now %s, but new clusters go last", i+1, was.Name, c.Name)
 		}
-		if c.Added = len(was.Addresses) > 0; c.Added && len(was.Addresses) != len(c.Replicas) {
+		c.Added = len(was.Addresses) > 0
+		if c.Added && len(was.Addresses) != len(c.Replicas) {
 			return fmt.Errorf("%s had %d replicas and now has %d", c.Name, len(was.Addresses), len(c.Replicas))
 		}
 		for j, address := range was.Addresses {
@@ -43,7 +44,8 @@ func (c *Cluster) follow(was ClusterRoster) error {
 		return errDamagedRoster
 	}
 	last := was.Layouts[len(was.Layouts)-1]
-	if c.Layouts = was.Layouts; c.Layout() == last {
+	c.Layouts = was.Layouts
+	if c.Layout() == last {
 		return nil
 	}
 	if (c.Slurm != nil) != (was.Nodes == "") {
@@ -157,7 +159,8 @@ func (c *Cluster) followClasses(was ClusterRoster, old []Node) error {
 		if index < 0 {
 			index, c.Classes = len(c.Classes), append(c.Classes, parseClass(class.Each))
 		}
-		if known = append(known, index); class.Nodes == "" {
+		known = append(known, index)
+		if class.Nodes == "" {
 			continue
 		}
 		nodes, err := find(class.Nodes)
@@ -165,7 +168,8 @@ func (c *Cluster) followClasses(was ClusterRoster, old []Node) error {
 			return errDamagedRoster
 		}
 		for _, i := range nodes {
-			if old[i].Class = number; c.Nodes[i].Removed {
+			old[i].Class = number
+			if c.Nodes[i].Removed {
 				c.Nodes[i].Class = index
 			}
 		}

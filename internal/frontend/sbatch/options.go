@@ -188,7 +188,8 @@ func longOption(name string) (*option, error) {
 	}
 	var all, starting []string
 	for _, o := range options {
-		if all = append(all, o.name); strings.HasPrefix(o.name, name) {
+		all = append(all, o.name)
+		if strings.HasPrefix(o.name, name) {
 			starting = append(starting, o.name)
 		}
 	}

@@ -84,7 +84,8 @@ func (r *reader) limit(parts []part, pieces []*tuttiv1.Piece) time.Duration {
 	limits := make([]time.Duration, len(parts))
 	for i, p := range parts {
 		own = cmp.Or(value(r, p, "time", ParseLimit), own)
-		if limits[i] = own; own > limit {
+		limits[i] = own
+		if own > limit {
 			limit, top = own, p["time"]
 		}
 	}
@@ -110,11 +111,13 @@ func (r *reader) addPieces(spec *tuttiv1.JobSpec, whole part, parts []part, scri
 	r.direct(script, whole, spec.Array != nil)
 	r.inherit(script, whole)
 	exported, warnings := r.exported(whole["export"]), r.signals(parts)
-	if spec.Pieces = r.Pieces; len(r.Pieces) > 0 {
+	spec.Pieces = r.Pieces
+	if len(r.Pieces) > 0 {
 		script.Env, script.Warning = exported, warnings[0]
 		r.warn("", "--piece replaces what the script says about clusters, nodes, tasks, memory and GPUs")
 		for _, piece := range spec.Pieces {
-			if r.lookFor(piece.Cluster); !slices.Contains(r.Site.Clusters, piece.Cluster) {
+			r.lookFor(piece.Cluster)
+			if !slices.Contains(r.Site.Clusters, piece.Cluster) {
 				r.fail("", "unknown cluster %.40q", piece.Cluster)
 			}
 			piece.Script = cmp.Or(piece.Script, proto.CloneOf(script))
@@ -124,7 +127,8 @@ func (r *reader) addPieces(spec *tuttiv1.JobSpec, whole part, parts []part, scri
 	placements := make([][]placement, len(parts))
 	for i, p := range parts {
 		a := r.ask(p)
-		if placements[i] = nowhere(a); r.err == nil {
+		placements[i] = nowhere(a)
+		if r.err == nil {
 			placements[i] = r.place(p, a)
 		}
 	}
@@ -137,14 +141,16 @@ func (r *reader) addPieces(spec *tuttiv1.JobSpec, whole part, parts []part, scri
 		}
 		spec.Pieces, variables[i] = append(spec.Pieces, first.Piece), first.variables(p)
 		for n, o := range placements[i] {
-			if o.Tasks, o.CpusPerTask = int32(min(o.tasksOn(o.Piece), maxCount)), int32(o.cpusPerTask); n > 0 {
+			o.Tasks, o.CpusPerTask = int32(min(o.tasksOn(o.Piece), maxCount)), int32(o.cpusPerTask)
+			if n > 0 {
 				first.Or = append(first.Or, alternative(o.Piece, variables[i], o.variables(p), group))
 			}
 		}
 	}
 	groups := hetVariables(parts, variables)
 	for i, piece := range spec.Pieces {
-		if piece.Script = script; i > 0 {
+		piece.Script = script
+		if i > 0 {
 			piece.Script = &tuttiv1.Script{
 				Text: standIn, Gid: script.Gid, Dir: script.Dir, File: script.File,
 				Output: script.Output, Error: script.Error, Input: script.Input, Patterns: true,

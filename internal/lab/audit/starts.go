@@ -31,7 +31,8 @@ func (h *history) checkStarts(v *Verdict) {
 		checkShown(v, j)
 		h.checkAttemptsApart(v, j)
 		for _, a := range j.attempts {
-			if attempts++; !j.together(a) {
+			attempts++
+			if !j.together(a) {
 				lone++
 			}
 			h.checkAttempt(v, j, a)

@@ -220,7 +220,8 @@ func (g *generator) addBacklog() {
 func (g *generator) nameJobs() {
 	g.jobs = sorted(g.jobs, g.stop).Lines
 	for i, l := range g.jobs {
-		if l.ID = "j" + strconv.Itoa(i+1); len(l.Pieces) > 1 {
+		l.ID = "j" + strconv.Itoa(i+1)
+		if len(l.Pieces) > 1 {
 			l.ID = "w" + l.ID[1:]
 		}
 	}

@@ -218,7 +218,8 @@ func (f *finisher) submit(j *job) Submit {
 	if l.Book {
 		s.Book, s.Priority, s.NoRequeue = true, max(l.Priority, core.BookingPriority), true
 	}
-	if s.Answer, s.Error = j.answer(); s.Answer != OK {
+	s.Answer, s.Error = j.answer()
+	if s.Answer != OK {
 		return s
 	}
 	shown, likely, latest := f.shown(j.start), f.shown(j.forecast.GetLikely()), f.shown(j.forecast.GetLatest())

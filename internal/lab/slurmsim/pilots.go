@@ -132,7 +132,8 @@ func (f *flight) Witnessing() bool { return true }
 
 func (f *flight) Witness(w *wire.Witness) {
 	w.At += int64(f.Clock.Now())
-	if f.running = nil; w.Kind == wire.Witness_KIND_RUN_STARTED {
+	f.running = nil
+	if w.Kind == wire.Witness_KIND_RUN_STARTED {
 		f.running = w
 	}
 	f.Pilots.Witness(w)

@@ -66,7 +66,8 @@ func (c *Cluster) fit(j *job, from core.Time, uses []use) (nodes []int32) {
 	}
 	for n := range taken {
 		if !taken[n] {
-			if nodes = append(nodes, int32(n)); len(nodes) == j.Size {
+			nodes = append(nodes, int32(n))
+			if len(nodes) == j.Size {
 				return nodes
 			}
 		}
@@ -120,7 +121,8 @@ func (c *Cluster) backfill() {
 	var plans []use
 	queue := c.queue()
 	for _, j := range queue[:min(len(queue), backfillDepth)] {
-		if j.Start, j.Nodes = c.plan(j, plans); j.Start == c.now() {
+		j.Start, j.Nodes = c.plan(j, plans)
+		if j.Start == c.now() {
 			c.start(j, j.Nodes)
 		} else if j.Nodes != nil {
 			plans = append(plans, use{j.Start, j.Start.Add(j.Limit), j.Nodes})

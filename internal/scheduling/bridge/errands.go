@@ -49,7 +49,8 @@ func (c *clerk) pulse() errand {
 		name: Pulse, pause: busyPeriod,
 		do: func(s Slurm) error { return s.KeepAlive(now.Add(pulseLife)) },
 		done: func(err error) {
-			if c.pulseFailure = err; err == nil {
+			c.pulseFailure = err
+			if err == nil {
 				c.pulsed = now
 			}
 		},

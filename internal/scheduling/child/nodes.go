@@ -43,7 +43,8 @@ func (c *Child) serveNodes(call *core.Call) error {
 func describeNodes(cluster *site.Cluster, states []fleet.NodeState, windows []window, now core.Time) *tuttiv1.NodesResponse {
 	response, closedBy := &tuttiv1.NodesResponse{}, make([]string, len(states))
 	for _, w := range windows {
-		if response.Windows = append(response.Windows, w.Window); w.From <= now.Seconds() && int64(now) < w.until() {
+		response.Windows = append(response.Windows, w.Window)
+		if w.From <= now.Seconds() && int64(now) < w.until() {
 			for _, node := range w.nodes {
 				closedBy[node] = w.Name
 			}
@@ -59,7 +60,8 @@ func describeNodes(cluster *site.Cluster, states []fleet.NodeState, windows []wi
 	var removed, removedBusy []string
 	for i, node := range cluster.Nodes {
 		if node.Removed {
-			if removed = append(removed, node.Name); states[i].Busy {
+			removed = append(removed, node.Name)
+			if states[i].Busy {
 				removedBusy = append(removedBusy, node.Name)
 			}
 			continue

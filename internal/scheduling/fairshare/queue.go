@@ -106,7 +106,8 @@ func (t *Tree[T]) TopPriority() int32 {
 
 func (n *Node[T]) addQueued(cost int64) {
 	for ; n != nil; n = n.parent {
-		if n.queued += cost; n.parent != nil && n.slot != noSlot {
+		n.queued += cost
+		if n.parent != nil && n.slot != noSlot {
 			n.parent.active[n.slot].queued = float64(n.queued)
 		}
 	}

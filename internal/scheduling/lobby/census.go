@@ -29,7 +29,8 @@ func (c census) count(t *rows.Ticket, n int32) {
 	if t.GetArray() == 0 || t.Outside != 0 {
 		return
 	}
-	if c.inside[t.Array] += n; c.inside[t.Array] == 0 {
+	c.inside[t.Array] += n
+	if c.inside[t.Array] == 0 {
 		delete(c.inside, t.Array)
 	}
 }

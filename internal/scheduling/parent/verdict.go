@@ -112,17 +112,20 @@ func (w *workflow) describe(v verdict) string {
 	case wire.Outcome_OUTCOME_CANCELLED:
 		what = "was cancelled"
 	case wire.Outcome_OUTCOME_NODE_FAILURE:
-		if what = "lost a node"; v.piece == w.misinformed(w.runs()) {
+		what = "lost a node"
+		if v.piece == w.misinformed(w.runs()) {
 			what = "was told of a node that was then replaced"
 		} else if v.run.GetUntold() {
 			what = "left no word of how it ended"
 		}
 	case wire.Outcome_OUTCOME_KILLED_ALONE:
-		if what = "lost touch with its partners"; v.run.GetScriptUnstarted() {
+		what = "lost touch with its partners"
+		if v.run.GetScriptUnstarted() {
 			what = "did not start"
 		}
 	default:
-		if what = "did not start"; v.run == nil {
+		what = "did not start"
+		if v.run == nil {
 			what = "is no longer known there"
 		}
 	}

@@ -75,7 +75,8 @@ func (p *probes) await(ctx context.Context, group int, check func(*tuttiv1.Statu
 				status, err := replica.Status(call, &tuttiv1.StatusRequest{})
 				mu.Lock()
 				if err == nil {
-					if checked = check(status); checked == nil {
+					checked = check(status)
+					if checked == nil {
 						leader = i + 1
 						cancel()
 					}
