@@ -29,11 +29,15 @@ type ChildForecast struct {
 	Use float64 `protobuf:"fixed64,2,opt,name=use,proto3" json:"use,omitempty"`
 	// The rest are columns of the samples. Each has several inputs, and three times: when
 	// it was taken, when its wait began, and until when that is known to have lasted.
-	Jobs          []uint64  `protobuf:"fixed64,3,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`
-	Inputs        []float32 `protobuf:"fixed32,4,rep,packed,name=inputs,proto3" json:"inputs,omitempty"`
-	Guesses       []float64 `protobuf:"fixed64,5,rep,packed,name=guesses,proto3" json:"guesses,omitempty"`
-	Times         []int64   `protobuf:"fixed64,6,rep,packed,name=times,proto3" json:"times,omitempty"`
-	Fates         []byte    `protobuf:"bytes,7,opt,name=fates,proto3" json:"fates,omitempty"`
+	Jobs    []uint64  `protobuf:"fixed64,3,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`
+	Inputs  []float32 `protobuf:"fixed32,4,rep,packed,name=inputs,proto3" json:"inputs,omitempty"`
+	Guesses []float64 `protobuf:"fixed64,5,rep,packed,name=guesses,proto3" json:"guesses,omitempty"`
+	Times   []int64   `protobuf:"fixed64,6,rep,packed,name=times,proto3" json:"times,omitempty"`
+	Fates   []byte    `protobuf:"bytes,7,opt,name=fates,proto3" json:"fates,omitempty"`
+	// Runs has the cluster's last runs, as ChildHabits has a user's.
+	Runs []float32 `protobuf:"fixed32,8,rep,packed,name=runs,proto3" json:"runs,omitempty"`
+	// Stretch is the calibration of ordinary jobs' bounds.
+	Stretch       float64 `protobuf:"fixed64,9,opt,name=stretch,proto3" json:"stretch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -117,6 +121,20 @@ func (x *ChildForecast) GetFates() []byte {
 	return nil
 }
 
+func (x *ChildForecast) GetRuns() []float32 {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+func (x *ChildForecast) GetStretch() float64 {
+	if x != nil {
+		return x.Stretch
+	}
+	return 0
+}
+
 // ChildHabits is one user's last runs under one account.
 type ChildHabits struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -184,7 +202,7 @@ var File_tutti_rows_forecast_proto protoreflect.FileDescriptor
 const file_tutti_rows_forecast_proto_rawDesc = "" +
 	"\n" +
 	"\x19tutti/rows/forecast.proto\x12\n" +
-	"tutti.rows\"\xad\x01\n" +
+	"tutti.rows\"\xdb\x01\n" +
 	"\rChildForecast\x12\x18\n" +
 	"\aweights\x18\x01 \x03(\x02R\aweights\x12\x10\n" +
 	"\x03use\x18\x02 \x01(\x01R\x03use\x12\x12\n" +
@@ -192,7 +210,9 @@ const file_tutti_rows_forecast_proto_rawDesc = "" +
 	"\x06inputs\x18\x04 \x03(\x02R\x06inputs\x12\x18\n" +
 	"\aguesses\x18\x05 \x03(\x01R\aguesses\x12\x14\n" +
 	"\x05times\x18\x06 \x03(\x10R\x05times\x12\x14\n" +
-	"\x05fates\x18\a \x01(\fR\x05fates\"O\n" +
+	"\x05fates\x18\a \x01(\fR\x05fates\x12\x12\n" +
+	"\x04runs\x18\b \x03(\x02R\x04runs\x12\x18\n" +
+	"\astretch\x18\t \x01(\x01R\astretch\"O\n" +
 	"\vChildHabits\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x12\n" +

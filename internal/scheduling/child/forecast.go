@@ -10,6 +10,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/calibration"
 	"tutti/internal/scheduling/fairshare"
 	"tutti/internal/scheduling/forecast"
 	"tutti/internal/scheduling/plan"
@@ -21,6 +22,7 @@ import (
 type conditions struct {
 	now     core.Time
 	model   *forecast.Model
+	stretch calibration.Stretch
 	cluster forecast.Cluster
 	// capacity is the nodes of each class that are up.
 	capacity []int32
@@ -32,7 +34,7 @@ func (c *Child) conditions() *conditions {
 	now, capacity := c.env.Now(), c.planner.Capacity()
 	up := planner.Total(capacity)
 	k := &conditions{
-		now: now, model: c.forecaster.Model(), capacity: slices.Clone(c.lots.ByClass(capacity)),
+		now: now, model: c.forecaster.Model(), stretch: c.forecaster.Bounds.Stretch, capacity: slices.Clone(c.lots.ByClass(capacity)),
 		cluster: forecast.Cluster{
 			Nodes: float64(up), Idle: float64(max(0, up-planner.Total(c.occupancy.busy))),
 			Left: c.occupancy.workLeft(now), Use: c.forecaster.Use(),
@@ -89,8 +91,8 @@ func limitOf(e *planner.Entry) float64 {
 type prospect struct{ likely, latest core.Time }
 
 func (k *conditions) prospectOf(e *planner.Entry, s *forecast.Situation) prospect {
-	startAfter := func(seconds float64) core.Time {
-		at, ok := max(int64(k.now.Add(core.DurationOf(seconds))), e.NotBefore), true
+	startFrom := func(from core.Time) core.Time {
+		at, ok := max(int64(from), e.NotBefore), true
 		if k.open != nil {
 			at, ok = k.open.Earliest(e.Needs, at, at+int64(planner.PlanningLimit), e.Length)
 		}
@@ -99,8 +101,12 @@ func (k *conditions) prospectOf(e *planner.Entry, s *forecast.Situation) prospec
 		}
 		return core.Time(e.StartFor(at, int64(k.now)))
 	}
-	likely, latest := k.model.Waits(s)
-	if p := (prospect{startAfter(likely), startAfter(latest)}); p.latest != 0 {
+	median, bound := k.model.Waits(s)
+	likely, latest := k.now.Add(core.DurationOf(median)), k.now.Add(core.DurationOf(bound))
+	if !e.IsPart() {
+		latest = k.stretch.Latest(likely, latest)
+	}
+	if p := (prospect{startFrom(likely), startFrom(latest)}); p.latest != 0 {
 		return p
 	}
 	return prospect{}
@@ -177,6 +183,8 @@ func (c *Child) forecastArrival(k *conditions, a arrival, rehearsed map[uint64]f
 	}
 	if follow && s != nil {
 		c.forecaster.Follow(e.ID, s)
+		p := k.prospectOf(e, s)
+		c.forecaster.Bounds.Told(e.ID, p.likely, p.latest, k.now)
 	}
 	if a.call == nil {
 		return

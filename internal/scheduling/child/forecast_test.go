@@ -80,7 +80,7 @@ func TestForecastsGoByTheOwnersHabitsThroughAChangeOfLeader(t *testing.T) {
 	r.lead(r.site)
 	r.want(submitted.Id, "pending", 1803+36_005)
 	wantLikely("a listing", call[*tuttiv1.ListResponse](r, &tuttiv1.ListRequest{User: "next"}).Jobs[0].Forecast, 2403)
-	wantLikely("a plan", call[*tuttiv1.PlanResponse](r, &tuttiv1.PlanRequest{Spec: spec("next", 16, 100, 100)}).Forecast, 2450)
+	wantLikely("a plan", call[*tuttiv1.PlanResponse](r, &tuttiv1.PlanRequest{Spec: spec("next", 16, 100, 100)}).Forecast, 2405)
 }
 
 func TestNoForecastLiesInAMaintenanceWindowOrWithoutNodes(t *testing.T) {

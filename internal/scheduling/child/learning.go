@@ -15,7 +15,7 @@ import (
 )
 
 // A rehearsal that is played on the scheduler's goroutine earns a rest of rehearsalRest, some
-// hundred times its cost, for each of its jobs. Rests may fall rehearsalCredit behind, for a burst.
+// hundred times its cost, for each of its steps. Rests may fall rehearsalCredit behind, for a burst.
 const (
 	rehearsalRest   = 100 * time.Microsecond
 	rehearsalCredit = time.Second
@@ -118,12 +118,12 @@ func (c *Child) rehearsalOf(front []*planner.Entry) *forecast.Rehearsal {
 	}
 	for i, e := range front {
 		run := forecast.Run{Nodes: float32(e.Nodes), Limit: float32(limitOf(e))}
-		queued[i] = forecast.Queued{Run: run, Habits: f.habits[e.Owner], Job: e.ID, Needs: e.Needs, NotBefore: e.NotBefore, Passing: e.Cost == 0}
+		queued[i] = forecast.Queued{Run: run, Habits: f.habits[e.Owner], Job: e.ID, Needs: e.Needs, NotBefore: e.NotBefore, Length: e.Length, Passing: e.Cost == 0}
 	}
-	return forecast.NewRehearsal(c.planner.Taken(), now, f.Use(), running, queued)
+	return forecast.NewRehearsal(c.planner.Taken(), now, f.Usual(), running, queued)
 }
 
-// rehearse returns the waits in a rehearsal of the queue as far as the last of some entries. There
+// rehearse returns the waits of some entries in a rehearsal. There
 // are none if those are all far back, or if too many rehearsals have been played lately.
 func (c *Child) rehearse(entries ...*planner.Entry) map[uint64]float64 {
 	f, now := &c.forecaster, c.env.Now()
@@ -132,12 +132,17 @@ func (c *Child) rehearse(entries ...*planner.Entry) map[uint64]float64 {
 	}
 	front := c.front()
 	work := len(front) / walkedForOne
-	for len(front) > 0 && !slices.Contains(entries, front[len(front)-1]) {
-		front = front[:len(front)-1]
+	var wanted []uint64
+	for _, e := range front {
+		if slices.Contains(entries, e) {
+			wanted = append(wanted, e.ID)
+		}
 	}
 	var waits map[uint64]float64
-	if len(front) > 0 {
-		work, waits = work+len(front)+len(c.occupancy.runs), c.rehearsalOf(front).Play()
+	if len(wanted) > 0 {
+		rehearsal := c.rehearsalOf(front)
+		waits = rehearsal.Play(wanted...)
+		work += rehearsal.Work
 	}
 	f.restedAt = max(f.restedAt, now).Add(time.Duration(work) * rehearsalRest)
 	return waits

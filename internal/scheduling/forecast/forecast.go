@@ -4,7 +4,8 @@
 // A forecast takes two steps. A first guess comes from a rehearsal of the queue with the
 // runtimes that its owners' habits suggest, or on a large cluster from the work ahead. A
 // small model then says how the waits of such jobs have lately spread around their guesses.
-// Untrained, it gives a fixed spread, so a new site has forecasts from its first job.
+// Untrained, it gives a fixed spread, so a new site has forecasts from its first job. Package
+// calibration has the last word on the bound.
 //
 // Nothing here is an input to the plan.
 package forecast
@@ -15,6 +16,7 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
+	"tutti/internal/scheduling/calibration"
 )
 
 const (
@@ -36,8 +38,12 @@ type Learner struct {
 	// queued reports whether a job still waits.
 	queued func(job uint64) bool
 
+	// Bounds calibrates ordinary jobs' bounds. The parent does that for workflows.
+	Bounds *calibration.Calibrator
+
 	model  *Model
 	use    float64
+	usual  Habits
 	memory memory
 	// trainer is nil while it is at work in the background.
 	trainer *trainer
@@ -49,7 +55,10 @@ type Learner struct {
 // New returns a learner that knows nothing, and keeps its row under key.
 func New(env core.SchedulerEnv, key core.Key, queued func(job uint64) bool) *Learner {
 	model := untrained()
-	return &Learner{env: env, key: key, queued: queued, model: model, use: 0.5, memory: newMemory(), trainer: newTrainer(model)}
+	return &Learner{
+		env: env, key: key, queued: queued, Bounds: calibration.New(queued),
+		model: model, use: 0.5, memory: newMemory(), trainer: newTrainer(model),
+	}
 }
 
 // Restore takes up what an earlier leader saved. It ignores a row of another shape, as
@@ -58,9 +67,9 @@ func (l *Learner) Restore(row *rows.ChildForecast) {
 	if len(row.Weights) != weightCount || !l.memory.restore(row) {
 		return
 	}
-	l.model, l.use = &Model{}, row.Use
+	l.model, l.use, l.usual = &Model{}, row.Use, Unpack(row.Runs)
 	copy(l.model.weights[:], row.Weights)
-	l.trainer = newTrainer(l.model)
+	l.trainer, l.Bounds.Stretch = newTrainer(l.model), calibration.Stretch(row.Stretch)
 }
 
 // Model returns the present model, which never changes.
@@ -69,8 +78,12 @@ func (l *Learner) Model() *Model { return l.model }
 // Use returns the fraction of its limit that a run has lately used.
 func (l *Learner) Use() float64 { return l.use }
 
+// Usual returns the cluster's last runs.
+func (l *Learner) Usual() Habits { return l.usual }
+
 // Ran notes a run's end.
 func (l *Learner) Ran(run Run) {
+	l.usual = l.usual.With(run)
 	l.use += useRate * (math.Min(1, float64(run.Lasted/run.Limit)) - l.use)
 }
 
@@ -86,6 +99,7 @@ func (l *Learner) Follow(job uint64, s *Situation) {
 
 // Started ends a job's wait.
 func (l *Learner) Started(job uint64) {
+	l.Bounds.Started(job, l.env.Now())
 	if l.memory.started(job, l.env.Now()) {
 		l.events++
 	}
@@ -113,7 +127,7 @@ func (l *Learner) saveIfDue() {
 		return
 	}
 	l.nextSave = now.Add(time.Duration(len(l.memory.samples)) * saveRest)
-	row := &rows.ChildForecast{Weights: l.model.weights[:], Use: l.use}
+	row := &rows.ChildForecast{Weights: l.model.weights[:], Use: l.use, Runs: l.usual.Pack(), Stretch: float64(l.Bounds.Stretch)}
 	l.memory.save(row, now, l.queued)
 	l.env.Put(l.key, row)
 }

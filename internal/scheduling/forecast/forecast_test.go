@@ -103,6 +103,29 @@ func TestItLearnsHowEachShapeOfJobMissesItsGuess(t *testing.T) {
 	}
 }
 
+func TestARehearsalThatIsAboutRightStands(t *testing.T) {
+	w := newWorld()
+	w.run(1000, func(float64) float64 { return w.around(1100) })
+	if likely, _ := w.Model().Waits(guessed(1, 1000)); likely != 1000 {
+		t.Errorf("the likely wait is %.0f s", likely)
+	}
+}
+
+func TestOneEnsembleDoesNotMakeTheNextOnesBoundNarrow(t *testing.T) {
+	w := newWorld()
+	member := guessed(1, 1000)
+	member.Part, member.Ahead, member.Own, member.Alike = true, 1e7, 1e7, 1e7
+	for job := range uint64(1000) {
+		w.Follow(job, member)
+		w.env.Time += core.TimeOf(1000)
+		w.Started(job)
+		w.Advance()
+	}
+	if likely, latest := w.Model().Waits(member); latest < 3*likely {
+		t.Errorf("it is told %.0f s and %.0f s", likely, latest)
+	}
+}
+
 func TestItFollowsAChange(t *testing.T) {
 	w := newWorld()
 	w.run(1000, func(float64) float64 { return w.around(4000) })
@@ -139,7 +162,8 @@ func TestANewLeaderGoesOnFromTheRow(t *testing.T) {
 	w := newWorld()
 	wait := func(float64) float64 { return w.around(5000) }
 	w.run(600, wait)
-	w.nextSave = 0
+	w.Ran(Run{1, 100, 30})
+	w.nextSave, w.Bounds.Stretch = 0, 0.25
 	w.saveIfDue()
 	row := proto.CloneOf(w.env.Rows[key].(*rows.ChildForecast))
 	old := w.Learner
@@ -147,6 +171,9 @@ func TestANewLeaderGoesOnFromTheRow(t *testing.T) {
 	w.Restore(row)
 	if *w.Model() != *old.Model() || !slices.Equal(w.memory.samples, old.memory.samples) || len(w.memory.open) == 0 {
 		t.Error("the new leader does not know what the old one did")
+	}
+	if w.Bounds.Stretch != 0.25 || !slices.Equal(w.Usual(), old.Usual()) {
+		t.Errorf("it has the stretch %v and the runs %v", w.Bounds.Stretch, w.Usual())
 	}
 	w.run(200, wait)
 	likely, _ := w.Model().Waits(guessed(1, 1000))
@@ -188,23 +215,6 @@ func TestExtremeSituationsGiveOrderedFiniteWaits(t *testing.T) {
 		w.Follow(job, s)
 		w.Started(job - 3)
 		w.Advance()
-	}
-}
-
-func TestHabitsGiveTheRuntimeOfLikeRunsThatLastedLonger(t *testing.T) {
-	var h Habits
-	for _, run := range []Run{{8, 1000, 700}, {1, 50, 49}, {8, 1000, 100}, {8, 1000, 100}} {
-		h = h.With(run)
-	}
-	h = Unpack(h.Pack())
-	for _, c := range []struct {
-		habits Habits
-		job    Run
-		want   float32
-	}{{h, Run{8, 1000, 0}, 100}, {h, Run{8, 1000, 200}, 700}, {h, Run{1, 50, 0}, 49}, {nil, Run{8, 1000, 200}, 400}} {
-		if got := c.habits.runtime(c.job, 0.25); got != c.want {
-			t.Errorf("%v with %d habits runs %v s, want %v", c.job, len(c.habits), got, c.want)
-		}
 	}
 }
 

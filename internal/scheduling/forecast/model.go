@@ -16,7 +16,11 @@ var edges = [...]float64{
 	0.02, 0.1, 0.3, 0.65, 1.1, 1.7, 2.4, 3.25, 4.25, 5.5, 7.5, 12,
 }
 
-const bandCount = len(edges) - 1
+const (
+	bandCount = len(edges) - 1
+	// exactBand is the one around zero.
+	exactBand = 11
+)
 
 func missOf(wait, guess float64) float64 { return math.Log((wait + blur) / (guess + blur)) }
 
@@ -90,26 +94,64 @@ func (w *weights) shift(h *hidden, band int) float64 {
 
 func hazard(band int, shift float64) float64 { return firstHazards[band] * math.Exp(min(shift, 12)) }
 
-// A workflow takes the latest of its parts' times, though each part has learned from whole
-// workflows' waits. So a part's bound is its 84th percentile, which makes the workflow's its 90th.
-var partLatest = -math.Log(1 - 0.84)
+const (
+	// A workflow takes the latest of its parts' times, though each part has learned from whole
+	// workflows' waits. So a part's bound is its 84th percentile, which makes the workflow's about its 90th.
+	jobBound, partBound = 0.9, 0.84
+	// The members of an ensemble start early or late together, so hundreds of samples tell of one event, and
+	// teach too narrow a spread. Their bound is at least ensembleSpread times the wait for each other beyond the likely one.
+	ensembleSpread = 3
+)
 
 // Waits returns the seconds within which half of such jobs start, and nine in ten. They count
 // from now, and so include the lead time.
 func (m *Model) Waits(s *Situation) (likely, latest float64) {
-	in, guess := s.inputs(), s.guess()
-	h := m.weights.hidden(&in)
-	band, passed, here := 0, 0.0, hazard(0, m.weights.shift(&h, 0))
-	// The fraction that still waits is the exponential of minus the hazards so far.
-	reach := func(total float64) float64 {
-		for ; passed+here < total && band+1 < bandCount; here = hazard(band, m.weights.shift(&h, band)) {
-			band, passed = band+1, passed+here
-		}
-		miss := edges[band] + (edges[band+1]-edges[band])*min(1, (total-passed)/here)
-		return min(s.LeadTime+max(0, (guess+blur)*math.Exp(miss)-blur), longestWait)
+	spread := m.spreadOf(s)
+	if s.Rehearsed == NotRehearsed {
+		likely = spread.quantile(0.5)
+	} else {
+		likely = spread.trustingTheGuess()
 	}
 	if s.Part {
-		return reach(math.Ln2), reach(partLatest)
+		latest = max(spread.quantile(partBound), likely*(1+ensembleSpread*s.alikeFraction()))
+	} else {
+		latest = spread.quantile(jobBound)
 	}
-	return reach(math.Ln2), reach(math.Ln10)
+	return min(s.LeadTime+likely, longestWait), min(s.LeadTime+latest, longestWait)
+}
+
+// A spread is how one job's wait may lie around its guess. The part of such jobs that still
+// waits at each edge is the exponential of minus the hazards that have been passed.
+type spread struct {
+	guess  float64
+	passed [len(edges)]float64
+}
+
+func (m *Model) spreadOf(s *Situation) spread {
+	in, sp := s.inputs(), spread{guess: s.guess()}
+	h := m.weights.hidden(&in)
+	for band := range bandCount {
+		sp.passed[band+1] = sp.passed[band] + hazard(band, m.weights.shift(&h, band))
+	}
+	return sp
+}
+
+// quantile returns the wait within which a part of such jobs start.
+func (sp *spread) quantile(part float64) float64 {
+	total, band := -math.Log(1-part), 0
+	for band+1 < bandCount && sp.passed[band+1] < total {
+		band++
+	}
+	miss := edges[band] + (edges[band+1]-edges[band])*min(1, (total-sp.passed[band])/(sp.passed[band+1]-sp.passed[band]))
+	return max(0, (sp.guess+blur)*math.Exp(miss)-blur)
+}
+
+// trustingTheGuess is the median for a guess that is often exact, which the model's own would blur. The
+// guess stands if it lies between the quartiles. Outside them it counts for less, and in the outer 15% for nothing.
+func (sp *spread) trustingTheGuess() float64 {
+	off := 0.5 - math.Exp(-(sp.passed[exactBand]+sp.passed[exactBand+1])/2)
+	if math.Abs(off) <= 0.25 {
+		return sp.guess
+	}
+	return sp.quantile(0.5 + math.Copysign(max(0, 2.5*(0.35-math.Abs(off))), off))
 }

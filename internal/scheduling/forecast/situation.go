@@ -65,6 +65,12 @@ func (s *Situation) byWorkAhead() (wait, alike float64) {
 	return alike + overtaking*others*long*long*long*long + draining, alike
 }
 
+// alikeFraction is the part of the wait that is for the owner's like jobs.
+func (s *Situation) alikeFraction() float64 {
+	wait, alike := s.byWorkAhead()
+	return alike / (wait + 1)
+}
+
 // guess is the first guess at the wait, in seconds.
 func (s *Situation) guess() float64 {
 	if s.Rehearsed != NotRehearsed {
@@ -90,8 +96,7 @@ func (s *Situation) inputs() (in inputs) {
 	if s.Rehearsed != NotRehearsed {
 		rehearsed = 1
 	} else {
-		wait, alike := s.byWorkAhead()
-		alikeFraction = alike / (wait + 1)
+		alikeFraction = s.alikeFraction()
 	}
 	for i, value := range [inputCount]float64{
 		span(s.guess()) - 1, rehearsed, alikeFraction,

@@ -58,7 +58,7 @@ func (p *Parent) noteComparison(m *menu, done *comparison) {
 		p.closePoll(pl)
 	}
 	for _, c := range m.combinations {
-		pl := &poll{}
+		pl := &poll{stretch: p.bounds.Stretch}
 		for _, pt := range c.parts {
 			pl.bids = append(pl.bids, done.polls[slices.Index(m.ways, pt)].bids[0])
 		}

@@ -115,7 +115,7 @@ func (p *Parent) askSlice(s *inquiry) {
 	jobs := make([][]uint64, len(p.links))
 	for _, summary := range s.slice() {
 		if w := p.live[summary.Id]; w != nil && w.queued() {
-			pl := &poll{bids: make([]bid, len(w.parts))}
+			pl := &poll{bids: make([]bid, len(w.parts)), stretch: p.bounds.Stretch}
 			for i, pt := range w.parts {
 				at := pt.link.cluster.Group - 1
 				pl.bids[i].part, jobs[at] = pt, append(jobs[at], w.id)
@@ -185,4 +185,16 @@ func (p *Parent) endSlice(s *inquiry) {
 	} else {
 		p.env.Background(func() {}, func() { p.askSlice(s) })
 	}
+}
+
+// followBound has the bound that a submission was told count toward the next ones.
+func (p *Parent) followBound(w *workflow, told *tuttiv1.Forecast) {
+	p.bounds.Told(w.id, core.TimeOf(told.Likely), core.TimeOf(told.Latest), p.env.Now())
+	p.counter.Stretch = float64(p.bounds.Stretch)
+}
+
+// waits reports whether a workflow competes for nodes, or has a start that is yet to come.
+func (p *Parent) waits(id uint64) bool {
+	w := p.live[id]
+	return w != nil && w.eligible()
 }

@@ -128,6 +128,7 @@ func (p *Parent) openGate(w *workflow) {
 		w.row.Leads, w.row.Ports = append(w.row.Leads, run.GetLead()), append(w.row.Ports, run.GetPort())
 	}
 	p.nameGroups(w)
+	p.bounds.Started(w.id, w.start())
 	p.save(w)
 	p.sendGo(w)
 }

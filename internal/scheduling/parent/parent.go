@@ -20,6 +20,7 @@ import (
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/timers"
+	"tutti/internal/scheduling/calibration"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/lobby"
 )
@@ -68,6 +69,7 @@ type Parent struct {
 	walks          walks
 	steps          steps
 
+	bounds    *calibration.Calibrator
 	pacer     pacer
 	polls     map[uint64]*poll
 	inquiries map[uint64]*inquiry
@@ -100,7 +102,7 @@ func New(env core.SchedulerEnv, s *site.Site) *Parent {
 		inquiries: map[uint64]*inquiry{},
 	}
 	p.lobby = lobby.New(env, &p.timers, s, core.ParentGroup, host{p})
-	p.lobby.MayBook = p.mayBook
+	p.lobby.MayBook, p.bounds = p.mayBook, calibration.New(p.waits)
 	for _, cluster := range s.Clusters {
 		none := &sentHold{}
 		p.links = append(p.links, &link{cluster: cluster, parts: map[uint64]*part{}, ways: map[uint64][]*part{}, lastHold: none, lastGone: none})
@@ -179,6 +181,7 @@ func (p *Parent) loadProgress(value []byte) error {
 
 // Start begins a term, with every link closed.
 func (p *Parent) Start() {
+	p.bounds.Stretch = calibration.Stretch(p.counter.Stretch)
 	for _, l := range p.links {
 		l.closedAt = p.env.Now()
 		p.expect(l)

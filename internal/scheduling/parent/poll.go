@@ -8,6 +8,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/calibration"
 )
 
 // A poll asks each part of a workflow for a quote.
@@ -17,6 +18,8 @@ type poll struct {
 	bids     []bid
 	// heard is called after each quote.
 	heard func(*bid)
+	// stretch calibrates the bound in its outlook.
+	stretch calibration.Stretch
 }
 
 // A bid is one part's answer to a poll.
@@ -33,7 +36,7 @@ type bid struct {
 // newPoll returns a poll whose heard the caller sets before it asks.
 func (p *Parent) newPoll(parts []*part, question *wire.Ask) *poll {
 	p.lastPoll++
-	pl := &poll{id: p.lastPoll, question: question, bids: make([]bid, len(parts))}
+	pl := &poll{id: p.lastPoll, question: question, bids: make([]bid, len(parts)), stretch: p.bounds.Stretch}
 	p.polls[pl.id] = pl
 	for i, pt := range parts {
 		pl.bids[i] = bid{part: pt, seen: pt.link.lastHold, session: pt.link.session}
@@ -169,6 +172,7 @@ func (pl *poll) outlook(now core.Time) outlook {
 	if o.start == core.Never {
 		o.start, o.likely, o.latest = 0, 0, 0
 	}
+	o.latest = pl.stretch.Latest(o.likely, o.latest)
 	return o
 }
 

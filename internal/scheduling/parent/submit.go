@@ -97,6 +97,9 @@ func (p *Parent) answerSubmitters(w *workflow) {
 			p.env.ReplyLater(call, response)
 		}
 	}
+	if receipt != settled && summary.Forecast != nil {
+		p.followBound(w, summary.Forecast)
+	}
 	*s = submitters{}
 }
 
