@@ -12,7 +12,7 @@ func TestAnAccountWithTheRightBooksAStartDaysAhead(t *testing.T) {
 	}
 	sh.shows(book(0, "plan", "--piece", "ash:4"), `would be promised`)
 	sh.shows(book(0, "submit", "--piece", "ash:4"), `promised`)
-	sh.shows(book(0, "plan", "--piece", "ash:4"), `would be refused`)
+	sh.shows(book(0, "plan", "--piece", "ash:4"), `would be refused: ash has too few nodes.* about 1h1m later`)
 	sh.shows(book(1, "submit", "--piece", "ash:4", "--piece", "birch:1"), `not booked: ash has too few nodes`)
 	sh.shows(book(1, "submit", "--piece", "birch:1", "-t", "6h"), `4 node-hours booked, and 6 more would pass its allowance of 9`)
 	sh.shows(book(3, "submit", "--piece", "birch:1", "-A", "plain"), `"plain" may not book`)
@@ -20,6 +20,7 @@ func TestAnAccountWithTheRightBooksAStartDaysAhead(t *testing.T) {
 		"[[piece]]\ncluster = 'ash'\nnodes = 1\n[[piece]]\ncluster = 'birch'\nnodes = 1\n")
 	sh.shows(sh.run(0, "submit", file), `promised`)
 	script := writeFile(t, "night.sh", "#!/bin/sh\n#SBATCH --book --begin=now+5days\n#SBATCH -A beam -M ash -t 60\ntrue\n")
+	sh.shows(sh.run(0, "submit", "--check", script), `Booking +yes`)
 	sh.shows(sh.run(0, "submit", script), `promised`)
 
 	// Bookings are no work ahead of a workflow that could start now.

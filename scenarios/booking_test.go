@@ -78,12 +78,14 @@ func TestABookingIsRefusedWithTheReason(t *testing.T) {
 	s.RunUntil(10)
 	s.wantRefused(booking("no right", "nick", hour, 60, on("a", 1)), connect.CodePermissionDenied, "booking_node_hours")
 	s.wantRefused(booking("no account", "ned", hour, 60, on("a", 1)), connect.CodePermissionDenied, "needs an account")
-	s.wantRefused(booking("past", "bea", 1, 60, on("a", 1)), connect.CodeInvalidArgument, "next 366 days")
+	s.wantRefused(booking("past", "bea", 1, 60, on("a", 1)), connect.CodeInvalidArgument, "has passed")
+	s.wantRefused(booking("distant", "bea", 367*24*hour, 60, on("a", 1)), connect.CodeInvalidArgument, "next 366 days")
 	s.wantRefused(booking("too much", "bo", 48*hour, hour, on("a", 8)), connect.CodeFailedPrecondition, "allowance of 40")
 	s.wantRefused(booking("clash", "bo", 25*hour, 60, on("c", 1), on("b", 1)), connect.CodeFailedPrecondition, "b has too few nodes")
 	for range 2 { // The second is a retry with the same key.
 		s.wantRefused(booking("busy", "bo", hour, 60, on("a", 1), on("c", 1)), connect.CodeFailedPrecondition, "c has too few nodes")
 	}
+	s.wantRefused(booking("early", "bo", hour, 60, on("c", 1)), connect.CodeFailedPrecondition, "the first room is about 9h1m later")
 	unbooked := booking("first", "bea", 24*hour, 2*hour, on("a", 8), on("b", 8)).Spec(s.Zero())
 	unbooked.Book = false
 	if _, err := sim.Ask[*tuttiv1.SubmitResponse](s.Sim, core.ParentGroup, &tuttiv1.SubmitRequest{Spec: unbooked}); err == nil {

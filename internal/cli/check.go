@@ -68,6 +68,7 @@ type checkedJSON struct {
 	Pieces    []trace.Piece `json:"pieces"`
 	Account   string        `json:"account,omitempty"`
 	Begin     float64       `json:"begin,omitempty"`
+	Book      bool          `json:"book,omitempty"`
 	Array     string        `json:"array,omitempty"`
 	After     string        `json:"after,omitempty"`
 	Held      bool          `json:"held,omitempty"`
@@ -83,7 +84,7 @@ func (v *userVerb) printChecked(spec *tuttiv1.JobSpec) error {
 	script := spec.Pieces[0].Script
 	job := checkedJSON{
 		Name: spec.Name, Limit: cmp.Or(spec.Limit, jobspec.LongestLimit(spec)), Account: spec.Account, Begin: spec.Begin, Held: spec.Held, NoRequeue: spec.NoRequeue,
-		Array: jobspec.FormatArray(spec.Array), After: jobspec.FormatAfter(spec.After...), Comment: spec.Comment,
+		Array: jobspec.FormatArray(spec.Array), After: jobspec.FormatAfter(spec.After...), Comment: spec.Comment, Book: spec.Book,
 		Dir: script.GetDir(), Output: script.GetOutput(), Error: script.GetError(), Input: script.GetInput(),
 	}
 	for _, p := range spec.Pieces {
@@ -100,6 +101,7 @@ func (v *userVerb) printChecked(spec *tuttiv1.JobSpec) error {
 		sheet.addIf(row[1] != "", row[0], row[1])
 	}
 	sheet.addIf(job.Begin != 0, "Not before", showTime(job.Begin))
+	sheet.addIf(job.Book, "Booking", "yes")
 	sheet.addIf(job.Held, "Held", "yes")
 	sheet.addIf(job.NoRequeue, "Requeue", "no")
 	sheet.addPieces(&tuttiv1.Job{Spec: spec})

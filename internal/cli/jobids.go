@@ -20,7 +20,7 @@ func (v *userVerb) jobIDs(ctx context.Context, args []string) ([]uint64, error) 
 
 // aboutJob has an error name its job, unless it does already.
 func aboutJob(id uint64, err error) error {
-	if err == nil || exitCodeOf(err) == exitNoSuchJob {
+	if err == nil || exitCodeOf(err) == exitNoSuchJob || strings.HasPrefix(err.Error(), fmt.Sprintf("job %d ", id)) {
 		return err
 	}
 	return fmt.Errorf("job %d: %w", id, err)

@@ -50,6 +50,10 @@ func (v *userVerb) printPlan(ctx context.Context, spec *tuttiv1.JobSpec) error {
 			Where      string  `json:"where,omitempty"`
 		}{answer.Start, answer.Forecast.GetLikely(), answer.Forecast.GetLatest(), answer.Promisable, answer.Reason, answer.Where})
 	}
+	if spec.Book && !answer.Promisable {
+		_, err = fmt.Fprintln(v.stdout, "The booking would be refused:", term.Escape(answer.Reason))
+		return err
+	}
 	text, forecast := "No start can be estimated", cmp.Or(answer.Forecast, &tuttiv1.Forecast{Likely: answer.Start, Latest: answer.Start})
 	if answer.Start != 0 && spec.Array != nil {
 		text = "Its first task would start " + describeForecast(forecast)
@@ -64,8 +68,6 @@ func (v *userVerb) printPlan(ctx context.Context, spec *tuttiv1.JobSpec) error {
 	}
 	if workflow := len(spec.Pieces) > 1; (workflow || spec.Book) && answer.Promisable {
 		text += "\nSubmitted now, it would be promised a start."
-	} else if spec.Book {
-		text += "\nSubmitted now, the booking would be refused."
 	} else if workflow && answer.Cause == 0 {
 		text += "\nSubmitted now, it would wait for a promise."
 	}

@@ -104,7 +104,7 @@ func failureOfJob(job *tuttiv1.Job) error {
 	switch job.GetSummary().GetState() {
 	case tuttiv1.State_STATE_FAILED:
 		line, code := describeJob(job.Summary), fmt.Sprint("exit code ", job.ExitCode)
-		if !strings.Contains(line, code) {
+		if job.ExitCode != 0 && !strings.Contains(line, code) {
 			line += "; " + code
 		}
 		return exitError{errors.New(line), exitJobFailed}

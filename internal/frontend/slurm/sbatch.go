@@ -133,6 +133,8 @@ func (c *command) testOnly(ctx context.Context, spec *tuttiv1.JobSpec) error {
 		// The job is sound, which is all that many callers want to know.
 		fmt.Fprintf(c.stderr, "sbatch: Job 0 has no start yet: %s\n", term.Escape(plan.Reason))
 		return nil
+	case spec.Book && !plan.Promisable:
+		return fmt.Errorf("the booking would be refused: %s", plan.Reason)
 	case plan.Start == 0:
 		return fmt.Errorf("no start is in sight: %s", plan.Reason)
 	}

@@ -23,10 +23,12 @@ func checkBooking(s *site.Site, spec *tuttiv1.JobSpec) error {
 		return nil
 	case spec.Begin == 0:
 		return errors.New("a booking needs a begin time, which is its start")
-	case spec.Array != nil || len(spec.After) > 0 || spec.Held:
-		return errors.New("a booking cannot be an array, wait for other jobs or be held")
+	case spec.Array != nil:
+		return errors.New("a booking cannot be an array: book each task by itself, or all their nodes as one job")
+	case len(spec.After) > 0 || spec.Held:
+		return errors.New("a booking starts at its begin time, so it cannot wait for other jobs or be held")
 	case HasChoice(spec.Pieces):
-		return errors.New("a booking cannot have alternatives or a range of nodes")
+		return errors.New("a booking cannot have alternatives or a range of nodes: give each piece one cluster and one count")
 	}
 	for _, piece := range spec.Pieces {
 		if c := s.Cluster(piece.Cluster); c != nil && c.Slurm != nil {
@@ -41,10 +43,12 @@ func MayBook(s *site.Site, spec *tuttiv1.JobSpec, booked float64, now core.Time)
 	account, leadTime := s.Account(spec.Account), core.TimeOf(spec.Begin).Sub(now)
 	switch {
 	case account == nil:
-		return denied("a booking needs an account to which an admin has given booking_node_hours")
+		return denied("a booking needs an account to which an admin has given booking_node_hours, and this job has none")
 	case account.BookingNodeHours == 0:
 		return denied("the account %q may not book a start: an admin has given it no booking_node_hours", account.Name)
-	case leadTime <= 0 || leadTime > maxBookingDays*24*time.Hour:
+	case leadTime <= 0:
+		return connect.NewError(connect.CodeInvalidArgument, "a booking's begin time must be ahead, and this one has passed")
+	case leadTime > maxBookingDays*24*time.Hour:
 		return connect.Errorf(connect.CodeInvalidArgument, "a booking's begin time must be in the next %d days", maxBookingDays)
 	case booked+NodeHours(spec) > float64(account.BookingNodeHours):
 		return connect.Errorf(connect.CodeFailedPrecondition,

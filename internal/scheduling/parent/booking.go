@@ -10,6 +10,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/text/units"
 )
 
 // A booking is a workflow that starts at its begin time or never. It is accepted when that start
@@ -77,17 +78,22 @@ func (pl *poll) bookedStart(now core.Time) (core.Time, bool) {
 }
 
 // missesBooking says why quotes do not give a booking its start. It is empty if they do, and for other workflows.
-func (w *workflow) missesBooking(pl *poll, o outlook) string {
-	if !w.spec.Book || o.firm && o.start == w.bookedStart() {
+func (pl *poll) missesBooking(o outlook) string {
+	part := pl.bids[0].part.wire
+	late := o.start.Sub(core.Time(part.Begin))
+	if !part.Booked || o.firm && late == 0 {
 		return ""
 	}
-	where := "its clusters have"
+	where, why := "its clusters have", "they are out of service, or go to running, promised or higher-priority jobs"
 	for _, b := range pl.bids {
 		if !b.quote.Turn {
 			where = b.part.name() + " has"
 		}
 	}
-	return where + " too few nodes free from that time until its limit; they are out of service, or go to running, promised or higher-priority jobs"
+	if late > 0 {
+		why += "; the first room is about " + units.FormatDuration((late + time.Minute - 1).Truncate(time.Minute)) + " later"
+	}
+	return where + " too few nodes free from that time until its limit; " + why
 }
 
 // refusalOf returns the error for a booking that was refused, and nil for any other job.

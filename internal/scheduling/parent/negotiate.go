@@ -113,7 +113,7 @@ func (p *Parent) weighQuotes(w *workflow, r *round) {
 		first = now.Add(swapAhead)
 	}
 	o := r.outlook(first)
-	if why := w.missesBooking(r.poll, o); why != "" && w.applying() {
+	if why := r.missesBooking(o); why != "" && w.applying() {
 		p.finish(w, tuttiv1.State_STATE_FAILED, notBooked+why, 0)
 		return
 	} else if why != "" {

@@ -75,6 +75,9 @@ func (p *Parent) plan(call *core.Call, spec *tuttiv1.JobSpec) error {
 			return
 		}
 		o := pl.outlook(p.env.Now())
+		if why := pl.missesBooking(o); why != "" {
+			o = outlook{start: o.start, reason: why}
+		}
 		p.env.Reply(call, &tuttiv1.PlanResponse{Start: o.start.Seconds(), Forecast: o.forecast(), Promisable: o.firm, Reason: o.reason}, nil)
 	})
 	return nil
