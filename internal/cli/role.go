@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"strconv"
@@ -56,12 +57,14 @@ func runAsRole(cmd *cobra.Command, members role, config *daemon.Config) {
 		} else if config.Addr.Agent != 0 {
 			config.Site = config.Site.ForAgent(config.Addr.Peer)
 		}
-		// Reading the file of a large site leaves more garbage than an agent will ever need.
+		daemon.Pace(config.Site, config.Addr)
+		// Reading the file of a large site leaves more garbage than an agent will ever need. The
+		// parser is kept in a pool, so it outlasts one collection.
+		runtime.GC()
 		debug.FreeOSMemory()
 		if config.Addr.Agent != 0 {
 			daemon.ShedCode()
 		}
-		daemon.Pace(config.Site, config.Addr)
 		ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
 		defer stop()
 		return run(ctx, *config)

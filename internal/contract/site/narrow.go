@@ -1,9 +1,21 @@
 package site
 
-import "tutti/internal/contract/core"
+import (
+	"iter"
 
-// ForAgent returns a copy of the site that describes only one agent's nodes. All of its
-// cluster keep their numbers. On a large site the rest would be most of that agent's memory.
+	"tutti/internal/contract/core"
+)
+
+// An excerpt is all that an agent's process keeps of its cluster's nodes and agents.
+type excerpt struct {
+	agents int
+	own    Agent
+	// names are those of own.Nodes.
+	names []string
+}
+
+// ForAgent returns a copy of the site without its clusters' Nodes and Agents, which on a large site
+// would be most of an agent's memory. AgentCount, HostOf, NodesOf and the blocks still work for that agent.
 func (s *Site) ForAgent(agent core.Peer) *Site {
 	narrow := *s
 	narrow.Clusters = nil
@@ -11,14 +23,47 @@ func (s *Site) ForAgent(agent core.Peer) *Site {
 		c := *whole
 		c.Nodes, c.Agents = nil, nil
 		if c.Group == agent.Group {
-			own := whole.Agents[agent.Agent-1]
-			c.Nodes, c.Agents = make([]Node, len(whole.Nodes)), make([]Agent, len(whole.Agents))
-			c.Agents[agent.Agent-1] = own
-			for _, i := range own.Nodes {
-				c.Nodes[i] = whole.Nodes[i]
+			c.excerpt = &excerpt{agents: len(whole.Agents), own: whole.Agents[agent.Agent-1]}
+			for _, name := range whole.NodesOf(agent.Agent) {
+				c.excerpt.names = append(c.excerpt.names, name)
 			}
 		}
 		narrow.Clusters = append(narrow.Clusters, &c)
 	}
 	return &narrow
+}
+
+// AgentCount returns how many agents the cluster has.
+func (c *Cluster) AgentCount() int {
+	if c.excerpt != nil {
+		return c.excerpt.agents
+	}
+	return len(c.Agents)
+}
+
+// HostOf returns an agent's Host.
+func (c *Cluster) HostOf(agent int) string {
+	if c.excerpt != nil {
+		return c.excerpt.own.Host
+	}
+	return c.Agents[agent-1].Host
+}
+
+// NodesOf yields the numbers and names of an agent's nodes.
+func (c *Cluster) NodesOf(agent int) iter.Seq2[int, string] {
+	return func(yield func(int, string) bool) {
+		if c.excerpt != nil {
+			for i, node := range c.excerpt.own.Nodes {
+				if !yield(node, c.excerpt.names[i]) {
+					return
+				}
+			}
+			return
+		}
+		for _, node := range c.Agents[agent-1].Nodes {
+			if !yield(node, c.Nodes[node].Name) {
+				return
+			}
+		}
+	}
 }

@@ -21,7 +21,7 @@ func (c *Cluster) readRelays(t tomlfile.Table) {
 }
 
 // Relayed reports whether the cluster's agents reach its replicas through relays.
-func (c *Cluster) Relayed() bool { return c.perRelay != 0 || len(c.Agents) > mostDirect }
+func (c *Cluster) Relayed() bool { return c.perRelay != 0 || c.AgentCount() > mostDirect }
 
 // A Block is agents with consecutive numbers, some of which relay for all of them.
 type Block struct {
@@ -47,7 +47,7 @@ func (c *Cluster) BlockOf(agent int) Block {
 	size := c.BlockSize()
 	index := (agent - 1) / size
 	first, end := index*size+1, (index+1)*size
-	b := Block{Index: index, First: first, Last: min(end, len(c.Agents))}
+	b := Block{Index: index, First: first, Last: min(end, c.AgentCount())}
 	for _, relay := range []int{first, end, first + 1} {
 		if b.Has(relay) && !b.IsRelay(relay) {
 			b.Relays = append(b.Relays, relay)
@@ -59,7 +59,7 @@ func (c *Cluster) BlockOf(agent int) Block {
 // Blocks returns all the cluster's blocks, in order.
 func (c *Cluster) Blocks() []Block {
 	var blocks []Block
-	for first := 1; first <= len(c.Agents); first += c.BlockSize() {
+	for first := 1; first <= c.AgentCount(); first += c.BlockSize() {
 		blocks = append(blocks, c.BlockOf(first))
 	}
 	return blocks

@@ -84,6 +84,8 @@ type Cluster struct {
 	perRelay int
 	// scarcity indexes Classes, least scarce first, or is nil if they are in that order.
 	scarcity []int
+	// excerpt takes the place of Nodes and Agents after [Site.ForAgent].
+	excerpt *excerpt
 }
 
 // A Class is the nodes of a cluster that have equal attributes.

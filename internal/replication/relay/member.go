@@ -61,7 +61,7 @@ func NewMember(network Network, cluster *site.Cluster, agent int, sessions Sessi
 	if m.block.IsRelay(agent) {
 		m.forwarder.first, m.forwarder.last = m.block.First, m.block.Last
 	}
-	spread := uint64(len(cluster.Agents)) * uint64(shunnedPerAgent)
+	spread := uint64(cluster.AgentCount()) * uint64(shunnedPerAgent)
 	m.shunnedAfter = leastShunned + time.Duration(network.Random()%spread)
 	m.shunnedAt = network.Mono().Add(m.shunnedAfter)
 	return m

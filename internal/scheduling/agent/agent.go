@@ -24,7 +24,6 @@ import (
 //  3. Whatever fell due is done before any order is read, so an order cannot undo it.
 type Agent struct {
 	env       core.Env
-	cluster   *site.Cluster
 	host      string
 	scheduler core.Peer
 	greeting  *wire.Greeting
@@ -43,6 +42,7 @@ type Agent struct {
 
 type node struct {
 	index int32
+	name  string
 	down  bool
 	share *share
 }
@@ -53,8 +53,7 @@ type node struct {
 func New(env core.Env, cluster *site.Cluster, number int, scripts Scripts) *Agent {
 	a := &Agent{
 		env:       env,
-		cluster:   cluster,
-		host:      cluster.Agents[number-1].Host,
+		host:      cluster.HostOf(number),
 		scheduler: core.Peer{Group: cluster.Group},
 		greeting:  &wire.Greeting{Incarnation: env.Random(), Layout: Layout(cluster, number)},
 		scripts:   scripts,
@@ -62,9 +61,9 @@ func New(env core.Env, cluster *site.Cluster, number int, scripts Scripts) *Agen
 		named:     map[string]*node{},
 		shares:    map[uint64]*share{},
 	}
-	for _, i := range cluster.Agents[number-1].Nodes {
-		n := &node{index: int32(i)}
-		a.nodes[n.index], a.named[cluster.Nodes[i].Name] = n, n
+	for i, name := range cluster.NodesOf(number) {
+		n := &node{index: int32(i), name: name}
+		a.nodes[n.index], a.named[name] = n, n
 	}
 	if scripts != nil {
 		a.adopt()
@@ -76,8 +75,8 @@ func New(env core.Env, cluster *site.Cluster, number int, scripts Scripts) *Agen
 // agree on it mean the same nodes by the same numbers.
 func Layout(cluster *site.Cluster, number int) uint64 {
 	digest := fnv.New64a()
-	for _, i := range cluster.Agents[number-1].Nodes {
-		fmt.Fprintln(digest, i, cluster.Nodes[i].Name)
+	for i, name := range cluster.NodesOf(number) {
+		fmt.Fprintln(digest, i, name)
 	}
 	return digest.Sum64()
 }

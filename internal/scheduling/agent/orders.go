@@ -89,9 +89,9 @@ func (a *Agent) claim(id, job uint64, nodes []int32) *share {
 		case n == nil:
 			a.refuse(s, fmt.Sprintf("node number %d belongs to another agent", i))
 		case n.down:
-			a.refuse(s, "node "+a.cluster.Nodes[i].Name+" is down")
+			a.refuse(s, "node "+n.name+" is down")
 		case n.share != nil:
-			a.refuse(s, fmt.Sprintf("node %s is busy with job %d", a.cluster.Nodes[i].Name, n.share.job))
+			a.refuse(s, fmt.Sprintf("node %s is busy with job %d", n.name, n.share.job))
 		default:
 			n.share = s
 			continue

@@ -132,7 +132,7 @@ func (a *Agent) witness(s *share, kind wire.Witness_Kind, at core.Time) {
 		names := make([]string, 0, len(s.nodes))
 		for _, i := range s.nodes {
 			if a.nodes[i] != nil {
-				names = append(names, a.cluster.Nodes[i].Name)
+				names = append(names, a.nodes[i].name)
 			}
 		}
 		s.hosts = hostlist.Compress(names)

@@ -44,6 +44,9 @@ func Pace(s *site.Site, addr core.Addr) {
 		runtime.SetDefaultGOMAXPROCS()
 		runtime.GOMAXPROCS(min(parentThreads, runtime.GOMAXPROCS(0)))
 	}
+	if addr.Agent != 0 && cluster.Relayed() {
+		heapFloor = nil // Its garbage comes slowly, and the node's memory is its jobs'.
+	}
 	if os.Getenv("GOGC") == "" && addr.Agent == 0 && (cluster == nil || cluster.Relayed()) {
 		go paceCollector()
 	}

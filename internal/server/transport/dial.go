@@ -73,7 +73,7 @@ func (t *Transport) redialPause() time.Duration {
 }
 
 func agentsRedial(c *site.Cluster) time.Duration {
-	dialling := len(c.Agents)
+	dialling := c.AgentCount()
 	if c.Relayed() {
 		dialling = dialling * len(c.BlockOf(1).Relays) / c.BlockSize()
 	}
