@@ -16,9 +16,9 @@ import (
 
 const (
 	// mostMute is how many connections may have yet to send the first message of TLS.
-	mostMute = 1024
+	mostMute = 512
 	// mostHandshakes is how many members a replica shakes hands with at a time.
-	mostHandshakes = 1024
+	mostHandshakes = 768
 	// mostVisitors is how many may stay connected because no relay serves them.
 	mostVisitors = 16384
 	// briefVisit is how long any more may stay.
