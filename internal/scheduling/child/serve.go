@@ -179,6 +179,9 @@ func (c *Child) status() *tuttiv1.StatusResponse {
 			Attributes: class.Attributes(),
 		})
 	}
+	if !c.fleet.Settled() {
+		status.Warnings = append(status.Warnings, "its leader is new, and counts nodes as down until it has heard from them")
+	}
 	if !c.link.Up() {
 		status.Warnings = append(status.Warnings, "the parent is out of reach, so no workflow can start here")
 	}
