@@ -97,6 +97,9 @@ func (h *Hub) Patience() time.Duration { return h.load.patience(h.Network.Mono()
 // Proof returns the latest time at which an agent was alive and in session, or zero.
 func (h *Hub) Proof(agent int) core.Time { return h.agents[agent].proof }
 
+// Present reports whether an agent has a session through the hub.
+func (h *Hub) Present(agent int) bool { return h.agents[agent].standing == present }
+
 // Closed says that an agent's session has ended.
 func (h *Hub) Closed(agent int) {
 	if a := &h.agents[agent]; a.standing == present {

@@ -139,8 +139,9 @@ func (t *Table) Session(peer core.Peer) *Session {
 // Quiet returns how long ago a peer was last shown to be alive with all of its messages
 // delivered, if it ever was.
 func (t *Table) Quiet(peer core.Peer) (time.Duration, bool) {
+	// A leader asks this of every agent, and fetching all their links would take most of the time.
 	switch l := t.links.get(peer); {
-	case l != nil && l.relayed && t.hub != nil:
+	case l != nil && t.hub != nil && (peer.Agent != 0 && t.hub.Present(peer.Agent) || l.relayed):
 		proof := t.hub.Proof(peer.Agent)
 		return t.now().Sub(proof), proof != 0
 	case l != nil && l.session != nil:

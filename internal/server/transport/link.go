@@ -36,7 +36,7 @@ type link struct {
 	// nudge wakes the link's dialler, if this process has one.
 	nudge chan struct{}
 	// keys are those shared with a peer beyond relays, once there are any.
-	keys atomic.Pointer[sharedKeys]
+	keys *atomic.Pointer[sharedKeys]
 
 	mu sync.Mutex
 	// conn is nil while the peer is out of reach, and queue is then empty.

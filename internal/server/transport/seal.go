@@ -18,6 +18,11 @@ import (
 // keysFor returns the keys between a replica and an agent, or nil unless this process is
 // one of the two and has them.
 func (t *Transport) keysFor(replica int, agent uint32) *sharedKeys {
+	if i := int(agent) - 1; i >= 0 && i < len(t.agents) {
+		if keys := t.agentKeys[i].Load(); keys != nil {
+			return keys
+		}
+	}
 	peer := core.Addr{Peer: core.Peer{Group: t.self.Group}, Replica: replica}
 	if t.self.Agent == 0 {
 		peer = t.agent(int(agent))

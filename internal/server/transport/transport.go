@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tutti/internal/contract/core"
@@ -53,7 +54,10 @@ type Transport struct {
 	// links has an entry for each process that this one may talk to, and no other.
 	links map[core.Addr]*link
 	// agents has a replica's links to its agents again, in order, which is quicker.
-	agents  []*link
+	agents []*link
+	// agentKeys holds the keys of the links to agents side by side, since a leader reads them all at every beat.
+	agentKeys []atomic.Pointer[sharedKeys]
+
 	ctx     context.Context
 	cancel  context.CancelFunc
 	dialers sync.WaitGroup
@@ -92,10 +96,15 @@ func New(config Config) (*Transport, error) {
 		}
 		t.links[peer] = l
 		if peer.Agent == 0 {
+			l.keys = new(atomic.Pointer[sharedKeys])
 			replicas = append(replicas, l)
 		} else {
 			agents = append(agents, l)
 		}
+	}
+	t.agentKeys = make([]atomic.Pointer[sharedKeys], len(agents))
+	for i, l := range agents {
+		l.keys = &t.agentKeys[i]
 	}
 	t.startPool(replicas)
 	t.startPool(agents)
