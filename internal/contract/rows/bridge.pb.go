@@ -358,11 +358,9 @@ func (x *BridgeHold_Reservation) GetHigher() []*BridgeHold_Higher {
 
 // Higher is a pending job, and the start that was planned for it.
 type BridgeHold_Higher struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Start int64                  `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
-	// Guessed says that backfill had no plan for it yet, so the nodes that it needs were not known.
-	Guessed       bool `protobuf:"varint,3,opt,name=guessed,proto3" json:"guessed,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Start         int64                  `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -409,13 +407,6 @@ func (x *BridgeHold_Higher) GetStart() int64 {
 		return x.Start
 	}
 	return 0
-}
-
-func (x *BridgeHold_Higher) GetGuessed() bool {
-	if x != nil {
-		return x.Guessed
-	}
-	return false
 }
 
 // Claim is a start. One that was brought forward at the gate keeps its reservation.
@@ -565,7 +556,7 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\x17tutti/rows/bridge.proto\x12\n" +
 	"tutti.rows\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"*\n" +
 	"\vBridgeState\x12\x1b\n" +
-	"\tlink_lost\x18\x01 \x01(\x03R\blinkLost\"\xa6\t\n" +
+	"\tlink_lost\x18\x01 \x01(\x03R\blinkLost\"\x8c\t\n" +
 	"\n" +
 	"BridgeHold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
@@ -588,11 +579,10 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\x05until\x18\x04 \x01(\x03R\x05until\x12\x18\n" +
 	"\aoverlap\x18\x05 \x01(\bR\aoverlap\x12\x16\n" +
 	"\x06chosen\x18\x06 \x01(\x03R\x06chosen\x125\n" +
-	"\x06higher\x18\a \x03(\v2\x1d.tutti.rows.BridgeHold.HigherR\x06higher\x1aJ\n" +
+	"\x06higher\x18\a \x03(\v2\x1d.tutti.rows.BridgeHold.HigherR\x06higher\x1a0\n" +
 	"\x06Higher\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
-	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x18\n" +
-	"\aguessed\x18\x03 \x01(\bR\aguessed\x1a\x97\x01\n" +
+	"\x05start\x18\x02 \x01(\x03R\x05start\x1a\x97\x01\n" +
 	"\x05Claim\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x16\n" +

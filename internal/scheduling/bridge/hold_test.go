@@ -65,6 +65,18 @@ func TestHoldGoesIfAHigherJobTurnsOutToNeedItsNodes(t *testing.T) {
 	}
 }
 
+func TestHoldStaysIfItOnlyAddsSecondsToADrift(t *testing.T) {
+	r := newRig(t, running(1, 600, 0, 1), running(2, 650, 2, 3), pending(3, 2, 900, 600, 0, 1))
+	r.commit(partOf(1000, 2), 650+75)
+	// The job before it is given more time. It could have the held nodes 20 s sooner than its own.
+	r.slurm.job(1).End = at(670)
+	*r.slurm.job(3) = pending(3, 2, 900, 720, 0, 1)
+	r.until(31)
+	if report := r.report(); report.Phase != wire.Phase_PHASE_COMMITTED {
+		t.Fatalf("the report is %v", report)
+	}
+}
+
 func TestHoldStaysIfAHigherJobIsDelayedByAnother(t *testing.T) {
 	r := newRig(t, running(1, 600, 0, 1, 2, 3), pending(3, 2, 3600, 600, 0, 1))
 	r.commit(partOf(1000, 2), 675)

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/rows"
 )
 
 // inspect compares a hold that has not had go with a new scan.
@@ -100,8 +99,8 @@ func (b *book) bar(h *hold, reason string) {
 }
 
 // delayedBy returns a higher job that backfill's next pass has planned later because of a new
-// reservation, or zero. Plans also drift, so the job must be able to keep its old start without
-// the reservation, and not with it.
+// reservation, or zero. Plans also drift, and a guess may have had the job on nodes that it cannot
+// use. So only the delay beyond the start that it could have without the reservation counts.
 func (b *book) delayedBy(h *hold, r *reservation) uint64 {
 	v := b.view
 	if len(r.Higher) == 0 {
@@ -112,23 +111,18 @@ func (b *book) delayedBy(h *hold, r *reservation) uint64 {
 		h.save()
 		return 0
 	}
-	before := make(map[uint64]*rows.BridgeHold_Higher, len(r.Higher))
+	due := make(map[uint64]core.Time, len(r.Higher))
 	for _, j := range slices.Backward(r.Higher) {
-		before[j.Job] = j
+		due[j.Job] = core.Time(j.Start)
 	}
 	for place, w := range v.queue {
-		was := before[w.ID]
-		delete(before, w.ID)
-		due := core.Time(was.GetStart())
-		if was == nil || w.Nodes == nil || w.Start <= due.Add(planGrain) {
+		start, higher := due[w.ID]
+		delete(due, w.ID)
+		if !higher || w.Nodes == nil || w.Start <= start.Add(planGrain) {
 			continue
 		}
-		without := v.earliestFor(b.board(h.id.Job), place)
-		if was.Guessed && (w.Named || len(v.needsOf(w.Job)[0].Classes) < len(v.Classes)) {
-			// The guess was that any nodes would do, so it could never have started then.
-			due = max(due, min(without, w.Start))
-		}
-		if by := due.Add(planGrain); w.Start > by && without <= by && v.earliestFor(b.board(0), place) > by {
+		start = max(start, min(v.earliestFor(b.board(h.id.Job), place), w.Start))
+		if by := start.Add(planGrain); w.Start > by && v.earliestFor(b.board(0), place) > by {
 			return w.ID
 		}
 	}

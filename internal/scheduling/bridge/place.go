@@ -71,7 +71,7 @@ func (b *book) reserve(m *wire.Hold) *reservation {
 	r := b.reserveOn(board, needs, s)
 	for _, w := range higher {
 		if r != nil && w.nodes != nil {
-			r.Higher = append(r.Higher, &rows.BridgeHold_Higher{Job: w.ID, Start: int64(max(w.start, w.Start, board.now)), Guessed: w.Nodes == nil})
+			r.Higher = append(r.Higher, &rows.BridgeHold_Higher{Job: w.ID, Start: int64(max(w.start, w.Start, board.now))})
 		}
 	}
 	return r
