@@ -1,7 +1,7 @@
 # A bridge in front of Slurm
 
 No centre will replace every cluster's scheduler to try a new one, so a child had to work through Slurm's own commands. Earlier
-experiments had tried each step by hand, and none of them together. All of this is on Slurm 22.05.8.
+experiments had tried each step by hand, and none of them together. All of this is on Slurm 22.05.8, unless it says otherwise.
 
 ## The shape
 
@@ -56,6 +56,43 @@ I guessed that holes in the plan were the cause, and they were not. The bridge l
 come free from under jobs whose plans were stale. That is also why its first waits were *shorter* than a plain job's. The two versions with fewer losses
 throw Slurm's plan away, and only Slurm knows that a job needs certain nodes. Padding by the limit would waste hours on real jobs.
 
+That rule still lost about one promise in a hundred on real clusters, so the bridge was made to print its whole view when it blamed a hold. A job due in 48 s
+could have started in 105 s without the hold, because two others were overrunning, and in 121 s with it. The rule asked only on which side of "due + 1 minute"
+each fell, so the hold went for 16 s. The same flaw had another face: once the drift alone was over a minute, no hold was ever blamed. That included a job with no plan yet,
+which was guessed to fit any node and turned out to need the held ones. Of 240 workflows on the model:
+
+| Rule | Jobs of 1 to 3 min | Jobs of 4 to 12 min |
+| --- | --- | --- |
+| without the hold it keeps its old start, and with it not | 7, 116 s | 16, 298 s |
+| and the hold itself adds over a minute | 3, 117 s | 15, 302 s |
+| only that the hold itself adds over a minute (chosen) | 3, 117 s | 24, 305 s |
+
+The last loses more promises among long jobs, but each of those holds does cost a higher job minutes. It is also the simplest. On real Slurm such a hold went after 30.0 s, with
+the first pass. With `slurmdbd` and fair-share, a job of a middling account stayed ahead of a poor account's workflow, and went behind a rich one's.
+
+## An end that the bridge missed
+
+Slurm forgets a job 5 minutes after its end. A bridge that came back later took that for a node failure, and a completed workflow ran again. The manual said so, which was no fix.
+When the explorer was given long outages, 13 of 98 seeds completed a workflow twice. Some showed a second way: a piece that was given up for its silence stayed lost, though Slurm then said that it had completed.
+
+| Option | Why not |
+| --- | --- |
+| The pilot stays until the bridge is back | It keeps its nodes for the whole outage. |
+| `sacct` | Slurm has no accounting by default. |
+| A file | The nodes and the bridge need share no folder. |
+| The reaper copies exit codes to the pulse | A restart of the controller ends the reaper, and a crash loses the job's end before anyone has copied it. |
+| The pilot submits a held job, with the end as its comment | Chosen. It takes no node, and the pilot can stay the 6 s until Slurm has saved it. |
+
+A site may refuse that job, and a user may cancel it. So an end that nobody knows is now a fact of its own, and holds the workflow unless a partner is known to have fallen short.
+And until its nodes are empty, a piece that was given up can still turn out to have completed. With all three, none of 600 seeds failed.
+
+## Newer versions
+
+The tests were run on Debian's 24.11.5 and 26.05.5. Two things differed:
+
+- `squeue` prints an exit code as `7:0`, where 22.05 prints `1792`. We read that as signal 7, so a failed piece whose end the bridge had missed would have run again.
+- `scancel` signals only the batch script, and not its children. The pilot never heard, and its script lived for `KillWait`: 30.4 s.
+
 ## What the tests found
 
 - A limit under an hour prints as `2:00`, which our duration reader refuses as ambiguous. The demo promised a start in a year.
@@ -66,7 +103,10 @@ throw Slurm's plan away, and only Slurm knows that a job needs certain nodes. Pa
 - Ten faults of 35 s were struck at each of four steps on real Slurm. No piece ran alone, but in 7 of the 40 cases an ended job was
   still `COMPLETING` after 30 s. Three were ours: a guard's step ended while the controller was down, and Slurm reports that again only after a minute. A guard
   now waits for the controller. In the other four a `slurmd` was down when the job ended, and the job stayed 76 s. A plain job stayed 82 s, and `scancel` did not
-  help. Those four still fail the test.
+  help, so I took it for Slurm's own and had a looser test written. But a `slurmd` that comes back reports the steps that it finds, and the controller ends those at once. Our
+  guard had tidily left, so there was none to find. A guard now stays until Slurm ends it, which also replaces its wait for the controller. The test is as it was, and cleaning up takes under 3 s.
+- Nothing had been truly cut off. Twenty more cases pull the cable of the controller, a node, the bridge or the parent, each in a network namespace. They found nothing new. With the second node's cable pulled at the
+  start the case takes 4 minutes, not 2.
 - Three seeds in 1,500 new ones failed after 2,000 had passed. In one, T was brought forward 2 s after the pilot started, a crash of the controller lost the job, and the
   bridge was down when the piece completed, so the workflow ran twice. T now waits until Slurm has saved the pilots, which adds about 5 s to a start. In the others a
   bridge that had lost the parent kept a probe, and a reservation to fall back on, for over 30 s.
