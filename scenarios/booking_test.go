@@ -261,3 +261,15 @@ func TestABookingThatAClusterNeverSavedIsRefused(t *testing.T) {
 	}
 	r.wantStart("long", 8, 9)
 }
+
+func TestABookingOutlastsAnElectionAndIsRefusedAtOnceInAnOutage(t *testing.T) {
+	s := bookingStage(t, sim.Options{Full: true})
+	s.send(2, fault(trace.Kill, "a", trace.Leader, 5))
+	s.send(2.05, booking("early", "bea", 200, 20, on("a", 1)))
+	s.send(10, fault(trace.Isolate, "b", trace.WholeCluster, 60))
+	s.send(20, booking("late", "bea", 200, 20, on("b", 1)))
+	r := s.finish(30)
+	if early, late := r.submit("early"), r.submit("late"); early.Answer != record.Promised || late.Answer != record.Refused || late.Replied > 20.1 {
+		t.Errorf("got %q, and %q at %.3f", early.Answer, late.Answer, late.Replied)
+	}
+}

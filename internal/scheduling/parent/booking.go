@@ -42,10 +42,15 @@ func (p *Parent) mayBook(spec *tuttiv1.JobSpec) error {
 	if err := jobspec.MayBook(p.site, spec, booked, p.env.Now()); err != nil {
 		return err
 	}
-	if l := closedLink(p.splitParts(0, spec, spec.Pieces, 0)); l != nil {
+	l := closedLink(p.splitParts(0, spec, spec.Pieces, 0))
+	switch {
+	case l == nil:
+		return nil
+	case p.env.Now() < l.expected:
+		// It may only be electing a leader, so the client should try again.
 		return connect.NewError(connect.CodeUnavailable, notBooked+l.outOfReach())
 	}
-	return nil
+	return connect.NewError(connect.CodeFailedPrecondition, notBooked+l.outOfReach())
 }
 
 // lapsed returns why a booking that has no promise must end. If it need not, it is woken when it must.
