@@ -162,6 +162,14 @@ func TestPageFindsAndTellsJobsApart(t *testing.T) {
 	s.submit(plain("coupled", 1, "ash", "birch"))
 	p := s.openPage()
 	p.awaitText("#count", "3 jobs")
+	either := plain("either", 1, "ash")
+	either.Pieces[0].MaxNodes = 3
+	choice := s.submit(either).Id
+	p.search(fmt.Sprint(choice) + kb.Enter)
+	p.awaitText("#job dl", "Choicesash:1-3")
+	must(s.client.Cancel(s.ctx, choice))(s)
+	p.search(kb.Backspace)
+	p.awaitText("#count", "3 jobs")
 	if cut := eval[string](p, `[...document.querySelectorAll("[role=gridcell]:not(:last-child)")]
 		.filter((cell) => cell.scrollWidth > cell.clientWidth).map((cell) => cell.textContent).join()`); cut != "" {
 		t.Errorf("these are cut short: %s", cut)

@@ -77,7 +77,7 @@ type pastJSON struct {
 }
 
 func pastAsJSON(job *tuttiv1.Summary) pastJSON {
-	exit := exitOfJob(&tuttiv1.Job{Summary: job, ExitCode: job.ExitCode})
+	exit := jobspec.ExitOf(&tuttiv1.Job{Summary: job, ExitCode: job.ExitCode})
 	return pastJSON{summaryAsJSON(job), job.Account, job.Ended, exit, job.Nodes, job.NodeSeconds / 3600}
 }
 

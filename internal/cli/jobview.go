@@ -159,15 +159,7 @@ type jobJSON struct {
 
 func jobAsJSON(job *tuttiv1.Job) jobJSON {
 	restarts := jobspec.Restarts(job.Attempt, job.FalseStarts)
-	return jobJSON{summaryAsJSON(job.Summary), job.Attempt, restarts, job.Ended, exitOfJob(job), job.Spec, job.Asked, job.Runs, job.History}
-}
-
-// exitOfJob is nil unless the job ended by itself.
-func exitOfJob(job *tuttiv1.Job) *int32 {
-	if state := job.Summary.State; state == tuttiv1.State_STATE_COMPLETED || state == tuttiv1.State_STATE_FAILED {
-		return &job.ExitCode
-	}
-	return nil
+	return jobJSON{summaryAsJSON(job.Summary), job.Attempt, restarts, job.Ended, jobspec.ExitOf(job), job.Spec, job.Asked, job.Runs, job.History}
 }
 
 // orEmpty makes a list print as [] and never as null.

@@ -84,7 +84,7 @@ func (s jobSheet) addFacts(job *tuttiv1.Job) {
 	s.addIf(spec.GetBook(), "Booking", "yes")
 	s.addIf(spec.GetFixedStart(), "Fixed start", "yes")
 	s.addIf(job.Ended != 0, "Ended", showTime(job.Ended))
-	s.addIf(exitOfJob(job) != nil, "Exit code", fmt.Sprint(job.ExitCode))
+	s.addIf(jobspec.ExitOf(job) != nil, "Exit code", fmt.Sprint(job.ExitCode))
 }
 
 func (s jobSheet) addStart(job *tuttiv1.Summary) {

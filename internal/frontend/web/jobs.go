@@ -37,6 +37,8 @@ type row struct {
 	Start     float64 `json:"start"`
 	Reason    string  `json:"reason"`
 	Comment   string  `json:"comment,omitempty"`
+	// Choices has every way in which a waiting job could run, and Where the best of them now.
+	Choices string `json:"choices,omitempty"`
 	// Likely and Latest are a queued job's forecast.
 	Likely float64 `json:"likely,omitempty"`
 	Latest float64 `json:"latest,omitempty"`
@@ -54,7 +56,7 @@ func rowOf(job *tuttiv1.Summary) row {
 		State: jobspec.Word(job.State), Where: job.Where, Limit: job.Limit, Submitted: math.Floor(job.Submitted),
 		Start: math.Floor(job.Start*1000) / 1000, Reason: term.Escape(job.Reason), Comment: term.Escape(job.Comment),
 		Likely: math.Floor(job.Forecast.GetLikely()), Latest: math.Floor(job.Forecast.GetLatest()),
-		Silent: job.Silence.GetNodes(), LastWord: job.Silence.GetSince(),
+		Silent: job.Silence.GetNodes(), LastWord: job.Silence.GetSince(), Choices: job.Choices,
 	}
 	if jobspec.IsTask(job) {
 		r.Task = jobspec.Label(job)
@@ -112,6 +114,7 @@ func (s *Server) serveListing(w http.ResponseWriter, r *http.Request) {
 type detail struct {
 	row
 	Priority int32   `json:"priority"`
+	Booking  bool    `json:"booking,omitempty"`
 	Restarts uint32  `json:"restarts"`
 	Ended    float64 `json:"ended"`
 	// ExitCode is set for a job that ended by itself.
@@ -136,9 +139,9 @@ type event struct {
 }
 
 func detailOf(job *tuttiv1.Job) detail {
-	d := detail{rowOf(job.Summary), job.Spec.GetPriority(), jobspec.Restarts(job.Attempt, job.FalseStarts), job.Ended, nil, []piece{}, []event{}}
-	if state := job.Summary.State; state == tuttiv1.State_STATE_COMPLETED || state == tuttiv1.State_STATE_FAILED {
-		d.ExitCode = &job.ExitCode
+	d := detail{
+		row: rowOf(job.Summary), Priority: job.Spec.GetPriority(), Booking: job.Spec.GetBook(), Ended: job.Ended,
+		Restarts: jobspec.Restarts(job.Attempt, job.FalseStarts), ExitCode: jobspec.ExitOf(job), Pieces: []piece{}, History: []event{},
 	}
 	for i, asked := range job.Spec.GetPieces() {
 		p := piece{Cluster: asked.Cluster, Count: asked.Nodes, Need: term.Escape(site.Need(asked).String())}

@@ -94,3 +94,13 @@ func Matches(request *tuttiv1.HistoryRequest, job *tuttiv1.Summary) bool {
 		(request.Account == "" || request.Account == job.Account) &&
 		(request.Name == "" || request.Name == job.Name)
 }
+
+// ExitOf returns the exit code of a job that ended by itself. It is nil for any other, and
+// for one that failed with no start, such as a booking that was refused.
+func ExitOf(job *tuttiv1.Job) *int32 {
+	s := job.Summary
+	if s.State == tuttiv1.State_STATE_COMPLETED || s.State == tuttiv1.State_STATE_FAILED && (s.Start != 0 || job.ExitCode != 0) {
+		return &job.ExitCode
+	}
+	return nil
+}

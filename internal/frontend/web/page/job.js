@@ -8,7 +8,7 @@ import { choose, isNamed, redraw, view } from "./view.js";
 
 /**
  * @typedef {{cluster: string, count: number, need: string, nodes: string, started: number, exit_code: number}} Piece
- * @typedef {import("./site.js").Row & {priority: number, restarts: number, ended: number, exit_code?: number, pieces: Piece[],
+ * @typedef {import("./site.js").Row & {priority: number, booking?: boolean, restarts: number, ended: number, exit_code?: number, pieces: Piece[],
  *   history: {at: number, text: string, start: number}[]}} Detail
  */
 
@@ -72,6 +72,8 @@ function facts(job) {
     ["Restarts", job.restarts > 0 && `${job.restarts}`],
     ["Silent", job.silent && job.silent + (job.last_word ? `, last heard at ${format.time(job.last_word)}` : "")],
     ...starts(job),
+    ["Booking", job.booking && "yes"],
+    ["Choices", job.choices],
     ["Limit", format.duration(job.limit)],
     ["Ended", job.ended && format.time(job.ended)],
     ["Exit code", job.exit_code !== undefined && `${job.exit_code}`],

@@ -22,7 +22,7 @@ const columns = [
   { title: "State", key: (job) => job.state, show: (job) => badge(job, job.from.current), width: "100px" },
   { title: "Where", key: (job) => job.where, width: 48 },
   { title: "Limit", key: (job) => job.limit, show: (job) => format.duration(job.limit), width: "50px" },
-  { title: "Start", key: (job) => format.expected(job) || Infinity, show: format.start, width: "112px" },
+  { title: "Start", key: (job) => format.expected(job) || Infinity, show: format.start, width: "136px" },
   { title: "Latest", key: (job) => job.latest ?? Infinity, show: (job) => (job.latest ? format.time(job.latest, false) : ""), width: "84px" },
   { title: "Reason", key: (job) => job.reason, width: "minmax(100px, 1fr)" },
 ];

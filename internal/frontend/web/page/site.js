@@ -3,7 +3,7 @@
 
 /**
  * @typedef {{id: number, task?: string, name: string, user: string, account: string, state: string, where: string,
- *   limit: number, submitted: number, start: number, reason: string, comment?: string, likely?: number, latest?: number,
+ *   limit: number, submitted: number, start: number, reason: string, comment?: string, choices?: string, likely?: number, latest?: number,
  *   silent?: string, last_word?: number, ends?: number[]}} Row
  * @typedef {Row & {from: Scheduler, text?: string}} Job
  * @typedef {{version: number, age: number, life: number, error: string, refused: boolean}} Freshness
