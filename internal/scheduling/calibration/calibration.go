@@ -14,9 +14,9 @@ const (
 	// aim is the share of bounds that should hold.
 	aim = 0.9
 	// A bound that fails raises the stretch by step times aim, and one that holds lowers it by the rest of step.
-	step = 0.01
+	step = 0.004
 	// An ensemble's bounds hold or fail together, so the stretch has limits.
-	leastStretch, mostStretch = -0.5, 1.5
+	leastStretch, mostStretch = -1, 1.5
 	// Up to maxFollowed bounds are followed at once, of those within longestFollowed.
 	maxFollowed     = 4096
 	longestFollowed = 7 * 24 * time.Hour

@@ -100,7 +100,7 @@ const (
 	jobBound, partBound = 0.9, 0.84
 	// The members of an ensemble start early or late together, so hundreds of samples tell of one event, and
 	// teach too narrow a spread. Their bound is at least ensembleSpread times the wait for each other beyond the likely one.
-	ensembleSpread = 3
+	ensembleSpread = 4
 )
 
 // Waits returns the seconds within which half of such jobs start, and nine in ten. They count
