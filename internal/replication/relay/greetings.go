@@ -20,24 +20,33 @@ const (
 	greetingPatience = 3
 )
 
-type greetings struct {
+// A lane is a queue of greetings with a window of its own. An agent whose last greeting was not
+// prompt takes the second lane, or a sick rack would close the window for everybody and then fill it.
+type lane struct {
 	// waiting lists the agents that are queued, and sent those that were greeted, oldest first.
 	waiting []int
 	sent    []greeting
 	// open counts the agents that are greeted.
 	open, window int
-	// most is the widest that the window gets. It begins so.
+	// most is the widest that the window gets.
 	most int
 }
 
 // finish takes a greeting that has succeeded, or been given up.
-func (g *greetings) finish(prompt bool) {
+func (g *lane) finish(prompt bool) {
 	g.open--
 	if prompt {
 		g.window = min(g.window+1, g.most)
 	} else {
 		g.window = max(g.window-1, leastWindow)
 	}
+}
+
+func (h *Hub) laneOf(a *agent) *lane {
+	if a.slow {
+		return &h.lanes[1]
+	}
+	return &h.lanes[0]
 }
 
 type greeting struct {
@@ -54,12 +63,13 @@ func (h *Hub) enqueue(number, via int) {
 	if a.standing == awaited || a.standing == absent {
 		a.via = int32(via)
 		h.stand(a, queued)
-		h.greetings.waiting = append(h.greetings.waiting, number)
+		g := h.laneOf(a)
+		g.waiting = append(g.waiting, number)
 	}
 }
 
-func (h *Hub) greet() {
-	g, now := &h.greetings, h.Network.Mono()
+func (h *Hub) greet(g *lane) {
+	now := h.Network.Mono()
 	for ; len(g.sent) > 0; g.sent = g.sent[1:] {
 		oldest := g.sent[0]
 		if a := &h.agents[oldest.agent]; a.standing == greeted && a.since == oldest.at {
@@ -85,8 +95,8 @@ func (h *Hub) overdue(g greeting) core.Time {
 	return g.at.Add(min(greetingPatience*h.Patience(), Timeout))
 }
 
-func (h *Hub) nextGreeting() core.Time {
-	switch g := &h.greetings; {
+func (h *Hub) nextGreeting(g *lane) core.Time {
+	switch {
 	case len(g.waiting) > 0 && g.open < g.window:
 		return h.Network.Mono()
 	case len(g.sent) > 0:

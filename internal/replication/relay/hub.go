@@ -32,10 +32,10 @@ type Hub struct {
 	// agents is indexed by number. It is apart from the sessions so that a beat touches little memory.
 	agents []agent
 	// visits has a timer for each block that has a beat.
-	visits    timers.Queue
-	greetings greetings
-	load      gauge
-	begun     core.Time
+	visits timers.Queue
+	lanes  [2]lane
+	load   gauge
+	begun  core.Time
 	// dropped counts the sessions that this batch has ended.
 	dropped int
 
@@ -56,6 +56,8 @@ const (
 
 type agent struct {
 	standing standing
+	// slow says that its last greeting was not prompt.
+	slow bool
 	// via is the relay by which it was last heard, which may be itself, or zero.
 	via int32
 	// since is when its standing last changed, and answered the time of the last beat that it answered.
@@ -73,8 +75,9 @@ func NewHub(config HubConfig) *Hub {
 		begun: config.Network.Mono(), bundles: map[int][]*wire.Parcel{},
 	}
 	h.load = newGauge(len(config.Cluster.Agents), h.begun)
-	h.greetings.most = min(mostWindow, max(leastWindow, len(config.Cluster.Agents)))
-	h.greetings.window = h.greetings.most
+	widest := min(mostWindow, max(leastWindow, len(config.Cluster.Agents)))
+	h.lanes[0] = lane{window: widest, most: widest}
+	h.lanes[1] = h.lanes[0]
 	for _, layout := range config.Cluster.Blocks() {
 		b := &block{Block: layout, home: layout.Relays[0]}
 		b.onVisit = func() { h.visit(b) }
@@ -153,10 +156,12 @@ func (h *Hub) take(number, via int, segment *wire.Segment) {
 func (h *Hub) stand(a *agent, s standing) {
 	now := h.Network.Mono()
 	if a.standing == greeted {
-		h.greetings.finish(s == present && now.Sub(a.since) < promptGreeting)
+		prompt := s == present && now.Sub(a.since) < promptGreeting
+		h.laneOf(a).finish(prompt)
+		a.slow = !prompt
 	}
 	if s == greeted {
-		h.greetings.open++
+		h.laneOf(a).open++
 	}
 	a.standing, a.since = s, now
 }
@@ -196,7 +201,8 @@ func (h *Hub) Carry(to core.Addr, segment *wire.Segment, tries int) {
 func (h *Hub) Expire() {
 	h.dropped = 0
 	h.visits.Run(h.Network.Mono())
-	h.greet()
+	h.greet(&h.lanes[0])
+	h.greet(&h.lanes[1])
 }
 
 // Behind reports whether sessions are still open whose time is up.
@@ -209,5 +215,5 @@ func (h *Hub) Flush() core.Time {
 	}
 	clear(h.bundles)
 	h.bundled = h.bundled[:0]
-	return min(h.visits.Next(), h.nextGreeting())
+	return min(h.visits.Next(), h.nextGreeting(&h.lanes[0]), h.nextGreeting(&h.lanes[1]))
 }

@@ -298,3 +298,36 @@ func TestALeaderTakesAgentsWithOrWithoutRelays(t *testing.T) {
 		}
 	}
 }
+
+// Its agents answer beats, and so are greeted again and again.
+func TestASickRackDoesNotDelayTheReturnOfAnother(t *testing.T) {
+	for name, sickness := range map[string]time.Duration{"slow": 1600 * time.Millisecond, "lossy": -1} {
+		const agents, rack = 2560, 512
+		tr, cut := newTree(t, agents, ""), false
+		tr.delay = func(h hop) time.Duration {
+			switch member := max(h.from.Agent, h.to.Agent); {
+			case cut && member <= rack:
+				return -1
+			case member > agents-rack && h.from.Agent*h.to.Agent != 0 && len(h.envelope.GetRelayed().GetParcels()) > 0:
+				return sickness
+			}
+			return time.Millisecond
+		}
+		tr.leader = tr.start(tr.site, leaderAddr, 2)
+		tr.run(30 * time.Second)
+		cut = true
+		tr.run(6 * time.Second)
+		cut = false
+		begun := tr.now
+		for number := 1; number <= rack && tr.now.Sub(begun) < time.Minute; {
+			if tr.leader.open[agentAt(number).Peer] {
+				number++
+			} else {
+				tr.run(10 * time.Millisecond)
+			}
+		}
+		if took := tr.now.Sub(begun); took > time.Second {
+			t.Errorf("beside %s agents, a rack took %v to return", name, took)
+		}
+	}
+}
