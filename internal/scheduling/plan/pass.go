@@ -12,7 +12,7 @@ type Pass struct {
 	// alike are chained from buckets, by their index plus one.
 	hints   []hints
 	buckets [256]int32
-	// Looks counts how often Find has looked at a class since Reset, as a measure of its work.
+	// Looks counts how often a search has looked at a class since Reset, as a measure of its work.
 	Looks int
 }
 
@@ -51,6 +51,13 @@ func (p *Pass) Resize(class int, delta int32) {
 func (p *Pass) forget() {
 	p.hints = p.hints[:0]
 	clear(p.buckets[:])
+}
+
+// Earliest is Timeline.Earliest, and counts its looks.
+func (p *Pass) Earliest(needs []Need, notBefore, notAfter, length int64) (start int64, ok bool) {
+	start, looks := p.search(needs, notBefore, notAfter, length)
+	p.Looks += looks
+	return found(start, notAfter)
 }
 
 // Find returns what Earliest would, beginning where earlier searches left off.

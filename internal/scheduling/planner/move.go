@@ -45,7 +45,7 @@ func (p *pass) visitHeld(pt *part) {
 	var more []Span
 	at := held.From
 	p.atWorst(pt.family, func() {
-		if earlier, ok := line.Earliest(pt.Needs, first, last, pt.Length); ok && movable && earlier < at {
+		if earlier, ok := p.line.Earliest(pt.Needs, first, last, pt.Length); ok && movable && earlier < at {
 			at, more = earlier, p.spanAt(&pt.Entry, earlier).beyond(append([]Span{held}, h.spare...)...)
 		}
 	})

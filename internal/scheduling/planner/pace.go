@@ -203,7 +203,7 @@ func (p *Planner) resumePass(now core.Time) {
 		// What it has changed itself is in its copy.
 		pass.version = p.version
 	}
-	c.nextLong, c.whole = now.Add(sliceWork*workTime), c.whole || end == tooBold
+	c.nextLong, c.whole = p.env.Now().Add(sliceWork*workTime), c.whole || end == tooBold
 	if end != outOfWork {
 		c.long = nil
 	}
