@@ -81,12 +81,26 @@ func (c *column) addToSteps(first, end cursor, delta int32) {
 			c.bounds[b].shift(delta)
 			continue
 		}
-		counts := c.blocks[b].free[lo:hi]
-		for i := range counts {
-			counts[i] += delta
+		if lo < hi {
+			c.addWithin(b, lo, hi, delta)
 		}
-		c.measure(b)
 	}
+}
+
+// addWithin changes block b's steps [lo, hi). It looks at the others only if these had the
+// bound from which they move away.
+func (c *column) addWithin(b, lo, hi int, delta int32) {
+	counts, bound := c.blocks[b].free[lo:hi], &c.bounds[b]
+	low, high := counts[0], counts[0]
+	for i, n := range counts {
+		low, high, counts[i] = min(low, n), max(high, n), n+delta
+	}
+	low, high = low+bound.offset, high+bound.offset
+	if delta < 0 && high == bound.high || delta > 0 && low == bound.low {
+		c.measure(b)
+		return
+	}
+	bound.low, bound.high = min(bound.low, low+delta), max(bound.high, high+delta)
 }
 
 // lowest returns the minimum over [from, until).
