@@ -26,7 +26,7 @@ type RunID struct {
 type Run struct {
 	ID RunID
 	// Take counts the nodes of each lot that the run occupies, and shrinks as
-	// they are freed, drained or written off. It is replaced, never changed.
+	// they are freed, drained or written off.
 	Take []int32
 	// Ready says that every agent has armed. Until Going it may be lost again, as
 	// it is under a new leader until the agents have reported.

@@ -140,16 +140,14 @@ func (f *Fleet) count(s *share, counted bool) {
 	if counted {
 		step = 1
 	}
-	take := slices.Clone(s.run.Take)
 	for _, n := range s.row.Nodes {
 		if node := &f.cluster.Nodes[n]; !node.Removed {
 			f.taken[node.Class] += step
 		}
 		if node := &f.pool.nodes[n]; node.drained == "" {
-			take[node.bin.lot] += step
+			s.run.Take[node.bin.lot] += step
 		}
 	}
-	s.run.Take = take
 }
 
 func (f *Fleet) uncount(s *share) {

@@ -35,8 +35,7 @@ func (f *Fleet) Find(list string) ([]int32, error) {
 			return nil, fmt.Errorf("%s has no node %q", f.cluster.Name, name)
 		}
 	}
-	slices.Sort(nodes)
-	return slices.Compact(nodes), nil
+	return f.inOrder(nodes), nil
 }
 
 // Drain gives nodes to no further run or, if the reason is empty, resumes them.
@@ -53,7 +52,7 @@ func (f *Fleet) drain(nodes []int32, reason string) {
 	}
 	delete(changed, "")
 	f.setDrained(nodes, reason)
-	slices.Sort(f.drained)
+	f.drained = f.inOrder(f.drained)
 	for _, i := range f.drained {
 		if list, ok := changed[f.pool.nodes[i].drained]; ok {
 			changed[f.pool.nodes[i].drained] = append(list, i)
@@ -131,7 +130,7 @@ func (f *Fleet) Divide(lotOf []int32, count int, lots plan.Lots) {
 	clear(f.taken)
 	for _, r := range f.runs { //nolint:gocritic // sums
 		r.Take = make([]int32, count)
-		for _, s := range slices.Concat(r.shares, r.bundles) {
+		for _, s := range append(slices.Clip(r.shares), r.bundles...) {
 			if s.counted {
 				f.count(s, true)
 			}
