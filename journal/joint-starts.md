@@ -78,3 +78,17 @@ then took its place. It now keeps room up to the end of the absence. The partner
 starts twelve minutes out, so those now wait to see.
 
 A joint start that slips also made the child and the parent trade surveys and aims ten times a second. Starts within 5 s of now are now all the same to the parent.
+
+## How old a joint start may be
+
+The cadence above was chosen for the simulator's sake, and real sites had it too: 48 s for the front, and 15 minutes for the rest. A deep job that backfills
+is planned below deep parts, so a joint start that has since fallen can cost a workflow its nodes.
+
+- *Survey only what can affect a start.* Rejected on paper. A backfilled job may last a day, and the fall happens on the partner's cluster, which cannot know
+  what this one is about to start. That leaves every part within a day of its opening.
+- *Ask for a fresh joint start before a backfill.* It puts a round trip and a partner's survey before ordinary starts, which must go on without a parent.
+- **Survey often.** Planning an entry takes 1 to 2 µs, so one survey for each 0.5 ms of depth is under 1% of a core. There are now four depths. The first 256 are at most 1 s old,
+  16,000 are 8 s, and Basalt's 24,000 are 12 s. Each depth runs by itself, since with 250 kinds the deepest takes minutes, and had kept the front waiting.
+
+A direct simulation keeps the old cadence. At the new one, the deepest survey alone would run 75 times as often, and it is a twentieth of a simulated hour's CPU now.
+So its joint starts are older than a real site's, and we did not measure what that does to its waits.

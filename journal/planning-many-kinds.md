@@ -62,6 +62,39 @@ Two classes lose the scan that kept both counts in registers. We took that, beca
   Only not looking at kinds that nothing has happened to cured that. The price is that a start which is due only to a change of rank may come 4 s late.
 - **That skipping far reservations by a horizon would be cheap.** On paper, day-long jobs at the front run across any useful horizon.
 
+## The job that passed its owner's earlier one
+
+At 37c61f1, loading 350,000 jobs on 40 kinds once failed its own audit. We played `benchmarks/kinds long` on that version again, on a crowded machine, and read
+the agents' and the scheduler's witnesses. The loading took 20 minutes, and Basalt had 919 leaders in 27. Of 15,110 jobs that ran, 380 had lost their first start.
+
+Seven times a job started 64 to 282 s before its owner's earlier one, which wanted the same nodes for no longer. **It was a real breach of promise 4,** since nothing had
+failed but the scheduler itself. In all seven the earlier job ran at its second attempt, and none of them shows the planner out of order. A batch took 1.4 s at
+the median of the slow ones, so leaders fell one after another, and a start that none could deliver in its 4 s was lost. That job then had to win its nodes again.
+
+So the cure was the cheap pass. `TestJobsKeepTheirOrderWhileALongQueueLoadsAndLeadersChange` checks that a single change of leader loses no start. An outage of over 4 s still can,
+and [the audit](../docs/audit.md) excuses that only near a recorded fault.
+
+## Fewer appointments on `hundred`
+
+The count was of every workflow that started while the site was up, and 37c61f1 was up for longer: it loaded more slowly, and took seconds to give the final listing.
+
+| seed | version | before zero | in the trace's 12 s | after its stop | the last start, s |
+| --- | --- | --- | --- | --- | --- |
+| 831 | 37c61f1 | 42 | 55 | 41 | 16.2 |
+| | ours | 40 | 50 | 0 | 11.9 |
+| 832 | 37c61f1 | 57 | 37 | 48 | 22.1 |
+| | ours | 43 | 67 | 16 | 12.3 |
+| 833 | 37c61f1 | 31 | 58 | 24 | 15.2 |
+| | ours | 24 | 57 | 1 | 12.3 |
+
+## A million jobs that span kinds
+
+The first run of `million-mixed` failed: four listings got no answer. One with over 64 queued jobs waits for a plan of the whole queue, and a job that can take
+any of 250 kinds costs 0.1 to 0.5 ms there, so the plan would have taken minutes. It now stops reserving after 4 million looks at a lot, and the rest
+get the rough estimate that a single job's status already had. A queue of one kind needs a look for each job, so its plan is still whole.
+
+We first allowed 16 million, at the 50 ns that a look costs near the front. Deep in a plan each one misses the cache, and costs ten times that.
+
 ## What is left
 
 With 250 kinds and a third of the jobs able to take any, one search costs about 50 µs, and a slice plans too few entries to reach a job that is deep in the queue. The

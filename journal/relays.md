@@ -112,8 +112,8 @@ started at T + 0.15 s, and at T + 0.10 s with the leader killed at T − 2 s. Wh
 ## What runs out next
 
 **The leader's one loop, at a wide start.** It spends about 25 µs on each agent between arming and the last start, so we estimate that 120,000 nodes is about the most that start by T + 1 s,
-and perhaps 170,000 the most that start at all after a failover. Naming 99,000 nodes and saving their rows is still one batch, of 220 to 500 ms, and many others then take 20 to 50 ms.
-Slicing it needs a run that is saved with only some of its shares. The larger gain would be one row for each block, in place of one for each share, which is written twice.
+and perhaps 170,000 the most that start at all after a failover. Naming 99,000 nodes and saving their rows was one batch, of 220 to 500 ms, until [it was sliced](longest-batch.md).
+The larger gain would be one row for each block, in place of one for each share, which is written twice.
 
 Memory follows: the leader peaked at just under 1 GB in these starts, and rests at 700 MB.
 
