@@ -67,9 +67,9 @@ Two classes lose the scan that kept both counts in registers. We took that, beca
 At 37c61f1, loading 350,000 jobs on 40 kinds once failed its own audit. We played `benchmarks/kinds long` on that version again, on a crowded machine, and read
 the agents' and the scheduler's witnesses. The loading took 20 minutes, and Basalt had 919 leaders in 27. Of 15,110 jobs that ran, 380 had lost their first start.
 
-Seven times a job started 64 to 282 s before its owner's earlier one, which wanted the same nodes for no longer. **It was a real breach of promise 4,** since nothing had
-failed but the scheduler itself. In all seven the earlier job ran at its second attempt, and none of them shows the planner out of order. A batch took 1.4 s at
-the median of the slow ones, so leaders fell one after another, and a start that none could deliver in its 4 s was lost. That job then had to win its nodes again.
+Among the jobs that sampled passes describe, seven times one started 64 to 282 s before its owner's earlier one, which wanted the same nodes for no longer. **It was a real breach of promise 4,** since nothing had
+failed but the scheduler itself. In all seven the earlier job ran at its second attempt, so the planner had already started it once. Some 900 batches took
+over a second, so leaders fell one after another, and a start that none could deliver in its 4 s was lost. That job then had to win its nodes again.
 
 So the cure was the cheap pass. `TestJobsKeepTheirOrderWhileALongQueueLoadsAndLeadersChange` checks that a single change of leader loses no start. An outage of over 4 s still can,
 and [the audit](../docs/audit.md) excuses that only near a recorded fault.

@@ -163,12 +163,30 @@ func playNarrowJobs(t testing.TB, size int, mark func(*stage, string)) {
 
 func playEnsemble(t testing.TB, size int, mark func(*stage, string)) {
 	s, tasks := newStage(t, size, 1), size/5
-	start := s.host.Time.Add(10 * time.Second)
-	for i := range tasks {
-		s.promise(core.JobID(core.ParentGroup, uint64(i+1)), 4, start)
+	promiseAll := func(first int, in time.Duration) {
+		for i := range tasks {
+			s.promise(core.JobID(core.ParentGroup, uint64(first+i)), 4, s.host.Time.Add(in))
+		}
+		s.pass(5 * time.Second)
 	}
-	s.pass(5 * time.Second)
+	promiseAll(1, time.Hour)
 	mark(s, "book")
+	s.batch(func() { s.Disconnected(parent) })
+	s.batch(func() { s.Connected(parent) })
+	s.pass(time.Second)
+	mark(s, "reconnect")
+	s.batch(func() { s.Disconnected(parent) })
+	s.pass(time.Minute)
+	if held := len(s.planner.Placed()); held != 0 {
+		t.Fatalf("%d holds are left", held)
+	}
+	mark(s, "expire")
+	for i := range tasks {
+		s.tell(&wire.ToChild{Body: &wire.ToChild_Forget{Forget: &wire.Forget{Job: core.JobID(core.ParentGroup, uint64(1+i)), Attempt: 1}}})
+	}
+	s.pass(time.Second)
+	s.batch(func() { s.Connected(parent) })
+	promiseAll(1+tasks, 10*time.Second)
 	s.pass(10 * time.Second)
 	s.wantBusy(4 * tasks)
 	mark(s, "start")

@@ -69,12 +69,14 @@ func (l *Link) addDoubt(r *wire.Report) {
 	}
 }
 
-func (l *Link) giveUpAll(reason string) {
+// expire ends the lease. Each hold is given up by a timer of its own, so that very many may take several batches.
+func (l *Link) expire(at core.Time) {
 	for _, a := range l.tiedInOrder() {
-		if t := l.tied[a]; t != nil {
-			t.giveUp(reason)
-		}
+		t := l.tied[a]
+		t.until = at
+		l.timers.Set(&t.doubt, at, func() { t.giveUp("the cluster lost touch with the parent") })
 	}
+	l.timers.Set(&l.lease, at, l.queue.Expire)
 }
 
 func (l *Link) tiedInOrder() []Attempt { return slices.SortedFunc(maps.Keys(l.tied), Attempt.Compare) }

@@ -50,10 +50,8 @@ func (l *Link) Connected() {
 // a new leader can go on with the count.
 func (l *Link) Lost(since core.Time) {
 	l.lostAt = since
-	l.timers.Set(&l.lease, since.Add(core.LinkLease), func() {
-		l.giveUpAll("the cluster lost touch with the parent")
-		l.queue.Expire()
-	})
+	end := since.Add(core.LinkLease)
+	l.timers.Set(&l.lease, end, func() { l.expire(end) })
 }
 
 // Send sends a message once all that has been changed so far is saved.
