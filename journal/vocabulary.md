@@ -36,3 +36,6 @@ their names, since a new agent takes over old watchdogs.
   but one needs exact timers and the other cuts by process, and they have about 15 lines in common.
 - **Dead code.** We expected much in `lab`. `deadcode -test` found no function, and a search for fields that are never set found one option.
 - **Rules by list.** The linter named each state machine's package in three lists, so a new package escaped it. It now goes by folder.
+- **What the renames broke.** The planted bugs are edits to the source as text, behind a build tag, and five of them no longer fitted after the renames and
+  other changes. No ordinary test noticed, so `.ci/run` now checks that each fits. To see that nothing else had changed, we compared the simulator's records
+  before and after the renames, with and without faults: they were the same byte for byte.

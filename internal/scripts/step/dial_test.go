@@ -76,7 +76,7 @@ func TestBothEndsOfAQuietStepOutlastACut(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for end, conn := range map[string]net.Conn{"caller": caller, "door": <-accepted} {
+	for end, conn := range map[string]net.Conn{"caller": caller, "endpoint": <-accepted} {
 		file, err := conn.(*tls.Conn).NetConn().(*net.TCPConn).File()
 		if err != nil {
 			t.Fatal(err)

@@ -170,7 +170,7 @@ func EndpointOfPiece(order *wire.StartShare, piece int) *wire.Endpoint {
 // Lock returns a configuration with which each end of a connection proves that it
 // has an endpoint's key. Both derive one key pair from it, and accept no other.
 func Lock(key string) (*tls.Config, error) {
-	seed := sha256.Sum256([]byte("door " + key))
+	seed := sha256.Sum256([]byte("door " + key)) // Scripts that outlive an upgrade use this prefix.
 	private := ed25519.NewKeyFromSeed(seed[:])
 	public := private.Public().(ed25519.PublicKey)
 	certificate, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{}, &x509.Certificate{}, public, private)

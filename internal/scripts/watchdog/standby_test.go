@@ -43,7 +43,7 @@ func TestNodesAreKeptEvenIfTheyCanRunNoTasks(t *testing.T) {
 	r := newRig(t, "")
 	r.order.Task.User = "no-such-user"
 	if endpoint := r.standBy(); endpoint.Address != "" || !strings.Contains(endpoint.Trouble, "no account") {
-		t.Errorf("the door is %v", endpoint)
+		t.Errorf("the endpoint is %v", endpoint)
 	}
 	r.scripts.Kill(&wire.KillShare{Share: r.order.Share, Outcome: wire.Outcome_OUTCOME_COMPLETED})
 	if end := r.awaitEnd(wire.Outcome_OUTCOME_COMPLETED); end.ExitCode != 0 {
