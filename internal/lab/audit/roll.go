@@ -229,26 +229,40 @@ func (r *roll) heard(j *job) float64 {
 func (r *roll) checkEntries(pass *wire.Pass) error {
 	for _, e := range pass.Entries {
 		j := r.numbered[e.Job]
-		switch {
-		case j == nil, r.isUnsaved(j, e, pass):
-		case !slices.Contains(j.priorities(r.heard(j), r.now+blur), e.Priority):
-			return fmt.Errorf("job %d has priority %d, but was given %d", e.Job, e.Priority, j.priorities(r.now, r.now))
-		case j.surelyHeld(r.heard(j), r.now+blur):
-			return fmt.Errorf("job %d is planned, although it is held", e.Job)
-		case time.Duration(e.Length).Seconds() < j.shortest(nil):
-			return fmt.Errorf("job %d is planned for less than its limit", e.Job)
-		case !j.workflow && e.Needs[0].Nodes != j.submit.Pieces[0].Nodes:
-			return fmt.Errorf("job %d is planned on %d nodes, but asked for %d", e.Job, e.Needs[0].Nodes, j.submit.Pieces[0].Nodes)
+		if j == nil {
+			continue
+		}
+		if err := r.checkEntry(j, e); err != nil && !r.isUnsaved(j, e, pass) {
+			return err
 		}
 	}
 	return nil
 }
 
-// isUnsaved reports whether an entry is a part from before j was sent. A parent that fails before it
-// has saved a workflow gives its number to another.
+func (r *roll) checkEntry(j *job, e *wire.Pass_Entry) error {
+	switch {
+	case !slices.Contains(j.priorities(r.heard(j), r.now+blur), e.Priority):
+		return fmt.Errorf("job %d has priority %d, but was given %d", e.Job, e.Priority, j.priorities(r.now, r.now))
+	case j.surelyHeld(r.heard(j), r.now+blur):
+		return fmt.Errorf("job %d is planned, although it is held", e.Job)
+	case time.Duration(e.Length).Seconds() < j.shortest(nil):
+		return fmt.Errorf("job %d is planned for less than its limit", e.Job)
+	case !j.workflow && e.Needs[0].Nodes != j.submit.Pieces[0].Nodes:
+		return fmt.Errorf("job %d is planned on %d nodes, but asked for %d", e.Job, e.Needs[0].Nodes, j.submit.Pieces[0].Nodes)
+	}
+	return nil
+}
+
+// isUnsaved reports whether an entry with j's number is a true account of another workflow, which had that number first.
+// A parent that fails before it has saved a workflow gives the number out again, so neither was answered before the failure.
 func (r *roll) isUnsaved(j *job, e *wire.Pass_Entry, pass *wire.Pass) bool {
 	submitted := r.now + time.Duration(e.Submitted-pass.Now).Seconds()
-	return e.Part && submitted < j.sent() && r.faults.during(submitted-lag, j.submit.Replied, down|cut, []string{trace.Parent})
+	interrupted := func(j *job) bool {
+		return submitted < j.submit.Replied && r.faults.during(submitted-lag, j.submit.Replied, down|cut, []string{trace.Parent})
+	}
+	return e.Part && interrupted(j) && slices.ContainsFunc(r.live, func(other enrolled) bool {
+		return other.workflow && other.sent() <= submitted+lag && interrupted(other.job) && r.checkEntry(other.job, e) == nil
+	})
 }
 
 // checkQueue looks for a queued job that the pass left out, although it went on
