@@ -15,12 +15,12 @@ import (
 )
 
 // A rehearsal that is played on the scheduler's goroutine earns a rest of rehearsalRest, some
-// hundred times its cost, for each of its steps. Rests may fall rehearsalCredit behind, for a burst.
+// 500 times its cost, for each of its steps. Rests may fall rehearsalCredit behind, for a burst.
 const (
-	rehearsalRest   = 100 * time.Microsecond
-	rehearsalCredit = time.Second
+	rehearsalRest   = 500 * time.Microsecond
+	rehearsalCredit = 5 * time.Second
 	// Walking past so many entries costs as much as rehearsing one.
-	walkedForOne = 10
+	walkedForOne = 3
 )
 
 // A forecaster keeps what a cluster has learned about its waits and its users.

@@ -96,8 +96,8 @@ func hazard(band int, shift float64) float64 { return firstHazards[band] * math.
 
 const (
 	// A workflow takes the latest of its parts' times, though each part has learned from whole
-	// workflows' waits. So a part's bound is its 84th percentile, which makes the workflow's about its 90th.
-	jobBound, partBound = 0.9, 0.84
+	// workflows' waits. So a part's bound is its 80th percentile, which makes the workflow's about its 90th.
+	jobBound, partBound = 0.9, 0.8
 	// The members of an ensemble start early or late together, so hundreds of samples tell of one event, and
 	// teach too narrow a spread. Their bound is at least ensembleSpread times the wait for each other beyond the likely one.
 	ensembleSpread = 4
