@@ -1116,7 +1116,9 @@ type Aim struct {
 	// Behind has the part planned after these workflows' parts, even if it outranks them.
 	Behind []uint64 `protobuf:"varint,3,rep,packed,name=behind,proto3" json:"behind,omitempty"`
 	// SlipsUntil is the latest of the parts'. The start may slip that far, so the part keeps room for it.
-	SlipsUntil    int64 `protobuf:"varint,4,opt,name=slips_until,json=slipsUntil,proto3" json:"slips_until,omitempty"`
+	SlipsUntil int64 `protobuf:"varint,4,opt,name=slips_until,json=slipsUntil,proto3" json:"slips_until,omitempty"`
+	// Reach asks that the part have its turn once Start is within this time, though that is past the site's horizon.
+	Reach         int64 `protobuf:"varint,5,opt,name=reach,proto3" json:"reach,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1175,6 +1177,13 @@ func (x *Aim) GetBehind() []uint64 {
 func (x *Aim) GetSlipsUntil() int64 {
 	if x != nil {
 		return x.SlipsUntil
+	}
+	return 0
+}
+
+func (x *Aim) GetReach() int64 {
+	if x != nil {
+		return x.Reach
 	}
 	return 0
 }
@@ -1369,10 +1378,7 @@ type Ask struct {
 	// Dry asks about a workflow that is not submitted. The child keeps nothing.
 	Dry bool `protobuf:"varint,4,opt,name=dry,proto3" json:"dry,omitempty"`
 	// Precise asks for the estimate of a full plan, which takes longer.
-	Precise bool `protobuf:"varint,5,opt,name=precise,proto3" json:"precise,omitempty"`
-	// Reach asks that a start within this time count as the part's turn, though it is past the
-	// site's horizon. A child may ignore it.
-	Reach         int64 `protobuf:"varint,6,opt,name=reach,proto3" json:"reach,omitempty"`
+	Precise       bool `protobuf:"varint,5,opt,name=precise,proto3" json:"precise,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1440,13 +1446,6 @@ func (x *Ask) GetPrecise() bool {
 		return x.Precise
 	}
 	return false
-}
-
-func (x *Ask) GetReach() int64 {
-	if x != nil {
-		return x.Reach
-	}
-	return 0
 }
 
 // Quote says when a part could start, at its rank.
@@ -2995,13 +2994,14 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\vslips_until\x18\x04 \x01(\x03R\n" +
 	"slipsUntil\"-\n" +
 	"\x04Aims\x12%\n" +
-	"\x05parts\x18\x01 \x03(\v2\x0f.tutti.wire.AimR\x05parts\"f\n" +
+	"\x05parts\x18\x01 \x03(\v2\x0f.tutti.wire.AimR\x05parts\"|\n" +
 	"\x03Aim\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x16\n" +
 	"\x06behind\x18\x03 \x03(\x04R\x06behind\x12\x1f\n" +
 	"\vslips_until\x18\x04 \x01(\x03R\n" +
-	"slipsUntil\"\x1c\n" +
+	"slipsUntil\x12\x14\n" +
+	"\x05reach\x18\x05 \x01(\x03R\x05reach\"\x1c\n" +
 	"\bWithdraw\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\"N\n" +
 	"\x04Rank\x12\x10\n" +
@@ -3020,14 +3020,13 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\x04R\x03job\x12\x1a\n" +
 	"\banswered\x18\x04 \x01(\bR\banswered\x12\x12\n" +
-	"\x04last\x18\x05 \x01(\x04R\x04last\"\x91\x01\n" +
+	"\x04last\x18\x05 \x01(\x04R\x04last\"\x81\x01\n" +
 	"\x03Ask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x04part\x18\x02 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x12\n" +
 	"\x04firm\x18\x03 \x01(\bR\x04firm\x12\x10\n" +
 	"\x03dry\x18\x04 \x01(\bR\x03dry\x12\x18\n" +
-	"\aprecise\x18\x05 \x01(\bR\aprecise\x12\x14\n" +
-	"\x05reach\x18\x06 \x01(\x03R\x05reach\"\xb6\x02\n" +
+	"\aprecise\x18\x05 \x01(\bR\apreciseJ\x04\b\x06\x10\a\"\xb6\x02\n" +
 	"\x05Quote\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x12\n" +

@@ -29,6 +29,7 @@ type aim struct {
 	start      core.Time
 	behind     []uint64
 	slipsUntil int64
+	reach      time.Duration
 }
 
 // imminent is how near a joint start must be to count as now. Telling the children of each
@@ -37,7 +38,7 @@ const imminent = 5 * time.Second
 
 func (a aim) differs(told aim, now core.Time) bool {
 	moved := a.start != told.start && (told.start == 0 || max(a.start, told.start) > now.Add(imminent))
-	return moved || a.slipsUntil != told.slipsUntil || !slices.Equal(a.behind, told.behind)
+	return moved || a.slipsUntil != told.slipsUntil || a.reach != told.reach || !slices.Equal(a.behind, told.behind)
 }
 
 // surveyed takes a child's openings.
@@ -53,7 +54,6 @@ func (p *Parent) surveyed(l *link, survey *wire.Survey) {
 			pt.openings = openings{o.Edges, core.Never, o.SlipsUntil}
 			p.noteRivals(w, pt, o.Rivals)
 			p.aim(w)
-			p.askIfInReach(w)
 		}
 	}
 }
@@ -85,14 +85,16 @@ func (p *Parent) aim(w *workflow) {
 	if !known || w.ordinary() || w.committed() || !w.eligible() || p.live[w.id] != w {
 		return
 	}
-	a := aim{start: start, behind: p.leadersOf(w)}
+	a := aim{start: start, behind: p.leadersOf(w), reach: p.reachOf(w)}
 	for _, pt := range w.parts {
 		a.slipsUntil = max(a.slipsUntil, pt.openings.slipsUntil)
 	}
 	for _, pt := range w.parts {
 		if pt.link.open && pt.reconciled() && a.differs(pt.aim, p.env.Now()) {
 			pt.aim = a
-			pt.link.aims = append(pt.link.aims, &wire.Aim{Job: w.id, Start: int64(a.start), Behind: a.behind, SlipsUntil: a.slipsUntil})
+			pt.link.aims = append(pt.link.aims, &wire.Aim{
+				Job: w.id, Start: int64(a.start), Behind: a.behind, SlipsUntil: a.slipsUntil, Reach: int64(a.reach),
+			})
 		}
 	}
 }
@@ -134,6 +136,11 @@ func (o openings) next(from core.Time) core.Time {
 		return core.Time(o.edges[passed])
 	}
 	return core.Never
+}
+
+// always reports whether every start from now on is possible.
+func (o openings) always(now core.Time) bool {
+	return len(o.edges) == 1 && core.Time(o.edges[0]) <= now.Add(imminent)
 }
 
 // aimWithout has the partners of a cluster that stays out of reach stop keeping nodes for its workflows.

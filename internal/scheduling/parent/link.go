@@ -100,6 +100,7 @@ func (p *Parent) Receive(peer core.Peer, msg *wire.Message) {
 	case *wire.ToParent_Nudge:
 		if w, pt := p.findWay(l, body.Nudge.Job); w != nil && (body.Nudge.Revision == w.row.Revision || body.Nudge.Job != w.id) {
 			w.noteNudge(pt)
+			p.noteTurn(w, pt)
 			p.wake(w)
 		}
 	case *wire.ToParent_Survey:

@@ -69,9 +69,10 @@ func (p *Parent) beginRound(w *workflow, parts []*part) {
 	if !w.decided() {
 		p.dropFallback(w)
 	}
-	r := &round{poll: p.newPoll(parts, &wire.Ask{Firm: w.rounds > 0, Reach: int64(p.reachOf(w))})}
+	r := &round{poll: p.newPoll(parts, &wire.Ask{Firm: w.rounds > 0})}
 	r.heard = func(b *bid) {
 		b.part.nudged = b.quote.Turn && (!w.decided() || w.swaps(r))
+		b.part.hadTurn = b.part.hadTurn || b.quote.Turn
 		p.weighSoon(w, r)
 	}
 	w.round = r

@@ -61,7 +61,7 @@ func (p *Parent) askEarly(pl *poll) {
 }
 
 func (pl *poll) sendAsk(send sender, pt *part) {
-	ask := &wire.Ask{Id: pl.id, Part: pt.known(), Firm: pl.question.Firm, Dry: pl.question.Dry, Precise: pl.question.Precise, Reach: pl.question.Reach}
+	ask := &wire.Ask{Id: pl.id, Part: pt.known(), Firm: pl.question.Firm, Dry: pl.question.Dry, Precise: pl.question.Precise}
 	pt.link.carry(send, &wire.ToChild{Body: &wire.ToChild_Ask{Ask: ask}})
 }
 

@@ -1,46 +1,51 @@
 package parent
 
-import (
-	"time"
+import "time"
 
-	"tutti/internal/contract/core"
-)
-
-// Alone, a small piece starts in the first gap that comes up. Together, the pieces need gaps at
-// one moment, and while they wait for a joint start later arrivals keep pushing it back. So a
-// narrow workflow on many clusters is promised its joint start from further off. A wide one is
-// not: its holds would idle nodes when the jobs before them end early.
+// Alone, each piece of a workflow starts in the first gap that comes up. Together they need gaps at
+// one moment, and while they wait for a joint start later arrivals keep pushing it back. To make up for
+// that, some workflows are promised their joint start from as far off as their reach. That leaves less
+// work to fill gaps with, so it goes to those that gain most for their size: see journal/reach.md.
 const (
-	// With fewer than reachFrom parts, waits are already near those of ordinary jobs. Reach would
-	// cut them by a tenth more, but can cost over a point of utilisation: see journal/many-parts.md.
-	reachFrom = 4
-	// reachPerPart is in horizons, for each part but one.
-	reachPerPart = 12
-	// A part is narrow if it needs at most 1/narrowDivisor of its cluster.
+	// reachPerPart is in horizons.
+	reachPerPart = 48
+	// A part is narrow if it needs at most 1/narrowDivisor of its cluster. It is also tiny if
+	// it needs at most 1/tinyDivisor, or tinyNodes.
 	narrowDivisor = 32
-	// reachPause is the least time between two rounds that are begun for this reason.
-	reachPause = 30 * time.Second
+	tinyDivisor   = 512
+	tinyNodes     = 4
+	// On manyBusy clusters or more, gaps hardly ever line up.
+	manyBusy = 4
 )
 
-// reachOf returns how far ahead w may be promised a start, if its joint start is within that, or zero.
+// reachOf returns how far ahead w may be promised its joint start, or zero. A piece on an
+// idle cluster earns it nothing.
 func (p *Parent) reachOf(w *workflow) time.Duration {
-	if len(w.parts) < reachFrom {
-		return 0
+	busy := 0
+	for _, pt := range w.parts {
+		if !pt.openings.always(p.env.Now()) {
+			busy++
+		}
 	}
-	reach, start := time.Duration(reachPerPart*(len(w.parts)-1))*p.site.Policy.Horizon, w.parts[0].aim.start
-	narrow := w.every(func(pt *part) bool { return int(pt.nodes())*narrowDivisor <= pt.link.cluster.Size() })
+	// Uncoupled, it might have started by now.
+	owed := w.every(func(pt *part) bool { return pt.hadTurn && pt.tiny() })
 	// A start that cannot move would keep the lateness of an estimate by limits.
-	if !narrow || w.decided() || w.spec.FixedStart || start == 0 || start > p.env.Now().Add(reach) ||
-		core.TimeOf(w.spec.Begin) > p.env.Now().Add(p.site.Policy.Horizon) {
+	if w.spec.FixedStart || !w.every((*part).narrow) || !owed && busy < manyBusy {
 		return 0
 	}
-	return reach
+	return time.Duration(reachPerPart*len(w.parts)) * p.site.Policy.Horizon
 }
 
-func (p *Parent) askIfInReach(w *workflow) {
-	if now := p.env.Now(); w.phase == idle && now >= w.nextReach && p.reachOf(w) > 0 {
-		w.nextReach = now.Add(reachPause)
-		w.hasten()
-		p.wake(w)
+// noteTurn follows a nudge, which may complete what a workflow needs for a reach.
+func (p *Parent) noteTurn(w *workflow, pt *part) {
+	if !pt.hadTurn {
+		pt.hadTurn = true
+		p.aim(w)
 	}
+}
+
+func (pt *part) narrow() bool { return int(pt.nodes()) <= pt.link.cluster.Size()/narrowDivisor }
+
+func (pt *part) tiny() bool {
+	return int(pt.nodes()) <= max(tinyNodes, pt.link.cluster.Size()/tinyDivisor)
 }

@@ -49,9 +49,6 @@ type workflow struct {
 	// pushedBy and behind are for finding and breaking circles.
 	pushedBy, behind rivals
 
-	// nextReach is when a round may next be begun because the joint start is within reach.
-	nextReach core.Time
-
 	submitters submitters
 	// askers wait for a fresh estimate.
 	askers []*core.Call
@@ -79,6 +76,8 @@ type partState struct {
 	tentative uint32
 	// nudged is set if the child thinks that another round is worthwhile.
 	nudged bool
+	// hadTurn is set once its turn has come, even if that has passed.
+	hadTurn bool
 	// What this session has carried, and so need not be repeated.
 	sent      order
 	sentLease time.Duration

@@ -23,7 +23,8 @@ func (p *Planner) Aim(m *wire.Aim) {
 		from -= int64(core.ArmAhead)
 	}
 	pt.SetFrom(from)
-	pt.slipsUntil = m.SlipsUntil
+	pt.slipsUntil, pt.reach = m.SlipsUntil, m.Reach
+	p.parts.allowance.count(pt)
 	p.refile(pt)
 	delete(p.parts.behind, pt.ID)
 	for _, job := range m.Behind {
@@ -33,6 +34,7 @@ func (p *Planner) Aim(m *wire.Aim) {
 			p.refile(leader)
 		}
 	}
+	p.nudgeIfInReach(pt)
 	p.ReplanSoon()
 }
 

@@ -61,6 +61,7 @@ type parts struct {
 	// alternatives has those of each workflow that has any. foundAt is when one last had a long pass's quote.
 	alternatives map[uint64][]*part
 	foundAt      int64
+	allowance    allowance
 }
 
 // A part is a workflow's place in this cluster's queue. It keeps that place with
@@ -89,6 +90,8 @@ type part struct {
 	leads bool
 	// slipsUntil is how far its joint start may slip, while a partner awaits absent nodes.
 	slipsUntil int64
+	// reach is from its aim, and allowed is what it takes of the allowance.
+	reach, allowed int64
 
 	ask *wire.Ask
 	// found is a quote that a long pass made when it nudged, for an ask that no short one reaches.
@@ -172,6 +175,7 @@ func (p *Planner) partFor(spec *wire.Part) *part {
 }
 
 func (p *Planner) removePart(pt *part) {
+	pt.reach = 0
 	p.become(pt, awaitingPartners)
 	p.Remove(&pt.Entry)
 	p.parts.asks, pt.ask = slices.DeleteFunc(p.parts.asks, func(other *part) bool { return other == pt }), nil
@@ -189,6 +193,7 @@ func (p *Planner) become(pt *part, state partState) {
 		pt.pin, pt.view, pt.firm = nil, nil, false
 	}
 	pt.state = state
+	p.parts.allowance.count(pt)
 	p.refile(pt)
 	switch state {
 	case pinned:

@@ -90,11 +90,10 @@ const (
 func newPass() *pass { return &pass{} }
 
 func (p *pass) begin(planner *Planner, now core.Time, s scope) {
-	horizon := planner.policy.Horizon
 	p.planner, p.scope, p.version, p.work = planner, s, planner.version, passWork
 	p.beginPlan(planner, int64(now))
-	p.turnBy, p.beginBy = int64(now.Add(horizon)), int64(now.Add(planner.beginHorizon()))
-	p.ahead, p.frontWork = 0, horizon.Seconds()*float64(Total(planner.capacity))
+	p.turnBy, p.beginBy = int64(now.Add(planner.policy.Horizon)), int64(now.Add(planner.beginHorizon()))
+	p.ahead, p.frontWork = 0, planner.horizonWork()
 	p.undecided, p.oldest, p.answered, p.stale, p.unsure = 0, math.MaxUint64, 0, true, false
 	p.starts, p.trail, p.extra, p.movers = p.starts[:0], p.trail[:0], p.extra[:0], p.movers[:0]
 	// Starts that were just quoted are kept from everyone.

@@ -133,6 +133,11 @@ func (p *Planner) report(survey uint64, found []*wire.Openings) {
 	if len(m.Parts) > 0 {
 		p.host.Survey(m)
 	}
+	for _, o := range m.Parts {
+		if pt := p.parts.byJob[o.Job]; pt != nil {
+			p.nudgeIfInReach(pt)
+		}
+	}
 }
 
 // openings plans so many entries, or as far as the last of so many waiting parts.

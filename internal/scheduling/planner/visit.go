@@ -220,30 +220,15 @@ func (p *pass) lastOffered(pt *part) int64 {
 	return plan.Never
 }
 
-// horizonOf returns the latest start that gives a part its turn, wherever it is in the queue. An
-// ask may reach further while little is held, so that a flood cannot hold nodes far ahead of newcomers.
+// horizonOf returns the latest start that gives a part its turn, wherever it is in the queue.
 func (p *pass) horizonOf(pt *part) int64 {
-	if pt.spec.Booked {
+	switch {
+	case pt.spec.Booked:
 		return p.lastOffered(pt)
+	case pt.state == asked && p.planner.inReach(pt, p.now):
+		return max(p.turnBy, p.now+pt.reach)
 	}
-	if pt.state != asked || pt.ask.Reach == 0 || !p.littleIsHeld() {
-		return p.turnBy
-	}
-	return max(p.turnBy, p.now+pt.ask.Reach)
-}
-
-func (p *pass) littleIsHeld() bool {
-	var work float64
-	for _, pt := range p.planner.parts.pinned {
-		work += float64(pt.Cost)
-	}
-	for _, h := range p.planner.holds.placed {
-		work += float64(h.part.Cost)
-		if work >= p.frontWork {
-			break
-		}
-	}
-	return work < p.frontWork
+	return p.turnBy
 }
 
 // turnHasCome says whether a part with the given earliest start may have a hold.

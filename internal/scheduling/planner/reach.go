@@ -1,0 +1,52 @@
+package planner
+
+import "tutti/internal/contract/core"
+
+// A part's reach is how far off its workflow's joint start may be, and still give it its turn. The
+// parent sets it. So that a flood cannot take the room of all who come after it, a reach counts
+// only while such parts keep less than so many horizons of the cluster's work.
+const (
+	ownerAllowance   = 1
+	clusterAllowance = 4
+)
+
+// An allowance adds up the node-seconds that parts with a reach hold, or keep for the parent to decide on.
+type allowance struct {
+	total   int64
+	byOwner map[*Member]int64
+}
+
+// count follows a change to a part's state, hold or reach.
+func (a *allowance) count(pt *part) {
+	var work int64
+	if pt.reach > 0 && (pt.hold != nil || pt.state == offered || pt.state == pinned) {
+		work = pt.fullCost()
+	}
+	if more := work - pt.allowed; more != 0 {
+		pt.allowed, a.total = work, a.total+more
+		a.byOwner[pt.Owner] += more
+	}
+}
+
+// horizonWork is the node-seconds that the cluster can do in one horizon.
+func (p *Planner) horizonWork() float64 {
+	return p.policy.Horizon.Seconds() * float64(Total(p.capacity))
+}
+
+// inReach reports whether a waiting part may be promised a start as far off as its reach.
+func (p *Planner) inReach(pt *part, now int64) bool {
+	if pt.reach == 0 || pt.From > now+pt.reach || pt.NotBefore > int64(core.Time(now).Add(p.beginHorizon())) {
+		return false
+	}
+	a, horizon := &p.parts.allowance, p.horizonWork()
+	return float64(a.total) < clusterAllowance*horizon && float64(a.byOwner[pt.Owner]) < ownerAllowance*horizon
+}
+
+// nudgeIfInReach follows a survey or an aim, since no pass need go as deep as the part. Before its first
+// survey, a part's joint start rests on estimates that are too rough to be worth a long pass.
+func (p *Planner) nudgeIfInReach(pt *part) {
+	if pt.survey > 0 && pt.hold == nil && pt.state == watching && p.inReach(pt, int64(p.env.Now())) {
+		p.nudge(pt)
+		p.ReplanSoon()
+	}
+}
