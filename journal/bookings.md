@@ -31,5 +31,21 @@ workflow out of the front of the queue for days. It counts as one node-second un
 
 **The allowance** bounds what is booked at once, and not what is booked in a period. It needs no ledger, and fair-share still charges the use.
 
-**Left out.** Slurm has no such option to map: `--reservation` names a reservation that an admin made. Clusters behind a bridge refuse
-bookings, since a bridge keeps nothing once its holds are gone.
+**Under random faults.** The explorer then got bookings, rivals that would run past them, and outages that drop holds. The audit had excused any booking
+that failed once its start had come. Now only a fault in its last 7 s does. Five thousand seeds found two bugs, neither in the keeping of T.
+
+- Seed 6775: a booking counted as accepted once the parent had decided, though a cluster might never save its hold. It then waited at the highest priority,
+  and its owner was told `waiting`. Now it is accepted when it is promised, and that is saved before the answer. This costs a booking one more write.
+- Seed 1053236: the parent takes holds that cross a quote off that quote's room, whatever nodes they are for. A workflow just takes a later start. A booking
+  was refused, or rested for 30 s and missed its own. Now the children decide, when they are asked to hold.
+
+Using it found two more. With a cluster down, the client tried for 10 s and then said that the booking might have been made. And `sbatch --test-only` passed one that would be refused.
+
+**A refusal stays in the history,** as `failed`. Deleting it would free the key, but a retry that was still on its way could then be granted after its owner had
+been told no. The audit allows a refused booking that one state.
+
+**Scripts.** Slurm has no option to map: `--reservation` names a reservation that an admin made. So `--book` is Tutti's own. A comment in the script would
+have let it run on Slurm too, but there it would silently lose its start.
+
+**Left out.** Arrays and alternatives are refused at once. An array would need all its tasks granted or none, which one job with all their nodes already gives.
+Clusters behind a bridge refuse bookings, since a bridge keeps nothing once its holds are gone.

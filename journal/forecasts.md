@@ -26,7 +26,50 @@ Most jobs of KTH-SP2 start at once, and any method gets those right. The other 1
 So the error is nearly all in the runtimes, and not in later arrivals or in the method. Four times better than the reserved start
 would be 9 minutes, and nothing that lacks the runtimes came near. The single rehearsal has most of the gain at a hundredth of the
 cost of the replays. Trees made it worse: it is often exact, and they blur it. So the model learns the *ratio* to a first guess,
-with narrow bands near 1. It still costs KTH-SP2 two minutes, which is the price of a bound that holds on the other logs.
+with narrow bands near 1.
+
+## A second try at four times
+
+The forecast then beat the reserved start by 1.8 on KTH-SP2, 2.2 on COARE-Saliksik and 0.7 on LLNL-Atlas. No forecast changes a start, so a scratch
+program could rebuild the queue at each arrival from one record, and try a method in seconds. It took every second waiting job of KTH-SP2 and every
+tenth of COARE-Saliksik, and fitted only to first halves. These are median errors in minutes, with no learner unless it is named.
+
+| method | KTH-SP2 | COARE-Saliksik | LLNL-Atlas |
+| --- | --- | --- | --- |
+| the reserved start | 35.8 | 282 | 45 |
+| the forecast as it was | 20.4 | 141 | 66 |
+| one plan, by the medians of a fitted mixture over the owner's last 16 runs | 17.8 | 122 | 3.6 |
+| the same, replaying every pass | 16.1 | 126 | 3.6 |
+| the median of 31 replays with runtimes drawn from the mixture | 16.4 | 169 | 26 |
+| the same, with an owner's like jobs drawn alike | 15.3 | 162 | 42 |
+| replaying, by weighted votes of the last 16 runs | 16.4 | 126 | 66 |
+| of the last 32 | 15.7 | 116 | 66 |
+| of the last 48, and with lighter votes from the cluster's last 32 | 15.7 | 109 | 55 |
+| true runtimes of running jobs only | 0.4 | 110 | 0 |
+| true runtimes of queued jobs only | 13.5 | 83 | 0 |
+| true runtimes, each wrong by a random 10% | 9.8 | 137 | 7.4 |
+| by 25% | 18.3 | 207 | 16 |
+| all true runtimes | 0 | 50 | 0 |
+
+Four times would be 9, 70 and 11. So KTH-SP2 needs the end of every running job to better than a tenth, and no owner's history gives that. COARE-Saliksik
+needs nearly exact runtimes, since later arrivals alone cost 50 minutes. I expected the random replays to win, and they lost there at 30 times the cost.
+Their modes, in place of medians, gained nothing. Nor did ranking the queue again at each pass, or favouring runs that were submitted together.
+
+The 3.6 on LLNL-Atlas is false. The mixture had learned that a limit which is no whole minute is met exactly, and that is only because our
+reader of logs gives a job with no limit its runtime as one. It was left out. The cluster's own runs give a part of it honestly.
+
+The votes were kept, with 32 runs, and a replay of at most 1,000 steps. In the real code:
+
+| the likely wait is | KTH-SP2 | COARE-Saliksik |
+| --- | --- | --- |
+| the learner's median, around the old rehearsal | 19.8 | 120 |
+| around the new | 18.0 | 105 |
+| the guess, clamped to the learner's 30th to 70th percentile | 16.1 | 93 |
+| the guess if it lies in there, and otherwise the median | 16.7 | 105 |
+| the guess between the quartiles, fading to the median by the outer 15% (chosen) | 16.1 | 95 |
+
+The clamp stays wrong by a third or more where every guess is wrong, which the learner's tests caught. Giving the learner the reserved start as an input
+moved the errors by 2% or less, and loosening its caution gained nothing. Both were dropped.
 
 ## The first guess on a large cluster
 
@@ -77,14 +120,31 @@ not built: the latest of the parts' forecasts meets the aim, and leaves the pare
 
 No input says how long a job has waited or what is behind it. So samples are taken only on arrival, and serve for listings too.
 
-On the real code the latest of the parts' 90th percentiles held for 90 to 98% of workflows on five seeds (11, 12 and 701 to 703), and for
-96% of those outside ensembles. A part now gives its 84th. Whole ensembles meet or miss a bound together, so seeds still differ by several points.
-
-On five new seeds it then held for 79.5, 93, 94, 95 and 95%. No percentile would have saved the first: whole ensembles were far later than their bounds.
-
 The claim that samples from arrivals serve for listings is only partly true. Workflows that are still listed hours later started by their
 likely time in 85% of cases. Sampling jobs again as they age is the obvious cure, and was not tried: it needs each one's like work ahead,
 which only a walk of the queue gives.
+
+## A bound that holds
+
+The latest of the parts' 90th percentiles held for 90 to 98% of workflows. With their 84th, five new seeds gave 79.5, 93, 94, 95 and 95%. Real logs gave 84.5 to 88%.
+
+The misses were whole ensembles. Six in three days are two fifths of the bounds, so each is worth 7 points of a target that is 10 wide. The learner took one
+ensemble for hundreds of independent samples, and told the next a bound of 1.15 times its likely wait. So a part's bound now has a floor, in proportion to the
+part of its wait that is for its owner's like work.
+
+The rest is feedback: each bound that fails widens the next ones, and each that holds narrows them by a ninth as much. It is in the parent too, which alone
+knows what a workflow was told. The settings come from replaying the records of seeds 801 and 811 to 814.
+
+| floor, step, least stretch | bound held, over those seeds |
+| --- | --- |
+| none | 86.5 to 95.2% |
+| no floor, 0.01, -1 | 80.3 to 92.9%. After easy ensembles, it narrowed the bound of a hard one |
+| 3 times, no feedback | 87.3 to 95.6% |
+| 4 times, 0.01, -0.5 | 86.6 to 95.5%. The stretch sat at its least |
+| 5 times, 0.004, -1 (chosen) | 87.4 to 93.5% |
+
+Two new seeds then gave 89.0 and 95.0%, with 96% outside ensembles for the first day and a half. So a part now starts from its 80th percentile, and the
+[manual's figures](../docs/forecasts.md#harrowgate) are from later seeds. An ensemble that is ten times later than its guess still misses, and two such in three days would miss the target.
 
 ## Keeping it out of the plan
 
@@ -93,7 +153,9 @@ own dice. It works at the end of batches that would run anyway, and saves one ro
 A row for each sample would have lost nothing in a failover, but would have added writes to the path of a quote.
 
 Rehearsals were first played for every quote on any cluster with under 256 runs, and took 4% of a simulation's time, mostly for parts that
-were far beyond them. Now the front of the queue is walked first, and planned only as far as the job that asks.
+were far beyond them. Now the front of the queue is walked first, and played only until the job that asks has started.
+Their ration was 1% of a core. On small busy clusters, whose leaders use a tenth to a fifth of one, that made forecasts 7 to 9% of a leader's CPU. A fifth of the
+ration made it 2.4 to 3.8%, and changed no figure on the real logs.
 
 With the forecasts compiled out, seed 801 gave the same 520,119 lines of record, but for the forecasts themselves. On real processes, the
 four children's leaders used 3.6 to 4.1 cores with forecasts and 3.2 to 4.0 without, at 5,000 submissions a second. With 200 workflows and
