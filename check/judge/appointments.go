@@ -68,7 +68,7 @@ func (j *job) withoutChanges() (events []record.Event) {
 
 // turnedDown reports whether a job is a booking that was never promised, and whose owner was told so.
 func (j *job) turnedDown() bool {
-	return j.Book && j.end.State == record.Failed && j.calls[record.Submit][0].Outcome != record.OK &&
+	return j.Book && j.end.State == record.Failed && j.acked == never &&
 		!slices.ContainsFunc(j.end.History, func(event record.Event) bool { return event.T != 0 })
 }
 

@@ -263,6 +263,12 @@ var forgeries = []struct {
 	{leftAlone, func(f *forge) { f.note(flow).Nodes = []string{"s01"}; f.native(111, "s01") }},
 	{booked, func(f *forge) { f.ask("flow").Book, f.ask("flow").Begin = true, 109 }},
 	{trueEnd, func(f *forge) { f.ask("flow").Book, f.end(flow).State = true, record.Failed }},
+	{trueEnd, func(f *forge) {
+		f.erase(flow, 0)
+		f.ask("flow").Book, f.end(flow).State, f.end(flow).History = true, record.Failed, nil
+		f.Calls = append(f.Calls, *f.try("flow"))
+		f.try("flow").Outcome = record.Unknown
+	}},
 	{rightNodes, func(f *forge) { f.Mixed, f.ask("plain").Pieces[0].Needs.CPUs = true, 16 }},
 	{kept, func(f *forge) { f.missStart(); f.fault(record.Kill, 100, 112, record.Controller) }},
 	{kept, func(f *forge) {

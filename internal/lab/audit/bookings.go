@@ -39,13 +39,13 @@ func (h *history) keptFromStart(j *job) bool {
 	return slices.ContainsFunc(h.faults, func(o outage) bool {
 		return o.does(down|cut|silent|nodeLost, groups) && o.from <= until && o.back >= from
 	}) || slices.ContainsFunc(h.Upkeep, func(u record.Upkeep) bool {
-		return slices.Contains(groups, u.Cluster) && h.takesNodes(u, from, until+j.submit.Limit+cleanUp)
+		return slices.Contains(groups, u.Cluster) && u.Sent <= until && h.takesNodes(u, from, until+j.submit.Limit+cleanUp)
 	})
 }
 
 // takesNodes reports whether a drain or window may have been in force at some time in [from, until].
 func (h *history) takesNodes(u record.Upkeep, from, until float64) bool {
-	if u.Resume != "" || u.Remove || u.Answer == record.Refused || u.Sent > until {
+	if u.Resume != "" || u.Remove || u.Answer == record.Refused {
 		return false
 	}
 	if u.Begin != nil && (*u.Begin > until || *u.Begin+u.For < from) {

@@ -42,8 +42,11 @@ func TestOnlyAFaultAtItsStartExcusesAMissedBooking(t *testing.T) {
 		"an outage that was over":  {outage(trace.Parent, 150), false},
 		"another cluster's outage": {outage("a", 300), false},
 		"a drain that was undone":  {upkeep(trace.Upkeep{Drain: "b1"}, trace.Upkeep{Resume: "b1"}), false},
-		"an outage":                {outage(trace.Parent, 300), true},
-		"a drain":                  {upkeep(trace.Upkeep{Drain: "b1"}), true},
+		"a drain after its start": {func(d draft) {
+			d.Upkeep = append(d.Upkeep, record.Upkeep{Upkeep: trace.Upkeep{Drain: "b1"}, Cluster: "b", Due: 510, Sent: 510, Replied: 510, Answer: record.OK})
+		}, false},
+		"an outage": {outage(trace.Parent, 300), true},
+		"a drain":   {upkeep(trace.Upkeep{Drain: "b1"}), true},
 	} {
 		d := missed()
 		c.cause(d)
