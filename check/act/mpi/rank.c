@@ -24,6 +24,9 @@ int main(int argc, char **argv) {
 			MPI_Abort(MPI_COMM_WORLD, 9);
 		}
 	}
+	// MPICH 4.0 on TCP hangs in MPI_Finalize if one rank is done with another before that has begun. So every pair talks, and then all rest.
+	MPI_Alltoall(calloc(size, 1), 1, MPI_CHAR, calloc(size, 1), 1, MPI_CHAR, MPI_COMM_WORLD);
+	usleep(200000);
 	printf("%d %d\n", rank, size);
 	return MPI_Finalize();
 }
