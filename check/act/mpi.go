@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"tutti/check/record"
 )
@@ -41,7 +42,8 @@ func BuildRanks(check string) error {
 // runRank runs the MPI program as this task's rank. It returns nil if that fails.
 func runRank(task Part) *record.World {
 	rank := exec.Command(rankProgram(os.Args[0], task.Library), fmt.Sprint(task.Seconds))
-	rank.Stderr = os.Stderr
+	// The task's note stands for the rank too, so one that is born just after SIGTERM must not outlive it.
+	rank.Stderr, rank.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	printed, err := rank.Output()
 	var world record.World
 	if err == nil {
