@@ -141,9 +141,10 @@ knows what a workflow was told. The settings come from replaying the records of 
 | no floor, 0.01, -1 | 80.3 to 92.9%. After easy ensembles, it narrowed the bound of a hard one |
 | 3 times, no feedback | 87.3 to 95.6% |
 | 4 times, 0.01, -0.5 | 86.6 to 95.5%. The stretch sat at its least |
-| 5 times, 0.004, -1 (chosen) | 87.4 to 93.5% |
+| 5 times, 0.004, -1 | 87.4 to 93.5% |
 
-Two new seeds then gave 89.0 and 95.0%, with 96% outside ensembles for the first day and a half. So a part now starts from its 80th percentile, and the
+Two new seeds then gave 89.0 and 95.0%, with 96% outside ensembles for the first day and a half. So a part now starts from its 80th percentile. Three more
+gave 94.2 to 95.2%, again with the stretch at its least. With -1.5, which was chosen, all 14 records replay to between 86.2 and 94.1%. The
 [manual's figures](../docs/forecasts.md#harrowgate) are from later seeds. An ensemble that is ten times later than its guess still misses, and two such in three days would miss the target.
 
 ## Keeping it out of the plan

@@ -16,7 +16,7 @@ const (
 	// A bound that fails raises the stretch by step times aim, and one that holds lowers it by the rest of step.
 	step = 0.004
 	// An ensemble's bounds hold or fail together, so the stretch has limits.
-	leastStretch, mostStretch = -1, 1.5
+	leastStretch, mostStretch = -1.5, 1.5
 	// Up to maxFollowed bounds are followed at once, of those within longestFollowed.
 	maxFollowed     = 4096
 	longestFollowed = 7 * 24 * time.Hour
