@@ -109,6 +109,35 @@ With 6,000 and 25,000 agents, starts were within 20 ms of T, also with the leade
 On one quiet machine of 32 cores, `BenchmarkManyAgents` with 30,000 agents and no queue gave an idle leader 0.07 cores, and a peak of 672 MB. The last of 29,700 nodes
 started at T + 0.15 s, and at T + 0.10 s with the leader killed at T − 2 s. While that workflow's leases grew, the leader used 0.8 cores. This too was one run.
 
+## Every fault at 100,000
+
+These runs had packets of 1,500 bytes. Three machines of 8 cores had the cluster's replicas, three more the parent's, and 25 had 4,096 agents each. One block's relays each had a
+machine, and so did one other agent. The other blocks reached their relays over loopback. 100,000 queued jobs kept 990 nodes turning over, and each workflow took 99,000 others and one on a second cluster.
+
+One cluster gave all the samples, by a timetable. A workflow was promised a start every half minute. Just before it, each replica asked itself whether it led, and each relay whether it was at work.
+That one was then killed, stopped, or had all its machine's TCP packets dropped, for 8 to 10 s.
+
+| Last of 99,001 starts, in s after T | At be0a0df, with 4 cores for 4,096 agents |
+| --- | --- |
+| no fault | 0.83, 0.28 |
+| the leader killed, paused, cut off at T − 2 s | 2.79, 2.94, 3.56 |
+| the same at T | 2.29, 0.18, 2.41 |
+| the relay killed, paused, cut off at T − 2 s | 0.76, 0.43, 0.33 |
+| the same at T | 0.20, 0.14, 0.13 |
+
+Every node started in the first attempt, and none ended before it was cancelled.
+
+**A new leader called 99,006 healthy nodes down,** for the 1.5 s that it took to hear them. It gave none up, but `tutti clusters` gave no hint. It now warns that the count is not yet known.
+
+**The idle leader's 0.21 cores had been a lucky window.** Over a whole minute it used 0.35, with a profiler on for half of that. It reads each agent's clock once a minute, which takes about 3.5 s of a core. Of the rest, a seventh
+was cache misses on the way to agents' keys and proofs, which now lie side by side. Reading clocks half as often would save 0.03 cores. We left that, since a first fence rests on those readings.
+
+**Removing nodes.** Under a job on `a[1-1500]`, a rolling restart removed `a[1-1024]` and gave 5,000 others more CPUs. The job and the queue were kept. The removed agents were then killed, and `tutti dead` had the job running elsewhere within 2 s.
+A workflow then started on 97,900 nodes of both kinds. The command had printed its 1,024 names in the order of the alphabet, and now keeps the order in which they were given.
+
+An agent whose nodes have all gone might simply never be started by `tutti up`. But a job that was on them at `tutti down` would then wait 12 minutes for its fence. `up` could have declared
+the nodes dead, but that is an admin's word to give. So it asks the scheduler, and starts such an agent only while a job may still be on it.
+
 ## What runs out next
 
 **The leader's one loop, at a wide start.** It spends about 25 µs on each agent between arming and the last start, so we estimate that 120,000 nodes is about the most that start by T + 1 s,
