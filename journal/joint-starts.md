@@ -59,6 +59,9 @@ higher one whose partners were not, which is the very overtaking that promise 4 
 
 - **A displaced part left the queue** for the round trip until the parent asked again. Now the child keeps it, and queues a lost attempt's part again in
   the batch in which its nodes come free. That can cross the workflow's end, so the parent withdraws any part that a survey names and it does not know.
+- **That part could let a job be overtaken.** A script that fails may have lost a partner, so its part is queued too, and mostly for nothing. On the KTH log one pushed
+  a job back for 0.4 ms, and a lower job took the room. Starting nothing until the parent's verdict would stall backfill for a partner's 5 s of grace. Instead the next
+  64 entries also keep the start that they would have without the part.
 - **A new leader has no waiting parts,** since they are not saved. Saving them would add a write to every ask. It now waits up to 1.5 s for the parent, and only if a flag
   says that there were any.
 - **An arrival that could not start skipped the pass.** It can push a wide job later, and so free room now. So can decay, and a backfilled job's effect on its owner's rank.

@@ -251,3 +251,16 @@ func TestANodeThatStaysAwayDoesNotIdleItsCluster(t *testing.T) {
 	s.At(30, func() { s.Inject(nodeDown("a1", day)) })
 	s.finish(hour).wantStart("low", 30+12*minute, 30+13*minute)
 }
+
+// Until the parent says that it has failed for good, the workflow is queued again on four of the nodes.
+func TestAFailedWorkflowsPlaceLetsNoJobOvertake(t *testing.T) {
+	s := newStage(t, 8, sim.Options{})
+	w := job("w", "wendy", 100, on("a", 4), on("b", 1))
+	w.Exit = 1
+	s.send(0, ranked(1, limited(1000, w)))
+	s.send(0, limited(1000, job("beside", "u1", 50, on("a", 2))))
+	s.send(1, job("long", "u1", 2000, on("a", 2)))
+	s.send(10, job("high", "u2", 950, on("a", 6)))
+	s.send(11, job("low", "u2", 980, on("a", 2)))
+	s.finish(hour).wantStart("high", 100, 103)
+}

@@ -59,7 +59,8 @@ type pass struct {
 	trail []visit
 	extra []Span
 	// lastKept is what the latest part that nudged keeps.
-	lastKept []Span
+	lastKept     []Span
+	presumptions presumptions
 }
 
 // A scope is what a pass is for.
@@ -101,7 +102,7 @@ func (p *pass) begin(planner *Planner, now core.Time, s scope) {
 		p.extra = append(p.extra, pt.pin...)
 	}
 	swap(&p.line.Timeline, nil, p.extra)
-	p.movable, p.lastKept = 0, nil
+	p.movable, p.lastKept, p.presumptions = 0, nil, presumptions{}
 	if !s.brief {
 		p.findMovers()
 	}

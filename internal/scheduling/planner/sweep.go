@@ -65,6 +65,14 @@ func (s *sweep) earliest(e *Entry, from, last int64) int64 {
 	return NoRoom
 }
 
+// earliestAfresh is earliest for a line from which spans have been lifted, which its hints do not know of.
+func (s *sweep) earliestAfresh(e *Entry, first, last int64) int64 {
+	if at, ok := s.line.Earliest(e.Needs, first, last, e.Length); ok {
+		return at
+	}
+	return NoRoom
+}
+
 // spanAt returns the room that the entry would take at a start that earliest gave. The
 // span's take is good until the next call.
 func (s *sweep) spanAt(e *Entry, at int64) Span {

@@ -46,6 +46,7 @@ func (p *pass) place(e *Entry, from, at int64) Span {
 		}
 	}
 	from = max(from, e.NotBefore)
+	p.shield(e, from, reserved)
 	mayBorrow := p.loans.serve(e.family)
 	if mayBorrow {
 		p.keep(p.borrow(e, from, p.lastStart(e.family), reserved))
@@ -142,12 +143,8 @@ func (p *pass) visitPart(pt *part) visit {
 
 // keepJoint reserves a part's joint start beside the spans that it has.
 func (p *pass) keepJoint(w waiter, own ...Span) {
-	_, more := p.reserveAlso(w.Entry, w.Needs, func() int64 {
-		if at, ok := p.line.Earliest(w.Needs, max(w.from, w.NotBefore), p.lastStart(w.family), w.Length); ok {
-			return at
-		}
-		return NoRoom
-	}, own...)
+	find := func() int64 { return p.earliestAfresh(w.Entry, max(w.from, w.NotBefore), p.lastStart(w.family)) }
+	_, more := p.reserveAlso(w.Entry, w.Needs, find, own...)
 	p.keep(more)
 }
 

@@ -1,0 +1,42 @@
+package planner
+
+import "slices"
+
+// A presumed part keeps its room in case its workflow is requeued, which often it is not. The entries that
+// it pushes back must then not have been overtaken. So they also keep the start that they would have without it.
+
+// mostShielded bounds how many entries of one pass look for such a start.
+const mostShielded = 64
+
+type presumptions struct {
+	// room is what presumed parts have reserved, and no other entry counts on yet.
+	room     []Span
+	shielded int
+}
+
+// shield follows the reserving of an entry's start from a time on.
+func (p *pass) shield(e *Entry, from int64, reserved Span) {
+	ps := &p.presumptions
+	if e.part != nil && e.part.presumed {
+		if reserved.Take != nil {
+			reserved.Take = slices.Clone(reserved.Take)
+			ps.room = append(ps.room, reserved)
+		}
+		return
+	}
+	if len(ps.room) == 0 || ps.shielded == mostShielded || reserved.From == p.now {
+		return
+	}
+	first, last := max(from, p.now), p.lastStart(e.family)
+	if reserved.Take != nil {
+		last = min(last, reserved.From-1)
+	}
+	ps.shielded++
+	second, more := p.reserveAlso(e, e.Needs, func() int64 { return p.earliestAfresh(e, first, last) }, append(slices.Clip(ps.room), reserved)...)
+	p.keep(more)
+	var rest []Span
+	for _, s := range ps.room {
+		rest = append(rest, s.beyond(second)...)
+	}
+	ps.room = rest
+}
