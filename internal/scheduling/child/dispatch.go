@@ -46,6 +46,9 @@ func (d *dispatcher) inFlight(now core.Time) (bytes int) {
 
 // dispatch launches as many of the starts as may go now, and returns the rest.
 func (c *Child) dispatch(starts []planner.Start) (left []planner.Start) {
+	if c.planner.AwaitsTrial() {
+		return starts
+	}
 	now := c.env.Now()
 	bytes := c.dispatcher.inFlight(now)
 	for i, s := range starts {

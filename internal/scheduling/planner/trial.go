@@ -28,6 +28,29 @@ type trial struct {
 	squeezed plan.Pass
 	// busy is set while it is in the background, and missed if another was called for meanwhile.
 	busy, missed bool
+	starting     trialWait
+}
+
+// A trialWait says whether starts are waiting for a trial in the background.
+type trialWait uint8
+
+const (
+	noneWait trialWait = iota
+	waitForVerdict
+	// haveWaited lets the next starts go. Each pass opens a trial, so they could otherwise wait for ever.
+	haveWaited
+)
+
+// AwaitsTrial is asked before a pass's starts are launched, and reports whether they must be left for
+// another. A hold that is about to yield would let a lower job into nodes that are a higher one's.
+func (p *Planner) AwaitsTrial() bool {
+	switch t := &p.trials.ofHolds; {
+	case t.starting == haveWaited:
+		t.starting = noneWait
+	case t.busy:
+		t.starting = waitForVerdict
+	}
+	return p.trials.ofHolds.starting == waitForVerdict
 }
 
 // A plaintiff is an entry, as it was when the trial opened.
@@ -91,7 +114,10 @@ func (t *trial) run(p *Planner, judge, act func()) {
 	t.running, t.base, t.padded, t.busy = p.running.Clone(), p.base.Clone(), p.padded.Clone(), true
 	p.env.Background(judge, func() {
 		act()
-		if t.missed {
+		if t.starting == waitForVerdict {
+			t.starting = haveWaited
+			p.Replan()
+		} else if t.missed {
 			p.ReplanSoon()
 		}
 		t.busy, t.missed = false, false
