@@ -298,3 +298,24 @@ func TestAHoldYieldsToACrowdWithAPriority(t *testing.T) {
 		t.Errorf("the hold in their way is in %v, and the one behind them in %v", near, far)
 	}
 }
+
+func TestANewLeaderStartsRunsThatWereOnlyPartlyNamed(t *testing.T) {
+	const nodes, workflow = 3000, 1000
+	s := newStage(t, 2*nodes, 1)
+	start := s.host.Time.Add(core.ArmAhead + time.Second)
+	s.promise(workflow, nodes, start)
+	for len(s.planner.Armed()) == 0 && s.host.Time < start {
+		s.step(start)
+	}
+	job := s.submit(1, longJob(nodes))
+	s.load(s.site)
+	s.lead()
+	s.pass(5 * time.Second)
+	s.wantBusy(2 * nodes)
+	if late := core.Time(s.reports[workflow].Pieces[0].Started).Sub(start); late.Abs() > time.Second {
+		t.Errorf("the piece started %v after its time", late)
+	}
+	if got := s.ask(&tuttiv1.GetRequest{Id: job}).(*tuttiv1.GetResponse).Job; got.Attempt != 1 || got.Summary.State != tuttiv1.State_STATE_RUNNING {
+		t.Errorf("the job is %v, at attempt %d", got.Summary.State, got.Attempt)
+	}
+}
