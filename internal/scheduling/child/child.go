@@ -21,7 +21,7 @@ import (
 )
 
 // timersInBatch is the most that one batch fires.
-const timersInBatch = 512
+const timersInBatch = 256
 
 // A Child is the core.Scheduler of a cluster. It serves clients and keeps the ordinary jobs
 // itself. The link talks to the parent, the book keeps the holds, and the planner the queue.

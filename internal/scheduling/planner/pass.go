@@ -3,6 +3,7 @@ package planner
 import (
 	"math"
 	"slices"
+	"time"
 
 	"tutti/internal/contract/core"
 )
@@ -16,6 +17,8 @@ const (
 	quoteWork = 300
 	// sliceWork is the most that a pass does at a time.
 	sliceWork = 500_000
+	// Deep in a large plan a unit takes several times as long, so a real clock also ends a slice.
+	longestSlice = 8 * time.Millisecond
 )
 
 // A pass gives entries, in rank order, the earliest start that fits, and starts the ordinary
@@ -114,10 +117,12 @@ func (p *pass) begin(planner *Planner, now core.Time, s scope) {
 // done counts all the work so far.
 func (p *pass) done() int { return p.work + p.walk.Work + lookWork*p.line.Looks }
 
-// run goes on until the pass has done so much work in all.
+// run goes on until the pass has done so much work in all, or has done a quarter of a slice and is late.
 func (p *pass) run(until int) outcome {
+	env := p.planner.env
+	least, late := p.done()+sliceWork/4, env.Now().Add(longestSlice)
 	for p.wanted() {
-		if p.done() >= until {
+		if done := p.done(); done >= until || done >= least && env.Now() >= late {
 			return outOfWork
 		}
 		e := p.next()

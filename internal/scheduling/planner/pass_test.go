@@ -9,6 +9,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/coretest"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/fairshare"
 	"tutti/internal/scheduling/plan/reference"
@@ -178,6 +179,34 @@ func TestAPassThatMustPlanALongQueueGoesOnInSlices(t *testing.T) {
 	}
 	if slicesRun < 3 || r.started[e.ID] == 0 {
 		t.Errorf("after %d slices, the last job's start is %v", slicesRun, r.started[e.ID])
+	}
+}
+
+// A slowEnv's clock goes on while the planner works.
+type slowEnv struct{ *coretest.Env }
+
+func (e slowEnv) Now() core.Time {
+	e.Time = e.Time.Add(20 * time.Microsecond)
+	return e.Time
+}
+
+func TestASliceEndsEarlyOnASlowMachine(t *testing.T) {
+	r := newRig(t, twoKinds)
+	r.policy.Horizon = 1000 * time.Hour * 24
+	r.crowd(40_000)
+	r.until(5)
+	e := r.add("", "u7", &tuttiv1.Piece{Nodes: 1, Gpus: 1}, 0, 5000, 5000)
+	r.env = slowEnv{r.world}
+	for end := core.Time(at(15)); r.started[e.ID] == 0 && r.world.Time < end; {
+		began := r.world.Time
+		next := r.Advance()
+		if took := r.world.Time.Sub(began); took > longestSlice+time.Millisecond {
+			t.Fatalf("a batch took %v", took)
+		}
+		r.world.Time = max(r.world.Time, next)
+	}
+	if r.started[e.ID] == 0 {
+		t.Error("the last job never started")
 	}
 }
 
