@@ -142,9 +142,11 @@ func (c *column) lowestFrom(first cursor, from, until int64) int32 {
 //
 // A window is checked from its far end. If one step lacks the nodes, so does every later
 // window that begins by that step. So one clash near the end rules out a whole length of starts.
-func (c *column) search(nodes int32, notBefore, notAfter, length int64) int64 {
-	start := notBefore
-	for at := c.locate(start); start <= notAfter && start != Never; {
+// It adds one to looks, and one more for each windowsPerLook that it checks.
+func (c *column) search(nodes int32, notBefore, notAfter, length int64, looks *int) int64 {
+	const windowsPerLook = 2
+	start, windows := notBefore, 0
+	for at := c.locate(start); start <= notAfter && start != Never; windows++ {
 		var opens int64
 		at, opens = c.firstWith(nodes, at, notAfter)
 		start = max(start, opens)
@@ -157,6 +159,7 @@ func (c *column) search(nodes int32, notBefore, notAfter, length int64) int64 {
 		}
 		at, start = c.next(clash)
 	}
+	*looks += 1 + windows/windowsPerLook
 	return start
 }
 

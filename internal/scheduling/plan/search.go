@@ -28,7 +28,8 @@ func (t *Timeline) search(needs []Need, notBefore, notAfter, length int64) (star
 	case 0:
 		return Never, 0
 	case 1:
-		return t.columns[d.classes[0]].search(d.nodes, start, notAfter, length), 1
+		start = t.columns[d.classes[0]].search(d.nodes, start, notAfter, length, &looks)
+		return start, looks
 	}
 	var freeBuffer [fewClasses]int32
 	var risesBuffer [fewClasses]int64
@@ -52,9 +53,9 @@ func (t *Timeline) search(needs []Need, notBefore, notAfter, length int64) (star
 		for i, class := range d.classes {
 			free[class] += slack
 			lacking -= slack
-			rises[i] = t.columns[class].search(free[class]+1, start, notAfter, length)
+			rises[i] = t.columns[class].search(free[class]+1, start, notAfter, length, &looks)
 		}
-		for looks += len(d.classes); ; looks += 2 {
+		for ; ; looks++ {
 			start = slices.Min(rises)
 			if start > notAfter || start == Never {
 				break
@@ -66,7 +67,7 @@ func (t *Timeline) search(needs []Need, notBefore, notAfter, length int64) (star
 			if lacking <= 0 {
 				break
 			}
-			free[class], rises[i] = gives, c.search(gives+1, start, notAfter, length)
+			free[class], rises[i] = gives, c.search(gives+1, start, notAfter, length, &looks)
 		}
 	}
 	return start, looks

@@ -71,14 +71,16 @@ func (p *Planner) noteCapacity(now core.Time) {
 type loans struct {
 	absent []int32
 	until  int64
-	free   *plan.Timeline
+	free   *plan.Pass
 }
 
-func newLoans(a *absences) loans {
+func newLoans(a *absences, now int64) loans {
 	if a.absent == nil {
 		return loans{}
 	}
-	return loans{a.absent, a.until, plan.NewTimeline(a.absent)}
+	free := &plan.Pass{}
+	free.Borrow(plan.NewTimeline(a.absent), now+soonest)
+	return loans{a.absent, a.until, free}
 }
 
 // serve reports whether a family could use any absent node.
@@ -119,7 +121,7 @@ func (s *sweep) earliestWith(d loan, e *Entry, first, last int64) int64 {
 		return NoRoom
 	}
 	for first = max(first, s.now+soonest); ; {
-		at, ok := s.loans.free.Earliest(d.absent, first, last, e.Length)
+		at, ok := s.loans.free.Find(d.absent, first, last, e.Length)
 		if ok {
 			first, ok = s.line.Earliest(d.others, at, last, e.Length)
 		}

@@ -40,7 +40,7 @@ func (s *sweep) begin(layer *plan.Timeline, tree *fairshare.Tree[*Entry], now in
 // beginPlan begins a plan of all that waits.
 func (s *sweep) beginPlan(p *Planner, now int64) {
 	s.begin(p.padded, p.Tree, now)
-	s.loans, s.slips, s.lineUp = newLoans(&p.absences), false, p.newLineUp()
+	s.loans, s.slips, s.lineUp = newLoans(&p.absences, now), false, p.newLineUp()
 }
 
 // next returns the next entry, or nil after the last.
