@@ -95,6 +95,24 @@ get the rough estimate that a single job's status already had. A queue of one ki
 
 We first allowed 16 million, at the 50 ns that a look costs near the front. Deep in a plan each one misses the cache, and costs ten times that.
 
+`hardest` adds 10,000 users in 500 accounts, 1,000 urgent workflows, begin times and a node failure each second, and ties only 30% of the work. It lost a listing too, on a
+cluster of two kinds. While a node is absent, each entry is also tried with a loan, which searched the plan from now on, and that counted as one look however far it went. So the plan
+took time as the square of the queue. A search now counts the windows that it checks, and loans remember where they are used up. A listing behind 100,000 jobs fell from 3.5 s to 0.7 s.
+A slice of a pass also ends after 8 ms by a real clock, in case the count is wrong again.
+
+## Winning back the simulator's CPU
+
+| change | `cpu-plain` | `cpu-urgent` |
+| --- | --- | --- |
+| before, on a crowded machine | 8.1 | 29.6 |
+| the audit works out each run's end and kinds once, and sorts once for each start | 7.8 | 15.3 |
+| entries share their family's lists of classes, and keep one need inline | 8.4 | 15.4 |
+| `GOGC=400`, for which 256 MB that are never touched now stand in | 6.5 | 11.6 |
+
+The rows were taken at different loads, and the third shows nothing through that noise. It was kept for its memory, which is 1 kB for each job that can take 250 kinds. Half of the urgent hour was the
+audit, where an older profile had shown a fifth. On idle cores, in turn with 37c61f1 and on seeds 841 to 843, the plain hour then took 4.8, 4.7 and 4.5 s against 3.7, 4.0 and 4.2, and the urgent one
+8.3, 7.9 and 8.8 against 7.1, 8.6 and 8.1. What the plain hour has not won back is about what surveys cost, which 37c61f1 did not have. No other function has over 5% to itself.
+
 ## What is left
 
 With 250 kinds and a third of the jobs able to take any, one search costs about 50 µs, and a slice plans too few entries to reach a job that is deep in the queue. The
