@@ -93,5 +93,5 @@ is planned below deep parts, so a joint start that has since fallen can cost a w
 - **Survey often.** Planning an entry takes 1 to 2 µs, so one survey for each 0.5 ms of depth is under 1% of a core. There are now four depths. The first 256 are at most 1 s old,
   16,000 are 8 s, and Basalt's 24,000 are 12 s. Each depth runs by itself, since with 250 kinds the deepest takes minutes, and had kept the front waiting.
 
-A direct simulation keeps the old cadence. At the new one, the deepest survey alone would run 75 times as often, and it is a twentieth of a simulated hour's CPU now.
+A direct simulation keeps the old cadence. At the new one, the deepest survey alone would run 75 times as often, and surveys already take a tenth of a simulated hour's CPU.
 So its joint starts are older than a real site's, and we did not measure what that does to its waits.

@@ -14,8 +14,8 @@ must see them go at once. That is a few passes over 100,000 numbers, or about 5 
 
 ## What was done
 
-The figures are in ms. "Before" is one run on a crowded machine, which may double it. "After" is three runs at 68c9151 on 32 idle cores, with the nine surges side by side.
-A collection that a batch must help with adds up to 25 ms, and is the likely cause of each outlier.
+The figures are in ms. "Before" is one run on a crowded machine, which may double it. "After" is three runs just after 68c9151 on 32 idle cores, with the nine surges side by side.
+We take the outliers to be batches that had to help a garbage collection, but did not trace one.
 
 | step | before | after | what changed |
 | --- | --- | --- | --- |
