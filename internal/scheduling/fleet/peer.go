@@ -160,6 +160,8 @@ func (f *Fleet) silence(p *peer) {
 	for _, s := range f.sharesOn(p) {
 		if !s.mayStart() {
 			f.setArmed(s, false)
+		} else if !s.row.Kept {
+			f.showSilent(s)
 		}
 		f.reviewSoon(s.run)
 	}

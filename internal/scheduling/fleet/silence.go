@@ -166,6 +166,17 @@ func (f *Fleet) noteSilence(r *Run) core.Time {
 	return next
 }
 
+// showSilent has Status.Silence cover a share at once. Its run's review, which names all
+// such nodes, may be many batches away, and no answer meanwhile may say that it is running.
+func (f *Fleet) showSilent(s *share) {
+	r, since := s.run, int64(min(s.lastHeard(), f.env.Now()))
+	if was := r.Status.Silence; was == nil || since < was.Since {
+		r.Status = proto.CloneOf(r.Status)
+		r.Status.Silence = &wire.Silence{Nodes: f.hostList(s.row.Nodes), Since: since, Awaited: was.GetAwaited()}
+		f.notify(r)
+	}
+}
+
 // silenceOf describes the run's shares that are out of touch, or returns nil if none is.
 func (f *Fleet) silenceOf(r *Run) (silence *wire.Silence) {
 	var nodes []int32

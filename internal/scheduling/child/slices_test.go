@@ -48,3 +48,20 @@ func TestBackfillGoesOnThroughTrialsInTheBackground(t *testing.T) {
 		s.wantBusy(busy)
 	}
 }
+
+// A leader that wakes from a pause ends more sessions at once than a batch has time to review runs.
+func TestNoJobIsShownAsRunningWhileItsSilenceAwaitsReview(t *testing.T) {
+	const nodes = 2000
+	s := newStage(t, nodes, 1)
+	s.submit(nodes, longJob(1))
+	s.pass(10 * time.Second)
+	s.wantBusy(nodes)
+	s.disconnect(s.agents)
+	s.batch(s.inbox...)
+	s.inbox = nil
+	for _, job := range s.ask(&tuttiv1.ListRequest{}).(*tuttiv1.ListResponse).Jobs {
+		if job.State != tuttiv1.State_STATE_UNKNOWN {
+			t.Fatalf("10 s after its agent's last word, job %d is in %v", job.Id, job.State)
+		}
+	}
+}
