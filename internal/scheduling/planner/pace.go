@@ -182,7 +182,8 @@ func (p *Planner) beginPass(now core.Time, s scope) {
 		c.wholeCost += (cost - c.wholeCost) / 4
 	}
 	if !s.brief {
-		c.rest(now, cost)
+		// In a large queue, cache misses make a pass take several times what it counts. A simulated one takes no time.
+		c.rest(now, max(cost, min(p.env.Now().Sub(now), longestRest/loadDivisor)))
 	}
 }
 
