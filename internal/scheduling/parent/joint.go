@@ -42,8 +42,8 @@ func (a aim) differs(told aim, now core.Time) bool {
 }
 
 // surveyed takes a child's openings.
-func (p *Parent) surveyed(l *link, survey *wire.Survey) {
-	for _, o := range survey.Parts {
+func (p *Parent) surveyed(l *link, parts []*wire.Openings) {
+	for _, o := range parts {
 		w, pt := p.findWay(l, o.Job)
 		if w == nil || !w.eligible() || w.row.Stage == rows.ParentProgress_STAGE_STARTED && pt.runsOn() {
 			// A child queues a part again by itself when an attempt fails, which may cross its end.

@@ -104,7 +104,7 @@ func (p *Parent) Receive(peer core.Peer, msg *wire.Message) {
 			p.wake(w)
 		}
 	case *wire.ToParent_Survey:
-		p.surveyed(l, body.Survey)
+		p.inbound.add(l, body.Survey.Parts)
 	case *wire.ToParent_Held:
 		p.held(l, body.Held)
 	case *wire.ToParent_Report:

@@ -68,6 +68,7 @@ type Parent struct {
 	roll           roll
 	walks          walks
 	steps          steps
+	inbound        inbound
 
 	bounds    *calibration.Calibrator
 	pacer     pacer

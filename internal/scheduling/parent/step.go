@@ -26,6 +26,7 @@ type steps struct {
 
 // Advance runs what is due, and returns when more will be.
 func (p *Parent) Advance() core.Time {
+	p.inbound.take(p.surveyed)
 	s := &p.steps
 	for s.spent = 0; s.spent < stepSlice && len(s.line) > 0; s.spent++ {
 		w := s.line[0]
@@ -36,7 +37,7 @@ func (p *Parent) Advance() core.Time {
 	}
 	p.timers.Run(p.env.Now())
 	p.sendAims()
-	if len(s.line) > 0 {
+	if len(s.line) > 0 || p.inbound.count > 0 {
 		return p.env.Now()
 	}
 	return p.timers.Next()

@@ -51,6 +51,24 @@ func TestAGoDoesNotWaitForAFloodOfQuotes(t *testing.T) {
 	}
 }
 
+func TestALongSurveyIsReadInSlices(t *testing.T) {
+	const parts = 2*surveySlice + 1
+	r := newRig(t)
+	survey := &wire.Survey{}
+	for n := range uint64(parts) {
+		survey.Parts = append(survey.Parts, &wire.Openings{Job: (n + 1) * first})
+	}
+	r.receive(a, &wire.ToParent{Body: &wire.ToParent_Survey{Survey: survey}})
+	r.Advance()
+	if got := strings.Count(r.transcript(), "a withdraw"); got != surveySlice {
+		t.Errorf("the first batch withdrew %d unknown parts", got)
+	}
+	r.env.Settle(r.Parent)
+	if got := strings.Count(r.transcript(), "a withdraw"); got != parts-surveySlice {
+		t.Errorf("the later batches withdrew %d", got)
+	}
+}
+
 // BenchmarkNewLeader times the batches of a leader that takes over 10,000 promised workflows, and
 // ensembles of 200,000 waiting ones.
 func BenchmarkNewLeader(bench *testing.B) {
