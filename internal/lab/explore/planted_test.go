@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -72,7 +73,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	for _, b := range bugs {
 		t.Run(b.name, func(t *testing.T) {
 			// It exits non-zero when it finds the bug, and the output tells either way.
-			out, _ := exec.Command(b.build(t), "explore", "--seeds", "10000", "--max-failures", "1").Output()
+			out, _ := exec.Command(build(t, b), "explore", "--seeds", "10000", "--max-failures", "1").Output()
 			var seed uint64
 			if _, err := fmt.Sscanf(string(out), "FAIL tutti explore --seed %d", &seed); err != nil {
 				t.Fatalf("not caught:\n%s", out)
@@ -88,7 +89,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 
 // TestEveryBugFitsTheCode is quick, so that a change to a line in the list is noticed at once.
 func TestEveryBugFitsTheCode(t *testing.T) {
-	for _, b := range bugs {
+	for _, b := range slices.Concat(bugs, smallestSlices) {
 		t.Run(b.name, func(t *testing.T) { b.plant(t) })
 	}
 }
@@ -109,18 +110,22 @@ func (b bug) plant(t *testing.T) (path, broken string) {
 	return path, strings.Replace(string(source), b.sound, b.broken, 1)
 }
 
-func (b bug) build(t *testing.T) (program string) {
+// build makes the program with some edits, each to a file of its own.
+func build(t *testing.T, edits ...bug) (program string) {
 	check := func(err error) {
 		t.Helper()
 		if err != nil {
 			t.Fatal(err)
 		}
 	}
-	path, source := b.plant(t)
-	dir := t.TempDir()
-	broken, overlay, program := filepath.Join(dir, "broken.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "tutti")
-	check(os.WriteFile(broken, []byte(source), 0o600))
-	replacement, err := json.Marshal(map[string]map[string]string{"Replace": {path: broken}})
+	dir, replaced := t.TempDir(), map[string]string{}
+	for i, b := range edits {
+		path, source := b.plant(t)
+		replaced[path] = filepath.Join(dir, fmt.Sprint(i, ".go"))
+		check(os.WriteFile(replaced[path], []byte(source), 0o600))
+	}
+	overlay, program := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "tutti")
+	replacement, err := json.Marshal(map[string]map[string]string{"Replace": replaced})
 	check(err)
 	check(os.WriteFile(overlay, replacement, 0o600))
 	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", program, "tutti/cmd/tutti").CombinedOutput(); err != nil {

@@ -1,0 +1,25 @@
+//go:build planted
+
+package explore
+
+import (
+	"os/exec"
+	"testing"
+)
+
+// smallestSlices are not bugs. The explorer's sites are too small to fill a batch, so these
+// edits make each take one step, and put faults and questions between the steps.
+var smallestSlices = []bug{
+	{"one share", "scheduling/fleet/fleet.go", "slice: usualSlice", "slice: 1"},
+	{"one workflow", "scheduling/parent/step.go", "stepSlice      = ", "stepSlice = 1 + 0*"},
+	{"one timer", "scheduling/child/child.go", "timersInBatch = ", "timersInBatch = 1 + 0*"},
+	{"one hold", "scheduling/child/gate.go", "armsInBatch = ", "armsInBatch = 1 + 0*"},
+	{"one entry", "scheduling/planner/planner.go", "entriesInBatch = ", "entriesInBatch = 1 + 0*"},
+	{"no quick trial", "scheduling/planner/trial.go", "quickTrial = ", "quickTrial = 0*"},
+}
+
+func TestPromisesHoldInTheSmallestSlices(t *testing.T) {
+	if out, err := exec.Command(build(t, smallestSlices...), "explore", "--seeds", "5000").Output(); err != nil {
+		t.Errorf("%v:\n%s", err, out)
+	}
+}
