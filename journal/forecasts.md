@@ -121,7 +121,7 @@ not built: the latest of the parts' forecasts meets the aim, and leaves the pare
 No input says how long a job has waited or what is behind it. So samples are taken only on arrival, and serve for listings too.
 
 The claim that samples from arrivals serve for listings is only partly true. Workflows that are still listed hours later started by their
-likely time in 85% of cases. Sampling jobs again as they age is the obvious cure, and was not tried: it needs each one's like work ahead,
+likely time in 85% of cases, and were near for 49%. Sampling jobs again as they age is the obvious cure, and was not tried: it needs each one's like work ahead,
 which only a walk of the queue gives.
 
 ## A bound that holds
