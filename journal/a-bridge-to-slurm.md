@@ -86,6 +86,9 @@ When the explorer was given long outages, 13 of 98 seeds completed a workflow tw
 A site may refuse that job, and a user may cancel it. So an end that nobody knows is now a fact of its own, and holds the workflow unless a partner is known to have fallen short.
 And until its nodes are empty, a piece that was given up can still turn out to have completed. With all three, none of 600 seeds failed.
 
+Two of the next 600 held a workflow for nothing: go was lost on its way to a pilot, which left with no receipt, and the bridge could not know that. A receipt from every pilot would leave a job
+after any outage at the gate. So the bridge alerts its pilots 2 s before T, and says that it is ready only once they have answered. Only those owe a receipt.
+
 ## Newer versions
 
 The tests were run on Debian's 24.11.5 and 26.05.5. Two things differed:

@@ -134,8 +134,9 @@ type PilotCall struct {
 	// Lease and kill are the orders that it has had.
 	Lease int64   `protobuf:"varint,8,opt,name=lease,proto3" json:"lease,omitempty"`
 	Kill  Outcome `protobuf:"varint,9,opt,name=kill,proto3,enum=tutti.wire.Outcome" json:"kill,omitempty"`
-	// Signals counts those that it has had.
+	// Signals counts those that it has had, and alerted is set once it has had that order.
 	Signals       uint32 `protobuf:"varint,10,opt,name=signals,proto3" json:"signals,omitempty"`
+	Alerted       bool   `protobuf:"varint,11,opt,name=alerted,proto3" json:"alerted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,6 +241,13 @@ func (x *PilotCall) GetSignals() uint32 {
 	return 0
 }
 
+func (x *PilotCall) GetAlerted() bool {
+	if x != nil {
+		return x.Alerted
+	}
+	return false
+}
+
 // PilotOrders answers a call with what the pilot lacks. If that is nothing, the answer
 // waits until there is something, or the next call comes.
 type PilotOrders struct {
@@ -248,8 +256,11 @@ type PilotOrders struct {
 	Lease int64                  `protobuf:"varint,2,opt,name=lease,proto3" json:"lease,omitempty"`
 	Kill  Outcome                `protobuf:"varint,3,opt,name=kill,proto3,enum=tutti.wire.Outcome" json:"kill,omitempty"`
 	// Dismissed has the pilot stop whatever it runs, and exit.
-	Dismissed     bool     `protobuf:"varint,4,opt,name=dismissed,proto3" json:"dismissed,omitempty"`
-	Signals       *Signals `protobuf:"bytes,5,opt,name=signals,proto3" json:"signals,omitempty"`
+	Dismissed bool     `protobuf:"varint,4,opt,name=dismissed,proto3" json:"dismissed,omitempty"`
+	Signals   *Signals `protobuf:"bytes,5,opt,name=signals,proto3" json:"signals,omitempty"`
+	// Alert says that go may follow. From then on a bridge cannot tell by itself whether the
+	// piece has started, so the pilot owes it a receipt even if it never does.
+	Alert         bool `protobuf:"varint,6,opt,name=alert,proto3" json:"alert,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -317,6 +328,13 @@ func (x *PilotOrders) GetSignals() *Signals {
 		return x.Signals
 	}
 	return nil
+}
+
+func (x *PilotOrders) GetAlert() bool {
+	if x != nil {
+		return x.Alert
+	}
+	return false
 }
 
 // PilotReceipt says how a piece ended, to a bridge that did not answer then. Slurm soon
@@ -388,7 +406,7 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\x05group\x18\x04 \x01(\x05R\x05group\x12\x1c\n" +
 	"\taddresses\x18\x05 \x03(\tR\taddresses\x12\x1c\n" +
 	"\tauthority\x18\x06 \x01(\fR\tauthority\x12\x1a\n" +
-	"\bcommands\x18\a \x01(\tR\bcommands\"\xa0\x02\n" +
+	"\bcommands\x18\a \x01(\tR\bcommands\"\xba\x02\n" +
 	"\tPilotCall\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
@@ -400,13 +418,15 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\x05lease\x18\b \x01(\x03R\x05lease\x12'\n" +
 	"\x04kill\x18\t \x01(\x0e2\x13.tutti.wire.OutcomeR\x04kill\x12\x18\n" +
 	"\asignals\x18\n" +
-	" \x01(\rR\asignals\"\xc7\x01\n" +
+	" \x01(\rR\asignals\x12\x18\n" +
+	"\aalerted\x18\v \x01(\bR\aalerted\"\xdd\x01\n" +
 	"\vPilotOrders\x12,\n" +
 	"\x05start\x18\x01 \x01(\v2\x16.tutti.wire.StartShareR\x05start\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x03R\x05lease\x12'\n" +
 	"\x04kill\x18\x03 \x01(\x0e2\x13.tutti.wire.OutcomeR\x04kill\x12\x1c\n" +
 	"\tdismissed\x18\x04 \x01(\bR\tdismissed\x12-\n" +
-	"\asignals\x18\x05 \x01(\v2\x13.tutti.wire.SignalsR\asignals\"R\n" +
+	"\asignals\x18\x05 \x01(\v2\x13.tutti.wire.SignalsR\asignals\x12\x14\n" +
+	"\x05alert\x18\x06 \x01(\bR\x05alert\"R\n" +
 	"\fPilotReceipt\x12,\n" +
 	"\x05share\x18\x01 \x01(\v2\x16.tutti.wire.ShareStateR\x05share\x12\x14\n" +
 	"\x05swept\x18\x02 \x01(\bR\x05sweptB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"

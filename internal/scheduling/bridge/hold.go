@@ -110,6 +110,13 @@ func (h *hold) atGate() bool {
 	return h.row.Phase == launched && h.fresh() && !slices.ContainsFunc(h.pieces, func(p *piece) bool { return !p.atGate() })
 }
 
+// near reports whether it is time to tell the parent that the pieces are ready.
+func (h *hold) near() bool { return h.env.Now() >= h.start().Add(-core.ArmAhead) }
+
+func (h *hold) alerted() bool {
+	return !slices.ContainsFunc(h.pieces, func(p *piece) bool { return !p.latest.GetAlerted() })
+}
+
 func (h *hold) describe() *wire.Report {
 	row := h.row
 	r := &wire.Report{
@@ -126,7 +133,7 @@ func (h *hold) describe() *wire.Report {
 	case row.Kept != row.Committed.GetRevision():
 		// A commit counts only once a crash of Slurm could not undo it.
 		r.Phase, r.Tentative = phaseOf(row.Kept), row.Committed.Revision
-	case row.Tentative == nil && h.env.Now() >= h.start().Add(-core.ArmAhead) && h.atGate():
+	case row.Tentative == nil && h.near() && h.atGate() && h.alerted():
 		r.Phase = wire.Phase_PHASE_READY
 	default:
 		r.Phase = phaseOf(row.Kept)

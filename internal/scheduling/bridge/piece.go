@@ -211,6 +211,9 @@ func (p *piece) passOrders() {
 			p.answer(&wire.PilotOrders{Kill: kill})
 		}
 	case row.Phase != going:
+		if h.near() && !p.latest.Alerted {
+			p.answer(&wire.PilotOrders{Alert: true})
+		}
 	case p.latest.Lease == 0:
 		opens := h.start().Add(p.offset)
 		p.answer(&wire.PilotOrders{Start: &wire.StartShare{

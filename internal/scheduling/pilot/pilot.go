@@ -109,6 +109,9 @@ func (p *Pilot) Obey(orders *wire.PilotOrders) {
 		start.Share, start.Nodes = share, p.arm.Nodes
 		p.next.Lease, p.due, p.opens = start.Lease, 0, core.Time(start.Window.Opens)
 		p.order(&wire.ToAgent{Body: &wire.ToAgent_Start{Start: start}})
+	case orders.Alert && !p.next.Alerted:
+		p.next.Alerted, p.due = true, 0
+		p.order(&wire.ToAgent{Body: &wire.ToAgent_Arm{Arm: p.arm}})
 	case orders.Signals.GetCount() > p.next.Signals:
 		p.next.Signals, p.due = orders.Signals.Count, 0
 		p.order(&wire.ToAgent{Body: &wire.ToAgent_Signal{Signal: &wire.SignalShare{Share: share, Signals: orders.Signals}}})
@@ -152,7 +155,7 @@ func (p *Pilot) Advance() core.Time {
 		w.Ready, p.due = ready, now.Add(CallPeriod)
 		p.env.Call(&wire.PilotCall{
 			Token: w.Token, Incarnation: w.Incarnation, Clock: int64(now), Ready: ready, Host: w.Host,
-			Share: w.Share, Swept: p.env.Swept(), Lease: w.Lease, Kill: w.Kill, Signals: w.Signals,
+			Share: w.Share, Swept: p.env.Swept(), Lease: w.Lease, Kill: w.Kill, Signals: w.Signals, Alerted: w.Alerted,
 		})
 	}
 	return min(next, p.due, p.advanceReceipt())

@@ -1,6 +1,7 @@
 package pilot
 
 import (
+	"cmp"
 	"time"
 
 	"tutti/internal/contract/core"
@@ -48,7 +49,7 @@ type receipt struct {
 
 // owesReceipt reports whether the bridge may never hear of the end in any other way.
 func (p *Pilot) owesReceipt() bool {
-	return p.next.Share.GetPhase() == wire.ShareState_PHASE_ENDED && p.opens != 0 && !p.dismissed && !p.receipt.filed
+	return p.next.Share.GetPhase() == wire.ShareState_PHASE_ENDED && (p.next.Alerted || p.opens != 0) && !p.dismissed && !p.receipt.filed
 }
 
 func (p *Pilot) advanceReceipt() (next core.Time) {
@@ -60,10 +61,10 @@ func (p *Pilot) advanceReceipt() (next core.Time) {
 	}
 	p.receipt.due = core.Never
 	end := p.next.Share
-	detail := []rune(end.Detail)
+	detail, opens := []rune(end.Detail), cmp.Or(int64(p.opens), end.Ended)
 	p.env.File(&wire.PilotReceipt{Swept: p.env.Swept(), Share: &wire.ShareState{
 		Phase: end.Phase, Outcome: end.Outcome, ExitCode: end.ExitCode, Detail: string(detail[:min(len(detail), maxDetail)]), CostsTry: end.CostsTry,
-		Ran: end.Ran, Started: max(0, end.Started-int64(p.opens)), Ended: max(0, end.Ended-int64(p.opens)),
+		Ran: end.Ran, Started: max(0, end.Started-opens), Ended: max(0, end.Ended-opens),
 	}})
 	return core.Never
 }
