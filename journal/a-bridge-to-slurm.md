@@ -110,6 +110,7 @@ The tests were run on Debian's 24.11.5 and 26.05.5. Two things differed:
   guard had tidily left, so there was none to find. A guard now stays until Slurm ends it, which also replaces its wait for the controller. The test is as it was, and cleaning up takes under 3 s.
 - Nothing had been truly cut off. Twenty more cases pull the cable of the controller, a node, the bridge or the parent, each in a network namespace. They found nothing new. With the second node's cable pulled at the
   start the case takes 4 minutes, not 2.
+- One seed in 1,000 showed a piece as running 11 s after its end. Its pilot's last call had lain unread through a pause of the bridge, and counted as fresh. Calls are now dated by the pilot's clock.
 - Three seeds in 1,500 new ones failed after 2,000 had passed. In one, T was brought forward 2 s after the pilot started, a crash of the controller lost the job, and the
   bridge was down when the piece completed, so the workflow ran twice. T now waits until Slurm has saved the pilots, which adds about 5 s to a start. In the others a
   bridge that had lost the parent kept a probe, and a reservation to fall back on, for over 30 s.

@@ -28,6 +28,8 @@ type piece struct {
 	// leader took the piece up.
 	latest *wire.PilotCall
 	heard  core.Time
+	// spoke is the like for when it was sent. A call may have lain unread while the bridge was paused.
+	spoke core.Time
 	// waiting is that call, until it is answered.
 	waiting *core.Call
 	// offset is the least by which the pilot's clock is ahead of site time.
@@ -40,7 +42,7 @@ type piece struct {
 
 func (b *book) followPieces(h *hold) {
 	for i, row := range h.row.Pieces {
-		p := &piece{hold: h, index: i, row: row, heard: b.env.Now()}
+		p := &piece{hold: h, index: i, row: row, heard: b.env.Now(), spoke: b.env.Now()}
 		h.pieces, b.pilots[row.Token] = append(h.pieces, p), p
 	}
 }
@@ -83,13 +85,16 @@ func (p *piece) atGate() bool {
 	return p.latest.GetReady() && p.silence() < callGap && p.row.Ending == nil && j != nil && j.State == Running && !p.endsTooSoon(j)
 }
 
+// unknownFrom is when the pilot's last call becomes too old to answer by.
+func (p *piece) unknownFrom() core.Time { return p.spoke.Add(core.SilenceShown - pilot.CallPeriod) }
+
 // describe adds to the piece's status that it is out of touch, if it may be running.
 func (p *piece) describe() *wire.RunStatus {
 	status := p.row.Status
 	awaited := p.latest == nil && p.silence() < core.SilenceShown
-	if p.hold.row.Phase == going && status.Ended == 0 && (p.latest == nil || p.silence() >= core.SilenceShown-pilot.CallPeriod) {
+	if p.hold.row.Phase == going && status.Ended == 0 && (p.latest == nil || p.hold.env.Now() >= p.unknownFrom()) {
 		status = proto.CloneOf(status)
-		status.Silence = &wire.Silence{Nodes: status.Nodes, Since: int64(p.heard), Awaited: awaited}
+		status.Silence = &wire.Silence{Nodes: status.Nodes, Since: int64(p.spoke), Awaited: awaited}
 	}
 	return status
 }
@@ -113,6 +118,7 @@ func (b *book) servePilot(call *core.Call, m *wire.PilotCall) {
 		offset = max(offset, p.offset-p.silence()/driftDivisor)
 	}
 	p.waiting, p.heard, p.offset = call, now, offset
+	p.spoke = max(p.spoke, core.Time(m.Clock).Add(-offset))
 	if m.Incarnation != p.latest.GetIncarnation() || m.Clock >= p.latest.GetClock() {
 		p.latest = m
 		p.note()

@@ -14,7 +14,7 @@ import (
 // does for a pilot that cannot.
 func (b *book) stepGoing(h *hold) {
 	for _, p := range h.pieces {
-		b.reached(h, p.heard.Add(core.SilenceShown-pilot.CallPeriod))
+		b.reached(h, p.unknownFrom())
 		if p.row.Status.Ended != 0 {
 			continue
 		}
