@@ -168,6 +168,8 @@ func (c *Child) requeue(j *job, status *wire.RunStatus) {
 	row.NodeSeconds += jobspec.Used(j.Nodes, status)
 	j = c.redescribe(j)
 	c.planner.Add(&j.Entry)
+	// Its end has asked for no pass if its nodes were all drained.
+	c.planner.ReplanFor(&j.Entry)
 	c.lobby.Requeued(j.ID)
 	if jobspec.CostsTry(status) {
 		c.lobby.LostTry(j.ID, lossOf(status))

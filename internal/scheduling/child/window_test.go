@@ -15,6 +15,7 @@ import (
 	"tutti/internal/contract/coretest"
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
 )
 
 func maintenance(name, nodes string, from, until float64) *tuttiv1.MaintainRequest {
@@ -70,6 +71,18 @@ func TestADrainedNodeFinishesItsJobAndTakesNoOther(t *testing.T) {
 	r.want(wide, "running", 900)
 	r.lead(r.site)
 	r.wantNodes("a[01-12] busy", "a13 busy", "a[14-16]")
+}
+
+func TestAJobThatLosesItsDrainedNodesStartsOnOthersAtOnce(t *testing.T) {
+	r := newRig(t)
+	job := r.submit(spec("u", 4, 1000, 1000))
+	r.drain("a[01-04]", "fan")
+	r.until(10)
+	// An agent that restarts costs the job no try, and so nothing else about it changes.
+	r.agent = agent.New(r.agentHost, r.site.Group(1), 1, nil)
+	r.agent.Connected(core.Peer{Group: 1})
+	r.until(11)
+	r.wantOn(job, "a[05-08]")
 }
 
 func TestShortJobsUseAWindowsNodesUntilItOpens(t *testing.T) {
