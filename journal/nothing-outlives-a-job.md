@@ -81,4 +81,4 @@ script's exit before the watchdog's own signal. A script that traps SIGTERM and 
 The same race ran on a step's other nodes, where the shepherd told `srun` that its tasks were done. It now waits for its watchdog if it was signalled itself.
 
 The final sweep is also too late: by then the network and the users' files are gone, and a script may have failed for that. So the
-unit stops the scripts when it is itself stopped during a shutdown. That line has been checked only with `systemd-analyze`.
+unit stops the scripts when it is itself stopped during a shutdown. [`packaging/live`](the-release-build.md) checks that with a real reboot.

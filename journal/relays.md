@@ -138,6 +138,8 @@ A workflow then started on 97,900 nodes of both kinds. The command had printed i
 An agent whose nodes have all gone might simply never be started by `tutti up`. But a job that was on them at `tutti down` would then wait 12 minutes for its fence. `up` could have declared
 the nodes dead, but that is an admin's word to give. So it asks the scheduler, and starts such an agent only while a job may still be on it.
 
+That test found an older fault. A requeued job relied on its freed nodes to ask for a pass, and drained or removed ones free nothing. So on a quiet cluster it waited beside idle nodes. The requeue now asks.
+
 ## What runs out next
 
 **The leader's one loop, at a wide start.** It spends about 25 µs on each agent between arming and the last start, so we estimate that 120,000 nodes is about the most that start by T + 1 s,

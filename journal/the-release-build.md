@@ -19,5 +19,8 @@ an agent on the same machine, which runs as root.
 **An upgrade restarts nothing,** because a fleet-wide upgrade would restart all of a scheduler's replicas at once.
 
 The package was installed with `dpkg -i`, ran the demo as `nobody`, and was purged. The deployment page's site was run on
-loopback from the units' own command lines, with replicas as `tutti`. No machine with a running systemd was at hand, so the
-units have passed `systemd-analyze verify`, but their sandbox has never been run.
+loopback from the units' own command lines, with replicas as `tutti`.
+
+`packaging/live` runs all three units in an emulated Debian 12, with systemd 252 and a real Slurm. A workflow ran as its owner on an agent and through the bridge. A script outlived
+its agent and the replicas, was frozen through its control group after 12 minutes without them, and went on. One that exits with 0 on SIGTERM was requeued by a reboot. No unit needed a change.
+The first try had three replicas for each scheduler, which the emulator could not keep in time on a busy machine. So the units have still not run on separate machines.
