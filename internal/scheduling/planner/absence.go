@@ -144,6 +144,10 @@ func (s *sweep) borrow(e *Entry, first, last int64, reserved Span) []Span {
 	if reserved.Take != nil {
 		last = min(last, reserved.From-1)
 	}
+	// Lifting the reserved span costs more than all the rest, and most entries have no sooner start to look for.
+	if _, free := s.loans.free.Earliest(d.absent, max(first, s.now+soonest), last, e.Length); !free || d.others == nil {
+		return nil
+	}
 	hoped, more := s.reserveAlso(e, d.others, func() int64 { return s.earliestWith(d, e, first, last) }, reserved)
 	if hoped.Take == nil {
 		return nil
