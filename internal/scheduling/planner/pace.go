@@ -53,6 +53,8 @@ type pace struct {
 	caution []caution
 	retry   uint8
 
+	frontier frontier
+
 	// quick is the pass that each batch may use. long is one that goes on from a copy, or nil,
 	// and nextLong is when it, or another, may.
 	quick, long *pass
@@ -98,6 +100,7 @@ func (p *Planner) ReplanFor(e *Entry) {
 // divide makes room for so many lots.
 func (c *pace) divide(lots int) {
 	c.focus, c.caution, c.long = make([]bool, lots), make([]caution, lots), nil
+	c.frontier = frontier{}
 }
 
 func (p *Planner) replanIn(d time.Duration) {

@@ -36,6 +36,7 @@ type pass struct {
 	// The front of the queue is the first frontWork node-seconds, and ahead is
 	// the work that has been planned and still waits.
 	ahead, frontWork float64
+	pastFront        bool
 	// undecided is how much of ahead belongs to parts that the parent is deciding
 	// on, and oldest is the lowest of their ids.
 	undecided float64
@@ -112,6 +113,10 @@ func (p *pass) begin(planner *Planner, now core.Time, s scope) {
 	planner.index.prune()
 	p.pruning.reset(&planner.index, s.focus)
 	p.walk.Keep(p.skips.reset(&planner.index))
+	p.pastFront = false
+	if s.brief {
+		p.putOffBehindFrontier()
+	}
 }
 
 // done counts all the work so far.
@@ -227,7 +232,11 @@ func (p *pass) wanted() bool {
 	if p.brief && p.answered == len(asks) {
 		return false
 	}
-	if p.ahead < p.frontWork || p.seeksMoves() {
+	if !p.pastFront && p.ahead >= p.frontWork {
+		p.pastFront = true
+		p.noteFrontier()
+	}
+	if !p.pastFront || p.seeksMoves() {
 		return true
 	}
 	if p.stale {
