@@ -27,7 +27,8 @@ func (p *Parent) reconcile(l *link, inventory *wire.Inventory) {
 	}
 	// The news may be old, and calls are answered from now on, so these cannot wait.
 	urgent := slices.AppendSeq(p.activeOn(l), maps.Keys(current))
-	for _, id := range slices.Sorted(slices.Values(urgent)) {
+	slices.Sort(urgent)
+	for _, id := range slices.Compact(urgent) {
 		p.reconcileWorkflow(l, id, current[id])
 	}
 	p.walk(l, func(id uint64) { p.reconcileWorkflow(l, id, nil) }, func() {
