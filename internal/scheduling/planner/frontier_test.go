@@ -11,7 +11,7 @@ import (
 func deepFront(t *testing.T) *rig {
 	r := newRig(t, twoKinds)
 	r.submit("busy", 16, 3600, 3600)
-	r.submit("heavy", 16, 1, 1)
+	r.submit("heavy", 8, 1, 1)
 	for range 1000 {
 		r.add("", "heavy", &tuttiv1.Piece{Nodes: 1}, 0, 12, 12)
 	}
