@@ -9,7 +9,7 @@ figures of its day. The [manual](../README.md#documentation) says what holds now
 | Who starts when | [waiting for a turn](waiting-for-a-turn.md), [joint starts](joint-starts.md), [many parts](many-parts.md), [choosing](choosing.md), [bookings](bookings.md), [waiting outside the queue](waiting-outside-the-queue.md), [maintenance windows](maintenance-windows.md), [nodes that lie together](nodes-that-lie-together.md), [forecasts](forecasts.md) |
 | The planner's speed | [planner timeline](planner-timeline.md), [lazy passes](lazy-passes.md), [planning many kinds](planning-many-kinds.md), [work on the loop](work-on-the-loop.md), [the longest batch](longest-batch.md) |
 | Replication, network and time | [replicating rows](replicating-rows.md), [lost and old disks](lost-and-old-disks.md), [sessions](sessions.md), [transport](transport.md), [detours](detours.md), [site clock](site-clock.md), [finding the leader](finding-the-leader.md) |
-| Scale and load | [relays](relays.md), [booting many agents](booting-many-agents.md), [an idle agent](an-idle-agent.md), [scaling to the federation](scaling-to-the-federation.md), [admission](admission.md), [limits and metrics](limits-and-metrics.md), [memory](memory.md), [command line speed](command-line-speed.md) |
+| Scale and load | [relays](relays.md), [booting many agents](booting-many-agents.md), [an idle agent](an-idle-agent.md), [scaling to the federation](scaling-to-the-federation.md), [sixteen thousand a second](sixteen-thousand-a-second.md), [admission](admission.md), [limits and metrics](limits-and-metrics.md), [memory](memory.md), [command line speed](command-line-speed.md) |
 | Nodes that fail | [silent machines](silent-machines.md), [failed launches](failed-launches.md), [counting restarts](counting-restarts.md) |
 | Scripts and steps | [watchdog](watchdog.md), [nothing outlives a job](nothing-outlives-a-job.md), [what a script inherits](what-a-script-inherits.md), [signals](signals.md), [steps](steps.md), [srun on PATH](srun-on-path.md), [nodes of other groups](nodes-of-other-groups.md), [MPI](mpi.md) |
 | Slurm | [Slurm scripts](slurm-scripts.md), [Slurm commands](slurm-commands.md), [a bridge to Slurm](a-bridge-to-slurm.md) |
