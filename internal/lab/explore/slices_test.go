@@ -12,6 +12,7 @@ import (
 var smallestSlices = []bug{
 	{"one share", "scheduling/fleet/fleet.go", "slice: usualSlice", "slice: 1"},
 	{"one workflow", "scheduling/parent/step.go", "stepSlice      = ", "stepSlice = 1 + 0*"},
+	{"one surveyed part", "scheduling/parent/inbound.go", "surveySlice = ", "surveySlice = 1 + 0*"},
 	{"one timer", "scheduling/child/child.go", "timersInBatch = ", "timersInBatch = 1 + 0*"},
 	{"one hold", "scheduling/child/gate.go", "armsInBatch = ", "armsInBatch = 1 + 0*"},
 	{"one entry", "scheduling/planner/planner.go", "entriesInBatch = ", "entriesInBatch = 1 + 0*"},
