@@ -26,7 +26,7 @@ var bugs = []bug{
 	{"lease never ends", "scheduling/agent/terms.go", "case order.Lease != 0 && lease < started+", "case false && lease < started+"},
 	{"whole lease at once", "scheduling/parent/lease.go", "if p.env.Faultless() ||", "if true ||"},
 	{"requeue beside a live attempt", "scheduling/parent/end.go", "if !w.every((*part).ended) {", "if !slices.ContainsFunc(w.parts, (*part).ended) {"},
-	{"backfill ignores reservations", "scheduling/planner/sweep.go", "taken.reserve(&s.line.Timeline)", "if at == s.now {\ntaken.reserve(&s.line.Timeline)\n}"},
+	{"backfill ignores reservations", "scheduling/planner/visit.go", "reserved.reserve(&p.line.Timeline)", "if at == p.now {\nreserved.reserve(&p.line.Timeline)\n}"},
 	{"priority is reversed", "scheduling/fairshare/queue.go", "cmp.Compare(b.Priority, a.Priority)", "cmp.Compare(a.Priority, b.Priority)"},
 	{"holds outlive their link", "scheduling/uplink/uplink.go", "since.Add(core.LinkLease)", "since.Add(100*core.LinkLease)"},
 	{"drained nodes are given out", "scheduling/fleet/pool.go", ` && n.drained == ""`, ""},
