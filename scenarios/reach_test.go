@@ -68,7 +68,7 @@ func TestOnlyANarrowWorkflowOnManyBusyClustersIsPromisedFromFarOff(t *testing.T)
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			w := at(30, job("w", "wendy", minute, on("a", 1), on("b", 1), on("c", 1), on("d", c.nodes)))
-			playOnFour(t, append(busyFor40Minutes(20, c.busy...), w, newcomer())...).wantStart("w", c.start, c.start+2*minute)
+			playOnFour(t, append(busyFor40Minutes(20, c.busy...), w, newcomer())...).wantStart("w", c.start, c.start+minute)
 		})
 	}
 }
@@ -91,7 +91,7 @@ func TestATinyWorkflowIsPromisedFromFarOffOnceEachPartHasHadItsTurn(t *testing.T
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			w := at(c.submitted, job("w", "wendy", minute, on("c", 1), on("d", c.nodes)))
-			playOnFour(t, missedTurns(w)...).wantStart("w", c.start, c.start+2*minute)
+			playOnFour(t, missedTurns(w)...).wantStart("w", c.start, c.start+minute)
 		})
 	}
 }
