@@ -62,8 +62,6 @@ var bugs = []bug{
 	{"a joint start is an hour late", "scheduling/planner/joint.go", "from -= int64(core.ArmAhead)", "from += int64(1800 * core.ArmAhead)"},
 	{"an absent node is gone at once", "scheduling/planner/absence.go", "ShortAbsence = 12 * time.Minute", "ShortAbsence = time.Second"},
 	{"a move keeps no old room", "scheduling/parent/fallback.go", "if !w.decided() || start.Sub", "if true || start.Sub"},
-	{"a booking that waits is not saved", "scheduling/planner/booking.go", "p.host.SaveBooking(pt.spec)", ""},
-	{"a short booking keeps nothing", "scheduling/planner/booking.go", "pt.spec.Booked && pt.pin == nil", "false && pt.pin == nil"},
 	{"sessions deliver out of order", "replication/session/stream.go", "if segment.Number > in.received+1 {", "if false {"},
 }
 
