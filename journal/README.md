@@ -6,7 +6,7 @@ figures of its day. The [manual](../README.md#documentation) says what holds now
 | topic | entries |
 | --- | --- |
 | Agreeing on a start | [agreeing without a chase](agreeing-without-a-chase.md), [agreeing in milliseconds](agreeing-in-milliseconds.md), [two round trips](two-round-trips.md), [gate on agents](gate-on-agents.md), [late appointments](late-appointments.md), [ending a workflow](ending-a-workflow.md) |
-| Who starts when | [waiting for a turn](waiting-for-a-turn.md), [joint starts](joint-starts.md), [many parts](many-parts.md), [choosing](choosing.md), [bookings](bookings.md), [waiting outside the queue](waiting-outside-the-queue.md), [maintenance windows](maintenance-windows.md), [nodes that lie together](nodes-that-lie-together.md), [forecasts](forecasts.md) |
+| Who starts when | [waiting for a turn](waiting-for-a-turn.md), [joint starts](joint-starts.md), [reach](reach.md), [choosing](choosing.md), [bookings](bookings.md), [waiting outside the queue](waiting-outside-the-queue.md), [maintenance windows](maintenance-windows.md), [nodes that lie together](nodes-that-lie-together.md), [forecasts](forecasts.md) |
 | The planner's speed | [planner timeline](planner-timeline.md), [lazy passes](lazy-passes.md), [planning many kinds](planning-many-kinds.md), [work on the loop](work-on-the-loop.md), [the longest batch](longest-batch.md) |
 | Replication, network and time | [replicating rows](replicating-rows.md), [lost and old disks](lost-and-old-disks.md), [sessions](sessions.md), [transport](transport.md), [detours](detours.md), [site clock](site-clock.md), [finding the leader](finding-the-leader.md) |
 | Scale and load | [relays](relays.md), [booting many agents](booting-many-agents.md), [an idle agent](an-idle-agent.md), [scaling to the federation](scaling-to-the-federation.md), [sixteen thousand a second](sixteen-thousand-a-second.md), [admission](admission.md), [limits and metrics](limits-and-metrics.md), [memory](memory.md), [command line speed](command-line-speed.md) |
