@@ -104,3 +104,17 @@ at a 0.5 ms round trip, and within 10 ms at 50 ms. These are the tests' bounds, 
 If the whole site boots at once and no majority of groups has a right wall clock, nothing can tell which is right. Groups still agree
 with each other, so joint starts hold, but the times shown are off. `tutti clusters` then names every wall clock, and the error shrinks
 by under 0.1%.
+
+## One replica's reboot put off every fence
+
+On 126 machines, two jobs whose machine had died ran again after 15 min 25 s, while their twins on another cluster took 12 min. A follower had rebooted
+meanwhile. It heard two other groups before its own, took their time, and dated its steadiness from the boot. That origin ranked equal with its leader's, so it
+was never replaced. When the replica came to lead, it took the boot for a jump of site time, and counted each fence afresh. This was safe, but cost up to ten minutes.
+
+| option | verdict |
+| --- | --- |
+| A follower always takes its leader's origin | Misses a replica that leads straight after its boot, and would spread that one's late date to the rest |
+| Ask other groups only once the own group has been heard | Slows every boot of a whole group by the wait |
+| A clock that has never stepped takes an earlier date from any mate that has the same time | Chosen. That mate's monotonic clock ran through the boot, which is all that a fence needs |
+
+The explorer did not find it. We infer that its short runs seldom have a fence, a reboot and a change of leader together.

@@ -212,6 +212,41 @@ func TestTimeCarriesOnAcrossRestartsAndReboots(t *testing.T) {
 	}
 }
 
+// Fences count afresh from SteadySince, so one that is too late delays every job that waits for a fence.
+func TestARebootedReplicaTakesItsGroupsSteadyTime(t *testing.T) {
+	for name, leader := range map[string]int{"as a follower": 1, "as the leader": 3} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, 2)
+			s.start()
+			s.run(10 * time.Minute)
+			// The other groups answer before its own does.
+			s.latency = time.Microsecond
+			m := s.groups[1][2]
+			m.reboot()
+			s.elect(1, leader)
+			m.start(leader)
+			s.run(time.Second)
+			if since := m.clock.SteadySince(); s.now.Sub(since) < 10*time.Minute {
+				t.Errorf("it has been steady for only %v", s.now.Sub(since))
+			}
+		})
+	}
+}
+
+func TestARebootedGroupIsSteadyOnlySinceItsBoot(t *testing.T) {
+	s := newSite(t, 2)
+	s.start()
+	s.run(10 * time.Minute)
+	s.each((*machine).reboot, 1)
+	s.start(1)
+	s.run(time.Second)
+	s.each(func(m *machine) {
+		if steady := s.now.Sub(m.clock.SteadySince()); steady > 2*time.Second {
+			t.Errorf("%v has been steady for %v", m.addr, steady)
+		}
+	}, 1)
+}
+
 func TestRebootNeverResumesBeforeTheSavedTime(t *testing.T) {
 	s := settled(t, 2)
 	s.each(func(m *machine) { m.reboot(); m.skew = -time.Hour })

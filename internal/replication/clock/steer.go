@@ -43,6 +43,26 @@ func (c *Clock) steer(now core.Time) {
 			c.adopt(r.site, r.stamp.Origin, now)
 		}
 	}
+	c.inheritSince(now)
+}
+
+// inheritSince is for a clock that took its time from other groups at a boot. A mate that has
+// the same time from earlier shows that the group never lost it.
+func (c *Clock) inheritSince(now core.Time) {
+	if c.Guessing() || c.origin.Steps > 0 {
+		return
+	}
+	for _, s := range c.sources[c.Addr.Group] {
+		r := s.fresh(now)
+		if r != nil && compare(r.stamp.Origin, c.origin) == 0 && r.stamp.Origin.Since < c.origin.Since && c.agrees(r.site, now) {
+			c.origin = r.stamp.Origin
+			c.changed()
+		}
+	}
+}
+
+func (c *Clock) agrees(offset time.Duration, now core.Time) bool {
+	return (offset - c.offset.at(now)).Abs() <= agreement
 }
 
 func compare(a, b *wire.Origin) int {
@@ -64,7 +84,7 @@ func (c *Clock) betterMate(now core.Time) *reading {
 
 // adopt takes a time. A serving leader keeps its own if that is close enough.
 func (c *Clock) adopt(to time.Duration, origin *wire.Origin, now core.Time) {
-	jump := (to - c.offset.at(now)).Abs() > agreement
+	jump := !c.agrees(to, now)
 	serving := c.leading() && c.Ready()
 	if jump || !serving {
 		c.offset.set(to)
