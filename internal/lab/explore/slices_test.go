@@ -17,6 +17,7 @@ var smallestSlices = []bug{
 	{"one hold", "scheduling/child/gate.go", "armsInBatch = ", "armsInBatch = 1 + 0*"},
 	{"one entry", "scheduling/planner/planner.go", "entriesInBatch = ", "entriesInBatch = 1 + 0*"},
 	{"no quick trial", "scheduling/planner/trial.go", "quickTrial = ", "quickTrial = 0*"},
+	{"a frontier for every pass", "scheduling/planner/frontier.go", "> shortPass", ">= 0"},
 }
 
 func TestPromisesHoldInTheSmallestSlices(t *testing.T) {
