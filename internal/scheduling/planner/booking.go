@@ -71,15 +71,18 @@ func (p *pass) isShort(pt *part) bool {
 	return pt.Priority == core.KeptPriority && pt.spec.Booked && pt.pin == nil && !p.line.Fits(pt.Needs, p.lastOffered(pt), pt.Length)
 }
 
-// keepWhatIsLeft keeps all the nodes that a short booking could use at its start, since the rest may return in time.
+// keepWhatIsLeft keeps all the nodes that a short booking could use, since the rest may return in time.
+// After those that are free throughout it takes any that are up, or it would keep nothing if it is short for only a moment.
 func (p *pass) keepWhatIsLeft(pt *part) {
 	from := p.lastOffered(pt)
 	free := p.line.Free(from, from+pt.Length, nil)
 	left := Span{pt.ID, from, from + pt.Length, make([]int32, len(free))}
 	for _, need := range p.planner.lots.Needs(pt.Needs) {
-		for _, lot := range need.Classes {
-			n := min(need.Nodes, max(0, free[lot]-left.Take[lot]))
-			need.Nodes, left.Take[lot] = need.Nodes-n, left.Take[lot]+n
+		for _, most := range [][]int32{free, p.planner.capacity} {
+			for _, lot := range need.Classes {
+				n := min(need.Nodes, max(0, most[lot]-left.Take[lot]))
+				need.Nodes, left.Take[lot] = need.Nodes-n, left.Take[lot]+n
+			}
 		}
 	}
 	left.reserve(&p.line.Timeline)

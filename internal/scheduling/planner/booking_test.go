@@ -1,0 +1,23 @@
+package planner
+
+import (
+	"testing"
+	"time"
+
+	"tutti/internal/contract/core"
+)
+
+// Both bookings have lost their holds. The first is late, so that for a moment it reaches into the second.
+func TestABookingThatIsShortForAMomentKeepsTheRestOfItsTime(t *testing.T) {
+	const limit = 100 * time.Second
+	r, length := newRig(t, twoKinds), int64(core.HoldLength(limit))
+	for i := range int64(2) {
+		spec := r.partOf(uint64(1000*(i+1)), "bea", 16, limit)
+		spec.Booked, spec.FixedStart, spec.Priority, spec.Begin = true, true, core.KeptPriority, at(100)+i*length
+		r.Watch(spec)
+	}
+	r.until(101)
+	if q, end := r.quote(r.partOf(3000, "ann", 16, time.Minute)), at(100)+2*length; q.Estimate < end {
+		t.Errorf("another workflow was offered a start %v before the second booking's end", time.Duration(end-q.Estimate))
+	}
+}
