@@ -65,10 +65,14 @@ func (p *Parent) noteRivals(w *workflow, pt *part, jobs []uint64) {
 	if !news {
 		return
 	}
-	circle := p.circleThrough(w)
-	if circle == nil {
-		return
+	// One push may close several, and those that are left would bring no more news.
+	for circle := p.circleThrough(w); circle != nil; circle = p.circleThrough(w) {
+		p.breakCircle(circle, until)
 	}
+}
+
+// breakCircle has the workflow that pushed the oldest stand behind it until a time, and forgets that push.
+func (p *Parent) breakCircle(circle []*workflow, until core.Time) {
 	oldest := slices.Index(circle, slices.MinFunc(circle, func(a, b *workflow) int { return cmp.Compare(a.id, b.id) }))
 	winner, loser := circle[oldest], circle[(oldest+1)%len(circle)]
 	loser.behind = loser.behind.with(rival{winner.id, nil, until})
