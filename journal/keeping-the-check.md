@@ -164,3 +164,50 @@ That model also read two changes:
 | There too, a start was lost with half of the GPU nodes cut off, and the rest kept by scripts on silent agents | That is an excuse at T (`shortOfGPUs`), if T was promised before the deciding silence was 2 s old. Of all the promises in 25 records, it newly excuses that one. A second, promised 19 s into the silence, still fails, and [Tutti was fixed](late-appointments.md#nodes-that-the-plan-expected-back) |
 | A workflow was told of a restart, after its agent came back with an old disk between go and T. Its next T was earlier than the lost one | The manual counts that try, but the rule looked only between the two launches. It now goes by the order of the history. In 29 records, that changed no other job's allowance |
 | On seven machines, a workflow that was cancelled while frozen was charged 0.2 for 49 | It was given up for dead, which leaves no event in a cancelled job's history. None is needed if the freeze lasts 5 s past the limit and grace (821011c). Of about 63,000 jobs, only that one's bound moves. Another reader accepted it |
+
+## A mixed site
+
+**The problem.** The check had never met a Slurm child, a real MPI library, more than two kinds of node, a booking or a removal of nodes. We listed the five promises
+as the design words them, and the pages on Slurm, bookings and changes, against the rules. The plan `mixed` adds what can be seen from outside. Holds that are not yet armed, and
+reserved starts, still cannot be, so "held by two jobs" and most of promise 4 remain the audit's.
+
+- **A flag, and not a change to the old plans,** so that their seeds play the same workloads.
+- **A Slurm node is one more agent to the judge.** Its pieces then fall under every old rule, and only what the page says rests on Slurm needed excuses. They were written before the first fault was made.
+- **Slurm is asked directly** what it keeps, once a second. Tutti's own count of holds would not show a reservation that it had forgotten.
+
+### Before the last fixes
+
+A model that wrote none of Tutti made these runs. "One" is a shared machine of 32 cores, and the load is its highest average. [Separate machines](separate-machines.md#an-agent-for-each-node) has two more.
+
+| Product | Plan, seed, length | Load | Jobs | Faults | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| be0a0df | `machines`, 5, 1,140 s | 228 | 16,855 | 77 | **Failed** 2, by rules 1 and 2 below. The record passes now |
+| be0a0df | `none --mixed`, 1, 100 s | 115 | 2,022 | 0 | **Failed** 33: the check's own script crashed, since so short a run left the long jobs no time |
+| be0a0df | `mixed`, 1, 600 s | 228 | 8,489 | 60 | **Failed** 34: rule 1, and 33 answers about one job (3) |
+| 53cead1 | `mixed`, 2, 600 s | 99 | 8,560 | 74 | **Failed** 1 charge (4). A first try never began, since its ports were taken |
+| 53cead1 | `machines`, 5, 1,140 s, alone on 8 cores | 47 | 16,892 | 73 | **Failed** 1 charge and 1 rerun, which stand |
+| f53f72e | `any`, 921 | 83 | 2,552 | 52 | Passed |
+| f53f72e | `lone`, 922 | 76 | 2,860 | 42 | **Failed** 1 final state, which was Tutti's fault |
+| f53f72e | `both --relays`, 923, 600 s | 119 | 9,704 | 49 | Passed |
+
+**Tutti's fault.** A `no_requeue` job was sent to an agent that had just been cut off for 32 s. It never ran, yet it failed as the agent came back, although a silence that short is to cost nothing.
+
+**Two failures stand without a proven cause.**
+
+- Seven nodes were charged 65 s for 49. Their tasks had ignored SIGTERM, and the nodes were used again 1.6 s or more after SIGKILL, while answers stalled for 0.7 s. Of 59 such jobs
+  by hand, 5 were overcharged, all in the same three seconds at a load of about 100. We infer that the search for processes was starved.
+- A four-hour workflow ran again 103 s after its machine was declared dead, where the rule allows 30. It was requeued and promised a start within 0.1 s. Earlier promises seem to have filled its cluster:
+  by the histories, 46 to 55 of its 48 nodes were taken for the next 90 s. But that counts a piece with an alternative twice, and a sure count stayed short of 48. We wrote an excuse for a full cluster, found that it
+  could not prove this case, and took it out.
+
+**The check's mistakes,** each of which another model read:
+
+| | What failed | Change |
+| --- | --- | --- |
+| 1 | A workflow that changed to another alternative seemed to lose its T | That event is judged by the T that comes with it (85e28a9) |
+| 2 | A `no_requeue` task was sent to a machine that had just frozen, and failed at the node timeout | That is allowed, if it was `unknown` from the start of the silence (c82242a) |
+| 3 | A job was `running` for 0.4 s as its machine woke, 8 s after its end | The freeze had missed the script, and stopped only its watchdog. It now sweeps twice (c10e418). With only the agent paused, 8 tries of 8 went from `unknown` to `completed` |
+| 4 | A cancelled MPI job was charged for 5 s more than its notes showed | The check's task forked its rank after SIGTERM, and left no note of it. That happened in 13 of 52 early cancels, and in none of 65 with the rank under `srun` itself. A rank now dies with its task (f53f72e) |
+
+**A hang that was not Tutti's.** Between machines, MPICH 4.0.2 hung in `MPI_Finalize` in 12 jobs of 12. It did so under Slurm's own `srun --mpi=pmi2` too, in 4 of 4, and MPICH has since removed a barrier there
+(its pull request 6596). We did not try its `mpiexec`. With an all-to-all and a pause before the end, 12 of 12 completed.

@@ -172,3 +172,21 @@ Five runs of plan A failed in five ways, with one seed and one timetable. A sing
 [short silence](finding-the-leader.md#how-long-a-silence), and hardly ever the long one. The restarts that gather the leaders do not lengthen it: a fault after a minute of calm gave the same 0.6 s.
 
 Not checked here: systemd and the package, a restore, a real reboot, lost packets, a new cluster, a cluster cut from the parent for 30 s, and more than about 19 jobs a second.
+
+## An agent for each node
+
+The check's [mixed site](keeping-the-check.md#a-mixed-site) ran on 126 machines: three of 8 cores for the schedulers, one for the users, one for `slurmctld`, and one core for each of Slurm's 12 nodes and
+the 96 nodes of clusters `a` and `b`. Those of `c` were four to a machine. A reboot had a new boot id and new monotonic clocks, and lost what was not synced. A machine died by being cut off and then losing power.
+Stamped datagrams gave each fault's true times, and the clocks' offsets to 54 ms. No scheduler's machine had a load of over 7. Nodes were not removed.
+
+| Product | Seed, length | Jobs | Faults | Failed checks |
+| --- | --- | --- | --- | --- |
+| 53cead1 | 8001, 1,140 s | 16,098 | 44, of which 12 for good | **2 late reruns.** 1 charge, by the check's own stray rank. 7 jobs that waited for Slurm |
+| f53f72e | 8002, 320 s | 5,177 | 9, aimed at Slurm, and a destroyed scheduler | **4.** A fixed start lay beyond the end of the run, which fails three rules. A declaration that a live machine was dead took 3 s to refuse |
+
+**A follower's reboot put off every fence.** Two jobs ran again 15 min 25 s after their machines died, while their twins on another cluster took 12 min. A replica that boots may take site time from
+two other groups before it hears its own. It then kept its boot as the moment since which time had run steadily, and when it came to lead, it put the fences off by as much. The sum fits to the second:
+the boot at 563 s, and 571 s left of the fence, gave a promise at 1,134 s. On one machine nothing reboots, so no earlier run of the fence could show it.
+
+**Slurm does not survive a power loss by default.** In the first run `slurmctld` came back to an empty `clustername` file, and in the second to a job without its script. Both are fatal, so
+the first had a working Slurm for only 134 s, and the second lacked one for 6 minutes, until it was started with `-i`. Its workflows waited, with that reason, and then all but the fixed one ran.
