@@ -118,3 +118,6 @@ was never replaced. When the replica came to lead, it took the boot for a jump o
 | A clock that has never stepped takes an earlier date from any mate that has the same time | Chosen. That mate's monotonic clock ran through the boot, which is all that a fence needs |
 
 The explorer did not find it. We infer that its short runs seldom have a fence, a reboot and a change of leader together.
+
+Reading that change turned up the opposite fault, which was older. Two replicas that reboot with slow wall clocks, out of reach of the third and of all other groups, lead on a guess.
+When the third returned, they jumped forward to its time and took its old date with it, so a fence that was set by the guess could lift early. That jump now counts as a step, for all three.

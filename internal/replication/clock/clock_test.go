@@ -247,6 +247,37 @@ func TestARebootedGroupIsSteadyOnlySinceItsBoot(t *testing.T) {
 	}, 1)
 }
 
+// What two replicas dated by their guess must not seem older than it is, whichever of the three leads next.
+func TestDroppingAGuessForAMatesTimeIsAJumpForTheWholeGroup(t *testing.T) {
+	s := newSite(t, 2)
+	s.start()
+	s.run(time.Minute)
+	pair, third := s.groups[1][:2], s.groups[1][2]
+	kept := third.clock
+	third.clock, s.cut[1] = nil, true
+	for _, m := range pair {
+		m.reboot()
+		m.skew = -time.Hour
+	}
+	s.run(5 * time.Minute)
+	for _, m := range pair {
+		m.start(1)
+	}
+	s.run(time.Minute)
+	if behind := s.now.Sub(pair[0].clock.Now()); !pair[0].clock.Ready() || behind < 4*time.Minute {
+		t.Fatalf("the pair should lead on a guess, which is behind by %v", behind)
+	}
+	third.clock = kept
+	third.advance()
+	s.run(3 * time.Second)
+	s.expectError(0, agreement)
+	s.each(func(m *machine) {
+		if steady := s.now.Sub(m.clock.SteadySince()); steady > 4*time.Second {
+			t.Errorf("%v has been steady for %v", m.addr, steady)
+		}
+	}, 1)
+}
+
 func TestRebootNeverResumesBeforeTheSavedTime(t *testing.T) {
 	s := settled(t, 2)
 	s.each(func(m *machine) { m.reboot(); m.skew = -time.Hour })

@@ -28,7 +28,7 @@ type reference struct {
 // steer acts on the readings.
 func (c *Clock) steer(now core.Time) {
 	if mate := c.betterMate(now); mate != nil {
-		c.adopt(mate.site, mate.stamp.Origin, now)
+		c.adopt(mate.site, c.originFrom(mate, now), now)
 	}
 	switch {
 	case !c.Ready():
@@ -80,6 +80,18 @@ func (c *Clock) betterMate(now core.Time) *reading {
 		}
 	}
 	return best
+}
+
+// originFrom returns the origin that goes with a better mate's time. The group may have worked by this clock's
+// guess, unknown to the mate. Dropping the guess is then a step, which the mate must take up in turn.
+func (c *Clock) originFrom(mate *reading, now core.Time) *wire.Origin {
+	theirs := mate.stamp.Origin
+	if c.origin.GetTrust() != guessed || theirs.Since >= c.origin.Since || c.agrees(mate.site, now) {
+		return theirs
+	}
+	next := proto.CloneOf(theirs)
+	next.Steps, next.Since = next.Steps+1, int64(now.Add(mate.site))
+	return next
 }
 
 // adopt takes a time. A serving leader keeps its own if that is close enough.
