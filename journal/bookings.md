@@ -39,9 +39,6 @@ that failed once its start had come. Now only a fault in its last 7 s does. Five
 - Seed 1053236: the parent takes holds that cross a quote off that quote's room, whatever nodes they are for. A workflow just takes a later start. A booking
   was refused, or rested for 30 s and missed its own. Now the children decide, when they are asked to hold.
 
-It is weak where a booking has lost its holds and a second fault follows. With the saving of a waiting booking taken out, 1,000 seeds found nothing, and nor did
-some 400 with a short booking keeping no nodes. So those two are not among its planted bugs, and rest on `scenarios/booking_test.go`.
-
 Using it found two more. With a cluster down, the client tried for 10 s and then said that the booking might have been made. And `sbatch --test-only` passed one that would be refused.
 
 **A refusal stays in the history,** as `failed`. Deleting it would free the key, but a retry that was still on its way could then be granted after its owner had

@@ -264,3 +264,24 @@ func TestAFailedWorkflowsPlaceLetsNoJobOvertake(t *testing.T) {
 	s.send(11, job("low", "u2", 980, on("a", 2)))
 	s.finish(hour).wantStart("high", 100, 103)
 }
+
+func TestAHoldYieldsByItsPresentPriority(t *testing.T) {
+	for _, c := range []struct {
+		name          string
+		first, later  int32
+		start, within float64
+	}{
+		{"raised", 0, 2, 599, 2},
+		{"lowered", 2, -1, 1020, 20},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s := newStage(t, 8, sim.Options{})
+			w := ranked(c.first, job("w", "wendy", 100, on("a", 8), on("b", 1)))
+			w.Begin = new(600.0)
+			s.send(0, w)
+			s.send(10, &trace.Line{Update: "w", Priority: c.later})
+			s.send(20, ranked(1, job("rival", "boss", 1000, on("a", 8))))
+			s.finish(hour).wantStart("w", c.start, c.start+c.within)
+		})
+	}
+}

@@ -71,6 +71,20 @@ func (r *run) planLongOutages(d dice) {
 	}
 }
 
+// planForgetting has a booking's cluster change its leader after it has dropped the hold, and before the parent is back.
+func (r *run) planForgetting(d dice) {
+	i := slices.IndexFunc(r.trace.Lines, func(l *trace.Line) bool { return l.Book && *l.Begin > l.At+45 })
+	if i < 0 || !d.chance(0.3) {
+		return
+	}
+	booking := r.trace.Lines[i]
+	at := min(d.seconds(booking.At+1, *booking.Begin-44), r.trace.Stop)
+	r.sim.At(at, func() { r.sim.Inject(&trace.Line{Fault: trace.Kill, For: 34, Target: trace.Parent, Who: trace.AllReplicas}) })
+	r.sim.At(at+28, func() {
+		r.sim.Inject(&trace.Line{Fault: trace.Kill, For: 1, Target: booking.Pieces[0].Cluster, Who: trace.Leader})
+	})
+}
+
 // fairlyRefused reports whether a booking was refused for a reason that the seed may have given.
 func fairlyRefused(played *record.Record, submit record.Submit) bool {
 	faulty := slices.ContainsFunc(played.Faults, func(f record.Fault) bool { return f.At <= submit.Replied })

@@ -135,6 +135,7 @@ func (r *run) playFaults(seed uint64, log io.Writer) (*record.Record, error) {
 		}
 		if r.hasBookings() && r.roughness >= oneLoss {
 			r.planLongOutages(dice{rand.New(rand.NewPCG(seed, 9))})
+			r.planForgetting(dice{rand.New(rand.NewPCG(seed, 10))})
 		}
 		if spoilsLaunches(seed) && r.roughness >= oneLoss {
 			r.planSpoiledLaunches(dice{rand.New(rand.NewPCG(seed, 6))})

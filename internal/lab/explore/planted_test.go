@@ -45,7 +45,7 @@ var bugs = []bug{
 	{"quotes are weighed before the submission is saved", "scheduling/parent/negotiate.go", "w.phase = filing", "w.phase = quoting"},
 	{"a move is committed before it is saved", "scheduling/parent/negotiate.go", "send := p.env.Send", "send := p.env.Advise"},
 	{"an unsaved decision keeps its holds", "scheduling/parent/negotiate.go", "pt.report.GetRevision() == 0", "true"},
-	{"clusters keep the old priority", "scheduling/planner/orders.go", "pt == nil || pt.Priority == m.Priority", "true"},
+	{"clusters keep the old priority", "scheduling/parent/priority.go", "pt.wire.Priority = priority", ""},
 	{"a partial start is free", "scheduling/jobspec/summary.go", "return run.GetNodeSeconds()", "return 0"},
 	{"a lost agent's outage is charged", "scheduling/fleet/charge.go", "s.agent.lostAt.Sub(start)", "time.Hour+start.Sub(start)"},
 	{"a new leader forgets what was used", "scheduling/fleet/rows.go", "f.runs[r.ID] = r", "f.runs[r.ID], row.NodeSeconds = r, 0"},
@@ -62,6 +62,8 @@ var bugs = []bug{
 	{"a joint start is an hour late", "scheduling/planner/joint.go", "from -= int64(core.ArmAhead)", "from += int64(1800 * core.ArmAhead)"},
 	{"an absent node is gone at once", "scheduling/planner/absence.go", "ShortAbsence = 12 * time.Minute", "ShortAbsence = time.Second"},
 	{"a move keeps no old room", "scheduling/parent/fallback.go", "if !w.decided() || start.Sub", "if true || start.Sub"},
+	{"a booking that waits is not saved", "scheduling/planner/booking.go", "p.host.SaveBooking(pt.spec)", ""},
+	{"a short booking keeps nothing", "scheduling/planner/booking.go", "pt.spec.Booked && pt.pin == nil", "false && pt.pin == nil"},
 	{"sessions deliver out of order", "replication/session/stream.go", "if segment.Number > in.received+1 {", "if false {"},
 }
 
