@@ -36,7 +36,7 @@ the parent's loop was under half busy while answers took 5 s.
 | with the old pace of collection | 72 | 429 |
 | with collections begun early by hand, so that the loop need not assist | 71 | 70 |
 
-These are single runs, so they rank only what differs by a factor of two. Collecting early cut the parent's assists from 463 to 94 ms in a run of 10 s, but gained nothing in those of 5 s. It is not kept.
+The scan is bounded now, and not gone: it was still a tenth of an overloaded parent's CPU, but shared among many connections. These are single runs, so they rank only what differs by a factor of two. Collecting early cut the parent's assists from 463 to 94 ms in a run of 10 s, but gained nothing in those of 5 s. It is not kept.
 
 The work that left the parent's loop is a submission's check and digest, and the copy of its answer: a sixth of the loop. The key's lookup, a tenth, stays.
 Elsewhere it would race with the write of the same key. On the child, each answer summed the work ahead twice, following a pointer for each of 1,800 users. The two numbers that it needs now lie in the heap's own entries.
@@ -71,3 +71,28 @@ A submission's first step is not put off, because its early asks must share a ba
 
 **Still unbounded:** a link that opens takes all its promised and running workflows at once, since a query must not be answered from before the silence. `BenchmarkNewLeader` has 10,000 promised
 and 200,000 waiting. Its longest batch was 38 ms, and its start 17, so the bound of 20 ms holds up to about 5,000 promises on one cluster.
+
+## Where it ended
+
+Times are p50/p99 in ms, for all answers. Versions ran in turn. "Before the frontier" has every other change but the one to loans.
+
+| load | 37c61f1 | before the frontier | b4cefd1 |
+| --- | --- | --- | --- |
+| 6,400 a second, seeds 901 and 902 | 8.2/20, 8.0/22 | 8.5/29, 6.5/22 | |
+| the same, 20 minutes later | 6.7/18, 5.3/15 | | 4.9/12, 3.9/14 |
+| the same, with only the frontier turned off | | | 5.6/14, 4.5/12 |
+| 16,000 a second | not run | 6.9/41, 15/74 | not run |
+| `half-far`: 2,000 a second, 55% promised | 43/158 | 30/71 | not run |
+| its promises | 68/166 | 45/74 | |
+| `half-far` on a starved host, two seeds | 83/240, 71/210 | 53/146, 57/162 | |
+| federation, seed 901, where be0a0df had 14/68 | | | **16/64** |
+| federation, seed 833 | | **25/139**, with counted rests | **43/211**, on a starved host |
+
+So the frontier shows in Basalt's busy share at 6,400 a second, 71% against 97%, and hardly in the answers. The rest of the gain came with other changes between the two sets, among them shorter slices, and we did not separate them.
+
+**The federation still misses, and we cannot show that it gained.** Its largest child's loop fell from 89% busy to 72%, but in the meantime deep surveys came to run every few seconds, and the parent's loop rose from 24% to 43%.
+The site takes 20 of 32 virtual cores, the driver itself lags by 10 ms at p99, and even a small cluster has batches of 17 ms. Four other runs met a host that withheld 186 to 1,296 core-seconds. Their p99 was 1.2 to 16 s, and one never finished.
+On Harrowgate at 16 times its size, crowded, one run each gave 303 before, 66 with the longer rests and shorter slices, and 38 with all.
+
+**16,000 has no headroom.** The parent's loop is then 93 to 98% busy. Over 10 s, one run of the first build had a p99 of 281 ms, from a last second in which both the driver and the parent were collecting.
+At 20,000 a second it was 1.5 s. On a machine that others kept half busy, 16,000 took 4 to 5 s. Every request was answered in each of these, and the audits passed.

@@ -74,13 +74,44 @@ On a quiet 32-core machine, old and new ran in turn on three new seeds. `APART` 
 
 A promise is 7 to 9 ms above its floor at either distance. We take that to be the waits for five turns of two loops, and for a write that is already under way.
 At 12,800 a second the parent's loop is nearly full, and **the new code is slower than the old**. Joint starts and forecasts have added work for each workflow
-on both sides, which is our guess at the cause. So 16,000 is out of reach without taking the digest, the key's lookup and the encoding off the loop.
+on both sides, which is our guess at the cause. That guess was [half wrong](sixteen-thousand-a-second.md).
 
 | Also tried | Result | Kept |
 | --- | --- | --- |
 | Reading the time without a system call | It had been 13% of the parent's loop | yes |
 | Collecting at most every 2 s, with up to 512 MiB of garbage | At 12,800 a second, 10% less CPU. But p99 was 868, 78 and 104 ms against 63, 283 and 105, so no gain is shown there | yes, for the CPU, and since large clusters' leaders use it too |
 | A child saves news of a hold before it runs a pass | 19/28, 18/28, 18/30 against the first row above | no |
+
+## On separate machines
+
+Those rows then ran on virtual machines, with 37c61f1 and b4cefd1 in turn on seeds 941 to 944, for 10 s, or 20 s with the cut. Each used `bench --attach` with `--node-failures 0 --begins 0`, and all 26 runs passed their audits.
+The machines' traffic goes through tunnels on their own cores, and their speeds differ by up to a factor of two. A UDP exchange took 1.1 to 4.5 ms, and 2.4 at the median. Times are p50/p99 in ms.
+
+| promised | 37c61f1 | b4cefd1 |
+| --- | --- | --- |
+| `ensemble-far`, each replica on its own machine of 2 cores | 53/92, 32/66, 42/86, 50/87 | **37/78, 26/78, 32/82, 35/70** |
+| the same on three machines of 8 cores, 3 ms apart, with the parent's leader on one and the clusters' on another | 33/53, 24/35, 25/42 | **21/51**, 16/28, **18/38** |
+| `agree-far`, clusters 41 ms away | 141/169, 143/177, 142/159 | 95/119, 94/111, 97/126 |
+| slowest of all answers, when the machine with every leader is cut off for 4 s at 400 a second | 1,090, 904, 975 | 426, 446, 397 |
+
+Each cut cost five elections in both versions, which is the least, and the other runs had none. So delayed loopback had been right about distance and about the cut, and had flattered the tail at 2 ms.
+Between ensembles, the small machines promise in 17 to 23 ms at first. Larger ones halve the tail, so we take it to be a want of cores, which passes share with the tunnels. We did not profile there.
+
+One round trip is still not built. It would take 3 ms off these promises, where the miss is in the tail, and its price above stands.
+
+## How far each row is from its floor
+
+| row | floor | measured | what lies between |
+| --- | --- | --- | --- |
+| promised, 3 ms apart, median | 12.6 ms | 16 to 21 | five turns of two loops, and a write under way |
+| the same at p99 | | 28 to 51 | passes over the ensemble's holds, we think |
+| promised, 41 ms away, median | 87 ms | 94 to 97 | the same 7 to 10 ms |
+| every leader cut off | about 220 ms: 200 of silence, and seven round trips | 397 to 446 ms | not measured apart: a longer silence after late pulses, new sessions, and the client's retry |
+| workflows a second | one loop: 16,000 at the 63 µs above | 16,000, and not 20,000 | nothing. Only less work on that loop would raise it: a sixth is encoding rows, and a tenth the key's lookup |
+| 2,000 a second, half promised | under 1 ms on one machine | 45/74 ms | a child's pass visits each of thousands of holds, and its loop is always in one |
+| the federation | under 1 ms | 16/64 ms | a pass of the largest child, about 5 ms when alone, on a machine short of cores |
+
+[Sixteen thousand a second](sixteen-thousand-a-second.md) has the runs behind the last three.
 
 ## Work that grew with the queue
 
@@ -96,4 +127,4 @@ on both sides, which is our guess at the cause. So 16,000 is out of reach withou
 An array's change could have been left half done for the client to repeat, which needs no new row. But a client that gives up would then leave half an array held.
 Slices wait for the disk when four are unsaved, or a go would queue behind megabytes of tasks.
 
-A new leader still looks at every workflow and task once before it serves, and announces that stall. A new session still takes all promised and running workflows at once.
+[Later changes](sixteen-thousand-a-second.md#bounding-the-parents-batches) bounded a new leader's start, steps and surveys.
