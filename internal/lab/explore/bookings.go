@@ -79,7 +79,9 @@ func (r *run) planForgetting(d dice) {
 	}
 	booking := r.trace.Lines[i]
 	at := min(d.seconds(booking.At+1, *booking.Begin-44), r.trace.Stop)
-	r.sim.At(at, func() { r.sim.Inject(&trace.Line{Fault: trace.Kill, For: 34, Target: trace.Parent, Who: trace.AllReplicas}) })
+	r.sim.At(at, func() {
+		r.sim.Inject(&trace.Line{Fault: trace.Kill, For: 34, Target: trace.Parent, Who: trace.AllReplicas})
+	})
 	r.sim.At(at+28, func() {
 		r.sim.Inject(&trace.Line{Fault: trace.Kill, For: 1, Target: booking.Pieces[0].Cluster, Who: trace.Leader})
 	})
