@@ -94,4 +94,11 @@ is planned below deep parts, so a joint start that has since fallen can cost a w
   16,000 are 8 s, and Basalt's 24,000 are 12 s. Each depth runs by itself, since with 250 kinds the deepest takes minutes, and had kept the front waiting.
 
 A direct simulation keeps the old cadence. At the new one, the deepest survey alone would run 75 times as often, and surveys already take a tenth of a simulated hour's CPU.
-So its joint starts are older than a real site's, and we did not measure what that does to its waits.
+So its joint starts are older than a real site's. We forced the new cadence on it for six hours of two seeds, which took about 20 minutes each in place of half a minute:
+
+| seed | wait ratio, old cadence | new | points lost on Basalt and Corvid, old | new |
+| --- | --- | --- | --- | --- |
+| 861 | 1.03 | 0.93 | 0.01, 0.11 | -0.05, 0.32 |
+| 862 | 0.94 | 0.92 | 0.11, 0.24 | 0.48, 0.48 |
+
+Fresh joint starts seem to shorten waits a little and cost a little room. Two short runs do not settle that.

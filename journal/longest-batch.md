@@ -62,6 +62,9 @@ trial runs on copies in the background, and a hold that has changed meanwhile is
 The first version began to arm a piece while it still had bundles. Orders to arm pause while 16,384 are unanswered, and it counted the shares that nobody had asked yet, so it paused for good.
 The random test of faults passed, with slices of one and two agents, because its runs are small. Only the benchmark was wide enough, and a test now is.
 
+A second reading found two faults that slicing had brought. A lower job could start while a trial was in the background, and a run whose review was left for a later batch
+was still shown as running. Starts now wait for the verdict, and silence shows at once.
+
 ## What is left
 
 - **A drain or a window** that covers most of 100,000 nodes. Its cost is spread over six passes through the nodes and runs, and each must be one saved change, with the holds refitted.

@@ -100,6 +100,18 @@ cluster of two kinds. While a node is absent, each entry is also tried with a lo
 took time as the square of the queue. A search now counts the windows that it checks, and loans remember where they are used up. A listing behind 100,000 jobs fell from 3.5 s to 0.7 s.
 A slice of a pass also ends after 8 ms by a real clock, in case the count is wrong again.
 
+These are the p99 times in ms of three runs each on 32 idle cores, with 12 or 20 s of trace. The first three are at 735d5c7, and the others at 36e11ca. None had a needless election.
+
+| load | workflow answers | status |
+| --- | --- | --- |
+| `long` | 15, 17, 12 | 7, **40**, 11 |
+| `mixed` | 11, 18, 13 | 14, 24, 11 |
+| `million` | 15, 12, 14 | 11, 9, 11 |
+| `million-mixed` | 18, 10, 15 | 17, 9, 13 |
+| `hardest` | 21, 25, 34 | 21, 24, **39** |
+
+We did not find the cause of the two misses. The status of a job with a priority still waits for a whole plan, which took up to a second.
+
 ## Winning back the simulator's CPU
 
 | change | `cpu-plain` | `cpu-urgent` |
@@ -111,7 +123,8 @@ A slice of a pass also ends after 8 ms by a real clock, in case the count is wro
 
 The rows were taken at different loads, and the third shows nothing through that noise. It was kept for its memory, which is 1 kB for each job that can take 250 kinds. Half of the urgent hour was the
 audit, where an older profile had shown a fifth. On idle cores, in turn with 37c61f1 and on seeds 841 to 843, the plain hour then took 4.8, 4.7 and 4.5 s against 3.7, 4.0 and 4.2, and the urgent one
-8.3, 7.9 and 8.8 against 7.1, 8.6 and 8.1. What the plain hour has not won back is about what surveys cost, which 37c61f1 did not have. No other function has over 5% to itself.
+8.3, 7.9 and 8.8 against 7.1, 8.6 and 8.1. With two threads on a crowded machine the plain hour lost by more, 5.5 against 4.5 and later 5.7 against 3.3.
+Surveys, which 37c61f1 did not have, take 0.6 s of it. No other function has over 5% to itself.
 
 ## What is left
 
