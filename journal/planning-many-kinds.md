@@ -124,7 +124,7 @@ We did not find the cause of the two misses. The status of a job with a priority
 The rows were taken at different loads, and the third shows nothing through that noise. It was kept for its memory, which is 1 kB for each job that can take 250 kinds. Half of the urgent hour was the
 audit, where an older profile had shown a fifth. On idle cores, in turn with 37c61f1 and on seeds 841 to 843, the plain hour then took 4.8, 4.7 and 4.5 s against 3.7, 4.0 and 4.2, and the urgent one
 8.3, 7.9 and 8.8 against 7.1, 8.6 and 8.1. With two threads on a crowded machine the plain hour lost by more, 5.5 against 4.5 and later 5.7 against 3.3.
-Surveys, which 37c61f1 did not have, take 0.6 s of it. No other function has over 5% to itself.
+Surveys, which 37c61f1 did not have, took 0.4 s in that last pair, and passes 2.1 s against 0.9. We did not find why.
 
 ## What is left
 
