@@ -35,3 +35,14 @@ func TestAScriptWhoseAccountIsLostMayHaveRun(t *testing.T) {
 	w.pass(time.Second)
 	w.wantEnded(job1, wire.Outcome_OUTCOME_KILLED_ALONE)
 }
+
+func TestAnAgentThatReturnsLateMaySayThatItNeverStarted(t *testing.T) {
+	w := newWorld(t, newCluster(1, 1, 1))
+	w.pass(time.Second)
+	w.launch(job1, tenSeconds, 1)
+	w.cut(w.hosts[0])
+	w.pass(time.Minute)
+	w.connect(w.hosts[0])
+	w.pass(5 * time.Second)
+	w.wantEnded(job1, wire.Outcome_OUTCOME_NOT_STARTED)
+}

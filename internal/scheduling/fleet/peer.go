@@ -27,6 +27,8 @@ type peer struct {
 	// aliveAt is when it sent its latest report. lostAt is the time of its last word before
 	// it last fell silent, to this leader or an earlier one.
 	aliveAt, lostAt core.Time
+	// welcomedAt is when its inventory last came.
+	welcomedAt core.Time
 	// No fence of its shares rests on a reading that came after renewed.
 	renewed, renewDue core.Time
 	// misplaced says that its site file gives it other nodes than this one does.
@@ -139,7 +141,7 @@ func (f *Fleet) welcome(p *peer) {
 		p.wave.silent--
 	}
 	// The last session's renewal may have been lost with it.
-	p.wave, p.renewDue, f.welcomedAt = nil, 0, p.heard
+	p.wave, p.renewDue, p.welcomedAt, f.welcomedAt = nil, 0, p.heard, p.heard
 	f.setPresence(p, present)
 }
 

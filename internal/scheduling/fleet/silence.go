@@ -124,6 +124,9 @@ func (r *Run) pastCaring() bool {
 // unconfirmed reports whether the share has been told to start, and has not said how that went.
 func (s *share) unconfirmed() bool { return s.run.Status.Started == 0 && s.mayStart() && !s.started }
 
+// answerPatience is how long an agent that has returned has to answer an order that it had missed.
+const answerPatience = 2 * time.Second
+
 // reviewUnconfirmed does the same for a share of which an agent that is in touch says
 // nothing, as when its disk has hung. Its nodes stay out of use until it does.
 func (f *Fleet) reviewUnconfirmed(s *share) core.Time {
@@ -131,7 +134,7 @@ func (f *Fleet) reviewUnconfirmed(s *share) core.Time {
 	if now < stopped {
 		return stopped
 	}
-	if s.agent.aliveAt < stopped {
+	if s.agent.aliveAt < max(stopped, s.agent.welcomedAt.Add(answerPatience)) {
 		// Only a report from after that shows that no word of the share is on its way.
 		f.readClock(s.agent)
 		return now.Add(time.Second)
