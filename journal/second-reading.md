@@ -1,4 +1,4 @@
-# A second reading of changed tests and judges, and a check of MPI jobs
+# Second readings of changed tests and judges, and a check of MPI jobs
 
 The reader was a model that wrote none of the code, tests or rules below. It read every test that had changed or gone since 37c61f1, and every change to
 the rules of the audit, the explorer, the outside check and `docs/promises.md`. It asked of each whether the old one had become wrong, and whether the
@@ -40,6 +40,58 @@ Each is now tighter. The audit's have tests that fail under the looser rule.
 
 One looseness is older, and is left. The outside check takes a hetjob to have used every agent of its clusters, since its other group leaves no script's
 note. So any machine's death there excuses its requeue. The trial below judged that by the job's own nodes.
+
+## A later reading: bookings, the bridge, and work in slices
+
+Another model, which had written none of it, read every change since be0a0df to a judge, a fault test or a promise. `docs/promises.md` had not changed.
+
+| Change that stands | Why the old one was wrong, and what still fails |
+| --- | --- |
+| A change of alternative is judged by the T that comes with it | The note of the change has no T, and was taken for a lost one. A later T, or none within half a second, still fails |
+| A job with `no_requeue` that left no note may fail at the node timeout | It was sent to a machine that had just frozen. It must have been `unknown` from then, and must end at that timeout |
+| A freeze sweeps twice | One sweep missed a script that was being started, so the record told of a fault that had not been made. See below |
+| A receipt may wait in Slurm while its bridge is away | It holds no node. With the bridge in reach it must go within 30 s |
+| A refused booking may be `failed` in the history | A retry must find the refusal. It may have no run, and no promise that anyone was told of |
+| A part from an unsaved submission must be a true account of some workflow | Any such part had passed unchecked, and a rival's was blamed on the wrong job |
+| The check's MPI rank dies with its task, and rests before `MPI_Finalize` | The rank had no note of its own, and its time was taken for an overcharge. The hang also comes under Slurm's `srun` |
+| The audit works out each run's end once; planted bugs follow renames | They judge the same |
+
+| It allowed | Now |
+| --- | --- |
+| A booking to be missed for a drain that was asked for *after* its start | Only for one that was asked for by then |
+| A booking to fail as if refused, when its first try had no answer and a retry was granted | Only if no try was granted |
+| Two minutes for a start in the tests of reach, which pass with one | One again |
+
+Two excuses are wide, and are left. Any drain on a booking's cluster excuses its miss, however many nodes remain. And a fault of Slurm's controller excuses all that
+befalls one of Slurm's own jobs, but those run for at most 8 s, and a crash forgets the last 6.
+
+The record behind the second sweep shows a limit. A watchdog was stopped while its script ran on and ended. The agent woke first, and for 80 ms the job was shown
+as `running`, 8 s after its end. An agent cannot tell a stopped watchdog from one with no news.
+
+### Bugs in the product
+
+The explorer's sites never fill a batch, so none of its seeds had met the work that is done in slices. It now also runs on a build whose slices are one step each.
+
+| Bug | Found by | Cure |
+| --- | --- | --- |
+| With a trial of priority in the background, a lower job took nodes that the yielding hold was about to leave to a higher one. That then waited 40 minutes on an empty cluster | Reading | Starts wait for one verdict. To wait for every trial would starve them, since each pass opens one |
+| A leader woke from a pause, left most runs' reviews for later batches, and meanwhile called them `running` | Seed 700975 in slices of one, and then 2,000 jobs in the usual ones | A silence shows at once, and the review only names the nodes |
+| A booking that another overlapped for a moment kept only the least that was free at any time, which was nothing. Later holds took its start | Seed 1060880 in slices of one | It keeps nodes that are up, free or not. Dropping the late booking at its start would have left its 2 s of arming |
+| One push closed two circles of workflows, and only the first was broken. Joint starts then swung ten times a second for days | Seed 7866, which took minutes and passed | Every circle is broken |
+| A group that dropped a guessed time for a mate's kept the mate's old date, so a fence could lift early | Reading | See [the site's clock](site-clock.md) |
+
+### Planted bugs
+
+All 48 were run on 8dfc0e6, each from the first seed that has the faults it needs. The explorer caught 44, on seeds that pass without the bug. It now catches the other four too.
+
+| Missed | Why | Now |
+| --- | --- | --- |
+| Backfill ignores reservations | The line that it edited was no longer used by passes. A check that the text still fits cannot tell that | Planted where passes reserve: seed 14 |
+| Clusters keep the old priority | It changed only holds, which no sampled pass lists, and no other test failed either. Changes of priority in long queues did not help | A scenario tests holds. The bug is planted in waiting parts: seed 254 |
+| A booking that waits is not saved | It needs a cluster's change of leader in the last seconds of a long outage of the parent | That fault is aimed: seed 4433 |
+| A move keeps no old room | An outage must fall in a few milliseconds of a move, and end long before the old start. On one cluster the requeued part keeps the room anyway | Such moves are drawn: seed 9227, the only one of 226 |
+
+"A short booking keeps nothing" had been taken off the list as uncaught after 400 seeds. Seed 6012 catches it, so it is back.
 
 ## MPI jobs under faults
 

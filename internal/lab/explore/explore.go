@@ -115,6 +115,9 @@ func (r *run) playFaults(seed uint64, log io.Writer) (*record.Record, error) {
 		if seed&gatedSeeds != 0 {
 			r.addGates(t, dice{rand.New(rand.NewPCG(seed, 2))})
 		}
+		if breaksMoves(seed) {
+			t = inOrder(append(r.drawMove(dice{rand.New(rand.NewPCG(seed, 12))}), t.Lines...), t.Stop)
+		}
 		return t
 	}
 	if err := r.prepare(r.drawSite(), draw, log); err != nil {
@@ -136,6 +139,9 @@ func (r *run) playFaults(seed uint64, log io.Writer) (*record.Record, error) {
 		if r.hasBookings() && r.roughness >= oneLoss {
 			r.planLongOutages(dice{rand.New(rand.NewPCG(seed, 9))})
 			r.planForgetting(dice{rand.New(rand.NewPCG(seed, 10))})
+		}
+		if breaksMoves(seed) && r.roughness >= oneLoss {
+			r.planBrokenMove(dice{rand.New(rand.NewPCG(seed, 11))})
 		}
 		if spoilsLaunches(seed) && r.roughness >= oneLoss {
 			r.planSpoiledLaunches(dice{rand.New(rand.NewPCG(seed, 6))})
