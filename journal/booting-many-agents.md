@@ -34,8 +34,7 @@ Each row is one boot, unless it lists several. The schedulers had 8 cores, and e
 | a round of 20 s, and the bound on mute connections | 1,500 | 4 | 76, 93 s | 9,900, 10,500 |
 | a round of 30 s, a timeout counts as a crowd, and relays get a round before the direct way is tried | 1,500 | 4 | 78 s, and 95% by 42 s | 4,970 |
 | the same | 60,000 | 8 | 44, 44 s | 4,760 |
-
-[The final runs](relays.md#every-fault-at-100000) have the last version.
+| and lower bounds, and the second window (f00a0fa) | 1,500 | 8 | 44, 44 s | 4,030 |
 
 **The first round was too short, and missed a feedback.** At 5,000 visits a second, with the first tries on top, the link was still full. And the descriptors were not
 handshakes, as we had assumed: a profile of goroutines showed 9,500 open visits. Agents whose relays were busy with their own blocks had turned to the replicas, which took three more handshakes each.
@@ -47,7 +46,15 @@ which answer beats, and never finish a greeting, had closed the leader's window 
 without it. Agents whose last greeting was slow now have a window of their own, and that test passes within 1 s. Sick agents spread thinly over the blocks did not cause it.
 
 **A round that fits one cluster does not fit forty.** In the federation, each of six machines had 20 replicas, whose rounds were 0.5 to 7 s. Their links were full for 80 s, and the site took 110 s.
-So the round now stretches while a replica goes on turning an agent away.
+So we had the round stretch, fourfold and up to 30 s, while a replica goes on turning an agent away.
+
+**That was a poor guess.** With packets of 1,500 bytes, the federation still had 13,000 nodes down after 150 s, though its largest cluster's boot was over within 55 s. We did not run it with such packets and no stretch.
+Probably most tries there end in a timeout, which stretches nothing. And a few unlucky agents now hold up a smaller cluster. A round set by all the agents that a machine's replicas serve has yet to be tried.
+
+| All up, with packets of 1,500 bytes | 6,000 agents | 25,000 |
+| --- | --- | --- |
+| with the stretch | 33 s | 35 s |
+| without it, before and after | 8.5, 6.0 s | 13, 13 s |
 
 ## Left as it is
 

@@ -117,15 +117,19 @@ machine, and so did one other agent. The other blocks reached their relays over 
 One cluster gave all the samples, by a timetable. A workflow was promised a start every half minute. Just before it, each replica asked itself whether it led, and each relay whether it was at work.
 That one was then killed, stopped, or had all its machine's TCP packets dropped, for 8 to 10 s.
 
-| Last of 99,001 starts, in s after T | At be0a0df, with 4 cores for 4,096 agents |
-| --- | --- |
-| no fault | 0.83, 0.28 |
-| the leader killed, paused, cut off at T − 2 s | 2.79, 2.94, 3.56 |
-| the same at T | 2.29, 0.18, 2.41 |
-| the relay killed, paused, cut off at T − 2 s | 0.76, 0.43, 0.33 |
-| the same at T | 0.20, 0.14, 0.13 |
+| Last of 99,001 starts, in s after T | At be0a0df, with 4 cores for 4,096 agents | At f00a0fa, with 8, on other machines |
+| --- | --- | --- |
+| no fault: the site's first start, and a later one | 0.83, 0.28 | 1.43, 0.82 |
+| the leader killed, paused, cut off at T − 2 s | 2.79, 2.94, 3.56 | 1.75; 2.93 and 2.41; 3.02 and 2.83 |
+| the same at T | 2.29, 0.18, 2.41 | 2.61, 3.02, 3.19 |
+| the relay killed, paused, cut off at T − 2 s | 0.76, 0.43, 0.33 | 0.51, 0.73, 0.93 |
+| the same at T | 0.20, 0.14, 0.13 | 0.84, 0.77, 0.91 |
 
-Every node started in the first attempt, and none ended before it was cancelled.
+Every node started in the first attempt, and none ended before it was cancelled. Starts with a healthy leader are about half a second later in the second column. Wide runs were
+cut into slices between the two, which may be why, but they were not run in turn on the same machines.
+
+At f00a0fa, 12,288 agents that were stopped for 15 s were all down after 3.3 s, and all back 3.6 s after they woke. Over two idle minutes the leader used 0.29 cores, 2,600 packets a second and 690 MB.
+With 6,000 and 25,000 agents the last start was within 0.1 s of T, also with the leader killed or cut off 2 s before.
 
 **A new leader called 99,006 healthy nodes down,** for the 1.5 s that it took to hear them. It gave none up, but `tutti clusters` gave no hint. It now warns that the count is not yet known.
 
@@ -140,13 +144,26 @@ the nodes dead, but that is an admin's word to give. So it asks the scheduler, a
 
 That test found an older fault. A requeued job relied on its freed nodes to ask for a pass, and drained or removed ones free nothing. So on a quiet cluster it waited beside idle nodes. The requeue now asks.
 
+## The federation
+
+All 250,000 nodes had an agent, on 55 machines of 8 cores. The parent and the largest cluster had three machines each, and the other 39 clusters shared six. `tutti bench --attach` played a minute, 60 times
+compressed, over a backlog of 1,000,000, with 500 queries a second and a workflow of 30,064 nodes.
+
+| One run each | Before wide runs were sliced, with packets of 60 kB | At f00a0fa, with 1,500 bytes |
+| --- | --- | --- |
+| all up | 110 s | [not within 150 s](booting-many-agents.md), and no warning when next asked, after the run |
+| a workflow's answer, p99 | 105 ms | 32 ms |
+| the gap between its starts, p99 | 88 ms | 18 ms |
+| the widest workflow's last start, after T | 14 ms | 9 ms |
+| the largest cluster's leader | 2.5 cores, 1.3 GB | 1.5 cores, 1.4 GB |
+| the audit's violations of promise 2 | 318, of up to 36 ms | 9, of up to 5 ms |
+
+The audit found the other promises kept. Each of those violations is a hold that a scheduler's clock has armed just before an agent's clock ends the node's last run. No two runs overlapped, and those are timed by one clock.
+The audit needs clocks within 1 ms. These were tens of milliseconds apart in the first run, and were set once before the second, over round trips of 1 to 3 ms. So we take the violations for errors of the clocks, but have no clean audit.
+
 ## What runs out next
 
-**The leader's one loop, at a wide start.** It spends about 25 µs on each agent between arming and the last start, so we estimate that 120,000 nodes is about the most that start by T + 1 s,
-and perhaps 170,000 the most that start at all after a failover. Naming 99,000 nodes and saving their rows was one batch, of 220 to 500 ms, until [it was sliced](longest-batch.md).
-The larger gain would be one row for each block, in place of one for each share, which is written twice.
+**The leader's one loop, at a wide start.** A start on 99,000 nodes now ends at about T + 0.8 s, so little more than 100,000 start by T + 1 s. After a failover it opens sessions, arms and starts one after the other,
+and the last start came as late as T + 3.2 s, of the 4 s allowed. We estimate that 115,000 nodes is about the most that survive one. Taking an agent's inventory as its answer to arming would save one of the three rounds.
 
-Memory follows: the leader peaked at just under 1 GB in these starts, and rests at 700 MB.
-
-An agent holds 10 to 16 MB of its own, and 23 MB of its program's pages count as resident too. It used 0.05 to 0.06% of a core on one machine, and 0.09 to 0.11% on these.
-We did not run the federation with an agent for each node.
+Memory follows: the leader peaked at about 1 GB in these starts, and rests at 700 MB. In the federation, the first to run out is the network of machines that many clusters' replicas share, at a boot.
