@@ -80,6 +80,10 @@ The explorer's sites never fill a batch, so none of its seeds had met the work t
 | One push closed two circles of workflows, and only the first was broken. Joint starts then swung ten times a second for days | Seed 7866, which took minutes and passed | Every circle is broken |
 | A group that dropped a guessed time for a mate's kept the mate's old date, so a fence could lift early | Reading | See [the site's clock](site-clock.md) |
 
+One new seed with Slurm failed, 911041, and there the rule was wrong. A pilot's job was still there 5.4 s after its piece had completed, with the bridge paused. It
+was waiting the 6 s in which Slurm saves its receipt, and the rule, which is older than receipts, allowed 5. Leaving sooner would risk a second run. The rule now adds those 6 s
+for a piece that came to its own end. A workflow with no such piece gets no more than before. A reader who had not written the change agreed, and had the 6 s stated in the rule, not taken from the product.
+
 ### Planted bugs
 
 All 48 were run on 8dfc0e6, each from the first seed that has the faults it needs. The explorer caught 44, on seeds that pass without the bug. It now catches the other four too.

@@ -15,6 +15,9 @@ import (
 // newsTime is how long news of a start or an end may take.
 const newsTime = 5 * time.Second
 
+// slurmSaves is how long Slurm may take to save a change.
+const slurmSaves = 6 * time.Second
+
 // A pieceRun is when some piece of an attempt really ran. A Tutti cluster has one for each agent.
 type pieceRun struct {
 	attempt     uint32
@@ -54,8 +57,18 @@ func (r *bridgedRun) ranLately(label string) bool {
 	return slices.ContainsFunc(r.workflows, func(w *bridgedWorkflow) bool {
 		runs, _ := r.runsOf(w.id)
 		return strings.HasPrefix(label, fmt.Sprint(w.id, "-")) &&
-			slices.ContainsFunc(runs, func(run *pieceRun) bool { return run.until > r.clock.Now().Add(-newsTime) })
+			slices.ContainsFunc(runs, func(run *pieceRun) bool { return run.until > r.clock.Now().Add(-run.timeToLeave()) })
 	})
+}
+
+// timeToLeave is how long a piece's job may outlast it while the bridge is down. One that came
+// to its own end stays until Slurm has saved its receipt, or a crash could have it run again.
+func (run *pieceRun) timeToLeave() time.Duration {
+	switch run.outcome {
+	case wire.Outcome_OUTCOME_COMPLETED, wire.Outcome_OUTCOME_FAILED, wire.Outcome_OUTCOME_TIMEOUT:
+		return slurmSaves + newsTime
+	}
+	return newsTime
 }
 
 func (r *bridgedRun) checkReleased(w *bridgedWorkflow) {
