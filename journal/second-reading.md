@@ -80,9 +80,12 @@ The explorer's sites never fill a batch, so none of its seeds had met the work t
 | One push closed two circles of workflows, and only the first was broken. Joint starts then swung ten times a second for days | Seed 7866, which took minutes and passed | Every circle is broken |
 | A group that dropped a guessed time for a mate's kept the mate's old date, so a fence could lift early | Reading | See [the site's clock](site-clock.md) |
 
-One new seed with Slurm failed, 911041, and there the rule was wrong. A pilot's job was still there 5.4 s after its piece had completed, with the bridge paused. It
+On 2df58ee, 9,983 new seeds passed, and 2 of 2,505 with Slurm failed. In the first, 911041, the rule was wrong. A pilot's job was still there 5.4 s after its piece had completed, with the bridge paused. It
 was waiting the 6 s in which Slurm saves its receipt, and the rule, which is older than receipts, allowed 5. Leaving sooner would risk a second run. The rule now adds those 6 s
 for a piece that came to its own end. A workflow with no such piece gets no more than before. A reader who had not written the change agreed, and had the 6 s stated in the rule, not taken from the product.
+
+The second, 911637, still fails. A bridge was down from 92 to 133 s, and cut off from the parent from 111 to 158 s. The rule looked for holds 30 s after the cut began, which was 8 s
+after the bridge's return. Promise 1 allows 30 s from the return, and the hold ended after 24. The rule should count from the later of the two, and has not been changed.
 
 ### Planted bugs
 

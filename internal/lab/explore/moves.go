@@ -19,7 +19,7 @@ func (r *run) drawMove(d dice) []*trace.Line {
 		one := []trace.Piece{{Cluster: cluster.Name, Nodes: 1}}
 		lines = append(lines, &trace.Line{At: 1, ID: "taker-" + cluster.Name, User: users[2], Limit: 90, Runtime: new(60.0), Pieces: one})
 	}
-	early.Pieces = mover.Pieces[:1]
+	early.Pieces = []trace.Piece{mover.Pieces[0]}
 	return lines
 }
 
