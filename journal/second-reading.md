@@ -76,7 +76,7 @@ The explorer's sites never fill a batch, so none of its seeds had met the work t
 | --- | --- | --- |
 | With a trial of priority in the background, a lower job took nodes that the yielding hold was about to leave to a higher one. That then waited 40 minutes on an empty cluster | Reading | Starts wait for one verdict. To wait for every trial would starve them, since each pass opens one |
 | A leader woke from a pause, left most runs' reviews for later batches, and meanwhile called them `running` | Seed 700975 in slices of one, and then 2,000 jobs in the usual ones | A silence shows at once, and the review only names the nodes |
-| A booking that another overlapped for a moment kept only the least that was free at any time, which was nothing. Later holds took its start | Seed 1060880 in slices of one | It keeps nodes that are up, free or not. Dropping the late booking at its start would have left its 2 s of arming |
+| A booking that another overlapped for a moment kept only the least that was free at any time, which was nothing. Later holds took its start | Seed 1060880 in slices of one | It keeps what is free at each time. The first cure overbooked, and the audit's planner then disagreed (seed 3159271). Dropping the late booking at its start would have left its 2 s of arming |
 | One push closed two circles of workflows, and only the first was broken. Joint starts then swung ten times a second for days | Seed 7866, which took minutes and passed | Every circle is broken |
 | A group that dropped a guessed time for a mate's kept the mate's old date, so a fence could lift early | Reading | See [the site's clock](site-clock.md) |
 
@@ -86,6 +86,9 @@ for a piece that came to its own end. A workflow with no such piece gets no more
 
 The second, 911637, still fails. A bridge was down from 92 to 133 s, and cut off from the parent from 111 to 158 s. The rule looked for holds 30 s after the cut began, which was 8 s
 after the bridge's return. Promise 1 allows 30 s from the return, and the hold ended after 24. The rule should count from the later of the two, and has not been changed.
+
+Seed 3160228 fails too, as it did at 8dfc0e6. A cancelled job's silent machine was charged up to its last word, and a pass ran 0.1 s before its report put that right.
+That is as designed, but the audit's least usage does not allow for it. That rule has not been changed either.
 
 ### Planted bugs
 

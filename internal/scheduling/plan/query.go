@@ -20,6 +20,12 @@ func (t *Timeline) gives(class int32, at, length int64) int32 {
 	return t.columns[class].gives(max(at, t.start), End(at, length))
 }
 
+// StepEnd returns until when a class's count stays what it is at a time, or Never.
+func (t *Timeline) StepEnd(class int32, at int64) int64 {
+	_, end := t.columns[class].next(t.columns[class].locate(max(at, t.start)))
+	return end
+}
+
 // Free returns each class's Lowest. It reuses out's memory.
 func (t *Timeline) Free(from, until int64, out []int32) []int32 {
 	out = t.counts(out)

@@ -85,6 +85,23 @@ func (p *pass) keepWhatIsLeft(pt *part) {
 			}
 		}
 	}
-	left.reserve(&p.line.Timeline)
-	p.keep([]Span{left})
+	spans := p.clipToFree(left)
+	swap(&p.line.Timeline, nil, spans)
+	p.keep(spans)
+}
+
+// clipToFree returns as much of a span as is free at each time, so that it takes nothing of a higher entry's.
+func (p *pass) clipToFree(s Span) (spans []Span) {
+	for i, n := range s.Take {
+		for lot, from := int32(i), s.From; n > 0 && from < s.Until; {
+			until := min(s.Until, p.line.StepEnd(lot, from))
+			if free := p.line.Lowest(lot, from, until); free > 0 {
+				take := make([]int32, len(s.Take))
+				take[lot] = min(n, free)
+				spans = append(spans, Span{s.Job, from, until, take})
+			}
+			from = until
+		}
+	}
+	return spans
 }
