@@ -211,3 +211,25 @@ A model that wrote none of Tutti made these runs. "One" is a shared machine of 3
 
 **A hang that was not Tutti's.** Between machines, MPICH 4.0.2 hung in `MPI_Finalize` in 12 jobs of 12. It did so under Slurm's own `srun --mpi=pmi2` too, in 4 of 4, and MPICH has since removed a barrier there
 (its pull request 6596). We did not try its `mpiexec`. With an all-to-all and a pause before the end, 12 of 12 completed.
+
+## The runs on 2df58ee
+
+| where | plan, seed | jobs | faults | failed |
+| --- | --- | --- | --- | --- |
+| one machine | `machines`, 5, for 1,140 s | 17,088 | 78 | none |
+| one machine | `single`, 924 | 3,018 | 29 | none |
+| one machine | `both` with relays, 923 | 9,969 | 49 | none |
+| one machine | `any`, 921 | 2,395 | 52 | four rules |
+| one machine, at 567a2f6 | `any`, 921, to get a record of that | 2,582 | 51 | none |
+| one machine | `lone`, 922 | 2,847 | 42 | one check |
+| one machine, whose disk filled | `mixed`, 2 | 5,587 | 74 | three rules |
+| 126 machines | the mixed site, with only the first 600 s of its faults | 16,548 | 33 | 3 checks of 38 million |
+
+These failures are open. No rule was changed for them, and the records of `any` and `lone` were not kept.
+
+- **`any`.** A throttled array of workflows had not finished when the check stopped waiting. Its next task did start, so it was slow and not stuck. The other three rules follow from that. The cause is not known.
+- **`lone`.** A completed job differed after a restore, in its end, exit code or charge. It did not run again.
+- **The full disk.** A retry with a key was refused for lack of room, though its job existed: the replica refuses before the scheduler can look the key up. That is the product's fault.
+  The other two rules failed because the check went on to cancel job 0 after refused submissions.
+- **126 machines.** One T moved by 3.5 s or more because its nodes were not free. A piece on the Slurm cluster had no restart count in its second attempt. A job ran again 48 s after
+  its machine was lost, which the rule for a node that is declared dead did not allow. None is diagnosed.
