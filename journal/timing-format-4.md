@@ -79,3 +79,33 @@ On the same traces `baseline` has mean ratios of 1.13, 1.18, 1.07, 1.14 and 1.13
 
 The overall ratios in the table differ by less than the seeds do, so they show no gain. Wide workflows did worse on three seeds, and better on none. The report does not
 show ensembles or the 512 + 64 example by themselves.
+
+## 2df58ee
+
+Seeds 1201, 1202 and 1203, in that order, and p99 in ms. It ran in turn with 37c61f1, and then with `baseline`. Every run in the first set passed its audit.
+
+| load and figure | 2df58ee | 37c61f1 | 2df58ee again | `baseline` |
+| --- | --- | --- | --- | --- |
+| `agree-far`, promised | 11.9, 12.0, 16.9 | 20.5, 16.5, 16.2 | lost, 14.1, 13.1 | 103, 113, 106 |
+| gap between starts | 6.4, 4.6, 8.0 | 7.1, 5.0, 6.0 | lost, 4.5, 5.4 | 30.5, 32.6, 33.2 |
+| `sustained-far`, promised | 23.0, 25.6, 26.5 | 27.7, 32.9, 24.2 | lost, 25.8, 25.4 | 276, 222, 199 |
+| `failover-far`, slowest | 278, 284, 261 | 396, 417, 380 | lost, 268, 262 | 1,401, 1,404, 1,310 |
+| `cut-off-far`, slowest | 357, 339, 477 | 709, 770, 802 | | |
+| `half-far` | 41.9, 52.7, 50.4 | 73.6, 108, 78.9 | | |
+| 6,400 a second | 9.8, 22.6, 11.1 | 13.7, 15.3, 14.1 | | |
+| 16,000 a second | 88.5, 114, 70.2 | 3,020, 1,268, 617 | | |
+| `hundred`, answers | 5.8, 5.8, 9.0 | 269, 280, 699 | | |
+| `cpu-mixed`, seconds | 27.4, 23.1, 26.4 | unfinished | | |
+| `federation 25x`, answers | | | unfinished, unfinished, 93 | |
+
+The federation was stopped after 105 s, which was too short on a starved host. The first stop's error messages pushed that seed's other figures out of the output that was kept.
+
+| seeds 1101 to 1105 | 2df58ee | 37c61f1 | `baseline` |
+| --- | --- | --- | --- |
+| wait ratio | 1.01, 0.88, 0.92, 0.93, 0.98 | 1.03, 1.02, 0.99, 0.93, 1.16 | 1.07, 1.09, 1.01, 0.93, 1.22 |
+| ensembles | 0.96, 1.14, 0.87, 0.82, 1.01 | 1.33, 1.77, 1.22, 1.10, 1.72 | 1.14, 1.76, 0.97, 1.26, 1.92 |
+| from 256 nodes | 1.07, 0.99, 1.08, 1.06, 1.02 | 0.98, 0.99, 0.98, 1.03, 1.07 | 1.01, 0.99, 1.03, 0.97, 0.98 |
+| points lost on Basalt | 0.49, 0.53, 0.25, 0.79, 0.57 | 0.64, 0.39, 0.79, 0.63, 0.22 | 0.71, 0.26, 0.80, 0.38, 0.54 |
+
+Small workflows gained, and wide ones did not: with five parts, those from 100 nodes went from 0.93 to 1.08, and with ten from 1.25 to 1.60. On the Atlas log, ordinary jobs waited
+2.60, 1.55 and 0.98 times as long as uncoupled. We have not looked into that.
