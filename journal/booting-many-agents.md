@@ -49,7 +49,7 @@ without it. Agents whose last greeting was slow now have a window of their own, 
 So we had the round stretch, fourfold and up to 30 s, while a replica goes on turning an agent away.
 
 **That was a poor guess.** With packets of 1,500 bytes, the federation still had 13,000 nodes down after 150 s, though its largest cluster's boot was over within 55 s. We did not run it with such packets and no stretch.
-Probably most tries there end in a timeout, which stretches nothing. And a few unlucky agents held up a smaller cluster. So the stretch is gone. A round set by all the agents that a machine's replicas serve has yet to be tried.
+Probably most tries there end in a timeout, which stretches nothing. And a few unlucky agents now hold up a smaller cluster. A round set by all the agents that a machine's replicas serve has yet to be tried.
 
 | All up, with packets of 1,500 bytes | 6,000 agents | 25,000 |
 | --- | --- | --- |

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 )
 
 func TestMuteConnectionsMakeRoomForNewOnes(t *testing.T) {
@@ -31,16 +32,24 @@ func TestMuteConnectionsMakeRoomForNewOnes(t *testing.T) {
 	}
 }
 
+// busiestSecond returns the most tries in a second, when each of a cluster's agents waits as it is told.
+func busiestSecond(agents int, wait func(*rota) time.Duration) (most, seconds int) {
+	var tries []int
+	for range agents {
+		second := int(wait(newRota(agents)).Seconds())
+		tries = append(tries, make([]int, max(0, second+1-len(tries)))...)
+		tries[second]++
+	}
+	return slices.Max(tries), len(tries)
+}
+
 func TestAgentsThatWereTurnedAwayComeBackEvenly(t *testing.T) {
-	for agents, seconds := range map[int]int{100_000: 30, 10_000: 3} {
-		var tries []int
-		for range agents {
-			second := int(newRota(agents).untilTurn().Seconds())
-			tries = append(tries, make([]int, max(0, second+1-len(tries)))...)
-			tries[second]++
-		}
-		if slices.Max(tries) > 4000 || len(tries) != seconds {
-			t.Errorf("%d agents came so many in each second: %v", agents, tries)
+	for _, c := range []struct{ agents, failed, most, seconds int }{
+		{100_000, 1, 4000, 30}, {100_000, 9, 4000, 30}, {10_000, 1, 4000, 3}, {10_000, 2, 1100, 12}, {10_000, 99, 500, 30},
+	} {
+		most, seconds := busiestSecond(c.agents, func(r *rota) time.Duration { return r.untilTurn(c.failed) })
+		if most > c.most || seconds != c.seconds {
+			t.Errorf("%+v: they came within %d s, and %d in one", c, seconds, most)
 		}
 	}
 }
@@ -50,7 +59,7 @@ func TestOnlyACrowdMakesAnAgentWaitForItsTurn(t *testing.T) {
 	if r.noteTry(&net.OpError{Err: syscall.ECONNREFUSED}); r.turnedAway.Load() {
 		t.Error("a replica that is not running was taken for a crowded one")
 	}
-	if r.noteTry(io.EOF); !r.turnedAway.Load() {
+	if r.noteTry(errRejected); !r.turnedAway.Load() {
 		t.Error("a rejection was ignored")
 	}
 	r.noteTry(nil)

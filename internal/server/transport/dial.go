@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -31,6 +32,8 @@ const (
 // welcome is the byte with which a replica accepts a peer. TLS 1.3 alone does
 // not tell a client whether its certificate will do.
 const welcome = 1
+
+var errRejected = errors.New("it did not accept this process")
 
 func (t *Transport) keepDialling(l *link) {
 	address := t.Credential.Address(l.peer)
@@ -144,7 +147,7 @@ func (t *Transport) handshake(l *link, raw net.Conn, protocol string) (*connecti
 	c.Conn = tls.Client(raw, config)
 	_, err := io.ReadFull(c, make([]byte, 1))
 	if err != nil {
-		return nil, fmt.Errorf("it did not accept this process: %w", err)
+		return nil, fmt.Errorf("%w: %w", errRejected, err)
 	}
 	if l.peer.Agent == 0 {
 		c.id, err = pki.Peer(new(c.ConnectionState()))

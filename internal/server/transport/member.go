@@ -128,13 +128,14 @@ func (t *Transport) keepAttached(l *link) {
 func (t *Transport) keepVisiting(l *link) {
 	m, address := t.member, t.Credential.Address(l.peer)
 	t.rest(m.rota.firstTry((t.self.Agent+l.peer.Replica)%len(t.cluster.Replicas)), m.rota.letIn)
-	for again, failed := false, false; t.ctx.Err() == nil; {
+	again, failed, rejections := false, false, 0
+	for t.ctx.Err() == nil {
 		if !m.hasReason(l) && t.relays.list(m.block.Relays) != nil {
 			t.rest(time.Duration(core.Never), l.nudge)
 			again = false
 			continue
 		}
-		if (again || m.rota.turnedAway.Load()) && !t.rest(m.rota.untilTurn(), nil) {
+		if (again || m.rota.turnedAway.Load()) && !t.rest(m.rota.untilTurn(rejections), nil) {
 			return
 		}
 		err := t.attempt(l, address)
@@ -142,6 +143,11 @@ func (t *Transport) keepVisiting(l *link) {
 			t.Log.Warn("cannot reach a peer", "peer", t.name(l), "address", address, "error", err)
 		}
 		again, failed = true, err != nil
+		if errors.Is(err, errRejected) {
+			rejections++
+		} else if err == nil {
+			rejections = 0
+		}
 	}
 }
 

@@ -9,8 +9,14 @@ import (
 	"time"
 )
 
-// roundPerAgent sets the length of a rota's round, so that a replica has about 3,300 tries a second.
-const roundPerAgent = 300 * time.Microsecond
+const (
+	// roundPerAgent sets the length of a rota's round, so that a replica has about 3,300 tries a second.
+	roundPerAgent = 300 * time.Microsecond
+	// A replica whose machine serves many clusters cannot take so many. So each
+	// handshake in a row that fails, after the first, stretches the round, up to longestStretch.
+	stretch        = 4
+	longestStretch = 30 * time.Second
+)
 
 // A rota says when an agent that is no relay may dial the replicas.
 //
@@ -39,7 +45,17 @@ func (r *rota) firstTry(before int) time.Duration {
 	return time.Duration(before)*r.round/6 + rand.N(r.round/16)
 }
 
-func (r *rota) untilTurn() time.Duration { return r.round - time.Since(r.turn)%r.round }
+// untilTurn returns how long to wait before trying a replica with which so many handshakes have failed.
+func (r *rota) untilTurn(failed int) time.Duration {
+	round := r.round
+	for ; failed > 1 && round < longestStretch; failed-- {
+		round = min(stretch*round, longestStretch)
+	}
+	if round > r.round {
+		return rand.N(round)
+	}
+	return round - time.Since(r.turn)%round
+}
 
 // noteTry takes the outcome of a try. A port that is closed says nothing of a crowd.
 func (r *rota) noteTry(err error) {
