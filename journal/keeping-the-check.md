@@ -227,9 +227,9 @@ A model that wrote none of Tutti made these runs. "One" is a shared machine of 3
 
 These failures are open. No rule was changed for them, and the records of `any` and `lone` were not kept.
 
-- **`any`.** A throttled array of workflows had not finished when the check stopped waiting. Its next task did start, so it was slow and not stuck. The other three rules follow from that. The cause is not known.
+- **`any`.** A throttled array of workflows had not finished when the check stopped waiting. Its next task did start, so it was slow and not stuck. The other three rules seem to follow from that. The cause is not known.
 - **`lone`.** A completed job differed after a restore, in its end, exit code or charge. It did not run again.
 - **The full disk.** A retry with a key was refused for lack of room, though its job existed: the replica refuses before the scheduler can look the key up. That is the product's fault.
-  The other two rules failed because the check went on to cancel job 0 after refused submissions.
+  In the examples printed for the other two rules, the check went on to cancel job 0 after refused submissions.
 - **126 machines.** One T moved by 3.5 s or more because its nodes were not free. A piece on the Slurm cluster had no restart count in its second attempt. A job ran again 48 s after
   its machine was lost, which the rule for a node that is declared dead did not allow. None is diagnosed.
