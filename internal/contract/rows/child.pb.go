@@ -85,7 +85,7 @@ func (x ChildHold_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChildHold_Phase.Descriptor instead.
 func (ChildHold_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{4, 0}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // ChildState is a child's single row of counters.
@@ -99,7 +99,9 @@ type ChildState struct {
 	PartsWait bool           `protobuf:"varint,3,opt,name=parts_wait,json=partsWait,proto3" json:"parts_wait,omitempty"`
 	Absences  *ChildAbsences `protobuf:"bytes,4,opt,name=absences,proto3" json:"absences,omitempty"`
 	// Layouts counts the layouts that the cluster had had when the holds were last fitted to its nodes.
-	Layouts       int32 `protobuf:"varint,90,opt,name=layouts,proto3" json:"layouts,omitempty"`
+	Layouts int32 `protobuf:"varint,90,opt,name=layouts,proto3" json:"layouts,omitempty"`
+	// Lots says what the holds' claims count, in order. Formats 1 to 4 lack it.
+	Lots          []*ChildLot `protobuf:"bytes,91,rep,name=lots,proto3" json:"lots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,19 +171,82 @@ func (x *ChildState) GetLayouts() int32 {
 	return 0
 }
 
+func (x *ChildState) GetLots() []*ChildLot {
+	if x != nil {
+		return x.Lots
+	}
+	return nil
+}
+
+// ChildLot is the nodes of one class that are in the same maintenance windows.
+type ChildLot struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Class int32                  `protobuf:"varint,1,opt,name=class,proto3" json:"class,omitempty"`
+	// Windows has a bit for each, from the highest down, in order of time.
+	Windows       uint64 `protobuf:"varint,2,opt,name=windows,proto3" json:"windows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChildLot) Reset() {
+	*x = ChildLot{}
+	mi := &file_tutti_rows_child_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChildLot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChildLot) ProtoMessage() {}
+
+func (x *ChildLot) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_child_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChildLot.ProtoReflect.Descriptor instead.
+func (*ChildLot) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ChildLot) GetClass() int32 {
+	if x != nil {
+		return x.Class
+	}
+	return 0
+}
+
+func (x *ChildLot) GetWindows() uint64 {
+	if x != nil {
+		return x.Windows
+	}
+	return 0
+}
+
 // ChildAbsences says how many nodes of each class are up, and how many lately were.
 type ChildAbsences struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Up    []int32                `protobuf:"varint,1,rep,packed,name=up,proto3" json:"up,omitempty"`
 	// Peaks are in order of time.
-	Peaks         []*ChildAbsences_Peak `protobuf:"bytes,2,rep,name=peaks,proto3" json:"peaks,omitempty"`
+	Peaks []*ChildAbsences_Peak `protobuf:"bytes,2,rep,name=peaks,proto3" json:"peaks,omitempty"`
+	// Sizes is how many nodes the site file then gave each class. Formats 1 to 4 lack it.
+	Sizes         []int32 `protobuf:"varint,3,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChildAbsences) Reset() {
 	*x = ChildAbsences{}
-	mi := &file_tutti_rows_child_proto_msgTypes[1]
+	mi := &file_tutti_rows_child_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -193,7 +258,7 @@ func (x *ChildAbsences) String() string {
 func (*ChildAbsences) ProtoMessage() {}
 
 func (x *ChildAbsences) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[1]
+	mi := &file_tutti_rows_child_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -206,7 +271,7 @@ func (x *ChildAbsences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildAbsences.ProtoReflect.Descriptor instead.
 func (*ChildAbsences) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{1}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ChildAbsences) GetUp() []int32 {
@@ -219,6 +284,13 @@ func (x *ChildAbsences) GetUp() []int32 {
 func (x *ChildAbsences) GetPeaks() []*ChildAbsences_Peak {
 	if x != nil {
 		return x.Peaks
+	}
+	return nil
+}
+
+func (x *ChildAbsences) GetSizes() []int32 {
+	if x != nil {
+		return x.Sizes
 	}
 	return nil
 }
@@ -257,7 +329,7 @@ type ChildJob struct {
 
 func (x *ChildJob) Reset() {
 	*x = ChildJob{}
-	mi := &file_tutti_rows_child_proto_msgTypes[2]
+	mi := &file_tutti_rows_child_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -269,7 +341,7 @@ func (x *ChildJob) String() string {
 func (*ChildJob) ProtoMessage() {}
 
 func (x *ChildJob) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[2]
+	mi := &file_tutti_rows_child_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -282,7 +354,7 @@ func (x *ChildJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildJob.ProtoReflect.Descriptor instead.
 func (*ChildJob) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{2}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ChildJob) GetId() uint64 {
@@ -417,7 +489,7 @@ type ChildUsage struct {
 
 func (x *ChildUsage) Reset() {
 	*x = ChildUsage{}
-	mi := &file_tutti_rows_child_proto_msgTypes[3]
+	mi := &file_tutti_rows_child_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +501,7 @@ func (x *ChildUsage) String() string {
 func (*ChildUsage) ProtoMessage() {}
 
 func (x *ChildUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[3]
+	mi := &file_tutti_rows_child_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +514,7 @@ func (x *ChildUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildUsage.ProtoReflect.Descriptor instead.
 func (*ChildUsage) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{3}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ChildUsage) GetAccount() string {
@@ -491,13 +563,15 @@ type ChildHold struct {
 	// Fallback is the claim from before a move, which is kept until fallback_until.
 	Fallback      *ChildHold_Claim `protobuf:"bytes,50,opt,name=fallback,proto3" json:"fallback,omitempty"`
 	FallbackUntil int64            `protobuf:"varint,51,opt,name=fallback_until,json=fallbackUntil,proto3" json:"fallback_until,omitempty"`
+	// Restored marks an attempt that was under way in a backup. Only its part's place in the queue is left.
+	Restored      bool `protobuf:"varint,52,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChildHold) Reset() {
 	*x = ChildHold{}
-	mi := &file_tutti_rows_child_proto_msgTypes[4]
+	mi := &file_tutti_rows_child_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +583,7 @@ func (x *ChildHold) String() string {
 func (*ChildHold) ProtoMessage() {}
 
 func (x *ChildHold) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[4]
+	mi := &file_tutti_rows_child_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +596,7 @@ func (x *ChildHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildHold.ProtoReflect.Descriptor instead.
 func (*ChildHold) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{4}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ChildHold) GetPart() *wire.Part {
@@ -616,6 +690,13 @@ func (x *ChildHold) GetFallbackUntil() int64 {
 	return 0
 }
 
+func (x *ChildHold) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
+}
+
 // Peak is a count that a class has fallen from, and is expected to regain until a time.
 type ChildAbsences_Peak struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -628,7 +709,7 @@ type ChildAbsences_Peak struct {
 
 func (x *ChildAbsences_Peak) Reset() {
 	*x = ChildAbsences_Peak{}
-	mi := &file_tutti_rows_child_proto_msgTypes[5]
+	mi := &file_tutti_rows_child_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +721,7 @@ func (x *ChildAbsences_Peak) String() string {
 func (*ChildAbsences_Peak) ProtoMessage() {}
 
 func (x *ChildAbsences_Peak) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[5]
+	mi := &file_tutti_rows_child_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +734,7 @@ func (x *ChildAbsences_Peak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildAbsences_Peak.ProtoReflect.Descriptor instead.
 func (*ChildAbsences_Peak) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{1, 0}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{2, 0}
 }
 
 func (x *ChildAbsences_Peak) GetClass() int32 {
@@ -691,7 +772,7 @@ type ChildHold_Claim struct {
 
 func (x *ChildHold_Claim) Reset() {
 	*x = ChildHold_Claim{}
-	mi := &file_tutti_rows_child_proto_msgTypes[6]
+	mi := &file_tutti_rows_child_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +784,7 @@ func (x *ChildHold_Claim) String() string {
 func (*ChildHold_Claim) ProtoMessage() {}
 
 func (x *ChildHold_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[6]
+	mi := &file_tutti_rows_child_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +797,7 @@ func (x *ChildHold_Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildHold_Claim.ProtoReflect.Descriptor instead.
 func (*ChildHold_Claim) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{4, 0}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *ChildHold_Claim) GetRevision() uint32 {
@@ -752,7 +833,7 @@ var File_tutti_rows_child_proto protoreflect.FileDescriptor
 const file_tutti_rows_child_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/child.proto\x12\n" +
-	"tutti.rows\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\xad\x01\n" +
+	"tutti.rows\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\xd7\x01\n" +
 	"\n" +
 	"ChildState\x12\x12\n" +
 	"\x04jobs\x18\x01 \x01(\x04R\x04jobs\x12\x1b\n" +
@@ -760,10 +841,15 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\n" +
 	"parts_wait\x18\x03 \x01(\bR\tpartsWait\x125\n" +
 	"\babsences\x18\x04 \x01(\v2\x19.tutti.rows.ChildAbsencesR\babsences\x12\x18\n" +
-	"\alayouts\x18Z \x01(\x05R\alayouts\"\x9f\x01\n" +
+	"\alayouts\x18Z \x01(\x05R\alayouts\x12(\n" +
+	"\x04lots\x18[ \x03(\v2\x14.tutti.rows.ChildLotR\x04lots\":\n" +
+	"\bChildLot\x12\x14\n" +
+	"\x05class\x18\x01 \x01(\x05R\x05class\x12\x18\n" +
+	"\awindows\x18\x02 \x01(\x04R\awindows\"\xb5\x01\n" +
 	"\rChildAbsences\x12\x0e\n" +
 	"\x02up\x18\x01 \x03(\x05R\x02up\x124\n" +
-	"\x05peaks\x18\x02 \x03(\v2\x1e.tutti.rows.ChildAbsences.PeakR\x05peaks\x1aH\n" +
+	"\x05peaks\x18\x02 \x03(\v2\x1e.tutti.rows.ChildAbsences.PeakR\x05peaks\x12\x14\n" +
+	"\x05sizes\x18\x03 \x03(\x05R\x05sizes\x1aH\n" +
 	"\x04Peak\x12\x14\n" +
 	"\x05class\x18\x01 \x01(\x05R\x05class\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\x12\x14\n" +
@@ -793,7 +879,7 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12!\n" +
 	"\fnode_seconds\x18\x03 \x01(\x01R\vnodeSeconds\x12\x0e\n" +
-	"\x02at\x18\x04 \x01(\x03R\x02at\"\xe9\x05\n" +
+	"\x02at\x18\x04 \x01(\x03R\x02at\"\x85\x06\n" +
 	"\tChildHold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12&\n" +
@@ -808,7 +894,8 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	" \x01(\tR\x06reason\x121\n" +
 	"\x05phase\x18\v \x01(\x0e2\x1b.tutti.rows.ChildHold.PhaseR\x05phase\x127\n" +
 	"\bfallback\x182 \x01(\v2\x1b.tutti.rows.ChildHold.ClaimR\bfallback\x12%\n" +
-	"\x0efallback_until\x183 \x01(\x03R\rfallbackUntil\x1ae\n" +
+	"\x0efallback_until\x183 \x01(\x03R\rfallbackUntil\x12\x1a\n" +
+	"\brestored\x184 \x01(\bR\brestored\x1ae\n" +
 	"\x05Claim\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x12\n" +
@@ -835,43 +922,45 @@ func file_tutti_rows_child_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_rows_child_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_rows_child_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_tutti_rows_child_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_tutti_rows_child_proto_goTypes = []any{
 	(ChildHold_Phase)(0),       // 0: tutti.rows.ChildHold.Phase
 	(*ChildState)(nil),         // 1: tutti.rows.ChildState
-	(*ChildAbsences)(nil),      // 2: tutti.rows.ChildAbsences
-	(*ChildJob)(nil),           // 3: tutti.rows.ChildJob
-	(*ChildUsage)(nil),         // 4: tutti.rows.ChildUsage
-	(*ChildHold)(nil),          // 5: tutti.rows.ChildHold
-	(*ChildAbsences_Peak)(nil), // 6: tutti.rows.ChildAbsences.Peak
-	(*ChildHold_Claim)(nil),    // 7: tutti.rows.ChildHold.Claim
-	(*tuttiv1.JobSpec)(nil),    // 8: tutti.v1.JobSpec
-	(tuttiv1.State)(0),         // 9: tutti.v1.State
-	(*wire.RunStatus)(nil),     // 10: tutti.wire.RunStatus
-	(*tuttiv1.Event)(nil),      // 11: tutti.v1.Event
-	(*Ticket)(nil),             // 12: tutti.rows.Ticket
-	(*wire.Part)(nil),          // 13: tutti.wire.Part
-	(*wire.Task)(nil),          // 14: tutti.wire.Task
+	(*ChildLot)(nil),           // 2: tutti.rows.ChildLot
+	(*ChildAbsences)(nil),      // 3: tutti.rows.ChildAbsences
+	(*ChildJob)(nil),           // 4: tutti.rows.ChildJob
+	(*ChildUsage)(nil),         // 5: tutti.rows.ChildUsage
+	(*ChildHold)(nil),          // 6: tutti.rows.ChildHold
+	(*ChildAbsences_Peak)(nil), // 7: tutti.rows.ChildAbsences.Peak
+	(*ChildHold_Claim)(nil),    // 8: tutti.rows.ChildHold.Claim
+	(*tuttiv1.JobSpec)(nil),    // 9: tutti.v1.JobSpec
+	(tuttiv1.State)(0),         // 10: tutti.v1.State
+	(*wire.RunStatus)(nil),     // 11: tutti.wire.RunStatus
+	(*tuttiv1.Event)(nil),      // 12: tutti.v1.Event
+	(*Ticket)(nil),             // 13: tutti.rows.Ticket
+	(*wire.Part)(nil),          // 14: tutti.wire.Part
+	(*wire.Task)(nil),          // 15: tutti.wire.Task
 }
 var file_tutti_rows_child_proto_depIdxs = []int32{
-	2,  // 0: tutti.rows.ChildState.absences:type_name -> tutti.rows.ChildAbsences
-	6,  // 1: tutti.rows.ChildAbsences.peaks:type_name -> tutti.rows.ChildAbsences.Peak
-	8,  // 2: tutti.rows.ChildJob.spec:type_name -> tutti.v1.JobSpec
-	9,  // 3: tutti.rows.ChildJob.state:type_name -> tutti.v1.State
-	10, // 4: tutti.rows.ChildJob.run:type_name -> tutti.wire.RunStatus
-	11, // 5: tutti.rows.ChildJob.history:type_name -> tutti.v1.Event
-	12, // 6: tutti.rows.ChildJob.ticket:type_name -> tutti.rows.Ticket
-	13, // 7: tutti.rows.ChildHold.part:type_name -> tutti.wire.Part
-	14, // 8: tutti.rows.ChildHold.tasks:type_name -> tutti.wire.Task
-	7,  // 9: tutti.rows.ChildHold.committed:type_name -> tutti.rows.ChildHold.Claim
-	7,  // 10: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Claim
-	0,  // 11: tutti.rows.ChildHold.phase:type_name -> tutti.rows.ChildHold.Phase
-	7,  // 12: tutti.rows.ChildHold.fallback:type_name -> tutti.rows.ChildHold.Claim
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	3,  // 0: tutti.rows.ChildState.absences:type_name -> tutti.rows.ChildAbsences
+	2,  // 1: tutti.rows.ChildState.lots:type_name -> tutti.rows.ChildLot
+	7,  // 2: tutti.rows.ChildAbsences.peaks:type_name -> tutti.rows.ChildAbsences.Peak
+	9,  // 3: tutti.rows.ChildJob.spec:type_name -> tutti.v1.JobSpec
+	10, // 4: tutti.rows.ChildJob.state:type_name -> tutti.v1.State
+	11, // 5: tutti.rows.ChildJob.run:type_name -> tutti.wire.RunStatus
+	12, // 6: tutti.rows.ChildJob.history:type_name -> tutti.v1.Event
+	13, // 7: tutti.rows.ChildJob.ticket:type_name -> tutti.rows.Ticket
+	14, // 8: tutti.rows.ChildHold.part:type_name -> tutti.wire.Part
+	15, // 9: tutti.rows.ChildHold.tasks:type_name -> tutti.wire.Task
+	8,  // 10: tutti.rows.ChildHold.committed:type_name -> tutti.rows.ChildHold.Claim
+	8,  // 11: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Claim
+	0,  // 12: tutti.rows.ChildHold.phase:type_name -> tutti.rows.ChildHold.Phase
+	8,  // 13: tutti.rows.ChildHold.fallback:type_name -> tutti.rows.ChildHold.Claim
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_child_proto_init() }
@@ -886,7 +975,7 @@ func file_tutti_rows_child_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_child_proto_rawDesc), len(file_tutti_rows_child_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

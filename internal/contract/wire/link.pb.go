@@ -1482,8 +1482,11 @@ type Quote struct {
 	Refused bool `protobuf:"varint,20,opt,name=refused,proto3" json:"refused,omitempty"`
 	// Likely and latest are the part's forecast, as in the API. A child that makes none
 	// leaves them zero, and the estimate stands for both.
-	Likely        int64 `protobuf:"varint,60,opt,name=likely,proto3" json:"likely,omitempty"`
-	Latest        int64 `protobuf:"varint,61,opt,name=latest,proto3" json:"latest,omitempty"`
+	Likely int64 `protobuf:"varint,60,opt,name=likely,proto3" json:"likely,omitempty"`
+	Latest int64 `protobuf:"varint,61,opt,name=latest,proto3" json:"latest,omitempty"`
+	// Growth is a step function like room, for a part of several pieces that has a range. Without
+	// it, any piece may have the nodes by which the room exceeds the part.
+	Growth        []*Growth `protobuf:"bytes,62,rep,name=growth,proto3" json:"growth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1609,6 +1612,66 @@ func (x *Quote) GetLatest() int64 {
 	return 0
 }
 
+func (x *Quote) GetGrowth() []*Growth {
+	if x != nil {
+		return x.Growth
+	}
+	return nil
+}
+
+// Growth is how many more nodes each of a part's pieces can have, all together, for starts from a time on.
+type Growth struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Nodes         []int32                `protobuf:"varint,2,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Growth) Reset() {
+	*x = Growth{}
+	mi := &file_tutti_wire_link_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Growth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Growth) ProtoMessage() {}
+
+func (x *Growth) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Growth.ProtoReflect.Descriptor instead.
+func (*Growth) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Growth) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Growth) GetNodes() []int32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
 // AskEstimates asks when waiting parts may start, for clients who want to know. It changes
 // nothing, and is answered by Estimates.
 type AskEstimates struct {
@@ -1621,7 +1684,7 @@ type AskEstimates struct {
 
 func (x *AskEstimates) Reset() {
 	*x = AskEstimates{}
-	mi := &file_tutti_wire_link_proto_msgTypes[15]
+	mi := &file_tutti_wire_link_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1696,7 @@ func (x *AskEstimates) String() string {
 func (*AskEstimates) ProtoMessage() {}
 
 func (x *AskEstimates) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[15]
+	mi := &file_tutti_wire_link_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1709,7 @@ func (x *AskEstimates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskEstimates.ProtoReflect.Descriptor instead.
 func (*AskEstimates) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{15}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AskEstimates) GetId() uint64 {
@@ -1675,7 +1738,7 @@ type Estimates struct {
 
 func (x *Estimates) Reset() {
 	*x = Estimates{}
-	mi := &file_tutti_wire_link_proto_msgTypes[16]
+	mi := &file_tutti_wire_link_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +1750,7 @@ func (x *Estimates) String() string {
 func (*Estimates) ProtoMessage() {}
 
 func (x *Estimates) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[16]
+	mi := &file_tutti_wire_link_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +1763,7 @@ func (x *Estimates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Estimates.ProtoReflect.Descriptor instead.
 func (*Estimates) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{16}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Estimates) GetId() uint64 {
@@ -1730,7 +1793,7 @@ type Decline struct {
 
 func (x *Decline) Reset() {
 	*x = Decline{}
-	mi := &file_tutti_wire_link_proto_msgTypes[17]
+	mi := &file_tutti_wire_link_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1805,7 @@ func (x *Decline) String() string {
 func (*Decline) ProtoMessage() {}
 
 func (x *Decline) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[17]
+	mi := &file_tutti_wire_link_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1818,7 @@ func (x *Decline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decline.ProtoReflect.Descriptor instead.
 func (*Decline) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{17}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Decline) GetJob() uint64 {
@@ -1788,7 +1851,7 @@ type Nudge struct {
 
 func (x *Nudge) Reset() {
 	*x = Nudge{}
-	mi := &file_tutti_wire_link_proto_msgTypes[18]
+	mi := &file_tutti_wire_link_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +1863,7 @@ func (x *Nudge) String() string {
 func (*Nudge) ProtoMessage() {}
 
 func (x *Nudge) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[18]
+	mi := &file_tutti_wire_link_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +1876,7 @@ func (x *Nudge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Nudge.ProtoReflect.Descriptor instead.
 func (*Nudge) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{18}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Nudge) GetJob() uint64 {
@@ -1851,7 +1914,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_tutti_wire_link_proto_msgTypes[19]
+	mi := &file_tutti_wire_link_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +1926,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[19]
+	mi := &file_tutti_wire_link_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +1939,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{19}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Hold) GetPart() *Part {
@@ -1936,7 +1999,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_tutti_wire_link_proto_msgTypes[20]
+	mi := &file_tutti_wire_link_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +2011,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[20]
+	mi := &file_tutti_wire_link_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +2024,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{20}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Held) GetJob() uint64 {
@@ -2009,7 +2072,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_tutti_wire_link_proto_msgTypes[21]
+	mi := &file_tutti_wire_link_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2084,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[21]
+	mi := &file_tutti_wire_link_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2097,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{21}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Commit) GetJob() uint64 {
@@ -2085,7 +2148,7 @@ type Fallback struct {
 
 func (x *Fallback) Reset() {
 	*x = Fallback{}
-	mi := &file_tutti_wire_link_proto_msgTypes[22]
+	mi := &file_tutti_wire_link_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2160,7 @@ func (x *Fallback) String() string {
 func (*Fallback) ProtoMessage() {}
 
 func (x *Fallback) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[22]
+	mi := &file_tutti_wire_link_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2173,7 @@ func (x *Fallback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fallback.ProtoReflect.Descriptor instead.
 func (*Fallback) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{22}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Fallback) GetStart() int64 {
@@ -2137,7 +2200,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_tutti_wire_link_proto_msgTypes[23]
+	mi := &file_tutti_wire_link_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2212,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[23]
+	mi := &file_tutti_wire_link_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2225,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{23}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Settle) GetJob() uint64 {
@@ -2184,7 +2247,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_tutti_wire_link_proto_msgTypes[24]
+	mi := &file_tutti_wire_link_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2259,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[24]
+	mi := &file_tutti_wire_link_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2272,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{24}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Abort) GetJob() uint64 {
@@ -2247,7 +2310,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_tutti_wire_link_proto_msgTypes[25]
+	mi := &file_tutti_wire_link_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2322,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[25]
+	mi := &file_tutti_wire_link_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2335,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{25}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Doubt) GetJob() uint64 {
@@ -2310,7 +2373,7 @@ type Go struct {
 
 func (x *Go) Reset() {
 	*x = Go{}
-	mi := &file_tutti_wire_link_proto_msgTypes[26]
+	mi := &file_tutti_wire_link_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2322,7 +2385,7 @@ func (x *Go) String() string {
 func (*Go) ProtoMessage() {}
 
 func (x *Go) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[26]
+	mi := &file_tutti_wire_link_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2335,7 +2398,7 @@ func (x *Go) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Go.ProtoReflect.Descriptor instead.
 func (*Go) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{26}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Go) GetJob() uint64 {
@@ -2379,7 +2442,7 @@ type Extend struct {
 
 func (x *Extend) Reset() {
 	*x = Extend{}
-	mi := &file_tutti_wire_link_proto_msgTypes[27]
+	mi := &file_tutti_wire_link_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2391,7 +2454,7 @@ func (x *Extend) String() string {
 func (*Extend) ProtoMessage() {}
 
 func (x *Extend) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[27]
+	mi := &file_tutti_wire_link_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2404,7 +2467,7 @@ func (x *Extend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extend.ProtoReflect.Descriptor instead.
 func (*Extend) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{27}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Extend) GetJob() uint64 {
@@ -2440,7 +2503,7 @@ type SignalPart struct {
 
 func (x *SignalPart) Reset() {
 	*x = SignalPart{}
-	mi := &file_tutti_wire_link_proto_msgTypes[28]
+	mi := &file_tutti_wire_link_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2452,7 +2515,7 @@ func (x *SignalPart) String() string {
 func (*SignalPart) ProtoMessage() {}
 
 func (x *SignalPart) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[28]
+	mi := &file_tutti_wire_link_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2465,7 +2528,7 @@ func (x *SignalPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalPart.ProtoReflect.Descriptor instead.
 func (*SignalPart) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{28}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SignalPart) GetJob() uint64 {
@@ -2510,7 +2573,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_tutti_wire_link_proto_msgTypes[29]
+	mi := &file_tutti_wire_link_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2522,7 +2585,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[29]
+	mi := &file_tutti_wire_link_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2535,7 +2598,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{29}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Release) GetJob() uint64 {
@@ -2584,7 +2647,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_tutti_wire_link_proto_msgTypes[30]
+	mi := &file_tutti_wire_link_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2659,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[30]
+	mi := &file_tutti_wire_link_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2672,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{30}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Forget) GetJob() uint64 {
@@ -2636,7 +2699,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_tutti_wire_link_proto_msgTypes[31]
+	mi := &file_tutti_wire_link_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2648,7 +2711,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[31]
+	mi := &file_tutti_wire_link_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2661,7 +2724,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{31}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Inventory) GetReports() []*Report {
@@ -2699,7 +2762,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tutti_wire_link_proto_msgTypes[32]
+	mi := &file_tutti_wire_link_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2711,7 +2774,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[32]
+	mi := &file_tutti_wire_link_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2724,7 +2787,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{32}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Report) GetJob() uint64 {
@@ -2802,7 +2865,7 @@ type JobNews_End struct {
 
 func (x *JobNews_End) Reset() {
 	*x = JobNews_End{}
-	mi := &file_tutti_wire_link_proto_msgTypes[33]
+	mi := &file_tutti_wire_link_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2814,7 +2877,7 @@ func (x *JobNews_End) String() string {
 func (*JobNews_End) ProtoMessage() {}
 
 func (x *JobNews_End) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[33]
+	mi := &file_tutti_wire_link_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2859,7 +2922,7 @@ type JobNews_Probe struct {
 
 func (x *JobNews_Probe) Reset() {
 	*x = JobNews_Probe{}
-	mi := &file_tutti_wire_link_proto_msgTypes[34]
+	mi := &file_tutti_wire_link_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2871,7 +2934,7 @@ func (x *JobNews_Probe) String() string {
 func (*JobNews_Probe) ProtoMessage() {}
 
 func (x *JobNews_Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[34]
+	mi := &file_tutti_wire_link_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3026,7 +3089,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04part\x18\x02 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x12\n" +
 	"\x04firm\x18\x03 \x01(\bR\x04firm\x12\x10\n" +
 	"\x03dry\x18\x04 \x01(\bR\x03dry\x12\x18\n" +
-	"\aprecise\x18\x05 \x01(\bR\apreciseJ\x04\b\x06\x10\a\"\xb6\x02\n" +
+	"\aprecise\x18\x05 \x01(\bR\apreciseJ\x04\b\x06\x10\a\"\xe2\x02\n" +
 	"\x05Quote\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x12\n" +
@@ -3042,7 +3105,11 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	" \x01(\bR\bsurveyed\x12\x18\n" +
 	"\arefused\x18\x14 \x01(\bR\arefused\x12\x16\n" +
 	"\x06likely\x18< \x01(\x03R\x06likely\x12\x16\n" +
-	"\x06latest\x18= \x01(\x03R\x06latest\"2\n" +
+	"\x06latest\x18= \x01(\x03R\x06latest\x12*\n" +
+	"\x06growth\x18> \x03(\v2\x12.tutti.wire.GrowthR\x06growth\"2\n" +
+	"\x06Growth\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x14\n" +
+	"\x05nodes\x18\x02 \x03(\x05R\x05nodes\"2\n" +
 	"\fAskEstimates\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04jobs\x18\x02 \x03(\x04R\x04jobs\"F\n" +
@@ -3142,7 +3209,7 @@ func file_tutti_wire_link_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_tutti_wire_link_proto_goTypes = []any{
 	(Phase)(0),            // 0: tutti.wire.Phase
 	(*ToChild)(nil),       // 1: tutti.wire.ToChild
@@ -3160,88 +3227,90 @@ var file_tutti_wire_link_proto_goTypes = []any{
 	(*JobNews)(nil),       // 13: tutti.wire.JobNews
 	(*Ask)(nil),           // 14: tutti.wire.Ask
 	(*Quote)(nil),         // 15: tutti.wire.Quote
-	(*AskEstimates)(nil),  // 16: tutti.wire.AskEstimates
-	(*Estimates)(nil),     // 17: tutti.wire.Estimates
-	(*Decline)(nil),       // 18: tutti.wire.Decline
-	(*Nudge)(nil),         // 19: tutti.wire.Nudge
-	(*Hold)(nil),          // 20: tutti.wire.Hold
-	(*Held)(nil),          // 21: tutti.wire.Held
-	(*Commit)(nil),        // 22: tutti.wire.Commit
-	(*Fallback)(nil),      // 23: tutti.wire.Fallback
-	(*Settle)(nil),        // 24: tutti.wire.Settle
-	(*Abort)(nil),         // 25: tutti.wire.Abort
-	(*Doubt)(nil),         // 26: tutti.wire.Doubt
-	(*Go)(nil),            // 27: tutti.wire.Go
-	(*Extend)(nil),        // 28: tutti.wire.Extend
-	(*SignalPart)(nil),    // 29: tutti.wire.SignalPart
-	(*Release)(nil),       // 30: tutti.wire.Release
-	(*Forget)(nil),        // 31: tutti.wire.Forget
-	(*Inventory)(nil),     // 32: tutti.wire.Inventory
-	(*Report)(nil),        // 33: tutti.wire.Report
-	(*JobNews_End)(nil),   // 34: tutti.wire.JobNews.End
-	(*JobNews_Probe)(nil), // 35: tutti.wire.JobNews.Probe
-	(*tuttiv1.Piece)(nil), // 36: tutti.v1.Piece
-	(*Task)(nil),          // 37: tutti.wire.Task
-	(*Meeting)(nil),       // 38: tutti.wire.Meeting
-	(*Signals)(nil),       // 39: tutti.wire.Signals
-	(Outcome)(0),          // 40: tutti.wire.Outcome
-	(*RunStatus)(nil),     // 41: tutti.wire.RunStatus
-	(tuttiv1.State)(0),    // 42: tutti.v1.State
+	(*Growth)(nil),        // 16: tutti.wire.Growth
+	(*AskEstimates)(nil),  // 17: tutti.wire.AskEstimates
+	(*Estimates)(nil),     // 18: tutti.wire.Estimates
+	(*Decline)(nil),       // 19: tutti.wire.Decline
+	(*Nudge)(nil),         // 20: tutti.wire.Nudge
+	(*Hold)(nil),          // 21: tutti.wire.Hold
+	(*Held)(nil),          // 22: tutti.wire.Held
+	(*Commit)(nil),        // 23: tutti.wire.Commit
+	(*Fallback)(nil),      // 24: tutti.wire.Fallback
+	(*Settle)(nil),        // 25: tutti.wire.Settle
+	(*Abort)(nil),         // 26: tutti.wire.Abort
+	(*Doubt)(nil),         // 27: tutti.wire.Doubt
+	(*Go)(nil),            // 28: tutti.wire.Go
+	(*Extend)(nil),        // 29: tutti.wire.Extend
+	(*SignalPart)(nil),    // 30: tutti.wire.SignalPart
+	(*Release)(nil),       // 31: tutti.wire.Release
+	(*Forget)(nil),        // 32: tutti.wire.Forget
+	(*Inventory)(nil),     // 33: tutti.wire.Inventory
+	(*Report)(nil),        // 34: tutti.wire.Report
+	(*JobNews_End)(nil),   // 35: tutti.wire.JobNews.End
+	(*JobNews_Probe)(nil), // 36: tutti.wire.JobNews.Probe
+	(*tuttiv1.Piece)(nil), // 37: tutti.v1.Piece
+	(*Task)(nil),          // 38: tutti.wire.Task
+	(*Meeting)(nil),       // 39: tutti.wire.Meeting
+	(*Signals)(nil),       // 40: tutti.wire.Signals
+	(Outcome)(0),          // 41: tutti.wire.Outcome
+	(*RunStatus)(nil),     // 42: tutti.wire.RunStatus
+	(tuttiv1.State)(0),    // 43: tutti.v1.State
 }
 var file_tutti_wire_link_proto_depIdxs = []int32{
 	5,  // 0: tutti.wire.ToChild.watch:type_name -> tutti.wire.Watch
 	14, // 1: tutti.wire.ToChild.ask:type_name -> tutti.wire.Ask
-	18, // 2: tutti.wire.ToChild.decline:type_name -> tutti.wire.Decline
-	20, // 3: tutti.wire.ToChild.hold:type_name -> tutti.wire.Hold
-	22, // 4: tutti.wire.ToChild.commit:type_name -> tutti.wire.Commit
-	25, // 5: tutti.wire.ToChild.abort:type_name -> tutti.wire.Abort
-	27, // 6: tutti.wire.ToChild.go:type_name -> tutti.wire.Go
-	28, // 7: tutti.wire.ToChild.extend:type_name -> tutti.wire.Extend
-	30, // 8: tutti.wire.ToChild.release:type_name -> tutti.wire.Release
-	31, // 9: tutti.wire.ToChild.forget:type_name -> tutti.wire.Forget
+	19, // 2: tutti.wire.ToChild.decline:type_name -> tutti.wire.Decline
+	21, // 3: tutti.wire.ToChild.hold:type_name -> tutti.wire.Hold
+	23, // 4: tutti.wire.ToChild.commit:type_name -> tutti.wire.Commit
+	26, // 5: tutti.wire.ToChild.abort:type_name -> tutti.wire.Abort
+	28, // 6: tutti.wire.ToChild.go:type_name -> tutti.wire.Go
+	29, // 7: tutti.wire.ToChild.extend:type_name -> tutti.wire.Extend
+	31, // 8: tutti.wire.ToChild.release:type_name -> tutti.wire.Release
+	32, // 9: tutti.wire.ToChild.forget:type_name -> tutti.wire.Forget
 	11, // 10: tutti.wire.ToChild.withdraw:type_name -> tutti.wire.Withdraw
-	26, // 11: tutti.wire.ToChild.doubt:type_name -> tutti.wire.Doubt
+	27, // 11: tutti.wire.ToChild.doubt:type_name -> tutti.wire.Doubt
 	12, // 12: tutti.wire.ToChild.rank:type_name -> tutti.wire.Rank
-	24, // 13: tutti.wire.ToChild.settle:type_name -> tutti.wire.Settle
+	25, // 13: tutti.wire.ToChild.settle:type_name -> tutti.wire.Settle
 	13, // 14: tutti.wire.ToChild.job_news:type_name -> tutti.wire.JobNews
 	9,  // 15: tutti.wire.ToChild.aims:type_name -> tutti.wire.Aims
 	6,  // 16: tutti.wire.ToChild.watched:type_name -> tutti.wire.Watched
-	16, // 17: tutti.wire.ToChild.ask_estimates:type_name -> tutti.wire.AskEstimates
-	29, // 18: tutti.wire.ToChild.signal:type_name -> tutti.wire.SignalPart
-	32, // 19: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
+	17, // 17: tutti.wire.ToChild.ask_estimates:type_name -> tutti.wire.AskEstimates
+	30, // 18: tutti.wire.ToChild.signal:type_name -> tutti.wire.SignalPart
+	33, // 19: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
 	15, // 20: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
-	19, // 21: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
-	21, // 22: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
-	33, // 23: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
+	20, // 21: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
+	22, // 22: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
+	34, // 23: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
 	13, // 24: tutti.wire.ToParent.job_news:type_name -> tutti.wire.JobNews
 	7,  // 25: tutti.wire.ToParent.survey:type_name -> tutti.wire.Survey
 	3,  // 26: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
-	17, // 27: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
-	36, // 28: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
+	18, // 27: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
+	37, // 28: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
 	4,  // 29: tutti.wire.Watch.part:type_name -> tutti.wire.Part
 	8,  // 30: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
 	10, // 31: tutti.wire.Aims.parts:type_name -> tutti.wire.Aim
-	34, // 32: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
-	35, // 33: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
+	35, // 32: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
+	36, // 33: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
 	4,  // 34: tutti.wire.Ask.part:type_name -> tutti.wire.Part
-	15, // 35: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
-	4,  // 36: tutti.wire.Hold.part:type_name -> tutti.wire.Part
-	37, // 37: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
-	23, // 38: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
-	37, // 39: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
-	38, // 40: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
-	39, // 41: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
-	40, // 42: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
-	23, // 43: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
-	33, // 44: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
-	0,  // 45: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
-	41, // 46: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
-	42, // 47: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	16, // 35: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
+	15, // 36: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
+	4,  // 37: tutti.wire.Hold.part:type_name -> tutti.wire.Part
+	38, // 38: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
+	24, // 39: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
+	38, // 40: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
+	39, // 41: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
+	40, // 42: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
+	41, // 43: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
+	24, // 44: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
+	34, // 45: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
+	0,  // 46: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
+	42, // 47: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
+	43, // 48: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_link_proto_init() }
@@ -3288,7 +3357,7 @@ func file_tutti_wire_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_link_proto_rawDesc), len(file_tutti_wire_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
