@@ -701,8 +701,12 @@ type WatchdogReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State *wire.ShareState       `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	// Pid and its start, in clock ticks, identify the watchdog and its session.
-	Pid           int32  `protobuf:"varint,2,opt,name=pid,proto3" json:"pid,omitempty"`
-	PidStart      uint64 `protobuf:"varint,3,opt,name=pid_start,json=pidStart,proto3" json:"pid_start,omitempty"`
+	Pid      int32  `protobuf:"varint,2,opt,name=pid,proto3" json:"pid,omitempty"`
+	PidStart uint64 `protobuf:"varint,3,opt,name=pid_start,json=pidStart,proto3" json:"pid_start,omitempty"`
+	// Latest and inbox are descriptors of the watchdog, or zero. They are files in memory, which
+	// need no room on the disk. One has its latest report, and the other what its agent could not save.
+	Latest        int32 `protobuf:"varint,4,opt,name=latest,proto3" json:"latest,omitempty"`
+	Inbox         int32 `protobuf:"varint,5,opt,name=inbox,proto3" json:"inbox,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -754,6 +758,20 @@ func (x *WatchdogReport) GetPid() int32 {
 func (x *WatchdogReport) GetPidStart() uint64 {
 	if x != nil {
 		return x.PidStart
+	}
+	return 0
+}
+
+func (x *WatchdogReport) GetLatest() int32 {
+	if x != nil {
+		return x.Latest
+	}
+	return 0
+}
+
+func (x *WatchdogReport) GetInbox() int32 {
+	if x != nil {
+		return x.Inbox
 	}
 	return 0
 }
@@ -827,11 +845,13 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x05links\x18\x05 \x01(\tR\x05links\x12!\n" +
 	"\fhas_endpoint\x18\x06 \x01(\bR\vhasEndpoint\x12\x16\n" +
 	"\x06cgroup\x18\n" +
-	" \x01(\tR\x06cgroup\"m\n" +
+	" \x01(\tR\x06cgroup\"\x9b\x01\n" +
 	"\x0eWatchdogReport\x12,\n" +
 	"\x05state\x18\x01 \x01(\v2\x16.tutti.wire.ShareStateR\x05state\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x05R\x03pid\x12\x1b\n" +
-	"\tpid_start\x18\x03 \x01(\x04R\bpidStartB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
+	"\tpid_start\x18\x03 \x01(\x04R\bpidStart\x12\x16\n" +
+	"\x06latest\x18\x04 \x01(\x05R\x06latest\x12\x14\n" +
+	"\x05inbox\x18\x05 \x01(\x05R\x05inboxB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
 
 var (
 	file_tutti_rows_fleet_proto_rawDescOnce sync.Once

@@ -567,6 +567,8 @@ type Setting struct {
 	Host string `protobuf:"bytes,6,opt,name=host,proto3" json:"host,omitempty"`
 	// Gpus is how many the first node has.
 	Gpus int32 `protobuf:"varint,50,opt,name=gpus,proto3" json:"gpus,omitempty"`
+	// NodeGpus has the count of each node, if they are not all alike.
+	NodeGpus []int32 `protobuf:"varint,51,rep,packed,name=node_gpus,json=nodeGpus,proto3" json:"node_gpus,omitempty"`
 	// BatchEnv is set by a pilot. It has what Slurm told its job, which the script is told too.
 	BatchEnv      []string `protobuf:"bytes,20,rep,name=batch_env,json=batchEnv,proto3" json:"batch_env,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -652,6 +654,13 @@ func (x *Setting) GetGpus() int32 {
 	return 0
 }
 
+func (x *Setting) GetNodeGpus() []int32 {
+	if x != nil {
+		return x.NodeGpus
+	}
+	return nil
+}
+
 func (x *Setting) GetBatchEnv() []string {
 	if x != nil {
 		return x.BatchEnv
@@ -735,7 +744,9 @@ type Roster struct {
 	// The first of the endpoints is empty, and stands for the script's own share.
 	Endpoints []*Endpoint `protobuf:"bytes,5,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
 	// Groups corrects those of the setting's meeting.
-	Groups        []*NodeList `protobuf:"bytes,50,rep,name=groups,proto3" json:"groups,omitempty"`
+	Groups []*NodeList `protobuf:"bytes,50,rep,name=groups,proto3" json:"groups,omitempty"`
+	// NodeGpus is as in the setting.
+	NodeGpus      []int32 `protobuf:"varint,51,rep,packed,name=node_gpus,json=nodeGpus,proto3" json:"node_gpus,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -808,6 +819,13 @@ func (x *Roster) GetEndpoints() []*Endpoint {
 func (x *Roster) GetGroups() []*NodeList {
 	if x != nil {
 		return x.Groups
+	}
+	return nil
+}
+
+func (x *Roster) GetNodeGpus() []int32 {
+	if x != nil {
+		return x.NodeGpus
 	}
 	return nil
 }
@@ -1598,7 +1616,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x06window\x18\x06 \x01(\v2\x12.tutti.wire.WindowR\x06window\x12\x14\n" +
 	"\x05lease\x18\a \x01(\x03R\x05lease\x12-\n" +
 	"\asetting\x18\b \x01(\v2\x13.tutti.wire.SettingR\asetting\x12\x14\n" +
-	"\x05fence\x18( \x01(\x03R\x05fence\"\xd7\x01\n" +
+	"\x05fence\x18( \x01(\x03R\x05fence\"\xf4\x01\n" +
 	"\aSetting\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x14\n" +
@@ -1607,18 +1625,20 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x04cpus\x18\x05 \x03(\x05R\x04cpus\x12\x12\n" +
 	"\x04host\x18\x06 \x01(\tR\x04host\x12\x12\n" +
 	"\x04gpus\x182 \x01(\x05R\x04gpus\x12\x1b\n" +
+	"\tnode_gpus\x183 \x03(\x05R\bnodeGpus\x12\x1b\n" +
 	"\tbatch_env\x18\x14 \x03(\tR\bbatchEnv\"P\n" +
 	"\bEndpoint\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
-	"\atrouble\x18\x03 \x01(\tR\atrouble\"\xc6\x01\n" +
+	"\atrouble\x18\x03 \x01(\tR\atrouble\"\xe3\x01\n" +
 	"\x06Roster\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
 	"\x04cpus\x18\x03 \x03(\x05R\x04cpus\x12\x1a\n" +
 	"\bendpoint\x18\x04 \x03(\x05R\bendpoint\x122\n" +
 	"\tendpoints\x18\x05 \x03(\v2\x14.tutti.wire.EndpointR\tendpoints\x12,\n" +
-	"\x06groups\x182 \x03(\v2\x14.tutti.wire.NodeListR\x06groups\"9\n" +
+	"\x06groups\x182 \x03(\v2\x14.tutti.wire.NodeListR\x06groups\x12\x1b\n" +
+	"\tnode_gpus\x183 \x03(\x05R\bnodeGpus\"9\n" +
 	"\vExtendShare\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x03R\x05lease\">\n" +

@@ -117,8 +117,10 @@ type Task struct {
 	// Warning is the script's, for the shares that stand by for it.
 	Warning *tuttiv1.Warning `protobuf:"bytes,70,opt,name=warning,proto3" json:"warning,omitempty"`
 	// Alternative is the piece's and where the job's, as in the API, if the job had a choice.
-	Alternative   int32  `protobuf:"varint,80,opt,name=alternative,proto3" json:"alternative,omitempty"`
-	Where         string `protobuf:"bytes,81,opt,name=where,proto3" json:"where,omitempty"`
+	Alternative int32  `protobuf:"varint,80,opt,name=alternative,proto3" json:"alternative,omitempty"`
+	Where       string `protobuf:"bytes,81,opt,name=where,proto3" json:"where,omitempty"`
+	// Limits has the limit of each piece of a hetjob.
+	Limits        []int64 `protobuf:"varint,90,rep,packed,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,13 +274,22 @@ func (x *Task) GetWhere() string {
 	return ""
 }
 
-// Signals is the latest of the signals that users have sent to one attempt. Each
+func (x *Task) GetLimits() []int64 {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+// Signals is the signals that users have sent to one attempt. Each
 // hop passes on the whole list, and a watchdog delivers those that are new to it.
 type Signals struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Count includes the earlier ones.
-	Count         uint32            `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
-	Latest        []*tuttiv1.Signal `protobuf:"bytes,2,rep,name=latest,proto3" json:"latest,omitempty"`
+	// Count is how many have been sent in all.
+	Count  uint32            `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	Latest []*tuttiv1.Signal `protobuf:"bytes,2,rep,name=latest,proto3" json:"latest,omitempty"`
+	// Earlier has those before the latest. An attempt from format 4 or earlier may lack its first ones.
+	Earlier       []*Signals_Streak `protobuf:"bytes,3,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,6 +334,13 @@ func (x *Signals) GetCount() uint32 {
 func (x *Signals) GetLatest() []*tuttiv1.Signal {
 	if x != nil {
 		return x.Latest
+	}
+	return nil
+}
+
+func (x *Signals) GetEarlier() []*Signals_Streak {
+	if x != nil {
+		return x.Earlier
 	}
 	return nil
 }
@@ -772,12 +790,65 @@ func (x *Silence) GetAwaited() bool {
 	return false
 }
 
+// Streak is one signal, sent so many times in a row.
+type Signals_Streak struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Signal        *tuttiv1.Signal        `protobuf:"bytes,1,opt,name=signal,proto3" json:"signal,omitempty"`
+	Times         uint32                 `protobuf:"varint,2,opt,name=times,proto3" json:"times,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Signals_Streak) Reset() {
+	*x = Signals_Streak{}
+	mi := &file_tutti_wire_run_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Signals_Streak) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Signals_Streak) ProtoMessage() {}
+
+func (x *Signals_Streak) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_run_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Signals_Streak.ProtoReflect.Descriptor instead.
+func (*Signals_Streak) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_run_proto_rawDescGZIP(), []int{1, 0}
+}
+
+func (x *Signals_Streak) GetSignal() *tuttiv1.Signal {
+	if x != nil {
+		return x.Signal
+	}
+	return nil
+}
+
+func (x *Signals_Streak) GetTimes() uint32 {
+	if x != nil {
+		return x.Times
+	}
+	return 0
+}
+
 var File_tutti_wire_run_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14tutti/wire/run.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xf5\x03\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\"\x8d\x04\n" +
 	"\x04Task\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x14\n" +
@@ -797,11 +868,16 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x03gid\x182 \x01(\rH\x00R\x03gid\x88\x01\x01\x12+\n" +
 	"\awarning\x18F \x01(\v2\x11.tutti.v1.WarningR\awarning\x12 \n" +
 	"\valternative\x18P \x01(\x05R\valternative\x12\x14\n" +
-	"\x05where\x18Q \x01(\tR\x05whereB\x06\n" +
-	"\x04_gid\"I\n" +
+	"\x05where\x18Q \x01(\tR\x05where\x12\x16\n" +
+	"\x06limits\x18Z \x03(\x03R\x06limitsB\x06\n" +
+	"\x04_gid\"\xc9\x01\n" +
 	"\aSignals\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12(\n" +
-	"\x06latest\x18\x02 \x03(\v2\x10.tutti.v1.SignalR\x06latest\"\x83\x01\n" +
+	"\x06latest\x18\x02 \x03(\v2\x10.tutti.v1.SignalR\x06latest\x124\n" +
+	"\aearlier\x18\x03 \x03(\v2\x1a.tutti.wire.Signals.StreakR\aearlier\x1aH\n" +
+	"\x06Streak\x12(\n" +
+	"\x06signal\x18\x01 \x01(\v2\x10.tutti.v1.SignalR\x06signal\x12\x14\n" +
+	"\x05times\x18\x02 \x01(\rR\x05times\"\x83\x01\n" +
 	"\aMeeting\x12\x14\n" +
 	"\x05leads\x18\x01 \x03(\tR\x05leads\x12\x1e\n" +
 	"\n" +
@@ -866,7 +942,7 @@ func file_tutti_wire_run_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_run_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_run_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_tutti_wire_run_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_tutti_wire_run_proto_goTypes = []any{
 	(Outcome)(0),            // 0: tutti.wire.Outcome
 	(*Task)(nil),            // 1: tutti.wire.Task
@@ -875,24 +951,27 @@ var file_tutti_wire_run_proto_goTypes = []any{
 	(*NodeList)(nil),        // 4: tutti.wire.NodeList
 	(*RunStatus)(nil),       // 5: tutti.wire.RunStatus
 	(*Silence)(nil),         // 6: tutti.wire.Silence
-	(*tuttiv1.Script)(nil),  // 7: tutti.v1.Script
-	(*tuttiv1.Array)(nil),   // 8: tutti.v1.Array
-	(*tuttiv1.Warning)(nil), // 9: tutti.v1.Warning
-	(*tuttiv1.Signal)(nil),  // 10: tutti.v1.Signal
+	(*Signals_Streak)(nil),  // 7: tutti.wire.Signals.Streak
+	(*tuttiv1.Script)(nil),  // 8: tutti.v1.Script
+	(*tuttiv1.Array)(nil),   // 9: tutti.v1.Array
+	(*tuttiv1.Warning)(nil), // 10: tutti.v1.Warning
+	(*tuttiv1.Signal)(nil),  // 11: tutti.v1.Signal
 }
 var file_tutti_wire_run_proto_depIdxs = []int32{
-	7,  // 0: tutti.wire.Task.script:type_name -> tutti.v1.Script
-	8,  // 1: tutti.wire.Task.array:type_name -> tutti.v1.Array
-	9,  // 2: tutti.wire.Task.warning:type_name -> tutti.v1.Warning
-	10, // 3: tutti.wire.Signals.latest:type_name -> tutti.v1.Signal
-	4,  // 4: tutti.wire.Meeting.groups:type_name -> tutti.wire.NodeList
-	0,  // 5: tutti.wire.RunStatus.outcome:type_name -> tutti.wire.Outcome
-	6,  // 6: tutti.wire.RunStatus.silence:type_name -> tutti.wire.Silence
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	8,  // 0: tutti.wire.Task.script:type_name -> tutti.v1.Script
+	9,  // 1: tutti.wire.Task.array:type_name -> tutti.v1.Array
+	10, // 2: tutti.wire.Task.warning:type_name -> tutti.v1.Warning
+	11, // 3: tutti.wire.Signals.latest:type_name -> tutti.v1.Signal
+	7,  // 4: tutti.wire.Signals.earlier:type_name -> tutti.wire.Signals.Streak
+	4,  // 5: tutti.wire.Meeting.groups:type_name -> tutti.wire.NodeList
+	0,  // 6: tutti.wire.RunStatus.outcome:type_name -> tutti.wire.Outcome
+	6,  // 7: tutti.wire.RunStatus.silence:type_name -> tutti.wire.Silence
+	11, // 8: tutti.wire.Signals.Streak.signal:type_name -> tutti.v1.Signal
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_run_proto_init() }
@@ -908,7 +987,7 @@ func file_tutti_wire_run_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_run_proto_rawDesc), len(file_tutti_wire_run_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

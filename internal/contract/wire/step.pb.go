@@ -68,7 +68,7 @@ func (x WireUp_Protocol) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use WireUp_Protocol.Descriptor instead.
 func (WireUp_Protocol) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{8, 0}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // Errand is the first message to an endpoint. Unless it is for tasks, a Reception
@@ -445,8 +445,91 @@ func (x *Grant) GetGpus() []int32 {
 	return nil
 }
 
+// Loss may follow a grant. It tells the watchdog that the caller's own supervisor was killed.
+type Loss struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Loss) Reset() {
+	*x = Loss{}
+	mi := &file_tutti_wire_step_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Loss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Loss) ProtoMessage() {}
+
+func (x *Loss) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_step_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Loss.ProtoReflect.Descriptor instead.
+func (*Loss) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{5}
+}
+
+// Devices is what a supervisor asks of its own watchdog, which answers with an empty one
+// once no other supervisor has any of them. It has them until the connection closes.
+type Devices struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Gpus          []*Devices_Gpu         `protobuf:"bytes,1,rep,name=gpus,proto3" json:"gpus,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Devices) Reset() {
+	*x = Devices{}
+	mi := &file_tutti_wire_step_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Devices) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Devices) ProtoMessage() {}
+
+func (x *Devices) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_step_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Devices.ProtoReflect.Descriptor instead.
+func (*Devices) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Devices) GetGpus() []*Devices_Gpu {
+	if x != nil {
+		return x.Gpus
+	}
+	return nil
+}
+
 // ToTasks goes to a supervisor. The first has the launch. The end of the
-// connection stops the tasks.
+// connection stops the tasks. An empty one asks for nothing.
 type ToTasks struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Body:
@@ -463,7 +546,7 @@ type ToTasks struct {
 
 func (x *ToTasks) Reset() {
 	*x = ToTasks{}
-	mi := &file_tutti_wire_step_proto_msgTypes[5]
+	mi := &file_tutti_wire_step_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +558,7 @@ func (x *ToTasks) String() string {
 func (*ToTasks) ProtoMessage() {}
 
 func (x *ToTasks) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[5]
+	mi := &file_tutti_wire_step_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +571,7 @@ func (x *ToTasks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToTasks.ProtoReflect.Descriptor instead.
 func (*ToTasks) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{5}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ToTasks) GetBody() isToTasks_Body {
@@ -596,14 +679,16 @@ type Launch struct {
 	// World is unset if the tasks are offered no PMI.
 	World *World `protobuf:"bytes,10,opt,name=world,proto3" json:"world,omitempty"`
 	// Crowded says that the tasks are mpirun's daemons, and that their nodes share hosts.
-	Crowded       bool `protobuf:"varint,11,opt,name=crowded,proto3" json:"crowded,omitempty"`
+	Crowded bool `protobuf:"varint,11,opt,name=crowded,proto3" json:"crowded,omitempty"`
+	// Devices are the GPUs that the tasks have to themselves.
+	Devices       *Devices `protobuf:"bytes,12,opt,name=devices,proto3" json:"devices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Launch) Reset() {
 	*x = Launch{}
-	mi := &file_tutti_wire_step_proto_msgTypes[6]
+	mi := &file_tutti_wire_step_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +700,7 @@ func (x *Launch) String() string {
 func (*Launch) ProtoMessage() {}
 
 func (x *Launch) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[6]
+	mi := &file_tutti_wire_step_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +713,7 @@ func (x *Launch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Launch.ProtoReflect.Descriptor instead.
 func (*Launch) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{6}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Launch) GetTasks() []*Launch_Member {
@@ -701,6 +786,13 @@ func (x *Launch) GetCrowded() bool {
 	return false
 }
 
+func (x *Launch) GetDevices() *Devices {
+	if x != nil {
+		return x.Devices
+	}
+	return nil
+}
+
 // World is all of a step's tasks, as an MPI library sees them.
 type World struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -717,7 +809,7 @@ type World struct {
 
 func (x *World) Reset() {
 	*x = World{}
-	mi := &file_tutti_wire_step_proto_msgTypes[7]
+	mi := &file_tutti_wire_step_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +821,7 @@ func (x *World) String() string {
 func (*World) ProtoMessage() {}
 
 func (x *World) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[7]
+	mi := &file_tutti_wire_step_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +834,7 @@ func (x *World) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use World.ProtoReflect.Descriptor instead.
 func (*World) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{7}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *World) GetKey() string {
@@ -794,7 +886,7 @@ type WireUp struct {
 
 func (x *WireUp) Reset() {
 	*x = WireUp{}
-	mi := &file_tutti_wire_step_proto_msgTypes[8]
+	mi := &file_tutti_wire_step_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +898,7 @@ func (x *WireUp) String() string {
 func (*WireUp) ProtoMessage() {}
 
 func (x *WireUp) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[8]
+	mi := &file_tutti_wire_step_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +911,7 @@ func (x *WireUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WireUp.ProtoReflect.Descriptor instead.
 func (*WireUp) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{8}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WireUp) GetRank() int32 {
@@ -946,7 +1038,7 @@ type PmixOrder struct {
 
 func (x *PmixOrder) Reset() {
 	*x = PmixOrder{}
-	mi := &file_tutti_wire_step_proto_msgTypes[9]
+	mi := &file_tutti_wire_step_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1050,7 @@ func (x *PmixOrder) String() string {
 func (*PmixOrder) ProtoMessage() {}
 
 func (x *PmixOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[9]
+	mi := &file_tutti_wire_step_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1063,7 @@ func (x *PmixOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PmixOrder.ProtoReflect.Descriptor instead.
 func (*PmixOrder) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{9}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PmixOrder) GetWorld() *World {
@@ -1008,14 +1100,16 @@ type PmixReady struct {
 	Trouble string                 `protobuf:"bytes,1,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	Port    int32                  `protobuf:"varint,2,opt,name=port,proto3" json:"port,omitempty"`
 	// Signature, if set, is the key that TCP must sign each packet with.
-	Signature     string `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	Signature string `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Socket, if set, is the path at which it listens in place of the port.
+	Socket        string `protobuf:"bytes,4,opt,name=socket,proto3" json:"socket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PmixReady) Reset() {
 	*x = PmixReady{}
-	mi := &file_tutti_wire_step_proto_msgTypes[10]
+	mi := &file_tutti_wire_step_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1121,7 @@ func (x *PmixReady) String() string {
 func (*PmixReady) ProtoMessage() {}
 
 func (x *PmixReady) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[10]
+	mi := &file_tutti_wire_step_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1134,7 @@ func (x *PmixReady) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PmixReady.ProtoReflect.Descriptor instead.
 func (*PmixReady) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{10}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PmixReady) GetTrouble() string {
@@ -1060,6 +1154,13 @@ func (x *PmixReady) GetPort() int32 {
 func (x *PmixReady) GetSignature() string {
 	if x != nil {
 		return x.Signature
+	}
+	return ""
+}
+
+func (x *PmixReady) GetSocket() string {
+	if x != nil {
+		return x.Socket
 	}
 	return ""
 }
@@ -1084,7 +1185,7 @@ type FromTasks struct {
 
 func (x *FromTasks) Reset() {
 	*x = FromTasks{}
-	mi := &file_tutti_wire_step_proto_msgTypes[11]
+	mi := &file_tutti_wire_step_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1197,7 @@ func (x *FromTasks) String() string {
 func (*FromTasks) ProtoMessage() {}
 
 func (x *FromTasks) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[11]
+	mi := &file_tutti_wire_step_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1210,7 @@ func (x *FromTasks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromTasks.ProtoReflect.Descriptor instead.
 func (*FromTasks) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{11}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FromTasks) GetRank() int32 {
@@ -1238,6 +1339,59 @@ func (*FromTasks_Refusal) isFromTasks_Body() {}
 
 func (*FromTasks_WireUp) isFromTasks_Body() {}
 
+// Gpu is one device, on the node at a position in the roster.
+type Devices_Gpu struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          int32                  `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Number        int32                  `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Devices_Gpu) Reset() {
+	*x = Devices_Gpu{}
+	mi := &file_tutti_wire_step_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Devices_Gpu) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Devices_Gpu) ProtoMessage() {}
+
+func (x *Devices_Gpu) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_step_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Devices_Gpu.ProtoReflect.Descriptor instead.
+func (*Devices_Gpu) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{6, 0}
+}
+
+func (x *Devices_Gpu) GetNode() int32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *Devices_Gpu) GetNumber() int32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 // Member is one task.
 type Launch_Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1250,7 +1404,7 @@ type Launch_Member struct {
 
 func (x *Launch_Member) Reset() {
 	*x = Launch_Member{}
-	mi := &file_tutti_wire_step_proto_msgTypes[12]
+	mi := &file_tutti_wire_step_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1416,7 @@ func (x *Launch_Member) String() string {
 func (*Launch_Member) ProtoMessage() {}
 
 func (x *Launch_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[12]
+	mi := &file_tutti_wire_step_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1429,7 @@ func (x *Launch_Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Launch_Member.ProtoReflect.Descriptor instead.
 func (*Launch_Member) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{6, 0}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *Launch_Member) GetRank() int32 {
@@ -1310,7 +1464,7 @@ type WireUp_Abort struct {
 
 func (x *WireUp_Abort) Reset() {
 	*x = WireUp_Abort{}
-	mi := &file_tutti_wire_step_proto_msgTypes[14]
+	mi := &file_tutti_wire_step_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1476,7 @@ func (x *WireUp_Abort) String() string {
 func (*WireUp_Abort) ProtoMessage() {}
 
 func (x *WireUp_Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[14]
+	mi := &file_tutti_wire_step_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1489,7 @@ func (x *WireUp_Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WireUp_Abort.ProtoReflect.Descriptor instead.
 func (*WireUp_Abort) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{8, 0}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *WireUp_Abort) GetCode() int32 {
@@ -1367,7 +1521,7 @@ type WireUp_Barrier struct {
 
 func (x *WireUp_Barrier) Reset() {
 	*x = WireUp_Barrier{}
-	mi := &file_tutti_wire_step_proto_msgTypes[15]
+	mi := &file_tutti_wire_step_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1533,7 @@ func (x *WireUp_Barrier) String() string {
 func (*WireUp_Barrier) ProtoMessage() {}
 
 func (x *WireUp_Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[15]
+	mi := &file_tutti_wire_step_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1546,7 @@ func (x *WireUp_Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WireUp_Barrier.ProtoReflect.Descriptor instead.
 func (*WireUp_Barrier) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{8, 1}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{10, 1}
 }
 
 func (x *WireUp_Barrier) GetRanks() []int32 {
@@ -1429,7 +1583,7 @@ type WireUp_Fetch struct {
 
 func (x *WireUp_Fetch) Reset() {
 	*x = WireUp_Fetch{}
-	mi := &file_tutti_wire_step_proto_msgTypes[16]
+	mi := &file_tutti_wire_step_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1595,7 @@ func (x *WireUp_Fetch) String() string {
 func (*WireUp_Fetch) ProtoMessage() {}
 
 func (x *WireUp_Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[16]
+	mi := &file_tutti_wire_step_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1608,7 @@ func (x *WireUp_Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WireUp_Fetch.ProtoReflect.Descriptor instead.
 func (*WireUp_Fetch) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{8, 2}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{10, 2}
 }
 
 func (x *WireUp_Fetch) GetOwner() int32 {
@@ -1516,14 +1670,20 @@ const file_tutti_wire_step_proto_rawDesc = "" +
 	"\x05Grant\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x05R\x04step\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\x05R\x05nodes\x12\x12\n" +
-	"\x04gpus\x18\x03 \x03(\x05R\x04gpus\"\xb6\x01\n" +
+	"\x04gpus\x18\x03 \x03(\x05R\x04gpus\"\x06\n" +
+	"\x04Loss\"i\n" +
+	"\aDevices\x12+\n" +
+	"\x04gpus\x18\x01 \x03(\v2\x17.tutti.wire.Devices.GpuR\x04gpus\x1a1\n" +
+	"\x03Gpu\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\x05R\x04node\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x05R\x06number\"\xb6\x01\n" +
 	"\aToTasks\x12,\n" +
 	"\x06launch\x18\x01 \x01(\v2\x12.tutti.wire.LaunchH\x00R\x06launch\x12\x16\n" +
 	"\x05input\x18\x02 \x01(\fH\x00R\x05input\x12\x18\n" +
 	"\x06signal\x18\x03 \x01(\x05H\x00R\x06signal\x12\x14\n" +
 	"\x04stop\x18\x04 \x01(\bH\x00R\x04stop\x12-\n" +
 	"\awire_up\x18\x05 \x01(\v2\x12.tutti.wire.WireUpH\x00R\x06wireUpB\x06\n" +
-	"\x04body\"\xc8\x03\n" +
+	"\x04body\"\xf7\x03\n" +
 	"\x06Launch\x12/\n" +
 	"\x05tasks\x18\x01 \x03(\v2\x19.tutti.wire.Launch.MemberR\x05tasks\x12\x12\n" +
 	"\x04args\x18\x02 \x01(\fR\x04args\x12\x10\n" +
@@ -1537,7 +1697,8 @@ const file_tutti_wire_step_proto_rawDesc = "" +
 	"\x04path\x18\t \x01(\fR\x04path\x12'\n" +
 	"\x05world\x18\n" +
 	" \x01(\v2\x11.tutti.wire.WorldR\x05world\x12\x18\n" +
-	"\acrowded\x18\v \x01(\bR\acrowded\x1aO\n" +
+	"\acrowded\x18\v \x01(\bR\acrowded\x12-\n" +
+	"\adevices\x18\f \x01(\v2\x13.tutti.wire.DevicesR\adevices\x1aO\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\x05R\x04rank\x12\x10\n" +
 	"\x03env\x18\x02 \x03(\tR\x03env\x12\x1f\n" +
@@ -1580,11 +1741,12 @@ const file_tutti_wire_step_proto_rawDesc = "" +
 	"\x05world\x18\x01 \x01(\v2\x11.tutti.wire.WorldR\x05world\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\x05R\x04node\x12\x18\n" +
 	"\alibrary\x18\x03 \x01(\tR\alibrary\x12\x16\n" +
-	"\x06folder\x18\x04 \x01(\tR\x06folder\"W\n" +
+	"\x06folder\x18\x04 \x01(\tR\x06folder\"o\n" +
 	"\tPmixReady\x12\x18\n" +
 	"\atrouble\x18\x01 \x01(\tR\atrouble\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\x05R\x04port\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\tR\tsignature\"\xfc\x01\n" +
+	"\tsignature\x18\x03 \x01(\tR\tsignature\x12\x16\n" +
+	"\x06socket\x18\x04 \x01(\tR\x06socket\"\xfc\x01\n" +
 	"\tFromTasks\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\x05R\x04rank\x12\x18\n" +
 	"\x06output\x18\x02 \x01(\fH\x00R\x06output\x12\x16\n" +
@@ -1610,7 +1772,7 @@ func file_tutti_wire_step_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_step_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_step_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_tutti_wire_step_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_tutti_wire_step_proto_goTypes = []any{
 	(WireUp_Protocol)(0),   // 0: tutti.wire.WireUp.Protocol
 	(*Errand)(nil),         // 1: tutti.wire.Errand
@@ -1618,43 +1780,48 @@ var file_tutti_wire_step_proto_goTypes = []any{
 	(*Layout)(nil),         // 3: tutti.wire.Layout
 	(*Claim)(nil),          // 4: tutti.wire.Claim
 	(*Grant)(nil),          // 5: tutti.wire.Grant
-	(*ToTasks)(nil),        // 6: tutti.wire.ToTasks
-	(*Launch)(nil),         // 7: tutti.wire.Launch
-	(*World)(nil),          // 8: tutti.wire.World
-	(*WireUp)(nil),         // 9: tutti.wire.WireUp
-	(*PmixOrder)(nil),      // 10: tutti.wire.PmixOrder
-	(*PmixReady)(nil),      // 11: tutti.wire.PmixReady
-	(*FromTasks)(nil),      // 12: tutti.wire.FromTasks
-	(*Launch_Member)(nil),  // 13: tutti.wire.Launch.Member
-	nil,                    // 14: tutti.wire.Launch.LimitsEntry
-	(*WireUp_Abort)(nil),   // 15: tutti.wire.WireUp.Abort
-	(*WireUp_Barrier)(nil), // 16: tutti.wire.WireUp.Barrier
-	(*WireUp_Fetch)(nil),   // 17: tutti.wire.WireUp.Fetch
-	(*Endpoint)(nil),       // 18: tutti.wire.Endpoint
-	(*StartShare)(nil),     // 19: tutti.wire.StartShare
-	(*Roster)(nil),         // 20: tutti.wire.Roster
+	(*Loss)(nil),           // 6: tutti.wire.Loss
+	(*Devices)(nil),        // 7: tutti.wire.Devices
+	(*ToTasks)(nil),        // 8: tutti.wire.ToTasks
+	(*Launch)(nil),         // 9: tutti.wire.Launch
+	(*World)(nil),          // 10: tutti.wire.World
+	(*WireUp)(nil),         // 11: tutti.wire.WireUp
+	(*PmixOrder)(nil),      // 12: tutti.wire.PmixOrder
+	(*PmixReady)(nil),      // 13: tutti.wire.PmixReady
+	(*FromTasks)(nil),      // 14: tutti.wire.FromTasks
+	(*Devices_Gpu)(nil),    // 15: tutti.wire.Devices.Gpu
+	(*Launch_Member)(nil),  // 16: tutti.wire.Launch.Member
+	nil,                    // 17: tutti.wire.Launch.LimitsEntry
+	(*WireUp_Abort)(nil),   // 18: tutti.wire.WireUp.Abort
+	(*WireUp_Barrier)(nil), // 19: tutti.wire.WireUp.Barrier
+	(*WireUp_Fetch)(nil),   // 20: tutti.wire.WireUp.Fetch
+	(*Endpoint)(nil),       // 21: tutti.wire.Endpoint
+	(*StartShare)(nil),     // 22: tutti.wire.StartShare
+	(*Roster)(nil),         // 23: tutti.wire.Roster
 }
 var file_tutti_wire_step_proto_depIdxs = []int32{
-	18, // 0: tutti.wire.Errand.onward:type_name -> tutti.wire.Endpoint
-	19, // 1: tutti.wire.Layout.order:type_name -> tutti.wire.StartShare
-	20, // 2: tutti.wire.Layout.roster:type_name -> tutti.wire.Roster
-	7,  // 3: tutti.wire.ToTasks.launch:type_name -> tutti.wire.Launch
-	9,  // 4: tutti.wire.ToTasks.wire_up:type_name -> tutti.wire.WireUp
-	13, // 5: tutti.wire.Launch.tasks:type_name -> tutti.wire.Launch.Member
-	14, // 6: tutti.wire.Launch.limits:type_name -> tutti.wire.Launch.LimitsEntry
-	8,  // 7: tutti.wire.Launch.world:type_name -> tutti.wire.World
-	0,  // 8: tutti.wire.WireUp.joined:type_name -> tutti.wire.WireUp.Protocol
-	15, // 9: tutti.wire.WireUp.abort:type_name -> tutti.wire.WireUp.Abort
-	16, // 10: tutti.wire.WireUp.barrier:type_name -> tutti.wire.WireUp.Barrier
-	17, // 11: tutti.wire.WireUp.fetch:type_name -> tutti.wire.WireUp.Fetch
-	17, // 12: tutti.wire.WireUp.answer:type_name -> tutti.wire.WireUp.Fetch
-	8,  // 13: tutti.wire.PmixOrder.world:type_name -> tutti.wire.World
-	9,  // 14: tutti.wire.FromTasks.wire_up:type_name -> tutti.wire.WireUp
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	21, // 0: tutti.wire.Errand.onward:type_name -> tutti.wire.Endpoint
+	22, // 1: tutti.wire.Layout.order:type_name -> tutti.wire.StartShare
+	23, // 2: tutti.wire.Layout.roster:type_name -> tutti.wire.Roster
+	15, // 3: tutti.wire.Devices.gpus:type_name -> tutti.wire.Devices.Gpu
+	9,  // 4: tutti.wire.ToTasks.launch:type_name -> tutti.wire.Launch
+	11, // 5: tutti.wire.ToTasks.wire_up:type_name -> tutti.wire.WireUp
+	16, // 6: tutti.wire.Launch.tasks:type_name -> tutti.wire.Launch.Member
+	17, // 7: tutti.wire.Launch.limits:type_name -> tutti.wire.Launch.LimitsEntry
+	10, // 8: tutti.wire.Launch.world:type_name -> tutti.wire.World
+	7,  // 9: tutti.wire.Launch.devices:type_name -> tutti.wire.Devices
+	0,  // 10: tutti.wire.WireUp.joined:type_name -> tutti.wire.WireUp.Protocol
+	18, // 11: tutti.wire.WireUp.abort:type_name -> tutti.wire.WireUp.Abort
+	19, // 12: tutti.wire.WireUp.barrier:type_name -> tutti.wire.WireUp.Barrier
+	20, // 13: tutti.wire.WireUp.fetch:type_name -> tutti.wire.WireUp.Fetch
+	20, // 14: tutti.wire.WireUp.answer:type_name -> tutti.wire.WireUp.Fetch
+	10, // 15: tutti.wire.PmixOrder.world:type_name -> tutti.wire.World
+	11, // 16: tutti.wire.FromTasks.wire_up:type_name -> tutti.wire.WireUp
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_step_proto_init() }
@@ -1668,14 +1835,14 @@ func file_tutti_wire_step_proto_init() {
 		(*Errand_Allocator)(nil),
 		(*Errand_Onward)(nil),
 	}
-	file_tutti_wire_step_proto_msgTypes[5].OneofWrappers = []any{
+	file_tutti_wire_step_proto_msgTypes[7].OneofWrappers = []any{
 		(*ToTasks_Launch)(nil),
 		(*ToTasks_Input)(nil),
 		(*ToTasks_Signal)(nil),
 		(*ToTasks_Stop)(nil),
 		(*ToTasks_WireUp)(nil),
 	}
-	file_tutti_wire_step_proto_msgTypes[8].OneofWrappers = []any{
+	file_tutti_wire_step_proto_msgTypes[10].OneofWrappers = []any{
 		(*WireUp_Joined)(nil),
 		(*WireUp_Left)(nil),
 		(*WireUp_Abort_)(nil),
@@ -1683,7 +1850,7 @@ func file_tutti_wire_step_proto_init() {
 		(*WireUp_Fetch_)(nil),
 		(*WireUp_Answer)(nil),
 	}
-	file_tutti_wire_step_proto_msgTypes[11].OneofWrappers = []any{
+	file_tutti_wire_step_proto_msgTypes[13].OneofWrappers = []any{
 		(*FromTasks_Output)(nil),
 		(*FromTasks_Error)(nil),
 		(*FromTasks_ExitCode)(nil),
@@ -1698,7 +1865,7 @@ func file_tutti_wire_step_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_step_proto_rawDesc), len(file_tutti_wire_step_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
