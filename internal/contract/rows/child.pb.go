@@ -85,7 +85,7 @@ func (x ChildHold_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChildHold_Phase.Descriptor instead.
 func (ChildHold_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{5, 0}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // ChildState is a child's single row of counters.
@@ -178,6 +178,68 @@ func (x *ChildState) GetLots() []*ChildLot {
 	return nil
 }
 
+// ChildLateEnd is an attempt that was put down as lost, and had come to its own end.
+type ChildLateEnd struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Attempt uint32                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// FalseStarts is the job's count as the attempt began.
+	FalseStarts   uint32          `protobuf:"varint,2,opt,name=false_starts,json=falseStarts,proto3" json:"false_starts,omitempty"`
+	Run           *wire.RunStatus `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChildLateEnd) Reset() {
+	*x = ChildLateEnd{}
+	mi := &file_tutti_rows_child_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChildLateEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChildLateEnd) ProtoMessage() {}
+
+func (x *ChildLateEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_child_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChildLateEnd.ProtoReflect.Descriptor instead.
+func (*ChildLateEnd) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ChildLateEnd) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *ChildLateEnd) GetFalseStarts() uint32 {
+	if x != nil {
+		return x.FalseStarts
+	}
+	return 0
+}
+
+func (x *ChildLateEnd) GetRun() *wire.RunStatus {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
 // ChildLot is the nodes of one class that are in the same maintenance windows.
 type ChildLot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -190,7 +252,7 @@ type ChildLot struct {
 
 func (x *ChildLot) Reset() {
 	*x = ChildLot{}
-	mi := &file_tutti_rows_child_proto_msgTypes[1]
+	mi := &file_tutti_rows_child_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -202,7 +264,7 @@ func (x *ChildLot) String() string {
 func (*ChildLot) ProtoMessage() {}
 
 func (x *ChildLot) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[1]
+	mi := &file_tutti_rows_child_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -215,7 +277,7 @@ func (x *ChildLot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildLot.ProtoReflect.Descriptor instead.
 func (*ChildLot) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{1}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ChildLot) GetClass() int32 {
@@ -246,7 +308,7 @@ type ChildAbsences struct {
 
 func (x *ChildAbsences) Reset() {
 	*x = ChildAbsences{}
-	mi := &file_tutti_rows_child_proto_msgTypes[2]
+	mi := &file_tutti_rows_child_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -258,7 +320,7 @@ func (x *ChildAbsences) String() string {
 func (*ChildAbsences) ProtoMessage() {}
 
 func (x *ChildAbsences) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[2]
+	mi := &file_tutti_rows_child_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -271,7 +333,7 @@ func (x *ChildAbsences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildAbsences.ProtoReflect.Descriptor instead.
 func (*ChildAbsences) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{2}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ChildAbsences) GetUp() []int32 {
@@ -322,14 +384,17 @@ type ChildJob struct {
 	// Fence is set while its latest attempt, which was given up, may still be running.
 	Fence int64 `protobuf:"varint,40,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Unheard then names the nodes.
-	Unheard       string `protobuf:"bytes,41,opt,name=unheard,proto3" json:"unheard,omitempty"`
+	Unheard string `protobuf:"bytes,41,opt,name=unheard,proto3" json:"unheard,omitempty"`
+	// Late is the end of an earlier attempt, which was heard of while this one was being started.
+	// It ends the job if this one turns out to be a false start.
+	Late          *ChildLateEnd `protobuf:"bytes,90,opt,name=late,proto3" json:"late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChildJob) Reset() {
 	*x = ChildJob{}
-	mi := &file_tutti_rows_child_proto_msgTypes[3]
+	mi := &file_tutti_rows_child_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +406,7 @@ func (x *ChildJob) String() string {
 func (*ChildJob) ProtoMessage() {}
 
 func (x *ChildJob) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[3]
+	mi := &file_tutti_rows_child_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +419,7 @@ func (x *ChildJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildJob.ProtoReflect.Descriptor instead.
 func (*ChildJob) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{3}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ChildJob) GetId() uint64 {
@@ -476,6 +541,13 @@ func (x *ChildJob) GetUnheard() string {
 	return ""
 }
 
+func (x *ChildJob) GetLate() *ChildLateEnd {
+	if x != nil {
+		return x.Late
+	}
+	return nil
+}
+
 // ChildUsage is one user's past usage under one account.
 type ChildUsage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -489,7 +561,7 @@ type ChildUsage struct {
 
 func (x *ChildUsage) Reset() {
 	*x = ChildUsage{}
-	mi := &file_tutti_rows_child_proto_msgTypes[4]
+	mi := &file_tutti_rows_child_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +573,7 @@ func (x *ChildUsage) String() string {
 func (*ChildUsage) ProtoMessage() {}
 
 func (x *ChildUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[4]
+	mi := &file_tutti_rows_child_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +586,7 @@ func (x *ChildUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildUsage.ProtoReflect.Descriptor instead.
 func (*ChildUsage) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{4}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ChildUsage) GetAccount() string {
@@ -571,7 +643,7 @@ type ChildHold struct {
 
 func (x *ChildHold) Reset() {
 	*x = ChildHold{}
-	mi := &file_tutti_rows_child_proto_msgTypes[5]
+	mi := &file_tutti_rows_child_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +655,7 @@ func (x *ChildHold) String() string {
 func (*ChildHold) ProtoMessage() {}
 
 func (x *ChildHold) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[5]
+	mi := &file_tutti_rows_child_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +668,7 @@ func (x *ChildHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildHold.ProtoReflect.Descriptor instead.
 func (*ChildHold) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{5}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ChildHold) GetPart() *wire.Part {
@@ -709,7 +781,7 @@ type ChildAbsences_Peak struct {
 
 func (x *ChildAbsences_Peak) Reset() {
 	*x = ChildAbsences_Peak{}
-	mi := &file_tutti_rows_child_proto_msgTypes[6]
+	mi := &file_tutti_rows_child_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +793,7 @@ func (x *ChildAbsences_Peak) String() string {
 func (*ChildAbsences_Peak) ProtoMessage() {}
 
 func (x *ChildAbsences_Peak) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[6]
+	mi := &file_tutti_rows_child_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +806,7 @@ func (x *ChildAbsences_Peak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildAbsences_Peak.ProtoReflect.Descriptor instead.
 func (*ChildAbsences_Peak) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{2, 0}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{3, 0}
 }
 
 func (x *ChildAbsences_Peak) GetClass() int32 {
@@ -772,7 +844,7 @@ type ChildHold_Claim struct {
 
 func (x *ChildHold_Claim) Reset() {
 	*x = ChildHold_Claim{}
-	mi := &file_tutti_rows_child_proto_msgTypes[7]
+	mi := &file_tutti_rows_child_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +856,7 @@ func (x *ChildHold_Claim) String() string {
 func (*ChildHold_Claim) ProtoMessage() {}
 
 func (x *ChildHold_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[7]
+	mi := &file_tutti_rows_child_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +869,7 @@ func (x *ChildHold_Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildHold_Claim.ProtoReflect.Descriptor instead.
 func (*ChildHold_Claim) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{5, 0}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *ChildHold_Claim) GetRevision() uint32 {
@@ -842,7 +914,11 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"parts_wait\x18\x03 \x01(\bR\tpartsWait\x125\n" +
 	"\babsences\x18\x04 \x01(\v2\x19.tutti.rows.ChildAbsencesR\babsences\x12\x18\n" +
 	"\alayouts\x18Z \x01(\x05R\alayouts\x12(\n" +
-	"\x04lots\x18[ \x03(\v2\x14.tutti.rows.ChildLotR\x04lots\":\n" +
+	"\x04lots\x18[ \x03(\v2\x14.tutti.rows.ChildLotR\x04lots\"t\n" +
+	"\fChildLateEnd\x12\x18\n" +
+	"\aattempt\x18\x01 \x01(\rR\aattempt\x12!\n" +
+	"\ffalse_starts\x18\x02 \x01(\rR\vfalseStarts\x12'\n" +
+	"\x03run\x18\x03 \x01(\v2\x15.tutti.wire.RunStatusR\x03run\":\n" +
 	"\bChildLot\x12\x14\n" +
 	"\x05class\x18\x01 \x01(\x05R\x05class\x12\x18\n" +
 	"\awindows\x18\x02 \x01(\x04R\awindows\"\xb5\x01\n" +
@@ -853,7 +929,7 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\x04Peak\x12\x14\n" +
 	"\x05class\x18\x01 \x01(\x05R\x05class\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\x12\x14\n" +
-	"\x05until\x18\x03 \x01(\x03R\x05until\"\x95\x04\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\"\xc3\x04\n" +
 	"\bChildJob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1d\n" +
@@ -873,7 +949,8 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\ffalse_starts\x18\x1f \x01(\rR\vfalseStarts\x12\x1a\n" +
 	"\brestored\x18  \x01(\bR\brestored\x12\x14\n" +
 	"\x05fence\x18( \x01(\x03R\x05fence\x12\x18\n" +
-	"\aunheard\x18) \x01(\tR\aunheard\"m\n" +
+	"\aunheard\x18) \x01(\tR\aunheard\x12,\n" +
+	"\x04late\x18Z \x01(\v2\x18.tutti.rows.ChildLateEndR\x04late\"m\n" +
 	"\n" +
 	"ChildUsage\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x12\n" +
@@ -922,45 +999,48 @@ func file_tutti_rows_child_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_rows_child_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_rows_child_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_tutti_rows_child_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_tutti_rows_child_proto_goTypes = []any{
 	(ChildHold_Phase)(0),       // 0: tutti.rows.ChildHold.Phase
 	(*ChildState)(nil),         // 1: tutti.rows.ChildState
-	(*ChildLot)(nil),           // 2: tutti.rows.ChildLot
-	(*ChildAbsences)(nil),      // 3: tutti.rows.ChildAbsences
-	(*ChildJob)(nil),           // 4: tutti.rows.ChildJob
-	(*ChildUsage)(nil),         // 5: tutti.rows.ChildUsage
-	(*ChildHold)(nil),          // 6: tutti.rows.ChildHold
-	(*ChildAbsences_Peak)(nil), // 7: tutti.rows.ChildAbsences.Peak
-	(*ChildHold_Claim)(nil),    // 8: tutti.rows.ChildHold.Claim
-	(*tuttiv1.JobSpec)(nil),    // 9: tutti.v1.JobSpec
-	(tuttiv1.State)(0),         // 10: tutti.v1.State
-	(*wire.RunStatus)(nil),     // 11: tutti.wire.RunStatus
-	(*tuttiv1.Event)(nil),      // 12: tutti.v1.Event
-	(*Ticket)(nil),             // 13: tutti.rows.Ticket
-	(*wire.Part)(nil),          // 14: tutti.wire.Part
-	(*wire.Task)(nil),          // 15: tutti.wire.Task
+	(*ChildLateEnd)(nil),       // 2: tutti.rows.ChildLateEnd
+	(*ChildLot)(nil),           // 3: tutti.rows.ChildLot
+	(*ChildAbsences)(nil),      // 4: tutti.rows.ChildAbsences
+	(*ChildJob)(nil),           // 5: tutti.rows.ChildJob
+	(*ChildUsage)(nil),         // 6: tutti.rows.ChildUsage
+	(*ChildHold)(nil),          // 7: tutti.rows.ChildHold
+	(*ChildAbsences_Peak)(nil), // 8: tutti.rows.ChildAbsences.Peak
+	(*ChildHold_Claim)(nil),    // 9: tutti.rows.ChildHold.Claim
+	(*wire.RunStatus)(nil),     // 10: tutti.wire.RunStatus
+	(*tuttiv1.JobSpec)(nil),    // 11: tutti.v1.JobSpec
+	(tuttiv1.State)(0),         // 12: tutti.v1.State
+	(*tuttiv1.Event)(nil),      // 13: tutti.v1.Event
+	(*Ticket)(nil),             // 14: tutti.rows.Ticket
+	(*wire.Part)(nil),          // 15: tutti.wire.Part
+	(*wire.Task)(nil),          // 16: tutti.wire.Task
 }
 var file_tutti_rows_child_proto_depIdxs = []int32{
-	3,  // 0: tutti.rows.ChildState.absences:type_name -> tutti.rows.ChildAbsences
-	2,  // 1: tutti.rows.ChildState.lots:type_name -> tutti.rows.ChildLot
-	7,  // 2: tutti.rows.ChildAbsences.peaks:type_name -> tutti.rows.ChildAbsences.Peak
-	9,  // 3: tutti.rows.ChildJob.spec:type_name -> tutti.v1.JobSpec
-	10, // 4: tutti.rows.ChildJob.state:type_name -> tutti.v1.State
-	11, // 5: tutti.rows.ChildJob.run:type_name -> tutti.wire.RunStatus
-	12, // 6: tutti.rows.ChildJob.history:type_name -> tutti.v1.Event
-	13, // 7: tutti.rows.ChildJob.ticket:type_name -> tutti.rows.Ticket
-	14, // 8: tutti.rows.ChildHold.part:type_name -> tutti.wire.Part
-	15, // 9: tutti.rows.ChildHold.tasks:type_name -> tutti.wire.Task
-	8,  // 10: tutti.rows.ChildHold.committed:type_name -> tutti.rows.ChildHold.Claim
-	8,  // 11: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Claim
-	0,  // 12: tutti.rows.ChildHold.phase:type_name -> tutti.rows.ChildHold.Phase
-	8,  // 13: tutti.rows.ChildHold.fallback:type_name -> tutti.rows.ChildHold.Claim
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	4,  // 0: tutti.rows.ChildState.absences:type_name -> tutti.rows.ChildAbsences
+	3,  // 1: tutti.rows.ChildState.lots:type_name -> tutti.rows.ChildLot
+	10, // 2: tutti.rows.ChildLateEnd.run:type_name -> tutti.wire.RunStatus
+	8,  // 3: tutti.rows.ChildAbsences.peaks:type_name -> tutti.rows.ChildAbsences.Peak
+	11, // 4: tutti.rows.ChildJob.spec:type_name -> tutti.v1.JobSpec
+	12, // 5: tutti.rows.ChildJob.state:type_name -> tutti.v1.State
+	10, // 6: tutti.rows.ChildJob.run:type_name -> tutti.wire.RunStatus
+	13, // 7: tutti.rows.ChildJob.history:type_name -> tutti.v1.Event
+	14, // 8: tutti.rows.ChildJob.ticket:type_name -> tutti.rows.Ticket
+	2,  // 9: tutti.rows.ChildJob.late:type_name -> tutti.rows.ChildLateEnd
+	15, // 10: tutti.rows.ChildHold.part:type_name -> tutti.wire.Part
+	16, // 11: tutti.rows.ChildHold.tasks:type_name -> tutti.wire.Task
+	9,  // 12: tutti.rows.ChildHold.committed:type_name -> tutti.rows.ChildHold.Claim
+	9,  // 13: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Claim
+	0,  // 14: tutti.rows.ChildHold.phase:type_name -> tutti.rows.ChildHold.Phase
+	9,  // 15: tutti.rows.ChildHold.fallback:type_name -> tutti.rows.ChildHold.Claim
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_child_proto_init() }
@@ -975,7 +1055,7 @@ func file_tutti_rows_child_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_child_proto_rawDesc), len(file_tutti_rows_child_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

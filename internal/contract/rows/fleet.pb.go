@@ -42,7 +42,7 @@ type FleetRun struct {
 	// Status may understate the lease.
 	Status   *wire.RunStatus `protobuf:"bytes,9,opt,name=status,proto3" json:"status,omitempty"`
 	Scripted bool            `protobuf:"varint,10,opt,name=scripted,proto3" json:"scripted,omitempty"`
-	// Ran says that a share ran and ended before the run as a whole had started.
+	// Ran says that a share which has ended may have run.
 	Ran bool `protobuf:"varint,11,opt,name=ran,proto3" json:"ran,omitempty"`
 	// NodeSeconds is what the shares that have ended used.
 	NodeSeconds float64 `protobuf:"fixed64,30,opt,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
@@ -57,12 +57,23 @@ type FleetRun struct {
 	// how far past its limit the run may go on for that.
 	Frozen   int64 `protobuf:"varint,42,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	Overtime int64 `protobuf:"varint,43,opt,name=overtime,proto3" json:"overtime,omitempty"`
-	// Broken is when a share, other than the script's, first ended without completing.
+	// Broken is only in rows of formats 1 to 4. It is when a share, other than the script's, first ended without completing.
 	Broken int64 `protobuf:"varint,44,opt,name=broken,proto3" json:"broken,omitempty"`
 	// Hopeless is as in a Release.
 	Hopeless bool `protobuf:"varint,45,opt,name=hopeless,proto3" json:"hopeless,omitempty"`
 	// Forgotten marks a run that is kept only for the shares that were given up on.
-	Forgotten     bool `protobuf:"varint,46,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	Forgotten bool `protobuf:"varint,46,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	// Stop is why its shares were told to stop. Its outcome comes from the facts below.
+	Stop *wire.End `protobuf:"bytes,90,opt,name=stop,proto3" json:"stop,omitempty"`
+	// Own is how its work ended by itself, and own_ran says that the work had begun.
+	Own    *wire.End    `protobuf:"bytes,91,opt,name=own,proto3" json:"own,omitempty"`
+	OwnRan bool         `protobuf:"varint,92,opt,name=own_ran,json=ownRan,proto3" json:"own_ran,omitempty"`
+	Losses *FleetLosses `protobuf:"bytes,93,opt,name=losses,proto3" json:"losses,omitempty"`
+	// KilledAt is when a share first obeyed the order to stop.
+	KilledAt int64 `protobuf:"varint,94,opt,name=killed_at,json=killedAt,proto3" json:"killed_at,omitempty"`
+	// LastStart and last_end are the latest that its shares have reported.
+	LastStart     int64 `protobuf:"varint,95,opt,name=last_start,json=lastStart,proto3" json:"last_start,omitempty"`
+	LastEnd       int64 `protobuf:"varint,96,opt,name=last_end,json=lastEnd,proto3" json:"last_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -244,6 +255,118 @@ func (x *FleetRun) GetForgotten() bool {
 	return false
 }
 
+func (x *FleetRun) GetStop() *wire.End {
+	if x != nil {
+		return x.Stop
+	}
+	return nil
+}
+
+func (x *FleetRun) GetOwn() *wire.End {
+	if x != nil {
+		return x.Own
+	}
+	return nil
+}
+
+func (x *FleetRun) GetOwnRan() bool {
+	if x != nil {
+		return x.OwnRan
+	}
+	return false
+}
+
+func (x *FleetRun) GetLosses() *FleetLosses {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
+func (x *FleetRun) GetKilledAt() int64 {
+	if x != nil {
+		return x.KilledAt
+	}
+	return 0
+}
+
+func (x *FleetRun) GetLastStart() int64 {
+	if x != nil {
+		return x.LastStart
+	}
+	return 0
+}
+
+func (x *FleetRun) GetLastEnd() int64 {
+	if x != nil {
+		return x.LastEnd
+	}
+	return 0
+}
+
+// FleetLosses sums up the shares that a run has lost.
+type FleetLosses struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Missed is the first that failed to start, and broke the first of the others.
+	Missed *wire.End `protobuf:"bytes,1,opt,name=missed,proto3" json:"missed,omitempty"`
+	Broke  *wire.End `protobuf:"bytes,2,opt,name=broke,proto3" json:"broke,omitempty"`
+	// Unstarted says that some share, lost or stopped, is not known to have started.
+	Unstarted     bool `protobuf:"varint,3,opt,name=unstarted,proto3" json:"unstarted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FleetLosses) Reset() {
+	*x = FleetLosses{}
+	mi := &file_tutti_rows_fleet_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FleetLosses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FleetLosses) ProtoMessage() {}
+
+func (x *FleetLosses) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_fleet_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FleetLosses.ProtoReflect.Descriptor instead.
+func (*FleetLosses) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FleetLosses) GetMissed() *wire.End {
+	if x != nil {
+		return x.Missed
+	}
+	return nil
+}
+
+func (x *FleetLosses) GetBroke() *wire.End {
+	if x != nil {
+		return x.Broke
+	}
+	return nil
+}
+
+func (x *FleetLosses) GetUnstarted() bool {
+	if x != nil {
+		return x.Unstarted
+	}
+	return false
+}
+
 // FleetScript is kept until its run has ended.
 type FleetScript struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -257,7 +380,7 @@ type FleetScript struct {
 
 func (x *FleetScript) Reset() {
 	*x = FleetScript{}
-	mi := &file_tutti_rows_fleet_proto_msgTypes[1]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -269,7 +392,7 @@ func (x *FleetScript) String() string {
 func (*FleetScript) ProtoMessage() {}
 
 func (x *FleetScript) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_fleet_proto_msgTypes[1]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -282,7 +405,7 @@ func (x *FleetScript) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetScript.ProtoReflect.Descriptor instead.
 func (*FleetScript) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{1}
+	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *FleetScript) GetJob() uint64 {
@@ -333,14 +456,20 @@ type FleetShare struct {
 	GivenUp int64 `protobuf:"varint,40,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	Fence   int64 `protobuf:"varint,41,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Bundle marks nodes of many agents, which have yet to be split into shares. No agent has been told of them.
-	Bundle        bool `protobuf:"varint,50,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	Bundle bool `protobuf:"varint,50,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	// Started says that it did. That is saved only once its agent may not be able to say so again.
+	Started bool `protobuf:"varint,90,opt,name=started,proto3" json:"started,omitempty"`
+	// Stopped says that its outcome is among its run's facts.
+	Stopped bool `protobuf:"varint,91,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// Presumed is taken for its end while it is given up.
+	Presumed      *wire.End `protobuf:"bytes,92,opt,name=presumed,proto3" json:"presumed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FleetShare) Reset() {
 	*x = FleetShare{}
-	mi := &file_tutti_rows_fleet_proto_msgTypes[2]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -352,7 +481,7 @@ func (x *FleetShare) String() string {
 func (*FleetShare) ProtoMessage() {}
 
 func (x *FleetShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_fleet_proto_msgTypes[2]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -365,7 +494,7 @@ func (x *FleetShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetShare.ProtoReflect.Descriptor instead.
 func (*FleetShare) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{2}
+	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FleetShare) GetId() uint64 {
@@ -452,6 +581,27 @@ func (x *FleetShare) GetBundle() bool {
 	return false
 }
 
+func (x *FleetShare) GetStarted() bool {
+	if x != nil {
+		return x.Started
+	}
+	return false
+}
+
+func (x *FleetShare) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
+	}
+	return false
+}
+
+func (x *FleetShare) GetPresumed() *wire.End {
+	if x != nil {
+		return x.Presumed
+	}
+	return nil
+}
+
 // FleetSilence marks an agent that a new leader need not wait for.
 type FleetSilence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -473,7 +623,7 @@ type FleetSilence struct {
 
 func (x *FleetSilence) Reset() {
 	*x = FleetSilence{}
-	mi := &file_tutti_rows_fleet_proto_msgTypes[3]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +635,7 @@ func (x *FleetSilence) String() string {
 func (*FleetSilence) ProtoMessage() {}
 
 func (x *FleetSilence) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_fleet_proto_msgTypes[3]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +648,7 @@ func (x *FleetSilence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetSilence.ProtoReflect.Descriptor instead.
 func (*FleetSilence) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{3}
+	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FleetSilence) GetAgent() int32 {
@@ -555,7 +705,7 @@ type FleetDrain struct {
 
 func (x *FleetDrain) Reset() {
 	*x = FleetDrain{}
-	mi := &file_tutti_rows_fleet_proto_msgTypes[4]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +717,7 @@ func (x *FleetDrain) String() string {
 func (*FleetDrain) ProtoMessage() {}
 
 func (x *FleetDrain) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_fleet_proto_msgTypes[4]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +730,7 @@ func (x *FleetDrain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetDrain.ProtoReflect.Descriptor instead.
 func (*FleetDrain) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{4}
+	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FleetDrain) GetNodes() string {
@@ -619,7 +769,7 @@ type WatchdogSpec struct {
 
 func (x *WatchdogSpec) Reset() {
 	*x = WatchdogSpec{}
-	mi := &file_tutti_rows_fleet_proto_msgTypes[5]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +781,7 @@ func (x *WatchdogSpec) String() string {
 func (*WatchdogSpec) ProtoMessage() {}
 
 func (x *WatchdogSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_fleet_proto_msgTypes[5]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +794,7 @@ func (x *WatchdogSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchdogSpec.ProtoReflect.Descriptor instead.
 func (*WatchdogSpec) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{5}
+	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WatchdogSpec) GetVersion() uint32 {
@@ -713,7 +863,7 @@ type WatchdogReport struct {
 
 func (x *WatchdogReport) Reset() {
 	*x = WatchdogReport{}
-	mi := &file_tutti_rows_fleet_proto_msgTypes[6]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +875,7 @@ func (x *WatchdogReport) String() string {
 func (*WatchdogReport) ProtoMessage() {}
 
 func (x *WatchdogReport) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_fleet_proto_msgTypes[6]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +888,7 @@ func (x *WatchdogReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchdogReport.ProtoReflect.Descriptor instead.
 func (*WatchdogReport) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{6}
+	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WatchdogReport) GetState() *wire.ShareState {
@@ -781,7 +931,7 @@ var File_tutti_rows_fleet_proto protoreflect.FileDescriptor
 const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/fleet.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\"\xff\x04\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\"\xe8\x06\n" +
 	"\bFleetRun\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
@@ -806,12 +956,24 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\bovertime\x18+ \x01(\x03R\bovertime\x12\x16\n" +
 	"\x06broken\x18, \x01(\x03R\x06broken\x12\x1a\n" +
 	"\bhopeless\x18- \x01(\bR\bhopeless\x12\x1c\n" +
-	"\tforgotten\x18. \x01(\bR\tforgotten\"y\n" +
+	"\tforgotten\x18. \x01(\bR\tforgotten\x12#\n" +
+	"\x04stop\x18Z \x01(\v2\x0f.tutti.wire.EndR\x04stop\x12!\n" +
+	"\x03own\x18[ \x01(\v2\x0f.tutti.wire.EndR\x03own\x12\x17\n" +
+	"\aown_ran\x18\\ \x01(\bR\x06ownRan\x12/\n" +
+	"\x06losses\x18] \x01(\v2\x17.tutti.rows.FleetLossesR\x06losses\x12\x1b\n" +
+	"\tkilled_at\x18^ \x01(\x03R\bkilledAt\x12\x1d\n" +
+	"\n" +
+	"last_start\x18_ \x01(\x03R\tlastStart\x12\x19\n" +
+	"\blast_end\x18` \x01(\x03R\alastEnd\"{\n" +
+	"\vFleetLosses\x12'\n" +
+	"\x06missed\x18\x01 \x01(\v2\x0f.tutti.wire.EndR\x06missed\x12%\n" +
+	"\x05broke\x18\x02 \x01(\v2\x0f.tutti.wire.EndR\x05broke\x12\x1c\n" +
+	"\tunstarted\x18\x03 \x01(\bR\tunstarted\"y\n" +
 	"\vFleetScript\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05piece\x18\x03 \x01(\x05R\x05piece\x12(\n" +
-	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\xab\x02\n" +
+	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\x8c\x03\n" +
 	"\n" +
 	"FleetShare\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
@@ -825,7 +987,10 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\acharged\x18\x1e \x01(\x03R\acharged\x12\x19\n" +
 	"\bgiven_up\x18( \x01(\x03R\agivenUp\x12\x14\n" +
 	"\x05fence\x18) \x01(\x03R\x05fence\x12\x16\n" +
-	"\x06bundle\x182 \x01(\bR\x06bundle\"\x98\x01\n" +
+	"\x06bundle\x182 \x01(\bR\x06bundle\x12\x18\n" +
+	"\astarted\x18Z \x01(\bR\astarted\x12\x18\n" +
+	"\astopped\x18[ \x01(\bR\astopped\x12+\n" +
+	"\bpresumed\x18\\ \x01(\v2\x0f.tutti.wire.EndR\bpresumed\"\x98\x01\n" +
 	"\fFleetSilence\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\x05R\x05agent\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x14\n" +
@@ -865,38 +1030,46 @@ func file_tutti_rows_fleet_proto_rawDescGZIP() []byte {
 	return file_tutti_rows_fleet_proto_rawDescData
 }
 
-var file_tutti_rows_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_tutti_rows_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_tutti_rows_fleet_proto_goTypes = []any{
 	(*FleetRun)(nil),        // 0: tutti.rows.FleetRun
-	(*FleetScript)(nil),     // 1: tutti.rows.FleetScript
-	(*FleetShare)(nil),      // 2: tutti.rows.FleetShare
-	(*FleetSilence)(nil),    // 3: tutti.rows.FleetSilence
-	(*FleetDrain)(nil),      // 4: tutti.rows.FleetDrain
-	(*WatchdogSpec)(nil),    // 5: tutti.rows.WatchdogSpec
-	(*WatchdogReport)(nil),  // 6: tutti.rows.WatchdogReport
-	(*wire.Task)(nil),       // 7: tutti.wire.Task
-	(*wire.Meeting)(nil),    // 8: tutti.wire.Meeting
-	(*wire.RunStatus)(nil),  // 9: tutti.wire.RunStatus
-	(*wire.Signals)(nil),    // 10: tutti.wire.Signals
-	(*tuttiv1.Script)(nil),  // 11: tutti.v1.Script
-	(*wire.Window)(nil),     // 12: tutti.wire.Window
-	(*wire.StartShare)(nil), // 13: tutti.wire.StartShare
-	(*wire.ShareState)(nil), // 14: tutti.wire.ShareState
+	(*FleetLosses)(nil),     // 1: tutti.rows.FleetLosses
+	(*FleetScript)(nil),     // 2: tutti.rows.FleetScript
+	(*FleetShare)(nil),      // 3: tutti.rows.FleetShare
+	(*FleetSilence)(nil),    // 4: tutti.rows.FleetSilence
+	(*FleetDrain)(nil),      // 5: tutti.rows.FleetDrain
+	(*WatchdogSpec)(nil),    // 6: tutti.rows.WatchdogSpec
+	(*WatchdogReport)(nil),  // 7: tutti.rows.WatchdogReport
+	(*wire.Task)(nil),       // 8: tutti.wire.Task
+	(*wire.Meeting)(nil),    // 9: tutti.wire.Meeting
+	(*wire.RunStatus)(nil),  // 10: tutti.wire.RunStatus
+	(*wire.Signals)(nil),    // 11: tutti.wire.Signals
+	(*wire.End)(nil),        // 12: tutti.wire.End
+	(*tuttiv1.Script)(nil),  // 13: tutti.v1.Script
+	(*wire.Window)(nil),     // 14: tutti.wire.Window
+	(*wire.StartShare)(nil), // 15: tutti.wire.StartShare
+	(*wire.ShareState)(nil), // 16: tutti.wire.ShareState
 }
 var file_tutti_rows_fleet_proto_depIdxs = []int32{
-	7,  // 0: tutti.rows.FleetRun.task:type_name -> tutti.wire.Task
-	8,  // 1: tutti.rows.FleetRun.meeting:type_name -> tutti.wire.Meeting
-	9,  // 2: tutti.rows.FleetRun.status:type_name -> tutti.wire.RunStatus
-	10, // 3: tutti.rows.FleetRun.signals:type_name -> tutti.wire.Signals
-	11, // 4: tutti.rows.FleetScript.script:type_name -> tutti.v1.Script
-	12, // 5: tutti.rows.FleetShare.window:type_name -> tutti.wire.Window
-	13, // 6: tutti.rows.WatchdogSpec.order:type_name -> tutti.wire.StartShare
-	14, // 7: tutti.rows.WatchdogReport.state:type_name -> tutti.wire.ShareState
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	8,  // 0: tutti.rows.FleetRun.task:type_name -> tutti.wire.Task
+	9,  // 1: tutti.rows.FleetRun.meeting:type_name -> tutti.wire.Meeting
+	10, // 2: tutti.rows.FleetRun.status:type_name -> tutti.wire.RunStatus
+	11, // 3: tutti.rows.FleetRun.signals:type_name -> tutti.wire.Signals
+	12, // 4: tutti.rows.FleetRun.stop:type_name -> tutti.wire.End
+	12, // 5: tutti.rows.FleetRun.own:type_name -> tutti.wire.End
+	1,  // 6: tutti.rows.FleetRun.losses:type_name -> tutti.rows.FleetLosses
+	12, // 7: tutti.rows.FleetLosses.missed:type_name -> tutti.wire.End
+	12, // 8: tutti.rows.FleetLosses.broke:type_name -> tutti.wire.End
+	13, // 9: tutti.rows.FleetScript.script:type_name -> tutti.v1.Script
+	14, // 10: tutti.rows.FleetShare.window:type_name -> tutti.wire.Window
+	12, // 11: tutti.rows.FleetShare.presumed:type_name -> tutti.wire.End
+	15, // 12: tutti.rows.WatchdogSpec.order:type_name -> tutti.wire.StartShare
+	16, // 13: tutti.rows.WatchdogReport.state:type_name -> tutti.wire.ShareState
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_fleet_proto_init() }
@@ -910,7 +1083,7 @@ func file_tutti_rows_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_fleet_proto_rawDesc), len(file_tutti_rows_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -607,8 +607,10 @@ type ParentLoss struct {
 	// Runs has the latest status of each piece, and groups its cluster.
 	Runs []*wire.RunStatus `protobuf:"bytes,3,rep,name=runs,proto3" json:"runs,omitempty"`
 	// Chosen is what the attempt's progress had.
-	Chosen        []*tuttiv1.Piece `protobuf:"bytes,80,rep,name=chosen,proto3" json:"chosen,omitempty"`
-	Groups        []int32          `protobuf:"varint,4,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	Chosen []*tuttiv1.Piece `protobuf:"bytes,80,rep,name=chosen,proto3" json:"chosen,omitempty"`
+	Groups []int32          `protobuf:"varint,4,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	// FalseStarts is the workflow's count as the attempt began. Formats 1 to 4 lack it.
+	FalseStarts   *uint32 `protobuf:"varint,90,opt,name=false_starts,json=falseStarts,proto3,oneof" json:"false_starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -676,6 +678,13 @@ func (x *ParentLoss) GetGroups() []int32 {
 		return x.Groups
 	}
 	return nil
+}
+
+func (x *ParentLoss) GetFalseStarts() uint32 {
+	if x != nil && x.FalseStarts != nil {
+		return *x.FalseStarts
+	}
+	return 0
 }
 
 // Culprit is the piece whose end stopped the attempt.
@@ -800,14 +809,16 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\astarted\x18\x06 \x01(\x03R\astarted\x12\x14\n" +
 	"\x05ended\x18\a \x01(\x03R\x05ended\x12%\n" +
 	"\x05state\x18( \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x12\x1b\n" +
-	"\texit_code\x18) \x01(\x05R\bexitCode\"\xa4\x01\n" +
+	"\texit_code\x18) \x01(\x05R\bexitCode\"\xdd\x01\n" +
 	"\n" +
 	"ParentLoss\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12)\n" +
 	"\x04runs\x18\x03 \x03(\v2\x15.tutti.wire.RunStatusR\x04runs\x12'\n" +
 	"\x06chosen\x18P \x03(\v2\x0f.tutti.v1.PieceR\x06chosen\x12\x16\n" +
-	"\x06groups\x18\x04 \x03(\x05R\x06groupsB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
+	"\x06groups\x18\x04 \x03(\x05R\x06groups\x12&\n" +
+	"\ffalse_starts\x18Z \x01(\rH\x00R\vfalseStarts\x88\x01\x01B\x0f\n" +
+	"\r_false_startsB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
 
 var (
 	file_tutti_rows_parent_proto_rawDescOnce sync.Once
@@ -873,6 +884,7 @@ func file_tutti_rows_parent_proto_init() {
 	}
 	file_tutti_rows_lobby_proto_init()
 	file_tutti_rows_parent_proto_msgTypes[2].OneofWrappers = []any{}
+	file_tutti_rows_parent_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

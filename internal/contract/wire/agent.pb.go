@@ -1398,8 +1398,17 @@ type ShareState struct {
 	// Unfit says why its machine could then launch nobody's script, if it could not.
 	Unfit string `protobuf:"bytes,71,opt,name=unfit,proto3" json:"unfit,omitempty"`
 	// FrozenAt is set while it is frozen, and frozen_for adds up the earlier times.
-	FrozenAt      int64 `protobuf:"varint,40,opt,name=frozen_at,json=frozenAt,proto3" json:"frozen_at,omitempty"`
-	FrozenFor     int64 `protobuf:"varint,41,opt,name=frozen_for,json=frozenFor,proto3" json:"frozen_for,omitempty"`
+	FrozenAt  int64 `protobuf:"varint,40,opt,name=frozen_at,json=frozenAt,proto3" json:"frozen_at,omitempty"`
+	FrozenFor int64 `protobuf:"varint,41,opt,name=frozen_for,json=frozenFor,proto3" json:"frozen_for,omitempty"`
+	// Stopped is when its outcome was settled: its script exited, or was told to stop. It comes with
+	// the outcome, even while what is left has its grace. If it is zero in an end, that time is ended.
+	Stopped int64 `protobuf:"varint,90,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// Killed says that the outcome is that of a KillShare.
+	Killed bool `protobuf:"varint,91,opt,name=killed,proto3" json:"killed,omitempty"`
+	// Rebooted says that its machine has restarted since, so its times only tell how far apart they were.
+	Rebooted bool `protobuf:"varint,92,opt,name=rebooted,proto3" json:"rebooted,omitempty"`
+	// Stalled is set while its watchdog shows no sign of life, and is the time of the last.
+	Stalled       int64 `protobuf:"varint,93,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1574,6 +1583,34 @@ func (x *ShareState) GetFrozenFor() int64 {
 	return 0
 }
 
+func (x *ShareState) GetStopped() int64 {
+	if x != nil {
+		return x.Stopped
+	}
+	return 0
+}
+
+func (x *ShareState) GetKilled() bool {
+	if x != nil {
+		return x.Killed
+	}
+	return false
+}
+
+func (x *ShareState) GetRebooted() bool {
+	if x != nil {
+		return x.Rebooted
+	}
+	return false
+}
+
+func (x *ShareState) GetStalled() int64 {
+	if x != nil {
+		return x.Stalled
+	}
+	return 0
+}
+
 var File_tutti_wire_agent_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_agent_proto_rawDesc = "" +
@@ -1668,7 +1705,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\asignals\x18\x02 \x01(\v2\x13.tutti.wire.SignalsR\asignals\"D\n" +
 	"\bGreeting\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
-	"\x06layout\x18\x02 \x01(\x06R\x06layout\"\x88\x05\n" +
+	"\x06layout\x18\x02 \x01(\x06R\x06layout\"\xf0\x05\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -1692,7 +1729,11 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05unfit\x18G \x01(\tR\x05unfit\x12\x1b\n" +
 	"\tfrozen_at\x18( \x01(\x03R\bfrozenAt\x12\x1d\n" +
 	"\n" +
-	"frozen_for\x18) \x01(\x03R\tfrozenFor\"U\n" +
+	"frozen_for\x18) \x01(\x03R\tfrozenFor\x12\x18\n" +
+	"\astopped\x18Z \x01(\x03R\astopped\x12\x16\n" +
+	"\x06killed\x18[ \x01(\bR\x06killed\x12\x1a\n" +
+	"\brebooted\x18\\ \x01(\bR\brebooted\x12\x18\n" +
+	"\astalled\x18] \x01(\x03R\astalled\"U\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPHASE_WAITING\x10\x01\x12\x11\n" +

@@ -474,6 +474,94 @@ func (x *NodeList) GetCpus() []int32 {
 	return nil
 }
 
+// End is something that ended a run, or would have if it had come first.
+type End struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Outcome Outcome                `protobuf:"varint,1,opt,name=outcome,proto3,enum=tutti.wire.Outcome" json:"outcome,omitempty"`
+	// At is when it happened, in site time, whenever it was heard of.
+	At int64 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	// Ordered says that it was a scheduler's answer to some other end.
+	Ordered bool `protobuf:"varint,3,opt,name=ordered,proto3" json:"ordered,omitempty"`
+	// These are as in a RunStatus.
+	ExitCode      int32  `protobuf:"varint,4,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	Detail        string `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
+	CostsTry      bool   `protobuf:"varint,6,opt,name=costs_try,json=costsTry,proto3" json:"costs_try,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *End) Reset() {
+	*x = End{}
+	mi := &file_tutti_wire_run_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *End) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*End) ProtoMessage() {}
+
+func (x *End) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_run_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use End.ProtoReflect.Descriptor instead.
+func (*End) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_run_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *End) GetOutcome() Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return Outcome_OUTCOME_UNSPECIFIED
+}
+
+func (x *End) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *End) GetOrdered() bool {
+	if x != nil {
+		return x.Ordered
+	}
+	return false
+}
+
+func (x *End) GetExitCode() int32 {
+	if x != nil {
+		return x.ExitCode
+	}
+	return 0
+}
+
+func (x *End) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
+func (x *End) GetCostsTry() bool {
+	if x != nil {
+		return x.CostsTry
+	}
+	return false
+}
+
 // RunStatus is what is known of one piece of one attempt.
 type RunStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -486,9 +574,13 @@ type RunStatus struct {
 	Started int64 `protobuf:"varint,4,opt,name=started,proto3" json:"started,omitempty"`
 	// Lease is the least lease, counted from T, that its agents have acknowledged.
 	Lease int64 `protobuf:"varint,5,opt,name=lease,proto3" json:"lease,omitempty"`
-	// Outcome is set as soon as it is known, when some nodes may still be busy.
-	Outcome  Outcome `protobuf:"varint,6,opt,name=outcome,proto3,enum=tutti.wire.Outcome" json:"outcome,omitempty"`
-	ExitCode int32   `protobuf:"varint,7,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	// Outcome is set as soon as the run is being stopped. Later news may change it until ended is set.
+	Outcome Outcome `protobuf:"varint,6,opt,name=outcome,proto3,enum=tutti.wire.Outcome" json:"outcome,omitempty"`
+	// Stopped is when the cause of that outcome happened, if that is known. Released says that it
+	// was the parent's order, and so no fault of the piece's.
+	Stopped  int64 `protobuf:"varint,90,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	Released bool  `protobuf:"varint,91,opt,name=released,proto3" json:"released,omitempty"`
+	ExitCode int32 `protobuf:"varint,7,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
 	// Ended is set once nothing of the run is left on any node but the unheard ones.
 	Ended  int64  `protobuf:"varint,8,opt,name=ended,proto3" json:"ended,omitempty"`
 	Output string `protobuf:"bytes,9,opt,name=output,proto3" json:"output,omitempty"`
@@ -520,7 +612,7 @@ type RunStatus struct {
 	// Silence is set while some nodes that may be running it are out of touch.
 	Silence *Silence `protobuf:"bytes,40,opt,name=silence,proto3" json:"silence,omitempty"`
 	// Unheard names the nodes that were given up on. Until they are heard from, even a run that
-	// has ended may be corrected: in its node_seconds, its fence, and to OUTCOME_COMPLETED.
+	// has ended may be corrected: in its node_seconds, its fence and, if it was lost, its outcome.
 	Unheard string `protobuf:"bytes,41,opt,name=unheard,proto3" json:"unheard,omitempty"`
 	// Fence is set while one of those may still be running it, and says until when. The next
 	// attempt may be planned for that time, but may start only once this is zero.
@@ -531,7 +623,7 @@ type RunStatus struct {
 
 func (x *RunStatus) Reset() {
 	*x = RunStatus{}
-	mi := &file_tutti_wire_run_proto_msgTypes[4]
+	mi := &file_tutti_wire_run_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +635,7 @@ func (x *RunStatus) String() string {
 func (*RunStatus) ProtoMessage() {}
 
 func (x *RunStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_run_proto_msgTypes[4]
+	mi := &file_tutti_wire_run_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +648,7 @@ func (x *RunStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunStatus.ProtoReflect.Descriptor instead.
 func (*RunStatus) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_run_proto_rawDescGZIP(), []int{4}
+	return file_tutti_wire_run_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RunStatus) GetPiece() int32 {
@@ -599,6 +691,20 @@ func (x *RunStatus) GetOutcome() Outcome {
 		return x.Outcome
 	}
 	return Outcome_OUTCOME_UNSPECIFIED
+}
+
+func (x *RunStatus) GetStopped() int64 {
+	if x != nil {
+		return x.Stopped
+	}
+	return 0
+}
+
+func (x *RunStatus) GetReleased() bool {
+	if x != nil {
+		return x.Released
+	}
+	return false
 }
 
 func (x *RunStatus) GetExitCode() int32 {
@@ -741,7 +847,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_tutti_wire_run_proto_msgTypes[5]
+	mi := &file_tutti_wire_run_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +859,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_run_proto_msgTypes[5]
+	mi := &file_tutti_wire_run_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +872,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_run_proto_rawDescGZIP(), []int{5}
+	return file_tutti_wire_run_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Silence) GetNodes() string {
@@ -801,7 +907,7 @@ type Signals_Streak struct {
 
 func (x *Signals_Streak) Reset() {
 	*x = Signals_Streak{}
-	mi := &file_tutti_wire_run_proto_msgTypes[6]
+	mi := &file_tutti_wire_run_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +919,7 @@ func (x *Signals_Streak) String() string {
 func (*Signals_Streak) ProtoMessage() {}
 
 func (x *Signals_Streak) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_run_proto_msgTypes[6]
+	mi := &file_tutti_wire_run_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,14 +993,23 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x06groups\x18\x04 \x03(\v2\x14.tutti.wire.NodeListR\x06groups\"4\n" +
 	"\bNodeList\x12\x14\n" +
 	"\x05names\x18\x01 \x01(\tR\x05names\x12\x12\n" +
-	"\x04cpus\x18\x02 \x03(\x05R\x04cpus\"\xac\x05\n" +
+	"\x04cpus\x18\x02 \x03(\x05R\x04cpus\"\xb0\x01\n" +
+	"\x03End\x12-\n" +
+	"\aoutcome\x18\x01 \x01(\x0e2\x13.tutti.wire.OutcomeR\aoutcome\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x18\n" +
+	"\aordered\x18\x03 \x01(\bR\aordered\x12\x1b\n" +
+	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12\x16\n" +
+	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x1b\n" +
+	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\xe2\x05\n" +
 	"\tRunStatus\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
 	"\x04lead\x18\x03 \x01(\tR\x04lead\x12\x18\n" +
 	"\astarted\x18\x04 \x01(\x03R\astarted\x12\x14\n" +
 	"\x05lease\x18\x05 \x01(\x03R\x05lease\x12-\n" +
-	"\aoutcome\x18\x06 \x01(\x0e2\x13.tutti.wire.OutcomeR\aoutcome\x12\x1b\n" +
+	"\aoutcome\x18\x06 \x01(\x0e2\x13.tutti.wire.OutcomeR\aoutcome\x12\x18\n" +
+	"\astopped\x18Z \x01(\x03R\astopped\x12\x1a\n" +
+	"\breleased\x18[ \x01(\bR\breleased\x12\x1b\n" +
 	"\texit_code\x18\a \x01(\x05R\bexitCode\x12\x14\n" +
 	"\x05ended\x18\b \x01(\x03R\x05ended\x12\x16\n" +
 	"\x06output\x18\t \x01(\tR\x06output\x12\x16\n" +
@@ -942,36 +1057,38 @@ func file_tutti_wire_run_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_run_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_run_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_tutti_wire_run_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_tutti_wire_run_proto_goTypes = []any{
 	(Outcome)(0),            // 0: tutti.wire.Outcome
 	(*Task)(nil),            // 1: tutti.wire.Task
 	(*Signals)(nil),         // 2: tutti.wire.Signals
 	(*Meeting)(nil),         // 3: tutti.wire.Meeting
 	(*NodeList)(nil),        // 4: tutti.wire.NodeList
-	(*RunStatus)(nil),       // 5: tutti.wire.RunStatus
-	(*Silence)(nil),         // 6: tutti.wire.Silence
-	(*Signals_Streak)(nil),  // 7: tutti.wire.Signals.Streak
-	(*tuttiv1.Script)(nil),  // 8: tutti.v1.Script
-	(*tuttiv1.Array)(nil),   // 9: tutti.v1.Array
-	(*tuttiv1.Warning)(nil), // 10: tutti.v1.Warning
-	(*tuttiv1.Signal)(nil),  // 11: tutti.v1.Signal
+	(*End)(nil),             // 5: tutti.wire.End
+	(*RunStatus)(nil),       // 6: tutti.wire.RunStatus
+	(*Silence)(nil),         // 7: tutti.wire.Silence
+	(*Signals_Streak)(nil),  // 8: tutti.wire.Signals.Streak
+	(*tuttiv1.Script)(nil),  // 9: tutti.v1.Script
+	(*tuttiv1.Array)(nil),   // 10: tutti.v1.Array
+	(*tuttiv1.Warning)(nil), // 11: tutti.v1.Warning
+	(*tuttiv1.Signal)(nil),  // 12: tutti.v1.Signal
 }
 var file_tutti_wire_run_proto_depIdxs = []int32{
-	8,  // 0: tutti.wire.Task.script:type_name -> tutti.v1.Script
-	9,  // 1: tutti.wire.Task.array:type_name -> tutti.v1.Array
-	10, // 2: tutti.wire.Task.warning:type_name -> tutti.v1.Warning
-	11, // 3: tutti.wire.Signals.latest:type_name -> tutti.v1.Signal
-	7,  // 4: tutti.wire.Signals.earlier:type_name -> tutti.wire.Signals.Streak
+	9,  // 0: tutti.wire.Task.script:type_name -> tutti.v1.Script
+	10, // 1: tutti.wire.Task.array:type_name -> tutti.v1.Array
+	11, // 2: tutti.wire.Task.warning:type_name -> tutti.v1.Warning
+	12, // 3: tutti.wire.Signals.latest:type_name -> tutti.v1.Signal
+	8,  // 4: tutti.wire.Signals.earlier:type_name -> tutti.wire.Signals.Streak
 	4,  // 5: tutti.wire.Meeting.groups:type_name -> tutti.wire.NodeList
-	0,  // 6: tutti.wire.RunStatus.outcome:type_name -> tutti.wire.Outcome
-	6,  // 7: tutti.wire.RunStatus.silence:type_name -> tutti.wire.Silence
-	11, // 8: tutti.wire.Signals.Streak.signal:type_name -> tutti.v1.Signal
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	0,  // 6: tutti.wire.End.outcome:type_name -> tutti.wire.Outcome
+	0,  // 7: tutti.wire.RunStatus.outcome:type_name -> tutti.wire.Outcome
+	7,  // 8: tutti.wire.RunStatus.silence:type_name -> tutti.wire.Silence
+	12, // 9: tutti.wire.Signals.Streak.signal:type_name -> tutti.v1.Signal
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_run_proto_init() }
@@ -980,14 +1097,14 @@ func file_tutti_wire_run_proto_init() {
 		return
 	}
 	file_tutti_wire_run_proto_msgTypes[0].OneofWrappers = []any{}
-	file_tutti_wire_run_proto_msgTypes[4].OneofWrappers = []any{}
+	file_tutti_wire_run_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_run_proto_rawDesc), len(file_tutti_wire_run_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
