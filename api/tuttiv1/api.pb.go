@@ -322,7 +322,10 @@ type JobSpec struct {
 	NoRequeue bool `protobuf:"varint,16,opt,name=no_requeue,json=noRequeue,proto3" json:"no_requeue,omitempty"`
 	// Book asks for a start at exactly begin, for an account that has the right. The job goes to the
 	// parent. Submit promises it, or fails with FailedPrecondition if its nodes are not free then.
-	Book          bool `protobuf:"varint,90,opt,name=book,proto3" json:"book,omitempty"`
+	Book bool `protobuf:"varint,90,opt,name=book,proto3" json:"book,omitempty"`
+	// ForParent sends a job to the parent even if it has one piece and no choice. The commands set it
+	// when a list of clusters comes to one, so that every try with a key goes to the same scheduler.
+	ForParent     bool `protobuf:"varint,100,opt,name=for_parent,json=forParent,proto3" json:"for_parent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -472,6 +475,13 @@ func (x *JobSpec) GetNoRequeue() bool {
 func (x *JobSpec) GetBook() bool {
 	if x != nil {
 		return x.Book
+	}
+	return false
+}
+
+func (x *JobSpec) GetForParent() bool {
+	if x != nil {
+		return x.ForParent
 	}
 	return false
 }
@@ -1855,8 +1865,14 @@ func (x *Event) GetStart() float64 {
 }
 
 type SubmitRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Spec          *JobSpec               `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Spec  *JobSpec               `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
+	// Origin is a digest of the command from which the spec was made, or zero. Tries with one key and
+	// one origin are the same job, even if the site or the clock has made their specs differ.
+	Origin uint64 `protobuf:"fixed64,2,opt,name=origin,proto3" json:"origin,omitempty"`
+	// Recall makes no job, and any scheduler takes it. It gives the job that the key has made there, or
+	// fails with NotFound if there is none, and with AlreadyExists if that is a different job.
+	Recall        bool `protobuf:"varint,3,opt,name=recall,proto3" json:"recall,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1896,6 +1912,20 @@ func (x *SubmitRequest) GetSpec() *JobSpec {
 		return x.Spec
 	}
 	return nil
+}
+
+func (x *SubmitRequest) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *SubmitRequest) GetRecall() bool {
+	if x != nil {
+		return x.Recall
+	}
+	return false
 }
 
 type SubmitResponse struct {
@@ -2271,7 +2301,9 @@ type ListRequest struct {
 	Pieces bool `protobuf:"varint,10,opt,name=pieces,proto3" json:"pieces,omitempty"`
 	// Partial lists a workflow as STATE_UNKNOWN if one of its clusters is out of reach.
 	// Without it, the whole listing is refused.
-	Partial       bool `protobuf:"varint,60,opt,name=partial,proto3" json:"partial,omitempty"`
+	Partial bool `protobuf:"varint,60,opt,name=partial,proto3" json:"partial,omitempty"`
+	// Clusters, if any are named, has workflows that can use none of them listed as with partial.
+	Clusters      []string `protobuf:"bytes,100,rep,name=clusters,proto3" json:"clusters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2339,6 +2371,13 @@ func (x *ListRequest) GetPartial() bool {
 		return x.Partial
 	}
 	return false
+}
+
+func (x *ListRequest) GetClusters() []string {
+	if x != nil {
+		return x.Clusters
+	}
+	return nil
 }
 
 type ListResponse struct {
@@ -2773,7 +2812,9 @@ type UpdateRequest struct {
 	// Key makes a retry safe: one user's equal requests with one key take effect once.
 	Key string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	// Limit replaces the time limit of a job that has neither started nor been promised a start.
-	Limit         *float64 `protobuf:"fixed64,60,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	Limit *float64 `protobuf:"fixed64,60,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	// AsOwner makes an admin's hold one that the job's owner may release.
+	AsOwner       bool `protobuf:"varint,100,opt,name=as_owner,json=asOwner,proto3" json:"as_owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2841,6 +2882,13 @@ func (x *UpdateRequest) GetLimit() float64 {
 		return *x.Limit
 	}
 	return 0
+}
+
+func (x *UpdateRequest) GetAsOwner() bool {
+	if x != nil {
+		return x.AsOwner
+	}
+	return false
 }
 
 type UpdateResponse struct {
@@ -4140,7 +4188,7 @@ var File_tutti_v1_api_proto protoreflect.FileDescriptor
 
 const file_tutti_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x12tutti/v1/api.proto\x12\btutti.v1\"\xeb\x03\n" +
+	"\x12tutti/v1/api.proto\x12\btutti.v1\"\x8a\x04\n" +
 	"\aJobSpec\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -4161,7 +4209,9 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\acomment\x18\x0f \x01(\tR\acomment\x12\x1d\n" +
 	"\n" +
 	"no_requeue\x18\x10 \x01(\bR\tnoRequeue\x12\x12\n" +
-	"\x04book\x18Z \x01(\bR\x04bookB\n" +
+	"\x04book\x18Z \x01(\bR\x04book\x12\x1d\n" +
+	"\n" +
+	"for_parent\x18d \x01(\bR\tforParentB\n" +
 	"\n" +
 	"\b_runtime\"=\n" +
 	"\x05Array\x12\x18\n" +
@@ -4292,9 +4342,11 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x05Event\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x01R\x02at\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x01R\x05start\"6\n" +
+	"\x05start\x18\x03 \x01(\x01R\x05start\"f\n" +
 	"\rSubmitRequest\x12%\n" +
-	"\x04spec\x18\x01 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\"5\n" +
+	"\x04spec\x18\x01 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x16\n" +
+	"\x06origin\x18\x02 \x01(\x06R\x06origin\x12\x16\n" +
+	"\x06recall\x18\x03 \x01(\bR\x06recall\"5\n" +
 	"\x0eSubmitResponse\x12#\n" +
 	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"=\n" +
 	"\x12SubmitBatchRequest\x12'\n" +
@@ -4321,14 +4373,15 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x0eskip_estimates\x18\x02 \x01(\bR\rskipEstimates\".\n" +
 	"\vGetResponse\x12\x1f\n" +
-	"\x03job\x18\x01 \x01(\v2\r.tutti.v1.JobR\x03job\"\x8c\x01\n" +
+	"\x03job\x18\x01 \x01(\v2\r.tutti.v1.JobR\x03job\"\xa8\x01\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12%\n" +
 	"\x0eskip_estimates\x18\x02 \x01(\bR\rskipEstimates\x12\x10\n" +
 	"\x03ids\x18\x03 \x03(\x04R\x03ids\x12\x16\n" +
 	"\x06pieces\x18\n" +
 	" \x01(\bR\x06pieces\x12\x18\n" +
-	"\apartial\x18< \x01(\bR\apartial\"5\n" +
+	"\apartial\x18< \x01(\bR\apartial\x12\x1a\n" +
+	"\bclusters\x18d \x03(\tR\bclusters\"5\n" +
 	"\fListResponse\x12%\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x11.tutti.v1.SummaryR\x04jobs\"\"\n" +
 	"\x0eDetailsRequest\x12\x10\n" +
@@ -4356,13 +4409,14 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\rCancelRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"5\n" +
 	"\x0eCancelResponse\x12#\n" +
-	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"\xa6\x01\n" +
+	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"\xc1\x01\n" +
 	"\rUpdateRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\x04held\x18\x02 \x01(\bH\x00R\x04held\x88\x01\x01\x12\x1f\n" +
 	"\bpriority\x18\x03 \x01(\x05H\x01R\bpriority\x88\x01\x01\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12\x19\n" +
-	"\x05limit\x18< \x01(\x01H\x02R\x05limit\x88\x01\x01B\a\n" +
+	"\x05limit\x18< \x01(\x01H\x02R\x05limit\x88\x01\x01\x12\x19\n" +
+	"\bas_owner\x18d \x01(\bR\aasOwnerB\a\n" +
 	"\x05_heldB\v\n" +
 	"\t_priorityB\b\n" +
 	"\x06_limit\"5\n" +

@@ -31,8 +31,14 @@ type UsedKey struct {
 	Settings    uint64 `protobuf:"fixed64,3,opt,name=settings,proto3" json:"settings,omitempty"`
 	Environment uint64 `protobuf:"fixed64,4,opt,name=environment,proto3" json:"environment,omitempty"`
 	// Begin is the job's, if it has one, and at is then when it was submitted.
-	Begin         float64 `protobuf:"fixed64,5,opt,name=begin,proto3" json:"begin,omitempty"`
-	At            float64 `protobuf:"fixed64,6,opt,name=at,proto3" json:"at,omitempty"`
+	Begin float64 `protobuf:"fixed64,5,opt,name=begin,proto3" json:"begin,omitempty"`
+	At    float64 `protobuf:"fixed64,6,opt,name=at,proto3" json:"at,omitempty"`
+	// Variables takes the place of environment, which only format 4 wrote, and covers other variables.
+	Variables uint64 `protobuf:"fixed64,7,opt,name=variables,proto3" json:"variables,omitempty"`
+	// Origin is that of the request.
+	Origin uint64 `protobuf:"fixed64,8,opt,name=origin,proto3" json:"origin,omitempty"`
+	// Home is the account that the job was given, if it named none.
+	Home          *string `protobuf:"bytes,9,opt,name=home,proto3,oneof" json:"home,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,19 +115,44 @@ func (x *UsedKey) GetAt() float64 {
 	return 0
 }
 
+func (x *UsedKey) GetVariables() uint64 {
+	if x != nil {
+		return x.Variables
+	}
+	return 0
+}
+
+func (x *UsedKey) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *UsedKey) GetHome() string {
+	if x != nil && x.Home != nil {
+		return *x.Home
+	}
+	return ""
+}
+
 var File_tutti_rows_key_proto protoreflect.FileDescriptor
 
 const file_tutti_rows_key_proto_rawDesc = "" +
 	"\n" +
 	"\x14tutti/rows/key.proto\x12\n" +
-	"tutti.rows\"\x97\x01\n" +
+	"tutti.rows\"\xef\x01\n" +
 	"\aUsedKey\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x1a\n" +
 	"\bsettings\x18\x03 \x01(\x06R\bsettings\x12 \n" +
 	"\venvironment\x18\x04 \x01(\x06R\venvironment\x12\x14\n" +
 	"\x05begin\x18\x05 \x01(\x01R\x05begin\x12\x0e\n" +
-	"\x02at\x18\x06 \x01(\x01R\x02atB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
+	"\x02at\x18\x06 \x01(\x01R\x02at\x12\x1c\n" +
+	"\tvariables\x18\a \x01(\x06R\tvariables\x12\x16\n" +
+	"\x06origin\x18\b \x01(\x06R\x06origin\x12\x17\n" +
+	"\x04home\x18\t \x01(\tH\x00R\x04home\x88\x01\x01B\a\n" +
+	"\x05_homeB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
 
 var (
 	file_tutti_rows_key_proto_rawDescOnce sync.Once
@@ -152,6 +183,7 @@ func file_tutti_rows_key_proto_init() {
 	if File_tutti_rows_key_proto != nil {
 		return
 	}
+	file_tutti_rows_key_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
