@@ -47,7 +47,7 @@ func (s *subject) reserve(what, label, nodes string, from, until core.Time, over
 func (s *subject) await(label string, size int, test func(bridge.Job) bool) bridge.Job {
 	s.Helper()
 	for range 180 {
-		jobs := must(s.Scan())(s).Jobs
+		jobs := must(s.Scan(nil))(s).Jobs
 		if i := slices.IndexFunc(jobs, func(j bridge.Job) bool { return j.Label == label && j.Size == size && test(j) }); i >= 0 {
 			return jobs[i]
 		}
@@ -63,7 +63,7 @@ func is(state bridge.JobState) func(bridge.Job) bool {
 
 // examine goes through all that a bridge takes for granted.
 func (s *subject) examine() {
-	scan := must(s.Scan())(s)
+	scan := must(s.Scan(nil))(s)
 	s.note("the settings", fmt.Sprintf("%+v %+v %+v", scan.Settings, scan.Classes, scan.Nodes))
 
 	s.run(2, 10, 600)
@@ -92,17 +92,18 @@ func (s *subject) examine() {
 	check(s, s.Submit(bridge.Submission{Label: "rank", User: owner, Size: 1, Limit: time.Minute}))
 	probe := s.await("rank", 1, is(bridge.Deferred))
 	s.note("a probe", fmt.Sprint(probe.User, probe.Nodes, probe.Priority > 0 && probe.Priority < planned.Priority))
-	_ = s.Cancel(probe.ID, "other") // Only its effect matters.
+	_ = s.Cancel(&bridge.Job{ID: probe.ID, Name: "other", User: owner}) // Only its effect matters.
+	_ = s.Cancel(&bridge.Job{ID: probe.ID, Name: probe.Name})           // Nor is it root's.
 	s.await("rank", 1, is(bridge.Deferred))
-	s.note("prolonging another job", s.Prolong(running.ID, "rank", later(5)) == nil)
-	check(s, s.Cancel(probe.ID, "rank"))
+	s.note("prolonging another job", s.Prolong(&bridge.Job{ID: running.ID, Name: probe.Name, User: owner}, later(5)) == nil)
+	check(s, s.Cancel(&probe))
 	s.note("a cancelled job", s.await("rank", 1, is(bridge.Over)).Verdict)
 
 	s.examinePilot()
 	s.note("removing what is not there", s.Unreserve("z") == nil)
 	check(s, s.Unreserve("b"))
 	var labels []string
-	for _, r := range must(s.Scan())(s).Reservations {
+	for _, r := range must(s.Scan(nil))(s).Reservations {
 		labels = append(labels, r.Label)
 	}
 	s.note("what is left", slices.Sorted(slices.Values(labels)))
@@ -117,10 +118,10 @@ func (s *subject) examinePilot() {
 	s.await("p-0", 1, is(bridge.Deferred))
 	job := s.await("p-0", 1, is(bridge.Running))
 	s.note("a pilot starts in its reservation", fmt.Sprint(job.Nodes, job.Start >= from && job.Start < from.Add(15*time.Second)))
-	check(s, s.Prolong(job.ID, "p-0", from.Add(3*time.Minute)))
+	check(s, s.Prolong(&job, from.Add(3*time.Minute)))
 	s.note("it is prolonged", s.await("p-0", 1, is(bridge.Running)).End.Sub(from))
 	check(s, s.Unreserve("p"))
-	s.note("its reservation stays", slices.ContainsFunc(must(s.Scan())(s).Reservations, func(r bridge.Reservation) bool {
+	s.note("its reservation stays", slices.ContainsFunc(must(s.Scan(nil))(s).Reservations, func(r bridge.Reservation) bool {
 		return r.Label == "p" && r.Until == from.Add(3*time.Minute)
 	}))
 	over := s.await("p-0", 1, is(bridge.Over))

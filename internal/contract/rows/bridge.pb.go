@@ -486,7 +486,15 @@ type BridgeHold_Piece struct {
 	Incarnation uint64          `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Status      *wire.RunStatus `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
 	// Ending is the pilot's account of the end, which Slurm's may yet correct.
-	Ending        *wire.RunStatus `protobuf:"bytes,4,opt,name=ending,proto3" json:"ending,omitempty"`
+	Ending *wire.RunStatus `protobuf:"bytes,4,opt,name=ending,proto3" json:"ending,omitempty"`
+	// Job and submitted name the pilot's Slurm job once it has been seen, since its owner may rename it.
+	Job       uint64 `protobuf:"varint,5,opt,name=job,proto3" json:"job,omitempty"`
+	Submitted int64  `protobuf:"varint,6,opt,name=submitted,proto3" json:"submitted,omitempty"`
+	// Provisional says that the status has an outcome by which to stop the partners, and that
+	// Slurm has yet to show whether it ended the job itself.
+	Provisional bool `protobuf:"varint,7,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	// GivenUp is when the piece was given an outcome for its pilot's silence, or zero.
+	GivenUp       int64 `protobuf:"varint,8,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -549,6 +557,34 @@ func (x *BridgeHold_Piece) GetEnding() *wire.RunStatus {
 	return nil
 }
 
+func (x *BridgeHold_Piece) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *BridgeHold_Piece) GetSubmitted() int64 {
+	if x != nil {
+		return x.Submitted
+	}
+	return 0
+}
+
+func (x *BridgeHold_Piece) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
+}
+
+func (x *BridgeHold_Piece) GetGivenUp() int64 {
+	if x != nil {
+		return x.GivenUp
+	}
+	return 0
+}
+
 var File_tutti_rows_bridge_proto protoreflect.FileDescriptor
 
 const file_tutti_rows_bridge_proto_rawDesc = "" +
@@ -556,7 +592,7 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\x17tutti/rows/bridge.proto\x12\n" +
 	"tutti.rows\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"*\n" +
 	"\vBridgeState\x12\x1b\n" +
-	"\tlink_lost\x18\x01 \x01(\x03R\blinkLost\"\x8c\t\n" +
+	"\tlink_lost\x18\x01 \x01(\x03R\blinkLost\"\xf9\t\n" +
 	"\n" +
 	"BridgeHold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
@@ -587,12 +623,16 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x16\n" +
 	"\x06placed\x18\x03 \x01(\x03R\x06placed\x12D\n" +
-	"\vreservation\x18\x04 \x01(\v2\".tutti.rows.BridgeHold.ReservationR\vreservation\x1a\x9d\x01\n" +
+	"\vreservation\x18\x04 \x01(\v2\".tutti.rows.BridgeHold.ReservationR\vreservation\x1a\x8a\x02\n" +
 	"\x05Piece\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12-\n" +
 	"\x06status\x18\x03 \x01(\v2\x15.tutti.wire.RunStatusR\x06status\x12-\n" +
-	"\x06ending\x18\x04 \x01(\v2\x15.tutti.wire.RunStatusR\x06ending\"O\n" +
+	"\x06ending\x18\x04 \x01(\v2\x15.tutti.wire.RunStatusR\x06ending\x12\x10\n" +
+	"\x03job\x18\x05 \x01(\x04R\x03job\x12\x1c\n" +
+	"\tsubmitted\x18\x06 \x01(\x03R\tsubmitted\x12 \n" +
+	"\vprovisional\x18\a \x01(\bR\vprovisional\x12\x19\n" +
+	"\bgiven_up\x18\b \x01(\x03R\agivenUp\"O\n" +
 	"\x05Phase\x12\x10\n" +
 	"\fPHASE_PLACED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_LAUNCHED\x10\x01\x12\x0f\n" +

@@ -34,8 +34,8 @@ func (c *Cluster) command(do func() error) error {
 	return errors.New("socket timed out")
 }
 
-// Scan implements bridge.Slurm.
-func (c *Cluster) Scan() (*bridge.Scan, error) {
+// Scan implements bridge.Slurm. Nobody renames a job here.
+func (c *Cluster) Scan(map[bridge.JobID]string) (*bridge.Scan, error) {
 	if err := c.command(func() error { return nil }); err != nil {
 		return nil, err
 	}
@@ -117,6 +117,7 @@ func (c *Cluster) Unreserve(label string) error {
 func (c *Cluster) add(j job) uint64 {
 	c.lastID++
 	c.serial++
+	j.Name = j.Label
 	j.ID, j.serial, j.Count, j.Submitted, j.Priority = c.lastID, c.serial, 1, c.now(), math.MaxUint32-int64(c.lastID)
 	if c.Priorities != nil {
 		j.Priority = c.Priorities[j.owner]
@@ -173,17 +174,18 @@ func (c *Cluster) file(s bridge.Submission, receipt *wire.PilotReceipt) pilot.Fi
 	return pilot.Made
 }
 
-func (c *Cluster) byID(id uint64) *job {
-	if i := slices.IndexFunc(c.jobs, func(j job) bool { return j.ID == id }); i >= 0 {
+// find returns the job that a scan had, or nil.
+func (c *Cluster) find(seen *bridge.Job) *job {
+	if i := slices.IndexFunc(c.jobs, func(j job) bool { return j.ID == seen.ID && j.Name == seen.Name && j.User == seen.User }); i >= 0 {
 		return &c.jobs[i]
 	}
 	return nil
 }
 
 // Cancel implements bridge.Slurm.
-func (c *Cluster) Cancel(id uint64, label string) error {
+func (c *Cluster) Cancel(seen *bridge.Job) error {
 	return c.command(func() error {
-		if j := c.byID(id); j != nil && j.Label == label {
+		if j := c.find(seen); j != nil {
 			c.end(j, wire.Outcome_OUTCOME_CANCELLED)
 		}
 		return nil
@@ -191,11 +193,11 @@ func (c *Cluster) Cancel(id uint64, label string) error {
 }
 
 // Prolong implements bridge.Slurm.
-func (c *Cluster) Prolong(id uint64, label string, end core.Time) error {
+func (c *Cluster) Prolong(seen *bridge.Job, end core.Time) error {
 	return c.command(func() error {
-		j := c.byID(id)
-		if j == nil || j.Label != label || j.State != bridge.Running {
-			return fmt.Errorf("job %d is not running", id)
+		j := c.find(seen)
+		if j == nil || j.State != bridge.Running {
+			return fmt.Errorf("job %d is not running", seen.ID)
 		}
 		j.End = end
 		return nil

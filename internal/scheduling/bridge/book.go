@@ -103,6 +103,9 @@ func (b *book) scanned() {
 	maps.DeleteFunc(b.exiting, func(_ jobKey, until core.Time) bool { return now >= until })
 	maps.DeleteFunc(b.spared, func(_ uint64, s spare) bool { return now >= s.until })
 	for _, h := range b.inOrder() {
+		for _, p := range h.pieces {
+			p.noteJob()
+		}
 		if b.trouble == "" && h.row.Phase < going {
 			b.inspect(h)
 		}

@@ -81,12 +81,12 @@ func (c *clerk) visit(errands []errand) {
 }
 
 func (c *clerk) scan(errands []errand, results []error) {
-	slurm, name, began := c.slurm, c.cluster.Name, c.env.Now()
+	slurm, name, began, known := c.slurm, c.cluster.Name, c.env.Now(), c.book.knownJobs()
 	var v *view
 	var failure error
 	c.env.Background(func() {
 		var s *Scan
-		s, failure = slurm.Scan()
+		s, failure = slurm.Scan(known)
 		if failure == nil {
 			v = newView(s, name, began)
 		}

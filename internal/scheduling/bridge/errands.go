@@ -79,7 +79,7 @@ func (c *clerk) errandsFor(h *hold, wanted map[jobKey]bool) (errands []errand) {
 			errands = append(errands, submit(p.pilot(), func(err error) { p.failure = err }, busyPeriod))
 		case j != nil && j.State == Running && p.endsTooSoon(j):
 			end := core.Time(h.row.Committed.Reservation.Until)
-			errands = append(errands, errand{name: "prolong " + j.Label, do: func(s Slurm) error { return s.Prolong(j.ID, j.Label, end) }})
+			errands = append(errands, errand{name: "prolong " + j.Label, do: func(s Slurm) error { return s.Prolong(j, end) }})
 		}
 	}
 	return errands
@@ -111,7 +111,7 @@ func (c *clerk) removals(wanted map[jobKey]bool) (errands []errand) {
 			// Slurm keeps a reservation for as long as it has a job, whose label adds a piece to its own.
 			inUse[j.Label[:max(0, strings.LastIndex(j.Label, "-"))]] = true
 		default:
-			errands = append(errands, errand{name: fmt.Sprint("cancel ", j.ID), do: func(s Slurm) error { return s.Cancel(j.ID, j.Label) }})
+			errands = append(errands, errand{name: fmt.Sprint("cancel ", j.ID), do: func(s Slurm) error { return s.Cancel(j) }})
 		}
 	}
 	for _, r := range inOrder(c.view.reservations) {

@@ -71,6 +71,25 @@ func (p *piece) receiptKey() jobKey {
 // job returns the pilot's job as Slurm last had it, or nil.
 func (p *piece) job() *Job { return p.hold.ownJob(p.key()) }
 
+// noteJob saves which of Slurm's jobs the pilot is.
+func (p *piece) noteJob() {
+	if j := p.job(); j != nil && (j.ID != p.row.Job || int64(j.Submitted) != p.row.Submitted) {
+		p.row.Job, p.row.Submitted = j.ID, int64(j.Submitted)
+		p.hold.save()
+	}
+}
+
+// knownJobs returns the labels of the pilots that have been seen.
+func (b *book) knownJobs() map[JobID]string {
+	known := map[JobID]string{}
+	for _, p := range inOrder(b.pilots) {
+		if key := p.key(); p.row.Job != 0 {
+			known[JobID{p.row.Job, key.user, core.Time(p.row.Submitted)}] = key.label
+		}
+	}
+	return known
+}
+
 func (s *shared) ownJob(key jobKey) *Job {
 	if s.view == nil {
 		return nil

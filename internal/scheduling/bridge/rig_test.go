@@ -31,7 +31,7 @@ type stillSlurm struct {
 	did []string
 }
 
-func (s *stillSlurm) Scan() (*Scan, error) {
+func (s *stillSlurm) Scan(map[JobID]string) (*Scan, error) {
 	scan := s.state
 	scan.Nodes, scan.Jobs, scan.Reservations = slices.Clone(s.state.Nodes), slices.Clone(s.state.Jobs), slices.Clone(s.state.Reservations)
 	return &scan, nil
@@ -71,14 +71,14 @@ func (s *stillSlurm) job(id uint64) *Job {
 	return &s.state.Jobs[slices.IndexFunc(s.state.Jobs, func(j Job) bool { return j.ID == id })]
 }
 
-func (s *stillSlurm) Cancel(id uint64, label string) error {
-	if s.job(id).State = Over; label != Pulse && !strings.HasPrefix(label, "rank") {
-		s.did = append(s.did, fmt.Sprint("cancel ", id))
+func (s *stillSlurm) Cancel(j *Job) error {
+	if s.job(j.ID).State = Over; j.Label != Pulse && !strings.HasPrefix(j.Label, "rank") {
+		s.did = append(s.did, fmt.Sprint("cancel ", j.ID))
 	}
 	return nil
 }
 
-func (s *stillSlurm) Prolong(uint64, string, core.Time) error { return errors.New("no job runs") }
+func (s *stillSlurm) Prolong(*Job, core.Time) error { return errors.New("no job runs") }
 
 func (s *stillSlurm) KeepAlive(core.Time) error {
 	if !slices.ContainsFunc(s.state.Jobs, func(j Job) bool { return j.Label == Pulse && j.State != Over }) {

@@ -14,15 +14,17 @@ import (
 // What a bridge makes has a label, which stays its own for good. Everything else in
 // Slurm has none, and no method can touch it.
 type Slurm interface {
-	Scan() (*Scan, error)
+	// Scan gives each known job its label, whatever its owner has renamed it to.
+	Scan(known map[JobID]string) (*Scan, error)
 	// Reserve makes a reservation that only user may use.
 	Reserve(r Reservation, user string) error
 	Unreserve(label string) error
 	// Submit returns a [Refusal] if asking again would be no use.
 	Submit(s Submission) error
-	Cancel(job uint64, label string) error
+	// Cancel and Prolong take a job as a scan had it, and leave any other that now has its number.
+	Cancel(j *Job) error
 	// Prolong moves the end of a running job.
-	Prolong(job uint64, label string, end core.Time) error
+	Prolong(j *Job, end core.Time) error
 	// KeepAlive has Slurm's side remove all that the bridge has made, unless it is called
 	// again by the given time. It keeps a job with the label [Pulse] for that.
 	KeepAlive(until core.Time) error
@@ -92,10 +94,11 @@ const (
 type Job struct {
 	ID    uint64
 	Label string
-	// User is set for a job with a label other than Pulse. Anyone can make up a label.
-	User     string
-	State    JobState
-	Priority int64
+	// User and Name are set for a job with a label. Anyone can make up a label, but only
+	// root's job is a Pulse, and that has no User.
+	User, Name string
+	State      JobState
+	Priority   int64
 	// Count is more than one for an array's pending tasks. Size is the nodes that each needs.
 	Count, Size int
 	Submitted   core.Time
@@ -112,6 +115,13 @@ type Job struct {
 	ExitCode int32
 	// Receipt is set if the job is one that a pilot has left.
 	Receipt *wire.PilotReceipt
+}
+
+// A JobID tells a job from any that gets its number after a crash of Slurm.
+type JobID struct {
+	Number    uint64
+	User      string
+	Submitted core.Time
 }
 
 // A jobKey tells one of the bridge's jobs from any that another user has named like it.

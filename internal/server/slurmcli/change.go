@@ -1,6 +1,7 @@
 package slurmcli
 
 import (
+	"cmp"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -110,24 +111,27 @@ func (c *Client) submit(cmd command) (uint64, error) {
 	return strconv.ParseUint(id, 10, 64)
 }
 
-// Cancel implements bridge.Slurm. After a crash Slurm gives ids out again, so the name must match too.
-func (c *Client) Cancel(job uint64, label string) error {
-	return c.tell("scancel", "--name="+c.prefix+label, fmt.Sprint(job))
+// Cancel implements bridge.Slurm. After a crash Slurm gives ids out again, so the name and the
+// owner must match too.
+func (c *Client) Cancel(j *bridge.Job) error {
+	return c.tell("scancel", "--name="+j.Name, "--user="+ownerOf(j), fmt.Sprint(j.ID))
 }
 
 // Prolong implements bridge.Slurm.
-func (c *Client) Prolong(job uint64, label string, end core.Time) error {
-	return c.update(job, label, "EndTime="+stamp(end))
+func (c *Client) Prolong(j *bridge.Job, end core.Time) error {
+	return c.update(j, "EndTime="+stamp(end))
 }
 
-// update changes a job if it still has its label. Unlike scancel, scontrol cannot check that itself.
-func (c *Client) update(job uint64, label, change string) error {
-	name, err := c.ask("squeue", "--noheader", "--all", fmt.Sprint("--jobs=", job), "--format=%j")
+// update changes a job if it is still the same. Unlike scancel, scontrol cannot check that itself.
+func (c *Client) update(j *bridge.Job, change string) error {
+	records, err := c.list("squeue", []string{"UserName", "Name"}, "--all", fmt.Sprint("--jobs=", j.ID))
 	if err != nil {
 		return err
 	}
-	if strings.TrimSpace(name) != c.prefix+label {
-		return fmt.Errorf("job %d is no longer the bridge's", job)
+	if len(records) != 1 || records[0]["Name"] != j.Name || records[0]["UserName"] != ownerOf(j) {
+		return fmt.Errorf("job %d is no longer the bridge's", j.ID)
 	}
-	return c.tell("scontrol", "update", fmt.Sprint("JobId=", job), change)
+	return c.tell("scontrol", "update", fmt.Sprint("JobId=", j.ID), change)
 }
+
+func ownerOf(j *bridge.Job) string { return cmp.Or(j.User, root) }

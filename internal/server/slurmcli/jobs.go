@@ -37,16 +37,27 @@ var verdicts = map[string]wire.Outcome{
 // waitsForNodes has the beginnings of the reasons of jobs that only the lack of nodes holds back.
 var waitsForNodes = []string{"None", "Priority", "Resources", "ReqNodeNotAvail", "Nodes required"}
 
-// readJob reports whether a job is the bridge's, or has or wants nodes of its partition.
-func (c *Client) readJob(r record, partition string, places map[string]int32) (j bridge.Job, matters bool) {
-	j = bridge.Job{
-		ID: uint64(r.number("JobID")), Label: c.labelOf(r["Name"]), Priority: r.number("PriorityLong"), Count: 1, Size: int(r.number("NumNodes")),
-		Submitted: r.time("SubmitTime"), Limit: cmp.Or(r.limit("TimeLimit"), forEver), Start: r.time("StartTime"), End: r.time("EndTime"),
-		Reason: r["Reason"],
+// root owns the pulse and the reaper's starter.
+const root = "root"
+
+// identify returns a job with its id, and with its label, user and name if it is the bridge's.
+func (c *Client) identify(r record, known map[bridge.JobID]string) bridge.Job {
+	id := bridge.JobID{Number: uint64(r.number("JobID")), User: r["UserName"], Submitted: r.time("SubmitTime")}
+	j := bridge.Job{ID: id.Number, Submitted: id.Submitted}
+	switch label := cmp.Or(known[id], c.labelOf(r["Name"])); {
+	case label == "":
+	case label != bridge.Pulse && label != starterLabel:
+		j.Label, j.Name, j.User = label, r["Name"], id.User
+	case id.User == root:
+		j.Label, j.Name = label, r["Name"]
 	}
-	if j.Label != "" && (j.Label != bridge.Pulse || r["UserName"] != "root") {
-		j.User = r["UserName"]
-	}
+	return j
+}
+
+// readJob fills in a job, and reports whether it is the bridge's, or has or wants nodes of its partition.
+func readJob(j bridge.Job, r record, partition string, places map[string]int32) (_ bridge.Job, matters bool) {
+	j.Priority, j.Count, j.Size, j.Reason = r.number("PriorityLong"), 1, int(r.number("NumNodes")), r["Reason"]
+	j.Limit, j.Start, j.End = cmp.Or(r.limit("TimeLimit"), forEver), r.time("StartTime"), r.time("EndTime")
 	if receipt := (&wire.PilotReceipt{}); isReceipt(j.Label) && protojson.Unmarshal([]byte(r["Comment"]), receipt) == nil {
 		j.Receipt = receipt
 	}

@@ -41,16 +41,16 @@ func (c *Client) KeepAlive(until core.Time) (err error) {
 	pulse, reaperAt := c.pulse, c.reaperAt
 	c.mu.Unlock()
 	deadline := fmt.Sprint(int64(until.Seconds()))
-	if pulse != 0 {
-		err = c.update(pulse, bridge.Pulse, "Comment="+deadline)
+	if pulse != nil {
+		err = c.update(pulse, "Comment="+deadline)
 	} else {
 		_, err = c.submit(c.sbatch(bridge.Pulse, "--hold", "--time=1", "--comment="+deadline))
 	}
 	// The last reaper will have left if it found no pulse.
 	if err != nil {
 		return err
-	} else if pulse != 0 && time.Since(reaperAt) < reaperGap {
-		return c.checkReaper(pulse, reaperAt)
+	} else if pulse != nil && time.Since(reaperAt) < reaperGap {
+		return c.checkReaper(pulse.ID, reaperAt)
 	}
 	if err = c.startReaper(); err != nil {
 		reaperAt = time.Time{}
@@ -88,7 +88,7 @@ func (c *Client) startReaper() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(c.reapAfter(starter, as), c.Cancel(starter, starterLabel))
+	return errors.Join(c.reapAfter(starter, as), c.Cancel(&bridge.Job{ID: starter, Name: c.prefix + starterLabel}))
 }
 
 func (c *Client) slurmUser(config *config) (*syscall.Credential, error) {
@@ -123,7 +123,7 @@ func Reap(args []string) error {
 		case time.Now().Before(found.deadline):
 			stopped = false
 			if !found.signed {
-				_ = c.update(found.pulse, bridge.Pulse, "AdminComment="+signature) // The next look tries again.
+				_ = c.update(found.pulse, "AdminComment="+signature) // The next look tries again.
 			}
 			time.Sleep(min(time.Until(found.deadline), time.Until(shiftEnds)))
 		case len(found.reservations)+len(found.jobs) == 0:
@@ -150,7 +150,7 @@ func Reap(args []string) error {
 type leftovers struct {
 	reservations []bridge.Reservation
 	jobs         []bridge.Job
-	pulse        uint64
+	pulse        *bridge.Job
 	deadline     time.Time
 	signed       bool
 }
@@ -164,12 +164,12 @@ func (c *Client) findLeftovers() (*leftovers, error) {
 	found := &leftovers{reservations: c.readReservations(output, nil)}
 	records, err := c.list("squeue", []string{"JobID", "State", "UserName", "Name", "Comment", "admin_comment"}, "--all")
 	for _, r := range records {
-		j := bridge.Job{ID: uint64(r.number("JobID")), Label: c.labelOf(r["Name"]), State: bridge.Running}
-		if r["State"] == "PENDING" {
-			j.State = bridge.Deferred
+		j := c.identify(r, nil)
+		if r["State"] != "PENDING" {
+			j.State = bridge.Running
 		}
-		if deadline := time.Unix(r.number("Comment"), 0); j.Label == bridge.Pulse && r["UserName"] == "root" && deadline.After(found.deadline) {
-			found.pulse, found.deadline, found.signed = j.ID, deadline, r["admin_comment"] == signature
+		if deadline := time.Unix(r.number("Comment"), 0); j.Label == bridge.Pulse && deadline.After(found.deadline) {
+			found.pulse, found.deadline, found.signed = &j, deadline, r["admin_comment"] == signature
 		}
 		// A receipt holds no node, and is for the bridge to find when it is back.
 		if j.Label != "" && !isReceipt(j.Label) {
@@ -184,7 +184,7 @@ func (c *Client) findLeftovers() (*leftovers, error) {
 func (c *Client) sweep(found *leftovers) {
 	for _, j := range found.jobs {
 		if j.State != bridge.Running {
-			_ = c.Cancel(j.ID, j.Label)
+			_ = c.Cancel(&j)
 		}
 	}
 	for _, r := range found.reservations {

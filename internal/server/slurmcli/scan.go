@@ -17,8 +17,8 @@ import (
 )
 
 // Scan implements bridge.Slurm.
-func (c *Client) Scan() (*bridge.Scan, error) {
-	s, err := c.scan()
+func (c *Client) Scan(known map[bridge.JobID]string) (*bridge.Scan, error) {
+	s, err := c.scan(known)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err != nil {
@@ -26,16 +26,16 @@ func (c *Client) Scan() (*bridge.Scan, error) {
 		c.config, c.reaperAt = nil, time.Time{}
 		return nil, err
 	}
-	c.pulse = 0
+	c.pulse = nil
 	for _, j := range s.Jobs {
 		if j.Label == bridge.Pulse && j.State < bridge.Running {
-			c.pulse = j.ID
+			c.pulse = &j
 		}
 	}
 	return s, nil
 }
 
-func (c *Client) scan() (*bridge.Scan, error) {
+func (c *Client) scan(known map[bridge.JobID]string) (*bridge.Scan, error) {
 	config, err := c.readConfig()
 	if err != nil {
 		return nil, err
@@ -61,7 +61,7 @@ func (c *Client) scan() (*bridge.Scan, error) {
 	s := &bridge.Scan{Settings: config.Settings}
 	places := addNodes(s, nodes)
 	for _, r := range jobs {
-		if j, matters := c.readJob(r, config.partition, places); matters {
+		if j, matters := readJob(c.identify(r, known), r, config.partition, places); matters {
 			s.Jobs = append(s.Jobs, j)
 		}
 	}
@@ -88,7 +88,10 @@ func (c *Client) list(name string, fields []string, args ...string) ([]record, e
 	for row := range slices.Chunk(values, len(fields)) {
 		r := make(record, len(fields))
 		for i, value := range row {
-			r[fields[i]] = strings.TrimSpace(value)
+			if fields[i] != "Name" {
+				value = strings.TrimSpace(value)
+			}
+			r[fields[i]] = value
 		}
 		records = append(records, r)
 	}

@@ -37,8 +37,8 @@ type Client struct {
 	mu sync.Mutex
 	// config is the last that was read, or nil.
 	config *config
-	// pulse is the id of the job that KeepAlive keeps, or zero, and reaperAt when it last called for a reaper.
-	pulse    uint64
+	// pulse is the job that KeepAlive keeps, or nil, and reaperAt when it last called for a reaper.
+	pulse    *bridge.Job
 	reaperAt time.Time
 }
 

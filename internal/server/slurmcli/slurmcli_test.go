@@ -100,7 +100,7 @@ n3¦draining¦32¦1024¦0¦(null)¦(null)¦bad | disk¦`, `1¦N/A¦RUNNING¦9¦1
 9¦N/A¦PENDING¦0¦100¦N/A¦N/A¦1:00¦1¦¦(null)¦batch¦0:0¦ann¦JobHeldUser¦OURS-3000-1-1-0-end¦{"share":{"exitCode":4}}¦¦¦`,
 		`ReservationName=OURS-1000-1-1 StartTime=100 EndTime=200 Nodes=n1 Flags=SPEC_NODES,PURGE_COMP=00:00:05
 ReservationName=weekly StartTime=300 EndTime=400 Nodes=g1,x7 Flags=MAINT,WEEKLY
-ReservationName=licences StartTime=300 EndTime=400 Nodes=(null) Flags=ANY_NODES`).Scan()
+ReservationName=licences StartTime=300 EndTime=400 Nodes=(null) Flags=ANY_NODES`).Scan(nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -143,5 +143,35 @@ func TestExitCodeIsReadAsEachVersionPrintsIt(t *testing.T) {
 		if got := (record{"exit_code": text}).exitCode(); got != want {
 			t.Errorf("%q is read as %d, want %d", text, got, want)
 		}
+	}
+}
+
+func TestAnotherAccountsJobIsNeverThePulse(t *testing.T) {
+	c := canned(t, "", `1¦N/A¦PENDING¦0¦100¦N/A¦N/A¦1:00¦1¦¦(null)¦batch¦0¦root¦JobHeldUser¦OURS-pulse¦(null)¦¦¦
+2¦N/A¦PENDING¦0¦100¦N/A¦N/A¦1:00¦1¦¦(null)¦batch¦0¦eve¦JobHeldUser¦OURS-pulse¦(null)¦¦¦
+3¦N/A¦PENDING¦0¦100¦N/A¦N/A¦1:00¦1¦¦(null)¦batch¦0¦eve¦JobHeldUser¦OURS-reaper¦(null)¦¦¦`, "")
+	s, err := c.Scan(nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if c.pulse.ID != 1 || s.Jobs[1].Label+s.Jobs[2].Label != "" {
+		t.Errorf("the pulse is job %d, of %+v", c.pulse.ID, s.Jobs)
+	}
+}
+
+func TestAKnownJobKeepsItsLabelUnderAnyName(t *testing.T) {
+	// The second and third have the numbers of pilots that a crash of Slurm has lost.
+	s, err := canned(t, "n1¦allocated¦32¦1024¦0¦(null)¦(null)¦none¦", `1¦N/A¦FAILED¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦768¦ann¦None¦ my run ¦(null)¦¦¦
+2¦N/A¦RUNNING¦6¦101¦110¦410¦5:00¦1¦n1¦(null)¦batch¦0¦ann¦None¦later¦(null)¦¦¦
+3¦N/A¦RUNNING¦6¦100¦110¦410¦5:00¦1¦n1¦(null)¦batch¦0¦bob¦None¦his¦(null)¦¦¦`, "").Scan(map[bridge.JobID]string{
+		{Number: 1, User: "ann", Submitted: 100e9}: "1000-1-1-0",
+		{Number: 2, User: "ann", Submitted: 100e9}: "1000-1-1-1",
+		{Number: 3, User: "ann", Submitted: 100e9}: "1000-1-1-2",
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if j := s.Jobs; len(j) != 3 || j[0].Label != "1000-1-1-0" || j[0].Name != " my run " || j[1].Label+j[2].Label != "" {
+		t.Errorf("the jobs are %+v", j)
 	}
 }
