@@ -75,15 +75,19 @@ func TestBridgeRepairsWhatACrashOfSlurmctldLost(t *testing.T) {
 	s.within("the repair", time.Now(), s.nothingLeft(), aloneLimit)
 }
 
+func (s *bridgedSite) awaitReaper() {
+	s.eventually("the reaper", func() bool {
+		return strings.Contains(s.slurm(ash, "squeue", "--noheader", "--Format=admin_comment"), "watched")
+	})
+}
+
 func TestBridgeHoldsGoWithEveryReplicaDead(t *testing.T) {
 	s := newBridgedSite(t, false)
 	s.promise(s.workflow("true", "true"), time.Hour)
 	// This one's pilots are at their gates.
 	near := s.promise(s.workflow(stamp, stamp), time.Minute)
 	s.eventually("a pilot", func() bool { return s.slurm(ash, "squeue", "--noheader", "--states=R") != "" })
-	s.eventually("the reaper", func() bool {
-		return strings.Contains(s.slurm(ash, "squeue", "--noheader", "--Format=admin_comment"), "watched")
-	})
+	s.awaitReaper()
 	killed := time.Now()
 	undos := []func() error{s.kill(ash, trace.AllReplicas), s.kill(birch, trace.AllReplicas)}
 	s.within("the release", killed, s.nothingLeft(), aloneLimit)

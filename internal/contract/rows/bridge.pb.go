@@ -493,7 +493,7 @@ type BridgeHold_Piece struct {
 	// Provisional says that the status has an outcome by which to stop the partners, and that
 	// Slurm has yet to show whether it ended the job itself.
 	Provisional bool `protobuf:"varint,7,opt,name=provisional,proto3" json:"provisional,omitempty"`
-	// GivenUp is when the piece was given an outcome for its pilot's silence, or zero.
+	// GivenUp is when the piece was given an outcome for its pilot's silence, unless Slurm had ended its job by then.
 	GivenUp       int64 `protobuf:"varint,8,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -48,6 +48,8 @@ type shared struct {
 	// view is the last scan, or nil. It is in force until freshUntil.
 	view       *view
 	freshUntil core.Time
+	// scans counts those that have begun, and viewed is the count that the view's made it.
+	scans, viewed uint64
 	// trouble is why the scan after it failed, or "".
 	trouble string
 	// changed is set when there may be new errands in Slurm, and hurry when a promise waits for the next scan.

@@ -82,6 +82,7 @@ func (c *clerk) visit(errands []errand) {
 
 func (c *clerk) scan(errands []errand, results []error) {
 	slurm, name, began, known := c.slurm, c.cluster.Name, c.env.Now(), c.book.knownJobs()
+	c.scans++
 	var v *view
 	var failure error
 	c.env.Background(func() {
@@ -98,7 +99,7 @@ func (c *clerk) scan(errands []errand, results []error) {
 		} else {
 			// An answer that was held up, as by a restart, says nothing of the next.
 			c.view, c.trouble, c.rest = v, "", min(restFactor*c.back.Sub(began), pulsePeriod)
-			c.freshUntil = c.back.Add(idlePeriod + staleAfter)
+			c.viewed, c.freshUntil = c.scans, c.back.Add(idlePeriod+staleAfter)
 		}
 		c.scanned()
 	})

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/wire"
 )
 
 // probePause is the time between tries at a probe that Slurm has refused.
@@ -67,10 +66,10 @@ func (c *clerk) errandsFor(h *hold, wanted map[jobKey]bool) (errands []errand) {
 		}
 	}
 	for _, p := range h.pieces {
-		if h.row.Phase == going && p.row.Ending == nil {
+		if h.row.Phase == going && (p.row.Ending == nil || !p.settled()) {
 			wanted[p.receiptKey()] = true
 		}
-		if p.row.Status.Outcome != wire.Outcome_OUTCOME_UNSPECIFIED {
+		if p.settled() {
 			continue
 		}
 		wanted[p.key()] = true

@@ -85,6 +85,9 @@ func (h *hold) size() (nodes int32) {
 // reservations returns those that Slurm should have.
 func (h *hold) reservations() []*reservation {
 	var all []*reservation
+	if h.row.Phase == going && !slices.ContainsFunc(h.pieces, func(p *piece) bool { return !p.swept() }) {
+		return nil
+	}
 	for _, b := range []*claim{h.row.Committed, h.row.Tentative} {
 		if b != nil && h.row.Phase != ended && (all == nil || all[0].Number != b.Reservation.Number) {
 			all = append(all, b.Reservation)

@@ -30,6 +30,10 @@ type piece struct {
 	heard  core.Time
 	// spoke is the like for when it was sent. A call may have lain unread while the bridge was paused.
 	spoke core.Time
+	// told is when this leader first had the pilot's ending, and scansBefore how many scans it
+	// had begun by then, or when it gave the pilot up.
+	told        core.Time
+	scansBefore uint64
 	// waiting is that call, until it is answered.
 	waiting *core.Call
 	// offset is the least by which the pilot's clock is ahead of site time.
@@ -42,7 +46,7 @@ type piece struct {
 
 func (b *book) followPieces(h *hold) {
 	for i, row := range h.row.Pieces {
-		p := &piece{hold: h, index: i, row: row, heard: b.env.Now(), spoke: b.env.Now()}
+		p := &piece{hold: h, index: i, row: row, heard: b.env.Now(), spoke: b.env.Now(), told: b.env.Now()}
 		h.pieces, b.pilots[row.Token] = append(h.pieces, p), p
 	}
 }
@@ -111,7 +115,7 @@ func (p *piece) unknownFrom() core.Time { return p.spoke.Add(core.SilenceShown -
 func (p *piece) describe() *wire.RunStatus {
 	status := p.row.Status
 	awaited := p.latest == nil && p.silence() < core.SilenceShown
-	if p.hold.row.Phase == going && status.Ended == 0 && (p.latest == nil || p.hold.env.Now() >= p.unknownFrom()) {
+	if p.hold.row.Phase == going && !p.swept() && (p.latest == nil || p.hold.env.Now() >= p.unknownFrom()) {
 		status = proto.CloneOf(status)
 		status.Silence = &wire.Silence{Nodes: status.Nodes, Since: int64(p.spoke), Awaited: awaited}
 	}
@@ -202,7 +206,7 @@ func (p *piece) noteEnd(share *wire.ShareState, swept bool, offset time.Duration
 	if swept {
 		ending.Ended = ending.ScriptEnded
 	}
-	p.row.Ending = ending
+	p.row.Ending, p.told, p.scansBefore = ending, p.hold.env.Now(), p.hold.scans
 }
 
 // siteTime converts a time in the piece's life.
@@ -230,7 +234,9 @@ func (p *piece) passOrders() {
 	h, row := p.hold, p.hold.row
 	switch kill := cmp.Or(p.row.Status.Outcome, row.Kill); {
 	case p.row.Ending != nil || row.Phase == ended:
-		p.answer(&wire.PilotOrders{Dismissed: true})
+		if p.mayLeave() {
+			p.answer(&wire.PilotOrders{Dismissed: true})
+		}
 	case kill != wire.Outcome_OUTCOME_UNSPECIFIED:
 		if p.latest.Kill == wire.Outcome_OUTCOME_UNSPECIFIED {
 			p.answer(&wire.PilotOrders{Kill: kill})

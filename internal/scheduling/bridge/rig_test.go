@@ -27,11 +27,16 @@ type stillSlurm struct {
 	state Scan
 	// refusal is what Reserve returns.
 	refusal error
+	// away has it answer no scan, and lingers has a job that it cancels stay on its nodes.
+	away, lingers bool
 	// did lists the changes that it was asked for, but for the pulse and probes.
 	did []string
 }
 
 func (s *stillSlurm) Scan(map[JobID]string) (*Scan, error) {
+	if s.away {
+		return nil, errors.New("unable to contact slurm controller")
+	}
 	scan := s.state
 	scan.Nodes, scan.Jobs, scan.Reservations = slices.Clone(s.state.Nodes), slices.Clone(s.state.Jobs), slices.Clone(s.state.Reservations)
 	return &scan, nil
@@ -74,6 +79,11 @@ func (s *stillSlurm) job(id uint64) *Job {
 func (s *stillSlurm) Cancel(j *Job) error {
 	if s.job(j.ID).State = Over; j.Label != Pulse && !strings.HasPrefix(j.Label, "rank") {
 		s.did = append(s.did, fmt.Sprint("cancel ", j.ID))
+	}
+	if s.lingers {
+		s.job(j.ID).State = Completing
+	} else {
+		s.job(j.ID).Verdict = wire.Outcome_OUTCOME_CANCELLED
 	}
 	return nil
 }

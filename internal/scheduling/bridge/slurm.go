@@ -115,6 +115,8 @@ type Job struct {
 	ExitCode int32
 	// Receipt is set if the job is one that a pilot has left.
 	Receipt *wire.PilotReceipt
+	// PilotsVerdict is the Verdict of that pilot's job, if the reaper has copied it there.
+	PilotsVerdict wire.Outcome
 }
 
 // A JobID tells a job from any that gets its number after a crash of Slurm.

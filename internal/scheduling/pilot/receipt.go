@@ -83,13 +83,13 @@ func (p *Pilot) Filed(result Filing) {
 	case result == Made || r.saved == 0:
 		r.saved = now.Add(SaveTime)
 		// An attempt that was stopped runs again anyway, so its nodes do not wait for the disk.
-		r.filed = !byItself(p.next.Share.Outcome)
+		r.filed = !ByItself(p.next.Share.Outcome)
 	default:
 		r.filed, r.kept = now >= r.saved, now >= r.saved
 	}
 }
 
-// byItself reports whether a piece with this outcome came to its end unharmed by the site.
-func byItself(outcome wire.Outcome) bool {
+// ByItself reports whether a piece with this outcome came to its end unharmed by the site.
+func ByItself(outcome wire.Outcome) bool {
 	return outcome == wire.Outcome_OUTCOME_COMPLETED || outcome == wire.Outcome_OUTCOME_FAILED || outcome == wire.Outcome_OUTCOME_TIMEOUT
 }

@@ -19,6 +19,7 @@ import (
 var jobFields = []string{
 	"JobID", "ArrayTaskID", "State", "PriorityLong", "SubmitTime", "StartTime", "EndTime", "TimeLimit", "NumNodes",
 	"NodeList", "SchedNodes", "Partition", "exit_code", "UserName", "Reason", "Name", "Comment", "ReqNodes", "ExcNodes",
+	"admin_comment",
 }
 
 // forEver is what Slurm plans for a job that has no limit.
@@ -59,7 +60,7 @@ func readJob(j bridge.Job, r record, partition string, places map[string]int32) 
 	j.Priority, j.Count, j.Size, j.Reason = r.number("PriorityLong"), 1, int(r.number("NumNodes")), r["Reason"]
 	j.Limit, j.Start, j.End = cmp.Or(r.limit("TimeLimit"), forEver), r.time("StartTime"), r.time("EndTime")
 	if receipt := (&wire.PilotReceipt{}); isReceipt(j.Label) && protojson.Unmarshal([]byte(r["Comment"]), receipt) == nil {
-		j.Receipt = receipt
+		j.Receipt, j.PilotsVerdict = receipt, verdicts[r["admin_comment"]]
 	}
 	switch state := r["State"]; {
 	case state == "PENDING":
@@ -73,7 +74,7 @@ func readJob(j bridge.Job, r record, partition string, places map[string]int32) 
 		if j.Reason == "NodeDown" {
 			j.Verdict = wire.Outcome_OUTCOME_NODE_FAILURE
 		}
-	case state == "COMPLETED" || state == "FAILED" || verdicts[state] != 0:
+	case isOver(state):
 		j.State, j.Verdict = bridge.Over, verdicts[state]
 		j.ExitCode = r.exitCode()
 		if j.Verdict != 0 {
@@ -89,6 +90,8 @@ func readJob(j bridge.Job, r record, partition string, places map[string]int32) 
 	j.Nodes = r.nodes("NodeList", places)
 	return j, j.Label != "" || j.Nodes != nil
 }
+
+func isOver(state string) bool { return state == "COMPLETED" || state == "FAILED" || verdicts[state] != 0 }
 
 func isReceipt(label string) bool { return strings.HasSuffix(label, pilot.ReceiptSuffix) }
 

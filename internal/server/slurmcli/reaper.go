@@ -11,6 +11,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/site"
 	"tutti/internal/scheduling/bridge"
+	"tutti/internal/scheduling/pilot"
 	"tutti/internal/scripts/watchdog"
 )
 
@@ -116,6 +117,9 @@ func Reap(args []string) error {
 	for shiftEnds, stopped := time.Now().Add(reaperShift), false; time.Now().Before(shiftEnds); {
 		began := time.Now()
 		found, err = c.findLeftovers()
+		if err == nil {
+			c.endorse(found)
+		}
 		switch {
 		case err != nil || time.Since(began) > reaperPause:
 			stopped = false
@@ -146,6 +150,8 @@ func Reap(args []string) error {
 	return err
 }
 
+type receiptKey struct{ label, user string }
+
 // leftovers are what a bridge has in Slurm, and what its pulse says.
 type leftovers struct {
 	reservations []bridge.Reservation
@@ -153,6 +159,10 @@ type leftovers struct {
 	pulse        *bridge.Job
 	deadline     time.Time
 	signed       bool
+	// blank has the receipts that do not say how Slurm ended their pilots' jobs, and ends has
+	// the states of the jobs that it did end, by what their receipts would be.
+	blank []bridge.Job
+	ends  map[receiptKey]string
 }
 
 // findLeftovers reads the pulse last. A bridge renews that before it makes anything.
@@ -161,22 +171,41 @@ func (c *Client) findLeftovers() (*leftovers, error) {
 	if err != nil {
 		return nil, err
 	}
-	found := &leftovers{reservations: c.readReservations(output, nil)}
-	records, err := c.list("squeue", []string{"JobID", "State", "UserName", "Name", "Comment", "admin_comment"}, "--all")
+	found := &leftovers{reservations: c.readReservations(output, nil), ends: map[receiptKey]string{}}
+	records, err := c.list("squeue", []string{"JobID", "State", "UserName", "Name", "Comment", "admin_comment"}, "--all", "--states=all")
 	for _, r := range records {
 		j := c.identify(r, nil)
-		if r["State"] != "PENDING" {
+		switch state := r["State"]; {
+		case j.Label == "":
+			continue
+		case isOver(state):
+			if verdicts[state] != 0 {
+				found.ends[receiptKey{j.Label + pilot.ReceiptSuffix, j.User}] = state
+			}
+			continue
+		case state != "PENDING":
 			j.State = bridge.Running
 		}
 		if deadline := time.Unix(r.number("Comment"), 0); j.Label == bridge.Pulse && deadline.After(found.deadline) {
 			found.pulse, found.deadline, found.signed = &j, deadline, r["admin_comment"] == signature
 		}
 		// A receipt holds no node, and is for the bridge to find when it is back.
-		if j.Label != "" && !isReceipt(j.Label) {
+		if !isReceipt(j.Label) {
 			found.jobs = append(found.jobs, j)
+		} else if verdicts[r["admin_comment"]] == 0 {
+			found.blank = append(found.blank, j)
 		}
 	}
 	return found, err
+}
+
+// endorse writes on each receipt how Slurm ended its pilot's job, which Slurm will soon forget.
+func (c *Client) endorse(found *leftovers) {
+	for _, j := range found.blank {
+		if state := found.ends[receiptKey{j.Label, j.User}]; state != "" {
+			_ = c.update(&j, "AdminComment="+state) // The next look, if there is one, tries again.
+		}
+	}
 }
 
 // sweep removes what it can, and the next sweep tries the rest again. A pilot that runs is

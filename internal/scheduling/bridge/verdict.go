@@ -1,0 +1,145 @@
+package bridge
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/pilot"
+)
+
+// A job that Slurm ends looks to its pilot like a script that failed or a node that was shut
+// down, and Slurm hides its reason until the job is over. So the invariants are:
+//  1. Such an outcome, or one for a silent pilot, is provisional until Slurm shows that the job
+//     was still running afterwards, or that it is over. It stops the partners, and ends nothing.
+//  2. The bridge cancels a job only once its outcome is settled. So any verdict of Slurm's that
+//     it sees before that is not its own doing.
+
+// settled reports whether the piece has an outcome that Slurm can no longer change.
+func (p *piece) settled() bool {
+	return p.row.Status.Outcome != wire.Outcome_OUTCOME_UNSPECIFIED && !p.row.Provisional
+}
+
+// endedByItself reports whether the pilot has told of an end in which neither Slurm nor the bridge had a hand.
+func (p *piece) endedByItself() bool {
+	ending := p.row.Ending
+	return ending.GetOutcome() == wire.Outcome_OUTCOME_COMPLETED ||
+		p.settled() && pilot.ByItself(ending.GetOutcome()) && ending.ScriptEnded < p.row.GivenUp
+}
+
+// redeemed reports whether a piece that was given up has turned out to have come to its own end.
+func (p *piece) redeemed() bool {
+	if p.row.Ending != nil {
+		return p.endedByItself() && p.row.Status.ScriptEnded == 0
+	}
+	j := p.job()
+	return j.exited() && j.ExitCode == 0 && p.row.Status.Outcome != wire.Outcome_OUTCOME_COMPLETED
+}
+
+// ranOn reports whether Slurm had yet to end the piece's job, after its ending was told or its pilot given up.
+func (p *piece) ranOn() bool {
+	j := p.job()
+	return j != nil && j.State < Completing && p.hold.viewed > p.scansBefore
+}
+
+// slurmsVerdict returns how Slurm itself ended the piece's job, or nil. The receipt has that
+// if the job is forgotten.
+func (p *piece) slurmsVerdict() *wire.RunStatus {
+	if j := p.job(); j != nil && j.Verdict != wire.Outcome_OUTCOME_UNSPECIFIED {
+		return &wire.RunStatus{Outcome: j.Verdict, Detail: fmt.Sprintf("Slurm ended its job %d (%s)", j.ID, j.Reason)}
+	} else if receipt := p.hold.ownJob(p.receiptKey()); j == nil && receipt != nil && receipt.PilotsVerdict != wire.Outcome_OUTCOME_UNSPECIFIED {
+		return &wire.RunStatus{Outcome: receipt.PilotsVerdict, Detail: "Slurm ended its job"}
+	}
+	return nil
+}
+
+// verdict returns how a piece ended by all that is known, or nil, and whether that is settled.
+func (b *book) verdict(p *piece) (_ *wire.RunStatus, settled bool) {
+	h, j, ending, slurms := p.hold, p.job(), p.row.Ending, p.slurmsVerdict()
+	lost := func(detail string) *wire.RunStatus {
+		return &wire.RunStatus{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, Detail: detail}
+	}
+	switch {
+	case ending != nil && (!mayBeSlurms(ending.Outcome) || p.endedByItself()):
+		return ending, true
+	case slurms != nil:
+		slurms.ExitCode = ending.GetExitCode()
+		return slurms, true
+	case ending != nil:
+		return b.verdictOnEnding(p)
+	case j != nil && j.State == Over:
+		verdict := &wire.RunStatus{Detail: fmt.Sprintf("its Slurm job %d ended with no word to the bridge", j.ID)}
+		verdict.Outcome, verdict.ExitCode = pilot.OutcomeOf(j.ExitCode)
+		return verdict, true
+	case p.row.GivenUp != 0:
+		return p.row.Status, p.gone() || p.ranOn()
+	case p.gone():
+		// Slurm may have forgotten a job that is over, or lost one that still runs and can say so.
+		if p.latest != nil || b.reached(h, p.heard.Add(callGap)) {
+			return lost("Slurm no longer knows its job"), true
+		}
+	case h.row.Kill != 0 && b.reached(h, p.heard.Add(exitTime)):
+		return &wire.RunStatus{Outcome: h.row.Kill}, false
+	case b.reached(h, p.heard.Add(b.site.Policy.NodeTimeout)):
+		return lost("its Slurm job has stopped calling the bridge"), false
+	}
+	return nil, false
+}
+
+// verdictOnEnding is verdict for an ending that may be Slurm's doing, though Slurm has not said so.
+func (b *book) verdictOnEnding(p *piece) (_ *wire.RunStatus, settled bool) {
+	ending := p.row.Ending
+	switch {
+	case p.gone() || p.ranOn():
+		return ending, true
+	case !b.reached(p.hold, p.told.Add(exitTime)):
+		b.hurry = b.hurry || b.fresh() && b.viewed <= p.scansBefore && b.scans == b.viewed
+		return nil, false
+	}
+	// With the controller away, a pilot that has had no signal by now shows the same.
+	spared := p.spoke > p.told.Add(callGap) && p.latest.GetKill() != wire.Outcome_OUTCOME_NODE_FAILURE
+	return ending, spared && ending.Outcome == wire.Outcome_OUTCOME_FAILED && !p.hold.fresh()
+}
+
+// judge saves how a piece ended, if anything is known of that.
+func (b *book) judge(p *piece) {
+	verdict, settled := b.verdict(p)
+	if verdict == nil {
+		return
+	}
+	h, j, ending, status, before := p.hold, p.job(), p.row.Ending, p.row.Status, proto.CloneOf(p.row)
+	status.Outcome, status.ExitCode, status.Detail = verdict.Outcome, verdict.ExitCode, verdict.Detail
+	status.ScriptEnded, status.ScriptUnstarted = ending.GetScriptEnded(), ending.GetScriptUnstarted()
+	status.CostsTry = verdict.CostsTry || verdict.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE && (ending != nil || !j.exited())
+	if status.Started == 0 && ending == nil && j.exited() && pilot.Ran(j.ExitCode) {
+		status.Started = int64(h.start())
+	}
+	p.row.Provisional = !settled
+	switch {
+	case ending != nil:
+		b.exiting[p.key()] = b.env.Now().Add(exitTime)
+	case p.slurmsVerdict() != nil:
+		p.row.GivenUp = 0
+	case !settled && p.row.GivenUp == 0:
+		p.row.GivenUp, p.scansBefore = int64(b.env.Now()), b.scans
+	}
+	if !proto.Equal(before, p.row) {
+		h.save()
+	}
+}
+
+// mayBeSlurms reports whether a pilot would give an outcome if Slurm had killed its script.
+func mayBeSlurms(outcome wire.Outcome) bool {
+	return outcome == wire.Outcome_OUTCOME_FAILED || outcome == wire.Outcome_OUTCOME_NODE_FAILURE
+}
+
+// mayLeave reports whether a pilot that has told of its end can exit. Until Slurm has been
+// asked, that would hide whether the job was still running.
+func (p *piece) mayLeave() bool {
+	j := p.job()
+	return p.hold.row.Phase != going || p.row.Status.Outcome != wire.Outcome_OUTCOME_UNSPECIFIED || j != nil && j.State >= Completing
+}
+
+// swept reports whether nothing of the piece is left on any node.
+func (p *piece) swept() bool { return p.row.Status.Ended != 0 || p.row.Ending.GetEnded() != 0 }

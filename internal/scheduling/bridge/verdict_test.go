@@ -1,0 +1,180 @@
+package bridge
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/coretest"
+	"tutti/internal/contract/wire"
+)
+
+// A flown rig also plays the pilot of workflow 1000, whose clock is site time.
+type flown struct {
+	*rig
+	pilot uint64
+	// call is the pilot's next, which it makes unless it is silent or has been dismissed.
+	call              *wire.PilotCall
+	silent, dismissed bool
+	answer            *coretest.Answer
+}
+
+// atGate returns a rig whose one piece has two nodes, and waits for its start at 75 s.
+func atGate(t *testing.T) *flown {
+	f := &flown{rig: newRig(t)}
+	f.commit(partOf(1000, 2), 75)
+	p := f.book.standing[1000].pieces[0]
+	f.pilot, f.call = p.job().ID, &wire.PilotCall{Token: p.row.Token, Incarnation: 1, Ready: true, Alerted: true}
+	j := f.slurm.job(f.pilot)
+	j.State, j.Nodes, j.End, j.Limit = Running, []int32{0, 1}, at(1000), time.Minute
+	return f
+}
+
+// started returns one whose script has run for 10 s.
+func started(t *testing.T) *flown {
+	f := atGate(t)
+	f.pass(74)
+	f.say(&wire.ToChild{Body: &wire.ToChild_Go{Go: &wire.Go{Job: 1000, Attempt: 1, Revision: 1}}})
+	f.call.Lease, f.call.Share = int64(core.LeaseStep), &wire.ShareState{Phase: wire.ShareState_PHASE_RUNNING, Ran: true, Started: int64(at(75))}
+	if f.pass(11); f.piece().Started == 0 {
+		t.Fatalf("the report is %v", f.report())
+	}
+	f.slurm.did = nil
+	return f
+}
+
+func (f *flown) pass(seconds int) {
+	for range 2 * seconds {
+		if orders, _ := f.lastOrders(); orders.GetDismissed() {
+			f.dismissed = true
+		}
+		if !f.silent && !f.dismissed {
+			f.call.Clock = int64(f.env.Time)
+			f.answer = coretest.Call(f.Bridge, "", f.call)
+		}
+		f.until(f.env.Time.Sub(zero).Seconds() + 0.5)
+	}
+}
+
+func (f *flown) lastOrders() (*wire.PilotOrders, bool) {
+	if f.answer == nil {
+		return nil, false
+	}
+	orders, ok := f.answer.Response.(*wire.PilotOrders)
+	return orders, ok
+}
+
+func (f *flown) piece() *wire.RunStatus { return f.report().Pieces[0] }
+
+func (f *flown) endScript(outcome wire.Outcome, code int32) {
+	f.call.Swept, f.call.Share = true, &wire.ShareState{
+		Phase: wire.ShareState_PHASE_ENDED, Ran: true, Started: int64(at(75)), Ended: int64(f.env.Time), Outcome: outcome, ExitCode: code,
+	}
+}
+
+func (f *flown) changeLeader() {
+	f.Bridge = New(f.env, f.site, 1, f.slurm)
+	f.env.Restart(f.T, f.Bridge)
+	f.Connected(parent)
+}
+
+func (f *flown) release() {
+	f.say(&wire.ToChild{Body: &wire.ToChild_Release{Release: &wire.Release{Job: 1000, Attempt: 1, Outcome: wire.Outcome_OUTCOME_KILLED_ALONE}}})
+}
+
+func (f *flown) wantEnd(want wire.Outcome, story any) {
+	f.Helper()
+	if report := f.report(); report.Phase != wire.Phase_PHASE_ENDED || f.piece().Outcome != want {
+		f.Fatalf("after %v the report is %v, want %v", story, report, want)
+	}
+}
+
+func TestSlurmsVerdictCountsWheneverItComes(t *testing.T) {
+	for seed := range uint64(300) {
+		random, f := rand.New(rand.NewPCG(seed, 0)), started(t)
+		want := []wire.Outcome{wire.Outcome_OUTCOME_CANCELLED, wire.Outcome_OUTCOME_TIMEOUT, wire.Outcome_OUTCOME_NODE_FAILURE}[seed%3]
+		f.slurm.job(f.pilot).State, f.silent, f.slurm.away = Completing, true, true
+		f.endScript([]wire.Outcome{wire.Outcome_OUTCOME_FAILED, wire.Outcome_OUTCOME_NODE_FAILURE}[seed%2], 143)
+		f.call.Kill = wire.Outcome_OUTCOME_NODE_FAILURE
+		events := map[string]func(){
+			"the pilot is heard": func() { f.silent = false },
+			"Slurm answers":      func() { f.slurm.away = false },
+			"the job is over":    func() { j := f.slurm.job(f.pilot); j.State, j.Verdict = Over, want },
+			"a release":          f.release,
+			"a new leader":       f.changeLeader,
+		}
+		story := []string{"the pilot is heard", "Slurm answers", "the job is over", "a release", "a new leader"}
+		random.Shuffle(len(story), func(i, j int) { story[i], story[j] = story[j], story[i] })
+		for i, event := range story {
+			events[event]()
+			wait := []int{0, 1, 8, 20}[random.IntN(4)]
+			f.pass(wait)
+			story[i] = fmt.Sprint(event, " and ", wait, " s;")
+		}
+		f.pass(20)
+		f.wantEnd(want, story)
+	}
+}
+
+func TestPartnersAreStoppedBeforeSlurmSaysWhy(t *testing.T) {
+	f := started(t)
+	f.slurm.job(f.pilot).State = Completing
+	f.endScript(wire.Outcome_OUTCOME_NODE_FAILURE, 143)
+	if f.pass(7); f.piece().Outcome == 0 || f.piece().Ended != 0 || f.piece().Silence != nil {
+		t.Errorf("the report is %v", f.report())
+	}
+	f.wantDone("unreserve 1000-1-1")
+}
+
+func TestScriptsOwnFailureIsSettledAtOnce(t *testing.T) {
+	f := started(t)
+	f.endScript(wire.Outcome_OUTCOME_FAILED, 3)
+	f.pass(1)
+	f.wantEnd(wire.Outcome_OUTCOME_FAILED, "a second")
+	if !f.dismissed || slices.ContainsFunc(f.heard, func(m *wire.ToParent) bool {
+		return slices.ContainsFunc(m.GetReport().GetPieces(), func(s *wire.RunStatus) bool { return s.Silence != nil })
+	}) {
+		t.Errorf("dismissed is %v, and the parent heard %v", f.dismissed, f.heard)
+	}
+
+	f = started(t)
+	f.slurm.away = true
+	f.endScript(wire.Outcome_OUTCOME_FAILED, 3)
+	f.pass(6)
+	f.wantEnd(wire.Outcome_OUTCOME_FAILED, "6 s with the controller away")
+}
+
+func TestBridgesOwnCancelIsNoVerdict(t *testing.T) {
+	f := started(t)
+	f.silent = true
+	f.pass(int(f.site.Policy.NodeTimeout.Seconds()) + 3)
+	f.wantDone(fmt.Sprint("cancel ", f.pilot, ", unreserve 1000-1-1"))
+	f.pass(10)
+	f.wantEnd(wire.Outcome_OUTCOME_NODE_FAILURE, "silence")
+}
+
+func TestFailureThatCameBeforeTheBridgeGaveUpStands(t *testing.T) {
+	f := started(t)
+	f.silent, f.slurm.away = true, true
+	f.endScript(wire.Outcome_OUTCOME_FAILED, 3)
+	f.pass(int(f.site.Policy.NodeTimeout.Seconds()) + 3)
+	f.slurm.away, f.slurm.lingers = false, true
+	f.pass(3)
+	f.silent = false
+	f.pass(3)
+	f.wantEnd(wire.Outcome_OUTCOME_FAILED, "silence")
+}
+
+func TestReceiptKeepsAVerdictThatSlurmHasForgotten(t *testing.T) {
+	f := started(t)
+	f.silent = true
+	*f.slurm.job(f.pilot) = Job{
+		ID: f.pilot + 100, Label: "1000-1-1-0-end", User: "ann", PilotsVerdict: wire.Outcome_OUTCOME_CANCELLED,
+		Receipt: &wire.PilotReceipt{Swept: true, Share: &wire.ShareState{Phase: wire.ShareState_PHASE_ENDED, Ran: true, Outcome: wire.Outcome_OUTCOME_NODE_FAILURE}},
+	}
+	f.pass(3)
+	f.wantEnd(wire.Outcome_OUTCOME_CANCELLED, "a long outage")
+}
