@@ -18,6 +18,7 @@ cancel for the owner's, and needs no record of its cancels. With the controller 
 - I first compared the scan's time with that of the pilot's call. With `>` the scan that the call itself began never counted, and with `>=` one from
   just before did. The seeded test showed the second at once. Scans are now counted.
 - I also let a failure stand if it was dated before the bridge had given up on the pilot. The test showed that this hid a verdict of Slurm's that came in between.
+- While it waited for Slurm, my first version showed the workflow as `running`, with nothing of it alive. The explorer failed one seed of 300 for that. It is now `unknown`.
 
 **Cost.** After a SIGTERM, a piece's end is reported only when Slurm's epilog is over or its controller is back. Its reservation goes before that. Two fields in a row.
 

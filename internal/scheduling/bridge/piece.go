@@ -108,16 +108,23 @@ func (p *piece) atGate() bool {
 	return p.latest.GetReady() && p.silence() < callGap && p.row.Ending == nil && j != nil && j.State == Running && !p.endsTooSoon(j)
 }
 
-// unknownFrom is when the pilot's last call becomes too old to answer by.
-func (p *piece) unknownFrom() core.Time { return p.spoke.Add(core.SilenceShown - pilot.CallPeriod) }
+// lastRunning is the last time at which the piece is known to have been running.
+func (p *piece) lastRunning() core.Time {
+	return min(p.spoke, cmp.Or(core.Time(p.row.Ending.GetScriptEnded()), core.Never))
+}
+
+// unknownFrom is when that becomes too old to answer by.
+func (p *piece) unknownFrom() core.Time {
+	return p.lastRunning().Add(core.SilenceShown - pilot.CallPeriod)
+}
 
 // describe adds to the piece's status that it is out of touch, if it may be running.
 func (p *piece) describe() *wire.RunStatus {
 	status := p.row.Status
 	awaited := p.latest == nil && p.silence() < core.SilenceShown
-	if p.hold.row.Phase == going && !p.swept() && (p.latest == nil || p.hold.env.Now() >= p.unknownFrom()) {
+	if p.hold.row.Phase == going && status.Ended == 0 && (p.latest == nil || p.hold.env.Now() >= p.unknownFrom()) {
 		status = proto.CloneOf(status)
-		status.Silence = &wire.Silence{Nodes: status.Nodes, Since: int64(p.spoke), Awaited: awaited}
+		status.Silence = &wire.Silence{Nodes: status.Nodes, Since: int64(p.lastRunning()), Awaited: awaited}
 	}
 	return status
 }

@@ -123,7 +123,7 @@ func TestPartnersAreStoppedBeforeSlurmSaysWhy(t *testing.T) {
 	f := started(t)
 	f.slurm.job(f.pilot).State = Completing
 	f.endScript(wire.Outcome_OUTCOME_NODE_FAILURE, 143)
-	if f.pass(7); f.piece().Outcome == 0 || f.piece().Ended != 0 || f.piece().Silence != nil {
+	if f.pass(7); f.piece().Outcome == 0 || f.piece().Ended != 0 || f.piece().Silence == nil {
 		t.Errorf("the report is %v", f.report())
 	}
 	f.wantDone("unreserve 1000-1-1")

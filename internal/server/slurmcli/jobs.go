@@ -91,7 +91,9 @@ func readJob(j bridge.Job, r record, partition string, places map[string]int32) 
 	return j, j.Label != "" || j.Nodes != nil
 }
 
-func isOver(state string) bool { return state == "COMPLETED" || state == "FAILED" || verdicts[state] != 0 }
+func isOver(state string) bool {
+	return state == "COMPLETED" || state == "FAILED" || verdicts[state] != 0
+}
 
 func isReceipt(label string) bool { return strings.HasSuffix(label, pilot.ReceiptSuffix) }
 
