@@ -30,10 +30,12 @@ type PilotTicket struct {
 	HasScript bool   `protobuf:"varint,3,opt,name=has_script,json=hasScript,proto3" json:"has_script,omitempty"`
 	// The rest is for the real pilot. Group, addresses and authority lead to the bridge's
 	// replicas, and commands is the folder of Slurm's.
-	Group         int32    `protobuf:"varint,4,opt,name=group,proto3" json:"group,omitempty"`
-	Addresses     []string `protobuf:"bytes,5,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	Authority     []byte   `protobuf:"bytes,6,opt,name=authority,proto3" json:"authority,omitempty"`
-	Commands      string   `protobuf:"bytes,7,opt,name=commands,proto3" json:"commands,omitempty"`
+	Group     int32    `protobuf:"varint,4,opt,name=group,proto3" json:"group,omitempty"`
+	Addresses []string `protobuf:"bytes,5,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Authority []byte   `protobuf:"bytes,6,opt,name=authority,proto3" json:"authority,omitempty"`
+	Commands  string   `protobuf:"bytes,7,opt,name=commands,proto3" json:"commands,omitempty"`
+	// Name is the one that its job was submitted with.
+	Name          string `protobuf:"bytes,8,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -117,6 +119,13 @@ func (x *PilotTicket) GetCommands() string {
 	return ""
 }
 
+func (x *PilotTicket) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 // PilotCall is a pilot's state.
 type PilotCall struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -126,9 +135,9 @@ type PilotCall struct {
 	Clock int64 `protobuf:"varint,3,opt,name=clock,proto3" json:"clock,omitempty"`
 	// Ready says that every node of the job has answered lately.
 	Ready bool `protobuf:"varint,4,opt,name=ready,proto3" json:"ready,omitempty"`
-	// Host is where partners reach the script.
-	Host  string      `protobuf:"bytes,5,opt,name=host,proto3" json:"host,omitempty"`
-	Share *ShareState `protobuf:"bytes,6,opt,name=share,proto3" json:"share,omitempty"`
+	// Missing names a node that has never answered, if there is one.
+	Missing string      `protobuf:"bytes,12,opt,name=missing,proto3" json:"missing,omitempty"`
+	Share   *ShareState `protobuf:"bytes,6,opt,name=share,proto3" json:"share,omitempty"`
 	// Swept says, of an ended share, that nothing of it is left on any node.
 	Swept bool `protobuf:"varint,7,opt,name=swept,proto3" json:"swept,omitempty"`
 	// Lease and kill are the orders that it has had.
@@ -199,9 +208,9 @@ func (x *PilotCall) GetReady() bool {
 	return false
 }
 
-func (x *PilotCall) GetHost() string {
+func (x *PilotCall) GetMissing() string {
 	if x != nil {
-		return x.Host
+		return x.Missing
 	}
 	return ""
 }
@@ -397,7 +406,7 @@ var File_tutti_wire_pilot_proto protoreflect.FileDescriptor
 const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/pilot.proto\x12\n" +
-	"tutti.wire\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\"\xc2\x01\n" +
+	"tutti.wire\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\"\xd6\x01\n" +
 	"\vPilotTicket\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x1d\n" +
@@ -406,20 +415,21 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\x05group\x18\x04 \x01(\x05R\x05group\x12\x1c\n" +
 	"\taddresses\x18\x05 \x03(\tR\taddresses\x12\x1c\n" +
 	"\tauthority\x18\x06 \x01(\fR\tauthority\x12\x1a\n" +
-	"\bcommands\x18\a \x01(\tR\bcommands\"\xba\x02\n" +
+	"\bcommands\x18\a \x01(\tR\bcommands\x12\x12\n" +
+	"\x04name\x18\b \x01(\tR\x04name\"\xc6\x02\n" +
 	"\tPilotCall\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05clock\x18\x03 \x01(\x03R\x05clock\x12\x14\n" +
-	"\x05ready\x18\x04 \x01(\bR\x05ready\x12\x12\n" +
-	"\x04host\x18\x05 \x01(\tR\x04host\x12,\n" +
+	"\x05ready\x18\x04 \x01(\bR\x05ready\x12\x18\n" +
+	"\amissing\x18\f \x01(\tR\amissing\x12,\n" +
 	"\x05share\x18\x06 \x01(\v2\x16.tutti.wire.ShareStateR\x05share\x12\x14\n" +
 	"\x05swept\x18\a \x01(\bR\x05swept\x12\x14\n" +
 	"\x05lease\x18\b \x01(\x03R\x05lease\x12'\n" +
 	"\x04kill\x18\t \x01(\x0e2\x13.tutti.wire.OutcomeR\x04kill\x12\x18\n" +
 	"\asignals\x18\n" +
 	" \x01(\rR\asignals\x12\x18\n" +
-	"\aalerted\x18\v \x01(\bR\aalerted\"\xdd\x01\n" +
+	"\aalerted\x18\v \x01(\bR\aalertedJ\x04\b\x05\x10\x06\"\xdd\x01\n" +
 	"\vPilotOrders\x12,\n" +
 	"\x05start\x18\x01 \x01(\v2\x16.tutti.wire.StartShareR\x05start\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x03R\x05lease\x12'\n" +

@@ -52,7 +52,7 @@ func (p *Pilots) Program(ticket *wire.PilotTicket, node string, file func(*wire.
 	return func(exit func(int32)) func(bool) {
 		f := &flight{Pilots: p, exit: exit, file: file, ahead: time.Duration(p.Random.Int64N(int64(time.Hour))), replica: 1}
 		f.heard, f.readyAt = f.Now(), f.Now().Add(time.Duration(p.Random.Int64N(int64(time.Second))))
-		f.pilot = pilot.New(f, ticket, node, node, nil)
+		f.pilot = pilot.New(f, ticket, node, nil)
 		f.advance()
 		return f.stop
 	}
@@ -127,6 +127,7 @@ func (f *flight) tryNext() { f.replica, f.heard = f.replica%f.Replicas+1, f.Now(
 func (f *flight) Now() core.Time   { return f.Clock.Now().Add(f.ahead) }
 func (f *flight) Random() uint64   { return f.Pilots.Random.Uint64() }
 func (f *flight) Ready() bool      { return f.Now() >= f.readyAt }
+func (f *flight) Missing() string  { return "" }
 func (f *flight) Swept() bool      { return true }
 func (f *flight) Witnessing() bool { return true }
 

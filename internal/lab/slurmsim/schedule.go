@@ -163,6 +163,7 @@ func (c *Cluster) plan(j *job, plans []use) (core.Time, []int32) {
 
 func (c *Cluster) start(j *job, nodes []int32) {
 	j.State, j.Nodes, j.Start, j.End = bridge.Running, nodes, c.now(), c.now().Add(j.Limit)
+	j.First, j.Address = c.nodeName(nodes[0]), c.nodeName(nodes[0])
 	t := &task{serial: j.serial, nodes: nodes}
 	c.tasks = append(c.tasks, t)
 	t.stop = j.program(func(code int32) {

@@ -24,8 +24,10 @@ type book struct {
 	standing map[uint64]*hold
 	// pilots has the pieces by their tokens.
 	pilots map[string]*piece
-	// barred has, by job, when a workflow whose hold was given up may have another.
-	barred map[uint64]core.Time
+	// barred has, by job, the workflows whose holds were given up lately.
+	barred map[uint64]ban
+	// suspects has the nodes on which pilots have failed lately, oldest first.
+	suspects []suspect
 	// exiting has until when each pilot that has told of its end is left to exit by itself, so
 	// that Slurm's accounts have its own exit code.
 	exiting map[jobKey]core.Time
@@ -34,7 +36,7 @@ type book struct {
 }
 
 func (b *book) start() {
-	b.barred, b.exiting, b.spared = map[uint64]core.Time{}, map[jobKey]core.Time{}, map[uint64]spare{}
+	b.barred, b.exiting, b.spared = map[uint64]ban{}, map[jobKey]core.Time{}, map[uint64]spare{}
 	for _, row := range b.loaded {
 		b.wake(b.add(row))
 	}
@@ -99,7 +101,8 @@ func (b *book) board(but uint64) *board {
 
 func (b *book) scanned() {
 	now := b.env.Now()
-	maps.DeleteFunc(b.barred, func(_ uint64, until core.Time) bool { return now >= until })
+	maps.DeleteFunc(b.barred, func(_ uint64, n ban) bool { return now >= n.until })
+	b.suspects = slices.DeleteFunc(b.suspects, func(s suspect) bool { return now >= s.until })
 	maps.DeleteFunc(b.exiting, func(_ jobKey, until core.Time) bool { return now >= until })
 	maps.DeleteFunc(b.spared, func(_ uint64, s spare) bool { return now >= s.until })
 	for _, h := range b.inOrder() {

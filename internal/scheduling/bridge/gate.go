@@ -14,13 +14,14 @@ import (
 func (b *book) stepCommitted(h *hold) {
 	row := h.row
 	r := row.Committed.Reservation
-	if why, passing := b.troubleAtGate(h); why != "" {
-		if passing && !h.relaunched {
+	if t := b.troubleAtGate(h); t.why != "" {
+		if t.passing && !h.relaunched {
 			h.relaunched = true
-			b.replaceNodes(h, why)
+			b.replaceNodes(h, t.why)
 			b.wake(h)
 		} else {
-			b.bar(h, why)
+			b.suspect(h, t.node)
+			b.bar(h, t.why)
 		}
 		return
 	}
@@ -41,48 +42,67 @@ func (b *book) stepCommitted(h *hold) {
 	}
 }
 
-// troubleAtGate says why the start cannot be kept as things are, or returns "". The trouble is
-// passing if an outage of the bridge could have caused it.
-func (b *book) troubleAtGate(h *hold) (why string, passing bool) {
+// A trouble says why a start cannot be kept as things are.
+type trouble struct {
+	why string
+	// node is the one that may be at fault, or "".
+	node string
+	// passing is set if an outage of the bridge could have caused it.
+	passing bool
+}
+
+// troubleAtGate returns the zero trouble if there is none.
+func (b *book) troubleAtGate(h *hold) trouble {
 	for _, p := range h.pieces {
-		switch j := p.job(); {
-		case p.row.Ending != nil && p.row.Ending.Detail != "":
-			return "its Slurm job gave up: " + p.row.Ending.Detail, false
-		case j == nil || j.State != Over && j.Verdict == 0:
-		case j.Verdict != 0:
-			return fmt.Sprintf("Slurm ended its job %d before the start (%s)", j.ID, j.Reason), b.fresh()
-		case j.ExitCode == pilot.ExitLost:
-			return fmt.Sprintf("its Slurm job %d could not reach the bridge's replicas from %s", j.ID, p.row.Status.Nodes), b.fresh()
-		default:
-			return fmt.Sprintf("its Slurm job %d exited with code %d before the start: is tutti installed on %s?", j.ID, j.ExitCode, p.row.Status.Nodes), false
+		j, t := p.job(), trouble{}
+		if j != nil {
+			t.node = j.First
 		}
+		switch {
+		case p.row.Ending != nil && p.row.Ending.Detail != "":
+			t.why = "its Slurm job gave up: " + p.row.Ending.Detail
+		case j == nil || j.State != Over && j.Verdict == 0:
+			continue
+		case j.Verdict != 0:
+			t = trouble{why: fmt.Sprintf("Slurm ended its job %d before the start (%s)", j.ID, j.Reason), passing: b.fresh()}
+		case j.ExitCode == pilot.ExitLost:
+			t.why, t.passing = fmt.Sprintf("its Slurm job %d could not reach the bridge's replicas from %s", j.ID, j.First), b.fresh()
+		case j.ExitCode == pilot.ExitNoFolder:
+			t.why = fmt.Sprintf("its Slurm job %d could not make a temporary folder on %s", j.ID, j.First)
+		default:
+			t.why = fmt.Sprintf("its Slurm job %d exited with code %d before the start: is tutti installed on %s?", j.ID, j.ExitCode, j.First)
+		}
+		return t
 	}
 	// The parent gives up at the start deadline, and would have no better reason.
 	if h.atGate() && !b.reached(h, h.start().Add(core.StartWindow)) || !b.reached(h, h.start().Add(core.StartDeadline-callGap/4)) {
-		return "", false
+		return trouble{}
 	}
-	return h.lateness(), false
+	return h.lateness()
 }
 
 // lateness says what a hold was still waiting for at its start time.
-func (h *hold) lateness() string {
+func (h *hold) lateness() trouble {
 	if why := h.obstacle(); why != "" {
-		return why
+		return trouble{why: why}
 	}
 	if err := h.refused[h.row.Committed.Reservation.Number]; err != nil {
-		return "Slurm refused its reservation: " + err.Error()
+		return trouble{why: "Slurm refused its reservation: " + err.Error()}
 	}
 	for _, p := range h.pieces {
 		switch j := p.job(); {
 		case j == nil && p.failure != nil:
-			return "Slurm refused its job: " + p.failure.Error()
+			return trouble{why: "Slurm refused its job: " + p.failure.Error()}
 		case j != nil && j.State < Running:
-			return fmt.Sprintf("Slurm did not start its job %d in time (%s)", j.ID, j.Reason)
+			return trouble{why: fmt.Sprintf("Slurm did not start its job %d in time (%s)", j.ID, j.Reason)}
+		case j != nil && p.latest.GetMissing() != "":
+			node := short(p.latest.Missing)
+			return trouble{why: fmt.Sprintf("its Slurm job %d had no word from %s in time: is tutti installed there?", j.ID, node), node: node}
 		case j != nil && !p.atGate():
-			return fmt.Sprintf("its Slurm job %d did not come to the gate in time", j.ID)
+			return trouble{why: fmt.Sprintf("its Slurm job %d did not come to the gate in time", j.ID), node: j.First}
 		}
 	}
-	return "go did not come in time"
+	return trouble{why: "go did not come in time"}
 }
 
 // launch calls for the pieces' pilots.

@@ -90,10 +90,16 @@ func (b *book) replaceNodes(h *hold, flaw string) {
 	h.save()
 }
 
+// A ban says until when a workflow may have no hold, and why its last was given up.
+type ban struct {
+	until  core.Time
+	reason string
+}
+
 // bar gives a hold up, and keeps its workflow from another until backfill has had a pass.
 func (b *book) bar(h *hold, reason string) {
 	if b.view != nil {
-		b.barred[h.id.Job] = b.env.Now().Add(b.view.Cycle + passTime)
+		b.barred[h.id.Job] = ban{b.env.Now().Add(b.view.Cycle + passTime), reason}
 	}
 	b.giveUp(h, reason)
 }

@@ -76,8 +76,8 @@ func (l *line) lookFromLine(spec *wire.Part) outlook {
 		return o
 	case l.parts[spec.Job] != nil && l.probeJob(spec) == nil:
 		return wait("Slurm has yet to give its owner's priority")
-	case now < l.book.barred[spec.Job]:
-		return wait("its last hold was given up, and Slurm has yet to plan without it")
+	case now < l.book.barred[spec.Job].until:
+		return wait("its last hold was given up: " + l.book.barred[spec.Job].reason)
 	case len(l.book.standing) >= maxHolds:
 		return wait(fmt.Sprintf("it holds nodes for %d workflows, which is the most", maxHolds))
 	case o.start > now.Add(l.view.LeadTime+l.site.Policy.Horizon) && l.book.holdsAhead(spec.User, now.Add(l.site.Policy.Horizon)):
@@ -109,6 +109,7 @@ func (l *line) lookAtRank(spec *wire.Part) outlook {
 // boardAtRank returns a board with all that a part must give way to, and the jobs among that.
 func (l *line) boardAtRank(spec *wire.Part) (b *board, higher []waiter, allPlanned bool) {
 	b = l.book.board(spec.Job)
+	b.take(l.book.shunned(spec), span{0, core.Never})
 	higher, allPlanned = l.view.higher(core.Time(spec.Submitted), l.probeJob(spec))
 	for _, w := range higher {
 		l.view.pencil(b, w)
@@ -132,6 +133,8 @@ func (v *view) admit(spec *wire.Part) error {
 	for _, piece := range spec.Pieces {
 		if v.MaxNodes != 0 && int(piece.Nodes) > v.MaxNodes {
 			return Refusal("the partition takes no job of over " + units.Count(v.MaxNodes, "node"))
+		} else if int(piece.Nodes) < v.MinNodes {
+			return Refusal("the partition takes no job of under " + units.Count(v.MinNodes, "node"))
 		}
 	}
 	if err := jobspec.FitOn(v.cluster, spec.Pieces); err != nil {

@@ -75,10 +75,18 @@ func (p *piece) receiptKey() jobKey {
 // job returns the pilot's job as Slurm last had it, or nil.
 func (p *piece) job() *Job { return p.hold.ownJob(p.key()) }
 
-// noteJob saves which of Slurm's jobs the pilot is.
+// noteJob saves which of Slurm's jobs the pilot is, and where partners will reach its script.
 func (p *piece) noteJob() {
-	if j := p.job(); j != nil && (j.ID != p.row.Job || int64(j.Submitted) != p.row.Submitted) {
-		p.row.Job, p.row.Submitted = j.ID, int64(j.Submitted)
+	j, row := p.job(), p.row
+	if j == nil {
+		return
+	}
+	lead := row.Status.Lead
+	if p.hold.row.Phase == launched {
+		lead = j.Address
+	}
+	if j.ID != row.Job || int64(j.Submitted) != row.Submitted || lead != row.Status.Lead {
+		row.Job, row.Submitted, row.Status.Lead = j.ID, int64(j.Submitted), lead
 		p.hold.save()
 	}
 }
@@ -169,7 +177,7 @@ func (p *piece) note() {
 	status := p.row.Status
 	switch {
 	case p.row.Incarnation != p.latest.Incarnation:
-		p.row.Incarnation, status.Lead, status.Port = p.latest.Incarnation, short(p.latest.Host), share.GetPort()
+		p.row.Incarnation, status.Port = p.latest.Incarnation, share.GetPort()
 	case h.row.Phase == going && status.Ended == 0:
 		// Each can change only so often, whatever the pilot says.
 		status.Output, status.Error = cmp.Or(status.Output, short(share.GetOutput())), cmp.Or(status.Error, short(share.GetError()))

@@ -42,6 +42,8 @@ const (
 	// refusalWindow is how long after its submission a workflow may be failed for what it
 	// asks. Later it waits, since the cluster may become as it was.
 	refusalWindow = time.Minute
+	// suspectLife is how long a node is avoided after a pilot has failed on it.
+	suspectLife = time.Hour
 
 	// maxHolds bounds the holds that wait for their starts, and maxProbes one user's jobs that show priorities.
 	maxHolds  = 128

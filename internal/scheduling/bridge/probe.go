@@ -9,7 +9,8 @@ import (
 )
 
 // A probe is a Slurm job that never starts. Slurm's taking it proves that the owner may run
-// such a job, and its priority gives the rank of all their parts of that size and limit.
+// such a job, and its priority gives the rank of all their parts of that limit whose widest
+// piece has that size. Each piece is a job of its own, so Slurm need not take them all as one.
 type probe struct {
 	job Submission
 	// parts counts those in the line that it stands for.
@@ -23,7 +24,7 @@ type probe struct {
 func probeFor(spec *wire.Part) Submission {
 	s := Submission{User: spec.User, Account: spec.Account, Limit: wholeMinutes(time.Duration(spec.Limit))}
 	for _, piece := range spec.Pieces {
-		s.Size += piece.Nodes
+		s.Size = max(s.Size, piece.Nodes)
 	}
 	digest := fnv.New64a()
 	fmt.Fprintln(digest, s.User, s.Account, s.Size, s.Limit)

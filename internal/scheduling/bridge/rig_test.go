@@ -88,7 +88,10 @@ func (s *stillSlurm) Cancel(j *Job) error {
 	return nil
 }
 
-func (s *stillSlurm) Prolong(*Job, core.Time) error { return errors.New("no job runs") }
+func (s *stillSlurm) Prolong(j *Job, end core.Time) error {
+	s.job(j.ID).End, s.did = end, append(s.did, fmt.Sprint("prolong ", j.ID))
+	return nil
+}
 
 func (s *stillSlurm) KeepAlive(core.Time) error {
 	if !slices.ContainsFunc(s.state.Jobs, func(j Job) bool { return j.Label == Pulse && j.State != Over }) {

@@ -56,9 +56,9 @@ type Settings struct {
 	Overrun time.Duration
 	// Cycle is the time between backfill passes.
 	Cycle time.Duration
-	// MaxLimit and MaxNodes bound a job, unless they are zero.
-	MaxLimit time.Duration
-	MaxNodes int
+	// MaxLimit, MinNodes and MaxNodes bound a job, unless they are zero.
+	MaxLimit           time.Duration
+	MinNodes, MaxNodes int
 	// ByArrival says that jobs rank by when they came. Otherwise a job gains
 	// AgeWeight of priority, evenly over MaxAge.
 	ByArrival bool
@@ -106,6 +106,8 @@ type Job struct {
 	// Start and Nodes are backfill's plan for a pending job, if it has one.
 	Start, End core.Time
 	Nodes      []int32
+	// First is the node that runs its script, once it has one, and Address where Slurm reaches that.
+	First, Address string
 	// Named is set if a pending job asks for nodes, or rules some out, by their names.
 	Named bool
 	// Reason is Slurm's word for why the job waits or ended.

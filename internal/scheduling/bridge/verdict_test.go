@@ -29,7 +29,7 @@ func atGate(t *testing.T) *flown {
 	p := f.book.standing[1000].pieces[0]
 	f.pilot, f.call = p.job().ID, &wire.PilotCall{Token: p.row.Token, Incarnation: 1, Ready: true, Alerted: true}
 	j := f.slurm.job(f.pilot)
-	j.State, j.Nodes, j.End, j.Limit = Running, []int32{0, 1}, at(1000), time.Minute
+	j.State, j.Nodes, j.First, j.End, j.Limit = Running, []int32{0, 1}, "n0", at(1000), 17*time.Minute
 	return f
 }
 

@@ -8,6 +8,8 @@ const (
 	exitTimeout = 124
 	// ExitLost is also for a pilot that cannot come to its gate.
 	ExitLost = 75
+	// ExitNoFolder is for a job that cannot make its temporary folder, and so starts no pilot.
+	ExitNoFolder = 73
 )
 
 func exitCode(state *wire.ShareState, reported bool) int32 {

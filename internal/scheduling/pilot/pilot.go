@@ -33,6 +33,8 @@ type Env interface {
 	Call(call *wire.PilotCall)
 	// Ready reports whether every node of the job has answered lately.
 	Ready() bool
+	// Missing returns one that never has, or "".
+	Missing() string
 	// Swept reports whether every node was found empty after the script's end.
 	Swept() bool
 	// File submits a receipt, unless Slurm has it already. Pilot.Filed follows later.
@@ -57,14 +59,13 @@ type Pilot struct {
 	dismissed bool
 }
 
-// New returns the pilot on a job's first node, which others reach at host. Scripts may be
-// nil, as for [agent.New].
-func New(env Env, ticket *wire.PilotTicket, node, host string, scripts agent.Scripts) *Pilot {
+// New returns the pilot on a job's first node. Scripts may be nil, as for [agent.New].
+func New(env Env, ticket *wire.PilotTicket, node string, scripts agent.Scripts) *Pilot {
 	p := &Pilot{
-		env: env, next: &wire.PilotCall{Token: ticket.Token, Host: host}, leaveAt: env.Now().Add(firstPatience),
+		env: env, next: &wire.PilotCall{Token: ticket.Token}, leaveAt: env.Now().Add(firstPatience),
 		arm: &wire.ArmShare{Share: share, Job: ticket.Job, Nodes: []int32{0}, Patience: int64(firstPatience), WantsPort: ticket.HasScript},
 	}
-	cluster := &site.Cluster{Nodes: []site.Node{{Name: node, Agent: 1}}, Agents: []site.Agent{{Host: host, Nodes: []int{0}}}}
+	cluster := &site.Cluster{Nodes: []site.Node{{Name: node, Agent: 1}}, Agents: []site.Agent{{Host: node, Nodes: []int{0}}}}
 	p.agent = agent.New(agentEnv{env, p}, cluster, 1, scripts)
 	p.agent.Connected(core.Peer{})
 	p.order(&wire.ToAgent{Body: &wire.ToAgent_Arm{Arm: p.arm}})
@@ -154,7 +155,7 @@ func (p *Pilot) Advance() core.Time {
 	if ready := p.env.Ready(); now >= p.due || ready != w.Ready {
 		w.Ready, p.due = ready, now.Add(CallPeriod)
 		p.env.Call(&wire.PilotCall{
-			Token: w.Token, Incarnation: w.Incarnation, Clock: int64(now), Ready: ready, Host: w.Host,
+			Token: w.Token, Incarnation: w.Incarnation, Clock: int64(now), Ready: ready, Missing: p.env.Missing(),
 			Share: w.Share, Swept: p.env.Swept(), Lease: w.Lease, Kill: w.Kill, Signals: w.Signals, Alerted: w.Alerted,
 		})
 	}

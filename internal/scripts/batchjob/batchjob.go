@@ -40,7 +40,7 @@ trap 'kill -TERM $pilot' TERM
 while wait $pilot; code=$?; kill -0 $pilot; do :; done
 "$tutti" %[3]s %[5]s "$dir"
 exit $code
-`, strings.ReplaceAll(program, "'", `'\''`), pilot.ExitLost, Word, flyWord, cleanWord, ticket)
+`, strings.ReplaceAll(program, "'", `'\''`), pilot.ExitNoFolder, Word, flyWord, cleanWord, ticket)
 }
 
 // Main is the program's pilot verb, and returns its exit code. Its arguments come from this package.

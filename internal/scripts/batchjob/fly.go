@@ -7,10 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"os/signal"
-	"path/filepath"
-	"strings"
 	"syscall"
 	"time"
 
@@ -27,7 +24,7 @@ type flight struct {
 	core.Env // Its Send is never called.
 	pilot    *pilot.Pilot
 	phone    *phone
-	commands string
+	ticket   *wire.PilotTicket
 	scripts  *guardedScripts // nil if the piece has no script
 	// events carries work for the loop from other goroutines.
 	events chan func()
@@ -40,7 +37,7 @@ func fly(dir string) (int, error) {
 	if err == nil {
 		err = proto.Unmarshal(data, ticket)
 	}
-	f := &flight{commands: ticket.Commands, events: make(chan func(), 64)}
+	f := &flight{ticket: ticket, events: make(chan func(), 64)}
 	if err == nil {
 		f.phone, err = newPhone(ticket)
 	}
@@ -48,14 +45,13 @@ func fly(dir string) (int, error) {
 		return pilot.ExitLost, fmt.Errorf("the ticket is damaged: %w", err)
 	}
 	node := os.Getenv("SLURMD_NODENAME")
-	host, err := addressOf(ticket.Commands, node)
-	if err == nil && ticket.HasScript {
+	if ticket.HasScript {
 		f.scripts, err = openScripts(dir, ticket.Commands, f.post, func(why string) { f.pilot.Fail(why) })
 	}
 	if f.scripts != nil {
-		f.pilot = pilot.New(f, ticket, node, host, f.scripts)
+		f.pilot = pilot.New(f, ticket, node, f.scripts)
 	} else {
-		f.pilot = pilot.New(f, ticket, node, host, nil)
+		f.pilot = pilot.New(f, ticket, node, nil)
 	}
 	if err != nil {
 		f.pilot.Fail(err.Error())
@@ -88,15 +84,6 @@ func (f *flight) run() int {
 
 func (f *flight) post(event func()) { f.events <- event }
 
-// addressOf returns where Slurm reaches a node, which is where partners will too.
-func addressOf(commands, node string) (string, error) {
-	output, err := exec.Command(filepath.Join(commands, "sinfo"), "--noheader", "--all", "--Node", "--nodes="+node, "--format=%o").Output()
-	if addresses := strings.Fields(string(output)); len(addresses) > 0 {
-		return addresses[0], nil
-	}
-	return "", fmt.Errorf("sinfo on %s did not give the node's address: %w", node, err)
-}
-
 func (f *flight) Now() core.Time { return watchdog.Now() }
 
 func (f *flight) Witnessing() bool { return false }
@@ -111,11 +98,18 @@ func (f *flight) Call(call *wire.PilotCall) { f.phone.call(call) }
 
 func (f *flight) File(receipt *wire.PilotReceipt) {
 	go func() {
-		result := fileReceipt(f.commands, receipt)
+		result := fileReceipt(f.ticket, receipt)
 		f.post(func() { f.pilot.Filed(result) })
 	}()
 }
 
 func (f *flight) Ready() bool { return f.scripts == nil || f.scripts.ready() }
+
+func (f *flight) Missing() string {
+	if f.scripts == nil {
+		return ""
+	}
+	return f.scripts.guards.missing()
+}
 
 func (f *flight) Swept() bool { return f.scripts == nil || f.scripts.guards.allSwept() }

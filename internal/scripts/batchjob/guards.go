@@ -44,7 +44,7 @@ const commandsName = "TUTTI_SLURM_COMMANDS"
 
 // guards is the pilot's side of its guards. It is used only on the loop.
 type guards struct {
-	nodes  int
+	nodes  []string
 	orders chan string
 	// said has, for each word, the number with which each node last said it.
 	said map[string]map[string]int64
@@ -63,9 +63,9 @@ func startGuards(dir, commands string, post func(func()), fail func(why string))
 	if err != nil {
 		return nil, err
 	}
-	g := &guards{nodes: jobenv.Count(os.Environ(), "SLURM_JOB_NUM_NODES"), orders: make(chan string, 1024), said: map[string]map[string]int64{}}
+	g := &guards{nodes: jobenv.NodeNames(os.Getenv("SLURM_JOB_NODELIST")), orders: make(chan string, 1024), said: map[string]map[string]int64{}}
 	// With --overlap it takes nothing from the script's own steps.
-	srun := exec.Command(filepath.Join(commands, "srun"), "--overlap", fmt.Sprint("--nodes=", g.nodes), fmt.Sprint("--ntasks=", g.nodes),
+	srun := exec.Command(filepath.Join(commands, "srun"), "--overlap", fmt.Sprint("--nodes=", len(g.nodes)), fmt.Sprint("--ntasks=", len(g.nodes)),
 		"--ntasks-per-node=1", "--cpu-bind=none", "--mpi=none", "--wait=0", "--kill-on-bad-exit=0", "--job-name=tutti-guard",
 		program, Word, guardWord, dir)
 	var complaint strings.Builder
@@ -114,7 +114,7 @@ func (g *guards) hear(line string) {
 
 // least returns the least number with which every guard has said a word, or -1.
 func (g *guards) least(word string) int64 {
-	if len(g.said[word]) < g.nodes {
+	if len(g.said[word]) < len(g.nodes) {
 		return -1
 	}
 	least := int64(core.Never)
@@ -122,6 +122,16 @@ func (g *guards) least(word string) int64 {
 		least = min(least, number)
 	}
 	return least
+}
+
+// missing returns a node whose guard has never spoken, or "".
+func (g *guards) missing() string {
+	for _, node := range g.nodes {
+		if _, here := g.said[hereWord][node]; !here {
+			return node
+		}
+	}
+	return ""
 }
 
 // order drops a line if srun has stopped reading. The guards then keep the deadline that they have.

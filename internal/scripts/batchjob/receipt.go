@@ -14,9 +14,9 @@ import (
 )
 
 // fileReceipt submits a job that never starts, with a receipt as its comment, unless Slurm has one.
-func fileReceipt(commands string, receipt *wire.PilotReceipt) pilot.Filing {
+func fileReceipt(ticket *wire.PilotTicket, receipt *wire.PilotReceipt) pilot.Filing {
 	run := func(name string, args ...string) ([]byte, error) {
-		cmd := exec.Command(filepath.Join(commands, name), args...)
+		cmd := exec.Command(filepath.Join(ticket.Commands, name), args...)
 		// The job's own variables would change what these commands do.
 		cmd.Env, cmd.Dir, cmd.Stdin = []string{}, "/", strings.NewReader("#!/bin/sh\n")
 		if conf, set := os.LookupEnv("SLURM_CONF"); set {
@@ -24,7 +24,7 @@ func fileReceipt(commands string, receipt *wire.PilotReceipt) pilot.Filing {
 		}
 		return cmd.Output()
 	}
-	name := os.Getenv("SLURM_JOB_NAME") + pilot.ReceiptSuffix
+	name := ticket.Name + pilot.ReceiptSuffix
 	switch states, err := run("squeue", "--noheader", "--all", "--states=all", fmt.Sprint("--user=", os.Getuid()), "--name="+name, "--format=%T"); {
 	case err != nil:
 		return pilot.NoAnswer
@@ -38,7 +38,7 @@ func fileReceipt(commands string, receipt *wire.PilotReceipt) pilot.Filing {
 		return pilot.Refused
 	}
 	args := []string{
-		"--hold", "--begin=now+520weeks", "--time=1", "--no-requeue", "--output=/dev/null", "--job-name=" + name,
+		"--hold", "--begin=now+520weeks", "--time=1", "--mem=1", "--no-requeue", "--output=/dev/null", "--job-name=" + name,
 		"--nodes=" + os.Getenv("SLURM_JOB_NUM_NODES"), "--partition=" + os.Getenv("SLURM_JOB_PARTITION"), "--comment=" + string(text),
 	}
 	if account := os.Getenv("SLURM_JOB_ACCOUNT"); account != "" {
@@ -46,7 +46,7 @@ func fileReceipt(commands string, receipt *wire.PilotReceipt) pilot.Filing {
 	}
 	if _, err := run("sbatch", args...); err == nil {
 		return pilot.Made
-	} else if controllerIsUp(commands) {
+	} else if controllerIsUp(ticket.Commands) {
 		return pilot.Refused
 	}
 	return pilot.NoAnswer

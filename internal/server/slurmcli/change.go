@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,6 +17,7 @@ import (
 	"tutti/internal/scheduling/bridge"
 	"tutti/internal/scripts/batchjob"
 	"tutti/internal/scripts/watchdog"
+	"tutti/internal/text/hostlist"
 )
 
 // Reserve implements bridge.Slurm.
@@ -31,7 +33,7 @@ func (c *Client) Reserve(r bridge.Reservation, user string) error {
 		flags += ",OVERLAP"
 	}
 	return c.tell("scontrol", "create", "reservation", "ReservationName="+c.prefix+r.Label, fmt.Sprint("Users=", owner.Uid),
-		"Nodes="+r.Names, "StartTime="+stamp(r.From), "EndTime="+stamp(r.Until), flags)
+		"Nodes="+slurmList(r.Names), "StartTime="+stamp(r.From), "EndTime="+stamp(r.Until), flags)
 }
 
 // Unreserve implements bridge.Slurm. Slurm keeps a reservation in which its user has queued
@@ -60,7 +62,11 @@ func (c *Client) Submit(s bridge.Submission) error {
 	} else if err != nil {
 		return err
 	}
-	cmd := c.sbatch(s.Label, fmt.Sprint("--nodes=", s.Size), fmt.Sprint("--time=", int64(s.Limit/time.Minute)), "--exclusive", "--mem=0")
+	memory, err := c.memoryFor(s.Names)
+	if err != nil {
+		return err
+	}
+	cmd := c.sbatch(s.Label, fmt.Sprint("--nodes=", s.Size), fmt.Sprint("--time=", int64(s.Limit/time.Minute)), "--exclusive", memory)
 	cmd.as = owner
 	if s.Account != "" {
 		cmd.args = append(cmd.args, "--account="+s.Account)
@@ -68,12 +74,13 @@ func (c *Client) Submit(s bridge.Submission) error {
 	if s.Ticket == nil {
 		cmd.args = append(cmd.args, "--begin=now+520weeks", "--comment=Shows Tutti your priority. It never starts.")
 	} else {
-		cmd.args = append(cmd.args, "--reservation="+c.prefix+s.Reservation, "--nodelist="+s.Names, "--comment="+s.Comment)
+		cmd.args = append(cmd.args, "--reservation="+c.prefix+s.Reservation, "--nodelist="+slurmList(s.Names), "--comment="+s.Comment)
 		if s.GPUs > 0 {
 			cmd.args = append(cmd.args, fmt.Sprint("--gres=gpu:", s.GPUs))
 		}
 		ticket := proto.CloneOf(c.ticket)
 		proto.Merge(ticket, s.Ticket)
+		ticket.Name = c.prefix + s.Label
 		data, err := proto.Marshal(ticket)
 		if err != nil {
 			return err
@@ -85,6 +92,35 @@ func (c *Client) Submit(s bridge.Submission) error {
 		return bridge.Refusal(err.Error())
 	}
 	return err
+}
+
+// memoryFor returns the option that gives a job all the memory that it may have on the nodes of a host list.
+func (c *Client) memoryFor(list string) (string, error) {
+	config, err := c.readConfig()
+	if err != nil {
+		return "", err
+	}
+	names, _ := hostlist.Expand(list) // The bridge wrote it, or it is empty.
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return config.memory.option(cmp.Or(c.last, &bridge.Scan{}), slices.Sorted(slices.Values(names))), nil
+}
+
+// slurmList rewrites a host list for versions of Slurm that read no text after a range, as in n[1-2]-ib.
+func slurmList(list string) string {
+	names, _ := hostlist.Expand(list) // The bridge wrote it.
+	var numbered, others []string
+	for _, name := range names {
+		if unicode.IsDigit(rune(name[len(name)-1])) {
+			numbered = append(numbered, name)
+		} else {
+			others = append(others, name)
+		}
+	}
+	if numbered != nil {
+		others = append(others, hostlist.Compress(numbered))
+	}
+	return strings.Join(others, ",")
 }
 
 // isFinal reports whether sbatch would refuse the job later too.

@@ -36,6 +36,8 @@ type config struct {
 	partition string
 	// slurmUser is the account of the controller, which alone may set triggers.
 	slurmUser string
+	// memory is the most that a job may ask for.
+	memory memoryCap
 }
 
 func (c *Client) readConfig() (*config, error) {
@@ -91,12 +93,13 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 	tuning := pairs(strings.ReplaceAll(strings.ReplaceAll(all.text("SchedulerParameters")+",", "defer,", "defer=1,"), ",", " "))
 	read := &config{at: answered, booted: all["BOOT_TIME"], partition: partition["PartitionName"], Settings: bridge.Settings{
 		Cycle:    cmp.Or(tuning.seconds("bf_interval"), 30*time.Second),
-		MaxLimit: partition.limit("MaxTime"), MaxNodes: int(partition.number("MaxNodes")),
+		MaxLimit: partition.limit("MaxTime"), MinNodes: int(partition.number("MinNodes")), MaxNodes: int(partition.number("MaxNodes")),
 		ByArrival: all["PriorityType"] == "priority/basic",
 	}}
 	if !read.ByArrival {
 		read.AgeWeight, read.MaxAge = all.number("PriorityWeightAge"), all.limit("PriorityMaxAge")
 	}
+	read.memory = cmp.Or(readMemoryCap(partition), readMemoryCap(all))
 	read.slurmUser, _, _ = strings.Cut(all["SlurmUser"], "(")
 	read.Overrun, read.LeadTime = leadTime(all, tuning)
 	read.LeadTime = cmp.Or(c.LeadTime, read.LeadTime)

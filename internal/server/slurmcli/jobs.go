@@ -19,7 +19,7 @@ import (
 var jobFields = []string{
 	"JobID", "ArrayTaskID", "State", "PriorityLong", "SubmitTime", "StartTime", "EndTime", "TimeLimit", "NumNodes",
 	"NodeList", "SchedNodes", "Partition", "exit_code", "UserName", "Reason", "Name", "Comment", "ReqNodes", "ExcNodes",
-	"admin_comment",
+	"admin_comment", "BatchHost",
 }
 
 // forEver is what Slurm plans for a job that has no limit.
@@ -59,6 +59,9 @@ func (c *Client) identify(r record, known map[bridge.JobID]string) bridge.Job {
 func readJob(j bridge.Job, r record, partition string, places map[string]int32) (_ bridge.Job, matters bool) {
 	j.Priority, j.Count, j.Size, j.Reason = r.number("PriorityLong"), 1, int(r.number("NumNodes")), r["Reason"]
 	j.Limit, j.Start, j.End = cmp.Or(r.limit("TimeLimit"), forEver), r.time("StartTime"), r.time("EndTime")
+	if j.Label != "" {
+		j.First = r.text("BatchHost")
+	}
 	if receipt := (&wire.PilotReceipt{}); isReceipt(j.Label) && protojson.Unmarshal([]byte(r["Comment"]), receipt) == nil {
 		j.Receipt, j.PilotsVerdict = receipt, verdicts[r["admin_comment"]]
 	}

@@ -10,7 +10,7 @@ import (
 	"tutti/internal/scheduling/bridge"
 )
 
-var nodeFields = []string{"NodeList", "StateLong", "CPUs", "Memory", "Disk", "Gres", "features_act", "Reason"}
+var nodeFields = []string{"NodeList", "StateLong", "CPUs", "Memory", "Disk", "Gres", "features_act", "Reason", "NodeAddr"}
 
 // gpuPattern matches "gpu:4" and "gpu:a100:4(S:0-1)" in a list of resources.
 var gpuPattern = regexp.MustCompile(`(?:^|,)gpu:(?:([^:,(]+):)?(\d+)(?:$|[,(])`)
@@ -47,7 +47,6 @@ func addNodes(s *bridge.Scan, records []record) map[string]int32 {
 var usableStates = []string{"idle", "allocated", "mixed", "completing", "planned", "reserved", "maint"}
 
 func readClass(r record) site.Class {
-	const mebibyte = 1 << 20
 	class := site.Class{CPUs: int(r.number("CPUs")), Memory: r.number("Memory") * mebibyte, Storage: r.number("Disk") * mebibyte}
 	for resource := range strings.SplitSeq(r.text("Gres"), ",") {
 		if match := gpuPattern.FindStringSubmatch(resource); match != nil {

@@ -26,7 +26,7 @@ func (c *Client) Scan(known map[bridge.JobID]string) (*bridge.Scan, error) {
 		c.config, c.reaperAt = nil, time.Time{}
 		return nil, err
 	}
-	c.pulse = nil
+	c.last, c.pulse = s, nil
 	for _, j := range s.Jobs {
 		if j.Label == bridge.Pulse && j.State < bridge.Running {
 			c.pulse = &j
@@ -62,6 +62,9 @@ func (c *Client) scan(known map[bridge.JobID]string) (*bridge.Scan, error) {
 	places := addNodes(s, nodes)
 	for _, r := range jobs {
 		if j, matters := readJob(c.identify(r, known), r, config.partition, places); matters {
+			if n, here := places[j.First]; here {
+				j.Address = nodes[n]["NodeAddr"]
+			}
 			s.Jobs = append(s.Jobs, j)
 		}
 	}

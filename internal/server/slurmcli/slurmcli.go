@@ -37,6 +37,8 @@ type Client struct {
 	mu sync.Mutex
 	// config is the last that was read, or nil.
 	config *config
+	// last is the last scan, or nil.
+	last *bridge.Scan
 	// pulse is the job that KeepAlive keeps, or nil, and reaperAt when it last called for a reaper.
 	pulse    *bridge.Job
 	reaperAt time.Time

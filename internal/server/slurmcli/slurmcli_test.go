@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -86,18 +87,18 @@ func canned(t *testing.T, nodes, jobs, reservations string) *Client {
 }
 
 func TestScanReadsWhatSlurmPrints(t *testing.T) {
-	s, err := canned(t, `g1¦mixed¦64¦512000¦0¦gpu:a100:4(S:0-1,3),shard:8¦nvme,ib¦none¦
-n1¦idle~¦32¦1024¦0¦(null)¦(null)¦none¦
-n2¦idle*¦32¦1024¦0¦(null)¦(null)¦Not responding¦
-n3¦draining¦32¦1024¦0¦(null)¦(null)¦bad | disk¦`, `1¦N/A¦RUNNING¦9¦100¦110¦710¦10:00¦2¦n[1,3]¦(null)¦batch¦0¦ann¦None¦x
-2|N/A|RUNNING|OURS-1000-1-1-0¦(null)¦¦¦¦
-3¦4-9:2%2¦PENDING¦8¦100¦710¦N/A¦1-02:00:00¦1¦¦g1¦batch,long¦0¦bob¦Resources¦array¦(null)¦g1¦¦¦
-4¦N/A¦PENDING¦7¦100¦N/A¦N/A¦UNLIMITED¦1¦¦(null)¦batch¦0¦bob¦Dependency¦later¦(null)¦¦¦¦
-5¦N/A¦PENDING¦7¦100¦N/A¦N/A¦5:00¦1¦¦(null)¦other¦0¦bob¦Priority¦elsewhere¦(null)¦¦¦¦
-6¦N/A¦FAILED¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦768¦ann¦NonZeroExitCode¦OURS-1000-1-1-0¦(null)¦¦¦¦
-7¦N/A¦NODE_FAIL¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦9¦ann¦NodeDown¦OURS-2000-1-1-0¦(null)¦¦¦¦
-8¦N/A¦COMPLETED¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦0¦ann¦None¦OURS-$(id)¦(null)¦¦¦¦
-9¦N/A¦PENDING¦0¦100¦N/A¦N/A¦1:00¦1¦¦(null)¦batch¦0:0¦ann¦JobHeldUser¦OURS-3000-1-1-0-end¦{"share":{"exitCode":4}}¦¦¦¦`,
+	s, err := canned(t, `g1¦mixed¦64¦512000¦0¦gpu:a100:4(S:0-1,3),shard:8¦nvme,ib¦none¦node.example¦
+n1¦idle~¦32¦1024¦0¦(null)¦(null)¦none¦node.example¦
+n2¦idle*¦32¦1024¦0¦(null)¦(null)¦Not responding¦node.example¦
+n3¦draining¦32¦1024¦0¦(null)¦(null)¦bad | disk¦node.example¦`, `1¦N/A¦RUNNING¦9¦100¦110¦710¦10:00¦2¦n[1,3]¦(null)¦batch¦0¦ann¦None¦x
+2|N/A|RUNNING|OURS-1000-1-1-0¦(null)¦¦¦¦n1¦
+3¦4-9:2%2¦PENDING¦8¦100¦710¦N/A¦1-02:00:00¦1¦¦g1¦batch,long¦0¦bob¦Resources¦array¦(null)¦g1¦¦¦n1¦
+4¦N/A¦PENDING¦7¦100¦N/A¦N/A¦UNLIMITED¦1¦¦(null)¦batch¦0¦bob¦Dependency¦later¦(null)¦¦¦¦n1¦
+5¦N/A¦PENDING¦7¦100¦N/A¦N/A¦5:00¦1¦¦(null)¦other¦0¦bob¦Priority¦elsewhere¦(null)¦¦¦¦n1¦
+6¦N/A¦FAILED¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦768¦ann¦NonZeroExitCode¦OURS-1000-1-1-0¦(null)¦¦¦¦n1¦
+7¦N/A¦NODE_FAIL¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦9¦ann¦NodeDown¦OURS-2000-1-1-0¦(null)¦¦¦¦n1¦
+8¦N/A¦COMPLETED¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦0¦ann¦None¦OURS-$(id)¦(null)¦¦¦¦n1¦
+9¦N/A¦PENDING¦0¦100¦N/A¦N/A¦1:00¦1¦¦(null)¦batch¦0:0¦ann¦JobHeldUser¦OURS-3000-1-1-0-end¦{"share":{"exitCode":4}}¦¦¦¦n1¦`,
 		`ReservationName=OURS-1000-1-1 StartTime=100 EndTime=200 Nodes=n1 Flags=SPEC_NODES,PURGE_COMP=00:00:05
 ReservationName=weekly StartTime=300 EndTime=400 Nodes=g1,x7 Flags=MAINT,WEEKLY
 ReservationName=licences StartTime=300 EndTime=400 Nodes=(null) Flags=ANY_NODES`).Scan(nil)
@@ -147,9 +148,9 @@ func TestExitCodeIsReadAsEachVersionPrintsIt(t *testing.T) {
 }
 
 func TestAnotherAccountsJobIsNeverThePulse(t *testing.T) {
-	c := canned(t, "", `1¦N/A¦PENDING¦0¦100¦N/A¦N/A¦1:00¦1¦¦(null)¦batch¦0¦root¦JobHeldUser¦OURS-pulse¦(null)¦¦¦¦
-2¦N/A¦PENDING¦0¦100¦N/A¦N/A¦1:00¦1¦¦(null)¦batch¦0¦eve¦JobHeldUser¦OURS-pulse¦(null)¦¦¦¦
-3¦N/A¦PENDING¦0¦100¦N/A¦N/A¦1:00¦1¦¦(null)¦batch¦0¦eve¦JobHeldUser¦OURS-reaper¦(null)¦¦¦¦`, "")
+	c := canned(t, "", `1¦N/A¦PENDING¦0¦100¦N/A¦N/A¦1:00¦1¦¦(null)¦batch¦0¦root¦JobHeldUser¦OURS-pulse¦(null)¦¦¦¦n1¦
+2¦N/A¦PENDING¦0¦100¦N/A¦N/A¦1:00¦1¦¦(null)¦batch¦0¦eve¦JobHeldUser¦OURS-pulse¦(null)¦¦¦¦n1¦
+3¦N/A¦PENDING¦0¦100¦N/A¦N/A¦1:00¦1¦¦(null)¦batch¦0¦eve¦JobHeldUser¦OURS-reaper¦(null)¦¦¦¦n1¦`, "")
 	s, err := c.Scan(nil)
 	if err != nil {
 		t.Fatal(err)
@@ -161,9 +162,9 @@ func TestAnotherAccountsJobIsNeverThePulse(t *testing.T) {
 
 func TestAKnownJobKeepsItsLabelUnderAnyName(t *testing.T) {
 	// The second and third have the numbers of pilots that a crash of Slurm has lost.
-	s, err := canned(t, "n1¦allocated¦32¦1024¦0¦(null)¦(null)¦none¦", `1¦N/A¦FAILED¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦768¦ann¦None¦ my run ¦(null)¦¦¦¦
-2¦N/A¦RUNNING¦6¦101¦110¦410¦5:00¦1¦n1¦(null)¦batch¦0¦ann¦None¦later¦(null)¦¦¦¦
-3¦N/A¦RUNNING¦6¦100¦110¦410¦5:00¦1¦n1¦(null)¦batch¦0¦bob¦None¦his¦(null)¦¦¦¦`, "").Scan(map[bridge.JobID]string{
+	s, err := canned(t, "n1¦allocated¦32¦1024¦0¦(null)¦(null)¦none¦node.example¦", `1¦N/A¦FAILED¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦768¦ann¦None¦ my run ¦(null)¦¦¦¦n1¦
+2¦N/A¦RUNNING¦6¦101¦110¦410¦5:00¦1¦n1¦(null)¦batch¦0¦ann¦None¦later¦(null)¦¦¦¦n1¦
+3¦N/A¦RUNNING¦6¦100¦110¦410¦5:00¦1¦n1¦(null)¦batch¦0¦bob¦None¦his¦(null)¦¦¦¦n1¦`, "").Scan(map[bridge.JobID]string{
 		{Number: 1, User: "ann", Submitted: 100e9}: "1000-1-1-0",
 		{Number: 2, User: "ann", Submitted: 100e9}: "1000-1-1-1",
 		{Number: 3, User: "ann", Submitted: 100e9}: "1000-1-1-2",
@@ -173,5 +174,39 @@ func TestAKnownJobKeepsItsLabelUnderAnyName(t *testing.T) {
 	}
 	if j := s.Jobs; len(j) != 3 || j[0].Label != "1000-1-1-0" || j[0].Name != " my run " || j[1].Label+j[2].Label != "" {
 		t.Errorf("the jobs are %+v", j)
+	}
+}
+
+func TestScanGivesAPilotsAddress(t *testing.T) {
+	s, err := canned(t, "n1¦allocated¦32¦1024¦0¦(null)¦(null)¦none¦node.example¦",
+		"2¦N/A¦RUNNING¦6¦101¦110¦410¦5:00¦1¦n1¦(null)¦batch¦0¦ann¦None¦OURS-1000-1-1-0¦(null)¦¦¦¦n1¦", "").Scan(nil)
+	if err != nil || s.Jobs[0].First != "n1" || s.Jobs[0].Address != "node.example" {
+		t.Errorf("the scan is %+v: %v", s, err)
+	}
+}
+
+func TestAJobAsksForAllTheMemoryThatItMayHave(t *testing.T) {
+	s := &bridge.Scan{
+		Classes: []site.Class{{CPUs: 4, Memory: 16384 << 20}, {CPUs: 4, Memory: 8000 << 20}},
+		Nodes:   []bridge.Node{{Name: "big"}, {Name: "small", Class: 1}},
+	}
+	for _, test := range []struct{ setting, partition, names, want string }{
+		{"MaxMemPerNode = UNLIMITED", "", "", "--mem=0"},
+		{"MaxMemPerCPU = 4000", "", "big", "--mem-per-cpu=4000"},
+		{"MaxMemPerCPU = 4000", "", "small", "--mem=0"},
+		{"MaxMemPerCPU = 4000", "", "", "--mem-per-cpu=2000"},
+		{"MaxMemPerCPU = 4000", " MaxMemPerNode=9000", "big", "--mem=9000"},
+		{"MaxMemPerNode = 9000", " MaxMemPerNode=UNLIMITED", "big small", "--mem=8000"},
+	} {
+		read := parse(&Client{}, test.setting, strings.TrimSpace(usualPartition)+test.partition)
+		if got := read.memory.option(s, slices.Collect(strings.FieldsSeq(test.names))); got != test.want {
+			t.Errorf("%+v gives %s", test, got)
+		}
+	}
+}
+
+func TestSlurmIsGivenNoTextAfterARange(t *testing.T) {
+	if got := slurmList("ash[1-2]-ib,r1n[1-3],login"); got != "ash1-ib,ash2-ib,login,r1n[1-3]" {
+		t.Errorf("the list is %s", got)
 	}
 }
