@@ -50,6 +50,18 @@ func TestNodeThatCannotLaunchIsNamedAndAvoided(t *testing.T) {
 	}
 }
 
+func TestNodeThatFailsALaunchAfterGoIsAvoided(t *testing.T) {
+	f := started(t)
+	f.endScript(wire.Outcome_OUTCOME_NOT_STARTED, 0)
+	f.call.Share.Unfit = "no space left on device"
+	f.pass(2)
+	f.slurm.job(f.pilot).State = Over
+	f.pass(2)
+	if got := f.nextNodes(2000, "ann", 2); got != "n[1-2]" {
+		t.Errorf("the next hold is on %s", got)
+	}
+}
+
 func TestProbeIsNoWiderThanAPiece(t *testing.T) {
 	part := partOf(1000, 2)
 	part.Pieces = append(part.Pieces, &tuttiv1.Piece{Cluster: "a", Nodes: 1})

@@ -160,6 +160,9 @@ func (b *book) servePilot(call *core.Call, m *wire.PilotCall) {
 	if m.Incarnation != p.latest.GetIncarnation() || m.Clock >= p.latest.GetClock() {
 		p.latest = m
 		p.note()
+		if j := p.job(); j != nil && (m.Share.GetUnfit() != "" || m.Share.GetCostsTry()) {
+			b.suspect(p.hold, j.First)
+		}
 	}
 	b.wake(p.hold)
 }

@@ -8,16 +8,17 @@ import (
 	"tutti/internal/contract/wire"
 )
 
-// A suspect is a node that Slurm counts as sound, and on which a user's pilot did not come to
-// its gate. That may be the user's own doing, so only their parts avoid it. A new leader forgets it.
+// A suspect is a node that Slurm counts as sound, and on which a user's pilot did not come to its gate or
+// could not launch its script. That may be the user's own doing, so only their parts avoid it. A new leader forgets it.
 type suspect struct {
 	user, node string
 	until      core.Time
 }
 
 func (b *book) suspect(h *hold, node string) {
-	if node != "" {
-		b.suspects = append(b.suspects, suspect{h.row.Part.User, node, b.env.Now().Add(suspectLife)})
+	if user := h.row.Part.User; node != "" {
+		b.suspects = slices.DeleteFunc(b.suspects, func(s suspect) bool { return s.user == user && s.node == node })
+		b.suspects = append(b.suspects, suspect{user, node, b.env.Now().Add(suspectLife)})
 	}
 }
 

@@ -1,0 +1,22 @@
+//go:build slurm
+
+package e2e
+
+import (
+	"testing"
+	"time"
+
+	"tutti/api/tuttiv1"
+)
+
+func TestBridgeWorksUnderSettingsThatAPlainJobRunsUnder(t *testing.T) {
+	s := newBridgedSite(t, true, "PrivateData=nodes,partitions", "EnforcePartLimits=ALL")
+	s.slurm(ash, "scontrol", "update", "PartitionName=batch", "MaxNodes=2")
+	spec := s.spec(1, 3*time.Minute, "echo $TUTTI_LEADS > leads", "true")
+	spec.User = owner
+	spec.Pieces = append(spec.Pieces, &tuttiv1.Piece{Cluster: "ash", Nodes: 2, Script: spec.Pieces[1].Script})
+	s.finish(s.submit(spec).Id, tuttiv1.State_STATE_COMPLETED)
+	if leads := s.read("leads"); leads != "127.0.0.1,127.0.0.1,127.0.0.1" {
+		t.Errorf("the leads are %q", leads)
+	}
+}
