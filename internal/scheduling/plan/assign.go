@@ -1,9 +1,6 @@
 package plan
 
-import (
-	"math"
-	"slices"
-)
+import "slices"
 
 // A Need is a count of nodes from any of some classes.
 type Need struct {
@@ -25,111 +22,14 @@ func Assign(needs []Need, free []int32) ([][]int32, bool) {
 	return s.take, true
 }
 
-// A split shares nodes among needs that compete for classes. It is a maximum
-// flow: a need gets into a full class by moving other needs out of it.
-type split struct {
-	needs []Need
-	take  [][]int32 // by need, then class
-	left  []int32   // by class
-	cells []int32   // the memory behind take and left
-	saved []int32
-	seen  []bool // classes on the current chain of moves, or known to be stuck
-}
-
-func newSplit(needs []Need, classes int) *split {
-	s := &split{
-		needs: needs,
-		take:  make([][]int32, len(needs)),
-		cells: make([]int32, (len(needs)+1)*classes),
-		seen:  make([]bool, classes),
+// Enough reports whether Assign would find a split, at much less cost.
+func Enough(needs []Need, free []int32) bool {
+	d := newDemand(needs, len(free))
+	surplus := -d.nodes
+	for _, class := range d.classes {
+		surplus += max(free[class], 0)
 	}
-	for i := range needs {
-		s.take[i] = s.cells[i*classes : (i+1)*classes : (i+1)*classes]
-	}
-	s.left = s.cells[len(needs)*classes:]
-	return s
-}
-
-// place finds some split of free, and reports whether it meets every need.
-func (s *split) place(free []int32) bool {
-	clear(s.cells)
-	for c, n := range free {
-		s.left[c] = max(n, 0)
-	}
-	for i, need := range s.needs {
-		if s.fill(i, need.Nodes, 0) < need.Nodes {
-			return false
-		}
-	}
-	return true
-}
-
-// settle turns a whole split into the preferred one. Each need in turn picks
-// again, and may move only the needs after it.
-func (s *split) settle() {
-	for i, need := range s.needs {
-		for _, c := range need.Classes {
-			s.left[c] += s.take[i][c]
-			s.take[i][c] = 0
-		}
-		s.fill(i, need.Nodes, i+1)
-	}
-}
-
-// spare returns how many nodes a whole split could lose, from any classes: the
-// least by which any one need could grow.
-func (s *split) spare() int32 {
-	s.saved = append(s.saved[:0], s.cells...)
-	spare := int32(math.MaxInt32)
-	for i := range s.needs {
-		spare = s.fill(i, spare, 0)
-		copy(s.cells, s.saved)
-	}
-	return spare
-}
-
-// fill gives need i up to want more nodes, best class first, and returns how
-// many. It may move the other needs from index movable on.
-func (s *split) fill(i int, want int32, movable int) int32 {
-	var got int32
-	for _, c := range s.needs[i].Classes {
-		for got < want {
-			clear(s.seen)
-			n := s.vacate(c, want-got, i, movable)
-			if n == 0 {
-				break
-			}
-			s.take[i][c] += n
-			got += n
-		}
-	}
-	return got
-}
-
-// vacate claims up to want nodes of a class for the need asker, along one chain
-// of moves, and returns how many.
-func (s *split) vacate(class, want int32, asker, movable int) int32 {
-	if n := min(want, s.left[class]); n > 0 {
-		s.left[class] -= n
-		return n
-	}
-	s.seen[class] = true
-	for j := movable; j < len(s.needs); j++ {
-		if j == asker || s.take[j][class] == 0 {
-			continue
-		}
-		for _, other := range s.needs[j].Classes {
-			if s.seen[other] {
-				continue
-			}
-			if n := s.vacate(other, min(want, s.take[j][class]), asker, movable); n > 0 {
-				s.take[j][class] -= n
-				s.take[j][other] += n
-				return n
-			}
-		}
-	}
-	return 0
+	return d.fits(free, surplus)
 }
 
 // A demand is some needs, made ready for many tests against free counts.
@@ -144,14 +44,31 @@ func newDemand(needs []Need, classes int) demand {
 		return demand{nodes: needs[0].Nodes, classes: needs[0].Classes}
 	}
 	var d demand
+	usable := make([]bool, classes)
 	for _, need := range needs {
 		d.nodes += need.Nodes
-		d.classes = append(d.classes, need.Classes...)
+		for _, class := range need.Classes {
+			usable[class] = true
+		}
 	}
-	slices.Sort(d.classes)
-	d.classes = slices.Compact(d.classes)
+	for class := range usable {
+		if usable[class] {
+			d.classes = append(d.classes, int32(class))
+		}
+	}
 	if slices.ContainsFunc(needs, func(n Need) bool { return len(n.Classes) < len(d.classes) }) {
 		d.split = newSplit(slices.Clone(needs), classes)
 	}
 	return d
+}
+
+// cellsPerLook is how many cells a split looks at in the time that a search takes to look at a class.
+const cellsPerLook = 32
+
+// looks is the work that has gone into splits, in a search's measure.
+func (d *demand) looks() int {
+	if d.split == nil {
+		return 0
+	}
+	return d.split.work / cellsPerLook
 }

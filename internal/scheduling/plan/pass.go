@@ -60,6 +60,13 @@ func (p *Pass) Earliest(needs []Need, notBefore, notAfter, length int64) (start 
 	return found(start, notAfter)
 }
 
+// Take is Timeline.Take, and counts its work as looks.
+func (p *Pass) Take(needs []Need, at, length int64, out []int32) ([]int32, bool) {
+	out, ok, looks := p.take(needs, at, length, out)
+	p.Looks += looks
+	return out, ok
+}
+
 // Find returns what Earliest would, beginning where earlier searches left off.
 func (p *Pass) Find(needs []Need, notBefore, notAfter, length int64) (start int64, ok bool) {
 	floor := p.start

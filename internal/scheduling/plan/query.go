@@ -38,8 +38,7 @@ func (t *Timeline) Free(from, until int64, out []int32) []int32 {
 // Fits reports whether the needs can be met from at for length.
 func (t *Timeline) Fits(needs []Need, at, length int64) bool {
 	if len(needs) > 1 {
-		_, ok := t.Take(needs, at, length, nil)
-		return ok
+		return Enough(t.lots.Needs(needs), t.Free(at, End(at, length), nil))
 	}
 	need := t.lots.Needs(needs)[0]
 	for _, class := range need.Classes {
@@ -55,6 +54,11 @@ func (t *Timeline) Fits(needs []Need, at, length int64) bool {
 // length, as Assign splits them, or false if they do not fit. It reserves
 // nothing, and reuses out's memory.
 func (t *Timeline) Take(needs []Need, at, length int64, out []int32) ([]int32, bool) {
+	out, ok, _ := t.take(needs, at, length, out)
+	return out, ok
+}
+
+func (t *Timeline) take(needs []Need, at, length int64, out []int32) (_ []int32, ok bool, looks int) {
 	needs, out = t.lots.Needs(needs), t.counts(out)
 	clear(out)
 	if len(needs) == 1 {
@@ -66,15 +70,14 @@ func (t *Timeline) Take(needs []Need, at, length int64, out []int32) ([]int32, b
 				break
 			}
 		}
-		return out, want == 0
+		return out, want == 0, 0
 	}
-	takes, ok := Assign(needs, t.Free(at, End(at, length), nil))
-	for _, take := range takes {
-		for class, n := range take {
-			out[class] += n
-		}
+	s := newSplit(needs, len(out))
+	if ok = s.place(t.Free(at, End(at, length), nil)); ok {
+		s.settle()
+		copy(out, s.used)
 	}
-	return out, ok
+	return out, ok, s.work / cellsPerLook
 }
 
 // Blockage returns the first instant in [from, until) at which none of the classes has a

@@ -6,6 +6,9 @@ import (
 	"slices"
 )
 
+// mostRoomWork is in a split's cells, which take a nanosecond or two each.
+const mostRoomWork = 4 << 20
+
 // A Step gives the room for starts from From until the next step.
 type Step struct {
 	From int64
@@ -23,6 +26,9 @@ type change struct {
 // nodes plus the spare ones: those that could be lost, from any of their classes,
 // without breaking the fit. Spare nodes are rounded down to a power of two, to
 // keep the steps few. The first step is at notBefore or the trimmed start.
+//
+// For needs that compete for classes, the work has a bound. Once half of it is done no more
+// spare nodes are counted, and after all of it the room is 0.
 func (t *Timeline) Room(needs []Need, notBefore, notAfter, length int64) []Step {
 	return t.RoomFor(needs, 0, notBefore, notAfter, length)
 }
@@ -40,6 +46,10 @@ func (t *Timeline) RoomFor(needs []Need, wanted int32, notBefore, notAfter, leng
 		}
 	}
 	t.replay(&d, changes, func(at int64, free []int32, surplus int32) bool {
+		if d.split != nil && d.split.work > mostRoomWork {
+			add(at, 0)
+			return false
+		}
 		add(at, d.room(free, surplus, wanted))
 		return true
 	})
@@ -73,8 +83,12 @@ func (d *demand) room(free []int32, spare, wanted int32) int32 {
 	if !d.fits(free, spare) {
 		return 0
 	}
-	if d.split != nil {
-		spare = d.split.spare()
+	switch {
+	case d.split == nil:
+	case d.split.work > mostRoomWork/2:
+		spare = 0
+	default:
+		spare = d.split.spare(spare)
 	}
 	if spare == 0 {
 		return d.nodes

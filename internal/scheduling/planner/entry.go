@@ -52,8 +52,7 @@ func (e *Entry) IsPart() bool { return e.part != nil }
 
 // Possible reports whether so many nodes of each class are enough for the entry.
 func (e *Entry) Possible(capacity []int32) bool {
-	_, ok := plan.Assign(e.Needs, capacity)
-	return ok
+	return plan.Enough(e.Needs, capacity)
 }
 
 // StartFor converts the time from which the entry would take nodes to its start. A part's

@@ -86,6 +86,9 @@ func (f *family) divide(lots plan.Lots) {
 	f.lots = slices.Compact(slices.Sorted(slices.Values(lots.Needs([]plan.Need{{Classes: f.classes}})[0].Classes)))
 }
 
+// breadth is a measure of the work of one look at an entry.
+func (f *family) breadth() int { return len(f.lots) * len(f.byNeed) }
+
 func (f *family) uses(lot int32) bool {
 	_, found := slices.BinarySearch(f.lots, lot)
 	return found

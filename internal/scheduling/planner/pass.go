@@ -152,7 +152,7 @@ func (p *pass) run(until int) outcome {
 }
 
 func (p *pass) visit(e *Entry) {
-	p.work += visitWork + lookWork*len(e.family.lots)
+	p.work += visitWork + lookWork*e.family.breadth()
 	var v visit
 	switch pt, before := e.part, p.ahead; {
 	case pt == nil:

@@ -116,7 +116,7 @@ func (p *pass) fitsNow(h *hope) *shape {
 		if length >= tooLong {
 			continue
 		}
-		p.work += lookWork * len(f.lots)
+		p.work += lookWork * f.breadth()
 		switch {
 		case p.line.Fits(s.needs, p.now, length):
 			return s

@@ -62,7 +62,7 @@ func (p *Planner) refit(h *Hold, down []int32, changed func(*Hold), needs func(*
 			}
 			take = takeFrom(needs(b), free)
 		}
-		if take == nil || takeFrom(p.lots.Needs(h.part.Needs), take) == nil {
+		if take == nil || !plan.Enough(p.lots.Needs(h.part.Needs), take) {
 			return false
 		}
 		takes = append(takes, take)

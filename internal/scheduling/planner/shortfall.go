@@ -85,13 +85,13 @@ func (p *Planner) takeInstead(line *plan.Timeline, h *Hold, held Span) (sure, wa
 
 // topUp returns own and as few more of room as fill the needs, or nil. It changes room.
 func topUp(needs []plan.Need, own, room []int32) []int32 {
-	if takeFrom(needs, room) == nil {
+	if !plan.Enough(needs, room) {
 		return nil
 	}
 	for lot, most := range slices.Backward(room) {
 		more := sort.Search(int(most-own[lot]), func(n int) bool {
 			room[lot] = own[lot] + int32(n)
-			return takeFrom(needs, room) != nil
+			return plan.Enough(needs, room)
 		})
 		room[lot] = min(most, own[lot]+int32(more))
 	}

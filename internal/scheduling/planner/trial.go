@@ -102,7 +102,7 @@ func (t *trial) run(p *Planner, judge, act func()) {
 	lots := 0
 	for _, pl := range t.plaintiffs {
 		if pl.displaces {
-			lots += len(pl.entry.family.lots)
+			lots += pl.entry.family.breadth()
 		}
 	}
 	if lots <= quickTrial {
