@@ -57,17 +57,10 @@ func (b *book) add(row *rows.ChildHold) *hold {
 	return h
 }
 
-// restore takes up saved holds. If nodes have been added since, there may be more lots
-// than a hold counts, and where classes are divided its counts may have come to mean other lots.
-func (b *book) restore(saved []*rows.ChildHold, divided bool) {
-	grown := false
+// restore takes up saved holds, whose claims count by the present lots.
+func (b *book) restore(saved []*rows.ChildHold) {
 	for _, row := range saved {
 		h := b.add(row)
-		for _, claim := range h.Claims() {
-			if more := len(b.planner.Capacity()) - len(claim.Take); more > 0 {
-				claim.Take, grown = append(claim.Take, make([]int32, more)...), true
-			}
-		}
 		if row.Phase == placed {
 			b.lay(h)
 		} else {
@@ -75,10 +68,7 @@ func (b *book) restore(saved []*rows.ChildHold, divided bool) {
 				b.followPiece(h, b.fleet.Run(h.runID(task)))
 			}
 		}
-		b.restoreFallback(h)
-	}
-	if grown && divided {
-		b.rebook(nil, "nodes were added, and its own could not be kept")
+		b.layFallback(h)
 	}
 }
 

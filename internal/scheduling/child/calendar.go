@@ -2,11 +2,13 @@ package child
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
 	"tutti/internal/contract/site"
 	"tutti/internal/scheduling/plan"
 	"tutti/internal/scheduling/planner"
@@ -36,28 +38,42 @@ func (w window) key() core.Key { return core.TextKey(tableWindows, w.Name) }
 // A calendar is the windows that have not ended, and the lots that they divide the
 // nodes into. A lot is the nodes of one class that are in the same windows. So its
 // nodes are as good as each other at all times, and whatever fits by count can be
-// named. A calendar never changes.
+// named. A class with no nodes has one lot, like any other that is whole. A calendar never changes.
 type calendar struct {
 	// windows are in order of time.
 	windows []window
 	// lotOf is by node, and nil if no window has been booked.
 	lotOf []int32
 	lots  plan.Lots
-	count int
+	// marks is by lot.
+	marks []mark
 	// closed has a span for each window, which takes all of each of its lots.
 	closed []planner.Span
 	// unsure closes the windows' nodes at all times, since the time is not known.
 	unsure bool
 }
 
+// A mark is what the nodes of a lot have in common: a class, and a bit for each window that they are in.
+type mark struct {
+	class int
+	in    uint64
+}
+
+func (a mark) compare(b mark) int { return cmp.Or(a.class-b.class, cmp.Compare(b.in, a.in)) }
+
+// wholeClasses returns the calendar of a cluster that has had no window.
+func wholeClasses(cluster *site.Cluster) *calendar {
+	cal := &calendar{}
+	for class := range cluster.Classes {
+		cal.marks = append(cal.marks, mark{class: class})
+	}
+	return cal
+}
+
 // newCalendar numbers lots by class, and then with the earliest window first. So a
 // job that ends in time takes the nodes that are about to close, and leaves the
 // others to jobs that do not.
 func newCalendar(cluster *site.Cluster, windows []window, unsure bool) *calendar {
-	type mark struct {
-		class int
-		in    uint64
-	}
 	slices.SortFunc(windows, func(a, b window) int { return cmp.Or(cmp.Compare(a.From, b.From), strings.Compare(a.Name, b.Name)) })
 	bit := func(window int) uint64 { return 1 << (maxWindows - 1 - window) }
 	marks := make([]mark, len(cluster.Nodes))
@@ -69,15 +85,21 @@ func newCalendar(cluster *site.Cluster, windows []window, unsure bool) *calendar
 	for i, node := range cluster.Nodes {
 		marks[i].class = node.Class
 	}
-	order := func(a, b mark) int { return cmp.Or(a.class-b.class, cmp.Compare(b.in, a.in)) }
-	lots := slices.Compact(slices.Clone(marks))
-	slices.SortFunc(lots, order)
+	lots, peopled := slices.Compact(slices.Clone(marks)), make([]bool, len(cluster.Classes))
+	for _, m := range lots {
+		peopled[m.class] = true
+	}
+	for class := range peopled {
+		if !peopled[class] {
+			lots = append(lots, mark{class: class})
+		}
+	}
+	slices.SortFunc(lots, mark.compare)
 	lots = slices.Compact(lots)
 
-	cal := &calendar{windows: windows, lotOf: make([]int32, len(marks)), count: len(lots), unsure: unsure}
+	cal := &calendar{windows: windows, lotOf: make([]int32, len(marks)), marks: lots, unsure: unsure}
 	for i, m := range marks {
-		lot, _ := slices.BinarySearchFunc(lots, m, order)
-		cal.lotOf[i] = int32(lot)
+		cal.lotOf[i] = cal.lotLike(m)
 	}
 	if len(lots) > len(cluster.Classes) {
 		cal.lots = make(plan.Lots, len(cluster.Classes))
@@ -99,9 +121,18 @@ func newCalendar(cluster *site.Cluster, windows []window, unsure bool) *calendar
 	return cal
 }
 
-// heirs returns, for each lot, the lots of next that have its nodes.
+// lotLike returns the lot that has a mark or, if none has, the first of its class.
+func (cal *calendar) lotLike(m mark) int32 {
+	lot, found := slices.BinarySearchFunc(cal.marks, m, mark.compare)
+	if !found {
+		lot, _ = slices.BinarySearchFunc(cal.marks, mark{m.class, math.MaxUint64}, mark.compare)
+	}
+	return int32(min(lot, len(cal.marks)-1))
+}
+
+// heirs returns, for each lot, the lots of next that have its nodes. An empty lot's heir is its like.
 func (cal *calendar) heirs(cluster *site.Cluster, next *calendar) plan.Lots {
-	heirs := make(plan.Lots, cal.count)
+	heirs := make(plan.Lots, len(cal.marks))
 	for i, heir := range next.lotOf {
 		lot := cluster.Nodes[i].Class
 		if cal.lotOf != nil {
@@ -111,8 +142,44 @@ func (cal *calendar) heirs(cluster *site.Cluster, next *calendar) plan.Lots {
 			heirs[lot] = slices.Insert(heirs[lot], at, heir)
 		}
 	}
+	for lot, m := range cal.marks {
+		if heirs[lot] == nil {
+			heirs[lot] = []int32{next.lotLike(m)}
+		}
+	}
 	return heirs
 }
+
+// recount returns counts by the calendar's lots, given counts by some saved ones. Where it is not
+// known what those were, it keeps their numbers as far as it can.
+func (cal *calendar) recount(take []int32, saved []*rows.ChildLot) []int32 {
+	counts := make([]int32, len(cal.marks))
+	for lot, n := range take {
+		heir := int32(min(lot, len(counts)-1))
+		if lot < len(saved) {
+			heir = cal.lotLike(markOf(saved[lot]))
+		}
+		counts[heir] += n
+	}
+	return counts
+}
+
+func markOf(row *rows.ChildLot) mark { return mark{int(row.Class), row.Windows} }
+
+// numbers reports whether the calendar has exactly the saved lots.
+func (cal *calendar) numbers(saved []*rows.ChildLot) bool {
+	return slices.EqualFunc(cal.marks, saved, func(m mark, row *rows.ChildLot) bool { return m == markOf(row) })
+}
+
+func (cal *calendar) rows() (saved []*rows.ChildLot) {
+	for _, m := range cal.marks {
+		saved = append(saved, &rows.ChildLot{Class: int32(m.class), Windows: m.in})
+	}
+	return saved
+}
+
+// count is the number of lots.
+func (cal *calendar) count() int { return len(cal.marks) }
 
 func (cal *calendar) windowNamed(name string) int {
 	return slices.IndexFunc(cal.windows, func(w window) bool { return w.Name == name })

@@ -66,7 +66,7 @@ func New(env core.SchedulerEnv, s *site.Site, group int) *Child {
 		loaded:  loadedRows{launched: map[uint64]*job{}},
 		state:   &rows.ChildState{},
 		jobs:    newJobIndex(),
-		upkeep:  upkeep{calendar: &calendar{count: len(cluster.Classes)}},
+		upkeep:  upkeep{calendar: wholeClasses(cluster)},
 	}
 	c.fleet = fleet.New(env, cluster, s.Policy.NodeTimeout, listener{c})
 	c.lobby = lobby.New(env, &c.timers, s, group, host{c})

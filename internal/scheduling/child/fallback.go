@@ -30,14 +30,6 @@ func (b *book) layFallback(h *hold) {
 	b.planner.KeepFallback(&h.Hold, !failed, drop)
 }
 
-// restoreFallback takes up a saved one, unless nodes of a new kind have been added since.
-func (b *book) restoreFallback(h *hold) {
-	if len(h.Row.Fallback.GetTake()) != len(b.planner.Capacity()) {
-		h.Row.Fallback = nil
-	}
-	b.layFallback(h)
-}
-
 func (b *book) Settle(job uint64) { b.dropFallback(job) }
 
 func (b *book) dropFallback(job uint64) {

@@ -67,7 +67,11 @@ func decodeHold(value []byte) (*rows.ChildHold, error) {
 	return row, err
 }
 
-func (h *hold) key() core.Key { return core.NumberKey(tableHolds, h.id.Job, uint64(h.id.Number)) }
+func (h *hold) key() core.Key { return holdKey(h.id.Job, h.id.Number) }
+
+func holdKey(job uint64, attempt uint32) core.Key {
+	return core.NumberKey(tableHolds, job, uint64(attempt))
+}
 
 func (h *hold) runID(task *wire.Task) fleet.RunID {
 	return fleet.RunID{Job: h.id.Job, Attempt: h.id.Number, Piece: task.Piece}

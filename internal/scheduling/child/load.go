@@ -12,6 +12,7 @@ import (
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/fleet"
 	"tutti/internal/scheduling/lobby"
+	"tutti/internal/scheduling/planner"
 )
 
 // The child's tables. Packages fleet, lobby, history and jobspec have their own.
@@ -119,6 +120,7 @@ func (c *Child) Start() {
 	now := c.env.Now()
 	c.fleet.Start()
 	c.estimator.patienceEnds = now.Add(settlePatience)
+	savedLots := c.state.Lots
 	if len(c.loaded.windows) > 0 {
 		c.adopt(c.calendarOf(c.loaded.windows))
 	}
@@ -133,11 +135,7 @@ func (c *Child) Start() {
 			c.followJob(j, c.fleet.Run(j.runID()))
 		}
 	}
-	c.book.restore(c.loaded.holds, c.lots != nil)
-	for _, part := range c.loaded.bookings {
-		c.planner.RestoreBooking(part)
-	}
-	c.followLayout()
+	c.restoreHolds(savedLots)
 	c.lobby.Start()
 	c.loaded = loadedRows{}
 	c.planner.Start()
@@ -153,11 +151,28 @@ func (c *Child) Start() {
 	c.planner.Replan()
 }
 
-// followLayout fits the holds to the nodes, if those have changed since that was last done.
-func (c *Child) followLayout() {
-	if layouts := int32(len(c.cluster.Layouts)); layouts > max(1, c.state.Layouts) {
+// restoreHolds takes up the holds and bookings. If the nodes have changed since they were saved, their
+// claims are first counted by the present lots, and then fitted to what those now have.
+func (c *Child) restoreHolds(savedLots []*rows.ChildLot) {
+	layouts := int32(len(c.cluster.Layouts))
+	changed := layouts != c.state.Layouts || !c.numbers(savedLots)
+	if changed {
+		for _, row := range c.loaded.holds {
+			for _, claim := range []*planner.Claim{row.Committed, row.Tentative, row.Fallback} {
+				if claim != nil {
+					claim.Take = c.recount(claim.Take, savedLots)
+				}
+			}
+			c.env.Put(holdKey(row.Part.Job, row.Attempt), row)
+		}
+	}
+	c.book.restore(c.loaded.holds)
+	for _, part := range c.loaded.bookings {
+		c.planner.RestoreBooking(part)
+	}
+	if changed {
 		c.state.Layouts = layouts
-		c.env.Put(CounterKey, c.state)
+		c.saveLots()
 		c.book.rebook(nil, "the nodes that it needed were removed or changed")
 	}
 }

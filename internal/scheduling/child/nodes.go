@@ -163,9 +163,9 @@ func (c *Child) bookWindow(w window) error {
 		return connect.Errorf(connect.CodeFailedPrecondition, "%s has %d windows, which is the limit", c.cluster.Name, maxWindows)
 	}
 	cal := c.calendarOf(append(slices.Clone(c.windows), w))
-	if limit := len(c.cluster.Classes) + maxSplits; cal.count > limit {
+	if limit := len(c.cluster.Classes) + maxSplits; cal.count() > limit {
 		return connect.Errorf(connect.CodeFailedPrecondition,
-			"the windows of %s would cut its nodes into %d sets, and the limit is %d: book fewer that partly overlap", c.cluster.Name, cal.count, limit)
+			"the windows of %s would cut its nodes into %d sets, and the limit is %d: book fewer that partly overlap", c.cluster.Name, cal.count(), limit)
 	}
 	c.env.Put(w.key(), w.Window)
 	c.book.rebook(c.adopt(cal), fmt.Sprintf("the maintenance window %q took its nodes", w.Name))

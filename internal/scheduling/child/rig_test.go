@@ -49,8 +49,10 @@ type rig struct {
 	partnerLost     bool
 }
 
-func newRig(t *testing.T) *rig {
-	s, err := site.Parse("rig.toml", []byte(rigSite))
+func newRig(t *testing.T) *rig { return rigOf(t, rigSite) }
+
+func rigOf(t *testing.T, siteFile string) *rig {
+	s, err := site.Parse("rig.toml", []byte(siteFile))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -63,15 +63,22 @@ func (c *Child) loadWindow(value []byte) error {
 func (c *Child) adopt(cal *calendar) plan.Lots {
 	heirs := c.heirs(c.cluster, cal)
 	c.calendar = cal
-	c.fleet.Divide(cal.lotOf, cal.count, cal.lots)
-	c.planner.Divide(cal.count, cal.lots, heirs, cal.closed)
-	c.occupancy.recount(cal.count)
+	c.saveLots()
+	c.fleet.Divide(cal.lotOf, cal.count(), cal.lots)
+	c.planner.Divide(cal.count(), cal.lots, heirs, cal.closed)
+	c.occupancy.recount(cal.count())
 	c.countCapacity()
 	for _, room := range c.planner.Armed() {
 		c.book.save(c.book.of(room))
 	}
 	c.tendLater()
 	return heirs
+}
+
+// saveLots must be in the batch that saves the holds by those lots.
+func (c *Child) saveLots() {
+	c.state.Lots = c.rows()
+	c.env.Put(CounterKey, c.state)
 }
 
 // tendLater sets the timer for the next window's end, or for another look at the clock.

@@ -6,6 +6,7 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
+	"tutti/internal/contract/site"
 	"tutti/internal/contract/timers"
 	"tutti/internal/scheduling/plan"
 )
@@ -36,7 +37,7 @@ func (p *Planner) RestoreAbsences(row *rows.ChildAbsences) { p.absences.row = ro
 // noteCapacity follows changes to the nodes that are up, once those are known.
 func (p *Planner) noteCapacity(now core.Time) {
 	row, up := p.absences.row, p.lots.ByClass(p.capacity)
-	if slices.Equal(row.Up, up) && (len(row.Peaks) == 0 || p.absences.timer.Pending()) {
+	if edited := p.followSizes(up); !edited && slices.Equal(row.Up, up) && (len(row.Peaks) == 0 || p.absences.timer.Pending()) {
 		return
 	}
 	until := int64(now.Add(ShortAbsence + absenceGrain))
@@ -65,6 +66,31 @@ func (p *Planner) noteCapacity(now core.Time) {
 		p.timers.Set(&p.absences.timer, core.Time(row.Peaks[0].Until), func() {})
 	}
 	p.Replan()
+}
+
+// followSizes expects no node back that the site file has taken from its class, and reports whether that has changed.
+func (p *Planner) followSizes(up []int32) (edited bool) {
+	row, classes := p.absences.row, p.cluster.Classes
+	if slices.EqualFunc(row.Sizes, classes, func(size int32, c site.Class) bool { return int(size) == c.Count }) {
+		return false
+	}
+	sizes, taken := make([]int32, len(classes)), make([]int32, len(classes))
+	for class := range classes {
+		sizes[class] = int32(classes[class].Count)
+		if class < min(len(row.Sizes), len(row.Up)) {
+			taken[class] = max(0, min(row.Sizes[class]-sizes[class], row.Up[class]-up[class]))
+		}
+		if class < len(row.Up) {
+			row.Up[class] = min(row.Up[class]-taken[class], sizes[class])
+		}
+	}
+	for _, peak := range row.Peaks {
+		if int(peak.Class) < len(classes) {
+			peak.Nodes = min(peak.Nodes-taken[peak.Class], sizes[peak.Class])
+		}
+	}
+	row.Sizes = sizes
+	return true
 }
 
 // loans are a sweep's account of the absent nodes, each of which one entry at a time may count on.
