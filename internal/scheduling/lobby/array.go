@@ -103,7 +103,7 @@ func (l *Lobby) fill(a *array) {
 			return
 		}
 		id := jobspec.TaskID(a.row.Id, a.next)
-		if job, live := l.host.Live(id); live && job.Ticket.Outside != 0 && job.Ticket.Hold == 0 {
+		if job, ok := l.changeable(id); ok && job.Ticket.Outside != 0 && job.Ticket.Hold == 0 {
 			l.reseat(a, id, job)
 		}
 	}

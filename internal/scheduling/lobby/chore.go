@@ -100,8 +100,8 @@ func (l *Lobby) doer(a *array, chore *rows.Chore) func(n int) {
 			place = int(a.row.Tasks) - 1 - place
 		}
 		id := jobspec.TaskID(a.row.Id, place)
-		switch job, live := l.host.Live(id); {
-		case !live || jobspec.Finished(job.State):
+		switch job, ok := l.changeable(id); {
+		case !ok:
 		case chore.Kind == rows.Chore_KIND_CANCEL:
 			l.host.Cancel(id, chore.Reason)
 		case chore.Kind == rows.Chore_KIND_RESEAT:

@@ -23,6 +23,7 @@ import (
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // The lobby's tables, which the parent and the children leave to it.
@@ -48,8 +49,8 @@ type Host interface {
 	Unfinished(user string) int
 	// Archived describes any other job, or returns nil.
 	Archived(id uint64) *tuttiv1.Summary
-	// SetTicket saves a job's new ticket, and has the job join or leave the queue. That
-	// of a job that has begun is always open.
+	// SetTicket saves an unfinished job's new ticket, and has the job join or leave the queue.
+	// That of a job that has begun is always open.
 	SetTicket(id uint64, ticket *rows.Ticket)
 	// SetPriority ranks an unfinished job afresh.
 	SetPriority(id uint64, priority int32)
@@ -151,11 +152,16 @@ func (l *Lobby) Start() {
 // Requeued is called when an attempt that had begun is over, and the job is back in
 // the queue. A hold that came too late for that attempt takes it out again.
 func (l *Lobby) Requeued(id uint64) {
-	if job, _ := l.host.Live(id); job.Ticket.GetHold() != 0 {
-		a := l.arrays[job.Ticket.Array]
-		l.reseat(a, id, job)
-		l.fillSoon(a)
+	if job, ok := l.changeable(id); ok && job.Ticket.GetHold() != 0 {
+		l.saveTries(id, job.Ticket)
 	}
+}
+
+// changeable returns a job that has not finished. Only such a one may be given to the methods
+// of the host that change it: one that has finished can be live for a long time yet.
+func (l *Lobby) changeable(id uint64) (Job, bool) {
+	job, live := l.host.Live(id)
+	return job, live && !jobspec.Finished(job.State)
 }
 
 // Ended is called once for each job, when it is no longer live.

@@ -51,12 +51,12 @@ func (l *Lobby) silenceOf(a *array) (silence *tuttiv1.Silence) {
 	return silence
 }
 
-// Underway returns one of an array's tasks that is promised or running, or zero.
-func (l *Lobby) Underway(id uint64) uint64 {
-	if a := l.arrays[id]; a != nil && l.Describe(id) != nil && len(a.underway) > 0 {
-		return a.underway[len(a.underway)-1]
+// Underway returns those of an array's tasks that are promised or running. The caller must not change them.
+func (l *Lobby) Underway(id uint64) []uint64 {
+	if a := l.arrays[id]; a != nil && l.Describe(id) != nil {
+		return a.underway
 	}
-	return 0
+	return nil
 }
 
 func (l *Lobby) describe(a *array) *tuttiv1.Job {

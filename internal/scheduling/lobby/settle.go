@@ -57,7 +57,10 @@ func (l *Lobby) settle(id uint64) (work int) {
 	if a := l.arrays[id]; a != nil {
 		return l.settleArray(a)
 	}
-	job, _ := l.host.Live(id)
+	job, ok := l.changeable(id)
+	if !ok {
+		return 1
+	}
 	after := job.Ticket.GetAfter()
 	switch rest, failure := l.cross(after); {
 	case failure != "":

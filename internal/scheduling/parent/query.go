@@ -41,9 +41,12 @@ func alive(run *wire.RunStatus) bool {
 // checkReach returns an error if the workflow, or one of the array's tasks, may have
 // started or ended without the parent knowing.
 func (p *Parent) checkReach(id uint64) error {
-	if w := p.live[cmp.Or(p.lobby.Underway(id), id)]; w != nil && w.decided() {
-		if l := closedLink(w.parts); l != nil {
-			return connect.NewError(connect.CodeUnavailable, l.outOfReach())
+	if every(p.links, func(l *link) bool { return l.open }) {
+		return nil
+	}
+	for _, job := range append([]uint64{id}, p.lobby.Underway(id)...) {
+		if w := p.live[job]; w != nil && w.decided() && closedLink(w.parts) != nil {
+			return connect.NewError(connect.CodeUnavailable, closedLink(w.parts).outOfReach())
 		}
 	}
 	return nil

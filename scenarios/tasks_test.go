@@ -1,0 +1,57 @@
+package scenarios
+
+import (
+	"testing"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/lab/sim"
+	"tutti/internal/lab/trace"
+	"tutti/internal/scheduling/jobspec"
+)
+
+func (s *stage) summaryOf(group string, id uint64) *tuttiv1.Summary {
+	s.t.Helper()
+	return ask[*tuttiv1.GetResponse](s, group, &tuttiv1.GetRequest{Id: id}).Job.Summary
+}
+
+// The first task is cancelled while its lost attempt is fenced and the throttle keeps it out.
+func TestACancelledTaskThatMayStillRunIsNotLetIn(t *testing.T) {
+	for group, pieces := range map[string][]*tuttiv1.Piece{
+		"a":    {{Cluster: "a", Nodes: 1}},
+		parent: {{Cluster: "a", Nodes: 1}, {Cluster: "b", Nodes: 1}},
+	} {
+		t.Run(group, func(t *testing.T) {
+			s := machines(t)
+			spec := &tuttiv1.JobSpec{Limit: hour, Pieces: pieces, Array: &tuttiv1.Array{Indices: "1-3", Throttle: 1}}
+			array := ask[*tuttiv1.SubmitResponse](s, group, &tuttiv1.SubmitRequest{Spec: spec}).Job.Id
+			first, second, third := jobspec.TaskID(array, 0), jobspec.TaskID(array, 1), jobspec.TaskID(array, 2)
+			s.RunUntil(10)
+			s.silence(trace.Pause, ask[*tuttiv1.GetResponse](s, group, &tuttiv1.GetRequest{Id: first}).Job.Runs[0].Nodes, 0)
+			s.RunUntil(10 + nodeTimeout + stopping)
+			for _, held := range []bool{true, false} {
+				ask[*tuttiv1.UpdateResponse](s, group, &tuttiv1.UpdateRequest{Id: first, Held: &held})
+				s.RunUntil(s.Now() + 5)
+			}
+			for _, id := range []uint64{first, second} {
+				ask[*tuttiv1.CancelResponse](s, group, &tuttiv1.CancelRequest{Id: id})
+			}
+			s.RunUntil(s.Now() + 20)
+			if got := s.summaryOf(group, third); got.State != running {
+				t.Errorf("the last task is %v", got)
+			}
+		})
+	}
+}
+
+func TestAnArrayIsNotShownWhileAnyTaskIsOutOfReach(t *testing.T) {
+	s := replicated(t)
+	piece := &tuttiv1.Piece{Cluster: "a", Nodes: 8, Or: []*tuttiv1.Piece{{Cluster: "b", Nodes: 8}}}
+	spec := &tuttiv1.JobSpec{Limit: hour, Pieces: []*tuttiv1.Piece{piece}, Array: &tuttiv1.Array{Indices: "1-2"}}
+	array := ask[*tuttiv1.SubmitResponse](s, parent, &tuttiv1.SubmitRequest{Spec: spec}).Job.Id
+	s.RunUntil(10)
+	s.Inject(fault(trace.Isolate, s.summaryOf(parent, jobspec.TaskID(array, 0)).Where[:1], trace.WholeCluster, hour))
+	s.RunUntil(20)
+	if got, err := sim.Ask[*tuttiv1.GetResponse](s.Sim, 0, &tuttiv1.GetRequest{Id: array}); err == nil {
+		t.Errorf("it is shown as %v", got.Job.Summary)
+	}
+}
