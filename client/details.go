@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 
@@ -52,15 +51,18 @@ func (c *Client) Details(ctx context.Context, ids []uint64) (map[uint64]*tuttiv1
 // details makes one call, or more if the scheduler finds the answer too long.
 func (s *scheduler) details(ctx context.Context, ids []uint64) ([]*tuttiv1.Details, error) {
 	response, err := call(ctx, s, reads, api.Details, &tuttiv1.DetailsRequest{Ids: ids})
-	refusal, ok := errors.AsType[*Error](err)
-	if !ok || !errors.Is(err, ErrRefused) || refusal.Code != connect.CodeResourceExhausted || len(ids) == 1 {
+	if !refusedAs(err, connect.CodeResourceExhausted) || len(ids) == 1 {
 		return response.GetJobs(), err
 	}
-	first, err := s.details(ctx, ids[:len(ids)/2])
+	return inHalves(ids, func(half []uint64) ([]*tuttiv1.Details, error) { return s.details(ctx, half) })
+}
+
+func inHalves[T any](ids []uint64, ask func([]uint64) ([]T, error)) ([]T, error) {
+	first, err := ask(ids[:len(ids)/2])
 	if err != nil {
 		return nil, err
 	}
-	rest, err := s.details(ctx, ids[len(ids)/2:])
+	rest, err := ask(ids[len(ids)/2:])
 	return append(first, rest...), err
 }
 

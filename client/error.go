@@ -56,6 +56,11 @@ func refusal(code connect.Code, format string, args ...any) *Error {
 	return &Error{Kind: ErrRefused, Code: code, Message: fmt.Sprintf(format, args...)}
 }
 
+func refusedAs(err error, code connect.Code) bool {
+	failure, ok := errors.AsType[*Error](err)
+	return ok && failure.Is(ErrRefused) && failure.Code == code
+}
+
 // withKey returns a copy of a call's error that names a submission's key.
 func withKey(err error, key string) error {
 	failure, ok := errors.AsType[*Error](err)

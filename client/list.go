@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"connectrpc.com/connect/v2"
 	"golang.org/x/sync/errgroup"
 
 	"tutti/api/tuttiv1"
@@ -27,6 +28,8 @@ type Filter struct {
 	Pieces bool
 	// Partial lists a workflow as unknown, instead of failing, if one of its clusters is out of reach.
 	Partial bool
+	// Clusters, if any are named, does so for the workflows that can use none of them.
+	Clusters []string
 }
 
 // List returns the unfinished jobs: workflows, and then each cluster's. The
@@ -56,8 +59,8 @@ type Search struct {
 	User, Account, Name string
 	// Since leaves out jobs that ended before it, in seconds since the Unix epoch.
 	Since float64
-	// Schedulers is as in a [Filter].
-	Schedulers []string
+	// Schedulers and Clusters are as in a [Filter].
+	Schedulers, Clusters []string
 	// Estimates has Jobs give queued jobs' expected starts, and exact reasons.
 	Estimates bool
 	// Pieces has Jobs set the Piece of each unfinished ordinary job.
@@ -81,7 +84,7 @@ func (c *Client) Jobs(ctx context.Context, search Search) ([]*tuttiv1.Summary, e
 	wanted := search.request()
 	return c.gather(ctx, search.Schedulers, func(ctx context.Context, s *scheduler) ([]*tuttiv1.Summary, error) {
 		// Jobs move only from the queue to the history, so this order misses none.
-		live, err := s.list(ctx, Filter{User: search.User, SkipEstimates: !search.Estimates, Pieces: search.Pieces}, nil)
+		live, err := s.list(ctx, Filter{User: search.User, SkipEstimates: !search.Estimates, Pieces: search.Pieces, Clusters: search.Clusters}, nil)
 		if err != nil {
 			return nil, err
 		}
@@ -126,11 +129,15 @@ func (c *Client) gather(ctx context.Context, names []string,
 	return slices.Concat(lists...), nil
 }
 
+// list makes one call, or more if the ids are arrays with more tasks than one call may ask for.
 func (s *scheduler) list(ctx context.Context, filter Filter, ids []uint64) ([]*tuttiv1.Summary, error) {
 	response, err := call(ctx, s, reads, api.List, &tuttiv1.ListRequest{
-		User: filter.User, SkipEstimates: filter.SkipEstimates, Ids: ids, Pieces: filter.Pieces, Partial: filter.Partial,
+		User: filter.User, SkipEstimates: filter.SkipEstimates, Ids: ids, Pieces: filter.Pieces, Partial: filter.Partial, Clusters: filter.Clusters,
 	})
-	return response.GetJobs(), err
+	if !refusedAs(err, connect.CodeInvalidArgument) || len(ids) < 2 {
+		return response.GetJobs(), err
+	}
+	return inHalves(ids, func(half []uint64) ([]*tuttiv1.Summary, error) { return s.list(ctx, filter, half) })
 }
 
 func (s *scheduler) history(ctx context.Context, search Search) (jobs []*tuttiv1.Summary, err error) {

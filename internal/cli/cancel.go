@@ -19,7 +19,7 @@ and an array every task. Cancelling a finished job changes nothing.`,
   tutti cancel $(tutti queue --me --json | jq '.[].id')`,
 	}
 	return asUserVerb(cmd, usualTimeout, func(ctx context.Context, v *userVerb, args []string) error {
-		return v.changeJobs(ctx, args, describeCancelled, v.Cancel)
+		return v.withdrawJobs(ctx, args, describeCancelled, v.Cancel)
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
+	"tutti/internal/contract/site"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/text/term"
 )
@@ -44,6 +45,9 @@ answer. So a job that is not listed has finished.`,
 			filter.User = v.User()
 		}
 		filter.Schedulers = kept.schedulers()
+		if !slices.Contains(kept.clusters, site.ParentName) {
+			filter.Clusters = kept.clusters
+		}
 		defer term.Gather()()
 		ctx, cancel := v.timed(ctx)
 		defer cancel()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -36,7 +37,11 @@ that is not held changes nothing.`,
 
 func asHoldVerb(held bool, cmd *cobra.Command) *cobra.Command {
 	return asUserVerb(cmd, usualTimeout, func(ctx context.Context, v *userVerb, args []string) error {
-		return v.changeJobs(ctx, args, describeJob, func(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
+		apply := v.changeJobs
+		if held {
+			apply = v.withdrawJobs
+		}
+		return apply(ctx, args, describeJob, func(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
 			return v.Update(ctx, &tuttiv1.UpdateRequest{Id: id, Held: &held})
 		})
 	})
@@ -88,19 +93,39 @@ the owners' fair-share, and the usual priority is 0. Nothing that runs is stoppe
 }
 
 // changeJobs makes a change to each job that args name, and prints how they then stand.
-func (v *userVerb) changeJobs(ctx context.Context, args []string, describe func(*tuttiv1.Summary) string,
-	change func(context.Context, uint64) (*tuttiv1.Summary, error),
+func (v *userVerb) changeJobs(ctx context.Context, args []string, describe func(*tuttiv1.Summary) string, change jobChange) error {
+	return v.changeInOrder(ctx, args, describe, change, func(_ context.Context, ids []uint64) [][]uint64 { return [][]uint64{ids} })
+}
+
+// withdrawJobs is changeJobs for a change that takes jobs out of the queue, which must start none of the others.
+func (v *userVerb) withdrawJobs(ctx context.Context, args []string, describe func(*tuttiv1.Summary) string, change jobChange) error {
+	return v.changeInOrder(ctx, args, describe, change, func(ctx context.Context, ids []uint64) [][]uint64 { return v.CancelOrder(ctx, ids, nil) })
+}
+
+type jobChange func(context.Context, uint64) (*tuttiv1.Summary, error)
+
+func (v *userVerb) changeInOrder(ctx context.Context, args []string, describe func(*tuttiv1.Summary) string, change jobChange,
+	order func(context.Context, []uint64) [][]uint64,
 ) error {
 	resolving, cancel := v.timed(ctx)
 	defer cancel()
-	ids, err := v.jobIDs(resolving, args)
+	named, err := v.jobIDs(resolving, args)
 	if err != nil {
 		return err
+	}
+	// A job that is named twice is changed once, since two signals are not one.
+	var ids []uint64
+	places := map[uint64]int{}
+	for _, id := range named {
+		if _, seen := places[id]; !seen {
+			places[id], ids = len(ids), append(ids, id)
+		}
 	}
 	jobs, err := client.ChangeAll(ctx, v.timeout, func(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
 		job, err := change(ctx, id)
 		return job, aboutJob(id, err)
-	}, ids)
+	}, order(resolving, ids)...)
+	slices.SortStableFunc(jobs, func(a, b *tuttiv1.Summary) int { return places[a.GetId()] - places[b.GetId()] })
 	if v.json {
 		return errors.Join(err, v.printJSON(eachAsJSON(jobs, summaryAsJSON)))
 	}

@@ -31,7 +31,9 @@ func (c *command) sshare(ctx context.Context) error {
 	if err := c.parse(""); err != nil {
 		return err
 	}
-	s.mine = s.mine || len(s.users) == 0 && !*everyone
+	if len(s.users) == 0 && !*everyone {
+		s.users = list{"me"}
+	}
 	return c.printAssociations(ctx, &s, style, "Account%-20,User,RawShares,NormShares,RawUsage,EffectvUsage,FairShare,Cluster")
 }
 

@@ -19,13 +19,16 @@ type reach struct {
 	// finished adds the jobs that ended at since or later.
 	finished bool
 	since    float64
+	// stateless takes a workflow even if a cluster that knows its state is out of reach.
+	stateless bool
 }
 
 func (s *selection) fetchOnce(ctx context.Context, c *command, how reach) ([]*tuttiv1.Summary, error) {
 	defer term.Gather()()
-	filter := client.Filter{User: only(s.users), SkipEstimates: how.needs&needsEstimate == 0, Pieces: how.needs&needsPiece != 0}
+	filter := client.Filter{User: only(s.users), SkipEstimates: how.needs&needsEstimate == 0, Pieces: how.needs&needsPiece != 0, Partial: how.stateless}
 	if !s.everywhere() {
 		filter.Schedulers = append(slices.Clone(s.clusters), site.ParentName)
+		filter.Clusters = s.clusters
 	}
 	if len(s.references) > 0 {
 		// An id that matches no filter must not be taken for one that was never given out.
@@ -37,7 +40,7 @@ func (s *selection) fetchOnce(ctx context.Context, c *command, how reach) ([]*tu
 	}
 	return c.Jobs(ctx, client.Search{
 		User: filter.User, Account: only(s.accounts), Name: only(s.names), Since: how.since, Schedulers: filter.Schedulers,
-		Estimates: !filter.SkipEstimates, Pieces: filter.Pieces,
+		Estimates: !filter.SkipEstimates, Pieces: filter.Pieces, Clusters: filter.Clusters,
 	})
 }
 
@@ -51,12 +54,13 @@ func only(words list) string {
 }
 
 // sectionOf returns the cluster under which a row is listed, or "" if it is on none that is wanted.
-// A job with a choice is found by its id under any of its clusters, since sbatch has named one of them.
+// A job with a choice is in all of its partitions until that is made. By its id, -M finds it under
+// any of its clusters even then, since sbatch has named one of them.
 func (s *selection) sectionOf(r *row) string {
 	if s.scope.admits(r.cluster) {
 		return r.cluster
 	}
-	if r.Choices == "" || len(s.references) == 0 && !jobspec.Undecided(r.Summary) {
+	if r.Choices == "" || !jobspec.Undecided(r.Summary) && (len(s.references) == 0 || !s.partitions.admits(r.cluster)) {
 		return ""
 	}
 	others := jobspec.ClustersIn(r.Choices, r.piece)

@@ -1,6 +1,7 @@
 package slurm
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/client"
 	"tutti/internal/frontend/sbatch"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/text/units"
 )
 
@@ -29,7 +31,7 @@ func parseUpdate(words []string) (jobs list, change limitChange, _ error) {
 		}
 		switch expanded(strings.ToLower(key), []string{"jobid", "timelimit"}) {
 		case "jobid":
-			jobs = append(jobs, splitList(value)...)
+			jobs = splitList(value)
 		case "timelimit":
 			change.sign = map[string]float64{"+": 1, "-": -1}[value[:min(1, len(value))]]
 			if change.sign != 0 {
@@ -54,7 +56,7 @@ func (c *command) updateLimits(ctx context.Context, s *selection, words []string
 	if err != nil {
 		return err
 	}
-	s.jobs = jobs
+	s.jobs, s.tasksApart = jobs, change.sign != 0
 	return c.update(ctx, s, func(ctx context.Context, id uint64) (*tuttiv1.UpdateRequest, error) {
 		limit, err := change.limitFor(ctx, c.Client, id)
 		return &tuttiv1.UpdateRequest{Id: id, Limit: &limit}, err
@@ -66,10 +68,28 @@ func (change limitChange) limitFor(ctx context.Context, c *client.Client, id uin
 		return change.amount.Seconds(), nil
 	}
 	job, err := c.Peek(ctx, id)
-	if err != nil || change.sign != 0 {
-		return job.GetSummary().GetLimit() + change.sign*change.amount.Seconds(), err
+	switch {
+	case err != nil:
+		return 0, err
+	case change.sign != 0 && limitsDiffer(job):
+		return 0, errors.New("its pieces have different time limits, and a new one would be that of them all; give it without + or -")
+	case change.sign != 0:
+		return job.Summary.Limit + change.sign*change.amount.Seconds(), nil
 	}
 	// UNLIMITED is the longest that the site allows.
 	status, err := c.Status(ctx, job.Spec.Pieces[0].Cluster)
 	return status.GetMaxLimit(), err
+}
+
+func limitsDiffer(job *tuttiv1.Job) bool {
+	pieces, limits := job.Asked, map[float64]bool{}
+	if pieces == nil {
+		pieces = job.Spec.Pieces
+	}
+	for _, piece := range pieces {
+		for _, option := range jobspec.Options(piece) {
+			limits[cmp.Or(option.Limit, piece.Limit)] = true
+		}
+	}
+	return len(limits) > 1
 }

@@ -27,6 +27,7 @@ func (c *command) parse(operands string) error {
 	c.flags.SetNormalizeFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
 		return pflag.NormalizedName(expanded(name, names))
 	})
+	badVariable := c.preset()
 	switch err := c.flags.Parse(c.args); {
 	case *help || errors.Is(err, pflag.ErrHelp):
 		c.printf("Usage: %s [OPTIONS] %s\nThis %[1]s is Tutti's. It refuses the options that are not listed.\n\n%[3]s", c.name, operands, c.flags.FlagUsages())
@@ -37,7 +38,7 @@ func (c *command) parse(operands string) error {
 	case operands == "" && c.flags.NArg() > 0:
 		return c.misuse(fmt.Errorf("unexpected argument %.40q", c.flags.Arg(0)), 1)
 	default:
-		return nil
+		return badVariable
 	}
 	return errAnswered
 }
@@ -89,6 +90,37 @@ func (l *list) Set(text string) error {
 	}
 	*l = append(*l, words...)
 	return nil
+}
+
+// A latest is a list of which only the option's last value counts, as in all of Slurm's
+// commands but those for accounting.
+type latest struct{ *list }
+
+func (l latest) Set(text string) error {
+	*l.list = nil
+	return l.list.Set(text)
+}
+
+// A verbatim is a list of one word, which may have commas and spaces.
+type verbatim struct{ *list }
+
+func (v verbatim) Type() string { return "string" }
+
+func (v verbatim) Set(text string) error {
+	if text == "" {
+		return errors.New("it is empty")
+	}
+	*v.list = list{text}
+	return nil
+}
+
+// lastCounts makes every list that has been declared a [latest].
+func (c *command) lastCounts() {
+	c.flags.VisitAll(func(flag *pflag.Flag) {
+		if l, ok := flag.Value.(*list); ok {
+			flag.Value = latest{l}
+		}
+	})
 }
 
 // admits reports whether word passes the list as a filter.

@@ -58,7 +58,9 @@ func (c *command) sacct(ctx context.Context) error {
 		return err
 	}
 	return c.connected(ctx, func(ctx context.Context) error {
-		s.mine = s.mine || len(s.users) == 0 && len(s.jobs) == 0 && !*everyone && !c.Admin()
+		if len(s.users) == 0 && len(s.jobs) == 0 && !*everyone && !c.Admin() {
+			s.users = list{"me"}
+		}
 		s.widen(ctx, c)
 		if err := s.settle(ctx, c); err != nil {
 			return err

@@ -20,8 +20,8 @@ func (c *command) scancel(ctx context.Context) error {
 	s.declare(c.flags)
 	c.flags.VarP(&s.stateWords, "state", "t", "only jobs in this state")
 	c.flags.VarP(&s.partitions, "partition", "p", "only these partitions, which are clusters")
-	c.flags.VarP(&s.names, "name", "n", "only jobs with these names")
-	c.flags.Var(&s.names, "jobname", "the same as --name")
+	c.flags.VarP(verbatim{&s.names}, "name", "n", "only jobs with this name")
+	c.flags.Var(verbatim{&s.names}, "jobname", "the same as --name")
 	c.flags.VarP(&s.accounts, "account", "A", "only these accounts")
 	c.flags.VarP(&s.nodeLists, "nodelist", "w", "only jobs on these nodes")
 	name := c.flags.StringP("signal", "s", "KILL", "send this signal to the job's steps; KILL cancels")
@@ -29,6 +29,7 @@ func (c *command) scancel(ctx context.Context) error {
 	full := c.flags.BoolP("full", "f", false, "signal the script, its children and its steps")
 	verbose := c.flags.BoolP("verbose", "v", false, "name each job")
 	c.alreadySo("quiet,Q")
+	c.lastCounts()
 	if err := c.parse("[JOB...]"); err != nil {
 		return err
 	}
@@ -46,7 +47,9 @@ func (c *command) scancel(ctx context.Context) error {
 	}
 	var batches [][]uint64
 	err = c.connected(ctx, func(ctx context.Context) (err error) {
-		s.mine = s.mine || len(s.jobs) == 0 && len(s.users) == 0 && !c.Admin()
+		if len(s.jobs) == 0 && len(s.users) == 0 && !c.Admin() {
+			s.users = list{"me"}
+		}
 		batches, err = c.targets(ctx, &s)
 		return err
 	})
@@ -93,47 +96,7 @@ func refusedAs(err error, code connect.Code) bool {
 
 // narrowed reports whether there is a filter, besides ids and -M.
 func (s *selection) narrowed() bool {
-	return s.mine || len(slices.Concat(s.users, s.names, s.accounts, s.stateWords, s.nodeLists, s.partitions)) > 0
-}
-
-// targets returns the ids to act on. Queued jobs come in a batch before the running
-// ones, so that none of them starts on the nodes that those free.
-func (c *command) targets(ctx context.Context, s *selection) ([][]uint64, error) {
-	if err := s.settle(ctx, c); err != nil {
-		return nil, err
-	}
-	if !s.narrowed() && !strings.ContainsAny(s.jobs.String(), "_+") {
-		return [][]uint64{s.ids()}, nil
-	}
-	jobs, err := s.fetch(ctx, c, reach{})
-	if err != nil {
-		return nil, err
-	}
-	rows := s.rows(c, jobs, func(r *row) bool {
-		return !r.finished() && (len(s.states) == 0 || slices.Contains(s.states, r.jobState()))
-	})
-	pieces := map[uint64]int{}
-	for _, r := range rows {
-		pieces[r.Id]++
-	}
-	var queued, arrays, started []uint64
-	// Tasks differ only in index, state and nodes. Without those filters, one call does for an array.
-	wholeArrays := len(s.jobs)+len(s.states)+len(s.hosts) == 0
-	// Later jobs go first, since they may be waiting for the end of earlier ones.
-	for _, r := range slices.Backward(rows) {
-		switch {
-		case pieces[r.Id] < r.pieces:
-			return nil, fmt.Errorf("%s is only a piece of the workflow %d, whose pieces stay together; nothing was changed", r.label(), r.Id)
-		case r.piece > 0:
-		case r.ArrayId != 0 && wholeArrays:
-			arrays = append(arrays, r.ArrayId)
-		case r.state() == pending:
-			queued = append(queued, r.Id)
-		default:
-			started = append(started, r.Id)
-		}
-	}
-	return [][]uint64{queued, slices.Compact(arrays), started}, nil
+	return len(slices.Concat(s.users, s.names, s.accounts, s.stateWords, s.nodeLists, s.partitions)) > 0
 }
 
 // apply calls do for every id, batch after batch, for as long as answers come.

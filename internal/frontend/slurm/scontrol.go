@@ -26,6 +26,7 @@ func (c *command) scontrol(ctx context.Context) error {
 	s.declareClusters(c.flags)
 	oneLine := c.flags.BoolP("oneliner", "o", false, "give each record one line")
 	c.alreadySo("all,a", "details,d", "quiet,Q")
+	c.lastCounts()
 	if err := c.parse(scontrolUses); err != nil {
 		return err
 	}
@@ -42,7 +43,7 @@ func (c *command) scontrol(ctx context.Context) error {
 	case "hold", "uhold", "release":
 		s.jobs = operands
 		return c.update(ctx, &s, func(_ context.Context, id uint64) (*tuttiv1.UpdateRequest, error) {
-			return &tuttiv1.UpdateRequest{Id: id, Held: proto.Bool(verb != "release")}, nil
+			return &tuttiv1.UpdateRequest{Id: id, Held: proto.Bool(verb != "release"), AsOwner: verb == "uhold"}, nil
 		})
 	case "update":
 		return c.updateLimits(ctx, &s, args[1:])

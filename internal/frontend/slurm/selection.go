@@ -18,7 +18,8 @@ import (
 type selection struct {
 	scope
 	jobs, users, names, accounts, stateWords, nodeLists list
-	mine                                                bool
+	// tasksApart is set for a change that differs from task to task.
+	tasksApart bool
 
 	// The rest is set by settle.
 	references map[uint64][]reference
@@ -37,14 +38,16 @@ type reference struct {
 func (s *selection) declare(flags *pflag.FlagSet) {
 	s.declareClusters(flags)
 	flags.VarP(&s.users, "user", "u", "only these users' jobs")
-	flags.BoolVar(&s.mine, "me", false, "only your own jobs")
+	flags.BoolFunc("me", "only your own jobs", func(string) error {
+		s.users = list{"me"}
+		return nil
+	})
 }
 
 func (s *selection) settle(ctx context.Context, c *command) (err error) {
-	if s.mine || slices.ContainsFunc(s.users, c.alsoMeansCaller) {
-		s.users = append(s.users, c.User())
+	if s.users, err = c.owners(s.users); err != nil {
+		return err
 	}
-	s.users = slices.Compact(s.users)
 	s.references = map[uint64][]reference{}
 	for _, word := range s.jobs {
 		id, ref, ok := parseReference(word)
@@ -78,14 +81,30 @@ func (s *selection) widen(ctx context.Context, c *command) {
 	}
 }
 
-// alsoMeansCaller is true of the login name, with which tools look for the jobs
-// that they have submitted, whatever name is on the credential.
-func (c *command) alsoMeansCaller(name string) bool {
-	if name == c.User() {
-		return false
+// owners returns the names under which some users' jobs are kept. A number stands for that account.
+// Tools look for the jobs that they have submitted by login name, whatever name is on the credential.
+func (c *command) owners(users list) (names list, _ error) {
+	for _, name := range users {
+		if strings.Trim(name, digits) == "" && name != c.User() {
+			account, err := user.LookupId(name)
+			if err != nil {
+				return nil, fmt.Errorf("Invalid user: %.40s", name) //nolint:staticcheck // Slurm's words
+			}
+			name = account.Username
+		}
+		if name == "me" || name != c.User() && isLogin(name) {
+			names = append(names, c.User())
+		}
+		if name != "me" {
+			names = append(names, name)
+		}
 	}
+	return slices.Compact(names), nil
+}
+
+func isLogin(name string) bool {
 	login, err := user.Current()
-	return name == "me" || err == nil && name == login.Username
+	return err == nil && name == login.Username
 }
 
 func parseReference(word string) (id uint64, ref reference, ok bool) {
@@ -124,7 +143,7 @@ func merged(refs []reference) (joined []reference) {
 
 func (ref reference) covers(r *row) bool {
 	_, found := slices.BinarySearch(ref.indices, r.ArrayIndex)
-	return (ref.indices == nil || found && r.ArrayId != 0) && (ref.piece < 0 || ref.piece == r.piece)
+	return (ref.indices == nil || found && r.ArrayId != 0) && (ref.piece < 0 || ref.piece == r.piece && r.pieces > 1)
 }
 
 // parseStates also takes the states that no job is ever in here, since tools list them.
@@ -157,6 +176,9 @@ func (s *selection) wantsFinished() bool {
 func hostSet(lists list) (map[string]bool, error) {
 	if len(lists) == 0 {
 		return nil, nil
+	}
+	if strings.Contains(lists.String(), "/") {
+		return nil, fmt.Errorf("%.80q names a file; give the nodes themselves", lists.String())
 	}
 	names, err := hostlist.Expand(lists.String())
 	set := map[string]bool{}

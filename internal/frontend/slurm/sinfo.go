@@ -23,6 +23,7 @@ func (c *command) sinfo(ctx context.Context) error {
 	apart := c.flags.BoolP("Node", "N", false, "give each node one line")
 	reasons := c.flags.BoolP("list-reasons", "R", false, "say why nodes are down or drained")
 	c.alreadySo("all,a", "exact,e", "federation", "noconvert")
+	c.lastCounts()
 	if err := c.parse(""); err != nil {
 		return err
 	}

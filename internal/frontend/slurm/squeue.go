@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"os"
 	"os/user"
 	"slices"
 	"strconv"
@@ -35,6 +34,7 @@ func (c *command) squeue(ctx context.Context) error {
 	unfolded := c.flags.BoolP("array", "r", false, "give each task of an array a line")
 	exact := c.flags.Bool("noconvert", false, "show memory in megabytes")
 	c.alreadySo("all,a", "federation")
+	c.lastCounts()
 	if err := c.parse("[JOBS]"); err != nil {
 		return err
 	}
@@ -55,7 +55,7 @@ func (c *command) squeue(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	order, err := all.ordering(cmp.Or(style.sort, os.Getenv("SQUEUE_SORT"), sort))
+	order, err := all.ordering(cmp.Or(style.sort, sort))
 	if err != nil {
 		return err
 	}

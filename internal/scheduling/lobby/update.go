@@ -33,7 +33,7 @@ func (l *Lobby) update(call *core.Call, request *tuttiv1.UpdateRequest) error {
 	if err := jobspec.MayUpdate(owner, call.User, call.Admin, request); err != nil {
 		return err
 	}
-	change := &rows.Change{By: call.User, Admin: call.Admin, Hold: holdOf(request, call.User == owner), Priority: request.Priority, Limit: request.Limit}
+	change := &rows.Change{By: call.User, Admin: call.Admin, Hold: holdOf(request, call.User == owner || request.AsOwner), Priority: request.Priority, Limit: request.Limit}
 	if err := cmp.Or(l.checkLimit(request, ids), l.checkHold(change, request.Id, ids)); err != nil {
 		return err
 	}
@@ -66,7 +66,7 @@ func holdOf(request *tuttiv1.UpdateRequest, byOwner bool) *tuttiv1.Cause {
 func (l *Lobby) change(id uint64, c *rows.Change) {
 	job, _ := l.host.Live(id)
 	was := job.Ticket.GetHold()
-	if c.Hold != nil && was != *c.Hold && (was != tuttiv1.Cause_CAUSE_HELD_BY_ADMIN || *c.Hold == 0 && c.Admin) {
+	if c.Hold != nil && was != *c.Hold && (was != tuttiv1.Cause_CAUSE_HELD_BY_ADMIN || c.Admin) {
 		l.setHold(id, *c.Hold, c.By)
 	}
 	if c.Limit != nil && !job.Placed && job.Limit != *c.Limit {

@@ -26,7 +26,7 @@ func (p *Parent) list(call *core.Call, request *tuttiv1.ListRequest) error {
 	for _, l := range p.links {
 		switch {
 		case l.open || !l.needed(matching):
-		case request.Partial && p.env.Now() >= l.expected:
+		case request.Partial && p.env.Now() >= l.expected, l.besides(matching, request):
 			lost = append(lost, lostLink{l.cluster.Name, l.outOfReach(), l.closedAt})
 		default:
 			return p.unreachable(call, l)
@@ -166,6 +166,31 @@ func (l *link) needed(workflows map[uint64]*workflow) bool {
 		return meet(l.parts, workflows)
 	}
 	return meet(workflows, l.parts)
+}
+
+// besides reports whether a request names clusters, and none of the workflows that need l is on them.
+func (l *link) besides(workflows map[uint64]*workflow, request *tuttiv1.ListRequest) bool {
+	wanted := func(cluster string) bool { return slices.Contains(request.Clusters, cluster) }
+	if len(request.Clusters) == 0 || wanted(l.cluster.Name) {
+		return false
+	}
+	for id := range l.parts { //nolint:gocritic // any will do
+		w := workflows[id]
+		if w == nil {
+			continue
+		}
+		place := jobspec.Place(w.summary)
+		if len(request.Ids) > 0 {
+			// Whoever has its id may know it by any of its clusters.
+			place = cmp.Or(w.summary.Choices, place)
+		}
+		for piece := range w.spec.Pieces {
+			if slices.ContainsFunc(jobspec.ClustersIn(place, piece), wanted) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 func meet[A, B any](few map[uint64]*A, many map[uint64]*B) bool {

@@ -29,7 +29,7 @@ func ofGroups(order *wire.StartShare, given []string) []string {
 		}
 	}
 	for group, size := range task.Sizes {
-		add(group, fmt.Sprint("SLURM_JOB_NUM_NODES=", size), fmt.Sprint("SLURM_JOB_ID=", order.Job))
+		add(group, fmt.Sprint("SLURM_JOB_NUM_NODES=", size), "SLURM_JOB_ID="+groupID(order.Job, group))
 		if Value(given, fmt.Sprint("SLURM_JOB_NAME", groupMark, group)) == "" {
 			add(group, "SLURM_JOB_NAME="+task.Name)
 		}
@@ -42,6 +42,14 @@ func ofGroups(order *wire.StartShare, given []string) []string {
 		add(group, ofCPUs(nodes.Cpus, func(name string) int { return Count(given, fmt.Sprint(name, groupMark, group)) })...)
 	}
 	return env
+}
+
+// groupID names a piece to Slurm's commands. As in Slurm, only the first has the id of the whole job.
+func groupID(job uint64, group int) string {
+	if group == 0 {
+		return fmt.Sprint(job)
+	}
+	return fmt.Sprint(job, "+", group)
 }
 
 // packNames repeats what an environment says of groups, under the older names that Slurm still sets.

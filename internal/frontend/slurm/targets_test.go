@@ -1,0 +1,158 @@
+package slurm
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/pki"
+	"tutti/internal/lab/apitest"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// cancels checks the ids that a line of scancel's options comes to.
+func (r *rig) cancels(options string, want ...uint64) {
+	r.Helper()
+	r.cancelled = nil
+	r.prints("scancel " + options)
+	if slices.Sort(r.cancelled); !slices.Equal(r.cancelled, want) {
+		r.Errorf("scancel %s cancelled %v, want %v", options, r.cancelled, want)
+	}
+}
+
+// intercept lets a test answer some calls before the rig does.
+func (r *rig) intercept(answer func(request proto.Message) proto.Message) {
+	r.Setenv(pki.CredentialEnv, apitest.Start(r.T, func(call apitest.Call) (proto.Message, error) {
+		r.mu.Lock()
+		response := answer(call.Request)
+		r.mu.Unlock()
+		if response != nil {
+			return response, nil
+		}
+		return r.answer(call)
+	}).Credential)
+}
+
+func runningOn(id uint64, cluster string) *tuttiv1.Summary {
+	job := queued(id, cluster+":1", 0)
+	job.State, job.Start, job.Choices = tuttiv1.State_STATE_RUNNING, noon, "basalt:1|corvid:1"
+	return job
+}
+
+func inArray(array uint64, tasks ...*tuttiv1.Summary) []*tuttiv1.Summary {
+	for i, task := range tasks {
+		task.Id, task.ArrayId, task.ArrayIndex = jobspec.TaskID(array, i), array, uint32(i)
+	}
+	return tasks
+}
+
+func TestScancelLeavesWhatRunsOnOtherClusters(t *testing.T) {
+	tasks := inArray(2000, runningOn(0, "basalt"), runningOn(0, "corvid"))
+	r := newRig(t, append(tasks, runningOn(9000, "basalt"), queued(1001, "basalt:1", 0))...)
+	r.cancels("--me -p corvid", 4000)
+	r.cancels("--me -M corvid", 4000)
+	r.cancels("-p corvid 2000", 4000)
+	r.cancels("-p corvid 9000")
+	r.cancels("-M corvid 1001")
+	r.cancels("-M corvid 9000", 9000)
+	r.cancels("--me -p basalt,corvid", 1001, 2000, 9000)
+	r.cancels("1001+0")
+}
+
+func TestScancelReadsItsFiltersAsSlurmDoes(t *testing.T) {
+	var jobs []*tuttiv1.Summary
+	for i, name := range []string{"train", "train,lr=0.1", " train"} {
+		jobs = append(jobs, queued(uint64(1001+1000*i), "basalt:1", 0))
+		jobs[i].Name = name
+	}
+	r := newRig(t, append(jobs, runningOn(9000, "corvid"))...)
+	r.cancels("-n train,lr=0.1", 2001)
+	r.cancels("--jobname ~train", 3001)
+	r.cancels("-n job.sh -n train", 1001)
+	r.cancels("-t PD -t R", 9000)
+	r.cancels("--me -u bob")
+	r.cancels(fmt.Sprint("-t R -u ", os.Getuid()), 9000)
+	r.fails("scancel -u 4000000123", 1, "Invalid user")
+	r.fails("scancel -w ./hosts", 1, "names a file")
+}
+
+func TestCommandsFollowOrRefuseTheirVariables(t *testing.T) {
+	for entry, check := range map[[2]string]func(*rig){
+		{"SCANCEL_STATE", "PENDING"}:     func(r *rig) { r.cancels("--me", 1001); r.cancels("--me -t R", 9000) },
+		{"SCANCEL_PARTITION", "corvid"}:  func(r *rig) { r.cancels("1001 9000", 9000) },
+		{"SCANCEL_NAME", "other"}:        func(r *rig) { r.cancels("--me") },
+		{"SCANCEL_ACCOUNT", "other"}:     func(r *rig) { r.cancels("--me") },
+		{"SCANCEL_USER", "bob"}:          func(r *rig) { r.cancels("1001"); r.cancels("--me 1001", 1001) },
+		{"SCANCEL_NAME", ""}:             func(r *rig) { r.fails("scancel --me", 1, "SCANCEL_NAME") },
+		{"SCANCEL_QOS", "low"}:           func(r *rig) { r.fails("scancel --me", 1, "SCANCEL_QOS") },
+		{"SCANCEL_INTERACTIVE", "true"}:  func(r *rig) { r.fails("scancel --me", 1, "SCANCEL_INTERACTIVE") },
+		{"SCANCEL_INTERACTIVE", "False"}: func(r *rig) { r.cancels("1001", 1001) },
+		{"SQUEUE_STATES", "R"}:           func(r *rig) { r.prints("squeue -h -o %i", "9000"); r.prints("squeue -h -o %i -t PD", "1001") },
+		{"SQUEUE_PARTITION", "basalt"}:   func(r *rig) { r.prints("squeue -h -o %i", "1001") },
+		{"SQUEUE_USERS", "bob"}:          func(r *rig) { r.prints("squeue -h") },
+		{"SQUEUE_QOS", "low"}:            func(r *rig) { r.fails("squeue", 1, "SQUEUE_QOS") },
+		{"SINFO_PARTITION", "corvid"}:    func(r *rig) { r.prints("sinfo -h -o %R", "corvid") },
+	} {
+		t.Run(entry[0], func(t *testing.T) {
+			t.Setenv(entry[0], entry[1])
+			check(newRig(t, queued(1001, "basalt:1", 0), runningOn(9000, "corvid")))
+		})
+	}
+}
+
+func TestScancelEndsEachJobBeforeThoseThatItWaitsFor(t *testing.T) {
+	waits := func(id uint64) *tuttiv1.Summary { return queued(id, "basalt:1", tuttiv1.Cause_CAUSE_DEPENDENCY) }
+	// The array 3001 waits for 2001, and 1002 waits for the array by way of a job of bob's.
+	after, bobs := map[uint64]uint64{2001: 1001, 3001: 2001, 6001: 3001, 1002: 6001}, waits(6001)
+	bobs.User = "bob"
+	r := newRig(t, append(inArray(3001, waits(0), waits(0)), queued(1001, "basalt:1", tuttiv1.Cause_CAUSE_HELD), waits(2001), bobs, waits(1002),
+		runningOn(9000, "basalt"), queued(7001, "basalt:1", 0), queued(8001, "basalt:1", 0))...)
+	r.intercept(func(request proto.Message) proto.Message {
+		asked, ok := request.(*tuttiv1.DetailsRequest)
+		if !ok {
+			return nil
+		}
+		response := &tuttiv1.DetailsResponse{}
+		for _, id := range asked.Ids {
+			if after[id] != 0 {
+				response.Jobs = append(response.Jobs, &tuttiv1.Details{Id: id, After: []*tuttiv1.Dependency{{Job: after[id]}}})
+			}
+		}
+		return response
+	})
+	for _, options := range []string{"--me", "9000 1001 1002 2001 3001 7001 8001"} {
+		r.cancelled = nil
+		if r.prints("scancel " + options); !slices.Equal(r.cancelled, []uint64{1002, 3001, 2001, 1001, 8001, 7001, 9000}) {
+			t.Errorf("scancel %s cancelled in the order %v", options, r.cancelled)
+		}
+	}
+}
+
+func TestALimitIsChangedFromEachJobsOwn(t *testing.T) {
+	tasks := inArray(1001, queued(0, "basalt:1", 0), queued(0, "basalt:1", 0))
+	r, limits := newRig(t, append(tasks, queued(7000, "basalt:1+corvid:1", 0))...), map[uint64]float64{}
+	r.intercept(func(request proto.Message) proto.Message {
+		switch request := request.(type) {
+		case *tuttiv1.GetRequest:
+			job := &tuttiv1.Job{Summary: &tuttiv1.Summary{Limit: float64(request.Id)}, Spec: &tuttiv1.JobSpec{Pieces: []*tuttiv1.Piece{{}}}}
+			if request.Id == 7000 {
+				job.Spec.Pieces = append(job.Spec.Pieces, &tuttiv1.Piece{Limit: 60})
+			}
+			return &tuttiv1.GetResponse{Job: job}
+		case *tuttiv1.UpdateRequest:
+			limits[request.Id] = request.GetLimit()
+			return &tuttiv1.UpdateResponse{}
+		}
+		return nil
+	})
+	r.prints("scontrol update JobId=1001 TimeLimit=+1")
+	r.fails("scontrol update JobId=7000 TimeLimit=-1", 1, "different time limits")
+	if !maps.Equal(limits, map[uint64]float64{2001: 2061, 3001: 3061}) {
+		t.Errorf("the limits became %v", limits)
+	}
+}

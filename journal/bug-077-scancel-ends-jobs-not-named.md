@@ -1,0 +1,31 @@
+# `scancel` ended jobs that were not named
+
+**Found by** a tester, which is a model, on real processes.
+
+**How it showed.** Each of these exited with 0 and cancelled running work:
+
+- `scancel --me -p basalt` ended an array's tasks on corvid, and `scancel -p corvid ID` ended a job on basalt that had named both.
+- `scancel -n 'train,lr=0.1'` ended the job `train`.
+- `SCANCEL_STATE=PENDING scancel --me` ended running jobs.
+- `scancel $SLURM_JOB_ID_HET_GROUP_1` ended the whole hetjob.
+
+Running the same lines against Slurm 22.05 showed four more: `-M corvid ID` ignored `-M`, a repeated option added to the filter where
+Slurm takes the last, `--me -u bob` took both users, and `7+0` ended a job that has no parts.
+
+**Cause.** There were several shortcuts, each of which widened the selection. One call stood for an array whenever no filter was thought
+to tell tasks apart, which stopped being true when tasks got a choice of clusters. Every filter shared one comma-separated list type.
+No command had a table of its variables. Every group of a hetjob was given the job's id.
+
+**Fix.** One call stands for an array only if every unfinished task has been picked. `-p` goes by where a job is once it has been placed.
+`-M` with an id still finds it under any of its clusters, because `sbatch` prints only one of them. Variables preset options through one
+table, for `squeue` and `sinfo` too, and one whose option Tutti lacks is refused. A later group's id is `7000+1`, which `scancel` refuses.
+`scontrol hold`, `release` and `update` share the selection.
+
+For a job that still waits with `-p a,b`, Slurm 22.05 matches only the very text `a,b`. We match either name, as `squeue -p` does.
+
+**Tests.** `TestScancelLeavesWhatRunsOnOtherClusters`, `TestScancelReadsItsFiltersAsSlurmDoes`, `TestCommandsFollowOrRefuseTheirVariables`
+and `TestALaterGroupsIDIsNotTheWholeJobs`.
+
+**Cost.** `scancel -M` with an id takes a listing first. A later group's id is no longer a number.
+
+**What is left.** A filter is applied to a listing, so a job that starts between the listing and its cancellation is ended by `-t PENDING`.
