@@ -125,7 +125,12 @@ type ReplicaState struct {
 	// Shelf, 0 or 1, holds the rows. A snapshot arrives on the other.
 	Shelf uint32 `protobuf:"varint,8,opt,name=shelf,proto3" json:"shelf,omitempty"`
 	// Clock is the replica's own checkpoint of site time.
-	Clock         []byte `protobuf:"bytes,9,opt,name=clock,proto3" json:"clock,omitempty"`
+	Clock []byte `protobuf:"bytes,9,opt,name=clock,proto3" json:"clock,omitempty"`
+	// Restore is tutti.wire.Descent's.
+	Restore uint64 `protobuf:"varint,10,opt,name=restore,proto3" json:"restore,omitempty"`
+	// Inherited is set from when data of a format before 5 is opened until it has
+	// recovered. Those formats have no mark of a restore.
+	Inherited     bool `protobuf:"varint,11,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +228,20 @@ func (x *ReplicaState) GetClock() []byte {
 	return nil
 }
 
+func (x *ReplicaState) GetRestore() uint64 {
+	if x != nil {
+		return x.Restore
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetInherited() bool {
+	if x != nil {
+		return x.Inherited
+	}
+	return false
+}
+
 // ReplicaBatch is what a scheduler did in one batch. It takes one log entry, or
 // several if it is large.
 type ReplicaBatch struct {
@@ -281,7 +300,10 @@ func (x *ReplicaBatch) GetWitnesses() []*wire.Witness {
 type ReplicaLayouts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Layouts has a digest of each cluster's nodes.
-	Layouts       []string `protobuf:"bytes,1,rep,name=layouts,proto3" json:"layouts,omitempty"`
+	Layouts []string `protobuf:"bytes,1,rep,name=layouts,proto3" json:"layouts,omitempty"`
+	// Edits has, for each cluster, how many layouts came before that one. An edit that
+	// is undone repeats a digest. Formats before 5 have none.
+	Edits         []uint32 `protobuf:"varint,2,rep,packed,name=edits,proto3" json:"edits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,6 +345,13 @@ func (x *ReplicaLayouts) GetLayouts() []string {
 	return nil
 }
 
+func (x *ReplicaLayouts) GetEdits() []uint32 {
+	if x != nil {
+		return x.Edits
+	}
+	return nil
+}
+
 var File_tutti_rows_replica_proto protoreflect.FileDescriptor
 
 const file_tutti_rows_replica_proto_rawDesc = "" +
@@ -335,7 +364,7 @@ const file_tutti_rows_replica_proto_rawDesc = "" +
 	"\x05group\x18\x03 \x01(\x05R\x05group\x12\x18\n" +
 	"\areplica\x18\x04 \x01(\x05R\areplica\x12\x1a\n" +
 	"\breplicas\x18\x05 \x01(\x05R\breplicas\x12\x1a\n" +
-	"\bclusters\x18\x06 \x03(\tR\bclusters\"\xbd\x02\n" +
+	"\bclusters\x18\x06 \x03(\tR\bclusters\"\xf5\x02\n" +
 	"\fReplicaState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x121\n" +
@@ -346,12 +375,16 @@ const file_tutti_rows_replica_proto_rawDesc = "" +
 	"\vlast_offset\x18\a \x01(\x04R\n" +
 	"lastOffset\x12\x14\n" +
 	"\x05shelf\x18\b \x01(\rR\x05shelf\x12\x14\n" +
-	"\x05clock\x18\t \x01(\fR\x05clock\"r\n" +
+	"\x05clock\x18\t \x01(\fR\x05clock\x12\x18\n" +
+	"\arestore\x18\n" +
+	" \x01(\x04R\arestore\x12\x1c\n" +
+	"\tinherited\x18\v \x01(\bR\tinherited\"r\n" +
 	"\fReplicaBatch\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.tutti.wire.RowChangeR\achanges\x121\n" +
-	"\twitnesses\x18\x02 \x03(\v2\x13.tutti.wire.WitnessR\twitnesses\"*\n" +
+	"\twitnesses\x18\x02 \x03(\v2\x13.tutti.wire.WitnessR\twitnesses\"@\n" +
 	"\x0eReplicaLayouts\x12\x18\n" +
-	"\alayouts\x18\x01 \x03(\tR\alayoutsB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
+	"\alayouts\x18\x01 \x03(\tR\alayouts\x12\x14\n" +
+	"\x05edits\x18\x02 \x03(\rR\x05editsB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
 
 var (
 	file_tutti_rows_replica_proto_rawDescOnce sync.Once

@@ -348,6 +348,7 @@ type RecoveryReport struct {
 	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Last          *LogPosition           `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
 	Leading       bool                   `protobuf:"varint,4,opt,name=leading,proto3" json:"leading,omitempty"`
+	Descent       *Descent               `protobuf:"bytes,5,opt,name=descent,proto3" json:"descent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -410,6 +411,78 @@ func (x *RecoveryReport) GetLeading() bool {
 	return false
 }
 
+func (x *RecoveryReport) GetDescent() *Descent {
+	if x != nil {
+		return x.Descent
+	}
+	return nil
+}
+
+// Descent tells a replica's data from that of before a restore, whose log may look better.
+type Descent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Restore is the job number from which the last restore went on, or 0. It rises with each.
+	Restore uint64 `protobuf:"varint,1,opt,name=restore,proto3" json:"restore,omitempty"`
+	// Committed is a job number that the data is known to have reached.
+	Committed uint64 `protobuf:"varint,2,opt,name=committed,proto3" json:"committed,omitempty"`
+	// Reach is the highest job number in the rows or the log. Only data that may lack the
+	// mark of its restore has it.
+	Reach         *uint64 `protobuf:"varint,3,opt,name=reach,proto3,oneof" json:"reach,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Descent) Reset() {
+	*x = Descent{}
+	mi := &file_tutti_wire_replica_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Descent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Descent) ProtoMessage() {}
+
+func (x *Descent) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_replica_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Descent.ProtoReflect.Descriptor instead.
+func (*Descent) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_replica_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Descent) GetRestore() uint64 {
+	if x != nil {
+		return x.Restore
+	}
+	return 0
+}
+
+func (x *Descent) GetCommitted() uint64 {
+	if x != nil {
+		return x.Committed
+	}
+	return 0
+}
+
+func (x *Descent) GetReach() uint64 {
+	if x != nil && x.Reach != nil {
+		return *x.Reach
+	}
+	return 0
+}
+
 // SnapshotFetch asks for the rows after a key, as they were at a log index.
 type SnapshotFetch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -421,7 +494,7 @@ type SnapshotFetch struct {
 
 func (x *SnapshotFetch) Reset() {
 	*x = SnapshotFetch{}
-	mi := &file_tutti_wire_replica_proto_msgTypes[4]
+	mi := &file_tutti_wire_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +506,7 @@ func (x *SnapshotFetch) String() string {
 func (*SnapshotFetch) ProtoMessage() {}
 
 func (x *SnapshotFetch) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_replica_proto_msgTypes[4]
+	mi := &file_tutti_wire_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +519,7 @@ func (x *SnapshotFetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFetch.ProtoReflect.Descriptor instead.
 func (*SnapshotFetch) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_replica_proto_rawDescGZIP(), []int{4}
+	return file_tutti_wire_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SnapshotFetch) GetIndex() uint64 {
@@ -476,7 +549,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_tutti_wire_replica_proto_msgTypes[5]
+	mi := &file_tutti_wire_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +561,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_replica_proto_msgTypes[5]
+	mi := &file_tutti_wire_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +574,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_replica_proto_rawDescGZIP(), []int{5}
+	return file_tutti_wire_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SnapshotChunk) GetIndex() uint64 {
@@ -544,7 +617,7 @@ type RowChange struct {
 
 func (x *RowChange) Reset() {
 	*x = RowChange{}
-	mi := &file_tutti_wire_replica_proto_msgTypes[6]
+	mi := &file_tutti_wire_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +629,7 @@ func (x *RowChange) String() string {
 func (*RowChange) ProtoMessage() {}
 
 func (x *RowChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_replica_proto_msgTypes[6]
+	mi := &file_tutti_wire_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,7 +642,7 @@ func (x *RowChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowChange.ProtoReflect.Descriptor instead.
 func (*RowChange) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_replica_proto_rawDescGZIP(), []int{6}
+	return file_tutti_wire_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RowChange) GetKey() []byte {
@@ -620,12 +693,18 @@ const file_tutti_wire_replica_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"%\n" +
 	"\rRecoveryProbe\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\"\x81\x01\n" +
+	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\"\xb0\x01\n" +
 	"\x0eRecoveryReport\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12+\n" +
 	"\x04last\x18\x03 \x01(\v2\x17.tutti.wire.LogPositionR\x04last\x12\x18\n" +
-	"\aleading\x18\x04 \x01(\bR\aleading\";\n" +
+	"\aleading\x18\x04 \x01(\bR\aleading\x12-\n" +
+	"\adescent\x18\x05 \x01(\v2\x13.tutti.wire.DescentR\adescent\"f\n" +
+	"\aDescent\x12\x18\n" +
+	"\arestore\x18\x01 \x01(\x04R\arestore\x12\x1c\n" +
+	"\tcommitted\x18\x02 \x01(\x04R\tcommitted\x12\x19\n" +
+	"\x05reach\x18\x03 \x01(\x04H\x00R\x05reach\x88\x01\x01B\b\n" +
+	"\x06_reach\";\n" +
 	"\rSnapshotFetch\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\"z\n" +
@@ -651,29 +730,31 @@ func file_tutti_wire_replica_proto_rawDescGZIP() []byte {
 	return file_tutti_wire_replica_proto_rawDescData
 }
 
-var file_tutti_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_tutti_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_tutti_wire_replica_proto_goTypes = []any{
 	(*ReplicaMessage)(nil), // 0: tutti.wire.ReplicaMessage
 	(*LogPosition)(nil),    // 1: tutti.wire.LogPosition
 	(*RecoveryProbe)(nil),  // 2: tutti.wire.RecoveryProbe
 	(*RecoveryReport)(nil), // 3: tutti.wire.RecoveryReport
-	(*SnapshotFetch)(nil),  // 4: tutti.wire.SnapshotFetch
-	(*SnapshotChunk)(nil),  // 5: tutti.wire.SnapshotChunk
-	(*RowChange)(nil),      // 6: tutti.wire.RowChange
+	(*Descent)(nil),        // 4: tutti.wire.Descent
+	(*SnapshotFetch)(nil),  // 5: tutti.wire.SnapshotFetch
+	(*SnapshotChunk)(nil),  // 6: tutti.wire.SnapshotChunk
+	(*RowChange)(nil),      // 7: tutti.wire.RowChange
 }
 var file_tutti_wire_replica_proto_depIdxs = []int32{
 	2, // 0: tutti.wire.ReplicaMessage.probe:type_name -> tutti.wire.RecoveryProbe
 	3, // 1: tutti.wire.ReplicaMessage.report:type_name -> tutti.wire.RecoveryReport
-	4, // 2: tutti.wire.ReplicaMessage.fetch:type_name -> tutti.wire.SnapshotFetch
-	5, // 3: tutti.wire.ReplicaMessage.chunk:type_name -> tutti.wire.SnapshotChunk
+	5, // 2: tutti.wire.ReplicaMessage.fetch:type_name -> tutti.wire.SnapshotFetch
+	6, // 3: tutti.wire.ReplicaMessage.chunk:type_name -> tutti.wire.SnapshotChunk
 	1, // 4: tutti.wire.ReplicaMessage.least:type_name -> tutti.wire.LogPosition
 	1, // 5: tutti.wire.RecoveryReport.last:type_name -> tutti.wire.LogPosition
-	6, // 6: tutti.wire.SnapshotChunk.rows:type_name -> tutti.wire.RowChange
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	4, // 6: tutti.wire.RecoveryReport.descent:type_name -> tutti.wire.Descent
+	7, // 7: tutti.wire.SnapshotChunk.rows:type_name -> tutti.wire.RowChange
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_replica_proto_init() }
@@ -690,13 +771,14 @@ func file_tutti_wire_replica_proto_init() {
 		(*ReplicaMessage_Resigned)(nil),
 		(*ReplicaMessage_Alive)(nil),
 	}
+	file_tutti_wire_replica_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_replica_proto_rawDesc), len(file_tutti_wire_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,7 +27,7 @@ import (
 
 // Protocol is the ALPN name that tells a peer's connection from an API client's.
 // Its number changes when processes of two versions can no longer talk.
-const Protocol = "tutti-peer/4"
+const Protocol = "tutti-peer/5"
 
 // Config describes one process's end of the network.
 type Config struct {

@@ -13,7 +13,7 @@ import (
 // Format is the version of the stored data that this program writes, and the
 // newest that it reads. Opening a folder raises its format, since a program that
 // skipped the fields which it does not know would start held jobs.
-const Format = 4
+const Format = 5
 
 // claim checks that the folder is the given replica's, or makes it so if it is
 // no one's.
