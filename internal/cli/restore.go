@@ -77,7 +77,7 @@ func restoreAsNew(_ context.Context, dir folder.Folder, b *backup.Backup) (note 
 	for _, c := range s.Clusters {
 		c.Added = false
 	}
-	ports, err := dir.CreateFrom(s, text, b.Seed)
+	ports, err := dir.CreateRestored(s, text, b.Mark(), b.Seed)
 	if err != nil {
 		return "", err
 	}
@@ -106,10 +106,10 @@ func restoreInPlace(ctx context.Context, dir folder.Folder, b *backup.Backup) (n
 	if err := launch.EnsureStopped(ctx, dir, authority); err != nil {
 		return "", err
 	}
-	if err := b.JumpPast(dir); err != nil {
+	if err := b.JumpPast(dir, s, authority); err != nil {
 		return "", err
 	}
-	aside, err := dir.Refound(s, text, authority, b.Seed)
+	aside, err := dir.Refound(s, text, authority, b.Mark(), b.Seed)
 	if aside != "" {
 		note = fmt.Sprintf("The old data and logs are in %s.\n", aside)
 	}

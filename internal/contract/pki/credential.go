@@ -18,6 +18,8 @@ import (
 type Directory struct {
 	// Site is the site's name.
 	Site string `toml:"site" json:"site"`
+	// Restore is the job number from which the site's last restore went on, or 0.
+	Restore uint64 `toml:"restore,omitempty" json:"-"`
 	// Schedulers[g] is group g, so the parent comes first.
 	Schedulers []Scheduler `toml:"scheduler" json:"schedulers"`
 }
@@ -29,8 +31,9 @@ type Scheduler struct {
 	Group int    `toml:"group" json:"group"`
 	// Addresses[i] is the host:port of replica i+1.
 	Addresses []string `toml:"addresses" json:"addresses"`
-	// Layout is a digest of the cluster's nodes, which stored jobs refer to.
+	// Layout is a digest of the cluster's nodes, which stored jobs refer to. Edits counts those before it.
 	Layout string `toml:"layout,omitempty" json:"-"`
+	Edits  uint32 `toml:"edits,omitempty" json:"-"`
 }
 
 // Address returns a replica's host:port, or "" if the site has no such replica.

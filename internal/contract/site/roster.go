@@ -87,24 +87,35 @@ func layout(classes []Class, nodes []Node) string {
 	return fmt.Sprintf("%x", hash.Sum(nil)[:8])
 }
 
-// Layouts returns each cluster's latest layout, or nil if the site has not been
-// numbered by [Site.Follow].
-func (s *Site) Layouts() (latest []string) {
+// Layouts returns each cluster's latest layout, and how many it had before that. Both
+// are nil if the site has not been numbered by [Site.Follow].
+func (s *Site) Layouts() (latest []string, edits []uint32) {
 	for _, c := range s.Clusters {
 		if len(c.Layouts) > 0 {
-			latest = append(latest, c.Layouts[len(c.Layouts)-1])
+			latest, edits = append(latest, c.Layouts[len(c.Layouts)-1]), append(edits, uint32(len(c.Layouts)-1))
 		}
 	}
-	return latest
+	return latest, edits
 }
 
 // Covers reports whether the site is the one that had these layouts, or has come
 // from it by changes. If so, every number of that site means the same in this one.
-func (s *Site) Covers(layouts []string) bool {
+// Edits may be missing, as they are in formats before 5.
+func (s *Site) Covers(layouts []string, edits []uint32) bool {
 	for i, past := range layouts {
-		if i >= len(s.Clusters) || !slices.Contains(s.Clusters[i].Layouts, past) {
+		var before uint32
+		if i < len(edits) {
+			before = edits[i]
+		}
+		if i >= len(s.Clusters) || !s.Clusters[i].Had(past, before) {
 			return false
 		}
 	}
 	return true
+}
+
+// Had reports whether the cluster has had a layout, after at least so many edits. The digest
+// alone would not do, since an edit that is undone brings back an earlier one.
+func (c *Cluster) Had(layout string, edits uint32) bool {
+	return int(edits) < len(c.Layouts) && slices.Contains(c.Layouts[edits:], layout)
 }

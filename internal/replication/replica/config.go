@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -8,6 +9,8 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/site"
+	"tutti/internal/contract/wire"
+	"tutti/internal/replication/replica/consensus"
 	"tutti/internal/replication/replica/store"
 )
 
@@ -30,7 +33,14 @@ type Config struct {
 	// LogBytes is how much log is kept for followers that fall behind. Zero means
 	// 64 MiB. A simulation sets a few KiB to exercise snapshots.
 	LogBytes uint64
+	// Least, if set, is what the data must have reached, or it is from before a restore.
+	// New data is given its mark.
+	Least   *wire.Descent
+	Counter Counter
 }
+
+// A Counter is the row that numbers the scheduler's jobs.
+type Counter = consensus.Counter
 
 const defaultLogBytes = 64 << 20
 
@@ -48,11 +58,22 @@ func (c Config) identity() *rows.ReplicaIdentity {
 }
 
 // Init prepares the folder of one replica of a new group. It needs only Site,
-// Addr, FS and Dir, and refuses a folder that holds data. It is never for a
+// Addr, FS, Dir and any Least, and refuses a folder that holds data. It is never for a
 // replica that has lost its disk, which Open takes as it is.
-func Init(config Config) error { return store.Init(config.FS, config.Dir, config.identity()) }
+func Init(config Config) error {
+	return Restore(config, func(func([]*wire.RowChange) error) error { return nil })
+}
 
 // Restore is Init for a group whose replicas all start with the rows that fill saves.
 func Restore(config Config, fill store.Filler) error {
-	return store.InitWith(config.FS, config.Dir, config.identity(), fill)
+	return store.InitWith(config.FS, config.Dir, config.identity(), config.Least.GetRestore(), fill)
+}
+
+// HighestNumber returns the highest job number in a stopped replica's folder, which it leaves as it was.
+func HighestNumber(config Config) (uint64, error) {
+	data, err := store.Inspect(config.FS, config.Dir)
+	if err != nil {
+		return 0, err
+	}
+	return consensus.Reach(data, config.Counter), errors.Join(data.Err(), data.Close())
 }

@@ -20,7 +20,7 @@ var errOutdated = errors.New("the site has grown beyond this replica's site file
 	"give it the present site.toml and roster.toml, and start it again")
 
 func (r *Replica) noteLayouts(row *rows.ReplicaLayouts) {
-	if !r.outdated && !r.config.Site.Covers(row.Layouts) {
+	if !r.outdated && !r.config.Site.Covers(row.Layouts, row.Edits) {
 		r.outdated = true
 		r.config.Log.Error("this replica cannot lead", "error", errOutdated)
 	}
@@ -28,6 +28,9 @@ func (r *Replica) noteLayouts(row *rows.ReplicaLayouts) {
 
 // readLayouts checks the rows that are on disk.
 func (r *Replica) readLayouts() {
+	if r.node.Superseded() {
+		return
+	}
 	row := &rows.ReplicaLayouts{}
 	r.store.Get(LayoutKey, row)
 	r.noteLayouts(row)
@@ -68,7 +71,7 @@ func (h *host) enrol() {
 		return
 	}
 	h.enrolled = true
-	if layouts := config.Site.Layouts(); !slices.Equal(layouts, saved.Layouts) {
-		h.Put(LayoutKey, &rows.ReplicaLayouts{Layouts: layouts})
+	if layouts, edits := config.Site.Layouts(); !slices.Equal(layouts, saved.Layouts) || !slices.Equal(edits, saved.Edits) {
+		h.Put(LayoutKey, &rows.ReplicaLayouts{Layouts: layouts, Edits: edits})
 	}
 }

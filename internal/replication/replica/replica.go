@@ -53,6 +53,11 @@ func Open(config Config) (*Replica, error) {
 		return nil, errors.Join(fmt.Errorf("%s is empty, and there is no other replica to fill it: "+
 			"restore a backup, or create the site again", config.Dir), data.Close())
 	}
+	if data.Inherited() {
+		if err := consensus.CheckRows(data); err != nil {
+			return nil, errors.Join(err, data.Close())
+		}
+	}
 	router := detour.New(config.World, config.Site, config.Addr)
 	r := &Replica{
 		config: config,
@@ -62,7 +67,11 @@ func Open(config Config) (*Replica, error) {
 		node: consensus.New(consensus.Config{
 			Addr: config.Addr, Replicas: int(identity.Replicas), World: config.World, Store: data,
 			Log: config.Log, TrustDisk: config.TrustDisk, LogBytes: cmp.Or(config.LogBytes, defaultLogBytes),
+			Least: config.Least, Counter: config.Counter,
 		}),
+	}
+	if r.node.Superseded() && identity.Replicas == 1 {
+		return nil, errors.Join(consensus.ErrSuperseded, data.Close())
 	}
 	r.readLayouts()
 	if r.outdated {
@@ -142,7 +151,7 @@ func (r *Replica) Advance() (core.Time, error) {
 	}
 	if r.outdated {
 		r.standAside()
-	} else if r.host == nil {
+	} else if r.host == nil && !r.node.Superseded() {
 		r.standBy()
 	}
 	if r.host != nil {

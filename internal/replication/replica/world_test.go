@@ -84,6 +84,8 @@ type machine struct {
 	diskDelay   time.Duration
 	pausedUntil core.Time
 	trustDisk   bool
+	// least is what its credential says of the last restore.
+	least *wire.Descent
 	// failure is why the last process stopped, if it did so by itself.
 	failure error
 	*process
@@ -228,6 +230,7 @@ func (m *machine) config() replica.Config {
 	g := m.group
 	return replica.Config{
 		Site: g.site, Addr: addrOf(m.number), FS: fs, Dir: dataDir, LogBytes: g.logBytes, TrustDisk: m.trustDisk,
+		Least: m.least, Counter: replica.Counter{Key: core.NumberKey('a'), Number: countIn},
 		Log: slog.New(slog.NewTextHandler(g, nil)).With("replica", m.number),
 	}
 }

@@ -24,6 +24,7 @@ import (
 	"tutti/internal/scheduling/parent"
 	"tutti/internal/server/gateway"
 	"tutti/internal/server/transport"
+	"tutti/internal/upkeep/folder"
 )
 
 // reopenPause is how long a replica whose disk has failed waits to try it again.
@@ -94,6 +95,7 @@ func (d *daemon) liveOnce(ctx context.Context, api *gateway.Gateway, trustDisk b
 	r, err := replica.Open(replica.Config{
 		Site: d.Site, Addr: d.Addr, World: w, FS: vfs.Default, Dir: d.home.Data(),
 		NewScheduler: d.newScheduler, Log: d.log, TrustDisk: trustDisk,
+		Least: d.Folder.LeastDescent(d.Site, d.credential), Counter: folder.Counter(d.Site, d.Addr.Group),
 	})
 	if err != nil {
 		return false, fmt.Errorf("cannot open %s: %w", d.home.Data(), err)

@@ -142,7 +142,7 @@ func (c *copied) fetchFrom(ctx context.Context, caller admin.Caller, s *site.Sit
 		c.rows += len(batch)
 		for _, row := range batch {
 			layouts := &rows.ReplicaLayouts{}
-			if core.Key(row.Key) == replica.LayoutKey && (proto.Unmarshal(row.Value, layouts) != nil || !s.Covers(layouts.Layouts)) {
+			if core.Key(row.Key) == replica.LayoutKey && (proto.Unmarshal(row.Value, layouts) != nil || !s.Covers(layouts.Layouts, layouts.Edits)) {
 				return errGrown
 			}
 		}

@@ -1,17 +1,15 @@
 package backup
 
 import (
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/pki"
 	"tutti/internal/contract/rows"
+	"tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/child"
 	"tutti/internal/scheduling/jobspec"
@@ -23,11 +21,7 @@ import (
 // have gained on the clock: over an hour and a half at its top speed.
 const unpacedBurst = 1_000_000_000
 
-// A mark is the highest job number that any scheduler had at some time.
-type mark struct {
-	At   time.Time
-	Last uint64
-}
+type mark folder.Mark
 
 func numberAt(t time.Time) uint64 { return jobspec.NumberAt(core.Time(t.UnixNano())) }
 
@@ -67,23 +61,26 @@ func (b *Backup) noteCounter(group int, batch []*wire.RowChange) (err error) {
 	return err
 }
 
-// JumpPast must precede Seed in a folder that has had a site. The folder's last restore may
-// have had a clock that was ahead, so this goes past its numbers too, and records the new ones.
-func (b *Backup) JumpPast(dir folder.Folder) error {
+// JumpPast must precede Seed in a folder that has had a site. This machine's clock may be behind,
+// or the last restore's may have been ahead. So it goes past every number that is still on record:
+// on the old disks, with the authority, and in the record of that restore.
+func (b *Backup) JumpPast(dir folder.Folder, s *site.Site, authority *pki.Authority) error {
 	now := time.Now()
-	earlier := mark{At: now}
-	text, err := os.ReadFile(dir.RestoredFile())
-	if err == nil {
-		err = json.Unmarshal(text, &earlier)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("reading %s: %w", dir.RestoredFile(), err)
-	}
-	if err := b.passMark(earlier, now); err != nil {
-		return fmt.Errorf("%s %w", dir.RestoredFile(), err)
-	}
-	if text, err = json.Marshal(mark{At: now, Last: b.next}); err != nil {
+	earlier, err := dir.LastRestore()
+	if err != nil {
 		return err
 	}
-	return folder.WritePrivate(dir.RestoredFile(), text)
+	if earlier.At.IsZero() {
+		earlier.At = now
+	}
+	if err := b.passMark(mark(earlier), now); err != nil {
+		return fmt.Errorf("%s %w", dir.RestoredFile(), err)
+	}
+	if err := b.passMark(mark{At: now, Last: max(earlier.Last, authority.Restore, dir.HighestNumber(s)) + 1}, now); err != nil {
+		return fmt.Errorf("the site in %s %w", dir, err)
+	}
+	return nil
 }
+
+// Mark returns the number from which every scheduler goes on.
+func (b *Backup) Mark() folder.Mark { return folder.Mark{At: time.Now(), Last: b.next} }

@@ -97,7 +97,8 @@ func (b *Backup) Admit(s *site.Site, authority *pki.Authority) error {
 		return err
 	}
 	if !s.Covers(was.Layouts()) {
-		return errors.New("the backup has nodes or clusters that this folder's site.toml and roster.toml lack")
+		return errors.New("the backup has nodes, clusters or edits that this folder's site.toml and roster.toml lack: " +
+			"put in later ones, or move both away to take the backup's")
 	}
 	_, err = authority.Revoked.MergeEncoded(b.Revocations)
 	return err

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"os/user"
 
@@ -14,19 +13,12 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/pki"
 	"tutti/internal/contract/site"
+	"tutti/internal/contract/wire"
 	"tutti/internal/replication/replica"
 )
 
-// A Seed writes the first state of a replica. The config has only Site, Addr, FS and Dir.
+// A Seed writes the first state of a replica. The config has only Site, Addr, FS, Dir and Least.
 type Seed func(replica.Config) error
-
-// initOnce leaves alone the state that an earlier try wrote.
-func initOnce(config replica.Config) error {
-	if err := replica.Init(config); !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return nil
-}
 
 // Create makes a site's credentials and its replicas' first state, in a folder
 // that the caller has locked. No replica ever makes that state itself, so one
@@ -37,11 +29,26 @@ func (f Folder) Create(s *site.Site, text []byte) (ports io.Closer, err error) {
 	if err := s.Follow(s.Roster()); err != nil {
 		return nil, err
 	}
-	return f.CreateFrom(s, text, replica.Init)
+	return f.createFrom(s, text, 0, replica.Init)
 }
 
 // CreateFrom is Create for a numbered site whose replicas start with some rows.
 func (f Folder) CreateFrom(s *site.Site, text []byte, seed Seed) (ports io.Closer, err error) {
+	return f.createFrom(s, text, 0, seed)
+}
+
+// CreateRestored is CreateFrom for rows that come from a backup, and are numbered on from a mark.
+func (f Folder) CreateRestored(s *site.Site, text []byte, mark Mark, seed Seed) (ports io.Closer, err error) {
+	if ports, err = f.createFrom(s, text, mark.Last, seed); err != nil {
+		return nil, err
+	}
+	if err := f.RecordRestore(mark); err != nil {
+		return nil, errors.Join(err, ports.Close())
+	}
+	return ports, nil
+}
+
+func (f Folder) createFrom(s *site.Site, text []byte, restore uint64, seed Seed) (ports io.Closer, err error) {
 	if f.Created() {
 		return nil, fmt.Errorf("%s already holds a site", f)
 	}
@@ -51,6 +58,7 @@ func (f Folder) CreateFrom(s *site.Site, text []byte, seed Seed) (ports io.Close
 	}
 	authority, err := pki.NewAuthority(newDirectory(s, spare))
 	if err == nil {
+		authority.Restore = restore
 		err = createProcesses(f.processes(), s, authority, Addrs(s), seed)
 	}
 	if err == nil {
@@ -76,7 +84,9 @@ func createProcesses(dir string, s *site.Site, authority *pki.Authority, addrs [
 				return err
 			}
 			if addr.Replica != 0 {
-				if err := seed(replica.Config{Site: s, Addr: addr, FS: vfs.Default, Dir: p.Data()}); err != nil {
+				config := replica.Config{Site: s, Addr: addr, FS: vfs.Default, Dir: p.Data(), Least: &wire.Descent{Restore: authority.Restore}}
+				// A replica's folder may be all that its machine is given.
+				if err := errors.Join(seed(config), p.SaveRevoked(authority.Revoked)); err != nil {
 					return err
 				}
 			}

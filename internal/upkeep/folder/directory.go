@@ -3,7 +3,6 @@ package folder
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/pki"
@@ -41,7 +40,7 @@ func mismatch(format string, args ...any) error {
 // Reconcile brings the directory in a credential up to date with a numbered site. It
 // refuses a site that is not the credential's, or grown from it.
 func Reconcile(issued pki.Directory, s *site.Site) (pki.Directory, error) {
-	d := pki.Directory{Site: s.Name}
+	d := pki.Directory{Site: s.Name, Restore: issued.Restore}
 	if s.Name != issued.Site {
 		return d, mismatch("its name was %q and is now %q", issued.Site, s.Name)
 	}
@@ -52,7 +51,7 @@ func Reconcile(issued pki.Directory, s *site.Site) (pki.Directory, error) {
 		replicas, cluster := s.Replicas(group), s.Group(group)
 		now := pki.Scheduler{Name: s.GroupName(group), Group: group, Addresses: make([]string, len(replicas))}
 		if cluster != nil {
-			now.Layout = cluster.Layouts[len(cluster.Layouts)-1]
+			now.Layout, now.Edits = cluster.Layouts[len(cluster.Layouts)-1], uint32(len(cluster.Layouts)-1)
 		}
 		if group >= len(issued.Schedulers) && !cluster.Added {
 			return d, fmt.Errorf("the site has no cluster %s: %s", now.Name, growHint)
@@ -62,7 +61,7 @@ func Reconcile(issued pki.Directory, s *site.Site) (pki.Directory, error) {
 				return d, mismatch("cluster %d was %s and is now %s", group, was.Name, now.Name)
 			case len(was.Addresses) != len(replicas):
 				return d, mismatch("%s had %d replicas and now has %d", was.Name, len(was.Addresses), len(replicas))
-			case cluster != nil && !slices.Contains(cluster.Layouts, was.Layout):
+			case cluster != nil && !cluster.Had(was.Layout, was.Edits):
 				return d, fmt.Errorf("the nodes or agents of %s have changed, and roster.toml is missing or old: "+
 					"put back the files as they were; %s", was.Name, growHint)
 			}

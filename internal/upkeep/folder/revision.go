@@ -66,7 +66,11 @@ func (f Folder) Revise(s *site.Site, text []byte) (*Revision, error) {
 // cut short, the same file can be given again.
 func (r *Revision) Save() error {
 	f := r.folder
-	if err := createProcesses(f.processes(), r.site, r.Authority, r.Added, initOnce); err != nil {
+	last, err := f.LastRestore()
+	if err != nil {
+		return err
+	}
+	if err := createProcesses(f.processes(), r.site, r.Authority, r.Added, seedAdded(max(last.Last, r.Authority.Restore))); err != nil {
 		return err
 	}
 	return f.record(r.site, r.text, r.Authority)

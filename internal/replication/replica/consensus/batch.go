@@ -37,6 +37,33 @@ func (n *Node) Propose(batch *rows.ReplicaBatch) uint64 {
 	return n.store.Last().GetIndex()
 }
 
+// fragments is the start of a batch.
+type fragments []byte
+
+func endsBatch(entry *raftpb.Entry) bool { return len(entry.Data) == 0 || entry.Data[0] != moreFollows }
+
+// add takes the next entry, and returns the batch if that ends it.
+func (f *fragments) add(entry *raftpb.Entry) (*rows.ReplicaBatch, error) {
+	var encoded []byte
+	switch data := entry.Data; {
+	case !endsBatch(entry):
+		*f = append(*f, data[1:]...)
+		return nil, nil
+	case len(data) == 0:
+	case *f == nil:
+		encoded = data[1:]
+	default:
+		*f = append(*f, data[1:]...)
+		encoded = *f
+	}
+	*f = nil
+	batch := &rows.ReplicaBatch{}
+	if err := proto.Unmarshal(encoded, batch); err != nil {
+		return nil, fmt.Errorf("log entry %d: %w", entry.GetIndex(), err)
+	}
+	return batch, nil
+}
+
 func (n *Node) apply(entry *raftpb.Entry) {
 	if n.store.Err() != nil {
 		return
@@ -45,22 +72,8 @@ func (n *Node) apply(entry *raftpb.Entry) {
 		n.leadership.established = true
 		n.leadership.backlog -= len(entry.Data)
 	}
-	var encoded []byte
-	switch data := entry.Data; {
-	case len(data) == 0:
-	case data[0] == moreFollows:
-		n.fragments = append(n.fragments, data[1:]...)
-		return
-	case n.fragments == nil:
-		encoded = data[1:]
-	default:
-		n.fragments = append(n.fragments, data[1:]...)
-		encoded = n.fragments
-	}
-	n.fragments = nil
-	batch := &rows.ReplicaBatch{}
-	if err := proto.Unmarshal(encoded, batch); err != nil {
-		n.store.Fail(fmt.Errorf("log entry %d: %w", entry.GetIndex(), err))
+	batch, err := n.fragments.add(entry)
+	if n.store.Fail(err); batch == nil {
 		return
 	}
 	n.store.Apply(store.PositionOf(entry), batch.Changes)

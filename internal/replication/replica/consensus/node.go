@@ -36,6 +36,9 @@ type Config struct {
 	TrustDisk bool
 	// LogBytes is how much log is kept for followers that fall behind.
 	LogBytes uint64
+	// Least, if set, is what the data must have reached, or it is from before a restore.
+	Least   *wire.Descent
+	Counter Counter
 }
 
 // A Node is called from one goroutine, and Advance follows each batch of calls.
@@ -60,7 +63,7 @@ type Node struct {
 	// leadership is nil unless this replica leads.
 	leadership *leadership
 	// fragments is the start of a batch whose last entry is not yet applied.
-	fragments []byte
+	fragments fragments
 	// calls is indexed by group.
 	calls []call
 }
@@ -94,6 +97,7 @@ func New(config Config) *Node {
 	}
 	n.disk.checked = longAgo
 	n.recovery = n.newRecovery()
+	n.weighDescents()
 	return n
 }
 

@@ -32,6 +32,12 @@ type recovery struct {
 	nonce uint64
 	// term is the one in which this replica joined.
 	term uint64
+	// reach is wire.Descent's, until this replica joins.
+	reach *uint64
+	// superseded is set while this replica's own data is known to be from before a restore.
+	superseded bool
+	// descents has each replica's latest, whether or not its report counts.
+	descents []descendant
 	// reports is indexed by replica number.
 	reports                  []*wire.RecoveryReport
 	nextProbe, nextComplaint core.Time
@@ -41,12 +47,17 @@ func (n *Node) newRecovery() *recovery {
 	if n.config.TrustDisk {
 		n.config.Log.Warn("trusting this disk, as told: leave out --trust-disk at the next start, or an old disk could lose jobs")
 	}
-	return &recovery{
+	r := &recovery{
 		nonce:         n.world.Random(),
+		descents:      make([]descendant, n.config.Replicas+1),
 		reports:       make([]*wire.RecoveryReport, n.config.Replicas+1),
 		nextProbe:     n.now(),
 		nextComplaint: n.now().Add(firstComplaint),
 	}
+	if n.store.Inherited() && n.config.Counter.Number != nil {
+		r.reach = new(Reach(n.store, n.config.Counter))
+	}
+	return r
 }
 
 // Recovered reports whether recovery is over.
@@ -71,14 +82,13 @@ func (n *Node) recover() core.Time {
 	if r == nil {
 		return core.Never
 	}
-	if n.raft == nil {
-		if missing := len(n.unreported()); missing == 0 || n.config.TrustDisk && n.config.Replicas-missing >= n.majority() {
-			n.join()
-		}
+	if n.raft == nil && n.heardEnough() {
+		n.join()
 	}
 	if n.raft != nil && n.caughtUp() {
 		n.config.Log.Info("recovered", "index", n.store.Last().GetIndex())
 		n.recovery = nil
+		n.store.Vouch()
 		return core.Never
 	}
 	if n.now() >= r.nextProbe {
@@ -92,6 +102,12 @@ func (n *Node) recover() core.Time {
 		n.complain()
 	}
 	return r.nextProbe
+}
+
+// heardEnough reports whether this replica may join Raft.
+func (n *Node) heardEnough() bool {
+	missing := len(n.unreported())
+	return (missing == 0 || n.config.TrustDisk && n.config.Replicas-missing >= n.majority()) && !n.recovery.superseded
 }
 
 // caughtUp reports whether the disk again has all that another's recovery could need.
@@ -129,7 +145,8 @@ func (n *Node) join() {
 		vote = n.id
 	}
 	n.store.SetVote(term, vote)
-	n.recovery.term = term
+	n.adoptRestore()
+	n.recovery.term, n.recovery.reach = term, nil
 	n.startRaft()
 	if leader != 0 {
 		n.hearLeader(leader, 0, false)
@@ -146,7 +163,7 @@ func (n *Node) answerProbe(p *peer, probe *wire.RecoveryProbe) {
 	// The store has the term and entries of every message that has been sent.
 	term, _ := n.store.Vote()
 	n.send(p.id, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Report{Report: &wire.RecoveryReport{
-		Nonce: probe.Nonce, Term: term, Last: n.store.Last(), Leading: n.leadership != nil,
+		Nonce: probe.Nonce, Term: term, Last: n.store.Last(), Leading: n.leadership != nil, Descent: n.descent(),
 	}}})
 	justStarted := !n.recovering(p)
 	p.probed = n.now()
@@ -169,6 +186,8 @@ func (n *Node) answerProbe(p *peer, probe *wire.RecoveryProbe) {
 func (n *Node) takeReport(p *peer, report *wire.RecoveryReport) {
 	if n.recovery != nil && report.Nonce == n.recovery.nonce {
 		n.recovery.reports[p.id] = report
+		n.recovery.descents[p.id] = descendant{report.Descent, report.Last.GetIndex() > 0}
+		n.weighDescents()
 	}
 }
 
@@ -176,6 +195,8 @@ func (n *Node) complain() {
 	const trust = "restart this replica once with --trust-disk"
 	log := n.config.Log
 	switch {
+	case n.recovery.superseded:
+		log.Error("this replica takes no part", "error", ErrSuperseded)
 	case n.Leader() != 0:
 		log.Info("catching up with the leader", "leader", n.Leader())
 	case n.raft == nil:

@@ -44,8 +44,13 @@ func (s *Store) checkChain() error {
 		return s.Err()
 	}
 	if ends > 1 || !named && s.state.Last != nil {
-		return fmt.Errorf("the data in %s is damaged, and lacks some of what was saved. Stop the replica and empty that "+
-			"folder, and the others will fill it. If there are no others, restore a backup", s.dir)
+		return s.Damaged()
 	}
 	return nil
+}
+
+// Damaged returns the refusal of a folder that has a gap.
+func (s *Store) Damaged() error {
+	return fmt.Errorf("the data in %s is damaged, and lacks some of what was saved. Stop the replica and empty that "+
+		"folder, and the others will fill it. If there are no others, restore a backup", s.dir)
 }

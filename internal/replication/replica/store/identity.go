@@ -15,6 +15,9 @@ import (
 // skipped the fields which it does not know would start held jobs.
 const Format = 5
 
+// markedFormat is the first in which data bears the mark of its restore.
+const markedFormat = 5
+
 // claim checks that the folder is the given replica's, or makes it so if it is
 // no one's.
 func (s *Store) claim(identity *rows.ReplicaIdentity) error {
@@ -33,10 +36,19 @@ func (s *Store) claim(identity *rows.ReplicaIdentity) error {
 	if proto.Equal(have, want) {
 		return nil
 	}
-	batch := s.db.NewBatch()
+	batch, unchained := s.db.NewBatch(), found && s.writes == 0
 	s.setMessage(batch, identityKey, want)
+	if found && have.Format < markedFormat && !s.Empty() {
+		s.state.Inherited = true
+		s.setMessage(batch, stateKey, s.state)
+	}
 	s.link(batch)
-	return s.commit(batch)
+	if err := s.commit(batch); err != nil || !unchained {
+		return err
+	}
+	// Damage that takes away writes from before the chain must take this one too. The
+	// folder is then inherited again, and so checked against its log.
+	return s.use(s.db.Flush)
 }
 
 func mismatch(have, want *rows.ReplicaIdentity) string {

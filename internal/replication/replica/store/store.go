@@ -65,14 +65,14 @@ type Store struct {
 // Init creates the folder of one replica of a new group. All such folders start
 // from the same first entry, which tells them from a lost disk.
 func Init(fs vfs.FS, dir string, identity *rows.ReplicaIdentity) error {
-	return InitWith(fs, dir, identity, func(func([]*wire.RowChange) error) error { return nil })
+	return InitWith(fs, dir, identity, 0, func(func([]*wire.RowChange) error) error { return nil })
 }
 
 // A Filler saves a group's first rows, some at a time.
 type Filler func(save func([]*wire.RowChange) error) error
 
-// InitWith is Init for a first entry that has rows.
-func InitWith(fs vfs.FS, dir string, identity *rows.ReplicaIdentity, fill Filler) error {
+// InitWith is Init for a first entry that has rows, and the mark of a restore.
+func InitWith(fs vfs.FS, dir string, identity *rows.ReplicaIdentity, restore uint64, fill Filler) error {
 	s, err := Open(fs, dir, identity)
 	if err != nil {
 		return err
@@ -87,6 +87,7 @@ func InitWith(fs vfs.FS, dir string, identity *rows.ReplicaIdentity, fill Filler
 		return errors.Join(err, s.Close())
 	}
 	s.SetVote(1, 0)
+	s.SetRestore(restore)
 	s.Install(&wire.LogPosition{Term: 1, Index: 1})
 	return errors.Join(s.TakeWrite().Commit(), s.Close())
 }
@@ -94,14 +95,11 @@ func InitWith(fs vfs.FS, dir string, identity *rows.ReplicaIdentity, fill Filler
 // Open opens a folder, which may be empty or missing, if it is the given
 // replica's and in a format that this program knows.
 func Open(fs vfs.FS, dir string, identity *rows.ReplicaIdentity) (*Store, error) {
-	s := &Store{fs: newFuse(fs), dir: dir, replicas: int(identity.Replicas), views: map[*View]bool{}}
-	db, err := pebble.Open(dir, s.options())
+	s, err := openDB(fs, dir, false)
 	if err != nil {
-		return nil, fmt.Errorf("cannot open the data in %s: %w", dir, s.fs.trip(err))
+		return nil, err
 	}
-	s.db, s.pending = db, db.NewBatch()
-	s.state, err = readState(db)
-	s.Fail(err)
+	s.replicas = int(identity.Replicas)
 	if err = s.checkChain(); err == nil {
 		err = s.claim(identity)
 	}
@@ -112,8 +110,24 @@ func Open(fs vfs.FS, dir string, identity *rows.ReplicaIdentity) (*Store, error)
 	return s, nil
 }
 
-func (s *Store) options() *pebble.Options {
+// Inspect opens anyone's folder only to read its rows and log, and leaves it as it was.
+func Inspect(fs vfs.FS, dir string) (*Store, error) { return openDB(fs, dir, true) }
+
+func openDB(fs vfs.FS, dir string, readOnly bool) (*Store, error) {
+	s := &Store{fs: newFuse(fs), dir: dir, views: map[*View]bool{}}
+	db, err := pebble.Open(dir, s.options(readOnly))
+	if err != nil {
+		return nil, fmt.Errorf("cannot open the data in %s: %w", dir, s.fs.trip(err))
+	}
+	s.db, s.pending = db, db.NewBatch()
+	s.state, err = readState(db)
+	s.Fail(err)
+	return s, nil
+}
+
+func (s *Store) options(readOnly bool) *pebble.Options {
 	options := &pebble.Options{
+		ReadOnly:           readOnly,
 		FS:                 s.fs,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		// Pebble takes its memtables, usually two, out of the cache.

@@ -1,0 +1,104 @@
+package e2e
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"tutti/client"
+	"tutti/internal/contract/core"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/upkeep/folder"
+)
+
+func TestAFolderFromBeforeARestoreLosesNoLaterJob(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	sh.run(0, "backup", "site.zip")
+	// Each start raises the term, so the old log will be the best.
+	for range 3 {
+		sh.run(0, "down")
+		sh.run(0, "up")
+	}
+	gone := s.fresh(nil)
+	sh.run(0, "down")
+	sh.run(0, "restore", "site.zip")
+	sh.run(0, "up")
+	kept := s.fresh(nil)
+	sh.run(0, "down")
+
+	aside := must(filepath.Glob(filepath.Join(string(s.Folder), "processes.before*")))(t)[0]
+	for _, path := range []string{"ash-replica-3", "parent-replica-1/data"} {
+		check(t, os.RemoveAll(string(s.process(path))))
+		check(t, os.Rename(filepath.Join(aside, path), string(s.process(path))))
+	}
+	sh.run(0, "up")
+	for _, id := range kept {
+		must(s.client.Peek(s.ctx, id))(t)
+	}
+	if back := must(s.client.Jobs(s.ctx, client.Search{}))(t); len(back) != len(kept) {
+		t.Errorf("%v were submitted after the restore, and %v before it, but the site has %v", kept, gone, back)
+	}
+}
+
+func TestAClusterAddedAfterARestoreReusesNoID(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	authority := filepath.Join(string(s.Folder), "authority.pem")
+	kept := must(os.ReadFile(authority))(t)
+	sh.run(0, "backup", "site.zip")
+	grown := writeFile(t, "grown.toml", grownSite)
+	sh.run(0, "restart", "--site", grown)
+	first := s.open(s.Folder.Credential())
+	old := must(first.Submit(s.ctx, simulated(1, 0, "elm")))(t).Id
+	sh.run(0, "down")
+
+	check(t, os.RemoveAll(string(s.Folder)))
+	check(t, os.Mkdir(string(s.Folder), 0o700))
+	check(t, os.WriteFile(authority, kept, 0o600))
+	sh.run(0, "restore", "site.zip")
+	check(t, os.Remove(s.Folder.RestoredFile()))
+	sh.run(0, "up", "--site", grown)
+	if id := must(s.open(s.Folder.Credential()).Submit(s.ctx, simulated(1, 0, "elm")))(t).Id; id <= old {
+		t.Errorf("job %d came after job %d", id, old)
+	}
+	if _, err := os.Stat(filepath.Join(string(s.process("elm-replica-1")), "revoked.json")); err != nil {
+		t.Errorf("a new replica is not told what has been revoked: %v", err)
+	}
+}
+
+func TestARestorePassesTheIDsOnTheOldDisks(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	authority := filepath.Join(string(s.Folder), "authority.pem")
+	kept := must(os.ReadFile(authority))(t)
+	sh.run(0, "backup", "site.zip")
+	sh.run(0, "down")
+	// This is as if the clock of an earlier restore had been a year ahead.
+	ahead := folder.Mark{At: time.Now(), Last: jobspec.NumberAt(core.Time(time.Now().AddDate(1, 0, 0).UnixNano()))}
+	check(t, os.WriteFile(s.Folder.RestoredFile(), must(json.Marshal(ahead))(t), 0o600))
+	sh.run(0, "restore", "site.zip")
+	sh.run(0, "up")
+	ids := s.fresh(nil)
+	sh.run(0, "down")
+
+	check(t, os.Remove(s.Folder.RestoredFile()))
+	check(t, os.WriteFile(authority, kept, 0o600))
+	sh.run(0, "restore", "site.zip")
+	sh.run(0, "up")
+	s.fresh(ids)
+}
+
+func TestAnEditThatIsUndoneStillCounts(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	fewer := writeFile(t, "fewer.toml", strings.Replace(smallSite, "ash[1-4]", "ash[1-3]", 1))
+	sh.run(0, "restart", "--site", fewer)
+	older := must(os.ReadFile(s.Folder.RosterFile()))(t)
+	sh.run(0, "restart", "--site", writeFile(t, "whole.toml", smallSite))
+	sh.run(0, "restart", "--site", fewer)
+	sh.run(0, "backup", "site.zip")
+	sh.run(0, "down")
+
+	check(t, os.WriteFile(s.Folder.RosterFile(), older, 0o600))
+	sh.shows(sh.run(1, "up"), "roster.toml is missing or old")
+}

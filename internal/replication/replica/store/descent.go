@@ -1,0 +1,27 @@
+package store
+
+import "tutti/internal/contract/wire"
+
+// Restore returns the mark of the restore that the data comes from, or 0.
+func (s *Store) Restore() uint64 { return s.state.Restore }
+
+// SetRestore changes what Restore returns, with the next write.
+func (s *Store) SetRestore(mark uint64) { s.state.Restore = mark }
+
+// Inherited reports whether the data is from a format before 5, and Vouch has not been called.
+func (s *Store) Inherited() bool { return s.state.Inherited }
+
+// Vouch says that the data has been found to agree with its group's.
+func (s *Store) Vouch() {
+	if s.state.Inherited {
+		s.state.Inherited, s.urgent = false, true
+	}
+}
+
+// Forget drops the rows, the log and the vote, as if the disk had been lost.
+func (s *Store) Forget() {
+	s.Unstage()
+	s.Install(&wire.LogPosition{})
+	s.SetVote(0, 0)
+	s.state.Restore, s.state.Inherited = 0, false
+}

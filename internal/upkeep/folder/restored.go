@@ -1,0 +1,119 @@
+package folder
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/pki"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/site"
+	"tutti/internal/contract/wire"
+	"tutti/internal/replication/replica"
+	"tutti/internal/scheduling/child"
+	"tutti/internal/scheduling/parent"
+)
+
+// A Mark is the highest job number that any scheduler had at some time.
+type Mark struct {
+	At   time.Time
+	Last uint64
+}
+
+// RestoredFile returns the path of the record of the last restore.
+func (f Folder) RestoredFile() string { return f.join("restored.json") }
+
+// LastRestore reads that record. Without one, it returns the zero Mark.
+func (f Folder) LastRestore() (m Mark, _ error) {
+	text, err := os.ReadFile(f.RestoredFile())
+	if err == nil {
+		err = json.Unmarshal(text, &m)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return Mark{}, fmt.Errorf("reading %s: %w", f.RestoredFile(), err)
+	}
+	return m, nil
+}
+
+// RecordRestore writes that record.
+func (f Folder) RecordRestore(m Mark) error {
+	text, err := json.Marshal(m)
+	if err != nil {
+		return err
+	}
+	return WritePrivate(f.RestoredFile(), text)
+}
+
+// Counter describes the row that numbers a scheduler's jobs. A bridge has none.
+func Counter(s *site.Site, group int) replica.Counter {
+	if group == core.ParentGroup {
+		return replica.Counter{Key: parent.CounterKey, Number: func(value []byte) (uint64, error) {
+			row := &rows.ParentCounter{}
+			err := proto.Unmarshal(value, row)
+			return row.Last, err
+		}}
+	}
+	if s.Group(group).Slurm != nil {
+		return replica.Counter{}
+	}
+	return replica.Counter{Key: child.CounterKey, Number: func(value []byte) (uint64, error) {
+		row := &rows.ChildState{}
+		err := proto.Unmarshal(value, row)
+		return row.Jobs, err
+	}}
+}
+
+// LeastDescent returns what the data of the replica with this credential must have reached.
+//
+// A restore before format 5 is not in the credential, but its record may be on this machine.
+// That counts only if the restore got as far as revoking the replica's credential, and not for
+// a cluster that may have been added since.
+func (f Folder) LeastDescent(s *site.Site, credential *pki.Credential) *wire.Descent {
+	least, group := &wire.Descent{Restore: credential.Restore}, credential.Addr.Group
+	last, err := f.LastRestore()
+	if cluster := s.Group(group); err == nil && int64(credential.Generation) >= last.At.Unix() && (cluster == nil || !cluster.Added) {
+		least.Committed = last.Last
+	}
+	return least
+}
+
+// HighestNumber returns the highest job number on those of a stopped site's disks that
+// are in the folder, and can still be read.
+func (f Folder) HighestNumber(s *site.Site) (highest uint64) {
+	for group := range len(s.Clusters) + 1 {
+		for _, addr := range Replicas(s, group) {
+			config := replica.Config{Site: s, Addr: addr, FS: vfs.Default, Dir: f.Process(s, addr).Data(), Counter: Counter(s, group)}
+			number, _ := replica.HighestNumber(config) // A restore is for when disks are lost.
+			highest = max(highest, number)
+		}
+	}
+	return highest
+}
+
+// seedAdded starts a new cluster's job numbers after the given one. A cluster with its
+// number may have been lost in a restore. It leaves alone the state that an earlier try wrote.
+func seedAdded(after uint64) Seed {
+	return func(config replica.Config) error {
+		err := replica.Restore(config, func(save func([]*wire.RowChange) error) error {
+			if after == 0 || config.Site.Group(config.Addr.Group).Slurm != nil {
+				return nil
+			}
+			value, err := proto.Marshal(&rows.ChildState{Jobs: after})
+			if err != nil {
+				return err
+			}
+			return save([]*wire.RowChange{{Key: []byte(child.CounterKey), Value: value}})
+		})
+		if errors.Is(err, fs.ErrExist) {
+			return nil
+		}
+		return err
+	}
+}
