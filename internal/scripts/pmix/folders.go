@@ -1,7 +1,6 @@
 package pmix
 
 import (
-	"os"
 	"path/filepath"
 	"strings"
 
@@ -25,10 +24,8 @@ func UseFolder(folder string) []string {
 	return []string{"OMPI_MCA_btl_vader_backing_directory=" + folder, "OMPI_MCA_osc_sm_backing_directory=" + folder}
 }
 
-// RemoveFolders removes those that the job with this mark has left.
-func RemoveFolders(mark string) {
+// Folders lists those that the job with this mark has left, and any that a stranger has named like them.
+func Folders(mark string) []string {
 	folders, _ := filepath.Glob(folderPrefix(mark) + "-*") // The pattern is sound.
-	for _, folder := range folders {
-		_ = os.RemoveAll(folder) // It is the owner's, who may have made it impossible to remove.
-	}
+	return folders
 }

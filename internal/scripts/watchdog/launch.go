@@ -17,7 +17,6 @@ import (
 	"tutti/internal/scheduling/agent"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scripts/jobenv"
-	"tutti/internal/scripts/pmix"
 )
 
 var (
@@ -101,11 +100,6 @@ func begin(order *wire.StartShare) error {
 		return errTooLate
 	}
 	return tell(&wire.ShareState{Started: int64(now), Told: jobspec.Told(order)})
-}
-
-func removeScratch(spec *rows.WatchdogSpec) {
-	_ = os.RemoveAll(spec.Scratch) // It is the owner's, who may have made it impossible to remove.
-	pmix.RemoveFolders(filepath.Base(spec.Scratch))
 }
 
 // dieWithWatchdog must follow the change of user, which would undo it.
