@@ -1,4 +1,4 @@
-// Package lineage finds the processes below one, without reading all of the machine's.
+// Package lineage finds the processes below or above one, without reading all of the machine's.
 package lineage
 
 import (
@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+
+	"github.com/prometheus/procfs"
 )
 
 // most is how many processes are followed, so that those that keep forking cannot lead a search on for ever.
@@ -31,4 +33,21 @@ func Below(pid int) (pids []int, known bool) {
 		}
 	}
 	return pids[1:], true
+}
+
+// IsAbove reports whether this process descends from one with this id, which has this user's rights.
+func IsAbove(pid int, user uint32) bool {
+	for above := os.Getppid(); above > 0; {
+		p, err := procfs.NewProc(above)
+		if err != nil {
+			return false
+		}
+		if above == pid {
+			status, err := p.NewStatus()
+			return err == nil && status.UIDs[1] == uint64(user)
+		}
+		stat, _ := p.Stat() // One that has ended has no parent.
+		above = stat.PPID
+	}
+	return false
 }

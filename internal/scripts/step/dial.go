@@ -59,13 +59,3 @@ func ask(ctx context.Context, conn net.Conn, link *Link, errand *wire.Errand) (*
 	}
 	return reception, nil
 }
-
-// DialAllocator reaches the watchdog with this mark.
-func DialAllocator(mark string) (*net.UnixConn, error) {
-	for ; ; time.Sleep(time.Second) {
-		// The allocator's queue is full when thousands of steps wait.
-		if allocator, err := net.DialUnix("unix", nil, Allocator(mark)); !errors.Is(err, syscall.EAGAIN) {
-			return allocator, err
-		}
-	}
-}

@@ -144,20 +144,6 @@ func PublicName(secret string) string {
 	return fmt.Sprintf("tutti-%.16x", sha256.Sum256([]byte(secret)))
 }
 
-// Allocator returns the address at which the watchdog with this mark listens.
-func Allocator(mark string) *net.UnixAddr {
-	return &net.UnixAddr{Net: "unix", Name: "@" + PublicName(mark)}
-}
-
-// Stopping reports whether a watchdog has begun to stop its processes, or is gone.
-func Stopping(mark string) bool {
-	conn, err := net.DialUnix("unix", nil, Allocator(mark))
-	if err == nil {
-		conn.Close()
-	}
-	return errors.Is(err, syscall.ECONNREFUSED)
-}
-
 // EndpointOfPiece returns where a piece of a hetjob, other than the first, takes commands.
 func EndpointOfPiece(order *wire.StartShare, piece int) *wire.Endpoint {
 	meeting := order.Setting.Meeting

@@ -92,19 +92,3 @@ func (j *Job) handOver(mark string, allocator *net.UnixConn) error {
 	}
 	return fmt.Errorf("cannot run the version of tutti under which this job began: %w", err)
 }
-
-// PeerOf returns the process at the other end of a connection.
-func PeerOf(conn *net.UnixConn) (peer syscall.Ucred, err error) {
-	raw, err := conn.SyscallConn()
-	if err != nil {
-		return peer, err
-	}
-	var found *syscall.Ucred
-	closed := raw.Control(func(fd uintptr) {
-		found, err = syscall.GetsockoptUcred(int(fd), syscall.SOL_SOCKET, syscall.SO_PEERCRED)
-	})
-	if err = errors.Join(closed, err); err != nil {
-		return peer, err
-	}
-	return *found, nil
-}

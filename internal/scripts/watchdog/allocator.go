@@ -2,13 +2,11 @@ package watchdog
 
 import (
 	"cmp"
-	"errors"
 	"io"
 	"net"
 	"path/filepath"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -47,39 +45,13 @@ type turn struct {
 	gpus    []gpu
 }
 
-func openAllocator(f folder, spec *rows.WatchdogSpec) (io.Closer, error) {
-	listener, err := net.ListenUnix("unix", step.Allocator(filepath.Base(spec.Scratch)))
-	if err != nil {
-		return nil, err
-	}
-	var files syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
-		return nil, err
-	}
+func openAllocator(f folder, spec *rows.WatchdogSpec) (*socket, error) {
 	a := &allocator{folder: f, order: spec.Order, gpus: map[gpu]bool{}}
 	a.layout = sync.OnceValue(a.awaitLayout)
-	// Steps must leave the watchdog the descriptors that it needs to stop them.
-	seats := make(chan struct{}, files.Cur/2)
-	go func() {
-		for {
-			seats <- struct{}{}
-			conn, err := listener.AcceptUnix()
-			if errors.Is(err, net.ErrClosed) {
-				return
-			}
-			go func() {
-				if err == nil {
-					a.serve(conn)
-				}
-				<-seats
-			}()
-		}
-	}()
-	return listener, nil
+	return openSocket(step.Allocator(filepath.Base(spec.Scratch)), a.serve)
 }
 
 func (a *allocator) serve(conn *net.UnixConn) {
-	defer conn.Close()
 	link := step.NewLink(conn, conn)
 	if caller, err := step.PeerOf(conn); err != nil || a.order.Task.GetScript() == nil || !isOurs(caller) {
 		link.Send(&wire.Layout{Refusal: "only a job's script, and the processes that it starts on its own node, can run commands on the job's nodes"})

@@ -22,6 +22,7 @@ import (
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
+	"tutti/internal/scripts/step"
 )
 
 // orphanPatience is how long a new agent waits for what dead watchdogs have left to be killed.
@@ -164,7 +165,7 @@ func (s *Scripts) Start(order *wire.StartShare) {
 	endpoint, name := s.takeEndpoint(order), "tutti-script-"+rand.Text()
 	spec := &rows.WatchdogSpec{
 		Version: formatVersion, Order: withFreePort(order), Boot: s.boot, Links: s.Links, HasEndpoint: endpoint != nil,
-		Scratch: filepath.Join(s.tmp, name), Cgroup: string(s.cgroup.child(name)),
+		Scratch: filepath.Join(s.tmp, name), Cgroup: string(s.cgroup.child(step.PublicName(name))),
 	}
 	go s.newHandle(folder(filepath.Join(s.dir, fmt.Sprintf("%016x", order.Share))), spec).start(endpoint)
 }

@@ -30,7 +30,7 @@ const (
 type watchdog struct {
 	folder    folder
 	recorder  *recorder
-	allocator io.Closer
+	allocator *socket
 	endpoint  *os.File // for the launcher, or nil
 	order     *wire.StartShare
 	report    *rows.WatchdogReport
@@ -172,7 +172,7 @@ func (w *watchdog) stop(verdict wire.Outcome, at core.Time, detail string) {
 	if w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED {
 		// No grace reaches past the fence, from which the job's next attempt may be running.
 		w.verdict, w.killAt, w.state.Detail = verdict, min(at.Add(core.KillGrace), w.fence.At), detail
-		w.allocator.Close() // This comes first, so that a task that we end is never thought to have ended by itself.
+		w.allocator.refuse() // This comes first, so that a task that we end is never thought to have ended by itself.
 		if Now() >= w.fence.At {
 			return
 		}
