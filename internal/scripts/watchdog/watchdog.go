@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/core"
@@ -128,6 +129,9 @@ func (w *watchdog) step() core.Time {
 // enforce freezes the script at its fence, and stops it if its lease or limit has run out.
 // It returns when it must next look.
 func (w *watchdog) enforce() core.Time {
+	if w.hasExited() {
+		return core.Never
+	}
 	started := core.Time(w.order.Window.Closes)
 	if w.state.Ran {
 		started = core.Time(w.state.Started)
@@ -143,6 +147,17 @@ func (w *watchdog) enforce() core.Time {
 	return min(cutoff, w.keepFrozen())
 }
 
+// hasExited reports whether the script has come to an end by itself, of which word is still on its way.
+// A watchdog that was held up finds that end and its own deadlines together, and the end came first.
+func (w *watchdog) hasExited() bool {
+	if w.child == nil || standsBy(w.order) || w.verdict != wire.Outcome_OUTCOME_UNSPECIFIED {
+		return false
+	}
+	var exit unix.Siginfo
+	err := unix.Waitid(unix.P_PID, w.child.Pid, &exit, unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil)
+	return errors.Is(err, syscall.ECHILD) || exit.Signo != 0
+}
+
 // warn sends the warning of the limit if that is due, and returns when it next is.
 func (w *watchdog) warn() core.Time {
 	if !w.state.Ran || w.state.FrozenAt != 0 {
@@ -156,7 +171,7 @@ func (w *watchdog) grant(next request) {
 	if next.AtOnce {
 		w.fence.At, w.killAt = min(w.fence.At, Now()), Now()
 	}
-	if next.Kill != wire.Outcome_OUTCOME_UNSPECIFIED {
+	if next.Kill != wire.Outcome_OUTCOME_UNSPECIFIED && !w.hasExited() {
 		w.stop(next.Kill, Now(), "")
 	}
 	w.enforce() // A lease that has run out stays so.

@@ -1,0 +1,56 @@
+package watchdog
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+)
+
+func TestAScriptThatExitsWhileItsWatchdogIsPausedEndsAsItExited(t *testing.T) {
+	const term = 4 * time.Second
+	for _, due := range []string{"limit", "lease", "kill"} {
+		t.Run(due, func(t *testing.T) {
+			r := newRig(t, "echo $$ >pids; until [ -e end ]; do sleep 0.02; done")
+			// The watchdog hears of the exit and of what is due in either order.
+			for try, shown := uint64(1), 0; shown < 3; try++ {
+				r.order = proto.CloneOf(r.order)
+				r.order.Share, r.state, r.work = try, &wire.ShareState{}, t.TempDir()
+				r.order.Task.Script.Dir, r.order.Window.Opens, r.order.Window.Closes = r.work, int64(Now()), int64(Now().Add(patience))
+				overdue := core.Time(r.order.Window.Opens)
+				switch due {
+				case "limit":
+					r.order.Task.Limit = int64(term)
+				case "lease":
+					r.order.Lease = int64(term)
+				}
+				r.scripts.Start(r.order)
+				state := r.await(func(s *wire.ShareState) bool { return s.Ran || s.Phase == wire.ShareState_PHASE_ENDED })
+				watchdog := r.watchdogPid()
+				r.send(syscall.SIGSTOP, watchdog)
+				r.eventually("the watchdog has stopped", func() bool { return stateOf(watchdog) == "T" || !alive(watchdog) })
+				if due != "kill" && Now() >= overdue.Add(term) {
+					r.send(syscall.SIGCONT, watchdog) // The machine was too busy to pause it in time.
+					continue
+				}
+				script := r.pids(1)[0]
+				r.write("end", "")
+				r.eventually("the script has exited", func() bool { return !alive(script) })
+				if due == "kill" {
+					r.kill()
+					overdue = Now().Add(longestNap)
+				} else {
+					overdue = core.Time(state.Started).Add(term)
+				}
+				time.Sleep(overdue.Sub(Now()))
+				r.send(syscall.SIGCONT, watchdog)
+				r.awaitEnd(wire.Outcome_OUTCOME_COMPLETED)
+				shown++
+			}
+		})
+	}
+}
