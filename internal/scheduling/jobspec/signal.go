@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/wire"
 )
@@ -16,8 +18,9 @@ const (
 	maxSignal = 64
 	// maxBefore and usualBefore are Slurm's, in seconds.
 	maxBefore, usualBefore = 65535, 60
-	// keptSignals is how many signals can wait for a node that is out of touch.
-	keptSignals = 64
+	// latestSignals is how many signals are listed one by one, which is all that a watchdog of format 4
+	// reads. Before them, keptStreaks streaks of one signal can wait for a node that is out of touch.
+	latestSignals, keptStreaks = 64, 4096
 )
 
 // signalNames is indexed by Linux's numbers, whatever system a client runs on.
@@ -105,6 +108,27 @@ func MaySignal(owner, user string, admin bool) error { return mayChange("signal"
 
 // WithSignal returns a new list that has one more than sent, which may be nil.
 func WithSignal(sent *wire.Signals, signal *tuttiv1.Signal) *wire.Signals {
-	latest := append(slices.Clone(sent.GetLatest()), signal)
-	return &wire.Signals{Count: sent.GetCount() + 1, Latest: latest[max(0, len(latest)-keptSignals):]}
+	earlier, latest := slices.Clone(sent.GetEarlier()), append(slices.Clone(sent.GetLatest()), signal)
+	if len(latest) > latestSignals {
+		streak := &wire.Signals_Streak{Signal: latest[0], Times: 1}
+		if last := len(earlier) - 1; last >= 0 && proto.Equal(earlier[last].Signal, streak.Signal) {
+			streak.Times, earlier = earlier[last].Times+1, earlier[:last]
+		}
+		earlier, latest = append(earlier, streak), latest[1:]
+	}
+	return &wire.Signals{Count: sent.GetCount() + 1, Earlier: earlier[max(0, len(earlier)-keptStreaks):], Latest: latest}
+}
+
+// SignalsAfter returns those of the signals that come after so many, in order.
+func SignalsAfter(sent *wire.Signals, had uint32) []*tuttiv1.Signal {
+	wanted := int(max(sent.Count, had) - had)
+	signals := slices.Clone(sent.Latest[max(0, len(sent.Latest)-wanted):])
+	slices.Reverse(signals)
+	for _, streak := range slices.Backward(sent.Earlier) {
+		for range min(int(streak.Times), wanted-len(signals)) {
+			signals = append(signals, streak.Signal)
+		}
+	}
+	slices.Reverse(signals)
+	return signals
 }

@@ -12,6 +12,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scripts/jobenv"
 	"tutti/internal/scripts/watchdog"
 )
@@ -72,7 +73,7 @@ func (s *guardedScripts) Extend(order *wire.ExtendShare) {
 }
 
 func (s *guardedScripts) Signal(order *wire.SignalShare) {
-	for _, signal := range watchdog.Unsent(order.Signals, s.signals) {
+	for _, signal := range jobspec.SignalsAfter(order.Signals, s.signals) {
 		s.signalTasks(signal)
 	}
 	s.signals = max(s.signals, order.Signals.Count)

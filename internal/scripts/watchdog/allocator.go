@@ -24,6 +24,7 @@ const rosterPoll = 2 * time.Millisecond
 // at their CPUs and GPUs. It is open until the watchdog begins to stop the script.
 type allocator struct {
 	folder folder
+	memory *memory
 	order  *wire.StartShare
 	layout func() *wire.Layout
 
@@ -45,8 +46,8 @@ type turn struct {
 	gpus    []gpu
 }
 
-func openAllocator(f folder, spec *rows.WatchdogSpec) (*socket, error) {
-	a := &allocator{folder: f, order: spec.Order, gpus: map[gpu]bool{}}
+func openAllocator(f folder, m *memory, spec *rows.WatchdogSpec) (*socket, error) {
+	a := &allocator{folder: f, memory: m, order: spec.Order, gpus: map[gpu]bool{}}
 	a.layout = sync.OnceValue(a.awaitLayout)
 	return openSocket(step.Allocator(filepath.Base(spec.Scratch)), a.serve)
 }
@@ -84,11 +85,24 @@ func (a *allocator) awaitLayout() *wire.Layout {
 	if len(setting.Cpus) == 0 {
 		return &wire.Layout{Refusal: "this cluster's scheduler is too old to run commands on a job's nodes"}
 	}
-	for len(setting.Cpus) > len(order.Nodes) && a.folder.read(rosterFile, roster) != nil {
-		time.Sleep(rosterPoll)
+	if len(setting.Cpus) > len(order.Nodes) {
+		roster = a.awaitRoster()
 	}
 	a.used = make([]int32, len(roster.Cpus))
 	return &wire.Layout{Order: order, Roster: roster, Version: step.Version}
+}
+
+func (a *allocator) awaitRoster() *wire.Roster {
+	for roster := (&wire.Roster{}); ; time.Sleep(rosterPoll) {
+		if a.folder.read(rosterFile, roster) == nil {
+			return roster
+		}
+		for _, order := range a.memory.orders() {
+			if len(order.GetRoster().GetEndpoints()) > 0 {
+				return order.GetRoster()
+			}
+		}
+	}
 }
 
 // enter queues a claim, unless it is malformed.

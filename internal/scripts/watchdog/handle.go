@@ -1,6 +1,7 @@
 package watchdog
 
 import (
+	"cmp"
 	"os"
 	"strings"
 	"sync"
@@ -17,6 +18,9 @@ import (
 	"tutti/internal/scripts/step"
 )
 
+// recordPatience is how long the news of an end waits for the watchdog to save it and clear up.
+const recordPatience = time.Second
+
 // A handle is one watchdog, as its agent sees it.
 type handle struct {
 	scripts *Scripts
@@ -24,8 +28,11 @@ type handle struct {
 	spec    *rows.WatchdogSpec
 
 	leaving   chan struct{} // closed once the latest file is written
-	ended     chan struct{} // closed once the watchdog is gone
+	ended     chan struct{} // closed once the watchdog is gone, or has told of the end
 	concluded chan struct{} // closed once its end has been posted
+
+	reading sync.Mutex
+	heard   *rows.WatchdogReport // the last that was read from the watchdog's memory
 
 	mu      sync.Mutex
 	request request
@@ -90,8 +97,8 @@ func (w *handle) ask(more request) {
 }
 
 // leave writes a file for the watchdog, once the one before it is written, and wakes the
-// watchdog. It waits for the folder to be made, and for a full disk to clear.
-func (w *handle) leave(name string, m proto.Message) {
+// watchdog. It waits for the folder to be made. On a full disk, it hands in the order that has m.
+func (w *handle) leave(name string, m proto.Message, order *wire.ToAgent) {
 	before, done := w.leaving, make(chan struct{})
 	w.leaving = done
 	go func() {
@@ -99,7 +106,7 @@ func (w *handle) leave(name string, m proto.Message) {
 		if before != nil {
 			<-before
 		}
-		for w.folder.write(name, m, false) != nil {
+		for w.folder.write(name, m, false) != nil && (name == swapFile || handIn(w.read(), order) != nil) {
 			select {
 			case <-w.ended:
 				return
@@ -110,7 +117,7 @@ func (w *handle) leave(name string, m proto.Message) {
 	}()
 }
 
-// follow passes requests down and news up, until the watchdog is gone or the
+// follow passes requests down and news up, until the script has ended or the
 // agent closes. A watchdog whose pipes cannot be opened is dealt with as gone.
 func (w *handle) follow() {
 	defer w.conclude()
@@ -142,7 +149,9 @@ func (w *handle) follow() {
 		}
 	}()
 	for rings := make([]byte, 512); err == nil; _, err = bell.Read(rings) {
-		w.passOn()
+		if !w.passOn() {
+			_ = bell.SetReadDeadline(time.Now().Add(recordPatience)) // It fails only once the agent has closed.
+		}
 	}
 }
 
@@ -157,8 +166,28 @@ func (w *handle) passOn() bool {
 	return true
 }
 
+// latest returns the watchdog's last word, which may not have been saved.
+func (w *handle) latest() *rows.WatchdogReport {
+	saved := w.folder.report(w.spec.Order.Share)
+	if saved.State.Phase == wire.ShareState_PHASE_ENDED || w.spec.Boot != w.scripts.boot {
+		return saved
+	}
+	w.reading.Lock()
+	defer w.reading.Unlock()
+	if shown := latestAfter(cmp.Or(w.heard, saved)); shown != nil {
+		w.heard = shown
+		return proto.CloneOf(shown)
+	}
+	// The watchdog may just have saved its end and gone.
+	saved = w.folder.report(w.spec.Order.Share)
+	if w.heard != nil && w.heard.State.Phase > saved.State.Phase {
+		return proto.CloneOf(w.heard)
+	}
+	return saved
+}
+
 func (w *handle) read() *rows.WatchdogReport {
-	report := w.folder.report(w.spec.Order.Share)
+	report := w.latest()
 	if state := report.State; w.spec.Boot != w.scripts.boot {
 		// Its times and process numbers mean nothing now, but a run is charged by its length.
 		if state.Phase != wire.ShareState_PHASE_ENDED {
@@ -186,7 +215,7 @@ func setEnd(state *wire.ShareState, at core.Time) {
 	agent.Unfreeze(state, core.Time(state.Ended))
 }
 
-// conclude posts the end of a script whose watchdog is gone.
+// conclude posts the end of a script, which is a failure of its node if the watchdog went without a word of it.
 func (w *handle) conclude() {
 	close(w.ended)
 	defer close(w.concluded)

@@ -53,12 +53,16 @@ func Main(args []string) error {
 		}
 		return launch(spec)
 	}
-	w := &watchdog{
-		folder: f, order: spec.Order, endpoint: handedEndpoint(spec), events: make(chan func()), tree: tree{cgroup: cgroup(spec.Cgroup)},
-		fence:     fence{Fence: agent.FirstFence(spec.Order)},
-		recorder:  &recorder{folder: f, spec: spec, reports: make(chan *rows.WatchdogReport, 1), done: make(chan struct{})},
-		signaller: newSignaller(f, spec.Order.Task),
+	m := &memory{}
+	if err := m.open(); err != nil {
+		return err
 	}
+	w := &watchdog{
+		folder: f, memory: m, order: spec.Order, endpoint: handedEndpoint(spec), events: make(chan func()), tree: tree{cgroup: cgroup(spec.Cgroup)},
+		fence:    fence{Fence: agent.FirstFence(spec.Order)},
+		recorder: &recorder{folder: f, memory: m, spec: spec, reports: make(chan *rows.WatchdogReport, 1), done: make(chan struct{})},
+	}
+	w.signaller = newSignaller(f, m, &w.tree, spec.Order.Task)
 	if err := w.prepare(spec); err != nil {
 		return err
 	}

@@ -13,8 +13,9 @@ import (
 	"tutti/internal/contract/rows"
 )
 
-// tag is a script's own value for the limit on file locks, which Linux does not enforce.
-// Unlike a session or an environment, it stays with a process that turns into a daemon.
+// tag is a script's own value for two limits: on file locks, which Linux does not enforce, and on
+// real-time running, which it is far too high to reach. Unlike a session or an environment, it
+// stays with a process that turns into a daemon. Either one is enough.
 func tag(spec *rows.WatchdogSpec) uint64 {
 	digest := fnv.New64a()
 	digest.Write([]byte(spec.Scratch))
@@ -23,8 +24,10 @@ func tag(spec *rows.WatchdogSpec) uint64 {
 
 // takeTag tags this process, and all that it makes.
 func takeTag(spec *rows.WatchdogSpec) {
-	// It fails where the site has set a hard limit, and the other marks remain.
-	_ = unix.Setrlimit(unix.RLIMIT_LOCKS, &unix.Rlimit{Cur: tag(spec), Max: unix.RLIM_INFINITY})
+	for _, limit := range []int{unix.RLIMIT_LOCKS, unix.RLIMIT_RTTIME} {
+		// It fails where the site has set a hard limit, and the other marks remain.
+		_ = unix.Setrlimit(limit, &unix.Rlimit{Cur: tag(spec), Max: unix.RLIM_INFINITY})
+	}
 }
 
 // killOrphans kills what is left of a script whose watchdog died, and returns once nothing is.

@@ -14,17 +14,20 @@ import (
 	"tutti/internal/contract/wire"
 )
 
-// A recorder does a watchdog's disk work, so that a slow or full disk can delay a
-// report but never a kill.
+// A recorder does a watchdog's disk work, so that a slow or full disk delays neither
+// a report nor a kill.
 type recorder struct {
 	folder  folder
+	memory  *memory
 	spec    *rows.WatchdogSpec
 	reports chan *rows.WatchdogReport // holds the latest, until it is taken
 	done    chan struct{}             // closed once the end is recorded
 }
 
-// publish replaces any report that is still waiting. It never blocks.
+// publish shows a report to the agent, and has it saved in place of any that is still waiting. It never blocks.
 func (s *recorder) publish(report *rows.WatchdogReport) {
+	s.memory.show(report)
+	ring()
 	select {
 	case <-s.reports:
 	default:
@@ -32,14 +35,14 @@ func (s *recorder) publish(report *rows.WatchdogReport) {
 	s.reports <- proto.CloneOf(report)
 }
 
-// run saves reports until the last. It waits out a full disk, because without
-// that record a finished job would run again. If the folder goes, no agent knows
-// of the script and its node would be given to another, so run calls abandon.
+// run saves reports until the last. It waits out a full disk, because without that record a
+// finished job would run again, unless the agent has passed the end on and removed the folder. If
+// the folder goes sooner, no agent knows of the script and its node would be given to another, so run calls abandon.
 func (s *recorder) run(abandon func()) {
 	defer close(s.done)
 	var unsaved *rows.WatchdogReport
 	heartbeat := newHeartbeat(s.folder)
-	for {
+	for ended := false; ; {
 		heartbeat.beat()
 		select {
 		case unsaved = <-s.reports:
@@ -47,11 +50,14 @@ func (s *recorder) run(abandon func()) {
 		}
 		_, err := os.Stat(s.folder.path(specFile))
 		gone := errors.Is(err, fs.ErrNotExist)
-		if gone {
+		if gone && ended {
+			return
+		} else if gone {
 			abandon()
 		}
+		ended = unsaved.GetState().GetPhase() == wire.ShareState_PHASE_ENDED
 		if unsaved != nil && (gone || s.save(unsaved) == nil) {
-			if unsaved.State.Phase == wire.ShareState_PHASE_ENDED {
+			if ended {
 				if gone {
 					s.restore(unsaved)
 				}
@@ -74,7 +80,11 @@ func (s *recorder) restore(report *rows.WatchdogReport) {
 func (s *recorder) save(report *rows.WatchdogReport) error {
 	err := s.folder.write(reportFile, report, report.State.Phase == wire.ShareState_PHASE_ENDED)
 	if err == nil {
-		_, _ = syscall.Write(inherited, []byte{0}) // A full pipe is a bell that is already ringing.
+		ring()
 	}
 	return err
+}
+
+func ring() {
+	_, _ = syscall.Write(inherited, []byte{0}) // A full pipe is a bell that is already ringing.
 }

@@ -191,12 +191,12 @@ func (s *Scripts) Introduce(roster *wire.Roster) {
 	if len(roster.Endpoints) == 0 {
 		name = swapFile
 	}
-	s.handles[roster.Share].leave(name, roster)
+	s.handles[roster.Share].leave(name, roster, &wire.ToAgent{Body: &wire.ToAgent_Roster{Roster: roster}})
 }
 
 // Signal leaves users' signals for the script's watchdog.
 func (s *Scripts) Signal(order *wire.SignalShare) {
-	s.handles[order.Share].leave(signalsFile, order.Signals)
+	s.handles[order.Share].leave(signalsFile, order.Signals, &wire.ToAgent{Body: &wire.ToAgent_Signal{Signal: order}})
 }
 
 // Forget removes the record of a script that has ended.

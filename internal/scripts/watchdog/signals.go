@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -18,13 +19,24 @@ import (
 	"tutti/internal/scripts/step"
 )
 
-// soonestWarning gives a script whose warning is due from the start time to set its trap.
-const soonestWarning = 2 * time.Second
+const (
+	// soonestWarning gives a script whose warning is due from the start time to set its trap.
+	soonestWarning = 2 * time.Second
+
+	// The kernel makes one signal of two with the same number, if the first has yet to be taken, and
+	// so does a shell that has yet to run its trap. So the second waits for the first to be taken,
+	// for up to takePatience, and for signalGap, or less if a backlog would take over backlogTime.
+	takePatience = 5 * time.Second
+	signalGap    = 500 * time.Millisecond
+	backlogTime  = 5 * time.Second
+)
 
 // A signaller gives a script the signals that its owner has asked for, in order and once each.
 // It has a goroutine of its own, since reading a file or a stuck process must not delay a kill.
 type signaller struct {
 	folder   folder
+	memory   *memory
+	tree     *tree
 	scripted bool
 	// asked holds a token when the agent may have left more signals.
 	asked    chan struct{}
@@ -33,30 +45,71 @@ type signaller struct {
 	warning *tuttiv1.Warning
 }
 
-func newSignaller(f folder, task *wire.Task) *signaller {
+func newSignaller(f folder, m *memory, t *tree, task *wire.Task) *signaller {
 	return &signaller{
-		folder: f, scripted: jobspec.RunsScript(task), asked: make(chan struct{}, 1), warnings: make(chan *tuttiv1.Signal, 1),
+		folder: f, memory: m, tree: t, scripted: jobspec.RunsScript(task), asked: make(chan struct{}, 1), warnings: make(chan *tuttiv1.Signal, 1),
 		warning: cmp.Or(task.GetWarning(), task.GetScript().GetWarning()),
 	}
 }
 
+// A delivery is the last of one signal number.
+type delivery struct {
+	to []stat
+	// at is when it was made, and waiting since when one or another has been left untaken.
+	at, waiting core.Time
+}
+
 // run begins once the share has started. First is the script, or what stands by for it.
-func (s *signaller) run(first *os.Process) {
-	for delivered := uint32(0); ; {
+func (s *signaller) run(first int) {
+	var queue []*tuttiv1.Signal
+	var queued uint32
+	var retry <-chan time.Time
+	for gap, last := signalGap, map[int32]delivery{}; ; {
 		select {
 		case warning := <-s.warnings:
-			s.deliver(warning, first)
+			queue = slices.Insert(queue, 0, warning)
 		case <-s.asked:
-			sent := &wire.Signals{}
-			if s.folder.read(signalsFile, sent) != nil || sent.Count <= delivered {
-				continue
+			if sent := s.sent(); sent.Count > queued {
+				queue, queued = append(queue, jobspec.SignalsAfter(sent, queued)...), sent.Count
+				gap = min(signalGap, backlogTime/time.Duration(max(1, len(queue))))
 			}
-			for _, signal := range Unsent(sent, delivered) {
-				s.deliver(signal, first)
+		case <-retry:
+		}
+		for retry = nil; len(queue) > 0; queue = queue[1:] {
+			number, now := queue[0].GetNumber(), Now()
+			before := last[number]
+			untaken := slices.ContainsFunc(before.to, func(p stat) bool { return isPending(p.pid, number) })
+			if s.tree.freezing.Load() || now.Sub(before.at) < gap || untaken && now.Sub(before.waiting) < takePatience {
+				retry = time.After(min(gap, killRetry))
+				break
 			}
-			delivered = sent.Count
+			if !untaken {
+				before.waiting = now
+			}
+			last[number] = delivery{s.deliver(queue[0], first), Now(), before.waiting}
 		}
 	}
+}
+
+// sent returns the longest list that the agent has left.
+func (s *signaller) sent() *wire.Signals {
+	sent := &wire.Signals{}
+	_ = s.folder.read(signalsFile, sent) // There may be none yet.
+	for _, order := range s.memory.orders() {
+		if more := order.GetSignal().GetSignals(); more.GetCount() > sent.Count {
+			sent = more
+		}
+	}
+	return sent
+}
+
+// isPending reports whether a process has yet to take a signal.
+func isPending(pid int, number int32) bool {
+	status, _ := os.ReadFile(fmt.Sprint("/proc/", pid, "/status")) // One that has ended has none.
+	_, rest, _ := strings.Cut(string(status), "\nShdPnd:")
+	var pending uint64
+	_, _ = fmt.Sscanf(rest, "%x", &pending) // The same.
+	return pending>>(number-1)&1 == 1
 }
 
 // warn sends the warning of a script with this start and limit if that is due, and returns when it next is.
@@ -78,33 +131,26 @@ func WarningDue(warning *tuttiv1.Warning, started, limit core.Time) core.Time {
 	return max(limit.Add(-core.DurationOf(warning.Before)), started.Add(min(soonestWarning, limit.Sub(started)/2)))
 }
 
-// Unsent returns those of the signals that come after so many.
-func Unsent(signals *wire.Signals, sent uint32) []*tuttiv1.Signal {
-	return signals.Latest[max(0, len(signals.Latest)-int(max(signals.Count, sent)-sent)):]
-}
-
 // deliver spares Tutti's own processes. So srun passes on no second copy, and the step goes on.
-func (s *signaller) deliver(signal *tuttiv1.Signal, first *os.Process) {
-	number, target := syscall.Signal(signal.GetNumber()), signal.GetTarget()
-	if target == tuttiv1.Signal_TARGET_SCRIPT {
-		if s.scripted {
-			_ = first.Signal(number) // It may have just ended.
-		}
-		return
-	}
+func (s *signaller) deliver(signal *tuttiv1.Signal, first int) []stat {
 	// All are chosen first, or what a handler starts to save its work could be signalled too.
-	var chosen []int
-	inStep := map[int]bool{}
-	for _, p := range descendants() {
-		role := roleOf(p.pid)
-		inStep[p.pid] = inStep[p.parent] || role == supervisorRole
-		if role == ownersRole && (inStep[p.pid] || target == tuttiv1.Signal_TARGET_ALL) {
-			chosen = append(chosen, p.pid)
+	var chosen []stat
+	if target := signal.GetTarget(); target != tuttiv1.Signal_TARGET_SCRIPT {
+		inStep := map[int]bool{}
+		for _, p := range descendants() {
+			role := roleOf(p.pid)
+			inStep[p.pid] = inStep[p.parent] || role == supervisorRole
+			if role == ownersRole && (inStep[p.pid] || target == tuttiv1.Signal_TARGET_ALL) {
+				chosen = append(chosen, p)
+			}
 		}
+	} else if p, err := statOf(first); err == nil && s.scripted && p.parent == os.Getpid() {
+		chosen = []stat{p}
 	}
-	for _, pid := range chosen {
-		_ = syscall.Kill(pid, number) // It may have just ended.
+	for _, p := range chosen {
+		s.tree.pass(p, syscall.Signal(signal.GetNumber()))
 	}
+	return chosen
 }
 
 // A role is what a process below a watchdog is there for.

@@ -3,6 +3,9 @@ package watchdog
 import (
 	"os"
 	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -16,6 +19,9 @@ import (
 // sweeps only after the first of these times, or after the second if all that it finds are dying.
 const sweepAfter, sweepDyingAfter = 50 * time.Millisecond, time.Second
 
+// orderPatience is how long a freeze waits for parents to stop before their children.
+const orderPatience = 500 * time.Millisecond
+
 // A tree is all the processes below this one, which must be a subreaper.
 type tree struct {
 	// cgroup, if there is one, has those that have not moved to another.
@@ -25,6 +31,10 @@ type tree struct {
 	killed   map[identity]bool
 	// frozen has the processes as they were when a sweep last found them all stopped.
 	frozen []identity
+	// freezing is set from a freeze to its thaw, and suspended has the identities of the processes that
+	// their owner has had stopped. The goroutine that delivers the owner's signals shares them.
+	freezing  atomic.Bool
+	suspended sync.Map
 }
 
 // An identity tells a process from a later one with its id.
@@ -35,11 +45,34 @@ type identity struct {
 
 func (s stat) identity() identity { return identity{s.pid, s.start} }
 
+// signal spares a later owner of the process's id, who may be anyone.
+func (s stat) signal(sig syscall.Signal) {
+	process, err := os.FindProcess(s.pid)
+	if err != nil {
+		return
+	}
+	defer process.Release() //nolint:errcheck // It cannot fail on Linux.
+	if now, err := statOf(s.pid); err == nil && now.start == s.start {
+		_ = process.Signal(sig) // It may have just ended.
+	}
+}
+
 // signal signals each process once, parents first. One that is being made may be missed.
 func (*tree) signal(sig syscall.Signal) {
 	for _, p := range descendants() {
-		_ = syscall.Kill(p.pid, sig) // It may have just ended.
+		p.signal(sig)
 	}
+}
+
+// pass gives a process a signal from its owner.
+func (t *tree) pass(p stat, sig syscall.Signal) {
+	switch sig { //nolint:exhaustive // Only these stop a process, or let it go on.
+	case syscall.SIGSTOP, syscall.SIGTSTP, syscall.SIGTTIN, syscall.SIGTTOU:
+		t.suspended.Store(p.identity(), true)
+	case syscall.SIGCONT:
+		t.suspended.Delete(p.identity())
+	}
+	p.signal(sig)
 }
 
 // kill sends SIGKILL, which also ends a frozen process. Repeat it until no child is left.
@@ -65,7 +98,9 @@ func (t *tree) kill() {
 // freeze stops the processes without ending them, and reports whether all have stopped.
 // Repeat it until then, and now and then until the thaw, since anyone's SIGCONT undoes a SIGSTOP.
 func (t *tree) freeze() (frozen bool) {
+	t.freezing.Store(true)
 	inside := t.cgroup.freeze()
+	t.stopInOrder()
 	outside := sweep{signal: syscall.SIGSTOP, groups: true, member: func(p stat) bool {
 		return isBelow(p) && !t.cgroup.has(p.pid)
 	}}
@@ -80,6 +115,31 @@ func (t *tree) freeze() (frozen bool) {
 	}
 	t.frozen = before
 	return inside
+}
+
+// stopInOrder stops each process only once its parent has stopped. A shell with job control
+// that saw its command stop would go on to the next. Any that keep forking are left to a sweep.
+func (t *tree) stopInOrder() {
+	told := map[identity]bool{}
+	for deadline, settled := Now().Add(orderPatience), false; !settled && Now() < deadline; {
+		settled = true
+		still := map[int]bool{os.Getpid(): true}
+		for _, p := range glimpse() {
+			switch {
+			case p.dead(), strings.ContainsAny(p.state, "Tt"), told[p.identity()] && hasHad(p, syscall.SIGSTOP), t.cgroup.has(p.pid):
+				still[p.pid] = true
+				continue
+			case still[p.parent]:
+				p.signal(syscall.SIGSTOP)
+				told[p.identity()] = true
+			}
+			t.suspended.Delete(p.identity()) // Something else has let it go on.
+			settled = false
+		}
+		if !settled {
+			time.Sleep(time.Millisecond)
+		}
+	}
 }
 
 // stillFrozen stops again those that were frozen. It reports whether none of them had gone on, and there is no other.
@@ -116,11 +176,12 @@ func glimpse() (found []stat) {
 func (t *tree) thaw() {
 	t.frozen = nil
 	for _, p := range slices.Backward(descendants()) {
-		if !t.cgroup.has(p.pid) {
-			_ = syscall.Kill(p.pid, syscall.SIGCONT) // It may have been killed.
+		if _, suspended := t.suspended.Load(p.identity()); !suspended && !t.cgroup.has(p.pid) {
+			p.signal(syscall.SIGCONT)
 		}
 	}
 	t.cgroup.thaw()
+	t.freezing.Store(false)
 }
 
 // descendants lists the processes below this one, parents first.

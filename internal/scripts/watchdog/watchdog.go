@@ -30,6 +30,7 @@ const (
 // process that the script makes, so the script has ended when it has no children.
 type watchdog struct {
 	folder    folder
+	memory    *memory
 	recorder  *recorder
 	allocator *socket
 	endpoint  *os.File // for the launcher, or nil
@@ -54,7 +55,7 @@ func (w *watchdog) prepare(spec *rows.WatchdogSpec) (err error) {
 	if err := becomeSubreaper(); err != nil {
 		return err
 	}
-	if w.allocator, err = openAllocator(w.folder, spec); err != nil {
+	if w.allocator, err = openAllocator(w.folder, w.memory, spec); err != nil {
 		return err
 	}
 	if err := syscall.SetNonblock(inherited, true); err != nil {
@@ -79,7 +80,9 @@ func (w *watchdog) prepare(spec *rows.WatchdogSpec) (err error) {
 		}
 	}()
 	w.state = &wire.ShareState{Share: w.order.Share, Phase: wire.ShareState_PHASE_WAITING, Lease: w.order.Lease}
-	w.report = &rows.WatchdogReport{State: w.state, Pid: int32(self.pid), PidStart: self.start}
+	w.report = &rows.WatchdogReport{
+		State: w.state, Pid: int32(self.pid), PidStart: self.start, Latest: int32(w.memory.latest.Fd()), Inbox: int32(w.memory.inbox.Fd()),
+	}
 	// Nothing starts until the agent could find what is left of it.
 	return w.recorder.save(w.report)
 }
@@ -265,7 +268,7 @@ func (w *watchdog) launched(news *wire.ShareState) {
 	}
 	w.state.Phase, w.state.Ran, w.state.Started = wire.ShareState_PHASE_RUNNING, true, news.Started
 	w.state.Told = news.Told
-	go w.signaller.run(w.child)
+	go w.signaller.run(w.child.Pid)
 	w.recorder.publish(w.report)
 }
 

@@ -1,0 +1,69 @@
+package watchdog
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"tutti/internal/contract/wire"
+	"tutti/internal/scripts/step"
+)
+
+// fillDisk makes every write in the share's folder fail, by putting folders where its drafts would go.
+func (r *rig) fillDisk() {
+	for _, name := range []string{reportFile, rosterFile, signalsFile} {
+		draft := r.scripts.handles[r.order.Share].folder.path(name + ".new")
+		r.eventually("no draft is being written", func() bool { return os.Mkdir(draft, 0o700) == nil })
+	}
+}
+
+func TestAFullDiskHoldsUpNoWordBetweenAgentAndWatchdog(t *testing.T) {
+	r := newRig(t, "trap 'exit 3' USR1; echo $$ >pids; while :; do sleep 0.02; done")
+	r.order.Lease, r.order.Setting.Cpus = int64(10*time.Minute), []int32{1, 1}
+	r.scripts.Start(r.order)
+	r.pids(1)
+	r.fillDisk()
+	longer := int64(20 * time.Minute)
+	r.scripts.Extend(&wire.ExtendShare{Share: r.order.Share, Lease: longer})
+	r.await(func(s *wire.ShareState) bool { return s.Lease == longer })
+
+	watchdog := r.watchdogPid()
+	r.signal(nil, toScript(syscall.SIGUSR1))
+	if end := r.awaitEnd(wire.Outcome_OUTCOME_FAILED); end.ExitCode != 3 {
+		t.Errorf("it ended with %v", end)
+	}
+	r.scripts.Close()
+	r.open()
+	if news := r.scripts.News(); len(news) != 1 || news[0].ExitCode != 3 {
+		t.Errorf("a new agent first hears %v", news)
+	}
+	r.scripts.Forget(r.order.Share)
+	r.eventually("the watchdog is gone", func() bool { return !alive(watchdog) })
+	if records, _ := filepath.Glob(filepath.Join(r.dir, "*", specFile)); len(records) > 0 {
+		t.Error("the record is back")
+	}
+}
+
+func TestAFullDiskHoldsUpNoRoster(t *testing.T) {
+	r := newRig(t, `echo $$ >pids; "$PROGRAM" `+layoutWord)
+	program, err := os.Executable()
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.order.Task.Script.Env, r.order.Setting.Cpus = []string{"PROGRAM=" + program}, []int32{1, 1}
+	r.scripts.Start(r.order)
+	r.pids(1)
+	r.fillDisk()
+	r.scripts.Introduce(&wire.Roster{Share: r.order.Share, Nodes: "b[1-2]", Cpus: []int32{1, 1}, Endpoints: []*wire.Endpoint{{}, {}}})
+	r.awaitEnd(wire.Outcome_OUTCOME_COMPLETED)
+}
+
+// layoutWord makes the test program wait until its job's nodes are known.
+const layoutWord = "layout"
+
+func awaitLayout() error {
+	_, err := (&step.Job{}).Join()
+	return err
+}

@@ -1,0 +1,104 @@
+package watchdog
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+)
+
+// A memory is two files of a watchdog that are on no disk, and that its agent opens through /proc.
+// So a full or stalled disk holds up no word between them. The folder is for when the watchdog is gone.
+type memory struct {
+	// latest is replaced whole with each report, and the agent adds orders to inbox.
+	latest, inbox *os.File
+}
+
+func inMemory() (*os.File, error) {
+	fd, err := unix.MemfdCreate("tutti", unix.MFD_CLOEXEC)
+	return os.NewFile(uintptr(fd), "memory"), os.NewSyscallError("memfd_create", err)
+}
+
+func (m *memory) open() (err error) {
+	if m.latest, err = inMemory(); err == nil {
+		m.inbox, err = inMemory()
+	}
+	return err
+}
+
+// show makes a report the latest. If it cannot, there is none, and the agent goes by the folder.
+func (m *memory) show(report *rows.WatchdogReport) {
+	data, badReport := proto.Marshal(report)
+	next, err := inMemory()
+	if err == nil {
+		defer next.Close()
+		_, err = next.Write(data)
+	}
+	if cmp.Or(badReport, err) != nil || unix.Dup3(int(next.Fd()), int(m.latest.Fd()), unix.O_CLOEXEC) != nil {
+		_ = m.latest.Truncate(0) // That needs no room.
+	}
+}
+
+// orders returns those that the agent could not leave in the folder.
+func (m *memory) orders() (all []*wire.ToAgent) {
+	in := bufio.NewReader(io.NewSectionReader(m.inbox, 0, math.MaxInt64))
+	for order := (&wire.ToAgent{}); (protodelim.UnmarshalOptions{MaxSize: -1}).UnmarshalFrom(in, order) == nil; order = (&wire.ToAgent{}) {
+		all = append(all, order)
+	}
+	return all
+}
+
+// openMemoryOf opens one of those files of the watchdog that made a report.
+func openMemoryOf(report *rows.WatchdogReport, fd int32, mode int) (*os.File, error) {
+	alive := func() bool {
+		p, err := statOf(int(report.Pid))
+		return err == nil && p.start == report.PidStart
+	}
+	if fd == 0 || !alive() {
+		return nil, os.ErrNotExist
+	}
+	file, err := os.OpenFile(fmt.Sprint("/proc/", report.Pid, "/fd/", fd), mode, 0)
+	if err == nil && !alive() { // Its id may have gone to another process meanwhile.
+		return nil, errors.Join(os.ErrNotExist, file.Close())
+	}
+	return file, err
+}
+
+// latestAfter returns the latest report of the watchdog that made one, or nil.
+func latestAfter(report *rows.WatchdogReport) *rows.WatchdogReport {
+	file, err := openMemoryOf(report, report.Latest, os.O_RDONLY)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	latest := &rows.WatchdogReport{}
+	if data, err := io.ReadAll(file); err != nil || proto.Unmarshal(data, latest) != nil || latest.State == nil {
+		return nil
+	}
+	return latest
+}
+
+// handIn adds an order to the inbox of the watchdog that made a report.
+func handIn(report *rows.WatchdogReport, order *wire.ToAgent) error {
+	file, err := openMemoryOf(report, report.Inbox, os.O_WRONLY|os.O_APPEND)
+	if err != nil {
+		return err
+	}
+	// In one write, so that an agent that is killed leaves no half of it.
+	var whole bytes.Buffer
+	if _, err = protodelim.MarshalTo(&whole, order); err == nil {
+		_, err = whole.WriteTo(file)
+	}
+	return errors.Join(err, file.Close())
+}

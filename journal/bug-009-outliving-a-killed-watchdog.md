@@ -1,0 +1,25 @@
+# 9: a process outlived a killed watchdog
+
+**Found by** a model that wrote the search for orphans, which left it as a limit.
+
+**How it showed.** With no control group, a daemon that had set `ulimit -x`, left its session and emptied its environment
+ran on beside the node's next job. A hard limit on file locks at the site had the same effect.
+
+**Cause.** That limit was the only mark that such a daemon kept.
+
+**Fix, in part.** The same value is now also the soft limit on real-time running, where it stands for 146,000 years or more. Either mark is enough.
+
+**What remains.** A process that sets both limits, and sheds its session and environment or changes user, is not found.
+`sudo` with `pam_limits` can do all of that. Without a control group the kernel keeps nothing that a process cannot shed:
+
+| mark | against it |
+| --- | --- |
+| a spare group id | It needs root, and a range of ids that the site sets aside. |
+| a namespace of the script's own | It needs root. Its number goes to a stranger's once it is empty, who would then be killed. |
+| a second subreaper, or the agent as one | It can be killed with the watchdog, and a restarted agent is no longer above it. |
+
+The package's units delegate a control group, which has no such gap.
+
+**Tests.** `TestADaemonThatSetsItsLimitOnLocksDoesNotOutliveItsWatchdog`. `TestADaemonThatShedsEveryMarkDoesNotOutliveItsWatchdog` is expected to fail.
+
+**Cost.** `ulimit -R` shows a large number in place of `unlimited`.
