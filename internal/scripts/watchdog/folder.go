@@ -67,7 +67,7 @@ func (f folder) spec() (*rows.WatchdogSpec, error) {
 	return spec, nil
 }
 
-// report returns what the watchdog last said. Only its last word is synced, so
+// report returns what the watchdog last said. Only a word with an outcome is synced, so
 // a report that cannot be read is one of a script that was not seen to end.
 func (f folder) report(share uint64) *rows.WatchdogReport {
 	report := &rows.WatchdogReport{}

@@ -2,6 +2,7 @@ package watchdog
 
 import (
 	"cmp"
+	"errors"
 	"os"
 	"strings"
 	"sync"
@@ -31,6 +32,10 @@ type handle struct {
 	ended     chan struct{} // closed once the watchdog is gone, or has told of the end
 	concluded chan struct{} // closed once its end has been posted
 
+	// The scripts' lock guards the state that was last posted, unless that was the end, and the last sign of life.
+	posted *wire.ShareState
+	sign   core.Time
+
 	reading sync.Mutex
 	heard   *rows.WatchdogReport // the last that was read from the watchdog's memory
 
@@ -52,7 +57,7 @@ func (w *handle) start(endpoint *os.File) {
 		state.Share, state.Phase, state.Ended = w.spec.Order.Share, wire.ShareState_PHASE_ENDED, int64(Now())
 		close(w.ended)
 		w.scripts.blameMachine(state)
-		w.scripts.post(state)
+		w.scripts.postEnd(w, state)
 		return
 	}
 	w.follow()
@@ -148,10 +153,22 @@ func (w *handle) follow() {
 			}
 		}
 	}()
-	for rings := make([]byte, 512); err == nil; _, err = bell.Read(rings) {
-		if !w.passOn() {
-			_ = bell.SetReadDeadline(time.Now().Add(recordPatience)) // It fails only once the agent has closed.
+	rings := make([]byte, 512)
+	await := func(d time.Duration) error {
+		_ = bell.SetReadDeadline(time.Now().Add(d)) // It fails only once the agent has closed, and so does the read.
+		_, err := bell.Read(rings)
+		return err
+	}
+	for w.passOn() {
+		for err = await(heartbeatEvery / 2); errors.Is(err, os.ErrDeadlineExceeded); err = await(heartbeatEvery / 2) {
+			w.noteLife(nil)
 		}
+		if err != nil {
+			return
+		}
+	}
+	for err == nil {
+		err = await(recordPatience)
 	}
 }
 
@@ -162,7 +179,7 @@ func (w *handle) passOn() bool {
 	if state.Phase == wire.ShareState_PHASE_ENDED {
 		return false
 	}
-	w.scripts.post(state)
+	w.noteLife(state)
 	return true
 }
 
@@ -180,7 +197,7 @@ func (w *handle) latest() *rows.WatchdogReport {
 	}
 	// The watchdog may just have saved its end and gone.
 	saved = w.folder.report(w.spec.Order.Share)
-	if w.heard != nil && w.heard.State.Phase > saved.State.Phase {
+	if w.heard != nil && saved.State.Phase != wire.ShareState_PHASE_ENDED && w.heard.State.Phase >= saved.State.Phase && w.heard.State.Stopped >= saved.State.Stopped {
 		return proto.CloneOf(w.heard)
 	}
 	return saved
@@ -197,7 +214,10 @@ func (w *handle) read() *rows.WatchdogReport {
 		if state.Ran {
 			length = state.Ended - state.Started
 		}
-		report.Pid, state.Started, state.Ended = 0, now-length, now
+		if state.Stopped != 0 {
+			state.Stopped += now - state.Ended
+		}
+		report.Pid, state.Started, state.Ended, state.Rebooted = 0, now-length, now, true
 	}
 	return report
 }
@@ -211,7 +231,7 @@ func (w *handle) died() bool {
 
 // setEnd gives an end to a script whose watchdog recorded none.
 func setEnd(state *wire.ShareState, at core.Time) {
-	state.Ended = max(state.Started, int64(at))
+	state.Ended = max(state.Started, state.Stopped, int64(at))
 	agent.Unfreeze(state, core.Time(state.Ended))
 }
 
@@ -225,18 +245,25 @@ func (w *handle) conclude() {
 	report := w.read()
 	state := report.State
 	if state.Phase != wire.ShareState_PHASE_ENDED {
+		died := int64(w.folder.diedAt())
 		killOrphans(w.spec, report)
 		removeScratch(w.spec)
 		if w.spec.Boot == w.scripts.boot {
 			setEnd(state, w.folder.diedAt())
+		} else {
+			died = state.Ended
 		}
 		state.Phase = wire.ShareState_PHASE_ENDED
-		state.Outcome, state.Detail = wire.Outcome_OUTCOME_NODE_FAILURE, "the script's watchdog was killed, or its machine restarted"
+		// A death during the grace changes nothing.
+		if !state.Ran || state.Stopped == 0 {
+			state.Outcome, state.Detail = wire.Outcome_OUTCOME_NODE_FAILURE, "the script's watchdog was killed, or its machine restarted"
+			state.Stopped, state.Killed = min(max(died, state.Started), state.Ended), false
+		}
 		_ = w.folder.write(reportFile, report, false) // If it is lost, the next agent concludes the same.
 	}
 	if state.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE && w.folder.read(stoppedFile, &wire.ShareState{}) == nil {
-		state.Detail = jobspec.StoppedWithAgent
+		state.Detail, state.Killed = jobspec.StoppedWithAgent, false
 	}
 	w.scripts.blameMachine(state)
-	w.scripts.post(state)
+	w.scripts.postEnd(w, state)
 }

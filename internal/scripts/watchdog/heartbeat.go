@@ -1,11 +1,15 @@
 package watchdog
 
 import (
+	"cmp"
 	"encoding/binary"
 	"os"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
 )
 
 // A watchdog that is killed, or dies with its machine, records no end. So it keeps writing the
@@ -13,6 +17,8 @@ import (
 const (
 	heartbeatFile  = "pulse"
 	heartbeatEvery = time.Second
+	// stalledFor is for how long a watchdog may show no sign of life before its script's state is not known.
+	stalledFor = 3 * time.Second
 )
 
 // A heartbeat is the watchdog's side. If its file cannot be written, the script is only charged less exactly.
@@ -48,4 +54,31 @@ func (f folder) diedAt() core.Time {
 		return last
 	}
 	return Now()
+}
+
+// noteLife takes in a watchdog's heartbeat, and its state unless that is nil.
+func (w *handle) noteLife(state *wire.ShareState) {
+	sign, s := w.folder.lastHeartbeat(), w.scripts
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if w.spec.Boot == s.boot {
+		w.sign = max(w.sign, sign)
+	}
+	w.restate(state)
+}
+
+// restate posts a new state, or else the last again if the watchdog has stalled or woken since.
+// It reads no file, and the scripts must be locked.
+func (w *handle) restate(state *wire.ShareState) {
+	var stalled int64
+	if w.sign != 0 && Now().Sub(w.sign) > stalledFor {
+		stalled = int64(w.sign)
+	}
+	if state == nil && (w.posted == nil || w.posted.Stalled == stalled) {
+		return
+	}
+	w.posted = proto.CloneOf(cmp.Or(state, w.posted))
+	w.posted.Stalled = stalled
+	w.scripts.news = append(w.scripts.news, w.posted)
+	nudge(w.scripts.posted)
 }

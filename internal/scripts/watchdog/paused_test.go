@@ -54,3 +54,35 @@ func TestAScriptThatExitsWhileItsWatchdogIsPausedEndsAsItExited(t *testing.T) {
 		})
 	}
 }
+
+func TestAPausedWatchdogIsSaidToHaveStalled(t *testing.T) {
+	r := newRig(t, "sleep 600")
+	r.scripts.Start(r.order)
+	r.await(func(s *wire.ShareState) bool { return s.Ran })
+	f, watchdog := r.scripts.handles[r.order.Share].folder, r.watchdogPid()
+	r.eventually("it has shown a sign of life", func() bool { return f.lastHeartbeat() != 0 })
+	r.send(syscall.SIGSTOP, watchdog)
+	defer r.send(syscall.SIGCONT, watchdog)
+	r.eventually("the watchdog has stopped", func() bool { return stateOf(watchdog) == "T" })
+	r.await(func(s *wire.ShareState) bool { return s.Stalled == int64(f.lastHeartbeat()) })
+	r.scripts.Close()
+	r.open()
+	if news := r.scripts.News(); len(news) == 0 || news[0].Stalled == 0 {
+		t.Errorf("a new agent first hears %v", news)
+	}
+	r.send(syscall.SIGCONT, watchdog)
+	r.await(func(s *wire.ShareState) bool { return s.Ran && s.Stalled == 0 })
+}
+
+func TestAnExitIsToldAndStandsWhileItsLeftoversHaveTheirGrace(t *testing.T) {
+	r := newRig(t, "trap '' TERM; sleep 600 & exit 3")
+	r.scripts.Start(r.order)
+	told := r.await(func(s *wire.ShareState) bool { return s.Stopped != 0 })
+	if told.Phase != wire.ShareState_PHASE_RUNNING || told.Outcome != wire.Outcome_OUTCOME_FAILED || told.ExitCode != 3 || told.Killed {
+		t.Fatalf("the agent hears %v", told)
+	}
+	r.send(syscall.SIGKILL, r.watchdogPid())
+	if end := r.awaitEnd(wire.Outcome_OUTCOME_FAILED); end.ExitCode != 3 || end.Stopped != told.Stopped {
+		t.Errorf("it ended with %v", end)
+	}
+}

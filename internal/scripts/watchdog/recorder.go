@@ -78,7 +78,7 @@ func (s *recorder) restore(report *rows.WatchdogReport) {
 }
 
 func (s *recorder) save(report *rows.WatchdogReport) error {
-	err := s.folder.write(reportFile, report, report.State.Phase == wire.ShareState_PHASE_ENDED)
+	err := s.folder.write(reportFile, report, report.State.Stopped != 0)
 	if err == nil {
 		ring()
 	}

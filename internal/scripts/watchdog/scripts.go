@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
@@ -43,6 +44,7 @@ type Scripts struct {
 	reserved   map[uint64]*net.TCPListener
 	listening  bool
 	checks     singleflight.Group
+	lookAt     core.Time // when News next looks for stalled watchdogs
 
 	mu     sync.Mutex
 	news   []*wire.ShareState
@@ -218,6 +220,15 @@ func (s *Scripts) News() []*wire.ShareState {
 			}
 		}, func() { s.listening = s.isClosed() })
 	}
+	// After a pause of the agent, this comes before any goroutine has heard its watchdog again.
+	if now := Now(); now >= s.lookAt {
+		s.lookAt = now.Add(heartbeatEvery)
+		s.mu.Lock()
+		for _, w := range s.handles {
+			w.restate(nil)
+		}
+		s.mu.Unlock()
+	}
 	return s.takeNews()
 }
 
@@ -238,9 +249,9 @@ func (s *Scripts) takeNews() []*wire.ShareState {
 	return news
 }
 
-func (s *Scripts) post(state *wire.ShareState) {
+func (s *Scripts) postEnd(w *handle, state *wire.ShareState) {
 	s.mu.Lock()
-	s.news = append(s.news, state)
+	s.news, w.posted = append(s.news, state), nil
 	s.mu.Unlock()
 	nudge(s.posted)
 }

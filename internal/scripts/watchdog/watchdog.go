@@ -49,6 +49,10 @@ type watchdog struct {
 	// verdict is how the script ends, once that is settled, and killAt when SIGKILL follows.
 	verdict wire.Outcome
 	killAt  core.Time
+	// announced is set once the verdict has been published ahead of the end.
+	announced bool
+	// alive is when the script was last seen not to have exited.
+	alive core.Time
 }
 
 func (w *watchdog) prepare(spec *rows.WatchdogSpec) (err error) {
@@ -113,8 +117,9 @@ func (w *watchdog) step() core.Time {
 	case w.child != nil && w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED:
 		return min(w.enforce(), w.warn())
 	case w.child != nil && now < w.killAt:
-		return w.killAt
+		return min(w.announce(), w.killAt)
 	case w.child != nil:
+		w.announce()
 		w.tree.kill()
 		return now.Add(killRetry)
 	case w.verdict != wire.Outcome_OUTCOME_UNSPECIFIED:
@@ -127,6 +132,18 @@ func (w *watchdog) step() core.Time {
 		w.spawn()
 	}
 	return 0
+}
+
+// announce publishes the verdict, unless the end is about to bring it, and returns when it must next look.
+func (w *watchdog) announce() core.Time {
+	if due := core.Time(w.state.Stopped).Add(killRetry); Now() < due {
+		return due
+	}
+	if w.state.Ran && !w.announced {
+		w.announced = true
+		w.recorder.publish(w.report)
+	}
+	return core.Never
 }
 
 // enforce freezes the script at its fence, and stops it if its lease or limit has run out.
@@ -157,8 +174,13 @@ func (w *watchdog) hasExited() bool {
 		return false
 	}
 	var exit unix.Siginfo
+	now := Now()
 	err := unix.Waitid(unix.P_PID, w.child.Pid, &exit, unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil)
-	return errors.Is(err, syscall.ECHILD) || exit.Signo != 0
+	if errors.Is(err, syscall.ECHILD) || exit.Signo != 0 {
+		return true
+	}
+	w.alive = now
+	return false
 }
 
 // warn sends the warning of the limit if that is due, and returns when it next is.
@@ -175,6 +197,7 @@ func (w *watchdog) grant(next request) {
 		w.fence.At, w.killAt = min(w.fence.At, Now()), Now()
 	}
 	if next.Kill != wire.Outcome_OUTCOME_UNSPECIFIED && !w.hasExited() {
+		w.state.Killed = w.state.Killed || w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED
 		w.stop(next.Kill, Now(), "")
 	}
 	w.enforce() // A lease that has run out stays so.
@@ -190,6 +213,7 @@ func (w *watchdog) stop(verdict wire.Outcome, at core.Time, detail string) {
 	if w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED {
 		// No grace reaches past the fence, from which the job's next attempt may be running.
 		w.verdict, w.killAt, w.state.Detail = verdict, min(at.Add(core.KillGrace), w.fence.At), detail
+		w.state.Outcome, w.state.Stopped = verdict, int64(Now())
 		w.allocator.refuse() // This comes first, so that a task that we end is never thought to have ended by itself.
 		if Now() >= w.fence.At {
 			return
@@ -281,5 +305,10 @@ func (w *watchdog) exited(status syscall.WaitStatus) {
 		return
 	}
 	w.state.ExitCode = exitCode(status)
+	heldUp := w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED && Now().Sub(w.alive) > stalledFor
 	w.blame(agent.Verdict(w.state.ExitCode), "")
+	if heldUp {
+		// The kernel does not say when it exited. What other nodes did to it since is no fault of its own.
+		w.state.Stopped = max(w.state.Started, int64(w.alive))
+	}
 }
