@@ -45,6 +45,7 @@ type host struct {
 	enrolled bool
 
 	writes   writes
+	commits  commits
 	outputs  outputs
 	browsers heldQueue[browser]
 }
@@ -109,6 +110,7 @@ func (h *host) runBatch() core.Time {
 	h.enrol()
 	// After a pause, no call may be answered as if the peers were still in touch.
 	h.sessions.Expire()
+	h.watchCommits()
 	if !h.sessions.Behind() {
 		h.admit()
 	}

@@ -102,7 +102,7 @@ func (h *host) propose() bool {
 		w.change, w.row = h.encode(w), nil
 		batch.Changes[i] = w.change
 	}
-	ws.index = h.replica.node.Propose(batch)
+	ws.index = h.proposeBatch(batch)
 	for _, w := range ws.batch {
 		w.index = ws.index
 	}

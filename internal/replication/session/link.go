@@ -108,10 +108,13 @@ func (l *link) wake() {
 	}
 }
 
+func (l *link) withdrawn() bool { return l.table.withdrawn && l.addr.Agent == 0 }
+
 // flush sends what is due.
 func (l *link) flush() {
 	now := l.table.now()
 	switch {
+	case l.withdrawn():
 	case l.relayed:
 		l.table.enlist(l)
 	case l.session != nil:

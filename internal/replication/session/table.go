@@ -46,7 +46,7 @@ type Config struct {
 // agent. To end them all, drop the table.
 //
 // In each batch, its host calls Deliver for each segment, then Expire, then the
-// state machine's Advance, then Flush. Only Deliver and Expire call the handler.
+// state machine's Advance, then Flush. Only Deliver, Expire and Withdraw call the handler.
 type Table struct {
 	config Config
 	links  links
@@ -59,6 +59,8 @@ type Table struct {
 	member  *relay.Member
 	// ready lists the relayed links that have something to do.
 	ready []*link
+	// withdrawn is set while the links to schedulers neither send nor hear.
+	withdrawn bool
 }
 
 // links holds a table's links to schedulers by their groups, and to its own agents by their numbers.
@@ -154,7 +156,7 @@ func (t *Table) Quiet(peer core.Peer) (time.Duration, bool) {
 
 // Deliver takes a segment from the network.
 func (t *Table) Deliver(from core.Addr, segment *wire.Segment) {
-	if l := t.linkTo(from.Peer); l != nil && t.member == nil {
+	if l := t.linkTo(from.Peer); l != nil && t.member == nil && !l.withdrawn() {
 		l.deliver(from, segment, false, t.now())
 	}
 }
@@ -164,6 +166,20 @@ func (t *Table) Expire() {
 	t.expiries.Run(t.now())
 	if t.hub != nil {
 		t.hub.Expire()
+	}
+}
+
+// Withdraw ends a leader's sessions with other schedulers and opens none, or lets them open again.
+func (t *Table) Withdraw(withdrawn bool) {
+	t.withdrawn = withdrawn
+	for _, l := range t.links.schedulers {
+		switch {
+		case l == nil:
+		case l.session == nil:
+			l.greet()
+		case withdrawn:
+			l.end()
+		}
 	}
 }
 
