@@ -3,6 +3,8 @@ package consensus
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 )
@@ -26,8 +28,8 @@ const (
 //     entry. Until its own log is as good, the replica does not campaign, and its
 //     vote counts only for a candidate whose log is.
 //
-// Any report made since the start will do, so a later one replaces an earlier.
-// That matters when a leader reports entries that it then loses in a crash.
+// Any report made since the start will do, so each replica's shortest log is kept. A leader
+// may report entries that it then loses in a crash, and a slow disk never reaches the latest.
 type recovery struct {
 	nonce uint64
 	// term is the one in which this replica joined.
@@ -185,8 +187,12 @@ func (n *Node) answerProbe(p *peer, probe *wire.RecoveryProbe) {
 
 func (n *Node) takeReport(p *peer, report *wire.RecoveryReport) {
 	if n.recovery != nil && report.Nonce == n.recovery.nonce {
-		n.recovery.reports[p.id] = report
 		n.recovery.descents[p.id] = descendant{report.Descent, report.Last.GetIndex() > 0}
+		if earlier := n.recovery.reports[p.id]; earlier != nil && before(earlier.Last, report.Last) {
+			report = proto.CloneOf(report)
+			report.Last = earlier.Last
+		}
+		n.recovery.reports[p.id] = report
 		n.weighDescents()
 	}
 }
