@@ -127,7 +127,8 @@ func TestACompletedScriptIsNotUndoneByALaterLossThatIsReportedFirst(t *testing.T
 	}{
 		{wire.Outcome_OUTCOME_COMPLETED, wire.Outcome_OUTCOME_COMPLETED, 0},
 		{wire.Outcome_OUTCOME_COMPLETED, wire.Outcome_OUTCOME_NODE_FAILURE, 2 * time.Second},
-		{wire.Outcome_OUTCOME_FAILED, wire.Outcome_OUTCOME_NODE_FAILURE, 0},
+		{wire.Outcome_OUTCOME_FAILED, wire.Outcome_OUTCOME_FAILED, 0},
+		{wire.Outcome_OUTCOME_FAILED, wire.Outcome_OUTCOME_NODE_FAILURE, 2 * time.Second},
 	} {
 		w, script := stubbornOnTwoAgents(t)
 		w.failOver()

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
 	"tutti/internal/scheduling/jobspec"
@@ -23,8 +24,9 @@ func TestAScriptIsUnstartedOnlyIfItsOwnAgentIsSureOfThat(t *testing.T) {
 			w.pass(time.Second)
 			w.setDown(2, true)
 		}, false},
-		"its agent restarts":       {func(w *world) { w.restart(lead(w)) }, true},
-		"its agent is never heard": {func(w *world) { w.cut(lead(w)); w.pass(time.Hour) }, true},
+		"its agent restarts":                                     {func(w *world) { w.restart(lead(w)) }, true},
+		"its agent is never heard":                               {func(w *world) { w.cut(lead(w)); lead(w).pausedUntil = core.Never; w.pass(time.Hour) }, true},
+		"its agent is heard an hour later, and has had no order": {func(w *world) { w.cut(lead(w)); w.pass(time.Hour) }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, newCluster(2, 2, 1))
