@@ -65,8 +65,12 @@ func (a *Agent) hear(news *wire.ShareState) {
 		a.begin(s, core.Time(news.Started))
 	}
 	a.hearFence(s, news)
-	if news.Phase == wire.ShareState_PHASE_ENDED {
+	s.state.Stalled, s.state.Rebooted = news.Stalled, news.Rebooted
+	if news.Stopped != 0 || news.Phase == wire.ShareState_PHASE_ENDED {
+		s.state.Stopped, s.state.Outcome, s.state.Killed = news.Stopped, news.Outcome, news.Killed && s.state.Detail == ""
 		s.state.ExitCode, s.state.Detail = news.ExitCode, cmp.Or(news.Detail, s.state.Detail)
+	}
+	if news.Phase == wire.ShareState_PHASE_ENDED {
 		s.state.CostsTry, s.state.Unfit = news.CostsTry, news.Unfit
 		a.end(s, core.Time(news.Ended), news.Outcome)
 	}

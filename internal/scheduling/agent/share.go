@@ -79,7 +79,7 @@ func (a *Agent) awaitEnd(s *share) {
 	a.wakeAt(s, at)
 }
 
-// stop ends a share before its time.
+// stop ends a share before its time. Without a detail, that is on its scheduler's order.
 func (a *Agent) stop(s *share, order *wire.KillShare, detail string) {
 	switch {
 	case s.state.Phase == wire.ShareState_PHASE_ENDED:
@@ -87,7 +87,7 @@ func (a *Agent) stop(s *share, order *wire.KillShare, detail string) {
 		s.state.Detail = detail
 		a.scripts.Kill(order)
 	case s.state.Ran:
-		s.state.Detail = detail
+		s.state.Detail, s.state.Killed = detail, detail == ""
 		a.end(s, a.env.Now(), order.Outcome)
 	default:
 		a.refuse(s, detail)

@@ -168,6 +168,9 @@ func (c *Child) requeue(j *job, status *wire.RunStatus) {
 	row.NodeSeconds += jobspec.Used(j.Nodes, status)
 	j = c.redescribe(j)
 	c.planner.Add(&j.Entry)
+	if c.finishLate(j) {
+		return
+	}
 	// Its end has asked for no pass if its nodes were all drained.
 	c.planner.ReplanFor(&j.Entry)
 	c.lobby.Requeued(j.ID)
@@ -197,6 +200,10 @@ func (c *Child) cancelJob(j *job, reason string) {
 
 // archive takes a finished job that has no nodes. It stays live for as long as it is fenced.
 func (c *Child) archive(j *job) {
+	j.row.Late = nil
+	if j.row.State == tuttiv1.State_STATE_COMPLETED {
+		j.row.Fence, j.row.Unheard = 0, "" // A node that was given up only stood by for the script.
+	}
 	archive.Put(c.env, j.ID, j.row)
 	if j.row.Fence != 0 {
 		j.row.Until = j.row.Fence

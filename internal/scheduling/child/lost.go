@@ -1,6 +1,7 @@
 package child
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,8 +17,8 @@ import (
 )
 
 // An attempt can end without word from some of its nodes. Its job is then fenced for as long as
-// they may be running it: a requeued one may not start, and a finished one keeps its dependents
-// waiting. When they are heard from, the attempt is corrected.
+// they may be running it: a requeued one may not start, and one that did not complete keeps its
+// dependents waiting. When they are heard from, the attempt is corrected.
 
 // deathPatience is how long an admin's word that a machine is dead waits for its session to end.
 const deathPatience = 3 * time.Second
@@ -62,8 +63,17 @@ func (c *Child) correctJob(row *rows.ChildJob, run *fleet.Run, was *wire.RunStat
 	if was.Fence != 0 && row.Fence != 0 {
 		j = c.moveFence(j, status)
 	}
-	if status.Outcome == wire.Outcome_OUTCOME_COMPLETED && row.State == tuttiv1.State_STATE_PENDING && row.Attempt == run.ID.Attempt+1 {
-		c.undoRequeue(j, status)
+	if row.Attempt == run.ID.Attempt || jobspec.Finished(row.State) || !jobspec.RanLast(run.ID.Attempt, run.FalseStarts(), row.Attempt, row.FalseStarts) {
+		return
+	}
+	if !jobspec.Lost(status.Outcome) {
+		row.Late = &rows.ChildLateEnd{Attempt: run.ID.Attempt, FalseStarts: run.FalseStarts(), Run: status}
+	} else if jobspec.MayHaveRun(was) && !jobspec.MayHaveRun(status) && row.State == tuttiv1.State_STATE_PENDING {
+		row.FalseStarts++
+	}
+	c.saveJob(j)
+	if row.State == tuttiv1.State_STATE_PENDING {
+		c.finishLate(j)
 	}
 }
 
@@ -103,19 +113,30 @@ func (c *Child) redescribe(j *job) *job {
 	return j
 }
 
-// undoRequeue finishes a job whose last attempt has turned out to have completed.
-func (c *Child) undoRequeue(j *job, status *wire.RunStatus) {
-	row := j.row
+// finishLate finishes a pending job if the last attempt in which it ran has turned out not to have been lost.
+func (c *Child) finishLate(j *job) (finished bool) {
+	row, late := j.row, j.row.Late
+	if late == nil {
+		return false
+	}
+	row.Late = nil
+	if !jobspec.RanLast(late.Attempt, late.FalseStarts, row.Attempt, row.FalseStarts) {
+		return false
+	}
 	if j.queued() {
 		c.planner.Remove(&j.Entry)
 	}
-	started := core.Time(status.Started).Seconds()
+	status := late.Run
+	started := core.Time(cmp.Or(status.Started, status.Stopped)).Seconds()
 	row.History = slices.DeleteFunc(row.History, func(event *tuttiv1.Event) bool { return event.At >= started })
-	row.Attempt--
+	row.Attempt, row.FalseStarts = late.Attempt, late.FalseStarts
 	row.NodeSeconds = max(0, row.NodeSeconds-jobspec.Used(j.Nodes, status))
-	row.State, row.Run, row.Ended = tuttiv1.State_STATE_COMPLETED, status, status.Ended
-	row.Reason = "word of that came after it had been requeued"
+	row.State, row.Run, row.Ended, row.Reason = jobspec.StateOf(status.Outcome), status, status.Ended, jobspec.HeardLate
+	if status.Detail != "" {
+		row.Reason = status.Detail + "; " + row.Reason
+	}
 	c.archive(j)
+	return true
 }
 
 // serveDrain gives a machine that is said to be dead a moment, since one that has only

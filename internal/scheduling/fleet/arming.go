@@ -73,9 +73,9 @@ func (f *Fleet) passGate(r *Run) {
 	switch {
 	case !r.Ready || r.row.Meeting == nil:
 	case f.env.Now() >= r.deadline():
-		f.decide(r, wire.Outcome_OUTCOME_NOT_STARTED, "the start came too late")
+		f.miss(r, "the start came too late")
 	case leadMoved(r):
-		f.decide(r, wire.Outcome_OUTCOME_NOT_STARTED, lostLead)
+		f.miss(r, lostLead)
 	default:
 		r.Going, r.row.Going = true, true
 		f.save(r)
@@ -108,10 +108,10 @@ func (f *Fleet) reviewArming(r *Run) core.Time {
 	case r.decided() || r.Going && r.unarmed == 0:
 		return core.Never
 	case now >= r.deadline() && r.unarmed == 0:
-		f.decide(r, wire.Outcome_OUTCOME_NOT_STARTED, "no go came in time")
+		f.miss(r, "no go came in time")
 		return core.Never
 	case now >= r.deadline():
-		f.decide(r, wire.Outcome_OUTCOME_NOT_STARTED, "some of its nodes could not be armed in time")
+		f.miss(r, "some of its nodes could not be armed in time")
 		return core.Never
 	case r.unarmed == 0:
 		return r.deadline()
@@ -187,7 +187,7 @@ func (f *Fleet) rename(r *Run) {
 	}
 	f.name(r, f.revise(r))
 	if leadMoved(r) && !r.decided() {
-		f.decide(r, wire.Outcome_OUTCOME_NOT_STARTED, lostLead)
+		f.miss(r, lostLead)
 	}
 	f.sendRoster(r)
 }

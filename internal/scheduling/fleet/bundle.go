@@ -50,7 +50,7 @@ func (f *Fleet) splitBundles() {
 // If it must be armed, that is left to a review.
 func (f *Fleet) catchUpShare(s *share) {
 	r := s.run
-	if s.started { // The script has already exited.
+	if s.started { // Formats 1 to 4 gave a run its start as soon as its script had exited.
 		s.started = false
 		r.unstarted++
 	}

@@ -52,8 +52,7 @@ func (s *share) lasted(end *wire.ShareState) time.Duration {
 // Only the agent's own word adds to that, since nobody should pay for a dead machine.
 func (s *share) lastedInTouch() time.Duration {
 	r := s.run
-	// A new leader takes every share of a started run for started, but a quick exit gives a start too.
-	if !s.started || r.inherited && r.row.Ran {
+	if !s.started {
 		return 0
 	}
 	start := max(r.lastStart, core.Time(r.Status.Started))
@@ -62,8 +61,8 @@ func (s *share) lastedInTouch() time.Duration {
 
 // noteAlive dates a report by the agent's own clock, with room for drift, because it may
 // have waited for a paused leader. It comes before the report changes heard and offset.
-func (p *peer) noteAlive(report *wire.FromAgent, now core.Time) {
-	if report.GetGreeting() == nil {
+func (p *peer) noteAlive(report *wire.FromAgent, now, steady core.Time) {
+	if report.GetGreeting() == nil && p.heard >= steady {
 		gap := core.Time(report.GetClock()).Sub(p.heard.Add(p.offset))
 		now = min(now, p.aliveAt.Add(gap+gap/100))
 	}

@@ -90,18 +90,20 @@ func (f *Fleet) resume(s *share, phase wire.ShareState_Phase) {
 	}
 }
 
-// restore deals with a share that its agent does not have. An agent forgets an
-// end only after the ledger has, so if it is the same process, no order reached it.
+// neverOrdered is asked of a share that its agent does not have. An agent forgets an end
+// only after the ledger has, so if it is the same process, no order reached it.
+func (s *share) neverOrdered() bool {
+	return !s.mayStart() || !s.started && s.row.Window.Incarnation == s.agent.incarnation
+}
+
+// restore deals with a share that its agent does not have.
 func (f *Fleet) restore(s *share) {
 	switch r := s.run; {
-	case s.mayStart() && (s.started || s.row.Window.Incarnation != s.agent.incarnation):
-		f.lose(s, "the agent of "+f.hostList(s.row.Nodes)+" restarted")
-		if !r.row.Scripted {
-			f.revise(r).CostsTry = false // Simulated nodes die with every restart of their agent.
-		}
+	case !s.neverOrdered():
+		f.lose(s)
 	case r.decided():
 		f.retire(s)
-		f.noteUnstarted(s)
+		f.noteUnordered(s)
 		f.charge(s, 0)
 		f.keep(s)
 	case s.mayStart():

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
@@ -13,50 +15,68 @@ import (
 
 // A share that is given up on leaves the ledger, so that its run can end, but is remembered as
 // lost until its agent is heard again. Its fence keeps the job from running twice meanwhile.
-// The agent's word then corrects the charge, and may show that the job had completed.
+// Its node is presumed to have failed when it was last known to be alive. The agent's word takes
+// the place of that, and so corrects the charge and perhaps the outcome.
 
 // giveUp stops waiting for a share that may be running until stopped.
-func (f *Fleet) giveUp(s *share, stopped core.Time, detail string) {
-	r := s.run
-	if r.row.Scripted && !s.row.Lead && !s.started {
-		f.noteBroken(r, core.Time(r.row.Start))
+func (f *Fleet) giveUp(s *share, stopped core.Time, presumed *wire.End) {
+	f.writeOff(s)
+	s.row.GivenUp, s.row.Fence, s.row.Started = int64(f.env.Now()), int64(stopped), s.started
+	if !s.row.Stopped {
+		s.row.Presumed = presumed
 	}
-	f.writeOff(s, detail)
-	s.row.GivenUp, s.row.Fence = int64(f.env.Now()), int64(stopped)
 	f.enrolLost(s)
 	f.saveShare(s)
+	f.judge(s.run)
 }
 
 // lose retires a share that may have run, and of which its agent has shown that nothing is left.
-func (f *Fleet) lose(s *share, detail string) {
-	f.writeOff(s, detail)
-	f.noteEnd(s, wire.Outcome_OUTCOME_NODE_FAILURE, f.env.Now())
+func (f *Fleet) lose(s *share) {
+	f.writeOff(s)
+	f.noteVanished(s, s.failure("the agent of "+f.hostList(s.row.Nodes)+" restarted"))
+	f.judge(s.run)
 	f.keep(s)
 }
 
-// writeOff retires a share of whose end there is no account.
-func (f *Fleet) writeOff(s *share, detail string) {
+func (f *Fleet) noteVanished(s *share, end *wire.End) {
 	r := s.run
-	r.lastEnd = f.env.Now()
-	f.retire(s)
-	f.charge(s, s.lastedInTouch())
-	if r.decided() {
-		f.blameNode(r, detail)
-	} else {
-		f.decide(r, wire.Outcome_OUTCOME_NODE_FAILURE, detail)
+	r.lastEnd, r.row.Ran, r.row.Losses.Unstarted = f.env.Now(), true, r.row.Losses.Unstarted || !s.started
+	if !s.row.Stopped {
+		// Simulated nodes die with every restart of their agent.
+		end.CostsTry = end.CostsTry && (r.row.Scripted || s.row.GivenUp != 0)
+		addLoss(r.row.Losses, end)
 	}
+	f.save(r)
 }
 
-// blameNode corrects the outcome of a decided run that has also lost a node. A program that
-// fails or hangs without one of its nodes does so long before the node is missed.
-func (f *Fleet) blameNode(r *Run, detail string) {
-	f.admitStart(r)
-	outcome := r.Status.Outcome
-	// A piece that never had its joint start is not held against its owner in any case.
-	leaseRanOut := outcome == wire.Outcome_OUTCOME_KILLED_ALONE && r.Status.Started != 0
-	if outcome == wire.Outcome_OUTCOME_FAILED || outcome == wire.Outcome_OUTCOME_TIMEOUT || leaseRanOut {
-		status := f.revise(r)
-		status.Outcome, status.Detail, status.CostsTry = wire.Outcome_OUTCOME_NODE_FAILURE, detail, true
+// failure describes the loss of a share whose agent has been out of touch.
+func (s *share) failure(detail string) *wire.End {
+	at := s.lastHeard()
+	if !s.started {
+		at = min(at, core.Time(s.run.row.Start))
+	}
+	return &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: int64(at), Detail: detail, CostsTry: true}
+}
+
+// writeOff retires a share of whose end there is no account.
+func (f *Fleet) writeOff(s *share) {
+	f.retire(s)
+	f.charge(s, s.lastedInTouch())
+}
+
+// presume sums up the run's lost shares afresh, and judges it by them.
+func (f *Fleet) presume(r *Run) {
+	r.presumed = &rows.FleetLosses{}
+	for _, s := range r.lost {
+		r.presumeOf(s)
+	}
+	f.judge(r)
+}
+
+func (r *Run) presumeOf(s *share) {
+	r.presumed.Unstarted = r.presumed.Unstarted || !s.started
+	if s.row.Presumed != nil {
+		addLoss(r.presumed, s.row.Presumed)
 	}
 }
 
@@ -66,10 +86,15 @@ func (f *Fleet) enrolLost(s *share) {
 	}
 	s.place = len(s.run.lost)
 	s.agent.lost[s.row.Id], s.run.lost = s, append(s.run.lost, s)
+	s.run.presumeOf(s)
 }
 
 func (f *Fleet) loadLost(r *Run, row *rows.FleetShare) {
-	f.enrolLost(&share{row: row, run: r, agent: &f.agents[f.cluster.Nodes[row.Nodes[0]].Agent-1]})
+	s := &share{row: row, run: r, agent: &f.agents[f.cluster.Nodes[row.Nodes[0]].Agent-1], started: row.Started || r.Status.Started != 0}
+	if row.Presumed == nil && !row.Stopped { // It is of formats 1 to 4.
+		row.Presumed = &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: r.row.Start, Detail: r.Status.Detail, CostsTry: true}
+	}
+	f.enrolLost(s)
 }
 
 // lostOn returns an agent's lost shares, in a fixed order.
@@ -84,6 +109,9 @@ func lostOn(p *peer) (shares []*share) {
 // returns when to look again.
 func (f *Fleet) reviewLost(r *Run) core.Time {
 	now, steady := int64(f.env.Now()), int64(f.env.SteadySince())
+	if len(r.lost) > 0 {
+		f.presume(r)
+	}
 	var nodes []int32
 	fence, next, lifted := int64(0), core.Never, 0
 	for _, s := range r.lost {
@@ -126,35 +154,71 @@ func (f *Fleet) killLost(s *share) {
 	f.send(s.agent, &wire.ToAgent{Body: &wire.ToAgent_Kill{Kill: order}})
 }
 
-// reconcileLost follows an inventory, whose ends have been heard. It stops the lost shares
+// reconcileLost follows an inventory, whose states have been heard. It stops the lost shares
 // that the agent still has. One that it lacks will never start, since its window has closed.
 func (f *Fleet) reconcileLost(p *peer, states map[uint64]*wire.ShareState) {
 	for _, s := range lostOn(p) {
-		if states[s.row.Id] != nil {
+		switch {
+		case states[s.row.Id] != nil:
 			f.killLost(s)
-		} else {
-			f.hearLost(s, &wire.ShareState{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, Ended: int64(p.reading())})
+			continue
+		case s.neverOrdered():
+			f.noteUnstarted(s, f.tooLate(), false)
+		default:
+			f.noteVanished(s, proto.CloneOf(s.row.Presumed))
 		}
+		f.dropLost(s, 0)
 	}
 }
 
-// hearLost takes an agent's account of the end of a lost share.
-func (f *Fleet) hearLost(s *share, end *wire.ShareState) {
+// hearLost takes an agent's account of a lost share.
+func (f *Fleet) hearLost(s *share, state *wire.ShareState) {
+	if state.Ran && !s.started {
+		f.noteRan(s, state)
+		f.save(s.run)
+	}
+	f.hearLaunch(s.run, state)
+	switch {
+	case state.Phase == wire.ShareState_PHASE_ENDED:
+		f.noteEnd(s, state)
+		f.dropLost(s, ranFor(state))
+		return
+	case !state.Ran || s.row.Stopped:
+		return
+	case state.Stopped != 0:
+		s.row.Stopped, s.row.Presumed = true, nil
+		f.noteStop(s, state)
+	default:
+		// It has lasted until now, and is about to be killed.
+		s.row.Presumed = dated(s.row.Presumed, int64(s.agent.aliveAt))
+		s.row.Presumed.Outcome = s.run.ifStarted(s.row.Presumed.Outcome)
+	}
+	s.row.Started = true
+	f.saveShare(s)
+	f.rejudge(s.run)
+}
+
+// dropLost takes a lost share of which nothing is left, and whose facts have been noted.
+func (f *Fleet) dropLost(s *share, lasted time.Duration) {
 	r := s.run
 	delete(s.agent.lost, s.row.Id)
 	r.lost = without(r.lost, s)
-	s.row.GivenUp, s.row.Fence = 0, 0
+	s.row.GivenUp, s.row.Fence, s.row.Presumed = 0, 0, nil
 	f.env.Delete(s.key())
 
-	f.charge(s, ranFor(end))
-	f.noteEnd(s, end.Outcome, f.siteTime(s.agent, core.Time(end.Ended)))
-	if f.redeems(s, end) {
-		f.redeem(s, end)
-	}
+	f.charge(s, lasted)
+	f.rejudge(r)
 	if r.Status.Ended != 0 {
 		f.revise(r).NodeSeconds = new(r.row.NodeSeconds)
 	}
 	f.keep(s)
+}
+
+// rejudge follows word of a lost share. If there are many, summing them up is left to the review.
+func (f *Fleet) rejudge(r *Run) {
+	if len(r.lost) <= manyShares {
+		f.presume(r)
+	}
 	f.reviewSoon(r)
 }
 
@@ -203,7 +267,7 @@ func (f *Fleet) DeclareDead(nodes []int32) error {
 func (f *Fleet) bury(p *peer) {
 	for _, s := range f.sharesOn(p) {
 		if s.mayStart() && !s.row.Kept {
-			f.giveUp(s, 0, f.hostList(s.row.Nodes)+" was declared dead")
+			f.giveUp(s, 0, s.failure(f.hostList(s.row.Nodes)+" was declared dead"))
 		}
 	}
 	for _, s := range lostOn(p) {

@@ -47,7 +47,7 @@ func (f *Fleet) Connected(int) {}
 // Receive takes a report from an agent.
 func (f *Fleet) Receive(agent int, report *wire.FromAgent) {
 	p := &f.agents[agent-1]
-	p.noteAlive(report, f.env.Now())
+	p.noteAlive(report, f.env.Now(), f.env.SteadySince())
 	p.heard = f.env.Now()
 	p.offset = core.Time(report.GetClock()).Sub(p.heard)
 	switch {
@@ -81,11 +81,11 @@ func (f *Fleet) hearAll(p *peer, states []*wire.ShareState) {
 			f.hear(s, state)
 			f.progress(s.run)
 		}
+		if lost := p.lost[state.Share]; lost != nil {
+			f.hearLost(lost, state)
+		}
 		if state.Phase == wire.ShareState_PHASE_ENDED {
 			f.dropStray(p, state.Share)
-			if lost := p.lost[state.Share]; lost != nil {
-				f.hearLost(lost, state)
-			}
 			ended = append(ended, state.Share)
 		}
 	}
@@ -164,6 +164,7 @@ func (f *Fleet) silence(p *peer) {
 			f.setArmed(s, false)
 		} else if !s.row.Kept {
 			f.showSilent(s)
+			f.saveStart(s)
 		}
 		f.reviewSoon(s.run)
 	}

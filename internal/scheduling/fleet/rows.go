@@ -29,7 +29,7 @@ func (s *share) key() core.Key { return core.NumberKey(shareTable, s.row.Id) }
 func (p *peer) key() core.Key  { return core.NumberKey(silenceTable, uint64(p.number)) }
 
 func (f *Fleet) save(r *Run) {
-	r.row.Status = r.Status
+	r.row.Status, r.row.LastStart, r.row.LastEnd = r.Status, int64(r.lastStart), int64(r.lastEnd)
 	f.env.Put(r.ID.key(runTable), r.row)
 }
 
@@ -62,10 +62,14 @@ func (f *Fleet) loadRun(row *rows.FleetRun) error {
 	if row.Status == nil || row.Task == nil {
 		return fmt.Errorf("the saved run of job %d is incomplete", row.Job)
 	}
+	if row.Losses == nil {
+		adoptOutcome(row)
+	}
 	r := &Run{
 		ID: RunID{row.Job, row.Attempt, row.Piece}, Take: make([]int32, len(f.taken)),
 		Ready: row.Going, Going: row.Going, Status: row.Status,
 		row: row, inherited: true, lease: row.LeaseBound, wanted: min(row.LeaseBound, int64(core.LeaseStep)),
+		lastStart: core.Time(row.LastStart), lastEnd: core.Time(row.LastEnd), presumed: &rows.FleetLosses{},
 	}
 	f.runs[r.ID] = r
 	if r.Status.Ended != 0 {

@@ -36,16 +36,18 @@ type Run struct {
 	// Status is in site time. It is replaced, never changed.
 	Status *wire.RunStatus
 
-	row       *rows.FleetRun
-	script    *tuttiv1.Script
-	shares    []*share // those that have not ended, or are kept
-	bundles   []*share // nodes that have yet to be split into shares
-	kept      []*share // those that have ended before the script
-	lost      []*share // those that were given up on, and are not among shares
-	lead      *share   // the one with the first node, or nil once it has ended
-	inherited bool     // from an earlier leader
-	lease     int64    // the longest that any agent may have been sent
-	wanted    int64    // the lease that this leader gives
+	row     *rows.FleetRun
+	script  *tuttiv1.Script
+	shares  []*share // those that have not ended, or are kept
+	bundles []*share // nodes that have yet to be split into shares
+	kept    []*share // those that have ended before the script
+	lost    []*share // those that were given up on, and are not among shares
+	lead    *share   // the one with the first node, or nil once it has ended
+	// presumed sums up the lost shares.
+	presumed  *rows.FleetLosses
+	inherited bool  // from an earlier leader
+	lease     int64 // the longest that any agent may have been sent
+	wanted    int64 // the lease that this leader gives
 
 	// Counts of shares, so that one share's news costs the same in any run.
 	unarmed, unstarted, atLeastLease int
@@ -68,8 +70,11 @@ type Run struct {
 	toldEnd *wire.RunStatus
 }
 
+// FalseStarts is its job's count as the attempt began.
+func (r *Run) FalseStarts() uint32 { return r.row.Task.FalseStarts }
+
 func (r *Run) leased() bool  { return r.row.LeaseBound != 0 }
-func (r *Run) decided() bool { return r.Status.Outcome != wire.Outcome_OUTCOME_UNSPECIFIED }
+func (r *Run) decided() bool { return r.row.Stop != nil }
 
 // size counts the shares and bundles that are left.
 func (r *Run) size() int { return len(r.shares) + len(r.bundles) }
@@ -171,7 +176,9 @@ func (f *Fleet) Kill(id RunID, outcome wire.Outcome) {
 	if !r.Going || alone || outcome == wire.Outcome_OUTCOME_UNSPECIFIED {
 		outcome = wire.Outcome_OUTCOME_NOT_STARTED
 	}
-	f.decide(r, outcome, "")
+	r.row.Stop = &wire.End{Outcome: outcome, At: int64(f.env.Now()), Ordered: true, CostsTry: outcome == wire.Outcome_OUTCOME_NODE_FAILURE}
+	f.judge(r)
+	f.stopShares(r)
 }
 
 // Forget drops a run that has ended, once no word can correct it. It ignores any other.
@@ -207,7 +214,8 @@ func (f *Fleet) create(id RunID, task *wire.Task, take []int32, start core.Time)
 	}
 	r := &Run{
 		ID: id, Take: make([]int32, len(take)), Status: &wire.RunStatus{Piece: id.Piece}, script: task.Script,
-		row: &rows.FleetRun{Job: id.Job, Attempt: id.Attempt, Piece: id.Piece, Task: task, Start: int64(start)},
+		presumed: &rows.FleetLosses{},
+		row:      &rows.FleetRun{Job: id.Job, Attempt: id.Attempt, Piece: id.Piece, Task: task, Start: int64(start), Losses: &rows.FleetLosses{}},
 	}
 	if !f.env.Faultless() {
 		r.row.FirstFence, r.row.Fence = int64(f.nodeTimeout+firstMargin), int64(f.fence())

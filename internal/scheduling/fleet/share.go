@@ -32,6 +32,15 @@ type share struct {
 // mayStart reports whether any leader may have told the share to start.
 func (s *share) mayStart() bool { return s.run.Going && s.row.Window != nil }
 
+// saveStart saves that a silent agent's share has started, unless its run's status says so.
+func (f *Fleet) saveStart(s *share) {
+	if s.started && !s.row.Started && s.run.Status.Started == 0 {
+		s.row.Started = true
+		f.saveShare(s)
+		f.save(s.run)
+	}
+}
+
 // place picks free nodes for a run, and returns the shares that they make, beside any bundles.
 // If lead is set, one of them leads: the preferred agent's, or else the first.
 func (f *Fleet) place(r *Run, take []int32, preferred int, lead bool) []*share {
@@ -86,7 +95,7 @@ func (f *Fleet) newRow(r *Run, nodes []int32) *rows.FleetShare {
 func (f *Fleet) enrol(r *Run, row *rows.FleetShare) *share {
 	s := &share{
 		row: row, run: r, agent: &f.agents[f.agentOf(row.Nodes[0])-1],
-		place: len(r.shares), started: r.Status.Started != 0 || row.Kept, lease: r.Status.Lease,
+		place: len(r.shares), started: r.Status.Started != 0 || row.Kept || row.Started, lease: r.Status.Lease,
 	}
 	f.shares[row.Id], r.shares = s, append(r.shares, s)
 	r.unarmed++

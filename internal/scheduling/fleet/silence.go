@@ -92,7 +92,7 @@ func (f *Fleet) reviewSilent(s *share) core.Time {
 	if !s.mayStart() {
 		if r.decided() {
 			f.retire(s)
-			f.noteUnstarted(s)
+			f.noteUnordered(s)
 		}
 		return core.Never
 	}
@@ -104,7 +104,7 @@ func (f *Fleet) reviewSilent(s *share) core.Time {
 		due = min(due, stopped)
 	}
 	if now >= due {
-		f.giveUp(s, stopped, "the agent of "+f.hostList(s.row.Nodes)+" fell silent")
+		f.giveUp(s, stopped, s.failure("the agent of "+f.hostList(s.row.Nodes)+" fell silent"))
 		return core.Never
 	}
 	if suspected := min(stopped, s.agent.foundSilent.Add(planPatience)); !r.decided() && now < suspected {
@@ -115,10 +115,9 @@ func (f *Fleet) reviewSilent(s *share) core.Time {
 }
 
 // pastCaring reports whether no word from a silent agent could change what becomes of the job.
-// Otherwise it may yet show that the script completed, or failed with all of its nodes alive.
+// Otherwise it may yet show that the script came to its end with all of its nodes alive.
 func (r *Run) pastCaring() bool {
-	outcome := r.Status.Outcome
-	return r.row.Hopeless || outcome == wire.Outcome_OUTCOME_CANCELLED || outcome == wire.Outcome_OUTCOME_COMPLETED
+	return r.row.Hopeless || r.Status.Outcome == wire.Outcome_OUTCOME_CANCELLED
 }
 
 // unconfirmed reports whether the share has been told to start, and has not said how that went.
@@ -141,10 +140,7 @@ func (f *Fleet) reviewUnconfirmed(s *share) core.Time {
 	}
 	f.disown(s.agent, s.row.Id, s.row.Job, s.row.Nodes, true)
 	detail := "the agent of " + f.hostList(s.row.Nodes) + " did not confirm the start"
-	if r := s.run; r.leased() && !r.decided() {
-		f.decide(r, wire.Outcome_OUTCOME_KILLED_ALONE, detail)
-	}
-	f.giveUp(s, stopped, detail)
+	f.giveUp(s, stopped, &wire.End{Outcome: wire.Outcome_OUTCOME_NOT_STARTED, At: int64(now), Detail: detail, CostsTry: !s.run.leased()})
 	f.killLost(s)
 	return core.Never
 }

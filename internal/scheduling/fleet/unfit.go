@@ -18,12 +18,8 @@ const (
 	unfitCheck = time.Minute
 )
 
-// hearTrouble takes what the end of a share says of its launch, before its nodes are freed.
-func (f *Fleet) hearTrouble(s *share, end *wire.ShareState) {
-	if end.CostsTry && !s.run.Status.CostsTry {
-		status := f.revise(s.run)
-		status.CostsTry, status.Detail = true, end.Detail
-	}
+// hearUnfit takes what the end of a share says of its machine, before its nodes are freed.
+func (f *Fleet) hearUnfit(s *share, end *wire.ShareState) {
 	if end.Unfit != "" {
 		f.drain(f.nodesOf(s.agent, func(reason string) bool { return reason == "" }), unfitReason+end.Unfit)
 		f.newlyUnfit = true

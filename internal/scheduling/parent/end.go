@@ -100,10 +100,10 @@ func (p *Parent) stepStopping(w *workflow) {
 // mayHaveRun reports whether any script may have run in an attempt that is over. If the
 // workflow has none, any piece counts.
 func (p *Parent) mayHaveRun(w *workflow) bool {
-	if !w.begun() {
-		return false
-	}
-	runs := w.runs()
+	return w.begun() && p.anyMayHaveRun(w, w.runs())
+}
+
+func (p *Parent) anyMayHaveRun(w *workflow, runs []*wire.RunStatus) bool {
 	var scripts []*wire.RunStatus
 	for piece, run := range runs {
 		if jobspec.RunsScript(p.task(w, piece)) {
@@ -134,7 +134,7 @@ func (p *Parent) abandonIfHopeless(w *workflow) {
 		runs = runs[:1]
 	}
 	lostForGood := func(run *wire.RunStatus) bool {
-		return run.GetEnded() != 0 && !unheard(run) && verdict{outcome: run.Outcome}.lost()
+		return run.GetEnded() != 0 && !unheard(run) && jobspec.Lost(run.Outcome)
 	}
 	if v, bad := p.judge(w); !bad || !v.lost() || !slices.ContainsFunc(runs, lostForGood) {
 		return
@@ -195,6 +195,7 @@ func (p *Parent) finish(w *workflow, state tuttiv1.State, reason string, exitCod
 	p.env.Delete(core.NumberKey(submissionTable, w.id))
 	p.env.Delete(core.NumberKey(progressTable, w.id))
 	p.evict(w)
+	p.dropHeardLosses(w.id)
 	p.leaveLobby(w, exitCode)
 	p.answerSubmitters(w)
 }

@@ -12,12 +12,16 @@ import (
 // script reports which lists it had, and an attempt in which any was wrong counts as lost.
 
 // nameGroups puts a hetjob's nodes into its go.
-func (p *Parent) nameGroups(w *workflow) {
+func (p *Parent) nameGroups(w *workflow) { w.row.Groups = p.groupsOf(w, w.runs()) }
+
+// groupsOf returns the nodes of each piece, if w is a hetjob.
+func (p *Parent) groupsOf(w *workflow, runs []*wire.RunStatus) (groups []*wire.NodeList) {
 	if p.task(w, 0).Script.GetHetjob() {
-		for _, run := range w.runs() {
-			w.row.Groups = append(w.row.Groups, nodesOf(run))
+		for _, run := range runs {
+			groups = append(groups, nodesOf(run))
 		}
 	}
+	return groups
 }
 
 func nodesOf(run *wire.RunStatus) *wire.NodeList {
@@ -59,7 +63,9 @@ func (w *workflow) takesGo(pt *part) bool {
 // no longer has, or -1.
 func (w *workflow) misinformed(runs []*wire.RunStatus) int {
 	groups := w.groupsNow(runs)
-	return slices.IndexFunc(runs, func(run *wire.RunStatus) bool {
-		return run.GetTold() != 0 && run.Told != jobspec.DigestOfNodes(run.Nodes, groups)
-	})
+	return slices.IndexFunc(runs, func(run *wire.RunStatus) bool { return toldAmiss(run, groups) })
+}
+
+func toldAmiss(run *wire.RunStatus, groups []*wire.NodeList) bool {
+	return run.GetTold() != 0 && run.Told != jobspec.DigestOfNodes(run.Nodes, groups)
 }

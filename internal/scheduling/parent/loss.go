@@ -16,7 +16,8 @@ import (
 // An attempt can end without word from some of its nodes. If it is requeued, it is kept as a
 // loss until they are heard from, and its children go on reporting it. The invariants:
 //  1. No round begins while a loss has a fence. So only the latest loss can have one.
-//  2. A loss's runs are counted in its workflow's use exactly as they are saved.
+//  2. One that turns out not to have been lost ends its workflow, unless a later attempt may have run.
+//  3. A loss's runs are counted in its workflow's use exactly as they are saved.
 
 func lossKey(loss *rows.ParentLoss) core.Key {
 	return core.NumberKey(lossTable, loss.Job, uint64(loss.Attempt))
@@ -37,7 +38,7 @@ func (p *Parent) noteLoss(w *workflow) {
 	if !w.anyRun(unheard) {
 		return
 	}
-	loss := &rows.ParentLoss{Job: w.id, Attempt: w.row.Attempt, Chosen: w.row.Chosen}
+	loss := &rows.ParentLoss{Job: w.id, Attempt: w.row.Attempt, Chosen: w.row.Chosen, FalseStarts: new(w.row.FalseStarts)}
 	for piece, run := range w.runs() {
 		if run == nil {
 			run = &wire.RunStatus{}
@@ -103,19 +104,21 @@ func (p *Parent) correctLoss(l *link, job uint64, attempt uint32, pieces []*wire
 	}
 	loss, w := p.losses[job][i], p.live[job]
 	wasFenced := loss == p.fencedLoss(job)
+	// The count of restarts can be put right until the next attempt's tasks have been given it.
+	counted := w != nil && !w.decided() && !w.phase.inRound() && loss.FalseStarts != nil && w.ranLast(loss) && p.anyMayHaveRun(w, loss.Runs)
 	for _, run := range pieces {
 		p.chargeMore(loss, run)
 		loss.Runs[run.Piece] = run
 	}
 	p.env.Put(lossKey(loss), loss)
-	redeemed := w != nil && !w.begun() && p.completed(w, loss.Runs)
-	if redeemed {
-		p.finishAs(w, loss)
+	if counted && !p.anyMayHaveRun(w, loss.Runs) {
+		w.row.FalseStarts++
+		p.save(w)
 	}
-	if redeemed || !slices.ContainsFunc(loss.Runs, unheard) {
+	if !slices.ContainsFunc(loss.Runs, unheard) && (w == nil || !p.standsFor(w, loss)) {
 		p.dropLoss(loss)
 	}
-	if w != nil && wasFenced && !redeemed {
+	if w != nil && (w.begun() || !p.finishLate(w)) && wasFenced {
 		p.followFence(w)
 	}
 }
@@ -129,26 +132,64 @@ func (p *Parent) dropLoss(loss *rows.ParentLoss) {
 	}
 }
 
-// completed reports whether the pieces of an attempt that has ended did all that was asked.
-func (p *Parent) completed(w *workflow, runs []*wire.RunStatus) bool {
-	for piece, run := range runs {
-		if p.atFault(w, runs, w.verdictOn(piece, run, true)) {
-			return false
+// judgeLoss is judge for an attempt that was put down as lost.
+func (p *Parent) judgeLoss(w *workflow, loss *rows.ParentLoss) (v verdict, bad bool) {
+	verdicts := make([]verdict, len(loss.Runs))
+	for piece, run := range loss.Runs {
+		verdicts[piece] = verdictOn(piece, run, true)
+		if toldAmiss(run, p.groupsOf(w, loss.Runs)) {
+			return verdict{piece: piece, run: run, outcome: wire.Outcome_OUTCOME_NODE_FAILURE}, true
 		}
 	}
-	return true
+	return p.blame(w, loss.Runs, verdicts, nil)
 }
 
-// finishAs finishes a workflow that has not started again, as the loss that turned out to have completed.
+// ranLast reports whether no attempt between a loss and the current one may have run.
+func (w *workflow) ranLast(loss *rows.ParentLoss) bool {
+	return loss.FalseStarts == nil || jobspec.RanLast(loss.Attempt, *loss.FalseStarts, w.row.Attempt, w.row.FalseStarts)
+}
+
+// standsFor reports whether a loss that ran last came to its own end after all.
+func (p *Parent) standsFor(w *workflow, loss *rows.ParentLoss) bool {
+	v, bad := p.judgeLoss(w, loss)
+	return w.ranLast(loss) && (!bad || !v.lost())
+}
+
+// finishLate finishes a workflow whose current attempt has not begun, if a loss stands for it.
+func (p *Parent) finishLate(w *workflow) (finished bool) {
+	for _, loss := range p.losses[w.id] {
+		if p.standsFor(w, loss) {
+			p.finishAs(w, loss)
+			return true
+		}
+	}
+	p.dropHeardLosses(w.id)
+	return false
+}
+
+// dropHeardLosses drops those that were kept only in case the attempt after them was a false start.
+func (p *Parent) dropHeardLosses(job uint64) {
+	for _, loss := range slices.Clone(p.losses[job]) {
+		if !slices.ContainsFunc(loss.Runs, unheard) {
+			p.dropLoss(loss)
+		}
+	}
+}
+
+// finishAs finishes a workflow that has not started again, as a loss turned out to have ended.
 func (p *Parent) finishAs(w *workflow, loss *rows.ParentLoss) {
 	if w.decided() {
-		p.giveUp(w, "an earlier attempt had completed")
+		p.giveUp(w, "an earlier attempt had come to its end")
 	}
 	if w.menu != nil {
 		p.dropRound(w)
 		p.take(w, loss.Chosen)
 	}
-	p.finish(w, tuttiv1.State_STATE_COMPLETED, "word of that came after it had been requeued", 0)
+	if v, bad := p.judgeLoss(w, loss); bad {
+		p.finish(w, v.state(), w.describe(v)+"; "+jobspec.HeardLate, v.run.GetExitCode())
+	} else {
+		p.finish(w, tuttiv1.State_STATE_COMPLETED, jobspec.HeardLate, 0)
+	}
 	job := p.stored(w.id)
 	restarts := jobspec.Restarts(job.Attempt, job.FalseStarts)
 	job.Attempt, job.FalseStarts, job.Runs = loss.Attempt, loss.Attempt-min(max(restarts, 1), loss.Attempt), nil

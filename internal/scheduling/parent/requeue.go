@@ -12,13 +12,16 @@ func (p *Parent) requeue(w *workflow, v verdict) {
 	runs := w.runs()
 	piece := slices.IndexFunc(runs, jobspec.CostsTry)
 	if piece >= 0 && !jobspec.CostsTry(v.run) {
-		v = w.verdictOn(piece, runs[piece], true) // Its partner only said so sooner.
+		v = verdictOn(piece, runs[piece], true) // Its partner only said so sooner.
 	}
 	why := w.describe(v)
 	p.note(w, 0, "requeued: %s", why)
 	p.leaveAttempt(w, wire.Outcome_OUTCOME_KILLED_ALONE)
 	p.noteLoss(w)
 	p.restart(w, why)
+	if p.finishLate(w) {
+		return
+	}
 	if p.fencedLoss(w.id) != nil {
 		p.followFence(w)
 	}

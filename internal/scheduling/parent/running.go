@@ -8,6 +8,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // stepRunning follows an attempt that has had go. Only the children's reports
@@ -22,6 +23,7 @@ func (p *Parent) stepRunning(w *workflow) {
 		p.markStarted(w, runs)
 	}
 	switch v, bad := p.judge(w); {
+	case bad && p.mayBeCleared(w, v):
 	case bad && (v.lost() || !slices.ContainsFunc(runs, mayYetStart) || p.reached(w, w.start().Add(core.StartWindow))):
 		p.stop(w, v)
 	case w.every((*part).ended):
@@ -34,6 +36,13 @@ func (p *Parent) stepRunning(w *workflow) {
 	default:
 		p.extendLeases(w, runs)
 	}
+}
+
+// mayBeCleared reports whether a lost piece's partners should be spared for now, since its script may have
+// completed before the loss, and not been heard of yet. They are still stopped within 30 s of the loss.
+func (p *Parent) mayBeCleared(w *workflow, v verdict) bool {
+	unheard := v.run.GetSilence() != nil && v.run.ScriptEnded == 0 && jobspec.RunsScript(p.task(w, v.piece))
+	return unheard && v.lost() && !p.reached(w, core.Time(v.end().At).Add(core.LeaseStep))
 }
 
 func notStarted(run *wire.RunStatus) bool { return run.GetStarted() == 0 }

@@ -1,11 +1,10 @@
 package parent
 
 import (
-	"cmp"
 	"fmt"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 )
@@ -16,13 +15,11 @@ type verdict struct {
 	// run is nil if the piece's cluster has no record of it.
 	run     *wire.RunStatus
 	outcome wire.Outcome
-	// at is when the piece's partners could first have missed it.
-	at core.Time
 }
 
 // lost reports whether the piece was ended by the site and not by its own
 // doing, so that the workflow deserves another attempt.
-func (v verdict) lost() bool { return jobspec.StateOf(v.outcome) == tuttiv1.State_STATE_PENDING }
+func (v verdict) lost() bool { return jobspec.Lost(v.outcome) }
 
 // state returns the state that the verdict leads to.
 func (v verdict) state() tuttiv1.State {
@@ -32,32 +29,53 @@ func (v verdict) state() tuttiv1.State {
 	return jobspec.StateOf(v.outcome)
 }
 
-// judge returns the first bad end among the pieces, if one is known.
-//
-// It goes by when pieces ended and not by when the news came. A program that
-// fails because its partner was lost is then requeued with it, and one that
-// failed first is not rerun because its partner's lease ran out later.
-func (p *Parent) judge(w *workflow) (first verdict, bad bool) {
+// end dates a verdict. A piece that was lost before all of it had started was missing from the first.
+func (v verdict) end() *wire.End {
+	end := &wire.End{Outcome: v.outcome, At: int64(jobspec.Stopped(v.run)), Ordered: v.run.GetReleased()}
+	undated := v.outcome == wire.Outcome_OUTCOME_NODE_FAILURE && v.run.GetStopped() == 0 // It was noticed well after it happened.
+	if undated || v.lost() && notStarted(v.run) {
+		end.At = 0
+	}
+	return end
+}
+
+// judge returns the cause of the current attempt's end, if a bad one is known.
+func (p *Parent) judge(w *workflow) (v verdict, bad bool) {
 	runs := w.runs()
 	if piece := w.misinformed(runs); piece >= 0 {
 		// However its script ends, that says nothing of the job.
 		return verdict{piece: piece, run: runs[piece], outcome: wire.Outcome_OUTCOME_NODE_FAILURE}, true
 	}
+	verdicts := make([]verdict, len(runs))
 	for _, pt := range w.parts {
 		for _, piece := range pt.pieces {
-			if v := w.verdictOn(piece, runs[piece], pt.ended()); p.atFault(w, runs, v) && (!bad || v.at < first.at) {
-				first, bad = v, true
-			}
+			verdicts[piece] = verdictOn(piece, runs[piece], pt.ended())
 		}
 	}
-	// The partners that we killed may have been gone before the culprit was. But
-	// later news may also have cleared it.
-	if c := w.row.Culprit; bad && c != nil {
-		if v := w.verdictOn(int(c.Piece), runs[c.Piece], true); p.atFault(w, runs, v) && v.lost() == first.lost() {
-			return v, true
+	return p.blame(w, runs, verdicts, w.row.Culprit)
+}
+
+// blame picks the cause among the verdicts on an attempt's pieces.
+//
+// It goes by when things happened and not by when the news came. A program that fails because
+// its partner was lost is then requeued with it, and one that failed first is not rerun because
+// its partner's lease ran out later.
+func (p *Parent) blame(w *workflow, runs []*wire.RunStatus, verdicts []verdict, stoppedFor *rows.ParentProgress_Culprit) (v verdict, bad bool) {
+	ends := make([]*wire.End, len(verdicts))
+	for piece, v := range verdicts {
+		if !p.atFault(w, runs, v) {
+			continue
+		}
+		ends[piece] = v.end()
+		if v.run.GetStopped() == 0 && stoppedFor != nil && piece != int(stoppedFor.Piece) {
+			// Its cluster does not say whether it was our order that ended it.
+			ends[piece].Ordered = v.outcome == outcomeFor(stoppedFor.State) || v.outcome == wire.Outcome_OUTCOME_NOT_STARTED
 		}
 	}
-	return first, bad
+	if piece := jobspec.Cause(ends...); piece >= 0 {
+		return verdicts[piece], true
+	}
+	return verdict{}, false
 }
 
 // atFault reports whether a piece is known to have ended badly.
@@ -80,23 +98,17 @@ func (p *Parent) scriptCompleted(w *workflow, runs []*wire.RunStatus) bool {
 // outlivedScript marks a piece of a hetjob that was only waiting to be released. If an
 // outage lets it reach its limit or the end of its lease, the work is done all the same.
 func (p *Parent) outlivedScript(w *workflow, runs []*wire.RunStatus, run *wire.RunStatus) bool {
-	return !notStarted(run) && endOfWork(run) >= endOfWork(runs[0]) && p.scriptCompleted(w, runs)
+	if notStarted(run) || !p.scriptCompleted(w, runs) {
+		return false
+	}
+	script := &wire.End{Outcome: wire.Outcome_OUTCOME_COMPLETED, At: int64(jobspec.Stopped(runs[0]))}
+	return run.Outcome == wire.Outcome_OUTCOME_TIMEOUT || jobspec.Cause(script, &wire.End{Outcome: run.Outcome, At: int64(jobspec.Stopped(run))}) == 0
 }
 
-// endOfWork returns when a piece's script ended, or failing that all of it.
-func endOfWork(run *wire.RunStatus) core.Time {
-	return cmp.Or(core.Time(run.GetScriptEnded()), core.Time(run.GetEnded()), core.Never)
-}
-
-func (w *workflow) verdictOn(piece int, run *wire.RunStatus, partEnded bool) verdict {
-	v := verdict{piece: piece, run: run, outcome: run.GetOutcome(), at: endOfWork(run)}
+func verdictOn(piece int, run *wire.RunStatus, partEnded bool) verdict {
+	v := verdict{piece: piece, run: run, outcome: run.GetOutcome()}
 	if v.outcome == wire.Outcome_OUTCOME_UNSPECIFIED && partEnded {
 		v.outcome = wire.Outcome_OUTCOME_NOT_STARTED
-	}
-	// These are noticed only well after the partners could have felt them.
-	neverHeard := v.outcome == wire.Outcome_OUTCOME_KILLED_ALONE && notStarted(run) && run.Detail != ""
-	if v.outcome == wire.Outcome_OUTCOME_NODE_FAILURE || v.outcome == wire.Outcome_OUTCOME_NOT_STARTED || neverHeard {
-		v.at = 0
 	}
 	return v
 }

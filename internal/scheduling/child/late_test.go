@@ -1,0 +1,149 @@
+package child
+
+import (
+	"testing"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/coretest"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
+)
+
+// tellAs gives the child a report in an agent's name.
+func (r *rig) tellAs(from core.Peer, states ...*wire.ShareState) {
+	report := &wire.FromAgent{Clock: int64(r.host.Time), Shares: states}
+	r.Receive(from, &wire.Message{Body: &wire.Message_FromAgent{FromAgent: report}})
+}
+
+// orderFor settles the child alone, and returns its last order to start.
+func (r *rig) orderFor(to core.Peer) (order *wire.StartShare) {
+	r.host.Settle(r.Child)
+	for _, sent := range r.host.Drain() {
+		if start := sent.Message.GetToAgent().GetStart(); start != nil && sent.To == to {
+			order = start
+		}
+	}
+	return order
+}
+
+// untilAlone is like until, but no agent is run, and orders are left to be read.
+func (r *rig) untilAlone(seconds float64) {
+	for end := core.Time(at(seconds)); r.host.Time < end; {
+		r.host.Time = min(end, r.host.Settle(r.Child))
+	}
+	r.agentHost.Time = r.host.Time
+}
+
+// hearFirstAgent reconnects the rig's agent, and has only the child hear it.
+func (r *rig) hearFirstAgent() {
+	r.agentHost.Drain()
+	r.agent.Connected(core.Peer{Group: 1})
+	for _, sent := range r.agentHost.Drain() {
+		r.Receive(agentPeer, sent.Message)
+	}
+	r.host.Settle(r.Child)
+}
+
+func (r *rig) stored(id uint64) *tuttiv1.Job {
+	r.Helper()
+	return call[*tuttiv1.GetResponse](r, &tuttiv1.GetRequest{Id: id}).Job
+}
+
+func TestAJobThatEndedUnheardIsNotRunAgainAfterAFalseStart(t *testing.T) {
+	for name, c := range map[string]struct {
+		exitCode int32
+		// during has word come while the second attempt is being started, and not after it.
+		during bool
+		second *wire.ShareState
+		want   tuttiv1.State
+	}{
+		"it completed":         {0, false, &wire.ShareState{Outcome: wire.Outcome_OUTCOME_NOT_STARTED}, tuttiv1.State_STATE_COMPLETED},
+		"it failed":            {3, false, &wire.ShareState{Outcome: wire.Outcome_OUTCOME_NOT_STARTED}, tuttiv1.State_STATE_FAILED},
+		"word comes meanwhile": {0, true, &wire.ShareState{Outcome: wire.Outcome_OUTCOME_NOT_STARTED}, tuttiv1.State_STATE_COMPLETED},
+		"the second one ran":   {0, true, &wire.ShareState{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, Ran: true}, tuttiv1.State_STATE_RUNNING},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, s := withTwoAgents(t, halved, nil), spec("u", 8, 30, 10)
+			s.ExitCode = c.exitCode
+			id := r.submit(s)
+			r.Disconnected(agentPeer)
+			r.untilAlone(130)
+			order := r.orderFor(secondPeer)
+			if order.GetAttempt() != 2 {
+				t.Fatalf("the second agent was sent %v", order)
+			}
+			if c.during {
+				r.hearFirstAgent()
+			}
+			c.second.Share, c.second.Phase, c.second.Ended = order.Share, wire.ShareState_PHASE_ENDED, int64(r.host.Time)
+			c.second.Detail, c.second.Unfit = "its disk is full", "its disk is full"
+			r.tellAs(secondPeer, c.second)
+			r.host.Settle(r.Child)
+			if !c.during {
+				r.hearFirstAgent()
+			}
+			job := r.stored(id)
+			if finished := c.want != tuttiv1.State_STATE_RUNNING; job.Summary.State != c.want || finished && (job.Attempt != 1 || job.FalseStarts != 0 || job.ExitCode != c.exitCode) {
+				t.Errorf("got %v", job)
+			}
+		})
+	}
+}
+
+func TestAnAttemptThatTurnsOutNeverToHaveRunIsNoRestart(t *testing.T) {
+	r := newRig(t)
+	answer := coretest.Call(r.Child, "admin", &tuttiv1.SubmitRequest{Spec: spec("u", 16, 30, 10)})
+	if r.orderFor(agentPeer) == nil {
+		t.Fatal("it was not sent out")
+	}
+	r.Disconnected(agentPeer)
+	r.untilAlone(130)
+	r.hearFirstAgent()
+	if job := r.stored(answer.Response.(*tuttiv1.SubmitResponse).Job.Id); job.Attempt != 2 || job.FalseStarts != 1 {
+		t.Errorf("got %v", job)
+	}
+}
+
+// exiting runs scripts that exit with 0 at once.
+type exiting struct {
+	endless
+	clock *coretest.Env
+	news  []*wire.ShareState
+}
+
+func (e *exiting) Forget(uint64) {}
+
+func (e *exiting) Start(order *wire.StartShare) {
+	now := int64(e.clock.Time)
+	e.news = append(e.news, &wire.ShareState{Share: order.Share, Phase: wire.ShareState_PHASE_ENDED, Ran: true, Started: now, Ended: now, Outcome: agent.Verdict(0)})
+}
+
+func (e *exiting) News() (news []*wire.ShareState) {
+	news, e.news = e.news, nil
+	return news
+}
+
+func TestACompletedJobsDependentsDoNotWaitForANodeThatOnlyStoodBy(t *testing.T) {
+	scripts := &exiting{}
+	r := withTwoAgents(t, halved, scripts)
+	scripts.clock = r.agentHost
+	s := spec("u", 16, 3600, 0)
+	s.Runtime, s.Pieces[0].Script = nil, &tuttiv1.Script{Text: "true", Dir: "/"}
+	answer := coretest.Call(r.Child, "admin", &tuttiv1.SubmitRequest{Spec: s})
+	r.host.Settle(r.Child)
+	for _, sent := range r.host.Drain() {
+		if start := sent.Message.GetToAgent().GetStart(); sent.To == secondPeer && start != nil {
+			r.tellAs(secondPeer, &wire.ShareState{Share: start.Share, Phase: wire.ShareState_PHASE_RUNNING, Ran: true, Started: int64(r.host.Time)})
+		} else if sent.To == agentPeer {
+			r.agent.Receive(core.Peer{Group: 1}, sent.Message)
+		}
+	}
+	r.until(2)
+	r.tellAs(secondPeer) // It outlives the script, and dies before it has obeyed the order to stop.
+	r.Disconnected(secondPeer)
+	id := answer.Response.(*tuttiv1.SubmitResponse).Job.Id
+	if r.until(130); r.stored(id).Summary.State != tuttiv1.State_STATE_COMPLETED || r.jobs.get(id) != nil {
+		t.Errorf("it is still live, as %v", r.stored(id))
+	}
+}

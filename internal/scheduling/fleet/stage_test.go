@@ -1,0 +1,113 @@
+package fleet
+
+import (
+	"cmp"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// An actor stands for the watchdog of one share. It keeps the terms of its order, and otherwise
+// does what a test says.
+type actor struct {
+	stubborn
+	w     *world
+	host  *host
+	order *wire.StartShare
+	state *wire.ShareState
+	// grace is how long its processes outlast its outcome.
+	grace time.Duration
+	// refusal, if set, is why it will not start.
+	refusal string
+	// stalled keeps it from obeying orders.
+	stalled bool
+}
+
+// withActors has one node on each agent.
+func withActors(w *world) (actors []*actor) {
+	for _, h := range w.hosts {
+		a := &actor{w: w, host: h}
+		w.cut(h)
+		h.agent = agent.New(h.env, w.cluster, h.number, a)
+		w.connect(h)
+		actors = append(actors, a)
+	}
+	w.pass(time.Second)
+	return actors
+}
+
+func (a *actor) now() core.Time { return a.w.now.Add(a.host.ahead) }
+
+func (a *actor) at(t core.Time, f func()) { a.w.at(max(a.w.now, t.Add(-a.host.ahead)), f) }
+
+func (a *actor) tell(change func(*wire.ShareState)) {
+	a.w.onHost(a.host, func() {
+		change(a.state)
+		a.news = append(a.news, a.state)
+	})
+}
+
+// Adopt serves an agent that has restarted.
+func (a *actor) Adopt() []*wire.StartShare {
+	if a.order == nil {
+		return nil
+	}
+	return []*wire.StartShare{a.order}
+}
+
+func (a *actor) Extend(*wire.ExtendShare) {}
+
+func (a *actor) Start(order *wire.StartShare) {
+	a.order, a.state = order, &wire.ShareState{Share: order.Share, Phase: wire.ShareState_PHASE_WAITING, Lease: order.Lease}
+	a.at(max(a.now(), agent.Opening(order)), func() {
+		if a.now() > core.Time(order.Window.Closes) {
+			a.refusal = agent.TooLate
+		}
+		if a.refusal != "" || a.state.Stopped != 0 {
+			a.stop(wire.Outcome_OUTCOME_NOT_STARTED, a.refusal, false)
+			return
+		}
+		a.tell(func(s *wire.ShareState) {
+			s.Phase, s.Ran, s.Started = wire.ShareState_PHASE_RUNNING, true, int64(a.now())
+		})
+		cutoff, outcome := agent.Cutoff(order, a.now(), a.state, agent.Fence{})
+		a.at(cutoff, func() { a.stop(outcome, "", false) })
+	})
+}
+
+func (a *actor) Kill(order *wire.KillShare) {
+	if !a.stalled {
+		a.at(a.now(), func() { a.stop(order.Outcome, "", true) })
+	}
+}
+
+func (a *actor) exit(code int32) {
+	if a.state.Stopped == 0 {
+		a.state.ExitCode = code
+		a.stop(agent.Verdict(code), "", false)
+	}
+}
+
+func (a *actor) shutDown() { a.stop(wire.Outcome_OUTCOME_NODE_FAILURE, "it was shut down", false) }
+
+func (a *actor) stop(outcome wire.Outcome, detail string, killed bool) {
+	if a.state.Stopped != 0 {
+		return
+	}
+	grace := a.grace
+	if !a.state.Ran {
+		outcome, grace = wire.Outcome_OUTCOME_NOT_STARTED, 0
+	}
+	a.tell(func(s *wire.ShareState) {
+		s.Stopped, s.Outcome, s.Detail, s.Killed = int64(a.now()), outcome, detail, killed
+		if jobspec.RunsScript(a.order.Task) && (killed || jobspec.Lost(outcome)) {
+			s.ExitCode = cmp.Or(s.ExitCode, 143)
+		}
+	})
+	a.at(a.now().Add(grace), func() {
+		a.tell(func(s *wire.ShareState) { s.Phase, s.Ended = wire.ShareState_PHASE_ENDED, int64(a.now()) })
+	})
+}

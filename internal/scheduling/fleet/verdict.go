@@ -1,0 +1,129 @@
+package fleet
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// The first bad news only stops a run. Its outcome is derived afresh whenever its facts change, until
+// it has ended. After that only a loss can be corrected, by word from the shares that were given up on.
+
+// judge stops a run if its facts call for that, and brings its outcome and its start up to date.
+func (f *Fleet) judge(r *Run) {
+	if r.Status.Ended != 0 && !jobspec.Lost(r.Status.Outcome) {
+		return
+	}
+	cause := r.cause()
+	if cause == nil {
+		return
+	}
+	stopping := !r.decided()
+	if stopping {
+		r.row.Stop = cause
+	}
+	status := proto.CloneOf(r.Status)
+	r.conclude(status, cause)
+	if !proto.Equal(status, r.Status) {
+		r.Status = status
+		f.save(r)
+		f.notify(r)
+	}
+	if stopping {
+		f.stopShares(r)
+	}
+}
+
+// cause returns what has ended the run, as far as is known, or nil.
+func (r *Run) cause() *wire.End {
+	row := r.row
+	if row.Stop.GetOutcome() == wire.Outcome_OUTCOME_CANCELLED {
+		return row.Stop
+	}
+	own, missed := row.Own, []*wire.End{row.Losses.Missed, r.presumed.Missed}
+	// Only an ordinary job's script can complete without a node that is yet to fail to start.
+	if r.leased() || !row.Scripted || own.GetOutcome() != wire.Outcome_OUTCOME_COMPLETED {
+		for i, end := range missed {
+			missed[i] = dated(end, row.Start-int64(core.ArmAhead))
+		}
+	}
+	losses := append(missed, row.Losses.Broke, r.presumed.Broke)
+	if !row.Scripted && own.GetOutcome() != wire.Outcome_OUTCOME_FAILED && (r.size() > len(r.kept) || row.KilledAt != 0 || cmp.Or(losses...) != nil) {
+		own = nil // It completes, or times out, only if all of its shares do.
+	}
+	var killed *wire.End
+	if row.KilledAt != 0 {
+		killed = &wire.End{Outcome: row.Stop.GetOutcome(), At: row.KilledAt, Ordered: true}
+	}
+	ends := append(losses, own, killed)
+	switch i := jobspec.Cause(ends...); {
+	case i < 0:
+		return row.Stop
+	case ends[i] == killed:
+		return dated(row.Stop, row.KilledAt)
+	default:
+		return ends[i]
+	}
+}
+
+// conclude writes the verdict into a copy of the run's status.
+func (r *Run) conclude(status *wire.RunStatus, cause *wire.End) {
+	row, wasLost := r.row, jobspec.Lost(status.Outcome)
+	status.Outcome, status.Stopped, status.Released = cause.Outcome, cause.At, cause.Ordered
+	status.Detail, status.CostsTry = cause.Detail, cause.CostsTry
+	if !row.Scripted {
+		status.ExitCode = row.Own.GetExitCode()
+	}
+	// A run that has ended as OUTCOME_NOT_STARTED did nothing on any node.
+	if row.Ran || r.lastStart != 0 || status.Started != 0 || len(r.lost) > 0 {
+		status.Outcome = r.ifStarted(cause.Outcome)
+	}
+	// Quick work may end before some of its nodes have started, which then never do.
+	worked := cause == row.Own && row.OwnRan
+	if whole := !row.Losses.Unstarted && !r.presumed.Unstarted; status.Started == 0 && r.unstarted == 0 && (whole || worked) {
+		status.Started = int64(r.lastStart)
+	}
+	if status.Started == 0 && row.Stop.Ordered && row.Stop.Outcome == wire.Outcome_OUTCOME_NOT_STARTED && cause.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE {
+		// A piece that never had its joint start is not held against its owner.
+		status.Outcome, status.CostsTry = r.killedAs(), false
+	}
+	if worked && row.Scripted {
+		status.Started = min(status.Started, max(cause.At, row.Start))
+	}
+	if status.Ended != 0 && wasLost && !jobspec.Lost(status.Outcome) {
+		status.Ended = max(int64(r.lastEnd), cause.At, status.Started)
+	}
+}
+
+// ifStarted returns what an outcome becomes once some share may have run.
+func (r *Run) ifStarted(outcome wire.Outcome) wire.Outcome {
+	switch {
+	case outcome != wire.Outcome_OUTCOME_NOT_STARTED:
+		return outcome
+	case r.leased():
+		return wire.Outcome_OUTCOME_KILLED_ALONE
+	default:
+		return wire.Outcome_OUTCOME_NODE_FAILURE
+	}
+}
+
+// killedAs is the outcome of those of a decided run's shares that have started.
+func (r *Run) killedAs() wire.Outcome { return r.ifStarted(r.row.Stop.Outcome) }
+
+// stopShares ends all the shares of a run that has just been decided.
+func (f *Fleet) stopShares(r *Run) {
+	r.Ready, r.decidedAt = r.Going, f.env.Now()
+	f.forShares(r, urgent, func(s *share) {
+		if !s.row.Kept {
+			f.sendKill(s.agent, s.row.Id, r.killedAs())
+		}
+	})
+	if slices.ContainsFunc(r.shares, func(s *share) bool { return s.agent.state != present }) {
+		f.reviewSoon(r)
+	}
+}

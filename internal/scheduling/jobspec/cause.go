@@ -1,0 +1,66 @@
+package jobspec
+
+import (
+	"cmp"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+)
+
+// Simultaneous is how far apart two machines may date one moment. A program can feel the loss
+// of a node or a partner, and exit, in less time than that.
+const Simultaneous = 250 * time.Millisecond
+
+// HeardLate is the reason of a job that went from the queue straight to its end.
+const HeardLate = "word of that came after it had been requeued"
+
+// Lost reports whether an outcome is the site's doing, so that the job deserves another attempt.
+func Lost(outcome wire.Outcome) bool { return StateOf(outcome) == tuttiv1.State_STATE_PENDING }
+
+// Cause returns the index of the end that explains the others, or -1 if all are nil. It serves the
+// shares of a run and the pieces of a workflow alike, and does not depend on when each was heard of.
+//  1. The earliest is the cause. One that was done to a program goes before a simultaneous exit.
+//  2. An order to stop answers some other end, and gives way to it. But if nodes were taken from
+//     work that was still going on, the attempt is lost, even if that other end has been cleared.
+func Cause(ends ...*wire.End) int {
+	first := earliest(ends, func(e *wire.End) bool { return !e.Ordered || Lost(e.Outcome) })
+	switch {
+	case first < 0:
+		return earliest(ends, func(*wire.End) bool { return true })
+	case ends[first].Ordered:
+		if loss := earliest(ends, func(e *wire.End) bool { return !e.Ordered && Lost(e.Outcome) }); loss >= 0 {
+			return loss
+		}
+	}
+	return first
+}
+
+func earliest(ends []*wire.End, counts func(*wire.End) bool) int {
+	first := -1
+	for i, e := range ends {
+		if e != nil && counts(e) && (first < 0 || felt(e) < felt(ends[first])) {
+			first = i
+		}
+	}
+	return first
+}
+
+// felt returns the earliest time that the effects of an end could be dated.
+func felt(e *wire.End) core.Time {
+	if e.Outcome == wire.Outcome_OUTCOME_COMPLETED || e.Outcome == wire.Outcome_OUTCOME_FAILED {
+		return core.Time(e.At)
+	}
+	return core.Time(e.At).Add(-Simultaneous)
+}
+
+// RanLast reports whether all the attempts between two were false starts. Each comes with its job's count of those as it began.
+func RanLast(earlier, earlierFalseStarts, later, laterFalseStarts uint32) bool {
+	return Restarts(later, laterFalseStarts) <= Restarts(earlier, earlierFalseStarts)+1
+}
+
+// Stopped returns when a run's work came to its end, as nearly as is known, or core.Never.
+func Stopped(run *wire.RunStatus) core.Time {
+	return core.Time(cmp.Or(run.GetStopped(), run.GetScriptEnded(), run.GetEnded(), int64(core.Never)))
+}

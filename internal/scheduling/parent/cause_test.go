@@ -1,0 +1,207 @@
+package parent
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+)
+
+const (
+	completed   = wire.Outcome_OUTCOME_COMPLETED
+	failed      = wire.Outcome_OUTCOME_FAILED
+	timedOut    = wire.Outcome_OUTCOME_TIMEOUT
+	nodeFailure = wire.Outcome_OUTCOME_NODE_FAILURE
+	killedAlone = wire.Outcome_OUTCOME_KILLED_ALONE
+)
+
+// scriptsGoing has given go to a workflow with a script on each of a and b.
+func scriptsGoing(t *testing.T, hetjob bool) *rig {
+	r, s := newRig(t), spec("a", "b")
+	for _, piece := range s.Pieces {
+		piece.Script = &tuttiv1.Script{Text: "true", Hetjob: hetjob}
+	}
+	r.decided(s)
+	r.until(98)
+	r.report(a, ready(a))
+	r.report(b, ready(b))
+	r.until(100)
+	return r
+}
+
+// stopped builds the last report on a piece that was stopped at one time, and empty after a grace.
+func stopped(group int, outcome wire.Outcome, when, grace float64) *wire.Report {
+	report := over(group, outcome, when+grace)
+	report.Pieces[0].Stopped, report.Pieces[0].ScriptEnded = at(when), at(when+grace)
+	return report
+}
+
+func released(report *wire.Report) *wire.Report {
+	report.Pieces[0].Released = true
+	return report
+}
+
+// unheardOf builds the report on a piece whose nodes were given up.
+func unheardOf(group int, lastAlive float64) *wire.Report {
+	report := stopped(group, nodeFailure, lastAlive, 0)
+	report.Pieces[0].Unheard, report.Pieces[0].ScriptEnded = "n1", 0
+	return report
+}
+
+func TestNoOrderOfReportsChangesAWorkflowsOutcomeOrCulprit(t *testing.T) {
+	for name, c := range map[string]struct {
+		hetjob bool
+		a, b   *wire.Report
+		want   tuttiv1.State
+		reason string
+	}{
+		"a partner misses a piece whose lease ran out": {false, stopped(a, failed, 120.001, 0), stopped(b, killedAlone, 120, 5), tuttiv1.State_STATE_WAITING, "piece 1"},
+		"a partner misses a piece at its limit":        {false, stopped(a, failed, 109.99, 0), stopped(b, timedOut, 110, 1), tuttiv1.State_STATE_TIMEOUT, "piece 1"},
+		"a failure comes before a node's":              {false, stopped(a, failed, 105, 5), stopped(b, nodeFailure, 106, 0), tuttiv1.State_STATE_FAILED, "piece 0"},
+		"two pieces fail":                              {false, stopped(a, failed, 106, 0), stopped(b, failed, 105, 5), tuttiv1.State_STATE_FAILED, "piece 1"},
+		"a partner is stopped by a slow clock":         {false, released(stopped(a, failed, 104.6, 0)), stopped(b, failed, 105, 0), tuttiv1.State_STATE_FAILED, "piece 1"},
+		"a hetjob's node fails before its script ends": {true, stopped(a, completed, 105.001, 0), stopped(b, nodeFailure, 105, 5), tuttiv1.State_STATE_WAITING, "piece 1"},
+		"a hetjob's node fails after that":             {true, stopped(a, completed, 105, 5), stopped(b, nodeFailure, 106, 0), tuttiv1.State_STATE_COMPLETED, ""},
+	} {
+		for seed := range uint64(50) {
+			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {
+				r, dice := scriptsGoing(t, c.hetjob), rand.New(rand.NewPCG(seed, 0))
+				r.until(130)
+				r.hearInAnyOrder(dice, map[int]*wire.Report{a: c.a, b: c.b})
+				job := r.job()
+				r.wantSummary(job.Summary, c.want, "")
+				if last := job.History[len(job.History)-1].Text; !strings.Contains(job.Summary.Reason+last, c.reason) {
+					t.Errorf("the reason is %q, and the last event %q", job.Summary.Reason, last)
+				}
+				if c.want != tuttiv1.State_STATE_WAITING && job.Summary.Start != core.Time(at(100)).Seconds() {
+					t.Errorf("it started at %f", job.Summary.Start)
+				}
+			})
+		}
+	}
+}
+
+// hearInAnyOrder delivers the last reports of a and b. Each may follow a guess that it corrects, be
+// repeated, and go to a new leader.
+func (r *rig) hearInAnyOrder(dice *rand.Rand, last map[int]*wire.Report) {
+	said := map[int]*wire.Report{a: ready(a), b: ready(b)}
+	for said[a] != last[a] || said[b] != last[b] {
+		group := a + dice.IntN(2)
+		switch dice.IntN(4) {
+		case 0:
+			r.failOver()
+			for _, i := range dice.Perm(2) {
+				r.open(a+i, said[a+i])
+			}
+		case 1:
+			if said[group] != last[group] {
+				guess := proto.CloneOf(last[group])
+				guess.Phase, guess.Pieces[0].Ended = wire.Phase_PHASE_GOING, 0
+				guess.Pieces[0].Outcome = []wire.Outcome{completed, failed, timedOut, nodeFailure, killedAlone}[dice.IntN(5)]
+				said[group] = guess
+			}
+		default:
+			said[group] = last[group]
+		}
+		r.report(group, said[group])
+	}
+}
+
+func TestPartnersAreSparedWhileALostPiecesScriptMayHaveCompleted(t *testing.T) {
+	for _, heard := range []bool{true, false} {
+		r := scriptsGoing(t, false)
+		r.report(a, running(a, core.LeaseStep))
+		r.report(b, running(b, core.LeaseStep))
+		r.until(122)
+		r.drain()
+		r.report(a, reportIn(wire.Phase_PHASE_GOING, &wire.RunStatus{Started: at(100), Outcome: killedAlone, Stopped: at(120), Silence: &wire.Silence{Awaited: true}}))
+		r.expect("")
+		if heard {
+			r.report(a, stopped(a, completed, 102, 0))
+			r.wantState(tuttiv1.State_STATE_RUNNING, "")
+		} else {
+			r.until(140)
+			r.expect("a release 1 killed_alone, b release 1 killed_alone")
+		}
+	}
+}
+
+// requeuedUnheard has given up on a's nodes, after b's script completed.
+func requeuedUnheard(t *testing.T) *rig {
+	r := scriptsGoing(t, false)
+	r.until(230)
+	r.report(b, stopped(b, completed, 102, 0))
+	r.report(a, unheardOf(a, 101))
+	r.wantState(tuttiv1.State_STATE_WAITING, "")
+	return r
+}
+
+func TestAWorkflowThatTurnsOutToHaveFailedDoesNotRunAgain(t *testing.T) {
+	r := requeuedUnheard(t)
+	r.report(a, stopped(a, failed, 103, 0))
+	if r.wantState(tuttiv1.State_STATE_FAILED, "piece 0"); r.job().ExitCode != a || len(r.losses) > 0 {
+		t.Errorf("got %v, and losses %v", r.job(), r.losses)
+	}
+}
+
+func TestAnAttemptThatTurnsOutNeverToHaveRunIsNoRestart(t *testing.T) {
+	r, never := scriptsGoing(t, false), unheardOf(a, 99)
+	never.Pieces[0].Started, never.Pieces[0].Fence = 0, at(240)
+	r.until(230)
+	r.report(b, over(b, wire.Outcome_OUTCOME_NOT_STARTED, 104))
+	r.report(a, never)
+	r.report(a, over(a, wire.Outcome_OUTCOME_NOT_STARTED, 104))
+	if job := r.job(); job.Attempt != 2 || job.FalseStarts != 1 {
+		t.Errorf("got %v", job)
+	}
+}
+
+func TestACompletionThatIsHeardDuringAFalseStartStands(t *testing.T) {
+	for outcome, want := range map[wire.Outcome]tuttiv1.State{
+		wire.Outcome_OUTCOME_NOT_STARTED: tuttiv1.State_STATE_COMPLETED,
+		killedAlone:                      tuttiv1.State_STATE_WAITING, // It may have undone the first attempt's work.
+	} {
+		r := requeuedUnheard(t)
+		second := func(report *wire.Report) *wire.Report {
+			report.Attempt = 2
+			return report
+		}
+		r.until(235)
+		r.transcript()
+		r.quote(a, first, room(240, 10))
+		r.quote(b, first, room(240, 10))
+		for _, group := range []int{a, b} {
+			r.hear(group, &wire.ToParent{Body: &wire.ToParent_Held{Held: &wire.Held{Job: first, Attempt: 2, Revision: 1, Ok: true}}})
+		}
+		r.until(238)
+		r.report(a, second(ready(a)))
+		r.report(b, second(ready(b)))
+		if !r.live[first].begun() {
+			t.Fatalf("the second attempt has not had go: %s", r.transcript())
+		}
+		r.report(a, stopped(a, completed, 103, 0))
+		r.failOver()
+		r.open(a, second(over(a, outcome, 241)))
+		r.open(b, second(over(b, wire.Outcome_OUTCOME_NOT_STARTED, 241)))
+		if r.wantState(want, ""); len(r.losses) > 0 {
+			t.Errorf("losses %v are left", r.losses)
+		}
+	}
+}
+
+func TestACompletedWorkflowIsNotKeptForANodeThatOnlyStoodBy(t *testing.T) {
+	r, end := scriptsGoing(t, false), stopped(a, completed, 102, 0)
+	end.Pieces[0].Unheard, end.Pieces[0].Fence = "n2", at(800)
+	r.until(230)
+	r.report(a, end)
+	r.report(b, stopped(b, completed, 102, 0))
+	if r.wantState(tuttiv1.State_STATE_COMPLETED, ""); len(r.dying) > 0 {
+		t.Errorf("its dependents wait for %v", r.dying)
+	}
+}
