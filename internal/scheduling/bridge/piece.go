@@ -217,6 +217,7 @@ func (p *piece) noteEnd(share *wire.ShareState, swept bool, offset time.Duration
 	ending := &wire.RunStatus{
 		Outcome: share.Outcome, ExitCode: share.ExitCode, Detail: short(share.Detail),
 		ScriptEnded: max(p.siteTime(share.Ended, offset), p.row.Status.Started), ScriptUnstarted: !share.Ran, CostsTry: share.CostsTry,
+		Stopped: p.siteTime(cmp.Or(share.Stopped, share.Ended), offset), Released: share.Killed && share.Outcome == p.hold.row.Kill,
 	}
 	if ending.Outcome < wire.Outcome_OUTCOME_COMPLETED || ending.Outcome > wire.Outcome_OUTCOME_NOT_STARTED {
 		ending.Outcome = wire.Outcome_OUTCOME_FAILED

@@ -80,7 +80,7 @@ func (b *book) verdict(p *piece) (_ *wire.RunStatus, settled bool) {
 			return lost("Slurm no longer knows its job"), true
 		}
 	case h.row.Kill != 0 && b.reached(h, p.heard.Add(exitTime)):
-		return &wire.RunStatus{Outcome: h.row.Kill}, false
+		return &wire.RunStatus{Outcome: h.row.Kill, Released: true}, false
 	case b.reached(h, p.heard.Add(b.site.Policy.NodeTimeout)):
 		return lost("its Slurm job has stopped calling the bridge"), false
 	}
@@ -111,6 +111,10 @@ func (b *book) judge(p *piece) {
 	h, j, ending, status, before := p.hold, p.job(), p.row.Ending, p.row.Status, proto.CloneOf(p.row)
 	status.Outcome, status.ExitCode, status.Detail = verdict.Outcome, verdict.ExitCode, verdict.Detail
 	status.ScriptEnded, status.ScriptUnstarted = ending.GetScriptEnded(), ending.GetScriptUnstarted()
+	status.Stopped, status.Released = ending.GetStopped(), verdict.Released
+	if verdict.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE {
+		status.Stopped = 0 // Slurm and the pilot notice that only some time after it has happened.
+	}
 	status.CostsTry = verdict.CostsTry || verdict.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE && (ending != nil || !j.exited())
 	if status.Started == 0 && ending == nil && j.exited() && pilot.Ran(j.ExitCode) {
 		status.Started = int64(h.start())

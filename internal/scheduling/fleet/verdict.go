@@ -52,7 +52,7 @@ func (r *Run) cause() *wire.End {
 			missed[i] = dated(end, row.Start-int64(core.ArmAhead))
 		}
 	}
-	losses := append(missed, row.Losses.Broke, r.presumed.Broke)
+	losses := slices.Concat(missed, []*wire.End{row.Losses.Broke, r.presumed.Broke})
 	if !row.Scripted && own.GetOutcome() != wire.Outcome_OUTCOME_FAILED && (r.size() > len(r.kept) || row.KilledAt != 0 || cmp.Or(losses...) != nil) {
 		own = nil // It completes, or times out, only if all of its shares do.
 	}
@@ -60,7 +60,7 @@ func (r *Run) cause() *wire.End {
 	if row.KilledAt != 0 {
 		killed = &wire.End{Outcome: row.Stop.GetOutcome(), At: row.KilledAt, Ordered: true}
 	}
-	ends := append(losses, own, killed)
+	ends := slices.Concat(losses, []*wire.End{own, killed})
 	switch i := jobspec.Cause(ends...); {
 	case i < 0:
 		return row.Stop

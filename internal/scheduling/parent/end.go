@@ -100,7 +100,10 @@ func (p *Parent) stepStopping(w *workflow) {
 // mayHaveRun reports whether any script may have run in an attempt that is over. If the
 // workflow has none, any piece counts.
 func (p *Parent) mayHaveRun(w *workflow) bool {
-	return w.begun() && p.anyMayHaveRun(w, w.runs())
+	if !w.begun() {
+		return false
+	}
+	return p.anyMayHaveRun(w, w.runs())
 }
 
 func (p *Parent) anyMayHaveRun(w *workflow, runs []*wire.RunStatus) bool {

@@ -64,7 +64,7 @@ func (p *Pilot) advanceReceipt() (next core.Time) {
 	detail, opens := []rune(end.Detail), cmp.Or(int64(p.opens), end.Ended)
 	p.env.File(&wire.PilotReceipt{Swept: p.env.Swept(), Share: &wire.ShareState{
 		Phase: end.Phase, Outcome: end.Outcome, ExitCode: end.ExitCode, Detail: string(detail[:min(len(detail), maxDetail)]), CostsTry: end.CostsTry,
-		Ran: end.Ran, Started: max(0, end.Started-opens), Ended: max(0, end.Ended-opens),
+		Ran: end.Ran, Started: max(0, end.Started-opens), Ended: max(0, end.Ended-opens), Stopped: max(0, end.Stopped-opens), Killed: end.Killed,
 	}})
 	return core.Never
 }
