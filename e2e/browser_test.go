@@ -21,8 +21,8 @@ type tab struct {
 	server *os.Process
 }
 
-// openPage fails the test if the page ever throws, or breaks its security policy.
-func (s *site) openPage() *tab {
+// openPage fails the test if the page ever throws, or breaks its security policy. The browser gets env too.
+func (s *site) openPage(env ...string) *tab {
 	server := exec.Command(must(os.Executable())(s), "web", "--json", "--no-browser", "--credential", s.Folder.Credential())
 	out := must(server.StdoutPipe())(s)
 	check(s, server.Start())
@@ -35,7 +35,7 @@ func (s *site) openPage() *tab {
 
 	ctx, closeBrowser := chromedp.NewExecAllocator(s.ctx, append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.DisableGPU, chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
-		chromedp.Flag("no-sandbox", os.Geteuid() == 0), chromedp.WindowSize(1400, 1000))...)
+		chromedp.Flag("no-sandbox", os.Geteuid() == 0), chromedp.WindowSize(1400, 1000), chromedp.Env(env...))...)
 	s.Cleanup(closeBrowser)
 	ctx, closeTab := chromedp.NewContext(ctx)
 	s.Cleanup(closeTab)

@@ -37,6 +37,8 @@ type row struct {
 	Start     float64 `json:"start"`
 	Reason    string  `json:"reason"`
 	Comment   string  `json:"comment,omitempty"`
+	// Limits has each piece's, if they differ. Limit is then the longest.
+	Limits []float64 `json:"limits,omitempty"`
 	// Choices has every way in which a waiting job could run, and Where the best of them now.
 	Choices string `json:"choices,omitempty"`
 	// Likely and Latest are a queued job's forecast.
@@ -56,7 +58,7 @@ func rowOf(job *tuttiv1.Summary) row {
 		State: jobspec.Word(job.State), Where: job.Where, Limit: job.Limit, Submitted: math.Floor(job.Submitted),
 		Start: math.Floor(job.Start*1000) / 1000, Reason: term.Escape(job.Reason), Comment: term.Escape(job.Comment),
 		Likely: math.Floor(job.Forecast.GetLikely()), Latest: math.Floor(job.Forecast.GetLatest()),
-		Silent: job.Silence.GetNodes(), LastWord: job.Silence.GetSince(), Choices: job.Choices,
+		Silent: job.Silence.GetNodes(), LastWord: job.Silence.GetSince(), Choices: job.Choices, Limits: job.Limits,
 	}
 	if jobspec.IsTask(job) {
 		r.Task = jobspec.Label(job)
@@ -117,7 +119,7 @@ type detail struct {
 	Booking  bool    `json:"booking,omitempty"`
 	Restarts uint32  `json:"restarts"`
 	Ended    float64 `json:"ended"`
-	// ExitCode is set for a job that ended by itself.
+	// ExitCode is set for a job that ended by itself, or whose script was stopped at its limit.
 	ExitCode *int32  `json:"exit_code,omitempty"`
 	Pieces   []piece `json:"pieces"`
 	History  []event `json:"history"`
@@ -142,6 +144,9 @@ func detailOf(job *tuttiv1.Job) detail {
 	d := detail{
 		row: rowOf(job.Summary), Priority: job.Spec.GetPriority(), Booking: job.Spec.GetBook(), Ended: job.Ended,
 		Restarts: jobspec.Restarts(job.Attempt, job.FalseStarts), ExitCode: jobspec.ExitOf(job), Pieces: []piece{}, History: []event{},
+	}
+	if job.Summary.State == tuttiv1.State_STATE_TIMEOUT && job.ExitCode != 0 {
+		d.ExitCode = &job.ExitCode
 	}
 	for i, asked := range job.Spec.GetPieces() {
 		p := piece{Cluster: asked.Cluster, Count: asked.Nodes, Need: term.Escape(site.Need(asked).String())}

@@ -2,7 +2,10 @@ package web
 
 import (
 	"context"
+	"slices"
+	"strings"
 
+	"tutti/api/tuttiv1"
 	"tutti/client"
 	"tutti/internal/text/hostlist"
 	"tutti/internal/text/term"
@@ -10,16 +13,17 @@ import (
 
 // upkeep is what operators have taken out of use on a cluster.
 type upkeep struct {
-	Drained int32    `json:"drained"`
-	Windows []window `json:"windows"`
+	Drained int32     `json:"drained"`
+	Closed  []closure `json:"closed"`
 }
 
-type window struct {
-	Name   string  `json:"name"`
-	Count  int     `json:"count"`
-	From   float64 `json:"from"`
-	Until  float64 `json:"until"`
-	Reason string  `json:"reason"`
+// A closure is a time in which the same maintenance windows are open. It counts a node once,
+// however many of them have it.
+type closure struct {
+	Label string  `json:"label"`
+	Count int     `json:"count"`
+	From  float64 `json:"from"`
+	Until float64 `json:"until"`
 }
 
 func fetchUpkeep(ctx context.Context, c *client.Client, cluster string) (u upkeep, _ error) {
@@ -34,16 +38,60 @@ func fetchUpkeep(ctx context.Context, c *client.Client, cluster string) (u upkee
 			u.Drained += set.Count
 		}
 	}
-	for _, w := range nodes.Windows {
-		count := all
-		if w.Nodes != "" {
-			names, err := hostlist.Expand(w.Nodes)
-			if err != nil {
-				return u, err
-			}
-			count = len(names)
-		}
-		u.Windows = append(u.Windows, window{term.Escape(w.Name), count, w.From, w.Until, term.Escape(w.Reason)})
+	u.Closed, err = closures(nodes.Windows, all)
+	return u, err
+}
+
+// closures cuts the windows of a cluster with all so many nodes at each other's edges.
+func closures(windows []*tuttiv1.Window, all int) (closed []closure, _ error) {
+	var edges []float64
+	for _, w := range windows {
+		edges = append(edges, w.From, w.Until)
 	}
-	return u, nil
+	edges = slices.Compact(slices.Sorted(slices.Values(edges)))
+	// open has, for each node that some open window names, how many do.
+	open := map[string]int{}
+	for i := 0; i+1 < len(edges); i++ {
+		var labels []string
+		whole := 0
+		for _, w := range windows {
+			if err := cross(open, w, edges[i]); err != nil {
+				return nil, err
+			}
+			if w.From > edges[i] || w.Until <= edges[i] {
+				continue
+			}
+			labels = append(labels, labelOf(w))
+			if w.Nodes == "" {
+				whole = all
+			}
+		}
+		if labels != nil {
+			closed = append(closed, closure{strings.Join(labels, "; "), max(whole, len(open)), edges[i], edges[i+1]})
+		}
+	}
+	return closed, nil
+}
+
+// cross counts a window's nodes in or out, if it opens or closes at a time.
+func cross(open map[string]int, w *tuttiv1.Window, at float64) error {
+	change := map[float64]int{w.From: 1, w.Until: -1}[at]
+	if change == 0 || w.Nodes == "" {
+		return nil
+	}
+	names, err := hostlist.Expand(w.Nodes)
+	for _, name := range names {
+		open[name] += change
+		if open[name] == 0 {
+			delete(open, name)
+		}
+	}
+	return err
+}
+
+func labelOf(w *tuttiv1.Window) string {
+	if w.Reason == "" {
+		return term.Escape(w.Name)
+	}
+	return term.Escape(w.Name + ": " + w.Reason)
 }

@@ -3,7 +3,7 @@
 import { byId, el, fill } from "./dom.js";
 import * as format from "./format.js";
 import { badge } from "./queue.js";
-import { get, labelOf, piecesOf, Refusal, site } from "./site.js";
+import { get, labelOf, piecesOf, Refusal, seconds, site } from "./site.js";
 import { choose, isNamed, redraw, view } from "./view.js";
 
 /**
@@ -12,8 +12,9 @@ import { choose, isNamed, redraw, view } from "./view.js";
  *   history: {at: number, text: string, start: number}[]}} Detail
  */
 
-const PERIOD_MS = 3000;
-const LIFE_MS = 8000;
+/** In seconds, how often the job is asked for, and how long an answer is current. */
+const PERIOD = 3;
+const LIFE = 8;
 
 /** The last answer about a job, and whether a later call has failed. A refusal takes the job's place. */
 let last = { id: "", at: 0, failed: false, refusal: "", job: /** @type {Detail | null} */ (null) };
@@ -24,7 +25,7 @@ let shown = "";
 
 /** @param {string} id */
 async function ask(id) {
-  call = { id, at: Date.now(), over: false };
+  call = { id, at: seconds(), over: false };
   const mine = call;
   const answer = await get(`job/${id}`).then(
     (job) => ({ job, refusal: "" }),
@@ -48,7 +49,7 @@ function outage(id) {
 }
 
 /** @param {number} at */
-const fromNow = (at) => (at - site.now() >= 1 ? ` (in ${format.duration(at - site.now())})` : "");
+const fromNow = (at) => (at - site.now() >= 1 ? ` (in ${format.duration(at - site.now(), 2)})` : "");
 
 /** @param {Detail} job */
 function starts(job) {
@@ -74,11 +75,11 @@ function facts(job) {
     ...starts(job),
     ["Booking", job.booking && "yes"],
     ["Choices", job.choices],
-    ["Limit", format.duration(job.limit)],
+    ["Limit", !job.limits && format.duration(job.limit)],
     ["Ended", job.ended && format.time(job.ended)],
     ["Exit code", job.exit_code !== undefined && `${job.exit_code}`],
     ...job.pieces.map((piece, i) => [piece.cluster, [
-      format.count(piece.count, "node"), piece.need, piece.nodes,
+      format.count(piece.count, "node"), piece.need, job.limits && `for ${format.duration(job.limits[i])}`, piece.nodes,
       coupled && piece.started && `started at T${piece.started < job.start ? "−" : "+"}${Math.abs(piece.started - job.start).toFixed(3)} s`,
       job.ends?.[i] && `ended at ${format.time(job.ends[i])}`,
       coupled && piece.exit_code && `exit code ${piece.exit_code}`,
@@ -91,7 +92,7 @@ function describe(job) {
   const history = job.history.map(({ at, text, start }) =>
     el("li", "", el("time", "", format.time(at)), el("span", "", start ? `${text}: T=${format.time(start)}` : text)));
   return [
-    el("h3", "", badge(job, !site.lost && !last.failed && Date.now() - last.at < LIFE_MS), el("span", "", job.name)),
+    el("h3", "", badge(job, !site.lost && !last.failed && seconds() - last.at < LIFE), el("span", "", job.name)),
     el("p", "reason", job.reason),
     el("dl", "", ...facts(job)),
     el("ol", "history", ...history),
@@ -101,7 +102,7 @@ function describe(job) {
 /** @param {string} id */
 function body(id) {
   if (last.id !== id) return [el("p", "", "Asking…")];
-  const was = last.job ? `. This is how it was at ${format.time(last.at / 1000 + site.offset)}.` : "";
+  const was = last.job ? `. This is how it was at ${format.time(last.at + site.offset)}.` : "";
   return [el("p", "bad", last.failed ? `Not current: ${outage(id)}${was}` : last.refusal), ...(last.job ? describe(last.job) : [])];
 }
 
@@ -115,8 +116,8 @@ export function renderJob() {
   }
   if (!id || document.hidden) return;
   // Holding an arrow key down must not send a call for every row.
-  const rested = Date.now() - call.at;
-  if (call.id === id ? call.over && rested >= PERIOD_MS : call.over || rested >= 500) ask(id);
+  const rested = seconds() - call.at;
+  if (call.id === id ? call.over && rested >= PERIOD : call.over || rested >= 0.5) ask(id);
   fill(byId("job-title"), `Job ${last.id === id && last.job ? labelOf(last.job) : id}`);
   fill(byId("job-body"), ...body(id));
 }

@@ -15,6 +15,8 @@ const AXIS = 24;
 const GAP = 14;
 /** A workflow's piece is drawn at least this tall, however few its nodes. */
 const LEAST = 3;
+/** A hold is outlined if it is this tall and this wide. */
+const OUTLINED = 10;
 /** Boxes under a pixel are drawn up to this many in a lane. Among more, their neighbours cover for them. */
 const SLIVERS = 500;
 const STEPS = [1, 5, 10, 30, 60, 120, 300, 600, 1800, 3600, 7200, 21600, 43200, 86400, 172800, 604800, 2419200];
@@ -93,14 +95,13 @@ export class Frame {
   paintAxis() {
     const { pen, colours, scene } = this;
     const step = STEPS.find((each) => (each / scene.span) * this.width >= 80) ?? STEPS[STEPS.length - 1];
-    const zone = new Date(scene.from * 1000).getTimezoneOffset() * 60;
     pen.textAlign = "center";
-    for (let at = Math.ceil((scene.from - zone) / step) * step + zone; at < scene.from + scene.span; at += step) {
+    for (const { at, label } of format.ticks(scene.from, scene.from + scene.span, step)) {
       const x = Math.round(this.x(at));
       pen.fillStyle = colours.soft;
       pen.fillRect(x, AXIS - 4, 1, 4);
       if (Math.abs(x - this.x(site.now())) < 44 || x < 24 || x > this.width - 24) continue;
-      pen.fillText((at - zone) % 86400 ? format.clock(at, step < 60) : format.day(at), x, AXIS / 2 - 1);
+      pen.fillText(label, x, AXIS / 2 - 1);
     }
   }
 
@@ -142,7 +143,8 @@ export class Frame {
     const shade = box.span.whole || kind === "unknown" ? 0 : Math.imul(box.span.of.job?.id ?? 0, 0x9e3779b1) >>> 30;
     pen.fillStyle = colours[kind + shade];
     pen.fillRect(r.x, r.y, r.w, r.h);
-    if (kind === "promised") {
+    // An outline is in the colour of running workflows, and would be all that shows of a small box.
+    if (kind === "promised" && Math.min(r.w, r.h) >= OUTLINED) {
       pen.strokeStyle = colours.coupled;
       pen.strokeRect(r.x + 0.5, r.y + 0.5, r.w - 1, r.h - 1);
     }
@@ -177,12 +179,15 @@ export class Frame {
       pen.fillStyle = !job.from.current ? colours.stale : chosen ? colours.ink : colours.coupled;
       pen.strokeStyle = colours.card;
       pen.fillRect(x - (bold ? 0.75 : 0.4), ys[0], bold ? 1.5 : 0.8, ys[ys.length - 1] - ys[0]);
+      pen.save();
+      if (job.state === "promised" && job.from.current && !chosen) [pen.fillStyle, pen.strokeStyle] = [colours.promised, colours.coupled];
       for (const y of ys) {
         pen.beginPath();
         pen.arc(x, y, bold ? 4 : 2, 0, 2 * Math.PI);
         pen.fill();
         if (bold) pen.stroke();
       }
+      pen.restore();
       if (chosen) {
         pen.textAlign = "left";
         pen.fillText(`T = ${format.time(job.start)}`, x + 6, AXIS + ([...its.keys()][0] + 1) * this.pitch - GAP / 2 + 0.5);

@@ -2,7 +2,7 @@
 
 import { byId, el, fill } from "./dom.js";
 import * as format from "./format.js";
-import { labelOf, site } from "./site.js";
+import { isWorkflow, labelOf, site } from "./site.js";
 import { reveal } from "./timeline.js";
 import { choose, ID, isNamed, matches, redraw, view } from "./view.js";
 
@@ -21,9 +21,9 @@ const columns = [
   { title: "User", key: (job) => job.user, width: 20 },
   { title: "State", key: (job) => job.state, show: (job) => badge(job, job.from.current), width: "100px" },
   { title: "Where", key: (job) => job.where, width: 48 },
-  { title: "Limit", key: (job) => job.limit, show: (job) => format.duration(job.limit), width: "50px" },
-  { title: "Start", key: (job) => format.expected(job) || Infinity, show: format.start, width: "136px" },
-  { title: "Latest", key: (job) => job.latest ?? Infinity, show: (job) => (job.latest ? format.time(job.latest, false) : ""), width: "84px" },
+  { title: "Limit", key: (job) => job.limit, show: (job) => (job.limits ?? [job.limit]).map((limit) => format.duration(limit)).join("+"), width: 24 },
+  { title: "Start", key: (job) => format.expected(job) || Infinity, show: format.start, width: "176px" },
+  { title: "Latest", key: (job) => job.latest ?? Infinity, show: (job) => (job.latest ? format.time(job.latest, false) : ""), width: "124px" },
   { title: "Reason", key: (job) => job.reason, width: "minmax(100px, 1fr)" },
 ];
 
@@ -35,9 +35,9 @@ const sorted = { key: "", jobs: /** @type {Job[]} */ ([]) };
 const found = { key: "", jobs: /** @type {Job[]} */ ([]) };
 
 /** @param {import("./site.js").Row} job @param {boolean} current */
-export function badge({ state, where }, current) {
-  if (!current) return el("span", "badge stale", `was ${state}`);
-  return el("span", `badge ${state === "running" && where.includes("+") ? "coupled" : state}`, state);
+export function badge(job, current) {
+  if (!current) return el("span", "badge stale", `was ${job.state}`);
+  return el("span", `badge ${job.state === "running" && isWorkflow(job) ? "coupled" : job.state}`, job.state);
 }
 
 function update() {
@@ -82,9 +82,11 @@ export function renderQueue() {
   update();
   const { jobs } = found;
   rows.style.height = `${jobs.length * ROW}px`;
-  const first = Math.max(0, Math.floor(grid.scrollTop / ROW) - 5);
+  const fit = Math.ceil(grid.clientHeight / ROW) + 10;
+  // The padding above would keep a list that has shrunk scrolled past its end.
+  const first = Math.max(0, Math.min(Math.floor(grid.scrollTop / ROW) - 5, jobs.length - fit));
   rows.style.paddingTop = `${first * ROW}px`;
-  const inSight = jobs.slice(first, first + Math.ceil(grid.clientHeight / ROW) + 10).map((job, i) => rowOf(job, first + i));
+  const inSight = jobs.slice(first, first + fit).map((job, i) => rowOf(job, first + i));
   const whole = site.schedulers.length > 0 && site.schedulers.every((each) => each.current);
   const hint = idSought() ? "Press Enter to look that id up, in case the job has finished." : whole ? "No jobs." : "No jobs are known.";
   fill(rows, ...(jobs.length ? inSight : [el("p", "", hint)]));

@@ -4,21 +4,33 @@
 /**
  * @typedef {{id: number, task?: string, name: string, user: string, account: string, state: string, where: string,
  *   limit: number, submitted: number, start: number, reason: string, comment?: string, choices?: string, likely?: number, latest?: number,
- *   silent?: string, last_word?: number, ends?: number[]}} Row
+ *   silent?: string, last_word?: number, ends?: number[], limits?: number[]}} Row
  * @typedef {Row & {from: Scheduler, text?: string}} Job
  * @typedef {{version: number, age: number, life: number, error: string, refused: boolean}} Freshness
  * @typedef {{nodes?: number, busy?: number, down?: number}} NodeClass
  * @typedef {{offset: number, round_trip: number, leader?: number, term?: number, queued?: number,
  *   running?: number, held?: number, classes?: NodeClass[], warnings?: string[]}} Health
- * @typedef {{name: string, count: number, from: number, until: number, reason: string}} Maintenance
- * @typedef {{drained: number, windows: Maintenance[] | null}} Upkeep
+ * @typedef {{label: string, count: number, from: number, until: number}} Closure
+ * @typedef {{drained: number, closed: Closure[] | null}} Upkeep
  * @typedef {{name: string, health: Health, heard: Freshness, listing: Freshness, upkeep: Upkeep}} Told
  */
 
 const PERIOD_MS = 1000;
 const TIMEOUT_MS = 5000;
 
-const seconds = () => Date.now() / 1000;
+/** How far the browser's wall clock was ahead of its steady one when last read, and all that it has ever gained. */
+const wall = { ahead: 0, gained: 0 };
+
+/**
+ * The clock that data ages by. It never goes back. The browser's steady clock may stop while the
+ * machine sleeps, so a jump of the wall clock forward counts too.
+ */
+export function seconds() {
+  const steady = performance.now() / 1000;
+  const jump = Date.now() / 1000 - steady - wall.ahead;
+  if (Math.abs(jump) > 1) Object.assign(wall, { ahead: wall.ahead + jump, gained: wall.gained + Math.max(0, jump) });
+  return steady + wall.gained;
+}
 
 /** A refusal by `tutti web`, as opposed to its silence. */
 export class Refusal extends Error {
@@ -36,8 +48,12 @@ export async function get(path, timeout = TIMEOUT_MS) {
   return response.json();
 }
 
-/** The names of a job's clusters and its nodes on each, piece by piece. @param {Row} job */
-export const piecesOf = (job) => job.where.split("+").map((piece) => piece.split(":")).map(([name, nodes]) => ({ name, nodes: Number(nodes) }));
+/** Each piece's cluster, nodes and time limit. @param {Row} job */
+export const piecesOf = (job) => job.where.split("+").map((piece) => piece.split(":"))
+  .map(([name, nodes], i) => ({ name, nodes: Number(nodes), limit: job.limits?.[i] ?? job.limit }));
+
+/** The parent also has the ordinary jobs that have a choice. @param {Row} job */
+export const isWorkflow = (job) => job.where.includes("+");
 
 /** The id by which the commands name a job. @param {Row} job */
 export const labelOf = (job) => job.task ?? `${job.id}`;
@@ -90,7 +106,7 @@ export const site = {
   schedulers: [],
   /** Whether `tutti web` failed to answer last time. */
   lost: false,
-  /** Site time minus this browser's. */
+  /** Site time minus seconds(). */
   offset: 0,
   /** Counts changes to any scheduler's jobs. */
   version: 0,

@@ -52,7 +52,7 @@ function fittingSpan() {
 export function reveal(job) {
   if (!job.start || job.state === "waiting") return;
   const ahead = Math.max(0, job.start - site.now());
-  if (span && (ahead < shift - span * PAST || ahead > shift + span * 0.8)) show(span, Math.max(0, ahead - span * 0.3));
+  if (ahead < shift - shown() * PAST || ahead > shift + shown() * 0.8) show(shown(), Math.max(0, ahead - shown() * 0.3));
 }
 
 /** @param {import("./site.js").Scheduler} cluster */
@@ -83,10 +83,10 @@ function renderTip() {
   tip.hidden = !box;
   canvas.classList.toggle("pointing", Boolean(box?.span.of.job));
   if (!pointer || !box) return;
-  const { of: { job, label }, from, until, nodes } = box.span;
+  const { job, limit = 0, closure, label } = box.span.of;
   const lines = job
-    ? [`${labelOf(job)} · ${job.user} · ${job.from.current ? "" : "was "}${job.state}`, `${job.where} · ${format.start(job)} for ${format.duration(job.limit)}`, job.reason]
-    : [`Maintenance of ${format.count(nodes, "node")}`, `${format.time(from)} to ${format.time(until)}`];
+    ? [`${labelOf(job)} · ${job.user} · ${job.from.current ? "" : "was "}${job.state}`, `${job.where} · ${format.start(job)} for ${format.duration(limit)}`, job.reason]
+    : closure ? [`Maintenance of ${format.count(closure.count, "node")}`, `${format.time(closure.from)} to ${format.time(closure.until)}`] : [];
   fill(tip, el("b", "", label), ...lines.map((line) => el("div", "", line)));
   tip.style.left = `${Math.min(pointer.clientX + 14, innerWidth - tip.offsetWidth - 8)}px`;
   tip.style.top = `${pointer.clientY + 14}px`;

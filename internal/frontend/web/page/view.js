@@ -1,6 +1,6 @@
 // What the user has asked to see, which the plan and the queue share.
 
-import { site } from "./site.js";
+import { isWorkflow, site } from "./site.js";
 
 /** A job's id, or a task's as in 17001_4. */
 export const ID = /^\d{1,15}(_\d{1,10})?$/;
@@ -48,16 +48,27 @@ export const isNamed = (job, id) => job.task === id || job.id === Number(id);
 /** A word such as user:ann must match the whole of that field. */
 const FIELDS = /** @type {const} */ (["user", "account", "name", "state"]);
 
-/** @param {import("./site.js").Job} job @param {string} word */
-function has(job, word) {
+/**
+ * Returns how many of the search's words a job has from one on, which is several for a field with spaces in it.
+ * @param {import("./site.js").Job} job @param {number} at
+ */
+function has(job, at) {
+  const word = view.words[at];
   const field = FIELDS.find((each) => word.startsWith(each) && word[each.length] === ":");
-  if (field) return job[field].toLowerCase() === word.slice(field.length + 1);
-  job.text ??= [job.id, job.task, job.name, job.user, job.account, job.state, job.where, job.reason, job.comment].join(" ").toLowerCase();
-  return job.text.includes(word);
+  if (field) {
+    const words = `${field}:${job[field].trim()}`.toLowerCase().split(/\s+/);
+    return words.every((each, i) => view.words[at + i] === each) ? words.length : 0;
+  }
+  job.text ??= [job.id, job.task, job.name, job.user, job.account, job.state, job.where, job.choices, job.reason, job.comment].join(" ").toLowerCase();
+  return job.text.includes(word) ? 1 : 0;
 }
 
 /** @param {import("./site.js").Job} job */
 export function matches(job) {
-  if ((view.mine && job.user !== site.user) || (view.workflows && job.from !== site.schedulers[0])) return false;
-  return view.words.every((word) => has(job, word));
+  if ((view.mine && job.user !== site.user) || (view.workflows && !isWorkflow(job))) return false;
+  for (let at = 0, found = 0; at < view.words.length; at += found) {
+    found = has(job, at);
+    if (!found) return false;
+  }
+  return true;
 }
