@@ -48,6 +48,9 @@ func OfScript(order *wire.StartShare, owner *user.User) []string {
 	if task.Where != "" {
 		own = append(own, "TUTTI_WHERE="+task.Where, fmt.Sprint("TUTTI_ALTERNATIVE=", task.Alternative))
 	}
+	if task.Script.Append {
+		own = append(own, "SLURM_OPEN_MODE=a")
+	}
 	given := slices.DeleteFunc(slices.Clone(task.Script.Env), describesAnotherRun)
 	if batch := setting.GetBatchEnv(); batch != nil {
 		// The script is in a job of a real Slurm, which speaks for itself.
@@ -76,14 +79,6 @@ func Port(order *wire.StartShare, piece int) int {
 	}
 	digest := sha256.Sum256([]byte(rendezvous(order)))
 	return FirstPort + int(binary.BigEndian.Uint32(digest[:])%Ports) + piece
-}
-
-// describesAnotherRun matches the entries that only some runs have.
-func describesAnotherRun(entry string) bool {
-	return PicksGPUs(entry) || WiresUp(entry) || slices.ContainsFunc([]string{
-		"TUTTI_ARRAY_ID=", "TUTTI_ARRAY_INDEX=", "TUTTI_NODE=", "TUTTI_RANK=", "TUTTI_TASKS=", "TUTTI_WHERE=", "TUTTI_ALTERNATIVE=",
-		"SLURM_ARRAY_", "SLURM_STEP", "SLURM_HET_SIZE=", "SLURM_PACK_SIZE=", "SLURM_RESTART_COUNT=", "SLURM_JOB_ACCOUNT=",
-	}, func(prefix string) bool { return strings.HasPrefix(entry, prefix) })
 }
 
 // Merge joins lists of NAME=value entries, in which later ones win.
