@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -33,8 +32,11 @@ func (c *Client) SubmitBatch(ctx context.Context, specs []*tuttiv1.JobSpec) []Re
 	queues := map[*scheduler][]entry{}
 	route := c.route(ctx)
 	for i, spec := range specs {
+		if results[i].Err = encodable(spec); results[i].Err != nil {
+			continue
+		}
 		s := route(spec)
-		queues[s] = append(queues[s], entry{keyed(spec), &results[i]})
+		queues[s] = append(queues[s], entry{spec: keyed(spec), result: &results[i]})
 	}
 	var all sync.WaitGroup
 	for s, queue := range queues {
@@ -53,6 +55,8 @@ func (c *Client) SubmitBatch(ctx context.Context, specs []*tuttiv1.JobSpec) []Re
 type entry struct {
 	spec   *tuttiv1.JobSpec
 	result *Result
+	// doubtful is set once a try may have made the job.
+	doubtful bool
 }
 
 func chunkLength(queue []entry) int {
@@ -67,35 +71,38 @@ func chunkLength(queue []entry) int {
 }
 
 func (s *scheduler) submitChunk(ctx context.Context, open []entry) {
-	err := s.repeat(ctx, writes, func(ctx context.Context, replica api) error {
+	// An entry's own result tells of its try. Otherwise only the request's failure can.
+	itemized := false
+	err := s.repeatNoting(ctx, writes, func(ctx context.Context, replica api) error {
 		request := &tuttiv1.SubmitBatchRequest{Specs: make([]*tuttiv1.JobSpec, len(open))}
 		for i, e := range open {
 			request.Specs[i] = e.spec
 		}
 		response, err := replica.SubmitBatch(ctx, request)
-		if err != nil {
-			return unlessMalformed(err, request)
-		}
-		if len(response.Results) != len(open) {
+		itemized = err == nil && len(response.Results) == len(open)
+		switch {
+		case err != nil:
+			return err
+		case !itemized:
 			return errors.New("the answer does not match the batch")
 		}
 		open, err = s.settle(open, response.Results)
 		return err
+	}, func() {
+		for i := range open {
+			open[i].doubtful = open[i].doubtful || !itemized
+		}
 	})
 	for _, e := range open {
-		if e.result.Err == nil || !errors.Is(err, ErrRefused) {
-			e.result.Err = withKey(err, e.spec.Key)
-		}
+		e.result.Err = withKey(err, e.spec.Key)
 	}
 }
 
-// settle records the final results, and returns the entries to send again with
-// the gravest of their errors. A full quota is final only if no earlier try is in
-// doubt, so such an entry is returned too, with its own refusal already recorded.
+// settle records the final results, and returns the entries to send again with the gravest of their errors.
 func (s *scheduler) settle(sent []entry, results []*tuttiv1.SubmitBatchResponse_Result) (open []entry, gravest error) {
-	var full error
 	for i, result := range results {
-		*sent[i].result = (Result{Job: result.Job})
+		e := sent[i]
+		*e.result = Result{Job: result.Job}
 		if result.Job != nil {
 			continue
 		}
@@ -104,16 +111,22 @@ func (s *scheduler) settle(sent []entry, results []*tuttiv1.SubmitBatchResponse_
 		err := connect.NewError(code, result.Error)
 		v := judge(stated{err}, &connect.CallInfo{})
 		if v.answered {
-			sent[i].result.Err = withKey(s.lastWord(err, false), sent[i].spec.Key)
-			if code == connect.CodeFailedPrecondition {
-				open, full = append(open, sent[i]), stated{err}
-			}
+			e.result.Err = withKey(s.lastWord(err, e.doubtful), e.spec.Key)
 			continue
 		}
-		open = append(open, sent[i])
+		e.doubtful = e.doubtful || !v.harmless
+		open = append(open, e)
 		if gravest == nil || !v.harmless {
 			gravest = stated{err}
 		}
 	}
-	return open, cmp.Or(gravest, full)
+	return open, gravest
+}
+
+// encodable refuses a spec that no request could carry, so that it does not take others with it.
+func encodable(spec *tuttiv1.JobSpec) error {
+	if _, err := proto.Marshal(spec); err != nil {
+		return withKey(refusal(connect.CodeInvalidArgument, notUTF8), spec.GetKey())
+	}
+	return nil
 }

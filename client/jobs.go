@@ -4,8 +4,10 @@ import (
 	"context"
 	"crypto/rand"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -17,9 +19,48 @@ import (
 // submissions with one key make one job. If spec has no key, Submit sends a copy
 // with a random one, which an [Error] reports.
 func (c *Client) Submit(ctx context.Context, spec *tuttiv1.JobSpec) (*tuttiv1.Summary, error) {
+	return c.SubmitFrom(ctx, spec, 0)
+}
+
+// SubmitFrom is Submit for a spec that is worked out afresh for each try. Origin is a digest of what
+// it is worked out from. Tries with one key and one origin are the same job, even if their specs differ.
+func (c *Client) SubmitFrom(ctx context.Context, spec *tuttiv1.JobSpec, origin uint64) (*tuttiv1.Summary, error) {
 	spec = keyed(spec)
-	response, err := call(ctx, c.route(ctx)(spec), writes, api.Submit, &tuttiv1.SubmitRequest{Spec: spec})
+	response, err := call(ctx, c.route(ctx)(spec), writes, api.Submit, &tuttiv1.SubmitRequest{Spec: spec, Origin: origin})
 	return response.GetJob(), withKey(err, spec.Key)
+}
+
+// Recall looks on the named schedulers for the job that a spec's key has made, and submits nothing.
+// Each keeps its own keys. It returns nil, and no error, only if all have said that there is none.
+func (c *Client) Recall(ctx context.Context, spec *tuttiv1.JobSpec, origin uint64, schedulers []string) (*tuttiv1.Summary, error) {
+	ctx, found := context.WithCancel(ctx)
+	defer found()
+	var different atomic.Pointer[error]
+	jobs, err := askAll(ctx, schedulers, func(ctx context.Context, name string) ([]*tuttiv1.Summary, error) {
+		s, err := c.named(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		response, err := call(ctx, s, reads, api.Submit, &tuttiv1.SubmitRequest{Spec: spec, Origin: origin, Recall: true})
+		switch {
+		case err == nil:
+			found()
+			return []*tuttiv1.Summary{response.Job}, nil
+		case refusedAs(err, connect.CodeAlreadyExists):
+			different.Store(&err)
+		case refusedAs(err, connect.CodeNotFound), refusedAs(err, connect.CodeInvalidArgument):
+			// A bridge takes no submissions at all.
+			return nil, nil
+		}
+		return nil, err
+	})
+	switch {
+	case len(jobs) > 0:
+		return jobs[0], nil
+	case different.Load() != nil:
+		return nil, *different.Load()
+	}
+	return nil, err
 }
 
 // keyed returns a spec or request, or a copy with a new key if it has none.

@@ -12,8 +12,8 @@ import (
 	"tutti/internal/scheduling/jobspec"
 )
 
-// orderPatience outlasts a change of leader.
-const orderPatience = 3 * time.Second
+// failoverPatience outlasts a change of leader.
+const failoverPatience = 3 * time.Second
 
 // CancelOrder splits some jobs and arrays into batches for [ChangeAll], so that cancelling or
 // holding one starts none of the others. A job goes before those that it depends on, a queued
@@ -25,7 +25,7 @@ func (c *Client) CancelOrder(ctx context.Context, ids []uint64, known []*tuttiv1
 	}
 	o := ordering{jobs: map[uint64]*tuttiv1.Summary{}, after: map[uint64][]uint64{}, depths: map[uint64]int{}}
 	o.note(known)
-	ctx, cancel := context.WithTimeout(ctx, orderPatience)
+	ctx, cancel := context.WithTimeout(ctx, failoverPatience)
 	defer cancel()
 	// A cancellation also spreads through jobs that were not named, so those are followed too.
 	for next := ids; len(next) > 0 && ctx.Err() == nil; {

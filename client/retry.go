@@ -30,18 +30,25 @@ func call[Request proto.Message, Response any](ctx context.Context, s *scheduler
 	return response, err
 }
 
+const notUTF8 = "the request holds text that is not UTF-8"
+
 // unlessMalformed turns the failure of a request that cannot be encoded, which
 // no retry would cure, into a refusal.
 func unlessMalformed(err error, request proto.Message) error {
 	if errors.Is(err, proto.Error) {
 		if _, cause := proto.Marshal(request); cause != nil {
-			return stated{connect.NewError(connect.CodeInvalidArgument, "the request holds text that is not UTF-8")}
+			return stated{connect.NewError(connect.CodeInvalidArgument, notUTF8)}
 		}
 	}
 	return err
 }
 
 func (s *scheduler) repeat(ctx context.Context, e effect, send func(context.Context, api) error) error {
+	return s.repeatNoting(ctx, e, send, func() {})
+}
+
+// repeatNoting calls doubt after each try that had no answer and may have taken effect.
+func (s *scheduler) repeatNoting(ctx context.Context, e effect, send func(context.Context, api) error, doubt func()) error {
 	var telling verdict
 	uncertain, distrusted, began := false, 0, time.Now()
 	replica := int(s.leader.Load())
@@ -53,7 +60,10 @@ func (s *scheduler) repeat(ctx context.Context, e effect, send func(context.Cont
 			s.leader.Store(int32(replica))
 			return s.lastWord(v.err, uncertain)
 		}
-		uncertain = uncertain || e == writes && !v.harmless
+		if e == writes && !v.harmless {
+			uncertain = true
+			doubt()
+		}
 		if v.weight() >= telling.weight() {
 			telling = v
 		}
@@ -111,8 +121,9 @@ func (s *scheduler) lastWord(answer *connect.Error, uncertain bool) error {
 		return nil
 	}
 	err := &Error{Kind: ErrRefused, Code: answer.Code(), Message: answer.Message(), Scheduler: s.name}
-	// Other refusals would have met every try. A lack of room, or of quota, may be new.
-	if uncertain && (err.Code == connect.CodeResourceExhausted || err.Code == connect.CodeFailedPrecondition) {
+	// A refusal speaks only for its own try. An earlier one may have met another site file, another
+	// list of revocations or more room, or may be still on its way. But no try finds a job that never was.
+	if uncertain && err.Code != connect.CodeNotFound {
 		err.Kind = ErrUnknown
 	}
 	return err

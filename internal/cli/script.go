@@ -38,7 +38,10 @@ func (f *specFlags) fromScript(v *userVerb, s sbatch.Site, args []string) (*tutt
 	if err != nil {
 		return nil, err
 	}
-	request := sbatch.Request{Args: slices.Concat(f.asSbatch(), []string{"-"}, args[1:]), Stdin: strings.NewReader(text), Name: cmp.Or(name, "stdin"), Site: s}
+	f.given = append(f.given, "script="+text)
+	request := sbatch.Request{
+		Args: slices.Concat(f.asSbatch(), []string{"-"}, args[1:]), Stdin: strings.NewReader(text), Name: cmp.Or(name, "stdin"), Site: s, Trail: &f.trail,
+	}
 	if sbatch.HasDirectives(text) {
 		request.Env, request.Process = f.inherited(v, f.job.User), jobenv.Self()
 		job, err := f.readSbatch(v, request)
@@ -91,6 +94,7 @@ func (f *specFlags) readSbatch(v *userVerb, request sbatch.Request) (job *sbatch
 	}
 	request.Now = time.Now()
 	if job, err = sbatch.Read(request); err != nil {
+		f.slurm = *cmp.Or(job, &f.slurm)
 		return nil, err
 	}
 	for _, warning := range job.Warnings {
@@ -117,6 +121,9 @@ func (f *specFlags) asSbatch() (args []string) {
 		if f.set.Changed(each.flag) {
 			args = append(args, fmt.Sprint("--", each.option, "=", each.value))
 		}
+	}
+	if f.job.Book {
+		args = append(args, "--book")
 	}
 	return args
 }

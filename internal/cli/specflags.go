@@ -37,6 +37,9 @@ type specFlags struct {
 	warning                 *tuttiv1.Warning
 	// slurm is what the script's #SBATCH lines came to, if it has any.
 	slurm sbatch.Job
+	// given has what was typed for the flags with a syntax of their own, and the files that have been read.
+	given []string
+	trail sbatch.Trail
 }
 
 // pieceFlags describe the only piece, so they do not go with several.
@@ -82,11 +85,24 @@ func addSpecFlags(set *pflag.FlagSet) *specFlags {
 	set.Int32Var(&f.job.Priority, "priority", 0, "jobs with a higher `number` go first (admins only)")
 	set.Var(typedFlag[float64]{&f.runtime, seconds, nil}, "runtime", "without a script, occupy the nodes for this `duration` (default: the limit)")
 	set.Var(count(&f.job.ExitCode), "exit-code", "without a script, end with this `code`")
+	set.VisitAll(func(flag *pflag.Flag) {
+		if flag.Value.Type() == typedKind {
+			flag.Value = overheard{flag.Value, func(text string) { f.given = append(f.given, flag.Name+"="+text) }}
+		}
+	})
 	return f
 }
 
 // spec builds the job from the flags, and from the file and arguments in args.
 func (f *specFlags) spec(ctx context.Context, v *userVerb, args []string) (*tuttiv1.JobSpec, error) {
+	// The time limit is for the site's answers, and not for whoever writes the script.
+	if len(args) > 0 && args[0] == "-" {
+		text, err := jobfile.ReadScript("the script", v.stdin)
+		if err != nil {
+			return nil, badInput(err)
+		}
+		v.stdin = strings.NewReader(text)
+	}
 	ctx, cancel := v.timed(ctx)
 	defer cancel()
 	return f.specFor(v, sbatch.Live(ctx, v.Client), args)
@@ -126,8 +142,9 @@ func (f *specFlags) fromWorkflow(args []string) (*tuttiv1.JobSpec, error) {
 	if err := f.forbid("a workflow file", append(pieceFlags, "piece", "command")...); err != nil {
 		return nil, err
 	}
-	spec, err := jobfile.Load(args[0])
+	spec, text, err := jobfile.LoadWithText(args[0])
 	if err == nil {
+		f.noteScripts(text, spec.Pieces...)
 		spec.Name = cmp.Or(spec.Name, strings.TrimSuffix(filepath.Base(args[0]), ".toml"))
 	}
 	return spec, err
@@ -176,6 +193,7 @@ func (f *specFlags) givenPieces() (pieces []*tuttiv1.Piece, err error) {
 			return nil, fmt.Errorf("--piece %.80s: %w", text, err)
 		}
 		pieces = append(pieces, piece)
+		f.noteScripts(text, piece)
 	}
 	if len(pieces) > 0 {
 		err = f.forbid("--piece", pieceFlags...)

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 
@@ -9,6 +11,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
+	"tutti/internal/frontend/once"
 )
 
 func newSubmitCommand() *cobra.Command {
@@ -40,22 +43,26 @@ A script's #SBATCH lines mean what they do to Slurm, and flags override them.
 	check := cmd.Flags().Bool("check", false, "print the job as it is understood, and submit nothing")
 	asUserVerb(cmd, usualTimeout, func(ctx context.Context, v *userVerb, args []string) error {
 		spec, err := flags.spec(ctx, v, args)
+		try := once.Try{Spec: spec, Schedulers: flags.trail.Schedulers}
 		switch slurm := &flags.slurm; {
-		case err != nil:
+		case err != nil && (exitCodeOf(err) != exitBadInput || len(try.Schedulers) == 0 || flags.job.Key == "" || *check || slurm.TestOnly):
 			return err
+		case err != nil:
+			// The site may have had a place for it when the key was first used.
+			try.Spec, try.Misfit = &tuttiv1.JobSpec{Key: flags.job.Key, User: flags.job.User}, err
 		case *check:
 			return v.checkOnline(ctx, spec)
 		case slurm.TestOnly:
 			return v.printPlan(ctx, spec)
-		default:
-			return v.submitAndPrint(ctx, spec, *wait || slurm.Wait, *quiet || slurm.Quiet || slurm.Parsable)
 		}
+		try.Origin = flags.origin(args)
+		return v.submitAndPrint(ctx, try, *wait || flags.slurm.Wait, *quiet || flags.slurm.Quiet || flags.slurm.Parsable)
 	})
 	return withOfflineCheck(cmd, flags, check)
 }
 
-func (v *userVerb) submitAndPrint(ctx context.Context, spec *tuttiv1.JobSpec, wait, quiet bool) error {
-	job, err := v.submit(ctx, spec)
+func (v *userVerb) submitAndPrint(ctx context.Context, try once.Try, wait, quiet bool) error {
+	job, err := v.submit(ctx, try)
 	switch {
 	case err != nil:
 		return err
@@ -83,12 +90,18 @@ func (v *userVerb) submitAndPrint(ctx context.Context, spec *tuttiv1.JobSpec, wa
 	return errors.Join(err, failureOfJob(finished))
 }
 
-func (v *userVerb) submit(ctx context.Context, spec *tuttiv1.JobSpec) (*tuttiv1.Summary, error) {
+func (v *userVerb) submit(ctx context.Context, try once.Try) (*tuttiv1.Summary, error) {
 	ctx, cancel := v.timed(ctx)
 	defer cancel()
-	job, err := v.Submit(ctx, spec)
-	if failure, ok := errors.AsType[*client.Error](err); ok && failure.Is(client.ErrUnknown) {
-		err = fmt.Errorf("%w\nTo be sure of exactly one job, repeat the command with --key %s", err, failure.Key)
+	try.Reused = try.Spec.Key != ""
+	try.Spec.Key = cmp.Or(try.Spec.Key, rand.Text())
+	note := once.Take(v.User(), try.Spec.User, try.Spec.Key)
+	try.Unanswered = note.Earlier
+	job, err := try.Submit(ctx, v.Client)
+	if !errors.Is(err, client.ErrUnknown) {
+		note.Drop()
+		return job, err
 	}
-	return job, err
+	_ = note.Leave() // Without it, a repeat that is refused cannot know of this try.
+	return nil, fmt.Errorf("%w\nTo be sure of exactly one job, repeat the command with --key %s", err, try.Spec.Key)
 }

@@ -13,7 +13,9 @@ type typedFlag[T comparable] struct {
 	format func(T) string
 }
 
-func (f typedFlag[T]) Type() string { return "value" }
+const typedKind = "value"
+
+func (f typedFlag[T]) Type() string { return typedKind }
 
 func (f typedFlag[T]) Set(text string) (err error) {
 	*f.value, err = f.parse(text)

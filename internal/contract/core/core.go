@@ -136,8 +136,12 @@ type Call struct {
 	Admin bool
 	// Request is a tuttiv1 request. A batch arrives as separate submissions.
 	Request proto.Message
+	// Batch is the first call of the batch that this one came in, if it came in one.
+	Batch *Call
 	// Prepared belongs to package jobspec, which keeps there what a driver has had it work out off the loop.
 	Prepared any
+	// NoRoom, if the host has set it, is the answer to a submission that would make a new job.
+	NoRoom error
 	// Done belongs to the driver, and must not block. The host calls it once.
 	// Build, if there is no error, gives the response on any goroutine.
 	Done func(build func() proto.Message, err error)

@@ -29,10 +29,21 @@ var pieceKeys = []string{
 // Load reads a workflow file. Its scripts and folders are relative to the file.
 // A script without a folder of its own is left without one.
 func Load(path string) (*tuttiv1.JobSpec, error) {
+	spec, _, err := LoadWithText(path)
+	return spec, err
+}
+
+// LoadWithText is Load, and also returns what the file says.
+func LoadWithText(path string) (*tuttiv1.JobSpec, string, error) {
 	data, err := textfile.Load(path, tomlfile.MaxSize)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
+	spec, err := parse(path, data)
+	return spec, string(data), err
+}
+
+func parse(path string, data []byte) (*tuttiv1.JobSpec, error) {
 	top, err := tomlfile.Parse(path, data)
 	if err != nil {
 		return nil, err

@@ -34,12 +34,22 @@ func (r *reader) place(p part, a ask) []placement {
 		return only.sizes(nil)
 	}
 	named := p.has("clusters") || p.has("partition") && len(partitions) == 0
-	if named && len(clusters) > 1 && r.Site.Glance != nil {
-		clusters = r.inReach(clusters)
-	}
 	several := named && len(clusters) > 1 || len(partitions) > 1 || len(constraints) > 1
+	var silence error
+	if named && len(clusters) > 1 {
+		r.listed = true
+		clusters, silence = r.inReach(clusters)
+	}
+	r.Trail.Schedulers = slices.Clone(clusters)
+	if several || a.widest > a.least || r.parents {
+		r.Trail.Schedulers = append(r.Trail.Schedulers, site.ParentName)
+	}
 	found := r.choose(p, r.choices(a, clusters, partitions, p.has("clusters")), constraints, named, several)
-	if r.err != nil && !p.has("clusters") && r.recount() {
+	if r.err != nil && silence != nil {
+		// The job may well fit there.
+		r.err = silence
+		return nowhere(a)
+	} else if r.err != nil && !p.has("clusters") && r.recount() {
 		r.err = nil
 		return r.place(p, a)
 	} else if r.err != nil {

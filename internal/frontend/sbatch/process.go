@@ -20,8 +20,7 @@ func (r *reader) inherit(script *tuttiv1.Script, whole part) {
 	if r.Process != nil {
 		r.Process.Give(script, limits)
 	}
-	// In a task, the variable has the umask with which that began, which it may since have tightened.
-	if text := jobenv.Value(r.Env, "SLURM_UMASK"); text != "" && jobenv.Value(r.Env, "SLURM_STEP_ID") == "" {
+	if text := UmaskIn(r.Env); text != "" {
 		umask, err := strconv.ParseUint(text, 8, 9)
 		if err != nil {
 			r.fail("", "SLURM_UMASK=%.40q is not a umask such as 027", text)
@@ -29,6 +28,15 @@ func (r *reader) inherit(script *tuttiv1.Script, whole part) {
 		script.Umask = new(uint32(umask))
 	}
 	script.Login = whole.has("get-user-env") || wantsLogin(whole["export"].value)
+}
+
+// UmaskIn returns the umask that an environment asks for, or "". In a task, the variable has
+// the one with which that began, which it may since have tightened.
+func UmaskIn(env []string) string {
+	if jobenv.Value(env, "SLURM_STEP_ID") != "" {
+		return ""
+	}
+	return jobenv.Value(env, "SLURM_UMASK")
 }
 
 // parsePropagate reads the names of resource limits.

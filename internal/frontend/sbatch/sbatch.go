@@ -36,6 +36,16 @@ type Request struct {
 	// Pieces, if there are any, replace what the options say about nodes. Each
 	// gets the script, unless it has one.
 	Pieces []*tuttiv1.Piece
+	// Trail, if it is set, is filled in as far as the reading gets.
+	Trail *Trail
+}
+
+// A Trail has what it takes to find the job that the same request made at another time.
+type Trail struct {
+	// Script is the text that was read.
+	Script string
+	// Schedulers are those that the job could go to, if that depends on the site's nodes.
+	Schedulers []string
 }
 
 // A Job is a request as it was understood. The scheduler has yet to check it.
@@ -51,9 +61,11 @@ type Job struct {
 }
 
 // Read makes a job of a request. An error wraps the one from Site.Describe, or
-// else is the fault of the request, and starts with the line to blame.
+// else is the fault of the request, and starts with the line to blame. If the trail
+// has schedulers, an error comes with a job that lacks only its spec.
 func Read(request Request) (*Job, error) {
 	r := &reader{Request: request, described: map[string]Cluster{}}
+	r.Trail = cmp.Or(r.Trail, &Trail{})
 	given, rest := r.scan(wordsOf(r.Args), fromCommandLine)
 	if first := given[0]; r.err == nil && (first.has("help") || first.has("version")) {
 		return &Job{Help: first.has("help"), Version: first.has("version")}, nil
@@ -62,21 +74,26 @@ func Read(request Request) (*Job, error) {
 	if r.err != nil {
 		return nil, r.err
 	}
+	r.Trail.Script = script.Text
 	parts := r.parts(name, script.Text, given)
 	if r.err != nil {
 		return nil, r.err
 	}
 	whole := r.whole(parts)
+	r.parents = len(parts) > 1 || whole.has("book")
 	spec := r.spec(whole, parts, filepath.Base(name))
 	r.addPieces(spec, whole, parts, script)
 	spec.Limit = r.limit(parts, spec.Pieces).Seconds()
-	if r.err != nil {
-		return nil, r.err
+	job := &Job{
+		NamedCluster: parts[0].has("clusters"),
+		Parsable:     whole.has("parsable"), Wait: whole.has("wait"), Quiet: whole.has("quiet"), TestOnly: whole.has("test-only"),
 	}
-	return &Job{
-		Spec: spec, Warnings: r.warnings, NamedCluster: parts[0].has("clusters"),
-		Parsable: whole.has("parsable"), Wait: whole.has("wait"), Quiet: whole.has("quiet"), TestOnly: whole.has("test-only"),
-	}, nil
+	if r.err != nil {
+		return job, r.err
+	}
+	spec.ForParent = r.listed && !jobspec.ForParent(spec)
+	job.Spec, job.Warnings = spec, r.warnings
+	return job, nil
 }
 
 // load returns the script, and what to call it.

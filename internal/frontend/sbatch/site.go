@@ -1,6 +1,7 @@
 package sbatch
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -99,7 +100,11 @@ func (r *reader) recount() bool {
 }
 
 // inReach leaves out the clusters that cannot be described, as Slurm does, unless none can.
-func (r *reader) inReach(clusters []string) (reached []string) {
+// It also returns why the first was left out.
+func (r *reader) inReach(clusters []string) (reached []string, silence error) {
+	if r.Site.Glance == nil {
+		return clusters, nil
+	}
 	descriptions, errs := make([]Cluster, len(clusters)), make([]error, len(clusters))
 	var asking sync.WaitGroup
 	for i, name := range clusters {
@@ -111,7 +116,7 @@ func (r *reader) inReach(clusters []string) (reached []string) {
 	}
 	asking.Wait()
 	if !slices.Contains(errs, nil) {
-		return clusters
+		return clusters, nil
 	}
 	for i, name := range clusters {
 		if errs[i] != nil {
@@ -120,7 +125,7 @@ func (r *reader) inReach(clusters []string) (reached []string) {
 			r.described[name], reached = descriptions[i], append(reached, name)
 		}
 	}
-	return reached
+	return reached, cmp.Or(errs...)
 }
 
 // describe returns an empty cluster after an error.

@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -72,16 +71,6 @@ func TestRepeatingAnUnansweredSbatchMakesOneJob(t *testing.T) {
 	r.prints(line+" -J other", "2001")
 	r.prints(line, "1001")
 	r.prints(line, "3001")
-}
-
-func TestAnOldNoteIsDropped(t *testing.T) {
-	notes := unanswered(filepath.Join(t.TempDir(), "notes"))
-	if err := notes.leave("key"); err != nil {
-		t.Fatal(err)
-	}
-	if late, again := notes.take(time.Now().Add(2*noteLife)), notes.take(time.Now()); late+again != "" {
-		t.Errorf("took %q and %q", late, again)
-	}
 }
 
 func TestLinkReplacesNothing(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
+	"tutti/internal/frontend/once"
 	"tutti/internal/frontend/sbatch"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scripts/jobenv"
@@ -29,6 +30,7 @@ func (c *command) sbatch(ctx context.Context) error {
 	asking, clock, stop := timed(ctx)
 	defer stop()
 	request := sbatch.Request{Args: c.args, Stdin: untimed{c.stdin, clock}, Env: os.Environ(), Process: jobenv.Self(), Dir: dir, Now: c.now}
+	request.Trail = &sbatch.Trail{}
 	closed := c.open()
 	if closed == nil {
 		request.Site = sbatch.Live(asking, c.Client)
@@ -46,17 +48,20 @@ func (c *command) sbatch(ctx context.Context) error {
 		return nil
 	case closed != nil:
 		return closed
-	case err != nil:
+	case err != nil && (len(request.Trail.Schedulers) == 0 || errors.Is(err, client.ErrUnavailable)):
 		return c.unreadable(err)
 	}
+	try := once.Try{Spec: cmp.Or(job.Spec, &tuttiv1.JobSpec{}), Misfit: err, Schedulers: request.Trail.Schedulers}
 	// PSI/J reads both streams as one, and takes the last word for the id.
 	for _, warning := range job.Warnings {
 		c.say("warning", warning)
 	}
-	if job.TestOnly {
+	if job.TestOnly && err != nil {
+		return err
+	} else if job.TestOnly {
 		return c.testOnly(asking, job.Spec)
 	}
-	submitted, err := c.submitOnce(asking, job.Spec)
+	submitted, err := c.submitOnce(asking, try, request.Trail.Script)
 	if err != nil {
 		return err
 	}
@@ -90,7 +95,11 @@ func (u untimed) Read(buffer []byte) (int, error) {
 }
 
 func (c *command) announce(job *sbatch.Job, submitted *tuttiv1.Summary) {
-	switch cluster := jobspec.Sizes(cmp.Or(submitted.Where, jobspec.Where(job.Spec)))[0].Cluster; {
+	where := submitted.Where
+	if where == "" {
+		where = jobspec.Where(job.Spec)
+	}
+	switch cluster := jobspec.Sizes(where)[0].Cluster; {
 	case job.Parsable && job.NamedCluster:
 		c.printf("%d;%s\n", submitted.Id, cluster)
 	case job.Parsable:
@@ -103,25 +112,33 @@ func (c *command) announce(job *sbatch.Job, submitted *tuttiv1.Summary) {
 	}
 }
 
-// submitOnce makes sure that a command which is repeated because it got no
-// answer makes no second job.
-func (c *command) submitOnce(ctx context.Context, spec *tuttiv1.JobSpec) (*tuttiv1.Summary, error) {
+// submitOnce makes sure that a command which is repeated because it got no answer makes no second
+// job. Sbatch has no option for a key, and two equal commands are otherwise meant to make two jobs.
+func (c *command) submitOnce(ctx context.Context, try once.Try, script string) (*tuttiv1.Summary, error) {
 	ctx, stop := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	notes := unansweredFor(c.User(), c.args, spec)
-	spec.Key = notes.take(c.now)
-	submitted, err := c.Submit(ctx, spec)
-	failure, _ := errors.AsType[*client.Error](err)
+	try.Origin = once.Origin(append([]string{script}, c.args...)...)
+	note := once.Take(c.User(), os.Getenv("TUTTI_DIR"), os.Getenv("TUTTI_CREDENTIAL"), fmt.Sprint(try.Origin))
+	try.Spec.Key, try.Reused, try.Unanswered = note.Key, note.Earlier, note.Earlier
+	submitted, err := try.Submit(ctx, c.Client)
 	switch {
-	case err == nil:
-		return submitted, nil
-	case failure == nil || spec.Key == "" && !failure.Is(client.ErrUnknown):
-	case notes.leave(failure.Key) == nil:
-		err = fmt.Errorf("%w\nRepeating this command within an hour makes no second job", err)
+	case err == nil || !note.Earlier && !errors.Is(err, client.ErrUnknown):
+		note.Drop()
+	case note.Leave() == nil:
+		err = fmt.Errorf("%w\nRepeating this command makes no second job", err)
 	default:
 		err = fmt.Errorf("%w\nLook for the job with sacct before you submit it again", err)
 	}
-	return nil, fmt.Errorf("Batch job submission failed: %w", err) //nolint:staticcheck // Slurm's words
+	switch {
+	case try.Misfit != nil && errors.Is(err, try.Misfit):
+		return nil, err
+	case err != nil:
+		return nil, fmt.Errorf("Batch job submission failed: %w", err) //nolint:staticcheck // Slurm's words
+	case note.Earlier:
+		c.say("warning", fmt.Sprintf("this command had no answer before, so both make one job, which was submitted at %s and is %s; repeat it for another",
+			moments("")(submitted.Submitted), jobspec.Word(submitted.State)))
+	}
+	return submitted, nil
 }
 
 func (c *command) testOnly(ctx context.Context, spec *tuttiv1.JobSpec) error {

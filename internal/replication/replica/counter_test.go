@@ -81,6 +81,10 @@ func (c *counter) Serve(call *core.Call) {
 	}
 	job, key := &tuttiv1.Summary{}, core.TextKey('K', submit.Spec.Key)
 	if !c.env.Get(key, job) {
+		if call.NoRoom != nil {
+			c.env.Reply(call, nil, call.NoRoom)
+			return
+		}
 		c.count++
 		job.Id = c.count
 		c.env.Put(core.NumberKey('a'), job)

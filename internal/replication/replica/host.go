@@ -145,9 +145,8 @@ func (h *host) admit() {
 		call := r.waiting[0]
 		r.waiting[0], r.waiting = nil, r.waiting[1:]
 		if _, submits := call.Request.(*tuttiv1.SubmitRequest); submits && full {
-			call.Done(nil, connect.NewError(connect.CodeResourceExhausted, fmt.Sprintf(
-				"the disk of %s's scheduler is nearly full, so it takes no new jobs until an admin frees space", h.groupName())))
-			continue
+			call.NoRoom = connect.NewError(connect.CodeResourceExhausted, fmt.Sprintf(
+				"the disk of %s's scheduler is nearly full, so it takes no new jobs until an admin frees space", h.groupName()))
 		} else if submits && !h.enrolled {
 			call.Done(nil, connect.Errorf(connect.CodeUnavailable, "%s is new, and takes no jobs until the parent has been restarted with it", h.groupName()))
 			continue

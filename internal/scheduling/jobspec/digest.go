@@ -20,44 +20,39 @@ import (
 // beginSlack is how many seconds two tries may differ in their way to the scheduler.
 const beginSlack = 30
 
-// incidental starts the entries of an environment that describe the shell, the login or the
-// job from which a command ran. They change by themselves between two tries.
-var incidental = []string{
-	"_=", "OLDPWD=", "SHLVL=", "COLUMNS=", "LINES=", "TERM=", "COLORTERM=", "DISPLAY=", "WINDOWID=", "WINDOW=", "STY=", "TMUX=", "TMUX_PANE=",
-	"GPG_TTY=", "KRB5CCNAME=", "DBUS_SESSION_BUS_ADDRESS=", "INVOCATION_ID=", "JOURNAL_STREAM=", "SYSTEMD_EXEC_PID=", "SLURM_SUBMIT_HOST=",
-	"SSH_CLIENT=", "SSH_CONNECTION=", "SSH_TTY=", "SSH_AUTH_SOCK=", "SSH_AGENT_PID=", "XDG_SESSION_", "TUTTI_",
+// digested returns what a key remembers of its job.
+func digested(spec *tuttiv1.JobSpec) *rows.UsedKey {
+	return &rows.UsedKey{Settings: settingsDigest(spec, spec.Account), Variables: environmentDigest(spec, ownVariables)}
 }
 
-// digested returns what a key remembers of its job. It covers every field but those that
-// only describe the job, so a field that is added later is covered too.
-func digested(spec *tuttiv1.JobSpec) *rows.UsedKey {
-	var environments []byte
+// settingsDigest covers every field but the environments and those that only describe the job,
+// so a field that is added later is covered too.
+func settingsDigest(spec *tuttiv1.JobSpec, account string) uint64 {
 	settings := proto.CloneOf(spec)
-	settings.Key, settings.Comment, settings.Begin = "", "", 0
+	settings.Key, settings.Comment, settings.Begin, settings.Account = "", "", 0, account
 	for piece := range EveryOption(settings.Pieces) {
 		slices.Sort(piece.Features)
 		if script := piece.Script; script != nil {
-			environments = append(appendEnvironment(environments, script.Env), 0)
 			script.Env, script.File = nil, ""
 		}
 	}
-	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(settings) // the spec has been checked
-	return &rows.UsedKey{Settings: digest(encoded), Environment: digest(environments)}
+	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(settings) // it came encoded
+	return digest(encoded)
 }
 
-// appendEnvironment adds each variable's last entry, in order of name.
-func appendEnvironment(text []byte, env []string) []byte {
-	entries := make(map[string]string, len(env))
-	for _, entry := range env {
-		if !slices.ContainsFunc(incidental, func(start string) bool { return strings.HasPrefix(entry, start) }) {
-			name, _, _ := strings.Cut(entry, "=")
-			entries[name] = entry
+func environmentDigest(spec *tuttiv1.JobSpec, counted func([]string) map[string]string) uint64 {
+	var text []byte
+	for piece := range EveryOption(spec.Pieces) {
+		if piece.Script != nil {
+			text = append(appendVariables(text, counted(piece.Script.Env)), 0)
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(entries)) {
-		text = append(append(text, entries[name]...), 0)
-	}
-	return text
+	return digest(text)
+}
+
+// Origin digests a command for a SubmitRequest: its words, among which are the files that it read, and its environment.
+func Origin(words, env []string) uint64 {
+	return digest(appendVariables(fmt.Appendf(nil, "%q", words), ownVariables(env)))
 }
 
 func digest(data []byte) uint64 {
@@ -66,17 +61,70 @@ func digest(data []byte) uint64 {
 }
 
 // difference names what sets a spec apart from the job that its key made, or returns "".
-func difference(first, again *rows.UsedKey, spec *tuttiv1.JobSpec) string {
+func difference(first, again *rows.UsedKey, spec *tuttiv1.JobSpec, specOf func(uint64) *tuttiv1.JobSpec) string {
 	switch {
-	case first.Digest != 0 && first.Digest == format3Digest(spec) && !HasChoice(spec.Pieces) && !spec.Book:
-	case first.Settings != again.Settings:
-		return "script or settings"
-	case first.Environment != again.Environment:
-		return "environment"
-	case first.Begin != again.Begin && !sameOffset(first, again):
-		return "begin time"
+	case first.Origin != 0 && first.Origin == again.Origin:
+		return ""
+	case first.Variables == 0:
+		return olderDifference(first, again, spec, specOf(first.Job))
+	case first.Settings != again.Settings && (first.Home == nil || again.Home == nil || first.Settings != settingsDigest(spec, *first.Home)):
+		return inSettings
+	case first.Variables != again.Variables:
+		return inEnvironment
+	}
+	return beginDifference(first, again)
+}
+
+// The things in which two jobs may differ.
+const inSettings, inEnvironment, inBegin = "script or settings", "environment", "begin time"
+
+func beginDifference(first, again *rows.UsedKey) string {
+	if first.Begin != again.Begin && !sameOffset(first, again) {
+		return inBegin
 	}
 	return ""
+}
+
+// olderDifference is difference for a key of formats 1 to 4. What its digests leave out, or
+// cover and should not, is read from its job.
+func olderDifference(first, again *rows.UsedKey, spec, job *tuttiv1.JobSpec) string {
+	account := spec.Account
+	if again.Home != nil && job != nil {
+		account = job.Account
+	}
+	// A job keeps only the scripts that were chosen for it.
+	whole := len(job.GetPieces()) == len(spec.Pieces) && !HasChoice(spec.Pieces)
+	switch {
+	case first.Digest == 0 && first.Settings != settingsDigest(spec, account):
+		return inSettings
+	case first.Digest != 0 && (first.Digest != format3Digest(spec) || HasChoice(spec.Pieces) || spec.Book):
+		return inSettings
+	case first.Digest != 0 && whole && (account != job.Account || !slices.EqualFunc(job.Pieces, spec.Pieces, sameFiles)):
+		return inSettings
+	case whole && !slices.EqualFunc(job.Pieces, spec.Pieces, sameVariables):
+		return inEnvironment
+	case first.Digest != 0:
+		return ""
+	case !whole && first.Environment != environmentDigest(spec, format4Variables):
+		return inEnvironment
+	}
+	return beginDifference(first, again)
+}
+
+func sameFiles(a, b *tuttiv1.Piece) bool {
+	x, y := a.Script, b.Script
+	return x.GetDir() == y.GetDir() && x.GetOutput() == y.GetOutput() && x.GetError() == y.GetError() && x.GetInput() == y.GetInput()
+}
+
+// sameVariables passes over those of Slurm's that only one side has, since releases differ in which they send.
+func sameVariables(a, b *tuttiv1.Piece) bool {
+	x, y := ownVariables(a.Script.GetEnv()), ownVariables(b.Script.GetEnv())
+	lone := func(name, _ string) bool {
+		return strings.HasPrefix(name, "SLURM_") && (x[name] == "" || y[name] == "")
+	}
+	maps.DeleteFunc(x, lone)
+	maps.DeleteFunc(y, lone)
+	return maps.Equal(x, y)
 }
 
 // sameOffset reports whether two begin times come from one offset, such as "+2h".

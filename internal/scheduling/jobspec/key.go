@@ -14,32 +14,37 @@ import (
 // keyTable is the archive of used keys, in the parent and in every child.
 const keyTable = 'K'
 
-// Once returns the job that the submission's key has made, and calls create if
-// there is none, unless a new job would meet a refusal.
-func (s *Submission) Once(env core.SchedulerEnv, refusal error, create func(*tuttiv1.JobSpec) uint64) (uint64, error) {
-	spec, used := s.Spec, &rows.UsedKey{}
-	switch {
-	case spec.Key != "" && env.Get(s.row, used):
-	case refusal != nil:
-		return 0, refusal
-	case spec.Key == "":
-		return create(spec), nil
-	default:
-		used = s.usedAt(env.Now())
-		used.Job = create(spec)
-		env.Put(s.row, used)
+// Earlier returns the job that the submission's key has made, or zero. It comes before every refusal,
+// since a retry must find its job whatever has changed. SpecOf gives a job's spec with its scripts.
+func (s *Submission) Earlier(env core.SchedulerEnv, specOf func(id uint64) *tuttiv1.JobSpec) (uint64, error) {
+	used := &rows.UsedKey{}
+	if s.Spec.Key == "" || !env.Get(s.row, used) {
+		return 0, nil
+	}
+	what := difference(used, s.usedAt(env.Now()), s.Spec, specOf)
+	if what == "" {
 		return used.Job, nil
 	}
-	if what := difference(used, s.usedAt(env.Now()), spec); what != "" {
-		return 0, connect.Errorf(connect.CodeInvalidArgument,
-			"the key %q belongs to job %d, which is a different job: it differs in its %s; nothing was submitted", spec.Key, used.Job, what)
+	code := connect.CodeInvalidArgument
+	if s.recall {
+		code = connect.CodeAlreadyExists
 	}
-	return used.Job, nil
+	return 0, connect.Errorf(code,
+		"the key %q belongs to job %d, which is a different job: it differs in its %s; nothing was submitted", s.Spec.Key, used.Job, what)
+}
+
+// Made notes the job that a submission with no earlier one has made.
+func (s *Submission) Made(env core.SchedulerEnv, id uint64) {
+	if s.digests != nil {
+		used := s.usedAt(env.Now())
+		used.Job = id
+		env.Put(s.row, used)
+	}
 }
 
 // usedAt returns what the key would remember if it made a job now.
 func (s *Submission) usedAt(now core.Time) *rows.UsedKey {
-	used := &rows.UsedKey{Settings: s.digests.Settings, Environment: s.digests.Environment}
+	used := proto.CloneOf(s.digests)
 	if s.Spec.Begin != 0 {
 		used.Begin, used.At = s.Spec.Begin, now.Seconds()
 	}

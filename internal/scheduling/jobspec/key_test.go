@@ -24,18 +24,28 @@ func keyedJob() *spec {
 	return s
 }
 
+// once does as the lobby does, for a scheduler that cannot read its jobs back.
+func once(env core.SchedulerEnv, s *Submission, create func(*spec) uint64) (uint64, error) {
+	id, err := s.Earlier(env, func(uint64) *spec { return nil })
+	if id == 0 && err == nil {
+		id = create(s.Spec)
+		s.Made(env, id)
+	}
+	return id, err
+}
+
 // again submits keyedJob, and then some time later a changed copy. It returns the refusal.
 func again(t *testing.T, later time.Duration, change func(*spec)) error {
 	t.Helper()
 	env, made := coretest.NewEnv(core.TimeOf(keyedAt)), uint64(0)
 	create := func(*spec) uint64 { made++; return made }
-	if _, err := newSubmission(keyedJob()).Once(env, nil, create); err != nil {
+	if _, err := once(env, newSubmission(keyedJob()), create); err != nil {
 		t.Fatal(err)
 	}
 	env.Time = env.Time.Add(later)
 	second := keyedJob()
 	change(second)
-	id, err := newSubmission(second).Once(env, nil, create)
+	id, err := once(env, newSubmission(second), create)
 	if made != 1 || err == nil && id != 1 {
 		t.Errorf("the key made %d jobs, and then named job %d", made, id)
 	}
@@ -130,8 +140,8 @@ func TestStoredKeysKeepTheirMeaning(t *testing.T) {
 		env, other := coretest.NewEnv(core.TimeOf(keyedAt)), keyedJob()
 		env.Put(core.TextKey(keyTable, "ann", "k"), used)
 		other.Limit++
-		id, err := newSubmission(keyedJob()).Once(env, nil, nil)
-		if _, refusal := newSubmission(other).Once(env, nil, nil); id != 1001 || err != nil || refusal == nil {
+		id, err := once(env, newSubmission(keyedJob()), nil)
+		if _, refusal := once(env, newSubmission(other), nil); id != 1001 || err != nil || refusal == nil {
 			t.Errorf("%s: a retry got %d, %v, and another job %v", name, id, err, refusal)
 		}
 	}

@@ -1,15 +1,24 @@
 package jobspec
 
 import (
+	"cmp"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/site"
 )
 
-// A Submission is a spec that has passed [Check].
+// A Submission is a SubmitRequest that has been through [Check].
 type Submission struct {
+	// Spec has its user and account, and is tidy, even if it was refused.
 	Spec *tuttiv1.JobSpec
+	// Refusal is why it can make no new job. A job that its key has made is found all the same.
+	Refusal error
+	recall  bool
 	// row and digests are set if the spec has a key.
 	row     core.Key
 	digests *rows.UsedKey
@@ -24,15 +33,41 @@ func newSubmission(spec *tuttiv1.JobSpec) *Submission {
 
 // Prepare does all the work on a SubmitRequest that needs none of a scheduler's state, unless that has been done.
 // A driver may call it on any goroutine before it hands the call over, which spares the scheduler's loop.
-func Prepare(s *site.Site, group int, call *core.Call) (*Submission, error) {
+func Prepare(s *site.Site, group int, call *core.Call) *Submission {
 	if done, ok := call.Prepared.(*Submission); ok {
-		return done, nil
+		return done
 	}
-	spec := call.Request.(*tuttiv1.SubmitRequest).Spec
-	if err := Check(s, group, spec, call.User, call.Admin); err != nil {
-		return nil, err
+	request := call.Request.(*tuttiv1.SubmitRequest)
+	spec := cmp.Or(request.Spec, &tuttiv1.JobSpec{})
+	homely := spec.Account == ""
+	refusal := Check(s, group, spec, call.User, call.Admin)
+	if refusal != nil {
+		settle(s, spec, call)
 	}
 	done := newSubmission(spec)
+	done.Refusal, done.recall = refusal, request.Recall
+	if request.Recall {
+		done.Refusal = connect.NewError(connect.CodeNotFound, "the key has made no job here")
+	}
+	if done.digests != nil {
+		done.digests.Origin = request.Origin
+		if homely {
+			done.digests.Home = new(spec.Account)
+		}
+	}
 	call.Prepared = done
-	return done, nil
+	return done
+}
+
+// settle gives a refused spec the form that it had when it passed, if it ever did. One that
+// cannot have, or whose job the caller may not know of, loses its key.
+func settle(s *site.Site, spec *tuttiv1.JobSpec, call *core.Call) {
+	spec.User = cmp.Or(spec.User, call.User)
+	if !MaySee(spec, call.User, call.Admin) || len(spec.Key) > MaxKey || len(spec.User) > MaxName || proto.Size(spec) > MaxSize {
+		spec.Key = ""
+	}
+	if spec.Key != "" {
+		spec.Account = cmp.Or(spec.Account, s.HomeAccount(spec.User))
+		tidy(spec)
+	}
 }

@@ -49,6 +49,8 @@ type Host interface {
 	Unfinished(user string) int
 	// Archived describes any other job, or returns nil.
 	Archived(id uint64) *tuttiv1.Summary
+	// Spec returns that of any job but a task, with its scripts, or nil.
+	Spec(id uint64) *tuttiv1.JobSpec
 	// SetTicket saves an unfinished job's new ticket, and has the job join or leave the queue.
 	// That of a job that has begun is always open.
 	SetTicket(id uint64, ticket *rows.Ticket)
@@ -108,6 +110,8 @@ type Lobby struct {
 	// known has, for other groups, the highest id that is known to exist.
 	known  map[int]uint64
 	probes map[uint64]*probe
+	// lines has the batches that a probe holds up, by their first calls.
+	lines map[*core.Call]*line
 }
 
 // New returns the lobby of a group's scheduler, which must run the timers.
@@ -115,7 +119,7 @@ func New(env core.SchedulerEnv, queue *timers.Queue, s *site.Site, group int, ho
 	return &Lobby{
 		env: env, timers: queue, site: s, group: group, host: host,
 		census: census{dependents: map[uint64]bool{}, inside: map[uint64]int32{}},
-		arrays: map[uint64]*array{}, watches: map[uint64]*watch{}, known: map[int]uint64{}, probes: map[uint64]*probe{},
+		arrays: map[uint64]*array{}, watches: map[uint64]*watch{}, known: map[int]uint64{}, probes: map[uint64]*probe{}, lines: map[*core.Call]*line{},
 	}
 }
 

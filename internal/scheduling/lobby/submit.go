@@ -1,6 +1,7 @@
 package lobby
 
 import (
+	"cmp"
 	"time"
 
 	"tutti/api/tuttiv1"
@@ -14,8 +15,14 @@ import (
 // returns the id. With no id and no error, the lobby has taken the call over. The answer
 // must wait while the id is Busy.
 func (l *Lobby) Submit(call *core.Call) (uint64, error) {
-	submission, err := jobspec.Prepare(l.site, l.group, call)
-	if err != nil {
+	if l.queues(call) {
+		return 0, nil
+	}
+	submission := jobspec.Prepare(l.site, l.group, call)
+	if id, err := submission.Earlier(l.env, l.submitted); id != 0 || err != nil {
+		return id, err
+	}
+	if err := cmp.Or(submission.Refusal, call.NoRoom); err != nil {
 		return 0, err
 	}
 	spec := submission.Spec
@@ -26,7 +33,20 @@ func (l *Lobby) Submit(call *core.Call) (uint64, error) {
 		l.timers.Set(&timers.Timer{}, l.env.Now().Add(wait), func() { l.host.Serve(call) })
 		return 0, nil
 	}
-	return submission.Once(l.env, l.refusal(spec), l.create)
+	if err := l.refusal(spec); err != nil {
+		return 0, err
+	}
+	id := l.create(spec)
+	submission.Made(l.env, id)
+	return id, nil
+}
+
+// submitted returns the spec of a job or an array, with its scripts.
+func (l *Lobby) submitted(id uint64) *tuttiv1.JobSpec {
+	if a := l.find(id); a != nil {
+		return l.specOf(a)
+	}
+	return l.host.Spec(id)
 }
 
 // numberWait returns how long it is until a checked spec's ids may be given out.

@@ -32,7 +32,10 @@ func (l *Lobby) vet(call *core.Call, spec *tuttiv1.JobSpec) (ok bool, err error)
 		switch owner := core.GroupOf(d.Job); {
 		case d.Job < core.MaxGroups, l.site.GroupName(owner) == "", owner == l.group && d.Job > l.host.LastID():
 			return false, noSuchJob(d.Job)
-		case owner != l.group && d.Job > l.known[owner]:
+		case owner == l.group || d.Job <= l.known[owner]:
+		case l.lines[call.Batch] != nil && l.lines[call.Batch].silent[owner]:
+			return false, l.unasked(d.Job)
+		default:
 			l.probe(call, d.Job)
 			return false, nil
 		}
@@ -44,10 +47,16 @@ func noSuchJob(id uint64) error {
 	return connect.Errorf(connect.CodeInvalidArgument, "it depends on job %d, and there is no such job", id)
 }
 
+func (l *Lobby) unasked(id uint64) error {
+	return connect.Errorf(connect.CodeUnavailable,
+		"it depends on job %d, and the scheduler %q could not be asked whether that exists", id, l.site.GroupName(core.GroupOf(id)))
+}
+
 func (l *Lobby) probe(call *core.Call, id uint64) {
 	// A random token cannot be answered by what an earlier leader asked.
 	token, p, owner := l.env.Random(), &probe{call: call}, core.GroupOf(id)
 	l.probes[token] = p
+	l.holdUp(call)
 	deadline := l.env.Now().Add(probePatience)
 	var ask func()
 	ask = func() {
@@ -57,8 +66,10 @@ func (l *Lobby) probe(call *core.Call, id uint64) {
 			return
 		}
 		delete(l.probes, token)
-		l.env.Reply(call, nil, connect.Errorf(connect.CodeUnavailable,
-			"it depends on job %d, and the scheduler %q could not be asked whether that exists", id, l.site.GroupName(owner)))
+		if ln := l.lines[call.Batch]; ln != nil {
+			ln.silent[owner] = true
+		}
+		l.moveUp(call, func() { l.env.Reply(call, nil, l.unasked(id)) })
 	}
 	ask()
 }
@@ -98,8 +109,8 @@ func (l *Lobby) answered(m *wire.JobNews_Probe) {
 	delete(l.probes, m.Token)
 	l.timers.Stop(&p.timer)
 	if m.Job > m.Last {
-		l.env.Reply(p.call, nil, noSuchJob(m.Job))
+		l.moveUp(p.call, func() { l.env.Reply(p.call, nil, noSuchJob(m.Job)) })
 	} else {
-		l.host.Serve(p.call)
+		l.moveUp(p.call, func() { l.host.Serve(p.call) })
 	}
 }

@@ -52,8 +52,11 @@ func (g *Gateway) exchange(ctx context.Context, l *lane, owner string, requests 
 			}
 		}
 		calls[i] = &core.Call{User: v.caller.User, Admin: v.caller.Admin, Request: request, Done: done}
+		if len(calls) > 1 {
+			calls[i].Batch = calls[0]
+		}
 		if _, submits := request.(*tuttiv1.SubmitRequest); submits {
-			_, _ = jobspec.Prepare(g.site, g.credential.Addr.Group, calls[i]) // A refusal is the leader's to give.
+			jobspec.Prepare(g.site, g.credential.Addr.Group, calls[i]) // A refusal is the leader's to give.
 		}
 	}
 	l.Add(&admit.Request{Context: ctx, User: user, Calls: calls, Shed: func() { served <- false }})

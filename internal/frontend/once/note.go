@@ -1,0 +1,94 @@
+package once
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+)
+
+// A Note is an empty file in the user's cache that stands for a try with no answer yet. It is written
+// before the try is sent, so it outlives a command that is killed.
+//
+// Its name is SUBJECT.KEY.HOST while a command on that host has it locked, or has died. One that ended
+// with no answer leaves SUBJECT.KEY., which any host may take. Locks are not trusted between hosts.
+type Note struct {
+	// Key is a random one, or that of the earlier try if Earlier is set.
+	Key     string
+	Earlier bool
+	// stem is the path less the host, and is empty if the user has no cache.
+	stem, host string
+	file       *os.File
+}
+
+// Take returns a note of an earlier try on some subject, if no other command has it, or else a new one.
+func Take(subject ...string) *Note {
+	n := &Note{Key: rand.Text()}
+	cache, err := os.UserCacheDir()
+	host, unnamed := os.Hostname()
+	if err != nil || unnamed != nil {
+		return n
+	}
+	n.host = fmt.Sprintf("%.8x", sha256.Sum256([]byte(host)))
+	dir, prefix := filepath.Join(cache, "tutti", "unanswered"), fmt.Sprintf("%.16x.", sha256.Sum256(fmt.Appendf(nil, "%q", subject)))
+	entries, _ := os.ReadDir(dir) // There may be no such folder yet.
+	for _, entry := range entries {
+		rest, concerned := strings.CutPrefix(entry.Name(), prefix)
+		key, on, _ := strings.Cut(rest, ".")
+		n.stem = filepath.Join(dir, prefix+key+".")
+		if concerned && (on == "" || on == n.host) && n.claim(filepath.Join(dir, entry.Name()), 0) {
+			n.Key, n.Earlier = key, true
+			return n
+		}
+	}
+	// It is locked under a name that nobody looks for, or an equal command could take it for an earlier try's.
+	n.stem = filepath.Join(dir, prefix+n.Key+".")
+	if draft := filepath.Join(dir, n.Key); os.MkdirAll(dir, 0o700) == nil && !n.claim(draft, os.O_CREATE) {
+		_ = os.Remove(draft) // Leave tries again, and says if it fails.
+	}
+	return n
+}
+
+// claim locks a file and makes it the note's. The renaming fails if its last holder has removed it meanwhile.
+func (n *Note) claim(path string, flag int) bool {
+	file, err := os.OpenFile(path, os.O_RDWR|flag, 0o600)
+	if err != nil {
+		return false
+	}
+	// Where there are no locks, a note that was left for any host goes to whoever renames it first.
+	left := strings.HasSuffix(path, ".")
+	switch locked := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); {
+	case locked == nil && os.Rename(path, n.stem+n.host) == nil:
+		n.file = file
+		return true
+	case locked != nil && left && !errors.Is(locked, syscall.EWOULDBLOCK):
+		file.Close()
+		return os.Remove(path) == nil
+	}
+	file.Close()
+	return false
+}
+
+// Drop ends the note, once the outcome is known.
+func (n *Note) Drop() {
+	if n.file != nil {
+		_ = os.Remove(n.stem + n.host) // Nothing else can be done about it.
+		n.file.Close()
+	}
+}
+
+// Leave keeps the note for a later command.
+func (n *Note) Leave() error {
+	switch {
+	case n.stem == "":
+		return errors.ErrUnsupported
+	case n.file == nil:
+		return os.WriteFile(n.stem, nil, 0o600)
+	}
+	defer n.file.Close()
+	return os.Rename(n.stem+n.host, n.stem)
+}

@@ -1,0 +1,100 @@
+// Package once submits a command's job so that a repeat of the command finds that job, or says
+// that it cannot tell. It neither makes a second job nor calls the first one refused.
+//
+// Each scheduler keeps its own keys, and what a command comes to depends on the site and the time.
+// So a job is known by a digest of the command, and a key that may have been used is first looked
+// for on every other scheduler that the command could have led to.
+package once
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/client"
+	"tutti/internal/contract/site"
+	"tutti/internal/frontend/sbatch"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scripts/jobenv"
+)
+
+// Origin digests a command's words and files, with all else that this process passes on to a job.
+func Origin(words ...string) uint64 {
+	dir, _ := os.Getwd() // A command that needs it has failed already.
+	process := &tuttiv1.Script{}
+	jobenv.Self().Give(process, jobspec.LimitNames)
+	inherited, _ := proto.MarshalOptions{Deterministic: true}.Marshal(process) // It has only numbers and our own names.
+	return jobspec.Origin(append(slices.Clip(words), dir, string(inherited), sbatch.UmaskIn(os.Environ())), sbatch.Inheritable(os.Environ()))
+}
+
+// A Try is one run of a command that submits.
+type Try struct {
+	// Spec has the key. If Misfit is set, it has only that and the owner.
+	Spec *tuttiv1.JobSpec
+	// Misfit is why the site, as it is now, has no place for the job.
+	Misfit error
+	Origin uint64
+	// Schedulers are those to which the command could lead, if that depends on the site.
+	Schedulers []string
+	// Reused is set if an earlier command may have had the key, and Unanswered if one is known to have had no answer.
+	Reused, Unanswered bool
+}
+
+// Submit returns the try's job, or that of an earlier try.
+func (t Try) Submit(ctx context.Context, c *client.Client) (*tuttiv1.Summary, error) {
+	job, err := t.recall(ctx, c)
+	if job == nil && err == nil && t.Misfit == nil {
+		job, err = c.SubmitFrom(ctx, t.Spec, t.Origin)
+	}
+	if job != nil {
+		return job, nil
+	}
+	failure, ok := errors.AsType[*client.Error](err)
+	if !ok || !t.Unanswered || !t.leavesOpen(failure) {
+		return nil, cmp.Or(err, t.Misfit)
+	}
+	unknown := *failure
+	unknown.Kind, unknown.Key = client.ErrUnknown, t.Spec.Key
+	return nil, &unknown
+}
+
+// leavesOpen reports whether an earlier try may have made the job in spite of a failure, or may yet.
+// A booking that was not made keeps its key, so its refusal is final.
+func (t Try) leavesOpen(failure *client.Error) bool {
+	switch failure.Code {
+	case connect.CodeInvalidArgument, connect.CodeAlreadyExists, connect.CodePermissionDenied:
+		return false
+	case connect.CodeFailedPrecondition:
+		return !t.Spec.Book
+	default:
+		return true
+	}
+}
+
+func (t Try) recall(ctx context.Context, c *client.Client) (*tuttiv1.Summary, error) {
+	if !t.Reused || len(t.Spec.Pieces) > 1 || t.Spec.Book {
+		return nil, nil
+	}
+	elsewhere := slices.DeleteFunc(slices.Clone(t.Schedulers), func(name string) bool { return t.Misfit == nil && name == schedulerOf(t.Spec) })
+	spec := proto.CloneOf(t.Spec)
+	spec.ForParent = false
+	job, err := c.Recall(ctx, spec, t.Origin, elsewhere)
+	if errors.Is(err, client.ErrUnavailable) {
+		err = fmt.Errorf("%w\nAn earlier try with this key may have gone there. A job that names one cluster and one size needs only that cluster", err)
+	}
+	return job, err
+}
+
+func schedulerOf(spec *tuttiv1.JobSpec) string {
+	if jobspec.ForParent(spec) {
+		return site.ParentName
+	}
+	return spec.Pieces[0].Cluster
+}

@@ -1,0 +1,22 @@
+# A refused submission could still make its job
+
+**Found by** the outside check, with a proxy that held a request back.
+
+**How it showed.** A try had no answer. Its repeat was refused for `max_jobs`, with "nothing was submitted". Then room came free, the first try
+arrived, and the job ran.
+
+**Cause.** A scheduler cannot tell a late try from a new one with the same key, and a new one must succeed. Only the sender knows that a try is
+unanswered. The Go client knew within one call, but `tutti submit` forgot when it exited, and a batch forgot for all refusals but one kind.
+
+**Fix.** `tutti submit` keeps a note of each try until it has an answer, as `sbatch` does, also if it is killed. With such a note, a refusal
+for room or quota, or an outage, exits with 6. A batch keeps the doubt for each job.
+
+**Turned down.** The scheduler could remember each refusal, and turn away tries that were sent before it. That needs an order of tries from
+different processes, so a wall clock or a token that old clients would never send back. It also writes a row for each refusal, on a disk that may be full.
+
+**Tests.** `TestAFullQuotaAfterACommandWithNoAnswerIsUnknown` and `TestAnyRefusalAfterALostAnswerIsUnknown`.
+
+**Cost.** Each submitting command makes and removes an empty file.
+
+**What is left.** A repeat from another home folder, or by a program of one's own, has no note. The API's manual tells such a caller to keep the key.
+There is still never a second job.

@@ -1,0 +1,18 @@
+# Slow input looked like an outage, and a batch lost its order
+
+**Found by** a tester, which is a model, on real processes.
+
+**How it showed.** `generate | tutti submit -` exited with 5 if the script took over 10 s to come. In a batch, a job that depended on another scheduler's job got a
+later id and start than the jobs behind it.
+
+**Cause.** The clock for the site's answers ran while the script was read. And the lobby set a submission aside to ask whether its dependency exists, and served
+the rest meanwhile. One spec that was not UTF-8 also refused its whole batch, since the request could not be encoded.
+
+**Fix.** Standard input is read first. The rest of a batch waits behind a probe, and is then served 256 at a time. If a scheduler lets a probe go unanswered, the batch does
+not wait for it again. The client refuses a spec that cannot be encoded by itself.
+
+**What failed.** The first fix was in the Go client, which had the scheduler plan the job beforehand to fill its cache. The tester's script calls the API directly, and still failed.
+
+**Tests.** `TestASlowStandardInputIsNoOutage`, `TestABatchKeepsItsOrderWhileADependencyIsLookedFor` and `TestASpecThatCannotBeSentTakesNoOtherWithIt`.
+
+**Cost.** A batch waits for one round trip to each scheduler that it depends on, or a second if that is silent. The client encodes a batch's specs twice.
