@@ -45,14 +45,16 @@ func (r *reader) place(p part, a ask) []placement {
 		r.Trail.Schedulers = append(r.Trail.Schedulers, site.ParentName)
 	}
 	found := r.choose(p, r.choices(a, clusters, partitions, p.has("clusters")), constraints, named, several)
-	if r.err != nil && silence != nil {
+	switch {
+	case r.err == nil:
+	case silence != nil:
 		// The job may well fit there.
 		r.err = silence
 		return nowhere(a)
-	} else if r.err != nil && !p.has("clusters") && r.recount() {
+	case !p.has("clusters") && r.recount():
 		r.err = nil
 		return r.place(p, a)
-	} else if r.err != nil {
+	default:
 		return nowhere(a)
 	}
 	var all []placement
