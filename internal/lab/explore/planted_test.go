@@ -63,7 +63,7 @@ var bugs = []bug{
 	{"an absent node is gone at once", "scheduling/planner/absence.go", "ShortAbsence = 12 * time.Minute", "ShortAbsence = time.Second"},
 	{"a move keeps no old room", "scheduling/parent/fallback.go", "if !w.decided() || start.Sub", "if true || start.Sub"},
 	{"a booking that waits is not saved", "scheduling/planner/booking.go", "p.host.SaveBooking(pt.spec)", ""},
-	{"a short booking keeps nothing", "scheduling/planner/booking.go", "pt.spec.Booked && pt.pin == nil", "false && pt.pin == nil"},
+	{"a short booking keeps nothing", "scheduling/planner/booking.go", "w.part.spec.Booked && !s.line.Fits", "false && !s.line.Fits"},
 	{"sessions deliver out of order", "replication/session/stream.go", "if segment.Number > in.received+1 {", "if false {"},
 }
 
