@@ -85,7 +85,7 @@ func (x ChildHold_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChildHold_Phase.Descriptor instead.
 func (ChildHold_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{6, 0}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // ChildState is a child's single row of counters.
@@ -94,7 +94,7 @@ type ChildState struct {
 	Jobs  uint64                 `protobuf:"varint,1,opt,name=jobs,proto3" json:"jobs,omitempty"`
 	// LinkLost is when the last session with the parent ended, or zero.
 	LinkLost int64 `protobuf:"varint,2,opt,name=link_lost,json=linkLost,proto3" json:"link_lost,omitempty"`
-	// PartsWait is set if workflows without a hold were lately in the queue. They are not
+	// PartsWait is set if workflows without a hold were lately in the queue. Not all are
 	// saved here, so a new leader gives the parent a moment to name them.
 	PartsWait bool           `protobuf:"varint,3,opt,name=parts_wait,json=partsWait,proto3" json:"parts_wait,omitempty"`
 	Absences  *ChildAbsences `protobuf:"bytes,4,opt,name=absences,proto3" json:"absences,omitempty"`
@@ -548,6 +548,68 @@ func (x *ChildJob) GetLate() *ChildLateEnd {
 	return nil
 }
 
+// ChildPart is a workflow's part that waits near the front of the queue.
+type ChildPart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Part  *wire.Part             `protobuf:"bytes,1,opt,name=part,proto3" json:"part,omitempty"`
+	// From is when its span at the joint start begins, or zero if the parent has not said.
+	From          int64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	SlipsUntil    int64 `protobuf:"varint,3,opt,name=slips_until,json=slipsUntil,proto3" json:"slips_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChildPart) Reset() {
+	*x = ChildPart{}
+	mi := &file_tutti_rows_child_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChildPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChildPart) ProtoMessage() {}
+
+func (x *ChildPart) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_child_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChildPart.ProtoReflect.Descriptor instead.
+func (*ChildPart) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ChildPart) GetPart() *wire.Part {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+func (x *ChildPart) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *ChildPart) GetSlipsUntil() int64 {
+	if x != nil {
+		return x.SlipsUntil
+	}
+	return 0
+}
+
 // ChildUsage is one user's past usage under one account.
 type ChildUsage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -561,7 +623,7 @@ type ChildUsage struct {
 
 func (x *ChildUsage) Reset() {
 	*x = ChildUsage{}
-	mi := &file_tutti_rows_child_proto_msgTypes[5]
+	mi := &file_tutti_rows_child_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +635,7 @@ func (x *ChildUsage) String() string {
 func (*ChildUsage) ProtoMessage() {}
 
 func (x *ChildUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[5]
+	mi := &file_tutti_rows_child_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +648,7 @@ func (x *ChildUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildUsage.ProtoReflect.Descriptor instead.
 func (*ChildUsage) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{5}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ChildUsage) GetAccount() string {
@@ -643,7 +705,7 @@ type ChildHold struct {
 
 func (x *ChildHold) Reset() {
 	*x = ChildHold{}
-	mi := &file_tutti_rows_child_proto_msgTypes[6]
+	mi := &file_tutti_rows_child_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +717,7 @@ func (x *ChildHold) String() string {
 func (*ChildHold) ProtoMessage() {}
 
 func (x *ChildHold) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[6]
+	mi := &file_tutti_rows_child_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +730,7 @@ func (x *ChildHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildHold.ProtoReflect.Descriptor instead.
 func (*ChildHold) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{6}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ChildHold) GetPart() *wire.Part {
@@ -781,7 +843,7 @@ type ChildAbsences_Peak struct {
 
 func (x *ChildAbsences_Peak) Reset() {
 	*x = ChildAbsences_Peak{}
-	mi := &file_tutti_rows_child_proto_msgTypes[7]
+	mi := &file_tutti_rows_child_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +855,7 @@ func (x *ChildAbsences_Peak) String() string {
 func (*ChildAbsences_Peak) ProtoMessage() {}
 
 func (x *ChildAbsences_Peak) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[7]
+	mi := &file_tutti_rows_child_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +906,7 @@ type ChildHold_Claim struct {
 
 func (x *ChildHold_Claim) Reset() {
 	*x = ChildHold_Claim{}
-	mi := &file_tutti_rows_child_proto_msgTypes[8]
+	mi := &file_tutti_rows_child_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +918,7 @@ func (x *ChildHold_Claim) String() string {
 func (*ChildHold_Claim) ProtoMessage() {}
 
 func (x *ChildHold_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[8]
+	mi := &file_tutti_rows_child_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +931,7 @@ func (x *ChildHold_Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildHold_Claim.ProtoReflect.Descriptor instead.
 func (*ChildHold_Claim) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{6, 0}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *ChildHold_Claim) GetRevision() uint32 {
@@ -950,7 +1012,12 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\brestored\x18  \x01(\bR\brestored\x12\x14\n" +
 	"\x05fence\x18( \x01(\x03R\x05fence\x12\x18\n" +
 	"\aunheard\x18) \x01(\tR\aunheard\x12,\n" +
-	"\x04late\x18Z \x01(\v2\x18.tutti.rows.ChildLateEndR\x04late\"m\n" +
+	"\x04late\x18Z \x01(\v2\x18.tutti.rows.ChildLateEndR\x04late\"f\n" +
+	"\tChildPart\x12$\n" +
+	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x1f\n" +
+	"\vslips_until\x18\x03 \x01(\x03R\n" +
+	"slipsUntil\"m\n" +
 	"\n" +
 	"ChildUsage\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x12\n" +
@@ -999,7 +1066,7 @@ func file_tutti_rows_child_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_rows_child_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_rows_child_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_tutti_rows_child_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_tutti_rows_child_proto_goTypes = []any{
 	(ChildHold_Phase)(0),       // 0: tutti.rows.ChildHold.Phase
 	(*ChildState)(nil),         // 1: tutti.rows.ChildState
@@ -1007,40 +1074,42 @@ var file_tutti_rows_child_proto_goTypes = []any{
 	(*ChildLot)(nil),           // 3: tutti.rows.ChildLot
 	(*ChildAbsences)(nil),      // 4: tutti.rows.ChildAbsences
 	(*ChildJob)(nil),           // 5: tutti.rows.ChildJob
-	(*ChildUsage)(nil),         // 6: tutti.rows.ChildUsage
-	(*ChildHold)(nil),          // 7: tutti.rows.ChildHold
-	(*ChildAbsences_Peak)(nil), // 8: tutti.rows.ChildAbsences.Peak
-	(*ChildHold_Claim)(nil),    // 9: tutti.rows.ChildHold.Claim
-	(*wire.RunStatus)(nil),     // 10: tutti.wire.RunStatus
-	(*tuttiv1.JobSpec)(nil),    // 11: tutti.v1.JobSpec
-	(tuttiv1.State)(0),         // 12: tutti.v1.State
-	(*tuttiv1.Event)(nil),      // 13: tutti.v1.Event
-	(*Ticket)(nil),             // 14: tutti.rows.Ticket
-	(*wire.Part)(nil),          // 15: tutti.wire.Part
-	(*wire.Task)(nil),          // 16: tutti.wire.Task
+	(*ChildPart)(nil),          // 6: tutti.rows.ChildPart
+	(*ChildUsage)(nil),         // 7: tutti.rows.ChildUsage
+	(*ChildHold)(nil),          // 8: tutti.rows.ChildHold
+	(*ChildAbsences_Peak)(nil), // 9: tutti.rows.ChildAbsences.Peak
+	(*ChildHold_Claim)(nil),    // 10: tutti.rows.ChildHold.Claim
+	(*wire.RunStatus)(nil),     // 11: tutti.wire.RunStatus
+	(*tuttiv1.JobSpec)(nil),    // 12: tutti.v1.JobSpec
+	(tuttiv1.State)(0),         // 13: tutti.v1.State
+	(*tuttiv1.Event)(nil),      // 14: tutti.v1.Event
+	(*Ticket)(nil),             // 15: tutti.rows.Ticket
+	(*wire.Part)(nil),          // 16: tutti.wire.Part
+	(*wire.Task)(nil),          // 17: tutti.wire.Task
 }
 var file_tutti_rows_child_proto_depIdxs = []int32{
 	4,  // 0: tutti.rows.ChildState.absences:type_name -> tutti.rows.ChildAbsences
 	3,  // 1: tutti.rows.ChildState.lots:type_name -> tutti.rows.ChildLot
-	10, // 2: tutti.rows.ChildLateEnd.run:type_name -> tutti.wire.RunStatus
-	8,  // 3: tutti.rows.ChildAbsences.peaks:type_name -> tutti.rows.ChildAbsences.Peak
-	11, // 4: tutti.rows.ChildJob.spec:type_name -> tutti.v1.JobSpec
-	12, // 5: tutti.rows.ChildJob.state:type_name -> tutti.v1.State
-	10, // 6: tutti.rows.ChildJob.run:type_name -> tutti.wire.RunStatus
-	13, // 7: tutti.rows.ChildJob.history:type_name -> tutti.v1.Event
-	14, // 8: tutti.rows.ChildJob.ticket:type_name -> tutti.rows.Ticket
+	11, // 2: tutti.rows.ChildLateEnd.run:type_name -> tutti.wire.RunStatus
+	9,  // 3: tutti.rows.ChildAbsences.peaks:type_name -> tutti.rows.ChildAbsences.Peak
+	12, // 4: tutti.rows.ChildJob.spec:type_name -> tutti.v1.JobSpec
+	13, // 5: tutti.rows.ChildJob.state:type_name -> tutti.v1.State
+	11, // 6: tutti.rows.ChildJob.run:type_name -> tutti.wire.RunStatus
+	14, // 7: tutti.rows.ChildJob.history:type_name -> tutti.v1.Event
+	15, // 8: tutti.rows.ChildJob.ticket:type_name -> tutti.rows.Ticket
 	2,  // 9: tutti.rows.ChildJob.late:type_name -> tutti.rows.ChildLateEnd
-	15, // 10: tutti.rows.ChildHold.part:type_name -> tutti.wire.Part
-	16, // 11: tutti.rows.ChildHold.tasks:type_name -> tutti.wire.Task
-	9,  // 12: tutti.rows.ChildHold.committed:type_name -> tutti.rows.ChildHold.Claim
-	9,  // 13: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Claim
-	0,  // 14: tutti.rows.ChildHold.phase:type_name -> tutti.rows.ChildHold.Phase
-	9,  // 15: tutti.rows.ChildHold.fallback:type_name -> tutti.rows.ChildHold.Claim
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	16, // 10: tutti.rows.ChildPart.part:type_name -> tutti.wire.Part
+	16, // 11: tutti.rows.ChildHold.part:type_name -> tutti.wire.Part
+	17, // 12: tutti.rows.ChildHold.tasks:type_name -> tutti.wire.Task
+	10, // 13: tutti.rows.ChildHold.committed:type_name -> tutti.rows.ChildHold.Claim
+	10, // 14: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Claim
+	0,  // 15: tutti.rows.ChildHold.phase:type_name -> tutti.rows.ChildHold.Phase
+	10, // 16: tutti.rows.ChildHold.fallback:type_name -> tutti.rows.ChildHold.Claim
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_child_proto_init() }
@@ -1055,7 +1124,7 @@ func file_tutti_rows_child_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_child_proto_rawDesc), len(file_tutti_rows_child_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

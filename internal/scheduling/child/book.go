@@ -60,6 +60,11 @@ func (b *book) add(row *rows.ChildHold) *hold {
 // restore takes up saved holds, whose claims count by the present lots.
 func (b *book) restore(saved []*rows.ChildHold) {
 	for _, row := range saved {
+		if row.Restored {
+			b.planner.Requeue(&planner.Hold{Row: row})
+			b.env.Delete(holdKey(row.Part.Job, row.Attempt))
+			continue
+		}
 		h := b.add(row)
 		if row.Phase == placed {
 			b.lay(h)

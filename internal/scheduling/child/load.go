@@ -23,6 +23,7 @@ const (
 	tableHabits   = 'g'
 	tableHolds    = 'h'
 	tableJobs     = 'j'
+	tableParts    = 't'
 	tableUsage    = 'u'
 	tableWindows  = 'w'
 	tableArchive  = 'J'
@@ -35,6 +36,7 @@ type loadedRows struct {
 	launched map[uint64]*job
 	holds    []*rows.ChildHold
 	bookings []*wire.Part
+	parts    []*rows.ChildPart
 	usage    []*rows.ChildUsage
 	windows  []window
 }
@@ -101,6 +103,10 @@ func (c *Child) loadRow(key core.Key, value []byte) error {
 		part := &wire.Part{}
 		c.loaded.bookings = append(c.loaded.bookings, part)
 		return proto.Unmarshal(value, part)
+	case tableParts:
+		row := &rows.ChildPart{}
+		c.loaded.parts = append(c.loaded.parts, row)
+		return proto.Unmarshal(value, row)
 	case tableForecast:
 		return proto.Unmarshal(value, c.forecaster.loaded)
 	case tableHabits:
@@ -134,6 +140,9 @@ func (c *Child) Start() {
 		} else {
 			c.followJob(j, c.fleet.Run(j.runID()))
 		}
+	}
+	for _, row := range c.loaded.parts {
+		c.planner.RestorePart(row)
 	}
 	c.restoreHolds(savedLots)
 	c.lobby.Start()

@@ -35,6 +35,12 @@ func (c plannerHost) SaveBooking(part *wire.Part) {
 
 func (c plannerHost) DeleteBooking(job uint64) { c.env.Delete(core.NumberKey(tableBookings, job)) }
 
+func (c plannerHost) SavePart(row *rows.ChildPart) {
+	c.env.Put(core.NumberKey(tableParts, row.Part.Job), row)
+}
+
+func (c plannerHost) DeletePart(job uint64) { c.env.Delete(core.NumberKey(tableParts, job)) }
+
 func (c plannerHost) Quote(q *wire.Quote) {
 	if e := c.planner.Part(q.Job); e != nil {
 		c.forecastQuote(q, e)

@@ -15,7 +15,7 @@ const CounterKey = core.Key(tableState)
 // skip job numbers are passed over. Any unfinished job may have run since, so an attempt
 // is counted for that.
 //
-// The parent's rows were copied at another moment, so nothing of any workflow is kept.
+// The parent's rows were copied at another moment, so all that is kept of a workflow is its place in the queue.
 // The parent takes that as the loss of every hold and piece, and begins each afresh.
 func Restore(key core.Key, value []byte, skip uint64) (_ []byte, keep bool, err error) {
 	switch {
@@ -25,6 +25,8 @@ func Restore(key core.Key, value []byte, skip uint64) (_ []byte, keep bool, err 
 			return nil, false, err
 		}
 		state.Jobs += skip
+		// The parent has its whole lease to name the parts again.
+		state.LinkLost, state.PartsWait = 0, true
 		value, err = proto.Marshal(state)
 	case key.Table() == tableJobs:
 		row := &rows.ChildJob{}
@@ -37,7 +39,12 @@ func Restore(key core.Key, value []byte, skip uint64) (_ []byte, keep bool, err 
 		}
 		value, err = proto.Marshal(row)
 	case key.Table() == tableHolds:
-		return nil, false, nil
+		row, err := decodeHold(value)
+		if err != nil || row.Phase == ended {
+			return nil, false, err
+		}
+		value, err = proto.Marshal(&rows.ChildHold{Part: row.Part, Attempt: row.Attempt, Committed: row.Committed, Restored: true})
+		return value, true, err
 	case fleet.Owns(key):
 		job, err := fleet.JobOf(key, value)
 		return value, job == 0 || core.GroupOf(job) != core.ParentGroup, err

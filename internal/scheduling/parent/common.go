@@ -16,6 +16,8 @@ type sentHold struct {
 	length time.Duration
 	// nodes falls to zero when the hold is aborted.
 	nodes int32
+	// firmness is the priority above which it gives way.
+	firmness int32
 	// If kept is set, quotes with a serial above keptAs have already left the hold's nodes
 	// out: it lies within those that were kept for that quote, or was placed before them.
 	kept   bool
@@ -30,11 +32,15 @@ func recordHold(b *bid, start core.Time, withheld bool) *sentHold {
 		start:    start,
 		length:   b.holdLength(),
 		nodes:    b.part.nodes(),
+		firmness: b.part.wire.Priority,
 		kept:     int64(start) <= b.quote.KeptUntil,
 		keptAs:   b.quote.Serial,
 		withheld: withheld,
 	}
 	l := b.part.link
+	if b.part.wire.Booked || l.traits != nil {
+		hold.firmness = core.KeptPriority
+	}
 	l.lastHold.next, l.lastHold = hold, hold
 	l.passHolds()
 	return hold
@@ -66,7 +72,7 @@ type change struct {
 }
 
 // appendChanges describes the room that b really has: its quote, less the holds
-// that the child did not know of when it quoted.
+// that the child did not know of when it quoted, and that would not give way to it.
 func (b *bid) appendChanges(changes []change, index int) []change {
 	var room int32
 	for i, from := range b.quote.From {
@@ -75,7 +81,7 @@ func (b *bid) appendChanges(changes []change, index int) []change {
 	}
 	var last *sentHold
 	for hold := b.seen.next; hold != nil; hold = hold.next {
-		if hold.nodes == 0 || hold.kept && hold.keptAs < b.quote.Serial {
+		if hold.nodes == 0 || hold.kept && hold.keptAs < b.quote.Serial || hold.firmness < b.part.wire.Priority {
 			continue
 		}
 		// An ensemble's holds are alike, and sorting them one by one is the main cost.

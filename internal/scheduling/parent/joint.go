@@ -1,6 +1,7 @@
 package parent
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -60,7 +61,7 @@ func (p *Parent) surveyed(l *link, parts []*wire.Openings) {
 
 // runsOn reports whether all of the part's pieces are still running.
 func (pt *part) runsOn() bool {
-	return !slices.ContainsFunc(pt.report.GetPieces(), func(run *wire.RunStatus) bool { return run.Outcome != 0 })
+	return !pt.ended() && !slices.ContainsFunc(pt.report.GetPieces(), func(run *wire.RunStatus) bool { return run.Outcome != 0 })
 }
 
 // aimByQuotes has a round's quotes stand for the openings that no survey has given yet.
@@ -110,7 +111,7 @@ func (p *Parent) jointStart(parts []*part) (start core.Time, known bool) {
 			return core.Never, true
 		case pt.openings.expires == 0:
 			known = false
-		case now >= pt.openings.expires, l.open && pt.aim.start != 0 && !p.env.InStep(l.cluster.Group):
+		case now >= pt.openings.expires, l.open && p.longOutOfStep(l):
 			return core.Never, true
 		}
 	}
@@ -124,6 +125,29 @@ func (p *Parent) jointStart(parts []*part) (start core.Time, known bool) {
 		agreed++
 	}
 	return start, known
+}
+
+// longOutOfStep reports whether an open link's clock has been out of step for as long as a closed link keeps
+// its partners' nodes. After a cut it is so for a moment, only because it has not been read yet.
+func (p *Parent) longOutOfStep(l *link) bool {
+	if p.env.InStep(l.cluster.Group) {
+		l.strayedAt = 0
+		return false
+	}
+	l.strayedAt = cmp.Or(l.strayedAt, p.env.Now())
+	return p.env.Now() >= l.strayedAt.Add(core.LinkLease)
+}
+
+// queueAfresh follows any change by which the children drop or replace w's parts, and their joint start with them.
+// A round queues them again. If none can begin yet, they must not wait for that.
+func (p *Parent) queueAfresh(w *workflow) {
+	watch := w.eligible() && (p.fencedLoss(w.id) != nil || closedLink(w.parts) != nil)
+	for _, pt := range w.parts {
+		pt.openings, pt.aim = openings{}, aim{}
+		if watch {
+			p.sendWatch(pt)
+		}
+	}
 }
 
 // next returns the first possible start from a time on, or core.Never.

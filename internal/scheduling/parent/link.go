@@ -44,6 +44,8 @@ type link struct {
 	// stalled holds the jobs that wait for this child's clock to be in step.
 	stalled    map[uint64]bool
 	clockCheck timers.Timer
+	// strayedAt is since when this session has seen the clock out of step, or zero.
+	strayedAt core.Time
 }
 
 func (p *Parent) link(group int) *link { return p.links[group-1] }

@@ -95,6 +95,7 @@ func (p host) Archived(id uint64) *tuttiv1.Summary { return p.finished(id).GetSu
 func (p host) SetTicket(id uint64, ticket *rows.Ticket) {
 	w := p.live[id]
 	leaves := w.eligible() && !lobby.Open(ticket)
+	joins := !w.eligible() && lobby.Open(ticket)
 	w.row.Ticket = ticket
 	if w.begun() {
 		p.save(w)
@@ -110,6 +111,9 @@ func (p host) SetTicket(id uint64, ticket *rows.Ticket) {
 			p.sendWithdraw(w, pt)
 		}
 		p.syncCandidates(w)
+	}
+	if leaves || joins {
+		p.queueAfresh(w)
 	}
 	p.seek(w)
 	if leaves {

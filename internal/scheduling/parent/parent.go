@@ -59,9 +59,6 @@ type Parent struct {
 	losses map[uint64][]*rows.ParentLoss
 	// lobby says which workflows may compete for nodes.
 	lobby *lobby.Lobby
-	// raised has the promised workflows whose priority the present call or slice has raised.
-	raised  []*workflow
-	passing timers.Timer
 	// active has the workflows that did more than wait for their turn at their last
 	// step, and unsure those of them whose state may be unknown.
 	active, unsure map[uint64]bool

@@ -2,7 +2,6 @@ package parent
 
 import (
 	"cmp"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -12,10 +11,8 @@ import (
 
 func (p host) SetPriority(id uint64, priority int32) {
 	w := p.live[id]
-	if priority > w.spec.Priority && w.committed() && !w.spec.FixedStart {
-		p.raised = append(p.raised, w)
-		p.timers.Set(&p.passing, p.env.Now(), p.passLowerHolds)
-	}
+	// A move may now take the nodes of lower holds. If it gains nothing, the start stays.
+	moves := priority > w.spec.Priority && w.committed() && !w.spec.FixedStart
 	w.row.Priority = &priority
 	p.save(w)
 	w.applyChanges()
@@ -25,7 +22,7 @@ func (p host) SetPriority(id uint64, priority int32) {
 	for _, pt := range w.parts {
 		p.sendRank(w, pt)
 	}
-	if !w.decided() {
+	if !w.decided() || moves {
 		w.hasten()
 	}
 	p.wake(w)
@@ -38,6 +35,7 @@ func (p host) SetLimit(id uint64, limit float64) {
 	p.dropFallback(w)
 	w.row.Limit = limit
 	w.applyChanges()
+	p.queueAfresh(w)
 	p.seek(w)
 }
 
@@ -62,34 +60,6 @@ func (w *workflow) applyChanges() {
 		pt.wire.Priority = priority
 		if w.row.Limit != 0 {
 			pt.wire.Limit, pt.wire.Limits = int64(w.limit()), nil
-		}
-	}
-}
-
-// passLowerHolds follows an update, which gives its workflows one priority. A move
-// passes queued jobs but takes no nodes from a hold. So a raised workflow that is
-// promised a later start than a lower one on any of its clusters agrees a new start.
-func (p *Parent) passLowerHolds() {
-	raised := p.raised
-	p.raised = nil
-	if len(raised) == 0 {
-		return
-	}
-	first := core.Never
-	array := raised[0].row.Ticket.GetArray()
-	for id := range p.active { //nolint:gocritic // a minimum
-		w := p.live[id]
-		shares := func(pt *part) bool { return pt.link.parts[raised[0].id] != nil }
-		// The rest of its own array is about to be raised too.
-		lower := w.spec.Priority < raised[0].spec.Priority && (array == 0 || w.row.Ticket.GetArray() != array)
-		if w.committed() && lower && slices.ContainsFunc(w.parts, shares) {
-			first = min(first, w.start())
-		}
-	}
-	for _, w := range raised {
-		if p.live[w.id] == w && w.committed() && first < w.start() && p.env.Now() < lastMove(w.start()) && closedLink(w.parts) == nil {
-			p.dropFallback(w)
-			p.giveUp(w, "its priority was raised, so it may pass lower workflows")
 		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 func (p *Parent) reconcile(l *link, inventory *wire.Inventory) {
 	l.open, l.expected, l.settled = true, 0, p.env.Now().Add(settlingTime)
 	p.timers.Set(&timers.Timer{}, l.settled, p.unpark)
-	l.session++
+	l.session, l.strayedAt = l.session+1, 0
 	current := map[uint64]*wire.Report{}
 	for _, report := range inventory.Reports {
 		switch w, _ := p.find(l, report.Job); {
@@ -65,7 +65,8 @@ func (p *Parent) activeOn(l *link) []uint64 {
 // reconcilePart takes a part's entry in an inventory, which is nil if the child
 // does not know the attempt.
 func (p *Parent) reconcilePart(w *workflow, pt *part, report *wire.Report) {
-	if report == nil && w.decided() {
+	lost := report == nil && w.decided()
+	if lost {
 		report = &wire.Report{Phase: wire.Phase_PHASE_ENDED}
 	}
 	pt.partState = partState{report: report, tentative: report.GetTentative(), doubt: core.Time(report.GetDoubt())}
@@ -81,10 +82,14 @@ func (p *Parent) reconcilePart(w *workflow, pt *part, report *wire.Report) {
 	if w.row.Priority != nil {
 		p.sendRank(w, pt)
 	}
-	if !w.eligible() {
+	switch {
+	case !w.eligible():
 		// It may have been held while the link was closed.
 		p.sendWithdraw(w, pt)
-	} else if !w.decided() {
+	case lost && (w.begun() || closedLink(w.parts) != nil):
+		// It keeps its place until the other clusters have been heard, and a round can begin.
+		p.sendWatch(pt)
+	case !w.decided():
 		// Without an estimate, its first round may have been cut short.
 		if w.row.ShownStart == 0 {
 			w.hasten()

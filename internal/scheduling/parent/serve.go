@@ -55,7 +55,6 @@ func (p *Parent) update(call *core.Call, request *tuttiv1.UpdateRequest) error {
 		return connect.Errorf(connect.CodeFailedPrecondition, "job %d is a booking, which cannot be changed or held: cancel it, and book again", w.id)
 	}
 	return p.lobby.Update(call, request, func() {
-		p.passLowerHolds()
 		p.replyWithSummary(call, request.Id, func(s *tuttiv1.Summary) proto.Message { return &tuttiv1.UpdateResponse{Job: s} })
 	})
 }

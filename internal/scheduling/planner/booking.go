@@ -8,6 +8,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/plan"
 )
 
 // A booked part starts at its begin time or never. While it has no hold it is reserved from then,
@@ -54,48 +55,56 @@ func asRequeued(spec *wire.Part) *wire.Part {
 // dropSparesOnBookings gives up the spares that are all that keeps a booking from its start.
 func (p *Planner) dropSparesOnBookings(now core.Time) {
 	for _, pt := range p.parts.bookings {
-		from := max(int64(now), pt.NotBefore)
-		if pt.hold != nil || p.padded.Fits(pt.Needs, from, pt.Length) || !p.base.Fits(pt.Needs, from, pt.Length) {
-			continue
-		}
-		for _, h := range p.holds.placed {
-			if slices.ContainsFunc(h.spare, func(s Span) bool { return s.From < from+pt.Length && from < s.Until }) {
-				p.setSpare(h, nil)
-			}
+		for _, h := range p.sparesInTheWay(pt, int64(now)) {
+			p.setSpare(h, nil)
 		}
 	}
 }
 
-// isShort reports whether the part is an accepted booking that has no room at its start.
-func (p *pass) isShort(pt *part) bool {
-	return pt.Priority == core.KeptPriority && pt.spec.Booked && pt.pin == nil && !p.line.Fits(pt.Needs, p.lastOffered(pt), pt.Length)
+// sparesInTheWay returns the holds whose spares give way to a part, if that is a booking.
+func (p *Planner) sparesInTheWay(pt *part, now int64) (holds []*Hold) {
+	from := max(now, pt.NotBefore)
+	if !pt.spec.Booked || pt.hold != nil || p.padded.Fits(pt.Needs, from, pt.Length) || !p.base.Fits(pt.Needs, from, pt.Length) {
+		return nil
+	}
+	for _, h := range p.holds.placed {
+		if slices.ContainsFunc(h.spare, func(s Span) bool { return s.From < from+pt.Length && from < s.Until }) {
+			holds = append(holds, h)
+		}
+	}
+	return holds
+}
+
+// isShort reports whether the entry is an accepted booking that has no room at its start.
+func (s *sweep) isShort(w waiter) bool {
+	return w.clout == core.KeptPriority && w.part != nil && w.part.spec.Booked && !s.line.Fits(w.Needs, max(s.now, w.NotBefore), w.Length)
 }
 
 // keepWhatIsLeft keeps all the nodes that a short booking could use, since the rest may return in time.
 // After those that are free throughout it takes any that are up, or it would keep nothing if it is short for only a moment.
-func (p *pass) keepWhatIsLeft(pt *part) {
-	from := p.lastOffered(pt)
-	free := p.line.Free(from, from+pt.Length, nil)
-	left := Span{pt.ID, from, from + pt.Length, make([]int32, len(free))}
-	for _, need := range p.planner.lots.Needs(pt.Needs) {
-		for _, most := range [][]int32{free, p.planner.capacity} {
+func (s *sweep) keepWhatIsLeft(e *Entry) []Span {
+	from := max(s.now, e.NotBefore)
+	free := s.line.Free(from, from+e.Length, nil)
+	left := Span{e.ID, from, from + e.Length, make([]int32, len(free))}
+	for _, need := range s.lots.Needs(e.Needs) {
+		for _, most := range [][]int32{free, s.capacity} {
 			for _, lot := range need.Classes {
 				n := min(need.Nodes, max(0, most[lot]-left.Take[lot]))
 				need.Nodes, left.Take[lot] = need.Nodes-n, left.Take[lot]+n
 			}
 		}
 	}
-	spans := p.clipToFree(left)
-	swap(&p.line.Timeline, nil, spans)
-	p.keep(spans)
+	spans := clipToFree(&s.line.Timeline, left)
+	swap(&s.line.Timeline, nil, spans)
+	return spans
 }
 
 // clipToFree returns as much of a span as is free at each time, so that it takes nothing of a higher entry's.
-func (p *pass) clipToFree(s Span) (spans []Span) {
+func clipToFree(line *plan.Timeline, s Span) (spans []Span) {
 	for i, n := range s.Take {
 		for lot, from := int32(i), s.From; n > 0 && from < s.Until; {
-			until := min(s.Until, p.line.StepEnd(lot, from))
-			if free := p.line.Lowest(lot, from, until); free > 0 {
+			until := min(s.Until, line.StepEnd(lot, from))
+			if free := line.Lowest(lot, from, until); free > 0 {
 				take := make([]int32, len(s.Take))
 				take[lot] = min(n, free)
 				spans = append(spans, Span{s.Job, from, until, take})

@@ -27,10 +27,11 @@ type Entry struct {
 	// part is nil for an ordinary job.
 	part *part
 	// While it is filed in the index, it is at slot in its band or, with none, among the others.
-	filed bool
-	slot  int32
-	band  *band
-	begin timers.Timer
+	// It is then counted if it is among the index's priorities.
+	filed, counted bool
+	slot           int32
+	band           *band
+	begin          timers.Timer
 }
 
 // A Member is a user under an account, who owns entries and is charged for runs.

@@ -1,10 +1,6 @@
 package planner
 
-import (
-	"slices"
-
-	"tutti/internal/contract/core"
-)
+import "slices"
 
 // A fallback is the room that a hold has moved away from, kept in case the new start is
 // missed. Like spare nodes it keeps new work out, but gives way to anything that is promised.
@@ -24,7 +20,7 @@ func (p *Planner) KeepFallback(h *Hold, besideCommitted bool, lost func()) {
 		f.spans = f.spans[0].beyond(h.Committed())
 	}
 	swap(p.padded, nil, f.spans)
-	p.holds.fallbacks = append(p.holds.fallbacks, f)
+	p.holds.fallbacks, p.holds.floor = append(p.holds.fallbacks, f), min(p.holds.floor, h.Row.Part.Priority)
 }
 
 // DropFallback undoes KeepFallback.
@@ -36,33 +32,8 @@ func (p *Planner) DropFallback(h *Hold) {
 	}
 }
 
-// loseFallbacks gives up those of a priority below some other.
-func (p *Planner) loseFallbacks(below int64) {
+func (p *Planner) loseFallbacks() {
 	for _, f := range slices.Clone(p.holds.fallbacks) {
-		if int64(f.hold.Row.Part.Priority) < below {
-			f.lost()
-		}
+		f.lost()
 	}
-}
-
-// yieldFallbacks gives up lower fallbacks if they may be what delays a higher admin priority.
-func (p *Planner) yieldFallbacks(now core.Time) {
-	if len(p.holds.fallbacks) == 0 {
-		return
-	}
-	top := p.topDisplacer()
-	lowest := top
-	for _, f := range p.holds.fallbacks {
-		lowest = min(lowest, f.hold.Row.Part.Priority)
-	}
-	t := &p.trials.ofFallbacks
-	if lowest == top || !t.open(p, lowest, now) {
-		return
-	}
-	var inTheWay bool
-	t.run(p, func() { inTheWay = !slices.Equal(t.starts(t.padded, nil), t.starts(t.base, nil)) }, func() {
-		if inTheWay {
-			p.loseFallbacks(int64(top))
-		}
-	})
 }

@@ -17,9 +17,9 @@ type index struct {
 	// active has every family with an entry, and perhaps some that have just lost their last.
 	active []*family
 	others []other
-	// jobs counts the ordinary jobs of each priority.
-	jobs map[int32]int
-	key  []byte
+	// priorities counts the entries of each priority that have no hold, and could displace one.
+	priorities map[int32]int
+	key        []byte
 }
 
 // A family is the entries whose needs name the same classes.
@@ -106,9 +106,19 @@ func (x *index) count(e *Entry) {
 	}
 	f.entries++
 	e.filed = true
-	if e.isJob() {
-		x.jobs[e.Priority]++
+	e.counted = !e.Held && e.clout() == e.Priority
+	if e.counted {
+		x.priorities[e.Priority]++
 	}
+}
+
+// topPriority returns the highest of the priorities.
+func (x *index) topPriority() int32 {
+	top := int32(math.MinInt32)
+	for priority := range x.priorities { //nolint:gocritic // a maximum
+		top = max(top, priority)
+	}
+	return top
 }
 
 // fileContender and fileOther take an entry that is not filed.
@@ -148,10 +158,10 @@ func (x *index) unfile(e *Entry) {
 	f, b := e.family, e.band
 	f.entries--
 	e.filed, e.band = false, nil
-	if e.isJob() {
-		x.jobs[e.Priority]--
-		if x.jobs[e.Priority] == 0 {
-			delete(x.jobs, e.Priority)
+	if e.counted {
+		x.priorities[e.Priority]--
+		if x.priorities[e.Priority] == 0 {
+			delete(x.priorities, e.Priority)
 		}
 	}
 	if b == nil {

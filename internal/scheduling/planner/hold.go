@@ -33,7 +33,7 @@ type holds struct {
 	// spares for a shortfall. armed lists those that are about to turn into runs.
 	placed, covered, armed []*Hold
 	fallbacks              []fallback
-	// No placed hold has a priority below floor.
+	// No hold has a priority below floor, if it is placed or has a fallback.
 	floor int32
 	// scratch is memory that coverShortfalls reuses.
 	scratch plan.Timeline
@@ -142,40 +142,67 @@ func without(holds []*Hold, h *Hold) []*Hold {
 // h is the hold that would move, or nil for an attempt's first.
 //
 // The quote has kept the start clear of higher jobs' reserved starts, so it is
-// refused only for nodes that are really taken.
+// refused only for nodes that are really taken. Lower holds that have those are displaced.
 func (p *Planner) Choose(spec *wire.Part, h *Hold, start int64) []int32 {
 	view := p.quotedView(spec)
 	pt := p.partFor(spec)
 	if pt.hold != h {
 		return nil
 	}
-	take := p.chooseNodes(pt, view, start-int64(core.ArmAhead))
+	take, way := p.chooseNodes(pt, view, start-int64(core.ArmAhead))
+	for _, o := range way {
+		p.clearAway(o)
+	}
 	p.singleOut(pt)
 	p.become(pt, offered)
 	p.ReplanSoon()
 	return take
 }
 
-func (p *Planner) chooseNodes(pt *part, view *plan.Timeline, from int64) []int32 {
-	until := from + pt.Length
-	from = max(from, int64(p.env.Now()))
+// chooseNodes prefers those that were free at the part's rank. It also returns what must give way.
+func (p *Planner) chooseNodes(pt *part, view *plan.Timeline, from int64) (take []int32, way []*obstacle) {
+	now, until := int64(p.env.Now()), from+pt.Length
+	var lower []*obstacle
+	if from+int64(2*core.ArmAhead) >= now { // or it is too late to be armed
+		lower = below(p.obstaclesFor(pt.clout()), pt.clout(), max(from, now), until)
+	}
+	from = max(from, now)
 	if pt.hold != nil {
 		held := pt.hold.Committed()
 		held.release(p.base)
 		defer held.reserve(p.base)
 	}
-	needs, free := p.lots.Needs(pt.Needs), p.base.Free(from, until, nil)
-	if view != nil {
-		if take := takeFrom(needs, lesser(view.Free(from, until, nil), free)); take != nil {
-			return take
-		}
+	lines := []*plan.Timeline{p.base, view}
+	if len(lower) > 0 {
+		lines[0] = p.base.Clone()
+		swap(lines[0], spansOf(slices.DeleteFunc(slices.Clone(lower), func(o *obstacle) bool { return o.kind != claimed })), nil)
 	}
-	return takeFrom(needs, free)
+	needs := p.lots.Needs(pt.Needs)
+	free := func() []int32 {
+		counts := lines[0].Free(from, until, nil)
+		for _, line := range lines[1:] {
+			lesser(counts, line.Free(from, until, nil))
+		}
+		return counts
+	}
+	fits := func() bool { return plan.Enough(needs, free()) }
+	if view == nil || !fits() {
+		lines = lines[:1]
+	}
+	if !fits() {
+		return nil, nil
+	}
+	way = putBack(lower, fits, lines...)
+	return takeFrom(needs, free()), way
 }
 
 // NodesToArm splits a hold's nodes among its pieces, given the idle nodes of each lot. If
-// some have failed, it takes others that nothing else has claimed. It returns nil if too few are left.
+// some have failed, it takes others that nothing else has claimed. It returns nil if too few are left,
+// or if a booking or a higher priority now needs them.
 func (p *Planner) NodesToArm(h *Hold, idle []int32, now core.Time) [][]int32 {
+	if p.robsAnother(h, int64(now)) {
+		return nil
+	}
 	held, needs := h.Committed(), p.lots.Needs(h.part.Needs)
 	if takes, ok := plan.Assign(needs, lesser(slices.Clone(held.Take), idle)); ok {
 		return takes

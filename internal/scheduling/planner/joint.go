@@ -22,6 +22,12 @@ func (p *Planner) Aim(m *wire.Aim) {
 	if from != plan.Never {
 		from -= int64(core.ArmAhead)
 	}
+	switch {
+	case from == plan.Never:
+		pt.aimedAt = 0
+	case pt.aimedAt == 0:
+		pt.aimedAt = p.env.Now()
+	}
 	pt.SetFrom(from)
 	pt.slipsUntil, pt.reach = m.SlipsUntil, m.Reach
 	p.parts.allowance.count(pt)
@@ -34,14 +40,46 @@ func (p *Planner) Aim(m *wire.Aim) {
 			p.refile(leader)
 		}
 	}
-	p.nudgeIfInReach(pt)
+	if pt.saved {
+		p.savePart(pt)
+	}
+	p.nudgeIfDue(pt)
 	p.ReplanSoon()
 }
 
-// A waiter is a waiting part, and the time from which it is reserved.
+// A waiter is a waiting entry, with the time from which it is reserved and its clout, as a plan found them.
 type waiter struct {
 	*Entry
-	from int64
+	from  int64
+	clout int32
+	// slipsUntil is the part's, if the plan has it.
+	slipsUntil int64
+}
+
+// waiter describes the entry that next last returned.
+func (s *sweep) waiter() waiter {
+	return waiter{Entry: s.item.Value, from: s.item.From, clout: cloutOf(s.item.Value, s.item.Priority)}
+}
+
+// reserveWaiter gives an entry its reserved start, in a plan that leaves nothing out. more is what else it keeps.
+func (s *sweep) reserveWaiter(w waiter) (reserved Span, more []Span) {
+	if w.from == plan.Never {
+		return Span{}, nil
+	}
+	reserved, _ = s.jointOverLower(w)
+	switch {
+	case reserved.Take != nil:
+		reserved.reserve(&s.line.Timeline)
+		return reserved, nil
+	case s.isShort(w):
+		return Span{}, s.keepWhatIsLeft(w.Entry)
+	}
+	reserved = s.reserve(w.Entry, s.earliest(w.Entry, w.from, s.limit()))
+	more = s.borrow(w.Entry, max(w.from, w.NotBefore), s.limit(), reserved)
+	if reserved.Take != nil && w.slipsUntil > reserved.From {
+		more = append(more, s.reserveSlip(w.Entry, reserved, w.slipsUntil)...)
+	}
+	return reserved, more
 }
 
 // A lineUp puts off the reservations of the few parts that the parent has told to stand

@@ -88,7 +88,7 @@ func (p *Planner) Vacate(take []int32, until int64) {
 // the old lots to the new. The caller must occupy its runs again, and then either Rebook
 // the holds or have them Inherit.
 func (p *Planner) Divide(count int, lots, heirs plan.Lots, closed []Span) {
-	p.loseFallbacks(math.MaxInt64)
+	p.loseFallbacks()
 	p.layers = newLayers(count, lots, closed)
 	p.pace.divide(count)
 	for _, f := range p.index.families { //nolint:gocritic // each is by itself

@@ -44,6 +44,9 @@ func (p *Planner) Rank(m *wire.Rank) *Hold {
 	p.refile(pt)
 	p.Replan()
 	pt.Since = p.version
+	if pt.saved {
+		p.savePart(pt)
+	}
 	return pt.hold
 }
 

@@ -147,7 +147,6 @@ func (p *Planner) passIfDue(now core.Time) {
 func (p *Planner) beginPass(now core.Time, s scope) {
 	c := &p.pace
 	p.coverShortfalls(now)
-	p.yieldFallbacks(now)
 	p.dropSparesOnBookings(now)
 	p.yieldToPriority(now)
 	pass, work, end := c.quick, 0, tooBold

@@ -90,6 +90,10 @@ type part struct {
 	leads bool
 	// slipsUntil is how far its joint start may slip, while a partner awaits absent nodes.
 	slipsUntil int64
+	// aimedAt is since when the parent has given it a joint start, or zero.
+	aimedAt core.Time
+	// saved is set while the host keeps it for the next leader.
+	saved bool
 	// reach is from its aim, and allowed is what it takes of the allowance.
 	reach, allowed int64
 
@@ -100,7 +104,7 @@ type part struct {
 	firm bool
 	pin  []Span
 	// view is the plan at the part's rank when it was quoted, if the part has a
-	// choice of classes.
+	// choice of classes or was quoted over lower holds. Those are not in it.
 	view *plan.Timeline
 }
 
@@ -176,6 +180,7 @@ func (p *Planner) partFor(spec *wire.Part) *part {
 
 func (p *Planner) removePart(pt *part) {
 	pt.reach = 0
+	p.unsavePart(pt)
 	p.become(pt, awaitingPartners)
 	p.Remove(&pt.Entry)
 	p.parts.asks, pt.ask = slices.DeleteFunc(p.parts.asks, func(other *part) bool { return other == pt }), nil
@@ -216,6 +221,7 @@ func (p *Planner) becomeAfter(pt *part, d time.Duration, state partState) {
 
 // setHold attaches a hold to a part, or detaches it, which changes its rank.
 func (p *Planner) setHold(pt *part, h *Hold) {
+	p.unsavePart(pt)
 	pt.Dequeue()
 	pt.hold, pt.Held = h, h != nil
 	pt.Enqueue()

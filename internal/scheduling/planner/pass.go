@@ -54,6 +54,8 @@ type pass struct {
 	pruning pruning
 	// stale is set if room or asks have changed since the last review, and open is what that found.
 	stale, open bool
+	// lifted is set while a part is visited without what would give way to it.
+	lifted bool
 	// unsure is set once the cutoffs hide whether something is due now.
 	unsure bool
 

@@ -39,6 +39,9 @@ type Host interface {
 	// SaveBooking keeps a booked part for the next leader, until DeleteBooking.
 	SaveBooking(*wire.Part)
 	DeleteBooking(job uint64)
+	// SavePart keeps any other waiting part for the next leader, until DeletePart.
+	SavePart(*rows.ChildPart)
+	DeletePart(job uint64)
 }
 
 // A Start is an ordinary job whose reserved start is now, and its nodes of each lot.
@@ -61,7 +64,7 @@ type Planner struct {
 	absences absences
 
 	pace     pace
-	trials   struct{ ofHolds, ofFallbacks trial }
+	trial    trial
 	sampler  sampler
 	surveyor surveyor
 }
@@ -83,7 +86,7 @@ func New(env core.SchedulerEnv, timers *timers.Queue, s *site.Site, cluster *sit
 	p.Queue = &Queue{
 		Tree:    fairshare.NewTree[*Entry](s.Accounts, s.Policy.HalfLife),
 		cluster: cluster, planner: p,
-		index: index{families: map[string]*family{}, jobs: map[int32]int{}},
+		index: index{families: map[string]*family{}, priorities: map[int32]int{}},
 	}
 	return p
 }

@@ -56,7 +56,7 @@ func (p *pass) reviewAsks() (asking, inFront bool) {
 			if len(p.cutoffs) > 0 {
 				return true, false
 			}
-		case p.startsWithinHorizon(pt):
+		case p.outranks(pt.clout()) || p.startsWithinHorizon(pt):
 			asking, mayStart = true, true
 		default:
 			p.putOff(pt, leftOut)
@@ -106,6 +106,26 @@ func (p *pass) startsWithinHorizon(pt *part) bool {
 	return ok
 }
 
+// yieldingTo returns what a part's quote may overlook: lower holds, and lower parts that are about to have one.
+func (p *pass) yieldingTo(pt *part) []Span {
+	if pt.state != asked {
+		return nil
+	}
+	spans := p.lowerThan(pt.clout())
+	for _, other := range p.planner.parts.pinned {
+		if other.Priority < pt.clout() && !other.spec.Booked {
+			spans = append(spans, other.pin...)
+		}
+	}
+	// A booking that is submitted has had these given up.
+	for _, h := range p.planner.sparesInTheWay(pt, p.now) {
+		if h.Row.Part.Priority >= pt.clout() {
+			spans = append(spans, h.spare...)
+		}
+	}
+	return spans
+}
+
 // answer quotes a waiting part that the pass has reached.
 func (p *pass) answer(pt *part, at int64) {
 	switch {
@@ -145,7 +165,7 @@ func (p *pass) quoteAndPin(pt *part, at, last int64) {
 	p.sendQuote(pt, p.roomFor(pt, at, last))
 	p.planner.become(pt, pinned)
 	pt.firm, p.stale = pt.ask.Firm, true
-	if len(pt.family.lots) > 1 {
+	if len(pt.family.lots) > 1 || p.lifted {
 		pt.view = &plan.Timeline{}
 		p.atWorst(pt.family, func() { pt.view.CopyFrom(&p.line.Timeline) })
 	}

@@ -42,10 +42,16 @@ func (p *Planner) inReach(pt *part, now int64) bool {
 	return float64(a.total) < clusterAllowance*horizon && float64(a.byOwner[pt.Owner]) < ownerAllowance*horizon
 }
 
-// nudgeIfInReach follows a survey or an aim, since no pass need go as deep as the part. Before its first
-// survey, a part's joint start rests on estimates that are too rough to be worth a long pass.
-func (p *Planner) nudgeIfInReach(pt *part) {
-	if pt.survey > 0 && pt.hold == nil && pt.state == watching && p.inReach(pt, int64(p.env.Now())) {
+// nudgeIfDue follows a survey or an aim. No pass need go as deep as a part that is in reach, and none
+// sees a turn that has come but for lower holds. Before its first survey, a part's joint start rests on
+// estimates that are too rough to be worth a long pass.
+func (p *Planner) nudgeIfDue(pt *part) {
+	if pt.survey == 0 || pt.hold != nil || pt.state != watching {
+		return
+	}
+	now := p.env.Now()
+	near := pt.aimedAt != 0 && pt.slipsUntil == 0 && pt.From <= int64(now.Add(p.policy.Horizon))
+	if near && pt.clout() > p.holds.floor && len(p.holds.placed) > 0 || p.inReach(pt, int64(now)) {
 		p.nudge(pt)
 		p.ReplanSoon()
 	}

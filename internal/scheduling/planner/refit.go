@@ -2,7 +2,6 @@ package planner
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"tutti/internal/scheduling/plan"
@@ -13,11 +12,11 @@ import (
 // leads from the lots that the holds took to the present ones.
 //
 // All keep to their own nodes before any looks elsewhere, so that a hold that was
-// not touched cannot lose its room to one that was.
+// not touched cannot lose its room to one that was. Where a lot has too few, bookings and higher priorities keep them.
 func (p *Planner) Rebook(heirs plan.Lots, inService []int32, changed, lost func(*Hold)) {
-	p.loseFallbacks(math.MaxInt64)
+	p.loseFallbacks()
 	holds := slices.Clone(p.holds.placed)
-	slices.SortStableFunc(holds, byStart)
+	slices.SortStableFunc(holds, func(a, b *Hold) int { return cmp.Or(cmp.Compare(b.firmness(), a.firmness()), byStart(a, b)) })
 	for _, h := range holds {
 		p.setSpans(h, nil)
 	}

@@ -89,6 +89,8 @@ func (r *rig) Survey(s *wire.Survey)                      { r.surveys = append(r
 func (r *rig) SaveAbsences(*rows.ChildAbsences)           {}
 func (r *rig) SaveBooking(*wire.Part)                     {}
 func (r *rig) DeleteBooking(uint64)                       {}
+func (r *rig) SavePart(*rows.ChildPart)                   {}
+func (r *rig) DeletePart(uint64)                          {}
 func (r *rig) Running() []Span                            { return r.runs }
 
 func at(seconds float64) int64 { return int64(zero.Add(core.DurationOf(seconds))) }

@@ -97,3 +97,31 @@ func topUp(needs []plan.Need, own, room []int32) []int32 {
 	}
 	return room
 }
+
+// robsAnother reports whether failures have left too few nodes for both a hold and a firmer one that starts
+// while it runs. Until the first is armed both stay, since the nodes may return.
+func (p *Planner) robsAnother(h *Hold, now int64) bool {
+	held := h.Committed()
+	if slices.Min(p.base.Free(now, held.Until, nil)) >= 0 {
+		return false
+	}
+	return slices.ContainsFunc(p.holds.placed, func(other *Hold) bool {
+		if other.firmness() <= h.firmness() || other.Row.Committed == nil || other.Committed().From >= held.Until {
+			return false
+		}
+		lifted := slices.Clone(other.spans)
+		for _, lower := range p.holds.placed {
+			if lower.firmness() < other.firmness() {
+				lifted = append(lifted, lower.spans...)
+			}
+		}
+		from := max(now, other.Committed().From)
+		fits := func() bool { return p.base.Fits(other.part.Needs, from, other.Committed().Until-from) }
+		swap(p.base, lifted, nil)
+		without := fits()
+		held.reserve(p.base)
+		with := fits()
+		swap(p.base, []Span{held}, lifted)
+		return without && !with
+	})
+}

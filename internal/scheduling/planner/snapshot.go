@@ -12,6 +12,8 @@ type Snapshot struct {
 	sweep
 	// onWaiter reserves a waiting part.
 	onWaiter func(waiter) Span
+	// unlent has the absent nodes that no entry so far would start on by themselves.
+	unlent *plan.Pass
 }
 
 // Unplanned stands for the start of an entry that a plan had no time for.
@@ -27,8 +29,9 @@ type Slot struct {
 // Snapshot copies the queue and the plan as they are.
 func (p *Planner) Snapshot(now int64) *Snapshot {
 	s := &Snapshot{}
-	s.onWaiter = func(w waiter) Span { return s.reserveFrom(w.Entry, w.from) }
+	s.onWaiter = func(w waiter) Span { return s.reserveFrom(w) }
 	s.beginPlan(p, now)
+	s.unlent = newLoans(&p.absences, now).free
 	s.line.Detach()
 	s.walk.Detach()
 	return s
@@ -57,9 +60,9 @@ func (s *Snapshot) Plan(looks int) iter.Seq2[*Entry, Slot] {
 }
 
 func (s *Snapshot) reserveNext(e *Entry) (reserved Span) {
-	switch w := (waiter{e, s.item.From}); {
+	switch w := s.waiter(); {
 	case e.part == nil:
-		reserved = s.reserveFrom(e, 0)
+		reserved = s.reserveFrom(w)
 	case !s.item.Held && !s.lineUp.park(w):
 		reserved = s.onWaiter(w)
 		s.lineUp.pass(e.ID, func(w waiter) { s.onWaiter(w) })
@@ -67,12 +70,28 @@ func (s *Snapshot) reserveNext(e *Entry) (reserved Span) {
 	return reserved
 }
 
-// reserveFrom gives an entry its reserved start, from a time on.
-func (s *Snapshot) reserveFrom(e *Entry, from int64) Span {
-	if from == plan.Never {
-		return Span{}
+// reserveFrom gives an entry its reserved start.
+func (s *Snapshot) reserveFrom(w waiter) Span {
+	reserved, _ := s.reserveWaiter(w)
+	last := s.limit()
+	if reserved.Take != nil {
+		last = reserved.From - 1
 	}
-	reserved := s.reserve(e, s.earliest(e, from, s.limit()))
-	s.borrow(e, max(from, e.NotBefore), s.limit(), reserved)
+	if at := s.earliestOnAbsent(w.Entry, w.from, last); at != NoRoom {
+		take, _ := s.unlent.Take(w.Needs, at, w.Length, nil)
+		s.unlent.Reserve(at, at+w.Length, take)
+	}
 	return reserved
+}
+
+// earliestOnAbsent returns an entry's first start in [from, last] that absent nodes
+// alone could give it. It needs no others kept for that, but its partners do.
+func (s *Snapshot) earliestOnAbsent(e *Entry, from, last int64) int64 {
+	if d := s.loans.divide(e); d.absent == nil || d.others != nil || from == plan.Never {
+		return NoRoom
+	}
+	if at, ok := s.unlent.Find(e.Needs, max(from, e.NotBefore), last, e.Length); ok {
+		return at
+	}
+	return NoRoom
 }

@@ -107,6 +107,7 @@ func (p *Planner) survey(now core.Time, level *surveyLevel, depth int) {
 	*level = surveyLevel{at: now, version: p.version, running: true}
 	number, session, waiting, snapshot := p.surveyor.begun, p.parts.session, p.Waiting(), p.Snapshot(int64(now))
 	var found []*wire.Openings
+	var sent int
 	var send func()
 	send = func() {
 		if len(found) == 0 || session != p.parts.session {
@@ -114,8 +115,9 @@ func (p *Planner) survey(now core.Time, level *surveyLevel, depth int) {
 			return
 		}
 		count := min(len(found), openingsSlice)
+		p.saveFront(found[:count], sent)
 		p.report(number, found[:count])
-		found = found[count:]
+		found, sent = found[count:], sent+count
 		p.env.Background(func() {}, send)
 	}
 	p.env.Background(func() { found = snapshot.openings(depth, waiting) }, send)
@@ -135,7 +137,7 @@ func (p *Planner) report(survey uint64, found []*wire.Openings) {
 	}
 	for _, o := range m.Parts {
 		if pt := p.parts.byJob[o.Job]; pt != nil {
-			p.nudgeIfInReach(pt)
+			p.nudgeIfDue(pt)
 		}
 	}
 }
@@ -145,13 +147,19 @@ func (s *Snapshot) openings(depth, waiting int) (found []*wire.Openings) {
 	var rivals []Span
 	planned := 0
 	s.onWaiter = func(w waiter) Span {
-		o := s.openingsOf(w.Entry)
-		// Deeper down, starts shift with every job that ends, and a circle does not last.
-		if planned < frontDepth && w.from != plan.Never && s.earliest(w.Entry, w.from, max(w.from, s.now)) == NoRoom {
-			o.Rivals = s.displacers(w, rivals[max(0, len(rivals)-rivalsKept):])
+		var lower []Span
+		if planned < mostDisplacers {
+			lower = s.lowerThan(w.clout)
 		}
-		found = append(found, o)
-		reserved := s.reserveFrom(w.Entry, w.from)
+		s.without(lower, func() {
+			o := s.openingsOf(w.Entry)
+			// Deeper down, starts shift with every job that ends, and a circle does not last.
+			if planned < frontDepth && w.from != plan.Never && s.earliest(w.Entry, w.from, max(w.from, s.now)) == NoRoom {
+				o.Rivals = s.displacers(w, rivals[max(0, len(rivals)-rivalsKept):])
+			}
+			found = append(found, o)
+		})
+		reserved := s.reserveFrom(w)
 		if reserved.Take != nil {
 			reserved.Take = slices.Clone(reserved.Take)
 			rivals = append(rivals, reserved)
@@ -178,6 +186,8 @@ func (s *Snapshot) openingsOf(e *Entry) *wire.Openings {
 	}
 	if at := s.earliestWith(d, e, first, last); at != NoRoom {
 		edges, o.SlipsUntil = s.line.Openings(d.others, at, s.limit(), e.Length, mostOpenings), s.loans.until
+	} else if at := s.earliestOnAbsent(e, first, last); at != NoRoom {
+		edges, o.SlipsUntil = []int64{at}, s.loans.until
 	} else if len(edges) == 0 && d.absent != nil && d.others == nil {
 		edges, o.SlipsUntil = []int64{first}, s.loans.until
 	}

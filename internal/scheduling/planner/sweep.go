@@ -25,22 +25,26 @@ type sweep struct {
 	item   *fairshare.Item[*Entry]
 	loans  loans
 	lineUp lineUp
+	// obstacles may be nil if none gives way to any entry, and none is below floor.
+	obstacles []obstacle
+	floor     int32
+	// lots and capacity are the planner's.
+	lots     plan.Lots
+	capacity []int32
 	// slips is set once room has been kept for a start that may slip.
 	slips bool
 	bounds
 	take []int32
 }
 
-func (s *sweep) begin(layer *plan.Timeline, tree *fairshare.Tree[*Entry], now int64) {
-	s.now, s.cutoffs, s.risks = now, s.cutoffs[:0], s.risks[:0]
-	s.line.Borrow(layer, now)
-	s.walk.Reset(tree)
-}
-
 // beginPlan begins a plan of all that waits.
 func (s *sweep) beginPlan(p *Planner, now int64) {
-	s.begin(p.padded, p.Tree, now)
+	s.now, s.cutoffs, s.risks = now, s.cutoffs[:0], s.risks[:0]
+	s.line.Borrow(p.padded, now)
+	s.walk.Reset(p.Tree)
 	s.loans, s.slips, s.lineUp = newLoans(&p.absences, now), false, p.newLineUp()
+	s.obstacles = p.obstaclesFor(p.topClout())
+	s.floor, s.lots, s.capacity = p.holds.floor, p.lots, append(s.capacity[:0], p.capacity...)
 }
 
 // next returns the next entry, or nil after the last.

@@ -3,6 +3,7 @@ package planner
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/scheduling/plan"
@@ -11,21 +12,21 @@ import (
 const (
 	// Only the first mostDisplacers entries of the queue displace holds. The rest do as they move up.
 	mostDisplacers = 512
-	// If those can use over quickTrial lots, counted once for each, a batch has no time for their trial.
+	// If their breadths add up to over quickTrial, a batch has no time for their trial.
 	quickTrial = 4096
+	// A part's first joint start may rest on an estimate, or on rivals that have none yet. Surveys
+	// have put that right after aimSettles, and only then does a later hold give way to it.
+	aimSettles = 2 * time.Second
 )
 
-// A trial plans the entries above a priority with and without what lower holds keep, to see
-// whether that delays them. A long one runs on copies, in the background.
+// A trial plans the entries above the lowest hold as a pass does, and finds the obstacles that must
+// give way to them. A long one runs on copies, in the background.
 type trial struct {
 	sweep
-	lowest     int32
 	plaintiffs []plaintiff
-	defendants []defendant
-	// These are the planner's layers, or copies of them.
-	running, base, padded *plan.Timeline
-	// squeezed is base with the higher entries laid on top, whether or not they fit.
-	squeezed plan.Pass
+	// bare has the same reservations as the line, but no obstacle below the present plaintiff.
+	bare     plan.Pass
+	verdicts []verdict
 	// busy is set while it is in the background, and missed if another was called for meanwhile.
 	busy, missed bool
 	starting     trialWait
@@ -44,76 +45,68 @@ const (
 // AwaitsTrial is asked before a pass's starts are launched, and reports whether they must be left for
 // another. A hold that is about to yield would let a lower job into nodes that are a higher one's.
 func (p *Planner) AwaitsTrial() bool {
-	switch t := &p.trials.ofHolds; {
+	switch t := &p.trial; {
 	case t.starting == haveWaited:
 		t.starting = noneWait
 	case t.busy:
 		t.starting = waitForVerdict
 	}
-	return p.trials.ofHolds.starting == waitForVerdict
+	return p.trial.starting == waitForVerdict
 }
 
 // A plaintiff is an entry, as it was when the trial opened.
 type plaintiff struct {
-	entry     *Entry
-	priority  int32
-	displaces bool
-}
-
-// A defendant is a committed hold, as it was when the trial opened.
-type defendant struct {
-	hold     *Hold
-	claim    *Claim
-	span     Span
+	waiter
 	priority int32
-	booking  bool
+	// An ordinary job displaces at its earliest start, wherever the job lives. Any other entry does at its joint start, if at all.
+	isJob bool
+	// displacesAt is when it may begin to, or plan.Never.
+	displacesAt int64
 }
 
-func (d defendant) unchanged() bool {
-	row := d.hold.Row
-	return d.hold.part != nil && row.Committed == d.claim && row.Tentative == nil && row.Part.Priority == d.priority
+// A verdict has an obstacle give way from a time on.
+type verdict struct {
+	obstacle
+	from int64
 }
 
-// open lists the entries above a priority. It reports false if the last trial has not ended.
-func (t *trial) open(p *Planner, lowest int32, now core.Time) bool {
+func plaintiffOf(w waiter, now int64) plaintiff {
+	pl := plaintiff{waiter: w, priority: w.Priority, displacesAt: plan.Never}
+	switch pt := w.part; {
+	case pt == nil, w.isJob() && !pt.presumed:
+		pl.isJob, pl.displacesAt = true, now
+	case pt.spec.Booked:
+		pl.displacesAt = now
+	// A joint start that has come is asked for at once. Until then it slips, like one that awaits absent nodes.
+	case pt.aimedAt != 0 && w.from > max(now, pt.slipsUntil):
+		pl.displacesAt = int64(pt.aimedAt.Add(aimSettles))
+	}
+	if w.part != nil {
+		pl.slipsUntil = w.part.slipsUntil
+	}
+	return pl
+}
+
+// yieldToPriority gives up what stands in the way of entries with a higher admin priority.
+func (p *Planner) yieldToPriority(now core.Time) {
+	t := &p.trial
 	if t.busy {
 		t.missed = true
-		return false
-	}
-	t.begin(p.running, p.Tree, int64(now))
-	t.lowest, t.plaintiffs, t.defendants = lowest, t.plaintiffs[:0], t.defendants[:0]
-	for e := t.next(); e != nil && e.Priority > lowest && len(t.plaintiffs) < mostDisplacers; e = t.next() {
-		t.plaintiffs = append(t.plaintiffs, plaintiff{e, e.Priority, e.displaces()})
-	}
-	return true
-}
-
-// listHolds leaves out those that are being decided, until they have been.
-func (t *trial) listHolds(placed []*Hold) {
-	for _, h := range placed {
-		if h.Row.Tentative == nil {
-			t.defendants = append(t.defendants, defendant{h, h.Row.Committed, h.Committed(), h.part.Priority, h.Row.Part.Booked})
-		}
-	}
-}
-
-// run calls judge, which may use only the trial, and then act.
-func (t *trial) run(p *Planner, judge, act func()) {
-	lots := 0
-	for _, pl := range t.plaintiffs {
-		if pl.displaces {
-			lots += pl.entry.family.breadth()
-		}
-	}
-	if lots <= quickTrial {
-		t.running, t.base, t.padded = p.running, p.base, p.padded
-		judge()
-		act()
 		return
 	}
-	t.running, t.base, t.padded, t.busy = p.running.Clone(), p.base.Clone(), p.padded.Clone(), true
-	p.env.Background(judge, func() {
-		act()
+	if p.index.topPriority() <= p.holds.floor {
+		return
+	}
+	if breadth := t.open(p, int64(now)); breadth <= quickTrial {
+		t.judge()
+		p.enforce(t.verdicts)
+		return
+	}
+	t.line.Detach()
+	t.bare.Detach()
+	t.busy = true
+	p.env.Background(t.judge, func() {
+		p.enforce(t.verdicts)
 		if t.starting == waitForVerdict {
 			t.starting = haveWaited
 			p.Replan()
@@ -124,92 +117,75 @@ func (t *trial) run(p *Planner, judge, act func()) {
 	})
 }
 
-// starts returns the plaintiffs' reserved starts, as they would be on a layer without some holds.
-func (t *trial) starts(layer *plan.Timeline, gone []defendant) (starts []int64) {
-	t.line.Borrow(layer, t.now)
-	for _, d := range gone {
-		d.span.release(&t.line.Timeline)
+// open lists the plaintiffs, and adds up their breadths.
+func (t *trial) open(p *Planner, now int64) (breadth int) {
+	t.beginPlan(p, now)
+	t.bare.Borrow(p.running, now)
+	t.plaintiffs, t.verdicts = t.plaintiffs[:0], t.verdicts[:0]
+	for e := t.next(); e != nil && t.outranks(e.Priority) && len(t.plaintiffs) < mostDisplacers; e = t.next() {
+		if !e.Held {
+			t.plaintiffs, breadth = append(t.plaintiffs, plaintiffOf(t.waiter(), now)), breadth+e.family.breadth()
+		}
+	}
+	return breadth
+}
+
+// judge uses only the trial.
+func (t *trial) judge() {
+	var upper []*obstacle
+	for i, o := range t.obstacles {
+		if o.priority > t.floor {
+			upper = append(upper, &t.obstacles[i])
+		}
+	}
+	slices.SortFunc(upper, func(a, b *obstacle) int { return cmp.Compare(b.priority, a.priority) })
+	unpark := func(w waiter) {
+		t.hear(t.plaintiffs[slices.IndexFunc(t.plaintiffs, func(pl plaintiff) bool { return pl.Entry == w.Entry })])
 	}
 	for _, pl := range t.plaintiffs {
-		if pl.displaces {
-			starts = append(starts, t.reserve(pl.entry, t.earliest(pl.entry, 0, t.limit())).From)
+		for ; len(upper) > 0 && upper[0].priority >= pl.priority; upper = upper[1:] {
+			swap(&t.bare.Timeline, nil, upper[0].spans)
+		}
+		if !t.lineUp.park(pl.waiter) {
+			t.hear(pl)
+			t.lineUp.pass(pl.ID, unpark)
 		}
 	}
-	return starts
 }
 
-// losers plans the plaintiffs as if the lower holds were not there, and returns the holds that no longer fit.
-func (t *trial) losers() (losers []defendant) {
-	t.line.Borrow(t.running, t.now)
-	t.squeezed.Borrow(t.base, t.now)
-	upper, last := t.sortOut()
-	keep := func(d defendant) {
-		if t.stillFits(d.span) {
-			d.span.reserve(&t.line.Timeline)
-		} else {
-			losers = append(losers, d)
+// hear reserves a plaintiff, once the obstacles that it displaces are off the line.
+func (t *trial) hear(pl plaintiff) {
+	var way []*obstacle
+	switch {
+	case pl.displacesAt == plan.Never:
+	case !pl.isJob:
+		_, way = t.jointOverLower(pl.waiter)
+	default:
+		if at, ok := t.bare.Find(pl.Needs, max(t.now, pl.NotBefore), t.limit(), pl.Length); ok && !t.line.Fits(pl.Needs, at, pl.Length) {
+			_, way = t.overLower(pl.waiter, at)
 		}
 	}
-	clashes := false
-	for _, pl := range t.plaintiffs {
-		for ; len(upper) > 0 && pl.priority <= upper[0].priority; upper = upper[1:] {
-			keep(upper[0])
+	for _, o := range way {
+		t.verdicts = append(t.verdicts, verdict{*o, pl.displacesAt})
+		for _, s := range o.spans {
+			t.line.Release(s.From, s.Until, s.Take)
 		}
-		if pl.displaces {
-			clashes = t.squeeze(t.reserve(pl.entry, t.earliest(pl.entry, 0, last))) || clashes
-		}
+		o.spans = nil
 	}
-	// Nearly all holds have the lowest priority, and nearly always nothing touches them.
-	if clashes {
-		slices.SortFunc(t.defendants, byClaim)
-		for _, d := range t.defendants {
-			if !d.booking && d.priority == t.lowest {
-				keep(d)
-			}
-		}
-	}
-	return losers
+	reserved, more := t.reserveWaiter(pl.waiter)
+	swap(&t.bare.Timeline, nil, append(more, reserved))
 }
 
-// sortOut returns the holds above the lowest priority, in order, and when the last of all ends.
-// Bookings never yield, so it lays those in the line.
-func (t *trial) sortOut() (upper []defendant, last int64) {
-	for _, d := range t.defendants {
-		switch {
-		case d.booking:
-			d.span.reserve(&t.line.Timeline)
-		case d.priority > t.lowest:
-			upper = append(upper, d)
-		}
-		last = max(last, d.span.Until)
-	}
-	slices.SortFunc(upper, byClaim)
-	return upper, last
-}
-
-func byClaim(a, b defendant) int {
-	return cmp.Or(cmp.Compare(b.priority, a.priority), cmp.Compare(a.span.From, b.span.From), cmp.Compare(a.span.Job, b.span.Job))
-}
-
-// squeeze lays s down, and reports whether that takes nodes that are not there.
-func (t *trial) squeeze(s Span) bool {
-	s.reserve(&t.squeezed.Timeline)
-	for lot, n := range s.Take {
-		if n > 0 && t.squeezed.Lowest(int32(lot), s.From, s.Until) < 0 {
-			return true
+// enforce spares a hold that has changed since the trial opened, or is being decided on. Another trial follows either.
+func (p *Planner) enforce(verdicts []verdict) {
+	now := int64(p.env.Now())
+	for _, v := range verdicts {
+		switch row := v.hold.Row; {
+		case row.Part.Priority != v.priority, v.kind == claimed && (row.Tentative != nil || row.Committed != v.claim):
+		case v.from > now && v.spans[0].From > v.from:
+			p.replanIn(time.Duration(v.from - now))
+		default:
+			p.clearAway(&v.obstacle)
 		}
 	}
-	return false
-}
-
-// stillFits reports whether a hold has the room that it has in base. One that is
-// short only because nodes are down stays, since they may return in time.
-func (t *trial) stillFits(held Span) bool {
-	from := max(held.From, t.now)
-	for lot, n := range held.Take {
-		if n > 0 && t.line.Lowest(int32(lot), from, held.Until)-n < min(0, t.base.Lowest(int32(lot), from, held.Until)) {
-			return false
-		}
-	}
-	return true
 }

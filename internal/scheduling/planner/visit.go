@@ -90,41 +90,42 @@ func (p *pass) visitJob(e *Entry) visit {
 
 // visitPart sees to a part's turn, and reserves it at its joint start.
 func (p *pass) visitPart(pt *part) visit {
-	v := visit{&pt.Entry, 0, unplanned}
+	v, w := visit{&pt.Entry, 0, unplanned}, p.waiter()
+	var own []Span
+	var short bool
+	lower := p.yieldingTo(pt)
+	p.lifted = len(lower) > 0
+	p.without(lower, func() {
+		if pt.hold != nil {
+			p.visitHeld(pt)
+			return
+		}
+		at := p.takeTurn(pt)
+		short = pt.pin == nil && p.isShort(w)
+		if !short {
+			own = p.keepOwn(pt, at, &v)
+		}
+	})
+	p.lifted = false
 	if pt.hold != nil {
-		p.visitHeld(pt)
 		return v
 	}
-	// While the parent is deciding, the part also keeps its own earliest start.
-	var own []Span
-	switch at := p.takeTurn(pt); {
-	case p.isShort(pt):
-		p.keepWhatIsLeft(pt)
-		p.lineUp.pass(pt.ID, func(w waiter) { p.keepJoint(w) })
+	if short {
+		if !p.keepOverLower(w) {
+			p.keep(p.keepWhatIsLeft(w.Entry))
+		}
+		p.lineUp.pass(pt.ID, p.keepAlone)
 		return v
-	case pt.state == pinned && pt.pin != nil:
-		own = pt.pin
-	case pt.state == pinned || pt.state == offered:
-		reserved := p.place(&pt.Entry, 0, at)
-		v.at = reserved.From
-		if reserved.Take != nil {
-			reserved.Take = slices.Clone(reserved.Take)
-			own = append([]Span{reserved}, p.keepExtra(pt, at)...)
-			p.lastKept = own
-		}
-		if pt.state == pinned {
-			pt.pin = own
-		}
 	}
 	if pt.From != 0 && pt.From < p.now-int64(overdue) {
 		// Its start has not come about. A survey will have the parent look at it again.
 		p.planner.version++
 	}
-	w := waiter{&pt.Entry, pt.From}
 	if p.lineUp.park(w) {
 		return v
 	}
 	switch shared := p.keptByAlternative(pt); {
+	case own != nil && p.keepOverLower(w, own...), own == nil && p.keepOverLower(w, shared...):
 	case own != nil && w.from <= own[0].From:
 	case own != nil:
 		p.keepJoint(w, own...)
@@ -137,8 +138,56 @@ func (p *pass) visitPart(pt *part) visit {
 			p.keep(p.reserveSlip(w.Entry, reserved, pt.slipsUntil))
 		}
 	}
-	p.lineUp.pass(pt.ID, func(w waiter) { p.keepJoint(w) })
+	p.lineUp.pass(pt.ID, p.keepAlone)
 	return v
+}
+
+// keepOwn returns the earliest start that a part keeps while the parent is deciding, and notes that in its visit.
+func (p *pass) keepOwn(pt *part, at int64, v *visit) (own []Span) {
+	if pt.state == pinned && pt.pin != nil {
+		return pt.pin
+	}
+	if pt.state != pinned && pt.state != offered {
+		return nil
+	}
+	reserved := p.place(&pt.Entry, 0, at)
+	v.at = reserved.From
+	if reserved.Take != nil {
+		reserved.Take = slices.Clone(reserved.Take)
+		own = append([]Span{reserved}, p.keepExtra(pt, at)...)
+		p.lastKept = own
+		if p.lifted {
+			// It is not the earliest start of the whole plan.
+			v.at = unplanned
+			p.keep(own[:1])
+		}
+	}
+	if pt.state == pinned {
+		pt.pin = own
+	}
+	return own
+}
+
+// keepOverLower reserves a part's joint start beside the spans that it has, if lower holds are all that is in
+// the way, and reports whether they are. Until those have yielded, no lower job may take the rest of its nodes.
+func (p *pass) keepOverLower(w waiter, own ...Span) bool {
+	if !p.outranks(w.clout) || w.from > p.lastStart(w.family) {
+		return false
+	}
+	swap(&p.line.Timeline, own, nil)
+	joint, _ := p.jointOverLower(w)
+	swap(&p.line.Timeline, nil, own)
+	if joint.Take != nil {
+		p.keep(p.reserveIfSure(w.Entry, joint.beyond(own...)...))
+	}
+	return joint.Take != nil
+}
+
+// keepAlone reserves the joint start of a part that has no other spans.
+func (p *pass) keepAlone(w waiter) {
+	if !p.keepOverLower(w) {
+		p.keepJoint(w)
+	}
 }
 
 // keepJoint reserves a part's joint start beside the spans that it has.
@@ -182,7 +231,7 @@ func (p *pass) worthANudge(pt *part, at int64) bool {
 
 // visitPartOfCopy is visitPart for a detached pass. The part may have changed since, or gone.
 func (p *pass) visitPartOfCopy(pt *part) visit {
-	w := waiter{&pt.Entry, p.item.From}
+	w := p.waiter()
 	if p.item.Held {
 		p.ahead += float64(pt.Cost)
 		return visit{w.Entry, 0, unplanned}
@@ -195,8 +244,8 @@ func (p *pass) visitPartOfCopy(pt *part) visit {
 		}
 	}
 	if !p.lineUp.park(w) {
-		p.keepJoint(w)
-		p.lineUp.pass(pt.ID, func(w waiter) { p.keepJoint(w) })
+		p.keepAlone(w)
+		p.lineUp.pass(pt.ID, p.keepAlone)
 	}
 	return visit{w.Entry, 0, unplanned}
 }
@@ -230,5 +279,21 @@ func (p *pass) horizonOf(pt *part) int64 {
 
 // turnHasCome says whether a part with the given earliest start may have a hold.
 func (p *pass) turnHasCome(pt *part, at int64) bool {
-	return at >= 0 && at <= p.lastOffered(pt) && (pt.NotBefore <= p.beginBy || pt.spec.Booked) && (at <= p.horizonOf(pt) || p.inFront(pt))
+	return at >= 0 && at <= p.lastOffered(pt) && (pt.NotBefore <= p.beginBy || pt.spec.Booked) &&
+		(at <= p.horizonOf(pt) || p.inFront(pt)) && !p.awaitsAbsent(pt, at)
+}
+
+// awaitsAbsent reports whether a part would start over a horizon sooner if the absent nodes came back. A promise
+// would end its joint start, and with that its partners' claim to the nodes that it would then need.
+func (p *pass) awaitsAbsent(pt *part, at int64) bool {
+	first, last := max(p.now, pt.NotBefore), at-int64(p.planner.policy.Horizon)
+	if last <= first || !p.loans.serve(pt.family) {
+		return false
+	}
+	d := p.loans.divide(&pt.Entry)
+	if d.others != nil {
+		return p.earliestWith(d, &pt.Entry, first, last) != NoRoom
+	}
+	_, sooner := p.loans.free.Earliest(d.absent, first, last, pt.Length)
+	return sooner
 }

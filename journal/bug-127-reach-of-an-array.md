@@ -1,6 +1,6 @@
 # An array was shown while one of its tasks was out of reach
 
-**Found by** a model that read the code. A scenario then showed it.
+**Found by** a model that read the code. A scenario then showed it, and a tester (a model) did on real processes.
 
 **How it showed.** Two tasks of an array with alternatives ran on different clusters. With the first one's cluster cut off, the array was still shown
 as running, where the parent refuses to speak for a single workflow.
