@@ -12,7 +12,11 @@ the rest meanwhile. One spec that was not UTF-8 also refused its whole batch, si
 not wait for it again. The client refuses a spec that cannot be encoded by itself.
 
 **What failed.** The first fix was in the Go client, which had the scheduler plan the job beforehand to fill its cache. The tester's script calls the API directly, and still failed.
+The second kept the ids in order and not the starts, since the job then waited for word that its dependency had ended. A probe's answer now says so.
 
 **Tests.** `TestASlowStandardInputIsNoOutage`, `TestABatchKeepsItsOrderWhileADependencyIsLookedFor` and `TestASpecThatCannotBeSentTakesNoOtherWithIt`.
 
 **Cost.** A batch waits for one round trip to each scheduler that it depends on, or a second if that is silent. The client encodes a batch's specs twice.
+
+**What is left.** There is no probe for a job that the scheduler has heard of before. Its dependent is saved in order, but joins the queue a round trip later,
+when word of the end comes. A later job may start in that time, as it may while any dependency is not known to be met.

@@ -2910,12 +2910,14 @@ func (x *JobNews_End) GetState() tuttiv1.State {
 // Probe asks a job's scheduler whether the id has been given out, and comes
 // back to the group that it is from with the last one that has.
 type JobNews_Probe struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          int32                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	Token         uint64                 `protobuf:"fixed64,2,opt,name=token,proto3" json:"token,omitempty"`
-	Job           uint64                 `protobuf:"varint,3,opt,name=job,proto3" json:"job,omitempty"`
-	Answered      bool                   `protobuf:"varint,4,opt,name=answered,proto3" json:"answered,omitempty"`
-	Last          uint64                 `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	From     int32                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	Token    uint64                 `protobuf:"fixed64,2,opt,name=token,proto3" json:"token,omitempty"`
+	Job      uint64                 `protobuf:"varint,3,opt,name=job,proto3" json:"job,omitempty"`
+	Answered bool                   `protobuf:"varint,4,opt,name=answered,proto3" json:"answered,omitempty"`
+	Last     uint64                 `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
+	// Ended is set in the answer if the job has ended, as in an End.
+	Ended         tuttiv1.State `protobuf:"varint,6,opt,name=ended,proto3,enum=tutti.v1.State" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2983,6 +2985,13 @@ func (x *JobNews_Probe) GetLast() uint64 {
 		return x.Last
 	}
 	return 0
+}
+
+func (x *JobNews_Probe) GetEnded() tuttiv1.State {
+	if x != nil {
+		return x.Ended
+	}
+	return tuttiv1.State(0)
 }
 
 var File_tutti_wire_link_proto protoreflect.FileDescriptor
@@ -3070,20 +3079,21 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04Rank\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x05R\bpriority\x12\x18\n" +
-	"\aattempt\x18\x03 \x01(\rR\aattempt\"\xb2\x02\n" +
+	"\aattempt\x18\x03 \x01(\rR\aattempt\"\xda\x02\n" +
 	"\aJobNews\x12\x16\n" +
 	"\x06awaits\x18\x01 \x03(\x04R\x06awaits\x12)\n" +
 	"\x03end\x18\x02 \x01(\v2\x17.tutti.wire.JobNews.EndR\x03end\x12/\n" +
 	"\x05probe\x18\x03 \x01(\v2\x19.tutti.wire.JobNews.ProbeR\x05probe\x1a>\n" +
 	"\x03End\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12%\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x1as\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x1a\x9a\x01\n" +
 	"\x05Probe\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x05R\x04from\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\x04R\x03job\x12\x1a\n" +
 	"\banswered\x18\x04 \x01(\bR\banswered\x12\x12\n" +
-	"\x04last\x18\x05 \x01(\x04R\x04last\"\x81\x01\n" +
+	"\x04last\x18\x05 \x01(\x04R\x04last\x12%\n" +
+	"\x05ended\x18\x06 \x01(\x0e2\x0f.tutti.v1.StateR\x05ended\"\x81\x01\n" +
 	"\x03Ask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x04part\x18\x02 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x12\n" +
@@ -3306,11 +3316,12 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	0,  // 46: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
 	42, // 47: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
 	43, // 48: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	43, // 49: tutti.wire.JobNews.Probe.ended:type_name -> tutti.v1.State
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_link_proto_init() }

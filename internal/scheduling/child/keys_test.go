@@ -124,17 +124,20 @@ func TestABatchKeepsItsOrderWhileADependencyIsLookedFor(t *testing.T) {
 		var results []*submitted
 		for i := range 300 {
 			s := spec("ann", 1, 60, 60)
-			if s.Held = true; i%100 == 0 {
+			if s.Held = i > 1; i%100 == 0 {
 				s = after(s, 5000)
 			}
 			results = append(results, r.send(&core.Call{Batch: batch}, &tuttiv1.SubmitRequest{Spec: s}))
 		}
 		for _, m := range r.heard {
 			if probe := m.GetJobNews().GetProbe(); probe != nil && answered {
-				r.tell(&wire.ToChild{Body: &wire.ToChild_JobNews{JobNews: &wire.JobNews{Probe: &wire.JobNews_Probe{From: 1, Token: probe.Token, Job: 5000, Answered: true, Last: 5000}}}})
+				r.tell(&wire.ToChild{Body: &wire.ToChild_JobNews{JobNews: &wire.JobNews{Probe: &wire.JobNews_Probe{From: 1, Token: probe.Token, Job: 5000, Answered: true, Last: 5000, Ended: tuttiv1.State_STATE_COMPLETED}}}})
 			}
 		}
 		r.until(1.5)
+		if answered {
+			r.want(results[0].id, "running", 0)
+		}
 		var last uint64
 		for i, result := range results {
 			if !answered && i%100 == 0 && connect.CodeOf(result.err) == connect.CodeUnavailable {

@@ -110,6 +110,8 @@ type Lobby struct {
 	// known has, for other groups, the highest id that is known to exist.
 	known  map[int]uint64
 	probes map[uint64]*probe
+	// told is the answer to a probe, while the submission that waited for it is served.
+	told *wire.JobNews_Probe
 	// lines has the batches that a probe holds up, by their first calls.
 	lines map[*core.Call]*line
 }

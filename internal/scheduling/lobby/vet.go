@@ -90,6 +90,9 @@ func (l *Lobby) probed(m *wire.JobNews_Probe) {
 			l.confirmLeadership(m.Job)
 		}
 		answer := &wire.JobNews_Probe{From: m.From, Token: m.Token, Job: m.Job, Answered: true, Last: l.host.LastID()}
+		if m.Job <= answer.Last {
+			answer.Ended, _ = l.outcome(m.Job)
+		}
 		l.host.Tell(l.toward(int(m.From)), &wire.JobNews{Probe: answer})
 	}
 }
@@ -111,6 +114,8 @@ func (l *Lobby) answered(m *wire.JobNews_Probe) {
 	if m.Job > m.Last {
 		l.moveUp(p.call, func() { l.env.Reply(p.call, nil, noSuchJob(m.Job)) })
 	} else {
+		l.told = m
 		l.moveUp(p.call, func() { l.host.Serve(p.call) })
+		l.told = nil
 	}
 }
