@@ -85,11 +85,12 @@ func assign(lines []*words, own, reachable int) (assigned []*assignment, err err
 // environmentIn returns the caller's environment as it would be in another het group, whose own
 // has been given. What describes the run comes from that.
 func environmentIn(group, caller []string) []string {
+	describesRun := func(entry string) bool { return jobenv.DescribesRun(entry) || jobenv.PicksGPUs(entry) }
 	own := slices.DeleteFunc(slices.Clone(group), func(entry string) bool { return !describesRun(entry) })
 	return append(slices.DeleteFunc(slices.Clone(caller), describesRun), own...)
 }
 
-// describesRun matches the entries that tasks get whatever --export says.
-func describesRun(entry string) bool {
+// alwaysPassed matches the entries that tasks get whatever --export says.
+func alwaysPassed(entry string) bool {
 	return strings.HasPrefix(entry, "SLURM") || strings.HasPrefix(entry, "TUTTI_") || jobenv.PicksGPUs(entry)
 }

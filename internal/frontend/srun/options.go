@@ -18,8 +18,8 @@ type option struct {
 
 var passedOver = []option{
 	{names: `A,account= acctg-freq= comment= contiguous exact exclusive? external-launcher J,job-name=
-		k,no-kill? p,partition= propagate? q,qos= Q,quiet quit-on-interrupt v,verbose X,disable-status mail-type= mail-user=
-		network= reservation= wckey= O,overcommit s,oversubscribe whole slurmd-debug= tmp= nice? mincpus=
+		p,partition= q,qos= Q,quiet quit-on-interrupt v,verbose X,disable-status mail-type= mail-user=
+		network= reservation= wckey= O,overcommit s,oversubscribe slurmd-debug= tmp= nice? mincpus=
 		msg-timeout= priority= profile= resv-ports? spread-job switches= T,threads= time-min= use-min-nodes`},
 	{
 		names: `B,extra-node-info= cores-per-socket= cpu-bind= cpu-freq= hint= mem-bind= ntasks-per-core= ntasks-per-socket=
@@ -31,6 +31,9 @@ var passedOver = []option{
 		names:   "gpus-per-socket= gres-flags= gpu-freq= cpus-per-gpu= tres-bind=",
 		warning: "GPUs are given to tasks by their number alone",
 	},
+	{names: "whole", warning: "a step keeps only its tasks' CPUs from other steps"},
+	{names: "k,no-kill?", warning: "a job that loses a node is stopped"},
+	{names: "propagate?", warning: "tasks get all of their caller's limits"},
 	{names: "W,wait=", warning: "the other tasks run on when one has ended"},
 	{names: "pty? x11?", refusal: "a script has no terminal or display"},
 	{names: "multi-prog", refusal: "choose the program in a script, by SLURM_PROCID"},
@@ -96,7 +99,7 @@ func (o option) define(flags *pflag.FlagSet, w *words, text string) {
 	flags.FuncP(name, letter, "", func(value string) error {
 		if o.refusal != "" {
 			w.refusal = fmt.Errorf("--%s cannot be honoured: %s", name, o.refusal)
-		} else if o.warning != "" && value != "none" && value != "0" {
+		} else if o.warning != "" && !asksNothing(name, value) {
 			w.warn(fmt.Sprintf("--%s is ignored: %s", name, o.warning))
 		}
 		return nil
@@ -106,6 +109,14 @@ func (o option) define(flags *pflag.FlagSet, w *words, text string) {
 	if !strings.HasSuffix(text, "=") {
 		flag.NoOptDefVal = present
 	}
+}
+
+// asksNothing reports whether an option's value asks for what a step does anyway.
+func asksNothing(name, value string) bool {
+	if name == "propagate" {
+		return value == present || strings.EqualFold(value, "ALL")
+	}
+	return value == "none" || value == "0" || value == "off"
 }
 
 // Flags returns the options, for their help.

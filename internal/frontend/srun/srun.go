@@ -76,7 +76,7 @@ func runLines(job *step.Job, lines []*words) (int, error) {
 			env = environmentIn(group.Environment, env)
 		}
 		line.settle(env)
-		if err := cmp.Or(line.checkJob(own), line.inherit(env), line.serveLauncher(group)); err != nil {
+		if err := cmp.Or(line.checkJob(own), line.readJobVariables(env, own.Job(), group.Nodes()), line.inherit(env), line.serveLauncher(group)); err != nil {
 			return badInput, err
 		}
 		parts = append(parts, line.part(job, group))

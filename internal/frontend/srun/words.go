@@ -78,13 +78,20 @@ func parseOptions(args []string) (w *words, err error) {
 		return nil, ErrVersion
 	}
 	w.Args, w.Path = args[len(args)-w.flags.NArg():], os.Getenv("PATH")
-	w.Dir, err = filepath.Abs(w.Dir)
+	if err := w.readVariables(); err != nil {
+		return nil, err
+	}
+	if !filepath.IsAbs(w.Dir) {
+		var here string
+		here, err = os.Getwd()
+		w.Dir = jobenv.Within(here, w.Dir)
+	}
 	return w, cmp.Or(err, w.readMPI(), w.readNodes(), w.readModes(), w.readGPUs())
 }
 
 // readMPI accepts each of Slurm's names for what is always offered.
 func (w *words) readMPI() error {
-	switch kind := cmp.Or(w.mpi, os.Getenv("SLURM_MPI_TYPE")); {
+	switch kind := w.mpi; {
 	case kind == "list":
 		return ErrMPIList
 	case kind == "none":
@@ -130,8 +137,10 @@ func (w *words) readModes() (err error) {
 	if !slices.Contains([]string{"", "append", "truncate"}, w.openMode) {
 		return fmt.Errorf("--open-mode=%.40q is neither append nor truncate", w.openMode)
 	}
-	w.Overlap = w.Overlap || slices.ContainsFunc([]string{"overcommit", "oversubscribe", "external-launcher"}, w.flags.Changed) ||
-		os.Getenv("SLURM_OVERLAP") != ""
+	if strings.Contains(strings.ToLower(w.distribution), ",pack") {
+		w.warn("Pack in --distribution is ignored: tasks are spread evenly")
+	}
+	w.Overcommit = slices.ContainsFunc([]string{"overcommit", "oversubscribe", "external-launcher"}, w.flags.Changed)
 	if w.limit != "" {
 		if w.Limit, err = sbatch.ParseLimit(w.limit); err != nil {
 			return fmt.Errorf("--time=%.40q: %w", w.limit, err)
@@ -146,7 +155,7 @@ func (w *words) settle(env []string) {
 	all := slices.ContainsFunc(items, func(item string) bool { return strings.EqualFold(item, "ALL") })
 	w.Env = slices.DeleteFunc(slices.Clone(env), func(entry string) bool {
 		name, _, _ := strings.Cut(entry, "=")
-		return !all && !describesRun(entry) && !slices.Contains(items, name)
+		return !all && !alwaysPassed(entry) && !slices.Contains(items, name)
 	})
 	w.Env = append(w.Env, slices.DeleteFunc(items, func(item string) bool { return strings.IndexByte(item, '=') < 1 })...)
 	w.GPUs.OnNode = min(jobenv.Count(env, "SLURM_GPUS_ON_NODE"), mostGPUs)
@@ -154,7 +163,7 @@ func (w *words) settle(env []string) {
 
 // inherit takes what the command line leaves open from what the job asked for.
 func (w *words) inherit(env []string) error {
-	tasks, perNode := jobenv.Count(env, "SLURM_NTASKS"), jobenv.Count(env, "SLURM_NTASKS_PER_NODE")
+	tasks, perNode := cmp.Or(jobenv.Count(env, "SLURM_NTASKS"), jobenv.Count(env, "SLURM_NPROCS")), jobenv.Count(env, "SLURM_NTASKS_PER_NODE")
 	w.CPUsPerTask = cmp.Or(w.CPUsPerTask, jobenv.Count(env, "SRUN_CPUS_PER_TASK"), jobenv.Count(env, "SLURM_CPUS_PER_TASK"))
 	narrowed := w.MaxNodes > 0 || len(w.Include) > 0 || len(w.Exclude) > 0 || w.Relative > 0
 	switch {
@@ -165,6 +174,10 @@ func (w *words) inherit(env []string) error {
 	default:
 		w.Tasks = tasks
 	}
-	w.Cyclic = sbatch.OrderOf(cmp.Or(w.distribution, jobenv.Value(env, "SLURM_DISTRIBUTION"))) == "cyclic"
+	order := sbatch.OrderOf(cmp.Or(w.distribution, jobenv.Value(env, "SLURM_DISTRIBUTION")))
+	if !slices.Contains(sbatch.Orders, order) {
+		return fmt.Errorf("SLURM_DISTRIBUTION=%.40q cannot be honoured: give block or cyclic", order)
+	}
+	w.Cyclic = order == "cyclic"
 	return w.inheritGPUs(env)
 }

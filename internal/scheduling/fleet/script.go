@@ -23,7 +23,8 @@ func (f *Fleet) addScript(order *wire.StartShare, s *share) {
 	order.Task.Script, order.Task.Runtime = r.script, 0
 	setting := order.Setting
 	setting.Cluster, setting.Start, setting.Meeting = f.cluster.Name, r.row.Start, r.row.Meeting
-	setting.Nodes, setting.Cpus = r.Status.Nodes, f.cpus(f.nodesIn(r))
+	nodes := f.nodesIn(r)
+	setting.Nodes, setting.Cpus, setting.NodeGpus = r.Status.Nodes, f.cpus(nodes), f.unlikeGPUs(nodes)
 	setting.Gpus = int32(f.cluster.Classes[f.cluster.Nodes[s.row.Nodes[0]].Class].GPUs)
 }
 
@@ -61,7 +62,7 @@ func (f *Fleet) sendRoster(r *Run) {
 		return
 	}
 	nodes := f.nodesIn(r)
-	roster := &wire.Roster{Share: lead.row.Id, Nodes: f.hostList(nodes), Cpus: f.cpus(nodes), Groups: groups}
+	roster := &wire.Roster{Share: lead.row.Id, Nodes: f.hostList(nodes), Cpus: f.cpus(nodes), NodeGpus: f.unlikeGPUs(nodes), Groups: groups}
 	if len(r.bundles) == 0 && !slices.ContainsFunc(r.shares, func(s *share) bool { return s.endpoint == nil }) {
 		places := make([]int32, len(r.shares))
 		roster.Endpoints = append(make([]*wire.Endpoint, 0, len(r.shares)), &wire.Endpoint{})
@@ -82,6 +83,18 @@ func (f *Fleet) cpus(nodes []int32) []int32 {
 	counts := make([]int32, len(nodes))
 	for i, n := range nodes {
 		counts[i] = int32(f.cluster.Classes[f.cluster.Nodes[n].Class].CPUs)
+	}
+	return counts
+}
+
+// unlikeGPUs returns the count of each node, unless they are all alike.
+func (f *Fleet) unlikeGPUs(nodes []int32) []int32 {
+	counts := make([]int32, len(nodes))
+	for i, n := range nodes {
+		counts[i] = int32(f.cluster.Classes[f.cluster.Nodes[n].Class].GPUs)
+	}
+	if !slices.ContainsFunc(counts, func(count int32) bool { return count != counts[0] }) {
+		return nil
 	}
 	return counts
 }

@@ -32,6 +32,9 @@ func Task(spec *tuttiv1.JobSpec, piece int) *wire.Task {
 	if task.Script != nil && len(spec.Pieces) > 1 {
 		for _, p := range spec.Pieces {
 			task.Sizes = append(task.Sizes, p.Nodes)
+			if task.Script.Hetjob {
+				task.Limits = append(task.Limits, int64(core.DurationOf(LimitOf(spec, p))))
+			}
 		}
 	}
 	return task

@@ -16,16 +16,20 @@ func PicksGPUs(entry string) bool {
 	return slices.Contains(deviceLists, name) || name == "HIP_VISIBLE_DEVICES" || name == "NVIDIA_VISIBLE_DEVICES" || name == "SLURM_JOB_GPUS"
 }
 
+func allGPUs(count int) string {
+	devices := make([]string, count)
+	for i := range devices {
+		devices[i] = strconv.Itoa(i)
+	}
+	return strings.Join(devices, ",")
+}
+
 // ofGPUs gives a script all the GPUs of its node. Given has what was asked for at submission.
 func ofGPUs(count int, given []string) []string {
 	if count == 0 {
 		return nil
 	}
-	devices := make([]string, count)
-	for i := range devices {
-		devices[i] = strconv.Itoa(i)
-	}
-	list := strings.Join(devices, ",")
+	list := allGPUs(count)
 	env := []string{"SLURM_JOB_GPUS=" + list}
 	for _, name := range deviceLists {
 		env = append(env, name+"="+list)
@@ -34,4 +38,18 @@ func ofGPUs(count int, given []string) []string {
 		env = append(env, fmt.Sprint("SLURM_GPUS_ON_NODE=", count))
 	}
 	return env
+}
+
+// MoveGPUs returns what must change in the environment of a node with so many GPUs, for one with
+// another number. A list of them all becomes that of all there, and the user's own choice stands.
+func MoveGPUs(env []string, from, to int) (changes []string) {
+	for _, name := range append(slices.Clip(deviceLists), "SLURM_JOB_GPUS") {
+		if from > 0 && Value(env, name) == allGPUs(from) {
+			changes = append(changes, name+"="+allGPUs(to))
+		}
+	}
+	if Count(env, "SLURM_GPUS_ON_NODE") > to {
+		changes = append(changes, fmt.Sprint("SLURM_GPUS_ON_NODE=", to))
+	}
+	return changes
 }

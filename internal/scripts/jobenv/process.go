@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/scripts/jobenv/early"
 )
 
 // resources gives Linux's number for each of jobspec.LimitNames.
@@ -43,7 +44,9 @@ var Self = sync.OnceValue(func() *Process {
 	// Go raises the limit on open files at its start, and puts it back only for an exec.
 	_ = syscall.Exec("", nil, nil) // It is meant to fail.
 	defer raised.Apply()
-	return &Process{Umask: uint32(umask), Gid: uint32(os.Getegid()), Limits: CurrentLimits()}
+	limits := CurrentLimits()
+	maps.Copy(limits, early.Lifted)
+	return &Process{Umask: uint32(umask), Gid: uint32(os.Getegid()), Limits: limits}
 })
 
 // Give passes the process's umask and group on to a script, with the named limits.
@@ -96,6 +99,12 @@ func (limits Limits) Apply() {
 	}
 }
 
+// Exec turns this process into a program, with the limits.
+func (limits Limits) Exec(path string, args, env []string) error {
+	limits.Apply()
+	return syscall.Exec(path, args, env)
+}
+
 // WithTempDir sees to it that TMPDIR names a folder that this process can write in, and
 // makes that folder if it must. If it cannot, the result has /tmp, and the error says why.
 func WithTempDir(env []string) ([]string, error) {
@@ -107,6 +116,15 @@ func WithTempDir(env []string) ([]string, error) {
 	}
 	others := slices.DeleteFunc(slices.Clone(env), func(entry string) bool { return strings.HasPrefix(entry, "TMPDIR=") })
 	return append(others, "TMPDIR="+dir), err
+}
+
+// PWD returns the entry for the folder that this process has entered by a name. A shell would
+// take a ".." in it to lead back the way it came.
+func PWD(dir string) string {
+	if found, err := syscall.Getwd(); err == nil && slices.Contains(strings.Split(dir, "/"), "..") {
+		dir = found
+	}
+	return "PWD=" + dir
 }
 
 // Within returns the path that a name has for a process in dir. It keeps any "..", because

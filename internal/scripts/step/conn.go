@@ -20,7 +20,7 @@ const (
 	// knows only the second.
 	briskRetry, usualRetry = time.Second, 2 * time.Minute
 	// usualPersistence is for how long TCP tries again at the usual pace.
-	usualPersistence = 15 * time.Minute
+	usualPersistence = Endurance + probe
 )
 
 // keepAlive makes both ends of a quiet connection outlast a cut of Endurance.

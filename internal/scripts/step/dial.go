@@ -10,40 +10,43 @@ import (
 	"tutti/internal/contract/wire"
 )
 
-// redial is the pause before an endpoint is tried again.
+// redial is the first pause before an endpoint is tried again.
 const redial = 50 * time.Millisecond
 
-// A lostError is a node that is out of reach, or on which the job is being stopped.
-type lostError struct{ error }
-
-// Dial tries an endpoint that has been open until it opens, is known to be shut, or ctx ends.
-func Dial(ctx context.Context, endpoint *wire.Endpoint) (net.Conn, error) {
-	return dial(ctx, net.Dialer{Control: giveUpSoon}, endpoint, 0)
+// Dial tries an endpoint until it opens, has been shut for longer than late, or ctx ends.
+func Dial(ctx context.Context, endpoint *wire.Endpoint, late time.Duration) (net.Conn, error) {
+	return dial(ctx, net.Dialer{Control: giveUpSoon}, endpoint, late)
 }
 
-// dial is Dial for an endpoint that may take until late to open.
 func dial(ctx context.Context, dialer net.Dialer, endpoint *wire.Endpoint, late time.Duration) (net.Conn, error) {
 	config, err := Lock(endpoint.Key)
 	if err != nil {
 		return nil, err
 	}
-	for began := time.Now(); ; time.Sleep(redial) {
+	for began := time.Now(); ; time.Sleep(min(redial+time.Since(began)/10, notice)) {
 		conn, err := knock(ctx, dialer, endpoint.Address, config)
 		if err == nil {
 			return conn, nil
 		}
-		if ctx.Err() != nil || time.Since(began) > late && !outOfReach(err) {
-			return nil, lostError{err}
+		if lookup, ok := errors.AsType[*net.DNSError](err); ok && lookup.IsNotFound {
+			// No failure of a node does that, so no stop of the job is to come.
+			return nil, lostError{error: err, waited: true}
+		}
+		if ctx.Err() != nil {
+			return nil, lostError{error: err}
+		}
+		if time.Since(began) > late && !outOfReach(err) {
+			return nil, lostError{error: err, waited: late >= Patience}
 		}
 	}
 }
 
-// outOfReach reports whether a dial failed without any word from the node or about its name.
+// outOfReach reports whether a dial failed without any word from the node. Routes and firewalls
+// of this machine fail one in many ways, such as EINVAL for a blackhole and EPERM for a rule.
 func outOfReach(err error) bool {
-	if lookup, ok := errors.AsType[*net.DNSError](err); ok {
-		return lookup.Temporary()
-	}
-	return errors.Is(err, syscall.ETIMEDOUT) || errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ENETUNREACH)
+	_, lookup := errors.AsType[*net.DNSError](err)
+	errno, system := errors.AsType[syscall.Errno](err)
+	return lookup || system && errno != syscall.ECONNREFUSED && errno != syscall.ECONNRESET
 }
 
 // ask has an endpoint lead a connection on.
@@ -52,10 +55,10 @@ func ask(ctx context.Context, conn net.Conn, link *Link, errand *wire.Errand) (*
 	reception := &wire.Reception{}
 	link.Send(errand)
 	if err := link.Receive(reception); err != nil {
-		return nil, lostError{err}
+		return nil, lostError{error: err}
 	}
 	if reception.Trouble != "" {
-		return nil, lostError{errors.New(reception.Trouble)}
+		return nil, lostError{error: errors.New(reception.Trouble)}
 	}
 	return reception, nil
 }

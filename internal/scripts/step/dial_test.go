@@ -72,7 +72,7 @@ func TestAStepWaitsForANodeThatIsOutOfReach(t *testing.T) {
 
 func TestBothEndsOfAQuietStepOutlastACut(t *testing.T) {
 	endpoint, accepted := openEndpoint(t)
-	caller, err := Dial(t.Context(), endpoint)
+	caller, err := Dial(t.Context(), endpoint, 0)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -36,12 +36,14 @@ type driver struct {
 	hub      *hub
 	stop     func()
 
-	mu     sync.Mutex
-	codes  []int // by rank
-	errs   []error
-	least  int // the least exit code that errs call for
-	lost   error
-	caught syscall.Signal
+	mu    sync.Mutex
+	codes []int // by rank
+	errs  []error
+	least int // the least exit code that errs call for
+	// lost has the nodes whose loss may be about to stop the job, and orphaned says that the caller's own supervisor was killed.
+	lost     []lostError
+	orphaned bool
+	caught   syscall.Signal
 	// collapse is why the tasks' MPI world was stopped. It stands for all of their exit codes.
 	collapse *collapse
 }
@@ -75,27 +77,10 @@ func (d *driver) conclude(connected bool) (int, error) {
 	if connected {
 		d.run(signals)
 	}
-	if d.caught == 0 && d.lost != nil {
+	if d.caught == 0 && len(d.lost) > 0 {
 		d.linger(signals)
 	}
 	return d.verdict()
-}
-
-// linger follows the loss of a node. One that has failed, or has reached the job's
-// limit or lease, is about to end the whole job. Were we to exit first, the script
-// would be blamed for that, or carry on without the tasks' work.
-func (d *driver) linger(signals <-chan os.Signal) {
-	warn, giveUp := time.After(core.StartWindow), time.After(Patience)
-	for d.caught == 0 {
-		select {
-		case caught := <-signals:
-			d.catch(caught.(syscall.Signal))
-		case <-warn:
-			d.Warn(fmt.Sprintf("%v; waiting up to %v for the job to be stopped", d.lost, Patience))
-		case <-giveUp:
-			return
-		}
-	}
 }
 
 // catch reports whether a signal is the first that asks the step to stop.
@@ -115,8 +100,8 @@ func (d *driver) connect() bool {
 	all, ctx := errgroup.WithContext(ctx)
 	for _, f := range d.taskSets {
 		all.Go(func() error {
-			if err := f.connect(ctx); err != nil {
-				return fmt.Errorf("cannot run tasks on %s: %w", f.name, err)
+			if err := f.connect(ctx, f.group.patience()); err != nil {
+				return fmt.Errorf("cannot run tasks on %s: %w", f.name, f.group.explain(err, f.way))
 			}
 			return nil
 		})
@@ -134,12 +119,7 @@ func (d *driver) run(signals <-chan os.Signal) {
 	}
 	launching.Wait()
 	for _, f := range d.taskSets {
-		following.Go(func() {
-			if err := f.follow(d.hear); err != nil {
-				d.fail(fmt.Errorf("%s: %w", f.name, err), NotStarted)
-				time.AfterFunc(notice, d.stop)
-			}
-		})
+		following.Go(func() { d.follow(f) })
 	}
 	for input, readers := range d.streams.readers {
 		go feed(input, readers)
@@ -169,6 +149,38 @@ func (d *driver) run(signals <-chan os.Signal) {
 			} else if d.caught == 0 {
 				tell(d.taskSets, &wire.ToTasks{Body: &wire.ToTasks_Signal{Signal: int32(sig)}})
 			}
+		}
+	}
+}
+
+// follow stays with one agent's tasks to their end.
+func (d *driver) follow(f *taskSet) {
+	err := f.group.explain(f.follow(d.hear), f.way)
+	if err == nil {
+		return
+	}
+	code := NotStarted
+	if _, lost := errors.AsType[lostError](err); lost && f.supervisor != nil && !Stopping(os.Getenv(MarkName)) {
+		_ = f.supervisor.Wait() // Its state says more.
+		status, _ := f.supervisor.ProcessState.Sys().(syscall.WaitStatus)
+		if !status.Signaled() {
+			// It has the script's limits and environment, so another attempt would do no better.
+			err, code = errors.New("the process above its tasks crashed"), 1
+		}
+		d.mu.Lock()
+		d.orphaned = status.Signaled()
+		d.mu.Unlock()
+	}
+	if !errors.Is(err, errPartEnded) {
+		d.fail(fmt.Errorf("%s: %w", f.name, err), code)
+		time.AfterFunc(notice, d.stop)
+		return
+	}
+	// The other groups' tasks go on, unless they are ranks of one world with these.
+	d.fail(fmt.Errorf("%s: %w", f.name, err), 1)
+	for _, member := range f.launch.Tasks {
+		if !d.hub.hasExited(member.Rank) {
+			d.exited(member.Rank, 128+int(syscall.SIGKILL))
 		}
 	}
 }
@@ -223,7 +235,7 @@ func (d *driver) exited(rank int32, code int) {
 func (d *driver) collapsed(c *collapse) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.collapse == nil && len(d.errs) == 0 && d.caught == 0 {
+	if !slices.ContainsFunc(d.errs, func(err error) bool { return !errors.Is(err, errPartEnded) }) && d.collapse == nil && d.caught == 0 {
 		d.collapse = c
 		time.AfterFunc(notice, d.stop)
 	}
@@ -233,8 +245,11 @@ func (d *driver) collapsed(c *collapse) {
 func (d *driver) fail(err error, code int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if _, lost := errors.AsType[lostError](err); lost {
-		d.lost, code = cmp.Or(d.lost, err), 1
+	if lost, isLost := errors.AsType[lostError](err); isLost {
+		code, lost.error = 1, err
+		if !lost.waited {
+			d.lost = append(d.lost, lost)
+		}
 	}
 	if err != nil {
 		d.least = max(d.least, code)

@@ -17,6 +17,8 @@ import (
 type GPUs struct {
 	// OnNode is how many the job has on each node.
 	OnNode int
+	// has returns how many there are on the node at a position in the roster, which may be fewer.
+	has func(node int32) int32
 	// Total and PerNode are shared by the tasks of a node, unless they are bound.
 	Total, PerNode int
 	// PerTask gives each task its own, and TasksPer gives one to so many neighbours.
@@ -65,8 +67,15 @@ func (g GPUs) claim(claim *wire.Claim, counts []int32, overlap bool) error {
 		return fmt.Errorf("the step needs %d GPUs on a node, and its job has %d on each", needs[0], g.OnNode)
 	case slices.Contains(needs, 0):
 		return fmt.Errorf("%d GPUs cannot be spread over %d nodes", g.Total, len(needs))
-	case !overlap:
-		claim.Gpus, claim.GpusOnNode = needs, int32(g.OnNode)
+	default:
+		lacks := func(node int32) bool { return g.has(node) < needs[0] }
+		named := slices.ContainsFunc(claim.Candidates[:claim.Required], lacks)
+		if claim.Candidates = slices.DeleteFunc(claim.Candidates, lacks); named || len(claim.Candidates) < len(needs) {
+			return fmt.Errorf("the step needs %d GPUs on a node, and some of its nodes have fewer", needs[0])
+		}
+		if !overlap {
+			claim.Gpus, claim.GpusOnNode = needs, int32(g.OnNode)
+		}
 	}
 	return nil
 }
@@ -86,7 +95,7 @@ func (g GPUs) granted(grant *wire.Grant, counts []int32, overlap bool) [][]int32
 		case needs != nil:
 			devices[i], rest = rest[:needs[i]], rest[needs[i]:]
 		case g.Bind != nil:
-			devices[i] = all
+			devices[i] = all[:min(len(all), int(g.has(grant.Nodes[i])))]
 		}
 	}
 	return devices
@@ -113,7 +122,7 @@ func (g GPUs) variables(devices []int32, local int) []string {
 	switch {
 	case !g.chooses():
 		return nil
-	case g.None:
+	case g.None, len(devices) == 0:
 		own, devices = nil, nil
 	case g.Bind != nil:
 		own = g.Bind(devices, local)

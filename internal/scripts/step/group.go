@@ -22,6 +22,8 @@ type Group struct {
 	link      *Link
 	layout    *wire.Layout
 	names     []string
+	// start is that of the run, and from end on another group may have ended while the job goes on.
+	start, end core.Time
 }
 
 // Job returns the id of the group's job.
@@ -50,9 +52,10 @@ func (j *Job) Reach(piece int) (*Group, error) {
 	if own, _ := j.own.Piece(); piece == own {
 		return j.own, nil
 	}
-	g := &Group{endpoint: EndpointOfPiece(j.own.layout.Order, piece)}
+	order := j.own.layout.Order
+	g := &Group{endpoint: EndpointOfPiece(order, piece), start: core.Time(order.Window.GetOpens()), end: j.endOf(piece)}
 	if err := g.enter(); err != nil {
-		return nil, fmt.Errorf("cannot run tasks in het group %d: %w", piece, err)
+		return nil, fmt.Errorf("cannot run tasks in het group %d: %w", piece, g.explain(err, g.wayTo(&wire.Endpoint{})))
 	}
 	return g, nil
 }
@@ -60,8 +63,7 @@ func (j *Job) Reach(piece int) (*Group, error) {
 func (g *Group) enter() (err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), Endurance)
 	defer cancel()
-	// The piece may be replacing its first node.
-	if g.allocator, err = dial(ctx, net.Dialer{Control: giveUpSoon}, g.endpoint, 2*core.StartWindow); err != nil {
+	if g.allocator, err = Dial(ctx, g.endpoint, g.patience()); err != nil {
 		return err
 	}
 	g.link = NewLink(g.allocator, g.allocator)
@@ -98,10 +100,21 @@ func (g *Group) await(claim *wire.Claim) (*wire.Grant, error) {
 // gone marks the loss of another group's watchdog as that of a node.
 func (g *Group) gone(err error) error {
 	if g.endpoint != nil {
-		return lostError{err}
+		return g.explain(lostError{error: err}, []*wire.Endpoint{g.endpoint})
 	}
 	return err
 }
+
+// GPUsOn returns how many GPUs the node at a position in a layout's roster has.
+func GPUsOn(layout *wire.Layout, node int32) int32 {
+	if counts := layout.Roster.NodeGpus; int(node) < len(counts) {
+		return counts[node]
+	}
+	return layout.Order.Setting.Gpus
+}
+
+// Nodes returns how many nodes the group has.
+func (g *Group) Nodes() int { return len(g.names) }
 
 // loopback stands for every host that is on loopback.
 const loopback = "localhost"

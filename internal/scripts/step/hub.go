@@ -137,6 +137,12 @@ func (h *hub) exited(rank int32, code int) {
 	h.miss(&h.ranks[rank])
 }
 
+func (h *hub) hasExited(rank int32) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.ranks[rank].code != nil
+}
+
 // omitted names the call that a rank has exited without, if the others need it.
 func (h *hub) omitted(m *member) string {
 	switch {

@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"tutti/internal/contract/wire"
 	"tutti/internal/scripts/lineage"
 )
 
@@ -69,4 +70,23 @@ func PeerOf(conn *net.UnixConn) (peer syscall.Ucred, err error) {
 		return peer, err
 	}
 	return *found, nil
+}
+
+// DevicesOf returns the address at which the watchdog with this mark hands out GPUs.
+func DevicesOf(mark string) *net.UnixAddr { return Allocator("devices of " + mark) }
+
+// TakeDevices waits until no other supervisor below a watchdog has any of these GPUs, and keeps them
+// until they are released. A watchdog that is gone, or is of an earlier version, keeps none.
+func TakeDevices(mark string, devices *wire.Devices) (release func()) {
+	if len(devices.GetGpus()) == 0 {
+		return func() {}
+	}
+	conn, err := awaitWatchdog(DevicesOf(mark))
+	if err != nil {
+		return func() {}
+	}
+	link := NewLink(conn, conn)
+	link.Send(devices)
+	_ = link.Receive(&wire.Devices{}) // It fails only once the watchdog is gone.
+	return func() { conn.Close() }
 }

@@ -24,9 +24,9 @@ type Shape struct {
 	Relative         int
 	// Cyclic deals ranks round the nodes, where they would fill one after another.
 	Cyclic bool
-	// Overlap shares CPUs with other steps, where the step would wait its turn.
-	Overlap bool
-	GPUs    GPUs
+	// Overlap shares CPUs and GPUs with other steps, where the step would wait its turn. Overcommit shares only CPUs.
+	Overlap, Overcommit bool
+	GPUs                GPUs
 }
 
 type task struct {
@@ -95,7 +95,7 @@ func (s *Shape) claim(names []string) (*wire.Claim, []int32, error) {
 	counts := jobenv.Spread(tasks, nodes)
 	claim := &wire.Claim{Candidates: candidates, Required: int32(included), Cpus: make([]int32, nodes)}
 	for i, count := range counts {
-		if !s.Overlap {
+		if !s.Overlap && !s.Overcommit {
 			claim.Cpus[i] = count * int32(max(1, s.CPUsPerTask))
 		}
 	}
@@ -105,6 +105,7 @@ func (s *Shape) claim(names []string) (*wire.Claim, []int32, error) {
 // place waits for a part's turn, and returns its tasks by rank, and the step's number in its
 // group. It counts ranks and nodes on from those of the parts before.
 func (j *Job) place(p *Part, firstRank, firstNode int) ([]*task, int, error) {
+	p.GPUs.has = func(node int32) int32 { return GPUsOn(p.layout, node) }
 	claim, counts, err := p.claim(p.names)
 	if err != nil {
 		return nil, 0, err

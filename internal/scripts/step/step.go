@@ -6,6 +6,7 @@
 package step
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -105,12 +106,18 @@ func (p *Part) gather(tasks []*task, env []string, world *wire.World) error {
 		}
 		endpoint := roster.Endpoint[t.node]
 		if byEndpoint[endpoint] == nil {
-			byEndpoint[endpoint] = newTaskSet(p.wayTo(roster.Endpoints[endpoint]), t.Node, p.Request, env)
+			byEndpoint[endpoint] = newTaskSet(p.wayTo(roster.Endpoints[endpoint]), t.Node, p, env)
 			byEndpoint[endpoint].launch.World, byEndpoint[endpoint].launch.Crowded = world, crowded && p.MPI == Daemons
 			p.taskSets = append(p.taskSets, byEndpoint[endpoint])
 		}
 		f := byEndpoint[endpoint]
 		f.launch.Tasks = append(f.launch.Tasks, &wire.Launch_Member{Rank: int32(t.Rank), Env: t.variables()})
+		if t.local == 0 && p.GPUs.Asks() && !p.Overlap {
+			f.launch.Devices = cmp.Or(f.launch.Devices, &wire.Devices{})
+			for _, number := range t.gpus {
+				f.launch.Devices.Gpus = append(f.launch.Devices.Gpus, &wire.Devices_Gpu{Node: t.node, Number: number})
+			}
+		}
 		if len(f.launch.Tasks) > MaxPerAgent {
 			return fmt.Errorf("this would start more than %d tasks on the machine of %s, which is the limit; "+
 				"simulated nodes share their agent's machine", MaxPerAgent, f.name)

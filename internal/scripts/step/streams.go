@@ -5,10 +5,11 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 
 	"tutti/internal/contract/wire"
@@ -30,8 +31,35 @@ type streams struct {
 type sink struct {
 	mu sync.Mutex
 	io.Writer
+	file fs.FileInfo // nil if it is no file
 	// open is the rank whose line is unfinished, or -1.
 	open int32
+}
+
+func newSink(to io.Writer) *sink {
+	s := &sink{Writer: to, open: -1}
+	if file, ok := to.(*os.File); ok {
+		s.file, _ = file.Stat() // One that is closed fails its first write.
+	}
+	return s
+}
+
+// atomicWrite is the most that a pipe takes without letting in another process's bytes.
+const atomicWrite = 4096
+
+// pass writes to a pipe in runs of whole lines that it takes at once, since other steps may share it.
+func (to *sink) pass(data []byte) error {
+	for len(data) > 0 {
+		n := len(data)
+		if n > atomicWrite && to.file != nil && to.file.Mode()&fs.ModeNamedPipe != 0 {
+			n = cmp.Or(bytes.LastIndexByte(data[:atomicWrite], '\n')+1, bytes.IndexByte(data, '\n')+1, n)
+		}
+		if _, err := to.Write(data[:n]); err != nil {
+			return err
+		}
+		data = data[n:]
+	}
+	return nil
 }
 
 func (j *Job) openStreams(parts []*Part, tasks []*task) (*streams, error) {
@@ -39,25 +67,36 @@ func (j *Job) openStreams(parts []*Part, tasks []*task) (*streams, error) {
 	if slices.ContainsFunc(parts, func(p *Part) bool { return p.Label }) {
 		s.width = len(strconv.Itoa(len(tasks) - 1))
 	}
-	sinks := map[string]*sink{"none": {Writer: io.Discard}}
-	open := func(pattern string, t *task, usual *sink) (*sink, error) {
-		if pattern == "" || pattern == "all" {
-			return usual, nil
-		}
-		name := pattern
-		if pattern != "none" {
-			name = j.path(t.part, pattern, t)
-		}
-		if sinks[name] == nil {
-			file, err := jobenv.OpenOutput(name, t.part.Append, true)
-			if err != nil {
-				return nil, err
-			}
-			sinks[name] = &sink{Writer: file, open: -1}
-		}
-		return sinks[name], nil
+	stdout, stderr := newSink(j.Stdout), newSink(j.Stderr)
+	if os.SameFile(stdout.file, stderr.file) {
+		stderr = stdout
 	}
-	stdout, stderr := &sink{Writer: j.Stdout, open: -1}, &sink{Writer: j.Stderr, open: -1}
+	sinks, none := map[string]*sink{}, newSink(io.Discard)
+	open := func(pattern string, t *task, usual *sink) (*sink, error) {
+		switch strings.ToLower(pattern) {
+		case "", "all":
+			return usual, nil
+		case "none":
+			return none, nil
+		}
+		name := j.path(t.part, pattern, t)
+		if sinks[name] != nil {
+			return sinks[name], nil
+		}
+		// Under a name such as /dev/stdout, the caller's own output must not be emptied.
+		existing, _ := os.Stat(name) // A file that is yet to be made is neither.
+		for _, own := range []*sink{stdout, stderr} {
+			if os.SameFile(existing, own.file) {
+				sinks[name] = own
+				return own, nil
+			}
+		}
+		file, err := jobenv.OpenOutput(name, t.part.Append, true)
+		if err == nil {
+			sinks[name] = newSink(file)
+		}
+		return sinks[name], err
+	}
 	for _, t := range tasks {
 		output, outErr := open(t.part.Output, t, stdout)
 		errors, errErr := open(cmp.Or(t.part.Error, t.part.Output), t, stderr)
@@ -75,22 +114,18 @@ func (j *Job) openStreams(parts []*Part, tasks []*task) (*streams, error) {
 }
 
 func (j *Job) path(r *Part, pattern string, t *task) string {
-	name := jobenv.FileName(pattern, j.own.layout.Order, t.Place)
-	if filepath.IsAbs(name) {
-		return name
-	}
-	return filepath.Join(r.Dir, name)
+	return jobenv.Within(r.Dir, jobenv.FileName(pattern, j.own.layout.Order, t.Place))
 }
 
 func (j *Job) openInput(s *streams, r *Part, tasks []*task) (err error) {
 	input := j.Stdin
 	only, notRank := strconv.Atoi(r.Input)
 	switch {
-	case r.Input == "none":
+	case strings.EqualFold(r.Input, "none"):
 		return nil
 	case notRank == nil && (only < 0 || only >= len(tasks)):
 		return fmt.Errorf("there is no task %d to take the input", only)
-	case notRank != nil && r.Input != "" && r.Input != "all":
+	case notRank != nil && r.Input != "" && !strings.EqualFold(r.Input, "all"):
 		name := j.path(r, r.Input, tasks[0])
 		if name != j.path(r, r.Input, tasks[len(tasks)-1]) {
 			return fmt.Errorf("the input %.80q names a file for each task, which is not supported: redirect it in the command", r.Input)
@@ -124,8 +159,7 @@ func (s *streams) write(news *wire.FromTasks) error {
 	if s.width > 0 {
 		data = to.label(data, news.Rank, s.width)
 	}
-	_, err := to.Write(data)
-	return err
+	return to.pass(data)
 }
 
 // label puts the rank before each line, and ends another task's unfinished one.

@@ -6,6 +6,9 @@ import (
 	"errors"
 	"io"
 	"os"
+	"os/exec"
+	"sync/atomic"
+	"time"
 
 	"tutti/internal/contract/wire"
 	"tutti/internal/scripts/jobenv"
@@ -17,7 +20,11 @@ type taskSet struct {
 	// two beyond the first agent of another het group.
 	way    []*wire.Endpoint
 	name   string // that of its first node
+	group  *Group
 	launch *wire.Launch
+
+	// supervisor is nil unless it is on the caller's own agent.
+	supervisor *exec.Cmd
 
 	link  *Link
 	close func() error
@@ -25,16 +32,16 @@ type taskSet struct {
 	more, ended chan struct{}
 }
 
-func newTaskSet(way []*wire.Endpoint, name string, r *Request, env []string) *taskSet {
+func newTaskSet(way []*wire.Endpoint, name string, r *Part, env []string) *taskSet {
 	launch := &wire.Launch{
 		Args: JoinWords(r.Args), Env: JoinWords(env), Path: []byte(r.Path), Dir: []byte(r.Dir),
 		Unbuffered: r.Unbuffered, Umask: int32(jobenv.Self().Umask), Limits: jobenv.Self().Limits,
 	}
-	return &taskSet{way: way, name: name, launch: launch, more: make(chan struct{}, 1), ended: make(chan struct{})}
+	return &taskSet{way: way, name: name, group: r.Group, launch: launch, more: make(chan struct{}, 1), ended: make(chan struct{})}
 }
 
-// connect reaches a supervisor, and starts no task.
-func (s *taskSet) connect(ctx context.Context) error {
+// connect reaches a supervisor, and starts no task. Late is as for Dial.
+func (s *taskSet) connect(ctx context.Context, late time.Duration) error {
 	if len(s.way) == 0 {
 		supervisor := Supervisor(os.Environ(), len(s.launch.Tasks))
 		out, outErr := supervisor.StdinPipe()
@@ -42,19 +49,20 @@ func (s *taskSet) connect(ctx context.Context) error {
 		if err := cmp.Or(outErr, inErr); err != nil {
 			return err
 		}
-		s.link, s.close = NewLink(in, out), out.Close
+		s.link, s.close, s.supervisor = NewLink(in, out), out.Close, supervisor
 		return supervisor.Start()
 	}
 	if trouble := s.way[len(s.way)-1].Trouble; trouble != "" {
 		return errors.New(trouble)
 	}
-	conn, err := Dial(ctx, s.way[0])
+	conn, err := Dial(ctx, s.way[0], late)
 	if err != nil {
 		return err
 	}
 	s.link, s.close = NewLink(conn, conn), conn.Close
 	for _, endpoint := range s.way[1:] {
 		if _, err := ask(ctx, conn, s.link, &wire.Errand{Body: &wire.Errand_Onward{Onward: endpoint}}); err != nil {
+			conn.Close()
 			return err
 		}
 	}
@@ -66,12 +74,21 @@ func (s *taskSet) connect(ctx context.Context) error {
 func (s *taskSet) follow(hear func(*taskSet, *wire.FromTasks)) error {
 	defer close(s.ended)
 	defer s.close() //nolint:errcheck // Everything has been read.
-	for {
+	// Output that was backed up in a cut waits until the node learns that there is room again, for which
+	// it asks ever more seldom. Anything that we send tells it, and is sent again briskly.
+	var backlog atomic.Int64
+	quiet := time.AfterFunc(notice, func() {
+		if len(s.way) > 0 && backlog.Swap(0) >= Chunk {
+			s.link.Send(&wire.ToTasks{})
+		}
+	})
+	defer quiet.Stop()
+	for ; ; quiet.Reset(notice) {
 		news := &wire.FromTasks{}
 		if err := s.link.Receive(news); errors.Is(err, io.EOF) {
-			return lostError{errors.New("its tasks were stopped")}
+			return lostError{error: errors.New("its tasks were stopped")}
 		} else if err != nil {
-			return lostError{err}
+			return lostError{error: err}
 		}
 		switch body := news.Body.(type) {
 		case *wire.FromTasks_Done:
@@ -82,6 +99,7 @@ func (s *taskSet) follow(hear func(*taskSet, *wire.FromTasks)) error {
 			s.more <- struct{}{}
 		default:
 			hear(s, news)
+			backlog.Add(int64(len(news.GetOutput()) + len(news.GetError())))
 		}
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"os"
 	"syscall"
 	"time"
+
+	"tutti/internal/scripts/jobenv"
 )
 
 // Version rises when a step's caller could no longer work with the watchdogs of an earlier program.
@@ -88,7 +90,7 @@ func (j *Job) handOver(mark string, allocator *net.UnixConn) error {
 	}
 	if err == nil {
 		defer program.Close()
-		err = syscall.Exec(fmt.Sprint("/proc/self/fd/", program.Fd()), os.Args, os.Environ())
+		err = jobenv.Self().Limits.Exec(fmt.Sprint("/proc/self/fd/", program.Fd()), os.Args, os.Environ())
 	}
 	return fmt.Errorf("cannot run the version of tutti under which this job began: %w", err)
 }

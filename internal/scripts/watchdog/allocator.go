@@ -2,7 +2,6 @@ package watchdog
 
 import (
 	"cmp"
-	"io"
 	"net"
 	"path/filepath"
 	"slices"
@@ -27,6 +26,8 @@ type allocator struct {
 	memory *memory
 	order  *wire.StartShare
 	layout func() *wire.Layout
+	// lost is called when a step's supervisor has been killed.
+	lost func()
 
 	mu      sync.Mutex
 	used    []int32      // the CPUs that steps have on each node
@@ -46,8 +47,8 @@ type turn struct {
 	gpus    []gpu
 }
 
-func openAllocator(f folder, m *memory, spec *rows.WatchdogSpec) (*socket, error) {
-	a := &allocator{folder: f, memory: m, order: spec.Order, gpus: map[gpu]bool{}}
+func openAllocator(f folder, m *memory, spec *rows.WatchdogSpec, lost func()) (*socket, error) {
+	a := &allocator{folder: f, memory: m, order: spec.Order, lost: lost, gpus: map[gpu]bool{}}
 	a.layout = sync.OnceValue(a.awaitLayout)
 	return openSocket(step.Allocator(filepath.Base(spec.Scratch)), a.serve)
 }
@@ -66,7 +67,10 @@ func (a *allocator) serve(conn *net.UnixConn) {
 	defer a.leave(t)
 	gone := make(chan struct{})
 	go func() {
-		_, _ = io.Copy(io.Discard, conn) // However it ends, the step is over.
+		// However the connection ends, the step is over.
+		for link.Receive(&wire.Loss{}) == nil {
+			a.lost()
+		}
 		close(gone)
 	}()
 	select {
@@ -81,7 +85,9 @@ func (a *allocator) awaitLayout() *wire.Layout {
 	order := proto.CloneOf(a.order)
 	order.Task.Script = &tuttiv1.Script{Hetjob: order.Task.Script.Hetjob}
 	setting := order.Setting
-	roster := &wire.Roster{Nodes: setting.Nodes, Cpus: setting.Cpus, Endpoint: make([]int32, len(order.Nodes)), Endpoints: []*wire.Endpoint{{}}}
+	roster := &wire.Roster{
+		Nodes: setting.Nodes, Cpus: setting.Cpus, NodeGpus: setting.NodeGpus, Endpoint: make([]int32, len(order.Nodes)), Endpoints: []*wire.Endpoint{{}},
+	}
 	if len(setting.Cpus) == 0 {
 		return &wire.Layout{Refusal: "this cluster's scheduler is too old to run commands on a job's nodes"}
 	}
@@ -173,7 +179,7 @@ func (a *allocator) freeGPUs(t *turn, entry int, node int32) (free []gpu, enough
 	if len(t.Gpus) == 0 {
 		return nil, true
 	}
-	for device := range t.GpusOnNode {
+	for device := range min(t.GpusOnNode, step.GPUsOn(a.layout(), node)) {
 		if g := (gpu{node, device}); len(free) < int(t.Gpus[entry]) && !a.gpus[g] {
 			free = append(free, g)
 		}

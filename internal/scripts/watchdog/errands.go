@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"os"
 	"os/exec"
 	"strings"
 
@@ -28,11 +29,13 @@ func receive(ctx context.Context, conn net.Conn, env []string) {
 		next, err = step.DialAllocator(jobenv.Value(env, step.MarkName))
 		reception.Env = step.JoinWords(env)
 	case *wire.Errand_Onward:
-		patience, cancel := context.WithTimeout(ctx, step.Patience)
+		patience, cancel := context.WithTimeout(ctx, step.Endurance)
 		defer cancel()
-		next, err = step.Dial(patience, body.Onward)
+		next, err = step.Dial(patience, body.Onward, step.Patience)
 	default:
-		attend(conn, link, step.Supervisor(env, int(errand.GetTasks())))
+		if died := attend(conn, link, step.Supervisor(env, int(errand.GetTasks()))); died && !step.Stopping(jobenv.Value(env, step.MarkName)) {
+			os.Exit(1) //nolint:gocritic // The watchdog takes that for a failure of its node.
+		}
 		return
 	}
 	if err != nil {
@@ -43,8 +46,8 @@ func receive(ctx context.Context, conn net.Conn, env []string) {
 	step.Splice(conn, link.Rest(), next)
 }
 
-// attend joins a caller to a new supervisor, until that exits.
-func attend(conn net.Conn, link *step.Link, supervisor *exec.Cmd) {
+// attend joins a caller to a new supervisor, until that exits. It reports whether that was killed, or crashed.
+func attend(conn net.Conn, link *step.Link, supervisor *exec.Cmd) (died bool) {
 	supervisor.Stdout = conn
 	orders, err := supervisor.StdinPipe()
 	if err == nil {
@@ -53,11 +56,12 @@ func attend(conn net.Conn, link *step.Link, supervisor *exec.Cmd) {
 	if err != nil {
 		link.Send(&wire.FromTasks{Body: &wire.FromTasks_Refusal{Refusal: err.Error()}})
 		_, _ = io.Copy(io.Discard, conn) // Closing with the launch unread could lose the refusal.
-		return
+		return false
 	}
 	go func() {
 		_, _ = io.Copy(orders, link.Rest()) // However it ends, the caller is gone.
 		orders.Close()
 	}()
-	_ = supervisor.Wait() // The caller can tell from what it was sent.
+	_ = supervisor.Wait() // A broken connection is an error too.
+	return !supervisor.ProcessState.Success()
 }

@@ -25,7 +25,7 @@ func redirect(order *wire.StartShare, dir string) error {
 		return jobenv.Within(dir, name)
 	}
 	usual, keep := fmt.Sprintf("tutti-%d.out", order.Job), script.Append || jobspec.RestartsOf(order) > 0
-	if order.Lease != 0 {
+	if pieces := max(len(order.Task.Sizes), len(order.Setting.GetMeeting().GetLeads())); pieces > 1 {
 		usual, keep = fmt.Sprintf("tutti-%d-%d.out", order.Job, order.Task.Piece), keep || !script.Hetjob
 	}
 	output := path(cmp.Or(script.Output, usual))

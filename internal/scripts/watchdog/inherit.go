@@ -46,8 +46,7 @@ func execScript(spec *rows.WatchdogSpec, owner *user.User, dir string, program [
 	}
 	resetSignals()
 	argv := slices.Concat(program, []string{file}, script.Args)
-	jobenv.LimitsOf(script).Apply()
-	if err = cannotRun(syscall.Exec(argv[0], argv, env)); script.Login {
+	if err = cannotRun(jobenv.LimitsOf(script).Exec(argv[0], argv, env)); script.Login {
 		return startedError{err}
 	}
 	return err

@@ -30,6 +30,9 @@ func Main(args []string) error {
 	}
 	// The kernel ties a child to the thread, not the process, that it is to die with.
 	runtime.LockOSThread()
+	if len(args) > 3 && args[0] == limitWord {
+		execTask(args[1], args[2], args[3:])
+	}
 	if err := sealDescriptors(); err != nil {
 		return err
 	}

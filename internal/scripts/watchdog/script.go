@@ -45,7 +45,7 @@ func mark(spec *rows.WatchdogSpec) string {
 // environment returns what the script's own process starts with.
 func environment(spec *rows.WatchdogSpec, owner *user.User, dir string) []string {
 	return jobenv.Merge(jobenv.WithCommands(jobenv.OfScript(spec.Order, owner), spec.Links), []string{
-		"PWD=" + dir, fmt.Sprint("SLURM_TASK_PID=", os.Getpid()), mark(spec),
+		jobenv.PWD(dir), fmt.Sprint("SLURM_TASK_PID=", os.Getpid()), mark(spec),
 	})
 }
 

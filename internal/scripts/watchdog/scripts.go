@@ -29,6 +29,9 @@ import (
 // orphanPatience is how long a new agent waits for what dead watchdogs have left to be killed.
 const orphanPatience = 30 * time.Second
 
+// Now reads the clock of every time in an order.
+func Now() core.Time { return step.Now() }
+
 // Scripts implements agent.Scripts. Its methods are called from the agent's
 // goroutine, whose clock must be [Now].
 type Scripts struct {

@@ -2,7 +2,6 @@ package watchdog
 
 import (
 	"errors"
-	"io"
 	"os"
 	"os/signal"
 	"strings"
@@ -45,18 +44,18 @@ func tend() error {
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	s := &supervisor{link: step.NewLink(os.Stdin, os.Stdout), ranks: map[int]int32{}, wireUp: noWireUp{}}
 	first := &wire.ToTasks{}
-	if err := s.link.Receive(first); errors.Is(err, io.EOF) {
-		return nil // The caller could not reach all of its nodes.
-	} else if err != nil {
-		return err
+	if s.link.Receive(first) != nil {
+		return nil //nolint:nilerr // The caller is gone, or could not reach all of its nodes.
 	}
 	orders, mark := make(chan *wire.ToTasks), os.Getenv(step.MarkName)
 	go s.listen(orders)
+	release := step.TakeDevices(mark, first.GetLaunch().GetDevices())
 	last := &wire.FromTasks{Body: &wire.FromTasks_Done{Done: true}}
 	if err := s.start(first.GetLaunch()); err != nil {
 		last.Body = &wire.FromTasks_Refusal{Refusal: strings.ToValidUTF8(err.Error(), "?")}
 	}
 	s.watch(orders, terminated, step.Stopping(mark))
+	release()
 	s.copying.Wait()
 	if wasTold() {
 		awaitStopping(mark)

@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -39,10 +40,12 @@ func (s *supervisor) start(launch *wire.Launch) error {
 	if s.wireUp, err = openWireUp(launch, s.link); err != nil {
 		return err
 	}
-	defer jobenv.CurrentLimits().Apply()
-	limitsOf(launch).Apply()
+	pwd := jobenv.PWD(dir)
+	wrap, stop := shareLimits(launch)
+	defer stop()
 	startEach(launch.Tasks, func(task *wire.Launch_Member) {
-		cmd := &exec.Cmd{Path: path, Args: args, Env: slices.Concat(env, task.Env, []string{"PWD=" + dir})}
+		cmd := &exec.Cmd{Path: path, Args: args, Env: slices.Concat(env, task.Env, []string{pwd})}
+		wrap(cmd)
 		if err := s.startTask(cmd, task, launch.Unbuffered); err != nil {
 			s.copying.Go(func() {
 				s.link.Send(&wire.FromTasks{Rank: task.Rank, Body: &wire.FromTasks_Error{Error: fmt.Appendln(nil, "tutti:", err)}})
@@ -79,16 +82,6 @@ func startEach(tasks []*wire.Launch_Member, start func(*wire.Launch_Member)) {
 	starting.Wait()
 }
 
-// limitsOf returns the tasks' limits. They get them from the supervisor, which must meanwhile be
-// able to open their pipes and sockets.
-func limitsOf(launch *wire.Launch) jobenv.Limits {
-	limits := jobenv.Limits(launch.Limits)
-	if files, given := limits[syscall.RLIMIT_NOFILE]; given {
-		limits[syscall.RLIMIT_NOFILE] = max(files, uint64(step.FilesFor(len(launch.Tasks))))
-	}
-	return limits
-}
-
 // command works out what to run. As in Slurm, a program that is not on the
 // caller's PATH may be in its working folder.
 func command(launch *wire.Launch) (path string, args, env []string, err error) {
@@ -97,13 +90,17 @@ func command(launch *wire.Launch) (path string, args, env []string, err error) {
 		return "", nil, nil, errors.New("there is no command")
 	}
 	env = append(env, step.MarkName+"="+os.Getenv(step.MarkName))
-	if err := os.Setenv("PATH", string(launch.Path)+":."); err != nil {
-		return "", nil, nil, err
+	if strings.Contains(args[0], "/") {
+		path, err = exec.LookPath(args[0])
+		return path, args, env, err
 	}
-	if path, err = exec.LookPath(args[0]); errors.Is(err, exec.ErrDot) {
-		err = nil
+	// The library's own search would take a ".." in PATH to lead back the way it came.
+	for dir := range strings.SplitSeq(string(launch.Path)+":", ":") {
+		if path, err = exec.LookPath(cmp.Or(dir, ".") + "/" + args[0]); err == nil {
+			return path, args, env, nil
+		}
 	}
-	return path, args, env, err
+	return "", nil, nil, &exec.Error{Name: args[0], Err: exec.ErrNotFound}
 }
 
 func (s *supervisor) startTask(cmd *exec.Cmd, task *wire.Launch_Member, unbuffered bool) error {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -24,6 +25,8 @@ const (
 	longestNap = 250 * time.Millisecond
 	// killRetry is how often SIGKILL is repeated, for processes that fork as they die.
 	killRetry = 20 * time.Millisecond
+
+	commandsKilled = "the process that ran the script's commands on one of its nodes was killed"
 )
 
 // A watchdog is the process above a script. As a subreaper it stays above every
@@ -59,7 +62,11 @@ func (w *watchdog) prepare(spec *rows.WatchdogSpec) (err error) {
 	if err := becomeSubreaper(); err != nil {
 		return err
 	}
-	if w.allocator, err = openAllocator(w.folder, w.memory, spec); err != nil {
+	lost := func() { w.events <- func() { w.blame(wire.Outcome_OUTCOME_NODE_FAILURE, commandsKilled) } }
+	if w.allocator, err = openAllocator(w.folder, w.memory, spec, lost); err != nil {
+		return err
+	}
+	if err := openDevices(filepath.Base(spec.Scratch)); err != nil {
 		return err
 	}
 	if err := syscall.SetNonblock(inherited, true); err != nil {
@@ -301,7 +308,7 @@ func (w *watchdog) exited(status syscall.WaitStatus) {
 		return
 	}
 	if standsBy(w.order) {
-		w.blame(wire.Outcome_OUTCOME_NODE_FAILURE, "the process that ran the script's commands on one of its nodes was killed")
+		w.blame(wire.Outcome_OUTCOME_NODE_FAILURE, commandsKilled)
 		return
 	}
 	w.state.ExitCode = exitCode(status)

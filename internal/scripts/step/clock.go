@@ -1,4 +1,4 @@
-package watchdog
+package step
 
 import (
 	"golang.org/x/sys/unix"

@@ -1,0 +1,15 @@
+# 19: output and exits came up to 2 minutes after a cut had healed
+
+**Found by** the model that built steps, which left it as a limit in the manual. A job can time out though its tasks have ended.
+
+**Cause.** TCP doubles its pauses. There were two cases: output that was backed up when the cut came, and kernels before 6.15.
+
+**Fix, for the first.** The caller's word that it has room again was lost in the cut, and the node asks ever more seldom. So once the caller has read 32 KiB or more
+and heard nothing for 0.5 s, it sends an empty message. That is sent again each second, and each copy tells of the room.
+
+**What remains.** An older kernel has no way to bound the pause. `TCP_USER_TIMEOUT` shortens it only by ending the connection. A fix needs a stream
+that resumes on a new connection, through both hops of a hetjob, with old and new nodes mixed. It was not built.
+
+**Tests.** `TestOutputThatWasBackedUpInACutComesSoonAfterTheHeal`. `TestAnOlderKernelTriesAgainSoonAfterACut` is expected to fail.
+
+**Cost.** A few bytes after each burst of output.
