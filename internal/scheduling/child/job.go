@@ -175,7 +175,7 @@ func (c *Child) requeue(j *job, status *wire.RunStatus) {
 	c.planner.ReplanFor(&j.Entry)
 	c.lobby.Requeued(j.ID)
 	if jobspec.CostsTry(status) {
-		c.lobby.LostTry(j.ID, lossOf(status))
+		c.lobby.LostTry(j.ID, lossOf(status), jobspec.RanFor(status))
 	}
 }
 

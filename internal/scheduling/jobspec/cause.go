@@ -60,6 +60,14 @@ func RanLast(earlier, earlierFalseStarts, later, laterFalseStarts uint32) bool {
 	return Restarts(later, laterFalseStarts) <= Restarts(earlier, earlierFalseStarts)+1
 }
 
+// RanFor returns how long an ended run is known to have worked on all of its nodes.
+func RanFor(run *wire.RunStatus) time.Duration {
+	if run.GetStarted() == 0 {
+		return 0
+	}
+	return max(0, Stopped(run).Sub(core.Time(run.Started)))
+}
+
 // Stopped returns when a run's work came to its end, as nearly as is known, or core.Never.
 func Stopped(run *wire.RunStatus) core.Time {
 	return core.Time(cmp.Or(run.GetStopped(), run.GetScriptEnded(), run.GetEnded(), int64(core.Never)))

@@ -2,21 +2,27 @@ package lobby
 
 import (
 	"fmt"
+	"time"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 )
 
-// MaxTries is how many of a job's tries may come to nothing before it is held.
-const MaxTries = 5
+const (
+	// MaxTries is how many of a job's tries may come to nothing before it is held.
+	MaxTries = 5
+	// Each tryEarned for which an attempt ran gives one back. Nodes fail under any job that is
+	// long and wide enough, and one that brings them down seldom takes so long about it.
+	tryEarned = time.Hour
+)
 
 // LostTry follows Requeued if the job itself may be why its attempt came to nothing. Such
 // a job could otherwise take nodes from others, and crash them, for ever.
-func (l *Lobby) LostTry(id uint64, how string) {
+func (l *Lobby) LostTry(id uint64, how string, ran time.Duration) {
 	job, _ := l.host.Live(id)
 	t := revised(job.Ticket)
-	t.Tries, t.LastTry = t.Tries+1, how
+	t.Tries, t.LastTry = t.Tries-min(t.Tries, uint32(ran/tryEarned))+1, how
 	if t.Tries >= MaxTries && t.Hold == 0 {
 		l.holdAfterTry(id, t, fmt.Sprintf("held after %d tries", t.Tries))
 	}

@@ -29,7 +29,7 @@ func (p *Parent) requeue(w *workflow, v verdict) {
 	if mayHaveCompleted(runs) {
 		p.lobby.Untold(w.id, why)
 	} else if piece >= 0 {
-		p.lobby.LostTry(w.id, why)
+		p.lobby.LostTry(w.id, why, jobspec.RanFor(runs[piece]))
 	}
 }
 
