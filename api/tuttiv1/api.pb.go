@@ -3871,7 +3871,9 @@ type NodeClass struct {
 	// Attributes has one node's amounts, type and features.
 	Attributes *Piece `protobuf:"bytes,5,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	// Drained counts the drained nodes that are not busy. They do not count as down.
-	Drained       int32 `protobuf:"varint,6,opt,name=drained,proto3" json:"drained,omitempty"`
+	Drained int32 `protobuf:"varint,6,opt,name=drained,proto3" json:"drained,omitempty"`
+	// Unknown counts the other nodes that a new leader has yet to hear from. They do not count as down.
+	Unknown       int32 `protobuf:"varint,7,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3944,6 +3946,13 @@ func (x *NodeClass) GetAttributes() *Piece {
 func (x *NodeClass) GetDrained() int32 {
 	if x != nil {
 		return x.Drained
+	}
+	return 0
+}
+
+func (x *NodeClass) GetUnknown() int32 {
+	if x != nil {
+		return x.Unknown
 	}
 	return 0
 }
@@ -4487,7 +4496,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\bwarnings\x18\t \x03(\tR\bwarnings\x12\x1b\n" +
 	"\tmax_limit\x18\x14 \x01(\x01R\bmaxLimit\x12\x1f\n" +
 	"\vkeeps_slurm\x18\x15 \x01(\bR\n" +
-	"keepsSlurm\"\xb6\x01\n" +
+	"keepsSlurm\"\xd0\x01\n" +
 	"\tNodeClass\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\x12\x12\n" +
@@ -4496,7 +4505,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\x05 \x01(\v2\x0f.tutti.v1.PieceR\n" +
 	"attributes\x12\x18\n" +
-	"\adrained\x18\x06 \x01(\x05R\adrained\"\"\n" +
+	"\adrained\x18\x06 \x01(\x05R\adrained\x12\x18\n" +
+	"\aunknown\x18\a \x01(\x05R\aunknown\"\"\n" +
 	"\fShareRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\"A\n" +
 	"\rShareResponse\x120\n" +

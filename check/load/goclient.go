@@ -99,7 +99,7 @@ func (p *player) askGo(ctx context.Context, c *client.Client, call *record.Call)
 		status, err := c.Status(ctx, call.Groups[0])
 		call.Held = int(status.GetHeld())
 		for _, class := range status.GetClasses() {
-			call.Unfree += int(class.GetBusy() + class.GetDown() + class.GetDrained())
+			call.Unfree += int(class.GetBusy() + class.GetDown() + class.GetDrained() + class.GetUnknown())
 		}
 		return nil, err
 	}

@@ -66,7 +66,11 @@ func clustersTable(reports []client.Report) *term.Table {
 			table.Add(append(row, "", "", "", "")...)
 		}
 		for _, class := range report.Status.GetClasses() {
-			table.Add(append(row, fmt.Sprint(class.Nodes), fmt.Sprint(class.Busy), fmt.Sprint(class.Down), class.Description)...)
+			down := fmt.Sprint(class.Down)
+			if class.Unknown > 0 {
+				down = "?"
+			}
+			table.Add(append(row, fmt.Sprint(class.Nodes), fmt.Sprint(class.Busy), down, class.Description)...)
 			clear(row)
 		}
 	}
@@ -79,6 +83,7 @@ type classJSON struct {
 	Busy        int32  `json:"busy"`
 	Down        int32  `json:"down"`
 	Drained     int32  `json:"drained"`
+	Unknown     int32  `json:"unknown,omitempty"`
 }
 
 // reportAsJSON gives no counts for a scheduler that did not answer.
@@ -91,7 +96,7 @@ func reportAsJSON(report client.Report) map[string]any {
 		"name": report.Name, "now": s.Now, "leader": s.Leader, "term": s.Term,
 		"queued": s.Queued, "held": s.Held, "running": s.Running, "warnings": orEmpty(s.Warnings),
 		"classes": eachAsJSON(s.Classes, func(c *tuttiv1.NodeClass) classJSON {
-			return classJSON{c.Description, c.Nodes, c.Busy, c.Down, c.Drained}
+			return classJSON{c.Description, c.Nodes, c.Busy, c.Down, c.Drained, c.Unknown}
 		}),
 	}
 }

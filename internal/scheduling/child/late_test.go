@@ -8,6 +8,7 @@ import (
 	"tutti/internal/contract/coretest"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
+	"tutti/internal/scheduling/lobby"
 )
 
 // tellAs gives the child a report in an agent's name.
@@ -146,4 +147,31 @@ func TestACompletedJobsDependentsDoNotWaitForANodeThatOnlyStoodBy(t *testing.T) 
 	if r.until(130); r.stored(id).Summary.State != tuttiv1.State_STATE_COMPLETED || r.jobs.get(id) != nil {
 		t.Errorf("it is still live, as %v", r.stored(id))
 	}
+}
+
+func TestALongJobIsNotHeldForNodesThatFailHoursApart(t *testing.T) {
+	r := newRig(t)
+	id := r.submit(spec("u", 16, 10_000, 10_000))
+	for range 2 * lobby.MaxTries {
+		r.until(r.host.Time.Sub(zero).Seconds() + 3700)
+		r.loseNode(1)
+		r.wantRunning(id)
+	}
+}
+
+func TestANewLeaderDoesNotCountNodesAsDownBeforeItCouldHearThem(t *testing.T) {
+	r := newRig(t)
+	r.submit(spec("u", 2, 100, 100))
+	r.leadAlone(r.site)
+	wantCounts := func(down, unknown int32) {
+		t.Helper()
+		answer := coretest.Call(r.Child, "admin", &tuttiv1.StatusRequest{})
+		classes := answer.Response.(*tuttiv1.StatusResponse).Classes
+		if classes[0].Down+classes[1].Down != down || classes[0].Unknown+classes[1].Unknown != unknown {
+			t.Errorf("got %v, want %d down and %d unknown", classes, down, unknown)
+		}
+	}
+	wantCounts(0, 14)
+	r.untilAlone(2)
+	wantCounts(14, 0)
 }

@@ -167,7 +167,7 @@ func (c *Child) status() *tuttiv1.StatusResponse {
 		Held:     int32(len(c.planner.Placed())),
 		MaxLimit: c.site.Policy.MaxLimit.Seconds(),
 	}
-	down, drained := c.fleet.Down(), c.fleet.Drained()
+	down, drained, unknown := c.fleet.Down(), c.fleet.Drained(), c.fleet.Unknown()
 	for rank := range c.cluster.Classes {
 		i := c.cluster.ByScarcity(rank)
 		class := c.cluster.Classes[i]
@@ -175,12 +175,12 @@ func (c *Child) status() *tuttiv1.StatusResponse {
 			continue
 		}
 		status.Classes = append(status.Classes, &tuttiv1.NodeClass{
-			Description: class.String(), Nodes: int32(class.Count), Busy: c.fleet.Busy()[i], Down: down[i], Drained: drained[i],
-			Attributes: class.Attributes(),
+			Description: class.String(), Nodes: int32(class.Count), Busy: c.fleet.Busy()[i], Down: down[i] - unknown[i], Drained: drained[i],
+			Unknown: unknown[i], Attributes: class.Attributes(),
 		})
 	}
 	if !c.fleet.Settled() {
-		status.Warnings = append(status.Warnings, "its leader is new, and counts nodes as down until it has heard from them")
+		status.Warnings = append(status.Warnings, "its leader is new, and has yet to hear from some of its nodes")
 	}
 	if !c.link.Up() {
 		status.Warnings = append(status.Warnings, "the parent is out of reach, so no workflow can start here")

@@ -56,6 +56,7 @@ type Fleet struct {
 	names   hostlist.Table
 	lots    plan.Lots
 	drained []int32          // the nodes that are
+	shelved map[int32]string // the drains of removed nodes
 	named   map[string]int32 // nil until it is needed
 	agents  []peer           // by number, less one
 	runs    map[RunID]*Run
@@ -103,6 +104,7 @@ func New(env core.SchedulerEnv, cluster *site.Cluster, nodeTimeout time.Duration
 		pool:    newPool(cluster, classOf, len(cluster.Classes)),
 		agents:  make([]peer, len(cluster.Agents)),
 		runs:    map[RunID]*Run{},
+		shelved: map[int32]string{},
 		shares:  map[uint64]*share{},
 		taken:   make([]int32, len(cluster.Classes)),
 		awaited: len(cluster.Agents),
@@ -185,6 +187,20 @@ func (f *Fleet) Down() []int32 {
 		down[c] = int32(class.Count) - free[c] - f.taken[c] - down[c]
 	}
 	return down
+}
+
+// Unknown returns, for each class, those of the Down nodes whose agents this leader is still to hear from.
+func (f *Fleet) Unknown() []int32 {
+	counts := make([]int32, len(f.taken))
+	if f.Settled() {
+		return counts
+	}
+	for i, n := range f.cluster.Nodes {
+		if use := &f.pool.nodes[i]; f.agents[n.Agent-1].state == awaited && use.drained == "" && (use.share == nil || !use.share.counted) {
+			counts[n.Class]++
+		}
+	}
+	return counts
 }
 
 // Run returns a run that has not been forgotten, or nil.

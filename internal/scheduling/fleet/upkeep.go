@@ -14,6 +14,7 @@ import (
 )
 
 // removedReason keeps a node that has left the site file drained. It is not saved, or listed among the drained.
+// An earlier drain of such a node stays saved, in case the node is put back.
 const removedReason = "removed from the site file"
 
 // Find returns the nodes in a host list, in order and once each.
@@ -48,7 +49,7 @@ func (f *Fleet) Drain(nodes []int32, reason string) {
 func (f *Fleet) drain(nodes []int32, reason string) {
 	changed := map[string][]int32{reason: nil}
 	for _, i := range nodes {
-		changed[f.pool.nodes[i].drained] = nil
+		changed[cmp.Or(f.shelved[i], f.pool.nodes[i].drained)] = nil
 	}
 	delete(changed, "")
 	f.setDrained(nodes, reason)
@@ -58,11 +59,16 @@ func (f *Fleet) drain(nodes []int32, reason string) {
 			changed[f.pool.nodes[i].drained] = append(list, i)
 		}
 	}
+	for _, i := range slices.Sorted(maps.Keys(f.shelved)) {
+		if list, ok := changed[f.shelved[i]]; ok {
+			changed[f.shelved[i]] = append(list, i)
+		}
+	}
 	for _, reason := range slices.Sorted(maps.Keys(changed)) {
 		if key, list := core.TextKey(drainTable, reason), changed[reason]; list == nil {
 			f.env.Delete(key)
 		} else {
-			f.env.Put(key, &rows.FleetDrain{Nodes: f.hostList(list), Reason: reason})
+			f.env.Put(key, &rows.FleetDrain{Nodes: f.hostList(f.inOrder(list)), Reason: reason})
 		}
 	}
 }
@@ -74,6 +80,11 @@ func (f *Fleet) loadDrain(row *rows.FleetDrain) error {
 }
 
 func (f *Fleet) setDrained(nodes []int32, reason string) {
+	for _, i := range nodes {
+		if delete(f.shelved, i); f.cluster.Nodes[i].Removed && reason != "" {
+			f.shelved[i] = reason
+		}
+	}
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(i int32) bool { return f.cluster.Nodes[i].Removed })
 	var counted []*share
 	for _, i := range nodes {

@@ -227,6 +227,9 @@ func nodesUp(status *tuttiv1.StatusResponse) error {
 		if class.Down > 0 {
 			return fmt.Errorf("%d nodes with %s are down", class.Down, class.Description)
 		}
+		if class.Unknown > 0 {
+			return fmt.Errorf("%d nodes with %s have not been heard from", class.Unknown, class.Description)
+		}
 	}
 	return nil
 }
