@@ -31,11 +31,34 @@ func (f *Fleet) charge(s *share, lasted time.Duration) {
 	}
 }
 
-func (s *share) chargeUpTo(lasted int64) {
-	if more := time.Duration(lasted - s.row.Charged); more > 0 {
-		s.row.Charged = lasted
-		s.run.row.NodeSeconds += float64(len(s.row.Nodes)) * more.Seconds()
+// chargeEnd is charge for a share whose agent has given an account of its end. Nobody pays for a
+// slow kill, or for a node that went on standing by for a script that had ended.
+func (f *Fleet) chargeEnd(s *share, end *wire.ShareState, lasted time.Duration) {
+	r := s.run
+	s.row.Grace = int64(core.KillGrace)
+	if end.Stopped != 0 {
+		grace := max(0, end.Ended-end.Stopped)
+		s.row.Grace = min(grace, s.row.Grace)
+		lasted = max(0, lasted-time.Duration(grace-s.row.Grace))
 	}
+	script := r.row.Scripted && s.row.Lead
+	if !script && r.Status.ScriptEnded != 0 {
+		lasted = min(lasted, time.Duration(r.row.ScriptLasted+s.row.Grace))
+	}
+	f.charge(s, lasted)
+	if script && end.Ran {
+		for _, kept := range r.kept {
+			kept.setCharge(min(kept.row.Charged, r.row.ScriptLasted+kept.row.Grace))
+		}
+		f.save(r)
+	}
+}
+
+func (s *share) chargeUpTo(lasted int64) { s.setCharge(max(lasted, s.row.Charged)) }
+
+func (s *share) setCharge(lasted int64) {
+	s.run.row.NodeSeconds += float64(len(s.row.Nodes)) * time.Duration(lasted-s.row.Charged).Seconds()
+	s.row.Charged = lasted
 }
 
 // lasted returns how long a share ran, given its agent's account of its end.

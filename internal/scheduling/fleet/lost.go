@@ -167,7 +167,8 @@ func (f *Fleet) reconcileLost(p *peer, states map[uint64]*wire.ShareState) {
 		default:
 			f.noteVanished(s, proto.CloneOf(s.row.Presumed))
 		}
-		f.dropLost(s, 0)
+		f.charge(s, 0)
+		f.dropLost(s)
 	}
 }
 
@@ -180,8 +181,9 @@ func (f *Fleet) hearLost(s *share, state *wire.ShareState) {
 	f.hearLaunch(s.run, state)
 	switch {
 	case state.Phase == wire.ShareState_PHASE_ENDED:
+		f.chargeEnd(s, state, ranFor(state))
 		f.noteEnd(s, state)
-		f.dropLost(s, ranFor(state))
+		f.dropLost(s)
 		return
 	case !state.Ran || s.row.Stopped:
 		return
@@ -199,14 +201,13 @@ func (f *Fleet) hearLost(s *share, state *wire.ShareState) {
 }
 
 // dropLost takes a lost share of which nothing is left, and whose facts have been noted.
-func (f *Fleet) dropLost(s *share, lasted time.Duration) {
+func (f *Fleet) dropLost(s *share) {
 	r := s.run
 	delete(s.agent.lost, s.row.Id)
 	r.lost = without(r.lost, s)
 	s.row.GivenUp, s.row.Fence, s.row.Presumed = 0, 0, nil
 	f.env.Delete(s.key())
 
-	f.charge(s, lasted)
 	f.rejudge(r)
 	if r.Status.Ended != 0 {
 		f.revise(r).NodeSeconds = new(r.row.NodeSeconds)

@@ -163,7 +163,7 @@ func (f *Fleet) silence(p *peer) {
 		if !s.mayStart() {
 			f.setArmed(s, false)
 		} else if !s.row.Kept {
-			f.showSilent(s)
+			f.showSilent(s, s.lastHeard())
 			f.saveStart(s)
 		}
 		f.reviewSoon(s.run)

@@ -19,6 +19,7 @@ func (f *Fleet) hear(s *share, state *wire.ShareState) {
 		r.unstarted--
 	}
 	f.hearFrozen(s, state)
+	f.hearStall(s, state)
 	if state.Lease > s.lease {
 		if s.lease == r.Status.Lease {
 			r.atLeastLease--
@@ -35,7 +36,7 @@ func (f *Fleet) hear(s *share, state *wire.ShareState) {
 	case state.Phase == wire.ShareState_PHASE_ENDED:
 		f.hearUnfit(s, state)
 		f.retire(s)
-		f.charge(s, s.lasted(state))
+		f.chargeEnd(s, state, s.lasted(state))
 		if state.Outcome == wire.Outcome_OUTCOME_NOT_STARTED && !r.decided() && f.swapEnded(s, state) {
 			return
 		}
@@ -47,6 +48,9 @@ func (f *Fleet) hear(s *share, state *wire.ShareState) {
 		f.saveShare(s)
 		f.noteStop(s, state)
 		f.judge(r)
+		if r.Status.Silence != nil {
+			f.reviewSoon(r)
+		}
 	}
 }
 

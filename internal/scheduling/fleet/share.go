@@ -21,7 +21,8 @@ type share struct {
 	started bool
 	lease   int64 // as acknowledged
 	frozen  bool
-	counted bool // whether its nodes are in run.Take
+	stalled core.Time // the last sign of life of a watchdog that has stalled, or zero
+	counted bool      // whether its nodes are in run.Take
 	// endpoint is set once a share of a run with a script is known to be running.
 	endpoint *wire.Endpoint
 

@@ -77,6 +77,9 @@ func (f *Fleet) reviewShare(s *share) core.Time {
 // endReview sums up what has become of a run's shares, of which some need another look at next.
 func (f *Fleet) endReview(r *Run, next core.Time) {
 	next = min(next, f.noteSilence(r), f.reviewLost(r))
+	if due := r.decidedAt.Add(answerPatience); r.decided() && f.env.Now() < due {
+		next = min(next, due)
+	}
 	f.progress(r)
 	if len(r.kept) > 0 && !r.releasing {
 		next = min(next, r.keptUntil())
@@ -101,7 +104,8 @@ func (f *Fleet) reviewSilent(s *share) core.Time {
 	}
 	stopped, due := f.surelyStopped(s), f.waitFor(s.agent)
 	if r.pastCaring() {
-		due = min(due, stopped)
+		// A leader that could not hear until now gives the agent time to say what was used.
+		due = min(due, max(stopped, f.hearing.heardBy))
 	}
 	if now >= due {
 		f.giveUp(s, stopped, s.failure("the agent of "+f.hostList(s.row.Nodes)+" fell silent"))
@@ -123,7 +127,7 @@ func (r *Run) pastCaring() bool {
 // unconfirmed reports whether the share has been told to start, and has not said how that went.
 func (s *share) unconfirmed() bool { return s.run.Status.Started == 0 && s.mayStart() && !s.started }
 
-// answerPatience is how long an agent that has returned has to answer an order that it had missed.
+// answerPatience is how long an agent that is in touch has to answer an order.
 const answerPatience = 2 * time.Second
 
 // reviewUnconfirmed does the same for a share of which an agent that is in touch says
@@ -151,7 +155,7 @@ func (f *Fleet) noteSilence(r *Run) core.Time {
 	silence, was, next := f.silenceOf(r), r.Status.Silence, core.Never
 	switch now := f.env.Now(); {
 	case silence != nil:
-		r.unknownUntil = 0
+		r.unknownUntil, silence.Since = 0, r.doubtSince(silence.Since)
 	case was != nil && r.decided() && (r.unknownUntil == 0 || now < r.unknownUntil):
 		// It may have been over for long, and must not be shown as running while the rest of it stops.
 		r.unknownUntil = cmp.Or(r.unknownUntil, now.Add(stopPatience))
@@ -165,10 +169,48 @@ func (f *Fleet) noteSilence(r *Run) core.Time {
 	return next
 }
 
+// doubtSince dates a silence. A run that may have been over for long stays unknown, whichever
+// of its agents falls silent next.
+func (r *Run) doubtSince(since int64) int64 {
+	if was := r.Status.Silence; was != nil && r.decided() && !was.Awaited {
+		since = min(since, was.Since)
+	}
+	return min(since, cmp.Or(r.Status.ScriptEnded, since))
+}
+
+// hearStall notes whether a share's watchdog has stalled, and so may not be telling of its end.
+func (f *Fleet) hearStall(s *share, state *wire.ShareState) {
+	was := s.stalled
+	if s.stalled = 0; state.Stalled != 0 && state.Phase != wire.ShareState_PHASE_ENDED {
+		s.stalled = f.siteTime(s.agent, core.Time(state.Stalled))
+	}
+	if s.stalled != 0 {
+		f.showSilent(s, s.stalled)
+	}
+	if s.stalled != 0 || was != 0 {
+		f.reviewSoon(s.run)
+	}
+}
+
+// quietSince returns since when there has been no word of a share that may be running, or core.Never.
+// Its agent may be in touch, and its watchdog have stalled or not answered an order to stop.
+func (f *Fleet) quietSince(s *share) core.Time {
+	r, since := s.run, cmp.Or(s.stalled, core.Never)
+	switch {
+	case s.row.Kept || !s.mayStart():
+		return core.Never
+	case s.agent.state != present:
+		return min(since, s.lastHeard())
+	case r.decided() && !s.row.Stopped && f.env.Now() >= r.decidedAt.Add(answerPatience):
+		return min(since, r.decidedAt)
+	}
+	return since
+}
+
 // showSilent has Status.Silence cover a share at once. Its run's review, which names all
 // such nodes, may be many batches away, and no answer meanwhile may say that it is running.
-func (f *Fleet) showSilent(s *share) {
-	r, since := s.run, int64(min(s.lastHeard(), f.env.Now()))
+func (f *Fleet) showSilent(s *share, from core.Time) {
+	r, since := s.run, s.run.doubtSince(int64(min(from, f.env.Now())))
 	if was := r.Status.Silence; was == nil || since < was.Since {
 		r.Status = proto.CloneOf(r.Status)
 		r.Status.Silence = &wire.Silence{Nodes: f.hostList(s.row.Nodes), Since: since, Awaited: was.GetAwaited()}
@@ -180,13 +222,14 @@ func (f *Fleet) showSilent(s *share) {
 func (f *Fleet) silenceOf(r *Run) (silence *wire.Silence) {
 	var nodes []int32
 	for _, s := range r.shares {
-		if s.row.Kept || !s.mayStart() || s.agent.state == present {
+		since := f.quietSince(s)
+		if since == core.Never {
 			continue
 		}
 		if silence == nil {
 			silence = &wire.Silence{Since: int64(f.env.Now())}
 		}
-		silence.Since = min(silence.Since, int64(s.lastHeard()))
+		silence.Since = min(silence.Since, int64(since))
 		if s.agent.state == awaited {
 			silence.Awaited = true
 		} else {

@@ -123,7 +123,7 @@ func (f *Fleet) stopShares(r *Run) {
 			f.sendKill(s.agent, s.row.Id, r.killedAs())
 		}
 	})
-	if slices.ContainsFunc(r.shares, func(s *share) bool { return s.agent.state != present }) {
+	if r.row.Scripted && r.size() > 0 || slices.ContainsFunc(r.shares, func(s *share) bool { return s.agent.state != present }) {
 		f.reviewSoon(r)
 	}
 }
