@@ -610,7 +610,9 @@ type ParentLoss struct {
 	Chosen []*tuttiv1.Piece `protobuf:"bytes,80,rep,name=chosen,proto3" json:"chosen,omitempty"`
 	Groups []int32          `protobuf:"varint,4,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	// FalseStarts is the workflow's count as the attempt began. Formats 1 to 4 lack it.
-	FalseStarts   *uint32 `protobuf:"varint,90,opt,name=false_starts,json=falseStarts,proto3,oneof" json:"false_starts,omitempty"`
+	FalseStarts *uint32 `protobuf:"varint,90,opt,name=false_starts,json=falseStarts,proto3,oneof" json:"false_starts,omitempty"`
+	// Superseded says that a later attempt had its joint start, and so may have undone this one's work.
+	Superseded    bool `protobuf:"varint,91,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -685,6 +687,13 @@ func (x *ParentLoss) GetFalseStarts() uint32 {
 		return *x.FalseStarts
 	}
 	return 0
+}
+
+func (x *ParentLoss) GetSuperseded() bool {
+	if x != nil {
+		return x.Superseded
+	}
+	return false
 }
 
 // Culprit is the piece whose end stopped the attempt.
@@ -809,7 +818,7 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\astarted\x18\x06 \x01(\x03R\astarted\x12\x14\n" +
 	"\x05ended\x18\a \x01(\x03R\x05ended\x12%\n" +
 	"\x05state\x18( \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x12\x1b\n" +
-	"\texit_code\x18) \x01(\x05R\bexitCode\"\xdd\x01\n" +
+	"\texit_code\x18) \x01(\x05R\bexitCode\"\xfd\x01\n" +
 	"\n" +
 	"ParentLoss\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
@@ -817,7 +826,10 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\x04runs\x18\x03 \x03(\v2\x15.tutti.wire.RunStatusR\x04runs\x12'\n" +
 	"\x06chosen\x18P \x03(\v2\x0f.tutti.v1.PieceR\x06chosen\x12\x16\n" +
 	"\x06groups\x18\x04 \x03(\x05R\x06groups\x12&\n" +
-	"\ffalse_starts\x18Z \x01(\rH\x00R\vfalseStarts\x88\x01\x01B\x0f\n" +
+	"\ffalse_starts\x18Z \x01(\rH\x00R\vfalseStarts\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"superseded\x18[ \x01(\bR\n" +
+	"supersededB\x0f\n" +
 	"\r_false_startsB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
 
 var (

@@ -163,9 +163,11 @@ func TestAnAttemptThatTurnsOutNeverToHaveRunIsNoRestart(t *testing.T) {
 }
 
 func TestACompletionThatIsHeardDuringAFalseStartStands(t *testing.T) {
-	for outcome, want := range map[wire.Outcome]tuttiv1.State{
-		wire.Outcome_OUTCOME_NOT_STARTED: tuttiv1.State_STATE_COMPLETED,
-		killedAlone:                      tuttiv1.State_STATE_WAITING, // It may have undone the first attempt's work.
+	const unstarted = wire.Outcome_OUTCOME_NOT_STARTED
+	for outcomes, want := range map[[2]wire.Outcome]tuttiv1.State{
+		{unstarted, unstarted}:     tuttiv1.State_STATE_COMPLETED,
+		{killedAlone, unstarted}:   tuttiv1.State_STATE_COMPLETED,
+		{killedAlone, nodeFailure}: tuttiv1.State_STATE_WAITING, // It may have undone the first attempt's work.
 	} {
 		r := requeuedUnheard(t)
 		second := func(report *wire.Report) *wire.Report {
@@ -187,8 +189,8 @@ func TestACompletionThatIsHeardDuringAFalseStartStands(t *testing.T) {
 		}
 		r.report(a, stopped(a, completed, 103, 0))
 		r.failOver()
-		r.open(a, second(over(a, outcome, 241)))
-		r.open(b, second(over(b, wire.Outcome_OUTCOME_NOT_STARTED, 241)))
+		r.open(a, second(over(a, outcomes[0], 241)))
+		r.open(b, second(over(b, outcomes[1], 241)))
 		if r.wantState(want, ""); len(r.losses) > 0 {
 			t.Errorf("losses %v are left", r.losses)
 		}

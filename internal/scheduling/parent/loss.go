@@ -16,7 +16,7 @@ import (
 // An attempt can end without word from some of its nodes. If it is requeued, it is kept as a
 // loss until they are heard from, and its children go on reporting it. The invariants:
 //  1. No round begins while a loss has a fence. So only the latest loss can have one.
-//  2. One that turns out not to have been lost ends its workflow, unless a later attempt may have run.
+//  2. One that turns out not to have been lost ends its workflow, unless a later attempt had its joint start.
 //  3. A loss's runs are counted in its workflow's use exactly as they are saved.
 
 func lossKey(loss *rows.ParentLoss) core.Key {
@@ -35,6 +35,7 @@ func fenced(run *wire.RunStatus) bool  { return run.GetFence() != 0 }
 
 // noteLoss keeps the current attempt, which has ended, if word of it may yet come.
 func (p *Parent) noteLoss(w *workflow) {
+	p.supersede(w.id, w.row.Attempt, w.runs())
 	if !w.anyRun(unheard) {
 		return
 	}
@@ -47,6 +48,16 @@ func (p *Parent) noteLoss(w *workflow) {
 	}
 	p.losses[w.id] = append(p.losses[w.id], loss)
 	p.env.Put(lossKey(loss), loss)
+}
+
+// supersede marks the losses before an attempt, if all of its pieces started.
+func (p *Parent) supersede(job uint64, attempt uint32, runs []*wire.RunStatus) {
+	for _, loss := range p.losses[job] {
+		if loss.Attempt < attempt && !loss.Superseded && !slices.ContainsFunc(runs, notStarted) {
+			loss.Superseded = true
+			p.env.Put(lossKey(loss), loss)
+		}
+	}
 }
 
 // fencedLoss returns the loss that may still be running, or nil.
@@ -105,7 +116,7 @@ func (p *Parent) correctLoss(l *link, job uint64, attempt uint32, pieces []*wire
 	loss, w := p.losses[job][i], p.live[job]
 	wasFenced := loss == p.fencedLoss(job)
 	// The count of restarts can be put right until the next attempt's tasks have been given it.
-	counted := w != nil && !w.decided() && !w.phase.inRound() && loss.FalseStarts != nil && w.ranLast(loss) && p.anyMayHaveRun(w, loss.Runs)
+	counted := w != nil && !w.decided() && !w.phase.inRound() && w.ranLast(loss) && p.anyMayHaveRun(w, loss.Runs)
 	for _, run := range pieces {
 		p.chargeMore(loss, run)
 		loss.Runs[run.Piece] = run
@@ -115,9 +126,8 @@ func (p *Parent) correctLoss(l *link, job uint64, attempt uint32, pieces []*wire
 		w.row.FalseStarts++
 		p.save(w)
 	}
-	if !slices.ContainsFunc(loss.Runs, unheard) && (w == nil || !p.standsFor(w, loss)) {
-		p.dropLoss(loss)
-	}
+	p.supersede(job, attempt, loss.Runs)
+	p.dropHeardLosses(job)
 	if w != nil && (w.begun() || !p.finishLate(w)) && wasFenced {
 		p.followFence(w)
 	}
@@ -146,19 +156,20 @@ func (p *Parent) judgeLoss(w *workflow, loss *rows.ParentLoss) (v verdict, bad b
 
 // ranLast reports whether no attempt between a loss and the current one may have run.
 func (w *workflow) ranLast(loss *rows.ParentLoss) bool {
-	return loss.FalseStarts == nil || jobspec.RanLast(loss.Attempt, *loss.FalseStarts, w.row.Attempt, w.row.FalseStarts)
+	return loss.FalseStarts != nil && jobspec.RanLast(loss.Attempt, *loss.FalseStarts, w.row.Attempt, w.row.FalseStarts)
 }
 
-// standsFor reports whether a loss that ran last came to its own end after all.
+// standsFor reports whether a loss came to its own end after all, and its work is still there.
 func (p *Parent) standsFor(w *workflow, loss *rows.ParentLoss) bool {
 	v, bad := p.judgeLoss(w, loss)
-	return w.ranLast(loss) && (!bad || !v.lost())
+	return !loss.Superseded && (!bad || !v.lost())
 }
 
-// finishLate finishes a workflow whose current attempt has not begun, if a loss stands for it.
+// finishLate finishes a workflow whose current attempt has not begun, if a loss stands for it,
+// and no later one may still be running.
 func (p *Parent) finishLate(w *workflow) (finished bool) {
 	for _, loss := range p.losses[w.id] {
-		if p.standsFor(w, loss) {
+		if fenced := p.fencedLoss(w.id); (fenced == nil || fenced == loss) && p.standsFor(w, loss) {
 			p.finishAs(w, loss)
 			return true
 		}
@@ -167,10 +178,10 @@ func (p *Parent) finishLate(w *workflow) (finished bool) {
 	return false
 }
 
-// dropHeardLosses drops those that were kept only in case the attempt after them was a false start.
+// dropHeardLosses drops those of which no more word can come, unless one may yet end its workflow.
 func (p *Parent) dropHeardLosses(job uint64) {
 	for _, loss := range slices.Clone(p.losses[job]) {
-		if !slices.ContainsFunc(loss.Runs, unheard) {
+		if w := p.live[job]; !slices.ContainsFunc(loss.Runs, unheard) && (w == nil || !p.standsFor(w, loss)) {
 			p.dropLoss(loss)
 		}
 	}
