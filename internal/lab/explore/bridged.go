@@ -56,6 +56,8 @@ type slurmCluster struct {
 	*slurmsim.Cluster
 	pilots *slurmsim.Pilots
 	group  int
+	// returns has the times at which its whole bridge comes back from being down.
+	returns []float64
 }
 
 type bridgedWorkflow struct {

@@ -1,6 +1,7 @@
 package explore
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -45,6 +46,7 @@ func (r *bridgedRun) planLongOutage(d dice) {
 		}
 		r.outageEnds = r.sim.Now() + seconds
 		if kill {
+			c.returns = append(c.returns, r.outageEnds)
 			r.sim.Inject(&trace.Line{Fault: trace.Kill, For: seconds, Target: c.Name, Who: trace.AllReplicas})
 			return
 		}
@@ -74,10 +76,30 @@ func (r *bridgedRun) strike(victim core.Addr) {
 	line.Who = trace.AllReplicas
 	r.sim.Inject(line)
 	for _, c := range r.slurms {
-		if c.group == victim.Group && line.Fault != sim.Unlink && seconds > 30 {
-			r.clock.After(30*time.Second, func() { r.checkReaped(c, line.Fault == trace.Isolate) })
+		if c.group != victim.Group || line.Fault == sim.Unlink {
+			continue
 		}
+		until, alive := r.sim.Now()+seconds, line.Fault == trace.Isolate
+		if !alive {
+			c.returns = append(c.returns, until)
+		}
+		r.expectReaped(c, r.sim.Now(), until, alive)
 	}
+}
+
+// expectReaped has a bridge's holds checked 30 s into a fault, if that lasts so long. A bridge that
+// returns in the middle of a cut has its 30 s from then.
+func (r *bridgedRun) expectReaped(c *slurmCluster, from, until float64, alive bool) {
+	if until <= from+30 {
+		return
+	}
+	r.sim.At(from+30, func() {
+		if i := slices.IndexFunc(c.returns, func(at float64) bool { return from < at && at <= from+30 }); alive && i >= 0 {
+			r.expectReaped(c, c.returns[i], until, alive)
+		} else {
+			r.checkReaped(c, alive)
+		}
+	})
 }
 
 func (r *bridgedRun) strikeSlurm(c *slurmCluster, outage time.Duration) {
