@@ -27,7 +27,7 @@ func (l *Lobby) Signal(call *core.Call, request *tuttiv1.SignalRequest, send fun
 			switch job, _ := l.host.Live(id); {
 			case job.Deaf:
 				return connect.Errorf(connect.CodeFailedPrecondition, "job %d began before the site was upgraded, so no signal can reach it", id)
-			case job.Begun:
+			case job.Begun && job.State != tuttiv1.State_STATE_PROMISED: // A script would get it before it could set a trap.
 				begun = append(begun, id)
 			}
 		}

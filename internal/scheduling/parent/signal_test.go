@@ -33,3 +33,11 @@ func TestASignalIsRefusedOnlyIfTheAttemptBeganInAnOlderFormat(t *testing.T) {
 		}
 	}
 }
+
+func TestASignalBetweenGoAndTheStartIsRefused(t *testing.T) {
+	r := going(t)
+	request := &tuttiv1.SignalRequest{Id: first, Signal: &tuttiv1.Signal{Number: int32(syscall.SIGUSR1)}}
+	if err := r.call("ann", request).Err; err == nil || !strings.Contains(err.Error(), "is not running") {
+		t.Errorf("the answer is %v", err)
+	}
+}
