@@ -58,7 +58,11 @@ func (c *Child) dispatch(starts []planner.Start) (left []planner.Start) {
 		}
 		j := c.jobs.get(s.Entry.ID)
 		task, size := c.taskOf(j)
-		run, err := c.fleet.Launch(j.runID(), task, s.Take)
+		launch := c.fleet.Launch
+		if j.spec.NoRequeue && !c.env.Faultless() {
+			launch = c.fleet.LaunchWarily
+		}
+		run, err := launch(j.runID(), task, s.Take)
 		if err != nil {
 			left = append(left, s)
 			continue

@@ -175,3 +175,18 @@ func TestANewLeaderDoesNotCountNodesAsDownBeforeItCouldHearThem(t *testing.T) {
 	r.untilAlone(2)
 	wantCounts(14, 0)
 }
+
+func TestAJobThatMayNotRunTwiceIsNotSentToAMachineThatHasJustFrozen(t *testing.T) {
+	r, s := newRig(t), spec("u", 16, 30, 10)
+	s.NoRequeue = true
+	answer := coretest.Call(r.Child, "admin", &tuttiv1.SubmitRequest{Spec: s})
+	r.untilAlone(2)
+	r.Disconnected(agentPeer)
+	r.untilAlone(200)
+	r.host.Drain()
+	r.hearFirstAgent()
+	r.until(215)
+	if job := r.stored(answer.Response.(*tuttiv1.SubmitResponse).Job.Id); job.Summary.State != tuttiv1.State_STATE_COMPLETED || job.FalseStarts != job.Attempt-1 {
+		t.Errorf("got %v", job)
+	}
+}

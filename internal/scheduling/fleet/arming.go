@@ -47,10 +47,10 @@ func (f *Fleet) heardArmed(s *share, port int32) {
 	}
 	s.tries++
 	switch trip := f.env.Now().Sub(s.asked); {
-	case r.inherited && !f.env.InStep(core.ParentGroup):
+	case r.leased() && r.inherited && !f.env.InStep(core.ParentGroup):
 		// The parent may have sent Go on the strength of the last leader's clock.
 		s.asked = 0 // The next review asks again.
-	case trip > min(time.Duration(s.tries)*goodTrip, worstTrip):
+	case r.leased() && trip > min(time.Duration(s.tries)*goodTrip, worstTrip):
 		f.sendArm(s)
 	default:
 		if s.row.Lead && port != r.Status.Port {
@@ -129,7 +129,7 @@ func (f *Fleet) reviewArming(r *Run) core.Time {
 	if unasked != nil {
 		f.armAll(r, unasked)
 	}
-	if f.swapStalled(stalled) == f.slice {
+	if r.leased() && f.swapStalled(stalled) == f.slice {
 		return now
 	}
 	return min(now.Add(armingRetry), r.deadline())

@@ -11,7 +11,7 @@ func (f *Fleet) sendArm(s *share) {
 	// The agent's own patience matters only if no leader is left to disarm it.
 	patience := s.run.deadline().Sub(s.asked) + time.Second
 	order := &wire.ArmShare{Share: s.row.Id, Job: s.row.Job, Nodes: s.row.Nodes, Patience: int64(patience)}
-	if r := s.run; s.row.Lead && r.script != nil {
+	if r := s.run; s.row.Lead && r.script != nil && r.leased() {
 		order.WantsPort, order.KeepsPort = true, r.script.Hetjob && r.ID.Piece > 0
 	}
 	f.send(s.agent, &wire.ToAgent{Body: &wire.ToAgent_Arm{Arm: order}})

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -89,11 +90,7 @@ func (f *Fleet) Launch(id RunID, task *wire.Task, take []int32) (*Run, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.Ready, r.Going, r.row.Going = true, true, true
-	if r.script != nil {
-		secret := fmt.Sprintf("%016x%016x", f.env.Random(), f.env.Random())
-		r.row.Meeting = &wire.Meeting{Leads: []string{r.Status.Lead}, Rendezvous: secret}
-	}
+	r.Ready, r.Going, r.row.Going, r.row.Meeting = true, true, true, f.ownMeeting(r)
 	for _, s := range r.shares {
 		f.openWindow(s)
 		f.setArmed(s, true)
@@ -103,6 +100,27 @@ func (f *Fleet) Launch(id RunID, task *wire.Task, take []int32) (*Run, error) {
 		f.reviewAt(r, f.surelyStopped(r.lead))
 	}
 	return r, nil
+}
+
+// LaunchWarily is like Launch, but first has every agent answer. So a machine that is already
+// dead or frozen is told nothing, and the job is known not to have run there.
+func (f *Fleet) LaunchWarily(id RunID, task *wire.Task, take []int32) (*Run, error) {
+	r, err := f.create(id, task, take, f.env.Now())
+	if err != nil {
+		return nil, err
+	}
+	r.row.Meeting = cmp.Or(f.ownMeeting(r), &wire.Meeting{})
+	f.armAll(r, slices.Clone(r.shares))
+	f.reviewAt(r, f.env.Now().Add(worstTrip))
+	return r, nil
+}
+
+// ownMeeting returns the meeting of an ordinary job, which is nil without a script.
+func (f *Fleet) ownMeeting(r *Run) *wire.Meeting {
+	if r.script == nil {
+		return nil
+	}
+	return &wire.Meeting{Leads: []string{r.Status.Lead}, Rendezvous: fmt.Sprintf("%016x%016x", f.env.Random(), f.env.Random())}
 }
 
 // Arm names nodes for a piece that is to start at the given time, and sets them
