@@ -19,6 +19,7 @@ func (h *history) checkRecovery(v *Verdict) {
 				h.checkPartners(v, j, a)
 			}
 			h.checkFreezes(v, j, a)
+			h.checkFailure(v, j, a, i == len(j.attempts)-1)
 			if a.has(record.NodeFailure, record.KilledAlone) {
 				v.Checked++
 				h.checkLoss(v, j, a)
@@ -93,6 +94,21 @@ func (h *history) checkLoss(v *Verdict, j *job, a *attempt) {
 	case j.workflow && own.lasted(longOutage, a.firstStart, end, down|cut|silent, groups):
 	default:
 		v.blame(j, "lost attempt %d at %v, though no node had failed or been silent for long", a.number, moment(*first.End))
+	}
+}
+
+// checkFailure checks that a failure is held against a job if it had all of its nodes, and not otherwise.
+func (h *history) checkFailure(v *Verdict, j *job, a *attempt, last bool) {
+	first := a.firstBroken()
+	if first == nil || first.Outcome != record.Failed || !j.described() {
+		return
+	}
+	switch {
+	case a.short && last && j.final == record.Failed && !j.submit.NoRequeue && *first.End > a.firstStart+window:
+		v.blame(j, "failed for good at %v, though some of its nodes never started", moment(*first.End))
+	case a.short || last || j.workflow && !j.together(a) || a.has(record.NodeFailure, record.KilledAlone):
+	case !h.resultLost(j, a):
+		v.blame(j, "failed by itself at %v, and ran again", moment(*first.End))
 	}
 }
 
