@@ -10,7 +10,9 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 )
 
 const (
@@ -206,4 +208,17 @@ func TestACompletedWorkflowIsNotKeptForANodeThatOnlyStoodBy(t *testing.T) {
 	if r.wantState(tuttiv1.State_STATE_COMPLETED, ""); len(r.dying) > 0 {
 		t.Errorf("its dependents wait for %v", r.dying)
 	}
+}
+
+func TestAScriptThatCompletedDoesNotRunAgainForANodeThatWasSwappedAsItStarted(t *testing.T) {
+	r, end := scriptsGoing(t, false), stopped(a, completed, 102, 0)
+	end.Pieces[0].Nodes, end.Pieces[0].Told = "a[1,3]", jobspec.DigestOfNodes("a[1-2]", nil)
+	r.until(103)
+	r.report(b, stopped(b, completed, 102, 0))
+	r.report(a, end)
+	var wrong error
+	if job := r.job(); job.Summary.State != tuttiv1.State_STATE_COMPLETED {
+		wrong = fmt.Errorf("it is %v: %s", job.Summary.State, job.Summary.Reason)
+	}
+	knownbug.Expect(t, "a workflow runs again if a node is swapped as its script starts", wrong)
 }

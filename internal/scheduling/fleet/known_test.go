@@ -1,0 +1,45 @@
+package fleet
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"tutti/internal/contract/knownbug"
+	"tutti/internal/scheduling/jobspec"
+)
+
+func TestNoNodeIsReusedWhileItsScriptMayLiveOnASilentMachine(t *testing.T) {
+	w := newWorld(t, newCluster(2, 1, 1))
+	actors := withActors(w)
+	plot{limit: time.Hour}.begin(w, actors)
+	w.pass(time.Second)
+	w.cut(w.hosts[0])
+	w.kill(job1)
+	w.pass(time.Minute)
+	var wrong error
+	if actors[0].state.Stopped == 0 && w.fleet.Free()[0] > 0 {
+		wrong = errors.New("its other node is free")
+	}
+	knownbug.Expect(t, "a stopped job's script outlives its other nodes on a silent machine", wrong)
+}
+
+func TestAJobIsKnownNotToHaveRunIfItsMachineDiesJustBeforeItsOrderArrives(t *testing.T) {
+	w := newWorld(t, newCluster(1, 1, 1))
+	w.do(func(f *Fleet) {
+		if _, err := f.LaunchWarily(job1, oneHour, []int32{1}); err != nil {
+			t.Fatal(err)
+		}
+	})
+	w.pass(2500 * time.Microsecond) // The agent has answered.
+	w.cut(w.hosts[0])
+	w.pass(3 * time.Minute)
+	if len(w.starts()) > 0 || w.status(job1).Ended == 0 {
+		t.Fatalf("it is %v, with starts %v", w.status(job1), w.starts())
+	}
+	var wrong error
+	if jobspec.MayHaveRun(w.status(job1)) {
+		wrong = errors.New("it counts as having run")
+	}
+	knownbug.Expect(t, "a start that is lost with its machine counts as a run", wrong)
+}

@@ -1,0 +1,74 @@
+package scenarios
+
+import (
+	"fmt"
+	"testing"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
+	"tutti/internal/lab/trace"
+)
+
+func TestAJobThatFailedOnPartOfItsNodesRunsAgain(t *testing.T) {
+	s := machines(t)
+	s.RunUntil(10)
+	s.silence(trace.Isolate, "a4", 9)
+	j := job("j", "ann", 6, on("a", 4))
+	j.Exit = 1
+	s.send(10.1, j)
+	s.finish(2*minute).wantRerun("j", 16, minute)
+}
+
+func TestWithRoomAJobRunsAgainSoonAfterItsMachineIsDeclaredDead(t *testing.T) {
+	for name, pieces := range map[string][]trace.Piece{"job": {on("a", 3)}, "workflow": {on("a", 3), on("b", 2)}} {
+		for _, after := range []float64{1, 15, 45, 122, 124, 5 * minute} {
+			for _, loses := range []string{"", "a", "parent"} {
+				t.Run(fmt.Sprint(name, " ", after, " s later ", loses), func(t *testing.T) {
+					s := machines(t)
+					s.send(0, job("j", "ann", hour, pieces...))
+					s.RunUntil(minute)
+					node := s.nodeOf("j", int(after)%2)
+					s.silence(trace.Die, node, 0)
+					s.RunUntil(minute + after)
+					ask[*tuttiv1.DrainResponse](s, "a", &tuttiv1.DrainRequest{Nodes: node, Dead: true})
+					if loses != "" {
+						s.Inject(fault(trace.Kill, loses, trace.Leader, 5))
+					}
+					s.finish(minute+after+40).wantRerun("j", minute+after, minute+after+30)
+				})
+			}
+		}
+	}
+}
+
+// The job's reserved start is at its fence, so its other nodes are fairly lent until then.
+func TestAJobRunsAgainSoonAfterItsMachineIsDeclaredDeadThoughItsNodesWereLent(t *testing.T) {
+	s := machines(t)
+	s.send(0, job("j", "ann", hour, on("a", 3)))
+	s.RunUntil(minute)
+	node := s.nodeOf("j", 1)
+	s.silence(trace.Die, node, 0)
+	s.send(4*minute, job("short", "bob", 3*minute, on("a", 2)))
+	s.RunUntil(5 * minute)
+	ask[*tuttiv1.DrainResponse](s, "a", &tuttiv1.DrainRequest{Nodes: node, Dead: true})
+	runs := s.finish(10*minute).attempt("j", 2)
+	var wrong error
+	if late := runs[0].Start - 5*minute; late > stopping {
+		wrong = fmt.Errorf("it ran again %.0f s after the machine was declared dead", late)
+	}
+	knownbug.Expect(t, "a job waits for backfill after its machine is declared dead", wrong)
+}
+
+func TestAJobThatCompletedOnAMachineThatIsNeverHeardAgainDoesNotRunAgain(t *testing.T) {
+	s := machines(t)
+	s.send(0, job("j", "ann", minute, on("a", 1)))
+	s.RunUntil(30)
+	s.silence(trace.Isolate, s.nodeOf("j", 0), hour)
+	var wrong error
+	if runs := s.finish(15 * minute).runs("j"); runs[0].Outcome != "completed" {
+		t.Fatalf("the first attempt did not complete: %v", runs[0])
+	} else if len(runs) > 1 {
+		wrong = fmt.Errorf("it ran again at %.0f", runs[1].Start)
+	}
+	knownbug.Expect(t, "a job that completes unheard runs again", wrong)
+}
