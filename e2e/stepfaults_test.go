@@ -122,7 +122,11 @@ func TestTasksDieAtTheLimitWithTheirAgentPaused(t *testing.T) {
 	id := s.submit(s.stepSpec(limit, stubbornTasks+" & echo $! $PPID >above; wait")).Id
 	tasks, began := s.tasks("pids", 4), time.Now()
 	tasks = slices.DeleteFunc(tasks, func(pid string) bool {
-		env := string(must(os.ReadFile("/proc/" + pid + "/environ"))(t))
+		var env string
+		s.eventually("a task's environment, which is empty during exec", func() bool {
+			env = string(must(os.ReadFile("/proc/" + pid + "/environ"))(t))
+			return strings.Contains(env, "TUTTI_NODE=")
+		})
 		return strings.Contains(env, "TUTTI_NODE=ash1") || strings.Contains(env, "TUTTI_NODE=ash2")
 	})
 	resume := must(s.Pause(s.otherAgent()))(t)
