@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -43,7 +44,7 @@ The folder needs site.toml, roster.toml and an admin's credential.pem.`,
 		}
 		credential, err := pki.Load(path)
 		if err == nil {
-			err = dir.Number(s)
+			err = errors.Join(dir.Number(s), dir.ReadRevoked(credential.Revoked))
 		}
 		if err == nil {
 			credential.Directory, err = folder.Reconcile(credential.Directory, s)

@@ -22,6 +22,8 @@ const (
 	// ClustersHeader, on every answer, is how many clusters the site has. A client
 	// that knows of fewer finds the rest at DirectoryPath.
 	ClustersHeader = "Tutti-Clusters"
+	// RevokedHeader, on every answer once a replica has been revoked, changes with the list at RevokedReplicasPath.
+	RevokedHeader = "Tutti-Revoked"
 )
 
 // ReadyPath answers a GET with 200 once the replica that is asked has caught up
@@ -37,6 +39,9 @@ const (
 
 // DirectoryPath answers a GET with every scheduler's name and addresses, in JSON.
 const DirectoryPath = "/directory"
+
+// RevokedReplicasPath answers a GET with the revocations of replicas, in JSON.
+const RevokedReplicasPath = "/revoked-replicas"
 
 // Paths for admins. A POST to RevocationsPath exchanges lists of revocations, and a GET
 // of BackupPath gives a leader's rows.

@@ -122,7 +122,11 @@ func (a *Authority) issue(t *x509.Certificate) ([]byte, error) {
 		return nil, err
 	}
 	pair.Certificate = append(pair.Certificate, a.pair.Certificate[0])
-	return encode(a.Directory, pair)
+	d := a.Directory
+	if t.Subject.OrganizationalUnit[0] != roleProcess && a.Revoked.ReplicaDigest() != "" {
+		d.RevokedReplicas = string(a.Revoked.EncodeReplicas())
+	}
+	return encode(d, pair)
 }
 
 // sign makes a key and its certificate, which is self-signed if issuer is nil.

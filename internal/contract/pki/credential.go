@@ -20,6 +20,8 @@ type Directory struct {
 	Site string `toml:"site" json:"site"`
 	// Restore is the job number from which the site's last restore went on, or 0.
 	Restore uint64 `toml:"restore,omitempty" json:"-"`
+	// RevokedReplicas, in a user's credential, is the encoded list as it was when that was issued.
+	RevokedReplicas string `toml:"revoked_replicas,omitempty" json:"-"`
 	// Schedulers[g] is group g, so the parent comes first.
 	Schedulers []Scheduler `toml:"scheduler" json:"schedulers"`
 }
@@ -58,7 +60,7 @@ type Credential struct {
 	Directory
 	// Expires is when the site stops accepting the credential.
 	Expires time.Time
-	// Revoked is what its holder has heard of revocations. It starts empty.
+	// Revoked is what its holder has heard of revocations.
 	Revoked *Revocations
 
 	pair  tls.Certificate
@@ -100,6 +102,11 @@ func Parse(data []byte) (*Credential, error) {
 	if c.Identity, err = identityOf(pair.Leaf.Subject); err != nil {
 		return nil, err
 	}
+	if c.RevokedReplicas != "" {
+		if _, err := c.Revoked.MergeEncoded([]byte(c.RevokedReplicas)); err != nil {
+			return nil, err
+		}
+	}
 	return c, nil
 }
 
@@ -126,17 +133,17 @@ func decode(data []byte) (Directory, tls.Certificate, error) {
 	return d, pair, nil
 }
 
-// ClientTLS returns a configuration that accepts any replica of one group.
+// ClientTLS returns a configuration that accepts any replica of one group that is not known to be revoked.
 func (c *Credential) ClientTLS(group int) *tls.Config {
 	config := c.baseTLS()
-	config.ServerName = groupName(group)
+	config.ServerName, config.VerifyConnection = groupName(group), c.Revoked.CheckPeer
 	return config
 }
 
 // ReplicaTLS returns a configuration that accepts exactly one replica.
 func (c *Credential) ReplicaTLS(replica core.Addr) *tls.Config {
 	config := c.baseTLS()
-	config.ServerName = replicaName(replica)
+	config.ServerName, config.VerifyConnection = replicaName(replica), c.Revoked.CheckPeer
 	return config
 }
 

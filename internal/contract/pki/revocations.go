@@ -4,11 +4,13 @@ import (
 	"crypto/ecdsa"
 	"crypto/rand"
 	"crypto/sha256"
+	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -44,6 +46,8 @@ type Revocations struct {
 	authority *x509.Certificate
 	mu        sync.RWMutex
 	latest    map[holder]*wire.Revocation
+	// replicas is the sum of the replicas' generations.
+	replicas uint64
 }
 
 func newRevocations(authority *x509.Certificate) *Revocations {
@@ -62,6 +66,25 @@ func (r *Revocations) Check(id Identity) error {
 		return ErrRevoked
 	}
 	return nil
+}
+
+// CheckPeer is Check for the replica at the other end of a connection.
+func (r *Revocations) CheckPeer(state tls.ConnectionState) error {
+	id, err := Peer(&state)
+	if err == nil && r.Check(id) != nil {
+		return errors.New("the replica there shows a credential that has been revoked")
+	}
+	return err
+}
+
+// ReplicaDigest changes whenever a replica is revoked. It is empty if none has been.
+func (r *Revocations) ReplicaDigest() string {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if r.replicas == 0 {
+		return ""
+	}
+	return strconv.FormatUint(r.replicas, 36)
 }
 
 // All returns the revocations, in no particular order. They must not be changed.
@@ -84,6 +107,9 @@ func (r *Revocations) Merge(others []*wire.Revocation) (news []*wire.Revocation,
 		}
 		r.mu.Lock()
 		if other.Generation > r.latest[h].GetGeneration() {
+			if other.Replica != 0 {
+				r.replicas += other.Generation - r.latest[h].GetGeneration()
+			}
 			r.latest[h], news = other, append(news, other)
 		}
 		r.mu.Unlock()
@@ -92,9 +118,16 @@ func (r *Revocations) Merge(others []*wire.Revocation) (news []*wire.Revocation,
 }
 
 // Encode returns the revocations as JSON, for a file or a request.
-func (r *Revocations) Encode() []byte {
+func (r *Revocations) Encode() []byte { return encodeRevocations(r.All()) }
+
+// EncodeReplicas is Encode for what a user needs, which names no other user.
+func (r *Revocations) EncodeReplicas() []byte {
+	return encodeRevocations(slices.DeleteFunc(r.All(), func(each *wire.Revocation) bool { return each.Replica == 0 }))
+}
+
+func encodeRevocations(all []*wire.Revocation) []byte {
 	// Every name in them has come through a decoder or been checked, so it is UTF-8.
-	text, _ := protojson.Marshal(&wire.Revocations{All: r.All()})
+	text, _ := protojson.Marshal(&wire.Revocations{All: all})
 	return text
 }
 

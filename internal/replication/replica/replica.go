@@ -94,6 +94,9 @@ func (r *Replica) Serving() bool { return r.host != nil && r.host.sessions != ni
 // started. Until then, the group may have one copy fewer than it should.
 func (r *Replica) Recovered() bool { return r.node.Recovered() }
 
+// Empty reports whether this replica has no data at all, as after a lost disk.
+func (r *Replica) Empty() bool { return r.store.Empty() }
+
 // Deliver implements core.Process.
 func (r *Replica) Deliver(neighbour core.Addr, envelope *wire.Envelope) {
 	if r.closed {

@@ -46,7 +46,7 @@ func (d *daemon) newMonitor(api *gateway.Gateway) *monitor {
 	if d.Addr.Group == core.ParentGroup {
 		m.starts = newStarts(labelled)
 	}
-	api.Monitor(endpoint.MetricsPath, promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}))
+	api.Monitor(endpoint.MetricsPath, api.OnceInformed(promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true})))
 	api.Monitor(endpoint.HealthPath, http.HandlerFunc(m.serveHealth))
 	return m
 }

@@ -43,6 +43,7 @@ func (d *daemon) runReplica(ctx context.Context) error {
 	}
 	d.log.Info("listening", "address", listener.Addr())
 	api := gateway.New(d.credential, d.Site, d.log, d.inbox.wake)
+	api.SetInformed(d.home.HasRevoked(d.Folder))
 	d.monitor = d.newMonitor(api)
 	api.Admin("POST "+endpoint.RevocationsPath, d.serveRevocations)
 	api.Admin("GET "+endpoint.BackupPath, d.serveBackup)
@@ -133,6 +134,10 @@ func (s *servingReplica) Advance() (core.Time, error) {
 	clear(s.calls)
 	due, err := s.Replica.Advance()
 	s.api.SetState(s.Leader(), s.Recovered())
+	if !s.Empty() {
+		// It was filled by a peer, whose connection opened with the revocations, or it was there before any.
+		s.api.SetInformed(true)
+	}
 	s.monitor.answer(s.Replica, err)
 	return due, err
 }

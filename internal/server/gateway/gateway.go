@@ -53,6 +53,7 @@ type Gateway struct {
 	forwarders []*httputil.ReverseProxy
 	leader     atomic.Int32
 	recovered  atomic.Bool
+	uninformed atomic.Bool
 }
 
 // New returns the gateway of the replica whose credential is given. It calls
@@ -76,9 +77,10 @@ func New(credential *pki.Credential, s *site.Site, log *slog.Logger, wake func()
 		connecthttp.WithCodecs(newCodecs()...), connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(endpoint.MaxRequestBytes))
 	g.Monitor(endpoint.ReadyPath, http.HandlerFunc(g.serveReady))
 	g.mux.HandleFunc("GET "+endpoint.DirectoryPath, g.serveDirectory)
-	g.mux.Handle("/debug/pprof/", g.forAdmins(pprof.Index))
-	g.mux.Handle("/debug/pprof/profile", g.forAdmins(pprof.Profile))
-	g.mux.Handle("/debug/pprof/trace", g.forAdmins(pprof.Trace))
+	g.mux.HandleFunc("GET "+endpoint.RevokedReplicasPath, g.serveRevokedReplicas)
+	g.mux.Handle("/debug/pprof/", g.OnceInformed(g.forAdmins(pprof.Index)))
+	g.mux.Handle("/debug/pprof/profile", g.OnceInformed(g.forAdmins(pprof.Profile)))
+	g.mux.Handle("/debug/pprof/trace", g.OnceInformed(g.forAdmins(pprof.Trace)))
 	return g
 }
 
@@ -87,6 +89,20 @@ func New(credential *pki.Credential, s *site.Site, log *slog.Logger, wake func()
 func (g *Gateway) SetState(leader int, recovered bool) {
 	g.leader.Store(int32(leader))
 	g.recovered.Store(recovered)
+}
+
+// SetInformed says whether the replica has had any word of which credentials are revoked.
+func (g *Gateway) SetInformed(informed bool) { g.uninformed.Store(!informed) }
+
+// OnceInformed refuses a handler's requests until then, since any caller may be revoked.
+func (g *Gateway) OnceInformed(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if g.uninformed.Load() {
+			g.refuse(w, r, connect.NewError(connect.CodeUnavailable, "this replica is new, and has yet to hear which credentials are revoked"))
+		} else {
+			handler.ServeHTTP(w, r)
+		}
+	})
 }
 
 func (g *Gateway) serveReady(w http.ResponseWriter, _ *http.Request) {
@@ -152,6 +168,9 @@ func (g *Gateway) serveHere(w http.ResponseWriter, r *http.Request, caller pki.I
 		defer func(began time.Time) { latency.Observe(time.Since(began).Seconds()) }(time.Now())
 	}
 	w.Header().Set(endpoint.ClustersHeader, strconv.Itoa(len(g.credential.Schedulers)-1))
+	if digest := g.credential.Revoked.ReplicaDigest(); digest != "" {
+		w.Header().Set(endpoint.RevokedHeader, digest)
+	}
 	g.mux.ServeHTTP(w, r)
 }
 

@@ -34,6 +34,14 @@ func (p Process) ReadRevoked(f Folder, into *pki.Revocations) error {
 	return errors.Join(readRevoked(string(p), into), readRevoked(string(f), into))
 }
 
+// HasRevoked reports whether ReadRevoked has anything to read.
+func (p Process) HasRevoked(f Folder) bool {
+	return exists(filepath.Join(string(p), revokedFile)) || exists(f.join(revokedFile))
+}
+
+// ReadRevoked merges the authority's list, if that is on this machine.
+func (f Folder) ReadRevoked(into *pki.Revocations) error { return readRevoked(string(f), into) }
+
 // SaveRevoked saves what the process has heard.
 func (p Process) SaveRevoked(r *pki.Revocations) error {
 	return WritePrivate(filepath.Join(string(p), revokedFile), r.Encode())
