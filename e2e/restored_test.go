@@ -102,3 +102,14 @@ func TestAnEditThatIsUndoneStillCounts(t *testing.T) {
 	check(t, os.WriteFile(s.Folder.RosterFile(), older, 0o600))
 	sh.shows(sh.run(1, "up"), "roster.toml is missing or old")
 }
+
+func TestABackupNeedsNoReplicaToWriteAFile(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	// As on a full disk, the list of revocations can no longer be replaced.
+	for _, name := range []string{"ash-replica-1", "ash-replica-2", "ash-replica-3"} {
+		path := filepath.Join(string(s.process(name)), "revoked.json")
+		check(t, os.Remove(path))
+		check(t, os.Mkdir(path, 0o700))
+	}
+	sh.run(0, "backup", "site.zip")
+}

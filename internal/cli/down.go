@@ -23,7 +23,7 @@ requeues the jobs that were running.`,
 		if err != nil {
 			return err
 		}
-		stopped, err := launch.Down(dir)
+		stopped, err := launch.Stop(cmd.Context(), dir)
 		if err == nil {
 			fmt.Fprintf(cmd.OutOrStdout(), "Stopped %s in %s.\n", processCount(stopped), dir)
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tutti/internal/server/launch"
 	"tutti/internal/upkeep/folder"
 )
 
@@ -35,6 +36,9 @@ On one machine, "tutti restart --site FILE" does all of this and the steps too.`
 			return err
 		}
 		defer revision.Close()
+		if err := launch.CheckMoves(cmd.Context(), s, revision.Authority); err != nil {
+			return err
+		}
 		if err := revision.Save(); err != nil {
 			return err
 		}

@@ -88,7 +88,9 @@ func restoreAsNew(_ context.Context, dir folder.Folder, b *backup.Backup) (note 
 // restoreInPlace keeps the folder's site file, or takes the backup's if it has none.
 func restoreInPlace(ctx context.Context, dir folder.Folder, b *backup.Backup) (note string, err error) {
 	s, text, err := dir.ReadSite("")
+	loadAuthority := dir.Authority
 	if errors.Is(err, fs.ErrNotExist) {
+		loadAuthority = dir.RewoundAuthority
 		s, text, err = b.Site()
 	} else if err == nil {
 		err = dir.Number(s)
@@ -96,7 +98,7 @@ func restoreInPlace(ctx context.Context, dir folder.Folder, b *backup.Backup) (n
 	if err != nil {
 		return "", err
 	}
-	authority, err := dir.Authority(s)
+	authority, err := loadAuthority(s)
 	if err != nil {
 		return "", err
 	}

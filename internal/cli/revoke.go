@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -103,16 +104,19 @@ func revoke(cmd *cobra.Command, dir folder.Folder, s *site.Site, authority *pki.
 	if len(holders) > 0 {
 		failures = caller.Exchange(cmd.Context(), authority.Revoked, replicas)
 	}
+	which := "Every replica"
 	for _, holder := range holders {
-		// A replica stops when it hears that it is revoked, and need not answer.
-		if i := slices.Index(replicas, holder.Addr); i >= 0 {
-			failures[i] = nil
+		// A replica stops when it hears that it is revoked, and need not answer. One that hangs
+		// may wake with none of this, which matters if anyone else was revoked.
+		if i := slices.Index(replicas, holder.Addr); i >= 0 && failures[i] != nil &&
+			(!errors.Is(failures[i], context.DeadlineExceeded) || len(holders) == 1) {
+			failures[i], which = nil, "Every other replica"
 		}
 	}
 	if unheard := errors.Join(failures...); unheard != nil {
 		return fmt.Errorf("these replicas have not confirmed, and may still accept what is revoked:\n%w\n"+
 			"Each will hear from the others when it reaches them. Run `tutti revoke` without a name to check", unheard)
 	}
-	fmt.Fprintln(out, "Every replica has confirmed.")
+	fmt.Fprintln(out, which, "has confirmed.")
 	return nil
 }

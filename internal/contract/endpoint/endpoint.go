@@ -26,6 +26,9 @@ const (
 	RevokedHeader = "Tutti-Revoked"
 )
 
+// PeerProtocol and the stored format make the ALPN name that tells a peer's connection from an API client's.
+const PeerProtocol = "tutti-peer/"
+
 // ReadyPath answers a GET with 200 once the replica that is asked has caught up
 // since it started, and so counts toward a majority.
 const ReadyPath = "/ready"
@@ -48,6 +51,8 @@ const RevokedReplicasPath = "/revoked-replicas"
 const (
 	RevocationsPath = "/revocations"
 	BackupPath      = "/backup"
+	// OnlyTell is the query with which such a POST gives nothing, and asks for no promise of a disk.
+	OnlyTell = "only-tell"
 )
 
 // Limits on one request.

@@ -7,6 +7,8 @@ import (
 	"net/http"
 
 	"connectrpc.com/connect/v2"
+
+	"tutti/internal/contract/endpoint"
 )
 
 func (d *daemon) checkOwnCredential() error {
@@ -35,7 +37,12 @@ func (d *daemon) learned() {
 }
 
 // serveRevocations takes some revocations, and answers with all that are on its disk.
+// Asked only to tell what it knows, it writes nothing, and so works on a full disk.
 func (d *daemon) serveRevocations(w http.ResponseWriter, r *http.Request) error {
+	if r.URL.RawQuery == endpoint.OnlyTell {
+		_, err := w.Write(d.credential.Revoked.Encode())
+		return err
+	}
 	text, err := io.ReadAll(r.Body)
 	if err != nil {
 		return err

@@ -33,6 +33,14 @@ func (s *Site) Down() (err error) {
 	return err
 }
 
+// Stop is Down for a site that another command may be starting or restarting. That one gives up first.
+func Stop(ctx context.Context, f folder.Folder) (int, error) {
+	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	defer f.Stopping(ctx).Close()
+	return Down(f)
+}
+
 // Down stops the processes that run in a folder on this machine, whoever started
 // them, and then their scripts. It returns how many processes it stopped.
 func Down(f folder.Folder) (int, error) {

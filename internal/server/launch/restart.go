@@ -15,11 +15,7 @@ import (
 
 // checkRollable refuses, before anything has changed, a restart that would take a
 // scheduler out of service.
-func (s *Site) checkRollable(ctx context.Context) error {
-	caller, err := admin.For(s.Authority)
-	if err != nil {
-		return err
-	}
+func (s *Site) checkRollable(ctx context.Context, caller admin.Caller) error {
 	running := slices.DeleteFunc(caller.Replicas(), func(a core.Addr) bool { return s.processes[a] != nil })
 	if len(running) == 0 {
 		return fmt.Errorf("no replica is running in %s: `tutti up` starts a site on one machine, and on separate ones each replica is restarted where it runs", s.Folder)
@@ -29,7 +25,7 @@ func (s *Site) checkRollable(ctx context.Context) error {
 		return fmt.Errorf("nothing was restarted, because of %w\n"+
 			"A new address, or an upgrade from format 1, needs `tutti down` and `tutti up`", err)
 	}
-	return nil
+	return s.checkMoves(ctx, caller)
 }
 
 // roll restarts the replicas that were already running, one scheduler after another.

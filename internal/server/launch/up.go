@@ -10,12 +10,14 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/pki"
 	"tutti/internal/contract/site"
+	"tutti/internal/upkeep/admin"
 	"tutti/internal/upkeep/folder"
 )
 
@@ -63,7 +65,9 @@ type Site struct {
 	hosts  map[core.Addr]*host
 	probes *probes
 	// held is the folder's lock and the reservation of its ports.
-	held     []io.Closer
+	held []io.Closer
+	// turn is held until Up returns.
+	turn     io.Closer
 	downOnce sync.Once
 }
 
@@ -82,6 +86,9 @@ func Up(ctx context.Context, options Options) (*Site, error) {
 	err := s.prepare(ctx)
 	if err == nil {
 		err = s.start(ctx)
+	}
+	if s.turn != nil {
+		s.turn.Close()
 	}
 	if err != nil || !options.Attached {
 		s.release()
@@ -146,10 +153,17 @@ func (s *Site) reopen(ctx context.Context, text []byte) error {
 	if err := s.findStopped(); err != nil {
 		return err
 	}
+	caller, err := admin.For(s.Authority)
+	if err != nil {
+		return err
+	}
 	if s.options.Restart != nil {
-		err = s.checkRollable(ctx)
+		err = s.checkRollable(ctx, caller)
 	} else {
-		err = s.checkJoinable(text, len(revision.Added) > 0)
+		err = s.checkJoinable(text, revision.Edited)
+	}
+	if err == nil {
+		err = cmp.Or(s.checkFormats(ctx, caller), s.checkElsewhere(ctx, caller, revision.Added))
 	}
 	if err == nil {
 		err = revision.Save()
@@ -161,6 +175,7 @@ func (s *Site) reopen(ctx context.Context, text []byte) error {
 }
 
 func (s *Site) findStopped() error {
+	s.turn = s.Folder.Starting()
 	for _, addr := range s.wanted() {
 		if err := s.claimIfStopped(addr); err != nil {
 			return err
@@ -181,45 +196,61 @@ func (s *Site) claimIfStopped(addr core.Addr) error {
 
 // checkJoinable refuses to join running processes unless that only fills their
 // gaps: all must have the same site file, and a test must own every one.
-func (s *Site) checkJoinable(text []byte, grown bool) error {
+func (s *Site) checkJoinable(text []byte, edited bool) error {
 	if len(s.processes) == len(s.wanted()) {
 		return nil
 	}
 	old, err := os.ReadFile(s.Folder.SiteFile())
-	if err == nil && (len(s.processes) == 0 || s.options.Attached || string(old) != string(text) || grown) {
+	if err == nil && (len(s.processes) == 0 || s.options.Attached || string(old) != string(text) || edited) {
 		err = fmt.Errorf("%s is already in use: its site is running. `tutti restart` applies a new site file, and `tutti down` stops it", s.Folder)
 	}
 	return err
 }
 
+var errStopped = errors.New("`tutti down` has stopped the site")
+
 func (s *Site) start(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer cancel(nil)
+	watcher.Go(func() {
+		if s.Folder.AwaitStopping(ctx) {
+			cancel(errStopped)
+		}
+	})
+	switch err := s.startAll(ctx); {
+	case errors.Is(context.Cause(ctx), errStopped):
+		return errors.Join(errStopped, s.each(s.Addrs(), (*process).retire))
+	case err == nil:
+		return nil
+	case s.options.Restart != nil:
+		return fmt.Errorf("the restart has stopped short, and can be run again: %w", err)
+	default:
+		return errors.Join(fmt.Errorf("the site did not start: %w", err), s.each(s.Addrs(), (*process).retire))
+	}
+}
+
+func (s *Site) startAll(ctx context.Context) error {
 	await := s.awaitStart
 	if s.options.Test && s.options.WallOffset == 0 {
 		await = s.AwaitReady
 	}
-	settle := func() error {
-		if err := await(ctx); err != nil {
-			return err
-		}
-		return s.startVacant(ctx)
-	}
-	err := s.each(s.Addrs(), (*process).start)
+	later := s.heldBack()
+	err := s.each(slices.DeleteFunc(s.Addrs(), func(a core.Addr) bool { return slices.Contains(later, a) }), (*process).start)
 	if err == nil && s.options.Restart != nil {
-		if err = s.roll(ctx); err == nil {
-			err = settle()
-		}
-		if err != nil {
-			return fmt.Errorf("the restart has stopped short, and can be run again: %w", err)
-		}
-		return nil
+		err = s.roll(ctx)
 	}
 	if err == nil {
-		err = settle()
+		err = s.startMoved(ctx)
+	}
+	if err == nil {
+		err = await(ctx)
 	}
 	if err != nil {
-		return errors.Join(fmt.Errorf("the site did not start: %w", err), s.each(s.Addrs(), (*process).retire))
+		return err
 	}
-	return nil
+	return s.startVacant(ctx)
 }
 
 func (s *Site) release() {

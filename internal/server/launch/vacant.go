@@ -4,12 +4,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
-	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/site"
-	"tutti/internal/text/hostlist"
 	"tutti/internal/upkeep/folder"
 )
 
@@ -49,25 +46,12 @@ func (s *Site) startVacant(ctx context.Context) error {
 }
 
 func (s *Site) removedBusy(ctx context.Context, cluster *site.Cluster) (map[string]bool, error) {
-	var nodes *tuttiv1.NodesResponse
-	err := s.whileSound(ctx, func(ctx context.Context) error {
-		for {
-			leader, err := s.Leader(ctx, cluster.Group)
-			if err != nil {
-				return err
-			}
-			if nodes, err = s.probes.replicas[cluster.Group][leader.Replica-1].Nodes(ctx, &tuttiv1.NodesRequest{}); err == nil {
-				return nil
-			}
-			time.Sleep(probeInterval)
-		}
-	})
-	names, _ := hostlist.Expand(nodes.GetRemovedBusy()) // The scheduler wrote it.
 	busy := map[string]bool{}
-	for _, name := range names {
-		busy[name] = true
-	}
-	return busy, err
+	return busy, s.whileSound(ctx, func(ctx context.Context) error {
+		nodes, err := s.probes.nodes(ctx, cluster.Group)
+		addNames(busy, nodes.GetRemovedBusy())
+		return err
+	})
 }
 
 func (s *Site) startIfStopped(addr core.Addr) error {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -23,6 +24,8 @@ const (
 	mostVisitors = 16384
 	// briefVisit is how long any more may stay.
 	briefVisit = time.Second
+	// storeFiles is more than a store keeps open.
+	storeFiles = 1280
 )
 
 // A crowd counts those whom a replica is dealing with.
@@ -51,6 +54,12 @@ type guardedListener struct {
 
 func (g guardedListener) Accept() (net.Conn, error) {
 	conn, err := g.Listener.Accept()
+	for ; err == nil && inReserve(conn); conn, err = g.Listener.Accept() {
+		conn.Close()
+		if oldest := g.crowd.takeOldest(); oldest != nil {
+			oldest.Close()
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -58,6 +67,17 @@ func (g guardedListener) Accept() (net.Conn, error) {
 		oldest.Close()
 	}
 	return conn, nil
+}
+
+// inReserve reports whether a connection has one of the highest descriptors that the process may have.
+// The kernel gives the lowest that is free, so those are left for the store, which must not run out.
+func inReserve(conn net.Conn) (reserved bool) {
+	var limit syscall.Rlimit
+	raw, err := conn.(syscall.Conn).SyscallConn()
+	if err == nil && syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) == nil {
+		_ = raw.Control(func(fd uintptr) { reserved = uint64(fd) >= limit.Cur-min(limit.Cur/4, storeFiles) })
+	}
+	return reserved
 }
 
 // noteMute returns the connection that must make room for a new one, or nil.
@@ -71,6 +91,20 @@ func (c *crowd) noteMute(conn net.Conn) net.Conn {
 	if c.mute.Len() <= mostMute {
 		return nil
 	}
+	return c.dropOldest()
+}
+
+// takeOldest returns the connection that has been mute for longest, or nil.
+func (c *crowd) takeOldest() net.Conn {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.mute.Len() == 0 {
+		return nil
+	}
+	return c.dropOldest()
+}
+
+func (c *crowd) dropOldest() net.Conn {
 	oldest := c.mute.Remove(c.mute.Front()).(net.Conn)
 	delete(c.places, oldest)
 	return oldest

@@ -144,6 +144,9 @@ func (t *Transport) handshake(l *link, raw net.Conn, protocol string) (*connecti
 		config = t.Credential.RelayTLS(l.peer, func(id pki.Identity) { c.id = id })
 	}
 	config.NextProtos = []string{protocol}
+	if l.peer.Agent == 0 {
+		config.VerifyConnection = nil // A revoked replica is told so, below.
+	}
 	c.Conn = tls.Client(raw, config)
 	_, err := io.ReadFull(c, make([]byte, 1))
 	if err != nil {
@@ -152,5 +155,9 @@ func (t *Transport) handshake(l *link, raw net.Conn, protocol string) (*connecti
 	if l.peer.Agent == 0 {
 		c.id, err = pki.Peer(new(c.ConnectionState()))
 	}
-	return c, cmp.Or(err, t.Credential.Revoked.Check(c.id))
+	err = cmp.Or(err, t.Credential.Revoked.Check(c.id))
+	if errors.Is(err, pki.ErrRevoked) && l.peer.Agent == 0 {
+		t.dismiss(c.Conn, c.id, nil)
+	}
+	return c, err
 }

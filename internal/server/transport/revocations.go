@@ -1,9 +1,13 @@
 package transport
 
 import (
+	"crypto/tls"
+	"io"
 	"slices"
+	"time"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/pki"
 	"tutti/internal/contract/wire"
 )
 
@@ -31,6 +35,19 @@ func (t *Transport) Spread(news []*wire.Revocation) {
 		l.mu.Unlock()
 	}
 	t.Learned()
+}
+
+// dismiss tells a replica that was away when it was revoked, so that it stops.
+func (t *Transport) dismiss(conn *tls.Conn, id pki.Identity, opening []byte) {
+	own := slices.DeleteFunc(t.Credential.Revoked.All(), func(r *wire.Revocation) bool {
+		return int(r.Group) != id.Addr.Group || int(r.Replica) != id.Addr.Replica
+	})
+	frame, err := appendFrame(opening, &wire.Envelope{Body: &wire.Envelope_Revocations{Revocations: &wire.Revocations{All: own}}})
+	if err == nil && conn.SetDeadline(time.Now().Add(time.Second)) == nil {
+		_, _ = conn.Write(frame)
+		// To close with its own words unread would reset the connection, and might lose these.
+		_, _ = io.Copy(io.Discard, conn)
+	}
 }
 
 // forgetKeys drops those that were shared with a revoked process. A replica then derives

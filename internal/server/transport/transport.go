@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/endpoint"
 	"tutti/internal/contract/pki"
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
@@ -26,8 +27,8 @@ import (
 )
 
 // Protocol is the ALPN name that tells a peer's connection from an API client's.
-// Its number changes when processes of two versions can no longer talk.
-const Protocol = "tutti-peer/5"
+// Its number is the stored format, since processes of two formats must not talk.
+const Protocol = endpoint.PeerProtocol + "5"
 
 // Config describes one process's end of the network.
 type Config struct {
@@ -182,8 +183,15 @@ func (t *Transport) Send(to core.Addr, envelope *wire.Envelope) {
 func (t *Transport) Accept(conn *tls.Conn) {
 	state := conn.ConnectionState()
 	id, err := pki.Peer(&state)
+	if id.Admin {
+		conn.Close() // It has asked which protocol this is.
+		return
+	}
 	if err == nil {
 		err = t.Credential.Revoked.Check(id)
+	}
+	if errors.Is(err, pki.ErrRevoked) && id.Addr.Replica != 0 {
+		t.dismiss(conn, id, []byte{welcome})
 	}
 	l := t.links[id.Addr]
 	if err == nil && (id.IsUser() || l == nil || !t.dials(id.Addr, t.self)) {

@@ -57,8 +57,17 @@ func (c Caller) Probe(ctx context.Context, replicas []core.Addr) []error {
 
 // Exchange is Each for giving replicas a list, and adding what they know to it.
 func (c Caller) Exchange(ctx context.Context, list *pki.Revocations, replicas []core.Addr) []error {
-	return c.Each(ctx, replicas, endpoint.RevocationsPath, list.Encode(), func(answer []byte) error {
+	return c.Each(ctx, replicas, endpoint.RevocationsPath, list.Encode(), mergeInto(list))
+}
+
+// Learn adds the revocations that a replica knows of to the caller's.
+func (c Caller) Learn(ctx context.Context, replica core.Addr) error {
+	return c.Each(ctx, []core.Addr{replica}, endpoint.RevocationsPath+"?"+endpoint.OnlyTell, []byte("{}"), mergeInto(c.Revoked))[0]
+}
+
+func mergeInto(list *pki.Revocations) func([]byte) error {
+	return func(answer []byte) error {
 		_, err := list.MergeEncoded(answer)
 		return err
-	})
+	}
 }

@@ -26,7 +26,6 @@ import (
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
 	"tutti/internal/replication/replica"
-	"tutti/internal/replication/replica/store"
 	"tutti/internal/text/textfile"
 	"tutti/internal/upkeep/admin"
 	"tutti/internal/upkeep/folder"
@@ -43,7 +42,7 @@ const (
 
 // A manifest is all of a backup but the rows.
 type manifest struct {
-	// Format is store.Format.
+	// Format is that of the replicas which were copied, whichever program asked them.
 	Format int
 	// Authority is the fingerprint of the site's.
 	Authority string
@@ -64,7 +63,7 @@ func Take(ctx context.Context, caller admin.Caller, s *site.Site, text []byte, p
 		return 0, err
 	}
 	m := manifest{
-		Format: store.Format, Authority: caller.Revoked.Fingerprint(), Begun: time.Now(), SiteFile: string(text), Roster: s.Roster(),
+		Authority: caller.Revoked.Fingerprint(), Begun: time.Now(), SiteFile: string(text), Roster: s.Roster(),
 	}
 	// Schedulers are copied side by side, so that their moments are close together.
 	copies := make([]copied, len(s.Clusters)+1)
@@ -82,7 +81,7 @@ func Take(ctx context.Context, caller admin.Caller, s *site.Site, text []byte, p
 		return 0, err
 	}
 	for _, c := range copies {
-		count += c.rows
+		count, m.Format = count+c.rows, max(m.Format, c.format)
 	}
 	m.Revocations = caller.Revoked.Encode()
 	return count, folder.FillPrivate(path, func(w io.Writer) error { return pack(w, m, copies) })
@@ -90,8 +89,8 @@ func Take(ctx context.Context, caller admin.Caller, s *site.Site, text []byte, p
 
 // copied is one scheduler's rows, in a file that has no name.
 type copied struct {
-	file *os.File
-	rows int
+	file         *os.File
+	rows, format int
 }
 
 var errGrown = errors.New("the site has grown beyond this folder's site.toml and roster.toml")
@@ -105,7 +104,10 @@ func (c *copied) fetch(ctx context.Context, caller admin.Caller, s *site.Site, g
 		from := replicas[try%len(replicas)]
 		err := c.fetchFrom(ctx, caller, s, from)
 		if err == nil {
-			err = caller.Exchange(ctx, caller.Revoked, []core.Addr{from})[0]
+			c.format, err = caller.Format(ctx, from)
+		}
+		if err == nil {
+			err = caller.Learn(ctx, from)
 		}
 		if err == nil {
 			return nil

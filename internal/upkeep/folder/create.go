@@ -136,13 +136,27 @@ func (f Folder) renewCreator(authority *pki.Authority) error {
 
 // Authority loads the site's authority, which is to issue credentials for a
 // numbered site.
-func (f Folder) Authority(s *site.Site) (*pki.Authority, error) {
+func (f Folder) Authority(s *site.Site) (*pki.Authority, error) { return f.loadAuthority(s, false) }
+
+// RewoundAuthority is Authority for a site that is taken from a backup, which may lack later edits.
+// Nothing that refers to those outlasts a restore.
+func (f Folder) RewoundAuthority(s *site.Site) (*pki.Authority, error) {
+	return f.loadAuthority(s, true)
+}
+
+func (f Folder) loadAuthority(s *site.Site, rewound bool) (*pki.Authority, error) {
 	if !f.Created() {
 		return nil, f.noAuthority()
 	}
 	authority, err := pki.LoadAuthority(f.authority())
 	if err != nil {
 		return nil, err
+	}
+	if rewound {
+		authority.Schedulers = authority.Schedulers[:min(len(authority.Schedulers), len(s.Clusters)+1)]
+		for i, c := range s.Clusters[:len(authority.Schedulers)-1] {
+			authority.Schedulers[i+1].Layout, authority.Schedulers[i+1].Edits = c.Layouts[0], 0
+		}
 	}
 	authority.Directory, err = Reconcile(authority.Directory, s)
 	return authority, errors.Join(err, readRevoked(string(f), authority.Revoked))

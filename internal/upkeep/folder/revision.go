@@ -17,6 +17,8 @@ type Revision struct {
 	Authority *pki.Authority
 	// Added lists the processes that the site did not have.
 	Added []core.Addr
+	// Edited says that the nodes or clusters differ from the roster's.
+	Edited bool
 
 	folder Folder
 	site   *site.Site
@@ -40,8 +42,9 @@ func (f Folder) Revise(s *site.Site, text []byte) (*Revision, error) {
 	if err := s.Follow(roster); err != nil {
 		return nil, mismatch("%v", err)
 	}
-	r := &Revision{folder: f, site: s, text: text}
+	r := &Revision{folder: f, site: s, text: text, Edited: len(s.Clusters) > len(roster.Clusters)}
 	for i, was := range roster.Clusters {
+		r.Edited = r.Edited || len(s.Clusters[i].Layouts) > len(was.Layouts)
 		r.Added = append(r.Added, Agents(s, i+1)[len(was.Agents):]...)
 	}
 	var spare []string

@@ -143,6 +143,9 @@ func (n *Node) join() {
 			leader = uint64(id)
 		}
 	}
+	if floor := n.termFloor(); leader == 0 && floor > term {
+		term, vote = floor, 0
+	}
 	if vote == 0 && term != 0 {
 		vote = n.id
 	}
@@ -155,6 +158,18 @@ func (n *Node) join() {
 	} else {
 		n.loseLeader()
 	}
+}
+
+// termFloor is for a group that may have forgotten terms: after a restore, with most of its disks
+// lost, or with only one. Agents and other schedulers ignore any term below one that they have seen.
+// The date is ahead of those, and if it is not then only their sessions have to wait.
+func (n *Node) termFloor() uint64 {
+	restored := n.store.Restore() != 0 && n.store.Last().GetTerm() == 1
+	if !restored && len(n.peers) > 0 && (!n.config.TrustDisk || !n.store.Empty()) {
+		return 0
+	}
+	const termsPerSecond = 1000
+	return uint64(max(0, n.world.Wall().Seconds())) * termsPerSecond
 }
 
 func (n *Node) probe(p *peer) {

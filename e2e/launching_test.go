@@ -1,0 +1,191 @@
+package e2e
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/endpoint"
+	"tutti/internal/contract/pki"
+	"tutti/internal/replication/replica/store"
+	"tutti/internal/server/launch"
+	"tutti/internal/server/transport"
+	"tutti/internal/upkeep/admin"
+	"tutti/internal/upkeep/backup"
+)
+
+func TestUpStartsNothingThatRunsFromAnotherFolder(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	job := s.running(simulated(4, time.Hour, "ash"))
+	// The copy is as `tutti init` leaves the authority's folder.
+	other := filepath.Join(t.TempDir(), "copy")
+	for _, name := range []string{"site.toml", "roster.toml", "authority.pem", "credential.pem"} {
+		check(t, os.MkdirAll(other, 0o700))
+		check(t, os.WriteFile(filepath.Join(other, name), must(os.ReadFile(filepath.Join(string(s.Folder), name)))(t), 0o600))
+	}
+	for name := range s.pids() {
+		check(t, os.MkdirAll(filepath.Join(other, "processes", name), 0o700))
+		check(t, os.Link(s.process(name).Credential(), filepath.Join(other, "processes", name, pki.CredentialFile)))
+	}
+	sh.shows(sh.run(1, "up", "--dir", other), "replica-1 is running, but not from")
+
+	// Only an agent is elsewhere.
+	agent, moved := string(s.process("ash-agent-1")), filepath.Join(t.TempDir(), "moved")
+	check(t, os.Rename(agent, moved))
+	check(t, os.Rename(filepath.Join(other, "processes", "ash-agent-1"), agent))
+	defer func() { check(t, os.RemoveAll(agent)); check(t, os.Rename(moved, agent)) }()
+	for _, verb := range []string{"up", "restart"} {
+		sh.shows(sh.run(1, verb), "ash-agent-1 is running, but not from")
+	}
+	s.stillRunning(job)
+}
+
+func TestANodeMovesToAnotherClusterOnlyWhenItIsIdle(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	moved := writeFile(t, "moved.toml", strings.NewReplacer("ash[1-4]", "ash[1-3]", "birch[1-4]", "birch[1-4],ash4").Replace(smallSite))
+	job := s.running(simulated(4, time.Hour, "ash")).Summary.Id
+	sh.shows(sh.run(1, "restart", "--site", moved), "ash4 cannot move")
+	sh.run(0, "cancel", fmt.Sprint(job))
+	s.eventually("the nodes to be idle", func() bool { return must(s.client.Status(s.ctx, "ash"))(t).Running == 0 })
+	sh.shows(sh.run(1, "grow", "--site", moved), "ash4 cannot move")
+	sh.run(0, "restart", "--site", moved)
+	s.finish(s.submit(simulated(5, 0, "birch")).Id, tuttiv1.State_STATE_COMPLETED)
+	sh.run(0, "down")
+	sh.run(0, "up")
+}
+
+func TestUpRefusesNodesThatWereEditedUnderARunningSite(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	s.terminate("ash-replica-1")
+	check(t, os.WriteFile(s.Folder.SiteFile(), []byte(strings.Replace(smallSite, "ash[1-4]", "ash[1-3]", 1)), 0o600))
+	sh.shows(sh.run(1, "up"), "`tutti restart` applies")
+}
+
+func TestDownEndsARestart(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	// This program has been started, but has yet to take its folder, when the stop comes.
+	slow := filepath.Join(s.work, "slow")
+	script := fmt.Sprintf("#!/bin/sh\ncd %s\necho > begun\nuntil [ -e stopped ]; do sleep 0.05; done\nexec %s \"$@\"\n", s.work, must(os.Executable())(t))
+	check(t, exec.Command("sh", "-c", `printf %s "$1" > "$0" && chmod +x "$0"`, slow, script).Run())
+	restarted := make(chan error)
+	go func() {
+		_, err := launch.Up(s.ctx, launch.Options{Dir: string(s.Folder), Binary: slow, Restart: func(string) {}})
+		restarted <- err
+	}()
+	s.read("begun")
+	sh.run(0, "down")
+	s.touch("stopped")
+	err := <-restarted
+	for name, pid := range s.pids() {
+		if pid != 0 {
+			t.Errorf("%s is running, and the restart gave %v", name, err)
+		}
+	}
+}
+
+// poseAsOlder stands in for a stopped replica, as one of the last format that answers any request.
+func (s *site) poseAsOlder(name string) {
+	credential := must(pki.Load(s.process(name).Credential()))(s)
+	config := credential.ServerTLS()
+	config.NextProtos = []string{fmt.Sprint(endpoint.PeerProtocol, store.Format-1), "http/1.1"}
+	listener := must(tls.Listen("tcp", credential.Address(credential.Addr), config))(s)
+	s.Cleanup(func() { listener.Close() })
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go func() {
+				defer conn.Close()
+				if n, _ := conn.Read(make([]byte, 4096)); n > 0 {
+					fmt.Fprint(conn, "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}")
+				}
+			}()
+		}
+	}()
+}
+
+func TestNothingIsStartedBesideAnotherFormat(t *testing.T) {
+	if want := fmt.Sprint(endpoint.PeerProtocol, store.Format); transport.Protocol != want {
+		t.Fatalf("the peers' protocol is %s, want %s", transport.Protocol, want)
+	}
+	sh, s := newOperatedSite(t, smallSite)
+	sh.run(0, "backup", "site.zip")
+	b := must(backup.Open(filepath.Join(sh.home, "site.zip")))(t)
+	if check(t, b.Close()); b.Format != store.Format {
+		t.Errorf("the backup has format %d", b.Format)
+	}
+	s.terminate("parent-replica-1")
+	s.poseAsOlder("parent-replica-1")
+	lock := must(s.process("parent-replica-1").Lock())(t)
+	defer lock.Close()
+	s.terminate("ash-replica-1")
+	for _, verb := range []string{"up", "restart"} {
+		sh.shows(sh.run(1, verb), "the site runs format")
+	}
+}
+
+func TestAFolderWithOnlyALaterAuthorityIsRestored(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	held := simulated(1, 0, "ash")
+	held.Held = true
+	id := s.submit(held).Id
+	sh.run(0, "backup", "site.zip")
+	sh.run(0, "restart", "--site", writeFile(t, "grown.toml", grownSite))
+	sh.run(0, "down")
+	for _, entry := range must(os.ReadDir(string(s.Folder)))(t) {
+		if entry.Name() != "authority.pem" {
+			check(t, os.RemoveAll(filepath.Join(string(s.Folder), entry.Name())))
+		}
+	}
+	sh.run(0, "restore", "site.zip")
+	sh.run(0, "up")
+	sh.shows(sh.run(0, "show", fmt.Sprint(id)), "held")
+}
+
+func TestAReplicaThatWasAwayWhenItWasRevokedStops(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	// The first is only dialled by its group, and the last only dials it.
+	for _, name := range []string{"parent-replica-1", "ash-replica-3"} {
+		pid := s.pids()[name]
+		check(t, syscall.Kill(pid, syscall.SIGSTOP))
+		authority := must(pki.LoadAuthority(filepath.Join(string(s.Folder), "authority.pem")))(t)
+		identity := must(pki.Load(s.process(name).Credential()))(t).Identity
+		check(t, authority.Revoke(identity))
+		caller := must(admin.For(authority))(t)
+		others := slices.DeleteFunc(caller.Replicas(), func(a core.Addr) bool { return a == identity.Addr })
+		caller.Exchange(s.ctx, authority.Revoked, others)
+		check(t, syscall.Kill(pid, syscall.SIGCONT))
+		s.eventually(name+" to stop", func() bool { return s.pids()[name] == 0 })
+	}
+	sh.run(0, "queue")
+}
+
+func TestConnectionsLeaveAReplicaDescriptorsForItsStore(t *testing.T) {
+	_, s := newOperatedSite(t, smallSite)
+	const limit = 128
+	pid := s.pids()["ash-replica-1"]
+	check(t, unix.Prlimit(pid, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: limit, Max: limit}, nil))
+	user, addr := must(pki.Load(s.Folder.Credential()))(t), core.Addr{Peer: core.Peer{Group: ash}, Replica: 1}
+	config := user.ReplicaTLS(addr)
+	config.NextProtos = []string{"http/1.1"}
+	for range limit {
+		conn, err := tls.DialWithDialer(&net.Dialer{Timeout: 5 * time.Second}, "tcp", user.Address(addr), config)
+		if err != nil {
+			break
+		}
+		defer conn.Close()
+	}
+	if open := len(must(os.ReadDir(fmt.Sprint("/proc/", pid, "/fd")))(t)); open > limit-limit/8 {
+		t.Errorf("it has %d of its %d descriptors open", open, limit)
+	}
+}

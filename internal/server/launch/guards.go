@@ -1,0 +1,121 @@
+package launch
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
+	"tutti/internal/replication/replica/store"
+	"tutti/internal/replication/session"
+	"tutti/internal/text/hostlist"
+	"tutti/internal/upkeep/admin"
+)
+
+// A folder's locks say only what runs from that folder. These checks ask the site, since a second
+// copy of an agent would pass for the first after a restart, and its jobs would be run again.
+
+// checkElsewhere refuses to start a process that is running from another folder.
+func (s *Site) checkElsewhere(ctx context.Context, caller admin.Caller, added []core.Addr) error {
+	elsewhere := func(addr core.Addr) error {
+		return fmt.Errorf("%s is running, but not from %s. On separate machines, each process is started and stopped where it runs",
+			s.processes[addr].folder.Name(), s.Folder)
+	}
+	replicas := slices.DeleteFunc(caller.Replicas(), func(a core.Addr) bool { return s.processes[a] == nil || slices.Contains(added, a) })
+	if i := slices.Index(caller.Probe(ctx, replicas), nil); i >= 0 {
+		return elsewhere(replicas[i])
+	}
+	for _, cluster := range s.Config.Clusters {
+		var strangers []core.Addr
+		for agent := range cluster.Agents {
+			addr := core.Addr{Peer: core.Peer{Group: cluster.Group, Agent: agent + 1}}
+			if p := s.processes[addr]; p != nil && !slices.Contains(added, addr) && !hasRun(p) {
+				strangers = append(strangers, addr)
+			}
+		}
+		if len(strangers) == 0 || !s.runsAReplica(cluster.Group) {
+			continue
+		}
+		up := namesIn(askBriefly(ctx, caller, cluster), func(set *tuttiv1.NodeSet) bool { return !set.Down })
+		for _, addr := range strangers {
+			if slices.ContainsFunc(cluster.Agents[addr.Agent-1].Nodes, func(n int) bool { return up[cluster.Nodes[n].Name] }) {
+				return elsewhere(addr)
+			}
+		}
+	}
+	return nil
+}
+
+func hasRun(p *process) bool {
+	_, err := os.Stat(p.folder.Log())
+	return err == nil
+}
+
+func (s *Site) runsAReplica(group int) bool {
+	return slices.ContainsFunc(s.wantedIn(group), func(a core.Addr) bool { return a.Replica != 0 && s.processes[a] == nil })
+}
+
+// askBriefly returns a cluster's nodes, or nil if it has no leader in the time that an election takes.
+func askBriefly(ctx context.Context, caller admin.Caller, cluster *site.Cluster) *tuttiv1.NodesResponse {
+	ctx, cancel := context.WithTimeout(ctx, 2*session.Timeout)
+	defer cancel()
+	p := newProbes(caller.Credential)
+	defer p.close()
+	nodes, _ := p.nodes(ctx, cluster.Group) // The caller decides what no answer means.
+	return nodes
+}
+
+// nodes asks a group's leader, until one answers or ctx ends.
+func (p *probes) nodes(ctx context.Context, group int) (*tuttiv1.NodesResponse, error) {
+	for {
+		leader, err := p.await(ctx, group, func(*tuttiv1.StatusResponse) error { return nil })
+		if err != nil {
+			return nil, err
+		}
+		if nodes, err := p.replicas[group][leader-1].Nodes(ctx, &tuttiv1.NodesRequest{}); err == nil {
+			return nodes, nil
+		}
+		time.Sleep(probeInterval)
+	}
+}
+
+func namesIn(nodes *tuttiv1.NodesResponse, wanted func(*tuttiv1.NodeSet) bool) map[string]bool {
+	found := map[string]bool{}
+	for _, set := range nodes.GetSets() {
+		if wanted(set) {
+			addNames(found, set.Names)
+		}
+	}
+	return found
+}
+
+func addNames(to map[string]bool, list string) {
+	names, _ := hostlist.Expand(list) // A scheduler wrote it.
+	for _, name := range names {
+		to[name] = true
+	}
+}
+
+// checkFormats refuses to start a process beside replicas that it could not talk to. It would
+// raise the format of its data all the same, and the old version could not take over again.
+func (s *Site) checkFormats(ctx context.Context, caller admin.Caller) error {
+	for _, addr := range caller.Replicas() {
+		if s.processes[addr] != nil {
+			continue
+		}
+		format, err := caller.Format(ctx, addr)
+		if err != nil {
+			continue
+		}
+		if format != store.Format {
+			return fmt.Errorf("nothing was started, because the site runs format %d and this program has format %d.\n"+
+				"An upgrade to another format needs a backup, `tutti down` and `tutti up`", format, store.Format)
+		}
+		return nil
+	}
+	return nil
+}

@@ -1,0 +1,137 @@
+package launch
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/pki"
+	"tutti/internal/contract/site"
+	"tutti/internal/text/hostlist"
+	"tutti/internal/upkeep/admin"
+)
+
+// A node has moved if one cluster has removed it and another has it. Clusters know nothing of each
+// other's nodes, so the new one must not hear from it while a job of the old one may be on it.
+
+// movedFrom returns the nodes that have left a cluster for another, and their new agents.
+func movedFrom(s *site.Site, old *site.Cluster) map[string]core.Addr {
+	removed, moved := map[string]bool{}, map[string]core.Addr{}
+	for _, n := range old.Nodes {
+		if n.Removed {
+			removed[n.Name] = true
+		}
+	}
+	for _, c := range s.Clusters {
+		for _, n := range c.Nodes {
+			if !n.Removed && removed[n.Name] {
+				moved[n.Name] = core.Addr{Peer: core.Peer{Group: c.Group, Agent: n.Agent}}
+			}
+		}
+	}
+	return moved
+}
+
+// stillTaken refuses those of the moved nodes that are in the way, or that have a job after their removal.
+func stillTaken(old *site.Cluster, moved map[string]core.Addr, nodes *tuttiv1.NodesResponse, inTheWay func(*tuttiv1.NodeSet) bool) error {
+	taken := namesIn(nodes, inTheWay)
+	addNames(taken, nodes.GetRemovedBusy())
+	var names []string
+	for _, n := range old.Nodes {
+		if _, leaves := moved[n.Name]; leaves && taken[n.Name] {
+			names = append(names, n.Name)
+		}
+	}
+	if names == nil {
+		return nil
+	}
+	return fmt.Errorf("%s cannot move to another cluster while %s may have a job there: drain them, and wait until they are idle",
+		hostlist.Compress(names), old.Name)
+}
+
+func isBusy(set *tuttiv1.NodeSet) bool { return set.Busy }
+
+// CheckMoves refuses a site file that is to be applied by hand, unless the nodes that it moves are
+// idle and will stay so. A cluster that does not answer cannot be checked.
+func CheckMoves(ctx context.Context, s *site.Site, authority *pki.Authority) error {
+	caller, err := admin.For(authority)
+	for _, old := range s.Clusters {
+		if moved := movedFrom(s, old); err == nil && len(moved) > 0 {
+			err = stillTaken(old, moved, askBriefly(ctx, caller, old), func(set *tuttiv1.NodeSet) bool { return set.Busy || !set.Drained })
+		}
+	}
+	return err
+}
+
+// checkMoves is CheckMoves for a restart. An idle node need not be drained if its new agent has
+// yet to start, since that waits until the old cluster has let go.
+func (s *Site) checkMoves(ctx context.Context, caller admin.Caller) error {
+	for _, old := range s.Config.Clusters {
+		moved := movedFrom(s.Config, old)
+		if len(moved) == 0 || !s.runsAReplica(old.Group) {
+			continue
+		}
+		nodes := askBriefly(ctx, caller, old)
+		if err := stillTaken(old, moved, nodes, isBusy); err != nil {
+			return err
+		}
+		for name, agent := range moved {
+			if s.processes[agent] != nil {
+				delete(moved, name)
+			}
+		}
+		if err := stillTaken(old, moved, nodes, func(set *tuttiv1.NodeSet) bool { return !set.Drained }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// heldBack lists the agents to start that have moved nodes.
+func (s *Site) heldBack() (agents []core.Addr) {
+	for _, old := range s.Config.Clusters {
+		for _, agent := range movedFrom(s.Config, old) {
+			if s.processes[agent] != nil && !slices.Contains(agents, agent) {
+				agents = append(agents, agent)
+			}
+		}
+	}
+	return agents
+}
+
+// startMoved starts those agents, once every replica has the site file.
+func (s *Site) startMoved(ctx context.Context) error {
+	agents := s.heldBack()
+	if len(agents) == 0 {
+		return nil
+	}
+	if err := s.startVacant(ctx); err != nil {
+		return err
+	}
+	for _, old := range s.Config.Clusters {
+		moved := movedFrom(s.Config, old)
+		if len(moved) == 0 {
+			continue
+		}
+		// A job that a stop has ended is found to be gone only when its agent returns.
+		err := s.whileSound(ctx, func(ctx context.Context) (taken error) {
+			for ; ; time.Sleep(probeInterval) {
+				nodes, err := s.probes.nodes(ctx, old.Group)
+				if err != nil {
+					return cmp.Or(taken, err)
+				}
+				if taken = stillTaken(old, moved, nodes, isBusy); taken == nil {
+					return nil
+				}
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return s.each(agents, (*process).start)
+}

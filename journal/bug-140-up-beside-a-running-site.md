@@ -1,0 +1,17 @@
+# `tutti up` in the authority's folder ran jobs twice
+
+**Found by** a model tester, on a site with a folder for each machine.
+
+**How it showed.** `up` failed, since the replicas could not bind. By then a second copy of each agent had passed for a restart of the first, and running jobs were requeued
+while they ran on.
+
+**Cause.** `up` went by the locks in its own folder, and started everything at once.
+
+**Fix.** Before it changes anything, `up` or `restart` asks the site. It refuses if a replica that it would start answers. If the replicas are its own, it refuses to start an
+agent that has never run from this folder and whose nodes are up.
+
+**Left.** An agent that is started by hand in two places is not caught here.
+
+**Test.** `TestUpStartsNothingThatRunsFromAnotherFolder`.
+
+**Cost.** One refused connection for each stopped replica.
