@@ -61,7 +61,8 @@ type Fleet struct {
 	agents  []peer           // by number, less one
 	runs    map[RunID]*Run
 	shares  map[uint64]*share
-	taken   []int32 // by class, the nodes of the shares that are counted
+	strayOn map[uint64][]*peer // by job, the agents that have had a stray of it going
+	taken   []int32            // by class, the nodes of the shares that are counted
 
 	// slice is usualSlice, except in tests.
 	slice  int
@@ -105,6 +106,7 @@ func New(env core.SchedulerEnv, cluster *site.Cluster, nodeTimeout time.Duration
 		agents:  make([]peer, len(cluster.Agents)),
 		runs:    map[RunID]*Run{},
 		shelved: map[int32]string{},
+		strayOn: map[uint64][]*peer{},
 		shares:  map[uint64]*share{},
 		taken:   make([]int32, len(cluster.Classes)),
 		awaited: len(cluster.Agents),

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"maps"
 	"slices"
 
 	"tutti/internal/contract/wire"
@@ -42,6 +43,7 @@ func (f *Fleet) reconcile(p *peer, inventory *wire.FromAgent) {
 			f.disown(p, state.Share, state.Job, state.Nodes, state.Phase != wire.ShareState_PHASE_UNSPECIFIED)
 		}
 	}
+	f.killDoubles(p)
 	shares := f.sharesOn(p)
 	for _, s := range shares {
 		s.asked = 0 // The inventory answers no order to arm.
@@ -118,8 +120,8 @@ func (f *Fleet) restore(s *share) {
 }
 
 // disown keeps a stray's nodes out of use. One that is only armed is disarmed.
-// One that is going is left to its limit or lease: this scheduler may be the
-// one that has forgotten.
+// One that is going is left to its limit or lease, unless its job runs again: this
+// scheduler may be the one that has forgotten.
 func (f *Fleet) disown(p *peer, id, job uint64, nodes []int32, going bool) {
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n int32) bool { return !f.hosts(p.number, n) })
 	if p.strays == nil {
@@ -130,6 +132,30 @@ func (f *Fleet) disown(p *peer, id, job uint64, nodes []int32, going bool) {
 	if !going {
 		f.sendKill(p, id, wire.Outcome_OUTCOME_KILLED_ALONE)
 	}
+}
+
+// killDoubles kills those of an agent's strays whose jobs have runs, as after a second copy of the
+// agent has denied them. For the others, that is left to their jobs' next runs.
+func (f *Fleet) killDoubles(p *peer) {
+	for _, id := range slices.Sorted(maps.Keys(p.strays)) {
+		switch s := p.strays[id]; {
+		case !s.going || p.lost[id] != nil:
+		case f.hasRun(s.job):
+			order := &wire.KillShare{Share: id, Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, AtOnce: true}
+			f.send(p, &wire.ToAgent{Body: &wire.ToAgent_Kill{Kill: order}})
+		case !slices.Contains(f.strayOn[s.job], p):
+			f.strayOn[s.job] = append(f.strayOn[s.job], p)
+		}
+	}
+}
+
+func (f *Fleet) hasRun(job uint64) bool {
+	for id := range f.runs { //nolint:gocritic // any will do
+		if id.Job == job {
+			return true
+		}
+	}
+	return false
 }
 
 func (f *Fleet) dropStray(p *peer, id uint64) {

@@ -246,6 +246,10 @@ func (f *Fleet) create(id RunID, task *wire.Task, take []int32, start core.Time)
 		f.env.Put(id.key(scriptTable), &rows.FleetScript{Job: id.Job, Attempt: id.Attempt, Piece: id.Piece, Script: r.script})
 	}
 	f.runs[id] = r
+	for _, p := range f.strayOn[id.Job] {
+		f.killDoubles(p)
+	}
+	delete(f.strayOn, id.Job)
 	f.place(r, take, 0, true)
 	f.name(r, r.Status)
 	f.save(r)
