@@ -41,7 +41,7 @@ func Open(path string) (*Client, error) {
 	if time.Now().After(credential.Expires) {
 		return nil, fmt.Errorf("the credential %s expired on %s", path, credential.Expires.Format(time.DateOnly))
 	}
-	c := &Client{directory{credential: credential}, leaderFileOf(path)}
+	c := &Client{directory{credential: credential, revoked: recallRevoked(path, credential.Revoked)}, leaderFileOf(path)}
 	c.extend(credential.Schedulers)
 	c.leaders.recall(c.schedulers())
 	return c, nil
@@ -50,6 +50,7 @@ func Open(path string) (*Client, error) {
 // Close releases the client's connections, and notes the leaders for the next client
 // in a hidden file beside the credential. Calls must have returned.
 func (c *Client) Close() {
+	c.revoked.fetching.Wait()
 	c.leaders.remember(c.schedulers())
 	for _, s := range c.schedulers() {
 		s.close()

@@ -28,6 +28,7 @@ const parentsLead = 500 * time.Millisecond
 // the site has gained since. Every answer says how many there are.
 type directory struct {
 	credential *pki.Credential
+	revoked    *revokedReplicas
 	// known is indexed by group, so the parent comes first. It is replaced, under mu,
 	// only by a longer one.
 	known atomic.Pointer[[]*scheduler]
@@ -59,6 +60,7 @@ func (d *directory) extend(listed []pki.Scheduler) {
 
 // hear notes the header of an answer.
 func (d *directory) hear(from *scheduler, replica int, header *connect.Header) {
+	d.revoked.hear(from, replica, header.Get(endpoint.RevokedHeader))
 	if clusters, _ := strconv.Atoi(header.Get(endpoint.ClustersHeader)); clusters >= len(d.schedulers()) {
 		d.news.Store(&news{clusters, from, replica})
 	}

@@ -112,7 +112,10 @@ func (s *scheduler) untilSucceeded(ctx context.Context, replica int, wait time.D
 func (s *scheduler) try(ctx context.Context, replica int, wait time.Duration, send func(context.Context, api) error) verdict {
 	ctx, successor := s.untilSucceeded(ctx, replica, wait)
 	var connected atomic.Bool
-	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }}
+	trace := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		s.directory.revoked.vet(got.Conn)
+		connected.Store(true)
+	}}
 	callCtx, info := direct(httptrace.WithClientTrace(ctx, trace))
 	v := judge(send(callCtx, s.replica(replica)), info)
 	s.directory.hear(s, replica, info.ResponseHeader())
