@@ -215,15 +215,14 @@ func (p *Parent) book(w *workflow, r *round, start core.Time) (changed bool) {
 	chosen := slices.Clone(c.pieces)
 	for i := range r.bids {
 		b := &r.bids[i]
-		spare := b.spareAt(start)
-		for _, piece := range b.part.pieces {
+		more := b.growthAt(start, chosen)
+		for k, piece := range b.part.pieces {
 			if !jobspec.HasRange(chosen[piece]) {
 				continue
 			}
 			sized := proto.CloneOf(chosen[piece])
 			if grow {
-				more := min(spare, sized.MaxNodes-sized.Nodes)
-				sized.Nodes, spare = sized.Nodes+more, spare-more
+				sized.Nodes += more[k]
 			}
 			sized.MaxNodes, chosen[piece] = 0, sized
 		}
@@ -232,13 +231,34 @@ func (p *Parent) book(w *workflow, r *round, start core.Time) (changed bool) {
 	return true
 }
 
-// spareAt returns how many more nodes than its own a part could have at a start that suits it.
-func (b *bid) spareAt(start core.Time) int32 {
-	spare := -b.part.nodes()
-	for _, c := range b.appendChanges(nil, 0) {
-		if c.at <= start {
-			spare += c.room
+// growthAt returns how many more nodes each of a part's pieces could have, at a start that suits it.
+func (b *bid) growthAt(start core.Time, pieces []*tuttiv1.Piece) []int32 {
+	var quoted, room int32
+	for i, from := range b.quote.From {
+		if core.Time(from) <= start {
+			quoted = b.quote.Room[i]
 		}
 	}
-	return max(spare, 0)
+	for _, c := range b.appendChanges(nil, 0) {
+		if c.at <= start {
+			room += c.room
+		}
+	}
+	var each []int32
+	for _, step := range b.quote.Growth {
+		if core.Time(step.From) <= start {
+			each = step.Nodes
+		}
+	}
+	more, spare := make([]int32, len(b.part.pieces)), room-b.part.nodes()
+	for i, piece := range b.part.pieces {
+		most := spare
+		if i < len(each) {
+			// The holds that have been sent since may be on any of its classes.
+			most = each[i] - (quoted - room)
+		}
+		more[i] = max(0, min(most, pieces[piece].MaxNodes-pieces[piece].Nodes))
+		spare -= more[i]
+	}
+	return more
 }

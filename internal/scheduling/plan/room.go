@@ -36,16 +36,12 @@ func (t *Timeline) Room(needs []Need, notBefore, notAfter, length int64) []Step 
 // RoomFor is Room for needs that could use so many spare nodes, up to which it does not round.
 func (t *Timeline) RoomFor(needs []Need, wanted int32, notBefore, notAfter, length int64) (steps []Step) {
 	d, start := newDemand(t.lots.Needs(needs), len(t.columns)), max(notBefore, t.start)
-	var changes []change
-	for _, class := range d.classes {
-		changes = t.columns[class].appendWindows(changes, class, start, notAfter, max(length, 1))
-	}
 	add := func(at int64, room int32) {
 		if len(steps) == 0 || steps[len(steps)-1].Room != room {
 			steps = append(steps, Step{at, room})
 		}
 	}
-	t.replay(&d, changes, func(at int64, free []int32, surplus int32) bool {
+	t.replay(&d, t.windows(&d, notBefore, notAfter, length), func(at int64, free []int32, surplus int32) bool {
 		if d.split != nil && d.split.work > mostRoomWork {
 			add(at, 0)
 			return false
@@ -57,6 +53,14 @@ func (t *Timeline) RoomFor(needs []Need, wanted int32, notBefore, notAfter, leng
 		add(end, 0)
 	}
 	return steps
+}
+
+// windows describes what each of a demand's classes gives for length, by the start.
+func (t *Timeline) windows(d *demand, notBefore, notAfter, length int64) (changes []change) {
+	for _, class := range d.classes {
+		changes = t.columns[class].appendWindows(changes, class, max(notBefore, t.start), notAfter, max(length, 1))
+	}
+	return changes
 }
 
 // replay shows see, in order of time, what the classes give after the changes at each

@@ -134,10 +134,11 @@ func (p *pass) standsBack(pt *part, at int64) bool {
 	return ownAt <= at && p.worthANudge(own, ownAt)
 }
 
-// extra is how many more nodes than it needs the part would take.
-func (pt *part) extra() (nodes int32) {
-	for _, piece := range pt.spec.Pieces {
-		nodes += min(max(piece.MaxNodes-piece.Nodes, 0), 1<<24)
+// extras is how many more nodes than it needs each piece would take.
+func (pt *part) extras() []int32 {
+	nodes := make([]int32, len(pt.spec.Pieces))
+	for i, piece := range pt.spec.Pieces {
+		nodes[i] = min(max(piece.MaxNodes-piece.Nodes, 0), 1<<24)
 	}
 	return nodes
 }

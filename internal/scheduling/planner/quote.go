@@ -147,11 +147,18 @@ func (p *pass) roomFor(pt *part, at, last int64) *wire.Quote {
 		last = min(last, p.lastOffered(pt))
 	}
 	p.atWorst(pt.family, func() {
-		for _, step := range p.line.RoomFor(pt.Needs, pt.extra(), at, last, pt.Length) {
+		extras := pt.extras()
+		for _, step := range p.line.RoomFor(pt.Needs, Total(extras), at, last, pt.Length) {
 			q.From, q.Room = append(q.From, pt.StartFor(step.From, p.now)), append(q.Room, step.Room)
 		}
+		if Total(extras) == 0 {
+			return
+		}
+		for _, step := range p.line.Growth(pt.Needs, extras, at, last, pt.Length) {
+			q.Growth = append(q.Growth, &wire.Growth{From: pt.StartFor(step.From, p.now), Nodes: step.Nodes})
+		}
 	})
-	p.work += quoteWork
+	p.work += quoteWork * len(pt.Needs) * len(pt.Needs)
 	return q
 }
 
