@@ -1,9 +1,15 @@
 package parent
 
+import "google.golang.org/protobuf/proto"
+
 // maxAsking bounds the tasks that are in a round at once. Separate submissions are
 // paced by the wait for their answers. An ensemble comes in one call, and asking for
 // all of it together would outlast every quote, and keep other workflows waiting.
-const maxAsking = 256
+// Each hold carries its scripts to a child's log, so a task counts once more for each slotBytes of those.
+const (
+	maxAsking = 256
+	slotBytes = 16 << 10
+)
 
 // A pacer gives tasks slots for a round, first come, first served.
 type pacer struct {
@@ -35,18 +41,32 @@ func (p *Parent) mayAsk(w *workflow) bool {
 func (p *Parent) giveSlots() {
 	for pc := &p.pacer; pc.asking < maxAsking && len(pc.line) > 0; pc.line = pc.line[1:] {
 		if w := pc.line[0]; p.live[w.id] == w {
-			w.slot = hasSlot
-			pc.asking++
+			w.slot, w.weight = hasSlot, p.weigh(w)
+			pc.asking += w.weight
 			p.wake(w)
 		}
 	}
 }
 
-// freeSlot is called for a workflow that is in no round.
+func (p *Parent) weigh(w *workflow) int {
+	bytes := 0
+	for piece := range w.spec.Pieces {
+		bytes += proto.Size(p.task(w, piece).Script)
+	}
+	return 1 + bytes/slotBytes
+}
+
+// needsSlot reports whether w is in a round, or has large scripts that its clusters have yet to save.
+func (w *workflow) needsSlot() bool {
+	unsaved := w.weight > 1 && (w.phase == saving || w.phase == confirming) && closedLink(w.parts) == nil
+	return w.phase.inRound() || w.comparing() || unsaved
+}
+
+// freeSlot is called for a workflow that needs none.
 func (p *Parent) freeSlot(w *workflow) {
 	if w.slot == hasSlot {
 		w.slot = noSlot
-		p.pacer.asking--
+		p.pacer.asking -= w.weight
 		p.giveSlots()
 	}
 }

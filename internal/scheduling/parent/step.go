@@ -103,7 +103,7 @@ func (p *Parent) step(w *workflow) {
 		p.show(w, core.Time(w.row.ShownStart), w.summary.Reason)
 	}
 	p.syncCandidates(w)
-	if !w.phase.inRound() && !w.comparing() {
+	if !w.needsSlot() {
 		p.freeSlot(w)
 	}
 	p.answerSubmitters(w)

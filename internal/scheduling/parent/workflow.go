@@ -39,9 +39,10 @@ type workflow struct {
 	rounds int32
 	// offered is the highest revision that this attempt may have used.
 	offered uint32
-	// No round begins before pausedUntil, and a task's needs a slot.
+	// No round begins before pausedUntil, and a task's needs a slot, which counts for weight.
 	pausedUntil core.Time
 	slot        slot
+	weight      int
 	// lastRestart is when the previous attempt ended.
 	lastRestart core.Time
 	nextExtend  core.Time
