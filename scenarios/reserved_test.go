@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"tutti/api/tuttiv1"
@@ -162,4 +163,32 @@ func TestAPlanAgreesWithTheBookingThatFollows(t *testing.T) {
 	s.send(2, second)
 	s.RunUntil(3)
 	s.wantPromiseKept("second")
+}
+
+func TestWorkflowsThatWaitForOneClusterDoNotIdleAnother(t *testing.T) {
+	s := machines(t)
+	s.send(0, job("busy", "ann", 3*hour, on("a", 4)))
+	ensemble := job("ensemble", "bob", hour, on("a", 4), on("b", 4))
+	ensemble.Tasks = 100
+	s.send(1, ensemble)
+	s.send(6, job("short", "bob", 60, on("b", 1)))
+	s.finish(10).wantStart("short", 6, 7.5)
+}
+
+func TestAWaitingWorkflowBlamesTheClusterThatIsBusy(t *testing.T) {
+	for _, pieces := range [][]trace.Piece{{on("a", 4), on("b", 4)}, {on("b", 4), on("a", 4)}} {
+		t.Run(pieces[0].Cluster+" first", func(t *testing.T) {
+			s := machines(t)
+			s.send(0, job("b1", "ann", 2*hour, on("b", 4)))
+			s.send(0, job("b2", "bob", 2*hour, on("b", 4)))
+			s.send(1, job("w", "cy", hour, pieces...))
+			s.RunUntil(10)
+			listed := ask[*tuttiv1.ListResponse](s, parent, &tuttiv1.ListRequest{}).Jobs[0]
+			for _, reason := range []string{s.get("w").Summary.Reason, listed.Reason} {
+				if !strings.HasPrefix(reason, "b: ") {
+					t.Errorf("the reason is %q", reason)
+				}
+			}
+		})
+	}
 }

@@ -147,7 +147,7 @@ func (pl *poll) outlook(now core.Time) outlook {
 			}
 			return 1
 		}
-		return cmp.Compare(a.estimate(), b.estimate())
+		return cmp.Compare(a.heldBackUntil(), b.heldBackUntil())
 	})
 	o := outlook{turn: binding.quote.Turn}
 	if binding.quote.Reason != "" {

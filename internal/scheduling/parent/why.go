@@ -26,6 +26,19 @@ func (pl *poll) whatSets(start, now core.Time) string {
 	return sets + cmp.Or(b.quote.Reason, "it has no room sooner")
 }
 
+// heldBackUntil returns until when a part's own cluster keeps it waiting. Its estimate does not say: that
+// is the joint start, on an idle cluster too.
+func (b bid) heldBackUntil() core.Time {
+	o, estimate := b.part.openings, b.estimate()
+	if estimate == core.Never || o.expires != core.Never || o.slipsUntil != 0 {
+		return estimate
+	}
+	if passed, _ := slices.BinarySearch(o.edges, int64(estimate.Add(imminent))); passed%2 == 1 {
+		return min(estimate, core.Time(o.edges[passed-1]))
+	}
+	return estimate
+}
+
 // opens returns when the stretch of room begins in which a start lies.
 func (b bid) opens(start core.Time) (from core.Time) {
 	for i, at := range b.quote.From {

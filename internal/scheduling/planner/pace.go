@@ -166,6 +166,7 @@ func (p *Planner) beginPass(now core.Time, s scope) {
 		c.retry = 0
 		pass.beBolder()
 	}
+	p.parts.lapsed = p.parts.lapsed && (end != finished || s.focus != nil)
 	pass.putOffAsks()
 	p.dropAnsweredAsks()
 	// Starts and decay change the order, which may let a job into room that others kept.
@@ -207,6 +208,7 @@ func (p *Planner) resumePass(now core.Time) {
 		pass.version = p.version
 	}
 	c.nextLong, c.whole = p.env.Now().Add(sliceWork*workTime), c.whole || end == tooBold
+	p.parts.lapsed = p.parts.lapsed && (end != finished || !current)
 	if end != outOfWork {
 		c.long = nil
 	}

@@ -56,6 +56,8 @@ type parts struct {
 	// quotes counts the quotes whose turn had come, and session the parent's sessions.
 	quotes, session uint64
 	linked          bool
+	// lapsed is set from when an offer has been kept in vain until a whole pass has ended.
+	lapsed bool
 	// behind has, for a few parts, those that they are planned after.
 	behind map[uint64][]uint64
 	// alternatives has those of each workflow that has any. foundAt is when one last had a long pass's quote.
@@ -213,6 +215,7 @@ func (p *Planner) become(pt *part, state partState) {
 
 func (p *Planner) becomeAfter(pt *part, d time.Duration, state partState) {
 	p.timers.Set(&pt.timer, p.env.Now().Add(d), func() {
+		p.parts.lapsed = p.parts.lapsed || pt.state == offered && pt.hold == nil
 		p.become(pt, state)
 		p.recount(pt)
 		p.ReplanSoon()

@@ -216,13 +216,22 @@ func (p *pass) takeTurn(pt *part) (at int64) {
 	case pt.state == asked:
 		p.answer(pt, at)
 	case p.worthANudge(pt, at) && !p.standsBack(pt, at):
-		p.planner.nudge(pt)
+		p.nudge(pt, at)
 	}
 	if pt.state == pinned || pt.state == offered || pt.inLine() && pt.wide {
 		p.countAhead(&pt.Entry, at)
 		p.ahead += float64(pt.fullCost() - pt.Cost) // of an alternative
 	}
 	return at
+}
+
+// nudge has a part keep its start for the parent, since its joint start may be out of date. But room that has just been
+// kept in vain is not kept again for a start that the joint one rules out. A long line of parts would idle it for a second each.
+func (p *pass) nudge(pt *part, at int64) {
+	p.planner.nudge(pt)
+	if p.planner.parts.lapsed && !pt.spec.AtOnce && pt.From > at+int64(core.StartWindow) {
+		p.planner.become(pt, awaitingPartners)
+	}
 }
 
 func (p *pass) worthANudge(pt *part, at int64) bool {
@@ -239,8 +248,10 @@ func (p *pass) visitPartOfCopy(pt *part) visit {
 	if pt.filed && pt.hold == nil && pt.state == watching {
 		if at := p.find(w.Entry, 0); p.worthANudge(pt, at) && !p.standsBack(pt, at) && p.sure(p.spanAt(w.Entry, at)) {
 			pt.found = &foundQuote{p.roomFor(pt, at, p.lastStart(pt.family)), p.planner.env.Now().Add(keepFor)}
-			p.planner.nudge(pt)
-			w.from = 0
+			p.nudge(pt, at)
+			if pt.state == offered {
+				w.from = 0
+			}
 		}
 	}
 	if !p.lineUp.park(w) {
