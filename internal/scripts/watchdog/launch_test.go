@@ -100,7 +100,7 @@ func TestLaunchFailuresNameTheirCause(t *testing.T) {
 		"cannot open the output file":     func(task *wire.Task) { task.Script.Output = "missing/out" },
 		"cannot open the error file":      func(task *wire.Task) { task.Script.Error = "missing/err" },
 		"cannot open the input file":      func(task *wire.Task) { task.Script.Input = "missing" },
-		`with "/no/such/shell"`:           func(task *wire.Task) { task.Script.Text = "#!/no/such/shell\n" },
+		"its first line: no such file":    func(task *wire.Task) { task.Script.Text = "#!/no/such/shell\n" },
 	} {
 		t.Run(want, func(t *testing.T) {
 			r := newRig(t, "true")
