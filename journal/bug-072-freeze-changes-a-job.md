@@ -16,3 +16,19 @@ hold. So a shell that gets no CPU for that long can still notice. A control grou
 It now shares one CPU with its spinning command, and does not preempt it.
 
 **Cost.** A freeze takes a few milliseconds for each level of processes, and up to 0.5 s for those that keep forking.
+
+## A job timed out for time that it was frozen
+
+**How it showed.** After an outage, the script's agent was paused for 17 s. The job's other node thawed first, and reached its limit while the script still had time in hand.
+
+**Cause.** A node that stands by gets the longest freeze that the scheduler has heard of. It hears nothing of a script that stays frozen behind a silent agent.
+
+**Fix.** For a script with several shares, the overtime has the node timeout added, which is as long as that silence can last. The script itself
+still makes up only its own frozen time, and its end stops the others. Thawing only when all agents are in touch was the first idea. But a paused agent counts as in touch for 2 s.
+
+**What remains,** by reading. A node whose own limit comes during the outage, in the minute between the script's fence and its own, is gone when the script thaws. And a script
+gets no time for waiting on a node that thawed later than it did.
+
+**Test.** `TestANodeThatStandsByOutwaitsAScriptThatIsThawedLater`.
+
+**Cost.** After a freeze, the plan expects such a job to stay for one node timeout longer.

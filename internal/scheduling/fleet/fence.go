@@ -158,7 +158,13 @@ func (f *Fleet) Thaw(allow func(r *Run, wanted time.Duration) time.Duration) {
 		if r.decided() {
 			continue
 		}
-		allowed := int64(allow(r, time.Duration(r.row.Frozen).Truncate(overtimeStep)+overtimeStep))
+		wanted := time.Duration(r.row.Frozen).Truncate(overtimeStep) + overtimeStep
+		if r.script != nil && r.size() > 1 {
+			// The script may stay frozen, unheard, for as long as its agent may be silent, and the nodes that
+			// stand by must outwait it. The script itself makes up only the time that it was frozen.
+			wanted += f.nodeTimeout
+		}
+		allowed := int64(allow(r, wanted))
 		raised := allowed > r.row.Overtime
 		if raised {
 			r.row.Overtime = allowed
