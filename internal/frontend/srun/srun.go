@@ -36,7 +36,7 @@ func Run(job *step.Job, args []string) (int, error) {
 		return 1, err
 	}
 	w.settle(own.Environment)
-	if err := w.checkJob(own); err != nil {
+	if err := cmp.Or(w.checkJob(own), w.checkWireUp()); err != nil {
 		return badInput, err
 	}
 	return job.Run(w.part(job, own))
@@ -76,7 +76,7 @@ func runLines(job *step.Job, lines []*words) (int, error) {
 			env = environmentIn(group.Environment, env)
 		}
 		line.settle(env)
-		if err := cmp.Or(line.checkJob(own), line.readJobVariables(env, own.Job(), group.Nodes()), line.inherit(env), line.serveLauncher(group)); err != nil {
+		if err := cmp.Or(line.checkJob(own), line.readJobVariables(env, own.Job(), group.Nodes()), line.inherit(env), line.serveLauncher(group), line.checkWireUp()); err != nil {
 			return badInput, err
 		}
 		parts = append(parts, line.part(job, group))

@@ -49,10 +49,10 @@ func (s *server) dial(task int) (net.Conn, error) {
 	if s.trouble != nil {
 		return nil, s.trouble
 	}
+	if s.ready.Socket != "" {
+		return net.Dial("unix", s.ready.Socket)
+	}
 	dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) (err error) {
-		if s.ready.Signature == "" {
-			return nil
-		}
 		return cmp.Or(raw.Control(func(fd uintptr) { err = loopback.Sign(int(fd), s.ready.Signature) }), err)
 	}}
 	dialer.SetMultipathTCP(false) // It cannot be signed.

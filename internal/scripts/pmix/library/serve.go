@@ -5,7 +5,6 @@
 package library
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -13,7 +12,6 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"tutti/internal/contract/wire"
@@ -25,6 +23,8 @@ import (
 // shared memory, no MUNGE, and maps that are text.
 var settings = map[string]string{
 	"PMIX_MCA_gds": "hash", "PMIX_MCA_psec": "native", "PMIX_MCA_preg": "^compress",
+	// With epoll, it would go on watching a socket that guardListener has replaced.
+	"EVENT_NOEPOLL": "1",
 }
 
 // Serve does what standard input orders, until it ends.
@@ -79,30 +79,8 @@ func (h *host) start() (ready *wire.PmixReady, err error) {
 	if err := h.check("start", h.init(h.newModule(), options, uint64(len(options)))); err != nil {
 		return nil, err
 	}
-	if ready, err = guardListener(); err != nil {
+	if ready, err = guardListener(h.order.Folder); err != nil {
 		return nil, err
 	}
 	return ready, h.register()
-}
-
-// guardListener finds the one socket on which this process listens, and keeps strangers from it.
-// On a kernel that cannot sign packets, they still lack the namespace's name.
-func guardListener() (*wire.PmixReady, error) {
-	self, err := procfs.Self()
-	if err != nil {
-		return nil, err
-	}
-	open, err := self.FileDescriptors()
-	for _, fd := range open {
-		listens, _ := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_ACCEPTCONN) // Most are not sockets.
-		address, _ := unix.Getsockname(int(fd))
-		if at, ok := address.(*unix.SockaddrInet4); ok && listens == 1 {
-			ready := &wire.PmixReady{Port: int32(at.Port)}
-			if key := rand.Text(); loopback.Sign(int(fd), key) == nil {
-				ready.Signature = key
-			}
-			return ready, nil
-		}
-	}
-	return nil, errors.Join(errors.New("libpmix does not listen on IPv4"), err)
 }

@@ -1,0 +1,15 @@
+# 20: behind `env -i`, MPICH ran each task as a world of one
+
+**Found by** the model that built MPI's wire-up, which left it as a limit in the manual.
+
+**Cause.** MPICH finds its step by variables alone. Without them it runs by itself, touches nothing of Tutti's, and exits with 0.
+
+**Fix, in part.** `srun env -i PROGRAM` is refused if the program is linked with an MPI library, unless the step has one task or says `--mpi=none`. The
+message names `--export=NONE`, which does what was meant. Slipping the variables back in would have changed what `env -i` means.
+
+**What remains.** A wrapper that empties the environment itself looks like any task that is not MPI, under Slurm too. Watching every process's libraries would miss the short ones.
+A launcher that Tutti does not know sees only group 0 of a hetjob, as in Slurm, and Tutti cannot tell its daemons from other tasks.
+
+**Tests.** `TestRealMPIProgramIsNotRunBehindAnEmptiedEnvironment`. `TestRealMPIWrapperThatEmptiesTheEnvironmentMakesNoWorldsOfOne` is expected to fail.
+
+**Cost.** None.
