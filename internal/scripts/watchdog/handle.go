@@ -50,9 +50,9 @@ func (s *Scripts) newHandle(f folder, spec *rows.WatchdogSpec) *handle {
 	return w
 }
 
-// start hands the endpoint, which may be nil, to a new watchdog.
-func (w *handle) start(endpoint *os.File) {
-	if err := w.spawn(endpoint); err != nil {
+// start hands the endpoint and the claim to a port, which may each be nil, to a new watchdog.
+func (w *handle) start(endpoint, claim *os.File) {
+	if err := w.spawn(endpoint, claim); err != nil {
 		state := setback("the agent could not start a watchdog: " + err.Error())
 		state.Share, state.Phase, state.Ended = w.spec.Order.Share, wire.ShareState_PHASE_ENDED, int64(Now())
 		close(w.ended)
@@ -73,8 +73,9 @@ func setback(detail string) *wire.ShareState {
 	return &wire.ShareState{Outcome: wire.Outcome_OUTCOME_NOT_STARTED, CostsTry: true, Detail: strings.ToValidUTF8(detail, "?")}
 }
 
-func (w *handle) spawn(endpoint *os.File) error {
+func (w *handle) spawn(endpoint, claim *os.File) error {
 	defer endpoint.Close()
+	defer claim.Close()
 	if err := w.folder.create(w.spec); err != nil {
 		return err
 	}
@@ -86,7 +87,7 @@ func (w *handle) spawn(endpoint *os.File) error {
 	}
 	defer bell.Close()
 	cmd := step.Self("watchdog", string(w.folder))
-	cmd.ExtraFiles, cmd.SysProcAttr = []*os.File{bell, endpoint}, &syscall.SysProcAttr{Setsid: true}
+	cmd.ExtraFiles, cmd.SysProcAttr = []*os.File{bell, endpoint, claim}, &syscall.SysProcAttr{Setsid: true}
 	if err := cmd.Start(); err != nil {
 		return err
 	}

@@ -23,11 +23,15 @@ import (
 // execScript turns this process into the script's program, with what its submitter passed on.
 func execScript(spec *rows.WatchdogSpec, owner *user.User, dir string, program []string, file string) error {
 	script := spec.Order.Task.Script
-	cannotRun := func(err error) error { return fmt.Errorf("cannot run the script with %.200q: %w", program[0], err) }
+	cannotRun := func(err error) error {
+		// Anyone can read the job's reason, so its first line is quoted only in its output.
+		fmt.Fprintf(os.Stderr, "tutti: cannot run the script with %.200q: %v\n", program[0], err)
+		return fmt.Errorf("cannot run the script with the interpreter of its first line: %w", err)
+	}
 	if err := unix.Access(program[0], unix.X_OK); err != nil {
 		return cannotRun(err)
 	}
-	env, err := scriptEnvironment(spec, owner, dir, program)
+	command, env, err := scriptCommand(spec, owner, dir, program)
 	if err != nil {
 		return err
 	}
@@ -40,12 +44,12 @@ func execScript(spec *rows.WatchdogSpec, owner *user.User, dir string, program [
 			return err
 		}
 		script.Env = append(loginEnvironment(spec, owner), script.Env...)
-		if env, err = scriptEnvironment(spec, owner, dir, program); err != nil {
+		if command, env, err = scriptCommand(spec, owner, dir, program); err != nil {
 			return startedError{err}
 		}
 	}
 	resetSignals()
-	argv := slices.Concat(program, []string{file}, script.Args)
+	argv := slices.Concat(command, []string{file}, script.Args)
 	if err = cannotRun(jobenv.LimitsOf(script).Exec(argv[0], argv, env)); script.Login {
 		return startedError{err}
 	}
@@ -55,15 +59,15 @@ func execScript(spec *rows.WatchdogSpec, owner *user.User, dir string, program [
 // A startedError came after the watchdog had been told of the start, so it goes to the job's output.
 type startedError struct{ error }
 
-func scriptEnvironment(spec *rows.WatchdogSpec, owner *user.User, dir string, program []string) ([]string, error) {
-	env, err := jobenv.WithTempDir(environment(spec, owner, dir))
+func scriptCommand(spec *rows.WatchdogSpec, owner *user.User, dir string, program []string) (command, env []string, err error) {
+	env, err = jobenv.WithTempDir(environment(spec, owner, dir))
 	if err != nil {
 		warn(err)
 	}
-	if env, err = outlastProfile(spec, program, env); err != nil {
-		return nil, fmt.Errorf("%w: %w", errUnsaved, err)
+	if command, env, err = outlastProfile(spec, program, env); err != nil {
+		return nil, nil, fmt.Errorf("%w: %w", errUnsaved, err)
 	}
-	return env, nil
+	return command, env, nil
 }
 
 // warn writes to the script's standard error.

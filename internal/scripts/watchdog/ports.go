@@ -7,42 +7,68 @@ import (
 	"os"
 	"strconv"
 	"syscall"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scripts/jobenv"
 )
 
+// longestArming is ample for the time from a share's Reserve to its Start.
+const longestArming = time.Minute
+
+// A reservation is a port that was found free for a share.
+type reservation struct {
+	// listener is nil once the port is free to bind.
+	listener *net.TCPListener
+	host     string
+	// claim keeps the machine's agents from giving the port to another share, for as long as
+	// any process has it open. The share's watchdog does, since its script may bind the port at any time.
+	claim *os.File
+	made  core.Time
+}
+
 // Reserve listens on a free port for a share, until Start or Release. It returns zero if it cannot.
 func (s *Scripts) Reserve(share uint64, host string) int32 {
-	listener, err := listenFrom(host, jobenv.FirstPort+rand.IntN(jobenv.Ports))
+	for old, r := range s.reserved {
+		if r.listener == nil && Now().Sub(r.made) > longestArming {
+			r.claim.Close()
+			delete(s.reserved, old)
+		}
+	}
+	r, err := reserveFrom(host, jobenv.FirstPort+rand.IntN(jobenv.Ports))
 	if err != nil {
 		return 0
 	}
-	s.reserved[share] = listener
-	return int32(portOf(listener))
+	s.reserved[share] = r
+	return int32(portOf(r.listener))
 }
 
-// Release frees a share's port, if it is still reserved.
+// Release lets a share's port be bound.
 func (s *Scripts) Release(share uint64) {
-	if listener := s.reserved[share]; listener != nil {
-		listener.Close()
-		delete(s.reserved, share)
+	if r := s.reserved[share]; r != nil && r.listener != nil {
+		r.listener.Close()
+		r.listener = nil
 	}
 }
 
-// takeEndpoint ends a share's reservation. It returns the socket, so that nobody else can bind its
-// port in between, unless the partners were told that of a share which this one replaces.
-func (s *Scripts) takeEndpoint(order *wire.StartShare) *os.File {
-	defer s.Release(order.Share)
-	listener := s.reserved[order.Share]
-	if listener == nil || portOf(listener) != jobenv.Port(order, int(order.Task.Piece)) {
-		return nil
+// takePort ends a share's reservation, and returns its claim. It also returns the socket, so that nobody
+// else can bind its port in between, unless the partners were told another: that of a share which this
+// one replaces, or one on a host that the site file has named since the agent started.
+func (s *Scripts) takePort(order *wire.StartShare) (socket, claim *os.File) {
+	r := s.reserved[order.Share]
+	if r == nil {
+		return nil, nil
 	}
-	socket, _ := listener.File() // Without it, the launcher listens afresh.
-	return socket
+	if l := r.listener; l != nil && portOf(l) == jobenv.Port(order, int(order.Task.Piece)) && addressFor(r.host) == addressFor(order.Setting.GetHost()) {
+		socket, _ = l.File() // Without it, the launcher listens afresh.
+	}
+	s.Release(order.Share)
+	delete(s.reserved, order.Share)
+	return socket, r.claim
 }
 
 // handedEndpoint returns the socket that this process's parent has passed on, or nil.
@@ -54,39 +80,59 @@ func handedEndpoint(spec *rows.WatchdogSpec) *os.File {
 }
 
 // withFreePort gives a port to an ordinary job's script, which was never armed and has no
-// partner to agree with.
-func withFreePort(order *wire.StartShare) *wire.StartShare {
+// partner to agree with. It returns the claim to that too, or nil.
+func withFreePort(order *wire.StartShare) (*wire.StartShare, *os.File) {
 	if order.Lease != 0 || standsBy(order) || order.Setting.GetMeeting() == nil {
-		return order
+		return order, nil
 	}
-	listener, err := listenFrom(order.Setting.Host, jobenv.Port(order, 0))
+	r, err := reserveFrom(order.Setting.Host, jobenv.Port(order, 0))
 	if err != nil {
-		return order
+		return order, nil
 	}
-	defer listener.Close()
+	defer r.listener.Close()
 	order = proto.CloneOf(order)
-	order.Setting.Meeting.Ports = []int32{int32(portOf(listener))}
-	return order
+	order.Setting.Meeting.Ports = []int32{int32(portOf(r.listener))}
+	return order, r.claim
 }
 
-// listenFrom goes round the jobs' ports, from first, until one is free.
-func listenFrom(host string, first int) (listener *net.TCPListener, err error) {
+// reserveFrom goes round the jobs' ports, from first, until one is free and unclaimed.
+func reserveFrom(host string, first int) (r *reservation, err error) {
+	r = &reservation{host: host, made: Now()}
 	for i := range jobenv.Ports {
-		listener, err = listen(host, jobenv.FirstPort+(first-jobenv.FirstPort+i)%jobenv.Ports)
+		port := jobenv.FirstPort + (first-jobenv.FirstPort+i)%jobenv.Ports
+		if r.claim, err = claimPort(port); err == nil {
+			if r.listener, err = listen(host, port); err != nil {
+				r.claim.Close()
+			}
+		}
 		if !errors.Is(err, syscall.EADDRINUSE) {
 			break
 		}
 	}
-	return listener, err
+	return r, err
 }
 
-// listen takes every address unless the host is on loopback, because a host's name need
-// not mean the same address on the host as it does to others.
-func listen(host string, port int) (*net.TCPListener, error) {
-	if host != "localhost" && !net.ParseIP(host).IsLoopback() {
-		host = ""
+// claimPort takes an abstract address, which is as wide as ports are, and goes with its last holder.
+func claimPort(port int) (*os.File, error) {
+	socket, err := net.ListenUnixgram("unixgram", &net.UnixAddr{Net: "unixgram", Name: "@tutti-port-" + strconv.Itoa(port)})
+	if err != nil {
+		return nil, err
 	}
-	listener, err := net.Listen("tcp", net.JoinHostPort(host, strconv.Itoa(port)))
+	defer socket.Close()
+	return socket.File()
+}
+
+// addressFor stands for every address unless the host is on loopback, because a host's name need
+// not mean the same address on the host as it does to others.
+func addressFor(host string) string {
+	if host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		return ""
+	}
+	return host
+}
+
+func listen(host string, port int) (*net.TCPListener, error) {
+	listener, err := net.Listen("tcp", net.JoinHostPort(addressFor(host), strconv.Itoa(port)))
 	if err != nil {
 		return nil, err
 	}

@@ -48,20 +48,3 @@ func environment(spec *rows.WatchdogSpec, owner *user.User, dir string) []string
 		jobenv.PWD(dir), fmt.Sprint("SLURM_TASK_PID=", os.Getpid()), mark(spec),
 	})
 }
-
-// outlastProfile keeps Slurm's commands on the PATH of a script that starts with
-// "#!/bin/bash -l", whose profile may set PATH afresh. Bash reads BASH_ENV after it.
-func outlastProfile(spec *rows.WatchdogSpec, program, env []string) ([]string, error) {
-	option := program[len(program)-1]
-	if spec.Links == "" || filepath.Base(program[0]) != "bash" || !strings.HasPrefix(option, "-") || !strings.Contains(option, "l") {
-		return env, nil
-	}
-	const text = `PATH=$TUTTI_LINKS:$PATH BASH_ENV=$TUTTI_BASH_ENV
-unset TUTTI_LINKS TUTTI_BASH_ENV
-[ ! -r "$BASH_ENV" ] || . "$BASH_ENV"
-`
-	file := filepath.Join(spec.Scratch, "bash-env")
-	return jobenv.Merge(env, []string{
-		"TUTTI_LINKS=" + jobenv.Commands(env, spec.Links), "TUTTI_BASH_ENV=" + jobenv.Value(env, "BASH_ENV"), "BASH_ENV=" + file,
-	}), os.WriteFile(file, []byte(text), 0o600)
-}

@@ -6,11 +6,11 @@
 package watchdog
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -44,7 +44,7 @@ type Scripts struct {
 	background func(work, done func())
 	adopted    []*wire.StartShare
 	handles    map[uint64]*handle
-	reserved   map[uint64]*net.TCPListener
+	reserved   map[uint64]*reservation
 	listening  bool
 	checks     singleflight.Group
 	lookAt     core.Time // when News next looks for stalled watchdogs
@@ -74,7 +74,7 @@ func Open(dir string, background func(work, done func())) (*Scripts, error) {
 		return nil, err
 	}
 	s := &Scripts{
-		dir: dir, tmp: os.TempDir(), boot: string(boot), background: background, reserved: map[uint64]*net.TCPListener{},
+		dir: dir, tmp: os.TempDir(), boot: string(boot), background: background, reserved: map[uint64]*reservation{},
 		handles: map[uint64]*handle{}, posted: make(chan struct{}, 1), closed: make(chan struct{}),
 	}
 	if err := s.adoptAll(); err != nil {
@@ -167,12 +167,14 @@ func (s *Scripts) Adopt() []*wire.StartShare { return s.adopted }
 
 // Start gives a script to a new watchdog.
 func (s *Scripts) Start(order *wire.StartShare) {
-	endpoint, name := s.takeEndpoint(order), "tutti-script-"+rand.Text()
+	endpoint, reserved := s.takePort(order)
+	order, found := withFreePort(order)
+	name := "tutti-script-" + rand.Text()
 	spec := &rows.WatchdogSpec{
-		Version: formatVersion, Order: withFreePort(order), Boot: s.boot, Links: s.Links, HasEndpoint: endpoint != nil,
+		Version: formatVersion, Order: order, Boot: s.boot, Links: s.Links, HasEndpoint: endpoint != nil,
 		Scratch: filepath.Join(s.tmp, name), Cgroup: string(s.cgroup.child(step.PublicName(name))),
 	}
-	go s.newHandle(folder(filepath.Join(s.dir, fmt.Sprintf("%016x", order.Share))), spec).start(endpoint)
+	go s.newHandle(folder(filepath.Join(s.dir, fmt.Sprintf("%016x", order.Share))), spec).start(endpoint, cmp.Or(found, reserved))
 }
 
 // Extend passes a lease on. News tells when the watchdog has it.

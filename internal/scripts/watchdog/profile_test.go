@@ -1,0 +1,61 @@
+package watchdog
+
+import (
+	"errors"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"tutti/internal/contract/knownbug"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scripts/jobenv"
+)
+
+func TestSlurmsCommandsComeFirstAfterAnyLoginShellsProfile(t *testing.T) {
+	for line, shell := range map[string]string{
+		"/bin/bash -l": "bash", "/bin/bash --login": "bash", "/bin/bash -leu": "bash", "/usr/bin/env -S bash -l": "bash",
+		"/bin/sh -l": "sh", "/bin/sh -el": "sh", "/usr/bin/env -S zsh -l": "zsh",
+	} {
+		t.Run(line, func(t *testing.T) {
+			if _, err := exec.LookPath(shell); err != nil {
+				t.Skip(err)
+			}
+			r := newRig(t, "#!"+line+"\necho ${PATH%%:*} ${0##*/} $1 $(greet) ${TUTTI_LINKS-} ${HOOKED-} >said; exit 3")
+			r.scripts.Links = "/links"
+			r.order.Task.Script.Env, r.order.Task.Script.Args = []string{"HOME=" + r.work}, []string{"argument"}
+			for _, name := range []string{".profile", ".zprofile"} {
+				r.write(name, "PATH=/usr/bin:/bin; greet() { echo hello; }; export BASH_ENV=$HOME/modules")
+			}
+			r.write("modules", "HOOKED=hooked; PATH=/modules:$PATH")
+			end, want := r.run(wire.Outcome_OUTCOME_FAILED), "/links/plain script argument hello"+map[string]string{"bash": " hooked"}[shell]
+			if got := strings.TrimSpace(r.file("said")); got != want || end.ExitCode != 3 {
+				t.Errorf("it said %q, and exited with %d: %s", got, end.ExitCode, r.file("tutti-1001.out"))
+			}
+		})
+	}
+}
+
+func TestAScriptThatSetsItsPathKeepsSlurmsCommands(t *testing.T) {
+	r := newRig(t, "#!/bin/sh\nPATH=/usr/bin:/bin; command -v srun >found; true")
+	r.scripts.Links = t.TempDir()
+	if err := jobenv.LinkCommands(r.scripts.Links, nil); err != nil {
+		t.Fatal(err)
+	}
+	r.run(wire.Outcome_OUTCOME_COMPLETED)
+	var wrong error
+	if !strings.HasPrefix(r.file("found"), r.scripts.Links) {
+		wrong = errors.New("its srun is another, or none")
+	}
+	knownbug.Expect(t, "another srun ahead of Tutti's", wrong)
+}
+
+func TestOnlyTheOwnerLearnsWhichInterpreterIsMissing(t *testing.T) {
+	const path = "/secret/project/python"
+	r := newRig(t, "#!"+path+"\n")
+	if end := r.run(wire.Outcome_OUTCOME_FAILED); strings.Contains(end.Detail, path) || !strings.Contains(end.Detail, "interpreter") {
+		t.Errorf("everyone is told %q", end.Detail)
+	}
+	if output := r.file("tutti-1001.out"); !strings.Contains(output, path) {
+		t.Errorf("the output is %q", output)
+	}
+}

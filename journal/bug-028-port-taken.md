@@ -1,0 +1,14 @@
+# 28: `TUTTI_PORT` could be taken before the script bound it
+
+**Found by** the model that built hetjobs' ports, which left it as a limit.
+
+**Cause.** The port is only found free. Another job on the same machine could be told the same one, and any program could bind it.
+
+**Fix, for Tutti's own jobs.** Whoever picks a port also takes an abstract socket that is named for it, and the watchdog holds that until the script has ended.
+Every agent of the machine passes over such ports, through restarts too. The range lies below the kernel's usual ports for outgoing connections.
+
+**What remains.** Another program can still bind it. A socket that kept the port would also refuse the script's own plain `bind`, so no fix is possible while the script does the binding.
+
+**Tests.** `TestTwoScriptsOnAMachineAreNeverToldOnePort`. `TestNoOtherProgramCanTakeAScriptsPort` is expected to fail.
+
+**Cost.** One descriptor for each script.
