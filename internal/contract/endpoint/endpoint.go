@@ -51,7 +51,9 @@ const RevokedReplicasPath = "/revoked-replicas"
 const (
 	RevocationsPath = "/revocations"
 	BackupPath      = "/backup"
-	// OnlyTell is the query with which such a POST gives nothing, and asks for no promise of a disk.
+	// HushParameter of that GET is how long the leader is to send other schedulers nothing, as "100ms".
+	HushParameter = "hush"
+	// OnlyTell is the query with which that POST gives nothing, and asks for no promise of a disk.
 	OnlyTell = "only-tell"
 )
 

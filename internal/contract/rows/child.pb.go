@@ -101,7 +101,9 @@ type ChildState struct {
 	// Layouts counts the layouts that the cluster had had when the holds were last fitted to its nodes.
 	Layouts int32 `protobuf:"varint,90,opt,name=layouts,proto3" json:"layouts,omitempty"`
 	// Lots says what the holds' claims count, in order. Formats 1 to 4 lack it.
-	Lots          []*ChildLot `protobuf:"bytes,91,rep,name=lots,proto3" json:"lots,omitempty"`
+	Lots []*ChildLot `protobuf:"bytes,91,rep,name=lots,proto3" json:"lots,omitempty"`
+	// Restored is what jobs was in the latest backup to be restored.
+	Restored      uint64 `protobuf:"varint,60,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -176,6 +178,13 @@ func (x *ChildState) GetLots() []*ChildLot {
 		return x.Lots
 	}
 	return nil
+}
+
+func (x *ChildState) GetRestored() uint64 {
+	if x != nil {
+		return x.Restored
+	}
+	return 0
 }
 
 // ChildLateEnd is an attempt that was put down as lost, and had come to its own end.
@@ -967,7 +976,7 @@ var File_tutti_rows_child_proto protoreflect.FileDescriptor
 const file_tutti_rows_child_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/child.proto\x12\n" +
-	"tutti.rows\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\xd7\x01\n" +
+	"tutti.rows\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\xf3\x01\n" +
 	"\n" +
 	"ChildState\x12\x12\n" +
 	"\x04jobs\x18\x01 \x01(\x04R\x04jobs\x12\x1b\n" +
@@ -976,7 +985,8 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"parts_wait\x18\x03 \x01(\bR\tpartsWait\x125\n" +
 	"\babsences\x18\x04 \x01(\v2\x19.tutti.rows.ChildAbsencesR\babsences\x12\x18\n" +
 	"\alayouts\x18Z \x01(\x05R\alayouts\x12(\n" +
-	"\x04lots\x18[ \x03(\v2\x14.tutti.rows.ChildLotR\x04lots\"t\n" +
+	"\x04lots\x18[ \x03(\v2\x14.tutti.rows.ChildLotR\x04lots\x12\x1a\n" +
+	"\brestored\x18< \x01(\x04R\brestored\"t\n" +
 	"\fChildLateEnd\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12!\n" +
 	"\ffalse_starts\x18\x02 \x01(\rR\vfalseStarts\x12'\n" +

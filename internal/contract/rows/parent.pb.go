@@ -89,7 +89,9 @@ type ParentCounter struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Last  uint64                 `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
 	// Stretch is the calibration of workflows' bounds. It is here to be saved with every submission.
-	Stretch       float64 `protobuf:"fixed64,2,opt,name=stretch,proto3" json:"stretch,omitempty"`
+	Stretch float64 `protobuf:"fixed64,2,opt,name=stretch,proto3" json:"stretch,omitempty"`
+	// Restored is what last was in the latest backup to be restored.
+	Restored      uint64 `protobuf:"varint,60,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -134,6 +136,13 @@ func (x *ParentCounter) GetLast() uint64 {
 func (x *ParentCounter) GetStretch() float64 {
 	if x != nil {
 		return x.Stretch
+	}
+	return 0
+}
+
+func (x *ParentCounter) GetRestored() uint64 {
+	if x != nil {
+		return x.Restored
 	}
 	return 0
 }
@@ -756,10 +765,11 @@ var File_tutti_rows_parent_proto protoreflect.FileDescriptor
 const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\n" +
 	"\x17tutti/rows/parent.proto\x12\n" +
-	"tutti.rows\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"=\n" +
+	"tutti.rows\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"Y\n" +
 	"\rParentCounter\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x18\n" +
-	"\astretch\x18\x02 \x01(\x01R\astretch\"i\n" +
+	"\astretch\x18\x02 \x01(\x01R\astretch\x12\x1a\n" +
+	"\brestored\x18< \x01(\x04R\brestored\"i\n" +
 	"\x10ParentSubmission\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1c\n" +

@@ -115,6 +115,8 @@ func (l *link) flush() {
 	now := l.table.now()
 	switch {
 	case l.withdrawn():
+	case l.addr.Agent == 0 && now < l.table.hushedUntil:
+		l.table.flushes.Set(&l.nextFlush, l.table.hushedUntil, l.onFlush)
 	case l.relayed:
 		l.table.enlist(l)
 	case l.session != nil:

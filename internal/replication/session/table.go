@@ -61,6 +61,8 @@ type Table struct {
 	ready []*link
 	// withdrawn is set while the links to schedulers neither send nor hear.
 	withdrawn bool
+	// They send nothing until hushedUntil.
+	hushedUntil core.Time
 }
 
 // links holds a table's links to schedulers by their groups, and to its own agents by their numbers.
@@ -182,6 +184,9 @@ func (t *Table) Withdraw(withdrawn bool) {
 		}
 	}
 }
+
+// Hush holds back what is sent to other schedulers, for much less time than a session lasts.
+func (t *Table) Hush(length time.Duration) { t.hushedUntil = max(t.hushedUntil, t.now().Add(length)) }
 
 // Behind reports whether Expire has left some for later, as it does when there are thousands.
 func (t *Table) Behind() bool { return t.hub != nil && t.hub.Behind() }

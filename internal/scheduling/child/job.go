@@ -53,7 +53,7 @@ func (c *Child) addJob(j *job) {
 func (c *Child) submitJob(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket, submitted core.Time) {
 	row := &rows.ChildJob{
 		Id: id, Spec: spec, Ticket: ticket,
-		Submitted: int64(submitted), State: tuttiv1.State_STATE_PENDING, Attempt: 1,
+		Submitted: int64(submitted), State: tuttiv1.State_STATE_PENDING, Attempt: jobspec.FirstAttempt(id, c.state.Restored),
 	}
 	if script := spec.Pieces[0].Script; script != nil {
 		c.env.Put(core.NumberKey(tableScripts, row.Id), script)

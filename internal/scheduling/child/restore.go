@@ -24,7 +24,7 @@ func Restore(key core.Key, value []byte, skip uint64) (_ []byte, keep bool, err 
 		if err := proto.Unmarshal(value, state); err != nil {
 			return nil, false, err
 		}
-		state.Jobs += skip
+		state.Restored, state.Jobs = state.Jobs, state.Jobs+skip
 		// The parent has its whole lease to name the parts again.
 		state.LinkLost, state.PartsWait = 0, true
 		value, err = proto.Marshal(state)
@@ -51,3 +51,19 @@ func Restore(key core.Key, value []byte, skip uint64) (_ []byte, keep bool, err 
 	}
 	return value, true, err
 }
+
+// WorkflowOf returns the workflow whose hold or run a row is, or 0.
+func WorkflowOf(key core.Key, value []byte) (job uint64, err error) {
+	if key.Table() == tableHolds {
+		job = key.Number()
+	} else if fleet.Owns(key) {
+		job, err = fleet.JobOf(key, value)
+	}
+	if core.GroupOf(job) != core.ParentGroup {
+		return 0, err
+	}
+	return job, err
+}
+
+// Checkpoint implements core.Checkpointer.
+func (c *Child) Checkpoint() { c.fleet.Checkpoint() }

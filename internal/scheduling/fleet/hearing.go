@@ -118,6 +118,9 @@ func (f *Fleet) tick() {
 	})
 }
 
+// Checkpoint brings that time up to date, since it is all that a restored run can be charged by.
+func (f *Fleet) Checkpoint() { f.tick() }
+
 func (f *Fleet) saveHearing() {
 	row := f.hearing.row
 	f.hearing.saved = true

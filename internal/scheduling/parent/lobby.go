@@ -24,7 +24,7 @@ func (p host) Create(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket, subm
 	submission := &rows.ParentSubmission{Job: id, Spec: spec, Submitted: int64(submitted)}
 	p.env.Put(core.NumberKey(submissionTable, id), submission)
 	w := p.admit(submission)
-	w.row = &rows.ParentProgress{Job: id, Attempt: 1, Reserved: 1, Ticket: ticket}
+	w.row = &rows.ParentProgress{Job: id, Attempt: jobspec.FirstAttempt(id, p.counter.Restored), Reserved: 1, Ticket: ticket}
 	if ticket.GetArray() == 0 {
 		w.submitters.receipt = owed
 	}

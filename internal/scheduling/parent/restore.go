@@ -3,6 +3,7 @@ package parent
 import (
 	"google.golang.org/protobuf/proto"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 )
@@ -21,7 +22,7 @@ func Restore(key core.Key, value []byte, skip uint64) (_ []byte, keep bool, err 
 		if err := proto.Unmarshal(value, counter); err != nil {
 			return nil, false, err
 		}
-		counter.Last += skip
+		counter.Restored, counter.Last = counter.Last, counter.Last+skip
 		value, err = proto.Marshal(counter)
 	case key.Table() == progressTable:
 		row := &rows.ParentProgress{}
@@ -34,4 +35,20 @@ func Restore(key core.Key, value []byte, skip uint64) (_ []byte, keep bool, err 
 		value, err = proto.Marshal(row)
 	}
 	return value, true, err
+}
+
+// Underway returns the workflow of a row that shows it to have begun, or 0. It is over if it has
+// finished, and only its nodes have yet to say what it used.
+func Underway(key core.Key, value []byte) (job uint64, over bool, err error) {
+	switch key.Table() {
+	case dyingTable:
+		return key.Number(), true, nil
+	case progressTable:
+		row := &rows.ParentProgress{}
+		err = proto.Unmarshal(value, row)
+		if row.Stage >= rows.ParentProgress_STAGE_GO && row.State == tuttiv1.State_STATE_RUNNING {
+			return row.Job, false, err
+		}
+	}
+	return 0, false, err
 }

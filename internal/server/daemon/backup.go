@@ -3,10 +3,12 @@ package daemon
 import (
 	"io"
 	"net/http"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/endpoint"
 	"tutti/internal/replication/replica"
 	"tutti/internal/upkeep/backup"
 )
@@ -19,16 +21,18 @@ type life struct {
 
 // serveBackup sends a leader's rows. Their end is sent only once the replica has
 // confirmed that it still leads.
-func (d *daemon) serveBackup(w http.ResponseWriter, _ *http.Request) error {
+func (d *daemon) serveBackup(w http.ResponseWriter, r *http.Request) error {
 	l := d.life.Load()
 	if l == nil {
 		return connect.NewError(connect.CodeUnavailable, "it is starting")
 	}
+	hush, _ := time.ParseDuration(r.URL.Query().Get(endpoint.HushParameter)) // Without one, there is none.
 	// The reading may outlast this handler, and so must not have w.
 	rows, into := io.Pipe()
 	defer rows.Close()
 	l.post(func() {
-		l.replica.Export(func(archive core.Archive) error { return backup.Send(into, archive) }, func(err error) { into.CloseWithError(err) })
+		send := func(archive core.Archive) error { return backup.Send(into, archive) }
+		l.replica.Export(min(hush, backup.MostHush), send, func(err error) { into.CloseWithError(err) })
 	})
 	served := make(chan struct{})
 	defer close(served)

@@ -44,6 +44,8 @@ const (
 type manifest struct {
 	// Format is that of the replicas which were copied, whichever program asked them.
 	Format int
+	// AtOnce says that no scheduler's rows have news that is later than another's. Before format 5 it means nothing.
+	AtOnce bool
 	// Authority is the fingerprint of the site's.
 	Authority string
 	// Begun is a time before any row was copied.
@@ -65,19 +67,16 @@ func Take(ctx context.Context, caller admin.Caller, s *site.Site, text []byte, p
 	m := manifest{
 		Authority: caller.Revoked.Fingerprint(), Begun: time.Now(), SiteFile: string(text), Roster: s.Roster(),
 	}
-	// Schedulers are copied side by side, so that their moments are close together.
 	copies := make([]copied, len(s.Clusters)+1)
-	all, fetching := errgroup.WithContext(ctx)
 	for group := range copies {
 		c := &copies[group]
 		if c.file, err = os.CreateTemp(filepath.Dir(path), ".backup"); err != nil {
-			return 0, errors.Join(err, all.Wait())
+			return 0, err
 		}
 		defer c.file.Close()
 		os.Remove(c.file.Name())
-		all.Go(func() error { return c.fetch(fetching, caller, s, group) })
 	}
-	if err := all.Wait(); err != nil {
+	if m.AtOnce, err = fetchAll(ctx, caller, s, copies); err != nil {
 		return 0, err
 	}
 	for _, c := range copies {
@@ -87,22 +86,38 @@ func Take(ctx context.Context, caller admin.Caller, s *site.Site, text []byte, p
 	return count, folder.FillPrivate(path, func(w io.Writer) error { return pack(w, m, copies) })
 }
 
+// fetchAll copies the schedulers side by side, and reports whether that was at one moment.
+func fetchAll(ctx context.Context, caller admin.Caller, s *site.Site, copies []copied) (atOnce bool, err error) {
+	for hush := leastHush; ; hush *= 2 {
+		moment := &cut{hush: hush}
+		all, fetching := errgroup.WithContext(ctx)
+		for group := range copies {
+			all.Go(func() error { return copies[group].fetch(fetching, caller, s, group, moment) })
+		}
+		if err := all.Wait(); !errors.Is(err, errApart) {
+			return moment.clean(), err
+		}
+	}
+}
+
 // copied is one scheduler's rows, in a file that has no name.
 type copied struct {
 	file         *os.File
 	rows, format int
+	// leader is the place of the replica to try first.
+	leader int
 }
 
 var errGrown = errors.New("the site has grown beyond this folder's site.toml and roster.toml")
 
 // fetch tries each replica in turn, until one leads and sends all its rows. It adds
 // that replica's revocations to the caller's.
-func (c *copied) fetch(ctx context.Context, caller admin.Caller, s *site.Site, group int) error {
+func (c *copied) fetch(ctx context.Context, caller admin.Caller, s *site.Site, group int, moment *cut) error {
 	replicas := folder.Replicas(s, group)
 	var failing time.Time
 	for try := 0; ; try++ {
-		from := replicas[try%len(replicas)]
-		err := c.fetchFrom(ctx, caller, s, from)
+		from := replicas[c.leader]
+		err := c.fetchFrom(ctx, caller, s, from, moment)
 		if err == nil {
 			c.format, err = caller.Format(ctx, from)
 		}
@@ -115,16 +130,16 @@ func (c *copied) fetch(ctx context.Context, caller admin.Caller, s *site.Site, g
 		if try == 0 {
 			failing = time.Now()
 		}
-		if errors.Is(err, admin.ErrDenied) || errors.Is(err, errGrown) || ctx.Err() != nil || time.Since(failing) > patience {
+		if errors.Is(err, admin.ErrDenied) || errors.Is(err, errGrown) || errors.Is(err, errApart) || ctx.Err() != nil || time.Since(failing) > patience {
 			return fmt.Errorf("cannot back up %s: %w", s.GroupName(group), err)
 		}
-		if (try+1)%len(replicas) == 0 {
+		if c.leader = (c.leader + 1) % len(replicas); (try+1)%len(replicas) == 0 {
 			time.Sleep(retryGap)
 		}
 	}
 }
 
-func (c *copied) fetchFrom(ctx context.Context, caller admin.Caller, s *site.Site, from core.Addr) error {
+func (c *copied) fetchFrom(ctx context.Context, caller admin.Caller, s *site.Site, from core.Addr, moment *cut) error {
 	c.rows = 0
 	_, err := c.file.Seek(0, io.SeekStart)
 	if err := errors.Join(err, c.file.Truncate(0)); err != nil {
@@ -134,11 +149,15 @@ func (c *copied) fetchFrom(ctx context.Context, caller admin.Caller, s *site.Sit
 	defer cancel()
 	stalled := time.AfterFunc(silence, cancel)
 	defer stalled.Stop()
-	answer, err := caller.Do(ctx, from, endpoint.BackupPath, nil)
+	asked := time.Now()
+	answer, err := caller.Do(ctx, from, fmt.Sprintf("%s?%s=%v", endpoint.BackupPath, endpoint.HushParameter, moment.hush), nil)
 	if err != nil {
 		return err
 	}
 	defer answer.Close()
+	if err := moment.note(asked, time.Now()); err != nil {
+		return err
+	}
 	return receive(io.TeeReader(answer, c.file), func(batch []*wire.RowChange) error {
 		stalled.Reset(silence)
 		c.rows += len(batch)

@@ -27,6 +27,8 @@ type Backup struct {
 	// last is each scheduler's highest job number, and next the one from which all go on.
 	last map[int]uint64
 	next uint64
+	// underway has the workflows whose runs the clusters keep, so that they are charged for.
+	underway map[uint64]bool
 }
 
 // Open checks a backup that is to be restored now.
@@ -35,7 +37,7 @@ func Open(path string) (*Backup, error) {
 	if _, unreadable := errors.AsType[*fs.PathError](err); unreadable {
 		return nil, err
 	}
-	b := &Backup{archive: archive, last: map[int]uint64{core.ParentGroup: 0}}
+	b := &Backup{archive: archive, last: map[int]uint64{core.ParentGroup: 0}, underway: map[uint64]bool{}}
 	if err == nil {
 		if err = b.verify(); err != nil {
 			archive.Close()
@@ -60,9 +62,33 @@ func (b *Backup) verify() error {
 		err = json.Unmarshal(text, &b.manifest)
 	}
 	for group := 0; group <= len(b.Roster.Clusters) && err == nil; group++ {
-		err = b.read(group, func(batch []*wire.RowChange) error { return b.noteCounter(group, batch) })
+		err = b.read(group, func(batch []*wire.RowChange) error {
+			return errors.Join(b.noteCounter(group, batch), b.noteUnderway(group, batch))
+		})
 	}
 	return err
+}
+
+// noteUnderway finds the workflows for which a cluster's rows are good as they are. One that is
+// over can only be released. One that is running needs its clusters' copies to be no older than the parent's.
+func (b *Backup) noteUnderway(group int, batch []*wire.RowChange) error {
+	for i := 0; group == core.ParentGroup && i < len(batch); i++ {
+		job, over, err := parent.Underway(core.Key(batch[i].Key), batch[i].Value)
+		if err != nil {
+			return err
+		}
+		if job != 0 && (over || b.AtOnce && b.Format >= hushedFormat) {
+			b.underway[job] = true
+		}
+	}
+	return nil
+}
+
+func (b *Backup) restoreChild(key core.Key, value []byte, skip uint64) (_ []byte, keep bool, _ error) {
+	if job, err := child.WorkflowOf(key, value); err != nil || b.underway[job] {
+		return value, true, err
+	}
+	return child.Restore(key, value, skip)
 }
 
 func (b *Backup) read(group int, take func([]*wire.RowChange) error) error {
@@ -106,7 +132,7 @@ func (b *Backup) Admit(s *site.Site, authority *pki.Authority) error {
 
 // Seed writes a replica's first state. A cluster that is newer than the backup is empty.
 func (b *Backup) Seed(config replica.Config) error {
-	group, counter, restore := config.Addr.Group, child.CounterKey, child.Restore
+	group, counter, restore := config.Addr.Group, child.CounterKey, b.restoreChild
 	if group == core.ParentGroup {
 		counter, restore = parent.CounterKey, parent.Restore
 	} else if config.Site.Group(group).Slurm != nil {

@@ -1,0 +1,19 @@
+# A job that was cancelled just before a backup lost its charge
+
+**Found by** [the outside check](keeping-the-check.md), as a finished job that differed after a restore, and pinned down by a model tester on real processes.
+
+**How it showed.** A job and a workflow ran for 6 s, and were cancelled as a backup was taken. After the restore the job was charged for 4 s, and the workflow for nothing.
+A workflow that was simply running lost its whole attempt's charge too.
+
+**Cause.** A run is charged when its agents report its end, and after a restore they never will. A job then counts until its agents' last saved word, which was up to
+2.5 s old. A workflow's runs were dropped from the clusters' rows, because those were copied at another moment than the parent's.
+
+**Fix.** A leader saves its agents' last word as it is asked for a backup. A restore keeps the clusters' rows of a workflow that the parent has finished, since those can only be
+released. It keeps a running one's if the copies are [of one moment](bug-012-ids-and-moments-of-a-restore.md). Both then end as on any node that has restarted.
+
+**What cannot be kept.** An exit code, or a correction by a silent agent, that came after the backup is not in it. The check's record was lost, so whether its job
+was of that kind is not known.
+
+**Test.** `TestWhatWasRunningOrStoppingAtABackupIsChargedUpToIt`.
+
+**Cost.** One row more in a backup's batch.

@@ -1,0 +1,36 @@
+# A restore could reuse ids, and undo an end that another scheduler had seen
+
+**Found by** model helpers as they built backups, and listed as limits in the manual. The tests reproduced both on real processes.
+
+## Ids
+
+**How it showed.** After a restore whose clock was ahead, and the loss of `restored.json`, the next restore went on from a lower number.
+
+**Cause.** Only the backup, the clock and that one file were consulted, though the old disks were in the same folder.
+
+**Fix.** The number is also kept in `authority.pem`, without which there is no restore in place. And the restore reads the highest number in every old disk that it can find, log included, without changing them.
+
+**What is left cannot be fixed.** With only a backup, an old copy of the authority and a clock that is behind, nothing tells a site that went on to give out ids from one that stopped at the backup.
+
+**Test.** `TestARestorePassesTheIDsOnTheOldDisks`.
+
+## Moments
+
+**How it showed.** One replica hung, so its cluster was copied 5 s after the others. A job ended meanwhile, and its dependent there started. After the restore both ran at once.
+
+**Cause.** The copies were not one cut: the later one had news that the earlier one's scheduler sent after it.
+
+**Fix.** A leader that is asked for its rows sends other schedulers nothing for 0.1 s. If all have answered within that time of the first question, by the command's own monotonic clock, no such news can
+exist. Otherwise it starts again with twice as long.
+
+| Option | Against it |
+| --- | --- |
+| Make dependents wait again at the restore | One that has already finished cannot |
+| Hold messages until the command releases them | A command that dies would need a timeout all the same |
+| Begin the silence when the rows are read | Our first plan. Rows reach the disk after their messages have left, so it must begin with the question |
+
+**Left.** Sessions bear 0.8 s. If a site cannot answer within that, we take the backup as it is rather than have none.
+
+**Test.** `TestNoCopyInABackupHasNewsThatIsLaterThanAnother`.
+
+**Cost.** Each backup delays messages between schedulers by 0.1 s, and by up to 1.5 s in all on a slow site.
