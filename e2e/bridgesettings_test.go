@@ -3,8 +3,12 @@
 package e2e
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"tutti/api/tuttiv1"
 )
@@ -18,5 +22,18 @@ func TestBridgeWorksUnderSettingsThatAPlainJobRunsUnder(t *testing.T) {
 	s.finish(s.submit(spec).Id, tuttiv1.State_STATE_COMPLETED)
 	if leads := s.read("leads"); leads != "127.0.0.1,127.0.0.1,127.0.0.1" {
 		t.Errorf("the leads are %q", leads)
+	}
+}
+
+func TestBridgeGivesAPieceNoneOfItsOwnLimits(t *testing.T) {
+	s := newBridgedSite(t, true)
+	for _, p := range must(procfs.AllProcs())(s) {
+		if words, _ := p.CmdLine(); slices.Contains(words, "replica") && slices.Contains(words, string(s.Folder)) {
+			check(t, unix.Prlimit(p.PID, unix.RLIMIT_MEMLOCK, &unix.Rlimit{Cur: 7 << 10, Max: 7 << 10}, nil))
+		}
+	}
+	s.finish(s.submit(s.workflow("ulimit -l > limit", "true")).Id, tuttiv1.State_STATE_COMPLETED)
+	if limit := s.read("limit"); limit == "7" {
+		t.Error("the script has the bridge's limit on locked memory")
 	}
 }

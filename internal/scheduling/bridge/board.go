@@ -26,6 +26,15 @@ func newBoard(s *Scan, now core.Time) *board {
 	return &board{nodes: s.Nodes, classes: len(s.Classes), now: floor(now), taken: make([][]span, len(s.Nodes))}
 }
 
+func (b *board) clone() *board {
+	c := *b
+	c.taken = slices.Clone(b.taken)
+	for n, spans := range c.taken {
+		c.taken[n] = slices.Clone(spans)
+	}
+	return &c
+}
+
 func (b *board) take(nodes []int32, s span) {
 	if s.until <= b.now {
 		return
@@ -130,7 +139,11 @@ func (b *board) room(needs []plan.Need, notBefore core.Time, length time.Duratio
 
 // earliest returns the first time from which the needs fit for a length, or core.Never.
 func (b *board) earliest(needs []plan.Need, length time.Duration) core.Time {
-	if steps := b.room(needs, b.now, length, 1); len(steps) > 0 {
+	return b.earliestFrom(needs, b.now, length)
+}
+
+func (b *board) earliestFrom(needs []plan.Need, notBefore core.Time, length time.Duration) core.Time {
+	if steps := b.room(needs, max(b.now, notBefore), length, 1); len(steps) > 0 {
 		return steps[0].from
 	}
 	return core.Never

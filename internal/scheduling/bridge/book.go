@@ -90,7 +90,7 @@ func (b *book) board(but uint64) *board {
 	board := b.view.board(b.env.Now(), func(label string) bool { return owns(but, label) })
 	for _, h := range inOrder(b.standing) {
 		for _, r := range h.reservations() {
-			if h.id.Job != but && b.view.reservations[h.label(r)] == nil {
+			if h.id.Job != but && !h.stands(r) {
 				nodes, _ := b.view.find(r.Nodes...)
 				board.take(nodes, span{core.Time(r.From), core.Time(r.Until)})
 			}

@@ -60,8 +60,8 @@ func (c *clerk) pulse() errand {
 // A reservation is there with no user.
 func (c *clerk) errandsFor(h *hold, wanted map[jobKey]bool) (errands []errand) {
 	for _, r := range h.reservations() {
-		wanted[jobKey{label: h.label(r)}] = true
-		if c.view.reservations[h.label(r)] == nil && h.row.Phase < going {
+		wanted[jobKey{label: h.label(r)}] = h.stands(r) || c.view.reservations[h.label(r)] == nil
+		if !h.stands(r) && h.row.Phase < going {
 			errands = append(errands, reserve(h, r))
 		}
 	}

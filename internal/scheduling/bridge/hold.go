@@ -96,6 +96,18 @@ func (h *hold) reservations() []*reservation {
 	return all
 }
 
+// stands reports whether Slurm has a reservation of the hold's. A hold that was dropped before its
+// commit leaves no row, so one with its label may still be there for other nodes or another time.
+func (h *hold) stands(r *reservation) bool {
+	found := h.view.reservations[h.label(r)]
+	if found == nil || h.row.Phase != placed {
+		return found != nil
+	}
+	nodes, _ := h.view.find(r.Nodes...)
+	slices.Sort(nodes)
+	return found.Until == core.Time(r.Until) && slices.Equal(nodes, slices.Sorted(slices.Values(found.Nodes)))
+}
+
 // mayMove reports whether the start could be changed now.
 func (h *hold) mayMove() bool {
 	row := h.row

@@ -10,7 +10,7 @@ import (
 // inspect compares a hold that has not had go with a new scan.
 func (b *book) inspect(h *hold) {
 	for _, r := range h.reservations() {
-		if b.view.reservations[h.label(r)] == nil {
+		if !h.stands(r) {
 			delete(h.seen, r.Number)
 		} else if h.seen[r.Number] == 0 {
 			h.seen[r.Number] = b.env.Now()

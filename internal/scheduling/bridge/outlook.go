@@ -90,31 +90,51 @@ func (l *line) lookFromLine(spec *wire.Part) outlook {
 // lookAtRank finds the room that the higher jobs leave. That of the part's own hold counts.
 func (l *line) lookAtRank(spec *wire.Part) outlook {
 	v := l.view
-	b, higher, planned := l.boardAtRank(spec)
-	first := max(b.now, ceil(core.Time(spec.Begin)).Add(-v.LeadTime))
-	steps := b.room(v.needs(spec), first, v.length(time.Duration(spec.Limit)), maxSteps)
+	b, higher, turn := l.boardAtRank(spec)
+	steps := v.roomFor(spec, b, maxSteps)
 	if steps == nil {
 		return outlook{reason: "too few of its nodes are up"}
 	}
 	for i := range steps {
 		steps[i].from = steps[i].from.Add(v.LeadTime)
 	}
-	o := outlook{turn: planned, steps: steps, start: steps[0].from}
+	o := outlook{turn: turn, steps: steps, start: steps[0].from}
 	if len(higher) > 0 {
 		o.reason = "behind " + units.Count(len(higher), "job") + " in Slurm"
 	}
 	return o
 }
 
-// boardAtRank returns a board with all that a part must give way to, and the jobs among that.
-func (l *line) boardAtRank(spec *wire.Part) (b *board, higher []waiter, allPlanned bool) {
+// boardAtRank returns a board with all that a part must give way to, and the jobs among that. The
+// part has its turn if it has room beside whatever those that have no plan may come to need.
+func (l *line) boardAtRank(spec *wire.Part) (b *board, higher []waiter, turn bool) {
+	v := l.view
 	b = l.book.board(spec.Job)
 	b.take(l.book.shunned(spec), span{0, core.Never})
-	higher, allPlanned = l.view.higher(core.Time(spec.Submitted), l.probeJob(spec))
+	higher = v.higher(core.Time(spec.Submitted), l.probeJob(spec))
 	for _, w := range higher {
-		l.view.pencil(b, w)
+		v.pencil(b, w)
 	}
-	return b, higher, allPlanned
+	blocked := v.blocked(higher)
+	if blocked == nil {
+		return b, higher, true
+	}
+	beside := b.clone()
+	for n, node := range v.Nodes {
+		if from := blocked[node.Class]; from != core.Never {
+			beside.take([]int32{int32(n)}, span{from, core.Never})
+		}
+	}
+	if v.roomFor(spec, beside, 1) == nil {
+		return b, higher, false
+	}
+	return beside, higher, true
+}
+
+// roomFor returns the steps at which a part's reservation could begin on a board.
+func (v *view) roomFor(spec *wire.Part, b *board, most int) []step {
+	first := max(b.now, ceil(core.Time(spec.Begin)).Add(-v.LeadTime))
+	return b.room(v.needs(spec), first, v.length(time.Duration(spec.Limit)), most)
 }
 
 func (v *view) needs(spec *wire.Part) []plan.Need {

@@ -60,10 +60,10 @@ type Settings struct {
 	MaxLimit           time.Duration
 	MinNodes, MaxNodes int
 	// ByArrival says that jobs rank by when they came. Otherwise a job gains
-	// AgeWeight of priority, evenly over MaxAge.
-	ByArrival bool
-	AgeWeight int64
-	MaxAge    time.Duration
+	// AgeWeight of priority, evenly over MaxAge. Slurm adds that up only each AgePeriod.
+	ByArrival         bool
+	AgeWeight         int64
+	MaxAge, AgePeriod time.Duration
 	// Obstacles say what keeps the bridge from holding nodes.
 	Obstacles []string
 }
@@ -106,6 +106,8 @@ type Job struct {
 	// Start and Nodes are backfill's plan for a pending job, if it has one.
 	Start, End core.Time
 	Nodes      []int32
+	// Shared is set for a pending job of other partitions only, and has the nodes that they share with the bridge's.
+	Shared []int32
 	// First is the node that runs its script, once it has one, and Address where Slurm reaches that.
 	First, Address string
 	// Named is set if a pending job asks for nodes, or rules some out, by their names.

@@ -2,7 +2,9 @@ package bridge
 
 import (
 	"cmp"
+	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"tutti/internal/contract/core"
@@ -21,10 +23,8 @@ type view struct {
 	places  map[string]int32
 	// occupancies has, for each node, the running jobs and reservations on it.
 	occupancies [][]occupancy
-	// queue has the jobs that wait for nodes, in Slurm's order. The first planned of them
-	// all have their plans, or can never start.
-	queue   []waiter
-	planned int
+	// queue has the jobs that wait for nodes, in Slurm's order.
+	queue []waiter
 	// own has the bridge's jobs. Jobs and reservations have the bridge's by label. Of two
 	// jobs with one label, one that runs is kept, or else one that is not over.
 	own          []*Job
@@ -43,6 +43,8 @@ type waiter struct {
 	*Job
 	start core.Time
 	nodes []int32
+	// unplanned is set if neither backfill nor the bridge has said where it will run.
+	unplanned bool
 }
 
 func newView(s *Scan, name string, at core.Time) *view {
@@ -108,22 +110,32 @@ func (v *view) completePlan() {
 	b, guesses := v.board(v.at, nil), 0
 	for i := range v.queue {
 		w := &v.queue[i]
-		sound := w.nodes != nil && b.free(w.nodes, w.expected(b.now))
+		sound := w.nodes != nil && guesses < 2*maxGuesses && b.free(w.nodes, w.expected(b.now))
 		switch {
 		case i < maxGuesses || !sound && guesses < 2*maxGuesses:
 			guesses++
 			needs := v.needsOf(w.Job)
-			if start := b.earliest(needs, w.Limit); start == core.Never {
+			if start := b.earliestFrom(needs, w.notBefore(), w.Limit); start == core.Never {
 				w.start, w.nodes = 0, nil
 			} else if !sound || !w.Named && start.Add(v.Cycle) < w.start {
 				w.start, w.nodes = start, b.choose(needs, w.from(start))[0]
 			}
 		case w.nodes == nil:
-			return
+			w.unplanned = true
 		}
-		b.take(w.nodes, w.expected(b.now))
-		v.planned++
+		// The board is only for guesses.
+		if guesses < 2*maxGuesses {
+			b.take(w.nodes, w.expected(b.now))
+		}
 	}
+}
+
+// notBefore is backfill's start for a job of another partition, which may be waiting for nodes that the bridge does not see.
+func (j *Job) notBefore() core.Time {
+	if j.Shared == nil {
+		return 0
+	}
+	return j.Start
 }
 
 // expected is when a waiter is expected on its nodes.
@@ -131,11 +143,14 @@ func (w *waiter) expected(now core.Time) span { return w.from(max(w.start, now))
 
 func (j *Job) from(start core.Time) span { return span{start, start.Add(j.Limit)} }
 
-// needsOf guesses that a job needs nodes like those that backfill has planned it on, or else any.
+// needsOf guesses that a job needs nodes like those that backfill has planned it on, or else any that it may have.
 func (v *view) needsOf(j *Job) []plan.Need {
-	need := plan.Need{Nodes: int32(j.Size)}
+	need, like := plan.Need{Nodes: int32(j.Size)}, j.Nodes
+	if like == nil && j.Shared != nil {
+		need.Nodes, like = min(need.Nodes, int32(len(j.Shared))), j.Shared
+	}
 	for class := range v.Classes {
-		if j.Nodes == nil || slices.ContainsFunc(j.Nodes, func(n int32) bool { return v.Nodes[n].Class == class }) {
+		if like == nil || slices.ContainsFunc(like, func(n int32) bool { return v.Nodes[n].Class == class }) {
 			need.Classes = append(need.Classes, int32(class))
 		}
 	}
@@ -151,6 +166,23 @@ func (v *view) pencil(b *board, w waiter) {
 	if w.start != w.Start || !slices.Equal(w.nodes, w.Nodes) {
 		b.take(w.Nodes, late(w.from(max(w.Start, b.now))))
 	}
+}
+
+// blocked returns, for each class, from when some waiters that have no plan may want its nodes, or nil if all have plans.
+func (v *view) blocked(waiters []waiter) (from []core.Time) {
+	for _, w := range waiters {
+		if !w.unplanned {
+			continue
+		}
+		if from == nil {
+			from = slices.Repeat([]core.Time{core.Never}, len(v.Classes))
+		}
+		// Backfill gives a start with no nodes to a job beyond its window, and an array's tasks follow its first.
+		for _, class := range v.needsOf(w.Job)[0].Classes {
+			from[class] = min(from[class], w.Start)
+		}
+	}
+	return from
 }
 
 // board returns one with the occupancies, but for those that leave picks by their labels.
@@ -192,8 +224,8 @@ func (v *view) names(nodes []int32) string {
 
 // higher returns the waiters that outrank a job which came at some time. The probe shows
 // the priority of such a job at no age. Without it, all of them may.
-func (v *view) higher(submitted core.Time, probe *Job) (higher []waiter, allPlanned bool) {
-	count := len(v.queue)
+func (v *view) higher(submitted core.Time, probe *Job) (higher []waiter) {
+	count, least := len(v.queue), int64(math.MinInt64)
 	switch {
 	case v.ByArrival:
 		// An admin may have moved any job up or down, so both its place and its arrival count.
@@ -204,24 +236,27 @@ func (v *view) higher(submitted core.Time, probe *Job) (higher []waiter, allPlan
 			}
 		}
 	case probe != nil:
-		priority := probe.Priority
-		if v.MaxAge > 0 {
-			priority += int64(float64(v.AgeWeight) * min(1, float64(v.at.Sub(submitted))/float64(v.MaxAge)))
-		}
-		count, _ = slices.BinarySearchFunc(v.queue, priority, func(w waiter, priority int64) int {
-			if w.Priority > priority || w.Priority == priority && w.Submitted <= submitted {
-				return -1
-			}
-			return 1
-		})
+		// The others' ages may have been added up a while ago. An older job is given the benefit of that doubt.
+		priority := probe.Priority + v.ageBonus(v.at.Sub(submitted))
+		least = probe.Priority + v.ageBonus(v.at.Sub(submitted)-v.AgePeriod)
+		count = sort.Search(len(v.queue), func(i int) bool { return v.queue[i].Priority <= priority })
 	}
 	higher = v.queue[:count:count]
-	for _, w := range v.queue[count:max(count, v.planned)] {
-		if v.ByArrival && w.Submitted <= submitted {
+	for _, w := range v.queue[count:] {
+		if w.Priority < least {
+			break
+		} else if w.Submitted <= submitted {
 			higher = append(higher, w)
 		}
 	}
-	return higher, count <= v.planned
+	return higher
+}
+
+func (v *view) ageBonus(age time.Duration) int64 {
+	if v.MaxAge <= 0 {
+		return 0
+	}
+	return int64(float64(v.AgeWeight) * min(1, max(0, float64(age)/float64(v.MaxAge))))
 }
 
 // length is how long a reservation for a limit lasts. Its pilot may start as late as T,

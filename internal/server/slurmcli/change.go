@@ -75,6 +75,8 @@ func (c *Client) Submit(s bridge.Submission) error {
 		cmd.args = append(cmd.args, "--begin=now+520weeks", "--comment=Shows Tutti your priority. It never starts.")
 	} else {
 		cmd.args = append(cmd.args, "--reservation="+c.prefix+s.Reservation, "--nodelist="+slurmList(s.Names), "--comment="+s.Comment)
+		// The job gets its nodes' limits, and not the bridge's own.
+		cmd.args = append(cmd.args, "--propagate=NONE")
 		if s.GPUs > 0 {
 			cmd.args = append(cmd.args, fmt.Sprint("--gres=gpu:", s.GPUs))
 		}

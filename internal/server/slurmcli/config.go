@@ -34,6 +34,8 @@ type config struct {
 	at        time.Time
 	booted    string
 	partition string
+	// partitions has the nodes of each, as host lists.
+	partitions record
 	// slurmUser is the account of the controller, which alone may set triggers.
 	slurmUser string
 	// memory is the most that a job may ask for.
@@ -80,9 +82,10 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 	}
 	var partition record
 	var names []string
+	nodes := record{}
 	for line := range strings.Lines(partitions) {
 		r := pairs(line)
-		names = append(names, r["PartitionName"])
+		names, nodes[r["PartitionName"]] = append(names, r["PartitionName"]), r["Nodes"]
 		if r["PartitionName"] == c.Partition || c.Partition == "" && r["Default"] == "YES" {
 			partition = r
 		}
@@ -91,13 +94,13 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 		all["OverTimeLimit"] = overTime
 	}
 	tuning := pairs(strings.ReplaceAll(strings.ReplaceAll(all.text("SchedulerParameters")+",", "defer,", "defer=1,"), ",", " "))
-	read := &config{at: answered, booted: all["BOOT_TIME"], partition: partition["PartitionName"], Settings: bridge.Settings{
+	read := &config{at: answered, booted: all["BOOT_TIME"], partition: partition["PartitionName"], partitions: nodes, Settings: bridge.Settings{
 		Cycle:    cmp.Or(tuning.seconds("bf_interval"), 30*time.Second),
 		MaxLimit: partition.limit("MaxTime"), MinNodes: int(partition.number("MinNodes")), MaxNodes: int(partition.number("MaxNodes")),
 		ByArrival: all["PriorityType"] == "priority/basic",
 	}}
 	if !read.ByArrival {
-		read.AgeWeight, read.MaxAge = all.number("PriorityWeightAge"), all.limit("PriorityMaxAge")
+		read.AgeWeight, read.MaxAge, read.AgePeriod = all.number("PriorityWeightAge"), all.limit("PriorityMaxAge"), all.limit("PriorityCalcPeriod")
 	}
 	read.memory = cmp.Or(readMemoryCap(partition), readMemoryCap(all))
 	read.slurmUser, _, _ = strings.Cut(all["SlurmUser"], "(")

@@ -56,7 +56,7 @@ func (c *Client) identify(r record, known map[bridge.JobID]string) bridge.Job {
 }
 
 // readJob fills in a job, and reports whether it is the bridge's, or has or wants nodes of its partition.
-func readJob(j bridge.Job, r record, partition string, places map[string]int32) (_ bridge.Job, matters bool) {
+func readJob(j bridge.Job, r record, home *partition) (_ bridge.Job, matters bool) {
 	j.Priority, j.Count, j.Size, j.Reason = r.number("PriorityLong"), 1, int(r.number("NumNodes")), r["Reason"]
 	j.Limit, j.Start, j.End = cmp.Or(r.limit("TimeLimit"), forEver), r.time("StartTime"), r.time("EndTime")
 	if j.Label != "" {
@@ -67,9 +67,13 @@ func readJob(j bridge.Job, r record, partition string, places map[string]int32) 
 	}
 	switch state := r["State"]; {
 	case state == "PENDING":
-		readPending(r, &j, places)
+		readPending(r, &j, home.places)
 		// One that is planned elsewhere may be for several partitions.
-		here := r.text("SchedNodes") == "" && slices.Contains(strings.Split(r["Partition"], ","), partition)
+		here := r.text("SchedNodes") == ""
+		if here && !slices.Contains(strings.Split(r["Partition"], ","), home.name) {
+			j.Shared = home.sharedWith(r["Partition"])
+			here = j.Shared != nil
+		}
 		return j, j.Label != "" || j.Nodes != nil || here
 	case state == "COMPLETING":
 		// This hides the state that is to follow, but for the reason.
@@ -90,7 +94,7 @@ func readJob(j bridge.Job, r record, partition string, places map[string]int32) 
 			j.End = max(j.End, j.Start).Add(j.Limit)
 		}
 	}
-	j.Nodes = r.nodes("NodeList", places)
+	j.Nodes = r.nodes("NodeList", home.places)
 	return j, j.Label != "" || j.Nodes != nil
 }
 

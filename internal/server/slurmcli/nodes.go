@@ -44,6 +44,28 @@ func addNodes(s *bridge.Scan, records []record) map[string]int32 {
 	return places
 }
 
+// A partition is the bridge's, during one scan.
+type partition struct {
+	name   string
+	places map[string]int32
+	// others has every partition's nodes, and shared the answers of sharedWith.
+	others record
+	shared map[string][]int32
+}
+
+// sharedWith returns the places of the nodes that are also in any of a list of partitions.
+func (p *partition) sharedWith(list string) []int32 {
+	nodes, known := p.shared[list]
+	if !known {
+		for name := range strings.SplitSeq(list, ",") {
+			nodes = append(nodes, p.others.nodes(name, p.places)...)
+		}
+		nodes = slices.Compact(slices.Sorted(slices.Values(nodes)))
+		p.shared[list] = nodes
+	}
+	return nodes
+}
+
 var usableStates = []string{"idle", "allocated", "mixed", "completing", "planned", "reserved", "maint"}
 
 func readClass(r record) site.Class {

@@ -112,16 +112,24 @@ func Reap(args []string) error {
 	if err != nil {
 		return err
 	}
-	c := &Client{Slurm: site.Slurm{Conf: args[0], Commands: args[1], Program: program}, prefix: args[2]}
+	return (&Client{Slurm: site.Slurm{Conf: args[0], Commands: args[1], Program: program}, prefix: args[2]}).reap(reaperShift)
+}
+
+func (c *Client) reap(shift time.Duration) (err error) {
 	var found *leftovers
-	for shiftEnds, stopped := time.Now().Add(reaperShift), false; time.Now().Before(shiftEnds); {
+	var usual time.Duration
+	for shiftEnds, stopped := time.Now().Add(shift), false; time.Now().Before(shiftEnds); {
 		began := time.Now()
 		found, err = c.findLeftovers()
+		// A look that was held up shows an outage, and one that is as slow as the last only a slow controller.
+		heldUp := time.Since(began) > usual+reaperPause
+		usual = 0
 		if err == nil {
+			usual = time.Since(began)
 			c.endorse(found)
 		}
 		switch {
-		case err != nil || time.Since(began) > reaperPause:
+		case err != nil || heldUp:
 			stopped = false
 			time.Sleep(reaperGrace)
 		case time.Now().Before(found.deadline):

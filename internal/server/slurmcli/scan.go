@@ -60,8 +60,9 @@ func (c *Client) scan(known map[bridge.JobID]string) (*bridge.Scan, error) {
 	}
 	s := &bridge.Scan{Settings: config.Settings}
 	places := addNodes(s, nodes)
+	home := &partition{name: config.partition, places: places, others: config.partitions, shared: map[string][]int32{}}
 	for _, r := range jobs {
-		if j, matters := readJob(c.identify(r, known), r, config.partition, places); matters {
+		if j, matters := readJob(c.identify(r, known), r, home); matters {
 			if n, here := places[j.First]; here {
 				j.Address = nodes[n]["NodeAddr"]
 			}
@@ -92,7 +93,7 @@ func (c *Client) list(name string, fields []string, args ...string) ([]record, e
 		r := make(record, len(fields))
 		for i, value := range row {
 			if fields[i] != "Name" {
-				value = strings.TrimSpace(value)
+				value = strings.ToValidUTF8(strings.TrimSpace(value), "?")
 			}
 			r[fields[i]] = value
 		}

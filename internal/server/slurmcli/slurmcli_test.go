@@ -210,3 +210,29 @@ func TestSlurmIsGivenNoTextAfterARange(t *testing.T) {
 		t.Errorf("the list is %s", got)
 	}
 }
+
+func TestScanHasPendingJobsOfPartitionsThatShareNodes(t *testing.T) {
+	c := canned(t, "n1¦draining¦32¦1024¦0¦(null)¦(null)¦L\xfcfter¦node.example¦", `4¦N/A¦PENDING¦7¦100¦900¦N/A¦5:00¦1¦¦(null)¦long¦0¦bob¦Resources¦a¦(null)¦¦¦¦n/a¦
+5¦N/A¦PENDING¦7¦100¦900¦N/A¦5:00¦1¦¦(null)¦apart¦0¦bob¦Resources¦b¦(null)¦¦¦¦n/a¦`, "")
+	c.config = parse(c, "", usualPartition+"PartitionName=long Nodes=n[1-2]\nPartitionName=apart Nodes=n2\n")
+	s, err := c.Scan(nil)
+	if err != nil || len(s.Jobs) != 1 || !slices.Equal(s.Jobs[0].Shared, []int32{0}) {
+		t.Fatalf("the scan is %+v: %v", s, err)
+	}
+	if reason := s.Nodes[0].Reason; reason != "L?fter" {
+		t.Errorf("a reason in Latin-1 is read as %q", reason)
+	}
+}
+
+func TestReaperSweepsBehindASlowController(t *testing.T) {
+	c := canned(t, "", "", "")
+	swept := filepath.Join(c.Commands, "swept")
+	script := fmt.Sprintf("#!/bin/sh\nif [ $1 = delete ]; then touch %[1]s; elif [ ! -e %[1]s ]; then sleep 2.2; echo ReservationName=%[2]s1000-1-1; fi\n", swept, c.prefix)
+	if err := os.WriteFile(filepath.Join(c.Commands, "scontrol"), []byte(script), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	err := c.reap(2 * time.Minute)
+	if _, missing := os.Stat(swept); err != nil || missing != nil {
+		t.Errorf("the reservation is still there: %v", err)
+	}
+}

@@ -1,0 +1,56 @@
+package bridge
+
+import (
+	"testing"
+	"time"
+
+	"tutti/internal/contract/site"
+	"tutti/internal/contract/wire"
+)
+
+func TestReservationOfADroppedRoundIsNotTakenForTheNext(t *testing.T) {
+	r := newRig(t)
+	part := partOf(1000, 2)
+	r.hold(part, 3000)
+	r.wantDone("reserve 1000-1-1 n[0-1] from 2925")
+	// Both come before the next visit to Slurm.
+	r.Receive(parent, &wire.Message{Body: &wire.Message_ToChild{ToChild: &wire.ToChild{
+		Body: &wire.ToChild_Abort{Abort: &wire.Abort{Job: 1000, Attempt: 1, Revision: 1}},
+	}}})
+	r.hold(part, 600)
+	r.until(3)
+	r.wantDone("unreserve 1000-1-1, reserve 1000-1-1 n[0-1] from 525")
+	if !last(r, (*wire.ToParent).GetHeld).GetOk() {
+		t.Error("the hold was refused")
+	}
+}
+
+func TestJobsWithoutAPlanKeepOnlyTheNodesThatTheyMayNeed(t *testing.T) {
+	array := pending(2, 1, 3600, 600, 3)
+	array.Count = 100
+	r := newRig(t, running(1, 600, 3), array)
+	r.slurm.state.Classes, r.slurm.state.Nodes[3].Class = []site.Class{{Count: 3, CPUs: 1}, {Count: 1, CPUs: 1, GPUs: 2}}, 1
+	r.until(11)
+	r.wantQuote(partOf(1000, 2), true, 11+75)
+	if q := r.quote(partOf(2000, 4)); q.Turn {
+		t.Error("a part that needs the array's node has its turn")
+	}
+}
+
+func TestHigherJobOfAnotherPartitionKeepsItsStart(t *testing.T) {
+	other := pending(2, 6, 3600, 0)
+	other.Start, other.Shared = at(2*86400), []int32{0, 1, 2, 3}
+	r := newRig(t, running(1, 2*86400, 0), other)
+	r.wantQuote(partOf(1000, 4), true, 2*86400+3600+60+75)
+	r.wantQuote(partOf(2000, 3), true, 75)
+}
+
+func TestWorkflowAgesNoFasterThanSlurmsJobs(t *testing.T) {
+	older, younger := pending(2, 4, 3600, 600, 0, 1, 2, 3), pending(3, 4, 3600, 4200, 0, 1, 2, 3)
+	older.Priority, younger.Priority, younger.Submitted = probePriority, probePriority, at(1)
+	r := newRig(t, running(1, 600, 0, 1, 2, 3), older, younger)
+	settings := &r.slurm.state.Settings
+	settings.ByArrival, settings.AgeWeight, settings.MaxAge, settings.AgePeriod = false, 100_000, time.Hour, 5*time.Minute
+	r.until(60)
+	r.wantQuote(partOf(1000, 4), true, 600+3600+60+75)
+}
