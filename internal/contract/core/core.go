@@ -125,6 +125,9 @@ type SchedulerEnv interface {
 	// LastHeard is the latest time at which a session showed the peer to be alive, with
 	// nothing more to say. It is zero if this leader has had none with it.
 	LastHeard(peer Peer) Time
+	// HandOver has another replica take the lead, if one can. It is for a scheduler that lacks
+	// something which that replica may have.
+	HandOver(reason string)
 	// Faultless reports that this is a simulation in which no process, link or
 	// clock can fail, so that leases may be granted whole.
 	Faultless() bool

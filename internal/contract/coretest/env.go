@@ -34,6 +34,8 @@ type Env struct {
 	Guessed bool
 	// DiskStalled puts off the calls that WhenSaved owes.
 	DiskStalled bool
+	// HandOvers counts the calls of HandOver.
+	HandOvers int
 
 	random      uint64
 	done, saved []func()
@@ -193,6 +195,9 @@ func (e *Env) SteadySince() core.Time { return 0 }
 
 // LastHeard implements core.SchedulerEnv.
 func (e *Env) LastHeard(peer core.Peer) core.Time { return e.HeardAt[peer] }
+
+// HandOver implements core.SchedulerEnv.
+func (e *Env) HandOver(string) { e.HandOvers++ }
 
 // Faultless implements core.SchedulerEnv.
 func (e *Env) Faultless() bool { return false }

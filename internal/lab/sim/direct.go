@@ -204,6 +204,8 @@ func (h *host) LastHeard(core.Peer) core.Time { return h.sim.now }
 
 func (h *host) Faultless() bool { return true }
 
+func (h *host) HandOver(string) {}
+
 func (h *host) Advise(peer core.Peer, msg *wire.Message) { h.Send(peer, msg) }
 
 func (h *host) WhenSaved(done func()) { h.Background(func() {}, done) }

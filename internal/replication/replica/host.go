@@ -196,6 +196,11 @@ func (h *host) LastHeard(peer core.Peer) core.Time {
 	return h.Now().Add(-ago)
 }
 
+// HandOver implements core.SchedulerEnv. The lead may not change in the middle of a batch.
+func (h *host) HandOver(reason string) {
+	h.Background(func() {}, func() { h.replica.node.Yield(reason) })
+}
+
 // Faultless implements core.SchedulerEnv.
 func (h *host) Faultless() bool { return false }
 

@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
@@ -24,6 +25,8 @@ type clerk struct {
 	// pulsed is when the holds were last kept alive, and pulseFailure what came of that.
 	pulsed       core.Time
 	pulseFailure error
+	// failingSince is when the first of the latest failed scans began, or zero.
+	failingSince core.Time
 	// paused has when each errand that was run lately may be run again.
 	paused map[string]core.Time
 }
@@ -95,14 +98,35 @@ func (c *clerk) scan(errands []errand, results []error) {
 		c.away, c.changed, c.hurry, c.back = false, true, false, c.env.Now()
 		c.settle(errands, results)
 		if failure != nil {
-			c.trouble, c.rest = failure.Error(), 0
+			c.trouble, c.rest, c.failingSince = failure.Error(), 0, cmp.Or(c.failingSince, began)
+			c.considerHandOver()
 		} else {
+			c.reachedSlurm()
 			// An answer that was held up, as by a restart, says nothing of the next.
 			c.view, c.trouble, c.rest = v, "", min(restFactor*c.back.Sub(began), pulsePeriod)
 			c.viewed, c.freshUntil = c.scans, c.back.Add(idlePeriod+staleAfter)
 		}
 		c.scanned()
 	})
+}
+
+// considerHandOver gives another replica a try at Slurm, since only this one may be cut off from it.
+// Each that fails waits twice as long, since the controller itself is then likely to be down.
+func (c *clerk) considerHandOver() {
+	if c.env.Now() >= c.failingSince.Add(handOverAfter<<min(c.state.HandOvers, maxHandOverDoublings)) {
+		c.failingSince = 0
+		c.state.HandOvers++
+		c.saveState()
+		c.env.WhenSaved(func() { c.env.HandOver("it cannot reach Slurm") })
+	}
+}
+
+func (c *clerk) reachedSlurm() {
+	c.failingSince = 0
+	if c.state.HandOvers != 0 {
+		c.state.HandOvers = 0
+		c.saveState()
+	}
 }
 
 func (c *clerk) settle(errands []errand, results []error) {

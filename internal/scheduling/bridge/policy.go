@@ -28,6 +28,9 @@ const (
 	restFactor = 10
 	// staleAfter is how much longer than usual Slurm may take to answer, before it counts as out of reach.
 	staleAfter = 2 * time.Second
+	// A leader gives way once its scans have failed for handOverAfter, which doubles for each that has.
+	handOverAfter        = 3 * time.Second
+	maxHandOverDoublings = 6
 	// maxErrands bounds what is done between two scans.
 	maxErrands = 16
 

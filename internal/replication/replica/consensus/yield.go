@@ -1,0 +1,8 @@
+package consensus
+
+// Yield is Resign, if the other replicas could go on without this one.
+func (n *Node) Yield(reason string) {
+	if n.replaceable(n.writeTime() + fullMargin) {
+		n.Resign(reason)
+	}
+}
