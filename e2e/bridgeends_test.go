@@ -5,7 +5,9 @@ package e2e
 import (
 	"os"
 	"slices"
+	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -20,6 +22,9 @@ const counted = "echo ran >> runs-$TUTTI_PIECE\n"
 func TestBridgeRunsOnceWhateverAScriptDoesToItsJob(t *testing.T) {
 	for name, script := range map[string]string{
 		"a new name": "scontrol update JobId=$SLURM_JOB_ID JobName=' stage 2, of 3 ' && sleep 10",
+		// The guards are step 0. The lease that they had ends within the sleep.
+		"scancel of the first step": "scancel $SLURM_JOB_ID.0; sleep 100",
+		"a SIGTERM for the steps":   "srun sh -c 'trap : TERM; touch up; sleep 5; sleep 10' & while [ ! -e up ]; do sleep 0.1; done; sleep 1; scancel --signal=TERM $SLURM_JOB_ID; wait $!",
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newBridgedSite(t, true)
@@ -60,4 +65,77 @@ func TestBridgeLearnsOfAScancelThatSlurmHasForgotten(t *testing.T) {
 	check(t, undo())
 	s.finish(id, tuttiv1.State_STATE_CANCELLED)
 	s.wantOneRun()
+}
+
+// onSecondNode begins a script whose first attempt works on its second node until that is lost.
+// A later one leaves its count of restarts, and ends.
+const onSecondNode = `[ $TUTTI_ATTEMPT = 1 ] || { echo $SLURM_RESTART_COUNT > restarts; exit 0; }
+srun --nodes=1 --ntasks=1 --relative=1 sh -c 'echo $SLURM_JOB_ID > job; exec sleep 600'`
+
+// signalNode signals the processes of a job on one of ash's nodes, and returns them.
+func (s *bridgedSite) signalNode(node string, signal syscall.Signal) (struck []int) {
+	for line := range strings.Lines(s.slurm(ash, "scontrol", "listpids", s.read("job"), node)) {
+		if pid, err := strconv.Atoi(strings.Fields(line)[0]); err == nil && pid > 1 && syscall.Kill(pid, signal) == nil {
+			struck = append(struck, pid)
+		}
+	}
+	return struck
+}
+
+func TestBridgeRunsAgainWhateverAScriptMakesOfALostNode(t *testing.T) {
+	for name, test := range map[string]struct {
+		then   string
+		strike func(*bridgedSite)
+	}{
+		"a shutdown":           {"", func(s *bridgedSite) { s.signalNode("ash2", syscall.SIGTERM) }},
+		"a shutdown, and exit": {"; true", func(s *bridgedSite) { s.signalNode("ash2", syscall.SIGTERM) }},
+		"down, while the first node's slurmd is away": {"; true", func(s *bridgedSite) {
+			s.signal("ash1", syscall.SIGSTOP)
+			s.slurm(ash, "scontrol", "update", "NodeName=ash2", "State=DOWN", "Reason=test")
+			time.Sleep(5 * time.Second)
+			s.signal("ash1", syscall.SIGCONT)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newBridgedSite(t, true)
+			id := s.submit(s.workflow(onSecondNode+test.then, "true")).Id
+			s.read("job")
+			test.strike(s)
+			if job := s.finish(id, tuttiv1.State_STATE_COMPLETED); job.Attempt < 2 {
+				t.Fatalf("it ran once: %v", job)
+			}
+			if restarts := s.read("restarts"); restarts != "1" {
+				t.Errorf("SLURM_RESTART_COUNT is %q", restarts)
+			}
+		})
+	}
+}
+
+func TestBridgeStopsAScriptWhoseGuardHasLostItsLease(t *testing.T) {
+	s := newBridgedSite(t, true)
+	// The lease cannot grow while a guard is paused, which it is from the script's first line.
+	pause := `[ $TUTTI_ATTEMPT != 1 ] || scontrol listpids $SLURM_JOB_ID.0 ash2 | awk 'NR > 1 { print $1 }' | tee guard | xargs kill -STOP` + "\n"
+	id := s.submit(s.workflow(pause+"trap 'echo > stopped' TERM\n"+onSecondNode, "true")).Id
+	guard := must(strconv.Atoi(strings.Fields(s.read("guard"))[0]))(s)
+	s.await(id, "a silence", inState(tuttiv1.State_STATE_UNKNOWN))
+	s.read("stopped")
+	_ = syscall.Kill(guard, syscall.SIGCONT) // Slurm may have ended it.
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+}
+
+func TestBridgeGivesTasksTheirGraceAndTheOwnersTMPDIR(t *testing.T) {
+	s := newBridgedSite(t, true)
+	spec := s.workflow(`srun sh -c 'trap "sleep 1; echo $TMPDIR > saved-$SLURM_PROCID; exit" TERM; echo > up-$SLURM_PROCID; while :; do sleep 0.1; done'`, "true")
+	tmp := s.work + "/tmp"
+	spec.Pieces[0].Script.Env = append(spec.Pieces[0].Script.Env, "TMPDIR="+tmp)
+	id := s.submit(spec).Id
+	s.read("up-0")
+	s.read("up-1")
+	must(s.client.Cancel(s.ctx, id))(t)
+	s.nothingLeft()
+	for _, name := range []string{"saved-0", "saved-1"} {
+		if saved, err := os.ReadFile(s.work + "/" + name); err != nil || string(saved) != tmp+"\n" {
+			t.Errorf("%s has %q: %v", name, saved, err)
+		}
+	}
 }

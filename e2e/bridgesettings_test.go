@@ -3,11 +3,9 @@
 package e2e
 
 import (
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"tutti/api/tuttiv1"
@@ -27,9 +25,9 @@ func TestBridgeWorksUnderSettingsThatAPlainJobRunsUnder(t *testing.T) {
 
 func TestBridgeGivesAPieceNoneOfItsOwnLimits(t *testing.T) {
 	s := newBridgedSite(t, true)
-	for _, p := range must(procfs.AllProcs())(s) {
-		if words, _ := p.CmdLine(); slices.Contains(words, "replica") && slices.Contains(words, string(s.Folder)) {
-			check(t, unix.Prlimit(p.PID, unix.RLIMIT_MEMLOCK, &unix.Rlimit{Cur: 7 << 10, Max: 7 << 10}, nil))
+	for _, process := range s.Usage() {
+		if process.Addr.Group == ash {
+			check(t, unix.Prlimit(process.PID, unix.RLIMIT_MEMLOCK, &unix.Rlimit{Cur: 7 << 10, Max: 7 << 10}, nil))
 		}
 	}
 	s.finish(s.submit(s.workflow("ulimit -l > limit", "true")).Id, tuttiv1.State_STATE_COMPLETED)

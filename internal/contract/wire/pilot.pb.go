@@ -35,7 +35,9 @@ type PilotTicket struct {
 	Authority []byte   `protobuf:"bytes,6,opt,name=authority,proto3" json:"authority,omitempty"`
 	Commands  string   `protobuf:"bytes,7,opt,name=commands,proto3" json:"commands,omitempty"`
 	// Name is the one that its job was submitted with.
-	Name          string `protobuf:"bytes,8,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,8,opt,name=name,proto3" json:"name,omitempty"`
+	// NodeTimeout is how long one of its nodes may be silent before it counts as failed.
+	NodeTimeout   int64 `protobuf:"varint,9,opt,name=node_timeout,json=nodeTimeout,proto3" json:"node_timeout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,6 +128,13 @@ func (x *PilotTicket) GetName() string {
 	return ""
 }
 
+func (x *PilotTicket) GetNodeTimeout() int64 {
+	if x != nil {
+		return x.NodeTimeout
+	}
+	return 0
+}
+
 // PilotCall is a pilot's state.
 type PilotCall struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -135,9 +144,10 @@ type PilotCall struct {
 	Clock int64 `protobuf:"varint,3,opt,name=clock,proto3" json:"clock,omitempty"`
 	// Ready says that every node of the job has answered lately.
 	Ready bool `protobuf:"varint,4,opt,name=ready,proto3" json:"ready,omitempty"`
-	// Missing names a node that has never answered, if there is one.
-	Missing string      `protobuf:"bytes,12,opt,name=missing,proto3" json:"missing,omitempty"`
-	Share   *ShareState `protobuf:"bytes,6,opt,name=share,proto3" json:"share,omitempty"`
+	// Missing names the node that has been silent for longest, if any is, and last_word is by the pilot's clock.
+	Missing  string      `protobuf:"bytes,12,opt,name=missing,proto3" json:"missing,omitempty"`
+	LastWord int64       `protobuf:"varint,13,opt,name=last_word,json=lastWord,proto3" json:"last_word,omitempty"`
+	Share    *ShareState `protobuf:"bytes,6,opt,name=share,proto3" json:"share,omitempty"`
 	// Swept says, of an ended share, that nothing of it is left on any node.
 	Swept bool `protobuf:"varint,7,opt,name=swept,proto3" json:"swept,omitempty"`
 	// Lease and kill are the orders that it has had.
@@ -213,6 +223,13 @@ func (x *PilotCall) GetMissing() string {
 		return x.Missing
 	}
 	return ""
+}
+
+func (x *PilotCall) GetLastWord() int64 {
+	if x != nil {
+		return x.LastWord
+	}
+	return 0
 }
 
 func (x *PilotCall) GetShare() *ShareState {
@@ -406,7 +423,7 @@ var File_tutti_wire_pilot_proto protoreflect.FileDescriptor
 const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/pilot.proto\x12\n" +
-	"tutti.wire\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\"\xd6\x01\n" +
+	"tutti.wire\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\"\xf9\x01\n" +
 	"\vPilotTicket\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x1d\n" +
@@ -416,13 +433,15 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\taddresses\x18\x05 \x03(\tR\taddresses\x12\x1c\n" +
 	"\tauthority\x18\x06 \x01(\fR\tauthority\x12\x1a\n" +
 	"\bcommands\x18\a \x01(\tR\bcommands\x12\x12\n" +
-	"\x04name\x18\b \x01(\tR\x04name\"\xc6\x02\n" +
+	"\x04name\x18\b \x01(\tR\x04name\x12!\n" +
+	"\fnode_timeout\x18\t \x01(\x03R\vnodeTimeout\"\xe3\x02\n" +
 	"\tPilotCall\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05clock\x18\x03 \x01(\x03R\x05clock\x12\x14\n" +
 	"\x05ready\x18\x04 \x01(\bR\x05ready\x12\x18\n" +
-	"\amissing\x18\f \x01(\tR\amissing\x12,\n" +
+	"\amissing\x18\f \x01(\tR\amissing\x12\x1b\n" +
+	"\tlast_word\x18\r \x01(\x03R\blastWord\x12,\n" +
 	"\x05share\x18\x06 \x01(\v2\x16.tutti.wire.ShareStateR\x05share\x12\x14\n" +
 	"\x05swept\x18\a \x01(\bR\x05swept\x12\x14\n" +
 	"\x05lease\x18\b \x01(\x03R\x05lease\x12'\n" +

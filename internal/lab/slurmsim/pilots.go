@@ -127,9 +127,10 @@ func (f *flight) tryNext() { f.replica, f.heard = f.replica%f.Replicas+1, f.Now(
 func (f *flight) Now() core.Time   { return f.Clock.Now().Add(f.ahead) }
 func (f *flight) Random() uint64   { return f.Pilots.Random.Uint64() }
 func (f *flight) Ready() bool      { return f.Now() >= f.readyAt }
-func (f *flight) Missing() string  { return "" }
 func (f *flight) Swept() bool      { return true }
 func (f *flight) Witnessing() bool { return true }
+
+func (f *flight) Missing() (string, core.Time) { return "", 0 }
 
 func (f *flight) Witness(w *wire.Witness) {
 	w.At += int64(f.Clock.Now())

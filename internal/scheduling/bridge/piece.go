@@ -116,9 +116,13 @@ func (p *piece) atGate() bool {
 	return p.latest.GetReady() && p.silence() < callGap && p.row.Ending == nil && j != nil && j.State == Running && !p.endsTooSoon(j)
 }
 
-// lastRunning is the last time at which the piece is known to have been running.
+// lastRunning is the last time at which all of the piece is known to have been running.
 func (p *piece) lastRunning() core.Time {
-	return min(p.spoke, cmp.Or(core.Time(p.row.Ending.GetScriptEnded()), core.Never))
+	last := min(p.spoke, cmp.Or(core.Time(p.row.Ending.GetScriptEnded()), core.Never))
+	if p.latest.GetMissing() != "" {
+		last = min(last, core.Time(p.siteTime(p.latest.LastWord, p.offset)))
+	}
+	return last
 }
 
 // unknownFrom is when that becomes too old to answer by.
@@ -133,6 +137,9 @@ func (p *piece) describe() *wire.RunStatus {
 	if p.hold.row.Phase == going && status.Ended == 0 && (p.latest == nil || p.hold.env.Now() >= p.unknownFrom()) {
 		status = proto.CloneOf(status)
 		status.Silence = &wire.Silence{Nodes: status.Nodes, Since: int64(p.lastRunning()), Awaited: awaited}
+		if p.latest.GetMissing() != "" && p.silence() < callGap {
+			status.Silence.Nodes = short(p.latest.Missing)
+		}
 	}
 	return status
 }

@@ -51,6 +51,12 @@ func (b *book) awaitEmptyNodes(p *piece) {
 		status.Ended = int64(b.env.Now())
 		if j := p.job(); j != nil {
 			status.Ended = min(status.Ended, max(int64(j.End), status.Started))
+			if ending == nil && status.Released && fellShort(status.Outcome) {
+				// A pilot that was alive when its job was cancelled would have left a receipt. So it was
+				// lost at its last word, which may be why its partner failed.
+				status.Outcome, status.Released, status.CostsTry = wire.Outcome_OUTCOME_NODE_FAILURE, false, true
+				status.Detail = "its Slurm job fell silent"
+			}
 		} else if ending == nil && (status.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE || status.Outcome == wire.Outcome_OUTCOME_KILLED_ALONE) {
 			status.Outcome, status.Untold = wire.Outcome_OUTCOME_NODE_FAILURE, true
 		}

@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
@@ -80,11 +81,25 @@ func (b *book) verdict(p *piece) (_ *wire.RunStatus, settled bool) {
 			return lost("Slurm no longer knows its job"), true
 		}
 	case h.row.Kill != 0 && b.reached(h, p.heard.Add(exitTime)):
-		return &wire.RunStatus{Outcome: h.row.Kill, Released: true}, false
+		return p.giveUp(&wire.RunStatus{Outcome: h.row.Kill, Released: true, Stopped: int64(p.lastRunning())}), false
 	case b.reached(h, p.heard.Add(b.site.Policy.NodeTimeout)):
-		return lost("its Slurm job has stopped calling the bridge"), false
+		return p.giveUp(lost("its Slurm job has stopped calling the bridge")), false
+	case p.latest.GetMissing() != "" && h.row.Kill == 0 && fellShort(p.latest.Share.GetOutcome()):
+		// The pilot keeps its ending back until it knows what has become of that node.
+		return &wire.RunStatus{Outcome: p.latest.Share.Outcome, ExitCode: p.latest.Share.ExitCode}, false
 	}
 	return nil, false
+}
+
+func fellShort(outcome wire.Outcome) bool {
+	return outcome == wire.Outcome_OUTCOME_FAILED || outcome == wire.Outcome_OUTCOME_TIMEOUT
+}
+
+// giveUp notes that a verdict is for the pilot's silence.
+func (p *piece) giveUp(verdict *wire.RunStatus) *wire.RunStatus {
+	p.row.GivenUp, p.scansBefore = int64(p.hold.env.Now()), p.hold.scans
+	p.hold.save()
+	return verdict
 }
 
 // verdictOnEnding is verdict for an ending that may be Slurm's doing, though Slurm has not said so.
@@ -111,7 +126,7 @@ func (b *book) judge(p *piece) {
 	h, j, ending, status, before := p.hold, p.job(), p.row.Ending, p.row.Status, proto.CloneOf(p.row)
 	status.Outcome, status.ExitCode, status.Detail = verdict.Outcome, verdict.ExitCode, verdict.Detail
 	status.ScriptEnded, status.ScriptUnstarted = ending.GetScriptEnded(), ending.GetScriptUnstarted()
-	status.Stopped, status.Released = ending.GetStopped(), verdict.Released
+	status.Stopped, status.Released = cmp.Or(ending.GetStopped(), verdict.Stopped), verdict.Released
 	if verdict.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE {
 		status.Stopped = 0 // Slurm and the pilot notice that only some time after it has happened.
 	}
@@ -125,8 +140,6 @@ func (b *book) judge(p *piece) {
 		b.exiting[p.key()] = b.env.Now().Add(exitTime)
 	case p.slurmsVerdict() != nil:
 		p.row.GivenUp = 0
-	case !settled && p.row.GivenUp == 0:
-		p.row.GivenUp, p.scansBefore = int64(b.env.Now()), b.scans
 	}
 	if !proto.Equal(before, p.row) {
 		h.save()

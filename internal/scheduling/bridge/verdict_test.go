@@ -178,3 +178,48 @@ func TestReceiptKeepsAVerdictThatSlurmHasForgotten(t *testing.T) {
 	f.pass(3)
 	f.wantEnd(wire.Outcome_OUTCOME_CANCELLED, "a long outage")
 }
+
+func TestSilentSecondNodeMakesAPieceUnknown(t *testing.T) {
+	f := started(t)
+	f.call.Missing, f.call.LastWord = "n1", int64(f.env.Time)
+	if f.pass(5); f.piece().Silence.GetNodes() != "n1" {
+		t.Errorf("the report is %v", f.report())
+	}
+	f.call.Share.Outcome, f.call.Share.ExitCode = wire.Outcome_OUTCOME_FAILED, 1
+	if f.pass(1); f.piece().Outcome != wire.Outcome_OUTCOME_FAILED || f.piece().Ended != 0 {
+		t.Errorf("with its script failed, the report is %v", f.report())
+	}
+	f.pass(60)
+	f.wantDone("")
+	f.endScript(wire.Outcome_OUTCOME_NODE_FAILURE, 1)
+	f.pass(2)
+	f.wantEnd(wire.Outcome_OUTCOME_NODE_FAILURE, "the pilot gave the node up")
+}
+
+func TestPilotThatDiedBeforeItsPartnerFailedIsALostNode(t *testing.T) {
+	f := started(t)
+	died := f.env.Time
+	f.silent = true
+	f.pass(8)
+	f.say(&wire.ToChild{Body: &wire.ToChild_Release{Release: &wire.Release{Job: 1000, Attempt: 1, Outcome: wire.Outcome_OUTCOME_FAILED}}})
+	f.pass(20)
+	f.wantEnd(wire.Outcome_OUTCOME_NODE_FAILURE, "a release")
+	if piece := f.piece(); piece.Released || core.Time(piece.Stopped) > died {
+		t.Errorf("the piece is %v", piece)
+	}
+}
+
+func TestLeaderThatCannotReachSlurmGivesWayLessAndLessOften(t *testing.T) {
+	r := newRig(t)
+	r.commit(partOf(1000, 2), 75)
+	r.slurm.away = true
+	for _, step := range []struct{ at, want int }{{2, 0}, {5, 1}, {14, 2}, {70, 4}} {
+		if r.until(float64(step.at)); r.env.HandOvers != step.want {
+			t.Fatalf("after %d s it has given way %d times, want %d", step.at, r.env.HandOvers, step.want)
+		}
+	}
+	r.slurm.away = false
+	if r.until(90); r.state.HandOvers != 0 {
+		t.Error("the count outlasts the outage")
+	}
+}

@@ -33,8 +33,8 @@ type Env interface {
 	Call(call *wire.PilotCall)
 	// Ready reports whether every node of the job has answered lately.
 	Ready() bool
-	// Missing returns one that never has, or "".
-	Missing() string
+	// Missing returns the one that has been silent for longest, or "" if none is.
+	Missing() (node string, lastWord core.Time)
 	// Swept reports whether every node was found empty after the script's end.
 	Swept() bool
 	// File submits a receipt, unless Slurm has it already. Pilot.Filed follows later.
@@ -154,8 +154,9 @@ func (p *Pilot) Advance() core.Time {
 	next, now, w := p.agent.Advance(), p.env.Now(), p.next
 	if ready := p.env.Ready(); now >= p.due || ready != w.Ready {
 		w.Ready, p.due = ready, now.Add(CallPeriod)
+		missing, lastWord := p.env.Missing()
 		p.env.Call(&wire.PilotCall{
-			Token: w.Token, Incarnation: w.Incarnation, Clock: int64(now), Ready: ready, Missing: p.env.Missing(),
+			Token: w.Token, Incarnation: w.Incarnation, Clock: int64(now), Ready: ready, Missing: missing, LastWord: int64(lastWord),
 			Share: w.Share, Swept: p.env.Swept(), Lease: w.Lease, Kill: w.Kill, Signals: w.Signals, Alerted: w.Alerted,
 		})
 	}

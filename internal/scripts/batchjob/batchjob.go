@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"syscall"
+	"time"
 
 	"tutti/internal/scheduling/pilot"
 	"tutti/internal/scripts/watchdog"
@@ -61,3 +63,25 @@ func Main(args []string) (int, error) {
 // clean stops a script whose pilot has died. Its watchdog has a session of its own, where
 // Slurm may not find it.
 func clean(dir string) error { return errors.Join(watchdog.StopAll(dir), os.RemoveAll(dir)) }
+
+func ownNode() string { return os.Getenv("SLURMD_NODENAME") }
+
+// lockFolder returns the folder, locked for as long as it is open. A live pilot has the lock.
+func lockFolder(dir string) (*os.File, error) {
+	folder, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return nil, errors.Join(os.NewSyscallError("flock", err), folder.Close())
+	}
+	return folder, nil
+}
+
+// pilotIsGone tells a pilot's death from the loss of the srun between it and its guards.
+func pilotIsGone(dir string) bool {
+	time.Sleep(guardNap) // A process that dies closes its files one by one.
+	folder, err := lockFolder(dir)
+	folder.Close()
+	return !errors.Is(err, syscall.EWOULDBLOCK)
+}

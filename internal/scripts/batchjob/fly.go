@@ -44,9 +44,11 @@ func fly(dir string) (int, error) {
 	if err != nil {
 		return pilot.ExitLost, fmt.Errorf("the ticket is damaged: %w", err)
 	}
-	node := os.Getenv("SLURMD_NODENAME")
-	if ticket.HasScript {
-		f.scripts, err = openScripts(dir, ticket.Commands, f.post, func(why string) { f.pilot.Fail(why) })
+	node := ownNode()
+	folder, err := lockFolder(dir)
+	defer folder.Close()
+	if err == nil && ticket.HasScript {
+		f.scripts, err = openScripts(dir, ticket, f.post, func(why string) { f.pilot.Fail(why) })
 	}
 	if f.scripts != nil {
 		f.pilot = pilot.New(f, ticket, node, f.scripts)
@@ -105,11 +107,11 @@ func (f *flight) File(receipt *wire.PilotReceipt) {
 
 func (f *flight) Ready() bool { return f.scripts == nil || f.scripts.ready() }
 
-func (f *flight) Missing() string {
+func (f *flight) Missing() (string, core.Time) {
 	if f.scripts == nil {
-		return ""
+		return "", 0
 	}
-	return f.scripts.guards.missing()
+	return f.scripts.roll.missing()
 }
 
 func (f *flight) Swept() bool { return f.scripts == nil || f.scripts.guards.allSwept() }

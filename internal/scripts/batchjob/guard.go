@@ -23,7 +23,7 @@ const guardNap = 250 * time.Millisecond
 // when the pilot is gone. Slurm does none of that while its controller is down, and takes
 // KillWait over it otherwise.
 func guard(dir string) error {
-	node := os.Getenv("SLURMD_NODENAME")
+	node := ownNode()
 	ending := make(chan os.Signal, 1)
 	signal.Notify(ending, syscall.SIGTERM)
 	signal.Ignore(syscall.SIGINT, syscall.SIGHUP, syscall.SIGQUIT, syscall.SIGPIPE)
@@ -34,39 +34,53 @@ func guard(dir string) error {
 			orders <- lines.Text()
 		}
 	}()
-	fmt.Println(node, hereWord, 0)
+	voice := newVoice(node)
+	defer voice.close()
+	voice.say(hereWord, 0)
 	var mark core.Time
 	deadline, graceEnds := core.Never, core.Never
+	heed := func() {
+		graceEnds = min(graceEnds, watchdog.Now().Add(core.KillGrace))
+		voice.say(toldWord, 0)
+	}
 	for watchdog.Now() < min(deadline, graceEnds) {
 		select {
 		case <-time.After(guardNap):
 		case <-ending:
-			graceEnds = min(graceEnds, watchdog.Now().Add(core.KillGrace))
+			heed()
 		case line, open := <-orders:
 			word, text, _ := strings.Cut(line, " ")
 			number, _ := strconv.ParseInt(text, 10, 64)
 			switch {
 			case !open && os.Getenv("SLURM_NODEID") == "0":
 				// The pilot may have died with the shell that would clean up after it.
-				_ = clean(dir) // The tasks must go all the same.
+				if pilotIsGone(dir) {
+					_ = clean(dir) // The tasks must go all the same.
+				}
 				deadline = 0
 			case !open || word == sweepWord:
 				deadline = 0
 			case word == signalWord:
 				_, _ = signalTasks(node, syscall.Signal(number)) // Only the lease depends on the guard.
+			case word == stayWord:
+				graceEnds = core.Never
 			case word == markWord:
 				mark = watchdog.Now()
-				fmt.Println(node, line)
+				voice.say(word, number)
 			case word == untilWord && watchdog.Now() < deadline:
 				deadline = mark + core.Time(number)
-				fmt.Println(node, line)
+				voice.say(word, number)
 			}
 		}
 	}
 	if err := emptyNode(node); err != nil {
 		return err
 	}
-	fmt.Println(node, sweepWord, 0)
+	// The signal that ended the tasks, and so the script, may have come with the order to sweep.
+	if len(ending) > 0 {
+		heed()
+	}
+	voice.say(sweepWord, 0)
 	// It stays until Slurm ends the job. A controller or a slurmd that is away then finds the step
 	// when it is back, and ends it at once. With no step to find, Slurm keeps the node for a minute more.
 	if graceEnds == core.Never {

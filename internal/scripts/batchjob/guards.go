@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"tutti/internal/contract/core"
-	"tutti/internal/scripts/jobenv"
 	"tutti/internal/scripts/watchdog"
 )
 
@@ -27,6 +26,12 @@ const (
 	sweepWord = "sweep"
 	// signalWord has it send the tasks a signal. It has no answer.
 	signalWord = "signal"
+	// beatWord is no answer, and only shows that the guard is alive.
+	beatWord = "beat"
+	// toldWord is none either. It says that the guard has had SIGTERM, and will empty its node after
+	// the grace, unless it gets stayWord.
+	toldWord = "told"
+	stayWord = "stay"
 )
 
 const (
@@ -37,6 +42,8 @@ const (
 	gateLease  = core.LeaseStep
 	gatePeriod = time.Second
 	gateSlack  = 3 * time.Second
+	// toldTime bounds how far apart the guards and the pilot hear of one signal.
+	toldTime = time.Second
 )
 
 // commandsName is the variable that gives a guard the folder of Slurm's commands.
@@ -44,7 +51,7 @@ const commandsName = "TUTTI_SLURM_COMMANDS"
 
 // guards is the pilot's side of its guards. It is used only on the loop.
 type guards struct {
-	nodes  []string
+	nodes  int
 	orders chan string
 	// said has, for each word, the number with which each node last said it.
 	said map[string]map[string]int64
@@ -53,19 +60,23 @@ type guards struct {
 	marked bool
 	// until is the last deadline that was sent.
 	until core.Time
-	// lost is set once srun has ended.
-	lost bool
+	// toldAt is when the first of those under toldWord said so, and toldFirst its node.
+	toldAt    core.Time
+	toldFirst string
+	// lost is set once srun has ended, and deserter if one of the guards had fallen silent before that.
+	lost     bool
+	deserter string
 }
 
 // startGuards runs a step on every node, which also gets their prologs out of the way before the start.
-func startGuards(dir, commands string, post func(func()), fail func(why string)) (*guards, error) {
+func startGuards(dir, commands string, roll *roll, post func(func()), fail func(why string)) (*guards, error) {
 	program, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
-	g := &guards{nodes: jobenv.NodeNames(os.Getenv("SLURM_JOB_NODELIST")), orders: make(chan string, 1024), said: map[string]map[string]int64{}}
+	g := &guards{nodes: len(roll.nodes), orders: make(chan string, 1024), said: map[string]map[string]int64{}}
 	// With --overlap it takes nothing from the script's own steps.
-	srun := exec.Command(filepath.Join(commands, "srun"), "--overlap", fmt.Sprint("--nodes=", len(g.nodes)), fmt.Sprint("--ntasks=", len(g.nodes)),
+	srun := exec.Command(filepath.Join(commands, "srun"), "--overlap", fmt.Sprint("--nodes=", g.nodes), fmt.Sprint("--ntasks=", g.nodes),
 		"--ntasks-per-node=1", "--cpu-bind=none", "--mpi=none", "--wait=0", "--kill-on-bad-exit=0", "--job-name=tutti-guard",
 		program, Word, guardWord, dir)
 	var complaint strings.Builder
@@ -81,40 +92,52 @@ func startGuards(dir, commands string, post func(func()), fail func(why string))
 	if err := srun.Start(); err != nil {
 		return nil, err
 	}
+	ended := make(chan struct{})
 	go func() {
-		for order := range g.orders {
-			fmt.Fprintln(input, order)
+		for {
+			select {
+			case order := <-g.orders:
+				fmt.Fprintln(input, order)
+			case <-ended:
+				return
+			}
 		}
 	}()
 	go func() {
 		for lines := bufio.NewScanner(output); lines.Scan(); {
-			line := lines.Text()
-			post(func() { g.hear(line) })
+			var node, word string
+			var number int64
+			if _, err := fmt.Sscan(lines.Text(), &node, &word, &number); err != nil {
+				continue // A site's task prolog may print too.
+			}
+			roll.hear(node)
+			if word != beatWord {
+				post(func() { g.hear(node, word, number) })
+			}
 		}
 		err := srun.Wait()
+		close(ended)
 		post(func() {
-			g.lost = true
+			g.lost, g.deserter = true, roll.deserter(ownNode())
 			fail(fmt.Sprintf("its guards ended (%v): %.300s", err, strings.Join(strings.Fields(complaint.String()), " ")))
 		})
 	}()
 	return g, nil
 }
 
-func (g *guards) hear(line string) {
-	var node, word string
-	var number int64
-	if _, err := fmt.Sscan(line, &node, &word, &number); err != nil {
-		return // A site's task prolog may print too.
-	}
+func (g *guards) hear(node, word string, number int64) {
 	if g.said[word] == nil {
 		g.said[word] = map[string]int64{}
+		if word == toldWord {
+			g.toldAt, g.toldFirst = watchdog.Now(), node
+		}
 	}
 	g.said[word][node] = number
 }
 
 // least returns the least number with which every guard has said a word, or -1.
 func (g *guards) least(word string) int64 {
-	if len(g.said[word]) < len(g.nodes) {
+	if len(g.said[word]) < g.nodes {
 		return -1
 	}
 	least := int64(core.Never)
@@ -122,16 +145,6 @@ func (g *guards) least(word string) int64 {
 		least = min(least, number)
 	}
 	return least
-}
-
-// missing returns a node whose guard has never spoken, or "".
-func (g *guards) missing() string {
-	for _, node := range g.nodes {
-		if _, here := g.said[hereWord][node]; !here {
-			return node
-		}
-	}
-	return ""
 }
 
 // order drops a line if srun has stopped reading. The guards then keep the deadline that they have.
@@ -142,20 +155,26 @@ func (g *guards) order(word string, number int64) {
 	}
 }
 
-// stayReady takes the guards' next step before the start, and reports whether they are ready for it.
-func (g *guards) stayReady() bool {
-	now := watchdog.Now()
-	switch {
+// synchronise takes the guards' next step toward a mark that all have had in time, and reports whether they have one.
+func (g *guards) synchronise() bool {
+	switch now := watchdog.Now(); {
 	case g.lost || g.least(hereWord) < 0:
 		return false
 	case !g.marked && now > g.mark.Add(markTime):
 		g.mark = now
 		g.order(markWord, int64(now))
 		return false
-	case g.least(markWord) != int64(g.mark):
+	}
+	g.marked = g.least(markWord) == int64(g.mark)
+	return g.marked
+}
+
+// stayReady keeps the guards on a short lease before the start, and reports whether they are ready for it.
+func (g *guards) stayReady() bool {
+	if !g.synchronise() {
 		return false
 	}
-	g.marked = true
+	now := watchdog.Now()
 	if now.Add(gateLease) >= g.until.Add(gatePeriod) {
 		g.allow(now.Add(gateLease))
 	}
@@ -164,12 +183,35 @@ func (g *guards) stayReady() bool {
 
 // allow puts the guards' deadline off to a time on the pilot's clock.
 func (g *guards) allow(until core.Time) {
-	g.until = max(g.until, until)
-	g.order(untilWord, int64(g.until-g.mark))
+	if until > g.until {
+		g.until = until
+		g.order(untilWord, int64(until-g.mark))
+	}
 }
 
 // allowed returns the deadline that every guard is known to have.
 func (g *guards) allowed() core.Time { return g.mark + core.Time(g.least(untilWord)) }
+
+// toldHere reports whether the guard on the pilot's own node has had SIGTERM. Slurm signals a
+// job or a step on every node, and a machine that shuts down only what is on it.
+func (g *guards) toldHere() bool {
+	_, told := g.said[toldWord][ownNode()]
+	return told
+}
+
+// shutDown returns another node whose guard alone has had SIGTERM, or "".
+func (g *guards) shutDown() string {
+	if g.said[toldWord] == nil || g.toldHere() {
+		return ""
+	}
+	return g.toldFirst
+}
+
+// stay has the guards go on after a SIGTERM that did not end the job.
+func (g *guards) stay() {
+	delete(g.said, toldWord)
+	g.order(stayWord, 0)
+}
 
 func (g *guards) sweep() { g.order(sweepWord, 0) }
 

@@ -1,6 +1,7 @@
 package batchjob
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -13,15 +14,21 @@ import (
 	"tutti/internal/scheduling/pilot"
 )
 
+// command returns one of Slurm's, without the job's own variables, which would change what it does.
+func command(ctx context.Context, ticket *wire.PilotTicket, name string, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, filepath.Join(ticket.Commands, name), args...)
+	cmd.Env, cmd.Dir = []string{}, "/"
+	if conf, set := os.LookupEnv("SLURM_CONF"); set {
+		cmd.Env = []string{"SLURM_CONF=" + conf}
+	}
+	return cmd
+}
+
 // fileReceipt submits a job that never starts, with a receipt as its comment, unless Slurm has one.
 func fileReceipt(ticket *wire.PilotTicket, receipt *wire.PilotReceipt) pilot.Filing {
 	run := func(name string, args ...string) ([]byte, error) {
-		cmd := exec.Command(filepath.Join(ticket.Commands, name), args...)
-		// The job's own variables would change what these commands do.
-		cmd.Env, cmd.Dir, cmd.Stdin = []string{}, "/", strings.NewReader("#!/bin/sh\n")
-		if conf, set := os.LookupEnv("SLURM_CONF"); set {
-			cmd.Env = []string{"SLURM_CONF=" + conf}
-		}
+		cmd := command(context.Background(), ticket, name, args...)
+		cmd.Stdin = strings.NewReader("#!/bin/sh\n")
 		return cmd.Output()
 	}
 	name := ticket.Name + pilot.ReceiptSuffix

@@ -2,9 +2,7 @@ package batchjob
 
 import (
 	"os"
-	"path/filepath"
-	"slices"
-	"strings"
+	"syscall"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -13,33 +11,45 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
-	"tutti/internal/scripts/jobenv"
 	"tutti/internal/scripts/watchdog"
 )
 
-// sweepTime is how long the news of a script's end waits for the guards to empty their nodes.
-const sweepTime = 3 * time.Second
+const (
+	// sweepTime is how long the news of a script's end waits for the guards to empty their nodes, and for Slurm.
+	sweepTime = 3 * time.Second
+	// recruitPause is the least time between two steps of guards.
+	recruitPause = 2 * time.Second
+)
 
 // guardedScripts is an agent.Scripts for a script whose tasks Slurm runs, out of the watchdog's
-// reach. A lease counts only once every guard has it, and an end waits for their sweep.
+// reach. The watchdog gets a lease only once every guard has it, and an end waits for their sweep.
 type guardedScripts struct {
 	*watchdog.Scripts
-	guards   *guards
-	commands string
-	// opens is that of the start order, or zero before it.
-	opens core.Time
+	ticket *wire.PilotTicket
+	post   func(func())
+	roll   *roll
+	guards *guards
+	// recruit starts other guards, which it may next do at recruitAt.
+	recruit   func() (*guards, error)
+	recruitAt core.Time
+	// order is the start order, or nil before it.
+	order *wire.StartShare
+	// lease is the longest that was granted, and passed the longest that the watchdog was given.
+	lease, passed int64
+	// allowed is the latest deadline that every node has had.
+	allowed core.Time
 	// state is the watchdog's last word, and told the last that was passed on.
 	state, told *wire.ShareState
 	// signals counts those that the guards have had. Warning is nil once they have had that.
 	signals uint32
 	warning *tuttiv1.Warning
-	limit   time.Duration
 	// sweepBy is set once the script has ended.
 	sweepBy core.Time
+	inquest
 }
 
 // openScripts starts the guards. Post has the loop run something, and fail is run there if they are lost.
-func openScripts(dir, commands string, post func(func()), fail func(why string)) (*guardedScripts, error) {
+func openScripts(dir string, ticket *wire.PilotTicket, post func(func()), fail func(why string)) (*guardedScripts, error) {
 	scripts, err := watchdog.Open(dir, func(work, done func()) {
 		go func() {
 			work()
@@ -49,28 +59,25 @@ func openScripts(dir, commands string, post func(func()), fail func(why string))
 	if err != nil {
 		return nil, err
 	}
-	guards, err := startGuards(dir, commands, post, fail)
-	if err != nil {
+	s := &guardedScripts{Scripts: scripts, ticket: ticket, post: post, roll: newRoll(os.Getenv("SLURM_JOB_NODELIST"))}
+	s.recruit = func() (*guards, error) { return startGuards(dir, ticket.Commands, s.roll, post, fail) }
+	if s.guards, err = s.recruit(); err != nil {
 		return nil, err
 	}
-	return &guardedScripts{Scripts: scripts, guards: guards, commands: commands}, nil
+	return s, nil
 }
 
 // ready keeps the guards on a short lease at the gate, and reports whether they all have it.
-func (s *guardedScripts) ready() bool { return s.opens != 0 || s.guards.stayReady() }
+func (s *guardedScripts) ready() bool { return s.order != nil || s.guards.stayReady() }
 
 func (s *guardedScripts) Start(order *wire.StartShare) {
-	s.opens = core.Time(order.Window.Opens)
-	s.warning, s.limit = order.Task.Script.GetWarning(), time.Duration(order.Task.Limit)
-	s.guards.allow(s.deadline(order.Lease))
-	order.Setting.BatchEnv = batchEnv(order, s.commands)
+	s.order, s.lease, s.passed, s.warning = order, order.Lease, order.Lease, order.Task.Script.GetWarning()
+	s.keepGuards()
+	order.Setting.BatchEnv = batchEnv(order, s.ticket.Commands)
 	s.Scripts.Start(order)
 }
 
-func (s *guardedScripts) Extend(order *wire.ExtendShare) {
-	s.guards.allow(s.deadline(order.Lease))
-	s.Scripts.Extend(order)
-}
+func (s *guardedScripts) Extend(order *wire.ExtendShare) { s.lease = max(s.lease, order.Lease) }
 
 func (s *guardedScripts) Signal(order *wire.SignalShare) {
 	for _, signal := range jobspec.SignalsAfter(order.Signals, s.signals) {
@@ -88,27 +95,67 @@ func (s *guardedScripts) signalTasks(signal *tuttiv1.Signal) {
 
 // deadline is when the watchdog has surely killed a script whose lease has run out.
 func (s *guardedScripts) deadline(lease int64) core.Time {
-	return s.opens.Add(time.Duration(lease) + core.KillGrace)
+	return core.Time(s.order.Window.Opens).Add(time.Duration(lease) + core.KillGrace)
+}
+
+// guardedLease is the longest lease that every node has had.
+func (s *guardedScripts) guardedLease() int64 {
+	return max(0, min(s.lease, int64(s.allowed-s.deadline(0))))
+}
+
+// keepGuards passes the lease on. The guards' step is one that the job's owner can cancel, so it
+// is replaced if it ends, and the lease stands still meanwhile.
+func (s *guardedScripts) keepGuards() {
+	if now := watchdog.Now(); s.guards.lost && now >= s.recruitAt && s.stopped == 0 && s.loss == "" {
+		s.recruitAt = now.Add(recruitPause)
+		if next, err := s.recruit(); err == nil {
+			s.guards = next
+		}
+	}
+	if s.guards.synchronise() {
+		s.guards.allow(s.deadline(s.lease))
+		s.allowed = max(s.allowed, s.guards.allowed())
+	}
+	if lease := s.guardedLease(); lease > s.passed {
+		s.passed = lease
+		s.Scripts.Extend(&wire.ExtendShare{Share: s.order.Share, Lease: lease})
+	}
+}
+
+// followScript does to the tasks what the watchdog has done to the script.
+func (s *guardedScripts) followScript() {
+	started, ended := core.Time(s.state.Started), s.state.Phase == wire.ShareState_PHASE_ENDED
+	if s.state.Ran && s.warning != nil && watchdog.Now() >= watchdog.WarningDue(s.warning, started, started.Add(time.Duration(s.order.Task.Limit))) {
+		s.signalTasks(s.warning.Signal)
+		s.warning = nil
+	}
+	if s.stopped == 0 && (ended || s.state.Stopped != 0) {
+		s.openInquest()
+		if !ended && !s.guards.toldHere() {
+			s.guards.order(signalWord, int64(syscall.SIGTERM))
+		}
+	}
+	if ended && s.sweepBy == 0 {
+		s.sweepBy = watchdog.Now().Add(sweepTime)
+		s.guards.sweep()
+	}
 }
 
 func (s *guardedScripts) News() []*wire.ShareState {
 	for _, state := range s.Scripts.News() {
 		s.state = state
 	}
-	if s.state == nil {
+	if s.state == nil || s.order == nil || s.told.GetPhase() == wire.ShareState_PHASE_ENDED {
 		return nil
 	}
-	if started := core.Time(s.state.Started); s.state.Ran && s.warning != nil && watchdog.Now() >= watchdog.WarningDue(s.warning, started, started.Add(s.limit)) {
-		s.signalTasks(s.warning.Signal)
-		s.warning = nil
-	}
-	if s.state.Phase == wire.ShareState_PHASE_ENDED && s.sweepBy == 0 {
-		s.sweepBy = watchdog.Now().Add(sweepTime)
-		s.guards.sweep()
-	}
+	s.followScript()
+	swept := s.sweepBy != 0 && (s.guards.allSwept() || s.guards.lost || watchdog.Now() >= s.sweepBy)
+	s.watchNodes(swept)
+	s.keepGuards()
 	state := proto.CloneOf(s.state)
-	state.Lease = max(0, min(state.Lease, int64(s.guards.allowed()-s.deadline(0))))
-	if s.sweepBy != 0 && !s.guards.allSwept() && !s.guards.lost && watchdog.Now() < s.sweepBy {
+	state.Lease = min(state.Lease, s.guardedLease())
+	s.correct(state)
+	if s.sweepBy != 0 && (!swept || s.inDoubt(state)) {
 		state.Phase = wire.ShareState_PHASE_RUNNING
 	}
 	if proto.Equal(state, s.told) {
@@ -116,33 +163,4 @@ func (s *guardedScripts) News() []*wire.ShareState {
 	}
 	s.told = state
 	return []*wire.ShareState{state}
-}
-
-// batchEnv returns what Slurm told the pilot, less what is only about the pilot itself.
-func batchEnv(order *wire.StartShare, commands string) []string {
-	env := slices.DeleteFunc(os.Environ(), func(entry string) bool {
-		name, _, _ := strings.Cut(entry, "=")
-		return slices.Contains([]string{"PATH", "PWD", "OLDPWD", "SHLVL", "_", "SLURM_SUBMIT_DIR", "SLURM_SUBMIT_HOST", "SLURM_JOB_NAME"}, name)
-	})
-	script := order.Task.Script
-	env = append(env, "SLURM_JOB_NAME="+order.Task.Name)
-	if jobenv.Value(script.Env, "SLURM_SUBMIT_DIR") == "" && script.Dir != "" {
-		env = append(env, "SLURM_SUBMIT_DIR="+script.Dir)
-	}
-	if path := jobenv.Value(jobenv.Merge([]string{"PATH=" + os.Getenv("PATH")}, script.Env), "PATH"); !findsSlurm(path, commands) {
-		env = append(env, "PATH="+commands+":"+path)
-	}
-	return env
-}
-
-// findsSlurm reports whether the first srun on a PATH is Slurm's. Where the workflow was
-// submitted, it may have been Tutti's.
-func findsSlurm(path, commands string) bool {
-	slurms, _ := os.Stat(filepath.Join(commands, "srun")) // The guards were started with it.
-	for _, dir := range filepath.SplitList(path) {
-		if found, err := os.Stat(filepath.Join(dir, "srun")); err == nil {
-			return os.SameFile(found, slurms)
-		}
-	}
-	return false
 }

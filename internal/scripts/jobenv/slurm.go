@@ -25,10 +25,7 @@ func ofJob(order *wire.StartShare, owner *user.User) []string {
 	if task.Account != "" {
 		env = append(env, "SLURM_JOB_ACCOUNT="+task.Account)
 	}
-	if restarts := jobspec.RestartsOf(order); restarts > 0 {
-		env = append(env, fmt.Sprint("SLURM_RESTART_COUNT=", restarts))
-	}
-	return env
+	return append(env, OfRestarts(order)...)
 }
 
 // ofNodes describes the piece's nodes. Given has what was asked for at submission.

@@ -41,6 +41,11 @@ func statOf(pid int) (stat, error) {
 // dead reports whether a process only waits to be reaped. Its first thread can end before the others.
 func (s stat) dead() bool { return strings.ContainsAny(s.state, "ZX") && s.threads <= 1 }
 
+func (s stat) isNamed(command string) bool {
+	name, _ := readProc(strconv.Itoa(s.pid) + "/comm") // It may have just ended.
+	return string(name) == command+"\n"
+}
+
 // readProc reads a short file of /proc.
 func readProc(name string) ([]byte, error) {
 	fd, err := syscall.Open("/proc/"+name, syscall.O_RDONLY|syscall.O_CLOEXEC, 0)

@@ -57,10 +57,13 @@ func (s stat) signal(sig syscall.Signal) {
 	}
 }
 
-// signal signals each process once, parents first. One that is being made may be missed.
-func (*tree) signal(sig syscall.Signal) {
+// terminate sends each process SIGTERM once, parents first. One that is being made may be missed.
+// In a real Slurm's job it spares srun, which would kill its tasks at once. Their guards signal those.
+func (*tree) terminate(inSlurm bool) {
 	for _, p := range descendants() {
-		p.signal(sig)
+		if !inSlurm || !p.isNamed("srun") {
+			p.signal(syscall.SIGTERM)
+		}
 	}
 }
 

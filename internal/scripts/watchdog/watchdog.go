@@ -229,7 +229,7 @@ func (w *watchdog) stop(verdict wire.Outcome, at core.Time, detail string) {
 			_ = w.child.Signal(syscall.SIGTERM) // It may have just ended.
 		}
 		// Looking through every process is slow, and there is seldom one left to wait for.
-		go w.tree.signal(syscall.SIGTERM)
+		go w.tree.terminate(w.order.Setting.GetBatchEnv() != nil)
 	}
 }
 

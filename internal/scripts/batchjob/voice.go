@@ -1,0 +1,49 @@
+package batchjob
+
+import (
+	"fmt"
+	"time"
+)
+
+// A voice writes a guard's lines, and its beats. It drops what srun does not take, since a guard
+// that is cut off must still keep its deadline.
+type voice struct {
+	node  string
+	lines chan string
+	done  chan struct{}
+}
+
+func newVoice(node string) *voice {
+	v := &voice{node: node, lines: make(chan string, 1024), done: make(chan struct{})}
+	go func() {
+		defer close(v.done)
+		for beats := time.Tick(beatPeriod); ; {
+			select {
+			case <-beats:
+				fmt.Println(node, beatWord, 0)
+			case line, open := <-v.lines:
+				if !open {
+					return
+				}
+				fmt.Println(line)
+			}
+		}
+	}()
+	return v
+}
+
+func (v *voice) say(word string, number int64) {
+	select {
+	case v.lines <- fmt.Sprint(v.node, " ", word, " ", number):
+	default:
+	}
+}
+
+// close gives the last lines a moment to go out.
+func (v *voice) close() {
+	close(v.lines)
+	select {
+	case <-v.done:
+	case <-time.After(beatPeriod):
+	}
+}
