@@ -1,9 +1,12 @@
 package bridge
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
 )
@@ -39,10 +42,14 @@ func TestJobsWithoutAPlanKeepOnlyTheNodesThatTheyMayNeed(t *testing.T) {
 
 func TestHigherJobOfAnotherPartitionKeepsItsStart(t *testing.T) {
 	other := pending(2, 6, 3600, 0)
-	other.Start, other.Shared = at(2*86400), []int32{0, 1, 2, 3}
+	other.Start, other.Shared, other.Beyond = at(2*86400), []int32{0, 1, 2, 3}, true
 	r := newRig(t, running(1, 2*86400, 0), other)
 	r.wantQuote(partOf(1000, 4), true, 2*86400+3600+60+75)
 	r.wantQuote(partOf(2000, 3), true, 75)
+
+	// One that needs no other nodes is due at once if these come free, whatever start Slurm still shows.
+	other.Size, other.Beyond = 4, false
+	newRig(t, other).wantQuote(partOf(1000, 4), true, 3600+60+75)
 }
 
 func TestWorkflowAgesNoFasterThanSlurmsJobs(t *testing.T) {
@@ -53,4 +60,14 @@ func TestWorkflowAgesNoFasterThanSlurmsJobs(t *testing.T) {
 	settings.ByArrival, settings.AgeWeight, settings.MaxAge, settings.AgePeriod = false, 100_000, time.Hour, 5*time.Minute
 	r.until(60)
 	r.wantQuote(partOf(1000, 4), true, 600+3600+60+75)
+}
+
+func TestHoldNeverDelaysAHigherJobThatHasNoPlanYet(t *testing.T) {
+	// The job asks for a feature that only n3 has, which the bridge does not read.
+	r := newRig(t, pending(2, 1, 3600, 0))
+	var wrong error
+	if nodes := r.nextNodes(1000, "ann", 3); strings.Contains(nodes, "3") {
+		wrong = fmt.Errorf("the hold has %s, and its pilots start at once", nodes)
+	}
+	knownbug.Expect(t, "order on a Slurm cluster", wrong)
 }

@@ -107,7 +107,9 @@ type Job struct {
 	Start, End core.Time
 	Nodes      []int32
 	// Shared is set for a pending job of other partitions only, and has the nodes that they share with the bridge's.
+	// Beyond says that they have other nodes too.
 	Shared []int32
+	Beyond bool
 	// First is the node that runs its script, once it has one, and Address where Slurm reaches that.
 	First, Address string
 	// Named is set if a pending job asks for nodes, or rules some out, by their names.

@@ -130,9 +130,9 @@ func (v *view) completePlan() {
 	}
 }
 
-// notBefore is backfill's start for a job of another partition, which may be waiting for nodes that the bridge does not see.
+// notBefore is backfill's start for a job that may be waiting for nodes which the bridge does not see.
 func (j *Job) notBefore() core.Time {
-	if j.Shared == nil {
+	if !j.Beyond {
 		return 0
 	}
 	return j.Start

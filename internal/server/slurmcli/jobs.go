@@ -71,7 +71,8 @@ func readJob(j bridge.Job, r record, home *partition) (_ bridge.Job, matters boo
 		// One that is planned elsewhere may be for several partitions.
 		here := r.text("SchedNodes") == ""
 		if here && !slices.Contains(strings.Split(r["Partition"], ","), home.name) {
-			j.Shared = home.sharedWith(r["Partition"])
+			o := home.overlapWith(r["Partition"])
+			j.Shared, j.Beyond = o.shared, o.beyond
 			here = j.Shared != nil
 		}
 		return j, j.Label != "" || j.Nodes != nil || here

@@ -8,6 +8,7 @@ import (
 
 	"tutti/internal/contract/site"
 	"tutti/internal/scheduling/bridge"
+	"tutti/internal/text/hostlist"
 )
 
 var nodeFields = []string{"NodeList", "StateLong", "CPUs", "Memory", "Disk", "Gres", "features_act", "Reason", "NodeAddr"}
@@ -48,22 +49,30 @@ func addNodes(s *bridge.Scan, records []record) map[string]int32 {
 type partition struct {
 	name   string
 	places map[string]int32
-	// others has every partition's nodes, and shared the answers of sharedWith.
-	others record
-	shared map[string][]int32
+	// others has every partition's nodes, and overlaps the answers of overlapWith.
+	others   record
+	overlaps map[string]overlap
 }
 
-// sharedWith returns the places of the nodes that are also in any of a list of partitions.
-func (p *partition) sharedWith(list string) []int32 {
-	nodes, known := p.shared[list]
-	if !known {
-		for name := range strings.SplitSeq(list, ",") {
-			nodes = append(nodes, p.others.nodes(name, p.places)...)
-		}
-		nodes = slices.Compact(slices.Sorted(slices.Values(nodes)))
-		p.shared[list] = nodes
+// An overlap has the places of the nodes that some partitions share with the bridge's, and says whether they have more.
+type overlap struct {
+	shared []int32
+	beyond bool
+}
+
+func (p *partition) overlapWith(list string) overlap {
+	o, known := p.overlaps[list]
+	if known {
+		return o
 	}
-	return nodes
+	for name := range strings.SplitSeq(list, ",") {
+		all, _ := hostlist.Expand(p.others.text(name)) // Slurm wrote it.
+		shared := p.others.nodes(name, p.places)
+		o.shared, o.beyond = append(o.shared, shared...), o.beyond || len(all) > len(shared)
+	}
+	o.shared = slices.Compact(slices.Sorted(slices.Values(o.shared)))
+	p.overlaps[list] = o
+	return o
 }
 
 var usableStates = []string{"idle", "allocated", "mixed", "completing", "planned", "reserved", "maint"}

@@ -60,7 +60,7 @@ func (c *Client) scan(known map[bridge.JobID]string) (*bridge.Scan, error) {
 	}
 	s := &bridge.Scan{Settings: config.Settings}
 	places := addNodes(s, nodes)
-	home := &partition{name: config.partition, places: places, others: config.partitions, shared: map[string][]int32{}}
+	home := &partition{name: config.partition, places: places, others: config.partitions, overlaps: map[string]overlap{}}
 	for _, r := range jobs {
 		if j, matters := readJob(c.identify(r, known), r, home); matters {
 			if n, here := places[j.First]; here {

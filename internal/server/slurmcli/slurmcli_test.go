@@ -216,7 +216,7 @@ func TestScanHasPendingJobsOfPartitionsThatShareNodes(t *testing.T) {
 5¦N/A¦PENDING¦7¦100¦900¦N/A¦5:00¦1¦¦(null)¦apart¦0¦bob¦Resources¦b¦(null)¦¦¦¦n/a¦`, "")
 	c.config = parse(c, "", usualPartition+"PartitionName=long Nodes=n[1-2]\nPartitionName=apart Nodes=n2\n")
 	s, err := c.Scan(nil)
-	if err != nil || len(s.Jobs) != 1 || !slices.Equal(s.Jobs[0].Shared, []int32{0}) {
+	if err != nil || len(s.Jobs) != 1 || !slices.Equal(s.Jobs[0].Shared, []int32{0}) || !s.Jobs[0].Beyond {
 		t.Fatalf("the scan is %+v: %v", s, err)
 	}
 	if reason := s.Nodes[0].Reason; reason != "L?fter" {
