@@ -92,7 +92,7 @@ func (s *supervisor) watch(orders <-chan *wire.ToTasks, terminated <-chan os.Sig
 		if kill == nil {
 			kill = time.After(core.KillGrace)
 			if !signalled {
-				s.tree.terminate(false)
+				s.tree.signal(syscall.SIGTERM)
 			}
 		}
 	}

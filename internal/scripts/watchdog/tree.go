@@ -57,12 +57,12 @@ func (s stat) signal(sig syscall.Signal) {
 	}
 }
 
-// terminate sends each process SIGTERM once, parents first. One that is being made may be missed.
-// In a real Slurm's job it spares srun, which would kill its tasks at once. Their guards signal those.
-func (*tree) terminate(inSlurm bool) {
+// signal signals each process once, parents first, but for those that run a spared command. One
+// that is being made may be missed.
+func (*tree) signal(sig syscall.Signal, spared ...string) {
 	for _, p := range descendants() {
-		if !inSlurm || !p.isNamed("srun") {
-			p.signal(syscall.SIGTERM)
+		if !slices.ContainsFunc(spared, p.isNamed) {
+			p.signal(sig)
 		}
 	}
 }

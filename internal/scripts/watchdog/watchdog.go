@@ -228,8 +228,12 @@ func (w *watchdog) stop(verdict wire.Outcome, at core.Time, detail string) {
 		if w.child != nil && standsBy(w.order) {
 			_ = w.child.Signal(syscall.SIGTERM) // It may have just ended.
 		}
+		var spared []string
+		if w.order.Setting.GetBatchEnv() != nil {
+			spared = []string{"srun"} // Slurm's would kill its tasks at once. Their guards signal them.
+		}
 		// Looking through every process is slow, and there is seldom one left to wait for.
-		go w.tree.terminate(w.order.Setting.GetBatchEnv() != nil)
+		go w.tree.signal(syscall.SIGTERM, spared...)
 	}
 }
 
