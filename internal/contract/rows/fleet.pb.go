@@ -72,8 +72,10 @@ type FleetRun struct {
 	// KilledAt is when a share first obeyed the order to stop.
 	KilledAt int64 `protobuf:"varint,94,opt,name=killed_at,json=killedAt,proto3" json:"killed_at,omitempty"`
 	// LastStart and last_end are the latest that its shares have reported.
-	LastStart     int64 `protobuf:"varint,95,opt,name=last_start,json=lastStart,proto3" json:"last_start,omitempty"`
-	LastEnd       int64 `protobuf:"varint,96,opt,name=last_end,json=lastEnd,proto3" json:"last_end,omitempty"`
+	LastStart int64 `protobuf:"varint,95,opt,name=last_start,json=lastStart,proto3" json:"last_start,omitempty"`
+	LastEnd   int64 `protobuf:"varint,96,opt,name=last_end,json=lastEnd,proto3" json:"last_end,omitempty"`
+	// LeadAgent is that of the share with the script, once its outcome is known.
+	LeadAgent     int32 `protobuf:"varint,97,opt,name=lead_agent,json=leadAgent,proto3" json:"lead_agent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -304,6 +306,13 @@ func (x *FleetRun) GetLastEnd() int64 {
 	return 0
 }
 
+func (x *FleetRun) GetLeadAgent() int32 {
+	if x != nil {
+		return x.LeadAgent
+	}
+	return 0
+}
+
 // FleetLosses sums up the shares that a run has lost.
 type FleetLosses struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -464,7 +473,10 @@ type FleetShare struct {
 	// Stopped says that its outcome is among its run's facts.
 	Stopped bool `protobuf:"varint,91,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	// Presumed is taken for its end while it is given up.
-	Presumed      *wire.End `protobuf:"bytes,92,opt,name=presumed,proto3" json:"presumed,omitempty"`
+	Presumed *wire.End `protobuf:"bytes,92,opt,name=presumed,proto3" json:"presumed,omitempty"`
+	// Endpoint is saved like started. Opened is a time after which it was still found open.
+	Endpoint      *wire.Endpoint `protobuf:"bytes,94,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	Opened        int64          `protobuf:"varint,95,opt,name=opened,proto3" json:"opened,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -609,6 +621,20 @@ func (x *FleetShare) GetPresumed() *wire.End {
 		return x.Presumed
 	}
 	return nil
+}
+
+func (x *FleetShare) GetEndpoint() *wire.Endpoint {
+	if x != nil {
+		return x.Endpoint
+	}
+	return nil
+}
+
+func (x *FleetShare) GetOpened() int64 {
+	if x != nil {
+		return x.Opened
+	}
+	return 0
 }
 
 // FleetSilence marks an agent that a new leader need not wait for.
@@ -940,7 +966,7 @@ var File_tutti_rows_fleet_proto protoreflect.FileDescriptor
 const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/fleet.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\"\xe8\x06\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\"\x87\a\n" +
 	"\bFleetRun\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
@@ -973,7 +999,9 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\tkilled_at\x18^ \x01(\x03R\bkilledAt\x12\x1d\n" +
 	"\n" +
 	"last_start\x18_ \x01(\x03R\tlastStart\x12\x19\n" +
-	"\blast_end\x18` \x01(\x03R\alastEnd\"{\n" +
+	"\blast_end\x18` \x01(\x03R\alastEnd\x12\x1d\n" +
+	"\n" +
+	"lead_agent\x18a \x01(\x05R\tleadAgent\"{\n" +
 	"\vFleetLosses\x12'\n" +
 	"\x06missed\x18\x01 \x01(\v2\x0f.tutti.wire.EndR\x06missed\x12%\n" +
 	"\x05broke\x18\x02 \x01(\v2\x0f.tutti.wire.EndR\x05broke\x12\x1c\n" +
@@ -982,7 +1010,7 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05piece\x18\x03 \x01(\x05R\x05piece\x12(\n" +
-	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\xa2\x03\n" +
+	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\xec\x03\n" +
 	"\n" +
 	"FleetShare\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
@@ -1000,7 +1028,9 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x06bundle\x182 \x01(\bR\x06bundle\x12\x18\n" +
 	"\astarted\x18Z \x01(\bR\astarted\x12\x18\n" +
 	"\astopped\x18[ \x01(\bR\astopped\x12+\n" +
-	"\bpresumed\x18\\ \x01(\v2\x0f.tutti.wire.EndR\bpresumed\"\x98\x01\n" +
+	"\bpresumed\x18\\ \x01(\v2\x0f.tutti.wire.EndR\bpresumed\x120\n" +
+	"\bendpoint\x18^ \x01(\v2\x14.tutti.wire.EndpointR\bendpoint\x12\x16\n" +
+	"\x06opened\x18_ \x01(\x03R\x06opened\"\x98\x01\n" +
 	"\fFleetSilence\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\x05R\x05agent\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x14\n" +
@@ -1057,8 +1087,9 @@ var file_tutti_rows_fleet_proto_goTypes = []any{
 	(*wire.End)(nil),        // 12: tutti.wire.End
 	(*tuttiv1.Script)(nil),  // 13: tutti.v1.Script
 	(*wire.Window)(nil),     // 14: tutti.wire.Window
-	(*wire.StartShare)(nil), // 15: tutti.wire.StartShare
-	(*wire.ShareState)(nil), // 16: tutti.wire.ShareState
+	(*wire.Endpoint)(nil),   // 15: tutti.wire.Endpoint
+	(*wire.StartShare)(nil), // 16: tutti.wire.StartShare
+	(*wire.ShareState)(nil), // 17: tutti.wire.ShareState
 }
 var file_tutti_rows_fleet_proto_depIdxs = []int32{
 	8,  // 0: tutti.rows.FleetRun.task:type_name -> tutti.wire.Task
@@ -1073,13 +1104,14 @@ var file_tutti_rows_fleet_proto_depIdxs = []int32{
 	13, // 9: tutti.rows.FleetScript.script:type_name -> tutti.v1.Script
 	14, // 10: tutti.rows.FleetShare.window:type_name -> tutti.wire.Window
 	12, // 11: tutti.rows.FleetShare.presumed:type_name -> tutti.wire.End
-	15, // 12: tutti.rows.WatchdogSpec.order:type_name -> tutti.wire.StartShare
-	16, // 13: tutti.rows.WatchdogReport.state:type_name -> tutti.wire.ShareState
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	15, // 12: tutti.rows.FleetShare.endpoint:type_name -> tutti.wire.Endpoint
+	16, // 13: tutti.rows.WatchdogSpec.order:type_name -> tutti.wire.StartShare
+	17, // 14: tutti.rows.WatchdogReport.state:type_name -> tutti.wire.ShareState
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_fleet_proto_init() }

@@ -73,7 +73,7 @@ func (x ShareState_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ShareState_Phase.Descriptor instead.
 func (ShareState_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{17, 0}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // ToAgent is an order from the child. Repeating one changes nothing.
@@ -91,6 +91,7 @@ type ToAgent struct {
 	//	*ToAgent_Renew
 	//	*ToAgent_Check
 	//	*ToAgent_Signal
+	//	*ToAgent_Knock
 	Body          isToAgent_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -223,6 +224,15 @@ func (x *ToAgent) GetSignal() *SignalShare {
 	return nil
 }
 
+func (x *ToAgent) GetKnock() *Knock {
+	if x != nil {
+		if x, ok := x.Body.(*ToAgent_Knock); ok {
+			return x.Knock
+		}
+	}
+	return nil
+}
+
 type isToAgent_Body interface {
 	isToAgent_Body()
 }
@@ -267,6 +277,10 @@ type ToAgent_Signal struct {
 	Signal *SignalShare `protobuf:"bytes,71,opt,name=signal,proto3,oneof"`
 }
 
+type ToAgent_Knock struct {
+	Knock *Knock `protobuf:"bytes,95,opt,name=knock,proto3,oneof"`
+}
+
 func (*ToAgent_Arm) isToAgent_Body() {}
 
 func (*ToAgent_Start) isToAgent_Body() {}
@@ -286,6 +300,8 @@ func (*ToAgent_Renew) isToAgent_Body() {}
 func (*ToAgent_Check) isToAgent_Body() {}
 
 func (*ToAgent_Signal) isToAgent_Body() {}
+
+func (*ToAgent_Knock) isToAgent_Body() {}
 
 // ArmShare sets empty nodes aside. The agent always answers with the share's state.
 type ArmShare struct {
@@ -1147,7 +1163,8 @@ type FromAgent struct {
 	Up       []int32       `protobuf:"varint,4,rep,packed,name=up,proto3" json:"up,omitempty"`
 	Shares   []*ShareState `protobuf:"bytes,5,rep,name=shares,proto3" json:"shares,omitempty"`
 	// Fit says that a check has just found that its machine can launch scripts.
-	Fit           bool `protobuf:"varint,70,opt,name=fit,proto3" json:"fit,omitempty"`
+	Fit           bool   `protobuf:"varint,70,opt,name=fit,proto3" json:"fit,omitempty"`
+	Opened        *Knock `protobuf:"bytes,95,opt,name=opened,proto3" json:"opened,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1224,6 +1241,13 @@ func (x *FromAgent) GetFit() bool {
 	return false
 }
 
+func (x *FromAgent) GetOpened() *Knock {
+	if x != nil {
+		return x.Opened
+	}
+	return nil
+}
+
 // CheckMachine asks whether the agent's machine can launch scripts. The answer is "fit", or none.
 type CheckMachine struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1261,6 +1285,77 @@ func (*CheckMachine) Descriptor() ([]byte, []int) {
 	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{14}
 }
 
+// Knock asks a script's agent to try the endpoint of a share that stood by for it, and whose own
+// agent is silent. If that opens, the knock is sent back without its endpoint.
+type Knock struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Share    uint64                 `protobuf:"fixed64,1,opt,name=share,proto3" json:"share,omitempty"`
+	Endpoint *Endpoint              `protobuf:"bytes,2,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	// Agent is the silent one, and asked the site time of the order.
+	Agent         int32 `protobuf:"varint,3,opt,name=agent,proto3" json:"agent,omitempty"`
+	Asked         int64 `protobuf:"varint,4,opt,name=asked,proto3" json:"asked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Knock) Reset() {
+	*x = Knock{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Knock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Knock) ProtoMessage() {}
+
+func (x *Knock) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Knock.ProtoReflect.Descriptor instead.
+func (*Knock) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Knock) GetShare() uint64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+func (x *Knock) GetEndpoint() *Endpoint {
+	if x != nil {
+		return x.Endpoint
+	}
+	return nil
+}
+
+func (x *Knock) GetAgent() int32 {
+	if x != nil {
+		return x.Agent
+	}
+	return 0
+}
+
+func (x *Knock) GetAsked() int64 {
+	if x != nil {
+		return x.Asked
+	}
+	return 0
+}
+
 // SignalShare passes on users' signals to a share that has been told to start.
 type SignalShare struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1272,7 +1367,7 @@ type SignalShare struct {
 
 func (x *SignalShare) Reset() {
 	*x = SignalShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[15]
+	mi := &file_tutti_wire_agent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1379,7 @@ func (x *SignalShare) String() string {
 func (*SignalShare) ProtoMessage() {}
 
 func (x *SignalShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[15]
+	mi := &file_tutti_wire_agent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1392,7 @@ func (x *SignalShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalShare.ProtoReflect.Descriptor instead.
 func (*SignalShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{15}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SignalShare) GetShare() uint64 {
@@ -1326,7 +1421,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[16]
+	mi := &file_tutti_wire_agent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1433,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[16]
+	mi := &file_tutti_wire_agent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1446,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{16}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Greeting) GetIncarnation() uint64 {
@@ -1415,7 +1510,7 @@ type ShareState struct {
 
 func (x *ShareState) Reset() {
 	*x = ShareState{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[17]
+	mi := &file_tutti_wire_agent_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1522,7 @@ func (x *ShareState) String() string {
 func (*ShareState) ProtoMessage() {}
 
 func (x *ShareState) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[17]
+	mi := &file_tutti_wire_agent_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1535,7 @@ func (x *ShareState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareState.ProtoReflect.Descriptor instead.
 func (*ShareState) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{17}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShareState) GetShare() uint64 {
@@ -1616,7 +1711,7 @@ var File_tutti_wire_agent_proto protoreflect.FileDescriptor
 const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/agent.proto\x12\n" +
-	"tutti.wire\x1a\x14tutti/wire/run.proto\"\xfb\x03\n" +
+	"tutti.wire\x1a\x14tutti/wire/run.proto\"\xa6\x04\n" +
 	"\aToAgent\x12(\n" +
 	"\x03arm\x18\x01 \x01(\v2\x14.tutti.wire.ArmShareH\x00R\x03arm\x12.\n" +
 	"\x05start\x18\x02 \x01(\v2\x16.tutti.wire.StartShareH\x00R\x05start\x121\n" +
@@ -1628,7 +1723,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x06roster\x18\a \x01(\v2\x12.tutti.wire.RosterH\x00R\x06roster\x12/\n" +
 	"\x05renew\x18( \x01(\v2\x17.tutti.wire.RenewFencesH\x00R\x05renew\x120\n" +
 	"\x05check\x18F \x01(\v2\x18.tutti.wire.CheckMachineH\x00R\x05check\x121\n" +
-	"\x06signal\x18G \x01(\v2\x17.tutti.wire.SignalShareH\x00R\x06signalB\x06\n" +
+	"\x06signal\x18G \x01(\v2\x17.tutti.wire.SignalShareH\x00R\x06signal\x12)\n" +
+	"\x05knock\x18_ \x01(\v2\x11.tutti.wire.KnockH\x00R\x05knockB\x06\n" +
 	"\x04body\"\xa2\x01\n" +
 	"\bArmShare\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x10\n" +
@@ -1691,15 +1787,21 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\aat_once\x18( \x01(\bR\x06atOnce\"&\n" +
 	"\fForgetShares\x12\x16\n" +
 	"\x06shares\x18\x01 \x03(\x06R\x06shares\"\v\n" +
-	"\tReadClock\"\xb9\x01\n" +
+	"\tReadClock\"\xe4\x01\n" +
 	"\tFromAgent\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x120\n" +
 	"\bgreeting\x18\x02 \x01(\v2\x14.tutti.wire.GreetingR\bgreeting\x12\x12\n" +
 	"\x04down\x18\x03 \x03(\x05R\x04down\x12\x0e\n" +
 	"\x02up\x18\x04 \x03(\x05R\x02up\x12.\n" +
 	"\x06shares\x18\x05 \x03(\v2\x16.tutti.wire.ShareStateR\x06shares\x12\x10\n" +
-	"\x03fit\x18F \x01(\bR\x03fit\"\x0e\n" +
-	"\fCheckMachine\"R\n" +
+	"\x03fit\x18F \x01(\bR\x03fit\x12)\n" +
+	"\x06opened\x18_ \x01(\v2\x11.tutti.wire.KnockR\x06opened\"\x0e\n" +
+	"\fCheckMachine\"{\n" +
+	"\x05Knock\x12\x14\n" +
+	"\x05share\x18\x01 \x01(\x06R\x05share\x120\n" +
+	"\bendpoint\x18\x02 \x01(\v2\x14.tutti.wire.EndpointR\bendpoint\x12\x14\n" +
+	"\x05agent\x18\x03 \x01(\x05R\x05agent\x12\x14\n" +
+	"\x05asked\x18\x04 \x01(\x03R\x05asked\"R\n" +
 	"\vSignalShare\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12-\n" +
 	"\asignals\x18\x02 \x01(\v2\x13.tutti.wire.SignalsR\asignals\"D\n" +
@@ -1753,7 +1855,7 @@ func file_tutti_wire_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_tutti_wire_agent_proto_goTypes = []any{
 	(ShareState_Phase)(0), // 0: tutti.wire.ShareState.Phase
 	(*ToAgent)(nil),       // 1: tutti.wire.ToAgent
@@ -1771,14 +1873,15 @@ var file_tutti_wire_agent_proto_goTypes = []any{
 	(*ReadClock)(nil),     // 13: tutti.wire.ReadClock
 	(*FromAgent)(nil),     // 14: tutti.wire.FromAgent
 	(*CheckMachine)(nil),  // 15: tutti.wire.CheckMachine
-	(*SignalShare)(nil),   // 16: tutti.wire.SignalShare
-	(*Greeting)(nil),      // 17: tutti.wire.Greeting
-	(*ShareState)(nil),    // 18: tutti.wire.ShareState
-	(*Task)(nil),          // 19: tutti.wire.Task
-	(*Meeting)(nil),       // 20: tutti.wire.Meeting
-	(*NodeList)(nil),      // 21: tutti.wire.NodeList
-	(Outcome)(0),          // 22: tutti.wire.Outcome
-	(*Signals)(nil),       // 23: tutti.wire.Signals
+	(*Knock)(nil),         // 16: tutti.wire.Knock
+	(*SignalShare)(nil),   // 17: tutti.wire.SignalShare
+	(*Greeting)(nil),      // 18: tutti.wire.Greeting
+	(*ShareState)(nil),    // 19: tutti.wire.ShareState
+	(*Task)(nil),          // 20: tutti.wire.Task
+	(*Meeting)(nil),       // 21: tutti.wire.Meeting
+	(*NodeList)(nil),      // 22: tutti.wire.NodeList
+	(Outcome)(0),          // 23: tutti.wire.Outcome
+	(*Signals)(nil),       // 24: tutti.wire.Signals
 }
 var file_tutti_wire_agent_proto_depIdxs = []int32{
 	2,  // 0: tutti.wire.ToAgent.arm:type_name -> tutti.wire.ArmShare
@@ -1790,26 +1893,29 @@ var file_tutti_wire_agent_proto_depIdxs = []int32{
 	7,  // 6: tutti.wire.ToAgent.roster:type_name -> tutti.wire.Roster
 	9,  // 7: tutti.wire.ToAgent.renew:type_name -> tutti.wire.RenewFences
 	15, // 8: tutti.wire.ToAgent.check:type_name -> tutti.wire.CheckMachine
-	16, // 9: tutti.wire.ToAgent.signal:type_name -> tutti.wire.SignalShare
-	19, // 10: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
-	3,  // 11: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
-	5,  // 12: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
-	20, // 13: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
-	6,  // 14: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
-	21, // 15: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
-	10, // 16: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
-	22, // 17: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
-	17, // 18: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
-	18, // 19: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
-	23, // 20: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
-	0,  // 21: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
-	22, // 22: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
-	6,  // 23: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	17, // 9: tutti.wire.ToAgent.signal:type_name -> tutti.wire.SignalShare
+	16, // 10: tutti.wire.ToAgent.knock:type_name -> tutti.wire.Knock
+	20, // 11: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
+	3,  // 12: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
+	5,  // 13: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
+	21, // 14: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
+	6,  // 15: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
+	22, // 16: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
+	10, // 17: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
+	23, // 18: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
+	18, // 19: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
+	19, // 20: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
+	16, // 21: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
+	6,  // 22: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
+	24, // 23: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
+	0,  // 24: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
+	23, // 25: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
+	6,  // 26: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_agent_proto_init() }
@@ -1829,6 +1935,7 @@ func file_tutti_wire_agent_proto_init() {
 		(*ToAgent_Renew)(nil),
 		(*ToAgent_Check)(nil),
 		(*ToAgent_Signal)(nil),
+		(*ToAgent_Knock)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1836,7 +1943,7 @@ func file_tutti_wire_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_agent_proto_rawDesc), len(file_tutti_wire_agent_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

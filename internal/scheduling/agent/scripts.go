@@ -27,6 +27,8 @@ type Scripts interface {
 	Signal(order *wire.SignalShare)
 	// Check calls fit, as part of a later batch, if the machine can launch scripts.
 	Check(fit func())
+	// Knock calls opened, as part of a later batch, if the process behind an endpoint shows its key.
+	Knock(endpoint *wire.Endpoint, opened func())
 	// Forget drops what is kept of a script that has ended.
 	Forget(share uint64)
 	// News returns the states that scripts have reached since the last call, and
@@ -86,5 +88,13 @@ func (a *Agent) signal(order *wire.SignalShare) {
 func (a *Agent) checkMachine() {
 	if a.scripts != nil {
 		a.scripts.Check(func() { a.send(&wire.FromAgent{Fit: true}) })
+	}
+}
+
+func (a *Agent) knock(order *wire.Knock) {
+	if a.scripts != nil {
+		a.scripts.Knock(order.Endpoint, func() {
+			a.send(&wire.FromAgent{Opened: &wire.Knock{Share: order.Share, Agent: order.Agent, Asked: order.Asked}})
+		})
 	}
 }

@@ -31,6 +31,9 @@ func (f *Fleet) noteStop(s *share, state *wire.ShareState) {
 	}
 	row.Ran = row.Ran || s.started || state.Outcome != wire.Outcome_OUTCOME_NOT_STARTED
 	row.Losses.Unstarted = row.Losses.Unstarted || !s.started
+	if script {
+		row.LeadAgent = int32(s.agent.number)
+	}
 	if script && state.ExitCode != r.Status.ExitCode {
 		f.revise(r).ExitCode = state.ExitCode
 	}
@@ -170,7 +173,7 @@ func (f *Fleet) stopTime(s *share, state *wire.ShareState) core.Time {
 		// Its agent knows only how long it ran, and of a run that the reboot ended, only at least how long.
 		length := stopped - core.Time(state.Started)
 		if jobspec.Lost(state.Outcome) {
-			return min(at, max(start+length-drift(length), s.lastHeard()))
+			return min(at, max(start+length-drift(length), s.lastAlive()))
 		}
 		return min(at, max(start, r.lastStart, core.Time(r.Status.Started))+length+drift(length))
 	}

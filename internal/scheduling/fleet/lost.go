@@ -51,7 +51,7 @@ func (f *Fleet) noteVanished(s *share, end *wire.End) {
 
 // failure describes the loss of a share whose agent has been out of touch.
 func (s *share) failure(detail string) *wire.End {
-	at := s.lastHeard()
+	at := s.lastAlive()
 	if !s.started {
 		at = min(at, core.Time(s.run.row.Start))
 	}
@@ -130,6 +130,9 @@ func (f *Fleet) reviewLost(r *Run) core.Time {
 			lifted++
 		}
 		nodes = append(nodes, row.Nodes...)
+		if s.knocked == 0 {
+			next = min(next, f.knock(s))
+		}
 	}
 	f.effort.steps += lifted
 	if nodes == nil && r.Status.Unheard == "" {

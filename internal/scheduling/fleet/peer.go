@@ -59,6 +59,9 @@ func (f *Fleet) Receive(agent int, report *wire.FromAgent) {
 		if report.GetFit() {
 			f.hearFit(p)
 		}
+		if knock := report.GetOpened(); knock != nil {
+			f.hearOpened(p, knock)
+		}
 		f.hearAll(p, report.GetShares())
 	}
 	f.renewAgent(p)
@@ -164,7 +167,7 @@ func (f *Fleet) silence(p *peer) {
 			f.setArmed(s, false)
 		} else if !s.row.Kept {
 			f.showSilent(s, s.lastHeard())
-			f.saveStart(s)
+			f.saveUnrepeatable(s)
 		}
 		f.reviewSoon(s.run)
 	}

@@ -28,17 +28,23 @@ type share struct {
 
 	asked core.Time // when the unanswered order to arm was sent, or zero
 	tries int
+	// knocked is when its endpoint was last tried.
+	knocked core.Time
 }
 
 // mayStart reports whether any leader may have told the share to start.
 func (s *share) mayStart() bool { return s.run.Going && s.row.Window != nil }
 
-// saveStart saves that a silent agent's share has started, unless its run's status says so.
-func (f *Fleet) saveStart(s *share) {
+// saveUnrepeatable saves what a share's agent has said, now that it may be unable to say so to a new leader.
+func (f *Fleet) saveUnrepeatable(s *share) {
 	if s.started && !s.row.Started && s.run.Status.Started == 0 {
 		s.row.Started = true
 		f.saveShare(s)
 		f.save(s.run)
+	}
+	if s.endpoint.GetAddress() != "" && s.row.Endpoint == nil {
+		s.row.Endpoint = s.endpoint
+		f.saveShare(s)
 	}
 }
 

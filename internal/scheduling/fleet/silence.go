@@ -67,7 +67,7 @@ func (f *Fleet) reviewShare(s *share) core.Time {
 	switch {
 	case s.row.Kept:
 	case s.agent.state == silent:
-		return f.reviewSilent(s)
+		return min(f.knock(s), f.reviewSilent(s))
 	case s.unconfirmed():
 		return f.reviewUnconfirmed(s)
 	}

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"tutti/internal/contract/core"
@@ -24,12 +25,14 @@ type actor struct {
 	refusal string
 	// stalled keeps it from obeying orders.
 	stalled bool
+	dead    bool
+	cast    *[]*actor
 }
 
 // withActors has one node on each agent.
 func withActors(w *world) (actors []*actor) {
 	for _, h := range w.hosts {
-		a := &actor{w: w, host: h}
+		a := &actor{w: w, host: h, cast: &actors}
 		w.cut(h)
 		h.agent = agent.New(h.env, w.cluster, h.number, a)
 		w.connect(h)
@@ -58,6 +61,15 @@ func (a *actor) Adopt() []*wire.StartShare {
 	return []*wire.StartShare{a.order}
 }
 
+// Knock finds an endpoint open for as long as its share stands by, unless its machine is dead.
+func (a *actor) Knock(endpoint *wire.Endpoint, opened func()) {
+	for _, other := range *a.cast {
+		if other.state.GetEndpoint().GetAddress() == endpoint.Address && other.state.Stopped == 0 && !other.dead {
+			a.w.after(time.Millisecond, func() { a.w.onHost(a.host, opened) })
+		}
+	}
+}
+
 func (a *actor) Extend(*wire.ExtendShare) {}
 
 func (a *actor) Start(order *wire.StartShare) {
@@ -72,6 +84,9 @@ func (a *actor) Start(order *wire.StartShare) {
 		}
 		a.tell(func(s *wire.ShareState) {
 			s.Phase, s.Ran, s.Started = wire.ShareState_PHASE_RUNNING, true, int64(a.now())
+			if !jobspec.RunsScript(order.Task) {
+				s.Endpoint = &wire.Endpoint{Address: fmt.Sprint("host", a.host.number)}
+			}
 		})
 		cutoff, outcome := agent.Cutoff(order, a.now(), a.state, agent.Fence{})
 		a.at(cutoff, func() { a.stop(outcome, "", false) })

@@ -138,8 +138,10 @@ func TestAScriptThatExitsAfterAMachineHasDiedHasNotCompleted(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, newCluster(2, 1, 1))
-			plot{limit: time.Hour, exit: 3 * time.Second}.begin(w, withActors(w))
+			actors := withActors(w)
+			plot{limit: time.Hour, exit: 3 * time.Second}.begin(w, actors)
 			w.pass(2 * time.Second)
+			actors[1].dead = true
 			w.cut(w.hosts[1])
 			w.pass(10 * time.Second)
 			after(w, w.hosts[1])
@@ -155,6 +157,7 @@ func TestARebootIsDatedByHowLongItsShareRan(t *testing.T) {
 		actors := withActors(w)
 		plot{limit: time.Hour, exit: 3 * time.Second}.begin(w, actors)
 		w.pass(time.Second)
+		actors[1].dead = true
 		w.cut(w.hosts[1])
 		w.pass(time.Minute)
 		now := int64(actors[1].now())
@@ -232,6 +235,25 @@ func TestARunThatWasDecidedInAnOlderFormatKeepsItsOutcome(t *testing.T) {
 			if w.wantEnded(job1, was.Outcome); w.status(job1).ExitCode != code {
 				t.Errorf("got %v", w.status(job1))
 			}
+		})
+	}
+}
+
+func TestAScriptCompletesIfOnlyTheAgentOfAnotherNodeIsGone(t *testing.T) {
+	for name, meanwhile := range map[string]func(*world){
+		"it is heard at once":       func(*world) {},
+		"a new leader hears it":     func(w *world) { w.failOver(); w.pass(10 * time.Second) },
+		"it is heard once given up": func(w *world) { w.cut(w.hosts[0]); w.pass(3 * time.Minute) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, newCluster(2, 1, 1))
+			plot{limit: time.Hour, exit: 3 * time.Second}.begin(w, withActors(w))
+			w.pass(time.Second)
+			w.cut(w.hosts[1])
+			meanwhile(w)
+			w.connect(w.hosts[0])
+			w.pass(3 * time.Minute)
+			w.wantEnded(job1, completed)
 		})
 	}
 }

@@ -1,0 +1,72 @@
+package fleet
+
+import (
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// A silent agent may mean a dead node, which the script missed, or only a fault of the agent's own.
+// The process that stands by on such a node tells them apart: if the script's agent can still reach
+// it after the work has ended, the node had not failed.
+
+// knockPause is the time between tries at one endpoint.
+const knockPause = 5 * time.Second
+
+// lastAlive returns the last sign of life of a share whose agent has been out of touch.
+func (s *share) lastAlive() core.Time { return max(s.lastHeard(), core.Time(s.row.Opened)) }
+
+// workEnded returns when the run's work was over with no loss, as far as is known, or core.Never.
+func (r *Run) workEnded() core.Time {
+	switch stop := r.row.Stop; {
+	case r.row.Own != nil:
+		return core.Time(r.row.Own.At)
+	case stop == nil || jobspec.Lost(stop.Outcome) || stop.Outcome == wire.Outcome_OUTCOME_CANCELLED:
+		return core.Never
+	default:
+		return core.Time(stop.At)
+	}
+}
+
+// knock has a silent share's endpoint tried, if that is due and could clear its run. It returns when to look again.
+func (f *Fleet) knock(s *share) core.Time {
+	r, now, ended := s.run, f.env.Now(), s.run.workEnded()
+	if s.row.Endpoint == nil || s.row.Opened != 0 || s.row.Stopped || ended == core.Never || r.row.LeadAgent == 0 {
+		return core.Never
+	}
+	if due := max(ended.Add(2*jobspec.Simultaneous), s.knocked.Add(knockPause)); now < due {
+		return due
+	}
+	if lead := &f.agents[r.row.LeadAgent-1]; lead.state == present {
+		s.knocked = now
+		order := &wire.Knock{Share: s.row.Id, Endpoint: s.row.Endpoint, Agent: int32(s.agent.number), Asked: int64(now)}
+		f.send(lead, &wire.ToAgent{Body: &wire.ToAgent_Knock{Knock: order}})
+	}
+	if s.row.GivenUp != 0 {
+		return core.Never // A machine that is dead for good is not tried for ever.
+	}
+	return now.Add(knockPause)
+}
+
+// hearOpened takes word that a share was alive, from the agent of its script.
+func (f *Fleet) hearOpened(from *peer, knock *wire.Knock) {
+	if knock.Agent < 1 || int(knock.Agent) > len(f.agents) {
+		return
+	}
+	p := &f.agents[knock.Agent-1]
+	s := p.lost[knock.Share]
+	if s == nil {
+		s = f.shareOn(p, knock.Share)
+	}
+	if s == nil || s.row.Kept || int(s.run.row.LeadAgent) != from.number {
+		return
+	}
+	s.row.Opened = min(knock.Asked, int64(f.env.Now()))
+	if presumed := s.row.Presumed; presumed != nil {
+		s.row.Presumed = dated(presumed, max(presumed.At, s.row.Opened))
+	}
+	f.saveShare(s)
+	f.rejudge(s.run)
+}
