@@ -69,6 +69,7 @@ func TestNoOrderOfReportsChangesAWorkflowsOutcomeOrCulprit(t *testing.T) {
 		"two pieces fail":                              {false, stopped(a, failed, 106, 0), stopped(b, failed, 105, 5), tuttiv1.State_STATE_FAILED, "piece 1"},
 		"a partner is stopped by a slow clock":         {false, released(stopped(a, failed, 104.6, 0)), stopped(b, failed, 105, 0), tuttiv1.State_STATE_FAILED, "piece 1"},
 		"a hetjob's node fails before its script ends": {true, stopped(a, completed, 105.001, 0), stopped(b, nodeFailure, 105, 5), tuttiv1.State_STATE_WAITING, "piece 1"},
+		"a hetjob's piece times out under its script":  {true, stopped(a, completed, 115, 0), stopped(b, timedOut, 110, 5), tuttiv1.State_STATE_TIMEOUT, "piece 1"},
 		"a hetjob's node fails after that":             {true, stopped(a, completed, 105, 5), stopped(b, nodeFailure, 106, 0), tuttiv1.State_STATE_COMPLETED, ""},
 	} {
 		for seed := range uint64(50) {

@@ -42,7 +42,7 @@ func (p *Parent) stepRunning(w *workflow) {
 // completed before the loss, and not been heard of yet. They are still stopped within 30 s of the loss.
 func (p *Parent) mayBeCleared(w *workflow, v verdict) bool {
 	unheard := v.run.GetSilence() != nil && v.run.ScriptEnded == 0 && jobspec.RunsScript(p.task(w, v.piece))
-	return unheard && v.lost() && !p.reached(w, core.Time(v.end().At).Add(core.LeaseStep))
+	return unheard && v.lost() && !notStarted(v.run) && !p.reached(w, core.Time(v.run.Stopped).Add(core.LeaseStep))
 }
 
 func notStarted(run *wire.RunStatus) bool { return run.GetStarted() == 0 }
