@@ -11,3 +11,9 @@
 **Tests.** `TestNodesThatWereOnlyChangedAreNotAbsent`, and `TestADrainedNodeStaysAbsentThroughAnEdit` for the other side.
 
 **Cost.** A new field. Older rows have no sizes, so their peaks are only cut to the present size.
+
+## The same report's other half: a drain was lost
+
+A node that was drained, removed and put back was no longer drained, if another had been drained for the same reason meanwhile. One row holds all the nodes that have
+a reason, and it was rewritten from the nodes in service. The drains of removed nodes are now kept aside, and written with the rest. Resuming or draining such a node
+takes effect when it is put back. `TestARemovedNodeKeepsItsDrain` shows it, and it cost nothing.

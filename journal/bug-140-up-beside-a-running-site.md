@@ -10,7 +10,10 @@ while they ran on.
 **Fix.** Before it changes anything, `up` or `restart` asks the site. It refuses if a replica that it would start answers. If the replicas are its own, it refuses to start an
 agent that has never run from this folder and whose nodes are up.
 
-**Left.** An agent that is started by hand in two places is not caught here.
+The scheduler had a part too. When the real agent returned, its scripts were taken for ones that the scheduler had forgotten, so they were left to run and their fences
+were renewed. Such a script is now killed with no grace as soon as its job has a run on that cluster (`TestAnAttemptThatASecondAgentDeniedIsKilledOnceItsJobRunsAgain`).
+
+**Left.** An agent that is started by hand in two places is not caught, and both attempts run until the real one is heard. An empty inventory from another machine looks like one after a reboot.
 
 **Test.** `TestUpStartsNothingThatRunsFromAnotherFolder`.
 
