@@ -72,14 +72,13 @@ func TestBridgeLearnsOfAScancelThatSlurmHasForgotten(t *testing.T) {
 const onSecondNode = `[ $TUTTI_ATTEMPT = 1 ] || { echo $SLURM_RESTART_COUNT > restarts; exit 0; }
 srun --nodes=1 --ntasks=1 --relative=1 sh -c 'echo $SLURM_JOB_ID > job; exec sleep 600'`
 
-// signalNode signals the processes of a job on one of ash's nodes, and returns them.
-func (s *bridgedSite) signalNode(node string, signal syscall.Signal) (struck []int) {
-	for line := range strings.Lines(s.slurm(ash, "scontrol", "listpids", s.read("job"), node)) {
-		if pid, err := strconv.Atoi(strings.Fields(line)[0]); err == nil && pid > 1 && syscall.Kill(pid, signal) == nil {
-			struck = append(struck, pid)
+// shutDownSecondNode sends SIGTERM to the job's processes there.
+func (s *bridgedSite) shutDownSecondNode() {
+	for line := range strings.Lines(s.slurm(ash, "scontrol", "listpids", s.read("job"), "ash2")) {
+		if pid, err := strconv.Atoi(strings.Fields(line)[0]); err == nil && pid > 1 {
+			_ = syscall.Kill(pid, syscall.SIGTERM) // It may have ended.
 		}
 	}
-	return struck
 }
 
 func TestBridgeRunsAgainWhateverAScriptMakesOfALostNode(t *testing.T) {
@@ -87,8 +86,8 @@ func TestBridgeRunsAgainWhateverAScriptMakesOfALostNode(t *testing.T) {
 		then   string
 		strike func(*bridgedSite)
 	}{
-		"a shutdown":           {"", func(s *bridgedSite) { s.signalNode("ash2", syscall.SIGTERM) }},
-		"a shutdown, and exit": {"; true", func(s *bridgedSite) { s.signalNode("ash2", syscall.SIGTERM) }},
+		"a shutdown":           {"", (*bridgedSite).shutDownSecondNode},
+		"a shutdown, and exit": {"; true", (*bridgedSite).shutDownSecondNode},
 		"down, while the first node's slurmd is away": {"; true", func(s *bridgedSite) {
 			s.signal("ash1", syscall.SIGSTOP)
 			s.slurm(ash, "scontrol", "update", "NodeName=ash2", "State=DOWN", "Reason=test")

@@ -46,8 +46,11 @@ func fly(dir string) (int, error) {
 	}
 	node := ownNode()
 	folder, err := lockFolder(dir)
+	if err != nil {
+		return pilot.ExitNoFolder, err
+	}
 	defer folder.Close()
-	if err == nil && ticket.HasScript {
+	if ticket.HasScript {
 		f.scripts, err = openScripts(dir, ticket, f.post, func(why string) { f.pilot.Fail(why) })
 	}
 	if f.scripts != nil {
