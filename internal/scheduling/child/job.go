@@ -108,6 +108,7 @@ func (c *Child) followJob(j *job, run *fleet.Run) {
 func (c *Child) jobChanged(j *job, status *wire.RunStatus) {
 	row := j.row
 	if status.Ended == 0 {
+		c.lobby.Changed(row.Ticket)
 		if status.Output != row.Run.Output {
 			row.Run = &wire.RunStatus{Nodes: status.Nodes, Started: row.Run.Started, Output: status.Output, Error: status.Error}
 			c.saveJob(j)
@@ -158,6 +159,7 @@ func (c *Child) requeue(j *job, status *wire.RunStatus) {
 	row := j.row
 	if status.Started != 0 {
 		row.History = append(row.History, startEvent(status))
+		c.lobby.Ran(row.Ticket, core.Time(status.Started))
 	}
 	c.note(j, "requeued: "+lossOf(status))
 	if !j.mayHaveRun(status) {

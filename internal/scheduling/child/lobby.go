@@ -30,6 +30,9 @@ func (c host) Live(id uint64) (lobby.Job, bool) {
 	if j := c.jobs.get(id); j != nil {
 		job := j.forLobby()
 		job.Deaf = job.Begun && c.fleet.Deaf(j.runID())
+		if run := c.runOf(j); run != nil {
+			job.Started = core.Time(run.Status.GetStarted()) // Its row has only when it was sent out.
+		}
 		return job, true
 	}
 	return lobby.Job{}, false

@@ -85,6 +85,9 @@ func (l *Lobby) describe(a *array) *tuttiv1.Job {
 		history = append(history, &tuttiv1.Event{At: s.Ended, Text: jobspec.Word(s.State)})
 	case tally.Started != 0:
 		s.State, s.Priority = tuttiv1.State_STATE_RUNNING, next.Priority
+	case next.State == tuttiv1.State_STATE_RUNNING:
+		// The task has been sent out, and is not yet known to have started.
+		s.State, s.Priority = tuttiv1.State_STATE_PENDING, next.Priority
 	default:
 		// A promise is a task's own, so the array only waits.
 		s.State, s.Priority = min(next.State, tuttiv1.State_STATE_WAITING), next.Priority

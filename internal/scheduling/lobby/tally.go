@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/scheduling/jobspec"
 )
@@ -15,10 +16,23 @@ func newTally() *rows.Tally {
 
 func add(t *rows.Tally, job Job) {
 	t.Counts[job.State]++
-	if started := int64(job.Started); started != 0 && (t.Started == 0 || started < t.Started) {
-		t.Started = started
-	}
+	addStart(t, job.Started)
 	t.Ended, t.ExitCode = max(t.Ended, int64(job.Ended)), max(t.ExitCode, job.ExitCode)
+}
+
+func addStart(t *rows.Tally, started core.Time) (first bool) {
+	first = started != 0 && (t.Started == 0 || int64(started) < t.Started)
+	if first {
+		t.Started = int64(started)
+	}
+	return first
+}
+
+// Ran is called with the ticket of a job that is requeued, which may be nil, and its attempt's start, if it had one.
+func (l *Lobby) Ran(t *rows.Ticket, started core.Time) {
+	if a := l.arrays[t.GetArray()]; a != nil && addStart(a.row.Over, started) {
+		l.save(a)
+	}
 }
 
 func finished(t *rows.Tally) (n int32) {

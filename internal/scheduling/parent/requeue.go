@@ -18,6 +18,7 @@ func (p *Parent) requeue(w *workflow, v verdict) {
 	p.note(w, 0, "requeued: %s", why)
 	p.leaveAttempt(w, wire.Outcome_OUTCOME_KILLED_ALONE)
 	p.noteLoss(w)
+	p.lobby.Ran(w.row.Ticket, w.forLobby().Started)
 	p.restart(w, why)
 	if p.finishLate(w) {
 		return
