@@ -42,6 +42,7 @@ type guardedScripts struct {
 	state, told *wire.ShareState
 	// signals counts those that the guards have had. Warning is nil once they have had that.
 	signals uint32
+	backlog backlog
 	warning *tuttiv1.Warning
 	// sweepBy is set once the script has ended.
 	sweepBy core.Time
@@ -85,12 +86,6 @@ func (s *guardedScripts) Signal(order *wire.SignalShare) {
 	}
 	s.signals = max(s.signals, order.Signals.Count)
 	s.Scripts.Signal(order)
-}
-
-func (s *guardedScripts) signalTasks(signal *tuttiv1.Signal) {
-	if signal.GetTarget() != tuttiv1.Signal_TARGET_SCRIPT {
-		s.guards.order(signalWord, int64(signal.GetNumber()))
-	}
 }
 
 // deadline is when the watchdog has surely killed a script whose lease has run out.

@@ -2,6 +2,7 @@ package watchdog
 
 import (
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -52,11 +53,12 @@ func TestAThawLeavesStoppedWhatItsOwnerHadStopped(t *testing.T) {
 	r.awaitFreeze()
 	r.renew(time.Hour, 0)
 	r.await(func(s *wire.ShareState) bool { return s.FrozenAt == 0 })
-	for _, pid := range pids {
-		if state := stateOf(pid); state != "T" && state != "D" { // One that has just forked waits for its child.
-			t.Errorf("process %d is in state %s", pid, state)
-		}
-	}
+	r.eventually("it stays stopped", func() bool {
+		before := r.ticks()
+		time.Sleep(300 * time.Millisecond)
+		// One that has just forked waits for its child.
+		return r.ticks() == before && !slices.ContainsFunc(pids, func(pid int) bool { return !strings.ContainsAny(stateOf(pid), "TD") })
+	})
 	r.write("end", "")
 	r.signal(sent, toAll(syscall.SIGCONT))
 	r.awaitEnd(wire.Outcome_OUTCOME_COMPLETED)

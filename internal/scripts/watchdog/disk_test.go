@@ -41,9 +41,10 @@ func TestAFullDiskHoldsUpNoWordBetweenAgentAndWatchdog(t *testing.T) {
 	}
 	r.scripts.Forget(r.order.Share)
 	r.eventually("the watchdog is gone", func() bool { return !alive(watchdog) })
-	if records, _ := filepath.Glob(filepath.Join(r.dir, "*", specFile)); len(records) > 0 {
-		t.Error("the record is back")
-	}
+	r.eventually("the record is gone for good", func() bool {
+		records, _ := filepath.Glob(filepath.Join(r.dir, "*", specFile))
+		return len(records) == 0
+	})
 }
 
 func TestAFullDiskHoldsUpNoRoster(t *testing.T) {

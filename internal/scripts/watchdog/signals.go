@@ -71,7 +71,7 @@ func (s *signaller) run(first int) {
 		case <-s.asked:
 			if sent := s.sent(); sent.Count > queued {
 				queue, queued = append(queue, jobspec.SignalsAfter(sent, queued)...), sent.Count
-				gap = min(signalGap, backlogTime/time.Duration(max(1, len(queue))))
+				gap = SignalGap(len(queue))
 			}
 		case <-retry:
 		}
@@ -89,6 +89,11 @@ func (s *signaller) run(first int) {
 			last[number] = delivery{s.deliver(queue[0], first), Now(), before.waiting}
 		}
 	}
+}
+
+// SignalGap returns the least time between two signals of one number, when so many wait.
+func SignalGap(waiting int) time.Duration {
+	return min(signalGap, backlogTime/time.Duration(max(1, waiting)))
 }
 
 // sent returns the longest list that the agent has left.
