@@ -70,3 +70,13 @@ func TestRealMPILauncherByItsFullPathCallsTuttisSrun(t *testing.T) {
 	}
 	knownbug.Expect(t, "another srun ahead of Tutti's", wrong)
 }
+
+func TestRealMPIRanksOfMPICH4FinalizeOverTCP(t *testing.T) {
+	// Most such steps hang. It stops at the first that does.
+	var wrong error
+	if got := newMPICHSite(t).batch("-p ash -N2", `export UCX_TLS=tcp,self UCX_NET_DEVICES=lo
+		while ((SECONDS < 90)); do srun -t 15s -n16 ./world >said 2>&1 || { grep -c sum= said; break; }; done`); got != "" {
+		wrong = fmt.Errorf("the step reached its limit, after %s of its 16 ranks had done their work", got)
+	}
+	knownbug.Expect(t, "MPICH 4.0.2 hangs in MPI_Finalize over TCP", wrong)
+}
