@@ -1,6 +1,8 @@
 package scenarios
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"tutti/api/tuttiv1"
@@ -53,5 +55,28 @@ func TestAnArrayIsNotShownWhileAnyTaskIsOutOfReach(t *testing.T) {
 	s.RunUntil(20)
 	if got, err := sim.Ask[*tuttiv1.GetResponse](s.Sim, 0, &tuttiv1.GetRequest{Id: array}); err == nil {
 		t.Errorf("it is shown as %v", got.Job.Summary)
+	}
+}
+
+// A large array is made, and released, a slice at a time. Its first task ends meanwhile.
+func TestTheTasksOfALargeArrayAreLetInByIndex(t *testing.T) {
+	for _, held := range []bool{false, true} {
+		t.Run(fmt.Sprint("held ", held), func(t *testing.T) {
+			s := replicated(t)
+			spec := &tuttiv1.JobSpec{
+				Limit: 1, Runtime: new(0.0), Held: held, Pieces: []*tuttiv1.Piece{{Cluster: "a", Nodes: 1}},
+				Array: &tuttiv1.Array{Indices: "0-19999", Throttle: 1},
+			}
+			array := ask[*tuttiv1.SubmitResponse](s, "a", &tuttiv1.SubmitRequest{Spec: spec}).Job.Id
+			ask[*tuttiv1.UpdateResponse](s, "a", &tuttiv1.UpdateRequest{Id: array, Held: new(false)})
+			s.RunUntil(s.Now() + 0.1)
+			tasks := ask[*tuttiv1.ListResponse](s, "a", &tuttiv1.ListRequest{Ids: []uint64{array}, SkipEstimates: true}).Jobs
+			outside := slices.IndexFunc(tasks, func(task *tuttiv1.Summary) bool { return task.Cause == tuttiv1.Cause_CAUSE_THROTTLE })
+			for _, task := range tasks[outside:] {
+				if task.Cause != tuttiv1.Cause_CAUSE_THROTTLE {
+					t.Fatalf("task %d waits, and task %d is %v", outside, task.ArrayIndex, task.State)
+				}
+			}
+		})
 	}
 }

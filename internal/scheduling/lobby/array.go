@@ -102,10 +102,22 @@ func (l *Lobby) fill(a *array) {
 			l.timers.Set(&a.refill, l.env.Now().Add(endsPause), func() { l.fill(a) })
 			return
 		}
-		id := jobspec.TaskID(a.row.Id, a.next)
-		if job, ok := l.changeable(id); ok && job.Ticket.Outside != 0 && job.Ticket.Hold == 0 {
-			l.reseat(a, id, job)
-		}
+		l.letInNext(a)
+	}
+}
+
+func (l *Lobby) letInNext(a *array) {
+	id := jobspec.TaskID(a.row.Id, a.next)
+	if job, ok := l.changeable(id); ok && job.Ticket.Outside != 0 && job.Ticket.Hold == 0 {
+		l.reseat(a, id, job)
+	}
+}
+
+// fillBefore gives the seats that have come free during a chore to the tasks before a place. The
+// chore's next slice would otherwise have them.
+func (l *Lobby) fillBefore(a *array, place int) {
+	for ; a.row.Throttle > 0 && len(a.row.After) == 0 && !a.full() && a.next < place; a.next++ {
+		l.letInNext(a)
 	}
 }
 

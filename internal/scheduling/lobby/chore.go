@@ -79,6 +79,9 @@ func (l *Lobby) work() {
 func (l *Lobby) doSlice(a *array) {
 	chore := a.row.Chores[0]
 	l.save(a)
+	if chore.Kind != rows.Chore_KIND_CANCEL {
+		l.fillBefore(a, int(chore.Done))
+	}
 	do := l.doer(a, chore)
 	for end := min(chore.Done+tasksPerSlice, a.row.Tasks); chore.Done < end; chore.Done++ {
 		do(int(chore.Done))
