@@ -91,6 +91,8 @@ type Job struct {
 type Lobby struct {
 	// MayBook returns what keeps a checked booking out, or nil. Only the parent is sent any.
 	MayBook func(*tuttiv1.JobSpec) error
+	// Combinations adds up those of a user's unfinished jobs that have alternatives. Only the parent has any.
+	Combinations func(user string) int
 
 	env    core.SchedulerEnv
 	timers *timers.Queue

@@ -50,7 +50,9 @@ type Parent struct {
 	// live holds the unfinished workflows, and byUser the same ones by owner.
 	live   map[uint64]*workflow
 	byUser map[string]map[uint64]*workflow
-	counts map[tuttiv1.State]int32
+	// combinations adds up those of each owner's, if they have alternatives.
+	combinations map[string]int
+	counts       map[tuttiv1.State]int32
 	// bookings has the unfinished ones by account.
 	bookings map[string][]*workflow
 	// dying has the finished workflows that may still be running somewhere.
@@ -100,6 +102,8 @@ func New(env core.SchedulerEnv, s *site.Site) *Parent {
 		inquiries: map[uint64]*inquiry{},
 	}
 	p.lobby = lobby.New(env, &p.timers, s, core.ParentGroup, host{p})
+	p.combinations = map[string]int{}
+	p.lobby.Combinations = func(user string) int { return p.combinations[user] }
 	p.lobby.MayBook, p.bounds = p.mayBook, calibration.New(p.waits)
 	for _, cluster := range s.Clusters {
 		none := &sentHold{}
