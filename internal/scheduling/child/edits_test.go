@@ -60,6 +60,13 @@ func (r *rig) tryToBook(p *wire.Part, start float64) bool {
 	return true
 }
 
+// tryToMove moves a hold, and has it keep its old start as a fallback.
+func (r *rig) tryToMove(p *wire.Part, old, start float64) {
+	r.tell(&wire.ToChild{Body: &wire.ToChild_Hold{Hold: &wire.Hold{Part: p, Attempt: 1, Revision: 2, Start: at(start)}}})
+	fallback := &wire.Fallback{Start: at(old), Until: at(start + 29)}
+	r.tell(&wire.ToChild{Body: &wire.ToChild_Commit{Commit: &wire.Commit{Job: p.Job, Attempt: 1, Revision: 2, Fallback: fallback}}})
+}
+
 func suits(class site.Class, piece *tuttiv1.Piece) bool {
 	return !slices.ContainsFunc(piece.Features, func(f string) bool { return !slices.Contains(class.Features, f) })
 }
@@ -71,8 +78,18 @@ func (r *rig) checkClaims() {
 	if r.lotOf != nil {
 		lotOf = func(node int) int { return int(r.lotOf[node]) }
 	}
-	for _, h := range r.planner.Placed() {
-		pieces, take := h.Row.Part.Pieces, h.Row.Committed.Take
+	var parts []*wire.Part
+	var takes [][]int32
+	for _, h := range r.Child.book.holds {
+		if h.Row.Phase == placed {
+			parts, takes = append(parts, h.Row.Part), append(takes, h.Row.Committed.Take)
+		}
+		if h.Row.Fallback != nil {
+			parts, takes = append(parts, h.Row.Part), append(takes, h.Row.Fallback.Take)
+		}
+	}
+	for k, take := range takes {
+		pieces := parts[k].Pieces
 		for set := 1; set < 1<<len(pieces); set++ {
 			lacking, left := int32(0), slices.Clone(take)
 			for i, piece := range pieces {
@@ -157,7 +174,9 @@ func TestEveryLeaderStartsWithClaimsThatMeetTheirNeeds(t *testing.T) {
 				case 5, 6:
 					p := r.partOf(uint64(1000*(step+1)), "w", 0, time.Minute)
 					p.Pieces = []*tuttiv1.Piece{piece(), piece()}[dice.IntN(2):]
-					r.tryToBook(p, now+[]float64{1, 100, 400}[dice.IntN(3)])
+					if start := now + []float64{1, 100, 400}[dice.IntN(3)]; r.tryToBook(p, start) && dice.IntN(2) == 0 {
+						r.tryToMove(p, start, now+3)
+					}
 				case 7:
 					r.lead(r.site)
 				default:

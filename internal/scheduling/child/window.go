@@ -122,4 +122,8 @@ func (c *Child) dropWindows(drop func(window) bool) {
 		c.planner.Inherit(room, heirs)
 		c.book.save(c.book.of(room))
 	}
+	c.planner.RelayFallbacks()
+	for _, room := range c.planner.FallingBack() {
+		c.book.save(c.book.of(room))
+	}
 }

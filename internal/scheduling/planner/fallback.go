@@ -7,6 +7,8 @@ import "slices"
 type fallback struct {
 	hold  *Hold
 	spans []Span
+	// besideCommitted is set if spans leave out the committed claim.
+	besideCommitted bool
 	// lost is called when the room can no longer be kept. It must call DropFallback.
 	lost func()
 }
@@ -15,12 +17,17 @@ type fallback struct {
 // is sure to stay taken, only what lies beyond that is needed.
 func (p *Planner) KeepFallback(h *Hold, besideCommitted bool, lost func()) {
 	p.DropFallback(h)
-	f := fallback{h, []Span{h.SpanOf(h.Row.Fallback)}, lost}
-	if besideCommitted {
-		f.spans = f.spans[0].beyond(h.Committed())
+	f := fallback{hold: h, besideCommitted: besideCommitted, lost: lost}
+	p.layFallback(&f)
+	p.holds.fallbacks, p.holds.floor = append(p.holds.fallbacks, f), min(p.holds.floor, h.Row.Part.Priority)
+}
+
+func (p *Planner) layFallback(f *fallback) {
+	f.spans = []Span{f.hold.SpanOf(f.hold.Row.Fallback)}
+	if f.besideCommitted {
+		f.spans = f.spans[0].beyond(f.hold.Committed())
 	}
 	swap(p.padded, nil, f.spans)
-	p.holds.fallbacks, p.holds.floor = append(p.holds.fallbacks, f), min(p.holds.floor, h.Row.Part.Priority)
 }
 
 // DropFallback undoes KeepFallback.
@@ -32,8 +39,50 @@ func (p *Planner) DropFallback(h *Hold) {
 	}
 }
 
-func (p *Planner) loseFallbacks() {
+// FallingBack lists the holds that keep a fallback.
+func (p *Planner) FallingBack() (holds []*Hold) {
+	for _, f := range p.holds.fallbacks {
+		holds = append(holds, f.hold)
+	}
+	return holds
+}
+
+// RelayFallbacks follows Inherit. Fallbacks too cost nothing when lots are joined.
+func (p *Planner) RelayFallbacks() {
+	for i := range p.holds.fallbacks {
+		f := &p.holds.fallbacks[i]
+		swap(p.padded, f.spans, nil)
+		p.layFallback(f)
+	}
+}
+
+// refitFallbacks gives each any nodes that the holds have left for it, and loses those that find too few.
+func (p *Planner) refitFallbacks(down []int32, changed func(*Hold)) {
+	if len(p.holds.fallbacks) == 0 {
+		return
+	}
+	runs := map[uint64][]Span{}
+	for _, run := range p.host.Running() {
+		runs[run.Job] = append(runs[run.Job], run)
+	}
+	for i := range p.holds.fallbacks {
+		f := &p.holds.fallbacks[i]
+		swap(p.padded, f.spans, nil)
+		f.spans = nil
+	}
 	for _, f := range slices.Clone(p.holds.fallbacks) {
-		f.lost()
+		h := f.hold
+		// What is left of the attempt that has moved is never in the way of the next.
+		own := slices.Concat(h.spans, h.spare, runs[h.Row.Part.Job])
+		swap(p.padded, own, nil)
+		take := p.takeOn(p.padded, h.SpanOf(h.Row.Fallback), down, p.needsOf(h.Row.Part))
+		swap(p.padded, nil, own)
+		if take == nil {
+			f.lost()
+			continue
+		}
+		h.Row.Fallback.Take = take
+		p.KeepFallback(h, f.besideCommitted, f.lost)
+		changed(h)
 	}
 }

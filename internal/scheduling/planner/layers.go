@@ -88,7 +88,6 @@ func (p *Planner) Vacate(take []int32, until int64) {
 // the old lots to the new. The caller must occupy its runs again, and then either Rebook
 // the holds or have them Inherit.
 func (p *Planner) Divide(count int, lots, heirs plan.Lots, closed []Span) {
-	p.loseFallbacks()
 	p.layers = newLayers(count, lots, closed)
 	p.pace.divide(count)
 	for _, f := range p.index.families { //nolint:gocritic // each is by itself
@@ -99,6 +98,14 @@ func (p *Planner) Divide(count int, lots, heirs plan.Lots, closed []Span) {
 	}
 	for _, h := range p.holds.placed {
 		h.spans, h.spare = nil, nil
+	}
+	for i := range p.holds.fallbacks {
+		f := &p.holds.fallbacks[i]
+		row := f.hold.Row
+		f.spans, row.Fallback.Take = nil, bequeath(row.Fallback.Take, heirs, count)
+		if f.besideCommitted && f.hold.part == nil && !slices.Contains(p.holds.armed, f.hold) {
+			row.Committed.Take = bequeath(row.Committed.Take, heirs, count)
+		}
 	}
 	for _, h := range p.holds.armed {
 		h.spare, h.Row.Committed.Take = nil, bequeath(h.Row.Committed.Take, heirs, count)

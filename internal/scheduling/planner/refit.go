@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/plan"
 )
 
@@ -14,7 +15,6 @@ import (
 // All keep to their own nodes before any looks elsewhere, so that a hold that was
 // not touched cannot lose its room to one that was. Where a lot has too few, bookings and higher priorities keep them.
 func (p *Planner) Rebook(heirs plan.Lots, inService []int32, changed, lost func(*Hold)) {
-	p.loseFallbacks()
 	holds := slices.Clone(p.holds.placed)
 	slices.SortStableFunc(holds, func(a, b *Hold) int { return cmp.Or(cmp.Compare(b.firmness(), a.firmness()), byStart(a, b)) })
 	for _, h := range holds {
@@ -24,22 +24,79 @@ func (p *Planner) Rebook(heirs plan.Lots, inService []int32, changed, lost func(
 	for lot, up := range p.capacity {
 		down[lot] -= up
 	}
-	holds = slices.DeleteFunc(holds, func(h *Hold) bool {
-		return p.refit(h, down, changed, func(b *Claim) (needs []plan.Need) {
-			for lot, n := range b.Take {
-				if n > 0 {
-					needs = append(needs, plan.Need{Nodes: n, Classes: []int32{int32(lot)}})
-				}
+	ownNodes := func(_ *Hold, b *Claim) (needs []plan.Need) {
+		for lot, n := range b.Take {
+			if n > 0 {
+				needs = append(needs, plan.Need{Nodes: n, Classes: []int32{int32(lot)}})
 			}
-			return heirs.Needs(needs)
-		})
-	})
-	for _, h := range holds {
-		if !p.refit(h, down, changed, func(*Claim) []plan.Need { return p.lots.Needs(h.part.Needs) }) {
-			lost(h)
+		}
+		return heirs.Needs(needs)
+	}
+	touched := slices.DeleteFunc(slices.Clone(holds), func(h *Hold) bool { return p.refit(h, down, changed, ownNodes) })
+	var left []*Hold
+	shifts := mostShifts
+	for _, h := range touched {
+		if !p.refit(h, down, changed, p.anyNodes) && !p.shiftFor(h, holds, down, changed, &shifts) {
+			left = append(left, h)
 		}
 	}
+	for _, h := range left {
+		lost(h)
+	}
+	p.refitFallbacks(down, changed)
 	p.Replan()
+}
+
+func (p *Planner) anyNodes(h *Hold, _ *Claim) []plan.Need { return p.lots.Needs(h.part.Needs) }
+
+// needsOf returns a part's needs by lot.
+func (p *Planner) needsOf(spec *wire.Part) []plan.Need {
+	var e Entry
+	e.Describe(p.cluster, spec.Pieces, 0, 0, 0)
+	return p.lots.Needs(e.Needs)
+}
+
+// mostShifts bounds how often one Rebook lays a hold down again for another's sake.
+const mostShifts = 4096
+
+// shiftFor lets a hold that has found no room choose before those that overlap it. It reports whether
+// they all then have room, and otherwise leaves them as they were.
+func (p *Planner) shiftFor(h *Hold, holds []*Hold, down []int32, changed func(*Hold), shifts *int) bool {
+	own := h.SpanOf(h.Claims()[0])
+	var others []*Hold
+	for _, other := range holds {
+		if slices.ContainsFunc(other.spans, func(s Span) bool { return s.From < own.Until && own.From < s.Until }) {
+			others = append(others, other)
+		}
+	}
+	if len(others) == 0 || len(others) > *shifts || len(p.capacity) == 1 {
+		return false
+	}
+	*shifts -= len(others)
+	// Those with the fewest lots to choose from go first.
+	slices.SortStableFunc(others, func(a, b *Hold) int { return len(a.part.family.lots) - len(b.part.family.lots) })
+	takes := map[*Claim][]int32{}
+	for _, other := range others {
+		for _, b := range other.Claims() {
+			takes[b] = b.Take
+		}
+		p.setSpans(other, nil)
+	}
+	all := append([]*Hold{h}, others...)
+	if !slices.ContainsFunc(all, func(one *Hold) bool { return !p.refit(one, down, func(*Hold) {}, p.anyNodes) }) {
+		for _, one := range all {
+			changed(one)
+		}
+		return true
+	}
+	p.setSpans(h, nil)
+	for _, other := range others {
+		for _, b := range other.Claims() {
+			b.Take = takes[b]
+		}
+		p.laySpans(other)
+	}
+	return false
 }
 
 // byStart puts the older workflow first, of two with one start.
@@ -47,20 +104,24 @@ func byStart(a, b *Hold) int {
 	return cmp.Or(cmp.Compare(a.Claims()[0].Start, b.Claims()[0].Start), cmp.Compare(a.Row.Part.Job, b.Row.Part.Job))
 }
 
+// takeOn returns the nodes that some needs by lot would have for a span's time, or nil. It counts on
+// nodes that are down if it must, since they may return in time.
+func (p *Planner) takeOn(line *plan.Timeline, s Span, down []int32, needs []plan.Need) []int32 {
+	free := line.Free(max(s.From, int64(p.env.Now())), s.Until, nil)
+	if take := takeFrom(needs, free); take != nil {
+		return take
+	}
+	for lot, n := range down {
+		free[lot] += n
+	}
+	return takeFrom(needs, free)
+}
+
 // refit lays a hold down at its own times, if there is room for its needs by lot.
-// It counts on nodes that are down if it must, since they may return in time.
-func (p *Planner) refit(h *Hold, down []int32, changed func(*Hold), needs func(*Claim) []plan.Need) bool {
+func (p *Planner) refit(h *Hold, down []int32, changed func(*Hold), needs func(*Hold, *Claim) []plan.Need) bool {
 	var takes [][]int32
 	for _, b := range h.Claims() {
-		s := h.SpanOf(b)
-		free := p.base.Free(max(s.From, int64(p.env.Now())), s.Until, nil)
-		take := takeFrom(needs(b), free)
-		if take == nil {
-			for lot, n := range down {
-				free[lot] += n
-			}
-			take = takeFrom(needs(b), free)
-		}
+		take := p.takeOn(p.base, h.SpanOf(b), down, needs(h, b))
 		if take == nil || !plan.Enough(p.lots.Needs(h.part.Needs), take) {
 			return false
 		}

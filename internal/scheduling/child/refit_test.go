@@ -1,0 +1,87 @@
+package child
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/knownbug"
+	"tutti/internal/contract/wire"
+)
+
+func TestAFallbackIsLostOnlyWithItsNodes(t *testing.T) {
+	for _, test := range []struct {
+		request proto.Message
+		kept    bool
+	}{
+		{&tuttiv1.DrainRequest{Nodes: "a[01-06]"}, true},
+		{maintenance("rack", "a[01-06]", 1000, 2000), true},
+		{maintenance("brief", "a[01-06]", 1, 2), true},
+		{maintenance("rack", "a[01-07]", 1000, 2000), false},
+	} {
+		r := newRig(t)
+		p := r.partOf(1000, "w", 10, time.Minute)
+		r.book(p, 1, 1000)
+		r.tryToMove(p, 1000, 20)
+		call[proto.Message](r, test.request)
+		r.until(3)
+		r.lead(r.site)
+		r.checkClaims()
+		r.tell(&wire.ToChild{Body: &wire.ToChild_Release{Release: &wire.Release{Job: 1000, Attempt: 1, Outcome: wire.Outcome_OUTCOME_KILLED_ALONE}}})
+		again := &wire.Hold{Part: p, Attempt: 2, Revision: 1, Start: at(1000), FallsBack: true, Tasks: []*wire.Task{{}}}
+		if kept := r.tell(&wire.ToChild{Body: &wire.ToChild_Hold{Hold: again}})[0].GetHeld().GetOk(); kept != test.kept {
+			t.Errorf("after %v, the old start is kept: %v", test.request, kept)
+		}
+	}
+}
+
+// The first hold could use any nodes, and has those with x and y because the plain ones were drained.
+func TestAHoldMakesWayForOneThatHasNoOtherNodes(t *testing.T) {
+	r := rigOf(t, siteOf("", "", "x", "x", "xy", "xy"))
+	r.drain("a[01-02]", "fan")
+	picky, easy := r.partOf(1000, "w", 2, time.Hour), r.partOf(2000, "w", 2, time.Hour)
+	picky.Pieces[0].Features = []string{"x"}
+	if !r.tryToBook(picky, 100) || !r.tryToBook(easy, 100) {
+		t.Fatal("a hold was refused")
+	}
+	r.drain("a[01-02]", "")
+	r.maintain("rack", "a[03-04]", 1000, 2000)
+	r.checkClaims()
+	r.until(99)
+	r.wantNodes("a[01-02] busy", "a[03-04]", "a[05-06] busy")
+}
+
+func TestKnownNodesWithADistantWindowIdleAfterABootWithoutTheParent(t *testing.T) {
+	r := newRig(t)
+	r.maintain("rack", "", 1e6, 2e6)
+	r.host.Guessed, r.host.OutOfStep = true, map[int]bool{core.ParentGroup: true}
+	r.lead(r.site)
+	id := r.submit(spec("u", 1, 60, 60))
+	r.until(30)
+	var wrong error
+	if r.jobs.get(id).queued() {
+		wrong = errors.New("a job of a minute waits for a window that is days away")
+	}
+	knownbug.Expect(t, "windows after a boot", wrong)
+}
+
+// The second agent's nodes are healthy, and the job's limit has passed by the hold's start.
+func TestKnownAStartIsLostToNodesThatASilentScriptKeeps(t *testing.T) {
+	r := withTwoAgents(t, halved, endless{})
+	job := spec("u", 16, 1, 1)
+	job.Runtime, job.Pieces[0].Script = nil, &tuttiv1.Script{Text: "true"}
+	r.submit(job)
+	r.book(r.partOf(1000, "v", 8, time.Minute), 1, 13)
+	r.Disconnected(agentPeer)
+	r.until(18)
+	var wrong error
+	if reason := r.Child.book.find(1000, 1).Row.Reason; strings.Contains(reason, "not free") {
+		wrong = errors.New(reason)
+	}
+	knownbug.Expect(t, "nodes that a silent script keeps", wrong)
+}

@@ -1,0 +1,19 @@
+# A window dropped a promise that could be kept
+
+**Found by** models, by reading and in the explorer.
+
+**How it showed.** A window took the nodes of a hold that needed a feature. The only others with it were held by a workflow that could have used any. The first lost its start.
+
+**Cause.** Holds were fitted again one at a time, and one that kept its own nodes never moved.
+
+**Fix.** A hold that finds no room chooses before all that overlap it, which then choose again, those with the fewest kinds first. If any is left without, nothing changes. Bookings
+and higher priorities [go first](bug-121-drain-fails-a-booking.md).
+
+**Test.** `TestAHoldMakesWayForOneThatHasNoOtherNodes`.
+
+**Cost.** A drain or window may lay up to 4,096 holds down once more.
+
+**What stays.** This is one round of choosing, and not a search. Placing intervals on kinds of node is NP-hard, so some layout may still be missed.
+
+A booking also fails if a cluster's scheduler is away from just before its start until after it. Nodes are named and given go in those seconds, all clusters or none, and
+a booking may not start late. Giving go earlier would only move the moment. `TestKnownABookingIsLostToAnOutageAtItsStart` is expected to fail.
