@@ -40,6 +40,10 @@ func (p *Planner) Aim(m *wire.Aim) {
 			p.refile(leader)
 		}
 	}
+	if pt.hold == nil && pt.state == resting && from <= int64(p.env.Now().Add(core.StartWindow)) {
+		// The quotes that had no start in common are out of date, and its nodes stand idle.
+		p.become(pt, watching)
+	}
 	if pt.saved {
 		p.savePart(pt)
 	}

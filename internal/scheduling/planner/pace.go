@@ -207,7 +207,11 @@ func (p *Planner) resumePass(now core.Time) {
 		// What it has changed itself is in its copy.
 		pass.version = p.version
 	}
-	c.nextLong, c.whole = p.env.Now().Add(sliceWork*workTime), c.whole || end == tooBold
+	c.nextLong = p.env.Now().Add(sliceWork * workTime)
+	if end == tooBold {
+		// The next pass will be a long one too, and must not come too soon to go on from a copy.
+		c.whole, c.next = true, max(c.next, c.nextLong)
+	}
 	p.parts.lapsed = p.parts.lapsed && (end != finished || !current)
 	if end != outOfWork {
 		c.long = nil

@@ -1,0 +1,52 @@
+package planner
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
+)
+
+// One node is idle until a job that needs every node, whose start depends on all that is before it.
+// The last job of the queue fits that gap, and comes at 5 s.
+func deepGap(t *testing.T) (r *rig, last *Entry, add func(nodes, cpus int32, limit float64) *Entry) {
+	const kinds = 250
+	text := "name = 'rig'\n[[cluster]]\nname = 'a'\n[[cluster.nodes]]\nnames = 'odd'\ncpus = 1\nmemory = '1G'\n"
+	for kind := range kinds {
+		text += fmt.Sprintf("[[cluster.nodes]]\nnames = 'k%[1]dn[1-4]'\ncpus = 2\nmemory = '1G'\nfeatures = ['k%[1]d']\n", kind)
+	}
+	r, dice := newRig(t, text), rand.New(rand.NewPCG(3, 3))
+	add = func(nodes, cpus int32, limit float64) *Entry {
+		return r.add("", "u", &tuttiv1.Piece{Nodes: nodes, Cpus: cpus}, 0, limit, limit)
+	}
+	for range 4000 {
+		add(1+dice.Int32N(8), 2, 3600+3600*dice.Float64())
+	}
+	add(4*kinds+1, 1, 3600)
+	r.until(5)
+	return r, add(1, 1, 80_000), add
+}
+
+func TestADeepGapIsFilledWithinSecondsIfTheQueueIsStill(t *testing.T) {
+	r, last, _ := deepGap(t)
+	r.until(9)
+	if r.started[last.ID] == 0 {
+		t.Error("the job has not started after 4 s")
+	}
+}
+
+func TestKnownADeepGapStaysEmptyWhileTheQueueChanges(t *testing.T) {
+	r, last, add := deepGap(t)
+	for step := range 200 {
+		add(1, 2, 3600)
+		r.until(5 + float64(step+1)/20)
+	}
+	var wrong error
+	if r.started[last.ID] == 0 {
+		wrong = errors.New("the job did not start in 10 s of arrivals behind it")
+	}
+	knownbug.Expect(t, "a deep gap", wrong)
+}
