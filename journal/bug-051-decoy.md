@@ -1,0 +1,12 @@
+# A cancelled job idles nodes at no charge
+
+**Found by** a model, in the tests of fairness.
+
+**How it shows.** A wide job's reserved start keeps nodes idle. Its owner submits another job and cancels the first. The second has the idle nodes, and the first cost nothing.
+
+**Cause.** Backfill may not delay a reserved start, and only nodes that ran are charged. Both are promised.
+
+**Why it stays.** A scheduler cannot tell a decoy from a job whose owner has changed their mind. Charging for idleness would change what `usage`, `history` and `sacct` mean, and would charge every
+honest wide job. That is a new policy, and we did not try it.
+
+**Test.** `TestKnownNodesThatIdleForACancelledJobAreFree` is expected to fail.
