@@ -131,6 +131,7 @@ func markFailures(cmd *cobra.Command) {
 
 // Main runs the command that args name, and returns its exit code.
 func Main(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	term.AdoptZone()
 	if len(args) > 0 && args[0] == "--version" {
 		args = append([]string{"version"}, args[1:]...)
 	}

@@ -43,7 +43,7 @@ func (f *specFlags) fromScript(v *userVerb, s sbatch.Site, args []string) (*tutt
 		Args: slices.Concat(f.asSbatch(), []string{"-"}, args[1:]), Stdin: strings.NewReader(text), Name: cmp.Or(name, "stdin"), Site: s, Trail: &f.trail,
 	}
 	if sbatch.HasDirectives(text) {
-		request.Env, request.Process = f.inherited(v, f.job.User), jobenv.Self()
+		request.Env, request.Process = f.environment(v, f.job.User), jobenv.Self()
 		job, err := f.readSbatch(v, request)
 		if err != nil {
 			return nil, err
@@ -129,3 +129,16 @@ func (f *specFlags) asSbatch() (args []string) {
 }
 
 func (v *userVerb) warn(text string) { fmt.Fprintln(v.stderr, "tutti: warning:", term.Escape(text)) }
+
+// warnOnce returns a way to warn that passes over what it has said before.
+func (v *userVerb) warnOnce() func(texts ...string) {
+	said := map[string]bool{}
+	return func(texts ...string) {
+		for _, text := range texts {
+			if !said[text] {
+				said[text] = true
+				v.warn(text)
+			}
+		}
+	}
+}

@@ -3,13 +3,13 @@ package cli
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"tutti/internal/frontend/slurm"
 	"tutti/internal/text/term"
+	"tutti/internal/text/textfile"
 )
 
 func newSlurmLinksCommand() *cobra.Command {
@@ -22,7 +22,7 @@ those names, it answers as Slurm does. No existing file is ever replaced.`,
 		Example: `  tutti slurm-links ~/slurm-bin && export PATH=~/slurm-bin:$PATH`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			dir, err := filepath.Abs(args[0])
+			dir, err := textfile.Abs(args[0])
 			if err == nil && target == "" {
 				target, err = os.Executable()
 			}

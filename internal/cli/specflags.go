@@ -239,15 +239,18 @@ func (f *specFlags) placeScripts(v *userVerb, spec *tuttiv1.JobSpec) error {
 	if err != nil {
 		return err
 	}
-	folder, inherited := jobenv.Within(here, f.folder), f.inherited(v, spec.User)
+	own := f.environment(v, spec.User)
+	folder, inherited, warn := jobenv.Within(here, f.folder), sbatch.Inheritable(own), v.warnOnce()
+	warn(sbatch.Overridden(f.env...)...)
 	for _, piece := range options {
 		if script := piece.Script; script != nil && (slices.Contains(spec.Pieces, piece) || !jobspec.OnlyEnv(script)) {
 			// Only a script whose directives were read has patterns yet, and its --export has been applied.
 			if !script.Patterns && !script.Hetjob {
+				warn(append(sbatch.Overridden(script.Env...), sbatch.Withheld(own)...)...)
 				script.Env = slices.Concat(inherited, script.Env)
 				jobenv.Self().Give(script, jobenv.UsualLimits)
 				if sbatch.HasDirectives(script.Text) {
-					v.warn("the #SBATCH lines of a command, or of one piece's own script, are not read")
+					warn("the #SBATCH lines of a command, or of one piece's own script, are not read")
 				}
 			}
 			if !f.inherits(v, spec.User) {
@@ -265,12 +268,13 @@ func (f *specFlags) placeScripts(v *userVerb, spec *tuttiv1.JobSpec) error {
 	return nil
 }
 
-// inherited returns the variables that a job of some owner gets from this command.
-func (f *specFlags) inherited(v *userVerb, owner string) []string {
+// environment returns the variables that a job of some owner may inherit from this command.
+// Only sbatch takes a umask from there.
+func (f *specFlags) environment(v *userVerb, owner string) []string {
 	if !f.inherits(v, owner) {
 		return nil
 	}
-	return sbatch.Inheritable(os.Environ())
+	return slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "SLURM_UMASK=") })
 }
 
 // inherits reports whether a job of some owner gets this command's variables and limits.

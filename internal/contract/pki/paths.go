@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"tutti/internal/text/textfile"
 )
 
 // The environment variables that say where a site's files are.
@@ -20,7 +22,7 @@ const CredentialFile = "credential.pem"
 func Dir(dir string) (string, error) {
 	dir = cmp.Or(dir, os.Getenv(DirEnv))
 	if dir != "" {
-		return filepath.Abs(dir)
+		return textfile.Abs(dir)
 	}
 	home, err := os.UserHomeDir()
 	if err != nil {

@@ -48,7 +48,8 @@ func parse(path string, data []byte) (*tuttiv1.JobSpec, error) {
 	if err != nil {
 		return nil, err
 	}
-	base, err := filepath.Abs(filepath.Dir(path))
+	folder, _ := filepath.Split(path)
+	base, err := textfile.Abs(folder)
 	if err != nil {
 		return nil, err
 	}
@@ -119,7 +120,11 @@ func readScript(t tomlfile.Table, base string) *tuttiv1.Script {
 		if filepath.IsAbs(t.Word(key)) {
 			return t.Word(key)
 		}
-		return filepath.Join(base, t.Word(key))
+		path, err := textfile.Abs(base + "/" + t.Word(key))
+		if err != nil {
+			t.Fail(key, "%v", err)
+		}
+		return path
 	}
 	script := &tuttiv1.Script{Output: t.Word("output"), Warning: tomlfile.Parsed(t, "signal", jobspec.ParseWarning)}
 	switch {

@@ -11,14 +11,17 @@ import (
 // maxChoices bounds the ways in which a constraint can be met, and the names in a list.
 const maxChoices = 64
 
-var errConstraint = errors.New("give features joined by & or |, with at most one level of brackets; counts such as *2 are not supported")
+var errConstraint = errors.New("give features joined by & or |, and grouped by ( ) or [ ]; counts such as *2 are not supported")
 
 // parseConstraint returns the sets of features of which a node needs any one. As
 // in Slurm, & and | are applied from left to right.
 func parseConstraint(text string) ([][]string, error) {
-	text = strings.NewReplacer(",", "&", "[", "", "]", "", " ", "").Replace(text)
+	text = strings.NewReplacer(",", "&", "[", "(", "]", ")", " ", "").Replace(text)
 	if text == "" {
 		return [][]string{nil}, nil
+	}
+	if strings.Count(text, "(") > maxChoices {
+		return nil, errors.New("it has too many brackets")
 	}
 	return parseTerms("&" + text)
 }
@@ -54,13 +57,17 @@ func parseTerms(text string) ([][]string, error) {
 }
 
 func cutTerm(text string) (term [][]string, rest string, err error) {
-	if inner, bracketed := strings.CutPrefix(text, "("); bracketed {
-		inner, rest, closed := strings.Cut(inner, ")")
-		if !closed {
+	if strings.HasPrefix(text, "(") {
+		depth := 0
+		end := strings.IndexFunc(text, func(c rune) bool {
+			depth += map[rune]int{'(': 1, ')': -1}[c]
+			return depth == 0
+		})
+		if end < 0 {
 			return nil, "", errConstraint
 		}
-		term, err = parseTerms("&" + inner)
-		return term, rest, err
+		term, err = parseTerms("&" + text[1:end])
+		return term, text[end+1:], err
 	}
 	end := strings.IndexAny(text+"&", "&|()*")
 	if end == 0 {

@@ -13,25 +13,37 @@ import (
 	"tutti/internal/scripts/jobenv"
 )
 
-// jobPrefixes start the names of the variables that Slurm sets for a job or a step.
-// Inherited ones would describe the job that submitted this one.
-var jobPrefixes = []string{
-	"ARRAY_", "CLUSTER_NAME", "CPU", "DISTRIBUTION", "EXPORT_ENV", "GPU", "GTIDS", "HET_", "JOB", "LAUNCH_", "LOCALID", "MEM_", "NNODES", "NODE",
-	"NPROCS", "NTASKS", "OVERCOMMIT", "PACK_", "PRIO_", "PROCID", "PROFILE", "RESTART_", "SRUN_", "STEP", "SUBMIT_", "TASK", "THREADS_",
-	"TOPOLOGY_", "TRES_", "UMASK",
-}
-
-func describesJob(name string) bool {
-	rest, ok := strings.CutPrefix(name, "SLURM_")
-	return name == "SLURMD_NODENAME" || ok && slices.ContainsFunc(jobPrefixes, func(prefix string) bool { return strings.HasPrefix(rest, prefix) })
-}
-
 // Inheritable returns the entries of an environment that a new job may be given.
+// Those that describe a run would describe the job that submitted this one.
 func Inheritable(env []string) []string {
 	return slices.DeleteFunc(slices.Clone(env), func(entry string) bool {
 		name, _, ok := strings.Cut(entry, "=")
-		return !ok || name == "" || !utf8.ValidString(entry) || describesJob(name)
+		return !ok || name == "" || !utf8.ValidString(entry) || jobenv.DescribesRun(name)
 	})
+}
+
+// Withheld says which of a user's own variables are not inheritable, and why.
+func Withheld(env []string) (warnings []string) {
+	enclosed := jobenv.Value(env, "SLURM_JOB_ID") != "" || jobenv.Value(env, "TUTTI_JOB_ID") != ""
+	for _, entry := range env {
+		switch name, _, _ := strings.Cut(entry, "="); {
+		case !utf8.ValidString(entry):
+			warnings = append(warnings, fmt.Sprintf("the variable %.80q is not passed on, because it is not UTF-8", name))
+		case jobenv.DescribesRun(name) && !enclosed && name != "SLURM_UMASK":
+			warnings = append(warnings, fmt.Sprintf("the variable %s is not passed on, because each job is given its own", name))
+		}
+	}
+	return warnings
+}
+
+// Overridden warns of the entries, among some that were asked for by name, that a run may replace or remove.
+func Overridden(entries ...string) (warnings []string) {
+	for _, entry := range entries {
+		if name, _, _ := strings.Cut(entry, "="); jobenv.DescribesRun(entry) || jobenv.PicksGPUs(entry) || jobenv.WiresUp(entry) {
+			warnings = append(warnings, fmt.Sprintf("each job is given its own %s, so the script may not get yours", name))
+		}
+	}
+	return warnings
 }
 
 // exported returns the variables that --export passes on, and those that describe
@@ -51,12 +63,20 @@ func (r *reader) exported(export setting) []string {
 		switch {
 		case isAll(item):
 			env, inherited = append(env, inherited...), nil
+			for _, warning := range Withheld(r.Env) {
+				r.warn("", "%s", warning)
+			}
 		case item[0] == '=':
 			r.reject(export, "%.40q has no name", item)
 		case strings.Contains(item, "="):
 			env = append(env, item)
+		case !utf8.ValidString(jobenv.Value(r.Env, item)):
+			r.reject(export, "the value of %.80s is not UTF-8, so a job cannot carry it", item)
 		default:
 			env = append(env, starting(item+"=")...)
+		}
+		for _, warning := range Overridden(item) {
+			r.warn(export.at, "%s", warning)
 		}
 	}
 	// Slurm's commands find the site by these, as Slurm's own do by SLURM_CONF. The job may run in another folder.

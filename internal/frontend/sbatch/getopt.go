@@ -1,6 +1,8 @@
 package sbatch
 
 import (
+	"slices"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 )
@@ -179,9 +181,26 @@ func (r *reader) environment() part {
 	for i := range options {
 		o := &options[i]
 		value, ok := variables[o.variable]
-		if off := value == "0" || strings.EqualFold(value, "no"); ok && (o.takes != nothing || !off) {
+		switch {
+		case !ok:
+		case o.takes == nothing && !turnsOn(value):
+			if slices.Contains([]string{"true", "on", "y"}, strings.ToLower(value)) {
+				r.warn("$"+o.variable, "%q leaves --%s off, as in Slurm; give yes or 1", value, o.name)
+			}
+		default:
 			s.set(o, value, "$"+o.variable)
 		}
 	}
+	for _, other := range [][2]string{{"SBATCH_DEBUG", "verbose"}, {"SBATCH_WAIT4SWITCH", "switches"}, {"SLURM_HINT", "hint"}} {
+		if value := variables[other[0]]; value != "" && value != "0" {
+			s.set(exactOption(other[1]), value, "$"+other[0])
+		}
+	}
 	return s.parts[0]
+}
+
+// turnsOn reads the variable of an option that takes no value, as Slurm does.
+func turnsOn(value string) bool {
+	n, err := strconv.ParseInt(strings.TrimSpace(value), 10, 64)
+	return value == "" || strings.EqualFold(value, "yes") || err == nil && n != 0
 }

@@ -23,7 +23,7 @@ type choice struct {
 	guessed bool
 }
 
-// clusters returns those that a part may use, and its partitions if they name none.
+// clusters returns those that a part may use, and its partitions unless they all name clusters.
 func (r *reader) clusters(p part) (clusters, partitions []string) {
 	given, partition := p["clusters"], p["partition"]
 	for _, s := range []setting{given, partition} {
@@ -48,7 +48,9 @@ func (r *reader) clusters(p part) (clusters, partitions []string) {
 	partitions = list(partition.value)
 	named := among(partitions, r.Site.Clusters)
 	switch both := among(named, clusters); {
-	case len(named) == 0:
+	case len(named) > 0 && len(named) < len(partitions) && len(both) == 0 && partition.source > given.source:
+		return r.Site.Clusters, partitions
+	case len(named) < len(partitions) || len(named) == 0:
 		return clusters, partitions
 	case len(both) > 0:
 		return both, nil
@@ -64,29 +66,49 @@ func (r *reader) clusters(p part) (clusters, partitions []string) {
 // cluster only when the choices before it have been turned down.
 func (r *reader) choices(a ask, clusters, partitions []string, named bool) iter.Seq[choice] {
 	return func(yield func(choice) bool) {
-		some := false
-		for _, partition := range partitions {
-			for _, cluster := range clusters {
-				c, ok := narrow(choice{ask: a, cluster: cluster, partition: partition}, partition, r.describe(cluster).Classes)
-				some = some || ok
-				if ok && !yield(c) {
-					return
-				}
-			}
-			if !some && slices.Contains(generalPartitions, partition) {
-				named = true
-				break
-			}
-		}
-		// An unknown partition is harmless only if it cannot have been meant to choose the cluster.
-		if len(partitions) == 0 || !some && (named || len(clusters) == 1) {
+		anywhere := func() {
 			for _, cluster := range clusters {
 				if !yield(choice{ask: a, cluster: cluster, guessed: len(partitions) > 0}) {
 					return
 				}
 			}
 		}
+		some := false
+		var unknown []string
+		for _, partition := range partitions {
+			found := false
+			for _, cluster := range clusters {
+				c, ok := r.within(a, cluster, partition)
+				found = found || ok
+				if ok && !yield(c) {
+					return
+				}
+			}
+			some = some || found
+			if !found && slices.Contains(generalPartitions, partition) {
+				// Any nodes will do, so the later names add nothing.
+				anywhere()
+				return
+			} else if !found {
+				unknown = append(unknown, partition)
+			}
+		}
+		if some && unknown != nil {
+			r.warn("", "the partition %.80s is left out, because it names none of the job's clusters, nor a feature or GPU type of theirs", strings.Join(unknown, ","))
+		}
+		// An unknown partition is harmless only if it cannot have been meant to choose the cluster.
+		if len(partitions) == 0 || !some && (named || len(clusters) == 1) {
+			anywhere()
+		}
 	}
+}
+
+// within returns the choice that a partition stands for on a cluster, if there is one.
+func (r *reader) within(a ask, cluster, partition string) (choice, bool) {
+	if slices.Contains(r.Site.Clusters, partition) {
+		return choice{ask: a, cluster: cluster}, partition == cluster
+	}
+	return narrow(choice{ask: a, cluster: cluster, partition: partition}, partition, r.describe(cluster).Classes)
 }
 
 // narrow reads a partition's name as a kind of node, if the cluster has that kind.

@@ -33,7 +33,8 @@ func (r *reader) place(p part, a ask) []placement {
 		only.Cluster = clusters[0]
 		return only.sizes(nil)
 	}
-	named := p.has("clusters") || p.has("partition") && len(partitions) == 0
+	isCluster := func(name string) bool { return slices.Contains(r.Site.Clusters, name) }
+	named := p.has("clusters") || p.has("partition") && len(partitions) == 0 || slices.ContainsFunc(partitions, isCluster)
 	several := named && len(clusters) > 1 || len(partitions) > 1 || len(constraints) > 1
 	var silence error
 	if named && len(clusters) > 1 {
@@ -118,13 +119,14 @@ func (r *reader) choose(p part, choices iter.Seq[choice], constraints [][]string
 		}
 	}
 	first = append(first, last...)
+	guess := slices.IndexFunc(first, func(f placement) bool { return f.guessed })
 	switch partition := p["partition"]; {
 	case best == nil && len(misses) == 0:
 		r.reject(partition, "the site has no such cluster, feature or GPU type%s", suggest.Hint(partition.value, r.Site.Clusters))
 	case best == nil:
 		r.reject(blamed, "%w", errors.Join(misses[:min(len(misses), maxMisses)]...))
-	case first[0].guessed:
-		r.warn(partition.at, "%s names no cluster, feature or GPU type, so the job takes any nodes of %s that suit it", partition, first[0].Cluster)
+	case guess >= 0:
+		r.warn(partition.at, "%s names no cluster, feature or GPU type, so the job takes any nodes of %s that suit it", partition, first[guess].Cluster)
 	}
 	return first
 }

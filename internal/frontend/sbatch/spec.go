@@ -77,33 +77,37 @@ func (r *reader) spec(whole part, parts []part, name string) *tuttiv1.JobSpec {
 }
 
 // limit returns the longest of the parts' limits, and gives the pieces any that are shorter.
-// As in Slurm, a part without one has that of the part before.
+// As in Slurm, a part without one has that of the part before, and the first has the default.
 func (r *reader) limit(parts []part, pieces []*tuttiv1.Piece) time.Duration {
-	var limit, own time.Duration
-	var top setting
 	limits := make([]time.Duration, len(parts))
 	for i, p := range parts {
-		own = cmp.Or(value(r, p, "time", ParseLimit), own)
-		limits[i] = own
-		if own > limit {
-			limit, top = own, p["time"]
+		own := value(r, p, "time", ParseLimit)
+		switch {
+		case own == unlimited:
+			own = r.describe(pieces[0].Cluster).MaxLimit
+			r.warn(p["time"].at, "%s gives the longest limit that the site allows, %s", p["time"], units.FormatDuration(own))
+		case own == 0 && i > 0:
+			own = limits[i-1]
+		case own == 0:
+			own = min(defaultLimit, r.describe(pieces[0].Cluster).MaxLimit)
+			r.warn("", "no time limit is given%s, so it is %s; set one with -t", forFirst(parts), units.FormatDuration(own))
 		}
+		limits[i] = own
 	}
+	limit := slices.Max(limits)
 	for i, own := range limits {
 		if own < limit && len(r.Pieces) == 0 {
 			pieces[i].Limit = own.Seconds()
 		}
 	}
-	cluster := pieces[0].Cluster
-	switch limit {
-	case 0:
-		limit = min(defaultLimit, r.describe(cluster).MaxLimit)
-		r.warn("", "no time limit is given, so it is %s; set one with -t", units.FormatDuration(limit))
-	case unlimited:
-		limit = r.describe(cluster).MaxLimit
-		r.warn(top.at, "%s gives the longest limit that the site allows, %s", top, units.FormatDuration(limit))
-	}
 	return limit
+}
+
+func forFirst(parts []part) string {
+	if slices.ContainsFunc(parts, func(p part) bool { return p.has("time") }) {
+		return " for the first part"
+	}
+	return ""
 }
 
 // addPieces gives a job at least one piece, even after an error.

@@ -201,22 +201,39 @@ func ParseTime(text string, now time.Time) (time.Time, error) {
 	if t, err := units.ParseTime(lower, now); err == nil {
 		return t, nil
 	}
-	var date, clock string
+	var date, day, clock string
 	words := strings.NewReplacer(
 		" am", "am", " pm", "pm", "midnight", " 0:00 ", "elevenses", " 11:00 ", "noon", " 12:00 ", "fika", " 15:00 ", "teatime", " 16:00 ",
 		"today", now.Format(" 01/02/06 "), "tomorrow", now.AddDate(0, 0, 1).Format(" 01/02/06 "), "t", " ", "-", " ",
 	).Replace(lower)
 	for word := range strings.FieldsSeq(words) {
-		if t, ok := parseAny(word, "15:04", "15:04:05", "3pm", "3:04pm", "3:04:05pm"); ok && clock == "" {
-			clock = t.Format(time.TimeOnly)
-		} else if t, ok := parseAny(word, "1/2/06", "1.2.06", "010206"); ok && date == "" {
-			date = t.Format(time.DateOnly)
-		} else {
+		ofDay, isClock := parseAny(word, "15:04", "15:04:05", "3pm", "3:04pm", "3:04:05pm")
+		whole, isDate := parseAny(word, "1/2/06", "1.2.06", "010206")
+		ofYear, isDay := parseAny(word, Yearless...)
+		switch {
+		case isClock && clock == "":
+			clock = ofDay.Format(time.TimeOnly)
+		case isDate && date+day == "":
+			date = whole.Format(time.DateOnly)
+		case isDay && date+day == "":
+			day = ofYear.Format("-01-02")
+		default:
 			return now, errors.New("give a time such as now+1hour, 16:00, tomorrow or 2027-03-01T18:30")
 		}
 	}
+	if day != "" {
+		// Today is this year's, even if the time has passed.
+		year := now.Year()
+		if day < now.Format("-01-02") {
+			year++
+		}
+		date = fmt.Sprint(year, day)
+	}
 	return units.ParseTime(date+" "+clock, now)
 }
+
+// Yearless are the layouts of Slurm's dates that have no year.
+var Yearless = []string{"1/2", "1.2", "0102"}
 
 func parseAny(text string, layouts ...string) (time.Time, bool) {
 	for _, layout := range layouts {

@@ -136,12 +136,16 @@ func parsePast(text string, now time.Time) (t time.Time, err error) {
 	return t, err
 }
 
-// inYear puts a date that has no year, such as 0301 or 3/1-18:30, in the present one.
+// inYear completes a date that has no year, such as 0301 or 3/1-18:30. As in Slurm, a later month than the present one is last year's.
 func inYear(text string, now time.Time) string {
-	date, clock, _ := strings.Cut(text, "-")
-	for _, layout := range []string{"1/2", "1.2", "0102"} {
+	date, clock, _ := strings.Cut(strings.Replace(text, "t", "-", 1), "-")
+	for _, layout := range sbatch.Yearless {
 		if t, err := time.Parse(layout, date); err == nil && !strings.Contains(clock, "-") {
-			return t.Format("01/02/") + now.Format("06 ") + clock
+			year := now.Year()
+			if t.Month() > now.Month() {
+				year--
+			}
+			return fmt.Sprintf("%s%02d %s", t.Format("01/02/"), year%100, clock)
 		}
 	}
 	return text

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"tutti/internal/contract/site"
 	"tutti/internal/text/term"
 )
 
@@ -93,19 +94,21 @@ func nodeFilter(nodeLists, states list) (func(node) bool, error) {
 		return nil, err
 	}
 	var ranks []int
+	var names []string
 	for _, word := range states {
 		name := strings.ToLower(word)
 		rank := slices.IndexFunc(nodeStates[:], func(s state) bool { return s.long == name || s.short == name })
 		if rank < 0 && name != "mix" && name != "mixed" {
 			return nil, fmt.Errorf("the node state %.40q is not idle, alloc, mix, drain, draining, drained, down, unknown or maint", word)
 		}
-		ranks = append(ranks, rank)
-		if name == "drain" {
-			ranks = append(ranks, rank-1)
-		}
+		ranks, names = append(ranks, rank), append(names, name)
 	}
+	// A node is shown in one state, and found by each that is true of it.
+	down, drain := slices.Contains(names, "down"), slices.Contains(names, "drain")
+	busy := slices.Contains(ranks, int(site.Busy))
 	return func(n node) bool {
-		return (hosts == nil || hosts[n.name]) && (ranks == nil || slices.Contains(ranks, n.rank()))
+		also := down && n.Down || drain && n.Drained || busy && n.Busy && !n.Down
+		return (hosts == nil || hosts[n.name]) && (ranks == nil || also || slices.Contains(ranks, n.rank()))
 	}, nil
 }
 

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"tutti/api/tuttiv1"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/text/hostlist"
 )
 
@@ -83,7 +85,9 @@ func (c *command) queue(ctx context.Context, s *selection, needs trait, fold boo
 	if err != nil {
 		return nil, err
 	}
-	if len(s.jobs) == 1 && len(jobs) == 0 {
+	// Tools poll until Slurm has forgotten the job, and says so.
+	forgotten := !s.wantsFinished() && !slices.ContainsFunc(jobs, func(job *tuttiv1.Summary) bool { return !jobspec.Finished(job.State) || job.Ended >= since })
+	if len(s.jobs) == 1 && (len(jobs) == 0 || forgotten) {
 		return nil, errNoSuchJob
 	}
 	rows := s.rows(c, jobs, func(r *row) bool { return slices.Contains(s.states, r.state()) })

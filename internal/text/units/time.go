@@ -22,7 +22,7 @@ func ParseTime(text string, now time.Time) (time.Time, error) {
 	for _, clock := range []string{"15:04:05", "15:04"} {
 		if t, err := time.Parse(clock, s); err == nil {
 			day := func(ahead int) time.Time {
-				return time.Date(now.Year(), now.Month(), now.Day()+ahead, t.Hour(), t.Minute(), t.Second(), 0, now.Location())
+				return onClock(time.Date(now.Year(), now.Month(), now.Day()+ahead, t.Hour(), t.Minute(), t.Second(), 0, time.UTC), now.Location())
 			}
 			if day(0).Before(now) {
 				return day(1), nil
@@ -30,10 +30,23 @@ func ParseTime(text string, now time.Time) (time.Time, error) {
 			return day(0), nil
 		}
 	}
-	for _, clock := range []string{"T15:04:05Z07:00", "T15:04Z07:00", "T15:04:05", "T15:04", ""} {
-		if t, err := time.ParseInLocation(time.DateOnly+clock, s, now.Location()); err == nil {
+	for _, clock := range []string{"T15:04:05Z07:00", "T15:04Z07:00"} {
+		if t, err := time.Parse(time.DateOnly+clock, s); err == nil {
 			return t, nil
 		}
 	}
+	for _, clock := range []string{"T15:04:05", "T15:04", ""} {
+		if t, err := time.Parse(time.DateOnly+clock, s); err == nil {
+			return onClock(t, now.Location()), nil
+		}
+	}
 	return time.Time{}, fmt.Errorf(`%.40q is not a time such as +2h, 18:30 or "2027-03-01 18:30"`, text)
+}
+
+// onClock returns when a zone's clocks show what reading does in UTC. If they skip that
+// time, it is as long after the skip as it would have been, and so never earlier than was meant.
+func onClock(reading time.Time, zone *time.Location) time.Time {
+	t := time.Date(reading.Year(), reading.Month(), reading.Day(), reading.Hour(), reading.Minute(), reading.Second(), reading.Nanosecond(), zone)
+	_, offset := t.Zone()
+	return t.Add(max(0, reading.Sub(t.Add(time.Duration(offset)*time.Second))))
 }
