@@ -33,7 +33,7 @@ type Relayed struct {
 	Answers []*Answers `protobuf:"bytes,4,rep,name=answers,proto3" json:"answers,omitempty"`
 	// Callers are agents that have heard no beat for a while.
 	Callers []uint32 `protobuf:"varint,5,rep,packed,name=callers,proto3" json:"callers,omitempty"`
-	// Noted is a relay's reply to a caller.
+	// Noted is a relay's reply to a caller. On its way to a replica it asks for the same reply, which shows that the way works.
 	Noted bool `protobuf:"varint,6,opt,name=noted,proto3" json:"noted,omitempty"`
 	// Up is set on the way from an agent to a relay.
 	Up            bool `protobuf:"varint,7,opt,name=up,proto3" json:"up,omitempty"`

@@ -15,6 +15,8 @@ const (
 	callHold   = 100 * time.Millisecond
 	// keptAsks is how many of a replica's beats a relay still takes answers to.
 	keptAsks = 8
+	// A relay that passes on calls asks for word from the replicas, if it has had none for checkAfter.
+	checkAfter = beatOverdue / 2
 )
 
 // A forwarder is the part of an agent that deals with replicas. A relay's serves its
@@ -28,6 +30,8 @@ type forwarder struct {
 	local func(*wire.Relayed)
 	// uplinks is indexed by replica, less one.
 	uplinks []uplink
+	// heard is when any replica was last heard, or zero.
+	heard core.Time
 }
 
 // An uplink is what waits to go to one replica.
@@ -57,6 +61,7 @@ func (f *forwarder) down(replica int, r *wire.Relayed) {
 	if replica < 1 || replica > len(f.uplinks) {
 		return
 	}
+	f.heard = f.network.Mono()
 	for _, parcel := range r.Parcels {
 		if f.serves(parcel.Agent) {
 			f.hand(int(parcel.Agent), wrap(&wire.Relayed{Replica: uint32(replica), Parcels: []*wire.Parcel{parcel}}))
@@ -112,15 +117,19 @@ func (f *forwarder) up(agent int, r *wire.Relayed) {
 	}
 }
 
+// call passes on an agent's. To take note of it keeps the agent from turning to the replicas,
+// so a relay does that only while it hears them itself. They need not have a leader.
 func (f *forwarder) call(agent int) {
+	quiet := f.network.Mono().Sub(f.heard)
 	for i := range f.uplinks {
 		u := &f.uplinks[i]
 		f.hold(u, callHold)
+		u.next.Noted = u.next.Noted || f.heard == 0 || quiet >= checkAfter
 		if !slices.Contains(u.next.Callers, uint32(agent)) {
 			u.next.Callers = append(u.next.Callers, uint32(agent))
 		}
 	}
-	if agent != f.self {
+	if agent != f.self && f.heard != 0 && quiet < beatOverdue {
 		f.hand(agent, wrap(&wire.Relayed{Noted: true}))
 	}
 }

@@ -110,6 +110,9 @@ func (r *Replica) Deliver(neighbour core.Addr, envelope *wire.Envelope) {
 	if msg := envelope.GetReplica(); msg != nil && from.Peer == r.config.Addr.Peer {
 		r.node.Deliver(from.Replica, msg)
 	}
+	if envelope.GetRelayed().GetNoted() && from.Group == r.config.Addr.Group && from.Agent != 0 {
+		r.config.World.Send(from, &wire.Envelope{Body: &wire.Envelope_Relayed{Relayed: &wire.Relayed{Noted: true}}})
+	}
 	if forSessions(envelope) && r.Serving() {
 		r.host.deliver(from, envelope)
 	}
