@@ -55,7 +55,10 @@ func (s *scheduler) repeatNoting(ctx context.Context, e effect, send func(contex
 	// known is the last replica that this call has known to lead.
 	known := replica
 	for tries := 1; ctx.Err() == nil; tries++ {
-		v := s.try(ctx, replica, patienceLeft(time.Since(began)), send)
+		v := s.try(ctx, replica, patienceLeft(time.Since(began)), false, send)
+		if v.harmless && s.detour.needed(v.leader-1) {
+			v = s.try(ctx, replica, patience, true, send)
+		}
 		if v.answered {
 			s.leader.Store(int32(replica))
 			return s.lastWord(v.err, uncertain)

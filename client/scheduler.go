@@ -42,6 +42,7 @@ type scheduler struct {
 	// leader is the replica that answered last.
 	leader   atomic.Int32
 	lookouts []lookout
+	detour   detour
 }
 
 func newScheduler(s pki.Scheduler, config *tls.Config, d *directory) *scheduler {
@@ -71,7 +72,7 @@ func (s *scheduler) replica(i int) api {
 		return *stub
 	}
 	transport := connecthttp.NewTransport(&http.Client{Transport: s.transport}, "https://"+s.addresses[i],
-		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(0)) // a listing is as long as the queue
+		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(endpoint.MaxAnswerBytes))
 	stub := tuttiv1connect.NewSchedulerClient(connect.NewClient(transport))
 	s.replicas[i].Store(&stub)
 	return stub
@@ -109,7 +110,7 @@ func (s *scheduler) untilSucceeded(ctx context.Context, replica int, wait time.D
 
 // try sends one request to one replica. A paused or cut-off leader says nothing,
 // so the try is abandoned as soon as another replica proves that it leads.
-func (s *scheduler) try(ctx context.Context, replica int, wait time.Duration, send func(context.Context, api) error) verdict {
+func (s *scheduler) try(ctx context.Context, replica int, wait time.Duration, forward bool, send func(context.Context, api) error) verdict {
 	ctx, successor := s.untilSucceeded(ctx, replica, wait)
 	var connected atomic.Bool
 	trace := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
@@ -117,7 +118,14 @@ func (s *scheduler) try(ctx context.Context, replica int, wait time.Duration, se
 		connected.Store(true)
 	}}
 	callCtx, info := direct(httptrace.WithClientTrace(ctx, trace))
+	if forward {
+		info.RequestHeader().Delete(endpoint.ForwardHeader)
+	}
+	began := time.Now()
 	v := judge(send(callCtx, s.replica(replica)), info)
+	if connected.Load() || ctx.Err() == nil {
+		s.detour.note(replica, began, v.answered || v.heard)
+	}
 	s.directory.hear(s, replica, info.ResponseHeader())
 	v.harmless = v.harmless || !connected.Load()
 	if n := successor(); n > 0 {

@@ -66,5 +66,8 @@ const (
 	MaxMessages = 200_000
 )
 
+// MaxAnswerBytes bounds every answer, as binary. It has room for a listing of millions of jobs.
+const MaxAnswerBytes = 512 << 20
+
 // MaxListedIDs is the most ids that one List or Details call may name.
 const MaxListedIDs = 1000

@@ -23,7 +23,12 @@ func one[Response proto.Message](ctx context.Context, g *Gateway, l *lane, owner
 	if answers[0].err != nil {
 		return none, answers[0].err
 	}
-	return answers[0].build().(Response), nil
+	// Only a question can have so large an answer, so nothing has been changed.
+	response := answers[0].build()
+	if proto.Size(response) > endpoint.MaxAnswerBytes {
+		return none, connect.Errorf(connect.CodeResourceExhausted, "the answer would pass %d MiB: ask about fewer jobs", endpoint.MaxAnswerBytes>>20)
+	}
+	return response.(Response), nil
 }
 
 // logged is one for a change that only admins may make. It logs who made it.
@@ -147,8 +152,14 @@ func (s service) SubmitBatch(ctx context.Context, r *tuttiv1.SubmitBatchRequest)
 	if err != nil {
 		return nil, err
 	}
+	room := endpoint.MaxAnswerBytes / 2
 	for _, a := range answers {
-		response.Results = append(response.Results, result(a))
+		r := result(a)
+		// Its jobs have been made, so a batch cannot be refused. A repeated key may name a job with a long list of nodes.
+		if room -= proto.Size(r); room < 0 && r.Job != nil {
+			r.Job = &tuttiv1.Summary{Id: r.Job.Id, ArrayId: r.Job.ArrayId, State: r.Job.State, Start: r.Job.Start}
+		}
+		response.Results = append(response.Results, r)
 	}
 	return response, nil
 }
