@@ -11,8 +11,9 @@ A workflow that was simply running lost its whole attempt's charge too.
 **Fix.** A leader saves its agents' last word as it is asked for a backup. A restore keeps the clusters' rows of a workflow that the parent has finished, since those can only be
 released. It keeps a running one's if the copies are [of one moment](bug-012-ids-and-moments-of-a-restore.md). Both then end as on any node that has restarted.
 
-**What cannot be kept.** An exit code, or a correction by a silent agent, that came after the backup is not in it. The check's record was lost, so whether its job
-was of that kind is not known.
+**What cannot be kept.** An exit code, or a correction by a silent agent, that came after the backup is not in it. The check's own record was lost, so we
+ran `lone` 922 again, and the same rule failed once. That job had a node that was cut off from before its cancel until 2 s after the backup, and whose agent then added 0.007 node-seconds.
+The rule compares the restored job with its last state, and not with its state at the backup. It is unchanged.
 
 **Test.** `TestWhatWasRunningOrStoppingAtABackupIsChargedUpToIt`.
 

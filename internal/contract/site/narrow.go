@@ -15,15 +15,15 @@ type excerpt struct {
 }
 
 // ForAgent returns a copy of the site without its clusters' Nodes and Agents, which on a large site
-// would be most of an agent's memory. AgentCount, HostOf, NodesOf and the blocks still work for that agent.
+// would be most of an agent's memory. AgentCount still works, and so do HostOf, NodesOf and the blocks for that agent.
 func (s *Site) ForAgent(agent core.Peer) *Site {
 	narrow := *s
 	narrow.Clusters = nil
 	for _, whole := range s.Clusters {
 		c := *whole
-		c.Nodes, c.Agents = nil, nil
+		c.Nodes, c.Agents, c.excerpt = nil, nil, &excerpt{agents: len(whole.Agents)}
 		if c.Group == agent.Group {
-			c.excerpt = &excerpt{agents: len(whole.Agents), own: whole.Agents[agent.Agent-1]}
+			c.excerpt.own = whole.Agents[agent.Agent-1]
 			for _, name := range whole.NodesOf(agent.Agent) {
 				c.excerpt.names = append(c.excerpt.names, name)
 			}

@@ -3,16 +3,21 @@ package transport
 import (
 	"errors"
 	"math/rand/v2"
+	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"tutti/internal/contract/pki"
+	"tutti/internal/contract/site"
 )
 
 const (
-	// roundPerAgent sets the length of a rota's round, so that a replica has about 3,300 tries a second.
+	// roundPerAgent sets the length of a rota's round, so that a replica's machine has about 3,300 tries a second.
 	roundPerAgent = 300 * time.Microsecond
-	// A replica whose machine serves many clusters cannot take so many. So each
+	// A machine with other work may not take so many. So each
 	// handshake in a row that fails, after the first, stretches the round, up to longestStretch.
 	stretch        = 4
 	longestStretch = 30 * time.Second
@@ -33,6 +38,29 @@ type rota struct {
 	closeOnce sync.Once
 	// turnedAway says that the last try failed, with whichever replica.
 	turnedAway atomic.Bool
+}
+
+// crowdAround counts the agents that dial the busiest of a cluster's replicas' machines. They share
+// its link, whichever clusters they are of.
+func crowdAround(s *site.Site, d pki.Directory, group int) (most int) {
+	crowds := map[string]int{}
+	hosts := func(group int) (all []string) {
+		for _, address := range d.Schedulers[group].Addresses {
+			host, _, _ := net.SplitHostPort(address) // The site file has been checked.
+			all = append(all, host)
+		}
+		slices.Sort(all)
+		return slices.Compact(all)
+	}
+	for _, c := range s.Clusters {
+		for _, host := range hosts(c.Group) {
+			crowds[host] += c.AgentCount()
+		}
+	}
+	for _, host := range hosts(group) {
+		most = max(most, crowds[host])
+	}
+	return most
 }
 
 func newRota(agents int) *rota {

@@ -81,7 +81,7 @@ func New(config Config) (*Transport, error) {
 	t := &Transport{Config: config, self: self, cluster: config.Site.Group(self.Group), links: map[core.Addr]*link{}, secret: secret}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	if self.Agent != 0 && t.cluster.Relayed() {
-		t.member = &member{block: t.cluster.BlockOf(self.Agent), rota: newRota(t.cluster.AgentCount()), issuers: map[int]uint64{}, held: map[int]uint64{}}
+		t.member = &member{block: t.cluster.BlockOf(self.Agent), rota: newRota(crowdAround(t.Site, t.Credential.Directory, self.Group)), issuers: map[int]uint64{}, held: map[int]uint64{}}
 		if t.member.block.IsRelay(self.Agent) {
 			t.member.relay = &relayPort{}
 		}

@@ -1,0 +1,37 @@
+package scenarios
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"tutti/internal/contract/knownbug"
+	"tutti/internal/lab/sim"
+	"tutti/internal/lab/trace"
+)
+
+// Every process sees just what it would if the power had been off for 10 s longer.
+func TestASiteThatBootsWithEveryWallClockWrongKeepsTheTrueT(t *testing.T) {
+	s := replicated(t)
+	for _, group := range groups {
+		skew := fault(trace.Skew, group, trace.WholeCluster, hour)
+		if group == parent {
+			skew.Who = trace.AllReplicas
+		}
+		skew.By = 10
+		s.send(5, fault(sim.PowerCut, group, skew.Who, 5))
+		s.send(6, skew)
+	}
+	s.RunUntil(20)
+	s.book(50, 5, 8)
+	s.RunUntil(minute)
+	record, err := s.Finish()
+	if err != nil || len(record.Runs) == 0 {
+		t.Fatalf("nothing ran: %v", err)
+	}
+	var wrong error
+	if start := record.Runs[0].Start; math.Abs(start-50) > 5 {
+		wrong = fmt.Errorf("it was to start at 50, and started at %.1f", start)
+	}
+	knownbug.Expect(t, "wrong wall clocks after a power cut", wrong)
+}
