@@ -1,5 +1,7 @@
 version: "2"
 run:
+  # The language is that of go.mod's go line, whatever its toolchain line says.
+  go: "1.26"
   tests: true
   build-tags: [mpi, browser, slurm]
   allow-parallel-runners: true

@@ -2,6 +2,8 @@ module tutti
 
 go 1.26.0
 
+toolchain go1.27.3
+
 require (
 	connectrpc.com/connect/v2 v2.2.0
 	github.com/agnivade/levenshtein v1.2.2
