@@ -17,8 +17,8 @@ func TestAStartOutlastsItsLeaderOnAStarvedMachine(t *testing.T) {
 		s.send(at, fault(trace.Pause, "a", trace.AllReplicas, 2.79))
 	}
 	var wrong error
-	if runs := s.finish(minute).attempt("w", 1); len(runs) == 0 || runs[0].Start > 15 {
-		wrong = fmt.Errorf("it was to start at 10, and its first attempt has the runs %v", runs)
+	if runs := s.finish(minute).runs("w"); len(runs) == 0 || runs[0].Start > 15 {
+		wrong = fmt.Errorf("it was to start at 10, and has the runs %v", runs)
 	}
 	knownbug.Expect(t, "starved schedulers lose starts", wrong)
 }
