@@ -1,6 +1,6 @@
 # A refused submission could still make its job
 
-**Found by** the outside check, with a proxy that held a request back.
+**Found by** a model, in earlier work, which left it as a limit in the API's manual.
 
 **How it showed.** A try had no answer. Its repeat was refused for `max_jobs`, with "nothing was submitted". Then room came free, the first try
 arrived, and the job ran.
@@ -20,3 +20,4 @@ different processes, so a wall clock or a token that old clients would never sen
 
 **What is left.** A repeat from another home folder, or by a program of one's own, has no note. The API's manual tells such a caller to keep the key.
 There is still never a second job.
+`TestATryThatArrivesAfterItsRepeatWasRefusedMakesNoJob` shows that, and is expected to fail.

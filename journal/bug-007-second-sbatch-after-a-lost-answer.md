@@ -1,6 +1,6 @@
 # A second `sbatch` after a lost answer made a second job
 
-**Found by** reading the design of `sbatch`'s notes, by a model.
+**Found by** a model, in earlier work, which left it as a limit in the manual.
 
 **How it showed.** The repeat made a second job if the first command had been killed, as Parsl does after 10 s, if an hour had passed, or if the
 job's name differed.

@@ -1203,7 +1203,9 @@ type Summary struct {
 	// Earlier says where the earlier attempts of such a job used their part of node_seconds.
 	Earlier []*ClusterUse `protobuf:"bytes,81,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	// Limits has each piece's time limit, if they differ. Limit is then the longest.
-	Limits        []float64 `protobuf:"fixed64,82,rep,packed,name=limits,proto3" json:"limits,omitempty"`
+	Limits []float64 `protobuf:"fixed64,82,rep,packed,name=limits,proto3" json:"limits,omitempty"`
+	// Cpus has, for each piece of a finished job, the cpus of its PieceRun.
+	Cpus          []int64 `protobuf:"varint,100,rep,packed,name=cpus,proto3" json:"cpus,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1416,6 +1418,13 @@ func (x *Summary) GetEarlier() []*ClusterUse {
 func (x *Summary) GetLimits() []float64 {
 	if x != nil {
 		return x.Limits
+	}
+	return nil
+}
+
+func (x *Summary) GetCpus() []int64 {
+	if x != nil {
+		return x.Cpus
 	}
 	return nil
 }
@@ -1713,12 +1722,15 @@ type PieceRun struct {
 	Started  float64 `protobuf:"fixed64,2,opt,name=started,proto3" json:"started,omitempty"`
 	Ended    float64 `protobuf:"fixed64,3,opt,name=ended,proto3" json:"ended,omitempty"`
 	ExitCode int32   `protobuf:"varint,4,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
-	Output   string  `protobuf:"bytes,5,opt,name=output,proto3" json:"output,omitempty"`
+	// Only the owner and admins see output and error.
+	Output string `protobuf:"bytes,5,opt,name=output,proto3" json:"output,omitempty"`
 	// Error names the file for standard error, if it has its own.
 	Error string `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
 	// NodeSeconds is what the piece used, once it has ended. Started and ended do not
 	// show that if its nodes started or ended apart. Jobs from older versions may lack it.
-	NodeSeconds   *float64 `protobuf:"fixed64,7,opt,name=node_seconds,json=nodeSeconds,proto3,oneof" json:"node_seconds,omitempty"`
+	NodeSeconds *float64 `protobuf:"fixed64,7,opt,name=node_seconds,json=nodeSeconds,proto3,oneof" json:"node_seconds,omitempty"`
+	// Cpus counts those that its nodes had. It is zero for older jobs, and on a cluster that keeps its own Slurm.
+	Cpus          int64 `protobuf:"varint,100,opt,name=cpus,proto3" json:"cpus,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1798,6 +1810,13 @@ func (x *PieceRun) GetError() string {
 func (x *PieceRun) GetNodeSeconds() float64 {
 	if x != nil && x.NodeSeconds != nil {
 		return *x.NodeSeconds
+	}
+	return 0
+}
+
+func (x *PieceRun) GetCpus() int64 {
+	if x != nil {
+		return x.Cpus
 	}
 	return 0
 }
@@ -4288,7 +4307,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04soft\x18\x02 \x01(\x04R\x04soft\"5\n" +
 	"\aSilence\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x01R\x05since\"\x8d\x06\n" +
+	"\x05since\x18\x02 \x01(\x01R\x05since\"\xa1\x06\n" +
 	"\aSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -4317,7 +4336,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04uses\x182 \x03(\v2\x12.tutti.v1.PieceUseR\x04uses\x12\x18\n" +
 	"\achoices\x18P \x01(\tR\achoices\x12.\n" +
 	"\aearlier\x18Q \x03(\v2\x14.tutti.v1.ClusterUseR\aearlier\x12\x16\n" +
-	"\x06limits\x18R \x03(\x01R\x06limits\"_\n" +
+	"\x06limits\x18R \x03(\x01R\x06limits\x12\x12\n" +
+	"\x04cpus\x18d \x03(\x03R\x04cpus\"_\n" +
 	"\n" +
 	"ClusterUse\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x18\n" +
@@ -4338,7 +4358,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04runs\x18\x06 \x03(\v2\x12.tutti.v1.PieceRunR\x04runs\x12)\n" +
 	"\ahistory\x18\a \x03(\v2\x0f.tutti.v1.EventR\ahistory\x12!\n" +
 	"\ffalse_starts\x18\b \x01(\rR\vfalseStarts\x12%\n" +
-	"\x05asked\x18P \x03(\v2\x0f.tutti.v1.PieceR\x05asked\"\xd4\x01\n" +
+	"\x05asked\x18P \x03(\v2\x0f.tutti.v1.PieceR\x05asked\"\xe8\x01\n" +
 	"\bPieceRun\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\x01R\astarted\x12\x14\n" +
@@ -4346,7 +4366,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12\x16\n" +
 	"\x06output\x18\x05 \x01(\tR\x06output\x12\x14\n" +
 	"\x05error\x18\x06 \x01(\tR\x05error\x12&\n" +
-	"\fnode_seconds\x18\a \x01(\x01H\x00R\vnodeSeconds\x88\x01\x01B\x0f\n" +
+	"\fnode_seconds\x18\a \x01(\x01H\x00R\vnodeSeconds\x88\x01\x01\x12\x12\n" +
+	"\x04cpus\x18d \x01(\x03R\x04cpusB\x0f\n" +
 	"\r_node_seconds\"A\n" +
 	"\x05Event\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x01R\x02at\x12\x12\n" +

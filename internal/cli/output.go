@@ -41,7 +41,13 @@ Interrupting it leaves the jobs alone.`,
 			return err
 		}
 		// A listing would pass over an id that was never given out.
-		if _, err := forEachJob(request.IDs, func(id uint64) (*tuttiv1.Job, error) { return v.Peek(ctx, id) }); err != nil {
+		if _, err := forEachJob(request.IDs, func(id uint64) (*tuttiv1.Job, error) {
+			job, err := v.Peek(ctx, id)
+			if err == nil && job.Summary.User != v.User() && !v.Admin() {
+				err = exitError{fmt.Errorf("it belongs to %s, and only its owner or an admin may see its files", job.Summary.User), exitDenied}
+			}
+			return job, err
+		}); err != nil {
 			return err
 		}
 		request.Stdout, request.Stderr = v.stdout, v.stderr

@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"tutti/api/tuttiv1"
+	"tutti/client"
 )
 
 // A milestone is passed in any of its states, or once the job has finished.
@@ -60,7 +63,7 @@ code is then 0 unless one of them ended without starting.`,
 			return err
 		}
 		jobs, err := forEachJob(ids, func(id uint64) (*tuttiv1.Job, error) {
-			job, err := v.WaitUntil(ctx, id, m.states...)
+			job, err := v.waitFor(ctx, id, m)
 			if errors.Is(err, context.DeadlineExceeded) {
 				err = exitError{fmt.Errorf("not known to have %s: %w", m.done, context.Cause(ctx)), exitUnavailable}
 			}
@@ -79,6 +82,30 @@ code is then 0 unless one of them ended without starting.`,
 		}
 		return errors.Join(errs...)
 	})
+}
+
+// waitFor returns a job once it has passed a milestone. An array passes one with its first task.
+func (v *userVerb) waitFor(ctx context.Context, id uint64, m milestone) (*tuttiv1.Job, error) {
+	promised := func(job *tuttiv1.Summary) bool { return job.State == tuttiv1.State_STATE_PROMISED }
+	// An ensemble's own state shows its tasks' starts, and not their promises.
+	for began := time.Now(); slices.Contains(m.states, tuttiv1.State_STATE_PROMISED); {
+		asked := time.Now()
+		job, err := v.Peek(ctx, id)
+		if err != nil {
+			return nil, err
+		} else if job.Summary.ArrayId != id || job.Summary.State != tuttiv1.State_STATE_WAITING {
+			break
+		}
+		tasks, err := v.List(ctx, client.Filter{IDs: []uint64{id}, SkipEstimates: true})
+		if err != nil || slices.ContainsFunc(tasks, promised) {
+			return job, err
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(min(20*time.Millisecond+time.Since(began)/16, 2*time.Second) + 4*time.Since(asked)):
+		}
+	}
+	return v.WaitUntil(ctx, id, m.states...)
 }
 
 // finishedAsJSON drops the job's environments, since a wait's output often goes to a log.

@@ -600,6 +600,8 @@ type RunStatus struct {
 	Partial bool `protobuf:"varint,32,opt,name=partial,proto3" json:"partial,omitempty"`
 	// ScriptUnstarted says that the script never started, whatever its other nodes did.
 	ScriptUnstarted bool `protobuf:"varint,33,opt,name=script_unstarted,json=scriptUnstarted,proto3" json:"script_unstarted,omitempty"`
+	// AllCpus is the sum over its nodes, which may later be changed or removed.
+	AllCpus int64 `protobuf:"varint,100,opt,name=all_cpus,json=allCpus,proto3" json:"all_cpus,omitempty"`
 	// Cpus has the count of each node of a hetjob's piece.
 	Cpus []int32 `protobuf:"varint,50,rep,packed,name=cpus,proto3" json:"cpus,omitempty"`
 	// Told is as in the state of the share with the script.
@@ -782,6 +784,13 @@ func (x *RunStatus) GetScriptUnstarted() bool {
 		return x.ScriptUnstarted
 	}
 	return false
+}
+
+func (x *RunStatus) GetAllCpus() int64 {
+	if x != nil {
+		return x.AllCpus
+	}
+	return 0
 }
 
 func (x *RunStatus) GetCpus() []int32 {
@@ -1000,7 +1009,7 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\aordered\x18\x03 \x01(\bR\aordered\x12\x1b\n" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x1b\n" +
-	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\xe2\x05\n" +
+	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\xfd\x05\n" +
 	"\tRunStatus\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
@@ -1021,7 +1030,8 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x06lasted\x18\x1e \x01(\x03R\x06lasted\x12&\n" +
 	"\fnode_seconds\x18\x1f \x01(\x01H\x00R\vnodeSeconds\x88\x01\x01\x12\x18\n" +
 	"\apartial\x18  \x01(\bR\apartial\x12)\n" +
-	"\x10script_unstarted\x18! \x01(\bR\x0fscriptUnstarted\x12\x12\n" +
+	"\x10script_unstarted\x18! \x01(\bR\x0fscriptUnstarted\x12\x19\n" +
+	"\ball_cpus\x18d \x01(\x03R\aallCpus\x12\x12\n" +
 	"\x04cpus\x182 \x03(\x05R\x04cpus\x12\x12\n" +
 	"\x04told\x183 \x01(\x06R\x04told\x12\x1b\n" +
 	"\tcosts_try\x18F \x01(\bR\bcostsTry\x12\x16\n" +

@@ -53,7 +53,7 @@ func Print(ctx context.Context, c *client.Client, r Request) error {
 	// Questions have a goroutine of their own, so output flows while a scheduler is away.
 	rounds := make(chan news, 2) // There is room for what is under way when Print returns.
 	go ask(ctx, c, r, rounds)
-	p := &printer{Request: r, me: c.User(), byPath: map[string]*file{}, restarts: map[uint64]uint32{}}
+	p := &printer{Request: r, me: c.User(), byPath: map[string]*file{}, labels: map[string]bool{}, restarts: map[uint64]uint32{}}
 	for {
 		var round news
 		select {
@@ -131,8 +131,7 @@ func started(job *tuttiv1.Job) bool {
 			return false
 		}
 	}
-	// Another user's scripts are not shown, but their files are.
-	return len(job.Runs) > 0 && (job.Runs[0].Output != "" || len(job.Runs) > 1)
+	return len(job.Runs) > 0
 }
 
 func writes(index int, piece *tuttiv1.Piece) bool {

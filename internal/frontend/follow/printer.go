@@ -28,6 +28,7 @@ type printer struct {
 	several bool
 	files   []*file
 	byPath  map[string]*file
+	labels  map[string]bool
 	// restarts holds each job's count as of when it last had a file open.
 	restarts map[uint64]uint32
 	// latest is the job that was last heard of.
@@ -36,8 +37,9 @@ type printer struct {
 }
 
 type file struct {
-	path string
-	to   io.Writer
+	// label is the file's name, or its path if an earlier file has that name.
+	path, label string
+	to          io.Writer
 	// foreign marks another user's file, whose text must not command our terminal.
 	foreign bool
 	// writers are the unfinished jobs that have the file. It is read once more after the last.
@@ -73,7 +75,12 @@ func (p *printer) learn(job *tuttiv1.Job) error {
 func (p *printer) add(path string, to io.Writer, whole *tuttiv1.Job) {
 	job, f := whole.Summary, p.byPath[path]
 	if f == nil {
-		f = &file{path: path, to: to, foreign: job.User != p.me, writers: map[uint64]bool{}}
+		label := filepath.Base(path)
+		if p.labels[label] {
+			label = path
+		}
+		p.labels[label] = true
+		f = &file{path: path, label: label, to: to, foreign: job.User != p.me, writers: map[uint64]bool{}}
 		p.byPath[path], p.files = f, append(p.files, f)
 	}
 	f.settled, f.writers[job.Id] = false, true
@@ -162,7 +169,7 @@ func (p *printer) show(f *file, data []byte) (shown []byte) {
 	if !p.several {
 		return data
 	}
-	label := term.Escape(filepath.Base(f.path))
+	label := term.Escape(f.label)
 	for line := range bytes.Lines(data) {
 		shown = fmt.Appendf(shown, "%s: %s\n", label, bytes.TrimSuffix(line, []byte("\n")))
 	}

@@ -1,6 +1,7 @@
 package slurm
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -44,7 +45,7 @@ func (c *command) lacks(r *row, needs trait) bool {
 }
 
 // countCPUs counts those of a job's nodes, which it has whole. Until they are
-// named, it counts on the cluster's smallest.
+// named, it counts on the cluster's smallest. So it does for a node that is gone, if the job has no count of its own.
 func (c *command) countCPUs(ctx context.Context, rows []*row) error {
 	var clusters []string
 	for _, r := range rows {
@@ -62,11 +63,13 @@ func (c *command) countCPUs(ctx context.Context, rows []*row) error {
 	}
 	for _, r := range rows {
 		r.cpus = r.size * least[r.cluster]
-		if r.hosts() != "" {
+		if r.piece < len(r.Cpus) && r.Cpus[r.piece] > 0 {
+			r.cpus = int(r.Cpus[r.piece])
+		} else if r.hosts() != "" {
 			names, _ := hostlist.Expand(r.hosts()) // the scheduler wrote it
 			r.cpus = 0
 			for _, name := range names {
-				r.cpus += byName[name]
+				r.cpus += cmp.Or(byName[name], least[r.cluster])
 			}
 		}
 	}

@@ -38,8 +38,12 @@ func (s *selection) fetchOnce(ctx context.Context, c *command, how reach) ([]*tu
 	if len(filter.IDs) > 0 || !how.finished {
 		return c.List(ctx, filter)
 	}
+	name := only(s.names)
+	if s.anyCase {
+		name = ""
+	}
 	return c.Jobs(ctx, client.Search{
-		User: filter.User, Account: only(s.accounts), Name: only(s.names), Since: how.since, Schedulers: filter.Schedulers,
+		User: filter.User, Account: only(s.accounts), Name: name, Since: how.since, Schedulers: filter.Schedulers,
 		Estimates: !filter.SkipEstimates, Pieces: filter.Pieces, Clusters: filter.Clusters,
 	})
 }

@@ -27,6 +27,8 @@ type row struct {
 	// cpus and details are set only if a field needs them.
 	cpus    int
 	details *tuttiv1.Details
+	// oneRun is set if the row stands for one of a job's several runs, and superseded if that is not the last.
+	oneRun, superseded bool
 }
 
 // A state is one of Slurm's, in full and in short.
@@ -42,9 +44,13 @@ var (
 	// completing is for a piece that has ended before its workflow. That may yet fail or
 	// run again, so a final state would mislead.
 	completing = state{"COMPLETING", "CG"}
+	requeued   = state{"REQUEUED", "RQ"}
 )
 
 func (r *row) state() state {
+	if r.superseded {
+		return requeued
+	}
 	if !r.finished() && r.use().GetEnded() != 0 {
 		return completing
 	}
@@ -160,7 +166,7 @@ func (r *row) elapsed() float64 {
 // charged is the time for which each node is paid for. It differs from elapsed if the job
 // was requeued, or if its nodes did not all start and end with it.
 func (r *row) charged() float64 {
-	if each := jobspec.UsedBy(r.Summary, r.piece) / float64(max(1, r.size)); r.finished() && math.Abs(each-r.elapsed()) > 1 {
+	if each := jobspec.UsedBy(r.Summary, r.piece) / float64(max(1, r.size)); r.finished() && !r.oneRun && math.Abs(each-r.elapsed()) > 1 {
 		return math.Round(each)
 	}
 	return r.elapsed()

@@ -32,7 +32,8 @@ func (c *command) sacct(ctx context.Context) error {
 	unit := c.flags.String("units", "", "show memory in K, M, G, T or P")
 	exact := c.flags.Bool("noconvert", false, "show memory in megabytes")
 	listFields := c.flags.BoolP("helpformat", "e", false, "list the fields")
-	c.alreadySo("allocations,X", "allclusters,L", "duplicates,D")
+	apart := c.flags.BoolP("duplicates", "D", false, "give each run of a requeued job a line")
+	c.alreadySo("allocations,X", "allclusters,L")
 	if err := c.parse(""); err != nil {
 		return err
 	}
@@ -73,7 +74,10 @@ func (c *command) sacct(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		rows := s.rows(c, jobs, func(r *row) bool { return p.saw(r, s.states) })
+		rows, err := c.during(ctx, s.rows(c, jobs, func(*row) bool { return true }), p, s.states, *apart)
+		if err != nil {
+			return err
+		}
 		if !*unfolded {
 			rows = folded(rows)
 		}
@@ -186,7 +190,8 @@ func accountingFields(unit string) fields[row] {
 		word("State", "", 0, func(r *row) string { return r.state().long }),
 		word("Reason", "", needsEstimate, (*row).reason).wide(22),
 		word("ExitCode", "", whole, (*row).exitStatus).wide(8),
-		word("DerivedExitCode", "", whole, (*row).exitStatus).wide(15),
+		// It is the highest of the steps', which are not recorded.
+		fixed[row]("DerivedExitCode", "", "").wide(15),
 		count("Priority", "", 0, func(r *row) int { return int(r.Priority) }),
 		word("NodeList", "", 0, func(r *row) string { return cmp.Or(r.hosts(), "None assigned") }).wide(15),
 		count("NNodes", "", 0, func(r *row) int { return r.size }).wide(8),

@@ -20,6 +20,8 @@ type selection struct {
 	jobs, users, names, accounts, stateWords, nodeLists list
 	// tasksApart is set for a change that differs from task to task.
 	tasksApart bool
+	// anyCase is set if the case of a name does not count.
+	anyCase bool
 
 	// The rest is set by settle.
 	references map[uint64][]reference
@@ -151,7 +153,7 @@ func parseStates(words list) (states []state, err error) {
 	known := []state{
 		pending, running, completed, failed, timedOut, cancelled, {"SUSPENDED", "S"}, completing, {"CONFIGURING", "CF"},
 		{"NODE_FAIL", "NF"}, {"PREEMPTED", "PR"}, {"BOOT_FAIL", "BF"}, {"DEADLINE", "DL"}, {"OUT_OF_MEMORY", "OOM"}, {"STOPPED", "ST"},
-		{"REQUEUED", "RQ"}, {"REQUEUE_HOLD", "RH"}, {"REQUEUE_FED", "RF"}, {"RESV_DEL_HOLD", "RD"}, {"RESIZING", "RS"},
+		requeued, {"REQUEUE_HOLD", "RH"}, {"REQUEUE_FED", "RF"}, {"RESV_DEL_HOLD", "RD"}, {"RESIZING", "RS"},
 		{"REVOKED", "RV"}, {"SIGNALING", "SI"}, {"SPECIAL_EXIT", "SE"}, {"STAGE_OUT", "SO"},
 	}
 	for _, word := range words {
@@ -190,7 +192,8 @@ func hostSet(lists list) (map[string]bool, error) {
 
 // admits applies every filter but that of states, which commands read in different ways.
 func (s *selection) admits(r *row) bool {
-	if r.section == "" || !s.users.admits(r.User) || !s.names.admits(r.Name) || !s.accounts.admits(r.Account) {
+	named := s.names.admits(r.Name) || s.anyCase && slices.ContainsFunc(s.names, func(name string) bool { return strings.EqualFold(name, r.Name) })
+	if r.section == "" || !s.users.admits(r.User) || !named || !s.accounts.admits(r.Account) {
 		return false
 	}
 	if s.hosts != nil {

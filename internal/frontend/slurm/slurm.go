@@ -11,6 +11,8 @@ import (
 	"io"
 	"io/fs"
 	"net"
+	"os"
+	"strconv"
 	"strings"
 	"time"
 
@@ -69,6 +71,9 @@ func Main(name string, args []string, stdin io.Reader, stdout, stderr io.Writer)
 		return exact.code
 	}
 	c.say("error", err.Error())
+	if code, err := strconv.ParseUint(os.Getenv("SLURM_EXIT_ERROR"), 10, 8); name == "sbatch" && err == nil && code != 0 {
+		return int(code)
+	}
 	return 1
 }
 

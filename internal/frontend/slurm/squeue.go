@@ -22,7 +22,7 @@ import (
 const minJobAge = time.Hour
 
 func (c *command) squeue(ctx context.Context) error {
-	var s selection
+	s := selection{anyCase: true}
 	var style queueStyle
 	s.declare(c.flags)
 	c.flags.VarP(&s.jobs, "jobs", "j", "only these jobs, as 7, 7_3 or 7+1")

@@ -77,6 +77,9 @@ func (v view) summary(o outlook) *tuttiv1.Summary {
 	if jobspec.Finished(v.state) {
 		s.NodeSeconds = v.used + jobspec.Used(v.spec.Pieces[0].Nodes, v.run)
 	}
+	if jobspec.Finished(v.state) && v.run.GetAllCpus() > 0 {
+		s.Cpus = []int64{v.run.AllCpus}
+	}
 	if v.queued != nil {
 		est := o.of(v.queued)
 		s.Start, s.Reason, s.Cause, s.Forecast = est.start.Seconds(), est.reason, o.causeOf(v.queued, est.start, est.reason), est.shown()
@@ -112,7 +115,7 @@ func (c *Child) details(row *rows.ChildJob, call *core.Call) *tuttiv1.Job {
 		spec.Pieces[0].Script = script
 	}
 	job := &tuttiv1.Job{
-		Spec: jobspec.ShownTo(spec, call.User, call.Admin), Attempt: row.Attempt, FalseStarts: row.FalseStarts,
+		Spec: spec, Attempt: row.Attempt, FalseStarts: row.FalseStarts,
 		Ended: core.Time(row.Ended).Seconds(), ExitCode: row.Run.GetExitCode(),
 	}
 	job.History = append([]*tuttiv1.Event{{At: core.Time(row.Submitted).Seconds(), Text: "submitted"}}, row.History...)
@@ -125,6 +128,7 @@ func (c *Child) details(row *rows.ChildJob, call *core.Call) *tuttiv1.Job {
 	if jobspec.Finished(row.State) {
 		job.History = append(job.History, &tuttiv1.Event{At: job.Ended, Text: jobspec.Word(row.State)})
 	}
+	jobspec.Conceal(job, call.User, call.Admin)
 	return job
 }
 

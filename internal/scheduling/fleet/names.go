@@ -14,8 +14,13 @@ func (f *Fleet) name(r *Run, status *wire.RunStatus) {
 	}
 	nodes := f.nodesIn(r)
 	status.Nodes = f.hostList(nodes)
+	cpus := f.cpus(nodes)
+	status.AllCpus = 0
+	for _, count := range cpus {
+		status.AllCpus += int64(count)
+	}
 	if r.script.GetHetjob() {
-		status.Cpus = f.cpus(nodes)
+		status.Cpus = cpus
 	}
 }
 

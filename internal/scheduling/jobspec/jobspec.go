@@ -96,6 +96,18 @@ func ShownTo(spec *tuttiv1.JobSpec, user string, admin bool) *tuttiv1.JobSpec {
 	return shown
 }
 
+// Conceal takes out of a job that is being described what only its owner and admins may see.
+func Conceal(job *tuttiv1.Job, user string, admin bool) {
+	if MaySee(job.Spec, user, admin) {
+		return
+	}
+	job.Spec, job.Runs = ShownTo(job.Spec, user, admin), slices.Clone(job.Runs)
+	for i, run := range job.Runs {
+		job.Runs[i] = proto.CloneOf(run)
+		job.Runs[i].Output, job.Runs[i].Error = "", ""
+	}
+}
+
 // StateOf returns the state in which an outcome leaves a job. An outcome that
 // is not the job's doing gives STATE_PENDING, because the job runs again.
 func StateOf(outcome wire.Outcome) tuttiv1.State {
@@ -155,7 +167,7 @@ func StateNamed(word string) (tuttiv1.State, bool) {
 func PieceRun(nodes int32, status *wire.RunStatus) *tuttiv1.PieceRun {
 	run := &tuttiv1.PieceRun{
 		Nodes: status.GetNodes(), ExitCode: status.GetExitCode(), Output: status.GetOutput(), Error: status.GetError(),
-		Started: core.Time(status.GetStarted()).Seconds(), Ended: core.Time(status.GetEnded()).Seconds(),
+		Started: core.Time(status.GetStarted()).Seconds(), Ended: core.Time(status.GetEnded()).Seconds(), Cpus: status.GetAllCpus(),
 	}
 	if run.Ended != 0 {
 		run.NodeSeconds = new(Used(nodes, status))

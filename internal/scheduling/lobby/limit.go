@@ -38,6 +38,9 @@ func (l *Lobby) setArrayLimit(a *array, limit *float64) {
 	if limit != nil {
 		a.spec = proto.CloneOf(l.specOf(a))
 		a.spec.Limit = *limit
+		for option := range jobspec.EveryOption(a.spec.Pieces) {
+			option.Limit = 0
+		}
 		l.env.Put(core.NumberKey(specTable, a.row.Id), a.spec)
 	}
 }

@@ -43,7 +43,7 @@ func finalSummary(job *tuttiv1.Job) *tuttiv1.Summary {
 	s.Account, s.Ended, s.ExitCode, s.Nodes = job.Spec.Account, job.Ended, job.ExitCode, nil
 	s.Uses = storedUses(job)
 	for piece, run := range job.Runs {
-		s.Nodes = append(s.Nodes, run.Nodes)
+		s.Nodes, s.Cpus = append(s.Nodes, run.Nodes), append(s.Cpus[:piece], run.Cpus)
 		used := run.GetNodeSeconds()
 		if run.NodeSeconds == nil && run.Started != 0 {
 			// The row is from a version that did not store the figure, or the run has yet to end.

@@ -109,7 +109,8 @@ func (p *Parent) get(call *core.Call, id uint64, o *outlook) error {
 		}
 		return p.lobby.Get(call, id)
 	}
-	job.Spec = jobspec.ShownTo(p.lobby.WithScripts(job.Spec, job.Summary.ArrayId), call.User, call.Admin)
+	job.Spec = p.lobby.WithScripts(job.Spec, job.Summary.ArrayId)
+	jobspec.Conceal(job, call.User, call.Admin)
 	if w != nil {
 		job.Summary = w.outlookOr(*cmp.Or(o, &outlook{})).shownWith(p.explained(w))
 	}

@@ -1,0 +1,99 @@
+package slurm
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+)
+
+// historiesAtOnce is the most jobs whose histories are being fetched at a time.
+const historiesAtOnce = 32
+
+// histories returns those of the jobs that have had more than one attempt. A listing has only the last.
+func (c *command) histories(ctx context.Context, rows []*row) (map[uint64][]*tuttiv1.Event, error) {
+	ids := make([]uint64, len(rows))
+	for i, r := range rows {
+		ids[i] = r.Id
+	}
+	details, err := c.Details(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	var mu sync.Mutex
+	found := map[uint64][]*tuttiv1.Event{}
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(historiesAtOnce)
+	for id, job := range details {
+		if job.Attempt > 1 {
+			all.Go(func() error {
+				whole, err := c.Peek(ctx, id)
+				mu.Lock()
+				defer mu.Unlock()
+				found[id] = whole.GetHistory()
+				return err
+			})
+		}
+	}
+	return found, all.Wait()
+}
+
+// runs gives each of a job's runs a row. As in Slurm, each counts as submitted when the one before was requeued.
+func (r *row) runs(history []*tuttiv1.Event) (rows []*row) {
+	part := func(summary *tuttiv1.Summary, superseded bool) *row {
+		run := *r
+		run.Summary, run.oneRun, run.superseded = summary, true, superseded
+		return &run
+	}
+	last := proto.CloneOf(r.Summary)
+	var start *tuttiv1.Event
+	for _, event := range history {
+		if strings.HasPrefix(event.Text, "started on ") {
+			start = event
+		} else if start != nil && strings.HasPrefix(event.Text, "requeued: ") {
+			earlier := proto.CloneOf(last)
+			earlier.State, earlier.Start, earlier.Ended = tuttiv1.State_STATE_FAILED, start.At, max(start.At, event.At)
+			earlier.Nodes, earlier.Cpus, earlier.Uses, earlier.Silence = nil, nil, nil, nil
+			// A workflow's history does not name its nodes.
+			if nodes := strings.TrimPrefix(start.Text, "started on "); !strings.Contains(nodes, " ") {
+				earlier.Nodes = []string{nodes}
+			}
+			rows, last.Submitted, start = append(rows, part(earlier, true)), earlier.Ended, nil
+		}
+	}
+	if rows == nil {
+		return []*row{r}
+	}
+	return append(rows, part(last, false))
+}
+
+// during keeps the rows of jobs that were in one of the states at some time in p. If apart
+// is set, it gives a row to each run of which that is true.
+func (c *command) during(ctx context.Context, rows []*row, p period, states []state, apart bool) (kept []*row, err error) {
+	rows = slices.DeleteFunc(rows, func(r *row) bool { return !p.saw(r, nil) })
+	var histories map[uint64][]*tuttiv1.Event
+	past := p.from < float64(c.now.Unix()) && slices.ContainsFunc([]state{pending, running, requeued}, func(s state) bool { return slices.Contains(states, s) })
+	if apart || past {
+		if histories, err = c.histories(ctx, rows); err != nil {
+			return nil, err
+		}
+	}
+	for _, r := range rows {
+		seen := []*row{r}
+		if history := histories[r.Id]; history != nil {
+			seen = r.runs(history)
+		}
+		seen = slices.DeleteFunc(seen, func(run *row) bool { return !p.saw(run, states) })
+		if apart {
+			kept = append(kept, seen...)
+		} else if len(seen) > 0 {
+			kept = append(kept, r)
+		}
+	}
+	return kept, nil
+}
