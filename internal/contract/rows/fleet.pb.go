@@ -75,7 +75,12 @@ type FleetRun struct {
 	LastStart int64 `protobuf:"varint,95,opt,name=last_start,json=lastStart,proto3" json:"last_start,omitempty"`
 	LastEnd   int64 `protobuf:"varint,96,opt,name=last_end,json=lastEnd,proto3" json:"last_end,omitempty"`
 	// LeadAgent is that of the share with the script, once its outcome is known.
-	LeadAgent     int32 `protobuf:"varint,97,opt,name=lead_agent,json=leadAgent,proto3" json:"lead_agent,omitempty"`
+	LeadAgent int32 `protobuf:"varint,97,opt,name=lead_agent,json=leadAgent,proto3" json:"lead_agent,omitempty"`
+	// HeldUp and whole are as in the state of that share.
+	HeldUp int64 `protobuf:"varint,98,opt,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
+	Whole  bool  `protobuf:"varint,99,opt,name=whole,proto3" json:"whole,omitempty"`
+	// ExpiredAt is when a share that stood by first reached its limit.
+	ExpiredAt     int64 `protobuf:"varint,100,opt,name=expired_at,json=expiredAt,proto3" json:"expired_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -309,6 +314,27 @@ func (x *FleetRun) GetLastEnd() int64 {
 func (x *FleetRun) GetLeadAgent() int32 {
 	if x != nil {
 		return x.LeadAgent
+	}
+	return 0
+}
+
+func (x *FleetRun) GetHeldUp() int64 {
+	if x != nil {
+		return x.HeldUp
+	}
+	return 0
+}
+
+func (x *FleetRun) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
+func (x *FleetRun) GetExpiredAt() int64 {
+	if x != nil {
+		return x.ExpiredAt
 	}
 	return 0
 }
@@ -966,7 +992,7 @@ var File_tutti_rows_fleet_proto protoreflect.FileDescriptor
 const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/fleet.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\"\x87\a\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\"\xd5\a\n" +
 	"\bFleetRun\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
@@ -1001,7 +1027,11 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"last_start\x18_ \x01(\x03R\tlastStart\x12\x19\n" +
 	"\blast_end\x18` \x01(\x03R\alastEnd\x12\x1d\n" +
 	"\n" +
-	"lead_agent\x18a \x01(\x05R\tleadAgent\"{\n" +
+	"lead_agent\x18a \x01(\x05R\tleadAgent\x12\x17\n" +
+	"\aheld_up\x18b \x01(\x03R\x06heldUp\x12\x14\n" +
+	"\x05whole\x18c \x01(\bR\x05whole\x12\x1d\n" +
+	"\n" +
+	"expired_at\x18d \x01(\x03R\texpiredAt\"{\n" +
 	"\vFleetLosses\x12'\n" +
 	"\x06missed\x18\x01 \x01(\v2\x0f.tutti.wire.EndR\x06missed\x12%\n" +
 	"\x05broke\x18\x02 \x01(\v2\x0f.tutti.wire.EndR\x05broke\x12\x1c\n" +

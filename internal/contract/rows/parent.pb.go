@@ -620,7 +620,7 @@ type ParentLoss struct {
 	Groups []int32          `protobuf:"varint,4,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	// FalseStarts is the workflow's count as the attempt began. Formats 1 to 4 lack it.
 	FalseStarts *uint32 `protobuf:"varint,90,opt,name=false_starts,json=falseStarts,proto3,oneof" json:"false_starts,omitempty"`
-	// Superseded says that a later attempt had its joint start, and so may have undone this one's work.
+	// Superseded says that a later attempt may have undone this one's work.
 	Superseded    bool `protobuf:"varint,91,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

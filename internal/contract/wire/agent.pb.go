@@ -1503,7 +1503,11 @@ type ShareState struct {
 	// Rebooted says that its machine has restarted since, so its times only tell how far apart they were.
 	Rebooted bool `protobuf:"varint,92,opt,name=rebooted,proto3" json:"rebooted,omitempty"`
 	// Stalled is set while its watchdog shows no sign of life, and is the time of the last.
-	Stalled       int64 `protobuf:"varint,93,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Stalled int64 `protobuf:"varint,93,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// HeldUp is how long before stopped its script may have exited, while its watchdog could not look.
+	HeldUp int64 `protobuf:"varint,94,opt,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
+	// Whole says that all of its script's other nodes still opened their endpoints after it had exited.
+	Whole         bool `protobuf:"varint,95,opt,name=whole,proto3" json:"whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1706,6 +1710,20 @@ func (x *ShareState) GetStalled() int64 {
 	return 0
 }
 
+func (x *ShareState) GetHeldUp() int64 {
+	if x != nil {
+		return x.HeldUp
+	}
+	return 0
+}
+
+func (x *ShareState) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
 var File_tutti_wire_agent_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_agent_proto_rawDesc = "" +
@@ -1807,7 +1825,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\asignals\x18\x02 \x01(\v2\x13.tutti.wire.SignalsR\asignals\"D\n" +
 	"\bGreeting\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
-	"\x06layout\x18\x02 \x01(\x06R\x06layout\"\xf0\x05\n" +
+	"\x06layout\x18\x02 \x01(\x06R\x06layout\"\x9f\x06\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -1835,7 +1853,9 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\astopped\x18Z \x01(\x03R\astopped\x12\x16\n" +
 	"\x06killed\x18[ \x01(\bR\x06killed\x12\x1a\n" +
 	"\brebooted\x18\\ \x01(\bR\brebooted\x12\x18\n" +
-	"\astalled\x18] \x01(\x03R\astalled\"U\n" +
+	"\astalled\x18] \x01(\x03R\astalled\x12\x17\n" +
+	"\aheld_up\x18^ \x01(\x03R\x06heldUp\x12\x14\n" +
+	"\x05whole\x18_ \x01(\bR\x05whole\"U\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPHASE_WAITING\x10\x01\x12\x11\n" +

@@ -59,7 +59,9 @@ func (a *Agent) extend(order *wire.ExtendShare) {
 }
 
 func (a *Agent) kill(order *wire.KillShare) {
-	a.stop(a.claim(order.Share, 0, nil), order, "")
+	s := a.claim(order.Share, 0, nil)
+	s.others = nil
+	a.stop(s, order, "")
 }
 
 func (a *Agent) forget(order *wire.ForgetShares) {
@@ -69,6 +71,7 @@ func (a *Agent) forget(order *wire.ForgetShares) {
 			continue
 		}
 		delete(a.shares, id)
+		s.others = nil
 		if s.scripted {
 			a.scripts.Forget(id)
 		}

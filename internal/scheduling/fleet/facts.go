@@ -32,7 +32,7 @@ func (f *Fleet) noteStop(s *share, state *wire.ShareState) {
 	row.Ran = row.Ran || s.started || state.Outcome != wire.Outcome_OUTCOME_NOT_STARTED
 	row.Losses.Unstarted = row.Losses.Unstarted || !s.started
 	if script {
-		row.LeadAgent = int32(s.agent.number)
+		row.LeadAgent, row.HeldUp, row.Whole = int32(s.agent.number), state.HeldUp, row.Whole || state.Whole
 	}
 	if script && state.ExitCode != r.Status.ExitCode {
 		f.revise(r).ExitCode = state.ExitCode
@@ -46,7 +46,10 @@ func (f *Fleet) noteStop(s *share, state *wire.ShareState) {
 	case jobspec.Lost(state.Outcome):
 		addLoss(row.Losses, end)
 	case row.Scripted && !script:
-		// Only the script's own agent knows whether it finished in time.
+		// Only the script's own agent knows whether it finished in time, so this stops nothing.
+		if state.Outcome == wire.Outcome_OUTCOME_TIMEOUT {
+			row.ExpiredAt = min(cmp.Or(row.ExpiredAt, end.At), end.At)
+		}
 	case row.Own == nil || saysMore(end, row.Own, script):
 		row.Own, row.OwnRan = end, s.started
 	}

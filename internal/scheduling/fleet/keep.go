@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
@@ -57,8 +56,9 @@ func (r *Run) keptUntil() core.Time { return max(r.keptForScript(), r.keptForReq
 
 // keptForRequeue never reaches past the run's limit, up to which the plan has counted on it.
 func (r *Run) keptForRequeue() core.Time {
-	// A failure may yet turn out to be a silent node's.
-	mayRequeue := jobspec.StateOf(r.Status.Outcome) == tuttiv1.State_STATE_PENDING || r.Status.Outcome == wire.Outcome_OUTCOME_FAILED
+	// A failure, or any exit of a script, may yet turn out to have been for a lost node.
+	outcome := r.Status.Outcome
+	mayRequeue := jobspec.Lost(outcome) || outcome == wire.Outcome_OUTCOME_FAILED || outcome == wire.Outcome_OUTCOME_COMPLETED && r.row.Scripted
 	limit := core.Time(r.row.Start + r.row.Task.Limit)
 	switch {
 	case r.leased() || !mayRequeue || r.size() == len(r.kept):

@@ -25,6 +25,8 @@ func (s *stubborn) Introduce(*wire.Roster)    {}
 func (s *stubborn) Kill(*wire.KillShare)      {}
 func (s *stubborn) Forget(uint64)             {}
 
+func (s *stubborn) Knock(*wire.Endpoint, func()) {}
+
 func (s *stubborn) Release(uint64) { s.port = 0 }
 
 func (s *stubborn) Reserve(uint64, string) int32 {

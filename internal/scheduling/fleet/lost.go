@@ -51,11 +51,17 @@ func (f *Fleet) noteVanished(s *share, end *wire.End) {
 
 // failure describes the loss of a share whose agent has been out of touch.
 func (s *share) failure(detail string) *wire.End {
-	at := s.lastAlive()
-	if !s.started {
-		at = min(at, core.Time(s.run.row.Start))
+	r := s.run
+	end := &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: int64(s.lastAlive()), Detail: detail, CostsTry: true}
+	switch {
+	case s.started:
+	case r.row.Scripted && !s.row.Lead && !r.leased():
+		// No step can have reached it, so it is like one that missed its start.
+		end.Outcome, end.At = wire.Outcome_OUTCOME_NOT_STARTED, r.row.Start+int64(usualLaunch)
+	default:
+		end.At = min(end.At, r.row.Start)
 	}
-	return &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: int64(at), Detail: detail, CostsTry: true}
+	return end
 }
 
 // writeOff retires a share of whose end there is no account.

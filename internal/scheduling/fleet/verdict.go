@@ -3,16 +3,21 @@ package fleet
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
 	"tutti/internal/scheduling/jobspec"
 )
 
 // The first bad news only stops a run. Its outcome is derived afresh whenever its facts change, until
 // it has ended. After that only a loss can be corrected, by word from the shares that were given up on.
+
+// usualLaunch is how long a start may take with no fault. A script that fails sooner was not let down by a late one.
+const usualLaunch = time.Second
 
 // judge stops a run if its facts call for that, and brings its outcome and its start up to date.
 func (f *Fleet) judge(r *Run) {
@@ -45,14 +50,10 @@ func (r *Run) cause() *wire.End {
 	if row.Stop.GetOutcome() == wire.Outcome_OUTCOME_CANCELLED {
 		return row.Stop
 	}
-	own, missed := row.Own, []*wire.End{row.Losses.Missed, r.presumed.Missed}
-	// Only an ordinary job's script can complete without a node that is yet to fail to start.
-	if r.leased() || !row.Scripted || own.GetOutcome() != wire.Outcome_OUTCOME_COMPLETED {
-		for i, end := range missed {
-			missed[i] = dated(end, row.Start-int64(core.ArmAhead))
-		}
+	own, losses := row.Own, []*wire.End{r.dateMiss(row.Losses.Missed), r.dateMiss(r.presumed.Missed)}
+	if !row.Whole {
+		losses = append(losses, row.Losses.Broke, r.presumed.Broke)
 	}
-	losses := slices.Concat(missed, []*wire.End{row.Losses.Broke, r.presumed.Broke})
 	if !row.Scripted && own.GetOutcome() != wire.Outcome_OUTCOME_FAILED && (r.size() > len(r.kept) || row.KilledAt != 0 || cmp.Or(losses...) != nil) {
 		own = nil // It completes, or times out, only if all of its shares do.
 	}
@@ -60,7 +61,7 @@ func (r *Run) cause() *wire.End {
 	if row.KilledAt != 0 {
 		killed = &wire.End{Outcome: row.Stop.GetOutcome(), At: row.KilledAt, Ordered: true}
 	}
-	ends := slices.Concat(losses, []*wire.End{own, killed})
+	ends := slices.Concat(losses, []*wire.End{own, killed, r.expiry()})
 	switch i := jobspec.Cause(ends...); {
 	case i < 0:
 		return row.Stop
@@ -69,6 +70,32 @@ func (r *Run) cause() *wire.End {
 	default:
 		return ends[i]
 	}
+}
+
+// dateMiss returns a failure to start, which may be nil, as of when the run's work could have felt it.
+// That is from the first, unless an ordinary job's script had no need of the node.
+func (r *Run) dateMiss(miss *wire.End) *wire.End {
+	switch outcome := r.row.Own.GetOutcome(); {
+	case miss == nil || r.leased() || !r.row.Scripted:
+	case outcome == wire.Outcome_OUTCOME_COMPLETED:
+		return miss
+	case outcome == wire.Outcome_OUTCOME_FAILED && miss.Detail == agent.TooLate:
+		return dated(miss, r.row.Start+int64(usualLaunch+jobspec.Simultaneous))
+	}
+	return dated(miss, r.row.Start-int64(core.ArmAhead))
+}
+
+// expiry returns the limit of a node that stood by, if the script may have exited for the loss of it.
+func (r *Run) expiry() *wire.End {
+	own, at := r.row.Own, r.row.ExpiredAt
+	if own == nil || own.Outcome == wire.Outcome_OUTCOME_TIMEOUT || at == 0 {
+		return nil
+	}
+	// All nodes reach their limits together, so a script that exited unseen has the benefit of the doubt.
+	if r.row.HeldUp != 0 && own.At-r.row.HeldUp < at {
+		return nil
+	}
+	return &wire.End{Outcome: wire.Outcome_OUTCOME_TIMEOUT, At: at}
 }
 
 // conclude writes the verdict into a copy of the run's status.
@@ -84,7 +111,7 @@ func (r *Run) conclude(status *wire.RunStatus, cause *wire.End) {
 		status.Outcome = r.ifStarted(cause.Outcome)
 	}
 	// Quick work may end before some of its nodes have started, which then never do.
-	worked := cause == row.Own && row.OwnRan
+	worked := row.OwnRan && (cause == row.Own || cause.Outcome == wire.Outcome_OUTCOME_TIMEOUT)
 	if whole := !row.Losses.Unstarted && !r.presumed.Unstarted; status.Started == 0 && r.unstarted == 0 && (whole || worked) {
 		status.Started = int64(r.lastStart)
 	}

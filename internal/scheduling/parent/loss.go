@@ -16,7 +16,7 @@ import (
 // An attempt can end without word from some of its nodes. If it is requeued, it is kept as a
 // loss until they are heard from, and its children go on reporting it. The invariants:
 //  1. No round begins while a loss has a fence. So only the latest loss can have one.
-//  2. One that turns out not to have been lost ends its workflow, unless a later attempt had its joint start.
+//  2. One that turns out not to have been lost ends its workflow, unless a later attempt may have undone its work.
 //  3. A loss's runs are counted in its workflow's use exactly as they are saved.
 
 func lossKey(loss *rows.ParentLoss) core.Key {
@@ -50,10 +50,16 @@ func (p *Parent) noteLoss(w *workflow) {
 	p.env.Put(lossKey(loss), loss)
 }
 
-// supersede marks the losses before an attempt, if all of its pieces started.
+// supersede marks the losses before an attempt, if that may have undone their work: it had its joint
+// start, or a script of it began and did not complete. While that is not known, its fence holds them back.
 func (p *Parent) supersede(job uint64, attempt uint32, runs []*wire.RunStatus) {
+	w, spoilt := p.live[job], !slices.ContainsFunc(runs, notStarted)
+	for piece, run := range runs {
+		cutShort := jobspec.MayHaveRun(run) && run.GetOutcome() != wire.Outcome_OUTCOME_COMPLETED && !fenced(run)
+		spoilt = spoilt || w != nil && cutShort && jobspec.RunsScript(p.task(w, piece))
+	}
 	for _, loss := range p.losses[job] {
-		if loss.Attempt < attempt && !loss.Superseded && !slices.ContainsFunc(runs, notStarted) {
+		if loss.Attempt < attempt && !loss.Superseded && spoilt {
 			loss.Superseded = true
 			p.env.Put(lossKey(loss), loss)
 		}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
@@ -103,10 +102,6 @@ func (p *Parent) outlivedScript(w *workflow, runs []*wire.RunStatus, run *wire.R
 		return false
 	}
 	script := &wire.End{Outcome: wire.Outcome_OUTCOME_COMPLETED, At: int64(jobspec.Stopped(runs[0]))}
-	if run.Outcome == wire.Outcome_OUTCOME_TIMEOUT {
-		// Their limits fall together, and a script that beats its own has finished in time.
-		return jobspec.Stopped(run) >= core.Time(script.At)
-	}
 	return jobspec.Cause(script, &wire.End{Outcome: run.Outcome, At: int64(jobspec.Stopped(run))}) == 0
 }
 

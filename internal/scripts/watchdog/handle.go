@@ -246,7 +246,8 @@ func (w *handle) conclude() {
 	report := w.read()
 	state := report.State
 	if state.Phase != wire.ShareState_PHASE_ENDED {
-		died := int64(w.folder.diedAt())
+		// Its script may have missed it at any time since its last sign of life.
+		died := int64(cmp.Or(w.folder.lastHeartbeat(), Now().Add(-heartbeatEvery)))
 		killOrphans(w.spec, report)
 		removeScratch(w.spec)
 		if w.spec.Boot == w.scripts.boot {

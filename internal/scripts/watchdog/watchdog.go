@@ -225,7 +225,8 @@ func (w *watchdog) stop(verdict wire.Outcome, at core.Time, detail string) {
 		if Now() >= w.fence.At {
 			return
 		}
-		if w.child != nil && standsBy(w.order) {
+		// A launcher must have it before it has turned into the script.
+		if w.child != nil && (standsBy(w.order) || !w.state.Ran) {
 			_ = w.child.Signal(syscall.SIGTERM) // It may have just ended.
 		}
 		var spared []string
@@ -319,7 +320,7 @@ func (w *watchdog) exited(status syscall.WaitStatus) {
 	heldUp := w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED && Now().Sub(w.alive) > stalledFor
 	w.blame(agent.Verdict(w.state.ExitCode), "")
 	if heldUp {
-		// The kernel does not say when it exited. What other nodes did to it since is no fault of its own.
-		w.state.Stopped = max(w.state.Started, int64(w.alive))
+		// The kernel does not say when it exited, so that may have been for a loss in the meantime.
+		w.state.HeldUp = w.state.Stopped - max(w.state.Started, int64(w.alive))
 	}
 }

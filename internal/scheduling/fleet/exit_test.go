@@ -1,0 +1,64 @@
+package fleet
+
+import (
+	"testing"
+	"time"
+
+	"tutti/internal/contract/wire"
+)
+
+func TestAQuickScriptCompletesThoughAnotherNodesAgentRestartsAtItsLaunch(t *testing.T) {
+	w := newWorld(t, newCluster(2, 1, 1))
+	actors := withActors(w)
+	w.hosts[1].hangUp()
+	plot{limit: time.Hour, exit: moment}.begin(w, actors)
+	w.pass(time.Second)
+	w.restart(w.hosts[1])
+	w.connectAll()
+	w.pass(time.Second)
+	w.wantEnded(job1, completed)
+}
+
+func TestAScriptThatCompletesInAnOutageNeedsItsOtherNodeOnlyUntilThen(t *testing.T) {
+	for death, want := range map[time.Duration]wire.Outcome{2 * time.Second: nodeFailure, 8 * time.Second: completed} {
+		w := newWorld(t, newCluster(2, 1, 1))
+		actors := withActors(w)
+		plot{limit: time.Hour, exit: 3 * time.Second}.begin(w, actors)
+		w.after(death, func() { actors[1].dead = true })
+		w.pass(time.Second)
+		w.failOver()
+		w.pass(20 * time.Second)
+		w.connect(w.hosts[0])
+		w.pass(3 * time.Minute)
+		w.wantEnded(job1, want)
+	}
+}
+
+func TestACompletedScriptKeepsItsNodesWhileItMayHaveLostOne(t *testing.T) {
+	w := newWorld(t, newCluster(2, 1, 1))
+	actors := withActors(w)
+	plot{limit: time.Hour, exit: 2 * time.Second}.begin(w, actors)
+	w.pass(1500 * time.Millisecond)
+	w.cut(w.hosts[1])
+	actors[1].shutDown()
+	w.pass(8 * time.Second)
+	if free := w.fleet.Free()[0]; free != 0 {
+		t.Fatalf("%d nodes could go to a lower job", free)
+	}
+	w.connectAll()
+	w.pass(time.Second)
+	w.wantEnded(job1, nodeFailure)
+}
+
+func TestAScriptThatExitsOnceAnotherNodeHasReachedTheLimitHasTimedOut(t *testing.T) {
+	for heldUp, want := range map[time.Duration]wire.Outcome{0: timedOut, 5 * time.Second: completed} {
+		w := newWorld(t, newCluster(2, 1, 1))
+		actors := withActors(w)
+		w.hosts[0].pausedUntil = w.now.Add(time.Second)
+		plot{limit: 10 * time.Second, exit: 10*time.Second + moment}.begin(w, actors)
+		w.pass(2 * time.Second)
+		actors[0].state.HeldUp = int64(heldUp)
+		w.pass(15 * time.Second)
+		w.wantEnded(job1, want)
+	}
+}
