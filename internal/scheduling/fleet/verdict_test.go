@@ -21,6 +21,8 @@ const (
 	killedAlone = wire.Outcome_OUTCOME_KILLED_ALONE
 )
 
+const moment = 10 * time.Millisecond
+
 func scriptFor(limit time.Duration) *wire.Task {
 	return &wire.Task{Limit: int64(limit), Script: &tuttiv1.Script{Text: "true"}}
 }
@@ -183,14 +185,20 @@ func TestAFailureWithoutSomeNodesIsNotTheJobsOwn(t *testing.T) {
 
 func TestAQuickScriptNeedsNoneOfTheNodesThatItsEndKeptFromStarting(t *testing.T) {
 	for _, c := range []struct {
-		code int32
-		away time.Duration
-		want wire.Outcome
-	}{{0, time.Second, completed}, {1, time.Second, failed}, {0, 7 * time.Second, completed}, {1, 7 * time.Second, nodeFailure}} {
+		code       int32
+		exit, away time.Duration
+		want       wire.Outcome
+	}{
+		{0, moment, time.Second, completed},
+		{1, moment, time.Second, failed},
+		{0, moment, 7 * time.Second, completed},
+		{1, moment, 7 * time.Second, failed},
+		{1, 2 * time.Second, 7 * time.Second, nodeFailure},
+	} {
 		w := newWorld(t, newCluster(2, 1, 1))
 		actors := withActors(w)
 		w.hosts[1].hangUp()
-		plot{limit: time.Hour, exit: 10 * time.Millisecond, code: c.code}.begin(w, actors)
+		plot{limit: time.Hour, exit: c.exit, code: c.code}.begin(w, actors)
 		w.pass(c.away)
 		w.connectAll()
 		w.pass(time.Second)

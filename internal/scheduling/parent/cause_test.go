@@ -63,14 +63,15 @@ func TestNoOrderOfReportsChangesAWorkflowsOutcomeOrCulprit(t *testing.T) {
 		want   tuttiv1.State
 		reason string
 	}{
-		"a partner misses a piece whose lease ran out": {false, stopped(a, failed, 120.001, 0), stopped(b, killedAlone, 120, 5), tuttiv1.State_STATE_WAITING, "piece 1"},
-		"a partner misses a piece at its limit":        {false, stopped(a, failed, 109.99, 0), stopped(b, timedOut, 110, 1), tuttiv1.State_STATE_TIMEOUT, "piece 1"},
-		"a failure comes before a node's":              {false, stopped(a, failed, 105, 5), stopped(b, nodeFailure, 106, 0), tuttiv1.State_STATE_FAILED, "piece 0"},
-		"two pieces fail":                              {false, stopped(a, failed, 106, 0), stopped(b, failed, 105, 5), tuttiv1.State_STATE_FAILED, "piece 1"},
-		"a partner is stopped by a slow clock":         {false, released(stopped(a, failed, 104.6, 0)), stopped(b, failed, 105, 0), tuttiv1.State_STATE_FAILED, "piece 1"},
-		"a hetjob's node fails before its script ends": {true, stopped(a, completed, 105.001, 0), stopped(b, nodeFailure, 105, 5), tuttiv1.State_STATE_WAITING, "piece 1"},
-		"a hetjob's piece times out under its script":  {true, stopped(a, completed, 115, 0), stopped(b, timedOut, 110, 5), tuttiv1.State_STATE_TIMEOUT, "piece 1"},
-		"a hetjob's node fails after that":             {true, stopped(a, completed, 105, 5), stopped(b, nodeFailure, 106, 0), tuttiv1.State_STATE_COMPLETED, ""},
+		"a partner misses a piece whose lease ran out":  {false, stopped(a, failed, 120.001, 0), stopped(b, killedAlone, 120, 5), tuttiv1.State_STATE_WAITING, "piece 1"},
+		"a partner misses a piece at its limit":         {false, stopped(a, failed, 109.99, 0), stopped(b, timedOut, 110, 1), tuttiv1.State_STATE_TIMEOUT, "piece 1"},
+		"a failure comes before a node's":               {false, stopped(a, failed, 105, 5), stopped(b, nodeFailure, 106, 0), tuttiv1.State_STATE_FAILED, "piece 0"},
+		"two pieces fail":                               {false, stopped(a, failed, 106, 0), stopped(b, failed, 105, 5), tuttiv1.State_STATE_FAILED, "piece 1"},
+		"a partner is stopped by a slow clock":          {false, released(stopped(a, failed, 104.6, 0)), stopped(b, failed, 105, 0), tuttiv1.State_STATE_FAILED, "piece 1"},
+		"a hetjob's node fails before its script ends":  {true, stopped(a, completed, 105.001, 0), stopped(b, nodeFailure, 105, 5), tuttiv1.State_STATE_WAITING, "piece 1"},
+		"a hetjob's piece times out under its script":   {true, stopped(a, completed, 115, 0), stopped(b, timedOut, 110, 5), tuttiv1.State_STATE_TIMEOUT, "piece 1"},
+		"a hetjob's script misses a piece at its limit": {true, stopped(a, completed, 109.99, 0), stopped(b, timedOut, 110, 5), tuttiv1.State_STATE_TIMEOUT, "piece 1"},
+		"a hetjob's node fails after that":              {true, stopped(a, completed, 105, 5), stopped(b, nodeFailure, 106, 0), tuttiv1.State_STATE_COMPLETED, ""},
 	} {
 		for seed := range uint64(50) {
 			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {
@@ -169,7 +170,8 @@ func TestACompletionThatIsHeardDuringAFalseStartStands(t *testing.T) {
 	const unstarted = wire.Outcome_OUTCOME_NOT_STARTED
 	for outcomes, want := range map[[2]wire.Outcome]tuttiv1.State{
 		{unstarted, unstarted}:     tuttiv1.State_STATE_COMPLETED,
-		{killedAlone, unstarted}:   tuttiv1.State_STATE_COMPLETED,
+		{completed, unstarted}:     tuttiv1.State_STATE_COMPLETED,
+		{killedAlone, unstarted}:   tuttiv1.State_STATE_WAITING,
 		{killedAlone, nodeFailure}: tuttiv1.State_STATE_WAITING, // It may have undone the first attempt's work.
 	} {
 		r := requeuedUnheard(t)
