@@ -12,6 +12,6 @@ the process that stands by on a live node still opens its endpoint. The script's
 **Tests.** `TestAScriptThatExitsAfterAMachineHasDiedHasNotCompleted`, `TestARebootIsDatedByHowLongItsShareRan`, `TestAScriptCompletesIfOnlyTheAgentOfAnotherNodeIsGone`, and on real processes `TestAScriptThatOutlastsAnotherNodesAgentHasCompletedOnlyIfTheNodeLives`.
 
 **Cost.** A new order to agents. A completed job with a silent node is `unknown` until the node timeout, however short its limit. It runs again if that node can be neither heard nor reached before the next attempt.
-No endpoint is known for an agent that was silent from before the start, or that fell silent with its leader. Nor is one tried for the first node of a hetjob's other piece.
+No endpoint is known for an agent that was silent from before the start, and in an outage [the script's agent must act alone](bug-219-death-after-exit-in-outage.md). Nor is one tried for the first node of a hetjob's other piece.
 
 **Considered.** Having the watchdog try every node as each script exits would need no order, but costs every job a handshake for each node, and races with a node that is shutting down.

@@ -4,7 +4,7 @@
 
 **Cause.** The child took such word only for the attempt just before the present one, and only while the job was queued. The parent dropped it if it came after the next go.
 
-**Fix.** The word is saved, and is applied whenever the job is next queued, unless it has started again since. For an ordinary job that means its script, and for a workflow a joint start.
+**Fix.** The word is saved, and is applied whenever the job is next queued, unless it has started again since. For an ordinary job that means its script, and for a workflow a joint start, or a script that was cut short.
 
 A completed job also no longer keeps its dependents waiting for the fence of a node that only stood by.
 
@@ -12,4 +12,4 @@ A completed job also no longer keeps its dependents waiting for the fence of a n
 
 **Cost.** New fields in rows. A workflow whose second attempt started whole, and was lost too, runs a third time even if the first had completed, since the second may have spoilt its results.
 
-**A wrong turn.** I first let any script that had started in between forbid it. The tester's script for workflows then failed, where one piece had started alone for a moment. Such an attempt is abandoned, and does not count.
+**A wrong turn.** For a while I let a piece that had started alone not count, which [lost results](bug-222-late-end-over-spoilt-work.md).

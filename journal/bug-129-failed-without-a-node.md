@@ -4,7 +4,7 @@
 
 **Cause.** Once the script's exit had decided the run, word that a share had never started changed nothing.
 
-**Fix.** A share that never started is a loss from the first ([the redesign](bug-063-order-of-reconnection.md)). There are two exceptions. One that our own kill stopped while it could still have started is no loss. And an ordinary job's script that exits with 0 before the start is refused has completed.
+**Fix.** A share that never started is a loss from the first ([the redesign](bug-063-order-of-reconnection.md)). There are two exceptions. One that our own kill stopped while it could still have started is no loss. And an ordinary job's script that exits with 0 before the start is refused has completed, as one that fails [within a second](bug-221-quick-failure-reruns.md) has failed.
 
 **Tests.** `TestAFailureWithoutSomeNodesIsNotTheJobsOwn`, `TestAQuickScriptNeedsNoneOfTheNodesThatItsEndKeptFromStarting` and `TestAJobThatFailedOnPartOfItsNodesRunsAgain`. The audit now has a rule for it.
 
