@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/lab/trace"
 )
 
 func TestBridgeWorksUnderSettingsThatAPlainJobRunsUnder(t *testing.T) {
@@ -34,4 +35,16 @@ func TestBridgeGivesAPieceNoneOfItsOwnLimits(t *testing.T) {
 	if limit := s.read("limit"); limit == "7" {
 		t.Error("the script has the bridge's limit on locked memory")
 	}
+}
+
+func TestBridgeStartsAgainWhileItsPartitionIsClosed(t *testing.T) {
+	s := newBridgedSite(t, true)
+	script := counted + "while [ ! -e enough ]; do sleep 0.1; done"
+	id := s.submit(s.workflow(script, script)).Id
+	s.await(id, "the start", inState(tuttiv1.State_STATE_RUNNING))
+	s.slurm(ash, "scontrol", "update", "PartitionName=batch", "State=DOWN")
+	check(t, s.kill(ash, trace.AllReplicas)())
+	s.touch("enough")
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+	s.wantOneRun()
 }

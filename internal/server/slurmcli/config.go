@@ -38,6 +38,8 @@ type config struct {
 	partitions record
 	// slurmUser is the account of the controller, which alone may set triggers.
 	slurmUser string
+	// unusable has the obstacles that keep a replica from starting. Pieces run on in a partition that is closed.
+	unusable []string
 	// memory is the most that a job may ask for.
 	memory memoryCap
 }
@@ -116,7 +118,6 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 	lacks(all.number("SLURM_VERSION") < 22, "its Slurm is version %s, and a bridge needs 22.05 or later", all["SLURM_VERSION"])
 	lacks(partition == nil && c.Partition != "", "Slurm has no partition %q, only %s", c.Partition, strings.Join(names, ", "))
 	lacks(partition == nil && c.Partition == "", "Slurm has no default partition: give the site file one of %s", strings.Join(names, ", "))
-	lacks(partition != nil && partition["State"] != "UP", "Slurm's partition %s is %s, so it starts no job", read.partition, partition["State"])
 	lacks(partition["RootOnly"] == "YES", "Slurm's partition %s has RootOnly=YES, and pieces are their owners' jobs", read.partition)
 	lacks(all["SchedulerType"] != "sched/backfill" || tuning["bf_interval"] == "-1",
 		"Slurm makes no plan to quote from: set SchedulerType=sched/backfill, and a bf_interval other than -1")
@@ -124,6 +125,8 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 	now := time.Unix(all.number("now"), 0)
 	lacks(now.Before(began.Add(-maxSkew)) || now.After(answered.Add(maxSkew)),
 		"the controller's clock is %s from the bridge's: keep both in time with NTP", units.FormatDuration(now.Sub(began).Abs().Round(time.Second)))
+	read.unusable = read.Obstacles
+	lacks(partition != nil && partition["State"] != "UP", "Slurm's partition %s is %s, so it starts no job", read.partition, partition["State"])
 	return read
 }
 
@@ -183,7 +186,7 @@ func (c *Client) lacks() (lacks []string) {
 	if err != nil {
 		return nil // The bridge's status warns of it.
 	}
-	lacks = append(lacks, config.Obstacles...)
+	lacks = append(lacks, config.unusable...)
 	if _, err := c.run(c.sbatch(bridge.Pulse, "--test-only", "--time=1")); err != nil && lacks == nil && isRefusalOfRoot(err) {
 		lack("Slurm takes no job from root, and the bridge needs one that is held, to show that it is alive: %v", err)
 	}
