@@ -19,3 +19,5 @@ is away, which is when a list is of most use.
 **Cost.** A list of which one cluster fits now needs the parent. With `--key`, a script that names no cluster needs all clusters, and one more round trip.
 
 **What is left.** A client of the last release still routes by the moment. A job that it sent to one cluster of a list is not found while that cluster is away.
+And if only one cluster of a list fits, that client's repeat of a newer client's command goes to the cluster, and makes a second job. We saw this in a run of thirteen
+kinds of command through both clients. The other order, and either client by itself on an upgraded site, made no second job.

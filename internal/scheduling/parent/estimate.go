@@ -142,7 +142,7 @@ func (p *Parent) askSlice(s *inquiry) {
 func (p *Parent) watchSlice(s *inquiry, asked core.Time) {
 	p.timers.Set(&s.timer, p.env.Now().Add(clockPeriod), func() {
 		mayAnswer := func(l *link) bool { return l.closedAt <= asked && l.open }
-		if p.env.Now() < asked.Add(inquiryPatience) && slices.ContainsFunc(s.awaited, mayAnswer) {
+		if p.env.Now() < asked.Add(answerPatience) && slices.ContainsFunc(s.awaited, mayAnswer) {
 			p.watchSlice(s, asked)
 		} else {
 			p.endSlice(s)

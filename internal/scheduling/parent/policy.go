@@ -13,10 +13,8 @@ const (
 	// settlingTime is how long after that they wait for a child's new leader to hear its agents.
 	settlingTime = 2 * time.Second
 	// answerPatience is how long a submission or query waits for the children,
-	// before it is answered with what is known.
+	// before it is answered with what is known. A listing waits so long for each slice of its estimates.
 	answerPatience = 1500 * time.Millisecond
-	// inquiryPatience is how long a listing waits for each slice of its estimates.
-	inquiryPatience = 2500 * time.Millisecond
 	// planPatience is longer, because a plan has nothing to fall back on.
 	planPatience = 5 * time.Second
 
