@@ -26,9 +26,12 @@ It now shares one CPU with its spinning command, and does not preempt it.
 **Fix.** For a script with several shares, the overtime has the node timeout added, which is as long as that silence can last. The script itself
 still makes up only its own frozen time, and its end stops the others. Thawing only when all agents are in touch was the first idea. But a paused agent counts as in touch for 2 s.
 
-**What remains,** by reading. A node whose own limit comes during the outage, in the minute between the script's fence and its own, is gone when the script thaws. And a script
-gets no time for waiting on a node that thawed later than it did.
+The mirror image was there too: a script that thawed first used up its limit waiting for tasks that were still frozen. It is now thawed last, once every other share is heard to run.
 
-**Test.** `TestANodeThatStandsByOutwaitsAScriptThatIsThawedLater`.
+**What remains,** by reading. A job's fences fall up to a minute apart. A script gets no time for tasks that froze that much before it did. And a node whose own limit comes
+between the script's fence and its own is gone when the script thaws. Both take an outage of over ten minutes, and a job that needs its last minute.
 
-**Cost.** After a freeze, the plan expects such a job to stay for one node timeout longer.
+**Tests.** `TestANodeThatStandsByOutwaitsAScriptThatIsThawedLater`, `TestAScriptIsThawedOnlyOnceItsOtherNodesHaveBeen`.
+`TestANodeThatStandsByOutwaitsAScriptThatFrozeFirst` is expected to fail.
+
+**Cost.** After a freeze, the plan expects such a job to stay for one node timeout longer, and a script stays frozen while any of its agents is silent.

@@ -135,9 +135,18 @@ func (f *Fleet) hearFrozen(s *share, state *wire.ShareState) {
 		r.row.Frozen = frozen
 		f.save(r)
 	}
-	if s.frozen || frozen > r.row.Overtime {
+	if s.frozen || frozen > r.row.Overtime || r.scriptFrozen() {
 		f.thawSoon(r)
 	}
+}
+
+func (r *Run) scriptFrozen() bool { return r.script != nil && r.lead != nil && r.lead.frozen }
+
+// thawsLater reports whether the script must stay frozen, since its limit would run while it waited for frozen tasks.
+func (r *Run) thawsLater() bool {
+	return r.scriptFrozen() && slices.ContainsFunc(r.shares, func(s *share) bool {
+		return s != r.lead && !s.row.Kept && !s.row.Stopped && (s.frozen || s.agent.state != present)
+	})
 }
 
 func (f *Fleet) thawSoon(r *Run) {
@@ -171,8 +180,9 @@ func (f *Fleet) Thaw(allow func(r *Run, wanted time.Duration) time.Duration) {
 			f.save(r)
 			f.notify(r)
 		}
+		later := r.thawsLater()
 		f.forShares(r, urgent, func(s *share) {
-			if raised || s.frozen {
+			if (raised || s.frozen) && (s != r.lead || !later) {
 				f.renewShare(s)
 			}
 		})

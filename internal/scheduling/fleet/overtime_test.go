@@ -1,11 +1,14 @@
 package fleet
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
 )
 
 func TestANodeThatStandsByOutwaitsAScriptThatIsThawedLater(t *testing.T) {
@@ -28,4 +31,65 @@ func TestANodeThatStandsByOutwaitsAScriptThatIsThawedLater(t *testing.T) {
 	script.end(w, wire.Outcome_OUTCOME_COMPLETED)
 	w.pass(time.Second)
 	w.wantEnded(job1, wire.Outcome_OUTCOME_COMPLETED)
+}
+
+// thawable is a script that goes on at its first renewal.
+type thawable struct {
+	*stubborn
+	renewed bool
+}
+
+func (s *thawable) Renew(*wire.Renewal) { s.renewed = true }
+
+func TestAScriptIsThawedOnlyOnceItsOtherNodesHaveBeen(t *testing.T) {
+	w, script := newWorld(t, newCluster(2, 2, 1)), &thawable{stubborn: &stubborn{}}
+	lead := w.hosts[0]
+	w.cut(lead)
+	lead.agent = agent.New(lead.env, w.cluster, lead.number, script)
+	w.connect(lead)
+	w.pass(time.Second)
+	w.launch(job1, &wire.Task{Limit: int64(time.Hour), Script: &tuttiv1.Script{Text: "true"}, Runtime: int64(time.Hour)}, 4)
+	w.pass(time.Second)
+	w.do(func(f *Fleet) { f.SetLinked(false) })
+	w.cut(w.hosts[0])
+	w.cut(w.hosts[1])
+	w.pass(30 * time.Minute)
+	script.renewed = false
+	script.news = append(script.news, &wire.ShareState{Share: script.share, Phase: wire.ShareState_PHASE_RUNNING, Ran: true, FrozenAt: int64(lead.env.Time)})
+	w.do(func(f *Fleet) { f.SetLinked(true) })
+	w.connect(lead)
+	w.pass(100 * time.Second)
+	if script.renewed {
+		t.Error("its limit runs on while its tasks are frozen")
+	}
+	w.connect(w.hosts[1])
+	w.pass(time.Second)
+	if !script.renewed {
+		t.Error("it is still frozen")
+	}
+}
+
+func TestANodeThatStandsByOutwaitsAScriptThatFrozeFirst(t *testing.T) {
+	w, script := withStubborn(t)
+	w.launch(job1, &wire.Task{Limit: int64(time.Minute + usualFence - 30*time.Second), Script: &tuttiv1.Script{Text: "true"}, Runtime: int64(time.Hour)}, 4)
+	w.pass(time.Second)
+	// The other node's fence is put off once more than the script's.
+	w.cut(w.hosts[0])
+	fence := w.hosts[0].env.Time.Add(usualFence)
+	w.pass(time.Minute)
+	w.cut(w.hosts[1])
+	w.connect(w.hosts[1])
+	w.pass(time.Second)
+	w.do(func(f *Fleet) { f.SetLinked(false) })
+	w.cut(w.hosts[1])
+	w.pass(30 * time.Minute)
+	script.news = append(script.news, &wire.ShareState{Share: script.share, Phase: wire.ShareState_PHASE_RUNNING, Ran: true, FrozenAt: int64(fence)})
+	w.do(func(f *Fleet) { f.SetLinked(true) })
+	w.connectAll()
+	w.pass(time.Second)
+	var wrong error
+	if run := w.fleet.runs[job1]; run.size() != 2 || run.decided() {
+		wrong = errors.New("the script has 30 s in hand, and its other node has reached the limit")
+	}
+	knownbug.Expect(t, "a freeze in a job's last minute", wrong)
 }
