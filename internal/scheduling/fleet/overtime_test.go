@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,12 @@ import (
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
 )
+
+// standsBy reports whether a run goes on, with a share that can still run its script's commands.
+func (w *world) standsBy(id RunID) bool {
+	r := w.fleet.runs[id]
+	return !r.decided() && slices.ContainsFunc(r.shares, func(s *share) bool { return s != r.lead && !s.row.Kept && !s.row.Stopped })
+}
 
 func TestANodeThatStandsByOutwaitsAScriptThatIsThawedLater(t *testing.T) {
 	w, script := withStubborn(t)
@@ -25,7 +32,7 @@ func TestANodeThatStandsByOutwaitsAScriptThatIsThawedLater(t *testing.T) {
 	w.pass(100 * time.Second)
 	w.connect(w.hosts[0])
 	w.pass(20 * time.Second)
-	if status := w.status(job1); status.Outcome != wire.Outcome_OUTCOME_UNSPECIFIED || w.fleet.runs[job1].size() != 2 {
+	if status := w.status(job1); !w.standsBy(job1) {
 		t.Errorf("its other node did not wait: %v", status)
 	}
 	script.end(w, wire.Outcome_OUTCOME_COMPLETED)
@@ -88,7 +95,7 @@ func TestANodeThatStandsByOutwaitsAScriptThatFrozeFirst(t *testing.T) {
 	w.connectAll()
 	w.pass(time.Second)
 	var wrong error
-	if run := w.fleet.runs[job1]; run.size() != 2 || run.decided() {
+	if !w.standsBy(job1) {
 		wrong = errors.New("the script has 30 s in hand, and its other node has reached the limit")
 	}
 	knownbug.Expect(t, "a freeze in a job's last minute", wrong)
