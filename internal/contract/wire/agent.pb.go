@@ -691,7 +691,9 @@ type Endpoint struct {
 	// Key is a secret that the share made up.
 	Key string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// Trouble says why there is no address.
-	Trouble       string `protobuf:"bytes,3,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	Trouble string `protobuf:"bytes,3,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	// Public is enough to see that the endpoint is open, and not to use it.
+	Public        []byte `protobuf:"bytes,90,opt,name=public,proto3" json:"public,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -745,6 +747,13 @@ func (x *Endpoint) GetTrouble() string {
 		return x.Trouble
 	}
 	return ""
+}
+
+func (x *Endpoint) GetPublic() []byte {
+	if x != nil {
+		return x.Public
+	}
+	return nil
 }
 
 // Roster tells the share with the script about the others, once all have started.
@@ -1285,7 +1294,7 @@ func (*CheckMachine) Descriptor() ([]byte, []int) {
 	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{14}
 }
 
-// Knock asks a script's agent to try the endpoint of a share that stood by for it, and whose own
+// Knock asks an agent to try the endpoint of a share that stood by for a script, and whose own
 // agent is silent. If that opens, the knock is sent back without its endpoint.
 type Knock struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1777,11 +1786,12 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x04host\x18\x06 \x01(\tR\x04host\x12\x12\n" +
 	"\x04gpus\x182 \x01(\x05R\x04gpus\x12\x1b\n" +
 	"\tnode_gpus\x183 \x03(\x05R\bnodeGpus\x12\x1b\n" +
-	"\tbatch_env\x18\x14 \x03(\tR\bbatchEnv\"P\n" +
+	"\tbatch_env\x18\x14 \x03(\tR\bbatchEnv\"h\n" +
 	"\bEndpoint\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
-	"\atrouble\x18\x03 \x01(\tR\atrouble\"\xe3\x01\n" +
+	"\atrouble\x18\x03 \x01(\tR\atrouble\x12\x16\n" +
+	"\x06public\x18Z \x01(\fR\x06public\"\xe3\x01\n" +
 	"\x06Roster\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +

@@ -62,3 +62,31 @@ func TestAScriptThatExitsOnceAnotherNodeHasReachedTheLimitHasTimedOut(t *testing
 		w.wantEnded(job1, want)
 	}
 }
+
+func TestAHetjobsOtherPieceIsFoundAliveThoughItsFirstAgentIsGone(t *testing.T) {
+	w, task := newWorld(t, newCluster(2, 1, 1)), scriptFor(time.Hour)
+	withActors(w)
+	task.Piece, task.Script.Hetjob = 1, true
+	w.arm(task, 1)
+	w.letGo()
+	w.pass(3 * time.Second)
+	w.cut(w.hosts[0])
+	w.pass(3 * time.Second)
+	released := w.now
+	w.do(func(f *Fleet) { f.Kill(job1, completed) })
+	w.pass(3 * time.Minute)
+	if got := w.status(job1); got.Ended == 0 || got.Stopped < int64(released) {
+		t.Errorf("it stood by until %d, and is %v", released, got)
+	}
+}
+
+func TestASilenceDuringAScriptsGraceCountsFromItsExit(t *testing.T) {
+	w := newWorld(t, newCluster(2, 1, 1))
+	plot{limit: time.Hour, exit: time.Second, graces: [3]time.Duration{2 * time.Second, 2 * time.Second}}.begin(w, withActors(w))
+	w.pass(2 * time.Second)
+	w.do(func(f *Fleet) { f.readClock(&f.agents[1]) })
+	w.pass(moment)
+	w.cut(w.hosts[1])
+	w.pass(4100 * time.Millisecond)
+	w.wantUnknown(true)
+}

@@ -9,7 +9,7 @@ import (
 )
 
 // A silent agent may mean a dead node, which the script missed, or only a fault of the agent's own.
-// The process that stands by on such a node tells them apart: if the script's agent can still reach
+// The process that stands by on such a node tells them apart: if another agent can still reach
 // it after the work has ended, the node had not failed.
 
 // knockPause is the time between tries at one endpoint.
@@ -33,16 +33,16 @@ func (r *Run) workEnded() core.Time {
 // knock has a silent share's endpoint tried, if that is due and could clear its run. It returns when to look again.
 func (f *Fleet) knock(s *share) core.Time {
 	r, now, ended := s.run, f.env.Now(), s.run.workEnded()
-	if s.row.Endpoint == nil || s.row.Opened != 0 || s.row.Stopped || ended == core.Never || r.row.LeadAgent == 0 {
+	if s.row.Endpoint == nil || s.row.Opened != 0 || s.row.Stopped || ended == core.Never {
 		return core.Never
 	}
 	if due := max(ended.Add(2*jobspec.Simultaneous), s.knocked.Add(knockPause)); now < due {
 		return due
 	}
-	if lead := &f.agents[r.row.LeadAgent-1]; lead.state == present {
+	if by := f.knocker(r); by != nil {
 		s.knocked = now
 		order := &wire.Knock{Share: s.row.Id, Endpoint: s.row.Endpoint, Agent: int32(s.agent.number), Asked: int64(now)}
-		f.send(lead, &wire.ToAgent{Body: &wire.ToAgent_Knock{Knock: order}})
+		f.send(by, &wire.ToAgent{Body: &wire.ToAgent_Knock{Knock: order}})
 	}
 	if s.row.GivenUp != 0 {
 		return core.Never // A machine that is dead for good is not tried for ever.
@@ -50,8 +50,19 @@ func (f *Fleet) knock(s *share) core.Time {
 	return now.Add(knockPause)
 }
 
-// hearOpened takes word that a share was alive, from the agent of its script.
-func (f *Fleet) hearOpened(from *peer, knock *wire.Knock) {
+// knocker returns an agent that is in touch, or nil. The script's own is the likeliest to reach its nodes.
+func (f *Fleet) knocker(r *Run) *peer {
+	first := max(0, int(r.row.LeadAgent)-1)
+	for i := range min(len(f.agents), f.slice) {
+		if p := &f.agents[(first+i)%len(f.agents)]; p.state == present {
+			return p
+		}
+	}
+	return nil
+}
+
+// hearOpened takes word that a share was alive, if its endpoint was to be tried.
+func (f *Fleet) hearOpened(knock *wire.Knock) {
 	if knock.Agent < 1 || int(knock.Agent) > len(f.agents) {
 		return
 	}
@@ -60,7 +71,7 @@ func (f *Fleet) hearOpened(from *peer, knock *wire.Knock) {
 	if s == nil {
 		s = f.shareOn(p, knock.Share)
 	}
-	if s == nil || s.row.Kept || int(s.run.row.LeadAgent) != from.number {
+	if s == nil || s.row.Kept || s.knocked == 0 {
 		return
 	}
 	s.row.Opened = min(knock.Asked, int64(f.env.Now()))

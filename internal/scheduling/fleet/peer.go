@@ -60,7 +60,7 @@ func (f *Fleet) Receive(agent int, report *wire.FromAgent) {
 			f.hearFit(p)
 		}
 		if knock := report.GetOpened(); knock != nil {
-			f.hearOpened(p, knock)
+			f.hearOpened(knock)
 		}
 		f.hearAll(p, report.GetShares())
 	}

@@ -43,7 +43,7 @@ func (f *Fleet) saveUnrepeatable(s *share) {
 		f.save(s.run)
 	}
 	if s.endpoint.GetAddress() != "" && s.row.Endpoint == nil {
-		s.row.Endpoint = s.endpoint
+		s.row.Endpoint = &wire.Endpoint{Address: s.endpoint.Address, Public: s.endpoint.Public}
 		f.saveShare(s)
 	}
 }

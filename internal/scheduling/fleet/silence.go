@@ -175,6 +175,9 @@ func (r *Run) doubtSince(since int64) int64 {
 	if was := r.Status.Silence; was != nil && r.decided() && !was.Awaited {
 		since = min(since, was.Since)
 	}
+	if r.row.Scripted && r.row.Own != nil {
+		since = min(since, r.row.Own.At)
+	}
 	return min(since, cmp.Or(r.Status.ScriptEnded, since))
 }
 

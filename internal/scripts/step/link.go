@@ -3,6 +3,7 @@ package step
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
@@ -156,9 +157,7 @@ func EndpointOfPiece(order *wire.StartShare, piece int) *wire.Endpoint {
 // Lock returns a configuration with which each end of a connection proves that it
 // has an endpoint's key. Both derive one key pair from it, and accept no other.
 func Lock(key string) (*tls.Config, error) {
-	seed := sha256.Sum256([]byte("door " + key)) // Scripts that outlive an upgrade use this prefix.
-	private := ed25519.NewKeyFromSeed(seed[:])
-	public := private.Public().(ed25519.PublicKey)
+	public, private := KeyPair(key)
 	certificate, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{}, &x509.Certificate{}, public, private)
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
@@ -167,11 +166,36 @@ func Lock(key string) (*tls.Config, error) {
 		// There is no authority to check against. VerifyConnection does the checking.
 		InsecureSkipVerify:     true,
 		SessionTicketsDisabled: true,
-		VerifyConnection: func(state tls.ConnectionState) error {
-			if !public.Equal(state.PeerCertificates[0].PublicKey) {
-				return errors.New("it is not part of this job")
-			}
-			return nil
-		},
+		VerifyConnection:       expect(public),
 	}, err
+}
+
+// KeyPair derives the pair that goes with an endpoint's key.
+func KeyPair(key string) (ed25519.PublicKey, ed25519.PrivateKey) {
+	seed := sha256.Sum256([]byte("door " + key)) // Scripts that outlive an upgrade use this prefix.
+	private := ed25519.NewKeyFromSeed(seed[:])
+	return private.Public().(ed25519.PublicKey), private
+}
+
+func expect(public ed25519.PublicKey) func(tls.ConnectionState) error {
+	return func(state tls.ConnectionState) error {
+		if !public.Equal(state.PeerCertificates[0].PublicKey) {
+			return errors.New("it is not part of this job")
+		}
+		return nil
+	}
+}
+
+// IsOpen reports whether the process behind an endpoint proves itself, and needs no key. It does so before it turns the caller away.
+func IsOpen(ctx context.Context, endpoint *wire.Endpoint) bool {
+	lock, err := Lock(rand.Text())
+	if err != nil {
+		return false
+	}
+	lock.VerifyConnection = expect(endpoint.Public)
+	conn, err := knock(ctx, net.Dialer{}, endpoint.Address, lock)
+	if err == nil {
+		conn.Close()
+	}
+	return err == nil
 }

@@ -17,10 +17,7 @@ func (s *Scripts) Knock(endpoint *wire.Endpoint, opened func()) {
 	s.background(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), knockPatience)
 		defer cancel()
-		if conn, err := step.Dial(ctx, endpoint, 0); err == nil {
-			open = true
-			conn.Close()
-		}
+		open = step.IsOpen(ctx, endpoint)
 	}, func() {
 		if open {
 			opened()

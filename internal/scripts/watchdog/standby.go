@@ -103,6 +103,7 @@ func openEndpoint(spec *rows.WatchdogSpec) (net.Listener, *wire.Endpoint, []stri
 	if err != nil {
 		return nil, nil, nil, err
 	}
+	endpoint.Public, _ = step.KeyPair(endpoint.Key)
 	endpoint.Address = net.JoinHostPort(host, strconv.Itoa(portOf(listener)))
 	return step.Guard(listener, config), endpoint, env, nil
 }
