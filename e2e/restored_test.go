@@ -58,7 +58,9 @@ func TestAClusterAddedAfterARestoreReusesNoID(t *testing.T) {
 	check(t, os.Mkdir(string(s.Folder), 0o700))
 	check(t, os.WriteFile(authority, kept, 0o600))
 	sh.run(0, "restore", "site.zip")
+	// No file says that there was a restore, as after some by earlier versions.
 	check(t, os.Remove(s.Folder.RestoredFile()))
+	check(t, os.WriteFile(authority, kept, 0o600))
 	sh.run(0, "up", "--site", grown)
 	if id := must(s.open(s.Folder.Credential()).Submit(s.ctx, simulated(1, 0, "elm")))(t).Id; id <= old {
 		t.Errorf("job %d came after job %d", id, old)

@@ -7,11 +7,9 @@ again. Its first job was 1002 again, and emptied the first one's output.
 
 **Cause.** A restore moved the counters of the schedulers that it made. A cluster that was added later began at 1.
 
-**Fix.** An added cluster starts from the last restore's number, which is above every id from before it. The number is in `authority.pem`
-and in `restored.json`, and either will do. A restore into an empty folder now records it too.
-
-**Left.** An earlier version's restore into an empty folder recorded nothing, so a cluster added to that site begins at 1.
+**Fix.** A new cluster already takes no job until it has a session with the parent. The parent's segments now carry its job number. If that is a restored site's and the cluster's is not, the cluster goes on from it.
+Our first fix read the number from the site's folder, and [missed older restores](bug-202-added-after-an-older-restore.md).
 
 **Test.** `TestAClusterAddedAfterARestoreReusesNoID`.
 
-**Cost.** Such a cluster's ids have 15 digits, like the others'.
+**Cost.** One field in a segment. Such a cluster's ids have 15 digits, like the others'.

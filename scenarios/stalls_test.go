@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"fmt"
 	"testing"
 
 	"tutti/api/tuttiv1"
@@ -43,7 +44,7 @@ func TestAStalledSchedulerLeavesNoHoldOnAHealthyCluster(t *testing.T) {
 			w.Begin = new(240.0)
 			s.atStep(step, slowDisks(group, 90, 90))
 			s.send(6, w)
-			s.RunUntil(40)
+			s.RunUntil(36)
 			if held := s.status("b").Held; held != 0 {
 				t.Errorf("b has %d holds", held)
 			}
@@ -63,5 +64,38 @@ func TestAGroupThatSavesSlowlyKeepsItsLeader(t *testing.T) {
 	s.RunUntil(70)
 	if s.shownStart("j", tuttiv1.State_STATE_COMPLETED); s.status("a").Term != term {
 		t.Error("the leader has changed")
+	}
+}
+
+func TestAListingOfAWorkflowOnASlowClusterIsRefusedOrSaysUnknown(t *testing.T) {
+	s := replicated(t)
+	s.book(8, 6, 2)
+	s.send(13.9, slowDisks("a", 12, 1))
+	s.RunUntil(19)
+	listing := ask[*tuttiv1.ListResponse](s, parent, &tuttiv1.ListRequest{Partial: true})
+	if len(listing.Jobs) != 1 || listing.Jobs[0].State != tuttiv1.State_STATE_UNKNOWN {
+		t.Errorf("it ended at 14, and the listing has %v", listing.Jobs)
+	}
+}
+
+func TestSlowCommitsCostNoStartAndNoLease(t *testing.T) {
+	for _, c := range []struct {
+		group    string
+		by, from float64
+	}{{parent, 1.5, 10}, {parent, 2.7, 31}, {"a", 2.7, 31}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			s := replicated(t)
+			s.book(30, 150, 2)
+			for i := range 100 {
+				held := job(fmt.Sprint("busy", i), "bo", 1, on("a", 1), on("c", 1))
+				held.Begin = new(hour)
+				s.send(10+float64(i)/4, held)
+			}
+			s.send(c.from, slowDisks(c.group, c.by, 140))
+			s.RunUntil(190)
+			if w := s.get("w"); w.Attempt != 1 || w.Summary.State != tuttiv1.State_STATE_COMPLETED {
+				t.Errorf("it is %v", w)
+			}
+		})
 	}
 }

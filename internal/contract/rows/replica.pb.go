@@ -129,7 +129,8 @@ type ReplicaState struct {
 	// Restore is tutti.wire.Descent's.
 	Restore uint64 `protobuf:"varint,10,opt,name=restore,proto3" json:"restore,omitempty"`
 	// Inherited is set from when data of a format before 5 is opened until it has
-	// recovered. Those formats have no mark of a restore.
+	// recovered. Those formats have no mark of a restore. It stays if the data is dropped
+	// for being no better than another's, and then lets the empty replica vote.
 	Inherited     bool `protobuf:"varint,11,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -54,7 +54,11 @@ type Segment struct {
 	Wall int64 `protobuf:"varint,14,opt,name=wall,proto3" json:"wall,omitempty"`
 	// Owed is the highest number that has been sent and not acknowledged, or zero. Until that
 	// has arrived, this segment does not show that the sender has had nothing more to say.
-	Owed          uint64 `protobuf:"varint,40,opt,name=owed,proto3" json:"owed,omitempty"`
+	Owed uint64 `protobuf:"varint,40,opt,name=owed,proto3" json:"owed,omitempty"`
+	// Behind is for how long a scheduler has been holding back what it has to say, until that is saved.
+	Behind int64 `protobuf:"varint,41,opt,name=behind,proto3" json:"behind,omitempty"`
+	// Numbered is a job number that the sender has reached. Only the parent gives it.
+	Numbered      uint64 `protobuf:"varint,42,opt,name=numbered,proto3" json:"numbered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,12 +198,26 @@ func (x *Segment) GetOwed() uint64 {
 	return 0
 }
 
+func (x *Segment) GetBehind() int64 {
+	if x != nil {
+		return x.Behind
+	}
+	return 0
+}
+
+func (x *Segment) GetNumbered() uint64 {
+	if x != nil {
+		return x.Numbered
+	}
+	return 0
+}
+
 var File_tutti_wire_session_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_session_proto_rawDesc = "" +
 	"\n" +
 	"\x18tutti/wire/session.proto\x12\n" +
-	"tutti.wire\x1a\x18tutti/wire/message.proto\"\xda\x02\n" +
+	"tutti.wire\x1a\x18tutti/wire/message.proto\"\x8e\x03\n" +
 	"\aSegment\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
@@ -216,7 +234,9 @@ const file_tutti_wire_session_proto_rawDesc = "" +
 	"\bfragment\x18\f \x01(\fR\bfragment\x12\x12\n" +
 	"\x04more\x18\r \x01(\bR\x04more\x12\x12\n" +
 	"\x04wall\x18\x0e \x01(\x03R\x04wall\x12\x12\n" +
-	"\x04owed\x18( \x01(\x04R\x04owedB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
+	"\x04owed\x18( \x01(\x04R\x04owed\x12\x16\n" +
+	"\x06behind\x18) \x01(\x03R\x06behind\x12\x1a\n" +
+	"\bnumbered\x18* \x01(\x04R\bnumberedB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
 
 var (
 	file_tutti_wire_session_proto_rawDescOnce sync.Once

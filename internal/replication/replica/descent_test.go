@@ -207,3 +207,18 @@ func TestAFolderOfTheFirstFormatWithAGapIsRefused(t *testing.T) {
 		})
 	}
 }
+
+func TestAnUpgradeWithALaggingFollowerSurvivesALostDisk(t *testing.T) {
+	g := running(t, 3)
+	g.restore(restoredAt, false)
+	lagging, lost := g.followers()[0], g.followers()[1]
+	lagging.crash()
+	g.submit(3)
+	g.powerCut()
+	for _, m := range g.replicas() {
+		m.downgrade(4)
+	}
+	lost.disk = vfs.NewCrashableMem()
+	g.startAll()
+	g.eachLeads(g.ledger.keys[restoredAt+3])
+}

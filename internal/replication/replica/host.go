@@ -43,6 +43,8 @@ type host struct {
 	sessions *session.Table
 	// enrolled is set once the rows record this leader's layouts.
 	enrolled bool
+	// renumbered is set once the scheduler has been told of the parent's job numbers.
+	renumbered bool
 
 	writes   writes
 	commits  commits
@@ -74,7 +76,7 @@ func (h *host) advance() core.Time {
 	h.scheduler.Start()
 	h.sessions = session.NewTable(session.Config{
 		Site: r.config.Site, Addr: r.config.Addr, Term: h.term, World: r.router, Handler: h.scheduler, Suspect: r.router.Suspect,
-		Wall: r.clock.Observe,
+		Wall: r.clock.Observe, Numbered: h.numbered(),
 	})
 	r.config.Log.Info("serving", "term", h.term, "rows", h.rest.rows)
 	return h.runBatch()

@@ -9,6 +9,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
+	"tutti/internal/replication/replica/consensus"
 )
 
 // LayoutKey names the row in which a leader records how far its site has grown,
@@ -57,17 +58,29 @@ func (r *Replica) standAside() {
 	r.dropStandby()
 }
 
+// numbered returns what the parent tells the clusters of its job numbers.
+func (h *host) numbered() uint64 {
+	if r := h.replica; r.config.Addr.Group == core.ParentGroup {
+		return consensus.CommittedNumber(r.store, r.config.Counter)
+	}
+	return 0
+}
+
 // enrol saves the leader's layouts, at the start of each batch until it has.
 //
 // A new cluster first waits to hear from the parent, and takes no job until then.
 // The parent tells clients of it from that moment, so no listing can miss its jobs.
 func (h *host) enrol() {
+	numbered, linked := h.sessions.Session(core.Peer{Group: core.ParentGroup}).Numbered()
+	if scheduler, ok := h.scheduler.(core.Renumberer); ok && linked && !h.renumbered {
+		h.renumbered = true
+		scheduler.Renumber(numbered)
+	}
 	if h.enrolled {
 		return
 	}
 	config, saved := &h.replica.config, &rows.ReplicaLayouts{}
-	if cluster := config.Site.Group(config.Addr.Group); !h.Get(LayoutKey, saved) && cluster != nil && cluster.Added &&
-		h.sessions.Session(core.Peer{Group: core.ParentGroup}) == nil {
+	if cluster := config.Site.Group(config.Addr.Group); !h.Get(LayoutKey, saved) && cluster != nil && cluster.Added && !linked {
 		return
 	}
 	h.enrolled = true

@@ -7,13 +7,15 @@ import (
 	"tutti/internal/contract/rows"
 )
 
-// Heartbeats show that a leader leads, but whatever it has to say waits for a commit. While
-// commits are overdue, another scheduler would take its silence for no news. So it leaves its
-// sessions with them, as if it were cut off, until a commit is on time again. It goes on
-// leading, since a group that can hardly save could hardly elect.
+// Heartbeats show that a leader leads, but whatever it has to say waits for a commit. Another
+// scheduler must not take that silence for no news, so each segment says how long news has been
+// held. Slow commits still start workflows and extend leases, so the sessions go on.
+//
+// Once a commit is overdue, the leader leaves them as if it were cut off, until one is on time
+// again. It goes on leading, since a group that can hardly save could hardly elect.
 
-// overdue is how long a commit may take. With a session's timeout, it is within the 5 s that news may take.
-const overdue = 2500 * time.Millisecond
+// overdue leaves time for the partners to miss this scheduler, and give up undecided holds within their lease.
+const overdue = 20 * time.Second
 
 // commits times a leader's batches.
 type commits struct {
@@ -24,35 +26,39 @@ type commits struct {
 
 type proposal struct {
 	index uint64
-	due   core.Time
+	at    core.Time
 }
 
 // proposeBatch gives Raft a batch, and returns where it ends in the log.
 func (h *host) proposeBatch(batch *rows.ReplicaBatch) uint64 {
 	index := h.replica.node.Propose(batch)
-	h.commits.pending = append(h.commits.pending, proposal{index, h.replica.config.World.Mono().Add(overdue)})
+	h.commits.pending = append(h.commits.pending, proposal{index, h.replica.config.World.Mono()})
 	return index
 }
 
-// watchCommits is called in every batch, and so at least once in each of Raft's beats.
+// watchCommits is called in every batch, and so at least once in each of Raft's beats. The
+// sends of the batches that have committed must have been released.
 func (h *host) watchCommits() {
 	c, r := &h.commits, h.replica
 	now, stalled := r.config.World.Mono(), c.stalled
 	for ; len(c.pending) > 0 && c.pending[0].index <= r.store.Applied(); c.pending = c.pending[1:] {
-		stalled = stalled && now >= c.pending[0].due
+		stalled = stalled && now.Sub(c.pending[0].at) >= overdue
 	}
-	if len(c.pending) > 0 && now >= c.pending[0].due {
-		stalled = true
-	} else if len(c.pending) == 0 && stalled {
+	heldSince := core.Never
+	if len(c.pending) > 0 {
+		heldSince = c.pending[0].at
+		stalled = stalled || now.Sub(heldSince) >= overdue
+	} else if stalled {
 		h.proposeBatch(&rows.ReplicaBatch{})
 	}
+	h.sessions.SetHeld(heldSince)
 	if stalled == c.stalled {
 		return
 	}
 	c.stalled = stalled
 	h.sessions.Withdraw(stalled)
 	if stalled {
-		r.config.Log.Warn("this group cannot save in time, so it has left the other schedulers: check its replicas' disks")
+		r.config.Log.Warn("this group cannot save, so it has left the other schedulers: check its replicas' disks")
 	} else {
 		r.config.Log.Info("this group saves in time again")
 	}

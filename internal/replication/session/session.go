@@ -31,6 +31,7 @@ type Session struct {
 	local, remote uint64
 	// confirmed is set once the peer is known to have opened the session too.
 	confirmed bool
+	numbered  uint64
 	// proof is when the latest segment that the peer has echoed was sent.
 	proof core.Time
 	// upToDate is the latest proof that came with no earlier message missing.
@@ -57,9 +58,17 @@ func (s *Session) Send(msg *wire.Message) {
 	s.link.wake()
 }
 
+// Numbered returns the peer's Config.Numbered, and whether there is a session in which it has said that.
+func (s *Session) Numbered() (uint64, bool) {
+	if s == nil {
+		return 0, false
+	}
+	return s.numbered, s.confirmed
+}
+
 func (s *Session) deliver(segment *wire.Segment, now core.Time) {
 	l := s.link
-	s.confirmed = s.confirmed || segment.Open
+	s.confirmed, s.numbered = s.confirmed || segment.Open, max(s.numbered, segment.Numbered)
 	if sent := core.Time(segment.Sent); sent >= s.echo {
 		s.echo, s.heardAt = sent, now
 	}
@@ -87,7 +96,7 @@ func (s *Session) deliver(segment *wire.Segment, now core.Time) {
 	if err := s.in.take(segment, receive); err != nil {
 		l.end()
 	} else if segment.Owed <= s.in.received {
-		s.upToDate = max(s.upToDate, core.Time(segment.Echo))
+		s.upToDate = max(s.upToDate, core.Time(segment.Echo-segment.Behind))
 	}
 }
 
@@ -146,6 +155,9 @@ func (s *Session) send(segment *wire.Segment, now core.Time) {
 	segment.From, segment.To, segment.Open = s.local, s.remote, true
 	segment.Echo, segment.Held = int64(s.echo), int64(now-s.heardAt)
 	segment.Ack, segment.Owed = s.in.received, s.out.owed()
+	if t := s.link.table; s.link.addr.Agent == 0 {
+		segment.Behind, segment.Numbered = int64(now-min(now, t.heldSince)), t.config.Numbered
+	}
 	s.answerAt = core.Never
 	s.link.send(s.link.addr, segment, s.link.relayed, now)
 }

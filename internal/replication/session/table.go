@@ -33,9 +33,11 @@ type Config struct {
 	Site *site.Site
 	Addr core.Addr
 	// Term is the leader's Raft term, or zero for an agent.
-	Term    uint64
-	World   core.World
-	Handler Handler
+	Term uint64
+	// Numbered is a job number that the parent has reached.
+	Numbered uint64
+	World    core.World
+	Handler  Handler
 	// Suspect is told of a peer that leaves this end's segments unanswered.
 	Suspect func(peer core.Addr)
 	// Wall is given readings of the wall clocks of agents that are behind relays.
@@ -63,6 +65,8 @@ type Table struct {
 	withdrawn bool
 	// They send nothing until hushedUntil.
 	hushedUntil core.Time
+	// heldSince is when the oldest batch that has yet to commit was made, or core.Never.
+	heldSince core.Time
 }
 
 // links holds a table's links to schedulers by their groups, and to its own agents by their numbers.
@@ -94,7 +98,7 @@ func (ls *links) set(peer core.Peer, l *link) {
 
 // NewTable returns a table that announces itself to its peers at the first Flush.
 func NewTable(config Config) *Table {
-	t := &Table{config: config, links: links{group: config.Addr.Group}}
+	t := &Table{config: config, links: links{group: config.Addr.Group}, heldSince: core.Never}
 	self := config.Addr.Peer
 	switch {
 	case self.Agent != 0 && config.Site.Group(self.Group).Relayed():
@@ -170,6 +174,9 @@ func (t *Table) Expire() {
 		t.hub.Expire()
 	}
 }
+
+// SetHeld says since when a leader has had something to send that is not yet saved, or core.Never.
+func (t *Table) SetHeld(since core.Time) { t.heldSince = since }
 
 // Withdraw ends a leader's sessions with other schedulers and opens none, or lets them open again.
 func (t *Table) Withdraw(withdrawn bool) {

@@ -18,7 +18,7 @@ func (b *Bridge) Connected(core.Peer) {
 }
 
 // Disconnected implements core.StateMachine.
-func (b *Bridge) Disconnected(core.Peer) { b.parentLost(b.env.Now()) }
+func (b *Bridge) Disconnected(peer core.Peer) { b.parentLost(core.LostSince(b.env, peer)) }
 
 // Receive implements core.StateMachine.
 func (b *Bridge) Receive(_ core.Peer, msg *wire.Message) { b.link.Receive(msg.GetToChild()) }

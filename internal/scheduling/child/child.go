@@ -100,7 +100,7 @@ func (c *Child) Disconnected(peer core.Peer) {
 	if peer.Agent != 0 {
 		c.fleet.Disconnected(peer.Agent)
 	} else {
-		c.parentLost(c.env.Now())
+		c.parentLost(core.LostSince(c.env, peer))
 	}
 }
 

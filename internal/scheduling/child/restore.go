@@ -67,3 +67,12 @@ func WorkflowOf(key core.Key, value []byte) (job uint64, err error) {
 
 // Checkpoint implements core.Checkpointer.
 func (c *Child) Checkpoint() { c.fleet.Checkpoint() }
+
+// Renumber implements core.Renumberer. If the site has been restored and this cluster has not, an
+// earlier one in its place may have given out any number that is below the parent's.
+func (c *Child) Renumber(parents uint64) {
+	if parents >= core.RestoredNumbers && c.state.Jobs < core.RestoredNumbers {
+		c.state.Jobs = parents
+		c.env.Put(CounterKey, c.state)
+	}
+}

@@ -57,7 +57,7 @@ type sender func(core.Peer, *wire.Message)
 
 func (l *link) carry(send sender, msg *wire.ToChild) {
 	if l.open {
-		send(core.Peer{Group: l.cluster.Group}, &wire.Message{Body: &wire.Message_ToChild{ToChild: msg}})
+		send(l.peer(), &wire.Message{Body: &wire.Message_ToChild{ToChild: msg}})
 	}
 }
 
@@ -77,7 +77,7 @@ func (p *Parent) Disconnected(peer core.Peer) {
 }
 
 func (p *Parent) markClosed(l *link) {
-	l.open, l.closedAt = false, p.env.Now()
+	l.open, l.closedAt = false, core.LostSince(p.env, l.peer())
 	p.endWalk(l)
 	p.aimWithout(l)
 	for _, id := range p.activeOn(l) {

@@ -24,8 +24,12 @@ func (p *Parent) list(call *core.Call, request *tuttiv1.ListRequest) error {
 	matching, others := p.listed(request, ids)
 	var lost []lostLink
 	for _, l := range p.links {
-		switch {
-		case l.open || !l.needed(matching):
+		switch lags := p.lags(l); {
+		case l.open && !lags || !l.needed(matching):
+		case lags && (request.Partial || l.besides(matching, request)):
+			lost = append(lost, lostLink{l.cluster.Name, l.slowToSave(), p.env.LastHeard(l.peer())})
+		case lags:
+			return connect.NewError(connect.CodeUnavailable, l.slowToSave())
 		case request.Partial && p.env.Now() >= l.expected, l.besides(matching, request):
 			lost = append(lost, lostLink{l.cluster.Name, l.outOfReach(), l.closedAt})
 		default:

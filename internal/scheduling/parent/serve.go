@@ -31,7 +31,9 @@ func (p *Parent) Serve(call *core.Call) {
 		if request.SkipEstimates {
 			known = &outlook{}
 		}
-		err = p.get(call, request.Id, known)
+		if err = p.checkLag(request.Id); err == nil {
+			err = p.get(call, request.Id, known)
+		}
 	case *tuttiv1.ListRequest:
 		err = p.list(call, request)
 	case *tuttiv1.DetailsRequest:

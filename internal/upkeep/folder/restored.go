@@ -96,24 +96,3 @@ func (f Folder) HighestNumber(s *site.Site) (highest uint64) {
 	}
 	return highest
 }
-
-// seedAdded starts a new cluster's job numbers after the given one. A cluster with its
-// number may have been lost in a restore. It leaves alone the state that an earlier try wrote.
-func seedAdded(after uint64) Seed {
-	return func(config replica.Config) error {
-		err := replica.Restore(config, func(save func([]*wire.RowChange) error) error {
-			if after == 0 || config.Site.Group(config.Addr.Group).Slurm != nil {
-				return nil
-			}
-			value, err := proto.Marshal(&rows.ChildState{Jobs: after})
-			if err != nil {
-				return err
-			}
-			return save([]*wire.RowChange{{Key: []byte(child.CounterKey), Value: value}})
-		})
-		if errors.Is(err, fs.ErrExist) {
-			return nil
-		}
-		return err
-	}
-}

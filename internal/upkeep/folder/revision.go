@@ -8,6 +8,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/pki"
 	"tutti/internal/contract/site"
+	"tutti/internal/replication/replica"
 )
 
 // A Revision is a site file that has been checked against a site, and that may add
@@ -69,14 +70,18 @@ func (f Folder) Revise(s *site.Site, text []byte) (*Revision, error) {
 // cut short, the same file can be given again.
 func (r *Revision) Save() error {
 	f := r.folder
-	last, err := f.LastRestore()
-	if err != nil {
-		return err
-	}
-	if err := createProcesses(f.processes(), r.site, r.Authority, r.Added, seedAdded(max(last.Last, r.Authority.Restore))); err != nil {
+	if err := createProcesses(f.processes(), r.site, r.Authority, r.Added, initOnce); err != nil {
 		return err
 	}
 	return f.record(r.site, r.text, r.Authority)
+}
+
+// initOnce leaves alone the state that an earlier try wrote.
+func initOnce(config replica.Config) error {
+	if err := replica.Init(config); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
 }
 
 // Close lets the revision's ports go.

@@ -16,9 +16,6 @@ import (
 // another replica has committed a number that is beyond all of this one's rows and log,
 // then this data is either from before a restore, or has nothing that the other lacks.
 
-// restoredNumbers is below the job numbers of any site that has been restored.
-const restoredNumbers = 1 << 32
-
 // ErrSuperseded says why a replica takes no part.
 var ErrSuperseded = errors.New("its data is from before the site's last restore. Give it the folder that the restore made, " +
 	"or empty its data folder if the other replicas have theirs. If none has, restore a backup again")
@@ -34,11 +31,11 @@ type Counter struct {
 func restoredSince(older, newer *wire.Descent) bool { return older.GetRestore() < newer.GetRestore() }
 
 func outnumbered(older, newer *wire.Descent) bool {
-	return older != nil && older.Reach != nil && newer.GetCommitted() >= restoredNumbers && older.GetReach() < newer.GetCommitted()
+	return older != nil && older.Reach != nil && newer.GetCommitted() >= core.RestoredNumbers && older.GetReach() < newer.GetCommitted()
 }
 
 func (n *Node) descent() *wire.Descent {
-	d := &wire.Descent{Restore: n.store.Restore(), Committed: committedNumber(n.store, n.config.Counter)}
+	d := &wire.Descent{Restore: n.store.Restore(), Committed: CommittedNumber(n.store, n.config.Counter)}
 	if n.recovery != nil {
 		d.Reach = n.recovery.reach
 	}
@@ -58,7 +55,11 @@ func (n *Node) weighDescents() {
 	r.descents[n.id] = descendant{n.descent(), !n.store.Empty()}
 	if n.raft == nil && n.replaced(r.descents[n.id]) {
 		n.config.Log.Warn("this replica's data is from before the last restore, or behind it: dropping it, to be filled by the others")
-		n.store.Forget()
+		// Data that may only be behind is no lost disk, and its group may need its vote.
+		own := r.descents[n.id].descent
+		n.store.Forget(own.GetReach() >= core.RestoredNumbers && !slices.ContainsFunc(r.descents, func(other descendant) bool {
+			return restoredSince(own, other.descent)
+		}))
 		r.reach, r.descents[n.id] = nil, descendant{}
 	}
 	for _, p := range n.peers {

@@ -183,7 +183,7 @@ func (n *Node) Deliver(from int, msg *wire.ReplicaMessage) {
 func (n *Node) receive(m *raftpb.Message, wrapper *wire.ReplicaMessage) {
 	switch m.GetType() {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		if n.store.Empty() && !n.config.TrustDisk || n.outranks(m) {
+		if n.store.Empty() && !n.config.TrustDisk && !n.store.Inherited() || n.outranks(m) {
 			return
 		}
 		n.second()

@@ -56,7 +56,7 @@ func (n *Node) newRecovery() *recovery {
 		nextProbe:     n.now(),
 		nextComplaint: n.now().Add(firstComplaint),
 	}
-	if n.store.Inherited() && n.config.Counter.Number != nil {
+	if n.store.Inherited() && !n.store.Empty() && n.config.Counter.Number != nil {
 		r.reach = new(Reach(n.store, n.config.Counter))
 	}
 	return r

@@ -52,7 +52,8 @@ func (c Counter) decode(s *store.Store, value []byte) uint64 {
 	return number
 }
 
-func committedNumber(s *store.Store, c Counter) uint64 {
+// CommittedNumber returns the highest job number in the rows on disk.
+func CommittedNumber(s *store.Store, c Counter) uint64 {
 	if c.Number == nil || s.Empty() {
 		return 0
 	}
@@ -65,7 +66,7 @@ func committedNumber(s *store.Store, c Counter) uint64 {
 // Reach returns the highest job number in the rows or the log of a store that has just
 // been opened. A failure sets its Err.
 func Reach(s *store.Store, c Counter) uint64 {
-	reach := committedNumber(s, c)
+	reach := CommittedNumber(s, c)
 	eachChange(s, s.Applied(), s.Last().GetIndex(), func(change *wire.RowChange) {
 		if core.Key(change.Key) == c.Key {
 			reach = max(reach, c.decode(s, change.Value))

@@ -18,10 +18,11 @@ func (s *Store) Vouch() {
 	}
 }
 
-// Forget drops the rows, the log and the vote, as if the disk had been lost.
-func (s *Store) Forget() {
+// Forget drops the rows, the log and the vote, as if the disk had been lost. The store is then
+// inherited if that is asked for.
+func (s *Store) Forget(inherited bool) {
 	s.Unstage()
 	s.Install(&wire.LogPosition{})
 	s.SetVote(0, 0)
-	s.state.Restore, s.state.Inherited = 0, false
+	s.state.Restore, s.state.Inherited = 0, inherited
 }

@@ -1,0 +1,40 @@
+package parent
+
+import (
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"tutti/internal/contract/core"
+)
+
+// A child whose commits are slow keeps its link, but its news is late. mostLag is how late that may
+// be, if a start or an end is still to be known within the 5 s that news may take.
+const mostLag = 3500 * time.Millisecond
+
+func (l *link) peer() core.Peer { return core.Peer{Group: l.cluster.Group} }
+
+// lags reports whether a child may be holding back news that an answer must not be without.
+func (p *Parent) lags(l *link) bool {
+	heard := p.env.LastHeard(l.peer())
+	return l.open && heard != 0 && p.env.Now().Sub(heard) > mostLag
+}
+
+func (l *link) slowToSave() string {
+	return "cluster " + l.cluster.Name + " is too slow to save its news"
+}
+
+// checkLag returns an error if a workflow, or one of an array's tasks, may have started or ended on such a child.
+func (p *Parent) checkLag(id uint64) error {
+	for _, l := range p.links {
+		if !p.lags(l) {
+			continue
+		}
+		for _, job := range append([]uint64{id}, p.lobby.Underway(id)...) {
+			if w := p.live[job]; w != nil && w.decided() && l.parts[job] != nil {
+				return connect.NewError(connect.CodeUnavailable, l.slowToSave())
+			}
+		}
+	}
+	return nil
+}
