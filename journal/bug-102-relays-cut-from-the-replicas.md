@@ -10,6 +10,9 @@
 
 **What misled us.** Our first test was a scenario, and passed without the fix. In the simulator the direct way is always open, while a real agent must first decide to dial it.
 
+The fix then broke the test of a leader whose link is too slow: relays heard it late, their blocks went direct, and that load kept the link too slow. So a relay that has lately had to wait for the replicas
+gives them four times as long more, up to 20 s. That test is unchanged.
+
 **Tests.** `TestAnAgentTurnsToTheReplicasOnlyIfItsRelaysCannotReachThem` and `TestAFollowerTellsARelayThatItIsHeard`.
 
 **Cost.** While all of a cluster's replicas are down, its agents dial them at their rota's pace, where they used to wait behind their relays.

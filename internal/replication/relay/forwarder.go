@@ -17,6 +17,10 @@ const (
 	keptAsks = 8
 	// A relay that passes on calls asks for word from the replicas, if it has had none for checkAfter.
 	checkAfter = beatOverdue / 2
+	// Replicas that have been slow to answer are given longer, up to mostLapse more, for lapseLasts. Agents
+	// that went round their relays would only add to the load of a leader whose link is too slow.
+	mostLapse  = 20 * time.Second
+	lapseLasts = 2 * time.Minute
 )
 
 // A forwarder is the part of an agent that deals with replicas. A relay's serves its
@@ -30,8 +34,11 @@ type forwarder struct {
 	local func(*wire.Relayed)
 	// uplinks is indexed by replica, less one.
 	uplinks []uplink
-	// heard is when any replica was last heard, or zero.
-	heard core.Time
+	// heard is when any replica was last heard, or zero, and asked when one was first asked for word since.
+	heard, asked core.Time
+	// lapse is the longest recent wait for that, which ended at lapsed.
+	lapse  time.Duration
+	lapsed core.Time
 }
 
 // An uplink is what waits to go to one replica.
@@ -61,7 +68,7 @@ func (f *forwarder) down(replica int, r *wire.Relayed) {
 	if replica < 1 || replica > len(f.uplinks) {
 		return
 	}
-	f.heard = f.network.Mono()
+	f.hear()
 	for _, parcel := range r.Parcels {
 		if f.serves(parcel.Agent) {
 			f.hand(int(parcel.Agent), wrap(&wire.Relayed{Replica: uint32(replica), Parcels: []*wire.Parcel{parcel}}))
@@ -117,19 +124,35 @@ func (f *forwarder) up(agent int, r *wire.Relayed) {
 	}
 }
 
+func (f *forwarder) hear() {
+	now, waited := f.network.Mono(), time.Duration(0)
+	if f.asked != 0 && f.heard != 0 {
+		waited = now.Sub(f.asked)
+	}
+	if waited >= f.lapse || now.Sub(f.lapsed) > lapseLasts {
+		f.lapse, f.lapsed = waited, now
+	}
+	f.heard, f.asked = now, 0
+}
+
 // call passes on an agent's. To take note of it keeps the agent from turning to the replicas,
 // so a relay does that only while it hears them itself. They need not have a leader.
 func (f *forwarder) call(agent int) {
-	quiet := f.network.Mono().Sub(f.heard)
+	now := f.network.Mono()
+	quiet := now.Sub(f.heard)
+	ask := f.heard == 0 || quiet >= checkAfter
+	if ask && f.asked == 0 {
+		f.asked = now
+	}
 	for i := range f.uplinks {
 		u := &f.uplinks[i]
 		f.hold(u, callHold)
-		u.next.Noted = u.next.Noted || f.heard == 0 || quiet >= checkAfter
+		u.next.Noted = u.next.Noted || ask
 		if !slices.Contains(u.next.Callers, uint32(agent)) {
 			u.next.Callers = append(u.next.Callers, uint32(agent))
 		}
 	}
-	if agent != f.self && f.heard != 0 && quiet < beatOverdue {
+	if agent != f.self && f.heard != 0 && quiet < beatOverdue+min(4*f.lapse, mostLapse) {
 		f.hand(agent, wrap(&wire.Relayed{Noted: true}))
 	}
 }
