@@ -13,6 +13,9 @@ If so, it leaves the verdict to that exit. A shutdown still counts as a failed n
 **What remains.** The kernel does not say when a process exited. So the job is charged until the watchdog woke, and a script that
 overran its limit while nobody could stop it is `completed` too.
 
+**A wrong guess.** The first version dated such an exit at the start of the pause, so that nothing which came in it could be blamed. That let an exit
+stand which a lost node had caused, and a tester found it as bug 215. The whole span is now reported.
+
 **Test.** `TestAScriptThatExitsWhileItsWatchdogIsPausedEndsAsItExited`.
 
 **Cost.** One system call each time that the watchdog wakes.
