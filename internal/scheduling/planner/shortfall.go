@@ -105,23 +105,30 @@ func (p *Planner) robsAnother(h *Hold, now int64) bool {
 	if slices.Min(p.base.Free(now, held.Until, nil)) >= 0 {
 		return false
 	}
+	tried := 0
 	return slices.ContainsFunc(p.holds.placed, func(other *Hold) bool {
-		if other.firmness() <= h.firmness() || other.Row.Committed == nil || other.Committed().From >= held.Until {
+		if other.firmness() <= h.firmness() || other.Row.Committed == nil || other.Committed().From >= held.Until || tried == mostRobbed {
 			return false
 		}
+		from := max(now, other.Committed().From)
+		fitsWithout := func(lifted []Span) bool {
+			swap(p.base, lifted, nil)
+			defer swap(p.base, nil, lifted)
+			return p.base.Fits(other.part.Needs, from, other.Committed().Until-from)
+		}
+		if fitsWithout(other.spans) {
+			return false
+		}
+		tried++
 		lifted := slices.Clone(other.spans)
 		for _, lower := range p.holds.placed {
-			if lower.firmness() < other.firmness() {
+			if lower != h && lower.firmness() < other.firmness() {
 				lifted = append(lifted, lower.spans...)
 			}
 		}
-		from := max(now, other.Committed().From)
-		fits := func() bool { return p.base.Fits(other.part.Needs, from, other.Committed().Until-from) }
-		swap(p.base, lifted, nil)
-		without := fits()
-		held.reserve(p.base)
-		with := fits()
-		swap(p.base, []Span{held}, lifted)
-		return without && !with
+		return !fitsWithout(lifted) && fitsWithout(append(lifted, h.spans...))
 	})
 }
+
+// mostRobbed bounds how many short holds that looks at, since each costs a look at every other.
+const mostRobbed = 16
