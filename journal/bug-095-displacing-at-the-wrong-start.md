@@ -36,5 +36,8 @@ One simulated day of Harrowgate (seed 1101, one run each), before and after this
 
 The ensembles' figure ranged from 0.82 to 1.14 over five seeds before, so one seed does not show whether it has changed.
 
+**What failed.** Four of 3,500 explorer seeds then failed the audit's check of passes. A sample of a pass listed both a lower hold and the part that was reserved over it, so the
+audit found no room for a higher job that had some. A sample now has only what the part keeps beside the hold. The audit is unchanged, and those seeds are `TestPassesThatReserveOverLowerHolds`.
+
 **What was dropped.** Putting off a high part's first quote until a survey had shown its joint start would have left quotes alone. But no urgent workflow on a busy site
 would then have been promised at once.

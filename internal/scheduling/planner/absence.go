@@ -29,6 +29,8 @@ type absences struct {
 	// absent is by class, and nil if every count is zero. None is absent beyond until.
 	absent []int32
 	until  int64
+	// latest is when a node last left, or when this leader first saw that any had.
+	latest core.Time
 }
 
 // RestoreAbsences takes up what an earlier leader gave to Host.SaveAbsences.
@@ -45,6 +47,9 @@ func (p *Planner) noteCapacity(now core.Time) {
 	for class, had := range row.Up[:min(len(row.Up), len(up))] {
 		known := func(peak *rows.ChildAbsences_Peak) bool {
 			return int(peak.Class) == class && peak.Nodes >= had && peak.Until >= until
+		}
+		if had > up[class] || p.absences.latest == 0 && len(row.Peaks) > 0 {
+			p.absences.latest = now
 		}
 		if had > up[class] && !slices.ContainsFunc(row.Peaks, known) {
 			row.Peaks = append(row.Peaks, &rows.ChildAbsences_Peak{Class: int32(class), Nodes: had, Until: until})

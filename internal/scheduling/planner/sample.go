@@ -56,6 +56,21 @@ func (p *pass) sample() (witness func()) {
 	}
 }
 
+// clipExtra follows the keeping of spans over lower holds, and notes only what they have beside those. A sample
+// has all its spans before any entry, so nodes that it counted twice would be missed by the higher entries.
+func (p *pass) clipExtra(from int) {
+	if !p.planner.env.Witnessing() {
+		return
+	}
+	line, spans := &p.line.Timeline, slices.Clone(p.extra[from:])
+	swap(line, spans, nil)
+	p.extra = p.extra[:from]
+	for _, s := range spans {
+		p.extra = append(p.extra, clipToFree(line, s)...)
+		s.reserve(line)
+	}
+}
+
 // describe lists the entries that a pass visited, with those that it skipped between them.
 func describe(walk *fairshare.Walk[*Entry], trail []visit, lots plan.Lots, now int64) (entries []*wire.Pass_Entry) {
 	for len(trail) > 0 && len(entries) < mostSampled {

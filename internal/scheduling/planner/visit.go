@@ -93,7 +93,7 @@ func (p *pass) visitPart(pt *part) visit {
 	v, w := visit{&pt.Entry, 0, unplanned}, p.waiter()
 	var own []Span
 	var short bool
-	lower := p.yieldingTo(pt)
+	lower, kept := p.yieldingTo(pt), len(p.extra)
 	p.lifted = len(lower) > 0
 	p.without(lower, func() {
 		if pt.hold != nil {
@@ -106,6 +106,9 @@ func (p *pass) visitPart(pt *part) visit {
 			own = p.keepOwn(pt, at, &v)
 		}
 	})
+	if p.lifted {
+		p.clipExtra(kept)
+	}
 	p.lifted = false
 	if pt.hold != nil {
 		return v
@@ -178,7 +181,9 @@ func (p *pass) keepOverLower(w waiter, own ...Span) bool {
 	joint, _ := p.jointOverLower(w)
 	swap(&p.line.Timeline, nil, own)
 	if joint.Take != nil {
+		kept := len(p.extra)
 		p.keep(p.reserveIfSure(w.Entry, joint.beyond(own...)...))
+		p.clipExtra(kept)
 	}
 	return joint.Take != nil
 }
@@ -295,10 +300,11 @@ func (p *pass) turnHasCome(pt *part, at int64) bool {
 }
 
 // awaitsAbsent reports whether a part would start over a horizon sooner if the absent nodes came back. A promise
-// would end its joint start, and with that its partners' claim to the nodes that it would then need.
+// would end its joint start, and with that its partners' claim to the nodes that it would then need. A workflow
+// that has come since they left never had that start, and is promised what there is.
 func (p *pass) awaitsAbsent(pt *part, at int64) bool {
 	first, last := max(p.now, pt.NotBefore), at-int64(p.planner.policy.Horizon)
-	if last <= first || !p.loans.serve(pt.family) {
+	if last <= first || !p.loans.serve(pt.family) || pt.Submitted > p.planner.absences.latest {
 		return false
 	}
 	d := p.loans.divide(&pt.Entry)

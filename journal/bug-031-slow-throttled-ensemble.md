@@ -1,0 +1,11 @@
+# A throttled array of workflows had not finished in time
+
+**Found by** the check from outside, in one of three runs of `check run --plan any --seed 921`. Models wrote and ran it. The record was not kept.
+
+**Cause.** Not known. Three faults that have since been fixed could each make such an array slow: [a joint start lost at a change](bug-097-joint-start-lost-at-a-change.md),
+[a line of parts that idled a cluster](bug-130-waiting-parts-idle-a-cluster.md), and [a part that rested at its joint start](bug-171-resting-at-its-joint-start.md). That is a guess.
+
+**What we ran.** The same seed once more, with those fixes. All 1,868 jobs finished. The run failed another rule: 30 of 20,332 answers took over 2 s. It had four cores of a
+busy machine where the check needs eight, which we take to be why, and did not prove.
+
+**Fix and test.** None of its own.
