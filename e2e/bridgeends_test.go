@@ -114,7 +114,7 @@ func TestBridgeStopsAScriptWhoseGuardHasLostItsLease(t *testing.T) {
 	s := newBridgedSite(t, true)
 	// The lease cannot grow while a guard is paused, which it is from the script's first line.
 	pause := `[ $TUTTI_ATTEMPT != 1 ] || scontrol listpids $SLURM_JOB_ID.0 ash2 | awk 'NR > 1 { print $1 }' | tee guard | xargs kill -STOP` + "\n"
-	id := s.submit(s.workflow(pause+"trap 'echo > stopped' TERM\n"+onSecondNode, "true")).Id
+	id := s.submit(s.workflow(pause+"trap 'echo > stopped' TERM\n"+onSecondNode+" & wait", "true")).Id
 	guard := must(strconv.Atoi(strings.Fields(s.read("guard"))[0]))(s)
 	s.await(id, "a silence", inState(tuttiv1.State_STATE_UNKNOWN))
 	s.read("stopped")
