@@ -9,4 +9,4 @@
 **Tests.** `TestAJobWhoseTasksTakeTheirGraceIsRunning` and `TestNodesThatStoodByThroughAnOutageAreNotCharged`.
 
 **What is left.** A hetjob's other pieces are charged until they are told to stop, since their clusters do not know when the script ended, and a scheduler's outage delays that.
-Their nodes are in truth kept from others until then. A dead machine is still charged to its last word, which is the settled reading: nobody knows more. Frozen time is free by design.
+Their nodes are in truth kept from others until then. A dead machine is still charged to its last word, which is the settled reading: nobody knows more. Frozen time is free by design. `TestAHetjobIsNotChargedForAPieceThatStoodByThroughAnOutage` is expected to fail.

@@ -225,3 +225,16 @@ func TestAScriptThatCompletedDoesNotRunAgainForANodeThatWasSwappedAsItStarted(t 
 	}
 	knownbug.Expect(t, "a workflow runs again if a node is swapped as its script starts", wrong)
 }
+
+func TestAHetjobIsNotChargedForAPieceThatStoodByThroughAnOutage(t *testing.T) {
+	r, script, other := scriptsGoing(t, true), stopped(a, completed, 102, 0), stopped(b, killedAlone, 120, 0)
+	r.until(130)
+	r.report(a, script)
+	r.report(b, other)
+	r.wantState(tuttiv1.State_STATE_COMPLETED, "")
+	var wrong error
+	if used := r.job().Runs[1].GetNodeSeconds(); used > 10*(2+core.KillGrace.Seconds()) {
+		wrong = fmt.Errorf("ten nodes are charged %g node-seconds for a script of 2 s", used)
+	}
+	knownbug.Expect(t, "a hetjob's other pieces are charged until they are told to stop", wrong)
+}
