@@ -17,7 +17,7 @@ renames the note and so fails if its owner has just removed it, and a note in us
 
 **Tests.** `TestANoteGoesToTheNextCommandOnlyIfItsTryHadNoAnswer` and `TestEqualCommandsAtOnceShareNoKey`. They replace the test that an old note is dropped.
 
-**Cost.** Each `sbatch` makes and removes an empty file. Notes of an earlier release are not read.
+**Cost.** Each `sbatch` makes and removes an empty file. Two faults of this fix were mended: [an old note](bug-234-old-note-swallows-an-sbatch.md) and [the last release's notes](bug-237-notes-across-an-upgrade.md).
 
 **What cannot be fixed.** A command with another name is another job: tools submit jobs that differ in nothing else on purpose, and `sbatch` has no
 option for a key. `tutti submit --key` is the way to say that two commands are one.

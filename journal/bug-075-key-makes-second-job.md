@@ -7,8 +7,8 @@
 **Cause.** Each scheduler keeps its own keys, and the scheduler depended on the moment. With both clusters the job was the parent's, and with one left out it
 was that cluster's. An edit of the site moves a job in the same way: one that names no cluster, or has a range or a list of constraints.
 
-**Fix.** A list of clusters always goes to the parent, with `for_parent` if only one is left. For the rest, reading a script notes every scheduler that it could
-lead to. A key that may have been used is first looked for on those, with a request that makes no job, and all must answer. That also finds the job that an
+**Fix.** A list from which a silent cluster is left out goes to the parent, with `for_parent` if only one is left. Reading a script notes every scheduler that it could
+lead to. A key that may have been used is first looked for on those, with a request that makes no job, and all must answer. A silent cluster of a list must too, if an earlier try had no answer. That also finds the job that an
 older client sent to one cluster of a list. If a cluster was left out and the job fits no other, the error is now the outage, and not a refusal.
 
 **Turned down.** Sending every such job to the parent would make ordinary jobs need it. Look-ups alone would refuse every keyed list while one of its clusters
@@ -16,8 +16,10 @@ is away, which is when a list is of most use.
 
 **Tests.** `TestAKeyedListOfClustersMakesOneJobWhicheverAnswer` and `TestAKeyedScriptFindsItsJobWhereTheSiteOncePutIt`.
 
-**Cost.** A list of which one cluster fits now needs the parent. With `--key`, a script that names no cluster needs all clusters, and one more round trip.
+**What failed.** At first every list went to the parent. That [made a second job](bug-236-old-client-repeats-a-key.md) when an older client repeated the command.
 
-**What is left.** A client of the last release still routes by the moment. A job that it sent to one cluster of a list is not found while that cluster is away.
-And if only one cluster of a list fits, that client's repeat of a newer client's command goes to the cluster, and makes a second job. We saw this in a run of thirteen
-kinds of command through both clients. The other order, and either client by itself on an upgraded site, made no second job.
+**Cost.** With `--key`, a script that names no cluster needs all clusters, and one with a list needs the parent. Either takes one more round trip.
+
+**What is left.** It takes two changes at once. The first try was answered, and went to the one cluster of a list that fitted. Then the site is edited so that another fits, and the key is
+repeated while the first is silent. `TestAKeyIsFoundOnASilentClusterThatOnceAloneHadRoom` shows the second job, and is expected to fail. The parent would have to record where each such key went.
+A client of the last release also still routes by the moment.

@@ -43,9 +43,9 @@ A script's #SBATCH lines mean what they do to Slurm, and flags override them.
 	check := cmd.Flags().Bool("check", false, "print the job as it is understood, and submit nothing")
 	asUserVerb(cmd, usualTimeout, func(ctx context.Context, v *userVerb, args []string) error {
 		spec, err := flags.spec(ctx, v, args)
-		try := once.Try{Spec: spec, Schedulers: flags.trail.Schedulers}
+		try := once.Try{Spec: spec, Trail: flags.trail}
 		switch slurm := &flags.slurm; {
-		case err != nil && (exitCodeOf(err) != exitBadInput || len(try.Schedulers) == 0 || flags.job.Key == "" || *check || slurm.TestOnly):
+		case err != nil && (exitCodeOf(err) != exitBadInput || len(try.Trail.Schedulers) == 0 || flags.job.Key == "" || *check || slurm.TestOnly):
 			return err
 		case err != nil:
 			// The site may have had a place for it when the key was first used.

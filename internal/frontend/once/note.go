@@ -9,6 +9,11 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
 )
 
 // A Note is an empty file in the user's cache that stands for a try with no answer yet. It is written
@@ -20,6 +25,8 @@ type Note struct {
 	// Key is a random one, or that of the earlier try if Earlier is set.
 	Key     string
 	Earlier bool
+	// Old is set if that try was so long ago that an equal command may be meant as a new job.
+	Old bool
 	// stem is the path less the host, and is empty if the user has no cache.
 	stem, host string
 	file       *os.File
@@ -28,20 +35,19 @@ type Note struct {
 // Take returns a note of an earlier try on some subject, if no other command has it, or else a new one.
 func Take(subject ...string) *Note {
 	n := &Note{Key: rand.Text()}
-	cache, err := os.UserCacheDir()
+	dir, prefix, err := placeOf(subject)
 	host, unnamed := os.Hostname()
 	if err != nil || unnamed != nil {
 		return n
 	}
 	n.host = fmt.Sprintf("%.8x", sha256.Sum256([]byte(host)))
-	dir, prefix := filepath.Join(cache, "tutti", "unanswered"), fmt.Sprintf("%.16x.", sha256.Sum256(fmt.Appendf(nil, "%q", subject)))
 	entries, _ := os.ReadDir(dir) // There may be no such folder yet.
 	for _, entry := range entries {
 		rest, concerned := strings.CutPrefix(entry.Name(), prefix)
 		key, on, _ := strings.Cut(rest, ".")
 		n.stem = filepath.Join(dir, prefix+key+".")
 		if concerned && (on == "" || on == n.host) && n.claim(filepath.Join(dir, entry.Name()), 0) {
-			n.Key, n.Earlier = key, true
+			n.Key, n.Earlier, n.Old = key, true, isOld(n.stem+n.host)
 			return n
 		}
 	}
@@ -51,6 +57,36 @@ func Take(subject ...string) *Note {
 		_ = os.Remove(draft) // Leave tries again, and says if it fails.
 	}
 	return n
+}
+
+// placeOf returns the folder of notes, and how the names of those on a subject begin.
+func placeOf(subject []string) (dir, prefix string, _ error) {
+	cache, err := os.UserCacheDir()
+	return filepath.Join(cache, "tutti", "unanswered"), fmt.Sprintf("%.16x.", sha256.Sum256(fmt.Appendf(nil, "%q", subject))), err
+}
+
+func isOld(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && time.Since(info.ModTime()) > time.Hour
+}
+
+// Adopt files under a subject the notes that the last release's sbatch left for a job. It kept
+// them for an hour, each named by its key, in a folder that is named by a digest of the command.
+func Adopt(spec *tuttiv1.JobSpec, user string, args []string, subject ...string) {
+	dir, prefix, err := placeOf(subject)
+	if err != nil {
+		return
+	}
+	timeless := proto.CloneOf(spec)
+	timeless.Begin, timeless.ForParent = 0, false
+	text, _ := proto.MarshalOptions{Deterministic: true}.Marshal(timeless) // What cannot be encoded was never sent.
+	folder := filepath.Join(dir, fmt.Sprintf("%.16x", sha256.Sum256(fmt.Appendf(text, "%q %q", user, args))))
+	notes, _ := os.ReadDir(folder) // Nearly always there is none.
+	for _, note := range notes {
+		if path := filepath.Join(folder, note.Name()); !isOld(path) {
+			_ = os.Rename(path, filepath.Join(dir, prefix+note.Name()+".")) // Another command may have taken it.
+		}
+	}
 }
 
 // claim locks a file and makes it the note's. The renaming fails if its last holder has removed it meanwhile.

@@ -41,8 +41,8 @@ type Try struct {
 	// Misfit is why the site, as it is now, has no place for the job.
 	Misfit error
 	Origin uint64
-	// Schedulers are those to which the command could lead, if that depends on the site.
-	Schedulers []string
+	// Trail has the schedulers to which the command could lead.
+	Trail sbatch.Trail
 	// Reused is set if an earlier command may have had the key, and Unanswered if one is known to have had no answer.
 	Reused, Unanswered bool
 }
@@ -82,7 +82,11 @@ func (t Try) recall(ctx context.Context, c *client.Client) (*tuttiv1.Summary, er
 	if !t.Reused || len(t.Spec.Pieces) > 1 || t.Spec.Book {
 		return nil, nil
 	}
-	elsewhere := slices.DeleteFunc(slices.Clone(t.Schedulers), func(name string) bool { return t.Misfit == nil && name == schedulerOf(t.Spec) })
+	elsewhere := slices.DeleteFunc(slices.Clone(t.Trail.Schedulers), func(name string) bool { return t.Misfit == nil && name == schedulerOf(t.Spec) })
+	if t.Unanswered && len(t.Trail.Silent) > 0 {
+		// Its silence may be why there was no answer.
+		elsewhere = slices.Concat(t.Trail.Schedulers, t.Trail.Silent)
+	}
 	spec := proto.CloneOf(t.Spec)
 	spec.ForParent = false
 	job, err := c.Recall(ctx, spec, t.Origin, elsewhere)

@@ -16,15 +16,21 @@ import (
 // Inheritable returns the entries of an environment that a new job may be given.
 // Those that describe a run would describe the job that submitted this one.
 func Inheritable(env []string) []string {
+	// A job that appends is told so in a variable, which outside a job is the user's word to srun.
+	enclosed := inJob(env)
 	return slices.DeleteFunc(slices.Clone(env), func(entry string) bool {
 		name, _, ok := strings.Cut(entry, "=")
-		return !ok || name == "" || !utf8.ValidString(entry) || jobenv.DescribesRun(name)
+		return !ok || name == "" || !utf8.ValidString(entry) || jobenv.DescribesRun(name) || enclosed && entry == "SLURM_OPEN_MODE=a"
 	})
+}
+
+func inJob(env []string) bool {
+	return jobenv.Value(env, "SLURM_JOB_ID") != "" || jobenv.Value(env, "TUTTI_JOB_ID") != ""
 }
 
 // Withheld says which of a user's own variables are not inheritable, and why.
 func Withheld(env []string) (warnings []string) {
-	enclosed := jobenv.Value(env, "SLURM_JOB_ID") != "" || jobenv.Value(env, "TUTTI_JOB_ID") != ""
+	enclosed := inJob(env)
 	for _, entry := range env {
 		switch name, _, _ := strings.Cut(entry, "="); {
 		case !utf8.ValidString(entry):

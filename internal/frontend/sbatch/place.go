@@ -38,8 +38,9 @@ func (r *reader) place(p part, a ask) []placement {
 	several := named && len(clusters) > 1 || len(partitions) > 1 || len(constraints) > 1
 	var silence error
 	if named && len(clusters) > 1 {
-		r.listed = true
+		listed := clusters
 		clusters, silence = r.inReach(clusters)
+		r.Trail.Silent = slices.DeleteFunc(slices.Clone(listed), func(name string) bool { return slices.Contains(clusters, name) })
 	}
 	r.Trail.Schedulers = slices.Clone(clusters)
 	if several || a.widest > a.least || r.parents {

@@ -20,9 +20,6 @@ type reader struct {
 	described map[string]Cluster
 	// settings counts those read so far.
 	settings int
-	// listed is set if a part names several clusters. Which of those answer may change from one
-	// try to the next, so the job is the parent's even if only one is left.
-	listed bool
 	// parents is set if the job is the parent's wherever it runs.
 	parents bool
 }

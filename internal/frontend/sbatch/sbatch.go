@@ -46,6 +46,8 @@ type Trail struct {
 	Script string
 	// Schedulers are those that the job could go to, if that depends on the site's nodes.
 	Schedulers []string
+	// Silent are the clusters of a list that were left out.
+	Silent []string
 }
 
 // A Job is a request as it was understood. The scheduler has yet to check it.
@@ -91,7 +93,8 @@ func Read(request Request) (*Job, error) {
 	if r.err != nil {
 		return job, r.err
 	}
-	spec.ForParent = r.listed && !jobspec.ForParent(spec)
+	// With all its clusters the job might have been the parent's, so a later try looks there.
+	spec.ForParent = len(r.Trail.Silent) > 0 && !jobspec.ForParent(spec)
 	job.Spec, job.Warnings = spec, r.warnings
 	return job, nil
 }

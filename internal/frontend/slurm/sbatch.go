@@ -51,7 +51,7 @@ func (c *command) sbatch(ctx context.Context) error {
 	case err != nil && (len(request.Trail.Schedulers) == 0 || errors.Is(err, client.ErrUnavailable)):
 		return c.unreadable(err)
 	}
-	try := once.Try{Spec: cmp.Or(job.Spec, &tuttiv1.JobSpec{}), Misfit: err, Schedulers: request.Trail.Schedulers}
+	try := once.Try{Spec: cmp.Or(job.Spec, &tuttiv1.JobSpec{}), Misfit: err, Trail: *request.Trail}
 	// PSI/J reads both streams as one, and takes the last word for the id.
 	for _, warning := range job.Warnings {
 		c.say("warning", warning)
@@ -61,7 +61,7 @@ func (c *command) sbatch(ctx context.Context) error {
 	} else if job.TestOnly {
 		return c.testOnly(asking, job.Spec)
 	}
-	submitted, err := c.submitOnce(asking, try, request.Trail.Script)
+	submitted, err := c.submitOnce(asking, try)
 	if err != nil {
 		return err
 	}
@@ -114,11 +114,13 @@ func (c *command) announce(job *sbatch.Job, submitted *tuttiv1.Summary) {
 
 // submitOnce makes sure that a command which is repeated because it got no answer makes no second
 // job. Sbatch has no option for a key, and two equal commands are otherwise meant to make two jobs.
-func (c *command) submitOnce(ctx context.Context, try once.Try, script string) (*tuttiv1.Summary, error) {
+func (c *command) submitOnce(ctx context.Context, try once.Try) (*tuttiv1.Summary, error) {
 	ctx, stop := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	try.Origin = once.Origin(append([]string{script}, c.args...)...)
-	note := once.Take(c.User(), os.Getenv("TUTTI_DIR"), os.Getenv("TUTTI_CREDENTIAL"), fmt.Sprint(try.Origin))
+	try.Origin = once.Origin(append([]string{try.Trail.Script}, c.args...)...)
+	subject := []string{c.User(), os.Getenv("TUTTI_DIR"), os.Getenv("TUTTI_CREDENTIAL"), fmt.Sprint(try.Origin)}
+	once.Adopt(try.Spec, c.User(), c.args, subject...)
+	note := once.Take(subject...)
 	try.Spec.Key, try.Reused, try.Unanswered = note.Key, note.Earlier, note.Earlier
 	submitted, err := try.Submit(ctx, c.Client)
 	switch {
@@ -134,6 +136,10 @@ func (c *command) submitOnce(ctx context.Context, try once.Try, script string) (
 		return nil, err
 	case err != nil:
 		return nil, fmt.Errorf("Batch job submission failed: %w", err) //nolint:staticcheck // Slurm's words
+	case note.Old && jobspec.Finished(submitted.State):
+		// By now the command may be meant as a new job, or as a repeat. Only its user knows.
+		return nil, fmt.Errorf("this command had no answer over an hour ago, and made job %d, which is %s; nothing was submitted, so repeat it for a new job",
+			submitted.Id, jobspec.Word(submitted.State))
 	case note.Earlier:
 		c.say("warning", fmt.Sprintf("this command had no answer before, so both make one job, which was submitted at %s and is %s; repeat it for another",
 			moments("")(submitted.Submitted), jobspec.Word(submitted.State)))

@@ -22,8 +22,12 @@ func (c *command) targets(ctx context.Context, s *selection) ([][]uint64, error)
 	if err != nil {
 		return nil, err
 	}
+	unfiltered := !s.narrowed() && s.everywhere()
+	if len(s.jobs) > 0 && len(s.named) > 0 {
+		jobs = s.onNamedClusters(c, jobs)
+	}
 	rows := s.rows(c, jobs, func(r *row) bool {
-		return !r.finished() && (len(s.states) == 0 || slices.Contains(s.states, r.jobState()))
+		return !r.finished() && (len(s.states) == 0 || slices.Contains(s.states, r.jobState())) && !s.pastChanging(r)
 	})
 	pieces := map[uint64]int{}
 	for _, r := range rows {
@@ -41,10 +45,33 @@ func (c *command) targets(ctx context.Context, s *selection) ([][]uint64, error)
 			ids = append(ids, r.Id)
 		}
 	}
-	if !s.narrowed() && s.everywhere() {
+	if unfiltered {
 		ids = append(ids, s.passedOver(rows)...)
 	}
 	return c.CancelOrder(ctx, slices.Compact(ids), jobs), nil
+}
+
+// onNamedClusters applies -M to jobs that are named by id, and takes it out of the selection. Sbatch
+// prints only one of a workflow's clusters, so any of them stands for all its pieces.
+func (s *selection) onNamedClusters(c *command, jobs []*tuttiv1.Summary) []*tuttiv1.Summary {
+	there, found := selection{scope: scope{named: s.named}, references: s.references}, map[uint64]bool{}
+	for _, r := range there.rows(c, jobs, func(*row) bool { return true }) {
+		found[r.Id], found[r.ArrayId] = true, true
+	}
+	for _, id := range s.ids() {
+		if !found[id] {
+			c.say("warning", fmt.Sprintf("there is no job %d on %s, so it is left as it is", id, &s.named))
+		}
+	}
+	s.named = nil
+	return slices.DeleteFunc(jobs, func(job *tuttiv1.Summary) bool { return !found[job.Id] })
+}
+
+// pastChanging reports whether a change to each of an array's tasks passes a task over, as one to the whole array would.
+func (s *selection) pastChanging(r *row) bool {
+	placed := r.State != tuttiv1.State_STATE_PENDING && r.State != tuttiv1.State_STATE_WAITING
+	return s.tasksApart && placed && r.ArrayId != 0 && s.references[r.Id] == nil &&
+		slices.ContainsFunc(s.references[r.ArrayId], func(ref reference) bool { return ref.indices == nil })
 }
 
 // passedOver returns the plain ids that no row stands for. Their schedulers say what is wrong with them.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"tutti/internal/scripts/step"
 )
@@ -84,9 +85,10 @@ func runLines(job *step.Job, lines []*words) (int, error) {
 	return job.Run(parts...)
 }
 
-// checkJob accepts --jobid with the job's own id, which launchers add.
+// checkJob accepts --jobid with the job's own id, which launchers add, or that of one of its pieces.
 func (w *words) checkJob(own *step.Group) error {
-	if w.job != "" && w.job != strconv.FormatUint(own.Job(), 10) {
+	job, _, _ := strings.Cut(w.job, "+")
+	if job != "" && job != strconv.FormatUint(own.Job(), 10) {
 		return fmt.Errorf("--jobid=%.20s cannot be honoured: a step runs in its own job, which is %d", w.job, own.Job())
 	}
 	return nil

@@ -2,6 +2,7 @@ package jobspec
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,6 +15,8 @@ const MaxAfter = 1000
 
 // kindWords is indexed by kind.
 var kindWords = []string{"", "afterok", "afterany", "afternotok"}
+
+var pieceEnding = regexp.MustCompile(`(\d)\+\d\d?$`)
 
 // ParseAfter reads dependencies that must all be met, as "afterok:1:2,afterany:3".
 // An id with no kind means afterok.
@@ -36,7 +39,8 @@ func ParseAfterWith(text string, id func(string) (uint64, error)) ([]*tuttiv1.De
 			}
 		}
 		for word := range strings.SplitSeq(ids, ":") {
-			job, err := id(strings.TrimSpace(word))
+			// A piece, as 7000+1, has its outcome when its workflow does.
+			job, err := id(pieceEnding.ReplaceAllString(strings.TrimSpace(word), "$1"))
 			if err != nil {
 				return nil, err
 			}

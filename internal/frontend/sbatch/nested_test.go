@@ -1,0 +1,37 @@
+package sbatch
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"tutti/internal/scheduling/jobspec"
+)
+
+func TestAPieceMayBeADependency(t *testing.T) {
+	if after := mustRead(t, request("-t 1 -M basalt -d afterok:7000+1:8000")).Spec.After; jobspec.FormatAfter(after...) != "afterok:7000,afterok:8000" {
+		t.Errorf("it waits for %v", after)
+	}
+}
+
+func TestAJobsAppendModeIsNotInherited(t *testing.T) {
+	const appends = "SLURM_OPEN_MODE=a"
+	if slices.Contains(Inheritable([]string{"SLURM_JOB_ID=7", appends}), appends) || !slices.Contains(Inheritable([]string{appends}), appends) {
+		t.Error("it is passed on from a job, or not from a user")
+	}
+}
+
+func TestAListThatComesToOneClusterIsTheParentsOnlyIfAnotherIsSilent(t *testing.T) {
+	for silent, want := range map[string]bool{"": false, "basalt": true} {
+		r := request("-t 1 -M basalt,corvid -G 1")
+		r.Site.Glance = func(name string) (Cluster, error) {
+			if name == silent {
+				return Cluster{}, errors.New("no answer")
+			}
+			return r.Site.Describe(name)
+		}
+		if spec := mustRead(t, r).Spec; jobspec.ForParent(spec) != want {
+			t.Errorf("with %q silent, it is %v", silent, spec)
+		}
+	}
+}
