@@ -2,7 +2,6 @@ package jobspec
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,8 +14,6 @@ const MaxAfter = 1000
 
 // kindWords is indexed by kind.
 var kindWords = []string{"", "afterok", "afterany", "afternotok"}
-
-var pieceEnding = regexp.MustCompile(`(\d)\+\d\d?$`)
 
 // ParseAfter reads dependencies that must all be met, as "afterok:1:2,afterany:3".
 // An id with no kind means afterok.
@@ -39,8 +36,7 @@ func ParseAfterWith(text string, id func(string) (uint64, error)) ([]*tuttiv1.De
 			}
 		}
 		for word := range strings.SplitSeq(ids, ":") {
-			// A piece, as 7000+1, has its outcome when its workflow does.
-			job, err := id(pieceEnding.ReplaceAllString(strings.TrimSpace(word), "$1"))
+			job, err := id(withoutPiece(strings.TrimSpace(word)))
 			if err != nil {
 				return nil, err
 			}
@@ -48,6 +44,15 @@ func ParseAfterWith(text string, id func(string) (uint64, error)) ([]*tuttiv1.De
 		}
 	}
 	return after, checkAfter(after)
+}
+
+// withoutPiece turns 7000+1 into 7000. A piece has its outcome when its workflow does.
+func withoutPiece(word string) string {
+	job, piece, _ := strings.Cut(word, "+")
+	if n, err := strconv.ParseUint(piece, 10, 8); err != nil || n >= MaxPieces || job == "" {
+		return word
+	}
+	return job
 }
 
 // ParseID reads a job's id.
