@@ -122,10 +122,11 @@ func (s *stage) record() record {
 	return said
 }
 
-// upkeepOf returns a cluster's windows and drained nodes.
+// upkeepOf returns a cluster's windows, and its drained and removed nodes.
 func upkeepOf(ctx context.Context, c *client.Client, cluster string) *tuttiv1.NodesResponse {
 	nodes := must(c.Nodes(ctx, cluster))
 	nodes.Sets = slices.DeleteFunc(nodes.Sets, func(set *tuttiv1.NodeSet) bool { return !set.Drained })
+	nodes.RemovedBusy = "" // The power cut ends what ran there.
 	return nodes
 }
 
