@@ -14,3 +14,4 @@
 
 **What is left.** Parts beyond the first 512, and those that no survey has seen yet, still have only the 1.5 s. Waiting the whole 25 s would cover them, but would stop
 every ordinary job of the cluster for want of the parent. Saving all would write a row for each of a million parts whenever their starts shift.
+`TestKnownANewLeaderForgetsAWorkflowFarDownItsQueue` is expected to fail.

@@ -12,3 +12,4 @@ and so allowed 200 times that request. Every leader would load them all.
 **Cost.** A new limit. A user with 20,000 such jobs must wait for some to finish.
 
 **What stays.** One user can still take about 3 GB, by that rate, and as much with `max_jobs` large scripts. We did not make a task's parts smaller, or share them between tasks.
+`TestKnownATaskWithManyCombinationsTakesMuchMemory` is expected to fail.

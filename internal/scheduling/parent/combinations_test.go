@@ -1,23 +1,46 @@
 package parent
 
 import (
+	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
 )
+
+// choices returns a held array whose tasks have 64 combinations each.
+func choices(indices string) *tuttiv1.JobSpec {
+	s := spec("a", "a", "a", "a", "a", "a")
+	s.Held, s.Array = true, &tuttiv1.Array{Indices: indices}
+	for _, piece := range s.Pieces {
+		piece.Or = spec("b").Pieces
+	}
+	return s
+}
+
+func TestKnownATaskWithManyCombinationsTakesMuchMemory(t *testing.T) {
+	const tasks = 500
+	inUse := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	r, before := newRig(t), inUse()
+	response[*tuttiv1.SubmitResponse](r, r.submit(choices(fmt.Sprint("1-", tasks))))
+	var wrong error
+	if each := (inUse() - before) / tasks; each > 16<<10 {
+		wrong = fmt.Errorf("each task takes %d bytes", each)
+	}
+	runtime.KeepAlive(r)
+	knownbug.Expect(t, "the memory of alternatives", wrong)
+}
 
 // The stalled disk keeps most of the largest array's tasks from being made.
 func TestAUsersCombinationsAreLimited(t *testing.T) {
 	r := newRig(t)
-	choices := func(indices string) *tuttiv1.JobSpec {
-		s := spec("a", "a", "a", "a", "a", "a")
-		s.Held, s.Array = true, &tuttiv1.Array{Indices: indices}
-		for _, piece := range s.Pieces {
-			piece.Or = spec("b").Pieces
-		}
-		return s
-	}
 	small := response[*tuttiv1.SubmitResponse](r, r.submit(choices("1"))).Job.Id
 	r.env.DiskStalled = true
 	if err := r.submit(choices("1-20000")).Err; err == nil || !strings.Contains(err.Error(), "64 combinations, and 1280000 more") {
