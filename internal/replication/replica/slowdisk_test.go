@@ -18,3 +18,10 @@ func TestAFollowerWithASlowDiskRecoversUnderSteadyLoad(t *testing.T) {
 	slow.restartOn(slow.disk)
 	g.await(5*time.Second, "the follower to recover", slow.replica.Recovered)
 }
+
+// In these seeds a replica reaches its first reports only when the group is a whole snapshot further on.
+func TestAReplicaThatIsFarBehindHasNotRecovered(t *testing.T) {
+	for _, seed := range []uint64{50045, 50124} {
+		runFaults(t, seed)
+	}
+}

@@ -11,6 +11,8 @@ import (
 
 const (
 	probeInterval = 100 * time.Millisecond
+	// reportWrites is for how many of a disk's writes it may aim at one report.
+	reportWrites = 4
 	// A recovery that lasts firstComplaint is logged, and again each complaintInterval.
 	firstComplaint    = 3 * time.Second
 	complaintInterval = time.Minute
@@ -28,8 +30,9 @@ const (
 //     entry. Until its own log is as good, the replica does not campaign, and its
 //     vote counts only for a candidate whose log is.
 //
-// Any report made since the start will do, so each replica's shortest log is kept. A leader
-// may report entries that it then loses in a crash, and a slow disk never reaches the latest.
+// Any report made since the start will do. A shorter log replaces a longer at once, since a leader
+// may report entries that it then loses in a crash. A longer one waits for a few of this disk's writes,
+// since a slow disk never reaches the latest. It waits no more, or recovery would end far behind.
 type recovery struct {
 	nonce uint64
 	// term is the one in which this replica joined.
@@ -41,7 +44,9 @@ type recovery struct {
 	// descents has each replica's latest, whether or not its report counts.
 	descents []descendant
 	// reports is indexed by replica number.
-	reports                  []*wire.RecoveryReport
+	reports []*wire.RecoveryReport
+	// reportedAt has when each one's log was that long.
+	reportedAt               []core.Time
 	nextProbe, nextComplaint core.Time
 }
 
@@ -52,6 +57,7 @@ func (n *Node) newRecovery() *recovery {
 	r := &recovery{
 		nonce:         n.world.Random(),
 		descents:      make([]descendant, n.config.Replicas+1),
+		reportedAt:    make([]core.Time, n.config.Replicas+1),
 		reports:       make([]*wire.RecoveryReport, n.config.Replicas+1),
 		nextProbe:     n.now(),
 		nextComplaint: n.now().Add(firstComplaint),
@@ -203,9 +209,12 @@ func (n *Node) answerProbe(p *peer, probe *wire.RecoveryProbe) {
 func (n *Node) takeReport(p *peer, report *wire.RecoveryReport) {
 	if n.recovery != nil && report.Nonce == n.recovery.nonce {
 		n.recovery.descents[p.id] = descendant{report.Descent, report.Last.GetIndex() > 0}
-		if earlier := n.recovery.reports[p.id]; earlier != nil && before(earlier.Last, report.Last) {
+		earlier, age := n.recovery.reports[p.id], n.now().Sub(n.recovery.reportedAt[p.id])
+		if earlier != nil && before(earlier.Last, report.Last) && age < reportWrites*max(n.disk.cost, n.writeTime()) {
 			report = proto.CloneOf(report)
 			report.Last = earlier.Last
+		} else {
+			n.recovery.reportedAt[p.id] = n.now()
 		}
 		n.recovery.reports[p.id] = report
 		n.weighDescents()
