@@ -18,4 +18,8 @@ figures of its day. The [manual](../README.md#documentation) says what holds now
 | Simulation and the audit | [simulator](simulator.md), [workload model](workload-model.md), [audit from outside](audit-from-outside.md), [rare seeds](rare-seeds.md), [strict judges](strict-judges.md) |
 | Checks from outside | [independent check](independent-check.md), [keeping the check](keeping-the-check.md), [separate machines](separate-machines.md), [second reading](second-reading.md), [library assumptions](library-assumptions.md) |
 | Runs behind the figures | [figures at format 3](figures-at-format-3.md), [timing format 4](timing-format-4.md) |
+| What the corrections cost | [timing the corrections](timing-the-corrections.md) |
 | The code's shape | [folders](folders.md), [splitting the child](splitting-the-child.md), [vocabulary](vocabulary.md) |
+
+Each bug has an entry of its own, named `bug-NUMBER-…`. It says who found it, how it showed, the cause, the fix, what failed on the way, and which test shows it.
+Those from 200 on were mostly caused by the fixes of earlier ones. The testers are models.

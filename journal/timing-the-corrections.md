@@ -1,0 +1,22 @@
+# What the corrections cost
+
+The fixes of the `bug-` entries were made with no thought for speed. This checks that the main job has not collapsed. Each entry has its own cost, where it has one.
+
+**Agreeing on T.** `SEED=1201 DURATION=10s benchmarks/harrowgate agree-far sustained-far`, on a virtual machine with 32 AMD EPYC cores. Old and new ran in turn, three times each, in two sets. Times are p99 in ms.
+
+| set | version | `agree-far` | `sustained-far` | core-seconds that the host withheld |
+| --- | --- | --- | --- | --- |
+| first | 31ba74a | 15.8, 11.9, 11.5 | 21.1, 20.9, 20.4 | under 1 |
+| | f567515 | 13.3, 13.0, 13.2 | 27.5, 24.0, 22.3 | under 1 |
+| second | 31ba74a | 29.0, 20.6, 17.1 | 72.1, 95.3, 29.3 | 275, 151, 13 |
+| | b652074 | 32.9, 16.5, 14.4 | 47.4, 35.1, 31.7 | 139, 55, 11 |
+
+On the quiet host the fixes cost about 3 ms at 400 workflows a second, and 1% of CPU. The second set's host was busy, and grew quieter as it went, so it shows only that nothing has collapsed.
+
+**Waits and utilisation.** One simulated day of Harrowgate, seed 1101, beside the same trace uncoupled. It is one run each.
+
+| | 31ba74a | with one reserved start for a part | and with [idle clusters kept in use](bug-130-waiting-parts-idle-a-cluster.md) |
+| --- | --- | --- | --- |
+| workflows' wait ratio | 0.93 | 0.95 | 0.90 |
+| ensembles' | 0.98 | 1.17 | 0.94 |
+| points lost on the four clusters | 0.38, 0.63, 0.21, −0.05 | 0.42, 0.26, 0.54, 0.15 | 0.40, 0.48, 0.43, 0.36 |
