@@ -24,17 +24,21 @@ func TestSacctRemembersCPUsAndEarlierRuns(t *testing.T) {
 	instant := time.Now().Add(2 * time.Second).Truncate(time.Second)
 	time.Sleep(time.Until(instant.Add(2 * time.Second)))
 	sh.run(0, "down")
+	// And this one within the outage.
+	outage := time.Now().Add(2 * time.Second).Truncate(time.Second)
+	time.Sleep(time.Until(outage.Add(2 * time.Second)))
 	sh.run(0, "up")
 	for _, id := range ids {
 		s.finish(id, tuttiv1.State_STATE_COMPLETED)
 	}
 	sh.run(0, "restart", "--site", writeFile(t, "site.toml", strings.NewReplacer("ash[1-4]", "ash[5-8]", "cpus = 4", "cpus = 6").Replace(smallSite)))
-	at := instant.UTC().Format("2006-01-02T15:04:05")
+	at, down := instant.UTC().Format("2006-01-02T15:04:05"), outage.UTC().Format("2006-01-02T15:04:05")
 	for options, want := range map[string]string{
-		"-j 1001,1000 -o AllocCPUS":                  "8 8 8",
-		"-s R -S " + at + " -E " + at + " -o JobID":  "1000+0 1000+1 1001",
-		"-s PD -S " + at + " -E " + at + " -o JobID": "",
-		"-D -j 1001 -o State":                        "COMPLETED REQUEUED",
+		"-j 1001,1000 -o AllocCPUS":                     "8 8 8",
+		"-s R -S " + at + " -E " + at + " -o JobID":     "1000+0 1000+1 1001",
+		"-s PD -S " + at + " -E " + at + " -o JobID":    "",
+		"-s R -S " + down + " -E " + down + " -o JobID": "",
+		"-D -j 1001 -o State":                           "COMPLETED REQUEUED",
 	} {
 		if got, code := run("TZ=UTC sacct -nP " + options); strings.Join(slices.Sorted(strings.FieldsSeq(got)), " ") != want || code != 0 {
 			t.Errorf("sacct %s exited %d and printed %q, want %q", options, code, got, want)

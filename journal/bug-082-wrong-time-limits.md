@@ -10,7 +10,7 @@ with no `--time` was killed at a later part's limit.
 **Fix.** A change with a sign goes to each task by itself. It is refused if a job's pieces or alternatives have different limits, since a new limit is every piece's; Slurm
 refuses it for any hetjob. A first part with no limit gets the default, with the usual warning.
 
-On the command line, though not in directives, Slurm 22.05 gives such a first part the last part's limit. We do not copy that: the default ends no work early.
+On the command line, though not in directives, Slurm 22.05 gives such a first part the last part's limit. We did not copy that at first, on the belief that the default ends no work early. [That was wrong](bug-290-first-part-loses-command-lines-limit.md).
 
 **Tests.** `TestALimitIsChangedFromEachJobsOwn` and `TestAFirstPartWithNoLimitHasTheDefault`.
 

@@ -85,3 +85,10 @@ func TestABeginWithNoYearIsTheNext(t *testing.T) {
 		}
 	}
 }
+
+func TestAFirstPartTakesALaterLimitOnlyFromTheCommandLine(t *testing.T) {
+	job := mustRead(t, request("", strings.Fields("-M basalt : -M basalt -t 3-0 : -M basalt -t 20")...))
+	if got, want := outline(job.Spec), "3d basalt:1 + basalt:1 + basalt:1 for 20m"; got != want {
+		t.Errorf("it is %s, want %s", got, want)
+	}
+}

@@ -77,7 +77,7 @@ func (r *reader) spec(whole part, parts []part, name string) *tuttiv1.JobSpec {
 }
 
 // limit returns the longest of the parts' limits, and gives the pieces any that are shorter.
-// As in Slurm, a part without one has that of the part before, and the first has the default.
+// As in Slurm, a part without one has that of the part before. The first has a later part's from the command line, or else the default.
 func (r *reader) limit(parts []part, pieces []*tuttiv1.Piece) time.Duration {
 	limits := make([]time.Duration, len(parts))
 	for i, p := range parts {
@@ -88,6 +88,8 @@ func (r *reader) limit(parts []part, pieces []*tuttiv1.Piece) time.Duration {
 			r.warn(p["time"].at, "%s gives the longest limit that the site allows, %s", p["time"], units.FormatDuration(own))
 		case own == 0 && i > 0:
 			own = limits[i-1]
+		case own == 0 && slices.ContainsFunc(parts, func(p part) bool { return p["time"].source == fromCommandLine }):
+			// It gets the longest, once that is known.
 		case own == 0:
 			own = min(defaultLimit, r.describe(pieces[0].Cluster).MaxLimit)
 			r.warn("", "no time limit is given%s, so it is %s; set one with -t", forFirst(parts), units.FormatDuration(own))
@@ -96,7 +98,7 @@ func (r *reader) limit(parts []part, pieces []*tuttiv1.Piece) time.Duration {
 	}
 	limit := slices.Max(limits)
 	for i, own := range limits {
-		if own < limit && len(r.Pieces) == 0 {
+		if own != 0 && own < limit && len(r.Pieces) == 0 {
 			pieces[i].Limit = own.Seconds()
 		}
 	}

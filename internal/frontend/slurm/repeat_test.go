@@ -79,3 +79,27 @@ func TestSbatchTakesTheLastReleasesNoteAndIsNotSwallowedByAnOldOne(t *testing.T)
 	r.fails("sbatch "+options, 1, "made job 1001")
 	r.prints("sbatch "+options, "2001")
 }
+
+func TestAJobDoesNotTakeTheNoteOfTheJobThatSubmittedIt(t *testing.T) {
+	r, notes := newRig(t), filepath.Join(os.Getenv("XDG_CACHE_HOME"), "tutti", "unanswered")
+	subjects := map[string]bool{}
+	r.intercept(func(request proto.Message) proto.Message {
+		if _, ok := request.(*tuttiv1.SubmitRequest); !ok {
+			return nil
+		}
+		files, _ := os.ReadDir(notes)
+		for _, file := range files {
+			subjects[strings.Split(file.Name(), ".")[0]] = true
+		}
+		return &tuttiv1.SubmitResponse{Job: &tuttiv1.Summary{Id: 3001}}
+	})
+	for _, caller := range []string{"1001", "2001", "2001"} {
+		t.Setenv("TUTTI_JOB_ID", caller)
+		r.prints("sbatch --parsable -t 1 -N1 -p basalt", "3001")
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(subjects) != 2 {
+		t.Errorf("three commands of two jobs have the subjects %v", subjects)
+	}
+}

@@ -1,6 +1,7 @@
 package slurm
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -57,7 +58,7 @@ func (r *row) runs(history []*tuttiv1.Event) (rows []*row) {
 			start = event
 		} else if start != nil && strings.HasPrefix(event.Text, "requeued: ") {
 			earlier := proto.CloneOf(last)
-			earlier.State, earlier.Start, earlier.Ended = tuttiv1.State_STATE_FAILED, start.At, max(start.At, event.At)
+			earlier.State, earlier.Start, earlier.Ended = tuttiv1.State_STATE_FAILED, start.At, max(start.At, cmp.Or(event.Ended, event.At))
 			earlier.Nodes, earlier.Cpus, earlier.Uses, earlier.Silence = nil, nil, nil, nil
 			// A workflow's history does not name its nodes.
 			if nodes := strings.TrimPrefix(start.Text, "started on "); !strings.Contains(nodes, " ") {

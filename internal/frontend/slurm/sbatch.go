@@ -118,7 +118,8 @@ func (c *command) submitOnce(ctx context.Context, try once.Try) (*tuttiv1.Summar
 	ctx, stop := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	try.Origin = once.Origin(append([]string{try.Trail.Script}, c.args...)...)
-	subject := []string{c.User(), os.Getenv("TUTTI_DIR"), os.Getenv("TUTTI_CREDENTIAL"), fmt.Sprint(try.Origin)}
+	// Two jobs that give the same command each mean a job of their own.
+	subject := []string{c.User(), os.Getenv("TUTTI_DIR"), os.Getenv("TUTTI_CREDENTIAL"), os.Getenv("TUTTI_JOB_ID"), fmt.Sprint(try.Origin)}
 	once.Adopt(try.Spec, c.User(), c.args, subject...)
 	note := once.Take(subject...)
 	try.Spec.Key, try.Reused, try.Unanswered = note.Key, note.Earlier, note.Earlier

@@ -162,6 +162,7 @@ func (c *Child) requeue(j *job, status *wire.RunStatus) {
 		c.lobby.Ran(row.Ticket, core.Time(status.Started))
 	}
 	c.note(j, "requeued: "+lossOf(status))
+	jobspec.DateRequeue(row.History, status)
 	if !j.mayHaveRun(status) {
 		row.FalseStarts++
 	}

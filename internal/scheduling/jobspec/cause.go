@@ -72,3 +72,13 @@ func RanFor(run *wire.RunStatus) time.Duration {
 func Stopped(run *wire.RunStatus) core.Time {
 	return core.Time(cmp.Or(run.GetStopped(), run.GetScriptEnded(), run.GetEnded(), int64(core.Never)))
 }
+
+// DateRequeue says in a history's last event when the last of an attempt's runs stopped.
+func DateRequeue(history []*tuttiv1.Event, runs ...*wire.RunStatus) {
+	event := history[len(history)-1]
+	for _, run := range runs {
+		if run.GetStarted() != 0 {
+			event.Ended = max(event.Ended, min(Stopped(run).Seconds(), event.At))
+		}
+	}
+}

@@ -16,6 +16,7 @@ func (p *Parent) requeue(w *workflow, v verdict) {
 	}
 	why := w.describe(v)
 	p.note(w, 0, "requeued: %s", why)
+	jobspec.DateRequeue(w.row.History, runs...)
 	p.leaveAttempt(w, wire.Outcome_OUTCOME_KILLED_ALONE)
 	p.noteLoss(w)
 	p.lobby.Ran(w.row.Ticket, w.forLobby().Started)
