@@ -69,10 +69,16 @@ func difference(first, again *rows.UsedKey, spec *tuttiv1.JobSpec, specOf func(u
 		return olderDifference(first, again, spec, specOf(first.Job))
 	case first.Settings != again.Settings && (first.Home == nil || again.Home == nil || first.Settings != settingsDigest(spec, *first.Home)):
 		return inSettings
-	case first.Variables != again.Variables:
+	case first.Variables != again.Variables && !sameButForRelease(first, again, spec, specOf):
 		return inEnvironment
 	}
 	return beginDifference(first, again)
+}
+
+// sameButForRelease reports whether two tries, of which only one has an origin, differ in no variable
+// but those that one release's commands send and another's do not.
+func sameButForRelease(first, again *rows.UsedKey, spec *tuttiv1.JobSpec, specOf func(uint64) *tuttiv1.JobSpec) bool {
+	return (first.Origin == 0) != (again.Origin == 0) && slices.EqualFunc(specOf(first.Job).GetPieces(), spec.Pieces, sameVariables)
 }
 
 // The things in which two jobs may differ.
