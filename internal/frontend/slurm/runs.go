@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // historiesAtOnce is the most jobs whose histories are being fetched at a time.
@@ -64,7 +65,12 @@ func (r *row) runs(history []*tuttiv1.Event) (rows []*row) {
 			if nodes := strings.TrimPrefix(start.Text, "started on "); !strings.Contains(nodes, " ") {
 				earlier.Nodes = []string{nodes}
 			}
-			rows, last.Submitted, start = append(rows, part(earlier, true)), earlier.Ended, nil
+			run := part(earlier, true)
+			if event.Where != "" {
+				size := jobspec.Sizes(event.Where)[r.piece]
+				earlier.Where, run.cluster, run.size = event.Where, size.Cluster, size.Nodes
+			}
+			rows, last.Submitted, start = append(rows, run), earlier.Ended, nil
 		}
 	}
 	if rows == nil {

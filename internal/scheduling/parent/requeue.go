@@ -17,6 +17,9 @@ func (p *Parent) requeue(w *workflow, v verdict) {
 	why := w.describe(v)
 	p.note(w, 0, "requeued: %s", why)
 	jobspec.DateRequeue(w.row.History, runs...)
+	if w.menu != nil {
+		w.row.History[len(w.row.History)-1].Where = w.summary.Where
+	}
 	p.leaveAttempt(w, wire.Outcome_OUTCOME_KILLED_ALONE)
 	p.noteLoss(w)
 	p.lobby.Ran(w.row.Ticket, w.forLobby().Started)
