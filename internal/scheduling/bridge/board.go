@@ -35,6 +35,20 @@ func (b *board) clone() *board {
 	return &c
 }
 
+// within returns a board on which only some nodes, in order, are ever free. It is b itself if none is given.
+func (b *board) within(nodes []int32) *board {
+	if nodes == nil {
+		return b
+	}
+	c := b.clone()
+	for n := range int32(len(b.nodes)) {
+		if _, found := slices.BinarySearch(nodes, n); !found {
+			c.take([]int32{n}, span{0, core.Never})
+		}
+	}
+	return c
+}
+
 func (b *board) take(nodes []int32, s span) {
 	if s.until <= b.now {
 		return

@@ -71,3 +71,9 @@ func TestHoldNeverDelaysAHigherJobThatHasNoPlanYet(t *testing.T) {
 	}
 	knownbug.Expect(t, "order on a Slurm cluster", wrong)
 }
+
+func TestJobOfAnotherPartitionIsGuessedOnlyOntoTheNodesThatItShares(t *testing.T) {
+	other := pending(2, 1, 4*3600, 0)
+	other.Start, other.Shared = at(2*86400), []int32{3}
+	newRig(t, running(1, 2*86400, 3), other).wantQuote(partOf(1000, 3), true, 75)
+}

@@ -114,7 +114,7 @@ func (v *view) completePlan() {
 		switch {
 		case i < maxGuesses || !sound && guesses < 2*maxGuesses:
 			guesses++
-			needs := v.needsOf(w.Job)
+			needs, b := v.needsOf(w.Job), b.within(w.Shared)
 			if start := b.earliestFrom(needs, w.notBefore(), w.Limit); start == core.Never {
 				w.start, w.nodes = 0, nil
 			} else if !sound || !w.Named && start.Add(v.Cycle) < w.start {

@@ -90,3 +90,16 @@ func TestASilenceDuringAScriptsGraceCountsFromItsExit(t *testing.T) {
 	w.pass(4100 * time.Millisecond)
 	w.wantUnknown(true)
 }
+
+func TestAScriptWhoseOwnNodeIsShutDownInAnOutageIsLost(t *testing.T) {
+	w := newWorld(t, newCluster(2, 1, 1))
+	actors := withActors(w)
+	plot{limit: time.Hour, exit: 30 * time.Minute}.begin(w, actors)
+	w.after(3*time.Second, actors[0].shutDown)
+	w.pass(time.Second)
+	w.failOver()
+	w.pass(20 * time.Second)
+	w.connectAll()
+	w.pass(10 * time.Second)
+	w.wantEnded(job1, nodeFailure)
+}

@@ -51,7 +51,8 @@ func (r *Run) cause() *wire.End {
 		return row.Stop
 	}
 	own, losses := row.Own, []*wire.End{r.dateMiss(row.Losses.Missed), r.dateMiss(r.presumed.Missed)}
-	if !row.Whole {
+	// The other nodes' having lasted says nothing for a script that was itself lost.
+	if !row.Whole || own == nil {
 		losses = append(losses, row.Losses.Broke, r.presumed.Broke)
 	}
 	if !row.Scripted && own.GetOutcome() != wire.Outcome_OUTCOME_FAILED && (r.size() > len(r.kept) || row.KilledAt != 0 || cmp.Or(losses...) != nil) {

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/base64"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -50,9 +51,7 @@ func fly(dir string) (int, error) {
 		return pilot.ExitNoFolder, err
 	}
 	defer folder.Close()
-	if ticket.HasScript {
-		f.scripts, err = openScripts(dir, ticket, f.post, func(why string) { f.pilot.Fail(why) })
-	}
+	err = f.prepare(dir)
 	if f.scripts != nil {
 		f.pilot = pilot.New(f, ticket, node, f.scripts)
 	} else {
@@ -65,6 +64,17 @@ func fly(dir string) (int, error) {
 		func() { f.post(f.pilot.Recall) },
 		func(orders *wire.PilotOrders) { f.post(func() { f.pilot.Obey(orders) }) })
 	return f.run(), nil
+}
+
+// prepare says what keeps the pilot from its gate. An older bridge would lack the pilot's address, and its receipt.
+func (f *flight) prepare(dir string) (err error) {
+	if f.ticket.Name == "" {
+		return errors.New("its bridge is of an older version than the tutti on its nodes: upgrade the schedulers")
+	}
+	if f.ticket.HasScript {
+		f.scripts, err = openScripts(dir, f.ticket, f.post, func(why string) { f.pilot.Fail(why) })
+	}
+	return err
 }
 
 func (f *flight) run() int {

@@ -37,7 +37,8 @@ func outlastProfile(spec *rows.WatchdogSpec, program, env []string) (newProgram,
 			return o == word || strings.HasPrefix(o, "-") && !strings.HasPrefix(o, "--") && strings.Contains(o, letter)
 		})
 	}
-	if spec.Links == "" || !has("l", "--login") {
+	// An interactive bash reads no BASH_ENV, and no option can follow "--".
+	if spec.Links == "" || !has("l", "--login") || has("i", "--") {
 		return program, env, nil
 	}
 	links := "TUTTI_LINKS=" + jobenv.Commands(env, spec.Links)
@@ -46,7 +47,7 @@ func outlastProfile(spec *rows.WatchdogSpec, program, env []string) (newProgram,
 		file := filepath.Join(spec.Scratch, "bash-env")
 		env = jobenv.Merge(env, []string{links, "TUTTI_BASH_ENV=" + jobenv.Value(env, "BASH_ENV"), "BASH_ENV=" + file})
 		return slices.Concat(start, []string{"--noprofile"}, options), env, os.WriteFile(file, []byte(bashStart), 0o600)
-	case slices.Contains([]string{"sh", "dash", "bash", "ksh", "mksh", "zsh"}, shell):
+	case slices.Contains([]string{"sh", "dash", "bash", "ksh", "mksh"}, shell):
 		return slices.Concat(start, options, []string{"-c", restorePath + `; . "$0"`}), jobenv.Merge(env, []string{links}), nil
 	}
 	return program, env, nil

@@ -14,7 +14,7 @@ import (
 func TestSlurmsCommandsComeFirstAfterAnyLoginShellsProfile(t *testing.T) {
 	for line, shell := range map[string]string{
 		"/bin/bash -l": "bash", "/bin/bash --login": "bash", "/bin/bash -leu": "bash", "/usr/bin/env -S bash -l": "bash",
-		"/bin/sh -l": "sh", "/bin/sh -el": "sh", "/usr/bin/env -S zsh -l": "zsh",
+		"/bin/sh -l": "sh", "/bin/sh -el": "sh",
 	} {
 		t.Run(line, func(t *testing.T) {
 			if _, err := exec.LookPath(shell); err != nil {
@@ -23,7 +23,7 @@ func TestSlurmsCommandsComeFirstAfterAnyLoginShellsProfile(t *testing.T) {
 			r := newRig(t, "#!"+line+"\necho ${PATH%%:*} ${0##*/} $1 $(greet) ${TUTTI_LINKS-} ${HOOKED-} >said; exit 3")
 			r.scripts.Links = "/links"
 			r.order.Task.Script.Env, r.order.Task.Script.Args = []string{"HOME=" + r.work}, []string{"argument"}
-			for _, name := range []string{".profile", ".zprofile"} {
+			for _, name := range []string{".profile"} {
 				r.write(name, "PATH=/usr/bin:/bin; greet() { echo hello; }; export BASH_ENV=$HOME/modules")
 			}
 			r.write("modules", "HOOKED=hooked; PATH=/modules:$PATH")
@@ -58,4 +58,39 @@ func TestOnlyTheOwnerLearnsWhichInterpreterIsMissing(t *testing.T) {
 	if output := r.file("tutti-1001.out"); !strings.Contains(output, path) {
 		t.Errorf("the output is %q", output)
 	}
+}
+
+// These cannot be given Slurm's commands after their profiles without changing how they run.
+func TestOtherLoginShellsRunTheirScriptsAsTheyWould(t *testing.T) {
+	for line, script := range map[string]string{
+		"/bin/bash -li":            "greet >said",
+		"/usr/bin/env -S sh -l --": "greet >said",
+		"/usr/bin/env -S zsh -l":   "[[ $ZSH_EVAL_CONTEXT == toplevel ]] && greet >said",
+	} {
+		t.Run(line, func(t *testing.T) {
+			if _, err := exec.LookPath("zsh"); err != nil && strings.Contains(line, "zsh") {
+				t.Skip(err)
+			}
+			r := newRig(t, "#!"+line+"\n"+script)
+			r.scripts.Links, r.order.Task.Script.Env = "/links", []string{"HOME=" + r.work}
+			for _, name := range []string{".profile", ".zprofile"} {
+				r.write(name, "greet() { echo hello; }")
+			}
+			if r.run(wire.Outcome_OUTCOME_COMPLETED); r.file("said") != "hello\n" {
+				t.Errorf("it said %q", r.file("said"))
+			}
+		})
+	}
+}
+
+func TestAProfileThatFailsLeavesSlurmsCommandsFirst(t *testing.T) {
+	r := newRig(t, "#!/bin/bash -leu\necho $PATH >said")
+	r.scripts.Links, r.order.Task.Script.Env = "/links", []string{"HOME=" + r.work}
+	r.write(".profile", "PATH=/usr/bin:/bin; LIBRARIES=/opt/lib:$LIBRARIES")
+	r.run(wire.Outcome_OUTCOME_COMPLETED)
+	var wrong error
+	if !strings.HasPrefix(r.file("said"), "/links") {
+		wrong = errors.New("its path is " + r.file("said"))
+	}
+	knownbug.Expect(t, "another srun ahead of Tutti's", wrong)
 }

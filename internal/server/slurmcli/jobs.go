@@ -73,7 +73,8 @@ func readJob(j bridge.Job, r record, home *partition) (_ bridge.Job, matters boo
 		if here && !slices.Contains(strings.Split(r["Partition"], ","), home.name) {
 			o := home.overlapWith(r["Partition"])
 			j.Shared, j.Beyond = o.shared, o.beyond
-			here = j.Shared != nil
+			// With no start either, nothing says that it can use those nodes.
+			here = j.Shared != nil && j.Start != 0
 		}
 		return j, j.Label != "" || j.Nodes != nil || here
 	case state == "COMPLETING":

@@ -213,6 +213,7 @@ func TestSlurmIsGivenNoTextAfterARange(t *testing.T) {
 
 func TestScanHasPendingJobsOfPartitionsThatShareNodes(t *testing.T) {
 	c := canned(t, "n1¦draining¦32¦1024¦0¦(null)¦(null)¦L\xfcfter¦node.example¦", `4¦N/A¦PENDING¦7¦100¦900¦N/A¦5:00¦1¦¦(null)¦long¦0¦bob¦Resources¦a¦(null)¦¦¦¦n/a¦
+6¦N/A¦PENDING¦7¦100¦N/A¦N/A¦5:00¦1¦¦(null)¦long¦0¦bob¦Priority¦c¦(null)¦¦¦¦n/a¦
 5¦N/A¦PENDING¦7¦100¦900¦N/A¦5:00¦1¦¦(null)¦apart¦0¦bob¦Resources¦b¦(null)¦¦¦¦n/a¦`, "")
 	c.config = parse(c, "", usualPartition+"PartitionName=long Nodes=n[1-2]\nPartitionName=apart Nodes=n2\n")
 	s, err := c.Scan(nil)
