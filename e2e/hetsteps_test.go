@@ -32,6 +32,16 @@ func (s *site) wantPrinted(directives string, scripts map[string]string) {
 	}
 }
 
+func TestAGroupsIDChoosesThatGroup(t *testing.T) {
+	const id, where = `$SLURM_JOB_ID_HET_GROUP_1`, ` -n1 printenv TUTTI_NODE 2>&1 | sed 's/.*\(different\|no such\|for srun\|own job\).*/\1/'; `
+	newSite(t).wantPrinted(twoGroups, map[string]string{
+		`srun --jobid ` + id + where + `srun --het-group=1 --jobid ` + id + where + `srun --het-group=1 --jobid $SLURM_JOB_ID` + where: "birch1\nbirch1\nbirch1",
+		`SLURM_JOB_ID=` + id + `; srun` + where + `srun --het-group=1` + where + `srun --het-group=0` + where:                          "birch1\nbirch1\nash1",
+		`srun --het-group=0 --jobid ` + id + where + `srun --jobid $SLURM_JOB_ID+2` + where + `srun --jobid $SLURM_JOB_ID+x` + where:   "different\nno such\nown job",
+		`t=$(readlink $(which srun)); $t run --jobid ` + id + where + `$t run --jobid $SLURM_JOB_ID+0` + where:                         "for srun\nash1",
+	})
+}
+
 func TestAHetjobsStepIsOneStep(t *testing.T) {
 	const where = ` sh -c 'echo $SLURM_PROCID/$SLURM_NTASKS:$TUTTI_NODE.$SLURM_NODEID.$SLURM_LOCALID.$TUTTI_PIECE' | sort | xargs`
 	newSite(t).wantPrinted(twoGroups, map[string]string{

@@ -2,6 +2,11 @@
 
 **Found by** a tester, which is a model, in reading new fixes. The last release does the same, since every group had one id. The same id in `SLURM_JOB_ID` is now refused.
 
-**Cause.** `checkJob` drops what follows the `+`, and `readJobVariables` does not know it.
+**Cause.** The check of `--jobid` dropped what follows the `+`, and that of `SLURM_JOB_ID` did not know it.
 
-**Not fixed,** and no test shows it yet: it was found too late for a change to be tested.
+**Fix.** One function reads both, and a group's id stands for `--het-group`. If the two options disagree, the step is refused. An option wins over the variable.
+`tutti run` refuses another group's id.
+
+**Test.** `TestAGroupsIDChoosesThatGroup`.
+
+**Cost.** None.

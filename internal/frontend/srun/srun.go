@@ -4,9 +4,7 @@ package srun
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"strconv"
-	"strings"
 
 	"tutti/internal/scripts/step"
 )
@@ -37,8 +35,12 @@ func Run(job *step.Job, args []string) (int, error) {
 		return 1, err
 	}
 	w.settle(own.Environment)
-	if err := cmp.Or(w.checkJob(own), w.checkWireUp()); err != nil {
+	piece, _ := own.Piece()
+	if err := cmp.Or(w.readJobOption(own.Job()), w.checkWireUp()); err != nil {
 		return badInput, err
+	}
+	if w.groups != "" && w.groups != strconv.Itoa(piece) {
+		return badInput, errors.New("--jobid with another het group's id is for srun")
 	}
 	return job.Run(w.part(job, own))
 }
@@ -61,6 +63,11 @@ func runLines(job *step.Job, lines []*words) (int, error) {
 	if err != nil {
 		return 1, err
 	}
+	for i, line := range lines {
+		if err := cmp.Or(line.readJobOption(own.Job()), line.readJobID(own.Job(), i == 0)); err != nil {
+			return badInput, err
+		}
+	}
 	piece, reachable := own.Piece()
 	assigned, err := assign(lines, piece, reachable)
 	if err != nil {
@@ -77,21 +84,12 @@ func runLines(job *step.Job, lines []*words) (int, error) {
 			env = environmentIn(group.Environment, env)
 		}
 		line.settle(env)
-		if err := cmp.Or(line.checkJob(own), line.readJobVariables(env, own.Job(), group.Nodes()), line.inherit(env), line.serveLauncher(group), line.checkWireUp()); err != nil {
+		if err := cmp.Or(line.readJobVariables(env, group.Nodes()), line.inherit(env), line.serveLauncher(group), line.checkWireUp()); err != nil {
 			return badInput, err
 		}
 		parts = append(parts, line.part(job, group))
 	}
 	return job.Run(parts...)
-}
-
-// checkJob accepts --jobid with the job's own id, which launchers add, or that of one of its pieces.
-func (w *words) checkJob(own *step.Group) error {
-	job, _, _ := strings.Cut(w.job, "+")
-	if job != "" && job != strconv.FormatUint(own.Job(), 10) {
-		return fmt.Errorf("--jobid=%.20s cannot be honoured: a step runs in its own job, which is %d", w.job, own.Job())
-	}
-	return nil
 }
 
 // part gives the line's warnings, and returns what it runs in a group.

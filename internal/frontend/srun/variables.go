@@ -64,13 +64,10 @@ func (w *words) readVariables() error {
 	return nil
 }
 
-// readJobVariables heeds what a script has changed in the variables of a job with this id and so many nodes.
-func (w *words) readJobVariables(env []string, job uint64, nodes int) error {
+// readJobVariables heeds what a script has changed in the variables of a job with so many nodes.
+func (w *words) readJobVariables(env []string, nodes int) error {
 	if w.startsDaemons() {
 		return nil
-	}
-	if id := os.Getenv("SLURM_JOB_ID"); w.job == "" && id != "" && id != strconv.FormatUint(job, 10) {
-		return fmt.Errorf("SLURM_JOB_ID=%.20s cannot be honoured: a step runs in its own job, which is %d", id, job)
 	}
 	if len(w.Include) > 0 {
 		return nil
