@@ -19,4 +19,4 @@ listener, a step's TCP ports use TLS with the run's key, and PMI is an inherited
 
 **Tests.** `TestAWatchdogKeepsItsAddressThroughTheGrace`, `TestAnotherUserIsNotTakenForTheWatchdog`.
 
-**Cost.** `srun` is refused inside a container that has both a user and a PID namespace of its own, under a root agent.
+**Cost.** At first it [refused `srun` in a rootless container](bug-263-srun-in-a-rootless-container.md).

@@ -22,11 +22,11 @@ func Allocator(mark string) *net.UnixAddr {
 }
 
 // DialAllocator reaches the watchdog with this mark.
-func DialAllocator(mark string) (*net.UnixConn, error) { return awaitWatchdog(Allocator(mark)) }
+func DialAllocator(mark string) (*net.UnixConn, error) { return awaitWatchdog(mark, Allocator(mark)) }
 
 // Stopping reports whether a watchdog has begun to stop its processes, or is gone.
 func Stopping(mark string) bool {
-	conn, err := dialWatchdog(Allocator(mark))
+	conn, err := dialWatchdog(mark, Allocator(mark))
 	if err == nil {
 		conn.Close()
 	}
@@ -34,26 +34,43 @@ func Stopping(mark string) bool {
 }
 
 // awaitWatchdog waits for room in the watchdog's queue, which is full when thousands of steps wait.
-func awaitWatchdog(address *net.UnixAddr) (*net.UnixConn, error) {
+func awaitWatchdog(mark string, address *net.UnixAddr) (*net.UnixConn, error) {
 	for ; ; time.Sleep(time.Second) {
-		if conn, err := dialWatchdog(address); !errors.Is(err, syscall.EAGAIN) {
+		if conn, err := dialWatchdog(mark, address); !errors.Is(err, syscall.EAGAIN) {
 			return conn, err
 		}
 	}
 }
 
-func dialWatchdog(address *net.UnixAddr) (*net.UnixConn, error) {
+func dialWatchdog(mark string, address *net.UnixAddr) (*net.UnixConn, error) {
 	conn, err := net.DialUnix("unix", nil, address)
-	if err != nil {
+	if err != nil || isTrusted(conn) {
+		return conn, err
+	}
+	// The witness is asked second: a watchdog that lives now had its addresses a moment ago too.
+	witness, err := net.DialUnix("unix", nil, Witness(mark))
+	if err == nil {
+		defer witness.Close()
+		if isTrusted(witness) {
+			return conn, nil
+		}
+	}
+	conn.Close()
+	if errors.Is(err, syscall.EAGAIN) {
 		return nil, err
 	}
-	// In a user namespace, root has a stranger's id. But no stranger is above this process.
+	return nil, errStranger
+}
+
+// Witness returns the address at which the watchdog with this mark listens in the name of the script's owner.
+// From a container with its own user and PID namespaces, only that tells a root watchdog from a stranger.
+func Witness(mark string) *net.UnixAddr { return Allocator("witness of " + mark) }
+
+// isTrusted reports whether root listens, or this user. In a user namespace, root has
+// a stranger's id. But no stranger is above this process.
+func isTrusted(conn *net.UnixConn) bool {
 	peer, err := PeerOf(conn)
-	if err != nil || peer.Uid != 0 && int(peer.Uid) != os.Geteuid() && !lineage.IsAbove(int(peer.Pid), peer.Uid) {
-		conn.Close()
-		return nil, errStranger
-	}
-	return conn, nil
+	return err == nil && (peer.Uid == 0 || int(peer.Uid) == os.Geteuid() || lineage.IsAbove(int(peer.Pid), peer.Uid))
 }
 
 // PeerOf returns the process at the other end of a connection.
@@ -81,7 +98,7 @@ func TakeDevices(mark string, devices *wire.Devices) (release func()) {
 	if len(devices.GetGpus()) == 0 {
 		return func() {}
 	}
-	conn, err := awaitWatchdog(DevicesOf(mark))
+	conn, err := awaitWatchdog(mark, DevicesOf(mark))
 	if err != nil {
 		return func() {}
 	}

@@ -28,6 +28,11 @@ func TestAnotherUserIsNotTakenForTheWatchdog(t *testing.T) {
 	for user, trusted := range map[uintptr]bool{0: true, 65533: false} {
 		mark := rand.Text()
 		listenAs(t, user, Allocator(mark))
+		listenAs(t, user, Witness(mark))
+		alone := rand.Text()
+		if listenAs(t, user, Allocator(alone)); Stopping(alone) == trusted {
+			t.Errorf("with user %d listening and no witness, the job is being stopped: %v", user, trusted)
+		}
 		conn, err := DialAllocator(mark)
 		if err == nil {
 			conn.Close()

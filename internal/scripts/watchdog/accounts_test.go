@@ -37,6 +37,26 @@ func TestAWatchdogKeepsItsAddressThroughTheGrace(t *testing.T) {
 	r.awaitEnd(wire.Outcome_OUTCOME_CANCELLED)
 }
 
+func TestAStepReachesARootWatchdogFromARootlessContainer(t *testing.T) {
+	r := newRig(t, `cp copy program; chmod +x program
+		contain() { unshare --map-root-user --pid --fork --mount-proc "$@"; }
+		contain true || { touch unable; exit 0; }
+		contain ./program `+layoutWord)
+	asNobody(r)
+	program, err := os.ReadFile("/proc/self/exe")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := os.WriteFile(filepath.Join(r.work, "copy"), program, 0o644); err != nil {
+		t.Fatal(err)
+	}
+	r.order.Setting.Nodes, r.order.Setting.Cpus = "b1", []int32{1}
+	r.run(wire.Outcome_OUTCOME_COMPLETED)
+	if _, err := os.Stat(filepath.Join(r.work, "unable")); err == nil {
+		t.Skip("this machine gives users no namespaces")
+	}
+}
+
 func TestClearingUpRemovesOnlyWhatTheOwnerCould(t *testing.T) {
 	for name, outcome := range map[string]wire.Outcome{
 		"by the watchdog": wire.Outcome_OUTCOME_CANCELLED, "by the agent": wire.Outcome_OUTCOME_NODE_FAILURE,

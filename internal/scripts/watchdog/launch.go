@@ -67,6 +67,7 @@ func becomeScript(spec *rows.WatchdogSpec) error {
 	if err != nil {
 		return err
 	}
+	signWitness()
 	launcher.enter("saving the script in %s", filepath.Dir(spec.Scratch))
 	text := clean(order.Task.Script.Text)
 	file := filepath.Join(spec.Scratch, "script")

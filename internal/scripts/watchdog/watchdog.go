@@ -36,6 +36,7 @@ type watchdog struct {
 	memory    *memory
 	recorder  *recorder
 	allocator *socket
+	witness   *witness
 	endpoint  *os.File // for the launcher, or nil
 	order     *wire.StartShare
 	report    *rows.WatchdogReport
@@ -64,6 +65,9 @@ func (w *watchdog) prepare(spec *rows.WatchdogSpec) (err error) {
 	}
 	lost := func() { w.events <- func() { w.blame(wire.Outcome_OUTCOME_NODE_FAILURE, commandsKilled) } }
 	if w.allocator, err = openAllocator(w.folder, w.memory, spec, lost); err != nil {
+		return err
+	}
+	if w.witness, err = openWitness(filepath.Base(spec.Scratch)); err != nil {
 		return err
 	}
 	if err := openDevices(filepath.Base(spec.Scratch)); err != nil {
@@ -222,6 +226,7 @@ func (w *watchdog) stop(verdict wire.Outcome, at core.Time, detail string) {
 		w.verdict, w.killAt, w.state.Detail = verdict, min(at.Add(core.KillGrace), w.fence.At), detail
 		w.state.Outcome, w.state.Stopped = verdict, int64(Now())
 		w.allocator.refuse() // This comes first, so that a task that we end is never thought to have ended by itself.
+		w.witness.refuse()
 		if Now() >= w.fence.At {
 			return
 		}
@@ -257,12 +262,13 @@ func (w *watchdog) finish() {
 // spawn starts the launcher, which turns into the script.
 func (w *watchdog) spawn() {
 	defer w.endpoint.Close()
+	defer w.witness.file.Close()
 	cmd := step.Self("watchdog", string(w.folder), launchWord)
 	said, say, err := os.Pipe()
 	if err == nil {
 		defer say.Close()
 		// In a group of its own, the script can signal that group and spare the watchdog.
-		cmd.ExtraFiles, cmd.SysProcAttr = []*os.File{say, w.endpoint}, &syscall.SysProcAttr{Setpgid: true}
+		cmd.ExtraFiles, cmd.SysProcAttr = []*os.File{say, w.endpoint, w.witness.file}, &syscall.SysProcAttr{Setpgid: true}
 		err = w.tree.cgroup.start(cmd)
 	}
 	if err != nil {
