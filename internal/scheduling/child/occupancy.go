@@ -139,6 +139,9 @@ func (y *occupancy) spend(owner *planner.Member, nodeSeconds float64) {
 }
 
 func (y *occupancy) count(o *occupant, sign int32) {
+	if planner.Total(o.take) < o.nodes {
+		y.planner.DrainingChanged()
+	}
 	for class, n := range o.take {
 		y.busy[class] += sign * n
 		y.endSum += int64(sign*n) * (int64(o.until) / int64(time.Second))

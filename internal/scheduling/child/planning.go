@@ -67,3 +67,12 @@ func (c plannerHost) QuoteLater(q *wire.Quote, e *planner.Entry, passing bool) {
 }
 
 func (c plannerHost) Running() []planner.Span { return c.occupancy.spans() }
+
+func (c plannerHost) Draining() (nodes []planner.DrainingNode) {
+	for _, n := range c.fleet.Draining() {
+		if o := c.occupancy.runs[n.Run.ID]; o != nil {
+			nodes = append(nodes, planner.DrainingNode{Class: n.Class, Since: n.Since, BusyUntil: o.until})
+		}
+	}
+	return nodes
+}

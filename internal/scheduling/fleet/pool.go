@@ -3,6 +3,7 @@ package fleet
 import (
 	"math/bits"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/site"
 )
 
@@ -35,6 +36,8 @@ type use struct {
 	stray bool
 	// drained is why an admin has taken it out of service, or empty.
 	drained string
+	// drainedAt is since when, or zero if that was before this leader.
+	drainedAt core.Time
 }
 
 // A bin is one agent's nodes of one lot.

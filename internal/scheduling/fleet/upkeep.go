@@ -49,7 +49,11 @@ func (f *Fleet) Drain(nodes []int32, reason string) {
 func (f *Fleet) drain(nodes []int32, reason string) {
 	changed := map[string][]int32{reason: nil}
 	for _, i := range nodes {
-		changed[cmp.Or(f.shelved[i], f.pool.nodes[i].drained)] = nil
+		n := &f.pool.nodes[i]
+		changed[cmp.Or(f.shelved[i], n.drained)] = nil
+		if n.drained == "" {
+			n.drainedAt = f.env.Now()
+		}
 	}
 	delete(changed, "")
 	f.setDrained(nodes, reason)
@@ -120,6 +124,23 @@ func (f *Fleet) Drained() []int32 {
 		}
 	}
 	return counts
+}
+
+// A DrainingNode is drained, and still has a run. Since is zero if it was drained before this leader.
+type DrainingNode struct {
+	Run   *Run
+	Class int32
+	Since core.Time
+}
+
+// Draining lists those nodes.
+func (f *Fleet) Draining() (nodes []DrainingNode) {
+	for _, i := range f.drained {
+		if n := &f.pool.nodes[i]; n.share != nil && n.share.counted {
+			nodes = append(nodes, DrainingNode{n.share.run, int32(f.cluster.Nodes[i].Class), n.drainedAt})
+		}
+	}
+	return nodes
 }
 
 // Divide puts each node in one of count lots. Free, every Take, and the counts

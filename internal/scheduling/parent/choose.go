@@ -2,6 +2,7 @@ package parent
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -239,7 +240,8 @@ func (b *bid) growthAt(start core.Time, pieces []*tuttiv1.Piece) []int32 {
 			quoted = b.quote.Room[i]
 		}
 	}
-	for _, c := range b.appendChanges(nil, 0) {
+	// No hold gives way to optional nodes.
+	for _, c := range b.appendChanges(nil, 0, math.MinInt32) {
 		if c.at <= start {
 			room += c.room
 		}

@@ -72,8 +72,8 @@ type change struct {
 }
 
 // appendChanges describes the room that b really has: its quote, less the holds
-// that the child did not know of when it quoted, and that would not give way to it.
-func (b *bid) appendChanges(changes []change, index int) []change {
+// that the child did not know of when it quoted, and that would not give way to some priority.
+func (b *bid) appendChanges(changes []change, index int, priority int32) []change {
 	var room int32
 	for i, from := range b.quote.From {
 		changes = append(changes, change{core.Time(from), index, b.quote.Room[i] - room})
@@ -81,7 +81,7 @@ func (b *bid) appendChanges(changes []change, index int) []change {
 	}
 	var last *sentHold
 	for hold := b.seen.next; hold != nil; hold = hold.next {
-		if hold.nodes == 0 || hold.kept && hold.keptAs < b.quote.Serial || hold.firmness < b.part.wire.Priority {
+		if hold.nodes == 0 || hold.kept && hold.keptAs < b.quote.Serial || hold.firmness < priority {
 			continue
 		}
 		// An ensemble's holds are alike, and sorting them one by one is the main cost.
@@ -102,7 +102,7 @@ func firstCommonStart(bids []bid, now core.Time) (core.Time, bool) {
 	changes := []change{{at: now}}
 	spare := make([]int32, len(bids))
 	for i := range bids {
-		changes = bids[i].appendChanges(changes, i)
+		changes = bids[i].appendChanges(changes, i, bids[i].part.wire.Priority)
 		spare[i] = -bids[i].part.nodes()
 	}
 	slices.SortFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })

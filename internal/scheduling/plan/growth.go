@@ -36,5 +36,27 @@ func (t *Timeline) Growth(needs []Need, wanted []int32, notBefore, notAfter, len
 	return steps
 }
 
+// GrowthAt is Growth for one start, and for any needs. If they do not compete for classes, each also has the spare
+// nodes that none wants.
+func (t *Timeline) GrowthAt(needs []Need, wanted []int32, at, length int64) []int32 {
+	if steps := t.Growth(needs, wanted, at, at, length); steps != nil {
+		return steps[0].Nodes
+	}
+	d := newDemand(t.lots.Needs(needs), len(t.columns))
+	more, spare := make([]int32, len(needs)), -d.nodes
+	for _, class := range d.classes {
+		spare += max(0, t.gives(class, at, length))
+	}
+	spare = max(0, spare)
+	for i := range more {
+		more[i] = min(wanted[i], spare)
+		spare -= more[i]
+	}
+	for i := range more {
+		more[i] += spare
+	}
+	return more
+}
+
 // mostGrowths bounds the counts in all the steps.
 const mostGrowths = 1 << 14

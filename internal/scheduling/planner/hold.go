@@ -35,6 +35,8 @@ type holds struct {
 	fallbacks              []fallback
 	// No hold has a priority below floor, if it is placed or has a fallback.
 	floor int32
+	// No placed hold that may move has a priority above ceiling.
+	ceiling int32
 	// scratch is memory that coverShortfalls reuses.
 	scratch plan.Timeline
 }
@@ -70,12 +72,20 @@ func (p *Planner) AddHold(h *Hold) {
 func (p *Planner) Lay(h *Hold) {
 	p.lift(h)
 	p.laySpans(h)
-	p.holds.floor = min(p.holds.floor, h.part.Priority)
+	p.holds.note(h)
 	if h.Row.Committed != nil {
 		if h.Row.Tentative == nil && !h.Row.Part.FixedStart {
 			h.movesUntil = h.Committed().From - int64(core.MoveGain(0))
 		}
 		p.become(h.part, watching)
+	}
+}
+
+// note widens floor and ceiling for a placed hold.
+func (all *holds) note(h *Hold) {
+	all.floor = min(all.floor, h.part.Priority)
+	if !h.Row.Part.FixedStart {
+		all.ceiling = max(all.ceiling, h.part.Priority)
 	}
 }
 

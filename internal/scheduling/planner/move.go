@@ -9,14 +9,32 @@ import (
 // The policy for moving a hold earlier.
 const (
 	// A pass looks for holds to move this many times as deep as the front. It goes
-	// deeper only for one that could start now.
+	// deeper only for one that could start now, or is urgent.
 	moveDepth = 4
 	// longestMoveRest bounds how long a hold waits to nudge again after a failed move.
 	longestMoveRest = time.Minute
+	// mostLifts bounds the spans of lower holds that one pass lifts, to see whether higher ones could move.
+	mostLifts = 8192
 )
 
 // movable reports whether the hold's start may still come earlier.
 func (h *Hold) movable(now int64) bool { return now < h.movesUntil }
+
+// claimsRoom reports whether a part has a hold that is looking for an earlier start.
+func (pt *part) claimsRoom(now int64) bool {
+	return pt.hold != nil && pt.hold.movable(now) && (pt.state == watching || pt.state == offered)
+}
+
+// yieldingToMove returns the lower holds that might be in the way of a part's move.
+func (p *pass) yieldingToMove(pt *part) []Span {
+	if !pt.claimsRoom(p.now) || !p.outranks(pt.clout()) || p.lifts <= 0 {
+		return nil
+	}
+	held := pt.hold.spans[0]
+	spans := spansOf(below(p.obstacles, pt.clout(), max(p.now, pt.NotBefore), held.Until))
+	p.lifts, p.work = p.lifts-len(spans), p.work+len(p.obstacles)
+	return spans
+}
 
 // visitHeld gives a hold first claim, at its rank, on room that has come free. Once
 // it has nudged in vain it claims none: the room would stand idle until its
@@ -27,8 +45,11 @@ func (p *pass) visitHeld(pt *part) {
 	movable := h.movable(p.now)
 	if movable && pt.family.inFocus(p.focus) {
 		p.movable--
+		if p.isUrgent(pt) {
+			p.urgent--
+		}
 	}
-	if claims := movable && (pt.state == watching || pt.state == offered); !claims && pt.state != asked {
+	if !pt.claimsRoom(p.now) && pt.state != asked {
 		return
 	}
 	held := h.spans[0]
@@ -72,6 +93,9 @@ func (p *pass) findMovers() {
 			continue
 		}
 		p.movable++
+		if p.isUrgent(h.part) {
+			p.urgent++
+		}
 		if h.part.state == watching && h.part.NotBefore <= p.now {
 			p.movers = append(p.movers, h)
 		}
@@ -79,9 +103,13 @@ func (p *pass) findMovers() {
 	p.work += len(p.planner.holds.placed)
 }
 
+// isUrgent reports whether a held part may be above some other hold, here or on another of its clusters.
+func (p *pass) isUrgent(pt *part) bool { return pt.Priority > 0 || p.outranks(pt.clout()) }
+
 // seeksMoves reports whether the pass is within the depth at which holds may move.
 func (p *pass) seeksMoves() bool {
-	return p.movable > 0 && p.ahead < moveDepth*p.frontWork && len(p.cutoffs) == 0
+	near := p.ahead < moveDepth*p.frontWork || p.urgent > 0 && len(p.trail) < mostDisplacers
+	return p.movable > 0 && near && len(p.cutoffs) == 0
 }
 
 // anyHoldFitsNow reports whether one of the movers has room to start now.

@@ -10,7 +10,7 @@ import (
 )
 
 // What a hold keeps gives way to an entry of higher admin priority. The invariants:
-//  1. A part's quotes and openings are as if lower holds were not there. So is its joint start.
+//  1. A part's quotes and openings are as if lower holds were not there. So are its joint start and its moves.
 //  2. Every plan reserves a part at its joint start, even over lower holds.
 //  3. A hold is displaced only for a start that it is in the way of, and only if the entry does not fit
 //     there beside it: a job's earliest, a part's joint start, or the one that the parent has agreed.
@@ -51,7 +51,7 @@ func (p *Planner) obstaclesFor(clout int32) (list []obstacle) {
 	if clout <= p.holds.floor {
 		return nil
 	}
-	p.holds.floor = neverYields
+	p.holds.floor, p.holds.ceiling = neverYields, math.MinInt32
 	add := func(h *Hold, kind obstacleKind, priority int32, spans []Span) {
 		o := obstacle{hold: h, kind: kind, priority: priority, spans: spans}
 		if h.Row.Tentative == nil {
@@ -63,6 +63,7 @@ func (p *Planner) obstaclesFor(clout int32) (list []obstacle) {
 		}
 	}
 	for _, h := range p.holds.placed {
+		p.holds.note(h)
 		add(h, claimed, h.firmness(), h.spans)
 		add(h, keptAsSpare, h.Row.Part.Priority, h.spare)
 	}
@@ -75,9 +76,9 @@ func (p *Planner) obstaclesFor(clout int32) (list []obstacle) {
 	return list
 }
 
-// topClout returns the most that any entry has. A part that has a hold has some only while it is asked about a move.
+// topClout returns the most that any entry has. A part that has a hold has some only for a move.
 func (p *Planner) topClout() int32 {
-	top := p.index.topPriority()
+	top := max(p.index.topPriority(), p.holds.ceiling)
 	for _, pt := range p.parts.asks {
 		top = max(top, pt.clout())
 	}

@@ -156,10 +156,7 @@ func (p *Planner) refile(pt *part) {
 
 // mayMatter is false for a part that has its room already, and wants no more.
 func (pt *part) mayMatter(now int64) bool {
-	if pt.hold == nil || pt.state == asked {
-		return true
-	}
-	return pt.hold.movable(now) && (pt.state == watching || pt.state == offered)
+	return pt.hold == nil || pt.state == asked || pt.claimsRoom(now)
 }
 
 // partFor returns a workflow's part, and queues it if it is new.

@@ -49,13 +49,15 @@ type pass struct {
 	movers []*Hold
 	// movable counts the holds that could move and have not been visited.
 	movable int
+	// urgent counts those of them that have an admin priority, and lifts is how many lower spans they may yet lift.
+	urgent, lifts int
 
 	skips   skipTable
 	pruning pruning
 	// stale is set if room or asks have changed since the last review, and open is what that found.
 	stale, open bool
-	// lifted is set while a part is visited without what would give way to it.
-	lifted bool
+	// lifted is what would give way to the part that is being visited, and is off the line meanwhile.
+	lifted []Span
 	// unsure is set once the cutoffs hide whether something is due now.
 	unsure bool
 
@@ -109,6 +111,7 @@ func (p *pass) begin(planner *Planner, now core.Time, s scope) {
 	}
 	swap(&p.line.Timeline, nil, p.extra)
 	p.movable, p.lastKept, p.presumptions = 0, nil, presumptions{}
+	p.urgent, p.lifts = 0, mostLifts
 	if !s.brief {
 		p.findMovers()
 	}

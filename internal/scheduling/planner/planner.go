@@ -34,6 +34,8 @@ type Host interface {
 	QuoteLater(q *wire.Quote, e *Entry, passing bool)
 	// Running lists the spans that were given to Occupy, in a fixed order.
 	Running() []Span
+	// Draining lists the drained nodes that have runs, in a fixed order.
+	Draining() []DrainingNode
 	// SaveAbsences keeps a row for the next leader.
 	SaveAbsences(*rows.ChildAbsences)
 	// SaveBooking keeps a booked part for the next leader, until DeleteBooking.

@@ -32,7 +32,7 @@ func (p *pass) shield(e *Entry, from int64, reserved Span) {
 		last = min(last, reserved.From-1)
 	}
 	ps.shielded++
-	second, more := p.reserveAlso(e, e.Needs, func() int64 { return p.earliestAfresh(e, first, last) }, append(slices.Clip(ps.room), reserved)...)
+	second, more := p.reserveSecond(e, first, last, append(slices.Clip(ps.room), reserved)...)
 	p.keep(more)
 	var rest []Span
 	for _, s := range ps.room {

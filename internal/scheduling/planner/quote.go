@@ -106,10 +106,10 @@ func (p *pass) startsWithinHorizon(pt *part) bool {
 	return ok
 }
 
-// yieldingTo returns what a part's quote may overlook: lower holds, and lower parts that are about to have one.
+// yieldingTo returns what a part's quote or move may overlook: lower holds, and lower parts that are about to have one.
 func (p *pass) yieldingTo(pt *part) []Span {
 	if pt.state != asked {
-		return nil
+		return p.yieldingToMove(pt)
 	}
 	spans := p.lowerThan(pt.clout())
 	for _, other := range p.planner.parts.pinned {
@@ -148,13 +148,14 @@ func (p *pass) roomFor(pt *part, at, last int64) *wire.Quote {
 	}
 	p.atWorst(pt.family, func() {
 		extras := pt.extras()
-		for _, step := range p.line.RoomFor(pt.Needs, Total(extras), at, last, pt.Length) {
+		room := p.line.RoomFor(pt.Needs, Total(extras), at, last, pt.Length)
+		for _, step := range room {
 			q.From, q.Room = append(q.From, pt.StartFor(step.From, p.now)), append(q.Room, step.Room)
 		}
 		if Total(extras) == 0 {
 			return
 		}
-		for _, step := range p.line.Growth(pt.Needs, extras, at, last, pt.Length) {
+		for _, step := range p.growth(pt, room, at, last) {
 			q.Growth = append(q.Growth, &wire.Growth{From: pt.StartFor(step.From, p.now), Nodes: step.Nodes})
 		}
 	})
@@ -172,7 +173,7 @@ func (p *pass) quoteAndPin(pt *part, at, last int64) {
 	p.sendQuote(pt, p.roomFor(pt, at, last))
 	p.planner.become(pt, pinned)
 	pt.firm, p.stale = pt.ask.Firm, true
-	if len(pt.family.lots) > 1 || p.lifted {
+	if len(pt.family.lots) > 1 || p.lifted != nil {
 		pt.view = &plan.Timeline{}
 		p.atWorst(pt.family, func() { pt.view.CopyFrom(&p.line.Timeline) })
 	}

@@ -91,6 +91,7 @@ func (r *rig) SaveBooking(*wire.Part)                     {}
 func (r *rig) DeleteBooking(uint64)                       {}
 func (r *rig) SavePart(*rows.ChildPart)                   {}
 func (r *rig) DeletePart(uint64)                          {}
+func (r *rig) Draining() []DrainingNode                   { return nil }
 func (r *rig) Running() []Span                            { return r.runs }
 
 func at(seconds float64) int64 { return int64(zero.Add(core.DurationOf(seconds))) }

@@ -31,7 +31,7 @@ func (p *Planner) Snapshot(now int64) *Snapshot {
 	s := &Snapshot{}
 	s.onWaiter = func(w waiter) Span { return s.reserveFrom(w) }
 	s.beginPlan(p, now)
-	s.unlent = newLoans(&p.absences, now).free
+	s.unlent = p.newLoans(now).free
 	s.line.Detach()
 	s.walk.Detach()
 	return s
@@ -87,7 +87,7 @@ func (s *Snapshot) reserveFrom(w waiter) Span {
 // earliestOnAbsent returns an entry's first start in [from, last] that absent nodes
 // alone could give it. It needs no others kept for that, but its partners do.
 func (s *Snapshot) earliestOnAbsent(e *Entry, from, last int64) int64 {
-	if d := s.loans.divide(e); d.absent == nil || d.others != nil || from == plan.Never {
+	if !s.loans.suffice(e) || from == plan.Never {
 		return NoRoom
 	}
 	if at, ok := s.unlent.Find(e.Needs, max(from, e.NotBefore), last, e.Length); ok {

@@ -180,16 +180,20 @@ func (s *Snapshot) openingsOf(e *Entry) *wire.Openings {
 	o := &wire.Openings{Job: e.ID}
 	first := max(s.now, e.NotBefore)
 	edges := s.line.Openings(e.Needs, first, s.limit(), e.Length, mostOpenings)
-	d, last := s.loans.divide(e), s.limit()
+	last := s.limit()
 	if len(edges) > 0 {
 		last = edges[0] - 1
 	}
-	if at := s.earliestWith(d, e, first, last); at != NoRoom {
-		edges, o.SlipsUntil = s.line.Openings(d.others, at, s.limit(), e.Length, mostOpenings), s.loans.until
-	} else if at := s.earliestOnAbsent(e, first, last); at != NoRoom {
-		edges, o.SlipsUntil = []int64{at}, s.loans.until
-	} else if len(edges) == 0 && d.absent != nil && d.others == nil {
-		edges, o.SlipsUntil = []int64{first}, s.loans.until
+	with, d := s.bestOf(s.offers(e, first, last), e, first, last)
+	switch alone := s.earliestOnAbsent(e, first, last); {
+	case alone != NoRoom && (with == NoRoom || alone <= with):
+		edges, o.SlipsUntil = []int64{alone}, s.loans.until
+	case with != NoRoom:
+		edges, o.SlipsUntil = s.line.Openings(d.others, with, s.limit(), e.Length, mostOpenings), s.loans.until
+	case len(edges) == 0 && s.loans.suffice(e):
+		if at, ok := s.loans.stock.line.Earliest(e.Needs, first, last, e.Length); ok {
+			edges, o.SlipsUntil = []int64{at}, s.loans.until
+		}
 	}
 	for _, edge := range edges {
 		o.Edges = append(o.Edges, e.StartFor(edge, s.now))

@@ -42,7 +42,7 @@ func (s *sweep) beginPlan(p *Planner, now int64) {
 	s.now, s.cutoffs, s.risks = now, s.cutoffs[:0], s.risks[:0]
 	s.line.Borrow(p.padded, now)
 	s.walk.Reset(p.Tree)
-	s.loans, s.slips, s.lineUp = newLoans(&p.absences, now), false, p.newLineUp()
+	s.loans, s.slips, s.lineUp = p.newLoans(now), false, p.newLineUp()
 	s.obstacles = p.obstaclesFor(p.topClout())
 	s.floor, s.lots, s.capacity = p.holds.floor, p.lots, append(s.capacity[:0], p.capacity...)
 }
@@ -69,14 +69,6 @@ func (s *sweep) earliest(e *Entry, from, last int64) int64 {
 	return NoRoom
 }
 
-// earliestAfresh is earliest for a line from which spans have been lifted, which its hints do not know of.
-func (s *sweep) earliestAfresh(e *Entry, first, last int64) int64 {
-	if at, ok := s.line.Earliest(e.Needs, first, last, e.Length); ok {
-		return at
-	}
-	return NoRoom
-}
-
 // spanAt returns the room that the entry would take at a start that earliest gave. The
 // span's take is good until the next call.
 func (s *sweep) spanAt(e *Entry, at int64) Span {
@@ -95,14 +87,24 @@ func (s *sweep) reserve(e *Entry, at int64) Span {
 }
 
 // reserveAlso keeps a second start for an entry, which may use the spans that it has. find
-// looks for that start while they are lifted. It returns the second span, and what that adds.
-func (s *sweep) reserveAlso(e *Entry, needs []plan.Need, find func() int64, own ...Span) (second Span, more []Span) {
+// looks for that start, and what it needs, while they are lifted. It returns the second span, and what that adds.
+func (s *sweep) reserveAlso(e *Entry, find func() (int64, []plan.Need), own ...Span) (second Span, more []Span) {
 	line := &s.line.Timeline
 	swap(line, own, nil)
-	if at := find(); at != NoRoom {
+	if at, needs := find(); at != NoRoom {
 		second = Span{Job: e.ID, From: at, Until: at + e.Length}
 		second.Take, _ = line.Take(needs, at, e.Length, nil)
 	}
 	swap(line, nil, own)
 	return second, s.reserveIfSure(e, second.beyond(own...)...)
+}
+
+// reserveSecond is reserveAlso for the entry's first start in [first, last]. The line's hints do not know of lifted spans.
+func (s *sweep) reserveSecond(e *Entry, first, last int64, own ...Span) (second Span, more []Span) {
+	return s.reserveAlso(e, func() (int64, []plan.Need) {
+		if at, ok := s.line.Earliest(e.Needs, first, last, e.Length); ok {
+			return at, e.Needs
+		}
+		return NoRoom, nil
+	}, own...)
 }

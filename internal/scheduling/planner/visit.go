@@ -93,9 +93,9 @@ func (p *pass) visitPart(pt *part) visit {
 	v, w := visit{&pt.Entry, 0, unplanned}, p.waiter()
 	var own []Span
 	var short bool
-	lower, kept := p.yieldingTo(pt), len(p.extra)
-	p.lifted = len(lower) > 0
-	p.without(lower, func() {
+	kept := len(p.extra)
+	p.lifted = p.yieldingTo(pt)
+	p.without(p.lifted, func() {
 		if pt.hold != nil {
 			p.visitHeld(pt)
 			return
@@ -106,10 +106,10 @@ func (p *pass) visitPart(pt *part) visit {
 			own = p.keepOwn(pt, at, &v)
 		}
 	})
-	if p.lifted {
+	if p.lifted != nil {
 		p.clipExtra(kept)
 	}
-	p.lifted = false
+	p.lifted = nil
 	if pt.hold != nil {
 		return v
 	}
@@ -159,7 +159,7 @@ func (p *pass) keepOwn(pt *part, at int64, v *visit) (own []Span) {
 		reserved.Take = slices.Clone(reserved.Take)
 		own = append([]Span{reserved}, p.keepExtra(pt, at)...)
 		p.lastKept = own
-		if p.lifted {
+		if p.lifted != nil {
 			// It is not the earliest start of the whole plan.
 			v.at = unplanned
 			p.keep(own[:1])
@@ -197,8 +197,7 @@ func (p *pass) keepAlone(w waiter) {
 
 // keepJoint reserves a part's joint start beside the spans that it has.
 func (p *pass) keepJoint(w waiter, own ...Span) {
-	find := func() int64 { return p.earliestAfresh(w.Entry, max(w.from, w.NotBefore), p.lastStart(w.family)) }
-	_, more := p.reserveAlso(w.Entry, w.Needs, find, own...)
+	_, more := p.reserveSecond(w.Entry, max(w.from, w.NotBefore), p.lastStart(w.family), own...)
 	p.keep(more)
 }
 
@@ -307,10 +306,9 @@ func (p *pass) awaitsAbsent(pt *part, at int64) bool {
 	if last <= first || !p.loans.serve(pt.family) || pt.Submitted > p.planner.absences.latest {
 		return false
 	}
-	d := p.loans.divide(&pt.Entry)
-	if d.others != nil {
-		return p.earliestWith(d, &pt.Entry, first, last) != NoRoom
+	if with, _ := p.bestOf(p.offers(&pt.Entry, first, last), &pt.Entry, first, last); with != NoRoom {
+		return true
 	}
-	_, sooner := p.loans.free.Earliest(d.absent, first, last, pt.Length)
+	_, sooner := p.loans.free.Earliest(pt.Needs, first, last, pt.Length)
 	return sooner
 }

@@ -1,0 +1,53 @@
+package planner
+
+import (
+	"slices"
+
+	"tutti/internal/scheduling/plan"
+)
+
+// A part's least nodes may be those of lower holds. The optional nodes of its ranges gain it no time, so they are only
+// such as are free once those holds have yielded that must.
+
+// mostSizings bounds the looks at obstacles for one quote. Its ranges do not grow at any later start.
+const mostSizings = 1 << 14
+
+// growth returns how far a part's ranges can grow, for starts in [first, last]. It is nil if the steps of its room say that.
+func (p *pass) growth(pt *part, room []plan.Step, first, last int64) (steps []plan.Growth) {
+	line, extras := &p.line.Timeline, pt.extras()
+	if p.lifted == nil {
+		return line.Growth(pt.Needs, extras, first, last, pt.Length)
+	}
+	changes := []int64{first}
+	for _, s := range p.lifted {
+		changes = append(changes, s.From-pt.Length+1, s.Until)
+	}
+	swap(line, nil, p.lifted)
+	defer swap(line, p.lifted, nil)
+	for _, step := range slices.Concat(room, line.RoomFor(pt.Needs, Total(extras), first, last, pt.Length)) {
+		changes = append(changes, step.From)
+	}
+	for _, step := range line.Growth(pt.Needs, extras, first, last, pt.Length) {
+		changes = append(changes, step.From)
+	}
+	changes = slices.DeleteFunc(changes, func(at int64) bool { return at < first || at > last })
+	slices.Sort(changes)
+	work := 0
+	for _, at := range slices.Compact(changes) {
+		if work > mostSizings {
+			return append(steps, plan.Growth{From: at, Nodes: make([]int32, len(extras))})
+		}
+		var way []*obstacle
+		if work += pt.family.breadth(); !line.Fits(pt.Needs, at, pt.Length) {
+			_, way = p.overLower(waiter{Entry: &pt.Entry, clout: pt.clout()}, at)
+			work += len(p.obstacles)
+		}
+		swap(line, spansOf(way), nil)
+		more := line.GrowthAt(pt.Needs, extras, at, pt.Length)
+		swap(line, nil, spansOf(way))
+		if len(steps) == 0 || !slices.Equal(steps[len(steps)-1].Nodes, more) {
+			steps = append(steps, plan.Growth{From: at, Nodes: more})
+		}
+	}
+	return steps
+}

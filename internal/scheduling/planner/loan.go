@@ -1,0 +1,195 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/scheduling/plan"
+)
+
+// A DrainingNode is drained, and would not be free before its run's end even if it were resumed.
+type DrainingNode struct {
+	Class int32
+	// Since is zero if an earlier leader drained it.
+	Since, BusyUntil core.Time
+}
+
+// A stock is the absent nodes that would be free if they came back. It never changes.
+type stock struct {
+	line *plan.Timeline
+	// stages has their counts by class, from now and after some of the ends of runs. The last has them all.
+	stages [][]int32
+}
+
+// mostStages bounds how many ends of runs an entry's loan is tried for.
+const mostStages = 8
+
+// DrainingChanged follows any change to a run that has a drained node.
+func (p *Planner) DrainingChanged() {
+	if p.absences.stock != nil {
+		p.absences.stock = nil
+		p.Replan()
+	}
+}
+
+// takeStock leaves out the draining nodes that are gone, since those are not among the absent.
+func (p *Planner) takeStock(now int64) *stock {
+	a := &p.absences
+	nodes := slices.DeleteFunc(p.host.Draining(), func(n DrainingNode) bool {
+		return n.Since == 0 && a.inherited <= now || n.Since != 0 && goneAt(n.Since) <= now
+	})
+	slices.SortStableFunc(nodes, func(x, y DrainingNode) int { return cmp.Compare(x.BusyUntil, y.BusyUntil) })
+	s, free := &stock{line: plan.NewTimeline(a.absent)}, slices.Clone(a.absent)
+	var busy []DrainingNode
+	for _, n := range nodes {
+		if free[n.Class] > 0 {
+			free[n.Class]--
+			s.line.Add(n.Class, 0, int64(n.BusyUntil), -1)
+			busy = append(busy, n)
+		}
+	}
+	for i, n := range busy {
+		if i%((len(busy)+mostStages-1)/mostStages) == 0 {
+			s.stages = append(s.stages, slices.Clone(free))
+		}
+		free[n.Class]++
+	}
+	s.stages = append(s.stages, free)
+	return s
+}
+
+// loans are a sweep's account of the absent nodes, each of which one entry at a time may count on.
+type loans struct {
+	absent []int32
+	until  int64
+	stock  *stock
+	free   *plan.Pass
+}
+
+func (p *Planner) newLoans(now int64) loans {
+	a := &p.absences
+	if a.absent == nil {
+		return loans{}
+	}
+	if a.stock == nil {
+		a.stock = p.takeStock(now)
+	}
+	free := &plan.Pass{}
+	free.Borrow(a.stock.line, now+soonest)
+	return loans{a.absent, a.until, a.stock, free}
+}
+
+// serve reports whether a family could use any absent node.
+func (l loans) serve(f *family) bool {
+	return l.absent != nil && slices.ContainsFunc(f.classes, func(class int32) bool { return l.absent[class] > 0 })
+}
+
+// suffice reports whether the absent nodes are all that an entry needs.
+func (l loans) suffice(e *Entry) bool { return l.serve(e.family) && divide(e, l.absent).others == nil }
+
+// A loan divides an entry's needs into absent nodes and others.
+type loan struct {
+	absent, others []plan.Need
+}
+
+// divide gives an entry all that it could use of some absent nodes.
+func divide(e *Entry, absent []int32) (d loan) {
+	left := slices.Clone(absent)
+	for _, need := range e.Needs {
+		rest := need.Nodes
+		for _, class := range need.Classes {
+			n := min(rest, left[class])
+			rest, left[class] = rest-n, left[class]-n
+		}
+		if rest < need.Nodes {
+			d.absent = append(d.absent, plan.Need{Nodes: need.Nodes - rest, Classes: need.Classes})
+		}
+		if rest > 0 {
+			d.others = append(d.others, plan.Need{Nodes: rest, Classes: need.Classes})
+		}
+	}
+	return d
+}
+
+// offers returns the loans that an entry might start with in [first, last], beside other nodes.
+func (s *sweep) offers(e *Entry, first, last int64) (list []loan) {
+	if !s.loans.serve(e.family) {
+		return nil
+	}
+	for _, absent := range s.loans.stock.stages {
+		d := divide(e, absent)
+		if d.absent == nil || d.others == nil {
+			continue
+		}
+		if _, free := s.loans.free.Earliest(d.absent, max(first, s.now+soonest), last, e.Length); free {
+			list = append(list, d)
+		}
+	}
+	return list
+}
+
+// bestOf returns an entry's first start in [first, last] with any of some loans, or NoRoom, and that loan.
+func (s *sweep) bestOf(offers []loan, e *Entry, first, last int64) (start int64, best loan) {
+	start = NoRoom
+	for _, d := range offers {
+		if at := s.earliestWith(d, e, first, last); at != NoRoom {
+			start, best, last = at, d, at
+		}
+	}
+	return start, best
+}
+
+// earliestWith returns an entry's first start in [first, last] with a loan, or NoRoom.
+func (s *sweep) earliestWith(d loan, e *Entry, first, last int64) int64 {
+	for first = max(first, s.now+soonest); ; {
+		at, ok := s.loans.free.Find(d.absent, first, last, e.Length)
+		if ok {
+			first, ok = s.line.Earliest(d.others, at, last, e.Length)
+		}
+		switch {
+		case !ok:
+			return NoRoom
+		case first == at:
+			return at
+		}
+	}
+}
+
+// borrow keeps what an entry would need, beyond its reserved span, to start sooner if the
+// absent nodes came back. It returns the spans that this adds.
+func (s *sweep) borrow(e *Entry, first, last int64, reserved Span) []Span {
+	if reserved.Take != nil {
+		last = min(last, reserved.From-1)
+	}
+	// Lifting the reserved span costs more than all the rest, and most entries have no sooner start to look for.
+	offers := s.offers(e, first, last)
+	if offers == nil {
+		return nil
+	}
+	var d loan
+	hoped, more := s.reserveAlso(e, func() (at int64, needs []plan.Need) {
+		at, d = s.bestOf(offers, e, first, last)
+		return at, d.others
+	}, reserved)
+	if hoped.Take == nil {
+		return nil
+	}
+	lent, _ := s.loans.free.Take(d.absent, hoped.From, e.Length, nil)
+	s.loans.free.Reserve(hoped.From, hoped.Until, lent)
+	return append(more, s.reserveSlip(e, hoped, s.loans.until, reserved)...)
+}
+
+// reserveSlip keeps what room there is for a start to slip until a time, beyond a span that the
+// entry has. It slips for as long as nodes stay away, so no hold may be placed just behind it.
+func (s *sweep) reserveSlip(e *Entry, start Span, until int64, own ...Span) (more []Span) {
+	for _, behind := range (Span{e.ID, start.Until, until + e.Length, slices.Clone(start.Take)}).beyond(own...) {
+		behind.Take = lesser(behind.Take, s.line.Free(behind.From, behind.Until, nil))
+		for lot, n := range behind.Take {
+			behind.Take[lot] = max(n, 0)
+		}
+		more = append(more, s.reserveIfSure(e, behind)...)
+	}
+	s.slips = s.slips || len(more) > 0
+	return more
+}

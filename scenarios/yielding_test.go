@@ -1,0 +1,116 @@
+package scenarios
+
+import (
+	"testing"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/lab/trace"
+)
+
+func draining(nodes string) *trace.Line { return &trace.Line{Upkeep: trace.Upkeep{Drain: nodes}} }
+
+// All of b is busy for days, so the workflow is that far from its start whatever is resumed.
+func TestDrainingBusyNodesIdlesNoOtherCluster(t *testing.T) {
+	for name, lines := range map[string][]*trace.Line{
+		"as many as it needs": {draining("b[1-2]")},
+		"one":                 {draining("b1")},
+		"all":                 {draining("b[1-4]")},
+		"and a new leader":    {draining("b[1-2]"), fault(trace.Kill, "b", trace.Leader, 1)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := machines(t)
+			s.send(0, job("b1", "ann", 2*day, on("b", 4)))
+			s.send(2, ranked(9, job("b2", "ann", 2*day, on("b", 4))))
+			s.send(3, ranked(5, job("w", "bob", hour, on("a", 4), on("b", 2))))
+			for i, line := range lines {
+				s.send(5+float64(i), line)
+			}
+			s.send(20, job("short", "cy", 600, on("a", 4)))
+			s.finish(30).wantStart("short", 20, 22)
+		})
+	}
+}
+
+// The workflow could start in two hours if b's drained nodes were resumed. The others are busy for days.
+func TestAnAbsentNodeCountsFromTheEndOfItsJob(t *testing.T) {
+	for name, drained := range map[string]string{"alone": "b[3-4]", "beside a node that is up": "b4", "beside others that are busy for longer": "b[1-3]"} {
+		t.Run(name, func(t *testing.T) {
+			s := machines(t)
+			s.send(0, job("long", "ann", 3*day, on("b", 2)))
+			s.send(2, job("brief", "ann", 2*hour, on("b", 2)))
+			s.send(3, from(hour, ranked(5, job("w", "bob", hour, on("a", 4), on("b", 2)))))
+			s.send(5, draining(drained))
+			s.send(10, job("too-long", "cy", day, on("a", 2)))
+			s.send(11, job("in-time", "dee", 1.5*hour, on("a", 2)))
+			s.wantAt(20, "too-long", pending)
+			s.wantAt(20, "in-time", running)
+			s.finish(30)
+		})
+	}
+}
+
+// Nodes that are gone take nothing from those that are absent.
+func TestAnOldDrainOfBusyNodesLeavesIdleOnesAbsent(t *testing.T) {
+	s := machines(t)
+	s.send(0, job("b", "ann", 3*day, on("b", 2)))
+	s.send(1, from(2*hour, ranked(5, job("w", "bob", hour, on("a", 4), on("b", 2)))))
+	s.send(2, job("low", "cy", day, on("a", 2)))
+	s.send(5, draining("b[1-2]"))
+	s.send(13*minute, fault(trace.Kill, "b", trace.Leader, 1))
+	s.send(13*minute+10, draining("b[3-4]"))
+	s.wantAt(14*minute, "low", pending)
+}
+
+// The lower workflow has the gap before the higher one's first T, which is of no use to that until the blocker ends.
+func TestAHoldMovesOverALowerOneWhenAJobEndsEarly(t *testing.T) {
+	for name, ahead := range map[string]float64{"at the front": 0, "behind much work": 1800} {
+		t.Run(name, func(t *testing.T) {
+			s := machines(t)
+			s.send(0, job("first", "ann", hour, on("a", 4)))
+			s.send(0, job("blocker", "ann", 11*hour, on("b", 4)))
+			s.send(2, job("low", "cy", 9*hour, on("a", 4), on("c", 4)))
+			s.send(3, ranked(5, job("high", "bob", 2*hour, on("a", 4), on("b", 4))))
+			s.RunUntil(4)
+			s.wantPromiseKept("high")
+			s.wantPromiseKept("low")
+			if ahead > 0 {
+				s.send(5, ranked(9, job("ahead", "dee", ahead, on("a", 4))))
+			}
+			s.send(10, &trace.Line{Cancel: "blocker"})
+			s.RunUntil(80)
+			if start := s.shownStart("high", tuttiv1.State_STATE_PROMISED); start > hour+ahead+30 {
+				t.Errorf("it is promised %.0f s", start)
+			}
+			s.finish(90)
+		})
+	}
+}
+
+// Two lower holds have two nodes of a each, or one does.
+func TestARangeTakesNoOptionalNodeFromALowerHold(t *testing.T) {
+	for name, test := range map[string]struct {
+		pieces []trace.Piece
+		second int32
+		want   string
+	}{
+		"a workflow":                 {[]trace.Piece{upTo(on("a", 1), 3), on("b", 1)}, 1, "a:1+b:1"},
+		"a job":                      {[]trace.Piece{upTo(on("a", 1), 3)}, 1, "a:1"},
+		"two ranges":                 {[]trace.Piece{upTo(on("a", 1), 3), upTo(on("a", 1), 3)}, 0, "a:1+a:1"},
+		"with a node to spare":       {[]trace.Piece{upTo(on("a", 1), 4), on("b", 1)}, 0, "a:2+b:1"},
+		"where one must yield to it": {[]trace.Piece{upTo(on("a", 1), 4), on("b", 1)}, 2, "a:2+b:1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := machines(t)
+			s.send(0, from(100, fixed(job("plain", "ann", hour, on("a", 2), on("c", 1)))))
+			if test.second > 0 {
+				s.send(1, from(200, fixed(job("second", "ann", hour, on("a", test.second), on("c", 1)))))
+			}
+			s.send(5, ranked(5, job("high", "bob", 4*hour, test.pieces...)))
+			if got := s.wantAt(10, "high", running).Where; got != test.want {
+				t.Errorf("it runs as %s", got)
+			}
+			s.wantPromiseKept("plain")
+			s.finish(20)
+		})
+	}
+}
