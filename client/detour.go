@@ -64,3 +64,10 @@ func (d *detour) needed(leader int) bool {
 	o.lastNamed = now
 	return false
 }
+
+// missed reports whether a replica's latest try went unanswered.
+func (d *detour) missed(replica int) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.outages[replica] != nil
+}

@@ -117,11 +117,21 @@ func (s *scheduler) try(ctx context.Context, replica int, wait time.Duration, fo
 		s.directory.revoked.vet(got.Conn)
 		connected.Store(true)
 	}}
-	callCtx, info := direct(httptrace.WithClientTrace(ctx, trace))
+	dialing, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	callCtx, info := direct(httptrace.WithClientTrace(dialing, trace))
 	if forward {
 		info.RequestHeader().Delete(endpoint.ForwardHeader)
 	}
 	began := time.Now()
+	if len(s.replicas) > 1 && !s.detour.missed(replica) {
+		// Another replica may pass the call on. The dial goes on, and the next try of this one waits for it.
+		defer time.AfterFunc(detourAfter, func() {
+			if !connected.Load() {
+				hangUp()
+			}
+		}).Stop()
+	}
 	v := judge(send(callCtx, s.replica(replica)), info)
 	if connected.Load() || ctx.Err() == nil {
 		s.detour.note(replica, began, v.answered || v.heard)

@@ -59,9 +59,7 @@ func TestAListOfClustersIsServedThroughFollowers(t *testing.T) {
 		leader := core.Addr{Peer: core.Peer{Group: group}, Replica: int(must(s.client.Status(s.ctx, name))(t).Leader)}
 		text = strings.Replace(text, fmt.Sprintf("'%s'", credential.Address(leader)), fmt.Sprintf("'%s'", hole.Addr()), 1)
 	}
-	var wrong error
 	if said, code := s.slurmShell()("TUTTI_CREDENTIAL=" + writeFile(t, "cut.pem", text) + " sbatch -M ash,birch job.sh 2>&1"); code != 0 {
-		wrong = fmt.Errorf("sbatch says %s", said)
+		t.Errorf("sbatch says %s", said)
 	}
-	knownbug.Expect(t, "a list of clusters gives up on silent leaders", wrong)
 }
