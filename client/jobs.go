@@ -30,37 +30,43 @@ func (c *Client) SubmitFrom(ctx context.Context, spec *tuttiv1.JobSpec, origin u
 	return response.GetJob(), withKey(err, spec.Key)
 }
 
-// Recall looks on the named schedulers for the job that a spec's key has made, and submits nothing.
-// Each keeps its own keys. It returns nil, and no error, only if all have said that there is none.
-func (c *Client) Recall(ctx context.Context, spec *tuttiv1.JobSpec, origin uint64, schedulers []string) (*tuttiv1.Summary, error) {
+// Recall looks on the named schedulers for the job that a request's key has made, and submits nothing.
+// Each keeps its own keys. The response lacks a job only if all have said that there is none.
+func (c *Client) Recall(ctx context.Context, request *tuttiv1.SubmitRequest, schedulers []string) (*tuttiv1.SubmitResponse, error) {
 	ctx, found := context.WithCancel(ctx)
 	defer found()
+	request = &tuttiv1.SubmitRequest{Spec: request.Spec, Origin: request.Origin, BoundFor: request.BoundFor, Recall: true}
 	var different atomic.Pointer[error]
-	jobs, err := askAll(ctx, schedulers, func(ctx context.Context, name string) ([]*tuttiv1.Summary, error) {
+	responses, err := askAll(ctx, schedulers, func(ctx context.Context, name string) ([]*tuttiv1.SubmitResponse, error) {
 		s, err := c.named(ctx, name)
 		if err != nil {
 			return nil, err
 		}
-		response, err := call(ctx, s, reads, api.Submit, &tuttiv1.SubmitRequest{Spec: spec, Origin: origin, Recall: true})
+		response, err := call(ctx, s, reads, api.Submit, request)
 		switch {
-		case err == nil:
+		case response.GetJob() != nil:
 			found()
-			return []*tuttiv1.Summary{response.Job}, nil
 		case refusedAs(err, connect.CodeAlreadyExists):
 			different.Store(&err)
 		case refusedAs(err, connect.CodeNotFound), refusedAs(err, connect.CodeInvalidArgument):
 			// A bridge takes no submissions at all.
 			return nil, nil
 		}
-		return nil, err
+		return []*tuttiv1.SubmitResponse{response}, err
 	})
-	switch {
-	case len(jobs) > 0:
-		return jobs[0], nil
-	case different.Load() != nil:
-		return nil, *different.Load()
+	none := &tuttiv1.SubmitResponse{}
+	for _, response := range responses {
+		if response.Job != nil {
+			return response, nil
+		}
+		none.Elsewhere = append(none.Elsewhere, response.Elsewhere...)
 	}
-	return nil, err
+	if different.Load() != nil {
+		return nil, *different.Load()
+	} else if err != nil {
+		return nil, err
+	}
+	return none, nil
 }
 
 // keyed returns a spec or request, or a copy with a new key if it has none.

@@ -1,10 +1,15 @@
 package e2e
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
@@ -29,11 +34,12 @@ func TestAKeyedListOfClustersMakesOneJobWhicheverAnswer(t *testing.T) {
 	}
 }
 
+func withFeatures(ash, birch string) string {
+	text := strings.Replace(smallSite, `"ash[1-4]"`, `"ash[1-4]"`+"\nfeatures = [\""+ash+"\"]", 1)
+	return strings.Replace(text, `"birch[1-4]"`, `"birch[1-4]"`+"\nfeatures = [\""+birch+"\"]", 1)
+}
+
 func TestAKeyedScriptFindsItsJobWhereTheSiteOncePutIt(t *testing.T) {
-	withFeatures := func(ash, birch string) string {
-		text := strings.Replace(smallSite, `"ash[1-4]"`, `"ash[1-4]"`+"\nfeatures = [\""+ash+"\"]", 1)
-		return strings.Replace(text, `"birch[1-4]"`, `"birch[1-4]"`+"\nfeatures = [\""+birch+"\"]", 1)
-	}
 	sh, s := newOperatedSite(t, withFeatures("old", "fast"))
 	script := writeFile(t, "job.sh", "#!/bin/sh\n#SBATCH -C fast --hold\ntrue\n")
 	sh.shows(sh.run(0, "submit", "--key", "k", script), "Job 1002")
@@ -45,4 +51,46 @@ func TestAKeyedScriptFindsItsJobWhereTheSiteOncePutIt(t *testing.T) {
 	if jobs := must(s.client.Jobs(s.ctx, client.Search{}))(t); len(jobs) != 1 || jobs[0].State == tuttiv1.State_STATE_RUNNING {
 		t.Errorf("jobs = %v", jobs)
 	}
+}
+
+func TestAKeyIsFoundOnASilentClusterThatOnceAloneHadRoom(t *testing.T) {
+	sh, s := newOperatedSite(t, withFeatures("old", "fast"))
+	script := writeFile(t, "job.sh", "#!/bin/sh\n#SBATCH -M ash,birch -C fast --hold\ntrue\n")
+	sh.shows(sh.run(0, "submit", "--key", "k", script), "Job 1002")
+	sh.run(0, "restart", "--site", writeFile(t, "site.toml", withFeatures("fast", "fast")))
+	signalBirch := func(signal syscall.Signal) {
+		for name, pid := range s.pids() {
+			if strings.HasPrefix(name, "birch-replica") && pid != 0 {
+				check(t, syscall.Kill(pid, signal))
+			}
+		}
+	}
+	signalBirch(syscall.SIGSTOP)
+	defer signalBirch(syscall.SIGCONT)
+	sh.shows(sh.run(5, "submit", "--key", "k", "--timeout", "6s", script), "may have gone there")
+	sh.shows(sh.run(0, "submit", "--key", "new", script), "Job 1000")
+	signalBirch(syscall.SIGCONT)
+	sh.shows(sh.run(0, "submit", "--key", "k", script), "Job 1002")
+}
+
+// The last release read a list of a cluster and other partitions as that cluster alone, and sent no origin.
+func TestAKeyedListOfPartitionsMakesOneJobAcrossTheReleases(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	script := writeFile(t, "job.sh", "#!/bin/sh\n#SBATCH -p debug,birch -t 5 --hold\ntrue\n")
+	sh.shows(sh.run(0, "submit", writeFile(t, "job.sh", "#!/bin/sh\n#SBATCH -p birch -t 5 --hold\n")), "Job 1002")
+	older := must(s.client.Get(s.ctx, 1002))(t).Spec
+	older.Pieces[0].Script.Text = string(must(os.ReadFile(script))(t))
+	older.Key = "old first"
+	first := s.submit(older).Id
+	sh.shows(sh.run(0, "submit", "--key", older.Key, script), fmt.Sprint("Job ", first))
+
+	older.Key = "new first"
+	sh.shows(sh.run(0, "submit", "--key", older.Key, script), "Job 1000")
+	brief, cancel := context.WithTimeout(s.ctx, 3*time.Second)
+	defer cancel()
+	if job, err := s.client.Submit(brief, older); !errors.Is(err, client.ErrUnknown) {
+		t.Errorf("the older client's repeat got %v and %v", job, err)
+	}
+	older.Pieces[0].Script.Text += "another job\n"
+	s.submit(older)
 }

@@ -18,6 +18,9 @@ different processes, so a wall clock or a token that old clients would never sen
 
 **Cost.** Each submitting command makes and removes an empty file.
 
-**What is left.** A repeat from another home folder, or by a program of one's own, has no note. The API's manual tells such a caller to keep the key.
-There is still never a second job.
+A repeat from another home folder has no note. But a key that a command drew for itself is shown only after a try with no answer, so one of that form counts as a note.
+
+**What cannot be fixed.** Over the bare API, take two histories. In one, a try is delayed, its repeat is refused, room comes free, and the try arrives. In the other, a try is refused, room comes free,
+and it is sent again. The scheduler gets the same bytes at the same times in both, and the manual promises the job in the second. So it makes the job in the first, or programs that follow the manual break.
+The refusal was true when it was given, and there is never a second job. The manual tells such a caller to keep the key.
 `TestATryThatArrivesAfterItsRepeatWasRefusedMakesNoJob` shows that, and is expected to fail.

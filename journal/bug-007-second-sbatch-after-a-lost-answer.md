@@ -15,7 +15,10 @@ be meant as a new job much later, the one that takes a note warns, and says when
 Three races each gave two intended jobs one key, and were closed before the code ran: a new note is locked before it gets its name, a taker
 renames the note and so fails if its owner has just removed it, and a note in use is never taken from another host, where a lock may not show.
 
-**Tests.** `TestANoteGoesToTheNextCommandOnlyIfItsTryHadNoAnswer` and `TestEqualCommandsAtOnceShareNoKey`. They replace the test that an old note is dropped.
+That left a second job after a kill on another login node. An `sbatch` has its note for at most 8 s, so an equal command now waits for another host's note to go, and takes one that stays for 10 s.
+No clock of another machine is read. A command that was stopped for that long has timed out, and so shares its job like any that had no answer.
+
+**Tests.** `TestANoteOfAnotherHostIsTakenOnlyIfItOutlivesItsCommand`, `TestANoteGoesToTheNextCommandOnlyIfItsTryHadNoAnswer` and `TestEqualCommandsAtOnceShareNoKey`. They replace the test that an old note is dropped.
 
 **Cost.** Each `sbatch` makes and removes an empty file. Two faults of this fix were mended: [an old note](bug-234-old-note-swallows-an-sbatch.md) and [the last release's notes](bug-237-notes-across-an-upgrade.md).
 

@@ -20,6 +20,9 @@ is away, which is when a list is of most use.
 
 **Cost.** With `--key`, a script that names no cluster needs all clusters, and one with a list needs the parent. Either takes one more round trip.
 
-**What is left.** It takes two changes at once. The first try was answered, and went to the one cluster of a list that fitted. Then the site is edited so that another fits, and the key is
-repeated while the first is silent. `TestAKeyIsFoundOnASilentClusterThatOnceAloneHadRoom` shows the second job, and is expected to fail. The parent would have to record where each such key went.
-A client of the last release also still routes by the moment.
+**A second form** took two changes at once. The first try was answered, and went to the one cluster of a list that fitted. The site was edited so that another fitted, and the key was
+repeated while the first was silent. Now the look-up for a keyed list says where the job is bound, and each scheduler that it asks keeps a signpost. A repeat must hear from a silent cluster to
+which one points. A key that a command drew for itself has no signposts, but is shown only after a try with no answer, so its repeat must hear from all.
+`TestAKeyIsFoundOnASilentClusterThatOnceAloneHadRoom` shows it. It now runs on real processes, since a scripted site keeps no signposts. Each keyed list costs a small row on each of those schedulers.
+
+**What is left.** The last release's client leaves no signposts, and a scheduler with a full disk keeps none. Closing that would refuse every keyed list while one of its clusters is away.

@@ -4,5 +4,11 @@
 
 **Cause.** The last release dropped the other names of such a list, and sent the job to the cluster. That was a bug. The list is now a choice, which is the parent's, and the old client does not look there.
 
-**Not fixed.** The old client cannot be changed, and the cluster would have to ask the parent about every key, which would make ordinary jobs depend on it. Undoing the reading of the list would bring back a worse bug.
-The changelog has the upgrade step. No test shows it, since that needs the old client.
+**Fix.** The new client also reads such a list as the last release did, and looks for that job. Before it submits, it leaves [a signpost](bug-075-key-makes-second-job.md) on each cluster. A cluster answers
+`unavailable` to a try with no origin whose key and script have one, so the old client says that the outcome is unknown, and why.
+
+**What failed.** The older reading at first kept the new one's variables, which name the first choice. `-p debug,corvid` was still refused, as a run with the last release's program showed.
+
+**Test.** `TestAKeyedListOfPartitionsMakesOneJobAcrossTheReleases`.
+
+**Cost.** One more round trip for such a list. The old client waits out its timeout, also if the new one's try was refused.

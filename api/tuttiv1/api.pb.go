@@ -1909,7 +1909,10 @@ type SubmitRequest struct {
 	Origin uint64 `protobuf:"fixed64,2,opt,name=origin,proto3" json:"origin,omitempty"`
 	// Recall makes no job, and any scheduler takes it. It gives the job that the key has made there, or
 	// fails with NotFound if there is none, and with AlreadyExists if that is a different job.
-	Recall        bool `protobuf:"varint,3,opt,name=recall,proto3" json:"recall,omitempty"`
+	Recall bool `protobuf:"varint,3,opt,name=recall,proto3" json:"recall,omitempty"`
+	// Bound for, with recall, names the scheduler to which the job will go if none is found. This one
+	// remembers that. If it has been told of others before, it lists them in place of NotFound.
+	BoundFor      string `protobuf:"bytes,4,opt,name=bound_for,json=boundFor,proto3" json:"bound_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1965,9 +1968,18 @@ func (x *SubmitRequest) GetRecall() bool {
 	return false
 }
 
+func (x *SubmitRequest) GetBoundFor() string {
+	if x != nil {
+		return x.BoundFor
+	}
+	return ""
+}
+
 type SubmitResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           *Summary               `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   *Summary               `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	// Elsewhere, in place of a job, has the other schedulers for which the key has been bound.
+	Elsewhere     []string `protobuf:"bytes,2,rep,name=elsewhere,proto3" json:"elsewhere,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2005,6 +2017,13 @@ func (*SubmitResponse) Descriptor() ([]byte, []int) {
 func (x *SubmitResponse) GetJob() *Summary {
 	if x != nil {
 		return x.Job
+	}
+	return nil
+}
+
+func (x *SubmitResponse) GetElsewhere() []string {
+	if x != nil {
+		return x.Elsewhere
 	}
 	return nil
 }
@@ -4392,13 +4411,15 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x01R\x05start\x12\x14\n" +
 	"\x05ended\x18\x04 \x01(\x01R\x05ended\x12\x14\n" +
-	"\x05where\x18\x05 \x01(\tR\x05where\"f\n" +
+	"\x05where\x18\x05 \x01(\tR\x05where\"\x83\x01\n" +
 	"\rSubmitRequest\x12%\n" +
 	"\x04spec\x18\x01 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\x06R\x06origin\x12\x16\n" +
-	"\x06recall\x18\x03 \x01(\bR\x06recall\"5\n" +
+	"\x06recall\x18\x03 \x01(\bR\x06recall\x12\x1b\n" +
+	"\tbound_for\x18\x04 \x01(\tR\bboundFor\"S\n" +
 	"\x0eSubmitResponse\x12#\n" +
-	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"=\n" +
+	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\x12\x1c\n" +
+	"\telsewhere\x18\x02 \x03(\tR\telsewhere\"=\n" +
 	"\x12SubmitBatchRequest\x12'\n" +
 	"\x05specs\x18\x01 \x03(\v2\x11.tutti.v1.JobSpecR\x05specs\"\xae\x01\n" +
 	"\x13SubmitBatchResponse\x12>\n" +

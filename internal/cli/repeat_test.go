@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"crypto/rand"
 	"io"
 	"strings"
 	"sync/atomic"
@@ -27,6 +28,8 @@ func TestAFullQuotaAfterACommandWithNoAnswerIsUnknown(t *testing.T) {
 	}{
 		{connect.CodeFailedPrecondition, "--key a", exitFailure}, {connect.CodeInternal, "--key a --timeout 3s", exitUnknown},
 		{connect.CodeFailedPrecondition, "--key a", exitUnknown}, {connect.CodeFailedPrecondition, "--key b", exitFailure},
+		// Only a command with no answer prints such a key, and it may have had another home folder.
+		{connect.CodeFailedPrecondition, "--key " + rand.Text(), exitUnknown},
 	} {
 		code.Store(uint32(step.answer))
 		if output, got := runUserVerb("submit -M basalt -t 1h " + step.flags); got != step.want {

@@ -93,10 +93,10 @@ func (v *userVerb) submitAndPrint(ctx context.Context, try once.Try, wait, quiet
 func (v *userVerb) submit(ctx context.Context, try once.Try) (*tuttiv1.Summary, error) {
 	ctx, cancel := v.timed(ctx)
 	defer cancel()
-	try.Reused = try.Spec.Key != ""
+	try.Reused, try.Unanswered = try.Spec.Key != "", once.LooksDrawn(try.Spec.Key)
 	try.Spec.Key = cmp.Or(try.Spec.Key, rand.Text())
 	note := once.Take(v.User(), try.Spec.User, try.Spec.Key)
-	try.Unanswered = note.Earlier
+	try.Unanswered = try.Unanswered || note.Earlier
 	job, err := try.Submit(ctx, v.Client)
 	if !errors.Is(err, client.ErrUnknown) {
 		note.Drop()

@@ -136,6 +136,60 @@ func (x *UsedKey) GetHome() string {
 	return ""
 }
 
+// A Signpost says where else a key that has made no job here may have made one.
+type Signpost struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Schedulers []string               `protobuf:"bytes,1,rep,name=schedulers,proto3" json:"schedulers,omitempty"`
+	// Script is a digest of what the latest such try would run.
+	Script        uint64 `protobuf:"fixed64,2,opt,name=script,proto3" json:"script,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Signpost) Reset() {
+	*x = Signpost{}
+	mi := &file_tutti_rows_key_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Signpost) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Signpost) ProtoMessage() {}
+
+func (x *Signpost) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_key_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Signpost.ProtoReflect.Descriptor instead.
+func (*Signpost) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_key_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Signpost) GetSchedulers() []string {
+	if x != nil {
+		return x.Schedulers
+	}
+	return nil
+}
+
+func (x *Signpost) GetScript() uint64 {
+	if x != nil {
+		return x.Script
+	}
+	return 0
+}
+
 var File_tutti_rows_key_proto protoreflect.FileDescriptor
 
 const file_tutti_rows_key_proto_rawDesc = "" +
@@ -152,7 +206,12 @@ const file_tutti_rows_key_proto_rawDesc = "" +
 	"\tvariables\x18\a \x01(\x06R\tvariables\x12\x16\n" +
 	"\x06origin\x18\b \x01(\x06R\x06origin\x12\x17\n" +
 	"\x04home\x18\t \x01(\tH\x00R\x04home\x88\x01\x01B\a\n" +
-	"\x05_homeB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
+	"\x05_home\"B\n" +
+	"\bSignpost\x12\x1e\n" +
+	"\n" +
+	"schedulers\x18\x01 \x03(\tR\n" +
+	"schedulers\x12\x16\n" +
+	"\x06script\x18\x02 \x01(\x06R\x06scriptB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
 
 var (
 	file_tutti_rows_key_proto_rawDescOnce sync.Once
@@ -166,9 +225,10 @@ func file_tutti_rows_key_proto_rawDescGZIP() []byte {
 	return file_tutti_rows_key_proto_rawDescData
 }
 
-var file_tutti_rows_key_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_tutti_rows_key_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_tutti_rows_key_proto_goTypes = []any{
-	(*UsedKey)(nil), // 0: tutti.rows.UsedKey
+	(*UsedKey)(nil),  // 0: tutti.rows.UsedKey
+	(*Signpost)(nil), // 1: tutti.rows.Signpost
 }
 var file_tutti_rows_key_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -190,7 +250,7 @@ func file_tutti_rows_key_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_key_proto_rawDesc), len(file_tutti_rows_key_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

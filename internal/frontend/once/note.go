@@ -36,11 +36,9 @@ type Note struct {
 func Take(subject ...string) *Note {
 	n := &Note{Key: rand.Text()}
 	dir, prefix, err := placeOf(subject)
-	host, unnamed := os.Hostname()
-	if err != nil || unnamed != nil {
+	if n.host = hostMark(); err != nil || n.host == "" {
 		return n
 	}
-	n.host = fmt.Sprintf("%.8x", sha256.Sum256([]byte(host)))
 	entries, _ := os.ReadDir(dir) // There may be no such folder yet.
 	for _, entry := range entries {
 		rest, concerned := strings.CutPrefix(entry.Name(), prefix)
@@ -57,6 +55,40 @@ func Take(subject ...string) *Note {
 		_ = os.Remove(draft) // Leave tries again, and says if it fails.
 	}
 	return n
+}
+
+// Outwait is for commands that have a note for less than some lifetime. It waits for those that
+// other hosts have on a subject to go. One that stays is of a command that was killed, and is left for any host.
+// It calls waiting at each pause.
+func Outwait(lifetime time.Duration, waiting func(), subject ...string) {
+	dir, prefix, err := placeOf(subject)
+	if err != nil {
+		return
+	}
+	entries, _ := os.ReadDir(dir) // There may be no such folder yet.
+	until := time.Now().Add(lifetime)
+	for _, entry := range entries {
+		rest, concerned := strings.CutPrefix(entry.Name(), prefix)
+		key, on, _ := strings.Cut(rest, ".")
+		if !concerned || on == "" || on == hostMark() {
+			continue
+		}
+		path := filepath.Join(dir, entry.Name())
+		for _, err := os.Stat(path); err == nil && time.Now().Before(until); _, err = os.Stat(path) {
+			waiting()
+			time.Sleep(20 * time.Millisecond)
+		}
+		_ = os.Rename(path, filepath.Join(dir, prefix+key+".")) // It fails if the note has gone.
+	}
+}
+
+// hostMark stands for this host in a note's name, and is empty if it has no name.
+func hostMark() string {
+	host, err := os.Hostname()
+	if err != nil {
+		return ""
+	}
+	return fmt.Sprintf("%.8x", sha256.Sum256([]byte(host)))
 }
 
 // placeOf returns the folder of notes, and how the names of those on a subject begin.

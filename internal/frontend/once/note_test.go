@@ -52,3 +52,22 @@ func TestEqualCommandsAtOnceShareNoKey(t *testing.T) {
 	}
 	all.Wait()
 }
+
+func TestANoteOfAnotherHostIsTakenOnlyIfItOutlivesItsCommand(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	for name, killed := range map[string]bool{"killed": true, "answered": false} {
+		first := Take(name)
+		first.file.Close()
+		if err := os.Rename(first.stem+first.host, first.stem+"other"); err != nil {
+			t.Fatal(err)
+		}
+		if killed {
+			Outwait(time.Millisecond, func() {}, name)
+		} else {
+			Outwait(time.Hour, func() { os.Remove(first.stem + "other") }, name)
+		}
+		if second := Take(name); second.Earlier != killed || (second.Key == first.Key) != killed {
+			t.Errorf("%s: %+v was followed by %+v", name, first, second)
+		}
+	}
+}

@@ -9,17 +9,17 @@ package once
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
-	"fmt"
 	"os"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
-	"tutti/internal/contract/site"
 	"tutti/internal/frontend/sbatch"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scripts/jobenv"
@@ -78,27 +78,8 @@ func (t Try) leavesOpen(failure *client.Error) bool {
 	}
 }
 
-func (t Try) recall(ctx context.Context, c *client.Client) (*tuttiv1.Summary, error) {
-	if !t.Reused || len(t.Spec.Pieces) > 1 || t.Spec.Book {
-		return nil, nil
-	}
-	elsewhere := slices.DeleteFunc(slices.Clone(t.Trail.Schedulers), func(name string) bool { return t.Misfit == nil && name == schedulerOf(t.Spec) })
-	if t.Unanswered && len(t.Trail.Silent) > 0 {
-		// Its silence may be why there was no answer.
-		elsewhere = slices.Concat(t.Trail.Schedulers, t.Trail.Silent)
-	}
-	spec := proto.CloneOf(t.Spec)
-	spec.ForParent = false
-	job, err := c.Recall(ctx, spec, t.Origin, elsewhere)
-	if errors.Is(err, client.ErrUnavailable) {
-		err = fmt.Errorf("%w\nAn earlier try with this key may have gone there. A job that names one cluster and one size needs only that cluster", err)
-	}
-	return job, err
-}
-
-func schedulerOf(spec *tuttiv1.JobSpec) string {
-	if jobspec.ForParent(spec) {
-		return site.ParentName
-	}
-	return spec.Pieces[0].Cluster
+// LooksDrawn reports whether a key has the form of those that a command draws for itself.
+// Such a key is shown to its user only if the try has no answer.
+func LooksDrawn(key string) bool {
+	return len(key) == len(rand.Text()) && strings.Trim(key, "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567") == ""
 }

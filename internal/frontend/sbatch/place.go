@@ -42,7 +42,7 @@ func (r *reader) place(p part, a ask) []placement {
 		clusters, silence = r.inReach(clusters)
 		r.Trail.Silent = slices.DeleteFunc(slices.Clone(listed), func(name string) bool { return slices.Contains(clusters, name) })
 	}
-	r.Trail.Schedulers = slices.Clone(clusters)
+	r.Trail.Schedulers, r.Trail.Listed = slices.Clone(clusters), named && several
 	if several || a.widest > a.least || r.parents {
 		r.Trail.Schedulers = append(r.Trail.Schedulers, site.ParentName)
 	}

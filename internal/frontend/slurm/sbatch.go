@@ -61,7 +61,7 @@ func (c *command) sbatch(ctx context.Context) error {
 	} else if job.TestOnly {
 		return c.testOnly(asking, job.Spec)
 	}
-	submitted, err := c.submitOnce(asking, try)
+	submitted, err := c.submitOnce(asking, clock, try)
 	if err != nil {
 		return err
 	}
@@ -112,15 +112,19 @@ func (c *command) announce(job *sbatch.Job, submitted *tuttiv1.Summary) {
 	}
 }
 
+// noteLifetime is longer than any sbatch that is not killed or stopped has its note.
+const noteLifetime = patience + 2*time.Second
+
 // submitOnce makes sure that a command which is repeated because it got no answer makes no second
 // job. Sbatch has no option for a key, and two equal commands are otherwise meant to make two jobs.
-func (c *command) submitOnce(ctx context.Context, try once.Try) (*tuttiv1.Summary, error) {
-	ctx, stop := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
-	defer stop()
+func (c *command) submitOnce(ctx context.Context, clock *time.Timer, try once.Try) (*tuttiv1.Summary, error) {
 	try.Origin = once.Origin(append([]string{try.Trail.Script}, c.args...)...)
 	// Two jobs that give the same command each mean a job of their own.
 	subject := []string{c.User(), os.Getenv("TUTTI_DIR"), os.Getenv("TUTTI_CREDENTIAL"), os.Getenv("TUTTI_JOB_ID"), fmt.Sprint(try.Origin)}
-	once.Adopt(try.Spec, c.User(), c.args, subject...)
+	once.Adopt(try.Former(), c.User(), c.args, subject...)
+	once.Outwait(noteLifetime, func() { clock.Reset(patience) }, subject...)
+	ctx, stop := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
+	defer stop()
 	note := once.Take(subject...)
 	try.Spec.Key, try.Reused, try.Unanswered = note.Key, note.Earlier, note.Earlier
 	submitted, err := try.Submit(ctx, c.Client)

@@ -19,6 +19,8 @@ type Submission struct {
 	// Refusal is why it can make no new job. A job that its key has made is found all the same.
 	Refusal error
 	recall  bool
+	// boundFor is the request's, if that is one of the site's schedulers.
+	boundFor string
 	// row and digests are set if the spec has a key.
 	row     core.Key
 	digests *rows.UsedKey
@@ -48,6 +50,9 @@ func Prepare(s *site.Site, group int, call *core.Call) *Submission {
 	done.Refusal, done.recall = refusal, request.Recall
 	if request.Recall {
 		done.Refusal = connect.NewError(connect.CodeNotFound, "the key has made no job here")
+		if name := request.BoundFor; name == site.ParentName || s.Cluster(name) != nil {
+			done.boundFor = name
+		}
 	}
 	if done.digests != nil {
 		done.digests.Origin = request.Origin

@@ -22,7 +22,12 @@ func (l *Lobby) Submit(call *core.Call) (uint64, error) {
 	if id, err := submission.Earlier(l.env, l.submitted); id != 0 || err != nil {
 		return id, err
 	}
-	if err := cmp.Or(submission.Refusal, call.NoRoom); err != nil {
+	elsewhere, err := submission.Elsewhere(l.env, call.NoRoom == nil)
+	if len(elsewhere) > 0 {
+		l.env.Reply(call, &tuttiv1.SubmitResponse{Elsewhere: elsewhere}, nil)
+		return 0, nil
+	}
+	if err := cmp.Or(err, submission.Refusal, call.NoRoom); err != nil {
 		return 0, err
 	}
 	spec := submission.Spec
