@@ -121,7 +121,7 @@ func (r *reader) tieTasksToGPUs(p part, a *ask) {
 	case a.gpusPerNode > 0:
 		a.tasksPerNode = times(a.gpusPerNode, perGPU)
 	default:
-		a.gpusPerNode = 1
+		a.gpusPerNode = max(ceil(a.tasksPerNode, perGPU), 1)
 	}
 	if a.gpusPerTask > 0 {
 		a.tasks = cmp.Or(a.tasks, ceil(a.gpus, a.gpusPerTask))

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"tutti/internal/scheduling/jobspec"
 )
 
 func TestBracketsGroupAConstraint(t *testing.T) {
@@ -90,5 +92,35 @@ func TestAFirstPartTakesALaterLimitOnlyFromTheCommandLine(t *testing.T) {
 	job := mustRead(t, request("", strings.Fields("-M basalt : -M basalt -t 3-0 : -M basalt -t 20")...))
 	if got, want := outline(job.Spec), "3d basalt:1 + basalt:1 + basalt:1 for 20m"; got != want {
 		t.Errorf("it is %s, want %s", got, want)
+	}
+}
+
+func TestNoNumberIsOverruledInSilence(t *testing.T) {
+	checkReadings(t, "-t 60 -M corvid", []reading{
+		{"--ntasks-per-gpu 2 --ntasks-per-node 8", "1h corvid:1 (8 CPUs, 4 GPUs)", ""},
+		{"--ntasks-per-gpu 2 --ntasks-per-node 8 --gres gpu", "1h corvid:1 (2 CPUs, 1 GPU)", "give 2 tasks on each node"},
+		{"--gres gpu:1 --gpus-per-node 2", "1h corvid:1 (2 GPUs)", "--gres=gpu:1 does not agree"},
+		{"--gpus-per-node 1 --gpus-per-task 2", "1h corvid:1 (2 GPUs)", "give 2 GPUs on each node"},
+		{"-G 6 --gpus-per-node 4", "1h corvid:2 (4 GPUs)", "give 8 GPUs in all"},
+		{"-G 2 -n 4 --ntasks-per-gpu 1", "1h corvid:1 (4 CPUs, 4 GPUs)", "give 4 GPUs in all"},
+		{"-G 6 -N 4", "1h corvid:4 (2 GPUs)", ""},
+		{"-G 8 -N 2 -n 8 --gres gpu:4 --gpus-per-task 1 --ntasks-per-node 4", "1h corvid:2 (4 CPUs, 4 GPUs)", ""},
+		{"--mem-per-gpu 8G", "1h corvid:1", "asks for no GPUs"},
+		{"--cpus-per-gpu 8", "1h corvid:1", "asks for no GPUs"},
+	})
+}
+
+func TestAnIDAfterASpaceDoesNotBecomeAfterany(t *testing.T) {
+	for text, want := range map[string]string{
+		"afterok:1001 2001": "", "afterok:1001\n2001": "", "1001 afterok:2001:3001 4001": "",
+		"afterok:1001 afterok:2001": "afterok:1001,afterok:2001", "afterok:1001, 2001": "afterok:1001,afterany:2001", "1001 2001": "afterany:1001,afterany:2001",
+	} {
+		got := ""
+		if job, err := Read(request("-t 1 -M basalt", "-d", text)); err == nil {
+			got = jobspec.FormatAfter(job.Spec.After...)
+		}
+		if got != want {
+			t.Errorf("%q gives %q", text, got)
+		}
 	}
 }

@@ -145,6 +145,7 @@ func (r *reader) addPieces(spec *tuttiv1.JobSpec, whole part, parts []part, scri
 		if len(parts) == 1 {
 			group = -1
 		}
+		r.reportUnmet(p, first)
 		spec.Pieces, variables[i] = append(spec.Pieces, first.Piece), first.variables(p)
 		for n, o := range placements[i] {
 			o.Tasks, o.CpusPerTask = int32(min(o.tasksOn(o.Piece), maxCount)), int32(o.cpusPerTask)

@@ -176,6 +176,15 @@ func parseArray(text string) (*tuttiv1.Array, error) {
 
 // parseAfter differs from Tutti's own form in that a bare id means afterany.
 func (r *reader) parseAfter(text string) ([]*tuttiv1.Dependency, error) {
+	for clause := range strings.SplitSeq(text, ",") {
+		words := strings.Fields(clause)
+		for i := 1; i < len(words); i++ {
+			// A bare id would mean afterany, whatever stands before it.
+			if strings.Contains(words[i-1], ":") && !strings.Contains(words[i], ":") {
+				return nil, errors.New("join the ids with colons, as in afterok:7:8")
+			}
+		}
+	}
 	items := list(text)
 	for i, item := range items {
 		if strings.EqualFold(item, "singleton") {
