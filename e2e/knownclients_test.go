@@ -29,11 +29,15 @@ func TestSacctGivesAnEarlierRunItsOwnCluster(t *testing.T) {
 	if got, _ := run("sacct -nPD -o State,Partition"); !strings.Contains(got, "REQUEUED|"+first) {
 		t.Fatalf("it first ran on %s, and sacct says\n%s", first, got)
 	}
-	var wrong error
-	if got, _ := run("sacct -nPD -o State -M " + first); got != "REQUEUED\n" {
-		wrong = fmt.Errorf("for %s it says %q", first, got)
+	other := map[string]string{"ash": "birch", "birch": "ash"}[first]
+	for options, want := range map[string]string{
+		"-D -M " + first: "REQUEUED", "-D -r " + first: "REQUEUED", "-D -N '" + first + "[1-4]'": "REQUEUED", "-s RQ -S now-1hour": "REQUEUED",
+		"-D -M " + other: "COMPLETED", "-D -N '" + other + "[1-4]'": "COMPLETED", "-s RQ,CD -S now-1hour": "COMPLETED",
+	} {
+		if got, _ := run("sacct -nP -o State " + options); got != want+"\n" {
+			t.Errorf("with %s it says %q", options, got)
+		}
 	}
-	knownbug.Expect(t, "sacct's filters go by a job's last run", wrong)
 }
 
 func TestAStrangerLearnsNoPathFromAJobThatCouldNotStart(t *testing.T) {

@@ -6,6 +6,11 @@
 
 **Fix.** The requeue's event says where that attempt was, and the line takes its cluster and size from that.
 
-**What is left.** `-M`, `-r` and `-N` choose jobs by their last run, before the runs are told apart, and the schedulers' listings do too.
+**The filters** `-M`, `-r` and `-N` then still chose jobs by their last run. With `-D` they now judge each run, and the requeue's event of a job of the parent's names its nodes too.
+Without `-D` a job is its last run, as before.
 
-**Test.** `TestSacctGivesAnEarlierRunItsOwnCluster`, whose last part is expected to fail.
+**`-s RQ`** found nothing without `-S`, since the period was an instant, and with it printed the job's present state. It now looks from midnight, and prints the latest run that was requeued.
+
+**Tests.** `TestSacctGivesAnEarlierRunItsOwnCluster` and `TestRequeuedRunsAreSoughtFromMidnight`.
+
+**Cost.** Such an event has a host list for each piece. One that an older version wrote has none, so `-N` misses that run.

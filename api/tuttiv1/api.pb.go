@@ -1831,7 +1831,9 @@ type Event struct {
 	// Ended is when the attempt stopped, if the event is a requeue and that is known. An outage may lie between.
 	Ended float64 `protobuf:"fixed64,4,opt,name=ended,proto3" json:"ended,omitempty"`
 	// Where is that attempt's, as in Summary, if the job has a choice.
-	Where         string `protobuf:"bytes,5,opt,name=where,proto3" json:"where,omitempty"`
+	Where string `protobuf:"bytes,5,opt,name=where,proto3" json:"where,omitempty"`
+	// Nodes are that attempt's, as in Summary, if the job is the parent's.
+	Nodes         []string `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1899,6 +1901,13 @@ func (x *Event) GetWhere() string {
 		return x.Where
 	}
 	return ""
+}
+
+func (x *Event) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
 }
 
 type SubmitRequest struct {
@@ -4405,13 +4414,14 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x05error\x18\x06 \x01(\tR\x05error\x12&\n" +
 	"\fnode_seconds\x18\a \x01(\x01H\x00R\vnodeSeconds\x88\x01\x01\x12\x12\n" +
 	"\x04cpus\x18d \x01(\x03R\x04cpusB\x0f\n" +
-	"\r_node_seconds\"m\n" +
+	"\r_node_seconds\"\x83\x01\n" +
 	"\x05Event\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x01R\x02at\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x01R\x05start\x12\x14\n" +
 	"\x05ended\x18\x04 \x01(\x01R\x05ended\x12\x14\n" +
-	"\x05where\x18\x05 \x01(\tR\x05where\"\x83\x01\n" +
+	"\x05where\x18\x05 \x01(\tR\x05where\x12\x14\n" +
+	"\x05nodes\x18\x06 \x03(\tR\x05nodes\"\x83\x01\n" +
 	"\rSubmitRequest\x12%\n" +
 	"\x04spec\x18\x01 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\x06R\x06origin\x12\x16\n" +

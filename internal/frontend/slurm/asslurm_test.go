@@ -2,6 +2,7 @@ package slurm
 
 import (
 	"testing"
+	"time"
 
 	"tutti/api/tuttiv1"
 )
@@ -15,4 +16,29 @@ func TestSmallThingsAreAsInSlurm(t *testing.T) {
 	r.prints("sacct -nP -j 2001 -o ExitCode,DerivedExitCode", "3:0|")
 	t.Setenv("SLURM_EXIT_ERROR", "42")
 	r.fails("sbatch -p basalt -t soon", 42, "--time")
+}
+
+func TestFiltersAreReadAsInSlurm(t *testing.T) {
+	mine, bobs := ended(1001, tuttiv1.State_STATE_COMPLETED, noon), queued(1002, "corvid:1", 0)
+	bobs.User, bobs.Account = "bob", "physics"
+	bobs.State, bobs.Start, bobs.Nodes = tuttiv1.State_STATE_RUNNING, noon, []string{"g9"}
+	r := newRig(t, mine, bobs)
+	const sacct = "sacct -nP -o JobID -S 2020-01-01 "
+	r.prints(sacct+"-u bob -a", "1001", "1002")
+	r.prints(sacct+"-a -u bob", "1002")
+	r.prints(sacct+"-a -M corvid -L", "1001", "1002")
+	r.prints(sacct+"-a -L -M corvid", "1002")
+	r.prints(sacct+"-a -A Physics", "1002")
+	t.Setenv("SLURMD_NODENAME", "g9")
+	r.prints("squeue -h -o %i -A PHYSICS", "1002")
+	r.prints("squeue -h -o %i -w localhost", "1002")
+	t.Setenv("SLURM_CLUSTERS", "corvid")
+	r.prints(sacct+"-a -L", "1001", "1002")
+}
+
+func TestRequeuedRunsAreSoughtFromMidnight(t *testing.T) {
+	now := time.Unix(noon, 0)
+	if p, err := periodOf(&selection{states: []state{requeued}}, "", "now", now); err != nil || p.from != noon-12*3600 {
+		t.Errorf("the period is %v, %v", p, err)
+	}
 }

@@ -74,6 +74,12 @@ func (s *selection) sectionOf(r *row) string {
 	return ""
 }
 
+// locates gives a row its section, and reports whether it is admitted there.
+func (s *selection) locates(r *row) bool {
+	r.section = s.sectionOf(r)
+	return s.admits(r)
+}
+
 // rows returns a row for each selected piece for which keep is true.
 func (s *selection) rows(c *command, jobs []*tuttiv1.Summary, keep func(*row) bool) []*row {
 	rows, store := make([]*row, 0, len(jobs)), make([]row, 0, len(jobs))
@@ -82,8 +88,7 @@ func (s *selection) rows(c *command, jobs []*tuttiv1.Summary, keep func(*row) bo
 		for i, size := range sizes {
 			store = append(store, row{Summary: job, cluster: size.Cluster, size: size.Nodes, piece: i, pieces: len(sizes), now: float64(c.now.Unix())})
 			r := &store[len(store)-1]
-			r.section = s.sectionOf(r)
-			if s.admits(r) && keep(r) {
+			if s.locates(r) && keep(r) {
 				rows = append(rows, r)
 			}
 		}

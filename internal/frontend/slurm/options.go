@@ -76,6 +76,16 @@ func (c *command) alreadySo(options ...string) {
 	}
 }
 
+// lifting declares a switch that undoes what earlier options have put in a filter.
+func (c *command) lifting(filter *list, name, letter, usage string) *bool {
+	given := new(bool)
+	c.flags.BoolFuncP(name, letter, usage, func(string) error {
+		*filter, *given = nil, true
+		return nil
+	})
+	return given
+}
+
 // A list is an option's words, which commas separate.
 type list []string
 

@@ -61,8 +61,9 @@ func (r *row) runs(history []*tuttiv1.Event) (rows []*row) {
 			earlier := proto.CloneOf(last)
 			earlier.State, earlier.Start, earlier.Ended = tuttiv1.State_STATE_FAILED, start.At, max(start.At, cmp.Or(event.Ended, event.At))
 			earlier.Nodes, earlier.Cpus, earlier.Uses, earlier.Silence = nil, nil, nil, nil
-			// A workflow's history does not name its nodes.
-			if nodes := strings.TrimPrefix(start.Text, "started on "); !strings.Contains(nodes, " ") {
+			if len(event.Nodes) > 0 {
+				earlier.Nodes = event.Nodes
+			} else if nodes := strings.TrimPrefix(start.Text, "started on "); !strings.Contains(nodes, " ") {
 				earlier.Nodes = []string{nodes}
 			}
 			run := part(earlier, true)
@@ -79,12 +80,16 @@ func (r *row) runs(history []*tuttiv1.Event) (rows []*row) {
 	return append(rows, part(last, false))
 }
 
-// during keeps the rows of jobs that were in one of the states at some time in p. If apart
-// is set, it gives a row to each run of which that is true.
-func (c *command) during(ctx context.Context, rows []*row, p period, states []state, apart bool) (kept []*row, err error) {
-	rows = slices.DeleteFunc(rows, func(r *row) bool { return !p.saw(r, nil) })
+// during gives the rows of the selected jobs that were in one of the states at some time in p. If apart
+// is set, it gives a row to each run of which that is true, and goes by where that run was.
+func (c *command) during(ctx context.Context, s *selection, jobs []*tuttiv1.Summary, p period, apart bool) (kept []*row, err error) {
+	wide := *s
+	if apart {
+		wide.scope, wide.hosts = scope{}, nil
+	}
+	rows := wide.rows(c, jobs, func(r *row) bool { return p.saw(r, nil) && (r.Choices != "" || s.sectionOf(r) != "") })
 	var histories map[uint64][]*tuttiv1.Event
-	past := p.from < float64(c.now.Unix()) && slices.ContainsFunc([]state{pending, running, requeued}, func(s state) bool { return slices.Contains(states, s) })
+	past := p.from < float64(c.now.Unix()) && slices.ContainsFunc([]state{pending, running, requeued}, func(st state) bool { return slices.Contains(s.states, st) })
 	if apart || past {
 		if histories, err = c.histories(ctx, rows); err != nil {
 			return nil, err
@@ -95,10 +100,14 @@ func (c *command) during(ctx context.Context, rows []*row, p period, states []st
 		if history := histories[r.Id]; history != nil {
 			seen = r.runs(history)
 		}
-		seen = slices.DeleteFunc(seen, func(run *row) bool { return !p.saw(run, states) })
-		if apart {
+		seen = slices.DeleteFunc(seen, func(run *row) bool { return !p.saw(run, s.states) || apart && !s.locates(run) })
+		switch last := len(seen) - 1; {
+		case apart:
 			kept = append(kept, seen...)
-		} else if len(seen) > 0 {
+		case last < 0:
+		case seen[last].superseded && slices.Contains(s.states, requeued):
+			kept = append(kept, seen[last])
+		default:
 			kept = append(kept, r)
 		}
 	}

@@ -23,7 +23,8 @@ func (c *command) sacct(ctx context.Context) error {
 	c.flags.Var(&s.names, "name", "only jobs with these names")
 	c.flags.VarP(&s.accounts, "accounts", "A", "only these accounts")
 	c.flags.VarP(&s.nodeLists, "nodelist", "N", "only jobs on these nodes")
-	everyone := c.flags.BoolP("allusers", "a", false, "everyone's jobs, which is the default for an admin")
+	everyone := c.lifting(&s.users, "allusers", "a", "everyone's jobs, which is the default for an admin")
+	everywhere := c.lifting(&s.named, "allclusters", "L", "every cluster's jobs, which is the default")
 	from := c.flags.StringP("starttime", "S", "", "the period's start (default midnight)")
 	until := c.flags.StringP("endtime", "E", "now", "the period's end")
 	style.declare(c.flags)
@@ -33,11 +34,11 @@ func (c *command) sacct(ctx context.Context) error {
 	exact := c.flags.Bool("noconvert", false, "show memory in megabytes")
 	listFields := c.flags.BoolP("helpformat", "e", false, "list the fields")
 	apart := c.flags.BoolP("duplicates", "D", false, "give each run of a requeued job a line")
-	c.alreadySo("allocations,X", "allclusters,L")
+	c.alreadySo("allocations,X")
 	if err := c.parse(""); err != nil {
 		return err
 	}
-	*unit = strings.ToUpper(*unit)
+	s.overridden, *unit = *everywhere, strings.ToUpper(*unit)
 	if *exact {
 		*unit = cmp.Or(*unit, "M")
 	}
@@ -74,7 +75,7 @@ func (c *command) sacct(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		rows, err := c.during(ctx, s.rows(c, jobs, func(*row) bool { return true }), p, s.states, *apart)
+		rows, err := c.during(ctx, &s, jobs, p, *apart)
 		if err != nil {
 			return err
 		}
@@ -93,10 +94,10 @@ func (c *command) sacct(ctx context.Context) error {
 // A period includes both its ends.
 type period struct{ from, until float64 }
 
-// periodOf follows Slurm's defaults, but for states in which jobs end: there
+// periodOf follows Slurm's defaults, but for states in which runs end: there
 // Slurm's period is an instant, and finds nothing.
 func periodOf(s *selection, from, until string, now time.Time) (p period, err error) {
-	instant := len(s.states) > 0 && !s.wantsFinished()
+	instant := len(s.states) > 0 && !s.wantsFinished() && !slices.Contains(s.states, requeued)
 	read := func(text string) float64 {
 		t, bad := parsePast(text, now)
 		err = cmp.Or(err, bad)

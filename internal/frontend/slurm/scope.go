@@ -16,6 +16,8 @@ const clustersVariable = "SLURM_CLUSTERS"
 // A scope is the clusters that -M and -p leave. Each cluster is one partition.
 type scope struct {
 	named, partitions list
+	// overridden is set if the variable does not count.
+	overridden bool
 	// clusters is set by settle, in the site's order, unless the scope is everywhere.
 	clusters []string
 }
@@ -33,7 +35,7 @@ func (s *scope) admits(cluster string) bool {
 
 // settle asks the site for its clusters only if the credential does not explain a name.
 func (s *scope) settle(ctx context.Context, c *command) error {
-	if len(s.named) == 0 {
+	if len(s.named) == 0 && !s.overridden {
 		s.named = splitList(os.Getenv(clustersVariable))
 	}
 	if s.everywhere() {

@@ -50,6 +50,12 @@ func (s *selection) settle(ctx context.Context, c *command) (err error) {
 	if s.users, err = c.owners(s.users); err != nil {
 		return err
 	}
+	// Slurm reads an account's name in lower case.
+	for _, name := range s.accounts {
+		if lower := strings.ToLower(name); lower != name {
+			s.accounts = append(s.accounts, lower)
+		}
+	}
 	s.references = map[uint64][]reference{}
 	for _, word := range s.jobs {
 		id, ref, ok := parseReference(word)

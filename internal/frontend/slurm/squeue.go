@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"os"
 	"os/user"
 	"slices"
 	"strconv"
@@ -41,6 +42,9 @@ func (c *command) squeue(ctx context.Context) error {
 		return err
 	}
 	s.jobs = append(s.jobs, splitList(strings.Join(c.flags.Args(), ","))...)
+	if slices.Contains(s.nodeLists, "localhost") {
+		s.nodeLists = append(s.nodeLists, thisNode())
+	}
 
 	format, sort, states := "%.18i %.9P %.8j %.8u %.2t %.10M %.6D %R", "P,t,-p", list{"PD", "R", "CG"}
 	if *start {
@@ -72,6 +76,13 @@ func (c *command) squeue(ctx context.Context) error {
 		}
 		return err
 	})
+}
+
+// thisNode returns the name that this machine has, or would have, as a node.
+func thisNode() string {
+	host, _ := os.Hostname() // Without one, no node matches.
+	short, _, _ := strings.Cut(host, ".")
+	return cmp.Or(os.Getenv("SLURMD_NODENAME"), short, "localhost")
 }
 
 // queue returns the selected rows, with all that their fields need.

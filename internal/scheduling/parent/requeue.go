@@ -17,8 +17,12 @@ func (p *Parent) requeue(w *workflow, v verdict) {
 	why := w.describe(v)
 	p.note(w, 0, "requeued: %s", why)
 	jobspec.DateRequeue(w.row.History, runs...)
+	event := w.row.History[len(w.row.History)-1]
 	if w.menu != nil {
-		w.row.History[len(w.row.History)-1].Where = w.summary.Where
+		event.Where = w.summary.Where
+	}
+	for _, run := range runs {
+		event.Nodes = append(event.Nodes, run.GetNodes())
 	}
 	p.leaveAttempt(w, wire.Outcome_OUTCOME_KILLED_ALONE)
 	p.noteLoss(w)
