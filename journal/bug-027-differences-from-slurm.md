@@ -27,7 +27,7 @@ The first mixes were not kept, so we drew 2,700 more, of 16 options, and put eac
 | `--exclusive` with memory for each CPU or GPU, which it counts for all that the node has; other shapes for which it finds no nodes | meets every number, for the job's own tasks |
 
 Where both took a mix and the nodes differed, the numbers disagreed, or Tutti took more of a range, or it used more nodes to give each task all that it asked for.
-We also compared 107 single values, such as times, sizes and arrays. None that both take is read differently.
+We also compared 109 single values, such as times, sizes and arrays. None that both take is read differently.
 
 ## The other commands
 
