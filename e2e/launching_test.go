@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -64,6 +65,31 @@ func TestANodeMovesToAnotherClusterOnlyWhenItIsIdle(t *testing.T) {
 	s.finish(s.submit(simulated(5, 0, "birch")).Id, tuttiv1.State_STATE_COMPLETED)
 	sh.run(0, "down")
 	sh.run(0, "up")
+}
+
+func TestANodeMovesOnlyOnItsOldClustersWord(t *testing.T) {
+	t.Parallel()
+	sh := newShell(t)
+	sh.up("--site", writeFile(t, "site.toml", smallSite))
+	moved := writeFile(t, "moved.toml", strings.NewReplacer("ash[1-4]", "ash[1-3]", "birch[1-4]", "birch[1-4],ash4").Replace(smallSite))
+	sh.run(0, "drain", "ash4", "--reason", "it moves")
+	sh.run(0, "down")
+	sh.shows(sh.run(1, "grow", "--site", moved), "ash4 cannot move .* ash does not answer")
+	sh.run(0, "up", "--site", moved)
+	sh.run(0, "down")
+	// A move that is over holds up no later edit.
+	sh.run(0, "grow", "--site", writeFile(t, "later.toml", strings.Replace(string(must(os.ReadFile(moved))(t)), "birch[1-4]", "birch[1-5]", 1)))
+}
+
+func TestGrowKeepsOtherSitesOffANewClustersPorts(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	sh.run(0, "grow", "--site", writeFile(t, "new.toml", grownSite))
+	schedulers := must(pki.Load(s.Folder.Credential()))(t).Schedulers
+	port := int(must(netip.ParseAddrPort(schedulers[len(schedulers)-1].Addresses[0]))(t).Port())
+	claim := filepath.Join(must(os.UserCacheDir())(t), "tutti", "ports", fmt.Sprint(port-port%32))
+	if owner, err := os.Readlink(claim); owner != string(s.Folder) {
+		t.Errorf("port %d is claimed by %q: %v", port, owner, err)
+	}
 }
 
 func TestUpRefusesNodesThatWereEditedUnderARunningSite(t *testing.T) {

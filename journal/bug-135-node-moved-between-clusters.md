@@ -10,7 +10,7 @@
 there. A job could still start before the old cluster has the new file, so the new agent is started last, once the old cluster says that the node is empty. `up` does
 the same. Where the launcher does not start the agent, as with `grow` or a node that goes back to a running agent, the node must also be drained.
 
-**Left.** `grow` cannot ask a cluster that does not answer. Closing that would need the clusters to agree on nodes through the parent.
+That left [two holes](bug-421-node-moves-with-a-fenced-job.md).
 
 **Test.** `TestANodeMovesToAnotherClusterOnlyWhenItIsIdle`.
 

@@ -36,12 +36,13 @@ On one machine, "tutti restart --site FILE" does all of this and the steps too.`
 			return err
 		}
 		defer revision.Close()
-		if err := launch.CheckMoves(cmd.Context(), s, revision.Authority); err != nil {
+		if err := launch.CheckMoves(cmd.Context(), s, revision); err != nil {
 			return err
 		}
 		if err := revision.Save(); err != nil {
 			return err
 		}
+		dir.ClaimPorts()
 		out := cmd.OutOrStdout()
 		fmt.Fprintf(out, "Saved the site file in %s. Next:\n1. Copy site.toml and roster.toml to every machine.\n"+
 			"2. Restart the replicas one at a time. Leave the agents running.\n", dir)

@@ -46,3 +46,21 @@ func TestAnAgentThatReturnsLateMaySayThatItNeverStarted(t *testing.T) {
 	w.pass(5 * time.Second)
 	w.wantEnded(job1, wire.Outcome_OUTCOME_NOT_STARTED)
 }
+
+func TestANodeIsBusyUntilTheFenceOfARunThatWasGivenUpOnIt(t *testing.T) {
+	w := newWorld(t, newCluster(1, 2, 1))
+	w.pass(time.Second)
+	w.launch(job1, oneHour, 1)
+	w.pass(2 * time.Minute)
+	w.cut(w.hosts[0])
+	w.pass(nodeTimeout + time.Minute)
+	w.wantEnded(job1, wire.Outcome_OUTCOME_NODE_FAILURE)
+	for _, want := range []bool{true, false} {
+		w.do(func(f *Fleet) {
+			if had, other := f.State(0), f.State(1); had.Busy != want || other.Busy {
+				t.Errorf("its node is %+v, and the agent's other is %+v", had, other)
+			}
+		})
+		w.pass(12 * time.Minute)
+	}
+}

@@ -190,10 +190,14 @@ type NodeState struct {
 	Drained string
 }
 
-// State describes a node. A removed one also counts as busy while its agent owes word of a run that was given up.
+// State describes a node. It also counts as busy until the fence of a run that was given up on it, and
+// a removed one for as long as its agent owes word of such a run.
 func (f *Fleet) State(i int) NodeState {
 	n, p := &f.pool.nodes[i], &f.agents[f.cluster.Nodes[i].Agent-1]
 	busy := n.share != nil || n.stray || f.cluster.Nodes[i].Removed && len(p.lost) > 0
+	for _, s := range p.lost {
+		busy = busy || s.row.Fence != 0 && slices.Contains(s.row.Nodes, int32(i))
+	}
 	return NodeState{busy, n.down || !n.bin.open, p.state == awaited, n.drained}
 }
 

@@ -9,10 +9,10 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/pki"
 	"tutti/internal/contract/site"
 	"tutti/internal/text/hostlist"
 	"tutti/internal/upkeep/admin"
+	"tutti/internal/upkeep/folder"
 )
 
 // A node has moved if one cluster has removed it and another has it. Clusters know nothing of each
@@ -55,28 +55,67 @@ func stillTaken(old *site.Cluster, moved map[string]core.Addr, nodes *tuttiv1.No
 
 func isBusy(set *tuttiv1.NodeSet) bool { return set.Busy }
 
-// CheckMoves refuses a site file that is to be applied by hand, unless the nodes that it moves are
-// idle and will stay so. A cluster that does not answer cannot be checked.
-func CheckMoves(ctx context.Context, s *site.Site, authority *pki.Authority) error {
-	caller, err := admin.For(authority)
-	for _, old := range s.Clusters {
-		if moved := movedFrom(s, old); err == nil && len(moved) > 0 {
-			err = stillTaken(old, moved, askBriefly(ctx, caller, old), func(set *tuttiv1.NodeSet) bool { return set.Busy || !set.Drained })
+// askAboutMoved asks a cluster about its nodes. It need not answer if the moved ones had all arrived
+// before this revision, since they were checked then.
+func askAboutMoved(ctx context.Context, caller admin.Caller, old *site.Cluster, moved map[string]core.Addr, before site.Roster) (*tuttiv1.NodesResponse, error) {
+	if nodes := askBriefly(ctx, caller, old); nodes != nil {
+		return nodes, nil
+	}
+	homes := map[string]int{}
+	for i, was := range before.Clusters {
+		had, removed := map[string]bool{}, map[string]bool{}
+		addNames(had, was.Nodes)
+		addNames(removed, was.Removed)
+		for name := range had {
+			if !removed[name] {
+				homes[name] = i + 1
+			}
 		}
 	}
-	return err
+	for _, n := range old.Nodes {
+		if agent, leaves := moved[n.Name]; leaves && homes[n.Name] != agent.Group {
+			return nil, fmt.Errorf("%s cannot move to another cluster while %s does not answer, since it may have a job there", n.Name, old.Name)
+		}
+	}
+	return &tuttiv1.NodesResponse{}, nil
+}
+
+// CheckMoves refuses a site file that is to be applied by hand, unless the nodes that it moves are
+// idle and will stay so.
+func CheckMoves(ctx context.Context, s *site.Site, revision *folder.Revision) error {
+	caller, err := admin.For(revision.Authority)
+	if err != nil {
+		return err
+	}
+	for _, old := range s.Clusters {
+		moved := movedFrom(s, old)
+		if len(moved) == 0 {
+			continue
+		}
+		nodes, err := askAboutMoved(ctx, caller, old, moved, revision.Before)
+		if err == nil {
+			err = stillTaken(old, moved, nodes, func(set *tuttiv1.NodeSet) bool { return set.Busy || !set.Drained })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkMoves is CheckMoves for a restart. An idle node need not be drained if its new agent has
 // yet to start, since that waits until the old cluster has let go.
-func (s *Site) checkMoves(ctx context.Context, caller admin.Caller) error {
+func (s *Site) checkMoves(ctx context.Context, caller admin.Caller, before site.Roster) error {
 	for _, old := range s.Config.Clusters {
 		moved := movedFrom(s.Config, old)
 		if len(moved) == 0 || !s.runsAReplica(old.Group) {
 			continue
 		}
-		nodes := askBriefly(ctx, caller, old)
-		if err := stillTaken(old, moved, nodes, isBusy); err != nil {
+		nodes, err := askAboutMoved(ctx, caller, old, moved, before)
+		if err == nil {
+			err = stillTaken(old, moved, nodes, isBusy)
+		}
+		if err != nil {
 			return err
 		}
 		for name, agent := range moved {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
 	"tutti/internal/server/transport"
 	"tutti/internal/upkeep/admin"
 	"tutti/internal/upkeep/folder"
@@ -15,7 +16,7 @@ import (
 
 // checkRollable refuses, before anything has changed, a restart that would take a
 // scheduler out of service.
-func (s *Site) checkRollable(ctx context.Context, caller admin.Caller) error {
+func (s *Site) checkRollable(ctx context.Context, caller admin.Caller, before site.Roster) error {
 	running := slices.DeleteFunc(caller.Replicas(), func(a core.Addr) bool { return s.processes[a] != nil })
 	if len(running) == 0 {
 		return fmt.Errorf("no replica is running in %s: `tutti up` starts a site on one machine, and on separate ones each replica is restarted where it runs", s.Folder)
@@ -25,7 +26,7 @@ func (s *Site) checkRollable(ctx context.Context, caller admin.Caller) error {
 		return fmt.Errorf("nothing was restarted, because of %w\n"+
 			"A new address, or an upgrade from format 1, needs `tutti down` and `tutti up`", err)
 	}
-	return s.checkMoves(ctx, caller)
+	return s.checkMoves(ctx, caller, before)
 }
 
 // roll restarts the replicas that were already running, one scheduler after another.

@@ -158,7 +158,7 @@ func (s *Site) reopen(ctx context.Context, text []byte) error {
 		return err
 	}
 	if s.options.Restart != nil {
-		err = s.checkRollable(ctx, caller)
+		err = s.checkRollable(ctx, caller, revision.Before)
 	} else {
 		err = s.checkJoinable(text, revision.Edited)
 	}

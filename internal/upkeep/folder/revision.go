@@ -20,6 +20,8 @@ type Revision struct {
 	Added []core.Addr
 	// Edited says that the nodes or clusters differ from the roster's.
 	Edited bool
+	// Before is the roster as it was.
+	Before site.Roster
 
 	folder Folder
 	site   *site.Site
@@ -43,7 +45,7 @@ func (f Folder) Revise(s *site.Site, text []byte) (*Revision, error) {
 	if err := s.Follow(roster); err != nil {
 		return nil, mismatch("%v", err)
 	}
-	r := &Revision{folder: f, site: s, text: text, Edited: len(s.Clusters) > len(roster.Clusters)}
+	r := &Revision{folder: f, site: s, text: text, Before: roster, Edited: len(s.Clusters) > len(roster.Clusters)}
 	for i, was := range roster.Clusters {
 		r.Edited = r.Edited || len(s.Clusters[i].Layouts) > len(was.Layouts)
 		r.Added = append(r.Added, Agents(s, i+1)[len(was.Agents):]...)
