@@ -135,9 +135,9 @@ func (h *history) stillLacksNodes(j *job, p *record.Promise) bool {
 func (h *history) cause(count *Appointments, j *job, p *record.Promise) *int {
 	groups, due := j.groups(), p.Start+window
 	switch {
-	case h.faults.during(p.Start-armAhead-lag, due, down|cut, groups), h.faults.lasted(linkLease, p.At, due, down|cut, groups):
+	case h.faults.butFailovers().during(p.Start-armAhead, due, down|cut, groups), h.faults.lasted(linkLease, p.At, due, down|cut, groups):
 		return &count.ByFault
-	case h.faults.during(p.At-lag, due, silent, groups):
+	case h.faults.during(p.Start-armAhead-lag, due, silent, groups), h.faults.lasted(writtenOff, p.At-lag, due, silent, groups):
 		return &count.ByFault
 	case h.faults.during(p.At-lag, due, nodeLost, groups), h.stillLacksNodes(j, p):
 		return &count.ByNodeFailure

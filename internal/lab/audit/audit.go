@@ -30,12 +30,14 @@ const (
 	rerun = 15 * 60
 	// An outage of up to longOutage stops nothing that has run for longer than young.
 	longOutage = 10 * 60
-	young      = 3 * 60
+	young      = 2 * 60
 	// linkLease is how long a cluster keeps its holds without the parent.
 	linkLease = 25
+	// writtenOff is how long nodes are silent before the holds are fitted without them.
+	writtenOff = 10
 	// A job keeps its reserved start through a shortAbsence of nodes. None is expected
 	// back later than absenceKept from now.
-	shortAbsence = 10 * 60
+	shortAbsence = 12 * 60
 	absenceKept  = 15 * 60
 	// jointAge is how old the joint start of a workflow near the front of a queue may be.
 	jointAge = 5

@@ -318,8 +318,12 @@ func TestAppointments(t *testing.T) {
 			missAgain(200, record.Fault{At: 90, Fault: trace.Pause, Target: "b", Who: trace.OneAgent, For: 3}),
 			Appointments{Broken: 2, ByFault: 1, Unexplained: 1}, false,
 		},
-		"fault":         {func(d draft) { miss(d); d.fault(99, trace.Kill, "b", trace.Leader, 9) }, Appointments{Broken: 1, ByFault: 1}, true},
-		"no priorities": {func(d draft) { miss(d); d.strip() }, Appointments{Broken: 1, Unjudged: 1}, true},
+		"outage":               {func(d draft) { miss(d); d.fault(99, trace.Kill, "b", trace.AllReplicas, 9) }, Appointments{Broken: 1, ByFault: 1}, true},
+		"outage that was over": {func(d draft) { miss(d); d.fault(90, trace.Kill, "b", trace.AllReplicas, 7) }, Appointments{Broken: 1, Unexplained: 1}, false},
+		"one leader":           {func(d draft) { miss(d); d.fault(99, trace.Kill, "b", trace.Leader, 9) }, Appointments{Broken: 1, Unexplained: 1}, false},
+		"short silence":        {func(d draft) { miss(d); d.fault(70, trace.Pause, "b", trace.OneAgent, 6) }, Appointments{Broken: 1, Unexplained: 1}, false},
+		"long silence":         {func(d draft) { miss(d); d.fault(70, trace.Pause, "b", trace.OneAgent, 10) }, Appointments{Broken: 1, ByFault: 1}, true},
+		"no priorities":        {func(d draft) { miss(d); d.strip() }, Appointments{Broken: 1, Unjudged: 1}, true},
 	} {
 		d := good()
 		c.change(d)

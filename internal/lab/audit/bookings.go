@@ -36,7 +36,7 @@ func (h *history) missedBooking(j *job, by float64) bool {
 // started. Nothing that was over by then excuses it, however long it lasted, and no other job does.
 func (h *history) keptFromStart(j *job) bool {
 	from, until, groups := *j.submit.Begin-armAhead-lag, *j.submit.Begin+window, j.groups()
-	return slices.ContainsFunc(h.faults, func(o outage) bool {
+	return slices.ContainsFunc(h.faults.butFailovers(), func(o outage) bool {
 		return o.does(down|cut|silent|nodeLost, groups) && o.from <= until && o.back >= from
 	}) || slices.ContainsFunc(h.Upkeep, func(u record.Upkeep) bool {
 		return slices.Contains(groups, u.Cluster) && u.Sent <= until && h.takesNodes(u, from, until+j.submit.Limit+cleanUp)

@@ -61,7 +61,8 @@ func TestOnlyADelayThatIsCertainIsBlamed(t *testing.T) {
 		"it ranks higher":         {false, func(d draft) { d.submit("low").Priority = 2 }},
 		"the other has just come": {false, func(d draft) { d.submit("high").Due, d.submit("high").Replied = 999, 999.1 }},
 		"a node has just left":    {true, away(500)},
-		"a node stays away":       {false, away(300)},
+		"a node is still absent":  {true, away(300)},
+		"a node stays away":       {false, away(270)},
 		"a window comes first": {false, func(d draft) {
 			d.Upkeep = []record.Upkeep{{Upkeep: trace.Upkeep{Maintenance: "a8"}, Cluster: "a", Answer: record.OK, Begin: new(1130.0), For: 90000}}
 		}},

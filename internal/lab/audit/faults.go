@@ -195,6 +195,11 @@ func (all faults) on(runs ...*record.Run) (some faults) {
 	return some
 }
 
+// butFailovers leaves out the loss of a leader whose group has its other replicas.
+func (all faults) butFailovers() faults {
+	return slices.DeleteFunc(slices.Clone(all), func(o outage) bool { return o.harm&failover != 0 })
+}
+
 // keeping is for word that must reach a run's own nodes, however long they are silent.
 func (all faults) keeping(run *record.Run) faults {
 	all = slices.Clone(all)
