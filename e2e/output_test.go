@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/client"
 	"tutti/internal/cli"
 	"tutti/internal/lab/trace"
 )
@@ -86,4 +87,26 @@ func TestOutputOfWorkflowsAndArrays(t *testing.T) {
 	must(s.client.Update(s.ctx, &tuttiv1.UpdateRequest{Id: array, Held: new(false)}))(t)
 	want(0, "out", "1001_02: 2 of 3|1001_04: 4 of 3|1001_06: 6 of 3", "-f", array)
 	want(0, "out", "4 of 3", fmt.Sprint(array, "_4"))
+}
+
+func TestOutputShowsWhatARequeuedJobHasWrittenSoFar(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	const script = "echo run $TUTTI_ATTEMPT; echo >>began; sleep 600"
+	plain, array := s.spec(1, time.Hour, script), s.spec(1, time.Hour, script)
+	array.Array, array.Pieces[0].Script.Output, array.Pieces[0].Script.Patterns = &tuttiv1.Array{Indices: "1-2"}, "task-%a", true
+	job, tasks := fmt.Sprint(s.submit(plain).Id), fmt.Sprint(s.submit(array).Id)
+	s.eventually("three scripts to begin", func() bool {
+		began, _ := os.ReadFile(filepath.Join(s.work, "began"))
+		return len(began) == 3
+	})
+	sh.run(0, "drain", "ash[1-4]")
+	sh.run(0, "down")
+	sh.run(0, "up")
+	s.eventually("the requeues", func() bool {
+		return !slices.ContainsFunc(must(s.client.List(s.ctx, client.Filter{}))(t), func(job *tuttiv1.Summary) bool { return job.State != tuttiv1.State_STATE_PENDING })
+	})
+	sh.shows(sh.run(0, "output", job), "^run 1\n$")
+	sh.shows(sh.run(0, "output", tasks), "^task-1: run 1\ntask-2: run 1\n$")
+	sh.run(0, "cancel", job)
+	sh.shows(sh.run(0, "output", "-f", job), "^run 1\n$")
 }

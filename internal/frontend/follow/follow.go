@@ -93,10 +93,21 @@ func askOnce(ctx context.Context, c *client.Client, r Request, known map[uint64]
 		return news{err: err}
 	}
 	round := news{several: len(listed) > 1, last: true}
+	var waiting []uint64
+	for _, summary := range listed {
+		if queued(summary) && round.several && !r.Follow {
+			waiting = append(waiting, summary.Id)
+		}
+	}
+	// One that waits has output only if it has run before.
+	details, err := c.Details(ctx, waiting)
+	if err != nil {
+		return news{err: err}
+	}
 	for _, summary := range listed {
 		round.last = round.last && (jobspec.Finished(summary.State) || !r.Follow)
 		stage := fmt.Sprint(summary.State, summary.Start)
-		if known[summary.Id] == stage || queued(summary) && round.several {
+		if known[summary.Id] == stage || queued(summary) && round.several && details[summary.Id].GetAttempt() <= 1 {
 			continue
 		}
 		job, err := c.Peek(ctx, summary.Id)

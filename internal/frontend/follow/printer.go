@@ -15,6 +15,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scripts/jobenv"
 	"tutti/internal/text/term"
 )
 
@@ -33,7 +34,9 @@ type printer struct {
 	restarts map[uint64]uint32
 	// latest is the job that was last heard of.
 	latest *tuttiv1.Summary
-	buffer [64 << 10]byte
+	// requeued is the last job whose files had to be worked out, if there is one.
+	requeued uint64
+	buffer   [64 << 10]byte
 }
 
 type file struct {
@@ -69,7 +72,34 @@ func (p *printer) learn(job *tuttiv1.Job) error {
 			p.add(cmp.Or(run.Error, run.Output), p.Stderr, job)
 		}
 	}
+	if _, named := p.restarts[summary.Id]; !named && restarts > 0 && (!p.Follow || jobspec.Finished(summary.State)) {
+		p.addEarlier(job, restarts-1)
+	}
 	return nil
+}
+
+// addEarlier works out the files of a run that was requeued, which the scheduler no longer names.
+// It passes over those that are not there, such as one that is named after a node.
+func (p *printer) addEarlier(job *tuttiv1.Job, restarts uint32) {
+	pieces := job.Spec.GetPieces()
+	for i, piece := range pieces {
+		if !writes(i, piece) || p.Piece >= 0 && p.Piece != i {
+			continue
+		}
+		add := func(name string, to io.Writer) {
+			if piece.Script.Patterns {
+				name = jobenv.ExpectedName(name, job.Summary, restarts)
+			}
+			path := jobenv.Within(piece.Script.Dir, name)
+			if _, err := os.Stat(path); err == nil {
+				p.add(path, to, job)
+			}
+		}
+		output := cmp.Or(piece.Script.Output, jobenv.UsualOutput(job.Summary.Id, i, len(pieces)))
+		add(output, p.Stdout)
+		add(cmp.Or(piece.Script.Error, output), p.Stderr)
+	}
+	p.requeued = job.Summary.Id
 }
 
 func (p *printer) add(path string, to io.Writer, whole *tuttiv1.Job) {
@@ -194,6 +224,8 @@ func (p *printer) trouble() error {
 		return unread[0].err
 	case len(p.byPath) > 0:
 		return nil
+	case p.requeued != 0:
+		return fmt.Errorf("job %d has not run since it was requeued, and the files of its earlier run were not found", p.requeued)
 	case p.latest == nil || queued(p.latest):
 		return errors.New("there is no output yet, as nothing is running; --follow waits for it")
 	default:

@@ -2,6 +2,7 @@ package jobenv
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
@@ -77,6 +78,14 @@ func FileName(pattern string, order *wire.StartShare, at Place) string {
 func ExpectedName(pattern string, job *tuttiv1.Summary, restarts uint32) string {
 	task := &wire.Task{Name: job.Name, User: job.User, ArrayId: job.ArrayId, ArrayIndex: job.ArrayIndex}
 	return FileName(pattern, &wire.StartShare{Job: job.Id, Attempt: restarts + 1, Task: task}, Place{Step: -1, Node: "%N"})
+}
+
+// UsualOutput names the output file of a script that names none.
+func UsualOutput(job uint64, piece, pieces int) string {
+	if pieces > 1 {
+		return fmt.Sprintf("tutti-%d-%d.out", job, piece)
+	}
+	return fmt.Sprintf("tutti-%d.out", job)
 }
 
 // oneName keeps a word from leading to another folder, wherever in a path it stands.

@@ -24,11 +24,9 @@ func redirect(order *wire.StartShare, dir string) error {
 		}
 		return jobenv.Within(dir, name)
 	}
-	usual, keep := fmt.Sprintf("tutti-%d.out", order.Job), script.Append || jobspec.RestartsOf(order) > 0
-	if pieces := max(len(order.Task.Sizes), len(order.Setting.GetMeeting().GetLeads())); pieces > 1 {
-		usual, keep = fmt.Sprintf("tutti-%d-%d.out", order.Job, order.Task.Piece), keep || !script.Hetjob
-	}
-	output := path(cmp.Or(script.Output, usual))
+	pieces := max(len(order.Task.Sizes), len(order.Setting.GetMeeting().GetLeads()))
+	keep := script.Append || jobspec.RestartsOf(order) > 0 || pieces > 1 && !script.Hetjob
+	output := path(cmp.Or(script.Output, jobenv.UsualOutput(order.Job, int(order.Task.Piece), pieces)))
 	launcher.enter("opening the output file %.300q", output)
 	if err := attach(jobenv.OpenOutput(output, keep, script.Patterns))(syscall.Stdout, syscall.Stderr); err != nil {
 		return fmt.Errorf("cannot open the output file: %w", err)
