@@ -7,6 +7,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
 	"tutti/internal/lab/record"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
@@ -97,4 +98,26 @@ func TestLeaderThatCannotSaveAnAgreementCostsNoStart(t *testing.T) {
 			r.wantNoHolds()
 		})
 	}
+}
+
+// Both are asked about when the cut heals. The long one waits a moment for a, and needs none of b's two nodes with GPUs.
+func TestAFixedStartIsNotPutBehindAHoldOnOtherNodes(t *testing.T) {
+	t.Parallel()
+	config, err := site.Parse("stage.toml", []byte("name = 'stage'\n"+
+		"[[cluster]]\nname = 'a'\n[[cluster.nodes]]\nnames = 'a[1-4]'\ncpus = 1\nmemory = '1G'\n"+
+		"[[cluster]]\nname = 'b'\n[[cluster.nodes]]\nnames = 'b[1-4]'\ncpus = 1\nmemory = '1G'\n"+
+		"[[cluster.nodes]]\nnames = 'g[1-2]'\ncpus = 1\nmemory = '1G'\ngpus = 1\n"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := stageOf(t, config, sim.Options{Full: true})
+	s.send(2, job("early", "cy", 30, on("a", 3)))
+	s.send(3, fault(trace.Isolate, "b", trace.WholeCluster, 10))
+	s.send(8, job("long", "ann", day, on("a", 2), on("b", 1)))
+	s.send(9, fixed(job("w", "bob", minute, on("a", 1), trace.Piece{Cluster: "b", Nodes: 2, GPUs: 1})))
+	s.RunUntil(25)
+	if got := s.get("w").Summary; got.State != running {
+		t.Errorf("it has not started: %v", got)
+	}
+	s.finish(30)
 }

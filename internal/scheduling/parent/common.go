@@ -115,3 +115,13 @@ func firstCommonStart(bids []bid, now core.Time) (core.Time, bool) {
 	}
 	return 0, false
 }
+
+// soonerAsQuoted reports whether only holds that the quotes did not know of keep a start from being sooner.
+func soonerAsQuoted(bids []bid, now, start core.Time) bool {
+	bids = slices.Clone(bids)
+	for i := range bids {
+		bids[i].seen = &sentHold{}
+	}
+	quoted, ok := firstCommonStart(bids, now)
+	return ok && quoted < start
+}

@@ -120,6 +120,12 @@ func (p *Parent) weighQuotes(w *workflow, r *round) {
 	} else if why != "" {
 		o.firm, o.reason = false, why
 	}
+	if o.firm && w.asked.FixedStart && w.rounds%maxRounds != 0 && soonerAsQuoted(r.bids, now, o.start) {
+		// The holds that were sent since may be on other nodes, and no move would put that right. New quotes have them.
+		p.endRound(w, false)
+		w.phase = due
+		return
+	}
 	apart := o.turn && !o.firm && !w.ordinary()
 	if passOver := p.noteQuotes(w, r, o); passOver {
 		o.firm = false
