@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
@@ -52,5 +53,30 @@ func TestAPromiseThatAWindowBreaksIsMadeAgainForAfterIt(t *testing.T) {
 	job := s.finish(broken.Id, tuttiv1.State_STATE_COMPLETED)
 	if job.Summary.Start < window.Until || !strings.Contains(fmt.Sprint(job.History), "maintenance window") {
 		t.Errorf("the window ends at %.3f, and the workflow is %v", window.Until, job)
+	}
+}
+
+// The workflow has its nodes from 2 s before its start.
+func TestNothingStartsOnNodesAfterTheCommandThatClosesThem(t *testing.T) {
+	for _, command := range [][]string{{"drain", "ash1"}, {"maintenance", "add", "now", "--cluster", "ash", "--from", "+1s", "--for", "1h"}} {
+		t.Run(command[0], func(t *testing.T) {
+			t.Parallel()
+			sh := newShell(t)
+			sh.up("--site", writeFile(t, "site.toml", smallSite))
+			sh.run(0, "submit", "--piece", "ash:4", "--piece", "birch:1", "-t", "1h", "--begin", "+4s", "--fixed-start")
+			for !strings.Contains(sh.run(0, "nodes", "-M", "ash"), "busy") {
+				time.Sleep(50 * time.Millisecond)
+			}
+			sh.run(0, command...)
+			back := float64(time.Now().UnixMilli()) / 1000
+			var job struct {
+				State string
+				Start float64
+			}
+			check(t, json.Unmarshal([]byte(sh.run(0, "show", "1000", "--json")), &job))
+			if early := job.Start - back; job.State == "promised" && early > 0.1 && early < 7 {
+				t.Errorf("it starts %.1f s after the command has returned", early)
+			}
+		})
 	}
 }

@@ -1,12 +1,18 @@
-# A job starts on a node that has just been drained
+# A job started on a node that had just been drained
 
 **Found by** a model, when drains and windows were written.
 
-**How it shows.** A workflow that was armed, or a job whose order was on its way, starts up to 7 s after a drain or window has been acknowledged.
+**How it showed.** A workflow that was armed, or a job whose order was on its way, started up to 7 s after `tutti drain` or `tutti maintenance add` had returned.
 
-**Cause.** Its nodes were given out before the request came. The manual counts it as running, and `maintenance add` lists it.
+**Cause.** Its nodes were given out before the request came. The order may already be with the agent, or the partners may have had go, and no message is sure to overtake those.
+Stopping the piece would start its partners alone.
 
-**Why it stays.** The order may already be with the agent, or the partners may have had go, and no message is sure to overtake those. Stopping the piece would start its partners alone. The other way is to hold
-the admin's answer back for up to 7 s. That changes no start, and breaks the promise that calls are answered within 2 s. We tried neither.
+**Fix.** The commands return only once it is true. `Nodes` lists the nodes whose job has yet to start. After the change, a command asks until none of its own is listed, or until 7 s have passed,
+when any such start is too late.
 
-**Test.** `TestKnownAnArmedWorkflowStartsOnANodeThatHasJustBeenDrained` is expected to fail.
+**Test.** `TestNothingStartsOnNodesAfterTheCommandThatClosesThem`.
+
+**Cost.** One more field, and one more call for each cluster. The commands may take 7 s.
+
+**What stays.** The API's own answer still comes at once, since calls are promised an answer within 2 s. A program must wait as the commands do.
+`TestKnownAnArmedWorkflowStartsOnANodeThatHasJustBeenDrained` is expected to fail.

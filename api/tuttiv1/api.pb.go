@@ -3282,8 +3282,11 @@ type NodesResponse struct {
 	Windows []*Window  `protobuf:"bytes,2,rep,name=windows,proto3" json:"windows,omitempty"`
 	// Removed is a host list of the nodes that have left the site file, which are in no set.
 	// RemovedBusy has those of them on which a job may still be.
-	Removed       string `protobuf:"bytes,3,opt,name=removed,proto3" json:"removed,omitempty"`
-	RemovedBusy   string `protobuf:"bytes,4,opt,name=removed_busy,json=removedBusy,proto3" json:"removed_busy,omitempty"`
+	Removed     string `protobuf:"bytes,3,opt,name=removed,proto3" json:"removed,omitempty"`
+	RemovedBusy string `protobuf:"bytes,4,opt,name=removed_busy,json=removedBusy,proto3" json:"removed_busy,omitempty"`
+	// Starting is a host list of the nodes that have been given to a job which has yet to start. No
+	// drain or window stops that.
+	Starting      string `protobuf:"bytes,5,opt,name=starting,proto3" json:"starting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3342,6 +3345,13 @@ func (x *NodesResponse) GetRemoved() string {
 func (x *NodesResponse) GetRemovedBusy() string {
 	if x != nil {
 		return x.RemovedBusy
+	}
+	return ""
+}
+
+func (x *NodesResponse) GetStarting() string {
+	if x != nil {
+		return x.Starting
 	}
 	return ""
 }
@@ -4518,12 +4528,13 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x0fHistoryResponse\x12%\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x11.tutti.v1.SummaryR\x04jobs\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\x0e\n" +
-	"\fNodesRequest\"\x9f\x01\n" +
+	"\fNodesRequest\"\xbb\x01\n" +
 	"\rNodesResponse\x12%\n" +
 	"\x04sets\x18\x01 \x03(\v2\x11.tutti.v1.NodeSetR\x04sets\x12*\n" +
 	"\awindows\x18\x02 \x03(\v2\x10.tutti.v1.WindowR\awindows\x12\x18\n" +
 	"\aremoved\x18\x03 \x01(\tR\aremoved\x12!\n" +
-	"\fremoved_busy\x18\x04 \x01(\tR\vremovedBusy\"\xf2\x01\n" +
+	"\fremoved_busy\x18\x04 \x01(\tR\vremovedBusy\x12\x1a\n" +
+	"\bstarting\x18\x05 \x01(\tR\bstarting\"\xf2\x01\n" +
 	"\aNodeSet\x12\x14\n" +
 	"\x05names\x18\x01 \x01(\tR\x05names\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x05R\x05count\x12/\n" +

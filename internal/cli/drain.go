@@ -16,7 +16,8 @@ func newDrainCommand() *cobra.Command {
 		Short: "Stop giving nodes to jobs",
 		Long: `Take nodes out of service until they are resumed. A busy node finishes its job
 first, and 'tutti nodes' shows it as draining until then. A workflow that can no
-longer start as promised negotiates again. This is for admins.`,
+longer start as promised negotiates again. If a job is just starting on the nodes,
+the command waits for that, for up to 7 s. This is for admins.`,
 		Example: `  tutti drain 'basalt[0001-0004]' --reason 'bad fans'`,
 	}
 	return asDrainVerb(cmd, withReason(cmd, &tuttiv1.DrainRequest{}), "Drained")
@@ -66,6 +67,9 @@ func asDrainVerb(cmd *cobra.Command, request *tuttiv1.DrainRequest, done string)
 			if !v.json {
 				fmt.Fprintf(v.stdout, "%s %s on %s\n", done, list.Nodes, list.Cluster)
 			}
+		}
+		if !request.Resume && !request.Dead {
+			err = errors.Join(err, v.outlastStarts(ctx, changed))
 		}
 		if v.json {
 			return errors.Join(err, v.printJSON(changed))

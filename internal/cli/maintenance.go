@@ -125,12 +125,16 @@ func (v *userVerb) windows(ctx context.Context, clusters []string, name string) 
 // maintain books or removes windows until one fails, and prints those that it did.
 func (v *userVerb) maintain(ctx context.Context, windows []windowJSON, remove bool, done string) (err error) {
 	changed := []windowJSON{}
+	var inUse []nodeList
 	for _, w := range windows {
 		window := &tuttiv1.Window{Name: w.Name, Nodes: w.Nodes, From: w.From, Until: w.Until, Reason: w.Reason}
 		if w.Overlapping, err = v.Maintain(ctx, w.Cluster, &tuttiv1.MaintainRequest{Window: window, Remove: remove}); err != nil {
 			break
 		}
 		changed = append(changed, w)
+		if len(w.Overlapping) > 0 {
+			inUse = append(inUse, w.nodeList)
+		}
 		if v.json {
 			continue
 		}
@@ -141,6 +145,7 @@ func (v *userVerb) maintain(ctx context.Context, windows []windowJSON, remove bo
 				units.Count(len(w.Overlapping), "job"), strings.Trim(fmt.Sprint(w.Overlapping), "[]"))
 		}
 	}
+	err = errors.Join(err, v.outlastStarts(ctx, inUse))
 	if v.json {
 		return errors.Join(err, v.printJSON(changed))
 	}

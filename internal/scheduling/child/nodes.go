@@ -32,11 +32,19 @@ func (c *Child) serveNodes(call *core.Call) error {
 		return err
 	}
 	states := make([]fleet.NodeState, len(c.cluster.Nodes))
+	var starting []string
 	for i := range states {
 		states[i] = c.fleet.State(i)
+		if run := c.fleet.RunOn(int32(i)); run != nil && run.Status.GetStarted() == 0 {
+			starting = append(starting, c.cluster.Nodes[i].Name)
+		}
 	}
 	cluster, windows, now := c.cluster, c.windows, c.env.Now()
-	c.env.ReplyLater(call, func() proto.Message { return describeNodes(cluster, states, windows, now) })
+	c.env.ReplyLater(call, func() proto.Message {
+		response := describeNodes(cluster, states, windows, now)
+		response.Starting = hostlist.Compress(starting)
+		return response
+	})
 	return nil
 }
 
