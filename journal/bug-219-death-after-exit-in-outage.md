@@ -4,10 +4,7 @@
 
 **Cause.** A silent node is dated by its last word to a scheduler, which was before the outage.
 
-**Fix.** If no scheduler has answered half a second after a script's exit, its agent tries the other nodes' endpoints itself. If all open, it reports that the job was whole.
+**Fix.** At first the script's agent tried the other nodes, if no scheduler had answered in half a second. That needed the agent to be running, and left out a hetjob's other pieces.
+The watchdog's [roll call](bug-066-completed-without-a-node.md) has taken its place.
 
-**Tests.** `TestAScriptThatCompletesInAnOutageNeedsItsOtherNodeOnlyUntilThen`.
-
-**Cost.** A handshake for each node, only in an outage.
-
-**What is left.** The agent must be running then, and not have restarted since it was told of the nodes. A hetjob's other pieces are not tried. Those jobs still run again, as any that completes unheard.
+**Test.** `TestAScriptThatCompletesInAnOutageNeedsItsOtherNodeOnlyUntilThen`.

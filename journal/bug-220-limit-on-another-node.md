@@ -8,6 +8,6 @@
 
 **Tests.** `TestAScriptThatExitsOnceAnotherNodeHasReachedTheLimitHasTimedOut`, and a case of `TestNoOrderOfReportsChangesAWorkflowsOutcomeOrCulprit`.
 
-**Cost.** A script on several agents that exits in the last 0.25 s of its limit has timed out.
+**Cost.** It timed out [jobs whose launch was late](bug-301-late-launch-times-out.md), until only a limit that stopped tasks was counted.
 
 **Rejected.** Letting the other nodes outlast the limit by the start window, since their tasks would then outlive the promised 7 s when an agent is paused.

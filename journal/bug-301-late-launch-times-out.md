@@ -2,6 +2,15 @@
 
 **Found by** a tester, which is a model, in reading new fixes. The script's agent was paused for 3 s at the launch of a two-node job. It exited with 0 after 8 s of its 10, and was `timeout`. The last release completes it.
 
-**Cause,** by reading. The other node counts the limit from its own start. Since [a fix](bug-220-limit-on-another-node.md), `Run.expiry` puts that before the script's exit, whether or not the node had a task. It should count from the job's start, or only if it killed a task.
+**Cause.** Each node counted the limit from its own start. Since [a fix](bug-220-limit-on-another-node.md), the other node's limit went before the script's exit, even if it had no task.
+If it had one, that was killed early, in the last release too.
 
-**Not fixed,** and no test shows it yet: it was found too late for a change to be tested.
+**Fix.** A node that stands by is given its head start as overtime, if that is over 0.25 s, so it counts from the job's start. The parent tells a hetjob's other pieces when
+the first started. Should that word not arrive, a node's limit counts only if it stopped tasks, and never if the node [answered at the exit](bug-066-completed-without-a-node.md).
+
+**Tests.** `TestNoFaultThatAScriptCannotHaveFeltChangesItsOutcome` plays seeded mixes of late launches, lost agents, outages and deaths. The older property test varied only what was heard, and always started all nodes together.
+Also `TestALateScriptThatIsUnheardTimesOutOnlyIfItLostTasks`, `TestANodeThatStandsBySaysWhetherItsLimitStoppedTasks`, `TestAHetjobsOtherPiecesAreToldOfALateScript` and `TestAHetjobsOtherPieceCountsItsLimitFromTheScriptsStart`.
+
+**Cost.** One more order for each node that started early, and a field in reports and rows.
+
+**What is left.** The head start needs a scheduler at some time during the job. A piece on a Slurm cluster is not given it.

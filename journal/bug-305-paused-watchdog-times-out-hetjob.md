@@ -2,6 +2,10 @@
 
 **Found by** a tester, which is a model, in reading new fixes. The last release does the same.
 
-**Cause,** by reading. The exit is dated at the waking. A cluster allows for that through `HeldUp`, which is not in the status that the parent gets.
+**Cause.** The exit is dated at the waking. A cluster allowed for that, but the parent was not told for how long the watchdog had been held up.
 
-**Not fixed,** and no test shows it yet: it was found too late for a change to be tested.
+**Fix.** A piece's status has that time, from a bridge too, and the parent gives the same benefit of the doubt by the same function. It goes only for a limit: a node that failed meanwhile still counts.
+
+**Tests.** Four cases of `TestNoOrderOfReportsChangesAWorkflowsOutcomeOrCulprit`, and on real processes `TestAHetjobThatEndedInTimeCompletesThoughItsWatchdogIsPausedPastTheLimit`.
+
+**Cost.** A field in a piece's status.

@@ -2,6 +2,10 @@
 
 **Found by** a tester, which is a model, in reading new fixes. Asking for the job is refused then, as it should be. The last release is wrong there too.
 
-**Cause,** by reading. Only `Get` and listings call `checkLag`. `replyWithSummary` and `signal` call only `checkReach`.
+**Cause.** Only `Get` and listings asked whether a cluster was slow to save. Other answers asked only whether it was in reach.
 
-**Not fixed,** and no test shows it yet: it was found too late for a change to be tested.
+**Fix.** The check of reach includes the other, which covers signals, updates and arrays. A repeated submission is refused with the job's id, as it is for a cluster that is out of reach.
+
+**Test.** `TestNoAnswerSaysThatAWorkflowRunsWhileItsClusterIsSlowToSave`.
+
+**Cost.** During such a stall, a signal or an update takes effect and is answered as unavailable.

@@ -79,8 +79,10 @@ type FleetRun struct {
 	// HeldUp and whole are as in the state of that share.
 	HeldUp int64 `protobuf:"varint,98,opt,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
 	Whole  bool  `protobuf:"varint,99,opt,name=whole,proto3" json:"whole,omitempty"`
-	// ExpiredAt is when a share that stood by first reached its limit.
-	ExpiredAt     int64 `protobuf:"varint,100,opt,name=expired_at,json=expiredAt,proto3" json:"expired_at,omitempty"`
+	// ExpiredAt is when a share that stood by first stopped tasks at its limit.
+	ExpiredAt int64 `protobuf:"varint,100,opt,name=expired_at,json=expiredAt,proto3" json:"expired_at,omitempty"`
+	// ScriptStarted is when the piece with its hetjob's script started, if that was after this one.
+	ScriptStarted int64 `protobuf:"varint,101,opt,name=script_started,json=scriptStarted,proto3" json:"script_started,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -335,6 +337,13 @@ func (x *FleetRun) GetWhole() bool {
 func (x *FleetRun) GetExpiredAt() int64 {
 	if x != nil {
 		return x.ExpiredAt
+	}
+	return 0
+}
+
+func (x *FleetRun) GetScriptStarted() int64 {
+	if x != nil {
+		return x.ScriptStarted
 	}
 	return 0
 }
@@ -992,7 +1001,7 @@ var File_tutti_rows_fleet_proto protoreflect.FileDescriptor
 const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/fleet.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\"\xd5\a\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\"\xfc\a\n" +
 	"\bFleetRun\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
@@ -1031,7 +1040,8 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\aheld_up\x18b \x01(\x03R\x06heldUp\x12\x14\n" +
 	"\x05whole\x18c \x01(\bR\x05whole\x12\x1d\n" +
 	"\n" +
-	"expired_at\x18d \x01(\x03R\texpiredAt\"{\n" +
+	"expired_at\x18d \x01(\x03R\texpiredAt\x12%\n" +
+	"\x0escript_started\x18e \x01(\x03R\rscriptStarted\"{\n" +
 	"\vFleetLosses\x12'\n" +
 	"\x06missed\x18\x01 \x01(\v2\x0f.tutti.wire.EndR\x06missed\x12%\n" +
 	"\x05broke\x18\x02 \x01(\v2\x0f.tutti.wire.EndR\x05broke\x12\x1c\n" +

@@ -959,7 +959,7 @@ type Renewal struct {
 	Share uint64                 `protobuf:"fixed64,1,opt,name=share,proto3" json:"share,omitempty"`
 	// Fence is a fixed time after a reading that the agent sent, so no delay can lengthen it.
 	Fence int64 `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`
-	// Overtime is how much of the time spent frozen may be made up past the limit.
+	// Overtime is how much of the time spent frozen may be made up past the limit. A share that stands by waits for all of it.
 	Overtime      int64 `protobuf:"varint,3,opt,name=overtime,proto3" json:"overtime,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1516,7 +1516,11 @@ type ShareState struct {
 	// HeldUp is how long before stopped its script may have exited, while its watchdog could not look.
 	HeldUp int64 `protobuf:"varint,94,opt,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
 	// Whole says that all of its script's other nodes still opened their endpoints after it had exited.
-	Whole         bool `protobuf:"varint,95,opt,name=whole,proto3" json:"whole,omitempty"`
+	Whole bool `protobuf:"varint,95,opt,name=whole,proto3" json:"whole,omitempty"`
+	// WholePieces lists the other pieces of its hetjob of which the same was true.
+	WholePieces []int32 `protobuf:"varint,96,rep,packed,name=whole_pieces,json=wholePieces,proto3" json:"whole_pieces,omitempty"`
+	// HadTasks says that a share that stood by was running some when it reached its limit.
+	HadTasks      bool `protobuf:"varint,97,opt,name=had_tasks,json=hadTasks,proto3" json:"had_tasks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1733,6 +1737,20 @@ func (x *ShareState) GetWhole() bool {
 	return false
 }
 
+func (x *ShareState) GetWholePieces() []int32 {
+	if x != nil {
+		return x.WholePieces
+	}
+	return nil
+}
+
+func (x *ShareState) GetHadTasks() bool {
+	if x != nil {
+		return x.HadTasks
+	}
+	return false
+}
+
 var File_tutti_wire_agent_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_agent_proto_rawDesc = "" +
@@ -1835,7 +1853,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\asignals\x18\x02 \x01(\v2\x13.tutti.wire.SignalsR\asignals\"D\n" +
 	"\bGreeting\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
-	"\x06layout\x18\x02 \x01(\x06R\x06layout\"\x9f\x06\n" +
+	"\x06layout\x18\x02 \x01(\x06R\x06layout\"\xdf\x06\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -1865,7 +1883,9 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\brebooted\x18\\ \x01(\bR\brebooted\x12\x18\n" +
 	"\astalled\x18] \x01(\x03R\astalled\x12\x17\n" +
 	"\aheld_up\x18^ \x01(\x03R\x06heldUp\x12\x14\n" +
-	"\x05whole\x18_ \x01(\bR\x05whole\"U\n" +
+	"\x05whole\x18_ \x01(\bR\x05whole\x12!\n" +
+	"\fwhole_pieces\x18` \x03(\x05R\vwholePieces\x12\x1b\n" +
+	"\thad_tasks\x18a \x01(\bR\bhadTasks\"U\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPHASE_WAITING\x10\x01\x12\x11\n" +

@@ -2432,10 +2432,12 @@ func (x *Go) GetMeeting() *Meeting {
 // Extend lets an attempt's pieces run until T + lease. A Report follows when
 // the agents have acknowledged it.
 type Extend struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Attempt       uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Lease         int64                  `protobuf:"varint,3,opt,name=lease,proto3" json:"lease,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Job     uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Attempt uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Lease   int64                  `protobuf:"varint,3,opt,name=lease,proto3" json:"lease,omitempty"`
+	// ScriptStarted, if set, is when a hetjob's first piece started. The others count their limits from then.
+	ScriptStarted int64 `protobuf:"varint,4,opt,name=script_started,json=scriptStarted,proto3" json:"script_started,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2487,6 +2489,13 @@ func (x *Extend) GetAttempt() uint32 {
 func (x *Extend) GetLease() int64 {
 	if x != nil {
 		return x.Lease
+	}
+	return 0
+}
+
+func (x *Extend) GetScriptStarted() int64 {
+	if x != nil {
+		return x.ScriptStarted
 	}
 	return 0
 }
@@ -3168,11 +3177,12 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\rR\brevision\x12-\n" +
-	"\ameeting\x18\x04 \x01(\v2\x13.tutti.wire.MeetingR\ameeting\"J\n" +
+	"\ameeting\x18\x04 \x01(\v2\x13.tutti.wire.MeetingR\ameeting\"q\n" +
 	"\x06Extend\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
-	"\x05lease\x18\x03 \x01(\x03R\x05lease\"g\n" +
+	"\x05lease\x18\x03 \x01(\x03R\x05lease\x12%\n" +
+	"\x0escript_started\x18\x04 \x01(\x03R\rscriptStarted\"g\n" +
 	"\n" +
 	"SignalPart\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +

@@ -580,7 +580,10 @@ type RunStatus struct {
 	// was the parent's order, and so no fault of the piece's.
 	Stopped  int64 `protobuf:"varint,90,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	Released bool  `protobuf:"varint,91,opt,name=released,proto3" json:"released,omitempty"`
-	ExitCode int32 `protobuf:"varint,7,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	// HeldUp and whole_pieces are as in the state of the share with the script.
+	HeldUp      int64   `protobuf:"varint,92,opt,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
+	WholePieces []int32 `protobuf:"varint,93,rep,packed,name=whole_pieces,json=wholePieces,proto3" json:"whole_pieces,omitempty"`
+	ExitCode    int32   `protobuf:"varint,7,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
 	// Ended is set once nothing of the run is left on any node but the unheard ones.
 	Ended  int64  `protobuf:"varint,8,opt,name=ended,proto3" json:"ended,omitempty"`
 	Output string `protobuf:"bytes,9,opt,name=output,proto3" json:"output,omitempty"`
@@ -707,6 +710,20 @@ func (x *RunStatus) GetReleased() bool {
 		return x.Released
 	}
 	return false
+}
+
+func (x *RunStatus) GetHeldUp() int64 {
+	if x != nil {
+		return x.HeldUp
+	}
+	return 0
+}
+
+func (x *RunStatus) GetWholePieces() []int32 {
+	if x != nil {
+		return x.WholePieces
+	}
+	return nil
 }
 
 func (x *RunStatus) GetExitCode() int32 {
@@ -1009,7 +1026,7 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\aordered\x18\x03 \x01(\bR\aordered\x12\x1b\n" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x1b\n" +
-	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\xfd\x05\n" +
+	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\xb9\x06\n" +
 	"\tRunStatus\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
@@ -1018,7 +1035,9 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x05lease\x18\x05 \x01(\x03R\x05lease\x12-\n" +
 	"\aoutcome\x18\x06 \x01(\x0e2\x13.tutti.wire.OutcomeR\aoutcome\x12\x18\n" +
 	"\astopped\x18Z \x01(\x03R\astopped\x12\x1a\n" +
-	"\breleased\x18[ \x01(\bR\breleased\x12\x1b\n" +
+	"\breleased\x18[ \x01(\bR\breleased\x12\x17\n" +
+	"\aheld_up\x18\\ \x01(\x03R\x06heldUp\x12!\n" +
+	"\fwhole_pieces\x18] \x03(\x05R\vwholePieces\x12\x1b\n" +
 	"\texit_code\x18\a \x01(\x05R\bexitCode\x12\x14\n" +
 	"\x05ended\x18\b \x01(\x03R\x05ended\x12\x16\n" +
 	"\x06output\x18\t \x01(\tR\x06output\x12\x16\n" +

@@ -124,7 +124,6 @@ func (a *Agent) Receive(_ core.Peer, msg *wire.Message) {
 	case *wire.ToAgent_Roster:
 		if s := a.shares[order.Roster.Share]; s != nil && s.scripted && s.state.Phase != wire.ShareState_PHASE_ENDED {
 			a.scripts.Introduce(order.Roster)
-			s.others = order.Roster.Endpoints[min(1, len(order.Roster.Endpoints)):]
 		}
 	case *wire.ToAgent_Signal:
 		a.signal(order.Signal)

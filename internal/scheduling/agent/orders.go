@@ -59,9 +59,7 @@ func (a *Agent) extend(order *wire.ExtendShare) {
 }
 
 func (a *Agent) kill(order *wire.KillShare) {
-	s := a.claim(order.Share, 0, nil)
-	s.others = nil
-	a.stop(s, order, "")
+	a.stop(a.claim(order.Share, 0, nil), order, "")
 }
 
 func (a *Agent) forget(order *wire.ForgetShares) {
@@ -71,7 +69,6 @@ func (a *Agent) forget(order *wire.ForgetShares) {
 			continue
 		}
 		delete(a.shares, id)
-		s.others = nil
 		if s.scripted {
 			a.scripts.Forget(id)
 		}

@@ -4,9 +4,7 @@ import (
 	"cmp"
 
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
-	"tutti/internal/scheduling/jobspec"
 )
 
 // Scripts runs real scripts. It enforces the terms of each order by itself,
@@ -72,8 +70,7 @@ func (a *Agent) hear(news *wire.ShareState) {
 	s.state.Stalled, s.state.Rebooted = news.Stalled, news.Rebooted
 	if news.Stopped != 0 || news.Phase == wire.ShareState_PHASE_ENDED {
 		s.state.Stopped, s.state.Outcome, s.state.Killed = news.Stopped, news.Outcome, news.Killed && s.state.Detail == ""
-		s.state.HeldUp = news.HeldUp
-		a.callRollSoon(s)
+		s.state.HeldUp, s.state.HadTasks, s.state.Whole, s.state.WholePieces = news.HeldUp, news.HadTasks, news.Whole, news.WholePieces
 		s.state.ExitCode, s.state.Detail = news.ExitCode, cmp.Or(news.Detail, s.state.Detail)
 	}
 	if news.Phase == wire.ShareState_PHASE_ENDED {
@@ -101,24 +98,4 @@ func (a *Agent) knock(order *wire.Knock) {
 			a.send(&wire.FromAgent{Opened: &wire.Knock{Share: order.Share, Agent: order.Agent, Asked: order.Asked}})
 		})
 	}
-}
-
-// callRollSoon tries the other nodes of a script that has ended, unless a scheduler answers first. One that
-// hears of the end only after an outage could not tell whether a node that has died since did so before.
-func (a *Agent) callRollSoon(s *share) {
-	if len(s.others) == 0 {
-		return
-	}
-	a.timers.Set(&timers.Timer{}, a.env.Now().Add(2*jobspec.Simultaneous), func() {
-		others, missing := s.others, len(s.others)
-		s.others = nil
-		for _, endpoint := range others {
-			a.scripts.Knock(endpoint, func() {
-				if missing--; missing == 0 && a.shares[s.state.Share] == s {
-					s.state.Whole = true
-					a.mention(s)
-				}
-			})
-		}
-	})
 }

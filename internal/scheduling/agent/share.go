@@ -23,9 +23,7 @@ type share struct {
 	fence   Fence
 	thawed  core.Time
 	changed bool
-	// others has the endpoints of its script's other shares, until they are tried or the scheduler has heard of its exit.
-	others []*wire.Endpoint
-	hosts  string // nodes as a host list, once a witness has needed it
+	hosts   string // nodes as a host list, once a witness has needed it
 }
 
 func (s *share) snapshot() *wire.ShareState { return proto.CloneOf(s.state) }

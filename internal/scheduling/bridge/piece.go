@@ -3,6 +3,7 @@ package bridge
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -229,6 +230,7 @@ func (p *piece) noteEnd(share *wire.ShareState, swept bool, offset time.Duration
 	if ending.Outcome < wire.Outcome_OUTCOME_COMPLETED || ending.Outcome > wire.Outcome_OUTCOME_NOT_STARTED {
 		ending.Outcome = wire.Outcome_OUTCOME_FAILED
 	}
+	ending.HeldUp, ending.WholePieces = share.HeldUp, slices.Clone(share.WholePieces[:min(len(share.WholePieces), jobspec.MaxPieces)])
 	if swept {
 		ending.Ended = ending.ScriptEnded
 	}

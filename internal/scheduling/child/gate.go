@@ -244,6 +244,7 @@ func (b *book) Extend(m *wire.Extend) {
 	if h := b.find(m.Job, m.Attempt); h != nil {
 		for _, run := range h.runs {
 			b.fleet.Extend(run.ID, time.Duration(m.Lease))
+			b.fleet.CountFrom(run.ID, core.Time(m.ScriptStarted))
 		}
 	}
 }

@@ -55,7 +55,7 @@ func TestAScriptThatExitsOnceAnotherNodeHasReachedTheLimitHasTimedOut(t *testing
 	for heldUp, want := range map[time.Duration]wire.Outcome{0: timedOut, 5 * time.Second: completed} {
 		w := newWorld(t, newCluster(2, 1, 1))
 		actors := withActors(w)
-		w.hosts[0].pausedUntil = w.now.Add(jobspec.Simultaneous/2)
+		actors[1].busy, w.hosts[0].pausedUntil = true, w.now.Add(jobspec.Simultaneous/2)
 		plot{limit: 10 * time.Second, exit: 10*time.Second + moment}.begin(w, actors)
 		w.pass(2 * time.Second)
 		actors[0].state.HeldUp = int64(heldUp)

@@ -34,8 +34,9 @@ func (f *Fleet) noteStop(s *share, state *wire.ShareState) {
 	if script {
 		row.LeadAgent, row.HeldUp, row.Whole = int32(s.agent.number), state.HeldUp, row.Whole || state.Whole
 	}
-	if script && state.ExitCode != r.Status.ExitCode {
-		f.revise(r).ExitCode = state.ExitCode
+	if was := r.Status; script && (state.ExitCode != was.ExitCode || state.HeldUp != was.HeldUp || len(state.WholePieces) > len(was.WholePieces)) {
+		status := f.revise(r)
+		status.ExitCode, status.HeldUp, status.WholePieces = state.ExitCode, state.HeldUp, state.WholePieces
 	}
 	switch {
 	case state.Outcome == wire.Outcome_OUTCOME_NOT_STARTED:
@@ -47,7 +48,7 @@ func (f *Fleet) noteStop(s *share, state *wire.ShareState) {
 		addLoss(row.Losses, end)
 	case row.Scripted && !script:
 		// Only the script's own agent knows whether it finished in time, so this stops nothing.
-		if state.Outcome == wire.Outcome_OUTCOME_TIMEOUT {
+		if state.Outcome == wire.Outcome_OUTCOME_TIMEOUT && state.HadTasks {
 			row.ExpiredAt = min(cmp.Or(row.ExpiredAt, end.At), end.At)
 		}
 	case row.Own == nil || saysMore(end, row.Own, script):

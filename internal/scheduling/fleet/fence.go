@@ -65,7 +65,7 @@ func (f *Fleet) surelyAfter(t core.Time, d time.Duration) core.Time {
 func (s *share) renewable() bool {
 	r := s.run
 	outlastsFirst := core.StartDeadline+time.Duration(r.row.Task.Limit)+core.KillGrace >= time.Duration(r.row.FirstFence)
-	return r.row.Fence != 0 && outlastsFirst && r.Status.Started != 0 && !r.decided() && !s.row.Kept
+	return r.row.Fence != 0 && (outlastsFirst || s.headStart() > 0) && r.Status.Started != 0 && !r.decided() && !s.row.Kept
 }
 
 // renewAgent renews an agent's shares, if that is due. An idle agent is sent nothing.
@@ -103,7 +103,7 @@ func (f *Fleet) renewal(s *share) *wire.Renewal {
 		saved.Renewed = int64(p.renewed.Add(renewAhead))
 		f.saveHearing()
 	}
-	return &wire.Renewal{Share: s.row.Id, Fence: int64(p.reading()) + row.Fence, Overtime: row.Overtime}
+	return &wire.Renewal{Share: s.row.Id, Fence: int64(p.reading()) + row.Fence, Overtime: row.Overtime + int64(s.headStart())}
 }
 
 // reading returns the agent's clock in its latest report.
@@ -118,6 +118,10 @@ func (f *Fleet) sendRenewals(p *peer, renewals ...*wire.Renewal) {
 // noteStart follows the start of a run's last share, and replaces their first fences.
 func (f *Fleet) noteStart(r *Run) {
 	f.revise(r).Started = int64(r.lastStart)
+	f.renewAll(r)
+}
+
+func (f *Fleet) renewAll(r *Run) {
 	f.forShares(r, brisk, func(s *share) {
 		if s.frozen {
 			f.thawSoon(r)

@@ -10,7 +10,7 @@ import (
 
 // A silent agent may mean a dead node, which the script missed, or only a fault of the agent's own.
 // The process that stands by on such a node tells them apart: if another agent can still reach
-// it after the work has ended, the node had not failed.
+// it after the work has ended, the node had not failed. That serves where the script's own roll call does not.
 
 // knockPause is the time between tries at one endpoint.
 const knockPause = 5 * time.Second

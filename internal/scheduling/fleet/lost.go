@@ -41,12 +41,24 @@ func (f *Fleet) lose(s *share) {
 func (f *Fleet) noteVanished(s *share, end *wire.End) {
 	r := s.run
 	r.lastEnd, r.row.Ran, r.row.Losses.Unstarted = f.env.Now(), true, r.row.Losses.Unstarted || !s.started
+	if end.GetOutcome() == wire.Outcome_OUTCOME_NOT_STARTED && r.row.Scripted && !s.row.Lead && f.stayedUp(s) {
+		// To the script, that is like an order that was held up.
+		end = f.tooLate()
+	}
 	if !s.row.Stopped {
 		// Simulated nodes die with every restart of their agent.
 		end.CostsTry = end.CostsTry && (r.row.Scripted || s.row.GivenUp != 0)
 		addLoss(r.row.Losses, end)
 	}
 	f.save(r)
+}
+
+// stayedUp reports whether the machine of an agent that has just been heard has kept its clock, and so has
+// not rebooted, since it was given a share.
+func (f *Fleet) stayedUp(s *share) bool {
+	passed := s.agent.heard - core.Time(s.run.row.Start)
+	counted := s.agent.reading() - core.Time(s.row.Window.GetOpens())
+	return counted.Sub(passed).Abs() < usualLaunch+time.Duration(drift(passed))
 }
 
 // failure describes the loss of a share whose agent has been out of touch.

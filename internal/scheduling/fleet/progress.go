@@ -18,6 +18,9 @@ func (f *Fleet) hear(s *share, state *wire.ShareState) {
 		f.noteRan(s, state)
 		r.unstarted--
 	}
+	if state.Ran && s.began == 0 {
+		s.began = f.startTime(s, state)
+	}
 	f.hearFrozen(s, state)
 	f.hearStall(s, state)
 	if state.Lease > s.lease {

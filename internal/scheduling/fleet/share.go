@@ -19,7 +19,8 @@ type share struct {
 	// armed says that it has a window, and that its agent was last known to keep its nodes.
 	armed   bool
 	started bool
-	lease   int64 // as acknowledged
+	began   core.Time // when it did, if this leader has heard that
+	lease   int64     // as acknowledged
 	frozen  bool
 	stalled core.Time // the last sign of life of a watchdog that has stalled, or zero
 	counted bool      // whether its nodes are in run.Take

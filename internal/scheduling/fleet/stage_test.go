@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"tutti/internal/contract/core"
@@ -26,7 +27,11 @@ type actor struct {
 	// stalled keeps it from obeying orders.
 	stalled bool
 	dead    bool
-	cast    *[]*actor
+	// busy says that it runs tasks for the script. An unanswered one hears from no node at its exit.
+	busy, unanswered bool
+	fence            agent.Fence
+	roster           *wire.Roster
+	cast             *[]*actor
 }
 
 // withActors has one node on each agent.
@@ -63,10 +68,33 @@ func (a *actor) Adopt() []*wire.StartShare {
 
 // Knock finds an endpoint open for as long as its share stands by, unless its machine is dead.
 func (a *actor) Knock(endpoint *wire.Endpoint, opened func()) {
-	for _, other := range *a.cast {
-		if other.state.GetEndpoint().GetAddress() == endpoint.Address && other.state.Stopped == 0 && !other.dead {
-			a.w.after(time.Millisecond, func() { a.w.onHost(a.host, opened) })
-		}
+	if a.isOpen(endpoint) {
+		a.w.after(time.Millisecond, func() { a.w.onHost(a.host, opened) })
+	}
+}
+
+func (a *actor) isOpen(endpoint *wire.Endpoint) bool {
+	return slices.ContainsFunc(*a.cast, func(other *actor) bool {
+		return other.state.GetEndpoint().GetAddress() == endpoint.Address && other.state.Stopped == 0 && !other.dead
+	})
+}
+
+func (a *actor) Introduce(roster *wire.Roster) {
+	if len(roster.Endpoints) > 0 {
+		a.roster = roster
+	}
+}
+
+func (a *actor) Renew(renewal *wire.Renewal) { a.fence = a.fence.With(agent.Granted(renewal)) }
+
+// enforce stops it at its lease or its limit, as that stands when it comes.
+func (a *actor) enforce() {
+	cutoff, outcome := agent.Cutoff(a.order, core.Time(a.state.Started), a.state, a.fence)
+	if a.now() < cutoff {
+		a.at(cutoff, a.enforce)
+	} else if a.state.Stopped == 0 {
+		a.state.HadTasks = a.busy && outcome == wire.Outcome_OUTCOME_TIMEOUT
+		a.stop(outcome, "", false)
 	}
 }
 
@@ -88,8 +116,7 @@ func (a *actor) Start(order *wire.StartShare) {
 				s.Endpoint = &wire.Endpoint{Address: fmt.Sprint("host", a.host.number)}
 			}
 		})
-		cutoff, outcome := agent.Cutoff(order, a.now(), a.state, agent.Fence{})
-		a.at(cutoff, func() { a.stop(outcome, "", false) })
+		a.enforce()
 	})
 }
 
@@ -101,7 +128,8 @@ func (a *actor) Kill(order *wire.KillShare) {
 
 func (a *actor) exit(code int32) {
 	if a.state.Stopped == 0 {
-		a.state.ExitCode = code
+		shut := func(endpoint *wire.Endpoint) bool { return !a.isOpen(endpoint) }
+		a.state.ExitCode, a.state.Whole = code, !a.unanswered && a.roster != nil && !slices.ContainsFunc(a.roster.Endpoints[1:], shut)
 		a.stop(agent.Verdict(code), "", false)
 	}
 }

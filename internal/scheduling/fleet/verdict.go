@@ -86,14 +86,10 @@ func (r *Run) dateMiss(miss *wire.End) *wire.End {
 	return dated(miss, r.row.Start-int64(core.ArmAhead))
 }
 
-// expiry returns the limit of a node that stood by, if the script may have exited for the loss of it.
+// expiry returns the limit of a node that stood by, if the script may have exited for the loss of its tasks.
 func (r *Run) expiry() *wire.End {
 	own, at := r.row.Own, r.row.ExpiredAt
-	if own == nil || own.Outcome == wire.Outcome_OUTCOME_TIMEOUT || at == 0 {
-		return nil
-	}
-	// All nodes reach their limits together, so a script that exited unseen has the benefit of the doubt.
-	if r.row.HeldUp != 0 && own.At-r.row.HeldUp < at {
+	if own == nil || own.Outcome == wire.Outcome_OUTCOME_TIMEOUT || at == 0 || r.row.Whole || jobspec.ExitedUnseenBefore(own.At, r.row.HeldUp, at) {
 		return nil
 	}
 	return &wire.End{Outcome: wire.Outcome_OUTCOME_TIMEOUT, At: at}

@@ -13,11 +13,23 @@ import (
 // of a node or a partner, and exit, in less time than that.
 const Simultaneous = 250 * time.Millisecond
 
+// HeadStart returns how long before its job some nodes started, unless that is too little to make up for.
+func HeadStart(nodes, job core.Time) time.Duration {
+	if ahead := job.Sub(nodes); ahead > Simultaneous {
+		return ahead
+	}
+	return 0
+}
+
 // HeardLate is the reason of a job that went from the queue straight to its end.
 const HeardLate = "word of that came after it had been requeued"
 
 // Lost reports whether an outcome is the site's doing, so that the job deserves another attempt.
 func Lost(outcome wire.Outcome) bool { return StateOf(outcome) == tuttiv1.State_STATE_PENDING }
+
+// ExitedUnseenBefore reports whether a script whose watchdog was held up may have exited before some nodes
+// reached their limit. All reach theirs together, so it has the benefit of the doubt.
+func ExitedUnseenBefore(seen, heldUp, limit int64) bool { return heldUp != 0 && seen-heldUp < limit }
 
 // Cause returns the index of the end that explains the others, or -1 if all are nil. It serves the
 // shares of a run and the pieces of a workflow alike, and does not depend on when each was heard of.

@@ -49,6 +49,12 @@ func released(report *wire.Report) *wire.Report {
 	return report
 }
 
+// with adds to a report what only a script's watchdog knows.
+func with(report *wire.Report, heldUp float64, wholePieces ...int32) *wire.Report {
+	report.Pieces[0].HeldUp, report.Pieces[0].WholePieces = at(heldUp)-at(0), wholePieces
+	return report
+}
+
 // unheardOf builds the report on a piece whose nodes were given up.
 func unheardOf(group int, lastAlive float64) *wire.Report {
 	report := stopped(group, nodeFailure, lastAlive, 0)
@@ -71,6 +77,13 @@ func TestNoOrderOfReportsChangesAWorkflowsOutcomeOrCulprit(t *testing.T) {
 		"a hetjob's node fails before its script ends":  {true, stopped(a, completed, 105.001, 0), stopped(b, nodeFailure, 105, 5), tuttiv1.State_STATE_WAITING, "piece 1"},
 		"a hetjob's piece times out under its script":   {true, stopped(a, completed, 115, 0), stopped(b, timedOut, 110, 5), tuttiv1.State_STATE_TIMEOUT, "piece 1"},
 		"a hetjob's script misses a piece at its limit": {true, stopped(a, completed, 109.99, 0), stopped(b, timedOut, 110, 5), tuttiv1.State_STATE_TIMEOUT, "piece 1"},
+		"a hetjob's node answers, and dies unheard":     {true, with(stopped(a, completed, 105, 0), 0, 1), unheardOf(b, 101), tuttiv1.State_STATE_COMPLETED, ""},
+		"it answers a script that has failed":           {true, with(stopped(a, failed, 105, 0), 0, 1), unheardOf(b, 101), tuttiv1.State_STATE_FAILED, "piece 0"},
+		"it does not answer":                            {true, stopped(a, completed, 105, 0), unheardOf(b, 101), tuttiv1.State_STATE_WAITING, "piece 1"},
+		"a hetjob's exit is seen after the limit":       {true, with(stopped(a, completed, 115, 0), 10), stopped(b, timedOut, 110, 0), tuttiv1.State_STATE_COMPLETED, ""},
+		"its failure is seen after the limit":           {true, with(stopped(a, failed, 115, 0), 10), stopped(b, timedOut, 110, 0), tuttiv1.State_STATE_FAILED, "piece 0"},
+		"it was seen to run after the limit":            {true, with(stopped(a, completed, 115, 0), 3), stopped(b, timedOut, 110, 0), tuttiv1.State_STATE_TIMEOUT, "piece 1"},
+		"it is seen after a node has failed":            {true, with(stopped(a, completed, 115, 0), 10), stopped(b, nodeFailure, 110, 0), tuttiv1.State_STATE_WAITING, "piece 1"},
 		"a hetjob's node fails after that":              {true, stopped(a, completed, 105, 5), stopped(b, nodeFailure, 106, 0), tuttiv1.State_STATE_COMPLETED, ""},
 	} {
 		for seed := range uint64(50) {
@@ -237,4 +250,19 @@ func TestAHetjobIsNotChargedForAPieceThatStoodByThroughAnOutage(t *testing.T) {
 		wrong = fmt.Errorf("ten nodes are charged %g node-seconds for a script of 2 s", used)
 	}
 	knownbug.Expect(t, "a hetjob's other pieces are charged until they are told to stop", wrong)
+}
+
+func TestAHetjobsOtherPiecesAreToldOfALateScript(t *testing.T) {
+	r, late := scriptsGoing(t, true), running(a, core.LeaseStep)
+	r.report(b, running(b, core.LeaseStep))
+	r.until(103)
+	late.Pieces[0].Started = at(103)
+	r.report(a, late)
+	told := map[int]int64{}
+	for _, sent := range r.drain() {
+		told[sent.To.Group] += sent.Message.GetToChild().GetExtend().GetScriptStarted()
+	}
+	if told[a] != 0 || told[b] != at(103) {
+		t.Errorf("they are told %v", told)
+	}
 }

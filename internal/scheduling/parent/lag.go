@@ -24,15 +24,23 @@ func (l *link) slowToSave() string {
 	return "cluster " + l.cluster.Name + " is too slow to save its news"
 }
 
-// checkLag returns an error if a workflow, or one of an array's tasks, may have started or ended on such a child.
+// checkLag returns an error if a job has a laggard.
 func (p *Parent) checkLag(id uint64) error {
+	if l := p.laggard(id); l != nil {
+		return connect.NewError(connect.CodeUnavailable, l.slowToSave())
+	}
+	return nil
+}
+
+// laggard returns such a child on which a workflow, or one of an array's tasks, may have started or ended, or nil.
+func (p *Parent) laggard(id uint64) *link {
 	for _, l := range p.links {
 		if !p.lags(l) {
 			continue
 		}
 		for _, job := range append([]uint64{id}, p.lobby.Underway(id)...) {
 			if w := p.live[job]; w != nil && w.decided() && l.parts[job] != nil {
-				return connect.NewError(connect.CodeUnavailable, l.slowToSave())
+				return l
 			}
 		}
 	}

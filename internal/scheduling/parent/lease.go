@@ -6,6 +6,7 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // extendLeases raises the leases of a workflow that has started everywhere.
@@ -38,6 +39,24 @@ func (p *Parent) extendLeases(w *workflow, runs []*wire.RunStatus) {
 	// All workflows share one beat, so that their extensions travel together.
 	beat := core.Time(leasePeriod)
 	w.nextExtend = (p.env.Now()/beat + 1) * beat
+}
+
+// passOnStart has the pieces of a hetjob that started before its script count their limits from that.
+func (p *Parent) passOnStart(w *workflow, runs []*wire.RunStatus) {
+	if !p.task(w, 0).Script.GetHetjob() {
+		return
+	}
+	started := runs[0].GetStarted()
+	early := func(piece int) bool {
+		return !notStarted(runs[piece]) && jobspec.HeadStart(core.Time(runs[piece].Started), core.Time(started)) > 0
+	}
+	for _, pt := range w.parts {
+		if pt.link.open && !pt.toldStart && slices.ContainsFunc(pt.pieces, early) {
+			pt.toldStart = true
+			extend := &wire.Extend{Job: w.id, Attempt: w.row.Attempt, ScriptStarted: started}
+			p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Extend{Extend: extend}})
+		}
+	}
 }
 
 // leaseOf returns the lease that a started piece is known to hold. Run is nil

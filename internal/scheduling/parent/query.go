@@ -42,14 +42,14 @@ func alive(run *wire.RunStatus) bool {
 // started or ended without the parent knowing.
 func (p *Parent) checkReach(id uint64) error {
 	if every(p.links, func(l *link) bool { return l.open }) {
-		return nil
+		return p.checkLag(id)
 	}
 	for _, job := range append([]uint64{id}, p.lobby.Underway(id)...) {
 		if w := p.live[job]; w != nil && w.decided() && closedLink(w.parts) != nil {
 			return connect.NewError(connect.CodeUnavailable, closedLink(w.parts).outOfReach())
 		}
 	}
-	return nil
+	return p.checkLag(id)
 }
 
 func (p *Parent) unpark() {

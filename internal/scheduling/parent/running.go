@@ -34,6 +34,7 @@ func (p *Parent) stepRunning(w *workflow) {
 		// The other pieces only stood by for that script.
 		p.releaseParts(w, wire.Outcome_OUTCOME_COMPLETED)
 	default:
+		p.passOnStart(w, runs)
 		p.extendLeases(w, runs)
 	}
 }

@@ -82,12 +82,15 @@ func (p *Parent) answerSubmitters(w *workflow) {
 	if unsure && !p.reached(w, min(l.expected, s.answerBy)) {
 		return
 	}
+	late := p.laggard(w.id)
 	for i, call := range s.calls {
 		switch refusal := refusalOf(summary); {
 		case refusal != nil:
 			p.env.Reply(call, nil, refusal)
 		case unsure:
 			p.env.Reply(call, nil, connect.Errorf(connect.CodeUnavailable, "it is saved as job %d, but %s", w.id, l.outOfReach()))
+		case late != nil && begun && !jobspec.Finished(summary.State):
+			p.env.Reply(call, nil, connect.Errorf(connect.CodeUnavailable, "it is saved as job %d, but %s", w.id, late.slowToSave()))
 		case i == 0 && !w.spec.Book && (receipt == quoted || receipt == owed && summary.State == tuttiv1.State_STATE_PROMISED):
 			// A promise's decision is saved, and a new leader would find the children's holds
 			// in their inventories. Quotes are weighed only once the submission is saved, and the estimate

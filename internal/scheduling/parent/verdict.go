@@ -2,6 +2,7 @@ package parent
 
 import (
 	"fmt"
+	"slices"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/rows"
@@ -81,7 +82,7 @@ func (p *Parent) blame(w *workflow, runs []*wire.RunStatus, verdicts []verdict, 
 // atFault reports whether a piece is known to have ended badly.
 func (p *Parent) atFault(w *workflow, runs []*wire.RunStatus, v verdict) bool {
 	return v.outcome != wire.Outcome_OUTCOME_UNSPECIFIED && v.outcome != wire.Outcome_OUTCOME_COMPLETED &&
-		!p.outlivedScript(w, runs, v.run) && !p.hadItsTime(w, v)
+		!p.outlivedScript(w, runs, v.piece) && !p.hadItsTime(w, v)
 }
 
 // hadItsTime marks a piece of a hetjob that has reached a limit shorter than the script's. As in
@@ -97,12 +98,16 @@ func (p *Parent) scriptCompleted(w *workflow, runs []*wire.RunStatus) bool {
 
 // outlivedScript marks a piece of a hetjob that was only waiting to be released. If an
 // outage lets it reach its limit or the end of its lease, the work is done all the same.
-func (p *Parent) outlivedScript(w *workflow, runs []*wire.RunStatus, run *wire.RunStatus) bool {
-	if notStarted(run) || !p.scriptCompleted(w, runs) {
+func (p *Parent) outlivedScript(w *workflow, runs []*wire.RunStatus, piece int) bool {
+	script, run := runs[0], runs[piece]
+	exited := script.GetOutcome() == wire.Outcome_OUTCOME_COMPLETED || script.GetOutcome() == wire.Outcome_OUTCOME_FAILED && !script.Released
+	if piece == 0 || notStarted(run) || !exited || !p.task(w, 0).Script.GetHetjob() {
 		return false
 	}
-	script := &wire.End{Outcome: wire.Outcome_OUTCOME_COMPLETED, At: int64(jobspec.Stopped(runs[0]))}
-	return jobspec.Cause(script, &wire.End{Outcome: run.Outcome, At: int64(jobspec.Stopped(run))}) == 0
+	exit := &wire.End{Outcome: script.Outcome, At: int64(jobspec.Stopped(script))}
+	end := &wire.End{Outcome: run.Outcome, At: int64(jobspec.Stopped(run))}
+	unseen := end.Outcome == wire.Outcome_OUTCOME_TIMEOUT && jobspec.ExitedUnseenBefore(exit.At, script.HeldUp, end.At)
+	return unseen || slices.Contains(script.WholePieces, int32(piece)) || p.scriptCompleted(w, runs) && jobspec.Cause(exit, end) == 0
 }
 
 func verdictOn(piece int, run *wire.RunStatus, partEnded bool) verdict {

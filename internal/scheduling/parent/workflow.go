@@ -83,6 +83,8 @@ type partState struct {
 	sent      order
 	sentLease time.Duration
 	signalled uint32
+	// toldStart is set once it has been told when its hetjob's script started.
+	toldStart bool
 	aim       aim
 	// doubt is when the child will drop its hold for a partner's sake, or zero.
 	doubt core.Time

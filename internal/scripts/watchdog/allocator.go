@@ -99,16 +99,24 @@ func (a *allocator) awaitLayout() *wire.Layout {
 }
 
 func (a *allocator) awaitRoster() *wire.Roster {
-	for roster := (&wire.Roster{}); ; time.Sleep(rosterPoll) {
-		if a.folder.read(rosterFile, roster) == nil {
+	for ; ; time.Sleep(rosterPoll) {
+		if roster := findRoster(a.folder, a.memory); roster != nil {
 			return roster
 		}
-		for _, order := range a.memory.orders() {
-			if len(order.GetRoster().GetEndpoints()) > 0 {
-				return order.GetRoster()
-			}
+	}
+}
+
+// findRoster returns nil until all of the script's nodes have started.
+func findRoster(f folder, m *memory) *wire.Roster {
+	if roster := (&wire.Roster{}); f.read(rosterFile, roster) == nil {
+		return roster
+	}
+	for _, order := range m.orders() {
+		if len(order.GetRoster().GetEndpoints()) > 0 {
+			return order.GetRoster()
 		}
 	}
+	return nil
 }
 
 // enter queues a claim, unless it is malformed.

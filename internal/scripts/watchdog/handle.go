@@ -206,6 +206,9 @@ func (w *handle) latest() *rows.WatchdogReport {
 
 func (w *handle) read() *rows.WatchdogReport {
 	report := w.latest()
+	if endpoint := report.State.Endpoint; endpoint.GetKey() != "" && endpoint.Public == nil { // It is from format 4 or earlier.
+		endpoint.Public, _ = step.KeyPair(endpoint.Key)
+	}
 	if state := report.State; w.spec.Boot != w.scripts.boot {
 		// Its times and process numbers mean nothing now, but a run is charged by its length.
 		if state.Phase != wire.ShareState_PHASE_ENDED {
@@ -266,6 +269,7 @@ func (w *handle) conclude() {
 	if state.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE && w.folder.read(stoppedFile, &wire.ShareState{}) == nil {
 		state.Detail, state.Killed = jobspec.StoppedWithAgent, false
 	}
+	w.callRollFor(state)
 	w.scripts.blameMachine(state)
 	w.scripts.postEnd(w, state)
 }

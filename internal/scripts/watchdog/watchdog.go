@@ -55,6 +55,8 @@ type watchdog struct {
 	killAt  core.Time
 	// announced is set once the verdict has been published ahead of the end.
 	announced bool
+	// calling is set while the roll is called, and empty once no process of the script is left.
+	calling, empty bool
 	// alive is when the script was last seen not to have exited.
 	alive core.Time
 }
@@ -125,6 +127,10 @@ func (w *watchdog) run() {
 func (w *watchdog) step() core.Time {
 	switch now := Now(); {
 	case w.state.Phase == wire.ShareState_PHASE_ENDED:
+	case w.empty && w.calling:
+		return core.Never
+	case w.empty:
+		w.finish()
 	case w.child != nil && w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED:
 		return min(w.enforce(), w.warn())
 	case w.child != nil && now < w.killAt:
@@ -150,7 +156,7 @@ func (w *watchdog) announce() core.Time {
 	if due := core.Time(w.state.Stopped).Add(killRetry); Now() < due {
 		return due
 	}
-	if w.state.Ran && !w.announced {
+	if w.state.Ran && !w.announced && !w.calling {
 		w.announced = true
 		w.recorder.publish(w.report)
 	}
@@ -227,6 +233,7 @@ func (w *watchdog) stop(verdict wire.Outcome, at core.Time, detail string) {
 		w.state.Outcome, w.state.Stopped = verdict, int64(Now())
 		w.allocator.refuse() // This comes first, so that a task that we end is never thought to have ended by itself.
 		w.witness.refuse()
+		w.state.HadTasks = verdict == wire.Outcome_OUTCOME_TIMEOUT && standsBy(w.order) && len(glimpse()) > 1
 		if Now() >= w.fence.At {
 			return
 		}
@@ -295,7 +302,7 @@ func (w *watchdog) reap(script int, said io.Reader) {
 			w.events <- func() { w.exited(status) }
 		case errors.Is(err, syscall.ECHILD):
 			w.tree.cgroup.remove()
-			w.events <- w.finish
+			w.events <- func() { w.empty = true }
 			return
 		}
 	}
@@ -323,8 +330,12 @@ func (w *watchdog) exited(status syscall.WaitStatus) {
 		return
 	}
 	w.state.ExitCode = exitCode(status)
-	heldUp := w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED && Now().Sub(w.alive) > stalledFor
+	byItself := w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED
+	heldUp := byItself && Now().Sub(w.alive) > stalledFor
 	w.blame(agent.Verdict(w.state.ExitCode), "")
+	if byItself && w.verdict != wire.Outcome_OUTCOME_NODE_FAILURE {
+		w.callRoll()
+	}
 	if heldUp {
 		// The kernel does not say when it exited, so that may have been for a loss in the meantime.
 		w.state.HeldUp = w.state.Stopped - max(w.state.Started, int64(w.alive))

@@ -1,0 +1,161 @@
+package watchdog
+
+import (
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/wire"
+)
+
+const awaitsEnd = "until [ -e end ]; do sleep 0.01; done"
+
+// another returns the rig of another machine, with a copy of the order.
+func (r *rig) another(piece int32) *rig {
+	other := &rig{T: r.T, dir: filepath.Join(r.TempDir(), "scripts"), order: proto.CloneOf(r.order)}
+	other.order.Task.Piece = piece
+	other.open()
+	r.Cleanup(func() {
+		other.scripts.Close()
+		if err := StopAll(other.dir); err != nil {
+			r.Error(err)
+		}
+	})
+	return other
+}
+
+// lead starts the rig's share as the first of two.
+func (r *rig) lead(other *wire.Endpoint) {
+	r.order.Setting.Cpus = []int32{1, 1}
+	r.scripts.Start(r.order)
+	r.scripts.Introduce(&wire.Roster{Share: r.order.Share, Endpoints: []*wire.Endpoint{{}, other}})
+	r.await(func(s *wire.ShareState) bool { return s.Ran })
+	r.eventually("it has its roster", func() bool { return r.scripts.handles[r.order.Share].folder.read(rosterFile, &wire.Roster{}) == nil })
+}
+
+func (r *rig) shutDown() {
+	r.scripts.Kill(&wire.KillShare{Share: r.order.Share, Outcome: wire.Outcome_OUTCOME_NODE_FAILURE})
+	r.awaitEnd(wire.Outcome_OUTCOME_NODE_FAILURE)
+}
+
+// endAlone lets the script exit with no agent, and returns once its watchdog has gone.
+func (r *rig) endAlone() {
+	pid := r.watchdogPid()
+	r.scripts.Close()
+	if err := os.WriteFile(filepath.Join(r.work, "end"), nil, 0o600); err != nil {
+		r.Fatal(err)
+	}
+	r.eventually("the watchdog has gone", func() bool { return !alive(pid) })
+}
+
+func TestAWatchdogAloneFindsWhetherItsScriptsOtherNodeLasted(t *testing.T) {
+	for _, lasts := range []bool{true, false} {
+		t.Run(strconv.FormatBool(lasts), func(t *testing.T) {
+			r := newRig(t, awaitsEnd)
+			other := r.another(0)
+			r.lead(other.standBy())
+			if !lasts {
+				other.shutDown()
+			}
+			r.endAlone()
+			other.shutDown()
+			r.open()
+			if end := r.awaitEnd(wire.Outcome_OUTCOME_COMPLETED); end.Whole != lasts {
+				t.Errorf("got %v", end)
+			}
+		})
+	}
+}
+
+func TestAWatchdogFindsWhetherEveryNodeOfAnotherHetGroupLasted(t *testing.T) {
+	for _, lasts := range []bool{true, false} {
+		t.Run(strconv.FormatBool(lasts), func(t *testing.T) {
+			r := newRig(t, awaitsEnd)
+			r.order.Task.Script.Hetjob, r.order.Setting.Host, r.order.Lease = true, "127.0.0.1", int64(time.Hour)
+			r.order.Setting.Meeting = &wire.Meeting{Leads: []string{"127.0.0.1", "127.0.0.1"}, Rendezvous: "word"}
+			first, second := r.another(1), r.another(1)
+			ports := []int32{r.scripts.Reserve(r.order.Share, "127.0.0.1"), first.scripts.Reserve(r.order.Share, "127.0.0.1")}
+			r.order.Setting.Meeting.Ports, first.order.Setting.Meeting.Ports = ports, ports
+			first.lead(second.standBy())
+			r.scripts.Start(r.order)
+			r.await(func(s *wire.ShareState) bool { return s.Ran })
+			if !lasts {
+				second.shutDown()
+			}
+			r.endAlone()
+			r.open()
+			if end := r.awaitEnd(wire.Outcome_OUTCOME_COMPLETED); slices.Contains(end.WholePieces, 1) != lasts {
+				t.Errorf("got %v", end)
+			}
+		})
+	}
+}
+
+func TestANodeThatSaysNothingHoldsUpAnExitOnlyForAMoment(t *testing.T) {
+	r := newRig(t, awaitsEnd)
+	mute, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer mute.Close()
+	r.lead(&wire.Endpoint{Address: mute.Addr().String()})
+	r.endAlone()
+	r.open()
+	if end := r.awaitEnd(wire.Outcome_OUTCOME_COMPLETED); end.Whole {
+		t.Errorf("got %v", end)
+	}
+}
+
+func TestAnAgentCallsTheRollForAnOldWatchdog(t *testing.T) {
+	r := newRig(t, awaitsEnd)
+	r.lead(r.another(0).standBy())
+	f := r.scripts.handles[r.order.Share].folder
+	r.endAlone()
+	report := f.report(r.order.Share)
+	report.State.Stopped, report.State.Whole = 0, false
+	if err := f.write(reportFile, report, false); err != nil {
+		t.Fatal(err)
+	}
+	r.open()
+	if end := r.awaitEnd(wire.Outcome_OUTCOME_COMPLETED); !end.Whole {
+		t.Errorf("got %v", end)
+	}
+}
+
+func TestANodeThatStandsBySaysWhetherItsLimitStoppedTasks(t *testing.T) {
+	for _, busy := range []bool{true, false} {
+		t.Run(strconv.FormatBool(busy), func(t *testing.T) {
+			r := newRig(t, "")
+			r.order.Task.Limit = int64(3 * time.Second)
+			if endpoint := r.standBy(); busy {
+				r.launch(endpoint, "/bin/sleep", "100")
+			}
+			if end := r.awaitEnd(wire.Outcome_OUTCOME_TIMEOUT); end.HadTasks != busy {
+				t.Errorf("got %v", end)
+			}
+		})
+	}
+}
+
+func TestAnOldWatchdogsEndpointCanBeTriedWithoutItsKey(t *testing.T) {
+	r := newRig(t, "")
+	want := r.standBy().Public
+	f := r.scripts.handles[r.order.Share].folder
+	r.shutDown()
+	r.scripts.Close()
+	report := f.report(r.order.Share)
+	report.State.Endpoint.Public = nil
+	if err := f.write(reportFile, report, false); err != nil {
+		t.Fatal(err)
+	}
+	r.open()
+	if got := r.awaitEnd(wire.Outcome_OUTCOME_NODE_FAILURE).Endpoint; len(want) == 0 || !slices.Equal(got.Public, want) {
+		t.Errorf("got %v", got)
+	}
+}
