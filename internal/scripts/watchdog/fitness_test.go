@@ -86,7 +86,7 @@ func TestALaunchThatHangsEndsWithItsWindowAndNamesTheFile(t *testing.T) {
 			hang(r.order.Task.Script)
 			r.order.Window.Closes = int64(Now().Add(core.StartDeadline + time.Second))
 			end := r.run(wire.Outcome_OUTCOME_NOT_STARTED)
-			if !end.CostsTry || end.Unfit != "" || !strings.Contains(end.Detail, name+` file "`+hung) {
+			if !end.CostsTry || end.Unfit != "" || end.Detail != "opening the "+name+" file took too long" {
 				t.Errorf("got %v", end)
 			}
 		})
