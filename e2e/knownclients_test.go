@@ -10,7 +10,6 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/pki"
 )
 
@@ -38,19 +37,6 @@ func TestSacctGivesAnEarlierRunItsOwnCluster(t *testing.T) {
 			t.Errorf("with %s it says %q", options, got)
 		}
 	}
-}
-
-func TestAStrangerLearnsNoPathFromAJobThatCouldNotStart(t *testing.T) {
-	sh, s := newOperatedSite(t, smallSite)
-	sh.run(0, "credential", "stranger")
-	spec := s.spec(1, time.Hour, "true")
-	spec.Pieces[0].Script.Dir = s.work + "/secret"
-	id := s.finish(s.submit(spec).Id, tuttiv1.State_STATE_FAILED).Summary.Id
-	var wrong error
-	if reason := must(s.open(sh.home+"/stranger.pem").Get(s.ctx, id))(t).Summary.Reason; strings.Contains(reason, "secret") {
-		wrong = fmt.Errorf("the reason is %q", reason)
-	}
-	knownbug.Expect(t, "a failed launch shows its path to everyone", wrong)
 }
 
 func TestAListOfClustersIsServedThroughFollowers(t *testing.T) {

@@ -70,6 +70,16 @@ func TestAScriptRunsAsItsOwnerOrNotAtAll(t *testing.T) {
 	}
 }
 
+func TestAStrangerLearnsNoPathFromAJobThatCouldNotStart(t *testing.T) {
+	s := newSite(t)
+	spec := s.spec(1, time.Hour, "true")
+	spec.Pieces[0].Script.Dir = s.work + "/secret"
+	id := s.finish(s.submit(spec).Id, tuttiv1.State_STATE_FAILED).Summary.Id
+	if reason := must(s.as("stranger").Get(s.ctx, id))(t).Summary.Reason; strings.Contains(reason, "secret") || !strings.Contains(reason, "folder: no such") {
+		t.Errorf("the reason is %q", reason)
+	}
+}
+
 func TestSchedulersListenOnLoopbackOnly(t *testing.T) {
 	for _, scheduler := range newSite(t).Admin.Schedulers {
 		for _, address := range scheduler.Addresses {

@@ -4,6 +4,9 @@
 
 **Cause.** The agent's error becomes the job's reason, which is in every listing and history. Only the spec and the runs' files are concealed.
 
-**Not fixed.** Leaving the path out would be simple, but the owner then has no output file from which to learn it, and the path is the cause. The right fix gives a job a second reason that only its owner sees. There was no time to build and test that.
+**Fix.** The reason says which of the folder, the output, the error file and the input failed, and why, with no path. So does that of a launch which
+hung on one of them. A second reason for the owner was thought necessary, but is not: the job has only one of each, and shows them to its owner.
 
-**Test.** `TestAStrangerLearnsNoPathFromAJobThatCouldNotStart` is expected to fail.
+**Tests.** `TestAStrangerLearnsNoPathFromAJobThatCouldNotStart`, `TestLaunchFailuresNameTheirCause`.
+
+**Cost.** The owner finds the folder in `tutti show`, and the files with `--json`, with any pattern not yet expanded. Reasons that were stored earlier keep their paths.

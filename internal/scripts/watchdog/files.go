@@ -2,7 +2,9 @@ package watchdog
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"strings"
 	"syscall"
@@ -27,30 +29,38 @@ func redirect(order *wire.StartShare, dir string) error {
 	pieces := max(len(order.Task.Sizes), len(order.Setting.GetMeeting().GetLeads()))
 	keep := script.Append || jobspec.RestartsOf(order) > 0 || pieces > 1 && !script.Hetjob
 	output := path(cmp.Or(script.Output, jobenv.UsualOutput(order.Job, int(order.Task.Piece), pieces)))
-	launcher.enter("opening the output file %.300q", output)
+	launcher.enter("opening the output file")
 	if err := attach(jobenv.OpenOutput(output, keep, script.Patterns))(syscall.Stdout, syscall.Stderr); err != nil {
-		return fmt.Errorf("cannot open the output file: %w", err)
+		return fmt.Errorf("cannot open the output file: %w", withoutPath(err))
 	}
 	if err := tell(&wire.ShareState{Output: strings.ToValidUTF8(output, "?")}); err != nil {
 		return err
 	}
 	if script.Error != "" {
 		name := path(script.Error)
-		launcher.enter("opening the error file %.300q", name)
+		launcher.enter("opening the error file")
 		if err := attach(jobenv.OpenOutput(name, keep, script.Patterns))(syscall.Stderr); err != nil {
-			return fmt.Errorf("cannot open the error file: %w", err)
+			return fmt.Errorf("cannot open the error file: %w", withoutPath(err))
 		}
 		if err := tell(&wire.ShareState{Error: strings.ToValidUTF8(name, "?")}); err != nil {
 			return err
 		}
 	}
 	if script.Input != "" {
-		launcher.enter("opening the input file %.300q", path(script.Input))
+		launcher.enter("opening the input file")
 		if err := attach(os.OpenFile(path(script.Input), os.O_RDONLY|syscall.O_NOCTTY, 0))(syscall.Stdin); err != nil {
-			return fmt.Errorf("cannot open the input file: %w", err)
+			return fmt.Errorf("cannot open the input file: %w", withoutPath(err))
 		}
 	}
 	return nil
+}
+
+// withoutPath makes an error fit for a job's reason, which anyone can read. The owner sees the path in the job itself.
+func withoutPath(err error) error {
+	if named, ok := errors.AsType[*fs.PathError](err); ok {
+		return named.Err
+	}
+	return err
 }
 
 // attach takes the result of opening a file, and moves the file to some descriptors.

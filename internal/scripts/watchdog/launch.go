@@ -79,9 +79,9 @@ func becomeScript(spec *rows.WatchdogSpec) error {
 	}
 	syscall.Umask(jobenv.UmaskOf(order.Task.Script))
 	dir := cmp.Or(order.Task.Script.Dir, owner.HomeDir)
-	launcher.enter("entering the working folder %.300q", dir)
+	launcher.enter("entering the working folder")
 	if err := os.Chdir(dir); err != nil {
-		return fmt.Errorf("cannot enter the working folder: %w", err)
+		return fmt.Errorf("cannot enter the working folder: %w", withoutPath(err))
 	}
 	if err := redirect(order, dir); err != nil {
 		return err

@@ -105,7 +105,7 @@ func TestLaunchFailuresNameTheirCause(t *testing.T) {
 		t.Run(want, func(t *testing.T) {
 			r := newRig(t, "true")
 			spoil(r.order.Task)
-			if end := r.run(wire.Outcome_OUTCOME_FAILED); end.Ran || !strings.Contains(end.Detail, want) {
+			if end := r.run(wire.Outcome_OUTCOME_FAILED); end.Ran || !strings.Contains(end.Detail, want) || strings.Contains(end.Detail, "/") {
 				t.Errorf("got %v", end)
 			}
 		})
