@@ -4,11 +4,11 @@
 
 **Cause.** Only bash had a hook that runs after the profile.
 
-**Fix, in part.** A login `sh`, `dash` or `ksh` ([but not `zsh`](bug-261-login-zsh-script-is-sourced.md)) is given a line that mends `PATH` and then reads the script.
+**Fix, in part.** A login dash ([but no other shell](bug-444-login-sh-sourced-its-script.md)) is given a line that mends `PATH` and then reads the script.
 
-**What remains.** A script that sets `PATH` afresh gets what it asked for, and so does one in csh or fish whose start-up files do. A real Slurm's `srun` there would take Tutti's job id
-for its own. An alias or a function would serve one shell, and no program that it starts. A variable that makes Slurm's `srun` fail would also reach the jobs that a script hands to that Slurm on purpose.
+**What remains.** A script that sets `PATH` afresh gets what it asked for, and so does one in csh or fish whose start-up files do. A real Slurm's `srun` there [fails](bug-090-another-srun.md) in a Slurm script, and in any other
+takes Tutti's job id for its own. An alias or a function would serve one shell, and no program that it starts. For zsh, a `ZDOTDIR` of ours with a trap was tried, and mends the path. But a system's `zshenv` that gives `ZDOTDIR` a default would then lose the user's profile.
 
 **Tests.** `TestSlurmsCommandsComeFirstAfterAnyLoginShellsProfile`. `TestAScriptThatSetsItsPathKeepsSlurmsCommands` is expected to fail.
 
-**Cost.** Under those login shells the script is read with `.`, so a `return` at its top level ends it.
+**Cost.** Under a login dash the script is read with `.`, so a `return` at its top level ends it.

@@ -2,6 +2,9 @@
 
 **Found by** a tester, which is a model, in reading new fixes. If the profile reads an unset variable, bash gives up its start-up files, and so never mends the path. The last release does the same.
 
-**Not fixed.** `set +u` round the profile is likely to do, but would change how such a profile runs, and it was found too late for that to be tested.
+**Fix.** Under `-u` the hook first sets a `DEBUG` trap, which mends the path before the script's first command and removes itself. `set +u` round the
+profile would have changed how that runs. A first try missed a script that begins with a subshell, so the trap is now inherited until it has fired.
 
-**Test.** `TestAProfileThatFailsLeavesSlurmsCommandsFirst` is expected to fail.
+**Test.** `TestAProfileThatFailsLeavesSlurmsCommandsFirst`.
+
+**Cost.** None.

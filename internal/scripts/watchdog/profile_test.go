@@ -2,6 +2,7 @@ package watchdog
 
 import (
 	"errors"
+	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -14,7 +15,7 @@ import (
 func TestSlurmsCommandsComeFirstAfterAnyLoginShellsProfile(t *testing.T) {
 	for line, shell := range map[string]string{
 		"/bin/bash -l": "bash", "/bin/bash --login": "bash", "/bin/bash -leu": "bash", "/usr/bin/env -S bash -l": "bash",
-		"/bin/sh -l": "sh", "/bin/sh -el": "sh",
+		"/bin/dash -l": "dash", "/bin/dash -el": "dash", "/usr/bin/env -S dash -l": "dash",
 	} {
 		t.Run(line, func(t *testing.T) {
 			if _, err := exec.LookPath(shell); err != nil {
@@ -64,6 +65,7 @@ func TestOnlyTheOwnerLearnsWhichInterpreterIsMissing(t *testing.T) {
 func TestOtherLoginShellsRunTheirScriptsAsTheyWould(t *testing.T) {
 	for line, script := range map[string]string{
 		"/bin/bash -li":            "greet >said",
+		"/bin/bash -lp":            "(return 0 2>/dev/null) || greet >said",
 		"/usr/bin/env -S sh -l --": "greet >said",
 		"/usr/bin/env -S zsh -l":   "[[ $ZSH_EVAL_CONTEXT == toplevel ]] && greet >said",
 	} {
@@ -84,13 +86,39 @@ func TestOtherLoginShellsRunTheirScriptsAsTheyWould(t *testing.T) {
 }
 
 func TestAProfileThatFailsLeavesSlurmsCommandsFirst(t *testing.T) {
-	r := newRig(t, "#!/bin/bash -leu\necho $PATH >said")
+	r := newRig(t, "#!/bin/bash -leu\n(echo ${PATH%%:*} >said); echo ${PATH%%:*} $- ${REST-} $(trap -p) >>said")
 	r.scripts.Links, r.order.Task.Script.Env = "/links", []string{"HOME=" + r.work}
-	r.write(".profile", "PATH=/usr/bin:/bin; LIBRARIES=/opt/lib:$LIBRARIES")
-	r.run(wire.Outcome_OUTCOME_COMPLETED)
-	var wrong error
-	if !strings.HasPrefix(r.file("said"), "/links") {
-		wrong = errors.New("its path is " + r.file("said"))
+	r.write(".profile", "PATH=/usr/bin:/bin; LIBRARIES=/opt/lib:$LIBRARIES\nREST=read")
+	if r.run(wire.Outcome_OUTCOME_COMPLETED); r.file("said") != "/links/plain\n/links/plain ehuB\n" {
+		t.Errorf("it said %q", r.file("said"))
 	}
-	knownbug.Expect(t, "another srun ahead of Tutti's", wrong)
+}
+
+func TestAProfileEndsAJobOnlyWhereBashWould(t *testing.T) {
+	for profile, outcome := range map[string]wire.Outcome{
+		"set -e; [ -f none ] && . none":            wire.Outcome_OUTCOME_COMPLETED,
+		"trap 'exit 1' ERR; [ -f none ] && . none": wire.Outcome_OUTCOME_COMPLETED,
+		"exit 1": wire.Outcome_OUTCOME_FAILED,
+	} {
+		for _, name := range []string{".profile", "hook"} {
+			t.Run(name+" "+profile, func(t *testing.T) {
+				r := newRig(t, "#!/bin/bash -l\ntrue")
+				r.scripts.Links, r.order.Task.Script.Env = "/links", []string{"HOME=" + r.work, "BASH_ENV=$HOME/hook"}
+				r.write(name, profile)
+				r.run(outcome)
+			})
+		}
+	}
+}
+
+// This is what /bin/sh is on many systems.
+func TestBashUnderAnotherNameDoesNotSourceItsScript(t *testing.T) {
+	r := newRig(t, "")
+	if err := os.Symlink("/bin/bash", r.work+"/sh"); err != nil {
+		t.Fatal(err)
+	}
+	r.scripts.Links, r.order.Task.Script.Text = "/links", "#!"+r.work+"/sh -l\n(return 0 2>/dev/null) || echo main >said"
+	if r.run(wire.Outcome_OUTCOME_COMPLETED); r.file("said") != "main\n" {
+		t.Errorf("it said %q", r.file("said"))
+	}
 }
