@@ -30,6 +30,21 @@ func TestAStepsPathsMeanWhatTheyMeanToTheShell(t *testing.T) {
 	}
 }
 
+func TestSrunsSharedFilesAreInItsOwnFolder(t *testing.T) {
+	const start = `rm -rf w; mkdir -p w/run; cd w; echo meant >in; echo other >run/in; `
+	newSite(t).wantPrinted("-p ash -N1", map[string]string{
+		start + `srun -D run -i in -o out%s -e err sh -c 'cat; cat in >&2'; cat out0 err; ls run`: "meant\nother\nin",
+		start + `srun -D run -o t%t -e n%n true; ls run | xargs`:                                  "in n0 t0",
+		start + `$(readlink $(which srun)) run -D run -i in -o out cat; cat run/out`:              "other",
+	})
+}
+
+func TestSrunExportsAQuotedValueWhole(t *testing.T) {
+	newSite(t).wantPrinted("-p ash -N1", map[string]string{
+		`srun '--export=ALL,LIST="a,b=1,c",NEXT=2' sh -c 'echo $LIST $NEXT $b'`: `"a,b=1,c" 2`,
+	})
+}
+
 func TestAJobsOpenModeReachesItsSteps(t *testing.T) {
 	s := newSite(t)
 	const script = `echo old >file; srun -o file echo new; $TUTTI run -o file echo newer; xargs <file; srun --open-mode=truncate -o file echo last; cat file`

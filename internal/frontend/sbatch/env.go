@@ -60,7 +60,7 @@ func (r *reader) exported(export setting) []string {
 		return slices.DeleteFunc(slices.Clone(inherited), func(entry string) bool { return !strings.HasPrefix(entry, prefix) })
 	}
 	var env []string
-	items := splitExport(cmp.Or(export.value, "ALL"))
+	items := SplitExport(cmp.Or(export.value, "ALL"))
 	isAll := func(item string) bool { return strings.EqualFold(item, "ALL") }
 	if !slices.ContainsFunc(items, isAll) {
 		env = append(starting("SLURM_"), "SLURM_EXPORT_ENV="+export.value)
@@ -95,8 +95,8 @@ func (r *reader) exported(export setting) []string {
 	return append(env, "SLURM_SUBMIT_DIR="+r.Dir, "SLURM_SUBMIT_HOST="+host)
 }
 
-// splitExport cuts at commas, but for those within quotes. Like Slurm, it keeps the quotes.
-func splitExport(text string) (items []string) {
+// SplitExport cuts at commas, but for those within quotes. Like Slurm, it keeps the quotes.
+func SplitExport(text string) (items []string) {
 	var quote rune
 	start := 0
 	for i, c := range text + "," {

@@ -54,6 +54,6 @@ func parsePropagate(text string) ([]string, error) {
 
 // wantsLogin reports whether a value of --export makes Slurm start from a login environment.
 func wantsLogin(export string) bool {
-	items := splitExport(export)
+	items := SplitExport(export)
 	return len(items) > 0 && !slices.ContainsFunc(items, func(item string) bool { return strings.EqualFold(item, "ALL") || strings.EqualFold(item, "NIL") })
 }

@@ -83,6 +83,7 @@ func runLines(job *step.Job, lines []*words) (int, error) {
 		if group != own {
 			env = environmentIn(group.Environment, env)
 		}
+		line.SharedDir = "." // As in Slurm, --chdir moves only the files that tasks have to themselves.
 		line.settle(env)
 		if err := cmp.Or(line.readJobVariables(env, group.Nodes()), line.inherit(env), line.serveLauncher(group), line.checkWireUp()); err != nil {
 			return badInput, err

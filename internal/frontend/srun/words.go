@@ -151,7 +151,7 @@ func (w *words) readModes() (err error) {
 
 // settle fits a line to the environment of the group in which it is to run.
 func (w *words) settle(env []string) {
-	items := strings.Split(w.export, ",")
+	items := sbatch.SplitExport(w.export)
 	all := slices.ContainsFunc(items, func(item string) bool { return strings.EqualFold(item, "ALL") })
 	w.Env = slices.DeleteFunc(slices.Clone(env), func(entry string) bool {
 		name, _, _ := strings.Cut(entry, "=")

@@ -114,7 +114,12 @@ func (j *Job) openStreams(parts []*Part, tasks []*task) (*streams, error) {
 }
 
 func (j *Job) path(r *Part, pattern string, t *task) string {
-	return jobenv.Within(r.Dir, jobenv.FileName(pattern, j.own.layout.Order, t.Place))
+	order, dir := j.own.layout.Order, r.Dir
+	name := jobenv.FileName(pattern, order, t.Place)
+	if other := (jobenv.Place{Step: t.Step, Rank: t.Rank + 1, NodeID: t.NodeID + 1, Node: t.Node + "+"}); name == jobenv.FileName(pattern, order, other) {
+		dir = cmp.Or(r.SharedDir, dir)
+	}
+	return jobenv.Within(dir, name)
 }
 
 func (j *Job) openInput(s *streams, r *Part, tasks []*task) (err error) {
