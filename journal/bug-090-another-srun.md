@@ -11,8 +11,14 @@ hook reads the profile itself, in bash's order, then the user's `BASH_ENV`, and 
 | --- | --- |
 | turn the prefix off | As far as we know, no setting does that for a full path. |
 | have it use its ssh launcher, with a program of ours for ssh | Every Open MPI job would start its daemons in a new way, for this one case. |
+| set `OPAL_BINDIR` to `${exec_prefix}/bin/.` | Tried with Open MPI 4.1. It adds only that path's last name to its prefix, so it then finds our `srun`. But with `--mca plm rsh` it no longer finds `orted`, and that works today. |
+| give `srun` an option that only ours takes, in `plm_slurm_args` | It would break `mpirun` in every job that a script hands to a real Slurm. |
 | mount Tutti's `srun` over the other | It needs root, and a guess at which files those are. |
 
-**Tests.** `TestSlurmsCommandsComeFirstAfterAnyLoginShellsProfile`. `TestRealMPILauncherByItsFullPathCallsTuttisSrun` is expected to fail.
+**The harm is fixed for Slurm scripts.** A real `srun` ran its command in Slurm's job of the same number, if that was the same user's. Such a script now has a
+`SLURM_WORKING_CLUSTER` that is no address. Of Slurm's commands only `srun` reads it, and it exits before it calls its controller, quoting the value, which says what to do.
+Slurm 22.05 replaces the variable in a job that it is handed. By its changelog, 23.11 does not. So other scripts, which keep the real `sbatch` on purpose, do not get it.
 
-**Cost.** None.
+**Tests.** `TestSlurmsCommandsComeFirstAfterAnyLoginShellsProfile`, `TestABridgedMachinesOwnSrunTakesNoJobOfTuttisForSlurms`. `TestRealMPILauncherByItsFullPathCallsTuttisSrun` is expected to fail.
+
+**Cost.** A Slurm script that means to use a real Slurm must unset that variable.

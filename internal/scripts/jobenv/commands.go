@@ -50,9 +50,20 @@ func replaceLink(target, path string) error {
 	return os.Rename(draft, path)
 }
 
+func isSlurmScript(env []string) bool { return Value(env, "SLURM_SUBMIT_DIR") != "" }
+
+// againstOtherSrun makes a real Slurm's srun fail before it calls its controller, which may have a job with this one's
+// number. It quotes the value, which is no address. Any other script may be handing jobs to that Slurm, which would inherit it.
+func againstOtherSrun(given []string) []string {
+	if !isSlurmScript(given) {
+		return nil
+	}
+	return []string{"SLURM_WORKING_CLUSTER=none, since this job needs the srun of Tutti first on PATH, and mpirun called by its name"}
+}
+
 // Commands returns the folder in links that suits a script with this environment.
 func Commands(env []string, links string) string {
-	if Value(env, "SLURM_SUBMIT_DIR") != "" {
+	if isSlurmScript(env) {
 		return filepath.Join(links, slurmCommands)
 	}
 	return filepath.Join(links, plainCommands)

@@ -57,7 +57,7 @@ func OfScript(order *wire.StartShare, owner *user.User) []string {
 		return Merge(defaults, given, own, ofArray(task), batch)
 	}
 	env := slices.Concat(defaults, throughSrun(order), given, own, ofJob(order, owner), ofNodes(order, given), ofGroups(order, given),
-		ofGPUs(int(setting.GetGpus()), given), ofArray(task))
+		ofGPUs(int(setting.GetGpus()), given), ofArray(task), againstOtherSrun(given))
 	return Merge(env, packNames(env))
 }
 
