@@ -67,7 +67,7 @@ func TestSrunHeedsOrRefusesSlurmsVariables(t *testing.T) {
 	newSite(t).wantPrinted(twoGroups, map[string]string{
 		`SLURM_KILL_BAD_EXIT=1 srun -t 1 sh -c '[ $TUTTI_RANK = 3 ] && exit 200; sleep 600' 2>&1 | grep -c -e 'code 200' -e limit`: "1",
 
-		`mkdir -p d; SLURM_LABELIO= SLURM_WORKING_DIR=d SLURM_STDOUTMODE=o srun -n1 sh -c 'basename $PWD'; cat d/o`:                                                "0: d",
+		`mkdir -p d; SLURM_LABELIO= SLURM_WORKING_DIR=d SLURM_STDOUTMODE=o srun -n1 sh -c 'basename $PWD'; cat o`:                                                  "0: d",
 		`SLURM_LABELIO=0 SLURM_STDOUTMODE=o srun -n1 -o all echo plain`:                                                                                            "plain",
 		`SLURM_JOB_NUM_NODES=2 srun echo | wc -l; SLURM_NNODES=3 srun echo | wc -l; SLURM_NPROCS=5 srun echo | wc -l`:                                              "2\n3\n5",
 		`for v in HOSTFILE=hosts TASK_PROLOG=x JOB_ID=1 DISTRIBUTION=arbitrary; do env SLURM_$v srun echo ran 2>&1 | grep -c "error: SLURM_${v%=*}"; done | xargs`: "1 1 1 1",
