@@ -155,3 +155,13 @@ func TestPageGoesToADistantJobOnAnIdleSite(t *testing.T) {
 	p.search("distant" + kb.Enter)
 	p.awaitText("#away:not([hidden])", "Back to now")
 }
+
+func TestPageCountsOnlyWorkflowsInItsHeader(t *testing.T) {
+	s := newSite(t)
+	ranged := plain("ranged", 1, "ash")
+	ranged.Pieces[0].MaxNodes = 2
+	for _, spec := range []*tuttiv1.JobSpec{ranged, plain("coupled", 1, "ash", "birch")} {
+		s.await(s.submit(spec).Id, "a start", inState(tuttiv1.State_STATE_RUNNING))
+	}
+	s.openPage().awaitText("#totals", "1 workflows running")
+}

@@ -2,7 +2,7 @@
 
 import { byId, el, fill } from "./dom.js";
 import * as format from "./format.js";
-import { site } from "./site.js";
+import { isWorkflow, site } from "./site.js";
 
 /** @typedef {import("./site.js").Scheduler} Scheduler */
 
@@ -42,12 +42,13 @@ function totals() {
   if (!site.schedulers.length || !site.schedulers.every((each) => each.heard)) return [];
   /** @param {(each: Scheduler) => number | undefined} of */
   const sum = (of) => site.schedulers.reduce((total, each) => total + (of(each) ?? 0), 0);
-  const parent = site.schedulers[0].told.health;
+  const [parent] = site.schedulers;
+  const workflows = parent.jobs.filter(isWorkflow);
+  /** @param {string} state */
+  const inState = (state) => format.number(workflows.filter((job) => job.state === state).length);
   return [
     [format.number(sum((each) => each.total("busy"))), `of ${format.count(sum((each) => each.total("nodes")), "node")} busy`],
-    [format.number(parent.running ?? 0), "workflows running"],
-    [format.number(parent.held ?? 0), "promised"],
-    [format.number(parent.queued ?? 0), "waiting"],
+    ...(parent.current ? [[inState("running"), "workflows running"], [inState("promised"), "promised"], [inState("waiting"), "waiting"]] : []),
   ].map(([figure, words]) => el("span", "", el("b", "", figure), ` ${words}`));
 }
 
