@@ -3,40 +3,86 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/endpoint"
 	"tutti/internal/scheduling/jobspec"
 )
 
 // failoverPatience outlasts a change of leader.
 const failoverPatience = 3 * time.Second
 
-// CancelOrder splits some jobs and arrays into batches for [ChangeAll], so that cancelling or
-// holding one starts none of the others. A job goes before those that it depends on, a queued
-// job before those ahead of it, and running jobs go last. Known may have the jobs' summaries.
-// It asks for the rest, and jobs whose scheduler does not answer in time go at the very end.
-func (c *Client) CancelOrder(ctx context.Context, ids []uint64, known []*tuttiv1.Summary) [][]uint64 {
+// An Order has jobs in batches for [ChangeAll].
+type Order struct {
+	Batches [][]uint64
+	// unheard has the error of each scheduler that did not say where its jobs belong.
+	unheard map[int]error
+}
+
+// Unplaced returns why a job's place in the order is not known, or nil. Such a job must be left as it is.
+func (o Order) Unplaced(id uint64) error { return o.unheard[core.GroupOf(id)] }
+
+// CancelOrder orders some jobs and arrays so that cancelling or holding one starts none of the others.
+// A job goes before those that it depends on, a queued job before those ahead of it, and running
+// jobs go last. Known may have the jobs' summaries. It asks for the rest, with the patience of [ChangeAll].
+func (c *Client) CancelOrder(ctx context.Context, patience time.Duration, ids []uint64, known []*tuttiv1.Summary) Order {
 	if len(ids) < 2 {
-		return [][]uint64{ids}
+		return Order{Batches: [][]uint64{ids}}
 	}
-	o := ordering{jobs: map[uint64]*tuttiv1.Summary{}, after: map[uint64][]uint64{}, depths: map[uint64]int{}}
-	o.note(known)
-	ctx, cancel := context.WithTimeout(ctx, failoverPatience)
-	defer cancel()
+	o := c.newOrdering(patience, ids, known)
 	// A cancellation also spreads through jobs that were not named, so those are followed too.
-	for next := ids; len(next) > 0 && ctx.Err() == nil; {
-		next = o.explore(ctx, c, next)
+	for next := ids; len(next) > 0; {
+		o.list(ctx, next)
+		next = o.explore(ctx, next)
 	}
-	return o.batches(ids)
+	return Order{o.batches(ctx, ids), o.unheard}
+}
+
+// ReleaseOrder is CancelOrder for a change that may let jobs start. The front of the queue goes first.
+func (c *Client) ReleaseOrder(ctx context.Context, patience time.Duration, ids []uint64, known []*tuttiv1.Summary) Order {
+	if len(ids) < 2 {
+		return Order{Batches: [][]uint64{ids}}
+	}
+	o := c.newOrdering(patience, ids, known)
+	o.list(ctx, ids)
+	var queued, rest []uint64
+	for _, id := range ids {
+		if o.jobs[id] != nil {
+			queued = append(queued, id)
+		} else {
+			rest = append(rest, id)
+		}
+	}
+	o.sortByStanding(ctx, queued)
+	return Order{append(growing(queued), rest), o.unheard}
+}
+
+func (c *Client) newOrdering(patience time.Duration, ids []uint64, known []*tuttiv1.Summary) *ordering {
+	o := &ordering{
+		client: c, patience: map[int]time.Duration{}, unheard: map[int]error{},
+		jobs: map[uint64]*tuttiv1.Summary{}, after: map[uint64][]uint64{}, depths: map[uint64]int{},
+	}
+	for _, id := range ids {
+		o.patience[core.GroupOf(id)] = cmp.Or(patience, time.Duration(core.Never))
+	}
+	o.note(known)
+	return o
 }
 
 // An ordering is what is known of some jobs, and of those that they wait for.
 type ordering struct {
-	mu sync.Mutex
+	client *Client
+	// patience has an entry for each scheduler of a named job.
+	patience map[int]time.Duration
+
+	mu      sync.Mutex
+	unheard map[int]error
 	// jobs has unfinished ones. For an array, it has a task that is furthest on.
 	jobs map[uint64]*tuttiv1.Summary
 	// after has an entry for each job or array that has been asked what it waits for.
@@ -78,30 +124,57 @@ func progress(job *tuttiv1.Summary) int {
 	return stageQueued
 }
 
-// explore learns of some jobs from each scheduler that answers, and returns those that they wait for.
-func (o *ordering) explore(ctx context.Context, c *Client, ids []uint64) (next []uint64) {
+// ask calls question with each scheduler's ids, a listing's worth at a time, until that scheduler fails to answer.
+func (o *ordering) ask(ctx context.Context, ids []uint64, question func(context.Context, []uint64) error) {
 	byGroup := map[int][]uint64{}
 	for _, id := range ids {
-		byGroup[core.GroupOf(id)] = append(byGroup[core.GroupOf(id)], id)
+		if group := core.GroupOf(id); o.unheard[group] == nil {
+			byGroup[group] = append(byGroup[group], id)
+		}
 	}
 	var all sync.WaitGroup
-	for _, own := range byGroup {
+	for group, own := range byGroup {
 		all.Go(func() {
-			if unseen := o.unseen(own); len(unseen) > 0 {
-				jobs, _ := c.List(ctx, Filter{IDs: unseen, SkipEstimates: true, Partial: true}) // The change itself will report a failure.
-				o.note(jobs)
-			}
-			details, _ := c.Details(ctx, o.unasked(own))
-			o.mu.Lock()
-			defer o.mu.Unlock()
-			for id, job := range details {
-				for _, d := range job.After {
-					o.after[id], next = append(o.after[id], d.Job), append(next, d.Job)
+			patience := cmp.Or(o.patience[group], failoverPatience)
+			for some := range slices.Chunk(own, endpoint.MaxListedIDs) {
+				ctx, cancel := context.WithTimeoutCause(ctx, patience, fmt.Errorf("gave up after %v", patience))
+				err := question(ctx, some)
+				cancel()
+				// The change itself will report a refusal.
+				if errors.Is(err, ErrUnavailable) {
+					o.mu.Lock()
+					defer o.mu.Unlock()
+					o.unheard[group] = err
+					return
 				}
 			}
 		})
 	}
 	all.Wait()
+}
+
+// list learns how some jobs stand.
+func (o *ordering) list(ctx context.Context, ids []uint64) {
+	o.ask(ctx, o.unseen(ids), func(ctx context.Context, some []uint64) error {
+		jobs, err := o.client.List(ctx, Filter{IDs: some, SkipEstimates: true, Partial: true})
+		o.note(jobs)
+		return err
+	})
+}
+
+// explore returns the jobs that some listed ones wait for.
+func (o *ordering) explore(ctx context.Context, ids []uint64) (next []uint64) {
+	o.ask(ctx, o.unasked(ids), func(ctx context.Context, some []uint64) error {
+		details, err := o.client.Details(ctx, some)
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		for id, job := range details {
+			for _, d := range job.After {
+				o.after[id], next = append(o.after[id], d.Job), append(next, d.Job)
+			}
+		}
+		return err
+	})
 	return slices.Compact(slices.Sorted(slices.Values(next)))
 }
 
@@ -139,7 +212,7 @@ func (o *ordering) depth(id uint64) int {
 	return depth
 }
 
-func (o *ordering) batches(ids []uint64) (batches [][]uint64) {
+func (o *ordering) batches(ctx context.Context, ids []uint64) [][]uint64 {
 	var dependent [][]uint64
 	var held, queued, arrays, underway, rest []uint64
 	for _, id := range ids {
@@ -159,20 +232,21 @@ func (o *ordering) batches(ids []uint64) (batches [][]uint64) {
 			underway = append(underway, id)
 		}
 	}
-	slices.SortFunc(queued, func(a, b uint64) int {
-		x, y := o.jobs[a], o.jobs[b]
-		return cmp.Or(cmp.Compare(y.Priority, x.Priority), cmp.Compare(x.Submitted, y.Submitted), cmp.Compare(a, b))
-	})
-	// The calls of a batch arrive in any order. That matters most at the front of the queue, so batches grow from there.
-	for taken := 0; taken < len(queued); {
-		end := min(len(queued), taken+1+taken/8)
-		batches, taken = append(batches, queued[taken:end]), end
-	}
-	batches = slices.Concat(batches, [][]uint64{held}, dependent)
+	o.sortByStart(ctx, queued)
+	batches := slices.Concat(growing(queued), [][]uint64{held}, dependent)
 	slices.Reverse(batches)
 	// An array that has running tasks may have queued ones too.
 	for _, id := range slices.Backward(slices.Sorted(slices.Values(arrays))) {
 		batches = append(batches, []uint64{id})
 	}
 	return append(batches, underway, rest)
+}
+
+// growing splits a queue. The calls of a batch arrive in any order. That matters most at the front, so batches grow from there.
+func growing(queued []uint64) (batches [][]uint64) {
+	for taken := 0; taken < len(queued); {
+		end := min(len(queued), taken+1+taken/8)
+		batches, taken = append(batches, queued[taken:end]), end
+	}
+	return batches
 }

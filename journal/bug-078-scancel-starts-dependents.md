@@ -18,7 +18,7 @@ One call for many jobs would be exact on one scheduler, but dependencies cross s
 **Tests.** `TestScancelEndsEachJobBeforeThoseThatItWaitsFor` and `TestCancelFreesNodesLastAndPrintsInTheOrderGiven`.
 
 **Cost.** Several ids take a listing first, and a round trip for each batch: about 60 for 10,000 queued jobs, and one for each link of a chain.
-A scheduler that does not answer delays the rest by 3 s.
+A scheduler that does not answer [delays the rest](bug-446-cancel-after-a-stall.md).
 
 **What is left.** The first 8 queued jobs have a batch each, and later batches grow by an eighth. Within one, a job could still backfill into
-the room of its neighbour for the milliseconds between two calls. The order of the queue is taken from priority and age, without fair-share.
+the room of its neighbour for the milliseconds between two calls.

@@ -37,7 +37,7 @@ that is not held changes nothing.`,
 
 func asHoldVerb(held bool, cmd *cobra.Command) *cobra.Command {
 	return asUserVerb(cmd, usualTimeout, func(ctx context.Context, v *userVerb, args []string) error {
-		apply := v.changeJobs
+		apply := v.advanceJobs
 		if held {
 			apply = v.withdrawJobs
 		}
@@ -63,7 +63,7 @@ more gaps. For an array, the tasks that have not started get the new limit.`,
 			return badInput(errors.New("give the new limit, as in: tutti limit --to 90m 17000"))
 		}
 		describe := func(job *tuttiv1.Summary) string { return describeJob(job) + "; limit " + showDuration(job.Limit) }
-		return v.changeJobs(ctx, args, describe, func(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
+		return v.advanceJobs(ctx, args, describe, func(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
 			return v.Update(ctx, &tuttiv1.UpdateRequest{Id: id, Limit: new(limit.Seconds())})
 		})
 	})
@@ -86,7 +86,11 @@ the owners' fair-share, and the usual priority is 0. Nothing that runs is stoppe
 		describe := func(job *tuttiv1.Summary) string {
 			return describeJob(job) + "; priority " + strconv.Itoa(int(job.Priority))
 		}
-		return v.changeJobs(ctx, args, describe, func(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
+		apply := v.advanceJobs
+		if *priority < 0 {
+			apply = v.withdrawJobs
+		}
+		return apply(ctx, args, describe, func(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
 			return v.Update(ctx, &tuttiv1.UpdateRequest{Id: id, Priority: priority})
 		})
 	})
@@ -94,18 +98,23 @@ the owners' fair-share, and the usual priority is 0. Nothing that runs is stoppe
 
 // changeJobs makes a change to each job that args name, and prints how they then stand.
 func (v *userVerb) changeJobs(ctx context.Context, args []string, describe func(*tuttiv1.Summary) string, change jobChange) error {
-	return v.changeInOrder(ctx, args, describe, change, func(_ context.Context, ids []uint64) [][]uint64 { return [][]uint64{ids} })
+	return v.changeInOrder(ctx, args, describe, change, func(ids []uint64) client.Order { return client.Order{Batches: [][]uint64{ids}} })
 }
 
 // withdrawJobs is changeJobs for a change that takes jobs out of the queue, which must start none of the others.
 func (v *userVerb) withdrawJobs(ctx context.Context, args []string, describe func(*tuttiv1.Summary) string, change jobChange) error {
-	return v.changeInOrder(ctx, args, describe, change, func(ctx context.Context, ids []uint64) [][]uint64 { return v.CancelOrder(ctx, ids, nil) })
+	return v.changeInOrder(ctx, args, describe, change, func(ids []uint64) client.Order { return v.CancelOrder(ctx, v.timeout, ids, nil) })
+}
+
+// advanceJobs is changeJobs for a change that may let jobs start, which they must do in their order.
+func (v *userVerb) advanceJobs(ctx context.Context, args []string, describe func(*tuttiv1.Summary) string, change jobChange) error {
+	return v.changeInOrder(ctx, args, describe, change, func(ids []uint64) client.Order { return v.ReleaseOrder(ctx, v.timeout, ids, nil) })
 }
 
 type jobChange func(context.Context, uint64) (*tuttiv1.Summary, error)
 
 func (v *userVerb) changeInOrder(ctx context.Context, args []string, describe func(*tuttiv1.Summary) string, change jobChange,
-	order func(context.Context, []uint64) [][]uint64,
+	orderOf func([]uint64) client.Order,
 ) error {
 	resolving, cancel := v.timed(ctx)
 	defer cancel()
@@ -121,10 +130,14 @@ func (v *userVerb) changeInOrder(ctx context.Context, args []string, describe fu
 			places[id], ids = len(ids), append(ids, id)
 		}
 	}
+	order := orderOf(ids)
 	jobs, err := client.ChangeAll(ctx, v.timeout, func(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
+		if err := order.Unplaced(id); err != nil {
+			return nil, aboutJob(id, err)
+		}
 		job, err := change(ctx, id)
 		return job, aboutJob(id, err)
-	}, order(resolving, ids)...)
+	}, order.Batches...)
 	slices.SortStableFunc(jobs, func(a, b *tuttiv1.Summary) int { return places[a.GetId()] - places[b.GetId()] })
 	if v.json {
 		return errors.Join(err, v.printJSON(eachAsJSON(jobs, summaryAsJSON)))

@@ -57,7 +57,7 @@ func (c *command) updateLimits(ctx context.Context, s *selection, words []string
 		return err
 	}
 	s.jobs, s.tasksApart = jobs, change.sign != 0
-	return c.update(ctx, s, func(ctx context.Context, id uint64) (*tuttiv1.UpdateRequest, error) {
+	return c.update(ctx, s, false, func(ctx context.Context, id uint64) (*tuttiv1.UpdateRequest, error) {
 		limit, err := change.limitFor(ctx, c.Client, id)
 		return &tuttiv1.UpdateRequest{Id: id, Limit: &limit}, err
 	})

@@ -1,7 +1,6 @@
 package slurm
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,15 +44,19 @@ func (c *command) scancel(ctx context.Context) error {
 	if len(s.jobs) == 0 && !s.narrowed() {
 		return errors.New("No job identification provided") //nolint:staticcheck // Slurm's words
 	}
-	var batches [][]uint64
+	var ids []uint64
+	var known []*tuttiv1.Summary
 	err = c.connected(ctx, func(ctx context.Context) (err error) {
 		if len(s.jobs) == 0 && len(s.users) == 0 && !c.Admin() {
 			s.users = list{"me"}
 		}
-		batches, err = c.targets(ctx, &s)
+		ids, known, err = c.targets(ctx, &s)
 		return err
 	})
-	return cmp.Or(err, apply(ctx, batches, func(ctx context.Context, id uint64) error {
+	if err != nil {
+		return err
+	}
+	return apply(ctx, c.CancelOrder(ctx, patience, ids, known), func(ctx context.Context, id uint64) error {
 		var err error
 		doing := "Terminating"
 		if signal == nil {
@@ -70,7 +73,7 @@ func (c *command) scancel(ctx context.Context) error {
 			return fmt.Errorf("Kill job error on job id %d: %w", id, err) //nolint:staticcheck // Slurm's words
 		}
 		return nil
-	}))
+	})
 }
 
 // signalFor returns the signal that scancel's options ask for, or nil if they cancel.
@@ -100,7 +103,12 @@ func (s *selection) narrowed() bool {
 }
 
 // apply calls do for every id, batch after batch, for as long as answers come.
-func apply(ctx context.Context, batches [][]uint64, do func(context.Context, uint64) error) error {
-	_, err := client.ChangeAll(ctx, patience, func(ctx context.Context, id uint64) (uint64, error) { return id, do(ctx, id) }, batches...)
+func apply(ctx context.Context, order client.Order, do func(context.Context, uint64) error) error {
+	_, err := client.ChangeAll(ctx, patience, func(ctx context.Context, id uint64) (uint64, error) {
+		if err := order.Unplaced(id); err != nil {
+			return id, fmt.Errorf("job %d: %w", id, err)
+		}
+		return id, do(ctx, id)
+	}, order.Batches...)
 	return err
 }

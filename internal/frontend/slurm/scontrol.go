@@ -1,12 +1,10 @@
 package slurm
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -42,7 +40,7 @@ func (c *command) scontrol(ctx context.Context) error {
 	switch verb {
 	case "hold", "uhold", "release":
 		s.jobs = operands
-		return c.update(ctx, &s, func(_ context.Context, id uint64) (*tuttiv1.UpdateRequest, error) {
+		return c.update(ctx, &s, verb != "release", func(_ context.Context, id uint64) (*tuttiv1.UpdateRequest, error) {
 			return &tuttiv1.UpdateRequest{Id: id, Held: proto.Bool(verb != "release"), AsOwner: verb == "uhold"}, nil
 		})
 	case "update":
@@ -65,19 +63,27 @@ func (c *command) scontrol(ctx context.Context) error {
 	return errors.New("this scontrol is Tutti's, and knows only: " + scontrolUses)
 }
 
-// update makes a change to each of the selected jobs.
-func (c *command) update(ctx context.Context, s *selection, change func(context.Context, uint64) (*tuttiv1.UpdateRequest, error)) error {
+// update makes a change to each of the selected jobs. One that withdraws them starts at the back of the queue.
+func (c *command) update(ctx context.Context, s *selection, withdraws bool, change func(context.Context, uint64) (*tuttiv1.UpdateRequest, error)) error {
 	if len(s.jobs) == 0 {
 		return errNoSuchJob
 	}
-	var batches [][]uint64
+	var ids []uint64
+	var known []*tuttiv1.Summary
 	err := c.connected(ctx, func(ctx context.Context) (err error) {
-		if batches, err = c.targets(ctx, s); err == nil && len(slices.Concat(batches...)) == 0 {
+		if ids, known, err = c.targets(ctx, s); err == nil && len(ids) == 0 {
 			return errNoSuchJob
 		}
 		return err
 	})
-	return cmp.Or(err, apply(ctx, batches, func(ctx context.Context, id uint64) error {
+	if err != nil {
+		return err
+	}
+	orderOf := c.ReleaseOrder
+	if withdraws {
+		orderOf = c.CancelOrder
+	}
+	return apply(ctx, orderOf(ctx, patience, ids, known), func(ctx context.Context, id uint64) error {
 		request, err := change(ctx, id)
 		if err == nil {
 			_, err = c.Update(ctx, request)
@@ -88,7 +94,7 @@ func (c *command) update(ctx context.Context, s *selection, change func(context.
 			return fmt.Errorf("job %d: %w", id, err)
 		}
 		return err
-	}))
+	})
 }
 
 func (c *command) showJobs(ctx context.Context, s *selection, oneLine bool) error {

@@ -10,17 +10,17 @@ import (
 	"tutti/internal/scheduling/jobspec"
 )
 
-// targets returns the ids to act on, in batches. Ending those of one batch starts none of a later one.
-func (c *command) targets(ctx context.Context, s *selection) ([][]uint64, error) {
+// targets returns the ids to act on, and any summaries that it took to find them.
+func (c *command) targets(ctx context.Context, s *selection) ([]uint64, []*tuttiv1.Summary, error) {
 	if err := s.settle(ctx, c); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if !s.narrowed() && s.everywhere() && !s.tasksApart && !strings.ContainsAny(s.jobs.String(), "_+") {
-		return c.CancelOrder(ctx, s.ids(), nil), nil
+		return s.ids(), nil, nil
 	}
 	jobs, err := s.fetch(ctx, c, reach{stateless: len(s.states)+len(s.hosts)+len(s.partitions) == 0 && (s.everywhere() || len(s.jobs) > 0)})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	unfiltered := !s.narrowed() && s.everywhere()
 	if len(s.jobs) > 0 && len(s.named) > 0 {
@@ -38,7 +38,7 @@ func (c *command) targets(ctx context.Context, s *selection) ([][]uint64, error)
 	for _, r := range rows {
 		switch {
 		case pieces[r.Id] < r.pieces:
-			return nil, fmt.Errorf("%s is only a piece of the workflow %d, whose pieces stay together; nothing was changed", r.label(), r.Id)
+			return nil, nil, fmt.Errorf("%s is only a piece of the workflow %d, whose pieces stay together; nothing was changed", r.label(), r.Id)
 		case whole[r.ArrayId]:
 			ids = append(ids, r.ArrayId)
 		default:
@@ -48,7 +48,7 @@ func (c *command) targets(ctx context.Context, s *selection) ([][]uint64, error)
 	if unfiltered {
 		ids = append(ids, s.passedOver(rows)...)
 	}
-	return c.CancelOrder(ctx, slices.Compact(ids), jobs), nil
+	return slices.Compact(ids), jobs, nil
 }
 
 // onNamedClusters applies -M to jobs that are named by id, and takes it out of the selection. Sbatch

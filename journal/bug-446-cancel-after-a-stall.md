@@ -1,0 +1,11 @@
+# After a stall, `scancel` ran the dependents that it was cancelling
+
+**Found by** a tester, which is a model, on real processes. A cluster was paused for 6 s. Four named `afterany` dependents ran, and the command exited with 0.
+
+**Cause.** The questions for the order had 3 s in all, and the cancellations 8 s. Jobs that were not heard of in time went in one batch.
+
+**Fix.** Each question has the patience of the change itself. If a scheduler gives no answer, its jobs are left as they are, and the command names them and fails.
+
+**Test.** `TestHoldChangesNothingBeforeItKnowsTheOrder`.
+
+**Cost.** A named job on a silent scheduler may wait for any of the others, so it now delays them by the whole timeout, not by 3 s. With `--timeout 0` that is until it answers.
