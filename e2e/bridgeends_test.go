@@ -52,19 +52,24 @@ func TestBridgeWaitsOutAnEpilogForSlurmsVerdict(t *testing.T) {
 }
 
 func TestBridgeLearnsOfAScancelThatSlurmHasForgotten(t *testing.T) {
-	s := newBridgedSite(t, true, "MinJobAge=40")
-	var undo func() error
-	id := s.cancelPiece(func() {
-		s.awaitReaper()
-		undo = s.kill(ash, trace.AllReplicas)
-	})
-	for job := s.read("job"); slices.Contains(strings.Fields(s.slurm(ash, "squeue", "--noheader", "--states=all", "--format=%i")), job); {
-		check(t, s.ctx.Err())
-		time.Sleep(time.Second)
+	for name, change := range map[string]string{"under its own name": "Comment=ocean", "renamed": "JobName=ocean"} {
+		t.Run(name, func(t *testing.T) {
+			s := newBridgedSite(t, true, "MinJobAge=40")
+			var undo func() error
+			id := s.cancelPiece(func() {
+				s.slurm(ash, "scontrol", "update", "JobId="+s.read("job"), change)
+				s.awaitReaper()
+				undo = s.kill(ash, trace.AllReplicas)
+			})
+			for job := s.read("job"); slices.Contains(strings.Fields(s.slurm(ash, "squeue", "--noheader", "--states=all", "--format=%i")), job); {
+				check(t, s.ctx.Err())
+				time.Sleep(time.Second)
+			}
+			check(t, undo())
+			s.finish(id, tuttiv1.State_STATE_CANCELLED)
+			s.wantOneRun()
+		})
 	}
-	check(t, undo())
-	s.finish(id, tuttiv1.State_STATE_CANCELLED)
-	s.wantOneRun()
 }
 
 // onSecondNode begins a script whose first attempt works on its second node until that is lost.

@@ -368,8 +368,10 @@ func (x *PilotOrders) GetAlert() bool {
 type PilotReceipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Share's times count from T.
-	Share         *ShareState `protobuf:"bytes,1,opt,name=share,proto3" json:"share,omitempty"`
-	Swept         bool        `protobuf:"varint,2,opt,name=swept,proto3" json:"swept,omitempty"`
+	Share *ShareState `protobuf:"bytes,1,opt,name=share,proto3" json:"share,omitempty"`
+	Swept bool        `protobuf:"varint,2,opt,name=swept,proto3" json:"swept,omitempty"`
+	// Job is Slurm's number for the pilot's job, whose name its owner may have changed.
+	Job           uint64 `protobuf:"varint,3,opt,name=job,proto3" json:"job,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -418,6 +420,13 @@ func (x *PilotReceipt) GetSwept() bool {
 	return false
 }
 
+func (x *PilotReceipt) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
 var File_tutti_wire_pilot_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_pilot_proto_rawDesc = "" +
@@ -455,10 +464,11 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\x04kill\x18\x03 \x01(\x0e2\x13.tutti.wire.OutcomeR\x04kill\x12\x1c\n" +
 	"\tdismissed\x18\x04 \x01(\bR\tdismissed\x12-\n" +
 	"\asignals\x18\x05 \x01(\v2\x13.tutti.wire.SignalsR\asignals\x12\x14\n" +
-	"\x05alert\x18\x06 \x01(\bR\x05alert\"R\n" +
+	"\x05alert\x18\x06 \x01(\bR\x05alert\"d\n" +
 	"\fPilotReceipt\x12,\n" +
 	"\x05share\x18\x01 \x01(\v2\x16.tutti.wire.ShareStateR\x05share\x12\x14\n" +
-	"\x05swept\x18\x02 \x01(\bR\x05sweptB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
+	"\x05swept\x18\x02 \x01(\bR\x05swept\x12\x10\n" +
+	"\x03job\x18\x03 \x01(\x04R\x03jobB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
 
 var (
 	file_tutti_wire_pilot_proto_rawDescOnce sync.Once

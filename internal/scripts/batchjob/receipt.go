@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -40,6 +41,7 @@ func fileReceipt(ticket *wire.PilotTicket, receipt *wire.PilotReceipt) pilot.Fil
 	case len(states) > 0:
 		return pilot.Taken
 	}
+	receipt.Job, _ = strconv.ParseUint(os.Getenv("SLURM_JOB_ID"), 10, 64) // Without it, the reaper goes by the name.
 	text, err := protojson.Marshal(receipt)
 	if err != nil {
 		return pilot.Refused

@@ -62,7 +62,7 @@ func readJob(j bridge.Job, r record, home *partition) (_ bridge.Job, matters boo
 	if j.Label != "" {
 		j.First = r.text("BatchHost")
 	}
-	if receipt := (&wire.PilotReceipt{}); isReceipt(j.Label) && protojson.Unmarshal([]byte(r["Comment"]), receipt) == nil {
+	if receipt := r.receipt(j.Label); receipt != nil {
 		j.Receipt, j.PilotsVerdict = receipt, verdicts[r["admin_comment"]]
 	}
 	switch state := r["State"]; {
@@ -105,6 +105,14 @@ func isOver(state string) bool {
 }
 
 func isReceipt(label string) bool { return strings.HasSuffix(label, pilot.ReceiptSuffix) }
+
+// receipt returns what a job with a label says of its pilot, or nil.
+func (r record) receipt(label string) *wire.PilotReceipt {
+	if receipt := (&wire.PilotReceipt{}); isReceipt(label) && protojson.Unmarshal([]byte(r["Comment"]), receipt) == nil {
+		return receipt
+	}
+	return nil
+}
 
 func readPending(r record, j *bridge.Job, places map[string]int32) {
 	j.Named = r.text("ReqNodes")+r.text("ExcNodes") != ""

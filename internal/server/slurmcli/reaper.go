@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -118,9 +119,10 @@ func Reap(args []string) error {
 func (c *Client) reap(shift time.Duration) (err error) {
 	var found *leftovers
 	var usual time.Duration
+	guests := map[uint64]bool{}
 	for shiftEnds, stopped := time.Now().Add(shift), false; time.Now().Before(shiftEnds); {
 		began := time.Now()
-		found, err = c.findLeftovers()
+		found, err = c.findLeftovers(guests)
 		// A look that was held up shows an outage, and one that is as slow as the last only a slow controller.
 		heldUp := time.Since(began) > usual+reaperPause
 		usual = 0
@@ -138,7 +140,7 @@ func (c *Client) reap(shift time.Duration) (err error) {
 				_ = c.update(found.pulse, "AdminComment="+signature) // The next look tries again.
 			}
 			time.Sleep(min(time.Until(found.deadline), time.Until(shiftEnds)))
-		case len(found.reservations)+len(found.jobs) == 0:
+		case len(found.reservations)+len(found.jobs)+len(found.guests) == 0:
 			return nil
 		case stopped:
 			c.sweep(found)
@@ -152,65 +154,90 @@ func (c *Client) reap(shift time.Duration) (err error) {
 		return err
 	}
 	// A piece may run for days on the lease that it has, and its reservation cannot go before it.
-	for _, j := range found.jobs {
+	for _, j := range slices.Concat(found.jobs, found.guests) {
 		err = errors.Join(err, c.reapAfter(j.ID, nil))
 	}
 	return err
 }
 
-type receiptKey struct{ label, user string }
+// A receiptKey is a user's job, by its number or else by the label that its receipt would have.
+type receiptKey struct {
+	number      uint64
+	label, user string
+}
 
 // leftovers are what a bridge has in Slurm, and what its pulse says.
 type leftovers struct {
 	reservations []bridge.Reservation
 	jobs         []bridge.Job
-	pulse        *bridge.Job
-	deadline     time.Time
-	signed       bool
+	// guests have no labels, but have started in those reservations, and so may be pilots that were renamed.
+	guests   []bridge.Job
+	pulse    *bridge.Job
+	deadline time.Time
+	signed   bool
 	// blank has the receipts that do not say how Slurm ended their pilots' jobs, and ends has
-	// the states of the jobs that it did end, by what their receipts would be.
+	// the states of the jobs that it did end.
 	blank []bridge.Job
 	ends  map[receiptKey]string
 }
 
-// findLeftovers reads the pulse last. A bridge renews that before it makes anything.
-func (c *Client) findLeftovers() (*leftovers, error) {
+// findLeftovers reads the pulse last. A bridge renews that before it makes anything. It adds to
+// the numbers of the guests, since a job that is ending loses the name of a reservation that goes.
+func (c *Client) findLeftovers(guests map[uint64]bool) (*leftovers, error) {
 	output, err := c.ask("scontrol", "--oneliner", "show", "reservation")
 	if err != nil {
 		return nil, err
 	}
 	found := &leftovers{reservations: c.readReservations(output, nil), ends: map[receiptKey]string{}}
-	records, err := c.list("squeue", []string{"JobID", "State", "UserName", "Name", "Comment", "admin_comment"}, "--all", "--states=all")
+	records, err := c.list("squeue", []string{"JobID", "State", "UserName", "Name", "Comment", "admin_comment", "Reservation"}, "--all", "--states=all")
 	for _, r := range records {
-		j := c.identify(r, nil)
-		switch state := r["State"]; {
-		case j.Label == "":
-			continue
-		case isOver(state):
-			if verdicts[state] != 0 {
-				found.ends[receiptKey{j.Label + pilot.ReceiptSuffix, j.User}] = state
-			}
-			continue
-		case state != "PENDING":
-			j.State = bridge.Running
-		}
-		if deadline := time.Unix(r.number("Comment"), 0); j.Label == bridge.Pulse && deadline.After(found.deadline) {
-			found.pulse, found.deadline, found.signed = &j, deadline, r["admin_comment"] == signature
-		}
-		// A receipt holds no node, and is for the bridge to find when it is back.
-		if !isReceipt(j.Label) {
-			found.jobs = append(found.jobs, j)
-		} else if verdicts[r["admin_comment"]] == 0 {
-			found.blank = append(found.blank, j)
+		if receipt := r.receipt(c.labelOf(r["Name"])); receipt != nil {
+			guests[receipt.Job] = true
+		} else if c.labelOf(r["Reservation"]) != "" {
+			guests[uint64(r.number("JobID"))] = true
 		}
 	}
+	for _, r := range records {
+		found.add(c.identify(r, nil), r, guests)
+	}
 	return found, err
+}
+
+func (l *leftovers) add(j bridge.Job, r record, guests map[uint64]bool) {
+	state := r["State"]
+	if state != "PENDING" {
+		j.State = bridge.Running
+	}
+	switch {
+	case verdicts[state] != 0:
+		l.ends[receiptKey{number: j.ID, user: r["UserName"]}] = state
+		l.ends[receiptKey{label: j.Label + pilot.ReceiptSuffix, user: j.User}] = state
+	case isOver(state):
+	case j.Label == "":
+		if guests[j.ID] && j.State == bridge.Running {
+			l.guests = append(l.guests, j)
+		}
+	case isReceipt(j.Label):
+		// It holds no node, and is for the bridge to find when it is back.
+		if j.Receipt = r.receipt(j.Label); verdicts[r["admin_comment"]] == 0 {
+			l.blank = append(l.blank, j)
+		}
+	default:
+		l.jobs = append(l.jobs, j)
+		if deadline := time.Unix(r.number("Comment"), 0); j.Label == bridge.Pulse && deadline.After(l.deadline) {
+			l.pulse, l.deadline, l.signed = &j, deadline, r["admin_comment"] == signature
+		}
+	}
 }
 
 // endorse writes on each receipt how Slurm ended its pilot's job, which Slurm will soon forget.
 func (c *Client) endorse(found *leftovers) {
 	for _, j := range found.blank {
-		if state := found.ends[receiptKey{j.Label, j.User}]; state != "" {
+		key := receiptKey{number: j.Receipt.GetJob(), user: j.User}
+		if key.number == 0 {
+			key.label = j.Label // An older pilot gives no number.
+		}
+		if state := found.ends[key]; state != "" {
 			_ = c.update(&j, "AdminComment="+state) // The next look, if there is one, tries again.
 		}
 	}

@@ -237,3 +237,19 @@ func TestReaperSweepsBehindASlowController(t *testing.T) {
 		t.Errorf("the reservation is still there: %v", err)
 	}
 }
+
+func TestReaperWatchesJobsThatMayBeRenamedPilots(t *testing.T) {
+	c := canned(t, "", `1¦RUNNING¦ann¦in a reservation¦(null)¦(null)¦OURS-1000-1-1¦
+2¦COMPLETING¦ann¦named by a receipt¦(null)¦(null)¦(null)¦
+3¦PENDING¦ann¦OURS-2000-1-1-0-end¦{"job":"2"}¦(null)¦(null)¦
+4¦COMPLETING¦ann¦seen before¦(null)¦(null)¦(null)¦
+5¦PENDING¦ann¦not started¦(null)¦(null)¦OURS-1000-1-1¦
+6¦RUNNING¦ann¦no concern¦(null)¦(null)¦course¦`, "")
+	found, err := c.findLeftovers(map[uint64]bool{4: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !slices.EqualFunc(found.guests, []uint64{1, 2, 4}, func(j bridge.Job, id uint64) bool { return j.ID == id }) || found.jobs != nil {
+		t.Errorf("it watches %+v, and may cancel %+v", found.guests, found.jobs)
+	}
+}
