@@ -24,6 +24,14 @@ func TestBridgeWorksUnderSettingsThatAPlainJobRunsUnder(t *testing.T) {
 	}
 }
 
+func TestBridgeHasAReaperUnderAMemoryCap(t *testing.T) {
+	s := newBridgedSite(t, true, "SelectTypeParameters=CR_Core_Memory", "EnforcePartLimits=ALL", "MaxMemPerNode=50")
+	id := s.submit(s.workflow("while [ ! -e enough ]; do sleep 0.1; done", "true")).Id
+	s.awaitReaper()
+	s.touch("enough")
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+}
+
 func TestBridgeGivesAPieceNoneOfItsOwnLimits(t *testing.T) {
 	s := newBridgedSite(t, true)
 	for _, process := range s.Usage() {

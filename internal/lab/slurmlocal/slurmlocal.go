@@ -145,7 +145,7 @@ ProctrackType=proctrack/linuxproc
 SelectType=select/cons_tres
 ReturnToService=2
 MailProg=/bin/true
-NodeName=NAME[1-%d] NodeHostname=localhost NodeAddr=%s Port=[%d-%d] CPUs=1
+NodeName=NAME[1-%d] NodeHostname=localhost NodeAddr=%s Port=[%d-%d] CPUs=1 RealMemory=100
 PartitionName=batch Default=YES Nodes=ALL OverSubscribe=EXCLUSIVE MaxTime=24:00:00
 `, controller, port, nodes, strings.Join(addresses, ","), port+1, port+nodes))
 	// From version 24 slurmd wants control groups unless it is told otherwise, in words that 22 refuses.

@@ -65,6 +65,8 @@ func (b *book) troubleAtGate(h *hold) trouble {
 			continue
 		case j.Verdict != 0:
 			t = trouble{why: fmt.Sprintf("Slurm ended its job %d before the start (%s)", j.ID, j.Reason), passing: b.fresh()}
+		case j.First == "":
+			t.why = fmt.Sprintf("Slurm failed its job %d without starting it (%s)", j.ID, j.Reason)
 		case j.ExitCode == pilot.ExitLost:
 			t.why, t.passing = fmt.Sprintf("its Slurm job %d could not reach the bridge's replicas from %s", j.ID, j.First), b.fresh()
 		case j.ExitCode == pilot.ExitNoFolder:

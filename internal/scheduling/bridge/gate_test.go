@@ -50,6 +50,16 @@ func TestNodeThatCannotLaunchIsNamedAndAvoided(t *testing.T) {
 	}
 }
 
+func TestJobThatSlurmNeverStartedIsNotBlamedOnANode(t *testing.T) {
+	f := atGate(t)
+	j := f.slurm.job(f.pilot)
+	j.State, j.First, j.Reason, f.silent = Over, "", "BadConstraints", true
+	f.pass(2)
+	if reason := f.report().Reason; !strings.Contains(reason, "without starting it (BadConstraints)") {
+		t.Errorf("the start was given up for %q", reason)
+	}
+}
+
 func TestNodeThatFailsALaunchAfterGoIsAvoided(t *testing.T) {
 	f := started(t)
 	f.endScript(wire.Outcome_OUTCOME_NOT_STARTED, 0)

@@ -105,7 +105,7 @@ func (c *Client) memoryFor(list string) (string, error) {
 	names, _ := hostlist.Expand(list) // The bridge wrote it, or it is empty.
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return config.memory.option(cmp.Or(c.last, &bridge.Scan{}), slices.Sorted(slices.Values(names))), nil
+	return config.memoryOption(cmp.Or(c.last, &bridge.Scan{}), slices.Sorted(slices.Values(names))), nil
 }
 
 // slurmList rewrites a host list for versions of Slurm that read no text after a range, as in n[1-2]-ib.

@@ -42,6 +42,8 @@ type config struct {
 	unusable []string
 	// memory is the most that a job may ask for.
 	memory memoryCap
+	// overheads has those of the nodes that have any, by name.
+	overheads map[string]overhead
 }
 
 func (c *Client) readConfig() (*config, error) {
@@ -61,7 +63,12 @@ func (c *Client) readConfig() (*config, error) {
 	if err != nil {
 		return nil, err
 	}
+	nodes, err := c.ask("scontrol", "--all", "--oneliner", "show", "node")
+	if err != nil {
+		return nil, err
+	}
 	read := c.parseConfig(settings, partitions, began, answered)
+	read.overheads = readOverheads(nodes)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if known != nil && known.booted != read.booted {

@@ -1,6 +1,7 @@
 package slurmcli
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
@@ -17,14 +18,15 @@ var nodeFields = []string{"NodeList", "StateLong", "CPUs", "Memory", "Disk", "Gr
 var gpuPattern = regexp.MustCompile(`(?:^|,)gpu:(?:([^:,(]+):)?(\d+)(?:$|[,(])`)
 
 // addNodes fills in a scan's nodes and classes, and returns the nodes' places by name.
-func addNodes(s *bridge.Scan, records []record) map[string]int32 {
+func addNodes(s *bridge.Scan, records []record, overheads map[string]overhead) map[string]int32 {
 	places, classes := make(map[string]int32, len(records)), map[string]int{}
 	var kinds []site.Class
 	for _, r := range records {
-		likeness := strings.Join([]string{r["CPUs"], r["Memory"], r["Disk"], r["Gres"], r["features_act"]}, " ")
+		kept := overheads[r["NodeList"]]
+		likeness := fmt.Sprintln(r["CPUs"], r["Memory"], r["Disk"], r["Gres"], r["features_act"], kept)
 		class, known := classes[likeness]
 		if !known {
-			class, classes[likeness], kinds = len(kinds), len(kinds), append(kinds, readClass(r))
+			class, classes[likeness], kinds = len(kinds), len(kinds), append(kinds, readClass(r, kept))
 		}
 		kinds[class].Count++
 		node := bridge.Node{Name: r["NodeList"], Class: class}
@@ -77,8 +79,11 @@ func (p *partition) overlapWith(list string) overlap {
 
 var usableStates = []string{"idle", "allocated", "mixed", "completing", "planned", "reserved", "maint"}
 
-func readClass(r record) site.Class {
-	class := site.Class{CPUs: int(r.number("CPUs")), Memory: r.number("Memory") * mebibyte, Storage: r.number("Disk") * mebibyte}
+// readClass returns what a job can have of a node.
+func readClass(r record, kept overhead) site.Class {
+	class := site.Class{
+		CPUs: int(r.number("CPUs") - kept.cpus), Memory: (r.number("Memory") - kept.mebibytes) * mebibyte, Storage: r.number("Disk") * mebibyte,
+	}
 	for resource := range strings.SplitSeq(r.text("Gres"), ",") {
 		if match := gpuPattern.FindStringSubmatch(resource); match != nil {
 			count, _ := strconv.Atoi(match[2])

@@ -46,7 +46,7 @@ func (c *Client) KeepAlive(until core.Time) (err error) {
 	if pulse != nil {
 		err = c.update(pulse, "Comment="+deadline)
 	} else {
-		_, err = c.submit(c.sbatch(bridge.Pulse, "--hold", "--time=1", "--comment="+deadline))
+		_, err = c.submit(c.held(bridge.Pulse, "--comment="+deadline))
 	}
 	// The last reaper will have left if it found no pulse.
 	if err != nil {
@@ -63,6 +63,11 @@ func (c *Client) KeepAlive(until core.Time) (err error) {
 	defer c.mu.Unlock()
 	c.reaperAt = reaperAt
 	return err
+}
+
+// held returns the command that submits a job of root's. One that names no memory may get more than a cap allows.
+func (c *Client) held(label string, args ...string) command {
+	return c.sbatch(label, append(args, "--hold", "--time=1", "--mem=1")...)
 }
 
 // checkReaper complains if no reaper has signed the pulse, well after one was called for.
@@ -86,7 +91,7 @@ func (c *Client) startReaper() error {
 	if err != nil {
 		return err
 	}
-	starter, err := c.submit(c.sbatch(starterLabel, "--hold", "--time=1"))
+	starter, err := c.submit(c.held(starterLabel))
 	if err != nil {
 		return err
 	}

@@ -59,7 +59,7 @@ func (c *Client) scan(known map[bridge.JobID]string) (*bridge.Scan, error) {
 		return nil, err
 	}
 	s := &bridge.Scan{Settings: config.Settings}
-	places := addNodes(s, nodes)
+	places := addNodes(s, nodes, config.overheads)
 	home := &partition{name: config.partition, places: places, others: config.partitions, overlaps: map[string]overlap{}}
 	for _, r := range jobs {
 		if j, matters := readJob(c.identify(r, known), r, home); matters {

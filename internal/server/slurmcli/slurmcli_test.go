@@ -193,14 +193,37 @@ func TestAJobAsksForAllTheMemoryThatItMayHave(t *testing.T) {
 	for _, test := range []struct{ setting, partition, names, want string }{
 		{"MaxMemPerNode = UNLIMITED", "", "", "--mem=0"},
 		{"MaxMemPerCPU = 4000", "", "big", "--mem-per-cpu=4000"},
-		{"MaxMemPerCPU = 4000", "", "small", "--mem=0"},
+		{"MaxMemPerCPU = 4000", "", "small", "--mem-per-cpu=2000"},
+		{"MaxMemPerCPU = 4096", "", "small", "--mem=0"},
+		{"MaxMemPerNode = 9000", "", "small", "--mem=8000"},
+		{"MaxMemPerNode = 16384", "", "big small", "--mem=0"},
 		{"MaxMemPerCPU = 4000", "", "", "--mem-per-cpu=2000"},
 		{"MaxMemPerCPU = 4000", " MaxMemPerNode=9000", "big", "--mem=9000"},
 		{"MaxMemPerNode = 9000", " MaxMemPerNode=UNLIMITED", "big small", "--mem=8000"},
 	} {
 		read := parse(&Client{}, test.setting, strings.TrimSpace(usualPartition)+test.partition)
-		if got := read.memory.option(s, slices.Collect(strings.FieldsSeq(test.names))); got != test.want {
+		if got := read.memoryOption(s, slices.Collect(strings.FieldsSeq(test.names))); got != test.want {
 			t.Errorf("%+v gives %s", test, got)
+		}
+	}
+}
+
+func TestANodeCountsAsWhatAJobCanHaveOfIt(t *testing.T) {
+	c := canned(t, `n1¦idle¦4¦6144¦0¦(null)¦(null)¦none¦n1¦
+n2¦idle¦4¦6144¦0¦(null)¦(null)¦none¦n2¦
+n3¦idle¦4¦6144¦0¦(null)¦(null)¦none¦n3¦`, "", "")
+	c.config.memory.perNode = 6000
+	c.config.overheads = readOverheads(`NodeName=n1 CPUEfctv=4 CPUTot=4 RealMemory=6144
+NodeName=n2 CPUEfctv=4 CPUTot=4 RealMemory=6144 MemSpecLimit=1024 State=IDLE
+NodeName=n3 CPUEfctv=3 CPUTot=4 RealMemory=6144 CoreSpecCount=1 CPUSpecList=3`)
+	s, err := c.Scan(nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for n, want := range []string{"4 CPUs, 6G memory --mem=6000", "4 CPUs, 5G memory --mem=5120", "3 CPUs, 6G memory --mem=6000"} {
+		node := s.Nodes[n]
+		if got := fmt.Sprintf("%v %s", s.Classes[node.Class], c.config.memoryOption(s, []string{node.Name})); got != want {
+			t.Errorf("%s has %s, want %s", node.Name, got, want)
 		}
 	}
 }
