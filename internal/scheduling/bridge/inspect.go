@@ -146,5 +146,5 @@ func (v *view) earliestFor(b *board, place int) core.Time {
 			b.take([]int32{n}, span{0, core.Never})
 		}
 	}
-	return b.earliest(v.needsOf(j), j.Limit)
+	return b.within(j.Usable).earliest(v.needsOf(j), j.Limit)
 }

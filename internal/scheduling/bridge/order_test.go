@@ -42,7 +42,7 @@ func TestJobsWithoutAPlanKeepOnlyTheNodesThatTheyMayNeed(t *testing.T) {
 
 func TestHigherJobOfAnotherPartitionKeepsItsStart(t *testing.T) {
 	other := pending(2, 6, 3600, 0)
-	other.Start, other.Shared, other.Beyond = at(2*86400), []int32{0, 1, 2, 3}, true
+	other.Start, other.Usable, other.Beyond = at(2*86400), []int32{0, 1, 2, 3}, true
 	r := newRig(t, running(1, 2*86400, 0), other)
 	r.wantQuote(partOf(1000, 4), true, 2*86400+3600+60+75)
 	r.wantQuote(partOf(2000, 3), true, 75)
@@ -63,7 +63,7 @@ func TestWorkflowAgesNoFasterThanSlurmsJobs(t *testing.T) {
 }
 
 func TestHoldNeverDelaysAHigherJobThatHasNoPlanYet(t *testing.T) {
-	// The job asks for a feature that only n3 has, which the bridge does not read.
+	// The job asks for a generic resource that only n3 has, which the bridge does not read.
 	r := newRig(t, pending(2, 1, 3600, 0))
 	var wrong error
 	if nodes := r.nextNodes(1000, "ann", 3); strings.Contains(nodes, "3") {
@@ -74,6 +74,24 @@ func TestHoldNeverDelaysAHigherJobThatHasNoPlanYet(t *testing.T) {
 
 func TestJobOfAnotherPartitionIsGuessedOnlyOntoTheNodesThatItShares(t *testing.T) {
 	other := pending(2, 1, 4*3600, 0)
-	other.Start, other.Shared = at(2*86400), []int32{3}
+	other.Start, other.Usable = at(2*86400), []int32{3}
 	newRig(t, running(1, 2*86400, 3), other).wantQuote(partOf(1000, 3), true, 75)
+}
+
+func TestArrayKeepsOnlyTheNodesThatItCanUse(t *testing.T) {
+	array := pending(2, 1, 1800, 3600, 3)
+	array.Count, array.Usable = 100, []int32{3}
+	r := newRig(t, running(1, 3600, 3), array)
+	part := partOf(1000, 3)
+	part.Limit = int64(2 * time.Hour)
+	r.wantQuote(part, true, 75)
+	if q := r.quote(partOf(2000, 4)); q.Turn {
+		t.Error("a part that needs the array's node has its turn")
+	}
+}
+
+func TestJobThatIsPlannedPartlyOutsideIsNotGuessedSooner(t *testing.T) {
+	other := pending(2, 5, 3600, 7200, 0)
+	other.Usable, other.Beyond = []int32{0, 1}, true
+	newRig(t, other).wantQuote(partOf(1000, 4), true, 75)
 }

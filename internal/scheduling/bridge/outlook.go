@@ -120,8 +120,8 @@ func (l *line) boardAtRank(spec *wire.Part) (b *board, higher []waiter, turn boo
 		return b, higher, true
 	}
 	beside := b.clone()
-	for n, node := range v.Nodes {
-		if from := blocked[node.Class]; from != core.Never {
+	for n, from := range blocked {
+		if from != core.Never {
 			beside.take([]int32{int32(n)}, span{from, core.Never})
 		}
 	}

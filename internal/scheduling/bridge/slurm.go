@@ -106,9 +106,9 @@ type Job struct {
 	// Start and Nodes are backfill's plan for a pending job, if it has one.
 	Start, End core.Time
 	Nodes      []int32
-	// Shared is set for a pending job of other partitions only, and has the nodes that they share with the bridge's.
-	// Beyond says that they have other nodes too.
-	Shared []int32
+	// Usable has, in order, the nodes that a pending job can use, if it is known that it cannot use all. Jobs that
+	// ask alike share one slice. Beyond says that it may use nodes outside the partition too.
+	Usable []int32
 	Beyond bool
 	// First is the node that runs its script, once it has one, and Address where Slurm reaches that.
 	First, Address string

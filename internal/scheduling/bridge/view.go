@@ -21,6 +21,8 @@ type view struct {
 	// cluster has only a name and classes.
 	cluster *site.Cluster
 	places  map[string]int32
+	// everyNode has all the places, in order.
+	everyNode []int32
 	// occupancies has, for each node, the running jobs and reservations on it.
 	occupancies [][]occupancy
 	// queue has the jobs that wait for nodes, in Slurm's order.
@@ -54,7 +56,7 @@ func newView(s *Scan, name string, at core.Time) *view {
 		jobs: map[jobKey]*Job{}, reservations: map[string]*Reservation{},
 	}
 	for n, node := range s.Nodes {
-		v.places[node.Name] = int32(n)
+		v.places[node.Name], v.everyNode = int32(n), append(v.everyNode, int32(n))
 	}
 	for i := range s.Reservations {
 		r := &s.Reservations[i]
@@ -114,7 +116,7 @@ func (v *view) completePlan() {
 		switch {
 		case i < maxGuesses || !sound && guesses < 2*maxGuesses:
 			guesses++
-			needs, b := v.needsOf(w.Job), b.within(w.Shared)
+			needs, b := v.needsOf(w.Job), b.within(w.Usable)
 			if start := b.earliestFrom(needs, w.notBefore(), w.Limit); start == core.Never {
 				w.start, w.nodes = 0, nil
 			} else if !sound || !w.Named && start.Add(v.Cycle) < w.start {
@@ -132,7 +134,7 @@ func (v *view) completePlan() {
 
 // notBefore is backfill's start for a job that may be waiting for nodes which the bridge does not see.
 func (j *Job) notBefore() core.Time {
-	if !j.Beyond {
+	if !j.Beyond || len(j.Nodes) >= j.Size {
 		return 0
 	}
 	return j.Start
@@ -143,11 +145,12 @@ func (w *waiter) expected(now core.Time) span { return w.from(max(w.start, now))
 
 func (j *Job) from(start core.Time) span { return span{start, start.Add(j.Limit)} }
 
-// needsOf guesses that a job needs nodes like those that backfill has planned it on, or else any that it may have.
+// needsOf guesses that a job needs nodes like those that backfill has planned it on, or else of any kind.
+// They are for a board within its usable nodes.
 func (v *view) needsOf(j *Job) []plan.Need {
 	need, like := plan.Need{Nodes: int32(j.Size)}, j.Nodes
-	if like == nil && j.Shared != nil {
-		need.Nodes, like = min(need.Nodes, int32(len(j.Shared))), j.Shared
+	if j.Usable != nil {
+		need.Nodes = min(need.Nodes, int32(len(j.Usable)))
 	}
 	for class := range v.Classes {
 		if like == nil || slices.ContainsFunc(like, func(n int32) bool { return v.Nodes[n].Class == class }) {
@@ -168,18 +171,36 @@ func (v *view) pencil(b *board, w waiter) {
 	}
 }
 
-// blocked returns, for each class, from when some waiters that have no plan may want its nodes, or nil if all have plans.
-func (v *view) blocked(waiters []waiter) (from []core.Time) {
+// blocked returns, for each node, from when some waiters that have no plan may want it, or nil if all have plans.
+func (v *view) blocked(waiters []waiter) []core.Time {
+	// Many jobs ask alike, so each set of usable nodes is walked once, with a time for each class.
+	var sets [][]int32
+	times := map[*int32][]core.Time{}
 	for _, w := range waiters {
-		if !w.unplanned {
+		set := w.Usable
+		if set == nil {
+			set = v.everyNode
+		}
+		if !w.unplanned || len(set) == 0 {
 			continue
 		}
-		if from == nil {
-			from = slices.Repeat([]core.Time{core.Never}, len(v.Classes))
+		if times[&set[0]] == nil {
+			sets, times[&set[0]] = append(sets, set), slices.Repeat([]core.Time{core.Never}, len(v.Classes))
 		}
 		// Backfill gives a start with no nodes to a job beyond its window, and an array's tasks follow its first.
+		byClass := times[&set[0]]
 		for _, class := range v.needsOf(w.Job)[0].Classes {
-			from[class] = min(from[class], w.Start)
+			byClass[class] = min(byClass[class], w.Start)
+		}
+	}
+	if sets == nil {
+		return nil
+	}
+	from := slices.Repeat([]core.Time{core.Never}, len(v.Nodes))
+	for _, set := range sets {
+		byClass := times[&set[0]]
+		for _, n := range set {
+			from[n] = min(from[n], byClass[v.Nodes[n].Class])
 		}
 	}
 	return from

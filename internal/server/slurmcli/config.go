@@ -44,6 +44,8 @@ type config struct {
 	memory memoryCap
 	// overheads has those of the nodes that have any, by name.
 	overheads map[string]overhead
+	// excluded has the nodes that pending jobs rule out, by their numbers. The scan's form of squeue has no field for them.
+	excluded record
 }
 
 func (c *Client) readConfig() (*config, error) {
@@ -67,8 +69,12 @@ func (c *Client) readConfig() (*config, error) {
 	if err != nil {
 		return nil, err
 	}
+	excluded, err := c.ask("squeue", "--noheader", "--all", "--states=PD", "--format=%A=%x")
+	if err != nil {
+		return nil, err
+	}
 	read := c.parseConfig(settings, partitions, began, answered)
-	read.overheads = readOverheads(nodes)
+	read.overheads, read.excluded = readOverheads(nodes), pairs(excluded)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if known != nil && known.booted != read.booted {

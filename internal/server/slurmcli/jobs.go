@@ -18,8 +18,8 @@ import (
 
 var jobFields = []string{
 	"JobID", "ArrayTaskID", "State", "PriorityLong", "SubmitTime", "StartTime", "EndTime", "TimeLimit", "NumNodes",
-	"NodeList", "SchedNodes", "Partition", "exit_code", "UserName", "Reason", "Name", "Comment", "ReqNodes", "ExcNodes",
-	"admin_comment", "BatchHost",
+	"NodeList", "SchedNodes", "Partition", "exit_code", "UserName", "Reason", "Name", "Comment", "ReqNodes",
+	"admin_comment", "BatchHost", "Reservation", "Feature", "MinCpus", "MinMemory", "tres-per-node", "tres-per-job", "tres-per-task",
 }
 
 // forEver is what Slurm plans for a job that has no limit.
@@ -68,15 +68,8 @@ func readJob(j bridge.Job, r record, home *partition) (_ bridge.Job, matters boo
 	switch state := r["State"]; {
 	case state == "PENDING":
 		readPending(r, &j, home.places)
-		// One that is planned elsewhere may be for several partitions.
-		here := r.text("SchedNodes") == ""
-		if here && !slices.Contains(strings.Split(r["Partition"], ","), home.name) {
-			o := home.overlapWith(r["Partition"])
-			j.Shared, j.Beyond = o.shared, o.beyond
-			// With no start either, nothing says that it can use those nodes.
-			here = j.Shared != nil && j.Start != 0
-		}
-		return j, j.Label != "" || j.Nodes != nil || here
+		matters = j.Label != "" || home.confine(&j, r)
+		return j, matters
 	case state == "COMPLETING":
 		// This hides the state that is to follow, but for the reason.
 		j.State = bridge.Completing

@@ -9,7 +9,6 @@ import (
 
 	"tutti/internal/contract/site"
 	"tutti/internal/scheduling/bridge"
-	"tutti/internal/text/hostlist"
 )
 
 var nodeFields = []string{"NodeList", "StateLong", "CPUs", "Memory", "Disk", "Gres", "features_act", "Reason", "NodeAddr"}
@@ -45,36 +44,6 @@ func addNodes(s *bridge.Scan, records []record, overheads map[string]overhead) m
 		s.Nodes[i].Class = moved[s.Nodes[i].Class]
 	}
 	return places
-}
-
-// A partition is the bridge's, during one scan.
-type partition struct {
-	name   string
-	places map[string]int32
-	// others has every partition's nodes, and overlaps the answers of overlapWith.
-	others   record
-	overlaps map[string]overlap
-}
-
-// An overlap has the places of the nodes that some partitions share with the bridge's, and says whether they have more.
-type overlap struct {
-	shared []int32
-	beyond bool
-}
-
-func (p *partition) overlapWith(list string) overlap {
-	o, known := p.overlaps[list]
-	if known {
-		return o
-	}
-	for name := range strings.SplitSeq(list, ",") {
-		all, _ := hostlist.Expand(p.others.text(name)) // Slurm wrote it.
-		shared := p.others.nodes(name, p.places)
-		o.shared, o.beyond = append(o.shared, shared...), o.beyond || len(all) > len(shared)
-	}
-	o.shared = slices.Compact(slices.Sorted(slices.Values(o.shared)))
-	p.overlaps[list] = o
-	return o
 }
 
 var usableStates = []string{"idle", "allocated", "mixed", "completing", "planned", "reserved", "maint"}

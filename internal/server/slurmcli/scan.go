@@ -60,8 +60,11 @@ func (c *Client) scan(known map[bridge.JobID]string) (*bridge.Scan, error) {
 	}
 	s := &bridge.Scan{Settings: config.Settings}
 	places := addNodes(s, nodes, config.overheads)
-	home := &partition{name: config.partition, places: places, others: config.partitions, overlaps: map[string]overlap{}}
+	home := &partition{
+		name: config.partition, scan: s, places: places, all: config.partitions, answers: map[request]usable{}, closed: closedReservations(reservations),
+	}
 	for _, r := range jobs {
+		r["ExcNodes"] = config.excluded[r["JobID"]]
 		if j, matters := readJob(c.identify(r, known), r, home); matters {
 			if n, here := places[j.First]; here {
 				j.Address = nodes[n]["NodeAddr"]

@@ -1,0 +1,72 @@
+package slurmcli
+
+import (
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+)
+
+func TestScanSaysWhichNodesAPendingJobCanUse(t *testing.T) {
+	const nodes = `n0¦idle¦4¦1000¦0¦(null)¦ib¦none¦n0¦
+n1¦idle¦4¦1000¦0¦(null)¦ib¦none¦n1¦
+n2¦idle¦8¦4000¦0¦(null)¦ib,fat¦none¦n2¦
+n3¦idle¦4¦1000¦0¦gpu:a100:2¦nvme¦none¦n3¦`
+	for fields, want := range map[string]string{
+		"":                                    "any",
+		"ReqNodes=n1":                         "[1]",
+		"ReqNodes=n1 NumNodes=2":              "any",
+		"ExcNodes=n[0,2]":                     "[1 3]",
+		"Feature=ib&fat":                      "[2]",
+		"Feature=fat|nvme":                    "[2 3]",
+		"Feature=[fat*1&nvme*1]":              "any",
+		"Feature=afterreboot":                 "any",
+		"MinCpus=5":                           "[2]",
+		"MinMemory=3.91G":                     "[2]",
+		"MinMemory=1000M":                     "any",
+		"tres-per-node=gres:gpu:1":            "[3]",
+		"tres-per-node=gres:gpu:0":            "any",
+		"tres-per-job=gres/gpu:a100":          "[3]",
+		"tres-per-task=cpu=1,gres/gpu:a100=2": "[3]",
+
+		"Feature=fat StartTime=900 SchedNodes=n3":          "any",
+		"Partition=batch,wide SchedNodes=x1 StartTime=900": "left out",
+		"Partition=wide":                                       "left out",
+		"Partition=wide StartTime=900":                         "[0 1] and beyond",
+		"Partition=wide StartTime=900 SchedNodes=n1":           "[0 1] and beyond",
+		"Partition=wide StartTime=900 ReqNodes=x1":             "left out",
+		"Partition=wide StartTime=900 tres-per-job=gres:gpu:1": "left out",
+
+		"Reservation=course StartTime=900 SchedNodes=n3": "left out",
+		"Reservation=loose": "any",
+
+		// These are arrays whose later tasks are beyond backfill's window.
+		"SchedNodes=n1":                "[0 1]",
+		"Partition=wide SchedNodes=n1": "[0 1] and beyond",
+	} {
+		job := record{"JobID": "1", "State": "PENDING", "PriorityLong": "9", "NumNodes": "1", "Partition": "batch", "Reason": "Resources"}
+		maps.Copy(job, pairs(fields))
+		var line strings.Builder
+		for _, field := range jobFields {
+			line.WriteString(job[field] + "¦")
+		}
+		c := canned(t, nodes, line.String(), "ReservationName=course Nodes=n3 Flags=SPEC_NODES\nReservationName=loose Nodes=n3 Flags=FLEX")
+		c.config = parse(c, "", usualPartition+"PartitionName=wide Nodes=n[0-1],x1\n")
+		c.config.excluded = record{"1": job["ExcNodes"]}
+		s, err := c.Scan(nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		got := "left out"
+		for _, j := range s.Jobs {
+			if got = fmt.Sprint(j.Usable); j.Usable == nil {
+				got = "any"
+			} else if j.Beyond {
+				got += " and beyond"
+			}
+		}
+		if got != want {
+			t.Errorf("with %q the job can use %s, want %s", fields, got, want)
+		}
+	}
+}
