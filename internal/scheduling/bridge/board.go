@@ -20,10 +20,21 @@ type board struct {
 	// now is the first instant that matters.
 	now   core.Time
 	taken [][]span
+	// pauses has, for the nodes of reservations that repeat, the longest that each is free after all that is taken.
+	pauses map[int32]time.Duration
 }
 
 func newBoard(s *Scan, now core.Time) *board {
 	return &board{nodes: s.Nodes, classes: len(s.Classes), now: floor(now), taken: make([][]span, len(s.Nodes))}
+}
+
+// lasts reports whether a node's gap, if it seems endless, ever has room for a length.
+func (b *board) lasts(n int, gap span, length time.Duration) bool {
+	if gap.until != core.Never {
+		return true
+	}
+	pause, repeats := b.pauses[int32(n)]
+	return !repeats || length <= pause
 }
 
 func (b *board) clone() *board {
@@ -79,7 +90,7 @@ func (b *board) gaps(n int, visit func(span)) {
 // freeSince returns when the gap that holds all of s begins, if a node has one.
 func (b *board) freeSince(n int, s span) (since core.Time, free bool) {
 	b.gaps(n, func(gap span) {
-		if gap.from <= max(s.from, b.now) && s.until <= gap.until {
+		if gap.from <= max(s.from, b.now) && s.until <= gap.until && b.lasts(n, gap, s.until.Sub(s.from)) {
 			since, free = gap.from, true
 		}
 	})
@@ -118,7 +129,7 @@ func (b *board) room(needs []plan.Need, notBefore core.Time, length time.Duratio
 	for n, node := range b.nodes {
 		b.gaps(n, func(gap span) {
 			first, last := max(gap.from, notBefore), gap.until.Add(-length)
-			if suits[node.Class] && first <= last {
+			if suits[node.Class] && first <= last && b.lasts(n, gap, length) {
 				changes = append(changes, change{first, int32(node.Class), 1})
 				if gap.until != core.Never {
 					changes = append(changes, change{last + 1, int32(node.Class), -1})

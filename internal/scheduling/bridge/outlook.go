@@ -92,8 +92,10 @@ func (l *line) lookAtRank(spec *wire.Part) outlook {
 	v := l.view
 	b, higher, turn := l.boardAtRank(spec)
 	steps := v.roomFor(spec, b, maxSteps)
-	if steps == nil {
+	if steps == nil && v.roomFor(spec, newBoard(v.Scan, b.now), 1) == nil {
 		return outlook{reason: "too few of its nodes are up"}
+	} else if steps == nil {
+		return outlook{reason: "too few of its nodes will be free in Slurm for that long"}
 	}
 	for i := range steps {
 		steps[i].from = steps[i].from.Add(v.LeadTime)

@@ -84,3 +84,18 @@ func TestOnlyANewWorkflowIsRefused(t *testing.T) {
 		t.Errorf("an old one got %v", q)
 	}
 }
+
+func TestPartThatFitsBetweenNoTwoRepeatsIsPromisedNothing(t *testing.T) {
+	r := newRig(t)
+	all := []int32{0, 1, 2, 3}
+	r.slurm.state.Reservations = []Reservation{{From: at(0), Until: at(600), Nodes: all}, {From: at(3600), Until: at(4200), Nodes: all, Pause: 50 * time.Minute}}
+	r.until(11)
+	part := partOf(1000, 2)
+	part.Begin = int64(at(9000))
+	r.wantQuote(part, true, 9000)
+	part = partOf(2000, 2)
+	part.Limit = int64(time.Hour)
+	if q := r.quote(part); q.Turn || !strings.Contains(q.Reason, "for that long") {
+		t.Errorf("the quote is %v", q)
+	}
+}

@@ -144,6 +144,8 @@ type Reservation struct {
 	Label       string
 	From, Until core.Time
 	Nodes       []int32
+	// Pause is set on the last that is listed of one which repeats for ever. Its nodes are never again free for longer.
+	Pause time.Duration
 	// Names is a host list. It takes the place of Nodes in a reservation that is to be made.
 	Names string
 	// Overlap lets it be made beside another. Slurm then checks it only against running jobs.

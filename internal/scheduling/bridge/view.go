@@ -25,6 +25,8 @@ type view struct {
 	everyNode []int32
 	// occupancies has, for each node, the running jobs and reservations on it.
 	occupancies [][]occupancy
+	// pauses is for boards.
+	pauses map[int32]time.Duration
 	// queue has the jobs that wait for nodes, in Slurm's order.
 	queue []waiter
 	// own has the bridge's jobs. Jobs and reservations have the bridge's by label. Of two
@@ -53,7 +55,7 @@ func newView(s *Scan, name string, at core.Time) *view {
 	v := &view{
 		Scan: s, at: at, cluster: &site.Cluster{Name: name, Classes: s.Classes},
 		places: make(map[string]int32, len(s.Nodes)), occupancies: make([][]occupancy, len(s.Nodes)),
-		jobs: map[jobKey]*Job{}, reservations: map[string]*Reservation{},
+		jobs: map[jobKey]*Job{}, reservations: map[string]*Reservation{}, pauses: map[int32]time.Duration{},
 	}
 	for n, node := range s.Nodes {
 		v.places[node.Name], v.everyNode = int32(n), append(v.everyNode, int32(n))
@@ -63,6 +65,10 @@ func newView(s *Scan, name string, at core.Time) *view {
 		v.occupy(r.Nodes, occupancy{span{r.From, r.Until}, r.Label})
 		if r.Label != "" {
 			v.reservations[r.Label] = r
+		} else if r.Pause != 0 {
+			for _, n := range r.Nodes {
+				v.pauses[n] = min(cmp.Or(v.pauses[n], r.Pause), r.Pause)
+			}
 		}
 	}
 	for i := range s.Jobs {
@@ -209,6 +215,7 @@ func (v *view) blocked(waiters []waiter) []core.Time {
 // board returns one with the occupancies, but for those that leave picks by their labels.
 func (v *view) board(now core.Time, leave func(label string) bool) *board {
 	b := newBoard(v.Scan, now)
+	b.pauses = v.pauses
 	for n, occupancies := range v.occupancies {
 		for _, c := range occupancies {
 			if c.label == "" || leave == nil || !leave(c.label) {

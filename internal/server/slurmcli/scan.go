@@ -157,27 +157,3 @@ func (r record) nodes(field string, places map[string]int32) (found []int32) {
 	}
 	return found
 }
-
-// repeats has the periods of the reservations that come again. Slurm looks a week ahead for those.
-var repeats = map[string]time.Duration{
-	"HOURLY": time.Hour, "DAILY": units.Day, "WEEKDAY": units.Day, "WEEKEND": units.Day, "WEEKLY": 7 * units.Day,
-}
-
-func (c *Client) readReservations(output string, places map[string]int32) (all []bridge.Reservation) {
-	for line := range strings.Lines(output) {
-		r := pairs(line)
-		one := bridge.Reservation{
-			Label: c.labelOf(r["ReservationName"]), From: r.time("StartTime"), Until: r.time("EndTime"), Nodes: r.nodes("Nodes", places),
-		}
-		if one.Label == "" && one.Nodes == nil {
-			continue
-		}
-		all = append(all, one)
-		for flag := range strings.SplitSeq(r["Flags"], ",") {
-			for later := repeats[flag]; 0 < later && later <= 7*units.Day; later += repeats[flag] {
-				all = append(all, bridge.Reservation{From: one.From.Add(later), Until: one.Until.Add(later), Nodes: one.Nodes})
-			}
-		}
-	}
-	return all
-}

@@ -178,17 +178,3 @@ func (p *partition) confine(j *bridge.Job, r record) (waits bool) {
 	}
 	return true
 }
-
-func closedReservations(output string) map[string]bool {
-	closed := map[string]bool{}
-	for line := range strings.Lines(output) {
-		if r := pairs(line); r.text("Nodes") != "" && !r.hasFlag("FLEX") && !r.hasFlag("ANY_NODES") {
-			closed[r["ReservationName"]] = true
-		}
-	}
-	return closed
-}
-
-func (r record) hasFlag(flag string) bool {
-	return slices.Contains(strings.Split(r["Flags"], ","), flag)
-}

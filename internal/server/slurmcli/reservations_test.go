@@ -1,0 +1,36 @@
+package slurmcli
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tutti/internal/contract/core"
+)
+
+func TestReservationsAreForeseenAsSlurmMovesThem(t *testing.T) {
+	// It is a Thursday, far from any change of the clocks.
+	start := time.Date(2027, time.January, 7, 8, 0, 0, 0, time.Local)
+	for flag, want := range map[string]string{
+		"MAINT":      "Thu ",
+		"TIME_FLOAT": "Thu for ever",
+		"DAILY":      "Thu Fri Sat Sun Mon Tue Wed Thu then pauses of 14h0m0s",
+		"WEEKDAY":    "Thu Fri Mon Tue Wed Thu then pauses of 62h0m0s",
+		"WEEKEND":    "Thu Sat Sun Sat then pauses of 134h0m0s",
+		"WEEKLY":     "Thu Thu then pauses of 158h0m0s",
+	} {
+		line := fmt.Sprintf("ReservationName=r StartTime=%d EndTime=%d Nodes=n1 Flags=SPEC_NODES,%s", start.Unix(), start.Add(10*time.Hour).Unix(), flag)
+		var got string
+		for _, r := range (&Client{}).readReservations(line, map[string]int32{"n1": 0}) {
+			got += time.Unix(0, int64(r.From)).Format("Mon ")
+			if r.Until == core.Never {
+				got += "for ever"
+			} else if r.Pause != 0 {
+				got += fmt.Sprint("then pauses of ", r.Pause)
+			}
+		}
+		if got != want {
+			t.Errorf("%s gives %q, want %q", flag, got, want)
+		}
+	}
+}
