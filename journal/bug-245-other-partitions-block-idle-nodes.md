@@ -6,6 +6,6 @@
 
 **Fix.** Such a job counts only if Slurm shows a start for it, and is guessed only onto the shared nodes themselves.
 
-**What is left.** A job of another partition that has no start yet can be passed, as in the last release. An array there whose first task has a plan is still guessed onto all nodes of that kind, which delays workflows.
+**What is left.** A job of another partition that has no start yet can be passed, as in the last release. Arrays were [a bug of their own](bug-315-jobs-guessed-onto-nodes-they-cannot-use.md).
 
 **Tests.** `TestJobOfAnotherPartitionIsGuessedOnlyOntoTheNodesThatItShares`, `TestScanHasPendingJobsOfPartitionsThatShareNodes`.
