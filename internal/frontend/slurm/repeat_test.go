@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -102,4 +103,16 @@ func TestAJobDoesNotTakeTheNoteOfTheJobThatSubmittedIt(t *testing.T) {
 	if len(subjects) != 2 {
 		t.Errorf("three commands of two jobs have the subjects %v", subjects)
 	}
+}
+
+func TestAnSbatchThatCannotPrintItsIDIsFoundByItsRepeat(t *testing.T) {
+	const options = "--parsable -t 1 -N1 -p basalt"
+	r := newRig(t)
+	reader, gone := io.Pipe()
+	reader.Close()
+	if code := Main("sbatch", strings.Fields(options), strings.NewReader("#!/bin/sh\ntrue\n"), gone, io.Discard); code == 0 {
+		t.Error("it succeeded")
+	}
+	r.prints("sbatch "+options, "1001")
+	r.prints("sbatch "+options, "2001")
 }
