@@ -10,6 +10,8 @@ message names `--export=NONE`, which does what was meant. Slipping the variables
 **What remains.** A wrapper that empties the environment itself looks like any task that is not MPI, under Slurm too. Watching every process's libraries would miss the short ones.
 A launcher that Tutti does not know sees only group 0 of a hetjob, as in Slurm, and Tutti cannot tell its daemons from other tasks.
 
+Under `strace`, such a program never touches the PMI descriptor that it still has. The only settings that it reads from a file are those of UCX and of the resolver.
+
 **Tests.** `TestRealMPIProgramIsNotRunBehindAnEmptiedEnvironment`. `TestRealMPIWrapperThatEmptiesTheEnvironmentMakesNoWorldsOfOne` is expected to fail.
 
 **Cost.** None.

@@ -7,7 +7,7 @@
 **Fix, for Tutti's own jobs.** Whoever picks a port also takes an abstract socket that is named for it, and the watchdog holds that until the script has ended.
 Every agent of the machine passes over such ports, through restarts too. The range lies below the kernel's usual ports for outgoing connections.
 
-**What remains.** Another program can still bind it. A socket that kept the port would also refuse the script's own plain `bind`, so no fix is possible while the script does the binding.
+**What remains.** Another program can still bind it. A socket that kept the port would also refuse the script's own plain `bind`, so no fix is possible while the script does the binding. That was tried with a socket that does not listen, with `SO_REUSEADDR`, with `SO_REUSEPORT` and with neither.
 
 **Tests.** `TestTwoScriptsOnAMachineAreNeverToldOnePort`. `TestNoOtherProgramCanTakeAScriptsPort` is expected to fail.
 

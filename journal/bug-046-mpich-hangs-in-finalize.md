@@ -10,4 +10,6 @@ MPICH removed that barrier in its pull request 6596.
 **Not fixed.** Tutti could let ranks past the barrier early, but nothing tells it from those in `MPI_Init`, on which shared memory and addresses
 depend. Ranks that finalize 0.1 s apart did not hang in 16 steps, but only the program can arrange that. The manual now says to use a newer MPICH.
 
+No setting that we tried helps enough to be a default. Of 5 steps of 8 ranks, 3 hung with `UCX_TCP_PUT_ENABLE=n`, and all with `UCX_TCP_CONN_NB=y`.
+
 **Test.** `TestRealMPIRanksOfMPICH4FinalizeOverTCP` is expected to fail.
