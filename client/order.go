@@ -18,20 +18,54 @@ import (
 // failoverPatience outlasts a change of leader.
 const failoverPatience = 3 * time.Second
 
-// An Order has jobs in batches for [ChangeAll].
+// An Order has jobs in batches for [ChangeInOrder].
 type Order struct {
 	Batches [][]uint64
+	// twice has the arrays that are held at their first place in the batches, and changed at their second.
+	twice  map[uint64]bool
+	client *Client
 	// unheard has the error of each scheduler that did not say where its jobs belong.
 	unheard map[int]error
 }
 
-// Unplaced returns why a job's place in the order is not known, or nil. Such a job must be left as it is.
-func (o Order) Unplaced(id uint64) error { return o.unheard[core.GroupOf(id)] }
+// ChangeInOrder is [ChangeAll] for an order. It leaves a job as it is if its place is not known.
+func ChangeInOrder[T any](ctx context.Context, patience time.Duration, change func(context.Context, uint64) (T, error), order Order) (results []T, _ error) {
+	var held sync.Map
+	changed, err := ChangeAll(ctx, patience, func(ctx context.Context, id uint64) (*T, error) {
+		unheard := order.unheard[core.GroupOf(id)]
+		if _, again := held.LoadOrStore(id, true); order.twice[id] && !again {
+			if unheard == nil {
+				_, _ = order.client.Update(ctx, &tuttiv1.UpdateRequest{Id: id, Held: new(true)}) // The change itself will report a failure.
+			}
+			return nil, nil
+		} else if unheard != nil {
+			return nil, fmt.Errorf("job %d: %w", id, unheard)
+		}
+		result, err := change(ctx, id)
+		return &result, err
+	}, order.Batches...)
+	for _, result := range changed {
+		if result != nil {
+			results = append(results, *result)
+		}
+	}
+	return results, err
+}
 
-// CancelOrder orders some jobs and arrays so that cancelling or holding one starts none of the others.
+// HoldOrder orders some jobs and arrays so that taking one out of the queue starts none of the others.
 // A job goes before those that it depends on, a queued job before those ahead of it, and running
 // jobs go last. Known may have the jobs' summaries. It asks for the rest, with the patience of [ChangeAll].
+func (c *Client) HoldOrder(ctx context.Context, patience time.Duration, ids []uint64, known []*tuttiv1.Summary) Order {
+	return c.backToFront(ctx, patience, ids, known, false)
+}
+
+// CancelOrder is HoldOrder for a change that also frees nodes. An array that has both running and
+// queued tasks is held at its place in the queue, unless that is the front, and changed with the running jobs.
 func (c *Client) CancelOrder(ctx context.Context, patience time.Duration, ids []uint64, known []*tuttiv1.Summary) Order {
+	return c.backToFront(ctx, patience, ids, known, true)
+}
+
+func (c *Client) backToFront(ctx context.Context, patience time.Duration, ids []uint64, known []*tuttiv1.Summary, frees bool) Order {
 	if len(ids) < 2 {
 		return Order{Batches: [][]uint64{ids}}
 	}
@@ -41,10 +75,10 @@ func (c *Client) CancelOrder(ctx context.Context, patience time.Duration, ids []
 		o.list(ctx, next)
 		next = o.explore(ctx, next)
 	}
-	return Order{o.batches(ctx, ids), o.unheard}
+	return o.order(ctx, ids, frees)
 }
 
-// ReleaseOrder is CancelOrder for a change that may let jobs start. The front of the queue goes first.
+// ReleaseOrder is HoldOrder for a change that may let jobs start. The front of the queue goes first.
 func (c *Client) ReleaseOrder(ctx context.Context, patience time.Duration, ids []uint64, known []*tuttiv1.Summary) Order {
 	if len(ids) < 2 {
 		return Order{Batches: [][]uint64{ids}}
@@ -60,13 +94,13 @@ func (c *Client) ReleaseOrder(ctx context.Context, patience time.Duration, ids [
 		}
 	}
 	o.sortByStanding(ctx, queued)
-	return Order{append(growing(queued), rest), o.unheard}
+	return Order{Batches: append(growing(queued), rest), unheard: o.unheard}
 }
 
 func (c *Client) newOrdering(patience time.Duration, ids []uint64, known []*tuttiv1.Summary) *ordering {
 	o := &ordering{
 		client: c, patience: map[int]time.Duration{}, unheard: map[int]error{},
-		jobs: map[uint64]*tuttiv1.Summary{}, after: map[uint64][]uint64{}, depths: map[uint64]int{},
+		jobs: map[uint64]*tuttiv1.Summary{}, after: map[uint64][]uint64{}, depths: map[uint64]int{}, queues: map[uint64]bool{},
 	}
 	for _, id := range ids {
 		o.patience[core.GroupOf(id)] = cmp.Or(patience, time.Duration(core.Never))
@@ -88,6 +122,8 @@ type ordering struct {
 	// after has an entry for each job or array that has been asked what it waits for.
 	after  map[uint64][]uint64
 	depths map[uint64]int
+	// queues has the jobs that are queued, and the arrays of which any task is.
+	queues map[uint64]bool
 }
 
 func (o *ordering) note(jobs []*tuttiv1.Summary) {
@@ -98,6 +134,9 @@ func (o *ordering) note(jobs []*tuttiv1.Summary) {
 			continue
 		}
 		o.jobs[job.Id] = job
+		if stage := progress(job); stage == stageQueued || stage == stageDependent {
+			o.queues[job.Id], o.queues[job.ArrayId] = true, true
+		}
 		if other := o.jobs[job.ArrayId]; job.ArrayId != 0 && (other == nil || progress(job) > progress(other)) {
 			o.jobs[job.ArrayId] = job
 		}
@@ -212,9 +251,9 @@ func (o *ordering) depth(id uint64) int {
 	return depth
 }
 
-func (o *ordering) batches(ctx context.Context, ids []uint64) [][]uint64 {
+func (o *ordering) order(ctx context.Context, ids []uint64, frees bool) Order {
 	var dependent [][]uint64
-	var held, queued, arrays, underway, rest []uint64
+	var held, queued, underway, rest []uint64
 	for _, id := range ids {
 		switch job, depth := o.jobs[id], o.depth(id); {
 		case job == nil:
@@ -224,10 +263,8 @@ func (o *ordering) batches(ctx context.Context, ids []uint64) [][]uint64 {
 			dependent[depth-1] = append(dependent[depth-1], id)
 		case progress(job) == stageHeld:
 			held = append(held, id)
-		case progress(job) < stageUnderway:
+		case o.queues[id]:
 			queued = append(queued, id)
-		case job.Id != id:
-			arrays = append(arrays, id)
 		default:
 			underway = append(underway, id)
 		}
@@ -235,11 +272,13 @@ func (o *ordering) batches(ctx context.Context, ids []uint64) [][]uint64 {
 	o.sortByStart(ctx, queued)
 	batches := slices.Concat(growing(queued), [][]uint64{held}, dependent)
 	slices.Reverse(batches)
-	// An array that has running tasks may have queued ones too.
-	for _, id := range slices.Backward(slices.Sorted(slices.Values(arrays))) {
-		batches = append(batches, []uint64{id})
+	twice := map[uint64]bool{}
+	for i, id := range queued {
+		if frees && i > 0 && progress(o.jobs[id]) == stageUnderway {
+			twice[id], underway = true, append(underway, id)
+		}
 	}
-	return append(batches, underway, rest)
+	return Order{append(batches, underway, rest), twice, o.client, o.unheard}
 }
 
 // growing splits a queue. The calls of a batch arrive in any order. That matters most at the front, so batches grow from there.

@@ -37,7 +37,7 @@ func (o *ordering) sortByStart(ctx context.Context, ids []uint64) {
 		o.mu.Lock()
 		defer o.mu.Unlock()
 		for _, job := range jobs {
-			if job.Start != 0 && !jobspec.Finished(job.State) {
+			if job.Start != 0 && !jobspec.Finished(job.State) && progress(job) != stageUnderway {
 				starts[job.Id], starts[job.ArrayId] = job.Start, min(job.Start, cmp.Or(starts[job.ArrayId], job.Start))
 			}
 		}

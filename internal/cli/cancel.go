@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tutti/api/tuttiv1"
+	"tutti/client"
 )
 
 func newCancelCommand() *cobra.Command {
@@ -19,7 +20,7 @@ and an array every task. Cancelling a finished job changes nothing.`,
   tutti cancel $(tutti queue --me --json | jq '.[].id')`,
 	}
 	return asUserVerb(cmd, usualTimeout, func(ctx context.Context, v *userVerb, args []string) error {
-		return v.withdrawJobs(ctx, args, describeCancelled, v.Cancel)
+		return v.changeInOrder(ctx, args, describeCancelled, v.Cancel, func(ids []uint64) client.Order { return v.CancelOrder(ctx, v.timeout, ids, nil) })
 	})
 }
 

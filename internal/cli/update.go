@@ -103,7 +103,7 @@ func (v *userVerb) changeJobs(ctx context.Context, args []string, describe func(
 
 // withdrawJobs is changeJobs for a change that takes jobs out of the queue, which must start none of the others.
 func (v *userVerb) withdrawJobs(ctx context.Context, args []string, describe func(*tuttiv1.Summary) string, change jobChange) error {
-	return v.changeInOrder(ctx, args, describe, change, func(ids []uint64) client.Order { return v.CancelOrder(ctx, v.timeout, ids, nil) })
+	return v.changeInOrder(ctx, args, describe, change, func(ids []uint64) client.Order { return v.HoldOrder(ctx, v.timeout, ids, nil) })
 }
 
 // advanceJobs is changeJobs for a change that may let jobs start, which they must do in their order.
@@ -130,14 +130,10 @@ func (v *userVerb) changeInOrder(ctx context.Context, args []string, describe fu
 			places[id], ids = len(ids), append(ids, id)
 		}
 	}
-	order := orderOf(ids)
-	jobs, err := client.ChangeAll(ctx, v.timeout, func(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
-		if err := order.Unplaced(id); err != nil {
-			return nil, aboutJob(id, err)
-		}
+	jobs, err := client.ChangeInOrder(ctx, v.timeout, func(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
 		job, err := change(ctx, id)
 		return job, aboutJob(id, err)
-	}, order.Batches...)
+	}, orderOf(ids))
 	slices.SortStableFunc(jobs, func(a, b *tuttiv1.Summary) int { return places[a.GetId()] - places[b.GetId()] })
 	if v.json {
 		return errors.Join(err, v.printJSON(eachAsJSON(jobs, summaryAsJSON)))

@@ -79,11 +79,19 @@ func (c *command) alreadySo(options ...string) {
 // lifting declares a switch that undoes what earlier options have put in a filter.
 func (c *command) lifting(filter *list, name, letter, usage string) *bool {
 	given := new(bool)
-	c.flags.BoolFuncP(name, letter, usage, func(string) error {
-		*filter, *given = nil, true
-		return nil
-	})
+	c.flags.BoolFuncP(name, letter, usage, bare(func() { *filter, *given = nil, true }))
 	return given
+}
+
+// bare makes a switch refuse a value such as "false", as Slurm's do.
+func bare(set func()) func(string) error {
+	return func(value string) error {
+		if value != "true" {
+			return errors.New("it takes no value")
+		}
+		set()
+		return nil
+	}
 }
 
 // A list is an option's words, which commas separate.

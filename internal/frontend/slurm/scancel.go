@@ -56,7 +56,11 @@ func (c *command) scancel(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return apply(ctx, c.CancelOrder(ctx, patience, ids, known), func(ctx context.Context, id uint64) error {
+	orderOf := c.CancelOrder
+	if signal != nil {
+		orderOf = c.HoldOrder
+	}
+	return apply(ctx, orderOf(ctx, patience, ids, known), func(ctx context.Context, id uint64) error {
 		var err error
 		doing := "Terminating"
 		if signal == nil {
@@ -104,11 +108,6 @@ func (s *selection) narrowed() bool {
 
 // apply calls do for every id, batch after batch, for as long as answers come.
 func apply(ctx context.Context, order client.Order, do func(context.Context, uint64) error) error {
-	_, err := client.ChangeAll(ctx, patience, func(ctx context.Context, id uint64) (uint64, error) {
-		if err := order.Unplaced(id); err != nil {
-			return id, fmt.Errorf("job %d: %w", id, err)
-		}
-		return id, do(ctx, id)
-	}, order.Batches...)
+	_, err := client.ChangeInOrder(ctx, patience, func(ctx context.Context, id uint64) (uint64, error) { return id, do(ctx, id) }, order)
 	return err
 }

@@ -81,7 +81,7 @@ func (c *command) update(ctx context.Context, s *selection, withdraws bool, chan
 	}
 	orderOf := c.ReleaseOrder
 	if withdraws {
-		orderOf = c.CancelOrder
+		orderOf = c.HoldOrder
 	}
 	return apply(ctx, orderOf(ctx, patience, ids, known), func(ctx context.Context, id uint64) error {
 		request, err := change(ctx, id)

@@ -40,10 +40,7 @@ type reference struct {
 func (s *selection) declare(flags *pflag.FlagSet) {
 	s.declareClusters(flags)
 	flags.VarP(&s.users, "user", "u", "only these users' jobs")
-	flags.BoolFunc("me", "only your own jobs", func(string) error {
-		s.users = list{"me"}
-		return nil
-	})
+	flags.BoolFunc("me", "only your own jobs", bare(func() { s.users = list{"me"} }))
 }
 
 func (s *selection) settle(ctx context.Context, c *command) (err error) {

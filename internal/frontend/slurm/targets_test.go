@@ -156,3 +156,36 @@ func TestALimitIsChangedFromEachJobsOwn(t *testing.T) {
 		t.Errorf("the limits became %v", limits)
 	}
 }
+
+func TestScancelTakesQueuedTasksOutOfTheQueueBeforeItFreesANode(t *testing.T) {
+	half := func(id uint64) []*tuttiv1.Summary {
+		return inArray(id, runningOn(0, "basalt"), queued(0, "basalt:1", 0))
+	}
+	r := newRig(t, slices.Concat(half(1001), half(4001), half(8001), []*tuttiv1.Summary{queued(7001, "basalt:1", 0)})...)
+	var calls []string
+	r.intercept(func(request proto.Message) proto.Message {
+		switch request := request.(type) {
+		case *tuttiv1.UpdateRequest:
+			calls = append(calls, fmt.Sprint("hold ", request.Id))
+			return &tuttiv1.UpdateResponse{}
+		case *tuttiv1.SignalRequest:
+			return &tuttiv1.SignalResponse{}
+		case *tuttiv1.CancelRequest:
+			calls = append(calls, fmt.Sprint(request.Id))
+		}
+		return nil
+	})
+	r.prints("scancel --me -s USR1")
+	r.prints("scancel --me")
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if slices.Sort(calls[min(4, len(calls)):]); !slices.Equal(calls, []string{"hold 8001", "7001", "hold 4001", "1001", "4001", "8001"}) {
+		t.Errorf("the calls were %q", calls)
+	}
+}
+
+func TestASwitchThatPicksJobsTakesNoValue(t *testing.T) {
+	r := newRig(t, queued(1001, "basalt:1", 0))
+	r.fails("scancel --me=false", 1, "no value")
+	r.fails("sacct --allusers=false", 1, "no value")
+}
