@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"tutti/api/tuttiv1"
 	"tutti/internal/lab/trace"
 )
@@ -32,6 +34,18 @@ func TestBridgeRunsOnceWhateverAScriptDoesToItsJob(t *testing.T) {
 			s.wantOneRun()
 		})
 	}
+}
+
+func TestBridgeFreesAPiecesNodesBeforeItsSiblingEnds(t *testing.T) {
+	s := newBridgedSite(t, true)
+	spec := s.workflow("echo $SLURM_JOB_NODELIST > first", "true")
+	last := proto.CloneOf(spec.Pieces[0])
+	last.Nodes, last.Script.Text = 1, "while [ ! -e enough ]; do sleep 0.1; done; srun true"
+	spec.Pieces = append(spec.Pieces, last)
+	id := s.submit(spec).Id
+	s.slurm(ash, "sbatch", "--nodelist="+s.read("first"), "--time=1", "--output=/dev/null", "--wrap=touch "+s.work+"/enough")
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+	s.nothingLeft()
 }
 
 // cancelPiece has the owner cancel the Slurm job of a workflow's piece, once that runs.

@@ -99,6 +99,18 @@ func (c *Cluster) reserve(name string, r bridge.Reservation, user string) error 
 	return nil
 }
 
+// Narrow implements bridge.Slurm.
+func (c *Cluster) Narrow(label, names string) error {
+	return c.command(func() error {
+		r := c.reservationNamed(label)
+		if r == nil {
+			return errors.New("requested reservation is invalid")
+		}
+		r.Names, r.Nodes = names, c.places(names)
+		return nil
+	})
+}
+
 // Unreserve implements bridge.Slurm. Like the real one, it says nothing if a job runs in it.
 func (c *Cluster) Unreserve(label string) error {
 	return c.command(func() error {

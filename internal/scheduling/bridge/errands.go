@@ -9,8 +9,8 @@ import (
 	"tutti/internal/contract/core"
 )
 
-// probePause is the time between tries at a probe that Slurm has refused.
-const probePause = 30 * time.Second
+// refusalPause is the time between tries at a probe, or at narrowing a reservation, if Slurm has refused.
+const refusalPause = 30 * time.Second
 
 var pulseKey = jobKey{label: Pulse}
 
@@ -27,7 +27,7 @@ func (c *clerk) errands() []errand {
 	for _, p := range c.line.wantedProbes() {
 		wanted[p.job.key()] = true
 		if j := c.view.jobs[p.job.key()]; (j == nil || j.State == Over) && len(c.view.Obstacles) == 0 {
-			making = append(making, submit(p.job, func(err error) { p.failure = err }, probePause))
+			making = append(making, submit(p.job, func(err error) { p.failure = err }, refusalPause))
 		}
 	}
 	wanted[pulseKey] = len(wanted) > 0 || c.view.hasMoreThanPulse()
@@ -63,6 +63,8 @@ func (c *clerk) errandsFor(h *hold, wanted map[jobKey]bool) (errands []errand) {
 		wanted[jobKey{label: h.label(r)}] = h.stands(r) || c.view.reservations[h.label(r)] == nil
 		if !h.stands(r) && h.row.Phase < going {
 			errands = append(errands, reserve(h, r))
+		} else if h.stands(r) && h.row.Phase == going {
+			errands = append(errands, narrow(h, r)...)
 		}
 	}
 	for _, p := range h.pieces {
@@ -95,6 +97,25 @@ func reserve(h *hold, r *reservation) errand {
 		do:   func(s Slurm) error { return s.Reserve(made, user) },
 		done: func(err error) { h.refused[r.Number] = err },
 	}
+}
+
+// narrow returns the errand, if one is needed, that frees the nodes of the pieces that have ended before their siblings.
+func narrow(h *hold, r *reservation) []errand {
+	var kept, spent []string
+	for _, p := range h.pieces {
+		if p.row.Status.Ended != 0 && p.gone() {
+			spent = append(spent, p.row.Status.Nodes)
+		} else {
+			kept = append(kept, p.row.Status.Nodes)
+		}
+	}
+	label, names := h.label(r), strings.Join(kept, ",")
+	freed, _ := h.view.find(spent...)
+	reserved := func(c occupancy) bool { return c.label == label }
+	if !slices.ContainsFunc(freed, func(n int32) bool { return slices.ContainsFunc(h.view.occupancies[n], reserved) }) {
+		return nil
+	}
+	return []errand{{name: "narrow " + label, do: func(s Slurm) error { return s.Narrow(label, names) }, pause: refusalPause}}
 }
 
 func submit(job Submission, done func(error), pause time.Duration) errand {

@@ -55,6 +55,8 @@ func (s *stillSlurm) Reserve(r Reservation, _ string) error {
 	return nil
 }
 
+func (s *stillSlurm) Narrow(string, string) error { return errors.ErrUnsupported }
+
 func (s *stillSlurm) Unreserve(label string) error {
 	s.state.Reservations = slices.DeleteFunc(s.state.Reservations, func(r Reservation) bool { return r.Label == label })
 	s.did = append(s.did, "unreserve "+label)

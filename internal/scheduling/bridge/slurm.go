@@ -18,6 +18,8 @@ type Slurm interface {
 	Scan(known map[JobID]string) (*Scan, error)
 	// Reserve makes a reservation that only user may use.
 	Reserve(r Reservation, user string) error
+	// Narrow leaves a reservation only the nodes of a host list.
+	Narrow(label, names string) error
 	Unreserve(label string) error
 	// Submit returns a [Refusal] if asking again would be no use.
 	Submit(s Submission) error

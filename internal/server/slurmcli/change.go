@@ -36,6 +36,11 @@ func (c *Client) Reserve(r bridge.Reservation, user string) error {
 		"Nodes="+slurmList(r.Names), "StartTime="+stamp(r.From), "EndTime="+stamp(r.Until), flags)
 }
 
+// Narrow implements bridge.Slurm.
+func (c *Client) Narrow(label, names string) error {
+	return c.tell("scontrol", "update", "ReservationName="+c.prefix+label, "Nodes="+slurmList(names))
+}
+
 // Unreserve implements bridge.Slurm. Slurm keeps a reservation in which its user has queued
 // another job. That job is not the bridge's to cancel, so the reservation is made to end.
 func (c *Client) Unreserve(label string) error {

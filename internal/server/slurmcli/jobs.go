@@ -66,7 +66,7 @@ func readJob(j bridge.Job, r record, home *partition) (_ bridge.Job, matters boo
 		j.Receipt, j.PilotsVerdict = receipt, verdicts[r["admin_comment"]]
 	}
 	switch state := r["State"]; {
-	case state == "PENDING":
+	case isPending(state):
 		readPending(r, &j, home.places)
 		matters = j.Label != "" || home.confine(&j, r)
 		return j, matters
@@ -91,6 +91,11 @@ func readJob(j bridge.Job, r record, home *partition) (_ bridge.Job, matters boo
 	}
 	j.Nodes = r.nodes("NodeList", home.places)
 	return j, j.Label != "" || j.Nodes != nil
+}
+
+// isPending knows the states that squeue shows for a job that Slurm itself holds.
+func isPending(state string) bool {
+	return slices.Contains([]string{"PENDING", "RESV_DEL_HOLD", "REQUEUE_HOLD", "SPECIAL_EXIT"}, state)
 }
 
 func isOver(state string) bool {

@@ -210,7 +210,7 @@ func (c *Client) findLeftovers(guests map[uint64]bool) (*leftovers, error) {
 
 func (l *leftovers) add(j bridge.Job, r record, guests map[uint64]bool) {
 	state := r["State"]
-	if state != "PENDING" {
+	if !isPending(state) {
 		j.State = bridge.Running
 	}
 	switch {

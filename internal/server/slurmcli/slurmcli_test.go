@@ -276,3 +276,14 @@ func TestReaperWatchesJobsThatMayBeRenamedPilots(t *testing.T) {
 		t.Errorf("it watches %+v, and may cancel %+v", found.guests, found.jobs)
 	}
 }
+
+func TestAPilotThatSlurmHoldsForItsReservationIsNotRunning(t *testing.T) {
+	s, err := canned(t, "", "7¦N/A¦RESV_DEL_HOLD¦0¦100¦N/A¦N/A¦5:00¦1¦¦(null)¦batch¦0¦ann¦Reservation x was deleted¦OURS-1000-1-1-0¦(null)¦¦¦n/a¦¦¦¦¦¦¦¦", "").Scan(nil)
+	if err != nil || s.Jobs[0].State != bridge.Deferred {
+		t.Errorf("the scan is %+v: %v", s, err)
+	}
+	found, err := canned(t, "", "7¦RESV_DEL_HOLD¦ann¦OURS-1000-1-1-0¦(null)¦(null)¦(null)¦", "").findLeftovers(map[uint64]bool{})
+	if err != nil || found.jobs[0].State == bridge.Running {
+		t.Errorf("the reaper would leave %+v: %v", found, err)
+	}
+}
