@@ -261,6 +261,17 @@ func TestAStoppedHetjobLeavesNothingOnItsOtherPiecesNodes(t *testing.T) {
 	}
 }
 
+func TestAHetjobsOtherNodesAreNotReusedDuringItsScriptsGrace(t *testing.T) {
+	s := newSite(t)
+	id := s.hetjob(4, time.Hour, `trap '' TERM; srun --het-group=1 true; echo $$ >pids; exec sleep 600`)
+	s.tasks("pids", 1)
+	next := s.spec(4, time.Minute, noneLeft)
+	next.Pieces[0].Cluster = "birch"
+	nextID := s.submit(next).Id
+	must(s.client.Cancel(s.ctx, id))(t)
+	s.finish(nextID, tuttiv1.State_STATE_COMPLETED)
+}
+
 func TestAHetjobCompletesThoughItsIdleNodesReachTheLimitInAnOutage(t *testing.T) {
 	s := newSite(t)
 	script := `until [ -e end ]; do sleep 0.1; done`

@@ -8,5 +8,7 @@
 
 **Tests.** `TestAJobWhoseTasksTakeTheirGraceIsRunning` and `TestNodesThatStoodByThroughAnOutageAreNotCharged`.
 
-**What is left.** A hetjob's other pieces are charged until they are told to stop, since their clusters do not know when the script ended, and a scheduler's outage delays that.
-Their nodes are in truth kept from others until then. A dead machine is still charged to its last word, which is the settled reading: nobody knows more. Frozen time is free by design. `TestAHetjobIsNotChargedForAPieceThatStoodByThroughAnOutage` is expected to fail.
+A hetjob's other pieces were charged until they were told to stop. The release now says [when the script ended](bug-004-nodes-reused-beside-a-script.md), and they count for at most 5 s past that, which a step's tasks may take to die (`TestAHetjobsOtherPieceIsNotChargedForALateRelease`).
+
+**What is left.** A piece whose lease or limit runs out first has been charged, to its owner's fair-share too, before that word comes. So has one that Slurm runs. Taking a charge back was not built.
+A dead machine is still charged to its last word, which is the settled reading: nobody knows more. Frozen time is free by design. `TestAHetjobIsNotChargedForAPieceThatStoodByThroughAnOutage` is expected to fail.

@@ -83,6 +83,8 @@ type FleetRun struct {
 	ExpiredAt int64 `protobuf:"varint,100,opt,name=expired_at,json=expiredAt,proto3" json:"expired_at,omitempty"`
 	// ScriptStarted is when the piece with its hetjob's script started, if that was after this one.
 	ScriptStarted int64 `protobuf:"varint,101,opt,name=script_started,json=scriptStarted,proto3" json:"script_started,omitempty"`
+	// ScriptEnded is when that script was gone.
+	ScriptEnded   int64 `protobuf:"varint,102,opt,name=script_ended,json=scriptEnded,proto3" json:"script_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -344,6 +346,13 @@ func (x *FleetRun) GetExpiredAt() int64 {
 func (x *FleetRun) GetScriptStarted() int64 {
 	if x != nil {
 		return x.ScriptStarted
+	}
+	return 0
+}
+
+func (x *FleetRun) GetScriptEnded() int64 {
+	if x != nil {
+		return x.ScriptEnded
 	}
 	return 0
 }
@@ -1001,7 +1010,7 @@ var File_tutti_rows_fleet_proto protoreflect.FileDescriptor
 const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/fleet.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\"\xfc\a\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\"\x9f\b\n" +
 	"\bFleetRun\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
@@ -1041,7 +1050,8 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x05whole\x18c \x01(\bR\x05whole\x12\x1d\n" +
 	"\n" +
 	"expired_at\x18d \x01(\x03R\texpiredAt\x12%\n" +
-	"\x0escript_started\x18e \x01(\x03R\rscriptStarted\"{\n" +
+	"\x0escript_started\x18e \x01(\x03R\rscriptStarted\x12!\n" +
+	"\fscript_ended\x18f \x01(\x03R\vscriptEnded\"{\n" +
 	"\vFleetLosses\x12'\n" +
 	"\x06missed\x18\x01 \x01(\v2\x0f.tutti.wire.EndR\x06missed\x12%\n" +
 	"\x05broke\x18\x02 \x01(\v2\x0f.tutti.wire.EndR\x05broke\x12\x1c\n" +

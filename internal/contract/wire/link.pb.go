@@ -2575,7 +2575,9 @@ type Release struct {
 	Fallback *Fallback `protobuf:"bytes,50,opt,name=fallback,proto3" json:"fallback,omitempty"`
 	// Hopeless says that no news of the pieces could change the workflow's fate. So the
 	// child waits for a silent node only until its piece has surely stopped.
-	Hopeless      bool `protobuf:"varint,40,opt,name=hopeless,proto3" json:"hopeless,omitempty"`
+	Hopeless bool `protobuf:"varint,40,opt,name=hopeless,proto3" json:"hopeless,omitempty"`
+	// ScriptEnded is when a hetjob's script was gone, if that is known. If it was not, the release is repeated once it is.
+	ScriptEnded   int64 `protobuf:"varint,41,opt,name=script_ended,json=scriptEnded,proto3" json:"script_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2643,6 +2645,13 @@ func (x *Release) GetHopeless() bool {
 		return x.Hopeless
 	}
 	return false
+}
+
+func (x *Release) GetScriptEnded() int64 {
+	if x != nil {
+		return x.ScriptEnded
+	}
+	return 0
 }
 
 // Forget says that the parent has saved the attempt's end.
@@ -3187,13 +3196,14 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"SignalPart\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12-\n" +
-	"\asignals\x18\x03 \x01(\v2\x13.tutti.wire.SignalsR\asignals\"\xb2\x01\n" +
+	"\asignals\x18\x03 \x01(\v2\x13.tutti.wire.SignalsR\asignals\"\xd5\x01\n" +
 	"\aRelease\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12-\n" +
 	"\aoutcome\x18\x03 \x01(\x0e2\x13.tutti.wire.OutcomeR\aoutcome\x120\n" +
 	"\bfallback\x182 \x01(\v2\x14.tutti.wire.FallbackR\bfallback\x12\x1a\n" +
-	"\bhopeless\x18( \x01(\bR\bhopeless\"4\n" +
+	"\bhopeless\x18( \x01(\bR\bhopeless\x12!\n" +
+	"\fscript_ended\x18) \x01(\x03R\vscriptEnded\"4\n" +
 	"\x06Forget\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\"9\n" +

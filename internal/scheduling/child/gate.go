@@ -207,6 +207,9 @@ func (b *book) Release(m *wire.Release) (found bool) {
 	h := b.find(m.Job, m.Attempt)
 	if h != nil {
 		b.keepFallback(h, m.Fallback)
+		for _, run := range h.runs {
+			b.fleet.ScriptEnded(run.ID, core.Time(m.ScriptEnded))
+		}
 		b.release(h, m.Outcome, "")
 		if m.Hopeless {
 			b.abandon(h)

@@ -45,7 +45,7 @@ func (f *Fleet) chargeEnd(s *share, end *wire.ShareState, lasted time.Duration) 
 	if !script && r.Status.ScriptEnded != 0 {
 		lasted = min(lasted, time.Duration(r.row.ScriptLasted+s.row.Grace))
 	}
-	f.charge(s, lasted)
+	f.charge(s, s.chargeable(lasted))
 	if script && end.Ran {
 		for _, kept := range r.kept {
 			kept.setCharge(min(kept.row.Charged, r.row.ScriptLasted+kept.row.Grace))

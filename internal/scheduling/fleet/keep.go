@@ -12,7 +12,7 @@ import (
 )
 
 // A share that has ended may stay in the ledger, as kept, for two reasons:
-//  1. A script may be using any of its run's nodes, by ssh if not by steps. When a run is
+//  1. A script may be using any of its job's nodes, by ssh if not by steps. When a run is
 //     stopped, the other shares are empty at once while the script has its grace.
 //  2. An ordinary job is requeued only once all of its shares have ended. Lower jobs
 //     must not take its nodes one by one before that.
@@ -52,7 +52,9 @@ func (f *Fleet) enrolKept(r *Run, row *rows.FleetShare) *share {
 }
 
 // keptUntil returns when the run's ended shares give up their nodes, as things stand.
-func (r *Run) keptUntil() core.Time { return max(r.keptForScript(), r.keptForRequeue()) }
+func (r *Run) keptUntil() core.Time {
+	return max(r.keptForScript(), r.keptForHetjob(), r.keptForRequeue())
+}
 
 // keptForRequeue never reaches past the run's limit, up to which the plan has counted on it.
 func (r *Run) keptForRequeue() core.Time {

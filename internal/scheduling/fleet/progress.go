@@ -77,6 +77,7 @@ func (f *Fleet) noteEnd(s *share, end *wire.ShareState) {
 	r.lastEnd = max(r.lastEnd, ended)
 	if r.row.Scripted && s.row.Lead && end.Ran {
 		f.revise(r).ScriptEnded = int64(ended)
+		f.tellOtherPieces(r, ended)
 	}
 	f.noteStop(s, end)
 }

@@ -2,7 +2,9 @@ package parent
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -264,5 +266,34 @@ func TestAHetjobsOtherPiecesAreToldOfALateScript(t *testing.T) {
 	}
 	if told[a] != 0 || told[b] != at(103) {
 		t.Errorf("they are told %v", told)
+	}
+}
+
+func TestAHetjobsOtherPiecesAreToldWhenItsScriptHasGone(t *testing.T) {
+	for name, stop := range map[string]func(*rig){
+		"it is cancelled": func(r *rig) { r.call("ann", &tuttiv1.CancelRequest{Id: first}) },
+		"it fails": func(r *rig) {
+			r.report(a, reportIn(wire.Phase_PHASE_GOING, &wire.RunStatus{Started: at(100), Outcome: failed, Stopped: at(105)}))
+		},
+	} {
+		r := scriptsGoing(t, true)
+		told := func() (times []float64) {
+			for _, sent := range r.drain() {
+				if release := sent.Message.GetToChild().GetRelease(); release != nil && sent.To.Group == b {
+					times = append(times, max(0, math.Round(since(release.ScriptEnded))))
+				}
+			}
+			return times
+		}
+		r.report(a, running(a, core.LeaseStep))
+		r.report(b, running(b, core.LeaseStep))
+		r.until(105)
+		stop(r)
+		before := told()
+		r.until(110)
+		r.report(a, stopped(a, failed, 105, 5))
+		if after := told(); !slices.Equal(before, []float64{0}) || !slices.Equal(after, []float64{110}) {
+			t.Errorf("%s: they are told %v, and then %v", name, before, after)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package parent
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -119,14 +120,30 @@ func (p *Parent) anyMayHaveRun(w *workflow, runs []*wire.RunStatus) bool {
 	return slices.ContainsFunc(runs, jobspec.MayHaveRun)
 }
 
-// releaseParts ends what is left of an attempt, once for each session.
+// releaseParts ends what is left of an attempt, once for each session, and again when a hetjob's script has gone.
 func (p *Parent) releaseParts(w *workflow, outcome wire.Outcome) {
+	gone := p.scriptEnded(w.id, w.row.Attempt) != 0
 	for _, pt := range w.parts {
-		if pt.link.open && !pt.ended() && pt.sent < orderedRelease {
-			pt.sent = orderedRelease
+		if pt.link.open && !pt.ended() && (pt.sent < orderedRelease || gone && !pt.toldEnd) {
+			pt.sent, pt.toldEnd = max(pt.sent, orderedRelease), gone
 			p.sendRelease(pt.link, w.id, w.row.Attempt, outcome)
 		}
 	}
+}
+
+// scriptEnded returns when the script of a hetjob's attempt was gone, as far as is known, or zero.
+func (p *Parent) scriptEnded(id uint64, attempt uint32) int64 {
+	if w := p.live[id]; w != nil {
+		if w.row.Attempt != attempt || !w.begun() || !p.task(w, 0).Script.GetHetjob() {
+			return 0
+		}
+		script := w.runs()[0]
+		return cmp.Or(script.GetScriptEnded(), script.GetEnded())
+	}
+	if job := p.finished(id); job.GetAttempt() == attempt && len(job.GetRuns()) > 0 && job.Spec.Pieces[0].Script.GetHetjob() {
+		return int64(core.TimeOf(job.Runs[0].Ended))
+	}
+	return 0
 }
 
 // abandonIfHopeless spares an attempt the wait for its silent nodes, once another piece
@@ -231,4 +248,5 @@ func (p *Parent) closeAttempt(l *link, report *wire.Report) {
 	if !slices.ContainsFunc(report.Pieces, fenced) {
 		p.gone(l, report.Job, report.Attempt)
 	}
+	p.releaseDying(l, report)
 }

@@ -41,7 +41,7 @@ func (p *Parent) sendAbort(w *workflow, pt *part, revision uint32) {
 }
 
 func (p *Parent) sendRelease(l *link, job uint64, attempt uint32, outcome wire.Outcome) {
-	release := &wire.Release{Job: job, Attempt: attempt, Outcome: outcome}
+	release := &wire.Release{Job: job, Attempt: attempt, Outcome: outcome, ScriptEnded: p.scriptEnded(job, attempt)}
 	if w := p.live[job]; w != nil {
 		release.Fallback = w.row.Fallback
 	}

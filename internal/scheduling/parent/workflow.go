@@ -83,9 +83,9 @@ type partState struct {
 	sent      order
 	sentLease time.Duration
 	signalled uint32
-	// toldStart is set once it has been told when its hetjob's script started.
-	toldStart bool
-	aim       aim
+	// toldStart and toldEnd are set once it has been told when its hetjob's script started and ended.
+	toldStart, toldEnd bool
+	aim                aim
 	// doubt is when the child will drop its hold for a partner's sake, or zero.
 	doubt core.Time
 }
