@@ -7,6 +7,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/lobby"
 )
 
@@ -32,6 +33,7 @@ func (c host) Live(id uint64) (lobby.Job, bool) {
 		job.Deaf = job.Begun && c.fleet.Deaf(j.runID())
 		if run := c.runOf(j); run != nil {
 			job.Started = core.Time(run.Status.GetStarted()) // Its row has only when it was sent out.
+			job.Backlogged = run.Status.Silence != nil && jobspec.Crowded(c.fleet.Signals(run.ID))
 		}
 		return job, true
 	}

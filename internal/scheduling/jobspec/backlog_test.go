@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 )
 
@@ -30,8 +29,4 @@ func TestANodeThatWasAwayIsGivenEverySignalInOrder(t *testing.T) {
 			t.Error(err)
 		}
 	}
-}
-
-func TestANodeThatWasAwayForThousandsOfDifferentSignalsIsGivenThemAll(t *testing.T) {
-	knownbug.Expect(t, "thousands of differing signals during one silence", missed(keptStreaks+latestSignals+1, 1, 0))
 }

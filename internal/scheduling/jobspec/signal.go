@@ -106,6 +106,10 @@ func checkWarning(warning *tuttiv1.Warning) error {
 // MaySignal is like MayCancel.
 func MaySignal(owner, user string, admin bool) error { return mayChange("signal", owner, user, admin) }
 
+// Crowded reports whether more signals should be refused while a node is out of touch, since they could push out
+// some that it has not had. The room that is left is for those that come as it falls silent, and as it returns.
+func Crowded(sent *wire.Signals) bool { return len(sent.GetEarlier()) >= keptStreaks/2 }
+
 // WithSignal returns a new list that has one more than sent, which may be nil.
 func WithSignal(sent *wire.Signals, signal *tuttiv1.Signal) *wire.Signals {
 	earlier, latest := slices.Clone(sent.GetEarlier()), append(slices.Clone(sent.GetLatest()), signal)

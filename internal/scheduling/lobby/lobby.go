@@ -80,6 +80,8 @@ type Job struct {
 	Begun bool
 	// Deaf is set if it began in format 3 or earlier, whose watchdogs deliver no signal.
 	Deaf bool
+	// Backlogged is set if some of its nodes are out of touch, and could miss a signal for one more.
+	Backlogged bool
 	// Placed is set while it has nodes or a decided start, for the length of its Limit.
 	Placed         bool
 	Limit          float64

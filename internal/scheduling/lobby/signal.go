@@ -27,6 +27,8 @@ func (l *Lobby) Signal(call *core.Call, request *tuttiv1.SignalRequest, send fun
 			switch job, _ := l.host.Live(id); {
 			case job.Deaf:
 				return connect.Errorf(connect.CodeFailedPrecondition, "job %d began before the site was upgraded, so no signal can reach it", id)
+			case job.Backlogged:
+				return connect.Errorf(connect.CodeResourceExhausted, "job %d has had too many signals to keep more for its nodes that are out of touch", id)
 			case job.Begun && job.State != tuttiv1.State_STATE_PROMISED: // A script would get it before it could set a trap.
 				begun = append(begun, id)
 			}

@@ -1,6 +1,8 @@
 package parent
 
 import (
+	"slices"
+
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
@@ -80,6 +82,7 @@ func (w *workflow) forLobby() lobby.Job {
 		User: w.spec.User, Priority: w.spec.Priority, Ticket: w.row.Ticket, State: w.row.State,
 		Begun: w.begun(), Deaf: w.begun() && w.row.Signals == nil, Placed: w.decided(), Limit: w.spec.Limit,
 	}
+	job.Backlogged = jobspec.Crowded(w.row.Signals) && (closedLink(w.parts) != nil || slices.ContainsFunc(w.parts, (*part).silent))
 	if job.State >= tuttiv1.State_STATE_RUNNING {
 		job.Started = core.Time(w.row.ShownStart)
 	}

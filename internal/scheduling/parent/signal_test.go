@@ -11,6 +11,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
+	"tutti/internal/scheduling/jobspec"
 )
 
 func TestASignalIsRefusedOnlyIfTheAttemptBeganInAnOlderFormat(t *testing.T) {
@@ -39,5 +40,18 @@ func TestASignalBetweenGoAndTheStartIsRefused(t *testing.T) {
 	request := &tuttiv1.SignalRequest{Id: first, Signal: &tuttiv1.Signal{Number: int32(syscall.SIGUSR1)}}
 	if err := r.call("ann", request).Err; err == nil || !strings.Contains(err.Error(), "is not running") {
 		t.Errorf("the answer is %v", err)
+	}
+}
+
+func TestNoSignalIsTakenThatAClusterWhichIsAwayWouldMiss(t *testing.T) {
+	r := started(t)
+	r.cut(b)
+	for i := range int32(4200) {
+		r.call("ann", &tuttiv1.SignalRequest{Id: first, Signal: &tuttiv1.Signal{Number: 18 + i%2}})
+		r.drain()
+	}
+	sent := r.live[first].row.Signals
+	if kept := len(jobspec.SignalsAfter(sent, 0)); kept == 0 || kept != int(sent.Count) {
+		t.Errorf("%d were taken, and %d are kept", sent.Count, kept)
 	}
 }
