@@ -9,6 +9,6 @@
 **What remains.** A script that sets `PATH` afresh gets what it asked for, and so does one in csh or fish whose start-up files do. A real Slurm's `srun` there [fails](bug-090-another-srun.md) in a Slurm script, and in any other
 takes Tutti's job id for its own. An alias or a function would serve one shell, and no program that it starts. For zsh, a `ZDOTDIR` of ours with a trap was tried, and mends the path. But a system's `zshenv` that gives `ZDOTDIR` a default would then lose the user's profile.
 
-**Tests.** `TestSlurmsCommandsComeFirstAfterAnyLoginShellsProfile`. `TestAScriptThatSetsItsPathKeepsSlurmsCommands` is expected to fail.
+**Tests.** `TestSlurmsCommandsComeFirstAfterAnyLoginShellsProfile`. `TestAScriptThatSetsItsPathKeepsSlurmsCommands` and `TestOtherLoginShellsKeepSlurmsCommands` are expected to fail.
 
 **Cost.** Under a login dash the script is read with `.`, so a `return` at its top level ends it.

@@ -50,6 +50,26 @@ func TestAScriptThatSetsItsPathKeepsSlurmsCommands(t *testing.T) {
 	knownbug.Expect(t, "another srun ahead of Tutti's", wrong)
 }
 
+func TestOtherLoginShellsKeepSlurmsCommands(t *testing.T) {
+	for _, line := range []string{"/bin/bash -li", "/bin/bash -lp", "/usr/bin/env -S bash -l --", "/usr/bin/env -S zsh -l"} {
+		t.Run(line, func(t *testing.T) {
+			if _, err := exec.LookPath("zsh"); err != nil && strings.Contains(line, "zsh") {
+				t.Skip(err)
+			}
+			r := newRig(t, "#!"+line+"\necho $PATH >said")
+			r.scripts.Links, r.order.Task.Script.Env = "/links", []string{"HOME=" + r.work}
+			for _, name := range []string{".profile", ".zprofile"} {
+				r.write(name, "PATH=/usr/bin:/bin")
+			}
+			var wrong error
+			if r.run(wire.Outcome_OUTCOME_COMPLETED); !strings.HasPrefix(r.file("said"), "/links") {
+				wrong = errors.New("its path is " + r.file("said"))
+			}
+			knownbug.Expect(t, "another srun ahead of Tutti's", wrong)
+		})
+	}
+}
+
 func TestOnlyTheOwnerLearnsWhichInterpreterIsMissing(t *testing.T) {
 	const path = "/secret/project/python"
 	r := newRig(t, "#!"+path+"\n")
