@@ -39,6 +39,14 @@ func TestSrunsSharedFilesAreInItsOwnFolder(t *testing.T) {
 	})
 }
 
+func TestSrunHeedsSlurmsUmaskOutsideAStep(t *testing.T) {
+	newSite(t).wantPrinted("-p ash -N2", map[string]string{
+		`umask 022; SLURM_UMASK=077 srun sh -c 'echo $(umask) $SLURM_UMASK' | uniq`: "0077 0077",
+		`umask 022; srun -n1 -N1 sh -c 'umask 027; srun --overlap -n1 sh -c umask'`: "0027",
+		`SLURM_UMASK=9 srun echo ran 2>&1 | grep -c 'error: SLURM_UMASK'`:           "1",
+	})
+}
+
 func TestSrunExportsAQuotedValueWhole(t *testing.T) {
 	newSite(t).wantPrinted("-p ash -N1", map[string]string{
 		`srun '--export=ALL,LIST="a,b=1,c",NEXT=2' sh -c 'echo $LIST $NEXT $b'`: `"a,b=1,c" 2`,

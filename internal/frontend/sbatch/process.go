@@ -2,6 +2,7 @@ package sbatch
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,14 +21,25 @@ func (r *reader) inherit(script *tuttiv1.Script, whole part) {
 	if r.Process != nil {
 		r.Process.Give(script, limits)
 	}
-	if text := UmaskIn(r.Env); text != "" {
-		umask, err := strconv.ParseUint(text, 8, 9)
-		if err != nil {
-			r.fail("", "SLURM_UMASK=%.40q is not a umask such as 027", text)
-		}
-		script.Umask = new(uint32(umask))
+	if umask, err := ReadUmask(r.Env); err != nil {
+		r.fail("", "%v", err)
+	} else if umask != nil {
+		script.Umask = umask
 	}
 	script.Login = whole.has("get-user-env") || wantsLogin(whole["export"].value)
+}
+
+// ReadUmask returns that of UmaskIn as a number, or nil if there is none.
+func ReadUmask(env []string) (*uint32, error) {
+	text := UmaskIn(env)
+	if text == "" {
+		return nil, nil
+	}
+	umask, err := strconv.ParseUint(text, 8, 9)
+	if err != nil {
+		return nil, fmt.Errorf("SLURM_UMASK=%.40q is not a umask such as 027", text)
+	}
+	return new(uint32(umask)), nil
 }
 
 // UmaskIn returns the umask that an environment asks for, or "". In a task, the variable has

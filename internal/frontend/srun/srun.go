@@ -6,6 +6,7 @@ import (
 	"errors"
 	"strconv"
 
+	"tutti/internal/frontend/sbatch"
 	"tutti/internal/scripts/step"
 )
 
@@ -84,6 +85,9 @@ func runLines(job *step.Job, lines []*words) (int, error) {
 			env = environmentIn(group.Environment, env)
 		}
 		line.SharedDir = "." // As in Slurm, --chdir moves only the files that tasks have to themselves.
+		if line.Umask, err = sbatch.ReadUmask(own.Environment); err != nil {
+			return badInput, err
+		}
 		line.settle(env)
 		if err := cmp.Or(line.readJobVariables(env, group.Nodes()), line.inherit(env), line.serveLauncher(group), line.checkWireUp()); err != nil {
 			return badInput, err

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"tutti/internal/contract/wire"
+	"tutti/internal/scripts/jobenv"
 )
 
 // NotStarted is the exit code of a task that could not be started, as in a shell.
@@ -34,7 +35,11 @@ type Request struct {
 	KillOnBadExit bool
 	Limit         time.Duration
 	MPI           MPI
+	// Umask, if set, replaces the caller's.
+	Umask *uint32
 }
+
+func (r *Request) umask() uint32 { return *cmp.Or(r.Umask, &jobenv.Self().Umask) }
 
 // A Part is what a step runs in one group.
 type Part struct {

@@ -35,7 +35,7 @@ type taskSet struct {
 func newTaskSet(way []*wire.Endpoint, name string, r *Part, env []string) *taskSet {
 	launch := &wire.Launch{
 		Args: JoinWords(r.Args), Env: JoinWords(env), Path: []byte(r.Path), Dir: []byte(r.Dir),
-		Unbuffered: r.Unbuffered, Umask: int32(jobenv.Self().Umask), Limits: jobenv.Self().Limits,
+		Unbuffered: r.Unbuffered, Umask: int32(r.umask()), Limits: jobenv.Self().Limits,
 	}
 	return &taskSet{way: way, name: name, group: r.Group, launch: launch, more: make(chan struct{}, 1), ended: make(chan struct{})}
 }

@@ -29,7 +29,7 @@ func (j *Job) stepVariables(parts []*Part, tasks []*task) []string {
 	env.set(hostlist.Compress(names), "SLURM_STEP_NODELIST")
 	env.set(jobenv.Runs(counts), "SLURM_TASKS_PER_NODE", "SLURM_STEP_TASKS_PER_NODE")
 	env.set(j.own.layout.Order.Setting.Host, "SLURM_LAUNCH_NODE_IPADDR")
-	env.set(fmt.Sprintf("%04o", jobenv.Self().Umask), "SLURM_UMASK")
+	env.set(fmt.Sprintf("%04o", parts[0].umask()), "SLURM_UMASK")
 	if len(parts) > 1 {
 		var all []string
 		var cpus []int32
