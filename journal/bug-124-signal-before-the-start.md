@@ -8,4 +8,4 @@
 
 **Tests.** `TestASignalBetweenGoAndTheStartIsRefused`.
 
-**Cost.** A signal is also refused in the moment between the start and word of it.
+**Cost.** A signal [waits](bug-403-running-workflow-said-not-to-be.md) between the start and word of it.

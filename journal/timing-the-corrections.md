@@ -20,3 +20,7 @@ On the quiet host the fixes cost about 3 ms at 400 workflows a second, and 1% of
 | workflows' wait ratio | 0.93 | 0.95 | 0.90 |
 | ensembles' | 0.98 | 1.17 | 0.94 |
 | points lost on the four clusters | 0.38, 0.63, 0.21, −0.05 | 0.42, 0.26, 0.54, 0.15 | 0.40, 0.48, 0.43, 0.36 |
+
+The same day was played just before and after the fixes to [drains](bug-275-draining-busy-nodes-idles-a-cluster.md), [moves](bug-276-promise-stays-behind-a-lower-hold.md) and
+[ranges](bug-277-range-displaces-a-hold.md). The workflows' wait ratio went from 0.95 to 0.90, the ensembles' from 1.24 to 0.98, and new ordinary jobs' from 0.91 to 0.92.
+Small changes have moved these figures as far before, so this shows only that no harm was done.

@@ -4,7 +4,9 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
 	"tutti/internal/lab/trace"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // twoTasks submits an array whose tasks run one at a time, each on all of its clusters' nodes.
@@ -49,4 +51,73 @@ func TestAnArrayKeepsItsStartThroughARequeue(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAHeldTaskKeepsItsSeatWhileItMayBeRunning(t *testing.T) {
+	for group, clusters := range map[string][]string{"a": {"a"}, parent: {"a", "b"}} {
+		t.Run(group, func(t *testing.T) {
+			s := replicated(t)
+			s.RunUntil(3)
+			spec := &tuttiv1.JobSpec{Limit: hour, Array: &tuttiv1.Array{Indices: "1-2", Throttle: 1}}
+			for _, cluster := range clusters {
+				spec.Pieces = append(spec.Pieces, &tuttiv1.Piece{Cluster: cluster, Nodes: 1})
+			}
+			array := ask[*tuttiv1.SubmitResponse](s, group, &tuttiv1.SubmitRequest{Spec: spec}).Job.Id
+			task := func(place int) *tuttiv1.Job {
+				return ask[*tuttiv1.GetResponse](s, group, &tuttiv1.GetRequest{Id: jobspec.TaskID(array, place)}).Job
+			}
+			s.RunUntil(10)
+			nodes := task(0).Runs[0].Nodes
+			s.silence(trace.Isolate, nodes, 0)
+			s.RunUntil(200)
+			ask[*tuttiv1.UpdateResponse](s, group, &tuttiv1.UpdateRequest{Id: jobspec.TaskID(array, 0), Held: new(true)})
+			s.Inject(fault(trace.Kill, group, trace.Leader, 1))
+			s.RunUntil(220)
+			if first, second := task(0).Summary, task(1).Summary; first.Cause != tuttiv1.Cause_CAUSE_HELD || second.Cause != tuttiv1.Cause_CAUSE_THROTTLE {
+				t.Fatalf("during the fence they are %v and %v", first, second)
+			}
+			s.RunUntil(15 * minute)
+			if first, second := task(0).Summary, task(1).Summary; first.Cause != tuttiv1.Cause_CAUSE_HELD || second.State != running {
+				t.Errorf("after the fence they are %v and %v", first, second)
+			}
+		})
+	}
+}
+
+// wantSignalTaken sends a signal at a time, as a client does that tries again while the answer is not known.
+func (s *stage) wantSignalTaken(id uint64, at, from, until float64) {
+	s.t.Helper()
+	s.RunUntil(at)
+	ask[*tuttiv1.SignalResponse](s, groups[core.GroupOf(id)], &tuttiv1.SignalRequest{Id: id, Signal: &tuttiv1.Signal{Number: 10}})
+	if s.Now() < from || s.Now() > until {
+		s.t.Errorf("the signal of %g s was taken at %.1f s", at, s.Now())
+	}
+}
+
+func TestASignalWaitsForWordOfTheStart(t *testing.T) {
+	t.Run("a job", func(t *testing.T) {
+		s := replicated(t)
+		s.RunUntil(3)
+		s.silence(trace.Pause, "a[1-8]", 2.5)
+		s.send(3, job("j", "ann", hour, on("a", 1)))
+		s.RunUntil(3.2)
+		s.wantSignalTaken(s.Number("j"), 3.5, 5.5, 8)
+	})
+	t.Run("a workflow", func(t *testing.T) {
+		s := replicated(t)
+		s.book(10, hour, 1)
+		s.send(9, fault(trace.Pause, "b", trace.AllReplicas, 15))
+		s.RunUntil(5)
+		s.wantSignalTaken(s.Number("w"), 18, 24, 30)
+	})
+	// The running tasks do not wait for long on the other's machine.
+	t.Run("an array", func(t *testing.T) {
+		s := replicated(t)
+		s.RunUntil(3)
+		s.silence(trace.Pause, "a[7-8]", 60)
+		spec := &tuttiv1.JobSpec{Limit: hour, Array: &tuttiv1.Array{Indices: "1-4"}, Pieces: []*tuttiv1.Piece{{Cluster: "a", Nodes: 2}}}
+		id := ask[*tuttiv1.SubmitResponse](s, "a", &tuttiv1.SubmitRequest{Spec: spec}).Job.Id
+		s.wantSignalTaken(id, 3.5, 3.5, 3.9)
+		s.wantSignalTaken(id, 5, 8, 11)
+	})
 }

@@ -89,7 +89,8 @@ type Ticket struct {
 	Hold tuttiv1.Cause `protobuf:"varint,3,opt,name=hold,proto3,enum=tutti.v1.Cause" json:"hold,omitempty"`
 	// After lists the dependencies that are not yet met.
 	After []*tuttiv1.Dependency `protobuf:"bytes,4,rep,name=after,proto3" json:"after,omitempty"`
-	// Outside is CAUSE_DEPENDENCY or CAUSE_THROTTLE until a task's array lets it in.
+	// Outside is CAUSE_DEPENDENCY or CAUSE_THROTTLE until a task's array lets it in. It is
+	// CAUSE_HELD for a held task that counts against the throttle, since a lost attempt may be running.
 	Outside tuttiv1.Cause `protobuf:"varint,5,opt,name=outside,proto3,enum=tutti.v1.Cause" json:"outside,omitempty"`
 	// Tries counts those that came to nothing since the job was last released, and
 	// last_try says how the latest ended.

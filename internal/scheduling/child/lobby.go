@@ -32,7 +32,7 @@ func (c host) Live(id uint64) (lobby.Job, bool) {
 		job := j.forLobby()
 		job.Deaf = job.Begun && c.fleet.Deaf(j.runID())
 		if run := c.runOf(j); run != nil {
-			job.Started = core.Time(run.Status.GetStarted()) // Its row has only when it was sent out.
+			job.Due, job.Started = job.Started, core.Time(run.Status.GetStarted()) // Its row has only when it was sent out.
 			job.Backlogged = run.Status.Silence != nil && jobspec.Crowded(c.fleet.Signals(run.ID))
 		}
 		return job, true
@@ -44,7 +44,7 @@ func (j *job) forLobby() lobby.Job {
 	row := j.row
 	return lobby.Job{
 		User: j.spec.User, Priority: j.Priority, Ticket: row.Ticket, State: row.State, Begun: row.Until != 0,
-		Placed: row.Until != 0, Limit: j.spec.Limit,
+		Placed: row.Until != 0, Fenced: row.Fence != 0, Limit: j.spec.Limit,
 		Started: core.Time(row.Run.GetStarted()), Ended: core.Time(row.Ended), ExitCode: row.Run.GetExitCode(),
 	}
 }

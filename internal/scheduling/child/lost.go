@@ -100,6 +100,9 @@ func (c *Child) moveFence(j *job, lost *wire.RunStatus) *job {
 		c.planner.Add(&j.Entry)
 		c.planner.Replan()
 	}
+	if row.Fence == 0 {
+		c.lobby.Unfenced(j.ID)
+	}
 	return j
 }
 

@@ -82,8 +82,12 @@ func (a *array) seat(t *rows.Ticket) {
 // reseat seats a task afresh. One that has begun stays inside.
 func (l *Lobby) reseat(a *array, id uint64, job Job) {
 	t := revised(job.Ticket)
-	if !job.Begun {
-		if t.Outside == 0 {
+	switch {
+	case job.Begun:
+	case job.Fenced && t.Hold != 0 && seated(t):
+		t.Outside = heldInSeat
+	default:
+		if seated(t) {
 			a.inside--
 		}
 		a.seat(t)
@@ -136,7 +140,7 @@ func (l *Lobby) liveTasks(a *array) iter.Seq2[uint64, Job] {
 }
 
 func (l *Lobby) taskEnded(a *array, job Job) {
-	if job.Ticket.Outside == 0 {
+	if seated(job.Ticket) {
 		a.inside--
 	}
 	add(a.row.Over, job)

@@ -26,7 +26,7 @@ func (l *Lobby) Unloaded(id uint64, t *rows.Ticket) {
 }
 
 func (c census) count(t *rows.Ticket, n int32) {
-	if t.GetArray() == 0 || t.Outside != 0 {
+	if t.GetArray() == 0 || !seated(t) {
 		return
 	}
 	c.inside[t.Array] += n

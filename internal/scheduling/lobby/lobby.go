@@ -78,6 +78,10 @@ type Job struct {
 	State  tuttiv1.State
 	// Begun is set once it is too late to keep the job from starting.
 	Begun bool
+	// Due is the earliest that it can start, once it has begun. Started is set when it is known to have.
+	Due core.Time
+	// Fenced is set while a lost attempt may still be running.
+	Fenced bool
 	// Deaf is set if it began in format 3 or earlier, whose watchdogs deliver no signal.
 	Deaf bool
 	// Backlogged is set if some of its nodes are out of touch, and could miss a signal for one more.
@@ -163,6 +167,13 @@ func (l *Lobby) Start() {
 // the queue. A hold that came too late for that attempt takes it out again.
 func (l *Lobby) Requeued(id uint64) {
 	if job, ok := l.changeable(id); ok && job.Ticket.GetHold() != 0 {
+		l.saveTries(id, job.Ticket)
+	}
+}
+
+// Unfenced is called when nothing is left of a lost attempt. A held task then gives up its seat.
+func (l *Lobby) Unfenced(id uint64) {
+	if job, ok := l.changeable(id); ok && !job.Fenced && job.Ticket.GetOutside() == heldInSeat {
 		l.saveTries(id, job.Ticket)
 	}
 }

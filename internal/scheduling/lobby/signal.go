@@ -1,6 +1,8 @@
 package lobby
 
 import (
+	"time"
+
 	"connectrpc.com/connect/v2"
 
 	"tutti/api/tuttiv1"
@@ -22,26 +24,48 @@ func (l *Lobby) Signal(call *core.Call, request *tuttiv1.SignalRequest, send fun
 		if err := jobspec.MaySignal(owner, call.User, call.Admin); err != nil {
 			return err
 		}
-		var begun []uint64
-		for _, id := range unfinished {
-			switch job, _ := l.host.Live(id); {
-			case job.Deaf:
-				return connect.Errorf(connect.CodeFailedPrecondition, "job %d began before the site was upgraded, so no signal can reach it", id)
-			case job.Backlogged:
-				return connect.Errorf(connect.CodeResourceExhausted, "job %d has had too many signals to keep more for its nodes that are out of touch", id)
-			case job.Begun && job.State != tuttiv1.State_STATE_PROMISED: // A script would get it before it could set a trap.
-				begun = append(begun, id)
-			}
-		}
-		if len(begun) == 0 && len(unfinished) > 0 {
-			return connect.Errorf(connect.CodeFailedPrecondition, "job %d is not running, so it has no process to signal", request.Id)
+		running, err := l.toSignal(request.Id, unfinished)
+		if err != nil {
+			return err
 		}
 		// Only its known fields are kept.
 		signal := &tuttiv1.Signal{Number: request.Signal.Number, Target: request.Signal.Target}
-		for _, id := range begun {
+		for _, id := range running {
 			l.host.Note(id, call.User+" sent "+jobspec.DescribeSignal(signal))
 			send(id, signal)
 		}
 		return nil
 	})
+}
+
+// launching is how long word of a start takes at most, with no fault.
+const launching = time.Second
+
+// toSignal returns those of the unfinished jobs that an id stands for which are running. One that may be just starting
+// cannot be given a signal, which would come before its script could set a trap. Nor can it be said not to be running.
+//
+// An array's other tasks do not wait for one that is launching, or for longer than it could still start.
+func (l *Lobby) toSignal(named uint64, unfinished []uint64) (running []uint64, _ error) {
+	now := l.env.Now()
+	var unsure, overdue bool
+	for _, id := range unfinished {
+		switch job, _ := l.host.Live(id); {
+		case job.Deaf:
+			return nil, connect.Errorf(connect.CodeFailedPrecondition, "job %d began before the site was upgraded, so no signal can reach it", id)
+		case job.Backlogged:
+			return nil, connect.Errorf(connect.CodeResourceExhausted, "job %d has had too many signals to keep more for its nodes that are out of touch", id)
+		case !job.Begun:
+		case job.Started != 0, id != named && now >= job.Due.Add(core.StartWindow+core.MaxClockError):
+			running = append(running, id)
+		case now >= job.Due:
+			unsure, overdue = true, overdue || now >= job.Due.Add(launching)
+		}
+	}
+	switch {
+	case overdue, unsure && running == nil:
+		return nil, connect.Errorf(connect.CodeUnavailable, "it is not yet known whether job %d has started, so it has not been signalled", named)
+	case running == nil && len(unfinished) > 0:
+		return nil, connect.Errorf(connect.CodeFailedPrecondition, "job %d is not running, so it has no process to signal", named)
+	}
+	return running, nil
 }

@@ -17,6 +17,12 @@ func Open(t *rows.Ticket) bool {
 	return t == nil || t.Outside == 0 && (t.Array != 0 || t.Hold == 0 && len(t.After) == 0)
 }
 
+// heldInSeat keeps a held task out of the queue, while its lost attempt still counts against the throttle.
+const heldInSeat = tuttiv1.Cause_CAUSE_HELD
+
+// seated reports whether a task counts against its array's throttle.
+func seated(t *rows.Ticket) bool { return t.Outside == 0 || t.Outside == heldInSeat }
+
 // Explain adds to a job's summary what its ticket, which may be nil, says.
 func Explain(s *tuttiv1.Summary, t *rows.Ticket) {
 	s.ArrayId, s.ArrayIndex = t.GetArray(), t.GetIndex()

@@ -69,7 +69,9 @@ func (p *Parent) tasks(w *workflow, spec *tuttiv1.JobSpec, pt *part) (tasks []*w
 
 func (p host) Live(id uint64) (lobby.Job, bool) {
 	if w := p.live[id]; w != nil {
-		return w.forLobby(), true
+		job := w.forLobby()
+		job.Fenced = p.fencedLoss(id) != nil
+		return job, true
 	}
 	if d := p.dying[id]; d != nil {
 		return dyingForLobby(d), true
@@ -83,6 +85,9 @@ func (w *workflow) forLobby() lobby.Job {
 		Begun: w.begun(), Deaf: w.begun() && w.row.Signals == nil, Placed: w.decided(), Limit: w.spec.Limit,
 	}
 	job.Backlogged = jobspec.Crowded(w.row.Signals) && (closedLink(w.parts) != nil || slices.ContainsFunc(w.parts, (*part).silent))
+	if job.Begun {
+		job.Due = w.start().Add(-core.MaxClockError)
+	}
 	if job.State >= tuttiv1.State_STATE_RUNNING {
 		job.Started = core.Time(w.row.ShownStart)
 	}

@@ -136,6 +136,7 @@ func (p *Parent) correctLoss(l *link, job uint64, attempt uint32, pieces []*wire
 	p.dropHeardLosses(job)
 	if w != nil && (w.begun() || !p.finishLate(w)) && wasFenced {
 		p.followFence(w)
+		p.lobby.Unfenced(job)
 	}
 }
 
