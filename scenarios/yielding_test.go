@@ -114,3 +114,15 @@ func TestARangeTakesNoOptionalNodeFromALowerHold(t *testing.T) {
 		})
 	}
 }
+
+// The workflow might be requeued, so the piece's nodes are kept, but only for as long as any are without the parent.
+func TestAPieceThatFailsDuringALongOutageIdlesNoNodes(t *testing.T) {
+	s := machines(t)
+	w := ranked(5, job("w", "ann", 100, on("a", 4), on("b", 4)))
+	w.Limit, w.Exit = hour, 1
+	s.send(0, w)
+	s.send(10, job("low", "bob", 2*hour, on("a", 4)))
+	s.send(40, fault(trace.Kill, parent, trace.AllReplicas, 600))
+	s.wantAt(120, "low", pending)
+	s.wantAt(140, "low", running)
+}

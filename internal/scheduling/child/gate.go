@@ -71,7 +71,11 @@ func (b *book) armHold(h *hold, takes [][]int32) {
 			b.giveUp(h, err.Error())
 			return
 		}
-		row.Tasks = append(row.Tasks, &wire.Task{Piece: task.Piece})
+		kept := &wire.Task{Piece: task.Piece}
+		if task.Script.GetHetjob() {
+			kept.Script = &tuttiv1.Script{Hetjob: true}
+		}
+		row.Tasks = append(row.Tasks, kept)
 		b.followPiece(h, run)
 	}
 	b.holdChanged(h)
@@ -115,7 +119,7 @@ func (b *book) refundUnstarted(h *hold, run *fleet.Run) {
 func (b *book) holdChanged(h *hold) {
 	b.report(h)
 	row := h.Row
-	if h.anyRun(func(s *wire.RunStatus) bool { return mayRetry(s.GetOutcome()) }) {
+	if h.anyRun(func(s *wire.RunStatus) bool { return h.mayRetry(s.GetOutcome()) }) {
 		b.settlePlace(h, wire.Outcome_OUTCOME_NODE_FAILURE)
 	}
 	if !h.released() {
@@ -168,15 +172,20 @@ func (b *book) markReleased(h *hold, why string) {
 }
 
 // mayRetry reports whether an outcome is the site's doing, so that the workflow will try again,
-// or is a failure, which may yet turn out to be that of a silent node.
-func mayRetry(outcome wire.Outcome) bool {
+// or is a failure, which may yet turn out to be that of a silent node. So may a hetjob's exit with 0,
+// which the parent judges as soon as its other pieces have ended.
+func (h *hold) mayRetry(outcome wire.Outcome) bool {
+	if outcome == wire.Outcome_OUTCOME_COMPLETED {
+		return len(h.Row.Tasks) > 0 && h.Row.Tasks[0].Script.GetHetjob()
+	}
 	return jobspec.StateOf(outcome) == tuttiv1.State_STATE_PENDING || outcome == wire.Outcome_OUTCOME_FAILED
 }
 
 // settlePlace queues a lost attempt's part again before its nodes can go to lower jobs.
 func (b *book) settlePlace(h *hold, outcome wire.Outcome) {
-	if !h.placeSettled && mayRetry(outcome) {
+	if !h.placeSettled && h.mayRetry(outcome) {
 		b.planner.Requeue(&h.Hold)
+		b.link.Requeued()
 	}
 	h.placeSettled = true
 }
@@ -215,7 +224,7 @@ func (b *book) Release(m *wire.Release) (found bool) {
 			b.abandon(h)
 		}
 	}
-	if m.Outcome != wire.Outcome_OUTCOME_KILLED_ALONE && m.Outcome != wire.Outcome_OUTCOME_FAILED {
+	if m.Outcome != wire.Outcome_OUTCOME_KILLED_ALONE && m.Outcome != wire.Outcome_OUTCOME_FAILED && m.Outcome != wire.Outcome_OUTCOME_COMPLETED {
 		b.planner.Withdraw(m.Job)
 	}
 	return h != nil

@@ -1,10 +1,12 @@
 package child
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
 )
@@ -36,4 +38,69 @@ func TestARepeatedGoReachesTheScript(t *testing.T) {
 	if groups := script.roster.GetGroups(); len(groups) != 2 || groups[1].Names != "x2" {
 		t.Errorf("the script was sent %v", script.roster)
 	}
+}
+
+// An obliging runs a script until it is given news of its end.
+type obliging struct {
+	informed
+	state *wire.ShareState
+	news  []*wire.ShareState
+}
+
+func (s *obliging) Start(order *wire.StartShare) {
+	s.state = &wire.ShareState{Share: order.Share, Phase: wire.ShareState_PHASE_RUNNING, Ran: true, Started: at(10)}
+}
+
+func (*obliging) Extend(*wire.ExtendShare) {}
+func (*obliging) Renew(*wire.Renewal)      {}
+func (*obliging) Kill(*wire.KillShare)     {}
+func (*obliging) Forget(uint64)            {}
+
+func (s *obliging) News() (news []*wire.ShareState) {
+	news, s.news = s.news, nil
+	return news
+}
+
+// exitsWithZero has a piece of a high priority take the whole cluster, and complete while a lower job waits.
+func exitsWithZero(t *testing.T, hetjob bool) (r *rig, lower uint64) {
+	r = newRig(t)
+	script := &obliging{}
+	r.agent = agent.New(r.agentHost, r.site.Group(1), 1, script)
+	r.lead(r.site)
+	part := r.partOf(1000, "w", 16, time.Minute)
+	part.Priority = 10
+	task := &wire.Task{Limit: int64(time.Minute), Script: &tuttiv1.Script{Text: "true", Hetjob: hetjob}}
+	r.tell(&wire.ToChild{Body: &wire.ToChild_Hold{Hold: &wire.Hold{Part: part, Attempt: 1, Revision: 1, Start: at(10), Tasks: []*wire.Task{task}}}})
+	r.tell(&wire.ToChild{Body: &wire.ToChild_Commit{Commit: &wire.Commit{Job: 1000, Attempt: 1, Revision: 1}}})
+	r.until(9)
+	r.tell(&wire.ToChild{Body: &wire.ToChild_Go{Go: &wire.Go{Job: 1000, Attempt: 1, Revision: 1, Meeting: &wire.Meeting{}}}})
+	lower = r.submit(spec("u", 1, 3600, 3600))
+	r.until(12)
+	end := script.state
+	end.Phase, end.Outcome, end.Stopped, end.Ended = wire.ShareState_PHASE_ENDED, wire.Outcome_OUTCOME_COMPLETED, at(12), at(12)
+	script.news = append(script.news, end)
+	r.until(15)
+	r.wantPhase(wire.Phase_PHASE_ENDED)
+	return r, lower
+}
+
+// Only the parent knows whether the hetjob's other pieces lasted to its script's end.
+func TestAHetjobKeepsItsPlaceUntilTheParentsVerdict(t *testing.T) {
+	r, lower := exitsWithZero(t, true)
+	r.tell(&wire.ToChild{Body: &wire.ToChild_Release{Release: &wire.Release{Job: 1000, Attempt: 1, Outcome: wire.Outcome_OUTCOME_COMPLETED}}})
+	r.until(20)
+	if !r.jobs.get(lower).queued() {
+		t.Fatal("the lower job has its nodes")
+	}
+	r.tell(&wire.ToChild{Body: &wire.ToChild_Withdraw{Withdraw: &wire.Withdraw{Job: 1000}}})
+	r.want(lower, "running", 20)
+}
+
+func TestKnownACompletedPieceKeepsNoPlaceForItsWorkflow(t *testing.T) {
+	r, lower := exitsWithZero(t, false)
+	var wrong error
+	if !r.jobs.get(lower).queued() {
+		wrong = errors.New("a lower job has its nodes, though a partner may have lost one")
+	}
+	knownbug.Expect(t, "a piece that has completed", wrong)
 }

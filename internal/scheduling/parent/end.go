@@ -189,10 +189,10 @@ func (p *Parent) finish(w *workflow, state tuttiv1.State, reason string, exitCod
 	if w.offered > 0 {
 		p.leaveAttempt(w, outcomeFor(state))
 	}
-	smooth := state == tuttiv1.State_STATE_COMPLETED && w.row.Stage != rows.ParentProgress_STAGE_STOPPING &&
+	smooth := state == tuttiv1.State_STATE_COMPLETED && w.row.Stage != rows.ParentProgress_STAGE_STOPPING && !p.task(w, 0).Script.GetHetjob() &&
 		!w.anyRun(func(run *wire.RunStatus) bool { return run.Outcome != wire.Outcome_OUTCOME_COMPLETED })
 	for _, pt := range w.parts {
-		// A child that has lost an attempt queues the part again. One that had a Release does not.
+		// A child that has lost an attempt, or ended a hetjob's, queues the part again. One that had a Release does not.
 		if !w.decided() || pt.ended() && !smooth {
 			p.sendWithdraw(w, pt)
 		}

@@ -276,6 +276,8 @@ func TestTheOtherPiecesOfAHetjobEndWithItsScript(t *testing.T) {
 		r.env.Drain()
 		report(a, over(a, wire.Outcome_OUTCOME_COMPLETED, 100))
 		r.expect("b release 1 completed")
+		report(b, over(b, wire.Outcome_OUTCOME_COMPLETED, 100))
+		r.expect("a forget 1, b forget 1, a withdraw, b withdraw")
 	}
 }
 

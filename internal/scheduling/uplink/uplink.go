@@ -54,6 +54,13 @@ func (l *Link) Lost(since core.Time) {
 	l.timers.Set(&l.lease, end, func() { l.expire(end) })
 }
 
+// Requeued is called when the cluster has queued a part by itself. If the lease has run out already, that begins another.
+func (l *Link) Requeued() {
+	if !l.Up() && !l.lease.Pending() {
+		l.timers.Set(&l.lease, l.env.Now().Add(core.LinkLease), l.queue.Expire)
+	}
+}
+
 // Send sends a message once all that has been changed so far is saved.
 func (l *Link) Send(m *wire.ToParent) { l.env.Send(parent, wrap(m)) }
 
