@@ -22,7 +22,12 @@ func (p *player) viaGo(ctx context.Context, who *person, call *record.Call) {
 	var failure *client.Error
 	switch {
 	case err == nil:
-		call.Jobs = append(call.Jobs, p.seen(jobs...)...)
+		for i, seen := range p.seen(jobs...) {
+			if call.Op == record.All && record.Finished(seen.State) {
+				seen.Charge = new(jobs[i].GetNodeSeconds())
+			}
+			call.Jobs = append(call.Jobs, seen)
+		}
 		return
 	case errors.Is(err, client.ErrRefused):
 		call.Outcome = record.Refused
