@@ -31,6 +31,9 @@ The mirror image was there too: a script that thawed first used up its limit wai
 **What remains,** by reading. A job's fences fall up to a minute apart. A script gets no time for tasks that froze that much before it did. And a node whose own limit comes
 between the script's fence and its own is gone when the script thaws. Both take an outage of over ten minutes, and a job that needs its last minute.
 
+Two ways out were worked through, and neither was built. Giving all of a job's nodes one fence only moves the gap, since an outage can begin between two renewals. Having a node freeze its tasks at the limit, and not stop them, once it has heard
+nothing for ten minutes, would take the SIGTERM from tasks whose script has truly timed out, and does nothing for a script whose tasks froze first.
+
 **Tests.** `TestANodeThatStandsByOutwaitsAScriptThatIsThawedLater`, `TestAScriptIsThawedOnlyOnceItsOtherNodesHaveBeen`.
 `TestANodeThatStandsByOutwaitsAScriptThatFrozeFirst` is expected to fail.
 

@@ -57,6 +57,10 @@ func (c *Child) dispatch(starts []planner.Start) (left []planner.Start) {
 			return append(left, starts[i:]...)
 		}
 		j := c.jobs.get(s.Entry.ID)
+		if j.standIn != nil {
+			left = append(left, s)
+			continue
+		}
 		task, size := c.taskOf(j)
 		launch := c.fleet.Launch
 		if j.spec.NoRequeue && !c.env.Faultless() {

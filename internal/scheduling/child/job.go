@@ -27,6 +27,8 @@ type job struct {
 	spec *tuttiv1.JobSpec
 	// index is the job's place in its user's list.
 	index int
+	// standIn is in the queue in its place, or nil.
+	standIn *standIn
 }
 
 func (j *job) queued() bool { return j.row.Until == 0 && lobby.Open(j.row.Ticket) }
@@ -100,7 +102,10 @@ func (c *Child) markRunning(j *job, run *fleet.Run, now core.Time) {
 }
 
 func (c *Child) followJob(j *job, run *fleet.Run) {
-	o := &occupant{run: run, owner: j.Owner, nodes: j.Nodes, changed: func() { c.jobChanged(j, run.Status) }}
+	o := &occupant{run: run, owner: j.Owner, nodes: j.Nodes, changed: func() {
+		c.keepPlace(j, run)
+		c.jobChanged(j, run.Status)
+	}}
 	c.occupancy.jobs++
 	c.occupancy.occupy(o, j.limit(), core.Time(j.row.Until))
 }
@@ -189,6 +194,7 @@ func (c *Child) cancelJob(j *job, reason string) {
 	}
 	j.row.State, j.row.Ended, j.row.Reason = tuttiv1.State_STATE_CANCELLED, int64(c.env.Now()), reason
 	if j.row.Until != 0 {
+		c.dropStandIn(j)
 		// It has left the listing, so the history must have it already.
 		c.saveJob(j)
 		archive.Put(c.env, j.ID, j.row)

@@ -89,6 +89,7 @@ func (c *Child) change(j *job, edit func(*job)) {
 	}
 	edit(j)
 	c.saveJob(j)
+	c.renewStandIn(j)
 	if j.queued() {
 		c.planner.Add(&j.Entry)
 		c.planner.Replan()

@@ -56,12 +56,16 @@ func (r *Run) keptUntil() core.Time {
 	return max(r.keptForScript(), r.keptForHetjob(), r.keptForRequeue())
 }
 
-// keptForRequeue never reaches past the run's limit, up to which the plan has counted on it.
+// keptForRequeue never reaches past the run's limit and a script's grace, up to which the plan has counted on it.
 func (r *Run) keptForRequeue() core.Time {
-	// A failure, or any exit of a script, may yet turn out to have been for a lost node.
+	// A failure, or any end of a script, may yet turn out to have been for a lost node.
 	outcome := r.Status.Outcome
-	mayRequeue := jobspec.Lost(outcome) || outcome == wire.Outcome_OUTCOME_FAILED || outcome == wire.Outcome_OUTCOME_COMPLETED && r.row.Scripted
+	ranOut := outcome == wire.Outcome_OUTCOME_COMPLETED || outcome == wire.Outcome_OUTCOME_TIMEOUT
+	mayRequeue := jobspec.Lost(outcome) || outcome == wire.Outcome_OUTCOME_FAILED || ranOut && r.row.Scripted
 	limit := core.Time(r.row.Start + r.row.Task.Limit)
+	if r.row.Scripted {
+		limit = limit.Add(core.KillGrace)
+	}
 	switch {
 	case r.leased() || !mayRequeue || r.size() == len(r.kept):
 		return 0
@@ -69,6 +73,11 @@ func (r *Run) keptForRequeue() core.Time {
 		return limit
 	}
 	return min(limit, r.decidedAt.Add(stopPatience))
+}
+
+// YieldsInDoubt reports whether a run gives up nodes while silent ones may yet have its job requeued.
+func (r *Run) YieldsInDoubt() bool {
+	return !r.leased() && r.Status.Ended == 0 && r.Status.Silence != nil && r.lastEnd != 0 && (r.releasing || len(r.kept) == 0)
 }
 
 func (r *Run) keptForScript() core.Time {
