@@ -11,10 +11,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/lab/trace"
+	"tutti/internal/server/slurmcli"
 )
 
 // counted is a script's first line, for wantOneRun.
@@ -75,15 +77,38 @@ func TestBridgeLearnsOfAScancelThatSlurmHasForgotten(t *testing.T) {
 				s.awaitReaper()
 				undo = s.kill(ash, trace.AllReplicas)
 			})
-			for job := s.read("job"); slices.Contains(strings.Fields(s.slurm(ash, "squeue", "--noheader", "--states=all", "--format=%i")), job); {
-				check(t, s.ctx.Err())
-				time.Sleep(time.Second)
-			}
-			check(t, undo())
-			s.finish(id, tuttiv1.State_STATE_CANCELLED)
-			s.wantOneRun()
+			s.wantCancelledOnceForgotten(id, undo)
 		})
 	}
+}
+
+func TestBridgeLearnsOfAScancelAfterItsReaperHasDied(t *testing.T) {
+	s := newBridgedSite(t, true, "MinJobAge=40")
+	var undo func() error
+	id := s.cancelPiece(func() {
+		s.awaitReaper()
+		time.Sleep(20 * time.Second) // The lease then far outlasts the pulse.
+		undo = s.kill(ash, trace.AllReplicas)
+		s.eventually("the reaper to sweep", func() bool { return !strings.Contains(s.slurm(ash, "squeue", "--format=%j"), "pulse") })
+		// A service manager does this when it restarts the controller.
+		for _, p := range must(procfs.AllProcs())(s) {
+			if words, _ := p.CmdLine(); len(words) > 2 && words[1] == slurmcli.ReaperWord && words[2] == s.slurms[ash].Conf {
+				check(t, syscall.Kill(p.PID, syscall.SIGKILL))
+			}
+		}
+	})
+	s.wantCancelledOnceForgotten(id, undo)
+}
+
+// wantCancelledOnceForgotten revives the bridge when Slurm no longer lists the job of cancelPiece.
+func (s *bridgedSite) wantCancelledOnceForgotten(id uint64, revive func() error) {
+	for job := s.read("job"); slices.Contains(strings.Fields(s.slurm(ash, "squeue", "--noheader", "--states=all", "--format=%i")), job); {
+		check(s, s.ctx.Err())
+		time.Sleep(time.Second)
+	}
+	check(s, revive())
+	s.finish(id, tuttiv1.State_STATE_CANCELLED)
+	s.wantOneRun()
 }
 
 // onSecondNode begins a script whose first attempt works on its second node until that is lost.

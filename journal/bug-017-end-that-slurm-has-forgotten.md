@@ -8,10 +8,13 @@ The reaper runs on the controller whenever the bridge is away, and it sees the j
 I considered having the pilot ask Slurm while it is being stopped. The job then shows `COMPLETING`, and a cancel could only be inferred from the lack
 of any other reason. A failed node for which Slurm gives no reason would then cancel a workflow, which is worse. The line that `slurmstepd` prints has the cause, but it is prose.
 
-What is left needs the bridge away for `MinJobAge`, and no reaper for all of that time, as after a restart of the controller. Nothing that
+A service manager ends the reaper with the controller. So once the bridge is away, the reaper's first act is to set a trigger on each running pilot, which Slurm saves, and which starts another
+reaper at that job's end. That costs one more reaper for each piece that runs through an outage of over 20 s.
+
+What is left needs the bridge away for `MinJobAge`, and the reaper lost before it has set those, 20 s after the bridge went. Nothing that
 is still running has then seen the verdict, unless the site keeps accounts.
 
 **Nobody may know how a piece ended,** if its receipt is refused or cancelled too. That stays. Every record of the end is then gone, so the true answer is "unknown". The
 workflow is held and says that it may have completed, and only its owner's release runs it again.
 
-**Tests.** `TestReceiptKeepsAVerdictThatSlurmHasForgotten`, and on real Slurm `TestBridgeLearnsOfAScancelThatSlurmHasForgotten` and `TestBridgeHoldsAWorkflowWhoseEndNobodyKnows`.
+**Tests.** `TestReceiptKeepsAVerdictThatSlurmHasForgotten`, and on real Slurm `TestBridgeLearnsOfAScancelThatSlurmHasForgotten`, `TestBridgeLearnsOfAScancelAfterItsReaperHasDied` and `TestBridgeHoldsAWorkflowWhoseEndNobodyKnows`.

@@ -124,7 +124,7 @@ func Reap(args []string) error {
 func (c *Client) reap(shift time.Duration) (err error) {
 	var found *leftovers
 	var usual time.Duration
-	guests := map[uint64]bool{}
+	guests, armed := map[uint64]bool{}, map[uint64]bool{}
 	for shiftEnds, stopped := time.Now().Add(shift), false; time.Now().Before(shiftEnds); {
 		began := time.Now()
 		found, err = c.findLeftovers(guests)
@@ -148,6 +148,7 @@ func (c *Client) reap(shift time.Duration) (err error) {
 		case len(found.reservations)+len(found.jobs)+len(found.guests) == 0:
 			return nil
 		case stopped:
+			c.armRunning(found, armed)
 			c.sweep(found)
 			fallthrough
 		default:
@@ -160,9 +161,21 @@ func (c *Client) reap(shift time.Duration) (err error) {
 	}
 	// A piece may run for days on the lease that it has, and its reservation cannot go before it.
 	for _, j := range slices.Concat(found.jobs, found.guests) {
-		err = errors.Join(err, c.reapAfter(j.ID, nil))
+		if !armed[j.ID] {
+			err = errors.Join(err, c.reapAfter(j.ID, nil))
+		}
 	}
 	return err
+}
+
+// armRunning calls for a reaper at the end of each job that runs, since Slurm saves its triggers
+// and this reaper may not outlive the controller. It tries each once, and notes whether that worked.
+func (c *Client) armRunning(found *leftovers, armed map[uint64]bool) {
+	for _, j := range slices.Concat(found.jobs, found.guests) {
+		if _, tried := armed[j.ID]; !tried && j.State == bridge.Running {
+			armed[j.ID] = c.reapAfter(j.ID, nil) == nil
+		}
+	}
 }
 
 // A receiptKey is a user's job, by its number or else by the label that its receipt would have.
