@@ -41,7 +41,7 @@ func (c *Cluster) Scan(map[bridge.JobID]string) (*bridge.Scan, error) {
 	}
 	s := &bridge.Scan{
 		Settings: bridge.Settings{LeadTime: 75 * time.Second, Overrun: cycle + killWait, Cycle: cycle, MaxLimit: units.Day, ByArrival: c.Priorities == nil},
-		Classes:  []site.Class{{Count: c.Nodes, CPUs: 1, Memory: 1 << 20}},
+		Classes:  []site.Class{{Count: c.Nodes, CPUs: 1, Memory: 100 << 20}},
 	}
 	for n, down := range c.down {
 		s.Nodes = append(s.Nodes, bridge.Node{Name: c.nodeName(int32(n)), Down: down})
