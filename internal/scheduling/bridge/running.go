@@ -63,9 +63,14 @@ func (b *book) awaitEmptyNodes(p *piece) {
 	default:
 		return
 	}
+	charge(status, p.hold.row.Part.Pieces[p.index].Nodes)
+	p.hold.save()
+}
+
+// charge notes what a piece that has ended has used.
+func charge(status *wire.RunStatus, nodes int32) {
 	status.NodeSeconds = new(0.0)
 	if status.Started != 0 {
-		*status.NodeSeconds = float64(p.hold.row.Part.Pieces[p.index].Nodes) * core.Time(status.Ended).Sub(core.Time(status.Started)).Seconds()
+		*status.NodeSeconds = float64(nodes) * core.Time(status.Ended).Sub(core.Time(status.Started)).Seconds()
 	}
-	p.hold.save()
 }

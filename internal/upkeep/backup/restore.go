@@ -16,6 +16,7 @@ import (
 	"tutti/internal/contract/wire"
 	"tutti/internal/replication/replica"
 	"tutti/internal/replication/replica/store"
+	"tutti/internal/scheduling/bridge"
 	"tutti/internal/scheduling/child"
 	"tutti/internal/scheduling/parent"
 )
@@ -91,6 +92,10 @@ func (b *Backup) restoreChild(key core.Key, value []byte, skip uint64) (_ []byte
 	return child.Restore(key, value, skip)
 }
 
+func (b *Backup) restoreBridge(key core.Key, value []byte, _ uint64) (_ []byte, keep bool, _ error) {
+	return bridge.Restore(key, value, core.Time(b.Begun.UnixNano()), b.underway)
+}
+
 func (b *Backup) read(group int, take func([]*wire.RowChange) error) error {
 	member, err := b.archive.Open(rowsName(group))
 	if err != nil {
@@ -136,8 +141,7 @@ func (b *Backup) Seed(config replica.Config) error {
 	if group == core.ParentGroup {
 		counter, restore = parent.CounterKey, parent.Restore
 	} else if config.Site.Group(group).Slurm != nil {
-		// A bridge has only holds, which no restore keeps.
-		return replica.Init(config)
+		restore = b.restoreBridge
 	}
 	return replica.Restore(config, func(save func([]*wire.RowChange) error) error {
 		take := func(batch []*wire.RowChange) error {
