@@ -195,7 +195,7 @@ type NodeState struct {
 func (f *Fleet) State(i int) NodeState {
 	n, p := &f.pool.nodes[i], &f.agents[f.cluster.Nodes[i].Agent-1]
 	busy := n.share != nil || n.stray || f.cluster.Nodes[i].Removed && len(p.lost) > 0
-	for _, s := range p.lost {
+	for _, s := range p.lost { //nolint:gocritic // any will do
 		busy = busy || s.row.Fence != 0 && slices.Contains(s.row.Nodes, int32(i))
 	}
 	return NodeState{busy, n.down || !n.bin.open, p.state == awaited, n.drained}
