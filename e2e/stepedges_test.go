@@ -97,6 +97,8 @@ func TestTasksHaveTheirCallersLimitsHoweverTight(t *testing.T) {
 	newSite(t).wantPrinted("-p ash -N4", map[string]string{
 		`ulimit -Sn 64; srun -n32 sh -c 'ulimit -Sn' | uniq -c | xargs`:                               "32 64",
 		`ulimit -Sv 1900000; for i in 1 2 3; do srun -n64 sh -c 'ulimit -Sv'; done | uniq -c | xargs`: "192 1900000",
+		`ulimit -Sv 1900000; echo >bad; chmod +x bad; srun -n1 ./bad 2>/dev/null; echo $?`:            "127",
+		`ulimit -Sv 1900000 -Sn 777; srun -n1 sh -c 'ulimit -Sn'`:                                     "777",
 		`ulimit -Sn 32; echo >bad; chmod +x bad; srun -n1 ./bad 2>/dev/null; echo $?`:                 "127",
 	})
 }

@@ -99,12 +99,6 @@ func (limits Limits) Apply() {
 	}
 }
 
-// Exec turns this process into a program, with the limits.
-func (limits Limits) Exec(path string, args, env []string) error {
-	limits.Apply()
-	return syscall.Exec(path, args, env)
-}
-
 // WithTempDir sees to it that TMPDIR names a folder that this process can write in, and
 // makes that folder if it must. If it cannot, the result has /tmp, and the error says why.
 func WithTempDir(env []string) ([]string, error) {
