@@ -121,3 +121,32 @@ func TestASignalWaitsForWordOfTheStart(t *testing.T) {
 		s.wantSignalTaken(id, 5, 8, 11)
 	})
 }
+
+func TestATaskThatIsCancelledBeforeWordOfItsStartShowsNone(t *testing.T) {
+	s := replicated(t)
+	s.RunUntil(3)
+	s.silence(trace.Pause, "a[1-8]", 30)
+	describe := s.twoTasks("a", "a")
+	task := jobspec.TaskID(describe().Id, 0)
+	s.RunUntil(5)
+	ask[*tuttiv1.CancelResponse](s, "a", &tuttiv1.CancelRequest{Id: task})
+	for _, at := range []float64{6, 20} {
+		s.RunUntil(at)
+		if array, cancelled := describe(), s.summaryOf("a", task); array.State == running || cancelled.Start != 0 {
+			t.Errorf("at %g s they are %v and %v", at, array, cancelled)
+		}
+	}
+}
+
+func TestAJobThatIsCancelledInASilenceKeepsItsStart(t *testing.T) {
+	s := replicated(t)
+	s.send(2, job("j", "ann", hour, on("a", 8)))
+	s.RunUntil(10)
+	s.silence(trace.Pause, "a[1-8]", 60)
+	s.Inject(fault(trace.Kill, "a", trace.Leader, 1))
+	s.send(20, &trace.Line{Cancel: "j"})
+	s.RunUntil(25)
+	if start := s.shownStart("j", tuttiv1.State_STATE_CANCELLED); start < 2 || start > 3 {
+		t.Errorf("it started at %.1f", start)
+	}
+}

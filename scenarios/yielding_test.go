@@ -126,3 +126,21 @@ func TestAPieceThatFailsDuringALongOutageIdlesNoNodes(t *testing.T) {
 	s.wantAt(120, "low", pending)
 	s.wantAt(140, "low", running)
 }
+
+// Its piece on a fails for the lost machine, and the attempt is not over until the node timeout.
+func TestAStoppingWorkflowKeepsItsPlaceThroughAChangeOfLeader(t *testing.T) {
+	for _, group := range []string{parent, "a"} {
+		t.Run(group, func(t *testing.T) {
+			s := machines(t)
+			w := ranked(10, job("w", "ann", 30, on("a", 4), on("b", 1)))
+			w.Limit, w.Exit = 3*minute, 1
+			s.send(0, w)
+			s.send(10, job("low", "bob", hour, on("a", 1)))
+			s.RunUntil(25)
+			s.silence(trace.Die, s.get("w").Runs[1].Nodes, 0)
+			s.send(50, fault(trace.Kill, group, trace.Leader, 1))
+			s.wantAt(49, "low", pending)
+			s.wantAt(80, "low", pending)
+		})
+	}
+}

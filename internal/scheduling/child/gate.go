@@ -171,14 +171,8 @@ func (b *book) markReleased(h *hold, why string) {
 	b.save(h)
 }
 
-// mayRetry reports whether an outcome is the site's doing, so that the workflow will try again,
-// or is a failure, which may yet turn out to be that of a silent node. So may a hetjob's exit with 0,
-// which the parent judges as soon as its other pieces have ended.
 func (h *hold) mayRetry(outcome wire.Outcome) bool {
-	if outcome == wire.Outcome_OUTCOME_COMPLETED {
-		return len(h.Row.Tasks) > 0 && h.Row.Tasks[0].Script.GetHetjob()
-	}
-	return jobspec.StateOf(outcome) == tuttiv1.State_STATE_PENDING || outcome == wire.Outcome_OUTCOME_FAILED
+	return jobspec.MayRetry(outcome, len(h.Row.Tasks) > 0 && h.Row.Tasks[0].Script.GetHetjob())
 }
 
 // settlePlace queues a lost attempt's part again before its nodes can go to lower jobs.

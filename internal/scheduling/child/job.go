@@ -192,6 +192,11 @@ func (c *Child) cancelJob(j *job, reason string) {
 	if jobspec.Finished(j.row.State) {
 		return
 	}
+	if run := c.runOf(j); run != nil && !launched(run) {
+		// The row has only when it was sent out. The run's end will say if it started.
+		j.row.Run = proto.CloneOf(j.row.Run)
+		j.row.Run.Started = 0
+	}
 	j.row.State, j.row.Ended, j.row.Reason = tuttiv1.State_STATE_CANCELLED, int64(c.env.Now()), reason
 	if j.row.Until != 0 {
 		c.dropStandIn(j)

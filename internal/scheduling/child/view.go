@@ -122,7 +122,7 @@ func (c *Child) details(row *rows.ChildJob, call *core.Call) *tuttiv1.Job {
 	if row.Run != nil {
 		job.Runs = []*tuttiv1.PieceRun{jobspec.PieceRun(spec.Pieces[0].Nodes, row.Run)}
 	}
-	if row.Run.GetStarted() != 0 {
+	if run := c.runOf(c.jobs.get(row.Id)); row.Run.GetStarted() != 0 && (run == nil || launched(run)) {
 		job.History = append(job.History, startEvent(row.Run))
 	}
 	if jobspec.Finished(row.State) {

@@ -94,3 +94,11 @@ func DateRequeue(history []*tuttiv1.Event, runs ...*wire.RunStatus) {
 		}
 	}
 }
+
+// MayRetry reports whether a piece's outcome is the site's doing, so that its workflow will try again, or is a
+// failure, which may yet turn out to be that of a silent node. So may a hetjob's exit with 0, which the parent
+// judges as soon as its other pieces have ended.
+func MayRetry(outcome wire.Outcome, hetjob bool) bool {
+	return StateOf(outcome) == tuttiv1.State_STATE_PENDING || outcome == wire.Outcome_OUTCOME_FAILED ||
+		outcome == wire.Outcome_OUTCOME_COMPLETED && hetjob
+}

@@ -7,6 +7,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // reconcile opens a link, and brings the child into line with what is decided.
@@ -89,6 +90,9 @@ func (p *Parent) reconcilePart(w *workflow, pt *part, report *wire.Report) {
 	case lost && (w.begun() || closedLink(w.parts) != nil):
 		// It keeps its place until the other clusters have been heard, and a round can begin.
 		p.sendWatch(pt)
+	case w.begun() && p.mayRetry(w, pt):
+		// The child has queued it again by itself, and would drop it if this session did not mention it.
+		p.sendWatch(pt)
 	case !w.decided():
 		// Without an estimate, its first round may have been cut short.
 		if w.row.ShownStart == 0 {
@@ -97,4 +101,11 @@ func (p *Parent) reconcilePart(w *workflow, pt *part, report *wire.Report) {
 		p.sendWatch(pt)
 		p.aim(w)
 	}
+}
+
+// mayRetry reports whether one of a part's pieces has ended in a way that may have w requeued.
+func (p *Parent) mayRetry(w *workflow, pt *part) bool {
+	return slices.ContainsFunc(pt.report.GetPieces(), func(run *wire.RunStatus) bool {
+		return jobspec.MayRetry(run.Outcome, p.task(w, 0).Script.GetHetjob())
+	})
 }
