@@ -7,11 +7,12 @@
 **Cause.** Waiting parts were not saved. A new leader waited 1.5 s to be told of them, where the old one would have kept them for 25 s.
 
 **Fix.** A child saves the first 512 waiting parts that its surveys find, with their joint starts. A new leader queues them, and drops them as the old one would have.
+If it finds that many, there may be more. It then starts nothing until it has a session with the parent, or until the old leader would have dropped them all.
 
-**Test.** `TestAShortFaultGivesNoLowerJobAWorkflowsNodes`, "a new leader while the parent is away".
+**Tests.** `TestAShortFaultGivesNoLowerJobAWorkflowsNodes`, "a new leader while the parent is away", and `TestANewLeaderWaitsToHearOfWorkflowsFarDownItsQueue`.
 
-**Cost.** A new table, and a write for each change to the joint start of such a part.
+**Cost.** A new table, and a write for each change to the joint start of such a part. A cluster with 512 waiting workflows that changes leader while the parent is away starts no job for up to 25 s.
 
-**What is left.** Parts beyond the first 512, and those that no survey has seen yet, still have only the 1.5 s. Waiting the whole 25 s would cover them, but would stop
-every ordinary job of the cluster for want of the parent. Saving all would write a row for each of a million parts whenever their starts shift.
-`TestKnownANewLeaderForgetsAWorkflowFarDownItsQueue` is expected to fail.
+**What is left.** A part that came after the last survey is not saved, and the parent has only 1.5 s to name all the others. Neither has a test.
+
+**What was dropped.** Saving all parts would write a row for each of a million whenever their starts shift.

@@ -110,18 +110,3 @@ func TestKnownAWorkflowThatComesDuringAnAbsenceKeepsNoEarlierStart(t *testing.T)
 	state := s.get("low").Summary.State
 	knownbug.Expect(t, "a promise during an absence", errorIf(state == running, "a lower job has the nodes that it needs if b4 returns"))
 }
-
-// The ensemble ranks first, and wants no node for days.
-func TestKnownANewLeaderForgetsAWorkflowFarDownItsQueue(t *testing.T) {
-	s := machines(t)
-	ensemble := from(10*day, ranked(9, job("ensemble", "ann", 60, on("a", 1), on("c", 1))))
-	ensemble.Tasks = 600
-	s.send(0, ensemble)
-	s.send(5, from(2*hour, ranked(5, job("w", "bob", hour, on("a", 4), on("b", 4)))))
-	s.send(10, job("low", "cy", day, on("a", 2)))
-	s.wantAt(19, "low", pending)
-	s.send(20, fault(trace.Kill, parent, trace.AllReplicas, 8))
-	s.send(20, fault(trace.Kill, "a", trace.Leader, 1))
-	s.RunUntil(40)
-	knownbug.Expect(t, "parts that are not saved", errorIf(s.get("low").Summary.State == running, "a lower job has the workflow's nodes"))
-}

@@ -144,3 +144,23 @@ func TestAStoppingWorkflowKeepsItsPlaceThroughAChangeOfLeader(t *testing.T) {
 		})
 	}
 }
+
+// The ensemble ranks first, and wants no node for days.
+func TestANewLeaderWaitsToHearOfWorkflowsFarDownItsQueue(t *testing.T) {
+	s := machines(t)
+	ensemble := from(10*day, ranked(9, job("ensemble", "ann", 60, on("a", 1), on("c", 1))))
+	ensemble.Tasks = 600
+	s.send(0, ensemble)
+	s.send(5, from(2*hour, ranked(5, job("w", "bob", hour, on("a", 4), on("b", 4)))))
+	s.send(10, job("low", "cy", day, on("a", 2)))
+	s.wantAt(19, "low", pending)
+	s.send(20, fault(trace.Kill, parent, trace.AllReplicas, 8))
+	s.send(20, fault(trace.Kill, "a", trace.Leader, 1))
+	s.wantAt(40, "low", pending)
+
+	// It waits no longer than the old leader would have kept them.
+	s.send(41, fault(trace.Kill, parent, trace.AllReplicas, hour))
+	s.send(50, fault(trace.Kill, "a", trace.Leader, 1))
+	s.wantAt(64, "low", pending)
+	s.wantAt(69, "low", running)
+}

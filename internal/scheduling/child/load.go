@@ -152,10 +152,10 @@ func (c *Child) Start() {
 	if c.state.Absences != nil {
 		c.planner.RestoreAbsences(c.state.Absences)
 	}
-	c.link.awaitParts()
 	if c.state.LinkLost != 0 {
 		now = core.Time(c.state.LinkLost)
 	}
+	c.link.awaitParts(now)
 	c.parentLost(now)
 	c.planner.Replan()
 }

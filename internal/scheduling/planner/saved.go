@@ -48,3 +48,6 @@ func (p *Planner) RestorePart(row *rows.ChildPart) {
 	pt.SetFrom(row.From)
 	p.refile(pt)
 }
+
+// MayLackParts follows the last RestorePart, and reports whether the earlier leader may have had more than it saved.
+func (p *Planner) MayLackParts() bool { return p.Waiting() >= savedParts }
