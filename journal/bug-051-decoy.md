@@ -10,3 +10,6 @@
 honest wide job. That is a new policy, and we did not try it.
 
 **Test.** `TestKnownNodesThatIdleForACancelledJobAreFree` is expected to fail.
+
+**No fix keeps the promises.** Until the cancel, the test's requests are those of an honest wide job, so promise 4 makes the nodes idle. After it, the owner has run nothing and holds nothing,
+so by the stated usage their other job ranks first and must start. Any other outcome needs another definition of usage.
