@@ -53,12 +53,13 @@ func TestBridgeQuotesWhereBackfillPlansTheOwnersOwnJob(t *testing.T) {
 
 func TestBridgeHoldGoesWithinACycleIfItDelaysAHigherJob(t *testing.T) {
 	s := newBridgedSite(t, true)
+	s.slurm(ash, "scontrol", "update", "NodeName=ash3", "AvailableFeatures=rare", "ActiveFeatures=rare")
 	s.awaitPlan(s.queue("--nodes=2", "--nodelist=ash[2-3]", "--time=10"))
 	due := time.Now().Add(10 * time.Minute)
-	// Just after one of backfill's passes, nothing says which nodes the next job needs.
+	// Just after one of backfill's passes, nothing says which nodes the next job needs: the bridge reads no constraint with a count.
 	marker := s.queue("--nodes=3", "--time=1")
 	s.awaitPlan(marker)
-	higher := s.queue("--nodelist=ash3", "--time=30")
+	higher := s.queue("--constraint=rare*1", "--time=30")
 	s.slurm(ash, "scancel", marker)
 	id := s.submit(s.workflow("true", "true")).Id
 	first, held := s.reservation(), time.Now()

@@ -11,6 +11,8 @@ If Slurm's own plan disagrees, or no node passes, the tests are dropped. A job i
 
 **What failed.** `squeue --Format=ExcNodes`, which the scan had always asked for, prints nothing on 22.05. Only `--format=%x` does, so that is a command of its own, run every 30 s.
 
+`TestBridgeHoldGoesWithinACycleIfItDelaysAHigherJob` had misled the bridge with `--nodelist`, and now found no hold to take back. It misleads it with a counted constraint instead, and asserts the same.
+
 **What is left.** Counts and types of GPUs, other generic resources, licences and constraints with counts are not read. Such a job is guessed too widely, as before.
 
 **Tests.** `TestScanSaysWhichNodesAPendingJobCanUse`, `TestArrayKeepsOnlyTheNodesThatItCanUse`, `TestJobThatIsPlannedPartlyOutsideIsNotGuessedSooner`.
