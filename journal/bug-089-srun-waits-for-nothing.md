@@ -14,10 +14,11 @@
 **What remains.** `srun` is a Go program, and needs 1.2 GB of address space to start at all. Linked dynamically, its first threads each take
 64 MB more from the C library before any of our code runs. Of 100 starts under a soft limit, 100 failed at 1.3 GB, 92 at 1.45, 2 at 1.5, 85 at 1.52 and 4 at 1.6:
 it depends on whether the last such block just fits. Such a start fails at once. Only a first stage that is not Go could help.
+The failures at 1.5 GB itself were [another bug](bug-536-crash-between-limit-and-exec.md), and the case that uses that limit has since passed 30 times in a row.
 
 | first stage | result | against it |
 | --- | --- | --- |
-| `env MALLOC_ARENA_MAX=1` | None of 60 starts failed from 1.4 to 1.52 GB, against 22. All failed at 1.3. | It gains 0.3 GB, and nothing for the static release. `srun` would be a script, which a `noexec` folder cannot run. |
+| `env MALLOC_ARENA_MAX=1` | 2 of 240 steps failed from 1.35 to 1.6 GB, against 63. All failed at 1.3. | It gains 0.3 GB, and nothing for the static release. `srun` would be a script, which a `noexec` folder cannot run. |
 | a shell script that lifts the soft limit | It starts under 0.5 GB. | A plain `ulimit -v` sets the hard limit too. Dash drops exported functions, and `bash -p` drops `PS1` and changes `SHELLOPTS`, in every step. |
 | a C constructor | not tried | The system is written in Go. |
 
