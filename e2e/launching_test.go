@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
 	"net"
@@ -17,8 +18,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tutti/api/tuttiv1"
+	"tutti/client"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/endpoint"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/pki"
 	"tutti/internal/replication/replica/store"
 	"tutti/internal/server/launch"
@@ -65,6 +68,21 @@ func TestANodeMovesToAnotherClusterOnlyWhenItIsIdle(t *testing.T) {
 	s.finish(s.submit(simulated(5, 0, "birch")).Id, tuttiv1.State_STATE_COMPLETED)
 	sh.run(0, "down")
 	sh.run(0, "up")
+}
+
+func TestAMovedNodeKeepsItsDrainAndLeavesNoWindowBehind(t *testing.T) {
+	sh, _ := newOperatedSite(t, smallSite)
+	moved := writeFile(t, "moved.toml", strings.NewReplacer("ash[1-4]", "ash[1-3]", "birch[1-4]", "birch[1-4],ash4").Replace(smallSite))
+	sh.run(0, "drain", "ash4", "--reason", "bad memory")
+	sh.run(0, "maintenance", "add", "repair", "--nodes", "ash4", "--from", "+1h", "--for", "1h")
+	for _, verb := range []string{"grow", "restart"} {
+		sh.shows(sh.run(1, verb, "--site", moved), `ash4 cannot move .* window "repair"`)
+	}
+	sh.run(0, "maintenance", "remove", "repair")
+	sh.run(0, "restart", "--site", moved)
+	sh.shows(sh.run(0, "nodes"), `birch +drained .* bad memory.* ash4`)
+	sh.run(0, "resume", "ash4")
+	sh.run(0, "submit", "--piece", "birch:5", "-t", "1m", "--runtime", "0.1s", "--wait")
 }
 
 func TestANodeMovesOnlyOnItsOldClustersWord(t *testing.T) {
@@ -167,6 +185,7 @@ func TestAFolderWithOnlyALaterAuthorityIsRestored(t *testing.T) {
 	id := s.submit(held).Id
 	sh.run(0, "backup", "site.zip")
 	sh.run(0, "restart", "--site", writeFile(t, "grown.toml", grownSite))
+	later := writeFile(t, "later.pem", string(must(os.ReadFile(s.Folder.Credential()))(t)))
 	sh.run(0, "down")
 	for _, entry := range must(os.ReadDir(string(s.Folder)))(t) {
 		if entry.Name() != "authority.pem" {
@@ -176,6 +195,15 @@ func TestAFolderWithOnlyALaterAuthorityIsRestored(t *testing.T) {
 	sh.run(0, "restore", "site.zip")
 	sh.run(0, "up")
 	sh.shows(sh.run(0, "show", fmt.Sprint(id)), "held")
+
+	t.Run("a later credential", func(t *testing.T) {
+		c := must(client.Open(later))(t)
+		defer c.Close()
+		brief, cancel := context.WithTimeout(s.ctx, 5*time.Second)
+		defer cancel()
+		_, err := c.List(brief, client.Filter{})
+		knownbug.Expect(t, "a credential that names a lost cluster", err)
+	})
 }
 
 func TestAReplicaThatWasAwayWhenItWasRevokedStops(t *testing.T) {

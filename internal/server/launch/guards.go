@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/api/tuttiv1/tuttiv1connect"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/site"
 	"tutti/internal/replication/replica/store"
@@ -69,18 +70,23 @@ func askBriefly(ctx context.Context, caller admin.Caller, cluster *site.Cluster)
 	return nodes
 }
 
-// nodes asks a group's leader, until one answers or ctx ends.
-func (p *probes) nodes(ctx context.Context, group int) (*tuttiv1.NodesResponse, error) {
+// atLeader repeats a call to a group's leader, until one takes it or ctx ends.
+func (p *probes) atLeader(ctx context.Context, group int, call func(tuttiv1connect.SchedulerClient) error) error {
 	for {
 		leader, err := p.await(ctx, group, func(*tuttiv1.StatusResponse) error { return nil })
-		if err != nil {
-			return nil, err
-		}
-		if nodes, err := p.replicas[group][leader-1].Nodes(ctx, &tuttiv1.NodesRequest{}); err == nil {
-			return nodes, nil
+		if err != nil || call(p.replicas[group][leader-1]) == nil {
+			return err
 		}
 		time.Sleep(probeInterval)
 	}
+}
+
+func (p *probes) nodes(ctx context.Context, group int) (nodes *tuttiv1.NodesResponse, err error) {
+	err = p.atLeader(ctx, group, func(leader tuttiv1connect.SchedulerClient) (err error) {
+		nodes, err = leader.Nodes(ctx, &tuttiv1.NodesRequest{})
+		return err
+	})
+	return nodes, err
 }
 
 func namesIn(nodes *tuttiv1.NodesResponse, wanted func(*tuttiv1.NodeSet) bool) map[string]bool {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/api/tuttiv1/tuttiv1connect"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/site"
 	"tutti/internal/text/hostlist"
@@ -55,12 +56,8 @@ func stillTaken(old *site.Cluster, moved map[string]core.Addr, nodes *tuttiv1.No
 
 func isBusy(set *tuttiv1.NodeSet) bool { return set.Busy }
 
-// askAboutMoved asks a cluster about its nodes. It need not answer if the moved ones had all arrived
-// before this revision, since they were checked then.
-func askAboutMoved(ctx context.Context, caller admin.Caller, old *site.Cluster, moved map[string]core.Addr, before site.Roster) (*tuttiv1.NodesResponse, error) {
-	if nodes := askBriefly(ctx, caller, old); nodes != nil {
-		return nodes, nil
-	}
+// leavingNow returns those of a cluster's moved nodes that had not arrived before this revision.
+func leavingNow(old *site.Cluster, moved map[string]core.Addr, before site.Roster) (names []string) {
 	homes := map[string]int{}
 	for i, was := range before.Clusters {
 		had, removed := map[string]bool{}, map[string]bool{}
@@ -74,10 +71,27 @@ func askAboutMoved(ctx context.Context, caller admin.Caller, old *site.Cluster, 
 	}
 	for _, n := range old.Nodes {
 		if agent, leaves := moved[n.Name]; leaves && homes[n.Name] != agent.Group {
-			return nil, fmt.Errorf("%s cannot move to another cluster while %s does not answer, since it may have a job there", n.Name, old.Name)
+			names = append(names, n.Name)
 		}
 	}
-	return &tuttiv1.NodesResponse{}, nil
+	return names
+}
+
+// askAboutLeaving asks a cluster about its nodes, and refuses to let any leave its windows behind.
+// It need not answer if none is leaving.
+func askAboutLeaving(ctx context.Context, caller admin.Caller, old *site.Cluster, leaving []string) (*tuttiv1.NodesResponse, error) {
+	nodes := askBriefly(ctx, caller, old)
+	if nodes == nil && leaving != nil {
+		return nil, fmt.Errorf("%s cannot move to another cluster while %s does not answer, since it may have a job there", hostlist.Compress(leaving), old.Name)
+	}
+	for _, w := range nodes.GetWindows() {
+		closed := map[string]bool{}
+		addNames(closed, w.Nodes)
+		if i := slices.IndexFunc(leaving, func(name string) bool { return closed[name] }); i >= 0 {
+			return nil, fmt.Errorf("%s cannot move to another cluster while it is in the window %q of %s: remove that, and add it again after the move", leaving[i], w.Name, old.Name)
+		}
+	}
+	return nodes, nil
 }
 
 // CheckMoves refuses a site file that is to be applied by hand, unless the nodes that it moves are
@@ -92,7 +106,7 @@ func CheckMoves(ctx context.Context, s *site.Site, revision *folder.Revision) er
 		if len(moved) == 0 {
 			continue
 		}
-		nodes, err := askAboutMoved(ctx, caller, old, moved, revision.Before)
+		nodes, err := askAboutLeaving(ctx, caller, old, leavingNow(old, moved, revision.Before))
 		if err == nil {
 			err = stillTaken(old, moved, nodes, func(set *tuttiv1.NodeSet) bool { return set.Busy || !set.Drained })
 		}
@@ -111,13 +125,15 @@ func (s *Site) checkMoves(ctx context.Context, caller admin.Caller, before site.
 		if len(moved) == 0 || !s.runsAReplica(old.Group) {
 			continue
 		}
-		nodes, err := askAboutMoved(ctx, caller, old, moved, before)
+		leaving := leavingNow(old, moved, before)
+		nodes, err := askAboutLeaving(ctx, caller, old, leaving)
 		if err == nil {
 			err = stillTaken(old, moved, nodes, isBusy)
 		}
 		if err != nil {
 			return err
 		}
+		s.noteDrains(nodes, leaving, moved)
 		for name, agent := range moved {
 			if s.processes[agent] != nil {
 				delete(moved, name)
@@ -128,6 +144,25 @@ func (s *Site) checkMoves(ctx context.Context, caller admin.Caller, before site.
 		}
 	}
 	return nil
+}
+
+// A movedDrain is a drain that follows a node to its new cluster.
+type movedDrain struct {
+	group   int
+	request *tuttiv1.DrainRequest
+}
+
+// noteDrains leaves out a node whose new agent is running, since that had to be drained in order to move.
+func (s *Site) noteDrains(nodes *tuttiv1.NodesResponse, leaving []string, moved map[string]core.Addr) {
+	for _, set := range nodes.GetSets() {
+		names := map[string]bool{}
+		addNames(names, set.Names)
+		for _, name := range leaving {
+			if agent := moved[name]; set.Drained && names[name] && s.processes[agent] != nil {
+				s.drains = append(s.drains, movedDrain{agent.Group, &tuttiv1.DrainRequest{Nodes: name, Reason: set.Reason}})
+			}
+		}
+	}
 }
 
 // heldBack lists the agents to start that have moved nodes.
@@ -170,6 +205,17 @@ func (s *Site) startMoved(ctx context.Context) error {
 		})
 		if err != nil {
 			return err
+		}
+	}
+	for _, d := range s.drains {
+		err := s.whileSound(ctx, func(ctx context.Context) error {
+			return s.probes.atLeader(ctx, d.group, func(leader tuttiv1connect.SchedulerClient) error {
+				_, err := leader.Drain(ctx, d.request)
+				return err
+			})
+		})
+		if err != nil {
+			return fmt.Errorf("%s could not be drained in its new cluster: %w", d.request.Nodes, err)
 		}
 	}
 	return s.each(agents, (*process).start)

@@ -64,6 +64,7 @@ type Site struct {
 	// hosts has the processes that agents share, by the first agent of each.
 	hosts  map[core.Addr]*host
 	probes *probes
+	drains []movedDrain
 	// held is the folder's lock and the reservation of its ports.
 	held []io.Closer
 	// turn is held until Up returns.
