@@ -72,7 +72,7 @@ func TestAWorkflowWhoseOutputHangsIsHeldAndTheQueueAnswers(t *testing.T) {
 		}
 		return strings.Contains(listing, "JobHoldMaxRequeue")
 	})
-	if job := s.await(id, "the hold", heldAfterTries); !strings.Contains(job.Summary.Reason, hung) {
+	if job := s.await(id, "the hold", heldAfterTries); !strings.Contains(job.Summary.Reason, "opening the output file took too long") || strings.Contains(job.Summary.Reason, hung) {
 		t.Errorf("the reason is %q", job.Summary.Reason)
 	}
 	check(t, os.Remove(hung))
