@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync"
 	"testing"
 	"time"
 
@@ -120,10 +121,20 @@ func TestARollingRestartUnderLoadMissesNoStart(t *testing.T) {
 	sh, s := newOperatedSite(t, strings.ReplaceAll(smallSite, "[1-4]", "[1-200]"))
 	const starts, gap, notice = 100, 100 * time.Millisecond, 3 * time.Second
 	long := s.running(simulated(4, notice+starts*gap, "ash", "birch"))
-	var promises []*tuttiv1.Summary
+	// One after another, they would outlast their notice on a crowded machine.
+	promises := make([]*tuttiv1.Summary, starts)
 	first := time.Now().Add(notice)
+	var asking sync.WaitGroup
 	for i := range starts {
-		promises = append(promises, s.promise(simulated(1, time.Second, "ash", "birch"), time.Until(first.Add(time.Duration(i)*gap))))
+		spec := simulated(1, time.Second, "ash", "birch")
+		spec.Begin, spec.FixedStart = float64(first.Add(time.Duration(i)*gap).UnixMilli())/1000, true
+		asking.Go(func() {
+			id := s.submit(spec).Id
+			promises[i] = s.await(id, "a promise", func(j *tuttiv1.Job) bool { return j.Summary.State != tuttiv1.State_STATE_WAITING }).Summary
+		})
+	}
+	if asking.Wait(); t.Failed() {
+		return
 	}
 	before, stop := s.pids(), s.flood([]string{"ash"}, []string{"birch"})
 	time.Sleep(time.Until(first))
