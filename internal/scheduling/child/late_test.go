@@ -92,6 +92,31 @@ func TestAJobThatEndedUnheardIsNotRunAgainAfterAFalseStart(t *testing.T) {
 	}
 }
 
+func TestAJobThatEndedUnheardIsNotRunAgainAfterAFalseStartThatWasGivenUp(t *testing.T) {
+	for name, heardAt := range map[string]float64{"word comes during it": 130, "word comes after it": 260} {
+		t.Run(name, func(t *testing.T) {
+			r := withTwoAgents(t, halved, nil)
+			id := r.submit(spec("u", 8, 30, 10))
+			r.Disconnected(agentPeer)
+			r.untilAlone(130)
+			order := r.orderFor(secondPeer)
+			r.Disconnected(secondPeer)
+			r.untilAlone(heardAt)
+			// One of its nodes fails, so that no third attempt begins.
+			r.agent.SetDown([]string{"a01"}, true)
+			r.hearFirstAgent()
+			r.untilAlone(260)
+			r.Receive(secondPeer, &wire.Message{Body: &wire.Message_FromAgent{FromAgent: &wire.FromAgent{
+				Clock: int64(r.host.Time), Greeting: &wire.Greeting{Incarnation: order.Window.Incarnation, Layout: agent.Layout(r.cluster, 2)},
+			}}})
+			r.host.Settle(r.Child)
+			if job := r.stored(id); job.Summary.State != tuttiv1.State_STATE_COMPLETED || job.Attempt != 1 {
+				t.Errorf("got %v", job)
+			}
+		})
+	}
+}
+
 func TestAnAttemptThatTurnsOutNeverToHaveRunIsNoRestart(t *testing.T) {
 	r := newRig(t)
 	answer := coretest.Call(r.Child, "admin", &tuttiv1.SubmitRequest{Spec: spec("u", 16, 30, 10)})

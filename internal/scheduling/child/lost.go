@@ -63,12 +63,14 @@ func (c *Child) correctJob(row *rows.ChildJob, run *fleet.Run, was *wire.RunStat
 	if was.Fence != 0 && row.Fence != 0 {
 		j = c.moveFence(j, status)
 	}
-	if row.Attempt == run.ID.Attempt || jobspec.Finished(row.State) || !jobspec.RanLast(run.ID.Attempt, run.FalseStarts(), row.Attempt, row.FalseStarts) {
+	if row.Attempt == run.ID.Attempt || jobspec.Finished(row.State) {
 		return
 	}
-	if !jobspec.Lost(status.Outcome) {
+	ranLast := jobspec.RanLast(run.ID.Attempt, run.FalseStarts(), row.Attempt, row.FalseStarts)
+	if !jobspec.Lost(status.Outcome) && run.ID.Attempt >= row.Late.GetAttempt() {
+		// It is kept even behind a later attempt, which may turn out never to have started.
 		row.Late = &rows.ChildLateEnd{Attempt: run.ID.Attempt, FalseStarts: run.FalseStarts(), Run: status}
-	} else if jobspec.MayHaveRun(was) && !jobspec.MayHaveRun(status) && row.State == tuttiv1.State_STATE_PENDING {
+	} else if ranLast && jobspec.MayHaveRun(was) && !jobspec.MayHaveRun(status) && row.State == tuttiv1.State_STATE_PENDING {
 		row.FalseStarts++
 	}
 	c.saveJob(j)
@@ -119,11 +121,7 @@ func (c *Child) redescribe(j *job) *job {
 // finishLate finishes a pending job if the last attempt in which it ran has turned out not to have been lost.
 func (c *Child) finishLate(j *job) (finished bool) {
 	row, late := j.row, j.row.Late
-	if late == nil {
-		return false
-	}
-	row.Late = nil
-	if !jobspec.RanLast(late.Attempt, late.FalseStarts, row.Attempt, row.FalseStarts) {
+	if late == nil || !jobspec.RanLast(late.Attempt, late.FalseStarts, row.Attempt, row.FalseStarts) {
 		return false
 	}
 	if j.queued() {

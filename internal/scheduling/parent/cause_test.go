@@ -297,3 +297,21 @@ func TestAHetjobsOtherPiecesAreToldWhenItsScriptHasGone(t *testing.T) {
 		}
 	}
 }
+
+func TestAWorkflowEndsWithItsLastPieceHoweverLateThatIsHeard(t *testing.T) {
+	for name, finish := range map[string]func() *rig{
+		"after an outage": func() *rig {
+			r := scriptsGoing(t, false)
+			r.until(230)
+			r.report(b, stopped(b, completed, 102, 0))
+			return r
+		},
+		"after a requeue": func() *rig { return requeuedUnheard(t) },
+	} {
+		r := finish()
+		r.report(a, stopped(a, completed, 103, 0))
+		if job := r.job(); job.Summary.State != tuttiv1.State_STATE_COMPLETED || math.Abs(since(int64(core.TimeOf(job.Ended)))-103) > 1 {
+			t.Errorf("%s: it is %v", name, job.Summary)
+		}
+	}
+}
