@@ -20,14 +20,19 @@ type shell struct {
 
 func newShell(t *testing.T) *shell { return &shell{t, t.TempDir(), t.TempDir()} }
 
-// run returns what the command printed, and checks its exit code.
-func (sh *shell) run(code int, args ...string) string {
-	sh.Helper()
+func (sh *shell) command(args ...string) *exec.Cmd {
 	program := must(os.Executable())(sh)
 	cmd := exec.Command(program, args...)
 	cmd.Dir, cmd.Env = sh.home, []string{"HOME=" + sh.home, "TMPDIR=" + sh.temp, "TUTTI=" + program, "PATH=" + os.Getenv("PATH")}
 	// The claims in a shared cache keep other tests' sites off the ports of one that is stopped.
 	cmd.Env = append(cmd.Env, "XDG_CACHE_HOME="+must(os.UserCacheDir())(sh))
+	return cmd
+}
+
+// run returns what the command printed, and checks its exit code.
+func (sh *shell) run(code int, args ...string) string {
+	sh.Helper()
+	cmd := sh.command(args...)
 	out, err := cmd.CombinedOutput()
 	if cmd.ProcessState.ExitCode() != code {
 		sh.Fatalf("tutti %s: %v, want exit code %d\n%s", strings.Join(args, " "), err, code, out)

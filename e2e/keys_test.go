@@ -13,6 +13,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/trace"
 )
 
@@ -58,19 +59,39 @@ func TestAKeyIsFoundOnASilentClusterThatOnceAloneHadRoom(t *testing.T) {
 	script := writeFile(t, "job.sh", "#!/bin/sh\n#SBATCH -M ash,birch -C fast --hold\ntrue\n")
 	sh.shows(sh.run(0, "submit", "--key", "k", script), "Job 1002")
 	sh.run(0, "restart", "--site", writeFile(t, "site.toml", withFeatures("fast", "fast")))
-	signalBirch := func(signal syscall.Signal) {
-		for name, pid := range s.pids() {
-			if strings.HasPrefix(name, "birch-replica") && pid != 0 {
-				check(t, syscall.Kill(pid, signal))
-			}
-		}
-	}
-	signalBirch(syscall.SIGSTOP)
-	defer signalBirch(syscall.SIGCONT)
+	s.signalBirch(syscall.SIGSTOP)
+	defer s.signalBirch(syscall.SIGCONT)
 	sh.shows(sh.run(5, "submit", "--key", "k", "--timeout", "6s", script), "may have gone there")
 	sh.shows(sh.run(0, "submit", "--key", "new", script), "Job 1000")
-	signalBirch(syscall.SIGCONT)
+	s.signalBirch(syscall.SIGCONT)
 	sh.shows(sh.run(0, "submit", "--key", "k", script), "Job 1002")
+}
+
+func (s *site) signalBirch(signal syscall.Signal) {
+	for name, pid := range s.pids() {
+		if strings.HasPrefix(name, "birch-replica") && pid != 0 {
+			check(s, syscall.Kill(pid, signal))
+		}
+	}
+}
+
+// The last release sent the job to the one cluster that had room, and told no other.
+func TestAKeyOfTheLastReleasesClientIsFoundOnASilentCluster(t *testing.T) {
+	sh, s := newOperatedSite(t, withFeatures("old", "fast"))
+	script := writeFile(t, "job.sh", "#!/bin/sh\n#SBATCH -M ash,birch -C fast --hold\ntrue\n")
+	sh.shows(sh.run(0, "submit", script), "Job 1002")
+	older := must(s.client.Get(s.ctx, 1002))(t).Spec
+	older.Key = "k"
+	first := s.submit(older).Id
+	sh.run(0, "restart", "--site", writeFile(t, "site.toml", withFeatures("fast", "fast")))
+	s.signalBirch(syscall.SIGSTOP)
+	defer s.signalBirch(syscall.SIGCONT)
+	out, _ := sh.command("submit", "--key", older.Key, script).CombinedOutput()
+	var wrong error
+	if strings.Contains(string(out), "Job 1000") {
+		wrong = fmt.Errorf("the key made job %d, and then: %s", first, out)
+	}
+	knownbug.Expect(t, "a key of the last release's client", wrong)
 }
 
 // The last release read a list of a cluster and other partitions as that cluster alone, and sent no origin.

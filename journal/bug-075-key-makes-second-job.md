@@ -26,3 +26,4 @@ which one points. A key that a command drew for itself has no signposts, but is 
 `TestAKeyIsFoundOnASilentClusterThatOnceAloneHadRoom` shows it. It now runs on real processes, since a scripted site keeps no signposts. Each keyed list costs a small row on each of those schedulers.
 
 **What is left.** The last release's client leaves no signposts, and a scheduler with a full disk keeps none. Closing that would refuse every keyed list while one of its clusters is away.
+`TestAKeyOfTheLastReleasesClientIsFoundOnASilentCluster` is expected to fail.

@@ -13,6 +13,6 @@ If it finds that many, there may be more. It then starts nothing until it has a 
 
 **Cost.** A new table, and a write for each change to the joint start of such a part. A cluster with 512 waiting workflows that changes leader while the parent is away starts no job for up to 25 s.
 
-**What is left.** A part that came after the last survey is not saved, and the parent has only 1.5 s to name all the others. Neither has a test.
+**What is left.** A part that came after the last survey is not saved, and the parent has only 1.5 s to name all the others. `TestKnownANewLeaderForgetsAWorkflowThatHadJustCome` shows the first, and is expected to fail.
 
 **What was dropped.** Saving all parts would write a row for each of a million whenever their starts shift.

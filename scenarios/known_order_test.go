@@ -110,3 +110,16 @@ func TestKnownAWorkflowThatComesDuringAnAbsenceKeepsNoEarlierStart(t *testing.T)
 	state := s.get("low").Summary.State
 	knownbug.Expect(t, "a promise during an absence", errorIf(state == running, "a lower job has the nodes that it needs if b4 returns"))
 }
+
+func TestKnownANewLeaderForgetsAWorkflowThatHadJustCome(t *testing.T) {
+	s := machines(t)
+	s.send(19.999, from(2*hour, ranked(5, job("w", "bob", hour, on("a", 4), on("b", 4)))))
+	s.send(20, fault(trace.Kill, parent, trace.AllReplicas, 8))
+	s.send(20, fault(trace.Kill, "a", trace.Leader, 1))
+	s.send(22, job("low", "cy", day, on("a", 2)))
+	s.wantAt(40, "w", waiting)
+	if s.get("w").Summary.Submitted > s.get("low").Summary.Submitted {
+		t.Fatal("the workflow was not saved before the fault")
+	}
+	knownbug.Expect(t, "parts that are not saved", errorIf(s.get("low").Summary.State == running, "a lower job has the workflow's nodes"))
+}
