@@ -1,11 +1,13 @@
 package child
 
 import (
+	"errors"
 	"testing"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/coretest"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
 	"tutti/internal/scheduling/lobby"
@@ -115,6 +117,48 @@ func TestAJobThatEndedUnheardIsNotRunAgainAfterAFalseStartThatWasGivenUp(t *test
 			}
 		})
 	}
+}
+
+func TestAJobThatIsKnownToHaveCompletedWaitsForWordOfAStartThatWasGivenUp(t *testing.T) {
+	r := withTwoAgents(t, halved, nil)
+	id := r.submit(spec("u", 8, 30, 10))
+	r.Disconnected(agentPeer)
+	r.untilAlone(130)
+	r.orderFor(secondPeer)
+	r.Disconnected(secondPeer)
+	r.untilAlone(400)
+	r.hearFirstAgent()
+	var wrong error
+	if j := r.jobs.get(id); j != nil && j.row.Attempt > 2 {
+		wrong = errors.New("a third attempt has begun")
+	}
+	knownbug.Expect(t, "a completion behind a start that was given up", wrong)
+}
+
+func TestAJobWhoseEndIsHeardLateIsInOneOfTwoAdjoiningHistories(t *testing.T) {
+	r := withTwoAgents(t, halved, nil)
+	r.submit(spec("u", 8, 30, 10))
+	r.Disconnected(agentPeer)
+	r.untilAlone(20)
+	cut := r.host.Time.Seconds()
+	history := func(since float64) []*tuttiv1.Summary {
+		answer := coretest.Call(r.Child, "u", &tuttiv1.HistoryRequest{Since: since})
+		r.host.Settle(r.Child)
+		if !answer.Done || answer.Err != nil {
+			t.Fatalf("got %+v", answer)
+		}
+		return answer.Response.(*tuttiv1.HistoryResponse).Jobs
+	}
+	before := history(0)
+	r.hearFirstAgent()
+	if all := history(0); len(all) != 1 {
+		t.Fatalf("the history is %v", all)
+	}
+	var wrong error
+	if len(before)+len(history(cut)) == 0 {
+		wrong = errors.New("it is in neither")
+	}
+	knownbug.Expect(t, "a job whose end is heard late", wrong)
 }
 
 func TestAnAttemptThatTurnsOutNeverToHaveRunIsNoRestart(t *testing.T) {

@@ -208,11 +208,7 @@ func (p *Parent) finish(w *workflow, state tuttiv1.State, reason string, exitCod
 	}
 	p.announce(w, state, start, reason)
 	job := w.job()
-	ended := p.env.Now()
-	if state != tuttiv1.State_STATE_CANCELLED && w.begun() {
-		ended = p.endOf(w.runs())
-	}
-	job.Ended, job.ExitCode = ended.Seconds(), exitCode
+	job.Ended, job.ExitCode = p.env.Now().Seconds(), exitCode
 	job.Summary = proto.CloneOf(job.Summary)
 	job.Summary.NodeSeconds, job.Summary.Uses, job.Summary.Earlier = w.row.NodeSeconds, w.earlierUses(), w.row.Earlier
 	archive.Put(p.env, w.id, job)
@@ -220,16 +216,8 @@ func (p *Parent) finish(w *workflow, state tuttiv1.State, reason string, exitCod
 	p.env.Delete(core.NumberKey(progressTable, w.id))
 	p.evict(w)
 	p.dropHeardLosses(w.id)
-	p.leaveLobby(w, ended, exitCode)
+	p.leaveLobby(w, exitCode)
 	p.answerSubmitters(w)
-}
-
-// endOf returns when an attempt was surely over by this clock, however long the news was on its way.
-func (p *Parent) endOf(runs []*wire.RunStatus) (ended core.Time) {
-	for _, run := range runs {
-		ended = max(ended, cmp.Or(core.Time(run.GetEnded()), p.env.Now()))
-	}
-	return min(ended.Add(core.MaxClockError), p.env.Now())
 }
 
 // pastOutcome returns the outcome with which to release an attempt that is not

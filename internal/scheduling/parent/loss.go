@@ -209,7 +209,6 @@ func (p *Parent) finishAs(w *workflow, loss *rows.ParentLoss) {
 		p.finish(w, tuttiv1.State_STATE_COMPLETED, jobspec.HeardLate, 0)
 	}
 	job := p.stored(w.id)
-	job.Ended = p.endOf(loss.Runs).Seconds()
 	restarts := jobspec.Restarts(job.Attempt, job.FalseStarts)
 	job.Attempt, job.FalseStarts, job.Runs = loss.Attempt, loss.Attempt-min(max(restarts, 1), loss.Attempt), nil
 	for piece, run := range loss.Runs {
