@@ -11,7 +11,6 @@ gave the parent a ticket for a workflow that it had archived. Each of the lobby'
 **Fix.** One function of the lobby returns the jobs that may be changed. Letting in, chores, dependencies and requeues all use it. A requeue of a held job
 also assumed that the job was a task, and no longer does.
 
-**Test.** `TestACancelledTaskThatMayStillRunIsNotLetIn`, on the parent and on a child. A fenced task now [keeps its seat](bug-401-held-task-exceeds-throttle.md), so only
-`TestACancelledTaskThatIsFencedOutsideTheThrottleIsNotLetIn` still reaches that state. A site that the old program had left crashing started, and ran the last task.
+**Test.** `TestACancelledTaskThatMayStillRunIsNotLetIn`, on the parent and on a child. `TestACancelledTaskThatIsFencedOutsideTheThrottleIsNotLetIn` starts from the state itself. A site that the old program had left crashing started, and ran the last task.
 
 **Cost.** None.

@@ -6,8 +6,11 @@
 
 **Cause.** A held task gave up its seat unless its present attempt had begun. The lobby knew nothing of fences.
 
-**Fix.** A task that is held during its fence leaves the queue, and keeps its seat until the fence is lifted. That goes for ensembles, and for the hold after five tries.
+**Fix, in part.** A task that Tutti holds for its lost tries leaves the queue, and keeps its seat until the fence is lifted. That goes for ensembles too.
 
-**Test.** `TestAHeldTaskKeepsItsSeatWhileItMayBeRunning`.
+**What failed.** At first every held task kept its seat. But the last release's manual promises that a held task gives up its turn, and that is how an owner gets an array past a dead machine without losing the task.
+The script that first showed [the parent's crash](bug-056-cancelled-fenced-task.md) does just that, and could no longer run. The two cannot both hold, so a hold that a person asks for frees the seat as it did.
+
+**Tests.** `TestATaskThatIsHeldForItsTriesKeepsItsSeatWhileItMayBeRunning`. `TestKnownHoldingALostTaskLetsTheNextRunBesideIt` is expected to fail.
 
 **Cost.** The next task waits for the fence, as it does after a cancel. A saved ticket has one more possible value.

@@ -5,8 +5,10 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/trace"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/lobby"
 )
 
 // twoTasks submits an array whose tasks run one at a time, each on all of its clusters' nodes.
@@ -53,7 +55,9 @@ func TestAnArrayKeepsItsStartThroughARequeue(t *testing.T) {
 	}
 }
 
-func TestAHeldTaskKeepsItsSeatWhileItMayBeRunning(t *testing.T) {
+// withSerialArray gives a test the tasks of an array of two, of which the first has started.
+func withSerialArray(t *testing.T, test func(s *stage, group string, task func(place int) *tuttiv1.Job)) {
+	t.Helper()
 	for group, clusters := range map[string][]string{"a": {"a"}, parent: {"a", "b"}} {
 		t.Run(group, func(t *testing.T) {
 			s := replicated(t)
@@ -63,25 +67,42 @@ func TestAHeldTaskKeepsItsSeatWhileItMayBeRunning(t *testing.T) {
 				spec.Pieces = append(spec.Pieces, &tuttiv1.Piece{Cluster: cluster, Nodes: 1})
 			}
 			array := ask[*tuttiv1.SubmitResponse](s, group, &tuttiv1.SubmitRequest{Spec: spec}).Job.Id
-			task := func(place int) *tuttiv1.Job {
-				return ask[*tuttiv1.GetResponse](s, group, &tuttiv1.GetRequest{Id: jobspec.TaskID(array, place)}).Job
-			}
 			s.RunUntil(10)
-			nodes := task(0).Runs[0].Nodes
-			s.silence(trace.Isolate, nodes, 0)
-			s.RunUntil(200)
-			ask[*tuttiv1.UpdateResponse](s, group, &tuttiv1.UpdateRequest{Id: jobspec.TaskID(array, 0), Held: new(true)})
-			s.Inject(fault(trace.Kill, group, trace.Leader, 1))
-			s.RunUntil(220)
-			if first, second := task(0).Summary, task(1).Summary; first.Cause != tuttiv1.Cause_CAUSE_HELD || second.Cause != tuttiv1.Cause_CAUSE_THROTTLE {
-				t.Fatalf("during the fence they are %v and %v", first, second)
-			}
-			s.RunUntil(15 * minute)
-			if first, second := task(0).Summary, task(1).Summary; first.Cause != tuttiv1.Cause_CAUSE_HELD || second.State != running {
-				t.Errorf("after the fence they are %v and %v", first, second)
-			}
+			test(s, group, func(place int) *tuttiv1.Job {
+				return ask[*tuttiv1.GetResponse](s, group, &tuttiv1.GetRequest{Id: jobspec.TaskID(array, place)}).Job
+			})
 		})
 	}
+}
+
+func TestATaskThatIsHeldForItsTriesKeepsItsSeatWhileItMayBeRunning(t *testing.T) {
+	withSerialArray(t, func(s *stage, group string, task func(int) *tuttiv1.Job) {
+		for range lobby.MaxTries - 1 {
+			s.silence(trace.Isolate, task(0).Runs[0].Nodes, 200)
+			s.RunUntil(s.Now() + 300)
+		}
+		s.silence(trace.Isolate, task(0).Runs[0].Nodes, 0)
+		s.RunUntil(s.Now() + 200)
+		s.Inject(fault(trace.Kill, group, trace.Leader, 1))
+		s.RunUntil(s.Now() + 20)
+		if first, second := task(0).Summary, task(1).Summary; first.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES || second.Cause != tuttiv1.Cause_CAUSE_THROTTLE {
+			s.t.Fatalf("during the fence they are %v and %v", first, second)
+		}
+		s.RunUntil(s.Now() + 12*minute)
+		if first, second := task(0).Summary, task(1).Summary; first.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES || second.State != running {
+			s.t.Errorf("after the fence they are %v and %v", first, second)
+		}
+	})
+}
+
+func TestKnownHoldingALostTaskLetsTheNextRunBesideIt(t *testing.T) {
+	withSerialArray(t, func(s *stage, group string, task func(int) *tuttiv1.Job) {
+		s.silence(trace.Isolate, task(0).Runs[0].Nodes, 0)
+		s.RunUntil(200)
+		ask[*tuttiv1.UpdateResponse](s, group, &tuttiv1.UpdateRequest{Id: task(0).Summary.Id, Held: new(true)})
+		s.RunUntil(220)
+		knownbug.Expect(s.t, "holding a lost task", errorIf(task(1).Summary.State == running, "the next task runs during its fence"))
+	})
 }
 
 // wantSignalTaken sends a signal at a time, as a client does that tries again while the answer is not known.

@@ -9,7 +9,6 @@ import (
 	"tutti/internal/scheduling/jobspec"
 )
 
-// An older release let a fenced task give up its seat.
 func TestACancelledTaskThatIsFencedOutsideTheThrottleIsNotLetIn(t *testing.T) {
 	r, s := newRig(t), spec("a", "b")
 	s.Array = &tuttiv1.Array{Indices: "1-3", Throttle: 1}
