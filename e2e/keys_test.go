@@ -65,6 +65,9 @@ func TestAKeyIsFoundOnASilentClusterThatOnceAloneHadRoom(t *testing.T) {
 	sh.shows(sh.run(0, "submit", "--key", "new", script), "Job 1000")
 	s.signalBirch(syscall.SIGCONT)
 	sh.shows(sh.run(0, "submit", "--key", "k", script), "Job 1002")
+	if jobs := must(s.client.List(s.ctx, client.Filter{}))(t); len(jobs) != 2 {
+		t.Errorf("two keys made %v", jobs)
+	}
 }
 
 func (s *site) signalBirch(signal syscall.Signal) {
