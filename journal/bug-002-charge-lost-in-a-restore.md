@@ -13,11 +13,11 @@ released. It keeps a running one's if the copies are [of one moment](bug-012-ids
 
 **What cannot be kept.** An exit code, or a correction by a silent agent, that came after the backup is not in it. The check's own record was lost, so we
 ran `lone` 922 again, and the same rule failed once. That job had a node that was cut off from before its cancel until 2 s after the backup, and whose agent then added 0.007 node-seconds.
-No backup can have that, and the correction is the settled reading of a charge. So the rule was wrong to compare the restored job with its last state.
-
-**The rule's replacement.** The check now lists the history just before each backup. A restored charge must lie between what the site said then and the last one, which is exact if those agree.
-That is stricter for a job that was being stopped, whose charge could be anything lower. With no such listing the old rule applies (`TestARestoredChargeIsNoLessThanTheSiteHadSaidAtTheBackup`).
+The rule compares the restored job with its last state, and not with its state at the backup. It is unchanged.
 
 **Test.** `TestWhatWasRunningOrStoppingAtABackupIsChargedUpToIt`.
 
 **Cost.** One row more in a backup's batch.
+
+**A rule that was undone.** We let a restored charge lie anywhere between the last one and what a listing had said just before the backup, and seed 922 then passed. A second reader, a model, found that less strict: it needed no
+silent agent, and a listing that wrongly said 0 would have excused a lost charge. So the old rule is back, and can fail when an agent corrects a charge after the backup. One as strict would ask for a fault on the job's nodes, and a second listing afterwards.

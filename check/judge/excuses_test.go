@@ -188,32 +188,6 @@ func TestOnlyAJobThatWasBeingStoppedMayLackItsEndAfterARestore(t *testing.T) {
 	}
 }
 
-func TestARestoredChargeIsNoLessThanTheSiteHadSaidAtTheBackup(t *testing.T) {
-	for _, test := range []struct {
-		backup, said, restored float64
-		sound                  bool
-	}{
-		{backup: 108, said: 2, restored: 2, sound: true},
-		{backup: 108, said: 2, restored: 1.9},
-		{backup: 105, said: 2, restored: 1.9},
-		{backup: 108, said: 1, restored: 1.9, sound: true},
-		{backup: 108, said: 1, restored: 0.9},
-		{backup: 108, said: 1, restored: 2.1},
-	} {
-		f := honest()
-		f.end(plain).State, f.end(plain).Ended = record.Cancelled, 101
-		f.Calls = append(f.Calls, record.Call{
-			Op: record.All, Outcome: record.OK, Sent: 104, Back: 104.1, Jobs: []record.Seen{{ID: f.end(plain).ID, State: record.Cancelled, Charge: &test.said}},
-		})
-		f.restore().end(plain).NodeSeconds = test.restored
-		backup := &f.Calls[len(f.Calls)-1]
-		backup.Sent, backup.Back = test.backup, test.backup+0.01
-		if sound := len(Judge(&f.Record).failures[asItWas]) == 0; sound != test.sound {
-			t.Errorf("%+v: sound is %v", test, sound)
-		}
-	}
-}
-
 func TestAChangeOfAlternativeMustKeepOrImproveT(t *testing.T) {
 	for _, c := range []struct {
 		name                string

@@ -39,8 +39,6 @@ func (t *trial) revoking(call *record.Call) bool {
 type sequel struct {
 	end     *record.Seen
 	scripts []record.Note
-	// charged is what the site said of its charge just before the backup, or nil.
-	charged *float64
 	// asked has when each operation on it was first sent.
 	asked map[string]float64
 }
@@ -52,13 +50,6 @@ func (t *trial) judgeRestore(after *record.Record) {
 	sequels, highest := map[uint64]*sequel{}, uint64(0)
 	for id := range t.byID {
 		sequels[id], highest = &sequel{asked: map[string]float64{}}, max(highest, id)
-	}
-	for _, call := range t.calls[record.All] {
-		for _, seen := range call.Jobs {
-			if s := sequels[seen.ID]; s != nil && seen.Charge != nil && backup.Sent-window <= call.Sent && call.Back <= backup.Sent {
-				s.charged = seen.Charge
-			}
-		}
 	}
 	for _, call := range slices.Backward(after.Calls) {
 		if call.Op == record.Submit && call.Outcome == record.OK {
@@ -91,14 +82,8 @@ func (t *trial) judgeSequel(j *job, s *sequel, backup span) {
 	if j.seenFinished < backup.from {
 		// A cancelled job gets its exit code and its last attempt's charge only once it has been stopped.
 		stopping := j.stoppingAt(backup.from)
-		least := j.end.NodeSeconds
-		if s.charged != nil {
-			least = min(least, *s.charged) // No backup can have what an agent added later.
-		} else if stopping {
-			least = 0
-		}
 		same := s.end.State == j.end.State && sameT(s.end.Ended, j.end.Ended) && (s.end.Exit == j.end.Exit || stopping && s.end.Exit == 0) &&
-			least <= s.end.NodeSeconds && s.end.NodeSeconds <= j.end.NodeSeconds
+			(s.end.NodeSeconds == j.end.NodeSeconds || stopping && s.end.NodeSeconds < j.end.NodeSeconds)
 		t.check(asItWas, same && len(s.scripts) == 0, "%v was %s, and is %s after %d more scripts", j, j.end.State, s.end.State, len(s.scripts))
 		return
 	}

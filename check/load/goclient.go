@@ -22,12 +22,7 @@ func (p *player) viaGo(ctx context.Context, who *person, call *record.Call) {
 	var failure *client.Error
 	switch {
 	case err == nil:
-		for i, seen := range p.seen(jobs...) {
-			if call.Op == record.All && record.Finished(seen.State) {
-				seen.Charge = new(jobs[i].GetNodeSeconds())
-			}
-			call.Jobs = append(call.Jobs, seen)
-		}
+		call.Jobs = append(call.Jobs, p.seen(jobs...)...)
 		return
 	case errors.Is(err, client.ErrRefused):
 		call.Outcome = record.Refused

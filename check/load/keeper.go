@@ -40,12 +40,9 @@ func (p *player) revocations(dice *rand.Rand) {
 	}
 }
 
-// backups backs the site up now and then, each time to a file of its own. It first reads what finished jobs have been charged.
+// backups backs the site up now and then, each time to a file of its own.
 func (p *player) backups(dice *rand.Rand) {
 	for n := 1; record.Sleep(p.playing, between(dice, 15, 35)); n++ {
-		for _, group := range record.Groups {
-			p.call(p.admin, record.Call{Op: record.All, Via: record.Go, Groups: []string{group}})
-		}
 		p.call(p.admin, record.Call{Op: record.Backup, Via: record.CLI, Groups: record.Groups, Name: fmt.Sprintf("backup%d.zip", n)})
 	}
 }

@@ -197,8 +197,6 @@ type Seen struct {
 	Array uint64 `json:"array,omitempty"`
 	// T is the promised start.
 	T float64 `json:"t,omitempty"`
-	// Charge is a finished job's node-seconds, in a listing of the history.
-	Charge *float64 `json:"charge,omitempty"`
 	*Detail
 }
 
