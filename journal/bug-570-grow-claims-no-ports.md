@@ -8,3 +8,6 @@ claim their ports, and `grow` did not. So between `grow` and the new replicas' s
 **Fix.** `grow` claims them before it lets them go.
 
 **Test.** `TestGrowKeepsOtherSitesOffANewClustersPorts`.
+
+**A second form** failed the next full run but one. A test deleted all of a stopped site but `authority.pem`, to restore it. The claim is checked against the site's credential, so it lapsed, and
+another site took the block. It is now checked against the authority if there is no credential. `TestAClaimEndsWithItsSite` shows it.

@@ -41,13 +41,19 @@ func claimed(block int) bool {
 	return err == nil && slices.Contains(Folder(path).portBlocks(), block)
 }
 
-// portBlocks returns nothing for a folder that holds no site.
-func (f Folder) portBlocks() (blocks []int) {
-	credential, err := pki.Load(f.Credential())
-	if err != nil {
-		return nil
+// schedulers returns nothing for a folder that holds no site. One that has only the authority still does, since a restore keeps its ports.
+func (f Folder) schedulers() []pki.Scheduler {
+	if credential, err := pki.Load(f.Credential()); err == nil {
+		return credential.Schedulers
 	}
-	for _, scheduler := range credential.Schedulers {
+	if authority, err := pki.LoadAuthority(f.authority()); err == nil {
+		return authority.Schedulers
+	}
+	return nil
+}
+
+func (f Folder) portBlocks() (blocks []int) {
+	for _, scheduler := range f.schedulers() {
 		for _, address := range scheduler.Addresses {
 			if a, err := netip.ParseAddrPort(address); err == nil && a.Addr().IsLoopback() && a.Port() <= lastPort {
 				blocks = append(blocks, int(a.Port())/blockPorts*blockPorts)

@@ -56,6 +56,9 @@ func TestAClaimEndsWithItsSite(t *testing.T) {
 	if got := slices.Collect(unclaimedFirst([]int{old, 0})); !slices.Equal(got, []int{0, old}) {
 		t.Errorf("a claimed block must come last, and the order is %v", got)
 	}
+	if err := os.Remove(f.Credential()); err != nil || !claimed(old) {
+		t.Errorf("the authority alone did not keep the claim: %v", err)
+	}
 	if err := os.RemoveAll(string(f)); err != nil || claimed(old) {
 		t.Errorf("the claim outlived its folder: %v", err)
 	}
