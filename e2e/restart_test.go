@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -129,7 +130,13 @@ func TestARollingRestartUnderLoadMissesNoStart(t *testing.T) {
 		spec.Begin, spec.FixedStart = float64(first.Add(time.Duration(i)*gap).UnixMilli())/1000, true
 		asking.Go(func() {
 			id := s.submit(spec).Id
-			promises[i] = s.await(id, "a promise", func(j *tuttiv1.Job) bool { return j.Summary.State != tuttiv1.State_STATE_WAITING }).Summary
+			s.await(id, "a promise", func(j *tuttiv1.Job) bool {
+				at := slices.IndexFunc(j.History, func(e *tuttiv1.Event) bool { return e.Start != 0 })
+				if at >= 0 {
+					promises[i] = &tuttiv1.Summary{Id: id, Start: j.History[at].Start}
+				}
+				return at >= 0
+			})
 		})
 	}
 	if asking.Wait(); t.Failed() {
