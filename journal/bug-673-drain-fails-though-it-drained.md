@@ -4,4 +4,10 @@
 
 **Cause.** The wait of up to 7 s spends the command's own 10 s. It needs its own.
 
-**Not fixed,** and no test shows it yet: it was found too late for a change to be tested.
+The same mistake cut the wait short when a second cluster had used up the timeout: the first one's nodes were reported as drained, and a job could still start on them.
+
+**Fix.** The wait has its own 7 s, and only an interrupt ends it sooner.
+
+**Test.** `TestTheWaitForAStartOutlastsTheTimeout`.
+
+**Cost.** A command may take 7 s more than its `--timeout`.

@@ -69,7 +69,7 @@ func asDrainVerb(cmd *cobra.Command, request *tuttiv1.DrainRequest, done string)
 			}
 		}
 		if !request.Resume && !request.Dead {
-			err = errors.Join(err, v.outlastStarts(ctx, changed))
+			err = errors.Join(err, v.outlastStarts(cmd.Context(), changed))
 		}
 		if v.json {
 			return errors.Join(err, v.printJSON(changed))

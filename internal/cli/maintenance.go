@@ -73,7 +73,8 @@ are listed, and left running. This is for admins.`,
 			}
 		}
 		windows := eachAsJSON(lists, func(list nodeList) windowJSON { w.nodeList = list; return w })
-		return v.maintain(ctx, windows, false, "Booked")
+		inUse, err := v.maintain(ctx, windows, false, "Booked")
+		return errors.Join(err, v.outlastStarts(cmd.Context(), inUse))
 	})
 }
 
@@ -105,7 +106,8 @@ func newRemoveWindowCommand() *cobra.Command {
 		if len(windows) == 0 || args[0] == "" {
 			return badInput(fmt.Errorf("there is no maintenance window %.80q", args[0]))
 		}
-		return v.maintain(ctx, windows, true, "Removed")
+		_, err = v.maintain(ctx, windows, true, "Removed")
+		return err
 	})
 }
 
@@ -122,10 +124,9 @@ func (v *userVerb) windows(ctx context.Context, clusters []string, name string) 
 	})
 }
 
-// maintain books or removes windows until one fails, and prints those that it did.
-func (v *userVerb) maintain(ctx context.Context, windows []windowJSON, remove bool, done string) (err error) {
+// maintain books or removes windows until one fails, and prints those that it did. It returns the nodes of those that jobs overlap.
+func (v *userVerb) maintain(ctx context.Context, windows []windowJSON, remove bool, done string) (inUse []nodeList, err error) {
 	changed := []windowJSON{}
-	var inUse []nodeList
 	for _, w := range windows {
 		window := &tuttiv1.Window{Name: w.Name, Nodes: w.Nodes, From: w.From, Until: w.Until, Reason: w.Reason}
 		if w.Overlapping, err = v.Maintain(ctx, w.Cluster, &tuttiv1.MaintainRequest{Window: window, Remove: remove}); err != nil {
@@ -145,9 +146,8 @@ func (v *userVerb) maintain(ctx context.Context, windows []windowJSON, remove bo
 				units.Count(len(w.Overlapping), "job"), strings.Trim(fmt.Sprint(w.Overlapping), "[]"))
 		}
 	}
-	err = errors.Join(err, v.outlastStarts(ctx, inUse))
 	if v.json {
-		return errors.Join(err, v.printJSON(changed))
+		err = errors.Join(err, v.printJSON(changed))
 	}
-	return err
+	return inUse, err
 }

@@ -11,7 +11,7 @@ import (
 
 // outlastStarts follows a drain or a window, and returns once no job can start on nodes that it was given before that.
 // A scheduler cannot call such a start back: the order may be with the agent, or the job's partners may have had go.
-// If a cluster cannot say, it waits until any such start would be too late.
+// If a cluster cannot say, it waits until any such start would be too late. The change stands by now, so --timeout must not bound ctx.
 func (v *userVerb) outlastStarts(ctx context.Context, lists []nodeList) error {
 	waiting, cancel := context.WithTimeout(ctx, core.ArmAhead+core.StartWindow)
 	defer cancel()
