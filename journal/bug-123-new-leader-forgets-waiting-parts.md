@@ -7,11 +7,11 @@
 **Cause.** Waiting parts were not saved. A new leader waited 1.5 s to be told of them, where the old one would have kept them for 25 s.
 
 **Fix.** A child saves the first 512 waiting parts that its surveys find, with their joint starts. A new leader queues them, and drops them as the old one would have.
-If it finds that many, there may be more. It then starts nothing until it has a session with the parent, or until the old leader would have dropped them all.
+If there were more, it [holds back the jobs that could delay them](bug-671-new-leader-waits-for-the-parent.md) until it has a session with the parent, or until the old leader would have dropped them all.
 
 **Tests.** `TestAShortFaultGivesNoLowerJobAWorkflowsNodes`, "a new leader while the parent is away", and `TestANewLeaderWaitsToHearOfWorkflowsFarDownItsQueue`.
 
-**Cost.** A new table, and a write for each change to the joint start of such a part. A cluster with 512 waiting workflows that changes leader while the parent is away starts no job for up to 25 s.
+**Cost.** A new table, and a write for each change to the joint start of such a part.
 
 **What is left.** A part that came after the last survey is not saved, and the parent has only 1.5 s to name all the others. `TestKnownANewLeaderForgetsAWorkflowThatHadJustCome` shows the first, and is expected to fail.
 

@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"strings"
 	"testing"
 
 	"tutti/api/tuttiv1"
@@ -163,4 +164,31 @@ func TestANewLeaderWaitsToHearOfWorkflowsFarDownItsQueue(t *testing.T) {
 	s.send(50, fault(trace.Kill, "a", trace.Leader, 1))
 	s.wantAt(64, "low", pending)
 	s.wantAt(69, "low", running)
+}
+
+// The workflows wait ten hours for b, and the long job would be in the way of those that a has not saved.
+func TestANewLeaderWithoutTheParentStartsWhatCanDelayNoWorkflow(t *testing.T) {
+	for name, test := range map[string]struct {
+		job   *trace.Line
+		state tuttiv1.State
+	}{
+		"a higher job":      {ranked(9, job("j", "cy", 30*day, on("a", 2))), running},
+		"a short lower job": {job("j", "cy", hour, on("a", 2)), running},
+		"a long lower job":  {job("j", "cy", 30*day, on("a", 2)), pending},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := machines(t)
+			s.send(0, job("b", "ann", 10*hour, on("b", 4)))
+			ensemble := ranked(5, job("ensemble", "bob", hour, on("a", 1), on("b", 4)))
+			ensemble.Tasks = 600
+			s.send(1, ensemble)
+			s.send(20, fault(trace.Kill, parent, trace.AllReplicas, hour))
+			s.send(20, fault(trace.Kill, "a", trace.Leader, 1))
+			s.send(22, test.job)
+			if got := s.wantAt(25, "j", test.state); test.state == pending && !strings.Contains(got.Reason, "parent") {
+				t.Errorf("its reason is %q", got.Reason)
+			}
+			s.wantAt(48, "j", running)
+		})
+	}
 }

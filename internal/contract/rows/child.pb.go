@@ -96,8 +96,11 @@ type ChildState struct {
 	LinkLost int64 `protobuf:"varint,2,opt,name=link_lost,json=linkLost,proto3" json:"link_lost,omitempty"`
 	// PartsWait is set if workflows without a hold were lately in the queue. Not all are
 	// saved here, so a new leader gives the parent a moment to name them.
-	PartsWait bool           `protobuf:"varint,3,opt,name=parts_wait,json=partsWait,proto3" json:"parts_wait,omitempty"`
-	Absences  *ChildAbsences `protobuf:"bytes,4,opt,name=absences,proto3" json:"absences,omitempty"`
+	PartsWait bool `protobuf:"varint,3,opt,name=parts_wait,json=partsWait,proto3" json:"parts_wait,omitempty"`
+	// UnsavedFrom is the earliest reserved start of the waiting parts that are too far down the queue
+	// to be saved, or zero if there are none.
+	UnsavedFrom int64          `protobuf:"varint,110,opt,name=unsaved_from,json=unsavedFrom,proto3" json:"unsaved_from,omitempty"`
+	Absences    *ChildAbsences `protobuf:"bytes,4,opt,name=absences,proto3" json:"absences,omitempty"`
 	// Layouts counts the layouts that the cluster had had when the holds were last fitted to its nodes.
 	Layouts int32 `protobuf:"varint,90,opt,name=layouts,proto3" json:"layouts,omitempty"`
 	// Lots says what the holds' claims count, in order. Formats 1 to 4 lack it.
@@ -157,6 +160,13 @@ func (x *ChildState) GetPartsWait() bool {
 		return x.PartsWait
 	}
 	return false
+}
+
+func (x *ChildState) GetUnsavedFrom() int64 {
+	if x != nil {
+		return x.UnsavedFrom
+	}
+	return 0
 }
 
 func (x *ChildState) GetAbsences() *ChildAbsences {
@@ -976,13 +986,14 @@ var File_tutti_rows_child_proto protoreflect.FileDescriptor
 const file_tutti_rows_child_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/child.proto\x12\n" +
-	"tutti.rows\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\xf3\x01\n" +
+	"tutti.rows\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\x96\x02\n" +
 	"\n" +
 	"ChildState\x12\x12\n" +
 	"\x04jobs\x18\x01 \x01(\x04R\x04jobs\x12\x1b\n" +
 	"\tlink_lost\x18\x02 \x01(\x03R\blinkLost\x12\x1d\n" +
 	"\n" +
-	"parts_wait\x18\x03 \x01(\bR\tpartsWait\x125\n" +
+	"parts_wait\x18\x03 \x01(\bR\tpartsWait\x12!\n" +
+	"\funsaved_from\x18n \x01(\x03R\vunsavedFrom\x125\n" +
 	"\babsences\x18\x04 \x01(\v2\x19.tutti.rows.ChildAbsencesR\babsences\x12\x18\n" +
 	"\alayouts\x18Z \x01(\x05R\alayouts\x12(\n" +
 	"\x04lots\x18[ \x03(\v2\x14.tutti.rows.ChildLotR\x04lots\x12\x1a\n" +

@@ -155,6 +155,8 @@ func (o outlook) spanOf(e *planner.Entry) (core.Time, string) {
 		return start, beginReason
 	case e.IsPart() && start == o.now:
 		return start, "its turn has come"
+	case o.plan.lacksParts && start == o.now:
+		return start, "a new leader waits for the parent to name the workflows that may rank ahead of it"
 	case closed != "":
 		return start, closed
 	case s.behind == 0:

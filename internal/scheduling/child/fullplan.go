@@ -30,10 +30,12 @@ const (
 // never changes afterwards.
 type fullPlan struct {
 	*conditions
-	version  uint64
-	drained  bool
-	calendar *calendar
-	slots    map[uint64]slot
+	version uint64
+	drained bool
+	// lacksParts is set while a new leader holds jobs back for workflows that it has yet to be told of.
+	lacksParts bool
+	calendar   *calendar
+	slots      map[uint64]slot
 	// rehearsed has the waits of the entries that a rehearsal reached.
 	rehearsed map[uint64]float64
 }
@@ -95,7 +97,7 @@ func (c *Child) usablePlan() *fullPlan {
 // and gives the plan its slots: those of the whole queue, or only that of the entry stop.
 func (c *Child) newPlan(now core.Time, stop *planner.Entry) (*fullPlan, func()) {
 	p := &fullPlan{conditions: c.conditions(), version: c.planner.Version(), drained: c.fleet.AnyDrained(), calendar: c.calendar}
-	p.now = now
+	p.now, p.lacksParts = now, c.planner.LacksParts() || c.link.awaiting.Pending()
 	var rehearsal *forecast.Rehearsal
 	if front := c.front(); len(front) > 0 {
 		rehearsal = c.rehearsalOf(front)

@@ -40,17 +40,14 @@ type link struct {
 	rewatch timers.Timer
 	// awaiting is pending while a new leader waits to be told of the parts in its queue.
 	awaiting timers.Timer
-	// awaitsSession is set while its patience counts only from the next session.
-	awaitsSession bool
 	// partsSeen is when a part was last seen to wait.
 	partsSeen core.Time
 }
 
 func (l *link) connected() {
 	l.session++
-	if l.awaitsSession {
-		l.awaitsSession = false
-		l.timers.Set(&l.awaiting, l.env.Now().Add(partsPatience), func() {})
+	if l.planner.LacksParts() {
+		l.awaitParts()
 	}
 	l.saveLoss(0)
 	l.Connected()
@@ -66,17 +63,11 @@ func (l *link) lost(since core.Time) {
 	l.Lost(since)
 }
 
-// awaitParts waits longer if some parts may not have been saved: for a session, until the old leader would have dropped them.
-func (l *link) awaitParts(lost core.Time) {
-	if !l.state.PartsWait {
-		return
+func (l *link) awaitParts() {
+	if l.state.PartsWait {
+		l.partsSeen = l.env.Now()
+		l.timers.Set(&l.awaiting, l.partsSeen.Add(partsPatience), l.planner.Replan)
 	}
-	l.partsSeen = l.env.Now()
-	until := l.partsSeen.Add(partsPatience)
-	if l.awaitsSession = l.planner.MayLackParts(); l.awaitsSession {
-		until = max(until, lost.Add(core.LinkLease))
-	}
-	l.timers.Set(&l.awaiting, until, func() { l.awaitsSession = false })
 }
 
 // noteParts saves whether parts wait, seldom enough to cost nothing.

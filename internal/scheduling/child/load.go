@@ -141,9 +141,10 @@ func (c *Child) Start() {
 			c.followJob(j, c.fleet.Run(j.runID()))
 		}
 	}
-	for _, row := range c.loaded.parts {
-		c.planner.RestorePart(row)
+	if !c.state.PartsWait {
+		c.state.UnsavedFrom = 0 // No survey follows the last part's going.
 	}
+	c.planner.RestoreParts(c.loaded.parts, c.state.UnsavedFrom)
 	c.restoreHolds(savedLots)
 	c.lobby.Start()
 	c.loaded = loadedRows{}
@@ -155,7 +156,7 @@ func (c *Child) Start() {
 	if c.state.LinkLost != 0 {
 		now = core.Time(c.state.LinkLost)
 	}
-	c.link.awaitParts(now)
+	c.link.awaitParts()
 	c.parentLost(now)
 	c.planner.Replan()
 }

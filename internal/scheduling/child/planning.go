@@ -41,6 +41,11 @@ func (c plannerHost) SavePart(row *rows.ChildPart) {
 
 func (c plannerHost) DeletePart(job uint64) { c.env.Delete(core.NumberKey(tableParts, job)) }
 
+func (c plannerHost) SaveUnsaved(from int64) {
+	c.state.UnsavedFrom = from
+	c.env.Put(CounterKey, c.state)
+}
+
 func (c plannerHost) Quote(q *wire.Quote) {
 	if e := c.planner.Part(q.Job); e != nil {
 		c.forecastQuote(q, e)

@@ -44,9 +44,7 @@ func (p *Planner) Aim(m *wire.Aim) {
 		// The quotes that had no start in common are out of date, and its nodes stand idle.
 		p.become(pt, watching)
 	}
-	if pt.saved {
-		p.savePart(pt)
-	}
+	p.saveAim(pt)
 	p.nudgeIfDue(pt)
 	p.ReplanSoon()
 }

@@ -90,7 +90,7 @@ func (p *Planner) Waiting() int { return len(p.parts.byJob) - len(p.holds.placed
 // ParentConnected begins a session. Nudges may have been lost with the last one.
 func (p *Planner) ParentConnected() {
 	p.parts.session++
-	p.parts.linked = true
+	p.parts.linked, p.parts.unsaved.lacking = true, false
 	p.surveyor.forget()
 	for _, h := range p.holds.placed {
 		p.become(h.part, watching)
@@ -111,7 +111,12 @@ func (p *Planner) ParentLost() {
 func (p *Planner) WithdrawUnmentioned() { p.withdrawBefore(p.parts.session) }
 
 // WithdrawAll withdraws every part that has no hold, but for bookings.
-func (p *Planner) WithdrawAll() { p.withdrawBefore(p.parts.session + 1) }
+func (p *Planner) WithdrawAll() {
+	p.parts.unsaved.lacking = false
+	p.saveUnsaved(0)
+	p.withdrawBefore(p.parts.session + 1)
+	p.Replan()
+}
 
 // withdrawBefore goes on in later batches if there are many.
 func (p *Planner) withdrawBefore(session uint64) {

@@ -64,6 +64,7 @@ type parts struct {
 	alternatives map[uint64][]*part
 	foundAt      int64
 	allowance    allowance
+	unsaved      unsaved
 }
 
 // A part is a workflow's place in this cluster's queue. It keeps that place with
@@ -137,7 +138,7 @@ func (pt *part) inLine() bool {
 func (p *Planner) refile(pt *part) {
 	kind, from := pt.family.kindOf(pt.Nodes), pt.NotBefore
 	switch {
-	case pt.hold != nil || pt.state == asked || pt.state == pinned || pt.leads:
+	case pt.hold != nil || pt.state == asked || pt.state == pinned || pt.leads || pt.saved && p.LacksParts():
 		kind, from = kindVisited, math.MinInt64
 	case pt.inLine():
 	case pt.From == plan.Never:

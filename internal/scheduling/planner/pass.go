@@ -43,6 +43,8 @@ type pass struct {
 	oldest    uint64
 	// turnBy is the horizon, and beginBy the last begin time that can be promised.
 	turnBy, beginBy int64
+	// savedAhead counts the saved parts that have been visited.
+	savedAhead int
 	// No ask before asks[answered] is open.
 	answered int
 	// movers are the holds that may yet have room to start now.
@@ -111,7 +113,7 @@ func (p *pass) begin(planner *Planner, now core.Time, s scope) {
 	}
 	swap(&p.line.Timeline, nil, p.extra)
 	p.movable, p.lastKept, p.presumptions = 0, nil, presumptions{}
-	p.urgent, p.lifts = 0, mostLifts
+	p.urgent, p.lifts, p.savedAhead = 0, mostLifts, 0
 	if !s.brief {
 		p.findMovers()
 	}
@@ -169,6 +171,9 @@ func (p *pass) visit(e *Entry) {
 		if pt.hold == nil && (pt.state == offered || pt.state == pinned) {
 			p.undecided, p.oldest = p.undecided+p.ahead-before, min(p.oldest, pt.ID)
 		}
+	}
+	if e.part != nil && e.part.saved {
+		p.savedAhead++
 	}
 	if !p.unsure {
 		p.trail = append(p.trail, v)

@@ -44,6 +44,8 @@ type Host interface {
 	// SavePart keeps any other waiting part for the next leader, until DeletePart.
 	SavePart(*rows.ChildPart)
 	DeletePart(job uint64)
+	// SaveUnsaved keeps the earliest reserved start of the waiting parts that are not saved, or zero.
+	SaveUnsaved(from int64)
 }
 
 // A Start is an ordinary job whose reserved start is now, and its nodes of each lot.

@@ -90,6 +90,7 @@ func (r *rig) SaveAbsences(*rows.ChildAbsences)           {}
 func (r *rig) SaveBooking(*wire.Part)                     {}
 func (r *rig) DeleteBooking(uint64)                       {}
 func (r *rig) SavePart(*rows.ChildPart)                   {}
+func (r *rig) SaveUnsaved(int64)                          {}
 func (r *rig) DeletePart(uint64)                          {}
 func (r *rig) Draining() []DrainingNode                   { return nil }
 func (r *rig) Running() []Span                            { return r.runs }

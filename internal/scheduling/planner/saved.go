@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"cmp"
+
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/rows"
@@ -9,18 +11,56 @@ import (
 
 // The parent names the waiting parts in each session, but a new leader may have none for a while. So the
 // first savedParts are saved with their joint starts, and stay so until they are twice as far down.
+// Of the rest, only the earliest joint start is saved.
 const savedParts = 512
 
-// saveFront takes some of a survey's parts, which come after so many others.
-func (p *Planner) saveFront(found []*wire.Openings, ahead int) {
+type unsaved struct {
+	// from is the time before which none of the rest reserves anything, or zero if there are none.
+	from int64
+	// lacking is set while a new leader has yet to be told of them. They rank behind so many saved parts.
+	lacking bool
+	behind  int
+}
+
+// saveFront takes some of a survey's parts, which come after so many others. It returns when the first of
+// those that stay unsaved is reserved, or zero.
+func (p *Planner) saveFront(found []*wire.Openings, ahead int) (from int64) {
 	for i, o := range found {
-		switch pt := p.parts.byJob[o.Job]; {
+		pt := p.parts.byJob[o.Job]
+		switch {
 		case pt == nil || pt.hold != nil || pt.spec.Booked || pt.isAlternative():
+			continue
 		case ahead+i >= 2*savedParts:
 			p.unsavePart(pt)
 		case ahead+i < savedParts && !pt.saved:
 			p.savePart(pt)
 		}
+		if !pt.saved {
+			from = earlierOf(from, pt.reservedFrom())
+		}
+	}
+	return from
+}
+
+// reservedFrom is never zero.
+func (pt *part) reservedFrom() int64 { return max(1, pt.From, pt.NotBefore) }
+
+// earlierOf takes zero for no time at all.
+func earlierOf(a, b int64) int64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+
+func (p *Planner) saveUnsaved(from int64) {
+	if from != p.parts.unsaved.from {
+		p.parts.unsaved.from = from
+		p.host.SaveUnsaved(from)
+	}
+}
+
+// saveAim follows a change to a part's joint start. A deep survey may be minutes away.
+func (p *Planner) saveAim(pt *part) {
+	if pt.saved {
+		p.savePart(pt)
+	} else if pt.survey != 0 && pt.hold == nil {
+		p.saveUnsaved(min(p.parts.unsaved.from, pt.reservedFrom()))
 	}
 }
 
@@ -41,13 +81,23 @@ func (p *Planner) unsavePart(pt *part) {
 	}
 }
 
-// RestorePart queues a part that an earlier leader saved. It stays as long as that leader would have kept it.
-func (p *Planner) RestorePart(row *rows.ChildPart) {
-	pt := p.partFor(row.Part)
-	pt.saved, pt.slipsUntil = true, row.SlipsUntil
-	pt.SetFrom(row.From)
-	p.refile(pt)
+// RestoreParts queues the parts that an earlier leader saved, and takes up what it last gave to Host.SaveUnsaved.
+// They stay as long as that leader would have kept them.
+func (p *Planner) RestoreParts(saved []*rows.ChildPart, unsavedFrom int64) {
+	p.parts.unsaved = unsaved{from: unsavedFrom, lacking: unsavedFrom != 0, behind: min(len(saved), savedParts)}
+	for _, row := range saved {
+		pt := p.partFor(row.Part)
+		pt.saved, pt.slipsUntil = true, row.SlipsUntil
+		pt.SetFrom(row.From)
+		p.refile(pt)
+	}
 }
 
-// MayLackParts follows the last RestorePart, and reports whether the earlier leader may have had more than it saved.
-func (p *Planner) MayLackParts() bool { return p.Waiting() >= savedParts }
+// LacksParts reports whether an earlier leader had parts that this one has yet to be told of.
+func (p *Planner) LacksParts() bool { return p.parts.unsaved.lacking }
+
+// mayDelayUnsaved reports whether a job that starts now could be in the way of a part that the queue lacks.
+func (p *pass) mayDelayUnsaved(e *Entry) bool {
+	u := p.planner.parts.unsaved
+	return u.lacking && p.savedAhead >= u.behind && p.now+e.Length > u.from
+}

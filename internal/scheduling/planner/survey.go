@@ -106,8 +106,10 @@ func (p *Planner) survey(now core.Time, level *surveyLevel, depth int) {
 	p.surveyor.begun++
 	*level = surveyLevel{at: now, version: p.version, running: true}
 	number, session, waiting, snapshot := p.surveyor.begun, p.parts.session, p.Waiting(), p.Snapshot(int64(now))
+	whole := depth >= p.Tree.Len()
 	var found []*wire.Openings
 	var sent int
+	var unsavedFrom int64
 	var send func()
 	send = func() {
 		if len(found) == 0 || session != p.parts.session {
@@ -115,9 +117,14 @@ func (p *Planner) survey(now core.Time, level *surveyLevel, depth int) {
 			return
 		}
 		count := min(len(found), openingsSlice)
-		p.saveFront(found[:count], sent)
+		unsavedFrom = earlierOf(unsavedFrom, p.saveFront(found[:count], sent))
 		p.report(number, found[:count])
 		found, sent = found[count:], sent+count
+		if len(found) == 0 && whole {
+			p.saveUnsaved(unsavedFrom)
+		} else {
+			p.saveUnsaved(earlierOf(p.parts.unsaved.from, unsavedFrom))
+		}
 		p.env.Background(func() {}, send)
 	}
 	p.env.Background(func() { found = snapshot.openings(depth, waiting) }, send)

@@ -75,7 +75,7 @@ func (p *pass) visitJob(e *Entry) visit {
 	at := p.find(e, 0)
 	reserved := p.place(e, 0, at)
 	switch {
-	case at != p.now:
+	case at != p.now || p.mayDelayUnsaved(e):
 		p.countAhead(e, at)
 	case reserved.Take == nil:
 		if e.family.inFocus(p.focus) {
