@@ -1,14 +1,21 @@
 # A completed job ran again if its next start was given up, and had never happened
 
-**Found by** a tester, which is a model, as a lead from reading, and shown by a developer, also a model, in the scheduler's own tests.
+**Found by** a tester, which is a model, as a lead from reading. A second one showed on real processes (as 652) that the first fix helped only while no node was free.
 
-**Cause.** Word that the first attempt had completed was thrown away once the second counted as a run. But a start that is given up counts only until its agent says that it never had the order.
+**How it showed.** The first attempt completes with its agent paused. The second goes to another paused agent, and is given up. The first agent returns and reports the completion, and a third attempt starts on its node.
 
-**Fix.** The word is kept with the job, and weighed again whenever its count of restarts is put right.
+**Cause.** A start that is given up counts as a run until its agent says otherwise, and a later run overrules an earlier completion. Workflows had the same fault once the fence had passed.
 
-**Test.** `TestAJobThatEndedUnheardIsNotRunAgainAfterAFalseStartThatWasGivenUp`.
+**Fix.** Only an attempt that is known to have begun overrules a completion. If one only may have, the job is held, as a workflow is whose end Slurm has forgotten. Word that it never began completes the job,
+and word that it did releases it. If its agent returns and cannot say, the hold stays.
 
-**Cost.** A run's status stays in the job's row until it finishes.
+| Option | Why not |
+| --- | --- |
+| Keep the word, and weigh it when the second agent is heard | That was the first fix. The returning agent itself frees a node, so the third attempt comes first |
+| Let the completion stand | The second attempt may have emptied the output |
+| Wait for a fixed time | The job runs again after it, with no more reason than before |
 
-**What is left.** A second tester, also a model, ran this on real processes. It holds while no node is free. Otherwise a third attempt starts before the second's agent is heard, since nothing keeps the job back. The schedulers cannot yet tell
-that from a second attempt that ran and spoilt the work. `TestAJobThatIsKnownToHaveCompletedWaitsForWordOfAStartThatWasGivenUp` is expected to fail.
+**Tests.** `TestAJobThatIsKnownToHaveCompletedWaitsForWordOfAStartThatWasGivenUp`, its like for a workflow, and `TestAJobThatEndedUnheardIsNotRunAgainAfterAFalseStartThatWasGivenUp`.
+
+**Cost.** If the second machine is dead for good, the job waits for its owner. So does one with two such starts, if the earlier is heard of first. A job's row and a loss's each have one more field.
+The record that the audit reads now has the lifting of a scheduler's hold, as it has a user's release.

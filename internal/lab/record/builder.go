@@ -183,8 +183,8 @@ func (f *finisher) promises(seen []*wire.Witness) (lines []Promise) {
 
 func (f *finisher) halts(seen []*wire.Witness) (lines []Halt) {
 	for _, w := range seen {
-		if w.Kind == wire.Witness_KIND_JOB_HELD {
-			lines = append(lines, Halt{ID: f.id(w.Job), At: f.seconds(core.Time(w.At)), Reason: w.Reason})
+		if lifted := w.Kind == wire.Witness_KIND_JOB_RELEASED; lifted || w.Kind == wire.Witness_KIND_JOB_HELD {
+			lines = append(lines, Halt{ID: f.id(w.Job), At: f.seconds(core.Time(w.At)), Reason: w.Reason, Lifted: lifted})
 		}
 	}
 	// Each replica repeats the witness.

@@ -236,11 +236,12 @@ type Freeze struct {
 	Until *float64 `json:"until"`
 }
 
-// Halt is a scheduler's holding of a job whose tries kept being lost.
+// Halt is a scheduler's holding of a job whose tries kept being lost, or its lifting of that hold.
 type Halt struct {
 	ID     string  `json:"id"`
 	At     float64 `json:"at"`
 	Reason string  `json:"reason,omitempty"`
+	Lifted bool    `json:"lifted,omitempty"`
 }
 
 // Pass is a sampled planning pass.

@@ -168,6 +168,7 @@ func (c *Child) requeue(j *job, status *wire.RunStatus) {
 	}
 	c.note(j, "requeued: "+lossOf(status))
 	jobspec.DateRequeue(row.History, status)
+	noteBegan(row, row.Attempt, status)
 	if !j.mayHaveRun(status) {
 		row.FalseStarts++
 	}
@@ -182,7 +183,9 @@ func (c *Child) requeue(j *job, status *wire.RunStatus) {
 	// Its end has asked for no pass if its nodes were all drained.
 	c.planner.ReplanFor(&j.Entry)
 	c.lobby.Requeued(j.ID)
-	if jobspec.CostsTry(status) {
+	if completedInDoubt(row) {
+		c.lobby.Untold(j.ID, jobspec.CompletedInDoubt)
+	} else if jobspec.CostsTry(status) {
 		c.lobby.LostTry(j.ID, lossOf(status), jobspec.RanFor(status))
 	}
 }

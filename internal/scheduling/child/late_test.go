@@ -2,6 +2,7 @@ package child
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"tutti/api/tuttiv1"
@@ -120,19 +121,50 @@ func TestAJobThatEndedUnheardIsNotRunAgainAfterAFalseStartThatWasGivenUp(t *test
 }
 
 func TestAJobThatIsKnownToHaveCompletedWaitsForWordOfAStartThatWasGivenUp(t *testing.T) {
-	r := withTwoAgents(t, halved, nil)
-	id := r.submit(spec("u", 8, 30, 10))
-	r.Disconnected(agentPeer)
-	r.untilAlone(130)
-	r.orderFor(secondPeer)
-	r.Disconnected(secondPeer)
-	r.untilAlone(400)
-	r.hearFirstAgent()
-	var wrong error
-	if j := r.jobs.get(id); j != nil && j.row.Attempt > 2 {
-		wrong = errors.New("a third attempt has begun")
+	greet := func(r *rig, incarnation uint64, states ...*wire.ShareState) {
+		r.Connected(secondPeer)
+		r.Receive(secondPeer, &wire.Message{Body: &wire.Message_FromAgent{FromAgent: &wire.FromAgent{
+			Clock: int64(r.host.Time), Shares: states, Greeting: &wire.Greeting{Incarnation: incarnation, Layout: agent.Layout(r.cluster, 2)},
+		}}})
 	}
-	knownbug.Expect(t, "a completion behind a start that was given up", wrong)
+	for name, c := range map[string]struct {
+		then    func(*rig, *wire.StartShare)
+		state   tuttiv1.State
+		attempt uint32
+	}{
+		"it never began": {func(r *rig, order *wire.StartShare) { greet(r, order.Window.Incarnation) }, tuttiv1.State_STATE_COMPLETED, 1},
+		"nobody knows":   {func(r *rig, order *wire.StartShare) { greet(r, order.Window.Incarnation+1) }, tuttiv1.State_STATE_PENDING, 3},
+		"it began": {func(r *rig, order *wire.StartShare) {
+			greet(r, order.Window.Incarnation, &wire.ShareState{
+				Share: order.Share, Phase: wire.ShareState_PHASE_ENDED, Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, Ran: true, Started: at(130), Ended: at(131),
+			})
+		}, tuttiv1.State_STATE_RUNNING, 3},
+		"its owner releases it": {func(r *rig, order *wire.StartShare) {
+			coretest.Call(r.Child, "u", held(order.Job, false))
+		}, tuttiv1.State_STATE_RUNNING, 3},
+	} {
+		for _, heardAt := range []float64{130, 260, 400} {
+			t.Run(fmt.Sprint(name, ", word at ", heardAt), func(t *testing.T) {
+				r := withTwoAgents(t, halved, nil)
+				id := r.submit(spec("u", 8, 30, 10))
+				r.Disconnected(agentPeer)
+				r.untilAlone(130)
+				order := r.orderFor(secondPeer)
+				r.Disconnected(secondPeer)
+				r.untilAlone(heardAt)
+				r.hearFirstAgent()
+				r.untilAlone(1000)
+				if got := r.stored(id); got.Attempt != 3 || got.Summary.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES {
+					t.Fatalf("before any word of the second attempt, it is %v", got)
+				}
+				c.then(r, order)
+				r.untilAlone(1001)
+				if row := r.findJob(id); row.State != c.state || row.Attempt != c.attempt {
+					t.Errorf("got %v", row)
+				}
+			})
+		}
+	}
 }
 
 func TestAJobWhoseEndIsHeardLateIsInOneOfTwoAdjoiningHistories(t *testing.T) {

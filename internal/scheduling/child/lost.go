@@ -66,6 +66,8 @@ func (c *Child) correctJob(row *rows.ChildJob, run *fleet.Run, was *wire.RunStat
 	if row.Attempt == run.ID.Attempt || jobspec.Finished(row.State) {
 		return
 	}
+	doubted := completedInDoubt(row)
+	noteBegan(row, run.ID.Attempt, status)
 	ranLast := jobspec.RanLast(run.ID.Attempt, run.FalseStarts(), row.Attempt, row.FalseStarts)
 	if !jobspec.Lost(status.Outcome) && run.ID.Attempt >= row.Late.GetAttempt() {
 		// It is kept even behind a later attempt, which may turn out never to have started.
@@ -74,9 +76,25 @@ func (c *Child) correctJob(row *rows.ChildJob, run *fleet.Run, was *wire.RunStat
 		row.FalseStarts++
 	}
 	c.saveJob(j)
-	if row.State == tuttiv1.State_STATE_PENDING {
-		c.finishLate(j)
+	switch {
+	case row.State != tuttiv1.State_STATE_PENDING || c.finishLate(j) || doubted == completedInDoubt(row):
+	case doubted:
+		c.lobby.Told(j.ID)
+	default:
+		c.lobby.Untold(j.ID, jobspec.CompletedInDoubt)
 	}
+}
+
+func noteBegan(row *rows.ChildJob, attempt uint32, status *wire.RunStatus) {
+	if jobspec.Began(status) {
+		row.Began = max(row.Began, attempt)
+	}
+}
+
+// completedInDoubt reports whether an earlier attempt has completed, and no later one is known to have begun.
+// If one may have, it is as wrong to finish the job as to run it again.
+func completedInDoubt(row *rows.ChildJob) bool {
+	return row.Late.GetRun().GetOutcome() == wire.Outcome_OUTCOME_COMPLETED && row.Began <= row.Late.Attempt
 }
 
 // moveFence takes a job's fence from its lost attempt, and returns the job as it now is.

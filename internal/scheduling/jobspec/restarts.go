@@ -22,6 +22,14 @@ func MayHaveRun(run *wire.RunStatus) bool {
 	return run.GetOutcome() != wire.Outcome_OUTCOME_NOT_STARTED && !run.GetScriptUnstarted()
 }
 
+// Began reports whether the work of a run that has ended is known to have begun.
+func Began(run *wire.RunStatus) bool {
+	return run.GetStarted() != 0 || run.GetScriptEnded() != 0 || run.GetOutput() != ""
+}
+
+// CompletedInDoubt is why a job is held if an attempt has completed, and a later one may have undone its work.
+const CompletedInDoubt = "an attempt did complete, but it is not known whether a later one began and undid its work"
+
 // RunsScript is false of a task whose nodes are only occupied, or stand by for a script's commands.
 func RunsScript(task *wire.Task) bool {
 	script := task.GetScript()

@@ -41,7 +41,7 @@ func (l *Lobby) saveTries(id uint64, t *rows.Ticket) {
 	l.fillSoon(a)
 }
 
-// Untold follows Requeued if the attempt may have completed. Only its owner can tell whether to run it again.
+// Untold holds a job that has been requeued, and may have completed. Only its owner can tell whether to run it again.
 func (l *Lobby) Untold(id uint64, how string) {
 	job, _ := l.host.Live(id)
 	t := revised(job.Ticket)
@@ -50,6 +50,18 @@ func (l *Lobby) Untold(id uint64, how string) {
 		l.holdAfterTry(id, t, "held, since it may have completed")
 	}
 	l.saveTries(id, t)
+}
+
+// Told ends the hold that Untold made, if it still stands, once it is known that the job must run again.
+func (l *Lobby) Told(id uint64) {
+	job, ok := l.changeable(id)
+	if !ok || job.Ticket.GetHold() != tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES || job.Ticket.Tries != 0 {
+		return
+	}
+	if l.env.Witnessing() {
+		l.env.Witness(&wire.Witness{Kind: wire.Witness_KIND_JOB_RELEASED, Job: id})
+	}
+	l.setHold(id, 0, "its scheduler, since a later attempt had begun")
 }
 
 func (l *Lobby) holdAfterTry(id uint64, t *rows.Ticket, note string) {

@@ -181,6 +181,73 @@ func TestAnAttemptThatTurnsOutNeverToHaveRunIsNoRestart(t *testing.T) {
 	}
 }
 
+func second(report *wire.Report) *wire.Report {
+	report.Attempt = 2
+	return report
+}
+
+// goingAgain follows requeuedUnheard with go for a second attempt, at 240.
+func goingAgain(t *testing.T) *rig {
+	r := requeuedUnheard(t)
+	r.until(235)
+	r.transcript()
+	r.quote(a, first, room(240, 10))
+	r.quote(b, first, room(240, 10))
+	for _, group := range []int{a, b} {
+		r.hear(group, &wire.ToParent{Body: &wire.ToParent_Held{Held: &wire.Held{Job: first, Attempt: 2, Revision: 1, Ok: true}}})
+	}
+	r.until(238)
+	r.report(a, second(ready(a)))
+	r.report(b, second(ready(b)))
+	if !r.live[first].begun() {
+		t.Fatalf("the second attempt has not had go: %s", r.transcript())
+	}
+	return r
+}
+
+func TestAWorkflowThatIsKnownToHaveCompletedWaitsForWordOfAStartThatWasGivenUp(t *testing.T) {
+	unconfirmed := func(unheard string) *wire.Report {
+		report := second(unheardOf(b, 239))
+		report.Pieces[0].Started, report.Pieces[0].Unheard = 0, unheard
+		return report
+	}
+	for name, c := range map[string]struct {
+		then  *wire.Report
+		state tuttiv1.State
+		held  bool
+	}{
+		"it never began": {second(over(b, wire.Outcome_OUTCOME_NOT_STARTED, 244)), tuttiv1.State_STATE_COMPLETED, false},
+		"nobody knows":   {unconfirmed(""), tuttiv1.State_STATE_WAITING, true},
+		"it began":       {second(stopped(b, killedAlone, 260, 0)), tuttiv1.State_STATE_WAITING, false},
+	} {
+		for _, early := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, ", word is early: ", early), func(t *testing.T) {
+				r, word := goingAgain(t), stopped(a, completed, 103, 0)
+				held := func() bool { return r.job().Summary.Cause == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES }
+				if early {
+					r.report(a, word)
+				}
+				r.until(370)
+				r.report(a, second(over(a, wire.Outcome_OUTCOME_NOT_STARTED, 244)))
+				r.report(b, unconfirmed("n2"))
+				if !early {
+					r.report(a, word)
+				}
+				r.failOver()
+				r.open(a)
+				r.open(b, unconfirmed("n2"))
+				if !held() {
+					t.Fatalf("before any word of the second attempt, it is %v", r.job().Summary)
+				}
+				r.report(b, c.then)
+				if r.wantState(c.state, ""); held() != c.held {
+					t.Errorf("it is %v", r.job().Summary)
+				}
+			})
+		}
+	}
+}
+
 func TestACompletionThatIsHeardDuringAFalseStartStands(t *testing.T) {
 	const unstarted = wire.Outcome_OUTCOME_NOT_STARTED
 	for outcomes, want := range map[[2]wire.Outcome]tuttiv1.State{
@@ -189,24 +256,7 @@ func TestACompletionThatIsHeardDuringAFalseStartStands(t *testing.T) {
 		{killedAlone, unstarted}:   tuttiv1.State_STATE_WAITING,
 		{killedAlone, nodeFailure}: tuttiv1.State_STATE_WAITING, // It may have undone the first attempt's work.
 	} {
-		r := requeuedUnheard(t)
-		second := func(report *wire.Report) *wire.Report {
-			report.Attempt = 2
-			return report
-		}
-		r.until(235)
-		r.transcript()
-		r.quote(a, first, room(240, 10))
-		r.quote(b, first, room(240, 10))
-		for _, group := range []int{a, b} {
-			r.hear(group, &wire.ToParent{Body: &wire.ToParent_Held{Held: &wire.Held{Job: first, Attempt: 2, Revision: 1, Ok: true}}})
-		}
-		r.until(238)
-		r.report(a, second(ready(a)))
-		r.report(b, second(ready(b)))
-		if !r.live[first].begun() {
-			t.Fatalf("the second attempt has not had go: %s", r.transcript())
-		}
+		r := goingAgain(t)
 		r.report(a, stopped(a, completed, 103, 0))
 		r.failOver()
 		r.open(a, second(over(a, outcomes[0], 241)))

@@ -17,6 +17,7 @@ import (
 // loss until they are heard from, and its children go on reporting it. The invariants:
 //  1. No round begins while a loss has a fence. So only the latest loss can have one.
 //  2. One that turns out not to have been lost ends its workflow, unless a later attempt may have undone its work.
+//     If it completed, and it is not known whether any of those began, the workflow is held.
 //  3. A loss's runs are counted in its workflow's use exactly as they are saved.
 
 func lossKey(loss *rows.ParentLoss) core.Key {
@@ -51,19 +52,35 @@ func (p *Parent) noteLoss(w *workflow) {
 }
 
 // supersede marks the losses before an attempt, if that may have undone their work: it had its joint
-// start, or a script of it began and did not complete. While that is not known, its fence holds them back.
+// start, or a script of it began and did not complete. While its end is not known, its fence holds them back.
+// While even its beginning is not, they are in doubt.
 func (p *Parent) supersede(job uint64, attempt uint32, runs []*wire.RunStatus) {
 	w, spoilt := p.live[job], !slices.ContainsFunc(runs, notStarted)
+	doubtful := false
 	for piece, run := range runs {
-		cutShort := jobspec.MayHaveRun(run) && run.GetOutcome() != wire.Outcome_OUTCOME_COMPLETED && !fenced(run)
-		spoilt = spoilt || w != nil && cutShort && jobspec.RunsScript(p.task(w, piece))
-	}
-	for _, loss := range p.losses[job] {
-		if loss.Attempt < attempt && !loss.Superseded && spoilt {
-			loss.Superseded = true
-			p.env.Put(lossKey(loss), loss)
+		if w != nil && jobspec.RunsScript(p.task(w, piece)) && jobspec.MayHaveRun(run) && run.GetOutcome() != wire.Outcome_OUTCOME_COMPLETED {
+			spoilt, doubtful = spoilt || jobspec.Began(run) && !fenced(run), doubtful || !jobspec.Began(run)
 		}
 	}
+	for _, loss := range p.losses[job] {
+		if loss.Attempt >= attempt || loss.Superseded {
+			continue
+		}
+		loss.Superseded, loss.Doubts = spoilt, slices.DeleteFunc(loss.Doubts, func(other uint32) bool { return other == attempt })
+		if doubtful {
+			loss.Doubts = append(loss.Doubts, attempt)
+		}
+		p.env.Put(lossKey(loss), loss)
+	}
+}
+
+// completedInDoubt reports whether a loss has completed, and it is not known whether a later attempt undid its work.
+// It is then as wrong to finish the workflow, which may be nil, as to run it again.
+func (p *Parent) completedInDoubt(w *workflow) bool {
+	return w != nil && slices.ContainsFunc(p.losses[w.id], func(loss *rows.ParentLoss) bool {
+		_, bad := p.judgeLoss(w, loss)
+		return !bad && !loss.Superseded && len(loss.Doubts) > 0
+	})
 }
 
 // fencedLoss returns the loss that may still be running, or nil.
@@ -120,7 +137,7 @@ func (p *Parent) correctLoss(l *link, job uint64, attempt uint32, pieces []*wire
 		return
 	}
 	loss, w := p.losses[job][i], p.live[job]
-	wasFenced := loss == p.fencedLoss(job)
+	wasFenced, doubted := loss == p.fencedLoss(job), p.completedInDoubt(w)
 	// The count of restarts can be put right until the next attempt's tasks have been given it.
 	counted := w != nil && !w.decided() && !w.phase.inRound() && w.ranLast(loss) && p.anyMayHaveRun(w, loss.Runs)
 	for _, run := range pieces {
@@ -134,9 +151,19 @@ func (p *Parent) correctLoss(l *link, job uint64, attempt uint32, pieces []*wire
 	}
 	p.supersede(job, attempt, loss.Runs)
 	p.dropHeardLosses(job)
-	if w != nil && (w.begun() || !p.finishLate(w)) && wasFenced {
+	if w == nil || !w.begun() && p.finishLate(w) {
+		return
+	}
+	if wasFenced {
 		p.followFence(w)
 		p.lobby.Unfenced(job)
+	}
+	switch {
+	case w.begun() || doubted == p.completedInDoubt(w):
+	case doubted:
+		p.lobby.Told(job)
+	default:
+		p.lobby.Untold(job, jobspec.CompletedInDoubt)
 	}
 }
 
@@ -173,10 +200,10 @@ func (p *Parent) standsFor(w *workflow, loss *rows.ParentLoss) bool {
 }
 
 // finishLate finishes a workflow whose current attempt has not begun, if a loss stands for it,
-// and no later one may still be running.
+// and no later one may still be running, or is in doubt.
 func (p *Parent) finishLate(w *workflow) (finished bool) {
 	for _, loss := range p.losses[w.id] {
-		if fenced := p.fencedLoss(w.id); (fenced == nil || fenced == loss) && p.standsFor(w, loss) {
+		if fenced := p.fencedLoss(w.id); (fenced == nil || fenced == loss) && len(loss.Doubts) == 0 && p.standsFor(w, loss) {
 			p.finishAs(w, loss)
 			return true
 		}

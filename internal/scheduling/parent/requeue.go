@@ -35,9 +35,12 @@ func (p *Parent) requeue(w *workflow, v verdict) {
 		p.followFence(w)
 	}
 	p.lobby.Requeued(w.id)
-	if mayHaveCompleted(runs) {
+	switch {
+	case mayHaveCompleted(runs):
 		p.lobby.Untold(w.id, why)
-	} else if piece >= 0 {
+	case p.completedInDoubt(w):
+		p.lobby.Untold(w.id, jobspec.CompletedInDoubt)
+	case piece >= 0:
 		p.lobby.LostTry(w.id, why, jobspec.RanFor(runs[piece]))
 	}
 }
