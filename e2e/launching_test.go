@@ -58,7 +58,7 @@ func TestUpStartsNothingThatRunsFromAnotherFolder(t *testing.T) {
 
 func TestANodeMovesToAnotherClusterOnlyWhenItIsIdle(t *testing.T) {
 	sh, s := newOperatedSite(t, smallSite)
-	moved := writeFile(t, "moved.toml", strings.NewReplacer("ash[1-4]", "ash[1-3]", "birch[1-4]", "birch[1-4],ash4").Replace(smallSite))
+	moved := writeFile(t, "moved.toml", movedSite)
 	job := s.running(simulated(4, time.Hour, "ash")).Summary.Id
 	sh.shows(sh.run(1, "restart", "--site", moved), "ash4 cannot move")
 	sh.run(0, "cancel", fmt.Sprint(job))
@@ -72,7 +72,7 @@ func TestANodeMovesToAnotherClusterOnlyWhenItIsIdle(t *testing.T) {
 
 func TestAMovedNodeKeepsItsDrainAndLeavesNoWindowBehind(t *testing.T) {
 	sh, _ := newOperatedSite(t, smallSite)
-	moved := writeFile(t, "moved.toml", strings.NewReplacer("ash[1-4]", "ash[1-3]", "birch[1-4]", "birch[1-4],ash4").Replace(smallSite))
+	moved := writeFile(t, "moved.toml", movedSite)
 	sh.run(0, "drain", "ash4", "--reason", "bad memory")
 	sh.run(0, "maintenance", "add", "repair", "--nodes", "ash4", "--from", "+1h", "--for", "1h")
 	for _, verb := range []string{"grow", "restart"} {
@@ -89,7 +89,7 @@ func TestANodeMovesOnlyOnItsOldClustersWord(t *testing.T) {
 	t.Parallel()
 	sh := newShell(t)
 	sh.up("--site", writeFile(t, "site.toml", smallSite))
-	moved := writeFile(t, "moved.toml", strings.NewReplacer("ash[1-4]", "ash[1-3]", "birch[1-4]", "birch[1-4],ash4").Replace(smallSite))
+	moved := writeFile(t, "moved.toml", movedSite)
 	sh.run(0, "drain", "ash4", "--reason", "it moves")
 	sh.run(0, "down")
 	sh.shows(sh.run(1, "grow", "--site", moved), "ash4 cannot move .* ash does not answer")

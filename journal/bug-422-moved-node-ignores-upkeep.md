@@ -9,7 +9,6 @@
 **Fix.** A node that a window names does not move, and the message says what to do. A window of the whole old cluster is about that cluster, so it holds nothing up. `restart` drains the node in its new
 cluster before it starts the node's new agent, so there is no moment in which a job could start.
 
-**Left.** `grow` changes only files, and the new cluster learns of the node later, by hand. There, and for a node that goes back to a running agent, a drain is the admin's way of saying that it may move, so it ends with the move. `up --site` of a
-stopped site cannot ask the old cluster beforehand.
+That left [holes](bug-670-moved-node-still-loses-upkeep.md).
 
 **Test.** `TestAMovedNodeKeepsItsDrainAndLeavesNoWindowBehind`.

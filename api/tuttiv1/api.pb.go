@@ -3286,7 +3286,9 @@ type NodesResponse struct {
 	RemovedBusy string `protobuf:"bytes,4,opt,name=removed_busy,json=removedBusy,proto3" json:"removed_busy,omitempty"`
 	// Starting is a host list of the nodes that have been given to a job which has yet to start. No
 	// drain or window stops that.
-	Starting      string `protobuf:"bytes,5,opt,name=starting,proto3" json:"starting,omitempty"`
+	Starting string `protobuf:"bytes,5,opt,name=starting,proto3" json:"starting,omitempty"`
+	// RemovedDrains has the names and the reason of each drain that removed nodes have kept.
+	RemovedDrains []*NodeSet `protobuf:"bytes,6,rep,name=removed_drains,json=removedDrains,proto3" json:"removed_drains,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3354,6 +3356,13 @@ func (x *NodesResponse) GetStarting() string {
 		return x.Starting
 	}
 	return ""
+}
+
+func (x *NodesResponse) GetRemovedDrains() []*NodeSet {
+	if x != nil {
+		return x.RemovedDrains
+	}
+	return nil
 }
 
 // NodeSet is nodes with the same attributes and state.
@@ -4528,13 +4537,14 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x0fHistoryResponse\x12%\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x11.tutti.v1.SummaryR\x04jobs\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\x0e\n" +
-	"\fNodesRequest\"\xbb\x01\n" +
+	"\fNodesRequest\"\xf5\x01\n" +
 	"\rNodesResponse\x12%\n" +
 	"\x04sets\x18\x01 \x03(\v2\x11.tutti.v1.NodeSetR\x04sets\x12*\n" +
 	"\awindows\x18\x02 \x03(\v2\x10.tutti.v1.WindowR\awindows\x12\x18\n" +
 	"\aremoved\x18\x03 \x01(\tR\aremoved\x12!\n" +
 	"\fremoved_busy\x18\x04 \x01(\tR\vremovedBusy\x12\x1a\n" +
-	"\bstarting\x18\x05 \x01(\tR\bstarting\"\xf2\x01\n" +
+	"\bstarting\x18\x05 \x01(\tR\bstarting\x128\n" +
+	"\x0eremoved_drains\x18\x06 \x03(\v2\x11.tutti.v1.NodeSetR\rremovedDrains\"\xf2\x01\n" +
 	"\aNodeSet\x12\x14\n" +
 	"\x05names\x18\x01 \x01(\tR\x05names\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x05R\x05count\x12/\n" +
@@ -4758,47 +4768,48 @@ var file_tutti_v1_api_proto_depIdxs = []int32{
 	13, // 40: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
 	44, // 41: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
 	47, // 42: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
-	7,  // 43: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
-	47, // 44: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
-	52, // 45: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
-	7,  // 46: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
-	55, // 47: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
-	13, // 48: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
-	20, // 49: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
-	22, // 50: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
-	24, // 51: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
-	26, // 52: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
-	28, // 53: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
-	30, // 54: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
-	34, // 55: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
-	50, // 56: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
-	53, // 57: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
-	36, // 58: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
-	38, // 59: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
-	40, // 60: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
-	42, // 61: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
-	45, // 62: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
-	48, // 63: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
-	21, // 64: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
-	23, // 65: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
-	25, // 66: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
-	27, // 67: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
-	29, // 68: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
-	31, // 69: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
-	35, // 70: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
-	51, // 71: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
-	54, // 72: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
-	37, // 73: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
-	39, // 74: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
-	41, // 75: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
-	43, // 76: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
-	46, // 77: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
-	49, // 78: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
-	64, // [64:79] is the sub-list for method output_type
-	49, // [49:64] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	44, // 43: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
+	7,  // 44: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
+	47, // 45: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
+	52, // 46: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
+	7,  // 47: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
+	55, // 48: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
+	13, // 49: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
+	20, // 50: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
+	22, // 51: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
+	24, // 52: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
+	26, // 53: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
+	28, // 54: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
+	30, // 55: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
+	34, // 56: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
+	50, // 57: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
+	53, // 58: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
+	36, // 59: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
+	38, // 60: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
+	40, // 61: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
+	42, // 62: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
+	45, // 63: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
+	48, // 64: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
+	21, // 65: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
+	23, // 66: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
+	25, // 67: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
+	27, // 68: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
+	29, // 69: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
+	31, // 70: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
+	35, // 71: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
+	51, // 72: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
+	54, // 73: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
+	37, // 74: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
+	39, // 75: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
+	41, // 76: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
+	43, // 77: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
+	46, // 78: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
+	49, // 79: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
+	65, // [65:80] is the sub-list for method output_type
+	50, // [50:65] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_tutti_v1_api_proto_init() }

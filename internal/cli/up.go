@@ -46,10 +46,16 @@ func (f *folderFlags) launch(cmd *cobra.Command, options launch.Options) (*launc
 	defer stop()
 	options.Dir, options.SiteFile = string(dir), f.siteFile
 	s, err := launch.Up(ctx, options)
-	if err == nil && s.Warning != nil {
+	if err != nil {
+		return nil, err
+	}
+	for _, drain := range s.Drained {
+		fmt.Fprintln(cmd.ErrOrStderr(), "tutti:", drain)
+	}
+	if s.Warning != nil {
 		fmt.Fprintln(cmd.ErrOrStderr(), "tutti: warning:", s.Warning)
 	}
-	return s, err
+	return s, nil
 }
 
 func describeUp(out io.Writer, s *launch.Site) error {

@@ -39,10 +39,10 @@ func (c *Child) serveNodes(call *core.Call) error {
 			starting = append(starting, c.cluster.Nodes[i].Name)
 		}
 	}
-	cluster, windows, now := c.cluster, c.windows, c.env.Now()
+	cluster, windows, kept, now := c.cluster, c.windows, c.fleet.KeptDrains(), c.env.Now()
 	c.env.ReplyLater(call, func() proto.Message {
 		response := describeNodes(cluster, states, windows, now)
-		response.Starting = hostlist.Compress(starting)
+		response.Starting, response.RemovedDrains = hostlist.Compress(starting), kept
 		return response
 	})
 	return nil

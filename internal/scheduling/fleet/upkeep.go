@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/scheduling/plan"
@@ -199,6 +200,19 @@ func (f *Fleet) State(i int) NodeState {
 		busy = busy || s.row.Fence != 0 && slices.Contains(s.row.Nodes, int32(i))
 	}
 	return NodeState{busy, n.down || !n.bin.open, p.state == awaited, n.drained}
+}
+
+// KeptDrains returns the drains of removed nodes.
+func (f *Fleet) KeptDrains() (drains []*tuttiv1.NodeSet) {
+	byReason := map[string][]int32{}
+	for _, i := range slices.Sorted(maps.Keys(f.shelved)) {
+		byReason[f.shelved[i]] = append(byReason[f.shelved[i]], i)
+	}
+	for _, reason := range slices.Sorted(maps.Keys(byReason)) {
+		nodes := byReason[reason]
+		drains = append(drains, &tuttiv1.NodeSet{Names: f.hostList(nodes), Count: int32(len(nodes)), Drained: true, Reason: reason})
+	}
+	return drains
 }
 
 // RunOn returns the run that has a node, or nil.

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"syscall"
@@ -64,6 +65,25 @@ func awaitStopping(mark string) {
 	for deadline := Now().Add(core.KillGrace); !step.Stopping(mark) && Now() < deadline; {
 		time.Sleep(killRetry)
 	}
+}
+
+// NodesInUse returns the nodes of the scripts in dir that are still running. It changes nothing.
+func NodesInUse(dir string) (nodes []int32) {
+	entries, _ := os.ReadDir(dir) // An agent that has never run has no folder.
+	if len(entries) == 0 {
+		return nil
+	}
+	dir, _ = filepath.EvalSymlinks(dir)
+	anyWatchdog(func(f folder) bool {
+		if filepath.Dir(string(f)) != dir {
+			return false
+		}
+		if spec, err := f.spec(); err == nil && f.report(spec.Order.Share).State.Phase != wire.ShareState_PHASE_ENDED {
+			nodes = append(nodes, spec.Order.Nodes...)
+		}
+		return false
+	})
+	return nodes
 }
 
 // StopAll ends the scripts that are recorded in dir, whose agent must not be

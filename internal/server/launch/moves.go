@@ -1,16 +1,14 @@
 package launch
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"tutti/api/tuttiv1"
-	"tutti/api/tuttiv1/tuttiv1connect"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/site"
+	"tutti/internal/scripts/watchdog"
 	"tutti/internal/text/hostlist"
 	"tutti/internal/upkeep/admin"
 	"tutti/internal/upkeep/folder"
@@ -125,15 +123,13 @@ func (s *Site) checkMoves(ctx context.Context, caller admin.Caller, before site.
 		if len(moved) == 0 || !s.runsAReplica(old.Group) {
 			continue
 		}
-		leaving := leavingNow(old, moved, before)
-		nodes, err := askAboutLeaving(ctx, caller, old, leaving)
+		nodes, err := askAboutLeaving(ctx, caller, old, leavingNow(old, moved, before))
 		if err == nil {
 			err = stillTaken(old, moved, nodes, isBusy)
 		}
 		if err != nil {
 			return err
 		}
-		s.noteDrains(nodes, leaving, moved)
 		for name, agent := range moved {
 			if s.processes[agent] != nil {
 				delete(moved, name)
@@ -146,77 +142,25 @@ func (s *Site) checkMoves(ctx context.Context, caller admin.Caller, before site.
 	return nil
 }
 
-// A movedDrain is a drain that follows a node to its new cluster.
-type movedDrain struct {
-	group   int
-	request *tuttiv1.DrainRequest
-}
-
-// noteDrains leaves out a node whose new agent is running, since that had to be drained in order to move.
-func (s *Site) noteDrains(nodes *tuttiv1.NodesResponse, leaving []string, moved map[string]core.Addr) {
-	for _, set := range nodes.GetSets() {
-		names := map[string]bool{}
-		addNames(names, set.Names)
-		for _, name := range leaving {
-			if agent := moved[name]; set.Drained && names[name] && s.processes[agent] != nil {
-				s.drains = append(s.drains, movedDrain{agent.Group, &tuttiv1.DrainRequest{Nodes: name, Reason: set.Reason}})
-			}
-		}
-	}
-}
-
-// heldBack lists the agents to start that have moved nodes.
-func (s *Site) heldBack() (agents []core.Addr) {
+// checkStoppedMoves refuses to move a node of a stopped site while a script has outlived its agent there.
+// Every other job is found to be gone when that agent returns.
+func (s *Site) checkStoppedMoves(before site.Roster) error {
 	for _, old := range s.Config.Clusters {
-		for _, agent := range movedFrom(s.Config, old) {
-			if s.processes[agent] != nil && !slices.Contains(agents, agent) {
-				agents = append(agents, agent)
+		leaving := map[string]bool{}
+		for _, name := range leavingNow(old, movedFrom(s.Config, old), before) {
+			leaving[name] = true
+		}
+		leaves := func(node int) bool { return node < len(old.Nodes) && leaving[old.Nodes[node].Name] }
+		for _, agent := range folder.Agents(s.Config, old.Group) {
+			if !slices.ContainsFunc(old.Agents[agent.Agent-1].Nodes, leaves) {
+				continue
 			}
-		}
-	}
-	return agents
-}
-
-// startMoved starts those agents, once every replica has the site file.
-func (s *Site) startMoved(ctx context.Context) error {
-	agents := s.heldBack()
-	if len(agents) == 0 {
-		return nil
-	}
-	if err := s.startVacant(ctx); err != nil {
-		return err
-	}
-	for _, old := range s.Config.Clusters {
-		moved := movedFrom(s.Config, old)
-		if len(moved) == 0 {
-			continue
-		}
-		// A job that a stop has ended is found to be gone only when its agent returns.
-		err := s.whileSound(ctx, func(ctx context.Context) (taken error) {
-			for ; ; time.Sleep(probeInterval) {
-				nodes, err := s.probes.nodes(ctx, old.Group)
-				if err != nil {
-					return cmp.Or(taken, err)
-				}
-				if taken = stillTaken(old, moved, nodes, isBusy); taken == nil {
-					return nil
+			for _, node := range watchdog.NodesInUse(s.Folder.Process(s.Config, agent).Data()) {
+				if leaves(int(node)) {
+					return fmt.Errorf("%s cannot move to another cluster while a script of %s runs there: let it end, or end it with `tutti down`", old.Nodes[node].Name, old.Name)
 				}
 			}
-		})
-		if err != nil {
-			return err
 		}
 	}
-	for _, d := range s.drains {
-		err := s.whileSound(ctx, func(ctx context.Context) error {
-			return s.probes.atLeader(ctx, d.group, func(leader tuttiv1connect.SchedulerClient) error {
-				_, err := leader.Drain(ctx, d.request)
-				return err
-			})
-		})
-		if err != nil {
-			return fmt.Errorf("%s could not be drained in its new cluster: %w", d.request.Nodes, err)
-		}
-	}
-	return s.each(agents, (*process).start)
+	return nil
 }

@@ -58,13 +58,14 @@ type Site struct {
 	Resumed bool
 	// Warning is what the schedulers still warned of when Up returned, or nil.
 	Warning error
+	// Drained describes each drain that has followed moved nodes to their new cluster.
+	Drained []string
 
 	options   Options
 	processes map[core.Addr]*process
 	// hosts has the processes that agents share, by the first agent of each.
 	hosts  map[core.Addr]*host
 	probes *probes
-	drains []movedDrain
 	// held is the folder's lock and the reservation of its ports.
 	held []io.Closer
 	// turn is held until Up returns.
@@ -161,10 +162,16 @@ func (s *Site) reopen(ctx context.Context, text []byte) error {
 	if s.options.Restart != nil {
 		err = s.checkRollable(ctx, caller, revision.Before)
 	} else {
-		err = s.checkJoinable(text, revision.Edited)
+		err = cmp.Or(s.checkJoinable(text, revision.Edited), s.checkStoppedMoves(revision.Before))
 	}
 	if err == nil {
 		err = cmp.Or(s.checkFormats(ctx, caller), s.checkElsewhere(ctx, caller, revision.Added))
+	}
+	if err == nil {
+		err = s.drainAhead(ctx, caller, revision.Before)
+	}
+	if err == nil {
+		err = s.markArrivals(revision.Before)
 	}
 	if err == nil {
 		err = revision.Save()

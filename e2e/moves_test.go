@@ -1,0 +1,78 @@
+package e2e
+
+import (
+	"context"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"tutti/internal/server/launch"
+)
+
+// movedSite has ash4 in birch.
+var movedSite = strings.NewReplacer("ash[1-4]", "ash[1-3]", "birch[1-4]", "birch[1-4],ash4").Replace(smallSite)
+
+func TestADrainFollowsAMoveOfTwoRestartsAndAMoveBack(t *testing.T) {
+	sh, _ := newOperatedSite(t, smallSite)
+	sh.run(0, "drain", "ash4", "--reason", "bad fans")
+	sh.run(0, "restart", "--site", writeFile(t, "without.toml", strings.Replace(smallSite, "ash[1-4]", "ash[1-3]", 1)))
+	sh.run(0, "restart", "--site", writeFile(t, "moved.toml", movedSite))
+	sh.shows(sh.run(0, "nodes"), `birch +drained .* bad fans.* ash4`)
+
+	// Its old agent is still running.
+	sh.run(0, "drain", "ash4", "--reason", "bad memory")
+	sh.run(0, "restart", "--site", writeFile(t, "back.toml", smallSite))
+	sh.shows(sh.run(0, "nodes"), `ash +drained .* bad memory.* ash4`)
+}
+
+func TestADrainFollowsAMoveThatWasCutShort(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	sh.run(0, "drain", "ash4", "--reason", "bad fans")
+	ctx, interrupt := context.WithCancel(s.ctx)
+	defer interrupt()
+	options := launch.Options{Dir: string(s.Folder), SiteFile: writeFile(t, "moved.toml", movedSite), Restart: func(string) { interrupt() }}
+	if _, err := launch.Up(ctx, options); err == nil {
+		t.Fatal("the restart ran to its end")
+	}
+	sh.shows(sh.run(1, "up"), "ash still has ash4")
+	sh.run(0, "restart")
+	sh.shows(sh.run(0, "nodes"), `birch +drained .* bad fans.* ash4`)
+}
+
+func TestAStoppedSiteMovesNoNodeOutOfItsDrainOrWindow(t *testing.T) {
+	sh, _ := newOperatedSite(t, smallSite)
+	moved := writeFile(t, "moved.toml", strings.NewReplacer("ash[1-4]", "ash[1-2]", "birch[1-4]", "birch[1-4],ash[3-4]").Replace(smallSite))
+	restart := func(args ...string) string {
+		sh.run(0, "down")
+		sh.run(0, append([]string{"up"}, args...)...)
+		return sh.run(0, "nodes")
+	}
+	sh.run(0, "drain", "ash3", "--reason", "bad fans")
+	sh.run(0, "maintenance", "add", "power", "--nodes", "ash4", "--from", "now", "--for", "1h")
+	sh.shows(restart("--site", moved), `birch +drained .* bad fans.* ash3`, `birch +drained .* window behind in ash.* ash4`)
+
+	// The move is over, so nothing of it comes back.
+	sh.run(0, "resume", "ash[3-4]")
+	if nodes := restart(); strings.Contains(nodes, "drained") {
+		t.Errorf("after a restart:\n%s", nodes)
+	}
+	sh.run(0, "maintenance", "remove", "power")
+	sh.run(0, "drain", "ash4", "--reason", "bad memory")
+	sh.shows(restart("--site", writeFile(t, "back.toml", smallSite)), `ash +drained .* bad memory.* ash4`, `ash +idle .* ash\[1-3\]`)
+}
+
+func TestUpSavesNoMoveOfANodeWhoseScriptOutlivedTheSite(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	job := s.running(s.spec(4, time.Hour, stubborn))
+	s.read("pid")
+	for name := range s.pids() {
+		s.terminate(name)
+	}
+	sh.shows(sh.run(1, "up", "--site", writeFile(t, "moved.toml", movedSite)), "ash4 cannot move")
+	if saved := string(must(os.ReadFile(s.Folder.SiteFile()))(t)); saved != smallSite {
+		t.Fatalf("the refused file was saved:\n%s", saved)
+	}
+	sh.run(0, "up")
+	s.stillRunning(job)
+}

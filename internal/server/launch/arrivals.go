@@ -1,0 +1,219 @@
+package launch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"tutti/api/tuttiv1"
+	"tutti/api/tuttiv1/tuttiv1connect"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
+	"tutti/internal/text/hostlist"
+	"tutti/internal/upkeep/admin"
+	"tutti/internal/upkeep/folder"
+)
+
+// Whichever command starts the new agent of a moved node first finishes the move. It goes only by the
+// folder and by what the old cluster has saved, so it needs nothing from the command that began it.
+
+// markArrivals records which stopped agents get nodes from another cluster in this revision.
+func (s *Site) markArrivals(before site.Roster) error {
+	for _, old := range s.Config.Clusters {
+		moved, marked := movedFrom(s.Config, old), map[core.Addr]bool{}
+		for _, name := range leavingNow(old, moved, before) {
+			if p := s.processes[moved[name]]; p != nil && !marked[p.addr] && hasRun(p) {
+				marked[p.addr] = true
+				if err := folder.WritePrivate(p.folder.Arriving(), nil); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// arriving reports whether an agent is about to start for the first time since it got its moved nodes.
+func (s *Site) arriving(agent core.Addr) bool {
+	p := s.processes[agent]
+	if p == nil {
+		return false
+	}
+	_, err := os.Stat(p.folder.Arriving())
+	return err == nil || !hasRun(p)
+}
+
+// heldBack lists the agents to start that have moved nodes.
+func (s *Site) heldBack() (agents []core.Addr) {
+	found := map[core.Addr]bool{}
+	for _, old := range s.Config.Clusters {
+		for _, agent := range movedFrom(s.Config, old) {
+			if s.processes[agent] != nil && !found[agent] {
+				found[agent], agents = true, append(agents, agent)
+			}
+		}
+	}
+	return agents
+}
+
+// startMoved starts those agents, once every replica has the site file.
+func (s *Site) startMoved(ctx context.Context) error {
+	agents, arriving := s.heldBack(), map[core.Addr]bool{}
+	if !slices.ContainsFunc(s.Config.Clusters, func(old *site.Cluster) bool { return len(movedFrom(s.Config, old)) > 0 }) {
+		return nil
+	}
+	for _, agent := range agents {
+		arriving[agent] = s.arriving(agent)
+	}
+	if err := s.startVacant(ctx); err != nil {
+		return err
+	}
+	for _, old := range s.Config.Clusters {
+		if err := s.finishMoves(ctx, old, arriving); err != nil {
+			return err
+		}
+	}
+	for _, agent := range agents {
+		if err := os.Remove(s.processes[agent].folder.Arriving()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return s.each(agents, (*process).start)
+}
+
+// finishMoves hands what closed a cluster's moved nodes to their new clusters. The old one then forgets
+// their drains, which would otherwise come back at a later move.
+func (s *Site) finishMoves(ctx context.Context, old *site.Cluster, arriving map[core.Addr]bool) error {
+	moved := movedFrom(s.Config, old)
+	if len(moved) == 0 {
+		return nil
+	}
+	unheard := maps.Clone(moved)
+	maps.DeleteFunc(unheard, func(_ string, agent core.Addr) bool { return s.processes[agent] == nil })
+	nodes, err := s.awaitIdle(ctx, old, unheard)
+	if err != nil {
+		return err
+	}
+	listed, kept := namesIn(nodes, func(*tuttiv1.NodeSet) bool { return true }), map[string]bool{}
+	for _, set := range nodes.RemovedDrains {
+		addNames(kept, set.Names)
+	}
+	var forgotten []string
+	for _, n := range old.Nodes {
+		if agent, left := moved[n.Name]; arriving[agent] && listed[n.Name] {
+			return fmt.Errorf("%s still has %s, which has moved to another cluster: `tutti restart` finishes the move", old.Name, n.Name)
+		} else if left && kept[n.Name] {
+			forgotten = append(forgotten, n.Name)
+		}
+	}
+	maps.DeleteFunc(unheard, func(_ string, agent core.Addr) bool { return !arriving[agent] })
+	if err := s.carryDrains(ctx, old, nodes, unheard); err != nil || forgotten == nil {
+		return err
+	}
+	return s.drain(ctx, old.Group, &tuttiv1.DrainRequest{Nodes: hostlist.Compress(forgotten), Resume: true})
+}
+
+// drainAhead carries the drains of nodes that go back to a running agent. Their cluster uses them as
+// soon as it has the site file, and until then keeps the drains as it does for any removed node.
+func (s *Site) drainAhead(ctx context.Context, caller admin.Caller, before site.Roster) error {
+	s.probes = newProbes(caller.Credential)
+	defer s.probes.close()
+	for _, old := range s.Config.Clusters {
+		moved, returning := movedFrom(s.Config, old), map[string]core.Addr{}
+		for _, name := range leavingNow(old, moved, before) {
+			if s.processes[moved[name]] == nil {
+				returning[name] = moved[name]
+			}
+		}
+		if len(returning) == 0 {
+			continue
+		}
+		nodes, err := s.awaitIdle(ctx, old, returning)
+		if err == nil {
+			err = s.carryDrains(ctx, old, nodes, returning)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// carryDrains drains some moved nodes in their new clusters, if the old one has them drained or in a window.
+// A window is there only if a stopped site could not be asked about it, or if it was booked during the move.
+func (s *Site) carryDrains(ctx context.Context, old *site.Cluster, nodes *tuttiv1.NodesResponse, moved map[string]core.Addr) error {
+	reasons := map[string]string{}
+	note := func(list, reason string) {
+		names, _ := hostlist.Expand(list) // A scheduler wrote it.
+		for _, name := range names {
+			reasons[name] = reason
+		}
+	}
+	for _, w := range nodes.Windows {
+		note(w.Nodes, "it left a maintenance window behind in "+old.Name)
+	}
+	for _, set := range slices.Concat(nodes.Sets, nodes.RemovedDrains) {
+		if set.Drained {
+			note(set.Names, set.Reason)
+		}
+	}
+	carried := map[movedDrain][]string{}
+	for _, n := range old.Nodes {
+		if agent, left := moved[n.Name]; left && reasons[n.Name] != "" {
+			drain := movedDrain{agent.Group, reasons[n.Name]}
+			carried[drain] = append(carried[drain], n.Name)
+		}
+	}
+	for drain, names := range carried {
+		list := hostlist.Compress(names)
+		if err := s.drain(ctx, drain.group, &tuttiv1.DrainRequest{Nodes: list, Reason: drain.reason}); err != nil {
+			return fmt.Errorf("%s could not be drained in its new cluster: %w", list, err)
+		}
+		s.Drained = append(s.Drained, fmt.Sprintf("%s is drained in %s: %s", list, s.Config.GroupName(drain.group), drain.reason))
+	}
+	return nil
+}
+
+// A movedDrain is a drain that follows nodes to a new cluster.
+type movedDrain struct {
+	group  int
+	reason string
+}
+
+// awaitIdle returns a cluster's nodes, once it has no job on those that have moved. One that a stop has
+// ended is found to be gone only when its agent returns.
+func (s *Site) awaitIdle(ctx context.Context, old *site.Cluster, moved map[string]core.Addr) (nodes *tuttiv1.NodesResponse, err error) {
+	err = s.whileSound(ctx, func(ctx context.Context) (taken error) {
+		for ; ; time.Sleep(probeInterval) {
+			if nodes, err = s.probes.nodes(ctx, old.Group); err != nil {
+				return cmp.Or(taken, err)
+			}
+			if taken = stillTaken(old, moved, nodes, isBusy); taken == nil {
+				return nil
+			}
+		}
+	})
+	return nodes, err
+}
+
+// drain repeats a request until a leader takes it, and fails at once if that lacks the nodes.
+func (s *Site) drain(ctx context.Context, group int, request *tuttiv1.DrainRequest) error {
+	return s.whileSound(ctx, func(ctx context.Context) (refusal error) {
+		err := s.probes.atLeader(ctx, group, func(leader tuttiv1connect.SchedulerClient) error {
+			_, err := leader.Drain(ctx, request)
+			if connect.CodeOf(err) == connect.CodeInvalidArgument {
+				refusal, err = fmt.Errorf("%w: `tutti restart` finishes the move", err), nil
+			}
+			return err
+		})
+		return cmp.Or(err, refusal)
+	})
+}
