@@ -519,8 +519,10 @@ type FleetShare struct {
 	// Presumed is taken for its end while it is given up.
 	Presumed *wire.End `protobuf:"bytes,92,opt,name=presumed,proto3" json:"presumed,omitempty"`
 	// Endpoint is saved like started. Opened is a time after which it was still found open.
-	Endpoint      *wire.Endpoint `protobuf:"bytes,94,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
-	Opened        int64          `protobuf:"varint,95,opt,name=opened,proto3" json:"opened,omitempty"`
+	Endpoint *wire.Endpoint `protobuf:"bytes,94,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	Opened   int64          `protobuf:"varint,95,opt,name=opened,proto3" json:"opened,omitempty"`
+	// Exit is how its script ended, if that was told ahead of the roll call's answers.
+	Exit          *wire.End `protobuf:"bytes,110,opt,name=exit,proto3" json:"exit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -679,6 +681,13 @@ func (x *FleetShare) GetOpened() int64 {
 		return x.Opened
 	}
 	return 0
+}
+
+func (x *FleetShare) GetExit() *wire.End {
+	if x != nil {
+		return x.Exit
+	}
+	return nil
 }
 
 // FleetSilence marks an agent that a new leader need not wait for.
@@ -934,8 +943,10 @@ type WatchdogReport struct {
 	PidStart uint64 `protobuf:"varint,3,opt,name=pid_start,json=pidStart,proto3" json:"pid_start,omitempty"`
 	// Latest and inbox are descriptors of the watchdog, or zero. They are files in memory, which
 	// need no room on the disk. One has its latest report, and the other what its agent could not save.
-	Latest        int32 `protobuf:"varint,4,opt,name=latest,proto3" json:"latest,omitempty"`
-	Inbox         int32 `protobuf:"varint,5,opt,name=inbox,proto3" json:"inbox,omitempty"`
+	Latest int32 `protobuf:"varint,4,opt,name=latest,proto3" json:"latest,omitempty"`
+	Inbox  int32 `protobuf:"varint,5,opt,name=inbox,proto3" json:"inbox,omitempty"`
+	// Calling says that the script has exited, and that its other nodes have yet to answer.
+	Calling       bool `protobuf:"varint,6,opt,name=calling,proto3" json:"calling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1005,6 +1016,13 @@ func (x *WatchdogReport) GetInbox() int32 {
 	return 0
 }
 
+func (x *WatchdogReport) GetCalling() bool {
+	if x != nil {
+		return x.Calling
+	}
+	return false
+}
+
 var File_tutti_rows_fleet_proto protoreflect.FileDescriptor
 
 const file_tutti_rows_fleet_proto_rawDesc = "" +
@@ -1060,7 +1078,7 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05piece\x18\x03 \x01(\x05R\x05piece\x12(\n" +
-	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\xec\x03\n" +
+	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\x91\x04\n" +
 	"\n" +
 	"FleetShare\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
@@ -1080,7 +1098,8 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\astopped\x18[ \x01(\bR\astopped\x12+\n" +
 	"\bpresumed\x18\\ \x01(\v2\x0f.tutti.wire.EndR\bpresumed\x120\n" +
 	"\bendpoint\x18^ \x01(\v2\x14.tutti.wire.EndpointR\bendpoint\x12\x16\n" +
-	"\x06opened\x18_ \x01(\x03R\x06opened\"\x98\x01\n" +
+	"\x06opened\x18_ \x01(\x03R\x06opened\x12#\n" +
+	"\x04exit\x18n \x01(\v2\x0f.tutti.wire.EndR\x04exit\"\x98\x01\n" +
 	"\fFleetSilence\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\x05R\x05agent\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x14\n" +
@@ -1100,13 +1119,14 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x05links\x18\x05 \x01(\tR\x05links\x12!\n" +
 	"\fhas_endpoint\x18\x06 \x01(\bR\vhasEndpoint\x12\x16\n" +
 	"\x06cgroup\x18\n" +
-	" \x01(\tR\x06cgroup\"\x9b\x01\n" +
+	" \x01(\tR\x06cgroup\"\xb5\x01\n" +
 	"\x0eWatchdogReport\x12,\n" +
 	"\x05state\x18\x01 \x01(\v2\x16.tutti.wire.ShareStateR\x05state\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x05R\x03pid\x12\x1b\n" +
 	"\tpid_start\x18\x03 \x01(\x04R\bpidStart\x12\x16\n" +
 	"\x06latest\x18\x04 \x01(\x05R\x06latest\x12\x14\n" +
-	"\x05inbox\x18\x05 \x01(\x05R\x05inboxB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
+	"\x05inbox\x18\x05 \x01(\x05R\x05inbox\x12\x18\n" +
+	"\acalling\x18\x06 \x01(\bR\acallingB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
 
 var (
 	file_tutti_rows_fleet_proto_rawDescOnce sync.Once
@@ -1155,13 +1175,14 @@ var file_tutti_rows_fleet_proto_depIdxs = []int32{
 	14, // 10: tutti.rows.FleetShare.window:type_name -> tutti.wire.Window
 	12, // 11: tutti.rows.FleetShare.presumed:type_name -> tutti.wire.End
 	15, // 12: tutti.rows.FleetShare.endpoint:type_name -> tutti.wire.Endpoint
-	16, // 13: tutti.rows.WatchdogSpec.order:type_name -> tutti.wire.StartShare
-	17, // 14: tutti.rows.WatchdogReport.state:type_name -> tutti.wire.ShareState
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	12, // 13: tutti.rows.FleetShare.exit:type_name -> tutti.wire.End
+	16, // 14: tutti.rows.WatchdogSpec.order:type_name -> tutti.wire.StartShare
+	17, // 15: tutti.rows.WatchdogReport.state:type_name -> tutti.wire.ShareState
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_fleet_proto_init() }

@@ -1520,7 +1520,9 @@ type ShareState struct {
 	// WholePieces lists the other pieces of its hetjob of which the same was true.
 	WholePieces []int32 `protobuf:"varint,96,rep,packed,name=whole_pieces,json=wholePieces,proto3" json:"whole_pieces,omitempty"`
 	// HadTasks says that a share that stood by was running some when it reached its limit.
-	HadTasks      bool `protobuf:"varint,97,opt,name=had_tasks,json=hadTasks,proto3" json:"had_tasks,omitempty"`
+	HadTasks bool `protobuf:"varint,97,opt,name=had_tasks,json=hadTasks,proto3" json:"had_tasks,omitempty"`
+	// Exit is how its script ended, on the agent's clock. It comes ahead of stopped if the other nodes are slow to answer.
+	Exit          *End `protobuf:"bytes,98,opt,name=exit,proto3" json:"exit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1751,6 +1753,13 @@ func (x *ShareState) GetHadTasks() bool {
 	return false
 }
 
+func (x *ShareState) GetExit() *End {
+	if x != nil {
+		return x.Exit
+	}
+	return nil
+}
+
 var File_tutti_wire_agent_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_agent_proto_rawDesc = "" +
@@ -1853,7 +1862,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\asignals\x18\x02 \x01(\v2\x13.tutti.wire.SignalsR\asignals\"D\n" +
 	"\bGreeting\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
-	"\x06layout\x18\x02 \x01(\x06R\x06layout\"\xdf\x06\n" +
+	"\x06layout\x18\x02 \x01(\x06R\x06layout\"\x84\a\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -1885,7 +1894,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\aheld_up\x18^ \x01(\x03R\x06heldUp\x12\x14\n" +
 	"\x05whole\x18_ \x01(\bR\x05whole\x12!\n" +
 	"\fwhole_pieces\x18` \x03(\x05R\vwholePieces\x12\x1b\n" +
-	"\thad_tasks\x18a \x01(\bR\bhadTasks\"U\n" +
+	"\thad_tasks\x18a \x01(\bR\bhadTasks\x12#\n" +
+	"\x04exit\x18b \x01(\v2\x0f.tutti.wire.EndR\x04exit\"U\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPHASE_WAITING\x10\x01\x12\x11\n" +
@@ -1932,6 +1942,7 @@ var file_tutti_wire_agent_proto_goTypes = []any{
 	(*NodeList)(nil),      // 22: tutti.wire.NodeList
 	(Outcome)(0),          // 23: tutti.wire.Outcome
 	(*Signals)(nil),       // 24: tutti.wire.Signals
+	(*End)(nil),           // 25: tutti.wire.End
 }
 var file_tutti_wire_agent_proto_depIdxs = []int32{
 	2,  // 0: tutti.wire.ToAgent.arm:type_name -> tutti.wire.ArmShare
@@ -1961,11 +1972,12 @@ var file_tutti_wire_agent_proto_depIdxs = []int32{
 	0,  // 24: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
 	23, // 25: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
 	6,  // 26: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	25, // 27: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_agent_proto_init() }

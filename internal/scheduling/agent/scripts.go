@@ -62,7 +62,7 @@ func (a *Agent) hear(news *wire.ShareState) {
 		return
 	}
 	s.state.Lease, s.state.Output, s.state.Error, s.state.Endpoint = news.Lease, news.Output, news.Error, news.Endpoint
-	s.state.Told = news.Told
+	s.state.Told, s.state.Exit = news.Told, news.Exit
 	if news.Ran && !s.state.Ran {
 		a.begin(s, core.Time(news.Started))
 	}

@@ -104,3 +104,29 @@ func TestAScriptWhoseOwnNodeIsShutDownInAnOutageIsLost(t *testing.T) {
 	w.pass(10 * time.Second)
 	w.wantEnded(job1, nodeFailure)
 }
+
+func TestAnExitStandsIfItsMachineDiesInTheRollCall(t *testing.T) {
+	for name, fault := range map[string]func(*world){
+		"for good":        func(w *world) { w.cut(w.hosts[0]) },
+		"with its disk":   func(w *world) { w.restart(w.hosts[0]); w.connectAll() },
+		"with its leader": func(w *world) { w.failOver(); w.connect(w.hosts[1]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, newCluster(2, 1, 1))
+			actors := withActors(w)
+			plot{limit: time.Hour}.begin(w, actors)
+			w.pass(3 * time.Second)
+			actors[0].tell(func(s *wire.ShareState) { s.Exit = &wire.End{Outcome: completed, At: int64(actors[0].now())} })
+			w.pass(time.Second)
+			if actors[1].state.Stopped != 0 {
+				t.Fatal("the other node was stopped before it could answer")
+			}
+			fault(w)
+			if w.pass(10 * time.Second); actors[1].state.Stopped == 0 {
+				t.Error("the other node still stands by")
+			}
+			w.pass(3 * time.Minute)
+			w.wantEnded(job1, completed)
+		})
+	}
+}

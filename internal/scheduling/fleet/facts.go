@@ -23,10 +23,14 @@ func (f *Fleet) noteRan(s *share, state *wire.ShareState) {
 
 // noteStop takes a share's outcome, which comes before its end if something of it has a grace.
 func (f *Fleet) noteStop(s *share, state *wire.ShareState) {
+	f.noteStopAt(s, state, int64(f.stopTime(s, state)))
+}
+
+func (f *Fleet) noteStopAt(s *share, state *wire.ShareState, at int64) {
 	r, row := s.run, s.run.row
 	script := row.Scripted && s.row.Lead
 	end := &wire.End{
-		Outcome: state.Outcome, At: int64(f.stopTime(s, state)), ExitCode: state.ExitCode, Detail: state.Detail,
+		Outcome: state.Outcome, At: at, ExitCode: state.ExitCode, Detail: state.Detail,
 		CostsTry: state.CostsTry || state.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE,
 	}
 	row.Ran = row.Ran || s.started || state.Outcome != wire.Outcome_OUTCOME_NOT_STARTED

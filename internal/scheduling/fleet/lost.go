@@ -78,6 +78,7 @@ func (s *share) failure(detail string) *wire.End {
 
 // writeOff retires a share of whose end there is no account.
 func (f *Fleet) writeOff(s *share) {
+	f.takeExit(s)
 	f.retire(s)
 	f.charge(s, s.lastedInTouch())
 }

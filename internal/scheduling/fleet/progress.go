@@ -23,6 +23,7 @@ func (f *Fleet) hear(s *share, state *wire.ShareState) {
 	}
 	f.hearFrozen(s, state)
 	f.hearStall(s, state)
+	f.hearExit(s, state)
 	if state.Lease > s.lease {
 		if s.lease == r.Status.Lease {
 			r.atLeastLease--

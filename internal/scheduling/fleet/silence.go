@@ -99,6 +99,10 @@ func (f *Fleet) reviewSilent(s *share) core.Time {
 		}
 		return core.Never
 	}
+	if f.takeExit(s) {
+		f.saveShare(s)
+		f.judge(r)
+	}
 	if s.row.Lead {
 		f.notify(r) // KeptUntil has changed.
 	}

@@ -176,11 +176,14 @@ func (w *handle) follow() {
 // passOn posts the watchdog's report, and reports whether it did. An end is
 // left for conclude, which also clears up.
 func (w *handle) passOn() bool {
-	state := w.read().State
-	if state.Phase == wire.ShareState_PHASE_ENDED {
+	report := w.read()
+	if report.State.Phase == wire.ShareState_PHASE_ENDED {
 		return false
 	}
-	w.noteLife(state)
+	if report.Calling {
+		foretell(report.State)
+	}
+	w.noteLife(report.State)
 	return true
 }
 
@@ -248,6 +251,7 @@ func (w *handle) conclude() {
 	}
 	report := w.read()
 	state := report.State
+	w.callRollFor(report)
 	if state.Phase != wire.ShareState_PHASE_ENDED {
 		// Its script may have missed it at any time since its last sign of life.
 		died := int64(cmp.Or(w.folder.lastHeartbeat(), Now().Add(-heartbeatEvery)))
@@ -269,7 +273,6 @@ func (w *handle) conclude() {
 	if state.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE && w.folder.read(stoppedFile, &wire.ShareState{}) == nil {
 		state.Detail, state.Killed = jobspec.StoppedWithAgent, false
 	}
-	w.callRollFor(state)
 	w.scripts.blameMachine(state)
 	w.scripts.postEnd(w, state)
 }

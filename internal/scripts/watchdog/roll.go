@@ -1,30 +1,41 @@
 package watchdog
 
 import (
+	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scripts/step"
 )
 
 // A script may exit with any code for the loss of a node, and a node that dies later can never say that it
 // was there to the end. So the other nodes are asked as the script exits, which needs no agent and no
-// scheduler. The exit is told only with their answers, since they are stopped as soon as it is known.
+// scheduler. They are stopped as soon as the exit is told, so until they answer it is only saved and foretold.
 
 // callRoll follows a script's exit.
 func (w *watchdog) callRoll() {
 	if len(w.order.Setting.GetCpus()) <= len(w.order.Nodes) && !w.order.Task.Script.GetHetjob() {
 		return
 	}
-	w.calling = true
+	w.report.Calling = true
 	go func() {
 		whole, pieces := step.CallRoll(w.order, findRoster(w.folder, w.memory))
-		w.events <- func() { w.state.Whole, w.state.WholePieces, w.calling = whole, pieces, false }
+		w.events <- func() {
+			w.state.Whole, w.state.WholePieces = whole, pieces
+			w.report.Calling, w.announced = false, false
+		}
 	}()
 }
 
-// callRollFor does the same for a watchdog from format 4 or earlier, which does not date an exit either.
-func (w *handle) callRollFor(end *wire.ShareState) {
+// foretell turns the exit in a state into one that stops nothing.
+func foretell(state *wire.ShareState) {
+	state.Exit = &wire.End{Outcome: state.Outcome, At: state.Stopped, ExitCode: state.ExitCode}
+	state.Outcome, state.Stopped = wire.Outcome_OUTCOME_UNSPECIFIED, 0
+}
+
+// callRollFor calls it for a watchdog that died in the call, or is from format 4 or earlier and so does not date an exit.
+func (w *handle) callRollFor(report *rows.WatchdogReport) {
+	end := report.State
 	exited := end.Outcome == wire.Outcome_OUTCOME_COMPLETED || end.Outcome == wire.Outcome_OUTCOME_FAILED
-	if !exited || !end.Ran || end.Stopped != 0 || standsBy(w.spec.Order) {
+	if !exited || !end.Ran || end.Stopped != 0 && !report.Calling || standsBy(w.spec.Order) {
 		return
 	}
 	roster := &wire.Roster{}
@@ -32,4 +43,5 @@ func (w *handle) callRollFor(end *wire.ShareState) {
 		roster = nil
 	}
 	end.Whole, end.WholePieces = step.CallRoll(w.spec.Order, roster)
+	report.Calling = false
 }

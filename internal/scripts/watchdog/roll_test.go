@@ -1,11 +1,13 @@
 package watchdog
 
 import (
+	"errors"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"syscall"
 	"testing"
 	"time"
 
@@ -157,5 +159,29 @@ func TestAnOldWatchdogsEndpointCanBeTriedWithoutItsKey(t *testing.T) {
 	r.open()
 	if got := r.awaitEnd(wire.Outcome_OUTCOME_NODE_FAILURE).Endpoint; len(want) == 0 || !slices.Equal(got.Public, want) {
 		t.Errorf("got %v", got)
+	}
+}
+
+func TestAnExitOutlastsAWatchdogThatDiesInTheRollCall(t *testing.T) {
+	r := newRig(t, awaitsEnd+"; exit 3")
+	r.lead(r.another(0).standBy())
+	f, pid := r.scripts.handles[r.order.Share].folder, r.watchdogPid()
+	// The call lasts for as long as its roster cannot be read.
+	if err := errors.Join(os.Rename(f.path(rosterFile), f.path("aside")), syscall.Mkfifo(f.path(rosterFile), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	r.write("end", "")
+	state := r.await(func(s *wire.ShareState) bool { return s.Exit != nil })
+	if state.Stopped != 0 || state.Exit.Outcome != wire.Outcome_OUTCOME_FAILED || state.Exit.ExitCode != 3 {
+		t.Errorf("in the call, it is %v", state)
+	}
+	r.eventually("the exit is saved", func() bool { return f.report(r.order.Share).State.Stopped != 0 })
+	r.scripts.Close()
+	if err := errors.Join(syscall.Kill(pid, syscall.SIGKILL), os.Rename(f.path("aside"), f.path(rosterFile))); err != nil {
+		t.Fatal(err)
+	}
+	r.open()
+	if end := r.awaitEnd(wire.Outcome_OUTCOME_FAILED); !end.Whole || end.ExitCode != 3 {
+		t.Errorf("it ended as %v", end)
 	}
 }

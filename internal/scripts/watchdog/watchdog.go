@@ -55,8 +55,8 @@ type watchdog struct {
 	killAt  core.Time
 	// announced is set once the verdict has been published ahead of the end.
 	announced bool
-	// calling is set while the roll is called, and empty once no process of the script is left.
-	calling, empty bool
+	// empty is set once no process of the script is left.
+	empty bool
 	// alive is when the script was last seen not to have exited.
 	alive core.Time
 }
@@ -127,8 +127,8 @@ func (w *watchdog) run() {
 func (w *watchdog) step() core.Time {
 	switch now := Now(); {
 	case w.state.Phase == wire.ShareState_PHASE_ENDED:
-	case w.empty && w.calling:
-		return core.Never
+	case w.empty && w.report.Calling:
+		return w.announce()
 	case w.empty:
 		w.finish()
 	case w.child != nil && w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED:
@@ -156,7 +156,7 @@ func (w *watchdog) announce() core.Time {
 	if due := core.Time(w.state.Stopped).Add(killRetry); Now() < due {
 		return due
 	}
-	if w.state.Ran && !w.announced && !w.calling {
+	if w.state.Ran && !w.announced {
 		w.announced = true
 		w.recorder.publish(w.report)
 	}
