@@ -59,6 +59,9 @@ type Search struct {
 	User, Account, Name string
 	// Since leaves out jobs that ended before it, in seconds since the Unix epoch.
 	Since float64
+	// ByRecorded has Since go by when a job entered the history, which may be long after its end.
+	// Periods that are told apart by Recorded then have each job once.
+	ByRecorded bool
 	// Schedulers and Clusters are as in a [Filter].
 	Schedulers, Clusters []string
 	// Estimates has Jobs give queued jobs' expected starts, and exact reasons.
@@ -68,7 +71,7 @@ type Search struct {
 }
 
 func (s Search) request() *tuttiv1.HistoryRequest {
-	return &tuttiv1.HistoryRequest{User: s.User, Account: s.Account, Name: s.Name, Since: s.Since}
+	return &tuttiv1.HistoryRequest{User: s.User, Account: s.Account, Name: s.Name, Since: s.Since, ByRecorded: s.ByRecorded}
 }
 
 // History returns finished jobs, in the order of List. It too is whole, or it fails.

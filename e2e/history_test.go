@@ -3,6 +3,7 @@ package e2e
 import (
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -78,5 +79,25 @@ func TestFairShareCountsAScriptsGraceAsTheHistoryDoes(t *testing.T) {
 	standings := must(s.client.Share(s.ctx, job.Spec.Pieces[0].Cluster, job.Summary.User))(t)
 	if len(standings) != 1 || math.Abs(standings[0].Usage/charged-1) > 0.01 {
 		t.Errorf("the history has %v node-seconds, and fair-share %v", charged, standings)
+	}
+}
+
+func TestAdjoiningPeriodsHaveAJobOnceThoughItsEndIsHeardLate(t *testing.T) {
+	s, sh := newSiteFrom(t, machines("2m")), newShell(t)
+	id := s.submit(s.spec(1, time.Hour, signs+"until [ -e end ]; do sleep 0.1; done")).Id
+	script := s.machineOf(0)
+	s.await(id, "the start", inState(tuttiv1.State_STATE_RUNNING))
+	resume := must(s.Pause(script.agent))(t)
+	s.exitOf(script)
+	cut := time.Now().Add(2 * time.Second).Truncate(time.Second)
+	time.Sleep(time.Until(cut.Add(time.Second)))
+	report := func(bound string) string {
+		return sh.run(0, "history", "--json", "--dir", string(s.Folder), bound, cut.Format("2006-01-02T15:04:05"))
+	}
+	before := report("--until")
+	check(t, resume())
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+	if again, after := report("--until"), report("--since"); again != before || strings.Count(before+after, `"node_hours"`) != 1 {
+		t.Errorf("the first period had %s, and then %s, and the second has %s", before, again, after)
 	}
 }

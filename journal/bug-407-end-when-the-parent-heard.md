@@ -1,10 +1,12 @@
-# A workflow's end is when the parent heard of it
+# A workflow's end was when the parent heard of it
 
-**Found by** a tester, which is a model. The parent was paused for 15 s, and `tutti history` showed a workflow of 3 s as one of 18 s. The last release does the same. It is still open.
+**Found by** a tester, which is a model. The parent was paused for 15 s, and `tutti history` showed a workflow of 3 s as one of 18 s. The last release does the same.
 
-**Cause.** Finishing a workflow takes the time from the clock, though its start is taken from its pieces.
+**Cause.** Finishing a workflow took the time from the clock, though its start is taken from its pieces.
 
-**What failed.** We dated its end by its last piece. A second tester, also a model, then showed that such a workflow [fell between two adjoining histories](bug-650-between-two-histories.md), and so out of a bill. It also showed
-that its array's end was still late. A missing charge is worse than a late date, so we undid the fix. It needs a history that selects by when an end was heard.
+**Fix.** Unless it was cancelled, a workflow ends with its last piece, and an array with its last task. News that took under half a second, by which two groups' clocks may differ, is dated as before.
 
-**Test.** `TestAWorkflowEndsWithItsLastPieceHoweverLateThatIsHeard`, which is expected to fail.
+**What failed.** The first fix did only that, and missed the array of a workflow that finished from the queue. A second tester, also a model, showed that such a workflow [fell between two adjoining histories](bug-650-between-two-histories.md), so it
+was undone. Periods now go by when an end was heard. A `History` request that does not ask for that still dates a workflow by the news, since its client may count on it.
+
+**Tests.** `TestAWorkflowEndsWithItsLastPieceHoweverLateThatIsHeard`, and its like for an ensemble.

@@ -1,11 +1,18 @@
-# A job whose end is heard late falls between two histories
+# A job whose end was heard late fell between two histories
 
-**Found by** a tester, which is a model, on real processes, in reading [a fix](bug-407-end-when-the-parent-heard.md) that gave workflows the same fault. That is undone. Ordinary jobs have it in the last release too, and it is still open.
+**Found by** a tester, which is a model, on real processes, in reading [a fix](bug-407-end-when-the-parent-heard.md) that gave workflows the same fault. Ordinary jobs have it in the last release.
 
-**How it shows.** A job ends while its agent is paused. A report up to now succeeds without it. The next report, from that time on, lacks it too, since its end is then dated before.
+**How it showed.** A job ends while its agent is paused. A report up to now succeeds without it. The next report, from that time on, lacks it too, since its end is then dated before. It is never billed.
 
-**Cause.** `History` selects by the true end, and answers for a period in which a silent job may turn out to have ended.
+**Cause.** `History` selected by the true end, which may lie in a period that has already been reported.
 
-**No fix was tried.** It could select by when the end was heard, or refuse a period that reaches past a silent job's last word.
+**Fix.** A finished job also has `recorded`, the time at which its scheduler finished it. `history`, `usage` and `sacct` select by that, so a past period never gains a job. The API and the Go client do so on request.
 
-**Test.** `TestAJobWhoseEndIsHeardLateIsInOneOfTwoAdjoiningHistories`, which is expected to fail.
+| Option | Why not |
+| --- | --- |
+| Refuse a period that reaches past a silent job's last word | A job that was given up can still turn out to have ended then, for as long as it is queued or held. And a report "until now" could not be refused without holding up listings |
+| Select by `recorded` for every client | The last release's commands cut a period's end by `ended`, and would bill such a job twice |
+
+**Tests.** `TestAJobWhoseEndIsHeardLateIsInOneOfTwoAdjoiningHistories`, `TestSacctHasAJobInThePeriodInWhichItsEndWasHeard`, and on real processes `TestAdjoiningPeriodsHaveAJobOnceThoughItsEndIsHeardLate`.
+
+**Cost.** A field in rows, summaries and the request. After an outage, a period can have a job whose end lies before it. The last release's clients are answered as they were, and so keep the gap for ordinary jobs.

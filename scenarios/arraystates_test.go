@@ -171,3 +171,16 @@ func TestAJobThatIsCancelledInASilenceKeepsItsStart(t *testing.T) {
 		t.Errorf("it started at %.1f", start)
 	}
 }
+
+func TestAnEnsembleEndsWithItsLastPieceHoweverLateThatIsHeard(t *testing.T) {
+	s := replicated(t)
+	s.RunUntil(3)
+	spec := &tuttiv1.JobSpec{Limit: 5, Array: &tuttiv1.Array{Indices: "1-2"}, Pieces: []*tuttiv1.Piece{{Cluster: "a", Nodes: 1}, {Cluster: "b", Nodes: 1}}}
+	array := ask[*tuttiv1.SubmitResponse](s, parent, &tuttiv1.SubmitRequest{Spec: spec}).Job.Id
+	s.RunUntil(7)
+	s.Inject(fault(trace.Pause, parent, trace.AllReplicas, 30))
+	s.RunUntil(50)
+	if job := ask[*tuttiv1.GetResponse](s, parent, &tuttiv1.GetRequest{Id: array}).Job; job.Ended == 0 || job.Ended-job.Summary.Start > 6 {
+		t.Errorf("got %v", job)
+	}
+}

@@ -1182,6 +1182,8 @@ type Summary struct {
 	Account  string  `protobuf:"bytes,11,opt,name=account,proto3" json:"account,omitempty"`
 	Priority int32   `protobuf:"varint,12,opt,name=priority,proto3" json:"priority,omitempty"`
 	Ended    float64 `protobuf:"fixed64,13,opt,name=ended,proto3" json:"ended,omitempty"`
+	// Recorded is when a finished job entered the history. That is later than ended by the time that the news took.
+	Recorded float64 `protobuf:"fixed64,101,opt,name=recorded,proto3" json:"recorded,omitempty"`
 	ExitCode int32   `protobuf:"varint,14,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
 	// Nodes has a host list for each piece, once its nodes are named.
 	Nodes []string `protobuf:"bytes,15,rep,name=nodes,proto3" json:"nodes,omitempty"`
@@ -1334,6 +1336,13 @@ func (x *Summary) GetPriority() int32 {
 func (x *Summary) GetEnded() float64 {
 	if x != nil {
 		return x.Ended
+	}
+	return 0
+}
+
+func (x *Summary) GetRecorded() float64 {
+	if x != nil {
+		return x.Recorded
 	}
 	return 0
 }
@@ -3116,7 +3125,10 @@ type HistoryRequest struct {
 	// Since keeps jobs that ended at that time or later.
 	Since float64 `protobuf:"fixed64,4,opt,name=since,proto3" json:"since,omitempty"`
 	// Page is the last answer's next_page.
-	Page          []byte `protobuf:"bytes,5,opt,name=page,proto3" json:"page,omitempty"`
+	Page []byte `protobuf:"bytes,5,opt,name=page,proto3" json:"page,omitempty"`
+	// ByRecorded has since go by recorded, so that no job is ever added to a period that is past.
+	// Without it, a workflow's ended is given as its recorded, as earlier versions gave it.
+	ByRecorded    bool `protobuf:"varint,6,opt,name=by_recorded,json=byRecorded,proto3" json:"by_recorded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3184,6 +3196,13 @@ func (x *HistoryRequest) GetPage() []byte {
 		return x.Page
 	}
 	return nil
+}
+
+func (x *HistoryRequest) GetByRecorded() bool {
+	if x != nil {
+		return x.ByRecorded
+	}
+	return false
 }
 
 type HistoryResponse struct {
@@ -4372,7 +4391,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04soft\x18\x02 \x01(\x04R\x04soft\"5\n" +
 	"\aSilence\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x01R\x05since\"\xa1\x06\n" +
+	"\x05since\x18\x02 \x01(\x01R\x05since\"\xbd\x06\n" +
 	"\aSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -4388,7 +4407,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	" \x01(\x0e2\x0f.tutti.v1.CauseR\x05cause\x12\x18\n" +
 	"\aaccount\x18\v \x01(\tR\aaccount\x12\x1a\n" +
 	"\bpriority\x18\f \x01(\x05R\bpriority\x12\x14\n" +
-	"\x05ended\x18\r \x01(\x01R\x05ended\x12\x1b\n" +
+	"\x05ended\x18\r \x01(\x01R\x05ended\x12\x1a\n" +
+	"\brecorded\x18e \x01(\x01R\brecorded\x12\x1b\n" +
 	"\texit_code\x18\x0e \x01(\x05R\bexitCode\x12\x14\n" +
 	"\x05nodes\x18\x0f \x03(\tR\x05nodes\x12\x19\n" +
 	"\barray_id\x18\x10 \x01(\x04R\aarrayId\x12\x1f\n" +
@@ -4527,13 +4547,15 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x06signal\x18\x02 \x01(\v2\x10.tutti.v1.SignalR\x06signal\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\"5\n" +
 	"\x0eSignalResponse\x12#\n" +
-	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"|\n" +
+	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"\x9d\x01\n" +
 	"\x0eHistoryRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x01R\x05since\x12\x12\n" +
-	"\x04page\x18\x05 \x01(\fR\x04page\"U\n" +
+	"\x04page\x18\x05 \x01(\fR\x04page\x12\x1f\n" +
+	"\vby_recorded\x18\x06 \x01(\bR\n" +
+	"byRecorded\"U\n" +
 	"\x0fHistoryResponse\x12%\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x11.tutti.v1.SummaryR\x04jobs\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\x0e\n" +

@@ -56,7 +56,7 @@ func (h *historyFlags) jobs(ctx context.Context, v *userVerb) ([]*tuttiv1.Summar
 		}
 		until = float64(end.UnixMilli()) / 1000
 	}
-	h.search.Since = float64(since.UnixMilli()) / 1000
+	h.search.Since, h.search.ByRecorded = float64(since.UnixMilli())/1000, true
 	if h.mine {
 		h.search.User = v.User()
 	}
@@ -64,13 +64,14 @@ func (h *historyFlags) jobs(ctx context.Context, v *userVerb) ([]*tuttiv1.Summar
 	ctx, cancel := v.timed(ctx)
 	defer cancel()
 	jobs, err := v.History(ctx, h.search)
-	return slices.DeleteFunc(jobs, func(job *tuttiv1.Summary) bool { return job.Ended >= until }), err
+	return slices.DeleteFunc(jobs, func(job *tuttiv1.Summary) bool { return jobspec.Recorded(job) >= until }), err
 }
 
 type pastJSON struct {
 	summaryJSON
 	Account   string   `json:"account,omitempty"`
 	Ended     float64  `json:"ended"`
+	Recorded  float64  `json:"recorded"`
 	ExitCode  *int32   `json:"exit_code,omitempty"`
 	Nodes     []string `json:"nodes,omitempty"`
 	NodeHours float64  `json:"node_hours"`
@@ -78,7 +79,7 @@ type pastJSON struct {
 
 func pastAsJSON(job *tuttiv1.Summary) pastJSON {
 	exit := jobspec.ExitOf(&tuttiv1.Job{Summary: job, ExitCode: job.ExitCode})
-	return pastJSON{summaryAsJSON(job), job.Account, job.Ended, exit, job.Nodes, job.NodeSeconds / 3600}
+	return pastJSON{summaryAsJSON(job), job.Account, job.Ended, jobspec.Recorded(job), exit, job.Nodes, job.NodeSeconds / 3600}
 }
 
 func newHistoryCommand() *cobra.Command {
@@ -86,7 +87,8 @@ func newHistoryCommand() *cobra.Command {
 		Use:   "history",
 		Short: "List finished jobs",
 		Long: `List finished jobs, in the order of their ends. NODE-HOURS covers all of a job's
-pieces and attempts. The list is whole, or the command fails.`,
+pieces and attempts. The list is whole, or the command fails. A job whose end was
+heard of late is in the period in which it was heard, so adjoining periods miss none.`,
 		Example: `  tutti history --me --state failed,timeout
   tutti history --account physics --since 2027-03-01 --until 2027-04-01`,
 		Args: cobra.NoArgs,

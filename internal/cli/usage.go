@@ -28,8 +28,8 @@ func newUsageCommand() *cobra.Command {
 		Use:   "usage",
 		Short: "Add up node-hours by user and account",
 		Long: `Add up the node-hours of finished jobs, largest first. A job counts in full, with
-all its attempts, in the period in which it ended. With --cluster or --by cluster,
-each cluster counts only its own pieces of a workflow.`,
+all its attempts, in the period in which its end was heard of. With --cluster or
+--by cluster, each cluster counts only its own pieces of a workflow.`,
 		Example: `  tutti usage --me
   tutti usage --by cluster
   tutti usage --by account --since 2027-03-01 --until 2027-04-01`,

@@ -408,7 +408,9 @@ type ChildJob struct {
 	// It ends the job if this one turns out to be a false start.
 	Late *ChildLateEnd `protobuf:"bytes,90,opt,name=late,proto3" json:"late,omitempty"`
 	// Began is the latest lost attempt that is known to have begun its work.
-	Began         uint32 `protobuf:"varint,91,opt,name=began,proto3" json:"began,omitempty"`
+	Began uint32 `protobuf:"varint,91,opt,name=began,proto3" json:"began,omitempty"`
+	// Recorded is when its end was heard of. Rows that lack it go by ended.
+	Recorded      int64 `protobuf:"varint,92,opt,name=recorded,proto3" json:"recorded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -572,6 +574,13 @@ func (x *ChildJob) GetLate() *ChildLateEnd {
 func (x *ChildJob) GetBegan() uint32 {
 	if x != nil {
 		return x.Began
+	}
+	return 0
+}
+
+func (x *ChildJob) GetRecorded() int64 {
+	if x != nil {
+		return x.Recorded
 	}
 	return 0
 }
@@ -1021,7 +1030,7 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\x04Peak\x12\x14\n" +
 	"\x05class\x18\x01 \x01(\x05R\x05class\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\x12\x14\n" +
-	"\x05until\x18\x03 \x01(\x03R\x05until\"\xd9\x04\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\"\xf5\x04\n" +
 	"\bChildJob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1d\n" +
@@ -1043,7 +1052,8 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\x05fence\x18( \x01(\x03R\x05fence\x12\x18\n" +
 	"\aunheard\x18) \x01(\tR\aunheard\x12,\n" +
 	"\x04late\x18Z \x01(\v2\x18.tutti.rows.ChildLateEndR\x04late\x12\x14\n" +
-	"\x05began\x18[ \x01(\rR\x05began\"f\n" +
+	"\x05began\x18[ \x01(\rR\x05began\x12\x1a\n" +
+	"\brecorded\x18\\ \x01(\x03R\brecorded\"f\n" +
 	"\tChildPart\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x1f\n" +

@@ -43,7 +43,7 @@ func (s *selection) fetchOnce(ctx context.Context, c *command, how reach) ([]*tu
 		name = ""
 	}
 	return c.Jobs(ctx, client.Search{
-		User: filter.User, Account: only(s.accounts), Name: name, Since: how.since, Schedulers: filter.Schedulers,
+		User: filter.User, Account: only(s.accounts), Name: name, Since: how.since, ByRecorded: true, Schedulers: filter.Schedulers,
 		Estimates: !filter.SkipEstimates, Pieces: filter.Pieces, Clusters: filter.Clusters,
 	})
 }

@@ -68,7 +68,7 @@ func (r *rig) answer(call apitest.Call) (proto.Message, error) {
 		})}, nil
 	case *tuttiv1.HistoryRequest:
 		return &tuttiv1.HistoryResponse{Jobs: r.matching(call, func(job *tuttiv1.Summary) bool {
-			return job.Ended != 0 && job.Ended >= request.Since && jobspec.Matches(request, job)
+			return job.Ended != 0 && (job.Ended >= request.Since || request.ByRecorded && job.Recorded >= request.Since) && jobspec.Matches(request, job)
 		})}, nil
 	case *tuttiv1.DetailsRequest:
 		response := &tuttiv1.DetailsResponse{}

@@ -60,7 +60,7 @@ func (r *row) runs(history []*tuttiv1.Event) (rows []*row) {
 		} else if start != nil && strings.HasPrefix(event.Text, "requeued: ") {
 			earlier := proto.CloneOf(last)
 			earlier.State, earlier.Start, earlier.Ended = tuttiv1.State_STATE_FAILED, start.At, max(start.At, cmp.Or(event.Ended, event.At))
-			earlier.Nodes, earlier.Cpus, earlier.Uses, earlier.Silence = nil, nil, nil, nil
+			earlier.Nodes, earlier.Cpus, earlier.Uses, earlier.Silence, earlier.Recorded = nil, nil, nil, nil, 0
 			if len(event.Nodes) > 0 {
 				earlier.Nodes = event.Nodes
 			} else if nodes := strings.TrimPrefix(start.Text, "started on "); !strings.Contains(nodes, " ") {

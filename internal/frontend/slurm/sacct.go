@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tutti/internal/frontend/sbatch"
+	"tutti/internal/scheduling/jobspec"
 )
 
 func (c *command) sacct(ctx context.Context) error {
@@ -159,13 +160,15 @@ func inYear(text string, now time.Time) string {
 // saw reports whether a job was in one of the states, or else unfinished, at some time in p.
 func (p period) saw(r *row, states []state) bool {
 	during := func(from, until float64) bool { return from != 0 && from < p.until && (until == 0 || until >= p.from) }
+	// As in Slurm, a job is finished from when its scheduler hears of that.
+	finished := jobspec.Recorded(r.Summary)
 	if len(states) == 0 {
-		return during(r.Submitted, r.Ended)
+		return during(r.Submitted, finished)
 	}
 	return slices.Contains(states, pending) && during(r.Submitted, cmp.Or(r.started(), r.Ended)) ||
 		slices.Contains(states, running) && during(r.started(), r.ended()) ||
 		slices.Contains(states, completing) && r.state() == completing && during(r.ended(), 0) ||
-		slices.Contains(states, r.state()) && during(r.Ended, r.Ended)
+		slices.Contains(states, r.state()) && during(finished, finished)
 }
 
 func accountingFields(unit string) fields[row] {

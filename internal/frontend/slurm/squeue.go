@@ -97,7 +97,7 @@ func (c *command) queue(ctx context.Context, s *selection, needs trait, fold boo
 		return nil, err
 	}
 	// Tools poll until Slurm has forgotten the job, and says so.
-	forgotten := !s.wantsFinished() && !slices.ContainsFunc(jobs, func(job *tuttiv1.Summary) bool { return !jobspec.Finished(job.State) || job.Ended >= since })
+	forgotten := !s.wantsFinished() && !slices.ContainsFunc(jobs, func(job *tuttiv1.Summary) bool { return !jobspec.Finished(job.State) || jobspec.Recorded(job) >= since })
 	if len(s.jobs) == 1 && (len(jobs) == 0 || forgotten) {
 		return nil, errNoSuchJob
 	}

@@ -33,3 +33,11 @@ func TestSinfoFindsANodeByEachStateThatIsTrueOfIt(t *testing.T) {
 		r.prints("sinfo -h -p basalt -o %N -t "+state, want)
 	}
 }
+
+func TestSacctHasAJobInThePeriodInWhichItsEndWasHeard(t *testing.T) {
+	r := newRig(t, &tuttiv1.Summary{
+		Id: 1001, User: "ann", Where: "basalt:1", State: tuttiv1.State_STATE_COMPLETED, Submitted: noon - 90, Start: noon - 90, Ended: noon - 60, Recorded: noon + 60,
+	})
+	r.prints("sacct -nP -o JobID,End -s CD -S 2020-03-01T11:00 -E 2020-03-01T12:00")
+	r.prints("sacct -nP -o JobID,End -s CD -S 2020-03-01T12:00 -E 2020-03-01T13:00", "1001|2020-03-01T11:59:00")
+}

@@ -128,15 +128,20 @@ func (c *Child) jobChanged(j *job, status *wire.RunStatus) {
 	switch state := jobspec.StateOf(status.Outcome); {
 	case row.State == tuttiv1.State_STATE_CANCELLED:
 	case state == tuttiv1.State_STATE_PENDING && j.spec.NoRequeue && j.mayHaveRun(status):
-		row.State, row.Ended, row.Reason = tuttiv1.State_STATE_FAILED, status.Ended, lossOf(status)+jobspec.NotRequeued
+		c.finish(row, tuttiv1.State_STATE_FAILED, status.Ended, lossOf(status)+jobspec.NotRequeued)
 	case state == tuttiv1.State_STATE_PENDING:
 		c.requeue(j, status)
 		return
 	default:
-		row.State, row.Ended, row.Reason = state, status.Ended, status.Detail
+		c.finish(row, state, status.Ended, status.Detail)
 	}
 	row.Run = status
 	c.archive(j)
+}
+
+// finish gives a job its final state. The caller archives it.
+func (c *Child) finish(row *rows.ChildJob, state tuttiv1.State, ended int64, reason string) {
+	row.State, row.Ended, row.Recorded, row.Reason = state, ended, int64(c.env.Now()), reason
 }
 
 func (j *job) mayHaveRun(end *wire.RunStatus) bool { return j.row.Restored || jobspec.MayHaveRun(end) }
@@ -200,7 +205,7 @@ func (c *Child) cancelJob(j *job, reason string) {
 		j.row.Run = proto.CloneOf(j.row.Run)
 		j.row.Run.Started = 0
 	}
-	j.row.State, j.row.Ended, j.row.Reason = tuttiv1.State_STATE_CANCELLED, int64(c.env.Now()), reason
+	c.finish(j.row, tuttiv1.State_STATE_CANCELLED, int64(c.env.Now()), reason)
 	if j.row.Until != 0 {
 		c.dropStandIn(j)
 		// It has left the listing, so the history must have it already.

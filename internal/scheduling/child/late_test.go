@@ -1,14 +1,13 @@
 package child
 
 import (
-	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/coretest"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
 	"tutti/internal/scheduling/lobby"
@@ -174,7 +173,7 @@ func TestAJobWhoseEndIsHeardLateIsInOneOfTwoAdjoiningHistories(t *testing.T) {
 	r.untilAlone(20)
 	cut := r.host.Time.Seconds()
 	history := func(since float64) []*tuttiv1.Summary {
-		answer := coretest.Call(r.Child, "u", &tuttiv1.HistoryRequest{Since: since})
+		answer := coretest.Call(r.Child, "u", &tuttiv1.HistoryRequest{Since: since, ByRecorded: true})
 		r.host.Settle(r.Child)
 		if !answer.Done || answer.Err != nil {
 			t.Fatalf("got %+v", answer)
@@ -186,11 +185,12 @@ func TestAJobWhoseEndIsHeardLateIsInOneOfTwoAdjoiningHistories(t *testing.T) {
 	if all := history(0); len(all) != 1 {
 		t.Fatalf("the history is %v", all)
 	}
-	var wrong error
-	if len(before)+len(history(cut)) == 0 {
-		wrong = errors.New("it is in neither")
+	if both := slices.Concat(before, history(cut)); len(both) != 1 || both[0].Ended >= cut || both[0].Recorded < cut {
+		t.Errorf("with a cut at %f, the two have %v", cut, both)
 	}
-	knownbug.Expect(t, "a job whose end is heard late", wrong)
+	if byEnd := call[*tuttiv1.HistoryResponse](r, &tuttiv1.HistoryRequest{Since: cut}).Jobs; len(byEnd) > 0 {
+		t.Errorf("a client that goes by ends is given %v", byEnd)
+	}
 }
 
 func TestAnAttemptThatTurnsOutNeverToHaveRunIsNoRestart(t *testing.T) {

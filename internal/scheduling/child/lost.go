@@ -150,7 +150,8 @@ func (c *Child) finishLate(j *job) (finished bool) {
 	row.History = slices.DeleteFunc(row.History, func(event *tuttiv1.Event) bool { return event.At >= started })
 	row.Attempt, row.FalseStarts = late.Attempt, late.FalseStarts
 	row.NodeSeconds = max(0, row.NodeSeconds-jobspec.Used(j.Nodes, status))
-	row.State, row.Run, row.Ended, row.Reason = jobspec.StateOf(status.Outcome), status, status.Ended, jobspec.HeardLate
+	row.Run = status
+	c.finish(row, jobspec.StateOf(status.Outcome), status.Ended, jobspec.HeardLate)
 	if status.Detail != "" {
 		row.Reason = status.Detail + "; " + row.Reason
 	}

@@ -32,6 +32,7 @@ type view struct {
 	ticket    *rows.Ticket
 	submitted core.Time
 	ended     core.Time
+	recorded  core.Time
 	// since is the queued entry's Since.
 	since uint64
 	// used is the node-seconds of earlier attempts.
@@ -46,7 +47,7 @@ type view struct {
 func viewOfRow(row *rows.ChildJob) view {
 	return view{
 		id: row.Id, spec: row.Spec, state: row.State, reason: row.Reason, run: row.Run, ticket: row.Ticket,
-		submitted: core.Time(row.Submitted), ended: core.Time(row.Ended), used: row.NodeSeconds,
+		submitted: core.Time(row.Submitted), ended: core.Time(row.Ended), recorded: core.Time(row.Recorded), used: row.NodeSeconds,
 	}
 }
 
@@ -75,7 +76,7 @@ func (v view) summary(o outlook) *tuttiv1.Summary {
 		s.Start, s.ExitCode, s.Nodes = core.Time(v.run.Started).Seconds(), v.run.ExitCode, []string{v.run.Nodes}
 	}
 	if jobspec.Finished(v.state) {
-		s.NodeSeconds = v.used + jobspec.Used(v.spec.Pieces[0].Nodes, v.run)
+		s.NodeSeconds, s.Recorded = v.used+jobspec.Used(v.spec.Pieces[0].Nodes, v.run), max(v.recorded, v.ended).Seconds()
 	}
 	if jobspec.Finished(v.state) && v.run.GetAllCpus() > 0 {
 		s.Cpus = []int64{v.run.AllCpus}

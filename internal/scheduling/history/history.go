@@ -1,6 +1,6 @@
 // Package history searches a scheduler's finished jobs, which are archived by id.
 //
-// Each block of consecutive ids has a mark that says when one of them last ended,
+// Each block of consecutive ids has a mark that says when one of them was last recorded,
 // so a search for recent jobs reads only the blocks that hold any. A block without
 // a mark is always read.
 package history
@@ -114,8 +114,18 @@ func (s *search) visit(key, value []byte) bool {
 	}
 	var job *tuttiv1.Summary
 	job, s.err = s.Summarize(value)
-	if s.err == nil && job.Ended >= s.request.Since && jobspec.Matches(s.request, job) {
+	if s.err != nil {
+		return false
+	}
+	if !s.request.ByRecorded && core.GroupOf(job.Id) == core.ParentGroup {
+		job.Ended = jobspec.Recorded(job) // Such a client may count on no workflow being added to a past period.
+	}
+	if s.recent(job) && jobspec.Matches(s.request, job) {
 		s.page.Jobs = append(s.page.Jobs, job)
 	}
-	return s.err == nil
+	return true
+}
+
+func (s *search) recent(job *tuttiv1.Summary) bool {
+	return job.Ended >= s.request.Since || s.request.ByRecorded && job.Recorded >= s.request.Since
 }

@@ -88,6 +88,9 @@ func UsedBy(job *tuttiv1.Summary, piece int) float64 {
 	return 0
 }
 
+// Recorded returns the time by which a finished job belongs to a period. Earlier versions give only its end.
+func Recorded(job *tuttiv1.Summary) float64 { return max(job.Recorded, job.Ended) }
+
 // Matches reports whether a job has the owner, account and name that a request asks for.
 func Matches(request *tuttiv1.HistoryRequest, job *tuttiv1.Summary) bool {
 	return (request.User == "" || request.User == job.User) &&

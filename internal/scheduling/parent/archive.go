@@ -41,7 +41,7 @@ func (p *Parent) finished(id uint64) *tuttiv1.Job {
 func finalSummary(job *tuttiv1.Job) *tuttiv1.Summary {
 	s := job.Summary
 	s.Account, s.Ended, s.ExitCode, s.Nodes = job.Spec.Account, job.Ended, job.ExitCode, nil
-	s.Uses = storedUses(job)
+	s.Uses, s.Recorded = storedUses(job), jobspec.Recorded(s)
 	for piece, run := range job.Runs {
 		s.Nodes, s.Cpus = append(s.Nodes, run.Nodes), append(s.Cpus[:piece], run.Cpus)
 		used := run.GetNodeSeconds()

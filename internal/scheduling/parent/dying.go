@@ -17,9 +17,9 @@ import (
 // leaveLobby follows finish. A workflow that was cancelled after go, or has a fence, is dying
 // until each child has said that nothing of it is left. Until then its dependents wait, and it
 // counts against its array's throttle.
-func (p *Parent) leaveLobby(w *workflow, exitCode int32) {
+func (p *Parent) leaveLobby(w *workflow, ended core.Time, exitCode int32) {
 	job := w.forLobby()
-	job.Ended, job.ExitCode = p.env.Now(), exitCode
+	job.Ended, job.ExitCode = ended, exitCode
 	attempt, groups := p.remains(w)
 	if groups == nil {
 		p.lobby.Ended(w.id, job)

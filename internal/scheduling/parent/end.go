@@ -184,6 +184,26 @@ func outcomeFor(state tuttiv1.State) wire.Outcome {
 
 // finish gives a workflow its final state, and moves it to the archive.
 func (p *Parent) finish(w *workflow, state tuttiv1.State, reason string, exitCode int32) {
+	ended := p.env.Now()
+	if w.begun() && state != tuttiv1.State_STATE_CANCELLED {
+		ended = p.endOf(w.runs())
+	}
+	p.finishAt(w, ended, state, reason, exitCode)
+}
+
+// endOf returns when an attempt was over. That is now, unless the news was slower than two clocks can differ.
+func (p *Parent) endOf(runs []*wire.RunStatus) (ended core.Time) {
+	now := p.env.Now()
+	for _, run := range runs {
+		ended = max(ended, cmp.Or(core.Time(run.GetEnded()), now))
+	}
+	if now.Sub(ended) <= core.MaxClockError {
+		return now
+	}
+	return ended
+}
+
+func (p *Parent) finishAt(w *workflow, ended core.Time, state tuttiv1.State, reason string, exitCode int32) {
 	p.dropRound(w)
 	p.dropFallback(w)
 	if w.offered > 0 {
@@ -208,15 +228,16 @@ func (p *Parent) finish(w *workflow, state tuttiv1.State, reason string, exitCod
 	}
 	p.announce(w, state, start, reason)
 	job := w.job()
-	job.Ended, job.ExitCode = p.env.Now().Seconds(), exitCode
+	job.Ended, job.ExitCode = ended.Seconds(), exitCode
 	job.Summary = proto.CloneOf(job.Summary)
+	job.Summary.Recorded = p.env.Now().Seconds()
 	job.Summary.NodeSeconds, job.Summary.Uses, job.Summary.Earlier = w.row.NodeSeconds, w.earlierUses(), w.row.Earlier
 	archive.Put(p.env, w.id, job)
 	p.env.Delete(core.NumberKey(submissionTable, w.id))
 	p.env.Delete(core.NumberKey(progressTable, w.id))
 	p.evict(w)
 	p.dropHeardLosses(w.id)
-	p.leaveLobby(w, exitCode)
+	p.leaveLobby(w, ended, exitCode)
 	p.answerSubmitters(w)
 }
 

@@ -231,9 +231,9 @@ func (p *Parent) finishAs(w *workflow, loss *rows.ParentLoss) {
 		p.take(w, loss.Chosen)
 	}
 	if v, bad := p.judgeLoss(w, loss); bad {
-		p.finish(w, v.state(), w.describe(v)+"; "+jobspec.HeardLate, v.run.GetExitCode())
+		p.finishAt(w, p.endOf(loss.Runs), v.state(), w.describe(v)+"; "+jobspec.HeardLate, v.run.GetExitCode())
 	} else {
-		p.finish(w, tuttiv1.State_STATE_COMPLETED, jobspec.HeardLate, 0)
+		p.finishAt(w, p.endOf(loss.Runs), tuttiv1.State_STATE_COMPLETED, jobspec.HeardLate, 0)
 	}
 	job := p.stored(w.id)
 	restarts := jobspec.Restarts(job.Attempt, job.FalseStarts)
