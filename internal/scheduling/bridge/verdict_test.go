@@ -96,7 +96,7 @@ func TestSlurmsVerdictCountsWheneverItComes(t *testing.T) {
 	for seed := range uint64(300) {
 		random, f := rand.New(rand.NewPCG(seed, 0)), started(t)
 		want := []wire.Outcome{wire.Outcome_OUTCOME_CANCELLED, wire.Outcome_OUTCOME_TIMEOUT, wire.Outcome_OUTCOME_NODE_FAILURE}[seed%3]
-		f.slurm.job(f.pilot).State, f.silent, f.slurm.away = Completing, true, true
+		f.slurm.job(f.pilot).State, f.slurm.job(f.pilot).End, f.silent, f.slurm.away = Completing, f.env.Time, true, true
 		f.endScript([]wire.Outcome{wire.Outcome_OUTCOME_FAILED, wire.Outcome_OUTCOME_NODE_FAILURE}[seed%2], 143)
 		f.call.Kill = wire.Outcome_OUTCOME_NODE_FAILURE
 		events := map[string]func(){
