@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/pilot"
 )
@@ -44,6 +45,13 @@ func (p *piece) ranOn() bool {
 	return j != nil && j.State < Completing && p.hold.viewed > p.scansBefore
 }
 
+// overstayed reports whether Slurm's limit ended the piece's job only after the piece's own had
+// passed. That did nothing to the script: its pilot was dead, or waited for a silent node or for Slurm.
+func (p *piece) overstayed() bool {
+	j := p.job()
+	return j != nil && j.Verdict == wire.Outcome_OUTCOME_TIMEOUT && j.End > p.hold.start().Add(core.StartDeadline+p.hold.limit())
+}
+
 // slurmsVerdict returns how Slurm itself ended the piece's job, or nil. The receipt has that
 // if the job is forgotten.
 func (p *piece) slurmsVerdict() *wire.RunStatus {
@@ -64,7 +72,9 @@ func (b *book) verdict(p *piece) (_ *wire.RunStatus, settled bool) {
 	switch {
 	case ending != nil && (!mayBeSlurms(ending.Outcome) || p.endedByItself()):
 		return ending, true
-	case slurms != nil:
+	case p.overstayed() && ending == nil:
+		return lost("its Slurm job fell silent"), p.gone() && b.reached(h, p.heard.Add(goneAfter))
+	case slurms != nil && !p.overstayed():
 		slurms.ExitCode = ending.GetExitCode()
 		return slurms, true
 	case ending != nil:

@@ -209,6 +209,42 @@ func TestPilotThatDiedBeforeItsPartnerFailedIsALostNode(t *testing.T) {
 	}
 }
 
+func TestSlurmsLimitIsNoVerdictOnceThePiecesOwnHasPassed(t *testing.T) {
+	const lost, failed, timeout = wire.Outcome_OUTCOME_NODE_FAILURE, wire.Outcome_OUTCOME_FAILED, wire.Outcome_OUTCOME_TIMEOUT
+	for story, test := range map[string]struct {
+		// past is how long after the piece's own limit Slurm's comes, and told what the pilot says then.
+		past       time.Duration
+		told, want wire.Outcome
+	}{
+		"its first node died":              {tail, 0, lost},
+		"its second node died":             {tail, lost, lost},
+		"it failed and could not say so":   {tail, failed, failed},
+		"it completed and could not":       {tail, wire.Outcome_OUTCOME_COMPLETED, wire.Outcome_OUTCOME_COMPLETED},
+		"an admin shortened it":            {-30 * time.Second, lost, timeout},
+		"and Slurm killed its pilot first": {-30 * time.Second, 0, timeout},
+	} {
+		t.Run(story, func(t *testing.T) {
+			f := started(t)
+			j := f.slurm.job(f.pilot)
+			j.End = at(75).Add(time.Minute + test.past)
+			f.pass(int(j.End.Sub(f.env.Time).Seconds()) - 10)
+			f.silent = true
+			f.pass(10)
+			j.State, j.Verdict = Completing, timeout
+			f.pass(10)
+			if test.told != 0 {
+				f.silent = false
+				f.endScript(test.told, 1)
+			}
+			f.changeLeader()
+			f.pass(3)
+			j.State = Over
+			f.pass(20)
+			f.wantEnd(test.want, story)
+		})
+	}
+}
+
 func TestLeaderThatCannotReachSlurmGivesWayLessAndLessOften(t *testing.T) {
 	r := newRig(t)
 	r.commit(partOf(1000, 2), 75)
