@@ -42,7 +42,7 @@ func Open(path string) (*Client, error) {
 		return nil, fmt.Errorf("the credential %s expired on %s", path, credential.Expires.Format(time.DateOnly))
 	}
 	c := &Client{directory{credential: credential, revoked: recallRevoked(path, credential.Revoked)}, leaderFileOf(path)}
-	c.extend(credential.Schedulers)
+	c.adopt(credential.Directory)
 	c.leaders.recall(c.schedulers())
 	return c, nil
 }
@@ -64,7 +64,7 @@ func (c *Client) User() string { return c.credential.User }
 func (c *Client) Admin() bool { return c.credential.Admin }
 
 // ClusterNames returns the clusters that the client knows of, without a call: its
-// credential's, and any newer ones that it has come across.
+// credential's, and any newer ones that it has come across, less any that it has found a restore to have dropped.
 func (c *Client) ClusterNames() []string {
 	var names []string
 	for _, s := range c.schedulers()[1:] {
@@ -120,8 +120,8 @@ func (c *Client) forJob(ctx context.Context, id uint64) (*scheduler, error) {
 	if err := c.reach(ctx, id); err != nil {
 		return nil, err
 	}
-	if group := core.GroupOf(id); group < len(c.schedulers()) {
-		return c.schedulers()[group], nil
+	if group, known := core.GroupOf(id), c.schedulers(); group < len(known) {
+		return known[group], nil
 	}
 	return nil, refusal(connect.CodeNotFound, "there is no job %d", id)
 }

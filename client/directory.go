@@ -30,65 +30,95 @@ type directory struct {
 	credential *pki.Credential
 	revoked    *revokedReplicas
 	// known is indexed by group, so the parent comes first. It is replaced, under mu,
-	// only by a longer one.
+	// only by a longer one, unless a restore has dropped clusters.
 	known atomic.Pointer[[]*scheduler]
 	mu    sync.Mutex
+	restores
 	// news is the latest replica to have told of more clusters than were known.
 	news atomic.Pointer[news]
 }
 
 type news struct {
 	clusters int
+	restore  uint64
 	from     *scheduler
 	replica  int
 }
 
 func (d *directory) schedulers() []*scheduler { return *d.known.Load() }
 
-func (d *directory) extend(listed []pki.Scheduler) {
+// adopt adds the clusters that a directory has and the client lacks. One from a later restore also takes some away.
+func (d *directory) adopt(directory pki.Directory) {
+	listed := directory.Schedulers
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	var known []*scheduler
 	if old := d.known.Load(); old != nil {
 		known = slices.Clip(*old)
 	}
+	var dropped []*scheduler
+	if directory.Restore > d.restore.Load() {
+		known, dropped = survivors(known, listed)
+	}
 	for group := len(known); group < len(listed); group++ {
 		known = append(known, newScheduler(listed[group], d.credential.ClientTLS(group), d))
 	}
 	d.known.Store(&known)
+	d.restore.Store(max(d.restore.Load(), directory.Restore))
+	for _, s := range dropped {
+		s.dropped.Store(true)
+		s.close()
+	}
 }
 
 // hear notes the header of an answer.
-func (d *directory) hear(from *scheduler, replica int, header *connect.Header) {
+func (d *directory) hear(ctx context.Context, from *scheduler, replica int, header *connect.Header) {
 	d.revoked.hear(from, replica, header.Get(endpoint.RevokedHeader))
-	if clusters, _ := strconv.Atoi(header.Get(endpoint.ClustersHeader)); clusters >= len(d.schedulers()) {
-		d.news.Store(&news{clusters, from, replica})
+	restore, _ := strconv.ParseUint(header.Get(endpoint.RestoreHeader), 10, 64)
+	if restore > d.restore.Load() {
+		d.hearOfRestore(ctx, from, replica)
+	}
+	if clusters, _ := strconv.Atoi(header.Get(endpoint.ClustersHeader)); clusters >= len(d.schedulers()) || restore > d.restore.Load() {
+		d.news.Store(&news{clusters, restore, from, replica})
 	}
 }
 
 // catchUp fetches the clusters that answers have told of, if there are any.
 func (d *directory) catchUp(ctx context.Context) error {
 	n := d.news.Load()
-	if n == nil || n.clusters < len(d.schedulers()) {
+	if n == nil || n.clusters < len(d.schedulers()) || n.from.dropped.Load() {
 		return nil
 	}
 	return n.from.repeatFrom(ctx, n.replica, func(ctx context.Context, address string) error {
-		request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+endpoint.DirectoryPath, nil)
-		if err != nil {
+		listed, err := n.from.fetchDirectory(ctx, address)
+		switch {
+		case err != nil:
 			return err
+		case len(listed.Schedulers) > n.clusters:
+			d.adopt(listed)
+		case listed.Restore <= n.restore:
+			return fmt.Errorf("%s did not list them", address)
+		default:
+			d.news.CompareAndSwap(n, nil)
 		}
-		response, err := n.from.transport.RoundTrip(request)
-		if err != nil {
-			return err
-		}
-		defer response.Body.Close()
-		var listed pki.Directory
-		if err := json.NewDecoder(response.Body).Decode(&listed); err != nil || len(listed.Schedulers) <= n.clusters {
-			return errors.Join(fmt.Errorf("%s did not list them", address), err)
-		}
-		d.extend(listed.Schedulers)
 		return nil
 	})
+}
+
+func (s *scheduler) fetchDirectory(ctx context.Context, address string) (listed pki.Directory, _ error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+endpoint.DirectoryPath, nil)
+	if err != nil {
+		return listed, err
+	}
+	response, err := s.transport.RoundTrip(request)
+	if err != nil {
+		return listed, err
+	}
+	defer response.Body.Close()
+	if err := json.NewDecoder(response.Body).Decode(&listed); err != nil || len(listed.Schedulers) == 0 {
+		return listed, errors.Join(fmt.Errorf("%s did not list them", address), err)
+	}
+	return listed, nil
 }
 
 // repeatFrom tries each replica in turn, from the first, until one does or ctx ends.
@@ -147,17 +177,21 @@ func (d *directory) first(wanted func(*scheduler) bool) *scheduler {
 	return nil
 }
 
-// visit gives ask all the schedulers, and then any that their answers have told of.
+// visit gives ask all the schedulers, and then any that their answers have told of. It returns
+// errDropped if one that it gave has turned out to be no longer the site's.
 func (d *directory) visit(ctx context.Context, ask func([]*scheduler) error) error {
-	for asked := 0; asked < len(d.schedulers()); {
-		rest := d.schedulers()[asked:]
-		if err := ask(rest); err != nil {
+	var asked []*scheduler
+	for known := d.schedulers(); len(asked) < len(known); {
+		err := ask(known[len(asked):])
+		if err == nil {
+			err = d.catchUp(ctx)
+		}
+		if asked, known = known, d.schedulers(); len(known) < len(asked) || !slices.Equal(asked, known[:len(asked)]) {
+			return errDropped
+		}
+		if err != nil {
 			return err
 		}
-		if err := d.catchUp(ctx); err != nil {
-			return err
-		}
-		asked += len(rest)
 	}
 	return nil
 }

@@ -37,7 +37,7 @@ func (c *Client) Recall(ctx context.Context, request *tuttiv1.SubmitRequest, sch
 	defer found()
 	request = &tuttiv1.SubmitRequest{Spec: request.Spec, Origin: request.Origin, BoundFor: request.BoundFor, Recall: true}
 	var different atomic.Pointer[error]
-	responses, err := askAll(ctx, schedulers, func(ctx context.Context, name string) ([]*tuttiv1.SubmitResponse, error) {
+	responses, err := join(askAll(ctx, schedulers, func(ctx context.Context, name string) ([]*tuttiv1.SubmitResponse, error) {
 		s, err := c.named(ctx, name)
 		if err != nil {
 			return nil, err
@@ -53,7 +53,7 @@ func (c *Client) Recall(ctx context.Context, request *tuttiv1.SubmitRequest, sch
 			return nil, nil
 		}
 		return []*tuttiv1.SubmitResponse{response}, err
-	})
+	}))
 	none := &tuttiv1.SubmitResponse{}
 	for _, response := range responses {
 		if response.Job != nil {

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"connectrpc.com/connect/v2"
@@ -126,7 +127,9 @@ func (c *Client) gather(ctx context.Context, names []string,
 		}
 		return all.Wait()
 	})
-	if err != nil {
+	if errors.Is(err, errDropped) {
+		return c.gather(ctx, names, ask)
+	} else if err != nil {
 		return nil, err
 	}
 	return slices.Concat(lists...), nil

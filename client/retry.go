@@ -54,18 +54,23 @@ func (s *scheduler) repeatNoting(ctx context.Context, e effect, send func(contex
 	replica := int(s.leader.Load())
 	// known is the last replica that this call has known to lead.
 	known := replica
+	defer s.suspect(ctx)()
 	for tries := 1; ctx.Err() == nil; tries++ {
 		v := s.try(ctx, replica, patienceLeft(time.Since(began)), false, send)
 		if v.harmless && s.detour.needed(v.leader-1) {
 			v = s.try(ctx, replica, patience, true, send)
 		}
-		if v.answered {
+		// Another cluster may have taken over the addresses of a dropped one.
+		if v.answered && (e == writes || !s.dropped.Load()) {
 			s.leader.Store(int32(replica))
 			return s.lastWord(v.err, uncertain)
 		}
 		if e == writes && !v.harmless {
 			uncertain = true
 			doubt()
+		}
+		if s.dropped.Load() {
+			return s.handOver(ctx, e, send, doubt, uncertain)
 		}
 		if v.weight() >= telling.weight() {
 			telling = v

@@ -35,6 +35,7 @@ type api = tuttiv1connect.SchedulerClient
 type scheduler struct {
 	name      string
 	group     int
+	since     uint64
 	directory *directory
 	addresses []string
 	transport *http.Transport
@@ -43,11 +44,13 @@ type scheduler struct {
 	leader   atomic.Int32
 	lookouts []lookout
 	detour   detour
+	// dropped is set once the directory no longer has it.
+	dropped atomic.Bool
 }
 
 func newScheduler(s pki.Scheduler, config *tls.Config, d *directory) *scheduler {
 	return &scheduler{
-		name: s.Name, group: s.Group, directory: d,
+		name: s.Name, group: s.Group, since: s.Since, directory: d,
 		addresses: s.Addresses, replicas: make([]atomic.Pointer[api], len(s.Addresses)),
 		lookouts: make([]lookout, len(s.Addresses)),
 		transport: &http.Transport{
@@ -136,7 +139,7 @@ func (s *scheduler) try(ctx context.Context, replica int, wait time.Duration, fo
 	if connected.Load() || ctx.Err() == nil {
 		s.detour.note(replica, began, v.answered || v.heard)
 	}
-	s.directory.hear(s, replica, info.ResponseHeader())
+	s.directory.hear(ctx, s, replica, info.ResponseHeader())
 	v.harmless = v.harmless || !connected.Load()
 	if n := successor(); n > 0 {
 		v.leader, v.proven = n, true

@@ -22,28 +22,34 @@ type Report struct {
 // answer, it returns when ctx ends, with the answers of the rest.
 func (c *Client) Clusters(ctx context.Context) (reports []Report) {
 	var mu sync.Mutex
+	heard := map[*scheduler]*Report{}
 	// A new cluster is asked as soon as it is heard of, while others may still be silent.
 	var all sync.WaitGroup
 	var askRest func()
 	askRest = func() {
 		mu.Lock()
 		defer mu.Unlock()
-		for _, s := range c.schedulers()[len(reports):] {
-			reports = append(reports, Report{})
+		for _, s := range c.schedulers() {
+			if heard[s] != nil {
+				continue
+			}
+			report := &Report{Name: s.name}
+			heard[s] = report
 			all.Go(func() {
-				status, err := call(ctx, s, reads, api.Status, &tuttiv1.StatusRequest{})
-				if err == nil {
-					err = c.catchUp(ctx)
+				if report.Status, report.Err = call(ctx, s, reads, api.Status, &tuttiv1.StatusRequest{}); report.Err == nil {
+					report.Err = c.catchUp(ctx)
 					askRest()
 				}
-				mu.Lock()
-				defer mu.Unlock()
-				reports[s.group] = Report{s.name, status, err}
 			})
 		}
 	}
 	askRest()
 	all.Wait()
+	for _, s := range c.schedulers() {
+		if heard[s] != nil {
+			reports = append(reports, *heard[s])
+		}
+	}
 	return reports
 }
 

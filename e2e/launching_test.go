@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"context"
 	"crypto/tls"
 	"fmt"
 	"net"
@@ -18,10 +17,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tutti/api/tuttiv1"
-	"tutti/client"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/endpoint"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/pki"
 	"tutti/internal/replication/replica/store"
 	"tutti/internal/server/launch"
@@ -196,14 +193,52 @@ func TestAFolderWithOnlyALaterAuthorityIsRestored(t *testing.T) {
 	sh.run(0, "up")
 	sh.shows(sh.run(0, "show", fmt.Sprint(id)), "held")
 
-	t.Run("a later credential", func(t *testing.T) {
-		c := must(client.Open(later))(t)
-		defer c.Close()
-		brief, cancel := context.WithTimeout(s.ctx, 5*time.Second)
-		defer cancel()
-		_, err := c.List(brief, client.Filter{})
-		knownbug.Expect(t, "a credential that names a lost cluster", err)
-	})
+	as := func(code int, args ...string) string { return sh.run(code, append(args, "--credential", later)...) }
+	sh.shows(as(0, "queue"), fmt.Sprint(id))
+	for _, verb := range []string{"clusters", "nodes", "share", "history"} {
+		if out := as(0, verb); strings.Contains(out, "elm") {
+			t.Errorf("%s has the lost cluster:\n%s", verb, out)
+		}
+	}
+	sh.shows(as(2, "nodes", "-M", "elm"), "a restore has dropped elm")
+
+	// Another cluster takes the lost one's place, and then one of its name comes at other addresses.
+	oak := smallSite + strings.ReplaceAll(elm, "elm", "oak")
+	sh.run(0, "restart", "--site", writeFile(t, "oak.toml", oak))
+	if out := as(0, "clusters"); strings.Contains(out, "elm") || !strings.Contains(out, "oak") {
+		t.Errorf("with oak in the place of elm:\n%s", out)
+	}
+	sh.run(0, "restart", "--site", writeFile(t, "elm.toml", oak+elm))
+	as(0, "submit", "-M", "elm", "-t", "1m", "--runtime", "1s", "--hold", "--name", "returned")
+	if out := as(0, "queue"); strings.Count(out, "returned") != 1 {
+		t.Errorf("with elm added again:\n%s", out)
+	}
+}
+
+func TestAClusterThatAnOldAuthorityAddsBearsTheMarkOfTheRestore(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	dir := string(s.Folder)
+	old := must(os.ReadFile(filepath.Join(dir, "authority.pem")))(t)
+	sh.run(0, "backup", "site.zip")
+	sh.run(0, "down")
+	sh.run(0, "restore", "site.zip")
+	want := must(pki.Load(s.Folder.Credential()))(t).Restore
+	grow := func(dir string) {
+		check(t, os.WriteFile(filepath.Join(dir, "authority.pem"), old, 0o600))
+		sh.run(0, "grow", "--dir", dir, "--site", writeFile(t, "elm.toml", smallSite+elm))
+		if got := must(pki.Load(filepath.Join(dir, "processes", "elm-replica-1", pki.CredentialFile)))(t).Restore; got != want {
+			t.Errorf("the cluster that was added in %s has the mark %d, want %d", dir, got, want)
+		}
+	}
+	// One folder has only the site to ask, and the other only its own files.
+	other := t.TempDir()
+	for _, name := range []string{"site.toml", "roster.toml"} {
+		check(t, os.WriteFile(filepath.Join(other, name), must(os.ReadFile(filepath.Join(dir, name)))(t), 0o600))
+	}
+	sh.run(0, "up")
+	grow(other)
+	sh.run(0, "down")
+	grow(dir)
 }
 
 func TestAReplicaThatWasAwayWhenItWasRevokedStops(t *testing.T) {

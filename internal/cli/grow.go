@@ -39,6 +39,9 @@ On one machine, "tutti restart --site FILE" does all of this and the steps too.`
 		if err := launch.CheckMoves(cmd.Context(), s, revision); err != nil {
 			return err
 		}
+		if err := launch.LearnRestore(cmd.Context(), s, revision); err != nil {
+			return err
+		}
 		if err := revision.Save(); err != nil {
 			return err
 		}

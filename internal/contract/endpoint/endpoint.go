@@ -22,6 +22,9 @@ const (
 	// ClustersHeader, on every answer, is how many clusters the site has. A client
 	// that knows of fewer finds the rest at DirectoryPath.
 	ClustersHeader = "Tutti-Clusters"
+	// RestoreHeader, on every answer of a site that has been restored, rises with each restore. If it is above
+	// a client's, the clusters that the client knows of may differ from those at DirectoryPath.
+	RestoreHeader = "Tutti-Restore"
 	// RevokedHeader, on every answer once a replica has been revoked, changes with the list at RevokedReplicasPath.
 	RevokedHeader = "Tutti-Revoked"
 )

@@ -19,7 +19,7 @@ type Directory struct {
 	// Site is the site's name.
 	Site string `toml:"site" json:"site"`
 	// Restore is the job number from which the site's last restore went on, or 0.
-	Restore uint64 `toml:"restore,omitempty" json:"-"`
+	Restore uint64 `toml:"restore,omitempty" json:"restore,omitempty,string"`
 	// RevokedReplicas, in a user's credential, is the encoded list as it was when that was issued.
 	RevokedReplicas string `toml:"revoked_replicas,omitempty" json:"-"`
 	// Schedulers[g] is group g, so the parent comes first.
@@ -33,6 +33,8 @@ type Scheduler struct {
 	Group int    `toml:"group" json:"group"`
 	// Addresses[i] is the host:port of replica i+1.
 	Addresses []string `toml:"addresses" json:"addresses"`
+	// Since is the site's Restore when the cluster was added. It tells the cluster from one that a restore has dropped.
+	Since uint64 `toml:"since,omitempty" json:"since,omitempty,string"`
 	// Layout is a digest of the cluster's nodes, which stored jobs refer to. Edits counts those before it.
 	Layout string `toml:"layout,omitempty" json:"-"`
 	Edits  uint32 `toml:"edits,omitempty" json:"-"`

@@ -90,13 +90,13 @@ func (r *reader) lookFor(names ...string) {
 	}
 }
 
-// recount reports whether the site turns out to have more clusters.
+// recount reports whether the site turns out to have other clusters.
 func (r *reader) recount() bool {
-	known := len(r.Site.Clusters)
+	known := r.Site.Clusters
 	if r.Site.Recount != nil {
 		r.Site.Clusters, r.Site.Recount = r.Site.Recount(), nil
 	}
-	return len(r.Site.Clusters) > known
+	return !slices.Equal(r.Site.Clusters, known)
 }
 
 // inReach leaves out the clusters that cannot be described, as Slurm does, unless none can.

@@ -99,8 +99,9 @@ func fetchListing(ctx context.Context, c *client.Client, name string) (l listing
 
 func (s *Server) serveListing(w http.ResponseWriter, r *http.Request) {
 	var l listing
-	if i := slices.IndexFunc(s.schedulers(), func(each *scheduler) bool { return each.name == r.PathValue("scheduler") }); i >= 0 {
-		l, _ = s.schedulers()[i].listing.read()
+	known := s.schedulers()
+	if i := slices.IndexFunc(known, func(each *scheduler) bool { return each.name == r.PathValue("scheduler") }); i >= 0 {
+		l, _ = known[i].listing.read()
 	}
 	if l.packed == nil {
 		http.NotFound(w, r)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"time"
 
 	"tutti/api/tuttiv1"
@@ -34,12 +35,19 @@ type health struct {
 	RoundTrip float64 `json:"round_trip"`
 }
 
-// schedulers returns the parent and the clusters, which a site may gain at any time.
+// schedulers returns the parent and the clusters, which a site may gain at any time, and lose in a restore.
 func (s *Server) schedulers() []*scheduler {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	c := s.client
-	for _, name := range append([]string{site.ParentName}, c.ClusterNames()...)[len(s.known):] {
+	names := append([]string{site.ParentName}, c.ClusterNames()...)
+	for i, each := range s.known {
+		if i >= len(names) || names[i] != each.name {
+			s.known = slices.Clone(s.known[:i])
+			break
+		}
+	}
+	for _, name := range names[len(s.known):] {
 		each := &scheduler{name: name}
 		each.health.timeout, each.listing.timeout = statusTimeout, listingTimeout
 		each.health.call = func(ctx context.Context) (health, time.Duration, error) { return fetchHealth(ctx, c, name) }

@@ -168,6 +168,9 @@ func (g *Gateway) serveHere(w http.ResponseWriter, r *http.Request, caller pki.I
 		defer func(began time.Time) { latency.Observe(time.Since(began).Seconds()) }(time.Now())
 	}
 	w.Header().Set(endpoint.ClustersHeader, strconv.Itoa(len(g.credential.Schedulers)-1))
+	if restore := g.credential.Restore; restore != 0 {
+		w.Header().Set(endpoint.RestoreHeader, strconv.FormatUint(restore, 10))
+	}
 	if digest := g.credential.Revoked.ReplicaDigest(); digest != "" {
 		w.Header().Set(endpoint.RevokedHeader, digest)
 	}

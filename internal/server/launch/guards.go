@@ -15,6 +15,7 @@ import (
 	"tutti/internal/replication/session"
 	"tutti/internal/text/hostlist"
 	"tutti/internal/upkeep/admin"
+	"tutti/internal/upkeep/folder"
 )
 
 // A folder's locks say only what runs from that folder. These checks ask the site, since a second
@@ -122,6 +123,24 @@ func (s *Site) checkFormats(ctx context.Context, caller admin.Caller) error {
 				"An upgrade to another format needs a backup, `tutti down` and `tutti up`", format, store.Format)
 		}
 		return nil
+	}
+	return nil
+}
+
+// LearnRestore gives the clusters that a revision adds the mark of the site's last restore, which
+// an older copy of the authority lacks. Data of a cluster that the restore dropped then gives way to theirs.
+func LearnRestore(ctx context.Context, s *site.Site, revision *folder.Revision) error {
+	authority, first := revision.Authority, len(revision.Before.Clusters)+1
+	if first == len(authority.Schedulers) {
+		return nil
+	}
+	caller, err := admin.For(authority)
+	if err != nil {
+		return err
+	}
+	authority.Restore = max(authority.Restore, caller.LastRestore(ctx, folder.Replicas(s, core.ParentGroup)))
+	for group := first; group < len(authority.Schedulers); group++ {
+		authority.Schedulers[group].Since = authority.Restore
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"encoding/json"
 	"io"
 	"sync"
 	"time"
@@ -70,4 +71,18 @@ func mergeInto(list *pki.Revocations) func([]byte) error {
 		_, err := list.MergeEncoded(answer)
 		return err
 	}
+}
+
+// LastRestore returns the highest mark of a restore that any of some replicas tells of.
+func (c Caller) LastRestore(ctx context.Context, replicas []core.Addr) (mark uint64) {
+	var mu sync.Mutex
+	c.Each(ctx, replicas, endpoint.DirectoryPath, nil, func(answer []byte) error {
+		var listed pki.Directory
+		err := json.Unmarshal(answer, &listed)
+		mu.Lock()
+		defer mu.Unlock()
+		mark = max(mark, listed.Restore)
+		return err
+	})
+	return mark
 }

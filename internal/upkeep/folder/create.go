@@ -152,6 +152,10 @@ func (f Folder) loadAuthority(s *site.Site, rewound bool) (*pki.Authority, error
 	if err != nil {
 		return nil, err
 	}
+	// The file may be a copy from before a restore, and what it adds must outrank data from then.
+	if replica, err := pki.Load(f.Process(s, core.Addr{Replica: 1}).Credential()); err == nil && replica.Revoked.Fingerprint() == authority.Revoked.Fingerprint() {
+		authority.Restore = max(authority.Restore, replica.Restore)
+	}
 	if rewound {
 		authority.Schedulers = authority.Schedulers[:min(len(authority.Schedulers), len(s.Clusters)+1)]
 		for i, c := range s.Clusters[:len(authority.Schedulers)-1] {

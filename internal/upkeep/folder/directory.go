@@ -49,7 +49,7 @@ func Reconcile(issued pki.Directory, s *site.Site) (pki.Directory, error) {
 	}
 	for group := range len(s.Clusters) + 1 {
 		replicas, cluster := s.Replicas(group), s.Group(group)
-		now := pki.Scheduler{Name: s.GroupName(group), Group: group, Addresses: make([]string, len(replicas))}
+		now := pki.Scheduler{Name: s.GroupName(group), Group: group, Addresses: make([]string, len(replicas)), Since: issued.Restore}
 		if cluster != nil {
 			now.Layout, now.Edits = cluster.Layouts[len(cluster.Layouts)-1], uint32(len(cluster.Layouts)-1)
 		}
@@ -66,6 +66,7 @@ func Reconcile(issued pki.Directory, s *site.Site) (pki.Directory, error) {
 					"put back the files as they were; %s", was.Name, growHint)
 			}
 			copy(now.Addresses, issued.Schedulers[group].Addresses)
+			now.Since = issued.Schedulers[group].Since
 		}
 		for i, r := range replicas {
 			now.Addresses[i] = cmp.Or(r.Address, now.Addresses[i])
