@@ -12,5 +12,9 @@
 
 **Cost.** A completed hetjob's nodes are kept until its last piece has ended. If one is silent, that may take the node timeout.
 
-**What stays.** The pieces of other workflows may end hours apart. One that completes frees its nodes, whether a partner's machine dies a second before or an hour after. Its cluster cannot know of the first case yet,
-and would have to keep every completed piece's nodes until the partners had been heard from. We did not try that. `TestKnownACompletedPieceKeepsNoPlaceForItsWorkflow` is expected to fail.
+**What stays.** The pieces of other workflows may end hours apart. One that completes frees its nodes, whether a partner's machine dies a second before or an hour after. So does one that times out.
+It [keeps them](bug-661-workflow-lost-near-its-limit.md) if the silent machine is on its own cluster. `TestKnownACompletedPieceKeepsNoPlaceForItsWorkflow` is expected to fail.
+
+**What failed.** We had the parent tell every cluster while any of the workflow's machines was silent, and each kept the nodes meanwhile. That kept the place. But when the silence was only a cut of 30 s,
+the audit found promise 4 broken: a job had waited on a healthy cluster beside idle nodes, for a workflow that was never requeued. A cut cannot be told from a death until the node timeout, so one of the
+two halves of that promise must give. We took the change out and left the audit as it is. For a piece that has failed, [the choice is the other one](bug-810-failed-piece-idles-nodes.md).

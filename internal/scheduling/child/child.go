@@ -92,6 +92,7 @@ func (c *Child) Connected(peer core.Peer) {
 	} else {
 		c.fleet.SetLinked(true)
 		c.link.connected()
+		c.book.presumeAfresh()
 	}
 }
 

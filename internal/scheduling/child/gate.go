@@ -9,7 +9,6 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/fleet"
-	"tutti/internal/scheduling/jobspec"
 )
 
 // armBy is how long after T a hold may still be armed. It leaves time for ready
@@ -119,9 +118,7 @@ func (b *book) refundUnstarted(h *hold, run *fleet.Run) {
 func (b *book) holdChanged(h *hold) {
 	b.report(h)
 	row := h.Row
-	if h.anyRun(func(s *wire.RunStatus) bool { return h.mayRetry(s.GetOutcome()) }) {
-		b.settlePlace(h, wire.Outcome_OUTCOME_NODE_FAILURE)
-	}
+	b.keepPlace(h)
 	if !h.released() {
 		b.noteNodes(h)
 		switch {
@@ -171,19 +168,6 @@ func (b *book) markReleased(h *hold, why string) {
 	b.save(h)
 }
 
-func (h *hold) mayRetry(outcome wire.Outcome) bool {
-	return jobspec.MayRetry(outcome, len(h.Row.Tasks) > 0 && h.Row.Tasks[0].Script.GetHetjob())
-}
-
-// settlePlace queues a lost attempt's part again before its nodes can go to lower jobs.
-func (b *book) settlePlace(h *hold, outcome wire.Outcome) {
-	if !h.placeSettled && h.mayRetry(outcome) {
-		b.planner.Requeue(&h.Hold)
-		b.link.Requeued()
-	}
-	h.placeSettled = true
-}
-
 // giveUp ends an attempt that has not had go.
 func (b *book) giveUp(h *hold, reason string) { b.release(h, wire.Outcome_OUTCOME_NOT_STARTED, reason) }
 
@@ -218,7 +202,7 @@ func (b *book) Release(m *wire.Release) (found bool) {
 			b.abandon(h)
 		}
 	}
-	if m.Outcome != wire.Outcome_OUTCOME_KILLED_ALONE && m.Outcome != wire.Outcome_OUTCOME_FAILED && m.Outcome != wire.Outcome_OUTCOME_COMPLETED {
+	if m.Outcome == wire.Outcome_OUTCOME_CANCELLED {
 		b.planner.Withdraw(m.Job)
 	}
 	return h != nil

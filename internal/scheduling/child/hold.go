@@ -45,6 +45,8 @@ type hold struct {
 	unreported bool
 	// placeSettled is set once it has been decided whether the part waits again.
 	placeSettled bool
+	// presumed is set if, until then, it waits in case a machine has been lost.
+	presumed bool
 }
 
 // decodeHold reads a row of any format.

@@ -26,6 +26,12 @@ func (f *Fleet) ScriptEnded(id RunID, at core.Time) {
 
 func (r *Run) servesHetjob() bool { return r.ID.Piece > 0 && len(r.row.Task.Limits) > 0 }
 
+// HadItsTime reports whether one of a hetjob's other pieces has reached a limit shorter than the script's. The job goes on without it.
+func (r *Run) HadItsTime() bool {
+	row := r.row
+	return r.servesHetjob() && row.Stop.GetOutcome() == wire.Outcome_OUTCOME_TIMEOUT && !row.Stop.Ordered && row.Task.Limit < row.Task.Limits[0]
+}
+
 // tellOtherPieces follows the end of a run's script.
 func (f *Fleet) tellOtherPieces(r *Run, ended core.Time) {
 	for piece := 1; r.ID.Piece == 0 && piece < len(r.row.Task.Limits); piece++ {
@@ -36,11 +42,8 @@ func (f *Fleet) tellOtherPieces(r *Run, ended core.Time) {
 // keptForHetjob never reaches past the grace after the piece's limit, up to which the plan has counted on it.
 func (r *Run) keptForHetjob() core.Time {
 	row := r.row
-	if !r.servesHetjob() || !r.decided() || r.Status.Started == 0 || row.ScriptEnded != 0 {
+	if !r.servesHetjob() || !r.decided() || r.Status.Started == 0 || row.ScriptEnded != 0 || r.HadItsTime() {
 		return 0
-	}
-	if row.Stop.Outcome == wire.Outcome_OUTCOME_TIMEOUT && !row.Stop.Ordered && row.Task.Limit < row.Task.Limits[0] {
-		return 0 // The job goes on without it.
 	}
 	limit := core.Time(max(r.Status.Started, row.ScriptStarted) + row.Task.Limit + row.Overtime)
 	return min(core.Time(row.Stop.At).Add(scriptPatience), limit.Add(core.KillGrace+jobspec.Simultaneous))

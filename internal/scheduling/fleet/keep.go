@@ -77,7 +77,12 @@ func (r *Run) keptForRequeue() core.Time {
 
 // YieldsInDoubt reports whether a run gives up nodes while silent ones may yet have its job requeued.
 func (r *Run) YieldsInDoubt() bool {
-	return !r.leased() && r.Status.Ended == 0 && r.Status.Silence != nil && r.lastEnd != 0 && (r.releasing || len(r.kept) == 0)
+	return r.Status.Ended == 0 && r.Status.Silence != nil && r.Yields()
+}
+
+// Yields reports whether a run has given up nodes on which it has ended.
+func (r *Run) Yields() bool {
+	return r.Status.Ended != 0 || r.lastEnd != 0 && (r.releasing || len(r.kept) == 0)
 }
 
 func (r *Run) keptForScript() core.Time {

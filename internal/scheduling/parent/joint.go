@@ -59,9 +59,9 @@ func (p *Parent) surveyed(l *link, parts []*wire.Openings) {
 	}
 }
 
-// runsOn reports whether all of the part's pieces are still running.
+// runsOn reports whether all of the part's pieces are known to be running still.
 func (pt *part) runsOn() bool {
-	return !pt.ended() && !slices.ContainsFunc(pt.report.GetPieces(), func(run *wire.RunStatus) bool { return run.Outcome != 0 })
+	return !pt.ended() && !pt.silent() && !slices.ContainsFunc(pt.report.GetPieces(), func(run *wire.RunStatus) bool { return run.Outcome != 0 })
 }
 
 // aimByQuotes has a round's quotes stand for the openings that no survey has given yet.

@@ -65,6 +65,7 @@ type parts struct {
 	foundAt      int64
 	allowance    allowance
 	unsaved      unsaved
+	remnants     map[uint64]remnant
 }
 
 // A part is a workflow's place in this cluster's queue. It keeps that place with
@@ -138,7 +139,7 @@ func (pt *part) inLine() bool {
 func (p *Planner) refile(pt *part) {
 	kind, from := pt.family.kindOf(pt.Nodes), pt.NotBefore
 	switch {
-	case pt.hold != nil || pt.state == asked || pt.state == pinned || pt.leads || pt.saved && p.LacksParts():
+	case pt.hold != nil || pt.state == asked || pt.state == pinned || pt.leads || pt.saved && p.LacksParts() || p.lingers(pt):
 		kind, from = kindVisited, math.MinInt64
 	case pt.inLine():
 	case pt.From == plan.Never:
@@ -172,6 +173,9 @@ func (p *Planner) partFor(spec *wire.Part) *part {
 		p.parts.byJob[pt.ID], pt.mention = pt, p.parts.byMention.PushBack(pt)
 		p.enlist(pt)
 		p.Add(&pt.Entry)
+		if p.lingers(pt) {
+			p.refile(pt)
+		}
 	}
 	p.parts.byMention.MoveToBack(pt.mention)
 	pt.session, pt.presumed = p.parts.session, false

@@ -165,9 +165,13 @@ func (p *pass) visit(e *Entry) {
 	case pt == nil:
 		v = p.visitJob(e)
 	case p.detached:
+		freed := p.freedFor(pt)
 		v = p.visitPartOfCopy(pt)
+		p.keepFreed(pt, freed)
 	default:
+		freed := p.freedFor(pt)
 		v = p.visitPart(pt)
+		p.keepFreed(pt, freed)
 		if pt.hold == nil && (pt.state == offered || pt.state == pinned) {
 			p.undecided, p.oldest = p.undecided+p.ahead-before, min(p.oldest, pt.ID)
 		}

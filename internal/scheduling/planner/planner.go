@@ -82,7 +82,7 @@ func New(env core.SchedulerEnv, timers *timers.Queue, s *site.Site, cluster *sit
 		layers: newLayers(len(cluster.Classes), nil, nil),
 		parts: parts{
 			byJob: map[uint64]*part{}, behind: map[uint64][]uint64{}, alternatives: map[uint64][]*part{},
-			allowance: allowance{byOwner: map[*Member]int64{}},
+			allowance: allowance{byOwner: map[*Member]int64{}}, remnants: map[uint64]remnant{},
 		},
 		absences: absences{row: &rows.ChildAbsences{}},
 	}

@@ -40,3 +40,18 @@ func (p *pass) shield(e *Entry, from int64, reserved Span) {
 	}
 	ps.room = rest
 }
+
+// Presume queues the part of an attempt that has not failed, but may yet be requeued.
+func (p *Planner) Presume(h *Hold) {
+	if pt := p.partFor(h.Row.Part); pt.hold == nil {
+		pt.presumed = true
+		p.Requeue(h)
+	}
+}
+
+// Unpresume undoes Presume, unless the parent has named the part since.
+func (p *Planner) Unpresume(job uint64) {
+	if pt := p.parts.byJob[job]; pt != nil && pt.presumed {
+		p.Withdraw(job)
+	}
+}

@@ -130,12 +130,12 @@ func (p *Planner) survey(now core.Time, level *surveyLevel, depth int) {
 	p.env.Background(func() { found = snapshot.openings(depth, waiting) }, send)
 }
 
-// report sends some of a survey's openings, but for parts of which a later survey has already told.
+// report sends some of a survey's openings, but for parts of which a later survey has already told, or whose last nodes linger.
 func (p *Planner) report(survey uint64, found []*wire.Openings) {
 	m := &wire.Survey{}
 	for _, o := range found {
 		pt := p.parts.byJob[o.Job]
-		if pt != nil && pt.survey < survey {
+		if pt != nil && pt.survey < survey && !p.lingers(pt) {
 			pt.survey, m.Parts = survey, append(m.Parts, o)
 		}
 	}

@@ -1,0 +1,73 @@
+package child
+
+import (
+	"maps"
+	"slices"
+
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/fleet"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/planner"
+	"tutti/internal/scheduling/uplink"
+)
+
+// Only the parent requeues a workflow, once its attempt has ended everywhere. The nodes come free sooner, so
+// the cluster queues the part by itself: from an end that may lead to a requeue until the parent's verdict, and
+// after any other end for as long as one of its machines here may have been lost.
+
+// keepPlace follows a change to a hold's runs.
+func (b *book) keepPlace(h *hold) {
+	if h.anyRun(func(s *wire.RunStatus) bool { return h.mayRetry(s.GetOutcome()) }) {
+		b.settlePlace(h, wire.Outcome_OUTCOME_NODE_FAILURE)
+	}
+	if inDoubt := h.yieldsInDoubt(); !h.placeSettled && inDoubt != h.presumed {
+		if h.presumed = inDoubt; inDoubt {
+			b.planner.Presume(&h.Hold)
+			b.link.Requeued()
+		} else {
+			b.planner.Unpresume(h.id.Job)
+		}
+	}
+	if h.placeSettled || h.presumed {
+		busy := make([]int32, len(h.runs))
+		for i, run := range h.runs {
+			busy[i] = planner.Total(run.Take)
+		}
+		b.planner.Lingers(&h.Hold, busy)
+	} else {
+		b.planner.Lingers(&h.Hold, nil)
+	}
+}
+
+// yieldsInDoubt leaves out a booking, which has no second start.
+func (h *hold) yieldsInDoubt() bool {
+	timedOut := slices.ContainsFunc(h.runs, func(run *fleet.Run) bool {
+		return run.Status.GetOutcome() == wire.Outcome_OUTCOME_TIMEOUT && !run.HadItsTime()
+	})
+	// A machine that dies just before the limit is missed only after it.
+	unheard := h.anyRun(func(s *wire.RunStatus) bool { return s.GetSilence() != nil || timedOut && s.GetEnded() == 0 })
+	return unheard && !h.Row.Part.Booked && slices.ContainsFunc(h.runs, (*fleet.Run).Yields)
+}
+
+func (h *hold) mayRetry(outcome wire.Outcome) bool {
+	return jobspec.MayRetry(outcome, len(h.Row.Tasks) > 0 && h.Row.Tasks[0].Script.GetHetjob())
+}
+
+// settlePlace queues a lost attempt's part again before its nodes can go to lower jobs.
+// A timeout settles nothing, since a machine that is yet to be heard may turn it into a loss.
+func (b *book) settlePlace(h *hold, outcome wire.Outcome) {
+	if !h.placeSettled && h.mayRetry(outcome) {
+		b.planner.Requeue(&h.Hold)
+		b.link.Requeued()
+	}
+	h.placeSettled = h.placeSettled || outcome != wire.Outcome_OUTCOME_TIMEOUT
+}
+
+// presumeAfresh begins a session, which would otherwise drop the parts that wait for a doubt to end.
+func (b *book) presumeAfresh() {
+	for _, id := range slices.SortedFunc(maps.Keys(b.holds), uplink.Attempt.Compare) {
+		if h := b.holds[id]; h.presumed && !h.placeSettled {
+			b.planner.Presume(&h.Hold)
+		}
+	}
+}
