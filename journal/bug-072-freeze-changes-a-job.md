@@ -28,13 +28,20 @@ still makes up only its own frozen time, and its end stops the others. Thawing o
 
 The mirror image was there too: a script that thawed first used up its limit waiting for tasks that were still frozen. It is now thawed last, once every other share is heard to run.
 
-**What remains,** by reading. A job's fences fall up to a minute apart. A script gets no time for tasks that froze that much before it did. And a node whose own limit comes
-between the script's fence and its own is gone when the script thaws. Both take an outage of over ten minutes, and a job that needs its last minute.
-
-Two ways out were worked through, and neither was built. Giving all of a job's nodes one fence only moves the gap, since an outage can begin between two renewals. Having a node freeze its tasks at the limit, and not stop them, once it has heard
-nothing for ten minutes, would take the SIGTERM from tasks whose script has truly timed out, and does nothing for a script whose tasks froze first.
-
 **Tests.** `TestANodeThatStandsByOutwaitsAScriptThatIsThawedLater`, `TestAScriptIsThawedOnlyOnceItsOtherNodesHaveBeen`.
-`TestANodeThatStandsByOutwaitsAScriptThatFrozeFirst` is expected to fail.
 
 **Cost.** After a freeze, the plan expects such a job to stay for one node timeout longer, and a script stays frozen while any of its agents is silent.
+
+## A job's nodes froze up to a minute apart
+
+**How it showed.** It was found by reading. Each agent is renewed in its own time. So a script used up its limit on tasks that had frozen first, or a node reached its own limit while the script was already frozen.
+
+**What would not do.** Having the scheduler give all of a job's nodes one fence only moves the gap, since an outage can begin between two renewals. Having a node freeze its tasks at the limit, and not stop them,
+would take the SIGTERM from tasks whose script has truly timed out, and does nothing for a script whose tasks froze first.
+
+**Fix.** Two minutes before its fence, a script's watchdog compares fences with its other nodes, and all take the earliest. An earlier fence is always safe. One that is over two minutes earlier is not from the same outage,
+and is ignored. Any later renewal undoes it. Nodes that cannot reach each other either still freeze apart, but no step gets through to them anyway.
+
+**Tests.** `TestAJobsNodesFreezeTogetherInAnOutage`, `TestOnlyANearFenceIsSharedAndOnlyUntilARenewal`.
+
+**Cost.** One or two handshakes for each other agent, after ten minutes with no renewal.

@@ -13,4 +13,13 @@ Also `TestALateScriptThatIsUnheardTimesOutOnlyIfItLostTasks`, `TestANodeThatStan
 
 **Cost.** One more order for each node that started early, and a field in reports and rows.
 
-**What is left.** The head start needs a scheduler at some time during the job. A piece on a Slurm cluster is not given it.
+## With no scheduler
+
+That word needs a scheduler and an agent. Without them, a late script's tasks were still stopped up to 4 s early. We had also listed het groups that Slurm runs, but those are refused at submission.
+
+**Fix.** From 20 s before its limit, the watchdog of a script that started late tells its other nodes how long it has run, by the way that the roll call takes. They count from that, but from no later than their window closed, since the job's owner could say the same.
+Giving every such node the whole 4 s was simpler. But in an outage, tasks of a job that timed out would then have had two SIGTERMs, one from `srun` and one from their node.
+
+**Tests.** `TestALateScriptsTasksHaveItsWholeLimitOnANodeThatHearsNothing`, which now uses real watchdogs, and `TestNoWordOfALateScriptTakesANodePastItsWindow`.
+
+**Cost.** A handshake for each other agent, only for a late script that comes so near its limit.

@@ -68,7 +68,7 @@ func (x WireUp_Protocol) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use WireUp_Protocol.Descriptor instead.
 func (WireUp_Protocol) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{10, 0}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // Errand is the first message to an endpoint. Unless it is for tasks, a Reception
@@ -311,8 +311,10 @@ type Claim struct {
 	// Required is how many of the first candidates must be among those chosen.
 	Required int32 `protobuf:"varint,3,opt,name=required,proto3" json:"required,omitempty"`
 	// Gpus is empty, or matches cpus. The job has gpus_on_node on each node.
-	Gpus          []int32 `protobuf:"varint,4,rep,packed,name=gpus,proto3" json:"gpus,omitempty"`
-	GpusOnNode    int32   `protobuf:"varint,5,opt,name=gpus_on_node,json=gpusOnNode,proto3" json:"gpus_on_node,omitempty"`
+	Gpus       []int32 `protobuf:"varint,4,rep,packed,name=gpus,proto3" json:"gpus,omitempty"`
+	GpusOnNode int32   `protobuf:"varint,5,opt,name=gpus_on_node,json=gpusOnNode,proto3" json:"gpus_on_node,omitempty"`
+	// Timing, if set, stands for all the rest. It comes from the script's watchdog, and any of the job's takes it.
+	Timing        *Timing `protobuf:"bytes,6,opt,name=timing,proto3" json:"timing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -382,6 +384,68 @@ func (x *Claim) GetGpusOnNode() int32 {
 	return 0
 }
 
+func (x *Claim) GetTiming() *Timing {
+	if x != nil {
+		return x.Timing
+	}
+	return nil
+}
+
+// Timing keeps a job's watchdogs in step where no scheduler can. Its times are spans from its sending.
+type Timing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Age is how long ago the script started.
+	Age int64 `protobuf:"varint,1,opt,name=age,proto3" json:"age,omitempty"`
+	// Fence is how long it is until the sender freezes, or zero.
+	Fence         int64 `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Timing) Reset() {
+	*x = Timing{}
+	mi := &file_tutti_wire_step_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Timing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Timing) ProtoMessage() {}
+
+func (x *Timing) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_step_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Timing.ProtoReflect.Descriptor instead.
+func (*Timing) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Timing) GetAge() int64 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
+}
+
+func (x *Timing) GetFence() int64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
 // Grant answers a claim, once there is room.
 type Grant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -389,14 +453,16 @@ type Grant struct {
 	// Nodes matches the claim's cpus.
 	Nodes []int32 `protobuf:"varint,2,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
 	// Gpus has the numbers of the devices, for one node after another.
-	Gpus          []int32 `protobuf:"varint,3,rep,packed,name=gpus,proto3" json:"gpus,omitempty"`
+	Gpus []int32 `protobuf:"varint,3,rep,packed,name=gpus,proto3" json:"gpus,omitempty"`
+	// Timing answers one, in place of all the rest.
+	Timing        *Timing `protobuf:"bytes,4,opt,name=timing,proto3" json:"timing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_tutti_wire_step_proto_msgTypes[4]
+	mi := &file_tutti_wire_step_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +474,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[4]
+	mi := &file_tutti_wire_step_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +487,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{4}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Grant) GetStep() int32 {
@@ -445,6 +511,13 @@ func (x *Grant) GetGpus() []int32 {
 	return nil
 }
 
+func (x *Grant) GetTiming() *Timing {
+	if x != nil {
+		return x.Timing
+	}
+	return nil
+}
+
 // Loss may follow a grant. It tells the watchdog that the caller's own supervisor was killed.
 type Loss struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -454,7 +527,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_tutti_wire_step_proto_msgTypes[5]
+	mi := &file_tutti_wire_step_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +539,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[5]
+	mi := &file_tutti_wire_step_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +552,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{5}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{6}
 }
 
 // Devices is what a supervisor asks of its own watchdog, which answers with an empty one
@@ -493,7 +566,7 @@ type Devices struct {
 
 func (x *Devices) Reset() {
 	*x = Devices{}
-	mi := &file_tutti_wire_step_proto_msgTypes[6]
+	mi := &file_tutti_wire_step_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +578,7 @@ func (x *Devices) String() string {
 func (*Devices) ProtoMessage() {}
 
 func (x *Devices) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[6]
+	mi := &file_tutti_wire_step_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +591,7 @@ func (x *Devices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Devices.ProtoReflect.Descriptor instead.
 func (*Devices) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{6}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Devices) GetGpus() []*Devices_Gpu {
@@ -546,7 +619,7 @@ type ToTasks struct {
 
 func (x *ToTasks) Reset() {
 	*x = ToTasks{}
-	mi := &file_tutti_wire_step_proto_msgTypes[7]
+	mi := &file_tutti_wire_step_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +631,7 @@ func (x *ToTasks) String() string {
 func (*ToTasks) ProtoMessage() {}
 
 func (x *ToTasks) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[7]
+	mi := &file_tutti_wire_step_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +644,7 @@ func (x *ToTasks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToTasks.ProtoReflect.Descriptor instead.
 func (*ToTasks) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{7}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ToTasks) GetBody() isToTasks_Body {
@@ -688,7 +761,7 @@ type Launch struct {
 
 func (x *Launch) Reset() {
 	*x = Launch{}
-	mi := &file_tutti_wire_step_proto_msgTypes[8]
+	mi := &file_tutti_wire_step_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +773,7 @@ func (x *Launch) String() string {
 func (*Launch) ProtoMessage() {}
 
 func (x *Launch) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[8]
+	mi := &file_tutti_wire_step_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +786,7 @@ func (x *Launch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Launch.ProtoReflect.Descriptor instead.
 func (*Launch) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{8}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Launch) GetTasks() []*Launch_Member {
@@ -809,7 +882,7 @@ type World struct {
 
 func (x *World) Reset() {
 	*x = World{}
-	mi := &file_tutti_wire_step_proto_msgTypes[9]
+	mi := &file_tutti_wire_step_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +894,7 @@ func (x *World) String() string {
 func (*World) ProtoMessage() {}
 
 func (x *World) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[9]
+	mi := &file_tutti_wire_step_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +907,7 @@ func (x *World) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use World.ProtoReflect.Descriptor instead.
 func (*World) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{9}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *World) GetKey() string {
@@ -886,7 +959,7 @@ type WireUp struct {
 
 func (x *WireUp) Reset() {
 	*x = WireUp{}
-	mi := &file_tutti_wire_step_proto_msgTypes[10]
+	mi := &file_tutti_wire_step_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +971,7 @@ func (x *WireUp) String() string {
 func (*WireUp) ProtoMessage() {}
 
 func (x *WireUp) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[10]
+	mi := &file_tutti_wire_step_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +984,7 @@ func (x *WireUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WireUp.ProtoReflect.Descriptor instead.
 func (*WireUp) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{10}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WireUp) GetRank() int32 {
@@ -1038,7 +1111,7 @@ type PmixOrder struct {
 
 func (x *PmixOrder) Reset() {
 	*x = PmixOrder{}
-	mi := &file_tutti_wire_step_proto_msgTypes[11]
+	mi := &file_tutti_wire_step_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1123,7 @@ func (x *PmixOrder) String() string {
 func (*PmixOrder) ProtoMessage() {}
 
 func (x *PmixOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[11]
+	mi := &file_tutti_wire_step_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1136,7 @@ func (x *PmixOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PmixOrder.ProtoReflect.Descriptor instead.
 func (*PmixOrder) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{11}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PmixOrder) GetWorld() *World {
@@ -1109,7 +1182,7 @@ type PmixReady struct {
 
 func (x *PmixReady) Reset() {
 	*x = PmixReady{}
-	mi := &file_tutti_wire_step_proto_msgTypes[12]
+	mi := &file_tutti_wire_step_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1194,7 @@ func (x *PmixReady) String() string {
 func (*PmixReady) ProtoMessage() {}
 
 func (x *PmixReady) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[12]
+	mi := &file_tutti_wire_step_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1207,7 @@ func (x *PmixReady) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PmixReady.ProtoReflect.Descriptor instead.
 func (*PmixReady) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{12}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PmixReady) GetTrouble() string {
@@ -1185,7 +1258,7 @@ type FromTasks struct {
 
 func (x *FromTasks) Reset() {
 	*x = FromTasks{}
-	mi := &file_tutti_wire_step_proto_msgTypes[13]
+	mi := &file_tutti_wire_step_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1270,7 @@ func (x *FromTasks) String() string {
 func (*FromTasks) ProtoMessage() {}
 
 func (x *FromTasks) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[13]
+	mi := &file_tutti_wire_step_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1283,7 @@ func (x *FromTasks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromTasks.ProtoReflect.Descriptor instead.
 func (*FromTasks) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{13}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FromTasks) GetRank() int32 {
@@ -1350,7 +1423,7 @@ type Devices_Gpu struct {
 
 func (x *Devices_Gpu) Reset() {
 	*x = Devices_Gpu{}
-	mi := &file_tutti_wire_step_proto_msgTypes[14]
+	mi := &file_tutti_wire_step_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1435,7 @@ func (x *Devices_Gpu) String() string {
 func (*Devices_Gpu) ProtoMessage() {}
 
 func (x *Devices_Gpu) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[14]
+	mi := &file_tutti_wire_step_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1448,7 @@ func (x *Devices_Gpu) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Devices_Gpu.ProtoReflect.Descriptor instead.
 func (*Devices_Gpu) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{6, 0}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *Devices_Gpu) GetNode() int32 {
@@ -1404,7 +1477,7 @@ type Launch_Member struct {
 
 func (x *Launch_Member) Reset() {
 	*x = Launch_Member{}
-	mi := &file_tutti_wire_step_proto_msgTypes[15]
+	mi := &file_tutti_wire_step_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1489,7 @@ func (x *Launch_Member) String() string {
 func (*Launch_Member) ProtoMessage() {}
 
 func (x *Launch_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[15]
+	mi := &file_tutti_wire_step_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1502,7 @@ func (x *Launch_Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Launch_Member.ProtoReflect.Descriptor instead.
 func (*Launch_Member) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{8, 0}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *Launch_Member) GetRank() int32 {
@@ -1464,7 +1537,7 @@ type WireUp_Abort struct {
 
 func (x *WireUp_Abort) Reset() {
 	*x = WireUp_Abort{}
-	mi := &file_tutti_wire_step_proto_msgTypes[17]
+	mi := &file_tutti_wire_step_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1549,7 @@ func (x *WireUp_Abort) String() string {
 func (*WireUp_Abort) ProtoMessage() {}
 
 func (x *WireUp_Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[17]
+	mi := &file_tutti_wire_step_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1562,7 @@ func (x *WireUp_Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WireUp_Abort.ProtoReflect.Descriptor instead.
 func (*WireUp_Abort) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{10, 0}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *WireUp_Abort) GetCode() int32 {
@@ -1521,7 +1594,7 @@ type WireUp_Barrier struct {
 
 func (x *WireUp_Barrier) Reset() {
 	*x = WireUp_Barrier{}
-	mi := &file_tutti_wire_step_proto_msgTypes[18]
+	mi := &file_tutti_wire_step_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1606,7 @@ func (x *WireUp_Barrier) String() string {
 func (*WireUp_Barrier) ProtoMessage() {}
 
 func (x *WireUp_Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[18]
+	mi := &file_tutti_wire_step_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1619,7 @@ func (x *WireUp_Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WireUp_Barrier.ProtoReflect.Descriptor instead.
 func (*WireUp_Barrier) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{10, 1}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{11, 1}
 }
 
 func (x *WireUp_Barrier) GetRanks() []int32 {
@@ -1583,7 +1656,7 @@ type WireUp_Fetch struct {
 
 func (x *WireUp_Fetch) Reset() {
 	*x = WireUp_Fetch{}
-	mi := &file_tutti_wire_step_proto_msgTypes[19]
+	mi := &file_tutti_wire_step_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1668,7 @@ func (x *WireUp_Fetch) String() string {
 func (*WireUp_Fetch) ProtoMessage() {}
 
 func (x *WireUp_Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[19]
+	mi := &file_tutti_wire_step_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1681,7 @@ func (x *WireUp_Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WireUp_Fetch.ProtoReflect.Descriptor instead.
 func (*WireUp_Fetch) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{10, 2}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{11, 2}
 }
 
 func (x *WireUp_Fetch) GetOwner() int32 {
@@ -1657,7 +1730,7 @@ const file_tutti_wire_step_proto_rawDesc = "" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12,\n" +
 	"\x05order\x18\x02 \x01(\v2\x16.tutti.wire.StartShareR\x05order\x12*\n" +
 	"\x06roster\x18\x03 \x01(\v2\x12.tutti.wire.RosterR\x06roster\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x05R\aversion\"\x8d\x01\n" +
+	"\aversion\x18\x04 \x01(\x05R\aversion\"\xb9\x01\n" +
 	"\x05Claim\x12\x12\n" +
 	"\x04cpus\x18\x01 \x03(\x05R\x04cpus\x12\x1e\n" +
 	"\n" +
@@ -1666,11 +1739,16 @@ const file_tutti_wire_step_proto_rawDesc = "" +
 	"\brequired\x18\x03 \x01(\x05R\brequired\x12\x12\n" +
 	"\x04gpus\x18\x04 \x03(\x05R\x04gpus\x12 \n" +
 	"\fgpus_on_node\x18\x05 \x01(\x05R\n" +
-	"gpusOnNode\"E\n" +
+	"gpusOnNode\x12*\n" +
+	"\x06timing\x18\x06 \x01(\v2\x12.tutti.wire.TimingR\x06timing\"0\n" +
+	"\x06Timing\x12\x10\n" +
+	"\x03age\x18\x01 \x01(\x03R\x03age\x12\x14\n" +
+	"\x05fence\x18\x02 \x01(\x03R\x05fence\"q\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x05R\x04step\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\x05R\x05nodes\x12\x12\n" +
-	"\x04gpus\x18\x03 \x03(\x05R\x04gpus\"\x06\n" +
+	"\x04gpus\x18\x03 \x03(\x05R\x04gpus\x12*\n" +
+	"\x06timing\x18\x04 \x01(\v2\x12.tutti.wire.TimingR\x06timing\"\x06\n" +
 	"\x04Loss\"i\n" +
 	"\aDevices\x12+\n" +
 	"\x04gpus\x18\x01 \x03(\v2\x17.tutti.wire.Devices.GpuR\x04gpus\x1a1\n" +
@@ -1772,56 +1850,59 @@ func file_tutti_wire_step_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_step_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_step_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_tutti_wire_step_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_tutti_wire_step_proto_goTypes = []any{
 	(WireUp_Protocol)(0),   // 0: tutti.wire.WireUp.Protocol
 	(*Errand)(nil),         // 1: tutti.wire.Errand
 	(*Reception)(nil),      // 2: tutti.wire.Reception
 	(*Layout)(nil),         // 3: tutti.wire.Layout
 	(*Claim)(nil),          // 4: tutti.wire.Claim
-	(*Grant)(nil),          // 5: tutti.wire.Grant
-	(*Loss)(nil),           // 6: tutti.wire.Loss
-	(*Devices)(nil),        // 7: tutti.wire.Devices
-	(*ToTasks)(nil),        // 8: tutti.wire.ToTasks
-	(*Launch)(nil),         // 9: tutti.wire.Launch
-	(*World)(nil),          // 10: tutti.wire.World
-	(*WireUp)(nil),         // 11: tutti.wire.WireUp
-	(*PmixOrder)(nil),      // 12: tutti.wire.PmixOrder
-	(*PmixReady)(nil),      // 13: tutti.wire.PmixReady
-	(*FromTasks)(nil),      // 14: tutti.wire.FromTasks
-	(*Devices_Gpu)(nil),    // 15: tutti.wire.Devices.Gpu
-	(*Launch_Member)(nil),  // 16: tutti.wire.Launch.Member
-	nil,                    // 17: tutti.wire.Launch.LimitsEntry
-	(*WireUp_Abort)(nil),   // 18: tutti.wire.WireUp.Abort
-	(*WireUp_Barrier)(nil), // 19: tutti.wire.WireUp.Barrier
-	(*WireUp_Fetch)(nil),   // 20: tutti.wire.WireUp.Fetch
-	(*Endpoint)(nil),       // 21: tutti.wire.Endpoint
-	(*StartShare)(nil),     // 22: tutti.wire.StartShare
-	(*Roster)(nil),         // 23: tutti.wire.Roster
+	(*Timing)(nil),         // 5: tutti.wire.Timing
+	(*Grant)(nil),          // 6: tutti.wire.Grant
+	(*Loss)(nil),           // 7: tutti.wire.Loss
+	(*Devices)(nil),        // 8: tutti.wire.Devices
+	(*ToTasks)(nil),        // 9: tutti.wire.ToTasks
+	(*Launch)(nil),         // 10: tutti.wire.Launch
+	(*World)(nil),          // 11: tutti.wire.World
+	(*WireUp)(nil),         // 12: tutti.wire.WireUp
+	(*PmixOrder)(nil),      // 13: tutti.wire.PmixOrder
+	(*PmixReady)(nil),      // 14: tutti.wire.PmixReady
+	(*FromTasks)(nil),      // 15: tutti.wire.FromTasks
+	(*Devices_Gpu)(nil),    // 16: tutti.wire.Devices.Gpu
+	(*Launch_Member)(nil),  // 17: tutti.wire.Launch.Member
+	nil,                    // 18: tutti.wire.Launch.LimitsEntry
+	(*WireUp_Abort)(nil),   // 19: tutti.wire.WireUp.Abort
+	(*WireUp_Barrier)(nil), // 20: tutti.wire.WireUp.Barrier
+	(*WireUp_Fetch)(nil),   // 21: tutti.wire.WireUp.Fetch
+	(*Endpoint)(nil),       // 22: tutti.wire.Endpoint
+	(*StartShare)(nil),     // 23: tutti.wire.StartShare
+	(*Roster)(nil),         // 24: tutti.wire.Roster
 }
 var file_tutti_wire_step_proto_depIdxs = []int32{
-	21, // 0: tutti.wire.Errand.onward:type_name -> tutti.wire.Endpoint
-	22, // 1: tutti.wire.Layout.order:type_name -> tutti.wire.StartShare
-	23, // 2: tutti.wire.Layout.roster:type_name -> tutti.wire.Roster
-	15, // 3: tutti.wire.Devices.gpus:type_name -> tutti.wire.Devices.Gpu
-	9,  // 4: tutti.wire.ToTasks.launch:type_name -> tutti.wire.Launch
-	11, // 5: tutti.wire.ToTasks.wire_up:type_name -> tutti.wire.WireUp
-	16, // 6: tutti.wire.Launch.tasks:type_name -> tutti.wire.Launch.Member
-	17, // 7: tutti.wire.Launch.limits:type_name -> tutti.wire.Launch.LimitsEntry
-	10, // 8: tutti.wire.Launch.world:type_name -> tutti.wire.World
-	7,  // 9: tutti.wire.Launch.devices:type_name -> tutti.wire.Devices
-	0,  // 10: tutti.wire.WireUp.joined:type_name -> tutti.wire.WireUp.Protocol
-	18, // 11: tutti.wire.WireUp.abort:type_name -> tutti.wire.WireUp.Abort
-	19, // 12: tutti.wire.WireUp.barrier:type_name -> tutti.wire.WireUp.Barrier
-	20, // 13: tutti.wire.WireUp.fetch:type_name -> tutti.wire.WireUp.Fetch
-	20, // 14: tutti.wire.WireUp.answer:type_name -> tutti.wire.WireUp.Fetch
-	10, // 15: tutti.wire.PmixOrder.world:type_name -> tutti.wire.World
-	11, // 16: tutti.wire.FromTasks.wire_up:type_name -> tutti.wire.WireUp
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	22, // 0: tutti.wire.Errand.onward:type_name -> tutti.wire.Endpoint
+	23, // 1: tutti.wire.Layout.order:type_name -> tutti.wire.StartShare
+	24, // 2: tutti.wire.Layout.roster:type_name -> tutti.wire.Roster
+	5,  // 3: tutti.wire.Claim.timing:type_name -> tutti.wire.Timing
+	5,  // 4: tutti.wire.Grant.timing:type_name -> tutti.wire.Timing
+	16, // 5: tutti.wire.Devices.gpus:type_name -> tutti.wire.Devices.Gpu
+	10, // 6: tutti.wire.ToTasks.launch:type_name -> tutti.wire.Launch
+	12, // 7: tutti.wire.ToTasks.wire_up:type_name -> tutti.wire.WireUp
+	17, // 8: tutti.wire.Launch.tasks:type_name -> tutti.wire.Launch.Member
+	18, // 9: tutti.wire.Launch.limits:type_name -> tutti.wire.Launch.LimitsEntry
+	11, // 10: tutti.wire.Launch.world:type_name -> tutti.wire.World
+	8,  // 11: tutti.wire.Launch.devices:type_name -> tutti.wire.Devices
+	0,  // 12: tutti.wire.WireUp.joined:type_name -> tutti.wire.WireUp.Protocol
+	19, // 13: tutti.wire.WireUp.abort:type_name -> tutti.wire.WireUp.Abort
+	20, // 14: tutti.wire.WireUp.barrier:type_name -> tutti.wire.WireUp.Barrier
+	21, // 15: tutti.wire.WireUp.fetch:type_name -> tutti.wire.WireUp.Fetch
+	21, // 16: tutti.wire.WireUp.answer:type_name -> tutti.wire.WireUp.Fetch
+	11, // 17: tutti.wire.PmixOrder.world:type_name -> tutti.wire.World
+	12, // 18: tutti.wire.FromTasks.wire_up:type_name -> tutti.wire.WireUp
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_step_proto_init() }
@@ -1835,14 +1916,14 @@ func file_tutti_wire_step_proto_init() {
 		(*Errand_Allocator)(nil),
 		(*Errand_Onward)(nil),
 	}
-	file_tutti_wire_step_proto_msgTypes[7].OneofWrappers = []any{
+	file_tutti_wire_step_proto_msgTypes[8].OneofWrappers = []any{
 		(*ToTasks_Launch)(nil),
 		(*ToTasks_Input)(nil),
 		(*ToTasks_Signal)(nil),
 		(*ToTasks_Stop)(nil),
 		(*ToTasks_WireUp)(nil),
 	}
-	file_tutti_wire_step_proto_msgTypes[10].OneofWrappers = []any{
+	file_tutti_wire_step_proto_msgTypes[11].OneofWrappers = []any{
 		(*WireUp_Joined)(nil),
 		(*WireUp_Left)(nil),
 		(*WireUp_Abort_)(nil),
@@ -1850,7 +1931,7 @@ func file_tutti_wire_step_proto_init() {
 		(*WireUp_Fetch_)(nil),
 		(*WireUp_Answer)(nil),
 	}
-	file_tutti_wire_step_proto_msgTypes[13].OneofWrappers = []any{
+	file_tutti_wire_step_proto_msgTypes[14].OneofWrappers = []any{
 		(*FromTasks_Output)(nil),
 		(*FromTasks_Error)(nil),
 		(*FromTasks_ExitCode)(nil),
@@ -1865,7 +1946,7 @@ func file_tutti_wire_step_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_step_proto_rawDesc), len(file_tutti_wire_step_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

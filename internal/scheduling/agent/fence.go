@@ -11,6 +11,9 @@ import (
 // to run elsewhere, or the schedulers are down, and nothing must be lost. So at its fence a
 // share is frozen. Word from a scheduler then thaws or kills it.
 
+// OldestRenewal is an age that the last renewal of a share does not reach while its agent is in touch.
+const OldestRenewal = 2 * time.Minute
+
 // A Fence is what the renewals of a share have granted.
 type Fence struct {
 	At       core.Time

@@ -22,7 +22,7 @@ const (
 	// A report is answered with a renewal if the last is renewEvery old. With a reading at
 	// least each clockRefresh, none is ever as old as oldestRenewal.
 	renewEvery    = 20 * time.Second
-	oldestRenewal = 2 * time.Minute
+	oldestRenewal = agent.OldestRenewal
 	// renewAhead is how far ahead the saved time is put, which makes the writes few.
 	renewAhead = 30 * time.Second
 	// firstMargin is by how much the first fence outlasts the node timeout. It is short so

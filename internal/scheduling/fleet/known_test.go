@@ -43,18 +43,3 @@ func TestAJobIsKnownNotToHaveRunIfItsMachineDiesJustBeforeItsOrderArrives(t *tes
 	}
 	knownbug.Expect(t, "a start that is lost with its machine counts as a run", wrong)
 }
-
-func TestALateScriptsTasksHaveItsWholeLimitOnANodeThatHearsNothing(t *testing.T) {
-	w := newWorld(t, newCluster(2, 1, 1))
-	actors := withActors(w)
-	actors[1].busy, w.hosts[0].pausedUntil = true, w.now.Add(3*time.Second)
-	plot{limit: 10 * time.Second}.begin(w, actors)
-	w.pass(time.Second)
-	w.cut(w.hosts[1])
-	w.pass(11 * time.Second)
-	var wrong error
-	if actors[1].state.Stopped != 0 {
-		wrong = errors.New("they were stopped with a second of the limit left")
-	}
-	knownbug.Expect(t, "a late script's tasks are stopped early", wrong)
-}

@@ -1,13 +1,11 @@
 package fleet
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
 )
@@ -74,29 +72,4 @@ func TestAScriptIsThawedOnlyOnceItsOtherNodesHaveBeen(t *testing.T) {
 	if !script.renewed {
 		t.Error("it is still frozen")
 	}
-}
-
-func TestANodeThatStandsByOutwaitsAScriptThatFrozeFirst(t *testing.T) {
-	w, script := withStubborn(t)
-	w.launch(job1, &wire.Task{Limit: int64(time.Minute + usualFence - 30*time.Second), Script: &tuttiv1.Script{Text: "true"}, Runtime: int64(time.Hour)}, 4)
-	w.pass(time.Second)
-	// The other node's fence is put off once more than the script's.
-	w.cut(w.hosts[0])
-	fence := w.hosts[0].env.Time.Add(usualFence)
-	w.pass(time.Minute)
-	w.cut(w.hosts[1])
-	w.connect(w.hosts[1])
-	w.pass(time.Second)
-	w.do(func(f *Fleet) { f.SetLinked(false) })
-	w.cut(w.hosts[1])
-	w.pass(30 * time.Minute)
-	script.news = append(script.news, &wire.ShareState{Share: script.share, Phase: wire.ShareState_PHASE_RUNNING, Ran: true, FrozenAt: int64(fence)})
-	w.do(func(f *Fleet) { f.SetLinked(true) })
-	w.connectAll()
-	w.pass(time.Second)
-	var wrong error
-	if !w.standsBy(job1) {
-		wrong = errors.New("the script has 30 s in hand, and its other node has reached the limit")
-	}
-	knownbug.Expect(t, "a freeze in a job's last minute", wrong)
 }

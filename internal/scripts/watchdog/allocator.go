@@ -28,6 +28,8 @@ type allocator struct {
 	layout func() *wire.Layout
 	// lost is called when a step's supervisor has been killed.
 	lost func()
+	// compare answers the timing of the script's watchdog.
+	compare func(*wire.Timing) *wire.Timing
 
 	mu      sync.Mutex
 	used    []int32      // the CPUs that steps have on each node
@@ -47,21 +49,30 @@ type turn struct {
 	gpus    []gpu
 }
 
-func openAllocator(f folder, m *memory, spec *rows.WatchdogSpec, lost func()) (*socket, error) {
-	a := &allocator{folder: f, memory: m, order: spec.Order, lost: lost, gpus: map[gpu]bool{}}
+func openAllocator(f folder, m *memory, spec *rows.WatchdogSpec, lost func(), compare func(*wire.Timing) *wire.Timing) (*socket, error) {
+	a := &allocator{folder: f, memory: m, order: spec.Order, lost: lost, compare: compare, gpus: map[gpu]bool{}}
 	a.layout = sync.OnceValue(a.awaitLayout)
 	return openSocket(step.Allocator(filepath.Base(spec.Scratch)), a.serve)
 }
 
 func (a *allocator) serve(conn *net.UnixConn) {
 	link := step.NewLink(conn, conn)
-	if caller, err := step.PeerOf(conn); err != nil || a.order.Task.GetScript() == nil || !isOurs(caller) {
+	caller, err := step.PeerOf(conn)
+	ours, allocates := err == nil && isOurs(caller), a.order.Task.GetScript() != nil
+	if ours && allocates {
+		link.Send(a.layout())
+	} else {
 		link.Send(&wire.Layout{Refusal: "only a job's script, and the processes that it starts on its own node, can run commands on the job's nodes"})
+	}
+	t := &turn{Claim: &wire.Claim{}, granted: make(chan struct{})}
+	if !ours || link.Receive(t.Claim) != nil {
 		return
 	}
-	link.Send(a.layout())
-	t := &turn{Claim: &wire.Claim{}, granted: make(chan struct{})}
-	if link.Receive(t.Claim) != nil || !a.enter(t) {
+	if t.Timing != nil {
+		link.Send(&wire.Grant{Timing: a.compare(t.Timing)})
+		return
+	}
+	if !allocates || !a.enter(t) {
 		return
 	}
 	defer a.leave(t)

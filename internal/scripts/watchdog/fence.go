@@ -14,8 +14,30 @@ const refreeze = 500 * time.Millisecond
 // A fence is the deadline at which a script is frozen, unless its scheduler has put it off.
 type fence struct {
 	agent.Fence
+	// granted is the scheduler's. At is earlier if another node of the job has a fence just before that.
+	granted core.Time
 	// thawed is when the script last went on, and checkAt when its processes are next stopped.
 	thawed, checkAt core.Time
+}
+
+func firstFence(order *wire.StartShare) fence {
+	first := agent.FirstFence(order)
+	return fence{Fence: first, granted: first.At}
+}
+
+// extend takes all that the scheduler has granted, which need not be news.
+func (f *fence) extend(grant agent.Fence) {
+	f.Overtime = max(f.Overtime, grant.Overtime)
+	if grant.At > f.granted {
+		f.granted, f.At = grant.At, grant.At
+	}
+}
+
+// share takes another node's fence, if one outage could have left both.
+func (f *fence) share(other core.Time) {
+	if other >= f.granted.Add(-agent.OldestRenewal) {
+		f.At = min(f.At, other)
+	}
 }
 
 // freezeIfDue counts the script as frozen from its fence on. If the watchdog is late, as after
@@ -47,7 +69,7 @@ func (w *watchdog) renew(granted agent.Fence) {
 	if w.verdict != wire.Outcome_OUTCOME_UNSPECIFIED {
 		return
 	}
-	w.fence.Fence = w.fence.With(granted)
+	w.fence.extend(granted)
 	if now := Now(); w.state.FrozenAt != 0 && now < w.fence.At {
 		w.tree.thaw()
 		agent.Unfreeze(w.state, now)

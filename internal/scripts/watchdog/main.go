@@ -6,7 +6,6 @@ import (
 
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
-	"tutti/internal/scheduling/agent"
 	"tutti/internal/scripts/pmix"
 	"tutti/internal/scripts/step"
 )
@@ -62,7 +61,7 @@ func Main(args []string) error {
 	}
 	w := &watchdog{
 		folder: f, memory: m, order: spec.Order, endpoint: handedEndpoint(spec), events: make(chan func()), tree: tree{cgroup: cgroup(spec.Cgroup)},
-		fence:    fence{Fence: agent.FirstFence(spec.Order)},
+		fence:    firstFence(spec.Order),
 		recorder: &recorder{folder: f, memory: m, spec: spec, reports: make(chan *rows.WatchdogReport, 1), done: make(chan struct{})},
 	}
 	w.signaller = newSignaller(f, m, &w.tree, spec.Order.Task)

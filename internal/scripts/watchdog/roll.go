@@ -10,9 +10,14 @@ import (
 // was there to the end. So the other nodes are asked as the script exits, which needs no agent and no
 // scheduler. They are stopped as soon as the exit is told, so until they answer it is only saved and foretold.
 
+// hasOtherShares reports whether a script has nodes on other agents, or in other het groups.
+func hasOtherShares(order *wire.StartShare) bool {
+	return len(order.Setting.GetCpus()) > len(order.Nodes) || order.Task.Script.GetHetjob()
+}
+
 // callRoll follows a script's exit.
 func (w *watchdog) callRoll() {
-	if len(w.order.Setting.GetCpus()) <= len(w.order.Nodes) && !w.order.Task.Script.GetHetjob() {
+	if !hasOtherShares(w.order) {
 		return
 	}
 	w.report.Calling = true

@@ -45,9 +45,10 @@ type watchdog struct {
 
 	signaller *signaller
 
-	fence fence
-	tree  tree
-	child *os.Process
+	fence  fence
+	timing timing
+	tree   tree
+	child  *os.Process
 	// wasTold reports whether the watchdog has been sent a signal to stop.
 	wasTold func() bool
 	// verdict is how the script ends, once that is settled, and killAt when SIGKILL follows.
@@ -66,7 +67,7 @@ func (w *watchdog) prepare(spec *rows.WatchdogSpec) (err error) {
 		return err
 	}
 	lost := func() { w.events <- func() { w.blame(wire.Outcome_OUTCOME_NODE_FAILURE, commandsKilled) } }
-	if w.allocator, err = openAllocator(w.folder, w.memory, spec, lost); err != nil {
+	if w.allocator, err = openAllocator(w.folder, w.memory, spec, lost, w.compare); err != nil {
 		return err
 	}
 	if w.witness, err = openWitness(filepath.Base(spec.Scratch)); err != nil {
@@ -132,7 +133,7 @@ func (w *watchdog) step() core.Time {
 	case w.empty:
 		w.finish()
 	case w.child != nil && w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED:
-		return min(w.enforce(), w.warn())
+		return min(w.enforce(), w.warn(), w.shareTiming())
 	case w.child != nil && now < w.killAt:
 		return min(w.announce(), w.killAt)
 	case w.child != nil:
