@@ -59,3 +59,26 @@ func TestAnOutageDuringAMoveKeepsTheNewStartOrTheOld(t *testing.T) {
 		}
 	}
 }
+
+// The last workflow ranks first, which puts the others past the front of the queue. Their holds fill a, and their new starts overlap them.
+func TestPromisedWorkflowsThatFillAClusterMoveWhenItEmpties(t *testing.T) {
+	for name, lower := range map[string]int{"alone": 0, "before lower jobs": 4} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t, 4, sim.Options{})
+			s.send(0, job("used-ann", "ann", 3, on("a", 1), on("b", 1)))
+			s.send(0, job("used-bob", "bob", 2, on("a", 1), on("b", 1)))
+			s.send(10, job("blocker", "zed", 3000, on("a", 4)))
+			for i, user := range []string{"ann", "bob", "cy"} {
+				s.send(11+float64(i), job(user, user, hour, on("a", 2), on("b", 2)))
+			}
+			for i := range lower {
+				s.send(20, ranked(-1, job(fmt.Sprint("low", i), "zed", 2500, on("a", 1))))
+			}
+			s.wantAt(29, "cy", tuttiv1.State_STATE_PROMISED)
+			s.send(30, &trace.Line{Cancel: "blocker"})
+			s.wantAt(40, "bob", running)
+			s.wantAt(40, "ann", running)
+			s.finish(50)
+		})
+	}
+}

@@ -21,6 +21,8 @@ type bounds struct {
 	// cutoffs is by lot, and empty until the sweep has begun to leave entries out.
 	cutoffs []cutoff
 	risks   []risk
+	// ownHold is a hold's span while that is off the line. No entry that was left out can have its nodes.
+	ownHold Span
 }
 
 // A cutoff is a blockage if the lot has no node free in the instant before. Nothing can run across that,
@@ -119,9 +121,34 @@ func (s *sweep) atWorst(f *family, look func()) {
 			}
 		}
 	}
-	if len(s.cutoffs) > 0 {
-		take(-1)
-		defer take(1)
+	if len(s.cutoffs) == 0 {
+		look()
+		return
 	}
+	own := s.ownHold
+	if own.Take != nil {
+		own.Take = lesser(s.line.Free(own.From, own.Until, nil), own.Take)
+	}
+	take(-1)
+	missing := missingFrom(&s.line.Timeline, own)
+	swap(&s.line.Timeline, missing, nil)
 	look()
+	swap(&s.line.Timeline, nil, missing)
+	take(1)
+}
+
+// missingFrom returns what a line must be given for all of a span to be free.
+func missingFrom(line *plan.Timeline, s Span) (spans []Span) {
+	for i, n := range s.Take {
+		for lot, from := int32(i), s.From; n > 0 && from < s.Until; {
+			until := min(s.Until, line.StepEnd(lot, from))
+			if free := line.Lowest(lot, from, until); free < n {
+				take := make([]int32, len(s.Take))
+				take[lot] = n - free
+				spans = append(spans, Span{s.Job, from, until, take})
+			}
+			from = until
+		}
+	}
+	return spans
 }

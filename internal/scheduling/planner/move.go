@@ -63,6 +63,7 @@ func (p *pass) visitHeld(pt *part) {
 	line := &p.line.Timeline
 	held.release(line)
 	swap(line, h.spare, nil)
+	p.ownHold = held
 	var more []Span
 	at := held.From
 	p.atWorst(pt.family, func() {
@@ -71,12 +72,15 @@ func (p *pass) visitHeld(pt *part) {
 		}
 	})
 	switch {
+	case at != p.now && movable && p.mayHideMoveToNow(pt):
+		p.beCautious(p.spanAt(&pt.Entry, p.now))
 	case pt.state == asked:
 		p.quoteAndPin(pt, at, max(at, last))
 		pt.pin = more
 	case pt.state == watching && held.From-at >= int64(core.MoveGain(wait)):
 		p.planner.nudge(pt)
 	}
+	p.ownHold = Span{}
 	held.reserve(line)
 	swap(line, nil, h.spare)
 
@@ -84,6 +88,12 @@ func (p *pass) visitHeld(pt *part) {
 		s.reserve(line)
 		p.extra, p.stale = append(p.extra, s), true
 	}
+}
+
+// mayHideMoveToNow reports whether a hold, which is lifted, fits now but for what the pass has left out.
+func (p *pass) mayHideMoveToNow(pt *part) bool {
+	return len(p.cutoffs) > 0 && p.pruning.caution < mostCaution && pt.state != offered && pt.NotBefore <= p.now &&
+		pt.family.inFocus(p.focus) && p.line.Fits(pt.Needs, p.now, pt.Length)
 }
 
 // findMovers lists the holds that have yet to nudge, and whose begin time has come.
