@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
 )
@@ -282,6 +283,43 @@ func TestAHoldYieldsByItsPresentPriority(t *testing.T) {
 			s.send(10, &trace.Line{Update: "w", Priority: c.later})
 			s.send(20, ranked(1, job("rival", "boss", 1000, on("a", 8))))
 			s.finish(hour).wantStart("w", c.start, c.start+c.within)
+		})
+	}
+}
+
+// Bob has used more than Cy's account, and than Ann, unless her other job counts against them.
+func TestAHoldCountsAgainstItsAccountAndAFarBeginTimeDoesNot(t *testing.T) {
+	promised := func() *trace.Line { return from(200, job("other", "ann", 10*hour, on("a", 1), on("b", 1))) }
+	for name, test := range map[string]struct {
+		other        *trace.Line
+		rival, first string
+	}{
+		"a hold":                       {promised(), "cy", "bob"},
+		"a hold of a lower priority":   {ranked(-1, promised()), "ann", "bob"},
+		"a job for next month":         {from(30*day, job("other", "ann", 10*hour, on("a", 1))), "dee", "dee"},
+		"a workflow for next month":    {from(30*day, job("other", "ann", 10*hour, on("a", 1), on("b", 1))), "dee", "dee"},
+		"a job that is about to begin": {from(200, job("other", "ann", 10*hour, on("a", 1))), "dee", "bob"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			text := "name = 'stage'\n[[account]]\nname = 'physics'\nusers = ['ann', 'cy', 'dee']\n"
+			for _, c := range groups[1:] {
+				text += fmt.Sprintf("[[cluster]]\nname = '%[1]s'\n[[cluster.nodes]]\nnames = '%[1]s[1-2]'\ncpus = 1\nmemory = '1G'\n", c)
+			}
+			config, err := site.Parse("stage.toml", []byte(text))
+			if err != nil {
+				t.Fatal(err)
+			}
+			s := stageOf(t, config, sim.Options{})
+			for i, user := range []string{"ann", "dee", "bob"} {
+				s.send(float64(2*i), job("used-"+user, user, float64(1+i*i), on("a", 1)))
+			}
+			s.send(15, test.other)
+			s.send(16, job("blocker", "zed", 10, on("a", 2)))
+			s.send(17, job("bob", "bob", 20, on("a", 2)))
+			s.send(18, job(test.rival, test.rival, 20, on("a", 2)))
+			s.wantAt(30, test.first, running)
+			s.finish(40)
 		})
 	}
 }

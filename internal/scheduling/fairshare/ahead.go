@@ -37,7 +37,7 @@ func (item *Item[T]) count(cost int64) {
 // the owner's later items to be alike, as they are when many arrive together.
 func (item *Item[T]) Ahead() Ahead {
 	member := item.Owner
-	own := member.queue.costBefore(item)
+	own := member.queue.before(item).cost
 	work := min(item.WorkAhead(), float64(member.tree.work[item.Priority]-item.Cost))
 	var higher int64
 	for priority, cost := range member.tree.work { //nolint:gocritic // a sum
@@ -45,7 +45,7 @@ func (item *Item[T]) Ahead() Ahead {
 			higher += cost
 		}
 	}
-	alike := max(0, member.byLength.upTo(item.Length)-(member.queued-own))
+	alike := max(0, member.byLength.upTo(item.Length)-(member.queued.cost-own))
 	return Ahead{float32(work + float64(higher)), float32(own), float32(alike)}
 }
 

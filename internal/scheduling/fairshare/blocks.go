@@ -21,7 +21,7 @@ type queue[T any] struct {
 // A block is never empty.
 type block[T any] struct {
 	items []Item[T]
-	cost  int64
+	sum   charge
 	era   uint64
 }
 
@@ -68,23 +68,23 @@ func (q *queue[T]) own(b int, era uint64) *block[T] {
 // insert adds an item, and reports whether it is the first.
 func (q *queue[T]) insert(item *Item[T], era uint64) (first bool) {
 	if q.empty() {
-		q.blocks, q.era = []block[T]{{[]Item[T]{*item}, item.Cost, era}}, era
+		q.blocks, q.era = []block[T]{{[]Item[T]{*item}, item.charge(), era}}, era
 		return true
 	}
 	b, i := q.search(item)
 	k := q.own(b, era)
 	if i == blockItems {
 		// Leaving the block full packs a queue that grows at its end.
-		q.blocks = slices.Insert(q.blocks, b+1, block[T]{append(make([]Item[T], 0, blockItems), *item), item.Cost, era})
+		q.blocks = slices.Insert(q.blocks, b+1, block[T]{append(make([]Item[T], 0, blockItems), *item), item.charge(), era})
 		return false
 	}
-	k.items, k.cost = slices.Insert(k.items, i, *item), k.cost+item.Cost
+	k.items, k.sum = slices.Insert(k.items, i, *item), k.sum.plus(item.charge())
 	if len(k.items) > blockItems {
 		later := slices.Clone(k.items[blockItems/2:])
 		clear(k.items[blockItems/2:])
-		cost := costOf(later)
-		k.items, k.cost = k.items[:blockItems/2], k.cost-cost
-		q.blocks = slices.Insert(q.blocks, b+1, block[T]{later, cost, era})
+		sum := chargeOf(later)
+		k.items, k.sum = k.items[:blockItems/2], k.sum.minus(sum)
+		q.blocks = slices.Insert(q.blocks, b+1, block[T]{later, sum, era})
 	}
 	return b == 0 && i == 0
 }
@@ -93,30 +93,23 @@ func (q *queue[T]) insert(item *Item[T], era uint64) (first bool) {
 func (q *queue[T]) remove(item *Item[T], era uint64) (first bool) {
 	b, i := q.find(item)
 	k := q.own(b, era)
-	k.items, k.cost = slices.Delete(k.items, i, i+1), k.cost-item.Cost
+	k.items, k.sum = slices.Delete(k.items, i, i+1), k.sum.minus(item.charge())
 	if len(k.items) == 0 {
 		q.blocks = slices.Delete(q.blocks, b, b+1)
 	}
 	return b == 0 && i == 0
 }
 
-// costBefore sums the items that come before a queued one.
-func (q *queue[T]) costBefore(item *Item[T]) int64 {
+// before sums the items that come before a queued one.
+func (q *queue[T]) before(item *Item[T]) charge {
 	b, i := q.find(item)
 	// A new item is at the far end of a queue that may be long.
 	if b == len(q.blocks)-1 {
-		return item.Owner.queued - costOf(q.blocks[b].items[i:])
+		return item.Owner.queued.minus(chargeOf(q.blocks[b].items[i:]))
 	}
-	cost := costOf(q.blocks[b].items[:i])
-	for _, k := range q.blocks[:b] {
-		cost += k.cost
+	sum := chargeOf(q.blocks[b].items[:i])
+	for k := range q.blocks[:b] {
+		sum = sum.plus(q.blocks[k].sum)
 	}
-	return cost
-}
-
-func costOf[T any](items []Item[T]) (cost int64) {
-	for i := range items {
-		cost += items[i].Cost
-	}
-	return cost
+	return sum
 }

@@ -13,6 +13,6 @@ func (item *Item[T]) SurelyAfter(m Mark) bool {
 	for top.parent.parent != nil {
 		top = top.parent
 	}
-	least := item.rankAt((top.usage() + float64(item.Owner.queue.costBefore(item))) / top.weight)
+	least := item.rankAt(top.meter().standing(item.Owner.queue.before(item), item.Held))
 	return m.before(&least)
 }

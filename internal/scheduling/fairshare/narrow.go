@@ -46,17 +46,17 @@ func (w *Walk[T]) nextOfOnly() *Item[T] {
 // rankOf works out the rank that a walk gives a queued item at the top of the tree.
 func (w *Walk[T]) rankOf(item *Item[T]) rank {
 	n := item.Owner
-	ahead := n.queue.costBefore(item)
+	ahead := n.queue.before(item)
 	w.Work += heapWork + len(n.queue.blocks)/2
 	for {
-		r := item.rankAt((n.usage() + float64(ahead)) / n.weight)
+		r := item.rankAt(n.meter().standing(ahead, item.Held))
 		if n.parent.parent == nil {
 			return r
 		}
 		w.Work += len(n.parent.active)
 		for _, sibling := range n.parent.active {
 			if sibling.node != n && sibling.before(&r) {
-				ahead += w.costAhead(sibling.node, &r)
+				ahead = ahead.plus(w.costAhead(sibling.node, &r))
 			}
 		}
 		n = n.parent
@@ -64,9 +64,9 @@ func (w *Walk[T]) rankOf(item *Item[T]) rank {
 }
 
 // costAhead sums the items below a node that come before a rank among its siblings.
-func (w *Walk[T]) costAhead(n *Node[T], r *rank) (cost int64) {
-	comesBefore := func(item *Item[T], spent int64) bool {
-		own := item.rankAt((n.usage() + float64(spent)) / n.weight)
+func (w *Walk[T]) costAhead(n *Node[T], r *rank) (cost charge) {
+	comesBefore := func(item *Item[T], spent charge) bool {
+		own := item.rankAt(n.meter().standing(spent, item.Held))
 		return own.before(r)
 	}
 	if len(n.active) > 0 {
@@ -75,19 +75,19 @@ func (w *Walk[T]) costAhead(n *Node[T], r *rank) (cost int64) {
 		}
 		w.below.begin(n)
 		for item := w.below.Next(); item != nil && comesBefore(item, cost); item = w.below.Next() {
-			cost += item.Cost
+			cost = cost.plus(item.charge())
 		}
 		w.Work += w.below.Work
 		return cost
 	}
 	for _, k := range n.queue.blocks {
 		w.Work++
-		if last := &k.items[len(k.items)-1]; comesBefore(last, cost+k.cost-last.Cost) {
-			cost += k.cost
+		if last := &k.items[len(k.items)-1]; comesBefore(last, cost.plus(k.sum).minus(last.charge())) {
+			cost = cost.plus(k.sum)
 			continue
 		}
 		for i := 0; comesBefore(&k.items[i], cost); i++ {
-			cost += k.items[i].Cost
+			cost = cost.plus(k.items[i].charge())
 			w.Work++
 		}
 		break

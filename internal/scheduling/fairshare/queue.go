@@ -9,7 +9,7 @@ import (
 
 // An Item is something that waits for nodes. A queue keeps copies side by side,
 // so that a walk follows no pointers. The fields must not change while the item
-// is queued, except through SetKind and SetFrom.
+// is queued, except through their setters.
 type Item[T any] struct {
 	ID        uint64
 	Submitted core.Time
@@ -20,11 +20,11 @@ type Item[T any] struct {
 	Length   int64
 	Kind     int32
 	Priority int32
-	// Held puts the item before its owner's others of the same priority, so that
-	// they all count its cost.
-	Held  bool
-	Owner *Node[T]
-	Value T
+	// Held puts the item before its owner's others of the same priority, and has it count as usage.
+	// Deferred says that it will not start for a long time.
+	Held, Deferred bool
+	Owner          *Node[T]
+	Value          T
 }
 
 // compareOwn orders one member's items.
@@ -54,6 +54,15 @@ func (item *Item[T]) SetFrom(from int64) {
 	item.From, item.queuedCopy().From = from, from
 }
 
+// SetDeferred changes whether a queued item is deferred. It is not safe during a walk that is not detached.
+func (item *Item[T]) SetDeferred(deferred bool) {
+	if item.Deferred != deferred {
+		item.Dequeue()
+		item.Deferred = deferred
+		item.Enqueue()
+	}
+}
+
 func (item *Item[T]) queuedCopy() *Item[T] {
 	q := &item.Owner.queue
 	b, i := q.find(item)
@@ -63,10 +72,10 @@ func (item *Item[T]) queuedCopy() *Item[T] {
 // Enqueue adds the item to its owner's queue.
 func (item *Item[T]) Enqueue() {
 	member := item.Owner
-	if member.queue.insert(item, member.tree.era) {
+	member.addQueued(item.charge())
+	if first := member.queue.insert(item, member.tree.era); first || item.Held {
 		member.rerank()
 	}
-	member.addQueued(item.Cost)
 	item.count(item.Cost)
 	member.tree.priorities[item.Priority]++
 }
@@ -74,10 +83,10 @@ func (item *Item[T]) Enqueue() {
 // Dequeue removes a queued item.
 func (item *Item[T]) Dequeue() {
 	member, priorities := item.Owner, item.Owner.tree.priorities
-	if member.queue.remove(item, member.tree.era) {
+	member.addQueued(charge{}.minus(item.charge()))
+	if first := member.queue.remove(item, member.tree.era); first || item.Held {
 		member.rerank()
 	}
-	member.addQueued(-item.Cost)
 	item.count(-item.Cost)
 	priorities[item.Priority]--
 	if priorities[item.Priority] == 0 {
@@ -104,11 +113,11 @@ func (t *Tree[T]) TopPriority() int32 {
 	return top
 }
 
-func (n *Node[T]) addQueued(cost int64) {
+func (n *Node[T]) addQueued(more charge) {
 	for ; n != nil; n = n.parent {
-		n.queued += cost
+		n.queued = n.queued.plus(more)
 		if n.parent != nil && n.slot != noSlot {
-			n.parent.active[n.slot].queued = float64(n.queued)
+			n.parent.active[n.slot].queued = float64(n.queued.cost)
 		}
 	}
 }
@@ -118,7 +127,7 @@ func (n *Node[T]) addQueued(cost int64) {
 // priorities as equal.
 func (item *Item[T]) WorkAhead() float64 {
 	member := item.Owner
-	ahead := float64(member.queue.costBefore(item))
+	ahead := float64(member.queue.before(item).cost)
 	for n := member; n.parent != nil; n = n.parent {
 		standing := (n.usage() + ahead) / n.weight
 		for i := range n.parent.active {

@@ -12,10 +12,11 @@ type rank struct {
 	submitted core.Time
 	id        uint64
 	priority  int32
+	held      bool
 }
 
 func (item *Item[T]) rankAt(standing float64) rank {
-	return rank{standing, item.Submitted, item.ID, item.Priority}
+	return rank{standing, item.Submitted, item.ID, item.Priority, item.Held}
 }
 
 func (a *rank) before(b *rank) bool {
@@ -53,7 +54,7 @@ func (h contenders[T]) Swap(i, j int) {
 func (h *contenders[T]) Push(node any) {
 	n, _ := node.(*Node[T])
 	n.slot = len(*h)
-	*h = append(*h, contender[T]{n.rank(), n, n.weight, float64(n.queued)})
+	*h = append(*h, contender[T]{n.rank(), n, n.weight, float64(n.queued.cost)})
 }
 
 func (h *contenders[T]) Pop() any {
@@ -66,13 +67,13 @@ func (h *contenders[T]) Pop() any {
 func (n *Node[T]) idle() bool { return n.queue.empty() && len(n.active) == 0 }
 
 // rank is for a node that is not idle.
-func (n *Node[T]) rank() rank {
-	standing := n.usage() / n.weight
+func (n *Node[T]) rank() (r rank) {
 	if len(n.active) == 0 {
-		return n.queue.blocks[0].items[0].rankAt(standing)
+		r = n.queue.blocks[0].items[0].rankAt(0)
+	} else {
+		r = n.active[0].rank
 	}
-	r := n.active[0].rank
-	r.standing = standing
+	r.standing = n.meter().standing(charge{}, r.held)
 	return r
 }
 

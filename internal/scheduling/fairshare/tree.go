@@ -42,7 +42,7 @@ type Node[T any] struct {
 	// usage decays. Running usage is that of running jobs, in full.
 	past    float64
 	running int64
-	queued  int64
+	queued  charge
 
 	// A member has items, in its own order. An account has the nodes below it
 	// that have any. slot is the node's index among its parent's.

@@ -37,10 +37,9 @@ const heapWork = 12
 // A cursor is a node's state in a walk. A member has items left, and then more
 // blocks. An account has a heap, whose first key has a cursor.
 type cursor[T any] struct {
-	node   *Node[T]
-	usage  float64
-	spent  int64 // the cost of the items that it has passed
-	weight float64
+	node *Node[T]
+	meter
+	spent  charge // the items that it has passed
 	items  []Item[T]
 	blocks []block[T]
 	heap   []key
@@ -94,7 +93,7 @@ func (w *Walk[T]) Detach() {
 // open returns a new cursor for n. If whole is set, it opens everything below.
 func (w *Walk[T]) open(n *Node[T], whole bool) int32 {
 	index, first := len(w.cursors), len(w.keys)
-	w.cursors = append(w.cursors, cursor[T]{node: n, usage: n.usage(), weight: n.weight, blocks: n.queue.blocks})
+	w.cursors = append(w.cursors, cursor[T]{node: n, meter: n.meter(), blocks: n.queue.blocks})
 	c := &w.cursors[index]
 	w.keys = w.keys[:first+len(n.active)]
 	c.heap = w.keys[first:first]
@@ -192,7 +191,7 @@ func (w *Walk[T]) skip(c *cursor[T]) {
 	for len(c.items) > 0 && w.skips(&c.items[0]) && !w.Paused() {
 		n, spent := 0, c.spent
 		for ; n < len(c.items) && w.skips(&c.items[n]); n++ {
-			spent += c.items[n].Cost
+			spent = spent.plus(c.items[n].charge())
 		}
 		c.items, c.spent, w.Work = c.items[n:], spent, w.Work+n
 		c.nextBlock()
@@ -201,10 +200,10 @@ func (w *Walk[T]) skip(c *cursor[T]) {
 
 // advance charges the first item below c to every node on its path, and moves
 // past it.
-func (w *Walk[T]) advance(c *cursor[T], isRoot bool) (cost int64) {
+func (w *Walk[T]) advance(c *cursor[T], isRoot bool) (cost charge) {
 	if len(c.heap) == 0 {
-		cost, c.items = c.items[0].Cost, c.items[1:]
-		c.spent += cost
+		cost, c.items = c.items[0].charge(), c.items[1:]
+		c.spent = c.spent.plus(cost)
 		c.nextBlock()
 		return cost
 	}
@@ -215,13 +214,13 @@ func (w *Walk[T]) advance(c *cursor[T], isRoot bool) (cost int64) {
 	if isRoot {
 		w.skip(top)
 	}
-	c.spent += cost
-	switch standing := (top.usage + float64(top.spent)) / top.weight; {
+	c.spent = c.spent.plus(cost)
+	switch {
 	case len(top.heap) > 0:
 		first.rank = top.heap[0].rank
-		first.standing = standing
+		first.standing = top.standing(top.spent, first.held)
 	case len(top.items) > 0:
-		first.rank = top.items[0].rankAt(standing)
+		first.rank = top.items[0].rankAt(top.standing(top.spent, top.items[0].Held))
 	default:
 		last := len(c.heap) - 1
 		*first, c.heap = c.heap[last], c.heap[:last]

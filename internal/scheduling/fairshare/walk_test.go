@@ -36,7 +36,14 @@ func drain(w *Walk[struct{}]) (ids []uint64) {
 
 // slowOrder finds each next item by searching the whole tree.
 func slowOrder(t *Tree[struct{}], items []*item) (ids []uint64) {
-	charged := map[*Node[struct{}]]float64{}
+	type byNode = map[*Node[struct{}]]float64
+	// holds counts the held items that have been charged, holding is the cost of the rest, and pastHolds is set once any other has been.
+	charged, holds, holding, pastHolds := byNode{}, byNode{}, byNode{}, map[*Node[struct{}]]bool{}
+	for _, it := range items {
+		for n := it.Owner; n != nil && it.Held; n = n.parent {
+			holding[n] += float64(it.Cost)
+		}
+	}
 	var best func(n *Node[struct{}]) *item
 	best = func(n *Node[struct{}]) (first *item) {
 		var firstKey rank
@@ -50,7 +57,14 @@ func slowOrder(t *Tree[struct{}], items []*item) (ids []uint64) {
 				continue
 			}
 			if it := best(below); it != nil {
-				k := it.rankAt((below.usage() + charged[below]) / below.weight)
+				used := below.usage() + charged[below]
+				if !it.Held || pastHolds[below] {
+					used = below.usage() + (charged[below] + holding[below])
+				}
+				if it.Held && pastHolds[below] {
+					used -= 1 / (2 + holds[below])
+				}
+				k := it.rankAt(used / below.weight)
 				if first == nil || k.before(&firstKey) {
 					first, firstKey = it, k
 				}
@@ -61,7 +75,13 @@ func slowOrder(t *Tree[struct{}], items []*item) (ids []uint64) {
 	for len(items) > 0 {
 		it := best(&t.root)
 		for n := it.Owner; n != nil; n = n.parent {
-			charged[n] += float64(it.Cost)
+			cost := float64(it.Cost)
+			if it.Held {
+				holding[n], holds[n] = holding[n]-cost, holds[n]+1
+			} else if it.Deferred && n != it.Owner {
+				cost = min(cost, 1)
+			}
+			charged[n], pastHolds[n] = charged[n]+cost, pastHolds[n] || !it.Held
 		}
 		ids, items = append(ids, it.ID), slices.DeleteFunc(items, func(other *item) bool { return other == it })
 	}
@@ -78,6 +98,7 @@ func TestWalkMatchesASearchOfTheWholeTree(t *testing.T) {
 			owner.Spend(float64(r.IntN(2) * r.IntN(50)))
 			it := &item{ID: id, Priority: int32(r.IntN(8) / 7), Submitted: core.Time(r.IntN(20)), Cost: r.Int64N(40), Length: int64(id % 3), Held: r.IntN(9) == 0, Owner: owner}
 			it.Enqueue()
+			it.SetDeferred(id%7 == 0)
 			if id%20 == 19 {
 				owner.AddRunning(r.Int64N(50))
 				tree.Decay(core.Time(id * uint64(time.Minute)))
@@ -91,9 +112,17 @@ func TestWalkMatchesASearchOfTheWholeTree(t *testing.T) {
 		if tree.Len() != len(items) {
 			t.Fatalf("seed %d: Len = %d, want %d", seed, tree.Len(), len(items))
 		}
-		want := slowOrder(tree, items)
+		want := slowOrder(tree, slices.Clone(items))
 		if got := order(tree); !slices.Equal(got, want) {
 			t.Fatalf("seed %d:\n got %v\nwant %v", seed, got, want)
+		}
+		var narrowed Walk[struct{}]
+		narrowed.Reset(tree)
+		narrowed.Narrow(items, math.MaxInt32)
+		// An item that costs nothing ties with the next, which narrowing may put first.
+		free := slices.ContainsFunc(items, func(it *item) bool { return it.Cost == 0 })
+		if got := drain(&narrowed); !free && !slices.Equal(got, want) {
+			t.Fatalf("seed %d, narrowed:\n got %v\nwant %v", seed, got, want)
 		}
 		want = slices.DeleteFunc(want, func(id uint64) bool { return id%3 != 0 })
 		if got := order(tree, 0); !slices.Equal(got, want) {
@@ -140,7 +169,7 @@ func TestLongQueuesKeepTheirOrderAndDetachedWalksTheirs(t *testing.T) {
 				want += other.Cost
 			}
 		}
-		if got := it.Owner.queue.costBefore(it); got != want {
+		if got := it.Owner.queue.before(it).cost; got != want {
 			t.Fatalf("%d of its owner's work is before item %d, want %d", got, it.ID, want)
 		}
 		it.Dequeue()

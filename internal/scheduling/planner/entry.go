@@ -32,6 +32,8 @@ type Entry struct {
 	slot           int32
 	band           *band
 	begin          timers.Timer
+	// nearing ends its being deferred. Few entries have one.
+	nearing *timers.Timer
 }
 
 // A Member is a user under an account, who owns entries and is charged for runs.

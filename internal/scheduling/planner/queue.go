@@ -43,12 +43,39 @@ func (q *Queue) Add(e *Entry) {
 	q.version++
 	e.Since = q.version
 	q.offer(e)
+	q.deferIfFar(e)
+}
+
+// deferIfFar spares the owner's accounts an entry whose begin time is beyond the horizon for those, until it no longer is.
+func (q *Queue) deferIfFar(e *Entry) {
+	p := q.planner
+	near := core.Time(e.NotBefore).Add(-p.beginHorizon())
+	if near <= 0 {
+		return
+	}
+	e.SetDeferred(q.started && near > p.env.Now())
+	switch {
+	case !q.started:
+		near = 0
+	case !e.Deferred:
+		return
+	}
+	if e.nearing == nil {
+		e.nearing = &timers.Timer{}
+	}
+	q.begins.Set(e.nearing, near, func() {
+		if e.Queued() {
+			q.deferIfFar(e)
+			p.ReplanSoon()
+		}
+	})
 }
 
 // Remove takes out a queued entry that has not been started.
 func (q *Queue) Remove(e *Entry) {
 	e.Dequeue()
 	q.retract(e)
+	q.stopNearing(e)
 	q.planner.ReplanFor(e)
 }
 
@@ -78,4 +105,10 @@ func (q *Queue) NextBegin() core.Time { return q.begins.Next() }
 func (q *Queue) retract(e *Entry) {
 	q.begins.Stop(&e.begin)
 	q.index.unfile(e)
+}
+
+func (q *Queue) stopNearing(e *Entry) {
+	if e.nearing != nil {
+		q.begins.Stop(e.nearing)
+	}
 }

@@ -210,6 +210,7 @@ func (p *Planner) dropAnsweredAsks() {
 		if pt.ask.Dry {
 			pt.Dequeue()
 			p.retract(&pt.Entry)
+			p.stopNearing(&pt.Entry)
 		}
 		pt.ask = nil
 	}

@@ -1,0 +1,15 @@
+# A job for next month put its whole account behind others
+
+**Found by** a tester, which is a model, on real processes.
+
+**How it showed.** One user queued a long job with a begin time 30 days away. Her account had used nothing, but her account-mates now ranked behind another account that had. The last release does the same.
+
+**Cause.** Accounts take turns: each queued job counts against its account for the jobs after it. That was so even for a job that could not start for a month.
+
+**Fix.** Until its begin time is within three horizons, a job or workflow counts only against its own user, as the manual says that it does.
+
+**Test.** `TestAHoldCountsAgainstItsAccountAndAFarBeginTimeDoesNot`.
+
+**Cost.** None that we measured.
+
+**What stays.** A job that waits for nodes still counts against its account, however long it waits. Without that, an account with many users would start all their jobs before another account's first.
