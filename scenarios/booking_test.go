@@ -273,3 +273,23 @@ func TestABookingOutlastsAnElectionAndIsRefusedAtOnceInAnOutage(t *testing.T) {
 		t.Errorf("got %q, and %q at %.3f", early.Answer, late.Answer, late.Replied)
 	}
 }
+
+// Both bookings hold nodes with GPUs, since the others are busy. A drain then leaves one of those, and the others come free.
+func TestABookingThatLostItsHoldGetsNodesThatAnotherCanSpare(t *testing.T) {
+	t.Parallel()
+	text := "name = 'stage'\n[[account]]\nname = 'beam'\nusers = ['bea']\nbooking_node_hours = 40\n[[cluster]]\nname = 'a'\nnodes_per_agent = 1\n" +
+		"[[cluster.nodes]]\nnames = 'a[1-2]'\ncpus = 1\nmemory = '1G'\n[[cluster.nodes]]\nnames = 'a[3-4]'\ncpus = 1\nmemory = '1G'\ngpus = 1\n"
+	config, err := site.Parse("stage.toml", []byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := stageOf(t, config, sim.Options{})
+	s.send(0, job("busy", "ann", hour, on("a", 2)))
+	s.send(1, booking("plain", "bea", 600, 60, on("a", 1)))
+	s.send(2, booking("gpu", "bea", 600, 60, trace.Piece{Cluster: "a", Nodes: 1, GPUs: 1}))
+	s.send(10, draining("a4"))
+	s.wantAt(19, "gpu", waiting)
+	s.send(20, &trace.Line{Cancel: "busy"})
+	s.wantAt(30, "gpu", tuttiv1.State_STATE_PROMISED)
+	s.finish(700).wantUndisturbed("plain", "gpu")
+}

@@ -16,6 +16,8 @@ func (c plannerHost) Displace(room *planner.Hold) {
 	c.book.giveUp(c.book.of(room), "a job with a higher admin priority took its nodes")
 }
 
+func (c plannerHost) SaveHold(room *planner.Hold) { c.book.save(c.book.of(room)) }
+
 func (c plannerHost) Nudge(nudge *wire.Nudge) {
 	c.link.Send(&wire.ToParent{Body: &wire.ToParent_Nudge{Nudge: nudge}})
 }

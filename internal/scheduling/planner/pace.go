@@ -146,6 +146,7 @@ func (p *Planner) passIfDue(now core.Time) {
 
 func (p *Planner) beginPass(now core.Time, s scope) {
 	c := &p.pace
+	p.shiftForBookings(now)
 	p.coverShortfalls(now)
 	p.dropSparesOnBookings(now)
 	p.yieldToPriority(now)

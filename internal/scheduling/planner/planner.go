@@ -23,6 +23,8 @@ type Host interface {
 	Launch(starts []Start) (left []Start)
 	// Displace gives up a hold that is in the way of a higher admin priority.
 	Displace(h *Hold)
+	// SaveHold follows a change to the lots that a hold takes.
+	SaveHold(h *Hold)
 	// Nudge, Quote and Survey go to the parent.
 	Nudge(*wire.Nudge)
 	Quote(*wire.Quote)

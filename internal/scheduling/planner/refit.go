@@ -62,7 +62,18 @@ const mostShifts = 4096
 // shiftFor lets a hold that has found no room choose before those that overlap it. It reports whether
 // they all then have room, and otherwise leaves them as they were.
 func (p *Planner) shiftFor(h *Hold, holds []*Hold, down []int32, changed func(*Hold), shifts *int) bool {
-	own := h.SpanOf(h.Claims()[0])
+	lay := func() bool { return p.refit(h, down, func(*Hold) {}, p.anyNodes) }
+	if !p.shiftAround(h.SpanOf(h.Claims()[0]), lay, holds, down, changed, shifts) {
+		p.setSpans(h, nil)
+		return false
+	}
+	changed(h)
+	return true
+}
+
+// shiftAround lifts the holds that overlap a span, has lay take its room, and lays them down again at their own times. It
+// reports whether all then have room. If not it leaves them as they were, and the caller must undo lay.
+func (p *Planner) shiftAround(own Span, lay func() bool, holds []*Hold, down []int32, changed func(*Hold), shifts *int) bool {
 	var others []*Hold
 	for _, other := range holds {
 		if slices.ContainsFunc(other.spans, func(s Span) bool { return s.From < own.Until && own.From < s.Until }) {
@@ -82,14 +93,12 @@ func (p *Planner) shiftFor(h *Hold, holds []*Hold, down []int32, changed func(*H
 		}
 		p.setSpans(other, nil)
 	}
-	all := append([]*Hold{h}, others...)
-	if !slices.ContainsFunc(all, func(one *Hold) bool { return !p.refit(one, down, func(*Hold) {}, p.anyNodes) }) {
-		for _, one := range all {
+	if lay() && !slices.ContainsFunc(others, func(one *Hold) bool { return !p.refit(one, down, func(*Hold) {}, p.anyNodes) }) {
+		for _, one := range others {
 			changed(one)
 		}
 		return true
 	}
-	p.setSpans(h, nil)
 	for _, other := range others {
 		for _, b := range other.Claims() {
 			b.Take = takes[b]

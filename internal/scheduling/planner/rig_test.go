@@ -81,6 +81,7 @@ func (r *rig) Launch(starts []Start) []Start {
 }
 
 func (r *rig) Displace(h *Hold)                           { r.Retire(h) }
+func (r *rig) SaveHold(*Hold)                             {}
 func (r *rig) Nudge(*wire.Nudge)                          {}
 func (r *rig) Quote(q *wire.Quote)                        { r.quotes = append(r.quotes, q) }
 func (r *rig) RoughEstimate(*Entry) (core.Time, string)   { return 0, "" }
