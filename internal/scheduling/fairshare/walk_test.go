@@ -34,16 +34,45 @@ func drain(w *Walk[struct{}]) (ids []uint64) {
 	return ids
 }
 
-// slowOrder finds each next item by searching the whole tree.
-func slowOrder(t *Tree[struct{}], items []*item) (ids []uint64) {
-	type byNode = map[*Node[struct{}]]float64
-	// holds counts the held items that have been charged, holding is the cost of the rest, and pastHolds is set once any other has been.
-	charged, holds, holding, pastHolds := byNode{}, byNode{}, byNode{}, map[*Node[struct{}]]bool{}
-	for _, it := range items {
-		for n := it.Owner; n != nil && it.Held; n = n.parent {
-			holding[n] += float64(it.Cost)
+// slowStanding ranks an item at a node above it, given the items that have been ranked and those that are left.
+func slowStanding(n *Node[struct{}], next *item, ranked, left []*item) float64 {
+	below := func(it *item) bool {
+		above := it.Owner
+		for above != nil && above != n {
+			above = above.parent
+		}
+		return above != nil
+	}
+	var charged, holding, holds int64
+	onlyHolds := next.Held
+	for _, it := range ranked {
+		switch {
+		case !below(it):
+			continue
+		case it.Held:
+			charged, holds = charged+it.Cost, holds+1
+		case it.Deferred && n != it.Owner:
+			charged += min(it.Cost, 1)
+		default:
+			charged += it.Cost
+		}
+		onlyHolds = onlyHolds && it.Held
+	}
+	for _, it := range left {
+		if it.Held && below(it) && !onlyHolds {
+			holding += it.Cost
 		}
 	}
+	used := n.usage() + float64(charged+holding)
+	if next.Held && !onlyHolds {
+		used -= 1 / float64(2+holds)
+	}
+	return used / n.weight
+}
+
+// slowOrder finds each next item by searching the whole tree.
+func slowOrder(t *Tree[struct{}], items []*item) (ids []uint64) {
+	var ranked []*item
 	var best func(n *Node[struct{}]) *item
 	best = func(n *Node[struct{}]) (first *item) {
 		var firstKey rank
@@ -57,14 +86,7 @@ func slowOrder(t *Tree[struct{}], items []*item) (ids []uint64) {
 				continue
 			}
 			if it := best(below); it != nil {
-				used := below.usage() + charged[below]
-				if !it.Held || pastHolds[below] {
-					used = below.usage() + (charged[below] + holding[below])
-				}
-				if it.Held && pastHolds[below] {
-					used -= 1 / (2 + holds[below])
-				}
-				k := it.rankAt(used / below.weight)
+				k := it.rankAt(slowStanding(below, it, ranked, items))
 				if first == nil || k.before(&firstKey) {
 					first, firstKey = it, k
 				}
@@ -74,15 +96,7 @@ func slowOrder(t *Tree[struct{}], items []*item) (ids []uint64) {
 	}
 	for len(items) > 0 {
 		it := best(&t.root)
-		for n := it.Owner; n != nil; n = n.parent {
-			cost := float64(it.Cost)
-			if it.Held {
-				holding[n], holds[n] = holding[n]-cost, holds[n]+1
-			} else if it.Deferred && n != it.Owner {
-				cost = min(cost, 1)
-			}
-			charged[n], pastHolds[n] = charged[n]+cost, pastHolds[n] || !it.Held
-		}
+		ranked = append(ranked, it)
 		ids, items = append(ids, it.ID), slices.DeleteFunc(items, func(other *item) bool { return other == it })
 	}
 	return ids
