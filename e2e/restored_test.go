@@ -115,3 +115,35 @@ func TestABackupNeedsNoReplicaToWriteAFile(t *testing.T) {
 	}
 	sh.run(0, "backup", "site.zip")
 }
+
+func TestGoingOnFromOneOldDiskGivesNoIDTwice(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	for scheduler, clusters := range map[string][]string{"ash": {"ash"}, "parent": {"ash", "birch"}} {
+		submit := func() uint64 {
+			spec := simulated(1, 0, clusters...)
+			spec.Held = true
+			return s.submit(spec).Id
+		}
+		name := func(n string) string { return scheduler + "-replica-" + n }
+		s.terminate(name("3"))
+		lost := submit()
+		for _, n := range []string{"1", "2"} {
+			s.terminate(name(n))
+			check(t, os.RemoveAll(s.process(name(n)).Data()))
+		}
+		for n, trust := range map[string]string{"1": "true", "2": "true", "3": "false"} {
+			replica := sh.command("replica", scheduler, n, "--trust-disk="+trust)
+			check(t, replica.Start())
+			t.Cleanup(func() { _, _ = replica.Process.Kill(), replica.Wait() })
+		}
+		next := submit()
+		if next <= lost {
+			t.Errorf("%s gave out %d after %d was lost", scheduler, next, lost)
+		}
+		// A mere change of leader skips none.
+		sh.run(0, "restart")
+		if after := submit(); after != next+core.MaxGroups {
+			t.Errorf("%s gave out %d after %d", scheduler, after, next)
+		}
+	}
+}

@@ -14,8 +14,14 @@ func LostSince(env SchedulerEnv, peer Peer) Time {
 	return env.Now()
 }
 
-// RestoredNumbers is below the job numbers of any site that has been restored, and above those of any other.
+// RestoredNumbers is below the job numbers of a scheduler that has been restored or has skipped numbers, and above those of any other.
 const RestoredNumbers = 1 << 32
+
+// A NumberSkipper is a Scheduler that numbers jobs.
+type NumberSkipper interface {
+	// SkipNumbers passes over all that can have been given out by now, since its group may have lost some jobs.
+	SkipNumbers()
+}
 
 // A Renumberer is a cluster's Scheduler that numbers jobs.
 type Renumberer interface {

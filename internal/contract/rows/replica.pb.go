@@ -304,7 +304,10 @@ type ReplicaLayouts struct {
 	Layouts []string `protobuf:"bytes,1,rep,name=layouts,proto3" json:"layouts,omitempty"`
 	// Edits has, for each cluster, how many layouts came before that one. An edit that
 	// is undone repeats a digest. Formats before 5 have none.
-	Edits         []uint32 `protobuf:"varint,2,rep,packed,name=edits,proto3" json:"edits,omitempty"`
+	Edits []uint32 `protobuf:"varint,2,rep,packed,name=edits,proto3" json:"edits,omitempty"`
+	// Term is the last leader's, if it comes from the date, and Restore that leader's mark of a restore.
+	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Restore       uint64 `protobuf:"varint,4,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +356,20 @@ func (x *ReplicaLayouts) GetEdits() []uint32 {
 	return nil
 }
 
+func (x *ReplicaLayouts) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ReplicaLayouts) GetRestore() uint64 {
+	if x != nil {
+		return x.Restore
+	}
+	return 0
+}
+
 var File_tutti_rows_replica_proto protoreflect.FileDescriptor
 
 const file_tutti_rows_replica_proto_rawDesc = "" +
@@ -382,10 +399,12 @@ const file_tutti_rows_replica_proto_rawDesc = "" +
 	"\tinherited\x18\v \x01(\bR\tinherited\"r\n" +
 	"\fReplicaBatch\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.tutti.wire.RowChangeR\achanges\x121\n" +
-	"\twitnesses\x18\x02 \x03(\v2\x13.tutti.wire.WitnessR\twitnesses\"@\n" +
+	"\twitnesses\x18\x02 \x03(\v2\x13.tutti.wire.WitnessR\twitnesses\"n\n" +
 	"\x0eReplicaLayouts\x12\x18\n" +
 	"\alayouts\x18\x01 \x03(\tR\alayouts\x12\x14\n" +
-	"\x05edits\x18\x02 \x03(\rR\x05editsB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
+	"\x05edits\x18\x02 \x03(\rR\x05edits\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x18\n" +
+	"\arestore\x18\x04 \x01(\x04R\arestoreB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
 
 var (
 	file_tutti_rows_replica_proto_rawDescOnce sync.Once

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -84,7 +83,16 @@ func (h *host) enrol() {
 		return
 	}
 	h.enrolled = true
-	if layouts, edits := config.Site.Layouts(); !slices.Equal(layouts, saved.Layouts) || !slices.Equal(edits, saved.Edits) {
-		h.Put(LayoutKey, &rows.ReplicaLayouts{Layouts: layouts, Edits: edits})
+	row := &rows.ReplicaLayouts{}
+	row.Layouts, row.Edits = config.Site.Layouts()
+	if consensus.Dated(h.term) && len(config.Site.Replicas(config.Addr.Group)) > 1 {
+		row.Term, row.Restore = h.term, h.replica.store.Restore()
+		// A term leaps after a restore, which has moved the job numbers itself, or with most disks lost.
+		if scheduler, ok := h.scheduler.(core.NumberSkipper); ok && row.Restore == saved.Restore && consensus.Leapt(saved.Term, h.term) {
+			scheduler.SkipNumbers()
+		}
+	}
+	if !proto.Equal(row, saved) {
+		h.Put(LayoutKey, row)
 	}
 }

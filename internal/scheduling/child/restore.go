@@ -6,6 +6,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/scheduling/fleet"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // CounterKey names the row that numbers a cluster's jobs.
@@ -75,4 +76,10 @@ func (c *Child) Renumber(parents uint64) {
 		c.state.Jobs = parents
 		c.env.Put(CounterKey, c.state)
 	}
+}
+
+// SkipNumbers implements core.NumberSkipper.
+func (c *Child) SkipNumbers() {
+	c.state.Jobs = max(c.state.Jobs, jobspec.NumberAt(c.env.Now()))
+	c.env.Put(CounterKey, c.state)
 }

@@ -6,6 +6,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // CounterKey names the row that numbers workflows.
@@ -35,6 +36,12 @@ func Restore(key core.Key, value []byte, skip uint64) (_ []byte, keep bool, err 
 		value, err = proto.Marshal(row)
 	}
 	return value, true, err
+}
+
+// SkipNumbers implements core.NumberSkipper.
+func (p *Parent) SkipNumbers() {
+	p.counter.Last = max(p.counter.Last, jobspec.NumberAt(p.env.Now()))
+	p.env.Put(core.NumberKey(counterTable), &p.counter)
 }
 
 // Underway returns the workflow of a row that shows it to have begun, or 0. It is over if it has

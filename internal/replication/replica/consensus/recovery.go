@@ -16,6 +16,7 @@ const (
 	// A recovery that lasts firstComplaint is logged, and again each complaintInterval.
 	firstComplaint    = 3 * time.Second
 	complaintInterval = time.Minute
+	termsPerSecond    = 1000
 )
 
 // recovery follows every start, because a replica cannot tell that its disk is
@@ -174,9 +175,14 @@ func (n *Node) termFloor() uint64 {
 	if !restored && len(n.peers) > 0 && (!n.config.TrustDisk || !n.store.Empty()) {
 		return 0
 	}
-	const termsPerSecond = 1000
 	return uint64(max(0, n.world.Wall().Seconds())) * termsPerSecond
 }
+
+// Dated reports whether a term comes from a floor.
+func Dated(term uint64) bool { return term >= 1<<32 }
+
+// Leapt reports whether a floor lies between the terms of two leaders. Elections alone go by far fewer.
+func Leapt(earlier, later uint64) bool { return Dated(later) && later >= earlier+termsPerSecond }
 
 func (n *Node) probe(p *peer) {
 	n.send(p.id, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Probe{Probe: &wire.RecoveryProbe{Nonce: n.recovery.nonce}}})
