@@ -76,3 +76,27 @@ func TestUpSavesNoMoveOfANodeWhoseScriptOutlivedTheSite(t *testing.T) {
 	sh.run(0, "up")
 	s.stillRunning(job)
 }
+
+func TestANodeIsNotPutBackWhileItsClusterIsStopped(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	sh.run(0, "restart", "--site", writeFile(t, "moved.toml", movedSite))
+	s.running(simulated(5, time.Hour, "birch"))
+	for _, name := range []string{"birch-replica-1", "birch-replica-2", "birch-replica-3"} {
+		s.terminate(name)
+	}
+	sh.shows(sh.run(1, "restart", "--site", writeFile(t, "back.toml", smallSite)), "ash4 cannot move .* birch does not answer")
+}
+
+func TestADeadMachineHoldsUpNoMoveAndNoLaterEdit(t *testing.T) {
+	sh, s := newOperatedSite(t, strings.Replace(smallSite, `name = "ash"`, "name = \"ash\"\nnodes_per_agent = 4", 1))
+	edit := func(ash, birch string) string {
+		return writeFile(t, "site.toml", strings.NewReplacer(`name = "ash"`, "name = \"ash\"\nnodes_per_agent = 4", "ash[1-4]", ash, "birch[1-4]", birch).Replace(smallSite))
+	}
+	sh.run(0, "restart", "--site", edit("ash[1-3]", "birch[1-4],ash4"))
+	s.running(simulated(3, time.Hour, "ash"))
+	sh.run(0, "restart", "--site", edit("ash[1-2]", "birch[1-4],ash4"))
+	s.terminate("ash-agent-1")
+	s.eventually("the machine to be declared dead", func() bool { return sh.command("dead", "ash[1-2]").Run() == nil })
+	sh.run(0, "grow", "--site", edit("ash[1-2]", "birch[1-5],ash4"))
+	sh.run(0, "grow", "--site", edit("ash[1-2]", "birch[1-5],ash[3-4]"))
+}

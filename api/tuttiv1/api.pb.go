@@ -3308,8 +3308,10 @@ type NodesResponse struct {
 	Starting string `protobuf:"bytes,5,opt,name=starting,proto3" json:"starting,omitempty"`
 	// RemovedDrains has the names and the reason of each drain that removed nodes have kept.
 	RemovedDrains []*NodeSet `protobuf:"bytes,6,rep,name=removed_drains,json=removedDrains,proto3" json:"removed_drains,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// RemovedUnheard has the removed nodes whose agents have yet to say how a job that was given up ended.
+	RemovedUnheard string `protobuf:"bytes,7,opt,name=removed_unheard,json=removedUnheard,proto3" json:"removed_unheard,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodesResponse) Reset() {
@@ -3382,6 +3384,13 @@ func (x *NodesResponse) GetRemovedDrains() []*NodeSet {
 		return x.RemovedDrains
 	}
 	return nil
+}
+
+func (x *NodesResponse) GetRemovedUnheard() string {
+	if x != nil {
+		return x.RemovedUnheard
+	}
+	return ""
 }
 
 // NodeSet is nodes with the same attributes and state.
@@ -4559,14 +4568,15 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x0fHistoryResponse\x12%\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x11.tutti.v1.SummaryR\x04jobs\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\x0e\n" +
-	"\fNodesRequest\"\xf5\x01\n" +
+	"\fNodesRequest\"\x9e\x02\n" +
 	"\rNodesResponse\x12%\n" +
 	"\x04sets\x18\x01 \x03(\v2\x11.tutti.v1.NodeSetR\x04sets\x12*\n" +
 	"\awindows\x18\x02 \x03(\v2\x10.tutti.v1.WindowR\awindows\x12\x18\n" +
 	"\aremoved\x18\x03 \x01(\tR\aremoved\x12!\n" +
 	"\fremoved_busy\x18\x04 \x01(\tR\vremovedBusy\x12\x1a\n" +
 	"\bstarting\x18\x05 \x01(\tR\bstarting\x128\n" +
-	"\x0eremoved_drains\x18\x06 \x03(\v2\x11.tutti.v1.NodeSetR\rremovedDrains\"\xf2\x01\n" +
+	"\x0eremoved_drains\x18\x06 \x03(\v2\x11.tutti.v1.NodeSetR\rremovedDrains\x12'\n" +
+	"\x0fremoved_unheard\x18\a \x01(\tR\x0eremovedUnheard\"\xf2\x01\n" +
 	"\aNodeSet\x12\x14\n" +
 	"\x05names\x18\x01 \x01(\tR\x05names\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x05R\x05count\x12/\n" +

@@ -126,7 +126,7 @@ func (s *stage) record() record {
 func upkeepOf(ctx context.Context, c *client.Client, cluster string) *tuttiv1.NodesResponse {
 	nodes := must(c.Nodes(ctx, cluster))
 	nodes.Sets = slices.DeleteFunc(nodes.Sets, func(set *tuttiv1.NodeSet) bool { return !set.Drained })
-	nodes.RemovedBusy = "" // The power cut ends what ran there.
+	nodes.RemovedBusy, nodes.RemovedUnheard = "", "" // The power cut ends what ran there.
 	return nodes
 }
 

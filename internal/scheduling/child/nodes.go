@@ -32,17 +32,20 @@ func (c *Child) serveNodes(call *core.Call) error {
 		return err
 	}
 	states := make([]fleet.NodeState, len(c.cluster.Nodes))
-	var starting []string
+	var starting, unheard []string
 	for i := range states {
 		states[i] = c.fleet.State(i)
 		if run := c.fleet.RunOn(int32(i)); run != nil && run.Status.GetStarted() == 0 {
 			starting = append(starting, c.cluster.Nodes[i].Name)
 		}
+		if c.cluster.Nodes[i].Removed && c.fleet.OwesWord(i) {
+			unheard = append(unheard, c.cluster.Nodes[i].Name)
+		}
 	}
 	cluster, windows, kept, now := c.cluster, c.windows, c.fleet.KeptDrains(), c.env.Now()
 	c.env.ReplyLater(call, func() proto.Message {
 		response := describeNodes(cluster, states, windows, now)
-		response.Starting, response.RemovedDrains = hostlist.Compress(starting), kept
+		response.Starting, response.RemovedUnheard, response.RemovedDrains = hostlist.Compress(starting), hostlist.Compress(unheard), kept
 		return response
 	})
 	return nil

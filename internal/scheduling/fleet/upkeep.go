@@ -191,16 +191,18 @@ type NodeState struct {
 	Drained string
 }
 
-// State describes a node. It also counts as busy until the fence of a run that was given up on it, and
-// a removed one for as long as its agent owes word of such a run.
+// State describes a node. It also counts as busy until the fence of a run that was given up on it.
 func (f *Fleet) State(i int) NodeState {
 	n, p := &f.pool.nodes[i], &f.agents[f.cluster.Nodes[i].Agent-1]
-	busy := n.share != nil || n.stray || f.cluster.Nodes[i].Removed && len(p.lost) > 0
+	busy := n.share != nil || n.stray
 	for _, s := range p.lost { //nolint:gocritic // any will do
 		busy = busy || s.row.Fence != 0 && slices.Contains(s.row.Nodes, int32(i))
 	}
 	return NodeState{busy, n.down || !n.bin.open, p.state == awaited, n.drained}
 }
+
+// OwesWord reports whether a node's agent has yet to tell of a run that was given up.
+func (f *Fleet) OwesWord(i int) bool { return len(f.agents[f.cluster.Nodes[i].Agent-1].lost) > 0 }
 
 // KeptDrains returns the drains of removed nodes.
 func (f *Fleet) KeptDrains() (drains []*tuttiv1.NodeSet) {

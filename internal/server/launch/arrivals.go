@@ -28,9 +28,9 @@ import (
 // markArrivals records which stopped agents get nodes from another cluster in this revision.
 func (s *Site) markArrivals(before site.Roster) error {
 	for _, old := range s.Config.Clusters {
-		moved, marked := movedFrom(s.Config, old), map[core.Addr]bool{}
-		for _, name := range leavingNow(old, moved, before) {
-			if p := s.processes[moved[name]]; p != nil && !marked[p.addr] && hasRun(p) {
+		marked := map[core.Addr]bool{}
+		for _, agent := range leavingNow(s.Config, old, before) {
+			if p := s.processes[agent]; p != nil && !marked[p.addr] && hasRun(p) {
 				marked[p.addr] = true
 				if err := folder.WritePrivate(p.folder.Arriving(), nil); err != nil {
 					return err
@@ -97,7 +97,7 @@ func (s *Site) finishMoves(ctx context.Context, old *site.Cluster, arriving map[
 		return nil
 	}
 	unheard := maps.Clone(moved)
-	maps.DeleteFunc(unheard, func(_ string, agent core.Addr) bool { return s.processes[agent] == nil })
+	maps.DeleteFunc(unheard, func(_ string, agent core.Addr) bool { return !arriving[agent] })
 	nodes, err := s.awaitIdle(ctx, old, unheard)
 	if err != nil {
 		return err
@@ -114,7 +114,6 @@ func (s *Site) finishMoves(ctx context.Context, old *site.Cluster, arriving map[
 			forgotten = append(forgotten, n.Name)
 		}
 	}
-	maps.DeleteFunc(unheard, func(_ string, agent core.Addr) bool { return !arriving[agent] })
 	if err := s.carryDrains(ctx, old, nodes, unheard); err != nil || forgotten == nil {
 		return err
 	}
@@ -127,12 +126,7 @@ func (s *Site) drainAhead(ctx context.Context, caller admin.Caller, before site.
 	s.probes = newProbes(caller.Credential)
 	defer s.probes.close()
 	for _, old := range s.Config.Clusters {
-		moved, returning := movedFrom(s.Config, old), map[string]core.Addr{}
-		for _, name := range leavingNow(old, moved, before) {
-			if s.processes[moved[name]] == nil {
-				returning[name] = moved[name]
-			}
-		}
+		returning := s.returning(old, before)
 		if len(returning) == 0 {
 			continue
 		}

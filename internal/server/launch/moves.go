@@ -3,6 +3,7 @@ package launch
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"tutti/api/tuttiv1"
@@ -55,7 +56,11 @@ func stillTaken(old *site.Cluster, moved map[string]core.Addr, nodes *tuttiv1.No
 func isBusy(set *tuttiv1.NodeSet) bool { return set.Busy }
 
 // leavingNow returns those of a cluster's moved nodes that had not arrived before this revision.
-func leavingNow(old *site.Cluster, moved map[string]core.Addr, before site.Roster) (names []string) {
+func leavingNow(s *site.Site, old *site.Cluster, before site.Roster) map[string]core.Addr {
+	moved := movedFrom(s, old)
+	if len(moved) == 0 {
+		return nil
+	}
 	homes := map[string]int{}
 	for i, was := range before.Clusters {
 		had, removed := map[string]bool{}, map[string]bool{}
@@ -67,30 +72,30 @@ func leavingNow(old *site.Cluster, moved map[string]core.Addr, before site.Roste
 			}
 		}
 	}
-	for _, n := range old.Nodes {
-		if agent, leaves := moved[n.Name]; leaves && homes[n.Name] != agent.Group {
-			names = append(names, n.Name)
-		}
-	}
-	return names
+	maps.DeleteFunc(moved, func(name string, agent core.Addr) bool { return homes[name] == agent.Group })
+	return moved
 }
 
-// askAboutLeaving asks a cluster about its nodes, and refuses to let any leave its windows behind.
-// It need not answer if none is leaving.
-func askAboutLeaving(ctx context.Context, caller admin.Caller, old *site.Cluster, leaving []string) (*tuttiv1.NodesResponse, error) {
-	nodes := askBriefly(ctx, caller, old)
-	if nodes == nil && leaving != nil {
-		return nil, fmt.Errorf("%s cannot move to another cluster while %s does not answer, since it may have a job there", hostlist.Compress(leaving), old.Name)
+// checkLeaving refuses to let nodes leave a cluster that is silent, or that has them in a window or in the way.
+func checkLeaving(ctx context.Context, caller admin.Caller, old *site.Cluster, leaving map[string]core.Addr, inTheWay func(*tuttiv1.NodeSet) bool) error {
+	if len(leaving) == 0 {
+		return nil
 	}
-	for _, w := range nodes.GetWindows() {
+	names, nodes := slices.Sorted(maps.Keys(leaving)), askBriefly(ctx, caller, old)
+	if nodes == nil {
+		return fmt.Errorf("%s cannot move to another cluster while %s does not answer, since it may have a job there", hostlist.Compress(names), old.Name)
+	}
+	for _, w := range nodes.Windows {
 		closed := map[string]bool{}
 		addNames(closed, w.Nodes)
-		if i := slices.IndexFunc(leaving, func(name string) bool { return closed[name] }); i >= 0 {
-			return nil, fmt.Errorf("%s cannot move to another cluster while it is in the window %q of %s: remove that, and add it again after the move", leaving[i], w.Name, old.Name)
+		if i := slices.IndexFunc(names, func(name string) bool { return closed[name] }); i >= 0 {
+			return fmt.Errorf("%s cannot move to another cluster while it is in the window %q of %s: remove that, and add it again after the move", names[i], w.Name, old.Name)
 		}
 	}
-	return nodes, nil
+	return stillTaken(old, leaving, nodes, inTheWay)
 }
+
+func mayGetBusy(set *tuttiv1.NodeSet) bool { return set.Busy || !set.Drained }
 
 // CheckMoves refuses a site file that is to be applied by hand, unless the nodes that it moves are
 // idle and will stay so.
@@ -100,15 +105,7 @@ func CheckMoves(ctx context.Context, s *site.Site, revision *folder.Revision) er
 		return err
 	}
 	for _, old := range s.Clusters {
-		moved := movedFrom(s, old)
-		if len(moved) == 0 {
-			continue
-		}
-		nodes, err := askAboutLeaving(ctx, caller, old, leavingNow(old, moved, revision.Before))
-		if err == nil {
-			err = stillTaken(old, moved, nodes, func(set *tuttiv1.NodeSet) bool { return set.Busy || !set.Drained })
-		}
-		if err != nil {
+		if err := checkLeaving(ctx, caller, old, leavingNow(s, old, revision.Before), mayGetBusy); err != nil {
 			return err
 		}
 	}
@@ -116,41 +113,34 @@ func CheckMoves(ctx context.Context, s *site.Site, revision *folder.Revision) er
 }
 
 // checkMoves is CheckMoves for a restart. An idle node need not be drained if its new agent has
-// yet to start, since that waits until the old cluster has let go.
+// yet to start, since that waits until the old cluster has let go. For the same reason, that cluster may be stopped.
 func (s *Site) checkMoves(ctx context.Context, caller admin.Caller, before site.Roster) error {
 	for _, old := range s.Config.Clusters {
-		moved := movedFrom(s.Config, old)
-		if len(moved) == 0 || !s.runsAReplica(old.Group) {
-			continue
-		}
-		nodes, err := askAboutLeaving(ctx, caller, old, leavingNow(old, moved, before))
-		if err == nil {
-			err = stillTaken(old, moved, nodes, isBusy)
-		}
-		if err != nil {
+		if err := checkLeaving(ctx, caller, old, s.returning(old, before), mayGetBusy); err != nil {
 			return err
 		}
-		for name, agent := range moved {
-			if s.processes[agent] != nil {
-				delete(moved, name)
+		if s.runsAReplica(old.Group) {
+			if err := checkLeaving(ctx, caller, old, leavingNow(s.Config, old, before), isBusy); err != nil {
+				return err
 			}
-		}
-		if err := stillTaken(old, moved, nodes, func(set *tuttiv1.NodeSet) bool { return !set.Drained }); err != nil {
-			return err
 		}
 	}
 	return nil
 }
 
-// checkStoppedMoves refuses to move a node of a stopped site while a script has outlived its agent there.
-// Every other job is found to be gone when that agent returns.
-func (s *Site) checkStoppedMoves(before site.Roster) error {
+// returning returns the nodes that now leave a cluster for an agent that is running.
+func (s *Site) returning(old *site.Cluster, before site.Roster) map[string]core.Addr {
+	leaving := leavingNow(s.Config, old, before)
+	maps.DeleteFunc(leaving, func(_ string, agent core.Addr) bool { return s.processes[agent] != nil })
+	return leaving
+}
+
+// checkScripts refuses to move a node while a script of its old cluster runs there, which only the
+// folder can tell if that cluster is stopped. Every other job is found to be gone when its agent returns.
+func (s *Site) checkScripts(before site.Roster) error {
 	for _, old := range s.Config.Clusters {
-		leaving := map[string]bool{}
-		for _, name := range leavingNow(old, movedFrom(s.Config, old), before) {
-			leaving[name] = true
-		}
-		leaves := func(node int) bool { return node < len(old.Nodes) && leaving[old.Nodes[node].Name] }
+		leaving := leavingNow(s.Config, old, before)
+		leaves := func(node int) bool { return node < len(old.Nodes) && leaving[old.Nodes[node].Name] != core.Addr{} }
 		for _, agent := range folder.Agents(s.Config, old.Group) {
 			if !slices.ContainsFunc(old.Agents[agent.Agent-1].Nodes, leaves) {
 				continue

@@ -162,10 +162,10 @@ func (s *Site) reopen(ctx context.Context, text []byte) error {
 	if s.options.Restart != nil {
 		err = s.checkRollable(ctx, caller, revision.Before)
 	} else {
-		err = cmp.Or(s.checkJoinable(text, revision.Edited), s.checkStoppedMoves(revision.Before))
+		err = s.checkJoinable(text, revision.Edited)
 	}
 	if err == nil {
-		err = cmp.Or(s.checkFormats(ctx, caller), s.checkElsewhere(ctx, caller, revision.Added))
+		err = cmp.Or(s.checkScripts(revision.Before), s.checkFormats(ctx, caller), s.checkElsewhere(ctx, caller, revision.Added))
 	}
 	if err == nil {
 		err = s.drainAhead(ctx, caller, revision.Before)

@@ -50,6 +50,7 @@ func (s *Site) removedBusy(ctx context.Context, cluster *site.Cluster) (map[stri
 	return busy, s.whileSound(ctx, func(ctx context.Context) error {
 		nodes, err := s.probes.nodes(ctx, cluster.Group)
 		addNames(busy, nodes.GetRemovedBusy())
+		addNames(busy, nodes.GetRemovedUnheard())
 		return err
 	})
 }
