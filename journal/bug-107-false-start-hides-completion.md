@@ -6,9 +6,7 @@
 
 **Fix.** The word is saved, and is applied whenever the job is next queued, unless it has started again since. For an ordinary job that means its script, and for a workflow a joint start, or a script that was cut short.
 
-A completed job also no longer keeps its dependents waiting for the fence of a node that only stood by.
-
-**Tests.** `TestAJobThatEndedUnheardIsNotRunAgainAfterAFalseStart`, `TestACompletionThatIsHeardDuringAFalseStartStands`, `TestACompletedJobsDependentsDoNotWaitForANodeThatOnlyStoodBy` and `TestACompletedWorkflowIsNotKeptForANodeThatOnlyStoodBy`.
+**Tests.** `TestAJobThatEndedUnheardIsNotRunAgainAfterAFalseStart` and `TestACompletionThatIsHeardDuringAFalseStartStands`.
 
 **Cost.** New fields in rows. A workflow whose second attempt started whole, and was lost too, runs a third time even if the first had completed, since the second may have spoilt its results.
 

@@ -223,9 +223,6 @@ func (c *Child) cancelJob(j *job, reason string) {
 // archive takes a finished job that has no nodes. It stays live for as long as it is fenced.
 func (c *Child) archive(j *job) {
 	j.row.Late = nil
-	if j.row.State == tuttiv1.State_STATE_COMPLETED {
-		j.row.Fence, j.row.Unheard = 0, "" // A node that was given up only stood by for the script.
-	}
 	archive.Put(c.env, j.ID, j.row)
 	if j.row.Fence != 0 {
 		j.row.Until = j.row.Fence

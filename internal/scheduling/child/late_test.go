@@ -226,7 +226,7 @@ func (e *exiting) News() (news []*wire.ShareState) {
 	return news
 }
 
-func TestACompletedJobsDependentsDoNotWaitForANodeThatOnlyStoodBy(t *testing.T) {
+func TestACompletedJobsDependentsWaitForANodeThatMayStillHaveItsTasks(t *testing.T) {
 	scripts := &exiting{}
 	r := withTwoAgents(t, halved, scripts)
 	scripts.clock = r.agentHost
@@ -245,9 +245,17 @@ func TestACompletedJobsDependentsDoNotWaitForANodeThatOnlyStoodBy(t *testing.T) 
 	r.tellAs(secondPeer) // It outlives the script, and dies before it has obeyed the order to stop.
 	r.Disconnected(secondPeer)
 	id := answer.Response.(*tuttiv1.SubmitResponse).Job.Id
-	if r.until(130); r.stored(id).Summary.State != tuttiv1.State_STATE_COMPLETED || r.jobs.get(id) != nil {
-		t.Errorf("it is still live, as %v", r.stored(id))
+	next := spec("u", 1, 3600, 3600)
+	next.After = []*tuttiv1.Dependency{{Job: id, Kind: tuttiv1.Dependency_KIND_AFTER_OK}}
+	dependent := r.submit(next)
+	if r.until(130); r.stored(id).Summary.State != tuttiv1.State_STATE_COMPLETED {
+		t.Fatalf("it is %v", r.stored(id))
 	}
+	r.lead(r.site)
+	r.until(700)
+	r.wantCause(dependent, tuttiv1.Cause_CAUSE_DEPENDENCY)
+	r.until(900)
+	r.wantRunning(dependent)
 }
 
 func TestALongJobIsNotHeldForNodesThatFailHoursApart(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 )
 
 // An attempt can end without word from some of its nodes. Its job is then fenced for as long as
-// they may be running it: a requeued one may not start, and one that did not complete keeps its
+// they may be running it: a requeued one may not start, and one that has finished keeps its
 // dependents waiting. When they are heard from, the attempt is corrected.
 
 // deathPatience is how long an admin's word that a machine is dead waits for its session to end.

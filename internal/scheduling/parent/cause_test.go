@@ -267,14 +267,19 @@ func TestACompletionThatIsHeardDuringAFalseStartStands(t *testing.T) {
 	}
 }
 
-func TestACompletedWorkflowIsNotKeptForANodeThatOnlyStoodBy(t *testing.T) {
+func TestACompletedWorkflowIsKeptForANodeThatMayStillHaveItsTasks(t *testing.T) {
 	r, end := scriptsGoing(t, false), stopped(a, completed, 102, 0)
 	end.Pieces[0].Unheard, end.Pieces[0].Fence = "n2", at(800)
 	r.until(230)
 	r.report(a, end)
 	r.report(b, stopped(b, completed, 102, 0))
-	if r.wantState(tuttiv1.State_STATE_COMPLETED, ""); len(r.dying) > 0 {
-		t.Errorf("its dependents wait for %v", r.dying)
+	if r.wantState(tuttiv1.State_STATE_COMPLETED, ""); len(r.dying) == 0 {
+		t.Fatal("its dependents do not wait")
+	}
+	end = proto.CloneOf(end)
+	end.Pieces[0].Fence = 0
+	if r.report(a, end); len(r.dying) > 0 {
+		t.Errorf("after the fence, its dependents wait for %v", r.dying)
 	}
 }
 

@@ -34,9 +34,6 @@ func (p *Parent) leaveLobby(w *workflow, ended core.Time, exitCode int32) {
 
 // remains returns the attempt of w that may be running, and the groups where it may.
 func (p *Parent) remains(w *workflow) (attempt uint32, groups []int32) {
-	if w.row.State == tuttiv1.State_STATE_COMPLETED {
-		return 0, nil // A node that was given up only stood by for a script that has ended.
-	}
 	if loss := p.fencedLoss(w.id); loss != nil {
 		for piece, run := range loss.Runs {
 			if fenced(run) {
