@@ -17,5 +17,5 @@ and word that it did releases it. If its agent returns and cannot say, the hold 
 
 **Tests.** `TestAJobThatIsKnownToHaveCompletedWaitsForWordOfAStartThatWasGivenUp`, its like for a workflow, and `TestAJobThatEndedUnheardIsNotRunAgainAfterAFalseStartThatWasGivenUp`.
 
-**Cost.** If the second machine is dead for good, the job waits for its owner. So does one with two such starts, if the earlier is heard of first. A job's row and a loss's each have one more field.
+**Cost.** If the second machine is dead for good, the job waits for its owner. A job's row and a loss's each have one more field.
 The record that the audit reads now has the lifting of a scheduler's hold, as it has a user's release.

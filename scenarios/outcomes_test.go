@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"tutti/api/tuttiv1"
@@ -71,4 +72,37 @@ func TestAJobThatCompletedOnAMachineThatIsNeverHeardAgainDoesNotRunAgain(t *test
 		wrong = fmt.Errorf("it ran again at %.0f", runs[1].Start)
 	}
 	knownbug.Expect(t, "a job that completes unheard runs again", wrong)
+}
+
+func TestACompletionStandsBehindFalseStartsThatAreHeardOfInAnyOrder(t *testing.T) {
+	for _, order := range [][]int{{1, 2, 3}, {2, 3, 1}, {3, 2, 1}, {2, 1, 3}} {
+		t.Run(fmt.Sprint(order), func(t *testing.T) {
+			s := machines(t)
+			s.RunUntil(3)
+			drain := func(nodes string, resume bool) {
+				ask[*tuttiv1.DrainResponse](s, "a", &tuttiv1.DrainRequest{Nodes: nodes, Resume: resume})
+			}
+			cut := func(node int) {
+				s.silence(trace.Isolate, fmt.Sprint("a", node), 20*minute+float64(10*slices.Index(order, node))-s.Now())
+			}
+			drain("a[2-4]", false)
+			s.send(4, job("j", "ann", minute, on("a", 1)))
+			s.RunUntil(10)
+			cut(1)
+			for node := 2; node <= 3; node++ {
+				s.RunUntil(float64(node) * 5 * minute)
+				cut(node)
+				drain(fmt.Sprint("a", node), true)
+			}
+			s.RunUntil(19 * minute)
+			if got := s.get("j"); got.Attempt != 4 {
+				t.Fatalf("it is %v", got)
+			}
+			drain("a[1-3]", false)
+			s.RunUntil(21 * minute)
+			if got := s.get("j"); got.Summary.State != tuttiv1.State_STATE_COMPLETED {
+				t.Errorf("it is %v", got)
+			}
+		})
+	}
 }

@@ -410,7 +410,9 @@ type ChildJob struct {
 	// Began is the latest lost attempt that is known to have begun its work.
 	Began uint32 `protobuf:"varint,91,opt,name=began,proto3" json:"began,omitempty"`
 	// Recorded is when its end was heard of. Rows that lack it go by ended.
-	Recorded      int64 `protobuf:"varint,92,opt,name=recorded,proto3" json:"recorded,omitempty"`
+	Recorded int64 `protobuf:"varint,92,opt,name=recorded,proto3" json:"recorded,omitempty"`
+	// Uncounted has, for each false start that is not yet among false_starts, its count of restarts.
+	Uncounted     []uint32 `protobuf:"varint,93,rep,packed,name=uncounted,proto3" json:"uncounted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -583,6 +585,13 @@ func (x *ChildJob) GetRecorded() int64 {
 		return x.Recorded
 	}
 	return 0
+}
+
+func (x *ChildJob) GetUncounted() []uint32 {
+	if x != nil {
+		return x.Uncounted
+	}
+	return nil
 }
 
 // ChildPart is a workflow's part that waits near the front of the queue.
@@ -1030,7 +1039,7 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\x04Peak\x12\x14\n" +
 	"\x05class\x18\x01 \x01(\x05R\x05class\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\x12\x14\n" +
-	"\x05until\x18\x03 \x01(\x03R\x05until\"\xf5\x04\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\"\x93\x05\n" +
 	"\bChildJob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1d\n" +
@@ -1053,7 +1062,8 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\aunheard\x18) \x01(\tR\aunheard\x12,\n" +
 	"\x04late\x18Z \x01(\v2\x18.tutti.rows.ChildLateEndR\x04late\x12\x14\n" +
 	"\x05began\x18[ \x01(\rR\x05began\x12\x1a\n" +
-	"\brecorded\x18\\ \x01(\x03R\brecorded\"f\n" +
+	"\brecorded\x18\\ \x01(\x03R\brecorded\x12\x1c\n" +
+	"\tuncounted\x18] \x03(\rR\tuncounted\"f\n" +
 	"\tChildPart\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x1f\n" +

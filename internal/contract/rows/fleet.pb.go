@@ -516,6 +516,8 @@ type FleetShare struct {
 	Started bool `protobuf:"varint,90,opt,name=started,proto3" json:"started,omitempty"`
 	// Stopped says that its outcome is among its run's facts.
 	Stopped bool `protobuf:"varint,91,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// Unharmed says that that outcome was no loss.
+	Unharmed bool `protobuf:"varint,130,opt,name=unharmed,proto3" json:"unharmed,omitempty"`
 	// Presumed is taken for its end while it is given up.
 	Presumed *wire.End `protobuf:"bytes,92,opt,name=presumed,proto3" json:"presumed,omitempty"`
 	// Endpoint is saved like started. Opened is a time after which it was still found open.
@@ -658,6 +660,13 @@ func (x *FleetShare) GetStarted() bool {
 func (x *FleetShare) GetStopped() bool {
 	if x != nil {
 		return x.Stopped
+	}
+	return false
+}
+
+func (x *FleetShare) GetUnharmed() bool {
+	if x != nil {
+		return x.Unharmed
 	}
 	return false
 }
@@ -1078,7 +1087,7 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05piece\x18\x03 \x01(\x05R\x05piece\x12(\n" +
-	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\x91\x04\n" +
+	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\xae\x04\n" +
 	"\n" +
 	"FleetShare\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
@@ -1095,7 +1104,8 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x05fence\x18) \x01(\x03R\x05fence\x12\x16\n" +
 	"\x06bundle\x182 \x01(\bR\x06bundle\x12\x18\n" +
 	"\astarted\x18Z \x01(\bR\astarted\x12\x18\n" +
-	"\astopped\x18[ \x01(\bR\astopped\x12+\n" +
+	"\astopped\x18[ \x01(\bR\astopped\x12\x1b\n" +
+	"\bunharmed\x18\x82\x01 \x01(\bR\bunharmed\x12+\n" +
 	"\bpresumed\x18\\ \x01(\v2\x0f.tutti.wire.EndR\bpresumed\x120\n" +
 	"\bendpoint\x18^ \x01(\v2\x14.tutti.wire.EndpointR\bendpoint\x12\x16\n" +
 	"\x06opened\x18_ \x01(\x03R\x06opened\x12#\n" +

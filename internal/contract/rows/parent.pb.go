@@ -249,6 +249,8 @@ type ParentProgress struct {
 	PieceSeconds []float64 `protobuf:"fixed64,51,rep,packed,name=piece_seconds,json=pieceSeconds,proto3" json:"piece_seconds,omitempty"`
 	// FalseStarts is as in the API. Rows that lack it count every earlier attempt as a run.
 	FalseStarts uint32 `protobuf:"varint,31,opt,name=false_starts,json=falseStarts,proto3" json:"false_starts,omitempty"`
+	// Uncounted is as in a ChildJob.
+	Uncounted []uint32 `protobuf:"varint,110,rep,packed,name=uncounted,proto3" json:"uncounted,omitempty"`
 	// Fallback is the start from before a move, which may have been an earlier attempt's.
 	Fallback *wire.Fallback `protobuf:"bytes,55,opt,name=fallback,proto3" json:"fallback,omitempty"`
 	// Signals are those that users have sent to this attempt. It is set from go on, except in formats 1 to 3.
@@ -459,6 +461,13 @@ func (x *ParentProgress) GetFalseStarts() uint32 {
 		return x.FalseStarts
 	}
 	return 0
+}
+
+func (x *ParentProgress) GetUncounted() []uint32 {
+	if x != nil {
+		return x.Uncounted
+	}
+	return nil
 }
 
 func (x *ParentProgress) GetFallback() *wire.Fallback {
@@ -782,7 +791,7 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\x10ParentSubmission\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1c\n" +
-	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\"\xaf\t\n" +
+	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\"\xcd\t\n" +
 	"\x0eParentProgress\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x126\n" +
@@ -811,7 +820,8 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\x03why\x18= \x01(\tR\x03why\x12!\n" +
 	"\fnode_seconds\x18\x1e \x01(\x01R\vnodeSeconds\x12#\n" +
 	"\rpiece_seconds\x183 \x03(\x01R\fpieceSeconds\x12!\n" +
-	"\ffalse_starts\x18\x1f \x01(\rR\vfalseStarts\x120\n" +
+	"\ffalse_starts\x18\x1f \x01(\rR\vfalseStarts\x12\x1c\n" +
+	"\tuncounted\x18n \x03(\rR\tuncounted\x120\n" +
 	"\bfallback\x187 \x01(\v2\x14.tutti.wire.FallbackR\bfallback\x12-\n" +
 	"\asignals\x18F \x01(\v2\x13.tutti.wire.SignalsR\asignals\x12'\n" +
 	"\x06chosen\x18P \x03(\v2\x0f.tutti.v1.PieceR\x06chosen\x12.\n" +

@@ -179,6 +179,7 @@ func (c *Child) requeue(j *job, status *wire.RunStatus) {
 	}
 	row.State, row.Until, row.Run, row.Restored = tuttiv1.State_STATE_PENDING, 0, nil, false
 	row.Attempt++
+	row.FalseStarts, row.Uncounted = jobspec.Recount(row.Attempt, row.FalseStarts, row.Uncounted)
 	row.NodeSeconds += jobspec.Used(j.Nodes, status)
 	j = c.redescribe(j)
 	c.planner.Add(&j.Entry)

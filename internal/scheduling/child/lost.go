@@ -68,12 +68,14 @@ func (c *Child) correctJob(row *rows.ChildJob, run *fleet.Run, was *wire.RunStat
 	}
 	doubted := completedInDoubt(row)
 	noteBegan(row, run.ID.Attempt, status)
-	ranLast := jobspec.RanLast(run.ID.Attempt, run.FalseStarts(), row.Attempt, row.FalseStarts)
 	if !jobspec.Lost(status.Outcome) && run.ID.Attempt >= row.Late.GetAttempt() {
 		// It is kept even behind a later attempt, which may turn out never to have started.
 		row.Late = &rows.ChildLateEnd{Attempt: run.ID.Attempt, FalseStarts: run.FalseStarts(), Run: status}
-	} else if ranLast && jobspec.MayHaveRun(was) && !jobspec.MayHaveRun(status) && row.State == tuttiv1.State_STATE_PENDING {
-		row.FalseStarts++
+	} else if jobspec.MayHaveRun(was) && !jobspec.MayHaveRun(status) {
+		row.Uncounted = append(row.Uncounted, jobspec.Restarts(run.ID.Attempt, run.FalseStarts()))
+	}
+	if row.State == tuttiv1.State_STATE_PENDING {
+		row.FalseStarts, row.Uncounted = jobspec.Recount(row.Attempt, row.FalseStarts, row.Uncounted)
 	}
 	c.saveJob(j)
 	switch {

@@ -5,6 +5,7 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // A run is charged share by share, for as long as each ran on its agent's monotonic
@@ -52,6 +53,14 @@ func (f *Fleet) chargeEnd(s *share, end *wire.ShareState, lasted time.Duration) 
 		}
 		f.save(r)
 	}
+}
+
+// used is what an ended run costs. Nodes that stood by are free unless their script is known to have begun.
+func (r *Run) used() float64 {
+	if r.row.Scripted && (r.Status.ScriptUnstarted || !jobspec.Began(r.Status)) {
+		return 0
+	}
+	return r.row.NodeSeconds
 }
 
 func (s *share) chargeUpTo(lasted int64) { s.setCharge(max(lasted, s.row.Charged)) }

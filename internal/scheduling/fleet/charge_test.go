@@ -223,3 +223,20 @@ func TestAScriptWhoseMachineRestartsIsChargedUntilItFellSilent(t *testing.T) {
 	w.pass(time.Second)
 	w.wantCharge(2*3 + 2*8)
 }
+
+func TestNodesThatStoodByForAScriptThatNeverStartedAreFree(t *testing.T) {
+	for _, pause := range []time.Duration{20 * time.Second, 5 * time.Minute} {
+		w := newWorld(t, newCluster(3, 1, 1))
+		actors := withActors(w)
+		w.hosts[0].pausedUntil = w.now.Add(pause)
+		plot{limit: time.Hour}.begin(w, actors)
+		w.pass(pause - time.Second)
+		if used := jobspec.Used(3, w.status(job1)); used != 0 {
+			t.Errorf("with no word of the script, it is charged %v", used)
+		}
+		w.pass(10 * time.Second)
+		w.connectAll()
+		w.pass(10 * time.Second)
+		w.wantCharge(0)
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // A share that is given up on leaves the ledger, so that its run can end, but is remembered as
@@ -210,7 +211,7 @@ func (f *Fleet) hearLost(s *share, state *wire.ShareState) {
 	case !state.Ran || s.row.Stopped:
 		return
 	case state.Stopped != 0:
-		s.row.Stopped, s.row.Presumed = true, nil
+		s.row.Stopped, s.row.Unharmed, s.row.Presumed = true, !jobspec.Lost(state.Outcome), nil
 		f.noteStop(s, state)
 	default:
 		// It has lasted until now, and is about to be killed.
@@ -232,7 +233,7 @@ func (f *Fleet) dropLost(s *share) {
 
 	f.rejudge(r)
 	if r.Status.Ended != 0 {
-		f.revise(r).NodeSeconds = new(r.row.NodeSeconds)
+		f.revise(r).NodeSeconds = new(r.used())
 	}
 	f.keep(s)
 }

@@ -48,7 +48,7 @@ func (f *Fleet) hear(s *share, state *wire.ShareState) {
 		f.judge(r)
 		f.keep(s)
 	case state.Stopped != 0 && state.Ran && !s.row.Stopped:
-		s.row.Stopped = true
+		s.row.Stopped, s.row.Unharmed = true, !jobspec.Lost(state.Outcome)
 		f.saveShare(s)
 		f.noteStop(s, state)
 		f.judge(r)
@@ -75,12 +75,21 @@ func (f *Fleet) noteEnd(s *share, end *wire.ShareState) {
 	if end.Rebooted && end.Ran && !jobspec.Lost(end.Outcome) {
 		ended = min(ended, f.stopTime(s, end)+core.Time(end.Ended-cmp.Or(end.Stopped, end.Ended)))
 	}
+	// An outcome is final, so an agent that goes back on one has an old disk.
+	forgot := s.row.Unharmed && jobspec.Lost(end.Outcome)
+	if forgot {
+		ended = max(ended, s.lastHeard())
+	}
 	r.lastEnd = max(r.lastEnd, ended)
 	if r.row.Scripted && s.row.Lead && end.Ran {
 		f.revise(r).ScriptEnded = int64(ended)
 		f.tellOtherPieces(r, ended)
 	}
-	f.noteStop(s, end)
+	if forgot {
+		f.save(r)
+	} else {
+		f.noteStop(s, end)
+	}
 }
 
 // progress brings a run's public state up to date with its shares.
@@ -106,7 +115,7 @@ func (f *Fleet) progress(r *Run) {
 		for _, s := range r.lost {
 			status.Ended = max(status.Ended, s.row.GivenUp)
 		}
-		status.NodeSeconds, status.Silence = new(r.row.NodeSeconds), nil
+		status.NodeSeconds, status.Silence = new(r.used()), nil
 		if len(r.lost) == 0 && status.Unheard == "" {
 			f.timers.Stop(&r.timer)
 		}

@@ -75,3 +75,26 @@ func TestAScriptThatEndedBeforeARebootIsChargedOnceInFull(t *testing.T) {
 		})
 	}
 }
+
+func TestAnExitThatWasHeardOutlastsAnOldDisk(t *testing.T) {
+	for _, away := range []time.Duration{5 * time.Second, 5 * time.Minute} {
+		w := newWorld(t, newCluster(1, 1, 1))
+		actors := withActors(w)
+		start := plot{limit: time.Hour, exit: 3 * time.Second}.begin(w, actors)
+		actors[0].grace = time.Hour
+		w.pass(4 * time.Second)
+		h, state := w.hosts[0], actors[0].state
+		w.cut(h)
+		w.pass(away)
+		w.failOver()
+		died := state.Started + int64(time.Second)
+		h.agent = agent.New(h.env, w.cluster, h.number, &rebooted{stubborn{share: state.Share, news: []*wire.ShareState{{
+			Share: state.Share, Phase: wire.ShareState_PHASE_ENDED, Ran: true, Started: state.Started, Stopped: died, Ended: died, Outcome: nodeFailure,
+		}}}})
+		w.connectAll()
+		w.pass(5 * time.Second)
+		if got := w.status(job1); got.Outcome != completed || core.Time(got.ScriptEnded).Sub(start) < 3*time.Second {
+			t.Errorf("after %v, it is %v", away, got)
+		}
+	}
+}

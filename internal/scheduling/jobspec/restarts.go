@@ -1,6 +1,8 @@
 package jobspec
 
 import (
+	"slices"
+
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/wire"
 )
@@ -10,6 +12,21 @@ import (
 
 // Restarts counts the earlier attempts in which a job may have run.
 func Restarts(attempt, falseStarts uint32) uint32 { return max(attempt, 1) - 1 - falseStarts }
+
+// Recount adds to a job's false starts those of the uncounted ones after which no attempt may have run. The
+// others must wait, or two scripts could be told the same count. Each is given by its own count of restarts.
+func Recount(attempt, falseStarts uint32, uncounted []uint32) (_ uint32, rest []uint32) {
+	for {
+		i := slices.Index(uncounted, Restarts(attempt, falseStarts)-1)
+		if i < 0 {
+			return falseStarts, uncounted[max(0, len(uncounted)-maxUncounted):]
+		}
+		falseStarts, uncounted = falseStarts+1, slices.Delete(uncounted, i, i+1)
+	}
+}
+
+// maxUncounted bounds a row, since one that is behind a real run waits for ever.
+const maxUncounted = 32
 
 // RestartsOf returns the count for the run that an order starts.
 func RestartsOf(order *wire.StartShare) uint32 {

@@ -186,9 +186,8 @@ func second(report *wire.Report) *wire.Report {
 	return report
 }
 
-// goingAgain follows requeuedUnheard with go for a second attempt, at 240.
-func goingAgain(t *testing.T) *rig {
-	r := requeuedUnheard(t)
+// goAgain gives go to a second attempt, at 240.
+func (r *rig) goAgain() *rig {
 	r.until(235)
 	r.transcript()
 	r.quote(a, first, room(240, 10))
@@ -200,7 +199,7 @@ func goingAgain(t *testing.T) *rig {
 	r.report(a, second(ready(a)))
 	r.report(b, second(ready(b)))
 	if !r.live[first].begun() {
-		t.Fatalf("the second attempt has not had go: %s", r.transcript())
+		r.Fatalf("the second attempt has not had go: %s", r.transcript())
 	}
 	return r
 }
@@ -222,7 +221,7 @@ func TestAWorkflowThatIsKnownToHaveCompletedWaitsForWordOfAStartThatWasGivenUp(t
 	} {
 		for _, early := range []bool{true, false} {
 			t.Run(fmt.Sprint(name, ", word is early: ", early), func(t *testing.T) {
-				r, word := goingAgain(t), stopped(a, completed, 103, 0)
+				r, word := requeuedUnheard(t).goAgain(), stopped(a, completed, 103, 0)
 				held := func() bool { return r.job().Summary.Cause == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES }
 				if early {
 					r.report(a, word)
@@ -256,7 +255,7 @@ func TestACompletionThatIsHeardDuringAFalseStartStands(t *testing.T) {
 		{killedAlone, unstarted}:   tuttiv1.State_STATE_WAITING,
 		{killedAlone, nodeFailure}: tuttiv1.State_STATE_WAITING, // It may have undone the first attempt's work.
 	} {
-		r := goingAgain(t)
+		r := requeuedUnheard(t).goAgain()
 		r.report(a, stopped(a, completed, 103, 0))
 		r.failOver()
 		r.open(a, second(over(a, outcomes[0], 241)))
@@ -382,5 +381,28 @@ func TestAWorkflowEndsWithItsLastPieceHoweverLateThatIsHeard(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAFalseStartIsCountedThoughALaterOneWasInDoubtWhenItWasHeardOf(t *testing.T) {
+	unconfirmed := func(group int, fence int64) *wire.Report {
+		report := unheardOf(group, 99)
+		report.Pieces[0].Started, report.Pieces[0].Fence = 0, fence
+		return report
+	}
+	never := func(group int) *wire.Report { return over(group, wire.Outcome_OUTCOME_NOT_STARTED, 104) }
+	for name, order := range map[string][]int{"during the second": {1, 0, 2}, "oldest first": {0, 1, 2}} {
+		r := scriptsGoing(t, false)
+		r.until(230)
+		r.report(a, unconfirmed(a, 0))
+		r.report(b, never(b))
+		r.goAgain()
+		r.report(a, second(never(a)))
+		for _, step := range order {
+			r.report([]int{b, a, b}[step], []*wire.Report{second(unconfirmed(b, at(400))), never(a), second(never(b))}[step])
+		}
+		if job := r.job(); job.Attempt != 3 || job.FalseStarts != 2 {
+			t.Errorf("%s: attempt %d, with %d false starts", name, job.Attempt, job.FalseStarts)
+		}
 	}
 }

@@ -52,8 +52,9 @@ func (p *Parent) restart(w *workflow, why string) {
 	if !p.mayHaveRun(w) {
 		falseStarts++
 	}
+	falseStarts, uncounted := jobspec.Recount(w.row.Attempt+1, falseStarts, w.row.Uncounted)
 	w.row = &rows.ParentProgress{
-		Job: w.id, Attempt: w.row.Attempt + 1, FalseStarts: falseStarts, Reserved: 1, Fallback: w.row.Fallback,
+		Job: w.id, Attempt: w.row.Attempt + 1, FalseStarts: falseStarts, Uncounted: uncounted, Reserved: 1, Fallback: w.row.Fallback,
 		History: w.row.History, NodeSeconds: w.used(), PieceSeconds: w.usedByPiece(), Earlier: w.usedByCluster(),
 		Ticket: w.row.Ticket, Priority: w.row.Priority, Limit: w.row.Limit, Chosen: w.row.Chosen, Accepted: w.accepted(),
 	}

@@ -138,16 +138,14 @@ func (p *Parent) correctLoss(l *link, job uint64, attempt uint32, pieces []*wire
 	}
 	loss, w := p.losses[job][i], p.live[job]
 	wasFenced, doubted := loss == p.fencedLoss(job), p.completedInDoubt(w)
-	// The count of restarts can be put right until the next attempt's tasks have been given it.
-	counted := w != nil && !w.decided() && !w.phase.inRound() && w.ranLast(loss) && p.anyMayHaveRun(w, loss.Runs)
+	counted := w != nil && loss.FalseStarts != nil && p.anyMayHaveRun(w, loss.Runs)
 	for _, run := range pieces {
 		p.chargeMore(loss, run)
 		loss.Runs[run.Piece] = run
 	}
 	p.env.Put(lossKey(loss), loss)
 	if counted && !p.anyMayHaveRun(w, loss.Runs) {
-		w.row.FalseStarts++
-		p.save(w)
+		p.noteFalseStart(w, loss)
 	}
 	p.supersede(job, attempt, loss.Runs)
 	p.dropHeardLosses(job)
@@ -188,9 +186,15 @@ func (p *Parent) judgeLoss(w *workflow, loss *rows.ParentLoss) (v verdict, bad b
 	return p.blame(w, loss.Runs, verdicts, nil)
 }
 
-// ranLast reports whether no attempt between a loss and the current one may have run.
-func (w *workflow) ranLast(loss *rows.ParentLoss) bool {
-	return loss.FalseStarts != nil && jobspec.RanLast(loss.Attempt, *loss.FalseStarts, w.row.Attempt, w.row.FalseStarts)
+// noteFalseStart takes a loss that has turned out never to have run. Once the next attempt's
+// tasks have been given the count of restarts, it is put right only for the one after.
+func (p *Parent) noteFalseStart(w *workflow, loss *rows.ParentLoss) {
+	row := w.row
+	row.Uncounted = append(row.Uncounted, jobspec.Restarts(loss.Attempt, *loss.FalseStarts))
+	if !w.decided() && !w.phase.inRound() {
+		row.FalseStarts, row.Uncounted = jobspec.Recount(row.Attempt, row.FalseStarts, row.Uncounted)
+	}
+	p.save(w)
 }
 
 // standsFor reports whether a loss came to its own end after all, and its work is still there.
