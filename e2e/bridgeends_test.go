@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"strconv"
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/trace"
 	"tutti/internal/server/slurmcli"
 )
@@ -25,7 +27,8 @@ const counted = "echo ran >> runs-$TUTTI_PIECE\n"
 // Each of these does something to its own Slurm job that is no failure of the site's.
 func TestBridgeRunsOnceWhateverAScriptDoesToItsJob(t *testing.T) {
 	for name, script := range map[string]string{
-		"a new name": "scontrol update JobId=$SLURM_JOB_ID JobName=' stage 2, of 3 ' && sleep 10",
+		"a new name":         "scontrol update JobId=$SLURM_JOB_ID JobName=' stage 2, of 3 ' && sleep 10",
+		"giving a node back": "scontrol update JobId=$SLURM_JOB_ID NumNodes=1 && sleep 10",
 		// The guards are step 0. The lease that they had ends within the sleep.
 		"scancel of the first step": "scancel $SLURM_JOB_ID.0; sleep 100",
 		"a SIGTERM for the steps":   "srun sh -c 'trap : TERM; touch up; sleep 5; sleep 10' & while [ ! -e up ]; do sleep 0.1; done; sleep 1; scancel --signal=TERM $SLURM_JOB_ID; wait $!",
@@ -152,6 +155,33 @@ func TestBridgeRunsAgainWhateverAScriptMakesOfALostNode(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestBridgeRunsAgainAPieceThatIsPreemptedWithSomeGrace(t *testing.T) {
+	s := newBridgedSite(t, true, "PreemptType=preempt/partition_prio", "PreemptMode=CANCEL")
+	s.slurm(ash, "scontrol", "create", "PartitionName=urgent", "Nodes=ALL", "PriorityTier=10")
+	s.slurm(ash, "scontrol", "update", "PartitionName=batch", "GraceTime=20")
+	id := s.submit(s.workflow(onSecondNode+"; true", "true")).Id
+	nodes := strings.TrimSpace(s.slurm(ash, "squeue", "--noheader", "--jobs="+s.read("job"), "--format=%N"))
+	s.slurm(ash, "scontrol", "create", "reservation", "ReservationName=urgent", "Users=root", "Nodes="+nodes, "StartTime=now", "Duration=2", "Flags=OVERLAP,IGNORE_JOBS")
+	s.slurm(ash, "sbatch", "--partition=urgent", "--reservation=urgent", "--nodes=2", "--time=1", "--output=/dev/null", "--wrap=true")
+	if job := s.await(id, "its end or its requeue", func(job *tuttiv1.Job) bool { return job.Attempt > 1 || job.Ended != 0 }); job.Attempt < 2 {
+		t.Errorf("it ran once: %v", job)
+	}
+}
+
+func TestBridgeKnownASignalForTheBatchScriptIsSwallowed(t *testing.T) {
+	s := newBridgedSite(t, true)
+	script := "trap 'exit 0' USR1; echo $SLURM_JOB_ID > job; for i in $(seq 50); do sleep 0.1; done; [ -e sent ] || sleep 30 & wait; touch missed"
+	id := s.submit(s.workflow(script, "true")).Id
+	s.slurm(ash, "scancel", "--batch", "--signal=USR1", s.read("job"))
+	s.touch("sent")
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+	var wrong error
+	if _, err := os.Stat(s.work + "/missed"); err == nil {
+		wrong = errors.New("the script had no signal")
+	}
+	knownbug.Expect(t, "Slurm's scancel --batch", wrong)
 }
 
 func TestBridgeStopsAScriptWhoseGuardHasLostItsLease(t *testing.T) {

@@ -3,9 +3,11 @@ package batchjob
 import (
 	"bufio"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -55,6 +57,8 @@ type guards struct {
 	orders chan string
 	// said has, for each word, the number with which each node last said it.
 	said map[string]map[string]int64
+	// dismissed has the nodes that have left the job.
+	dismissed map[string]bool
 	// mark is when the last one was sent, and marked is set once all have had it in time.
 	mark   core.Time
 	marked bool
@@ -74,7 +78,7 @@ func startGuards(dir, commands string, roll *roll, post func(func()), fail func(
 	if err != nil {
 		return nil, err
 	}
-	g := &guards{nodes: len(roll.nodes), orders: make(chan string, 1024), said: map[string]map[string]int64{}}
+	g := &guards{nodes: len(roll.nodes), orders: make(chan string, 1024), said: map[string]map[string]int64{}, dismissed: map[string]bool{}}
 	// With --overlap it takes nothing from the script's own steps.
 	srun := exec.Command(filepath.Join(commands, "srun"), "--overlap", fmt.Sprint("--nodes=", g.nodes), fmt.Sprint("--ntasks=", g.nodes),
 		"--ntasks-per-node=1", "--cpu-bind=none", "--mpi=none", "--wait=0", "--kill-on-bad-exit=0", "--job-name=tutti-guard",
@@ -126,6 +130,9 @@ func startGuards(dir, commands string, roll *roll, post func(func()), fail func(
 }
 
 func (g *guards) hear(node, word string, number int64) {
+	if g.dismissed[node] {
+		return
+	}
 	if g.said[word] == nil {
 		g.said[word] = map[string]int64{}
 		if word == toldWord {
@@ -133,6 +140,22 @@ func (g *guards) hear(node, word string, number int64) {
 		}
 	}
 	g.said[word][node] = number
+}
+
+// dismiss has the guards do without some nodes.
+func (g *guards) dismiss(nodes []string) {
+	g.nodes -= len(nodes)
+	for _, node := range nodes {
+		g.dismissed[node] = true
+		for _, said := range g.said {
+			delete(said, node)
+		}
+	}
+	if told := slices.Sorted(maps.Keys(g.said[toldWord])); told == nil {
+		delete(g.said, toldWord)
+	} else if g.dismissed[g.toldFirst] {
+		g.toldFirst = told[0]
+	}
 }
 
 // least returns the least number with which every guard has said a word, or -1.

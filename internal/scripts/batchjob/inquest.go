@@ -2,11 +2,7 @@ package batchjob
 
 import (
 	"cmp"
-	"context"
 	"fmt"
-	"os"
-	"slices"
-	"strings"
 	"time"
 
 	"tutti/internal/contract/core"
@@ -24,12 +20,12 @@ type inquest struct {
 	loss string
 	// asking is set while Slurm is being asked about the job.
 	asking bool
+	// counting is set while it is asked for the job's nodes, and counted is when that last began.
+	counting bool
+	counted  core.Time
 	// looked is when the nodes were last looked at, and awake since when that has been done without a gap.
 	looked, awake core.Time
 }
-
-// endedStates are those of a job that Slurm has ended, while its script is still there.
-var endedStates = []string{"COMPLETING", "CANCELLED", "TIMEOUT", "DEADLINE", "NODE_FAIL", "PREEMPTED", "PENDING"}
 
 // openInquest asks whether Slurm has ended the job. It may kill a step before it signals the script.
 func (s *guardedScripts) openInquest() {
@@ -40,18 +36,12 @@ func (s *guardedScripts) openInquest() {
 		return
 	}
 	s.asking = true
-	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), sweepTime)
-		defer cancel()
-		// A controller that does not answer has ended nothing.
-		state, _ := command(ctx, s.ticket, "squeue", "--noheader", "--all", "--states=all", "--jobs="+os.Getenv("SLURM_JOB_ID"), "--format=%T").Output()
-		s.post(func() {
-			s.asking = false
-			if slices.Contains(endedStates, strings.TrimSpace(string(state))) {
-				s.loss = cmp.Or(s.loss, "Slurm ended its job")
-			}
-		})
-	}()
+	s.askSlurm(func(job standing) {
+		s.asking = false
+		if job.ended {
+			s.loss = cmp.Or(s.loss, "Slurm ended its job")
+		}
+	})
 }
 
 // silentNode returns a node that was not heard from up to the script's end, or "". One that may
@@ -79,11 +69,14 @@ func (s *guardedScripts) watchNodes(swept bool) {
 	// Every guard that is to say so has, once some time has passed or the sweep is over.
 	told := g.said[toldWord] != nil && (swept || now >= g.toldAt.Add(toldTime))
 	silent, lastWord := s.silentNode()
+	missing, since := s.roll.missing()
 	switch {
 	case s.loss != "":
 		return
 	case told && s.stopped == 0 && g.shutDown() == "":
 		g.stay()
+		return
+	case missing != "" && !s.countedSince(since.Add(quietTime)), g.shutDown() != "" && !s.countedSince(g.toldAt):
 		return
 	case told && g.shutDown() != "" && (s.stopped == 0 || g.toldAt < s.stopped.Add(toldTime)):
 		s.loss = fmt.Sprintf("its node %s was shut down", g.shutDown())
@@ -114,5 +107,5 @@ func (s *guardedScripts) inDoubt(state *wire.ShareState) bool {
 		return false
 	}
 	silent, _ := s.silentNode()
-	return s.asking || silent != "" && !s.guards.lost
+	return s.asking || s.counting || silent != "" && !s.guards.lost
 }

@@ -1,6 +1,7 @@
 package batchjob
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -35,6 +36,21 @@ func (r *roll) hear(node string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.heard[node] = watchdog.Now()
+}
+
+// keep strikes off the nodes that are not among some, and returns them.
+func (r *roll) keep(some []string) (others []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	slices.Sort(some)
+	r.nodes = slices.DeleteFunc(r.nodes, func(node string) bool {
+		_, kept := slices.BinarySearch(some, node)
+		if !kept {
+			others = append(others, node)
+		}
+		return !kept
+	})
+	return others
 }
 
 // missing returns the node that has been silent for longest, or "" if none is.

@@ -1,0 +1,59 @@
+package batchjob
+
+import (
+	"context"
+	"os"
+	"slices"
+	"strings"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/scripts/jobenv"
+	"tutti/internal/scripts/watchdog"
+)
+
+// A standing is what Slurm says of the pilot's own job. It is zero if the controller does not answer.
+type standing struct {
+	// ended is set if Slurm has ended the job while its script is still there, or has preempted it with some grace.
+	ended bool
+	// nodes is set if it runs on.
+	nodes []string
+}
+
+var endedStates = []string{"COMPLETING", "CANCELLED", "TIMEOUT", "DEADLINE", "NODE_FAIL", "PREEMPTED", "PENDING"}
+
+// askSlurm has the loop take the job's standing, within sweepTime.
+func (s *guardedScripts) askSlurm(take func(standing)) {
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), sweepTime)
+		defer cancel()
+		output, _ := command(ctx, s.ticket, "squeue", "--noheader", "--all", "--states=all", "--jobs="+os.Getenv("SLURM_JOB_ID"),
+			"--Format=State:|,PreemptTime:|,NodeList:|").Output()
+		s.post(func() { take(readStanding(string(output))) })
+	}()
+}
+
+func readStanding(line string) standing {
+	switch fields := strings.Split(strings.TrimSpace(line), "|"); {
+	case len(fields) < 3:
+	case slices.Contains(endedStates, fields[0]) || strings.ContainsAny(fields[1], "0123456789"):
+		return standing{ended: true}
+	case fields[0] == "RUNNING":
+		return standing{nodes: jobenv.NodeNames(fields[2])}
+	}
+	return standing{}
+}
+
+// countedSince reports whether Slurm has been asked for the job's nodes since some time, and asks if
+// not. An owner may give nodes back, and Slurm then ends their guards.
+func (s *guardedScripts) countedSince(since core.Time) bool {
+	if began := watchdog.Now(); s.counted < since && !s.counting {
+		s.counting = true
+		s.askSlurm(func(job standing) {
+			s.counting, s.counted = false, began
+			if slices.Contains(job.nodes, ownNode()) {
+				s.guards.dismiss(s.roll.keep(job.nodes))
+			}
+		})
+	}
+	return s.counted >= since
+}
